@@ -1,0 +1,155 @@
+package errcode
+
+import "net/http"
+
+// Code is a ClickHouse error code.
+type Code int32
+
+// The codes in use, with the numbers and names of ClickHouse.
+const (
+	CannotParseText                  Code = 6
+	ThereIsNoColumn                  Code = 8
+	DuplicateColumn                  Code = 15
+	NoSuchColumnInTable              Code = 16
+	BadArguments                     Code = 36
+	ChecksumDoesntMatch              Code = 40
+	NumberOfArgumentsDoesntMatch     Code = 42
+	IllegalTypeOfArgument            Code = 43
+	IllegalColumn                    Code = 44
+	UnknownFunction                  Code = 46
+	UnknownIdentifier                Code = 47
+	NotImplemented                   Code = 48
+	LogicalError                     Code = 49
+	UnknownType                      Code = 50
+	TypeMismatch                     Code = 53
+	TableAlreadyExists               Code = 57
+	UnknownTable                     Code = 60
+	SyntaxError                      Code = 62
+	ArgumentOutOfBound               Code = 69
+	CannotConvertType                Code = 70
+	UnknownFormat                    Code = 73
+	UnknownDatabase                  Code = 81
+	DatabaseAlreadyExists            Code = 82
+	UnexpectedPacketFromClient       Code = 101
+	NoDataToInsert                   Code = 108
+	UnknownSetting                   Code = 115
+	IncorrectData                    Code = 117
+	IncorrectResultOfScalarSubquery  Code = 125
+	IllegalDivision                  Code = 153
+	TimeoutExceeded                  Code = 159
+	Readonly                         Code = 164
+	TooDeepAST                       Code = 167
+	CyclicAliases                    Code = 174
+	IllegalAggregation               Code = 184
+	TooManySimultaneousQueries       Code = 202
+	NetworkError                     Code = 210
+	NotAnAggregate                   Code = 215
+	NoSuchDataPart                   Code = 232
+	NoReplicaHasPart                 Code = 234
+	MemoryLimitExceeded              Code = 241
+	TableIsReadOnly                  Code = 242
+	CorruptedData                    Code = 246
+	TooManyParts                     Code = 252
+	AllConnectionTriesFailed         Code = 279
+	TooFewLiveReplicas               Code = 285
+	UnknownStatusOfInsert            Code = 319
+	Unfinished                       Code = 341
+	CannotInsertNullInOrdinaryColumn Code = 349
+	AllReplicasAreStale              Code = 369
+	NoCommonType                     Code = 386
+	QueryWasCancelled                Code = 394
+	DecimalOverflow                  Code = 407
+	CannotCompileRegexp              Code = 427
+	UnknownQueryParameter            Code = 456
+	BadQueryParameter                Code = 457
+	AccessDenied                     Code = 497
+	AuthenticationFailed             Code = 516
+	ClusterDoesntExist               Code = 701
+	KeeperException                  Code = 999
+	StdException                     Code = 1001
+)
+
+var descriptions = map[Code]struct {
+	name       string
+	httpStatus int
+}{
+	CannotParseText:                  {"CANNOT_PARSE_TEXT", http.StatusBadRequest},
+	ThereIsNoColumn:                  {"THERE_IS_NO_COLUMN", http.StatusBadRequest},
+	DuplicateColumn:                  {"DUPLICATE_COLUMN", http.StatusBadRequest},
+	NoSuchColumnInTable:              {"NO_SUCH_COLUMN_IN_TABLE", http.StatusBadRequest},
+	BadArguments:                     {"BAD_ARGUMENTS", http.StatusBadRequest},
+	ChecksumDoesntMatch:              {"CHECKSUM_DOESNT_MATCH", http.StatusBadRequest},
+	NumberOfArgumentsDoesntMatch:     {"NUMBER_OF_ARGUMENTS_DOESNT_MATCH", http.StatusBadRequest},
+	IllegalTypeOfArgument:            {"ILLEGAL_TYPE_OF_ARGUMENT", http.StatusBadRequest},
+	IllegalColumn:                    {"ILLEGAL_COLUMN", http.StatusBadRequest},
+	UnknownFunction:                  {"UNKNOWN_FUNCTION", http.StatusNotFound},
+	UnknownIdentifier:                {"UNKNOWN_IDENTIFIER", http.StatusNotFound},
+	NotImplemented:                   {"NOT_IMPLEMENTED", http.StatusNotImplemented},
+	LogicalError:                     {"LOGICAL_ERROR", http.StatusInternalServerError},
+	UnknownType:                      {"UNKNOWN_TYPE", http.StatusNotFound},
+	TypeMismatch:                     {"TYPE_MISMATCH", http.StatusBadRequest},
+	TableAlreadyExists:               {"TABLE_ALREADY_EXISTS", http.StatusBadRequest},
+	UnknownTable:                     {"UNKNOWN_TABLE", http.StatusNotFound},
+	SyntaxError:                      {"SYNTAX_ERROR", http.StatusBadRequest},
+	ArgumentOutOfBound:               {"ARGUMENT_OUT_OF_BOUND", http.StatusBadRequest},
+	CannotConvertType:                {"CANNOT_CONVERT_TYPE", http.StatusBadRequest},
+	UnknownFormat:                    {"UNKNOWN_FORMAT", http.StatusNotFound},
+	UnknownDatabase:                  {"UNKNOWN_DATABASE", http.StatusNotFound},
+	DatabaseAlreadyExists:            {"DATABASE_ALREADY_EXISTS", http.StatusBadRequest},
+	UnexpectedPacketFromClient:       {"UNEXPECTED_PACKET_FROM_CLIENT", http.StatusBadRequest},
+	NoDataToInsert:                   {"NO_DATA_TO_INSERT", http.StatusBadRequest},
+	UnknownSetting:                   {"UNKNOWN_SETTING", http.StatusNotFound},
+	IncorrectData:                    {"INCORRECT_DATA", http.StatusBadRequest},
+	IncorrectResultOfScalarSubquery:  {"INCORRECT_RESULT_OF_SCALAR_SUBQUERY", http.StatusBadRequest},
+	IllegalDivision:                  {"ILLEGAL_DIVISION", http.StatusBadRequest},
+	TimeoutExceeded:                  {"TIMEOUT_EXCEEDED", http.StatusRequestTimeout},
+	Readonly:                         {"READONLY", http.StatusForbidden},
+	TooDeepAST:                       {"TOO_DEEP_AST", http.StatusBadRequest},
+	CyclicAliases:                    {"CYCLIC_ALIASES", http.StatusBadRequest},
+	IllegalAggregation:               {"ILLEGAL_AGGREGATION", http.StatusBadRequest},
+	TooManySimultaneousQueries:       {"TOO_MANY_SIMULTANEOUS_QUERIES", http.StatusServiceUnavailable},
+	NetworkError:                     {"NETWORK_ERROR", http.StatusServiceUnavailable},
+	NotAnAggregate:                   {"NOT_AN_AGGREGATE", http.StatusBadRequest},
+	NoSuchDataPart:                   {"NO_SUCH_DATA_PART", http.StatusBadRequest},
+	NoReplicaHasPart:                 {"NO_REPLICA_HAS_PART", http.StatusServiceUnavailable},
+	MemoryLimitExceeded:              {"MEMORY_LIMIT_EXCEEDED", http.StatusServiceUnavailable},
+	TableIsReadOnly:                  {"TABLE_IS_READ_ONLY", http.StatusServiceUnavailable},
+	CorruptedData:                    {"CORRUPTED_DATA", http.StatusInternalServerError},
+	TooManyParts:                     {"TOO_MANY_PARTS", http.StatusServiceUnavailable},
+	AllConnectionTriesFailed:         {"ALL_CONNECTION_TRIES_FAILED", http.StatusServiceUnavailable},
+	TooFewLiveReplicas:               {"TOO_FEW_LIVE_REPLICAS", http.StatusServiceUnavailable},
+	UnknownStatusOfInsert:            {"UNKNOWN_STATUS_OF_INSERT", http.StatusServiceUnavailable},
+	Unfinished:                       {"UNFINISHED", http.StatusServiceUnavailable},
+	CannotInsertNullInOrdinaryColumn: {"CANNOT_INSERT_NULL_IN_ORDINARY_COLUMN", http.StatusBadRequest},
+	AllReplicasAreStale:              {"ALL_REPLICAS_ARE_STALE", http.StatusServiceUnavailable},
+	NoCommonType:                     {"NO_COMMON_TYPE", http.StatusBadRequest},
+	QueryWasCancelled:                {"QUERY_WAS_CANCELLED", http.StatusInternalServerError},
+	DecimalOverflow:                  {"DECIMAL_OVERFLOW", http.StatusBadRequest},
+	CannotCompileRegexp:              {"CANNOT_COMPILE_REGEXP", http.StatusBadRequest},
+	UnknownQueryParameter:            {"UNKNOWN_QUERY_PARAMETER", http.StatusBadRequest},
+	BadQueryParameter:                {"BAD_QUERY_PARAMETER", http.StatusBadRequest},
+	AccessDenied:                     {"ACCESS_DENIED", http.StatusForbidden},
+	AuthenticationFailed:             {"AUTHENTICATION_FAILED", http.StatusForbidden},
+	ClusterDoesntExist:               {"CLUSTER_DOESNT_EXIST", http.StatusBadRequest},
+	KeeperException:                  {"KEEPER_EXCEPTION", http.StatusServiceUnavailable},
+	StdException:                     {"STD_EXCEPTION", http.StatusInternalServerError},
+}
+
+// String returns the name of the code, such as TABLE_IS_READ_ONLY.
+func (c Code) String() string {
+	if description, ok := descriptions[c]; ok {
+		return description.name
+	}
+	return descriptions[StdException].name
+}
+
+// HTTPStatus returns the status that the HTTP interface sends with the code.
+func (c Code) HTTPStatus() int {
+	if description, ok := descriptions[c]; ok {
+		return description.httpStatus
+	}
+	return http.StatusInternalServerError
+}
+
+// IsRetryable reports whether the same request can succeed later.
+func (c Code) IsRetryable() bool { return c.HTTPStatus() == http.StatusServiceUnavailable }

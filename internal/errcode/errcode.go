@@ -1,0 +1,42 @@
+// Package errcode attaches ClickHouse error codes to errors. Clients decide from the code whether to
+// retry, so every error that can reach a client carries one. The package defines no code of its own.
+package errcode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// Error is an error with a ClickHouse error code.
+type Error struct {
+	Code  Code
+	cause error
+}
+
+// New returns an error with code. It formats like fmt.Errorf, so %w wraps a cause.
+func New(code Code, format string, arguments ...any) error {
+	return &Error{Code: code, cause: fmt.Errorf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return e.cause.Error() }
+
+func (e *Error) Unwrap() error { return e.cause }
+
+// Get returns the outermost code in the chain of err. Context errors map to TimeoutExceeded and
+// QueryWasCancelled, and any other error without a code to StdException.
+func Get(err error) Code {
+	if coded, ok := errors.AsType[*Error](err); ok {
+		return coded.Code
+	}
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return TimeoutExceeded
+	case errors.Is(err, context.Canceled):
+		return QueryWasCancelled
+	}
+	return StdException
+}
+
+// Is reports whether err is not nil and Get(err) equals code.
+func Is(err error, code Code) bool { return err != nil && Get(err) == code }

@@ -1,0 +1,46 @@
+// Package topology describes the nodes of a cluster. Every process reads the same topology from the
+// configuration file, so it does not depend on the registry.
+package topology
+
+// ReplicaCount is the number of replicas of each shard.
+const ReplicaCount = 3
+
+// Node is one storage node.
+type Node struct {
+	Name          string
+	Shard         int // From 1.
+	Replica       int // Index within the shard, from 0.
+	PeerAddress   string
+	HTTPAddress   string
+	NativeAddress string
+}
+
+// Topology is immutable and shared by pointer.
+type Topology struct {
+	ClusterName string
+	Shards      [][ReplicaCount]Node // Shards[0] is shard 1.
+}
+
+// GetReplicas returns the nodes of shard, which counts from 1.
+func (t *Topology) GetReplicas(shard int) [ReplicaCount]Node { return t.Shards[shard-1] }
+
+// ListNodes returns all nodes, ordered by shard and replica.
+func (t *Topology) ListNodes() []Node {
+	nodes := make([]Node, 0, len(t.Shards)*ReplicaCount)
+	for _, replicas := range t.Shards {
+		nodes = append(nodes, replicas[:]...)
+	}
+	return nodes
+}
+
+// FindNode returns the node with the given name.
+func (t *Topology) FindNode(name string) (Node, bool) {
+	for _, replicas := range t.Shards {
+		for _, node := range replicas {
+			if node.Name == name {
+				return node, true
+			}
+		}
+	}
+	return Node{}, false
+}
