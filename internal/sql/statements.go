@@ -1,0 +1,209 @@
+package sql
+
+import (
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/schema"
+)
+
+// CreateDatabase is CREATE DATABASE.
+type CreateDatabase struct {
+	Options
+	Name        string
+	IfNotExists bool
+	Comment     string
+}
+
+// DropDatabase is DROP DATABASE.
+type DropDatabase struct {
+	Options
+	Name     string
+	IfExists bool
+}
+
+// ColumnDefinition declares a column.
+type ColumnDefinition struct {
+	Name        string
+	Type        *column.Type // Nil if the default expression determines it.
+	DefaultKind schema.DefaultKind
+	Default     Expression
+	Comment     string
+	Codec       string // The text between the parentheses of CODEC.
+}
+
+// CreateTable is CREATE TABLE.
+type CreateTable struct {
+	Options
+	Table         TableName
+	IfNotExists   bool
+	Columns       []ColumnDefinition
+	As            *TableName // The table whose definition is copied.
+	Engine        *Function  // Nil without an ENGINE clause.
+	PartitionBy   Expression
+	OrderBy       Expression
+	PrimaryKey    Expression
+	TTL           Expression
+	TableSettings []Setting
+	Comment       string
+}
+
+// DropTable is DROP TABLE.
+type DropTable struct {
+	Options
+	Tables   []TableName
+	IfExists bool
+}
+
+// Truncate is TRUNCATE TABLE.
+type Truncate struct {
+	Options
+	Table    TableName
+	IfExists bool
+}
+
+// Partition is PARTITION Value, PARTITION ID 'ID', or PARTITION ALL if both are unset.
+type Partition struct {
+	Value Expression
+	ID    string
+}
+
+// IsAll reports whether p selects every partition.
+func (p Partition) IsAll() bool { return p.Value == nil && p.ID == "" }
+
+// AlterKind is the operation of an AlterCommand.
+type AlterKind string
+
+// The ALTER TABLE operations, as spelled in SQL.
+const (
+	AddColumn       AlterKind = "ADD COLUMN"
+	DropColumn      AlterKind = "DROP COLUMN"
+	CommentColumn   AlterKind = "COMMENT COLUMN"
+	ModifyTTL       AlterKind = "MODIFY TTL"
+	RemoveTTL       AlterKind = "REMOVE TTL"
+	ModifyComment   AlterKind = "MODIFY COMMENT"
+	DropPartition   AlterKind = "DROP PARTITION"
+	DetachPartition AlterKind = "DETACH PARTITION"
+	AttachPartition AlterKind = "ATTACH PARTITION"
+	Freeze          AlterKind = "FREEZE"
+	Unfreeze        AlterKind = "UNFREEZE"
+)
+
+// AlterCommand is one operation of ALTER TABLE.
+type AlterCommand struct {
+	Kind AlterKind
+	// Column is complete for AddColumn. DropColumn sets Name, and CommentColumn Name and Comment.
+	Column      ColumnDefinition
+	Conditional bool // IF EXISTS or IF NOT EXISTS.
+	First       bool
+	After       string
+	TTL         Expression
+	Comment     string // ModifyComment.
+	Partition   Partition
+	BackupName  string // WITH NAME.
+}
+
+// AlterTable is ALTER TABLE.
+type AlterTable struct {
+	Options
+	Table     TableName
+	OnCluster bool
+	Commands  []AlterCommand
+}
+
+// Optimize is OPTIMIZE TABLE.
+type Optimize struct {
+	Options
+	Table     TableName
+	Partition Partition
+	Final     bool
+}
+
+// CheckTable is CHECK TABLE.
+type CheckTable struct {
+	Options
+	Table     TableName
+	Partition Partition
+}
+
+// SystemKind is the operation of a SYSTEM statement.
+type SystemKind string
+
+// The SYSTEM operations, as spelled in SQL.
+const (
+	RestoreReplica SystemKind = "RESTORE REPLICA"
+	RestartReplica SystemKind = "RESTART REPLICA"
+	SyncReplica    SystemKind = "SYNC REPLICA"
+	DropReplica    SystemKind = "DROP REPLICA"
+	StopMerges     SystemKind = "STOP MERGES"
+	StartMerges    SystemKind = "START MERGES"
+)
+
+// System is a SYSTEM statement.
+type System struct {
+	Options
+	Kind SystemKind
+	// Table has an empty Name for all tables, or for all tables of Table.Database if that is set.
+	Table     TableName
+	OnCluster bool
+	Replica   string    // DropReplica.
+	Partition Partition // StopMerges and StartMerges.
+}
+
+// ShowKind is the subject of a SHOW statement.
+type ShowKind string
+
+// The subjects of SHOW, as spelled in SQL.
+const (
+	ShowDatabases   ShowKind = "DATABASES"
+	ShowTables      ShowKind = "TABLES"
+	ShowProcessList ShowKind = "PROCESSLIST"
+	ShowSettings    ShowKind = "SETTINGS"
+	ShowFunctions   ShowKind = "FUNCTIONS"
+	ShowClusters    ShowKind = "CLUSTERS"
+)
+
+// Show is a SHOW statement that lists objects.
+type Show struct {
+	Options
+	Kind     ShowKind
+	Database string     // SHOW TABLES FROM.
+	Where    Expression // [NOT] [I]LIKE parses to a condition on the column name.
+	Limit    Expression
+}
+
+// ShowCreate is SHOW CREATE TABLE, or SHOW CREATE DATABASE if Table.Name is empty.
+type ShowCreate struct {
+	Options
+	Table TableName
+}
+
+// Describe is DESCRIBE TABLE.
+type Describe struct {
+	Options
+	Source *TableSource
+}
+
+// Exists is EXISTS TABLE, or EXISTS DATABASE if Table.Name is empty.
+type Exists struct {
+	Options
+	Table TableName
+}
+
+// Use is USE database.
+type Use struct {
+	Options
+	Database string
+}
+
+// Set is SET name = value, .... The assignments are in Options.Settings.
+type Set struct {
+	Options
+}
+
+// KillQuery is KILL QUERY WHERE condition.
+type KillQuery struct {
+	Options
+	Where     Expression // Over system.processes.
+	OnCluster bool
+	Sync      bool // Wait until the queries have stopped.
+	Test      bool // Only list the queries.
+}
