@@ -1,0 +1,229 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lodestone.example/lodestone/internal/errcode"
+)
+
+const (
+	// serverHandshakeTimeout bounds how long an unauthenticated connection is kept.
+	serverHandshakeTimeout = 10 * time.Second
+	// cancellationCheckInterval is how often a running handler's connection is checked for a close. Short
+	// calls end before the first check, so they need no second goroutine to watch the socket.
+	cancellationCheckInterval = 50 * time.Millisecond
+	acceptRetryInterval       = 50 * time.Millisecond
+)
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	ClusterName string
+	NodeName    string
+	TLS         *tls.Config  // nil for plain TCP.
+	Logger      *slog.Logger // nil for slog.Default.
+}
+
+// Server runs the handlers of one node.
+type Server struct {
+	config   ServerConfig
+	ctx      context.Context
+	cancel   context.CancelFunc
+	handlers sync.Map // Method name to handlerFunc.
+
+	mutex      sync.Mutex // Orders goroutines.Go before goroutines.Wait.
+	goroutines sync.WaitGroup
+}
+
+type handlerFunc func(context.Context, *Stream) error
+
+// NewServer returns a server without handlers or listeners.
+func NewServer(config ServerConfig) *Server {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Server{config: config, ctx: ctx, cancel: cancel}
+}
+
+func (s *Server) registerHandler(methodName string, handler handlerFunc) {
+	if _, isDuplicate := s.handlers.LoadOrStore(methodName, handler); isDuplicate {
+		panic(fmt.Sprintf("peer method %q is registered twice", methodName))
+	}
+}
+
+// Serve accepts connections from a TCP listener in the background. Close closes the listener.
+func (s *Server) Serve(listener net.Listener) {
+	isStarted := s.startGoroutine(func() {
+		defer listener.Close()
+		defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
+		for {
+			accepted, err := listener.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if err != nil {
+				s.config.Logger.Warn("accept peer connection", "error", err)
+				time.Sleep(acceptRetryInterval)
+				continue
+			}
+			socket := &socketTransport{socket: accepted.(*net.TCPConn), stream: accepted}
+			_ = socket.socket.SetKeepAliveConfig(keepAliveConfig)
+			if s.config.TLS != nil {
+				socket.stream = tls.Server(accepted, s.config.TLS)
+			}
+			s.serveTransport(socket, accepted.RemoteAddr().String())
+		}
+	})
+	if !isStarted {
+		_ = listener.Close()
+	}
+}
+
+// Close closes the listeners and connections, cancels the running handlers and waits for them.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+}
+
+func (s *Server) startGoroutine(run func()) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.goroutines.Go(run)
+	return true
+}
+
+// serveTransport serves the calls of one connection in the background. The server never closes an idle
+// connection, so a client cannot send a request into a close that is in transit.
+func (s *Server) serveTransport(transport transport, remoteAddress string) {
+	isStarted := s.startGoroutine(func() {
+		ctx, cancel := context.WithCancel(s.ctx)
+		defer cancel()
+		defer transport.Close()
+		context.AfterFunc(ctx, func() { _ = transport.Close() })
+		c := newConnection(transport)
+		timer := time.AfterFunc(serverHandshakeTimeout, cancel)
+		err := s.acceptHello(c)
+		timer.Stop()
+		if err != nil {
+			s.config.Logger.Debug("refused peer connection", "address", remoteAddress, "error", err)
+			return
+		}
+		s.serveCalls(ctx, cancel, c, remoteAddress)
+	})
+	if !isStarted {
+		_ = transport.Close()
+	}
+}
+
+func (s *Server) acceptHello(c *connection) error {
+	kind, err := c.readHeader()
+	if err != nil {
+		return err
+	}
+	if kind != frameHello {
+		return fmt.Errorf("frame kind %d, expected a hello", kind)
+	}
+	var actual hello
+	if err := c.readValue(maxControlBytes, &actual); err != nil {
+		return err
+	}
+	if expected := (hello{protocolVersion, s.config.ClusterName, s.config.NodeName}); actual != expected {
+		err := fmt.Errorf("reached node %q of cluster %q with protocol version %d, expected node %q of cluster %q with version %d",
+			expected.NodeName, expected.ClusterName, expected.Version, actual.NodeName, actual.ClusterName, actual.Version)
+		return errors.Join(err, c.writeEnd(&failure{Message: err.Error()}))
+	}
+	return c.writeEnd(nil)
+}
+
+func (s *Server) serveCalls(ctx context.Context, cancel context.CancelFunc, c *connection, remoteAddress string) {
+	var isRunning atomic.Bool
+	var checkTimer atomic.Pointer[time.Timer]
+	checkTimer.Store(time.AfterFunc(time.Hour, func() {
+		if c.transport.isClosed() {
+			cancel()
+		} else if isRunning.Load() {
+			checkTimer.Load().Reset(cancellationCheckInterval)
+		}
+	}))
+	defer checkTimer.Load().Stop()
+	for {
+		kind, err := c.readHeader()
+		if err != nil {
+			return
+		}
+		if kind != frameCall {
+			continue // Input that the previous handler did not read.
+		}
+		methodName, timeout, err := readCall(c)
+		if err != nil {
+			return
+		}
+		isRunning.Store(true)
+		checkTimer.Load().Reset(cancellationCheckInterval)
+		stream := &Stream{connection: c, nodeName: remoteAddress}
+		result := s.runHandler(ctx, methodName, timeout, stream)
+		isRunning.Store(false)
+		checkTimer.Load().Stop()
+		stream.isClosed.Store(true)
+		// A goroutine that the handler left behind still uses the connection.
+		if !stream.readMutex.TryLock() || !stream.writeMutex.TryLock() {
+			return
+		}
+		stream.readMutex.Unlock()
+		stream.writeMutex.Unlock()
+		if c.writeEnd(result) != nil {
+			return
+		}
+	}
+}
+
+func readCall(c *connection) (methodName string, timeout time.Duration, err error) {
+	err = c.readPayload(maxControlBytes, func(payload []byte) error {
+		if len(payload) < 8 {
+			return fmt.Errorf("call frame of %d bytes, expected at least 8", len(payload))
+		}
+		timeout, methodName = time.Duration(binary.LittleEndian.Uint64(payload)), string(payload[8:])
+		return nil
+	})
+	return methodName, timeout, err
+}
+
+func (s *Server) runHandler(ctx context.Context, methodName string, timeout time.Duration, stream *Stream) (result *failure) {
+	handler, ok := s.handlers.Load(methodName)
+	if !ok {
+		return &failure{Message: fmt.Sprintf("method %q has no handler", methodName), IsNotSent: true}
+	}
+	var cancel context.CancelFunc
+	if timeout > 0 {
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+	} else {
+		ctx, cancel = context.WithCancel(ctx)
+	}
+	defer cancel()
+	defer func() {
+		if value := recover(); value != nil {
+			s.config.Logger.Error("peer handler panicked", "method", methodName, "panic", value, "stack", string(debug.Stack()))
+			result = &failure{Code: errcode.LogicalError, Message: fmt.Sprintf("method %s on node %s: %v", methodName, s.config.NodeName, value)}
+		}
+	}()
+	stream.ctx = ctx
+	if err := handler.(handlerFunc)(ctx, stream); err != nil {
+		return &failure{Code: errcode.Get(err), Message: err.Error()}
+	}
+	return nil
+}
