@@ -1,0 +1,235 @@
+package sql
+
+import (
+	"strings"
+
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/schema"
+)
+
+func (p *parser) parseCreate() Statement {
+	switch {
+	case p.accept("DATABASE"):
+		return p.parseCreateDatabase()
+	case p.accept("TABLE"):
+		return p.parseCreateTable()
+	}
+	p.refuse("CREATE ", "OR REPLACE", "MATERIALIZED VIEW", "VIEW", "TEMPORARY TABLE", "DICTIONARY", "USER", "ROLE", "INDEX", "FUNCTION")
+	p.failExpected("DATABASE or TABLE")
+	return &CreateTable{}
+}
+
+func (p *parser) parseCreateDatabase() *CreateDatabase {
+	statement := &CreateDatabase{IfNotExists: p.accept("IF NOT EXISTS"), Name: p.parseDatabaseName()}
+	p.acceptOnCluster()
+	if start := p.token.start; p.accept("ENGINE") {
+		// Every database is replicated, so these three engines mean the same.
+		if engine := p.parseEngine(); engine.Name != "Atomic" && engine.Name != "Ordinary" && engine.Name != "Replicated" {
+			p.failAt(start, errcode.NotImplemented, "the database engine %.100s is not supported", engine.Name)
+		}
+	}
+	if p.accept("COMMENT") {
+		statement.Comment = p.parseString()
+	}
+	return statement
+}
+
+func (p *parser) parseEngine() *Function {
+	p.accept("=")
+	engine := &Function{Name: p.parseName("an engine name")}
+	if p.accept("(") {
+		engine.Arguments = p.parseElements(")")
+	}
+	return engine
+}
+
+func (p *parser) parseCreateTable() *CreateTable {
+	statement := &CreateTable{IfNotExists: p.accept("IF NOT EXISTS"), Table: p.parseTableName()}
+	p.refuse("CREATE TABLE with ", "UUID")
+	p.acceptOnCluster()
+	if p.accept("(") {
+		p.parseTableElements(statement)
+	}
+	for p.parseTableClause(statement) {
+		continue
+	}
+	return statement
+}
+
+func (p *parser) parseTableElements(statement *CreateTable) {
+	for !p.token.is(")") {
+		if next := p.peek(); next.isName() && !p.isTypeName(next) {
+			p.refuse("a table's ", "INDEX", "PROJECTION", "CONSTRAINT")
+		}
+		if p.accept("PRIMARY KEY") {
+			statement.PrimaryKey = p.parseExpression()
+		} else {
+			statement.Columns = append(statement.Columns, p.parseColumnDefinition())
+			p.refuse("a column's ", "PRIMARY KEY")
+		}
+		if !p.accept(",") {
+			break
+		}
+	}
+	p.expect(")")
+}
+
+// isTypeName reports whether a type starts at t. It tells a column named index from an index.
+func (p *parser) isTypeName(t token) bool {
+	_, err := column.ParseType(t.text)
+	return !errcode.Is(err, errcode.UnknownType)
+}
+
+// parseTableClause parses one clause after the columns, and reports whether there was one.
+func (p *parser) parseTableClause(statement *CreateTable) bool {
+	p.refuse("", "SAMPLE BY")
+	p.refuse("CREATE TABLE ", "AS SELECT", "AS WITH", "AS (", "EMPTY AS", "CLONE AS")
+	switch {
+	case statement.As == nil && statement.Columns == nil && p.accept("AS"):
+		source := p.parseTableName()
+		statement.As = &source
+		if p.token.is("(") {
+			p.failUnsupported("CREATE TABLE AS a table function")
+		}
+	case statement.Engine == nil && p.accept("ENGINE"):
+		statement.Engine = p.parseEngine()
+	case statement.PartitionBy == nil && p.accept("PARTITION BY"):
+		statement.PartitionBy = p.parseExpression()
+	case statement.OrderBy == nil && p.accept("ORDER BY"):
+		statement.OrderBy = p.parseExpression()
+		p.refuse("a sort key with ", "DESC")
+	case statement.PrimaryKey == nil && p.accept("PRIMARY KEY"):
+		statement.PrimaryKey = p.parseExpression()
+	case statement.TTL == nil && p.accept("TTL"):
+		statement.TTL = p.parseTTL()
+	case statement.TableSettings == nil && p.accept("SETTINGS"):
+		statement.TableSettings = p.parseSettings()
+	case p.accept("COMMENT"):
+		statement.Comment = p.parseString()
+	default:
+		return false
+	}
+	return true
+}
+
+func (p *parser) parseTTL() Expression {
+	expression := p.parseExpression()
+	p.accept("DELETE")
+	p.refuse("TTL ... ", "TO DISK", "TO VOLUME", "RECOMPRESS", "WHERE", "GROUP BY")
+	if next := p.peek(); p.token.is(",") && !next.isIn(alterKeywords) {
+		p.failUnsupported("a TTL with several rules")
+	}
+	return expression
+}
+
+var alterKeywords = newKeywordSet("ADD DROP COMMENT MODIFY REMOVE")
+
+var columnKeywords = newKeywordSet("DEFAULT MATERIALIZED ALIAS EPHEMERAL")
+
+func (p *parser) parseColumnDefinition() ColumnDefinition {
+	definition := ColumnDefinition{Name: p.parseColumnName()}
+	if !p.token.isIn(columnKeywords) {
+		definition.Type = p.parseColumnType()
+	}
+	for {
+		p.refuse("a column with ", "ALIAS", "EPHEMERAL", "TTL", "STATISTICS", "AUTO_INCREMENT")
+		switch {
+		case definition.Default == nil && (p.token.is("DEFAULT") || p.token.is("MATERIALIZED")):
+			definition.DefaultKind = acceptAny(p, schema.Default, schema.Materialized)
+			definition.Default = p.parseExpression()
+		case p.accept("COMMENT"):
+			definition.Comment = p.parseString()
+		case p.accept("CODEC"):
+			definition.Codec = p.parseParenthesizedText()
+		default:
+			return definition
+		}
+	}
+}
+
+func (p *parser) parseColumnType() *column.Type {
+	start := p.token.start
+	name := p.parseTypeName()
+	if p.accept("NULL") {
+		name = "Nullable(" + name + ")"
+	} else {
+		p.accept("NOT NULL")
+	}
+	t, err := column.ParseType(name)
+	if err != nil {
+		p.failAt(start, errcode.Get(err), "%v", err)
+	}
+	return t
+}
+
+func (p *parser) parseDrop() Statement {
+	defer func() {
+		p.acceptOnCluster()
+		acceptAny(p, "SYNC", "NO DELAY")
+	}()
+	if p.accept("DATABASE") {
+		return &DropDatabase{IfExists: p.accept("IF EXISTS"), Name: p.parseDatabaseName()}
+	}
+	if !p.accept("TABLE") {
+		p.refuseKeywords("DROP ")
+	}
+	statement := &DropTable{IfExists: p.accept("IF EXISTS")}
+	p.refuse("DROP TABLE ", "IF EMPTY")
+	statement.Tables = parseList(p, p.parseTableName)
+	return statement
+}
+
+func (p *parser) parseAlter() *AlterTable {
+	if !p.accept("TABLE") {
+		p.refuseKeywords("ALTER ")
+	}
+	statement := &AlterTable{Table: p.parseTableName(), OnCluster: p.acceptOnCluster()}
+	statement.Commands = parseList(p, func() AlterCommand {
+		if !p.accept("(") {
+			return p.parseAlterCommand()
+		}
+		defer p.expect(")")
+		return p.parseAlterCommand()
+	})
+	return statement
+}
+
+func (p *parser) parseAlterCommand() AlterCommand {
+	command := AlterCommand{Kind: acceptAny(p, AddColumn, DropColumn, CommentColumn, ModifyTTL, RemoveTTL, ModifyComment,
+		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze)}
+	switch command.Kind {
+	case AddColumn:
+		command.Conditional = p.accept("IF NOT EXISTS")
+		command.Column = p.parseColumnDefinition()
+		if command.First = p.accept("FIRST"); !command.First && p.accept("AFTER") {
+			command.After = p.parseColumnName()
+		}
+	case DropColumn, CommentColumn:
+		command.Conditional = p.accept("IF EXISTS")
+		command.Column.Name = p.parseColumnName()
+		if command.Kind == CommentColumn {
+			command.Column.Comment = p.parseString()
+		}
+	case ModifyTTL:
+		command.TTL = p.parseTTL()
+	case RemoveTTL:
+	case ModifyComment:
+		command.Comment = p.parseString()
+	case DropPartition, DetachPartition, AttachPartition:
+		command.Partition = p.parsePartition()
+		p.refuse(string(command.Kind)+" ... ", "FROM")
+	case Freeze, Unfreeze:
+		command.Partition = p.parseOptionalPartition()
+		if command.Kind == Unfreeze || p.token.is("WITH") {
+			p.expect("WITH NAME")
+			command.BackupName = p.parseString()
+		}
+	default:
+		if p.token.is("DELETE") || p.token.is("UPDATE") {
+			p.failUnsupported("a mutation (ALTER TABLE ... " + strings.ToUpper(p.token.text) + ")")
+		}
+		p.refuseKeywords("ALTER TABLE ... ")
+	}
+	return command
+}

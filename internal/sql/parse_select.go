@@ -1,0 +1,295 @@
+package sql
+
+import "lodestone.example/lodestone/internal/errcode"
+
+// parseSelect parses a query with its UNION branches.
+func (p *parser) parseSelect() *Select {
+	defer p.leave(p.enter())
+	return p.parseUnion(p.parseBranch())
+}
+
+// parseUnion parses the branches that follow first.
+func (p *parser) parseUnion(first *Select) *Select {
+	result := first
+	for p.accept("UNION") {
+		mode := acceptAny(p, "ALL", "DISTINCT")
+		if mode == "" {
+			p.failExpected("ALL or DISTINCT after UNION")
+		}
+		branch := p.parseBranch()
+		result.Settings = append(result.Settings, branch.Settings...)
+		branch.Settings = nil
+		if branch.UnionAll != nil {
+			branch = selectAllFrom(branch)
+			p.addLevel()
+		}
+		result.UnionAll = append(result.UnionAll, branch)
+		if mode == "DISTINCT" {
+			inner := result
+			result = selectAllFrom(inner)
+			result.Distinct = true
+			result.With, inner.With = inner.With, nil
+			result.Settings, inner.Settings = inner.Settings, nil
+			p.addLevel()
+		}
+	}
+	p.refuse("", "INTERSECT", "EXCEPT")
+	return result
+}
+
+func selectAllFrom(source *Select) *Select {
+	return &Select{Columns: []Expression{&Asterisk{}}, From: &TableSource{Select: source}}
+}
+
+func (p *parser) parseParenthesizedSelect() *Select {
+	p.expect("(")
+	query := p.parseSelect()
+	p.expect(")")
+	return query
+}
+
+func (p *parser) parseBranch() *Select {
+	if p.token.is("(") {
+		return p.parseParenthesizedSelect()
+	}
+	query := &Select{}
+	if p.accept("WITH") {
+		p.refuse("WITH ", "RECURSIVE")
+		query.With = parseList(p, p.parseWithItem)
+	}
+	p.expect("SELECT")
+	p.parseColumns(query)
+	if p.accept("FROM") {
+		query.From = p.parseTableSource()
+	}
+	for join, ok := p.parseJoin(query.From != nil); ok; join, ok = p.parseJoin(query.From != nil) {
+		query.Joins = append(query.Joins, join)
+		p.addLevel()
+	}
+	p.parseFilters(query)
+	p.parseGrouping(query)
+	p.refuse("", "WINDOW", "QUALIFY")
+	p.parseOrdering(query)
+	p.parseLimits(query)
+	if p.accept("SETTINGS") {
+		query.Settings = p.parseSettings()
+	}
+	return query
+}
+
+func (p *parser) parseWithItem() WithItem {
+	if p.token.isName() {
+		if next := p.peek(); next.is("AS") && p.scanAfter(next).is("(") {
+			name := p.advance().text
+			p.advance()
+			return WithItem{Name: name, Select: p.parseParenthesizedSelect()}
+		}
+	}
+	expression := p.parseExpression()
+	p.expect("AS")
+	return WithItem{Name: p.parseName("an alias"), Expression: expression}
+}
+
+func (p *parser) parseColumns(query *Select) {
+	if p.token.is("TOP") && p.peek().kind == tokenNumber {
+		p.failUnsupported("SELECT TOP")
+	}
+	if p.accept("DISTINCT ON (") {
+		query.LimitBy = &LimitBy{Limit: &Literal{Value: uint64(1)}, Keys: parseList(p, p.parseElement)}
+		p.expect(")")
+	} else {
+		query.Distinct = acceptAny(p, "DISTINCT", "ALL") == "DISTINCT"
+	}
+	for {
+		query.Columns = append(query.Columns, p.parseAliased(true))
+		if !p.accept(",") || p.token.is("FROM") {
+			return
+		}
+	}
+}
+
+func (p *parser) parseTableSource() *TableSource {
+	source := &TableSource{}
+	switch {
+	case p.token.is("("):
+		source.Select = p.parseParenthesizedSelect()
+	case p.token.isName() && p.peek().is("("):
+		source.Function = &Function{Name: p.advance().text}
+		p.advance()
+		p.parseArguments(source.Function)
+	default:
+		source.Table = p.parseTableName()
+	}
+	source.Alias = p.parseAlias(true)
+	p.refuse("", "FINAL", "SAMPLE")
+	return source
+}
+
+// parseJoin parses a JOIN or ARRAY JOIN clause, if one is next. Only ARRAY JOIN is valid without a table.
+func (p *parser) parseJoin(hasTable bool) (Join, bool) {
+	if phrase := acceptAny(p, "ARRAY JOIN", "INNER ARRAY JOIN", "LEFT ARRAY JOIN"); phrase != "" {
+		join := Join{Kind: ArrayJoin, Arrays: parseList(p, func() Expression { return p.parseAliased(true) })}
+		if phrase == "LEFT ARRAY JOIN" {
+			join.Kind = LeftArrayJoin
+		}
+		return join, true
+	}
+	if !hasTable {
+		return Join{}, false
+	}
+	if p.accept(",") {
+		return Join{Kind: CrossJoin, Source: p.parseTableSource()}, true
+	}
+	start := p.token.start
+	join := p.parseJoinKeywords()
+	if p.token.start == start && !p.token.is("JOIN") {
+		return Join{}, false
+	}
+	p.expect("JOIN")
+	join.Source = p.parseTableSource()
+	switch {
+	case join.Kind == CrossJoin:
+	case p.accept("ON"):
+		join.On = p.parseExpression()
+	case p.isAt("USING ("):
+		p.advance()
+		join.Using = p.parseColumnNames()
+	case p.accept("USING"):
+		join.Using = parseList(p, p.parseColumnName)
+	default:
+		p.failExpected("ON or USING")
+	}
+	return join, true
+}
+
+// parseJoinKeywords parses the words before JOIN. The strictness can precede or follow the kind.
+func (p *parser) parseJoinKeywords() Join {
+	parseStrictness := func() JoinStrictness {
+		p.refuse("", "ASOF JOIN", "ASOF", "PASTE JOIN", "NATURAL")
+		p.accept("ALL")
+		return acceptAny(p, JoinAny, JoinSemi, JoinAnti)
+	}
+	p.accept("GLOBAL")
+	join := Join{Strictness: parseStrictness()}
+	join.Kind = acceptAny(p, InnerJoin, LeftJoin, RightJoin, FullJoin, CrossJoin)
+	p.accept("OUTER")
+	if join.Strictness == JoinAll {
+		join.Strictness = parseStrictness()
+	}
+	isSemiOrAnti := join.Strictness == JoinSemi || join.Strictness == JoinAnti
+	switch {
+	case join.Kind == "" && isSemiOrAnti:
+		join.Kind = LeftJoin
+	case join.Kind == "":
+		join.Kind = InnerJoin
+	case isSemiOrAnti && join.Kind != LeftJoin && join.Kind != RightJoin, join.Kind == CrossJoin && join.Strictness != JoinAll:
+		p.fail(errcode.SyntaxError, "Syntax error: a %s JOIN cannot be %s", join.Kind, join.Strictness)
+	}
+	return join
+}
+
+func (p *parser) parseFilters(query *Select) {
+	if p.accept("PREWHERE") {
+		query.Where = p.parseElement()
+	}
+	if p.accept("WHERE") {
+		query.Where = And(query.Where, p.parseElement())
+	}
+}
+
+// And returns the conjunction of left and right. Either can be nil.
+func And(left, right Expression) Expression {
+	switch {
+	case left == nil:
+		return right
+	case right == nil:
+		return left
+	}
+	return NewCall("and", left, right)
+}
+
+func (p *parser) parseGrouping(query *Select) {
+	if p.accept("GROUP BY") {
+		p.refuse("GROUP BY ", "GROUPING SETS")
+		if p.isAt("ROLLUP (") || p.isAt("CUBE (") {
+			p.refuse("GROUP BY ", "ROLLUP", "CUBE")
+		}
+		if query.GroupByAll = p.accept("ALL"); !query.GroupByAll {
+			query.GroupBy = parseList(p, p.parseElement)
+		}
+		// GROUP BY (a, b) means GROUP BY a, b.
+		if len(query.GroupBy) == 1 && len(GetTupleElements(query.GroupBy[0])) > 1 {
+			query.GroupBy = GetTupleElements(query.GroupBy[0])
+		}
+	}
+	p.refuse("", "WITH ROLLUP", "WITH CUBE")
+	query.WithTotals = p.accept("WITH TOTALS")
+	if p.accept("HAVING") {
+		query.Having = p.parseElement()
+	}
+}
+
+func (p *parser) parseOrdering(query *Select) {
+	if !p.accept("ORDER BY") {
+		return
+	}
+	if query.OrderByAll = p.accept("ALL"); query.OrderByAll {
+		query.OrderBy = []OrderItem{p.parseOrderDirection(nil)}
+		return
+	}
+	query.OrderBy = parseList(p, func() OrderItem {
+		item := p.parseOrderDirection(p.parseElement())
+		if p.accept("WITH FILL") {
+			item.Fill = &Fill{From: p.parseClause("FROM"), To: p.parseClause("TO"), Step: p.parseClause("STEP")}
+			p.refuse("WITH FILL ", "STALENESS", "INTERPOLATE")
+		}
+		return item
+	})
+}
+
+func (p *parser) parseOrderDirection(expression Expression) OrderItem {
+	direction := acceptAny(p, "ASC", "ASCENDING", "DESC", "DESCENDING")
+	item := OrderItem{Expression: expression, Descending: direction == "DESC" || direction == "DESCENDING"}
+	item.NullsFirst = acceptAny(p, "NULLS FIRST", "NULLS LAST") == "NULLS FIRST"
+	p.refuse("", "COLLATE")
+	return item
+}
+
+// parseClause returns the expression after phrase, or nil if phrase is not next.
+func (p *parser) parseClause(phrase string) Expression {
+	if !p.accept(phrase) {
+		return nil
+	}
+	return p.parseExpression()
+}
+
+func (p *parser) parseLimits(query *Select) {
+	query.Limit, query.Offset = p.parseLimit()
+	if query.Limit != nil && p.token.is("BY") {
+		if query.LimitBy != nil {
+			p.failUnsupported("DISTINCT ON together with LIMIT BY")
+		}
+		p.advance()
+		p.refuse("LIMIT BY ", "ALL")
+		query.LimitBy = &LimitBy{Limit: query.Limit, Offset: query.Offset, Keys: parseList(p, p.parseElement)}
+		query.Limit, query.Offset = p.parseLimit()
+	}
+	if query.Limit == nil && acceptAny(p, "FETCH FIRST", "FETCH NEXT") != "" {
+		query.Limit = p.parseExpression()
+		acceptAny(p, "ROWS", "ROW")
+		p.refuse("FETCH ", "WITH TIES")
+		p.expect("ONLY")
+	}
+	p.refuse("LIMIT ", "WITH TIES")
+}
+
+// parseLimit parses [LIMIT [offset,] limit] [OFFSET offset].
+func (p *parser) parseLimit() (limit, offset Expression) {
+	if limit = p.parseClause("LIMIT"); limit != nil && p.accept(",") {
+		return p.parseExpression(), limit
+	}
+	if offset = p.parseClause("OFFSET"); offset != nil {
+		acceptAny(p, "ROWS", "ROW")
+	}
+	return limit, offset
+}

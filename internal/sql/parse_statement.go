@@ -1,0 +1,256 @@
+package sql
+
+import (
+	"strings"
+
+	"lodestone.example/lodestone/internal/errcode"
+)
+
+// unsupportedStatements are the first words of ClickHouse's other statements.
+var unsupportedStatements = newKeywordSet(`ATTACH BACKUP BEGIN COMMIT DETACH EXCHANGE EXPLAIN GRANT MOVE RENAME REPLACE
+	RESTORE REVOKE ROLLBACK UNDROP WATCH`)
+
+func (p *parser) parseStatement() Statement {
+	if p.accept("INSERT") {
+		return p.parseInsert()
+	}
+	statement := p.parseStatementBody()
+	p.parseOptions(statement.GetOptions())
+	return statement
+}
+
+func (p *parser) parseStatementBody() Statement {
+	switch {
+	case p.isAtSelect() || p.token.is("("):
+		return p.parseSelect()
+	case p.accept("CREATE"):
+		return p.parseCreate()
+	case p.accept("DROP"):
+		return p.parseDrop()
+	case p.accept("ALTER"):
+		return p.parseAlter()
+	case p.accept("TRUNCATE"):
+		return p.parseTruncate()
+	case p.accept("OPTIMIZE"):
+		return p.parseOptimize()
+	case p.accept("CHECK"):
+		p.refuse("CHECK ", "ALL TABLES")
+		p.expect("TABLE")
+		return &CheckTable{Table: p.parseTableName(), Partition: p.parseOptionalPartition()}
+	case p.accept("SYSTEM"):
+		return p.parseSystem()
+	case p.accept("SHOW"):
+		return p.parseShow()
+	case p.accept("DESCRIBE") || p.accept("DESC"):
+		return p.parseDescribe()
+	case p.accept("EXISTS"):
+		return &Exists{Table: p.parseObjectName()}
+	case p.accept("USE"):
+		return &Use{Database: p.parseDatabaseName()}
+	case p.accept("SET"):
+		return &Set{Options{Settings: p.parseSettings()}}
+	case p.accept("KILL"):
+		return p.parseKill()
+	case p.token.is("DELETE") || p.token.is("UPDATE"):
+		p.failUnsupported("a mutation (" + strings.ToUpper(p.token.text) + ")")
+	case p.token.isIn(unsupportedStatements):
+		p.failUnsupported(strings.ToUpper(p.token.text))
+	case p.token.kind == tokenEnd:
+		p.fail(errcode.SyntaxError, "Empty query")
+	}
+	p.failExpected("a statement, such as SELECT or INSERT")
+	return &Set{}
+}
+
+// acceptKeywordBeforeName consumes keyword unless it is itself the name, as in TRUNCATE table.
+func (p *parser) acceptKeywordBeforeName(keyword string) bool {
+	next := p.peek()
+	return (next.isName() || next.is("{")) && p.accept(keyword)
+}
+
+// parseObjectName parses DATABASE name, or [TABLE] name.
+func (p *parser) parseObjectName() TableName {
+	if p.acceptKeywordBeforeName("DATABASE") {
+		return TableName{Database: p.parseDatabaseName()}
+	}
+	p.acceptKeywordBeforeName("TABLE")
+	return p.parseTableName()
+}
+
+// acceptOnCluster consumes ON CLUSTER name. There is one cluster, so any name refers to it.
+func (p *parser) acceptOnCluster() bool {
+	if !p.accept("ON CLUSTER") {
+		return false
+	}
+	if p.token.kind == tokenString {
+		p.advance()
+	} else {
+		p.parseName("a cluster name")
+	}
+	return true
+}
+
+func (p *parser) parseInsert() *Insert {
+	p.expect("INTO")
+	p.acceptKeywordBeforeName("TABLE")
+	if p.token.is("FUNCTION") && p.scanAfter(p.peek()).is("(") {
+		p.failUnsupported("INSERT INTO FUNCTION")
+	}
+	insert := &Insert{Table: p.parseTableName(), DataOffset: len(p.text)}
+	if !p.accept("( * )") && p.token.is("(") && !p.isAt("( SELECT") {
+		insert.Columns = p.parseColumnNames()
+	}
+	p.refuse("INSERT ", "FROM INFILE")
+	if p.accept("SETTINGS") {
+		insert.Settings = p.parseSettings()
+	}
+	switch {
+	case p.token.is("VALUES"):
+		insert.Format, insert.DataOffset = "Values", findData(p.text, p.token.end)
+	case p.accept("FORMAT"):
+		if !p.token.isName() {
+			p.failExpected("a format name")
+		}
+		insert.Format, insert.DataOffset = p.token.text, findData(p.text, p.token.end)
+	case p.isAtSelect() || p.token.is("("):
+		insert.Select = p.parseSelect()
+		insert.Settings = append(insert.Settings, insert.Select.Settings...)
+		var trailing Options
+		p.parseOptions(&trailing)
+		insert.Settings = append(insert.Settings, trailing.Settings...)
+	default:
+		if p.accept(";"); p.token.kind != tokenEnd {
+			p.failExpected("VALUES, FORMAT or SELECT")
+		}
+	}
+	return insert
+}
+
+// findData returns the offset of the data that follows the statement text[:end]. Like ClickHouse, it skips blanks
+// and then one line break, because the data can itself start with white space.
+func findData(text string, end int) int {
+	offset := skipWhile(text, end, func(c byte) bool { return c == ' ' || c == '\t' || c == '\f' })
+	rest := strings.TrimPrefix(strings.TrimPrefix(text[offset:], "\r"), "\n")
+	if offset == end && strings.HasPrefix(rest, ";") && len(rest) == len(text)-end && strings.TrimSpace(rest) == ";" {
+		return len(text)
+	}
+	return len(text) - len(rest)
+}
+
+func (p *parser) parseTruncate() *Truncate {
+	p.refuse("TRUNCATE ", "DATABASE", "ALL TABLES")
+	p.acceptKeywordBeforeName("TABLE")
+	statement := &Truncate{IfExists: p.accept("IF EXISTS"), Table: p.parseTableName()}
+	p.acceptOnCluster()
+	p.accept("SYNC")
+	return statement
+}
+
+func (p *parser) parseOptimize() *Optimize {
+	p.expect("TABLE")
+	statement := &Optimize{Table: p.parseTableName()}
+	p.acceptOnCluster()
+	statement.Partition = p.parseOptionalPartition()
+	statement.Final = p.accept("FINAL")
+	p.refuse("OPTIMIZE ", "DEDUPLICATE", "CLEANUP")
+	return statement
+}
+
+func (p *parser) parseOptionalPartition() Partition {
+	if p.token.is("PART") {
+		p.failUnsupported("an operation on one PART")
+	}
+	if !p.accept("PARTITION") {
+		return Partition{}
+	}
+	return p.parsePartition()
+}
+
+// parsePartition parses what follows the keyword PARTITION.
+func (p *parser) parsePartition() Partition {
+	switch {
+	case p.accept("ALL"):
+		return Partition{}
+	case p.accept("ID"):
+		if p.token.kind == tokenString && p.token.text == "" {
+			p.fail(errcode.BadArguments, "the partition ID is empty")
+		}
+		return Partition{ID: p.parseString()}
+	}
+	return Partition{Value: p.parseExpression()}
+}
+
+func (p *parser) parseSystem() *System {
+	statement := &System{Kind: acceptAny(p, RestoreReplica, RestartReplica, SyncReplica, DropReplica, StopMerges, StartMerges)}
+	allowsAllTables := statement.Kind == StopMerges || statement.Kind == StartMerges
+	if statement.Kind == "" {
+		if !p.accept("RESTART REPLICAS") {
+			p.refuseKeywords("SYSTEM ")
+		}
+		statement.Kind, allowsAllTables = RestartReplica, true
+	}
+	statement.OnCluster = p.acceptOnCluster()
+	switch {
+	case statement.Kind == DropReplica:
+		statement.Replica = p.parseString()
+		p.refuse("SYSTEM DROP REPLICA ", "FROM ZKPATH", "FROM SHARD")
+		if p.accept("FROM") {
+			statement.Table = p.parseObjectName()
+		}
+	case !allowsAllTables || p.token.is("{") || p.token.isName() && !p.token.is("SETTINGS") && !p.token.is("FORMAT"):
+		statement.Table = p.parseTableName()
+		if allowsAllTables {
+			statement.Partition = p.parseOptionalPartition()
+		}
+	}
+	statement.OnCluster = p.acceptOnCluster() || statement.OnCluster
+	if statement.Kind == SyncReplica {
+		acceptAny(p, "STRICT", "LIGHTWEIGHT", "PULL")
+	}
+	return statement
+}
+
+func (p *parser) parseShow() Statement {
+	if p.accept("CREATE") {
+		return &ShowCreate{Table: p.parseObjectName()}
+	}
+	p.accept("FULL")
+	statement := &Show{Kind: acceptAny(p, ShowDatabases, ShowTables, ShowProcessList, ShowSettings, ShowFunctions, ShowClusters)}
+	if statement.Kind == "" {
+		p.refuseKeywords("SHOW ")
+	}
+	if statement.Kind == ShowTables && acceptAny(p, "FROM", "IN") != "" {
+		statement.Database = p.parseDatabaseName()
+	}
+	for _, operator := range binaryOperators {
+		if strings.HasSuffix(operator.phrase, "LIKE") && statement.Where == nil && p.accept(operator.phrase) {
+			statement.Where = NewCall(operator.function, NewIdentifier("name"), &Literal{Value: p.parseString()})
+		}
+	}
+	statement.Where = And(statement.Where, p.parseClause("WHERE"))
+	statement.Limit = p.parseClause("LIMIT")
+	return statement
+}
+
+func (p *parser) parseDescribe() *Describe {
+	if p.isAt("TABLE (") {
+		p.advance()
+	}
+	p.acceptKeywordBeforeName("TABLE")
+	if p.isAtSelect() {
+		return &Describe{Source: &TableSource{Select: p.parseSelect()}}
+	}
+	return &Describe{Source: p.parseTableSource()}
+}
+
+func (p *parser) parseKill() *KillQuery {
+	if !p.accept("QUERY") {
+		p.refuseKeywords("KILL ")
+	}
+	statement := &KillQuery{OnCluster: p.acceptOnCluster()}
+	p.expect("WHERE")
+	statement.Where = p.parseExpression()
+	mode := acceptAny(p, "SYNC", "ASYNC", "TEST")
+	statement.Sync, statement.Test = mode == "SYNC", mode == "TEST"
+	return statement
+}
