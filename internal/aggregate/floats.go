@@ -1,0 +1,76 @@
+package aggregate
+
+import (
+	"math"
+
+	"lodestone.example/lodestone/internal/column"
+)
+
+// appendFloats appends the numbers of vector, divided by 10^scale, to buffer.
+func appendFloats(buffer []float64, vector column.Vector, scale int) []float64 {
+	start := len(buffer)
+	switch v := vector.(type) {
+	case *column.Fixed[uint8]:
+		buffer = appendConverted(buffer, v.Values)
+	case *column.Fixed[uint16]:
+		buffer = appendConverted(buffer, v.Values)
+	case *column.Fixed[uint32]:
+		buffer = appendConverted(buffer, v.Values)
+	case *column.Fixed[uint64]:
+		buffer = appendConverted(buffer, v.Values)
+	case *column.Fixed[int8]:
+		buffer = appendConverted(buffer, v.Values)
+	case *column.Fixed[int16]:
+		buffer = appendConverted(buffer, v.Values)
+	case *column.Fixed[int32]:
+		buffer = appendConverted(buffer, v.Values)
+	case *column.Fixed[int64]:
+		buffer = appendConverted(buffer, v.Values)
+	case *column.Fixed[float32]:
+		buffer = appendConverted(buffer, v.Values)
+	case *column.Fixed[float64]:
+		buffer = append(buffer, v.Values...)
+	case *column.Fixed[column.Int128]:
+		for _, value := range v.Values {
+			buffer = append(buffer, value.Float64())
+		}
+	}
+	if scale > 0 {
+		divisor := math.Pow10(scale)
+		for index := start; index < len(buffer); index++ {
+			buffer[index] /= divisor
+		}
+	}
+	return buffer
+}
+
+func appendConverted[From, To column.Number](buffer []To, values []From) []To {
+	for _, value := range values {
+		buffer = append(buffer, To(value))
+	}
+	return buffer
+}
+
+// convertFloats returns values in the representation of t. An integer is truncated, and NaN becomes 0.
+func convertFloats(values []float64, t *column.Type) column.Vector {
+	return floatConverters.get(t)(values)
+}
+
+var floatConverters = numberConstructors[func([]float64) column.Vector]{
+	truncateFloats[uint8], truncateFloats[uint16], truncateFloats[uint32], truncateFloats[uint64],
+	truncateFloats[int8], truncateFloats[int16], truncateFloats[int32], truncateFloats[int64],
+	func(values []float64) column.Vector {
+		return column.NewFixed(appendConverted[float64, float32](nil, values)...)
+	},
+	func(values []float64) column.Vector { return column.NewFixed(values...) },
+}
+
+func truncateFloats[T column.Integer](values []float64) column.Vector {
+	integers := make([]T, len(values))
+	for row, value := range values {
+		if !math.IsNaN(value) {
+			integers[row] = T(value)
+		}
+	}
+	return column.NewFixed(integers...)
+}

@@ -1,0 +1,66 @@
+package hashtable
+
+import "math/bits"
+
+const (
+	initialSlotCount = 256
+	// A table with fewer than sparseSlotCount slots fits the cache, where a collision costs more than
+	// memory does, so it is at most a quarter full. A larger one is at most half full.
+	sparseSlotCount = 1 << 16
+	// probeBatchRows is the number of rows whose slots are loaded before the first of them is probed.
+	probeBatchRows = 128
+	tagMask        = 0xffffffff_00000000
+)
+
+// slotArray is an open-addressing index with linear probing. A slot is 0 if it is empty. Otherwise it
+// holds the high 32 bits of a hash (the tag) above the ID plus 1. The high bits of the hash select the
+// first slot to probe, so growth reads no keys and writes almost sequentially.
+type slotArray struct {
+	slots []uint64
+	shift uint
+	count int
+	// prefetched keeps the compiler from removing the loads of prefetch.
+	prefetched uint64
+}
+
+// reserve makes room for extraCount more keys.
+func (s *slotArray) reserve(extraCount int) {
+	slotCount := max(len(s.slots), initialSlotCount)
+	for required := s.count + extraCount; 2*required > slotCount || 4*required > slotCount && slotCount < sparseSlotCount; {
+		slotCount *= 2
+	}
+	if slotCount == len(s.slots) {
+		return
+	}
+	slots, shift := make([]uint64, slotCount), uint(64-bits.TrailingZeros(uint(slotCount)))
+	mask := uint64(slotCount - 1)
+	for _, slot := range s.slots {
+		if slot == 0 {
+			continue
+		}
+		position := slot >> shift
+		for slots[position] != 0 {
+			position = (position + 1) & mask
+		}
+		slots[position] = slot
+	}
+	s.slots, s.shift = slots, shift
+}
+
+// prefetch loads the first slot of each hash. The loads are independent, so their cache misses overlap,
+// which they cannot do between the unpredictable branches of probing.
+func (s *slotArray) prefetch(hashes []uint64) {
+	if len(s.slots) <= sparseSlotCount {
+		return
+	}
+	slots, shift, sum := s.slots, s.shift&63, uint64(0)
+	for _, hash := range hashes {
+		sum += slots[hash>>shift]
+	}
+	s.prefetched = sum
+}
+
+func (s *slotArray) reset() {
+	clear(s.slots)
+	s.count = 0
+}
