@@ -215,6 +215,10 @@ func (s *Server) runHandler(ctx context.Context, methodName string, timeout time
 		ctx, cancel = context.WithCancel(ctx)
 	}
 	defer cancel()
+	if timeout > 0 {
+		// A frozen caller does not close the connection, and the handler may be blocked on it.
+		defer context.AfterFunc(ctx, func() { _ = stream.connection.transport.Close() })()
+	}
 	defer func() {
 		if value := recover(); value != nil {
 			s.config.Logger.Error("peer handler panicked", "method", methodName, "panic", value, "stack", string(debug.Stack()))

@@ -1,0 +1,82 @@
+version: "2"
+
+run:
+  timeout: 10m
+
+linters:
+  default: standard # errcheck, govet, ineffassign, staticcheck, unused
+  enable:
+    - bodyclose
+    - copyloopvar
+    - depguard
+    - durationcheck
+    - errorlint
+    - gocheckcompilerdirectives
+    - godox
+    - intrange
+    - misspell
+    - nolintlint
+    - reassign
+    - unconvert
+    - usestdlibvars
+    - wastedassign
+  settings:
+    errcheck:
+      exclude-functions:
+        - (io.Closer).Close
+    depguard:
+      # Imports point down the list in docs/architecture.md. Each rule denies the layers above its own.
+      rules:
+        storage:
+          files: ["**/internal/{column,codec,part,merge,mergeplan,sortkey,manifest,replication}/**", "!$test"]
+          deny:
+            - { pkg: lodestone.example/lodestone/internal/journal, desc: is a higher layer }
+            - { pkg: lodestone.example/lodestone/internal/registry, desc: is a higher layer }
+            - { pkg: lodestone.example/lodestone/internal/peer, desc: is a higher layer }
+            - { pkg: lodestone.example/lodestone/internal/replica$, desc: is a higher layer }
+            - { pkg: lodestone.example/lodestone/internal/shard, desc: is a higher layer }
+            - { pkg: lodestone.example/lodestone/internal/sql, desc: is a higher layer }
+        below-catalog:
+          files: ["**/internal/{column,codec,part,merge,mergeplan,sortkey,manifest,replication,journal,registry,replica,shard,peer}/**", "!$test"]
+          deny:
+            - { pkg: lodestone.example/lodestone/internal/layout, desc: is a higher layer }
+            - { pkg: lodestone.example/lodestone/internal/catalog, desc: is a higher layer }
+            - { pkg: lodestone.example/lodestone/internal/ingest, desc: is a higher layer }
+            - { pkg: lodestone.example/lodestone/internal/query, desc: is a higher layer }
+        below-engine:
+          files: ["**/internal/**", "!**/internal/{engine,server,node,cli}/**", "!$test"]
+          deny:
+            - { pkg: lodestone.example/lodestone/internal/engine, desc: is a higher layer }
+            - { pkg: lodestone.example/lodestone/internal/server, desc: is a higher layer }
+            - { pkg: lodestone.example/lodestone/internal/node, desc: is a higher layer }
+            - { pkg: lodestone.example/lodestone/internal/cli$, desc: is a higher layer }
+        below-launcher:
+          files: ["**/internal/**", "!**/internal/{cli,drill,clustertest,localcluster}/**", "!$test"]
+          deny:
+            - { pkg: lodestone.example/lodestone/internal/localcluster, desc: is a higher layer }
+            - { pkg: lodestone.example/lodestone/internal/drill, desc: is a higher layer }
+        pure:
+          files: ["**/internal/{manifest,replication,mergeplan}/*.go", "!$test"]
+          deny:
+            - { pkg: os$, desc: a pure package performs no I/O }
+            - { pkg: net, desc: a pure package performs no I/O }
+            - { pkg: go.etcd.io, desc: a pure package performs no I/O }
+            - { pkg: github.com/cockroachdb/pebble, desc: a pure package performs no I/O }
+  exclusions:
+    presets:
+      - std-error-handling
+    rules:
+      - path: _test\.go
+        linters: [bodyclose]
+
+formatters:
+  enable:
+    - gofmt
+    - goimports
+  settings:
+    goimports:
+      local-prefixes: [lodestone.example/lodestone]
+
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0

@@ -1,0 +1,10 @@
+// Command lodestone is the server, the coordinator and the operator's tools of a Lodestone cluster.
+package main
+
+import (
+	"os"
+
+	"lodestone.example/lodestone/internal/cli"
+)
+
+func main() { os.Exit(cli.Run(os.Args[1:])) }

@@ -1,0 +1,71 @@
+// Package cli defines the commands of the lodestone executable. Each file registers its own commands.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit codes. docs/operations.md lists them for each command.
+const (
+	exitFailure  = 1 // The command could not run.
+	exitDegraded = 2 // It ran, and the cluster works with less redundancy than it should have.
+	exitCritical = 3 // It ran, and found writes refused or data missing or corrupt.
+)
+
+// exitError ends a command with a specific exit code. The command has already printed its report.
+type exitError int
+
+func (e exitError) Error() string { return fmt.Sprintf("exit code %d", int(e)) }
+
+var commandConstructors []func() *cobra.Command
+
+// registerCommand adds a top-level command. Files call it from init.
+func registerCommand(newCommand func() *cobra.Command) {
+	commandConstructors = append(commandConstructors, newCommand)
+}
+
+// Run executes the command line and returns the exit code. The first SIGINT or SIGTERM cancels the
+// command's context, and a second one ends the process.
+func Run(arguments []string) int {
+	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stopSignals()
+	context.AfterFunc(ctx, stopSignals)
+	root := &cobra.Command{
+		Use:           "lodestone",
+		Short:         "A replicated column store that survives the loss of its registry",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
+	})
+	for _, newCommand := range commandConstructors {
+		root.AddCommand(newCommand())
+	}
+	root.SetArgs(arguments)
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	if code, ok := errors.AsType[exitError](err); ok {
+		return int(code)
+	}
+	fmt.Fprintln(os.Stderr, "lodestone:", err)
+	return exitFailure
+}
+
+// printJSON writes value as the output of a --json flag.
+func printJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lodestone.example/lodestone/internal/auth"
+	"lodestone.example/lodestone/internal/client"
+	"lodestone.example/lodestone/internal/config"
+)
+
+// Environment variables that stand in for flags. There is no flag for the password itself, because
+// every user of a machine can read the arguments of a process.
+const (
+	configVariable   = "LODESTONE_CONFIG"
+	addressVariable  = "LODESTONE_ADDRESS"
+	userVariable     = "LODESTONE_USER"
+	passwordVariable = "LODESTONE_PASSWORD"
+)
+
+const pingTimeout = 2 * time.Second
+
+// connectionFlags select a node and credentials for the commands that are clients of a cluster.
+type connectionFlags struct {
+	configPath, address, user, passwordFile, caFile string
+}
+
+func (f *connectionFlags) registerFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.configPath, "config", os.Getenv(configVariable), "cluster file; the first node that answers is used ($"+configVariable+")")
+	flags.StringVar(&f.address, "address", os.Getenv(addressVariable), "HTTP host:port or URL of a node, or its name in the cluster file; default 127.0.0.1:8123 ($"+addressVariable+")")
+	flags.StringVar(&f.user, "user", os.Getenv(userVariable), "user name ($"+userVariable+")")
+	flags.StringVar(&f.passwordFile, "password-file", "", "file that contains the password; default $"+passwordVariable)
+	flags.StringVar(&f.caFile, "ca-file", "", "use TLS and trust the certificate authorities in this PEM file")
+}
+
+// loadOptions returns the credentials and TLS settings, and the addresses that the flags select: that
+// of --address, else every node of the cluster file, else the default.
+func (f *connectionFlags) loadOptions() (options client.Options, addresses []string, err error) {
+	options = client.Options{User: f.user, Password: os.Getenv(passwordVariable)}
+	addresses = []string{cmp.Or(f.address, config.JoinAddress(config.LoopbackHost, config.DefaultHTTPPort))}
+	if f.passwordFile != "" {
+		password, err := os.ReadFile(f.passwordFile)
+		if err != nil {
+			return options, nil, fmt.Errorf("--password-file: %w", err)
+		}
+		options.Password = strings.TrimRight(string(password), "\r\n")
+	}
+	if f.configPath != "" {
+		cluster, err := config.Load(f.configPath)
+		if err != nil {
+			return options, nil, err
+		}
+		if options.TLS, err = cluster.LoadClientTLS(); err != nil {
+			return options, nil, err
+		}
+		if node, err := cluster.FindNode(f.address); err == nil {
+			addresses = []string{config.JoinAddress(node.Host, node.HTTPPort)}
+		} else if f.address == "" {
+			addresses = nil
+			for _, node := range cluster.BuildTopology().ListNodes() {
+				addresses = append(addresses, node.HTTPAddress)
+			}
+		}
+	}
+	if f.caFile != "" {
+		options.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
+		if options.TLS.RootCAs, err = auth.LoadAuthorities(f.caFile); err != nil {
+			return options, nil, fmt.Errorf("--ca-file: %w", err)
+		}
+	}
+	return options, addresses, nil
+}
+
+// selectNode returns the options for the first selected node that answers a ping.
+func (f *connectionFlags) selectNode(ctx context.Context) (client.Options, error) {
+	options, addresses, err := f.loadOptions()
+	if err != nil {
+		return options, err
+	}
+	for _, options.Address = range addresses {
+		candidate := client.New(options)
+		pingCtx, cancel := context.WithTimeout(ctx, pingTimeout)
+		err = candidate.Ping(pingCtx)
+		cancel()
+		candidate.Close()
+		if err == nil || ctx.Err() != nil {
+			return options, err
+		}
+	}
+	return options, fmt.Errorf("no node answers (%d tried; --address or --config selects others): %w", len(addresses), err)
+}

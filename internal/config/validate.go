@@ -1,0 +1,148 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"regexp"
+
+	"lodestone.example/lodestone/internal/auth"
+	"lodestone.example/lodestone/internal/topology"
+)
+
+// MaxCoordinatorCount is the size of the largest ensemble.
+const MaxCoordinatorCount = 5
+
+const (
+	minMemoryMiB = 256
+	// maxProblemCount keeps the report readable when one mistake repeats for a thousand nodes.
+	maxProblemCount = 20
+)
+
+var (
+	// Names become parts of file paths and etcd keys.
+	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
+	hostPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,252}$`)
+)
+
+// validator collects problems, and maps each value that must be unique to the key that has it.
+type validator struct {
+	problems []error
+	usedBy   map[string]string
+	// publicKey is the first key whose value is not a loopback address.
+	publicKey string
+}
+
+// Validate fills in the default hosts and ports, and returns all problems, each with its key.
+func (c *Config) Validate() error {
+	v := &validator{usedBy: map[string]string{}}
+	v.checkName("cluster_name", c.ClusterName)
+	v.checkCondition(c.Restore == RestoreAuto || c.Restore == RestoreManual, "restore", "value %q, expected auto or manual", c.Restore)
+	v.checkCondition(new(slog.Level).UnmarshalText([]byte(c.LogLevel)) == nil, "log_level", "value %q, expected debug, info, warn or error", c.LogLevel)
+	v.checkMinimum("limits.memory_mib", c.Limits.MemoryMiB, minMemoryMiB)
+	v.checkMinimum("limits.fetch_mib_per_second", c.Limits.FetchMiBPerSecond, 0)
+	v.checkMinimum("limits.shutdown_timeout_seconds", c.Limits.ShutdownTimeoutSeconds, 1)
+	if c.ListenHost != "" {
+		v.checkHost("listen_host", &c.ListenHost)
+	}
+	v.checkNodes(c.Nodes)
+	v.checkCoordinators(c)
+	v.checkCredentials(c)
+	return errors.Join(v.problems[:min(len(v.problems), maxProblemCount)]...)
+}
+
+func (v *validator) checkCondition(isValid bool, key, format string, arguments ...any) {
+	if !isValid {
+		v.problems = append(v.problems, fmt.Errorf("%s: %s", key, fmt.Sprintf(format, arguments...)))
+	}
+}
+
+func (v *validator) checkMinimum(key string, value, minimum int) {
+	v.checkCondition(value >= minimum, key, "value %d, expected at least %d", value, minimum)
+}
+
+func (v *validator) checkUnique(key, description string) {
+	previousKey, isUsed := v.usedBy[description]
+	v.checkCondition(!isUsed, key, "%s is already used by %s", description, previousKey)
+	v.usedBy[description] = key
+}
+
+func (v *validator) checkName(key, name string) {
+	v.checkCondition(namePattern.MatchString(name), key, "value %q, expected 1 to 63 letters, digits, hyphens or underscores", name)
+}
+
+func (v *validator) checkHost(key string, host *string) {
+	*host = cmp.Or(*host, LoopbackHost)
+	_, err := netip.ParseAddr(*host)
+	v.checkCondition(err == nil || hostPattern.MatchString(*host), key, "value %q, expected a host name or an IP address, without a port", *host)
+	if !auth.IsLoopback(*host) {
+		v.publicKey = cmp.Or(v.publicKey, fmt.Sprintf("%s = %q", key, *host))
+	}
+}
+
+func (v *validator) checkProcess(key, name string, host *string) {
+	v.checkName(key+".name", name)
+	v.checkUnique(key+".name", "name "+name)
+	v.checkHost(key+".host", host)
+}
+
+func (v *validator) checkPort(key, host string, port *int, defaultPort int) {
+	*port = cmp.Or(*port, defaultPort)
+	v.checkCondition(*port > 0 && *port < 1<<16, key, "value %d, expected 1 to 65535", *port)
+	v.checkUnique(key, "address "+JoinAddress(host, *port))
+}
+
+func (v *validator) checkNodes(nodes []Node) {
+	replicaCounts := map[int]int{}
+	for index := range nodes {
+		node, key := &nodes[index], fmt.Sprintf("nodes[%d]", index)
+		v.checkProcess(key, node.Name, &node.Host)
+		v.checkMinimum(key+".shard", node.Shard, 1)
+		v.checkPort(key+".http_port", node.Host, &node.HTTPPort, DefaultHTTPPort)
+		v.checkPort(key+".native_port", node.Host, &node.NativePort, DefaultNativePort)
+		v.checkPort(key+".peer_port", node.Host, &node.PeerPort, DefaultPeerPort)
+		replicaCounts[node.Shard]++
+	}
+	for shard := 1; shard <= max(len(replicaCounts), 1); shard++ {
+		v.checkCondition(replicaCounts[shard] == topology.ReplicaCount, "nodes.shard",
+			"shard %d has %d nodes, expected %d (shards are numbered from 1 without gaps)", shard, replicaCounts[shard], topology.ReplicaCount)
+	}
+}
+
+func (v *validator) checkCoordinators(c *Config) {
+	count := len(c.Coordinators)
+	if len(c.EtcdEndpoints) > 0 {
+		v.checkCondition(count == 0, "etcd_endpoints", "cannot be combined with coordinators")
+		return
+	}
+	v.checkCondition(count >= 1 && count <= MaxCoordinatorCount, "coordinators", "%d entries, expected 1 to %d, or etcd_endpoints", count, MaxCoordinatorCount)
+	for index := range c.Coordinators {
+		coordinator, key := &c.Coordinators[index], fmt.Sprintf("coordinators[%d]", index)
+		v.checkProcess(key, coordinator.Name, &coordinator.Host)
+		v.checkPort(key+".client_port", coordinator.Host, &coordinator.ClientPort, DefaultCoordinatorClientPort)
+		v.checkPort(key+".peer_port", coordinator.Host, &coordinator.PeerPort, DefaultCoordinatorPeerPort)
+	}
+}
+
+func (v *validator) checkCredentials(c *Config) {
+	for index, account := range c.Users {
+		key := fmt.Sprintf("users[%d]", index)
+		v.checkName(key+".name", account.Name)
+		v.checkUnique(key+".name", "user "+account.Name)
+		v.checkCondition(account.Role >= auth.ReadOnly && account.Role <= auth.Admin, key+".role", "expected read-only, read-write or admin")
+		v.checkCondition(auth.ValidatePasswordHash(account.PasswordHash) == nil, key+".password_hash", "expected a bcrypt hash from `lodestone hash-password`")
+	}
+	if files := c.TLS; files != nil {
+		v.checkCondition(files.CAFile != "", "tls.ca_file", "is required")
+		v.checkCondition(files.CertificateFile != "", "tls.certificate_file", "is required")
+		v.checkCondition(files.KeyFile != "", "tls.key_file", "is required")
+		v.checkCondition((files.PublicCertificateFile == "") == (files.PublicKeyFile == ""), "tls.public_key_file", "must be set together with tls.public_certificate_file")
+	}
+	if v.publicKey != "" {
+		const reason = "is required, because %s is not a loopback address; `lodestone init` generates credentials"
+		v.checkCondition(len(c.Users) > 0, "users", reason, v.publicKey)
+		v.checkCondition(c.TLS != nil, "tls", reason, v.publicKey)
+	}
+}

@@ -1,0 +1,126 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/etcdutl/v3/snapshot"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+
+	"lodestone.example/lodestone/internal/config"
+)
+
+// Connect returns a client of the cluster's etcd. It does not wait for a connection, so it succeeds
+// while etcd is down. Each request needs its own deadline.
+func Connect(cluster *config.Config) (*clientv3.Client, error) {
+	settings, err := buildClientSettings(cluster)
+	if err != nil {
+		return nil, err
+	}
+	return clientv3.New(settings)
+}
+
+func buildClientSettings(cluster *config.Config) (clientv3.Config, error) {
+	tlsConfig, err := cluster.LoadMemberTLS()
+	if err != nil {
+		return clientv3.Config{}, err
+	}
+	endpoints := cluster.EtcdEndpoints
+	if len(endpoints) > 0 && tlsConfig != nil {
+		tlsConfig.ServerName = "" // An existing etcd cluster has certificates for its own host names.
+	}
+	for _, member := range cluster.Coordinators {
+		endpoints = append(endpoints, formatClientURL(cluster, member))
+	}
+	return clientv3.Config{
+		Endpoints: endpoints,
+		TLS:       tlsConfig,
+		Logger:    zap.NewNop(),
+		// Pings remove a frozen member from the rotation. gRPC allows no interval under 10 s.
+		DialKeepAliveTime:    10 * time.Second,
+		DialKeepAliveTimeout: 2 * time.Second,
+		// gRPC's default backoff reaches 120 s, which would delay the restore after an outage by as much.
+		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: 5 * time.Second,
+		})},
+	}, nil
+}
+
+// SaveSnapshot writes an etcd snapshot to path, from the first member that confirms a linearizable read.
+func SaveSnapshot(ctx context.Context, cluster *config.Config, path string) error {
+	settings, err := buildClientSettings(cluster)
+	if err != nil {
+		return err
+	}
+	for _, endpoint := range settings.Endpoints {
+		settings.Endpoints = []string{endpoint}
+		if err = checkEndpoints(ctx, settings); err == nil {
+			_, err = snapshot.NewV3(zap.NewNop()).Save(ctx, settings, path)
+			break
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("save snapshot %s from %s: %w", path, settings.Endpoints[0], err)
+	}
+	return nil
+}
+
+// CheckMember is CheckHealth through one member.
+func CheckMember(ctx context.Context, cluster *config.Config, member config.Coordinator) error {
+	settings, err := buildClientSettings(cluster)
+	if err != nil {
+		return err
+	}
+	settings.Endpoints = []string{formatClientURL(cluster, member)}
+	return checkEndpoints(ctx, settings)
+}
+
+func checkEndpoints(ctx context.Context, settings clientv3.Config) error {
+	client, err := clientv3.New(settings)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return CheckHealth(ctx, client)
+}
+
+func formatClientURL(cluster *config.Config, member config.Coordinator) string {
+	return buildURL(cluster, config.JoinAddress(member.Host, member.ClientPort)).String()
+}
+
+// healthTimeout covers one leader election.
+const healthTimeout = 2 * time.Second
+
+// CheckHealth returns nil if the ensemble answers a linearizable read, which needs a majority.
+func CheckHealth(ctx context.Context, client *clientv3.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	defer cancel()
+	_, err := client.Get(ctx, "health")
+	return err
+}
+
+// RestoreSnapshot creates the data directory of the named member from the snapshot at path, as
+// `etcdutl snapshot restore` does. The directory must be absent or empty. Revisions move backwards.
+func RestoreSnapshot(cluster *config.Config, name, path, dataDirectory string) error {
+	member, err := cluster.FindCoordinator(name)
+	if err != nil {
+		return err
+	}
+	err = snapshot.NewV3(zap.NewNop()).Restore(snapshot.RestoreConfig{
+		SnapshotPath:        path,
+		Name:                name,
+		OutputDataDir:       dataDirectory,
+		PeerURLs:            []string{formatPeerURL(cluster, member)},
+		InitialCluster:      formatInitialCluster(cluster),
+		InitialClusterToken: cluster.ClusterName,
+	})
+	if err != nil {
+		return fmt.Errorf("restore snapshot %s into %s: %w", path, dataDirectory, err)
+	}
+	return nil
+}

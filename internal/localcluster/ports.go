@@ -1,0 +1,105 @@
+package localcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+
+	"lodestone.example/lodestone/internal/config"
+	"lodestone.example/lodestone/internal/topology"
+)
+
+// Free ports come from below the ephemeral range, so no outgoing connection takes the port of a stopped
+// node. A launcher reserves a block by listening on its first port, which excludes other launchers.
+const (
+	firstFreePort  = 12288
+	portBlockSize  = 32
+	portBlockCount = 640
+)
+
+// portAllocator hands out ports that the configuration does not use yet.
+type portAllocator struct {
+	cluster  *Cluster
+	isUsed   map[int]bool
+	nextPort int
+	// isContiguous takes the ports from nextPort on, without reserving blocks.
+	isContiguous bool
+}
+
+// appendHosts adds the nodes and coordinators that the configuration lacks.
+func (c *Cluster) appendHosts(options Options) error {
+	allocator := portAllocator{cluster: c, isUsed: map[int]bool{}, nextPort: options.BasePort, isContiguous: options.BasePort != 0}
+	hasStandardPorts := options.StandardPorts && options.BasePort == 0 && len(c.Config.Nodes) == 0
+	for len(c.Config.Nodes) < options.Shards*topology.ReplicaCount {
+		c.Config.AppendNode(config.LoopbackHost)
+	}
+	for len(c.Config.Coordinators) < options.Coordinators {
+		c.Config.AppendCoordinator(config.LoopbackHost)
+	}
+	if hasStandardPorts && len(c.Config.Nodes) > 0 && len(c.Config.Coordinators) > 0 {
+		c.Config.Nodes[0].HTTPPort, c.Config.Nodes[0].NativePort = config.DefaultHTTPPort, config.DefaultNativePort
+		c.Config.Coordinators[0].ClientPort = config.DefaultCoordinatorClientPort
+	}
+	var ports []*int
+	for index := range c.Config.Nodes {
+		node := &c.Config.Nodes[index]
+		ports = append(ports, &node.HTTPPort, &node.NativePort, &node.PeerPort)
+	}
+	for index := range c.Config.Coordinators {
+		member := &c.Config.Coordinators[index]
+		ports = append(ports, &member.ClientPort, &member.PeerPort)
+	}
+	for _, port := range ports {
+		allocator.isUsed[*port] = true
+	}
+	for _, port := range ports {
+		if *port == 0 {
+			if err := allocator.allocatePort(port); err != nil {
+				return err
+			}
+		} else if !allocator.isContiguous && *port >= firstFreePort && *port%portBlockSize != 0 {
+			allocator.reserveBlock(*port - *port%portBlockSize) // Fails if this launcher already holds it.
+		}
+		// Otherwise the readiness check could succeed against another program on that port.
+		if err := checkPortIsFree(*port); err != nil {
+			return fmt.Errorf("%w; stop the program that uses the port, or choose other ports with --base-port", err)
+		}
+	}
+	return nil
+}
+
+func (a *portAllocator) allocatePort(port *int) error {
+	for attempt := 0; attempt < 100*portBlockCount; attempt++ {
+		if !a.isContiguous && a.nextPort%portBlockSize == 0 {
+			if blockStart := firstFreePort + rand.N(portBlockCount)*portBlockSize; a.reserveBlock(blockStart) {
+				a.nextPort = blockStart + 1
+			}
+			continue
+		}
+		*port = a.nextPort
+		a.nextPort++
+		if !a.isUsed[*port] && (a.isContiguous || checkPortIsFree(*port) == nil) {
+			return nil
+		}
+	}
+	return fmt.Errorf("no free port from %d to %d", firstFreePort, firstFreePort+portBlockCount*portBlockSize-1)
+}
+
+func (a *portAllocator) reserveBlock(blockStart int) bool {
+	if a.isUsed[blockStart] {
+		return false
+	}
+	listener, err := net.Listen("tcp", config.JoinAddress(config.LoopbackHost, blockStart))
+	if err == nil {
+		a.cluster.reservations = append(a.cluster.reservations, listener)
+	}
+	return err == nil
+}
+
+func checkPortIsFree(port int) error {
+	listener, err := net.Listen("tcp", config.JoinAddress(config.LoopbackHost, port))
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}

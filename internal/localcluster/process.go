@@ -1,0 +1,236 @@
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	readyPollInterval = 20 * time.Millisecond
+	readyTimeout      = 3 * time.Minute
+	// terminateTimeout exceeds a node's default shutdown timeout.
+	terminateTimeout = 40 * time.Second
+	logTailLineCount = 15
+)
+
+// Process is one child, across its restarts. Calls that start or stop it must not overlap.
+type Process struct {
+	Name          string
+	DataDirectory string
+	LogPath       string   // Output is appended across restarts.
+	Command       []string // The executable and its arguments. A change applies to the next start.
+	Environment   []string // Additional KEY=value entries. A change applies to the next start.
+
+	cpus       []int // nil for no pinning.
+	checkReady func(context.Context) error
+	onExit     func(*Process, error)
+	current    atomic.Pointer[execution]
+}
+
+// execution is one run of a Process.
+type execution struct {
+	process    *os.Process
+	isStopping atomic.Bool
+	exited     chan struct{}
+	exitError  error // Set before exited is closed.
+}
+
+func (c *Cluster) newProcess(binary, subcommand, name string) *Process {
+	dataDirectory := filepath.Join(c.Directory, name)
+	return &Process{
+		Name:          name,
+		DataDirectory: dataDirectory,
+		LogPath:       filepath.Join(c.Directory, "logs", name+".log"),
+		Command:       []string{binary, subcommand, "--config", c.ConfigPath, "--name", name, "--data-dir", dataDirectory},
+		onExit:        c.options.OnExit,
+	}
+}
+
+// assignCores sets GOMAXPROCS, so that many processes on one machine do not each size their thread pools
+// and worker counts for the whole machine.
+func (c *Cluster) assignCores() error {
+	coreCount := cmp.Or(c.options.NodeCores, max(2, runtime.GOMAXPROCS(0)/len(c.Nodes)))
+	if c.options.PinCores {
+		coreCount = cmp.Or(c.options.NodeCores, 2)
+		cpus, err := listAllowedCPUs()
+		if err != nil {
+			return err
+		}
+		if neededCount := coreCount*len(c.Nodes) + 1; len(cpus) < neededCount {
+			return fmt.Errorf("pinning %d nodes to %d CPUs each needs %d CPUs, but %d are available", len(c.Nodes), coreCount, neededCount, len(cpus))
+		}
+		for _, node := range c.Nodes {
+			node.cpus, cpus = cpus[:coreCount], cpus[coreCount:]
+		}
+		c.SpareCPUs = cpus
+	}
+	for _, node := range c.Nodes {
+		node.Environment = append([]string{fmt.Sprintf("GOMAXPROCS=%d", coreCount)}, c.options.Environment...)
+	}
+	for _, member := range c.Coordinators {
+		member.cpus = c.SpareCPUs
+		member.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", min(4, runtime.GOMAXPROCS(0)))}
+	}
+	return nil
+}
+
+// Start launches the process unless it is running, and waits until it is ready. A coordinator is ready
+// only with a majority, so after stopping most of them use Cluster.StartCoordinators.
+func (p *Process) Start(ctx context.Context) error {
+	if err := p.Launch(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	return p.waitUntil(ctx, p.checkReady)
+}
+
+// Launch starts the process unless it is running, and does not wait.
+func (p *Process) Launch() error {
+	if p.IsRunning() {
+		return nil
+	}
+	logFile, err := os.OpenFile(p.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	command := exec.Command(p.Command[0], p.Command[1:]...)
+	command.Env = append(os.Environ(), p.Environment...)
+	command.Stdout, command.Stderr = logFile, logFile
+	started := make(chan error)
+	go func() {
+		// The child inherits this thread's CPU affinity, and is killed when this thread ends. The thread is
+		// never unlocked, so the runtime discards it afterwards.
+		runtime.LockOSThread()
+		if err := startChild(command, p.cpus); err != nil {
+			started <- fmt.Errorf("start %s: %w", p.Name, err)
+			return
+		}
+		run := &execution{process: command.Process, exited: make(chan struct{})}
+		p.current.Store(run)
+		started <- nil
+		run.exitError = command.Wait()
+		close(run.exited)
+		if p.onExit != nil && !run.isStopping.Load() {
+			p.onExit(p, run.exitError)
+		}
+	}()
+	return <-started
+}
+
+func (p *Process) waitUntil(ctx context.Context, check func(context.Context) error) error {
+	for {
+		err := check(ctx)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-p.current.Load().exited:
+			return fmt.Errorf("%s exited during its start; the end of %s:\n%s", p.Name, p.LogPath, p.ReadLogTail(logTailLineCount))
+		case <-ctx.Done():
+			return fmt.Errorf("%s is not ready: %w", p.Name, errors.Join(ctx.Err(), err))
+		case <-time.After(readyPollInterval):
+		}
+	}
+}
+
+// IsRunning reports whether the process has been started and has not exited. A paused process is running.
+func (p *Process) IsRunning() bool {
+	run := p.current.Load()
+	if run == nil {
+		return false
+	}
+	select {
+	case <-run.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// GetPID returns the process ID, or 0 if the process is not running.
+func (p *Process) GetPID() int {
+	if !p.IsRunning() {
+		return 0
+	}
+	return p.current.Load().process.Pid
+}
+
+// Kill sends SIGKILL and waits for the exit. It does nothing if the process is not running.
+func (p *Process) Kill() {
+	if run := p.signalStop(syscall.SIGKILL); run != nil {
+		<-run.exited
+	}
+}
+
+// Terminate sends SIGTERM and waits for the exit. It returns an error unless the exit status is 0.
+func (p *Process) Terminate() error {
+	run := p.signalStop(syscall.SIGTERM)
+	if run == nil {
+		return nil
+	}
+	_ = p.Resume()
+	select {
+	case <-run.exited:
+		return run.exitError
+	case <-time.After(terminateTimeout):
+		p.Kill()
+		return fmt.Errorf("%s did not exit within %v of SIGTERM", p.Name, terminateTimeout)
+	}
+}
+
+func (p *Process) signalStop(signal syscall.Signal) *execution {
+	if !p.IsRunning() {
+		return nil
+	}
+	run := p.current.Load()
+	run.isStopping.Store(true)
+	_ = run.process.Signal(signal) // It fails only if the process has just exited.
+	return run
+}
+
+// Restart is Kill and then Start.
+func (p *Process) Restart(ctx context.Context) error {
+	p.Kill()
+	return p.Start(ctx)
+}
+
+// Pause freezes the process with SIGSTOP.
+func (p *Process) Pause() error { return p.sendSignal(syscall.SIGSTOP) }
+
+// Resume continues a paused process.
+func (p *Process) Resume() error { return p.sendSignal(syscall.SIGCONT) }
+
+func (p *Process) sendSignal(signal syscall.Signal) error {
+	if !p.IsRunning() {
+		return fmt.Errorf("send signal %d to %s: the process is not running", signal, p.Name)
+	}
+	return p.current.Load().process.Signal(signal)
+}
+
+// Erase kills the process and deletes its data directory.
+func (p *Process) Erase() error {
+	p.Kill()
+	return os.RemoveAll(p.DataDirectory)
+}
+
+// ReadLogTail returns the last lineCount lines of the log.
+func (p *Process) ReadLogTail(lineCount int) string {
+	data, err := os.ReadFile(p.LogPath)
+	if err != nil {
+		return err.Error()
+	}
+	lines := strings.Split(strings.TrimSpace(string(data)), "\n")
+	return strings.Join(lines[max(0, len(lines)-lineCount):], "\n")
+}
