@@ -1,0 +1,102 @@
+package compress
+
+import (
+	"bufio"
+	"io"
+	"strings"
+	"sync"
+
+	"github.com/andybalholm/brotli"
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zlib"
+	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
+
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/format/readerror"
+)
+
+var (
+	gzipReaderPool = sync.Pool{New: func() any { return new(gzip.Reader) }}
+	sourcePool     = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 32<<10) }}
+)
+
+type contentReader struct {
+	encoding string
+	source   *bufio.Reader
+	decoder  io.Reader // Nil after Close.
+	limit    sizeLimit
+}
+
+// NewContentReader decodes a body with the HTTP Content-Encoding gzip, deflate, zstd, lz4, br or identity.
+// Reading a compressed body fails after maxBytes decompressed bytes; zero means no limit. An empty body is
+// empty in every encoding. Close recycles the decoder and does not close source.
+func NewContentReader(encoding string, source io.Reader, maxBytes int64) (io.ReadCloser, error) {
+	encoding = strings.ToLower(strings.TrimSpace(encoding))
+	if encoding == "" || encoding == "identity" {
+		return io.NopCloser(source), nil
+	}
+	r := &contentReader{encoding: encoding, source: sourcePool.Get().(*bufio.Reader), limit: sizeLimit{maxBytes: maxBytes}}
+	r.source.Reset(source)
+	if err := r.openDecoder(); err != nil {
+		return nil, readerror.Wrap(err, "Content-Encoding")
+	}
+	return r, nil
+}
+
+func (r *contentReader) openDecoder() (err error) {
+	if _, err := r.source.Peek(1); err == io.EOF { //nolint:errorlint // io.EOF is never wrapped.
+		r.decoder = strings.NewReader("")
+		return nil
+	} else if err != nil {
+		return err
+	}
+	switch r.encoding {
+	case "gzip", "x-gzip":
+		decoder := gzipReaderPool.Get().(*gzip.Reader)
+		r.decoder, err = decoder, decoder.Reset(r.source)
+	case "zstd":
+		decoder := zstdDecoderPool.Get().(*zstd.Decoder)
+		r.decoder, err = decoder, decoder.Reset(r.source)
+	case "deflate":
+		r.decoder, err = zlib.NewReader(r.source)
+	case "lz4":
+		r.decoder = lz4.NewReader(r.source)
+	case "br":
+		r.decoder = brotli.NewReader(r.source)
+	default:
+		err = errcode.New(errcode.BadArguments, "%.32q is not supported: expected gzip, deflate, zstd, lz4 or br", r.encoding)
+	}
+	return err
+}
+
+func (r *contentReader) Read(destination []byte) (int, error) {
+	if r.decoder == nil {
+		return 0, io.ErrClosedPipe
+	}
+	length, err := r.decoder.Read(destination)
+	if limitErr := r.limit.add(length); limitErr != nil {
+		length, err = 0, limitErr
+	}
+	if err != nil && err != io.EOF { //nolint:errorlint // io.EOF is never wrapped.
+		err = readerror.Wrap(err, "decompress the "+r.encoding+" body")
+	}
+	return length, err
+}
+
+func (r *contentReader) Close() error {
+	switch decoder := r.decoder.(type) {
+	case nil:
+		return nil
+	case *gzip.Reader:
+		gzipReaderPool.Put(decoder)
+	case *zstd.Decoder:
+		if decoder.Reset(nil) == nil {
+			zstdDecoderPool.Put(decoder)
+		}
+	}
+	r.source.Reset(nil)
+	sourcePool.Put(r.source)
+	r.decoder, r.source = nil, nil
+	return nil
+}
