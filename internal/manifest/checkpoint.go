@@ -1,0 +1,166 @@
+package manifest
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// targetChunkBytes ends a chunk. With the largest section it stays far below etcd's request limit.
+	targetChunkBytes = 96 << 10
+	// boundaryDivisor ends a chunk after one in so many names, chosen by hash. Boundaries therefore
+	// stay where they are when other partitions change, and unchanged chunks keep their bytes.
+	boundaryDivisor = 16
+	partsPerSection = 4096
+	epochsPerChunk  = 4096
+)
+
+// chunk is one self-contained piece of a checkpoint.
+type chunk struct {
+	Summary    *Summary           `cbor:"1,keyasint,omitempty"`
+	Epochs     []Position         `cbor:"2,keyasint,omitempty"`
+	Records    map[string][]byte  `cbor:"3,keyasint,omitempty"`
+	Partitions []partitionSection `cbor:"4,keyasint,omitempty"`
+}
+
+// partitionSection holds up to partsPerSection parts. Only a partition's first section has tombstones.
+type partitionSection struct {
+	_               struct{} `cbor:",toarray"`
+	ID              string
+	PackedParts     []byte
+	Tombstones      []Tombstone
+	DetachedThrough uint64
+	MergesStopped   bool
+}
+
+// chunkWriter groups records and partition sections into chunks.
+type chunkWriter struct {
+	chunks    [][]byte
+	current   chunk
+	sizeBytes int
+}
+
+func (w *chunkWriter) finishItem(name string, sizeBytes int) {
+	w.sizeBytes += len(name) + sizeBytes
+	if w.sizeBytes >= targetChunkBytes || xxh3.HashString(name)%boundaryDivisor == 0 {
+		w.flush()
+	}
+}
+
+func (w *chunkWriter) flush() {
+	if w.current.Records != nil || w.current.Partitions != nil {
+		w.chunks = append(w.chunks, EncodeValue(w.current))
+	}
+	w.current, w.sizeBytes = chunk{}, 0
+}
+
+// Encode returns the manifest as chunks. Equal manifests give equal chunks.
+func (m *Manifest) Encode() [][]byte {
+	writer := chunkWriter{chunks: [][]byte{EncodeValue(chunk{Summary: &m.Summary})}}
+	for epochs := range slices.Chunk(m.Epochs, epochsPerChunk) {
+		writer.chunks = append(writer.chunks, EncodeValue(chunk{Epochs: epochs}))
+	}
+	for _, key := range slices.Sorted(maps.Keys(m.Records)) {
+		if writer.current.Records == nil {
+			writer.current.Records = map[string][]byte{}
+		}
+		writer.current.Records[key] = m.Records[key]
+		writer.finishItem(key, len(m.Records[key]))
+	}
+	writer.flush()
+	for _, partition := range m.ListPartitions() {
+		for start := 0; start == 0 || start < len(partition.Parts); start += partsPerSection {
+			section := partitionSection{
+				ID: partition.ID, DetachedThrough: partition.DetachedThrough, MergesStopped: partition.MergesStopped,
+				PackedParts: packParts(partition.Parts[start:min(start+partsPerSection, len(partition.Parts))]),
+			}
+			if start == 0 {
+				section.Tombstones = partition.Tombstones
+			}
+			writer.current.Partitions = append(writer.current.Partitions, section)
+			writer.finishItem(partition.ID, len(section.PackedParts)+16*len(section.Tombstones))
+		}
+	}
+	writer.flush()
+	return writer.chunks
+}
+
+// Decode is the inverse of Encode.
+func Decode(chunks [][]byte) (*Manifest, error) {
+	m := New()
+	for index, data := range chunks {
+		var decoded chunk
+		if err := DecodeValue(data, &decoded); err != nil {
+			return nil, fmt.Errorf("decode manifest chunk %d: %w", index, err)
+		}
+		if (decoded.Summary != nil) != (index == 0) {
+			return nil, fmt.Errorf("%w: manifest chunk %d is out of order", ErrCorrupt, index)
+		}
+		if index == 0 {
+			m.Summary = *decoded.Summary
+		}
+		m.Epochs = append(m.Epochs, decoded.Epochs...)
+		maps.Copy(m.Records, decoded.Records)
+		for _, section := range decoded.Partitions {
+			partition := m.EnsurePartition(section.ID)
+			partition.DetachedThrough, partition.MergesStopped = section.DetachedThrough, section.MergesStopped
+			partition.Tombstones = append(partition.Tombstones, section.Tombstones...)
+			var isValid bool
+			if partition.Parts, isValid = unpackParts(partition.Parts, section.PackedParts); !isValid {
+				return nil, fmt.Errorf("%w: part list of partition %q is truncated", ErrCorrupt, section.ID)
+			}
+		}
+	}
+	return m, nil
+}
+
+// packParts encodes each part as six varints, relative to the previous part, and its digest.
+func packParts(parts []Part) []byte {
+	data := make([]byte, 0, 20*len(parts))
+	var previous Part
+	for _, part := range parts {
+		for _, value := range [...]uint64{part.Min - previous.Max, part.Max - part.Min, uint64(part.Level), part.RowCount, part.SizeBytes} {
+			data = binary.AppendUvarint(data, value)
+		}
+		data = binary.AppendVarint(data, part.UnixTime-previous.UnixTime)
+		data = binary.LittleEndian.AppendUint64(data, part.Digest)
+		previous = part
+	}
+	return data
+}
+
+func unpackParts(parts []Part, data []byte) ([]Part, bool) {
+	var previous Part
+	for len(data) > 0 {
+		var values [5]uint64
+		for index := range values {
+			value, length := binary.Uvarint(data)
+			if length <= 0 {
+				return nil, false
+			}
+			values[index], data = value, data[length:]
+		}
+		timeDelta, length := binary.Varint(data)
+		if length <= 0 || len(data) < length+8 {
+			return nil, false
+		}
+		previous = Part{
+			Min: previous.Max + values[0], Max: previous.Max + values[0] + values[1], Level: uint32(values[2]),
+			RowCount: values[3], SizeBytes: values[4], UnixTime: previous.UnixTime + timeDelta,
+			Digest: binary.LittleEndian.Uint64(data[length:]),
+		}
+		parts, data = append(parts, previous), data[length+8:]
+	}
+	return parts, true
+}
+
+// GetDigest returns a hash of the records, the expected parts and the tombstones. The digests of the
+// parts stand for their inserts. Epochs and positions are left out, so a restore does not change it.
+func (m *Manifest) GetDigest() Hash {
+	content := Manifest{Summary: Summary{Version: m.Version, MergesStopped: m.MergesStopped}, Records: m.Records, Partitions: m.Partitions}
+	return HashBytes(slices.Concat(content.Encode()...))
+}
