@@ -1,0 +1,82 @@
+package cast
+
+import (
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/textvalue"
+)
+
+// The period in which transitions are examined: the years 1800 to 2099.
+const (
+	transitionsStart = -5364662400
+	transitionsEnd   = 4102444800
+)
+
+// GetZone returns the time zone of t, whose name was validated when t was created.
+func GetZone(t *column.Type) *textvalue.Zone {
+	zone, err := textvalue.LoadZone(t.TimeZone)
+	if err != nil {
+		panic("cast: type with an invalid time zone: " + err.Error())
+	}
+	return zone
+}
+
+// GetDayStart returns the first Unix time of a local day, which is 01:00 if the zone skips midnight.
+func GetDayStart(zone *textvalue.Zone, days int64) int64 {
+	midnight := days * SecondsPerDay
+	start := zone.ToUnix(midnight)
+	if offset := zone.GetOffset(start); start+offset < midnight {
+		return midnight - offset
+	}
+	return start
+}
+
+var transitionsByZone sync.Map // *textvalue.Zone to []int64
+
+// listTransitions returns the Unix times at which the offset of zone can change.
+func listTransitions(zone *textvalue.Zone) []int64 {
+	if cached, ok := transitionsByZone.Load(zone); ok {
+		return cached.([]int64)
+	}
+	var transitions []int64
+	for at := time.Unix(transitionsStart, 0).In(zone.Location); at.Unix() < transitionsEnd; {
+		_, end := at.ZoneBounds()
+		if end.IsZero() {
+			break
+		}
+		if !end.After(at) { // ZoneBounds makes no progress on the last day of a leap year.
+			end = at.Add(SecondsPerDay * time.Second)
+		}
+		at, transitions = end, append(transitions, end.Unix())
+	}
+	transitionsByZone.Store(zone, transitions)
+	return transitions
+}
+
+// FindMonotonicDomain returns a range of Unix times in which compute never decreases, given that it can only
+// decrease where the offset of zone changes. For example, the local date in St. John's moved back at 00:01
+// each autumn until 2010. Nil means all times.
+func FindMonotonicDomain(zone *textvalue.Zone, compute func(seconds int64) int64) *Limits {
+	if zone.IsFixed() {
+		return nil
+	}
+	start := int64(transitionsStart)
+	for _, transition := range listTransitions(zone) {
+		if compute(transition) < compute(transition-1) {
+			start = transition
+		}
+	}
+	return NewLimits(start, transitionsEnd)
+}
+
+// GetOffsetSpread returns the difference in seconds between the largest and the smallest offset of zone.
+func GetOffsetSpread(zone *textvalue.Zone) int64 {
+	minimum := zone.GetOffset(transitionsStart)
+	maximum := minimum
+	for _, transition := range listTransitions(zone) {
+		minimum, maximum = min(minimum, zone.GetOffset(transition)), max(maximum, zone.GetOffset(transition))
+	}
+	return maximum - minimum
+}
