@@ -1,0 +1,150 @@
+package codec
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"lodestone.example/lodestone/internal/column"
+)
+
+const (
+	// frameValues is the count of values that share a base and a bit width. A frame is short, so that a column
+	// which follows the sort key has a small range in it, and costs about 0.1 bit of header for each value.
+	frameValues = 256
+	deltaFlag   = 0x80
+	// minimumDeltaGain is the count of bits that deltas must save to pay for the prefix sum of decoding.
+	minimumDeltaGain = 2
+	deltaProbeValues = 12
+)
+
+// frame is the plan for encoding up to frameValues values.
+type frame[T unsigned] struct {
+	base    T // The smallest value, or the smallest result of computeDeltas.
+	width   int
+	isDelta bool
+}
+
+// chunkPlan holds the frames of a chunk.
+type chunkPlan[T unsigned] struct {
+	frames           [chunkValues / frameValues]frame[T]
+	minimum, maximum T
+	packedBits       int
+}
+
+func getSignBit[T unsigned]() T { return ^(^T(0) >> 1) }
+
+func measureWidth[T unsigned](minimum, maximum T) int { return bits.Len64(uint64(maximum - minimum)) }
+
+func (p *chunkPlan[T]) analyze(values []T) {
+	var buffer [frameValues]T
+	p.minimum, p.maximum, p.packedBits = values[0], values[0], 0
+	for index := 0; index*frameValues < len(values); index++ {
+		part := values[index*frameValues : min((index+1)*frameValues, len(values))]
+		minimum, maximum := column.FindBounds(part)
+		p.minimum, p.maximum = min(p.minimum, minimum), max(p.maximum, maximum)
+		best := frame[T]{base: minimum, width: measureWidth(minimum, maximum)}
+		if best.width > minimumDeltaGain && len(part) > deltaProbeValues &&
+			measureWidth(column.FindBounds(computeDeltas(buffer[:], part[:deltaProbeValues]))) < best.width-minimumDeltaGain {
+			minimum, maximum = column.FindBounds(computeDeltas(buffer[:], part))
+			if width := measureWidth(minimum, maximum); width <= best.width-minimumDeltaGain {
+				best = frame[T]{base: minimum, width: width, isDelta: true}
+			}
+		}
+		p.frames[index] = best
+		p.packedBits += best.width * len(part)
+	}
+}
+
+// computeDeltas returns the differences of at least two values, with the sign bit flipped so that their
+// unsigned order is their signed order. The first value has no difference and repeats the second one's.
+func computeDeltas[T unsigned](buffer, values []T) []T {
+	buffer = buffer[:len(values)]
+	previous, signBit := values[0], getSignBit[T]()
+	for index, value := range values {
+		buffer[index] = (value - previous) ^ signBit
+		previous = value
+	}
+	buffer[0] = buffer[1]
+	return buffer
+}
+
+func (p *chunkPlan[T]) appendFrames(buffer []byte, values []T) []byte {
+	var padded [frameValues]T
+	buffer = binary.AppendUvarint(buffer, uint64(p.minimum))
+	for index := 0; index*frameValues < len(values); index++ {
+		part, plan := values[index*frameValues:min((index+1)*frameValues, len(values))], p.frames[index]
+		if plan.isDelta {
+			buffer = binary.AppendUvarint(append(buffer, byte(plan.width)|deltaFlag), uint64(part[0]-p.minimum))
+			buffer = binary.AppendUvarint(buffer, uint64(plan.base^getSignBit[T]()))
+			part = computeDeltas(padded[:], part)
+		} else {
+			buffer = binary.AppendUvarint(append(buffer, byte(plan.width)), uint64(plan.base-p.minimum))
+		}
+		if plan.width == 0 {
+			continue
+		}
+		unpackedCount, packedCount := countStripes[T](len(part), plan.width)
+		if len(part) < frameValues {
+			fillValues(padded[copy(padded[:], part):], plan.base)
+			part = padded[:]
+		}
+		start := len(buffer)
+		buffer = slices.Grow(buffer, packedCount*stripeBytes)[:start+packedCount*stripeBytes]
+		layout := newPacking(plan.width, plan.base, 0)
+		layout.pack(reinterpret[stripe](buffer[start:]), reinterpret[stripe](part)[:unpackedCount])
+	}
+	return buffer
+}
+
+func decodeFrames[T unsigned](cursor *Cursor, output []T, flip T) {
+	minimum := T(cursor.ReadUvarint())
+	for start := 0; start < len(output); start += frameValues {
+		part := output[start:min(start+frameValues, len(output))]
+		header := cursor.ReadUint8()
+		width, value := int(header&^deltaFlag), T(cursor.ReadUvarint())+minimum
+		if header&deltaFlag == 0 {
+			unpackFrame(cursor, part, width, value, flip)
+			continue
+		}
+		// Adding the smallest delta here, not in the lanes, lets it wrap around.
+		smallestDelta := T(cursor.ReadUvarint())
+		unpackFrame(cursor, part, width, 0, 0)
+		value = (value ^ flip) - part[0] - smallestDelta
+		for index, delta := range part {
+			value += delta + smallestDelta
+			part[index] = value
+		}
+	}
+}
+
+func unpackFrame[T unsigned](cursor *Cursor, output []T, width int, base, flip T) {
+	if width > 8*getSize[T]() {
+		cursor.Fail("bit width %d exceeds the value size %d", width, getSize[T]())
+	}
+	unpackedCount, packedCount := countStripes[T](len(output), width)
+	input, layout := reinterpret[stripe](cursor.ReadBytes(packedCount*stripeBytes)), newPacking(width, base, flip)
+	switch {
+	case len(input) == 0:
+		fillValues(output, base^flip)
+	case len(output) == frameValues:
+		layout.unpack(reinterpret[stripe](output), input)
+	default:
+		var padded [frameValues]T
+		layout.unpack(reinterpret[stripe](padded[:])[:unpackedCount], input)
+		copy(output, padded[:])
+	}
+}
+
+func fillValues[T unsigned](output []T, value T) {
+	word := uint64(value) * (^uint64(0) / uint64(^T(0)))
+	stripes := reinterpret[stripe](output)
+	for index := range stripes {
+		words := &stripes[index]
+		words[0], words[1], words[2], words[3] = word, word, word, word
+	}
+	rest := output[len(stripes)*stripeBytes/getSize[T]():]
+	for index := range rest {
+		rest[index] = value
+	}
+}

@@ -1,0 +1,171 @@
+package codec
+
+import (
+	"lodestone.example/lodestone/internal/column"
+)
+
+// smallDictionaryBytes is the compressed size up to which a dictionary is decompressed when it is parsed.
+const smallDictionaryBytes = 8 << 10
+
+// Dictionary holds the strings that the blocks of one column of one segment share. It is immutable.
+type Dictionary struct {
+	leaves []leafDictionary
+}
+
+type leafDictionary struct {
+	symbols *symbolTable // For the literals of the blocks. Can be nil.
+	shared  stringList
+}
+
+// countLeaves returns the count of string vectors in a vector of type t.
+func countLeaves(t *column.Type) int {
+	count := convertBool(t.Kind.IsString() || t.Kind == column.KindIPv6)
+	for _, element := range t.Elements {
+		count += countLeaves(element)
+	}
+	return count
+}
+
+// ParseDictionary parses what Encoder.BeginColumn appended for a column of type t. The result refers to data.
+func (d *Decoder) ParseDictionary(data []byte, t *column.Type) (*Dictionary, error) {
+	cursor, dictionary := NewCursor(data), &Dictionary{leaves: make([]leafDictionary, countLeaves(t))}
+	for index := range dictionary.leaves {
+		leaf := &dictionary.leaves[index]
+		leaf.symbols = parseSymbolTable(&cursor)
+		leaf.shared.parse(&d.integers, &cursor, leaf.symbols, maximumDictionaryEntries, maximumDictionaryBytes)
+		if cursor.Err() == nil && leaf.shared.symbols != nil && len(leaf.shared.values.Data) <= smallDictionaryBytes {
+			values := column.NewStrings()
+			leaf.shared.appendRange(values, 0, leaf.shared.values.Len())
+			leaf.shared = stringList{values: *values, buffer: values.Data}
+		}
+	}
+	return dictionary, cursor.Finish()
+}
+
+// SizeBytes returns the memory that the dictionary uses in addition to the data that it was parsed from.
+func (d *Dictionary) SizeBytes() int {
+	sizeBytes := 0
+	for _, leaf := range d.leaves {
+		sizeBytes += getSize[leafDictionary]() + 4*cap(leaf.shared.values.Offsets) + cap(leaf.shared.buffer) +
+			convertBool(leaf.symbols != nil)*getSize[symbolTable]()
+	}
+	return sizeBytes
+}
+
+// stringDecoder decodes the blocks of one string vector into one output.
+type stringDecoder struct {
+	dictionary *leafDictionary
+	// outputCodes maps each shared code to its code in the output plus 1, or to 0 if the output lacks the value.
+	// It is empty until a block needs it.
+	outputCodes []uint32
+}
+
+func (d *Decoder) decodeStrings(cursor *Cursor, s *stringDecoder, output *column.Dictionary, count int, selection Selection) {
+	var blockCodes []uint32
+	start := len(output.Codes)
+	output.Codes = appendSelected(d, output.Codes, count, selection, func(codes []uint32) {
+		decodeIntegers(&d.integers, cursor, codes, 0)
+		blockCodes = codes
+	})
+	d.literals.parse(&d.integers, cursor, s.dictionary.symbols, count, d.maximumBytes)
+	if cursor.Err() != nil {
+		return
+	}
+	codes, shared := output.Codes[start:], &s.dictionary.shared
+	sharedCount, literalCount := shared.values.Len(), d.literals.values.Len()
+	if !areAllBelow(blockCodes, uint32(sharedCount+min(literalCount, 1))) {
+		cursor.Fail("string code exceeds dictionary size %d", sharedCount)
+		return
+	}
+	if literalCount == 0 && sharedCount <= len(codes)/4 && shared.symbols == nil {
+		// Copying a small dictionary costs less than translating each code.
+		if firstCode := uint32(output.Values.Len()); firstCode != 0 {
+			for index := range codes {
+				codes[index] += firstCode
+			}
+		}
+		shared.appendRange(output.Values, 0, sharedCount)
+		return
+	}
+	firstLiteralCode := uint32(output.Values.Len())
+	if literalCount > 0 {
+		if actualCount := countEqual(blockCodes, uint32(sharedCount)); actualCount != literalCount {
+			cursor.Fail("%d literal codes for %d literals", actualCount, literalCount)
+			return
+		}
+		d.appendLiterals(output.Values, blockCodes, uint32(sharedCount), selection)
+	}
+	d.translateCodes(s, codes, firstLiteralCode, uint32(output.Values.Len()))
+	shared.appendRows(output.Values, d.sharedRows)
+}
+
+// areAllBelow reports whether each code is less than limit, which is at most 2^31.
+func areAllBelow(codes []uint32, limit uint32) bool {
+	// The sum sets the sign bit of a lane whose code is too large. A carry comes only from such a lane.
+	const laneOnes, signBit = 1<<32 | 1, 1 << 31
+	stripes, bias, combined := reinterpret[stripe](codes), uint64(signBit-limit)*laneOnes, uint64(0)
+	for index := range stripes {
+		words := &stripes[index]
+		combined |= words[0] | words[1] | words[2] | words[3] |
+			(words[0] + bias) | (words[1] + bias) | (words[2] + bias) | (words[3] + bias)
+	}
+	for _, code := range codes[len(stripes)*stripeBytes/4:] {
+		if code >= limit {
+			return false
+		}
+	}
+	return combined&(signBit*laneOnes) == 0
+}
+
+func countEqual(codes []uint32, expected uint32) int {
+	count := 0
+	for _, code := range codes {
+		count += convertBool(code == expected)
+	}
+	return count
+}
+
+// appendLiterals appends the literals of the selected rows, in the order of those rows.
+func (d *Decoder) appendLiterals(output *column.Strings, blockCodes []uint32, literalCode uint32, selection Selection) {
+	if selection.Rows == nil {
+		start := countEqual(blockCodes[:selection.Start], literalCode)
+		d.literals.appendRange(output, start, d.literals.values.Len()-countEqual(blockCodes[selection.End:], literalCode))
+		return
+	}
+	d.literalIndexes, d.literalRows = column.Resize(d.literalIndexes, len(blockCodes)), d.literalRows[:0]
+	literalIndex := 0
+	for row, code := range blockCodes {
+		d.literalIndexes[row] = uint32(literalIndex)
+		literalIndex += convertBool(code == literalCode)
+	}
+	for _, row := range selection.Rows {
+		if blockCodes[row] == literalCode {
+			d.literalRows = append(d.literalRows, d.literalIndexes[row])
+		}
+	}
+	d.literals.appendRows(output, d.literalRows)
+}
+
+// translateCodes replaces stored codes with output codes. Literals are numbered from nextLiteralCode, and shared
+// values that the output lacks from nextSharedCode. It sets d.sharedRows to those shared values.
+func (d *Decoder) translateCodes(s *stringDecoder, codes []uint32, nextLiteralCode, nextSharedCode uint32) {
+	literalCode := uint32(s.dictionary.shared.values.Len())
+	if len(s.outputCodes) == 0 {
+		s.outputCodes = column.Resize(s.outputCodes, int(literalCode)+1)
+		clear(s.outputCodes)
+		s.outputCodes[literalCode] = 1
+	}
+	outputCodes, sharedRows, sharedCount := s.outputCodes, column.Resize(d.sharedRows, len(codes)), uint32(0)
+	// Both conditions depend on the data, so masks replace the branches.
+	for index, code := range codes {
+		outputCode := outputCodes[code]
+		isNew, isLiteral := uint32(convertBool(outputCode == 0)), uint32(convertBool(code == literalCode))
+		sharedRows[sharedCount] = code
+		sharedCount += isNew
+		outputCode |= (nextSharedCode + sharedCount) & -isNew
+		outputCodes[code] = outputCode
+		codes[index] = outputCode - 1 + nextLiteralCode&-isLiteral
+		nextLiteralCode += isLiteral
+	}
+	d.sharedRows = sharedRows[:sharedCount]
+}

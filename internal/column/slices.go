@@ -1,0 +1,32 @@
+package column
+
+import "slices"
+
+// Resize returns count elements of unspecified content. It reuses the capacity of buffer.
+func Resize[T any](buffer []T, count int) []T { return slices.Grow(buffer[:0], count)[:count] }
+
+// FillSequence returns the rows 0 to count-1. It reuses the capacity of buffer.
+func FillSequence(buffer []uint32, count int) []uint32 {
+	buffer = Resize(buffer, count)
+	for index := range buffer {
+		buffer[index] = uint32(index)
+	}
+	return buffer
+}
+
+// FindBounds returns the smallest and the largest of values, which must not be empty.
+func FindBounds[T Integer](values []T) (minimum, maximum T) {
+	// Two pairs of accumulators halve the dependency chains.
+	minimum, maximum = values[0], values[0]
+	otherMinimum, otherMaximum := minimum, maximum
+	for ; len(values) > 4; values = values[4:] {
+		minimum, maximum = min(minimum, values[0]), max(maximum, values[0])
+		otherMinimum, otherMaximum = min(otherMinimum, values[1]), max(otherMaximum, values[1])
+		minimum, maximum = min(minimum, values[2]), max(maximum, values[2])
+		otherMinimum, otherMaximum = min(otherMinimum, values[3]), max(otherMaximum, values[3])
+	}
+	for _, value := range values {
+		minimum, maximum = min(minimum, value), max(maximum, value)
+	}
+	return min(minimum, otherMinimum), max(maximum, otherMaximum)
+}

@@ -1,0 +1,142 @@
+// Package mergeplan chooses which parts to merge. It performs no I/O and reads no clock.
+//
+// The gain of a merge is its total size divided by its largest source: the factor by which it grows the parts
+// that it rewrites. A row is rewritten about log(final size / insert size) / log(gain) times, so Select demands a
+// high gain of new parts, which makes a flood of inserts merge once, in wide passes. The demand falls as parts
+// age, more slowly for large ones, so that a slow or idle partition still settles. It also falls when a partition
+// has too many parts. journal/merge-selection.md has the simulations.
+package mergeplan
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// Candidate is an active part that no running merge uses.
+type Candidate struct {
+	SizeBytes uint64
+	RowCount  uint64
+	Age       time.Duration // Since the part was inserted or merged.
+}
+
+// Policy holds the limits of Select. A zero field takes its default.
+type Policy struct {
+	MaximumSizeBytes uint64 // Largest sum of the sources' sizes. The default is 32 GiB.
+	MaximumWidth     int    // Largest source count. The default is 100.
+	// TargetPartCount is the candidate count at which Select accepts any merge that doubles its largest source.
+	// The demand starts to fall at two thirds of it. The default is 300.
+	TargetPartCount int
+	// AgeScale is the age at which parts of 1 MiB need half the gain of new ones. It grows with the square root
+	// of the size. The default is 20 seconds.
+	AgeScale time.Duration
+}
+
+func (p Policy) applyDefaults() Policy {
+	return Policy{
+		MaximumSizeBytes: cmp.Or(p.MaximumSizeBytes, 32<<30), MaximumWidth: cmp.Or(p.MaximumWidth, 100),
+		TargetPartCount: cmp.Or(p.TargetPartCount, 300), AgeScale: cmp.Or(p.AgeScale, 20*time.Second),
+	}
+}
+
+const (
+	// partOverheadBytes expresses the fixed cost of a part as bytes. It makes all tiny parts count as equal.
+	partOverheadBytes = 16 << 10
+	// newGainShare is the share of MaximumWidth that new parts need as gain. It allows for unequal sizes.
+	newGainShare = 0.8
+	pressureGain = 2
+	// A merge above cheapMergeBytes needs at least largeMergeGain, however old its sources are.
+	cheapMergeBytes = 64 << 20
+	largeMergeGain  = 1.25
+)
+
+// run is candidates[start:end].
+type run struct {
+	start, end               int
+	totalBytes, largestBytes float64 // Including partOverheadBytes.
+}
+
+func (r run) getGain() float64 { return r.totalBytes / r.largestBytes }
+
+// getCost returns the bytes written for each part that the merge removes.
+func (r run) getCost() float64 { return r.totalBytes / float64(r.end-r.start-1) }
+
+// Select returns the best merge candidates[start:end] among adjacent parts of one partition, in log order.
+// The result depends on Age, so the caller also calls it periodically for an idle partition.
+func Select(candidates []Candidate, policy Policy) (start, end int, ok bool) {
+	policy = policy.applyDefaults()
+	var best run
+	for start := 0; start < len(candidates)-1; start++ {
+		current := findRun(candidates, start, policy)
+		width := current.end - start
+		// Earlier runs win unless a later one is much cheaper. Otherwise merges would leave short runs of small
+		// parts between their results.
+		if width < 2 {
+			continue
+		}
+		if (!ok || current.getCost() < best.getCost()/2) && current.getGain() >= computeRequiredGain(candidates, current, policy) {
+			best, ok = current, true
+		}
+		if ok && current.getGain() > float64(width)/2 && current.getCost() >= best.getCost()/2 {
+			start = current.end - 1 // The parts are of similar size, so no run among them is much cheaper.
+		}
+	}
+	return best.start, best.end, ok
+}
+
+// findRun returns the run from start with the highest gain.
+func findRun(candidates []Candidate, start int, policy Policy) run {
+	best, current, sizeBytes := run{start, start, 0, 1}, run{start: start}, uint64(0)
+	for index := start; index < min(start+policy.MaximumWidth, len(candidates)); index++ {
+		if sizeBytes += candidates[index].SizeBytes; sizeBytes > policy.MaximumSizeBytes {
+			break
+		}
+		weight := float64(int64(candidates[index].SizeBytes) + partOverheadBytes)
+		if weight > current.largestBytes {
+			current.largestBytes = weight
+		}
+		current.end, current.totalBytes = index+1, current.totalBytes+weight
+		if current.totalBytes*best.largestBytes > best.totalBytes*current.largestBytes {
+			best = current
+		}
+	}
+	return best
+}
+
+func computeRequiredGain(candidates []Candidate, r run, policy Policy) float64 {
+	byteSeconds := 0.0
+	for _, candidate := range candidates[r.start:r.end] {
+		byteSeconds += float64(int64(candidate.SizeBytes)+partOverheadBytes) * float64(max(candidate.Age, 0))
+	}
+	age := byteSeconds / r.totalBytes / (float64(policy.AgeScale) * math.Sqrt(r.largestBytes/(1<<20)))
+	gain := 1 + (newGainShare*float64(policy.MaximumWidth)-1)/(1+age*age)
+	if headroom := 3 - 3*float64(len(candidates))/float64(policy.TargetPartCount); headroom < 1 {
+		gain = min(gain, max(gain*headroom, pressureGain))
+	}
+	if r.totalBytes > cheapMergeBytes {
+		return max(gain, largeMergeGain)
+	}
+	return gain
+}
+
+// SelectForced returns the next merge of OPTIMIZE: among the widest runs that the limits of policy allow, the one
+// that writes the fewest bytes for each part that it removes.
+func SelectForced(candidates []Candidate, policy Policy) (start, end int, ok bool) {
+	policy = policy.applyDefaults()
+	var best, current run
+	sizeBytes := uint64(0)
+	for ; current.end < len(candidates); current.start++ {
+		previousEnd := current.end
+		for current.end < len(candidates) && current.end-current.start < policy.MaximumWidth &&
+			(current.end == current.start || sizeBytes+candidates[current.end].SizeBytes <= policy.MaximumSizeBytes) {
+			sizeBytes += candidates[current.end].SizeBytes
+			current.end++
+		}
+		current.totalBytes = float64(sizeBytes) + partOverheadBytes
+		if current.end > previousEnd && current.end-current.start > 1 && (!ok || current.getCost() < best.getCost()*0.9) {
+			best, ok = current, true
+		}
+		sizeBytes -= candidates[current.start].SizeBytes
+	}
+	return best.start, best.end, ok
+}

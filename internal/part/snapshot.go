@@ -1,0 +1,50 @@
+package part
+
+import (
+	"sync"
+
+	"lodestone.example/lodestone/internal/schema"
+)
+
+// Partition is the active parts of one partition. It is immutable.
+type Partition struct {
+	ID    string
+	Files []*File
+
+	rangesByColumn sync.Map // schema.ColumnID to Ranges.
+}
+
+// NewPartition returns a partition that keeps files without a copy.
+func NewPartition(id string, files []*File) *Partition { return &Partition{ID: id, Files: files} }
+
+// GetRanges returns one range that covers all files. It is cached. A file that cannot be read makes the range
+// unknown, so that the error is reported by the query that needs the file.
+func (p *Partition) GetRanges(id schema.ColumnID) Ranges {
+	if cached, ok := p.rangesByColumn.Load(id); ok {
+		return cached.(Ranges)
+	}
+	var all rangeList
+	for _, file := range p.Files {
+		if file.appendSegmentRanges(&all, id) != nil {
+			return newUnknownRanges(1)
+		}
+	}
+	ranges := all.computeUnion()
+	p.rangesByColumn.Store(id, ranges)
+	return ranges
+}
+
+// ReadOptions says which snapshot a query accepts.
+type ReadOptions struct {
+	AllowStale     bool   // Accept local data whose freshness the leader has not confirmed.
+	MinimumVersion uint64 // Lowest acceptable schema.Table.Version.
+}
+
+// Snapshot is the active parts of one table on one replica. Its files exist until Release is called.
+type Snapshot struct {
+	Table         *schema.Table
+	Partitions    []*Partition
+	Stale         bool
+	Release       func()
+	ReportCorrupt func(*File, error)
+}

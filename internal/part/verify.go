@@ -1,0 +1,149 @@
+package part
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"text/tabwriter"
+)
+
+// Verify checks every checksum of the part in r. Together they cover every byte.
+func Verify(r io.ReaderAt, size int64) (Summary, error) {
+	verified, err := source{reader: r}.verify(size, nil)
+	if err != nil {
+		return Summary{}, err
+	}
+	return verified.summary, nil
+}
+
+// verifier checks the blocks of a part in file order.
+type verifier struct {
+	source
+	throttle func(bytes int) error
+	buffer   []byte
+	offset   int64 // The end of the checked bytes.
+	chain    uint64
+}
+
+var verifierPool = sync.Pool{New: func() any { return new(verifier) }}
+
+func (s source) verify(sizeBytes int64, throttle func(bytes int) error) (*footer, error) {
+	f, err := s.readFooter(sizeBytes)
+	if err != nil {
+		return nil, err
+	}
+	v := verifierPool.Get().(*verifier)
+	*v = verifier{source: s, throttle: throttle, buffer: v.buffer, offset: int64(len(magic))}
+	defer func() {
+		*v = verifier{buffer: v.buffer}
+		verifierPool.Put(v)
+	}()
+	if v.buffer, err = s.readBytes(v.buffer, extent{0, v.offset}); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(v.buffer, []byte(magic)) {
+		return nil, NewCorruptionError(s.path, "file starts with %q, expected %q", v.buffer, magic)
+	}
+	for first, count := int64(0), int64(f.summary.InsertCount); first < count; first += insertsPerBlock {
+		if err := v.checkBlocks([]int64{locateInserts(first, count).getEnd()}, 0); err != nil {
+			return nil, err
+		}
+	}
+	for index, entry := range f.segments {
+		segment, err := s.readSegment(f, index)
+		if err != nil {
+			return nil, err
+		}
+		if err := v.checkBlocks(append(segment.boundaries, entry.indexExtent.getEnd()), segment.salt); err != nil {
+			return nil, err
+		}
+	}
+	if v.chain != f.blocksChecksum {
+		return nil, NewCorruptionError(s.path, "blocks have checksum %016x, expected %016x", v.chain, f.blocksChecksum)
+	}
+	return f, nil
+}
+
+// checkBlocks checks the consecutive blocks that end at the given offsets. It combines their reads.
+func (v *verifier) checkBlocks(ends []int64, salt uint64) error {
+	const readBytes = 256 << 10 // Fits into the L2 cache.
+	for len(ends) > 0 {
+		count := 1
+		for count < len(ends) && ends[count]-v.offset <= readBytes {
+			count++
+		}
+		batch := extent{v.offset, ends[count-1] - v.offset}
+		var err error
+		if v.throttle != nil {
+			if err = v.throttle(int(batch.sizeBytes)); err != nil {
+				return err
+			}
+		}
+		if v.buffer, err = v.readBytes(v.buffer, batch); err != nil {
+			return err
+		}
+		for _, end := range ends[:count] {
+			if block := v.buffer[v.offset-batch.offset : end-batch.offset]; len(block) > 0 {
+				if _, err := v.checkBlock(block, v.offset, salt); err != nil {
+					return err
+				}
+				v.offset, v.chain = end, chainChecksum(v.chain, getStoredChecksum(block))
+			}
+		}
+		ends = ends[count:]
+	}
+	return nil
+}
+
+// Describe verifies the part in r and writes its summary, columns and inserts as text.
+func Describe(w io.Writer, r io.ReaderAt, size int64) error {
+	s := source{reader: r}
+	f, err := s.verify(size, nil)
+	if err != nil {
+		return err
+	}
+	columnBytes, granuleCount := make([]int64, len(f.schema.columns)), 0
+	for index := range f.segments {
+		segment, err := s.readSegment(f, index)
+		if err != nil {
+			return err
+		}
+		granuleCount += segment.GranuleCount()
+		for columnIndex := range columnBytes {
+			columnBytes[columnIndex] += segment.locateBlock(columnIndex, segment.GranuleCount()-1).getEnd() -
+				segment.locateBlock(columnIndex, dictionaryGranule).offset
+		}
+	}
+	// The table keeps the first write error, and Flush returns it.
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	printLine := func(format string, arguments ...any) { _, _ = fmt.Fprintf(table, format+"\n", arguments...) }
+	summary, keyNames := f.summary, make([]string, len(f.schema.sortKey))
+	for position, index := range f.schema.sortKey {
+		keyNames[position] = f.schema.columns[index].Name
+	}
+	printLine("format version\t%d", formatVersion)
+	printLine("table\t%s.%s, UUID %s, version %d", f.schema.database, f.schema.table, summary.TableUUID, summary.TableVersion)
+	printLine("shard\t%d", summary.Shard)
+	printLine("partition\t%q, ID %s", summary.Partition, summary.PartitionID)
+	printLine("sort key\t%s", strings.Join(keyNames, ", "))
+	printLine("rows\t%d in %d segments and %d granules", summary.RowCount, len(f.segments), granuleCount)
+	printLine("bytes\t%d, uncompressed %d", summary.SizeBytes, summary.UncompressedBytes)
+	printLine("digest\t%016x", summary.Digest)
+	printLine("checksum\t%016x, all blocks verified", summary.Checksum)
+	printLine("\nID\tcolumn\ttype\tbytes\tbytes per row")
+	for index, stored := range f.schema.columns {
+		printLine("%d\t%s\t%s\t%d\t%.2f", stored.ID, stored.Name, stored.Type, columnBytes[index],
+			float64(columnBytes[index])/float64(max(summary.RowCount, 1)))
+	}
+	printLine("\nblock ID\tcontent hash\tdigest\trows")
+	err = s.scanInserts(summary.InsertCount, func(insert Insert) error {
+		printLine("%x\t%x\t%016x\t%d", insert.BlockID, insert.ContentHash, insert.Digest, insert.RowCount)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return table.Flush()
+}
