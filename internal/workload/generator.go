@@ -48,11 +48,11 @@ var (
 
 // Batch identifies the rows of one insert. Batches with different numbers have no event_id in common.
 type Batch struct {
-	Number   uint64
-	RowCount int
+	Number   uint64 `json:"number"`
+	RowCount int    `json:"row_count"`
 	// The event times rise evenly through [StartTime, StartTime+Duration).
-	StartTime time.Time
-	Duration  time.Duration
+	StartTime time.Time     `json:"start_time"`
+	Duration  time.Duration `json:"duration"`
 }
 
 // Generator generates batches of ads.events. It is not safe for concurrent use.
