@@ -92,7 +92,7 @@ type Authenticator struct {
 type accountState struct {
 	Account
 	// verifiedDigest is a keyed digest of the password that last passed bcrypt. Comparing with it takes
-	// under a microsecond, and bcrypt takes about 60 ms.
+	// about 1 µs, and bcrypt takes about 70 ms.
 	verifiedDigest atomic.Pointer[[]byte]
 }
 

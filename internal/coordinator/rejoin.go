@@ -20,6 +20,10 @@ import (
 )
 
 const (
+	// startOffset separates founding members that are launched together. etcd binds its peer port, asks
+	// each other member for its list, and only then serves, so simultaneous starts wait for each other
+	// for 1 s a member (journal/coordinator-start.md).
+	startOffset       = 75 * time.Millisecond
 	memberListTimeout = time.Second
 	// rejoinTimeout exceeds the 5 s for which etcd wants stable members before it changes the membership.
 	rejoinTimeout       = 30 * time.Second
@@ -41,6 +45,7 @@ func rejoinEnsemble(ctx context.Context, cluster *config.Config, member config.C
 	if wal.Exist(filepath.Join(settings.Dir, "member", "wal")) {
 		return nil
 	}
+	time.Sleep(time.Duration(slices.Index(cluster.Coordinators, member)) * startOffset)
 	records, err := fetchMembers(ctx, cluster, member)
 	if err != nil || len(records) == 0 {
 		return err

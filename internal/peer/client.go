@@ -185,16 +185,11 @@ func (c *Client) openTransport(ctx context.Context, nodeName, address string) (t
 		local.serveTransport(serverEnd, nodeName)
 		return clientEnd, nil
 	}
-	dialer := net.Dialer{KeepAliveConfig: keepAliveConfig}
-	dialed, err := dialer.DialContext(ctx, "tcp", address)
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	socket := &socketTransport{socket: dialed.(*net.TCPConn), stream: dialed}
-	if c.config.TLS != nil {
-		socket.stream = tls.Client(dialed, c.config.TLS)
-	}
-	return socket, nil
+	return newSocketTransport(dialed, c.config.TLS, tls.Client), nil
 }
 
 func exchangeHello(c *connection, greeting hello) error {

@@ -76,12 +76,7 @@ func (s *Server) Serve(listener net.Listener) {
 				time.Sleep(acceptRetryInterval)
 				continue
 			}
-			socket := &socketTransport{socket: accepted.(*net.TCPConn), stream: accepted}
-			_ = socket.socket.SetKeepAliveConfig(keepAliveConfig)
-			if s.config.TLS != nil {
-				socket.stream = tls.Server(accepted, s.config.TLS)
-			}
-			s.serveTransport(socket, accepted.RemoteAddr().String())
+			s.serveTransport(newSocketTransport(accepted, s.config.TLS, tls.Server), accepted.RemoteAddr().String())
 		}
 	})
 	if !isStarted {

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"crypto/tls"
 	"io"
 	"net"
 	"sync"
@@ -24,8 +25,20 @@ var keepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, I
 
 // socketTransport is a TCP connection, with or without TLS.
 type socketTransport struct {
-	socket *net.TCPConn
-	stream net.Conn // socket, or the TLS connection over it.
+	socket  *net.TCPConn
+	stream  net.Conn        // socket, or the TLS connection over batcher.
+	batcher *batchingSocket // nil without TLS.
+}
+
+// newSocketTransport wraps socket. startTLS is tls.Client or tls.Server, and tlsConfig can be nil.
+func newSocketTransport(socket net.Conn, tlsConfig *tls.Config, startTLS func(net.Conn, *tls.Config) *tls.Conn) *socketTransport {
+	created := &socketTransport{socket: socket.(*net.TCPConn), stream: socket}
+	_ = created.socket.SetKeepAliveConfig(keepAliveConfig)
+	if tlsConfig != nil {
+		created.batcher = &batchingSocket{Conn: socket}
+		created.stream = startTLS(created.batcher, tlsConfig)
+	}
+	return created
 }
 
 func (t *socketTransport) Read(buffer []byte) (int, error) { return t.stream.Read(buffer) }
@@ -34,13 +47,20 @@ func (t *socketTransport) Read(buffer []byte) (int, error) { return t.stream.Rea
 func (t *socketTransport) Close() error { return t.socket.Close() }
 
 func (t *socketTransport) writePair(head, tail []byte) error {
-	if len(tail) == 0 {
+	// The handshake, which must not be batched, happens in the first write, and that is small.
+	if len(tail) == 0 && len(head) < writeBufferBytes {
 		_, err := t.stream.Write(head)
 		return err
 	}
-	buffers := net.Buffers{head, tail}
-	_, err := buffers.WriteTo(t.stream)
-	return err
+	write := func() error {
+		buffers := net.Buffers{head, tail}
+		_, err := buffers.WriteTo(t.stream)
+		return err
+	}
+	if t.batcher != nil {
+		return t.batcher.batchWrites(write)
+	}
+	return write()
 }
 
 func (t *socketTransport) isClosed() bool {

@@ -2,6 +2,7 @@
 package peertest
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
 	"testing"
@@ -15,15 +16,24 @@ type Network struct {
 	Topology *topology.Topology
 	Servers  map[string]*peer.Server
 	Clients  map[string]*peer.Client
+
+	tlsConfig *tls.Config
 }
 
 // Start creates shardCount shards of nodes named s1r1, s1r2 and so on. They stop when the test ends.
 func Start(t testing.TB, shardCount int) *Network {
 	t.Helper()
+	return StartWithTLS(t, shardCount, nil)
+}
+
+// StartWithTLS is Start with tlsConfig on both ends of each connection.
+func StartWithTLS(t testing.TB, shardCount int, tlsConfig *tls.Config) *Network {
+	t.Helper()
 	network := &Network{
-		Topology: &topology.Topology{ClusterName: "main", Shards: make([][topology.ReplicaCount]topology.Node, shardCount)},
-		Servers:  map[string]*peer.Server{},
-		Clients:  map[string]*peer.Client{},
+		tlsConfig: tlsConfig,
+		Topology:  &topology.Topology{ClusterName: "main", Shards: make([][topology.ReplicaCount]topology.Node, shardCount)},
+		Servers:   map[string]*peer.Server{},
+		Clients:   map[string]*peer.Client{},
 	}
 	for shardIndex := range shardCount {
 		for replica := range topology.ReplicaCount {
@@ -54,7 +64,7 @@ func (n *Network) startServer(t testing.TB, name, address string) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := peer.NewServer(peer.ServerConfig{ClusterName: n.Topology.ClusterName, NodeName: name})
+	server := peer.NewServer(peer.ServerConfig{ClusterName: n.Topology.ClusterName, NodeName: name, TLS: n.tlsConfig})
 	server.Serve(listener)
 	t.Cleanup(server.Close)
 	n.Servers[name] = server
@@ -62,6 +72,6 @@ func (n *Network) startServer(t testing.TB, name, address string) string {
 }
 
 func (n *Network) startClient(t testing.TB, name string) {
-	n.Clients[name] = peer.NewClient(peer.ClientConfig{Topology: n.Topology, LocalServer: n.Servers[name]})
+	n.Clients[name] = peer.NewClient(peer.ClientConfig{Topology: n.Topology, LocalServer: n.Servers[name], TLS: n.tlsConfig})
 	t.Cleanup(n.Clients[name].Close)
 }
