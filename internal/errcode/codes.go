@@ -11,6 +11,7 @@ const (
 	ThereIsNoColumn                  Code = 8
 	DuplicateColumn                  Code = 15
 	NoSuchColumnInTable              Code = 16
+	NumberOfColumnsDoesntMatch       Code = 20
 	BadArguments                     Code = 36
 	ChecksumDoesntMatch              Code = 40
 	NumberOfArgumentsDoesntMatch     Code = 42
@@ -36,11 +37,14 @@ const (
 	IncorrectData                    Code = 117
 	IncorrectResultOfScalarSubquery  Code = 125
 	IllegalDivision                  Code = 153
+	TooManyRows                      Code = 158
 	TimeoutExceeded                  Code = 159
 	Readonly                         Code = 164
 	TooDeepAST                       Code = 167
 	CyclicAliases                    Code = 174
+	MultipleExpressionsForAlias      Code = 179
 	IllegalAggregation               Code = 184
+	SizesOfArraysDontMatch           Code = 190
 	TooManySimultaneousQueries       Code = 202
 	NetworkError                     Code = 210
 	NotAnAggregate                   Code = 215
@@ -58,6 +62,7 @@ const (
 	AllReplicasAreStale              Code = 369
 	NoCommonType                     Code = 386
 	QueryWasCancelled                Code = 394
+	TooManyRowsOrBytes               Code = 396
 	DecimalOverflow                  Code = 407
 	CannotCompileRegexp              Code = 427
 	UnknownQueryParameter            Code = 456
@@ -77,6 +82,7 @@ var descriptions = map[Code]struct {
 	ThereIsNoColumn:                  {"THERE_IS_NO_COLUMN", http.StatusBadRequest},
 	DuplicateColumn:                  {"DUPLICATE_COLUMN", http.StatusBadRequest},
 	NoSuchColumnInTable:              {"NO_SUCH_COLUMN_IN_TABLE", http.StatusBadRequest},
+	NumberOfColumnsDoesntMatch:       {"NUMBER_OF_COLUMNS_DOESNT_MATCH", http.StatusBadRequest},
 	BadArguments:                     {"BAD_ARGUMENTS", http.StatusBadRequest},
 	ChecksumDoesntMatch:              {"CHECKSUM_DOESNT_MATCH", http.StatusBadRequest},
 	NumberOfArgumentsDoesntMatch:     {"NUMBER_OF_ARGUMENTS_DOESNT_MATCH", http.StatusBadRequest},
@@ -102,11 +108,14 @@ var descriptions = map[Code]struct {
 	IncorrectData:                    {"INCORRECT_DATA", http.StatusBadRequest},
 	IncorrectResultOfScalarSubquery:  {"INCORRECT_RESULT_OF_SCALAR_SUBQUERY", http.StatusBadRequest},
 	IllegalDivision:                  {"ILLEGAL_DIVISION", http.StatusBadRequest},
+	TooManyRows:                      {"TOO_MANY_ROWS", http.StatusBadRequest},
 	TimeoutExceeded:                  {"TIMEOUT_EXCEEDED", http.StatusRequestTimeout},
 	Readonly:                         {"READONLY", http.StatusForbidden},
 	TooDeepAST:                       {"TOO_DEEP_AST", http.StatusBadRequest},
 	CyclicAliases:                    {"CYCLIC_ALIASES", http.StatusBadRequest},
+	MultipleExpressionsForAlias:      {"MULTIPLE_EXPRESSIONS_FOR_ALIAS", http.StatusBadRequest},
 	IllegalAggregation:               {"ILLEGAL_AGGREGATION", http.StatusBadRequest},
+	SizesOfArraysDontMatch:           {"SIZES_OF_ARRAYS_DONT_MATCH", http.StatusBadRequest},
 	TooManySimultaneousQueries:       {"TOO_MANY_SIMULTANEOUS_QUERIES", http.StatusServiceUnavailable},
 	NetworkError:                     {"NETWORK_ERROR", http.StatusServiceUnavailable},
 	NotAnAggregate:                   {"NOT_AN_AGGREGATE", http.StatusBadRequest},
@@ -124,6 +133,7 @@ var descriptions = map[Code]struct {
 	AllReplicasAreStale:              {"ALL_REPLICAS_ARE_STALE", http.StatusServiceUnavailable},
 	NoCommonType:                     {"NO_COMMON_TYPE", http.StatusBadRequest},
 	QueryWasCancelled:                {"QUERY_WAS_CANCELLED", http.StatusInternalServerError},
+	TooManyRowsOrBytes:               {"TOO_MANY_ROWS_OR_BYTES", http.StatusBadRequest},
 	DecimalOverflow:                  {"DECIMAL_OVERFLOW", http.StatusBadRequest},
 	CannotCompileRegexp:              {"CANNOT_COMPILE_REGEXP", http.StatusBadRequest},
 	UnknownQueryParameter:            {"UNKNOWN_QUERY_PARAMETER", http.StatusBadRequest},

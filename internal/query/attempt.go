@@ -1,0 +1,258 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/peer"
+	"lodestone.example/lodestone/internal/query/operator"
+)
+
+// attempt runs the fragment of a target on one replica.
+type attempt struct {
+	candidate
+	target    *target
+	ctx       context.Context //nolint:containedctx // It is the lifetime of the attempt, and claim checks it.
+	cancel    context.CancelCauseFunc
+	startTime time.Time
+	memory    *operator.Memory // Released if the attempt fails.
+	local     *fragmentRun     // Nil for another node. This node's result is used without encoding it.
+
+	mutex                             sync.Mutex // Guards the fields up to the blank line.
+	status                            fragmentStatus
+	lastMessageTime, lastProgressTime time.Time
+	isDelivering                      bool // It waits for a consumer, which is not the fault of the replica.
+
+	// The held result is in one of these.
+	aggregation   *operator.Aggregation
+	blocks        []*column.Block
+	encodedBlocks []encodedBlock
+
+	// err is set when run returns. consumerError is set too if the cause is not the replica.
+	err, consumerError error
+}
+
+func (t *target) newAttempt(ctx context.Context, c candidate) *attempt {
+	now := time.Now()
+	a := &attempt{candidate: c, target: t, startTime: now, lastMessageTime: now, lastProgressTime: now}
+	a.ctx, a.cancel = context.WithCancelCause(ctx)
+	a.memory = operator.NewMemory(t.environment.Memory, "", 0)
+	if c.nodeName == t.node.Name {
+		a.local = t.newFragmentRun(a.getFragment(), a.memory)
+		for name, data := range t.data {
+			a.local.environment.AddData(name, data)
+		}
+	}
+	return a
+}
+
+func (a *attempt) getFragment() *fragment {
+	f := a.target.fragment
+	f.AllowStale = a.allowStale
+	return &f
+}
+
+func (a *attempt) run() {
+	a.err = operator.CatchPanic(func() error {
+		read := a.readRemote
+		if a.local != nil {
+			read = a.readLocal
+		}
+		switch err := read(); {
+		case err != nil:
+			return err
+		case a.target.isStreamed:
+			return a.deliver(nil)
+		}
+		return a.target.claim(a)
+	})
+	if a.err != nil {
+		a.err = cmp.Or(context.Cause(a.ctx), a.err)
+		a.aggregation, a.blocks, a.encodedBlocks = nil, nil, nil
+		a.memory.Release()
+	}
+}
+
+func (a *attempt) readLocal() (err error) {
+	a.aggregation, err = a.local.run(a.ctx, func() error { return a.start(a.pollStatus()) }, func(block *column.Block, fields []column.Field) error {
+		if a.target.isStreamed {
+			return a.deliver(block)
+		}
+		held := column.NewBlock(fields)
+		held.AppendRange(block, 0, block.RowCount)
+		a.blocks = append(a.blocks, held)
+		return a.memory.NewReservation().Resize(held.SizeBytes())
+	})
+	return err
+}
+
+func (a *attempt) readRemote() error {
+	stream, err := fragmentMethod.Open(a.ctx, a.target.config.PeerClient, a.nodeName, a.getFragment())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	for chunk := range slices.Chunk(a.target.encodedData, receiveChunkBytes) {
+		if _, err := stream.Write(chunk); err != nil {
+			return err
+		}
+		a.noteActivity()
+	}
+	for isStarted := false; ; {
+		var message report
+		if err := stream.Receive(&message); errors.Is(err, io.EOF) {
+			return errcode.New(errcode.NetworkError, "the result ended without its last report")
+		} else if err != nil {
+			return err
+		}
+		if a.noteStatus(message.Status); message.Status.IsStarted && !isStarted {
+			if isStarted, err = true, a.start(message.Status); err != nil {
+				return err
+			}
+		}
+		if message.IsLast {
+			_ = stream.Finish() // It returns the connection to the pool. The result is complete either way.
+			return nil
+		}
+		if message.Block != nil {
+			if err := a.receiveBlock(stream, *message.Block); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (a *attempt) receiveBlock(stream *peer.Stream, header blockHeader) error {
+	encoded, err := receiveBlock(stream, header, a.noteActivity)
+	if err != nil {
+		return err
+	}
+	if !a.target.isStreamed {
+		a.encodedBlocks = append(a.encodedBlocks, encoded)
+		return a.memory.NewReservation().Resize(header.SizeBytes)
+	}
+	_, block, err := encoded.decode()
+	if err != nil {
+		return err
+	}
+	return a.deliver(block)
+}
+
+// start is called when the replica has opened its snapshot.
+func (a *attempt) start(status fragmentStatus) error {
+	if status.IsStale && a.target.isStreamed {
+		if err := a.target.markStale(); err != nil {
+			return err
+		}
+	}
+	a.target.markStarted()
+	return nil
+}
+
+func (a *attempt) deliver(block *column.Block) error {
+	a.setDelivering(true)
+	defer a.setDelivering(false)
+	return a.target.deliverStreamed(a, block)
+}
+
+// deliverHeldResult passes on the result of an attempt that has succeeded.
+func (a *attempt) deliverHeldResult(ctx context.Context) error {
+	t := a.target
+	if t.isStreamed {
+		return nil
+	}
+	if a.pollStatus().IsStale {
+		if err := t.markStale(); err != nil {
+			return err
+		}
+	}
+	if a.aggregation != nil {
+		return t.aggregation.Absorb(a.aggregation)
+	}
+	defer a.memory.Release()
+	consume := t.mergeStates
+	if t.aggregation == nil {
+		consume = t.newConsumer()
+	}
+	for _, block := range a.blocks {
+		if err := consume(block); err != nil {
+			return err
+		}
+	}
+	for index, encoded := range a.encodedBlocks {
+		_, block, err := encoded.decode()
+		if err == nil {
+			err = cmp.Or(consume(block), ctx.Err())
+		}
+		if a.encodedBlocks[index].data = nil; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *attempt) setDelivering(isDelivering bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isDelivering, a.lastMessageTime, a.lastProgressTime = isDelivering, time.Now(), time.Now()
+}
+
+// noteActivity records that data has moved.
+func (a *attempt) noteActivity() { a.setDelivering(false) }
+
+func (a *attempt) noteStatus(status fragmentStatus) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.lastMessageTime = time.Now(); status != a.status {
+		a.status, a.lastProgressTime = status, a.lastMessageTime
+	}
+}
+
+// pollStatus returns the latest status.
+func (a *attempt) pollStatus() fragmentStatus {
+	if a.local != nil {
+		status := a.local.getStatus()
+		a.noteStatus(status)
+		return status
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.status
+}
+
+// getSilence returns how long the replica has owed a message.
+func (a *attempt) getSilence() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isDelivering || a.local != nil {
+		return 0
+	}
+	return time.Since(a.lastMessageTime)
+}
+
+// isStalled reports whether another replica should be tried alongside.
+func (a *attempt) isStalled() bool {
+	t := a.target
+	if a.getSilence() >= t.timing.silenceDelay {
+		return true
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	median := time.Duration(t.medianDuration.Load())
+	switch {
+	case a.isDelivering:
+		return false
+	case !a.status.IsStarted:
+		return time.Since(a.lastProgressTime) >= t.timing.silenceDelay
+	case median > 0 && !t.isStreamed && time.Since(a.startTime) >= stragglerFactor*median+t.timing.stallDelay && len(t.running) == 1:
+		return true
+	}
+	return time.Since(a.lastProgressTime) >= t.timing.stallDelay
+}

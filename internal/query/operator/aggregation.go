@@ -1,0 +1,338 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"lodestone.example/lodestone/internal/aggregate"
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/expr"
+	"lodestone.example/lodestone/internal/hashtable"
+	"lodestone.example/lodestone/internal/query/plan"
+)
+
+const (
+	// maximumWorkerGroups keeps the table of a worker within its cache.
+	maximumWorkerGroups = 1 << 17
+	// The tables of the workers are merged by one goroutine if they total at most maximumSerialMergeBytes.
+	maximumSerialMergeBytes = 512 << 10
+	partitionBits           = 6
+	partitionCount          = 1 << partitionBits
+)
+
+// Aggregation is a GROUP BY in progress.
+//
+// Each worker aggregates into a table of its own. When that outgrows the cache, the worker moves its groups
+// to shared tables that are partitioned by a hash of the key, and starts again. Memory is therefore
+// proportional to the groups, not to groups times threads, and merging and output are parallel.
+type Aggregation struct {
+	environment  *Environment
+	step         *plan.Aggregate
+	keyIndexes   []int
+	keyTypes     []*column.Type
+	functions    []*aggregate.Function
+	arguments    [][]int
+	totalsFilter *expr.Program
+	// StateFields describes the blocks of states: the keys, then a state for each function.
+	StateFields  []column.Field
+	resultFields []column.Field
+
+	mutex         sync.Mutex
+	workerTables  []*groupTable // Guarded by mutex. They have no owner while they are listed here.
+	isPartitioned atomic.Bool
+	partitions    [partitionCount]struct {
+		sync.Mutex
+		table *groupTable
+	}
+}
+
+// NewAggregation returns an empty aggregation of rows with the given fields.
+func (e *Environment) NewAggregation(step *plan.Aggregate, fields []column.Field) (*Aggregation, error) {
+	a := &Aggregation{environment: e, step: step, keyIndexes: findFields(fields, step.Keys)}
+	a.StateFields, a.resultFields = pick(fields, a.keyIndexes), pick(fields, a.keyIndexes)
+	a.keyTypes = listTypes(a.StateFields)
+	for _, call := range step.Calls {
+		arguments := findFields(fields, call.Arguments)
+		function, err := aggregate.Resolve(call.Function, call.Parameters, listTypes(pick(fields, arguments)))
+		if err != nil {
+			return nil, err
+		}
+		a.functions, a.arguments = append(a.functions, function), append(a.arguments, arguments)
+		a.StateFields = append(a.StateFields, column.Field{Name: call.Name, Type: function.StateType})
+		a.resultFields = append(a.resultFields, column.Field{Name: call.Name, Type: function.ResultType})
+	}
+	var err error
+	if step.TotalsFilter.Expression != nil {
+		a.totalsFilter, err = expr.CompileFilter(step.TotalsFilter.Expression, a.resultFields, e.Options)
+	}
+	return a, err
+}
+
+// AddRows aggregates the rows of input.
+func (a *Aggregation) AddRows(ctx context.Context, input Stream) error {
+	return input.Run(ctx, func() Consumer {
+		table := a.newGroupTable(a.keyTypes)
+		a.addWorkerTable(table)
+		var vectors []column.Vector
+		pickVectors := func(block *column.Block, indexes []int) []column.Vector {
+			vectors = vectors[:0]
+			for _, index := range indexes {
+				vectors = append(vectors, block.Vectors[index])
+			}
+			return vectors
+		}
+		return func(block *column.Block) error {
+			groups := table.insert(pickVectors(block, a.keyIndexes), block.RowCount)
+			for index, accumulator := range table.accumulators {
+				accumulator.Add(groups, pickVectors(block, a.arguments[index]))
+			}
+			return a.limitWorkerTable(table)
+		}
+	})
+}
+
+func (a *Aggregation) addWorkerTable(table *groupTable) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.workerTables = append(a.workerTables, table)
+}
+
+// takeWorkerTable removes and returns any worker table, or returns nil.
+func (a *Aggregation) takeWorkerTable() *groupTable {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.workerTables) == 0 {
+		return nil
+	}
+	last := len(a.workerTables) - 1
+	table := a.workerTables[last]
+	a.workerTables = slices.Delete(a.workerTables, last, last+1)
+	return table
+}
+
+// MergeStates merges a block with StateFields. It is safe for concurrent use, but not during AddRows.
+func (a *Aggregation) MergeStates(block *column.Block) error {
+	table := a.takeWorkerTable()
+	if table == nil {
+		table = a.newGroupTable(a.keyTypes)
+	}
+	defer a.addWorkerTable(table)
+	table.mergeStates(block)
+	return a.limitWorkerTable(table)
+}
+
+// Absorb takes over the groups of other, an aggregation of the same step and query that has all its rows.
+// It is safe for concurrent use with MergeStates.
+func (a *Aggregation) Absorb(other *Aggregation) error {
+	for _, table := range other.workerTables {
+		a.addWorkerTable(table)
+	}
+	for index := range other.partitions {
+		source := other.partitions[index].table
+		if source == nil {
+			continue
+		}
+		a.isPartitioned.Store(true)
+		partition := &a.partitions[index]
+		partition.Lock()
+		if partition.table == nil || partition.table.keys.Len() < source.keys.Len() {
+			partition.table, source = source, partition.table
+		}
+		err := moveAllGroups(partition.table, source)
+		partition.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moveAllGroups merges source, which can be nil, into target and releases it.
+func moveAllGroups(target, source *groupTable) error {
+	if source == nil {
+		return nil
+	}
+	source.reservation.Release()
+	return source.visitGroups(func(ids []uint32) error {
+		target.moveGroups(source, ids, source.keys.GatherKeys(ids))
+		return target.updateReservation()
+	})
+}
+
+func (a *Aggregation) limitWorkerTable(table *groupTable) error {
+	if table.keys.Len() > maximumWorkerGroups && a.environment.ThreadCount > 1 {
+		if err := a.moveToPartitions(table); err != nil {
+			return err
+		}
+		table.keys.Reset()
+		table.resetStates(a.functions)
+	}
+	return table.updateReservation()
+}
+
+// moveToPartitions merges all groups of table into the shared tables, and releases its reservation.
+func (a *Aggregation) moveToPartitions(table *groupTable) error {
+	a.isPartitioned.Store(true)
+	table.reservation.Release()
+	var idsByPartition [partitionCount][]uint32
+	var hasher hashtable.Hasher
+	_ = table.visitGroups(func(ids []uint32) error {
+		for row, hash := range hasher.HashRows(table.keys.GatherKeys(ids), len(ids)) {
+			list := &idsByPartition[hash%partitionCount]
+			if *list == nil {
+				*list = make([]uint32, 0, table.keys.Len()/partitionCount*9/8+8)
+			}
+			*list = append(*list, ids[row])
+		}
+		return nil
+	})
+	// The first pass skips the partitions that another worker holds.
+	for _, canWait := range []bool{false, true} {
+		for index, ids := range idsByPartition {
+			if ids == nil {
+				continue
+			}
+			if canWait {
+				a.partitions[index].Lock()
+			} else if !a.partitions[index].TryLock() {
+				continue
+			}
+			idsByPartition[index] = nil
+			if err := a.moveToLockedPartition(index, table, ids); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// moveToLockedPartition unlocks the partition.
+func (a *Aggregation) moveToLockedPartition(index int, source *groupTable, ids []uint32) error {
+	partition := &a.partitions[index]
+	defer partition.Unlock()
+	if partition.table == nil {
+		partition.table = a.newGroupTable(a.keyTypes)
+	}
+	partition.table.moveGroups(source, ids, source.keys.GatherKeys(ids))
+	return partition.table.updateReservation()
+}
+
+// finish merges the worker tables, and returns tables that have no key in common.
+func (a *Aggregation) finish(ctx context.Context) ([]*groupTable, error) {
+	sizeBytes := 0
+	for _, table := range a.workerTables {
+		sizeBytes += table.reservation.sizeBytes
+	}
+	if !a.isPartitioned.Load() && (len(a.workerTables) < 2 || len(a.keyTypes) == 0 || sizeBytes <= maximumSerialMergeBytes) {
+		target := a.takeWorkerTable()
+		if target == nil {
+			target = a.newGroupTable(a.keyTypes)
+		}
+		for len(a.workerTables) > 0 {
+			if err := moveAllGroups(target, a.takeWorkerTable()); err != nil {
+				return nil, err
+			}
+		}
+		return []*groupTable{target}, nil
+	}
+	err := RunWorkers(ctx, min(len(a.workerTables), a.environment.ThreadCount), func(context.Context, int) error {
+		for table := a.takeWorkerTable(); table != nil; table = a.takeWorkerTable() {
+			if err := a.moveToPartitions(table); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	var tables []*groupTable
+	for index := range a.partitions {
+		if partition := &a.partitions[index]; partition.table != nil {
+			tables, partition.table = append(tables, partition.table), nil
+		}
+	}
+	return tables, err
+}
+
+// emitTables passes the blocks that gather makes of the groups to consumers, and releases the tables.
+func (a *Aggregation) emitTables(ctx context.Context, tables []*groupTable, newConsumer func() Consumer, gather func(*groupTable, []uint32) *column.Block) error {
+	var nextTable atomic.Int64
+	return RunWorkers(ctx, min(len(tables), a.environment.ThreadCount), func(ctx context.Context, _ int) error {
+		consume := newConsumer()
+		for index := nextTable.Add(1) - 1; index < int64(len(tables)); index = nextTable.Add(1) - 1 {
+			table := tables[index]
+			err := table.visitGroups(func(ids []uint32) error {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				return consume(gather(table, ids))
+			})
+			if table.reservation.Release(); err != nil {
+				return err
+			}
+			tables[index] = nil
+		}
+		return nil
+	})
+}
+
+// NewStateStream returns the states of all groups, after every row has been added.
+func (a *Aggregation) NewStateStream() Stream {
+	return Stream{Fields: a.StateFields, Run: func(ctx context.Context, newConsumer func() Consumer) error {
+		tables, err := a.finish(ctx)
+		if err != nil {
+			return err
+		}
+		return a.emitTables(ctx, tables, newConsumer, (*groupTable).gatherStates)
+	}}
+}
+
+// NewResultStream returns the stream that calls addInput, and then produces the keys and results of all groups.
+func (a *Aggregation) NewResultStream(addInput func(ctx context.Context) error) Stream {
+	var totals *column.Block
+	stream := Stream{Fields: a.resultFields, Run: func(ctx context.Context, newConsumer func() Consumer) error {
+		if err := addInput(ctx); err != nil {
+			return err
+		}
+		tables, err := a.finish(ctx)
+		if err == nil && a.step.WithTotals {
+			totals, err = a.computeTotals(ctx, tables)
+		}
+		if err != nil {
+			return err
+		}
+		return a.emitTables(ctx, tables, newConsumer, func(table *groupTable, ids []uint32) *column.Block {
+			return table.gatherResults(ids, a.environment.ThreadCount)
+		})
+	}}
+	if a.step.WithTotals {
+		stream.GetTotals = func() (*column.Block, error) { return totals, nil }
+	}
+	return stream
+}
+
+// computeTotals merges the groups that satisfy HAVING into one row, whose keys have default values.
+func (a *Aggregation) computeTotals(ctx context.Context, tables []*groupTable) (*column.Block, error) {
+	totals := a.newGroupTable(nil)
+	defer totals.reservation.Release()
+	for _, table := range tables {
+		err := table.visitGroups(func(ids []uint32) error {
+			if a.totalsFilter != nil {
+				rows, err := a.totalsFilter.NewEvaluator().SelectRows(table.gatherResults(ids, a.environment.ThreadCount), nil)
+				if err != nil {
+					return err
+				}
+				ids = column.GatherValues(nil, ids, rows)
+			}
+			states := table.gatherStates(ids)
+			totals.mergeStates(&column.Block{RowCount: len(ids), Vectors: states.Vectors[len(a.keyTypes):]})
+			return cmp.Or(totals.updateReservation(), ctx.Err())
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	keys := newDefaultBlock(a.resultFields[:len(a.keyTypes)], 1)
+	return concatenateColumns(keys, totals.gatherResults([]uint32{0}, a.environment.ThreadCount)), nil
+}

@@ -1,0 +1,262 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	"lodestone.example/lodestone/internal/sql"
+)
+
+// Optimize moves filters toward the source, passes limits to sorts, removes the columns that nothing uses
+// and sets the Output of each step. It changes and returns pipeline.
+func Optimize(pipeline *Pipeline) *Pipeline {
+	pushFilters(pipeline)
+	pushLimits(pipeline.Steps)
+	pruneColumns(pipeline)
+	return pipeline
+}
+
+// pushFilters splits each filter into the operands of its AND, and moves each as far up as it can go.
+func pushFilters(pipeline *Pipeline) {
+	var steps []Step
+	for _, step := range pipeline.Steps {
+		if step.Filter == nil {
+			steps = append(steps, step)
+			continue
+		}
+		for _, condition := range SplitConjunction(step.Filter.Expression) {
+			position, names := len(steps), listNames(condition)
+			// A condition never passes another unless it then passes another step too, which keeps their order.
+			for index := len(steps) - 1; index >= 0 && names != nil && steps[index].commutesWithFilter(names); index-- {
+				if steps[index].Filter == nil {
+					position = index
+				}
+			}
+			if !isDeterministic(condition) {
+				position = len(steps)
+			}
+			steps = slices.Insert(steps, position, Step{Filter: &Expression{condition}})
+		}
+	}
+	pipeline.Steps = mergeFilters(steps)
+}
+
+func isDeterministic(e sql.Expression) bool {
+	return findCalls(func(call *sql.Function) bool {
+		return strings.HasPrefix(strings.ToLower(call.Name), "rand") || strings.HasPrefix(call.Name, "generateUUID")
+	}, e) == nil
+}
+
+func mergeFilters(steps []Step) []Step {
+	var merged []Step
+	for start := 0; start < len(steps); {
+		var conditions []sql.Expression
+		for ; start < len(steps) && steps[start].Filter != nil; start++ {
+			conditions = append(conditions, steps[start].Filter.Expression)
+		}
+		if conditions != nil {
+			merged = append(merged, Step{Filter: &Expression{JoinConjunction(conditions)}})
+		} else {
+			merged, start = append(merged, steps[start]), start+1
+		}
+	}
+	return merged
+}
+
+// commutesWithFilter reports whether a filter on names gives the same rows before the step as after it.
+func (s *Step) commutesWithFilter(names []string) bool {
+	usesAny := func(columns []string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return slices.Contains(columns, name) })
+	}
+	switch {
+	case s.Filter != nil || s.Sort != nil:
+		return true
+	case s.Join != nil:
+		return !s.Join.NeedsAllRows() && !usesAny(s.Join.Right.listDefinedColumns())
+	case s.Aggregate != nil:
+		return len(s.Aggregate.Keys) > 0 && !s.Aggregate.WithTotals && !usesAny(s.listDefinedColumns())
+	}
+	return (s.Compute != nil || s.ArrayJoin != nil) && !usesAny(s.listDefinedColumns())
+}
+
+// listDefinedColumns returns the columns that the step adds.
+func (s *Step) listDefinedColumns() []string {
+	var names []string
+	for _, computed := range s.Compute {
+		names = append(names, computed.Name)
+	}
+	switch {
+	case s.ArrayJoin != nil:
+		return s.ArrayJoin.Elements
+	case s.Join != nil:
+		return s.Join.Right.listDefinedColumns()
+	case s.Aggregate != nil:
+		for _, call := range s.Aggregate.Calls {
+			names = append(names, call.Name)
+		}
+	}
+	return names
+}
+
+func (p *Pipeline) listDefinedColumns() []string {
+	var names []string
+	for _, source := range p.Source.Columns {
+		names = append(names, source.Name)
+	}
+	for index := range p.Steps {
+		names = append(names, p.Steps[index].listDefinedColumns()...)
+	}
+	return names
+}
+
+// ListUsedNames returns the columns, constants and sets that the step reads.
+func (s *Step) ListUsedNames() []string {
+	switch {
+	case s.Filter != nil:
+		return listNames(s.Filter.Expression)
+	case s.ArrayJoin != nil:
+		return s.ArrayJoin.Arrays
+	case s.Join != nil:
+		return slices.Concat(s.Join.LeftKeys, s.Join.RightKeys, listNames(s.Join.Condition.Expression), []string{s.Join.RightName})
+	case s.Aggregate != nil:
+		names := slices.Clone(s.Aggregate.Keys)
+		for _, call := range s.Aggregate.Calls {
+			names = append(names, call.Arguments...)
+		}
+		return names
+	case s.Distinct != nil:
+		return s.Distinct.Keys
+	case s.Sort != nil:
+		var names []string
+		for _, key := range s.Sort.Keys {
+			names = append(names, key.Name)
+		}
+		return names
+	case s.Fill != nil:
+		return append(slices.Clone(s.Fill.Prefix), s.Fill.Key.Name)
+	case s.LimitBy != nil:
+		return s.LimitBy.Keys
+	}
+	var expressions []sql.Expression
+	for _, computed := range s.Compute {
+		expressions = append(expressions, computed.Expression.Expression)
+	}
+	return listNames(expressions...)
+}
+
+// pushLimits tells each sort how many of its rows a following limit needs.
+func pushLimits(steps []Step) {
+	rowCount := unlimitedRows
+	for _, step := range slices.Backward(steps) {
+		switch {
+		case step.Limit != nil:
+			rowCount = Limit{Offset: step.Limit.Offset, Count: min(step.Limit.Count, rowCount)}.GetEnd()
+		case step.Sort != nil && rowCount != unlimitedRows:
+			step.Sort.Limit, rowCount = max(rowCount, 1), unlimitedRows
+		case step.Compute == nil:
+			rowCount = unlimitedRows
+		}
+	}
+}
+
+func pruneColumns(pipeline *Pipeline) {
+	isColumn := map[string]bool{}
+	for _, name := range pipeline.listDefinedColumns() {
+		isColumn[name] = true
+	}
+	var used []string
+	addUsed := func(names []string) {
+		for _, name := range names {
+			if isColumn[name] && !slices.Contains(used, name) {
+				used = append(used, name)
+			}
+		}
+	}
+	addUsed(pipeline.Output)
+	for index := len(pipeline.Steps) - 1; index >= 0; index-- {
+		step := &pipeline.Steps[index]
+		if step.Output = slices.Clone(used); !step.removeUnusedColumns() {
+			pipeline.Steps = slices.Delete(pipeline.Steps, index, index+1)
+			continue
+		}
+		addUsed(step.ListUsedNames())
+		defined := step.listDefinedColumns()
+		isDefined := func(name string) bool { return slices.Contains(defined, name) }
+		if step.Join != nil {
+			step.Join.Right.Output = slices.DeleteFunc(slices.Clone(used), func(name string) bool { return !isDefined(name) })
+			Optimize(step.Join.Right)
+		}
+		used = slices.DeleteFunc(used, isDefined)
+	}
+	pipeline.Source.keepColumns(used)
+}
+
+// removeUnusedColumns removes the definitions that Output lacks. It reports whether the step is still needed.
+func (s *Step) removeUnusedColumns() bool {
+	if s.Aggregate != nil {
+		s.Aggregate.Calls = slices.DeleteFunc(s.Aggregate.Calls, func(call AggregateCall) bool {
+			return !slices.Contains(s.Output, call.Name)
+		})
+	}
+	if s.Compute == nil {
+		return true
+	}
+	s.Compute = slices.DeleteFunc(s.Compute, func(computed NamedExpression) bool { return !slices.Contains(s.Output, computed.Name) })
+	return len(s.Compute) > 0
+}
+
+func (s *Source) keepColumns(names []string) {
+	for index := len(s.Columns) - 1; index >= 0; index-- {
+		if slices.Contains(names, s.Columns[index].Name) {
+			continue
+		}
+		s.Columns = slices.Delete(s.Columns, index, index+1)
+		for _, branch := range s.Union {
+			branch.Output = slices.Delete(slices.Clone(branch.Output), index, index+1)
+		}
+	}
+	for _, branch := range s.Union {
+		Optimize(branch)
+	}
+}
+
+// Split divides the steps of a distributed source. Each shard runs shardSteps, and the coordinator runs
+// coordinatorSteps on their combined output. If shardSteps ends with an Aggregate, the shards send its
+// states, and the coordinator merges them before its own steps.
+func Split(steps []Step) (shardSteps, coordinatorSteps []Step) {
+	count := 0
+	for count < len(steps) && steps[count].isRowLocal() {
+		count++
+	}
+	if count < len(steps) && steps[count].Aggregate != nil {
+		return steps[:count+1], steps[count+1:]
+	}
+	shardSteps, coordinatorSteps = slices.Clone(steps[:count]), steps[count:]
+	if count == len(steps) {
+		return shardSteps, nil
+	}
+	// A step that removes rows runs on both sides. On a shard it keeps all that the coordinator reads.
+	output := slices.Clone(steps[count].Output)
+	for _, name := range steps[count].ListUsedNames() {
+		if !slices.Contains(output, name) {
+			output = append(output, name)
+		}
+	}
+	if steps[count].Distinct != nil {
+		shardSteps = append(shardSteps, Step{Distinct: steps[count].Distinct, Output: output})
+		count++
+	}
+	switch {
+	case count == len(steps):
+	case steps[count].Sort != nil && steps[count].Sort.Limit > 0:
+		shardSteps = append(shardSteps, Step{Sort: steps[count].Sort, Output: output})
+	case steps[count].Limit != nil:
+		shardSteps = append(shardSteps, Step{Limit: &Limit{Count: steps[count].Limit.GetEnd()}, Output: output})
+	}
+	return shardSteps, coordinatorSteps
+}
+
+// isRowLocal reports whether the step handles each row independently of the others.
+func (s *Step) isRowLocal() bool {
+	return s.Filter != nil || s.Compute != nil || s.ArrayJoin != nil || s.Join != nil && !s.Join.NeedsAllRows()
+}

@@ -1,0 +1,109 @@
+package scan
+
+import (
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/part"
+	"lodestone.example/lodestone/internal/query/plan"
+)
+
+// granuleReader decodes the columns of one granule on demand, for a shrinking set of its rows.
+type granuleReader struct {
+	reader  *part.Reader
+	sources []plan.SourceColumn
+
+	segment *part.Segment
+	index   int
+	// block has the current rows. A vector is nil until load has been called for the current rows.
+	block     column.Block
+	rows      []uint32 // The current rows within the granule. Valid unless isWhole.
+	isWhole   bool
+	readBytes uint64
+
+	whole   []column.Vector // For each column, all its rows if they have been decoded.
+	buffers []column.Vector // For each column, reusable storage for some rows of whole.
+}
+
+func newGranuleReader(reader *part.Reader, sources []plan.SourceColumn) granuleReader {
+	return granuleReader{
+		reader: reader, sources: sources, block: column.Block{Vectors: make([]column.Vector, len(sources))},
+		whole: make([]column.Vector, len(sources)), buffers: make([]column.Vector, len(sources)),
+	}
+}
+
+func (g *granuleReader) begin(segment *part.Segment, index int) {
+	g.segment, g.index, g.isWhole, g.readBytes, g.block.RowCount = segment, index, true, 0, segment.GetRowCount(index)
+	clear(g.block.Vectors)
+	clear(g.whole)
+}
+
+// load sets the vectors of block that have the given indexes.
+func (g *granuleReader) load(indexes []int) (err error) {
+	for _, index := range indexes {
+		vector := g.block.Vectors[index]
+		switch {
+		case vector != nil:
+			continue
+		case g.isWhole:
+			vector, err = g.reader.Read(g.segment, g.index, g.sources[index].ID)
+			g.whole[index] = vector
+		case g.whole[index] != nil:
+			g.buffers[index] = gatherInto(g.buffers[index], g.whole[index], g.rows)
+			g.block.Vectors[index] = g.buffers[index]
+			continue
+		default:
+			vector, err = g.reader.ReadRows(g.segment, g.index, g.sources[index].ID, g.rows)
+		}
+		if err != nil {
+			return err
+		}
+		g.block.Vectors[index], g.readBytes = vector, g.readBytes+uint64(vector.SizeBytes())
+	}
+	return nil
+}
+
+// keepRows keeps the given rows of block, which are in ascending order.
+func (g *granuleReader) keepRows(rows []uint32) {
+	if len(rows) == g.block.RowCount {
+		return
+	}
+	if g.isWhole {
+		g.rows = append(g.rows[:0], rows...)
+	} else {
+		g.rows = column.GatherValues(g.rows, g.rows, rows)
+	}
+	g.isWhole, g.block.RowCount = false, len(rows)
+	clear(g.block.Vectors)
+}
+
+// gatherInto is source.Gather(rows). For the common vectors it reuses buffer, an earlier result or nil.
+func gatherInto(buffer, source column.Vector, rows []uint32) column.Vector {
+	switch v := source.(type) {
+	case *column.Fixed[uint8]:
+		return gatherFixed(buffer, v, rows)
+	case *column.Fixed[uint16]:
+		return gatherFixed(buffer, v, rows)
+	case *column.Fixed[uint32]:
+		return gatherFixed(buffer, v, rows)
+	case *column.Fixed[uint64]:
+		return gatherFixed(buffer, v, rows)
+	case *column.Fixed[int64]:
+		return gatherFixed(buffer, v, rows)
+	case *column.Dictionary:
+		result, ok := buffer.(*column.Dictionary)
+		if !ok {
+			result = &column.Dictionary{}
+		}
+		result.Codes, result.Values = column.GatherValues(result.Codes, v.Codes, rows), v.Values
+		return result
+	}
+	return source.Gather(rows)
+}
+
+func gatherFixed[T column.Scalar](buffer column.Vector, source *column.Fixed[T], rows []uint32) column.Vector {
+	result, ok := buffer.(*column.Fixed[T])
+	if !ok {
+		result = &column.Fixed[T]{}
+	}
+	result.Values = column.GatherValues(result.Values, source.Values, rows)
+	return result
+}
