@@ -98,7 +98,12 @@ func EvaluateText(text string, t *column.Type) (column.Vector, error) {
 	if err != nil {
 		return nil, err
 	}
-	constant, err := EvaluateConstant(expression, Options{})
+	return EvaluateAs(expression, t, Options{})
+}
+
+// EvaluateAs is EvaluateText for a parsed expression.
+func EvaluateAs(expression sql.Expression, t *column.Type, options Options) (column.Vector, error) {
+	constant, err := EvaluateConstant(expression, options)
 	if err != nil {
 		return nil, err
 	}

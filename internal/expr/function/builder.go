@@ -175,6 +175,7 @@ func (b *Builder) bindNullable(d *definition, arguments []*Node) *Node {
 		return d.bind(b, arguments)
 	}
 	var masks []*Node
+	originals := slices.Clone(arguments)
 	for index, argument := range arguments {
 		if isNullLiteral(argument) {
 			return b.NewLiteral(nil)
@@ -188,8 +189,16 @@ func (b *Builder) bindNullable(d *definition, arguments []*Node) *Node {
 		return d.bind(b, arguments)
 	}
 	result, isNull := d.bind(b, slices.Clone(arguments)), b.combine(disjunction, masks...)
-	if result.Type.Kind >= column.KindArray || result.Annotation != nil {
+	switch {
+	case result.Annotation != nil:
 		return b.fail(errcode.IllegalTypeOfArgument, "a Nullable argument is not supported")
+	case result.Type.Kind >= column.KindArray: // It cannot be NULL, so a NULL argument counts as its default.
+		return d.bind(b, mapSlice(originals, func(argument *Node) *Node {
+			if !argument.Type.Nullable {
+				return argument
+			}
+			return b.call("assumeNotNull", argument)
+		}))
 	}
 	return b.addNulls(graph.Guard(result, func() *Node { return b.invert(isNull) }, arguments...), isNull)
 }

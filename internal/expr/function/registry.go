@@ -96,6 +96,8 @@ func listDefinitions() []definition {
 		listMembershipFunctions(), listConversionFunctions(), listTupleFunctions(),
 		listCalendarFunctions(), listBucketFunctions(), listIntervalFunctions(), listTimeFunctions(), listRoundingFunctions(),
 		listMathFunctions(), listBitFunctions(), listHashFunctions(), listSearchFunctions(), listEnvironmentFunctions(),
+		listStringFunctions(), listEncodingFunctions(), listRegexpFunctions(), listURLFunctions(), listAddressFunctions(),
+		listArrayFunctions(), listArrayContentFunctions(), listMapFunctions(),
 	)
 }
 
