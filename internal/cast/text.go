@@ -38,8 +38,9 @@ func getText(t *column.Type, source column.Vector, row int) []byte {
 
 func planToString(from, to *column.Type) (plan, bool) {
 	if to.Kind == column.KindFixedString {
+		pad := textvalue.NewParser(to, textvalue.Options{})
 		return planRows(to, true, func(result, source column.Vector, row int) bool {
-			return textvalue.AppendFixedString(result.(*column.Strings), source.(column.StringVector).Get(row), to.Length) == nil
+			return pad(result, source.(column.StringVector).Get(row)) == nil
 		}), from.Kind.IsString() || from.Kind == column.KindIPv6 && to.Length == 16
 	}
 	format := textvalue.NewFormatter(from)
