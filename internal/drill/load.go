@@ -123,8 +123,9 @@ func (l *load) run(ctx context.Context) error {
 	if err := l.encodeBacklog(ctx); err != nil {
 		return err
 	}
-	if lateness := time.Since(l.startTime); !l.options.StartTime.IsZero() && lateness > l.options.SteadyDuration {
-		return fmt.Errorf("the start time %s passed %s ago", l.startTime.Format(time.RFC3339), lateness.Round(time.Second))
+	if lateness := time.Since(l.startTime); !l.options.StartTime.IsZero() && lateness > time.Second {
+		l.reporter.addEvent(EventStep, "warning: the generator of shards %d-%d starts %s late",
+			l.options.FirstShard, l.options.LastShard, lateness.Round(time.Second))
 	}
 	if err := sleepUntil(ctx, l.startTime); err != nil {
 		return err

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -33,13 +32,9 @@ type writer struct {
 }
 
 func newWriter(shard *Shard, table string, run uint64, reporter *reporter) *writer {
-	names := make([]string, len(workload.EventFields))
-	for index, field := range workload.EventFields {
-		names[index] = field.Name
-	}
 	return &writer{
 		shard: shard, table: table, run: run, reporter: reporter,
-		statement: fmt.Sprintf("INSERT INTO %s (%s) FORMAT Native", table, strings.Join(names, ", ")),
+		statement: workload.BuildInsert(table, "Native"),
 		encoders:  sync.Pool{New: func() any { return newEncoder(reporter.options.Seed) }},
 	}
 }

@@ -3,7 +3,6 @@ package workload
 import (
 	"fmt"
 	"math"
-	"strings"
 
 	"github.com/go-faster/city"
 
@@ -20,15 +19,11 @@ type Checksum struct {
 // BuildChecksumQuery returns a query with one row for each batch of seed that table holds: the batch number,
 // Checksum.RowCount and Checksum.Hash. A row with a damaged event_id appears under an arbitrary number.
 func BuildChecksumQuery(table string, seed uint64) string {
-	names := []string{"event_date"}
-	for _, field := range EventFields {
-		names = append(names, field.Name)
-	}
 	mixed := fmt.Sprintf("event_id * %d", invertOdd(secondIDMultiplier))
 	counter := fmt.Sprintf("bitXor(bitXor(%[1]s, bitShiftRight(%[1]s, 32)) * %d, toUInt64(%d))",
 		mixed, invertOdd(firstIDMultiplier), deriveKey(seed))
-	return fmt.Sprintf("SELECT bitShiftRight(%s, %d) AS batch, count(), sum(cityHash64(%s)) FROM %s GROUP BY batch",
-		counter, rowIndexBits, strings.Join(names, ", "), table)
+	return fmt.Sprintf("SELECT bitShiftRight(%s, %d) AS batch, count(), sum(cityHash64(event_date, %s)) FROM %s GROUP BY batch",
+		counter, rowIndexBits, joinFieldNames(), table)
 }
 
 // invertOdd returns the multiplicative inverse of value modulo 2^64, by Newton's iteration.

@@ -8,6 +8,7 @@ package workload
 
 import (
 	"fmt"
+	"strings"
 
 	"lodestone.example/lodestone/internal/column"
 )
@@ -62,6 +63,19 @@ ENGINE = Distributed(main, ads, %[1]s, cityHash64(user_id))`, name)
 // ListSchemaStatements returns the statements that create ads.<name> and ads.<name>_all, in order.
 func ListSchemaStatements(name string) []string {
 	return []string{CreateDatabase, BuildCreateEvents(name), BuildCreateDistributed(name)}
+}
+
+// BuildInsert returns the statement that inserts EventFields into table, for data in the named format.
+func BuildInsert(table, formatName string) string {
+	return fmt.Sprintf("INSERT INTO %s (%s) FORMAT %s", table, joinFieldNames(), formatName)
+}
+
+func joinFieldNames() string {
+	names := make([]string, len(EventFields))
+	for index, field := range EventFields {
+		names[index] = field.Name
+	}
+	return strings.Join(names, ", ")
 }
 
 // The indexes of the columns in EventFields and in generated blocks.
