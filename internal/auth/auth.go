@@ -81,12 +81,16 @@ func ValidatePasswordHash(hash string) error {
 
 // Authenticator checks passwords. It is safe for concurrent use.
 type Authenticator struct {
-	accounts map[string]*accountState
-	// decoyHash is checked for unknown users, so that the response time does not reveal which users exist.
-	decoyHash string
-	cacheKey  []byte
+	accounts atomic.Pointer[accountTable]
+	cacheKey []byte
 	// hashSlot admits one bcrypt computation at a time, so that wrong passwords cost at most one core.
 	hashSlot chan struct{}
+}
+
+type accountTable struct {
+	byName map[string]*accountState
+	// decoyHash is checked for unknown users, so that the response time does not reveal which users exist.
+	decoyHash string
 }
 
 type accountState struct {
@@ -99,28 +103,38 @@ type accountState struct {
 // NewAuthenticator returns an authenticator for accounts. Without accounts it is open: every client is
 // an admin, whatever credentials it sends.
 func NewAuthenticator(accounts []Account) *Authenticator {
-	authenticator := &Authenticator{accounts: map[string]*accountState{}, cacheKey: []byte(rand.Text()), hashSlot: make(chan struct{}, 1)}
-	for _, account := range accounts {
-		authenticator.accounts[account.Name] = &accountState{Account: account}
-		authenticator.decoyHash = account.PasswordHash
-	}
+	authenticator := &Authenticator{cacheKey: []byte(rand.Text()), hashSlot: make(chan struct{}, 1)}
+	authenticator.SetAccounts(accounts)
 	return authenticator
 }
 
+// SetAccounts replaces the accounts. An empty list changes nothing, so a reload never opens a node.
+func (a *Authenticator) SetAccounts(accounts []Account) {
+	if len(accounts) == 0 {
+		return
+	}
+	table := &accountTable{byName: map[string]*accountState{}, decoyHash: accounts[0].PasswordHash}
+	for _, account := range accounts {
+		table.byName[account.Name] = &accountState{Account: account}
+	}
+	a.accounts.Store(table)
+}
+
 // IsOpen reports whether there are no accounts.
-func (a *Authenticator) IsOpen() bool { return len(a.accounts) == 0 }
+func (a *Authenticator) IsOpen() bool { return a.accounts.Load() == nil }
 
 // Authenticate returns the user, or an AuthenticationFailed error. An empty name is DefaultUserName.
 func (a *Authenticator) Authenticate(ctx context.Context, name, password string) (User, error) {
 	if name == "" {
 		name = DefaultUserName
 	}
-	if a.IsOpen() {
+	table := a.accounts.Load()
+	if table == nil {
 		return User{Name: name, Role: Admin}, nil
 	}
-	account, isKnown := a.accounts[name]
+	account, isKnown := table.byName[name]
 	if !isKnown {
-		account = &accountState{Account: Account{PasswordHash: a.decoyHash}}
+		account = &accountState{Account: Account{PasswordHash: table.decoyHash}}
 	}
 	isValid, err := a.verifyPassword(ctx, account, password)
 	if err != nil {

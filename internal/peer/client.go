@@ -75,6 +75,18 @@ func (c *Client) Close() {
 	}
 }
 
+// UpdateAddresses makes new connections use the addresses in updated. It adds and removes no nodes.
+func (c *Client) UpdateAddresses(updated *topology.Topology) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, member := range updated.ListNodes() {
+		if node, ok := c.nodes[member.Name]; ok && node.address != member.PeerAddress {
+			node.address = member.PeerAddress
+			c.closeIdle(node, len(node.idle))
+		}
+	}
+}
+
 // IsSuspected reports whether the last call to the node failed in transport or timed out, within the
 // last 3 s. It is a hint for ordering replicas: calls to a suspected node are still attempted.
 func (c *Client) IsSuspected(nodeName string) bool {
@@ -136,7 +148,10 @@ func (c *Client) acquireConnection(ctx context.Context, nodeName string) (*conne
 	}
 	attempts := make(chan attempt)
 	go func() {
-		connected, err := c.connectNode(nodeName, node.address)
+		c.mutex.Lock()
+		address := node.address
+		c.mutex.Unlock()
+		connected, err := c.connectNode(nodeName, address)
 		if err != nil {
 			c.recordFailure(c.ctx, nodeName)
 		}

@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"lodestone.example/lodestone/internal/config"
+)
+
+const statusTimeout = time.Second
+
+// MemberStatus describes one etcd endpoint.
+type MemberStatus struct {
+	Name      string `json:"name"`
+	HasQuorum bool   `json:"has_quorum"` // It answers, and knows a leader.
+	SizeBytes int64  `json:"size_bytes"`
+	Error     string `json:"error,omitempty"` // Includes alarms, such as NOSPACE.
+}
+
+// ListMembers asks each endpoint of client, which Connect made from cluster, for its status.
+func ListMembers(ctx context.Context, cluster *config.Config, client *clientv3.Client) []MemberStatus {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	endpoints := client.Endpoints()
+	members := make([]MemberStatus, len(endpoints))
+	var group sync.WaitGroup
+	for index, endpoint := range endpoints {
+		member := &members[index]
+		if member.Name = endpoint; len(cluster.Coordinators) > 0 {
+			member.Name = cluster.Coordinators[index].Name
+		}
+		group.Go(func() {
+			status, err := client.Status(ctx, endpoint)
+			if err != nil {
+				member.Error = fmt.Sprintf("no status from %s: %v", endpoint, err)
+				return
+			}
+			member.HasQuorum, member.SizeBytes, member.Error = status.Leader != 0, status.DbSize, strings.Join(status.Errors, "; ")
+		})
+	}
+	group.Wait()
+	return members
+}
