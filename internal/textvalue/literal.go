@@ -26,8 +26,7 @@ func newLiteralParser(t *column.Type, options Options, acceptsJSON bool) Literal
 		parseValue := newLiteralParser(t.Base(), options, acceptsJSON)
 		return func(destination column.Vector, text []byte) ([]byte, error) {
 			if rest, ok := CutKeyword(text, "null"); ok {
-				column.AppendDefaults(destination, t, 1)
-				return rest, nil
+				return rest, AppendDefault(destination, t)
 			}
 			nullable := destination.(*column.Nullable)
 			nullable.Nulls = append(nullable.Nulls, 0)

@@ -55,8 +55,7 @@ func NewParser(t *column.Type, options Options) Parser {
 		parseValue := NewParser(t.Base(), options)
 		return func(destination column.Vector, text []byte) error {
 			if string(text) == `\N` {
-				column.AppendDefaults(destination, t, 1)
-				return nil
+				return AppendDefault(destination, t)
 			}
 			nullable := destination.(*column.Nullable)
 			if err := parseValue(nullable.Values, text); err != nil {
@@ -120,7 +119,7 @@ func newBaseParser(t *column.Type, options Options) Parser {
 		return parseString
 	case column.KindFixedString:
 		return func(destination column.Vector, text []byte) error {
-			return AppendFixedString(destination.(*column.Strings), text, t.Length)
+			return appendFixedString(destination.(*column.Strings), text, t.Length)
 		}
 	case column.KindUUID:
 		return newFixedParser(parseUUID)
@@ -155,10 +154,27 @@ func parseString(destination column.Vector, text []byte) error {
 	return nil
 }
 
-// AppendFixedString appends value, padded with zero bytes to length. A longer value is an error.
-func AppendFixedString(destination *column.Strings, value []byte, length int) error {
+// maxPaddedBytes limits a vector of FixedString values, whose size the size of the text does not bound.
+const maxPaddedBytes = 256 << 20
+
+var errTooMuchPadding = fmt.Errorf("the FixedString values exceed the limit of %d bytes", maxPaddedBytes)
+
+// AppendDefault appends NULL or the default value of t. It fails if padding makes destination too large.
+func AppendDefault(destination column.Vector, t *column.Type) error {
+	if (t.Kind == column.KindFixedString || t.Kind == column.KindTuple) && destination.SizeBytes() > maxPaddedBytes {
+		return errTooMuchPadding
+	}
+	column.AppendDefaults(destination, t, 1)
+	return nil
+}
+
+// appendFixedString appends value, padded with zero bytes to length. A longer value is an error.
+func appendFixedString(destination *column.Strings, value []byte, length int) error {
 	if len(value) > length {
 		return fmt.Errorf("the value has %d bytes, expected at most %d", len(value), length)
+	}
+	if len(destination.Data) > maxPaddedBytes {
+		return errTooMuchPadding
 	}
 	destination.Data = append(append(destination.Data, value...), make([]byte, length-len(value))...)
 	destination.FinishValue()

@@ -1,0 +1,362 @@
+package format
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/format/nativeblock"
+	"lodestone.example/lodestone/internal/format/vectorpool"
+	"lodestone.example/lodestone/internal/textvalue"
+)
+
+const (
+	maxBatchRows = 1 << 16
+	// maxBatchBytes ends a batch by the size of its input, and by the size of its fixed-width values.
+	maxBatchBytes      = 16 << 20
+	initialRowCapacity = 128
+)
+
+// scanKind selects the scanner for the usual spelling of a column's values.
+type scanKind uint8
+
+const (
+	scanNothing scanKind = iota
+	scanInteger
+	scanFloat32
+	scanFloat64
+	scanDateTime
+	scanString
+)
+
+// columnBuilder collects the values of one column.
+//
+// Fixed-width values are stored by row index in slots, with an eight-byte store whatever the width. That
+// needs no branch on the type, no update of a slice header and no rollback. Other values are appended.
+type columnBuilder struct {
+	scanKind    scanKind
+	width       int    // Of a fixed-width value, or 0.
+	slots       []byte // The bytes of fixed, with room for the row capacity and one more store.
+	maxPositive uint64 // The largest integer.
+	maxNegative uint64 // The magnitude of the smallest integer.
+	strings     *column.Strings
+	zone        *textvalue.Zone
+
+	field    column.Field
+	baseType *column.Type
+	batch    *batchBuilder
+	values   column.Vector     // Without the NULL marks.
+	fixed    column.FixedWidth // The same as values, or nil.
+	scratch  column.FixedWidth // Receives a fixed-width value from a general parser.
+	nulls    []uint8           // Set rows are NULL. Can be shorter than the batch.
+	missing  []uint8           // Set rows take the default. Can be shorter than the batch.
+	parse    textvalue.Parser  // Created on first use.
+}
+
+func (c *columnBuilder) initialize(batch *batchBuilder, field column.Field) {
+	t := field.Type
+	*c = columnBuilder{field: field, baseType: t.WithNullable(false), batch: batch}
+	switch kind := t.Kind; {
+	case kind.IsSigned():
+		c.scanKind, c.maxNegative = scanInteger, 1<<(8<<(kind-column.KindInt8)-1)
+		c.maxPositive = c.maxNegative - 1
+	case kind == column.KindBool:
+		c.scanKind, c.maxPositive = scanInteger, 1
+	case kind.IsUnsigned():
+		c.scanKind, c.maxPositive = scanInteger, math.MaxUint64>>(64-8<<(kind-column.KindUInt8))
+	case kind == column.KindFloat32:
+		c.scanKind = scanFloat32
+	case kind == column.KindFloat64:
+		c.scanKind = scanFloat64
+	case kind == column.KindString:
+		c.scanKind = scanString
+	case kind == column.KindDateTime:
+		if zone, err := textvalue.LoadZone(t.TimeZone); err == nil {
+			c.scanKind, c.zone = scanDateTime, zone
+		}
+	}
+}
+
+func (c *columnBuilder) store(row int, value uint64) {
+	binary.LittleEndian.PutUint64(c.slots[row*c.width:], value)
+}
+
+// scanNumber stores the number in its usual spelling that starts text. It returns the length, or 0 if
+// there is none or it is out of range. The caller checks that a delimiter follows.
+func (c *columnBuilder) scanNumber(text []byte, row int) int {
+	switch c.scanKind {
+	case scanInteger:
+		value, length := textvalue.ScanDigits(text)
+		if length == 0 && len(text) > 1 && text[0] == '-' {
+			if value, length = textvalue.ScanDigits(text[1:]); length == 0 || value > c.maxNegative {
+				return 0
+			}
+			value, length = -value, length+1
+		} else if value > c.maxPositive {
+			return 0
+		}
+		c.store(row, value)
+		return length
+	case scanFloat32:
+		value, length := textvalue.ScanFloat(text, 32)
+		c.store(row, uint64(math.Float32bits(float32(value))))
+		return length
+	case scanFloat64:
+		value, length := textvalue.ScanFloat(text, 64)
+		c.store(row, math.Float64bits(value))
+		return length
+	case scanDateTime:
+		const unixTimeDigits = 10
+		if value, length := textvalue.ScanDigits(text); length == unixTimeDigits && value <= math.MaxUint32 {
+			c.store(row, value)
+			return length
+		}
+	}
+	return 0
+}
+
+// scanText is scanNumber for a context where a time can also be spelled YYYY-MM-DD hh:mm:ss.
+func (c *columnBuilder) scanText(text []byte, row int) int {
+	if c.scanKind == scanDateTime {
+		if localSeconds, ok := textvalue.ScanDateTime(text); ok {
+			seconds, length := localSeconds, textvalue.DateTimeLength
+			if len(text) > length && text[length] == 'Z' {
+				length++
+			} else {
+				seconds = c.zone.ToUnix(localSeconds)
+			}
+			if uint64(seconds) > math.MaxUint32 {
+				return 0
+			}
+			c.store(row, uint64(seconds))
+			return length
+		}
+	}
+	return c.scanNumber(text, row)
+}
+
+// scanQuotedText is scanText between quotes. text starts with the opening quote.
+func (c *columnBuilder) scanQuotedText(text []byte, row int) int {
+	if length := c.scanText(text[1:], row); length > 0 && length+1 < len(text) && text[length+1] == text[0] {
+		return length + 2
+	}
+	return 0
+}
+
+// beginValue returns the vector to which a general parser appends the value of the current row. It removes
+// what an earlier attempt left. The caller then calls commitValue.
+func (c *columnBuilder) beginValue() column.Vector {
+	if c.fixed == nil {
+		c.values.Truncate(c.batch.rowCount)
+		return c.values
+	}
+	if c.scratch == nil {
+		c.scratch = column.NewVector(c.baseType).(column.FixedWidth)
+	}
+	c.scratch.Truncate(0)
+	return c.scratch
+}
+
+func (c *columnBuilder) commitValue() {
+	if c.fixed != nil {
+		copy(c.slots[c.batch.rowCount*c.width:], c.scratch.Bytes())
+	}
+}
+
+// parseText sets the current row from the plain spelling of a value.
+func (c *columnBuilder) parseText(text []byte) error {
+	if c.parse == nil {
+		c.parse = textvalue.NewParser(c.baseType, c.batch.getTextOptions())
+	}
+	err := c.parse(c.beginValue(), text)
+	c.commitValue()
+	return err
+}
+
+func (c *columnBuilder) markRow(mask []uint8) []uint8 {
+	return append(resizeMask(mask, c.batch.rowCount), 1)
+}
+
+// resizeMask truncates mask or pads it with zeros.
+func resizeMask(mask []uint8, length int) []uint8 {
+	if len(mask) >= length {
+		return mask[:length]
+	}
+	return append(mask, make([]uint8, length-len(mask))...)
+}
+
+func (c *columnBuilder) setPlaceholder() {
+	if c.fixed != nil && !c.baseType.Kind.IsEnum() {
+		clear(c.slots[c.batch.rowCount*c.width:][:c.width])
+	} else {
+		column.AppendDefaults(c.beginValue(), c.baseType, 1)
+		c.commitValue()
+	}
+	if c.field.Type.Nullable {
+		c.nulls = c.markRow(c.nulls)
+	}
+}
+
+// setMissing makes the current row take the default of the column.
+func (c *columnBuilder) setMissing() {
+	c.setPlaceholder()
+	c.missing = c.markRow(c.missing)
+}
+
+func (c *columnBuilder) setNull() error {
+	switch {
+	case c.field.Type.Nullable:
+		c.setPlaceholder()
+	case c.batch.options.RejectNulls:
+		return errors.New("the value is NULL, and the column is not nullable")
+	default:
+		c.setMissing()
+	}
+	return nil
+}
+
+// batchBuilder collects rows. A decoder sets a value in each column and then increments rowCount.
+type batchBuilder struct {
+	options     ReaderOptions
+	fields      []column.Field
+	columns     []columnBuilder
+	rowCount    int
+	rowCapacity int // Zero between batches.
+	maxRowCount int
+}
+
+func (b *batchBuilder) getTextOptions() textvalue.Options {
+	return textvalue.Options{Lenient: true, DateOrder: b.options.DateOrder}
+}
+
+// setFields is called before the first row.
+func (b *batchBuilder) setFields(fields []column.Field) {
+	b.fields, b.columns, b.rowCapacity = fields, make([]columnBuilder, len(fields)), 0
+	rowBytes := 1
+	for index, field := range fields {
+		b.columns[index].initialize(b, field)
+		rowBytes += getDefaultSizeBytes(field.Type)
+	}
+	b.maxRowCount = min(max(maxBatchBytes/rowBytes, 1), maxBatchRows)
+}
+
+// getDefaultSizeBytes estimates the memory of a value that takes no input.
+func getDefaultSizeBytes(t *column.Type) int {
+	sizeBytes := 8 + nativeblock.GetStringWidth(t)
+	if t.Kind == column.KindTuple {
+		for _, element := range t.Elements {
+			sizeBytes += getDefaultSizeBytes(element)
+		}
+	}
+	return sizeBytes
+}
+
+// selectFields sets the fields from a header, and returns the column for each of its names, or nil for one
+// to skip. typeNames is nil if the header has no types.
+func (b *batchBuilder) selectFields(names, typeNames []string) ([]*columnBuilder, error) {
+	indexes, err := (&fieldIndex{fields: b.options.Fields}).resolve(names, b.options.SkipUnknownFields)
+	if err != nil {
+		return nil, err
+	}
+	if typeNames != nil && len(typeNames) != len(names) {
+		return nil, fmt.Errorf("the header has %d names and %d types", len(names), len(typeNames))
+	}
+	fields := make([]column.Field, 0, len(names))
+	for position, index := range indexes {
+		if index == unknownField {
+			continue
+		}
+		field := b.options.Fields[index]
+		if typeNames != nil {
+			if field.Type, err = nativeblock.ParseType([]byte(typeNames[position])); err != nil {
+				return nil, fmt.Errorf("type of column %s in the header: %w", field.Name, err)
+			}
+		}
+		indexes[position], fields = len(fields), append(fields, field)
+	}
+	b.setFields(fields)
+	columns := make([]*columnBuilder, len(names))
+	for position, index := range indexes {
+		if index != unknownField {
+			columns[position] = &b.columns[index]
+		}
+	}
+	return columns, nil
+}
+
+// selectAllFields sets the fields for input without a header, and returns the columns.
+func (b *batchBuilder) selectAllFields() []*columnBuilder {
+	b.setFields(b.options.Fields)
+	columns := make([]*columnBuilder, len(b.columns))
+	for index := range columns {
+		columns[index] = &b.columns[index]
+	}
+	return columns
+}
+
+// growRowCapacity makes room for more rows. At the start of a batch it takes vectors from the pool.
+func (b *batchBuilder) growRowCapacity() {
+	const storeBytes = 8
+	isNewBatch := b.rowCapacity == 0
+	b.rowCapacity = min(max(4*b.rowCapacity, initialRowCapacity), b.maxRowCount)
+	for index := range b.columns {
+		c := &b.columns[index]
+		if isNewBatch {
+			c.values = vectorpool.Get(c.baseType)
+			c.fixed, _ = c.values.(column.FixedWidth)
+			c.strings, _ = c.values.(*column.Strings)
+		}
+		if c.fixed != nil {
+			c.fixed.Truncate(b.rowCount)
+			c.fixed.Extend(b.rowCapacity - b.rowCount + storeBytes)
+			c.width, c.slots = c.fixed.Width(), c.fixed.Bytes()
+		}
+	}
+}
+
+// rollBackRow removes the values of an unfinished row.
+func (b *batchBuilder) rollBackRow() {
+	if b.rowCapacity == 0 {
+		return
+	}
+	for index := range b.columns {
+		c := &b.columns[index]
+		if c.fixed == nil {
+			c.values.Truncate(b.rowCount)
+		}
+		c.nulls, c.missing = c.nulls[:min(len(c.nulls), b.rowCount)], c.missing[:min(len(c.missing), b.rowCount)]
+	}
+}
+
+// finishBatch returns the rows and starts an empty batch.
+func (b *batchBuilder) finishBatch() *Batch {
+	batch := &Batch{Fields: b.fields, pooledFields: b.fields, pooledVectors: make([]column.Vector, len(b.columns))}
+	for index := range b.columns {
+		c := &b.columns[index]
+		c.values.Truncate(b.rowCount)
+		if batch.pooledVectors[index] = c.values; c.field.Type.Nullable {
+			batch.pooledVectors[index] = &column.Nullable{Nulls: resizeMask(c.nulls, b.rowCount), Values: c.values}
+		}
+		if len(c.missing) > 0 {
+			if batch.Missing == nil {
+				batch.Missing = make([][]uint8, len(b.columns))
+			}
+			batch.Missing[index] = resizeMask(c.missing, b.rowCount)
+		}
+		c.nulls, c.missing = nil, nil
+	}
+	batch.Block = &column.Block{RowCount: b.rowCount, Vectors: slices.Clone(batch.pooledVectors)}
+	b.rowCount, b.rowCapacity = 0, 0
+	return batch
+}
+
+// describeError attributes err to the column, which is nil for a skipped one.
+func (c *columnBuilder) describeError(err error) error {
+	if c == nil {
+		return err
+	}
+	return &columnError{columnName: c.field.Name, cause: err}
+}

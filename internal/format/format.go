@@ -1,0 +1,135 @@
+// Package format reads and writes the data formats of ClickHouse.
+//
+// A Reader turns a request body into batches of typed vectors. The row formats share one loop (rowReader):
+// a decoder parses one row from a window of the input straight into the vectors of a batchBuilder. Each
+// decoder first tries a scanner for the usual spelling of a value, and falls back to package textvalue,
+// which accepts every spelling and words the errors. A row that the window cuts is rolled back and decoded
+// again after a refill, so no scanner handles a partial value.
+//
+// Bad input is an error with the code IncorrectData that names the row and the column. No value is wrapped
+// or clamped. A Writer produces the same bytes as ClickHouse.
+package format
+
+import (
+	"io"
+	"strings"
+	"time"
+
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/format/vectorpool"
+	"lodestone.example/lodestone/internal/textvalue"
+)
+
+// ReaderOptions configures a Reader.
+type ReaderOptions struct {
+	// Fields are the columns of the insert, in the order that formats without names use.
+	Fields []column.Field
+	// EvaluateExpression returns one row of type t for a value of VALUES that is not a literal.
+	EvaluateExpression func(text string, t *column.Type) (column.Vector, error)
+	// SkipUnknownFields ignores the input columns that Fields lacks.
+	SkipUnknownFields bool
+	// RejectNulls makes NULL in a column that is not nullable an error instead of the default.
+	RejectNulls bool
+	// CSVDelimiter is the separator to try first. Zero means a comma.
+	CSVDelimiter byte
+	// SkipFirstLines is a count of lines of CSV or TabSeparated input to ignore.
+	SkipFirstLines int
+	DateOrder      textvalue.DateOrder
+}
+
+// Reader decodes the rows of an insert.
+type Reader interface {
+	// Read returns the next batch, which is never empty, or io.EOF. The caller owns the batch.
+	Read() (*Batch, error)
+}
+
+// Batch is a run of input rows.
+type Batch struct {
+	// Fields are the columns that the input has. Each has the name of one of ReaderOptions.Fields, and the
+	// type that the input declares, if it declares one. The slice is read-only.
+	Fields []column.Field
+	Block  *column.Block
+	// Missing is nil, or has an element for each field: nil, or 1 for each row that omits the value.
+	Missing [][]uint8
+
+	// The vectors from vectorpool, and their types. They are apart from Block, which the owner may change.
+	pooledFields  []column.Field
+	pooledVectors []column.Vector
+}
+
+// Release recycles the memory of the vectors. Calling it is optional. Afterwards the caller must not use
+// the batch, nor any vector that shares memory with it, such as a Slice, or the Gather of a dictionary.
+func (b *Batch) Release() {
+	for index, vector := range b.pooledVectors {
+		vectorpool.Put(vector, b.pooledFields[index].Type)
+	}
+	b.pooledVectors = nil
+}
+
+// WriterOptions configures a Writer.
+type WriterOptions struct {
+	NativeRevision     int  // The client_protocol_version of the request, or 0.
+	CSVDelimiter       byte // Zero means a comma.
+	Quote64BitIntegers bool // In JSON.
+	QuoteDenormals     bool // Write NaN and infinities as JSON strings instead of null.
+	QuoteDecimals      bool // In JSON.
+}
+
+// Statistics describes a finished query. The JSON formats report it.
+type Statistics struct {
+	Elapsed         time.Duration
+	ReadRows        uint64
+	ReadBytes       uint64
+	HasLimit        bool
+	RowsBeforeLimit uint64
+}
+
+// Writer encodes a result. It writes nothing before the first row or Close, so an early error can still
+// set the HTTP status.
+type Writer interface {
+	column.BlockWriter
+	// Close ends the output. It does not close the destination.
+	Close(statistics Statistics) error
+	ContentType() string
+}
+
+// NewReader returns a reader of the named format. It performs no I/O. An empty source has no batches.
+func NewReader(name string, source io.Reader, options ReaderOptions) (Reader, error) {
+	definition := definitionsByName[strings.ToLower(name)]
+	if definition.newReader == nil {
+		return nil, errcode.New(errcode.UnknownFormat, "unknown input format %.64q", name)
+	}
+	return definition.newReader(source, options), nil
+}
+
+// NewWriter returns a writer of the named format.
+func NewWriter(name string, destination io.Writer, options WriterOptions) (Writer, error) {
+	definition := definitionsByName[strings.ToLower(name)]
+	if definition.newEncoder == nil {
+		return nil, errcode.New(errcode.UnknownFormat, "unknown output format %.64q", name)
+	}
+	return &writer{destination: destination, contentType: definition.contentType, encoder: definition.newEncoder(options)}, nil
+}
+
+// GetCanonicalName returns a format name in its usual letter case.
+func GetCanonicalName(name string) (canonicalName string, ok bool) {
+	definition, ok := definitionsByName[strings.ToLower(name)]
+	return definition.name, ok
+}
+
+// Description describes a format.
+type Description struct {
+	Name     string
+	IsInput  bool
+	IsOutput bool
+}
+
+// List returns every format and alias.
+func List() []Description {
+	descriptions := make([]Description, len(definitions))
+	for index, definition := range definitions {
+		descriptions[index] = Description{definition.name, definition.newReader != nil, definition.newEncoder != nil}
+	}
+	return descriptions
+}

@@ -1,0 +1,377 @@
+package format
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/textvalue"
+)
+
+// jsonRowKind is the byte that opens a row.
+type jsonRowKind byte
+
+const (
+	jsonObjectRows jsonRowKind = '{'
+	jsonArrayRows  jsonRowKind = '['
+)
+
+// jsonState says what encloses the next row.
+type jsonState uint8
+
+const (
+	jsonAtTopLevel  jsonState = iota
+	jsonInArray               // An array of all the rows.
+	jsonInData                // The "data" array of a document.
+	jsonAfterData             // The members of a document after "data".
+	jsonAfterResult           // Nothing may follow.
+)
+
+// maxPredictedKeys bounds the memory for predictions, with maxPredictedKeyBytes.
+const maxPredictedKeys, maxPredictedKeyBytes = 4096, 256
+
+type jsonColumn struct {
+	*columnBuilder
+	parseJSON   jsonParser // Created on first use.
+	lastAttempt int        // The attempt that last set a value.
+}
+
+// predictedKey holds the bytes that preceded a value in the previous row, such as `,"name":`. Rows from one
+// producer repeat them, so one comparison replaces tokenizing and looking up the key.
+type predictedKey struct {
+	prefix []byte
+	column *jsonColumn // Nil for a value to skip.
+}
+
+// jsonDecoder decodes the JSON formats. Each accepts its rows in sequence, in one array or in a document.
+type jsonDecoder struct {
+	jsonParserFactory
+	rowKind    jsonRowKind
+	header     headerKind
+	isDocument bool // The format is JSON or JSONCompact.
+	state      jsonState
+
+	columns     []*jsonColumn // For arrays, one for each element, nil for one to skip. For objects, one for each field.
+	names       fieldIndex
+	predictions []predictedKey
+	attempt     int // Counts calls of decodeObject.
+	setCount    int // Of columns with a value in the current row.
+	hasKnownKey bool
+	unknownKey  string // The first one, while no key is known.
+}
+
+func defineJSONReader(rowKind jsonRowKind, header headerKind, isDocument bool) func(io.Reader, ReaderOptions) Reader {
+	return func(source io.Reader, options ReaderOptions) Reader {
+		reader := newRowReader("JSON", true, source, options)
+		reader.decoder = &jsonDecoder{
+			jsonParserFactory: jsonParserFactory{builder: &reader.builder},
+			rowKind:           rowKind, header: header, isDocument: isDocument, names: fieldIndex{fields: options.Fields},
+		}
+		return reader
+	}
+}
+
+func (d *jsonDecoder) decodeHeader(window []byte, isFinal bool) (length int, err error) {
+	text := skipSpace(window)
+	var rows [2][]string
+	switch {
+	case len(text) == 0 && !isFinal:
+		return 0, errIncomplete
+	case len(text) == 0:
+	case d.header != noHeader:
+		for index := range d.header {
+			if text, err = d.unmarshalValue(skipSpace(text), &rows[index]); err != nil {
+				return 0, err
+			}
+		}
+	case d.isDocument && text[0] == '{':
+		if text, rows[0], err = d.decodeDocumentStart(text); err != nil {
+			return 0, err
+		}
+	case text[0] == '[' && (d.rowKind == jsonObjectRows || d.isDocument):
+		text, d.state = text[1:], jsonInArray
+	}
+	var columns []*columnBuilder
+	if d.rowKind == jsonObjectRows || rows[0] == nil {
+		columns = d.builder.selectAllFields()
+	} else if columns, err = d.builder.selectFields(rows[0], rows[1]); err != nil {
+		return 0, err
+	}
+	storage := make([]jsonColumn, len(columns))
+	d.columns = make([]*jsonColumn, len(columns))
+	for index, c := range columns {
+		if c != nil {
+			storage[index].columnBuilder, d.columns[index] = c, &storage[index]
+		}
+	}
+	return len(window) - len(text), nil
+}
+
+func (d *jsonDecoder) unmarshalValue(text []byte, destination any) (rest []byte, err error) {
+	if len(text) == 0 {
+		return nil, errIncomplete
+	}
+	if rest, err = d.skipValue(text, 0); err != nil {
+		return nil, err
+	}
+	if json.Unmarshal(text[:len(text)-len(rest)], destination) != nil {
+		return nil, fmt.Errorf("expected a list of column names or types, found %s", quoteLine(text))
+	}
+	return rest, nil
+}
+
+// decodeDocumentStart consumes a document up to the bracket of "data", and returns the names in "meta". It
+// consumes nothing of an object without "data", which is a row.
+func (d *jsonDecoder) decodeDocumentStart(text []byte) (rest []byte, names []string, err error) {
+	errFound := errors.New("found the data")
+	var meta []struct{ Name string }
+	_, err = visitJSONList(text, '{', func(member []byte) (_ []byte, err error) {
+		var key []byte
+		if key, member, err = cutJSONKey(nil, member); err != nil {
+			return nil, err
+		}
+		index, _ := d.names.find(key, 0)
+		switch isColumn := index != unknownField; {
+		case string(key) == "data" && member[0] == '[' && (meta != nil || !isColumn):
+			rest = member[1:]
+			return nil, errFound
+		case string(key) == "meta" && member[0] == '[' && (!isColumn || d.names.fields[index].Type.Kind != column.KindArray):
+			return d.unmarshalValue(member, &meta)
+		}
+		return d.skipValue(member, 0)
+	})
+	if !errors.Is(err, errFound) {
+		return text, nil, err
+	}
+	for _, description := range meta {
+		names = append(names, description.Name)
+	}
+	d.state = jsonInData
+	return rest, names, nil
+}
+
+func (d *jsonDecoder) checkEnd() error {
+	if d.state != jsonAtTopLevel && d.state != jsonAfterResult {
+		return fmt.Errorf("%w: the array or the object that holds the rows is not closed", errIncomplete)
+	}
+	if !d.hasKnownKey && d.unknownKey != "" {
+		return fmt.Errorf("%w: the first key is %s", errNoKnownColumn, d.unknownKey)
+	}
+	return nil
+}
+
+func (d *jsonDecoder) decodeRow(window []byte) (int, error) {
+	var rest []byte
+	var err error
+	switch first := window[0]; {
+	case first != byte(d.rowKind) || d.state >= jsonAfterData:
+		rest, err = d.skipPunctuation(window)
+	case d.rowKind == jsonObjectRows:
+		rest, err = d.decodeObject(window)
+	default:
+		rest, err = d.decodeArray(window)
+	}
+	if len(rest) > 0 && rest[0] == '\n' {
+		rest = rest[1:]
+	}
+	return len(window) - len(rest), err
+}
+
+// skipPunctuation consumes what lies between the rows and after them.
+func (d *jsonDecoder) skipPunctuation(text []byte) (rest []byte, err error) {
+	switch first := text[0]; {
+	case first == ',' || first == ';' || len(skipSpace(text[:1])) == 0:
+		return skipSpace(text[1:]), nil
+	case first == ']' && d.state == jsonInArray, first == '}' && d.state == jsonAfterData:
+		d.state = jsonAfterResult
+	case first == ']' && d.state == jsonInData:
+		d.state = jsonAfterData
+	case first == '[' && d.rowKind == jsonObjectRows && !d.isDocument && (d.state == jsonAtTopLevel || d.state == jsonAfterResult):
+		d.state = jsonInArray
+	case d.state == jsonAfterData:
+		if d.scratch, text, err = cutJSONKey(d.scratch[:0], text); err != nil {
+			return nil, err
+		}
+		if string(d.scratch) == "data" || string(d.scratch) == "exception" {
+			return nil, fmt.Errorf("the document has the member %q after its data", d.scratch)
+		}
+		return d.skipValue(text, 0)
+	case d.state == jsonAfterResult:
+		return nil, fmt.Errorf("expected the end of the input, found %s", quoteLine(text))
+	case first == byteOrderMark[0] && len(text) < len(byteOrderMark):
+		return nil, errIncomplete
+	case bytes.HasPrefix(text, []byte(byteOrderMark)):
+		return text[len(byteOrderMark):], nil
+	default:
+		return nil, fmt.Errorf("expected %q at the start of a row, found %s", byte(d.rowKind), quoteLine(text))
+	}
+	return text[1:], nil
+}
+
+// decodeValue sets the value that starts text, which is not empty. c is nil for a value to skip.
+func (d *jsonDecoder) decodeValue(c *jsonColumn, text []byte) (rest []byte, err error) {
+	if c == nil {
+		return d.skipValue(text, 0)
+	}
+	length := 0
+	switch {
+	case text[0] != '"':
+		length = c.scanNumber(text, d.builder.rowCount)
+	case c.scanKind == scanString:
+		if c.strings.Data, rest, err = appendJSONString(c.strings.Data, text); err != nil {
+			return nil, c.describeError(err)
+		}
+		c.strings.FinishValue()
+		return rest, nil
+	default:
+		length = c.scanQuotedText(text, d.builder.rowCount)
+	}
+	if length > 0 && length < len(text) && !isTokenByte[text[length]] {
+		return text[length:], nil
+	}
+	if isJSONNull(text) {
+		rest, err = text[len("null"):], c.setNull()
+	} else {
+		if c.parseJSON == nil {
+			c.parseJSON = d.newParser(c.baseType)
+		}
+		rest, err = c.parseJSON(c.beginValue(), text)
+		c.commitValue()
+	}
+	if err != nil {
+		return nil, c.describeError(err)
+	}
+	return rest, nil
+}
+
+func (d *jsonDecoder) decodeArray(text []byte) ([]byte, error) {
+	count := 0
+	rest, err := visitJSONList(text, '[', func(text []byte) ([]byte, error) {
+		if count++; count > len(d.columns) {
+			return nil, fmt.Errorf("the row has more than %d values", len(d.columns))
+		}
+		return d.decodeValue(d.columns[count-1], text)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if count < len(d.columns) {
+		if err = fmt.Errorf("the row has %d values, expected %d", count, len(d.columns)); d.columns[count] != nil {
+			err = d.columns[count].describeError(err)
+		}
+		return nil, err
+	}
+	d.builder.rowCount++
+	return rest, nil
+}
+
+func (d *jsonDecoder) decodeObject(text []byte) (rest []byte, err error) {
+	d.attempt, d.setCount = d.attempt+1, 0
+	for position := 0; position == 0 || len(text) == 0 || text[0] != '}'; position++ {
+		if position < len(d.predictions) {
+			prediction := &d.predictions[position]
+			if length := len(prediction.prefix); length > 0 && len(text) > length && text[length] > ' ' && string(text[:length]) == string(prediction.prefix) {
+				if text, err = d.decodeMember(prediction.column, text[length:]); err != nil {
+					return nil, err
+				}
+				continue
+			}
+		}
+		if text, err = d.decodeUnpredictedMember(text, position); err != nil {
+			return nil, err
+		}
+	}
+	for index := 0; d.setCount < len(d.columns); index++ {
+		if c := d.columns[index]; c.lastAttempt != d.attempt {
+			c.setMissing()
+			d.setCount++
+		}
+	}
+	d.builder.rowCount++
+	return text[1:], nil
+}
+
+func (d *jsonDecoder) decodeMember(c *jsonColumn, text []byte) ([]byte, error) {
+	if c != nil {
+		if c.lastAttempt == d.attempt {
+			return nil, c.describeError(errDuplicateKey)
+		}
+		c.lastAttempt = d.attempt
+		d.setCount++
+	}
+	return d.decodeValue(c, text)
+}
+
+// decodeUnpredictedMember consumes the brace or the comma before a member, and the member. At the end of the
+// object it stops at the closing brace.
+func (d *jsonDecoder) decodeUnpredictedMember(start []byte, position int) (rest []byte, err error) {
+	text := skipSpace(start)
+	if position == 0 {
+		text = text[1:]
+	} else if len(text) == 0 || text[0] != '}' {
+		if text, err = cutByte(text, ','); err != nil {
+			return nil, err
+		}
+	}
+	if text = skipSpace(text); len(text) > 0 && text[0] == '}' {
+		return text, nil
+	}
+	if d.scratch, text, err = cutJSONKey(d.scratch[:0], text); err != nil {
+		return nil, err
+	}
+	c, isParent, err := d.findColumn(d.scratch, position)
+	switch prefix := start[:len(start)-len(text)]; {
+	case err != nil:
+		return nil, err
+	case isParent:
+		return d.decodeNestedObject(string(d.scratch)+".", text)
+	case position < maxPredictedKeys && len(prefix) <= maxPredictedKeyBytes:
+		d.predictions = append(d.predictions, make([]predictedKey, max(position+1-len(d.predictions), 0))...)
+		d.predictions[position] = predictedKey{append(d.predictions[position].prefix[:0], prefix...), c}
+	}
+	return d.decodeMember(c, text)
+}
+
+// findColumn returns nil for a key to skip. isParent says that columns have names like "key.field".
+func (d *jsonDecoder) findColumn(key []byte, position int) (c *jsonColumn, isParent bool, err error) {
+	if index, _ := d.names.find(key, position); index != unknownField {
+		d.hasKnownKey = true
+		return d.columns[index], false, nil
+	}
+	if slices.ContainsFunc(d.names.fields, func(field column.Field) bool {
+		return len(field.Name) > len(key) && field.Name[len(key)] == '.' && strings.HasPrefix(field.Name, string(key))
+	}) {
+		return nil, true, nil
+	}
+	if !d.builder.options.SkipUnknownFields {
+		return nil, false, fmt.Errorf("unknown column %s", textvalue.QuoteExcerpt(key))
+	}
+	if d.unknownKey == "" {
+		d.unknownKey = textvalue.QuoteExcerpt(key)
+	}
+	return nil, false, nil
+}
+
+// decodeNestedObject sets the columns whose names are prefix and a key of the object.
+func (d *jsonDecoder) decodeNestedObject(prefix string, text []byte) ([]byte, error) {
+	if text[0] != '{' {
+		return d.skipValue(text, 0)
+	}
+	return visitJSONList(text, '{', func(text []byte) (rest []byte, err error) {
+		if d.scratch, text, err = cutJSONKey(append(d.scratch[:0], prefix...), text); err != nil {
+			return nil, err
+		}
+		c, isParent, err := d.findColumn(d.scratch, 0)
+		if err != nil {
+			return nil, err
+		} else if isParent {
+			return d.decodeNestedObject(string(d.scratch)+".", text)
+		}
+		return d.decodeMember(c, text)
+	})
+}

@@ -1,0 +1,118 @@
+package format
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"sync"
+
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/format/nativeblock"
+	"lodestone.example/lodestone/internal/format/readerror"
+)
+
+var bufferedReaderPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<<10) }}
+
+// nativeReader returns one batch for each block.
+type nativeReader struct {
+	source   nativeblock.Source
+	pooled   *bufio.Reader // The source, if it is from bufferedReaderPool.
+	options  ReaderOptions
+	rowCount int
+	err      error
+}
+
+func newNativeReader(source io.Reader, options ReaderOptions) Reader {
+	reader := &nativeReader{options: options}
+	if buffered, ok := source.(nativeblock.Source); ok {
+		reader.source = buffered
+	} else {
+		reader.pooled = bufferedReaderPool.Get().(*bufio.Reader)
+		reader.pooled.Reset(source)
+		reader.source = reader.pooled
+	}
+	return reader
+}
+
+func (r *nativeReader) Read() (*Batch, error) {
+	for r.err == nil {
+		var batch *Batch
+		if batch, r.err = r.readBlock(); batch != nil {
+			r.rowCount += batch.Block.RowCount
+			return batch, nil
+		}
+	}
+	if r.pooled != nil {
+		r.pooled.Reset(nil)
+		bufferedReaderPool.Put(r.pooled)
+		r.pooled = nil
+	}
+	return nil, r.err
+}
+
+// readBlock returns nil for an empty block.
+func (r *nativeReader) readBlock() (*Batch, error) {
+	fields, block, err := nativeblock.Decode(r.source, nativeblock.Options{})
+	if err != nil && err != io.EOF && r.rowCount > 0 { //nolint:errorlint // io.EOF is never wrapped.
+		err = readerror.Wrap(err, fmt.Sprintf("after %d rows", r.rowCount))
+	}
+	if err != nil || block.RowCount == 0 {
+		return nil, err
+	}
+	return NewNativeBatch(fields, block, r.rowCount, r.options)
+}
+
+// NewNativeBatch checks the names and the values of a block from nativeblock.Decode, and takes ownership
+// of it. precedingRowCount is the count of earlier rows of the insert, for error messages.
+func NewNativeBatch(fields []column.Field, block *column.Block, precedingRowCount int, options ReaderOptions) (*Batch, error) {
+	names := make([]string, len(fields))
+	for index, field := range fields {
+		names[index] = field.Name
+	}
+	indexes, err := (&fieldIndex{fields: options.Fields}).resolve(names, options.SkipUnknownFields)
+	if err != nil {
+		return nil, errcode.New(errcode.IncorrectData, "Native: %w", err)
+	}
+	batch := &Batch{
+		Fields:        make([]column.Field, 0, len(fields)),
+		Block:         &column.Block{RowCount: block.RowCount, Vectors: make([]column.Vector, 0, len(fields))},
+		pooledFields:  fields,
+		pooledVectors: block.Vectors,
+	}
+	for position, index := range indexes {
+		if index != unknownField {
+			batch.Fields = append(batch.Fields, column.Field{Name: options.Fields[index].Name, Type: fields[position].Type})
+			batch.Block.Vectors = append(batch.Block.Vectors, block.Vectors[position])
+		}
+	}
+	if err := validateBatch("Native", batch, precedingRowCount); err != nil {
+		return nil, err
+	}
+	return batch, nil
+}
+
+type nativeEncoder struct {
+	options  nativeblock.Options
+	fields   []column.Field
+	hasBlock bool
+}
+
+func newNativeEncoder(options WriterOptions) encoder {
+	return &nativeEncoder{options: nativeblock.Options{Revision: options.NativeRevision}}
+}
+
+func (e *nativeEncoder) encodeHeader(_ *writer, fields []column.Field) { e.fields = fields }
+
+func (e *nativeEncoder) encodeBlock(output *writer, block *column.Block) {
+	output.buffer, e.hasBlock = nativeblock.Append(output.buffer, e.fields, block, e.options), true
+}
+
+func (e *nativeEncoder) encodeTotals(*writer, *column.Block) {}
+
+// encodeFooter writes a block without rows for an empty result, from which clients learn the columns.
+func (e *nativeEncoder) encodeFooter(output *writer, _ Statistics) {
+	if !e.hasBlock {
+		e.encodeBlock(output, nil)
+	}
+}

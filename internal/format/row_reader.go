@@ -1,0 +1,253 @@
+package format
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/format/readerror"
+)
+
+const (
+	// MaxRowBytes limits one row, and so one field, of the formats other than Native and Parquet.
+	MaxRowBytes = 64 << 20
+	// windowBytes keeps the input in the level 2 cache between the read and the decoding.
+	windowBytes = 128 << 10
+)
+
+// errIncomplete means that the window ends inside the row. At the end of the input it is the error.
+var errIncomplete = readerror.ErrTruncated
+
+var windowPool = sync.Pool{New: func() any { return new([windowBytes]byte) }}
+
+// columnError is an error in the value of a column.
+type columnError struct {
+	columnName string
+	cause      error
+}
+
+func (e *columnError) Error() string { return "column " + e.columnName + ": " + e.cause.Error() }
+
+func (e *columnError) Unwrap() error { return e.cause }
+
+// rowDecoder parses a row format into a batchBuilder. Both methods return the count of bytes consumed, or
+// an error that wraps errIncomplete to be called again with a longer window.
+type rowDecoder interface {
+	// decodeHeader consumes what precedes the rows, and sets the fields of the builder.
+	decodeHeader(window []byte, isFinal bool) (length int, err error)
+	// decodeRow consumes a row and increments the row count of the builder, or consumes at least one byte
+	// that is not part of a row. window is not empty.
+	decodeRow(window []byte) (length int, err error)
+	// checkEnd returns an error if the input cannot end here.
+	checkEnd() error
+}
+
+// rowReader is the Reader of every row format.
+type rowReader struct {
+	formatName string
+	isText     bool // Text loses its byte order mark, and gains a final line feed if it has none.
+	source     io.Reader
+	decoder    rowDecoder
+	builder    batchBuilder
+
+	pooled    *[windowBytes]byte
+	buffer    []byte
+	position  int  // Of the first unconsumed byte in buffer.
+	isFinal   bool // buffer holds the end of the input.
+	hasHeader bool
+
+	precedingRowCount  int // In earlier batches.
+	precedingLineCount int // Before buffer.
+	err                error
+}
+
+func newRowReader(formatName string, isText bool, source io.Reader, options ReaderOptions) *rowReader {
+	return &rowReader{formatName: formatName, isText: isText, source: source, builder: batchBuilder{options: options}}
+}
+
+func (r *rowReader) Read() (*Batch, error) {
+	if r.err != nil {
+		return nil, r.err
+	}
+	if r.err = r.decodeBatch(); r.err != nil && r.pooled != nil {
+		windowPool.Put(r.pooled)
+		r.pooled, r.buffer = nil, nil
+	}
+	if r.builder.rowCount == 0 || r.err != nil && r.err != io.EOF { //nolint:errorlint // io.EOF is never wrapped.
+		return nil, r.err
+	}
+	batch := r.builder.finishBatch()
+	if !r.isText {
+		if err := validateBatch(r.formatName, batch, r.precedingRowCount); err != nil {
+			r.err = err
+			return nil, err
+		}
+	}
+	r.precedingRowCount += batch.Block.RowCount
+	return batch, nil
+}
+
+// decodeBatch returns io.EOF if the input has ended, even if it decoded rows.
+func (r *rowReader) decodeBatch() error {
+	for !r.hasHeader {
+		if err := r.decodeHeader(); err != nil {
+			return err
+		}
+	}
+	builder := &r.builder
+	for sizeBytes := 0; builder.rowCount < builder.maxRowCount && sizeBytes < maxBatchBytes; {
+		err := errIncomplete
+		if r.position < len(r.buffer) {
+			if builder.rowCount == builder.rowCapacity {
+				builder.growRowCapacity()
+			}
+			var length int
+			if length, err = r.decoder.decodeRow(r.buffer[r.position:]); err == nil {
+				r.position, sizeBytes = r.position+length, sizeBytes+length
+				continue
+			}
+			builder.rollBackRow()
+		} else if r.isFinal {
+			if err = r.decoder.checkEnd(); err == nil {
+				return io.EOF
+			}
+		}
+		if err := r.extendWindow(err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rowReader) decodeHeader() error {
+	if r.pooled == nil {
+		r.pooled = windowPool.Get().(*[windowBytes]byte)
+		r.buffer = r.pooled[:0]
+		if err := r.readFirstWindow(); err != nil {
+			return err
+		}
+	}
+	if r.isFinal && (len(r.buffer) == r.position || r.isText && len(bytes.TrimSpace(r.buffer[r.position:])) == 0 && len(r.builder.options.Fields) > 1) {
+		return io.EOF
+	}
+	length, err := r.decoder.decodeHeader(r.buffer[r.position:], r.isFinal)
+	if err != nil {
+		return r.extendWindow(err)
+	}
+	r.position, r.hasHeader = r.position+length, true
+	return nil
+}
+
+func (r *rowReader) readFirstWindow() error {
+	if err := r.fillBuffer(); err != nil {
+		return err
+	}
+	if r.isText && (bytes.HasPrefix(r.buffer, []byte("\xff\xfe")) || bytes.HasPrefix(r.buffer, []byte("\xfe\xff"))) {
+		encoded := io.MultiReader(bytes.NewReader(bytes.Clone(r.buffer)), r.source)
+		r.source = transform.NewReader(encoded, unicode.BOMOverride(transform.Nop))
+		r.buffer, r.isFinal = r.buffer[:0], false
+		if err := r.fillBuffer(); err != nil {
+			return err
+		}
+	}
+	if r.isText && bytes.HasPrefix(r.buffer, []byte(byteOrderMark)) {
+		r.position = len(byteOrderMark)
+	}
+	r.terminateLastLine()
+	return nil
+}
+
+const byteOrderMark = "\xef\xbb\xbf"
+
+// extendWindow reads more input if that can resolve cause, and otherwise returns cause with its location.
+func (r *rowReader) extendWindow(cause error) error {
+	if !errors.Is(cause, errIncomplete) || r.isFinal {
+		return r.locateError(cause)
+	}
+	if r.position == 0 {
+		if len(r.buffer) >= MaxRowBytes {
+			tooLarge := fmt.Errorf("the row exceeds the limit of %d bytes", MaxRowBytes)
+			if inColumn, ok := errors.AsType[*columnError](cause); ok {
+				tooLarge = &columnError{inColumn.columnName, tooLarge}
+			}
+			return r.locateError(tooLarge)
+		}
+		r.buffer = append(make([]byte, 0, min(4*len(r.buffer), MaxRowBytes)), r.buffer...)
+	} else {
+		if r.isText {
+			r.precedingLineCount += bytes.Count(r.buffer[:r.position], []byte{'\n'})
+		}
+		r.buffer, r.position = r.buffer[:copy(r.buffer, r.buffer[r.position:])], 0
+	}
+	err := r.fillBuffer()
+	r.terminateLastLine()
+	return err
+}
+
+// fillBuffer reads until the buffer is full, so that a slow sender cannot make a long row cost quadratic time.
+func (r *rowReader) fillBuffer() error {
+	for len(r.buffer) < cap(r.buffer) && !r.isFinal {
+		length, err := r.source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
+		r.buffer = r.buffer[:len(r.buffer)+length]
+		if r.isFinal = err == io.EOF; err != nil && !r.isFinal { //nolint:errorlint // io.EOF is never wrapped.
+			return readerror.Wrap(err, fmt.Sprintf("%s: read the input after row %d", r.formatName, r.precedingRowCount+r.builder.rowCount))
+		}
+	}
+	return nil
+}
+
+func (r *rowReader) terminateLastLine() {
+	if r.isText && r.isFinal && len(r.buffer) > r.position && r.buffer[len(r.buffer)-1] != '\n' {
+		r.buffer = append(r.buffer, '\n')
+	}
+}
+
+func (r *rowReader) locateError(cause error) error {
+	location := "header"
+	if r.hasHeader {
+		row := r.precedingRowCount + r.builder.rowCount + 1
+		location = fmt.Sprintf("row %d", row)
+		if line := r.precedingLineCount + bytes.Count(r.buffer[:r.position], []byte{'\n'}) + 1; r.isText && line > row {
+			location = fmt.Sprintf("line %d, row %d", line, row)
+		}
+	}
+	separator := ":"
+	if _, ok := errors.AsType[*columnError](cause); ok {
+		separator = ","
+	}
+	return errcode.New(errcode.IncorrectData, "%s: %s%s %w", r.formatName, location, separator, cause)
+}
+
+// appendUntil appends the bytes of text before the first of three stop bytes, and returns their count,
+// which is len(text) if there is no stop byte. It copies and tests eight bytes at a time.
+func appendUntil(buffer, text []byte, stopA, stopB, stopC byte) ([]byte, int) {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	patternA, patternB, patternC := ones*uint64(stopA), ones*uint64(stopB), ones*uint64(stopC)
+	length := 0
+	for ; length+8 <= len(text); length += 8 {
+		if cap(buffer)-len(buffer) < 8 {
+			buffer = slices.Grow(buffer, max(len(buffer), 256))
+		}
+		word := binary.LittleEndian.Uint64(text[length:])
+		binary.LittleEndian.PutUint64(buffer[len(buffer):len(buffer)+8], word)
+		a, b, c := word^patternA, word^patternB, word^patternC
+		if matches := ((a-ones)&^a | (b-ones)&^b | (c-ones)&^c) & highBits; matches != 0 {
+			count := bits.TrailingZeros64(matches) / 8
+			return buffer[:len(buffer)+count], length + count
+		}
+		buffer = buffer[:len(buffer)+8]
+	}
+	for ; length < len(text) && text[length] != stopA && text[length] != stopB && text[length] != stopC; length++ {
+		buffer = append(buffer, text[length])
+	}
+	return buffer, length
+}
