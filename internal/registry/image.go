@@ -186,7 +186,7 @@ func (i *Image) ListGarbage(layout *Layout, replicaNames []string) []string {
 		used[getLogKey(batch.First)] = true
 	}
 	for _, name := range replicaNames {
-		_, used[replicaPrefix+name] = i.Records[name]
+		used[replicaPrefix+name] = true
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(i.Values)), func(key string) bool { return used[key] })
 }

@@ -1,0 +1,156 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/manifest"
+)
+
+const (
+	// ticketTimeout bounds the time from a reservation to its commit, and so the life of staged files
+	// whose writer has died.
+	ticketTimeout = 10 * time.Minute
+	// stoppedMergesFactor raises the part limit of a partition whose merges an operator has stopped.
+	stoppedMergesFactor = 20
+)
+
+// judge deduplicates block against the applied entries and those in flight.
+func (g *Group) judge(block Block) (manifest.Verdict, []manifest.Range, error) {
+	indexed, err := g.findBlockWrites(block.ID)
+	verdict, existing := g.manifest.Deduplicate(block.ContentHash, indexed, g.leadership.proposals.blocks[block.ID])
+	return verdict, existing, err
+}
+
+func refuseUnreadableIndex(err error) Reply {
+	return refuse(errcode.TableIsReadOnly, "the leader cannot read its block ID index: %v", err)
+}
+
+func (g *Group) reserve(id uint64, request *Reserve) {
+	if g.manifest.Version < request.TableVersion {
+		g.reply(id, refuseBriefly(errcode.TableIsReadOnly, "the shard is at schema version %d and has not logged version %d yet",
+			g.manifest.Version, request.TableVersion))
+		return
+	}
+	verdicts := make([]manifest.Verdict, len(request.Blocks))
+	for index, block := range request.Blocks {
+		var err error
+		if verdicts[index], _, err = g.judge(block); err != nil {
+			g.reply(id, refuseUnreadableIndex(err))
+			return
+		}
+	}
+	l := g.leadership
+	p := &l.proposals
+	p.lastTicket++
+	p.tickets[p.lastTicket] = g.clock.Elapsed + ticketTimeout
+	g.reply(id, Reply{Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: p.lastTicket}, Verdicts: verdicts})
+}
+
+func (g *Group) commit(id uint64, request *Commit) {
+	l := g.leadership
+	p := &l.proposals
+	if _, isOpen := p.tickets[request.Ticket.Sequence]; request.Ticket.Epoch != l.epoch || !isOpen {
+		g.reply(id, Reply{Outcome: Outdated, Code: errcode.TableIsReadOnly, Message: "the reservation has expired"})
+		return
+	}
+	existing, refusal := g.checkCommit(request)
+	if refusal.Outcome != Done {
+		g.releaseTicket(request.Ticket)
+		g.reply(id, refusal)
+		return
+	}
+	delete(p.tickets, request.Ticket.Sequence)
+	p.insertedAt = g.clock.Elapsed
+	entry := &manifest.Entry{}
+	if len(request.Insert.Parts) > 0 {
+		entry.Insert = &request.Insert
+	}
+	g.propose(entry, waiter{id: id, rows: existing})
+}
+
+// checkCommit repeats the deduplication. It returns where the rows are that request takes as saved already.
+func (g *Group) checkCommit(request *Commit) (existing []manifest.Range, refusal Reply) {
+	if refusal = g.checkParts(request); refusal.Outcome != Done {
+		return nil, refusal
+	}
+	isOutdated := false
+	check := func(block Block, isExpected func(manifest.Verdict) bool) {
+		verdict, rows, err := g.judge(block)
+		if err != nil {
+			refusal = refuseUnreadableIndex(err)
+		}
+		isOutdated, existing = isOutdated || !isExpected(verdict), append(existing, rows...)
+	}
+	for _, write := range request.Insert.GetBlockWrites(manifest.Position{}) {
+		check(Block{ID: write.ID, ContentHash: write.ContentHash}, func(verdict manifest.Verdict) bool {
+			return verdict.Kind == manifest.NewBlock || verdict.Kind == manifest.PartialBlock &&
+				!slices.ContainsFunc(write.Partitions, func(id string) bool { return !slices.Contains(verdict.DroppedPartitions, id) })
+		})
+	}
+	for _, block := range request.Duplicates {
+		check(block, func(verdict manifest.Verdict) bool {
+			return verdict.Kind == manifest.DuplicateBlock || verdict.Kind == manifest.PartialBlock
+		})
+	}
+	for _, block := range request.Conflicts {
+		check(block, func(verdict manifest.Verdict) bool { return verdict.Kind == manifest.ConflictBlock })
+	}
+	if isOutdated && refusal.Outcome == Done {
+		refusal = Reply{Outcome: Outdated, Code: errcode.TooManySimultaneousQueries, Message: "a concurrent request changed a block ID"}
+	}
+	return existing, refusal
+}
+
+func (g *Group) checkParts(request *Commit) Reply {
+	parts := request.Insert.Parts
+	if !request.Insert.IsValid() || request.DropFloors != nil && len(request.DropFloors) != len(parts) {
+		return refuse(errcode.LogicalError, "the commit of %d parts has an invalid structure", len(parts))
+	}
+	for index, part := range parts {
+		if request.DropFloors != nil && g.manifest.HasDropSince(part.Partition, request.DropFloors[index]) {
+			return refuse(errcode.NoSuchDataPart, "partition %s was dropped after the salvaged rows were written", part.Partition)
+		}
+		limit := g.config.Limits.MaxPartsInPartition
+		if g.areMergesStopped(part.Partition) {
+			limit *= stoppedMergesFactor
+		}
+		if served, _ := g.inventory.GetServed(part.Partition); len(served) >= limit {
+			return refuse(errcode.TooManyParts, "partition %s has %d parts, and the limit is %d: merges are behind the inserts",
+				part.Partition, len(served), limit)
+		}
+	}
+	return Reply{}
+}
+
+func (g *Group) releaseTicket(ticket manifest.Ticket) {
+	p := &g.leadership.proposals
+	if _, isOpen := p.tickets[ticket.Sequence]; isOpen && ticket.Epoch == g.leadership.epoch {
+		delete(p.tickets, ticket.Sequence)
+		p.abandonedBelow = max(p.abandonedBelow, ticket.Sequence+1)
+	}
+}
+
+// proposeExpire logs the proof that abandoned tickets will not be logged, which frees their staged files.
+func (g *Group) proposeExpire() {
+	l, now := g.leadership, g.clock.Elapsed
+	p := &l.proposals
+	if now-p.expiredAt < expireInterval {
+		return
+	}
+	p.expiredAt = now
+	floor := p.lastTicket + 1
+	for sequence, deadline := range maps.Clone(p.tickets) {
+		if now >= deadline {
+			g.releaseTicket(manifest.Ticket{Epoch: l.epoch, Sequence: sequence})
+		} else {
+			floor = min(floor, sequence)
+		}
+	}
+	if p.abandonedBelow > p.expiredBelow && floor > max(p.expiredBelow, 1) {
+		p.expiredBelow = floor
+		g.propose(&manifest.Entry{Expire: floor}, waiter{})
+	}
+}
