@@ -1,5 +1,5 @@
 // Command bench measures Lodestone's real server processes, through HTTP, beside ClickHouse 26.7 on the
-// same generated data and the same cores. It checks the answers and prints ratios. See docs/benchmarks.md.
+// same generated data and the same cores. It checks the answers and prints ratios. See README.md.
 package main
 
 import (

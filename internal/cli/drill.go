@@ -142,7 +142,7 @@ func registerLoadFlags(set *pflag.FlagSet, options *drill.Options) {
 	set.DurationVar(&options.SteadyDuration, "steady", options.SteadyDuration, "duration of the live load on the healthy cluster")
 	set.DurationVar(&options.DegradedDuration, "degraded", options.DegradedDuration, "duration of the stage before the loss, with one replica down")
 	set.DurationVar(&options.OutageDuration, "outage", options.OutageDuration, "time from the loss to a manual restore")
-	set.DurationVar(&options.AttemptTimeout, "attempt-timeout", options.AttemptTimeout, "time after which an unanswered insert is retried")
+	set.DurationVar(&options.AttemptTimeout, "attempt-timeout", options.AttemptTimeout, "time after which an unanswered insert or live query is retried")
 }
 
 func registerFaultFlags(set *pflag.FlagSet, options *drill.Options) {

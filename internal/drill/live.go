@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lodestone.example/lodestone/internal/client"
 	"lodestone.example/lodestone/internal/workload"
 )
 
@@ -82,19 +83,13 @@ func (l *load) runDashboardQuery(ctx context.Context, index int, scheduledTime t
 	if index%2 == 1 {
 		statement = workload.BuildCampaignQuery(table, getDay(scheduledTime, 6))
 	}
-	shard := l.shards[index%len(l.shards)].rotate(index / 2)
+	policy := client.RetryPolicy{Timeout: l.options.Timeout, AttemptTimeout: l.options.AttemptTimeout}
 	isDraining := l.isClockRunning.Load()
-	_, err := shard.query(ctx, l.options.Timeout, statement)
+	_, err := l.shards[index%len(l.shards)].queryFrom(ctx, index/2, policy, statement)
 	if err == nil && isDraining {
 		l.reporter.addLatency(drainQueryLatency, scheduledTime)
 	} else if err == nil && l.shards[0].getStage() == stageSteady {
 		l.reporter.addLatency(steadyQueryLatency, scheduledTime)
 	}
 	return err
-}
-
-// rotate returns the shard with the replica at index, modulo the replica count, first.
-func (s *Shard) rotate(index int) *Shard {
-	index %= len(s.Nodes)
-	return &Shard{Number: s.Number, Nodes: append(append([]*Node{}, s.Nodes[index:]...), s.Nodes[:index]...)}
 }

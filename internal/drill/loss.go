@@ -121,8 +121,11 @@ func (l *load) causeOutage(ctx context.Context) error {
 
 func (l *load) damageDuringMerge(ctx context.Context) error {
 	options := l.options
-	if err := l.runDDL(ctx, buildMergeControl("START", options.getTable(), getDay(l.startTime, lagDayAge))); err != nil {
-		return err
+	// Another generator or the operator can already have damaged the registry, and then DDL waits for the restore.
+	ddlContext, cancel := context.WithTimeout(ctx, mergeWaitTimeout)
+	defer cancel()
+	if err := l.runDDL(ddlContext, buildMergeControl("START", options.getTable(), getDay(l.startTime, lagDayAge))); err != nil {
+		l.reporter.addEvent(EventStep, "warning: the merge of the lag rows may not have started: %v", err)
 	}
 	err := l.runOnShards(ctx, func(s *shardLoad, ctx context.Context) error {
 		if options.Loss != LossExternal {

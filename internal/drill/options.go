@@ -84,7 +84,7 @@ type Options struct {
 	SteadyDuration   time.Duration `json:"steady_duration"`
 	DegradedDuration time.Duration `json:"degraded_duration"`
 	OutageDuration   time.Duration `json:"outage_duration"`
-	// AttemptTimeout ends an insert attempt at a node that does not answer.
+	// AttemptTimeout ends a live query or an insert attempt at a node that does not answer.
 	AttemptTimeout time.Duration `json:"attempt_timeout"`
 	// Timeout limits the retries of one statement, and each wait for a condition.
 	Timeout time.Duration `json:"timeout"`

@@ -58,12 +58,18 @@ func (n *Node) query(ctx context.Context, timeout time.Duration, statement strin
 
 // query runs statement on any of the shard's nodes, with retries.
 func (s *Shard) query(ctx context.Context, timeout time.Duration, statement string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	return s.queryFrom(ctx, 0, client.RetryPolicy{Timeout: timeout}, statement)
+}
+
+// queryFrom is query with the index of the first node to try. policy.Timeout also ends an attempt in progress.
+func (s *Shard) queryFrom(ctx context.Context, nodeIndex int, policy client.RetryPolicy, statement string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, policy.Timeout)
 	defer cancel()
 	var node *Node
 	var text string
-	err := client.Retry(ctx, client.RetryPolicy{MaxDelay: 200 * time.Millisecond}, func(ctx context.Context, attemptIndex int) (err error) {
-		node = s.chooseNode(attemptIndex)
+	policy.MaxDelay = 200 * time.Millisecond
+	err := client.Retry(ctx, policy, func(ctx context.Context, attemptIndex int) (err error) {
+		node = s.chooseNode(nodeIndex + attemptIndex)
 		text, err = node.Client.Query(ctx, statement)
 		node.noteError(err)
 		return err
