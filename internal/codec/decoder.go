@@ -31,6 +31,14 @@ type Decoder struct {
 	literalRows      []uint32
 	sharedRows       []uint32
 	literalIndexes   []uint32
+	sequence         []uint32
+	codedStrings     column.Strings
+	decodedStrings   column.Strings
+	expander         *symbolExpander
+	compressor       *symbolCompressor
+	// The symbol table that was parsed last. Most dictionaries of a column have the same one.
+	tableData []byte
+	table     *symbolTable
 }
 
 // NewVector returns an empty vector that a Decoder can append to. Its strings are a *column.Dictionary.
@@ -68,7 +76,7 @@ func (d *Decoder) BeginColumn(dictionary *Dictionary) {
 	}
 	d.leaves = column.Resize(d.leaves, len(dictionary.leaves))
 	for index := range d.leaves {
-		d.leaves[index].dictionary, d.leaves[index].outputCodes = &dictionary.leaves[index], d.leaves[index].outputCodes[:0]
+		d.leaves[index] = stringDecoder{dictionary: &dictionary.leaves[index], outputCodes: d.leaves[index].outputCodes[:0]}
 	}
 }
 
@@ -117,11 +125,9 @@ func (d *Decoder) decodeVector(cursor *Cursor, output column.Vector, count int, 
 			d.decodeVector(cursor, field, count, selection)
 		}
 	case *column.Dictionary:
-		if d.leafCount++; d.leafCount > len(d.leaves) {
-			cursor.Fail("string vector %d has no dictionary", d.leafCount)
-		} else if count > 0 {
-			d.decodeStrings(cursor, &d.leaves[d.leafCount-1], v, count, selection)
-		}
+		d.decodeStrings(cursor, v, nil, count, selection)
+	case *CodedStrings:
+		d.decodeStrings(cursor, v.Dictionary, v.model, count, selection)
 	default:
 		if count > 0 {
 			d.decodeFixed(cursor, output, count, selection)

@@ -51,12 +51,12 @@ type Encoder struct {
 
 	integers          integerCoder
 	compressor        *symbolCompressor
+	finder            distinctFinder
 	gathered, scratch []uint64
-	slots, spareSlots []uint64
-	counts, distinct  []uint32
-	entries, codes    []uint32
+	ids, codesByID    []uint32
 	literals, lengths []uint32
-	text, payload     []byte
+	list              column.Strings
+	payload           []byte
 	rowsByDepth       [][]uint32
 }
 
@@ -73,7 +73,7 @@ func (e *Encoder) BeginColumn(buffer []byte, t *column.Type, vector column.Vecto
 func (e *Encoder) Release() {
 	e.vector, e.statistics = nil, Statistics{}
 	for _, leaf := range e.leaves {
-		leaf.values, leaf.rowEntries = nil, nil
+		leaf.values = nil
 	}
 }
 
@@ -187,10 +187,8 @@ func getLanes[T any](buffer *[]uint64, count int) []T {
 }
 
 func gatherLanes[T unsigned](buffer *[]uint64, values []T, rows []uint32, flip T) []T {
-	lanes := getLanes[T](buffer, len(rows))[:len(rows)]
-	for index, row := range rows {
-		lanes[index] = values[row] ^ flip
-	}
+	lanes := column.GatherValues(getLanes[T](buffer, len(rows)), values, rows)
+	flipValues(lanes, flip)
 	return lanes
 }
 

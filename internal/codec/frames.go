@@ -136,6 +136,21 @@ func unpackFrame[T unsigned](cursor *Cursor, output []T, width int, base, flip T
 	}
 }
 
+// flipValues XORs each of values with flip.
+func flipValues[T unsigned](values []T, flip T) {
+	if flip == 0 {
+		return
+	}
+	word, stripes := uint64(flip)*(^uint64(0)/uint64(^T(0))), reinterpret[stripe](values)
+	for index := range stripes {
+		words := &stripes[index]
+		words[0], words[1], words[2], words[3] = words[0]^word, words[1]^word, words[2]^word, words[3]^word
+	}
+	for index := len(stripes) * stripeBytes / getSize[T](); index < len(values); index++ {
+		values[index] ^= flip
+	}
+}
+
 func fillValues[T unsigned](output []T, value T) {
 	word := uint64(value) * (^uint64(0) / uint64(^T(0)))
 	stripes := reinterpret[stripe](output)

@@ -220,11 +220,7 @@ func decodeSimpleChunk[T unsigned](cursor *Cursor, encoding uint8, output []T, f
 	switch encoding {
 	case encodingRaw:
 		copy(reinterpret[byte](output), cursor.ReadBytes(len(output)*getSize[T]()))
-		if flip != 0 {
-			for index := range output {
-				output[index] ^= flip
-			}
-		}
+		flipValues(output, flip)
 	case encodingConstant:
 		fillValues(output, T(cursor.ReadUvarint())^flip)
 	case encodingFrames:

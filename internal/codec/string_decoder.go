@@ -4,9 +4,6 @@ import (
 	"lodestone.example/lodestone/internal/column"
 )
 
-// smallDictionaryBytes is the compressed size up to which a dictionary is decompressed when it is parsed.
-const smallDictionaryBytes = 8 << 10
-
 // Dictionary holds the strings that the blocks of one column of one segment share. It is immutable.
 type Dictionary struct {
 	leaves []leafDictionary
@@ -31,13 +28,13 @@ func (d *Decoder) ParseDictionary(data []byte, t *column.Type) (*Dictionary, err
 	cursor, dictionary := NewCursor(data), &Dictionary{leaves: make([]leafDictionary, countLeaves(t))}
 	for index := range dictionary.leaves {
 		leaf := &dictionary.leaves[index]
-		leaf.symbols = parseSymbolTable(&cursor)
-		leaf.shared.parse(&d.integers, &cursor, leaf.symbols, maximumDictionaryEntries, maximumDictionaryBytes)
-		if cursor.Err() == nil && leaf.shared.symbols != nil && len(leaf.shared.values.Data) <= smallDictionaryBytes {
-			values := column.NewStrings()
-			leaf.shared.appendRange(values, 0, leaf.shared.values.Len())
-			leaf.shared = stringList{values: *values, buffer: values.Data}
+		if tableData := readSymbolTable(&cursor); tableData != nil {
+			if string(tableData) != string(d.tableData) {
+				d.tableData, d.table = append(d.tableData[:0], tableData...), parseSymbolTable(tableData)
+			}
+			leaf.symbols = d.table
 		}
+		leaf.shared.parse(&d.integers, &cursor, leaf.symbols, maximumDictionaryEntries, 2*maximumDictionaryBytes)
 	}
 	return dictionary, cursor.Finish()
 }
@@ -58,9 +55,21 @@ type stringDecoder struct {
 	// outputCodes maps each shared code to its code in the output plus 1, or to 0 if the output lacks the value.
 	// It is empty until a block needs it.
 	outputCodes []uint32
+	// If hasAllShared is set, the output has the whole dictionary from firstSharedCode.
+	hasAllShared    bool
+	firstSharedCode uint32
 }
 
-func (d *Decoder) decodeStrings(cursor *Cursor, s *stringDecoder, output *column.Dictionary, count int, selection Selection) {
+// decodeStrings appends the strings as the codes of model, or decoded if model is nil.
+func (d *Decoder) decodeStrings(cursor *Cursor, output *column.Dictionary, model *stringModel, count int, selection Selection) {
+	if d.leafCount++; d.leafCount > len(d.leaves) {
+		cursor.Fail("string vector %d has no dictionary", d.leafCount)
+		return
+	}
+	if count == 0 {
+		return
+	}
+	s := &d.leaves[d.leafCount-1]
 	var blockCodes []uint32
 	start := len(output.Codes)
 	output.Codes = appendSelected(d, output.Codes, count, selection, func(codes []uint32) {
@@ -77,26 +86,49 @@ func (d *Decoder) decodeStrings(cursor *Cursor, s *stringDecoder, output *column
 		cursor.Fail("string code exceeds dictionary size %d", sharedCount)
 		return
 	}
-	if literalCount == 0 && sharedCount <= len(codes)/4 && shared.symbols == nil {
-		// Copying a small dictionary costs less than translating each code.
-		if firstCode := uint32(output.Values.Len()); firstCode != 0 {
-			for index := range codes {
-				codes[index] += firstCode
-			}
-		}
-		shared.appendRange(output.Values, 0, sharedCount)
+	if literalCount > 0 && countEqual(blockCodes, uint32(sharedCount)) != literalCount {
+		cursor.Fail("the count of literal codes differs from the literal count %d", literalCount)
 		return
+	}
+	// Copying a small dictionary costs less than finding the entries that the rows use.
+	if !s.hasAllShared && sharedCount <= len(codes)/4 {
+		s.hasAllShared, s.firstSharedCode = true, uint32(output.Values.Len())
+		d.appendSelectedStrings(output.Values, model, shared, Selection{End: sharedCount})
 	}
 	firstLiteralCode := uint32(output.Values.Len())
 	if literalCount > 0 {
-		if actualCount := countEqual(blockCodes, uint32(sharedCount)); actualCount != literalCount {
-			cursor.Fail("%d literal codes for %d literals", actualCount, literalCount)
-			return
-		}
-		d.appendLiterals(output.Values, blockCodes, uint32(sharedCount), selection)
+		d.appendSelectedStrings(output.Values, model, &d.literals, d.selectLiterals(blockCodes, uint32(sharedCount), selection))
 	}
-	d.translateCodes(s, codes, firstLiteralCode, uint32(output.Values.Len()))
-	shared.appendRows(output.Values, d.sharedRows)
+	switch {
+	case !s.hasAllShared:
+		d.translateCodes(s, codes, firstLiteralCode, uint32(output.Values.Len()))
+		d.appendSelectedStrings(output.Values, model, shared, Selection{Rows: d.sharedRows})
+	case literalCount > 0:
+		numberLiterals(codes, uint32(sharedCount), s.firstSharedCode, firstLiteralCode)
+	case s.firstSharedCode != 0:
+		addToCodes(codes, s.firstSharedCode)
+	}
+}
+
+func addToCodes(codes []uint32, addend uint32) {
+	pairs := reinterpret[uint64](codes)
+	for index := range pairs {
+		pairs[index] += uint64(addend) * (1<<32 | 1)
+	}
+	if len(codes)%2 != 0 {
+		codes[len(codes)-1] += addend
+	}
+}
+
+// numberLiterals adds firstSharedCode to each shared code, and numbers the literals from nextLiteralCode.
+func numberLiterals(codes []uint32, literalCode, firstSharedCode, nextLiteralCode uint32) {
+	for index, code := range codes {
+		outputCode := code + firstSharedCode
+		if code == literalCode {
+			outputCode = nextLiteralCode
+		}
+		codes[index], nextLiteralCode = outputCode, nextLiteralCode+uint32(convertBool(code == literalCode))
+	}
 }
 
 // areAllBelow reports whether each code is less than limit, which is at most 2^31.
@@ -125,12 +157,13 @@ func countEqual(codes []uint32, expected uint32) int {
 	return count
 }
 
-// appendLiterals appends the literals of the selected rows, in the order of those rows.
-func (d *Decoder) appendLiterals(output *column.Strings, blockCodes []uint32, literalCode uint32, selection Selection) {
+// selectLiterals returns the literals of the selected rows, in the order of those rows.
+func (d *Decoder) selectLiterals(blockCodes []uint32, literalCode uint32, selection Selection) Selection {
 	if selection.Rows == nil {
-		start := countEqual(blockCodes[:selection.Start], literalCode)
-		d.literals.appendRange(output, start, d.literals.values.Len()-countEqual(blockCodes[selection.End:], literalCode))
-		return
+		return Selection{
+			Start: countEqual(blockCodes[:selection.Start], literalCode),
+			End:   d.literals.values.Len() - countEqual(blockCodes[selection.End:], literalCode),
+		}
 	}
 	d.literalIndexes, d.literalRows = column.Resize(d.literalIndexes, len(blockCodes)), d.literalRows[:0]
 	literalIndex := 0
@@ -143,7 +176,7 @@ func (d *Decoder) appendLiterals(output *column.Strings, blockCodes []uint32, li
 			d.literalRows = append(d.literalRows, d.literalIndexes[row])
 		}
 	}
-	d.literals.appendRows(output, d.literalRows)
+	return Selection{Rows: d.literalRows}
 }
 
 // translateCodes replaces stored codes with output codes. Literals are numbered from nextLiteralCode, and shared

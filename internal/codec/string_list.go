@@ -1,7 +1,6 @@
 package codec
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"sync"
@@ -31,49 +30,52 @@ var (
 	})
 )
 
-func (e *Encoder) getCompressor() *symbolCompressor {
-	if e.compressor == nil {
-		e.compressor = new(symbolCompressor)
+// getLazily returns *pointer, which it allocates on first use.
+func getLazily[T any](pointer **T) *T {
+	if *pointer == nil {
+		*pointer = new(T)
 	}
-	return e.compressor
+	return *pointer
 }
 
-// appendStringList encodes the given rows of values, and returns their size before compression.
-func (e *Encoder) appendStringList(buffer []byte, model *stringModel, values *column.Strings, rows []uint32) ([]byte, int) {
-	buffer = AppendCount(buffer, len(rows))
-	if len(rows) == 0 {
+// resetStrings returns values emptied. It accepts the zero value.
+func resetStrings(values *column.Strings) *column.Strings {
+	values.Offsets, values.Data = append(values.Offsets[:0], 0), values.Data[:0]
+	return values
+}
+
+// appendStringList encodes the given rows of s.values, and returns their size there.
+func (e *Encoder) appendStringList(buffer []byte, s *stringEncoder, rows []uint32) ([]byte, int) {
+	if buffer = AppendCount(buffer, len(rows)); len(rows) == 0 {
 		return buffer, 0
 	}
-	e.lengths = column.Resize(e.lengths, len(rows))
-	method := model.method
-	if method == methodSymbols {
-		e.text = appendTerminated(e.text[:0], values, rows, e.lengths)
-		sizeBytes := len(e.text) - len(rows)
-		if bytes.Count(e.text, []byte{terminator}) == len(rows) {
-			e.payload = e.getCompressor().compress(e.payload[:0], model.matcher, e.text, e.lengths)
-			if len(e.payload) < sizeBytes {
-				for index := len(rows) - 1; index > 0; index-- {
-					e.lengths[index] -= e.lengths[index-1]
-				}
-				return e.appendPayload(buffer, methodSymbols, e.payload), sizeBytes
-			}
+	list, method := resetStrings(&e.list), s.model.method
+	if method == methodSymbols && !s.isCoded {
+		sizeBytes := 0
+		for _, row := range rows {
+			sizeBytes += len(s.values.Get(int(row)))
 		}
-		method = methodZstd
+		if getLazily(&e.compressor).compress(list, s.model.matcher, s.values, rows); len(list.Data) < sizeBytes {
+			return e.appendPayload(buffer, method, list.Data), sizeBytes
+		}
+		list, method = resetStrings(list), methodZstd
 	}
-	e.text = e.text[:0]
-	for index, row := range rows {
-		value := values.Get(int(row))
-		e.text, e.lengths[index] = append(e.text, value...), uint32(len(value))
-	}
+	list.AppendRows(s.values, rows)
 	if method == methodZstd {
-		if e.payload = getZstdEncoder().EncodeAll(e.text, e.payload[:0]); len(e.payload) < len(e.text) {
-			return e.appendPayload(buffer, methodZstd, e.payload), len(e.text)
+		if e.payload = getZstdEncoder().EncodeAll(list.Data, e.payload[:0]); len(e.payload) < len(list.Data) {
+			return e.appendPayload(buffer, method, e.payload), len(list.Data)
 		}
+		method = methodRaw
 	}
-	return e.appendPayload(buffer, methodRaw, e.text), len(e.text)
+	return e.appendPayload(buffer, method, list.Data), len(list.Data)
 }
 
+// appendPayload appends the lengths of e.list, and its bytes in the form of payload.
 func (e *Encoder) appendPayload(buffer []byte, method uint8, payload []byte) []byte {
+	e.lengths = column.Resize(e.lengths, e.list.Len())
+	for index, end := range e.list.Offsets[1:] {
+		e.lengths[index] = end - e.list.Offsets[index]
+	}
 	buffer, _, _ = appendIntegers(&e.integers, append(buffer, method), e.lengths)
 	return AppendPrefixed(buffer, payload)
 }
@@ -131,26 +133,26 @@ func accumulateLengths(cursor *Cursor, offsets []uint32, limit int) int {
 	return int(total)
 }
 
-// appendRange appends strings [start, end) to output.
-func (l *stringList) appendRange(output *column.Strings, start, end int) {
-	if l.symbols == nil {
-		output.AppendRange(&l.values, start, end)
-		return
-	}
-	for row := start; row < end; row++ {
-		output.Data = l.symbols.appendDecoded(output.Data, l.values.Get(row))
-		output.FinishValue()
-	}
-}
-
-// appendRows appends the given strings to output.
-func (l *stringList) appendRows(output *column.Strings, rows []uint32) {
-	if l.symbols == nil {
-		output.AppendRows(&l.values, rows)
-		return
-	}
-	for _, row := range rows {
-		output.Data = l.symbols.appendDecoded(output.Data, l.values.Get(int(row)))
-		output.FinishValue()
+// appendSelectedStrings appends the selected strings of list to output: as the codes of model, or decoded if model
+// is nil.
+func (d *Decoder) appendSelectedStrings(output *column.Strings, model *stringModel, list *stringList, selection Selection) {
+	isStoredAsOutput := model == nil && list.symbols == nil || model != nil && list.symbols != nil && *list.symbols == model.matcher.table
+	switch {
+	case isStoredAsOutput && selection.Rows == nil:
+		output.AppendRange(&list.values, selection.Start, selection.End)
+	case isStoredAsOutput:
+		output.AppendRows(&list.values, selection.Rows)
+	case model != nil:
+		values := resetStrings(&d.decodedStrings)
+		d.appendSelectedStrings(values, nil, list, selection)
+		d.sequence = column.FillSequence(d.sequence, values.Len())
+		getLazily(&d.compressor).compress(output, model.matcher, values, d.sequence)
+	case selection.Rows == nil:
+		coded := column.Strings{Offsets: list.values.Offsets[selection.Start : selection.End+1], Data: list.values.Data}
+		getLazily(&d.expander).appendDecoded(output, list.symbols, &coded)
+	default:
+		coded := resetStrings(&d.codedStrings)
+		coded.AppendRows(&list.values, selection.Rows)
+		getLazily(&d.expander).appendDecoded(output, list.symbols, coded)
 	}
 }

@@ -3,7 +3,6 @@ package codec
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
 	"lodestone.example/lodestone/internal/column"
 )
@@ -13,16 +12,17 @@ import (
 const (
 	escapeCode         = 255
 	maximumSymbolBytes = 8
-	// terminator separates strings while they are compressed. It never occurs in UTF-8. Strings that contain it
-	// get another method.
+	// terminator is in no symbol, so it ends every match. It never occurs in UTF-8.
 	terminator = 0xff
 )
 
-// symbolTable maps codes to symbols. An unused code has length 0.
+// symbolTable maps codes to symbols. An unused code has length 0. Equal tables compare equal.
 type symbolTable struct {
 	values  [256]uint64 // The bytes in little-endian order.
 	lengths [256]uint8
 	count   int
+	// generation counts the tables that this one has replaced. See adoptSymbols.
+	generation uint64
 }
 
 func (t *symbolTable) appendTo(buffer []byte) []byte {
@@ -30,85 +30,116 @@ func (t *symbolTable) appendTo(buffer []byte) []byte {
 	for code, value := range t.values[:t.count] {
 		buffer = binary.LittleEndian.AppendUint64(buffer, value)[:len(buffer)+int(t.lengths[code])]
 	}
-	return buffer
+	return binary.AppendUvarint(buffer, t.generation)
 }
 
-// parseSymbolTable returns nil for a table without symbols.
-func parseSymbolTable(cursor *Cursor) *symbolTable {
-	lengths := cursor.ReadBytes(int(cursor.ReadUint8()))
-	if len(lengths) == 0 {
+// readSymbolTable returns the bytes that appendTo wrote, or nil for the single byte 0, which stands for no table.
+func readSymbolTable(cursor *Cursor) []byte {
+	data, sizeBytes := cursor.data, 0
+	for _, length := range cursor.ReadBytes(int(cursor.ReadUint8())) {
+		if sizeBytes += int(length); length == 0 || length > maximumSymbolBytes {
+			cursor.Fail("symbol length %d is outside 1 to %d", length, maximumSymbolBytes)
+		}
+	}
+	if sizeBytes == 0 {
 		return nil
 	}
-	table := &symbolTable{count: len(lengths)}
-	for code, length := range lengths {
-		if length > maximumSymbolBytes {
-			cursor.Fail("symbol length %d exceeds %d", length, maximumSymbolBytes)
-			return nil
-		}
+	cursor.ReadBytes(sizeBytes)
+	if cursor.ReadUvarint(); cursor.Err() != nil {
+		return nil
+	}
+	return data[:len(data)-cursor.Len()]
+}
+
+// parseSymbolTable parses a result of readSymbolTable.
+func parseSymbolTable(data []byte) *symbolTable {
+	cursor := NewCursor(data)
+	table := &symbolTable{count: int(cursor.ReadUint8())}
+	for code, length := range cursor.ReadBytes(table.count) {
 		var value [maximumSymbolBytes]byte
 		copy(value[:], cursor.ReadBytes(int(length)))
 		table.values[code], table.lengths[code] = binary.LittleEndian.Uint64(value[:]), length
 	}
+	table.generation = cursor.ReadUvarint()
 	return table
 }
 
-// appendDecoded appends the string that codes encode. Every sequence of codes is valid.
-func (t *symbolTable) appendDecoded(output, codes []byte) []byte {
-	const ones, groupCodes = 0x01010101, 4
-	end := len(output)
-	output = slices.Grow(output, maximumSymbolBytes*(len(codes)+groupCodes)+0x400)
-	output = output[:cap(output)]
-	for len(codes) > 0 {
-		if len(codes) >= groupCodes {
-			if group := binary.LittleEndian.Uint32(codes); (^group-ones)&group&(ones<<7) == 0 { // No escapeCode.
-				// The window is long enough for any three lengths, so the stores need no bounds checks.
-				window := (*[0x400]byte)(output[end:])
-				first, second, third, fourth := uint8(group), uint8(group>>8), uint8(group>>16), uint8(group>>24)
-				binary.LittleEndian.PutUint64(window[:], t.values[first])
-				offset := t.lengths[first]
-				binary.LittleEndian.PutUint64(window[offset:][:8], t.values[second])
-				offset += t.lengths[second]
-				binary.LittleEndian.PutUint64(window[offset:][:8], t.values[third])
-				offset += t.lengths[third]
-				binary.LittleEndian.PutUint64(window[offset:][:8], t.values[fourth])
-				end += int(offset + t.lengths[fourth])
-				codes = codes[groupCodes:]
+const expansionCodes = 1024
+
+// symbolExpander decodes consecutive strings as one sequence of codes, so that no branch depends on their lengths.
+type symbolExpander struct {
+	output    [1<<16 + 0x200]byte // Longer than needed, so that a position of 16 bits needs no bounds check.
+	positions [expansionCodes + 8]uint16
+}
+
+// appendDecoded appends the strings that coded holds to output. Every sequence of codes is valid.
+func (x *symbolExpander) appendDecoded(output *column.Strings, table *symbolTable, coded *column.Strings) {
+	ends := coded.Offsets[1:]
+	var outputEnds []uint32
+	output.Offsets, outputEnds = extendValues(output.Offsets, len(ends))
+	for start, row := coded.Offsets[0], 0; row < len(ends); {
+		codeCount := uint32(x.expand(table, coded.Data[start:ends[len(ends)-1]]))
+		for base := uint32(len(output.Data)); row < len(ends) && ends[row]-start <= codeCount; row++ {
+			outputEnds[row] = base + uint32(x.positions[ends[row]-start])
+		}
+		output.Data, start = append(output.Data, x.output[:x.positions[codeCount]]...), start+codeCount
+	}
+}
+
+// expand decodes a prefix of codes and returns its length. It sets the output position of each code and of the end.
+func (x *symbolExpander) expand(table *symbolTable, codes []byte) (index int) {
+	const ones = 0x0101010101010101
+	end := uint16(0)
+	for limit := min(len(codes), expansionCodes); index < limit; {
+		if index+8 <= limit {
+			if group := binary.LittleEndian.Uint64(codes[index : index+8]); (^group-ones)&group&(ones<<7) == 0 { // No escapeCode.
+				groupCodes, positions := (*[8]byte)(codes[index:index+8]), (*[8]uint16)(x.positions[index:index+8])
+				positions[0], end = end, x.writeSymbol(table, groupCodes[0], end)
+				positions[1], end = end, x.writeSymbol(table, groupCodes[1], end)
+				positions[2], end = end, x.writeSymbol(table, groupCodes[2], end)
+				positions[3], end = end, x.writeSymbol(table, groupCodes[3], end)
+				positions[4], end = end, x.writeSymbol(table, groupCodes[4], end)
+				positions[5], end = end, x.writeSymbol(table, groupCodes[5], end)
+				positions[6], end = end, x.writeSymbol(table, groupCodes[6], end)
+				positions[7], end = end, x.writeSymbol(table, groupCodes[7], end)
+				index += 8
 				continue
 			}
 		}
-		if codes[0] == escapeCode && len(codes) > 1 {
-			output[end] = codes[1]
-			end, codes = end+1, codes[2:]
-			continue
+		if x.positions[index] = end; codes[index] == escapeCode && index+1 < len(codes) {
+			x.output[end], x.positions[index+1] = codes[index+1], end
+			index, end = index+2, end+1
+		} else {
+			index, end = index+1, x.writeSymbol(table, codes[index], end)
 		}
-		binary.LittleEndian.PutUint64(output[end:], t.values[codes[0]])
-		end, codes = end+int(t.lengths[codes[0]]), codes[1:]
 	}
-	return output[:end]
+	x.positions[index] = end
+	return index
 }
 
-// A match is a code in bits 0 to 7, the count of output bytes in bits 8 to 11, and the count of input bytes
-// in bits 12 to 15.
-type match = uint16
+func (x *symbolExpander) writeSymbol(table *symbolTable, code uint8, position uint16) uint16 {
+	binary.LittleEndian.PutUint64((*[8]byte)(x.output[position:])[:], table.values[code])
+	return position + uint16(table.lengths[code])
+}
+
+// A match has the count of input bytes in its byte 0, the count of output bytes in byte 2, and the code in byte 3.
+type match = uint32
+
+const matchLengthsMask = 1<<24 - 1
 
 func newMatch(code, outputBytes, inputBytes int) match {
-	return match(code | outputBytes<<8 | inputBytes<<12)
+	return match(code<<24 | outputBytes<<16 | inputBytes)
 }
 
-const longSymbolSlotBits = 11
-
-// longSymbol is a symbol of at least 3 bytes. An empty slot has mask 0 and value 1, and matches nothing.
-type longSymbol struct {
-	value, mask uint64
-	match       match
-	_           [14]byte // A power of two makes indexing a shift.
-}
+const longSymbolSlotBits = 10
 
 // symbolMatcher finds the symbol at the start of a word. It is immutable after setSymbols.
 type symbolMatcher struct {
 	shortMatches [1 << 16]match // By the first two bytes: the symbol of 2 bytes or 1 byte, or an escape.
-	longSymbols  [1 << longSymbolSlotBits]longSymbol
-	table        symbolTable
+	// A hash table of the longer symbols. An empty slot has mask 0 and value 1, and matches nothing.
+	longValues, longMasks [1 << longSymbolSlotBits]uint64
+	longMatches           [1 << longSymbolSlotBits]match
+	table                 symbolTable
 }
 
 // getLongSymbolSlot hashes the first three bytes of word.
@@ -117,11 +148,10 @@ func getLongSymbolSlot(word uint64) uint32 {
 }
 
 func (m *symbolMatcher) findMatch(word uint64) match {
-	long := &m.longSymbols[getLongSymbolSlot(word)]
-	result, longMatch := m.shortMatches[uint16(word)], long.match
+	slot, short := getLongSymbolSlot(word), m.shortMatches[uint16(word)]
 	// A mask replaces the branch, which the data would make unpredictable.
-	_, borrow := bits.Sub64(word&long.mask^long.value, 1, 0)
-	return result ^ (result^longMatch)&match(-borrow)
+	_, borrow := bits.Sub64(word&m.longMasks[slot]^m.longValues[slot], 1, 0)
+	return short ^ (short^m.longMatches[slot])&match(-borrow)
 }
 
 // symbol is a candidate for a symbol table.
@@ -130,29 +160,26 @@ type symbol struct {
 	length int
 }
 
-// setSymbols fills the table from candidates, best first. It skips a long symbol whose slot is taken.
+// setSymbols fills the table from candidates, best first. It skips a symbol that contains the terminator, and a
+// long symbol whose slot is taken.
 func (m *symbolMatcher) setSymbols(candidates []symbol) {
+	const ones = 0x0101010101010101
 	m.table = symbolTable{}
-	for slot := range m.longSymbols {
-		m.longSymbols[slot] = longSymbol{value: 1}
-	}
+	fillValues(m.longValues[:], 1)
+	clear(m.longMasks[:])
 	byteMatches := m.shortMatches[:256]
 	fillValues(byteMatches, newMatch(escapeCode, 2, 1))
-	byteMatches[terminator] = newMatch(0, 0, 1)
 	for _, candidate := range candidates {
-		code := m.table.count
-		if code == escapeCode {
-			break
-		}
-		if candidate.length == 1 {
+		code, slot := m.table.count, getLongSymbolSlot(candidate.value)
+		hasTerminator := (^candidate.value-ones)&candidate.value&(ones<<7) != 0
+		switch {
+		case code == escapeCode || hasTerminator || candidate.length > 2 && m.longMasks[slot] != 0:
+			continue
+		case candidate.length == 1:
 			byteMatches[candidate.value] = newMatch(code, 1, 1)
-		} else if candidate.length > 2 {
-			long := &m.longSymbols[getLongSymbolSlot(candidate.value)]
-			if long.mask != 0 {
-				continue
-			}
-			long.value, long.mask = candidate.value, 1<<(8*candidate.length)-1
-			long.match = newMatch(code, 1, candidate.length)
+		case candidate.length > 2:
+			m.longValues[slot], m.longMasks[slot] = candidate.value, 1<<(8*candidate.length)-1
+			m.longMatches[slot] = newMatch(code, 1, candidate.length)
 		}
 		m.table.values[code], m.table.lengths[code] = candidate.value, uint8(candidate.length)
 		m.table.count++
@@ -165,73 +192,4 @@ func (m *symbolMatcher) setSymbols(candidates []symbol) {
 			m.shortMatches[m.table.values[code]] = newMatch(code, 1, 2)
 		}
 	}
-}
-
-const (
-	laneCount = 4
-	laneBytes = 1024
-	// laneStride leaves room for the output of a lane, and for a finished lane to read terminators, one in
-	// each step, until the slowest lane finishes.
-	laneStride    = 4 * laneBytes
-	laneIndexMask = laneCount*laneStride - 1
-)
-
-// symbolCompressor compresses several pieces of the input in lockstep. One match depends on the previous one
-// through two loads, so a single piece would leave the processor idle for most cycles.
-type symbolCompressor struct {
-	input, output [laneCount*laneStride + maximumSymbolBytes]byte
-	// outputPositions maps the input position of each match to its output position.
-	outputPositions [laneCount * laneStride]uint16
-}
-
-// compress appends the codes of text, in which a terminator follows each string. ends holds the position of each
-// terminator, and is overwritten with the end of each string's codes, counted from the first code.
-func (c *symbolCompressor) compress(buffer []byte, matcher *symbolMatcher, text []byte, ends []uint32) []byte {
-	firstCode := len(buffer)
-	for start := 0; start < len(text); {
-		pieceBytes := min(laneBytes, (len(text)-start+laneCount-1)/laneCount)
-		for lane := range laneCount {
-			piece := text[min(start+lane*pieceBytes, len(text)):min(start+(lane+1)*pieceBytes, len(text))]
-			input := c.input[lane*laneStride:][:2*pieceBytes+32]
-			fillValues(input[copy(input, piece):], terminator)
-		}
-		for lane, outputEnd := range c.compressLanes(matcher, uint(pieceBytes)) {
-			laneStart := lane * laneStride
-			for ; len(ends) > 0 && int(ends[0]) < start+pieceBytes; ends = ends[1:] {
-				ends[0] = uint32(len(buffer) - firstCode + int(c.outputPositions[laneStart+int(ends[0])-start]) - laneStart)
-			}
-			buffer = append(buffer, c.output[laneStart:outputEnd]...)
-			start += pieceBytes
-		}
-	}
-	return buffer
-}
-
-// compressLanes returns the end of each lane's output.
-func (c *symbolCompressor) compressLanes(matcher *symbolMatcher, pieceBytes uint) [laneCount]uint {
-	inputs := [laneCount]uint{0, laneStride, 2 * laneStride, 3 * laneStride}
-	outputs := inputs
-	for min(inputs[0], inputs[1]-laneStride, inputs[2]-2*laneStride, inputs[3]-3*laneStride) < pieceBytes {
-		for step := range uint(8 * laneCount) {
-			lane := step % laneCount
-			input, output := inputs[lane]&laneIndexMask, outputs[lane]&laneIndexMask
-			word := binary.LittleEndian.Uint64(c.input[input : input+8])
-			found := uint(matcher.findMatch(word))
-			c.outputPositions[input] = uint16(output)
-			c.output[output], c.output[output+1] = byte(found), byte(word)
-			inputs[lane], outputs[lane] = input+found>>12, output+found>>8&15
-		}
-	}
-	return outputs
-}
-
-// appendTerminated appends the given rows of values, each followed by a terminator, and fills ends with the
-// positions of the terminators.
-func appendTerminated(text []byte, values *column.Strings, rows, ends []uint32) []byte {
-	for index, row := range rows {
-		text = append(text, values.Get(int(row))...)
-		ends[index] = uint32(len(text))
-		text = append(text, terminator)
-	}
-	return text
 }

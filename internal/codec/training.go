@@ -5,127 +5,73 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"lodestone.example/lodestone/internal/column"
 )
 
 const (
-	// minimumCompressedBytes is the size of strings below which a symbol table costs more than it saves.
-	minimumCompressedBytes = 2048
-	trainingSampleBytes    = 24 << 10
-	trainingRounds         = 6
-	maximumSampledBytes    = 1024 // Of one string.
-	// A model is trained again after it has served its budget, which doubles from the first to the last.
-	// Training takes as long as compressing about 4 MiB.
-	firstModelBudgetBytes = 2 << 20
-	lastModelBudgetBytes  = 128 << 20
-	maximumCachedModels   = 128 // A symbolMatcher takes 200 KiB.
+	trainingSampleBytes = 32 << 10
+	trainingRounds      = 6
+	maximumSampledBytes = 1024 // Of one string.
 )
 
-// stringModel is the compression method for one column's strings.
-type stringModel struct {
-	method      uint8
-	matcher     *symbolMatcher // For methodSymbols.
-	budgetBytes int64
-	usedBytes   atomic.Int64
-}
-
-var (
-	rawModel  = &stringModel{method: methodRaw}
-	zstdModel = &stringModel{method: methodZstd}
-)
-
-// ModelKey names a column whose strings resemble each other from one segment to the next.
-type ModelKey struct {
-	Table  string
-	Column uint32
-}
-
-type leafKey struct {
-	ModelKey
-	leaf int
-}
-
-// modelCache shares models between encoders, because training on each small insert would cost more than
-// compressing it. A model affects only the size of the output: each segment stores its own symbol table.
-var modelCache = struct {
-	sync.Mutex
-	models map[leafKey]*stringModel
-}{models: map[leafKey]*stringModel{}}
-
-// getModel returns the model for the given rows of values, which have sizeBytes bytes.
-func (e *Encoder) getModel(key leafKey, values *column.Strings, rows []uint32, sizeBytes int) *stringModel {
-	switch {
-	case e.compression == CompressionZstd:
-		return zstdModel
-	case e.compression == CompressionNone || sizeBytes < minimumCompressedBytes:
-		return rawModel
-	}
-	modelCache.Lock()
-	previous := modelCache.models[key]
-	modelCache.Unlock()
-	budgetBytes := int64(firstModelBudgetBytes)
-	if previous != nil {
-		if previous.usedBytes.Add(int64(sizeBytes)) <= previous.budgetBytes {
-			return previous
-		}
-		budgetBytes = min(2*previous.budgetBytes, lastModelBudgetBytes)
-	}
-	model := e.trainModel(values, rows, sizeBytes)
-	model.budgetBytes = budgetBytes
-	modelCache.Lock()
-	defer modelCache.Unlock()
-	for evictedKey := range modelCache.models {
-		if previous != nil || len(modelCache.models) < maximumCachedModels {
-			break
-		}
-		delete(modelCache.models, evictedKey)
-	}
-	modelCache.models[key] = model
-	return model
-}
-
-// sampleStrings returns about trainingSampleBytes bytes from evenly spaced rows, each followed by a terminator.
-func sampleStrings(values *column.Strings, rows []uint32, sizeBytes int) []byte {
-	sampledRows := trainingSampleBytes / min(sizeBytes/len(rows)+1, maximumSampledBytes)
-	var sample []byte
-	for index := 0; index < len(rows) && len(sample) < 2*trainingSampleBytes; index += max(len(rows)/sampledRows, 1) {
+// sampleStrings returns about trainingSampleBytes bytes from evenly spaced rows. Phases 0 and 1 take different rows
+// if there are enough.
+func sampleStrings(values *column.Strings, rows []uint32, sizeBytes, phase int) *column.Strings {
+	stride := max(len(rows)*min(sizeBytes/len(rows)+1, maximumSampledBytes)/trainingSampleBytes, 1)
+	sample := column.NewStrings()
+	for index := phase * (stride / 2); index < len(rows) && len(sample.Data) < 2*trainingSampleBytes; index += stride {
 		value := values.Get(int(rows[index]))
-		sample = append(append(sample, value[:min(len(value), maximumSampledBytes)]...), terminator)
+		sample.Append(value[:min(len(value), maximumSampledBytes)])
 	}
 	return sample
 }
 
-// trainModel chooses a method by the sizes that the methods give for a sample.
-func (e *Encoder) trainModel(values *column.Strings, rows []uint32, sizeBytes int) *stringModel {
-	sample := sampleStrings(values, rows, sizeBytes)
-	matcher := trainSymbols(sample)
-	symbolBytes := len(e.getCompressor().compress(nil, matcher, sample, nil))
-	zstdBytes := len(getZstdEncoder().EncodeAll(sample, nil))
-	// Zstandard takes several times as long and has no random access, so it must be clearly smaller.
-	switch isBinary := slices.Contains(values.Get(int(rows[0])), terminator); {
-	case min(symbolBytes, zstdBytes) > len(sample)*7/8:
-		return &stringModel{method: methodRaw}
-	case isBinary || zstdBytes < symbolBytes*2/3 || zstdBytes < symbolBytes-len(sample)/5:
-		return &stringModel{method: methodZstd}
-	default:
-		return &stringModel{method: methodSymbols, matcher: matcher}
+// trainModel chooses a method by the sizes that the methods give for a sample. It returns previous, which can be
+// nil, unless it finds a clearly better model, because merges are fastest when all parts have one symbol table.
+func (e *Encoder) trainModel(values *column.Strings, rows []uint32, sizeBytes int, previous *stringModel) *stringModel {
+	matcher, sample := trainSymbols(sampleStrings(values, rows, sizeBytes, 0)), sampleStrings(values, rows, sizeBytes, 1)
+	measure := func(matcher *symbolMatcher) int {
+		codes := column.NewStrings()
+		getLazily(&e.compressor).compress(codes, matcher, sample, column.FillSequence(nil, sample.Len()))
+		return len(codes.Data)
 	}
+	symbolBytes, zstdBytes := measure(matcher), len(getZstdEncoder().EncodeAll(sample.Data, nil))
+	model := &stringModel{method: methodSymbols}
+	// Zstandard takes several times as long and has no random access, so it must be clearly smaller.
+	switch rawBytes := len(sample.Data); {
+	case min(symbolBytes, zstdBytes) >= rawBytes*7/8 || matcher.table.count == 0:
+		model.method = methodRaw
+	case zstdBytes < symbolBytes*2/3 || zstdBytes < symbolBytes-rawBytes/5:
+		model.method = methodZstd
+	}
+	if previous != nil {
+		if previous.method == model.method && (model.method != methodSymbols || measure(previous.matcher) <= symbolBytes*16/15) {
+			return previous
+		}
+		model.generation = previous.generation + 1
+	}
+	if model.method == methodSymbols {
+		return newSymbolModel(matcher, model.generation)
+	}
+	return model
 }
 
 // trainSymbols refines a table in rounds. Each round compresses sample, and keeps the symbols and the
 // concatenations of adjacent symbols that cover the most bytes.
-func trainSymbols(sample []byte) *symbolMatcher {
+func trainSymbols(sample *column.Strings) *symbolMatcher {
 	matcher := new(symbolMatcher)
 	matcher.setSymbols(nil)
-	text := append(slices.Clip(sample), slices.Repeat([]byte{terminator}, maximumSymbolBytes)...)
+	var text []byte
+	for row := range sample.Len() {
+		text = append(append(text, sample.Get(row)...), terminator)
+	}
+	text = append(text, slices.Repeat([]byte{terminator}, maximumSymbolBytes)...)
 	counts := map[symbol]int{}
 	for round := range trainingRounds {
 		clear(counts)
 		// The early rounds only grow the symbols, for which a part of the sample suffices.
-		end := min(len(sample), trainingSampleBytes*(round+1)/(trainingRounds-1))
+		end := min(len(text)-maximumSymbolBytes, trainingSampleBytes*(round+1)/(trainingRounds-1))
 		var previous symbol
 		for position := 0; position < end; position += max(previous.length, 1) {
 			word := binary.LittleEndian.Uint64(text[position:])
@@ -133,7 +79,7 @@ func trainSymbols(sample []byte) *symbolMatcher {
 				previous = symbol{}
 				continue
 			}
-			current := newSymbol(word, int(matcher.findMatch(word)>>12))
+			current := newSymbol(word, int(byte(matcher.findMatch(word))))
 			counts[current]++
 			if current.length > 1 {
 				counts[newSymbol(word, 1)]++

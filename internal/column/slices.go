@@ -14,6 +14,19 @@ func FillSequence(buffer []uint32, count int) []uint32 {
 	return buffer
 }
 
+// AppendRepeated appends count copies of value.
+func AppendRepeated[T any](values []T, value T, count int) []T {
+	start := len(values)
+	values = slices.Grow(values, count)[:start+count]
+	if added := values[start:]; count > 0 {
+		added[0] = value
+		for filled := 1; filled < count; filled *= 2 {
+			copy(added[filled:], added[:filled])
+		}
+	}
+	return values
+}
+
 // FindBounds returns the smallest and the largest of values, which must not be empty.
 func FindBounds[T Integer](values []T) (minimum, maximum T) {
 	// Two pairs of accumulators halve the dependency chains.

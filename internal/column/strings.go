@@ -69,10 +69,31 @@ func (v *Strings) AppendRows(source *Strings, rows []uint32) {
 	for _, row := range rows {
 		sizeBytes += int(source.Offsets[row+1] - source.Offsets[row])
 	}
-	v.Data, v.Offsets = slices.Grow(v.Data, sizeBytes), slices.Grow(v.Offsets, len(rows))
-	for _, row := range rows {
-		v.Append(source.Get(int(row)))
+	end, firstRow := len(v.Data), len(v.Offsets)
+	data := slices.Grow(v.Data, sizeBytes+CopyPadding)[:end+sizeBytes+CopyPadding]
+	v.Offsets = slices.Grow(v.Offsets, len(rows))[:firstRow+len(rows)]
+	ends, sourceOffsets, sourceData := v.Offsets[firstRow:][:len(rows)], source.Offsets, source.Data
+	for index, row := range rows {
+		start := sourceOffsets[row]
+		length := int(sourceOffsets[row+1] - start)
+		CopyPadded(data[end:], sourceData[start:], length)
+		end += length
+		ends[index] = uint32(end)
 	}
+	v.Data = data[:end]
+}
+
+// CopyPadding is the count of bytes past the requested length that CopyPadded can overwrite.
+const CopyPadding = 32
+
+// CopyPadded copies at least length bytes from source to output, which must have length+CopyPadding bytes.
+// It copies a short string without a call and without a branch on its exact length.
+func CopyPadded(output, source []byte, length int) {
+	if length > CopyPadding || len(source) < CopyPadding {
+		copy(output, source[:length])
+		return
+	}
+	*(*[16]byte)(output[16:32]), *(*[16]byte)(output) = [16]byte(source[16:32]), [16]byte(source)
 }
 
 // AppendRange implements Vector. source is a *Strings or a *Dictionary.

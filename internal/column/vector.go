@@ -109,8 +109,14 @@ func (v *Fixed[T]) Truncate(rowCount int) { v.Values = v.Values[:rowCount] }
 // GatherValues returns values[rows[i]] for each i. It reuses the capacity of buffer.
 func GatherValues[T any](buffer, values []T, rows []uint32) []T {
 	buffer = slices.Grow(buffer[:0], len(rows))[:len(rows)]
-	for index, row := range rows {
-		buffer[index] = values[row]
+	index := 0
+	for ; index+8 <= len(rows); index += 8 {
+		output, group := (*[8]T)(buffer[index:index+8]), (*[8]uint32)(rows[index:index+8])
+		output[0], output[1], output[2], output[3] = values[group[0]], values[group[1]], values[group[2]], values[group[3]]
+		output[4], output[5], output[6], output[7] = values[group[4]], values[group[5]], values[group[6]], values[group[7]]
+	}
+	for ; index < len(rows); index++ {
+		buffer[index] = values[rows[index]]
 	}
 	return buffer
 }

@@ -48,10 +48,9 @@ type source struct {
 	// insertIndexes maps the source's inserts to those of the output, or to droppedInsert.
 	insertIndexes []uint32
 
-	// Rows before writtenRows are in the output, and rows before orderedRows have their position in merger.order.
-	writtenRows, orderedRows uint64
-	lookahead                granuleCursor // Finds the rows whose keys the next window reads.
-	sizes                    granuleCursor // Supplies the row sizes for planning granules.
+	orderedRows uint64        // The rows before it are written, or have their position in merger.order.
+	lookahead   granuleCursor // Finds the rows whose keys the next window reads.
+	sizes       granuleCursor // Supplies the row sizes for planning granules.
 	// The current granule of sizes has unmeasuredRows more rows, of rowBytes on average.
 	unmeasuredRows, rowBytes int
 }
@@ -61,6 +60,7 @@ type merger struct {
 	ctx     context.Context
 	options Options
 	sources []source
+	spans   []part.Span // For each source: its rows in the current segment.
 	reader  *part.Reader
 	writer  *part.Writer
 	*buffers
@@ -121,7 +121,7 @@ func (m *merger) openSources(files []*part.File) (identity part.Identity, rowCou
 		}
 		cursor := granuleCursor{file: file}
 		m.sources = append(m.sources, source{file: file, rowCount: summary.RowCount, lookahead: cursor, sizes: cursor})
-		rowCount += summary.RowCount
+		m.spans, rowCount = append(m.spans, part.Span{File: file}), rowCount+summary.RowCount
 	}
 	return identity, rowCount, nil
 }
@@ -168,23 +168,21 @@ func (m *merger) writeSegment(maximumRows int) (int, error) {
 			return 0, err
 		}
 	}
-	for index, count := range m.segmentCounts {
-		m.sources[index].writtenRows += uint64(count)
-	}
 	m.order = m.order[:copy(m.order, m.order[rowCount:])]
 	return rowCount, nil
 }
 
-// computePermutation sets segmentCounts, and the permutation of the sources' concatenated rows.
+// computePermutation advances spans, and sets the permutation of their concatenated rows.
 func (m *merger) computePermutation(order []uint16) {
-	m.segmentCounts, m.positions = column.Resize(m.segmentCounts, len(m.sources)), column.Resize(m.positions, len(m.sources))
-	counts, positions := m.segmentCounts, m.positions
-	clear(counts)
+	m.positions = column.Resize(m.positions, len(m.sources))
+	positions, total := m.positions, uint32(0)
+	clear(positions)
 	for _, index := range order {
-		counts[index]++
+		positions[index]++
 	}
-	total := uint32(0)
-	for index, count := range counts {
+	for index, count := range positions {
+		span := &m.spans[index]
+		span.Start, span.End = span.End, span.End+uint64(count)
 		positions[index], total = total, total+count
 	}
 	permutation := column.Resize(m.permutation, len(order))
@@ -219,18 +217,21 @@ func (m *merger) removeDroppedRows() error {
 }
 
 // loadColumn returns the concatenation of each source's rows for the current segment.
-func (m *merger) loadColumn(stored schema.Column) (column.Vector, error) {
-	vector := m.getVector(segmentVector, stored.Type)
-	for index, count := range m.segmentCounts {
+func (m *merger) loadColumn(stored schema.Column) (vector column.Vector, err error) {
+	vector = m.getVector(segmentVector, stored.Type)
+	if m.options.Compression == part.CompressionAuto && m.options.KeepInsert == nil {
+		if vector, err = m.reader.KeepCompressed(vector, stored.ID, m.spans); err != nil {
+			return nil, err
+		}
+	}
+	for index, span := range m.spans {
 		if err := m.ctx.Err(); err != nil {
 			return nil, err
 		}
-		s := &m.sources[index]
-		var err error
 		if stored.ID == part.InsertColumnID {
-			err = m.appendInsertIndexes(vector.(*column.Fixed[uint32]), s, int(count))
+			err = m.appendInsertIndexes(vector.(*column.Fixed[uint32]), &m.sources[index], span)
 		} else {
-			err = m.reader.AppendRange(vector, s.file, stored.ID, s.writtenRows, s.writtenRows+uint64(count))
+			err = m.reader.AppendSpan(vector, stored.ID, span)
 		}
 		if err != nil {
 			return nil, err
@@ -239,11 +240,13 @@ func (m *merger) loadColumn(stored schema.Column) (column.Vector, error) {
 	return vector, nil
 }
 
-func (m *merger) appendInsertIndexes(vector *column.Fixed[uint32], s *source, count int) error {
+func (m *merger) appendInsertIndexes(vector *column.Fixed[uint32], s *source, span part.Span) error {
 	start := vector.Len()
 	if len(s.insertIndexes) == 1 {
-		vector.AppendZeros(count)
-	} else if err := m.reader.AppendRange(vector, s.file, part.InsertColumnID, s.writtenRows, s.writtenRows+uint64(count)); err != nil {
+		vector.Values = column.AppendRepeated(vector.Values, s.insertIndexes[0], int(span.End-span.Start))
+		return nil
+	}
+	if err := m.reader.AppendSpan(vector, part.InsertColumnID, span); err != nil {
 		return err
 	}
 	indexes := vector.Values[start:]
@@ -258,13 +261,12 @@ func (m *merger) appendInsertIndexes(vector *column.Fixed[uint32], s *source, co
 
 // buffers is the memory that merges reuse, because faulting in fresh pages costs as much as filling them.
 type buffers struct {
-	order         []uint16 // The source of each row that is ordered but not yet written.
-	plan          part.SegmentPlan
-	segmentCounts []uint32 // For each source: its row count in the current segment.
-	positions     []uint32
-	permutation   []uint32
-	vectors       map[vectorKey]column.Vector
-	window        window
+	order       []uint16 // The source of each row that is ordered but not yet written.
+	plan        part.SegmentPlan
+	positions   []uint32
+	permutation []uint32
+	vectors     map[vectorKey]column.Vector
+	window      window
 }
 
 var bufferPool = sync.Pool{New: func() any { return &buffers{vectors: map[vectorKey]column.Vector{}} }}

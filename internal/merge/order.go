@@ -3,6 +3,7 @@ package merge
 import (
 	"container/heap"
 
+	"lodestone.example/lodestone/internal/column"
 	"lodestone.example/lodestone/internal/part"
 	"lodestone.example/lodestone/internal/sortkey"
 )
@@ -107,14 +108,13 @@ func (m *merger) extendOrder() error {
 	}
 	for index := range m.sources {
 		s := &m.sources[index]
+		span := part.Span{File: s.file, Start: s.orderedRows, End: s.lookahead.endRow}
 		for position, id := range table.SortKey {
-			if err := m.reader.AppendRange(keys[position].Vector, s.file, id, s.orderedRows, s.lookahead.endRow); err != nil {
+			if err := m.reader.AppendSpan(keys[position].Vector, id, span); err != nil {
 				return err
 			}
 		}
-		for range s.lookahead.endRow - s.orderedRows {
-			w.rowSources = append(w.rowSources, uint16(index))
-		}
+		w.rowSources = column.AppendRepeated(w.rowSources, uint16(index), int(span.End-span.Start))
 		if s.lookahead.endRow < s.rowCount {
 			w.rowSources[len(w.rowSources)-1] |= lastRowFlag
 		}

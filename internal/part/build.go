@@ -133,9 +133,7 @@ func checkBlock(identity Identity, block *column.Block) error {
 func (b *builder) fillInsertIndexes(inserts []Insert) column.Vector {
 	indexes := b.insertIndexes.Values[:0]
 	for index, insert := range inserts {
-		for range insert.RowCount {
-			indexes = append(indexes, uint32(index))
-		}
+		indexes = column.AppendRepeated(indexes, uint32(index), int(insert.RowCount))
 	}
 	b.insertIndexes.Values = indexes
 	return &b.insertIndexes

@@ -192,6 +192,10 @@ func (f *File) LoadSegment(index int) (*Segment, error) {
 	if err != nil {
 		return nil, err
 	}
+	return f.loadSegment(loaded, index)
+}
+
+func (f *File) loadSegment(loaded *footer, index int) (*Segment, error) {
 	return loadCached(cacheKey{f, loaded.segments[index].indexExtent.offset}, func() (*Segment, int, error) {
 		segment, err := f.getSource().readSegment(loaded, index)
 		if err != nil {

@@ -1,0 +1,134 @@
+package codec
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"lodestone.example/lodestone/internal/column"
+)
+
+const (
+	// minimumCompressedBytes is the size of strings below which a symbol table costs more than it saves.
+	minimumCompressedBytes = 2048
+	// A model is compared with a new one after it has served its budget, which doubles from the first to the last.
+	// Training takes as long as compressing about 4 MiB.
+	firstModelBudgetBytes = 2 << 20
+	lastModelBudgetBytes  = 256 << 20
+	maximumCachedModels   = 128 // A symbolMatcher takes 280 KiB.
+)
+
+// stringModel is the compression method for one column's strings. It is immutable.
+type stringModel struct {
+	method     uint8
+	generation uint64
+	// For methodSymbols:
+	matcher   *symbolMatcher
+	tableData []byte // The encoded matcher.table.
+}
+
+var (
+	rawModel  = &stringModel{method: methodRaw}
+	zstdModel = &stringModel{method: methodZstd}
+)
+
+func newSymbolModel(matcher *symbolMatcher, generation uint64) *stringModel {
+	matcher.table.generation = generation
+	return &stringModel{methodSymbols, generation, matcher, matcher.table.appendTo(nil)}
+}
+
+// ModelKey names a column whose strings resemble each other from one segment to the next.
+type ModelKey struct {
+	Table  string
+	Column uint32
+}
+
+type leafKey struct {
+	ModelKey
+	leaf int // From 1.
+}
+
+type cachedModel struct {
+	*stringModel
+	budgetBytes int64
+	usedBytes   atomic.Int64
+}
+
+// modelCache shares models between encoders, because training on each small insert would cost more than
+// compressing it. A model affects only the size of the output: each segment stores its own symbol table.
+var modelCache = struct {
+	sync.Mutex
+	models map[leafKey]*cachedModel
+}{models: map[leafKey]*cachedModel{}}
+
+func loadModel(key leafKey) *cachedModel {
+	modelCache.Lock()
+	defer modelCache.Unlock()
+	return modelCache.models[key]
+}
+
+func storeModel(key leafKey, model *stringModel, budgetBytes int64) {
+	modelCache.Lock()
+	defer modelCache.Unlock()
+	delete(modelCache.models, key)
+	for evictedKey := range modelCache.models {
+		if len(modelCache.models) < maximumCachedModels {
+			break
+		}
+		delete(modelCache.models, evictedKey)
+	}
+	modelCache.models[key] = &cachedModel{stringModel: model, budgetBytes: budgetBytes}
+}
+
+// getModel returns the model for the given rows of values, which have sizeBytes bytes.
+func (e *Encoder) getModel(key leafKey, values *column.Strings, rows []uint32, sizeBytes int) *stringModel {
+	switch {
+	case e.compression == CompressionZstd:
+		return zstdModel
+	case e.compression == CompressionNone || sizeBytes < minimumCompressedBytes:
+		return rawModel
+	}
+	previous := loadModel(key)
+	if previous == nil {
+		model := e.trainModel(values, rows, sizeBytes, nil)
+		storeModel(key, model, firstModelBudgetBytes)
+		return model
+	}
+	// Of several concurrent calls, only the one that exhausts the budget trains.
+	if usedBytes := previous.usedBytes.Add(int64(sizeBytes)); usedBytes <= previous.budgetBytes || usedBytes-int64(sizeBytes) > previous.budgetBytes {
+		return previous.stringModel
+	}
+	model := e.trainModel(values, rows, sizeBytes, previous.stringModel)
+	storeModel(key, model, min(2*previous.budgetBytes, lastModelBudgetBytes))
+	return model
+}
+
+// adoptSymbols returns the model of an encoded symbol table, or nil if it cannot compress with the same codes.
+// The model replaces the cached one if it ranks higher, by generation and then by bytes. Every node merges parts
+// that other nodes built, so all nodes come to build with one table, and merges need not recompress.
+func adoptSymbols(key leafKey, tableData string) *stringModel {
+	cached := loadModel(key)
+	if cached != nil && string(cached.tableData) == tableData {
+		return cached.stringModel
+	}
+	table, matcher := parseSymbolTable([]byte(tableData)), new(symbolMatcher)
+	symbols := make([]symbol, table.count)
+	for code := range symbols {
+		symbols[code] = symbol{table.values[code], int(table.lengths[code])}
+	}
+	matcher.setSymbols(symbols)
+	model := newSymbolModel(matcher, table.generation)
+	if string(model.tableData) != tableData || table.generation > math.MaxUint32 {
+		return nil
+	}
+	if cached == nil {
+		storeModel(key, model, firstModelBudgetBytes)
+	} else if isRankedHigher(model.generation, tableData, cached.generation, string(cached.tableData)) {
+		storeModel(key, model, cached.budgetBytes)
+	}
+	return model
+}
+
+func isRankedHigher(generation uint64, tableData string, otherGeneration uint64, otherData string) bool {
+	return generation > otherGeneration || generation == otherGeneration && tableData > otherData
+}

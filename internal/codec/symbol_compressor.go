@@ -1,0 +1,115 @@
+package codec
+
+import (
+	"encoding/binary"
+
+	"lodestone.example/lodestone/internal/column"
+)
+
+const (
+	laneCount = 4
+	// pieceBytes divides a long string into pieces that are compressed separately.
+	pieceBytes = 512
+	// A lane takes pieces until it has at least laneBytes.
+	laneBytes = 1024
+	// laneStride leaves room for 2 output bytes for each input byte, and for a finished lane to keep reading until
+	// the slowest one finishes. It is no multiple of 4096, so that the lanes use different cache sets.
+	laneStride = 10*(laneBytes+pieceBytes) + 64*5
+)
+
+// symbolCompressor compresses several lanes of strings in lockstep. One match depends on the previous one through
+// two loads, so a single lane would leave the processor idle for most cycles. Equal strings get equal codes.
+type symbolCompressor struct {
+	// Positions have 16 bits, so they need no bounds checks.
+	input, output [1<<16 + maximumSymbolBytes]byte
+	// outputPositions maps the input position of each match to its output position.
+	outputPositions [1 << 16]uint16
+	pieces          []piece
+}
+
+// piece is a string, or a part of one, in symbolCompressor.input. A terminator follows it.
+type piece struct {
+	start, end uint16
+	isLast     bool // Of its string.
+}
+
+// compress appends the codes of the given rows of values to output, as one string for each.
+func (c *symbolCompressor) compress(output *column.Strings, matcher *symbolMatcher, values *column.Strings, rows []uint32) {
+	for offset := uint32(0); len(rows) > 0; {
+		// Short input is spread over the lanes too.
+		targetBytes := laneBytes
+		if len(rows) < laneCount*laneBytes/8 {
+			targetBytes = min(laneBytes, measureRows(values, rows)/laneCount+1)
+		}
+		var ends [laneCount]uint16
+		c.pieces = c.pieces[:0]
+		for lane := range ends {
+			position := lane * laneStride
+			for limit := position + targetBytes; position < limit && len(rows) > 0; position++ {
+				start, end := values.Offsets[rows[0]]+offset, values.Offsets[rows[0]+1]
+				length := int(min(end-start, pieceBytes))
+				column.CopyPadded(c.input[position:], values.Data[start:], length)
+				c.pieces = append(c.pieces, piece{uint16(position), uint16(position + length), end-start <= pieceBytes})
+				position += length
+				c.input[position] = terminator
+				if offset += pieceBytes; end-start <= pieceBytes {
+					rows, offset = rows[1:], 0
+				}
+			}
+			ends[lane] = uint16(position)
+		}
+		c.compressLanes(matcher, &ends)
+		c.appendPieces(output)
+	}
+}
+
+// measureRows returns the size of the given rows with their terminators, or at least that of full lanes.
+func measureRows(values *column.Strings, rows []uint32) (sizeBytes int) {
+	for _, row := range rows {
+		if sizeBytes += len(values.Get(int(row))) + 1; sizeBytes >= laneCount*laneBytes {
+			break
+		}
+	}
+	return sizeBytes
+}
+
+func (c *symbolCompressor) appendPieces(output *column.Strings) {
+	end := len(output.Data)
+	data, _ := extendValues(output.Data, 2*laneCount*(laneBytes+pieceBytes)+column.CopyPadding)
+	for _, piece := range c.pieces {
+		start := c.outputPositions[piece.start]
+		length := int(c.outputPositions[piece.end] - start)
+		column.CopyPadded(data[end:], c.output[start:], length)
+		if end += length; piece.isLast {
+			output.Offsets = append(output.Offsets, uint32(end))
+		}
+	}
+	output.Data = data[:end]
+}
+
+func (c *symbolCompressor) compressLanes(matcher *symbolMatcher, ends *[laneCount]uint16) {
+	// A state has the input position in its low half and the output position in its high half.
+	const stride = laneStride<<16 | laneStride
+	first, second, third, fourth := uint32(0), uint32(stride), uint32(2*stride), uint32(3*stride)
+	for uint16(first) < ends[0] || uint16(second) < ends[1] || uint16(third) < ends[2] || uint16(fourth) < ends[3] {
+		word := c.readWord(first)
+		first = c.writeMatch(first, word, matcher.findMatch(word))
+		word = c.readWord(second)
+		second = c.writeMatch(second, word, matcher.findMatch(word))
+		word = c.readWord(third)
+		third = c.writeMatch(third, word, matcher.findMatch(word))
+		word = c.readWord(fourth)
+		fourth = c.writeMatch(fourth, word, matcher.findMatch(word))
+	}
+}
+
+func (c *symbolCompressor) readWord(state uint32) uint64 {
+	return binary.LittleEndian.Uint64((*[8]byte)(c.input[uint16(state):])[:])
+}
+
+// writeMatch writes the code, and the literal byte that an escape needs. It returns the next state.
+func (c *symbolCompressor) writeMatch(state uint32, word uint64, found match) uint32 {
+	c.outputPositions[uint16(state)] = uint16(state >> 16)
+	c.output[state>>16], c.output[state>>16+1] = byte(found>>24), byte(word)
+	return state + found&matchLengthsMask
+}
