@@ -45,6 +45,8 @@ var definitions = map[string]definition{
 
 	"describe_include_subcolumns": define(boolType, "0", func(s *Settings) *bool { return &s.DescribeIncludeSubcolumns },
 		"1 adds the column is_subcolumn to DESCRIBE."),
+	"check_query_single_value_result": define(boolType, "0", func(s *Settings) *bool { return &s.CheckQuerySingleValueResult },
+		"1 makes CHECK TABLE return one value instead of a row for each part."),
 	"distributed_ddl_task_timeout": define(secondsType, "25", func(s *Settings) *time.Duration { return &s.DistributedDDLTaskTimeout },
 		"The seconds that DDL waits to be final in every shard."),
 	"receive_timeout": define(secondsType, "300", func(s *Settings) *time.Duration { return &s.ReceiveTimeout },

@@ -45,9 +45,10 @@ type Settings struct {
 	Readonly                    int // 1 and 2 allow only reads. A session cannot lower it.
 
 	// Other statements.
-	DescribeIncludeSubcolumns bool
-	DistributedDDLTaskTimeout time.Duration // The wait for DDL to be final in every shard.
-	ReceiveTimeout            time.Duration // The wait of SYSTEM statements and OPTIMIZE.
+	DescribeIncludeSubcolumns   bool
+	CheckQuerySingleValueResult bool
+	DistributedDDLTaskTimeout   time.Duration // The wait for DDL to be final in every shard.
+	ReceiveTimeout              time.Duration // The wait of SYSTEM statements and OPTIMIZE.
 
 	// Formats.
 	InputFormatSkipUnknownFields       bool

@@ -1,9 +1,11 @@
 package sql
 
 import (
+	"encoding/hex"
 	"math"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // FormatExpression returns SQL that parses back to e.
@@ -29,8 +31,13 @@ func newEscaper(quote string) *strings.Replacer {
 
 var stringEscaper, nameEscaper = newEscaper("'"), newEscaper("`")
 
-// QuoteString returns value as a string literal.
-func QuoteString(value string) string { return "'" + stringEscaper.Replace(value) + "'" }
+// QuoteString returns value as a string literal. The literal is valid UTF-8, also if value is not.
+func QuoteString(value string) string {
+	if !utf8.ValidString(value) {
+		return "x'" + hex.EncodeToString([]byte(value)) + "'"
+	}
+	return "'" + stringEscaper.Replace(value) + "'"
+}
 
 // Backquote returns name in backquotes.
 func Backquote(name string) string { return "`" + nameEscaper.Replace(name) + "`" }

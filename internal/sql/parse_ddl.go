@@ -197,7 +197,7 @@ func (p *parser) parseAlter() *AlterTable {
 
 func (p *parser) parseAlterCommand() AlterCommand {
 	command := AlterCommand{Kind: acceptAny(p, AddColumn, DropColumn, CommentColumn, ModifyTTL, RemoveTTL, ModifyComment,
-		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze)}
+		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup)}
 	switch command.Kind {
 	case AddColumn:
 		command.Conditional = p.accept("IF NOT EXISTS")
@@ -214,6 +214,8 @@ func (p *parser) parseAlterCommand() AlterCommand {
 	case ModifyTTL:
 		command.TTL = p.parseTTL()
 	case RemoveTTL:
+	case AttachBackup:
+		command.BackupName = p.parseString()
 	case ModifyComment:
 		command.Comment = p.parseString()
 	case DropPartition, DetachPartition, AttachPartition:

@@ -85,6 +85,7 @@ const (
 	AttachPartition AlterKind = "ATTACH PARTITION"
 	Freeze          AlterKind = "FREEZE"
 	Unfreeze        AlterKind = "UNFREEZE"
+	AttachBackup    AlterKind = "ATTACH BACKUP" // Loads a frozen copy. ClickHouse has no such command.
 )
 
 // AlterCommand is one operation of ALTER TABLE.
@@ -98,7 +99,7 @@ type AlterCommand struct {
 	TTL         Expression
 	Comment     string // ModifyComment.
 	Partition   Partition
-	BackupName  string // WITH NAME.
+	BackupName  string // Freeze, Unfreeze and AttachBackup.
 }
 
 // AlterTable is ALTER TABLE.

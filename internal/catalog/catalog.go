@@ -1,0 +1,295 @@
+// Package catalog keeps each node's copy of the databases and tables, and executes DDL.
+//
+// The catalog is the record map of one more replicated group, hosted by shard 1. Package ddl decides what goes
+// into it; this package does the I/O.
+//
+// Every node persists the final catalog, never moves backwards, and resolves names from that copy without
+// waiting. Only a name that the copy lacks is confirmed with the leader of the catalog group, so an outage gives
+// a retryable error and never an unknown table.
+//
+// A statement commits a catalog entry by compare-and-swap, makes every reachable node fetch it, and submits its
+// operations to the table's groups. If the issuing node dies, the others learn the entry from their long poll,
+// each group's own replicas submit the operations, and shard 1 prunes them. Nodes exchange deltas, and an idle
+// node sends one request every pollTimeout, whatever the number of tables.
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone/internal/catalog/ddl"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/peer"
+	"lodestone.example/lodestone/internal/replica"
+	"lodestone.example/lodestone/internal/schema"
+	"lodestone.example/lodestone/internal/shard"
+	"lodestone.example/lodestone/internal/sql"
+	"lodestone.example/lodestone/internal/topology"
+)
+
+// Host runs the replicas of this node. *replica.Host implements it.
+type Host interface {
+	StartGroup(tableUUID string, options replica.StartOptions) error
+	RemoveGroup(tableUUID string) error
+	ListGroups() []string
+	GetRecords(tableUUID string) (records shard.Records, changed <-chan struct{}, err error)
+}
+
+// Groups reaches the leader of any group. *shard.Client implements it.
+type Groups interface {
+	ApplyChange(ctx context.Context, group manifest.GroupID, change manifest.Change) (applied bool, err error)
+	ReadRecords(ctx context.Context, group manifest.GroupID, knownVersion uint64) (shard.Records, error)
+}
+
+// Config holds the dependencies of a Catalog.
+type Config struct {
+	Topology   *topology.Topology
+	NodeName   string
+	FS         vfs.FS // Nil means the file system of the host.
+	Directory  string // The data directory of the node.
+	PeerClient *peer.Client
+	PeerServer *peer.Server // Open registers the handlers of the catalog.
+	Host       Host
+	Shards     Groups
+	Logger     *slog.Logger // Nil means slog.Default.
+}
+
+// Catalog is one node's view of the catalog. It is safe for concurrent use.
+type Catalog struct {
+	config Config
+	node   topology.Node
+
+	current atomic.Pointer[localCopy]
+	// isConfirmed says that, since the process started, current was at least as new as the catalog group once.
+	isConfirmed atomic.Bool
+	// hasCaughtUp is closed after the first attempt to fetch the DDL that this node missed while it was down.
+	hasCaughtUp chan struct{}
+
+	// installMutex serializes changes of current with their effects on the disk and the host, and guards these.
+	installMutex     sync.Mutex
+	persistedVersion uint64
+	groupOptions     map[string]replica.StartOptions // What each group of this node was last started with.
+	installError     error                           // Why the disk or the host lags behind current.
+
+	commitTurn chan struct{} // Held while committing an entry, so that a node does not conflict with itself.
+
+	ctx        context.Context // Ends with Close.
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+}
+
+// Open loads the persisted catalog, starts the groups of this node, and follows the catalog in the background.
+func Open(config Config) (*Catalog, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.FS == nil {
+		config.FS = vfs.Default
+	}
+	c := &Catalog{
+		config: config, hasCaughtUp: make(chan struct{}), groupOptions: map[string]replica.StartOptions{}, commitTurn: make(chan struct{}, 1),
+	}
+	c.node, _ = config.Topology.FindNode(config.NodeName)
+	records, err := readFile(config.FS, config.Directory)
+	if errors.Is(err, manifest.ErrCorrupt) {
+		config.Logger.Warn("fetching the catalog again", "error", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("read the catalog in %s: %w", config.Directory, err)
+	}
+	state, err := ddl.Decode(records, nil)
+	if err != nil {
+		return nil, err
+	}
+	c.current.Store(newLocalCopy(state))
+	c.persistedVersion = state.Version
+	if c.isCatalogReplica() {
+		// An empty catalog group is harmless: it confirms nothing until it has adopted the copies of the nodes.
+		if err := config.Host.StartGroup(manifest.CatalogUUID, replica.StartOptions{MayStartEmpty: true}); err != nil {
+			return nil, fmt.Errorf("start the catalog group: %w", err)
+		}
+	}
+	c.applyEffects(state, state)
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	fetchMethod.Handle(config.PeerServer, c.handleFetch)
+	notifyMethod.Handle(config.PeerServer, c.handleNotify)
+	c.background.Go(c.confirmAtStart)
+	c.background.Go(c.pollForChanges)
+	c.background.Go(c.driveLocalGroups)
+	if c.isCatalogReplica() {
+		c.background.Go(c.watchCatalogGroup)
+		c.background.Go(c.pruneAbandonedOperations)
+	}
+	return c, nil
+}
+
+// Close stops the background work. The host stays open.
+func (c *Catalog) Close() {
+	c.cancel()
+	c.background.Wait()
+}
+
+func (c *Catalog) isCatalogReplica() bool { return c.node.Shard == manifest.CatalogGroup.Shard }
+
+// GetState returns this node's copy of the catalog, without waiting.
+func (c *Catalog) GetState() *ddl.State { return c.current.Load().state }
+
+// ListTables returns the stored tables of this node's copy, without waiting.
+func (c *Catalog) ListTables() []*schema.Table { return c.GetState().ListStoredTables() }
+
+// IsReady reports whether this process has confirmed its copy with the catalog group.
+func (c *Catalog) IsReady() bool { return c.isConfirmed.Load() }
+
+// Resolve returns the stored table with the given name. It follows a Distributed table to its target.
+func (c *Catalog) Resolve(ctx context.Context, database, name string) (*schema.Table, error) {
+	return Lookup(ctx, c, func(state *ddl.State) (*schema.Table, error) {
+		return state.Resolve(ddl.Qualify(sql.TableName{Name: name}, database))
+	})
+}
+
+// Lookup calls find on this node's copy. If find reports an unknown database or table, Lookup calls it again on a
+// confirmed catalog, or returns a retryable error if there is none.
+func Lookup[T any](ctx context.Context, c *Catalog, find func(*ddl.State) (T, error)) (T, error) {
+	c.waitForCatchUp(ctx)
+	result, err := find(c.GetState())
+	if !errcode.Is(err, errcode.UnknownDatabase) && !errcode.Is(err, errcode.UnknownTable) {
+		return result, err
+	}
+	state, confirmError := c.confirmWithRetries(ctx)
+	if confirmError != nil {
+		return result, errcode.New(errcode.TableIsReadOnly, "the catalog is unavailable, so this node cannot confirm that %q: %w", err.Error(), confirmError)
+	}
+	return find(state)
+}
+
+// GetRecentState returns a confirmed catalog, or this node's copy if the catalog group does not answer promptly.
+func (c *Catalog) GetRecentState(ctx context.Context) *ddl.State {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	_, _ = c.confirm(ctx) // On failure the copy stays as it is.
+	return c.GetState()
+}
+
+// GetListableState returns this node's copy for a listing of databases or tables. It fails with a retryable error
+// if the node has no copy yet, which would list nothing.
+func (c *Catalog) GetListableState(ctx context.Context) (*ddl.State, error) {
+	c.waitForCatchUp(ctx)
+	if c.GetState().Version == 0 {
+		if _, err := c.confirmWithRetries(ctx); err != nil {
+			return c.GetState(), errcode.New(errcode.TableIsReadOnly, "this node has not received the catalog yet: %w", err)
+		}
+	}
+	return c.GetState(), nil
+}
+
+// waitForCatchUp waits only in the first moments of the process, for at most twice confirmTimeout.
+func (c *Catalog) waitForCatchUp(ctx context.Context) {
+	select {
+	case <-c.hasCaughtUp:
+	case <-ctx.Done():
+	}
+}
+
+// install makes state this node's copy, unless the copy is at least as new. isConfirmed says that the leader of
+// the catalog group confirmed state.
+func (c *Catalog) install(state *ddl.State, isConfirmed bool) {
+	if state.Version <= c.GetState().Version && (!isConfirmed || c.isConfirmed.Load()) {
+		return
+	}
+	c.installMutex.Lock()
+	defer c.installMutex.Unlock()
+	previous := c.current.Load()
+	if state.Version > previous.state.Version {
+		c.applyEffects(state, previous.state)
+		c.current.Store(previous.advance(state))
+		close(previous.replaced)
+	}
+	if isConfirmed && !c.isConfirmed.Swap(true) {
+		c.applyEffects(c.GetState(), c.GetState())
+	}
+}
+
+// repeatInstallation applies the effects of the current copy again if they failed, and returns their error.
+func (c *Catalog) repeatInstallation() error {
+	c.installMutex.Lock()
+	defer c.installMutex.Unlock()
+	if c.installError != nil {
+		c.applyEffects(c.GetState(), c.GetState())
+	}
+	return c.installError
+}
+
+// applyEffects persists state, and starts and removes groups to match it. A failure does not hold back the copy in
+// memory: on a full disk, DROP TABLE must still free space. driveLocalGroups repeats what failed.
+func (c *Catalog) applyEffects(state, previous *ddl.State) {
+	persistError := c.persist(state)
+	var errs []error
+	for _, uuid := range c.config.Host.ListGroups() {
+		if state.IsDropped(uuid) {
+			errs = append(errs, c.config.Host.RemoveGroup(uuid))
+			delete(c.groupOptions, uuid)
+		}
+	}
+	if persistError != nil {
+		errs = append(errs, c.persist(state))
+	}
+	for _, table := range state.ListTables() {
+		if table.HasGroup(c.node.Shard) {
+			errs = append(errs, c.startGroup(table, previous))
+		}
+	}
+	err := errors.Join(errs...)
+	if err != nil && c.installError == nil {
+		c.config.Logger.Error("cannot apply the catalog to this node", "version", state.Version, "error", err)
+	}
+	c.installError = err
+}
+
+func (c *Catalog) persist(state *ddl.State) error {
+	if state.Version <= c.persistedVersion {
+		return nil
+	}
+	if err := writeFile(c.config.FS, c.config.Directory, state.Records); err != nil {
+		return fmt.Errorf("persist the catalog in %s: %w", c.config.Directory, err)
+	}
+	c.persistedVersion = state.Version
+	return nil
+}
+
+// startGroup starts or updates the group of table. A copy that is not confirmed can come from an old disk, so it
+// proves neither that the table is new nor that the group has never started.
+func (c *Catalog) startGroup(table *ddl.Table, previous *ddl.State) error {
+	uuid, isConfirmed := table.Definition.UUID, c.isConfirmed.Load()
+	started, isStarted := c.groupOptions[uuid]
+	options := replica.StartOptions{
+		IsNew:         started.IsNew || isConfirmed && previous.FindTableByUUID(uuid) == nil,
+		MayStartEmpty: isConfirmed && slices.Contains(table.UnstartedShards, c.node.Shard),
+	}
+	if isStarted && options == started {
+		return nil
+	}
+	if err := c.config.Host.StartGroup(uuid, options); err != nil {
+		return fmt.Errorf("start the group of table %s: %w", ddl.GetName(table.Definition), err)
+	}
+	c.groupOptions[uuid] = options
+	return nil
+}
+
+// sleep waits for duration, and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,199 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+
+	"lodestone.example/lodestone/internal/catalog/ddl"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/sql"
+	"lodestone.example/lodestone/internal/topology"
+)
+
+// unavailableTimeout is how long a statement retries while the catalog group refuses it.
+const unavailableTimeout = 8 * time.Second
+
+// Execute runs a statement that ddl.Plan accepts. It returns when the statement is final in every group of the
+// table. If ctx ends before that, the error has the code Unfinished and names the shards that finish later.
+func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionDatabase string) error {
+	request := ddl.Request{Statement: statement, Database: sessionDatabase, UUID: uuid.NewString(), ShardCount: len(c.config.Topology.Shards)}
+	var entry ddl.Entry
+	state, err := c.commit(ctx, func(state *ddl.State) (change *manifest.Change, err error) {
+		entry, err = ddl.Plan(state, request)
+		return entry.Change, err
+	})
+	if err != nil {
+		return err
+	}
+	// Nodes start the groups of a new table when they learn of it, so finishOperations retries until then.
+	notified := make(chan error, 1)
+	go func() { notified <- c.publish(ctx, state.Version, entry.DroppedShardCount) }()
+	err = c.finishOperations(ctx, state, entry.Awaited)
+	return errors.Join(err, <-notified)
+}
+
+// publish notifies the nodes of version. A dropped table can acknowledge inserts until two replicas of each of
+// its shards have removed it, so publish waits for that.
+func (c *Catalog) publish(ctx context.Context, version uint64, droppedShardCount int) error {
+	waitForAll := false
+	return retry(ctx, time.Second, func(ctx context.Context) error {
+		errs := c.notifyNodes(ctx, version, waitForAll)[:min(droppedShardCount, len(c.config.Topology.Shards))*topology.ReplicaCount]
+		waitForAll = true
+		if shards := listShardsWithoutQuorum(errs); shards != nil {
+			return newUnfinishedError(shards, errs[slices.IndexFunc(errs, func(err error) bool { return err != nil })])
+		}
+		return nil
+	})
+}
+
+func newUnfinishedError(shards []int, cause error) error {
+	return errcode.New(errcode.Unfinished, "the statement is in the catalog, but is pending in %s, where it will finish later; "+
+		"do not repeat it: %w", formatShards(shards), cause)
+}
+
+// commit appends the change that plan returns for the newest catalog, and returns the catalog after it.
+// It plans again after a conflict. A nil change commits nothing.
+func (c *Catalog) commit(ctx context.Context, plan func(*ddl.State) (*manifest.Change, error)) (*ddl.State, error) {
+	select {
+	case c.commitTurn <- struct{}{}:
+		defer func() { <-c.commitTurn }()
+	case <-ctx.Done():
+		return nil, errcode.New(errcode.TableIsReadOnly, "the statement waited for other DDL, and was not executed: %w", ctx.Err())
+	}
+	for {
+		var state *ddl.State
+		if err := retryWhileUnavailable(ctx, func(ctx context.Context) (err error) {
+			state, err = c.confirm(ctx)
+			return err
+		}); err != nil {
+			return nil, errcode.New(errcode.TableIsReadOnly, "the catalog is unavailable, and the statement was not executed: %w", err)
+		}
+		change, err := plan(state)
+		if err != nil || change == nil {
+			return state, err
+		}
+		if isApplied, err := c.submit(ctx, change); err != nil {
+			return nil, err
+		} else if !isApplied {
+			continue
+		}
+		if state, err = state.Apply(change); err == nil {
+			c.install(state, false)
+		}
+		return state, err
+	}
+}
+
+func retryWhileUnavailable(ctx context.Context, attempt func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, unavailableTimeout)
+	defer cancel()
+	return retry(ctx, 200*time.Millisecond, attempt)
+}
+
+// submit sends change to the catalog group until its outcome is known, and reports whether it was applied.
+func (c *Catalog) submit(ctx context.Context, change *manifest.Change) (isApplied bool, err error) {
+	err = retryWhileUnavailable(ctx, func(ctx context.Context) error {
+		if isApplied, err = c.config.Shards.ApplyChange(ctx, manifest.CatalogGroup, *change); err != nil || isApplied {
+			return err
+		}
+		// The version has moved on: by another statement, or by an earlier attempt whose answer was lost.
+		state, err := c.confirm(ctx)
+		if err != nil {
+			return err
+		}
+		var isKnown bool
+		if isApplied, isKnown = state.Contains(change); !isKnown {
+			return errcode.New(errcode.Unfinished, "the catalog is at version %d, and the entry was for version %d", state.Version, change.Version)
+		}
+		return nil
+	})
+	if err != nil {
+		return false, errcode.New(errcode.TableIsReadOnly, "the catalog is unavailable, and the statement may or may not take effect: %w", err)
+	}
+	return isApplied, nil
+}
+
+// finishOperations makes every group of the given tables log the operations that state holds, and prunes them.
+func (c *Catalog) finishOperations(ctx context.Context, state *ddl.State, tableUUIDs []string) error {
+	groups, versions := listUnfinishedGroups(state, tableUUIDs)
+	errs := runConcurrently(len(groups), func(index int) error {
+		group := groups[index]
+		return retry(ctx, 200*time.Millisecond, func(ctx context.Context) error {
+			if c.GetState().IsDropped(group.Table) {
+				return nil
+			}
+			return c.advanceGroup(ctx, state, group, &versions[group.Table][group.Shard-1])
+		})
+	})
+	var pendingShards []int
+	var cause error
+	for index, err := range errs {
+		if err != nil {
+			pendingShards, cause = append(pendingShards, groups[index].Shard), err
+		}
+	}
+	if slices.Sort(pendingShards); pendingShards != nil {
+		return newUnfinishedError(slices.Compact(pendingShards), cause)
+	}
+	if len(groups) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, failoverTimeout)
+		defer cancel()
+		c.prune(ctx, versions)
+	}
+	return nil
+}
+
+// listUnfinishedGroups returns the groups of those tables that have operations. It also returns, for each table
+// and shard, the version that the group is known to have.
+func listUnfinishedGroups(state *ddl.State, tableUUIDs []string) ([]manifest.GroupID, map[string][]uint64) {
+	var groups []manifest.GroupID
+	versions := map[string][]uint64{}
+	for _, tableUUID := range tableUUIDs {
+		table := state.FindTableByUUID(tableUUID)
+		if finished := state.GetFinishedVersion(table); finished < table.Definition.Version {
+			versions[tableUUID] = slices.Repeat([]uint64{finished}, table.Definition.ShardCount)
+			for index := range table.Definition.ShardCount {
+				groups = append(groups, manifest.GroupID{Table: tableUUID, Shard: index + 1})
+			}
+		}
+	}
+	return groups, versions
+}
+
+// advanceGroup submits the operations of state that follow *version, and keeps *version at that of the group.
+func (c *Catalog) advanceGroup(ctx context.Context, state *ddl.State, group manifest.GroupID, version *uint64) error {
+	for change := state.PlanGroupChange(group.Table, *version); change != nil; change = state.PlanGroupChange(group.Table, *version) {
+		isApplied, err := c.config.Shards.ApplyChange(ctx, group, *change)
+		if err != nil {
+			return err
+		}
+		if isApplied {
+			*version = change.Version
+			continue
+		}
+		records, err := c.config.Shards.ReadRecords(ctx, group, change.Version)
+		if err != nil {
+			return err
+		}
+		if records.Version == *version { // The change of another node is logged, but not yet final.
+			return errcode.New(errcode.Unfinished, "group %s is still at version %d", group, records.Version)
+		}
+		*version = records.Version
+	}
+	return nil
+}
+
+// prune removes finished operations. After a failure pruneAbandonedOperations does it.
+func (c *Catalog) prune(ctx context.Context, versions map[string][]uint64) {
+	_, err := c.commit(ctx, func(state *ddl.State) (*manifest.Change, error) {
+		return state.PlanPruning(versions, uuid.NewString()), nil
+	})
+	if err != nil && c.ctx.Err() == nil {
+		c.config.Logger.Debug("cannot prune finished DDL operations", "error", err)
+	}
+}

@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone/internal/catalog/ddl"
+	"lodestone.example/lodestone/internal/manifest"
+)
+
+// fileName names the persisted copy, which holds the records in the form of manifest.EncodeValue.
+const fileName = "catalog"
+
+// readFile returns the persisted records, or none if there is no file.
+func readFile(fs vfs.FS, directory string) (ddl.Records, error) {
+	file, err := fs.Open(fs.PathJoin(directory, fileName))
+	if errors.Is(err, os.ErrNotExist) {
+		return ddl.Records{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	var records ddl.Records
+	if err := manifest.DecodeValue(content, &records); err != nil {
+		return nil, err
+	}
+	return records, nil
+}
+
+// writeFile replaces the persisted records atomically and durably.
+func writeFile(fs vfs.FS, directory string, records ddl.Records) error {
+	path := fs.PathJoin(directory, fileName)
+	file, err := fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(manifest.EncodeValue(records))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fs.Rename(path+".tmp", path); err != nil {
+		return err
+	}
+	parent, err := fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}

@@ -1,0 +1,246 @@
+// Package engine executes parsed statements for the HTTP and native servers.
+//
+// It checks the role of the user, applies settings, and hands each statement to the package that does the work:
+// query for SELECT, ingest for INSERT, catalog for DDL, and shard and replica for SYSTEM statements. It also
+// provides the system tables, which describe this node, and tracks running statements for KILL QUERY.
+package engine
+
+import (
+	"cmp"
+	"context"
+
+	"lodestone.example/lodestone/internal/auth"
+	"lodestone.example/lodestone/internal/catalog"
+	"lodestone.example/lodestone/internal/catalog/ddl"
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/ingest"
+	"lodestone.example/lodestone/internal/peer"
+	"lodestone.example/lodestone/internal/query"
+	"lodestone.example/lodestone/internal/replica"
+	"lodestone.example/lodestone/internal/schema"
+	"lodestone.example/lodestone/internal/settings"
+	"lodestone.example/lodestone/internal/shard"
+	"lodestone.example/lodestone/internal/sql"
+	"lodestone.example/lodestone/internal/topology"
+)
+
+// Config holds the dependencies of an Engine.
+type Config struct {
+	Topology      *topology.Topology
+	NodeName      string
+	DataDirectory string
+	PeerClient    *peer.Client
+	PeerServer    *peer.Server // New registers the handlers of the engine and of its query executor.
+	Catalog       *catalog.Catalog
+	Host          *replica.Host
+	Shards        *shard.Client
+	Ingest        *ingest.Service
+	// QueryMemoryLimitBytes bounds the memory of all queries on this node. 0 means the default of package query.
+	QueryMemoryLimitBytes int64
+}
+
+// Engine executes statements on one node. It is safe for concurrent use.
+type Engine struct {
+	config       Config
+	node         topology.Node
+	executor     *query.Executor
+	systemTables map[string]*query.VirtualTable
+	processes    processList
+}
+
+// New returns an engine and registers its handlers with config.PeerServer.
+func New(config Config) *Engine {
+	e := &Engine{config: config}
+	e.node, _ = config.Topology.FindNode(config.NodeName)
+	e.systemTables = e.defineSystemTables()
+	e.executor = query.New(query.Config{
+		Topology: config.Topology, NodeName: config.NodeName, PeerClient: config.PeerClient, PeerServer: config.PeerServer,
+		Tables: tableResolver{e}, OpenSnapshot: config.Host.OpenSnapshot, MemoryLimitBytes: config.QueryMemoryLimitBytes,
+	})
+	killMethod.Handle(config.PeerServer, e.handleKill)
+	maintainMethod.Handle(config.PeerServer, e.handleMaintenance)
+	return e
+}
+
+// Session is the state of one client connection or HTTP request. One goroutine uses it at a time.
+type Session struct {
+	User       auth.User
+	Database   string // Empty means the database default.
+	Settings   settings.Settings
+	Parameters map[string]string // The values of {name:Type}.
+	// QueryID, QueryText and ClientAddress describe the current statement in system.processes.
+	QueryID, QueryText, ClientAddress string
+	// OnStart, if not nil, is called before the WriteHeader of a query. stale says whether the result can lack
+	// acknowledged inserts.
+	OnStart func(stale bool)
+}
+
+// GetSettings returns the settings of the session with the SETTINGS clause of statement applied.
+func (s *Session) GetSettings(statement sql.Statement) (settings.Settings, error) {
+	result := s.Settings
+	assignments := statement.GetOptions().Settings
+	if create, ok := statement.(*sql.CreateTable); ok {
+		for _, setting := range create.TableSettings {
+			if settings.IsKnown(setting.Name) {
+				assignments = append([]sql.Setting{setting}, assignments...)
+			}
+		}
+	}
+	for _, setting := range assignments {
+		if err := result.Set(setting.Name, setting.Value); err != nil {
+			return result, err
+		}
+	}
+	return result, nil
+}
+
+// Result describes a finished statement.
+type Result struct {
+	Stale                     bool // The rows that were read can lack acknowledged inserts.
+	Duplicate                 bool // The rows of an INSERT ... SELECT had been saved before.
+	ReadRows, ReadBytes       uint64
+	WrittenRows, WrittenBytes uint64
+	ResultRows                uint64
+}
+
+// execution is one running statement.
+type execution struct {
+	*Engine
+	session  *Session
+	settings settings.Settings
+	output   column.BlockWriter
+	process  *process // Nil for an INSERT with client data.
+	result   Result
+}
+
+// authorize checks that the session may run statement, and returns its execution.
+func (e *Engine) authorize(session *Session, statement sql.Statement) (*execution, error) {
+	role, action := getRequiredRole(statement)
+	if err := session.User.RequireRole(role, action); err != nil {
+		return nil, err
+	}
+	statementSettings, err := session.GetSettings(statement)
+	if err != nil {
+		return nil, err
+	}
+	if role > auth.ReadOnly && statementSettings.Readonly != 0 {
+		return nil, errcode.New(errcode.Readonly, "cannot run %s with readonly = %d; over HTTP, a GET request is read-only",
+			action, statementSettings.Readonly)
+	}
+	return &execution{Engine: e, session: session, settings: statementSettings}, nil
+}
+
+// getRequiredRole returns the least role that may run statement, and the name of the statement for errors.
+func getRequiredRole(statement sql.Statement) (auth.Role, string) {
+	switch node := statement.(type) {
+	case *sql.Select, *sql.Show, *sql.ShowCreate, *sql.Describe, *sql.Exists, *sql.Use, *sql.Set, *sql.KillQuery:
+		return auth.ReadOnly, "a query" // KILL QUERY finds only the queries that the user can see.
+	case *sql.Insert:
+		return auth.ReadWrite, "INSERT"
+	case *sql.System:
+		if node.Kind == sql.SyncReplica { // It only waits, and a reader runs it before a report.
+			return auth.ReadOnly, "SYSTEM " + string(node.Kind)
+		}
+		return auth.Admin, "SYSTEM " + string(node.Kind)
+	case *sql.Optimize:
+		return auth.Admin, "OPTIMIZE"
+	case *sql.CheckTable:
+		return auth.Admin, "CHECK TABLE"
+	}
+	return auth.Admin, "DDL"
+}
+
+// Execute runs any statement except an INSERT with client data. A statement without a result does not call
+// output. SET and USE change session.
+func (e *Engine) Execute(ctx context.Context, session *Session, statement sql.Statement, output column.BlockWriter) (Result, error) {
+	x, err := e.authorize(session, statement)
+	if err != nil {
+		return Result{}, err
+	}
+	ctx, x.process = e.processes.add(ctx, session)
+	defer e.processes.remove(x.process)
+	x.output = output
+	if err = x.execute(ctx, statement); err != nil && x.process.isKilled.Load() && errcode.Is(err, errcode.QueryWasCancelled) {
+		err = errcode.New(errcode.QueryWasCancelled, "the statement was cancelled by KILL QUERY")
+	}
+	return x.result, err
+}
+
+func (x *execution) execute(ctx context.Context, statement sql.Statement) error {
+	switch node := statement.(type) {
+	case *sql.Select:
+		return x.runQuery(ctx, node, x.output)
+	case *sql.Insert:
+		return x.insertSelect(ctx, node)
+	case *sql.Show:
+		return x.show(ctx, node)
+	case *sql.ShowCreate:
+		return x.showCreate(ctx, node)
+	case *sql.Describe:
+		return x.describe(ctx, node)
+	case *sql.Exists:
+		return x.checkExistence(ctx, node)
+	case *sql.Use:
+		if err := x.CheckDatabase(ctx, node.Database); err != nil {
+			return err
+		}
+		x.session.Database = node.Database
+		return nil
+	case *sql.Set:
+		x.session.Settings = x.settings
+		return nil
+	case *sql.KillQuery:
+		return x.killQueries(ctx, node)
+	case *sql.System:
+		return x.runSystem(ctx, node)
+	case *sql.Optimize:
+		return x.optimize(ctx, node)
+	case *sql.CheckTable:
+		return x.checkTable(ctx, node)
+	case *sql.AlterTable:
+		if kind := node.Commands[0].Kind; len(node.Commands) == 1 && (kind == sql.Freeze || kind == sql.Unfreeze || kind == sql.AttachBackup) {
+			return x.runBackupCommand(ctx, node)
+		}
+	}
+	return x.changeCatalog(ctx, statement)
+}
+
+func (x *execution) changeCatalog(ctx context.Context, statement sql.Statement) error {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(x.settings.DistributedDDLTaskTimeout, settings.Default().DistributedDDLTaskTimeout))
+	defer cancel()
+	return x.config.Catalog.Execute(ctx, statement, x.session.Database)
+}
+
+// CheckDatabase returns an error unless the database exists.
+func (e *Engine) CheckDatabase(ctx context.Context, name string) error {
+	_, err := catalog.Lookup(ctx, e.config.Catalog, func(state *ddl.State) (struct{}, error) {
+		return struct{}{}, state.CheckDatabase(cmp.Or(name, ddl.DefaultDatabase))
+	})
+	return err
+}
+
+func (x *execution) qualify(name sql.TableName) sql.TableName {
+	return ddl.Qualify(name, x.session.Database)
+}
+
+func (x *execution) resolve(ctx context.Context, name sql.TableName) (*schema.Table, error) {
+	name = x.qualify(name)
+	return x.config.Catalog.Resolve(ctx, name.Database, name.Name)
+}
+
+// tableResolver implements query.Tables.
+type tableResolver struct {
+	engine *Engine
+}
+
+func (r tableResolver) FindVirtualTable(database, name string) *query.VirtualTable {
+	if database != ddl.SystemDatabase {
+		return nil
+	}
+	return r.engine.systemTables[name]
+}
+
+func (r tableResolver) Resolve(ctx context.Context, database, name string) (*schema.Table, error) {
+	return r.engine.config.Catalog.Resolve(ctx, database, name)
+}

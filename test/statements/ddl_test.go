@@ -1,0 +1,208 @@
+package statements
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"lodestone.example/lodestone/internal/client"
+	"lodestone.example/lodestone/internal/clustertest"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/localcluster"
+	"lodestone.example/lodestone/internal/workload"
+)
+
+func TestDDL(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
+	for name, run := range map[string]func(*testing.T, *clustertest.Cluster){
+		"create and describe":      testCreateAndDescribe,
+		"add and drop column":      testColumns,
+		"drop partition, truncate": testDropPartition,
+		"detach and attach":        testDetachPartition,
+		"modify TTL":               testModifyTTL,
+		"drop and create again":    testDropTable,
+		"insert select":            testInsertSelect,
+	} {
+		t.Run(name, func(t *testing.T) { run(t, cluster) })
+	}
+}
+
+func testCreateAndDescribe(t *testing.T, cluster *clustertest.Cluster) {
+	first, last := cluster.Nodes[0], cluster.Nodes[5]
+	for _, statement := range workload.ListSchemaStatements("described") {
+		first.Query(t, statement)
+		last.Query(t, statement)
+	}
+	expectResultOnAll(t, cluster, "SHOW TABLES FROM ads LIKE 'desc%'", "described, described_all")
+	expectResult(t, last, "SHOW DATABASES", "ads, default, system")
+	expectResult(t, last, "EXISTS TABLE ads.described_all", "1")
+	expectResult(t, last, "EXISTS DATABASE absent", "0")
+	expectResult(t, last, "SELECT name, engine, sorting_key, total_rows FROM system.tables WHERE name LIKE 'desc%'",
+		`described ReplicatedMergeTree advertiser_id, campaign_id, event_time 0, described_all Distributed  \N`)
+	expectResult(t, last, "SELECT name, position FROM system.columns WHERE table = 'described' AND is_in_partition_key", "event_time 1")
+	if rows := strings.Split(last.Query(t, "DESCRIBE TABLE ads.described_all"), "\n"); len(rows) != 18 ||
+		rows[1] != "event_date\tDate\tMATERIALIZED\ttoDate(event_time)\t\t\t" {
+		t.Errorf("DESCRIBE returned %q", rows)
+	}
+
+	definition := last.Query(t, "SHOW CREATE TABLE ads.described FORMAT TabSeparatedRaw")
+	first.Query(t, strings.Replace(definition, "ads.described", "copied", 1))
+	if copied := last.Query(t, "SHOW CREATE copied FORMAT TabSeparatedRaw"); strings.Replace(copied, "default.copied", "ads.described", 1) != definition ||
+		!strings.Contains(definition, "\nTTL event_time + toIntervalDay(90)\n") {
+		t.Errorf("the definition\n%s\ncreated\n%s", definition, copied)
+	}
+	expectError(t, last, "CREATE TABLE copied (a UInt8) ORDER BY a", errcode.TableAlreadyExists, "default.copied")
+	expectError(t, last, "CREATE TABLE log (a UInt8) ENGINE = Log", errcode.NotImplemented, "Log")
+	expectError(t, last, "SHOW TABLES FROM absent", errcode.UnknownDatabase, "absent")
+	expectError(t, last, "ALTER TABLE copied ON CLUSTER main DELETE WHERE user_id = 12345", errcode.NotImplemented, "mutation")
+}
+
+func testColumns(t *testing.T, cluster *clustertest.Cluster) {
+	first, last := cluster.Nodes[0], cluster.Nodes[5]
+	createEvents(t, first, "columns")
+	insertEvent(t, first, "columns", 1, 1, 10)
+	insertEvent(t, first, "columns", 2, 1, 20)
+	const addColumn = "ALTER TABLE ads.columns ON CLUSTER main ADD COLUMN IF NOT EXISTS deal_id UInt32 DEFAULT event_id + 1 AFTER publisher_id"
+	first.Query(t, addColumn)
+	last.Query(t, "INSERT INTO ads.columns (event_time, event_id, deal_id) VALUES ('2027-03-01 10:00:00', 30, 7)")
+	last.Query(t, addColumn)
+	const selectDeals = "SELECT deal_id FROM ads.columns ORDER BY event_id"
+	expectResultOnAll(t, cluster, selectDeals, "11, 21, 7")
+	last.Query(t, "OPTIMIZE TABLE ads.columns FINAL")
+	expectResultOnAll(t, cluster, selectDeals, "11, 21, 7")
+
+	last.Query(t, "ALTER TABLE ads.columns ON CLUSTER main DROP COLUMN IF EXISTS deal_id")
+	expectError(t, first, selectDeals, errcode.UnknownIdentifier, "deal_id")
+	last.Query(t, "ALTER TABLE ads.columns ADD COLUMN deal_id String DEFAULT 'new'")
+	expectResultOnAll(t, cluster, selectDeals, "new, new, new")
+	expectError(t, first, "ALTER TABLE ads.columns ADD COLUMN seen DateTime DEFAULT now()", errcode.BadArguments, "not deterministic")
+}
+
+func testDropPartition(t *testing.T, cluster *clustertest.Cluster) {
+	first, last := cluster.Nodes[0], cluster.Nodes[5]
+	createEvents(t, first, "retention")
+	for day := 1; day <= 3; day++ {
+		insertEvent(t, first, "retention", 1, day, 10+day)
+		insertEvent(t, first, "retention", 2, day, 20+day)
+	}
+	const selectIDs = "SELECT event_id FROM ads.retention ORDER BY event_id"
+	last.Query(t, "ALTER TABLE ads.retention ON CLUSTER main DROP PARTITION 20270301")
+	first.Query(t, "ALTER TABLE ads.retention DROP PARTITION ID '20270302'")
+	expectResultOnAll(t, cluster, selectIDs, "13, 23")
+	insertEvent(t, first, "retention", 1, 1, 11)
+	expectResultOnAll(t, cluster, selectIDs, "11, 13, 23")
+	last.Query(t, "TRUNCATE TABLE ads.retention ON CLUSTER main")
+	expectResultOnAll(t, cluster, selectIDs, "")
+}
+
+func testDetachPartition(t *testing.T, cluster *clustertest.Cluster) {
+	first, last := cluster.Nodes[0], cluster.Nodes[5]
+	createEvents(t, first, "detached")
+	insertEvent(t, first, "detached", 1, 3, 1)
+	insertEvent(t, first, "detached", 2, 3, 2)
+	insertEvent(t, first, "detached", 2, 4, 3)
+	first.Query(t, "ALTER TABLE ads.detached DETACH PARTITION 20270303")
+	expectResultOnAll(t, cluster, "SELECT event_id FROM ads.detached", "3")
+	last.WaitForResult(t, "SELECT table, count() AS parts, sum(bytes_on_disk) > 0 FROM system.detached_parts WHERE table = 'detached' GROUP BY table, reason",
+		"detached\t1\t1")
+	last.Query(t, "ALTER TABLE ads.detached ATTACH PARTITION 20270303")
+	expectResultOnAll(t, cluster, "SELECT event_id FROM ads.detached ORDER BY event_id", "1, 2, 3")
+}
+
+func testModifyTTL(t *testing.T, cluster *clustertest.Cluster) {
+	node := cluster.Nodes[1]
+	createEvents(t, node, "expiring")
+	node.Query(t, "INSERT INTO ads.expiring (event_time, event_id) VALUES (now() - INTERVAL 130 DAY, 1), (now() - INTERVAL 110 DAY, 2)")
+	node.Query(t, "ALTER TABLE ads.expiring ON CLUSTER main MODIFY TTL event_time + INTERVAL 120 DAY SETTINGS materialize_ttl_after_modify = 0")
+	node.WaitForResult(t, "SELECT event_id FROM ads.expiring", "2")
+}
+
+func testDropTable(t *testing.T, cluster *clustertest.Cluster) {
+	first, last := cluster.Nodes[0], cluster.Nodes[5]
+	createEvents(t, first, "dropped")
+	insertEvent(t, first, "dropped", 2, 1, 1)
+	last.Query(t, "SYSTEM SYNC REPLICA ads.dropped")
+	partPath := last.Query(t, "SELECT path FROM system.parts WHERE table = 'dropped'")
+	registryPath := last.Query(t, "SELECT registry_path FROM system.replicas WHERE table = 'dropped'")
+	for range 2 {
+		first.Query(t, "DROP TABLE IF EXISTS ads.dropped ON CLUSTER main SYNC")
+	}
+	for _, node := range cluster.Nodes {
+		expectError(t, node, "SELECT count() FROM ads.dropped", errcode.UnknownTable, "ads.dropped")
+	}
+	createEvents(t, last, "dropped")
+	expectResultOnAll(t, cluster, "SELECT count() FROM ads.dropped", "0")
+	insertEvent(t, first, "dropped", 2, 1, 1)
+	expectResultOnAll(t, cluster, "SELECT count() FROM ads.dropped", "1")
+
+	registry, err := cluster.ConnectRegistry()
+	clustertest.Check(t, err)
+	defer registry.Close()
+	clustertest.WaitUntil(t, "the files and the registry keys are deleted", func() error {
+		if _, err := os.Stat(partPath); err == nil {
+			return fmt.Errorf("%s exists", partPath)
+		}
+		response, err := registry.Get(t.Context(), registryPath, clientv3.WithPrefix(), clientv3.WithCountOnly())
+		if err == nil && response.Count > 0 {
+			return fmt.Errorf("%d keys under %s", response.Count, registryPath)
+		}
+		return err
+	})
+}
+
+func testInsertSelect(t *testing.T, cluster *clustertest.Cluster) {
+	node := cluster.Nodes[2]
+	node.Query(t, "CREATE TABLE numbers (n UInt32, text String, doubled MATERIALIZED n * 2) PARTITION BY n % 3 ORDER BY (text, -n)")
+	insert := client.Request{Query: "INSERT INTO numbers SELECT number, toString(number) FROM numbers(100000)", Token: "load"}
+	if first, second := node.MustExecute(t, insert), cluster.Nodes[4].MustExecute(t, insert); first.Duplicate || !second.Duplicate {
+		t.Errorf("duplicate: %t and then %t", first.Duplicate, second.Duplicate)
+	}
+	expectError(t, node, "INSERT INTO numbers SELECT 1", errcode.NumberOfColumnsDoesntMatch, "1 columns")
+	expectResult(t, node, "SELECT count(), sum(doubled), countIf(text = toString(n)) FROM default.numbers", "100000 9999900000 100000")
+}
+
+func TestDDLWithUnavailableShard(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
+	issuer, reader, absent := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[4:]
+	createEvents(t, issuer, "events")
+	createEvents(t, issuer, "dropped")
+	for day := 1; day <= 2; day++ {
+		insertEvent(t, issuer, "events", 1, day, 10+day)
+		insertEvent(t, issuer, "events", 2, day, 20+day)
+	}
+	for _, node := range absent {
+		node.Kill()
+	}
+	for _, statement := range []string{"ALTER TABLE ads.events DROP PARTITION 20270301", "ALTER TABLE ads.events ADD COLUMN added UInt8 DEFAULT 5", "DROP TABLE ads.dropped"} {
+		expectError(t, issuer, statement+" SETTINGS distributed_ddl_task_timeout = 2", errcode.Unfinished, "pending in shard 2,")
+	}
+	issuer.Kill()
+	for _, node := range absent {
+		clustertest.Check(t, node.Start(t.Context()))
+	}
+	reader.WaitForResult(t, "SELECT event_id, added FROM ads.events ORDER BY event_id", "12\t5\n22\t5")
+	for _, node := range absent {
+		node.WaitForResult(t, "SELECT table, columns_version, pending_operations FROM system.replicas", "events\t3\t0")
+	}
+}
+
+func TestCatalogSurvivesRestartWithoutRegistry(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node := cluster.Nodes[0]
+	createEvents(t, node, "events")
+	insertEvent(t, node, "events", 1, 1, 1)
+	node.Query(t, "SYSTEM SYNC REPLICA ads.events")
+	cluster.KillAll()
+	clustertest.Check(t, node.Launch())
+	node.WaitForResult(t, "SELECT event_id FROM ads.events", "1")
+	expectError(t, node, "SELECT 1 FROM ads.absent", errcode.TableIsReadOnly, "the catalog is unavailable")
+
+	clustertest.Check(t, cluster.EraseCoordinators(t.Context()))
+	clustertest.Check(t, cluster.StartAll(t.Context()))
+	expectError(t, node, "SELECT 1 FROM ads.absent", errcode.UnknownTable, "ads.absent")
+	createEvents(t, cluster.Nodes[2], "later")
+	expectResultOnAll(t, cluster, "SHOW TABLES FROM ads", "events, later")
+}
