@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -103,6 +104,12 @@ type Result struct {
 
 // Text returns the body without its last newline.
 func (r Result) Text() string { return strings.TrimSuffix(string(r.Body), "\n") }
+
+// Summary returns the statistics of the statement, or zeros if the server sent none.
+func (r Result) Summary() (summary httpwire.Summary) {
+	_ = json.Unmarshal([]byte(r.Header.Get(httpwire.HeaderSummary)), &summary)
+	return summary
+}
 
 // Query runs a statement and returns its output as TabSeparated text, without the last newline.
 func (c *Client) Query(ctx context.Context, query string) (string, error) {

@@ -13,18 +13,18 @@ import (
 	"lodestone.example/lodestone/internal/version"
 )
 
-// Header names, in the canonical form of net/http. HTTP header names are not case-sensitive.
+// Header names, in the letter case of ClickHouse.
 const (
-	HeaderUser          = "X-Clickhouse-User"
-	HeaderKey           = "X-Clickhouse-Key"
-	HeaderDatabase      = "X-Clickhouse-Database"
-	HeaderFormat        = "X-Clickhouse-Format"
-	HeaderQueryID       = "X-Clickhouse-Query-Id"
-	HeaderSummary       = "X-Clickhouse-Summary"
-	HeaderTimeZone      = "X-Clickhouse-Timezone"
-	HeaderDisplayName   = "X-Clickhouse-Server-Display-Name"
-	HeaderExceptionCode = "X-Clickhouse-Exception-Code"
-	HeaderExceptionTag  = "X-Clickhouse-Exception-Tag"
+	HeaderUser          = "X-ClickHouse-User"
+	HeaderKey           = "X-ClickHouse-Key"
+	HeaderDatabase      = "X-ClickHouse-Database"
+	HeaderFormat        = "X-ClickHouse-Format"
+	HeaderQueryID       = "X-ClickHouse-Query-Id"
+	HeaderSummary       = "X-ClickHouse-Summary"
+	HeaderTimeZone      = "X-ClickHouse-Timezone"
+	HeaderDisplayName   = "X-ClickHouse-Server-Display-Name"
+	HeaderExceptionCode = "X-ClickHouse-Exception-Code"
+	HeaderExceptionTag  = "X-ClickHouse-Exception-Tag"
 	HeaderStale         = "X-Lodestone-Stale"
 	HeaderDuplicate     = "X-Lodestone-Duplicate"
 )
@@ -82,4 +82,16 @@ func CutTrailer(body []byte, tag string) ([]byte, error) {
 		return output, err
 	}
 	return output, errcode.New(errcode.StdException, "%s", message)
+}
+
+// Summary is the JSON value of HeaderSummary. It is all zeros if the output began before the statement ended.
+type Summary struct {
+	ReadRows        uint64 `json:"read_rows,string"`
+	ReadBytes       uint64 `json:"read_bytes,string"`
+	WrittenRows     uint64 `json:"written_rows,string"`
+	WrittenBytes    uint64 `json:"written_bytes,string"`
+	TotalRowsToRead uint64 `json:"total_rows_to_read,string"`
+	ResultRows      uint64 `json:"result_rows,string"`
+	ResultBytes     uint64 `json:"result_bytes,string"`
+	ElapsedNanos    uint64 `json:"elapsed_ns,string"`
 }

@@ -1,0 +1,123 @@
+package ingest
+
+import (
+	"context"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lodestone.example/lodestone/internal/errcode"
+)
+
+func newAdmissionService(memoryBytes int64) *Service {
+	return &Service{
+		liveLane:   lane{memory: limiter{capacity: memoryBytes}, cpu: limiter{capacity: 1}},
+		bulkLane:   lane{isBulk: true, memory: limiter{capacity: memoryBytes}, cpu: limiter{capacity: 1}},
+		spillBytes: memoryBytes,
+	}
+}
+
+func TestLimiterServesEarliestDeadlineFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, now, order := &limiter{capacity: 2}, time.Now(), make(chan int, 4)
+		requireNoError(t, l.acquire(t.Context(), now, 5)) // An idle limiter grants any amount.
+		cancelled, cancel := context.WithCancel(t.Context())
+		for _, seconds := range []int{3, 0, 1, 2} {
+			ctx := t.Context()
+			if seconds == 0 {
+				ctx = cancelled
+			}
+			go func() {
+				if l.acquire(ctx, now.Add(time.Duration(seconds)*time.Second), 2) == nil {
+					order <- seconds
+					l.add(-2)
+				}
+			}()
+			synctest.Wait()
+		}
+		cancel()
+		synctest.Wait()
+		l.add(-5)
+		if actual := []int{<-order, <-order, <-order}; !slices.Equal(actual, []int{1, 2, 3}) {
+			t.Errorf("deadlines were served in the order %v", actual)
+		}
+	})
+}
+
+func TestLaneFollowsUseOfConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newAdmissionService(1 << 30)
+		// isBulkAfter sends 20 inserts that take 50 ms each, and reports the lane of the last.
+		isBulkAfter := func(request AdmissionRequest, pause time.Duration) (isBulk bool) {
+			request.Connection = &Connection{}
+			for range 20 {
+				admission, err := service.Admit(t.Context(), request)
+				requireNoError(t, err)
+				time.Sleep(50 * time.Millisecond)
+				admission.recordOutcome(outcome{})
+				admission.Release()
+				isBulk = admission.lane.isBulk
+				time.Sleep(pause)
+			}
+			return isBulk
+		}
+		for _, c := range []struct {
+			name           string
+			request        AdmissionRequest
+			pause          time.Duration
+			expectedIsBulk bool
+		}{
+			{"back to back", AdmissionRequest{SizeBytes: 1 << 20}, time.Millisecond, true},
+			{"with pauses", AdmissionRequest{SizeBytes: 1 << 20}, 50 * time.Millisecond, false},
+			{"large with pauses", AdmissionRequest{SizeBytes: 16 << 20}, time.Second, true},
+			{"with a priority", AdmissionRequest{SizeBytes: 100, Priority: 1}, time.Second, true},
+		} {
+			if actual := isBulkAfter(c.request, c.pause); actual != c.expectedIsBulk {
+				t.Errorf("%s: bulk lane %v, expected %v", c.name, actual, c.expectedIsBulk)
+			}
+		}
+		if service.selectLane(true, 1<<19, 0).isBulk {
+			t.Error("an insert of half the size of the backfill's is in the bulk lane")
+		}
+	})
+}
+
+func TestOverloadDelaysAndThenRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newAdmissionService(32 << 20)
+		bulk := AdmissionRequest{SizeBytes: 8 << 20}
+		first, err := service.Admit(t.Context(), bulk)
+		requireNoError(t, err)
+		defer first.Release()
+
+		// The first client sends nothing, so the second waits only until the estimate expires.
+		start := time.Now()
+		second, err := service.Admit(t.Context(), bulk)
+		requireNoError(t, err)
+		defer second.Release()
+		if waited := time.Since(start); waited != estimateLifetime {
+			t.Errorf("waited %v, expected %v", waited, estimateLifetime)
+		}
+		receive := func(admission *Admission, sizeBytes int) error {
+			_, err := io.Copy(io.Discard, admission.NewReader(strings.NewReader(strings.Repeat("x", sizeBytes))))
+			return err
+		}
+		requireNoError(t, receive(second, 16<<20))
+		if _, err := service.Admit(t.Context(), bulk); !errcode.Is(err, errcode.TooManySimultaneousQueries) {
+			t.Errorf("admission to a full lane: %v, expected a refusal", err)
+		}
+		live, err := service.Admit(t.Context(), AdmissionRequest{SizeBytes: 1 << 10})
+		requireNoError(t, err)
+		live.Release()
+		if err := receive(first, 20<<20); !errcode.Is(err, errcode.TooManySimultaneousQueries) {
+			t.Errorf("growth beyond twice the capacity: %v, expected a refusal", err)
+		}
+		first.Release()
+		if err := receive(second, 20<<20); !errcode.Is(err, errcode.IncorrectData) {
+			t.Errorf("one block beyond twice the capacity: %v, expected a permanent error", err)
+		}
+	})
+}

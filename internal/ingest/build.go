@@ -1,0 +1,184 @@
+package ingest
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/format/vectorpool"
+	"lodestone.example/lodestone/internal/part"
+	"lodestone.example/lodestone/internal/schema"
+	"lodestone.example/lodestone/internal/shard"
+)
+
+const (
+	// commitTimeout bounds the save of a batch, failovers included. It grows with the size of the batch.
+	commitTimeout        = 14 * time.Second
+	commitTimeoutPerByte = 100 * time.Nanosecond
+
+	maxPooledPartBytes = 16 << 20
+)
+
+var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// saveBatch saves requests, which have the same queueKey, and sets their outcomes.
+func (s *Service) saveBatch(requests []*commitRequest) {
+	first := requests[0]
+	blocks := make([]shard.Block, len(requests))
+	timeout := commitTimeout
+	for index, request := range requests {
+		blocks[index] = shard.Block{ID: request.blockID, ContentHash: request.contentHash}
+		timeout += time.Duration(request.sizeBytes) * commitTimeoutPerByte
+	}
+	// No client's disconnection may cancel the inserts of the others.
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
+		Table: first.table, Shard: first.shard, Blocks: blocks,
+		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
+			slotCount := getCPUSlotCount(first.priority)
+			if err := first.lane.cpu.acquire(ctx, first.deadline, slotCount); err != nil {
+				return nil, nil, refuseForOverload("no CPU slot became free within %v", timeout)
+			}
+			defer first.lane.cpu.add(-slotCount)
+			return buildParts(requests, selections)
+		},
+	})
+	for index, request := range requests {
+		request.outcome = outcome{isDuplicate: outcomes[index].Duplicate, err: outcomes[index].Err}
+	}
+}
+
+// partSource is the rows of one part, grouped by insert.
+type partSource struct {
+	identity part.Identity
+	blocks   []*column.Block
+	result   shard.Part
+}
+
+// buildParts builds one part for each partition of the selected rows.
+func buildParts(requests []*commitRequest, selections []shard.Selection) ([]shard.Part, func(), error) {
+	sources := map[string]*partSource{}
+	for _, selection := range selections {
+		request := requests[selection.Block]
+		for _, partition := range selectPartitions(request.partitions, selection) {
+			source := sources[partition.id]
+			if source == nil {
+				source = &partSource{identity: makeIdentity(request.table, request.shard, partition), result: shard.Part{PartitionID: partition.id}}
+				sources[partition.id] = source
+			}
+			insert := request.makePartInsert(uint64(partition.countRows()))
+			source.identity.Inserts = append(source.identity.Inserts, insert)
+			source.blocks = append(source.blocks, partition.blocks...)
+			source.result.Blocks = append(source.result.Blocks, selection.Block)
+			source.result.RowCount += insert.RowCount
+			source.result.Digest += insert.Digest
+		}
+	}
+	parts := make([]shard.Part, 0, len(sources))
+	var buffers []*[]byte
+	release := func() {
+		for _, buffer := range buffers {
+			releasePartBuffer(buffer)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(sources)) {
+		source := sources[id]
+		buffer, err := buildPart(source.identity, source.blocks)
+		if err != nil {
+			release()
+			return nil, nil, err
+		}
+		source.result.Data = *buffer
+		parts, buffers = append(parts, source.result), append(buffers, buffer)
+	}
+	builtParts.Add(float64(len(parts)))
+	return parts, release, nil
+}
+
+// selectPartitions returns the partitions that selection asks for. A repeat of an insert writes only the
+// partitions that were dropped since.
+func selectPartitions(partitions []*partitionRows, selection shard.Selection) []*partitionRows {
+	if selection.OnlyPartitions == nil {
+		return partitions
+	}
+	return slices.DeleteFunc(slices.Clone(partitions), func(partition *partitionRows) bool {
+		return !slices.Contains(selection.OnlyPartitions, partition.id)
+	})
+}
+
+func comparePartitionID(partition *partitionRows, id string) int {
+	return strings.Compare(partition.id, id)
+}
+
+func makeIdentity(table *schema.Table, shardNumber int, partition *partitionRows) part.Identity {
+	return part.Identity{Table: table, Shard: shardNumber, PartitionID: partition.id, Partition: partition.text}
+}
+
+// makePartInsert draws a new digest, so that the parts of two attempts are never taken for each other.
+func (r *commitRequest) makePartInsert(rowCount uint64) part.Insert {
+	return part.Insert{BlockID: r.blockID, ContentHash: r.contentHash, RowCount: rowCount, Digest: max(rand.Uint64(), 1)}
+}
+
+// buildPart returns the bytes of a part with the rows of blocks. The caller passes them to releasePartBuffer.
+func buildPart(identity part.Identity, blocks []*column.Block) (*[]byte, error) {
+	block := blocks[0]
+	if len(blocks) > 1 {
+		block = concatenateBlocks(identity.Table, blocks)
+		defer releaseBlock(identity.Table, block)
+	}
+	buffer := partBuffers.Get().(*[]byte)
+	var err error
+	*buffer, err = part.Build((*buffer)[:0], identity, block)
+	return buffer, err
+}
+
+func releasePartBuffer(buffer *[]byte) {
+	if cap(*buffer) <= maxPooledPartBytes {
+		partBuffers.Put(buffer)
+	}
+}
+
+// concatenateBlocks copies blocks into vectors from vectorpool.
+func concatenateBlocks(table *schema.Table, blocks []*column.Block) *column.Block {
+	result := &column.Block{Vectors: make([]column.Vector, len(table.Columns))}
+	for _, block := range blocks {
+		result.RowCount += block.RowCount
+	}
+	for index := range result.Vectors {
+		var target column.Vector
+		if _, isDictionary := blocks[0].Vectors[index].(*column.Dictionary); isDictionary {
+			target = vectorpool.GetDictionary()
+		} else {
+			target = vectorpool.Get(table.Columns[index].Type)
+		}
+		growVector(target, blocks, index, result.RowCount)
+		for _, block := range blocks {
+			target.AppendRange(block.Vectors[index], 0, block.RowCount)
+		}
+		result.Vectors[index] = target
+	}
+	return result
+}
+
+// growVector gives the empty target the capacity for column index of blocks, so that it is allocated at most once.
+func growVector(target column.Vector, blocks []*column.Block, index, rowCount int) {
+	switch v := target.(type) {
+	case column.FixedWidth:
+		v.Extend(rowCount)
+		v.Truncate(0)
+	case *column.Dictionary:
+		v.Codes = slices.Grow(v.Codes, rowCount)
+	case *column.Strings:
+		sizeBytes := 0
+		for _, block := range blocks {
+			sizeBytes += block.Vectors[index].SizeBytes()
+		}
+		v.Offsets, v.Data = slices.Grow(v.Offsets, rowCount), slices.Grow(v.Data, sizeBytes)
+	}
+}

@@ -1,0 +1,216 @@
+package ingest
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/format/nativeblock"
+	"lodestone.example/lodestone/internal/format/vectorpool"
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/peer"
+	"lodestone.example/lodestone/internal/schema"
+)
+
+const (
+	// maxForwardedBytes is the largest insert that goes to the leader. journal/insert-forwarding.md has the measurements.
+	maxForwardedBytes = 256 << 10
+	// forwardHedgeDelay is the silence of the leader after which the receiving node also tries by itself.
+	forwardHedgeDelay = 300 * time.Millisecond
+)
+
+var forwardMethod = peer.NewMethod[forwardRequest, forwardResponse]("ingest.forward")
+
+type forwardRequest struct {
+	TableUUID    string
+	TableVersion uint64
+	Shard        int
+	BlockID      schema.BlockID
+	ContentHash  schema.ContentHash
+	IsBulk       bool
+	Priority     int
+	Partitions   []forwardedPartition
+	Rows         []byte // The Native blocks of each of Partitions, in order, with all columns of the table.
+}
+
+type forwardedPartition struct {
+	ID, Text   string
+	BlockCount int
+}
+
+type forwardResponse struct {
+	IsDuplicate bool
+	// IsDeclined means that nothing was attempted, because the leader has another version of the table.
+	IsDeclined bool
+}
+
+type forwardResult struct {
+	outcome
+	isAnswered bool // The leader made an attempt, and outcome is its outcome.
+	isLost     bool // The leader may have made an attempt.
+}
+
+var blockReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 4<<10) }}
+
+// commitBuffered saves an insert whose rows are in memory.
+//
+// A small insert goes to the leader's node. If that fails or takes too long, this node makes its own
+// attempt, which follows a failover. Both attempts have the same block ID, so at most one adds rows.
+func (s *Service) commitBuffered(request *commitRequest) outcome {
+	if request.sizeBytes > maxForwardedBytes {
+		return s.combiner.submit(request)
+	}
+	group := manifest.GroupID{Table: request.table.UUID, Shard: request.shard}
+	leader, err := s.config.Shards.GetLeader(request.ctx, group)
+	if err != nil || leader == s.config.NodeName || s.config.PeerClient.IsSuspected(leader) {
+		return s.combiner.submit(request)
+	}
+	ctx, cancel := context.WithCancel(request.ctx)
+	defer cancel()
+	results := s.startForward(ctx, leader, encodeForward(request))
+	forwarded := waitForForward(results)
+	if forwarded.isAnswered {
+		if errcode.Get(forwarded.err).IsRetryable() {
+			s.config.Shards.ForgetLeader(group)
+		}
+		return forwarded.outcome
+	}
+	s.config.Shards.ForgetLeader(group)
+	local := s.combiner.submit(request)
+	if forwarded.err == errForwardPending && (local.err != nil || local.isDuplicate) { //nolint:errorlint // Never wrapped.
+		forwarded = waitForForward(results)
+	}
+	return reconcileAttempts(forwarded, local)
+}
+
+var errForwardPending = errors.New("the leader has not answered")
+
+func (s *Service) startForward(ctx context.Context, leader string, request *forwardRequest) <-chan forwardResult {
+	forwardedInserts.Inc()
+	results := make(chan forwardResult, 1)
+	go func() {
+		response, err := forwardMethod.Call(ctx, s.config.PeerClient, leader, request)
+		switch {
+		case errors.Is(err, peer.ErrNotSent) || err == nil && response.IsDeclined:
+			results <- forwardResult{}
+		case errors.Is(err, peer.ErrTransport):
+			results <- forwardResult{outcome: outcome{err: err}, isLost: true}
+		default:
+			results <- forwardResult{outcome: outcome{isDuplicate: err == nil && response.IsDuplicate, err: err}, isAnswered: true}
+		}
+	}()
+	return results
+}
+
+func waitForForward(results <-chan forwardResult) forwardResult {
+	timer := time.NewTimer(forwardHedgeDelay)
+	defer timer.Stop()
+	select {
+	case result := <-results:
+		return result
+	case <-timer.C:
+		return forwardResult{outcome: outcome{err: errForwardPending}, isLost: true}
+	}
+}
+
+// reconcileAttempts returns the outcome of an insert that was forwarded and then attempted locally.
+func reconcileAttempts(forwarded forwardResult, local outcome) outcome {
+	mayHaveSaved := forwarded.isLost || errcode.Is(forwarded.err, errcode.UnknownStatusOfInsert)
+	switch {
+	case forwarded.isAnswered && forwarded.err == nil:
+		return outcome{isDuplicate: forwarded.isDuplicate && (local.err != nil || local.isDuplicate)}
+	case !mayHaveSaved || errcode.Is(local.err, errcode.IncorrectData): // A conflict refuses both attempts.
+		return local
+	case local.err == nil:
+		return outcome{} // What the local attempt found can be the rows of the forward, so it is no proof of a duplicate.
+	}
+	return outcome{err: errcode.New(errcode.UnknownStatusOfInsert,
+		"the insert may have been saved; retry it with the same token or rows: forward to the leader: %w; second attempt: %w", forwarded.err, local.err)}
+}
+
+func encodeForward(request *commitRequest) *forwardRequest {
+	fields := make([]column.Field, len(request.table.Columns))
+	for index := range fields {
+		fields[index].Type = request.table.Columns[index].Type
+	}
+	forward := &forwardRequest{
+		TableUUID: request.table.UUID, TableVersion: request.table.Version, Shard: request.shard,
+		BlockID: request.blockID, ContentHash: request.contentHash, IsBulk: request.lane.isBulk, Priority: request.priority,
+		Rows: make([]byte, 0, int(request.sizeBytes)+64*len(fields)),
+	}
+	for _, partition := range request.partitions {
+		forward.Partitions = append(forward.Partitions, forwardedPartition{partition.id, partition.text, len(partition.blocks)})
+		for _, block := range partition.blocks {
+			forward.Rows = nativeblock.Append(forward.Rows, fields, block, nativeblock.Options{})
+		}
+	}
+	return forward
+}
+
+// handleForward saves an insert that another node received. It never forwards it again.
+func (s *Service) handleForward(ctx context.Context, forward *forwardRequest) (*forwardResponse, error) {
+	table := s.config.FindTable(forward.TableUUID)
+	if table == nil || table.Version != forward.TableVersion {
+		return &forwardResponse{IsDeclined: true}, nil
+	}
+	request := &commitRequest{
+		ctx: ctx, table: table, shard: forward.Shard, blockID: forward.BlockID, contentHash: forward.ContentHash,
+		sizeBytes: int64(len(forward.Rows)), lane: &s.liveLane, priority: forward.Priority,
+		deadline: time.Now().Add(getPriorityDelay(forward.Priority)),
+	}
+	if forward.IsBulk {
+		request.lane = &s.bulkLane
+	}
+	// Waiting for memory could deadlock with the inserts that this node forwards, so the sender keeps the work.
+	reservedBytes := 2 * request.sizeBytes
+	defer request.lane.memory.add(-reservedBytes)
+	if request.lane.memory.add(reservedBytes) > request.lane.memory.capacity*3/2 {
+		return &forwardResponse{IsDeclined: true}, nil
+	}
+	var err error
+	if request.partitions, err = decodeForward(forward, table); err != nil {
+		return nil, errcode.New(errcode.LogicalError, "decode a forwarded insert: %w", err)
+	}
+	result := s.combiner.submit(request)
+	for _, partition := range request.partitions {
+		for _, block := range partition.blocks {
+			releaseBlock(table, block)
+		}
+	}
+	return &forwardResponse{IsDuplicate: result.isDuplicate}, result.err
+}
+
+func decodeForward(forward *forwardRequest, table *schema.Table) ([]*partitionRows, error) {
+	source := blockReaders.Get().(*bufio.Reader)
+	defer blockReaders.Put(source)
+	defer source.Reset(nil)
+	source.Reset(bytes.NewReader(forward.Rows))
+	partitions := make([]*partitionRows, len(forward.Partitions))
+	for index, forwarded := range forward.Partitions {
+		partitions[index] = &partitionRows{id: forwarded.ID, text: forwarded.Text}
+		for range forwarded.BlockCount {
+			fields, block, err := nativeblock.Decode(source, nativeblock.Options{})
+			if err != nil {
+				return nil, err
+			}
+			if !slices.EqualFunc(fields, table.Columns, func(field column.Field, c schema.Column) bool { return field.Type.Equal(c.Type) }) {
+				return nil, errors.New("its column types differ from those of the table")
+			}
+			partitions[index].blocks = append(partitions[index].blocks, block)
+		}
+	}
+	return partitions, nil
+}
+
+// releaseBlock recycles a block with all columns of table, whose vectors came from vectorpool.
+func releaseBlock(table *schema.Table, block *column.Block) {
+	for index, vector := range block.Vectors {
+		vectorpool.Put(vector, table.Columns[index].Type)
+	}
+}

@@ -1,0 +1,252 @@
+package native
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/ClickHouse/ch-go/proto"
+	"github.com/google/uuid"
+
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/engine"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/format/compress"
+	"lodestone.example/lodestone/internal/format/nativeblock"
+	"lodestone.example/lodestone/internal/ingest"
+	"lodestone.example/lodestone/internal/server/dataformat"
+	"lodestone.example/lodestone/internal/settings"
+	"lodestone.example/lodestone/internal/sql"
+)
+
+// flushBytes is the amount of output that is sent without waiting for more.
+const flushBytes = 16 << 10
+
+// statement is one Query packet and its exchange. It implements column.BlockWriter for the result.
+type statement struct {
+	*connection
+	query    queryPacket
+	settings settings.Settings
+	fields   []column.Field // Of the blocks that are sent.
+	profile  proto.Profile
+	progress proto.Progress
+	// blockBuffer holds a block before compression.
+	blockBuffer []byte
+}
+
+// runQuery handles a Query packet. If it returns nil, it has appended EndOfStream.
+func (c *connection) runQuery() error {
+	start := time.Now()
+	query, err := c.packets.readQuery(c.revision)
+	if err != nil {
+		return protocolError{err}
+	}
+	s := &statement{connection: c, query: query}
+	if fields, _, err := s.readData(); err != nil {
+		return err
+	} else if len(fields) > 0 {
+		return protocolError{errcode.New(errcode.NotImplemented, "external tables are not supported")}
+	}
+	if err := s.run(); errors.Is(err, errCancelled) {
+		proto.ServerCodeEndOfStream.Encode(&c.output)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if s.profile.Blocks > 0 {
+		s.profile.EncodeAware(&c.output, c.revision)
+	}
+	s.progress.ElapsedNs = uint64(time.Since(start))
+	proto.ServerCodeProgress.Encode(&c.output)
+	s.progress.EncodeAware(&c.output, c.revision)
+	proto.ServerCodeEndOfStream.Encode(&c.output)
+	return nil
+}
+
+func (s *statement) run() error {
+	session := s.session
+	session.QueryID, session.QueryText, session.Parameters = s.query.id, s.query.text, map[string]string{}
+	if session.QueryID == "" {
+		session.QueryID = uuid.NewString()
+	}
+	for _, parameter := range s.query.parameters {
+		session.Parameters[parameter.name] = parameter.value
+	}
+	for _, setting := range s.query.settings {
+		if name, ok := strings.CutPrefix(setting.name, "param_"); ok {
+			session.Parameters[name] = setting.value
+		} else if err := session.Settings.Set(setting.name, setting.value); err != nil {
+			return err
+		}
+	}
+	parsed, err := sql.ParseWithParameters(s.query.text, session.Parameters)
+	if err != nil {
+		return err
+	}
+	if s.settings, err = session.GetSettings(parsed); err != nil {
+		return err
+	}
+	switch parsed := parsed.(type) {
+	case *sql.Insert:
+		if parsed.Select == nil {
+			return s.runInsert(&session, parsed)
+		}
+	case *sql.Set, *sql.Use:
+		return s.execute(&s.session, parsed) // The settings of this Query packet do not outlast it.
+	}
+	return s.execute(&session, parsed)
+}
+
+// errCancelled ends a query that the client cancelled. The client expects EndOfStream.
+var errCancelled = errors.New("cancelled by the client")
+
+func (s *statement) execute(session *engine.Session, parsed sql.Statement) error {
+	ctx, cancel := context.WithCancelCause(s.server.running)
+	defer cancel(nil)
+	s.startPeek(func() { cancel(errCancelled) })
+	result, err := s.server.config.Engine.Execute(ctx, session, parsed, s)
+	// For any other statement, EndOfStream would say that it took effect.
+	if _, isSelect := parsed.(*sql.Select); isSelect && errcode.Is(err, errcode.QueryWasCancelled) && errors.Is(context.Cause(ctx), errCancelled) {
+		return errCancelled
+	}
+	s.progress = proto.Progress{Rows: result.ReadRows, Bytes: result.ReadBytes, WroteRows: result.WrittenRows, WroteBytes: result.WrittenBytes}
+	return err
+}
+
+func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) error {
+	ctx := s.server.running
+	insert, err := s.server.config.Engine.BeginInsert(ctx, session, parsed)
+	if err != nil {
+		return err
+	}
+	defer insert.Abort()
+	if data := s.query.text[parsed.DataOffset:]; strings.Trim(data, " \t\r\n;") != "" {
+		if err = s.admit(insert, int64(len(data))); err == nil {
+			err = dataformat.Load(insert, parsed.Format, strings.NewReader(data), session, &s.settings)
+		}
+		s.input.source = s.socket
+	} else {
+		err = s.receiveBlocks(insert)
+	}
+	if err != nil {
+		return err
+	}
+	result, err := insert.Commit(ctx)
+	s.progress = proto.Progress{WroteRows: result.RowCount, WroteBytes: result.SizeBytes}
+	return err
+}
+
+// admit waits for admission, and routes the socket through it. The caller resets s.input.source.
+func (s *statement) admit(insert *ingest.Insert, sizeBytes int64) error {
+	admission, err := s.server.config.Ingest.Admit(s.server.running,
+		ingest.AdmissionRequest{Connection: &s.history, SizeBytes: sizeBytes, Priority: s.settings.Priority})
+	if err != nil {
+		return err
+	}
+	s.input.source = admission.NewReader(s.socket)
+	return insert.Attach(admission)
+}
+
+// receiveBlocks sends the header of an INSERT and appends the client's blocks.
+func (s *statement) receiveBlocks(insert *ingest.Insert) error {
+	s.fields = insert.Fields()
+	s.appendBlock(proto.ServerCodeData, nil)
+	if err := s.flush(); err != nil {
+		return err
+	}
+	// The insert holds no resources while the client collects its first block.
+	if _, err := s.packets.reader.Peek(1); err != nil {
+		return protocolError{errcode.New(errcode.NetworkError, "wait for the data of the INSERT: %w", err)}
+	}
+	defer func() { s.input.source = s.socket }()
+	if err := s.admit(insert, 0); err != nil {
+		return protocolError{err}
+	}
+	var appendErr error
+	var rowCount int
+	for {
+		fields, block, err := s.readData()
+		if err != nil || len(fields) == 0 {
+			return errors.Join(err, appendErr)
+		}
+		// After bad data the remaining blocks are discarded, so that the connection stays usable.
+		if appendErr == nil {
+			appendErr = dataformat.AppendBlock(insert, fields, block, rowCount, &s.settings)
+			rowCount += block.RowCount
+		}
+	}
+}
+
+// readData reads a Data packet. A block without fields ends the data.
+func (s *statement) readData() ([]column.Field, *column.Block, error) {
+	packetType := s.packets.readNumber()
+	if packetType == clientCancel {
+		return nil, nil, errcode.New(errcode.QueryWasCancelled, "the client cancelled the statement, so nothing was saved")
+	}
+	if s.packets.err == nil && packetType != clientData {
+		return nil, nil, protocolError{errcode.New(errcode.UnexpectedPacketFromClient, "packet type is %d, expected %d (Data)", packetType, clientData)}
+	}
+	s.packets.skipStrings(1) // Table name.
+	if err := s.packets.getError(); err != nil {
+		return nil, nil, protocolError{err}
+	}
+	var source nativeblock.Source = s.packets.reader
+	if s.query.isCompressed {
+		frames := compress.NewReader(s.packets.reader, nativeblock.MaxBlockBytes)
+		defer frames.Close()
+		source = frames
+	}
+	fields, block, err := nativeblock.Decode(source, nativeblock.Options{Revision: s.revision})
+	if errcode.Is(err, errcode.StdException) {
+		err = errcode.New(errcode.IncorrectData, "cannot read a Data packet: %w", err)
+	}
+	if err == nil && s.query.isCompressed && source.Buffered() > 0 {
+		err = errcode.New(errcode.IncorrectData, "a compressed frame has %d bytes after its block", source.Buffered())
+	}
+	if err != nil {
+		return nil, nil, protocolError{err}
+	}
+	return fields, block, nil
+}
+
+// WriteHeader implements column.BlockWriter.
+func (s *statement) WriteHeader(fields []column.Field) error {
+	s.fields = fields
+	s.appendBlock(proto.ServerCodeData, nil)
+	return nil
+}
+
+// WriteBlock implements column.BlockWriter.
+func (s *statement) WriteBlock(block *column.Block) error {
+	if block.RowCount == 0 {
+		return nil
+	}
+	s.profile.Blocks++
+	s.profile.Rows += uint64(block.RowCount)
+	s.profile.Bytes += uint64(block.SizeBytes())
+	s.appendBlock(proto.ServerCodeData, block)
+	if len(s.output.Buf) < flushBytes {
+		return nil
+	}
+	return s.flush()
+}
+
+// WriteTotals implements column.BlockWriter.
+func (s *statement) WriteTotals(block *column.Block) error {
+	s.appendBlock(proto.ServerCodeTotals, block)
+	return nil
+}
+
+// appendBlock appends a packet with block, which is nil for a header.
+func (s *statement) appendBlock(packetType proto.ServerCode, block *column.Block) {
+	packetType.Encode(&s.output)
+	s.output.PutString("") // Table name.
+	options := nativeblock.Options{Revision: s.revision}
+	if !s.query.isCompressed {
+		s.output.Buf = nativeblock.Append(s.output.Buf, s.fields, block, options)
+		return
+	}
+	s.blockBuffer = nativeblock.Append(s.blockBuffer[:0], s.fields, block, options)
+	s.output.Buf = compress.AppendFrames(s.output.Buf, s.blockBuffer, dataformat.GetCompressionMethod(&s.settings))
+}

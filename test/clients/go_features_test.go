@@ -1,0 +1,198 @@
+package clients_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ClickHouse/ch-go"
+	"github.com/ClickHouse/ch-go/proto"
+	"github.com/ClickHouse/clickhouse-go/v2"
+	"github.com/google/uuid"
+
+	"lodestone.example/lodestone/internal/clustertest"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/localcluster"
+)
+
+const conversionColumns = `(conversion_id UUID, converted_at DateTime64(3, 'UTC'), clicked_at Nullable(DateTime64(3, 'UTC')),
+	kind Enum8('purchase' = 1, 'signup' = 2), revenue Decimal(18, 6), currency FixedString(3),
+	coupon LowCardinality(Nullable(String)), client_ip IPv4, consented Bool DEFAULT false, segment_ids Array(UInt32),
+	attrs Map(LowCardinality(String), String), day Date MATERIALIZED toDate(converted_at))
+	ENGINE = MergeTree PARTITION BY toYYYYMM(converted_at) ORDER BY (toDate(converted_at), conversion_id)`
+
+// The cluster has TLS and passwords, so every subtest covers them.
+func TestGoClientFeatures(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{Secure: true}).Nodes[1]
+	for protocol, methods := range map[clickhouse.Protocol][]clickhouse.CompressionMethod{
+		clickhouse.Native: {clickhouse.CompressionNone, clickhouse.CompressionLZ4, clickhouse.CompressionZSTD},
+		clickhouse.HTTP: {
+			clickhouse.CompressionNone, clickhouse.CompressionLZ4, clickhouse.CompressionZSTD,
+			clickhouse.CompressionGZIP, clickhouse.CompressionDeflate, clickhouse.CompressionBrotli,
+		},
+	} {
+		for _, method := range methods {
+			name := fmt.Sprintf("%s_%s", protocol, method)
+			t.Run(name, func(t *testing.T) {
+				connection := openConnection(t, makeOptions(node, protocol, method))
+				checkTypes(t, node, connection, name)
+				checkParameters(t, connection)
+				checkErrors(t, connection)
+			})
+		}
+		t.Run(protocol.String()+"_wrong_password", func(t *testing.T) {
+			options := makeOptions(node, protocol, clickhouse.CompressionNone)
+			options.Auth.Password = "wrong"
+			connection, err := clickhouse.Open(options)
+			clustertest.Check(t, err)
+			defer connection.Close()
+			expectCode(t, connection.Ping(t.Context()), errcode.AuthenticationFailed)
+		})
+	}
+	t.Run("bad_block", func(t *testing.T) { checkBadBlock(t, node) })
+	t.Run("cancel", func(t *testing.T) { checkCancel(t, node) })
+	t.Run("session", func(t *testing.T) { checkNativeSession(t, node) })
+}
+
+func expectCode(t *testing.T, err error, expected errcode.Code) {
+	t.Helper()
+	if getCode(err) != expected {
+		t.Errorf("error %v, expected code %d", err, expected)
+	}
+}
+
+func checkTypes(t *testing.T, node *clustertest.Node, connection clickhouse.Conn, table string) {
+	ctx := t.Context()
+	clustertest.Check(t, connection.Exec(ctx, "CREATE TABLE "+table+" "+conversionColumns))
+	insert, err := connection.PrepareBatch(ctx, "INSERT INTO "+table)
+	clustertest.Check(t, err)
+	id, at := uuid.MustParse("00112233-4455-6677-8899-aabbccddeeff"), time.UnixMilli(1700000000123).UTC()
+	clustertest.Check(t, insert.Append(id, at, nil, "signup", "12.000001", "EUR", "SALE", net.ParseIP("192.0.2.1"), true,
+		[]uint32{1, 2}, map[string]string{"k": "v"}))
+	clustertest.Check(t, insert.Flush())
+	clustertest.Check(t, insert.Append(id, at.AddDate(0, 1, 0), at, "purchase", "-1", "USD", nil, net.ParseIP("192.0.2.2"), false,
+		[]uint32{}, map[string]string{}))
+	clustertest.Check(t, insert.Send())
+	expected := id.String() + "\t2023-11-14 22:13:20.123\t\\N\tsignup\t12.000001\tEUR\tSALE\t192.0.2.1\ttrue\t[1,2]\t{'k':'v'}\n" +
+		id.String() + "\t2023-12-14 22:13:20.123\t2023-11-14 22:13:20.123\tpurchase\t-1\tUSD\t\\N\t192.0.2.2\tfalse\t[]\t{}"
+	if actual := node.Query(t, "SELECT * FROM "+table+" ORDER BY converted_at"); actual != expected {
+		t.Errorf("stored rows:\n%s\nexpected:\n%s", actual, expected)
+	}
+
+	var actual struct {
+		ID       uuid.UUID         `ch:"conversion_id"`
+		At       time.Time         `ch:"converted_at"`
+		Kind     string            `ch:"kind"`
+		Coupon   *string           `ch:"coupon"`
+		IP       net.IP            `ch:"client_ip"`
+		Segments []uint32          `ch:"segment_ids"`
+		Attrs    map[string]string `ch:"attrs"`
+	}
+	clustertest.Check(t, connection.QueryRow(ctx, "SELECT conversion_id, converted_at, kind, coupon, client_ip, segment_ids, attrs FROM "+table+
+		" WHERE has(segment_ids, ?) AND currency IN (?) AND converted_at >= ?", 2, []string{"EUR", "GBP"}, at.Add(-time.Hour)).ScanStruct(&actual))
+	if text := fmt.Sprintln(actual.ID, actual.At.Equal(at), actual.Kind, *actual.Coupon, actual.IP, actual.Segments, actual.Attrs); text !=
+		id.String()+" true signup SALE 192.0.2.1 [1 2] map[k:v]\n" {
+		t.Errorf("scanned row: %s", text)
+	}
+
+	clustertest.Check(t, connection.Exec(ctx, "INSERT INTO "+table+" (converted_at, coupon) VALUES (?, ?)", at, "it's"))
+	clustertest.Check(t, connection.Exec(ctx, "INSERT INTO "+table+" (converted_at, coupon) VALUES ({at:DateTime64(3)}, {coupon:String})",
+		clickhouse.Named("at", "1700000000.123"), clickhouse.Named("coupon", "it's")))
+	if actual := node.Query(t, "SELECT count() FROM "+table+" WHERE coupon = 'it''s' AND day = '2023-11-14'"); actual != "2" {
+		t.Errorf("%s rows from VALUES, expected 2", actual)
+	}
+}
+
+func checkParameters(t *testing.T, connection clickhouse.Conn) {
+	var text string
+	var numbers []uint8
+	var null *string
+	ctx := clickhouse.Context(t.Context(), clickhouse.WithParameters(clickhouse.Parameters{"text": `it's a\\b\tc`, "numbers": "[1,2]", "null": `\N`}))
+	clustertest.Check(t, connection.QueryRow(ctx, "SELECT {text:String}, {numbers:Array(UInt8)}, {null:Nullable(String)}").Scan(&text, &numbers, &null))
+	if text != "it's a\\b\tc" || fmt.Sprint(numbers) != "[1 2]" || null != nil {
+		t.Errorf("parameters came back as %q, %v and %v", text, numbers, null)
+	}
+}
+
+func checkErrors(t *testing.T, connection clickhouse.Conn) {
+	expectCode(t, connection.Exec(t.Context(), "SELECT * FROM absent"), errcode.UnknownTable)
+	rows, err := connection.Query(t.Context(), "SELECT cityHash64(number), intDiv(1, 1000000 - number) FROM numbers(2000000) SETTINGS max_threads = 1")
+	clustertest.Check(t, err)
+	defer rows.Close()
+	rowCount := 0
+	for rows.Next() {
+		rowCount++
+	}
+	if rowCount == 0 {
+		t.Error("no row preceded the error")
+	}
+	expectCode(t, rows.Err(), errcode.IllegalDivision)
+}
+
+// checkBadBlock sends a value out of range in the second of three blocks.
+func checkBadBlock(t *testing.T, node *clustertest.Node) {
+	node.Query(t, "CREATE TABLE bad_block (small UInt8) ENGINE = MergeTree ORDER BY small")
+	connection := dialLowLevel(t, node)
+	values, remaining := proto.ColInt64{1, 2}, [][]int64{{3, 256}, {5}}
+	input := proto.Input{{Name: "small", Data: &values}}
+	err := connection.Do(t.Context(), ch.Query{Body: input.Into("bad_block"), Input: input, OnInput: func(context.Context) error {
+		if values = nil; len(remaining) == 0 {
+			return io.EOF
+		}
+		values, remaining = remaining[0], remaining[1:]
+		return nil
+	}})
+	if expectCode(t, err, errcode.CannotConvertType); err == nil || !strings.Contains(err.Error(), `row 4, column "small"`) {
+		t.Errorf("error %v, expected it to name row 4 and the column", err)
+	}
+	clustertest.Check(t, connection.Ping(t.Context()))
+
+	// A client that gives up after some blocks saves none of them.
+	values = proto.ColInt64{1}
+	errGiveUp := errors.New("give up")
+	err = connection.Do(t.Context(), ch.Query{Body: input.Into("bad_block"), Input: input, OnInput: func(context.Context) error { return errGiveUp }})
+	if !errors.Is(err, errGiveUp) {
+		t.Errorf("error %v, expected %v", err, errGiveUp)
+	}
+	if actual := node.Query(t, "SELECT count() FROM bad_block"); actual != "0" {
+		t.Errorf("%s rows were stored, expected none", actual)
+	}
+}
+
+func checkCancel(t *testing.T, node *clustertest.Node) {
+	const countQuery = "SELECT count() FROM system.processes WHERE query_id = 'endless'"
+	for _, protocol := range []clickhouse.Protocol{clickhouse.Native, clickhouse.HTTP} {
+		connection := openConnection(t, makeOptions(node, protocol, clickhouse.CompressionNone))
+		ctx, cancel := context.WithCancel(clickhouse.Context(t.Context(), clickhouse.WithQueryID("endless")))
+		done := make(chan error, 1)
+		go func() {
+			done <- connection.Exec(ctx, "SELECT sum(cityHash64(number)) FROM numbers(1000000000000000) SETTINGS max_threads = 1")
+		}()
+		node.WaitForResult(t, countQuery, "1")
+		cancel()
+		if err := <-done; !errors.Is(err, context.Canceled) {
+			t.Errorf("%s: error %v, expected cancellation", protocol, err)
+		}
+		node.WaitForResult(t, countQuery, "0")
+	}
+}
+
+func checkNativeSession(t *testing.T, node *clustertest.Node) {
+	connection := dialLowLevel(t, node)
+	for _, statement := range []string{"CREATE DATABASE session", "USE session", "SET limit = 2"} {
+		clustertest.Check(t, connection.Do(t.Context(), ch.Query{Body: statement, Settings: []ch.Setting{{Key: "offset", Value: "9"}}}))
+	}
+	var names proto.ColStr
+	clustertest.Check(t, connection.Do(t.Context(), ch.Query{
+		Body: "SELECT currentDatabase() AS name FROM numbers(10)", Result: proto.Results{{Name: "name", Data: &names}},
+	}))
+	if names.Rows() != 2 || names.Row(0) != "session" {
+		t.Errorf("%d rows, expected 2 with the database of USE", names.Rows())
+	}
+}
