@@ -1,8 +1,13 @@
 # The packages that run in one process. The race detector sees nothing in a cluster test's children.
 IN_PROCESS_PACKAGES = $(shell go list ./internal/...)
-NODE_DIRECTORIES = $(dir $(shell find test -name package.json -not -path '*/node_modules/*'))
 RELEASE_TARGETS = linux-amd64 linux-arm64 darwin-arm64
 GOLANGCI_LINT_VERSION = 2.15.0
+
+# The client and differential tests skip themselves until `make dependencies` has run.
+ifneq ($(wildcard test/node_modules),)
+export LODESTONE_TEST_NODE_DIRECTORY ?= $(CURDIR)/test
+export LODESTONE_CHDB_DIRECTORY ?= $(CURDIR)/test
+endif
 
 .PHONY: build check lint test race dependencies release clean
 
@@ -25,7 +30,7 @@ race:
 dependencies:
 	PATH="$(CURDIR)/bin:$$PATH" golangci-lint version 2>/dev/null | grep -q ' $(GOLANGCI_LINT_VERSION) ' || \
 		GOBIN="$(CURDIR)/bin" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$(GOLANGCI_LINT_VERSION)
-	for directory in $(NODE_DIRECTORIES); do (cd $$directory && npm install --no-audit --no-fund --no-package-lock) || exit 1; done
+	npm install --prefix test --no-audit --no-fund --no-package-lock
 
 # Static executables, without debug information.
 release:

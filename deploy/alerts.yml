@@ -1,0 +1,60 @@
+# Prometheus alert rules for one cluster whose nodes are scraped as the job "lodestone".
+# Each runbook annotation names a section of docs/runbook.md.
+groups:
+  - name: lodestone
+    rules:
+      - alert: LodestoneShardReadOnly
+        expr: min by (table, shard) (lodestone_replica_read_only) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} of {{ $labels.table }} refuses inserts"
+          runbook: First look
+      - alert: LodestonePartsUnavailable
+        expr: min by (table, shard) (lodestone_replica_missing_parts) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "No replica of shard {{ $labels.shard }} of {{ $labels.table }} holds every part"
+          runbook: No replica has a part
+      - alert: LodestoneDiskNearlyFull
+        expr: lodestone_disk_free_bytes / lodestone_disk_total_bytes < 0.1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free"
+          runbook: Disk full
+      - alert: LodestoneNodeDown
+        expr: up{job="lodestone"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: Disk lost
+      - alert: LodestoneReplicaBehind
+        expr: lodestone_replica_in_sync == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not in sync for {{ $labels.table }}"
+          runbook: First look
+      - alert: LodestoneRegistryRestored
+        expr: time() - max(lodestone_last_restore_timestamp_seconds) < 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "A registry was damaged and has been restored; find out what changed etcd"
+          runbook: Registry rolled back
+      - alert: LodestoneMergesBehind
+        expr: lodestone_replica_max_parts_in_partition > 1000
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A partition of {{ $labels.table }} has {{ $value }} parts on {{ $labels.instance }}"
+          runbook: First look
+      - alert: LodestoneInsertsRefused
+        expr: rate(lodestone_insert_overload_refusals_total[5m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} refuses inserts because it is overloaded"
+          runbook: First look
