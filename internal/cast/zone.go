@@ -1,6 +1,7 @@
 package cast
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -23,14 +24,24 @@ func GetZone(t *column.Type) *textvalue.Zone {
 	return zone
 }
 
-// GetDayStart returns the first Unix time of a local day, which is 01:00 if the zone skips midnight.
+// GetDayStart returns the first Unix time of a local day.
 func GetDayStart(zone *textvalue.Zone, days int64) int64 {
-	midnight := days * SecondsPerDay
-	start := zone.ToUnix(midnight)
-	if offset := zone.GetOffset(start); start+offset < midnight {
-		return midnight - offset
+	return GetFirstInstant(zone, days*SecondsPerDay)
+}
+
+// GetFirstInstant returns the first Unix time of a local time, or the end of the skipped period that it starts.
+func GetFirstInstant(zone *textvalue.Zone, local int64) int64 {
+	seconds := zone.ToUnix(local)
+	if offset := zone.GetOffset(seconds); seconds+offset < local {
+		return local - offset
 	}
-	return start
+	return seconds
+}
+
+// HasWholeHours reports whether every offset of zone since 1970 is a multiple of an hour.
+func HasWholeHours(zone *textvalue.Zone) bool {
+	isFractional := func(seconds int64) bool { return zone.GetOffset(max(seconds, 0))%3600 != 0 }
+	return !isFractional(0) && !slices.ContainsFunc(listTransitions(zone), isFractional)
 }
 
 var transitionsByZone sync.Map // *textvalue.Zone to []int64

@@ -47,6 +47,9 @@ def run_query(library: ctypes.CDLL, connection: int, query: bytes, output_format
     error: bytes = library.chdb_result_error(result) or b""
     output = b"" if error else ctypes.string_at(library.chdb_result_buffer(result), library.chdb_result_length(result))
     library.chdb_destroy_query_result(result)
+    if error:
+        # A failed query can leave the start of its output in a buffer, from which the next query would take it.
+        library.chdb_destroy_query_result(library.chdb_query(connection, b"SELECT 1", b"TabSeparated"))
     header = {"error": error.decode(errors="replace"), "size_bytes": len(output), "elapsed_ns": elapsed_ns, "cpu_ns": cpu_ns}
     return json.dumps(header).encode() + b"\n" + output
 

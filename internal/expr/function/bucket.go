@@ -113,28 +113,29 @@ func (u *timeUnit) truncateDays(days, count int64) int64 {
 	return getMonthStart(floorToMultiple(getMonthNumber(days)-origin, count*u.months) + origin)
 }
 
-// truncateSeconds counts steps from the local midnight if isLocal is set, and else from 1970.
-func (b *Builder) truncateSeconds(node *Node, t *column.Type, step int64, isLocal bool) *Node {
+// truncateSeconds follows ClickHouse's three ways to count steps: several hours on the local clock, minutes
+// from 1970, and other steps from the start of the day unless the zone has whole hours.
+func (b *Builder) truncateSeconds(node *Node, t *column.Type, step int64, isHours bool) *Node {
 	zone := cast.GetZone(t)
-	if isLocal && (!zone.IsFixed() || zone.GetOffset(0)%step != 0 || secondsPerDay%step != 0) {
-		compute := func(seconds int64) int64 {
+	var compute func(seconds int64) int64
+	switch {
+	case isHours && step > secondsPerHour:
+		compute = func(seconds int64) int64 {
 			local := seconds + zone.GetOffset(seconds)
-			excess := floorModulo(local, secondsPerDay) % step
-			if step == secondsPerHour {
-				return seconds - excess
-			}
-			return max(zone.ToUnix(local-excess), cast.GetDayStart(zone, cast.FloorDivide(local, secondsPerDay)))
+			return cast.GetFirstInstant(zone, local-floorModulo(local, secondsPerDay)%step)
 		}
-		domain := calendarDomain.Intersect(cast.FindMonotonicDomain(zone, compute))
-		if step != secondsPerHour && !zone.IsFixed() {
-			domain = nil // A bucket that starts in a skipped hour can start before the previous one.
+	case (isHours || step%secondsPerMinute != 0) && !cast.HasWholeHours(zone):
+		compute = func(seconds int64) int64 {
+			dayStart := cast.GetDayStart(zone, cast.FloorDivide(seconds+zone.GetOffset(seconds), secondsPerDay))
+			return dayStart + floorToMultiple(seconds-dayStart, step)
 		}
-		return b.fromInt64(b.mapIntegers(b.getSeconds(node, ""), domain, compute), t)
-	}
-	if node.Type.Kind == column.KindDateTime && step > 1 && step <= math.MaxUint32 {
+	case node.Type.Kind == column.KindDateTime && step > 1 && step <= math.MaxUint32:
 		return b.apply(t, newFloorOperation(uint32(step)), node)
+	default:
+		return b.fromInt64(b.floorToMultiple(b.getSeconds(node, ""), step), t)
 	}
-	return b.fromInt64(b.floorToMultiple(b.getSeconds(node, ""), step), t)
+	domain := calendarDomain.Intersect(cast.FindMonotonicDomain(zone, compute))
+	return b.fromInt64(b.mapIntegers(b.getSeconds(node, ""), domain, compute), t)
 }
 
 // newFloorOperation rounds down to a multiple of step, like newConstantDivision.

@@ -105,6 +105,9 @@ func (b *Builder) unifyOperands(left, right *Node) (_, _ *Node, ok bool) {
 	case cast.IsDate(l) != cast.IsDate(r) && l.Kind.IsTemporal() && r.Kind.IsTemporal():
 		// DateTime64 holds every date, and DateTime does not.
 		t := &column.Type{Kind: column.KindDateTime64, TimeZone: l.TimeZone + r.TimeZone}
+		if l.Kind == column.KindDate32 && r.Kind == column.KindDateTime || l.Kind == column.KindDateTime && r.Kind == column.KindDate32 {
+			t.TimeZone = "" // Their supertype has no zone.
+		}
 		if cast.IsDate(l) {
 			return b.unifyOperands(b.convert(left, t), right)
 		}
@@ -173,32 +176,27 @@ var namesByOrdering = map[ordering]string{
 	less | equal: "lessOrEquals", greater | equal: "greaterOrEquals",
 }
 
-// compareTuples compares lexicographically. A NULL in any field makes the result NULL.
+// compareTuples compares lexicographically, in three-valued logic.
 func (o ordering) compareTuples(b *Builder, left, right *Node) *Node {
 	if len(left.Type.Elements) != len(right.Type.Elements) {
 		return b.refuseTypes(left, right)
 	}
 	var result *Node
-	var nullMasks []*Node
 	for index := range slices.Backward(left.Type.Elements) {
-		compare := func(accepted ordering) *Node {
-			outcome := b.call(namesByOrdering[accepted], b.getField(left, index), b.getField(right, index))
-			if outcome.Type.Nullable {
-				nullMasks = append(nullMasks, b.getNullMask(outcome))
-			}
-			return b.toMask(outcome)
-		}
+		l, r := b.getField(left, index), b.getField(right, index)
+		compare := func(accepted ordering) *Node { return b.call(namesByOrdering[accepted], l, r) }
 		switch {
+		case isNullLiteral(l) || isNullLiteral(r):
+			return newDefault(column.UInt8.WithNullable(true))
 		case result == nil:
 			result = compare(o)
 		case o == equal:
-			result = b.combine(conjunction, compare(equal), result)
+			result = b.call("and", compare(equal), result)
+		case o == notEqual:
+			result = b.call("or", compare(notEqual), result)
 		default:
-			result = b.combine(disjunction, compare(o&^equal), b.combine(conjunction, compare(equal), result))
+			result = b.call("or", compare(o&^equal), b.call("and", compare(equal), result))
 		}
-	}
-	if nullMasks != nil {
-		return b.addNulls(result, b.combine(disjunction, nullMasks...))
 	}
 	return result
 }

@@ -33,7 +33,7 @@ func listConversionFunctions() []definition {
 			}
 			return b.retype(arguments[0], arguments[0].Type.WithLowCardinality(true))
 		}},
-		{"toBool", 1, 1, dropsLowCardinality, func(b *Builder, arguments []*Node) *Node { return b.convert(arguments[0], column.Bool) }},
+		{"toBool", 1, 1, 0, func(b *Builder, arguments []*Node) *Node { return b.convertWithMode(arguments[0], column.Bool, 0) }},
 	}
 	for _, t := range []*column.Type{
 		column.UInt8, column.UInt16, column.UInt32, column.UInt64, column.Int8, column.Int16, column.Int32, column.Int64,
@@ -156,10 +156,16 @@ func bindCast(mode cast.Mode, isNullable bool) binder {
 // Convert returns node converted to t as by CAST.
 func (b *Builder) Convert(node *Node, t *column.Type) *Node {
 	b.name = "CAST"
-	return b.convert(node, t)
+	return b.convertWithMode(node, t, 0)
 }
 
-func (b *Builder) convert(node *Node, t *column.Type) *Node { return b.convertWithMode(node, t, 0) }
+// convert is an implicit conversion. Unlike CAST, it keeps the value of a UInt8 that becomes a Bool.
+func (b *Builder) convert(node *Node, t *column.Type) *Node {
+	if node.Type.Kind == column.KindUInt8 && t.Kind == column.KindBool {
+		return b.retype(b.convert(node, column.UInt8.WithNullable(t.Nullable)), t)
+	}
+	return b.convertWithMode(node, t, 0)
+}
 
 func (b *Builder) convertWithMode(node *Node, t *column.Type, mode cast.Mode) *Node {
 	if b.err != nil || node.Type.Equal(t) && node.Annotation == nil {

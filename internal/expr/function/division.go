@@ -15,7 +15,20 @@ var (
 	errDivisionOverflow = errcode.New(errcode.IllegalDivision, "the result of an integer division is out of range")
 )
 
-func bindIntegerDivision(b *Builder, arguments []*Node) *Node {
+// divider is one of intDiv, modulo and their variants that give 0 instead of an error.
+type divider struct {
+	isRemainder, givesZero bool
+}
+
+// filter returns err, or nil if the divider gives 0 instead.
+func (d divider) filter(err error) error {
+	if d.givesZero {
+		return nil
+	}
+	return err
+}
+
+func (d divider) bindQuotient(b *Builder, arguments []*Node) *Node {
 	left, right := arguments[0], arguments[1]
 	if !b.requireKinds(isNativeNumber, left, right) {
 		return b.Fail(b.err)
@@ -24,16 +37,16 @@ func bindIntegerDivision(b *Builder, arguments []*Node) *Node {
 	t := cast.GetIntegerType(!l.Kind.IsUnsigned() || !r.Kind.IsUnsigned(), cast.GetBitCount(l))
 	switch {
 	case l.Kind.IsFloat() || r.Kind.IsFloat():
-		return b.divideFloats(t, left, right)
+		return d.divideFloats(b, t, left, right)
 	case t.Kind.IsSigned():
 		// ClickHouse reinterprets an unsigned operand as signed, the divisor with at least the width of the dividend.
 		right = b.convert(right, cast.GetIntegerType(true, max(cast.GetBitCount(l), cast.GetBitCount(r))))
-		return b.convert(b.divideIntegers(b.convert(left, t), right, column.Int64, false), t)
+		return b.convert(d.divideIntegers(b, b.convert(left, t), right, column.Int64), t)
 	}
-	return b.convert(b.divideIntegers(left, right, cast.GetIntegerType(false, max(32, cast.GetBitCount(l), cast.GetBitCount(r))), false), t)
+	return b.convert(d.divideIntegers(b, left, right, cast.GetIntegerType(false, max(32, cast.GetBitCount(l), cast.GetBitCount(r)))), t)
 }
 
-func (b *Builder) divideFloats(t *column.Type, left, right *Node) *Node {
+func (d divider) divideFloats(b *Builder, t *column.Type, left, right *Node) *Node {
 	limit := math.Ldexp(1, cast.GetBitCount(t)-1)
 	isSingle := left.Type.Kind != column.KindFloat64 && right.Type.Kind != column.KindFloat64
 	operation := mapPairsOrFail(func(dividend, divisor float64) (int64, error) {
@@ -42,17 +55,17 @@ func (b *Builder) divideFloats(t *column.Type, left, right *Node) *Node {
 			quotient = float64(float32(dividend) / float32(divisor))
 		}
 		if divisor == 0 {
-			return 0, errDivisionByZero
+			return 0, d.filter(errDivisionByZero)
 		}
 		if !(quotient > -limit && quotient < limit-1) {
-			return 0, errDivisionOverflow
+			return 0, d.filter(errDivisionOverflow)
 		}
 		return int64(quotient), nil
 	})
 	return b.convert(b.apply(column.Int64, operation, b.convert(left, column.Float64), b.convert(right, column.Float64)), t)
 }
 
-func bindModulo(b *Builder, arguments []*Node) *Node {
+func (d divider) bindRemainder(b *Builder, arguments []*Node) *Node {
 	left, right := arguments[0], arguments[1]
 	if left.Type.Kind == column.KindDate || left.Type.Kind == column.KindDateTime {
 		left = b.toPlainNumber(left)
@@ -62,7 +75,7 @@ func bindModulo(b *Builder, arguments []*Node) *Node {
 	}
 	l, r := left.Type, right.Type
 	if l.Kind.IsFloat() || r.Kind.IsFloat() {
-		return b.apply(column.Float64, mapPairs(computeFloatRemainder), b.convert(left, column.Float64), b.convert(right, column.Float64))
+		return b.apply(column.Float64, mapPairs(d.computeFloatRemainder), b.convert(left, column.Float64), b.convert(right, column.Float64))
 	}
 	// The operands meet in the type that C++ promotes them to.
 	bitCount := max(32, cast.GetBitCount(l), cast.GetBitCount(r))
@@ -72,15 +85,18 @@ func bindModulo(b *Builder, arguments []*Node) *Node {
 		common = cast.GetIntegerType(false, bitCount)
 	}
 	t := cast.GetIntegerType(l.Kind.IsSigned(), cast.GetBitCount(r)<<column.ToByte(l.Kind.IsSigned()))
-	return b.convert(b.divideIntegers(left, right, common, true), t)
+	return b.convert(d.divideIntegers(b, left, right, common), t)
 }
 
-func computeFloatRemainder(dividend, divisor float64) float64 {
+func (d divider) computeFloatRemainder(dividend, divisor float64) float64 {
+	if d.givesZero && divisor == 0 {
+		return 0
+	}
 	return dividend - float64(math.Trunc(dividend/divisor)*divisor)
 }
 
 // divideIntegers returns the quotient or the remainder in t, which is UInt32, UInt64 or Int64.
-func (b *Builder) divideIntegers(left, right *Node, t *column.Type, isRemainder bool) *Node {
+func (d divider) divideIntegers(b *Builder, left, right *Node, t *column.Type) *Node {
 	if b.err != nil {
 		return b.Fail(b.err)
 	}
@@ -90,17 +106,17 @@ func (b *Builder) divideIntegers(left, right *Node, t *column.Type, isRemainder 
 	var operation graph.Operation
 	switch t.Kind {
 	case column.KindUInt32:
-		operation = newDivision[uint32](0, isRemainder)
+		operation = newDivision[uint32](d, 0)
 	case column.KindUInt64:
-		operation = newDivision[uint64](0, isRemainder)
+		operation = newDivision[uint64](d, 0)
 	default:
-		operation = newDivision(minimum, isRemainder)
+		operation = newDivision(d, minimum)
 	}
 	if divisor, _ := peekInteger(right); divisor > 0 {
 		if t.Kind == column.KindUInt32 && divisor > 1 {
-			operation = newConstantDivision(uint32(divisor), isRemainder)
+			operation = newConstantDivision(uint32(divisor), d.isRemainder)
 		}
-		if operation.CanFail = false; !isRemainder {
+		if operation.CanFail = false; !d.isRemainder {
 			operation = markIncreasing(operation, nil)
 		}
 	}
@@ -108,22 +124,22 @@ func (b *Builder) divideIntegers(left, right *Node, t *column.Type, isRemainder 
 }
 
 // newDivision refuses a divisor of 0, and a negative minimum divided by -1.
-func newDivision[T uint32 | uint64 | int64](minimum T, isRemainder bool) graph.Operation {
-	return newFallibleOperation(func(results []T, operands []column.Vector) error {
+func newDivision[T uint32 | uint64 | int64](d divider, minimum T) graph.Operation {
+	return newFallibleOperation(func(results []T, operands []column.Vector) (err error) {
 		dividends, divisors := column.GetValues[T](operands[0]), column.GetValues[T](operands[1])
 		for row, divisor := range divisors {
 			switch dividend := dividends[row]; {
 			case divisor == 0:
-				return errDivisionByZero
+				results[row], err = 0, errDivisionByZero
 			case divisor+1 == 0 && minimum < 0 && dividend == minimum:
-				return errDivisionOverflow
-			case isRemainder:
+				results[row], err = 0, errDivisionOverflow
+			case d.isRemainder:
 				results[row] = dividend % divisor
 			default:
 				results[row] = dividend / divisor
 			}
 		}
-		return nil
+		return d.filter(err)
 	})
 }
 
@@ -139,12 +155,4 @@ func newConstantDivision(divisor uint32, isRemainder bool) graph.Operation {
 			}
 		}
 	})
-}
-
-// bindOrZero returns a binder whose result is 0 where the divisor is.
-func bindOrZero(bind binder) binder {
-	return func(b *Builder, arguments []*Node) *Node {
-		result := bind(b, arguments)
-		return b.choose(b.toMask(arguments[1]), result, newDefault(result.Type))
-	}
 }

@@ -197,8 +197,11 @@ func bindDateDifference(b *Builder, arguments []*Node) *Node {
 		case unit.days != 0:
 			return b.mapDays(node, column.Int64, increasing, func(days int64) int64 { return cast.FloorDivide(days+3, unit.days) })
 		case unit.seconds != 0:
-			shift := b.NewLiteral(cast.GetZone(&column.Type{TimeZone: zoneName}).GetOffset(0) % unit.seconds)
-			return b.floorDivide(subtraction.apply(b, column.Int64, b.getSeconds(node, zoneName), shift), unit.seconds)
+			seconds := b.getSeconds(node, zoneName)
+			if unit.seconds == secondsPerHour { // ClickHouse counts hours from the offset that the zone had in 1970.
+				seconds = subtraction.apply(b, column.Int64, seconds, b.NewLiteral(cast.GetZone(&column.Type{TimeZone: zoneName}).GetOffset(0)))
+			}
+			return b.floorDivide(seconds, unit.seconds)
 		}
 		b.requireKinds(column.Kind.IsTemporal, node)
 		return b.toInt64(b.convert(node, &column.Type{Kind: column.KindDateTime64, Scale: unit.scale, TimeZone: zoneName}))

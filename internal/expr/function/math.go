@@ -27,7 +27,7 @@ func listMathFunctions() []definition {
 		defineTest("isNaN", math.IsNaN),
 		defineTest("isFinite", func(value float64) bool { return value-value == 0 }),
 		defineTest("isInfinite", func(value float64) bool { return math.IsInf(value, 0) }),
-		{"ifNotFinite", 2, 2, 0, func(b *Builder, arguments []*Node) *Node {
+		{"ifNotFinite", 2, 2, handlesNulls, func(b *Builder, arguments []*Node) *Node {
 			return b.call("if", b.call("isFinite", arguments[0]), arguments[0], arguments[1])
 		}},
 		{"pi", 0, 0, caseInsensitive, func(b *Builder, _ []*Node) *Node { return b.NewLiteral(math.Pi) }},

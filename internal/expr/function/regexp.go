@@ -128,6 +128,10 @@ func bindRegexpReplace(limit int) binder {
 		if pattern, _ := peekString(arguments[1]); pattern == "" {
 			return b.convert(arguments[0], column.String)
 		}
+		// ClickHouse also replaces the empty matches after a match and inside a character, which Go does not find.
+		if limit < 0 && parts[0] != (replacementPart{group: -1}) && len(expression.FindAllString("\x00\x00", -1)) > 2 {
+			return b.fail(errcode.NotImplemented, "a pattern that matches the empty string everywhere is not supported")
+		}
 		return b.apply(column.String, transformStrings(func(buffer, value []byte) []byte {
 			copied := 0
 			for _, match := range expression.FindAllSubmatchIndex(value, limit) {

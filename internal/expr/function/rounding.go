@@ -58,7 +58,7 @@ func newFloatRounder[T float32 | float64](r rounding, digits int) func(T) T {
 	return func(value T) T { return T(r.roundFloat(float64(value*multiplier))) / multiplier }
 }
 
-// roundInteger rounds the stored integers to a multiple of step, with wraparound.
+// roundInteger rounds the stored integers to a multiple of step. A result outside the type is an error.
 func (r rounding) roundInteger(b *Builder, node *Node, step column.Int128) *Node {
 	round := func(value column.Int128) column.Int128 {
 		quotient, remainder := value.QuoRem(step)
@@ -73,9 +73,6 @@ func (r rounding) roundInteger(b *Builder, node *Node, step column.Int128) *Node
 		}
 	}
 	storage := cast.GetStorageType(node.Type)
-	if storage == cast.Wide {
-		return b.apply(node.Type, mapValues(round), node)
-	}
-	operation := mapValues(func(value column.Int128) int64 { return int64(round(value).Low) })
-	return b.fromInt64(b.apply(column.Int64, operation, b.convert(b.retype(node, storage), cast.Wide)), node.Type)
+	rounded := b.apply(cast.Wide, mapValues(round), b.convert(b.retype(node, storage), cast.Wide))
+	return b.retype(b.convert(rounded, storage), node.Type)
 }

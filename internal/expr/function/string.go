@@ -200,8 +200,7 @@ func bindSubstring(countsRunes bool) binder {
 				start, end := getSliceBounds(len(value), positions[row], counts[row])
 				return append(buffer, value[start:end]...)
 			}
-			length := utf8.RuneCount(value)
-			start, end := getSliceBounds(length, max(positions[row], -int64(length)), counts[row])
+			start, end := getSliceBounds(utf8.RuneCount(value), positions[row], counts[row])
 			return append(buffer, value[skipRunes(value, start):skipRunes(value, end)]...)
 		}
 	})

@@ -55,7 +55,7 @@ func listTimeFunctions() []definition {
 
 // layoutsBySpecifier holds the specifiers of formatDateTime that a Go layout expresses.
 var layoutsBySpecifier = map[byte]string{
-	'a': "Mon", 'b': "Jan", 'c': "01", 'd': "02", 'D': "01/02/06", 'e': "_2", 'F': "2006-01-02", 'h': "03", 'H': "15",
+	'a': "Mon", 'b': "Jan", 'c': "01", 'd': "02", 'D': "01/02/06", 'e': "2", 'F': "2006-01-02", 'h': "03", 'H': "15",
 	'i': "04", 'I': "03", 'j': "002", 'k': "15", 'l': "03", 'm': "01", 'M': "January", 'p': "PM", 'r': "03:04 PM",
 	'R': "15:04", 's': "05", 'S': "05", 'T': "15:04:05", 'W': "Monday", 'y': "06", 'Y': "2006", 'z': "-0700",
 }

@@ -1,0 +1,126 @@
+// Package differential compares Lodestone with ClickHouse 26.7 on generated tables and queries. The tests that need
+// ClickHouse skip without it; package reference says how to install it.
+package differential
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone/internal/clustertest"
+	"lodestone.example/lodestone/internal/reference"
+)
+
+var (
+	seed       = flag.Uint64("seed", 1, "seed of the generated tables and queries")
+	caseFactor = flag.Int("factor", 1, "multiplier of the number of generated queries")
+)
+
+const resultFormat = "TabSeparatedWithNamesAndTypes"
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(*seed, 0)) }
+
+func startReference(t *testing.T, statements ...string) *reference.Engine {
+	t.Helper()
+	engine, err := reference.Start(t.Context(), t.TempDir())
+	if errors.Is(err, reference.ErrNotConfigured) {
+		t.Skip(err)
+	}
+	clustertest.Check(t, err)
+	t.Cleanup(func() { _ = engine.Close() }) // The context of the test has already killed the process.
+	for _, statement := range append([]string{"SET max_threads = 1"}, statements...) {
+		_, err := engine.Query(statement)
+		clustertest.Check(t, err)
+	}
+	return engine
+}
+
+// documentedRefusals matches the errors for input that ClickHouse accepts. docs/functions.md lists them.
+var documentedRefusals = regexp.MustCompile(strings.Join([]string{
+	`have no common type`, // ClickHouse returns a Variant.
+	`function (greatest|least): unsupported argument types \[.*Int64`, // ClickHouse returns an Int128.
+	`function (cityHash64|sipHash64): unsupported argument types \[Nullable`,
+	`a Nullable argument is not supported`,
+	`from Decimal\(38, 0\) to U?Int`, // ClickHouse wraps an integer that overflows in rounding.
+}, "|"))
+
+// tally counts the outcomes of comparisons.
+type tally struct {
+	equalCount, refusedCount, referenceErrorCount int
+}
+
+// compare checks the outcome of query in Lodestone against that in ClickHouse.
+func (c *tally) compare(t *testing.T, engine *reference.Engine, query, actual string, actualErr error) {
+	t.Helper()
+	expected, expectedErr := engine.Execute(query, resultFormat)
+	switch {
+	case expectedErr != nil:
+		c.referenceErrorCount++
+	case actualErr != nil && documentedRefusals.MatchString(actualErr.Error()), bytes.Contains(expected.Output, []byte("Variant(")):
+		c.refusedCount++
+	case actualErr != nil:
+		t.Errorf("%s\n\tfailed: %v", query, actualErr)
+	default:
+		if difference := describeDifference(actual, string(expected.Output), floatTolerance); difference != "" {
+			t.Errorf("%s\n\t%s", query, difference)
+		} else {
+			c.equalCount++
+		}
+	}
+}
+
+// check fails if errors hide most of the comparisons.
+func (c *tally) check(t *testing.T) {
+	t.Helper()
+	t.Logf("seed %d: %+v", *seed, *c)
+	if c.equalCount < 3*(c.refusedCount+c.referenceErrorCount) {
+		t.Errorf("fewer than 75%% of the queries had a result to compare: %+v", *c)
+	}
+}
+
+// floatTolerance allows for the order of a sum, and for math libraries. It is relative.
+const floatTolerance = 1e-9
+
+// describeDifference returns the first difference between two results in resultFormat, or an empty string.
+// Only Float64 columns have a tolerance.
+func describeDifference(actual, expected string, tolerance float64) string {
+	actualLines, expectedLines := strings.Split(actual, "\n"), strings.Split(expected, "\n")
+	for line := range min(len(actualLines), len(expectedLines)) {
+		actualCells, expectedCells := strings.Split(actualLines[line], "\t"), strings.Split(expectedLines[line], "\t")
+		isEqual := len(actualCells) == len(expectedCells)
+		for index := 0; isEqual && index < len(actualCells); index++ {
+			isEqual = actualCells[index] == expectedCells[index] || line > 1 &&
+				strings.Contains(strings.Split(expectedLines[1], "\t")[index], "Float64") &&
+				areClose(actualCells[index], expectedCells[index], tolerance)
+		}
+		if !isEqual {
+			return fmt.Sprintf("line %d: %q, expected %q", line+1, actualLines[line], expectedLines[line])
+		}
+	}
+	if len(actualLines) != len(expectedLines) {
+		return fmt.Sprintf("%d lines, expected %d", len(actualLines), len(expectedLines))
+	}
+	return ""
+}
+
+// areClose compares two numbers, or two arrays of numbers.
+func areClose(actual, expected string, tolerance float64) bool {
+	actualValues, expectedValues := strings.Split(strings.Trim(actual, "[]"), ","), strings.Split(strings.Trim(expected, "[]"), ",")
+	isClose := len(actualValues) == len(expectedValues)
+	for index := 0; isClose && index < len(actualValues); index++ {
+		a, actualErr := strconv.ParseFloat(actualValues[index], 64)
+		e, expectedErr := strconv.ParseFloat(expectedValues[index], 64)
+		isClose = actualValues[index] == expectedValues[index] ||
+			actualErr == nil && expectedErr == nil && !math.IsInf(e, 0) && math.Abs(a-e) <= tolerance*math.Abs(e)
+	}
+	return isClose
+}

@@ -1,0 +1,111 @@
+package differential
+
+import (
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone/internal/clustertest"
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/expr"
+	"lodestone.example/lodestone/internal/format"
+	"lodestone.example/lodestone/internal/sql"
+	"lodestone.example/lodestone/internal/textvalue"
+)
+
+// memoryTable holds generated rows for tests that call package expr directly.
+type memoryTable struct {
+	fields []column.Field
+	block  *column.Block
+}
+
+func newMemoryTable(t *testing.T, rows [][]string) memoryTable {
+	t.Helper()
+	fields := []column.Field{{Name: "id", Type: column.UInt32}}
+	for _, spec := range columnSpecs {
+		fieldType, err := column.ParseType(spec.typeName)
+		clustertest.Check(t, err)
+		fields = append(fields, column.Field{Name: spec.name, Type: fieldType})
+	}
+	block := column.NewBlock(fields)
+	block.RowCount = len(rows)
+	for index, field := range fields {
+		parse := textvalue.NewLiteralParser(field.Type, textvalue.Options{})
+		for _, row := range rows {
+			_, err := parse(block.Vectors[index], []byte(row[index]))
+			clustertest.Check(t, err)
+		}
+		if field.Type.LowCardinality {
+			block.Vectors[index] = encodeDictionary(block.Vectors[index])
+		}
+	}
+	return memoryTable{fields, block}
+}
+
+func encodeDictionary(vector column.Vector) column.Vector {
+	if nullable, ok := vector.(*column.Nullable); ok {
+		return &column.Nullable{Nulls: nullable.Nulls, Values: encodeDictionary(nullable.Values)}
+	}
+	var values []string
+	codes := make([]uint32, vector.Len())
+	for row := range codes {
+		value := string(vector.(*column.Strings).Get(row))
+		if !slices.Contains(values, value) {
+			values = append(values, value)
+		}
+		codes[row] = uint32(slices.Index(values, value))
+	}
+	return &column.Dictionary{Codes: codes, Values: column.NewStrings(values...)}
+}
+
+// evaluate returns the values of an expression for rows [start, end) in resultFormat. It uses two blocks, so that
+// kernels reuse their buffers.
+func (m memoryTable) evaluate(t *testing.T, text string, start, end int) (string, error) {
+	defer func() {
+		if failure := recover(); failure != nil {
+			t.Errorf("%s\n\tpanic: %v\n%s", text, failure, debug.Stack())
+		}
+	}()
+	expression, err := sql.ParseExpression(text)
+	if err != nil {
+		return "", err
+	}
+	program, err := expr.Compile(expression, m.fields, expr.Options{})
+	if err != nil {
+		return "", err
+	}
+	var output strings.Builder
+	writer, err := format.NewWriter(resultFormat, &output, format.WriterOptions{})
+	clustertest.Check(t, err)
+	clustertest.Check(t, writer.WriteHeader([]column.Field{{Name: "result", Type: program.Type()}}))
+	evaluator, middle := program.NewEvaluator(), start+(end-start)*2/3
+	for _, block := range []*column.Block{m.block.Slice(start, middle), m.block.Slice(middle, end)} {
+		results, err := evaluator.Evaluate(block)
+		if err != nil {
+			return "", err
+		}
+		clustertest.Check(t, writer.WriteBlock(&column.Block{RowCount: block.RowCount, Vectors: results}))
+	}
+	clustertest.Check(t, writer.Close(format.Statistics{}))
+	return output.String(), nil
+}
+
+// TestExpressions compares values and types without a cluster, which makes many more cases affordable.
+func TestExpressions(t *testing.T) {
+	const rowCount = 120
+	random := newRandom()
+	rows := generateRows(random, rowCount)
+	engine := startReference(t, "CREATE TABLE t "+formatColumnList()+" ENGINE = Memory", formatInsert("t", rows))
+	table, g := newMemoryTable(t, rows), newGrammar(random)
+	var outcomes tally
+	for range 3000 * *caseFactor {
+		text := g.generate("any", 1+random.IntN(3))
+		start, end := g.chooseRows(rowCount)
+		actual, err := table.evaluate(t, text, start, end)
+		query := fmt.Sprintf("SELECT %s AS result FROM (SELECT * FROM t LIMIT %d, %d)", text, start, end-start)
+		outcomes.compare(t, engine, query, actual, err)
+	}
+	outcomes.check(t)
+}

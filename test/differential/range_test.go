@@ -1,0 +1,114 @@
+package differential
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/expr"
+	"lodestone.example/lodestone/internal/sortkey"
+	"lodestone.example/lodestone/internal/sql"
+	"lodestone.example/lodestone/internal/textvalue"
+)
+
+// TestRangeAnalysisAgreesWithEvaluation checks that no verdict contradicts a row. It needs no ClickHouse.
+func TestRangeAnalysisAgreesWithEvaluation(t *testing.T) {
+	const rowCount, caseCount = 400, 100
+	random := newRandom()
+	table, g := newMemoryTable(t, generateRows(random, rowCount)), newGrammar(random)
+	verdictCounts := map[expr.Verdict]int{}
+	for range 3000 * *caseFactor {
+		condition := table.generateCondition(g)
+		program, err := expr.CompileFilter(condition, table.fields, expr.Options{})
+		if err != nil || len(program.UsedInputs()) == 0 {
+			continue
+		}
+		mask, err := program.Evaluate(table.block)
+		if err != nil {
+			continue
+		}
+		cases := table.chooseNeighbors(random, pick(random, program.UsedInputs()), caseCount)
+		ranges := make([]expr.Range, len(table.fields))
+		for _, input := range program.UsedInputs() {
+			ranges[input] = computeRange(random, table.fields[input].Type, table.block.Vectors[input], cases)
+		}
+		for index, verdict := range program.NewRangeAnalyzer().Analyze(ranges, caseCount) {
+			verdictCounts[verdict]++
+			values := column.GetValues[uint8](mask.Gather(cases[index]))
+			if verdict == expr.Never && slices.Contains(values, 1) || verdict == expr.Always && slices.Contains(values, 0) {
+				t.Errorf("%s\n\tverdict %d for the rows %v with the values %v", sql.FormatExpression(condition), verdict, cases[index], values)
+				break
+			}
+		}
+	}
+	if decidedCount := verdictCounts[expr.Never] + verdictCounts[expr.Always]; 5*decidedCount < verdictCounts[expr.Sometimes] {
+		t.Errorf("too few cases were decided to test the analysis: %v", verdictCounts)
+	}
+	t.Log(verdictCounts)
+}
+
+// generateCondition often compares an expression with one of its own values, where an error of one shows.
+func (m memoryTable) generateCondition(g *grammar) sql.Expression {
+	class := pick(g.random, []string{"condition", "number", "temporal", "temporal", "calendar"})
+	expression, err := sql.ParseExpression(g.generate(class, 1+g.random.IntN(3)))
+	if err != nil {
+		panic(err)
+	}
+	program, err := expr.Compile(expression, m.fields, expr.Options{})
+	if err != nil || class == "condition" {
+		return expression
+	}
+	row := g.random.IntN(m.block.RowCount)
+	value, err := program.Evaluate(m.block.Slice(row, row+1))
+	if err != nil {
+		return expression
+	}
+	text := &sql.Literal{Value: string(textvalue.NewFormatter(program.Type())(nil, value, 0))}
+	operator := pick(g.random, []string{"equals", "notEquals", "less", "lessOrEquals", "greater", "greaterOrEquals"})
+	return sql.NewCall(operator, expression, text)
+}
+
+// chooseNeighbors returns groups of rows that are adjacent in the order of one column, as in a sorted part.
+func (m memoryTable) chooseNeighbors(random *rand.Rand, input, caseCount int) [][]uint32 {
+	order := sortkey.Sort([]sortkey.Column{{Vector: m.block.Vectors[input], Type: m.fields[input].Type}}, m.block.RowCount)
+	cases := make([][]uint32, caseCount)
+	for index := range cases {
+		start := random.IntN(len(order))
+		cases[index] = order[start:min(start+pick(random, []int{1, 2, 4, 12, 60}), len(order))]
+	}
+	return cases
+}
+
+// computeRange returns the bounds of each case, some of which it omits.
+func computeRange(random *rand.Rand, t *column.Type, values column.Vector, cases [][]uint32) expr.Range {
+	if t.Kind >= column.KindArray {
+		return expr.Range{}
+	}
+	bounds := [2]*column.Nullable{}
+	for side := range bounds {
+		bounds[side] = column.NewVector(t.WithNullable(true)).(*column.Nullable)
+	}
+	result, format := expr.Range{Minimums: bounds[0], Maximums: bounds[1]}, textvalue.NewLiteralFormatter(t)
+	for _, rows := range cases {
+		hasText := func(text string) func(uint32) bool {
+			return func(row uint32) bool { return string(format(nil, values, int(row))) == text }
+		}
+		result.HasNulls = append(result.HasNulls, column.ToByte(slices.ContainsFunc(rows, hasText("NULL"))))
+		rows = slices.DeleteFunc(slices.DeleteFunc(slices.Clone(rows), hasText("NULL")), hasText("nan"))
+		slices.SortFunc(rows, func(a, b uint32) int { return sortkey.Compare(t, values, int(a), values, int(b)) })
+		for side, bound := range bounds {
+			if len(rows) == 0 || random.IntN(10) == 0 {
+				bound.AppendZeros(1)
+				continue
+			}
+			source, row := values, int(rows[side*(len(rows)-1)])
+			if nullable, ok := values.(*column.Nullable); ok {
+				source = nullable.Values
+			}
+			bound.Nulls = append(bound.Nulls, 0)
+			bound.Values.AppendRange(source, row, row+1)
+		}
+	}
+	return result
+}
