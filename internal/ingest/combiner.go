@@ -165,17 +165,16 @@ func (c *combiner) runBatch(key queueKey, q *queue, batch []*commitRequest) {
 	}
 }
 
-// takeBatch removes the oldest requests that fit in one batch. Two attempts of one insert never share a batch.
+// takeBatch removes the oldest requests that fit in one batch.
 func (q *queue) takeBatch() (batch []*commitRequest) {
 	var sizeBytes int64
-	blockIDs, partitionIDs := map[schema.BlockID]bool{}, map[string]bool{}
+	partitionIDs := map[string]bool{}
 	q.requests = slices.DeleteFunc(q.requests, func(request *commitRequest) bool {
 		isFull := len(batch) == shard.MaxBlockCount || len(batch) > 0 &&
 			(sizeBytes+request.sizeBytes > maxBatchBytes || len(partitionIDs)+len(request.partitions) > shard.MaxPartCount)
-		if isFull || blockIDs[request.blockID] {
+		if isFull {
 			return false
 		}
-		blockIDs[request.blockID] = true
 		for _, partition := range request.partitions {
 			partitionIDs[partition.id] = true
 		}

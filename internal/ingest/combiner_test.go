@@ -60,18 +60,16 @@ func TestCombinerGroupsConcurrentInserts(t *testing.T) {
 		f := newCombinerFixture(4)
 		f.submitInsert(t.Context(), 1, 100)
 		f.expectBatch(t, 1)
-		for _, id := range []byte{2, 3, 2, 4} {
+		for _, id := range []byte{2, 3, 4} {
 			f.submitInsert(t.Context(), id, 100)
 		}
 		f.expectBatch(t)
 		f.finish <- struct{}{}
 		f.expectBatch(t, 2, 3, 4)
-		f.finish <- struct{}{}
-		f.expectBatch(t, 2)
 		close(f.finish)
 		synctest.Wait()
-		if len(f.outcomes) != 5 || len(f.queues) != 0 {
-			t.Errorf("%d outcomes and %d queues, expected 5 and 0", len(f.outcomes), len(f.queues))
+		if len(f.outcomes) != 4 || len(f.queues) != 0 {
+			t.Errorf("%d outcomes and %d queues, expected 4 and 0", len(f.outcomes), len(f.queues))
 		}
 	})
 }

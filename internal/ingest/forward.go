@@ -68,7 +68,10 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 	}
 	group := manifest.GroupID{Table: request.table.UUID, Shard: request.shard}
 	leader, err := s.config.Shards.GetLeader(request.ctx, group)
-	if err != nil || leader == s.config.NodeName || s.config.PeerClient.IsSuspected(leader) {
+	if err != nil {
+		return outcome{err: err}
+	}
+	if leader == s.config.NodeName || s.config.PeerClient.IsSuspected(leader) {
 		return s.combiner.submit(request)
 	}
 	ctx, cancel := context.WithCancel(request.ctx)

@@ -115,7 +115,7 @@ func checkParameters(t *testing.T, connection clickhouse.Conn) {
 	var null *string
 	ctx := clickhouse.Context(t.Context(), clickhouse.WithParameters(clickhouse.Parameters{"text": `it's a\\b\tc`, "numbers": "[1,2]", "null": `\N`}))
 	clustertest.Check(t, connection.QueryRow(ctx, "SELECT {text:String}, {numbers:Array(UInt8)}, {null:Nullable(String)}").Scan(&text, &numbers, &null))
-	if text != "it's a\\b\tc" || fmt.Sprint(numbers) != "[1 2]" || null != nil {
+	if text != "it's a\\b\tc" || string(numbers) != "\x01\x02" || null != nil {
 		t.Errorf("parameters came back as %q, %v and %v", text, numbers, null)
 	}
 }

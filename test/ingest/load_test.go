@@ -1,0 +1,229 @@
+package ingest_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"lodestone.example/lodestone/internal/client"
+	"lodestone.example/lodestone/internal/clustertest"
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/config"
+	"lodestone.example/lodestone/internal/format"
+	"lodestone.example/lodestone/internal/localcluster"
+	"lodestone.example/lodestone/internal/workload"
+)
+
+const eventsTable = "ads.events"
+
+// startEventsCluster starts nodes with 2 cores each, and creates eventsTable.
+func startEventsCluster(t testing.TB, options localcluster.Options) *clustertest.Cluster {
+	if _, err := procfs.Self(); err != nil {
+		t.Skip("the measurement needs /proc")
+	}
+	options.NodeCores = 2
+	cluster := clustertest.Start(t, options)
+	for _, statement := range workload.ListSchemaStatements("events") {
+		cluster.Nodes[0].Query(t, statement)
+	}
+	return cluster
+}
+
+// makeEventsRequest returns an insert of generated rows of today, without a token. Native is compressed with LZ4.
+func makeEventsRequest(t testing.TB, formatName string, number, rowCount int) client.Request {
+	block := workload.NewGenerator(1).Generate(workload.Batch{
+		Number: uint64(number), RowCount: rowCount, StartTime: time.Now().Truncate(24 * time.Hour), Duration: time.Minute,
+	})
+	request := client.Request{Query: workload.BuildInsert(eventsTable, formatName), Data: encodeBlock(t, formatName, block)}
+	if formatName == "Native" {
+		request.Data, request.Settings = []byte(compressFrames(string(request.Data))), map[string]string{"decompress": "1"}
+	}
+	return request
+}
+
+func encodeBlock(t testing.TB, formatName string, block *column.Block) []byte {
+	var data bytes.Buffer
+	writer, err := format.NewWriter(formatName, &data, format.WriterOptions{})
+	clustertest.Check(t, err)
+	clustertest.Check(t, writer.WriteHeader(workload.EventFields))
+	clustertest.Check(t, writer.WriteBlock(block))
+	clustertest.Check(t, writer.Close(format.Statistics{}))
+	return data.Bytes()
+}
+
+// sendInsert retries request until it is saved, and returns its latency.
+func sendInsert(t testing.TB, sender *client.Client, request client.Request) time.Duration {
+	start := time.Now()
+	if err := client.Retry(t.Context(), client.RetryPolicy{Timeout: clustertest.Timeout}, func(ctx context.Context, _ int) error {
+		_, err := sender.Execute(ctx, request)
+		return err
+	}); err != nil {
+		t.Error(err)
+	}
+	return time.Since(start)
+}
+
+// sendFlood sends insertCount inserts with distinct tokens, back to back on each connection, and returns their latencies.
+func sendFlood(t testing.TB, nodes []*clustertest.Node, requests []client.Request, connectionCount, insertCount int) []time.Duration {
+	latencies := make([]time.Duration, insertCount)
+	var sentCount atomic.Int64
+	var connections sync.WaitGroup
+	for connection := range connectionCount {
+		connections.Go(func() {
+			sender := client.New(nodes[connection%len(nodes)].ClientOptions)
+			defer sender.Close()
+			for index := int(sentCount.Add(1)) - 1; index < insertCount && !t.Failed(); index = int(sentCount.Add(1)) - 1 {
+				request := requests[index%len(requests)]
+				request.Token = fmt.Sprint("flood-", index)
+				latencies[index] = sendInsert(t, sender, request)
+			}
+		})
+	}
+	connections.Wait()
+	return latencies
+}
+
+func getPeakMemoryMiB(t testing.TB, node *clustertest.Node) int {
+	process, err := procfs.NewProc(node.GetPID())
+	clustertest.Check(t, err)
+	status, err := process.NewStatus()
+	clustertest.Check(t, err)
+	return int(status.VmHWM >> 20)
+}
+
+// sendLargeInsert streams at least sizeBytes of RowBinary as one insert, and checks that every row is stored.
+func sendLargeInsert(t testing.TB, node *clustertest.Node, sizeBytes int) {
+	const batchRows = 100_000
+	request := makeEventsRequest(t, "RowBinary", 0, batchRows)
+	readers := make([]io.Reader, sizeBytes/len(request.Data)+1)
+	for index := range readers {
+		readers[index] = bytes.NewReader(request.Data)
+	}
+	request.Data, request.Stream = nil, io.MultiReader(readers...)
+	_, err := node.Client.Execute(t.Context(), request)
+	clustertest.Check(t, err)
+	node.WaitForResult(t, "SELECT count() FROM "+eventsTable, strconv.Itoa(len(readers)*batchRows))
+}
+
+// Each load is larger than the memory of the node. The benchmarks repeat them at the default of 2 GiB.
+func TestMemoryIsBounded(t *testing.T) {
+	const memoryMiB = 512
+	cluster := startEventsCluster(t, localcluster.Options{Configure: func(c *config.Config) { c.Limits.MemoryMiB = memoryMiB }})
+	sendLargeInsert(t, cluster.Nodes[0], 600<<20)
+	cluster.Nodes[0].Query(t, "TRUNCATE TABLE "+eventsTable)
+	sendFlood(t, cluster.Nodes[1:2], []client.Request{makeEventsRequest(t, "Native", 0, 5000)}, 1000, 1000)
+	cluster.Nodes[1].WaitForResult(t, "SELECT count() FROM "+eventsTable, "5000000")
+	for _, node := range cluster.Nodes {
+		if peakMiB := getPeakMemoryMiB(t, node); peakMiB > memoryMiB {
+			t.Errorf("%s used %d MiB, and its limit is %d", node.Name, peakMiB, memoryMiB)
+		}
+	}
+}
+
+// reportCosts reports the CPU time of all processes, the largest node's peak memory and the number of inserted parts.
+func reportCosts(b *testing.B, cluster *clustertest.Cluster, rowCount int) {
+	var cpuSeconds float64
+	var peakMiB int
+	processIDs := []int{cluster.Coordinators[0].GetPID()}
+	for _, node := range cluster.Nodes {
+		processIDs, peakMiB = append(processIDs, node.GetPID()), max(peakMiB, getPeakMemoryMiB(b, node))
+	}
+	for _, processID := range processIDs {
+		process, err := procfs.NewProc(processID)
+		clustertest.Check(b, err)
+		stat, err := process.Stat()
+		clustertest.Check(b, err)
+		cpuSeconds += stat.CPUTime()
+	}
+	partCount, err := strconv.Atoi(cluster.Nodes[0].Query(b,
+		"SELECT sum(max_block_number - min_block_number + 1) FROM system.parts WHERE active AND table = 'events'"))
+	clustertest.Check(b, err)
+	b.ReportMetric(cpuSeconds/float64(rowCount)*1e6, "cpu-s/Mrows")
+	b.ReportMetric(float64(rowCount)/b.Elapsed().Seconds(), "rows/s")
+	b.ReportMetric(float64(peakMiB), "peak-MiB")
+	b.ReportMetric(float64(partCount), "parts")
+	b.ReportMetric(0, "ns/op")
+}
+
+func reportLatencies(b *testing.B, name string, latencies []time.Duration) {
+	slices.Sort(latencies)
+	for _, percent := range []int{50, 99} {
+		b.ReportMetric(latencies[len(latencies)*percent/100].Seconds()*1000, fmt.Sprintf("%s-p%d-ms", name, percent))
+	}
+}
+
+// The benchmarks do a fixed amount of work on a new cluster. Run them with -benchtime 1x.
+func BenchmarkFlood(b *testing.B) {
+	for _, formatName := range []string{"Native", "RowBinary", "CSV", "JSONEachRow"} {
+		for _, c := range []struct{ batchRows, connectionCount, insertCount int }{
+			{100, 1, 1000}, {100, 32, 20_000}, {100, 1000, 40_000}, {1000, 32, 8000}, {3000, 32, 4000},
+			{10_000, 32, 1500}, {10_000, 1000, 2000}, {100_000, 32, 150}, {1_000_000, 4, 12},
+		} {
+			b.Run(fmt.Sprintf("%s/rows=%d/connections=%d", formatName, c.batchRows, c.connectionCount), func(b *testing.B) {
+				cluster := startEventsCluster(b, localcluster.Options{})
+				requests := make([]client.Request, min(c.insertCount, max(2, 500_000/c.batchRows)))
+				for index := range requests {
+					requests[index] = makeEventsRequest(b, formatName, index, c.batchRows)
+				}
+				b.ResetTimer()
+				latencies := sendFlood(b, cluster.Nodes, requests, c.connectionCount, c.insertCount)
+				b.StopTimer()
+				reportLatencies(b, "insert", latencies)
+				reportCosts(b, cluster, c.batchRows*c.insertCount)
+			})
+		}
+	}
+}
+
+// BenchmarkLiveInserts sends 5,000 rows every 100 ms in an open loop, while 32 connections send a backlog.
+func BenchmarkLiveInserts(b *testing.B) {
+	for _, c := range []struct {
+		name, formatName       string
+		nodeCount, insertCount int
+	}{{"three_nodes", "Native", 3, 4000}, {"one_node", "Native", 1, 3000}, {"one_node_json", "JSONEachRow", 1, 1500}} {
+		b.Run(c.name, func(b *testing.B) {
+			cluster := startEventsCluster(b, localcluster.Options{PinCores: true})
+			nodes, live := cluster.Nodes[:c.nodeCount], makeEventsRequest(b, "Native", 100, 5000)
+			backlog := make([]client.Request, 50)
+			for index := range backlog {
+				backlog[index] = makeEventsRequest(b, c.formatName, index, 10_000)
+			}
+			b.ResetTimer()
+			drained := make(chan []time.Duration, 1)
+			go func() { drained <- sendFlood(b, nodes, backlog, 32, c.insertCount) }()
+			var pending []chan time.Duration
+			for ticks := time.Tick(100 * time.Millisecond); len(drained) == 0; <-ticks {
+				request, node, latency := live, nodes[len(pending)%len(nodes)], make(chan time.Duration, 1)
+				request.Token, pending = fmt.Sprint("live-", len(pending)), append(pending, latency)
+				go func() { latency <- sendInsert(b, node.Client, request) }()
+			}
+			b.StopTimer()
+			var latencies []time.Duration
+			for _, latency := range pending {
+				latencies = append(latencies, <-latency)
+			}
+			reportLatencies(b, "live", latencies)
+			reportLatencies(b, "backlog", <-drained)
+			reportCosts(b, cluster, c.insertCount*10_000+len(pending)*5000)
+		})
+	}
+}
+
+func BenchmarkOneLargeInsert(b *testing.B) {
+	cluster := startEventsCluster(b, localcluster.Options{})
+	b.ResetTimer()
+	sendLargeInsert(b, cluster.Nodes[0], 5e9)
+	b.StopTimer()
+	rowCount, err := strconv.Atoi(cluster.Nodes[0].Query(b, "SELECT count() FROM "+eventsTable))
+	clustertest.Check(b, err)
+	reportCosts(b, cluster, rowCount)
+}
