@@ -51,7 +51,15 @@ func listDefinitions() []definition {
 		{"JSON", contentTypeJSON, defineJSONReader(jsonObjectRows, noHeader, true), defineJSONDocumentEncoder(false)},
 		{"JSONCompact", contentTypeJSON, defineJSONReader(jsonArrayRows, noHeader, true), defineJSONDocumentEncoder(true)},
 		{"Values", contentTypeText, newValuesReader, newValuesEncoder},
+		{"Parquet", contentTypeBinary, newParquetReader, newParquetEncoder},
+		{"Vertical", contentTypeText, nil, newVerticalEncoder},
 		{"Null", contentTypeText, nil, newNullEncoder},
+	}
+	for _, suffix := range []string{"", "NoEscapes", "MonoBlock", "NoEscapesMonoBlock"} {
+		result = append(result,
+			definition{"Pretty" + suffix, contentTypeText, nil, definePrettyEncoder(false)},
+			definition{"PrettyCompact" + suffix, contentTypeText, nil, definePrettyEncoder(true)},
+		)
 	}
 	for _, name := range []string{"JSONEachRow", "JSONLines", "NDJSON", "JSONL"} {
 		result = append(result, definition{name, contentTypeJSONLines, defineJSONReader(jsonObjectRows, noHeader, false), newJSONEachRowEncoder})

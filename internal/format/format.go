@@ -74,6 +74,7 @@ type WriterOptions struct {
 	Quote64BitIntegers bool // In JSON.
 	QuoteDenormals     bool // Write NaN and infinities as JSON strings instead of null.
 	QuoteDecimals      bool // In JSON.
+	TextStyle          textvalue.Style
 }
 
 // Statistics describes a finished query. The JSON formats report it.

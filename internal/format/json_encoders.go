@@ -64,7 +64,7 @@ func (s jsonStyle) appendString(buffer, value []byte) []byte {
 func (s jsonStyle) quote(text string) string { return string(s.appendString(nil, []byte(text))) }
 
 func (s jsonStyle) newFormatter(t *column.Type) textvalue.Formatter {
-	format := textvalue.NewFormatter(t.Base())
+	format := s.TextStyle.NewFormatter(t.Base())
 	switch kind := t.Kind; {
 	case kind.IsString() || kind.IsEnum():
 		format = newStringFormatter(t, s.appendString)
@@ -109,22 +109,32 @@ func (s jsonStyle) getInnerStyle() (inner jsonStyle, beforeMember, beforeClosing
 }
 
 func (s jsonStyle) newArrayFormatter(t *column.Type) textvalue.Formatter {
-	s.indent = ""
-	return textvalue.NewListFormatter('[', ']', s.newFormatter(t.Elements[0]))
+	if len(t.Elements[0].Elements) == 0 {
+		s.indent = "" // Scalars stay on one line.
+	}
+	inner, beforeMember, beforeClosing, _ := s.getInnerStyle()
+	formatElement := inner.newFormatter(t.Elements[0])
+	return newIndentedListFormatter('[', ']', beforeClosing, func(buffer []byte, vector column.Vector, row int) []byte {
+		return formatElement(append(buffer, beforeMember...), vector, row)
+	})
 }
 
 func (s jsonStyle) newMapFormatter(t *column.Type) textvalue.Formatter {
 	inner, beforeMember, beforeClosing, afterColon := s.getInnerStyle()
 	formatEntry := textvalue.NewFieldsFormatter(beforeMember, ":"+afterColon, "", []textvalue.Formatter{
-		newEscapingFormatter(textvalue.NewFormatter(t.Elements[0]), s.appendString), inner.newFormatter(t.Elements[1]),
+		newEscapingFormatter(s.TextStyle.NewFormatter(t.Elements[0]), s.appendString), inner.newFormatter(t.Elements[1]),
 	})
-	formatEntries := textvalue.NewListFormatter('{', '}', formatEntry)
+	return newIndentedListFormatter('{', '}', beforeClosing, formatEntry)
+}
+
+// newIndentedListFormatter writes beforeClosing after the last element of a list that is not empty.
+func newIndentedListFormatter(opening, closing byte, beforeClosing string, formatElement textvalue.Formatter) textvalue.Formatter {
+	formatList := textvalue.NewListFormatter(opening, closing, formatElement)
 	return func(buffer []byte, vector column.Vector, row int) []byte {
-		buffer = formatEntries(buffer, vector, row)
-		if buffer[len(buffer)-2] == '{' {
+		if buffer = formatList(buffer, vector, row); buffer[len(buffer)-2] == opening {
 			return buffer
 		}
-		return append(append(buffer[:len(buffer)-1], beforeClosing...), '}')
+		return append(append(buffer[:len(buffer)-1], beforeClosing...), closing)
 	}
 }
 

@@ -89,6 +89,7 @@ func NewNativeBatch(fields []column.Field, block *column.Block, precedingRowCoun
 	if err := validateBatch("Native", batch, precedingRowCount); err != nil {
 		return nil, err
 	}
+	replaceNulls(batch, options)
 	return batch, nil
 }
 

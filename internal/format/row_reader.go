@@ -59,11 +59,12 @@ type rowReader struct {
 	decoder    rowDecoder
 	builder    batchBuilder
 
-	pooled    *[windowBytes]byte
-	buffer    []byte
-	position  int  // Of the first unconsumed byte in buffer.
-	isFinal   bool // buffer holds the end of the input.
-	hasHeader bool
+	initialWindowBytes int // Tests lower it to cut rows at every position.
+	pooled             *[windowBytes]byte
+	buffer             []byte
+	position           int  // Of the first unconsumed byte in buffer.
+	isFinal            bool // buffer holds the end of the input.
+	hasHeader          bool
 
 	precedingRowCount  int // In earlier batches.
 	precedingLineCount int // Before buffer.
@@ -71,7 +72,10 @@ type rowReader struct {
 }
 
 func newRowReader(formatName string, isText bool, source io.Reader, options ReaderOptions) *rowReader {
-	return &rowReader{formatName: formatName, isText: isText, source: source, builder: batchBuilder{options: options}}
+	return &rowReader{
+		formatName: formatName, isText: isText, source: source, builder: batchBuilder{options: options},
+		initialWindowBytes: windowBytes,
+	}
 }
 
 func (r *rowReader) Read() (*Batch, error) {
@@ -92,13 +96,14 @@ func (r *rowReader) Read() (*Batch, error) {
 			return nil, err
 		}
 	}
+	replaceNulls(batch, r.builder.options)
 	r.precedingRowCount += batch.Block.RowCount
 	return batch, nil
 }
 
 // decodeBatch returns io.EOF if the input has ended, even if it decoded rows.
 func (r *rowReader) decodeBatch() error {
-	for !r.hasHeader {
+	if !r.hasHeader {
 		if err := r.decodeHeader(); err != nil {
 			return err
 		}
@@ -129,22 +134,22 @@ func (r *rowReader) decodeBatch() error {
 }
 
 func (r *rowReader) decodeHeader() error {
-	if r.pooled == nil {
-		r.pooled = windowPool.Get().(*[windowBytes]byte)
-		r.buffer = r.pooled[:0]
-		if err := r.readFirstWindow(); err != nil {
+	r.pooled = windowPool.Get().(*[windowBytes]byte)
+	r.buffer = r.pooled[:0:r.initialWindowBytes]
+	for err := r.readFirstWindow(); ; {
+		window := r.buffer[r.position:]
+		if err != nil {
 			return err
+		} else if r.isFinal && len(window) == 0 {
+			return io.EOF
 		}
+		var length int
+		if length, err = r.decoder.decodeHeader(window, r.isFinal); err == nil {
+			r.position, r.hasHeader = r.position+length, true
+			return nil
+		}
+		err = r.extendWindow(err)
 	}
-	if r.isFinal && (len(r.buffer) == r.position || r.isText && len(bytes.TrimSpace(r.buffer[r.position:])) == 0 && len(r.builder.options.Fields) > 1) {
-		return io.EOF
-	}
-	length, err := r.decoder.decodeHeader(r.buffer[r.position:], r.isFinal)
-	if err != nil {
-		return r.extendWindow(err)
-	}
-	r.position, r.hasHeader = r.position+length, true
-	return nil
 }
 
 func (r *rowReader) readFirstWindow() error {

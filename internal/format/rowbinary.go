@@ -225,10 +225,6 @@ func newBinaryFormatter(t *column.Type) textvalue.Formatter {
 		return func(buffer []byte, vector column.Vector, row int) []byte {
 			return nativeblock.AppendString(buffer, vector.(column.StringVector).Get(row))
 		}
-	case column.KindFixedString, column.KindIPv6:
-		return func(buffer []byte, vector column.Vector, row int) []byte {
-			return append(buffer, vector.(column.StringVector).Get(row)...)
-		}
 	case column.KindArray, column.KindMap:
 		formatElement := newBinaryFormatter(t.ElementType())
 		return func(buffer []byte, vector column.Vector, row int) []byte {
@@ -243,9 +239,7 @@ func newBinaryFormatter(t *column.Type) textvalue.Formatter {
 		return textvalue.NewFieldsFormatter("", "", "", mapSlice(t.Elements, newBinaryFormatter))
 	default:
 		return func(buffer []byte, vector column.Vector, row int) []byte {
-			fixed := vector.(column.FixedWidth)
-			width := fixed.Width()
-			return append(buffer, fixed.Bytes()[row*width:][:width]...)
+			return append(buffer, nativeblock.GetValueBytes(vector, row)...)
 		}
 	}
 }

@@ -8,20 +8,22 @@ import (
 	"lodestone.example/lodestone/internal/textvalue"
 )
 
-func newValuesEncoder(WriterOptions) encoder {
+func newValuesEncoder(options WriterOptions) encoder {
 	return &rowEncoder{
 		layout:       rowLayout{opening: "(", separator: ",", closing: ")"},
 		rowSeparator: ",",
-		newFormatter: textvalue.NewLiteralFormatter,
+		newFormatter: options.TextStyle.NewLiteralFormatter,
 	}
 }
 
 func defineTSVEncoder(dialect dialect, header headerKind) func(WriterOptions) encoder {
-	newFormatter := newEscapedFormatter
-	if dialect == dialectRaw {
-		newFormatter = textvalue.NewFormatter
-	}
-	return func(WriterOptions) encoder {
+	return func(options WriterOptions) encoder {
+		newFormatter := func(t *column.Type) textvalue.Formatter {
+			if dialect == dialectEscaped && (t.Kind.IsString() || t.Kind.IsEnum()) {
+				return textvalue.WrapNullable(t, `\N`, newStringFormatter(t, textvalue.AppendEscaped))
+			}
+			return options.TextStyle.NewFormatter(t)
+		}
 		layout := rowLayout{separator: "\t", closing: "\n"}
 		return &rowEncoder{layout: layout, newFormatter: newFormatter, header: header, hasTotals: true}
 	}
@@ -45,26 +47,19 @@ func newEscapingFormatter(format textvalue.Formatter, appendValue func(buffer, v
 	}
 }
 
-func newEscapedFormatter(t *column.Type) textvalue.Formatter {
-	if t.Kind.IsString() || t.Kind.IsEnum() {
-		return textvalue.WrapNullable(t, `\N`, newStringFormatter(t, textvalue.AppendEscaped))
-	}
-	return textvalue.NewFormatter(t)
-}
-
 func defineCSVEncoder(header headerKind) func(WriterOptions) encoder {
 	return func(options WriterOptions) encoder {
 		separator := string([]byte{cmp.Or(options.CSVDelimiter, ',')})
 		return &rowEncoder{
 			layout:       rowLayout{separator: separator, closing: "\n"},
-			newFormatter: func(t *column.Type) textvalue.Formatter { return newCSVFormatter(t, separator) },
+			newFormatter: func(t *column.Type) textvalue.Formatter { return newCSVFormatter(t, separator, options.TextStyle) },
 			header:       header, flattensTuples: true, hasTotals: true,
 		}
 	}
 }
 
-func newCSVFormatter(t *column.Type, separator string) textvalue.Formatter {
-	format := textvalue.NewFormatter(t.Base())
+func newCSVFormatter(t *column.Type, separator string, style textvalue.Style) textvalue.Formatter {
+	format := style.NewFormatter(t.Base())
 	switch {
 	case t.Kind.IsString() || t.Kind.IsEnum():
 		format = newStringFormatter(t, appendCSVString)
@@ -72,7 +67,7 @@ func newCSVFormatter(t *column.Type, separator string) textvalue.Formatter {
 		format = textvalue.WrapQuotes('"', format)
 	case isFlattened(t):
 		format = textvalue.NewFieldsFormatter("", separator, "", mapSlice(t.Elements, func(element *column.Type) textvalue.Formatter {
-			return newCSVFormatter(element, separator)
+			return newCSVFormatter(element, separator, style)
 		}))
 	case len(t.Elements) > 0:
 		format = newEscapingFormatter(format, appendCSVString)

@@ -2,7 +2,6 @@ package textvalue
 
 import (
 	"errors"
-	"math"
 	"math/bits"
 	"strconv"
 
@@ -27,11 +26,6 @@ func (n *scaledNumber) appendDigit(digit byte) {
 	low, carry := bits.Add64(low, uint64(digit), 0)
 	n.magnitude = column.Int128{Low: low, High: n.magnitude.High*10 + high + carry}
 	n.digitCount++
-}
-
-func negate(value column.Int128) column.Int128 {
-	low, borrow := bits.Sub64(0, value.Low, 0)
-	return column.Int128{Low: low, High: -value.High - borrow}
 }
 
 // parseScaled returns the integer part of text times 10^scale. text can have an exponent.
@@ -91,7 +85,7 @@ func newDecimalParser(t *column.Type, options Options) Parser {
 		}
 		value := number.magnitude
 		if number.isNegative {
-			value = negate(value)
+			value = value.Negate()
 		}
 		switch fixed := destination.(type) {
 		case *column.Fixed[int32]:
@@ -107,8 +101,8 @@ func newDecimalParser(t *column.Type, options Options) Parser {
 
 // AppendDecimal appends value divided by 10^scale, without trailing zeros.
 func AppendDecimal(buffer []byte, value column.Int128, scale int) []byte {
-	if value.High > math.MaxInt64 {
-		buffer, value = append(buffer, '-'), negate(value)
+	if value.IsNegative() {
+		buffer, value = append(buffer, '-'), value.Negate()
 	}
 	var storage [40]byte
 	digits := storage[:0]

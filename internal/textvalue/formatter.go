@@ -1,6 +1,7 @@
 package textvalue
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"strconv"
@@ -12,12 +13,30 @@ import (
 // Formatter appends the text of one row of vector to buffer.
 type Formatter func(buffer []byte, vector column.Vector, row int) []byte
 
+// Style selects the spelling of DateTime and DateTime64. Its values are those of date_time_output_format.
+type Style string
+
+// The styles. Any other value means StyleSimple.
+const (
+	StyleSimple        Style = "simple"         // 2024-01-31 23:59:59, in the zone of the type.
+	StyleISO           Style = "iso"            // 2024-01-31T23:59:59Z.
+	StyleUnixTimestamp Style = "unix_timestamp" // 1706745599.
+)
+
 // NewFormatter returns a formatter for the plain spelling of t, which is that of toString. NULL is \N.
-func NewFormatter(t *column.Type) Formatter { return WrapNullable(t, `\N`, newBaseFormatter(t)) }
+func NewFormatter(t *column.Type) Formatter { return StyleSimple.NewFormatter(t) }
 
 // NewLiteralFormatter returns a formatter for the SQL literals of t.
-func NewLiteralFormatter(t *column.Type) Formatter {
-	format := newBaseFormatter(t)
+func NewLiteralFormatter(t *column.Type) Formatter { return StyleSimple.NewLiteralFormatter(t) }
+
+// NewFormatter is the function NewFormatter in style s.
+func (s Style) NewFormatter(t *column.Type) Formatter {
+	return WrapNullable(t, `\N`, s.newBaseFormatter(t))
+}
+
+// NewLiteralFormatter is the function NewLiteralFormatter in style s.
+func (s Style) NewLiteralFormatter(t *column.Type) Formatter {
+	format := s.newBaseFormatter(t)
 	switch {
 	case t.Kind.IsString() || t.Kind.IsEnum():
 		getValue := NewStringGetter(t)
@@ -108,7 +127,7 @@ func formatUnsigned[T column.Integer](buffer []byte, vector column.Vector, row i
 	return strconv.AppendUint(buffer, uint64(vector.(*column.Fixed[T]).Values[row]), 10)
 }
 
-func newBaseFormatter(t *column.Type) Formatter {
+func (s Style) newBaseFormatter(t *column.Type) Formatter {
 	switch t.Kind {
 	case column.KindBool:
 		return newFixedFormatter(func(buffer []byte, value uint8) []byte { return strconv.AppendBool(buffer, value != 0) })
@@ -134,10 +153,17 @@ func newBaseFormatter(t *column.Type) Formatter {
 				return AppendDecimal(buffer, wide.Values[row], t.Scale)
 			}
 			value := getSigned(vector, row)
-			return AppendDecimal(buffer, column.Int128{Low: uint64(value), High: uint64(value >> 63)}, t.Scale)
+			return AppendDecimal(buffer, column.NewInt128(value), t.Scale)
 		}
-	case column.KindDate, column.KindDate32, column.KindDateTime, column.KindDateTime64:
-		return newTemporalFormatter(t)
+	case column.KindDate:
+		return newFixedFormatter(func(buffer []byte, days uint16) []byte { return AppendDate(buffer, int64(days)) })
+	case column.KindDate32:
+		return newFixedFormatter(func(buffer []byte, days int32) []byte { return AppendDate(buffer, int64(days)) })
+	case column.KindDateTime:
+		appendTime := s.newTimeAppender(t)
+		return newFixedFormatter(func(buffer []byte, seconds uint32) []byte { return appendTime(buffer, int64(seconds)) })
+	case column.KindDateTime64:
+		return newFixedFormatter(s.newTimeAppender(t))
 	case column.KindUUID:
 		return newFixedFormatter(AppendUUID)
 	case column.KindIPv4:
@@ -147,11 +173,11 @@ func newBaseFormatter(t *column.Type) Formatter {
 			return AppendIPv6(buffer, vector.(column.StringVector).Get(row))
 		}
 	case column.KindArray:
-		return NewListFormatter('[', ']', NewLiteralFormatter(t.Elements[0]))
+		return NewListFormatter('[', ']', s.NewLiteralFormatter(t.Elements[0]))
 	case column.KindMap:
-		return NewListFormatter('{', '}', NewFieldsFormatter("", ":", "", newElementFormatters(t)))
+		return NewListFormatter('{', '}', NewFieldsFormatter("", ":", "", s.newElementFormatters(t)))
 	case column.KindTuple:
-		return NewFieldsFormatter("(", ",", ")", newElementFormatters(t))
+		return NewFieldsFormatter("(", ",", ")", s.newElementFormatters(t))
 	default:
 		getValue := NewStringGetter(t)
 		return func(buffer []byte, vector column.Vector, row int) []byte {
@@ -160,31 +186,38 @@ func newBaseFormatter(t *column.Type) Formatter {
 	}
 }
 
-func newTemporalFormatter(t *column.Type) Formatter {
+func (s Style) newTimeAppender(t *column.Type) func(buffer []byte, ticks int64) []byte {
+	switch s {
+	case StyleISO:
+		return func(buffer []byte, ticks int64) []byte {
+			start := len(buffer)
+			buffer = AppendDateTime(buffer, ticks, t.Scale, UTC)
+			buffer[start+bytes.IndexByte(buffer[start:], ' ')] = 'T'
+			return append(buffer, 'Z')
+		}
+	case StyleUnixTimestamp:
+		return func(buffer []byte, ticks int64) []byte {
+			magnitude := uint64(ticks)
+			if ticks < 0 {
+				buffer, magnitude = append(buffer, '-'), -magnitude
+			}
+			if buffer = strconv.AppendUint(buffer, magnitude/powersOfTen[t.Scale], 10); t.Scale > 0 {
+				buffer = appendPadded(append(buffer, '.'), magnitude, t.Scale)
+			}
+			return buffer
+		}
+	}
 	zone, err := LoadZone(t.TimeZone)
 	if err != nil {
 		panic(err) // Every constructor of a type validates its zone.
 	}
-	switch t.Kind {
-	case column.KindDate:
-		return newFixedFormatter(func(buffer []byte, days uint16) []byte { return AppendDate(buffer, int64(days)) })
-	case column.KindDate32:
-		return newFixedFormatter(func(buffer []byte, days int32) []byte { return AppendDate(buffer, int64(days)) })
-	case column.KindDateTime:
-		return newFixedFormatter(func(buffer []byte, seconds uint32) []byte {
-			return AppendDateTime(buffer, int64(seconds), 0, zone)
-		})
-	default:
-		return newFixedFormatter(func(buffer []byte, ticks int64) []byte {
-			return AppendDateTime(buffer, ticks, t.Scale, zone)
-		})
-	}
+	return func(buffer []byte, ticks int64) []byte { return AppendDateTime(buffer, ticks, t.Scale, zone) }
 }
 
-func newElementFormatters(t *column.Type) []Formatter {
+func (s Style) newElementFormatters(t *column.Type) []Formatter {
 	formatters := make([]Formatter, len(t.Elements))
 	for index, element := range t.Elements {
-		formatters[index] = NewLiteralFormatter(element)
+		formatters[index] = s.NewLiteralFormatter(element)
 	}
 	return formatters
 }

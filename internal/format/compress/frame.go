@@ -46,7 +46,7 @@ var (
 	lz4CompressorPool = sync.Pool{New: func() any { return new(lz4.Compressor) }}
 	zstdEncoderPool   = sync.Pool{New: func() any {
 		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false)) // The options are valid constants.
+			zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true)) // The options are valid constants.
 		return encoder
 	}}
 )
@@ -55,7 +55,7 @@ var (
 func AppendFrames(buffer, data []byte, method Method) []byte {
 	for chunk := range slices.Chunk(data, writtenFrameBytes) {
 		start := len(buffer)
-		buffer = appendPayload(append(buffer, make([]byte, headerBytes)...), chunk, method)
+		buffer = AppendBlock(append(buffer, make([]byte, headerBytes)...), chunk, method)
 		frame := buffer[start:]
 		frame[checksumBytes] = byte(method)
 		binary.LittleEndian.PutUint32(frame[checksumBytes+1:], uint32(len(frame)-checksumBytes))
@@ -67,7 +67,8 @@ func AppendFrames(buffer, data []byte, method Method) []byte {
 	return buffer
 }
 
-func appendPayload(buffer, data []byte, method Method) []byte {
+// AppendBlock appends the compressed form of data, without a frame.
+func AppendBlock(buffer, data []byte, method Method) []byte {
 	switch method {
 	case LZ4:
 		compressor := lz4CompressorPool.Get().(*lz4.Compressor)

@@ -142,14 +142,15 @@ func (r *Reader) readFrame() error {
 	r.buffer = bufferPool.Get().(*[]byte)
 	*r.buffer = slices.Grow((*r.buffer)[:0], sizeBytes)
 	output := (*r.buffer)[:sizeBytes:sizeBytes]
-	if err := decompressPayload(output, (*frame)[headerBytes:], method); err != nil {
+	if err := DecompressBlock(output, (*frame)[headerBytes:], method); err != nil {
 		return err
 	}
 	r.unread = output
 	return nil
 }
 
-func decompressPayload(output, payload []byte, method Method) (err error) {
+// DecompressBlock decodes the result of AppendBlock. It fails unless that fills output exactly.
+func DecompressBlock(output, payload []byte, method Method) (err error) {
 	length := len(payload)
 	switch method {
 	case LZ4:

@@ -117,7 +117,8 @@ func appendVector(buffer []byte, vector column.Vector, t *column.Type) []byte {
 	return buffer
 }
 
-func getValueBytes(vector column.Vector, row int) []byte {
+// GetValueBytes returns the bytes of a fixed-width value or a string, without a copy.
+func GetValueBytes(vector column.Vector, row int) []byte {
 	if fixed, ok := vector.(column.FixedWidth); ok {
 		return fixed.Bytes()[row*fixed.Width():][:fixed.Width()]
 	}
@@ -134,7 +135,7 @@ func buildDictionary(vector column.Vector, t *column.Type) (values column.Vector
 		column.AppendDefaults(values, t.Base(), 1)
 	}
 	column.AppendDefaults(values, t.Base(), 1)
-	codesByValue := map[string]uint32{string(getValueBytes(values, 0)): uint32(values.Len() - 1)}
+	codesByValue := map[string]uint32{string(GetValueBytes(values, 0)): uint32(values.Len() - 1)}
 	// For a dictionary, each of its values is hashed once. A translated code is stored plus one.
 	var sourceCodes, translatedCodes []uint32
 	if dictionary, ok := vector.(*column.Dictionary); ok && dictionary.Values.Len() <= 4*dictionary.Len() {
@@ -149,7 +150,7 @@ func buildDictionary(vector column.Vector, t *column.Type) (values column.Vector
 			codes[row] = translatedCodes[sourceCodes[row]] - 1
 			continue
 		}
-		value := getValueBytes(vector, row)
+		value := GetValueBytes(vector, row)
 		code, ok := codesByValue[string(value)]
 		if !ok {
 			code = uint32(values.Len())

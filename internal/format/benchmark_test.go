@@ -1,0 +1,75 @@
+package format
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"lodestone.example/lodestone/internal/format/compress"
+	"lodestone.example/lodestone/internal/workload"
+)
+
+func makeEventBatch(rowCount int) workload.Batch {
+	return workload.Batch{Number: 1, RowCount: rowCount, StartTime: time.Unix(1_800_000_000, 0), Duration: time.Minute}
+}
+
+func reportRowRate(b *testing.B, rowCount int) {
+	b.ReportMetric(float64(b.N*rowCount)/b.Elapsed().Seconds()/1e6, "Mrows/s")
+}
+
+func benchmarkRead(b *testing.B, name string, rowCount int, isCompressed bool) {
+	input := encodeBlocks(b, name, workload.EventFields, workload.NewGenerator(1).Generate(makeEventBatch(rowCount)))
+	if b.SetBytes(int64(len(input))); isCompressed {
+		input = compress.AppendFrames(nil, input, compress.LZ4)
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		var source io.Reader = bytes.NewReader(input)
+		if isCompressed {
+			source = compress.NewReader(source, 0)
+		}
+		reader, err := NewReader(name, source, ReaderOptions{Fields: workload.EventFields})
+		for err == nil {
+			var batch *Batch
+			if batch, err = reader.Read(); err == nil {
+				batch.Release()
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			b.Fatal(err)
+		}
+	}
+	reportRowRate(b, rowCount)
+}
+
+func BenchmarkRead(b *testing.B) {
+	for _, rowCount := range []int{100, 10_000} {
+		b.Run(fmt.Sprintf("NativeLZ4/%d", rowCount), func(b *testing.B) { benchmarkRead(b, "Native", rowCount, true) })
+		for _, name := range []string{"Native", "RowBinary", "CSV", "CSVWithNames", "TSV", "JSONEachRow", "JSONCompactEachRow", "Values", "Parquet"} {
+			b.Run(fmt.Sprintf("%s/%d", name, rowCount), func(b *testing.B) { benchmarkRead(b, name, rowCount, false) })
+		}
+	}
+}
+
+func BenchmarkWrite(b *testing.B) {
+	const rowCount = 10_000
+	block := workload.NewGenerator(1).Generate(makeEventBatch(rowCount))
+	for _, name := range []string{"Native", "RowBinary", "CSV", "TSV", "JSONEachRow", "Parquet"} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				writer, err := NewWriter(name, io.Discard, WriterOptions{})
+				if err != nil {
+					b.Fatal(err)
+				}
+				if err := errors.Join(writer.WriteHeader(workload.EventFields), writer.WriteBlock(block), writer.Close(Statistics{})); err != nil {
+					b.Fatal(err)
+				}
+			}
+			reportRowRate(b, rowCount)
+		})
+	}
+}

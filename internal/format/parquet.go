@@ -1,0 +1,99 @@
+package format
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/format/parquetfile"
+	"lodestone.example/lodestone/internal/format/readerror"
+)
+
+// parquetReader returns one batch for each row group.
+type parquetReader struct {
+	source  io.Reader
+	options ReaderOptions
+
+	file          *parquetfile.File
+	columnIndexes []int // In the file, of the columns to read.
+	fieldIndexes  []int // In options.Fields, for each of columnIndexes.
+	groupIndex    int
+	rowCount      int
+	err           error
+}
+
+func newParquetReader(source io.Reader, options ReaderOptions) Reader {
+	return &parquetReader{source: source, options: options}
+}
+
+func (r *parquetReader) Read() (*Batch, error) {
+	if r.file == nil && r.err == nil {
+		if r.err = r.openFile(); r.err != nil && r.err != io.EOF { //nolint:errorlint // io.EOF is never wrapped.
+			r.err = readerror.Wrap(r.err, "Parquet")
+		}
+	}
+	for ; r.err == nil; r.groupIndex++ {
+		if r.groupIndex == r.file.RowGroupCount() {
+			return nil, io.EOF
+		}
+		fields, block, err := r.file.ReadRowGroup(r.groupIndex, r.columnIndexes)
+		if err != nil {
+			r.err = readerror.Wrap(err, fmt.Sprintf("Parquet: row group at row %d", r.rowCount+1))
+		} else if block.RowCount > 0 {
+			for position, index := range r.fieldIndexes {
+				fields[position].Name = r.options.Fields[index].Name
+			}
+			batch := &Batch{Fields: fields, Block: block}
+			if r.err = validateBatch("Parquet", batch, r.rowCount); r.err == nil {
+				replaceNulls(batch, r.options)
+				r.groupIndex, r.rowCount = r.groupIndex+1, r.rowCount+block.RowCount
+				return batch, nil
+			}
+		}
+	}
+	return nil, r.err
+}
+
+func (r *parquetReader) openFile() (err error) {
+	var data bytes.Buffer
+	switch length, err := data.ReadFrom(io.LimitReader(r.source, parquetfile.MaxFileBytes)); {
+	case err != nil:
+		return err
+	case length == 0:
+		return io.EOF
+	case length == parquetfile.MaxFileBytes:
+		return fmt.Errorf("the file reaches the limit of %d bytes", parquetfile.MaxFileBytes)
+	}
+	if r.file, err = parquetfile.Open(data.Bytes()); err != nil {
+		return err
+	}
+	indexes, err := (&fieldIndex{fields: r.options.Fields}).resolve(r.file.ListColumnNames(), r.options.SkipUnknownFields)
+	for position, index := range indexes {
+		if index != unknownField {
+			r.columnIndexes, r.fieldIndexes = append(r.columnIndexes, position), append(r.fieldIndexes, index)
+		}
+	}
+	return err
+}
+
+type parquetEncoder struct {
+	file *parquetfile.Writer
+}
+
+func newParquetEncoder(WriterOptions) encoder { return &parquetEncoder{} }
+
+func (e *parquetEncoder) encodeHeader(output *writer, fields []column.Field) {
+	e.file = parquetfile.NewWriter(output, fields)
+}
+
+func (e *parquetEncoder) encodeBlock(output *writer, block *column.Block) {
+	output.err = cmp.Or(output.err, e.file.WriteBlock(block))
+}
+
+func (e *parquetEncoder) encodeTotals(*writer, *column.Block) {}
+
+func (e *parquetEncoder) encodeFooter(output *writer, _ Statistics) {
+	output.err = cmp.Or(output.err, e.file.Close())
+}

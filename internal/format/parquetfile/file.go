@@ -1,0 +1,168 @@
+// Package parquetfile converts between Apache Parquet files and vectors.
+//
+// It takes the metadata structures and their Thrift encoding from parquet-go, and decodes pages itself. The
+// library allocates whatever a file declares, and retries a damaged LZ4 page with ever larger buffers, so one
+// bad upload would end the process. Here every allocation is counted against MaxRowGroupBytes first. Pages
+// decode straight into vectors, and a dictionary of strings stays a *column.Dictionary.
+package parquetfile
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
+	"lodestone.example/lodestone/internal/column"
+)
+
+const (
+	// MaxFileBytes limits a file. The metadata is at the end, so a reader holds all of it in memory.
+	MaxFileBytes = 512 << 20
+	// MaxRowGroupBytes limits the decoded size of a row group.
+	MaxRowGroupBytes = 1 << 30
+
+	magic = "PAR1"
+	// maxMetadataBytes limits the memory of the decoded footer, and of a page header.
+	maxMetadataBytes = 256 << 20
+)
+
+var errMalformed = errors.New("the page is truncated or malformed")
+
+// budget is a count of bytes that may still be allocated.
+type budget int64
+
+func (b *budget) reserve(count int64, width int) error {
+	if count < 0 {
+		return errors.New("the file declares a negative size")
+	}
+	if count > int64(*b)/int64(width) {
+		return fmt.Errorf("the decoded size exceeds the limit of %d bytes for a row group or %d for metadata", MaxRowGroupBytes, maxMetadataBytes)
+	}
+	*b -= budget(count * int64(width))
+	return nil
+}
+
+// boundedReader refuses the Thrift values whose lists or nesting would exhaust memory or the stack.
+type boundedReader struct {
+	thriftReader
+	budget budget
+}
+
+type thriftReader = thrift.Reader
+
+// elementBytes is at least the size of any metadata structure, and of a stack frame that decodes one.
+const elementBytes = 512
+
+func (r *boundedReader) reserveElements(count int32, elementType thrift.Type) error {
+	if elementType < thrift.LIST {
+		return r.budget.reserve(int64(count), 16)
+	}
+	return r.budget.reserve(int64(count), elementBytes)
+}
+
+func (r *boundedReader) ReadField() (thrift.Field, error) {
+	field, err := r.thriftReader.ReadField()
+	if err == nil && field.Type == thrift.STRUCT {
+		err = r.budget.reserve(1, elementBytes)
+	}
+	return field, err
+}
+
+func (r *boundedReader) ReadList() (thrift.List, error) {
+	list, err := r.thriftReader.ReadList()
+	if err == nil {
+		err = r.reserveElements(list.Size, list.Type)
+	}
+	return list, err
+}
+
+func (r *boundedReader) ReadSet() (thrift.Set, error) {
+	return thrift.Set{}, errors.New("unexpected Thrift set")
+}
+
+func (r *boundedReader) ReadMap() (thrift.Map, error) {
+	return thrift.Map{}, errors.New("unexpected Thrift map")
+}
+
+// decodeThrift decodes the structure at the start of data.
+func decodeThrift(data []byte, destination any) (rest []byte, err error) {
+	reader := &boundedReader{new(thrift.CompactProtocol).NewReaderFromBytes(data), maxMetadataBytes}
+	if err := thrift.NewDecoder(reader).Decode(destination); err != nil {
+		return nil, err
+	}
+	return data[reader.BytesRead():], nil
+}
+
+// File is an opened Parquet file.
+type File struct {
+	data     []byte
+	metadata format.FileMetaData
+	columns  []*node
+}
+
+// Open parses the metadata of data, which must not change while the file is in use.
+func Open(data []byte) (*File, error) {
+	const trailerBytes = 4 + len(magic)
+	if !bytes.HasPrefix(data, []byte(magic)) {
+		return nil, errors.New("the data does not start with PAR1")
+	}
+	if len(data) < len(magic)+trailerBytes || !bytes.HasSuffix(data, []byte(magic)) {
+		return nil, errors.New("the data is truncated: it does not end with PAR1")
+	}
+	footerEnd := len(data) - trailerBytes
+	footerStart := footerEnd - int(binary.LittleEndian.Uint32(data[footerEnd:]))
+	if footerStart < len(magic) {
+		return nil, errors.New("the footer is larger than the file")
+	}
+	file := &File{data: data[:footerStart]}
+	if _, err := decodeThrift(data[footerStart:footerEnd], &file.metadata); err != nil {
+		return nil, fmt.Errorf("decode the footer: %w", err)
+	}
+	parser := schemaParser{elements: file.metadata.Schema}
+	root, err := parser.parseNode(levels{}, 0)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range file.metadata.RowGroups {
+		if len(group.Columns) != parser.leafCount {
+			return nil, fmt.Errorf("a row group has %d columns, expected %d", len(group.Columns), parser.leafCount)
+		}
+	}
+	file.columns = root.children
+	return file, nil
+}
+
+// ListColumnNames returns the names of the top-level columns.
+func (f *File) ListColumnNames() []string {
+	names := make([]string, len(f.columns))
+	for index, n := range f.columns {
+		names[index] = n.element.Name
+	}
+	return names
+}
+
+// RowGroupCount returns the count of row groups.
+func (f *File) RowGroupCount() int { return len(f.metadata.RowGroups) }
+
+// ReadRowGroup decodes the top-level columns with the given indexes. A type is nullable only if the row group
+// has a NULL there. A NULL list is empty, and a NULL structure has default fields.
+func (f *File) ReadRowGroup(groupIndex int, columnIndexes []int) ([]column.Field, *column.Block, error) {
+	reader := groupReader{data: f.data, group: &f.metadata.RowGroups[groupIndex], budget: MaxRowGroupBytes}
+	var fields []column.Field
+	block := &column.Block{RowCount: int(reader.group.NumRows)}
+	for index := 0; index < len(columnIndexes) && block.RowCount != 0; index++ {
+		n := f.columns[columnIndexes[index]]
+		result, err := reader.readNode(n, levels{})
+		if err == nil && result.vector.Len() != block.RowCount {
+			err = fmt.Errorf("the column has %d rows, expected %d", result.vector.Len(), block.RowCount)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("column %.64s: %w", n.element.Name, err)
+		}
+		fields, block.Vectors = append(fields, column.Field{Name: n.element.Name, Type: result.t}), append(block.Vectors, result.vector)
+	}
+	return fields, block, nil
+}
