@@ -54,6 +54,7 @@ const (
 	TableIsReadOnly                  Code = 242
 	CorruptedData                    Code = 246
 	TooManyParts                     Code = 252
+	UnionAllResultStructuresMismatch Code = 258
 	AllConnectionTriesFailed         Code = 279
 	TooFewLiveReplicas               Code = 285
 	UnknownStatusOfInsert            Code = 319
@@ -125,6 +126,7 @@ var descriptions = map[Code]struct {
 	TableIsReadOnly:                  {"TABLE_IS_READ_ONLY", http.StatusServiceUnavailable},
 	CorruptedData:                    {"CORRUPTED_DATA", http.StatusInternalServerError},
 	TooManyParts:                     {"TOO_MANY_PARTS", http.StatusServiceUnavailable},
+	UnionAllResultStructuresMismatch: {"UNION_ALL_RESULT_STRUCTURES_MISMATCH", http.StatusBadRequest},
 	AllConnectionTriesFailed:         {"ALL_CONNECTION_TRIES_FAILED", http.StatusServiceUnavailable},
 	TooFewLiveReplicas:               {"TOO_FEW_LIVE_REPLICAS", http.StatusServiceUnavailable},
 	UnknownStatusOfInsert:            {"UNKNOWN_STATUS_OF_INSERT", http.StatusServiceUnavailable},

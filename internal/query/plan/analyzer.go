@@ -227,7 +227,7 @@ func (a *analyzer) analyzeUnion(query *sql.Select, outer *withScope) (relation, 
 			return relation{}, err
 		}
 		if len(next.names) != len(first.names) {
-			return relation{}, errcode.New(errcode.TypeMismatch, "a branch of UNION ALL has %d columns, expected %d", len(next.names), len(first.names))
+			return relation{}, errcode.New(errcode.UnionAllResultStructuresMismatch, "a branch of UNION ALL has %d columns, expected %d", len(next.names), len(first.names))
 		}
 		union.Source.Union = append(union.Source.Union, next.pipeline)
 	}

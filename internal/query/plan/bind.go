@@ -291,7 +291,10 @@ func (b *binder) bindCall(call *sql.Function) (bound, error) {
 	}
 	resolved.Parameters, resolved.Arguments = listValues(parameters), listValues(arguments)
 	value, err := b.nodes.getCall(resolved)
-	label := &sql.Function{Name: call.Name, Parameters: listLabels(parameters), Arguments: listLabels(arguments), Distinct: call.Distinct}
+	label := &sql.Function{Name: call.Name, Parameters: listLabels(parameters), Arguments: listLabels(arguments)}
+	if call.Distinct {
+		label.Name = resolved.Name
+	}
 	return bound{value: value, label: label}, err
 }
 

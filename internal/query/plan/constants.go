@@ -18,18 +18,11 @@ func (a *analyzer) addConstant(hint string, t *column.Type, value column.Vector)
 }
 
 func (b *binder) bindParameter(parameter *sql.Parameter) (bound, error) {
-	text, ok := b.options.Parameters[parameter.Name]
-	if !ok {
-		return bound{}, errcode.New(errcode.UnknownQueryParameter, "query parameter %s is not set", parameter.Name)
-	}
-	t, err := column.ParseType(parameter.Type)
+	constant, err := EvaluateParameter(parameter, b.options.Parameters)
 	if err != nil {
 		return bound{}, err
 	}
-	value, err := parseParameter(text, t)
-	if err != nil {
-		return bound{}, errcode.New(errcode.BadQueryParameter, "value %.100q of query parameter %s is not of type %s: %w", text, parameter.Name, t, err)
-	}
+	t, value := constant.Type, constant.Value
 	// Every use of a parameter is the same constant, so that it can match a GROUP BY key.
 	name := sql.FormatExpression(parameter)
 	if !b.constants[name] {
@@ -37,6 +30,23 @@ func (b *binder) bindParameter(parameter *sql.Parameter) (bound, error) {
 	}
 	literal := sql.NewIdentifier(string(textvalue.NewLiteralFormatter(t)(nil, value, 0)))
 	return bound{value: b.nodes.getIdentifier(name), label: sql.NewCall("_CAST", literal, &sql.Literal{Value: t.String()})}, nil
+}
+
+// EvaluateParameter returns the value of parameter, given the text of each query parameter.
+func EvaluateParameter(parameter *sql.Parameter, values map[string]string) (expr.Constant, error) {
+	text, ok := values[parameter.Name]
+	if !ok {
+		return expr.Constant{}, errcode.New(errcode.UnknownQueryParameter, "query parameter %s is not set", parameter.Name)
+	}
+	t, err := column.ParseType(parameter.Type)
+	if err != nil {
+		return expr.Constant{}, err
+	}
+	value, err := parseParameter(text, t)
+	if err != nil {
+		return expr.Constant{}, errcode.New(errcode.BadQueryParameter, "value %.100q of query parameter %s is not of type %s: %w", text, parameter.Name, t, err)
+	}
+	return expr.Constant{Type: t, Value: value}, nil
 }
 
 // parseParameter reads text as one field of TabSeparated.

@@ -140,7 +140,7 @@ func (s *selectAnalyzer) analyzeUsing(join *Join, names []string, leftCount int)
 		if err := s.addJoinKey(join, copies[0], right.column); err != nil {
 			return err
 		}
-		if key := join.LeftKeys[len(join.LeftKeys)-1]; join.CopyKeys || !s.types[key].Equal(s.types[left.column]) {
+		if key := join.LeftKeys[len(join.LeftKeys)-1]; join.CopyKeys || !s.types[key].Base().Equal(s.types[left.column].Base()) {
 			left.column = key
 		}
 		right.notInAsterisk = true
