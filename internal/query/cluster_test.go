@@ -184,7 +184,7 @@ func (n *testNode) runFormatted(text, formatName string) (string, Statistics, er
 	return output.String(), statistics, err
 }
 
-var tableDefinition = regexp.MustCompile(`(?s)^CREATE TABLE (\w+) ENGINE = MergeTree PARTITION BY (.+?) ORDER BY \((.+?)\) AS (SELECT.*)$`)
+var tableDefinition = regexp.MustCompile(`(?s)^CREATE TABLE (\w+) ENGINE = MergeTree PARTITION BY (.+?) ORDER BY \((.+?)\) AS\s+(SELECT.*)$`)
 
 // createTable runs a statement that tableDefinition matches. Shard s gets every row whose number is s modulo
 // the shard count. Replica r splits each partition into r+1 parts, as if the replicas were at different merges.
@@ -233,13 +233,17 @@ func (c *testCluster) buildPartitions(table *schema.Table, block *column.Block, 
 	return partitions
 }
 
-// startReferenceCluster returns a cluster with the tables of testdata/tables.sql.
-func startReferenceCluster(t testing.TB, shardCount int) *testCluster {
-	c := startCluster(t, shardCount)
+// createReferenceTables creates the tables of testdata/tables.sql, after replacer has changed its text.
+func (c *testCluster) createReferenceTables(replacer *strings.Replacer) {
 	script, err := os.ReadFile("testdata/tables.sql")
-	parttest.Check(t, err)
-	for definition := range strings.SplitSeq(strings.TrimSuffix(string(script), ";\n"), ";\n") {
+	parttest.Check(c.t, err)
+	for definition := range strings.SplitSeq(strings.TrimSuffix(replacer.Replace(string(script)), ";\n"), ";\n") {
 		c.createTable(definition)
 	}
+}
+
+func startReferenceCluster(t testing.TB, shardCount int) *testCluster {
+	c := startCluster(t, shardCount)
+	c.createReferenceTables(strings.NewReplacer())
 	return c
 }

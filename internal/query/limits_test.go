@@ -1,0 +1,112 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/part/parttest"
+	"lodestone.example/lodestone/internal/query/operator"
+)
+
+func TestLimitsAndRefusals(t *testing.T) {
+	t.Parallel()
+	c := startReferenceCluster(t, 2)
+	doublingAliases, doublingTables := "SELECT number AS a0", "WITH t0 AS (SELECT 1)"
+	for level := range 40 {
+		doublingAliases += fmt.Sprintf(", a%d + a%[1]d AS a%d", level, level+1)
+		doublingTables += fmt.Sprintf(", t%d AS (SELECT * FROM t%d UNION ALL SELECT * FROM t%[2]d)", level+1, level)
+	}
+	for _, test := range []struct {
+		text         string
+		code         errcode.Code
+		expectedText string
+	}{
+		{"SELECT count() FROM system.numbers SETTINGS max_execution_time = 0.05", errcode.TimeoutExceeded, "max_execution_time"},
+		{"SELECT uniqExact(number) FROM system.numbers SETTINGS max_memory_usage = 1000000", errcode.MemoryLimitExceeded, "max_memory_usage"},
+		{"SELECT number FROM system.numbers ORDER BY number SETTINGS max_memory_usage = 1000000", errcode.MemoryLimitExceeded, "max_memory_usage"},
+		{"SELECT count() FROM events GROUP BY event_id SETTINGS max_memory_usage = 100000", errcode.MemoryLimitExceeded, "max_memory_usage"},
+		{"SELECT 1 IN (SELECT number FROM system.numbers) SETTINGS max_memory_usage = 1000000", errcode.MemoryLimitExceeded, "max_memory_usage"},
+		{"SELECT sum(cost_micros) FROM events SETTINGS max_rows_to_read = 40000", errcode.TooManyRows, "max_rows_to_read"},
+		{"SELECT event_id FROM events SETTINGS max_result_rows = 10", errcode.TooManyRowsOrBytes, "max_result_rows"},
+		{doublingAliases + " FROM numbers(1)", errcode.TooDeepAST, "aliases"},
+		{doublingTables + " SELECT * FROM t40", errcode.TooDeepAST, "SELECTs"},
+		{"SELECT intDiv(1, publisher_id) FROM events", errcode.IllegalDivision, ""},
+		{"SELECT sumState(number) FROM numbers(1)", errcode.NotImplemented, "-State"},
+		{"SELECT * FROM events RIGHT ANY JOIN conversions USING (user_id)", errcode.NotImplemented, "RIGHT ANY JOIN"},
+		{"SELECT number AS a, a + 1 AS b FROM numbers(1) ORDER BY a WITH FILL, b WITH FILL", errcode.NotImplemented, "WITH FILL"},
+		{"SELECT number FROM numbers(1) ORDER BY number WITH FILL STEP -1", errcode.BadArguments, "STEP"},
+		{"SELECT number FROM numbers(1) LIMIT -1", errcode.BadArguments, "LIMIT"},
+		{"SELECT * FROM s3('bucket')", errcode.UnknownFunction, "table function s3"},
+		{"SELECT * FROM cluster('other', system.one)", errcode.ClusterDoesntExist, "other"},
+	} {
+		_, _, err := c.nodes["s1r1"].runFormatted(test.text, "TSV")
+		checkError(t, err, test.code, test.expectedText)
+	}
+	c.checkReleased()
+}
+
+func TestNodeMemoryLimitCoversAllQueries(t *testing.T) {
+	c := startCluster(t, 1)
+	node := c.nodes["s1r1"]
+	node.executor.memory = operator.NewMemory(nil, "the node", 4<<20)
+	const text = "SELECT number FROM numbers(250000) ORDER BY number"
+	var innerError error
+	_, err := node.runInto(t.Context(), text, &blockCollector{onBlock: func() error {
+		if innerError == nil {
+			_, _, innerError = node.runFormatted(text, "TSV")
+		}
+		return nil
+	}})
+	parttest.Check(t, err)
+	checkError(t, innerError, errcode.MemoryLimitExceeded, "the node")
+	c.checkReleased()
+}
+
+func TestPruningBoundsRowsRead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.createTable(`CREATE TABLE wide ENGINE = MergeTree PARTITION BY toDate(time) ORDER BY (key, time) AS
+		SELECT toDateTime(1803859200 + number, 'UTC') AS time, number % 10 AS key, toString(number) AS text FROM numbers(345600)`)
+	for text, maximumRows := range map[string]uint64{
+		"SELECT max(text) FROM wide WHERE time >= '2027-03-04 00:00:00'":              86400,
+		"SELECT max(text) FROM wide WHERE toYYYYMMDD(time) = 20270302 AND key IN (4)": 2 * 8192,
+		"SELECT max(text) FROM wide WHERE key = 10":                                   0,
+		"SELECT * FROM (SELECT key, max(text) FROM wide GROUP BY key) WHERE key = 0":  4 * 2 * 8192,
+		"SELECT * FROM wide ORDER BY time DESC LIMIT 3 SETTINGS max_threads = 1":      86400,
+		"SELECT * FROM wide ORDER BY key DESC LIMIT 3 SETTINGS max_threads = 1":       4 * 2 * 8192,
+	} {
+		if _, statistics, err := c.nodes["s1r1"].runFormatted(text, "TSV"); err != nil || statistics.ReadRows > maximumRows {
+			t.Errorf("%s: read %d rows with error %v, expected at most %d", text, statistics.ReadRows, err, maximumRows)
+		}
+	}
+	// A condition that the statistics prove needs no column.
+	actual, statistics, err := c.nodes["s1r1"].runFormatted("SELECT count() FROM wide WHERE key < 10", "TSV")
+	if actual != "345600\n" || statistics.ReadBytes != 0 || err != nil {
+		t.Errorf("count %q, %d bytes read, error %v; expected 345600 without reading", actual, statistics.ReadBytes, err)
+	}
+}
+
+// FuzzSelect checks that no statement causes an internal error.
+func FuzzSelect(f *testing.F) {
+	for _, test := range readSelectCases(f) {
+		f.Add(test.text)
+	}
+	c := startCluster(f, 2)
+	c.createReferenceTables(strings.NewReplacer("numbers(60000)", "numbers(50)", "numbers(400)", "numbers(20)"))
+	f.Fuzz(func(t *testing.T, text string) {
+		request, err := newRequest(text)
+		if err != nil {
+			return
+		}
+		request.Settings.MaxMemoryUsage, request.Settings.MaxResultRows, request.Settings.MaxRowsToRead = 50<<20, 100_000, 100_000
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := c.nodes["s1r1"].executor.Run(ctx, request, &blockCollector{}); errcode.Is(err, errcode.LogicalError) || errcode.Is(err, errcode.StdException) {
+			t.Errorf("%s: %v", text, err)
+		}
+	})
+}
