@@ -126,9 +126,6 @@ func planDateToTime(from, to *column.Type, mode Mode) plan {
 
 func planTimeToDate(from, to *column.Type, mode Mode) plan {
 	zone, multiplier := GetZone(from), PowerOfTen(from.Scale)
-	if from.Kind == column.KindDateTime && to.Kind == column.KindDate && zone == textvalue.UTC && mode&Lossless == 0 {
-		return plan{newStep: newUTCDateStep}.monotonicIn(nil)
-	}
 	if mode&Lossless != 0 {
 		return chain(planStorage(from, column.Int64), planChecked(func(ticks int64) (int64, bool) {
 			local := ticks/multiplier + zone.GetOffset(ticks/multiplier)
@@ -140,7 +137,9 @@ func planTimeToDate(from, to *column.Type, mode Mode) plan {
 	domain := FindMonotonicDomain(zone, getDays)
 	switch {
 	case from.Kind == column.KindDateTime && to.Kind == column.KindDate:
-		convert = func(seconds int64) int64 { return max(seconds+zone.GetOffset(seconds), 0) / SecondsPerDay }
+		return planLocalDays[uint16](zone, 0).monotonicIn(domain)
+	case from.Kind == column.KindDateTime:
+		return planLocalDays[int32](zone, -1).monotonicIn(domain)
 	case to.Kind == column.KindDate:
 		domain = NewLimits(SecondsPerDay, (math.MaxUint16-1)*SecondsPerDay).Intersect(domain)
 	default:
@@ -152,15 +151,31 @@ func planTimeToDate(from, to *column.Type, mode Mode) plan {
 	return chain(planStorage(from, column.Int64), planMap(convert), planStorage(column.Int64, to)).monotonicIn(domain)
 }
 
-// newUTCDateStep converts DateTime to Date. Ingest runs it for most rows.
-func newUTCDateStep() step {
-	buffer := &column.Fixed[uint16]{}
-	return func(source column.Vector, _ []uint8) column.Vector {
-		values := column.GetValues[uint32](source)
-		days := buffer.Resize(len(values))[:len(values)]
-		for row, seconds := range values {
-			days[row] = uint16(seconds / SecondsPerDay)
+// planLocalDays converts DateTime to days, which are at least minimum. Ingest runs it for most rows.
+func planLocalDays[T uint16 | int32](zone *textvalue.Zone, minimum int64) plan {
+	return plan{newStep: func() step {
+		buffer := &column.Fixed[T]{}
+		return func(source column.Vector, _ []uint8) column.Vector {
+			times := column.GetValues[uint32](source)
+			days := buffer.Resize(len(times))
+			if offset, ok := FindCommonOffset(zone, times); ok {
+				divideIntoDays(days, times, offset, minimum)
+				return buffer
+			}
+			for row, seconds := range times {
+				days[row] = T(max(FloorDivide(int64(seconds)+zone.GetOffset(int64(seconds)), SecondsPerDay), minimum))
+			}
+			return buffer
 		}
-		return buffer
+	}}
+}
+
+//go:noinline
+func divideIntoDays[T uint16 | int32](days []T, times []uint32, offset, minimum int64) {
+	days = days[:len(times)]
+	// Counting from the day before 1970 keeps the division unsigned.
+	shift, first := uint64(offset+SecondsPerDay), uint64(minimum+1)
+	for row, seconds := range times {
+		days[row] = T(max((uint64(seconds)+shift)/SecondsPerDay, first)) - 1
 	}
 }

@@ -66,6 +66,20 @@ func listTransitions(zone *textvalue.Zone) []int64 {
 	return transitions
 }
 
+// FindCommonOffset returns the offset of zone if it does not change between the earliest and the latest of times.
+func FindCommonOffset(zone *textvalue.Zone, times []uint32) (offset int64, ok bool) {
+	if zone.IsFixed() || len(times) == 0 {
+		return zone.GetOffset(0), true
+	}
+	earliest, latest := times[0], times[0]
+	for _, seconds := range times {
+		earliest, latest = min(earliest, seconds), max(latest, seconds)
+	}
+	transitions := listTransitions(zone)
+	next, _ := slices.BinarySearch(transitions, int64(earliest)+1)
+	return zone.GetOffset(int64(earliest)), latest < transitionsEnd && (next == len(transitions) || transitions[next] > int64(latest))
+}
+
 // FindMonotonicDomain returns a range of Unix times in which compute never decreases, given that it can only
 // decrease where the offset of zone changes. For example, the local date in St. John's moved back at 00:01
 // each autumn until 2010. Nil means all times.

@@ -73,7 +73,7 @@ func (p *Program) NewEvaluator() *Evaluator {
 }
 
 // Evaluate returns block.RowCount values of each output. They are read-only, can alias block, and are valid
-// until the next call.
+// until the next call. So is a Slice of them, and the dictionary that a Gather shares.
 func (e *Evaluator) Evaluate(block *column.Block) ([]column.Vector, error) {
 	for index, input := range e.usedInputs {
 		e.vectors[index] = block.Vectors[input]

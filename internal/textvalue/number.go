@@ -211,7 +211,7 @@ func parseFloat(text []byte, bitSize int) (float64, error) {
 		return value, nil
 	}
 	if unsigned, _ := cutSign(text); equalFold(unsigned, "nan") {
-		return math.NaN(), nil
+		return math.Float64frombits(0x7ff8 << 48), nil // The NaN of C. Hashes and binary formats show its bits.
 	} else if len(unsigned) > 1 && unsigned[1]|0x20 == 'x' || bytes.IndexByte(unsigned, '_') >= 0 {
 		return 0, errSyntax
 	}

@@ -176,7 +176,8 @@ var columnSpecs = []columnSpec{
 	{"null_ints", "Array(Nullable(UInt8))", "ints", lists("[", "]", orNull(between(0, 4)))},
 	{"words", "Array(String)", "strings", lists("[", "]", words)},
 	{"nested", "Array(Array(UInt8))", "nested", lists("[", "]", lists("[", "]", between(0, 3)))},
-	{"attributes", "Map(LowCardinality(String), String)", "map", lists("{", "}", concatenation(oneOf("'a':", "'b':", "'abc':"), words))},
+	{"attributes", "Map(LowCardinality(String), String)", "map", mix(oneOf("{}"),
+		concatenation(oneOf("{'a':", "{'b':"), words, oneOf("}", ",'abc':'x'}", ",'aa':'y','ab':''}")))},
 	{"pair", "Tuple(Int8, String)", "tuple key", concatenation(oneOf("("), between(-2, 2), oneOf(","), words, oneOf(")"))},
 }
 

@@ -27,6 +27,12 @@ func listArithmeticFunctions() []definition {
 		{"modulo mod", 2, 2, caseInsensitive, divider{isRemainder: true}.bindRemainder},
 		{"intDivOrZero", 2, 2, 0, divider{givesZero: true}.bindQuotient},
 		{"moduloOrZero", 2, 2, 0, divider{isRemainder: true, givesZero: true}.bindRemainder},
+		{"positiveModulo pmod", 2, 2, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
+			b.requireKinds(column.Kind.IsInteger, arguments...)
+			remainder, divisor := b.call("modulo", arguments...), b.call("abs", arguments[1])
+			shifted := b.convert(b.call("plus", remainder, divisor), divisor.Type)
+			return b.choose(b.call("less", remainder, b.NewLiteral(0)), shifted, b.convert(remainder, divisor.Type))
+		}},
 		{"negate", 1, 1, acceptsInterval, bindNegation},
 		{"abs", 1, 1, caseInsensitive, bindAbsolute},
 		{"sign", 1, 1, caseInsensitive, func(b *Builder, arguments []*Node) *Node {

@@ -80,6 +80,14 @@ func listArrayContentFunctions() []definition {
 		{"arrayUniq", 1, 1, 0, func(b *Builder, arguments []*Node) *Node {
 			return b.convert(b.call("length", b.removeDuplicates(arguments[0])), column.UInt32)
 		}},
+		{"arrayCompact", 1, 1, 0, bindCompact},
+		{"arrayIntersect", 2, 2, 0, func(b *Builder, arguments []*Node) *Node {
+			if !arguments[0].Type.Equal(arguments[1].Type) {
+				return b.refuseTypes(arguments...)
+			}
+			isShared := b.mapElements(arguments[0], func(element *Node) *Node { return b.call("has", arguments[1], element) })
+			return b.removeDuplicates(b.filterArray(arguments[0], isShared))
+		}},
 		{"arrayStringConcat", 1, 2, 0, bindStringJoin},
 		{"transform", 3, 4, handlesNulls, bindTransform},
 	}
@@ -182,6 +190,16 @@ func (b *Builder) removeDuplicates(array *Node) *Node {
 				}
 			}
 			return kept
+		}
+	})
+}
+
+func bindCompact(b *Builder, arguments []*Node) *Node {
+	t := arguments[0].Type
+	return b.selectElements(arguments, func(operands []column.Vector) elementSelector {
+		values := operands[0].(*column.Array).UsedElements()
+		return func(elements []uint32, _ int) []uint32 {
+			return slices.CompactFunc(elements, func(a, b uint32) bool { return sortkey.Compare(t.Elements[0], values, int(a), values, int(b)) == 0 })
 		}
 	})
 }

@@ -29,12 +29,11 @@ func listCalendarFunctions() []definition {
 	defineDatePart := func(name string, t *column.Type, order monotonicity, compute func(year, month, day int) int) definition {
 		return defineDayFunction(name, t, order, func(days int64) int64 { return int64(compute(textvalue.CivilFromDays(days))) })
 	}
-	defineTimePart := func(name string, t *column.Type, divisor, modulus int64) definition {
+	defineTimePart := func(name string, divisor, modulus int64) definition {
 		return definition{name, 1, 2, 0, func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(hasTimeOfDay, arguments[0])
-			return b.mapLocalTime(b.applyZone(arguments[0], arguments[1:]), t, func(local int64) int64 {
-				return floorModulo(local, secondsPerDay) / divisor % modulus
-			})
+			count := b.call("intDiv", b.getSecondOfDay(b.applyZone(arguments[0], arguments[1:])), b.NewLiteral(divisor))
+			return b.call("modulo", count, b.NewLiteral(modulus))
 		}}
 	}
 	definitions := []definition{
@@ -47,9 +46,11 @@ func listCalendarFunctions() []definition {
 		defineDayFunction("toDayOfYear", column.UInt16, cyclic, getDayOfYear),
 		defineDayFunction("toISOWeek", column.UInt8, cyclic, getISOWeek),
 		defineDayFunction("toISOYear", column.UInt16, increasing, getISOYear),
-		defineTimePart("toHour", column.UInt8, secondsPerHour, 24),
-		defineTimePart("toMinute", column.UInt8, secondsPerMinute, 60),
-		defineTimePart("toSecond", column.UInt8, 1, 60),
+		defineTimePart("toHour", secondsPerHour, 24),
+		defineTimePart("toMinute", secondsPerMinute, 60),
+		defineTimePart("toSecond", 1, 60),
+		{"toWeek week", 1, 3, caseInsensitive, bindWeek},
+		{"makeDate", 3, 3, caseInsensitive, bindMakeDate},
 		{"toMillisecond", 1, 1, 0, bindMillisecond},
 		{"toDayOfWeek", 1, 3, 0, bindDayOfWeek},
 		{"toYYYYMMDDhhmmss", 1, 2, 0, func(b *Builder, arguments []*Node) *Node {
@@ -92,6 +93,43 @@ func bindDayOfWeek(b *Builder, arguments []*Node) *Node {
 	shift, first := mode/2, [4]int64{1, 0, 0, 1}[mode]
 	return b.mapDays(b.applyZone(arguments[0], arguments[min(2, len(arguments)):]), column.UInt8, cyclic,
 		func(days int64) int64 { return getWeekday(days+shift) + first })
+}
+
+// bindWeek numbers weeks by MySQL's modes 0 to 7.
+func bindWeek(b *Builder, arguments []*Node) *Node {
+	mode := b.requireInteger(append(arguments, b.NewLiteral(0))[1], "the mode", 0, 7)
+	startsOnSunday, continuesPreviousYear := 1-mode&1, mode&2 != 0
+	// Week 1 contains January 4 if it needs four days of the year, and January 7 if it needs all.
+	anchor := [8]int{7, 4, 7, 4, 4, 7, 4, 7}[mode]
+	getFirstWeek := func(year int) int64 {
+		days := textvalue.DaysFromCivil(year, 1, anchor)
+		return days - getWeekday(days+startsOnSunday)
+	}
+	return b.mapDays(b.applyZone(arguments[0], arguments[min(2, len(arguments)):]), column.UInt8, cyclic, func(days int64) int64 {
+		year, _, _ := textvalue.CivilFromDays(days)
+		if continuesPreviousYear && days < getFirstWeek(year) {
+			year--
+		} else if continuesPreviousYear && days >= getFirstWeek(year+1) {
+			year++
+		}
+		return cast.FloorDivide(days-getFirstWeek(year), 7) + 1
+	})
+}
+
+// bindMakeDate gives 1970-01-01 for a date outside the range of Date. A day past the end of its month carries over.
+func bindMakeDate(b *Builder, arguments []*Node) *Node {
+	b.requireKinds(column.Kind.IsInteger, arguments...)
+	return b.apply(column.Date, newFixedOperation(func(results []uint16, operands []column.Vector) {
+		years, months, days := column.GetValues[int64](operands[0]), column.GetValues[int64](operands[1]), column.GetValues[int64](operands[2])
+		for row, year := range years {
+			month, day := months[row], days[row]
+			if results[row] = 0; year >= 1970 && year <= 2149 && month >= 1 && month <= 12 && day >= 1 && day <= 31 {
+				if result := getMonthStart(year*12+month-1) + day - 1; result == clampDate(result) {
+					results[row] = uint16(result)
+				}
+			}
+		}
+	}), b.convertAll(arguments, column.Int64)...)
 }
 
 func floorModulo(value, divisor int64) int64 { return value - cast.FloorDivide(value, divisor)*divisor }
@@ -155,10 +193,7 @@ func (b *Builder) mapIntegers(node *Node, domain *cast.Limits, compute func(int6
 
 // getDays returns the local days since 1970 as Int64.
 func (b *Builder) getDays(node *Node) *Node {
-	switch {
-	case node.Type.Kind == column.KindDateTime && cast.GetZone(node.Type) == textvalue.UTC:
-		node = b.convert(node, column.Date)
-	case hasTimeOfDay(node.Type.Kind):
+	if hasTimeOfDay(node.Type.Kind) {
 		node = b.convert(node, column.Date32)
 	}
 	return b.toInt64(node)
@@ -194,4 +229,21 @@ func (b *Builder) mapLocalTime(node *Node, t *column.Type, compute func(local in
 	return b.fromInt64(b.mapIntegers(b.getSeconds(node, ""), nil, func(seconds int64) int64 {
 		return compute(seconds + zone.GetOffset(seconds))
 	}), t)
+}
+
+// getSecondOfDay returns the local time of day as UInt32.
+func (b *Builder) getSecondOfDay(node *Node) *Node {
+	if node.Type.Kind != column.KindDateTime {
+		return b.mapLocalTime(node, column.UInt32, func(local int64) int64 { return floorModulo(local, secondsPerDay) })
+	}
+	zone := cast.GetZone(node.Type)
+	return b.apply(column.UInt32, newUnaryOperation(func(results, times []uint32) {
+		offset, isCommon := cast.FindCommonOffset(zone, times)
+		for row, seconds := range times {
+			if !isCommon {
+				offset = zone.GetOffset(int64(seconds))
+			}
+			results[row] = uint32(uint64(int64(seconds)+offset+secondsPerDay) % secondsPerDay)
+		}
+	}), node)
 }

@@ -16,8 +16,8 @@ func newComparison(accepted ordering, left, right *Node) graph.Operation {
 	order := newRowOrder(l, r)
 	var operation graph.Operation
 	switch kernels := getKernels(l); {
-	case kernels != nil && getKernels(r) == kernels && right.IsConstant():
-		operation = kernels.newConstantComparison(accepted, right.Constant)
+	case kernels != nil && getKernels(r) == kernels && right.IsConstant() && !l.Kind.IsFloat():
+		operation = newIntegerComparison(accepted, l, cast.GetInteger(right.Constant, 0))
 	case kernels != nil && getKernels(r) == kernels:
 		operation = kernels.newComparison(accepted)
 	case l.Kind == column.KindString && r.Kind == column.KindString && (accepted == equal || accepted == notEqual):
@@ -152,38 +152,44 @@ func compareVectors[T column.Number](accepted ordering, results []uint8, left, r
 	}
 }
 
-func (kernelsOf[T]) newConstantComparison(accepted ordering, constant column.Vector) graph.Operation {
-	right := column.GetValues[T](constant)[0]
-	return newUnaryOperation(func(results []uint8, values []T) { compareWithConstant(accepted, results, values, right) })
+// newIntegerComparison compares an integer of type t with a constant. Each operator is a test for one range or
+// for its complement, so one unrolled loop serves all.
+func newIntegerComparison(accepted ordering, t *column.Type, constant column.Int128) graph.Operation {
+	limits, _ := cast.GetLimits(t)
+	low, high, isInverted := constant.Low, constant.Low, accepted&equal == 0
+	if isInverted {
+		accepted = ^accepted
+	}
+	if accepted&less != 0 {
+		low = limits.Minimum.Low
+	}
+	if accepted&greater != 0 {
+		high = limits.Maximum.Low
+	}
+	return getKernels(t).newRangeTest(low, high-low, isInverted)
+}
+
+func (kernelsOf[T]) newRangeTest(low, span uint64, isInverted bool) graph.Operation {
+	return newUnaryOperation(func(results []uint8, values []T) {
+		if testRange(results, values, low, span); isInverted {
+			invertBytes(results, results)
+		}
+	})
 }
 
 //go:noinline
-func compareWithConstant[T column.Number](accepted ordering, results []uint8, values []T, constant T) {
-	results = results[:len(values)]
-	switch accepted {
-	case less:
-		for row, value := range values {
-			results[row] = column.ToByte(value < constant)
-		}
-	case less | equal:
-		for row, value := range values {
-			results[row] = column.ToByte(value <= constant)
-		}
-	case greater:
-		for row, value := range values {
-			results[row] = column.ToByte(value > constant)
-		}
-	case greater | equal:
-		for row, value := range values {
-			results[row] = column.ToByte(value >= constant)
-		}
-	case equal:
-		for row, value := range values {
-			results[row] = column.ToByte(value == constant)
-		}
-	default:
-		for row, value := range values {
-			results[row] = column.ToByte(value != constant)
-		}
+func testRange[T column.Number](results []uint8, values []T, low, span uint64) {
+	for ; len(values) >= 8 && len(results) >= 8; values, results = values[8:], results[8:] {
+		results[0] = column.ToByte(uint64(values[0])-low <= span)
+		results[1] = column.ToByte(uint64(values[1])-low <= span)
+		results[2] = column.ToByte(uint64(values[2])-low <= span)
+		results[3] = column.ToByte(uint64(values[3])-low <= span)
+		results[4] = column.ToByte(uint64(values[4])-low <= span)
+		results[5] = column.ToByte(uint64(values[5])-low <= span)
+		results[6] = column.ToByte(uint64(values[6])-low <= span)
+		results[7] = column.ToByte(uint64(values[7])-low <= span)
+	}
+	for row, value := range values {
+		results[row] = column.ToByte(uint64(value)-low <= span)
 	}
 }

@@ -57,6 +57,13 @@ func bindMultiIf(b *Builder, arguments []*Node) *Node {
 		branches = append(branches, arguments[index])
 	}
 	t := b.findSupertype(append(branches, arguments[last])...)
+	if value, isConstant := peekMask(arguments[0]); isConstant && last == 2 {
+		// ClickHouse replaces the call with a branch whose type differs at most in the time zone.
+		branch := arguments[2-column.ToByte(value)]
+		if own := branch.Type; hasTimeOfDay(t.Kind) && own.Kind == t.Kind && own.Scale == t.Scale && own.Nullable == t.Nullable {
+			return branch
+		}
+	}
 	result := b.convert(arguments[last], t)
 	for index := last - 2; index >= 0; index -= 2 {
 		result = b.choose(b.toMask(arguments[index]), b.convert(arguments[index+1], t), result)
@@ -138,10 +145,10 @@ func newChoiceKernel(t *column.Type) graph.Kernel {
 	case kernels != nil:
 		return kernels.newChoice().NewKernel()
 	}
-	result := column.NewVector(t)
+	result, dictionary := column.NewVector(t), &column.Dictionary{Values: column.NewStrings()}
 	return func(operands []column.Vector, rowCount int) (column.Vector, error) {
 		mask := column.GetValues[uint8](operands[0])
-		if dictionary := chooseCodes(mask, operands[1], operands[2]); dictionary != nil {
+		if chooseCodes(dictionary, mask, operands[1], operands[2]) {
 			return dictionary, nil
 		}
 		result.Truncate(0)
@@ -161,21 +168,22 @@ func newChoiceKernel(t *column.Type) graph.Kernel {
 }
 
 // chooseCodes selects between two small dictionaries, such as constants, without a copy of each row.
-// It returns nil for other operands.
-func chooseCodes(mask []uint8, whenTrue, whenFalse column.Vector) *column.Dictionary {
+// It returns false for other operands.
+func chooseCodes(result *column.Dictionary, mask []uint8, whenTrue, whenFalse column.Vector) bool {
 	first, isFirstDictionary := whenTrue.(*column.Dictionary)
 	second, isSecondDictionary := whenFalse.(*column.Dictionary)
 	if !isFirstDictionary || !isSecondDictionary || first.Values.Len()+second.Values.Len() > len(mask) {
-		return nil
+		return false
 	}
-	result := &column.Dictionary{Codes: make([]uint32, len(mask)), Values: column.NewStrings()}
+	result.Values.Truncate(0)
 	result.Values.AppendRange(second.Values, 0, second.Values.Len())
 	result.Values.AppendRange(first.Values, 0, first.Values.Len())
-	shift := uint32(second.Values.Len())
-	for row, isTrue := range mask {
-		result.Codes[row] = [2]uint32{second.Codes[row], first.Codes[row] + shift}[isTrue&1]
+	result.Codes = slices.Grow(result.Codes[:0], len(mask))[:len(mask)]
+	chooseNumbers(result.Codes, mask, first.Codes, second.Codes)
+	for codes, row, shift := result.Codes, 0, uint32(second.Values.Len()); row < len(mask); row++ {
+		codes[row] += uint32(mask[row]) * shift
 	}
-	return result
+	return true
 }
 
 func newNullableChoiceKernel(chooseValues graph.Kernel) graph.Kernel {

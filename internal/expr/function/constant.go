@@ -39,6 +39,9 @@ func newLiteral(value any) *Node {
 	case uint64:
 		return newInteger(cast.GetIntegerType(false, bits.Len64(v)), int64(v))
 	case float64:
+		if math.IsNaN(v) {
+			v = math.Float64frombits(0x7ff8 << 48) // A hash shows the bits, and those of math.NaN are unusual.
+		}
 		return graph.NewConstant(column.Float64, column.NewFixed(v))
 	case string:
 		return graph.NewConstant(column.String, column.NewStrings(v))

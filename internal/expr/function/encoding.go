@@ -17,6 +17,12 @@ func listEncodingFunctions() []definition {
 		{"hex", 1, 1, caseInsensitive, bindHex},
 		{"unhex", 1, 1, caseInsensitive, defineTransform("", appendUnhexed).bind},
 		defineTransform("base64Encode", base64.StdEncoding.AppendEncode),
+		{"base64Decode FROM_BASE64", 1, 1, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
+			decoded := b.call("tryBase64Decode", arguments...)
+			isValid := b.call("equals", b.call("empty", decoded), b.call("empty", arguments[0]))
+			failure := b.call("throwIf", b.invert(isValid), b.NewLiteral("function base64Decode: the argument is not Base64"))
+			return b.choose(b.toMask(failure), b.NewLiteral(""), decoded)
+		}},
 		defineTransform("tryBase64Decode", func(buffer, value []byte) []byte {
 			if decoded, err := base64.StdEncoding.AppendDecode(buffer, value); err == nil {
 				return decoded

@@ -92,7 +92,7 @@ type numberKernels interface {
 	newArithmetic(operator arithmeticOperator) graph.Operation
 	newNegation() graph.Operation
 	newComparison(accepted ordering) graph.Operation
-	newConstantComparison(accepted ordering, constant column.Vector) graph.Operation
+	newRangeTest(low, span uint64, isInverted bool) graph.Operation
 	newChoice() graph.Operation
 }
 

@@ -13,8 +13,8 @@ import (
 	"lodestone.example/lodestone/internal/sortkey"
 )
 
-// maximumComparedMembers is the largest set that is tested with one comparison for each member. A
-// comparison costs about a fifth of a hash table lookup.
+// maximumComparedMembers is the largest set that is tested with one comparison for each member. Such a
+// set needs no table, and its range analysis can also find that every row matches.
 const maximumComparedMembers = 4
 
 func listMembershipFunctions() []definition {
@@ -125,6 +125,11 @@ func (b *Builder) findInSets(keys []*Node, sets []Set) *Node {
 		return b.combine(conjunction, masks[0], b.combine(disjunction, matches...))
 	}
 	operation := graph.Operation{IsBoolean: true, NewKernel: func() graph.Kernel { return newLookupKernel(table.NewFinder()) }}
+	if _, isInteger := cast.GetLimits(types[0]); isInteger && len(keys) == 1 && getKernels(types[0]) != nil {
+		if newKernel := prepareDenseLookup(members[0]); newKernel != nil {
+			operation.NewKernel = newKernel
+		}
+	}
 	operation.Bound = newMembershipBound(types, members)
 	return b.combine(conjunction, append(masks, b.apply(column.UInt8, operation, keys...))...)
 }
@@ -137,6 +142,33 @@ func newLookupKernel(finder *hashtable.Finder) graph.Kernel {
 			results[row] = column.ToByte(id != hashtable.NotFound)
 		}
 		return buffer, nil
+	}
+}
+
+// prepareDenseLookup returns kernels that index a table by an integer key, or nil if the members are too far apart.
+func prepareDenseLookup(members column.Vector) func() graph.Kernel {
+	const maximumSpan = 1 << 18
+	values := make([]int64, members.Len())
+	cast.CopyNumbers(values, members)
+	first := slices.Min(values)
+	span := uint64(slices.Max(values) - first)
+	if span > maximumSpan {
+		return nil
+	}
+	isMember := make([]uint8, span+2) // The last element stands for every key outside the span.
+	for _, value := range values {
+		isMember[value-first] = 1
+	}
+	return func() graph.Kernel {
+		keys, buffer := &column.Fixed[int64]{}, &column.Fixed[uint8]{}
+		return func(operands []column.Vector, rowCount int) (column.Vector, error) {
+			results := buffer.Resize(rowCount)
+			cast.CopyNumbers(keys.Resize(rowCount), operands[0])
+			for row, key := range keys.Values {
+				results[row] = isMember[min(uint64(key-first), span+1)]
+			}
+			return buffer, nil
+		}
 	}
 }
 

@@ -154,6 +154,9 @@ func bindLike(ignoresCase bool) binder {
 		}
 		b.requireKinds(column.Kind.IsString, arguments...)
 		text, isConstant := peekString(arguments[1])
+		if isASCII := !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }); isConstant && isASCII && ignoresCase {
+			return b.call("like", b.call("lower", arguments[0]), b.call("lower", arguments[1]))
+		}
 		if !isConstant {
 			return b.apply(column.UInt8, newVariableMatch(func(text string) (func([]byte) bool, error) {
 				_, matches, err := compile(text)

@@ -2,6 +2,7 @@ package function
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 	"unicode/utf8"
@@ -104,20 +105,29 @@ func bindEmpty(b *Builder, arguments []*Node) *Node {
 	return b.call("equals", bindLength(b, arguments), b.NewLiteral(0))
 }
 
-// newCaseFlip changes the case of the ASCII letters from first to last.
+// newCaseFlip changes the case of the ASCII letters from first to last, 8 bytes at a time.
 func newCaseFlip(first, last byte) graph.Operation {
-	var table [256]byte
-	for index := range table {
-		table[index] = byte(index) ^ 0x20*column.ToByte(byte(index) >= first && byte(index) <= last)
+	flip := func(word uint64) uint64 {
+		low := word & (0x7f * everyByte)
+		// The high bit of each byte is set by the first sum from first on, and by the second after last.
+		isLetter := (low + uint64(0x80-first)*everyByte) &^ (low + uint64(0x7f-last)*everyByte) &^ word
+		return word ^ isLetter&(0x80*everyByte)>>2
 	}
-	return transformStrings(func(buffer, value []byte) []byte {
-		buffer = append(buffer, value...)
-		appended := buffer[len(buffer)-len(value):]
-		for index, character := range appended {
-			appended[index] = table[character]
+	return graph.Operation{NewKernel: func() graph.Kernel {
+		result := column.NewStrings()
+		return func(operands []column.Vector, rowCount int) (column.Vector, error) {
+			result.Truncate(0)
+			result.AppendRange(operands[0], 0, rowCount)
+			data := result.Data
+			for ; len(data) >= 8; data = data[8:] {
+				binary.LittleEndian.PutUint64(data, flip(binary.LittleEndian.Uint64(data)))
+			}
+			for index, character := range data {
+				data[index] = byte(flip(uint64(character)))
+			}
+			return result, nil
 		}
-		return buffer
-	})
+	}}
 }
 
 func bindReverse(b *Builder, arguments []*Node) *Node {

@@ -11,7 +11,7 @@ import (
 
 func listTupleFunctions() []definition {
 	return []definition{
-		{"tuple", 1, variadic, handlesNulls | handlesLowCardinality, bindTuple},
+		{"tuple", 0, variadic, handlesNulls | handlesLowCardinality, bindTuple},
 		{"tupleElement", 2, 2, handlesLowCardinality, func(b *Builder, arguments []*Node) *Node {
 			return b.selectField(arguments[0], arguments[1])
 		}},
@@ -19,6 +19,9 @@ func listTupleFunctions() []definition {
 }
 
 func bindTuple(b *Builder, arguments []*Node) *Node {
+	if len(arguments) == 0 { // There is no such type, so it is valid after IN only.
+		return NewAnnotated(Set{Types: []*column.Type{column.Nothing}, Block: &column.Block{}})
+	}
 	operation := newStatelessOperation(func(operands []column.Vector, _ int) (column.Vector, error) {
 		return &column.Tuple{Fields: slices.Clone(operands)}, nil
 	})

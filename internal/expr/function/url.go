@@ -35,6 +35,13 @@ func listURLFunctions() []definition {
 			query := takeAfter(url, '?')
 			return append(append(buffer, takeBefore(url, "?")...), query[len(takeBefore(query, "#")):]...)
 		}),
+		defineTransform("cutWWW", func(buffer, url []byte) []byte {
+			host := extractHost(url)
+			if !bytes.HasPrefix(host, []byte("www.")) || bytes.HasPrefix(url, host) && bytes.IndexByte(url, '/') >= 0 {
+				return append(buffer, url...)
+			}
+			return append(buffer, bytes.Replace(url, host, host[len("www."):], 1)...)
+		}),
 		defineTransform("decodeURLComponent", appendPercentDecoded),
 		defineTransform("encodeURLComponent", appendPercentEncoded),
 		{"extractURLParameter", 2, 2, 0, func(b *Builder, arguments []*Node) *Node {
@@ -82,9 +89,9 @@ func extractProtocol(url []byte) []byte {
 	return nil
 }
 
-// isForbiddenInHost holds the characters after which a URL has no host.
-var isForbiddenInHost = func() (table [256]bool) {
-	for _, character := range []byte(" \t<>%{}|\\^~[];=&") {
+// isSpecialInHost holds the delimiters of a host, and the characters that it cannot contain.
+var isSpecialInHost = func() (table [256]bool) {
+	for _, character := range []byte("/:?#@ \t<>%{}|\\^~[];=&") {
 		table[character] = true
 	}
 	return table
@@ -98,18 +105,21 @@ func extractHost(url []byte) []byte {
 	} else if length := measureScheme(url); length <= maximumSchemeLength && len(url) > length+3 && string(url[length:length+3]) == "://" {
 		url = url[length+3:]
 	}
-	start, dot, end := 0, -1, 0
-	for ; end < len(url) && url[end] != '/' && url[end] != ':' && url[end] != '?' && url[end] != '#'; end++ {
-		switch character := url[end]; {
-		case character == '.':
-			dot = end
-		case character == '@':
-			start = end + 1
-		case isForbiddenInHost[character]:
+	start, end := 0, len(url)
+	for index, character := range url {
+		if !isSpecialInHost[character] {
+			continue
+		}
+		if character == '/' || character == ':' || character == '?' || character == '#' {
+			end = index
+			break
+		}
+		if character != '@' {
 			return nil
 		}
+		start = index + 1
 	}
-	if dot < 0 || dot == end-1 || start >= end {
+	if bytes.IndexByte(url[:end], '.') < 0 || url[end-1] == '.' {
 		return nil
 	}
 	return url[start:end]

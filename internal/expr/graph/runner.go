@@ -136,7 +136,7 @@ func (s *slot) evaluateDictionary(rowCount int) bool {
 	if strings, ok := values.(*column.Strings); ok {
 		s.value = &column.Dictionary{Codes: dictionary.Codes, Values: strings}
 	} else {
-		s.expanded = Gather(s.expanded, values, dictionary.Codes)
+		s.expanded = column.GatherInto(s.expanded, values, dictionary.Codes)
 		s.value = s.expanded
 	}
 	return true

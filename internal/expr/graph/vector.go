@@ -6,30 +6,6 @@ import (
 	"lodestone.example/lodestone/internal/column"
 )
 
-// Gather returns the given rows of source. buffer is nil or an earlier result, whose memory it may reuse.
-func Gather(buffer, source column.Vector, rows []uint32) column.Vector {
-	switch values := source.(type) {
-	case *column.Fixed[uint8]:
-		return gatherFixed(buffer, values, rows)
-	case *column.Fixed[uint32]:
-		return gatherFixed(buffer, values, rows)
-	case *column.Fixed[uint64]:
-		return gatherFixed(buffer, values, rows)
-	case *column.Fixed[int64]:
-		return gatherFixed(buffer, values, rows)
-	}
-	return source.Gather(rows)
-}
-
-func gatherFixed[T column.Scalar](buffer column.Vector, source *column.Fixed[T], rows []uint32) column.Vector {
-	result, ok := buffer.(*column.Fixed[T])
-	if !ok {
-		result = &column.Fixed[T]{}
-	}
-	result.Values = column.GatherValues(result.Values, source.Values, rows)
-	return result
-}
-
 // SelectRows returns the indexes of the ones in mask, whose values are 0 or 1. It reuses the capacity of buffer.
 func SelectRows(buffer []uint32, mask []uint8) []uint32 {
 	rows := slices.Grow(buffer[:0], len(mask))[:len(mask)]

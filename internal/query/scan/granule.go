@@ -47,7 +47,7 @@ func (g *granuleReader) load(indexes []int) (err error) {
 			vector, err = g.reader.Read(g.segment, g.index, g.sources[index].ID)
 			g.whole[index] = vector
 		case g.whole[index] != nil:
-			g.buffers[index] = gatherInto(g.buffers[index], g.whole[index], g.rows)
+			g.buffers[index] = column.GatherInto(g.buffers[index], g.whole[index], g.rows)
 			g.block.Vectors[index] = g.buffers[index]
 			continue
 		default:
@@ -73,37 +73,4 @@ func (g *granuleReader) keepRows(rows []uint32) {
 	}
 	g.isWhole, g.block.RowCount = false, len(rows)
 	clear(g.block.Vectors)
-}
-
-// gatherInto is source.Gather(rows). For the common vectors it reuses buffer, an earlier result or nil.
-func gatherInto(buffer, source column.Vector, rows []uint32) column.Vector {
-	switch v := source.(type) {
-	case *column.Fixed[uint8]:
-		return gatherFixed(buffer, v, rows)
-	case *column.Fixed[uint16]:
-		return gatherFixed(buffer, v, rows)
-	case *column.Fixed[uint32]:
-		return gatherFixed(buffer, v, rows)
-	case *column.Fixed[uint64]:
-		return gatherFixed(buffer, v, rows)
-	case *column.Fixed[int64]:
-		return gatherFixed(buffer, v, rows)
-	case *column.Dictionary:
-		result, ok := buffer.(*column.Dictionary)
-		if !ok {
-			result = &column.Dictionary{}
-		}
-		result.Codes, result.Values = column.GatherValues(result.Codes, v.Codes, rows), v.Values
-		return result
-	}
-	return source.Gather(rows)
-}
-
-func gatherFixed[T column.Scalar](buffer column.Vector, source *column.Fixed[T], rows []uint32) column.Vector {
-	result, ok := buffer.(*column.Fixed[T])
-	if !ok {
-		result = &column.Fixed[T]{}
-	}
-	result.Values = column.GatherValues(result.Values, source.Values, rows)
-	return result
 }
