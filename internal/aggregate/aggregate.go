@@ -264,8 +264,6 @@ func growFilled[T any](values []T, length int, fill T) []T {
 	return values
 }
 
-func getValues[T column.Scalar](vector column.Vector) []T { return vector.(*column.Fixed[T]).Values }
-
 func gatherFixed[T column.Scalar](values []T, ids []uint32) *column.Fixed[T] {
 	return &column.Fixed[T]{Values: column.GatherValues(nil, values, ids)}
 }

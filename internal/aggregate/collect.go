@@ -158,7 +158,7 @@ func (d *distinctValues) MergeStates(ids []uint32, states column.Vector) {
 	array := states.(*column.Array)
 	fields := array.UsedElements().(*column.Tuple).Fields
 	entries := d.insert(assignElements(ids, array), fields[:len(fields)-1])
-	addRows(d.counts, entries, getValues[uint64](fields[len(fields)-1]))
+	addRows(d.counts, entries, column.GetValues[uint64](fields[len(fields)-1]))
 }
 
 func (d *distinctValues) GatherResults(ids []uint32, threadCount int) column.Vector {

@@ -90,7 +90,7 @@ func replaceEmptyResult(inner *Function, withNull bool) *Function {
 		}
 		column.AppendDefaults(values, resultType, 1)
 		rows := hashtable.Sequence(0, rowCount)
-		for row, count := range getValues[uint64](results[1]) {
+		for row, count := range column.GetValues[uint64](results[1]) {
 			if count == 0 {
 				rows[row] = uint32(rowCount)
 			}
@@ -156,7 +156,7 @@ func (f *rowFilter) Add(groups *hashtable.Assignment, arguments []column.Vector)
 	rows, rowCount := f.rows, 0
 	for row, flag := range mask {
 		rows[rowCount] = uint32(row)
-		rowCount += int(normalizeFlag(flag))
+		rowCount += int(column.ToByte(flag != 0))
 	}
 	if rowCount < groups.RowCount {
 		f.selected.Select(groups, rows[:rowCount])
@@ -185,9 +185,9 @@ func (f *rowFilter) splitArguments(arguments []column.Vector, rowCount int) []ui
 	f.arguments = f.arguments[:len(arguments)-1]
 	nullable, ok := condition.(*column.Nullable)
 	if !ok {
-		return getValues[uint8](condition)
+		return column.GetValues[uint8](condition)
 	}
-	f.mask = append(f.mask[:0], getValues[uint8](nullable.Values)...)
+	f.mask = append(f.mask[:0], column.GetValues[uint8](nullable.Values)...)
 	f.clearMask(nullable.Nulls)
 	return f.mask
 }

@@ -113,7 +113,7 @@ func (a *momentAccumulator) GatherStates(ids []uint32) column.Vector {
 
 func (a *momentAccumulator) MergeStates(ids []uint32, states column.Vector) {
 	for moment, field := range states.(*column.Tuple).Fields {
-		for row, value := range getValues[float64](field) {
+		for row, value := range column.GetValues[float64](field) {
 			a.states[ids[row]][moment] += value
 		}
 	}

@@ -121,7 +121,7 @@ func (s *samples[T]) Grow(groupCount int) {
 }
 
 func (s *samples[T]) Add(groups *hashtable.Assignment, arguments []column.Vector) {
-	values, gaps := getValues[T](arguments[0]), s.gaps
+	values, gaps := column.GetValues[T](arguments[0]), s.gaps
 	if groups.RunEnds == nil {
 		for row, id := range groups.IDs {
 			if gaps[id]--; gaps[id] < 0 {
@@ -199,13 +199,13 @@ func (s *samples[T]) GatherStates(ids []uint32) column.Vector {
 func (s *samples[T]) MergeStates(ids []uint32, states column.Vector) {
 	fields := states.(*column.Tuple).Fields
 	array := fields[1].(*column.Array)
-	for row, shift := range getValues[uint8](fields[0]) {
+	for row, shift := range column.GetValues[uint8](fields[0]) {
 		id := ids[row]
 		s.valueBytes -= getCapacityBytes(s.values[id])
 		if shift > s.shifts[id] {
 			s.values[id], s.shifts[id] = appendSample(s.values[id][:0], s.values[id], shift-s.shifts[id]), shift
 		}
-		values := getValues[T](array.Elements)[array.Offsets[row]:array.Offsets[row+1]]
+		values := column.GetValues[T](array.Elements)[array.Offsets[row]:array.Offsets[row+1]]
 		s.values[id] = appendSample(s.values[id], values, s.shifts[id]-shift)
 		s.valueBytes += getCapacityBytes(s.values[id])
 		s.limitSize(id)

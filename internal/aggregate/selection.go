@@ -65,7 +65,7 @@ func (e *extreme[T]) Grow(groupCount int) {
 func isNaN[T column.Number](value T) bool { return value != value } //nolint:staticcheck,gocritic // Only NaN differs from itself.
 
 func (e *extreme[T]) Add(groups *hashtable.Assignment, arguments []column.Vector) {
-	values := getValues[T](arguments[0])
+	values := column.GetValues[T](arguments[0])
 	if groups.RunEnds == nil {
 		e.addRows(groups.IDs, values)
 		return
@@ -115,7 +115,7 @@ func (e *extreme[T]) GatherStates(ids []uint32) column.Vector {
 
 func (e *extreme[T]) MergeStates(ids []uint32, states column.Vector) {
 	nullable := states.(*column.Nullable)
-	values := getValues[T](nullable.Values)
+	values := column.GetValues[T](nullable.Values)
 	for row, id := range ids {
 		if nullable.Nulls[row] == 0 {
 			e.values[id], e.isEmpty[id] = e.reduce(e.values[id], values[row:row+1]), 0
@@ -173,7 +173,7 @@ func (s *selection) Add(groups *hashtable.Assignment, arguments []column.Vector)
 
 func (s *selection) MergeStates(ids []uint32, states column.Vector) {
 	fields := states.(*column.Tuple).Fields
-	s.addRows(ids, fields[1:], getValues[uint8](fields[0]))
+	s.addRows(ids, fields[1:], column.GetValues[uint8](fields[0]))
 }
 
 func (s *selection) addRows(ids []uint32, arguments []column.Vector, mask []uint8) {
@@ -238,7 +238,7 @@ var numberComparisons = numberConstructors[func(a, b column.Vector, rule selecti
 }
 
 func compareNumbers[T column.Number](a, b column.Vector, rule selectionRule) func(i, j int) bool {
-	first, second := getValues[T](a), getValues[T](b)
+	first, second := column.GetValues[T](a), column.GetValues[T](b)
 	if rule == keepLeast {
 		return func(i, j int) bool { return first[i] < second[j] || isNaN(second[j]) && !isNaN(first[i]) }
 	}

@@ -66,7 +66,7 @@ func (c *counter) addMasked(groups *hashtable.Assignment, _ []column.Vector, mas
 	if groups.RunEnds == nil {
 		mask = mask[:len(groups.IDs)]
 		for row, id := range groups.IDs {
-			counts[id] += uint64(normalizeFlag(mask[row]))
+			counts[id] += uint64(column.ToByte(mask[row] != 0))
 		}
 		return
 	}
@@ -77,16 +77,8 @@ func (c *counter) addMasked(groups *hashtable.Assignment, _ []column.Vector, mas
 	}
 }
 
-// normalizeFlag returns 1 if flag is not 0. It compiles without a branch.
-func normalizeFlag(flag uint8) uint8 {
-	if flag != 0 {
-		return 1
-	}
-	return 0
-}
-
 func (c *counter) MergeStates(ids []uint32, states column.Vector) {
-	addRows(c.values, ids, getValues[uint64](states))
+	addRows(c.values, ids, column.GetValues[uint64](states))
 }
 
 // adder sums values of type T in type S. Integers wrap.
@@ -95,7 +87,7 @@ type adder[T, S column.Number] struct {
 }
 
 func (a *adder[T, S]) Add(groups *hashtable.Assignment, arguments []column.Vector) {
-	values := getValues[T](arguments[0])
+	values := column.GetValues[T](arguments[0])
 	if groups.RunEnds == nil {
 		addRows(a.values, groups.IDs, values)
 		return
@@ -123,7 +115,7 @@ func sumValues[T, S column.Number](values []T) S {
 }
 
 func (a *adder[T, S]) MergeStates(ids []uint32, states column.Vector) {
-	addRows(a.values, ids, getValues[S](states))
+	addRows(a.values, ids, column.GetValues[S](states))
 }
 
 // integerAdder multiplies by the mask, which a float cannot do: NaN * 0 is not 0.
@@ -132,10 +124,10 @@ type integerAdder[T, S column.Integer] struct {
 }
 
 func (a *integerAdder[T, S]) addMasked(groups *hashtable.Assignment, arguments []column.Vector, mask []uint8) {
-	sums, values := a.values, getValues[T](arguments[0])
+	sums, values := a.values, column.GetValues[T](arguments[0])
 	if groups.RunEnds == nil {
 		for row, id := range groups.IDs {
-			sums[id] += S(values[row]) * S(normalizeFlag(mask[row]))
+			sums[id] += S(values[row]) * S(column.ToByte(mask[row] != 0))
 		}
 		return
 	}
@@ -143,7 +135,7 @@ func (a *integerAdder[T, S]) addMasked(groups *hashtable.Assignment, arguments [
 	for run, end := range groups.RunEnds {
 		sum, runMask := S(0), mask[start:end]
 		for row, value := range values[start:end] {
-			sum += S(value) * S(normalizeFlag(runMask[row]))
+			sum += S(value) * S(column.ToByte(runMask[row] != 0))
 		}
 		sums[groups.IDs[run]] += sum
 		start = end
@@ -189,7 +181,7 @@ func addDecimals[T int32 | int64](sums []column.Int128, ids []uint32, values []T
 }
 
 func (a *decimalAdder) MergeStates(ids []uint32, states column.Vector) {
-	for row, value := range getValues[column.Int128](states) {
+	for row, value := range column.GetValues[column.Int128](states) {
 		a.values[ids[row]] = a.values[ids[row]].Add(value)
 	}
 }
@@ -234,7 +226,7 @@ func resolveAverage(c call) (*Function, error) {
 	}
 	return combine(resultType, []*Function{newSum(t), countFunction}, func(parts []column.Vector) column.Vector {
 		means := appendFloats(nil, parts[0], scale)
-		for row, count := range getValues[uint64](parts[1]) {
+		for row, count := range column.GetValues[uint64](parts[1]) {
 			means[row] /= float64(count)
 			if t.Kind.IsTemporal() {
 				means[row] = math.RoundToEven(means[row])
@@ -289,7 +281,7 @@ func (b *bitwiseAccumulator[T]) Add(groups *hashtable.Assignment, arguments []co
 }
 
 func (b *bitwiseAccumulator[T]) MergeStates(ids []uint32, states column.Vector) {
-	for row, value := range getValues[T](states) {
+	for row, value := range column.GetValues[T](states) {
 		switch state := &b.values[ids[row]]; b.operation {
 		case bitwiseAnd:
 			*state &= value

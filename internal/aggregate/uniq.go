@@ -171,11 +171,11 @@ func (s *sketches) GatherStates(ids []uint32) column.Vector {
 
 func (s *sketches) MergeStates(ids []uint32, states column.Vector) {
 	fields := states.(*column.Tuple).Fields
-	for row, threshold := range getValues[uint64](fields[0]) {
+	for row, threshold := range column.GetValues[uint64](fields[0]) {
 		s.thresholds[ids[row]] = min(s.thresholds[ids[row]], threshold)
 	}
 	array := fields[1].(*column.Array)
-	s.addHashes(assignElements(ids, array), getValues[uint64](array.UsedElements()))
+	s.addHashes(assignElements(ids, array), column.GetValues[uint64](array.UsedElements()))
 }
 
 func (s *sketches) GatherResults(ids []uint32, _ int) column.Vector {

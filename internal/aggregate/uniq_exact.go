@@ -155,7 +155,7 @@ func (e *exactSets[T]) GatherStates(ids []uint32) column.Vector {
 
 func (e *exactSets[T]) MergeStates(ids []uint32, states column.Vector) {
 	array := states.(*column.Array)
-	e.addHashes(assignElements(ids, array), getValues[T](array.UsedElements()))
+	e.addHashes(assignElements(ids, array), column.GetValues[T](array.UsedElements()))
 }
 
 func (e *exactSets[T]) moveStates(ids []uint32, source Accumulator, sourceIDs []uint32) {

@@ -32,7 +32,7 @@ func IsInjective(types []*column.Type) bool {
 
 // HashRows returns the hash of each row. The result is valid until the next call.
 func (h *Hasher) HashRows(vectors []column.Vector, rowCount int) []uint64 {
-	h.hashes = resize(h.hashes, rowCount)
+	h.hashes = column.Resize(h.hashes, rowCount)
 	if len(vectors) == 0 {
 		clear(h.hashes)
 	}
@@ -65,14 +65,14 @@ func (h *Hasher) combineVector(vector column.Vector, isFirst bool) {
 func (h *Hasher) hashVariableWidth(vector column.Vector) []uint64 {
 	rowCount := vector.Len()
 	if dictionary, ok := vector.(*column.Dictionary); ok && dictionary.Values.Len() < rowCount {
-		h.valueHashes = resize(h.valueHashes, rowCount+dictionary.Values.Len())
+		h.valueHashes = column.Resize(h.valueHashes, rowCount+dictionary.Values.Len())
 		hashByCode := h.valueHashes[rowCount:]
 		for code := range hashByCode {
 			hashByCode[code] = xxh3.HashSeed(dictionary.Values.Get(code), h.Seed)
 		}
 		return column.GatherValues(h.valueHashes, hashByCode, dictionary.Codes)
 	}
-	h.valueHashes = resize(h.valueHashes, rowCount)
+	h.valueHashes = column.Resize(h.valueHashes, rowCount)
 	strings, isString := vector.(column.StringVector)
 	for row := range h.valueHashes {
 		if isString {

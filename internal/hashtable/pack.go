@@ -69,7 +69,7 @@ func (l *keyLayout) pack(keys []column.Vector, rowCount int, scratch *packScratc
 	if vector, ok := keys[0].(column.FixedWidth); ok && len(keys) == 1 && vector.Width() >= 8 {
 		return viewAs[uint64](vector)
 	}
-	scratch.words = resize(scratch.words, rowCount*l.wordCount)
+	scratch.words = column.Resize(scratch.words, rowCount*l.wordCount)
 	clear(scratch.words)
 	if rowCount == 0 {
 		return scratch.words
@@ -81,7 +81,7 @@ func (l *keyLayout) pack(keys []column.Vector, rowCount int, scratch *packScratc
 			vector, packer.nulls = nullable.Values, nullable.Nulls
 		}
 		if key.strings != nil {
-			scratch.interned = resize(scratch.interned, rowCount)
+			scratch.interned = column.Resize(scratch.interned, rowCount)
 			key.strings.assignIDs(scratch.interned, vector, scratch, insert)
 			packField(packer, key.value, scratch.interned, 1)
 			continue

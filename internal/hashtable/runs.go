@@ -28,7 +28,7 @@ func (a *Assignment) GetRowIDs() []uint32 {
 		return a.IDs
 	}
 	if len(a.rowIDs) != a.RowCount {
-		a.rowIDs = resize(a.rowIDs, a.RowCount)
+		a.rowIDs = column.Resize(a.rowIDs, a.RowCount)
 		start := uint32(0)
 		for run, end := range a.RunEnds {
 			id, rows := a.IDs[run], a.rowIDs[start:end]

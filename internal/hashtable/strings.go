@@ -81,7 +81,7 @@ func (t *stringTable) assignIDs(ids []uint32, vector column.Vector, scratch *pac
 
 func (t *stringTable) assignCodes(ids []uint32, dictionary *column.Dictionary, scratch *packScratch, insert bool) {
 	// idByCode holds each ID plus 2, so that 0 means not looked up and 1 means NotFound.
-	scratch.idByCode = resize(scratch.idByCode, dictionary.Values.Len())
+	scratch.idByCode = column.Resize(scratch.idByCode, dictionary.Values.Len())
 	idByCode := scratch.idByCode
 	clear(idByCode)
 	for row, code := range dictionary.Codes[:len(ids)] {

@@ -13,7 +13,6 @@ package hashtable
 
 import (
 	"math"
-	"slices"
 
 	"lodestone.example/lodestone/internal/column"
 )
@@ -88,7 +87,7 @@ func (t *Table) Insert(keys []column.Vector, rowCount int) *Assignment {
 		result.RunEnds = append(starts[1:], uint32(rowCount))
 		keys, rowCount = t.runKeys, len(starts)
 	}
-	result.IDs = resize(result.IDs, rowCount)
+	result.IDs = column.Resize(result.IDs, rowCount)
 	t.assignIDs(result.IDs, keys, &t.scratch, true)
 	return result
 }
@@ -129,13 +128,10 @@ func (t *Table) NewFinder() *Finder { return &Finder{table: t} }
 
 // Find returns the ID of each row, or NotFound. The result is valid until the next call.
 func (f *Finder) Find(keys []column.Vector, rowCount int) []uint32 {
-	f.ids = resize(f.ids, rowCount)
+	f.ids = column.Resize(f.ids, rowCount)
 	f.table.assignIDs(f.ids, keys, &f.scratch, false)
 	return f.ids
 }
-
-// resize returns a slice with length elements of unspecified content. It reuses the capacity of buffer.
-func resize[T any](buffer []T, length int) []T { return slices.Grow(buffer[:0], length)[:length] }
 
 // Sequence returns the IDs from start up to end.
 func Sequence(start, end int) []uint32 {
