@@ -3,6 +3,7 @@ package expr
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -205,6 +206,20 @@ func TestRangeAnalysisDecides(t *testing.T) {
 		}
 		if actual := program.NewRangeAnalyzer().Analyze([]Range{{Minimums: minimums, Maximums: maximums}}, minimums.Len()); !slices.Equal(actual, c.expected) {
 			t.Errorf("%s: %v, expected %v", c.condition, actual, c.expected)
+		}
+	}
+}
+
+func TestManualListsEveryFunction(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/functions.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The manual names one member of each of these families.
+	isInFamily := regexp.MustCompile(`Or(Null|Zero)$|^(toInterval|add|subtract|emptyArray)|UnixTimestamp64`).MatchString
+	for _, info := range ListFunctions() {
+		if info.AliasOf == "" && !isInFamily(info.Name) && !strings.Contains(string(manual), "`"+info.Name+"`") {
+			t.Errorf("docs/functions.md lacks %s", info.Name)
 		}
 	}
 }
