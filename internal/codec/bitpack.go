@@ -1,6 +1,9 @@
 package codec
 
-import "unsafe"
+import (
+	"math/bits"
+	"unsafe"
+)
 
 // unsigned is the set of lane types. Every fixed-width value is encoded as one or two of them.
 type unsigned interface {
@@ -28,16 +31,50 @@ func reinterpret[To, From any](values []From) []To {
 	return unsafe.Slice((*To)(unsafe.Pointer(unsafe.SliceData(values))), count)
 }
 
-// packing describes the bit packing of one frame. A packed value is (value ^ flip) - base.
-type packing struct {
-	laneBits, width uint
-	laneOnes        uint64 // The lowest bit of every lane.
-	base, flip      uint64 // Repeated in every lane.
+// repeatLanes returns a word with value in each lane.
+func repeatLanes[T unsigned](value T) uint64 { return uint64(value) * (^uint64(0) / uint64(^T(0))) }
+
+// bitMove moves some bits of each lane between an unpacked stripe and a packed one.
+type bitMove struct {
+	mask             uint64 // The bits in the unpacked stripe.
+	unpacked, packed uint8  // The indexes of the stripes.
+	shift            uint8
 }
 
-func newPacking[T unsigned](width int, base, flip T) packing {
-	laneOnes := ^uint64(0) / uint64(^T(0))
-	return packing{uint(8 * getSize[T]()), uint(width), laneOnes, uint64(base) * laneOnes, uint64(flip) * laneOnes}
+// packing is the schedule for one lane size and bit width. Precomputing it leaves no branch in the loops.
+type packing struct {
+	// lowMoves has one move for each unpacked stripe, whose bits lie higher by shift when they are packed.
+	lowMoves []bitMove
+	// highMoves has the remaining bits of values that straddle two packed stripes. They lie lower by shift.
+	highMoves []bitMove
+}
+
+// packings is indexed by the base-2 logarithm of the value size, and by the bit width.
+var packings = [...][]packing{
+	computePackings[uint8](), computePackings[uint16](), computePackings[uint32](), computePackings[uint64](),
+}
+
+func computePackings[T unsigned]() []packing {
+	laneBits := 8 * getSize[T]()
+	result := make([]packing, laneBits+1)
+	for width := range result {
+		p := &result[width]
+		for index := range laneBits {
+			packed, shift := index*width/laneBits, index*width%laneBits
+			lowBits := min(width, laneBits-shift)
+			lowMask := repeatLanes(T(1)<<lowBits - 1)
+			p.lowMoves = append(p.lowMoves, bitMove{lowMask, uint8(index), uint8(packed), uint8(shift)})
+			if lowBits < width {
+				highMask := repeatLanes(T(1)<<width-1) &^ lowMask
+				p.highMoves = append(p.highMoves, bitMove{highMask, uint8(index), uint8(packed + 1), uint8(lowBits)})
+			}
+		}
+	}
+	return result
+}
+
+func getPacking[T unsigned](width int) *packing {
+	return &packings[bits.TrailingZeros(uint(getSize[T]()))][width]
 }
 
 // countStripes returns how many stripes hold valueCount values, before and after packing to width bits.
@@ -47,65 +84,46 @@ func countStripes[T unsigned](valueCount, width int) (unpacked, packed int) {
 	return unpacked, (unpacked*width + 8*size - 1) / (8 * size)
 }
 
-// pack fills output from input. width must be between 1 and laneBits, and flip must be 0.
-func (p *packing) pack(output, input []stripe) {
-	var word0, word1, word2, word3 uint64
-	base, shift, next := p.base, uint(0), 0
-	for index := range input {
-		values := &input[index]
-		if shift+p.width < p.laneBits {
-			word0 |= (values[0] - base) << (shift & 63)
-			word1 |= (values[1] - base) << (shift & 63)
-			word2 |= (values[2] - base) << (shift & 63)
-			word3 |= (values[3] - base) << (shift & 63)
-			shift += p.width
-			continue
-		}
-		lowBits := p.laneBits - shift
-		lowMask := (uint64(2)<<((lowBits-1)&63) - 1) * p.laneOnes
-		words := &output[next]
-		words[0] = word0 | ((values[0]-base)&lowMask)<<(shift&63)
-		words[1] = word1 | ((values[1]-base)&lowMask)<<(shift&63)
-		words[2] = word2 | ((values[2]-base)&lowMask)<<(shift&63)
-		words[3] = word3 | ((values[3]-base)&lowMask)<<(shift&63)
-		word0 = ((values[0] - base) &^ lowMask) >> (lowBits & 63)
-		word1 = ((values[1] - base) &^ lowMask) >> (lowBits & 63)
-		word2 = ((values[2] - base) &^ lowMask) >> (lowBits & 63)
-		word3 = ((values[3] - base) &^ lowMask) >> (lowBits & 63)
-		shift = p.width - lowBits
-		next++
+// pack fills output with each lane of input minus that lane of base. No difference exceeds the bit width.
+func (p *packing) pack(output, input []stripe, base uint64) {
+	clear(output)
+	for index := range p.lowMoves[:len(input)] {
+		move := &p.lowMoves[index]
+		values, words, mask, shift := &input[index], &output[move.packed], move.mask, move.shift&63
+		words[0] |= (values[0] - base) & mask << shift
+		words[1] |= (values[1] - base) & mask << shift
+		words[2] |= (values[2] - base) & mask << shift
+		words[3] |= (values[3] - base) & mask << shift
 	}
-	if shift > 0 {
-		output[next] = stripe{word0, word1, word2, word3}
+	for _, move := range p.highMoves {
+		if int(move.unpacked) >= len(input) {
+			break
+		}
+		values, words, shift := &input[move.unpacked], &output[move.packed], move.shift&63
+		words[0] |= (values[0] - base) & move.mask >> shift
+		words[1] |= (values[1] - base) & move.mask >> shift
+		words[2] |= (values[2] - base) & move.mask >> shift
+		words[3] |= (values[3] - base) & move.mask >> shift
 	}
 }
 
-// unpack is the inverse of pack, and accepts any flip.
-func (p *packing) unpack(output, input []stripe) {
-	base, flip, mask := p.base, p.flip, (uint64(1)<<p.width-1)*p.laneOnes
-	shift, next := uint(0), 0
-	for index := range output {
-		values, words := &output[index], &input[next]
-		if end := shift + p.width; end <= p.laneBits {
-			values[0] = (words[0]>>(shift&63)&mask + base) ^ flip
-			values[1] = (words[1]>>(shift&63)&mask + base) ^ flip
-			values[2] = (words[2]>>(shift&63)&mask + base) ^ flip
-			values[3] = (words[3]>>(shift&63)&mask + base) ^ flip
-			if shift = end; end == p.laneBits {
-				shift, next = 0, next+1
-			}
-			continue
+// unpack is the inverse of pack. No sum may overflow a lane of less than 64 bits.
+func (p *packing) unpack(output, input []stripe, base uint64) {
+	for index, move := range p.lowMoves[:len(output)] {
+		values, words, shift := &output[index], &input[move.packed], move.shift&63
+		values[0] = words[0]>>shift&move.mask + base
+		values[1] = words[1]>>shift&move.mask + base
+		values[2] = words[2]>>shift&move.mask + base
+		values[3] = words[3]>>shift&move.mask + base
+	}
+	for _, move := range p.highMoves {
+		if int(move.unpacked) >= len(output) {
+			break
 		}
-		next++
-		lowBits, nextWords := (p.laneBits-shift)&63, &input[next]
-		lowMask := (uint64(1)<<lowBits - 1) * p.laneOnes
-		highMask := mask &^ lowMask
-		low0, low1 := words[0]>>(shift&63)&lowMask+base, words[1]>>(shift&63)&lowMask+base
-		values[0] = (low0 + nextWords[0]<<lowBits&highMask) ^ flip
-		values[1] = (low1 + nextWords[1]<<lowBits&highMask) ^ flip
-		low2, low3 := words[2]>>(shift&63)&lowMask+base, words[3]>>(shift&63)&lowMask+base
-		values[2] = (low2 + nextWords[2]<<lowBits&highMask) ^ flip
-		values[3] = (low3 + nextWords[3]<<lowBits&highMask) ^ flip
-		shift = p.width - lowBits
+		values, words, shift := &output[move.unpacked], &input[move.packed], move.shift&63
+		values[0] += words[0] << shift & move.mask
+		values[1] += words[1] << shift & move.mask
+		values[2] += words[2] << shift & move.mask
+		values[3] += words[3] << shift & move.mask
 	}
 }

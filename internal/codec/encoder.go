@@ -144,7 +144,9 @@ func (e *Encoder) appendNullable(buffer []byte, vector *column.Nullable, rows []
 	buffer, minimum, maximum := appendIntegers(&e.integers, buffer, nulls)
 	e.statistics.SizeBytes += len(rows)
 	e.statistics.HasNull, e.statistics.HasValue = maximum != 0, minimum == 0
-	if _, isFixed := vector.Values.(column.FixedWidth); isFixed && maximum != 0 {
+	_, isFixed := vector.Values.(column.FixedWidth)
+	_, isString := vector.Values.(column.StringVector)
+	if maximum != 0 && (isFixed || isString && e.leaves[e.leafCount].isSorted) {
 		// A NULL repeats its predecessor's value, which keeps the bounds exact and the frames narrow.
 		valueRows, previous := e.getRowBuffer(depth, len(rows)), rows[max(slices.Index(nulls, 0), 0)]
 		for index, row := range rows {

@@ -91,8 +91,7 @@ func (p *chunkPlan[T]) appendFrames(buffer []byte, values []T) []byte {
 		}
 		start := len(buffer)
 		buffer = slices.Grow(buffer, packedCount*stripeBytes)[:start+packedCount*stripeBytes]
-		layout := newPacking(plan.width, plan.base, 0)
-		layout.pack(reinterpret[stripe](buffer[start:]), reinterpret[stripe](part)[:unpackedCount])
+		getPacking[T](plan.width).pack(reinterpret[stripe](buffer[start:]), reinterpret[stripe](part)[:unpackedCount], repeatLanes(plan.base))
 	}
 	return buffer
 }
@@ -123,17 +122,23 @@ func unpackFrame[T unsigned](cursor *Cursor, output []T, width int, base, flip T
 		cursor.Fail("bit width %d exceeds the value size %d", width, getSize[T]())
 	}
 	unpackedCount, packedCount := countStripes[T](len(output), width)
-	input, layout := reinterpret[stripe](cursor.ReadBytes(packedCount*stripeBytes)), newPacking(width, base, flip)
-	switch {
-	case len(input) == 0:
+	input := reinterpret[stripe](cursor.ReadBytes(packedCount * stripeBytes))
+	if len(input) == 0 {
 		fillValues(output, base^flip)
-	case len(output) == frameValues:
-		layout.unpack(reinterpret[stripe](output), input)
-	default:
+		return
+	}
+	// Flipping the sign bit commutes with addition, unless the sum would then carry into the next lane.
+	if flipped := base ^ flip; getSize[T]() == 8 || flipped+(T(1)<<width-1) >= flipped {
+		base, flip = flipped, 0
+	}
+	if len(output) == frameValues {
+		getPacking[T](width).unpack(reinterpret[stripe](output), input, repeatLanes(base))
+	} else {
 		var padded [frameValues]T
-		layout.unpack(reinterpret[stripe](padded[:])[:unpackedCount], input)
+		getPacking[T](width).unpack(reinterpret[stripe](padded[:])[:unpackedCount], input, repeatLanes(base))
 		copy(output, padded[:])
 	}
+	flipValues(output, flip)
 }
 
 // flipValues XORs each of values with flip.
@@ -141,7 +146,7 @@ func flipValues[T unsigned](values []T, flip T) {
 	if flip == 0 {
 		return
 	}
-	word, stripes := uint64(flip)*(^uint64(0)/uint64(^T(0))), reinterpret[stripe](values)
+	word, stripes := repeatLanes(flip), reinterpret[stripe](values)
 	for index := range stripes {
 		words := &stripes[index]
 		words[0], words[1], words[2], words[3] = words[0]^word, words[1]^word, words[2]^word, words[3]^word
@@ -152,7 +157,7 @@ func flipValues[T unsigned](values []T, flip T) {
 }
 
 func fillValues[T unsigned](output []T, value T) {
-	word := uint64(value) * (^uint64(0) / uint64(^T(0)))
+	word := repeatLanes(value)
 	stripes := reinterpret[stripe](output)
 	for index := range stripes {
 		words := &stripes[index]

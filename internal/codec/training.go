@@ -42,7 +42,7 @@ func (e *Encoder) trainModel(values *column.Strings, rows []uint32, sizeBytes in
 	switch rawBytes := len(sample.Data); {
 	case min(symbolBytes, zstdBytes) >= rawBytes*7/8 || matcher.table.count == 0:
 		model.method = methodRaw
-	case zstdBytes < symbolBytes*2/3 || zstdBytes < symbolBytes-rawBytes/5:
+	case zstdBytes < symbolBytes/2 || zstdBytes < symbolBytes-rawBytes/5:
 		model.method = methodZstd
 	}
 	if previous != nil {

@@ -28,27 +28,37 @@ type Policy struct {
 	// The demand starts to fall at two thirds of it. The default is 300.
 	TargetPartCount int
 	// AgeScale is the age at which parts of 1 MiB need half the gain of new ones. It grows with the square root
-	// of the size. The default is 20 seconds.
+	// of the size. The default is 30 seconds.
 	AgeScale time.Duration
 }
 
 func (p Policy) applyDefaults() Policy {
 	return Policy{
 		MaximumSizeBytes: cmp.Or(p.MaximumSizeBytes, 32<<30), MaximumWidth: cmp.Or(p.MaximumWidth, 100),
-		TargetPartCount: cmp.Or(p.TargetPartCount, 300), AgeScale: cmp.Or(p.AgeScale, 20*time.Second),
+		TargetPartCount: cmp.Or(p.TargetPartCount, 300), AgeScale: cmp.Or(p.AgeScale, 30*time.Second),
 	}
 }
 
 const (
 	// partOverheadBytes expresses the fixed cost of a part as bytes. It makes all tiny parts count as equal.
 	partOverheadBytes = 16 << 10
+	// mergeOverheadBytes expresses the log entry and the syncs of a merge as bytes.
+	mergeOverheadBytes = 256 << 10
 	// newGainShare is the share of MaximumWidth that new parts need as gain. It allows for unequal sizes.
 	newGainShare = 0.8
-	pressureGain = 2
+	// New parts above largePartBytes need more gain than any run can have, by up to largePartFactor. So they wait
+	// for age or pressure, and the results of a flood are not merged again while it lasts.
+	largePartBytes  = 8 << 20
+	largePartFactor = 2.5
+	pressureGain    = 2
 	// A merge above cheapMergeBytes needs at least largeMergeGain, however old its sources are.
 	cheapMergeBytes = 64 << 20
 	largeMergeGain  = 1.25
 )
+
+func getWeight(candidate Candidate) float64 {
+	return float64(int64(candidate.SizeBytes) + partOverheadBytes)
+}
 
 // run is candidates[start:end].
 type run struct {
@@ -59,7 +69,7 @@ type run struct {
 func (r run) getGain() float64 { return r.totalBytes / r.largestBytes }
 
 // getCost returns the bytes written for each part that the merge removes.
-func (r run) getCost() float64 { return r.totalBytes / float64(r.end-r.start-1) }
+func (r run) getCost() float64 { return (r.totalBytes + mergeOverheadBytes) / float64(r.end-r.start-1) }
 
 // Select returns the best merge candidates[start:end] among adjacent parts of one partition, in log order.
 // The result depends on Age, so the caller also calls it periodically for an idle partition.
@@ -68,17 +78,17 @@ func Select(candidates []Candidate, policy Policy) (start, end int, ok bool) {
 	var best run
 	for start := 0; start < len(candidates)-1; start++ {
 		current := findRun(candidates, start, policy)
-		width := current.end - start
-		// Earlier runs win unless a later one is much cheaper. Otherwise merges would leave short runs of small
-		// parts between their results.
-		if width < 2 {
+		if current.end-start < 2 {
 			continue
 		}
+		// Earlier runs win unless a later one is much cheaper. Otherwise merges would leave short runs of small
+		// parts between their results.
 		if (!ok || current.getCost() < best.getCost()/2) && current.getGain() >= computeRequiredGain(candidates, current, policy) {
 			best, ok = current, true
 		}
-		if ok && current.getGain() > float64(width)/2 && current.getCost() >= best.getCost()/2 {
-			start = current.end - 1 // The parts are of similar size, so no run among them is much cheaper.
+		// A much cheaper run has parts that are smaller on average, so it is found from one of those.
+		for ok && start+1 < len(candidates) && getWeight(candidates[start+1]) >= best.getCost()/2 {
+			start++
 		}
 	}
 	return best.start, best.end, ok
@@ -91,7 +101,7 @@ func findRun(candidates []Candidate, start int, policy Policy) run {
 		if sizeBytes += candidates[index].SizeBytes; sizeBytes > policy.MaximumSizeBytes {
 			break
 		}
-		weight := float64(int64(candidates[index].SizeBytes) + partOverheadBytes)
+		weight := getWeight(candidates[index])
 		if weight > current.largestBytes {
 			current.largestBytes = weight
 		}
@@ -106,10 +116,11 @@ func findRun(candidates []Candidate, start int, policy Policy) run {
 func computeRequiredGain(candidates []Candidate, r run, policy Policy) float64 {
 	byteSeconds := 0.0
 	for _, candidate := range candidates[r.start:r.end] {
-		byteSeconds += float64(int64(candidate.SizeBytes)+partOverheadBytes) * float64(max(candidate.Age, 0))
+		byteSeconds += getWeight(candidate) * float64(max(candidate.Age, 0))
 	}
 	age := byteSeconds / r.totalBytes / (float64(policy.AgeScale) * math.Sqrt(r.largestBytes/(1<<20)))
-	gain := 1 + (newGainShare*float64(policy.MaximumWidth)-1)/(1+age*age)
+	newGain := newGainShare * float64(policy.MaximumWidth) * min(max(r.largestBytes/largePartBytes, 1), largePartFactor)
+	gain := 1 + (newGain-1)/(1+age*age)
 	if headroom := 3 - 3*float64(len(candidates))/float64(policy.TargetPartCount); headroom < 1 {
 		gain = min(gain, max(gain*headroom, pressureGain))
 	}
@@ -132,7 +143,7 @@ func SelectForced(candidates []Candidate, policy Policy) (start, end int, ok boo
 			sizeBytes += candidates[current.end].SizeBytes
 			current.end++
 		}
-		current.totalBytes = float64(sizeBytes) + partOverheadBytes
+		current.totalBytes = float64(sizeBytes)
 		if current.end > previousEnd && current.end-current.start > 1 && (!ok || current.getCost() < best.getCost()*0.9) {
 			best, ok = current, true
 		}

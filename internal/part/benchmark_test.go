@@ -30,7 +30,7 @@ func BenchmarkBuild(b *testing.B) {
 			}
 			identity := parttest.NewIdentity(parttest.NewEventsTable(), 1, test.rowCount)
 			identity.Table.UUID = b.Name()
-			var data []byte
+			data, _ := part.BuildWithCompression(nil, identity, blocks[0], test.compression)
 			b.ReportAllocs()
 			for iteration := 0; b.Loop(); iteration++ {
 				var err error

@@ -86,9 +86,9 @@ func BuildWithCompression(buffer []byte, identity Identity, block *column.Block,
 		keys[position] = sortkey.Column{Vector: block.Vectors[index], Type: table.Columns[index].Type}
 	}
 	b.rows = b.sorter.Sort(b.rows, keys, block.RowCount)
-	averageRowBytes := b.measureRows(block)
+	rowBytes := b.measureRows(block)
 	for rows := b.rows; len(rows) > 0; {
-		rowCount := b.planSegment(rows, averageRowBytes)
+		rowCount := b.planSegment(rows, rowBytes)
 		if err := writer.WriteSegment(rows[:rowCount], b.plan.Granules, load); err != nil {
 			return nil, err
 		}
@@ -139,59 +139,77 @@ func (b *builder) fillInsertIndexes(inserts []Insert) column.Vector {
 	return &b.insertIndexes
 }
 
-// measureRows sets rowSizes to the size of each row's largest value. If the values are so short that only the row
-// limits matter, it leaves rowSizes empty and returns an upper bound of their average size.
-func (b *builder) measureRows(block *column.Block) (averageRowBytes int) {
+// measureRows sets rowSizes to the size of each row's largest value. If no granule can reach its byte limit, it
+// leaves rowSizes empty. It returns a size to assume for each row in the columns that rowSizes does not cover.
+func (b *builder) measureRows(block *column.Block) (rowBytes int) {
 	b.rowSizes = b.rowSizes[:0]
 	for _, vector := range block.Vectors {
-		sizeBytes := measureValues(vector, 0, block.RowCount, true)
-		if sizeBytes <= MaximumGranuleBytes || isFixedWidth(vector) {
-			averageRowBytes = max(averageRowBytes, sizeBytes/max(block.RowCount, 1))
+		if longest := measureLongestValue(vector); longest <= MaximumGranuleBytes/MaximumGranuleRows {
+			rowBytes = max(rowBytes, longest)
+			continue
+		}
+		if measureValues(vector, 0, block.RowCount) <= MaximumGranuleBytes {
 			continue
 		}
 		if len(b.rowSizes) == 0 {
-			b.rowSizes = column.Resize(b.rowSizes, block.RowCount)
-			clear(b.rowSizes)
+			b.rowSizes = column.AppendRepeated(b.rowSizes, 0, block.RowCount)
 		}
 		for row := range b.rowSizes {
-			b.rowSizes[row] = max(b.rowSizes[row], measureValues(vector, row, row+1, false))
+			b.rowSizes[row] = max(b.rowSizes[row], measureValues(vector, row, row+1))
 		}
 	}
-	return averageRowBytes
+	return rowBytes
 }
 
-func isFixedWidth(vector column.Vector) bool {
-	_, ok := vector.(column.FixedWidth)
-	return ok
+// measureLongestValue returns an upper bound of measureValues for one row.
+func measureLongestValue(vector column.Vector) int {
+	switch v := vector.(type) {
+	case *column.Strings:
+		return 4 + findLargestDifference(v.Offsets)
+	case *column.Dictionary:
+		return measureLongestValue(v.Values)
+	case *column.Nullable:
+		return 1 + measureLongestValue(v.Values)
+	case *column.Array:
+		return 4 + findLargestDifference(v.Offsets)*min(measureLongestValue(v.UsedElements()), MaximumGranuleBytes)
+	case *column.Tuple:
+		sizeBytes := 0
+		for _, field := range v.Fields {
+			sizeBytes += measureLongestValue(field)
+		}
+		return sizeBytes
+	default:
+		return vector.(column.FixedWidth).Width()
+	}
 }
 
-// measureValues returns the size of rows [start, end) with dictionary codes expanded. If mayOverestimate is set,
-// it assumes the longest value for each code.
-func measureValues(vector column.Vector, start, end int, mayOverestimate bool) int {
+func findLargestDifference(offsets []uint32) int {
+	largest, previous := uint32(0), offsets[0]
+	for _, offset := range offsets {
+		largest, previous = max(largest, offset-previous), offset
+	}
+	return int(largest)
+}
+
+// measureValues returns the size of rows [start, end) with dictionary codes expanded.
+func measureValues(vector column.Vector, start, end int) int {
 	sizeBytes := 4 * (end - start)
 	switch v := vector.(type) {
 	case *column.Strings:
 		return sizeBytes + int(v.Offsets[end]-v.Offsets[start])
 	case *column.Dictionary:
-		if mayOverestimate && v.Values.Len() < end-start {
-			longest := 0
-			for entry := range v.Values.Len() {
-				longest = max(longest, len(v.Values.Get(entry)))
-			}
-			return sizeBytes + longest*(end-start)
-		}
 		for row := start; row < end; row++ {
 			sizeBytes += len(v.Get(row))
 		}
 		return sizeBytes
 	case *column.Nullable:
-		return end - start + measureValues(v.Values, start, end, mayOverestimate)
+		return end - start + measureValues(v.Values, start, end)
 	case *column.Array:
-		return sizeBytes + measureValues(v.Elements, int(v.Offsets[start]), int(v.Offsets[end]), mayOverestimate)
+		return sizeBytes + measureValues(v.Elements, int(v.Offsets[start]), int(v.Offsets[end]))
 	case *column.Tuple:
 		sizeBytes = 0
 		for _, field := range v.Fields {
-			sizeBytes += measureValues(field, start, end, mayOverestimate)
+			sizeBytes += measureValues(field, start, end)
 		}
 		return sizeBytes
 	default:
@@ -200,13 +218,13 @@ func measureValues(vector column.Vector, start, end int, mayOverestimate bool) i
 }
 
 // planSegment plans a segment for a prefix of rows, and returns the length of that prefix.
-func (b *builder) planSegment(rows []uint32, averageRowBytes int) int {
+func (b *builder) planSegment(rows []uint32, rowBytes int) int {
 	b.plan.Reset()
 	if len(b.rowSizes) == 0 {
-		return b.plan.AddRows(len(rows), averageRowBytes)
+		return b.plan.AddRows(len(rows), rowBytes)
 	}
 	for index, row := range rows {
-		if b.plan.AddRows(1, b.rowSizes[row]) == 0 {
+		if b.plan.AddRows(1, max(b.rowSizes[row], rowBytes)) == 0 {
 			return index
 		}
 	}

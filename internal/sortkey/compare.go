@@ -24,12 +24,16 @@ func CompareRows(a []Column, i int, b []Column, j int) int {
 	return 0
 }
 
-func (c *Column) compare(i int, other column.Vector, j int) int {
-	nullOrder := 1
+// getNullOrder returns the result of comparing NULL or NaN with a value, before Descending reverses it.
+func (c *Column) getNullOrder() int {
 	if c.NullsFirst != c.Descending {
-		nullOrder = -1
+		return -1
 	}
-	order := compareValues(c.Type, c.Vector, i, other, j, nullOrder)
+	return 1
+}
+
+func (c *Column) compare(i int, other column.Vector, j int) int {
+	order := compareValues(c.Type, c.Vector, i, other, j, c.getNullOrder())
 	if c.Descending {
 		return -order
 	}

@@ -12,58 +12,76 @@ import (
 const signBit = 1 << 63
 
 // component is one unsigned integer for each row, whose ascending order is the requested order.
-type component struct {
-	values   []uint64
-	minimum  uint64
-	bitCount int // Bits of the largest value minus minimum. Never 0.
+type component interface {
+	// getBitCount returns the bits of the largest value, which is never 0.
+	getBitCount() int
+	isSorted() bool
+	// packBits shifts bitCount bits of each row's value, starting at lowBit, into words. Nil rows stands for the
+	// consecutive rows from firstRow.
+	packBits(words []uint64, rows []uint32, firstRow, lowBit, bitCount int)
 }
 
-// packBits shifts bitCount bits of each row's value, starting at lowBit, into words.
-func (c *component) packBits(words []uint64, rows []uint32, lowBit, bitCount int) {
-	values, minimum, mask := c.values, c.minimum, uint64(1)<<bitCount-1
-	words = words[:len(rows)]
-	if lowBit == 0 {
-		for index, row := range rows {
-			words[index] = words[index]<<(bitCount&63) | (values[row]-minimum)&mask
+// integers is a component that reads a column in place. Its value is (values[row] - minimum) ^ flip.
+type integers[T column.Integer] struct {
+	values        []T
+	minimum, flip uint64
+	bitCount      int
+}
+
+func (c *integers[T]) getBitCount() int { return c.bitCount }
+
+func (c *integers[T]) isSorted() bool { return c.flip == 0 && slices.IsSorted(c.values) }
+
+func (c *integers[T]) packBits(words []uint64, rows []uint32, firstRow, lowBit, bitCount int) {
+	values, minimum, flip, mask := c.values, c.minimum, c.flip, uint64(1)<<bitCount-1
+	if rows == nil && bitCount == c.bitCount {
+		for index, value := range values[firstRow:][:len(words)] {
+			words[index] = words[index]<<(bitCount&63) | ((uint64(value) - minimum) ^ flip)
 		}
 		return
 	}
-	for index, row := range rows {
-		words[index] = words[index]<<(bitCount&63) | (values[row]-minimum)>>(lowBit&63)&mask
+	for index := range words {
+		row := firstRow + index
+		if rows != nil {
+			row = int(rows[index])
+		}
+		words[index] = words[index]<<(bitCount&63) | ((uint64(values[row])-minimum)^flip)>>(lowBit&63)&mask
 	}
 }
 
-// reserveValues returns the buffer of the next component.
+// reserveValues returns a buffer for a component that cannot read its column in place.
 func (s *Sorter) reserveValues(rowCount int) []uint64 {
-	s.components = slices.Grow(s.components, 1)
-	next := &s.components[:len(s.components)+1][len(s.components)]
-	next.values = column.Resize(next.values, rowCount)
-	return next.values
+	if s.bufferCount++; s.bufferCount > len(s.buffers) {
+		s.buffers = append(s.buffers, nil)
+	}
+	s.buffers[s.bufferCount-1] = column.Resize(s.buffers[s.bufferCount-1], rowCount)
+	return s.buffers[s.bufferCount-1]
 }
 
-// addComponent adds values, which reserveValues returned, unless they are all equal. It gives the rows that
-// are set in nulls one common value.
-func (s *Sorter) addComponent(values []uint64, nulls []uint8) {
-	if firstValue := slices.Index(nulls, 0); firstValue >= 0 {
+// addIntegers adds values as a component unless they are all equal. It gives the rows that are set in nulls one
+// common value.
+func addIntegers[T column.Integer](s *Sorter, values []T, isDescending bool, nulls []uint8) {
+	if slices.Contains(nulls, 1) {
+		values = slices.Clone(values)
+		common := values[max(slices.Index(nulls, 0), 0)]
 		for row, isNull := range nulls {
 			if isNull != 0 {
-				values[row] = values[firstValue]
+				values[row] = common
 			}
 		}
-	} else if nulls != nil {
-		return
 	}
 	minimum, maximum := column.FindBounds(values)
-	if minimum != maximum {
-		s.components = append(s.components, component{values, minimum, bits.Len64(maximum - minimum)})
+	if minimum == maximum {
+		return
 	}
+	c := &integers[T]{values: values, minimum: uint64(minimum), bitCount: bits.Len64(uint64(maximum) - uint64(minimum))}
+	if isDescending {
+		c.flip = 1<<c.bitCount - 1
+	}
+	s.components = append(s.components, c)
 }
 
 func (s *Sorter) addColumn(key Column, nulls []uint8, rowCount int) {
-	flip := uint64(0)
-	if key.Descending {
-		flip = math.MaxUint64
-	}
 	switch vector := key.Vector.(type) {
 	case *column.Nullable:
 		s.addNullable(key, vector, nulls, rowCount)
@@ -71,35 +89,42 @@ func (s *Sorter) addColumn(key Column, nulls []uint8, rowCount int) {
 		for index, field := range vector.Fields {
 			s.addColumn(Column{field, key.Type.Elements[index], key.Descending, key.NullsFirst}, nulls, rowCount)
 		}
+	case *column.Fixed[uint8]:
+		addIntegers(s, vector.Values[:rowCount], key.Descending, nulls)
+	case *column.Fixed[uint16]:
+		addIntegers(s, vector.Values[:rowCount], key.Descending, nulls)
+	case *column.Fixed[uint32]:
+		addIntegers(s, vector.Values[:rowCount], key.Descending, nulls)
+	case *column.Fixed[uint64]:
+		addIntegers(s, vector.Values[:rowCount], key.Descending, nulls)
+	case *column.Fixed[int8]:
+		addIntegers(s, vector.Values[:rowCount], key.Descending, nulls)
+	case *column.Fixed[int16]:
+		addIntegers(s, vector.Values[:rowCount], key.Descending, nulls)
+	case *column.Fixed[int32]:
+		addIntegers(s, vector.Values[:rowCount], key.Descending, nulls)
+	case *column.Fixed[int64]:
+		addIntegers(s, vector.Values[:rowCount], key.Descending, nulls)
 	case *column.Fixed[column.Int128]:
-		highFlip := flip
+		highs, lows, flip := s.reserveValues(rowCount), s.reserveValues(rowCount), uint64(0)
 		if key.Type.Kind == column.KindDecimal {
-			highFlip ^= signBit
+			flip = signBit
 		}
-		values := s.reserveValues(rowCount)
-		for row := range values {
-			values[row] = vector.Values[row].High ^ highFlip
+		for row, value := range vector.Values[:rowCount] {
+			highs[row], lows[row] = value.High^flip, value.Low
 		}
-		s.addComponent(values, nulls)
-		values = s.reserveValues(rowCount)
-		for row := range values {
-			values[row] = vector.Values[row].Low ^ flip
-		}
-		s.addComponent(values, nulls)
+		addIntegers(s, highs, key.Descending, nulls)
+		addIntegers(s, lows, key.Descending, nulls)
 	default:
 		values := s.reserveValues(rowCount)
-		s.normalizeScalars(values, key, flip)
-		s.addComponent(values, nulls)
+		s.normalize(values, key)
+		addIntegers(s, values, key.Descending, nulls)
 	}
 }
 
 func (s *Sorter) addNullable(key Column, vector *column.Nullable, outerNulls []uint8, rowCount int) {
-	values, nulls, flip := s.reserveValues(rowCount), vector.Nulls[:rowCount], uint64(0)
-	if key.NullsFirst {
-		flip = 1
-	}
-	normalizeIntegers(values, nulls, flip)
-	s.addComponent(values, outerNulls)
+	nulls := vector.Nulls[:rowCount]
+	addIntegers(s, nulls, key.NullsFirst, outerNulls)
 	if outerNulls != nil {
 		nulls = slices.Clone(nulls)
 		for row, isNull := range outerNulls {
@@ -110,57 +135,36 @@ func (s *Sorter) addNullable(key Column, vector *column.Nullable, outerNulls []u
 	s.addColumn(key, nulls, rowCount)
 }
 
-func (s *Sorter) normalizeScalars(values []uint64, key Column, flip uint64) {
+// normalize fills values with integers that ascend as the key does before Descending reverses it.
+func (s *Sorter) normalize(values []uint64, key Column) {
 	switch vector := key.Vector.(type) {
-	case *column.Fixed[uint8]:
-		normalizeIntegers(values, vector.Values, flip)
-	case *column.Fixed[uint16]:
-		normalizeIntegers(values, vector.Values, flip)
-	case *column.Fixed[uint32]:
-		normalizeIntegers(values, vector.Values, flip)
-	case *column.Fixed[uint64]:
-		normalizeIntegers(values, vector.Values, flip)
-	case *column.Fixed[int8]:
-		normalizeIntegers(values, vector.Values, flip^signBit)
-	case *column.Fixed[int16]:
-		normalizeIntegers(values, vector.Values, flip^signBit)
-	case *column.Fixed[int32]:
-		normalizeIntegers(values, vector.Values, flip^signBit)
-	case *column.Fixed[int64]:
-		normalizeIntegers(values, vector.Values, flip^signBit)
 	case *column.Fixed[float32]:
-		normalizeFloats(values, vector.Values, flip, key.NullsFirst)
+		normalizeFloats(values, vector.Values, key.getNullOrder())
 	case *column.Fixed[float64]:
-		normalizeFloats(values, vector.Values, flip, key.NullsFirst)
+		normalizeFloats(values, vector.Values, key.getNullOrder())
 	case *column.Strings:
-		s.rankStrings(values, vector, flip)
+		s.rankStrings(values, vector)
 	case *column.Dictionary:
 		if vector.Values.Len() >= len(values) {
-			s.rankStrings(values, column.ToStrings(vector), flip)
+			s.rankStrings(values, column.ToStrings(vector))
 			return
 		}
-		ranks := make([]uint64, vector.Values.Len())
-		s.rankStrings(ranks, vector.Values, flip)
+		ranks := s.reserveValues(vector.Values.Len())
+		s.rankStrings(ranks, vector.Values)
 		column.GatherValues(values, ranks, vector.Codes[:len(values)])
 	default:
 		rankByComparison(values, key)
 	}
 }
 
-func normalizeIntegers[T column.Integer](output []uint64, input []T, flip uint64) {
-	for row, value := range input[:len(output)] {
-		output[row] = uint64(value) ^ flip
-	}
-}
-
-func normalizeFloats[T float32 | float64](output []uint64, input []T, flip uint64, nanFirst bool) {
+func normalizeFloats[T float32 | float64](output []uint64, input []T, nullOrder int) {
 	nanKey := uint64(math.MaxUint64)
-	if nanFirst {
+	if nullOrder < 0 {
 		nanKey = 0
 	}
 	for row, value := range input[:len(output)] {
 		pattern := math.Float64bits(float64(value) + 0) // Adding zero turns -0 into +0.
-		output[row] = pattern ^ (uint64(int64(pattern)>>63) | signBit) ^ flip
+		output[row] = pattern ^ (uint64(int64(pattern)>>63) | signBit)
 		if math.IsNaN(float64(value)) {
 			output[row] = nanKey
 		}
@@ -168,7 +172,9 @@ func normalizeFloats[T float32 | float64](output []uint64, input []T, flip uint6
 }
 
 func rankByComparison(ranks []uint64, key Column) {
-	compare := func(i, j uint32) int { return key.compare(int(i), key.Vector, int(j)) }
+	compare := func(i, j uint32) int {
+		return compareValues(key.Type, key.Vector, int(i), key.Vector, int(j), key.getNullOrder())
+	}
 	rows := column.FillSequence(nil, len(ranks))
 	slices.SortFunc(rows, compare)
 	rank := uint64(0)
@@ -182,7 +188,7 @@ func rankByComparison(ranks []uint64, key Column) {
 
 // rankStrings sets ranks to the dense ranks of the first len(ranks) values. It sorts by a few bytes at a time,
 // with a stack in place of recursion, because strings can share prefixes of any length.
-func (s *Sorter) rankStrings(ranks []uint64, values *column.Strings, flip uint64) {
+func (s *Sorter) rankStrings(ranks []uint64, values *column.Strings) {
 	// A span holds rows whose first depth bytes are equal. A depth of -1 marks rows with equal values.
 	type span struct{ start, end, depth int }
 	const lengthBits = 3
@@ -194,7 +200,7 @@ func (s *Sorter) rankStrings(ranks []uint64, values *column.Strings, flip uint64
 		spanRows := rows[current.start:current.end]
 		if current.depth < 0 || len(spanRows) < 2 {
 			for _, row := range spanRows {
-				ranks[row] = rank ^ flip
+				ranks[row] = rank
 			}
 			rank++
 			continue

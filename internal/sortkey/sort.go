@@ -25,9 +25,12 @@ type Column struct {
 
 // Sorter keeps the buffers of Sort between calls. The zero value is ready for use.
 type Sorter struct {
-	components []component
-	words      []uint64
-	spareWords []uint64
+	components  []component
+	buffers     [][]uint64 // The first bufferCount hold components.
+	bufferCount int
+	words       []uint64
+	spareWords  []uint64
+	runStarts   []uint32
 }
 
 var sorterPool = sync.Pool{New: func() any { return new(Sorter) }}
@@ -41,63 +44,121 @@ func Sort(columns []Column, rowCount int) []uint32 {
 
 // Sort is like the function Sort, and reuses the capacity of buffer for the result.
 func (s *Sorter) Sort(buffer []uint32, columns []Column, rowCount int) []uint32 {
-	rows := column.FillSequence(buffer, rowCount)
 	if rowCount < 2 {
-		return rows
+		return column.FillSequence(buffer, rowCount)
 	}
 	s.words, s.spareWords = column.Resize(s.words, rowCount), column.Resize(s.spareWords, rowCount)
-	s.components = s.components[:0]
+	s.components, s.bufferCount = s.components[:0], 0
 	for _, key := range columns {
 		s.addColumn(key, nil, rowCount)
 	}
+	defer clear(s.components) // They refer to the caller's vectors.
 	// The sort is stable, so a last component that is already in order changes nothing.
-	for len(s.components) > 0 && slices.IsSorted(s.components[len(s.components)-1].values) {
-		s.components = s.components[:len(s.components)-1]
+	components := s.components
+	for len(components) > 0 && components[len(components)-1].isSorted() {
+		components = components[:len(components)-1]
 	}
-	if len(s.components) > 0 {
-		s.sortByComponents(rows, 0, s.components, s.components[0].bitCount)
+	if len(components) == 0 {
+		return column.FillSequence(buffer, rowCount)
 	}
+	key := keyBits{components, components[0].getBitCount()}
+	rest, bitCount := key.pack(s.words, nil)
+	if len(rest.components) == 0 {
+		return s.sortCompleteKeys(column.Resize(buffer, rowCount), bitCount)
+	}
+	rows := column.FillSequence(buffer, rowCount)
+	s.sortPacked(rows, 0, bitCount, rest)
 	return rows
 }
 
-// sortByComponents sorts rows, which start at offset in the permutation, by the low remainingBits bits of
-// components[0] and then by the other components.
-func (s *Sorter) sortByComponents(rows []uint32, offset int, components []component, remainingBits int) {
-	words := s.words[offset : offset+len(rows)]
-	positionBits := bits.Len(uint(len(rows) - 1))
-	keyBits := 0
-	clear(words)
-	for len(components) > 0 && keyBits+positionBits < 64 {
-		takenBits := min(remainingBits, 64-positionBits-keyBits)
-		remainingBits -= takenBits
-		keyBits += takenBits
-		components[0].packBits(words, rows, remainingBits, takenBits)
-		if remainingBits == 0 {
-			if components = components[1:]; len(components) > 0 {
-				remainingBits = components[0].bitCount
+// keyBits is the low firstBitCount bits of components[0], followed by the other components.
+type keyBits struct {
+	components    []component
+	firstBitCount int
+}
+
+// pack sets words to as many leading bits of the keys of rows as leave room for a position. Nil rows stands for all
+// rows in order. It returns the remaining bits, and the count of those it took.
+func (k keyBits) pack(words []uint64, rows []uint32) (rest keyBits, bitCount int) {
+	const tileWords = 2048 // Stays in the L1 cache while each component adds its bits.
+	limit := 64 - bits.Len(uint(len(words)-1))
+	for start := 0; start < len(words); start += tileWords {
+		tile, tileRows := words[start:min(start+tileWords, len(words))], rows[min(start, len(rows)):]
+		clear(tile)
+		for rest, bitCount = k, 0; len(rest.components) > 0 && bitCount < limit; {
+			takenBits := min(rest.firstBitCount, limit-bitCount)
+			rest.firstBitCount, bitCount = rest.firstBitCount-takenBits, bitCount+takenBits
+			rest.components[0].packBits(tile, tileRows, start, rest.firstBitCount, takenBits)
+			if rest.firstBitCount > 0 {
+				break
+			}
+			if rest.components = rest.components[1:]; len(rest.components) > 0 {
+				rest.firstBitCount = rest.components[0].getBitCount()
 			}
 		}
 	}
-	s.sortByWords(rows, offset, keyBits)
-	if len(components) == 0 {
+	return rest, bitCount
+}
+
+// sortPacked sorts rows, which start at offset in the permutation, by their packed bitCount bits and then by rest.
+func (s *Sorter) sortPacked(rows []uint32, offset, bitCount int, rest keyBits) {
+	s.sortByWords(rows, offset, bitCount)
+	if len(rest.components) == 0 {
 		return
 	}
+	words := s.words[offset:][:len(rows)]
 	for start, end := range findRuns(words) {
 		if end-start > 1 {
-			s.sortByComponents(rows[start:end], offset+start, components, remainingBits)
+			nextRest, nextBitCount := rest.pack(words[start:end], rows[start:end])
+			s.sortPacked(rows[start:end], offset+start, nextBitCount, nextRest)
 		}
 	}
 }
 
-// sortByWords sorts rows and their keys in s.words[offset:] together, stably. A key has keyBits bits, which
+// sortCompleteKeys fills rows with the permutation that sorts s.words. It sorts each run of equal adjacent keys as
+// one word, which pays in a merge, whose input consists of sorted pieces.
+func (s *Sorter) sortCompleteKeys(rows []uint32, bitCount int) []uint32 {
+	words, positionBits := s.words, uint(bits.Len(uint(len(rows)-1)))&63
+	s.runStarts = column.Resize(s.runStarts, len(rows)+1)
+	runStarts, runCount, previous := s.runStarts, 0, ^words[0]
+	for row, key := range words {
+		words[runCount], runStarts[runCount] = key<<positionBits|uint64(runCount), uint32(row)
+		runCount, previous = runCount+int(column.ToByte(key != previous)), key
+	}
+	runStarts[runCount] = uint32(len(rows))
+	sorted, _ := sortWords(words[:runCount], s.spareWords[:runCount], int(positionBits), bitCount)
+	expandRuns(rows, sorted, 1<<positionBits-1, runStarts)
+	return rows
+}
+
+// expandRuns fills rows with the runs whose numbers are the bits of words in runMask.
+func expandRuns(rows []uint32, words []uint64, runMask uint64, runStarts []uint32) {
+	// Most runs are short. A fixed count of stores has no branch to mispredict; the next run overwrites the excess.
+	const shortRun = 4
+	position := 0
+	for _, word := range words {
+		start, end := runStarts[word&runMask], runStarts[word&runMask+1]
+		if end-start <= shortRun && position+shortRun <= len(rows) {
+			head := rows[position : position+shortRun]
+			head[0], head[1], head[2], head[3] = start, start+1, start+2, start+3
+		} else {
+			for index, run := 0, rows[position:][:end-start]; index < len(run); index++ {
+				run[index] = start + uint32(index)
+			}
+		}
+		position += int(end - start)
+	}
+}
+
+// sortByWords sorts rows and their keys in s.words[offset:] together, stably. A key has bitCount bits, which
 // must leave room for a position in rows.
-func (s *Sorter) sortByWords(rows []uint32, offset, keyBits int) {
+func (s *Sorter) sortByWords(rows []uint32, offset, bitCount int) {
 	words, spareWords := s.words[offset:][:len(rows)], s.spareWords[offset:][:len(rows)]
 	positionBits := uint(bits.Len(uint(len(rows)-1))) & 63
 	for position, key := range words {
 		words[position] = key<<positionBits | uint64(position)
 	}
-	sorted, unused := sortWords(words, spareWords, int(positionBits), keyBits)
+	sorted, unused := sortWords(words, spareWords, int(positionBits), bitCount)
 	unused = unused[:len(rows)]
 	for position, row := range rows {
 		unused[position] = uint64(row)
@@ -134,16 +195,16 @@ const (
 	maximumDigitBits = 11
 )
 
-// sortWords sorts words by the keyBits bits above lowBit. The bits below lowBit must ascend. It returns words
+// sortWords sorts words by the bitCount bits above lowBit. The bits below lowBit must ascend. It returns words
 // and spareWords, the one that holds the result first.
-func sortWords(words, spareWords []uint64, lowBit, keyBits int) (sorted, unused []uint64) {
+func sortWords(words, spareWords []uint64, lowBit, bitCount int) (sorted, unused []uint64) {
 	if len(words) < minimumRadixWords || slices.IsSorted(words) {
 		slices.Sort(words)
 		return words, spareWords
 	}
 	digitLimit := min(maximumDigitBits, bits.Len(uint(len(words)))-1)
-	passCount := (keyBits + digitLimit - 1) / digitLimit
-	digitBits := (keyBits + passCount - 1) / passCount
+	passCount := (bitCount + digitLimit - 1) / digitLimit
+	digitBits := (bitCount + passCount - 1) / passCount
 	for pass := range passCount {
 		if scatterByDigit(spareWords, words, uint(lowBit+pass*digitBits), 1<<digitBits-1) {
 			words, spareWords = spareWords, words
@@ -159,7 +220,15 @@ func scatterByDigit(output, input []uint64, shift uint, mask uint64) bool {
 		return false
 	}
 	mask &= uint64(len(positions) - 1)
-	for _, word := range input {
+	rest := input
+	for ; len(rest) > 4; rest = rest[4:] {
+		first, second, third, fourth := rest[0]>>shift&mask, rest[1]>>shift&mask, rest[2]>>shift&mask, rest[3]>>shift&mask
+		positions[first]++
+		positions[second]++
+		positions[third]++
+		positions[fourth]++
+	}
+	for _, word := range rest {
 		positions[word>>shift&mask]++
 	}
 	if int(positions[input[0]>>shift&mask]) == len(input) {
@@ -171,9 +240,9 @@ func scatterByDigit(output, input []uint64, shift uint, mask uint64) bool {
 		total += count
 	}
 	for _, word := range input {
-		position := &positions[word>>shift&mask]
-		output[*position] = word
-		*position++
+		digit := word >> shift & mask
+		position := positions[digit]
+		positions[digit], output[position] = position+1, word
 	}
 	return true
 }
