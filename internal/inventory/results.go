@@ -58,6 +58,9 @@ func (v *Inventory) ListMerges() []Merge {
 	return merges
 }
 
+// HasMerges reports whether any merge is pending.
+func (v *Inventory) HasMerges() bool { return len(v.unmerged) > 0 }
+
 // GetMerges returns the pending merges of one partition.
 func (v *Inventory) GetMerges(partition string) []Merge {
 	if local := v.partitions[partition]; local != nil {

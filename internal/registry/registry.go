@@ -67,9 +67,10 @@ type Purpose string
 
 // The purposes.
 const (
-	PurposeRead    Purpose = "read"    // Writes nothing.
-	PurposeAppend  Purpose = "append"  // A write of a working leader.
-	PurposeRestore Purpose = "restore" // A write of an epoch change.
+	PurposeRead        Purpose = "read"        // Writes nothing.
+	PurposeAppend      Purpose = "append"      // A leader's write of log entries.
+	PurposeMaintenance Purpose = "maintenance" // A leader's write without log entries.
+	PurposeRestore     Purpose = "restore"     // A write of an epoch change.
 )
 
 // Transaction is one atomic request. If ReadAll is set it returns every key of the group, without a

@@ -125,6 +125,14 @@ func (g *Group) proposeChange(id uint64, change *manifest.Change) {
 	}
 }
 
+func (g *Group) proposeDrop(id uint64, drop *Drop) {
+	if version := max(g.manifest.Version, g.leadership.proposals.version); version != drop.Version {
+		g.reply(id, Reply{Outcome: Outdated, Code: errcode.TableIsReadOnly, Message: "the schema has changed"})
+		return
+	}
+	g.propose(&manifest.Entry{Drop: drop.Parts}, waiter{id: id})
+}
+
 func (g *Group) answerWaiters() {
 	l := g.leadership
 	l.proposals.waiters = slices.DeleteFunc(l.proposals.waiters, func(w waiter) bool {

@@ -19,8 +19,7 @@ type Request struct {
 	Read    *Read            `cbor:"5,keyasint,omitempty"`
 	// Optimize merges the parts of a partition, or of all if it is empty, as far as the barriers allow.
 	Optimize *string `cbor:"6,keyasint,omitempty"`
-	// Drop removes parts whose TTL has passed.
-	Drop []manifest.Range `cbor:"7,keyasint,omitempty"`
+	Drop     *Drop   `cbor:"7,keyasint,omitempty"`
 	// Verify checks the whole registry, and makes each replica compare its inventory with its disk.
 	Verify bool `cbor:"8,keyasint,omitempty"`
 	// VoidMissing gives up the parts that no reachable replica holds.
@@ -54,6 +53,12 @@ type Commit struct {
 	// DropFloors, if not nil, has one element for each part. It marks salvaged rows, which are refused if
 	// their partition has been dropped at or after that block number.
 	DropFloors []uint64
+}
+
+// Drop removes parts whose TTL has passed under the schema of Version.
+type Drop struct {
+	Parts   []manifest.Range
+	Version uint64
 }
 
 // Read asks for a position that includes every insert acknowledged so far.
@@ -95,6 +100,8 @@ type Reply struct {
 	HasEffect bool              `cbor:"9,keyasint,omitempty"`
 	Version   uint64            `cbor:"10,keyasint,omitempty"`
 	Records   map[string][]byte `cbor:"11,keyasint,omitempty"`
+	// Leader names the replica that a follower takes for the leader.
+	Leader string `cbor:"12,keyasint,omitempty"`
 }
 
 // Submit starts request. Exactly one Reply with id follows.
@@ -121,7 +128,7 @@ func (g *Group) Submit(id uint64, request *Request) {
 	case request.Optimize != nil:
 		g.startOptimize(id, *request.Optimize)
 	case request.Drop != nil:
-		g.propose(&manifest.Entry{Drop: request.Drop}, waiter{id: id})
+		g.proposeDrop(id, request.Drop)
 	case request.Verify:
 		g.startVerification(id)
 	case request.VoidMissing:
@@ -178,7 +185,9 @@ func (g *Group) getFollowerRefusal() Reply {
 	e := &g.election
 	switch {
 	case g.hint.process != 0 && g.hint.isLeader:
-		return refuseBriefly(errcode.TableIsReadOnly, "the leader is %s", g.config.Names[g.hint.replica])
+		redirect := refuseBriefly(errcode.TableIsReadOnly, "the leader, %s, did not answer", g.config.Names[g.hint.replica])
+		redirect.Leader = g.config.Names[g.hint.replica]
+		return redirect
 	case e.obstacle == "":
 		return refuseBriefly(errcode.TableIsReadOnly, "a leader is being elected")
 	case e.waitingFor == 0:

@@ -19,6 +19,7 @@ type Status struct {
 	// IsInSync: verified, applied up to the leader's final position, holding every row that has had time
 	// to arrive, and with no salvage pending.
 	IsInSync      bool
+	IsCaughtUp    bool // It has applied the log of a current leader.
 	LastIndex     uint64
 	LeaderIndex   uint64
 	ActiveCount   int
@@ -29,7 +30,7 @@ type Status struct {
 // GetStatus returns the status. It is valid after TakeActions.
 func (g *Group) GetStatus() Status {
 	status := Status{
-		State: g.getState(), Leader: -1, LastIndex: g.log.getLastIndex(), LeaderIndex: g.log.getLastIndex(),
+		State: g.getState(), IsCaughtUp: g.isCaughtUp, Leader: -1, LastIndex: g.log.getLastIndex(), LeaderIndex: g.log.getLastIndex(),
 		ActiveCount: g.getReachable().Len(), SalvageCount: g.salvageCount, RegistryError: g.registry.lastError,
 	}
 	refusal, isRefused := g.getRefusal(true)

@@ -54,7 +54,7 @@ func (g *Group) writeRegistry() {
 		g.verifyRegistry()
 		return
 	}
-	transaction := &registry.Transaction{Purpose: registry.PurposeAppend, Guard: w.guard}
+	transaction := &registry.Transaction{Purpose: registry.PurposeMaintenance, Guard: w.guard}
 	var batch []*manifest.Entry
 	if len(w.garbage) > 0 {
 		// Garbage goes first and alone, because later writes can reuse its keys.
@@ -62,7 +62,7 @@ func (g *Group) writeRegistry() {
 		transaction.Deletes, w.garbage = w.garbage[:count], w.garbage[count:]
 	} else {
 		if batch = l.proposals.takeQueued(g.config.Limits.MaxBatchBytes); len(batch) > 0 {
-			transaction.Puts = append(transaction.Puts, addBatch(&w.layout, batch))
+			transaction.Purpose, transaction.Puts = registry.PurposeAppend, []registry.KeyValue{addBatch(&w.layout, batch)}
 		}
 		if transaction.SizeBytes() < g.config.Limits.MaxBatchBytes/2 {
 			g.addCheckpointStep(transaction)

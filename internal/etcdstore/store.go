@@ -1,0 +1,263 @@
+// Package etcdstore executes registry transactions on etcd.
+//
+// It relies only on etcd's atomic comparison of values. Revisions, leases and watches, which a rollback
+// rewinds or silences, decide nothing.
+package etcdstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/registry"
+)
+
+const (
+	// A request to a member that has lost its leader hangs for seconds, so the first attempt times out
+	// after a few times the recent latency, and later ones take longer.
+	minTimeout    = 250 * time.Millisecond
+	maxTimeout    = 5 * time.Second
+	latencyFactor = 5
+	// timeoutBytesPerSecond extends the timeout of a large transaction. readAllBytes is assumed for ReadAll.
+	timeoutBytesPerSecond = 1 << 20
+	readAllBytes          = 1 << 20
+
+	// restoreBytesPerSecond is the cluster-wide rate at which restores write. Each shard has an equal share.
+	restoreBytesPerSecond = 64 << 20
+	// unpacedBytes is the size up to which a restore's transaction, such as a claim, does not wait.
+	unpacedBytes = 16 << 10
+)
+
+// GetClusterPrefix returns the prefix of all keys of a cluster.
+func GetClusterPrefix(cluster string) string { return "/lodestone/" + cluster + "/" }
+
+// GetTablePrefix returns the prefix of all keys of a table.
+func GetTablePrefix(cluster, tableUUID string) string {
+	return GetClusterPrefix(cluster) + "tables/" + tableUUID + "/"
+}
+
+// GetGroupPrefix returns the prefix of all keys of a group.
+func GetGroupPrefix(cluster string, group manifest.GroupID) string {
+	return fmt.Sprintf("%sshards/%d/", GetTablePrefix(cluster, group.Table), group.Shard)
+}
+
+// Store is one node's access to the registry. It is safe for concurrent use.
+type Store struct {
+	client      *clientv3.Client
+	cluster     string
+	connections []*grpc.ClientConn
+	members     []clientv3.KV
+	pace        *rate.Limiter
+
+	transactions, writtenBytes *prometheus.CounterVec
+	reads                      prometheus.Counter
+
+	mutex sync.Mutex
+	// member is the one in use. The store moves on when it fails, so that a frozen member delays one
+	// request and not every n-th.
+	member  int
+	latency time.Duration // A moving average.
+}
+
+// New returns a store for a cluster with shardCount shards. It does not wait for a connection.
+func New(client *clientv3.Client, cluster string, shardCount int, metrics prometheus.Registerer) (*Store, error) {
+	factory := promauto.With(metrics)
+	s := &Store{
+		client: client, cluster: cluster, pace: rate.NewLimiter(rate.Limit(restoreBytesPerSecond/shardCount), unpacedBytes),
+		transactions: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "lodestone_registry_transactions_total", Help: "Attempts to write to the registry.",
+		}, []string{"operation"}),
+		writtenBytes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "lodestone_registry_written_bytes_total", Help: "Bytes of keys and values sent to the registry.",
+		}, []string{"operation"}),
+		reads: factory.NewCounter(prometheus.CounterOpts{Name: "lodestone_registry_reads_total", Help: "Attempts to read or check the registry."}),
+	}
+	for _, endpoint := range client.Endpoints() {
+		connection, err := client.Dial(endpoint)
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("connect to etcd at %s: %w", endpoint, err), s.Close())
+		}
+		s.connections = append(s.connections, connection)
+		s.members = append(s.members, clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(connection), client))
+	}
+	s.member = rand.IntN(len(s.members))
+	return s, nil
+}
+
+// Close closes the store's connections, but not its client.
+func (s *Store) Close() error {
+	var err error
+	for _, connection := range s.connections {
+		err = errors.Join(err, connection.Close())
+	}
+	return err
+}
+
+// Execute makes one attempt at transaction. attempt counts from 0. After an error the transaction may still be applied.
+func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction *registry.Transaction, attempt int) (registry.Result, error) {
+	sizeBytes := transaction.SizeBytes()
+	if transaction.Purpose == registry.PurposeRead {
+		s.reads.Inc()
+	} else {
+		s.transactions.WithLabelValues(string(transaction.Purpose)).Inc()
+		s.writtenBytes.WithLabelValues(string(transaction.Purpose)).Add(float64(sizeBytes))
+	}
+	if transaction.Purpose == registry.PurposeRestore && sizeBytes > unpacedBytes {
+		if err := s.waitForShare(ctx, sizeBytes); err != nil {
+			return registry.Result{}, err
+		}
+	}
+	if transaction.ReadAll {
+		sizeBytes = readAllBytes
+	}
+	member, timeout := s.chooseMember(sizeBytes, attempt)
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), timeout)
+	defer cancel()
+	start := time.Now()
+	result, err := runTransaction(ctx, s.members[member], GetGroupPrefix(s.cluster, group), transaction)
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		s.recordAttempt(member, time.Since(start), err)
+	}
+	switch {
+	case errors.Is(err, rpctypes.ErrNoSpace):
+		err = fmt.Errorf("etcd has raised its NOSPACE alarm: compact and defragment it, then disarm the alarm: %w", err)
+	case err != nil:
+		err = fmt.Errorf("etcd at %s: %w", s.client.Endpoints()[member], err)
+	}
+	return result, err
+}
+
+// waitForShare delays a restore's write until the node's share of the rate allows it. The write starts at
+// a random point of its interval, so that the shards of a cluster-wide restore do not write at once.
+func (s *Store) waitForShare(ctx context.Context, sizeBytes int) error {
+	now := time.Now()
+	start := s.pace.ReserveN(now, unpacedBytes).DelayFrom(now)
+	end := start
+	for reserved := unpacedBytes; reserved < sizeBytes; reserved += unpacedBytes {
+		end = s.pace.ReserveN(now, unpacedBytes).DelayFrom(now)
+	}
+	select {
+	case <-time.After(start + rand.N(end-start+1)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *Store) chooseMember(sizeBytes, attempt int) (member int, timeout time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	timeout = max(minTimeout, latencyFactor*s.latency) + time.Duration(sizeBytes)*time.Second/timeoutBytesPerSecond
+	return s.member, min(timeout+timeout*time.Duration(min(attempt, 100))/2, maxTimeout)
+}
+
+func (s *Store) recordAttempt(member int, latency time.Duration, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil {
+		s.latency += (latency - s.latency) / 8
+	} else if s.member == member {
+		s.member = (member + 1) % len(s.members)
+	}
+}
+
+func runTransaction(ctx context.Context, kv clientv3.KV, prefix string, transaction *registry.Transaction) (registry.Result, error) {
+	if transaction.ReadAll {
+		return readAll(ctx, kv, prefix)
+	}
+	var operations []clientv3.Op
+	for _, put := range transaction.Puts {
+		operations = append(operations, clientv3.OpPut(prefix+put.Key, string(put.Value)))
+	}
+	for _, keys := range transaction.Deletes {
+		if keys.End == "" {
+			operations = append(operations, clientv3.OpDelete(prefix+keys.Start))
+		} else {
+			operations = append(operations, clientv3.OpDelete(prefix+keys.Start, clientv3.WithRange(prefix+keys.End)))
+		}
+	}
+	if transaction.CountKeys {
+		operations = append(operations, clientv3.OpGet(prefix, clientv3.WithPrefix(), clientv3.WithCountOnly()))
+	}
+	claimKey, headKey := prefix+registry.ClaimKey, prefix+registry.HeadKey
+	response, err := kv.Txn(ctx).
+		If(compareValue(claimKey, transaction.Guard.Claim), compareValue(headKey, transaction.Guard.Head)).
+		Then(operations...).Else(clientv3.OpGet(claimKey), clientv3.OpGet(headKey)).Commit()
+	if err != nil {
+		return registry.Result{}, err
+	}
+	result := registry.Result{Succeeded: response.Succeeded}
+	switch {
+	case !response.Succeeded:
+		result.Actual = registry.Guard{Claim: getValue(response.Responses[0]), Head: getValue(response.Responses[1])}
+	case transaction.CountKeys:
+		result.KeyCount = int(response.Responses[len(operations)-1].GetResponseRange().GetCount())
+	}
+	return result, nil
+}
+
+// compareValue holds if key has value, or, for a nil value, if key is absent.
+func compareValue(key string, value []byte) clientv3.Cmp {
+	if value == nil {
+		return clientv3.Compare(clientv3.Version(key), "=", 0)
+	}
+	return clientv3.Compare(clientv3.Value(key), "=", string(value))
+}
+
+func getValue(response *etcdserverpb.ResponseOp) []byte {
+	if stored := response.GetResponseRange().GetKvs(); len(stored) > 0 {
+		return stored[0].Value
+	}
+	return nil
+}
+
+func readAll(ctx context.Context, kv clientv3.KV, prefix string) (registry.Result, error) {
+	response, err := kv.Get(ctx, prefix, clientv3.WithPrefix())
+	if err != nil {
+		return registry.Result{}, err
+	}
+	result := registry.Result{Succeeded: true, Keys: make([]registry.KeyValue, len(response.Kvs))}
+	for index, stored := range response.Kvs {
+		result.Keys[index] = registry.KeyValue{Key: strings.TrimPrefix(string(stored.Key), prefix), Value: stored.Value}
+	}
+	return result, nil
+}
+
+// ReadImage reads a group's registry, from any member that answers.
+func (s *Store) ReadImage(ctx context.Context, group manifest.GroupID) (*registry.Image, error) {
+	var err error
+	for attempt := range s.members {
+		var result registry.Result
+		if result, err = s.Execute(ctx, group, &registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}, attempt); err == nil {
+			return registry.ReadImage(result.Keys), nil
+		}
+	}
+	return nil, err
+}
+
+// DeleteGroup removes the keys of a group whose table has been dropped.
+func (s *Store) DeleteGroup(ctx context.Context, group manifest.GroupID) error {
+	_, err := s.client.Delete(ctx, GetGroupPrefix(s.cluster, group), clientv3.WithPrefix())
+	return err
+}
+
+// WatchDeletes calls notify after keys of group have been deleted, until ctx ends. The watches of a node
+// share one stream. A watch can miss events, so it only makes a check come sooner.
+func (s *Store) WatchDeletes(ctx context.Context, group manifest.GroupID, notify func()) {
+	for range s.client.Watch(ctx, GetGroupPrefix(s.cluster, group), clientv3.WithPrefix(), clientv3.WithFilterPut()) {
+		notify()
+	}
+}

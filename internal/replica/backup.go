@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"regexp"
+	"slices"
+
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/inventory"
+	"lodestone.example/lodestone/internal/part"
+)
+
+var backupNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
+
+func (h *Host) getBackupDirectory(tableUUID, name string) (string, error) {
+	if !backupNamePattern.MatchString(name) {
+		return "", errcode.New(errcode.BadArguments, "backup name %q must match %s", name, backupNamePattern)
+	}
+	if _, err := h.getGroup(tableUUID); err != nil {
+		return "", err
+	}
+	return h.getPath(shadowDirectory, name, tableUUID), nil
+}
+
+// Freeze hard-links the active parts of a partition, or of all if partitionID is empty, into a backup
+// directory, in place of those that the directory held for it. It returns the directory.
+func (h *Host) Freeze(ctx context.Context, tableUUID, partitionID, name string) (string, error) {
+	directory, err := h.getBackupDirectory(tableUUID, name)
+	if err != nil {
+		return "", err
+	}
+	snapshot, err := h.OpenSnapshot(ctx, tableUUID, part.ReadOptions{})
+	if err != nil {
+		return "", err
+	}
+	defer snapshot.Release()
+	filesystem, linked := h.config.FS, map[string]bool{}
+	if err := createDirectory(filesystem, directory); err != nil {
+		return "", err
+	}
+	for _, partition := range snapshot.Partitions {
+		if partitionID != "" && partition.ID != partitionID {
+			continue
+		}
+		for _, file := range partition.Files {
+			fileName := filesystem.PathBase(file.Path())
+			linked[fileName] = true
+			if err := filesystem.Link(file.Path(), filesystem.PathJoin(directory, fileName)); err != nil && !errors.Is(err, fs.ErrExist) {
+				return "", fmt.Errorf("freeze part %s: %w", fileName, err)
+			}
+		}
+	}
+	// The earlier copy goes only once the new one is durable.
+	if err := syncDirectory(filesystem, directory); err != nil {
+		return "", err
+	}
+	return directory, h.removeFrozen(directory, partitionID, linked)
+}
+
+// Unfreeze removes the files of a partition, or of all if partitionID is empty, from a backup directory.
+func (h *Host) Unfreeze(tableUUID, partitionID, name string) error {
+	directory, err := h.getBackupDirectory(tableUUID, name)
+	if err != nil {
+		return err
+	}
+	if err := h.removeFrozen(directory, partitionID, nil); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// These fail while the directories hold other partitions or tables.
+	if h.config.FS.Remove(directory) == nil {
+		_ = h.config.FS.Remove(h.config.FS.PathDir(directory))
+	}
+	return nil
+}
+
+func (h *Host) removeFrozen(directory, partitionID string, kept map[string]bool) error {
+	names, err := h.config.FS.List(directory)
+	for _, name := range names {
+		if file, isPart := inventory.ParseFileName(name); isPart && !kept[name] && (partitionID == "" || file.Partition == partitionID) {
+			err = errors.Join(err, h.config.FS.Remove(h.config.FS.PathJoin(directory, name)))
+		}
+	}
+	return err
+}
+
+// LoadParts inserts the parts of a backup directory into this node's shard, under their block IDs. It skips
+// the inserts that the shard has, so it can be repeated. It returns the rows of the others.
+func (h *Host) LoadParts(ctx context.Context, tableUUID, name string) (rowCount uint64, err error) {
+	directory, err := h.getBackupDirectory(tableUUID, name)
+	if err != nil {
+		return 0, err
+	}
+	names, err := h.config.FS.List(directory)
+	if err != nil {
+		return 0, errcode.New(errcode.NoSuchDataPart, "node %s has no backup %q of the table: %w", h.node.Name, name, err)
+	}
+	slices.Sort(names)
+	g, err := h.getGroup(tableUUID)
+	if err != nil {
+		return 0, err
+	}
+	table, layout := g.getTable()
+	if table == nil {
+		return 0, errcode.New(errcode.TableIsReadOnly, "replica %s has no schema yet", h.node.Name)
+	}
+	files := make([]*replayFile, len(names))
+	for index, fileName := range names {
+		handle := h.config.PartCache.NewFile(h.config.FS.PathJoin(directory, fileName), 0)
+		defer func() { g.files.logFailure("close a part", handle.Close()) }()
+		summary, err := handle.Summary()
+		if err == nil && summary.Shard != g.id.Shard {
+			err = errcode.New(errcode.BadArguments, "it belongs to shard %d, and this node to shard %d", summary.Shard, g.id.Shard)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("load %s: %w", handle.Path(), err)
+		}
+		files[index] = &replayFile{handle: handle, partition: summary.PartitionID}
+	}
+	err = g.tasks.run(ctx, func(ctx context.Context) (err error) {
+		rowCount, err = g.replay(ctx, table, layout, files)
+		return err
+	})
+	if index := slices.IndexFunc(files, func(file *replayFile) bool { return file.hasConflict }); err == nil && index >= 0 {
+		err = errcode.New(errcode.IncorrectData, "%s holds an insert whose token has since been used with other values; all other inserts were loaded",
+			files[index].handle.Path())
+	}
+	return rowCount, err
+}

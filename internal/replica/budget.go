@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"lodestone.example/lodestone/internal/errcode"
+)
+
+const (
+	// Free space is kept in two tiers. Merges and fetches may use the upper one, so that a disk that
+	// refuses inserts can still shrink. Only the journal uses the lower one, so that a restore always runs.
+	// On a small disk each tier is a fraction of its size.
+	journalReserveBytes = 128 << 20
+	mergeReserveBytes   = 384 << 20
+	reserveDivisor      = 10
+
+	// slowInsert is the age at which a transfer of an insert shows that the disk or the CPU is contended.
+	slowInsert = 50 * time.Millisecond
+	yieldStep  = 2 * time.Millisecond
+
+	defaultScrubBytesPerSecond = 8 << 20
+	limiterBurstBytes          = 1 << 20
+)
+
+// priority orders a node's background work. Inserts and fetches are not delayed.
+type priority int
+
+// The value of a priority is how many times its own running time a task may wait for inserts. The bound
+// keeps anything from starving.
+const (
+	smallMergePriority priority = 1
+	largeMergePriority priority = 3
+	scrubPriority      priority = 10
+)
+
+// diskBudget shares a node's disk space and bandwidth.
+type diskBudget struct {
+	fs           vfs.FS
+	directory    string
+	nodeName     string
+	fetchLimiter *rate.Limiter
+	scrubLimiter *rate.Limiter
+
+	mutex         sync.Mutex
+	reservedBytes uint64
+	inserts       map[*time.Time]struct{} // When each transfer in progress began.
+}
+
+func newDiskBudget(config Config) *diskBudget {
+	fetchRate, scrubRate := rate.Inf, rate.Limit(defaultScrubBytesPerSecond)
+	if config.FetchBytesPerSecond > 0 {
+		fetchRate = rate.Limit(config.FetchBytesPerSecond)
+	}
+	if config.ScrubBytesPerSecond > 0 {
+		scrubRate = rate.Limit(config.ScrubBytesPerSecond)
+	}
+	return &diskBudget{
+		fs: config.FS, directory: config.DataDirectory, nodeName: config.NodeName, inserts: map[*time.Time]struct{}{},
+		fetchLimiter: rate.NewLimiter(fetchRate, limiterBurstBytes), scrubLimiter: rate.NewLimiter(scrubRate, limiterBurstBytes),
+	}
+}
+
+// reserve claims sizeBytes of free space until release is called.
+func (b *diskBudget) reserve(sizeBytes uint64, isInsert bool) (release func(), err error) {
+	usage, err := b.fs.GetDiskUsage(b.directory)
+	if err != nil {
+		return nil, err
+	}
+	keptBytes := min(journalReserveBytes, usage.TotalBytes/reserveDivisor)
+	if isInsert {
+		keptBytes += min(mergeReserveBytes, usage.TotalBytes/reserveDivisor)
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if keptBytes += b.reservedBytes; usage.AvailBytes < keptBytes || usage.AvailBytes-keptBytes < sizeBytes {
+		return nil, errcode.New(errcode.TooFewLiveReplicas, "the disk of node %s is full: %d bytes are free, %d are reserved and %d are needed",
+			b.nodeName, usage.AvailBytes, keptBytes, sizeBytes)
+	}
+	b.reservedBytes += sizeBytes
+	return func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.reservedBytes -= sizeBytes
+	}, nil
+}
+
+// beginInsert reserves space for the parts of an insert, and makes background work yield until finish is called.
+func (b *diskBudget) beginInsert(sizeBytes uint64) (finish func(), err error) {
+	release, err := b.reserve(sizeBytes, true)
+	if err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.inserts[&start] = struct{}{}
+	return func() {
+		release()
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		delete(b.inserts, &start)
+	}, nil
+}
+
+func (b *diskBudget) hasInsertOlderThan(age time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for start := range b.inserts {
+		if time.Since(*start) >= age {
+			return true
+		}
+	}
+	return false
+}
+
+// newThrottle returns the function that a background task calls between its steps. A small merge yields
+// to slow inserts, and everything else to any insert.
+func (b *diskBudget) newThrottle(ctx context.Context, level priority) func(bytes int) error {
+	var age time.Duration
+	if level == smallMergePriority {
+		age = slowInsert
+	}
+	resumedAt := time.Now()
+	return func(int) error {
+		deadline := time.Now().Add(time.Duration(level) * time.Since(resumedAt))
+		for b.hasInsertOlderThan(age) && time.Until(deadline) > yieldStep && sleep(ctx, yieldStep) {
+			continue
+		}
+		resumedAt = time.Now()
+		return ctx.Err()
+	}
+}
+
+// waitForBytes takes count bytes from limiter.
+func waitForBytes(ctx context.Context, limiter *rate.Limiter, count int) error {
+	for ; count > 0; count -= limiterBurstBytes {
+		if err := limiter.WaitN(ctx, min(count, limiterBurstBytes)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone/internal/topology"
+)
+
+// The layout of a data directory. docs/storage-format.md describes it.
+const (
+	lockFile         = "lock"
+	identityFile     = "identity.json"
+	restoresFile     = "restores.json"
+	journalDirectory = "journal"
+	tablesDirectory  = "tables"
+	shadowDirectory  = "shadow"
+
+	// Under tablesDirectory/<table UUID>. Staged and active parts share a directory, so that the rename
+	// from one to the other is atomic.
+	partsDirectory     = "parts"
+	temporaryDirectory = "tmp"
+	detachedDirectory  = "detached"
+	salvageDirectory   = "salvage"
+
+	directoryVersion = 1
+	directoryMode    = 0o750
+)
+
+// identity binds a data directory to one replica.
+type identity struct {
+	FormatVersion int    `json:"format_version"`
+	Cluster       string `json:"cluster"`
+	Shard         int    `json:"shard"`
+	Node          string `json:"node"`
+	DiskID        uint64 `json:"disk_id,string"`
+}
+
+func (i identity) String() string {
+	return fmt.Sprintf("node %s of shard %d in cluster %s", i.Node, i.Shard, i.Cluster)
+}
+
+// openDataDirectory locks the directory, and checks or creates its identity.
+func openDataDirectory(config Config, node topology.Node) (lock io.Closer, diskID uint64, err error) {
+	filesystem, directory := config.FS, config.DataDirectory
+	if err := createDirectory(filesystem, filesystem.PathJoin(directory, tablesDirectory)); err != nil {
+		return nil, 0, err
+	}
+	if lock, err = filesystem.Lock(filesystem.PathJoin(directory, lockFile)); err != nil {
+		return nil, 0, fmt.Errorf("data directory %s is in use by another process: %w", directory, err)
+	}
+	expected := identity{FormatVersion: directoryVersion, Cluster: config.Topology.ClusterName, Shard: node.Shard, Node: node.Name, DiskID: rand.Uint64()}
+	path := filesystem.PathJoin(directory, identityFile)
+	var actual identity
+	switch err = readJSON(filesystem, path, &actual); {
+	case errors.Is(err, fs.ErrNotExist):
+		actual, err = expected, writeJSON(filesystem, path, expected)
+	case err != nil:
+	case actual.FormatVersion != directoryVersion:
+		err = fmt.Errorf("data directory %s has format version %d, expected %d", directory, actual.FormatVersion, directoryVersion)
+	case actual.String() != expected.String():
+		err = fmt.Errorf("data directory %s belongs to %s, but this process is %s", directory, actual, expected)
+	}
+	return lock, actual.DiskID, err
+}
+
+// createDirectory durably creates path and its missing parents.
+func createDirectory(filesystem vfs.FS, path string) error {
+	parent := filesystem.PathDir(path)
+	if _, err := filesystem.Stat(parent); err != nil && parent != path {
+		if err := createDirectory(filesystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := filesystem.MkdirAll(path, directoryMode); err != nil {
+		return err
+	}
+	return syncDirectory(filesystem, parent)
+}
+
+func syncDirectory(filesystem vfs.FS, path string) error {
+	directory, err := filesystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func readJSON(filesystem vfs.FS, path string, value any) error {
+	file, err := filesystem.Open(path)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewDecoder(file).Decode(value), file.Close()); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+// writeJSON replaces the file at path atomically and durably.
+func writeJSON(filesystem vfs.FS, path string, value any) error {
+	temporaryPath := path + ".tmp"
+	file, err := filesystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(value), file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", temporaryPath, err)
+	}
+	if err := filesystem.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return syncDirectory(filesystem, filesystem.PathDir(path))
+}

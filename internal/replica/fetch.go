@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"lodestone.example/lodestone/internal/inventory"
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/part"
+	"lodestone.example/lodestone/internal/peer"
+	"lodestone.example/lodestone/internal/replication"
+)
+
+// fetchMethod answers with a fileHeader and the bytes of each file that the peer can contribute.
+var fetchMethod = peer.NewStreamMethod[fetchRequest]("replica.fetch")
+
+type fetchRequest struct {
+	Table string
+	Wants []inventory.Want
+}
+
+type fileHeader struct {
+	File      inventory.File
+	SizeBytes uint64
+}
+
+var errNothingFetched = errors.New("the replica has none of the missing rows")
+
+func (g *group) startFetch(fetch *replication.Fetch) {
+	g.activities.fetches[fetch] = &activity{startedAt: time.Now()}
+	g.tasks.start(func(ctx context.Context) {
+		err := g.whileReachable(ctx, fetch.From, func(ctx context.Context) error { return g.runFetch(ctx, fetch) })
+		if err != nil {
+			err = fmt.Errorf("fetch from %s: %w", g.host.names[fetch.From], err)
+		}
+		g.post(func() {
+			if err != nil && g.activities.lastFetchError.count == 0 {
+				g.logger.Warn("a fetch failed, and will be tried again", "error", err)
+			}
+			delete(g.activities.fetches, fetch)
+			g.activities.lastFetchError = g.activities.lastFetchError.record(err)
+			g.machine.FinishFetch(fetch)
+		})
+	})
+}
+
+// whileReachable runs a transfer of unknown length, and cancels it if replica stays silent.
+func (g *group) whileReachable(ctx context.Context, replica int, transfer func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for silentCount := 0; silentCount < 2 && sleep(ctx, reconnectAfter/2); {
+			if silentCount++; replica == g.host.node.Replica || g.host.links.getProcesses()[replica] != 0 {
+				silentCount = 0
+			}
+		}
+		cancel()
+	}()
+	return transfer(ctx)
+}
+
+func (g *group) runFetch(ctx context.Context, fetch *replication.Fetch) error {
+	h := g.host
+	stream, err := fetchMethod.Open(ctx, h.config.PeerClient, h.names[fetch.From], &fetchRequest{Table: g.id.Table, Wants: fetch.Wants})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	r := g.newReceiver()
+	r.throttle = func(count int) error {
+		g.fetchedBytes.Add(uint64(count))
+		h.metrics.fetchedBytes.Add(float64(count))
+		return waitForBytes(ctx, h.budget.fetchLimiter, count)
+	}
+	var files []inventory.File
+	for err == nil {
+		var header fileHeader
+		if err = stream.Receive(&header); err == nil {
+			if err = g.receiveFetchedFile(r, stream, header); err == nil {
+				files = append(files, header.File)
+			}
+		} else if errors.Is(err, io.EOF) {
+			err = nil
+			break
+		}
+	}
+	// The files that arrived whole are kept, so that a broken transfer is not repeated from its start.
+	for _, path := range r.paths[len(files):] {
+		g.files.logFailure("remove an incomplete part", g.files.fs.Remove(path))
+	}
+	if syncError := r.finish(nil); syncError != nil || len(files) == 0 {
+		return cmp.Or(syncError, err, errNothingFetched)
+	}
+	return errors.Join(err, g.publishFiles(g.tasks.ctx, r.paths, files))
+}
+
+func (g *group) receiveFetchedFile(r *receiver, stream *peer.Stream, header fileHeader) error {
+	if parsed, isValid := inventory.ParseFileName(header.File.FileName()); !isValid || parsed != header.File {
+		return fmt.Errorf("file name %q is not valid", header.File.FileName())
+	}
+	release, err := g.host.budget.reserve(header.SizeBytes, false)
+	if err != nil {
+		return err
+	}
+	defer release()
+	expected := manifest.NewPart{RowCount: header.File.RowCount, Digest: header.File.Digest, SizeBytes: header.SizeBytes}
+	return r.receive(stream, g.files.createTemporaryPath(), expected)
+}
+
+func (g *group) handleFetch(ctx context.Context, request *fetchRequest, stream *peer.Stream) error {
+	var files []inventory.File
+	var handles []*part.File
+	g.inspect(func() {
+		for _, want := range request.Wants {
+			files = append(files, g.machine.Inventory().SelectFiles(g.machine.Manifest(), want)...)
+		}
+		handles = g.files.pin(files)
+	})
+	defer g.inspect(func() { g.files.unpin(files) })
+	for index, handle := range handles {
+		// A corrupt part is found here, where it can be repaired, and its bytes are not sent.
+		if err := g.verifyFile(ctx, handle, nil); errors.Is(err, part.ErrCorrupt) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := g.sendFile(stream, files[index], handle.Path()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *group) sendFile(stream *peer.Stream, file inventory.File, path string) error {
+	source, err := g.files.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	info, err := source.Stat()
+	if err == nil {
+		err = stream.Send(fileHeader{File: file, SizeBytes: uint64(info.Size())})
+	}
+	if err == nil {
+		buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
+		defer copyBuffers.Put(buffer)
+		_, err = io.CopyBuffer(stream, io.NewSectionReader(source, 0, info.Size()), buffer[:])
+	}
+	return errors.Join(err, source.Close())
+}

@@ -1,0 +1,328 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/journal"
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/replication"
+	"lodestone.example/lodestone/internal/schema"
+	"lodestone.example/lodestone/internal/topology"
+)
+
+var errStopped = errcode.New(errcode.TableIsReadOnly, "the replica has stopped")
+
+// group is this node's replica of one group.
+type group struct {
+	host    *Host
+	id      manifest.GroupID
+	logger  *slog.Logger
+	journal *journal.Group
+	tasks   *taskGroup
+
+	inboxMutex sync.Mutex
+	inbox      []func()
+	wakeup     chan struct{}
+
+	fetchedBytes     atomic.Uint64
+	insertedRowCount atomic.Uint64
+	hasMerges        atomic.Bool
+
+	// mutex guards the state machine and everything below. It is released only after the actions of the
+	// delivered events have been performed, so a holder sees files and journal that match the machine.
+	mutex   sync.Mutex
+	machine *replication.Group
+	files   *fileSet
+	// changed is closed after the next events. recordsChanged is closed at a new version or leader.
+	changed, recordsChanged chan struct{}
+	version                 uint64
+	leader                  int
+	table                   *schema.Table // Nil for the catalog, and before the first schema is logged.
+	layout                  TableLayout
+	replies                 map[uint64]chan replication.Reply
+	lastRequestID           uint64
+	stopWatch               context.CancelFunc
+	inSyncAt                time.Time
+	commands                []*replication.RestoreCommand
+	lastRestore             *epochRestore
+	activities              activities
+	isSalvaging             bool
+}
+
+func openGroup(h *Host, tableUUID string, isNew bool) (*group, error) {
+	groupJournal, err := h.journal.GetGroup(tableUUID)
+	if err != nil {
+		return nil, err
+	}
+	g := &group{
+		host: h, id: manifest.GroupID{Table: tableUUID, Shard: h.node.Shard}, logger: h.config.Logger.With("table", tableUUID),
+		journal: groupJournal, tasks: newTaskGroup(h.tasks.ctx), wakeup: make(chan struct{}, 1), leader: -1,
+		replies: map[uint64]chan replication.Reply{}, inSyncAt: time.Now(), activities: newActivities(),
+	}
+	disk := replication.Disk{IsNewTable: isNew}
+	if disk.Journal, err = groupJournal.Load(); errors.Is(err, manifest.ErrCorrupt) {
+		g.logger.Error("the journal is corrupt, and is recovered from the other replicas", "error", err)
+		disk.IsNewTable, err = false, groupJournal.Delete()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if g.files, err = openFileSet(h, g.logger, tableUUID, &disk); err != nil {
+		return nil, err
+	}
+	g.machine = replication.New(replication.Config{
+		Replica: h.node.Replica, Names: h.names, Process: h.process, DiskID: h.diskID,
+		PreferredLeader: int((xxh3.HashString(tableUUID) + uint64(h.node.Shard)) % topology.ReplicaCount),
+		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal, Random: rand.Uint64,
+	}, disk, h.readClock())
+	g.deliver(nil)
+	g.post(g.tick)
+	g.tasks.start(g.run)
+	g.tasks.start(g.runRemovals)
+	return g, nil
+}
+
+func (h *Host) readClock() replication.Clock {
+	now := time.Now()
+	return replication.Clock{Elapsed: now.Sub(h.startedAt), Wall: now}
+}
+
+func (g *group) stop() {
+	g.tasks.stop()
+	g.files.close()
+}
+
+// post queues an event. It runs under the mutex, on the group's goroutine.
+func (g *group) post(event func()) {
+	g.inboxMutex.Lock()
+	g.inbox = append(g.inbox, event)
+	g.inboxMutex.Unlock()
+	wake(g.wakeup)
+}
+
+// postAndWait returns once event has run and its actions have been performed.
+func (g *group) postAndWait(ctx context.Context, event func()) error {
+	hasRun := false
+	g.post(func() { event(); hasRun = true })
+	return g.waitUntil(ctx, func() bool { return hasRun })
+}
+
+func (g *group) run(ctx context.Context) {
+	for {
+		select {
+		case <-g.wakeup:
+		case <-ctx.Done():
+			return
+		}
+		g.inboxMutex.Lock()
+		events := g.inbox
+		g.inbox = nil
+		g.inboxMutex.Unlock()
+		g.deliver(events)
+	}
+}
+
+// deliver runs events as one batch, so that they share one journal write, transaction and push.
+func (g *group) deliver(events []func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.machine.SetClock(g.host.readClock())
+	for _, event := range events {
+		event()
+	}
+	if err := g.perform(g.machine.TakeActions()); err != nil {
+		g.host.fail(fmt.Errorf("%s: %w", g.id, err))
+		return
+	}
+	g.observeState()
+	closeSignal(&g.changed)
+}
+
+func (g *group) tick() { g.machine.Tick(g.host.links.getProcesses()) }
+
+// perform carries out actions in their order. An error means that the disk no longer matches the state
+// machine, so the messages and replies are withheld.
+func (g *group) perform(actions replication.Actions) error {
+	for _, event := range actions.Events {
+		g.logger.Info(event)
+	}
+	if err := g.performFileActions(actions.Files); err != nil {
+		return err
+	}
+	if err := g.writeJournal(actions.Journal); err != nil {
+		return err
+	}
+	if request := actions.Registry; request != nil {
+		g.tasks.start(func(ctx context.Context) {
+			result, err := g.host.registry.Execute(ctx, g.id, request.Transaction, request.Attempt)
+			g.post(func() { g.machine.HandleRegistryResult(request.ID, result, err) })
+		})
+	}
+	g.host.links.send(g.id.Table, actions.Messages)
+	for _, reply := range actions.Replies {
+		if channel := g.replies[reply.ID]; channel != nil {
+			channel <- reply
+			delete(g.replies, reply.ID)
+		}
+	}
+	if actions.CheckFiles {
+		g.tasks.start(func(ctx context.Context) {
+			g.checkFiles(ctx)
+			g.post(g.machine.HandleFilesChecked)
+		})
+	}
+	if request := actions.FetchSnapshot; request != nil {
+		g.tasks.start(func(ctx context.Context) { g.fetchSnapshot(ctx, *request) })
+	}
+	if request := actions.RebuildIndex; request != nil {
+		g.tasks.start(func(ctx context.Context) { g.rebuildIndex(ctx, request) })
+	}
+	if actions.Started != nil {
+		g.recordEpoch(actions.Started)
+	}
+	return nil
+}
+
+func (g *group) writeJournal(write *replication.JournalWrite) error {
+	if write == nil {
+		return nil
+	}
+	if write.Snapshot != nil {
+		if err := g.files.syncParts(); err != nil {
+			return err
+		}
+	}
+	if err := g.journal.Write(write); err != nil {
+		return fmt.Errorf("write the journal: %w", err)
+	}
+	if write.NeedsSync {
+		g.host.journal.RequestSync(func() { g.post(func() { g.machine.HandleJournalSynced(write.Sequence) }) })
+	}
+	return nil
+}
+
+// observeState starts the background work that the machine's new state calls for.
+func (g *group) observeState() {
+	status, state := g.machine.GetStatus(), g.machine.Manifest()
+	if status.IsInSync {
+		g.inSyncAt = time.Now()
+	}
+	if state.Version != g.version || status.Leader != g.leader {
+		g.loadTable(state)
+		g.version, g.leader = state.Version, status.Leader
+		closeSignal(&g.recordsChanged)
+	}
+	if !status.IsLeader && g.stopWatch != nil {
+		g.stopWatch()
+		g.stopWatch = nil
+	}
+	if g.machine.Inventory().HasMerges() {
+		g.hasMerges.Store(true)
+		g.host.merges.wake()
+	}
+	for fetch := g.machine.StartFetch(); fetch != nil; fetch = g.machine.StartFetch() {
+		g.startFetch(fetch)
+	}
+	if status.SalvageCount > 0 && status.IsCaughtUp && !g.isSalvaging && g.table != nil {
+		g.isSalvaging = true
+		g.tasks.start(g.runSalvage)
+	}
+}
+
+func (g *group) loadTable(state *manifest.Manifest) {
+	data := state.Records[manifest.SchemaRecord]
+	if g.id == manifest.CatalogGroup || state.Version == g.version {
+		return
+	}
+	if g.table, g.layout = nil, nil; data == nil {
+		return
+	}
+	table := &schema.Table{}
+	err := json.Unmarshal(data, table)
+	if err == nil {
+		g.layout, err = g.host.config.CompileTable(table)
+	}
+	if err != nil {
+		g.logger.Error("the logged schema is not usable", "version", state.Version, "error", err)
+		return
+	}
+	g.table = table
+}
+
+// getTable returns the applied schema. The table is nil if there is none yet.
+func (g *group) getTable() (*schema.Table, TableLayout) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.table, g.layout
+}
+
+// inspect runs visit under the mutex. visit must not deliver events to the machine.
+func (g *group) inspect(visit func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	visit()
+}
+
+// waitUntil evaluates condition under the mutex, now and after each batch of events, until it holds.
+func (g *group) waitUntil(ctx context.Context, condition func() bool) error {
+	for {
+		g.mutex.Lock()
+		if condition() {
+			g.mutex.Unlock()
+			return nil
+		}
+		changed := getSignal(&g.changed)
+		g.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-g.tasks.ctx.Done():
+			return errStopped
+		}
+	}
+}
+
+// getSignal returns a channel that the next closeSignal closes. It is allocated only if someone waits.
+func getSignal(signal *chan struct{}) <-chan struct{} {
+	if *signal == nil {
+		*signal = make(chan struct{})
+	}
+	return *signal
+}
+
+func closeSignal(signal *chan struct{}) {
+	if *signal != nil {
+		close(*signal)
+		*signal = nil
+	}
+}
+
+// submit passes request to the state machine. After an error its outcome is unknown.
+func (g *group) submit(ctx context.Context, request *replication.Request) (replication.Reply, error) {
+	channel := make(chan replication.Reply, 1)
+	g.post(func() {
+		g.lastRequestID++
+		g.replies[g.lastRequestID] = channel
+		g.machine.Submit(g.lastRequestID, request)
+	})
+	select {
+	case reply := <-channel:
+		return reply, nil
+	case <-ctx.Done():
+		return replication.Reply{}, ctx.Err()
+	case <-g.tasks.ctx.Done():
+		return replication.Reply{}, errStopped
+	}
+}

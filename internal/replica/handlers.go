@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"context"
+
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/peer"
+	"lodestone.example/lodestone/internal/replication"
+	"lodestone.example/lodestone/internal/shard"
+)
+
+func (h *Host) registerHandlers() {
+	server := h.config.PeerServer
+	linkMethod.Handle(server, h.handleLink)
+	shard.SubmitMethod.Handle(server, h.handleSubmit)
+	shard.RestoreMethod.Handle(server, h.handleRestore)
+	shard.StatusMethod.Handle(server, func(ctx context.Context, request *shard.StatusRequest) (*[]shard.GroupStatus, error) {
+		statuses := h.GetStatus(ctx, *request)
+		return &statuses, nil
+	})
+	handleGroupStream(h, shard.StageMethod, func(r *shard.StageRequest) string { return r.Table }, (*group).handleStage)
+	handleGroupStream(h, fetchMethod, func(r *fetchRequest) string { return r.Table }, (*group).handleFetch)
+	handleGroupStream(h, snapshotMethod, func(r *snapshotRequest) string { return r.Table }, (*group).handleSnapshot)
+	handleGroupStream(h, insertsMethod, func(r *insertsRequest) string { return r.Table }, (*group).handleInserts)
+}
+
+// handleGroupStream registers a handler that uses a group's files or journal, so that the group's removal waits for it.
+func handleGroupStream[Request any](h *Host, method peer.StreamMethod[Request], getTable func(*Request) string,
+	handle func(*group, context.Context, *Request, *peer.Stream) error,
+) {
+	method.Handle(h.config.PeerServer, func(ctx context.Context, request *Request, stream *peer.Stream) error {
+		g, err := h.getGroup(getTable(request))
+		if err != nil {
+			return err
+		}
+		return g.tasks.run(ctx, func(ctx context.Context) error { return handle(g, ctx, request, stream) })
+	})
+}
+
+func (h *Host) handleSubmit(ctx context.Context, request *shard.SubmitRequest) (*replication.Reply, error) {
+	g, err := h.getGroup(request.Table)
+	if err != nil {
+		return &replication.Reply{Outcome: replication.Refused, Code: errcode.Get(err), Message: err.Error(), IsTransient: true}, nil
+	}
+	reply, err := g.submit(ctx, &request.Request)
+	return &reply, err
+}

@@ -1,0 +1,271 @@
+// Package replica runs the groups of one node. It connects each group's replication state machine to the
+// journal, the part files, the registry and the other two replicas, and does the slow work that the state
+// machine asks for: staging, merges, fetches, snapshots and salvage.
+//
+// Each group has one goroutine that feeds events to the state machine and performs its actions, under the
+// group's mutex. Nothing under that mutex waits for the network or, outside rare cases, for an fsync.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/etcdstore"
+	"lodestone.example/lodestone/internal/expr"
+	"lodestone.example/lodestone/internal/journal"
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/part"
+	"lodestone.example/lodestone/internal/peer"
+	"lodestone.example/lodestone/internal/replication"
+	"lodestone.example/lodestone/internal/schema"
+	"lodestone.example/lodestone/internal/shard"
+	"lodestone.example/lodestone/internal/topology"
+)
+
+// TableLayout evaluates the expressions of a table.
+type TableLayout interface {
+	schema.Defaults
+	HasTTL() bool
+	GetTTLColumns() []schema.ColumnID
+	IsExpired(ranges []expr.Range, now time.Time) bool
+}
+
+// Config configures a Host.
+type Config struct {
+	Topology      *topology.Topology
+	NodeName      string
+	DataDirectory string
+	FS            vfs.FS
+	Etcd          *clientv3.Client
+	PeerClient    *peer.Client
+	PeerServer    *peer.Server
+	Shards        *shard.Client
+	PartCache     *part.Cache
+	CompileTable  func(*schema.Table) (TableLayout, error)
+	ManualRestore bool
+	// FetchBytesPerSecond caps the download of missing parts. 0 means no cap.
+	FetchBytesPerSecond int64
+	// ScrubBytesPerSecond paces the background verification of part files. 0 means the default.
+	ScrubBytesPerSecond int64
+	// MergeCompression changes the bytes of merged parts, never their rows.
+	MergeCompression part.Compression
+	// Limits is replication.DefaultLimits if it is zero.
+	Limits  replication.Limits
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	// OnFatalError must stop the process. It reports that the journal can no longer be trusted.
+	OnFatalError func(error)
+}
+
+// StartOptions says what the catalog knows about a group.
+type StartOptions struct {
+	// IsNew says that this process has confirmed, since it started, a catalog without the table.
+	IsNew bool
+	// MayStartEmpty says that the catalog does not record that the group has started.
+	MayStartEmpty bool
+}
+
+// Host is the set of groups on one node. It is safe for concurrent use.
+type Host struct {
+	config    Config
+	node      topology.Node
+	names     [topology.ReplicaCount]string
+	process   manifest.ProcessID
+	diskID    uint64
+	startedAt time.Time
+
+	lock     io.Closer
+	journal  *journal.Store
+	registry *etcdstore.Store
+	metrics  *metrics
+	links    links
+	budget   *diskBudget
+	merges   mergeScheduler
+	restores restoreLog
+
+	tasks     *taskGroup
+	hasFailed atomic.Bool
+	// lifecycleMutex serializes the start and the removal of groups, which can take long.
+	lifecycleMutex sync.Mutex
+	groups         atomic.Pointer[map[string]*group] // By table UUID. The map is replaced, not modified.
+}
+
+// Open locks and checks the data directory, and starts the groups that have a journal.
+func Open(config Config) (*Host, error) {
+	node, found := config.Topology.FindNode(config.NodeName)
+	if !found {
+		return nil, fmt.Errorf("node %q is not in the cluster's configuration", config.NodeName)
+	}
+	if config.Limits == (replication.Limits{}) {
+		config.Limits = replication.DefaultLimits
+	}
+	h := &Host{
+		config: config, node: node, process: manifest.ProcessID(rand.Uint64() | 1), startedAt: time.Now(),
+		metrics: newMetrics(config.Metrics), tasks: newTaskGroup(context.Background()),
+	}
+	for replica, member := range config.Topology.GetReplicas(node.Shard) {
+		h.names[replica] = member.Name
+	}
+	h.groups.Store(&map[string]*group{})
+	h.budget = newDiskBudget(config)
+	h.merges.wakeups = [laneCount]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}
+	h.links.initialize()
+	if err := h.openStores(); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	h.registerHandlers()
+	h.startLinks()
+	h.startMergeWorkers()
+	h.tasks.start(h.runScrub)
+	h.tasks.start(h.runRetention)
+	return h, nil
+}
+
+func (h *Host) openStores() (err error) {
+	if h.lock, h.diskID, err = openDataDirectory(h.config, h.node); err != nil {
+		return err
+	}
+	h.restores.load(h.config)
+	if h.registry, err = etcdstore.New(h.config.Etcd, h.config.Topology.ClusterName, len(h.config.Topology.Shards), h.config.Metrics); err != nil {
+		return err
+	}
+	h.journal, err = journal.Open(journal.Config{
+		FS: h.config.FS, Directory: h.getPath(journalDirectory), Logger: h.config.Logger, OnFatalError: h.fail,
+	})
+	if err != nil {
+		return err
+	}
+	tables, err := h.journal.ListGroups()
+	for _, table := range tables {
+		err = errors.Join(err, h.StartGroup(table, StartOptions{}))
+	}
+	return err
+}
+
+func (h *Host) getPath(elements ...string) string {
+	return h.config.FS.PathJoin(append([]string{h.config.DataDirectory}, elements...)...)
+}
+
+// fail silences the node, so that it acknowledges nothing more, and asks the process to stop.
+func (h *Host) fail(err error) {
+	if !h.hasFailed.Swap(true) {
+		h.tasks.cancel()
+		h.config.OnFatalError(err)
+	}
+}
+
+// StartGroup starts this node's replica of a table, unless it is running.
+func (h *Host) StartGroup(tableUUID string, options StartOptions) error {
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	g := h.findGroup(tableUUID)
+	if g == nil {
+		var err error
+		if g, err = openGroup(h, tableUUID, options.IsNew); err != nil {
+			return fmt.Errorf("start the replica of table %s: %w", tableUUID, err)
+		}
+		h.replaceGroups(func(groups map[string]*group) { groups[tableUUID] = g })
+	}
+	g.post(func() { g.machine.SetMayStartEmpty(options.MayStartEmpty) })
+	return nil
+}
+
+func (h *Host) replaceGroups(change func(map[string]*group)) {
+	groups := maps.Clone(*h.groups.Load())
+	change(groups)
+	h.groups.Store(&groups)
+}
+
+// RemoveGroup deletes the files, the journal and the registry keys of a table that has been dropped.
+func (h *Host) RemoveGroup(tableUUID string) error {
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	if g := h.findGroup(tableUUID); g != nil {
+		h.replaceGroups(func(groups map[string]*group) { delete(groups, tableUUID) })
+		g.stop()
+	}
+	groupJournal, err := h.journal.GetGroup(tableUUID)
+	if err != nil {
+		return err
+	}
+	// The journal goes last: while it exists, a restart lists the group and repeats the removal.
+	if err := h.config.FS.RemoveAll(h.getPath(tablesDirectory, tableUUID)); err != nil {
+		return fmt.Errorf("remove the files of table %s: %w", tableUUID, err)
+	}
+	h.tasks.start(func(ctx context.Context) { h.deleteRegistry(ctx, tableUUID) })
+	return groupJournal.Delete()
+}
+
+func (h *Host) deleteRegistry(ctx context.Context, tableUUID string) {
+	const attemptTimeout = 5 * time.Second
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		err := h.registry.DeleteGroup(attemptContext, manifest.GroupID{Table: tableUUID, Shard: h.node.Shard})
+		if cancel(); err == nil || !sleep(ctx, attemptTimeout) {
+			return
+		}
+	}
+}
+
+// ListGroups returns the table UUIDs of the running groups, in order.
+func (h *Host) ListGroups() []string { return slices.Sorted(maps.Keys(*h.groups.Load())) }
+
+func (h *Host) findGroup(tableUUID string) *group { return (*h.groups.Load())[tableUUID] }
+
+func (h *Host) getGroup(tableUUID string) (*group, error) {
+	if g := h.findGroup(tableUUID); g != nil {
+		return g, nil
+	}
+	return nil, errcode.New(errcode.TableIsReadOnly, "node %s has not started its replica of table %s", h.node.Name, tableUUID)
+}
+
+// Drain hands over the leadership of every group, and waits for that until ctx ends.
+func (h *Host) Drain(ctx context.Context) {
+	groups := *h.groups.Load()
+	for _, g := range groups {
+		g.post(g.machine.Drain)
+	}
+	for _, g := range groups {
+		// An error means that ctx has ended or the group has stopped, and either ends the wait.
+		_ = g.waitUntil(ctx, func() bool { return !g.machine.GetStatus().IsLeader })
+	}
+	sleep(ctx, heartbeatInterval) // Lets the links send the resignations.
+}
+
+// Close stops all work and closes the journal.
+func (h *Host) Close() error {
+	if h.hasFailed.Load() {
+		return nil // The journal may be blocked for good, and the process is about to exit.
+	}
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	h.tasks.stop()
+	for _, g := range *h.groups.Swap(&map[string]*group{}) {
+		g.stop()
+	}
+	var err error
+	if h.journal != nil {
+		err = h.journal.Close()
+	}
+	if h.registry != nil {
+		err = errors.Join(err, h.registry.Close())
+	}
+	if h.lock != nil {
+		err = errors.Join(err, h.lock.Close())
+	}
+	return err
+}

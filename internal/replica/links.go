@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/peer"
+	"lodestone.example/lodestone/internal/replication"
+	"lodestone.example/lodestone/internal/topology"
+)
+
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	// silenceTimeout is how long a replica can be unheard before it counts as unreachable. A process that
+	// dies is noticed at once, because its link closes.
+	silenceTimeout = 400 * time.Millisecond
+	// reconnectAfter replaces a connection to a silent replica, on which TCP may have backed off for minutes.
+	reconnectAfter = 2 * time.Second
+	// maxQueuedMessages bounds an outbox. The protocol repeats what is dropped.
+	maxQueuedMessages = 4096
+	maxFrameMessages  = 32
+)
+
+// linkMethod carries the messages of all groups, and the heartbeats, from one replica to another.
+var linkMethod = peer.NewStreamMethod[linkRequest]("replica.link")
+
+type linkRequest struct {
+	Node    string
+	Process manifest.ProcessID
+}
+
+type groupMessage struct {
+	_       struct{} `cbor:",toarray"`
+	Table   string
+	Message replication.Message
+}
+
+// links is the node's contact with the other replicas of its shard.
+type links struct {
+	mutex sync.Mutex
+	peers [topology.ReplicaCount]link
+}
+
+type link struct {
+	outbox  []groupMessage
+	wakeup  chan struct{}
+	process manifest.ProcessID // 0 while the replica is unreachable.
+	heardAt time.Time
+	// inbound is the stream that was heard last, and closeOutbound ends the stream in the other direction.
+	inbound       *linkRequest
+	closeOutbound context.CancelFunc
+	connectedAt   time.Time
+}
+
+func (l *links) initialize() {
+	for replica := range l.peers {
+		l.peers[replica].wakeup = make(chan struct{}, 1)
+	}
+}
+
+func (l *links) getProcesses() (processes [topology.ReplicaCount]manifest.ProcessID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for replica := range l.peers {
+		processes[replica] = l.peers[replica].process
+	}
+	return processes
+}
+
+func (l *links) send(table string, envelopes []replication.Envelope) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, envelope := range envelopes {
+		if target := &l.peers[envelope.To]; len(target.outbox) < maxQueuedMessages {
+			target.outbox = append(target.outbox, groupMessage{Table: table, Message: envelope.Message})
+			wake(target.wakeup)
+		}
+	}
+}
+
+func (l *links) takeFrame(replica int) []groupMessage {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	target := &l.peers[replica]
+	count := min(len(target.outbox), maxFrameMessages)
+	frame := target.outbox[:count]
+	if target.outbox = target.outbox[count:]; len(target.outbox) > 0 {
+		wake(target.wakeup)
+	} else {
+		target.outbox = nil
+	}
+	return frame
+}
+
+func (h *Host) startLinks() {
+	for replica := range h.names {
+		if replica != h.node.Replica {
+			h.tasks.start(func(ctx context.Context) { h.runOutboundLink(ctx, replica) })
+		}
+	}
+	h.tasks.start(h.runTicks)
+}
+
+func (h *Host) runOutboundLink(ctx context.Context, replica int) {
+	for {
+		linkContext, cancel := context.WithCancel(ctx)
+		target := &h.links.peers[replica]
+		h.links.mutex.Lock()
+		target.closeOutbound, target.connectedAt = cancel, time.Now()
+		h.links.mutex.Unlock()
+		err := h.sendFrames(linkContext, replica)
+		cancel()
+		h.config.Logger.Debug("the link has ended", "to", h.names[replica], "error", err)
+		h.links.mutex.Lock()
+		target.outbox = nil
+		h.links.mutex.Unlock()
+		if !sleep(ctx, heartbeatInterval/2) {
+			return
+		}
+	}
+}
+
+func (h *Host) sendFrames(ctx context.Context, replica int) error {
+	stream, err := linkMethod.Open(ctx, h.config.PeerClient, h.names[replica], &linkRequest{Node: h.node.Name, Process: h.process})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	heartbeat := time.NewTicker(heartbeatInterval)
+	defer heartbeat.Stop()
+	for {
+		if err := stream.Send(h.links.takeFrame(replica)); err != nil {
+			return err
+		}
+		if err := stream.Flush(); err != nil {
+			return err
+		}
+		select {
+		case <-h.links.peers[replica].wakeup:
+		case <-heartbeat.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (h *Host) handleLink(_ context.Context, request *linkRequest, stream *peer.Stream) error {
+	sender, found := h.config.Topology.FindNode(request.Node)
+	if !found || sender.Shard != h.node.Shard || sender.Replica == h.node.Replica {
+		return errcode.New(errcode.BadArguments, "node %q is not another replica of shard %d", request.Node, h.node.Shard)
+	}
+	defer h.closeInbound(sender.Replica, request)
+	for {
+		var frame []groupMessage
+		if err := stream.Receive(&frame); err != nil {
+			return err
+		}
+		if !h.recordHeartbeat(sender.Replica, request) {
+			h.config.Logger.Warn("refusing a second process that claims a replica", "replica", request.Node)
+			return errcode.New(errcode.BadArguments, "another process is running replica %s", request.Node)
+		}
+		for _, received := range frame {
+			if g := h.findGroup(received.Table); g != nil && received.Message.From == sender.Replica {
+				g.post(func() { g.machine.Receive(received.Message) })
+			}
+		}
+	}
+}
+
+// recordHeartbeat reports false if another process of the same replica is being heard.
+func (h *Host) recordHeartbeat(replica int, request *linkRequest) bool {
+	h.links.mutex.Lock()
+	source := &h.links.peers[replica]
+	previous := source.process
+	if previous == 0 || previous == request.Process {
+		source.process, source.heardAt, source.inbound = request.Process, time.Now(), request
+	}
+	h.links.mutex.Unlock()
+	if previous == 0 {
+		h.tickGroups()
+	}
+	return previous == 0 || previous == request.Process
+}
+
+func (h *Host) closeInbound(replica int, request *linkRequest) {
+	h.links.mutex.Lock()
+	if source := &h.links.peers[replica]; source.inbound == request {
+		source.process = 0
+	}
+	h.links.mutex.Unlock()
+	h.tickGroups()
+}
+
+func (h *Host) runTicks(ctx context.Context) {
+	resumedAt := time.Now()
+	for previous := resumedAt; sleep(ctx, heartbeatInterval/2); {
+		now := time.Now()
+		if now.Sub(previous) > silenceTimeout/2 {
+			resumedAt = now // This process was paused or starved, so the silence is its own.
+		}
+		isTickDue := now.Truncate(heartbeatInterval) != previous.Truncate(heartbeatInterval)
+		if previous = now; h.links.expire(now, resumedAt) || isTickDue {
+			h.tickGroups()
+		}
+	}
+}
+
+// expire marks the silent replicas unreachable, and reports whether there were any.
+func (l *links) expire(now, resumedAt time.Time) (hasChanged bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for replica := range l.peers {
+		source := &l.peers[replica]
+		if source.process != 0 && now.Sub(source.heardAt) > silenceTimeout && now.Sub(resumedAt) > 2*heartbeatInterval {
+			source.process, hasChanged = 0, true
+		}
+		if source.process == 0 && source.closeOutbound != nil && now.Sub(source.heardAt) > reconnectAfter && now.Sub(source.connectedAt) > reconnectAfter {
+			source.closeOutbound()
+		}
+	}
+	return hasChanged
+}
+
+func (h *Host) tickGroups() {
+	for _, g := range *h.groups.Load() {
+		g.post(g.tick)
+	}
+}

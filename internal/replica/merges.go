@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone/internal/inventory"
+	"lodestone.example/lodestone/internal/merge"
+	"lodestone.example/lodestone/internal/part"
+)
+
+// Merges run in two lanes, so that a long one never keeps fresh parts waiting.
+const (
+	smallLane = iota
+	largeLane
+	laneCount
+)
+
+const (
+	smallMergeBytes = 256 << 20
+	mergeRetryDelay = 2 * time.Second
+	// coresPerMergeWorker gives a 2-core node one worker in each lane.
+	coresPerMergeWorker = 2
+	maxMergeWorkers     = 8
+)
+
+type mergeScheduler struct {
+	wakeups [laneCount]chan struct{}
+}
+
+func (m *mergeScheduler) wake() {
+	for _, channel := range m.wakeups {
+		wake(channel)
+	}
+}
+
+func getLane(job inventory.Merge) int {
+	if job.SizeBytes <= smallMergeBytes {
+		return smallLane
+	}
+	return largeLane
+}
+
+func (h *Host) startMergeWorkers() {
+	for lane := range laneCount {
+		for range min(max(runtime.GOMAXPROCS(0)/coresPerMergeWorker, 1), maxMergeWorkers) {
+			h.tasks.start(func(ctx context.Context) { h.runMergeWorker(ctx, lane) })
+		}
+	}
+}
+
+func (h *Host) runMergeWorker(ctx context.Context, lane int) {
+	for {
+		select {
+		case <-h.merges.wakeups[lane]:
+		case <-ctx.Done():
+			return
+		}
+		// The order of a map is random, which shares the workers among the tables.
+		for _, g := range *h.groups.Load() {
+			if g.hasMerges.Load() && g.runNextMerge(ctx, lane) {
+				wake(h.merges.wakeups[lane])
+			}
+		}
+	}
+}
+
+// runNextMerge runs the smallest merge of lane that can start, and reports whether there was one. The
+// merge is chosen only now, so a replica that is behind skips the merges that a later one includes.
+func (g *group) runNextMerge(ctx context.Context, lane int) bool {
+	var job *inventory.Merge
+	var sources []*part.File
+	var running *activity
+	var options merge.Options
+	g.inspect(func() {
+		if job = g.selectMerge(lane); job != nil {
+			sources, running = g.files.pin(job.Sources), g.activities.beginMerge(job.Target)
+			options = merge.Options{Table: g.table, Defaults: g.layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression}
+		}
+	})
+	if job == nil {
+		return false
+	}
+	wake(g.host.merges.wakeups[lane])
+	options.Progress = func(rows int) { running.doneRowCount.Add(uint64(rows)) }
+	err := g.tasks.run(ctx, func(ctx context.Context) error { return g.runMerge(ctx, job, sources, options) })
+	if corruption, isCorrupt := errors.AsType[*part.CorruptionError](err); isCorrupt {
+		if index := slices.IndexFunc(sources, func(source *part.File) bool { return source.Path() == corruption.Path }); index >= 0 {
+			g.reportCorrupt(sources[index], err)
+		}
+	}
+	if err != nil && g.tasks.ctx.Err() == nil {
+		g.logger.Warn("a merge failed, and will be tried again", "part", job.Target.PartName(), "error", err)
+	}
+	g.inspect(func() {
+		g.files.unpin(job.Sources)
+		g.activities.finishMerge(job.Target, err)
+	})
+	return true
+}
+
+func (g *group) selectMerge(lane int) *inventory.Merge {
+	pending := g.machine.Inventory().ListMerges()
+	g.hasMerges.Store(len(pending) > 0)
+	g.activities.forgetFailures(pending)
+	var best *inventory.Merge
+	for index, job := range pending {
+		if g.table != nil && getLane(job) == lane && g.activities.mayStartMerge(job.Target) && (best == nil || job.SizeBytes < best.SizeBytes) {
+			best = &pending[index]
+		}
+	}
+	return best
+}
+
+// runMerge publishes the merged part only when it is durable and has been read back whole, because its
+// sources are deleted next.
+func (g *group) runMerge(ctx context.Context, job *inventory.Merge, sources []*part.File, options merge.Options) error {
+	release, err := g.host.budget.reserve(job.SizeBytes, false)
+	if err != nil {
+		return err
+	}
+	defer release()
+	options.Throttle = g.host.budget.newThrottle(ctx, [laneCount]priority{smallMergePriority, largeMergePriority}[getLane(*job)])
+	path := g.files.createTemporaryPath()
+	file, err := g.files.createFile(path, job.SizeBytes)
+	if err != nil {
+		return err
+	}
+	summary, err := merge.Run(ctx, file, sources, options)
+	if err == nil {
+		err = errors.Join(verifyPart(file, int64(summary.SizeBytes), job.Target.RowCount, job.Target.Digest), file.Sync())
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		g.files.logFailure("remove an incomplete merge", g.files.fs.Remove(path))
+		return err
+	}
+	g.host.metrics.mergedRows.Add(float64(summary.RowCount))
+	g.host.metrics.mergedBytes.Add(float64(summary.SizeBytes))
+	return g.publishFiles(ctx, []string{path}, []inventory.File{job.Target})
+}

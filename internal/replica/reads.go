@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/inventory"
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/part"
+	"lodestone.example/lodestone/internal/shard"
+)
+
+const (
+	// confirmTimeout bounds the leader's confirmation of a read, and catchUpTimeout the wait for its position.
+	confirmTimeout = 2 * time.Second
+	catchUpTimeout = time.Second
+	syncRetryDelay = 100 * time.Millisecond
+)
+
+// OpenSnapshot returns the parts of this node's shard of a table, at one position. Unless options allow a
+// stale one, it includes every insert that was acknowledged before the call.
+func (h *Host) OpenSnapshot(ctx context.Context, tableUUID string, options part.ReadOptions) (*part.Snapshot, error) {
+	g, err := h.getGroup(tableUUID)
+	if err != nil {
+		return nil, err
+	}
+	var snapshot *part.Snapshot
+	if options.AllowStale {
+		g.inspect(func() { snapshot, err = g.createSnapshot(manifest.Position{}, 0, true) })
+		return snapshot, err
+	}
+	confirmContext, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	position, err := h.config.Shards.ReadPosition(confirmContext, g.id)
+	if err != nil {
+		return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s cannot confirm that it is current: %w", h.node.Name, err)
+	}
+	catchUpContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	waitError := g.waitUntil(catchUpContext, func() bool {
+		snapshot, err = g.createSnapshot(position, options.MinimumVersion, false)
+		return !errcode.Is(err, errcode.AllReplicasAreStale)
+	})
+	return snapshot, cmp.Or(err, waitError)
+}
+
+// getReadableIndex returns the index of the replica's snapshot, if that includes position.
+func (g *group) getReadableIndex(position manifest.Position) (uint64, error) {
+	index, err := g.machine.GetReadableIndex()
+	if err == nil && (index < position.Index || !g.machine.Manifest().Contains(position)) {
+		err = errcode.New(errcode.AllReplicasAreStale, "replica %s holds the rows up to index %d, and the leader is at %d",
+			g.host.node.Name, index, position.Index)
+	}
+	return index, err
+}
+
+func (g *group) createSnapshot(position manifest.Position, minimumVersion uint64, isStale bool) (*part.Snapshot, error) {
+	index, err := g.getReadableIndex(position)
+	if err != nil {
+		return nil, err
+	}
+	state, s := g.machine.Manifest(), g.files
+	if g.table == nil || state.Version < minimumVersion {
+		return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s is at schema version %d, and the query needs version %d",
+			g.host.node.Name, state.Version, max(minimumVersion, 1))
+	}
+	generation := s.generation
+	s.snapshots[generation]++
+	snapshot := &part.Snapshot{Table: g.table, Stale: isStale, ReportCorrupt: g.reportCorrupt}
+	snapshot.Release = sync.OnceFunc(func() {
+		g.inspect(func() { decrement(s.snapshots, generation) })
+		wake(s.removalWakeup)
+	})
+	for _, id := range slices.Sorted(maps.Keys(state.Partitions)) {
+		if partition := g.getPartition(state.Partitions[id], index); partition != nil {
+			snapshot.Partitions = append(snapshot.Partitions, partition)
+		}
+	}
+	return snapshot, nil
+}
+
+// getPartition returns the attached files up to index, or nil if there are none. An unchanged partition
+// is reused, along with the statistics that queries have cached in it.
+func (g *group) getPartition(expected *manifest.Partition, index uint64) *part.Partition {
+	s := g.files
+	served, version := g.machine.Inventory().GetServed(expected.ID)
+	if len(served) == 0 {
+		delete(s.partitions, expected.ID)
+		return nil
+	}
+	isWhole := served[len(served)-1].Max <= index
+	if cached := s.partitions[expected.ID]; cached.version == version && isWhole {
+		return cached.partition
+	}
+	var handles []*part.File
+	for _, file := range served {
+		if file.Min > expected.DetachedThrough && file.Max <= index {
+			handles = append(handles, s.getHandle(file))
+		}
+	}
+	var partition *part.Partition
+	if len(handles) > 0 {
+		partition = part.NewPartition(expected.ID, handles)
+	}
+	if isWhole {
+		s.partitions[expected.ID] = cachedPartition{version: version, partition: partition}
+	}
+	return partition
+}
+
+// Sync returns when this replica holds every insert that was acknowledged before the call, and has
+// nothing left to salvage.
+func (h *Host) Sync(ctx context.Context, tableUUID string) error {
+	g, err := h.getGroup(tableUUID)
+	if err != nil {
+		return err
+	}
+	g.checkFiles(ctx)
+	const leaderTimeout = 10 * time.Second
+	for confirmedAt := time.Now(); ; {
+		position, err := h.config.Shards.ReadPosition(ctx, g.id)
+		if err != nil {
+			if time.Since(confirmedAt) > leaderTimeout || !sleep(ctx, syncRetryDelay) {
+				return err
+			}
+			continue
+		}
+		// The position is read again after each wait: it may have been abandoned, or salvage may have added rows.
+		waitContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+		wasSalvaging := false
+		waitError := g.waitUntil(waitContext, func() bool {
+			status := g.machine.GetStatus()
+			wasSalvaging = wasSalvaging || status.SalvageCount > 0
+			_, err = g.getReadableIndex(position)
+			return err == nil && status.IsInSync
+		})
+		cancel()
+		switch confirmedAt = time.Now(); {
+		case waitError == nil && !wasSalvaging:
+			return nil
+		case ctx.Err() != nil || g.tasks.ctx.Err() != nil:
+			return errcode.New(errcode.Unfinished, "replica %s is not in sync: %w", h.node.Name, cmp.Or(err, waitError))
+		}
+	}
+}
+
+// Restart makes the replica look at its disk again, for part files that were removed or put back.
+func (h *Host) Restart(ctx context.Context, tableUUID string) error {
+	g, err := h.getGroup(tableUUID)
+	if err != nil {
+		return err
+	}
+	g.checkFiles(ctx)
+	names, err := g.files.fs.List(g.files.getPath(partsDirectory))
+	if err != nil {
+		return err
+	}
+	return g.postAndWait(ctx, func() {
+		known := map[inventory.File]bool{}
+		for _, file := range g.machine.Inventory().ListFiles() {
+			known[file] = true
+		}
+		for _, name := range names {
+			file, isPart := inventory.ParseFileName(name)
+			if _, isRetired := g.files.retired[name]; isPart && !known[file] && !isRetired {
+				if _, err := g.files.fs.Stat(g.files.getPartPath(name)); err == nil {
+					g.machine.AddFile(file)
+				}
+			}
+		}
+	})
+}
+
+// GetRecords returns the applied records of a group, and a channel that is closed at its next version or leader.
+func (h *Host) GetRecords(tableUUID string) (records shard.Records, changed <-chan struct{}, err error) {
+	g, err := h.getGroup(tableUUID)
+	if err != nil {
+		return records, nil, err
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	state := g.machine.Manifest()
+	return shard.Records{Version: state.Version, Values: state.Records}, getSignal(&g.recordsChanged), nil
+}

@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/inventory"
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/part"
+	"lodestone.example/lodestone/internal/peer"
+	"lodestone.example/lodestone/internal/shard"
+)
+
+const (
+	copyBufferBytes = 1 << 20
+	// writebackBytes makes a large file reach the disk in steps, so that its fsync does not stall the others.
+	writebackBytes = 4 << 20
+	// maxParallelSyncs lets the file system commit the files of one transfer together.
+	maxParallelSyncs = 32
+)
+
+var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
+
+// receiver writes the part files of one transfer, and verifies and syncs them.
+type receiver struct {
+	files *fileSet
+	paths []string
+	syncs errgroup.Group
+	// throttle, if not nil, is called after each piece that was read.
+	throttle func(bytes int) error
+}
+
+func (g *group) newReceiver() *receiver {
+	r := &receiver{files: g.files}
+	r.syncs.SetLimit(maxParallelSyncs)
+	return r
+}
+
+// receive copies one part from source to a new file at path.
+func (r *receiver) receive(source io.Reader, path string, expected manifest.NewPart) error {
+	r.paths = append(r.paths, path)
+	file, err := r.files.createFile(path, expected.SizeBytes)
+	if err != nil {
+		return err
+	}
+	if err := r.copyVerified(file, source, expected); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	r.syncs.Go(func() error { return errors.Join(file.Sync(), file.Close()) })
+	return nil
+}
+
+func (r *receiver) copyVerified(file vfs.File, source io.Reader, expected manifest.NewPart) error {
+	buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
+	defer copyBuffers.Put(buffer)
+	sizeBytes := int64(expected.SizeBytes)
+	for remaining := sizeBytes; remaining > 0; remaining -= copyBufferBytes {
+		piece := buffer[:min(remaining, copyBufferBytes)]
+		if _, err := io.ReadFull(source, piece); err != nil {
+			return err
+		}
+		if r.throttle != nil {
+			if err := r.throttle(len(piece)); err != nil {
+				return err
+			}
+		}
+		if sizeBytes <= copyBufferBytes {
+			if err := verifyPart(bytes.NewReader(piece), sizeBytes, expected.RowCount, expected.Digest); err != nil {
+				return err
+			}
+			_, err := file.Write(piece)
+			return err
+		}
+		if _, err := file.Write(piece); err != nil {
+			return err
+		}
+	}
+	return verifyPart(file, sizeBytes, expected.RowCount, expected.Digest)
+}
+
+// finish waits until the files are durable. If that or the transfer has failed, it removes them.
+func (r *receiver) finish(transferError error) error {
+	err := errors.Join(transferError, r.syncs.Wait())
+	if err != nil {
+		for _, path := range r.paths {
+			r.files.logFailure("remove an incomplete part", r.files.fs.Remove(path))
+		}
+	}
+	return err
+}
+
+func (s *fileSet) createFile(path string, sizeBytes uint64) (vfs.File, error) {
+	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil && sizeBytes > writebackBytes {
+		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes, NoSyncOnClose: true})
+	}
+	return file, err
+}
+
+// verifyPart checks every checksum of a part, and that it holds the expected rows.
+func verifyPart(file io.ReaderAt, sizeBytes int64, rowCount, digest uint64) error {
+	summary, err := part.Verify(file, sizeBytes)
+	if err == nil && (summary.RowCount != rowCount || summary.Digest != digest) {
+		return part.NewCorruptionError("", "the part has %d rows with digest %x, expected %d rows with digest %x",
+			summary.RowCount, summary.Digest, rowCount, digest)
+	}
+	return err
+}
+
+// handleStage makes the parts of an insert durable. They are written under their staged names at once: a
+// start verifies the staged files, which saves a rename here.
+func (g *group) handleStage(_ context.Context, request *shard.StageRequest, stream *peer.Stream) error {
+	var sizeBytes uint64
+	for _, newPart := range request.Parts {
+		sizeBytes += newPart.SizeBytes
+	}
+	if insert := (manifest.Insert{Parts: request.Parts}); !insert.IsValid() {
+		return errcode.New(errcode.BadArguments, "the %d parts to stage do not have distinct, valid partition IDs", len(request.Parts))
+	}
+	finish, err := g.host.budget.beginInsert(sizeBytes)
+	if err != nil {
+		return err
+	}
+	defer finish()
+	files := make([]inventory.StagedFile, len(request.Parts))
+	r := g.newReceiver()
+	for index := 0; index < len(files) && err == nil; index++ {
+		newPart := request.Parts[index]
+		files[index] = inventory.StagedFile{Ticket: request.Ticket, Partition: newPart.Partition, RowCount: newPart.RowCount, Digest: newPart.Digest}
+		err = r.receive(stream, g.files.getPartPath(files[index].FileName()), newPart)
+	}
+	if err = r.finish(err); err == nil {
+		err = r.finish(g.files.syncParts())
+	}
+	if err != nil {
+		return fmt.Errorf("stage %d bytes: %w", sizeBytes, err)
+	}
+	g.host.metrics.stagedBytes.Add(float64(sizeBytes))
+	g.post(func() {
+		for _, staged := range files {
+			g.machine.AddStagedFile(staged)
+		}
+	})
+	return nil
+}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+	"time"
+
+	"lodestone.example/lodestone/internal/inventory"
+	"lodestone.example/lodestone/internal/part"
+	"lodestone.example/lodestone/internal/schema"
+)
+
+const salvageRetryDelay = 500 * time.Millisecond
+
+// moveToSalvage durably sets aside the files of an abandoned branch. The name gains the drop floor as a prefix.
+func (g *group) moveToSalvage(files []inventory.Salvage) error {
+	if len(files) == 0 {
+		return nil
+	}
+	s := g.files
+	for _, file := range files {
+		s.closeHandle(file.FileName)
+		target := s.getPath(salvageDirectory, fmt.Sprintf("%d_%s", file.DropFloor, file.FileName))
+		if err := s.fs.Rename(s.getPartPath(file.FileName), target); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("salvage a part: %w", err)
+		}
+	}
+	g.logger.Warn("salvaging parts that the adopted history lacks", "count", len(files))
+	return errors.Join(syncDirectory(s.fs, s.getPath(salvageDirectory)), s.syncParts())
+}
+
+// runSalvage makes one attempt to empty the salvage directory.
+func (g *group) runSalvage(ctx context.Context) {
+	var names []string
+	var fileCount int
+	g.inspect(func() { names, fileCount = g.files.listDirectory(salvageDirectory), g.machine.GetStatus().SalvageCount })
+	err := g.salvageFiles(ctx, names)
+	if err != nil {
+		g.logger.Warn("salvage failed, and will be tried again", "error", err)
+		sleep(ctx, salvageRetryDelay)
+		fileCount = 0
+	}
+	g.post(func() {
+		g.machine.FinishSalvage(fileCount)
+		g.isSalvaging = false
+	})
+}
+
+func (g *group) salvageFiles(ctx context.Context, names []string) error {
+	s := g.files
+	table, layout := g.getTable()
+	if table == nil {
+		return errors.New("the group has no schema yet")
+	}
+	var files []*replayFile
+	for _, name := range names {
+		file := &replayFile{handle: s.cache.NewFile(s.getPath(salvageDirectory, name), 0)}
+		defer func() { s.logFailure("close a part", file.handle.Close()) }()
+		reason, err := g.examineSalvage(ctx, table, name, file)
+		if reason != "" {
+			err = s.detachSalvage(file, reason)
+		} else {
+			files = append(files, file)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	rowCount, err := g.replay(ctx, table, layout, files)
+	if err != nil {
+		return err
+	}
+	g.logger.Info("salvage is complete", "files", len(files), "recovered_rows", rowCount)
+	for _, file := range files {
+		if file.hasConflict {
+			err = errors.Join(err, s.detachSalvage(file, reasonConflict))
+		} else {
+			err = errors.Join(err, s.fs.Remove(file.handle.Path()))
+		}
+	}
+	return errors.Join(err, syncDirectory(s.fs, s.getPath(salvageDirectory)))
+}
+
+// examineSalvage fills in file, and returns the reason to detach it if it must not be replayed.
+func (g *group) examineSalvage(ctx context.Context, table *schema.Table, name string, file *replayFile) (reason string, err error) {
+	prefix, _, _ := strings.Cut(name, "_")
+	if file.dropFloor, _ = strconv.ParseUint(prefix, 10, 64); file.dropFloor == 0 {
+		return reasonUnexpected, nil
+	}
+	var summary part.Summary
+	if err = file.handle.Verify(ctx, nil); err == nil {
+		summary, err = file.handle.Summary()
+	}
+	switch file.partition = summary.PartitionID; {
+	case errors.Is(err, part.ErrCorrupt):
+		return reasonBroken, nil
+	case err != nil:
+		return "", err
+	case summary.TableVersion > table.Version:
+		return "", fmt.Errorf("part %s has schema version %d, and the group is at %d", name, summary.TableVersion, table.Version)
+	case file.handle.CheckTable(table) != nil:
+		return reasonSchema, nil
+	}
+	g.inspect(func() {
+		if g.machine.Manifest().HasDropSince(file.partition, file.dropFloor) {
+			reason = reasonDropped
+		}
+	})
+	return reason, nil
+}
+
+func (s *fileSet) detachSalvage(file *replayFile, reason string) error {
+	_, name, _ := strings.Cut(s.fs.PathBase(file.handle.Path()), "_")
+	return s.detach(file.handle.Path(), name, reason)
+}

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone/internal/inventory"
+	"lodestone.example/lodestone/internal/part"
+)
+
+const (
+	// The scrub rests between its passes for scrubRestFactor times the length of the last one, and for
+	// between the two limits. A small node is therefore checked often, and a large one continuously.
+	scrubRestFactor = 100
+	minScrubRest    = 30 * time.Second
+	maxScrubRest    = time.Hour
+	// minScrubFileBytes is what a small file costs against the scrub's rate.
+	minScrubFileBytes = 64 << 10
+)
+
+// CheckResult is the outcome of the verification of one part.
+type CheckResult struct {
+	PartName string
+	Passed   bool
+	Message  string
+}
+
+// Check verifies every checksum of the parts of a partition, or of all if partitionID is empty. A part that
+// fails is detached and fetched again.
+func (h *Host) Check(ctx context.Context, tableUUID, partitionID string) ([]CheckResult, error) {
+	g, err := h.getGroup(tableUUID)
+	if err != nil {
+		return nil, err
+	}
+	var results []CheckResult
+	err = g.verifyFiles(ctx, partitionID, nil, func(file inventory.File, err error) {
+		result := CheckResult{PartName: file.PartName(), Passed: err == nil}
+		if err != nil {
+			result.Message = err.Error()
+		}
+		results = append(results, result)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return results, g.postAndWait(ctx, func() {}) // The corrupt parts are out of use when it returns.
+}
+
+// verifyFiles verifies the served files one at a time, so that it keeps no merge source from being removed.
+func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle func(int) error, report func(inventory.File, error)) error {
+	var files []inventory.File
+	g.inspect(func() { files = g.machine.Inventory().ListFiles() })
+	for one := range slices.Chunk(files, 1) {
+		var handles []*part.File
+		g.inspect(func() {
+			if (partitionID == "" || one[0].Partition == partitionID) && g.isServed(one[0]) {
+				handles = g.files.pin(one)
+			}
+		})
+		if handles == nil {
+			continue
+		}
+		err := g.tasks.run(ctx, func(ctx context.Context) error { return g.verifyFile(ctx, handles[0], throttle) })
+		g.inspect(func() { g.files.unpin(one) })
+		if err != nil && !errors.Is(err, part.ErrCorrupt) {
+			return err
+		}
+		report(one[0], err)
+	}
+	return nil
+}
+
+func (h *Host) runScrub(ctx context.Context) {
+	for rest := minScrubRest; sleep(ctx, rest); {
+		start := time.Now()
+		yield := h.budget.newThrottle(ctx, scrubPriority)
+		throttle := func(count int) error {
+			return errors.Join(yield(count), waitForBytes(ctx, h.budget.scrubLimiter, count))
+		}
+		for _, g := range *h.groups.Load() {
+			err := g.verifyFiles(ctx, "", throttle, func(inventory.File, error) {
+				_ = waitForBytes(ctx, h.budget.scrubLimiter, minScrubFileBytes) // The next file sees that ctx has ended.
+			})
+			if err != nil && g.tasks.ctx.Err() == nil {
+				g.logger.Warn("the scrub could not read a part", "error", err)
+			}
+		}
+		rest = min(max(scrubRestFactor*time.Since(start), minScrubRest), maxScrubRest)
+	}
+}

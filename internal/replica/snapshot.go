@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/inventory"
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/part"
+	"lodestone.example/lodestone/internal/peer"
+	"lodestone.example/lodestone/internal/replication"
+)
+
+const (
+	blockWritesPerMessage = 4096
+	snapshotRetryDelay    = 200 * time.Millisecond
+)
+
+// Both methods answer with a sequence of snapshotPiece.
+var (
+	snapshotMethod = peer.NewStreamMethod[snapshotRequest]("replica.snapshot")
+	insertsMethod  = peer.NewStreamMethod[insertsRequest]("replica.inserts")
+)
+
+type snapshotRequest struct {
+	Table   string
+	Request replication.SnapshotRequest
+}
+
+// insertsRequest asks for the block IDs that part files hold.
+type insertsRequest struct {
+	Table string
+	Files []inventory.File
+}
+
+type snapshotPiece struct {
+	Chunk  []byte
+	Writes []manifest.BlockWrite
+}
+
+// blockSender sends the facts of a block ID index in batches.
+type blockSender struct {
+	stream *peer.Stream
+	writes []manifest.BlockWrite
+}
+
+func (s *blockSender) add(write manifest.BlockWrite) error {
+	if s.writes = append(s.writes, write); len(s.writes) < blockWritesPerMessage {
+		return nil
+	}
+	return s.flush()
+}
+
+func (s *blockSender) flush() error {
+	err := s.stream.Send(snapshotPiece{Writes: s.writes})
+	s.writes = s.writes[:0]
+	return err
+}
+
+// receivePieces adds the facts that a stream carries to the block ID index, and returns its chunks. The
+// facts count only once the manifest contains their positions, so an interrupted transfer is harmless.
+func receivePieces[Request any](ctx context.Context, g *group, replica int, method peer.StreamMethod[Request], request *Request) (chunks [][]byte, err error) {
+	err = g.whileReachable(ctx, replica, func(ctx context.Context) error {
+		stream, err := method.Open(ctx, g.host.config.PeerClient, g.host.names[replica], request)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		for {
+			var piece snapshotPiece
+			if err := stream.Receive(&piece); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if piece.Chunk != nil {
+				chunks = append(chunks, piece.Chunk)
+				continue
+			}
+			// The mutex excludes the sweep of forgotten block IDs.
+			if g.inspect(func() { err = g.journal.AddBlockWrites(piece.Writes) }); err != nil {
+				return err
+			}
+		}
+	})
+	return chunks, err
+}
+
+func (g *group) fetchSnapshot(ctx context.Context, request replication.SnapshotRequest) {
+	var snapshot *manifest.Manifest
+	chunks, err := receivePieces(ctx, g, request.From, snapshotMethod, &snapshotRequest{Table: g.id.Table, Request: request})
+	if err == nil {
+		snapshot, err = manifest.Decode(chunks)
+	}
+	if err != nil {
+		g.logger.Warn("the transfer of the manifest failed, and will be tried again", "from", g.host.names[request.From], "error", err)
+		sleep(ctx, snapshotRetryDelay)
+	}
+	g.post(func() { g.machine.HandleSnapshot(request, snapshot) })
+}
+
+func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stream *peer.Stream) error {
+	var chunks [][]byte
+	var knownIndex uint64
+	g.inspect(func() {
+		if state := g.machine.GetSnapshot(request.Request.Epoch); state != nil {
+			if chunks = state.Encode(); state.Contains(request.Request.Known) {
+				knownIndex = request.Request.Known.Index
+			}
+		}
+	})
+	if chunks == nil {
+		return errcode.New(errcode.TableIsReadOnly, "node %s no longer leads epoch %s", g.host.node.Name, request.Request.Epoch)
+	}
+	for _, chunk := range chunks {
+		if err := stream.Send(snapshotPiece{Chunk: chunk}); err != nil {
+			return err
+		}
+	}
+	// The index is read after the manifest, so it has every fact up to the manifest's position. A fact
+	// that the sweep deletes in between belongs to a drop that the receiver journals before it votes.
+	sender := blockSender{stream: stream}
+	err := g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) (err error) {
+		for _, write := range writes {
+			if write.Position.Index > knownIndex {
+				err = errors.Join(err, sender.add(write))
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return sender.flush()
+}
+
+func (g *group) rebuildIndex(ctx context.Context, request *replication.IndexRequest) {
+	var err error
+	for replica, files := range request.Files {
+		if len(files) > 0 && err == nil {
+			_, err = receivePieces(ctx, g, replica, insertsMethod, &insertsRequest{Table: g.id.Table, Files: files})
+		}
+	}
+	g.post(func() { g.machine.HandleIndexRebuilt(request.Epoch, err) })
+}
+
+func (g *group) handleInserts(_ context.Context, request *insertsRequest, stream *peer.Stream) error {
+	var handles []*part.File
+	g.inspect(func() { handles = g.files.pin(request.Files) })
+	defer g.inspect(func() { g.files.unpin(request.Files) })
+	sender := blockSender{stream: stream}
+	var corruption error
+	for index, file := range request.Files {
+		err := handles[index].ScanInserts(func(insert part.Insert) error {
+			return sender.add(manifest.BlockWrite{
+				ID: insert.BlockID, ContentHash: insert.ContentHash, Position: file.Position(), Partitions: []string{file.Partition},
+			})
+		})
+		if errors.Is(err, part.ErrCorrupt) {
+			// The file is detached, so the next attempt uses another replica's copy or goes without.
+			g.reportCorrupt(handles[index], err)
+			corruption = err
+		} else if err != nil {
+			return err
+		}
+	}
+	return errors.Join(sender.flush(), corruption)
+}

@@ -1,0 +1,191 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone/internal/etcdstore"
+	"lodestone.example/lodestone/internal/inventory"
+	"lodestone.example/lodestone/internal/part"
+	"lodestone.example/lodestone/internal/replication"
+	"lodestone.example/lodestone/internal/shard"
+)
+
+// digestTimeout bounds the reads of the registry in one GetStatus.
+const digestTimeout = 3 * time.Second
+
+// PartInfo describes one part file.
+type PartInfo struct {
+	Name        string
+	PartitionID string
+	Path        string
+	MinBlock    uint64
+	MaxBlock    uint64
+	Level       uint32
+	RowCount    uint64
+	Digest      uint64
+	SizeBytes   uint64
+	Active      bool
+	File        *part.File
+}
+
+// DetachedPart describes a part that reads do not see.
+type DetachedPart struct {
+	Name        string
+	PartitionID string
+	Reason      string // Empty for a part of a partition that a user has detached.
+	Path        string
+	SizeBytes   uint64
+}
+
+// GetStatus describes the selected groups, in order of table UUID.
+func (h *Host) GetStatus(ctx context.Context, request shard.StatusRequest) []shard.GroupStatus {
+	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
+	defer cancel()
+	tables := []string{request.Table}
+	if request.Table == "" {
+		tables = h.ListGroups()
+	}
+	var statuses []shard.GroupStatus
+	for _, table := range tables {
+		g := h.findGroup(table)
+		if g == nil {
+			continue
+		}
+		var status shard.GroupStatus
+		g.inspect(func() { status = g.getStatus(request.WithReport) })
+		if request.WithRegistryDigest {
+			var err error
+			if status.RegistryDigest, err = g.readRegistryDigest(ctx); err != nil {
+				status.RegistryError = err.Error()
+			}
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func (g *group) getStatus(withReport bool) shard.GroupStatus {
+	h, machine, state, files := g.host, g.machine.GetStatus(), g.machine.Manifest(), g.machine.Inventory()
+	status := shard.GroupStatus{
+		Group: g.id, Node: h.node.Name, State: machine.State.String(), IsLeader: machine.IsLeader, IsInSync: machine.IsInSync,
+		IsReadOnly: machine.Reason != "", Reason: machine.Reason, WaitingFor: replication.ListNames(h.names, machine.WaitingFor),
+		RegistryPath: etcdstore.GetGroupPrefix(h.config.Topology.ClusterName, g.id), RegistryError: machine.RegistryError,
+		Version: state.Version, LastIndex: machine.LastIndex, AppliedIndex: state.Index(), LeaderIndex: machine.LeaderIndex,
+		ActiveReplicaCount: machine.ActiveCount, PendingMergeCount: len(files.ListMerges()), SalvageCount: machine.SalvageCount,
+		FetchedBytes: g.fetchedBytes.Load(), InsertedRowCount: g.insertedRowCount.Load(),
+	}
+	if machine.Leader >= 0 {
+		status.Leader = h.names[machine.Leader]
+	}
+	if !machine.IsInSync {
+		status.Delay = time.Since(g.inSyncAt)
+	}
+	for id, partition := range state.Partitions {
+		served, _ := files.GetServed(id)
+		status.PartCount, status.MaxPartsInPartition = status.PartCount+len(served), max(status.MaxPartsInPartition, len(served))
+		for _, expected := range partition.GetAttachedParts() {
+			status.RowCount, status.SizeBytes = status.RowCount+expected.RowCount, status.SizeBytes+expected.SizeBytes
+		}
+	}
+	for missing := range files.IterateMissing {
+		status.MissingPartCount, status.MissingBytes = status.MissingPartCount+1, status.MissingBytes+missing.SizeBytes
+	}
+	if withReport {
+		status.Report = new(g.machine.GetReport())
+	}
+	return status
+}
+
+// readRegistryDigest computes the digest from what the registry holds.
+func (g *group) readRegistryDigest(ctx context.Context) (string, error) {
+	image, err := g.host.registry.ReadImage(ctx, g.id)
+	if err != nil {
+		return "", err
+	}
+	state, err := image.GetManifest()
+	if err != nil {
+		return "", err
+	}
+	return state.GetDigest().String(), nil
+}
+
+// ListParts returns the part files of a table, except those of detached partitions.
+func (h *Host) ListParts(tableUUID string) []PartInfo { return h.listParts(tableUUID, false) }
+
+func (h *Host) listParts(tableUUID string, isDetached bool) []PartInfo {
+	g := h.findGroup(tableUUID)
+	if g == nil {
+		return nil
+	}
+	var parts []PartInfo
+	g.inspect(func() {
+		for _, file := range g.machine.Inventory().ListFiles() {
+			expected := g.machine.Manifest().Partitions[file.Partition]
+			if isDetached != (expected != nil && file.Max <= expected.DetachedThrough) {
+				continue
+			}
+			handle := g.files.getHandle(file)
+			parts = append(parts, PartInfo{
+				Name: file.PartName(), PartitionID: file.Partition, Path: handle.Path(), MinBlock: file.Min, MaxBlock: file.Max,
+				Level: file.Level, RowCount: file.RowCount, Digest: file.Digest, Active: g.isServed(file), File: handle,
+			})
+		}
+	})
+	for index := range parts {
+		parts[index].SizeBytes = h.getFileSize(parts[index].Path)
+	}
+	return parts
+}
+
+func (g *group) isServed(file inventory.File) bool {
+	served, _ := g.machine.Inventory().GetServed(file.Partition)
+	index, found := slices.BinarySearchFunc(served, file.Min, func(other inventory.File, minBlock uint64) int { return cmp.Compare(other.Min, minBlock) })
+	return found && served[index] == file
+}
+
+// getFileSize returns 0 for a file that has been removed since it was listed.
+func (h *Host) getFileSize(path string) uint64 {
+	info, err := h.config.FS.Stat(path)
+	if err != nil {
+		return 0
+	}
+	return uint64(info.Size())
+}
+
+// ListDetachedParts returns the parts of detached partitions, and the files that the replica has set aside.
+func (h *Host) ListDetachedParts(tableUUID string) []DetachedPart {
+	g := h.findGroup(tableUUID)
+	if g == nil {
+		return nil
+	}
+	var parts []DetachedPart
+	for _, info := range h.listParts(tableUUID, true) {
+		parts = append(parts, DetachedPart{Name: info.Name, PartitionID: info.PartitionID, Path: info.Path, SizeBytes: info.SizeBytes})
+	}
+	for _, name := range g.files.listDirectory(detachedDirectory) {
+		path := g.files.getPath(detachedDirectory, name)
+		reason, fileName, _ := strings.Cut(name, "_")
+		partitionID, _, _ := strings.Cut(fileName, "_")
+		partName, _, _ := strings.Cut(name, ".")
+		parts = append(parts, DetachedPart{Name: partName, PartitionID: partitionID, Reason: reason, Path: path, SizeBytes: h.getFileSize(path)})
+	}
+	return parts
+}
+
+func (s *fileSet) listDirectory(name string) []string {
+	names, err := s.fs.List(s.getPath(name))
+	s.logFailure("list a directory", err)
+	slices.Sort(names)
+	return names
+}
+
+// GetDiskUsage describes the file system of the data directory.
+func (h *Host) GetDiskUsage() (vfs.DiskUsage, error) {
+	return h.config.FS.GetDiskUsage(h.config.DataDirectory)
+}

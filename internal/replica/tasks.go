@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// taskGroup runs goroutines that end together.
+type taskGroup struct {
+	ctx    context.Context //nolint:containedctx // It is the lifetime of the group.
+	cancel context.CancelFunc
+
+	mutex   sync.Mutex
+	running sync.WaitGroup
+}
+
+func newTaskGroup(parent context.Context) *taskGroup {
+	t := &taskGroup{}
+	t.ctx, t.cancel = context.WithCancel(parent)
+	return t
+}
+
+// enter registers work that stop must wait for. It reports false once the group is stopping.
+func (t *taskGroup) enter() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.running.Add(1)
+	return true
+}
+
+// start runs task in a goroutine, unless the group is stopping.
+func (t *taskGroup) start(task func(context.Context)) {
+	if t.enter() {
+		go func() {
+			defer t.running.Done()
+			task(t.ctx)
+		}()
+	}
+}
+
+// run runs task in the caller's goroutine, with a context that also ends with the group.
+func (t *taskGroup) run(ctx context.Context, task func(context.Context) error) error {
+	if !t.enter() {
+		return errStopped
+	}
+	defer t.running.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.ctx, cancel)()
+	return task(ctx)
+}
+
+func (t *taskGroup) stop() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.running.Wait()
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// wake signals a channel of capacity one without blocking.
+func wake(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
