@@ -69,7 +69,7 @@ func (c *Cluster) appendHosts(options Options) error {
 }
 
 func (a *portAllocator) allocatePort(port *int) error {
-	for attempt := 0; attempt < 100*portBlockCount; attempt++ {
+	for range 100 * portBlockCount {
 		if !a.isContiguous && a.nextPort%portBlockSize == 0 {
 			if blockStart := firstFreePort + rand.N(portBlockCount)*portBlockSize; a.reserveBlock(blockStart) {
 				a.nextPort = blockStart + 1

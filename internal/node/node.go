@@ -1,0 +1,245 @@
+// Package node assembles one storage node from the cluster file, runs it, and shuts it down in order.
+// Nothing in its start waits for etcd or for another node, so a node serves reads during any outage.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"lodestone.example/lodestone/internal/auth"
+	"lodestone.example/lodestone/internal/catalog"
+	"lodestone.example/lodestone/internal/config"
+	"lodestone.example/lodestone/internal/coordinator"
+	"lodestone.example/lodestone/internal/engine"
+	"lodestone.example/lodestone/internal/ingest"
+	"lodestone.example/lodestone/internal/layout"
+	"lodestone.example/lodestone/internal/part"
+	"lodestone.example/lodestone/internal/peer"
+	"lodestone.example/lodestone/internal/replica"
+	"lodestone.example/lodestone/internal/schema"
+	"lodestone.example/lodestone/internal/server/admin"
+	"lodestone.example/lodestone/internal/server/httpapi"
+	"lodestone.example/lodestone/internal/server/native"
+	"lodestone.example/lodestone/internal/shard"
+	"lodestone.example/lodestone/internal/version"
+)
+
+// handoverTimeout bounds the transfer of leadership, which cannot succeed when the whole shard stops.
+const handoverTimeout = 3 * time.Second
+
+// Options selects the node to run.
+type Options struct {
+	Cluster       *config.Config
+	Name          string
+	DataDirectory string
+	Logger        *slog.Logger
+	// Reloads delivers new versions of Cluster. Only their users and the nodes' addresses take effect.
+	Reloads <-chan *config.Config
+}
+
+// clientServer is the HTTP or the native interface.
+type clientServer interface {
+	Serve(net.Listener) error
+	Shutdown(context.Context) error
+}
+
+type node struct {
+	Options
+	own           config.Node
+	authenticator *auth.Authenticator
+	peerServer    *peer.Server
+	peerClient    *peer.Client
+	host          *replica.Host
+	admin         *admin.Handler
+	servers       map[int]clientServer // By port.
+	// failures receives the first error that ends the process.
+	failures chan error
+	// cleanups run in reverse order when Run returns.
+	cleanups []func()
+}
+
+// Run serves until ctx ends or the node fails. A process can call it once, because it configures the Go
+// runtime and registers metrics globally.
+func Run(ctx context.Context, options Options) (err error) {
+	n := &node{Options: options, failures: make(chan error, 1), authenticator: auth.NewAuthenticator(options.Cluster.Users)}
+	if n.own, err = n.Cluster.FindNode(n.Name); err != nil {
+		return err
+	}
+	if n.DataDirectory, err = filepath.Abs(n.DataDirectory); err != nil {
+		return err
+	}
+	startTime := time.Now()
+	if err := n.assembleServices(); err != nil {
+		n.runCleanups()
+		return err
+	}
+	if err := n.startListeners(); err != nil {
+		n.runCleanups()
+		return err
+	}
+	n.Logger.Info("node is ready", "version", version.GetBuild(), "http", config.JoinAddress(n.own.Host, n.own.HTTPPort),
+		"native", config.JoinAddress(n.own.Host, n.own.NativePort), "start_seconds", time.Since(startTime).Seconds())
+	for {
+		select {
+		case cluster := <-n.Reloads:
+			n.authenticator.SetAccounts(cluster.Users)
+			n.peerClient.UpdateAddresses(cluster.BuildTopology())
+			n.Logger.Info("reloaded the users and the node addresses", "user_count", len(cluster.Users))
+		case err := <-n.failures:
+			// The state in memory may be ahead of the disk, so the process ends as in a crash.
+			return err
+		case <-ctx.Done():
+			n.drainNode()
+			n.runCleanups()
+			n.Logger.Info("node has stopped")
+			return nil
+		}
+	}
+}
+
+func (n *node) reportFailure(err error) {
+	select {
+	case n.failures <- err:
+	default:
+	}
+}
+
+func (n *node) addCleanup(cleanup func()) { n.cleanups = append(n.cleanups, cleanup) }
+
+func (n *node) runCleanups() {
+	for index := len(n.cleanups) - 1; index >= 0; index-- {
+		n.cleanups[index]()
+	}
+}
+
+func (n *node) assembleServices() error {
+	cluster, nodes := n.Cluster, n.Cluster.BuildTopology()
+	budget := divideMemory(cluster.Limits.MemoryMiB)
+	budget.tuneCollector()
+	if err := os.MkdirAll(n.DataDirectory, 0o750); err != nil {
+		return err
+	}
+	memberTLS, err := cluster.LoadMemberTLS()
+	if err != nil {
+		return err
+	}
+	etcd, err := coordinator.Connect(cluster)
+	if err != nil {
+		return err
+	}
+	n.addCleanup(func() { _ = etcd.Close() })
+	n.peerServer = peer.NewServer(peer.ServerConfig{ClusterName: cluster.ClusterName, NodeName: n.Name, TLS: memberTLS, Logger: n.Logger})
+	n.peerClient = peer.NewClient(peer.ClientConfig{Topology: nodes, TLS: memberTLS, LocalServer: n.peerServer})
+	n.addCleanup(n.peerClient.Close)
+	shards := shard.NewClient(nodes, n.peerClient)
+
+	// This takes the lock on the data directory, so it precedes everything else that writes there.
+	n.host, err = replica.Open(replica.Config{
+		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: vfs.Default,
+		Etcd: etcd, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
+		PartCache:           part.NewCache(vfs.Default, part.CacheOptions{MaximumMemoryBytes: budget.partCacheBytes}),
+		ManualRestore:       cluster.Restore == config.RestoreManual,
+		FetchBytesPerSecond: int64(cluster.Limits.FetchMiBPerSecond) << 20,
+		CompileTable:        func(table *schema.Table) (replica.TableLayout, error) { return layout.Compile(table) },
+		Logger:              n.Logger, Metrics: prometheus.DefaultRegisterer, OnFatalError: n.reportFailure,
+	})
+	if err != nil {
+		return err
+	}
+	n.addCleanup(func() {
+		if err := n.host.Close(); err != nil {
+			n.Logger.Error("close the replicas", "error", err)
+		}
+	})
+	tables, err := catalog.Open(catalog.Config{Topology: nodes, NodeName: n.Name, Directory: n.DataDirectory,
+		PeerClient: n.peerClient, PeerServer: n.peerServer, Host: n.host, Shards: shards, Logger: n.Logger})
+	if err != nil {
+		return err
+	}
+	n.addCleanup(tables.Close)
+	n.addCleanup(n.peerServer.Close)
+	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
+		FindTable: func(uuid string) *schema.Table {
+			if table := tables.GetState().FindTableByUUID(uuid); table != nil {
+				return table.Definition
+			}
+			return nil
+		},
+		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), MemoryBytes: budget.ingestBytes})
+	if err != nil {
+		return err
+	}
+	statements := engine.New(engine.Config{Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
+		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts,
+		QueryMemoryLimitBytes: budget.queryBytes})
+	n.admin = admin.New(admin.Config{Topology: nodes, NodeName: n.Name, RestoreMode: cluster.Restore, Authenticator: n.authenticator,
+		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Logger: n.Logger,
+		CheckCoordinators: func(ctx context.Context) []coordinator.MemberStatus {
+			return coordinator.ListMembers(ctx, cluster, etcd)
+		}})
+	n.servers = map[int]clientServer{
+		n.own.HTTPPort: httpapi.New(httpapi.Config{NodeName: n.Name, Engine: statements, Ingest: inserts,
+			Authenticator: n.authenticator, Admin: n.admin, Logger: n.Logger}),
+		n.own.NativePort: native.New(native.Config{NodeName: n.Name, Engine: statements, Ingest: inserts,
+			Authenticator: n.authenticator, Logger: n.Logger}),
+	}
+	return nil
+}
+
+// startListeners binds the ports only after the start, so that until then a connection is refused at
+// once instead of timing out. HTTP comes last, because it answers the readiness check.
+func (n *node) startListeners() error {
+	publicTLS, err := n.Cluster.LoadPublicTLS()
+	if err != nil {
+		return err
+	}
+	for _, port := range []int{n.own.PeerPort, n.own.NativePort, n.own.HTTPPort} {
+		listener, err := net.Listen("tcp", n.Cluster.GetListenAddress(n.own.Host, port))
+		if err != nil {
+			return err
+		}
+		if port == n.own.PeerPort {
+			n.peerServer.Serve(listener)
+			continue
+		}
+		if publicTLS != nil {
+			listener = tls.NewListener(listener, publicTLS)
+		}
+		go func() {
+			if err := n.servers[port].Serve(listener); err != nil {
+				n.reportFailure(fmt.Errorf("serve %s: %w", listener.Addr(), err))
+			}
+		}()
+	}
+	return nil
+}
+
+// drainNode stops accepting clients, finishes their statements, and hands over its leaderships.
+func (n *node) drainNode() {
+	n.Logger.Info("shutting down")
+	n.admin.MarkDraining()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(n.Cluster.Limits.ShutdownTimeoutSeconds)*time.Second)
+	defer cancel()
+	var group sync.WaitGroup
+	for port, server := range n.servers {
+		group.Go(func() {
+			if err := server.Shutdown(ctx); err != nil {
+				n.Logger.Warn("cancelled the statements that were still running", "port", port, "error", err)
+			}
+		})
+	}
+	group.Wait()
+	handoverCtx, cancelHandover := context.WithTimeout(context.Background(), handoverTimeout)
+	defer cancelHandover()
+	n.host.Drain(handoverCtx)
+}

@@ -1,0 +1,251 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lodestone.example/lodestone/internal/config"
+	"lodestone.example/lodestone/internal/coordinator"
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/shard"
+	"lodestone.example/lodestone/internal/topology"
+)
+
+// minDiskFreeBytes and minDiskFreeShare together define a nearly full disk.
+const (
+	minDiskFreeBytes = 10 << 30
+	minDiskFreeShare = 0.1
+)
+
+var stateOrder = []string{StateInSync, StateCatchingUp, StateDraining, StateRecovering, StateReadOnly, StateUnreachable}
+
+// observation is the input of evaluateCluster.
+type observation struct {
+	topology     *topology.Topology
+	restoreMode  string
+	tables       []tableIdentity
+	reports      map[string]*nodeReport // One for every node.
+	coordinators []coordinator.MemberStatus
+}
+
+// evaluator derives a ClusterStatus. It performs no I/O.
+type evaluator struct {
+	observation
+	status *ClusterStatus
+	groups map[manifest.GroupID][]shard.GroupStatus
+	// hasQuorum is whether etcd can accept writes.
+	hasQuorum bool
+}
+
+func evaluateCluster(observed observation) *ClusterStatus {
+	e := evaluator{observation: observed, groups: map[manifest.GroupID][]shard.GroupStatus{}, status: &ClusterStatus{
+		Cluster: observed.topology.ClusterName, RestoreMode: observed.restoreMode, Health: Healthy, Coordinators: observed.coordinators,
+		Problems: []Problem{}, Restores: []GroupRestore{},
+	}}
+	e.evaluateCoordinators()
+	var restores []shard.RestoreReport
+	for shardIndex, replicas := range e.topology.Shards {
+		e.status.Shards = append(e.status.Shards, ShardStatus{Shard: shardIndex + 1, Health: Healthy})
+		for _, node := range replicas {
+			e.evaluateNode(node)
+			restores = append(restores, e.reports[node.Name].Restores...)
+		}
+	}
+	tableNames := map[string]string{}
+	for _, table := range e.tables {
+		tableNames[table.uuid] = table.name
+		e.evaluateTable(table)
+	}
+	for _, report := range keepNewestRestores(restores) {
+		name := cmp.Or(tableNames[report.Group.Table], report.Group.Table)
+		e.status.Restores = append(e.status.Restores, GroupRestore{Table: name, Shard: report.Group.Shard, Report: &report})
+	}
+	slices.SortStableFunc(e.status.Problems, func(a, b Problem) int { return cmp.Compare(a.Health, b.Health) }) // critical < degraded
+	e.status.Summary = e.summarizeCluster()
+	return e.status
+}
+
+func (e *evaluator) addProblem(problem Problem) {
+	location := []string{problem.Table, "", problem.Node}
+	if problem.Shard != 0 {
+		location[1] = fmt.Sprintf("shard %d", problem.Shard)
+		e.status.Shards[problem.Shard-1].Health.lowerTo(problem.Health)
+	}
+	location = slices.DeleteFunc(location, func(element string) bool { return element == "" })
+	problem.Location = cmp.Or(strings.Join(location, ", "), "cluster")
+	e.status.Problems = append(e.status.Problems, problem)
+	e.status.Health.lowerTo(problem.Health)
+}
+
+func (e *evaluator) evaluateCoordinators() {
+	e.hasQuorum = slices.ContainsFunc(e.coordinators, func(c coordinator.MemberStatus) bool { return c.HasQuorum })
+	if !e.hasQuorum {
+		e.addProblem(Problem{Health: Critical, Description: "the coordination service has no quorum, so inserts and DDL are refused; reads continue",
+			Action: `Start the coordinators. If their disks are lost, see "Ensemble lost" in docs/runbook.md.`})
+		return
+	}
+	for _, member := range e.coordinators {
+		if member.Error != "" {
+			e.addProblem(Problem{Health: Degraded, Node: member.Name, Description: "coordinator fails: " + member.Error,
+				Action: "Start it. With an empty data directory it rejoins by itself."})
+		}
+	}
+}
+
+func (e *evaluator) evaluateNode(node topology.Node) {
+	report := e.reports[node.Name]
+	status := NodeStatus{Name: node.Name, Address: node.HTTPAddress, State: StateInSync, Version: report.Version, StartTime: report.StartTime,
+		DiskFreeBytes: report.DiskFreeBytes, DiskTotalBytes: report.DiskTotalBytes}
+	addProblem := func(description, action string) {
+		e.addProblem(Problem{Health: Degraded, Shard: node.Shard, Node: node.Name, Description: description, Action: action})
+	}
+	if report.Error != "" {
+		status.State = StateUnreachable
+		addProblem("unreachable: "+strings.TrimPrefix(report.Error, "node "+node.Name+": "), `Start it. If its disk is lost, see "Disk lost" in docs/runbook.md.`)
+	} else if report.IsDraining {
+		status.State = StateDraining
+		addProblem("is shutting down", "Start it again when it has stopped.")
+	}
+	if report.DiskFreeBytes < min(minDiskFreeBytes, uint64(minDiskFreeShare*float64(report.DiskTotalBytes))) {
+		addProblem(fmt.Sprintf("disk is nearly full: %d MiB are free", report.DiskFreeBytes>>20), `See "Disk full" in docs/runbook.md.`)
+	}
+	for _, group := range report.Groups {
+		e.groups[group.Group] = append(e.groups[group.Group], group)
+		status.lowerState(getReplicaState(group))
+		if group.IsLeader && group.Group != manifest.CatalogGroup {
+			status.LeaderCount++
+		}
+		status.RowCount += group.RowCount
+		status.PartCount += group.PartCount
+		status.SizeBytes += group.SizeBytes
+		status.MissingBytes += group.MissingBytes
+		status.InsertedRowCount += group.InsertedRowCount
+		status.LagSeconds = max(status.LagSeconds, group.Delay.Seconds())
+	}
+	shardStatus := &e.status.Shards[node.Shard-1]
+	shardStatus.Nodes = append(shardStatus.Nodes, status)
+}
+
+func (s *NodeStatus) lowerState(state string) {
+	if slices.Index(stateOrder, state) > slices.Index(stateOrder, s.State) {
+		s.State = state
+	}
+}
+
+func getReplicaState(group shard.GroupStatus) string {
+	switch {
+	case group.State == "recovering":
+		return StateRecovering
+	case group.IsReadOnly:
+		return StateReadOnly
+	case group.IsInSync:
+		return StateInSync
+	}
+	return StateCatchingUp
+}
+
+func (e *evaluator) evaluateTable(table tableIdentity) {
+	status := TableStatus{Name: table.name, ShardCount: table.shardCount}
+	for shardNumber := 1; shardNumber <= min(table.shardCount, len(e.topology.Shards)); shardNumber++ {
+		replicas := e.groups[manifest.GroupID{Table: table.uuid, Shard: shardNumber}]
+		var largest shard.GroupStatus
+		for _, replica := range replicas {
+			status.MissingBytes += replica.MissingBytes
+			if getReplicaState(replica) == StateInSync {
+				status.InSyncReplicaCount++
+			}
+			if replica.RowCount >= largest.RowCount {
+				largest = replica
+			}
+		}
+		status.RowCount += largest.RowCount
+		status.PartCount += largest.PartCount
+		status.SizeBytes += largest.SizeBytes
+		location := Problem{Table: table.name, Shard: shardNumber}
+		if e.hasQuorum && slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool { return r.IsLeader && !r.IsReadOnly }) {
+			status.WritableShardCount++
+			e.evaluateWritableGroup(location, replicas)
+		} else {
+			e.evaluateReadOnlyGroup(location, replicas)
+		}
+	}
+	e.status.Tables = append(e.status.Tables, status)
+}
+
+func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.GroupStatus) {
+	if !e.hasQuorum && len(replicas) > 0 {
+		e.status.Shards[problem.Shard-1].Health = Critical // The coordinators' problem explains it.
+		return
+	}
+	reason := ""
+	for _, replica := range replicas {
+		if reason == "" || replica.IsLeader || len(replica.WaitingFor) > len(problem.WaitingFor) {
+			reason = cmp.Or(replica.Reason, reason)
+		}
+		problem.WaitingFor = append(problem.WaitingFor, replica.WaitingFor...)
+	}
+	slices.Sort(problem.WaitingFor)
+	problem.WaitingFor = slices.Compact(problem.WaitingFor)
+	problem.Health, problem.Description = Critical, "read-only: "+cmp.Or(reason, "there is no leader")
+	switch {
+	case len(replicas) == 0:
+		problem.Description, problem.Action = "unavailable: no replica answers for it", "Start the nodes of the shard."
+	case len(problem.WaitingFor) > 0:
+		problem.Action = `Start the replica that it waits for. If that is gone for good, see "A shard waits for a replica" in docs/runbook.md.`
+	case len(replicas) == 1:
+		problem.Action = "Start a second node of the shard."
+	case e.restoreMode == config.RestoreManual:
+		problem.Action = "Run `lodestone restore`."
+	default:
+		problem.Action = "It recovers by itself. If this lasts, `lodestone restore` reports the cause."
+	}
+	e.addProblem(problem)
+}
+
+func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.GroupStatus) {
+	addProblem := func(health Health, nodeName, description, action string) {
+		location.Health, location.Node, location.Description, location.Action = health, nodeName, description, action
+		e.addProblem(location)
+	}
+	if !slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool {
+		return r.IsInSync || r.MissingPartCount == 0 && r.State != "recovering"
+	}) {
+		addProblem(Critical, "", "no reachable replica holds every part", `Start every replica of the shard. If this lasts, see "No replica has a part" in docs/runbook.md.`)
+	}
+	const waitAction = "None. It catches up by itself."
+	for _, replica := range replicas {
+		if state := getReplicaState(replica); state != StateInSync {
+			description := fmt.Sprintf("%s: %d parts (%d MiB) to fetch, out of sync for %.0f s", state, replica.MissingPartCount, replica.MissingBytes>>20, replica.Delay.Seconds())
+			if replica.Reason != "" {
+				description += "; " + replica.Reason
+			}
+			addProblem(Degraded, replica.Node, description, waitAction)
+		}
+	}
+	nodes := e.status.Shards[location.Shard-1].Nodes
+	for index, node := range nodes {
+		if node.State != StateUnreachable && !slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool { return r.Node == node.Name }) {
+			nodes[index].lowerState(StateRecovering)
+			addProblem(Degraded, node.Name, "has not started its replica yet", waitAction)
+		}
+	}
+}
+
+func (e *evaluator) summarizeCluster() string {
+	criticalCount, inSyncCount := 0, 0
+	for _, shardStatus := range e.status.Shards {
+		if shardStatus.Health == Critical {
+			criticalCount++
+		}
+		for _, node := range shardStatus.Nodes {
+			if node.State == StateInSync {
+				inSyncCount++
+			}
+		}
+	}
+	shardCount := len(e.status.Shards)
+	return fmt.Sprintf("%d of %d shards are fully available, and %d of %d nodes are in sync",
+		shardCount-criticalCount, shardCount, inSyncCount, shardCount*topology.ReplicaCount)
+}
