@@ -53,6 +53,15 @@ type Function struct {
 	NewAccumulator func() Accumulator
 }
 
+// ResetAccumulator returns an accumulator without groups. It can reuse the memory of old, which is one of f or nil.
+func (f *Function) ResetAccumulator(old Accumulator) Accumulator {
+	if reusable, ok := old.(interface{ reset() }); ok {
+		reusable.reset()
+		return old
+	}
+	return f.NewAccumulator()
+}
+
 // call is a use of a function without combinators. Its types are neither Nullable nor LowCardinality.
 type call struct {
 	name       string
@@ -246,18 +255,10 @@ func removeLowCardinality(t *column.Type) *column.Type {
 	return &result
 }
 
-// grow extends values to length with zero values. It doubles the capacity when that is too small.
-func grow[T any](values []T, length int) []T {
-	if length > cap(values) {
-		return append(make([]T, 0, max(length, 2*cap(values))), values...)[:length]
-	}
-	return values[:max(length, len(values))]
-}
-
-// growFilled is grow with fill as the value of the new elements.
+// growFilled is hashtable.Grow with fill as the value of the new elements.
 func growFilled[T any](values []T, length int, fill T) []T {
 	start := len(values)
-	values = grow(values, length)
+	values = hashtable.Grow(values, length)
 	for index := start; index < length; index++ {
 		values[index] = fill
 	}

@@ -32,7 +32,7 @@ func (m *memberLists) list(ids []uint32, limit int) (entries, offsets []uint32) 
 	offsets = make([]uint32, 1, len(ids)+1)
 	for _, id := range ids {
 		start, entry := len(entries), m.groups[id].last
-		entries = grow(entries, start+int(m.groups[id].count))
+		entries = hashtable.Grow(entries, start+int(m.groups[id].count))
 		for index := len(entries) - 1; index >= start; index-- {
 			entries[index], entry = entry, m.previous[entry]
 		}
@@ -73,7 +73,7 @@ type arrayCollector struct {
 	rows    []uint32
 }
 
-func (a *arrayCollector) Grow(groupCount int) { a.members.groups = grow(a.members.groups, groupCount) }
+func (a *arrayCollector) Grow(groupCount int) { a.members.groups = hashtable.Grow(a.members.groups, groupCount) }
 
 func (a *arrayCollector) Add(groups *hashtable.Assignment, arguments []column.Vector) {
 	a.rows = a.rows[:0]
@@ -123,7 +123,7 @@ func newDistinctFunction(resultType *column.Type, types []*column.Type, finish f
 	}}
 }
 
-func (d *distinctValues) Grow(groupCount int) { d.members.groups = grow(d.members.groups, groupCount) }
+func (d *distinctValues) Grow(groupCount int) { d.members.groups = hashtable.Grow(d.members.groups, groupCount) }
 
 // insert returns the entry of each row.
 func (d *distinctValues) insert(groups *hashtable.Assignment, values []column.Vector) []uint32 {
@@ -134,7 +134,7 @@ func (d *distinctValues) insert(groups *hashtable.Assignment, values []column.Ve
 			d.members.addEntry(ids[row])
 		}
 	}
-	d.counts = grow(d.counts, d.table.Len())
+	d.counts = hashtable.Grow(d.counts, d.table.Len())
 	return entries
 }
 

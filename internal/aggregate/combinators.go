@@ -152,7 +152,7 @@ func (f *rowFilter) Add(groups *hashtable.Assignment, arguments []column.Vector)
 		adder.addMasked(groups, f.arguments, mask)
 		return
 	}
-	f.rows = grow(f.rows, len(mask))
+	f.rows = hashtable.Grow(f.rows, len(mask))
 	rows, rowCount := f.rows, 0
 	for row, flag := range mask {
 		rows[rowCount] = uint32(row)

@@ -82,7 +82,7 @@ type momentAccumulator struct {
 	x, y       []float64
 }
 
-func (a *momentAccumulator) Grow(groupCount int) { a.states = grow(a.states, groupCount) }
+func (a *momentAccumulator) Grow(groupCount int) { a.states = hashtable.Grow(a.states, groupCount) }
 
 func (a *momentAccumulator) Add(groups *hashtable.Assignment, arguments []column.Vector) {
 	last := len(arguments) - 1

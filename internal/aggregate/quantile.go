@@ -117,7 +117,7 @@ type samples[T column.Number] struct {
 }
 
 func (s *samples[T]) Grow(groupCount int) {
-	s.gaps, s.shifts, s.values = grow(s.gaps, groupCount), grow(s.shifts, groupCount), grow(s.values, groupCount)
+	s.gaps, s.shifts, s.values = hashtable.Grow(s.gaps, groupCount), hashtable.Grow(s.shifts, groupCount), hashtable.Grow(s.values, groupCount)
 }
 
 func (s *samples[T]) Add(groups *hashtable.Assignment, arguments []column.Vector) {
@@ -237,7 +237,7 @@ func (s *samples[T]) GatherResults(ids []uint32, _ int) column.Vector {
 // findQuantile returns the value at or before the position of level, and the interpolated value. It reorders values.
 func (s *samples[T]) findQuantile(values []T, level float64) (low T, interpolated float64) {
 	if len(values) == 0 {
-		if s.valueType.Kind.IsFloat() {
+		if s.valueType.Kind.IsFloat() && !s.isArray { // quantilesExact of no rows is zeros.
 			low = T(math.NaN())
 		}
 		return low, math.NaN()

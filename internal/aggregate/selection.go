@@ -164,7 +164,7 @@ type selection struct {
 }
 
 func (s *selection) Grow(groupCount int) {
-	s.positions, s.candidates = grow(s.positions, groupCount), grow(s.candidates, groupCount)
+	s.positions, s.candidates = hashtable.Grow(s.positions, groupCount), hashtable.Grow(s.candidates, groupCount)
 }
 
 func (s *selection) Add(groups *hashtable.Assignment, arguments []column.Vector) {

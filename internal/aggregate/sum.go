@@ -20,7 +20,12 @@ type totals[S column.Scalar] struct {
 	values []S
 }
 
-func (t *totals[S]) Grow(groupCount int) { t.values = grow(t.values, groupCount) }
+func (t *totals[S]) Grow(groupCount int) { t.values = hashtable.Grow(t.values, groupCount) }
+
+func (t *totals[S]) reset() {
+	clear(t.values)
+	t.values = t.values[:0]
+}
 
 func (t *totals[S]) GatherStates(ids []uint32) column.Vector { return gatherFixed(t.values, ids) }
 

@@ -26,7 +26,7 @@ type deduplicator[T hashValue] struct {
 
 // reset empties the table and sizes it for valueCount values.
 func (d *deduplicator[T]) reset(valueCount int) {
-	d.slots, d.hasZero = grow(d.slots[:0], 1<<bits.Len(uint(2*valueCount))), false
+	d.slots, d.hasZero = hashtable.Grow(d.slots[:0], 1<<bits.Len(uint(2*valueCount))), false
 	clear(d.slots)
 }
 
@@ -74,7 +74,7 @@ func makeRoom[T hashValue](values []T) (result []T, growthBytes int) {
 	if 2*len(values) <= cap(values) && cap(values) > 0 {
 		return values, 0
 	}
-	result = append(make([]T, 0, max(4, 3*len(values))), values...)
+	result = append(hashtable.Grow[T](nil, max(4, 3*len(values)))[:0], values...)
 	return result, (cap(result) - cap(values)) * int(unsafe.Sizeof(result[0]))
 }
 
@@ -98,7 +98,7 @@ type sketches struct {
 }
 
 func (s *sketches) Grow(groupCount int) {
-	s.thresholds, s.hashes = growFilled(s.thresholds, groupCount, math.MaxUint64), grow(s.hashes, groupCount)
+	s.thresholds, s.hashes = growFilled(s.thresholds, groupCount, math.MaxUint64), hashtable.Grow(s.hashes, groupCount)
 }
 
 func (s *sketches) Add(groups *hashtable.Assignment, arguments []column.Vector) {

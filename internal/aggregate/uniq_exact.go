@@ -52,7 +52,7 @@ type exactSets[T hashValue] struct {
 	deduplicator deduplicator[T]
 }
 
-func (e *exactSets[T]) Grow(groupCount int) { e.sets = grow(e.sets, groupCount) }
+func (e *exactSets[T]) Grow(groupCount int) { e.sets = hashtable.Grow(e.sets, groupCount) }
 
 func (e *exactSets[T]) Add(groups *hashtable.Assignment, arguments []column.Vector) {
 	e.addHashes(groups, e.hashRows(arguments, groups.RowCount))
@@ -143,7 +143,7 @@ func (e *exactSets[T]) GatherStates(ids []uint32) column.Vector {
 		elements.Values = append(elements.Values, set.values...)
 		for index := 0; index < bucketCount && set.buckets != nil; index++ {
 			start := len(elements.Values)
-			elements.Values = grow(elements.Values, start+scratch.deduplicateBucket(set, index))[:start]
+			elements.Values = hashtable.Grow(elements.Values, start+scratch.deduplicateBucket(set, index))[:start]
 			for _, buckets := range set.buckets {
 				elements.Values = append(elements.Values, buckets[index]...)
 			}

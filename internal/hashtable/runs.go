@@ -63,8 +63,8 @@ func (a *Assignment) Select(source *Assignment, rows []uint32) {
 const (
 	// A run costs about as much as minimumMeanRunLength single rows, because its end is a mispredicted branch.
 	minimumMeanRunLength = 16
-	// runCountSlack lets a block begin with short runs.
-	runCountSlack = 48
+	// A block can begin with one short run for every slackRows of its rows.
+	slackRows = 128
 	// runChunkRows is the number of rows that one call of the vectorized bytes.Equal compares.
 	runChunkRows = 128
 )
@@ -122,7 +122,7 @@ func refineRuns[T unsigned](f *runFinder, values []T) bool {
 			end = int(f.starts[run+1])
 		}
 		for row := int(start); row < end; row = findRunEnd(values[:end], row) {
-			if len(refined) > runCountSlack+row/minimumMeanRunLength {
+			if len(refined) > 1+len(values)/slackRows+row/minimumMeanRunLength {
 				f.refined = refined
 				return false
 			}

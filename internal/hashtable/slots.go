@@ -7,6 +7,8 @@ const (
 	// A table with fewer than sparseSlotCount slots fits the cache, where a collision costs more than
 	// memory does, so it is at most a quarter full. A larger one is at most half full.
 	sparseSlotCount = 1 << 16
+	// level1SlotCount is the largest table that stays in a level 1 cache.
+	level1SlotCount = 1 << 12
 	// probeBatchRows is the number of rows whose slots are loaded before the first of them is probed.
 	probeBatchRows = 128
 	tagMask        = 0xffffffff_00000000
@@ -32,7 +34,8 @@ func (s *slotArray) reserve(extraCount int) {
 	if slotCount == len(s.slots) {
 		return
 	}
-	slots, shift := make([]uint64, slotCount), uint(64-bits.TrailingZeros(uint(slotCount)))
+	slots, shift := Grow[uint64](nil, slotCount), uint(64-bits.TrailingZeros(uint(slotCount)))
+	clear(slots) // A fresh page that is read before it is written faults twice.
 	mask := uint64(slotCount - 1)
 	for _, slot := range s.slots {
 		if slot == 0 {
@@ -50,7 +53,7 @@ func (s *slotArray) reserve(extraCount int) {
 // prefetch loads the first slot of each hash. The loads are independent, so their cache misses overlap,
 // which they cannot do between the unpredictable branches of probing.
 func (s *slotArray) prefetch(hashes []uint64) {
-	if len(s.slots) <= sparseSlotCount {
+	if len(s.slots) <= level1SlotCount {
 		return
 	}
 	slots, shift, sum := s.slots, s.shift&63, uint64(0)

@@ -46,9 +46,7 @@ func (t *wordTable) insert(ids []uint32, keys []uint64) {
 
 func (t *wordTable) reserveKeys(extraCount int) {
 	t.reserve(extraCount)
-	if extraWords := extraCount * t.width; cap(t.keys)-len(t.keys) < extraWords {
-		t.keys = slices.Grow(t.keys, max(extraWords, len(t.keys))) // append would grow by only a quarter.
-	}
+	t.keys = Grow(t.keys, len(t.keys)+extraCount*t.width)[:len(t.keys)]
 }
 
 // insertDirect inserts one-word keys through t.direct. It returns false if a key is too large for that.

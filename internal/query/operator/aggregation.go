@@ -10,24 +10,25 @@ import (
 	"lodestone.example/lodestone/internal/aggregate"
 	"lodestone.example/lodestone/internal/column"
 	"lodestone.example/lodestone/internal/expr"
-	"lodestone.example/lodestone/internal/hashtable"
 	"lodestone.example/lodestone/internal/query/plan"
 )
 
 const (
-	// maximumWorkerGroups keeps the table of a worker within its cache.
-	maximumWorkerGroups = 1 << 17
+	// A worker's table of up to cachedGroupCount groups fits a level 2 cache. It grows further, up to
+	// maximumWorkerGroups, only while at least a fifth of its lookups find an existing group.
+	cachedGroupCount    = 1<<16 - BlockRows
+	maximumWorkerGroups = 1<<19 - BlockRows
+	// lookupTrialInterval is how often a worker that skips lookups checks whether keys have begun to repeat.
+	lookupTrialInterval = 16
 	// The tables of the workers are merged by one goroutine if they total at most maximumSerialMergeBytes.
 	maximumSerialMergeBytes = 512 << 10
-	partitionBits           = 6
-	partitionCount          = 1 << partitionBits
 )
 
 // Aggregation is a GROUP BY in progress.
 //
 // Each worker aggregates into a table of its own. When that outgrows the cache, the worker moves its groups
-// to shared tables that are partitioned by a hash of the key, and starts again. Memory is therefore
-// proportional to the groups, not to groups times threads, and merging and output are parallel.
+// to shared partitions, chosen by a hash of the key, and starts again. Memory is therefore proportional to
+// the groups, not to groups times threads, and merging and output are parallel.
 type Aggregation struct {
 	environment  *Environment
 	step         *plan.Aggregate
@@ -43,10 +44,10 @@ type Aggregation struct {
 	mutex         sync.Mutex
 	workerTables  []*groupTable // Guarded by mutex. They have no owner while they are listed here.
 	isPartitioned atomic.Bool
-	partitions    [partitionCount]struct {
-		sync.Mutex
-		table *groupTable
-	}
+	partitions    [partitionCount]partition
+	moveCount     atomic.Uint32
+	// pendingLimitBytes is the size up to which a partition puts off merging, however small its table is.
+	pendingLimitBytes int
 }
 
 // NewAggregation returns an empty aggregation of rows with the given fields.
@@ -54,6 +55,7 @@ func (e *Environment) NewAggregation(step *plan.Aggregate, fields []column.Field
 	a := &Aggregation{environment: e, step: step, keyIndexes: findFields(fields, step.Keys)}
 	a.StateFields, a.resultFields = pick(fields, a.keyIndexes), pick(fields, a.keyIndexes)
 	a.keyTypes = listTypes(a.StateFields)
+	a.pendingLimitBytes = int(min(maximumPendingBytes, e.Memory.getLimitBytes()/4) / partitionCount)
 	for _, call := range step.Calls {
 		arguments := findFields(fields, call.Arguments)
 		function, err := aggregate.Resolve(call.Function, call.Parameters, listTypes(pick(fields, arguments)))
@@ -130,20 +132,13 @@ func (a *Aggregation) Absorb(other *Aggregation) error {
 	for _, table := range other.workerTables {
 		a.addWorkerTable(table)
 	}
+	other.workerTables = nil
+	if !other.isPartitioned.Load() {
+		return nil
+	}
+	a.isPartitioned.Store(true)
 	for index := range other.partitions {
-		source := other.partitions[index].table
-		if source == nil {
-			continue
-		}
-		a.isPartitioned.Store(true)
-		partition := &a.partitions[index]
-		partition.Lock()
-		if partition.table == nil || partition.table.keys.Len() < source.keys.Len() {
-			partition.table, source = source, partition.table
-		}
-		err := moveAllGroups(partition.table, source)
-		partition.Unlock()
-		if err != nil {
+		if err := a.absorbPartition(&a.partitions[index], other, &other.partitions[index]); err != nil {
 			return err
 		}
 	}
@@ -157,86 +152,44 @@ func moveAllGroups(target, source *groupTable) error {
 	}
 	source.reservation.Release()
 	return source.visitGroups(func(ids []uint32) error {
-		target.moveGroups(source, ids, source.keys.GatherKeys(ids))
+		target.moveGroups(source, ids)
 		return target.updateReservation()
 	})
 }
 
 func (a *Aggregation) limitWorkerTable(table *groupTable) error {
-	if table.keys.Len() > maximumWorkerGroups && a.environment.ThreadCount > 1 {
-		if err := a.moveToPartitions(table); err != nil {
-			return err
-		}
-		table.keys.Reset()
-		table.resetStates(a.functions)
+	groupCount := table.getGroupCount()
+	if groupCount <= cachedGroupCount || groupCount <= maximumWorkerGroups && 4*table.lookupCount >= 5*groupCount {
+		return table.updateReservation()
+	}
+	if err := a.moveToPartitions(table); err != nil {
+		return err
+	}
+	// If almost every row was a new group, lookups are wasted here, so they are skipped for a while.
+	table.moveCount++
+	skipsLookups := 7*table.rowCount < 8*groupCount && table.moveCount%lookupTrialInterval != 0
+	if table.reset(a.functions); !skipsLookups {
+		table.rawKeys = nil
+	} else if table.rawKeys == nil {
+		table.rawKeys = column.NewBlock(a.StateFields[:len(a.keyTypes)])
 	}
 	return table.updateReservation()
 }
 
-// moveToPartitions merges all groups of table into the shared tables, and releases its reservation.
-func (a *Aggregation) moveToPartitions(table *groupTable) error {
-	a.isPartitioned.Store(true)
-	table.reservation.Release()
-	var idsByPartition [partitionCount][]uint32
-	var hasher hashtable.Hasher
-	_ = table.visitGroups(func(ids []uint32) error {
-		for row, hash := range hasher.HashRows(table.keys.GatherKeys(ids), len(ids)) {
-			list := &idsByPartition[hash%partitionCount]
-			if *list == nil {
-				*list = make([]uint32, 0, table.keys.Len()/partitionCount*9/8+8)
-			}
-			*list = append(*list, ids[row])
-		}
-		return nil
-	})
-	// The first pass skips the partitions that another worker holds.
-	for _, canWait := range []bool{false, true} {
-		for index, ids := range idsByPartition {
-			if ids == nil {
-				continue
-			}
-			if canWait {
-				a.partitions[index].Lock()
-			} else if !a.partitions[index].TryLock() {
-				continue
-			}
-			idsByPartition[index] = nil
-			if err := a.moveToLockedPartition(index, table, ids); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// moveToLockedPartition unlocks the partition.
-func (a *Aggregation) moveToLockedPartition(index int, source *groupTable, ids []uint32) error {
-	partition := &a.partitions[index]
-	defer partition.Unlock()
-	if partition.table == nil {
-		partition.table = a.newGroupTable(a.keyTypes)
-	}
-	partition.table.moveGroups(source, ids, source.keys.GatherKeys(ids))
-	return partition.table.updateReservation()
-}
-
-// finish merges the worker tables, and returns tables that have no key in common.
-func (a *Aggregation) finish(ctx context.Context) ([]*groupTable, error) {
+// finish moves the groups of the worker tables to partitions, and returns those that are not empty.
+func (a *Aggregation) finish(ctx context.Context) ([]*partition, error) {
 	sizeBytes := 0
 	for _, table := range a.workerTables {
 		sizeBytes += table.reservation.sizeBytes
 	}
 	if !a.isPartitioned.Load() && (len(a.workerTables) < 2 || len(a.keyTypes) == 0 || sizeBytes <= maximumSerialMergeBytes) {
 		target := a.takeWorkerTable()
-		if target == nil {
-			target = a.newGroupTable(a.keyTypes)
-		}
 		for len(a.workerTables) > 0 {
 			if err := moveAllGroups(target, a.takeWorkerTable()); err != nil {
 				return nil, err
 			}
 		}
-		return []*groupTable{target}, nil
+		return []*partition{{table: target}}, nil
 	}
 	err := RunWorkers(ctx, min(len(a.workerTables), a.environment.ThreadCount), func(context.Context, int) error {
 		for table := a.takeWorkerTable(); table != nil; table = a.takeWorkerTable() {
@@ -246,32 +199,35 @@ func (a *Aggregation) finish(ctx context.Context) ([]*groupTable, error) {
 		}
 		return nil
 	})
-	var tables []*groupTable
+	var partitions []*partition
 	for index := range a.partitions {
-		if partition := &a.partitions[index]; partition.table != nil {
-			tables, partition.table = append(tables, partition.table), nil
+		if p := &a.partitions[index]; p.table != nil || p.pending != nil {
+			partitions = append(partitions, p)
 		}
 	}
-	return tables, err
+	return partitions, err
 }
 
-// emitTables passes the blocks that gather makes of the groups to consumers, and releases the tables.
-func (a *Aggregation) emitTables(ctx context.Context, tables []*groupTable, newConsumer func() Consumer, gather func(*groupTable, []uint32) *column.Block) error {
-	var nextTable atomic.Int64
-	return RunWorkers(ctx, min(len(tables), a.environment.ThreadCount), func(ctx context.Context, _ int) error {
+// emitPartitions passes the blocks that gather makes of the groups to consumers, and empties the partitions.
+func (a *Aggregation) emitPartitions(ctx context.Context, partitions []*partition, newConsumer func() Consumer, gather func(*groupTable, []uint32) *column.Block) error {
+	var nextIndex atomic.Int64
+	return RunWorkers(ctx, min(len(partitions), a.environment.ThreadCount), func(ctx context.Context, _ int) error {
 		consume := newConsumer()
-		for index := nextTable.Add(1) - 1; index < int64(len(tables)); index = nextTable.Add(1) - 1 {
-			table := tables[index]
-			err := table.visitGroups(func(ids []uint32) error {
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				return consume(gather(table, ids))
-			})
+		var spare *groupTable
+		for index := nextIndex.Add(1) - 1; index < int64(len(partitions)); index = nextIndex.Add(1) - 1 {
+			p := partitions[index]
+			if spare != nil && p.table == nil {
+				spare.reset(a.functions)
+			}
+			if err := a.mergePending(p, spare); err != nil {
+				return err
+			}
+			table := p.table
+			err := table.visitGroups(func(ids []uint32) error { return cmp.Or(ctx.Err(), consume(gather(table, ids))) })
 			if table.reservation.Release(); err != nil {
 				return err
 			}
-			tables[index] = nil
+			p.table, spare = nil, table
 		}
 		return nil
 	})
@@ -280,11 +236,11 @@ func (a *Aggregation) emitTables(ctx context.Context, tables []*groupTable, newC
 // NewStateStream returns the states of all groups, after every row has been added.
 func (a *Aggregation) NewStateStream() Stream {
 	return Stream{Fields: a.StateFields, Run: func(ctx context.Context, newConsumer func() Consumer) error {
-		tables, err := a.finish(ctx)
+		partitions, err := a.finish(ctx)
 		if err != nil {
 			return err
 		}
-		return a.emitTables(ctx, tables, newConsumer, (*groupTable).gatherStates)
+		return a.emitPartitions(ctx, partitions, newConsumer, (*groupTable).gatherStates)
 	}}
 }
 
@@ -295,14 +251,14 @@ func (a *Aggregation) NewResultStream(addInput func(ctx context.Context) error) 
 		if err := addInput(ctx); err != nil {
 			return err
 		}
-		tables, err := a.finish(ctx)
+		partitions, err := a.finish(ctx)
 		if err == nil && a.step.WithTotals {
-			totals, err = a.computeTotals(ctx, tables)
+			totals, err = a.computeTotals(ctx, partitions)
 		}
 		if err != nil {
 			return err
 		}
-		return a.emitTables(ctx, tables, newConsumer, func(table *groupTable, ids []uint32) *column.Block {
+		return a.emitPartitions(ctx, partitions, newConsumer, func(table *groupTable, ids []uint32) *column.Block {
 			return table.gatherResults(ids, a.environment.ThreadCount)
 		})
 	}}
@@ -313,10 +269,14 @@ func (a *Aggregation) NewResultStream(addInput func(ctx context.Context) error) 
 }
 
 // computeTotals merges the groups that satisfy HAVING into one row, whose keys have default values.
-func (a *Aggregation) computeTotals(ctx context.Context, tables []*groupTable) (*column.Block, error) {
+func (a *Aggregation) computeTotals(ctx context.Context, partitions []*partition) (*column.Block, error) {
 	totals := a.newGroupTable(nil)
 	defer totals.reservation.Release()
-	for _, table := range tables {
+	for _, p := range partitions {
+		if err := a.mergePending(p, nil); err != nil {
+			return nil, err
+		}
+		table := p.table
 		err := table.visitGroups(func(ids []uint32) error {
 			if a.totalsFilter != nil {
 				rows, err := a.totalsFilter.NewEvaluator().SelectRows(table.gatherResults(ids, a.environment.ThreadCount), nil)

@@ -12,41 +12,92 @@ type groupTable struct {
 	keyCount     int
 	accumulators []aggregate.Accumulator
 	reservation  *Reservation
+	// rowCount and lookupCount count from the last reset. A run of rows is one lookup.
+	rowCount, lookupCount int
+	// rawKeys, if not nil, replaces keys: every row is a new group, and groups can have equal keys.
+	rawKeys   *column.Block
+	rawGroups hashtable.Assignment
+	moveCount int // The times that the groups have moved to partitions.
+	hasher    hashtable.Hasher
 }
 
 func (a *Aggregation) newGroupTable(keyTypes []*column.Type) *groupTable {
-	t := &groupTable{keys: hashtable.New(keyTypes), keyCount: len(keyTypes), reservation: a.environment.Memory.NewReservation()}
-	t.resetStates(a.functions)
+	t := &groupTable{
+		keys: hashtable.New(keyTypes), keyCount: len(keyTypes), accumulators: make([]aggregate.Accumulator, len(a.functions)),
+		reservation: a.environment.Memory.NewReservation(),
+	}
+	t.reset(a.functions)
 	return t
 }
 
-func (t *groupTable) resetStates(functions []*aggregate.Function) {
-	t.accumulators = t.accumulators[:0]
-	for _, function := range functions {
-		accumulator := function.NewAccumulator()
-		accumulator.Grow(t.keys.Len())
-		t.accumulators = append(t.accumulators, accumulator)
+// reset removes all groups.
+func (t *groupTable) reset(functions []*aggregate.Function) {
+	if t.rawKeys != nil {
+		t.rawKeys.Truncate(0)
+	} else {
+		t.keys.Reset()
 	}
+	t.rowCount, t.lookupCount = 0, 0
+	for index, function := range functions {
+		t.accumulators[index] = function.ResetAccumulator(t.accumulators[index])
+		t.accumulators[index].Grow(t.getGroupCount())
+	}
+}
+
+func (t *groupTable) getGroupCount() int {
+	if t.rawKeys != nil {
+		return t.rawKeys.RowCount
+	}
+	return t.keys.Len()
+}
+
+func (t *groupTable) gatherKeys(ids []uint32) []column.Vector {
+	if t.rawKeys != nil {
+		return t.rawKeys.Gather(ids).Vectors
+	}
+	return t.keys.GatherKeys(ids)
 }
 
 // insert returns the groups of the rows of keys, and adds the new ones.
 func (t *groupTable) insert(keys []column.Vector, rowCount int) *hashtable.Assignment {
-	groups := t.keys.Insert(keys, rowCount)
+	groups := &t.rawGroups
+	if t.rawKeys == nil {
+		groups = t.keys.Insert(keys, rowCount)
+	} else {
+		groups.RowCount, groups.IDs = rowCount, fillRange(groups.IDs, t.rawKeys.RowCount, rowCount)
+		t.rawKeys.AppendRange(&column.Block{Vectors: keys}, 0, rowCount)
+	}
+	t.rowCount, t.lookupCount = t.rowCount+rowCount, t.lookupCount+len(groups.IDs)
 	for _, accumulator := range t.accumulators {
-		accumulator.Grow(t.keys.Len())
+		accumulator.Grow(t.getGroupCount())
 	}
 	return groups
 }
 
-func (t *groupTable) getSizeBytes() int {
-	sizeBytes := t.keys.SizeBytes()
+// fillRange returns count IDs from start. It reuses the capacity of buffer.
+func fillRange(buffer []uint32, start, count int) []uint32 {
+	buffer = column.Resize(buffer, count)
+	for index := range buffer {
+		buffer[index] = uint32(start + index)
+	}
+	return buffer
+}
+
+func (t *groupTable) getStateBytes() int {
+	sizeBytes := 0
 	for _, accumulator := range t.accumulators {
 		sizeBytes += accumulator.SizeBytes()
 	}
 	return sizeBytes
 }
 
-func (t *groupTable) updateReservation() error { return t.reservation.Resize(t.getSizeBytes()) }
+func (t *groupTable) updateReservation() error {
+	sizeBytes := t.keys.SizeBytes() + t.getStateBytes()
+	if t.rawKeys != nil {
+		sizeBytes += t.rawKeys.SizeBytes()
+	}
+	return t.reservation.Resize(sizeBytes)
+}
 
 // mergeStates merges a block that has the key columns, then the states.
 func (t *groupTable) mergeStates(block *column.Block) {
@@ -56,9 +107,9 @@ func (t *groupTable) mergeStates(block *column.Block) {
 	}
 }
 
-// moveGroups merges the given groups of source into t. keys holds their keys.
-func (t *groupTable) moveGroups(source *groupTable, sourceIDs []uint32, keys []column.Vector) {
-	ids := t.insert(keys, len(sourceIDs)).GetRowIDs()
+// moveGroups merges the given groups of source into t.
+func (t *groupTable) moveGroups(source *groupTable, sourceIDs []uint32) {
+	ids := t.insert(source.gatherKeys(sourceIDs), len(sourceIDs)).GetRowIDs()
 	for index, accumulator := range t.accumulators {
 		aggregate.Move(accumulator, ids, source.accumulators[index], sourceIDs)
 	}
@@ -66,7 +117,7 @@ func (t *groupTable) moveGroups(source *groupTable, sourceIDs []uint32, keys []c
 
 // gatherStates returns the keys and the states of the given groups.
 func (t *groupTable) gatherStates(ids []uint32) *column.Block {
-	block := &column.Block{RowCount: len(ids), Vectors: t.keys.GatherKeys(ids)}
+	block := &column.Block{RowCount: len(ids), Vectors: t.gatherKeys(ids)}
 	for _, accumulator := range t.accumulators {
 		block.Vectors = append(block.Vectors, accumulator.GatherStates(ids))
 	}
@@ -75,7 +126,7 @@ func (t *groupTable) gatherStates(ids []uint32) *column.Block {
 
 // gatherResults returns the keys and the results of the given groups.
 func (t *groupTable) gatherResults(ids []uint32, threadCount int) *column.Block {
-	block := &column.Block{RowCount: len(ids), Vectors: t.keys.GatherKeys(ids)}
+	block := &column.Block{RowCount: len(ids), Vectors: t.gatherKeys(ids)}
 	for _, accumulator := range t.accumulators {
 		block.Vectors = append(block.Vectors, accumulator.GatherResults(ids, threadCount))
 	}
@@ -84,8 +135,10 @@ func (t *groupTable) gatherResults(ids []uint32, threadCount int) *column.Block 
 
 // visitGroups calls visit for all groups, BlockRows at a time.
 func (t *groupTable) visitGroups(visit func(ids []uint32) error) error {
-	for start := 0; start < t.keys.Len(); start += BlockRows {
-		if err := visit(hashtable.Sequence(start, min(start+BlockRows, t.keys.Len()))); err != nil {
+	var ids []uint32
+	for start := 0; start < t.getGroupCount(); start += BlockRows {
+		ids = fillRange(ids, start, min(BlockRows, t.getGroupCount()-start))
+		if err := visit(ids); err != nil {
 			return err
 		}
 	}

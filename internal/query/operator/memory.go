@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"math"
 	"sync/atomic"
 
 	"lodestone.example/lodestone/internal/column"
@@ -30,6 +31,17 @@ func (m *Memory) GetUsedBytes() int64 { return m.usedBytes.Load() }
 
 // GetPeakBytes returns the highest usage so far.
 func (m *Memory) GetPeakBytes() int64 { return m.peakBytes.Load() }
+
+// getLimitBytes returns the lowest limit that applies.
+func (m *Memory) getLimitBytes() int64 {
+	limitBytes := int64(math.MaxInt64)
+	for ; m != nil; m = m.parent {
+		if m.limitBytes > 0 {
+			limitBytes = min(limitBytes, m.limitBytes)
+		}
+	}
+	return limitBytes
+}
 
 // Release returns all usage to the parent. Nothing may use m afterwards.
 func (m *Memory) Release() { _ = m.add(-m.usedBytes.Load()) }

@@ -180,7 +180,7 @@ func (b *binder) findColumn(parts []string) int {
 func (b *binder) bindColumn(index int) bound {
 	found := b.columns[index]
 	label := sql.NewIdentifier(found.name)
-	if first := b.columns[b.findColumn(label.Parts)]; first.table != found.table && found.table != nil {
+	if first := b.columns[b.findColumn(label.Parts)]; found.table != nil && (first.table != found.table || b.isAmbiguousInMultipleJoins(found)) {
 		for _, qualifier := range []string{found.table.name.Name, found.table.alias} {
 			if qualifier != "" {
 				label = sql.NewIdentifier(qualifier, found.name)
@@ -188,6 +188,19 @@ func (b *binder) bindColumn(index int) bound {
 		}
 	}
 	return bound{value: b.nodes.getIdentifier(found.column), label: label}
+}
+
+// isAmbiguousInMultipleJoins reports whether FROM has three or more tables, and another one has the name of
+// target. ClickHouse then also qualifies the column of the first table.
+func (b *binder) isAmbiguousInMultipleJoins(target scopeColumn) bool {
+	tables, isShared := map[*scopeTable]bool{}, false
+	for _, candidate := range b.columns {
+		if candidate.table != nil {
+			tables[candidate.table] = true
+			isShared = isShared || candidate.table != target.table && candidate.name == target.name
+		}
+	}
+	return len(tables) > 2 && isShared
 }
 
 func (b *binder) bindIdentifier(parts []string) (bound, error) {
