@@ -116,8 +116,9 @@ func skipLineEnd(text []byte, position int) int {
 // delimitedDecoder decodes CSV and TabSeparated.
 type delimitedDecoder struct {
 	tokenizer
-	builder *batchBuilder
-	header  headerKind
+	builder          *batchBuilder
+	header           headerKind
+	skippedLineCount uint64
 	// unflattenedFields are the columns of the insert if the builder's options hold flattened tuples.
 	unflattenedFields []column.Field
 
@@ -136,14 +137,14 @@ func defineDelimitedReader(dialect dialect, header headerKind) func(io.Reader, R
 }
 
 func newDelimitedReader(dialect dialect, header headerKind, source io.Reader, options ReaderOptions, unflattenedFields []column.Field) Reader {
-	name, delimiter := "TabSeparated", byte('\t')
+	name, delimiter, skippedLineCount := "TabSeparated", byte('\t'), options.SkipFirstTSVLines
 	if dialect == dialectCSV {
-		name, delimiter = "CSV", cmp.Or(options.CSVDelimiter, ',')
+		name, delimiter, skippedLineCount = "CSV", cmp.Or(options.CSVDelimiter, ','), options.SkipFirstCSVLines
 	}
 	reader := newRowReader(name, true, source, options)
 	reader.decoder = &delimitedDecoder{
 		tokenizer: tokenizer{dialect: dialect, delimiter: delimiter, lineEnd: '\n'},
-		builder:   &reader.builder, header: header, unflattenedFields: unflattenedFields,
+		builder:   &reader.builder, header: header, skippedLineCount: skippedLineCount, unflattenedFields: unflattenedFields,
 	}
 	return reader
 }
@@ -160,6 +161,15 @@ func (d *delimitedDecoder) decodeRow(window []byte) (int, error) {
 	for index, c := range d.columns {
 		length := -1
 		if c != nil && position < len(window) {
+			// An unsigned integer followed by the delimiter is the commonest field, so it skips the dispatch.
+			if c.scanKind == scanInteger && index != lastIndex {
+				value, digitCount := textvalue.ScanDigits(window[position:])
+				if end := position + digitCount; digitCount > 0 && end < len(window) && window[end] == d.delimiter && value <= c.maxPositive {
+					c.store(row, value)
+					position = end + 1
+					continue
+				}
+			}
 			length = d.scanField(c, window[position:], row)
 		}
 		if end := position + length; length < 0 || end >= len(window) ||
@@ -198,8 +208,11 @@ func (d *delimitedDecoder) scanField(c *columnBuilder, text []byte, row int) (le
 	values := c.strings
 	switch {
 	case isQuoted:
-		values.Data, length = appendUntil(values.Data, text[1:], '"', '"', '"')
-		length += 2
+		if length = bytes.IndexByte(text[1:], '"'); length < 0 {
+			return -1
+		}
+		appendPrefix(values, text[1:], length)
+		return length + 2
 	case d.dialect == dialectCSV:
 		values.Data, length = appendUntil(values.Data, text, d.delimiter, '\n', '\r')
 		if length == 0 || text[0] <= ' ' || text[0] == '\\' || text[length-1] <= ' ' {
@@ -282,15 +295,16 @@ func (d *delimitedDecoder) finishShortRow(window []byte, position, fieldCount in
 
 // skipNonDataLine returns the length of the first line if it is empty or repeats the header, and else 0.
 func (d *delimitedDecoder) skipNonDataLine(window []byte) (int, error) {
-	position := 0
-	if d.headerLine != nil {
-		line := bytes.TrimPrefix(window, []byte(byteOrderMark))
-		if bytes.HasPrefix(line, d.headerLine) && len(d.columns) > 1 {
-			position = len(window) - len(line) + len(d.headerLine)
-		}
-	}
 	if !d.skipsEmptyLines {
 		return 0, nil
+	}
+	position := 0
+	if d.headerLine != nil {
+		if line := bytes.TrimPrefix(window, []byte(byteOrderMark)); bytes.HasPrefix(line, d.headerLine) {
+			position = len(window) - len(line) + len(d.headerLine)
+		} else if bytes.HasPrefix(d.headerLine, line) {
+			return 0, errIncomplete
+		}
 	}
 	for ; position < len(window); position++ {
 		switch character := window[position]; {

@@ -91,7 +91,7 @@ func (d *delimitedDecoder) decodeHeader(window []byte, isFinal bool) (int, error
 
 // skipPreamble consumes the lines that the options skip, and the sep= line of spreadsheets.
 func (d *delimitedDecoder) skipPreamble(window []byte, isFinal bool) (start int, err error) {
-	for range d.builder.options.SkipFirstLines {
+	for range d.skippedLineCount {
 		length := bytes.IndexByte(window[start:], d.lineEnd) + 1
 		if length == 0 && isFinal {
 			return len(window), nil

@@ -33,9 +33,9 @@ type ReaderOptions struct {
 	RejectNulls bool
 	// CSVDelimiter is the separator to try first. Zero means a comma.
 	CSVDelimiter byte
-	// SkipFirstLines is a count of lines of CSV or TabSeparated input to ignore.
-	SkipFirstLines int
-	DateOrder      textvalue.DateOrder
+	// The counts of lines to ignore at the start of CSV and of TabSeparated input.
+	SkipFirstCSVLines, SkipFirstTSVLines uint64
+	DateOrder                            textvalue.DateOrder
 }
 
 // Reader decodes the rows of an insert.

@@ -15,14 +15,16 @@ import (
 	"lodestone.example/lodestone/internal/textvalue"
 )
 
-// parseFields parses a list like "a UInt8, b String".
+// parseFields parses a list like "a UInt8, b String". In a name, two underscores stand for a dot.
 func parseFields(t testing.TB, declarations string) []column.Field {
 	t.Helper()
 	tuple, err := column.ParseType("Tuple(" + declarations + ")")
 	if err != nil {
 		t.Fatal(err)
 	}
-	return listTupleFields("", tuple)
+	return mapSlice(listTupleFields("", tuple), func(field column.Field) column.Field {
+		return column.Field{Name: strings.ReplaceAll(field.Name, "__", "."), Type: field.Type}
+	})
 }
 
 func listAllFields(t testing.TB) []column.Field {
@@ -103,6 +105,8 @@ func restrictFloats[T float32 | float64](values []T, isFinite bool) {
 	for row, value := range values {
 		if isFinite && (math.IsNaN(float64(value)) || math.IsInf(float64(value), 0)) {
 			values[row] = 1e-7
+		} else if math.IsNaN(float64(value)) {
+			values[row] = T(math.Float64frombits(0x7ff8 << 48)) // Text does not keep the payload of a NaN.
 		}
 	}
 }
@@ -124,7 +128,35 @@ func encodeBlocks(t testing.TB, name string, fields []column.Field, blocks ...*c
 	return output.Bytes()
 }
 
-// visitBatches reads input with an initial window of windowSize bytes, if the format has one.
+// cuttingDecoder first offers each row to a decoder in windows that grow from firstLength bytes, as if
+// the input had been cut there.
+type cuttingDecoder struct {
+	rowDecoder
+	builder     *batchBuilder
+	firstLength int
+}
+
+func (d *cuttingDecoder) decodeHeader(window []byte, isFinal bool) (int, error) {
+	// The detection of a CSV header looks ahead through the whole window.
+	if _, isDelimited := d.rowDecoder.(*delimitedDecoder); !isDelimited && d.firstLength < len(window) {
+		if length, err := d.rowDecoder.decodeHeader(window[:d.firstLength:d.firstLength], false); !errors.Is(err, errIncomplete) {
+			return length, err
+		}
+	}
+	return d.rowDecoder.decodeHeader(window, isFinal)
+}
+
+func (d *cuttingDecoder) decodeRow(window []byte) (int, error) {
+	for end := d.firstLength; end < len(window); end += 1 + end/4 {
+		if length, err := d.rowDecoder.decodeRow(window[:end:end]); !errors.Is(err, errIncomplete) {
+			return length, err
+		}
+		d.builder.rollBackRow()
+	}
+	return d.rowDecoder.decodeRow(window)
+}
+
+// visitBatches reads input. A row format sees each row cut after windowSize bytes first.
 func visitBatches(name string, input []byte, options ReaderOptions, windowSize int, visit func(*Batch)) error {
 	reader, err := NewReader(name, bytes.NewReader(input), options)
 	if err != nil {
@@ -135,7 +167,7 @@ func visitBatches(name string, input []byte, options ReaderOptions, windowSize i
 		inner = assembler.flatReader
 	}
 	if rows, ok := inner.(*rowReader); ok {
-		rows.initialWindowBytes = windowSize
+		rows.decoder = &cuttingDecoder{rows.decoder, &rows.builder, windowSize}
 	}
 	for {
 		batch, err := reader.Read()

@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -275,7 +276,7 @@ func (d *jsonDecoder) decodeObject(text []byte) (rest []byte, err error) {
 	for position := 0; position == 0 || len(text) == 0 || text[0] != '}'; position++ {
 		if position < len(d.predictions) {
 			prediction := &d.predictions[position]
-			if length := len(prediction.prefix); length > 0 && len(text) > length && text[length] > ' ' && string(text[:length]) == string(prediction.prefix) {
+			if length := len(prediction.prefix); length > 0 && len(text) > length && text[length] > ' ' && startsWithKey(text, prediction.prefix) {
 				if text, err = d.decodeMember(prediction.column, text[length:]); err != nil {
 					return nil, err
 				}
@@ -296,6 +297,15 @@ func (d *jsonDecoder) decodeObject(text []byte) (rest []byte, err error) {
 	return text[1:], nil
 }
 
+// startsWithKey compares a prefix of the usual length as two overlapping words. text is at least as long.
+func startsWithKey(text, prefix []byte) bool {
+	if last := len(prefix) - 8; uint(last) <= 8 {
+		return binary.LittleEndian.Uint64(text) == binary.LittleEndian.Uint64(prefix) &&
+			binary.LittleEndian.Uint64(text[last:]) == binary.LittleEndian.Uint64(prefix[last:])
+	}
+	return string(text[:len(prefix)]) == string(prefix)
+}
+
 func (d *jsonDecoder) decodeMember(c *jsonColumn, text []byte) ([]byte, error) {
 	if c != nil {
 		if c.lastAttempt == d.attempt {
@@ -303,6 +313,13 @@ func (d *jsonDecoder) decodeMember(c *jsonColumn, text []byte) ([]byte, error) {
 		}
 		c.lastAttempt = d.attempt
 		d.setCount++
+		// An unsigned integer is the commonest value, so it skips the dispatch.
+		if c.scanKind == scanInteger {
+			if value, length := textvalue.ScanDigits(text); length > 0 && length < len(text) && text[length] == ',' && value <= c.maxPositive {
+				c.store(d.builder.rowCount, value)
+				return text[length:], nil
+			}
+		}
 	}
 	return d.decodeValue(c, text)
 }

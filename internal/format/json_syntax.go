@@ -2,9 +2,11 @@ package format
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/bits"
 	"unicode/utf16"
 	"unicode/utf8"
 )
@@ -39,9 +41,19 @@ func cutByte(text []byte, expected byte) ([]byte, error) {
 func appendJSONString(buffer, text []byte) (result, rest []byte, err error) {
 	text = text[1:]
 	for {
-		var length int
-		buffer, length = appendUntil(buffer, text, '"', '\\', '\\')
-		if text = text[length:]; len(text) < 2 {
+		// This is appendUntil with constant stop bytes. It has no call, because some producers escape every slash.
+		length := 8
+		for length == 8 && len(text) >= 8 && cap(buffer)-len(buffer) >= 8 {
+			word := binary.LittleEndian.Uint64(text)
+			binary.LittleEndian.PutUint64(buffer[len(buffer):len(buffer)+8], word)
+			length = bits.TrailingZeros64(markBytes(word, '"')|markBytes(word, '\\')) / 8
+			buffer, text = buffer[:len(buffer)+length], text[length:]
+		}
+		if length == 8 {
+			buffer, length = appendUntil(buffer, text, '"', '\\', '\\')
+			text = text[length:]
+		}
+		if len(text) < 2 {
 			return buffer, nil, errIncomplete
 		}
 		if text[0] == '"' {

@@ -68,7 +68,7 @@ func TestEveryFormatReadsWhatItWrites(t *testing.T) {
 			}
 			split := random.IntN(block.RowCount)
 			input := encodeBlocks(t, name, fields, block.Slice(0, split), block.Slice(split, block.RowCount))
-			checkDecoded(t, name, input, fields, block, []int{4 + random.IntN(100), windowBytes}[random.IntN(2)])
+			checkDecoded(t, name, input, fields, block, []int{1 + random.IntN(100), windowBytes}[random.IntN(2)])
 		}
 	}
 }
@@ -77,6 +77,15 @@ func TestLargeInputSpansBatches(t *testing.T) {
 	block := workload.NewGenerator(1).Generate(makeEventBatch(maxBatchRows + 1000))
 	for _, name := range []string{"Native", "RowBinary", "CSV", "TSVRaw", "JSONEachRow", "JSONCompact", "Values", "Parquet"} {
 		checkDecoded(t, name, encodeBlocks(t, name, workload.EventFields, block), workload.EventFields, block, windowBytes)
+	}
+}
+
+func TestRowLongerThanWindow(t *testing.T) {
+	fields := parseFields(t, "a String, b UInt8")
+	longValue := strings.Repeat("long \"text\"\n", windowBytes)
+	block := &column.Block{RowCount: 3, Vectors: []column.Vector{column.NewStrings(longValue, "x", longValue), column.NewFixed[uint8](1, 2, 3)}}
+	for _, name := range listLosslessFormats() {
+		checkDecoded(t, name, encodeBlocks(t, name, fields, block), fields, block, windowBytes)
 	}
 }
 

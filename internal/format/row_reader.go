@@ -2,12 +2,9 @@ package format
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
-	"slices"
 	"sync"
 
 	"golang.org/x/text/encoding/unicode"
@@ -59,12 +56,11 @@ type rowReader struct {
 	decoder    rowDecoder
 	builder    batchBuilder
 
-	initialWindowBytes int // Tests lower it to cut rows at every position.
-	pooled             *[windowBytes]byte
-	buffer             []byte
-	position           int  // Of the first unconsumed byte in buffer.
-	isFinal            bool // buffer holds the end of the input.
-	hasHeader          bool
+	pooled    *[windowBytes]byte
+	buffer    []byte
+	position  int  // Of the first unconsumed byte in buffer.
+	isFinal   bool // buffer holds the end of the input.
+	hasHeader bool
 
 	precedingRowCount  int // In earlier batches.
 	precedingLineCount int // Before buffer.
@@ -72,10 +68,7 @@ type rowReader struct {
 }
 
 func newRowReader(formatName string, isText bool, source io.Reader, options ReaderOptions) *rowReader {
-	return &rowReader{
-		formatName: formatName, isText: isText, source: source, builder: batchBuilder{options: options},
-		initialWindowBytes: windowBytes,
-	}
+	return &rowReader{formatName: formatName, isText: isText, source: source, builder: batchBuilder{options: options}}
 }
 
 func (r *rowReader) Read() (*Batch, error) {
@@ -135,7 +128,7 @@ func (r *rowReader) decodeBatch() error {
 
 func (r *rowReader) decodeHeader() error {
 	r.pooled = windowPool.Get().(*[windowBytes]byte)
-	r.buffer = r.pooled[:0:r.initialWindowBytes]
+	r.buffer = r.pooled[:0]
 	for err := r.readFirstWindow(); ; {
 		window := r.buffer[r.position:]
 		if err != nil {
@@ -230,29 +223,4 @@ func (r *rowReader) locateError(cause error) error {
 		separator = ","
 	}
 	return errcode.New(errcode.IncorrectData, "%s: %s%s %w", r.formatName, location, separator, cause)
-}
-
-// appendUntil appends the bytes of text before the first of three stop bytes, and returns their count,
-// which is len(text) if there is no stop byte. It copies and tests eight bytes at a time.
-func appendUntil(buffer, text []byte, stopA, stopB, stopC byte) ([]byte, int) {
-	const ones, highBits = 0x0101010101010101, 0x8080808080808080
-	patternA, patternB, patternC := ones*uint64(stopA), ones*uint64(stopB), ones*uint64(stopC)
-	length := 0
-	for ; length+8 <= len(text); length += 8 {
-		if cap(buffer)-len(buffer) < 8 {
-			buffer = slices.Grow(buffer, max(len(buffer), 256))
-		}
-		word := binary.LittleEndian.Uint64(text[length:])
-		binary.LittleEndian.PutUint64(buffer[len(buffer):len(buffer)+8], word)
-		a, b, c := word^patternA, word^patternB, word^patternC
-		if matches := ((a-ones)&^a | (b-ones)&^b | (c-ones)&^c) & highBits; matches != 0 {
-			count := bits.TrailingZeros64(matches) / 8
-			return buffer[:len(buffer)+count], length + count
-		}
-		buffer = buffer[:len(buffer)+8]
-	}
-	for ; length < len(text) && text[length] != stopA && text[length] != stopB && text[length] != stopC; length++ {
-		buffer = append(buffer, text[length])
-	}
-	return buffer, length
 }

@@ -92,7 +92,7 @@ func (d *rowBinaryDecoder) decodeRow(window []byte) (int, error) {
 				continue
 			}
 			if length := int(input[0]); c.scanKind == scanString && length < min(0x80, len(input)) {
-				c.strings.Append(input[1 : 1+length])
+				appendPrefix(c.strings, input[1:], length)
 				input = input[1+length:]
 				continue
 			}

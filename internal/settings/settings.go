@@ -54,7 +54,12 @@ type Settings struct {
 	InputFormatSkipUnknownFields       bool
 	InputFormatNullAsDefault           bool
 	FormatCSVDelimiter                 string // One byte.
+	InputFormatCSVSkipFirstLines       uint64
+	InputFormatTSVSkipFirstLines       uint64
+	DateTimeInputFormat                string // basic, best_effort, best_effort_us or best_effort_day_first.
 	OutputFormatJSONQuote64BitIntegers bool
+	OutputFormatJSONQuoteDenormals     bool
+	OutputFormatJSONQuoteDecimals      bool
 	DateTimeOutputFormat               string // simple, iso or unix_timestamp.
 
 	// Transport.

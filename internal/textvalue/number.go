@@ -147,6 +147,11 @@ var (
 
 // removeSeparators rewrites a number with digit groups or a decimal comma in the plain spelling.
 func removeSeparators(text []byte, isInteger bool) ([]byte, error) {
+	if rest, ok := bytes.CutPrefix(text, []byte("\u2212")); ok { // The typographic minus sign.
+		if text = append([]byte{'-'}, rest...); isNumber(text) {
+			return text, nil
+		}
+	}
 	var decimalSeparator byte
 	switch {
 	case !isInteger && ambiguousCommaPattern.Match(text):

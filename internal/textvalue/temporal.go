@@ -291,7 +291,7 @@ func (s *dateScanner) scanDate() (year, month, day int, err error) {
 	case s.order == DateOrderMonthFirst || second > 12 || first == second:
 		return values[2], first, second, nil
 	}
-	return 0, 0, 0, errors.New("the order of day and month is ambiguous: write YYYY-MM-DD")
+	return 0, 0, 0, errors.New("the order of day and month is ambiguous: write YYYY-MM-DD, or set date_time_input_format to best_effort_us or best_effort_day_first")
 }
 
 func (s *dateScanner) scanClock(parsed *timestamp) bool {

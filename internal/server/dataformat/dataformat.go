@@ -15,6 +15,7 @@ import (
 	"lodestone.example/lodestone/internal/query/plan"
 	"lodestone.example/lodestone/internal/settings"
 	"lodestone.example/lodestone/internal/sql"
+	"lodestone.example/lodestone/internal/textvalue"
 )
 
 // Load decodes all of data, which is in the named format, and appends it to insert.
@@ -39,10 +40,19 @@ func AppendBlock(insert *ingest.Insert, fields []column.Field, block *column.Blo
 	return insert.Append(batch)
 }
 
+// dateOrders maps the values of date_time_input_format that select an order.
+var dateOrders = map[string]textvalue.DateOrder{
+	"best_effort_us":        textvalue.DateOrderMonthFirst,
+	"best_effort_day_first": textvalue.DateOrderDayFirst,
+}
+
 func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.ReaderOptions {
 	return format.ReaderOptions{
 		Fields:            insert.Fields(),
 		SkipUnknownFields: s.InputFormatSkipUnknownFields,
+		SkipFirstCSVLines: s.InputFormatCSVSkipFirstLines,
+		SkipFirstTSVLines: s.InputFormatTSVSkipFirstLines,
+		DateOrder:         dateOrders[s.DateTimeInputFormat],
 		RejectNulls:       !s.InputFormatNullAsDefault,
 		CSVDelimiter:      s.FormatCSVDelimiter[0],
 	}
@@ -79,6 +89,9 @@ func NewWriter(formatName string, w io.Writer, s *settings.Settings, nativeRevis
 	return format.NewWriter(formatName, w, format.WriterOptions{
 		NativeRevision:     nativeRevision,
 		CSVDelimiter:       s.FormatCSVDelimiter[0],
+		TextStyle:          textvalue.Style(s.DateTimeOutputFormat),
+		QuoteDenormals:     s.OutputFormatJSONQuoteDenormals,
+		QuoteDecimals:      s.OutputFormatJSONQuoteDecimals,
 		Quote64BitIntegers: s.OutputFormatJSONQuote64BitIntegers,
 	})
 }
