@@ -27,7 +27,7 @@ const resultFormat = "TabSeparatedWithNamesAndTypes"
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-func newRandom() *rand.Rand { return rand.New(rand.NewPCG(*seed, 0)) }
+func newRandom(stream int) *rand.Rand { return rand.New(rand.NewPCG(*seed, uint64(stream))) }
 
 func startReference(t *testing.T, statements ...string) *reference.Engine {
 	t.Helper()

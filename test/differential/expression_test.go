@@ -95,7 +95,7 @@ func (m memoryTable) evaluate(t *testing.T, text string, start, end int) (string
 // TestExpressions compares values and types without a cluster, which makes many more cases affordable.
 func TestExpressions(t *testing.T) {
 	const rowCount = 120
-	random := newRandom()
+	random := newRandom(0)
 	rows := generateRows(random, rowCount)
 	engine := startReference(t, "CREATE TABLE t "+formatColumnList()+" ENGINE = Memory", formatInsert("t", rows))
 	table, g := newMemoryTable(t, rows), newGrammar(random)

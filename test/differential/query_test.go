@@ -24,8 +24,7 @@ func forEachShardCount(t *testing.T, test func(t *testing.T, shardCount int, sta
 func TestQueries(t *testing.T) {
 	const rowCount, insertRowCount = 240, 30
 	forEachShardCount(t, func(t *testing.T, shardCount int, startCluster func() *clustertest.Cluster) {
-		random := newRandom()
-		random.Shuffle(shardCount, func(int, int) {}) // Each cluster gets other queries.
+		random := newRandom(shardCount)
 		rows := generateRows(random, rowCount)
 		engine := startReference(t, "CREATE TABLE t "+formatColumnList()+" ENGINE = Memory", formatInsert("t", rows))
 		cluster := startCluster()

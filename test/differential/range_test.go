@@ -15,7 +15,7 @@ import (
 // TestRangeAnalysisAgreesWithEvaluation checks that no verdict contradicts a row. It needs no ClickHouse.
 func TestRangeAnalysisAgreesWithEvaluation(t *testing.T) {
 	const rowCount, caseCount = 400, 100
-	random := newRandom()
+	random := newRandom(0)
 	table, g := newMemoryTable(t, generateRows(random, rowCount)), newGrammar(random)
 	verdictCounts := map[expr.Verdict]int{}
 	for range 3000 * *caseFactor {

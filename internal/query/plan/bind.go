@@ -197,7 +197,7 @@ func (b *binder) isAmbiguousInMultipleJoins(target scopeColumn) bool {
 	for _, candidate := range b.columns {
 		if candidate.table != nil {
 			tables[candidate.table] = true
-			isShared = isShared || candidate.table != target.table && candidate.name == target.name
+			isShared = isShared || candidate.table != target.table && candidate.name == target.name && !candidate.notInAsterisk
 		}
 	}
 	return len(tables) > 2 && isShared
