@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"lodestone.example/lodestone/internal/column"
 	"lodestone.example/lodestone/internal/format/compress"
 	"lodestone.example/lodestone/internal/workload"
 )
@@ -20,8 +22,8 @@ func reportRowRate(b *testing.B, rowCount int) {
 	b.ReportMetric(float64(b.N*rowCount)/b.Elapsed().Seconds()/1e6, "Mrows/s")
 }
 
-func benchmarkRead(b *testing.B, name string, rowCount int, isCompressed bool) {
-	input := encodeBlocks(b, name, workload.EventFields, workload.NewGenerator(1).Generate(makeEventBatch(rowCount)))
+func benchmarkRead(b *testing.B, name string, fields []column.Field, block *column.Block, isCompressed bool) {
+	input := encodeBlocks(b, name, fields, block)
 	if b.SetBytes(int64(len(input))); isCompressed {
 		input = compress.AppendFrames(nil, input, compress.LZ4)
 	}
@@ -31,7 +33,7 @@ func benchmarkRead(b *testing.B, name string, rowCount int, isCompressed bool) {
 		if isCompressed {
 			source = compress.NewReader(source, 0)
 		}
-		reader, err := NewReader(name, source, ReaderOptions{Fields: workload.EventFields})
+		reader, err := NewReader(name, source, ReaderOptions{Fields: fields})
 		for err == nil {
 			var batch *Batch
 			if batch, err = reader.Read(); err == nil {
@@ -42,14 +44,29 @@ func benchmarkRead(b *testing.B, name string, rowCount int, isCompressed bool) {
 			b.Fatal(err)
 		}
 	}
-	reportRowRate(b, rowCount)
+	reportRowRate(b, block.RowCount)
 }
 
 func BenchmarkRead(b *testing.B) {
 	for _, rowCount := range []int{100, 10_000} {
-		b.Run(fmt.Sprintf("NativeLZ4/%d", rowCount), func(b *testing.B) { benchmarkRead(b, "Native", rowCount, true) })
+		block := workload.NewGenerator(1).Generate(makeEventBatch(rowCount))
+		b.Run(fmt.Sprintf("NativeLZ4/%d", rowCount), func(b *testing.B) { benchmarkRead(b, "Native", workload.EventFields, block, true) })
 		for _, name := range []string{"Native", "RowBinary", "CSV", "CSVWithNames", "TSV", "JSONEachRow", "JSONCompactEachRow", "Values", "Parquet"} {
-			b.Run(fmt.Sprintf("%s/%d", name, rowCount), func(b *testing.B) { benchmarkRead(b, name, rowCount, false) })
+			b.Run(fmt.Sprintf("%s/%d", name, rowCount), func(b *testing.B) { benchmarkRead(b, name, workload.EventFields, block, false) })
+		}
+	}
+}
+
+// BenchmarkReadType measures the types that ads.events lacks, one value in each row.
+func BenchmarkReadType(b *testing.B) {
+	for _, typeName := range []string{
+		"Date", "DateTime64(3)", "Decimal(18, 6)", "Float64", "Bool", "UUID", "IPv4", "Enum8('purchase' = 1, 'signup' = 2)",
+		"FixedString(3)", "Nullable(UInt64)", "Array(UInt32)", "Map(String, String)",
+	} {
+		fields := parseFields(b, "a "+typeName)
+		block := generateBlock(rand.New(rand.NewPCG(2, 1)), fields, 10_000, true)
+		for _, name := range []string{"RowBinary", "CSV", "JSONEachRow"} {
+			b.Run(fields[0].Type.Kind.String()+"/"+name, func(b *testing.B) { benchmarkRead(b, name, fields, block, false) })
 		}
 	}
 }

@@ -219,7 +219,7 @@ func (d *jsonDecoder) decodeValue(c *jsonColumn, text []byte) (rest []byte, err 
 	if c == nil {
 		return d.skipValue(text, 0)
 	}
-	length := 0
+	var length int
 	switch {
 	case text[0] != '"':
 		length = c.scanNumber(text, d.builder.rowCount)

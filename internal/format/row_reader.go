@@ -196,7 +196,7 @@ func (r *rowReader) fillBuffer() error {
 	for len(r.buffer) < cap(r.buffer) && !r.isFinal {
 		length, err := r.source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
 		r.buffer = r.buffer[:len(r.buffer)+length]
-		if r.isFinal = err == io.EOF; err != nil && !r.isFinal { //nolint:errorlint // io.EOF is never wrapped.
+		if r.isFinal = err == io.EOF; err != nil && !r.isFinal {
 			return readerror.Wrap(err, fmt.Sprintf("%s: read the input after row %d", r.formatName, r.precedingRowCount+r.builder.rowCount))
 		}
 	}

@@ -95,7 +95,8 @@ func (d *valuesDecoder) decodeValue(index int, text []byte) (rest []byte, err er
 	if len(text) == 0 {
 		return nil, errIncomplete
 	}
-	c, length := d.columns[index], 0
+	var length int
+	c := d.columns[index]
 	switch {
 	case text[0] != '\'':
 		length = c.scanNumber(text, d.builder.rowCount)

@@ -154,14 +154,14 @@ func parseString(destination column.Vector, text []byte) error {
 	return nil
 }
 
-// maxPaddedBytes limits a vector of FixedString values, whose size the size of the text does not bound.
+// maxPaddedBytes limits a vector that padding and defaults make much larger than its input.
 const maxPaddedBytes = 256 << 20
 
-var errTooMuchPadding = fmt.Errorf("the FixedString values exceed the limit of %d bytes", maxPaddedBytes)
+var errTooMuchPadding = fmt.Errorf("with padding and defaults, the values exceed the limit of %d bytes", maxPaddedBytes)
 
-// AppendDefault appends NULL or the default value of t. It fails if padding makes destination too large.
+// AppendDefault appends NULL or the default value of t. It fails if destination is too large.
 func AppendDefault(destination column.Vector, t *column.Type) error {
-	if (t.Kind == column.KindFixedString || t.Kind == column.KindTuple) && destination.SizeBytes() > maxPaddedBytes {
+	if t.Kind != column.KindArray && t.Kind != column.KindMap && destination.SizeBytes() > maxPaddedBytes {
 		return errTooMuchPadding
 	}
 	column.AppendDefaults(destination, t, 1)

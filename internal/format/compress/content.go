@@ -45,7 +45,7 @@ func NewContentReader(encoding string, source io.Reader, maxBytes int64) (io.Rea
 }
 
 func (r *contentReader) openDecoder() (err error) {
-	if _, err := r.source.Peek(1); err == io.EOF { //nolint:errorlint // io.EOF is never wrapped.
+	if _, err := r.source.Peek(1); err == io.EOF {
 		r.decoder = strings.NewReader("")
 		return nil
 	} else if err != nil {

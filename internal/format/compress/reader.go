@@ -154,6 +154,9 @@ func DecompressBlock(output, payload []byte, method Method) (err error) {
 	length := len(payload)
 	switch method {
 	case LZ4:
+		if len(output) == 0 {
+			output = make([]byte, 0, 1) // The decoder crashes on a nil destination.
+		}
 		length, err = lz4.UncompressBlock(payload, output)
 	case ZSTD:
 		decoder := zstdDecoderPool.Get().(*zstd.Decoder)

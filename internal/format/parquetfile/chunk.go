@@ -164,9 +164,12 @@ func (r *groupReader) decompressPage(page []byte, sizeBytes int, codec format.Co
 	if codec == format.Uncompressed {
 		return page, nil
 	}
-	// The page is also charged a quarter of its size, which bounds the time that unused bytes can cost.
-	if err := errors.Join(r.budget.reserve(int64(sizeBytes/4), 1), r.budget.reserve(int64(max(sizeBytes-cap(r.scratch), 0)), 1)); err != nil || sizeBytes < 0 {
-		return nil, errors.Join(err, errMalformed)
+	if sizeBytes < 0 {
+		return nil, errMalformed
+	}
+	// Besides the growth of the buffer, a quarter of each page counts, which bounds the time spent on padding.
+	if err := r.budget.reserve(int64(max(sizeBytes-cap(r.scratch), 0)+sizeBytes/4), 1); err != nil {
+		return nil, err
 	}
 	r.scratch = slices.Grow(r.scratch[:0], sizeBytes)
 	output := r.scratch[:sizeBytes:sizeBytes]
@@ -212,7 +215,7 @@ func (c *chunk) decodeDataPage(levelData [2][]byte, data []byte, encoding format
 	if c.definedCount += count; count == 0 {
 		return nil
 	}
-	if encoding == format.PlainDictionary || encoding == format.RLEDictionary {
+	if encoding == format.PlainDictionary || encoding == format.RLEDictionary { //nolint:staticcheck // Files still use the deprecated name.
 		if len(data) == 0 {
 			return errMalformed
 		}

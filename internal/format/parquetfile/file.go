@@ -148,7 +148,7 @@ func (f *File) ListColumnNames() []string {
 func (f *File) RowGroupCount() int { return len(f.metadata.RowGroups) }
 
 // ReadRowGroup decodes the top-level columns with the given indexes. A type is nullable only if the row group
-// has a NULL there. A NULL list is empty, and a NULL structure has default fields.
+// has a NULL there. A NULL list is empty, and a NULL structure has NULL fields.
 func (f *File) ReadRowGroup(groupIndex int, columnIndexes []int) ([]column.Field, *column.Block, error) {
 	reader := groupReader{data: f.data, group: &f.metadata.RowGroups[groupIndex], budget: MaxRowGroupBytes}
 	var fields []column.Field
