@@ -34,6 +34,7 @@ func BenchmarkRun(b *testing.B) {
 			files := buildEventParts(b, test.partCount, test.rowCount, test.compression)
 			options := merge.Options{Table: parttest.NewEventsTable(), Compression: test.compression}
 			summary, err := merge.Run(b.Context(), io.Discard, files, options)
+			parttest.Check(b, err)
 			b.ReportAllocs()
 			for b.Loop() {
 				for _, file := range files {

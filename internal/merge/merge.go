@@ -10,9 +10,7 @@ import (
 	"context"
 	"io"
 	"math"
-	"sync"
 
-	"lodestone.example/lodestone/internal/codec"
 	"lodestone.example/lodestone/internal/column"
 	"lodestone.example/lodestone/internal/errcode"
 	"lodestone.example/lodestone/internal/part"
@@ -62,7 +60,6 @@ type merger struct {
 	sources []source
 	spans   []part.Span // For each source: its rows in the current segment.
 	reader  *part.Reader
-	writer  *part.Writer
 	*buffers
 	// The first measuredRows rows that no segment has planned yet were measured as measuredBytes in total.
 	measuredRows, measuredBytes int
@@ -76,12 +73,9 @@ func Run(ctx context.Context, w io.Writer, sources []*part.File, options Options
 	if err != nil {
 		return part.Summary{}, err
 	}
-	m.buffers = bufferPool.Get().(*buffers)
-	defer bufferPool.Put(m.buffers)
-	m.order = m.order[:0]
-	m.writer, err = part.NewWriter(throttledWriter{w, options.Throttle}, identity, options.Compression)
-	defer m.writer.Release()
-	if err != nil {
+	m.buffers = acquireBuffers()
+	defer releaseBuffers(m.buffers)
+	if err := m.writer.Begin(throttledWriter{w, options.Throttle}, identity, options.Compression); err != nil {
 		return part.Summary{}, err
 	}
 	if err := m.writeInserts(rowCount); err != nil {
@@ -218,7 +212,7 @@ func (m *merger) removeDroppedRows() error {
 
 // loadColumn returns the concatenation of each source's rows for the current segment.
 func (m *merger) loadColumn(stored schema.Column) (vector column.Vector, err error) {
-	vector = m.getVector(segmentVector, stored.Type)
+	vector = m.getVector(segmentVector, stored.Type, len(m.permutation))
 	if m.options.Compression == part.CompressionAuto && m.options.KeepInsert == nil {
 		if vector, err = m.reader.KeepCompressed(vector, stored.ID, m.spans); err != nil {
 			return nil, err
@@ -257,45 +251,6 @@ func (m *merger) appendInsertIndexes(vector *column.Fixed[uint32], s *source, sp
 		indexes[row] = s.insertIndexes[index]
 	}
 	return nil
-}
-
-// buffers is the memory that merges reuse, because faulting in fresh pages costs as much as filling them.
-type buffers struct {
-	order       []uint16 // The source of each row that is ordered but not yet written.
-	plan        part.SegmentPlan
-	positions   []uint32
-	permutation []uint32
-	vectors     map[vectorKey]column.Vector
-	window      window
-}
-
-var bufferPool = sync.Pool{New: func() any { return &buffers{vectors: map[vectorKey]column.Vector{}} }}
-
-// vectorKey identifies a reusable vector: by a position in the sort key or segmentVector, and by a layout.
-type vectorKey struct {
-	role     int
-	typeName string
-}
-
-const segmentVector = -1
-
-// getVector returns an empty vector. It stays valid until the next call with the same role.
-func (b *buffers) getVector(role int, t *column.Type) column.Vector {
-	// A table with many distinct types must not keep a segment of each.
-	const maximumRetainedBytes = 2 * part.MaximumSegmentBytes
-	key, retainedBytes := vectorKey{role, t.WithLowCardinality(false).String()}, 0
-	for _, vector := range b.vectors {
-		retainedBytes += vector.SizeBytes()
-	}
-	vector := b.vectors[key]
-	if retainedBytes > maximumRetainedBytes {
-		clear(b.vectors)
-	}
-	if vector == nil {
-		vector = codec.NewVector(t)
-	}
-	b.vectors[key] = codec.ResetVector(vector)
-	return vector
 }
 
 type throttledWriter struct {

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"container/heap"
+	"slices"
 
 	"lodestone.example/lodestone/internal/column"
 	"lodestone.example/lodestone/internal/part"
@@ -100,11 +101,15 @@ func (m *merger) extendOrder() error {
 		return err
 	}
 	w, table := &m.window, m.options.Table
-	w.rowSources = w.rowSources[:0]
+	rowCount := 0
+	for index := range m.sources {
+		rowCount += int(m.sources[index].lookahead.endRow - m.sources[index].orderedRows)
+	}
+	w.rowSources = slices.Grow(w.rowSources[:0], rowCount)
 	keys := make([]sortkey.Column, len(table.SortKey))
 	for position, id := range table.SortKey {
 		keyType := table.FindColumnByID(id).Type
-		keys[position] = sortkey.Column{Vector: m.getVector(position, keyType), Type: keyType}
+		keys[position] = sortkey.Column{Vector: m.getVector(position, keyType, rowCount), Type: keyType}
 	}
 	for index := range m.sources {
 		s := &m.sources[index]
@@ -119,8 +124,8 @@ func (m *merger) extendOrder() error {
 			w.rowSources[len(w.rowSources)-1] |= lastRowFlag
 		}
 	}
-	w.rows = w.sorter.Sort(w.rows, keys, len(w.rowSources))
-	order := m.order
+	w.rows = w.sorter.Sort(w.rows, keys, rowCount)
+	order := slices.Grow(m.order, rowCount)
 	for _, row := range w.rows {
 		index := w.rowSources[row] &^ lastRowFlag
 		order = append(order, index)

@@ -46,6 +46,7 @@ func (p *SegmentPlan) AddRows(count, rowBytes int) int {
 
 // builder holds the buffers of Build.
 type builder struct {
+	writer        Writer
 	sorter        sortkey.Sorter
 	plan          SegmentPlan
 	rows          []uint32
@@ -67,7 +68,8 @@ func BuildWithCompression(buffer []byte, identity Identity, block *column.Block,
 	if err := checkBlock(identity, block); err != nil {
 		return nil, err
 	}
-	b, writer := builderPool.Get().(*builder), writerPool.Get().(*Writer)
+	b := builderPool.Get().(*builder)
+	writer := &b.writer
 	defer builderPool.Put(b)
 	defer writer.Release()
 	if err := writer.begin(buffer, identity, compression); err != nil {

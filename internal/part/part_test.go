@@ -24,7 +24,7 @@ var shouldUpdate = flag.Bool("update", false, "rewrite the golden files")
 
 func TestBuildAndReadEveryType(t *testing.T) {
 	types := vectortest.ListTypes(t)
-	for seed := range len(types) {
+	for seed := range types {
 		t.Run(types[seed].String(), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(uint64(seed), 2))
 			table := parttest.NewTable(types, schema.ColumnID(seed+1), schema.ColumnID(1+random.IntN(len(types))))

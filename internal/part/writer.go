@@ -6,7 +6,6 @@ import (
 	"io"
 	"reflect"
 	"slices"
-	"sync"
 
 	"lodestone.example/lodestone/internal/codec"
 	"lodestone.example/lodestone/internal/column"
@@ -17,8 +16,8 @@ import (
 // flushBytes is the size of a Writer's writes.
 const flushBytes = 1 << 20
 
-// Writer writes one part from rows whose order is known: first every insert, then each segment, then Finish.
-// After an error, only Release is valid.
+// Writer writes one part from rows whose order is known: Begin, every insert, each segment, Finish, and then
+// Release, which is also due after an error. It keeps its buffers for the next part. The zero value is ready for use.
 type Writer struct {
 	output       io.Writer // If nil, the part stays in buffer.
 	buffer       []byte
@@ -39,13 +38,10 @@ type Writer struct {
 	keyRows     []uint32
 }
 
-var writerPool = sync.Pool{New: func() any { return new(Writer) }}
-
-// NewWriter starts a part with the inserts of identity. The caller must call Release.
-func NewWriter(output io.Writer, identity Identity, compression Compression) (*Writer, error) {
-	w := writerPool.Get().(*Writer)
+// Begin starts a part with the inserts of identity.
+func (w *Writer) Begin(output io.Writer, identity Identity, compression Compression) error {
 	w.output = output
-	return w, w.begin(w.ownedBuffer[:0], identity, compression)
+	return w.begin(w.ownedBuffer[:0], identity, compression)
 }
 
 func (w *Writer) begin(buffer []byte, identity Identity, compression Compression) error {
@@ -63,14 +59,13 @@ func (w *Writer) begin(buffer []byte, identity Identity, compression Compression
 	return nil
 }
 
-// Release recycles the writer's buffers.
+// Release drops the references to the caller's data.
 func (w *Writer) Release() {
 	if w.output != nil {
 		w.ownedBuffer = w.buffer
 	}
 	w.output, w.buffer, w.table = nil, nil, nil
 	w.encoder.Release()
-	writerPool.Put(w)
 }
 
 // AddInsert adds an insert. It must precede the first segment.
