@@ -114,7 +114,7 @@ func (c *Cluster) prepareDirectory() (err error) {
 	if err != nil {
 		return err
 	}
-	c.reservations = append(c.reservations, lock)
+	c.reservations = append(c.reservations, directoryLock{lock})
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return fmt.Errorf("directory %s is in use by another cluster: %w", c.Directory, err)
 	}
@@ -124,6 +124,13 @@ func (c *Cluster) prepareDirectory() (err error) {
 		return err
 	}
 	return c.createProcesses()
+}
+
+type directoryLock struct{ directory *os.File }
+
+// Close unlocks explicitly, because a child that is being forked can hold a copy of the descriptor.
+func (l directoryLock) Close() error {
+	return errors.Join(syscall.Flock(int(l.directory.Fd()), syscall.LOCK_UN), l.directory.Close())
 }
 
 func (c *Cluster) writeConfig() (err error) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
+	"syscall"
 
 	"lodestone.example/lodestone/internal/config"
 	"lodestone.example/lodestone/internal/topology"
@@ -96,10 +98,20 @@ func (a *portAllocator) reserveBlock(blockStart int) bool {
 	return err == nil
 }
 
+// checkPortIsFree binds without listening. A child that is being forked holds a copy of every descriptor
+// for a moment, and a copy of a listener would keep the port busy.
 func checkPortIsFree(port int) error {
-	listener, err := net.Listen("tcp", config.JoinAddress(config.LoopbackHost, port))
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	defer syscall.Close(socket)
+	syscall.CloseOnExec(socket)
+	if err = syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err == nil {
+		err = syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: netip.MustParseAddr(config.LoopbackHost).As4()})
+	}
+	if err != nil {
+		return fmt.Errorf("bind %s: %w", config.JoinAddress(config.LoopbackHost, port), err)
+	}
+	return nil
 }

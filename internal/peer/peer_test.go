@@ -203,12 +203,10 @@ func TestCancelAndCloseEndHandler(t *testing.T) {
 
 func TestBrokenStreamIsNotEndOfFile(t *testing.T) {
 	runOnEachTransport(t, func(t *testing.T, server *peer.Server, client *peer.Client, nodeName string) {
-		isRead := make(chan struct{})
 		streamMethod.Handle(server, func(ctx context.Context, _ *message, stream *peer.Stream) error {
 			err := errors.Join(stream.Send(message{}), stream.Flush())
 			<-ctx.Done()
-			<-isRead
-			return err
+			return errors.Join(err, ctx.Err())
 		})
 		stream, err := streamMethod.Open(t.Context(), client, nodeName, &message{})
 		requireSuccess(t, err)
@@ -216,7 +214,6 @@ func TestBrokenStreamIsNotEndOfFile(t *testing.T) {
 		requireSuccess(t, stream.Receive(&message{}))
 		go server.Close()
 		_, err = io.ReadAll(stream)
-		close(isRead)
 		if !errors.Is(err, peer.ErrTransport) || errors.Is(err, io.EOF) || errors.Is(err, peer.ErrNotSent) {
 			t.Fatalf("error %v, expected a transport failure with an unknown outcome", err)
 		}

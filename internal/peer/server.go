@@ -181,7 +181,8 @@ func (s *Server) serveCalls(ctx context.Context, cancel context.CancelFunc, c *c
 		}
 		stream.readMutex.Unlock()
 		stream.writeMutex.Unlock()
-		if c.writeEnd(result) != nil {
+		// When the server closes, the caller must see a transport failure and not the handler's cancellation.
+		if ctx.Err() != nil || c.writeEnd(result) != nil {
 			return
 		}
 	}
