@@ -73,7 +73,9 @@ type arrayCollector struct {
 	rows    []uint32
 }
 
-func (a *arrayCollector) Grow(groupCount int) { a.members.groups = hashtable.Grow(a.members.groups, groupCount) }
+func (a *arrayCollector) Grow(groupCount int) {
+	a.members.groups = hashtable.Grow(a.members.groups, groupCount)
+}
 
 func (a *arrayCollector) Add(groups *hashtable.Assignment, arguments []column.Vector) {
 	a.rows = a.rows[:0]
@@ -123,7 +125,9 @@ func newDistinctFunction(resultType *column.Type, types []*column.Type, finish f
 	}}
 }
 
-func (d *distinctValues) Grow(groupCount int) { d.members.groups = hashtable.Grow(d.members.groups, groupCount) }
+func (d *distinctValues) Grow(groupCount int) {
+	d.members.groups = hashtable.Grow(d.members.groups, groupCount)
+}
 
 // insert returns the entry of each row.
 func (d *distinctValues) insert(groups *hashtable.Assignment, values []column.Vector) []uint32 {

@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -103,7 +104,7 @@ var sampleAccumulators = numberConstructors[func(*quantileOptions) Accumulator]{
 }
 
 func newSamples[T column.Number](options *quantileOptions) Accumulator {
-	return &samples[T]{quantileOptions: options}
+	return &samples[T]{quantileOptions: options, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 }
 
 // samples keeps each value of a group with probability 2^-shift. It draws the gaps between kept rows, so a
@@ -114,6 +115,7 @@ type samples[T column.Number] struct {
 	shifts     []uint8
 	values     [][]T
 	valueBytes int
+	random     *rand.Rand
 }
 
 func (s *samples[T]) Grow(groupCount int) {
@@ -123,10 +125,8 @@ func (s *samples[T]) Grow(groupCount int) {
 func (s *samples[T]) Add(groups *hashtable.Assignment, arguments []column.Vector) {
 	values, gaps := column.GetValues[T](arguments[0]), s.gaps
 	if groups.RunEnds == nil {
-		for row, id := range groups.IDs {
-			if gaps[id]--; gaps[id] < 0 {
-				s.keep(id, values[row])
-			}
+		for row := skipRows(gaps, groups.IDs); row < len(values); row += 1 + skipRows(gaps, groups.IDs[row+1:]) {
+			s.keep(groups.IDs[row], values[row])
 		}
 		return
 	}
@@ -142,19 +142,32 @@ func (s *samples[T]) Add(groups *hashtable.Assignment, arguments []column.Vector
 	}
 }
 
-func (s *samples[T]) keep(id uint32, value T) {
-	if !isNaN(value) {
-		s.valueBytes -= getCapacityBytes(s.values[id])
-		s.values[id] = append(s.values[id], value)
-		s.valueBytes += getCapacityBytes(s.values[id])
-		s.limitSize(id)
+// skipRows counts down the gaps of ids, and returns the index of the first row to keep, or len(ids).
+//
+//go:noinline
+func skipRows(gaps []int64, ids []uint32) int {
+	for row, id := range ids {
+		if gaps[id]--; gaps[id] < 0 {
+			return row
+		}
 	}
-	s.gaps[id] = drawGap(s.shifts[id])
+	return len(ids)
+}
+
+func (s *samples[T]) keep(id uint32, value T) {
+	if values := s.values[id]; !isNaN(value) {
+		s.values[id] = hashtable.Grow(values, len(values)+1)
+		s.values[id][len(values)] = value
+		if s.valueBytes += getCapacityBytes(s.values[id]) - getCapacityBytes(values); len(values) >= maximumSampleSize-1 {
+			s.limitSize(id)
+		}
+	}
+	s.gaps[id] = s.drawGap(s.shifts[id])
 }
 
 func (s *samples[T]) limitSize(id uint32) {
-	for s.isSampled && len(s.values[id]) > maximumSampleSize {
-		s.values[id] = appendSample(s.values[id][:0], s.values[id], 1)
+	for s.isSampled && len(s.values[id]) >= maximumSampleSize {
+		s.values[id] = s.appendSample(s.values[id][:0], s.values[id], 1)
 		s.shifts[id]++
 	}
 }
@@ -168,19 +181,27 @@ var gapScales = func() (scales [64]float64) {
 }()
 
 // drawGap returns the number of failures before a success that has probability 2^-shift.
-func drawGap(shift uint8) int64 {
+func (s *samples[T]) drawGap(shift uint8) int64 {
 	if shift == 0 {
 		return 0
 	}
-	return int64(rand.ExpFloat64() * gapScales[shift])
+	return int64(s.random.ExpFloat64() * gapScales[shift])
 }
 
 // appendSample appends each of values to buffer with probability 2^-shift. buffer can be values[:0].
-func appendSample[T any](buffer, values []T, shift uint8) []T {
-	if shift == 0 {
+func (s *samples[T]) appendSample(buffer, values []T, shift uint8) []T {
+	switch shift {
+	case 0:
 		return append(buffer, values...)
+	case 1: // One random bit decides each value.
+		for chunk := range slices.Chunk(values, 64) {
+			for kept := s.random.Uint64() >> (64 - len(chunk)); kept != 0; kept &= kept - 1 {
+				buffer = append(buffer, chunk[bits.TrailingZeros64(kept)])
+			}
+		}
+		return buffer
 	}
-	for index := drawGap(shift); index < int64(len(values)); index += 1 + drawGap(shift) {
+	for index := s.drawGap(shift); index < int64(len(values)); index += 1 + s.drawGap(shift) {
 		buffer = append(buffer, values[index])
 	}
 	return buffer
@@ -203,13 +224,13 @@ func (s *samples[T]) MergeStates(ids []uint32, states column.Vector) {
 		id := ids[row]
 		s.valueBytes -= getCapacityBytes(s.values[id])
 		if shift > s.shifts[id] {
-			s.values[id], s.shifts[id] = appendSample(s.values[id][:0], s.values[id], shift-s.shifts[id]), shift
+			s.values[id], s.shifts[id] = s.appendSample(s.values[id][:0], s.values[id], shift-s.shifts[id]), shift
 		}
 		values := column.GetValues[T](array.Elements)[array.Offsets[row]:array.Offsets[row+1]]
-		s.values[id] = appendSample(s.values[id], values, s.shifts[id]-shift)
+		s.values[id] = s.appendSample(s.values[id], values, s.shifts[id]-shift)
 		s.valueBytes += getCapacityBytes(s.values[id])
 		s.limitSize(id)
-		s.gaps[id] = drawGap(s.shifts[id])
+		s.gaps[id] = s.drawGap(s.shifts[id])
 	}
 }
 

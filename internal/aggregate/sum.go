@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"unsafe"
 
@@ -138,13 +139,30 @@ func (a *integerAdder[T, S]) addMasked(groups *hashtable.Assignment, arguments [
 	}
 	start := uint32(0)
 	for run, end := range groups.RunEnds {
-		sum, runMask := S(0), mask[start:end]
-		for row, value := range values[start:end] {
-			sum += S(value) * S(column.ToByte(runMask[row] != 0))
-		}
-		sums[groups.IDs[run]] += sum
+		sums[groups.IDs[run]] += sumMasked[T, S](values[start:end], mask[start:end])
 		start = end
 	}
+}
+
+// sumMasked tests 8 flags at a time, because a condition is usually true for few rows or for almost all.
+func sumMasked[T, S column.Integer](values []T, mask []uint8) (sum S) {
+	const allTrue = 0x01010101_01010101
+	mask = mask[:len(values)]
+	for ; len(values) >= 8 && len(mask) >= 8; values, mask = values[8:], mask[8:] {
+		switch binary.LittleEndian.Uint64(mask) {
+		case 0:
+		case allTrue:
+			sum += S(values[0]) + S(values[1]) + S(values[2]) + S(values[3]) + (S(values[4]) + S(values[5]) + S(values[6]) + S(values[7]))
+		default:
+			for row, flag := range mask[:8] {
+				sum += S(values[row]) * S(column.ToByte(flag != 0))
+			}
+		}
+	}
+	for row, flag := range mask {
+		sum += S(values[row]) * S(column.ToByte(flag != 0))
+	}
+	return sum
 }
 
 func newIntegerAdder[T, S column.Integer]() Accumulator { return &integerAdder[T, S]{} }

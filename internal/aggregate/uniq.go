@@ -117,14 +117,24 @@ func (s *sketches) addHashes(groups *hashtable.Assignment, hashes []uint64) {
 	start := uint32(0)
 	for run, end := range groups.RunEnds {
 		id := groups.IDs[run]
-		threshold := s.thresholds[id]
-		for _, hash := range hashes[start:end] {
-			if hash <= threshold {
-				s.appendHash(id, hash)
-			}
+		for rest := skipAbove(hashes[start:end], s.thresholds[id]); len(rest) > 0; rest = skipAbove(rest[1:], s.thresholds[id]) {
+			s.appendHash(id, rest[0])
 		}
 		start = end
 	}
+}
+
+// skipAbove returns hashes from the first one that is at most threshold.
+//
+//go:noinline
+func skipAbove(hashes []uint64, threshold uint64) []uint64 {
+	for len(hashes) >= 4 && min(hashes[0], hashes[1], hashes[2], hashes[3]) > threshold {
+		hashes = hashes[4:]
+	}
+	for len(hashes) > 0 && hashes[0] > threshold {
+		hashes = hashes[1:]
+	}
+	return hashes
 }
 
 func (s *sketches) appendHash(id uint32, hash uint64) {

@@ -84,12 +84,14 @@ func (t *stringTable) assignCodes(ids []uint32, dictionary *column.Dictionary, s
 	scratch.idByCode = column.Resize(scratch.idByCode, dictionary.Values.Len())
 	idByCode := scratch.idByCode
 	clear(idByCode)
-	for row, code := range dictionary.Codes[:len(ids)] {
-		if idByCode[code] == 0 {
-			value := dictionary.Values.Get(int(code))
-			idByCode[code] = t.getID(value, xxh3.Hash(value), insert) + 2
+	codes := dictionary.Codes[:len(ids)]
+	for row := 0; ; row++ {
+		if row += translateKnown(ids[row:], codes[row:], idByCode, 2); row == len(codes) {
+			return
 		}
-		ids[row] = idByCode[code] - 2
+		value := dictionary.Values.Get(int(codes[row]))
+		ids[row] = t.getID(value, xxh3.Hash(value), insert)
+		idByCode[codes[row]] = ids[row] + 2
 	}
 }
 

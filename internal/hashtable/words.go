@@ -51,20 +51,30 @@ func (t *wordTable) reserveKeys(extraCount int) {
 
 // insertDirect inserts one-word keys through t.direct. It returns false if a key is too large for that.
 func insertDirect[T uint32 | uint64](t *wordTable, ids []uint32, keys []T) bool {
-	direct := t.direct
-	ids = ids[:len(keys)]
-	for row, key := range keys {
-		if uint64(key) < uint64(len(direct)) && direct[key] != 0 {
-			ids[row] = direct[key] - 1
-			continue
+	for row := 0; ; row++ {
+		if row += translateKnown(ids[row:], keys[row:], t.direct, 1); row == len(keys) {
+			return true
 		}
-		if key > maximumDirectKey {
+		if keys[row] > maximumDirectKey {
 			return false
 		}
-		ids[row] = t.insertSmallKey(uint64(key))
-		direct = t.direct
+		ids[row] = t.insertSmallKey(uint64(keys[row]))
 	}
-	return true
+}
+
+// translateKnown sets ids[i] to table[keys[i]] - bias, up to the first key whose entry is absent or 0. It returns
+// the index of that key. The loop is a function of its own, because a call inside it would spill its registers.
+//
+//go:noinline
+func translateKnown[T uint32 | uint64](ids []uint32, keys []T, table []uint32, bias uint32) int {
+	ids = ids[:len(keys)]
+	for row, key := range keys {
+		if uint64(key) >= uint64(len(table)) || table[key] == 0 {
+			return row
+		}
+		ids[row] = table[key] - bias
+	}
+	return len(keys)
 }
 
 func (t *wordTable) insertSmallKey(key uint64) uint32 {

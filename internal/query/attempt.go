@@ -29,11 +29,14 @@ type attempt struct {
 	status                            fragmentStatus
 	lastMessageTime, lastProgressTime time.Time
 	isDelivering                      bool // It waits for a consumer, which is not the fault of the replica.
+	hasWaited                         bool // isDelivering has been set, so its duration says nothing about the replica.
 
 	// The held result is in one of these.
 	aggregation   *operator.Aggregation
 	blocks        []*column.Block
 	encodedBlocks []encodedBlock
+	heldBytes     int // Of encodedBlocks.
+	hasSlot       bool
 
 	// err is set when run returns. consumerError is set too if the cause is not the replica.
 	err, consumerError error
@@ -75,8 +78,7 @@ func (a *attempt) run() {
 	})
 	if a.err != nil {
 		a.err = cmp.Or(context.Cause(a.ctx), a.err)
-		a.aggregation, a.blocks, a.encodedBlocks = nil, nil, nil
-		a.memory.Release()
+		a.dropHeldResult()
 	}
 }
 
@@ -129,7 +131,37 @@ func (a *attempt) readRemote() error {
 	}
 }
 
+// reserveLargeResult waits for a slot when the held result becomes large. Otherwise hundreds of shards would all
+// be held at once, although each can be merged and dropped as soon as it is complete.
+func (a *attempt) reserveLargeResult(extraBytes int) error {
+	if a.heldBytes += extraBytes; a.heldBytes <= largeResultBytes || a.hasSlot {
+		return nil
+	}
+	a.setDelivering(true)
+	defer a.setDelivering(false)
+	select {
+	case a.target.largeResultSlots <- struct{}{}:
+		a.hasSlot = true
+		return nil
+	case <-a.ctx.Done():
+		return a.ctx.Err()
+	}
+}
+
+// dropHeldResult releases the result, its memory and its slot.
+func (a *attempt) dropHeldResult() {
+	a.aggregation, a.blocks, a.encodedBlocks = nil, nil, nil
+	if a.memory.Release(); a.hasSlot {
+		<-a.target.largeResultSlots
+	}
+}
+
 func (a *attempt) receiveBlock(stream *peer.Stream, header blockHeader) error {
+	if !a.target.isStreamed {
+		if err := a.reserveLargeResult(header.SizeBytes); err != nil {
+			return err
+		}
+	}
 	encoded, err := receiveBlock(stream, header, a.noteActivity)
 	if err != nil {
 		return err
@@ -176,7 +208,7 @@ func (a *attempt) deliverHeldResult(ctx context.Context) error {
 	if a.aggregation != nil {
 		return t.aggregation.Absorb(a.aggregation)
 	}
-	defer a.memory.Release()
+	defer a.dropHeldResult()
 	consume := t.mergeStates
 	if t.aggregation == nil {
 		consume = t.newConsumer()
@@ -201,6 +233,7 @@ func (a *attempt) deliverHeldResult(ctx context.Context) error {
 func (a *attempt) setDelivering(isDelivering bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.hasWaited = a.hasWaited || isDelivering
 	a.isDelivering, a.lastMessageTime, a.lastProgressTime = isDelivering, time.Now(), time.Now()
 }
 
@@ -251,7 +284,7 @@ func (a *attempt) isStalled() bool {
 		return false
 	case !a.status.IsStarted:
 		return time.Since(a.lastProgressTime) >= t.timing.silenceDelay
-	case median > 0 && !t.isStreamed && time.Since(a.startTime) >= stragglerFactor*median+t.timing.stallDelay && len(t.running) == 1:
+	case median > 0 && !a.hasWaited && time.Since(a.startTime) >= stragglerFactor*median+t.timing.stallDelay && len(t.running) == 1:
 		return true
 	}
 	return time.Since(a.lastProgressTime) >= t.timing.stallDelay

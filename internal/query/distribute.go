@@ -15,6 +15,11 @@ import (
 	"lodestone.example/lodestone/internal/topology"
 )
 
+const (
+	largeResultBytes = 1 << 20
+	largeResultCount = 8
+)
+
 // distribution runs one fragment on every target and combines the results.
 type distribution struct {
 	*execution
@@ -27,6 +32,8 @@ type distribution struct {
 	isStreamed  bool
 	newConsumer func() operator.Consumer
 	mergeSlots  chan struct{} // Bounds the goroutines that merge states.
+	// largeResultSlots bounds the attempts that hold more than largeResultBytes. The others wait to read on.
+	largeResultSlots chan struct{}
 
 	startTime time.Time
 	// allStarted is closed when every target has opened a snapshot, so that staleness is known.
@@ -77,6 +84,7 @@ func (d *distribution) run(ctx context.Context) error {
 		header := blockHeader{RowCount: data.Block.RowCount, SizeBytes: len(d.encodedData) - start}
 		d.fragment.Data = append(d.fragment.Data, dataHeader{Name: name, Kind: data.Kind, Block: header})
 	}
+	d.largeResultSlots = make(chan struct{}, largeResultCount)
 	targets, err := d.listTargets()
 	if err != nil {
 		return err

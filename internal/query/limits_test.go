@@ -34,6 +34,9 @@ func TestLimitsAndRefusals(t *testing.T) {
 		{"SELECT event_id FROM events SETTINGS max_result_rows = 10", errcode.TooManyRowsOrBytes, "max_result_rows"},
 		{doublingAliases + " FROM numbers(1)", errcode.TooDeepAST, "aliases"},
 		{doublingTables + " SELECT * FROM t40", errcode.TooDeepAST, "SELECTs"},
+		{"SELECT " + strings.Repeat("1, ", 20000) + "1", errcode.TooDeepAST, "expressions"},
+		{"SELECT 1 FROM system.one" + strings.Repeat(", system.one", 200), errcode.TooDeepAST, "joins"},
+		{"SELECT arrayJoin(a), range(number + 50000) AS a FROM numbers(1) ORDER BY 1 SETTINGS max_memory_usage = 50000000", errcode.MemoryLimitExceeded, "max_memory_usage"},
 		{"SELECT intDiv(1, publisher_id) FROM events", errcode.IllegalDivision, ""},
 		{"SELECT sumState(number) FROM numbers(1)", errcode.NotImplemented, "-State"},
 		{"SELECT * FROM events RIGHT ANY JOIN conversions USING (user_id)", errcode.NotImplemented, "RIGHT ANY JOIN"},
@@ -52,7 +55,7 @@ func TestLimitsAndRefusals(t *testing.T) {
 func TestNodeMemoryLimitCoversAllQueries(t *testing.T) {
 	c := startCluster(t, 1)
 	node := c.nodes["s1r1"]
-	node.executor.memory = operator.NewMemory(nil, "the node", 4<<20)
+	node.executor.memory = operator.NewMemory(nil, "the node", 12<<20)
 	const text = "SELECT number FROM numbers(250000) ORDER BY number"
 	var innerError error
 	_, err := node.runInto(t.Context(), text, &blockCollector{onBlock: func() error {
@@ -71,13 +74,18 @@ func TestPruningBoundsRowsRead(t *testing.T) {
 	c := startCluster(t, 1)
 	c.createTable(`CREATE TABLE wide ENGINE = MergeTree PARTITION BY toDate(time) ORDER BY (key, time) AS
 		SELECT toDateTime(1803859200 + number, 'UTC') AS time, number % 10 AS key, toString(number) AS text FROM numbers(345600)`)
+	c.createTable(`CREATE TABLE named ENGINE = MergeTree PARTITION BY kind < 5 ORDER BY (kind, name) AS
+		SELECT number % 2 AS kind, concat('name ', toString(cityHash64(number))) AS name FROM numbers(100000)`)
 	for text, maximumRows := range map[string]uint64{
-		"SELECT max(text) FROM wide WHERE time >= '2027-03-04 00:00:00'":              86400,
-		"SELECT max(text) FROM wide WHERE toYYYYMMDD(time) = 20270302 AND key IN (4)": 2 * 8192,
-		"SELECT max(text) FROM wide WHERE key = 10":                                   0,
-		"SELECT * FROM (SELECT key, max(text) FROM wide GROUP BY key) WHERE key = 0":  4 * 2 * 8192,
-		"SELECT * FROM wide ORDER BY time DESC LIMIT 3 SETTINGS max_threads = 1":      86400,
-		"SELECT * FROM wide ORDER BY key DESC LIMIT 3 SETTINGS max_threads = 1":       4 * 2 * 8192,
+		"SELECT count() FROM named WHERE kind = 1 AND name = 'name 5'":                         2 * 8192,
+		"SELECT count() FROM (SELECT * FROM wide UNION ALL SELECT * FROM wide) WHERE key = 10": 0,
+		"SELECT count() FROM numbers(5) AS a, wide AS b WHERE a.number = b.key AND b.key = 10": 5,
+		"SELECT max(text) FROM wide WHERE time >= '2027-03-04 00:00:00'":                       86400,
+		"SELECT max(text) FROM wide WHERE toYYYYMMDD(time) = 20270302 AND key IN (4)":          2 * 8192,
+		"SELECT max(text) FROM wide WHERE key = 10":                                            0,
+		"SELECT * FROM (SELECT key, max(text) FROM wide GROUP BY key) WHERE key = 0":           4 * 2 * 8192,
+		"SELECT * FROM wide ORDER BY time DESC LIMIT 3 SETTINGS max_threads = 1":               86400,
+		"SELECT * FROM wide ORDER BY key DESC LIMIT 3 SETTINGS max_threads = 1":                4 * 2 * 8192,
 	} {
 		if _, statistics, err := c.nodes["s1r1"].runFormatted(text, "TSV"); err != nil || statistics.ReadRows > maximumRows {
 			t.Errorf("%s: read %d rows with error %v, expected at most %d", text, statistics.ReadRows, err, maximumRows)

@@ -23,10 +23,11 @@ type hashJoin struct {
 	rightKeys  []int
 	condition  *expr.Program // Optional.
 
-	table     *hashtable.Table
-	firstRows []uint32 // For each key, its first right row. A key with a NULL has none.
-	nextRows  []uint32 // For each right row, the next one with its key.
-	isUsed    []atomic.Bool
+	table         *hashtable.Table
+	firstRows     []uint32 // For each key, its first right row. A key with a NULL has none.
+	nextRows      []uint32 // For each right row, the next one with its key.
+	isUsed        []atomic.Bool
+	rightRowBytes int
 }
 
 func (e *Environment) join(input Stream, step *plan.Join) (Stream, error) {
@@ -69,6 +70,7 @@ func (j *hashJoin) buildTable(ctx context.Context, reservation *Reservation) err
 		return err
 	}
 	j.firstRows, j.isUsed = slices.Repeat([]uint32{noRow}, j.table.Len()), make([]atomic.Bool, len(j.nextRows))
+	j.rightRowBytes = measureBlockRowBytes(j.right.Block)
 	keys := pick(j.right.Block.Vectors, j.rightKeys)
 	for row, id := range slices.Backward(j.nextRows) {
 		hasNull := slices.ContainsFunc(keys, func(key column.Vector) bool {
@@ -128,13 +130,14 @@ type joinProbe struct {
 
 func (p *joinProbe) probeBlock(ctx context.Context, block *column.Block) error {
 	p.isMatched = append(p.isMatched[:0], make([]bool, block.RowCount)...)
+	pieceRows := getPieceRows(measureBlockRowBytes(block) + p.rightRowBytes)
 	needsOneCandidate := p.step.Strictness != sql.JoinAll && p.condition == nil
 	for row, id := range p.finder.Find(pick(block.Vectors, p.leftKeys), block.RowCount) {
 		if id == hashtable.NotFound {
 			continue
 		}
 		for rightRow := p.firstRows[id]; rightRow != noRow; rightRow = p.nextRows[rightRow] {
-			if p.leftRows, p.rightRows = append(p.leftRows, uint32(row)), append(p.rightRows, rightRow); len(p.leftRows) == BlockRows {
+			if p.leftRows, p.rightRows = append(p.leftRows, uint32(row)), append(p.rightRows, rightRow); len(p.leftRows) == pieceRows {
 				if err := p.emitMatches(ctx, block); err != nil {
 					return err
 				}

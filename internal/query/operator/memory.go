@@ -8,8 +8,12 @@ import (
 	"lodestone.example/lodestone/internal/errcode"
 )
 
-// maximumBufferBytes bounds the rows that one block collects, because string offsets have 32 bits.
-const maximumBufferBytes = 3 << 30
+const (
+	// maximumBufferBytes bounds the rows that one block collects, because string offsets have 32 bits.
+	maximumBufferBytes = 3 << 30
+	// rowOverheadBytes stands for the sort keys or the hash table that are later built for collected rows.
+	rowOverheadBytes = 24
+)
 
 // Memory counts the bytes of hash tables, states and buffered rows against a limit. Blocks in flight are
 // bounded by the thread count and are not counted. It is safe for concurrent use.
@@ -84,10 +88,11 @@ func (r *Reservation) Release() { _ = r.Resize(0) }
 
 // appendBlock appends block to rows, whose memory is reservation.
 func appendBlock(rows, block *column.Block, reservation *Reservation) error {
-	rows.AppendRange(block, 0, block.RowCount)
-	sizeBytes := rows.SizeBytes() + 4*rows.RowCount // Its users keep a row number for each row.
-	if sizeBytes > maximumBufferBytes {
-		return errcode.New(errcode.MemoryLimitExceeded, "a sort, a join or a subquery needs more than %d bytes of rows in memory", maximumBufferBytes)
-	}
-	return reservation.Resize(sizeBytes)
+	return AppendInPieces(rows, block, func() error {
+		sizeBytes := rows.SizeBytes() + rowOverheadBytes*rows.RowCount
+		if sizeBytes > maximumBufferBytes {
+			return errcode.New(errcode.MemoryLimitExceeded, "a sort, a join or a subquery needs more than %d bytes of rows in memory", maximumBufferBytes)
+		}
+		return reservation.Resize(sizeBytes)
+	})
 }

@@ -80,8 +80,9 @@ func unnest(input Stream, step plan.Step) Stream {
 		return func(block *column.Block) error {
 			elements, rows, elementRows, err := listElements(pick(block.Vectors, arrays), fields[len(kept):], step.ArrayJoin.IsLeft)
 			repeated := &column.Block{Vectors: pick(block.Vectors, kept)}
-			for start := 0; start < len(rows) && err == nil; start += BlockRows {
-				end := min(start+BlockRows, len(rows))
+			pieceRows := getPieceRows(measureBlockRowBytes(repeated))
+			for start := 0; start < len(rows) && err == nil; start += pieceRows {
+				end := min(start+pieceRows, len(rows))
 				output := repeated.Gather(rows[start:end])
 				output.Vectors = append(output.Vectors, elements.Gather(elementRows[start:end]).Vectors...)
 				err = next(output)

@@ -15,8 +15,12 @@ import (
 	"lodestone.example/lodestone/internal/sql"
 )
 
-// maximumSelectCount bounds the SELECTs of a statement. A common table expression counts at each use.
-const maximumSelectCount = 2000
+// These limits keep planning quick. A common table expression counts at each use.
+const (
+	maximumSelectCount = 2000
+	maximumJoinCount   = 100   // JOIN, ARRAY JOIN and arrayJoin, in one statement.
+	maximumListLength  = 10000 // The selected columns and keys of one SELECT, or the arguments of its aggregate functions.
+)
 
 // Host is what the analyzer needs from its caller.
 type Host interface {
@@ -49,6 +53,7 @@ type analyzer struct {
 	constants     map[string]bool         // The names that are not columns.
 	nodes         nodeTable
 	selectCount   int
+	joinCount     int
 	subqueryCount int
 }
 
@@ -140,6 +145,9 @@ func (a *analyzer) addData(hint string, data Data) sql.Expression {
 
 // getTypes returns the types of resolved expressions.
 func (a *analyzer) getTypes(expressions ...sql.Expression) ([]*column.Type, error) {
+	if err := a.ctx.Err(); err != nil {
+		return nil, err
+	}
 	var inputs []column.Field
 	for _, name := range listNames(expressions...) {
 		if !a.constants[name] {

@@ -43,6 +43,9 @@ func (s *selectAnalyzer) addArrayJoin(clause sql.Join) error {
 
 // unnest adds an ArrayJoin step and returns the columns of the elements.
 func (s *selectAnalyzer) unnest(arrays []sql.Expression, isLeft bool, clause string) ([]string, error) {
+	if err := s.countJoin(); err != nil {
+		return nil, err
+	}
 	names, err := s.materialize(arrays, clause)
 	if err != nil {
 		return nil, err
@@ -59,7 +62,17 @@ func (s *selectAnalyzer) unnest(arrays []sql.Expression, isLeft bool, clause str
 	return step.Elements, nil
 }
 
+func (a *analyzer) countJoin() error {
+	if a.joinCount++; a.joinCount > maximumJoinCount {
+		return errcode.New(errcode.TooDeepAST, "the statement has more than %d joins", maximumJoinCount)
+	}
+	return nil
+}
+
 func (s *selectAnalyzer) addJoin(clause sql.Join) error {
+	if err := s.countJoin(); err != nil {
+		return err
+	}
 	join := &Join{Kind: clause.Kind, Strictness: clause.Strictness, RightName: s.newName("join", nil)}
 	if clause.Kind == sql.CrossJoin {
 		join.Kind = sql.InnerJoin
@@ -79,6 +92,9 @@ func (s *selectAnalyzer) addJoin(clause sql.Join) error {
 			return err
 		}
 	}
+	if clause.Kind == sql.CrossJoin {
+		clause.On = s.findJoinEqualities(leftCount)
+	}
 	if clause.On != nil {
 		err = s.analyzeJoinCondition(join, clause.On, leftCount)
 	} else {
@@ -89,6 +105,37 @@ func (s *selectAnalyzer) addJoin(clause sql.Join) error {
 		clear(s.computed) // An expression over an unmatched row's defaults is not the default of its column.
 	}
 	return err
+}
+
+// findJoinEqualities returns the equalities of WHERE that make FROM a, b a hash join, or nil. WHERE keeps them.
+func (s *selectAnalyzer) findJoinEqualities(leftCount int) sql.Expression {
+	if s.query.Where == nil || slices.ContainsFunc(s.query.Joins, func(j sql.Join) bool { return j.Kind != sql.CrossJoin && j.Kind != sql.InnerJoin }) {
+		return nil
+	}
+	var equalities []sql.Expression
+	for _, operand := range SplitConjunction(s.query.Where) {
+		call, ok := operand.(*sql.Function)
+		if !ok || call.Name != "equals" || len(call.Arguments) != 2 {
+			continue
+		}
+		first, second := s.findPlainColumn(call.Arguments[0]), s.findPlainColumn(call.Arguments[1])
+		if min(first, second) < 0 || first < leftCount == (second < leftCount) {
+			continue
+		}
+		// Floats are left out, because their keys are equal by their bits.
+		if t, err := cast.FindSupertype(s.types[s.columns[first].column], s.types[s.columns[second].column]); err == nil && !t.Kind.IsFloat() {
+			equalities = append(equalities, operand)
+		}
+	}
+	return JoinConjunction(equalities)
+}
+
+// findPlainColumn returns the index of the visible column that the unresolved e names, or -1.
+func (s *selectAnalyzer) findPlainColumn(e sql.Expression) int {
+	if identifier, ok := e.(*sql.Identifier); ok && s.aliases[identifier.Parts[0]] == nil {
+		return s.findColumn(identifier.Parts)
+	}
+	return -1
 }
 
 func (s *selectAnalyzer) makeOuterSidesNullable(join *Join, leftCount int, using []string) error {

@@ -24,21 +24,62 @@ func pushFilters(pipeline *Pipeline) {
 			steps = append(steps, step)
 			continue
 		}
-		for _, condition := range SplitConjunction(step.Filter.Expression) {
-			position, names := len(steps), listNames(condition)
-			// A condition never passes another unless it then passes another step too, which keeps their order.
-			for index := len(steps) - 1; index >= 0 && names != nil && steps[index].commutesWithFilter(names); index-- {
-				if steps[index].Filter == nil {
-					position = index
-				}
-			}
-			if !isDeterministic(condition) {
-				position = len(steps)
-			}
-			steps = slices.Insert(steps, position, Step{Filter: &Expression{condition}})
+		conditions := SplitConjunction(step.Filter.Expression)
+		if len(conditions) > maximumMovedConditions {
+			conditions = []sql.Expression{step.Filter.Expression}
+		}
+		for _, condition := range conditions {
+			steps = insertCondition(&pipeline.Source, steps, condition)
 		}
 	}
 	pipeline.Steps = mergeFilters(steps)
+}
+
+// maximumMovedConditions bounds the operands of one AND that are moved separately.
+const maximumMovedConditions = 100
+
+// insertCondition adds a filter after steps, or before as many of them as gives the same result. It can also go
+// to the right side of a join or to the branches of source.
+func insertCondition(source *Source, steps []Step, condition sql.Expression) []Step {
+	position, names, filter := len(steps), listNames(condition), Step{Filter: &Expression{condition}}
+	if names == nil || !isDeterministic(condition) {
+		return append(steps, filter)
+	}
+	index := len(steps) - 1
+	for ; index >= 0 && steps[index].commutesWithFilter(names); index-- {
+		// A condition passes another only to pass a further step, so the operands of an AND keep their order.
+		if steps[index].Filter == nil {
+			position = index
+		}
+	}
+	switch {
+	case index < 0 && source.Union != nil:
+		for _, branch := range source.Union {
+			branch.addStep(Step{Filter: &Expression{renameColumns(condition, source, branch)}})
+		}
+		return steps
+	case index >= 0 && steps[index].Join != nil && steps[index].Join.acceptsRightFilter(names, (&Pipeline{Source: *source, Steps: steps[:index]}).listDefinedColumns()):
+		steps[index].Join.Right.addStep(filter)
+		return steps
+	}
+	return slices.Insert(steps, position, filter)
+}
+
+// acceptsRightFilter reports whether a filter on names can be applied to the right side instead of the result.
+func (j *Join) acceptsRightFilter(names, leftColumns []string) bool {
+	return j.Kind == sql.InnerJoin && j.Strictness == sql.JoinAll &&
+		!slices.ContainsFunc(names, func(name string) bool { return slices.Contains(leftColumns, name) })
+}
+
+// renameColumns returns e with each column of union replaced by the corresponding one of branch.
+func renameColumns(e sql.Expression, union *Source, branch *Pipeline) sql.Expression {
+	if identifier, ok := e.(*sql.Identifier); ok {
+		if index := slices.IndexFunc(union.Columns, func(c SourceColumn) bool { return c.Name == identifier.Parts[0] }); index >= 0 {
+			return sql.NewIdentifier(branch.Output[index])
+		}
+	}
+	renamed, _ := sql.MapChildren(e, func(child sql.Expression) (sql.Expression, error) { return renameColumns(child, union, branch), nil })
+	return renamed
 }
 
 func isDeterministic(e sql.Expression) bool {

@@ -243,6 +243,9 @@ func (s *selectAnalyzer) rewrite(e sql.Expression, clause string) (sql.Expressio
 
 // materialize returns a column for each of expressions, and adds a step that computes the missing ones.
 func (s *selectAnalyzer) materialize(expressions []sql.Expression, clause string) ([]string, error) {
+	if len(expressions) > maximumListLength {
+		return nil, errcode.New(errcode.TooDeepAST, "%s has %d expressions, the limit is %d", clause, len(expressions), maximumListLength)
+	}
 	var missing, rewritten []sql.Expression
 	for _, e := range expressions {
 		if _, ok := s.computed[e]; ok || slices.Contains(missing, e) {

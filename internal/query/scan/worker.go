@@ -89,7 +89,7 @@ func (w *worker) splitSegment(t task) error {
 	if err != nil {
 		return err
 	}
-	selected, err := w.selectRanges(segment.GetRanges, segment.GranuleCount(), t.undecided)
+	selected, err := w.selectRanges(func(id schema.ColumnID) (part.Ranges, error) { return w.getGranuleRanges(segment, id) }, segment.GranuleCount(), t.undecided)
 	for granules := range slices.Chunk(selected, taskGranuleCount) {
 		w.subtasks = append(w.subtasks, task{file: t.file, segment: segment, granules: granules})
 	}
@@ -115,7 +115,7 @@ func (w *worker) readGranules(ctx context.Context, t task) error {
 	var keyRanges part.Ranges
 	if w.cutoff != nil {
 		var err error
-		if keyRanges, err = t.segment.GetRanges(w.Columns[w.cutoffColumn].ID); err != nil {
+		if keyRanges, err = w.getGranuleRanges(t.segment, w.Columns[w.cutoffColumn].ID); err != nil {
 			return err
 		}
 	}
