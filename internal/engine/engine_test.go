@@ -65,7 +65,9 @@ func TestOnlyAdminSeesOtherUsersProcesses(t *testing.T) {
 }
 
 func TestSystemTableComputesOnlyUsedColumns(t *testing.T) {
-	table := newVirtualTable(func(context.Context, query.VirtualRead) ([]int, error) { return slices.Repeat([]int{7}, rowsPerBlock+1), nil },
+	table := newVirtualTable(func(context.Context, query.VirtualRead) ([]int, error) {
+		return slices.Repeat([]int{7}, rowsPerBlock+1), nil
+	},
 		uint64Column("used", func(row int) int { return row }),
 		stringColumn("unused", func(int) string {
 			t.Fatal("an unused column was computed")

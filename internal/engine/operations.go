@@ -28,8 +28,10 @@ import (
 const (
 	// maximumConcurrentCalls bounds a fan-out to all nodes or all groups.
 	maximumConcurrentCalls = 1024
-	// catalogRestoreTimeout bounds the time that the restore of a table spends on the catalog group.
-	catalogRestoreTimeout = 10 * time.Second
+	// The restore of a table also restores the catalog group, for at most catalogRestoreTimeout. Once the table is
+	// restored, the statement waits for that for at most catalogRestoreWait.
+	catalogRestoreTimeout = 30 * time.Second
+	catalogRestoreWait    = time.Second
 )
 
 // limitWait applies receive_timeout.
@@ -132,17 +134,21 @@ func (x *execution) restore(ctx context.Context, groups []tableShard, options sh
 	catalogDone := make(chan struct{})
 	go func() {
 		defer close(catalogDone)
-		ctx, cancel := context.WithTimeout(ctx, catalogRestoreTimeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), catalogRestoreTimeout)
 		defer cancel()
 		if _, err := x.config.Shards.Restore(ctx, manifest.CatalogGroup, options); err != nil {
 			slog.Warn("cannot restore the catalog group", "error", err)
 		}
 	}()
-	defer func() { <-catalogDone }()
-	return runForEach(groups, tableShard.String, func(group tableShard) error {
+	err := runForEach(groups, tableShard.String, func(group tableShard) error {
 		_, err := x.config.Shards.Restore(ctx, group.getID(), options)
 		return err
 	})
+	select {
+	case <-catalogDone:
+	case <-time.After(catalogRestoreWait):
+	}
+	return err
 }
 
 // resolvePartition returns a stored table and the ID of one of its partitions, or the empty string for all.

@@ -48,7 +48,7 @@ func (e *Engine) defineReplicas() *query.VirtualTable {
 		stringColumn("engine", func(r row) string { return ddl.GetEngineName(r.table) }),
 		uint32Column("shard", constant[row](e.node.Shard)),
 		stringColumn("replica_name", constant[row](e.node.Name)),
-		stringColumn("state", func(r row) string { return string(r.item.State) }),
+		stringColumn("state", func(r row) string { return r.item.State }),
 		flagColumn("is_leader", func(r row) bool { return r.item.IsLeader }),
 		flagColumn("can_become_leader", func(r row) bool { return r.item.State != "recovering" }),
 		stringColumn("leader", func(r row) string { return r.item.Leader }),

@@ -159,7 +159,7 @@ type taskRow = *tableItem[replica.Task]
 func (e *Engine) newRunningTaskTable(taskType string, extraColumn rowColumn[taskRow]) *query.VirtualTable {
 	listTasks := func(tableUUID string) []replica.Task {
 		return slices.DeleteFunc(e.config.Host.ListTasks(tableUUID), func(task replica.Task) bool {
-			return !task.Running || string(task.Type) != taskType
+			return !task.Running || task.Type != taskType
 		})
 	}
 	return newItemTable(e, listTasks,
@@ -184,7 +184,7 @@ func (e *Engine) defineFetches() *query.VirtualTable {
 func (e *Engine) defineQueue() *query.VirtualTable {
 	return newItemTable(e, e.config.Host.ListTasks,
 		stringColumn("replica_name", constant[taskRow](e.node.Name)),
-		stringColumn("type", func(r taskRow) string { return string(r.item.Type) }),
+		stringColumn("type", func(r taskRow) string { return r.item.Type }),
 		timeColumn("create_time", func(r taskRow) time.Time { return r.item.CreatedAt }),
 		stringColumn("source_replica", func(r taskRow) string { return r.item.Source }),
 		stringColumn("new_part_name", func(r taskRow) string { return r.item.PartName }),

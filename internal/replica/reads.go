@@ -142,10 +142,22 @@ func (h *Host) Sync(ctx context.Context, tableUUID string) error {
 		cancel()
 		switch confirmedAt = time.Now(); {
 		case waitError == nil && !wasSalvaging:
-			return nil
+			return h.syncJournal(ctx)
 		case ctx.Err() != nil || g.tasks.ctx.Err() != nil:
 			return errcode.New(errcode.Unfinished, "replica %s is not in sync: %w", h.node.Name, cmp.Or(err, waitError))
 		}
+	}
+}
+
+// syncJournal makes the applied index durable, so that a stale read after a crash includes what Sync waited for.
+func (h *Host) syncJournal(ctx context.Context) error {
+	synced := make(chan struct{})
+	h.journal.RequestSync(func() { close(synced) })
+	select {
+	case <-synced:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 

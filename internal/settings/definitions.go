@@ -74,8 +74,6 @@ var definitions = map[string]definition{
 	"date_time_output_format": define(newEnumType("simple", "iso", "unix_timestamp"), "simple",
 		func(s *Settings) *string { return &s.DateTimeOutputFormat }, "The spelling of times in text output."),
 
-	"enable_http_compression": define(boolType, "0", func(s *Settings) *bool { return &s.EnableHTTPCompression },
-		"1 allows a compressed HTTP response."),
 	"wait_end_of_query": define(boolType, "0", func(s *Settings) *bool { return &s.WaitEndOfQuery },
 		"1 buffers an HTTP response, so that its status reports a late error."),
 	"network_compression_method": define(newEnumType("lz4", "lz4hc", "zstd", "none"), "lz4",
@@ -125,6 +123,7 @@ var definitions = map[string]definition{
 	"cancel_http_readonly_queries_on_client_close": defineIgnored("Bool", "1"),
 	"connect_timeout":                              defineIgnored("Seconds", "10"),
 	"enable_analyzer":                              defineIgnored("Bool", "1"),
+	"enable_http_compression":                      defineIgnored("Bool", "0"),
 	"http_headers_progress_interval_ms":            defineIgnored("UInt64", "100"),
 	"http_zlib_compression_level":                  defineIgnored("Int64", "3"),
 	"input_format_import_nested_json":              defineIgnored("Bool", "1"),

@@ -63,7 +63,6 @@ type Settings struct {
 	DateTimeOutputFormat               string // simple, iso or unix_timestamp.
 
 	// Transport.
-	EnableHTTPCompression    bool
 	WaitEndOfQuery           bool
 	NetworkCompressionMethod string // lz4, lz4hc, zstd or none.
 }
