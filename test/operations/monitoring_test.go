@@ -1,0 +1,64 @@
+package operations
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone/internal/clustertest"
+	"lodestone.example/lodestone/internal/localcluster"
+	"lodestone.example/lodestone/internal/server/admin"
+)
+
+func TestAlertRulesUseExportedMetrics(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	f.wipeRegistry()
+	f.verifyContent()
+	f.waitForStatus("the automatic restore is reported", func(status admin.ClusterStatus) bool { return len(status.Restores) > 0 })
+	metrics := ""
+	for _, node := range f.Nodes {
+		text, err := fetchPath(t, node.Client, "/metrics")
+		check(t, err)
+		metrics += text
+	}
+	requireTexts(t, metrics, `lodestone_replica_rows{shard="1",table="ads.events"} 500`, "process_cpu_seconds_total")
+	rules := readRepositoryFile(t, "deploy/alerts.yml")
+	for _, name := range regexp.MustCompile(`lodestone_\w+`).FindAllString(rules+readRepositoryFile(t, "docs/operations.md"), -1) {
+		requireTexts(t, metrics, "# TYPE "+name+" ")
+	}
+	for _, match := range regexp.MustCompile(`runbook: (.*)`).FindAllStringSubmatch(rules, -1) {
+		if scenarios[match[1]] == nil {
+			t.Errorf("an alert names the runbook section %q, which does not exist", match[1])
+		}
+	}
+}
+
+func TestStatusPageInBrowser(t *testing.T) {
+	t.Parallel()
+	browser, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not on the PATH")
+	}
+	f := startFixture(t, localcluster.Options{})
+	f.createTable("ads.`<img src=x>`")
+	f.Nodes[2].Kill()
+	f.waitForHealth(admin.Degraded)
+
+	arguments := []string{"--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking", "--disable-component-update",
+		"--disable-sync", "--disable-quic", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=3000", "--dump-dom"}
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, browser, append(arguments, "http://"+f.Nodes[0].HTTPAddress+"/status")...).Output()
+	check(t, err)
+	requireTexts(t, string(output), "2 of 3 nodes are in sync", "× s1r3", "✓ s1r1", "400 rows", "ads.&lt;img src=x&gt;")
+	if strings.Contains(string(output), "<img") {
+		t.Fatal("a table name became markup")
+	}
+}

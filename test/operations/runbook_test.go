@@ -1,0 +1,242 @@
+package operations
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lodestone.example/lodestone/internal/clustertest"
+	"lodestone.example/lodestone/internal/config"
+	"lodestone.example/lodestone/internal/localcluster"
+	"lodestone.example/lodestone/internal/server/admin"
+)
+
+// scenarios has, for each section of the runbook, the failure that it repairs. run executes the section's
+// next block of commands, and requires texts in the output. Every scenario ends with verifyContent.
+var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
+	"First look": func(_ *fixture, run func(...string)) { run("HEALTHY", table, "s1r3") },
+	"Registry wiped": func(f *fixture, run func(...string)) {
+		f.wipeRegistry()
+		f.waitForHealth(admin.Critical)
+		run("read-only", "Run `lodestone restore`", "Dry run", "Kept 400 rows", "no logged part is missing")
+	},
+	"Registry rolled back": func(f *fixture, run func(...string)) {
+		path := filepath.Join(f.t.TempDir(), "snapshot.db")
+		requireExit(f.t, clustertest.RunCommand(f.t, "coordinator", "save-snapshot", path, "--config", f.ConfigPath), 0)
+		f.insertBatches(2)
+		member := f.Coordinators[0]
+		check(f.t, member.Erase())
+		requireExit(f.t, clustertest.RunCommand(f.t, "coordinator", "restore-snapshot", path, "--config", f.ConfigPath, "--name", member.Name, "--data-dir", member.DataDirectory), 0)
+		check(f.t, member.Start(f.t.Context()))
+		run("Kept 600 rows", "events\t1\t")
+	},
+	"Ensemble lost": func(f *fixture, run func(...string)) {
+		check(f.t, f.Coordinators[0].Erase())
+		check(f.t, f.Coordinators[1].Erase())
+		f.waitForHealth(admin.Critical)
+		run("no quorum", "Kept 400 rows")
+	},
+	"One coordinator lost": func(f *fixture, run func(...string)) {
+		run("c2 up")
+		f.Coordinators[0].Kill() // Writes now need the vote of the new member.
+	},
+	"Disk lost": func(f *fixture, run func(...string)) {
+		check(f.t, f.Nodes[2].Erase())
+		f.insertBatches(2)
+		f.waitForHealth(admin.Degraded)
+		run("s1r3: unreachable", "HEALTHY")
+	},
+	"Disk full": func(f *fixture, run func(...string)) {
+		f.Nodes[0].Query(f.t, "ALTER TABLE "+table+" ON CLUSTER main FREEZE WITH NAME 'nightly'")
+		run(evenPartition, oddPartition)
+		run()
+		f.isLost = func(batch int) bool { return batch%2 == 0 }
+	},
+	"A shard waits for a replica": func(f *fixture, run func(...string)) {
+		for _, node := range f.Nodes {
+			node.Kill()
+		}
+		f.wipeRegistry()
+		for _, node := range f.Nodes[:2] {
+			check(f.t, node.Start(f.t.Context()))
+		}
+		f.waitForStatus("the table waits for s1r3", func(status admin.ClusterStatus) bool {
+			return slices.ContainsFunc(status.Problems, func(p admin.Problem) bool { return p.Table == table && slices.Contains(p.WaitingFor, "s1r3") })
+		})
+		run("Waits for: s1r3", "INCOMPLETE", "Kept 400 rows")
+		f.verifyContent()
+		check(f.t, f.Nodes[2].Start(f.t.Context()))
+	},
+	"A corrupt part": func(f *fixture, run func(...string)) {
+		path := f.mergePartitions(f.Nodes[2])
+		data, err := os.ReadFile(path)
+		check(f.t, err)
+		data[len(data)/4] ^= 1
+		check(f.t, os.WriteFile(path, data, 0o644))
+		run("corrupt")
+	},
+	"No replica has a part": func(f *fixture, run func(...string)) {
+		var paths []string
+		for _, node := range f.Nodes {
+			paths = append(paths, f.mergePartitions(node))
+		}
+		f.KillAll()
+		for _, path := range paths {
+			check(f.t, os.Remove(path))
+		}
+		check(f.t, f.StartAll(f.t.Context()))
+		run("INCOMPLETE", "given up are lost")
+		f.isLost = func(batch int) bool { return batch%2 == 0 }
+	},
+	"All journals lost": func(f *fixture, run func(...string)) {
+		for _, node := range f.Nodes {
+			node.Kill()
+			check(f.t, os.Rename(filepath.Join(node.DataDirectory, "journal"), filepath.Join(f.t.TempDir(), "journal")))
+		}
+		f.wipeRegistry()
+		for _, node := range f.Nodes {
+			check(f.t, node.Start(f.t.Context()))
+		}
+		run("Warning:", "Kept 400 rows")
+	},
+	"Rolling restart": func(_ *fixture, run func(...string)) { run() },
+	"Backup and load": func(f *fixture, run func(...string)) {
+		run()
+		f.Nodes[0].Query(f.t, "ALTER TABLE "+table+" DROP PARTITION ID '"+evenPartition+"'")
+		run()
+	},
+}
+
+// mergePartitions merges each partition into one part, and returns the even partition's file on node
+// once its sources are gone.
+func (f *fixture) mergePartitions(node *clustertest.Node) string {
+	f.t.Helper()
+	node.Query(f.t, "OPTIMIZE TABLE "+table+" FINAL")
+	const parts = " FROM system.parts WHERE table = 'events' AND partition_id = '" + evenPartition + "'"
+	node.WaitForResult(f.t, "SELECT count(), sum(rows)"+parts, "1\t200")
+	path := node.Query(f.t, "SELECT path"+parts)
+	clustertest.WaitUntil(f.t, "the sources of the merge are deleted", func() error {
+		if paths, err := filepath.Glob(filepath.Join(filepath.Dir(path), evenPartition+"*")); err != nil || len(paths) != 1 {
+			return fmt.Errorf("files %q", paths)
+		}
+		return nil
+	})
+	return path
+}
+
+var (
+	blockPattern    = regexp.MustCompile("(?s)```sh\n(.*?)```")
+	exitCodePattern = regexp.MustCompile(`# exit code (\d)$`)
+)
+
+func readRepositoryFile(t *testing.T, name string) string {
+	t.Helper()
+	data, err := os.ReadFile(filepath.Join(clustertest.GetModuleDirectory(t), name))
+	check(t, err)
+	return string(data)
+}
+
+func TestRunbook(t *testing.T) {
+	sections := strings.Split(readRepositoryFile(t, "docs/runbook.md"), "\n## ")[1:]
+	if len(sections) != len(scenarios) {
+		t.Errorf("the runbook has %d sections, and the test has %d scenarios", len(sections), len(scenarios))
+	}
+	for _, section := range sections {
+		title, _, _ := strings.Cut(section, "\n")
+		t.Run(title, func(t *testing.T) {
+			t.Parallel()
+			scenario, ok := scenarios[title]
+			if !ok {
+				t.Fatal("the section has no scenario")
+			}
+			options := localcluster.Options{Restore: config.RestoreManual, Secure: true}
+			if strings.Contains(section, "lodestone-coordinator@") {
+				options.Coordinators = 3
+			}
+			f := startFixture(t, options)
+			blocks, workingDirectory := blockPattern.FindAllStringSubmatch(section, -1), t.TempDir()
+			scenario(f, func(expectedTexts ...string) {
+				requireTexts(t, f.runBlock(blocks[0][1], workingDirectory), expectedTexts...)
+				blocks = blocks[1:]
+			})
+			if len(blocks) > 0 {
+				t.Fatalf("the scenario did not run %d blocks", len(blocks))
+			}
+			f.verifyContent()
+		})
+	}
+}
+
+// runBlock runs commands in bash, requires the exit code that each line states, and returns the output.
+func (f *fixture) runBlock(commands, workingDirectory string) string {
+	f.t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(f.t, err)
+	defer listener.Close()
+	go f.serveSystemctl(listener)
+	script := fmt.Sprintf(`lodestone() { "$BINARY" "$@"; }
+systemctl() { exec 3<>/dev/tcp/127.0.0.1/%d; echo "$*" >&3; read -r reply <&3; echo "$reply"; [ "$reply" = "<nil>" ]; }
+`, listener.Addr().(*net.TCPAddr).Port)
+	for index, line := range strings.Split(strings.TrimSpace(commands), "\n") {
+		expectedCode := "0"
+		if match := exitCodePattern.FindStringSubmatch(line); match != nil {
+			expectedCode = match[1]
+		}
+		script += fmt.Sprintf("%s\ncode=$?; [ $code = %s ] || { echo \"line %d has exit code $code\"; exit 1; }\n", line, expectedCode, index+1)
+	}
+	ctx, cancel := context.WithTimeout(f.t.Context(), 2*clustertest.Timeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "bash", "-u", "-c", script)
+	command.Dir = workingDirectory
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	credentials := f.Nodes[0].ClientOptions
+	command.Env = append(os.Environ(), "BINARY="+clustertest.GetBinary(f.t), "LODESTONE_CONFIG="+f.ConfigPath, "LODESTONE_USER="+credentials.User,
+		"LODESTONE_PASSWORD="+credentials.Password, "DATA="+f.Directory, "TABLE="+table, "NODE=s1r3")
+	output, err := command.CombinedOutput()
+	if err != nil {
+		f.t.Fatalf("%v from:\n%s\n%s\n%s", err, commands, output, f.runCommand("status").Stdout)
+	}
+	return string(output)
+}
+
+// serveSystemctl stands in for systemd: it applies start, stop and restart to the cluster's processes.
+// Like systemd, it does not wait until a started process is ready.
+func (f *fixture) serveSystemctl(listener net.Listener) {
+	processes := map[string]*localcluster.Process{}
+	for _, node := range f.Nodes {
+		processes["lodestone-server@"+node.Name] = node.Process
+	}
+	for _, member := range f.Coordinators {
+		processes["lodestone-coordinator@"+member.Name] = member.Process
+	}
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		var verb, unit string
+		_, err = fmt.Fscanln(bufio.NewReader(connection), &verb, &unit)
+		process := processes[unit]
+		if process == nil || !slices.Contains([]string{"start", "stop", "restart"}, verb) {
+			err = fmt.Errorf("unknown command %s %s", verb, unit)
+		}
+		if err == nil && verb != "start" {
+			err = process.Terminate()
+		}
+		if err == nil && verb != "stop" {
+			err = process.Launch()
+		}
+		fmt.Fprintln(connection, err)
+		_ = connection.Close()
+	}
+}
