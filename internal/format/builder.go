@@ -1,10 +1,8 @@
 package format
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"lodestone.example/lodestone/internal/column"
@@ -20,30 +18,19 @@ const (
 	initialRowCapacity = 128
 )
 
-// scanKind selects the scanner for the usual spelling of a column's values.
-type scanKind uint8
-
-const (
-	scanNothing scanKind = iota
-	scanInteger
-	scanFloat32
-	scanFloat64
-	scanDateTime
-	scanString
-)
-
 // columnBuilder collects the values of one column.
 //
 // Fixed-width values are stored by row index in slots, with an eight-byte store whatever the width. That
 // needs no branch on the type, no update of a slice header and no rollback. Other values are appended.
 type columnBuilder struct {
-	scanKind    scanKind
-	width       int    // Of a fixed-width value, or 0.
-	slots       []byte // The bytes of fixed, with room for the row capacity and one more store.
-	maxPositive uint64 // The largest integer.
-	maxNegative uint64 // The magnitude of the smallest integer.
-	strings     *column.Strings
-	zone        *textvalue.Zone
+	scanKind       scanKind
+	width          int    // Of a fixed-width value, or 0.
+	slots          []byte // The bytes of fixed, with room for the row capacity and one more store.
+	maxPositive    uint64 // The largest integer, day or second.
+	maxNegative    uint64 // The magnitude of the smallest one.
+	ticksPerSecond int64
+	strings        *column.Strings
+	zone           *textvalue.Zone
 
 	field    column.Field
 	baseType *column.Type
@@ -54,96 +41,6 @@ type columnBuilder struct {
 	nulls    []uint8           // Set rows are NULL. Can be shorter than the batch.
 	missing  []uint8           // Set rows take the default. Can be shorter than the batch.
 	parse    textvalue.Parser  // Created on first use.
-}
-
-func (c *columnBuilder) initialize(batch *batchBuilder, field column.Field) {
-	t := field.Type
-	*c = columnBuilder{field: field, baseType: t.WithNullable(false), batch: batch}
-	switch kind := t.Kind; {
-	case kind.IsSigned():
-		c.scanKind, c.maxNegative = scanInteger, 1<<(8<<(kind-column.KindInt8)-1)
-		c.maxPositive = c.maxNegative - 1
-	case kind == column.KindBool:
-		c.scanKind, c.maxPositive = scanInteger, 1
-	case kind.IsUnsigned():
-		c.scanKind, c.maxPositive = scanInteger, math.MaxUint64>>(64-8<<(kind-column.KindUInt8))
-	case kind == column.KindFloat32:
-		c.scanKind = scanFloat32
-	case kind == column.KindFloat64:
-		c.scanKind = scanFloat64
-	case kind == column.KindString:
-		c.scanKind = scanString
-	case kind == column.KindDateTime:
-		if zone, err := textvalue.LoadZone(t.TimeZone); err == nil {
-			c.scanKind, c.zone = scanDateTime, zone
-		}
-	}
-}
-
-func (c *columnBuilder) store(row int, value uint64) {
-	binary.LittleEndian.PutUint64(c.slots[row*c.width:], value)
-}
-
-// scanNumber stores the number in its usual spelling that starts text. It returns the length, or 0 if
-// there is none or it is out of range. The caller checks that a delimiter follows.
-func (c *columnBuilder) scanNumber(text []byte, row int) int {
-	switch c.scanKind {
-	case scanInteger:
-		value, length := textvalue.ScanDigits(text)
-		if length == 0 && len(text) > 1 && text[0] == '-' {
-			if value, length = textvalue.ScanDigits(text[1:]); length == 0 || value > c.maxNegative {
-				return 0
-			}
-			value, length = -value, length+1
-		} else if value > c.maxPositive {
-			return 0
-		}
-		c.store(row, value)
-		return length
-	case scanFloat32:
-		value, length := textvalue.ScanFloat(text, 32)
-		c.store(row, uint64(math.Float32bits(float32(value))))
-		return length
-	case scanFloat64:
-		value, length := textvalue.ScanFloat(text, 64)
-		c.store(row, math.Float64bits(value))
-		return length
-	case scanDateTime:
-		const unixTimeDigits = 10
-		if value, length := textvalue.ScanDigits(text); length == unixTimeDigits && value <= math.MaxUint32 {
-			c.store(row, value)
-			return length
-		}
-	}
-	return 0
-}
-
-// scanText is scanNumber for a context where a time can also be spelled YYYY-MM-DD hh:mm:ss.
-func (c *columnBuilder) scanText(text []byte, row int) int {
-	if c.scanKind == scanDateTime {
-		if localSeconds, ok := textvalue.ScanDateTime(text); ok {
-			seconds, length := localSeconds, textvalue.DateTimeLength
-			if len(text) > length && text[length] == 'Z' {
-				length++
-			} else {
-				seconds = c.zone.ToUnix(localSeconds)
-			}
-			if uint64(seconds) > math.MaxUint32 {
-				return 0
-			}
-			c.store(row, uint64(seconds))
-			return length
-		}
-	}
-	return c.scanNumber(text, row)
-}
-
-// scanQuotedText is scanText between quotes. text starts with the opening quote.
-func (c *columnBuilder) scanQuotedText(text []byte, row int) int {
-	if length := c.scanText(text[1:], row); length > 0 && length+1 < len(text) && text[length+1] == text[0] {
-		return length + 2
-	}
-	return 0
 }
 
 // beginValue returns the vector to which a general parser appends the value of the current row. It removes
@@ -237,7 +134,8 @@ func (b *batchBuilder) setFields(fields []column.Field) {
 	b.fields, b.columns, b.rowCapacity = fields, make([]columnBuilder, len(fields)), 0
 	rowBytes := 1
 	for index, field := range fields {
-		b.columns[index].initialize(b, field)
+		b.columns[index] = columnBuilder{field: field, baseType: field.Type.WithNullable(false), batch: b}
+		b.columns[index].selectScanner()
 		rowBytes += getDefaultSizeBytes(field.Type)
 	}
 	b.maxRowCount = min(max(maxBatchBytes/rowBytes, 1), maxBatchRows)

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -44,6 +45,29 @@ func FuzzReader(f *testing.F) {
 		actual, err := describeRows(name, input, options, 1+int(windowSize))
 		if (err == nil) != (expectedErr == nil) || err == nil && actual != expected {
 			t.Fatalf("%s %v %q: a small window gives %s, error %v, expected %s, error %v", name, options.Fields, input, actual, err, expected, expectedErr)
+		}
+	})
+}
+
+// FuzzScanner checks that a scanner stores the value that the general parser gives for the same text.
+func FuzzScanner(f *testing.F) {
+	fields := listAllFields(f)
+	for index := range fields {
+		for _, text := range []string{"-128", "0012.50", "true", "1706695200", "2024-01-31", "2024-03-31T02:30:00.25Z", "1970-01-01 00:30:00"} {
+			f.Add(uint8(index), text)
+		}
+	}
+	f.Fuzz(func(t *testing.T, fieldIndex uint8, text string) {
+		var builder batchBuilder
+		builder.setFields(fields[int(fieldIndex)%len(fields):][:1])
+		builder.growRowCapacity()
+		c := &builder.columns[0]
+		length := c.scanText([]byte(text), 0)
+		if builder.rowCount++; length == 0 {
+			return
+		}
+		if err := c.parseText([]byte(text[:length])); err != nil || !bytes.Equal(c.slots[:c.width], c.slots[c.width:2*c.width]) {
+			t.Fatalf("%s %q: scanned and parsed values %x, error %v", c.baseType, text[:length], c.slots[:2*c.width], err)
 		}
 	})
 }

@@ -93,7 +93,7 @@ func restrictIntegers[T column.Integer](values []T, t *column.Type) {
 		case t.Kind == column.KindDate32:
 			values[row] = T(max(number%textvalue.MaxDate32, textvalue.MinDate32))
 		case t.Kind == column.KindDateTime64:
-			values[row] = T(number % (2e9 * int64(math.Pow10(t.Scale))))
+			values[row] = T(number % (4e9 * int64(math.Pow10(t.Scale))))
 		case t.Kind == column.KindDateTime && t.TimeZone != "":
 			// The text of an hour that daylight saving repeats has two values. Noon is never repeated.
 			values[row] = T(number%(1<<31)/86400*86400 + 43200 + number%3600)

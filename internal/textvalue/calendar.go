@@ -65,30 +65,41 @@ func divideFloor(dividend, divisor int64) (quotient, remainder int64) {
 	return quotient, remainder
 }
 
-// DateTimeLength is the length of YYYY-MM-DD hh:mm:ss.
-const DateTimeLength = 19
+// The lengths of YYYY-MM-DD and of YYYY-MM-DD hh:mm:ss.
+const (
+	DateLength     = 10
+	DateTimeLength = 19
+)
+
+// ScanDate reads YYYY-MM-DD at the start of text, and returns the days since 1970.
+func ScanDate(text []byte) (days int64, ok bool) {
+	if len(text) < DateLength {
+		return 0, false
+	}
+	// After the XOR with "0000-00-", a digit is at most 9 and a separator is 0.
+	date := binary.LittleEndian.Uint64(text) ^ 0x2d30302d30303030
+	if (date+0x7f76767f76767676|date)&0x8080808080808080 != 0 || !isDigit(text[8]) || !isDigit(text[9]) {
+		return 0, false
+	}
+	date = date*10 + date>>8
+	year, month, day := int(date&0xff*100+date>>16&0xff), int(date>>40&0xff), int(text[8]-'0')*10+int(text[9]-'0')
+	return DaysFromCivil(year, month, day), isValidDate(year, month, day)
+}
 
 // ScanDateTime reads YYYY-MM-DD hh:mm:ss, with a space or a T, at the start of text. It returns the local
 // time in seconds since 1970.
 func ScanDateTime(text []byte) (localSeconds int64, ok bool) {
-	if len(text) < DateTimeLength || text[10] != ' ' && text[10] != 'T' {
+	if len(text) < DateTimeLength || text[DateLength] != ' ' && text[DateLength] != 'T' {
 		return 0, false
 	}
-	// After the XOR with "0000-00-" and "00:00:00", a digit is at most 9 and a separator is 0.
-	date := binary.LittleEndian.Uint64(text) ^ 0x2d30302d30303030
-	clock := binary.LittleEndian.Uint64(text[11:]) ^ 0x30303a30303a3030
-	if (date+0x7f76767f76767676|date|(clock+0x76767f76767f7676)|clock)&0x8080808080808080 != 0 ||
-		!isDigit(text[8]) || !isDigit(text[9]) {
+	days, ok := ScanDate(text)
+	clock := binary.LittleEndian.Uint64(text[DateLength+1:]) ^ 0x30303a30303a3030 // "00:00:00".
+	if !ok || (clock+0x76767f76767f7676|clock)&0x8080808080808080 != 0 {
 		return 0, false
 	}
-	date, clock = date*10+date>>8, clock*10+clock>>8
-	year, month := int(date&0xff*100+date>>16&0xff), int(date>>40&0xff)
-	day := int(text[8]-'0')*10 + int(text[9]-'0')
+	clock = clock*10 + clock>>8
 	hour, minute, second := clock&0xff, clock>>24&0xff, clock>>48&0xff
-	if !isValidDate(year, month, day) || hour > 23 || minute > 59 || second > 59 {
-		return 0, false
-	}
-	return DaysFromCivil(year, month, day)*secondsPerDay + int64(hour*3600+minute*60+second), true
+	return days*secondsPerDay + int64(hour*3600+minute*60+second), hour <= 23 && minute <= 59 && second <= 59
 }
 
 func appendTwoDigits(buffer []byte, separator byte, value int) []byte {

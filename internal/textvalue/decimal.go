@@ -69,6 +69,35 @@ func parseScaled(text []byte, scale int) (scaledNumber, error) {
 	return number, nil
 }
 
+// ScanFraction reads an optional point and up to scale digits at the start of text, and returns the fraction
+// times 10^scale. scale is at most 18. The length is 0 if there is no such fraction.
+func ScanFraction(text []byte, scale int) (value uint64, length int) {
+	if len(text) == 0 || text[0] != '.' {
+		return 0, 0
+	}
+	if value, length = ScanDigits(text[1:]); length == 0 || length > scale {
+		return 0, 0
+	}
+	return value * powersOfTen[scale-length], length + 1
+}
+
+// ScanDecimal reads a number like -12.5 at the start of text, and returns it times 10^scale. precision is at
+// most 18. The length is 0 if the number needs the general parser. It stops before excess fractional digits.
+func ScanDecimal(text []byte, precision, scale int) (value int64, length int) {
+	if len(text) > 0 && text[0] == '-' {
+		length = 1
+	}
+	integerPart, digitCount := ScanDigits(text[length:])
+	if digitCount == 0 || integerPart >= powersOfTen[precision-scale] {
+		return 0, 0
+	}
+	fraction, fractionLength := ScanFraction(text[length+digitCount:], scale)
+	if value = int64(integerPart*powersOfTen[scale] + fraction); length == 1 {
+		value = -value
+	}
+	return value, length + digitCount + fractionLength
+}
+
 func newDecimalParser(t *column.Type, options Options) Parser {
 	return func(destination column.Vector, text []byte) error {
 		number, err := parseScaled(text, t.Scale)

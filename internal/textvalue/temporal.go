@@ -75,6 +75,9 @@ func newRangeParser[T column.Integer](parse func([]byte) (int64, error), minimum
 
 // parseDate returns days since 1970. It ignores a time of day and its offset.
 func parseDate(text []byte, options Options) (int64, error) {
+	if days, ok := ScanDate(text); ok && len(text) == DateLength {
+		return days, nil
+	}
 	if number, err := parseInteger[int64](text, 1<<63, math.MaxInt64); err == nil && len(text) < 9 {
 		if options.NumberLiteral {
 			return number, nil
@@ -96,6 +99,9 @@ func parseTimestamp(text []byte, options Options) (timestamp, error) {
 		if scanner.scanOffset(&parsed) && len(scanner.text) == 0 {
 			return parsed, nil
 		}
+	}
+	if days, ok := ScanDate(text); ok && len(text) == DateLength {
+		return timestamp{seconds: days * secondsPerDay}, nil
 	}
 	if !options.NumberLiteral {
 		if seconds, ok := parseCompactDate(text); ok {
