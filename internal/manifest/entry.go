@@ -19,13 +19,14 @@ type Entry struct {
 	// Progress is what the leader last knew of each replica. A later leader takes its merge barriers from it.
 	Progress [topology.ReplicaCount]Progress `cbor:"4,keyasint"`
 
-	// At most one of the following is set. An entry without any confirms the leader for a duplicate.
+	// At most one of the following is set. An entry without any confirms the leader, or only raises Expire.
 	EpochStart *EpochStart `cbor:"5,keyasint,omitempty"`
 	Insert     *Insert     `cbor:"6,keyasint,omitempty"`
 	Merge      *Range      `cbor:"7,keyasint,omitempty"`
 	Drop       []Range     `cbor:"8,keyasint,omitempty"` // Parts whose TTL has passed.
 	Void       []Range     `cbor:"9,keyasint,omitempty"` // Parts that an operator gave up.
 	Change     *Change     `cbor:"10,keyasint,omitempty"`
+
 	// Expire states that no ticket of this epoch with a lower sequence will be logged after this entry.
 	Expire uint64 `cbor:"11,keyasint,omitempty"`
 

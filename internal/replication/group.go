@@ -96,7 +96,6 @@ type Group struct {
 	registry   registryHealth
 	transfers  transferState
 
-	isCaughtUp     bool
 	salvageCount   int
 	reportSequence uint64
 	actions        Actions

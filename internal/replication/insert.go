@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -133,7 +132,17 @@ func (g *Group) releaseTicket(ticket manifest.Ticket) {
 	}
 }
 
-// proposeExpire logs the proof that abandoned tickets will not be logged, which frees their staged files.
+// getTicketFloor returns the lowest ticket that can still be committed. Every entry carries it.
+func (p *proposalState) getTicketFloor() uint64 {
+	floor := p.lastTicket + 1
+	for sequence := range p.tickets {
+		floor = min(floor, sequence)
+	}
+	return floor
+}
+
+// proposeExpire logs the ticket floor of a group that is otherwise idle, which frees the staged files of
+// abandoned tickets.
 func (g *Group) proposeExpire() {
 	l, now := g.leadership, g.clock.Elapsed
 	p := &l.proposals
@@ -141,16 +150,12 @@ func (g *Group) proposeExpire() {
 		return
 	}
 	p.expiredAt = now
-	floor := p.lastTicket + 1
-	for sequence, deadline := range maps.Clone(p.tickets) {
+	for sequence, deadline := range p.tickets {
 		if now >= deadline {
 			g.releaseTicket(manifest.Ticket{Epoch: l.epoch, Sequence: sequence})
-		} else {
-			floor = min(floor, sequence)
 		}
 	}
-	if p.abandonedBelow > p.expiredBelow && floor > max(p.expiredBelow, 1) {
-		p.expiredBelow = floor
-		g.propose(&manifest.Entry{Expire: floor}, waiter{})
+	if p.abandonedBelow > p.expiredBelow && p.getTicketFloor() > max(p.expiredBelow, 1) {
+		g.propose(&manifest.Entry{}, waiter{})
 	}
 }

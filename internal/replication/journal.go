@@ -147,9 +147,8 @@ func (g *Group) applyEntry(entry *manifest.Entry) {
 		g.inventory.Activate(entry)
 	case entry.EpochStart != nil:
 		g.inventory.InvalidateAll(g.manifest)
-	case entry.Expire != 0:
-		g.inventory.InvalidateStaged()
 	}
+	g.inventory.InvalidateStaged() // Any entry can raise the ticket floor.
 }
 
 // installSnapshot replaces the history with snapshot, a final state that the history does not contain.
@@ -174,15 +173,19 @@ func (g *Group) installSnapshot(snapshot *manifest.Manifest) {
 	g.inventory.InvalidateAll(snapshot)
 }
 
+// isCaughtUp reports whether the replica has applied everything that its leader has called final.
+func (g *Group) isCaughtUp() bool {
+	f := g.following
+	return f != nil && f.isConfirmed && f.match >= f.start.Index && g.manifest.Index() >= max(f.start.Index, f.final)
+}
+
 // reconcile brings the inventory up to date and emits its file operations.
 func (g *Group) reconcile() {
-	f := g.following
-	isCaughtUp := f != nil && f.isConfirmed && g.manifest.Index() >= max(f.start.Index, f.final)
+	f, isCaughtUp := g.following, g.isCaughtUp()
 	if isCaughtUp && f.needsFullReconciliation {
 		f.needsFullReconciliation = false
 		g.inventory.InvalidateAll(g.manifest)
 	}
-	g.isCaughtUp = isCaughtUp
 	g.inventory.Reconcile(g.manifest, inventory.Conditions{IsCaughtUp: isCaughtUp, Unapplied: g.log.getAfter(g.manifest.Index())})
 	files := g.inventory.TakeActions()
 	if removals := files.Remove; len(removals) > 0 {

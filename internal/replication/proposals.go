@@ -69,7 +69,7 @@ func (p *proposalState) takeQueued(maxBytes int) []*manifest.Entry {
 func (g *Group) propose(entry *manifest.Entry, w waiter) {
 	l := g.leadership
 	p := &l.proposals
-	entry.UnixTime = g.clock.Wall.Unix()
+	entry.UnixTime, entry.Expire = g.clock.Wall.Unix(), p.getTicketFloor()
 	for replica := range l.followers {
 		entry.Progress[replica] = l.followers[replica].known
 	}
@@ -78,7 +78,7 @@ func (g *Group) propose(entry *manifest.Entry, w waiter) {
 		g.reply(w.id, refuse(errcode.BadArguments, "the log entry has %d bytes, above the limit of %d", len(entry.Bytes()), maxEntryBytes))
 		return
 	}
-	p.tip, p.queue = entry.Head(), append(p.queue, entry)
+	p.tip, p.queue, p.expiredBelow = entry.Head(), append(p.queue, entry), entry.Expire
 	w.index, w.deadline = entry.Position.Index, g.clock.Elapsed+waiterTimeout
 	for _, write := range entry.GetBlockWrites() {
 		p.blocks[write.ID] = append(p.blocks[write.ID], write)

@@ -30,7 +30,7 @@ type Status struct {
 // GetStatus returns the status. It is valid after TakeActions.
 func (g *Group) GetStatus() Status {
 	status := Status{
-		State: g.getState(), IsCaughtUp: g.isCaughtUp, Leader: -1, LastIndex: g.log.getLastIndex(), LeaderIndex: g.log.getLastIndex(),
+		State: g.getState(), IsCaughtUp: g.isCaughtUp(), Leader: -1, LastIndex: g.log.getLastIndex(), LeaderIndex: g.log.getLastIndex(),
 		ActiveCount: g.getReachable().Len(), SalvageCount: g.salvageCount, RegistryError: g.registry.lastError,
 	}
 	refusal, isRefused := g.getRefusal(true)
@@ -48,7 +48,7 @@ func (g *Group) GetStatus() Status {
 	}
 	if f := g.following; f != nil && status.Leader >= 0 {
 		status.LeaderIndex = max(status.LeaderIndex, f.leaderLast)
-		status.IsInSync = status.State == Verified && g.isCaughtUp && g.salvageCount == 0 &&
+		status.IsInSync = status.State == Verified && g.isCaughtUp() && g.salvageCount == 0 &&
 			len(clipGaps(g.inventory.ListGaps(), max(g.transfers.settled.index, f.start.Index))) == 0
 	}
 	return status

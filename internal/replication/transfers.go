@@ -76,7 +76,7 @@ func (g *Group) FinishSalvage(fileCount int) { g.salvageCount -= fileCount }
 // calls FinishFetch. It is valid after TakeActions.
 func (g *Group) StartFetch() *Fetch {
 	t := &g.transfers
-	if !g.isCaughtUp || len(t.running) >= maxRunningFetches {
+	if g.following == nil || !g.isCaughtUp() || len(t.running) >= maxRunningFetches {
 		return nil
 	}
 	for range replicaCount {
