@@ -158,7 +158,7 @@ func (s *shardLoad) drainBacklog(ctx context.Context) error {
 	options := s.load.options
 	s.setStage(stageDrain)
 	s.result.DrainedRows, _ = s.writer.resetCounters()
-	var repeatCount atomic.Int64
+	var repeatCount, unmarkedCount atomic.Int64
 	err := runClosedLoop(ctx, options.Connections, len(s.backlog), func(ctx context.Context, worker, index int) error {
 		batch := s.backlog[index]
 		rowCount := batch.RowCount
@@ -169,8 +169,12 @@ func (s *shardLoad) drainBacklog(ctx context.Context) error {
 		s.load.drainProgress(int64(rowCount))
 		s.load.reporter.updateSample(time.Now(), func(sample *Sample) { sample.BacklogChangeRows -= int64(rowCount) })
 		for range int(float64(index+1)*options.RetryFraction) - int(float64(index)*options.RetryFraction) {
-			if err := s.writer.repeatSavedBatch(ctx, worker); err != nil {
+			isMarked, err := s.writer.repeatSavedBatch(ctx, worker)
+			if err != nil {
 				return err
+			}
+			if !isMarked {
+				unmarkedCount.Add(1)
 			}
 			repeatCount.Add(1)
 		}
@@ -179,7 +183,11 @@ func (s *shardLoad) drainBacklog(ctx context.Context) error {
 	rowCount, longestGap := s.writer.resetCounters()
 	s.result.DrainSeconds, s.result.LongestStallSeconds = time.Since(s.clockStart).Seconds(), longestGap.Seconds()
 	s.result.DrainedRows += rowCount
-	s.result.RepeatedInserts = repeatCount.Load()
+	s.result.RepeatedInserts, s.result.UnmarkedRepeats = repeatCount.Load(), unmarkedCount.Load()
+	if s.result.UnmarkedRepeats > 0 {
+		s.load.reporter.addEvent(EventStep, "warning: shard %d answered %d of %d repeats without X-Lodestone-Duplicate",
+			s.Number, s.result.UnmarkedRepeats, s.result.RepeatedInserts)
+	}
 	return err
 }
 

@@ -50,6 +50,7 @@ type shardLoad struct {
 
 	backlog      []backlogBatch
 	registryPath string
+	firstLogKey  string // At the end of the steady stage.
 	// stoppedNode is the replica that the drill killed, or nil.
 	stoppedNode *Node
 	// baselines holds, by replica, what it had before the restore.

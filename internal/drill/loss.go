@@ -20,74 +20,6 @@ const (
 	mergeWaitTimeout = 2 * time.Second
 )
 
-// prepareLoss writes the rows that are dropped later, and takes the snapshot that a rollback returns to.
-func (l *load) prepareLoss(ctx context.Context) error {
-	if l.options.Loss == LossNone {
-		return nil
-	}
-	if err := l.runDDL(ctx, buildMergeControl("STOP", l.options.getTable(), getDay(l.startTime, lagDayAge))); err != nil {
-		return err
-	}
-	err := l.runOnShards(ctx, func(s *shardLoad, ctx context.Context) error {
-		return s.writer.insert(ctx, insertion{rowCount: 1000, startTime: getDay(l.startTime, droppedDayAge), duration: time.Hour})
-	})
-	if err != nil || l.options.Loss != LossRollback {
-		return err
-	}
-	l.reporter.addEvent(EventStep, "saving a snapshot of etcd")
-	return l.target.Processes.SaveSnapshot(ctx, l.target.getSnapshotPath())
-}
-
-// degrade makes the history that the loss erases: a drop, a schema change, a leader change, and rows that
-// one replica lacks.
-func (l *load) degrade(ctx context.Context) error {
-	table, droppedDay := l.options.getTable(), getDay(l.startTime, droppedDayAge)
-	for _, shard := range l.shards {
-		shard.setStage(stageDegraded)
-		shard.writer.markDropped(droppedDay)
-	}
-	l.reporter.addEvent(EventStep, "dropping partition %s and adding column %s", formatPartitionID(droppedDay), l.addedColumn)
-	err := l.runDDL(ctx,
-		fmt.Sprintf("ALTER TABLE %s DROP PARTITION %s", table, formatPartitionID(droppedDay)),
-		fmt.Sprintf("ALTER TABLE %s ADD COLUMN IF NOT EXISTS %s UInt32 DEFAULT 0", table, l.addedColumn))
-	if err != nil {
-		return err
-	}
-	if l.target.Processes != nil {
-		if err := l.runOnShards(ctx, (*shardLoad).stopLeader); err != nil {
-			return err
-		}
-		l.reporter.addEvent(EventStep, "killed the leader of each shard; writing %d rows that it will lack", l.options.LagRows)
-	}
-	return l.runOnShards(ctx, (*shardLoad).insertLagRows)
-}
-
-func (s *shardLoad) stopLeader(ctx context.Context) error {
-	leaderIndex, err := s.findLeader(ctx, s.load.options)
-	if err != nil {
-		return err
-	}
-	if err := s.readBaseline(ctx, leaderIndex); err != nil {
-		return err
-	}
-	s.baselines[leaderIndex].fetchedBytes = 0 // The next process counts from 0.
-	s.stoppedNode = s.Nodes[leaderIndex]
-	s.load.target.Processes.FindNode(s.stoppedNode.Name).Kill()
-	return nil
-}
-
-func (s *shardLoad) insertLagRows(ctx context.Context) error {
-	const connectionCount = 4
-	options := s.load.options
-	return runClosedLoop(ctx, connectionCount, countBatches(options.LagRows, options.BacklogBatchRows),
-		func(ctx context.Context, worker, index int) error {
-			return s.writer.insert(ctx, insertion{
-				rowCount:  min(options.BacklogBatchRows, options.LagRows-index*options.BacklogBatchRows),
-				startTime: getDay(s.load.startTime, lagDayAge), duration: time.Minute, nodeIndex: worker,
-			})
-		})
-}
-
 // causeOutage damages the registry in the middle of a merge. If the restore is manual, it then checks that
 // every replica refuses inserts and answers reads.
 func (l *load) causeOutage(ctx context.Context) error {
@@ -120,13 +52,17 @@ func (l *load) causeOutage(ctx context.Context) error {
 }
 
 func (l *load) damageDuringMerge(ctx context.Context) error {
-	options := l.options
+	options, lagDay := l.options, getDay(l.startTime, lagDayAge)
 	// Another generator or the operator can already have damaged the registry, and then DDL waits for the restore.
 	ddlContext, cancel := context.WithTimeout(ctx, mergeWaitTimeout)
 	defer cancel()
-	if err := l.runDDL(ddlContext, buildMergeControl("START", options.getTable(), getDay(l.startTime, lagDayAge))); err != nil {
+	if err := l.runDDL(ddlContext, buildMergeControl("START", options.getTable(), lagDay)); err != nil {
 		l.reporter.addEvent(EventStep, "warning: the merge of the lag rows may not have started: %v", err)
 	}
+	go func() {
+		// The merge policy could wait for more parts. The damage interrupts this statement, so it can fail.
+		_ = l.runDDL(ddlContext, fmt.Sprintf("OPTIMIZE TABLE %s PARTITION %s", options.getTable(), formatPartitionID(lagDay)))
+	}()
 	err := l.runOnShards(ctx, func(s *shardLoad, ctx context.Context) error {
 		if options.Loss != LossExternal {
 			s.waitForMerge(ctx)
@@ -174,11 +110,11 @@ func (s *shardLoad) waitForMerge(ctx context.Context) {
 	}
 }
 
-func wipePrefix(ctx context.Context, registry *clientv3.Client, path string) error {
+func wipePrefix(ctx context.Context, etcd *clientv3.Client, path string) error {
 	if path == "" {
 		return errors.New("wipe the registry: system.replicas has no registry_path")
 	}
-	if _, err := registry.Delete(ctx, strings.TrimSuffix(path, "/")+"/", clientv3.WithPrefix()); err != nil {
+	if _, err := etcd.Delete(ctx, strings.TrimSuffix(path, "/")+"/", clientv3.WithPrefix()); err != nil {
 		return fmt.Errorf("wipe the registry under %s: %w", path, err)
 	}
 	return nil

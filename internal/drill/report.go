@@ -85,7 +85,8 @@ type Sample struct {
 type ShardResult struct {
 	Shard               int     `json:"shard"`
 	PartsBefore         int     `json:"parts_before"`
-	MidMerge            bool    `json:"mid_merge"` // A merge was running immediately before the damage.
+	MidMerge            bool    `json:"mid_merge"`   // A merge was running immediately before the damage.
+	LogTrimmed          bool    `json:"log_trimmed"` // After the steady stage. Checked only before a rollback or an external loss.
 	RefusingReplicas    int     `json:"refusing_replicas"`
 	ResumeSeconds       float64 `json:"resume_seconds"`
 	RestoreSeconds      float64 `json:"restore_seconds"` // Until all three replicas were in sync again.
@@ -100,7 +101,8 @@ type ShardResult struct {
 	FetchedBytes         int64   `json:"fetched_bytes"`
 	DrainedRows          int64   `json:"drained_rows"` // Backlog and live rows until CurrentSeconds.
 	RepeatedInserts      int64   `json:"repeated_inserts"`
-	CPUSeconds           float64 `json:"cpu_seconds"` // Of the three nodes until CurrentSeconds.
+	UnmarkedRepeats      int64   `json:"unmarked_repeats"` // Answered without the duplicate header.
+	CPUSeconds           float64 `json:"cpu_seconds"`      // Of the three nodes until CurrentSeconds.
 	// StoredRows, StoredBytes and StoredParts describe the backlog's partition on one replica at CurrentSeconds.
 	StoredRows      int64 `json:"stored_rows"`
 	StoredBytes     int64 `json:"stored_bytes"`

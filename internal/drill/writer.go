@@ -100,19 +100,19 @@ func (w *writer) insertOnce(ctx context.Context, node *Node, insertion insertion
 	return err
 }
 
-// repeatSavedBatch sends a random saved batch again, as a client does that missed the acknowledgement.
-func (w *writer) repeatSavedBatch(ctx context.Context, nodeIndex int) error {
+// repeatSavedBatch sends a random saved batch again, as a client does that missed the acknowledgement,
+// and reports whether the response marked it as a duplicate. A node omits the mark when its own earlier attempt
+// ended without an outcome, as in a failover. Verify checks that the rows count once in either case.
+func (w *writer) repeatSavedBatch(ctx context.Context, nodeIndex int) (isMarked bool, err error) {
 	batch, found := w.chooseSavedBatch()
 	if !found {
-		return fmt.Errorf("shard %d has no saved batch to repeat", w.shard.Number)
+		return false, fmt.Errorf("shard %d has no saved batch to repeat", w.shard.Number)
 	}
-	return w.send(ctx, batch, nil, nodeIndex, func(result client.Result, err error) error {
-		if err == nil && !result.Duplicate {
-			w.reporter.addViolation("shard %d: the retry of saved batch %#x was not answered as a duplicate",
-				w.shard.Number, batch.Number)
-		}
+	err = w.send(ctx, batch, nil, nodeIndex, func(result client.Result, err error) error {
+		isMarked = result.Duplicate
 		return err
 	})
+	return isMarked, err
 }
 
 // send passes the result of each attempt to inspect, and retries while inspect returns a retryable error.

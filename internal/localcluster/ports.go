@@ -59,6 +59,10 @@ func (c *Cluster) appendHosts(options Options) error {
 			if err := allocator.allocatePort(port); err != nil {
 				return err
 			}
+			if !allocator.isContiguous {
+				// A second check can fail: a child that is being forked still holds the socket of the first.
+				continue
+			}
 		} else if !allocator.isContiguous && *port >= firstFreePort && *port%portBlockSize != 0 {
 			allocator.reserveBlock(*port - *port%portBlockSize) // Fails if this launcher already holds it.
 		}

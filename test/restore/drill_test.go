@@ -94,7 +94,8 @@ func checkFullReport(t *testing.T, report *drill.Report, shardCount int) {
 	}
 	for _, shard := range report.Shards {
 		if shard.PartsBefore != 100 || shard.DrainedRows < 40_000 || shard.RepeatedInserts != 2 || shard.CPUSeconds == 0 ||
-			shard.RegistryTransactions == 0 || report.Options.ManualRestore && shard.RefusingReplicas != 3 {
+			shard.RegistryTransactions == 0 || report.Options.Fault == "" && shard.UnmarkedRepeats > 0 ||
+			report.Options.ManualRestore && shard.RefusingReplicas != 3 {
 			t.Errorf("implausible result: %+v", shard)
 		}
 	}

@@ -26,7 +26,6 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 const (
 	table        = "ads.events"
-	batchRows    = 200
 	replicaScope = " SETTINGS read_scope = 'replica'"
 	whereTable   = " WHERE database = 'ads' AND table = 'events'"
 )
@@ -34,16 +33,22 @@ const (
 // fixture is one shard with ads.events, and the client's record of what it inserted.
 type fixture struct {
 	*clustertest.Cluster
-	t       *testing.T
-	target  *drill.Target
-	options drill.Options
-	record  *drill.Record
-	today   time.Time
+	t         *testing.T
+	target    *drill.Target
+	options   drill.Options
+	record    *drill.Record
+	today     time.Time
+	batchRows int
 }
 
 func startFixture(t *testing.T, restoreMode string) *fixture {
 	t.Helper()
-	cluster := clustertest.Start(t, localcluster.Options{Restore: restoreMode})
+	return startFixtureWith(t, localcluster.Options{Restore: restoreMode})
+}
+
+func startFixtureWith(t *testing.T, clusterOptions localcluster.Options) *fixture {
+	t.Helper()
+	cluster := clustertest.Start(t, clusterOptions)
 	target, err := drill.ConnectLocal(cluster.Cluster)
 	clustertest.Check(t, err)
 	t.Cleanup(target.Close)
@@ -51,7 +56,7 @@ func startFixture(t *testing.T, restoreMode string) *fixture {
 	options.SeedParts, options.Timeout = 0, clustertest.Timeout
 	clustertest.Check(t, drill.SetUp(t.Context(), target, options))
 	return &fixture{
-		Cluster: cluster, t: t, target: target, options: options,
+		Cluster: cluster, t: t, target: target, options: options, batchRows: 200,
 		record: &drill.Record{Table: table, Seed: options.Seed}, today: time.Now().UTC().Truncate(24 * time.Hour),
 	}
 }
@@ -63,7 +68,7 @@ func (f *fixture) getPartitionID(dayAge int) string {
 // addBatch records a new batch in the partition that is dayAge days old.
 func (f *fixture) addBatch(dayAge int, outcome drill.Outcome) workload.Batch {
 	batch := workload.Batch{
-		Number: uint64(len(f.record.Batches)), RowCount: batchRows, StartTime: f.today.AddDate(0, 0, -dayAge), Duration: time.Hour,
+		Number: uint64(len(f.record.Batches)), RowCount: f.batchRows, StartTime: f.today.AddDate(0, 0, -dayAge), Duration: time.Hour,
 	}
 	f.record.Batches = append(f.record.Batches, drill.RecordedBatch{Batch: batch, Shard: 1, Outcome: outcome})
 	return batch

@@ -45,7 +45,7 @@ func TestSavedRowsSurviveLoss(t *testing.T) {
 					f.wipe(f.getRegistryPrefix())
 				}
 				if mode == config.RestoreManual {
-					f.checkOutage(8 * batchRows)
+					f.checkOutage(8 * f.batchRows)
 					f.restore()
 				}
 				f.saveBatches(0, 2)

@@ -2,16 +2,16 @@ package restore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
-	"github.com/google/go-cmp/cmp"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"lodestone.example/lodestone/internal/clustertest"
 	"lodestone.example/lodestone/internal/config"
+	"lodestone.example/lodestone/internal/localcluster"
 	"lodestone.example/lodestone/internal/registry"
 )
 
@@ -35,7 +35,8 @@ func (f *fixture) expectFetchedBytes(expected ...int64) {
 	}
 }
 
-// The first replica holds a merged part and its sources, the second only the sources, and the third is behind.
+// The first replica holds a merged part and its sources, the second only the sources, and the third is
+// behind: it has only the sources, and lacks two later inserts.
 func TestRestoreFetchesOnlyMissingRows(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, config.RestoreManual)
@@ -44,23 +45,36 @@ func TestRestoreFetchesOnlyMissingRows(t *testing.T) {
 	f.query(merged, "SYSTEM STOP MERGES "+table)
 	f.saveBatches(0, 4)
 	f.waitForSync()
-	sourceFiles := []map[string][]byte{f.readPartFiles(merged), f.readPartFiles(unmerged)}
-	behind.Kill()
-
-	f.query(merged, "SYSTEM START MERGES "+table)
-	f.query(merged, "OPTIMIZE TABLE "+table+" FINAL")
-	f.query(merged, "SYSTEM STOP MERGES "+table)
-	for _, node := range f.Nodes[:2] {
-		node.WaitForResult(t, "SELECT count() FROM system.parts"+whereTable+" AND active", "1")
+	var sourceFiles []map[string][]byte
+	for _, node := range f.Nodes {
+		sourceFiles = append(sourceFiles, f.readPartFiles(node))
 	}
+	f.query(merged, "SYSTEM START MERGES "+table)
+	clustertest.WaitUntil(t, "the parts are merged", func() error {
+		f.query(merged, "OPTIMIZE TABLE "+table+" FINAL")
+		if partCount := len(f.listParts(merged)); partCount != 1 {
+			return fmt.Errorf("%d active parts", partCount)
+		}
+		return nil
+	})
+	f.query(merged, "SYSTEM STOP MERGES "+table)
+	var removedPaths []string
+	for _, node := range []*clustertest.Node{unmerged, behind} {
+		node.WaitForResult(t, "SELECT count() FROM system.parts"+whereTable+" AND active", "1")
+		removedPaths = append(removedPaths, f.listParts(node)[0].path)
+	}
+
+	behind.Kill()
 	f.saveBatches(0, 2)
 	f.query(merged, "SYSTEM SYNC REPLICA "+table)
 	f.query(unmerged, "SYSTEM SYNC REPLICA "+table)
-	missingParts, mergedPath := f.listParts(merged)[1:], f.listParts(unmerged)[0].path
+	missingParts := f.listParts(merged)[1:]
 
 	merged.Kill()
 	unmerged.Kill()
-	clustertest.Check(t, os.Remove(mergedPath))
+	for _, path := range removedPaths {
+		clustertest.Check(t, os.Remove(path))
+	}
 	for _, files := range sourceFiles {
 		for path, data := range files {
 			clustertest.Check(t, os.WriteFile(path, data, 0o600))
@@ -80,7 +94,11 @@ func TestRestoreFetchesOnlyMissingRows(t *testing.T) {
 
 func TestRestoreRecordsAndFetchesDeletedParts(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, config.RestoreManual)
+	// A gap that is repaired before the next write of the records is rightly never recorded, so fetches are slow.
+	f := startFixtureWith(t, localcluster.Options{
+		Restore: config.RestoreManual, Configure: func(cluster *config.Config) { cluster.Limits.FetchMiBPerSecond = 1 },
+	})
+	f.batchRows = 60_000
 	damaged := f.Nodes[1]
 	f.query(damaged, "SYSTEM STOP MERGES "+table)
 	f.saveBatches(0, 6)
@@ -103,33 +121,33 @@ func TestRestoreRecordsAndFetchesDeletedParts(t *testing.T) {
 	expectedBytes[1] += sumSizes(deletedParts)
 	f.expectFetchedBytes(expectedBytes...)
 
-	gapHistory := f.readGapHistory(prefix, damaged.Name, wipeRevision)
-	if difference := cmp.Diff(expectedGaps, gapHistory[0]); difference != "" {
-		t.Errorf("gaps in the first record of %s after the wipe (-expected +actual):\n%s", damaged.Name, difference)
-	}
+	f.checkGapHistory(prefix, damaged.Name, wipeRevision, expectedGaps)
 }
 
-// readGapHistory returns the gaps in each of a replica's records after revision, up to the first without any.
-func (f *fixture) readGapHistory(prefix, nodeName string, revision int64) (history [][]string) {
+// checkGapHistory reads a replica's records after revision. One must state a gap, none may state another than
+// expectedGaps, and a later one must be without gaps.
+func (f *fixture) checkGapHistory(prefix, nodeName string, revision int64, expectedGaps []string) {
 	f.t.Helper()
 	key := registry.PutReplicaRecord(nodeName, registry.ReplicaRecord{}).Key
 	ctx, cancel := context.WithTimeout(f.t.Context(), clustertest.Timeout)
 	defer cancel()
+	hasSeenGap := false
 	for response := range f.target.Registry.Watch(ctx, prefix+key, clientv3.WithRev(revision+1), clientv3.WithFilterDelete()) {
 		for _, event := range response.Events {
 			record, found := registry.ReadImage([]registry.KeyValue{{Key: key, Value: event.Kv.Value}}).Records[nodeName]
 			if !found {
-				clustertest.Check(f.t, errors.New("the value of "+key+" is not a replica record"))
+				f.t.Fatalf("the value of %s is not a replica record", key)
 			}
-			var gaps []string
+			if hasSeenGap && len(record.Gaps) == 0 {
+				return
+			}
 			for _, gap := range record.Gaps {
-				gaps = append(gaps, fmt.Sprintf("%s %d-%d", gap.Partition, gap.Min, gap.Max))
-			}
-			if history = append(history, gaps); gaps == nil {
-				return history
+				hasSeenGap = true
+				if text := fmt.Sprintf("%s %d-%d", gap.Partition, gap.Min, gap.Max); !slices.Contains(expectedGaps, text) {
+					f.t.Fatalf("the record of %s has the gap %s, expected only %q", nodeName, text, expectedGaps)
+				}
 			}
 		}
 	}
-	f.t.Fatalf("the records of %s have gaps %q, and none is without gaps", nodeName, history)
-	return nil
+	f.t.Fatalf("the records of %s never stated a gap and then its repair; stated a gap: %t", nodeName, hasSeenGap)
 }
