@@ -58,10 +58,13 @@ type Verdict struct {
 
 // Deduplicate judges an insert with contentHash. indexed holds the index's facts for its block ID, and
 // pending those of entries after m.Head. It also returns where the existing rows are.
-func (m *Manifest) Deduplicate(contentHash schema.ContentHash, indexed, pending []BlockWrite) (Verdict, []Range) {
+//
+// replayed lists the partitions for which a replay has the insert's rows. They count as dropped unless they
+// exist, because a history that was derived from part files can hold only some partitions of an insert.
+func (m *Manifest) Deduplicate(contentHash schema.ContentHash, replayed []string, indexed, pending []BlockWrite) (Verdict, []Range) {
 	writes := slices.DeleteFunc(slices.Clone(indexed), func(write BlockWrite) bool { return !m.Contains(write.Position) })
 	var existing []Range
-	var dropped []string
+	dropped := slices.Clone(replayed)
 	for _, write := range append(writes, pending...) {
 		for _, partition := range write.Partitions {
 			index := write.Position.Index

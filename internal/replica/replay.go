@@ -50,6 +50,7 @@ func (g *group) replay(ctx context.Context, table *schema.Table, defaults schema
 		request := shard.InsertRequest{Table: table, Shard: g.id.Shard}
 		for _, block := range batch {
 			request.Blocks = append(request.Blocks, block.Block)
+			request.Replayed = append(request.Replayed, slices.Sorted(maps.Keys(block.files)))
 		}
 		request.Build = func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			return g.buildReplayParts(ctx, merge.Options{Table: table, Defaults: defaults, Shard: g.id.Shard}, batch, selections)

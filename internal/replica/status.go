@@ -29,7 +29,6 @@ type PartInfo struct {
 	Level       uint32
 	RowCount    uint64
 	Digest      uint64
-	SizeBytes   uint64
 	Active      bool
 	File        *part.File
 }
@@ -137,9 +136,6 @@ func (h *Host) listParts(tableUUID string, isDetached bool) []PartInfo {
 			})
 		}
 	})
-	for index := range parts {
-		parts[index].SizeBytes = h.getFileSize(parts[index].Path)
-	}
 	return parts
 }
 
@@ -149,8 +145,8 @@ func (g *group) isServed(file inventory.File) bool {
 	return found && served[index] == file
 }
 
-// getFileSize returns 0 for a file that has been removed since it was listed.
-func (h *Host) getFileSize(path string) uint64 {
+// GetFileSize returns 0 for a file that has been removed since it was listed.
+func (h *Host) GetFileSize(path string) uint64 {
 	info, err := h.config.FS.Stat(path)
 	if err != nil {
 		return 0
@@ -166,14 +162,14 @@ func (h *Host) ListDetachedParts(tableUUID string) []DetachedPart {
 	}
 	var parts []DetachedPart
 	for _, info := range h.listParts(tableUUID, true) {
-		parts = append(parts, DetachedPart{Name: info.Name, PartitionID: info.PartitionID, Path: info.Path, SizeBytes: info.SizeBytes})
+		parts = append(parts, DetachedPart{Name: info.Name, PartitionID: info.PartitionID, Path: info.Path, SizeBytes: h.GetFileSize(info.Path)})
 	}
 	for _, name := range g.files.listDirectory(detachedDirectory) {
 		path := g.files.getPath(detachedDirectory, name)
 		reason, fileName, _ := strings.Cut(name, "_")
 		partitionID, _, _ := strings.Cut(fileName, "_")
 		partName, _, _ := strings.Cut(name, ".")
-		parts = append(parts, DetachedPart{Name: partName, PartitionID: partitionID, Reason: reason, Path: path, SizeBytes: h.getFileSize(path)})
+		parts = append(parts, DetachedPart{Name: partName, PartitionID: partitionID, Reason: reason, Path: path, SizeBytes: h.GetFileSize(path)})
 	}
 	return parts
 }

@@ -17,9 +17,9 @@ const (
 )
 
 // judge deduplicates block against the applied entries and those in flight.
-func (g *Group) judge(block Block) (manifest.Verdict, []manifest.Range, error) {
+func (g *Group) judge(block Block, replayed []string) (manifest.Verdict, []manifest.Range, error) {
 	indexed, err := g.findBlockWrites(block.ID)
-	verdict, existing := g.manifest.Deduplicate(block.ContentHash, indexed, g.leadership.proposals.blocks[block.ID])
+	verdict, existing := g.manifest.Deduplicate(block.ContentHash, replayed, indexed, g.leadership.proposals.blocks[block.ID])
 	return verdict, existing, err
 }
 
@@ -35,8 +35,12 @@ func (g *Group) reserve(id uint64, request *Reserve) {
 	}
 	verdicts := make([]manifest.Verdict, len(request.Blocks))
 	for index, block := range request.Blocks {
+		var replayed []string
+		if index < len(request.Replayed) {
+			replayed = request.Replayed[index]
+		}
 		var err error
-		if verdicts[index], _, err = g.judge(block); err != nil {
+		if verdicts[index], _, err = g.judge(block, replayed); err != nil {
 			g.reply(id, refuseUnreadableIndex(err))
 			return
 		}
@@ -76,26 +80,30 @@ func (g *Group) checkCommit(request *Commit) (existing []manifest.Range, refusal
 		return nil, refusal
 	}
 	isOutdated := false
-	check := func(block Block, isExpected func(manifest.Verdict) bool) {
-		verdict, rows, err := g.judge(block)
+	check := func(block Block, replayed []string, isExpected func(manifest.Verdict) bool) {
+		verdict, rows, err := g.judge(block, replayed)
 		if err != nil {
 			refusal = refuseUnreadableIndex(err)
 		}
 		isOutdated, existing = isOutdated || !isExpected(verdict), append(existing, rows...)
 	}
 	for _, write := range request.Insert.GetBlockWrites(manifest.Position{}) {
-		check(Block{ID: write.ID, ContentHash: write.ContentHash}, func(verdict manifest.Verdict) bool {
+		var replayed []string
+		if request.IsReplay {
+			replayed = write.Partitions
+		}
+		check(Block{ID: write.ID, ContentHash: write.ContentHash}, replayed, func(verdict manifest.Verdict) bool {
 			return verdict.Kind == manifest.NewBlock || verdict.Kind == manifest.PartialBlock &&
 				!slices.ContainsFunc(write.Partitions, func(id string) bool { return !slices.Contains(verdict.DroppedPartitions, id) })
 		})
 	}
 	for _, block := range request.Duplicates {
-		check(block, func(verdict manifest.Verdict) bool {
+		check(block, nil, func(verdict manifest.Verdict) bool {
 			return verdict.Kind == manifest.DuplicateBlock || verdict.Kind == manifest.PartialBlock
 		})
 	}
 	for _, block := range request.Conflicts {
-		check(block, func(verdict manifest.Verdict) bool { return verdict.Kind == manifest.ConflictBlock })
+		check(block, nil, func(verdict manifest.Verdict) bool { return verdict.Kind == manifest.ConflictBlock })
 	}
 	if isOutdated && refusal.Outcome == Done {
 		refusal = Reply{Outcome: Outdated, Code: errcode.TooManySimultaneousQueries, Message: "a concurrent request changed a block ID"}

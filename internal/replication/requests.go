@@ -38,6 +38,8 @@ type Reserve struct {
 	_            struct{} `cbor:",toarray"`
 	TableVersion uint64
 	Blocks       []Block
+	// Replayed is set for inserts that are taken from part files. It lists the partitions of each block.
+	Replayed [][]string
 }
 
 // Commit logs parts that two replicas have staged. The leader judges every block again, and answers
@@ -50,6 +52,7 @@ type Commit struct {
 	// leader cannot answer for them from old state.
 	Duplicates []Block
 	Conflicts  []Block
+	IsReplay   bool
 	// DropFloors, if not nil, has one element for each part. It marks salvaged rows, which are refused if
 	// their partition has been dropped at or after that block number.
 	DropFloors []uint64

@@ -44,6 +44,8 @@ type InsertRequest struct {
 	Table  *schema.Table
 	Shard  int
 	Blocks []Block
+	// Replayed is set for inserts that are taken from part files. It lists the partitions of each block.
+	Replayed [][]string
 	// Build returns one part for each partition of the selected rows. It is called again after a failover
 	// or a race. release, which can be nil, runs when the parts are no longer read, possibly after Insert returns.
 	Build func(ctx context.Context, selections []Selection) (parts []Part, release func(), err error)
@@ -135,6 +137,9 @@ func (i *insertion) attempt(ctx context.Context) (replication.Reply, error) {
 	reserve := &replication.Reserve{TableVersion: i.Table.Version, Blocks: make([]Block, len(i.distinct))}
 	for offset, index := range i.distinct {
 		reserve.Blocks[offset] = i.Blocks[index]
+		if i.Replayed != nil {
+			reserve.Replayed = append(reserve.Replayed, i.Replayed[index])
+		}
 	}
 	reservation := i.submit(ctx, i.group, replication.Request{Reserve: reserve})
 	if reservation.Outcome != replication.Done {
@@ -146,7 +151,7 @@ func (i *insertion) attempt(ctx context.Context) (replication.Reply, error) {
 			selections = append(selections, Selection{Block: i.distinct[offset], OnlyPartitions: verdict.DroppedPartitions})
 		}
 	}
-	commit := &replication.Commit{Ticket: reservation.Ticket}
+	commit := &replication.Commit{Ticket: reservation.Ticket, IsReplay: i.Replayed != nil}
 	partsOfBlock := make([][]int, len(i.Blocks))
 	if len(selections) > 0 {
 		if reply, err := i.buildAndStage(ctx, selections, commit, partsOfBlock); err != nil || reply.Outcome != replication.Done {

@@ -1,0 +1,400 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"lodestone.example/lodestone/internal/inventory"
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/replication"
+)
+
+var startTime = time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
+
+// node plays the part of package replica for one machine.
+type node struct {
+	*world
+	replica     int
+	disk        *disk
+	backups     []*disk
+	clockOffset time.Duration
+	// generation changes with the disk's content, so that what the previous disk has sent is not delivered.
+	generation  int
+	diskFaultAt time.Duration
+
+	*process // Nil while the node is down.
+}
+
+// process is the memory of a running node.
+type process struct {
+	id           manifest.ProcessID
+	machine      *replication.Group
+	pausedUntil  time.Duration
+	peers        [replicaCount]manifest.ProcessID
+	replies      map[uint64]func(replication.Reply)
+	isMerging    bool
+	isSalvaging  bool
+	checkedIndex uint64 // The oracle has seen the entries up to it.
+}
+
+func (n *node) readClock() replication.Clock {
+	return replication.Clock{Elapsed: n.now, Wall: startTime.Add(n.now + n.clockOffset)}
+}
+
+func (n *node) start(isNewTable bool) {
+	n.log("%s starts", names[n.replica])
+	disk := replication.Disk{Journal: n.disk.journal.load(), IsNewTable: isNewTable, SalvageCount: len(n.disk.salvage)}
+	n.disk.syncDirectory()
+	for _, name := range slices.Sorted(maps.Keys(n.disk.files)) {
+		if file, isPart := inventory.ParseFileName(name); isPart {
+			disk.Files = append(disk.Files, file)
+		} else if staged, isStaged := inventory.ParseStagedFileName(name); isStaged {
+			disk.Staged = append(disk.Staged, staged)
+		} else {
+			n.fail("file name %q does not parse", name)
+		}
+	}
+	if n.disk.id == 0 {
+		n.disk.id = n.random.Uint64()
+	}
+	p := &process{id: manifest.ProcessID(n.random.Uint64() | 1), replies: map[uint64]func(replication.Reply){}}
+	p.machine = replication.New(replication.Config{
+		Replica: n.replica, Names: names, Process: p.id, DiskID: n.disk.id, ManualRestore: n.isManual,
+		Limits: n.limits, Blocks: n.disk, Random: n.random.Uint64,
+	}, disk, n.readClock())
+	n.process = p
+	n.deliver(p, func() {})
+	n.scheduleTick(p)
+}
+
+func (n *node) crash() {
+	n.log("%s crashes", names[n.replica])
+	if p := n.process; p != nil {
+		for _, id := range slices.Sorted(maps.Keys(p.replies)) {
+			n.schedule(n.getLatency(), func() { p.replies[id](replication.Reply{Outcome: replication.Unknown}) })
+		}
+	}
+	n.process, n.disk = nil, n.disk.losePower(n.random)
+}
+
+func (n *node) scheduleTick(p *process) {
+	interval := tickInterval
+	if n.clients.isIdle {
+		interval *= 5 // Nothing but timeouts is left to wait for.
+	}
+	n.post(p, interval/2+n.randomDuration(interval), func() {
+		for replica, peer := range n.nodes {
+			// A node notices a change in what it hears after some delay.
+			if isHeard := peer.isRunning() && !n.isCut[replica][n.replica]; !n.hasFaults || n.chance(0.5) {
+				if p.peers[replica] = 0; isHeard {
+					p.peers[replica] = peer.id
+				}
+			}
+		}
+		p.machine.SetMayStartEmpty(!n.clients.hasGroupStarted)
+		p.machine.Tick(p.peers)
+		n.scheduleTick(p)
+	})
+}
+
+func (n *node) isRunning() bool { return n.process != nil && n.pausedUntil <= n.now }
+
+// post delivers an event to p after delay, unless the process has ended by then.
+func (n *node) post(p *process, delay time.Duration, run func()) {
+	n.schedule(delay, func() { n.deliver(p, run) })
+}
+
+func (n *node) deliver(p *process, run func()) {
+	switch {
+	case p == nil || n.process != p:
+	case p.pausedUntil > n.now:
+		n.post(p, p.pausedUntil-n.now+n.randomDuration(time.Millisecond), run)
+	default:
+		p.machine.SetClock(n.readClock())
+		run()
+		n.perform(p, p.machine.TakeActions())
+	}
+}
+
+func (n *node) perform(p *process, actions replication.Actions) {
+	for _, text := range actions.Events {
+		n.log("%s: %s", names[n.replica], text)
+		n.note(strings.Fields(text)[0])
+	}
+	n.performFileActions(p, actions.Files)
+	if write := actions.Journal; write != nil {
+		if write.Snapshot != nil {
+			n.disk.syncDirectory()
+		}
+		n.oracle.observeJournalWrite(n, write)
+		if n.disk.writeJournal(write); write.NeedsSync {
+			n.post(p, n.getLatency(), func() {
+				n.disk.syncJournal(write)
+				p.machine.HandleJournalSynced(write.Sequence)
+			})
+		}
+	}
+	n.oracle.observeApplied(n)
+	if actions.Registry != nil {
+		n.sendToRegistry(p, *actions.Registry)
+	}
+	for _, envelope := range actions.Messages {
+		n.sendMessage(envelope)
+	}
+	for _, reply := range actions.Replies {
+		respond := p.replies[reply.ID]
+		if respond == nil {
+			n.fail("%s replied twice to request %d", names[n.replica], reply.ID)
+		}
+		delete(p.replies, reply.ID)
+		respond(reply)
+	}
+	if started := actions.Started; started != nil {
+		n.log("%s leads epoch %s: %+v", names[n.replica], started.Epoch, started.Decision)
+		n.note(fmt.Sprint("source ", started.Decision.Source))
+		n.oracle.observeEpoch(started)
+	}
+	n.startTransfers(p, actions)
+}
+
+func (n *node) performFileActions(p *process, actions inventory.Actions) {
+	d := n.disk
+	for _, activation := range actions.Activate {
+		if d.files[activation.Staged.FileName()] == nil {
+			n.post(p, 0, func() { p.machine.RemoveFile(activation.File) })
+		}
+		d.rename(activation.Staged.FileName(), activation.File.FileName())
+	}
+	for _, file := range actions.Salvage {
+		n.log("%s salvages %s", names[n.replica], file.FileName)
+		d.salvage[fmt.Sprint(n.sequence, file.FileName)] = salvagedFile{shares: d.files[file.FileName], dropFloor: file.DropFloor}
+		d.rename(file.FileName, "")
+		d.syncDirectory()
+	}
+	for _, file := range actions.Detach {
+		n.oracle.observeDetach(n, file)
+		d.rename(file.FileName(), "")
+	}
+	for _, name := range actions.Remove {
+		n.log("%s removes %s", names[n.replica], name)
+		d.rename(name, "")
+	}
+}
+
+func (n *node) sendMessage(envelope replication.Envelope) {
+	if n.isCut[n.replica][envelope.To] || n.chance(n.lossRate) {
+		return
+	}
+	target, generation := n.nodes[envelope.To], n.generation
+	for isSent := false; !isSent || n.chance(n.lossRate); isSent = true {
+		// A delayed message can reach a later process of the target.
+		n.schedule(n.getLatency(), func() {
+			target.deliver(target.process, func() {
+				if n.generation == generation {
+					target.machine.Receive(envelope.Message)
+				}
+			})
+		})
+	}
+}
+
+// submit delivers a client's request. A request that is lost or dies with its process has an unknown outcome.
+func (n *node) submit(request *replication.Request, respond func(replication.Reply)) {
+	n.schedule(n.getLatency(), func() {
+		p := n.process
+		if p == nil {
+			respond(replication.Reply{Outcome: replication.Refused})
+			return
+		}
+		n.sequence++
+		id := n.sequence
+		p.replies[id] = respond
+		n.deliver(p, func() { p.machine.Submit(id, request) })
+	})
+}
+
+// isReachable reports whether a transfer from peer succeeds.
+func (n *node) isReachable(peer *node) bool {
+	return peer == n || peer.isRunning() && !n.isCut[n.replica][peer.replica] && !n.isCut[peer.replica][n.replica]
+}
+
+func (n *node) startTransfers(p *process, actions replication.Actions) {
+	if actions.CheckFiles {
+		n.post(p, n.getLatency(), func() {
+			n.checkFiles()
+			p.machine.HandleFilesChecked()
+		})
+	}
+	if request := actions.FetchSnapshot; request != nil {
+		n.post(p, n.getLatency(), func() { n.fetchSnapshot(p, *request) })
+	}
+	if request := actions.RebuildIndex; request != nil {
+		n.post(p, n.getLatency(), func() { p.machine.HandleIndexRebuilt(request.Epoch, n.rebuildIndex(request)) })
+	}
+	for fetch := p.machine.StartFetch(); fetch != nil; fetch = p.machine.StartFetch() {
+		n.post(p, n.getLatency(), func() { n.fetchFiles(p, fetch) })
+	}
+	if !p.isMerging && p.machine.Inventory().HasMerges() {
+		p.isMerging = true
+		n.post(p, n.getLatency(), func() { n.mergeFiles(p) })
+	}
+	if len(n.disk.salvage) > 0 && !p.isSalvaging && p.machine.GetStatus().IsCaughtUp {
+		p.isSalvaging = true
+		n.post(p, n.getLatency(), func() { n.replaySalvage(p) })
+	}
+}
+
+func (n *node) checkFiles() {
+	for _, file := range n.machine.Inventory().ListFiles() {
+		n.readFile(file)
+	}
+}
+
+// readFile returns nil, and reports the loss, if file is not on the disk.
+func (n *node) readFile(file inventory.File) []share {
+	shares, p := n.disk.files[file.FileName()], n.process
+	if shares == nil {
+		n.post(p, 0, func() {
+			if n.disk.files[file.FileName()] == nil {
+				p.machine.RemoveFile(file)
+			}
+		})
+	}
+	return shares
+}
+
+func (n *node) addFile(p *process, file inventory.File, shares []share) {
+	var rowCount, digest uint64
+	for _, s := range shares {
+		rowCount, digest = rowCount+s.rowCount, digest+s.digest
+	}
+	if rowCount != file.RowCount || digest != file.Digest {
+		n.fail("the content of %s does not match its name", file.FileName())
+	}
+	n.log("%s adds %s", names[n.replica], file.FileName())
+	n.disk.createFile(file.FileName(), shares)
+	p.machine.AddFile(file)
+}
+
+func (n *node) fetchFiles(p *process, fetch *replication.Fetch) {
+	source := n.nodes[fetch.From]
+	for _, want := range fetch.Wants {
+		if !n.isReachable(source) {
+			break
+		}
+		for _, file := range source.machine.Inventory().SelectFiles(source.machine.Manifest(), want) {
+			if shares := source.readFile(file); shares != nil {
+				n.note("fetch")
+				n.post(p, n.getLatency(), func() { n.addFile(p, file, shares) })
+			}
+		}
+	}
+	n.post(p, 5*time.Millisecond+n.getLatency(), func() { p.machine.FinishFetch(fetch) })
+}
+
+func (n *node) mergeFiles(p *process) {
+	var shares []share
+	var target inventory.File
+	if merges := p.machine.Inventory().ListMerges(); len(merges) > 0 {
+		job := pick(n.random, merges...)
+		target = job.Target
+		for _, source := range job.Sources {
+			content := n.readFile(source)
+			if content == nil {
+				shares = nil
+				break
+			}
+			shares = append(shares, content...)
+		}
+	}
+	n.post(p, n.getLatency()*20, func() {
+		if p.isMerging = false; shares != nil {
+			n.note("merge")
+			n.addFile(p, target, shares)
+		}
+	})
+}
+
+func (n *node) fetchSnapshot(p *process, request replication.SnapshotRequest) {
+	var snapshot *manifest.Manifest
+	if source := n.nodes[request.From]; n.isReachable(source) && source.machine.GetSnapshot(request.Epoch) != nil {
+		var err error
+		if snapshot, err = manifest.Decode(source.machine.Manifest().Encode()); err != nil {
+			n.fail("a manifest does not decode: %v", err)
+		}
+		write := &replication.JournalWrite{}
+		for _, facts := range source.disk.journal.blocks {
+			for _, fact := range facts {
+				if fact.Position.Index > request.Known.Index || !snapshot.Contains(request.Known) {
+					write.Blocks = append(write.Blocks, fact)
+				}
+			}
+		}
+		n.disk.writeJournal(write)
+	}
+	n.post(p, n.getLatency(), func() { p.machine.HandleSnapshot(request, snapshot) })
+}
+
+func (n *node) rebuildIndex(request *replication.IndexRequest) error {
+	write := &replication.JournalWrite{}
+	for replica, files := range request.Files {
+		for _, file := range files {
+			source := n.nodes[replica]
+			if !n.isReachable(source) || source.readFile(file) == nil {
+				return errors.New("a file is not available")
+			}
+			for _, s := range source.readFile(file) {
+				write.Blocks = append(write.Blocks, manifest.BlockWrite{
+					ID: s.block.ID, ContentHash: s.block.ContentHash, Position: file.Position(), Partitions: []string{s.partition},
+				})
+			}
+		}
+	}
+	n.disk.writeJournal(write)
+	return nil
+}
+
+// replaySalvage offers the salvaged inserts to the group, one at a time.
+func (n *node) replaySalvage(p *process) {
+	fileNames := slices.Sorted(maps.Keys(n.disk.salvage))
+	var inserts []*insert
+	for _, name := range fileNames {
+		file := n.disk.salvage[name]
+		for _, s := range file.shares {
+			if p.machine.Manifest().HasDropSince(s.partition, file.dropFloor) {
+				continue
+			}
+			index := slices.IndexFunc(inserts, func(other *insert) bool { return other.block == s.block })
+			if index < 0 {
+				index, inserts = len(inserts), append(inserts, &insert{block: s.block})
+			}
+			if target := inserts[index]; !slices.Contains(target.partitions, s.partition) {
+				target.partitions, target.salvaged = append(target.partitions, s.partition), append(target.salvaged, s)
+				target.dropFloors = append(target.dropFloors, file.dropFloor)
+			}
+		}
+	}
+	var replayNext func()
+	replayNext = func() {
+		if len(inserts) == 0 {
+			for _, name := range fileNames {
+				delete(n.disk.salvage, name)
+			}
+			p.machine.FinishSalvage(len(fileNames))
+			p.isSalvaging = false
+			return
+		}
+		n.attemptInsert(inserts[0], func(isDone bool) {
+			if inserts = inserts[1:]; isDone {
+				n.post(p, 0, replayNext)
+			} else {
+				n.post(p, 200*time.Millisecond, func() { p.isSalvaging = false })
+			}
+		})
+	}
+	replayNext()
+}

@@ -1,0 +1,72 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed     = flag.Uint64("first-seed", 0, "seed of the first schedule")
+	scheduleCount = flag.Uint64("schedules", 1500, "number of schedules")
+	maxFailures   = flag.Int64("max-failures", 5, "stop after this many failed schedules")
+	isTraced      = flag.Bool("trace-schedule", false, "print the steps of the first schedule, and run no other")
+)
+
+// requiredOccurrences are the situations that any thousand schedules must reach.
+var requiredOccurrences = []string{
+	"saved", "unknown", "read", "merge", "fetch", "drop", "trim", "late write", "cutting", "installing", "left", "replay",
+	"erased", "an old copy", "lost part", "source 0", "source 1", "source 2", "source 3",
+}
+
+func TestSchedules(t *testing.T) {
+	if *isTraced {
+		w := newWorld(*firstSeed)
+		w.trace = func(format string, arguments ...any) { fmt.Printf(format+"\n", arguments...) }
+		if failure := w.run(); failure != "" {
+			t.Fatal(failure)
+		}
+		return
+	}
+	var nextOffset atomic.Uint64
+	var failureCount atomic.Int64
+	var mutex sync.Mutex
+	var workers sync.WaitGroup
+	coverage := map[string]int{}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for offset := nextOffset.Add(1) - 1; offset < *scheduleCount && failureCount.Load() < *maxFailures; offset = nextOffset.Add(1) - 1 {
+				w := newWorld(*firstSeed + offset)
+				if failure := w.run(); failure != "" {
+					failureCount.Add(1)
+					t.Errorf("violation with -first-seed %d (%s): %s", *firstSeed+offset, w.profile.name, failure)
+				}
+				mutex.Lock()
+				for occurrence, count := range w.coverage {
+					coverage[occurrence] += count
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("occurrences in %d schedules: %v", *scheduleCount, coverage)
+	for _, occurrence := range requiredOccurrences {
+		if coverage[occurrence] == 0 && *scheduleCount >= 1000 && !t.Failed() {
+			t.Errorf("no schedule reached %q", occurrence)
+		}
+	}
+}
+
+func TestScheduleIsDeterministic(t *testing.T) {
+	for seed := range uint64(2 * len(profiles)) {
+		first, second := newWorld(seed), newWorld(seed)
+		if first.run() != second.run() || first.sequence != second.sequence || !maps.Equal(first.coverage, second.coverage) {
+			t.Errorf("two runs of seed %d differ: %d and %d events", seed, first.sequence, second.sequence)
+		}
+	}
+}
