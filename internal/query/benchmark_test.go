@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestone.example/lodestone/internal/column"
 	"lodestone.example/lodestone/internal/part"
 	"lodestone.example/lodestone/internal/part/parttest"
 	"lodestone.example/lodestone/internal/workload"
@@ -47,7 +48,10 @@ func BenchmarkUnmergedParts(b *testing.B) {
 	for number := range 300 {
 		recent = append(recent, store.Build(b, parttest.NewIdentity(table, 1, 10_000), parttest.GenerateEvents(number, 10_000)))
 	}
-	old := store.Build(b, parttest.NewIdentity(table, 1, 500), parttest.GenerateEvents(-100_000_000, 500))
+	oldRows := parttest.GenerateEvents(0, 500)
+	oldRows.Vectors[workload.EventTime] = column.Repeat(column.NewFixed[uint32](0), 0, oldRows.RowCount)
+	oldRows.Vectors[len(workload.EventFields)] = column.Repeat(column.NewFixed[uint16](0), 0, oldRows.RowCount)
+	old := store.Build(b, parttest.NewIdentity(table, 1, oldRows.RowCount), oldRows)
 	partitions := make([]*part.Partition, 81)
 	for day := range 80 {
 		var files []*part.File

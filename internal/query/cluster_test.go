@@ -56,6 +56,8 @@ func startCluster(t testing.TB, shardCount int) *testCluster {
 			Topology: c.network.Topology, NodeName: name, PeerClient: c.network.Clients[name], PeerServer: server,
 			Tables: node, OpenSnapshot: node.openSnapshot,
 		})
+		// A busy test machine must not cause a failover.
+		node.executor.timing.silenceDelay, node.executor.timing.stallDelay, node.executor.timing.silenceTimeout = time.Hour, time.Hour, time.Hour
 		c.nodes[name] = node
 	}
 	return c

@@ -73,7 +73,6 @@ func (c *testCluster) removeLastFile(_ context.Context, _ part.ReadOptions, snap
 func TestHealthyClusterReadsOneReplicaOfEachShard(t *testing.T) {
 	c := startItemCluster(t)
 	for _, node := range c.nodes {
-		node.executor.timing.silenceDelay, node.executor.timing.stallDelay = defaultTiming.silenceTimeout, defaultTiming.silenceTimeout
 		if !strings.HasSuffix(node.name, "r1") {
 			node.setIntercept(func(context.Context, part.ReadOptions, *part.Snapshot) error {
 				t.Errorf("node %s opened a snapshot, expected only the first replicas", node.name)
@@ -96,6 +95,7 @@ func TestStoppedNodesAreReplaced(t *testing.T) {
 
 func TestSilentAndStalledNodesAreReplaced(t *testing.T) {
 	c := startItemCluster(t)
+	c.nodes["s1r1"].executor.timing.silenceDelay = defaultTiming.silenceDelay
 	c.network.RestartNode(t, "s2r1")
 	fragmentMethod.Handle(c.network.Servers["s2r1"], func(ctx context.Context, _ *fragment, _ *peer.Stream) error {
 		<-ctx.Done()
@@ -107,6 +107,18 @@ func TestSilentAndStalledNodesAreReplaced(t *testing.T) {
 			return ctx.Err()
 		})
 	}
+	c.checkItemQueries(false)
+}
+
+func TestReplicaWithoutProgressIsReplaced(t *testing.T) {
+	c := startItemCluster(t)
+	c.nodes["s1r1"].executor.timing.stallDelay = defaultTiming.silenceDelay
+	c.network.RestartNode(t, "s2r1")
+	fragmentMethod.Handle(c.network.Servers["s2r1"], func(ctx context.Context, _ *fragment, stream *peer.Stream) error {
+		err := errors.Join(stream.Send(report{Status: fragmentStatus{IsStarted: true}}), stream.Flush())
+		<-ctx.Done()
+		return err
+	})
 	c.checkItemQueries(false)
 }
 
@@ -150,7 +162,7 @@ func TestStaleDataIsTheLastChoice(t *testing.T) {
 	parttest.Check(t, err)
 }
 
-// streamAndStopReplica reads all items of shard 2, and stops the replica that is read after the first block.
+// streamAndStopReplica reads all items of shard 2, which are the odd values, and stops the replica after the first block.
 func (c *testCluster) streamAndStopReplica() (*blockCollector, error) {
 	stopReplica := sync.OnceFunc(c.network.Servers["s2r1"].Close)
 	output := &blockCollector{onBlock: func() error {

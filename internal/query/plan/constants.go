@@ -104,14 +104,14 @@ func (b *binder) bindScalarSubquery(query *sql.Select) (bound, error) {
 	if err != nil {
 		return bound{}, err
 	}
-	t, value := data.Fields[0].Type.WithLowCardinality(false), data.Block.Vectors[0]
+	t, value := data.Fields[0].Type, data.Block.Vectors[0]
 	if len(data.Fields) > 1 {
 		t, value = column.TupleOf(), &column.Tuple{Fields: data.Block.Vectors}
 		for _, field := range data.Fields {
 			t.Elements = append(t.Elements, field.Type)
 		}
 	}
-	if !t.Nullable && len(t.Elements) == 0 {
+	if !t.Nullable && !t.LowCardinality && len(t.Elements) == 0 {
 		t, value = t.WithNullable(true), &column.Nullable{Nulls: make([]uint8, data.Block.RowCount), Values: value}
 	}
 	switch {

@@ -98,16 +98,14 @@ func (s *selectAnalyzer) addHaving(c *clauses, step *Aggregate) error {
 	if c.having == nil {
 		return nil
 	}
-	if step.WithTotals {
-		if err := rejectCalls(c.having, "HAVING of a query WITH TOTALS", isArrayJoinCall); err != nil {
-			return err
-		}
-	}
-	if err := s.addFilter(c.having, "HAVING"); err != nil {
+	stepCount := len(s.pipeline.Steps)
+	if err := s.addFilter(c.having, "HAVING"); err != nil || !step.WithTotals {
 		return err
 	}
-	if step.WithTotals {
-		step.TotalsFilter = *s.pipeline.Steps[len(s.pipeline.Steps)-1].Filter
+	filter := s.pipeline.Steps[stepCount].Filter
+	if filter == nil {
+		return errcode.New(errcode.NotImplemented, "arrayJoin is not supported in HAVING of a query WITH TOTALS")
 	}
+	step.TotalsFilter = *filter
 	return nil
 }
