@@ -80,7 +80,8 @@ type Admission struct {
 	heldCPUSlots  int64 // In lane.cpu.
 	receivedBytes int64
 	bufferedBytes int64 // Decoded rows.
-	pendingBytes  int64 // Received since the last batch was decoded.
+	// pendingBytes were received, and expandedBytes decompressed, since the last batch was decoded.
+	pendingBytes, expandedBytes int64
 
 	mutex         sync.Mutex // The expiry of the estimate runs on another goroutine.
 	estimateTimer *time.Timer
@@ -172,6 +173,16 @@ func (r *admittedReader) Read(buffer []byte) (int, error) {
 	return count, readErr
 }
 
+// ReserveDecompressed charges sizeBytes of decompressed data, which can be far more than was received.
+func (a *Admission) ReserveDecompressed(sizeBytes int) error {
+	a.expandedBytes += int64(sizeBytes)
+	_, err := a.updateMemory()
+	return err
+}
+
+// DiscardPending stops charging for the data that has been read, because it was decoded or skipped.
+func (a *Admission) DiscardPending() { a.pendingBytes, a.expandedBytes = 0, 0 }
+
 // Release returns the memory and the CPU slots. A second call does nothing.
 func (a *Admission) Release() {
 	a.releaseCPU()
@@ -221,7 +232,7 @@ func (a *Admission) moveToBulkLane() {
 // updateMemory charges the current usage. It never waits, because inserts that hold memory and wait for
 // more would deadlock. isOverCapacity asks the caller to spill.
 func (a *Admission) updateMemory() (isOverCapacity bool, err error) {
-	usedBytes := readerOverheadBytes + a.bufferedBytes + 2*a.pendingBytes
+	usedBytes := readerOverheadBytes + a.bufferedBytes + 2*max(a.pendingBytes, a.expandedBytes)
 	if usedBytes > readerOverheadBytes+maxLiveInsertBytes*expansionFactor {
 		a.moveToBulkLane()
 	}
@@ -231,9 +242,9 @@ func (a *Admission) updateMemory() (isOverCapacity bool, err error) {
 	a.usedBytes = usedBytes
 	totalBytes := a.adjustReservation()
 	if isGrowing && totalBytes > 2*a.lane.memory.capacity {
-		if totalBytes == a.reservedBytes {
+		if usedBytes-a.bufferedBytes > 2*a.lane.memory.capacity {
 			return true, errcode.New(errcode.IncorrectData,
-				"insert refused: one block of its data needs more than the %d MiB of insert memory", 2*a.lane.memory.capacity>>20)
+				"one block of the data is larger than the limit of %d MiB; split it, or raise limits.memory_mib", a.lane.memory.capacity>>20)
 		}
 		return true, refuseForOverload("inserts in progress hold more than %d MiB", 2*a.lane.memory.capacity>>20)
 	}

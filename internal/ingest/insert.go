@@ -248,7 +248,8 @@ func (i *Insert) bufferBlock(block *column.Block, batch *format.Batch) error {
 	i.result.SizeBytes += uint64(sizeBytes)
 
 	admission := i.admission
-	admission.bufferedBytes, admission.pendingBytes = admission.bufferedBytes+int64(sizeBytes), 0
+	admission.bufferedBytes += int64(sizeBytes)
+	admission.DiscardPending()
 	isOverCapacity, err := admission.updateMemory()
 	if admission.bufferedBytes >= i.getSpillBytes(isOverCapacity) {
 		if err := i.spillRuns(); err != nil {

@@ -21,13 +21,13 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"lodestone.example/lodestone/internal/cores"
 	"lodestone.example/lodestone/internal/manifest"
 	"lodestone.example/lodestone/internal/peer"
 	"lodestone.example/lodestone/internal/schema"
@@ -103,7 +103,7 @@ func New(config Config) (*Service, error) {
 	if err := os.RemoveAll(config.SpillDirectory); err != nil {
 		return nil, fmt.Errorf("remove the temporary files of earlier inserts: %w", err)
 	}
-	coreCount := int64(runtime.GOMAXPROCS(0))
+	coreCount := int64(cores.Count())
 	memoryBytes := cmp.Or(config.MemoryBytes, min(max(coreCount*memoryBytesPerCore, minMemoryBytes), maxMemoryBytes))
 	s := &Service{
 		config:     config,

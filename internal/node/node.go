@@ -20,6 +20,7 @@ import (
 	"lodestone.example/lodestone/internal/catalog"
 	"lodestone.example/lodestone/internal/config"
 	"lodestone.example/lodestone/internal/coordinator"
+	"lodestone.example/lodestone/internal/cores"
 	"lodestone.example/lodestone/internal/engine"
 	"lodestone.example/lodestone/internal/ingest"
 	"lodestone.example/lodestone/internal/layout"
@@ -126,6 +127,7 @@ func (n *node) assembleServices() error {
 	cluster, nodes := n.Cluster, n.Cluster.BuildTopology()
 	budget := divideMemory(cluster.Limits.MemoryMiB)
 	budget.tuneCollector()
+	cores.AddSpareProcessors()
 	if err := os.MkdirAll(n.DataDirectory, 0o750); err != nil {
 		return err
 	}

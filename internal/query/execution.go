@@ -3,12 +3,12 @@ package query
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/cores"
 	"lodestone.example/lodestone/internal/errcode"
 	"lodestone.example/lodestone/internal/expr"
 	"lodestone.example/lodestone/internal/query/operator"
@@ -58,7 +58,7 @@ func (e *Executor) newQueryMemory(s *session) *operator.Memory {
 }
 
 func (e *Executor) newEnvironment(s *session, memory *operator.Memory) *operator.Environment {
-	coreCount := runtime.GOMAXPROCS(0)
+	coreCount := cores.Count()
 	return &operator.Environment{
 		ThreadCount: min(cmp.Or(s.Settings.MaxThreads, coreCount), 4*coreCount),
 		Memory:      memory,

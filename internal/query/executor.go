@@ -10,11 +10,11 @@ package query
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/cores"
 	"lodestone.example/lodestone/internal/errcode"
 	"lodestone.example/lodestone/internal/part"
 	"lodestone.example/lodestone/internal/peer"
@@ -117,7 +117,7 @@ type Executor struct {
 
 // New returns an executor and registers its handlers with config.PeerServer.
 func New(config Config) *Executor {
-	limitBytes := cmp.Or(config.MemoryLimitBytes, int64(runtime.GOMAXPROCS(0))*defaultMemoryBytesPerCore)
+	limitBytes := cmp.Or(config.MemoryLimitBytes, int64(cores.Count())*defaultMemoryBytesPerCore)
 	e := &Executor{config: config, memory: operator.NewMemory(nil, "the queries of node "+config.NodeName, limitBytes), timing: defaultTiming}
 	e.node, _ = config.Topology.FindNode(config.NodeName)
 	fragmentMethod.Handle(config.PeerServer, e.serveFragment)

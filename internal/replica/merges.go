@@ -3,10 +3,10 @@ package replica
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone/internal/cores"
 	"lodestone.example/lodestone/internal/inventory"
 	"lodestone.example/lodestone/internal/merge"
 	"lodestone.example/lodestone/internal/part"
@@ -46,7 +46,7 @@ func getLane(job inventory.Merge) int {
 
 func (h *Host) startMergeWorkers() {
 	for lane := range laneCount {
-		for range min(max(runtime.GOMAXPROCS(0)/coresPerMergeWorker, 1), maxMergeWorkers) {
+		for range min(max(cores.Count()/coresPerMergeWorker, 1), maxMergeWorkers) {
 			h.tasks.start(func(ctx context.Context) { h.runMergeWorker(ctx, lane) })
 		}
 	}

@@ -3,10 +3,12 @@ package ingest_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,7 +20,9 @@ import (
 	"lodestone.example/lodestone/internal/clustertest"
 	"lodestone.example/lodestone/internal/column"
 	"lodestone.example/lodestone/internal/config"
+	"lodestone.example/lodestone/internal/errcode"
 	"lodestone.example/lodestone/internal/format"
+	"lodestone.example/lodestone/internal/format/compress"
 	"lodestone.example/lodestone/internal/localcluster"
 	"lodestone.example/lodestone/internal/workload"
 )
@@ -119,6 +123,15 @@ func TestMemoryIsBounded(t *testing.T) {
 	const memoryMiB = 512
 	cluster := startEventsCluster(t, localcluster.Options{Configure: func(c *config.Config) { c.Limits.MemoryMiB = memoryMiB }})
 	sendLargeInsert(t, cluster.Nodes[0], 600<<20)
+	// One Native block of 800 MB, which compresses to 3 MB.
+	oneBlock := binary.AppendUvarint([]byte{1}, 100_000_000)
+	oneBlock = compress.AppendFrames(nil, append(oneBlock, "\x08event_id\x06UInt64"...), compress.LZ4)
+	oneBlock = append(oneBlock, bytes.Repeat(compress.AppendFrames(nil, make([]byte, 1_000_000), compress.LZ4), 800)...)
+	if _, err := cluster.Nodes[2].Execute(t, client.Request{
+		Query: "INSERT INTO " + eventsTable + " FORMAT Native", Data: oneBlock, Settings: map[string]string{"decompress": "1"},
+	}); !errcode.Is(err, errcode.IncorrectData) || !strings.Contains(err.Error(), "limits.memory_mib") {
+		t.Errorf("a block larger than the memory: %v, expected an error that names the limit", err)
+	}
 	cluster.Nodes[0].Query(t, "TRUNCATE TABLE "+eventsTable)
 	sendFlood(t, cluster.Nodes[1:2], []client.Request{makeEventsRequest(t, "Native", 0, 5000)}, 1000, 1000)
 	cluster.Nodes[1].WaitForResult(t, "SELECT count() FROM "+eventsTable, "5000000")

@@ -25,7 +25,7 @@ func checkShell(t *testing.T, node *clustertest.Node) {
 		{[]string{"--table", "shell", csvPath, jsonPath}, 0, "", "saved 2 rows"},
 		{[]string{"--table", "shell", csvPath}, 0, "", "saved before"},
 		{[]string{"-q", "INSERT INTO shell (id) FROM INFILE '" + writeFile("ids", "8\n") + "' FORMAT TSV"}, 0, "", "saved 1 row"},
-		{[]string{"--table", "shell", writeFile("bad.csv", "id\n16\nx\n")}, 1, "", "row 2"},
+		{[]string{"--table", "shell", writeFile("bad.csv", "id,name\n16,a\nx,b\n")}, 1, "", "row 2"},
 		{[]string{"--table", "shell", writeFile("notes.txt", "")}, 1, "", "extension"},
 		{[]string{"-q", "SELECT sum(id) FROM shell; SELECT id FROM shell WHERE name = {name:String};", "--param", "name=a;b"}, 0, "15\n4\n", ""},
 		{[]string{"-q", "USE system; SET limit = 1; SELECT currentDatabase() FROM numbers(3)", "-f", "CSV"}, 0, "\"system\"\n", ""},

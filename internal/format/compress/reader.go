@@ -32,6 +32,9 @@ var zstdDecoderPool = sync.Pool{New: func() any {
 // reads past it, so frames can alternate with other data on a connection. It holds a buffer only while a
 // frame has unread bytes.
 type Reader struct {
+	// Reserve, if not nil, can refuse the decompressed size of a frame before it is allocated.
+	Reserve func(sizeBytes int) error
+
 	source io.Reader
 	limit  sizeLimit
 	buffer *[]byte // Holds unread. From bufferPool.
@@ -137,6 +140,11 @@ func (r *Reader) readFrame() error {
 	checksum := city.CH128((*frame)[checksumBytes:])
 	if checksum.Low != binary.LittleEndian.Uint64(r.header[:]) || checksum.High != binary.LittleEndian.Uint64(r.header[8:]) {
 		return errcode.New(errcode.ChecksumDoesntMatch, "the checksum does not match")
+	}
+	if r.Reserve != nil {
+		if err := r.Reserve(sizeBytes); err != nil {
+			return err
+		}
 	}
 	r.releaseBuffer()
 	r.buffer = bufferPool.Get().(*[]byte)

@@ -220,9 +220,10 @@ func (x *statement) openData() error {
 	if err != nil {
 		return err
 	}
-	x.data, x.decoders = content, append(x.decoders, content)
+	x.data, x.decoders = reservingReader{content, x.admission}, append(x.decoders, content)
 	if x.parameters.decompress {
 		frames := compress.NewReader(content, maxDecompressedBytes)
+		frames.Reserve = x.admission.ReserveDecompressed
 		x.data, x.decoders = frames, append(x.decoders, frames)
 	}
 	return nil

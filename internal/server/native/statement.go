@@ -3,6 +3,7 @@ package native
 import (
 	"context"
 	"errors"
+	"io"
 	"strings"
 	"time"
 
@@ -20,17 +21,21 @@ import (
 	"lodestone.example/lodestone/internal/sql"
 )
 
-// flushBytes is the amount of output that is sent without waiting for more.
-const flushBytes = 16 << 10
+const (
+	// flushBytes is the amount of output that is sent without waiting for more.
+	flushBytes         = 16 << 10
+	maxEmptyBlockBytes = 64
+)
 
 // statement is one Query packet and its exchange. It implements column.BlockWriter for the result.
 type statement struct {
 	*connection
-	query    queryPacket
-	settings settings.Settings
-	fields   []column.Field // Of the blocks that are sent.
-	profile  proto.Profile
-	progress proto.Progress
+	query     queryPacket
+	admission *ingest.Admission // Nil until the data of an INSERT arrives.
+	settings  settings.Settings
+	fields    []column.Field // Of the blocks that are sent.
+	profile   proto.Profile
+	progress  proto.Progress
 	// blockBuffer holds a block before compression.
 	blockBuffer []byte
 }
@@ -43,10 +48,8 @@ func (c *connection) runQuery() error {
 		return protocolError{err}
 	}
 	s := &statement{connection: c, query: query}
-	if fields, _, err := s.readData(); err != nil {
+	if err := s.skipEmptyData(); err != nil {
 		return err
-	} else if len(fields) > 0 {
-		return protocolError{errcode.New(errcode.NotImplemented, "external tables are not supported")}
 	}
 	if err := s.run(); errors.Is(err, errCancelled) {
 		proto.ServerCodeEndOfStream.Encode(&c.output)
@@ -61,6 +64,31 @@ func (c *connection) runQuery() error {
 	proto.ServerCodeProgress.Encode(&c.output)
 	s.progress.EncodeAware(&c.output, c.revision)
 	proto.ServerCodeEndOfStream.Encode(&c.output)
+	return nil
+}
+
+// skipEmptyData reads the Data packet that follows every Query packet. It has no admission, so it must be small.
+func (s *statement) skipEmptyData() error {
+	limited := &io.LimitedReader{R: s.socket, N: readBufferBytes}
+	s.input.source = limited
+	fields, _, err := s.readData()
+	s.input.source = s.socket
+	if len(fields) > 0 || err != nil && limited.N == 0 {
+		return protocolError{errExternalTable}
+	}
+	return err
+}
+
+var errExternalTable = errcode.New(errcode.NotImplemented, "external tables are not supported")
+
+// reserveFrame bounds the memory of the compressed frames of a Data packet.
+func (s *statement) reserveFrame(sizeBytes int) error {
+	if s.admission != nil {
+		return s.admission.ReserveDecompressed(sizeBytes)
+	}
+	if sizeBytes > maxEmptyBlockBytes {
+		return errExternalTable
+	}
 	return nil
 }
 
@@ -144,7 +172,7 @@ func (s *statement) admit(insert *ingest.Insert, sizeBytes int64) error {
 	if err != nil {
 		return err
 	}
-	s.input.source = admission.NewReader(s.socket)
+	s.admission, s.input.source = admission, admission.NewReader(s.socket)
 	return insert.Attach(admission)
 }
 
@@ -167,13 +195,18 @@ func (s *statement) receiveBlocks(insert *ingest.Insert) error {
 	var rowCount int
 	for {
 		fields, block, err := s.readData()
-		if err != nil || len(fields) == 0 {
-			return errors.Join(err, appendErr)
+		if err != nil {
+			return err
+		}
+		if len(fields) == 0 {
+			return appendErr
 		}
 		// After bad data the remaining blocks are discarded, so that the connection stays usable.
 		if appendErr == nil {
 			appendErr = dataformat.AppendBlock(insert, fields, block, rowCount, &s.settings)
 			rowCount += block.RowCount
+		} else {
+			s.admission.DiscardPending()
 		}
 	}
 }
@@ -195,6 +228,7 @@ func (s *statement) readData() ([]column.Field, *column.Block, error) {
 	if s.query.isCompressed {
 		frames := compress.NewReader(s.packets.reader, nativeblock.MaxBlockBytes)
 		defer frames.Close()
+		frames.Reserve = s.reserveFrame
 		source = frames
 	}
 	fields, block, err := nativeblock.Decode(source, nativeblock.Options{Revision: s.revision})
