@@ -1,5 +1,8 @@
-# The packages that run in one process. The race detector sees nothing in a cluster test's children.
-IN_PROCESS_PACKAGES = $(shell go list ./internal/...)
+# One setting for every step but the race detector, so that they share compiled packages.
+export CGO_ENABLED = 0
+
+# The packages with concurrent code. The race detector sees nothing in a cluster test's child processes.
+RACE_PACKAGES = $(addprefix ./internal/,$(addsuffix /...,auth catalog ingest journal merge part peer query replica shard))
 RELEASE_TARGETS = linux-amd64 linux-arm64 darwin-arm64
 GOLANGCI_LINT_VERSION = 2.15.0
 
@@ -12,7 +15,7 @@ endif
 .PHONY: build check lint test race dependencies release clean
 
 build:
-	CGO_ENABLED=0 go build -o bin/lodestone ./cmd/lodestone
+	go build -o bin/lodestone ./cmd/lodestone
 
 check: lint test race
 
@@ -24,7 +27,7 @@ test: build
 	LODESTONE_TEST_BINARY="$(CURDIR)/bin/lodestone" go test ./...
 
 race:
-	go test -race -short $(IN_PROCESS_PACKAGES)
+	CGO_ENABLED=1 go test -race -short $(RACE_PACKAGES)
 
 # Installs the linter into bin/, and the JavaScript packages that some tests use.
 dependencies:
@@ -35,7 +38,7 @@ dependencies:
 # Static executables, without debug information.
 release:
 	for target in $(RELEASE_TARGETS); do \
-		CGO_ENABLED=0 GOOS=$${target%-*} GOARCH=$${target#*-} \
+		GOOS=$${target%-*} GOARCH=$${target#*-} \
 			go build -trimpath -ldflags='-s -w' -o dist/lodestone-$$target ./cmd/lodestone || exit 1; \
 	done
 	cd dist && shasum -a 256 lodestone-* > SHA256SUMS

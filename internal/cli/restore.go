@@ -144,13 +144,15 @@ func (s *restoreSummary) addGroup(group admin.GroupRestore) {
 	s.SalvageCount += report.SalvageCount
 }
 
-// printReport puts the verdict last, where it stays on the screen.
+// printReport puts the failures and the verdict last, where they stay on the screen.
 func (s *restoreSummary) printReport(w io.Writer) {
-	for _, group := range s.Groups {
-		if lines := describeGroup(group); len(lines) > 0 {
-			fmt.Fprintf(w, "%s, shard %d\n", formatName(group.Table), group.Shard)
-			for _, line := range lines {
-				fmt.Fprintln(w, "   ", formatName(line))
+	for _, isFailed := range []bool{false, true} {
+		for _, group := range s.Groups {
+			if lines := describeGroup(group); len(lines) > 0 && isFailed == (group.Error != "") {
+				fmt.Fprintf(w, "%s, shard %d\n", formatName(group.Table), group.Shard)
+				for _, line := range lines {
+					fmt.Fprintln(w, "   ", formatName(line))
+				}
 			}
 		}
 	}

@@ -61,6 +61,8 @@ func Run(ctx context.Context, cluster *config.Config, name, dataDirectory string
 		case <-ready:
 			ready = nil
 			logger.Info("coordinator is ready", "endpoint", settings.AdvertiseClientUrls[0].String())
+		case <-server.Server.LeaderChangedNotify():
+			logger.Info("etcd has a new leader", "is_own", server.Server.Leader() == server.Server.MemberID())
 		case <-maintenanceTimer.C:
 			reclaimSpace(ctx, server.Server, logger)
 			maintenanceTimer.Reset(getMaintenanceDelay())

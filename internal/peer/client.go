@@ -179,6 +179,9 @@ func (c *Client) connectNode(nodeName, address string) (*connection, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
 	defer cancel()
 	opened, err := c.openTransport(ctx, nodeName, address)
+	if dialError, ok := errors.AsType[*net.OpError](err); ok {
+		err = dialError.Err // The outer text repeats the address.
+	}
 	if err == nil {
 		stopWatch := context.AfterFunc(ctx, func() { _ = opened.Close() })
 		connected := newConnection(opened)

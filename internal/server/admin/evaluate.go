@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"lodestone.example/lodestone/internal/config"
@@ -33,14 +34,15 @@ type observation struct {
 // evaluator derives a ClusterStatus. It performs no I/O.
 type evaluator struct {
 	observation
-	status *ClusterStatus
-	groups map[manifest.GroupID][]shard.GroupStatus
+	status         *ClusterStatus
+	groups         map[manifest.GroupID][]shard.GroupStatus
+	problemIndexes map[string]int // Into status.Problems, by every field of a problem but its shards.
 	// hasQuorum is whether etcd can accept writes.
 	hasQuorum bool
 }
 
 func evaluateCluster(observed observation) *ClusterStatus {
-	e := evaluator{observation: observed, groups: map[manifest.GroupID][]shard.GroupStatus{}, status: &ClusterStatus{
+	e := evaluator{observation: observed, problemIndexes: map[string]int{}, groups: map[manifest.GroupID][]shard.GroupStatus{}, status: &ClusterStatus{
 		Cluster: observed.topology.ClusterName, RestoreMode: observed.restoreMode, Health: Healthy, Coordinators: observed.coordinators,
 		Problems: []Problem{}, Restores: []GroupRestore{},
 	}}
@@ -62,21 +64,46 @@ func evaluateCluster(observed observation) *ClusterStatus {
 		name := cmp.Or(tableNames[report.Group.Table], report.Group.Table)
 		e.status.Restores = append(e.status.Restores, GroupRestore{Table: name, Shard: report.Group.Shard, Report: &report})
 	}
+	for index, problem := range e.status.Problems {
+		e.status.Problems[index].Location = formatLocation(problem)
+	}
 	slices.SortStableFunc(e.status.Problems, func(a, b Problem) int { return cmp.Compare(a.Health, b.Health) }) // critical < degraded
 	e.status.Summary = e.summarizeCluster()
 	return e.status
 }
 
+// addProblem lists a problem that many shards share once, so that it cannot hide the others.
 func (e *evaluator) addProblem(problem Problem) {
-	location := []string{problem.Table, "", problem.Node}
-	if problem.Shard != 0 {
-		location[1] = fmt.Sprintf("shard %d", problem.Shard)
-		e.status.Shards[problem.Shard-1].Health.lowerTo(problem.Health)
-	}
-	location = slices.DeleteFunc(location, func(element string) bool { return element == "" })
-	problem.Location = cmp.Or(strings.Join(location, ", "), "cluster")
-	e.status.Problems = append(e.status.Problems, problem)
 	e.status.Health.lowerTo(problem.Health)
+	for _, shardNumber := range problem.Shards {
+		e.status.Shards[shardNumber-1].Health.lowerTo(problem.Health)
+	}
+	key := fmt.Sprintf("%q", []any{problem.Table, problem.Node, problem.Description, problem.WaitingFor, problem.Action})
+	if index, ok := e.problemIndexes[key]; ok {
+		e.status.Problems[index].Shards = append(e.status.Problems[index].Shards, problem.Shards...)
+		return
+	}
+	e.problemIndexes[key] = len(e.status.Problems)
+	e.status.Problems = append(e.status.Problems, problem)
+}
+
+// formatLocation returns text such as "ads.events, shards 1-11, 13".
+func formatLocation(problem Problem) string {
+	var elements []string
+	for index, shardNumber := range problem.Shards {
+		switch {
+		case len(problem.Shards) == 1:
+			elements = append(elements, fmt.Sprint("shard ", shardNumber))
+		case index == 0:
+			elements = append(elements, fmt.Sprint("shards ", shardNumber))
+		case problem.Shards[index-1] != shardNumber-1:
+			elements = append(elements, strconv.Itoa(shardNumber))
+		case index == len(problem.Shards)-1 || problem.Shards[index+1] != shardNumber+1:
+			elements[len(elements)-1] += fmt.Sprint("-", shardNumber)
+		}
+	}
+	elements = slices.Concat([]string{problem.Table}, elements, []string{problem.Node})
+	return cmp.Or(strings.Join(slices.DeleteFunc(elements, func(element string) bool { return element == "" }), ", "), "cluster")
 }
 
 func (e *evaluator) evaluateCoordinators() {
@@ -99,7 +126,7 @@ func (e *evaluator) evaluateNode(node topology.Node) {
 	status := NodeStatus{Name: node.Name, Address: node.HTTPAddress, State: StateInSync, Version: report.Version, StartTime: report.StartTime,
 		DiskFreeBytes: report.DiskFreeBytes, DiskTotalBytes: report.DiskTotalBytes}
 	addProblem := func(description, action string) {
-		e.addProblem(Problem{Health: Degraded, Shard: node.Shard, Node: node.Name, Description: description, Action: action})
+		e.addProblem(Problem{Health: Degraded, Shards: []int{node.Shard}, Node: node.Name, Description: description, Action: action})
 	}
 	if report.Error != "" {
 		status.State = StateUnreachable
@@ -163,7 +190,7 @@ func (e *evaluator) evaluateTable(table tableIdentity) {
 		status.RowCount += largest.RowCount
 		status.PartCount += largest.PartCount
 		status.SizeBytes += largest.SizeBytes
-		location := Problem{Table: table.name, Shard: shardNumber}
+		location := Problem{Table: table.name, Shards: []int{shardNumber}}
 		if e.hasQuorum && slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool { return r.IsLeader && !r.IsReadOnly }) {
 			status.WritableShardCount++
 			e.evaluateWritableGroup(location, replicas)
@@ -176,7 +203,7 @@ func (e *evaluator) evaluateTable(table tableIdentity) {
 
 func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.GroupStatus) {
 	if !e.hasQuorum && len(replicas) > 0 {
-		e.status.Shards[problem.Shard-1].Health = Critical // The coordinators' problem explains it.
+		e.status.Shards[problem.Shards[0]-1].Health = Critical // The coordinators' problem explains it.
 		return
 	}
 	reason := ""
@@ -224,7 +251,7 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 			addProblem(Degraded, replica.Node, description, waitAction)
 		}
 	}
-	nodes := e.status.Shards[location.Shard-1].Nodes
+	nodes := e.status.Shards[location.Shards[0]-1].Nodes
 	for index, node := range nodes {
 		if node.State != StateUnreachable && !slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool { return r.Node == node.Name }) {
 			nodes[index].lowerState(StateRecovering)
@@ -234,18 +261,19 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 }
 
 func (e *evaluator) summarizeCluster() string {
-	criticalCount, inSyncCount := 0, 0
+	criticalCount, nodeCounts := 0, map[string]int{}
 	for _, shardStatus := range e.status.Shards {
 		if shardStatus.Health == Critical {
 			criticalCount++
 		}
 		for _, node := range shardStatus.Nodes {
-			if node.State == StateInSync {
-				inSyncCount++
-			}
+			nodeCounts[node.State]++
 		}
 	}
 	shardCount := len(e.status.Shards)
-	return fmt.Sprintf("%d of %d shards are fully available, and %d of %d nodes are in sync",
-		shardCount-criticalCount, shardCount, inSyncCount, shardCount*topology.ReplicaCount)
+	nodeCount := shardCount * topology.ReplicaCount
+	if criticalCount > 0 {
+		return fmt.Sprintf("%d of %d shards refuse inserts or lack rows, and %d of %d nodes answer", criticalCount, shardCount, nodeCount-nodeCounts[StateUnreachable], nodeCount)
+	}
+	return fmt.Sprintf("every shard accepts inserts, and %d of %d nodes are in sync", nodeCounts[StateInSync], nodeCount)
 }

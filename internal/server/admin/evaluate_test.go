@@ -80,3 +80,16 @@ func TestEvaluateCluster(t *testing.T) {
 		})
 	}
 }
+
+func TestSharedProblemIsListedOnce(t *testing.T) {
+	observed := observeHealthyCluster()
+	for _, report := range observed.reports {
+		report.Groups[0].IsReadOnly = true
+	}
+	if problems := evaluateCluster(observed).Problems; len(problems) != 1 || problems[0].Location != "ads.events, shards 1-2" {
+		t.Fatalf("problems %+v, expected one for both shards", problems)
+	}
+	if actual, expected := formatLocation(Problem{Shards: []int{1, 2, 3, 5, 7, 8}}), "shards 1-3, 5, 7-8"; actual != expected {
+		t.Fatalf("location %q, expected %q", actual, expected)
+	}
+}

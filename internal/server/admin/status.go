@@ -52,9 +52,9 @@ type ClusterStatus struct {
 type Problem struct {
 	Health      Health   `json:"health"`
 	Table       string   `json:"table,omitempty"`
-	Shard       int      `json:"shard,omitempty"`
+	Shards      []int    `json:"shards,omitempty"` // All that have this problem, in ascending order.
 	Node        string   `json:"node,omitempty"`
-	Location    string   `json:"location"` // Table, Shard and Node as text.
+	Location    string   `json:"location"` // Table, Shards and Node as text.
 	Description string   `json:"description"`
 	WaitingFor  []string `json:"waiting_for,omitempty"`
 	Action      string   `json:"action"`
