@@ -44,7 +44,7 @@ func (c ingestCase) getTableName(batchIndex int) string {
 func listIngestCases() (cases []ingestCase) {
 	formats := []string{"Native", "RowBinary", "CSV", "JSONEachRow"}
 	for _, formatName := range formats {
-		for _, size := range [][2]int{{100, 300}, {1000, 300}, {10_000, 120}, {100_000, 20}, {1_000_000, 3}} {
+		for _, size := range [][2]int{{100, 300}, {1000, 300}, {10_000, 120}, {100_000, 20}, {1_000_000, 8}} {
 			cases = append(cases, ingestCase{eventShape, formatName, size[0], size[1], 1, 1})
 		}
 	}

@@ -86,14 +86,17 @@ func TestRestoreOfHealthyRegistryWritesNothing(t *testing.T) {
 	}
 }
 
-// The node that makes the Nth write of a restore is killed, before or after etcd applies it, for every N.
+// For every N, a node is killed at the Nth write of a restore: the writer, before or after etcd applies the
+// write, or another replica.
 func TestRestoreKilledAtEachStepConverges(t *testing.T) {
 	t.Parallel()
-	for _, isApplied := range []bool{false, true} {
-		t.Run(fmt.Sprint("applied=", isApplied), func(t *testing.T) {
+	for name, trigger := range map[string]*writeTrigger{
+		"writer before the write": {}, "writer after the write": {isApplied: true}, "another replica": {killsPeer: true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f, digest := startUnchangingFixture(t)
-			trigger := &writeTrigger{prefix: f.getRegistryPrefix(), isApplied: isApplied}
+			trigger.prefix = f.getRegistryPrefix()
 			for _, node := range f.Nodes {
 				f.routeThroughProxy(node, trigger)
 			}
@@ -158,7 +161,8 @@ type fatalWrite struct {
 // writeTrigger counts the transactions that write under prefix, and selects one.
 type writeTrigger struct {
 	prefix    string
-	isApplied bool
+	isApplied bool // The write reaches etcd before its writer is killed.
+	killsPeer bool
 
 	mutex          sync.Mutex
 	remainingCount int
@@ -217,6 +221,13 @@ func (f *fixture) routeThroughProxy(node *clustertest.Node, trigger *writeTrigge
 		keys, killed := trigger.inspect(readTransaction(request))
 		if killed == nil {
 			proxy.ServeHTTP(w, request)
+			return
+		}
+		if trigger.killsPeer {
+			peer := f.Nodes[(slices.Index(f.Nodes, node)+1)%len(f.Nodes)]
+			peer.Kill()
+			proxy.ServeHTTP(w, request)
+			killed <- fatalWrite{node: peer, keys: keys}
 			return
 		}
 		if trigger.isApplied {
