@@ -56,3 +56,17 @@ rewrites its whole copy for a version. That is about 0.5 MB, twice for a stateme
   the last one sets the record `version`.
 - **A node whose disk is full still advances its copy in memory**, and retries the write. Otherwise `DROP TABLE` could not
   free space. Such a node does not count towards a statement's two replicas.
+
+## On a real cluster
+
+One shard, 301 tables, 30,000 parts in one of them, on a shared 32-core machine at a load average of 45 to 55, so the
+times are rough.
+
+- 300 `CREATE TABLE` from 12 clients through 3 nodes took 15 s, with no error. Single statements took 0.1 to 0.55 s for
+  `CREATE`, which waits for a first election, 0.06 s for `ADD COLUMN` and 0.04 s for `DROP TABLE`.
+- `SYSTEM STOP MERGES` without a table failed: its one entry had 970,508 bytes, over the limit of a registry transaction.
+  It now takes several entries, and 0.8 s.
+- `SELECT count() FROM system.parts` took 0.21 to 0.29 s while the listing called `stat` on every file, and 0.09 to 0.20 s
+  once only the size columns did.
+- A replica that was killed right after `SYSTEM SYNC REPLICA` and restarted alone gave a stale answer without the row that it
+  had just served, because the applied index is written without an fsync. The statement now syncs the journal.

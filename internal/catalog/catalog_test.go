@@ -67,6 +67,21 @@ func TestConcurrentStatementsEachApplyOnce(t *testing.T) {
 	}
 }
 
+func TestStatementOnAllTablesSpansSeveralEntries(t *testing.T) {
+	c := startTestCluster(t, 1)
+	for index := range 6 {
+		c.mustExecute("s1r1", fmt.Sprintf("CREATE TABLE t%d (a UInt8) ORDER BY a COMMENT '%s'", index, strings.Repeat("c", 100_000)))
+	}
+	c.mustExecute("s1r1", "SYSTEM STOP MERGES")
+	for _, table := range c.catalogs["s1r2"].ListTables() {
+		c.withLock(func() {
+			if group := c.getManifest(manifest.GroupID{Table: table.UUID, Shard: 1}); !group.MergesStopped || group.Version != 2 {
+				t.Errorf("table %s: merges stopped %t at version %d", table.Name, group.MergesStopped, group.Version)
+			}
+		})
+	}
+}
+
 func TestPendingShardFinishesWithoutIssuingNode(t *testing.T) {
 	c := startTestCluster(t, 3)
 	c.mustExecute("s3r1", createTable)

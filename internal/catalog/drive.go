@@ -82,7 +82,7 @@ func (c *Catalog) pruneAbandonedOperations() {
 		state := c.GetState()
 		groups, versions := listUnfinishedGroups(state, slices.DeleteFunc(earlier.ListPendingTables(), func(tableUUID string) bool {
 			table := state.FindTableByUUID(tableUUID)
-			return table == nil || state.GetFinishedVersion(table) >= earlier.FindTableByUUID(tableUUID).Definition.Version
+			return table != nil && state.GetFinishedVersion(table) >= earlier.FindTableByUUID(tableUUID).Definition.Version
 		}))
 		if len(groups) == 0 {
 			continue

@@ -21,19 +21,24 @@ const unavailableTimeout = 8 * time.Second
 // Execute runs a statement that ddl.Plan accepts. It returns when the statement is final in every group of the
 // table. If ctx ends before that, the error has the code Unfinished and names the shards that finish later.
 func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionDatabase string) error {
-	request := ddl.Request{Statement: statement, Database: sessionDatabase, UUID: uuid.NewString(), ShardCount: len(c.config.Topology.Shards)}
-	var entry ddl.Entry
-	state, err := c.commit(ctx, func(state *ddl.State) (change *manifest.Change, err error) {
-		entry, err = ddl.Plan(state, request)
-		return entry.Change, err
-	})
-	if err != nil {
-		return err
+	request := ddl.Request{Statement: statement, Database: sessionDatabase, ShardCount: len(c.config.Topology.Shards)}
+	var state *ddl.State
+	var err error
+	entry := ddl.Entry{IsPartial: true}
+	for entry.IsPartial {
+		request.UUID = uuid.NewString()
+		if state, err = c.commit(ctx, func(state *ddl.State) (change *manifest.Change, err error) {
+			entry, err = ddl.Plan(state, request)
+			return entry.Change, err
+		}); err != nil {
+			return err
+		}
+		request.PlannedTables = append(request.PlannedTables, entry.Awaited...)
 	}
 	// Nodes start the groups of a new table when they learn of it, so finishOperations retries until then.
 	notified := make(chan error, 1)
 	go func() { notified <- c.publish(ctx, state.Version, entry.DroppedShardCount) }()
-	err = c.finishOperations(ctx, state, entry.Awaited)
+	err = c.finishOperations(ctx, state, request.PlannedTables)
 	return errors.Join(err, <-notified)
 }
 
@@ -155,6 +160,9 @@ func listUnfinishedGroups(state *ddl.State, tableUUIDs []string) ([]manifest.Gro
 	versions := map[string][]uint64{}
 	for _, tableUUID := range tableUUIDs {
 		table := state.FindTableByUUID(tableUUID)
+		if table == nil {
+			continue
+		}
 		if finished := state.GetFinishedVersion(table); finished < table.Definition.Version {
 			versions[tableUUID] = slices.Repeat([]uint64{finished}, table.Definition.ShardCount)
 			for index := range table.Definition.ShardCount {

@@ -16,6 +16,7 @@ import (
 	"lodestone.example/lodestone/internal/column"
 	"lodestone.example/lodestone/internal/expr"
 	"lodestone.example/lodestone/internal/query"
+	"lodestone.example/lodestone/internal/replica"
 	"lodestone.example/lodestone/internal/schema"
 	"lodestone.example/lodestone/internal/settings"
 	"lodestone.example/lodestone/internal/topology"
@@ -94,9 +95,9 @@ func (e *Engine) defineTables() *query.VirtualTable {
 		stringColumn("partition_key", func(t row) string { return ddl.FormatKey(t.PartitionBy) }),
 		stringColumn("sorting_key", func(t row) string { return strings.Join(ddl.ListSortKey(t), ", ") }),
 		stringColumn("primary_key", ddl.FormatPrimaryKey),
-		nullableColumn(uint64Column("total_rows", func(t row) uint64 { return e.sumParts(t).rowCount }), e.hasGroup),
-		nullableColumn(uint64Column("total_bytes", func(t row) uint64 { return e.sumParts(t).sizeBytes }), e.hasGroup),
-		nullableColumn(uint64Column("active_parts", func(t row) uint64 { return e.sumParts(t).partCount }), e.hasGroup),
+		e.newPartTotalColumn("total_rows", func(p replica.PartInfo) uint64 { return p.RowCount }),
+		e.newPartTotalColumn("total_bytes", func(p replica.PartInfo) uint64 { return e.config.Host.GetFileSize(p.Path) }),
+		e.newPartTotalColumn("active_parts", constant[replica.PartInfo, uint64](1)),
 		stringColumn("comment", func(t row) string { return t.Comment }),
 	)
 }

@@ -93,11 +93,11 @@ func (p *partRow) getPartition() string {
 	return *p.partition
 }
 
-// defineParts returns system.parts. Only partition, data_uncompressed_bytes, modification_time and file_checksum
-// cost I/O. hash_of_all_files is the logical identity, which is equal on replicas that merged separately.
+// defineParts returns system.parts. Only the sizes, partition, modification_time and file_checksum cost I/O.
+// hash_of_all_files is the logical identity, which is equal on replicas that merged separately.
 func (e *Engine) defineParts() *query.VirtualTable {
 	type row = *tableItem[partRow]
-	getSize := func(r row) uint64 { return r.item.SizeBytes }
+	getSize := func(r row) uint64 { return e.config.Host.GetFileSize(r.item.Path) }
 	return newItemTable(e, e.listParts,
 		stringColumn("partition", func(r row) string { return r.item.getPartition() }),
 		stringColumn("partition_id", func(r row) string { return r.item.PartitionID }),
@@ -120,18 +120,16 @@ func (e *Engine) defineParts() *query.VirtualTable {
 	)
 }
 
-type partTotals struct {
-	partCount, rowCount, sizeBytes uint64
-}
-
-// sumParts returns the totals of the active parts of table on this node.
-func (e *Engine) sumParts(table *schema.Table) (totals partTotals) {
-	for _, info := range e.config.Host.ListParts(table.UUID) {
-		if info.Active {
-			totals = partTotals{totals.partCount + 1, totals.rowCount + info.RowCount, totals.sizeBytes + info.SizeBytes}
+// newPartTotalColumn returns a column of system.tables that sums getValue over the active parts on this node.
+func (e *Engine) newPartTotalColumn(name string, getValue func(replica.PartInfo) uint64) rowColumn[*schema.Table] {
+	return nullableColumn(uint64Column(name, func(table *schema.Table) (total uint64) {
+		for _, info := range e.config.Host.ListParts(table.UUID) {
+			if info.Active {
+				total += getValue(info)
+			}
 		}
-	}
-	return totals
+		return total
+	}), e.hasGroup)
 }
 
 func (e *Engine) defineDetachedParts() *query.VirtualTable {

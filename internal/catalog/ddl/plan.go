@@ -19,6 +19,8 @@ type Request struct {
 	Database   string // Of the session.
 	UUID       string // Random. It identifies the entry, and the table that the statement creates.
 	ShardCount int    // Of the cluster.
+	// PlannedTables holds the Awaited tables of the earlier partial entries of the statement.
+	PlannedTables []string
 }
 
 // Entry is a planned catalog entry.
@@ -30,6 +32,8 @@ type Entry struct {
 	Awaited []string
 	// DroppedShardCount is the greatest shard count of the tables that the statement drops.
 	DroppedShardCount int
+	// IsPartial says that a statement on all tables needs a further entry for the rest of them.
+	IsPartial bool
 }
 
 type planner struct {
@@ -344,6 +348,12 @@ func (p *planner) setMerges(statement *sql.System) error {
 		return err
 	}
 	for _, definition := range definitions {
+		if slices.Contains(p.PlannedTables, definition.UUID) {
+			continue
+		}
+		if p.entry.IsPartial = measureRecords(p.update) > maximumChangeBytes/4; p.entry.IsPartial {
+			break
+		}
 		partitionID, err := GetPartitionID(definition, statement.Partition)
 		if err != nil {
 			return err
