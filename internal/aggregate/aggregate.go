@@ -285,29 +285,37 @@ func assignElements(ids []uint32, array *column.Array) *hashtable.Assignment {
 
 // getStorageType returns the number type with the representation of t, or nil if there is none.
 func getStorageType(t *column.Type) *column.Type {
-	switch column.NewVector(t).(type) {
-	case *column.Fixed[uint8]:
-		return column.UInt8
-	case *column.Fixed[uint16]:
-		return column.UInt16
-	case *column.Fixed[uint32]:
-		return column.UInt32
-	case *column.Fixed[uint64]:
-		return column.UInt64
-	case *column.Fixed[int8]:
-		return column.Int8
-	case *column.Fixed[int16]:
-		return column.Int16
-	case *column.Fixed[int32]:
-		return column.Int32
-	case *column.Fixed[int64]:
-		return column.Int64
-	case *column.Fixed[float32]:
-		return column.Float32
-	case *column.Fixed[float64]:
-		return column.Float64
+	if kind := findNumberKind(column.NewVector(t)); kind != column.KindNothing {
+		return &column.Type{Kind: kind}
 	}
 	return nil
+}
+
+// findNumberKind returns the kind of the machine numbers in vector, or KindNothing.
+func findNumberKind(vector column.Vector) column.Kind {
+	switch vector.(type) {
+	case *column.Fixed[uint8]:
+		return column.KindUInt8
+	case *column.Fixed[uint16]:
+		return column.KindUInt16
+	case *column.Fixed[uint32]:
+		return column.KindUInt32
+	case *column.Fixed[uint64]:
+		return column.KindUInt64
+	case *column.Fixed[int8]:
+		return column.KindInt8
+	case *column.Fixed[int16]:
+		return column.KindInt16
+	case *column.Fixed[int32]:
+		return column.KindInt32
+	case *column.Fixed[int64]:
+		return column.KindInt64
+	case *column.Fixed[float32]:
+		return column.KindFloat32
+	case *column.Fixed[float64]:
+		return column.KindFloat64
+	}
+	return column.KindNothing
 }
 
 // numberConstructors holds one constructor for each number kind, in the order of column.Kind from KindUInt8.

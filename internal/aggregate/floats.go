@@ -9,31 +9,12 @@ import (
 // appendFloats appends the numbers of vector, divided by 10^scale, to buffer.
 func appendFloats(buffer []float64, vector column.Vector, scale int) []float64 {
 	start := len(buffer)
-	switch v := vector.(type) {
-	case *column.Fixed[uint8]:
-		buffer = appendConverted(buffer, v.Values)
-	case *column.Fixed[uint16]:
-		buffer = appendConverted(buffer, v.Values)
-	case *column.Fixed[uint32]:
-		buffer = appendConverted(buffer, v.Values)
-	case *column.Fixed[uint64]:
-		buffer = appendConverted(buffer, v.Values)
-	case *column.Fixed[int8]:
-		buffer = appendConverted(buffer, v.Values)
-	case *column.Fixed[int16]:
-		buffer = appendConverted(buffer, v.Values)
-	case *column.Fixed[int32]:
-		buffer = appendConverted(buffer, v.Values)
-	case *column.Fixed[int64]:
-		buffer = appendConverted(buffer, v.Values)
-	case *column.Fixed[float32]:
-		buffer = appendConverted(buffer, v.Values)
-	case *column.Fixed[float64]:
-		buffer = append(buffer, v.Values...)
-	case *column.Fixed[column.Int128]:
-		for _, value := range v.Values {
+	if wide, ok := vector.(*column.Fixed[column.Int128]); ok {
+		for _, value := range wide.Values {
 			buffer = append(buffer, value.Float64())
 		}
+	} else {
+		buffer = floatAppenders[findNumberKind(vector)-column.KindUInt8](buffer, vector)
 	}
 	if scale > 0 {
 		divisor := math.Pow10(scale)
@@ -42,6 +23,15 @@ func appendFloats(buffer []float64, vector column.Vector, scale int) []float64 {
 		}
 	}
 	return buffer
+}
+
+var floatAppenders = numberConstructors[func([]float64, column.Vector) []float64]{
+	appendAsFloats[uint8], appendAsFloats[uint16], appendAsFloats[uint32], appendAsFloats[uint64], appendAsFloats[int8],
+	appendAsFloats[int16], appendAsFloats[int32], appendAsFloats[int64], appendAsFloats[float32], appendAsFloats[float64],
+}
+
+func appendAsFloats[T column.Number](buffer []float64, vector column.Vector) []float64 {
+	return appendConverted(buffer, column.GetValues[T](vector))
 }
 
 func appendConverted[From, To column.Number](buffer []To, values []From) []To {

@@ -62,7 +62,7 @@ func (e *extreme[T]) Grow(groupCount int) {
 }
 
 // isNaN is constant false for an integer type.
-func isNaN[T column.Number](value T) bool { return value != value } //nolint:staticcheck,gocritic // Only NaN differs from itself.
+func isNaN[T column.Number](value T) bool { return value != value }
 
 func (e *extreme[T]) Add(groups *hashtable.Assignment, arguments []column.Vector) {
 	values := column.GetValues[T](arguments[0])
@@ -83,11 +83,13 @@ func (e *extreme[T]) addRows(ids []uint32, values []T) {
 	states, isEmpty, isMaximum := e.values, e.isEmpty, e.isMaximum
 	values = values[:len(ids)]
 	for row, id := range ids {
-		// The branch is rarely taken, and so well predicted, unless the values of a group are all equal.
-		if value, state := values[row], states[id]; isMaximum && !(value < state) || !isMaximum && !(value > state) {
-			if isEmpty[id] = 0; !isNaN(value) {
-				states[id] = value
-			}
+		// The branch is almost always taken, and so well predicted, unless the values of a group are all equal.
+		value, state := values[row], states[id]
+		if isMaximum && value < state || !isMaximum && value > state {
+			continue
+		}
+		if isEmpty[id] = 0; !isNaN(value) {
+			states[id] = value
 		}
 	}
 }

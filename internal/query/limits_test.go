@@ -98,6 +98,21 @@ func TestPruningBoundsRowsRead(t *testing.T) {
 	}
 }
 
+// The table is large enough for a condition to be evaluated on the dictionary of its segment.
+func TestStringFilterOnSharedValuesAndLiterals(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.createTable(`CREATE TABLE pages ENGINE = MergeTree PARTITION BY id < 1000000 ORDER BY (id) AS
+		SELECT number AS id, concat('https://example.com/page/', toString(if(number % 3 = 0, number, number % 700))) AS url FROM numbers(200000)`)
+	for _, condition := range []string{"url LIKE '%/12%'", "url NOT LIKE '%7'", "url = 'absent'", "id > 9000 AND endsWith(url, '0') AND length(url) < 30"} {
+		expected, _, err := c.nodes["s1r1"].runFormatted(fmt.Sprintf("SELECT countIf(%s), sumIf(cityHash64(id, url), %[1]s) FROM pages", condition), "TSV")
+		parttest.Check(t, err)
+		if actual, _, err := c.nodes["s1r1"].runFormatted("SELECT count(), sum(cityHash64(id, url)) FROM pages WHERE "+condition, "TSV"); actual != expected || err != nil {
+			t.Errorf("WHERE %s: result %q, error %v; expected %q", condition, actual, err, expected)
+		}
+	}
+}
+
 // FuzzSelect checks that no statement causes an internal error.
 func FuzzSelect(f *testing.F) {
 	for _, test := range readSelectCases(f) {

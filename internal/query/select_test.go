@@ -56,3 +56,30 @@ func TestResultsMatchClickHouse(t *testing.T) {
 		})
 	}
 }
+
+func TestDescribeReadsNoRows(t *testing.T) {
+	request, err := newRequest("SELECT toDate(number) AS day, count() FROM system.numbers GROUP BY day")
+	parttest.Check(t, err)
+	request.Progress = &Progress{}
+	fields, err := startCluster(t, 1).nodes["s1r1"].executor.Describe(t.Context(), request)
+	const expected = "[{day Date} {count() UInt64}]"
+	if actual, readRows := fmt.Sprint(fields), request.Progress.GetStatistics().ReadRows; actual != expected || readRows != 0 || err != nil {
+		t.Errorf("fields %s, %d rows read, error %v; expected %s and no rows", actual, readRows, err, expected)
+	}
+}
+
+// ClickHouse repeats or omits values around a NULL key, and refuses a fractional step of a Decimal.
+func TestFillBeyondClickHouse(t *testing.T) {
+	node := startCluster(t, 1).nodes["s1r1"]
+	for text, expected := range map[string]string{
+		"SELECT nullIf(number * 2, 2) AS n FROM numbers(3) ORDER BY n WITH FILL TO 6":          `0 1 2 3 4 5 \N`,
+		"SELECT nullIf(number * 2, 2) AS n FROM numbers(3) ORDER BY n NULLS FIRST WITH FILL":   `\N 0 1 2 3 4`,
+		"SELECT toDecimal32(number, 1) AS d FROM numbers(2) ORDER BY d WITH FILL STEP 0.5":     "0 0.5 1",
+		"SELECT number AS n FROM numbers(1) ORDER BY n WITH FILL TO 100000000000 LIMIT 3":      "0 1 2",
+		"SELECT toUInt8(250) AS n FROM numbers(1) ORDER BY n WITH FILL TO 255 STEP 4 LIMIT 10": "250 254",
+	} {
+		if actual, _, err := node.runFormatted(text, "TSV"); strings.Join(strings.Fields(actual), " ") != expected || err != nil {
+			t.Errorf("%s: result %q, error %v; expected %q", text, actual, err, expected)
+		}
+	}
+}

@@ -176,6 +176,24 @@ func (a *Aggregation) limitWorkerTable(table *groupTable) error {
 	return table.updateReservation()
 }
 
+// mergeWorkerTables merges pairs of worker tables. When the last concurrent call returns, at most one is left.
+func (a *Aggregation) mergeWorkerTables() error {
+	for {
+		a.mutex.Lock()
+		if len(a.workerTables) < 2 {
+			a.mutex.Unlock()
+			return nil
+		}
+		target, source := a.workerTables[0], a.workerTables[1]
+		a.workerTables = slices.Delete(a.workerTables, 0, 2)
+		a.mutex.Unlock()
+		if err := moveAllGroups(target, source); err != nil {
+			return err
+		}
+		a.addWorkerTable(target)
+	}
+}
+
 // finish moves the groups of the worker tables to partitions, and returns those that are not empty.
 func (a *Aggregation) finish(ctx context.Context) ([]*partition, error) {
 	sizeBytes := 0
@@ -183,13 +201,10 @@ func (a *Aggregation) finish(ctx context.Context) ([]*partition, error) {
 		sizeBytes += table.reservation.sizeBytes
 	}
 	if !a.isPartitioned.Load() && (len(a.workerTables) < 2 || len(a.keyTypes) == 0 || sizeBytes <= maximumSerialMergeBytes) {
-		target := a.takeWorkerTable()
-		for len(a.workerTables) > 0 {
-			if err := moveAllGroups(target, a.takeWorkerTable()); err != nil {
-				return nil, err
-			}
-		}
-		return []*partition{{table: target}}, nil
+		err := RunWorkers(ctx, min(1+sizeBytes/maximumSerialMergeBytes, len(a.workerTables)/2, a.environment.ThreadCount), func(context.Context, int) error {
+			return a.mergeWorkerTables()
+		})
+		return []*partition{{table: a.takeWorkerTable()}}, err
 	}
 	err := RunWorkers(ctx, min(len(a.workerTables), a.environment.ThreadCount), func(context.Context, int) error {
 		for table := a.takeWorkerTable(); table != nil; table = a.takeWorkerTable() {

@@ -20,7 +20,9 @@ type condition struct {
 	// isSimple says that the condition cannot fail and reads no long strings, so it can be evaluated earlier
 	// than it is written.
 	isSimple bool
-	usesTime bool
+	// isStringTest says that the condition depends on one string only, and can be evaluated on strings of other rows.
+	isStringTest bool
+	usesTime     bool
 }
 
 func (s *scanner) compileConditions(fields []column.Field, options expr.Options) error {
@@ -40,6 +42,7 @@ func (s *scanner) compileConditions(fields []column.Field, options expr.Options)
 		for _, index := range c.inputs {
 			t := fields[index].Type
 			c.isSimple = c.isSimple && (t.Kind != column.KindString || t.LowCardinality) && len(t.Elements) == 0
+			c.isStringTest = len(c.inputs) == 1 && t.Equal(column.String) && program.IsDeterministic() && !program.CanFail()
 			c.usesTime = c.usesTime || t.Kind.IsTemporal()
 		}
 		s.conditions = append(s.conditions, c)

@@ -18,6 +18,7 @@ type task struct {
 	segmentNumber int
 	segment       *part.Segment // Set together with granules.
 	granules      []selectedRange
+	shared        *sharedVerdicts // Optional, with granules.
 	// undecided holds the conditions that the statistics have not proved true.
 	undecided conditionSet
 }

@@ -30,9 +30,10 @@ type worker struct {
 	evaluators []*expr.Evaluator
 	ranges     []expr.Range // For each column.
 
-	granule granuleReader
-	passed  []uint32
-	result  column.Block
+	granule      granuleReader
+	passed       []uint32
+	literalFlags []uint8
+	result       column.Block
 }
 
 func (s *scanner) newWorker(newConsumer func() operator.Consumer) *worker {
@@ -90,8 +91,12 @@ func (w *worker) splitSegment(t task) error {
 		return err
 	}
 	selected, err := w.selectRanges(func(id schema.ColumnID) (part.Ranges, error) { return w.getGranuleRanges(segment, id) }, segment.GranuleCount(), t.undecided)
+	if err != nil {
+		return err
+	}
+	shared, err := w.evaluateShared(segment, selected)
 	for granules := range slices.Chunk(selected, taskGranuleCount) {
-		w.subtasks = append(w.subtasks, task{file: t.file, segment: segment, granules: granules})
+		w.subtasks = append(w.subtasks, task{file: t.file, segment: segment, granules: granules, shared: shared})
 	}
 	return err
 }
@@ -124,7 +129,7 @@ func (w *worker) readGranules(ctx context.Context, t task) error {
 			continue
 		}
 		w.granule.begin(t.segment, granule.index)
-		if err := w.readGranule(granule.undecided); err != nil {
+		if err := w.readGranule(granule.undecided, t.shared); err != nil {
 			return err
 		}
 		if err := cmp.Or(w.Counters.AddRows(uint64(t.segment.GetRowCount(granule.index)), w.granule.readBytes), ctx.Err()); err != nil {
@@ -134,7 +139,13 @@ func (w *worker) readGranules(ctx context.Context, t task) error {
 	return nil
 }
 
-func (w *worker) readGranule(undecided conditionSet) error {
+func (w *worker) readGranule(undecided conditionSet, shared *sharedVerdicts) error {
+	if shared != nil && undecided.getFirst() == shared.condition {
+		if err := w.applyShared(shared); err != nil {
+			return err
+		}
+		undecided &^= 1 << shared.condition
+	}
 	block, isCutOff := &w.granule.block, w.cutoff == nil
 	for index := 0; index <= len(w.conditions) && block.RowCount > 0; index++ {
 		var err error
@@ -175,14 +186,18 @@ func (w *worker) applyCutoff() error {
 	return nil
 }
 
+func (w *worker) getEvaluator(index int) *expr.Evaluator {
+	if w.evaluators[index] == nil {
+		w.evaluators[index] = w.conditions[index].program.NewEvaluator()
+	}
+	return w.evaluators[index]
+}
+
 func (w *worker) applyCondition(index int) (err error) {
 	if err := w.granule.load(w.conditions[index].inputs); err != nil {
 		return err
 	}
-	if w.evaluators[index] == nil {
-		w.evaluators[index] = w.conditions[index].program.NewEvaluator()
-	}
-	if w.passed, err = w.evaluators[index].SelectRows(&w.granule.block, w.passed[:0]); err == nil {
+	if w.passed, err = w.getEvaluator(index).SelectRows(&w.granule.block, w.passed[:0]); err == nil {
 		w.granule.keepRows(w.passed)
 	}
 	return err
