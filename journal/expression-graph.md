@@ -38,6 +38,10 @@ Results of ClickHouse that we did not copy, because they are wrong or depend on 
 empty string; a repeated map key follows the previous row; the key `''` is not found in a LowCardinality map.
 The grammar avoids these cases, and `docs/functions.md` lists them.
 
+About 23,000 generated whole queries found three differences in the planner and the aggregates, all fixed: column names
+with three joined tables, `quantilesExact` of no rows, and the LowCardinality of a scalar subquery. They also found a wrong count
+in ClickHouse, for `length(fixed_string) >= (SELECT max(2) FROM t)`.
+
 The first mismatches that looked like wrong types came from the reference: after a failed query, chdb prefixed the next
 result with the old header. The runner now runs a dummy query after an error.
 

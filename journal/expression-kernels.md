@@ -34,4 +34,13 @@ Generalizing the UTC loop of `toDate` to any offset may have cost time: 0.7 befo
 for each row on `toDate` and the partition key together (`go test ./internal/layout -bench .`), so a shortcut that derives the
 partition from the minimum and maximum of a block was not built.
 
+A profile of whole queries showed the conversion of a mask to row numbers, and tests of one-byte flags. `flag = 1` with that
+conversion (`-bench SelectRows`), three alternating runs:
+
+| Version | 1% selected | 50% selected |
+| --- | --- | --- |
+| One store and one addition for each row | 0.67 to 0.84 | 1.3 to 1.8 |
+| A table of positions for each 8 rows | 0.83 to 0.90 | 0.75 to 1.2 |
+| Also comparing 8 flags in one word (chosen) | 0.47 to 0.65 | 0.85 to 1.1 |
+
 A comparison on a dictionary runs once for each value and costs 0.4 to 0.6 for the gather.

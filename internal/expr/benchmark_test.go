@@ -48,3 +48,28 @@ func BenchmarkEvaluate(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkSelectRows(b *testing.B) {
+	const rowCount = 8192
+	for _, percent := range []uint32{1, 50} {
+		random, flags := rand.New(rand.NewPCG(1, 1)), make([]uint8, rowCount)
+		for row := range flags {
+			flags[row] = column.ToByte(random.Uint32N(100) < percent)
+		}
+		program, err := CompileFilter(parse(b, "flag = 1"), []column.Field{{Name: "flag", Type: column.UInt8}}, Options{})
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.Run(fmt.Sprint(percent, "%"), func(b *testing.B) {
+			b.ReportAllocs()
+			evaluator, block := program.NewEvaluator(), &column.Block{RowCount: rowCount, Vectors: []column.Vector{column.NewFixed(flags...)}}
+			var rows []uint32
+			for b.Loop() {
+				if rows, err = evaluator.SelectRows(block, rows); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount), "ns/row")
+		})
+	}
+}

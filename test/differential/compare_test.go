@@ -44,13 +44,15 @@ func startReference(t *testing.T, statements ...string) *reference.Engine {
 	return engine
 }
 
-// documentedRefusals matches the errors for input that ClickHouse accepts. docs/functions.md lists them.
+// documentedRefusals matches "query => error" for input that ClickHouse accepts. docs/functions.md lists them.
 var documentedRefusals = regexp.MustCompile(strings.Join([]string{
 	`have no common type`, // ClickHouse returns a Variant.
 	`function (greatest|least): unsupported argument types \[.*Int64`, // ClickHouse returns an Int128.
 	`function (cityHash64|sipHash64): unsupported argument types \[Nullable`,
 	`a Nullable argument is not supported`,
-	`from Decimal\(38, 0\) to U?Int`, // ClickHouse wraps an integer that overflows in rounding.
+	`128.* => decimal arithmetic overflows`,         // ClickHouse wraps a 128-bit product.
+	`LIMIT [0-9, OFSET]+ => .*(division|overflows)`, // ClickHouse can skip the rows beyond the limit.
+	`from Decimal\(38, 0\) to U?Int`,                // ClickHouse wraps an integer that overflows in rounding.
 }, "|"))
 
 // tally counts the outcomes of comparisons.
@@ -65,7 +67,7 @@ func (c *tally) compare(t *testing.T, engine *reference.Engine, query, actual st
 	switch {
 	case expectedErr != nil:
 		c.referenceErrorCount++
-	case actualErr != nil && documentedRefusals.MatchString(actualErr.Error()), bytes.Contains(expected.Output, []byte("Variant(")):
+	case actualErr != nil && documentedRefusals.MatchString(query+" => "+actualErr.Error()), bytes.Contains(expected.Output, []byte("Variant(")):
 		c.refusedCount++
 	case actualErr != nil:
 		t.Errorf("%s\n\tfailed: %v", query, actualErr)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"lodestone.example/lodestone/internal/cast"
 	"lodestone.example/lodestone/internal/column"
 	"lodestone.example/lodestone/internal/expr"
 	"lodestone.example/lodestone/internal/sortkey"
@@ -17,10 +18,13 @@ func TestRangeAnalysisAgreesWithEvaluation(t *testing.T) {
 	const rowCount, caseCount = 400, 100
 	random := newRandom(0)
 	table, g := newMemoryTable(t, generateRows(random, rowCount)), newGrammar(random)
+	table.addExtremeTimes(random)
+	g.leaves["zone"] = append(g.leaves["zone"], "{'America/St_Johns'|'Pacific/Apia'}")
 	verdictCounts := map[expr.Verdict]int{}
 	for range 3000 * *caseFactor {
-		condition := table.generateCondition(g)
-		program, err := expr.CompileFilter(condition, table.fields, expr.Options{})
+		options := expr.Options{Constants: map[string]expr.Constant{}}
+		condition := table.generateCondition(g, options.Constants)
+		program, err := expr.CompileFilter(condition, table.fields, options)
 		if err != nil || len(program.UsedInputs()) == 0 {
 			continue
 		}
@@ -48,8 +52,27 @@ func TestRangeAnalysisAgreesWithEvaluation(t *testing.T) {
 	t.Log(verdictCounts)
 }
 
+// addExtremeTimes replaces a third of the dates and times with values near the limits of their storage, near 1970,
+// and near two irregular transitions: St. John's went back across midnight, and Apia skipped a day.
+func (m memoryTable) addExtremeTimes(random *rand.Rand) {
+	for index, field := range m.fields {
+		values, isFixed := m.block.Vectors[index].(column.FixedWidth)
+		if !isFixed || !field.Type.Kind.IsTemporal() {
+			continue
+		}
+		limits, _ := cast.GetLimits(field.Type)
+		ticksPerSecond := cast.PowerOfTen(field.Type.Scale)
+		centers := []uint64{limits.Minimum.Low, limits.Maximum.Low, 0, uint64(1257042660 * ticksPerSecond), uint64(1325239200 * ticksPerSecond)}
+		for row := 0; row < values.Len(); row += 3 {
+			radius := pick(random, []int64{3, 100, 100_000}) * ticksPerSecond
+			value := cast.NewInteger(field.Type, column.Int128{Low: pick(random, centers) + uint64(random.Int64N(2*radius)-radius)})
+			copy(values.Bytes()[row*values.Width():], value.(column.FixedWidth).Bytes())
+		}
+	}
+}
+
 // generateCondition often compares an expression with one of its own values, where an error of one shows.
-func (m memoryTable) generateCondition(g *grammar) sql.Expression {
+func (m memoryTable) generateCondition(g *grammar, constants map[string]expr.Constant) sql.Expression {
 	class := pick(g.random, []string{"condition", "number", "temporal", "temporal", "calendar"})
 	expression, err := sql.ParseExpression(g.generate(class, 1+g.random.IntN(3)))
 	if err != nil {
@@ -64,9 +87,9 @@ func (m memoryTable) generateCondition(g *grammar) sql.Expression {
 	if err != nil {
 		return expression
 	}
-	text := &sql.Literal{Value: string(textvalue.NewFormatter(program.Type())(nil, value, 0))}
+	constants["sample"] = expr.Constant{Type: program.Type(), Value: value}
 	operator := pick(g.random, []string{"equals", "notEquals", "less", "lessOrEquals", "greater", "greaterOrEquals"})
-	return sql.NewCall(operator, expression, text)
+	return sql.NewCall(operator, expression, sql.NewIdentifier("sample"))
 }
 
 // chooseNeighbors returns groups of rows that are adjacent in the order of one column, as in a sorted part.

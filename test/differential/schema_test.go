@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"regexp"
@@ -64,6 +65,9 @@ func TestReferenceQueries(t *testing.T) {
 		for _, query := range queries {
 			// The view has the materialized column, which * of a table omits.
 			expected := run(regexp.MustCompile(`\* FROM ads.events_all`).ReplaceAllString(query, "* FROM ads.events"), resultFormat)
+			if bytes.Count(expected, []byte("\n")) < 3 {
+				t.Errorf("%s\n\thas no rows to compare", query)
+			}
 			parameters := map[string]string{"advertiser": "7", "since": "2027-03-01"}
 			actual, err := last.Execute(t, client.Request{Query: query, Format: resultFormat, Parameters: parameters})
 			if err != nil {

@@ -2,6 +2,7 @@ package function
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 
 	"lodestone.example/lodestone/internal/cast"
@@ -166,7 +167,24 @@ func newIntegerComparison(accepted ordering, t *column.Type, constant column.Int
 	if accepted&greater != 0 {
 		high = limits.Maximum.Low
 	}
+	if cast.GetStorageType(t) == column.UInt8 && low == high {
+		return newUnaryOperation(func(results, values []uint8) { testBytes(results, values, uint8(low), isInverted) })
+	}
 	return getKernels(t).newRangeTest(low, high-low, isInverted)
+}
+
+// testBytes compares 8 rows at a time. Most conditions on a flag are such a test.
+func testBytes(results, values []uint8, constant uint8, isInverted bool) {
+	const lowBits = 0x7f * everyByte
+	repeated, inversion := uint64(constant)*everyByte, uint64(column.ToByte(!isInverted))*everyByte
+	for ; len(values) >= 8 && len(results) >= 8; values, results = values[8:], results[8:] {
+		difference := binary.LittleEndian.Uint64(values) ^ repeated
+		isDifferent := (difference&lowBits + lowBits | difference) >> 7 & everyByte
+		binary.LittleEndian.PutUint64(results, isDifferent^inversion)
+	}
+	for row, value := range values {
+		results[row] = column.ToByte((value == constant) != isInverted)
+	}
 }
 
 func (kernelsOf[T]) newRangeTest(low, span uint64, isInverted bool) graph.Operation {

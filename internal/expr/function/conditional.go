@@ -28,7 +28,7 @@ func listConditionalFunctions() []definition {
 	}
 }
 
-// findSupertype returns the common type of nodes. An unsigned 64-bit constant that fits counts as signed
+// findSupertype returns the common type of nodes. A UInt64 literal that fits counts as signed
 // if that is the only way to find one.
 func (b *Builder) findSupertype(nodes ...*Node) *column.Type {
 	types := listTypes(nodes)
@@ -37,7 +37,7 @@ func (b *Builder) findSupertype(nodes ...*Node) *column.Type {
 		return result
 	}
 	for index, node := range nodes {
-		if _, fits := peekInteger(node); fits && node.Type.Kind == column.KindUInt64 {
+		if value, fits := peekInteger(node); fits && node.Type.Kind == column.KindUInt64 && b.literals[uint64(value)] == node {
 			types[index] = column.Int64
 		}
 	}

@@ -37,7 +37,7 @@ func listURLFunctions() []definition {
 		}),
 		defineTransform("cutWWW", func(buffer, url []byte) []byte {
 			host := extractHost(url)
-			if !bytes.HasPrefix(host, []byte("www.")) || bytes.HasPrefix(url, host) && bytes.IndexByte(url, '/') >= 0 {
+			if !bytes.HasPrefix(host, []byte("www.")) || bytes.HasPrefix(url, host) {
 				return append(buffer, url...)
 			}
 			return append(buffer, bytes.Replace(url, host, host[len("www."):], 1)...)
