@@ -29,6 +29,8 @@ connection for each concurrent call, and a new connection after each cancelled c
 
 - **Cancellation without a reader goroutine.** A handler must notice that its caller has closed the connection. Instead of a
   goroutine that reads in the background of every call, a timer polls the socket every 50 ms, so short calls never pay.
+  A fixed interval caused about one in eight of an idle node's goroutine wake-ups (in an execution trace), through the permanent
+  streams between replicas, so it now grows with the age of the call.
 - **Stale connections.** After a peer restarts, a request written into a dead pooled connection has an unknown outcome, which
   would turn a clean refusal of an insert into code 319. One `poll` before each reuse finds the close first. The server never
   closes an idle connection, so there is no race with an idle timeout.
@@ -46,3 +48,16 @@ was that these dominated. That was wrong: batching them into 256 KiB reads and w
 | Batched | 899, 951, 725, 757 |
 
 It saves 17%, and is kept. It should also send fewer, larger packets on a real network, which was not measured.
+
+## What TLS costs the drain
+
+`lodestone drill --node-cores 2 --parts 400 --backlog-rows 10000000 --prepare-mib 750 --connections 32`, with and without
+`--secure` (TLS for clients, peers and etcd, and passwords), alternating, over loopback on a busy, shared 32-core VM:
+
+| | Open | Secure |
+| --- | --- | --- |
+| CPU-seconds per million rows, all servers | 1.72, 1.93, 2.04 | 1.92, 2.17, 2.20 |
+| Time to current, s | 3.12, 2.63, 2.52 | 2.66, 2.50, 2.33 |
+
+TLS adds 0.2 CPU-seconds per million rows, or 11%. The nodes were not pinned, so the times show only the noise; on nodes that
+are short of CPU, expect the drain to take about 11% longer.

@@ -21,8 +21,10 @@ const (
 	serverHandshakeTimeout = 10 * time.Second
 	// cancellationCheckInterval is how often a running handler's connection is checked for a close. Short
 	// calls end before the first check, so they need no second goroutine to watch the socket.
-	cancellationCheckInterval = 50 * time.Millisecond
-	acceptRetryInterval       = 50 * time.Millisecond
+	// The interval grows to a tenth of the call's age, so that a permanent stream rarely wakes an idle node.
+	cancellationCheckInterval    = 50 * time.Millisecond
+	maxCancellationCheckInterval = 2 * time.Second
+	acceptRetryInterval          = 50 * time.Millisecond
 )
 
 // ServerConfig configures a Server.
@@ -146,13 +148,15 @@ func (s *Server) acceptHello(c *connection) error {
 }
 
 func (s *Server) serveCalls(ctx context.Context, cancel context.CancelFunc, c *connection, remoteAddress string) {
-	var isRunning atomic.Bool
+	connectTime := time.Now()
+	var callStart atomic.Int64 // The time from connectTime to the start of the running call, or 0.
 	var checkTimer atomic.Pointer[time.Timer]
 	checkTimer.Store(time.AfterFunc(time.Hour, func() {
 		if c.transport.isClosed() {
 			cancel()
-		} else if isRunning.Load() {
-			checkTimer.Load().Reset(cancellationCheckInterval)
+		} else if start := callStart.Load(); start != 0 {
+			age := time.Since(connectTime) - time.Duration(start)
+			checkTimer.Load().Reset(min(max(age/10, cancellationCheckInterval), maxCancellationCheckInterval))
 		}
 	}))
 	defer checkTimer.Load().Stop()
@@ -168,11 +172,11 @@ func (s *Server) serveCalls(ctx context.Context, cancel context.CancelFunc, c *c
 		if err != nil {
 			return
 		}
-		isRunning.Store(true)
+		callStart.Store(max(1, int64(time.Since(connectTime))))
 		checkTimer.Load().Reset(cancellationCheckInterval)
 		stream := &Stream{connection: c, nodeName: remoteAddress}
 		result := s.runHandler(ctx, methodName, timeout, stream)
-		isRunning.Store(false)
+		callStart.Store(0)
 		checkTimer.Load().Stop()
 		stream.isClosed.Store(true)
 		// A goroutine that the handler left behind still uses the connection.
