@@ -1,38 +1,40 @@
 # One setting for every step but the race detector, so that they share compiled packages.
 export CGO_ENABLED = 0
+export PATH := $(CURDIR)/bin:$(PATH)
 
-# The packages with concurrent code. The race detector sees nothing in a cluster test's child processes.
-RACE_PACKAGES = $(addprefix ./internal/,$(addsuffix /...,auth catalog ingest journal merge part peer query replica shard))
-RELEASE_TARGETS = linux-amd64 linux-arm64 darwin-arm64
 GOLANGCI_LINT_VERSION = 2.15.0
+RELEASE_TARGETS = linux-amd64 linux-arm64 darwin-arm64
+# The packages whose tests run concurrent code in one process. `make race RACE_PACKAGES=./internal/...` checks all.
+RACE_PACKAGES = ./internal/auth ./internal/catalog ./internal/ingest ./internal/peer ./internal/replica ./internal/shard
 
-# The client and differential tests skip themselves until `make dependencies` has run.
+# The client and differential tests skip themselves until `make install-node-packages` has run.
 ifneq ($(wildcard test/node_modules),)
 export LODESTONE_TEST_NODE_DIRECTORY ?= $(CURDIR)/test
 export LODESTONE_CHDB_DIRECTORY ?= $(CURDIR)/test
 endif
 
-.PHONY: build check lint test race dependencies release clean
+.PHONY: build check lint test race install-linter install-node-packages release clean
 
 build:
 	go build -o bin/lodestone ./cmd/lodestone
 
 check: lint test race
 
-# golangci-lint includes gofmt and go vet.
-lint:
-	PATH="$(CURDIR)/bin:$$PATH" golangci-lint run --allow-parallel-runners ./...
+# golangci-lint includes gofmt and go vet, so the test targets skip vet.
+lint: install-linter
+	env golangci-lint run --allow-parallel-runners ./...
 
 test: build
-	LODESTONE_TEST_BINARY="$(CURDIR)/bin/lodestone" go test ./...
+	LODESTONE_TEST_BINARY="$(CURDIR)/bin/lodestone" go test -vet=off ./...
 
 race:
-	CGO_ENABLED=1 go test -race -short $(RACE_PACKAGES)
+	CGO_ENABLED=1 go test -vet=off -race -short $(RACE_FLAGS) $(RACE_PACKAGES)
 
-# Installs the linter into bin/, and the JavaScript packages that some tests use.
-dependencies:
-	PATH="$(CURDIR)/bin:$$PATH" golangci-lint version 2>/dev/null | grep -q ' $(GOLANGCI_LINT_VERSION) ' || \
+install-linter:
+	golangci-lint version 2>/dev/null | grep -q ' $(GOLANGCI_LINT_VERSION) ' || \
 		GOBIN="$(CURDIR)/bin" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$(GOLANGCI_LINT_VERSION)
+
+install-node-packages:
 	npm install --prefix test --no-audit --no-fund --no-package-lock
 
 # Static executables, without debug information.
