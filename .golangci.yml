@@ -24,20 +24,23 @@ linters:
     errcheck:
       exclude-functions:
         - (io.Closer).Close
+    staticcheck:
+      # The default set, less QF1001: a negated condition often reads better than its De Morgan form.
+      checks: [all, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022, -QF1001]
     depguard:
       # Imports point down the list in docs/architecture.md. Each rule denies the layers above its own.
       rules:
         storage:
-          files: ["**/internal/{column,codec,part,merge,mergeplan,sortkey,manifest,replication}/**", "!$test"]
+          files: ["**/internal/{column,codec,part,merge,mergeplan,sortkey,manifest,inventory,registry,replication}/**", "!$test"]
           deny:
             - { pkg: lodestone.example/lodestone/internal/journal, desc: is a higher layer }
-            - { pkg: lodestone.example/lodestone/internal/registry, desc: is a higher layer }
+            - { pkg: lodestone.example/lodestone/internal/etcdstore, desc: is a higher layer }
             - { pkg: lodestone.example/lodestone/internal/peer, desc: is a higher layer }
             - { pkg: lodestone.example/lodestone/internal/replica$, desc: is a higher layer }
             - { pkg: lodestone.example/lodestone/internal/shard, desc: is a higher layer }
             - { pkg: lodestone.example/lodestone/internal/sql, desc: is a higher layer }
         below-catalog:
-          files: ["**/internal/{column,codec,part,merge,mergeplan,sortkey,manifest,replication,journal,registry,replica,shard,peer}/**", "!$test"]
+          files: ["**/internal/{column,codec,part,merge,mergeplan,sortkey,manifest,inventory,replication,journal,registry,etcdstore,replica,shard,peer}/**", "!$test"]
           deny:
             - { pkg: lodestone.example/lodestone/internal/layout, desc: is a higher layer }
             - { pkg: lodestone.example/lodestone/internal/catalog, desc: is a higher layer }
@@ -56,7 +59,7 @@ linters:
             - { pkg: lodestone.example/lodestone/internal/localcluster, desc: is a higher layer }
             - { pkg: lodestone.example/lodestone/internal/drill, desc: is a higher layer }
         pure:
-          files: ["**/internal/{manifest,replication,mergeplan}/*.go", "!$test"]
+          files: ["**/internal/{manifest,inventory,registry,replication,mergeplan}/*.go", "!$test"]
           deny:
             - { pkg: os$, desc: a pure package performs no I/O }
             - { pkg: net, desc: a pure package performs no I/O }

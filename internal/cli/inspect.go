@@ -6,10 +6,12 @@ import (
 	"io"
 	"os"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"lodestone.example/lodestone/internal/journal"
+	"lodestone.example/lodestone/internal/manifest"
 	"lodestone.example/lodestone/internal/part"
 )
 
@@ -24,7 +26,7 @@ func newInspectCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			err := inspectPath(command.OutOrStdout(), arguments[0])
-			if errors.Is(err, part.ErrCorrupt) {
+			if errors.Is(err, part.ErrCorrupt) || errors.Is(err, manifest.ErrCorrupt) || pebble.IsCorruptionError(err) {
 				command.PrintErrf("lodestone: %s: %v\n", arguments[0], err)
 				return exitError(exitCritical)
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -155,4 +156,12 @@ func fetchPath(t *testing.T, connection *client.Client, path string) (string, er
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	return string(body), err
+}
+
+func flipBit(t *testing.T, path string, offset int) {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	check(t, err)
+	data[offset] ^= 1
+	check(t, os.WriteFile(path, data, 0o644))
 }

@@ -208,8 +208,16 @@ func TestInspectAndRestoreCommands(t *testing.T) {
 	node := f.Nodes[2]
 	requireExit(t, clustertest.RunCommand(t, "inspect", f.mergePartitions(node)), 0, evenPartition, "Every checksum matches")
 	uuid := node.Query(t, "SELECT uuid FROM system.tables WHERE name = 'events'")
+	check(t, node.Restart(t.Context())) // The start writes the journal's log to a table file.
 	check(t, node.Terminate())
-	requireExit(t, clustertest.RunCommand(t, "inspect", filepath.Join(node.DataDirectory, "journal")), 0, uuid)
+	journalDirectory := filepath.Join(node.DataDirectory, "journal")
+	requireExit(t, clustertest.RunCommand(t, "inspect", journalDirectory), 0, uuid)
+	tablePaths, err := filepath.Glob(filepath.Join(journalDirectory, "*.sst"))
+	check(t, err)
+	for _, path := range tablePaths {
+		flipBit(t, path, 20)
+	}
+	requireExit(t, clustertest.RunCommand(t, "inspect", journalDirectory), 3, "checksum")
 	requireExit(t, clustertest.RunCommand(t, "inspect", f.ConfigPath), 3, "corrupt")
 	requireExit(t, clustertest.RunCommand(t, "version"), 0, "lodestone ")
 }

@@ -77,11 +77,7 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 		check(f.t, f.Nodes[2].Start(f.t.Context()))
 	},
 	"A corrupt part": func(f *fixture, run func(...string)) {
-		path := f.mergePartitions(f.Nodes[2])
-		data, err := os.ReadFile(path)
-		check(f.t, err)
-		data[len(data)/4] ^= 1
-		check(f.t, os.WriteFile(path, data, 0o644))
+		flipBit(f.t, f.mergePartitions(f.Nodes[2]), 100)
 		run("corrupt")
 	},
 	"No replica has a part": func(f *fixture, run func(...string)) {
