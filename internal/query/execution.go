@@ -66,12 +66,19 @@ func (e *Executor) newEnvironment(s *session, memory *operator.Memory) *operator
 	}
 }
 
-// release returns the memory of the statement once its last attempt has ended.
-func (x *execution) release() {
+// release returns the memory of the statement once its last attempt has ended. It waits for that up to timeout, so
+// that the client's next statement does not compete with this one.
+func (x *execution) release(timeout time.Duration) {
+	released := make(chan struct{})
 	go func() {
 		x.attempts.Wait()
 		x.environment.Memory.Release()
+		close(released)
 	}()
+	select {
+	case <-released:
+	case <-time.After(timeout):
+	}
 }
 
 func (x *execution) getStatistics() Statistics {

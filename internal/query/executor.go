@@ -161,7 +161,6 @@ func (e *Executor) execute(ctx context.Context, request Request, use func(contex
 		defer cancel()
 	}
 	x := e.newExecution(request)
-	defer x.release()
 	if request.Progress != nil {
 		request.Progress.execution.Store(x)
 	}
@@ -175,6 +174,11 @@ func (e *Executor) execute(ctx context.Context, request Request, use func(contex
 	})
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
+	}
+	if errcode.Is(err, errcode.MemoryLimitExceeded) {
+		x.release(e.timing.silenceTimeout)
+	} else {
+		x.release(e.timing.heartbeatInterval)
 	}
 	return x.getStatistics(), err
 }

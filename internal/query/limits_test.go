@@ -69,6 +69,17 @@ func TestNodeMemoryLimitCoversAllQueries(t *testing.T) {
 	c.checkReleased()
 }
 
+// The partial states of all rows would take 72 MB, so equal keys have to be merged on the way.
+func TestAggregationMemoryFollowsGroupsNotRows(t *testing.T) {
+	t.Parallel()
+	const text = `SELECT count(), sum(n), max(m) FROM (SELECT cityHash64(number) % 700000 AS k, count() AS n, max(number) AS m
+		FROM numbers_mt(3000000) GROUP BY k) SETTINGS max_threads = 2, max_memory_usage = 60000000`
+	const expected = "690301\t3000000\t2999999\n"
+	if actual, _, err := startCluster(t, 1).nodes["s1r1"].runFormatted(text, "TSV"); actual != expected || err != nil {
+		t.Errorf("result %q, error %v; expected %q", actual, err, expected)
+	}
+}
+
 func TestPruningBoundsRowsRead(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

@@ -46,7 +46,7 @@ type Aggregation struct {
 	isPartitioned atomic.Bool
 	partitions    [partitionCount]partition
 	moveCount     atomic.Uint32
-	// pendingLimitBytes is the size up to which a partition puts off merging, however small its table is.
+	// pendingLimitBytes is the size up to which a partition puts off merging.
 	pendingLimitBytes int
 }
 

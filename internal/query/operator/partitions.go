@@ -8,8 +8,8 @@ import (
 
 const (
 	partitionCount = 256
-	// The pending states of all partitions can exceed the size of their tables up to maximumPendingBytes, or a
-	// quarter of the memory limit.
+	// Pending states are compacted when they have doubled, but not before all partitions together hold about
+	// maximumPendingBytes, or a quarter of the memory limit.
 	maximumPendingBytes = 256 << 20
 	// maximumCopiedStateBytes is the mean size of a group above which states are moved and not copied.
 	maximumCopiedStateBytes = 512
@@ -23,6 +23,8 @@ type partition struct {
 	table        *groupTable // Can be nil.
 	pending      []*column.Block
 	pendingBytes int
+	// compactedBytes is the size of pending after its equal keys were last merged.
+	compactedBytes int
 }
 
 // moveToPartitions adds all groups of table to the partitions, and releases its reservation.
@@ -103,10 +105,22 @@ func (a *Aggregation) addPending(p *partition, blocks []*column.Block, sizeBytes
 	if err := a.environment.Memory.add(int64(sizeBytes)); err != nil {
 		return err
 	}
-	if p.pendingBytes < a.pendingLimitBytes || p.table != nil && p.pendingBytes < p.table.reservation.sizeBytes {
+	if p.pendingBytes < max(a.pendingLimitBytes, 2*p.compactedBytes) {
 		return nil
 	}
-	return a.mergePending(p, nil)
+	hasTable := p.table != nil
+	if err := a.mergePending(p, nil); err != nil || hasTable {
+		return err
+	}
+	// Blocks take a third of the memory of a table, which matters most if no keys were equal.
+	_ = p.table.visitGroups(func(ids []uint32) error {
+		block := p.table.gatherStates(ids)
+		p.pending, p.pendingBytes = append(p.pending, block), p.pendingBytes+block.SizeBytes()
+		return nil
+	})
+	p.table.reservation.Release()
+	p.table, p.compactedBytes = nil, p.pendingBytes
+	return a.environment.Memory.add(int64(p.pendingBytes))
 }
 
 // mergePending leaves all groups of p in p.table. If p has no table, it takes spare, which is empty or nil.
