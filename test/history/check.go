@@ -1,0 +1,299 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lodestone.example/lodestone/internal/errcode"
+)
+
+// Promise is a property that the design or the manual states.
+type Promise string
+
+// The promises. journal/history-check.md has the source of each.
+const (
+	SavedIsPresent     Promise = "an answer that is not marked stale includes every earlier acknowledged insert"
+	ReadsAreMonotonic  Promise = "an answer that is not marked stale includes every insert that an earlier answer had"
+	CountedOnce        Promise = "a retried insert is counted once"
+	InsertIsAtomic     Promise = "every answer has whole inserts with their exact values"
+	RefusedIsAbsent    Promise = "a refused attempt never appears"
+	DroppedIsAbsent    Promise = "dropped rows and tables stay dropped"
+	BadDataIsRejected  Promise = "bad data and a token with other rows are rejected"
+	DuplicateIsTrue    Promise = "only a repeated insert is reported as a duplicate"
+	SequentialIsFresh  Promise = "select_sequential_consistency=1 never gives a stale answer"
+	TableIsKnown       Promise = "an existing table is never reported as unknown"
+	ErrorsAreRetryable Promise = "a fault causes only retryable errors"
+	DamageStopsInserts Promise = "while the registry is missing, inserts are refused and reads continue"
+	ReplicasConverge   Promise = "after the faults, all replicas have the same rows and registry digest"
+	ClusterRecovers    Promise = "after the faults, every shard accepts inserts and every replica gets in sync"
+	ProcessesSurvive   Promise = "no process crashes"
+)
+
+// Violation is a broken promise and its evidence.
+type Violation struct {
+	Promise  Promise
+	Evidence string
+}
+
+func (v Violation) String() string { return fmt.Sprintf("VIOLATED: %s: %s", v.Promise, v.Evidence) }
+
+type partitionKey struct {
+	table     string
+	partition uint32
+}
+
+type fragmentKey struct{ batch, partition uint32 }
+
+type reportKey struct {
+	promise Promise
+	batch   uint32
+}
+
+type checker struct {
+	history  *History
+	attempts [][]*Insert // For each batch.
+	shards   []int       // For each batch: the shard that was named or observed, or 0.
+	// drops has the statements that can have taken effect.
+	drops map[partitionKey][]*Statement
+	// firstReads has the read that ended first among those that returned the fragment.
+	firstReads map[fragmentKey]*Read
+	isReported map[reportKey]bool
+	violations []Violation
+}
+
+// Check returns the violations in history, at most one for each promise and batch.
+func Check(history *History) []Violation {
+	c := &checker{
+		history: history, attempts: make([][]*Insert, len(history.Batches)), shards: make([]int, len(history.Batches)),
+		drops: map[partitionKey][]*Statement{}, firstReads: map[fragmentKey]*Read{}, isReported: map[reportKey]bool{},
+		violations: slices.Clone(history.Failures),
+	}
+	c.indexWrites()
+	c.indexReads()
+	for index := range history.Reads {
+		c.checkRead(&history.Reads[index])
+	}
+	for index := range history.Inserts {
+		c.checkInsertReply(&history.Inserts[index])
+	}
+	for _, statement := range history.Statements {
+		// The clients limit the wait of their statements, and can meet a catalog that lacks a new table.
+		if statement.Code != errcode.TimeoutExceeded {
+			c.checkErrorCode(statement.Operation, statement.Text)
+		}
+	}
+	c.checkFinalReads()
+	return c.violations
+}
+
+func (c *checker) indexWrites() {
+	for index, batch := range c.history.Batches {
+		c.shards[index] = batch.Shard
+	}
+	for index := range c.history.Inserts {
+		insert := &c.history.Inserts[index]
+		c.attempts[insert.Batch] = append(c.attempts[insert.Batch], insert)
+	}
+	for index := range c.history.Statements {
+		if statement := &c.history.Statements[index]; statement.Kind == DropPartition && statement.Outcome != Refused {
+			key := partitionKey{statement.Table, statement.Partition}
+			c.drops[key] = append(c.drops[key], statement)
+		}
+	}
+}
+
+func (c *checker) indexReads() {
+	for index := range c.history.Reads {
+		read := &c.history.Reads[index]
+		for _, fragment := range read.Fragments {
+			if !c.isRequested(read, fragment) {
+				c.addViolation(InsertIsAtomic, "no client sent %+v; %s", fragment, describeRead(read))
+				continue
+			}
+			key := fragmentKey{fragment.Batch, fragment.Partition}
+			if first := c.firstReads[key]; first == nil || read.End < first.End {
+				c.firstReads[key] = read
+			}
+			if shard := &c.shards[fragment.Batch]; *shard == 0 {
+				*shard = read.Shard
+			} else if read.Shard != 0 && read.Shard != *shard {
+				c.reportBatch(CountedOnce, fragment.Batch, "it belongs to shard %d; %s", *shard, describeRead(read))
+			}
+		}
+	}
+}
+
+// isRequested reports whether fragment is in a batch and partition that read can return.
+func (c *checker) isRequested(read *Read, fragment Fragment) bool {
+	if fragment.Batch < read.FirstBatch || fragment.Batch > read.LastBatch || int(fragment.Batch) >= len(c.history.Batches) {
+		return false
+	}
+	batch := &c.history.Batches[fragment.Batch]
+	return batch.Table == read.Table && slices.ContainsFunc(batch.Fragments, func(sent Fragment) bool { return sent.Partition == fragment.Partition })
+}
+
+func (c *checker) checkRead(read *Read) {
+	if read.Outcome != Succeeded {
+		// A node that is cut off from the catalog need not know a column that was added meanwhile.
+		if read.Code != errcode.UnknownIdentifier || read.Column == "" {
+			c.checkErrorCode(read.Operation, "read of "+read.Table)
+		}
+		return
+	}
+	if read.IsStale && read.IsSequential {
+		c.addViolation(SequentialIsFresh, "%s", describeRead(read))
+	}
+	returned := make(map[fragmentKey]Fragment, len(read.Fragments))
+	hasBatch := map[uint32]bool{}
+	for _, fragment := range read.Fragments {
+		key := fragmentKey{fragment.Batch, fragment.Partition}
+		if _, isRepeated := returned[key]; isRepeated {
+			c.addViolation(CountedOnce, "the result has two groups for %+v; %s", key, describeRead(read))
+		}
+		returned[key], hasBatch[fragment.Batch] = fragment, true
+	}
+	for id := int(read.FirstBatch); id <= int(read.LastBatch) && id < len(c.history.Batches); id++ {
+		batch := &c.history.Batches[id]
+		if batch.Table != read.Table {
+			continue
+		}
+		for _, sent := range batch.Fragments {
+			if actual, isPresent := returned[fragmentKey{sent.Batch, sent.Partition}]; isPresent {
+				c.checkPresentFragment(read, sent, actual)
+			} else if read.Shard == 0 || read.Shard == c.shards[id] {
+				c.checkAbsentFragment(read, sent, hasBatch[sent.Batch])
+			}
+		}
+	}
+}
+
+func (c *checker) checkPresentFragment(read *Read, sent, actual Fragment) {
+	if actual != sent {
+		promise := InsertIsAtomic
+		if actual.RowCount > sent.RowCount {
+			promise = CountedOnce
+		}
+		c.reportBatch(promise, sent.Batch, "returned %+v, expected %+v; %s", actual, sent, describeRead(read))
+	}
+	if c.history.Batches[sent.Batch].Defect != "" {
+		c.reportBatch(BadDataIsRejected, sent.Batch, "it is present; %s", describeRead(read))
+	}
+	lastEffect := time.Duration(-1)
+	for _, attempt := range c.attempts[sent.Batch] {
+		if attempt.Outcome != Refused && attempt.Start < read.End {
+			lastEffect = max(lastEffect, attempt.getLatestEffect())
+		}
+	}
+	if lastEffect < 0 {
+		c.reportBatch(RefusedIsAbsent, sent.Batch, "it is present; %s", describeRead(read))
+		return
+	}
+	for _, drop := range c.drops[partitionKey{read.Table, sent.Partition}] {
+		if !read.IsStale && lastEffect < drop.Start && drop.getLatestEffect() < read.Start {
+			c.reportBatch(DroppedIsAbsent, sent.Batch, "partition %d is present after the drop %s; %s", sent.Partition, drop.Operation, describeRead(read))
+		}
+	}
+}
+
+func (c *checker) checkAbsentFragment(read *Read, sent Fragment, hasOtherFragment bool) {
+	// canBeDropped reports whether a drop can have taken effect between presentAt and the read.
+	canBeDropped := func(presentAt time.Duration) bool {
+		return slices.ContainsFunc(c.drops[partitionKey{read.Table, sent.Partition}], func(drop *Statement) bool {
+			return drop.Start < read.End && drop.getLatestEffect() > presentAt
+		})
+	}
+	firstStart := endOfTime
+	for _, attempt := range c.attempts[sent.Batch] {
+		if attempt.Outcome != Refused {
+			firstStart = min(firstStart, attempt.Start)
+		}
+	}
+	if hasOtherFragment && !canBeDropped(firstStart) {
+		c.reportBatch(InsertIsAtomic, sent.Batch, "only partition %d is absent; %s", sent.Partition, describeRead(read))
+	}
+	if read.IsStale {
+		return
+	}
+	for _, attempt := range c.attempts[sent.Batch] {
+		if attempt.Outcome == Succeeded && attempt.End < read.Start && !canBeDropped(attempt.Start) {
+			c.reportBatch(SavedIsPresent, sent.Batch, "partition %d is absent; %s", sent.Partition, describeRead(read))
+			return
+		}
+	}
+	if first := c.firstReads[fragmentKey{sent.Batch, sent.Partition}]; first != nil && first.End < read.Start {
+		presentAt := first.Start
+		if first.IsStale {
+			presentAt = firstStart
+		}
+		if !canBeDropped(presentAt) {
+			c.reportBatch(ReadsAreMonotonic, sent.Batch, "partition %d is present in %s, and absent in %s", sent.Partition, describeRead(first), describeRead(read))
+		}
+	}
+}
+
+func (c *checker) checkInsertReply(insert *Insert) {
+	hasDefect := c.history.Batches[insert.Batch].Defect != ""
+	if hasDefect && insert.Outcome == Succeeded {
+		c.reportBatch(BadDataIsRejected, insert.Batch, "it was acknowledged")
+	}
+	if !hasDefect || insert.Code != errcode.IncorrectData {
+		c.checkErrorCode(insert.Operation, fmt.Sprintf("insert of batch %d", insert.Batch))
+	}
+	if insert.IsDuplicate && !slices.ContainsFunc(c.attempts[insert.Batch], func(other *Insert) bool {
+		return other != insert && other.Outcome != Refused && other.Start < insert.End
+	}) {
+		c.reportBatch(DuplicateIsTrue, insert.Batch, "no other attempt can have saved it")
+	}
+}
+
+func (c *checker) checkErrorCode(operation Operation, request string) {
+	switch code := operation.Code; {
+	case code == errcode.UnknownTable || code == errcode.UnknownDatabase:
+		c.addViolation(TableIsKnown, "%s: %s", request, operation)
+	case code != 0 && !code.IsRetryable():
+		c.addViolation(ErrorsAreRetryable, "%s: code %d: %s", request, code, operation)
+	}
+}
+
+// checkFinalReads also covers the inserts with an unknown outcome, which no other rule requires anywhere.
+func (c *checker) checkFinalReads() {
+	type groupKey struct {
+		table string
+		shard int
+	}
+	references := map[groupKey]*Read{}
+	for index := range c.history.Reads {
+		read := &c.history.Reads[index]
+		if !read.IsFinal {
+			continue
+		}
+		key := groupKey{read.Table, read.Shard}
+		if reference := references[key]; reference == nil {
+			references[key] = read
+		} else if !slices.Equal(read.Fragments, reference.Fragments) {
+			c.addViolation(ReplicasConverge, "%s differs from %s", describeRead(read), describeRead(reference))
+		}
+	}
+}
+
+func (c *checker) addViolation(promise Promise, format string, arguments ...any) {
+	c.violations = append(c.violations, Violation{promise, fmt.Sprintf(format, arguments...)})
+}
+
+func (c *checker) reportBatch(promise Promise, id uint32, format string, arguments ...any) {
+	if c.isReported[reportKey{promise, id}] {
+		return
+	}
+	c.isReported[reportKey{promise, id}] = true
+	var attempts strings.Builder
+	for _, attempt := range c.attempts[id] {
+		fmt.Fprintf(&attempts, "\n    attempt: duplicate=%t %s", attempt.IsDuplicate, attempt.Operation)
+	}
+	c.addViolation(promise, "batch %d: %s\n    batch: %+v, in shard %d%s", id, fmt.Sprintf(format, arguments...), c.history.Batches[id], c.shards[id], &attempts)
+}
+
+func describeRead(read *Read) string {
+	return fmt.Sprintf("read of %s (shard=%d stale=%t final=%t, %d fragments) %s", read.Table, read.Shard, read.IsStale, read.IsFinal, len(read.Fragments), read.Operation)
+}

@@ -1,0 +1,171 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone/internal/config"
+	"lodestone.example/lodestone/internal/localcluster"
+)
+
+// localCluster is a cluster whose processes, disks and network the check controls.
+type localCluster struct {
+	*localcluster.Cluster
+	runner *runner
+	links  []*link
+
+	mutex sync.Mutex
+	// isBusy has the processes that a fault is using.
+	isBusy map[*localcluster.Process]bool
+	// damagedNodes has, for each shard, the only node whose disk may be damaged until the next recovery.
+	damagedNodes map[int]*localcluster.Node
+	// hasFlippedJournal has the nodes whose journal can hold a flipped bit that they have not read yet.
+	hasFlippedJournal map[*localcluster.Process]bool
+	snapshotPaths     []string
+}
+
+// RunLocal starts a cluster and checks it under every kind of fault. It keeps the cluster's directory.
+func RunLocal(ctx context.Context, clusterOptions localcluster.Options, options Options) (*Report, error) {
+	local := &localCluster{runner: newRunner(options), isBusy: map[*localcluster.Process]bool{},
+		damagedNodes: map[int]*localcluster.Node{}, hasFlippedJournal: map[*localcluster.Process]bool{}}
+	clusterOptions.OnExit = local.recordExit
+	clusterOptions.Configure = func(cluster *config.Config) { cluster.Limits.MemoryMiB = 512 }
+	var err error
+	if local.Cluster, err = localcluster.Start(ctx, clusterOptions); err != nil {
+		return nil, err
+	}
+	defer func() {
+		local.Abort()
+		for _, link := range local.links {
+			_ = link.listener.Close() // Closing a listener loses nothing.
+		}
+	}()
+	if err := local.routeThroughLinks(ctx); err != nil {
+		return nil, err
+	}
+	local.runner.faultKinds = slices.Concat(local.runner.listRegistryFaults(), local.listFaults())
+	local.runner.finishRound = local.finishRound
+	return local.runner.runCheck(ctx, local.Config, local.Nodes[0].ClientOptions)
+}
+
+// routeThroughLinks restarts each node with a cluster file of its own, in which the port of every other
+// process is that of a proxy.
+func (c *localCluster) routeThroughLinks(ctx context.Context) error {
+	for _, source := range c.Nodes {
+		directory := filepath.Join(c.Directory, "configurations", source.Name)
+		data, readError := os.ReadFile(c.ConfigPath)
+		view, err := config.Parse(data, directory)
+		if err := errors.Join(readError, err, os.MkdirAll(directory, 0o755)); err != nil {
+			return err
+		}
+		ports := map[string]*int{}
+		for index, target := range view.Nodes {
+			ports[target.Name] = &view.Nodes[index].PeerPort
+		}
+		for index, target := range view.Coordinators {
+			ports[target.Name] = &view.Coordinators[index].ClientPort
+		}
+		delete(ports, source.Name)
+		for target, port := range ports {
+			link, err := openLink(source.Name, target, config.JoinAddress(config.LoopbackHost, *port))
+			if err != nil {
+				return err
+			}
+			c.links, *port = append(c.links, link), link.getPort()
+		}
+		if source.Command[slices.Index(source.Command, c.ConfigPath)], err = view.Save(); err != nil {
+			return err
+		}
+		source.Kill()
+	}
+	slices.SortFunc(c.links, func(a, b *link) int { return strings.Compare(a.source+a.target, b.source+b.target) })
+	return c.StartAll(ctx)
+}
+
+// recordExit accepts one exit: a node stops when it reads a corrupt journal, and recovers at its next start.
+func (c *localCluster) recordExit(process *localcluster.Process, err error) {
+	logTail := process.ReadLogTail(5)
+	c.mutex.Lock()
+	isExpected := c.hasFlippedJournal[process] && strings.Contains(logTail, "the journal is corrupt")
+	c.mutex.Unlock()
+	if isExpected {
+		c.runner.logEvent("%s has stopped because of its corrupt journal", process.Name)
+	} else {
+		c.runner.addFailure(ProcessesSurvive, "%s exited: %v; the end of %s:\n%s", process.Name, err, process.LogPath, logTail)
+	}
+}
+
+// finishRound requires a full recovery, while it restarts the processes that exit, as a service manager does.
+func (c *localCluster) finishRound(ctx context.Context) error {
+	supervisorCtx, stopSupervisor := context.WithCancel(ctx)
+	var supervisor sync.WaitGroup
+	supervisor.Go(func() {
+		for waitDuration(supervisorCtx, time.Second) {
+			for _, process := range append(listProcesses(c.Nodes), c.listCoordinators()...) {
+				if err := process.Launch(); err != nil {
+					c.runner.addFailure(ClusterRecovers, "%v", err)
+				}
+			}
+		}
+	})
+	defer supervisor.Wait()
+	defer stopSupervisor()
+	if err := c.runner.waitForRecovery(ctx); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for shard, node := range c.damagedNodes {
+		if !c.hasFlippedJournal[node.Process] {
+			delete(c.damagedNodes, shard)
+		}
+	}
+	return nil
+}
+
+func listProcesses(nodes []*localcluster.Node) (processes []*localcluster.Process) {
+	for _, node := range nodes {
+		processes = append(processes, node.Process)
+	}
+	return processes
+}
+
+func (c *localCluster) listCoordinators() (processes []*localcluster.Process) {
+	for _, member := range c.Coordinators {
+		processes = append(processes, member.Process)
+	}
+	return processes
+}
+
+// useProcesses waits until no other fault uses any of processes, and then calls inject.
+func (c *localCluster) useProcesses(ctx context.Context, fault *activeFault, processes []*localcluster.Process, inject func() error) error {
+	setBusy := func(isBusy bool) bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if isBusy && slices.ContainsFunc(processes, func(process *localcluster.Process) bool { return c.isBusy[process] }) {
+			return false
+		}
+		for _, process := range processes {
+			c.isBusy[process] = isBusy
+		}
+		return true
+	}
+	for !setBusy(true) {
+		if !waitDuration(ctx, 50*time.Millisecond) {
+			return nil
+		}
+	}
+	defer setBusy(false)
+	var names []string
+	for _, process := range processes {
+		names = append(names, process.Name)
+	}
+	fault.recordStart(strings.Join(names, " "))
+	return inject()
+}

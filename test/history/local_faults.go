@@ -1,0 +1,217 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"lodestone.example/lodestone/internal/localcluster"
+)
+
+type processChooser func(*rand.Rand) []*localcluster.Process
+
+func (c *localCluster) listFaults() []faultKind {
+	killProcess := func(process *localcluster.Process) error {
+		process.Kill()
+		return nil
+	}
+	pause, resume := (*localcluster.Process).Pause, (*localcluster.Process).Resume
+	launch := (*localcluster.Process).Launch
+	return []faultKind{
+		{"kill nodes", 4, c.interruptProcesses(c.chooseNodes, killProcess, launch)},
+		{"terminate nodes", 1, c.interruptProcesses(c.chooseNodes, (*localcluster.Process).Terminate, launch)},
+		{"pause nodes", 3, c.interruptProcesses(c.chooseNodes, pause, resume)},
+		{"kill coordinators", 1, c.interruptProcesses(c.chooseCoordinators, killProcess, launch)},
+		{"pause coordinators", 1, c.interruptProcesses(c.chooseCoordinators, pause, resume)},
+		{"partition", 6, c.partitionNetwork},
+		{"restore snapshot", 1, c.restoreSnapshot},
+		{"erase ensemble", 1, c.eraseEnsemble},
+		{"erase disk", 1, c.eraseDisk},
+		{"flip part bits", 2, c.flipPartBits},
+		{"flip journal bit", 1, c.flipJournalBit},
+	}
+}
+
+// chooseSubset returns one of processes most often, and sometimes two or three.
+func chooseSubset(random *rand.Rand, processes []*localcluster.Process) []*localcluster.Process {
+	random.Shuffle(len(processes), func(i, j int) { processes[i], processes[j] = processes[j], processes[i] })
+	return processes[:min(len(processes), chooseItem(random, []int{1, 1, 1, 1, 1, 1, 2, 3}))]
+}
+
+func (c *localCluster) chooseNodes(random *rand.Rand) []*localcluster.Process {
+	return chooseSubset(random, listProcesses(c.GetReplicas(chooseItem(random, c.Nodes).Shard)))
+}
+
+func (c *localCluster) chooseCoordinators(random *rand.Rand) []*localcluster.Process {
+	return chooseSubset(random, c.listCoordinators())
+}
+
+// interruptProcesses does not wait for a restarted process, so the next fault can hit it during its start.
+func (c *localCluster) interruptProcesses(choose processChooser, interrupt, undo func(*localcluster.Process) error) func(context.Context, *activeFault) error {
+	return func(ctx context.Context, fault *activeFault) error {
+		processes := choose(fault.random)
+		return c.useProcesses(ctx, fault, processes, func() error {
+			for _, process := range processes {
+				fault.logError(interrupt(process))
+			}
+			fault.waitForEnd(ctx)
+			for _, process := range processes {
+				fault.logError(undo(process))
+			}
+			return nil
+		})
+	}
+}
+
+// partitionNetwork separates one node from a set of other processes, in one direction or both.
+func (c *localCluster) partitionNetwork(ctx context.Context, fault *activeFault) error {
+	random := fault.random
+	node := chooseItem(random, c.Nodes)
+	nodes, coordinators := listProcesses(c.Nodes), c.listCoordinators()
+	var others []string
+	for _, process := range chooseItem(random, [][]*localcluster.Process{
+		nodes, coordinators, slices.Concat(nodes, coordinators), {c.GetReplicas(node.Shard)[random.IntN(3)].Process, chooseItem(random, coordinators)},
+	}) {
+		others = append(others, process.Name)
+	}
+	// Each mode lists the blocked directions of the links that the node opens, and of those that it accepts.
+	both := []int{requestDirection, replyDirection}
+	mode := chooseItem(random, []struct {
+		name             string
+		opened, accepted []int
+	}{
+		{"is cut off from", both, both},
+		{"cannot send to", []int{requestDirection}, []int{replyDirection}},
+		{"cannot receive from", []int{replyDirection}, []int{requestDirection}},
+		{"cannot connect to", both, nil},
+		{"accepts no connection from", nil, both},
+	})
+	isReset := random.IntN(2) == 0
+	fault.recordStart(fmt.Sprintf("%s %s %v, reset=%t", node.Name, mode.name, others, isReset))
+	for _, link := range c.links {
+		var directions []int
+		if link.source == node.Name && slices.Contains(others, link.target) {
+			directions = mode.opened
+		} else if link.target == node.Name && slices.Contains(others, link.source) {
+			directions = mode.accepted
+		}
+		for _, direction := range directions {
+			link.addBlockCount(direction, 1)
+			defer link.addBlockCount(direction, -1)
+		}
+		if isReset && len(directions) > 0 {
+			defer link.resetConnections()
+		}
+	}
+	fault.waitForEnd(ctx)
+	return nil
+}
+
+// restoreSnapshot saves a snapshot, and then rolls etcd back to it or to any earlier one.
+func (c *localCluster) restoreSnapshot(ctx context.Context, fault *activeFault) error {
+	return c.useProcesses(ctx, fault, c.listCoordinators(), func() error {
+		path := filepath.Join(c.Directory, fmt.Sprintf("snapshot-%d.db", len(c.snapshotPaths)%8))
+		if err := c.runner.waitUntil(ctx, func() error { return c.SaveSnapshot(ctx, path) }); err != nil {
+			return err
+		}
+		c.snapshotPaths = append(c.snapshotPaths, path)
+		fault.waitForEnd(ctx)
+		path = chooseItem(fault.random, []string{path, chooseItem(fault.random, c.snapshotPaths)})
+		c.runner.logEvent("restore snapshot: load %s", filepath.Base(path))
+		return c.RestoreSnapshot(ctx, path)
+	})
+}
+
+func (c *localCluster) eraseEnsemble(ctx context.Context, fault *activeFault) error {
+	return c.useProcesses(ctx, fault, c.listCoordinators(), func() error { return c.EraseCoordinators(ctx) })
+}
+
+// damageDisk calls damage for a node of a random shard. Saved rows can be on only two disks, so it is the
+// same node until the shard has recovered.
+func (c *localCluster) damageDisk(ctx context.Context, fault *activeFault, damage func(*localcluster.Node) error) error {
+	node := chooseItem(fault.random, c.Nodes)
+	c.mutex.Lock()
+	if damaged := c.damagedNodes[node.Shard]; damaged != nil {
+		node = damaged
+	}
+	c.damagedNodes[node.Shard] = node
+	c.mutex.Unlock()
+	return c.useProcesses(ctx, fault, []*localcluster.Process{node.Process}, func() error { return damage(node) })
+}
+
+func (c *localCluster) setFlippedJournal(node *localcluster.Node, isFlipped bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasFlippedJournal[node.Process] = isFlipped
+}
+
+func (c *localCluster) eraseDisk(ctx context.Context, fault *activeFault) error {
+	return c.damageDisk(ctx, fault, func(node *localcluster.Node) error {
+		err := node.Erase()
+		c.setFlippedJournal(node, false)
+		fault.waitForEnd(ctx)
+		return errors.Join(err, node.Launch())
+	})
+}
+
+func (c *localCluster) flipPartBits(ctx context.Context, fault *activeFault) error {
+	return c.damageDisk(ctx, fault, func(node *localcluster.Node) error {
+		for range 5 {
+			flipBit(fault, filepath.Join(node.DataDirectory, "tables"), ".part")
+		}
+		return nil
+	})
+}
+
+func (c *localCluster) flipJournalBit(ctx context.Context, fault *activeFault) error {
+	return c.damageDisk(ctx, fault, func(node *localcluster.Node) error {
+		node.Kill()
+		c.setFlippedJournal(node, true)
+		flipBit(fault, filepath.Join(node.DataDirectory, "journal"), "")
+		return node.Launch()
+	})
+}
+
+// flipBit inverts a random bit of a random file below directory whose name ends with suffix.
+func flipBit(fault *activeFault, directory, suffix string) {
+	var paths []string
+	// A running node deletes files meanwhile, so errors are expected.
+	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && strings.HasSuffix(path, suffix) && !strings.Contains(path, "/detached/") {
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	for _, index := range fault.random.Perm(len(paths)) {
+		if offset, err := flipFileBit(fault.random, paths[index]); err == nil {
+			fault.runner.logEvent("flipped a bit at offset %d of %s", offset, paths[index])
+			return
+		}
+	}
+}
+
+func flipFileBit(random *rand.Rand, path string) (offset int64, err error) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	information, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	offset = random.Int64N(max(1, information.Size()))
+	var data [1]byte
+	if _, err := file.ReadAt(data[:], offset); err != nil {
+		return 0, err
+	}
+	data[0] ^= 1 << random.IntN(8)
+	_, err = file.WriteAt(data[:], offset)
+	return offset, err
+}

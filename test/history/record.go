@@ -1,0 +1,217 @@
+// Package history checks Lodestone's promises from the outside. Concurrent clients record every request
+// and reply while faults are injected, and Check compares the record with the promises. The package
+// uses only public interfaces: SQL over HTTP and the native protocol, etcd's API, signals and files.
+//
+// Every row names the batch that it belongs to. A read returns the row count and checksum of each
+// fragment, which is the share of one batch in one partition. So a read shows exactly which inserts it
+// includes, and whether each is whole and present once. The Promise constants list what is checked.
+//
+// The checker relies on the order of events on one monotonic clock, never on their duration. A request
+// with an unknown outcome can take effect at any later time.
+package history
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone/internal/errcode"
+)
+
+// Outcome is what a reply says about the effect of its request.
+type Outcome string
+
+// The outcomes. A request is unknown until its reply arrives.
+const (
+	Succeeded Outcome = "succeeded"
+	Refused   Outcome = "refused"
+	Unknown   Outcome = "unknown"
+)
+
+const endOfTime = time.Duration(math.MaxInt64)
+
+// Operation is one request and its reply. Times count from History.StartTime.
+type Operation struct {
+	Node       string
+	IsNative   bool `json:",omitempty"`
+	Start, End time.Duration
+	Outcome    Outcome
+	Code       errcode.Code `json:",omitempty"` // NetworkError if there was no reply.
+	Message    string       `json:",omitempty"`
+}
+
+// getLatestEffect returns the last time at which the operation can have taken effect.
+func (o Operation) getLatestEffect() time.Duration {
+	if o.Outcome == Unknown {
+		return endOfTime
+	}
+	return o.End
+}
+
+func (o Operation) String() string {
+	return fmt.Sprintf("%s native=%t [%.3f, %.3f] %s %s", o.Node, o.IsNative, o.Start.Seconds(), o.End.Seconds(), o.Outcome, o.Message)
+}
+
+// Fragment describes the rows of one batch in one partition.
+type Fragment struct {
+	Batch, Partition, RowCount uint32
+	// WrongRowCount counts the rows whose columns disagree with each other.
+	WrongRowCount uint32 `json:",omitempty"`
+	Checksum      uint64
+}
+
+// Defect is the reason why a batch must be rejected.
+type Defect string
+
+// The defects.
+const (
+	TokenConflict Defect = "token conflict" // The token belongs to a saved batch.
+	MalformedRow  Defect = "malformed row"  // The last row does not parse.
+)
+
+// Batch is the content of an insert. All its attempts send the same rows and token.
+type Batch struct {
+	ID        uint32 // The index in History.Batches.
+	Table     string
+	Token     string // Empty for deduplication by content.
+	Shard     int    // 0 lets the server choose.
+	Defect    Defect `json:",omitempty"`
+	Fragments []Fragment
+}
+
+// Insert is one attempt to insert a batch.
+type Insert struct {
+	Operation
+	Batch       uint32
+	IsDuplicate bool `json:",omitempty"`
+}
+
+// Read is a query for the batches of Table with IDs from FirstBatch to LastBatch.
+type Read struct {
+	Operation
+	Table                 string
+	FirstBatch, LastBatch uint32
+	Shard                 int    // Not 0 for read_scope=replica.
+	Column                string `json:",omitempty"` // An added column that the query also verifies.
+	IsSequential          bool   // select_sequential_consistency=1
+	IsStale               bool
+	IsFinal               bool       // It ran after the faults and the writes had stopped.
+	Fragments             []Fragment // Ordered by batch and partition.
+}
+
+// StatementKind tells the checker what a statement does.
+type StatementKind string
+
+// The kinds of statements.
+const (
+	DropPartition StatementKind = "drop partition"
+	Restore       StatementKind = "restore"
+	Definition    StatementKind = "definition"
+	Maintenance   StatementKind = "maintenance"
+)
+
+// Statement is a request other than an insert or a read.
+type Statement struct {
+	Operation
+	Kind      StatementKind
+	Table     string
+	Partition uint32 `json:",omitempty"`
+	Text      string
+}
+
+// Fault is an injected failure.
+type Fault struct {
+	Kind, Target string
+	Start, End   time.Duration
+}
+
+// History is the record of a run.
+type History struct {
+	StartTime  time.Time
+	Batches    []Batch
+	Inserts    []Insert
+	Reads      []Read
+	Statements []Statement
+	Faults     []Fault
+	// Failures are the violations that need no analysis, such as a crash.
+	Failures []Violation
+}
+
+// Save writes the history as gzipped JSON lines, each with one key that names its type.
+func (h *History) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // The level is valid.
+	encoder := json.NewEncoder(compressor)
+	return errors.Join(encodeLines(encoder, "start_time", []time.Time{h.StartTime}), encodeLines(encoder, "fault", h.Faults),
+		encodeLines(encoder, "failure", h.Failures), encodeLines(encoder, "statement", h.Statements),
+		encodeLines(encoder, "batch", h.Batches), encodeLines(encoder, "insert", h.Inserts),
+		encodeLines(encoder, "read", h.Reads), compressor.Close(), file.Close())
+}
+
+func encodeLines[T any](encoder *json.Encoder, key string, values []T) error {
+	for _, value := range values {
+		if err := encoder.Encode(map[string]T{key: value}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recorder builds a History concurrently. A write is recorded before it is sent, so that a copy taken
+// at any time can be checked.
+type recorder struct {
+	mutex   sync.Mutex
+	history History
+}
+
+func (r *recorder) getTime() time.Duration { return time.Since(r.history.StartTime) }
+
+func (r *recorder) beginOperation(node string, isNative bool) Operation {
+	return Operation{Node: node, IsNative: isNative, Start: r.getTime(), Outcome: Unknown}
+}
+
+// appendRecord adds value to a list of r.history, and returns a function that replaces it.
+func appendRecord[T any](r *recorder, list *[]T, value T) (replace func(T)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := len(*list)
+	*list = append(*list, value)
+	return func(value T) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		(*list)[index] = value
+	}
+}
+
+// addBatch gives batch the next ID, and divides rowCount rows among partitions.
+func (r *recorder) addBatch(batch Batch, partitions []uint32, rowCount int) Batch {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	batch.ID = uint32(len(r.history.Batches))
+	batch.Fragments = buildFragments(batch.ID, partitions, rowCount)
+	r.history.Batches = append(r.history.Batches, batch)
+	return batch
+}
+
+func (r *recorder) countBatches() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.history.Batches)
+}
+
+func (r *recorder) copyHistory() *History {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	history := r.history // Batches, reads and failures are only appended, so they can be shared.
+	history.Inserts, history.Statements, history.Faults = slices.Clone(history.Inserts), slices.Clone(history.Statements), slices.Clone(history.Faults)
+	return &history
+}

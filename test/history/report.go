@@ -1,0 +1,76 @@
+package history
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// maxPrintedViolations applies to each promise.
+const maxPrintedViolations = 5
+
+// Report is the result of a run.
+type Report struct {
+	History    *History
+	Violations []Violation
+}
+
+// CountEvents returns how often each kind of fault and each kind of reply occurred.
+func (r *Report) CountEvents() map[string]int {
+	counts := map[string]int{}
+	countReply := func(request string, operation Operation) {
+		if operation.Code == 0 {
+			counts[fmt.Sprintf("%s: %s", request, operation.Outcome)]++
+		} else {
+			counts[fmt.Sprintf("%s: %s %d", request, operation.Outcome, operation.Code)]++
+		}
+	}
+	for _, insert := range r.History.Inserts {
+		countReply("insert", insert.Operation)
+		if insert.IsDuplicate {
+			counts["insert: marked duplicate"]++
+		}
+	}
+	for _, read := range r.History.Reads {
+		countReply("read", read.Operation)
+		if read.IsStale {
+			counts["read: marked stale"]++
+		}
+		if read.IsFinal && read.Shard == 0 && read.Node == r.History.Reads[len(r.History.Reads)-1].Node {
+			for _, fragment := range read.Fragments {
+				counts["final: rows"] += int(fragment.RowCount)
+			}
+		}
+	}
+	for _, statement := range r.History.Statements {
+		countReply(string(statement.Kind), statement.Operation)
+	}
+	for _, fault := range r.History.Faults {
+		counts["fault: "+fault.Kind]++
+	}
+	return counts
+}
+
+func (r *Report) String() string {
+	var text strings.Builder
+	counts, previousGroup := r.CountEvents(), ""
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		group, name, _ := strings.Cut(key, ": ")
+		if group != previousGroup {
+			fmt.Fprintf(&text, "\n%-15s", group)
+		}
+		fmt.Fprintf(&text, " %s: %d;", name, counts[key])
+		previousGroup = group
+	}
+	violationCounts := map[Promise]int{}
+	for _, violation := range r.Violations {
+		if violationCounts[violation.Promise]++; violationCounts[violation.Promise] <= maxPrintedViolations {
+			fmt.Fprintf(&text, "\n%s", violation)
+		}
+	}
+	for _, promise := range slices.Sorted(maps.Keys(violationCounts)) {
+		fmt.Fprintf(&text, "\n%d violations of: %s", violationCounts[promise], promise)
+	}
+	return fmt.Sprintf("%s\n%d violations", strings.TrimPrefix(text.String(), "\n"), len(r.Violations))
+}

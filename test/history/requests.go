@@ -1,0 +1,172 @@
+package history
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/ClickHouse/ch-go"
+
+	"lodestone.example/lodestone/internal/client"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/topology"
+)
+
+const (
+	// requestTimeout is the longest wait for a reply, after which the outcome is unknown.
+	requestTimeout = 30 * time.Second
+	// statementTimeoutSeconds is how long the server may wait within a DDL or SYSTEM statement.
+	statementTimeoutSeconds = "5"
+	maxIdleConnections      = 8
+	// resultRowBytes is the size of a RowBinary row of formatReadQuery.
+	resultRowBytes = 32
+)
+
+// node has the connections to one storage node.
+type node struct {
+	topology.Node
+	http            *client.Client
+	nativeOptions   ch.Options
+	idleConnections chan *ch.Client
+}
+
+func newNode(member topology.Node, credentials client.Options) *node {
+	credentials.Address = member.HTTPAddress
+	return &node{
+		Node: member, http: client.New(credentials), idleConnections: make(chan *ch.Client, maxIdleConnections),
+		nativeOptions: ch.Options{Address: member.NativeAddress, User: credentials.User, Password: credentials.Password,
+			TLS: credentials.TLS, Compression: ch.CompressionLZ4},
+	}
+}
+
+func (n *node) closeConnections() {
+	n.http.Close()
+	for len(n.idleConnections) > 0 {
+		_ = (<-n.idleConnections).Close() // The server can have closed it first.
+	}
+}
+
+// finishOperation fills in the reply. isRefusal says whether the documentation defines an error from
+// the server as having no effect.
+func (r *recorder) finishOperation(ctx context.Context, operation *Operation, err error, isRefusal func(error) bool) {
+	operation.End = r.getTime()
+	if err == nil {
+		operation.Outcome = Succeeded
+		return
+	}
+	operation.Code, operation.Message = errcode.Get(err), err.Error()
+	if ctx.Err() != nil {
+		operation.Code = errcode.NetworkError
+	} else if errors.Is(err, client.ErrNotSent) || isRefusal(err) {
+		operation.Outcome = Refused
+	}
+}
+
+func isInsertRefusal(err error) bool {
+	switch code := errcode.Get(err); code {
+	case errcode.TableIsReadOnly, errcode.TooManySimultaneousQueries, errcode.MemoryLimitExceeded, errcode.TooManyParts, errcode.TooFewLiveReplicas:
+		return true
+	default:
+		return code.HTTPStatus() < http.StatusInternalServerError
+	}
+}
+
+func isStatementRefusal(err error) bool {
+	return errcode.Is(err, errcode.TableIsReadOnly) && strings.Contains(err.Error(), "was not executed")
+}
+
+const nativeProtocol = "native protocol"
+
+// sendInsert makes one attempt. format is nativeProtocol or a key of rowTemplates.
+func (r *recorder) sendInsert(ctx context.Context, target *node, batch Batch, format string) Operation {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	settings := map[string]string{}
+	if batch.Token != "" {
+		settings["insert_deduplication_token"] = batch.Token
+	}
+	if batch.Shard != 0 {
+		settings["insert_shard_id"] = strconv.Itoa(batch.Shard)
+	}
+	insert := Insert{Operation: r.beginOperation(target.Name, format == nativeProtocol), Batch: batch.ID}
+	replace := appendRecord(r, &r.history.Inserts, insert)
+	var result client.Result
+	var err error
+	if insert.IsNative {
+		err = target.insertNative(ctx, batch, settings)
+	} else {
+		result, err = target.http.Execute(ctx, client.Request{
+			Query: fmt.Sprintf("INSERT INTO %s %s FORMAT %s", batch.Table, insertColumns, format), Settings: settings, Data: encodeBatch(batch, format)})
+	}
+	insert.IsDuplicate = result.Duplicate
+	r.finishOperation(ctx, &insert.Operation, err, isInsertRefusal)
+	replace(insert)
+	return insert.Operation
+}
+
+// executeRead fills in the reply of read. The caller records it.
+func (r *recorder) executeRead(ctx context.Context, target *node, read Read) Read {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	settings := map[string]string{}
+	// The native protocol cannot mark an answer as stale.
+	if read.IsSequential = read.IsSequential || read.IsNative; read.IsSequential {
+		settings["select_sequential_consistency"] = "1"
+	}
+	if read.Shard != 0 {
+		settings["read_scope"] = "replica"
+	}
+	read.Operation = r.beginOperation(target.Name, read.IsNative)
+	var result client.Result
+	var err error
+	if read.IsNative {
+		read.Fragments, err = target.readNative(ctx, formatReadQuery(read), settings)
+	} else if result, err = target.http.Execute(ctx, client.Request{Query: formatReadQuery(read), Format: "RowBinary", Settings: settings}); err == nil {
+		read.IsStale = result.Stale
+		read.Fragments, err = decodeFragments(result.Body)
+	}
+	if err != nil {
+		read.Fragments = nil
+	}
+	r.finishOperation(ctx, &read.Operation, err, func(error) bool { return true })
+	return read
+}
+
+func (r *recorder) sendRead(ctx context.Context, target *node, read Read) Read {
+	read = r.executeRead(ctx, target, read)
+	appendRecord(r, &r.history.Reads, read)
+	return read
+}
+
+func decodeFragments(data []byte) ([]Fragment, error) {
+	if len(data)%resultRowBytes != 0 {
+		return nil, fmt.Errorf("the result has %d bytes, expected a multiple of %d", len(data), resultRowBytes)
+	}
+	fragments := make([]Fragment, 0, len(data)/resultRowBytes)
+	for order := binary.LittleEndian; len(data) > 0; data = data[resultRowBytes:] {
+		fragments = append(fragments, Fragment{order.Uint32(data), order.Uint32(data[4:]),
+			uint32(order.Uint64(data[8:])), uint32(order.Uint64(data[16:])), order.Uint64(data[24:])})
+	}
+	return fragments, nil
+}
+
+// sendStatement runs statement once, and returns its TabSeparated output.
+func (r *recorder) sendStatement(ctx context.Context, target *node, statement Statement) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	statement.Operation = r.beginOperation(target.Name, false)
+	replace := appendRecord(r, &r.history.Statements, statement)
+	result, err := target.http.Execute(ctx, client.Request{Query: statement.Text,
+		Settings: map[string]string{"receive_timeout": statementTimeoutSeconds, "distributed_ddl_task_timeout": statementTimeoutSeconds}})
+	r.finishOperation(ctx, &statement.Operation, err, isStatementRefusal)
+	replace(statement)
+	if err != nil {
+		return "", fmt.Errorf("%s on %s: %w", statement.Text, target.Name, err)
+	}
+	return result.Text(), nil
+}

@@ -1,0 +1,157 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"lodestone.example/lodestone/internal/client"
+	"lodestone.example/lodestone/internal/config"
+	"lodestone.example/lodestone/internal/coordinator"
+)
+
+const tableCount = 3
+
+// Options configures a run.
+type Options struct {
+	// Seed selects the requests and the faults. Their interleaving differs from run to run.
+	Seed uint64
+	// Duration is the time in which faults start.
+	Duration      time.Duration
+	FaultInterval time.Duration // The mean time between the starts of two faults.
+	WriterCount   int
+	// RecoveryTimeout bounds each wait for a cluster without faults. It only ends a failing run. Default 2 minutes.
+	RecoveryTimeout time.Duration
+	Log             func(line string)
+}
+
+// runner drives the clients and the faults of one run.
+type runner struct {
+	recorder
+	options  Options
+	cluster  *config.Config
+	registry *clientv3.Client
+	nodes    []*node
+	database string
+	tables   []*table
+
+	faultKinds, nextFaults []faultKind
+	faultRandom            *rand.Rand
+	// finishRound waits for the recovery after a round of faults. It is nil if others inject faults too.
+	finishRound  func(context.Context) error
+	isRecovering atomic.Bool
+}
+
+func newRunner(options Options) *runner {
+	options.RecoveryTimeout = cmp.Or(options.RecoveryTimeout, 2*time.Minute)
+	r := &runner{options: options, faultRandom: rand.New(rand.NewPCG(options.Seed, 0))}
+	r.history.StartTime = time.Now()
+	return r
+}
+
+// RunRemote checks a running cluster, into which the caller injects faults. They must end within
+// options.Duration. With damagesRegistry, it also deletes and rolls back keys of the whole cluster in etcd.
+// It leaves a new database behind.
+func RunRemote(ctx context.Context, cluster *config.Config, credentials client.Options, damagesRegistry bool, options Options) (*Report, error) {
+	r := newRunner(options)
+	if damagesRegistry {
+		r.faultKinds = r.listRegistryFaults()
+	}
+	return r.runCheck(ctx, cluster, credentials)
+}
+
+func (r *runner) logEvent(format string, arguments ...any) {
+	r.options.Log(fmt.Sprintf("%s %8.3f %s", time.Now().UTC().Format("15:04:05.000"), r.getTime().Seconds(), fmt.Sprintf(format, arguments...)))
+}
+
+func (r *runner) addFailure(promise Promise, format string, arguments ...any) {
+	violation := Violation{promise, fmt.Sprintf(format, arguments...)}
+	r.logEvent("%s", violation)
+	appendRecord(&r.recorder, &r.history.Failures, violation)
+}
+
+func (r *runner) runCheck(ctx context.Context, cluster *config.Config, credentials client.Options) (_ *Report, err error) {
+	r.cluster = cluster
+	if r.registry, err = coordinator.Connect(cluster); err != nil {
+		return nil, err
+	}
+	defer r.registry.Close()
+	for _, member := range cluster.BuildTopology().ListNodes() {
+		target := newNode(member, credentials)
+		defer target.closeConnections()
+		r.nodes = append(r.nodes, target)
+	}
+	if err := r.createTables(ctx); err != nil {
+		return nil, err
+	}
+	r.logEvent("the clients start, in database %s", r.database)
+	clientCtx, stopClients := context.WithCancel(ctx)
+	var clients sync.WaitGroup
+	clients.Go(func() { r.runClients(clientCtx) })
+	clients.Go(func() { r.checkPeriodically(clientCtx) })
+	r.runRounds(ctx)
+	stopClients()
+	clients.Wait()
+	if ctx.Err() == nil {
+		r.logEvent("the clients have stopped, and the final check starts")
+		r.checkFinalState(ctx)
+	}
+	history := r.copyHistory()
+	return &Report{History: history, Violations: Check(history)}, ctx.Err()
+}
+
+func (r *runner) createTables(ctx context.Context) error {
+	r.database = fmt.Sprintf("history_%d", r.history.StartTime.UnixMilli())
+	statements := []string{"CREATE DATABASE IF NOT EXISTS " + r.database}
+	for index := range tableCount {
+		created := &table{name: fmt.Sprintf("%s.table_%d", r.database, index)}
+		created.newestPartition.Store(permanentPartitionCount + 1)
+		r.tables = append(r.tables, created)
+		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+created.name+" "+tableDefinition)
+	}
+	for _, text := range statements {
+		if err := r.waitUntil(ctx, func() error {
+			_, err := r.sendStatement(ctx, r.nodes[0], Statement{Kind: Definition, Text: text})
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	if err := r.waitForReplicas(ctx); err != nil || r.cluster.Restore != config.RestoreManual || len(r.faultKinds) == 0 {
+		return err
+	}
+	return r.checkManualRestore(ctx)
+}
+
+func (r *runner) runRounds(ctx context.Context) {
+	switch {
+	case len(r.faultKinds) == 0:
+		waitDuration(ctx, r.options.Duration)
+	case r.finishRound == nil:
+		r.injectFaults(ctx, r.options.Duration)
+	default:
+		for deadline := time.Now().Add(r.options.Duration); time.Now().Before(deadline) && ctx.Err() == nil; {
+			r.injectFaults(ctx, min(roundDuration, time.Until(deadline)))
+			start := time.Now()
+			if err := r.finishRound(ctx); err != nil {
+				r.addFailure(ClusterRecovers, "%v", err)
+				return // Damage to another disk could now destroy the last copy of a row.
+			}
+			r.logEvent("recovered in %.1f s", time.Since(start).Seconds())
+		}
+	}
+}
+
+// checkPeriodically shows the violations of a long run before its end.
+func (r *runner) checkPeriodically(ctx context.Context) {
+	for waitDuration(ctx, max(time.Minute, r.getTime()/5)) {
+		history := r.copyHistory()
+		r.logEvent("so far:\n%s", &Report{History: history, Violations: Check(history)})
+	}
+}

@@ -1,0 +1,83 @@
+package history
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	maxFaultDuration = 6 * time.Second
+	// roundDuration is the time for which faults overlap before the cluster must recover.
+	roundDuration = 30 * time.Second
+)
+
+// faultKind is one way to fail. inject returns when it has undone the fault, or at once if its target is
+// in use by another fault. Its error means that a process did not start again.
+type faultKind struct {
+	name   string
+	weight int // How often it occurs in one pass over all kinds.
+	inject func(context.Context, *activeFault) error
+}
+
+// activeFault is one occurrence of a faultKind.
+type activeFault struct {
+	runner  *runner
+	random  *rand.Rand
+	record  Fault
+	replace func(Fault) // Nil before recordStart.
+}
+
+func (f *activeFault) recordStart(target string) {
+	f.record.Target, f.record.Start = target, f.runner.getTime()
+	f.replace = appendRecord(&f.runner.recorder, &f.runner.history.Faults, f.record)
+	f.runner.logEvent("%s: %s", f.record.Kind, target)
+}
+
+func (f *activeFault) logError(err error) {
+	if err != nil {
+		f.runner.logEvent("%s: %s: %v", f.record.Kind, f.record.Target, err)
+	}
+}
+
+// waitForEnd waits for the fault's random duration. Short durations are the most frequent.
+func (f *activeFault) waitForEnd(ctx context.Context) {
+	waitDuration(ctx, drawDuration(f.random, maxFaultDuration>>f.random.IntN(3)))
+}
+
+// injectFaults starts overlapping faults for duration, and returns when all have ended. It takes them from
+// a shuffled list, so that a short run has every kind.
+func (r *runner) injectFaults(ctx context.Context, duration time.Duration) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	random := r.faultRandom
+	for elapsed := time.Duration(0); elapsed < duration; {
+		delay := drawDuration(random, 2*r.options.FaultInterval)
+		if elapsed += delay; !waitDuration(ctx, delay) {
+			return
+		}
+		if len(r.nextFaults) == 0 {
+			for _, kind := range r.faultKinds {
+				r.nextFaults = append(r.nextFaults, slices.Repeat([]faultKind{kind}, kind.weight)...)
+			}
+			random.Shuffle(len(r.nextFaults), func(i, j int) { r.nextFaults[i], r.nextFaults[j] = r.nextFaults[j], r.nextFaults[i] })
+		}
+		kind := r.nextFaults[0]
+		r.nextFaults = r.nextFaults[1:]
+		fault := &activeFault{runner: r, random: rand.New(rand.NewPCG(random.Uint64(), 0)), record: Fault{Kind: kind.name}}
+		group.Go(func() {
+			if err := kind.inject(ctx, fault); err != nil && ctx.Err() == nil {
+				r.addFailure(ClusterRecovers, "%s: %s: %v", kind.name, fault.record.Target, err)
+			}
+			if fault.replace != nil {
+				fault.record.End = r.getTime()
+				fault.replace(fault.record)
+				if fault.record.End-fault.record.Start > 100*time.Millisecond {
+					r.logEvent("end of %s: %s", kind.name, fault.record.Target)
+				}
+			}
+		})
+	}
+}
