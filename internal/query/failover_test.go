@@ -137,7 +137,7 @@ func TestCorruptPartIsReportedAndReadElsewhere(t *testing.T) {
 	}
 	c.nodes["s1r3"].setIntercept(c.removeLastFile)
 	_, _, err := c.nodes["s1r1"].runFormatted("SELECT sum(value) FROM items", "TSV")
-	checkError(t, err, errcode.CorruptedData, "shard 1 of table")
+	checkError(t, err, errcode.NoReplicaHasPart, "shard 1 of table")
 }
 
 func TestStaleDataIsTheLastChoice(t *testing.T) {

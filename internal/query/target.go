@@ -227,6 +227,9 @@ func (t *target) describeFailure() error {
 			causes = append(causes, failure.Error())
 		}
 	}
+	if code == errcode.CorruptedData {
+		code = errcode.NoReplicaHasPart // The replica is fetching the part again, so a retry can succeed.
+	}
 	if !t.delivered.isResumable() {
 		causes = append(causes, fmt.Sprintf("a result cannot move to another replica after %d rows", maximumTrackedRows))
 	}
