@@ -79,7 +79,7 @@ func Check(history *History) []Violation {
 		c.checkInsertReply(&history.Inserts[index])
 	}
 	for _, statement := range history.Statements {
-		// The clients limit the wait of their statements, and can meet a catalog that lacks a new table.
+		// The clients limit the wait of their statements.
 		if statement.Code != errcode.TimeoutExceeded {
 			c.checkErrorCode(statement.Operation, statement.Text)
 		}

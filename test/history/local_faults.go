@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"lodestone.example/lodestone/internal/localcluster"
 )
@@ -33,6 +34,7 @@ func (c *localCluster) listFaults() []faultKind {
 		{"restore snapshot", 1, c.restoreSnapshot},
 		{"erase ensemble", 1, c.eraseEnsemble},
 		{"erase disk", 1, c.eraseDisk},
+		{"restore old disk", 1, c.restoreOldDisk},
 		{"flip part bits", 2, c.flipPartBits},
 		{"flip journal bit", 1, c.flipJournalBit},
 	}
@@ -115,6 +117,9 @@ func (c *localCluster) partitionNetwork(ctx context.Context, fault *activeFault)
 
 // restoreSnapshot saves a snapshot, and then rolls etcd back to it or to any earlier one.
 func (c *localCluster) restoreSnapshot(ctx context.Context, fault *activeFault) error {
+	if !c.runner.reserveRollback(registryRollback) {
+		return nil
+	}
 	return c.useProcesses(ctx, fault, c.listCoordinators(), func() error {
 		path := filepath.Join(c.Directory, fmt.Sprintf("snapshot-%d.db", len(c.snapshotPaths)%8))
 		if err := c.runner.waitUntil(ctx, func() error { return c.SaveSnapshot(ctx, path) }); err != nil {
@@ -157,6 +162,22 @@ func (c *localCluster) eraseDisk(ctx context.Context, fault *activeFault) error 
 		c.setFlippedJournal(node, false)
 		fault.waitForEnd(ctx)
 		return errors.Join(err, node.Launch())
+	})
+}
+
+// restoreOldDisk copies the data directory, lets the node run, and then puts the copy back.
+func (c *localCluster) restoreOldDisk(ctx context.Context, fault *activeFault) error {
+	if !c.runner.reserveRollback(diskRollback) {
+		return nil
+	}
+	return c.damageDisk(ctx, fault, func(node *localcluster.Node) error {
+		node.Kill()
+		copyPath := node.DataDirectory + ".old"
+		if err := errors.Join(os.MkdirAll(node.DataDirectory, 0o755), os.CopyFS(copyPath, os.DirFS(node.DataDirectory)), node.Launch()); err != nil {
+			return err
+		}
+		waitDuration(ctx, time.Second+drawDuration(fault.random, maxFaultDuration))
+		return errors.Join(node.Erase(), os.Rename(copyPath, node.DataDirectory), node.Launch())
 	})
 }
 

@@ -133,6 +133,9 @@ func (r *runner) checkFinalState(ctx context.Context) {
 			r.addFailure(ReplicasConverge, "%v", err)
 		}
 	}
+	for _, target := range r.nodes {
+		r.checkShortTables(ctx, target)
+	}
 	if err := r.waitUntil(ctx, func() error { return r.restoreConcurrently(ctx, r.nodes[:min(len(r.nodes), 6)]) }); err != nil {
 		r.addFailure(ReplicasConverge, "%v", err)
 	}
@@ -166,7 +169,7 @@ func (r *runner) readReplicas(ctx context.Context, source *table) (err error) {
 }
 
 func (r *runner) compareDigests(ctx context.Context) error {
-	query := fmt.Sprintf("SELECT table, registry_digest FROM system.replicas WHERE database = '%s' AND is_in_sync AND registry_digest != '' ORDER BY table", r.database)
+	query := fmt.Sprintf("SELECT table, registry_digest FROM system.replicas WHERE database = '%s' AND table LIKE 'table%%' AND is_in_sync AND registry_digest != '' ORDER BY table", r.database)
 	references := map[int]string{}
 	for _, target := range r.nodes {
 		digests, err := r.sendStatement(ctx, target, Statement{Kind: Maintenance, Text: query})

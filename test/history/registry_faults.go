@@ -81,7 +81,7 @@ func (r *runner) wipeKeys(ctx context.Context, fault *activeFault) error {
 
 func (r *runner) copyBackKeys(ctx context.Context, fault *activeFault) error {
 	prefix, err := r.choosePrefix(ctx, fault.random)
-	if err != nil {
+	if err != nil || !r.reserveRollback(registryRollback) {
 		return nil
 	}
 	old, err := r.readKeys(ctx, prefix)

@@ -34,18 +34,21 @@ type Options struct {
 // runner drives the clients and the faults of one run.
 type runner struct {
 	recorder
-	options  Options
-	cluster  *config.Config
-	registry *clientv3.Client
-	nodes    []*node
-	database string
-	tables   []*table
+	options     Options
+	cluster     *config.Config
+	registry    *clientv3.Client
+	nodes       []*node
+	database    string
+	tables      []*table
+	shortTables shortTables
 
 	faultKinds, nextFaults []faultKind
 	faultRandom            *rand.Rand
 	// finishRound waits for the recovery after a round of faults. It is nil if others inject faults too.
 	finishRound  func(context.Context) error
 	isRecovering atomic.Bool
+	// rollbackTarget is what the faults of this round may roll back.
+	rollbackTarget atomic.Int32
 }
 
 func newRunner(options Options) *runner {
@@ -143,6 +146,7 @@ func (r *runner) runRounds(ctx context.Context) {
 				r.addFailure(ClusterRecovers, "%v", err)
 				return // Damage to another disk could now destroy the last copy of a row.
 			}
+			r.rollbackTarget.Store(noRollback)
 			r.logEvent("recovered in %.1f s", time.Since(start).Seconds())
 		}
 	}

@@ -14,8 +14,21 @@ const (
 	roundDuration = 30 * time.Second
 )
 
-// faultKind is one way to fail. inject returns when it has undone the fault, or at once if its target is
-// in use by another fault. Its error means that a process did not start again.
+// The values of runner.rollbackTarget.
+const (
+	noRollback = iota
+	registryRollback
+	diskRollback
+)
+
+// reserveRollback keeps old disks and old registries in different rounds. Together they can look like a
+// plain crash, and the design then promises the rows only after the third replica has returned.
+func (r *runner) reserveRollback(target int32) bool {
+	return r.rollbackTarget.CompareAndSwap(noRollback, target) || r.rollbackTarget.Load() == target
+}
+
+// faultKind is one way to fail. inject returns when it has undone the fault. Its error means that a
+// process did not start again.
 type faultKind struct {
 	name   string
 	weight int // How often it occurs in one pass over all kinds.

@@ -86,6 +86,9 @@ func (r *runner) runClients(ctx context.Context) {
 	startClients(1, 10*time.Second, bindStep(r.addColumn))
 	startClients(1, 8*time.Second, bindStep(r.optimizeTable))
 	startClients(1, 6*time.Second, bindStep(r.restoreTables))
+	if r.cluster.Restore == config.RestoreAuto { // The operator restores only the permanent tables.
+		startClients(1, 4*time.Second, bindStep(r.replaceShortTable))
+	}
 	group.Wait()
 }
 

@@ -1,0 +1,119 @@
+package history
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"lodestone.example/lodestone/internal/errcode"
+)
+
+// example builds a history of one batch with fragments in partitions 0 and 1. Each operation starts after
+// the previous one has ended.
+type example struct {
+	History
+	now time.Duration
+}
+
+func (e *example) createOperation(outcome Outcome, code errcode.Code) Operation {
+	e.now += 10
+	return Operation{Start: e.now, End: e.now + 5, Outcome: outcome, Code: code}
+}
+
+func (e *example) addInsert(outcome Outcome) *Insert {
+	codes := map[Outcome]errcode.Code{Refused: errcode.TableIsReadOnly, Unknown: errcode.UnknownStatusOfInsert}
+	e.Inserts = append(e.Inserts, Insert{Operation: e.createOperation(outcome, codes[outcome])})
+	return &e.Inserts[len(e.Inserts)-1]
+}
+
+// addRead adds a read that returns the fragments in partitions.
+func (e *example) addRead(partitions ...int) *Read {
+	read := Read{Operation: e.createOperation(Succeeded, 0), Table: "t", LastBatch: math.MaxUint32}
+	for _, partition := range partitions {
+		read.Fragments = append(read.Fragments, e.Batches[0].Fragments[partition])
+	}
+	e.Reads = append(e.Reads, read)
+	return &e.Reads[len(e.Reads)-1]
+}
+
+// addDrop adds a drop of partition 1.
+func (e *example) addDrop(outcome Outcome) {
+	e.Statements = append(e.Statements, Statement{Operation: e.createOperation(outcome, 0), Kind: DropPartition, Table: "t", Partition: 1})
+}
+
+func (e *example) addFinalRead(partitions ...int) {
+	read := e.addRead(partitions...)
+	read.Shard, read.IsFinal = 1, true
+}
+
+func checkExample(build func(*example)) (promises []Promise) {
+	e := &example{History: History{Batches: []Batch{{Table: "t", Fragments: buildFragments(0, []uint32{0, 1}, 10)}}}}
+	build(e)
+	for _, violation := range Check(&e.History) {
+		promises = append(promises, violation.Promise)
+	}
+	return promises
+}
+
+func TestCheckFindsViolation(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		expected Promise
+		build    func(*example)
+	}{
+		{"lost", SavedIsPresent, func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1); e.addRead() }},
+		{"stale but unmarked", SavedIsPresent, func(e *example) { e.addInsert(Succeeded); e.addRead(); e.addRead(0, 1) }},
+		{"lost on one replica", SavedIsPresent, func(e *example) { e.addInsert(Succeeded); e.addRead().Shard = 2; e.addRead(0, 1).Shard = 2 }},
+		{"not reloaded after a drop", SavedIsPresent, func(e *example) { e.addInsert(Succeeded); e.addDrop(Succeeded); e.addInsert(Succeeded); e.addRead(0) }},
+		{"doubled", CountedOnce, func(e *example) {
+			e.addInsert(Unknown)
+			e.addInsert(Succeeded)
+			e.addRead(0, 1).Fragments[0].RowCount *= 2
+		}},
+		{"in two shards", CountedOnce, func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1).Shard = 1; e.addRead(0, 1).Shard = 2 }},
+		{"group repeated", CountedOnce, func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1, 1) }},
+		{"row missing", InsertIsAtomic, func(e *example) { e.addInsert(Unknown); e.addRead(0, 1).Fragments[1].RowCount-- }},
+		{"value changed", InsertIsAtomic, func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1).Fragments[1].Checksum++ }},
+		{"columns disagree", InsertIsAtomic, func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1).Fragments[1].WrongRowCount++ }},
+		{"partition missing in a stale answer", InsertIsAtomic, func(e *example) { e.addInsert(Unknown); e.addRead(0).IsStale = true }},
+		{"never sent", InsertIsAtomic, func(e *example) { e.addRead(0).Fragments[0].Batch = 7 }},
+		{"refused but present", RefusedIsAbsent, func(e *example) { e.addInsert(Refused); e.addRead(0, 1) }},
+		{"refused but present before the retry", RefusedIsAbsent, func(e *example) { e.addInsert(Refused); e.addRead(0, 1); e.addInsert(Succeeded) }},
+		{"backwards", ReadsAreMonotonic, func(e *example) { e.addInsert(Unknown); e.addRead(0, 1); e.addRead() }},
+		{"drop undone", DroppedIsAbsent, func(e *example) { e.addInsert(Succeeded); e.addDrop(Succeeded); e.addRead(0, 1) }},
+		{"bad data saved", BadDataIsRejected, func(e *example) { e.Batches[0].Defect = TokenConflict; e.addInsert(Succeeded) }},
+		{"false duplicate", DuplicateIsTrue, func(e *example) { e.addInsert(Refused); e.addInsert(Succeeded).IsDuplicate = true }},
+		{"stale sequential read", SequentialIsFresh, func(e *example) { read := e.addRead(); read.IsStale, read.IsSequential = true, true }},
+		{"unknown table", TableIsKnown, func(e *example) { e.addInsert(Refused).Code = errcode.UnknownTable }},
+		{"permanent error for good data", ErrorsAreRetryable, func(e *example) { e.addInsert(Refused).Code = errcode.IncorrectData }},
+		{"replicas differ", ReplicasConverge, func(e *example) { e.addInsert(Unknown); e.addFinalRead(); e.addFinalRead(0, 1) }},
+	} {
+		if actual := checkExample(test.build); !slices.Equal(actual, []Promise{test.expected}) {
+			t.Errorf("%s: violated %q, expected %q", test.name, actual, test.expected)
+		}
+	}
+}
+
+func TestCheckAcceptsAllowedHistory(t *testing.T) {
+	for name, build := range map[string]func(*example){
+		"retried":                    func(e *example) { e.addInsert(Unknown); e.addInsert(Succeeded).IsDuplicate = true; e.addRead(0, 1) },
+		"unknown appears late":       func(e *example) { e.addInsert(Unknown); e.addRead(); e.addRead(0, 1) },
+		"marked stale":               func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1); e.addRead().IsStale = true },
+		"read overlaps the insert":   func(e *example) { e.addInsert(Succeeded).End = 100; e.addRead() },
+		"other shard":                func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1).Shard = 1; e.addRead().Shard = 2 },
+		"dropped":                    func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1); e.addDrop(Succeeded); e.addRead(0) },
+		"stale answer before a drop": func(e *example) { e.addInsert(Succeeded); e.addDrop(Succeeded); e.addRead(0, 1).IsStale = true },
+		"reloaded after a drop": func(e *example) {
+			e.addInsert(Succeeded)
+			e.addDrop(Succeeded)
+			e.addInsert(Succeeded)
+			e.addRead(0, 1)
+		},
+		"unknown drop applies late": func(e *example) { e.addDrop(Unknown); e.addInsert(Succeeded); e.addRead(0, 1); e.addRead(0) },
+	} {
+		if actual := checkExample(build); len(actual) > 0 {
+			t.Errorf("%s: violated %q, expected no violation", name, actual)
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"lodestone.example/lodestone/internal/clustertest"
+	"lodestone.example/lodestone/internal/config"
+	"lodestone.example/lodestone/internal/localcluster"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	for _, test := range []struct {
+		restoreMode string
+		shardCount  int
+		duration    time.Duration
+	}{{config.RestoreAuto, 2, 24 * time.Second}, {config.RestoreManual, 1, 6 * time.Second}} {
+		t.Run(test.restoreMode, func(t *testing.T) {
+			report, err := RunLocal(t.Context(),
+				localcluster.Options{Binary: clustertest.GetBinary(t), Directory: t.TempDir(), Shards: test.shardCount, Restore: test.restoreMode, NodeCores: 2},
+				Options{Seed: 1, Duration: test.duration, FaultInterval: 750 * time.Millisecond, WriterCount: 6, Log: func(line string) { t.Log(line) }})
+			clustertest.Check(t, err)
+			t.Log(report)
+			if len(report.Violations) > 0 {
+				t.Errorf("%d violations, expected none", len(report.Violations))
+			}
+			if counts := report.CountEvents(); counts["final: rows"] == 0 || len(report.History.Faults) == 0 {
+				t.Errorf("the run has %d final rows and %d faults, expected some of each", counts["final: rows"], len(report.History.Faults))
+			}
+		})
+	}
+}
