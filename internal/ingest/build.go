@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lodestone.example/lodestone/internal/column"
-	"lodestone.example/lodestone/internal/format/vectorpool"
 	"lodestone.example/lodestone/internal/part"
 	"lodestone.example/lodestone/internal/schema"
 	"lodestone.example/lodestone/internal/shard"
@@ -21,10 +20,14 @@ const (
 	commitTimeout        = 14 * time.Second
 	commitTimeoutPerByte = 100 * time.Nanosecond
 
-	maxPooledPartBytes = 16 << 20
+	// maxPooledBytes is the size of the rows above which the memory of a build is left to the collector.
+	maxPooledBytes = 24 << 20
 )
 
-var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var (
+	partBuffers = sync.Pool{New: func() any { return new([]byte) }}
+	builders    = sync.Pool{New: func() any { return new(builder) }}
+)
 
 // saveBatch saves requests, which have the same queueKey, and sets their outcomes.
 func (s *Service) saveBatch(requests []*commitRequest) {
@@ -84,13 +87,22 @@ func buildParts(requests []*commitRequest, selections []shard.Selection) ([]shar
 	var buffers []*[]byte
 	release := func() {
 		for _, buffer := range buffers {
-			releasePartBuffer(buffer)
+			if cap(*buffer) <= maxPooledBytes {
+				partBuffers.Put(buffer)
+			}
 		}
 	}
+	b := builders.Get().(*builder)
+	defer func() {
+		if b.peakBytes <= maxPooledBytes {
+			builders.Put(b)
+		}
+	}()
 	for _, id := range slices.Sorted(maps.Keys(sources)) {
 		source := sources[id]
-		buffer, err := buildPart(source.identity, source.blocks)
-		if err != nil {
+		buffer := partBuffers.Get().(*[]byte)
+		var err error
+		if *buffer, err = b.buildPart(*buffer, source.identity, source.blocks); err != nil {
 			release()
 			return nil, nil, err
 		}
@@ -123,62 +135,4 @@ func makeIdentity(table *schema.Table, shardNumber int, partition *partitionRows
 // makePartInsert draws a new digest, so that the parts of two attempts are never taken for each other.
 func (r *commitRequest) makePartInsert(rowCount uint64) part.Insert {
 	return part.Insert{BlockID: r.blockID, ContentHash: r.contentHash, RowCount: rowCount, Digest: max(rand.Uint64(), 1)}
-}
-
-// buildPart returns the bytes of a part with the rows of blocks. The caller passes them to releasePartBuffer.
-func buildPart(identity part.Identity, blocks []*column.Block) (*[]byte, error) {
-	block := blocks[0]
-	if len(blocks) > 1 {
-		block = concatenateBlocks(identity.Table, blocks)
-		defer releaseBlock(identity.Table, block)
-	}
-	buffer := partBuffers.Get().(*[]byte)
-	var err error
-	*buffer, err = part.Build((*buffer)[:0], identity, block)
-	return buffer, err
-}
-
-func releasePartBuffer(buffer *[]byte) {
-	if cap(*buffer) <= maxPooledPartBytes {
-		partBuffers.Put(buffer)
-	}
-}
-
-// concatenateBlocks copies blocks into vectors from vectorpool.
-func concatenateBlocks(table *schema.Table, blocks []*column.Block) *column.Block {
-	result := &column.Block{Vectors: make([]column.Vector, len(table.Columns))}
-	for _, block := range blocks {
-		result.RowCount += block.RowCount
-	}
-	for index := range result.Vectors {
-		var target column.Vector
-		if _, isDictionary := blocks[0].Vectors[index].(*column.Dictionary); isDictionary {
-			target = vectorpool.GetDictionary()
-		} else {
-			target = vectorpool.Get(table.Columns[index].Type)
-		}
-		growVector(target, blocks, index, result.RowCount)
-		for _, block := range blocks {
-			target.AppendRange(block.Vectors[index], 0, block.RowCount)
-		}
-		result.Vectors[index] = target
-	}
-	return result
-}
-
-// growVector gives the empty target the capacity for column index of blocks, so that it is allocated at most once.
-func growVector(target column.Vector, blocks []*column.Block, index, rowCount int) {
-	switch v := target.(type) {
-	case column.FixedWidth:
-		v.Extend(rowCount)
-		v.Truncate(0)
-	case *column.Dictionary:
-		v.Codes = slices.Grow(v.Codes, rowCount)
-	case *column.Strings:
-		sizeBytes := 0
-		for _, block := range blocks {
-			sizeBytes += block.Vectors[index].SizeBytes()
-		}
-		v.Offsets, v.Data = slices.Grow(v.Offsets, rowCount), slices.Grow(v.Data, sizeBytes)
-	}
 }

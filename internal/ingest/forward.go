@@ -183,7 +183,9 @@ func (s *Service) handleForward(ctx context.Context, forward *forwardRequest) (*
 	result := s.combiner.submit(request)
 	for _, partition := range request.partitions {
 		for _, block := range partition.blocks {
-			releaseBlock(table, block)
+			for index, vector := range block.Vectors {
+				vectorpool.Put(vector, table.Columns[index].Type)
+			}
 		}
 	}
 	return &forwardResponse{IsDuplicate: result.isDuplicate}, result.err
@@ -209,11 +211,4 @@ func decodeForward(forward *forwardRequest, table *schema.Table) ([]*partitionRo
 		}
 	}
 	return partitions, nil
-}
-
-// releaseBlock recycles a block with all columns of table, whose vectors came from vectorpool.
-func releaseBlock(table *schema.Table, block *column.Block) {
-	for index, vector := range block.Vectors {
-		vectorpool.Put(vector, table.Columns[index].Type)
-	}
 }

@@ -55,6 +55,8 @@ type Insert struct {
 	batches    []*format.Batch // Those whose vectors the partitions refer to.
 	spill      *spill          // Nil while all rows are in memory.
 	result     Result
+
+	isInputRetained bool
 }
 
 // partitionRows holds an insert's rows of one partition. Each block has all columns of the table.
@@ -130,6 +132,9 @@ func (i *Insert) Attach(admission *Admission) error {
 	admission.setPriority(i.options.Priority)
 	return admission.acquireCPU()
 }
+
+// RetainInput declares that the decoder keeps all of its input in memory until the last batch.
+func (i *Insert) RetainInput() { i.isInputRetained = true }
 
 // AppendAll appends every batch of reader.
 func (i *Insert) AppendAll(reader format.Reader) error {
@@ -249,10 +254,12 @@ func (i *Insert) bufferBlock(block *column.Block, batch *format.Batch) error {
 
 	admission := i.admission
 	admission.bufferedBytes += int64(sizeBytes)
-	admission.DiscardPending()
+	if !i.isInputRetained {
+		admission.DiscardPending()
+	}
 	isOverCapacity, err := admission.updateMemory()
 	if admission.bufferedBytes >= i.getSpillBytes(isOverCapacity) {
-		if err := i.spillRuns(); err != nil {
+		if err := i.spillRuns(isOverCapacity); err != nil {
 			return err
 		}
 		_, err = admission.updateMemory()

@@ -31,6 +31,9 @@ const (
 type spill struct {
 	directory string
 	fileCount int
+	// builder and buffer are reused from run to run.
+	builder builder
+	buffer  []byte
 	// referenceCount counts the insert, and each merged result that a replica is still receiving.
 	referenceCount atomic.Int32
 }
@@ -72,7 +75,7 @@ func (i *Insert) getSpillBytes(isOverCapacity bool) int64 {
 }
 
 // spillRuns writes the buffered rows of each partition as a sorted run. The caller holds a CPU slot.
-func (i *Insert) spillRuns() error {
+func (i *Insert) spillRuns(shouldFreeMemory bool) error {
 	if i.spill == nil {
 		parent := i.service.config.SpillDirectory
 		if err := os.MkdirAll(parent, 0o750); err != nil {
@@ -92,18 +95,19 @@ func (i *Insert) spillRuns() error {
 		// The block ID and the shard are not known yet. The merge sets them.
 		identity, rowCount := makeIdentity(i.table, 1, partition), uint64(partition.countRows())
 		identity.Inserts = []part.Insert{{RowCount: rowCount, Digest: 1}}
-		buffer, err := buildPart(identity, partition.blocks)
-		if err != nil {
+		var err error
+		if i.spill.buffer, err = i.spill.builder.buildPart(i.spill.buffer, identity, partition.blocks); err != nil {
 			return err
 		}
 		path := i.spill.makePath()
-		err = os.WriteFile(path, *buffer, 0o600)
-		spilledBytes.Add(float64(len(*buffer)))
-		releasePartBuffer(buffer)
-		if err != nil {
+		if err := os.WriteFile(path, i.spill.buffer, 0o600); err != nil {
 			return wrapSpillError(err)
 		}
+		spilledBytes.Add(float64(len(i.spill.buffer)))
 		partition.blocks, partition.runs = nil, append(partition.runs, run{path, rowCount})
+	}
+	if i.admission.bufferedBytes > i.service.spillBytes*3/4 || shouldFreeMemory {
+		i.spill.builder, i.spill.buffer = builder{}, nil // Later runs are smaller, or the memory is needed.
 	}
 	i.releaseBatches()
 	i.admission.bufferedBytes = 0
@@ -115,7 +119,7 @@ func (i *Insert) commitSpilled(request *commitRequest) outcome {
 	if err := i.admission.acquireCPU(); err != nil {
 		return outcome{err: err}
 	}
-	if err := i.spillRuns(); err != nil {
+	if err := i.spillRuns(true); err != nil {
 		return outcome{err: err}
 	}
 	i.admission.releaseCPU()

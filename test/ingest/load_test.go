@@ -178,11 +178,11 @@ func reportLatencies(b *testing.B, name string, latencies []time.Duration) {
 func BenchmarkFlood(b *testing.B) {
 	for _, formatName := range []string{"Native", "RowBinary", "CSV", "JSONEachRow"} {
 		for _, c := range []struct{ batchRows, connectionCount, insertCount int }{
-			{100, 1, 1000}, {100, 32, 20_000}, {100, 1000, 40_000}, {1000, 32, 8000}, {3000, 32, 4000},
-			{10_000, 32, 1500}, {10_000, 1000, 2000}, {100_000, 32, 150}, {1_000_000, 4, 12},
+			{100, 1, 1000}, {100, 32, 20_000}, {100, 1000, 100_000}, {1000, 32, 8000}, {3000, 32, 4000},
+			{10_000, 32, 1500}, {10_000, 1000, 2000}, {100_000, 32, 150}, {1_000_000, 4, 24},
 		} {
 			b.Run(fmt.Sprintf("%s/rows=%d/connections=%d", formatName, c.batchRows, c.connectionCount), func(b *testing.B) {
-				cluster := startEventsCluster(b, localcluster.Options{})
+				cluster := startEventsCluster(b, localcluster.Options{PinCores: true})
 				requests := make([]client.Request, min(c.insertCount, max(2, 500_000/c.batchRows)))
 				for index := range requests {
 					requests[index] = makeEventsRequest(b, formatName, index, c.batchRows)
@@ -232,7 +232,7 @@ func BenchmarkLiveInserts(b *testing.B) {
 }
 
 func BenchmarkOneLargeInsert(b *testing.B) {
-	cluster := startEventsCluster(b, localcluster.Options{})
+	cluster := startEventsCluster(b, localcluster.Options{PinCores: true})
 	b.ResetTimer()
 	sendLargeInsert(b, cluster.Nodes[0], 5e9)
 	b.StopTimer()

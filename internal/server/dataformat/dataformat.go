@@ -28,6 +28,9 @@ func Load(insert *ingest.Insert, formatName string, data io.Reader, session *eng
 	if err != nil {
 		return err
 	}
+	if strings.EqualFold(formatName, "Parquet") {
+		insert.RetainInput()
+	}
 	return insert.AppendAll(reader)
 }
 
