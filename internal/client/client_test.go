@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,9 +49,16 @@ func TestErrorsOfResponses(t *testing.T) {
 		}
 		client.Close()
 		server.Close()
-		if err := client.Ping(t.Context()); !errors.Is(err, ErrNotSent) || !IsRetryable(err) {
-			t.Errorf("ping of a closed server: %v, expected a retryable ErrNotSent", err)
-		}
+	}
+}
+
+func TestDialFailureIsNotSent(t *testing.T) {
+	client := New(Options{Address: "node:8123"})
+	client.http.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) {
+		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+	}
+	if err := client.Ping(t.Context()); !errors.Is(err, ErrNotSent) || !IsRetryable(err) {
+		t.Errorf("%v, expected a retryable ErrNotSent", err)
 	}
 }
 

@@ -53,7 +53,7 @@ func (r *nativeReader) Read() (*Batch, error) {
 
 // readBlock returns nil for an empty block.
 func (r *nativeReader) readBlock() (*Batch, error) {
-	fields, block, err := nativeblock.Decode(r.source, nativeblock.Options{})
+	fields, block, err := nativeblock.Decode(r.source, nativeblock.Options{Reserve: r.options.Reserve})
 	if err != nil && err != io.EOF && r.rowCount > 0 { //nolint:errorlint // io.EOF is never wrapped.
 		err = readerror.Wrap(err, fmt.Sprintf("after %d rows", r.rowCount))
 	}

@@ -69,6 +69,7 @@ func (r *parquetReader) openFile() (err error) {
 	if r.file, err = parquetfile.Open(data.Bytes()); err != nil {
 		return err
 	}
+	r.file.Reserve = r.options.Reserve
 	indexes, err := (&fieldIndex{fields: r.options.Fields}).resolve(r.file.ListColumnNames(), r.options.SkipUnknownFields)
 	for position, index := range indexes {
 		if index != unknownField {

@@ -82,6 +82,7 @@ type Admission struct {
 	bufferedBytes int64 // Decoded rows.
 	// pendingBytes were received, and expandedBytes decompressed, since the last batch was decoded.
 	pendingBytes, expandedBytes int64
+	decodedBytes                int64 // Of the batch that is being decoded, with dictionaries expanded.
 
 	mutex         sync.Mutex // The expiry of the estimate runs on another goroutine.
 	estimateTimer *time.Timer
@@ -180,8 +181,18 @@ func (a *Admission) ReserveDecompressed(sizeBytes int) error {
 	return err
 }
 
+// ReserveDecoded charges sizeBytes of the batch that is being decoded. Most small calls only count.
+func (a *Admission) ReserveDecoded(sizeBytes int) error {
+	previousMiB := a.decodedBytes >> 20
+	if a.decodedBytes += int64(sizeBytes); a.decodedBytes>>20 == previousMiB {
+		return nil
+	}
+	_, err := a.updateMemory()
+	return err
+}
+
 // DiscardPending stops charging for the data that has been read, because it was decoded or skipped.
-func (a *Admission) DiscardPending() { a.pendingBytes, a.expandedBytes = 0, 0 }
+func (a *Admission) DiscardPending() { a.pendingBytes, a.expandedBytes, a.decodedBytes = 0, 0, 0 }
 
 // Release returns the memory and the CPU slots. A second call does nothing.
 func (a *Admission) Release() {
@@ -232,7 +243,8 @@ func (a *Admission) moveToBulkLane() {
 // updateMemory charges the current usage. It never waits, because inserts that hold memory and wait for
 // more would deadlock. isOverCapacity asks the caller to spill.
 func (a *Admission) updateMemory() (isOverCapacity bool, err error) {
-	usedBytes := readerOverheadBytes + a.bufferedBytes + 2*max(a.pendingBytes, a.expandedBytes)
+	inputBytes := max(a.pendingBytes, a.expandedBytes)
+	usedBytes := readerOverheadBytes + a.bufferedBytes + inputBytes + max(inputBytes, a.decodedBytes)
 	if usedBytes > readerOverheadBytes+maxLiveInsertBytes*expansionFactor {
 		a.moveToBulkLane()
 	}
@@ -244,7 +256,7 @@ func (a *Admission) updateMemory() (isOverCapacity bool, err error) {
 	if isGrowing && totalBytes > 2*a.lane.memory.capacity {
 		if usedBytes-a.bufferedBytes > 2*a.lane.memory.capacity {
 			return true, errcode.New(errcode.IncorrectData,
-				"one block of the data is larger than the limit of %d MiB; split it, or raise limits.memory_mib", a.lane.memory.capacity>>20)
+				"one block of the data needs more than %d MiB to decode; split it, or raise limits.memory_mib", 2*a.lane.memory.capacity>>20)
 		}
 		return true, refuseForOverload("inserts in progress hold more than %d MiB", 2*a.lane.memory.capacity>>20)
 	}

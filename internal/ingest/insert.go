@@ -133,6 +133,9 @@ func (i *Insert) Attach(admission *Admission) error {
 	return admission.acquireCPU()
 }
 
+// ReserveDecoded is Admission.ReserveDecoded of the attached admission.
+func (i *Insert) ReserveDecoded(sizeBytes int) error { return i.admission.ReserveDecoded(sizeBytes) }
+
 // RetainInput declares that the decoder keeps all of its input in memory until the last batch.
 func (i *Insert) RetainInput() { i.isInputRetained = true }
 
@@ -254,7 +257,7 @@ func (i *Insert) bufferBlock(block *column.Block, batch *format.Batch) error {
 
 	admission := i.admission
 	admission.bufferedBytes += int64(sizeBytes)
-	if !i.isInputRetained {
+	if admission.decodedBytes = 0; !i.isInputRetained {
 		admission.DiscardPending()
 	}
 	isOverCapacity, err := admission.updateMemory()

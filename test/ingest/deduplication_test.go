@@ -29,7 +29,7 @@ func TestDeduplicationAcrossNodesAndFormats(t *testing.T) {
 					columns, rowCount)}).Body
 				return client.Request{Query: "INSERT INTO t (" + columns + ") FORMAT " + format, Data: data, Token: token}
 			}
-			for index, format := range []string{"Native", "RowBinary", "CSVWithNames", "TSV", "JSONEachRow", "JSONCompactEachRow", "Values"} {
+			for index, format := range []string{"Native", "RowBinary", "CSVWithNames", "TSV", "JSONEachRow", "JSONCompactEachRow", "Values", "Parquet"} {
 				request := makeRequest([]string{"id, kind, score, tags", "tags, score, kind, id"}[index%2], format)
 				if result := nodes[index%len(nodes)].MustExecute(t, request); result.Duplicate != (index > 0) {
 					t.Errorf("%d rows with token %q as %s: duplicate is %v", rowCount, token, format, result.Duplicate)

@@ -22,7 +22,7 @@ import (
 	"lodestone.example/lodestone/internal/config"
 	"lodestone.example/lodestone/internal/errcode"
 	"lodestone.example/lodestone/internal/format"
-	"lodestone.example/lodestone/internal/format/compress"
+	"lodestone.example/lodestone/internal/format/nativeblock"
 	"lodestone.example/lodestone/internal/localcluster"
 	"lodestone.example/lodestone/internal/workload"
 )
@@ -118,20 +118,29 @@ func sendLargeInsert(t testing.TB, node *clustertest.Node, sizeBytes int) {
 	node.WaitForResult(t, "SELECT count() FROM "+eventsTable, strconv.Itoa(len(readers)*batchRows))
 }
 
+// checkOversizedBlocks sends small bodies that decode to 800 MB.
+func checkOversizedBlocks(t *testing.T, node *clustertest.Node) {
+	zeros := append(binary.AppendUvarint([]byte{1}, 100_000_000), "\x08event_id\x06UInt64"...)
+	zeros = append([]byte(compressFrames(string(zeros))), strings.Repeat(compressFrames(string(make([]byte, 1_000_000))), 800)...)
+	repeated := nativeblock.Append(nil, []column.Field{{Name: "page_url", Type: column.String.WithLowCardinality(true)}}, &column.Block{
+		RowCount: 800, Vectors: []column.Vector{&column.Dictionary{Codes: make([]uint32, 800), Values: column.NewStrings(strings.Repeat("x", 1_000_000))}},
+	}, nativeblock.Options{})
+	for name, data := range map[string][]byte{"compression": zeros, "a dictionary": []byte(compressFrames(string(repeated)))} {
+		_, err := node.Execute(t, client.Request{
+			Query: "INSERT INTO " + eventsTable + " FORMAT Native", Data: data, Settings: map[string]string{"decompress": "1"},
+		})
+		if !errcode.Is(err, errcode.IncorrectData) || !strings.Contains(err.Error(), "limits.memory_mib") {
+			t.Errorf("a block that expands through %s: %v, expected an error that names the limit", name, err)
+		}
+	}
+}
+
 // Each load is larger than the memory of the node. The benchmarks repeat them at the default of 2 GiB.
 func TestMemoryIsBounded(t *testing.T) {
 	const memoryMiB = 512
 	cluster := startEventsCluster(t, localcluster.Options{Configure: func(c *config.Config) { c.Limits.MemoryMiB = memoryMiB }})
 	sendLargeInsert(t, cluster.Nodes[0], 600<<20)
-	// One Native block of 800 MB, which compresses to 3 MB.
-	oneBlock := binary.AppendUvarint([]byte{1}, 100_000_000)
-	oneBlock = compress.AppendFrames(nil, append(oneBlock, "\x08event_id\x06UInt64"...), compress.LZ4)
-	oneBlock = append(oneBlock, bytes.Repeat(compress.AppendFrames(nil, make([]byte, 1_000_000), compress.LZ4), 800)...)
-	if _, err := cluster.Nodes[2].Execute(t, client.Request{
-		Query: "INSERT INTO " + eventsTable + " FORMAT Native", Data: oneBlock, Settings: map[string]string{"decompress": "1"},
-	}); !errcode.Is(err, errcode.IncorrectData) || !strings.Contains(err.Error(), "limits.memory_mib") {
-		t.Errorf("a block larger than the memory: %v, expected an error that names the limit", err)
-	}
+	checkOversizedBlocks(t, cluster.Nodes[2])
 	cluster.Nodes[0].Query(t, "TRUNCATE TABLE "+eventsTable)
 	sendFlood(t, cluster.Nodes[1:2], []client.Request{makeEventsRequest(t, "Native", 0, 5000)}, 1000, 1000)
 	cluster.Nodes[1].WaitForResult(t, "SELECT count() FROM "+eventsTable, "5000000")
@@ -174,7 +183,7 @@ func reportLatencies(b *testing.B, name string, latencies []time.Duration) {
 	}
 }
 
-// The benchmarks do a fixed amount of work on a new cluster. Run them with -benchtime 1x.
+// The benchmarks do a fixed amount of work on a new cluster. Run them with -benchtime 1x, on at least 8 cores.
 func BenchmarkFlood(b *testing.B) {
 	for _, formatName := range []string{"Native", "RowBinary", "CSV", "JSONEachRow"} {
 		for _, c := range []struct{ batchRows, connectionCount, insertCount int }{

@@ -41,6 +41,7 @@ type decoder struct {
 	source         Source
 	unread         []byte // The end of the source's buffer.
 	remainingBytes uint64 // Of MaxBlockBytes.
+	onReserve      func(sizeBytes int) error
 	scratch        []byte
 	failedRow      int // After an error in a column: the index of the first value that was not decoded.
 }
@@ -49,7 +50,7 @@ type decoder struct {
 // vectors come from vectorpool, and the caller may return them there. A LowCardinality string is a
 // *column.Dictionary.
 func Decode(source Source, options Options) ([]column.Field, *column.Block, error) {
-	d := decoder{source: source, remainingBytes: MaxBlockBytes}
+	d := decoder{source: source, remainingBytes: MaxBlockBytes, onReserve: options.Reserve}
 	if _, err := source.Peek(1); err == io.EOF { //nolint:errorlint // io.EOF is never wrapped.
 		return nil, nil, err
 	} else if err != nil {
@@ -125,6 +126,9 @@ func (d *decoder) reserve(count uint64, width int) error {
 		return errBlockTooLarge
 	}
 	d.remainingBytes -= count * uint64(width)
+	if d.onReserve != nil {
+		return d.onReserve(int(count) * width)
+	}
 	return nil
 }
 

@@ -20,6 +20,8 @@ import (
 type Options struct {
 	// Revision is the protocol revision that both sides support. It is 0 for an HTTP request body.
 	Revision int
+	// Reserve, if not nil, can refuse the bytes that Decode counts against MaxBlockBytes.
+	Reserve func(sizeBytes int) error
 }
 
 const (

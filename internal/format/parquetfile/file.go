@@ -32,16 +32,22 @@ const (
 var errMalformed = errors.New("the page is truncated or malformed")
 
 // budget is a count of bytes that may still be allocated.
-type budget int64
+type budget struct {
+	remainingBytes int64
+	onReserve      func(sizeBytes int) error // Optional.
+}
 
 func (b *budget) reserve(count int64, width int) error {
 	if count < 0 {
 		return errors.New("the file declares a negative size")
 	}
-	if count > int64(*b)/int64(width) {
+	if count > b.remainingBytes/int64(width) {
 		return fmt.Errorf("the decoded size exceeds the limit of %d bytes for a row group or %d for metadata", MaxRowGroupBytes, maxMetadataBytes)
 	}
-	*b -= budget(count * int64(width))
+	b.remainingBytes -= count * int64(width)
+	if b.onReserve != nil {
+		return b.onReserve(int(count) * width)
+	}
 	return nil
 }
 
@@ -89,7 +95,7 @@ func (r *boundedReader) ReadMap() (thrift.Map, error) {
 
 // decodeThrift decodes the structure at the start of data.
 func decodeThrift(data []byte, destination any) (rest []byte, err error) {
-	reader := &boundedReader{new(thrift.CompactProtocol).NewReaderFromBytes(data), maxMetadataBytes}
+	reader := &boundedReader{new(thrift.CompactProtocol).NewReaderFromBytes(data), budget{remainingBytes: maxMetadataBytes}}
 	if err := thrift.NewDecoder(reader).Decode(destination); err != nil {
 		return nil, err
 	}
@@ -98,6 +104,9 @@ func decodeThrift(data []byte, destination any) (rest []byte, err error) {
 
 // File is an opened Parquet file.
 type File struct {
+	// Reserve, if not nil, can refuse each allocation of ReadRowGroup.
+	Reserve func(sizeBytes int) error
+
 	data     []byte
 	metadata format.FileMetaData
 	columns  []*node
@@ -150,7 +159,7 @@ func (f *File) RowGroupCount() int { return len(f.metadata.RowGroups) }
 // ReadRowGroup decodes the top-level columns with the given indexes. A type is nullable only if the row group
 // has a NULL there. A NULL list is empty, and a NULL structure has NULL fields.
 func (f *File) ReadRowGroup(groupIndex int, columnIndexes []int) ([]column.Field, *column.Block, error) {
-	reader := groupReader{data: f.data, group: &f.metadata.RowGroups[groupIndex], budget: MaxRowGroupBytes}
+	reader := groupReader{data: f.data, group: &f.metadata.RowGroups[groupIndex], budget: budget{MaxRowGroupBytes, f.Reserve}}
 	var fields []column.Field
 	block := &column.Block{RowCount: int(reader.group.NumRows)}
 	for index := 0; index < len(columnIndexes) && block.RowCount != 0; index++ {

@@ -193,7 +193,7 @@ func FuzzPage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, physicalType, encoding, count uint8, data []byte) {
 		element := &format.SchemaElement{Type: thrift.New(format.Type(physicalType)), TypeLength: thrift.New[int32](3)}
-		c, err := newChunk(&node{element: element}, new(budget(1<<20)))
+		c, err := newChunk(&node{element: element}, &budget{remainingBytes: 1 << 20})
 		if err != nil {
 			return
 		}

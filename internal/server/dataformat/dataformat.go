@@ -18,7 +18,7 @@ import (
 	"lodestone.example/lodestone/internal/textvalue"
 )
 
-// Load decodes all of data, which is in the named format, and appends it to insert.
+// Load decodes all of data, which is in the named format, and appends it to insert, which has an admission.
 func Load(insert *ingest.Insert, formatName string, data io.Reader, session *engine.Session, s *settings.Settings) error {
 	options := makeReaderOptions(insert, s)
 	options.EvaluateExpression = func(text string, t *column.Type) (column.Vector, error) {
@@ -52,6 +52,7 @@ var dateOrders = map[string]textvalue.DateOrder{
 func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.ReaderOptions {
 	return format.ReaderOptions{
 		Fields:            insert.Fields(),
+		Reserve:           insert.ReserveDecoded,
 		SkipUnknownFields: s.InputFormatSkipUnknownFields,
 		SkipFirstCSVLines: s.InputFormatCSVSkipFirstLines,
 		SkipFirstTSVLines: s.InputFormatTSVSkipFirstLines,

@@ -231,7 +231,11 @@ func (s *statement) readData() ([]column.Field, *column.Block, error) {
 		frames.Reserve = s.reserveFrame
 		source = frames
 	}
-	fields, block, err := nativeblock.Decode(source, nativeblock.Options{Revision: s.revision})
+	options := nativeblock.Options{Revision: s.revision}
+	if s.admission != nil {
+		options.Reserve = s.admission.ReserveDecoded
+	}
+	fields, block, err := nativeblock.Decode(source, options)
 	if errcode.Is(err, errcode.StdException) {
 		err = errcode.New(errcode.IncorrectData, "cannot read a Data packet: %w", err)
 	}
