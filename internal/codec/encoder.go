@@ -188,7 +188,22 @@ func getLanes[T any](buffer *[]uint64, count int) []T {
 	return reinterpret[T](*buffer)[:count]
 }
 
+// fetchRows loads most cache lines of the given rows. A gather alone overlaps few misses, because the many
+// rows that hit fill the processor's instruction window. The result only keeps the loads from being removed.
+//
+//go:noinline
+func fetchRows[T unsigned](values []T, rows []uint32) (sum T) {
+	const cachedBytes, bytesPerLoad = 512 << 10, 32
+	if len(values)*getSize[T]() > cachedBytes {
+		for index := 0; index < len(rows); index += bytesPerLoad / getSize[T]() {
+			sum += values[rows[index]]
+		}
+	}
+	return sum
+}
+
 func gatherLanes[T unsigned](buffer *[]uint64, values []T, rows []uint32, flip T) []T {
+	fetchRows(values, rows)
 	lanes := column.GatherValues(getLanes[T](buffer, len(rows)), values, rows)
 	flipValues(lanes, flip)
 	return lanes

@@ -76,20 +76,11 @@ func (d *Decoder) decodeStrings(cursor *Cursor, output *column.Dictionary, model
 		decodeIntegers(&d.integers, cursor, codes, 0)
 		blockCodes = codes
 	})
-	d.literals.parse(&d.integers, cursor, s.dictionary.symbols, count, d.maximumBytes)
-	if cursor.Err() != nil {
+	if !d.readLiterals(cursor, s.dictionary, blockCodes) {
 		return
 	}
 	codes, shared := output.Codes[start:], &s.dictionary.shared
 	sharedCount, literalCount := shared.values.Len(), d.literals.values.Len()
-	if !areAllBelow(blockCodes, uint32(sharedCount+min(literalCount, 1))) {
-		cursor.Fail("string code exceeds dictionary size %d", sharedCount)
-		return
-	}
-	if literalCount > 0 && countEqual(blockCodes, uint32(sharedCount)) != literalCount {
-		cursor.Fail("the count of literal codes differs from the literal count %d", literalCount)
-		return
-	}
 	// Copying a small dictionary costs less than finding the entries that the rows use.
 	if !s.hasAllShared && sharedCount <= len(codes)/4 {
 		s.hasAllShared, s.firstSharedCode = true, uint32(output.Values.Len())
@@ -108,6 +99,40 @@ func (d *Decoder) decodeStrings(cursor *Cursor, output *column.Dictionary, model
 	case s.firstSharedCode != 0:
 		addToCodes(codes, s.firstSharedCode)
 	}
+}
+
+// readLiterals parses the list that follows the codes of a block into d.literals, and reports whether both are valid.
+func (d *Decoder) readLiterals(cursor *Cursor, dictionary *leafDictionary, codes []uint32) bool {
+	d.literals.parse(&d.integers, cursor, dictionary.symbols, len(codes), d.maximumBytes)
+	sharedCount, literalCount := dictionary.shared.values.Len(), d.literals.values.Len()
+	switch {
+	case cursor.Err() != nil:
+	case !areAllBelow(codes, uint32(sharedCount+min(literalCount, 1))):
+		cursor.Fail("string code exceeds dictionary size %d", sharedCount)
+	case literalCount > 0 && countEqual(codes, uint32(sharedCount)) != literalCount:
+		cursor.Fail("the count of literal codes differs from the literal count %d", literalCount)
+	}
+	return cursor.Err() == nil
+}
+
+// DecodeShared returns the values in the dictionary of a string column that is not nullable.
+func (d *Decoder) DecodeShared(dictionary *Dictionary) *column.Strings {
+	shared, values := &dictionary.leaves[0].shared, column.NewStrings()
+	values.Data = make([]byte, 0, 3*len(shared.values.Data)) // The usual ratio of symbol compression.
+	d.appendSelectedStrings(values, nil, shared, Selection{End: shared.values.Len()})
+	return values
+}
+
+// DecodeCodes reads a block of such a column without its shared values. It overwrites output.Codes with the stored
+// codes, and output.Values with the literals. A code equal to the count of shared values means the next literal.
+func (d *Decoder) DecodeCodes(output *column.Dictionary, dictionary *Dictionary, block Block) error {
+	cursor := NewCursor(block.Data)
+	d.maximumBytes, output.Codes = block.MaximumBytes, column.Resize(output.Codes, block.RowCount)
+	decodeIntegers(&d.integers, &cursor, output.Codes, 0)
+	if d.readLiterals(&cursor, &dictionary.leaves[0], output.Codes) {
+		d.appendSelectedStrings(resetStrings(output.Values), nil, &d.literals, Selection{End: d.literals.values.Len()})
+	}
+	return cursor.Finish()
 }
 
 func addToCodes(codes []uint32, addend uint32) {

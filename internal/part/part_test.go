@@ -65,6 +65,9 @@ func checkIndexes(t *testing.T, table *schema.Table, file *part.File, sorted *co
 			parttest.Check(t, err)
 			vectortest.CheckEqual(t, "selected rows of "+definition.Type.String(), selected, values.Gather(rows))
 		}
+		for index, definition := range table.Columns {
+			checkCodes(t, reader, segment, granule, definition.ID, sorted.Vectors[index].Slice(start, end))
+		}
 		start = end
 		return nil
 	}))
@@ -73,6 +76,29 @@ func checkIndexes(t *testing.T, table *schema.Table, file *part.File, sorted *co
 		parttest.Check(t, err)
 		checkRange(t, definition.Type, ranges, 0, sorted.Vectors[index])
 	}
+}
+
+// checkCodes requires exactly the plain string columns to have shared values, and their codes to give expected.
+func checkCodes(t *testing.T, reader *part.Reader, segment *part.Segment, granule int, id schema.ColumnID, expected column.Vector) {
+	shared, err := reader.ReadSharedValues(segment, id)
+	parttest.Check(t, err)
+	codes, literals, err := reader.ReadCodes(segment, granule, id)
+	if _, isString := expected.(column.StringVector); isString != (shared != nil) || isString != (err == nil) {
+		t.Fatalf("column %d of %T: shared values %v and error %v", id, expected, shared, err)
+	}
+	if shared == nil {
+		return
+	}
+	actual, literalCount := column.NewStrings(), 0
+	for _, code := range codes {
+		if int(code) < shared.Len() {
+			actual.Append(shared.Get(int(code)))
+		} else {
+			actual.Append(literals.Get(literalCount))
+			literalCount++
+		}
+	}
+	vectortest.CheckEqual(t, "codes", actual, expected)
 }
 
 // checkRange requires the flags to be exact, and bounds to be exact where they exist. Integers must have bounds.

@@ -1,7 +1,7 @@
 package part
 
 import (
-	"slices"
+	"cmp"
 
 	"lodestone.example/lodestone/internal/codec"
 	"lodestone.example/lodestone/internal/column"
@@ -18,6 +18,7 @@ type Reader struct {
 	inputs *Reader
 
 	decoder          codec.Decoder
+	storedCodes      column.Dictionary // The result of ReadCodes.
 	blockBuffer      []byte
 	dictionaryBuffer []byte
 }
@@ -43,7 +44,10 @@ type columnReader struct {
 
 // NewReader returns a reader. defaults computes the columns that a part lacks; nil gives the type's default.
 func NewReader(table *schema.Table, defaults schema.Defaults) *Reader {
-	return &Reader{table: table, defaults: defaults, columns: map[schema.ColumnID]*columnReader{}}
+	return &Reader{
+		table: table, defaults: defaults, columns: map[schema.ColumnID]*columnReader{},
+		storedCodes: column.Dictionary{Values: column.NewStrings()},
+	}
 }
 
 // getColumn returns the state for id, with storedIndex set for segment.
@@ -87,12 +91,8 @@ func (r *Reader) ReadRows(segment *Segment, granule int, id schema.ColumnID, row
 	if rows == nil && c.resultSegment == segment && c.resultGranule == granule {
 		return c.result, nil
 	}
-	if c.storedIndex >= 0 && c.dictionarySegment != segment {
-		if c.dictionary, err = r.loadDictionary(segment, c.storedIndex); err != nil {
-			c.dictionarySegment = nil
-			return nil, err
-		}
-		c.dictionarySegment = segment
+	if err := r.prepareDictionary(c, segment); err != nil {
+		return nil, err
 	}
 	c.resultSegment, c.buffer = nil, codec.ResetVector(c.buffer)
 	r.decoder.BeginColumn(c.dictionary)
@@ -103,6 +103,59 @@ func (r *Reader) ReadRows(segment *Segment, granule int, id schema.ColumnID, row
 		c.resultSegment, c.resultGranule = segment, granule
 	}
 	return c.result, nil
+}
+
+// prepareDictionary sets c.dictionary for segment.
+func (r *Reader) prepareDictionary(c *columnReader, segment *Segment) (err error) {
+	if c.dictionarySegment == segment {
+		return nil
+	}
+	if c.dictionarySegment, c.dictionary = nil, nil; c.storedIndex >= 0 {
+		c.dictionary, err = r.loadDictionary(segment, c.storedIndex)
+	}
+	if err == nil {
+		c.dictionarySegment = segment
+	}
+	return err
+}
+
+// getStringColumn returns the state for id with its dictionary, or nil unless segment stores id as plain strings.
+func (r *Reader) getStringColumn(segment *Segment, id schema.ColumnID) (*columnReader, error) {
+	c, err := r.getColumn(segment, id)
+	if err == nil {
+		err = r.prepareDictionary(c, segment)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if _, isString := c.buffer.(*column.Dictionary); !isString || c.dictionary == nil {
+		return nil, nil
+	}
+	return c, nil
+}
+
+// ReadSharedValues returns the frequent values of a string column in segment, so that a filter can examine each
+// once. The caller owns them. The result is nil if the part lacks the column, or its type is nullable or no string.
+func (r *Reader) ReadSharedValues(segment *Segment, id schema.ColumnID) (*column.Strings, error) {
+	c, err := r.getStringColumn(segment, id)
+	if c == nil {
+		return nil, err
+	}
+	return r.decoder.DecodeShared(c.dictionary), nil
+}
+
+// ReadCodes returns one granule of a column for which ReadSharedValues is not nil. A code is an index into the
+// shared values, or their count for a row whose value is the next of literals. The results are read-only, and
+// valid until the next call of ReadCodes.
+func (r *Reader) ReadCodes(segment *Segment, granule int, id schema.ColumnID) (codes []uint32, literals *column.Strings, err error) {
+	c, err := r.getStringColumn(segment, id)
+	if c == nil {
+		return nil, nil, cmp.Or(err, errcode.New(errcode.LogicalError, "part %s has no string codes for column %d", segment.path, id))
+	}
+	err = r.decodeBlock(segment, c.storedIndex, granule, func(block codec.Block) error {
+		return r.decoder.DecodeCodes(&r.storedCodes, c.dictionary, block)
+	})
+	return r.storedCodes.Codes, r.storedCodes.Values, err
 }
 
 // simplifyDictionary returns the values of a dictionary whose codes are 0, 1, 2 and so on.
@@ -157,13 +210,20 @@ func (r *Reader) appendGranule(output column.Vector, c *columnReader, segment *S
 	if c.storedIndex < 0 {
 		return r.appendDefaults(output, c, segment, granule, selection)
 	}
-	location := segment.locateBlock(c.storedIndex, granule)
+	return r.decodeBlock(segment, c.storedIndex, granule, func(block codec.Block) error {
+		return r.decoder.AppendBlock(output, block, selection)
+	})
+}
+
+// decodeBlock reads and checks one block, and reports a failure of decode as corruption.
+func (r *Reader) decodeBlock(segment *Segment, storedIndex, granule int, decode func(codec.Block) error) error {
+	location := segment.locateBlock(storedIndex, granule)
 	var err error
 	if r.blockBuffer, err = segment.file.getSource().readBlock(r.blockBuffer, location, segment.salt); err != nil {
 		return err
 	}
 	block := codec.Block{Data: r.blockBuffer, RowCount: segment.GetRowCount(granule), MaximumBytes: segment.granules[granule].SizeBytes}
-	if err := r.decoder.AppendBlock(output, block, selection); err != nil {
+	if err := decode(block); err != nil {
 		return NewCorruptionError(segment.path, "block at offset %d: %w", location.offset, err)
 	}
 	return nil
@@ -205,91 +265,4 @@ func (r *Reader) computeDefaults(c *columnReader, segment *Segment, granule int)
 		return nil, err
 	}
 	return values, checkVector(c.Column, values, rowCount)
-}
-
-// Span is rows [Start, End) of a part.
-type Span struct {
-	File       *File
-	Start, End uint64
-}
-
-// visitSegments calls visit with each segment that the span overlaps, and the rows of the overlap.
-func (s Span) visitSegments(visit func(segment *Segment, start, end int) error) error {
-	loaded, err := s.File.loadFooter()
-	if err != nil {
-		return err
-	}
-	if s.Start > s.End || s.End > loaded.summary.RowCount {
-		return errcode.New(errcode.LogicalError, "rows %d to %d are outside part %s of %d rows", s.Start, s.End, s.File.path, loaded.summary.RowCount)
-	}
-	for index := loaded.findSegment(s.Start); s.Start < s.End; index++ {
-		segment, err := s.File.loadSegment(loaded, index)
-		if err != nil {
-			return err
-		}
-		entry := loaded.segments[index]
-		end := min(s.End, entry.firstRow+uint64(entry.rowCount))
-		if err := visit(segment, int(s.Start-entry.firstRow), int(end-entry.firstRow)); err != nil {
-			return err
-		}
-		s.Start = end
-	}
-	return nil
-}
-
-// KeepCompressed returns the vector in which a merge collects column id of spans, for AppendSpan and
-// Writer.WriteSegment only. That is vector itself, which is empty, or a form of it whose strings stay compressed.
-func (r *Reader) KeepCompressed(vector column.Vector, id schema.ColumnID, spans []Span) (column.Vector, error) {
-	dictionary, ok := vector.(*column.Dictionary)
-	if !ok || slices.Contains(r.table.SortKey, id) {
-		return vector, nil
-	}
-	var census codec.SymbolCensus
-	isAlwaysStored := true
-	for _, span := range spans {
-		err := span.visitSegments(func(segment *Segment, start, end int) error {
-			c, err := r.getColumn(segment, id)
-			if err != nil || c.storedIndex < 0 {
-				isAlwaysStored = false
-				return err
-			}
-			var data []byte
-			if location := segment.locateBlock(c.storedIndex, dictionaryGranule); location.sizeBytes >= codec.MinimumSymbolDictionaryBytes {
-				r.dictionaryBuffer, err = segment.file.getSource().readBlock(r.dictionaryBuffer, location, segment.salt)
-				data = r.dictionaryBuffer
-			}
-			census.Add(data, end-start)
-			return err
-		})
-		if err != nil || !isAlwaysStored {
-			return vector, err
-		}
-	}
-	return census.WrapVector(dictionary, codec.ModelKey{Table: r.table.UUID, Column: uint32(id)}), nil
-}
-
-// AppendSpan appends one column of span to output, which comes from codec.NewVector or KeepCompressed. It serves
-// merges, which read each row once, and so leaves dictionaries out of the cache.
-func (r *Reader) AppendSpan(output column.Vector, id schema.ColumnID, span Span) error {
-	return span.visitSegments(func(segment *Segment, start, end int) error {
-		c, err := r.getColumn(segment, id)
-		if err != nil {
-			return err
-		}
-		if c.storedIndex >= 0 {
-			dictionary, err := r.readDictionary(&r.dictionaryBuffer, segment, c.storedIndex)
-			if err != nil {
-				return err
-			}
-			r.decoder.BeginColumn(dictionary)
-		}
-		for granule := 0; end > 0 && err == nil; granule++ {
-			rowCount := segment.GetRowCount(granule)
-			if start < rowCount {
-				err = r.appendGranule(output, c, segment, granule, codec.Selection{Start: max(start, 0), End: min(end, rowCount)})
-			}
-			start, end = start-rowCount, end-rowCount
-		}
-		return err
-	})
 }

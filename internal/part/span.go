@@ -1,0 +1,97 @@
+package part
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone/internal/codec"
+	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/schema"
+)
+
+// Span is rows [Start, End) of a part.
+type Span struct {
+	File       *File
+	Start, End uint64
+}
+
+// visitSegments calls visit with each segment that the span overlaps, and the rows of the overlap.
+func (s Span) visitSegments(visit func(segment *Segment, start, end int) error) error {
+	loaded, err := s.File.loadFooter()
+	if err != nil {
+		return err
+	}
+	if s.Start > s.End || s.End > loaded.summary.RowCount {
+		return errcode.New(errcode.LogicalError, "rows %d to %d are outside part %s of %d rows", s.Start, s.End, s.File.path, loaded.summary.RowCount)
+	}
+	for index := loaded.findSegment(s.Start); s.Start < s.End; index++ {
+		segment, err := s.File.loadSegment(loaded, index)
+		if err != nil {
+			return err
+		}
+		entry := loaded.segments[index]
+		end := min(s.End, entry.firstRow+uint64(entry.rowCount))
+		if err := visit(segment, int(s.Start-entry.firstRow), int(end-entry.firstRow)); err != nil {
+			return err
+		}
+		s.Start = end
+	}
+	return nil
+}
+
+// KeepCompressed returns the vector in which a merge collects column id of spans, for AppendSpan and
+// Writer.WriteSegment only. That is vector itself, which is empty, or a form of it whose strings stay compressed.
+func (r *Reader) KeepCompressed(vector column.Vector, id schema.ColumnID, spans []Span) (column.Vector, error) {
+	dictionary, ok := vector.(*column.Dictionary)
+	if !ok || slices.Contains(r.table.SortKey, id) {
+		return vector, nil
+	}
+	var census codec.SymbolCensus
+	isAlwaysStored := true
+	for _, span := range spans {
+		err := span.visitSegments(func(segment *Segment, start, end int) error {
+			c, err := r.getColumn(segment, id)
+			if err != nil || c.storedIndex < 0 {
+				isAlwaysStored = false
+				return err
+			}
+			var data []byte
+			if location := segment.locateBlock(c.storedIndex, dictionaryGranule); location.sizeBytes >= codec.MinimumSymbolDictionaryBytes {
+				r.dictionaryBuffer, err = segment.file.getSource().readBlock(r.dictionaryBuffer, location, segment.salt)
+				data = r.dictionaryBuffer
+			}
+			census.Add(data, end-start)
+			return err
+		})
+		if err != nil || !isAlwaysStored {
+			return vector, err
+		}
+	}
+	return census.WrapVector(dictionary, codec.ModelKey{Table: r.table.UUID, Column: uint32(id)}), nil
+}
+
+// AppendSpan appends one column of span to output, which comes from codec.NewVector or KeepCompressed. It serves
+// merges, which read each row once, and so leaves dictionaries out of the cache.
+func (r *Reader) AppendSpan(output column.Vector, id schema.ColumnID, span Span) error {
+	return span.visitSegments(func(segment *Segment, start, end int) error {
+		c, err := r.getColumn(segment, id)
+		if err != nil {
+			return err
+		}
+		if c.storedIndex >= 0 {
+			dictionary, err := r.readDictionary(&r.dictionaryBuffer, segment, c.storedIndex)
+			if err != nil {
+				return err
+			}
+			r.decoder.BeginColumn(dictionary)
+		}
+		for granule := 0; end > 0 && err == nil; granule++ {
+			rowCount := segment.GetRowCount(granule)
+			if start < rowCount {
+				err = r.appendGranule(output, c, segment, granule, codec.Selection{Start: max(start, 0), End: min(end, rowCount)})
+			}
+			start, end = start-rowCount, end-rowCount
+		}
+		return err
+	})
+}
