@@ -179,7 +179,7 @@ func (r *recorder) beginOperation(node string, isNative bool) Operation {
 	return Operation{Node: node, IsNative: isNative, Start: r.getTime(), Outcome: Unknown}
 }
 
-// appendRecord adds value to a list of r.history, and returns a function that replaces it.
+// appendRecord adds value to a list that r.mutex guards, and returns a function that replaces it.
 func appendRecord[T any](r *recorder, list *[]T, value T) (replace func(T)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -34,13 +34,14 @@ type Options struct {
 // runner drives the clients and the faults of one run.
 type runner struct {
 	recorder
-	options     Options
-	cluster     *config.Config
-	registry    *clientv3.Client
-	nodes       []*node
-	database    string
-	tables      []*table
-	shortTables shortTables
+	options      Options
+	cluster      *config.Config
+	registry     *clientv3.Client
+	nodes        []*node
+	database     string
+	tables       []*table
+	shortTables  shortTables
+	savedBatches []uint32 // Guarded by the recorder's mutex.
 
 	faultKinds, nextFaults []faultKind
 	faultRandom            *rand.Rand

@@ -16,11 +16,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		restoreMode string
 		shardCount  int
 		duration    time.Duration
-	}{{config.RestoreAuto, 2, 24 * time.Second}, {config.RestoreManual, 1, 6 * time.Second}} {
+	}{{config.RestoreAuto, 2, 20 * time.Second}, {config.RestoreManual, 1, 4 * time.Second}} {
 		t.Run(test.restoreMode, func(t *testing.T) {
 			report, err := RunLocal(t.Context(),
 				localcluster.Options{Binary: clustertest.GetBinary(t), Directory: t.TempDir(), Shards: test.shardCount, Restore: test.restoreMode, NodeCores: 2},
-				Options{Seed: 1, Duration: test.duration, FaultInterval: 750 * time.Millisecond, WriterCount: 6, Log: func(line string) { t.Log(line) }})
+				Options{Seed: 1, Duration: test.duration, FaultInterval: 650 * time.Millisecond, WriterCount: 4, Log: func(line string) { t.Log(line) }})
 			clustertest.Check(t, err)
 			t.Log(report)
 			if len(report.Violations) > 0 {

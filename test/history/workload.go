@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lodestone.example/lodestone/internal/config"
 )
 
@@ -18,6 +20,8 @@ const (
 	// readBatchCount is the length of the range of batch IDs that a read covers.
 	readBatchCount  = 300
 	maxAddedColumns = 40
+	// maxPendingStepCount bounds the unfinished batches or reads of one client.
+	maxPendingStepCount = 40
 )
 
 var (
@@ -62,52 +66,64 @@ func waitDuration(ctx context.Context, duration time.Duration) bool {
 func (r *runner) runClients(ctx context.Context) {
 	var group sync.WaitGroup
 	var streamIndex uint64
-	startClients := func(count int, maxDelay time.Duration, newStep func(*rand.Rand) func()) {
+	// A client starts steps at a random rate, whether or not its earlier ones have ended. Otherwise all
+	// clients would soon wait for one paused node, and the others would have no load during the fault.
+	startClients := func(count, maxStepCount int, maxDelay time.Duration, step func(context.Context, *rand.Rand)) {
 		for range count {
 			streamIndex++
 			random := rand.New(rand.NewPCG(r.options.Seed, streamIndex))
-			step := newStep(random)
 			group.Go(func() {
+				var steps errgroup.Group
+				steps.SetLimit(maxStepCount)
 				for waitDuration(ctx, drawDuration(random, maxDelay)) {
-					step()
+					stepRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+					steps.TryGo(func() error { step(ctx, stepRandom); return nil })
 				}
+				_ = steps.Wait() // No step returns an error.
 			})
 		}
 	}
-	bindStep := func(step func(context.Context, *rand.Rand)) func(*rand.Rand) func() {
-		return func(random *rand.Rand) func() { return func() { step(ctx, random) } }
-	}
-	startClients(r.options.WriterCount, 100*time.Millisecond, func(random *rand.Rand) func() {
-		client := &writer{runner: r, random: random}
-		return func() { client.writeBatch(ctx) }
+	startClients(r.options.WriterCount, maxPendingStepCount, 120*time.Millisecond, func(ctx context.Context, random *rand.Rand) {
+		(&writer{runner: r, random: random}).writeBatch(ctx)
 	})
-	startClients(max(2, r.options.WriterCount/3), 300*time.Millisecond, bindStep(r.readBatches))
-	startClients(1, 4*time.Second, bindStep(r.dropPartition))
-	startClients(1, 10*time.Second, bindStep(r.addColumn))
-	startClients(1, 8*time.Second, bindStep(r.optimizeTable))
-	startClients(1, 6*time.Second, bindStep(r.restoreTables))
+	startClients(max(2, r.options.WriterCount/3), maxPendingStepCount, 300*time.Millisecond, r.readBatches)
+	startClients(1, 2, 4*time.Second, r.dropPartition)
+	startClients(1, 1, 10*time.Second, r.addColumn)
+	startClients(1, 2, 8*time.Second, r.optimizeTable)
+	startClients(1, 2, 6*time.Second, r.restoreTables)
 	if r.cluster.Restore == config.RestoreAuto { // The operator restores only the permanent tables.
-		startClients(1, 4*time.Second, bindStep(r.replaceShortTable))
+		startClients(1, 1, 4*time.Second, r.replaceShortTable)
 	}
 	group.Wait()
 }
 
-// writer is one loader.
+// writer inserts one batch.
 type writer struct {
 	*runner
 	random *rand.Rand
-	saved  []Batch
+}
+
+// chooseSavedBatch prefers the recent batches.
+func (w *writer) chooseSavedBatch() (batch Batch, isFound bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.savedBatches) == 0 {
+		return batch, false
+	}
+	age := w.random.IntN(min(len(w.savedBatches), chooseItem(w.random, []int{100, 3000, math.MaxInt})))
+	return w.history.Batches[w.savedBatches[len(w.savedBatches)-1-age]], true
 }
 
 func (w *writer) writeBatch(ctx context.Context) {
+	saved, hasSaved := w.chooseSavedBatch()
 	switch choice := w.random.IntN(100); {
-	case choice < 8 && len(w.saved) > 0: // A repeat also reloads the partitions that were dropped since.
-		w.insertBatch(ctx, w.saved[len(w.saved)-1-w.random.IntN(min(len(w.saved), chooseItem(w.random, []int{10, 100, math.MaxInt})))])
-	case choice < 10 && len(w.saved) > 0:
-		// The token is known for as long as one of the original's partitions exists.
-		if original := chooseItem(w.random, w.saved); original.Token != "" && original.Fragments[0].Partition < permanentPartitionCount {
-			conflict := Batch{Table: original.Table, Token: original.Token, Shard: original.Shard, Defect: TokenConflict}
-			w.insertBatch(ctx, w.addBatch(conflict, []uint32{original.Fragments[0].Partition}, 3))
+	case choice < 8 && hasSaved: // A repeat also reloads the partitions that were dropped since.
+		w.insertBatch(ctx, saved)
+	case choice < 10 && hasSaved:
+		// The token is known for as long as one of the saved batch's partitions exists.
+		if partition := saved.Fragments[0].Partition; saved.Token != "" && partition < permanentPartitionCount {
+			conflict := Batch{Table: saved.Table, Token: saved.Token, Shard: saved.Shard, Defect: TokenConflict}
+			w.insertBatch(ctx, w.addBatch(conflict, []uint32{partition}, 3))
 		}
 	case choice == 10:
 		w.sendInsert(ctx, chooseItem(w.random, w.nodes), w.createBatch(MalformedRow), chooseItem(w.random, textFormats))
@@ -120,7 +136,7 @@ func (w *writer) writeBatch(ctx context.Context) {
 		group.Wait()
 	default:
 		if batch := w.createBatch(""); w.insertBatch(ctx, batch) {
-			w.saved = append(w.saved, batch)
+			appendRecord(&w.recorder, &w.savedBatches, batch.ID)
 		}
 	}
 }
