@@ -75,6 +75,7 @@ func (f *initFlags) generateCluster() (path string, err error) {
 		return "", fmt.Errorf("--dir %s is not empty; new credentials would replace those of a running cluster", f.directory)
 	}
 	cluster := config.New(f.directory)
+	cluster.GenerateClusterID()
 	cluster.ClusterName, cluster.Restore, cluster.ListenHost = f.clusterName, f.restore, f.listenHost
 	offsets := map[string]int{}
 	for _, host := range f.nodeHosts {

@@ -5,6 +5,7 @@ package config
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -41,7 +42,9 @@ const (
 // Config is the cluster file. docs/configuration.md describes each key.
 type Config struct {
 	ClusterName string `toml:"cluster_name"`
-	Restore     string `toml:"restore"`
+	// ClusterID is random. It keeps a node from starting on a data directory of another cluster of the same name.
+	ClusterID string `toml:"cluster_id,omitempty"`
+	Restore   string `toml:"restore"`
 	// ListenHost replaces each process's own host as the address to bind, such as 0.0.0.0.
 	ListenHost string `toml:"listen_host,omitempty"`
 	LogLevel   string `toml:"log_level"`
@@ -94,6 +97,9 @@ func New(directory string) *Config {
 		directory:   directory,
 	}
 }
+
+// GenerateClusterID gives a new cluster its ID.
+func (c *Config) GenerateClusterID() { c.ClusterID = rand.Text() }
 
 // Load reads and validates the cluster file at path.
 func Load(path string) (*Config, error) {
@@ -188,7 +194,7 @@ func (c *Config) BuildTopology() *topology.Topology {
 			NativeAddress: JoinAddress(node.Host, node.NativePort),
 		}
 	}
-	return &topology.Topology{ClusterName: c.ClusterName, Shards: shards}
+	return &topology.Topology{ClusterName: c.ClusterName, ClusterID: c.ClusterID, Shards: shards}
 }
 
 // FindNode returns the storage node with the given name.

@@ -138,6 +138,7 @@ func (c *Cluster) writeConfig() (err error) {
 	c.Config, err = config.Load(c.ConfigPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		c.Config = config.New(c.Directory)
+		c.Config.GenerateClusterID()
 		options.Shards, options.Coordinators = cmp.Or(options.Shards, 1), cmp.Or(options.Coordinators, 3)
 	} else if err != nil {
 		return err

@@ -37,13 +37,14 @@ const (
 type identity struct {
 	FormatVersion int    `json:"format_version"`
 	Cluster       string `json:"cluster"`
+	ClusterID     string `json:"cluster_id,omitempty"`
 	Shard         int    `json:"shard"`
 	Node          string `json:"node"`
 	DiskID        uint64 `json:"disk_id,string"`
 }
 
 func (i identity) String() string {
-	return fmt.Sprintf("node %s of shard %d in cluster %s", i.Node, i.Shard, i.Cluster)
+	return fmt.Sprintf("node %s of shard %d in cluster %s with cluster_id %q", i.Node, i.Shard, i.Cluster, i.ClusterID)
 }
 
 // openDataDirectory locks the directory, and checks or creates its identity.
@@ -55,7 +56,10 @@ func openDataDirectory(config Config, node topology.Node) (lock io.Closer, diskI
 	if lock, err = filesystem.Lock(filesystem.PathJoin(directory, lockFile)); err != nil {
 		return nil, 0, fmt.Errorf("data directory %s is in use by another process: %w", directory, err)
 	}
-	expected := identity{FormatVersion: directoryVersion, Cluster: config.Topology.ClusterName, Shard: node.Shard, Node: node.Name, DiskID: rand.Uint64()}
+	expected := identity{
+		FormatVersion: directoryVersion, Cluster: config.Topology.ClusterName, ClusterID: config.Topology.ClusterID,
+		Shard: node.Shard, Node: node.Name, DiskID: rand.Uint64(),
+	}
 	path := filesystem.PathJoin(directory, identityFile)
 	var actual identity
 	switch err = readJSON(filesystem, path, &actual); {

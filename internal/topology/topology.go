@@ -18,6 +18,7 @@ type Node struct {
 // Topology is immutable and shared by pointer.
 type Topology struct {
 	ClusterName string
+	ClusterID   string               // Tells clusters of the same name apart. It can be empty.
 	Shards      [][ReplicaCount]Node // Shards[0] is shard 1.
 }
 
