@@ -68,7 +68,8 @@ func Open(config Config) (*Store, error) {
 		if s.db, err = pebble.Open(config.Directory, s.getOptions()); err != nil {
 			return nil, fmt.Errorf("create the journal in %s: %w", config.Directory, err)
 		}
-		if err := ignoreAbsence(config.FS.Remove(markerPath)); err != nil {
+		// A marker that returned after a power loss would discard the new database too.
+		if err := errors.Join(ignoreAbsence(config.FS.Remove(markerPath)), syncParent(s.config.FS, s.config.Directory)); err != nil {
 			return nil, errors.Join(err, s.db.Close())
 		}
 	}
@@ -105,7 +106,7 @@ func ignoreAbsence(err error) error {
 
 func (s *Store) getOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS: s.config.FS, Logger: pebbleLogger{s}, CacheSize: cacheBytes, MemTableSize: memTableBytes,
+		FS: orderedFS{s.config.FS}, Logger: pebbleLogger{s}, CacheSize: cacheBytes, MemTableSize: memTableBytes,
 		// This format can tell a torn end of the write-ahead log from damage before it.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		EventListener:      &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { s.markCorrupt(info.Details) }},
@@ -121,7 +122,7 @@ func (s *Store) markCorrupt(cause error) {
 	}
 	marker, err := s.config.FS.Create(s.config.Directory+corruptMarker, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		err = errors.Join(marker.Sync(), marker.Close())
+		err = errors.Join(marker.Sync(), marker.Close(), syncParent(s.config.FS, s.config.Directory))
 	}
 	s.config.OnFatalError(fmt.Errorf("the journal is corrupt, and the next start will recover it from the other replicas: %w", errors.Join(cause, err)))
 }
