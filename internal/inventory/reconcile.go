@@ -251,7 +251,12 @@ func (r *reconciliation) salvage(file File, dropFloor uint64) {
 }
 
 func (r *reconciliation) detachUnexplained(file File) {
-	if r.conditions.IsCaughtUp {
+	hasVoidedRows := func(t manifest.Tombstone) bool { return t.Voided && t.Min <= file.Max && file.Min <= t.Max }
+	switch {
+	case !r.conditions.IsCaughtUp:
+	case slices.ContainsFunc(r.expected.Tombstones, hasVoidedRows):
+		r.salvage(file, file.Min) // A merge on an abandoned branch has joined them with other rows.
+	default:
 		r.discard(file)
 		r.actions.Detach = append(r.actions.Detach, file)
 	}

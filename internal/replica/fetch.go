@@ -34,6 +34,9 @@ func (g *group) startFetch(fetch *replication.Fetch) {
 	g.activities.fetches[fetch] = &activity{startedAt: time.Now()}
 	g.tasks.start(func(ctx context.Context) {
 		err := g.whileReachable(ctx, fetch.From, func(ctx context.Context) error { return g.runFetch(ctx, fetch) })
+		if errors.Is(err, errNothingFetched) {
+			err = errors.Join(err, g.extractMissing(ctx, fetch.Wants))
+		}
 		if err != nil {
 			err = fmt.Errorf("fetch from %s: %w", g.host.names[fetch.From], err)
 		}

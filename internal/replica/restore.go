@@ -261,10 +261,13 @@ func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, e
 	h := r.host
 	evidence := replication.Evidence{Names: h.names, Command: r.command, MayStartEmpty: r.id == manifest.CatalogGroup}
 	var statuses [len(h.names)]shard.GroupStatus
+	var files []inventory.File
+	request := shard.StatusRequest{Table: r.id.Table, WithReport: true, WithFiles: r.options.FromParts}
 	for replica, name := range h.names {
 		statusContext, cancel := context.WithTimeout(ctx, reconnectAfter)
-		if found, err := h.config.Shards.GetStatus(statusContext, name, shard.StatusRequest{Table: r.id.Table, WithReport: true}); err == nil && len(found) == 1 {
+		if found, err := h.config.Shards.GetStatus(statusContext, name, request); err == nil && len(found) == 1 {
 			statuses[replica], evidence.Reports[replica] = found[0], found[0].Report
+			files = append(files, found[0].Files...)
 		}
 		cancel()
 	}
@@ -283,17 +286,15 @@ func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, e
 		best := statuses[decision.Replica]
 		report.Leader, report.PartCount, report.RowCount = best.Leader, best.PartCount+best.MissingPartCount, best.RowCount
 	}
-	r.inspect(func() { r.describePlan(&report, decision, evidence) })
+	if decision.Source == replication.FromParts {
+		report.PartCount, report.RowCount = inventory.Rebuild(files, 0, func(inventory.File) uint64 { return 0 }).CountParts()
+	} else {
+		r.inspect(func() { r.describeMissingParts(&report, evidence) })
+	}
 	return &shard.RestoreResponse{Report: &report}, nil
 }
 
-func (r *restoreRun) describePlan(report *shard.RestoreReport, decision replication.Decision, evidence replication.Evidence) {
-	if decision.Source == replication.FromParts {
-		rebuilt := inventory.Rebuild(r.machine.Inventory().ListFiles(), 0, func(inventory.File) uint64 { return 0 })
-		report.PartCount, report.RowCount = rebuilt.CountParts()
-		report.Warnings = append(report.Warnings, "the counts are those of "+r.host.node.Name+": the other replicas can add parts")
-		return
-	}
+func (r *restoreRun) describeMissingParts(report *shard.RestoreReport, evidence replication.Evidence) {
 	for missing := range r.machine.Inventory().IterateMissing {
 		isHeld := slices.ContainsFunc(evidence.Reports[:], func(other *replication.Report) bool {
 			return other != nil && other.Last.Index >= missing.Max && !slices.ContainsFunc(other.Gaps, func(gap manifest.Range) bool {

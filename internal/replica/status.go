@@ -57,7 +57,7 @@ func (h *Host) GetStatus(ctx context.Context, request shard.StatusRequest) []sha
 			continue
 		}
 		var status shard.GroupStatus
-		g.inspect(func() { status = g.getStatus(request.WithReport) })
+		g.inspect(func() { status = g.getStatus(request) })
 		if request.WithRegistryDigest {
 			var err error
 			if status.RegistryDigest, err = g.readRegistryDigest(ctx); err != nil {
@@ -69,7 +69,7 @@ func (h *Host) GetStatus(ctx context.Context, request shard.StatusRequest) []sha
 	return statuses
 }
 
-func (g *group) getStatus(withReport bool) shard.GroupStatus {
+func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 	h, machine, state, files := g.host, g.machine.GetStatus(), g.machine.Manifest(), g.machine.Inventory()
 	status := shard.GroupStatus{
 		Group: g.id, Node: h.node.Name, State: machine.State.String(), IsLeader: machine.IsLeader, IsInSync: machine.IsInSync,
@@ -95,7 +95,15 @@ func (g *group) getStatus(withReport bool) shard.GroupStatus {
 	for missing := range files.IterateMissing {
 		status.MissingPartCount, status.MissingBytes = status.MissingPartCount+1, status.MissingBytes+missing.SizeBytes
 	}
-	if withReport {
+	for _, failed := range g.activities.mergeFailures {
+		if failed.count > 1 {
+			status.MergeError = failed.message
+		}
+	}
+	if request.WithFiles {
+		status.Files = files.ListFiles()
+	}
+	if request.WithReport {
 		status.Report = new(g.machine.GetReport())
 	}
 	return status

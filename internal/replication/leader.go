@@ -78,7 +78,8 @@ func (g *Group) becomeLeader(adopted *adoption) {
 	now := g.clock.Elapsed
 	l := &leadership{epoch: c.epoch, start: start, quorumAt: now, inSyncSince: now}
 	l.proposals = proposalState{tip: start.Head(), tickets: map[uint64]time.Duration{}, blocks: map[schema.BlockID][]manifest.BlockWrite{}}
-	l.writer = registryWriter{guard: c.guard, layout: adopted.layout, records: adopted.records, checkedAt: now, verifiedAt: now, recordedAt: now}
+	l.writer = registryWriter{guard: c.guard, layout: adopted.layout, records: adopted.records, checkedAt: now, recordedAt: now}
+	l.writer.scheduleVerification(now)
 	l.writer.garbage = g.findGarbage(c.image, &l.writer)
 	l.restore = restoreState{checkRound: 1, index: start.Position.Index}
 	g.leadership = l

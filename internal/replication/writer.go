@@ -11,8 +11,10 @@ import (
 const (
 	// checkInterval backs up the watch, which stalls silently after a rollback.
 	checkInterval = 4 * time.Second
-	// verifyInterval finds a key whose value was replaced, which leaves the key count as it is.
-	verifyInterval = 10 * time.Minute
+	// Only a read of every key finds one whose value was replaced. verifyBytesPerSecond paces those reads,
+	// within checkInterval and maxVerifyInterval.
+	verifyBytesPerSecond = 4 << 10
+	maxVerifyInterval    = 10 * time.Minute
 	// recordInterval paces the updates of the replica records.
 	recordInterval = 2 * time.Second
 )
@@ -25,8 +27,8 @@ type registryWriter struct {
 	garbage []registry.KeyRange
 	upload  *checkpointUpload
 
-	checkedAt, verifiedAt, recordedAt time.Duration
-	isCheckDue, isVerifyDue           bool
+	checkedAt, verifyAt, recordedAt time.Duration
+	isCheckDue, isVerifyDue         bool
 }
 
 // checkpointUpload is a checkpoint that is written in steps, along with the appends.
@@ -50,7 +52,7 @@ func (g *Group) writeRegistry() {
 	if g.operation != nil {
 		return
 	}
-	if w.isVerifyDue || now-w.verifiedAt >= verifyInterval {
+	if w.isVerifyDue || now >= w.verifyAt {
 		g.verifyRegistry()
 		return
 	}
@@ -127,11 +129,17 @@ func (w *registryWriter) countKeys() int {
 	return count
 }
 
+func (w *registryWriter) scheduleVerification(now time.Duration) {
+	sizeBytes := w.layout.CheckpointBytes + w.countTrimmableBytes(w.layout.Head.Last.Position.Index)
+	w.verifyAt = now + min(max(time.Duration(sizeBytes/verifyBytesPerSecond)*time.Second, checkInterval), maxVerifyInterval)
+}
+
 // verifyRegistry reads and checks every key. It writes nothing.
 func (g *Group) verifyRegistry() {
 	l := g.leadership
 	w, requests := &l.writer, len(l.restore.requests)
-	w.isVerifyDue, w.verifiedAt = false, g.clock.Elapsed
+	w.isVerifyDue = false
+	w.scheduleVerification(g.clock.Elapsed)
 	g.execute(&registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}, func(result registry.Result, _ bool) {
 		image := registry.ReadImage(result.Keys)
 		switch {

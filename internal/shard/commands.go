@@ -61,20 +61,28 @@ func (c *Client) Optimize(ctx context.Context, group manifest.GroupID, partition
 		}
 	}
 	for _, node := range c.topology.GetReplicas(group.Shard) {
-		for c.isMerging(ctx, node.Name, group, reply.Position.Index) {
-			if !sleep(ctx, pollInterval/4) {
-				return ctx.Err()
-			}
+		if err := c.waitForMerges(ctx, node.Name, group, reply.Position.Index); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (c *Client) isMerging(ctx context.Context, nodeName string, group manifest.GroupID, index uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
-	defer cancel()
-	statuses, err := c.GetStatus(ctx, nodeName, StatusRequest{Table: group.Table})
-	return err == nil && len(statuses) == 1 && statuses[0].Leader != "" && (statuses[0].AppliedIndex < index || statuses[0].PendingMergeCount > 0)
+// waitForMerges returns once the node has done the merges logged up to index, or is out of contact.
+func (c *Client) waitForMerges(ctx context.Context, nodeName string, group manifest.GroupID, index uint64) error {
+	for {
+		statusContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
+		statuses, err := c.GetStatus(statusContext, nodeName, StatusRequest{Table: group.Table})
+		cancel()
+		switch {
+		case err != nil || len(statuses) != 1 || statuses[0].Leader == "" || statuses[0].AppliedIndex >= index && statuses[0].PendingMergeCount == 0:
+			return nil
+		case statuses[0].MergeError != "":
+			return errcode.New(errcode.Unfinished, "a merge of %s has failed on %s, which will try it again: %s", group, nodeName, statuses[0].MergeError)
+		case !sleep(ctx, pollInterval/4):
+			return ctx.Err()
+		}
+	}
 }
 
 // Restore verifies the registry of group, republishes it if it is not current, and waits until the

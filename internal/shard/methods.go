@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/inventory"
 	"lodestone.example/lodestone/internal/manifest"
 	"lodestone.example/lodestone/internal/peer"
 	"lodestone.example/lodestone/internal/replication"
@@ -38,6 +39,7 @@ type StatusRequest struct {
 	Table              string // Empty means every group.
 	WithRegistryDigest bool   // Read the registry of each group.
 	WithReport         bool
+	WithFiles          bool
 }
 
 // GroupStatus describes one replica of one group.
@@ -55,6 +57,7 @@ type GroupStatus struct {
 	RegistryPath   string `json:"registry_path"`
 	RegistryDigest string `json:"registry_digest"` // Empty if not requested, or if the registry is not complete.
 	RegistryError  string `json:"registry_error"`
+	MergeError     string `json:"merge_error"` // Of a pending merge that has failed repeatedly.
 
 	Version             uint64 `json:"version"`
 	LastIndex           uint64 `json:"last_index"`
@@ -75,6 +78,7 @@ type GroupStatus struct {
 	Delay time.Duration `json:"delay_ns"`
 
 	Report *replication.Report `json:"-" cbor:"report"`
+	Files  []inventory.File    `json:"-" cbor:"files"`
 }
 
 // RestoreOptions are the choices of an operator.

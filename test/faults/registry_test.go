@@ -1,0 +1,235 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"lodestone.example/lodestone/internal/client"
+	"lodestone.example/lodestone/internal/clustertest"
+	"lodestone.example/lodestone/internal/config"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/localcluster"
+	"lodestone.example/lodestone/internal/registry"
+)
+
+// waitForRepair waits, without a command or an insert, until the registry is complete and has every
+// expected row and every replica's record.
+func (f *fixture) waitForRepair(damage string) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, "the registry is repaired after "+damage, func() error {
+		var keys []registry.KeyValue
+		for key, value := range f.readRegistry() {
+			keys = append(keys, registry.KeyValue{Key: key, Value: []byte(value)})
+		}
+		image := registry.ReadImage(keys)
+		state, err := image.GetManifest()
+		if err != nil {
+			return err
+		}
+		_, rowCount := state.CountParts()
+		if garbage := image.ListGarbage(&image.Layout, slices.Collect(maps.Keys(image.Records))); len(garbage) > 0 {
+			return fmt.Errorf("unused keys %q", garbage)
+		}
+		if rowCount != uint64(len(f.expected)*rowsPerShare) || len(image.Records) != len(f.Nodes) {
+			return fmt.Errorf("%d rows and %d replica records, expected %d and %d", rowCount, len(image.Records), len(f.expected)*rowsPerShare, len(f.Nodes))
+		}
+		return nil
+	})
+}
+
+// findKey returns the last of the table's keys that starts with prefix.
+func (f *fixture) findKey(prefix string) string {
+	f.t.Helper()
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(f.readRegistry())), func(key string) bool { return !strings.HasPrefix(key, prefix) })
+	if len(keys) == 0 {
+		f.t.Fatalf("the registry has no key that starts with %q", prefix)
+	}
+	return f.prefix + keys[len(keys)-1]
+}
+
+func TestPartialRegistryDamageIsRepaired(t *testing.T) {
+	t.Parallel()
+	damages := map[string]func(f *fixture, prefix string) clientv3.Op{
+		"deleted key": func(f *fixture, prefix string) clientv3.Op { return clientv3.OpDelete(f.findKey(prefix)) },
+		"deleted subtree": func(f *fixture, prefix string) clientv3.Op {
+			return clientv3.OpDelete(f.prefix+prefix, clientv3.WithPrefix())
+		},
+		"replaced value": func(f *fixture, prefix string) clientv3.Op { return clientv3.OpPut(f.findKey(prefix), "garbage") },
+		"emptied value":  func(f *fixture, prefix string) clientv3.Op { return clientv3.OpPut(f.findKey(prefix), "") },
+	}
+	for name, createDamage := range damages {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, localcluster.Options{})
+			var batches []int
+			for _, prefix := range []string{"claim", "head", "log/", "checkpoint/", "replicas/"} {
+				batches = append(batches, f.insertBatches(f.Nodes[0], 2)...)
+				_, err := f.registry.Do(t.Context(), createDamage(f, prefix))
+				check(t, err)
+				f.waitForRepair(name + " " + prefix)
+			}
+			f.retryBatches(f.Nodes[1], true, batches...)
+			f.verifyReplicas()
+		})
+	}
+}
+
+// The copy is older than a drop, merges and a restore. An insert follows each key.
+func TestOldKeysCopiedBackOneByOne(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	f.insertBatches(f.Nodes[0], 3)
+	old := f.readRegistry()
+	f.dropPartition(f.Nodes[0], 0)
+	batches := f.insertBatches(f.Nodes[0], 3)
+	f.mergeParts(f.Nodes[0])
+	f.wipeRegistry()
+	f.waitForRepair("a wipe")
+	copyBack := func(key string) {
+		_, err := f.registry.Put(t.Context(), f.prefix+key, old[key])
+		check(t, err)
+	}
+	keys := slices.Sorted(maps.Keys(old))
+	for index, key := range keys {
+		copyBack(key)
+		batches = append(batches, f.insertBatches(f.Nodes[index%len(f.Nodes)], 1)...)
+	}
+	f.waitForRepair("a copy with inserts")
+	for _, key := range slices.Backward(keys) {
+		copyBack(key)
+	}
+	f.waitForRepair("a copy without inserts")
+	f.retryBatches(f.Nodes[1], true, batches...)
+	f.verifyReplicas()
+}
+
+func TestEtcdNoSpaceIsReportedAsSuch(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	node := f.Nodes[0]
+	f.insertBatches(node, 2)
+	members, err := f.registry.MemberList(t.Context())
+	check(t, err)
+	setAlarm := func(action etcdserverpb.AlarmRequest_AlarmAction) {
+		_, err := etcdserverpb.NewMaintenanceClient(f.registry.ActiveConnection()).Alarm(t.Context(),
+			&etcdserverpb.AlarmRequest{Action: action, MemberID: members.Members[0].ID, Alarm: etcdserverpb.AlarmType_NOSPACE})
+		check(t, err)
+	}
+	setAlarm(etcdserverpb.AlarmRequest_ACTIVATE)
+	var batches []int
+	for _, node := range f.Nodes {
+		batches = append(batches, f.allocateBatch())
+		request, _ := buildInsert(batches[len(batches)-1])
+		if _, err := node.Execute(t, request); !client.IsRetryable(err) || !strings.Contains(err.Error(), "NOSPACE") {
+			t.Fatalf("insert through %s: error %v, expected a retryable error that names NOSPACE", node.Name, err)
+		}
+	}
+	f.requireContent(node, f.query(node, contentQuery))
+	requireTexts(t, clustertest.RunCommand(t, "status", "--config", f.ConfigPath).Stdout, "NOSPACE")
+	setAlarm(etcdserverpb.AlarmRequest_DEACTIVATE)
+	for _, batch := range batches {
+		_, err := f.saveBatch(node, batch)
+		check(t, err)
+	}
+	f.verifyReplicas()
+}
+
+// replyFilter writes to its connection unless isDropping is set. Once it has dropped bytes, it ends the
+// connection at the first write after the fault.
+type replyFilter struct {
+	net.Conn
+	isDropping *atomic.Bool
+	hasDropped bool
+}
+
+func (r *replyFilter) Write(data []byte) (int, error) {
+	if r.isDropping.Load() {
+		r.hasDropped = true
+		return len(data), nil
+	}
+	if r.hasDropped {
+		return 0, errors.New("the connection has lost bytes")
+	}
+	return r.Conn.Write(data)
+}
+
+// startProxy forwards connections to target, and drops what target sends while isDropping is set.
+func startProxy(t *testing.T, target string, isDropping *atomic.Bool) (address string) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	forward := func(downstream net.Conn) {
+		defer downstream.Close()
+		upstream, err := net.Dial("tcp", target)
+		if err != nil {
+			return
+		}
+		go func() {
+			defer upstream.Close()
+			_, _ = io.Copy(upstream, downstream)
+		}()
+		_, _ = io.Copy(&replyFilter{Conn: downstream, isDropping: isDropping}, upstream)
+	}
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go forward(connection)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestLostAppendReplyLeavesOneCopyThatSurvivesDiskLoss(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"leader continues", "leader restarts"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, localcluster.Options{})
+			var isDropping atomic.Bool
+			proxyAddress := startProxy(t, strings.TrimPrefix(f.Coordinators[0].Endpoint, "http://"), &isDropping)
+			proxiedPath := f.writeConfig(func(changed *config.Config) {
+				changed.Coordinators, changed.EtcdEndpoints = nil, []string{proxyAddress}
+			})
+			killNodes(f.Nodes...)
+			for _, node := range f.Nodes {
+				node.Command[slices.Index(node.Command, f.ConfigPath)] = proxiedPath
+			}
+			f.startNodes(f.Nodes...)
+			f.stopMerges()
+			f.verifyReplicas()
+			nodes := f.listByRole()
+			leader, follower := nodes[0], nodes[1]
+			nodes[2].Kill() // The insert has exactly two holders.
+			f.insertBatches(follower, 2)
+
+			batch := f.allocateBatch()
+			request, _ := buildInsert(batch)
+			isDropping.Store(true)
+			if _, err := follower.Execute(t, request); !errcode.Is(err, errcode.UnknownStatusOfInsert) {
+				t.Fatalf("insert without etcd's reply: error %v, expected an unknown outcome", err)
+			}
+			f.setExpected([]int{batch}, true)
+			f.waitForRepair("the append") // It is in the registry.
+			if name == "leader restarts" {
+				leader.Kill()
+			}
+			isDropping.Store(false)
+			f.startNodes(leader)
+			f.retryBatches(follower, true, batch)
+			check(t, leader.Erase())
+			f.startNodes(leader, nodes[2])
+			f.verifyReplicas()
+			f.retryBatches(leader, true, batch)
+		})
+	}
+}

@@ -1,0 +1,216 @@
+package faults
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone/internal/client"
+	"lodestone.example/lodestone/internal/clustertest"
+	"lodestone.example/lodestone/internal/config"
+	"lodestone.example/lodestone/internal/errcode"
+	"lodestone.example/lodestone/internal/localcluster"
+)
+
+// startWithAbsentHolder returns a shard whose registry is wiped, and the batches that only its first node
+// holds. That node is down. The first four of the batches share one merged part in each partition.
+func startWithAbsentHolder(t *testing.T) (f *fixture, holder *clustertest.Node, exclusive []int) {
+	t.Helper()
+	f = startFixture(t, localcluster.Options{})
+	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.insertBatches(holder, 3)
+	f.mergeParts(holder) // A merge of these rows on the holder's branch alone would be detached as unexpected.
+	f.verifyReplicas()
+	lagging.Kill()
+	exclusive = f.insertBatches(holder, 4)
+	f.mergeParts(holder)
+	if mergedCount := f.queryNumber(holder, "SELECT count() FROM system.parts"+whereTable+" AND active AND rows >= 40"); mergedCount != partitionCount {
+		t.Fatalf("%d merged parts hold the new batches, expected %d", mergedCount, partitionCount)
+	}
+	exclusive = append(exclusive, f.insertBatches(holder, 2)...)
+	holder.Kill()
+	check(t, erased.Erase())
+	f.wipeRegistry()
+	f.startNodes(erased, lagging)
+	lagging.WaitForResult(t, "SELECT count() FROM system.replicas"+whereTable+" AND toString(waiting_for) LIKE '%"+holder.Name+"%'", "1")
+	return f, holder, exclusive
+}
+
+func TestRestoreWaitsForOnlyHolder(t *testing.T) {
+	t.Parallel()
+	f, holder, exclusive := startWithAbsentHolder(t)
+	f.requireRefusal(f.Nodes[2], holder.Name)
+	for _, group := range []string{f.runDryRun(3).Error, f.runRestore(3).Error} {
+		requireTexts(t, group, "the registry is missing")
+	}
+	requireTexts(t, strings.Join(f.runDryRun(3).Report.WaitingFor, ","), holder.Name)
+	if keys := f.readRegistry(); len(keys) > 0 {
+		t.Fatalf("a restore that waits wrote %d keys", len(keys))
+	}
+	f.startNodes(holder)
+	f.verifyReplicas()
+	f.retryBatches(f.Nodes[1], true, exclusive...)
+}
+
+// assumeLost restores without holder, and removes the batches that only it holds from the record.
+func (f *fixture) assumeLost(holder *clustertest.Node, exclusive []int) {
+	f.t.Helper()
+	planned := f.runDryRun(2, "--assume-lost", holder.Name).Report
+	requireTexts(f.t, strings.Join(planned.Warnings, "\n"), holder.Name+" is assumed lost")
+	f.setExpected(exclusive, false)
+	restored := f.runRestore(0, "--assume-lost", holder.Name).Report
+	if expectedRows := uint64(len(f.expected) * rowsPerShare); planned.RowCount != expectedRows || restored.RowCount != expectedRows {
+		f.t.Fatalf("the dry run keeps %d rows and the restore %d, expected %d", planned.RowCount, restored.RowCount, expectedRows)
+	}
+}
+
+func (f *fixture) setExpected(batches []int, isExpected bool) {
+	for _, batch := range batches {
+		for partition := range partitionCount {
+			if delete(f.expected, share{batch, partition}); isExpected {
+				f.expected[share{batch, partition}] = true
+			}
+		}
+	}
+}
+
+func TestAssumedLostReplicaReturnsItsRowsOnce(t *testing.T) {
+	t.Parallel()
+	f, holder, exclusive := startWithAbsentHolder(t)
+	f.assumeLost(holder, exclusive)
+	f.insertBatches(f.Nodes[1], 3)
+	f.retryBatches(f.Nodes[2], false, exclusive[1], exclusive[4]) // One is merged on the holder, and one is not.
+	f.mergeParts(f.Nodes[2])
+	f.verifyReplicas()
+
+	f.startNodes(holder)
+	f.setExpected(exclusive, true)
+	f.verifyReplicas()
+	f.retryBatches(holder, true, exclusive...)
+	check(t, holder.Restart(t.Context()))
+	f.verifyReplicas()
+	holder.WaitForResult(t, "SELECT count() FROM system.detached_parts", "0")
+}
+
+func TestSalvageSkipsDroppedPartitionsAndConflictingTokens(t *testing.T) {
+	t.Parallel()
+	f, holder, exclusive := startWithAbsentHolder(t)
+	f.assumeLost(holder, exclusive)
+	// A new batch takes the token of one that is merged on the holder.
+	conflicting, replacement := exclusive[2], f.allocateBatch()
+	request, _ := buildInsert(replacement)
+	request.Token = fmt.Sprint("batch-", conflicting)
+	_, err := f.executeWithRetries(f.Nodes[1], request)
+	check(t, err)
+	f.setExpected(append(slices.DeleteFunc(exclusive, func(batch int) bool { return batch == conflicting }), replacement), true)
+	f.dropPartition(f.Nodes[1], 0)
+
+	f.startNodes(holder)
+	f.verifyReplicas()
+	holder.WaitForResult(t, "SELECT DISTINCT partition_id, reason FROM system.detached_parts ORDER BY partition_id", "0\tsalvage-dropped\n1\tsalvage-conflict")
+}
+
+// An old disk and a registry that matches it cannot be told from a crash, so the history forks.
+func TestOldDiskWithMatchingRollbackIsSalvaged(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	holder, rewound, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.insertBatches(holder, 2)
+	f.verifyReplicas()
+	killNodes(f.Nodes...)
+	snapshotPath, oldDisk := filepath.Join(t.TempDir(), "snapshot.db"), copyDirectory(t, rewound.DataDirectory)
+	check(t, f.SaveSnapshot(t.Context(), snapshotPath))
+	f.startNodes(holder, rewound)
+	exclusive := f.insertBatches(holder, 3)
+	holder.Kill()
+	replaceDisk(t, rewound, oldDisk)
+	check(t, f.RestoreSnapshot(t.Context(), snapshotPath))
+	f.startNodes(rewound, lagging)
+	f.insertBatches(lagging, 2)
+	f.startNodes(holder)
+	f.verifyReplicas()
+	f.retryBatches(lagging, true, exclusive...)
+}
+
+func TestVoidMissingGivesUpOnlyPartsWithoutHolder(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	f.stopMerges()
+	batches := f.insertBatches(f.Nodes[0], 4)
+	f.verifyReplicas()
+	// The part of batch 1 is on no disk, that of batch 2 on an absent one, and that of batch 3 on a present one.
+	absent := f.Nodes[2]
+	var paths []string
+	for index, node := range f.Nodes {
+		held := f.listPartPaths(node, 0)
+		paths = append(paths, [][]string{held[1:4], held[1:3], held[1:2]}[index]...)
+	}
+	killNodes(f.Nodes...)
+	for _, path := range paths {
+		check(t, os.Remove(path))
+	}
+	f.startNodes(f.Nodes[:2]...)
+	f.insertBatches(f.Nodes[0], 1)
+
+	missing := f.runRestore(3).Report.MissingParts
+	if len(missing) != 2 {
+		t.Fatalf("missing parts %q, expected two", missing)
+	}
+	if _, err := f.Nodes[0].Execute(t, client.Request{Query: contentQuery}); !errcode.Is(err, errcode.NoReplicaHasPart) || !strings.Contains(err.Error(), missing[0]) {
+		t.Fatalf("query: error %v, expected one that names part %s", err, missing[0])
+	}
+	planned, voided := f.runRestore(3, "--void-missing", "--dry-run").Report.VoidedParts, f.runRestore(0, "--void-missing").Report.VoidedParts
+	if !slices.Equal(planned, missing) || !slices.Equal(voided, missing) {
+		t.Fatalf("the dry run gives up %q and the restore %q, expected %q", planned, voided, missing)
+	}
+	delete(f.expected, share{batches[1], 0})
+	delete(f.expected, share{batches[2], 0})
+	f.verifyReplicas()
+
+	f.startNodes(absent)
+	f.expected[share{batches[2], 0}] = true
+	f.verifyReplicas()
+	f.retryBatches(absent, false, batches[1])
+	f.retryBatches(absent, true, batches...)
+	f.verifyReplicas()
+}
+
+func TestFromPartsAdoptsEveryReplicasFiles(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{Restore: config.RestoreManual})
+	batches := f.insertBatches(f.Nodes[0], 4)
+	f.verifyReplicas()
+	f.Nodes[2].Kill() // It keeps the sources of the next merge.
+	f.mergeParts(f.Nodes[0])
+	batches = append(batches, f.insertBatches(f.Nodes[0], 2)...)
+	f.stopMerges()
+	f.verifyReplicas()
+	// No replica has every part.
+	first, second := f.listPartPaths(f.Nodes[0], 0), f.listPartPaths(f.Nodes[1], 1)
+	killNodes(f.Nodes...)
+	check(t, os.Remove(first[len(first)-1]))
+	check(t, os.Remove(second[len(second)-1]))
+	for _, node := range f.Nodes {
+		check(t, os.RemoveAll(filepath.Join(node.DataDirectory, "journal")))
+	}
+	f.wipeRegistry()
+	f.startNodes(f.Nodes...)
+
+	requireTexts(t, f.runRestore(3).Error, "--from-parts")
+	f.requireRefusal(f.Nodes[0], "--from-parts")
+	planned := f.runDryRun(2, "--from-parts").Report
+	restored := f.runRestore(0, "--from-parts").Report
+	for _, warnings := range [][]string{planned.Warnings, restored.Warnings} {
+		requireTexts(t, strings.Join(warnings, "\n"), "dropped or never acknowledged")
+	}
+	if expectedRows := uint64(len(f.expected) * rowsPerShare); planned.RowCount != expectedRows || restored.RowCount != expectedRows {
+		t.Fatalf("the dry run keeps %d rows and the restore %d, expected %d", planned.RowCount, restored.RowCount, expectedRows)
+	}
+	f.verifyReplicas()
+	f.retryBatches(f.Nodes[2], true, batches...)
+	f.insertBatches(f.Nodes[1], 1)
+	f.verifyReplicas()
+}
