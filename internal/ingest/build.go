@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone/internal/column"
+	"lodestone.example/lodestone/internal/errcode"
 	"lodestone.example/lodestone/internal/part"
 	"lodestone.example/lodestone/internal/schema"
 	"lodestone.example/lodestone/internal/shard"
@@ -43,6 +44,7 @@ func (s *Service) saveBatch(requests []*commitRequest) {
 	defer cancel()
 	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
 		Table: first.table, Shard: first.shard, Blocks: blocks,
+		IsVersionExact: slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isForwarded }),
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			slotCount := getCPUSlotCount(first.priority)
 			if err := first.lane.cpu.acquire(ctx, first.deadline, slotCount); err != nil {
@@ -52,8 +54,16 @@ func (s *Service) saveBatch(requests []*commitRequest) {
 			return buildParts(requests, selections)
 		},
 	})
+	var remaining []*commitRequest
 	for index, request := range requests {
 		request.outcome = outcome{isDuplicate: outcomes[index].Duplicate, err: outcomes[index].Err}
+		if !request.isForwarded && errcode.Is(request.err, shard.VersionPassed) {
+			remaining = append(remaining, request)
+		}
+	}
+	// Without a forwarded request the version was not exact, and the code has another cause.
+	if len(remaining) > 0 && len(remaining) < len(requests) {
+		s.saveBatch(remaining)
 	}
 }
 

@@ -32,6 +32,9 @@ type commitRequest struct {
 	lane        *lane
 	deadline    time.Time
 	priority    int
+	// isForwarded marks a request from another node, which may have made its own attempt and answered the
+	// client since. A later DROP PARTITION forgets the block ID, so the request must not follow any DDL.
+	isForwarded bool
 
 	queueTime time.Time
 	done      chan struct{} // Closed when the outcome is set.

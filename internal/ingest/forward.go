@@ -16,6 +16,7 @@ import (
 	"lodestone.example/lodestone/internal/manifest"
 	"lodestone.example/lodestone/internal/peer"
 	"lodestone.example/lodestone/internal/schema"
+	"lodestone.example/lodestone/internal/shard"
 )
 
 const (
@@ -46,7 +47,7 @@ type forwardedPartition struct {
 
 type forwardResponse struct {
 	IsDuplicate bool
-	// IsDeclined means that nothing was attempted, because the leader has another version of the table.
+	// IsDeclined means that nothing was written, because the leader has another version of the table.
 	IsDeclined bool
 }
 
@@ -164,7 +165,7 @@ func (s *Service) handleForward(ctx context.Context, forward *forwardRequest) (*
 	}
 	request := &commitRequest{
 		ctx: ctx, table: table, shard: forward.Shard, blockID: forward.BlockID, contentHash: forward.ContentHash,
-		sizeBytes: int64(len(forward.Rows)), lane: &s.liveLane, priority: forward.Priority,
+		sizeBytes: int64(len(forward.Rows)), lane: &s.liveLane, priority: forward.Priority, isForwarded: true,
 		deadline: time.Now().Add(getPriorityDelay(forward.Priority)),
 	}
 	if forward.IsBulk {
@@ -187,6 +188,9 @@ func (s *Service) handleForward(ctx context.Context, forward *forwardRequest) (*
 				vectorpool.Put(vector, table.Columns[index].Type)
 			}
 		}
+	}
+	if errcode.Is(result.err, shard.VersionPassed) {
+		return &forwardResponse{IsDeclined: true}, nil
 	}
 	return &forwardResponse{IsDuplicate: result.isDuplicate}, result.err
 }

@@ -33,6 +33,10 @@ func (g *Group) reserve(id uint64, request *Reserve) {
 			g.manifest.Version, request.TableVersion))
 		return
 	}
+	if request.IsVersionExact && g.manifest.Version > request.TableVersion {
+		g.reply(id, refuse(VersionPassed, "the shard is at schema version %d, expected %d", g.manifest.Version, request.TableVersion))
+		return
+	}
 	verdicts := make([]manifest.Verdict, len(request.Blocks))
 	for index, block := range request.Blocks {
 		var replayed []string
@@ -48,7 +52,7 @@ func (g *Group) reserve(id uint64, request *Reserve) {
 	l := g.leadership
 	p := &l.proposals
 	p.lastTicket++
-	p.tickets[p.lastTicket] = g.clock.Elapsed + ticketTimeout
+	p.tickets[p.lastTicket] = openTicket{deadline: g.clock.Elapsed + ticketTimeout, appliedIndex: g.manifest.Index()}
 	g.reply(id, Reply{Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: p.lastTicket}, Verdicts: verdicts})
 }
 
@@ -120,6 +124,10 @@ func (g *Group) checkParts(request *Commit) Reply {
 		if request.DropFloors != nil && g.manifest.HasDropSince(part.Partition, request.DropFloors[index]) {
 			return refuse(errcode.NoSuchDataPart, "partition %s was dropped after the salvaged rows were written", part.Partition)
 		}
+		// This can be a delayed attempt whose retry was saved and then dropped. A writer that still waits reserves again.
+		if g.manifest.HasDropSince(part.Partition, g.leadership.proposals.tickets[request.Ticket.Sequence].appliedIndex+1) {
+			return Reply{Outcome: Outdated, Code: errcode.TooManySimultaneousQueries, Message: "partition " + part.Partition + " was dropped during the insert"}
+		}
 		limit := g.config.Limits.MaxPartsInPartition
 		if g.areMergesStopped(part.Partition) {
 			limit *= stoppedMergesFactor
@@ -158,8 +166,8 @@ func (g *Group) proposeExpire() {
 		return
 	}
 	p.expiredAt = now
-	for sequence, deadline := range p.tickets {
-		if now >= deadline {
+	for sequence, ticket := range p.tickets {
+		if now >= ticket.deadline {
 			g.releaseTicket(manifest.Ticket{Epoch: l.epoch, Sequence: sequence})
 		}
 	}

@@ -77,7 +77,7 @@ func (g *Group) becomeLeader(adopted *adoption) {
 	}
 	now := g.clock.Elapsed
 	l := &leadership{epoch: c.epoch, start: start, quorumAt: now, inSyncSince: now}
-	l.proposals = proposalState{tip: start.Head(), tickets: map[uint64]time.Duration{}, blocks: map[schema.BlockID][]manifest.BlockWrite{}}
+	l.proposals = proposalState{tip: start.Head(), tickets: map[uint64]openTicket{}, blocks: map[schema.BlockID][]manifest.BlockWrite{}}
 	l.writer = registryWriter{guard: c.guard, layout: adopted.layout, records: adopted.records, checkedAt: now, recordedAt: now}
 	l.writer.scheduleVerification(now)
 	l.writer.garbage = g.findGarbage(c.image, &l.writer)

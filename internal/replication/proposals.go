@@ -31,12 +31,18 @@ type proposalState struct {
 	blocks  map[schema.BlockID][]manifest.BlockWrite
 	version uint64
 
-	tickets        map[uint64]time.Duration // When each open ticket times out.
+	tickets        map[uint64]openTicket
 	lastTicket     uint64
 	abandonedBelow uint64 // A ticket below it may have left staged files.
 	expiredBelow   uint64
 	expiredAt      time.Duration
 	insertedAt     time.Duration
+}
+
+// openTicket is a reservation that can still be committed.
+type openTicket struct {
+	deadline     time.Duration
+	appliedIndex uint64 // At the time of the reservation.
 }
 
 // waiter is a request that is answered when the same two replicas have journaled index and hold rows.

@@ -40,10 +40,15 @@ type Reserve struct {
 	Blocks       []Block
 	// Replayed is set for inserts that are taken from part files. It lists the partitions of each block.
 	Replayed [][]string
+	// IsVersionExact refuses the request, with the code VersionPassed, in a group that is past TableVersion.
+	IsVersionExact bool
 }
 
+// VersionPassed is the code of the refusal that Reserve.IsVersionExact asks for.
+const VersionPassed = errcode.KeeperException
+
 // Commit logs parts that two replicas have staged. The leader judges every block again, and answers
-// Outdated if a verdict has changed since the reservation.
+// Outdated if a verdict has changed, or a partition of the parts was dropped, since the reservation.
 type Commit struct {
 	_      struct{} `cbor:",toarray"`
 	Ticket manifest.Ticket

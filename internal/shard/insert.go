@@ -17,6 +17,9 @@ const (
 	MaxPartCount  = 2000
 )
 
+// VersionPassed is the error code for InsertRequest.IsVersionExact.
+const VersionPassed = replication.VersionPassed
+
 // Block identifies one client insert.
 type Block = replication.Block
 
@@ -46,6 +49,9 @@ type InsertRequest struct {
 	Blocks []Block
 	// Replayed is set for inserts that are taken from part files. It lists the partitions of each block.
 	Replayed [][]string
+	// IsVersionExact refuses the insert with the code VersionPassed if the group has logged DDL after
+	// Table.Version. It is for an attempt that can outlive the answer to its client.
+	IsVersionExact bool
 	// Build returns one part for each partition of the selected rows. It is called again after a failover
 	// or a race. release, which can be nil, runs when the parts are no longer read, possibly after Insert returns.
 	Build func(ctx context.Context, selections []Selection) (parts []Part, release func(), err error)
@@ -134,7 +140,7 @@ func (i *insertion) run(ctx context.Context) error {
 
 // attempt reserves the block IDs, builds and stages the rows that are not saved yet, and commits.
 func (i *insertion) attempt(ctx context.Context) (replication.Reply, error) {
-	reserve := &replication.Reserve{TableVersion: i.Table.Version, Blocks: make([]Block, len(i.distinct))}
+	reserve := &replication.Reserve{TableVersion: i.Table.Version, IsVersionExact: i.IsVersionExact, Blocks: make([]Block, len(i.distinct))}
 	for offset, index := range i.distinct {
 		reserve.Blocks[offset] = i.Blocks[index]
 		if i.Replayed != nil {

@@ -1,0 +1,67 @@
+package faults
+
+import (
+	"testing"
+
+	"lodestone.example/lodestone/internal/localcluster"
+	"lodestone.example/lodestone/internal/manifest"
+	"lodestone.example/lodestone/internal/peer"
+	"lodestone.example/lodestone/internal/replication"
+	"lodestone.example/lodestone/internal/schema"
+	"lodestone.example/lodestone/internal/shard"
+)
+
+// A node forwards small inserts to the leader, and saves them by itself if that is silent. The forwarded
+// copies arrive when the leader resumes, after the drop has forgotten their block IDs.
+func TestLateForwardDoesNotUndoDrop(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	for range 3 {
+		nodes := f.listByRole()
+		leader, follower := nodes[0], nodes[1]
+		f.insertBatches(follower, 2)
+		check(t, leader.Pause())
+		f.insertBatches(follower, 1)
+		// The statement is repeated while the catalog fails over.
+		f.dropPartition(follower, 0)
+		check(t, leader.Resume())
+		f.query(leader, "SYSTEM SYNC REPLICA "+table)
+		f.insertBatches(leader, 5)
+		f.verifyReplicas()
+	}
+}
+
+func TestLeaderRefusesAttemptsFromBeforeDrop(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	f.insertBatches(f.Nodes[0], 1)
+	leader := f.listByRole()[0]
+	caller := peer.NewClient(peer.ClientConfig{Topology: f.Config.BuildTopology()})
+	defer caller.Close()
+	tableUUID := f.readStatus(leader, "uuid")
+	submitRequest := func(request replication.Request) *replication.Reply {
+		reply, err := shard.SubmitMethod.Call(t.Context(), caller, leader.Name, &shard.SubmitRequest{Table: tableUUID, Request: request})
+		check(t, err)
+		return reply
+	}
+	block := replication.Block{ID: schema.BlockID{1}}
+	reserve := &replication.Reserve{Blocks: []replication.Block{block}, IsVersionExact: true,
+		TableVersion: uint64(f.queryNumber(leader, "SELECT columns_version FROM system.replicas"+whereTable))}
+	reservation := submitRequest(replication.Request{Reserve: reserve})
+	if reservation.Outcome != replication.Done {
+		t.Fatalf("reservation before the drop: %+v, expected a ticket", reservation)
+	}
+	f.insertBatches(leader, 1)
+	f.dropPartition(leader, 0)
+	commit := &replication.Commit{Ticket: reservation.Ticket, Insert: manifest.Insert{
+		Parts:  []manifest.NewPart{{Partition: "0", RowCount: 1, Digest: 1, SizeBytes: 1}},
+		Blocks: []manifest.InsertedBlock{{ID: block.ID, Parts: []int{0}}},
+	}}
+	if reply := submitRequest(replication.Request{Commit: commit}); reply.Outcome != replication.Outdated {
+		t.Errorf("commit after the drop: %+v, expected Outdated", reply)
+	}
+	if reply := submitRequest(replication.Request{Reserve: reserve}); reply.Code != replication.VersionPassed {
+		t.Errorf("reservation after the drop: %+v, expected code %d", reply, replication.VersionPassed)
+	}
+	f.verifyReplicas()
+}
