@@ -28,6 +28,7 @@ func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionD
 	for entry.IsPartial {
 		request.UUID = uuid.NewString()
 		if state, err = c.commit(ctx, func(state *ddl.State) (change *manifest.Change, err error) {
+			request.Time = time.Now()
 			entry, err = ddl.Plan(state, request)
 			return entry.Change, err
 		}); err != nil {

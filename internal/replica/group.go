@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -50,6 +51,7 @@ type group struct {
 	leader                  int
 	table                   *schema.Table // Nil for the catalog, and before the first schema is logged.
 	layout                  TableLayout
+	schemaRecord            []byte // From which table was decoded.
 	replies                 map[uint64]chan replication.Reply
 	lastRequestID           uint64
 	stopWatch               context.CancelFunc
@@ -218,8 +220,8 @@ func (g *group) observeState() {
 	if status.IsInSync {
 		g.inSyncAt = time.Now()
 	}
+	g.loadTable(state)
 	if state.Version != g.version || status.Leader != g.leader {
-		g.loadTable(state)
 		g.version, g.leader = state.Version, status.Leader
 		closeSignal(&g.recordsChanged)
 	}
@@ -242,10 +244,11 @@ func (g *group) observeState() {
 
 func (g *group) loadTable(state *manifest.Manifest) {
 	data := state.Records[manifest.SchemaRecord]
-	if g.id == manifest.CatalogGroup || state.Version == g.version {
+	// The version does not identify the schema: a snapshot from another branch can have the same one.
+	if bytes.Equal(data, g.schemaRecord) {
 		return
 	}
-	if g.table, g.layout = nil, nil; data == nil {
+	if g.schemaRecord, g.table, g.layout = data, nil, nil; data == nil {
 		return
 	}
 	table := &schema.Table{}

@@ -14,7 +14,12 @@ import (
 	"lodestone.example/lodestone/internal/schema"
 )
 
-const salvageRetryDelay = 500 * time.Millisecond
+const (
+	salvageRetryDelay = 500 * time.Millisecond
+	// schemaTimeout is how long after the node's start a part waits for the group to log its columns. The catalog
+	// adopts the node's DDL unless there has been later DDL, in which case the columns never come.
+	schemaTimeout = time.Minute
+)
 
 // moveToSalvage durably sets aside the files of an abandoned branch. The name gains the drop floor as a prefix.
 func (g *group) moveToSalvage(files []inventory.Salvage) error {
@@ -100,9 +105,10 @@ func (g *group) examineSalvage(ctx context.Context, table *schema.Table, name st
 		return reasonBroken, nil
 	case err != nil:
 		return "", err
-	case summary.TableVersion > table.Version:
+	case file.handle.CheckTable(table) == nil:
+	case summary.TableVersion > table.Version && time.Since(g.host.startedAt) < schemaTimeout:
 		return "", fmt.Errorf("part %s has schema version %d, and the group is at %d", name, summary.TableVersion, table.Version)
-	case file.handle.CheckTable(table) != nil:
+	default:
 		return reasonSchema, nil
 	}
 	g.inspect(func() {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lodestone.example/lodestone/internal/errcode"
 	"lodestone.example/lodestone/internal/manifest"
 	"lodestone.example/lodestone/internal/registry"
 	"lodestone.example/lodestone/internal/replica"
@@ -89,7 +90,18 @@ func TestCrashDuringCheckpoint(t *testing.T) {
 	runScenario(t, scenario{limits: smallLimits, run: func(r *recorder, roles []int) {
 		r.Stop(roles[2]) // It falls behind the trimmed log.
 		r.insert(0)
-		r.record(roles[1:2], func() { r.insert(1, 2, 3) })
+		r.record(roles[1:2], func() {
+			r.insert(1, 2)
+			// A merge is logged but cannot run. The next checkpoint has its result, and the disk only its sources.
+			disk := r.Replicas[roles[1]].Disk
+			disk.SetFreeBytes(1)
+			if err := r.Client.Optimize(r.t.Context(), shardtest.Group, ""); !errcode.Is(err, errcode.Unfinished) {
+				r.t.Fatalf("optimize on a full disk: error %v, expected code Unfinished", err)
+			}
+			r.ApplyChange(manifest.Change{Puts: map[string][]byte{"padding": make([]byte, 2000)}})
+			r.Sync()
+			disk.SetFreeBytes(shardtest.CapacityBytes)
+		})
 		r.requireCheckpointChange()
 	}})
 }

@@ -34,11 +34,11 @@ func (f *fixture) runLoad(ctx context.Context, node *clustertest.Node, connectio
 func TestStoppedReplicaCatchesUpUnderLoad(t *testing.T) {
 	t.Parallel()
 	const (
-		connectionCount  = 16
 		roundCount       = 20
 		maxRegistryBytes = 160 << 10 // The log of the default insert count alone is about twice as large.
 		maxPartCount     = 2 * 300
 	)
+	connectionCount := max(16, *absentInsertCount/1000)
 	f := startFixture(t, localcluster.Options{})
 	// The leader stops. Its successor knows least precisely what it holds.
 	nodes := f.listByRole()

@@ -78,7 +78,7 @@ func startFixture(t *testing.T, options localcluster.Options) *fixture {
 // buildInsert returns the request for a batch, and the sum of its payloads in each partition.
 func buildInsert(batch int) (request client.Request, sums [partitionCount]uint64) {
 	random := rand.New(rand.NewPCG(uint64(batch), 0))
-	request = client.Request{Query: "INSERT INTO " + table + " FORMAT CSV", Token: fmt.Sprint("batch-", batch)}
+	request = client.Request{Query: "INSERT INTO " + table + " (batch, bucket, payload) FORMAT CSV", Token: fmt.Sprint("batch-", batch)}
 	for row := range partitionCount * rowsPerShare {
 		payload := random.Uint64()
 		sums[row%partitionCount] += payload

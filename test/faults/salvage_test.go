@@ -17,7 +17,8 @@ import (
 
 // startWithAbsentHolder returns a shard whose registry is wiped, and the batches that only its first node
 // holds. That node is down. The first four of the batches share one merged part in each partition.
-func startWithAbsentHolder(t *testing.T) (f *fixture, holder *clustertest.Node, exclusive []int) {
+// statements run before the batches, so they too are on the holder's branch only.
+func startWithAbsentHolder(t *testing.T, statements ...string) (f *fixture, holder *clustertest.Node, exclusive []int) {
 	t.Helper()
 	f = startFixture(t, localcluster.Options{})
 	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
@@ -25,6 +26,9 @@ func startWithAbsentHolder(t *testing.T) (f *fixture, holder *clustertest.Node, 
 	f.mergeParts(holder) // A merge of these rows on the holder's branch alone would be detached as unexpected.
 	f.verifyReplicas()
 	lagging.Kill()
+	for _, statement := range statements {
+		f.query(holder, statement)
+	}
 	exclusive = f.insertBatches(holder, 4)
 	f.mergeParts(holder)
 	if mergedCount := f.queryNumber(holder, "SELECT count() FROM system.parts"+whereTable+" AND active AND rows >= 40"); mergedCount != partitionCount {
@@ -93,6 +97,50 @@ func TestAssumedLostReplicaReturnsItsRowsOnce(t *testing.T) {
 	check(t, holder.Restart(t.Context()))
 	f.verifyReplicas()
 	holder.WaitForResult(t, "SELECT count() FROM system.detached_parts", "0")
+}
+
+func TestSalvageOfRowsWrittenAfterAbandonedDDL(t *testing.T) {
+	t.Parallel()
+	for name, statement := range map[string]string{
+		"dropped partition": "ALTER TABLE " + table + " DROP PARTITION 7",
+		"added column":      "ALTER TABLE " + table + " ADD COLUMN extra UInt8 DEFAULT 5",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, holder, exclusive := startWithAbsentHolder(t, statement)
+			f.assumeLost(holder, exclusive)
+			f.insertBatches(f.Nodes[1], 1)
+			f.startNodes(holder)
+			f.setExpected(exclusive, true)
+			f.verifyReplicas()
+			f.retryBatches(holder, true, exclusive...)
+			f.insertBatches(holder, 1)
+			f.verifyReplicas()
+		})
+	}
+}
+
+// The branch with the later statement wins, although the abandoned one has more entries.
+func TestSalvageAfterDDLOnBothBranches(t *testing.T) {
+	t.Parallel()
+	const columns = " (x UInt8) ENGINE = MergeTree ORDER BY x"
+	f, holder, exclusive := startWithAbsentHolder(t, "ALTER TABLE "+table+" ADD COLUMN abandoned UInt8 DEFAULT 5", "CREATE TABLE first"+columns, "CREATE TABLE second"+columns)
+	f.assumeLost(holder, exclusive)
+	for _, statement := range []string{"ALTER TABLE " + table + " ADD COLUMN adopted UInt8 DEFAULT 7", "CREATE TABLE later" + columns, "INSERT INTO later VALUES (1)"} {
+		f.query(f.Nodes[1], statement)
+	}
+	f.startNodes(holder)
+	f.setExpected(exclusive, true)
+	f.verifyReplicas()
+	f.query(holder, "INSERT INTO "+table+" (batch, adopted) VALUES (1000, 9)")
+	f.insertBatches(holder, 1)
+	f.mergeParts(holder)
+	for _, node := range f.Nodes {
+		node.WaitForResult(t, "SELECT x FROM later", "1")
+		if values := f.query(node, "SELECT DISTINCT batch = 1000, adopted FROM "+table+" ORDER BY adopted"+replicaScope); values != "0\t7\n1\t9" {
+			t.Errorf("values of the new column on %s: %q, expected 9 in the one row that set it, and otherwise 7", node.Name, values)
+		}
+	}
 }
 
 func TestSalvageSkipsDroppedPartitionsAndConflictingTokens(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"lodestone.example/lodestone/internal/manifest"
 )
@@ -14,6 +15,9 @@ const (
 	maximumChangeBytes = 900 << 10
 	// recentEntryCount is the number of entries whose UUID the catalog keeps.
 	recentEntryCount = 64
+	// The low counterBits of a catalog version count the entries. The others hold the time of the last statement.
+	counterBits = 20
+	counterMask = 1<<counterBits - 1
 )
 
 func measureRecords(records Records) (sizeBytes int) {
@@ -39,9 +43,13 @@ func newChange(previousVersion, version uint64, update Records) *manifest.Change
 	return change
 }
 
-// makeChange returns the catalog entry that follows s and applies update.
-func (s *State) makeChange(update Records, entryUUID string) *manifest.Change {
+// makeChange returns the catalog entry that follows s and applies update. now is zero unless it is a statement's.
+//
+// A wrong --assume-lost can fork the catalog, and nodes keep the copy with the higher version. The time in the
+// version makes that the branch with the latest statement, and keeps two branches from sharing a version.
+func (s *State) makeChange(update Records, entryUUID string, now time.Time) *manifest.Change {
 	version := s.Version + 1
+	version = max(version, uint64(min(max(now.UnixMilli(), 0), 1<<(63-counterBits)))<<counterBits|version&counterMask)
 	update[versionKey], update[getEntryKey(version)] = encodeRecord(version), encodeRecord(entryUUID)
 	return newChange(s.Version, version, update)
 }
@@ -59,7 +67,7 @@ func (s *State) Apply(change *manifest.Change) (*State, error) {
 // or too new to tell.
 func (s *State) Contains(change *manifest.Change) (contains, isKnown bool) {
 	key := getEntryKey(change.Version)
-	return bytes.Equal(s.Records[key], change.Puts[key]), s.Version >= change.Version && s.Version < change.Version+recentEntryCount
+	return bytes.Equal(s.Records[key], change.Puts[key]), s.Version > change.PreviousVersion && (s.Version-change.PreviousVersion)&counterMask <= recentEntryCount
 }
 
 // PlanAdoption returns the next change that fills the catalog group from newest, the highest final catalog among
@@ -135,5 +143,5 @@ func (s *State) PlanPruning(groupVersions map[string][]uint64, entryUUID string)
 	if len(update) == 0 {
 		return nil
 	}
-	return s.makeChange(update, entryUUID)
+	return s.makeChange(update, entryUUID, time.Time{})
 }

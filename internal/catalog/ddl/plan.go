@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"slices"
+	"time"
 
 	"lodestone.example/lodestone/internal/errcode"
 	"lodestone.example/lodestone/internal/layout"
@@ -16,9 +17,10 @@ const maximumPendingOperations = 256
 // Request is a statement and the inputs that planning it needs.
 type Request struct {
 	Statement  sql.Statement
-	Database   string // Of the session.
-	UUID       string // Random. It identifies the entry, and the table that the statement creates.
-	ShardCount int    // Of the cluster.
+	Database   string    // Of the session.
+	UUID       string    // Random. It identifies the entry, and the table that the statement creates.
+	ShardCount int       // Of the cluster.
+	Time       time.Time // Orders the branches of a forked catalog. It can be zero.
 	// PlannedTables holds the Awaited tables of the earlier partial entries of the statement.
 	PlannedTables []string
 }
@@ -73,7 +75,7 @@ func Plan(state *State, request Request) (Entry, error) {
 		return Entry{}, errcode.New(errcode.BadArguments, "the catalog entry has %d bytes, the limit is %d; split the statement", sizeBytes, maximumChangeBytes)
 	}
 	if len(p.update) > 0 {
-		p.entry.Change = state.makeChange(p.update, request.UUID)
+		p.entry.Change = state.makeChange(p.update, request.UUID, request.Time)
 	}
 	return p.entry, nil
 }
@@ -291,6 +293,10 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 			continue
 		}
 		command.Conditional = command.Conditional || isDistributed && isRepeated(&definition, command)
+		if command.Kind == sql.AddColumn && definition.NextColumnID < 1<<30 {
+			// Columns that two branches of a forked catalog add must not share an ID, or salvage would mix their values.
+			definition.NextColumnID += schema.ColumnID(p.Time.Nanosecond() / 1000 % 65521)
+		}
 		changed, err := alterDefinition(&definition, command)
 		if err != nil {
 			return err

@@ -54,6 +54,9 @@ func (h *Handler) serveRestore(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
+	// A node that has just started on an empty disk would list no table. If it gets no catalog, the restore of the
+	// catalog group says why.
+	_, _ = h.config.Catalog.GetListableState(r.Context())
 	if _, err := selectTables(h.listTables(), request.Table); err != nil {
 		writeError(w, err)
 		return
