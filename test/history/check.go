@@ -55,6 +55,8 @@ type checker struct {
 	history  *History
 	attempts [][]*Insert // For each batch.
 	shards   []int       // For each batch: the shard that was named or observed, or 0.
+	// earliestStarts has, for each batch, the start of the first attempt of it or of any later batch.
+	earliestStarts []time.Duration
 	// drops has the statements that can have taken effect.
 	drops map[partitionKey][]*Statement
 	// firstReads has the read that ended first among those that returned the fragment.
@@ -95,6 +97,14 @@ func (c *checker) indexWrites() {
 	for index := range c.history.Inserts {
 		insert := &c.history.Inserts[index]
 		c.attempts[insert.Batch] = append(c.attempts[insert.Batch], insert)
+	}
+	c.earliestStarts = make([]time.Duration, len(c.attempts))
+	earliest := endOfTime
+	for id, attempts := range slices.Backward(c.attempts) {
+		for _, attempt := range attempts {
+			earliest = min(earliest, attempt.Start)
+		}
+		c.earliestStarts[id] = earliest
 	}
 	for index := range c.history.Statements {
 		if statement := &c.history.Statements[index]; statement.Kind == DropPartition && statement.Outcome != Refused {
@@ -147,14 +157,17 @@ func (c *checker) checkRead(read *Read) {
 	}
 	returned := make(map[fragmentKey]Fragment, len(read.Fragments))
 	hasBatch := map[uint32]bool{}
+	// A batch that was first sent after the read needs a check only if the read returned it.
+	batchCount, _ := slices.BinarySearch(c.earliestStarts, read.End)
 	for _, fragment := range read.Fragments {
 		key := fragmentKey{fragment.Batch, fragment.Partition}
 		if _, isRepeated := returned[key]; isRepeated {
 			c.addViolation(CountedOnce, "the result has two groups for %+v; %s", key, describeRead(read))
 		}
 		returned[key], hasBatch[fragment.Batch] = fragment, true
+		batchCount = max(batchCount, int(fragment.Batch)+1)
 	}
-	for id := int(read.FirstBatch); id <= int(read.LastBatch) && id < len(c.history.Batches); id++ {
+	for id := int(read.FirstBatch); id <= int(read.LastBatch) && id < min(batchCount, len(c.history.Batches)); id++ {
 		batch := &c.history.Batches[id]
 		if batch.Table != read.Table {
 			continue

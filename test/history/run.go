@@ -155,7 +155,7 @@ func (r *runner) runRounds(ctx context.Context) {
 
 // checkPeriodically shows the violations of a long run before its end.
 func (r *runner) checkPeriodically(ctx context.Context) {
-	for waitDuration(ctx, max(time.Minute, r.getTime()/5)) {
+	for waitDuration(ctx, 2*time.Minute) {
 		history := r.copyHistory()
 		r.logEvent("so far:\n%s", &Report{History: history, Violations: Check(history)})
 	}
