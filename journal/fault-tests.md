@@ -14,8 +14,9 @@ disks and the registry, and later starts each copy as a shard of its own.
 Pebble's `MemFS` tears files only at 4 KiB and never keeps an unsynced removal. `shardtest.Disk` therefore
 splits each write in two, and a third kind of copy keeps everything, as after SIGKILL.
 
-Eight scenarios have about 560 operations and 660 distinct copies. They take 49 s on 2 cores. Each copy is
-recovered under one further loss (the other holder's disk, the registry, both or none); `-exhaustive` uses all.
+Eight scenarios have about 540 operations and 640 distinct copies. They take 49 s on 2 cores. Each copy is
+recovered under one further loss (the other holder's disk, the registry, both or none); `-exhaustive` uses all, and passed
+with 2,544 recoveries.
 
 To see whether the test can fail, one sync at a time was removed:
 
@@ -65,10 +66,10 @@ inserts can share a log entry.
 | Inserts, connections | Load | Largest registry | Most active parts | In sync after | Fetched / lacked bytes |
 | --- | --- | --- | --- | --- | --- |
 | 100,000, 100 | 77 s | 68,602 bytes | 206 | 1.7 s | 26,482,134 / 26,474,721 = 1.0003 |
+| 100,000, 16 | 392 s | 66,848 bytes | 200 | 1.7 s | 26,327,771 / 26,327,771 = 1.0 |
 | 6,000, 16 (default) | 27 s | 70,090 bytes | 174 | 1.6 s | 1,630,576 / 1,628,404 = 1.001 |
 
-The registry and the parts were sampled 20 times. A first full-size run on 16 connections had not finished after
-five minutes, and was abandoned.
+The registry and the parts were sampled 20 times. On 2 cores `test/faults` takes 72 to 86 s.
 
 ## Fuzzing
 
