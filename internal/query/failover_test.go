@@ -245,3 +245,19 @@ func TestPanicFailsOnlyItsQuery(t *testing.T) {
 	}
 	c.checkItemQueries(false)
 }
+
+func TestStaleReplicaWithoutAddedColumnIsReplaced(t *testing.T) {
+	c := startItemCluster(t)
+	removeColumns := func(ctx context.Context, options part.ReadOptions, snapshot *part.Snapshot) error {
+		older := *snapshot.Table
+		older.Columns, snapshot.Table = nil, &older
+		return refuseFreshReads(ctx, options, snapshot)
+	}
+	c.nodes["s1r1"].setIntercept(removeColumns)
+	c.nodes["s1r2"].setIntercept(removeColumns)
+	c.nodes["s1r3"].setIntercept(refuseFreshReads)
+	c.checkItemQueries(true)
+	c.nodes["s1r3"].setIntercept(removeColumns)
+	_, _, err := c.nodes["s1r1"].runFormatted("SELECT sum(value) FROM items", "TSV")
+	checkError(t, err, errcode.AllReplicasAreStale, "lacks column value")
+}

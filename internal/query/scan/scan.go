@@ -72,6 +72,9 @@ func NewStream(environment *operator.Environment, request Request) (operator.Str
 	fields := make([]column.Field, len(request.Columns))
 	for index, source := range request.Columns {
 		if stored := request.Snapshot.Table.FindColumnByID(source.ID); stored == nil || !stored.Type.Equal(source.Type) {
+			if request.Snapshot.Stale { // It can be from before ADD COLUMN, so another replica or a retry can succeed.
+				return operator.Stream{}, errcode.New(errcode.AllReplicasAreStale, "the stale replica lacks column %s", source.TableName)
+			}
 			return operator.Stream{}, errcode.New(errcode.NoSuchColumnInTable, "column %s was dropped or changed while the query started", source.TableName)
 		}
 		fields[index] = source.Field
