@@ -143,7 +143,9 @@ func (r *runner) runRounds(ctx context.Context) {
 		for deadline := time.Now().Add(r.options.Duration); time.Now().Before(deadline) && ctx.Err() == nil; {
 			r.injectFaults(ctx, min(roundDuration, time.Until(deadline)))
 			start := time.Now()
-			if err := r.finishRound(ctx); err != nil {
+			if err := r.finishRound(ctx); ctx.Err() != nil {
+				return
+			} else if err != nil {
 				r.addFailure(ClusterRecovers, "%v", err)
 				return // Damage to another disk could now destroy the last copy of a row.
 			}

@@ -1,0 +1,83 @@
+# The black-box history check
+
+The simulator runs the protocol, but not the servers, the ingest path, the query coordinator or etcd. `test/history`
+runs all of them as real processes. It was written from the design and the manual, by someone who wrote none of the
+product, and before reading the insert, replication or query code.
+
+```sh
+go test ./test/history                                   # the checker's unit tests, and two short runs
+go run ./test/history/cmd/history -duration 30m -seed 7  # a local cluster; -restore manual and -shards N vary it
+go run ./test/history/cmd/history -config lodestone.toml -user admin -password-file admin.password -damage-registry
+```
+
+The last form runs the clients against a cluster whose machines someone else breaks.
+
+## Promises
+
+| Promise | Source | Rule |
+| --- | --- | --- |
+| Saved inserts survive crashes, wipes, rollbacks and one lost disk | P1, P4 | Every answer that is not marked stale has each batch acknowledged before it began. At the end, every replica is read in full. |
+| A retry counts once | P2 | Exact row counts and checksums, and one shard for each batch. Retries change node, protocol and format; some race, and some come minutes later. |
+| 202, 241, 242, 252, 285 and 4xx store nothing | clients.md | A visible batch needs an attempt that was not refused and began before the read ended. A third of the failed batches is never retried. |
+| An insert is atomic, also with 319 or no answer | clients.md | Every answer, stale or not, has all partitions of a batch or none, unless a drop explains it. |
+| Reads do not go backwards | Protocol | What any answer had, every later unmarked answer has. |
+| `select_sequential_consistency=1` is never stale | statements.md | Direct. Native reads use it, because they have no stale header. |
+| Dropped partitions and tables stay dropped; a repeat reloads only what was dropped | runbook.md, statements.md | Rows whose attempts all ended before a successful drop are absent after it. |
+| Bad data, and a token with other rows, store nothing | clients.md | Never acknowledged, never visible. |
+| The duplicate header is true | clients.md | Another attempt can have saved the batch. |
+| Old rows read an added column as its default | statements.md | A quarter of the reads, and the final ones, compare it. |
+| A wiped registry is never an unknown table; faults cause only retryable errors | statements.md, clients.md | The code of every reply. |
+| Without a registry, inserts are refused and reads continue | P3 | One wipe at the start of a `manual` run. Later a restore command can always be pending. |
+| Concurrent restores converge | P5 | Restores run in pairs during the faults and on six nodes at the end; then each shard has one digest. |
+| The cluster recovers, and nothing crashes | runbook.md | After each 30 s of faults, every node saves an insert, passes `CHECK TABLE` and gets in sync. Only a node with a flipped journal may exit. |
+
+Faults overlap: SIGKILL, SIGTERM and SIGSTOP of one to three nodes of a shard or coordinators; partitions in five
+directions through a proxy for each link, with held bytes delivered late or discarded; wipes of everything, a subtree or
+a key; old keys copied back; snapshot restore; an erased ensemble; an erased disk; an old copy of a disk; flipped bits in
+parts and journals. Only one disk of a shard is damaged between recoveries. Old disks and old registries never share a
+round, because the design allows a temporary fork then.
+
+Not covered: `--assume-lost`, `--from-parts`, `--void-missing`, full disks, TTL, detach, backups, clock jumps, and
+partitions between coordinators. A local run cannot drop unsynced writes. A drop or insert with an unknown outcome may
+take effect at any later time, which weakens the rules for that partition or batch.
+
+## Design
+
+A general linearizability search is unnecessary, because a set of batches with drops has direct rules. Each read returns
+a count and checksum for each batch and partition in a range of 300 batch IDs, so its cost does not grow with the run.
+
+Two mistakes in the first version:
+
+- **Clients waited for each reply.** Within a moment all of them waited for the one paused node, and the rest of the
+  cluster was idle during the fault. That version found nothing in the 11 minutes that it checked. With clients that start
+  requests at a fixed mean rate, fault 2 appeared after 14 seconds.
+- **The check was quadratic.** A read without an upper batch ID was compared with every later batch. The first 30-minute
+  run was stopped after 17 minutes for that reason.
+
+## Does it notice?
+
+Besides the unit tests, three deliberately broken builds were run:
+
+| Change | Run | Violations |
+| --- | --- | --- |
+| The block ID index is ignored | 20 s | 212 doubled batches, 15 accepted token conflicts |
+| Stale answers are not marked | 60 s | 217 missing batches, 12 backward reads, 8 dropped rows. None in 20 s on one shard. |
+| 319 is reported as 285 | 60 s | 11 refused batches present, and 7 consequences of them |
+
+So the run in CI is a smoke test. Use several minutes after a change to replication or ingest.
+
+## Faults found
+
+1. **A corrupt part gave a permanent error.** With `read_scope=replica` the query failed with 246 and HTTP 500, although
+   the replica was already fetching the part again. It now gets 234. Test: `TestCorruptPartIsReportedAndReadElsewhere`.
+2. **Dropped rows came back** (27 batches in 390 s). A node forwards a small insert to the leader, and after 300 ms of
+   silence saves it by itself. The client was acknowledged, the partition was dropped, and the drop forgot the block ID.
+   Then the paused leader resumed and saved the forwarded copy as a reload. "Both attempts have the same block ID, so at
+   most one adds rows" holds only while the ID is remembered. Reading the code showed a second path of the same kind: a
+   delayed `Commit` whose ticket is still open after its retry has succeeded. Now a forwarded insert is declined by a group
+   that has logged any DDL since it was sent, and a commit is outdated if one of its partitions was dropped since its
+   reservation. Neither rule needs a clock. The cost is one more build for an insert that races with DDL. Tests:
+   `TestLateForwardDoesNotUndoDrop` and `TestLeaderRefusesAttemptsFromBeforeDrop`.
+3. **A stale replica from before `ADD COLUMN` failed the query** with 16 and HTTP 400, saying that the column was dropped.
+   It now answers 369, so the query moves to another replica or is retried. Test:
+   `TestStaleReplicaWithoutAddedColumnIsReplaced`.
