@@ -81,3 +81,24 @@ So the run in CI is a smoke test. Use several minutes after a change to replicat
 3. **A stale replica from before `ADD COLUMN` failed the query** with 16 and HTTP 400, saying that the column was dropped.
    It now answers 369, so the query moves to another replica or is retried. Test:
    `TestStaleReplicaWithoutAddedColumnIsReplaced`.
+4. **One flipped bit made a replica forget block IDs**, so a retry doubled rows and a token conflict was accepted. The bit
+   was in Pebble's MANIFEST. Pebble takes any bad record there for the torn end of a write, so it deleted the table file
+   that the record had added, replayed the newer write-ahead log, and reported nothing. The journal looked whole, and the
+   replica later led. `journal.Open` now reads the MANIFEST first, and replaces the journal unless the bad record is cut
+   short or ends in zeros. Test: `TestFlippedBitInFileListLosesAllKeysOrNone`, which flips every bit. Its first version
+   passed without the fix, because after a plain flush the old write-ahead log was still there; a flush at a restart shows
+   the loss. A MANIFEST that has lost whole records from its end is still not detected.
+
+## Runs
+
+All on one shared machine, with two shards. Only the fourth row reached the final check.
+
+| Build | Checked time | Acknowledged inserts | Answered reads | Result |
+| --- | --- | --- | --- | --- |
+| After fix 1, waiting clients | 660 s | 82,652 | 17,245 | No violation |
+| After fix 1 | 390 s | | | Fault 2 |
+| After fix 2, `manual` | 269 s | 41,633 | 5,852 | No violation |
+| After fix 3 | 244 s | 34,615 | 4,429 | Fault 4 |
+| After fix 2 | First 850 s of 30 minutes | 235,242 | 30,357 | No violation under 496 faults |
+
+In the last row, the recovery after a round took 1.4 s in the median. One took 15 s, for a reason that was not found.

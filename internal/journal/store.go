@@ -79,6 +79,9 @@ func Open(config Config) (*Store, error) {
 
 // openChecked opens the database and reads everything except the block ID index.
 func openChecked(directory string, options *pebble.Options) (*pebble.DB, error) {
+	if err := checkFileList(options.FS, directory); err != nil {
+		return nil, err
+	}
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
