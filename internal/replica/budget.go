@@ -23,6 +23,10 @@ const (
 	slowInsert = 50 * time.Millisecond
 	yieldStep  = 2 * time.Millisecond
 
+	// floodBytes of inserts within floodWindow make a flood.
+	floodBytes  = 16 << 20
+	floodWindow = 2 * time.Second
+
 	defaultScrubBytesPerSecond = 8 << 20
 	limiterBurstBytes          = 1 << 20
 )
@@ -33,9 +37,10 @@ type priority int
 // The value of a priority is how many times its own running time a task may wait for inserts. The bound
 // keeps anything from starving.
 const (
-	smallMergePriority priority = 1
-	largeMergePriority priority = 3
-	scrubPriority      priority = 10
+	urgentMergePriority priority = 0
+	smallMergePriority  priority = 1
+	largeMergePriority  priority = 3
+	scrubPriority       priority = 10
 )
 
 // diskBudget shares a node's disk space and bandwidth.
@@ -49,6 +54,9 @@ type diskBudget struct {
 	mutex         sync.Mutex
 	reservedBytes uint64
 	inserts       map[*time.Time]struct{} // When each transfer in progress began.
+	windowStart   time.Time
+	windowBytes   uint64
+	floodedAt     time.Time
 }
 
 func newDiskBudget(config Config) *diskBudget {
@@ -99,12 +107,24 @@ func (b *diskBudget) beginInsert(sizeBytes uint64) (finish func(), err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.inserts[&start] = struct{}{}
+	if start.Sub(b.windowStart) > floodWindow {
+		b.windowStart, b.windowBytes = start, 0
+	}
+	if b.windowBytes += sizeBytes; b.windowBytes > floodBytes {
+		b.floodedAt = start
+	}
 	return func() {
 		release()
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		delete(b.inserts, &start)
 	}, nil
+}
+
+func (b *diskBudget) isFlooded() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return time.Since(b.floodedAt) < 2*floodWindow
 }
 
 func (b *diskBudget) hasInsertOlderThan(age time.Duration) bool {

@@ -22,9 +22,10 @@ const (
 const (
 	smallMergeBytes = 256 << 20
 	mergeRetryDelay = 2 * time.Second
-	// coresPerMergeWorker gives a 2-core node one worker in each lane.
-	coresPerMergeWorker = 2
-	maxMergeWorkers     = 8
+	maxMergeWorkers = 8
+	// Above crowdedPartCount parts in a partition, a small merge no longer yields to inserts: every query
+	// and the page cache pay for the parts that wait.
+	crowdedPartCount = 150
 )
 
 type mergeScheduler struct {
@@ -45,8 +46,8 @@ func getLane(job inventory.Merge) int {
 }
 
 func (h *Host) startMergeWorkers() {
-	for lane := range laneCount {
-		for range min(max(cores.Count()/coresPerMergeWorker, 1), maxMergeWorkers) {
+	for lane, workerCount := range [laneCount]int{smallLane: cores.Count(), largeLane: cores.Count() / 2} {
+		for range min(max(workerCount, 1), maxMergeWorkers) {
 			h.tasks.start(func(ctx context.Context) { h.runMergeWorker(ctx, lane) })
 		}
 	}
@@ -75,16 +76,23 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 	var sources []*part.File
 	var running *activity
 	var options merge.Options
+	level := largeMergePriority
 	g.inspect(func() {
 		if job = g.selectMerge(lane); job != nil {
 			sources, running = g.files.pin(job.Sources), g.activities.beginMerge(job.Target)
 			options = merge.Options{Table: g.table, Defaults: g.layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression}
+			if served, _ := g.machine.Inventory().GetServed(job.Target.Partition); lane == smallLane && len(served) > crowdedPartCount {
+				level = urgentMergePriority
+			} else if lane == smallLane {
+				level = smallMergePriority
+			}
 		}
 	})
 	if job == nil {
 		return false
 	}
 	wake(g.host.merges.wakeups[lane])
+	options.Throttle = g.host.budget.newThrottle(g.tasks.ctx, level)
 	options.Progress = func(rows int) { running.doneRowCount.Add(uint64(rows)) }
 	err := g.tasks.run(ctx, func(ctx context.Context) error { return g.runMerge(ctx, job, sources, options) })
 	if corruption, isCorrupt := errors.AsType[*part.CorruptionError](err); isCorrupt {
@@ -123,7 +131,6 @@ func (g *group) runMerge(ctx context.Context, job *inventory.Merge, sources []*p
 		return err
 	}
 	defer release()
-	options.Throttle = g.host.budget.newThrottle(ctx, [laneCount]priority{smallMergePriority, largeMergePriority}[getLane(*job)])
 	path := g.files.createTemporaryPath()
 	file, err := g.files.createFile(path, job.SizeBytes)
 	if err != nil {
@@ -132,6 +139,11 @@ func (g *group) runMerge(ctx context.Context, job *inventory.Merge, sources []*p
 	summary, err := merge.Run(ctx, file, sources, options)
 	if err == nil {
 		err = errors.Join(verifyPart(file, int64(summary.SizeBytes), job.Target.RowCount, job.Target.Digest), file.Sync())
+	}
+	// In a flood, merged parts would fill the page cache with columns that nobody reads. Without them, new
+	// parts reuse the pages of the merged sources. journal/page-cache.md has the measurements.
+	if g.host.budget.isFlooded() {
+		releasePages(file)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		g.files.logFailure("remove an incomplete merge", g.files.fs.Remove(path))
