@@ -99,7 +99,12 @@ func TestPendingShardFinishesWithoutIssuingNode(t *testing.T) {
 	}
 	c.crashNode("s3r1")
 	c.setUnavailable(nil)
-	waitUntil(t, "the operation is pruned", func() bool { return c.catalogs["s3r2"].GetState().ListPendingTables() == nil })
+	waitUntil(t, "the operation is pruned", func() bool {
+		// A copy from before the statement has no pending operation either.
+		state := c.catalogs["s3r2"].GetState()
+		table := state.FindTableByUUID(uuid)
+		return table != nil && table.Definition.Version == 2 && state.ListPendingTables() == nil
+	})
 	if version := c.getVersion(manifest.GroupID{Table: uuid, Shard: 2}); version != 2 {
 		t.Errorf("shard 2 is at version %d, expected 2", version)
 	}
