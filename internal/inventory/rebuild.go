@@ -14,6 +14,9 @@ func Rebuild(files []File, epoch manifest.Epoch, estimateSize func(File) uint64)
 	state := manifest.New()
 	state.RebuiltIn = epoch
 	if len(files) == 0 {
+		// A position above zero makes every replica install this manifest, and so salvage its staged files.
+		state.Head.Position = manifest.Position{Epoch: epoch - 1, Index: 1}
+		state.Epochs = []manifest.Position{state.Head.Position}
 		return state
 	}
 	// From the newest position down, keep the files whose indexes descend together with their epochs.

@@ -18,12 +18,20 @@ type BlockWrite struct {
 	Partitions  []string
 }
 
+// isSkipped reports whether the fact, which then has no epoch, names partitions that a replay left out.
+func (w BlockWrite) isSkipped() bool { return w.Position.Epoch == 0 }
+
 // GetBlockWrites returns the facts that the entry adds to the block ID index.
 func (e *Entry) GetBlockWrites() []BlockWrite {
 	if e.Insert == nil {
 		return nil
 	}
-	return e.Insert.GetBlockWrites(e.Position)
+	writes := e.Insert.GetBlockWrites(e.Position)
+	for _, skipped := range e.Skipped {
+		skipped.Position = Position{Index: e.Position.Index}
+		writes = append(writes, skipped)
+	}
+	return writes
 }
 
 // GetBlockWrites returns the facts that the insert adds to the block ID index when logged at position.
@@ -62,13 +70,13 @@ type Verdict struct {
 // replayed lists the partitions for which a replay has the insert's rows. They count as dropped unless they
 // exist, because a history that was derived from part files can hold only some partitions of an insert.
 func (m *Manifest) Deduplicate(contentHash schema.ContentHash, replayed []string, indexed, pending []BlockWrite) (Verdict, []Range) {
-	writes := slices.DeleteFunc(slices.Clone(indexed), func(write BlockWrite) bool { return !m.Contains(write.Position) })
+	writes := slices.DeleteFunc(slices.Clone(indexed), func(write BlockWrite) bool { return !write.isSkipped() && !m.Contains(write.Position) })
 	var existing []Range
 	dropped := slices.Clone(replayed)
 	for _, write := range append(writes, pending...) {
 		for _, partition := range write.Partitions {
 			index := write.Position.Index
-			switch isDropped := m.isDropped(partition, index); {
+			switch isDropped := write.isSkipped() || m.isDropped(partition, index); {
 			case !isDropped && write.ContentHash != contentHash:
 				return Verdict{Kind: ConflictBlock}, nil
 			case !isDropped:
@@ -95,7 +103,7 @@ func (m *Manifest) Deduplicate(contentHash schema.ContentHash, replayed []string
 func (m *Manifest) IsForgotten(writes []BlockWrite) bool {
 	for _, write := range writes {
 		for _, partition := range write.Partitions {
-			if !m.Contains(write.Position) || !m.isDropped(partition, write.Position.Index) {
+			if !write.isSkipped() && (!m.Contains(write.Position) || !m.isDropped(partition, write.Position.Index)) {
 				return false
 			}
 		}

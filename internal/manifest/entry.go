@@ -29,6 +29,9 @@ type Entry struct {
 
 	// Expire states that no ticket of this epoch with a lower sequence will be logged after this entry.
 	Expire uint64 `cbor:"11,keyasint,omitempty"`
+	// Skipped accompanies a replayed Insert. It names the partitions of its blocks that were left out because
+	// of a drop, so that a retry by the client still writes them. Their positions are not set.
+	Skipped []BlockWrite `cbor:"12,keyasint,omitempty"`
 
 	data []byte
 	hash Hash

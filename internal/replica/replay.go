@@ -27,6 +27,7 @@ type replayFile struct {
 	handle      *part.File
 	partition   string
 	dropFloor   uint64 // 0 if drops do not forbid the replay.
+	isDropped   bool   // Its rows are not replayed.
 	hasConflict bool
 }
 
@@ -34,6 +35,7 @@ type replayFile struct {
 type replayBlock struct {
 	shard.Block
 	files    map[string]*replayFile
+	skipped  []string // Partitions whose files are dropped.
 	rowCount uint64
 }
 
@@ -49,7 +51,7 @@ func (g *group) replay(ctx context.Context, table *schema.Table, defaults schema
 		blocks = blocks[len(batch):]
 		request := shard.InsertRequest{Table: table, Shard: g.id.Shard}
 		for _, block := range batch {
-			request.Blocks = append(request.Blocks, block.Block)
+			request.Blocks, request.Skipped = append(request.Blocks, block.Block), append(request.Skipped, block.skipped)
 			request.Replayed = append(request.Replayed, slices.Sorted(maps.Keys(block.files)))
 		}
 		request.Build = func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
@@ -83,7 +85,9 @@ func collectBlocks(files []*replayFile) ([]*replayBlock, error) {
 				known[key], blocks = block, append(blocks, block)
 			}
 			// A merged part and its source can both be here.
-			if block.files[file.partition] == nil {
+			if file.isDropped {
+				block.skipped = append(block.skipped, file.partition)
+			} else if block.files[file.partition] == nil {
 				block.files[file.partition] = file
 				block.rowCount += insert.RowCount
 			}
@@ -93,7 +97,7 @@ func collectBlocks(files []*replayFile) ([]*replayBlock, error) {
 			return nil, err
 		}
 	}
-	return blocks, nil
+	return slices.DeleteFunc(blocks, func(block *replayBlock) bool { return len(block.files) == 0 }), nil
 }
 
 func takeReplayBatch(blocks []*replayBlock) []*replayBlock {

@@ -66,7 +66,7 @@ func (g *group) salvageFiles(ctx context.Context, names []string) error {
 		file := &replayFile{handle: s.cache.NewFile(s.getPath(salvageDirectory, name), 0)}
 		defer func() { s.logFailure("close a part", file.handle.Close()) }()
 		reason, err := g.examineSalvage(ctx, table, name, file)
-		if reason != "" {
+		if file.isDropped = reason == reasonDropped; reason != "" && !file.isDropped {
 			err = s.detachSalvage(file, reason)
 		} else {
 			files = append(files, file)
@@ -81,9 +81,12 @@ func (g *group) salvageFiles(ctx context.Context, names []string) error {
 	}
 	g.logger.Info("salvage is complete", "files", len(files), "recovered_rows", rowCount)
 	for _, file := range files {
-		if file.hasConflict {
+		switch {
+		case file.isDropped:
+			err = errors.Join(err, s.detachSalvage(file, reasonDropped))
+		case file.hasConflict:
 			err = errors.Join(err, s.detachSalvage(file, reasonConflict))
-		} else {
+		default:
 			err = errors.Join(err, s.fs.Remove(file.handle.Path()))
 		}
 	}

@@ -275,6 +275,12 @@ func (g *Group) decide(reports [replicaCount]*Report) (decision Decision, mayPro
 		Reports: reports, Names: g.config.Names, Image: c.image, Command: c.command,
 		MayStartEmpty: g.election.mayStartEmpty, ManualRestore: g.config.ManualRestore,
 	})
+	// The registry has no block IDs. If no reporter's journal reaches its checkpoint, only the absent replica has them.
+	absent := manifest.AllReplicas &^ getReporters(reports) &^ decision.AssumedLost
+	if decision.Obstacle == "" && decision.Source == FromRegistry && absent != 0 &&
+		reports[g.config.Replica].Last == reports[decision.Replica].Last && !g.connectsToRegistry(c.image) {
+		decision.Obstacle, decision.WaitingFor = "the replicas that answered lack the block IDs of saved inserts", absent
+	}
 	if decision.Obstacle != "" && decision.Obstacle != g.election.obstacle {
 		g.logEvent("read-only: %s", decision.Obstacle)
 	}

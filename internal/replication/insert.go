@@ -73,7 +73,7 @@ func (g *Group) commit(id uint64, request *Commit) {
 	p.insertedAt = g.clock.Elapsed
 	entry := &manifest.Entry{}
 	if len(request.Insert.Parts) > 0 {
-		entry.Insert = &request.Insert
+		entry.Insert, entry.Skipped = &request.Insert, request.Skipped
 	}
 	g.propose(entry, waiter{id: id, rows: existing})
 }

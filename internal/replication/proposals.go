@@ -112,7 +112,7 @@ func (p *proposalState) forgetBlocks(entry *manifest.Entry) {
 		return
 	}
 	for _, block := range entry.Insert.Blocks {
-		p.blocks[block.ID] = slices.DeleteFunc(p.blocks[block.ID], func(w manifest.BlockWrite) bool { return w.Position == entry.Position })
+		p.blocks[block.ID] = slices.DeleteFunc(p.blocks[block.ID], func(w manifest.BlockWrite) bool { return w.Position.Index == entry.Position.Index })
 		if len(p.blocks[block.ID]) == 0 {
 			delete(p.blocks, block.ID)
 		}

@@ -58,6 +58,7 @@ type Commit struct {
 	Duplicates []Block
 	Conflicts  []Block
 	IsReplay   bool
+	Skipped    []manifest.BlockWrite // See manifest.Entry.
 	// DropFloors, if not nil, has one element for each part. It marks salvaged rows, which are refused if
 	// their partition has been dropped at or after that block number.
 	DropFloors []uint64

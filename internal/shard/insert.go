@@ -49,6 +49,8 @@ type InsertRequest struct {
 	Blocks []Block
 	// Replayed is set for inserts that are taken from part files. It lists the partitions of each block.
 	Replayed [][]string
+	// Skipped, if not nil, lists the partitions of each block that the replay leaves out because of a drop.
+	Skipped [][]string
 	// IsVersionExact refuses the insert with the code VersionPassed if the group has logged DDL after
 	// Table.Version. It is for an attempt that can outlive the answer to its client.
 	IsVersionExact bool
@@ -170,6 +172,9 @@ func (i *insertion) attempt(ctx context.Context) (replication.Reply, error) {
 		switch kind := reservation.Verdicts[offset].Kind; {
 		case len(partsOfBlock[index]) > 0:
 			commit.Insert.Blocks = append(commit.Insert.Blocks, manifest.InsertedBlock{ID: block.ID, ContentHash: block.ContentHash, Parts: partsOfBlock[index]})
+			if i.Skipped != nil && len(i.Skipped[index]) > 0 {
+				commit.Skipped = append(commit.Skipped, manifest.BlockWrite{ID: block.ID, ContentHash: block.ContentHash, Partitions: i.Skipped[index]})
+			}
 			i.outcomes[index] = Outcome{}
 		case kind == manifest.ConflictBlock:
 			commit.Conflicts, i.outcomes[index] = append(commit.Conflicts, block), Outcome{Err: getConflictError()}

@@ -34,6 +34,7 @@ type insert struct {
 	partitions []string
 	salvaged   []share // Parallel to partitions, for a replay.
 	dropFloors []uint64
+	skipped    []string
 }
 
 // initialCatalog is immutable, so the schedules share it.
@@ -174,6 +175,9 @@ func (w *world) buildCommit(i *insert, reservation replication.Reply) (*replicat
 	switch {
 	case len(shares) > 0:
 		commit.Insert.Blocks = []manifest.InsertedBlock{inserted}
+		if i.skipped != nil {
+			commit.Skipped = []manifest.BlockWrite{{ID: i.block.ID, ContentHash: i.block.ContentHash, Partitions: i.skipped}}
+		}
 	case verdict.Kind == manifest.ConflictBlock:
 		commit.Conflicts = []replication.Block{i.block}
 	default:

@@ -177,6 +177,8 @@ func (w *world) loseJournals() {
 	}
 	w.diskFaultCount++
 	w.log("all journals are lost")
+	w.oracle.journalsLostAt = w.now
+	clear(w.oracle.refused)
 	for _, n := range w.nodes {
 		n.restart()
 		n.disk.eraseJournal()

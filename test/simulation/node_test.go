@@ -365,19 +365,19 @@ func (n *node) replaySalvage(p *process) {
 	for _, name := range fileNames {
 		file := n.disk.salvage[name]
 		for _, s := range file.shares {
-			if p.machine.Manifest().HasDropSince(s.partition, file.dropFloor) {
-				continue
-			}
 			index := slices.IndexFunc(inserts, func(other *insert) bool { return other.block == s.block })
 			if index < 0 {
 				index, inserts = len(inserts), append(inserts, &insert{block: s.block})
 			}
-			if target := inserts[index]; !slices.Contains(target.partitions, s.partition) {
+			if target := inserts[index]; p.machine.Manifest().HasDropSince(s.partition, file.dropFloor) {
+				target.skipped = append(target.skipped, s.partition)
+			} else if !slices.Contains(target.partitions, s.partition) {
 				target.partitions, target.salvaged = append(target.partitions, s.partition), append(target.salvaged, s)
 				target.dropFloors = append(target.dropFloors, file.dropFloor)
 			}
 		}
 	}
+	inserts = slices.DeleteFunc(inserts, func(i *insert) bool { return i.salvaged == nil })
 	var replayNext func()
 	replayNext = func() {
 		if len(inserts) == 0 {

@@ -40,6 +40,7 @@ type oracle struct {
 
 	saved             map[rowKey]bool
 	refused           map[uint64]bool // By digest.
+	journalsLostAt    time.Duration
 	acknowledgedIndex uint64
 	finalPosition     manifest.Position
 }
@@ -207,8 +208,8 @@ func (o *oracle) observeOutcome(i *insert, shares []share, isConflict bool, repl
 		o.note("unknown")
 	case replication.Refused, replication.Outdated:
 		for _, s := range shares {
-			// A replay reuses the digests of another attempt. Without journals, a refused attempt may return.
-			if i.salvaged != nil || o.profile.loseJournals {
+			// A replay reuses the digests of another attempt. An attempt from before all journals were lost may return.
+			if i.salvaged != nil || startedAt < o.journalsLostAt {
 				continue
 			}
 			o.refused[s.digest] = true
