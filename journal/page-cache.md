@@ -1,0 +1,29 @@
+# The page cache in a flood
+
+**Problem.** One shard of the reference drill on three 2-core machines took 85.7 s and 5.0 CPU-seconds per million rows. In
+the profile, `write` to part files was 24% of the nodes' CPU, more than building parts (14%) or the rest of merging (14%).
+Merges fell behind and needed 18 s after the last acknowledgement.
+
+`dd` of 500 MiB with fsync on one of those machines, in CPU time of the whole machine:
+
+| Write | ms per MiB |
+| --- | ---: |
+| Into pages that the guest has not used, or freed 8 s before | 2.8 to 3.9 |
+| Into pages freed just before | 0.6 |
+| Over cached pages | 0.2 |
+| `O_DIRECT` | 0.3 |
+
+The guest returns free pages to its host after 2 s, so it is the growth of the page cache that costs, not the write. A
+physical machine should not show this.
+
+| Option | Result |
+| --- | --- |
+| `O_DIRECT` for new parts | Not built. Merges and queries read them within seconds, so it needs a cache of our own. |
+| Drop a merged part's pages during a flood, so that new parts reuse those of its sources | Kept |
+| One small-merge worker for each core, which stops yielding to inserts above 150 parts | Kept. Pages are reused only if merges keep up. |
+
+With both, the 40-shard drill cost 3.5 CPU-seconds per million rows, and the last shard was current 4 s after the last
+acknowledgement. **That does not isolate their gain:** the machines, the shard count and other code differed too, and the
+two changes were not measured apart. The price is that the first query reads a part merged in a flood from the disk. The
+dashboard p99 was 2.3 s in the first run and 6.1 s in the second, where a query waits for the slowest of 40 shards; how much
+of that is this change is unknown.
