@@ -276,10 +276,16 @@ func (g *Group) decide(reports [replicaCount]*Report) (decision Decision, mayPro
 		MayStartEmpty: g.election.mayStartEmpty, ManualRestore: g.config.ManualRestore,
 	})
 	// The registry has no block IDs. If no reporter's journal reaches its checkpoint, only the absent replica has them.
-	absent := manifest.AllReplicas &^ getReporters(reports) &^ decision.AssumedLost
+	absent, last := manifest.AllReplicas&^getReporters(reports), reports[g.config.Replica].Last
 	if decision.Obstacle == "" && decision.Source == FromRegistry && absent != 0 &&
-		reports[g.config.Replica].Last == reports[decision.Replica].Last && !g.connectsToRegistry(c.image) {
-		decision.Obstacle, decision.WaitingFor = "the replicas that answered lack the block IDs of saved inserts", absent
+		last == reports[decision.Replica].Last && !g.connectsToRegistry(c.image) {
+		const problem = "the replicas that answered lack the block IDs of saved inserts"
+		if absent == decision.AssumedLost {
+			// The registry's later entries become an abandoned branch, whose rows return through salvage.
+			decision.Source, decision.Adopted, decision.RegistryProblem = FromJournal, last, problem
+		} else {
+			decision.Obstacle, decision.WaitingFor = problem, absent
+		}
 	}
 	if decision.Obstacle != "" && decision.Obstacle != g.election.obstacle {
 		g.logEvent("read-only: %s", decision.Obstacle)

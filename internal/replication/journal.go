@@ -135,6 +135,7 @@ func (g *Group) applyThrough(index uint64) {
 		g.state.Applied, g.journal.isDirty = g.manifest.Index(), true
 		if g.leadership != nil {
 			g.leadership.markApplied(entry)
+			g.failVoidedWaiters(entry.Void)
 		}
 	}
 }

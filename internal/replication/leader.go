@@ -129,8 +129,12 @@ func (l *leadership) getMatch(replica int) uint64 {
 
 // holds reports whether replica has journaled index, and has the rows of ranges.
 func (l *leadership) holds(replica int, index uint64, ranges []manifest.Range) bool {
-	return l.getMatch(replica) >= index && !slices.ContainsFunc(l.followers[replica].report.Gaps, func(gap manifest.Range) bool {
-		return slices.ContainsFunc(ranges, func(r manifest.Range) bool { return gap.Overlaps(r.Partition, r.Min, r.Max) })
+	return l.getMatch(replica) >= index && !overlapsAny(l.followers[replica].report.Gaps, ranges)
+}
+
+func overlapsAny(ranges, others []manifest.Range) bool {
+	return slices.ContainsFunc(ranges, func(r manifest.Range) bool {
+		return slices.ContainsFunc(others, func(other manifest.Range) bool { return r.Overlaps(other.Partition, other.Min, other.Max) })
 	})
 }
 

@@ -139,6 +139,22 @@ func (g *Group) proposeDrop(id uint64, drop *Drop) {
 	g.propose(&manifest.Entry{Drop: drop.Parts}, waiter{id: id})
 }
 
+// failVoidedWaiters ends the requests that wait for voided rows. No replica lacks those any more, so the
+// requests would otherwise be acknowledged without them.
+func (g *Group) failVoidedWaiters(voided []manifest.Range) {
+	if voided == nil {
+		return
+	}
+	p := &g.leadership.proposals
+	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
+		isVoided := overlapsAny(w.rows, voided)
+		if isVoided {
+			g.reply(w.id, Reply{Outcome: Unknown, Code: errcode.UnknownStatusOfInsert, Message: "the rows were given up as lost", IsTransient: true})
+		}
+		return isVoided
+	})
+}
+
 func (g *Group) answerWaiters() {
 	l := g.leadership
 	l.proposals.waiters = slices.DeleteFunc(l.proposals.waiters, func(w waiter) bool {
