@@ -15,7 +15,8 @@ The first long run was stopped before its end, after 93 failures. Tracing them g
 
 After the fixes, schedules 0 to 999,999 gave 73 failures, which `docs/guarantees.md` lists. Only one or two of each kind were
 traced, and the kinds were assigned by profile, message and fault count. The two schedules in which no insert succeeds
-(146581, 494216) are among the 53 without convergence. No limit of the simulator was changed.
+(146581, 494216) are among the 53 without convergence: a partition stays at the simulator's limit of 40 parts, for a
+reason that was not traced. No limit of the simulator was changed.
 
 Ideas that have not been built: salvage, not remove, the expired staged files of a partition that has a void; write the list
 of an insert's partitions into each of its parts; model the extraction.
