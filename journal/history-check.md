@@ -91,7 +91,7 @@ So the run in CI is a smoke test. Use several minutes after a change to replicat
 
 ## Runs
 
-All on one shared machine, with two shards. Only the fourth row and the last two reached the final check.
+All on one shared machine, with two shards. Only the fourth row and the last three reached the final check.
 
 | Build | Checked time | Acknowledged inserts | Answered reads | Result |
 | --- | --- | --- | --- | --- |
@@ -102,5 +102,6 @@ All on one shared machine, with two shards. Only the fourth row and the last two
 | After fix 2 | First 850 s of 30 minutes | 235,242 | 30,357 | No violation under 496 faults |
 | The same run, to its end | 30 minutes | 492,265 | 63,542 | No violation |
 | After fix 4, with the seed that found it | 10 minutes | 81,975 | 10,553 | No violation |
+| After the fixes of `long-simulation.md`, seed 9041 | 2 minutes | 48,387 | 6,156 | No violation |
 
 In the first 850 s of the long run, the recovery after a round took 1.4 s in the median. One took 15 s, for a reason that was not found.
