@@ -18,7 +18,7 @@ established.
 | Dashboard query p99 in the drain | 770 ms | 1,164 ms |
 | Peak memory of a node | 829 MB | 1,262 MB |
 
-With 30,000 parts and no backlog, a build from between the two resumed writes in 0.27 s with 3 transactions and 357 MB per
+With 30,000 parts and no backlog, an early, untagged build resumed writes in 0.27 s with 3 transactions and 357 MB per
 node.
 
 The same drill on separate 2-core machines took 86 s (`page-cache.md`). There the network and the disk use the node's own two

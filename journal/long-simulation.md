@@ -2,7 +2,7 @@
 
 **Problem.** The first 6,000 schedules passed. The protocol's model had needed up to 1.2 million to show some holes.
 
-The first long run was stopped before its end, after 93 failures. Tracing them gave five faults. Each has its seeds in
+The first long run was stopped before its end, after 99 failures. Tracing some of them gave five faults. Each has its seeds in
 `test/simulation/regression_test.go`.
 
 | Fault | Why it was missed | Fix |
