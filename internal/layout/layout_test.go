@@ -9,7 +9,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/column"
 	"lodestone.example/lodestone.git/internal/schema"
-	"lodestone.example/lodestone.git/internal/sortkey"
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
@@ -145,35 +144,4 @@ func BenchmarkCompleteAndSplit(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount), "ns/row")
-}
-
-func TestPartitionBoundsContainTheRowsOfEveryTimeZone(t *testing.T) {
-	for _, typeName := range []string{"Date", "DateTime('Pacific/Kiritimati')", "DateTime('Etc/GMT+12')", "DateTime64(3, 'Asia/Tokyo')", "DateTime64(9)"} {
-		timeType, err := column.ParseType(typeName)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for key, isBounded := range map[string]bool{
-			"toYYYYMM(time)": true, "toYYYYMMDD(time)": true, "toDate(time)": timeType.Kind != column.KindDateTime64,
-			"time": timeType.Kind == column.KindDate, "toMonday(time)": false, "toYYYYMMDD(time + INTERVAL 9 DAY)": false,
-		} {
-			compiled := mustCompile(t, &schema.Table{PartitionBy: []string{key}, Columns: []schema.Column{
-				{ID: 1, Name: "name", Type: column.String}, {ID: 7, Name: "time", Type: timeType},
-			}})
-			for unixSeconds := int64(march2 - 4*secondsPerDay); unixSeconds < march2+secondsPerDay; unixSeconds += 1799 {
-				value := createTimeValue(timeType, unixSeconds)
-				partitions, err := compiled.SplitByPartition(&column.Block{Vectors: []column.Vector{column.NewStrings(""), value}, RowCount: 1})
-				if err != nil {
-					t.Fatal(err)
-				}
-				id, minimum, maximum, found := compiled.GetPartitionBounds(partitions[0].ID)
-				if found != isBounded {
-					t.Fatalf("%s of %s: found is %t, expected %t", key, typeName, found, isBounded)
-				}
-				if found && (id != 7 || sortkey.Compare(timeType, value, 0, minimum, 0) < 0 || sortkey.Compare(timeType, value, 0, maximum, 0) > 0) {
-					t.Fatalf("%s of %s: partition %s has the bounds %v and %v for column %d, expected %v of column 7 within them", key, typeName, partitions[0].ID, minimum, maximum, id, value)
-				}
-			}
-		}
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lodestone.example/lodestone.git/internal/column"
 	"lodestone.example/lodestone.git/internal/schema"
 )
 
@@ -12,9 +13,9 @@ import (
 type Partition struct {
 	ID    string
 	Files []*File
-	// KeyBounds, unless it is empty, is one range that contains the values of KeyColumn. It is wider than their extremes.
-	KeyColumn schema.ColumnID
-	KeyBounds Ranges
+	// DeriveBounds, if not nil, can find a range that contains the values of a column, none of them NULL.
+	// It is wider than their extremes.
+	DeriveBounds func(partitionID string, id schema.ColumnID) (minimum, maximum column.Vector, found bool)
 
 	rangesByColumn sync.Map // schema.ColumnID to Ranges.
 	// loadMutex makes the queries that reach a restarted node together read each footer once.
@@ -25,10 +26,12 @@ type Partition struct {
 // NewPartition returns a partition that keeps files without a copy.
 func NewPartition(id string, files []*File) *Partition { return &Partition{ID: id, Files: files} }
 
-// GetKeyBounds returns one range that covers all files, without reading any. It is unknown except for KeyColumn.
+// GetKeyBounds returns one range that covers all files, without reading any. It is unknown unless DeriveBounds finds it.
 func (p *Partition) GetKeyBounds(id schema.ColumnID) (Ranges, error) {
-	if id == p.KeyColumn && p.KeyBounds.Flags != nil {
-		return p.KeyBounds, nil
+	if p.DeriveBounds != nil {
+		if minimum, maximum, found := p.DeriveBounds(p.ID, id); found {
+			return Ranges{Flags: []RangeFlags{HasValue | HasBounds}, Minimum: minimum, Maximum: maximum}, nil
+		}
 	}
 	return newUnknownRanges(1), nil
 }

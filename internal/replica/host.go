@@ -41,7 +41,7 @@ import (
 // TableLayout evaluates the expressions of a table.
 type TableLayout interface {
 	schema.Defaults
-	GetPartitionBounds(partitionID string) (id schema.ColumnID, minimum, maximum column.Vector, found bool)
+	GetPartitionBounds(partitionID string, id schema.ColumnID) (minimum, maximum column.Vector, found bool)
 	HasTTL() bool
 	GetTTLColumns() []schema.ColumnID
 	IsExpired(minimums, maximums []column.Vector, now time.Time) bool

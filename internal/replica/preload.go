@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/cores"
@@ -23,7 +24,8 @@ func (h *Host) runPreload(ctx context.Context) {
 		for _, g := range *h.groups.Load() {
 			if snapshot := g.openPreloadSnapshot(); snapshot != nil {
 				cores.Run(cores.BackgroundPriority, func() {
-					for _, partition := range snapshot.Partitions {
+					// Tables are usually partitioned by time, and most queries read the newest partitions.
+					for _, partition := range slices.Backward(snapshot.Partitions) {
 						partition.PreloadFooters(ctx)
 					}
 				})

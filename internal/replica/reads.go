@@ -116,10 +116,7 @@ func (g *group) getPartition(expected *manifest.Partition, index uint64) *part.P
 	if len(handles) > 0 {
 		partition = part.NewPartition(expected.ID, handles)
 		if g.layout != nil {
-			if id, minimum, maximum, found := g.layout.GetPartitionBounds(expected.ID); found {
-				partition.KeyColumn = id
-				partition.KeyBounds = part.Ranges{Flags: []part.RangeFlags{part.HasValue | part.HasBounds}, Minimum: minimum, Maximum: maximum}
-			}
+			partition.DeriveBounds = g.layout.GetPartitionBounds
 		}
 	}
 	if isWhole {

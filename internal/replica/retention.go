@@ -57,9 +57,12 @@ func (g *group) expireParts(ctx context.Context) error {
 	for _, partition := range snapshot.Partitions {
 		// If not even the earliest row of the partition has expired, no part has.
 		if !isExpired(layout, now, func(id schema.ColumnID) (part.Ranges, error) {
-			ranges := partition.GetRanges(id)
+			ranges, err := partition.GetKeyBounds(id)
+			if ranges.Minimum == nil { // The exact ranges cost a read of every file's footer.
+				ranges = partition.GetRanges(id)
+			}
 			ranges.Maximum = ranges.Minimum
-			return ranges, nil
+			return ranges, err
 		}) {
 			continue
 		}
