@@ -232,7 +232,9 @@ func (c *testCluster) buildPartitions(table *schema.Table, block *column.Block, 
 		for rows := range slices.Chunk(split.Rows, len(split.Rows)/partCount+1) {
 			files = append(files, c.store.Build(c.t, parttest.NewIdentity(table, 1, len(rows)), block.Gather(rows)))
 		}
-		partitions = append(partitions, part.NewPartition(split.ID, files))
+		partition := part.NewPartition(split.ID, files)
+		partition.DeriveBounds = compiled.GetPartitionBounds
+		partitions = append(partitions, partition)
 	}
 	return partitions
 }
