@@ -13,7 +13,7 @@ func TestTimeFilterOpensNoFileOfOtherPartitions(t *testing.T) {
 	const march1, secondsPerDay = 1803859200, 86400
 	c := startCluster(t, 1)
 	table := &schema.Table{
-		UUID: t.Name(), Name: "visits", Version: 1, ShardCount: 1, NextColumnID: 3,
+		UUID: "visits/" + t.Name(), Name: "visits", Version: 1, ShardCount: 1, NextColumnID: 3,
 		PartitionBy: []string{"toYYYYMMDD(time)"}, SortKey: []schema.ColumnID{1},
 		Columns: []schema.Column{
 			{ID: 1, Name: "time", Type: column.DateTime},
