@@ -113,8 +113,9 @@ func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stre
 			}
 		}
 	})
+	errDeposed := errcode.New(errcode.TableIsReadOnly, "node %s no longer leads epoch %s", g.host.node.Name, request.Request.Epoch)
 	if chunks == nil {
-		return errcode.New(errcode.TableIsReadOnly, "node %s no longer leads epoch %s", g.host.node.Name, request.Request.Epoch)
+		return errDeposed
 	}
 	for _, chunk := range chunks {
 		if err := stream.Send(snapshotMessage{Chunk: chunk}); err != nil {
@@ -123,8 +124,16 @@ func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stre
 	}
 	// The index is read after the manifest, so it has every fact up to the manifest's position. A fact
 	// that the sweep deletes in between belongs to a drop that the receiver journals before it votes.
-	sender := blockSender{stream: stream}
+	sender, scannedCount := blockSender{stream: stream}, 0
 	err := g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) (err error) {
+		// The receiver discards the transfer of an earlier epoch, and starts the next one only after its end.
+		if scannedCount++; scannedCount%blockWritesPerMessage == 0 {
+			g.inspect(func() {
+				if g.machine.GetSnapshot(request.Request.Epoch) == nil {
+					err = errDeposed
+				}
+			})
+		}
 		for _, write := range writes {
 			if write.Position.Index > knownIndex {
 				err = errors.Join(err, sender.add(write))

@@ -17,8 +17,10 @@ const (
 	// voteTimeout is how long a candidate waits for the replicas that it can reach, and how long a vote
 	// keeps a replica from campaigning.
 	voteTimeout = 300 * time.Millisecond
-	// sealTimeout is how long a candidate waits for the seal report of each voter.
-	sealTimeout = 2 * time.Second
+	// sealTimeout is how long a candidate waits for its own seal and then the voters'. Each needs a journal sync, so
+	// it doubles with every campaign that ends for it, up to maxSealDoublings times.
+	sealTimeout      = 2 * time.Second
+	maxSealDoublings = 2
 	// thirdReportTimeout is how long after its start a process waits for a third report.
 	thirdReportTimeout = time.Second
 	retryDelay         = 50 * time.Millisecond
@@ -32,6 +34,7 @@ type electionState struct {
 	notBefore           time.Duration
 	thirdReportDeadline time.Duration
 	round               uint64
+	sealDoublings       int
 	command             *RestoreCommand
 	mayStartEmpty       bool
 	isDraining          bool
@@ -326,7 +329,7 @@ func (g *Group) claimEpoch() {
 	c.phase, c.epoch = claiming, manifest.NextEpoch(highest, g.clock.Wall, g.config.Replica, g.config.Random())
 	c.guard = c.image.Guard
 	g.executeForCandidate(&registry.Transaction{Puts: []registry.KeyValue{registry.PutClaim(c.epoch)}}, func() {
-		c.phase, c.deadline = sealing, g.clock.Elapsed+sealTimeout
+		c.phase, c.deadline = sealing, g.clock.Elapsed+sealTimeout<<g.election.sealDoublings
 		g.hint.process = 0
 		g.seal(c.epoch, c.needsFiles, func(sealed *Sealed) { g.handleSealed(g.config.Replica, sealed) })
 		c.nextSealAt = c.deadline // The other replicas are sealed once this promise is durable.
@@ -392,9 +395,13 @@ func (g *Group) handleSealed(from int, sealed *Sealed) {
 func (g *Group) finishSeal() {
 	c := g.candidacy
 	if c.reports[g.config.Replica] == nil {
-		g.abandonCandidacy(retryDelay)
+		g.abandonCandidacy(blockedRetryDelay) // The disk is slow or stalled, so the other replicas campaign first.
 	} else if decision, mayProceed := g.decide(c.reports); mayProceed {
-		c.phase = publishing
+		c.phase, g.election.sealDoublings = publishing, 0
 		g.publish(decision)
+		return
+	}
+	if g.clock.Elapsed >= c.deadline {
+		g.election.sealDoublings = min(g.election.sealDoublings+1, maxSealDoublings)
 	}
 }

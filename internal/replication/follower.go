@@ -38,6 +38,7 @@ type following struct {
 	requestedCheckRound, runningCheckRound, checkRound uint64
 
 	needsFullReconciliation bool
+	hasSnapshotFailed       bool
 	isRejected              bool
 	isReportDue             bool
 	reportedGaps            []manifest.Range
@@ -156,6 +157,7 @@ func (g *Group) createFollowerReport() Report {
 	f, report := g.following, g.createReport()
 	report.Epoch, report.Match, report.IsRejected = f.start.Epoch, f.durableMatch, f.isRejected
 	report.Probe, report.CheckRound = f.probe, f.checkRound
+	report.IsFetchingSnapshot = g.transfers.isFetchingSnapshot && !f.hasSnapshotFailed
 	return report
 }
 
@@ -236,7 +238,10 @@ func (g *Group) GetSnapshot(epoch manifest.Epoch) *manifest.Manifest {
 func (g *Group) HandleSnapshot(request SnapshotRequest, snapshot *manifest.Manifest) {
 	g.transfers.isFetchingSnapshot = false
 	f := g.following
-	if snapshot == nil || f == nil || f.start.Epoch != request.Epoch {
+	if f == nil || f.start.Epoch != request.Epoch {
+		return
+	}
+	if f.hasSnapshotFailed = snapshot == nil; f.hasSnapshotFailed {
 		return
 	}
 	if !g.contains(snapshot.Head.Position) {

@@ -90,7 +90,7 @@ func (g *Group) flushJournal() {
 	if j.needsSnapshot || j.appliedLogBytes > max(j.snapshotBytes, g.config.Limits.MinCheckpointBytes) {
 		write.Snapshot = g.manifest.Encode()
 		j.needsSnapshot, j.snapshotBytes, j.appliedLogBytes = false, countBytes(write.Snapshot), 0
-		g.log.trim(g.manifest.Index(), g.config.Limits.RetainedLogBytes)
+		g.trimLog()
 	}
 	write.TrimThrough = g.log.base.Position.Index
 	write.KeepThrough = max(j.keepThrough, write.TrimThrough)
@@ -98,6 +98,22 @@ func (g *Group) flushJournal() {
 	j.isDirty, j.needsSync, j.keepThrough, j.blockList = false, false, g.log.getLastIndex(), nil
 	clear(j.blocks)
 	g.actions.Journal = write
+}
+
+// catchUpLogFactor times RetainedLogBytes bounds the log that a leader keeps for a responsive follower.
+const catchUpLogFactor = 64
+
+// trimLog removes old applied entries. A leader keeps those that a responsive follower has yet to apply. Otherwise
+// each long transfer of the manifest would end behind the log, and need another.
+func (g *Group) trimLog() {
+	index, retainedBytes := g.manifest.Index(), g.config.Limits.RetainedLogBytes
+	g.log.trim(index, catchUpLogFactor*retainedBytes)
+	for replica := range replicaCount {
+		if g.leadership != nil && replica != g.config.Replica && g.isResponsive(replica) {
+			index = min(index, g.leadership.followers[replica].report.Applied.Index)
+		}
+	}
+	g.log.trim(max(index, g.log.base.Position.Index), retainedBytes)
 }
 
 func countBytes(values [][]byte) (sizeBytes int) {

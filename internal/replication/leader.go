@@ -271,9 +271,16 @@ func (g *Group) getPushInterval(replica int) time.Duration {
 	return heartbeatInterval
 }
 
+// recordQuorum notes that a follower acknowledges. One that is behind the log can only answer.
 func (g *Group) recordQuorum() {
-	if l := g.leadership; l != nil && g.getActive().Len() >= 2 && l.isServing() {
-		l.quorumAt = g.clock.Elapsed
+	l := g.leadership
+	if l == nil || !l.isServing() {
+		return
+	}
+	for replica, progress := range l.followers {
+		if replica != g.config.Replica && g.getActive().Has(replica) && progress.report.Match >= g.log.base.Position.Index {
+			l.quorumAt = g.clock.Elapsed
+		}
 	}
 }
 
@@ -301,7 +308,7 @@ func (g *Group) tickLeader() {
 // longer than quorumTimeout, and a new epoch would start it again.
 func (g *Group) isSendingSnapshot() bool {
 	for replica, progress := range g.leadership.followers {
-		if progress.needsSnapshot && replica != g.config.Replica && g.isResponsive(replica) {
+		if progress.report.IsFetchingSnapshot && replica != g.config.Replica && g.isResponsive(replica) {
 			return true
 		}
 	}

@@ -78,6 +78,8 @@ type Report struct {
 	IsRejected bool   // A push did not connect to the journal.
 	Probe      uint64
 	CheckRound uint64
+	// IsFetchingSnapshot says that a transfer of the manifest is running, and that none has failed in Epoch.
+	IsFetchingSnapshot bool
 }
 
 // PreVote asks whether the receiver would take part in an epoch change. It changes no durable state.

@@ -26,6 +26,9 @@ type node struct {
 	// generation changes with the disk's content, so that what the previous disk has sent is not delivered.
 	generation  int
 	diskFaultAt time.Duration
+	// Only scenarios set these faults.
+	syncDelay      time.Duration
+	failsSnapshots bool
 
 	*process // Nil while the node is down.
 }
@@ -137,7 +140,7 @@ func (n *node) perform(p *process, actions replication.Actions) {
 		}
 		n.oracle.observeJournalWrite(n, write)
 		if n.disk.writeJournal(write); write.NeedsSync {
-			n.postStep(journalSyncStep, p, n.getLatency(), func() {
+			n.postStep(journalSyncStep, p, n.getLatency()+n.syncDelay, func() {
 				n.disk.syncJournal(write)
 				p.machine.HandleJournalSynced(write.Sequence)
 			})
@@ -360,7 +363,7 @@ func (n *node) mergeFiles(p *process) {
 
 func (n *node) fetchSnapshot(p *process, request replication.SnapshotRequest) {
 	var snapshot *manifest.Manifest
-	if source := n.nodes[request.From]; n.isReachable(source) && source.machine.GetSnapshot(request.Epoch) != nil {
+	if source := n.nodes[request.From]; n.isReachable(source) && !source.failsSnapshots && source.machine.GetSnapshot(request.Epoch) != nil {
 		var err error
 		if snapshot, err = manifest.Decode(source.machine.Manifest().Encode()); err != nil {
 			n.fail("a manifest does not decode: %v", err)
@@ -375,7 +378,7 @@ func (n *node) fetchSnapshot(p *process, request replication.SnapshotRequest) {
 		}
 		n.disk.writeJournal(write)
 	}
-	n.post(p, n.getLatency(), func() { p.machine.HandleSnapshot(request, snapshot) })
+	n.postStep(snapshotEndStep, p, n.getLatency(), func() { p.machine.HandleSnapshot(request, snapshot) })
 }
 
 func (n *node) rebuildIndex(request *replication.IndexRequest) error {

@@ -86,6 +86,16 @@ var mutations = []mutation{
 	{"ticket-timeout", "abandoned-ticket", keepsStagedFile, []edit{{"replication/insert.go", "now >= ticket.deadline", "ticket.deadline < 0"}}},
 	{"expire-entry", "abandoned-ticket", keepsStagedFile, []edit{{"replication/insert.go", "g.propose(&manifest.Entry{}, waiter{})", ""}}},
 	{"epoch-outlasts-snapshot", "slow-snapshot-after-two-lost-disks", "after three transfers", []edit{{"replication/leader.go", "; g.isSendingSnapshot() {", "; false {"}}},
+	{"failed-snapshot-ends-epoch", "snapshot-always-fails", "ends its epoch", []edit{{"replication/follower.go", " && !f.hasSnapshotFailed", ""}}},
+	{"quorum-needs-the-log", "snapshot-always-fails", "ends its epoch", []edit{{"replication/leader.go", "progress.report.Match >= g.log.base.Position.Index", "progress.hasReport"}}},
+	{"snapshot-is-reported-again", "report-of-snapshot-is-lost", "r2 is verified", []edit{{
+		"replication/leader.go", "progress.report.IsFetchingSnapshot &&", "progress.needsSnapshot &&",
+	}}},
+	{"log-outlasts-snapshot", "snapshot-outlasts-retained-log", "after three transfers", []edit{{"replication/journal.go", "catchUpLogFactor = 64", "catchUpLogFactor = 1"}}},
+	{"seal-timeout-doubles", "slow-syncs", "working disk leads", []edit{{"replication/election.go", "maxSealDoublings = 2", "maxSealDoublings = 0"}}},
+	{"stalled-candidate-waits", "stalled-disk-of-candidate", "has delayed the election", []edit{{
+		"replication/election.go", "g.abandonCandidacy(blockedRetryDelay) // The disk", "g.abandonCandidacy(retryDelay) // The disk",
+	}}},
 	{"staged-unless-logged", "last-copy-is-staged", lacksSavedBlock, []edit{{"inventory/reconcile.go", "case isLogged &&", "case false && isLogged &&"}}},
 	{"staged-while-journaled", "entry-names-file-of-old-ticket", oneHolder, []edit{{
 		"inventory/reconcile.go", " || r.isNamedByUnappliedEntry(staged)", "",

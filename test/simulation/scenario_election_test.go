@@ -17,7 +17,6 @@ var electionScenarios = []scenario{
 	{name: "epoch-start-reaches-erased-replica", run: func(s *script, r1, r2, r3 *node) { runStaleCandidate(s, r1, r2, r3, false) }},
 	{name: "deposed-leader-reaches-old-disk", run: runDeposedLeaderReachesOldDisk},
 	{name: "forgotten-epoch-returns", run: runForgottenEpochReturns},
-	{name: "slow-snapshot-after-two-lost-disks", adjustLimits: useFrequentCheckpoints, run: runSlowSnapshotAfterTwoLostDisks},
 	{name: "journals-behind-checkpoint", adjustLimits: useFrequentCheckpoints, run: runJournalsBehindCheckpoint},
 	{name: "journals-behind-checkpoint-assume-lost", profile: profile{mayFork: true}, adjustLimits: useFrequentCheckpoints, run: runAssumeLostBehindCheckpoint},
 }
@@ -228,27 +227,4 @@ func runAssumeLostBehindCheckpoint(s *script, r1, r2, r3 *node) {
 	saved := putJournalsBehindCheckpoint(s, r1, r2, r3)
 	s.assumeLost(r2, r3, r1)
 	s.save(saved)
-}
-
-// The only holder leads two empty replicas, and the transfer of its block IDs outlasts the wait for a quorum.
-func runSlowSnapshotAfterTwoLostDisks(s *script, r1, r2, r3 *node) {
-	for range 30 {
-		s.saveNew("3")
-	}
-	s.waitForSync(r1, r2, r3)
-	isTransfer := func(next step) bool { return next.kind == snapshotStep }
-	transfers := s.holdMatching(isTransfer)
-	s.wipeRegistry("")
-	s.restartWithDisk(r2, newDisk())
-	s.restartWithDisk(r3, newDisk())
-	for range 3 {
-		s.runFor(20 * time.Second)
-		transfers.release()
-		s.runFor(0) // The released transfers pass before the next hold begins.
-		transfers = s.holdMatching(isTransfer)
-	}
-	if state := r2.machine.GetStatus().State; state != replication.Verified {
-		s.fail("r2 is %s after three transfers of 20 s", state)
-	}
-	transfers.release()
 }

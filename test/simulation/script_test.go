@@ -36,7 +36,7 @@ type scenario struct {
 	run          func(s *script, r1, r2, r3 *node)
 }
 
-var scenarios = slices.Concat(electionScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios, salvageScenarios)
+var scenarios = slices.Concat(electionScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios, salvageScenarios, progressScenarios)
 
 // script holds the operations of a scenario.
 type script struct{ *world }

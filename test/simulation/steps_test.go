@@ -21,6 +21,7 @@ const (
 	fetchStep
 	mergeStep
 	snapshotStep
+	snapshotEndStep
 )
 
 // step describes an event that a scripted scenario can delay or lose.

@@ -1,0 +1,153 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/manifest"
+	"lodestone.example/lodestone.git/internal/replication"
+)
+
+// progressScenarios make a step of recovery outlast the timeout or the log that surrounds it.
+var progressScenarios = []scenario{
+	{name: "slow-snapshot-after-two-lost-disks", adjustLimits: useFrequentCheckpoints, run: runSlowSnapshotAfterTwoLostDisks},
+	{name: "snapshot-outlasts-retained-log", adjustLimits: useSmallRetainedLog, run: runSnapshotOutlastsRetainedLog},
+	{name: "snapshot-always-fails", adjustLimits: useFrequentCheckpoints, run: runSnapshotAlwaysFails},
+	{name: "report-of-snapshot-is-lost", profile: profile{mayFork: true}, adjustLimits: useFrequentCheckpoints, run: runReportOfSnapshotIsLost},
+	{name: "slow-syncs", run: runSlowSyncs},
+	{name: "stalled-disk-of-candidate", run: runStalledDiskOfCandidate},
+}
+
+func useSmallRetainedLog(limits *replication.Limits) {
+	limits.MinCheckpointBytes, limits.RetainedLogBytes = 200, 1000
+}
+
+// The only holder leads two empty replicas, and the transfer of its block IDs outlasts the wait for a quorum.
+func runSlowSnapshotAfterTwoLostDisks(s *script, r1, r2, r3 *node) {
+	for range 30 {
+		s.saveNew("3")
+	}
+	s.waitForSync(r1, r2, r3)
+	isTransfer := func(next step) bool { return next.kind == snapshotStep }
+	transfers := s.holdMatching(isTransfer)
+	s.wipeRegistry("")
+	s.restartWithDisk(r2, newDisk())
+	s.restartWithDisk(r3, newDisk())
+	for range 3 {
+		s.runFor(20 * time.Second)
+		transfers.release()
+		s.runFor(0) // The released transfers pass before the next hold begins.
+		transfers = s.holdMatching(isTransfer)
+	}
+	if state := r2.machine.GetStatus().State; state != replication.Verified {
+		s.fail("r2 is %s after three transfers of 20 s", state)
+	}
+	transfers.release()
+}
+
+// During each transfer to r3, the leader logs more than it retains for an absent replica.
+func runSnapshotOutlastsRetainedLog(s *script, r1, r2, r3 *node) {
+	saveAndMerge := func() {
+		for range 60 {
+			s.saveNew("3")
+			s.call(&replication.Request{Optimize: new("")})
+		}
+	}
+	saveAndMerge()
+	s.waitForSync(r1, r2, r3)
+	transfers := s.holdSteps(snapshotEndStep, r3)
+	s.restartWithDisk(r3, newDisk())
+	for range 4 {
+		if s.runFor(2 * time.Second); r3.machine.GetStatus().IsCaughtUp {
+			transfers.release()
+			return
+		}
+		saveAndMerge()
+		transfers.release()
+		s.runFor(0)
+		transfers = s.holdSteps(snapshotEndStep, r3)
+	}
+	s.fail("r3 has not caught up after three transfers")
+}
+
+// The leader cannot send its manifest to r2, and cannot reach r3, which could.
+func runSnapshotAlwaysFails(s *script, r1, r2, r3 *node) {
+	s.isolate(r2)
+	for range 30 {
+		s.saveNew("3")
+	}
+	s.waitForSync(r1, r3)
+	r1.failsSnapshots = true
+	s.connectAll()
+	s.runFor(time.Second)
+	s.setLink(r1, r3, true)
+	epoch := r1.machine.Manifest().Head.Position.Epoch
+	s.waitFor("the leader without a quorum ends its epoch", func() bool { return r1.machine.GetSnapshot(epoch) == nil })
+	r1.failsSnapshots = false
+}
+
+// r3 is gone, and the report with which the empty r2 ends its transfer is lost. Only a new epoch can admit r2.
+func runReportOfSnapshotIsLost(s *script, r1, r2, r3 *node) {
+	for range 30 {
+		s.saveNew("3")
+	}
+	s.waitForSync(r1, r2, r3)
+	transfers := s.holdSteps(snapshotStep, r2)
+	s.restartWithDisk(r2, newDisk())
+	s.isolate(r3)
+	s.waitForStep(transfers)
+	reports := s.holdMessages(r2, r1, func(message replication.Message) bool {
+		return message.Report != nil && message.Report.IsRejected && message.Report.Last.Index > 0
+	})
+	transfers.release()
+	s.waitForStep(reports)
+	reports.stop()
+	setCommand := func(command *replication.RestoreCommand) {
+		for _, n := range []*node{r1, r2} {
+			n.deliver(n.process, func() { n.machine.SetRestoreCommand(command) })
+		}
+	}
+	setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r3.replica)})
+	s.waitFor("r2 is verified", func() bool { return r2.machine.GetStatus().State == replication.Verified })
+	setCommand(nil)
+}
+
+// A campaign needs two syncs in sequence, which together exceed its first timeout.
+func runSlowSyncs(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	for _, n := range s.nodes {
+		n.syncDelay = 2500 * time.Millisecond
+	}
+	r1.crash()
+	s.waitForAnyLeader(r2, r3)
+	for _, n := range s.nodes {
+		n.syncDelay = 0
+	}
+}
+
+// The preferred replica answers every message, but its journal never syncs.
+func runStalledDiskOfCandidate(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	syncs := s.holdSteps(journalSyncStep, r1)
+	secondCampaigns, thirdCampaigns := s.holdCampaigns(r2), s.holdCampaigns(r3)
+	s.forceCampaign(r1)
+	s.waitForStep(syncs)
+	startedAt := s.now
+	s.runFor(3 * time.Second) // The campaign of r1 has timed out, and r2 is slower to start its own.
+	secondCampaigns.release()
+	// The next candidate waits 2 s for the seal of r1. A second campaign of r1 would add 4 s.
+	if s.waitForAnyLeader(r2, r3); s.now-startedAt > 7*time.Second {
+		s.fail("the stalled replica has delayed the election by %v", s.now-startedAt)
+	}
+	thirdCampaigns.release()
+	syncs.release()
+}
+
+func (s *script) waitForAnyLeader(nodes ...*node) {
+	s.waitFor("a replica with a working disk leads", func() bool {
+		return slices.ContainsFunc(nodes, func(n *node) bool {
+			status := n.machine.GetStatus()
+			return status.IsLeader && status.Reason == ""
+		})
+	})
+}
