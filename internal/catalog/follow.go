@@ -87,11 +87,7 @@ func (c *Catalog) confirmWithRetries(ctx context.Context) (state *ddl.State, err
 // adopt submits the next change that fills the catalog group, which holds records, from the newest copy among the
 // nodes. It needs two nodes of each shard: two nodes of at least one shard persisted any DDL that succeeded.
 func (c *Catalog) adopt(ctx context.Context, records shard.Records) error {
-	nodes := c.config.Topology.ListNodes()
-	fetchContext, cancel := context.WithTimeout(ctx, callTimeout/2)
-	defer cancel()
-	errs := wait.RunAll(maximumConcurrentCalls, len(nodes), func(index int) error { return c.fetch(fetchContext, nodes[index].Name, false) })
-	if shards := listShardsWithoutQuorum(errs); shards != nil {
+	if shards := listShardsWithoutQuorum(c.fetchFromAllNodes(ctx)); shards != nil {
 		return errcode.New(errcode.TableIsReadOnly, "the catalog group is empty, and waits for the catalog copies of %s", formatShards(shards))
 	}
 	newest := c.GetState()
@@ -100,6 +96,21 @@ func (c *Catalog) adopt(ctx context.Context, records shard.Records) error {
 	}
 	_, err := c.config.Shards.ApplyChange(ctx, manifest.CatalogGroup, *ddl.PlanAdoption(records.Version, records.Values, newest))
 	return err
+}
+
+// fetchFromAllNodes installs the newest copy among the nodes, and returns one error for each node.
+func (c *Catalog) fetchFromAllNodes(ctx context.Context) []error {
+	nodes := c.config.Topology.ListNodes()
+	ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
+	defer cancel()
+	return wait.RunAll(maximumConcurrentCalls, len(nodes), func(index int) error { return c.fetch(ctx, nodes[index].Name, false) })
+}
+
+// SpreadNewestCopy gives every reachable node the newest copy among them, without the catalog group. It precedes a
+// restore that can lose entries, so that no node confirms the older catalog or inserts under its table versions.
+func (c *Catalog) SpreadNewestCopy(ctx context.Context) {
+	c.fetchFromAllNodes(ctx)
+	c.notifyNodes(ctx, c.GetState().Version, true)
 }
 
 // listShardsWithoutQuorum takes one error for each node, in the order of the topology, and returns the shards in

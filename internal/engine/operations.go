@@ -36,6 +36,9 @@ func (x *execution) runSystem(ctx context.Context, statement *sql.System) error 
 	}
 	ctx, cancel := x.limitWait(ctx)
 	defer cancel()
+	if statement.Kind == sql.DropReplica {
+		x.config.Catalog.SpreadNewestCopy(ctx)
+	}
 	tables, err := catalog.Lookup(ctx, x.config.Catalog, func(state *ddl.State) ([]*schema.Table, error) {
 		return state.SelectTables(statement.Table, x.session.Database)
 	})

@@ -18,6 +18,7 @@ func (m *Manifest) Apply(entry *Entry) (changedPartitions []string) {
 	}
 	m.Head, m.Progress = entry.Head(), entry.Progress
 	m.TicketFloor = max(m.TicketFloor, entry.Expire)
+	m.trackAssumedLoss(entry)
 	switch {
 	case entry.Insert != nil:
 		return m.applyInsert(entry)
@@ -29,6 +30,17 @@ func (m *Manifest) Apply(entry *Entry) (changedPartitions []string) {
 		return m.removeRanges(entry.Void, true)
 	default:
 		return m.removeRanges(entry.Drop, false)
+	}
+}
+
+func (m *Manifest) trackAssumedLoss(entry *Entry) {
+	if m.AssumedLostAt != 0 {
+		m.HasInsertsSinceLoss = m.HasInsertsSinceLoss || entry.Insert != nil || entry.HasDuplicate
+		return
+	}
+	// A history from part files has version 0, and can have rows from after any operation.
+	if entry.EpochStart != nil && entry.EpochStart.AssumedLost != 0 && m.Version != 0 {
+		m.AssumedLostAt = m.Index()
 	}
 }
 
@@ -124,33 +136,44 @@ func (m *Manifest) applyChange(change *Change) []string {
 	for _, key := range change.Deletes {
 		delete(m.Records, key)
 	}
-	if change.Operation == NoOperation {
-		return nil
+	var changed []string
+	if m.CanRepeatMissed() {
+		// These end before the fork, so that salvage replays the rows that followed them on the abandoned branch.
+		for _, missed := range change.Missed {
+			changed = append(changed, m.applyOperation(missed.Operation, missed.Partition, m.AssumedLostAt-1)...)
+		}
 	}
-	changed := []string{change.Partition}
-	if change.Partition == "" {
-		changed = slices.Sorted(maps.Keys(m.Partitions))
-		m.applyTableOperation(change.Operation)
-	}
-	for _, id := range changed {
-		m.EnsurePartition(id).applyOperation(change.Operation, m.Index())
-	}
-	return changed
+	m.AssumedLostAt, m.HasInsertsSinceLoss = 0, false
+	return append(changed, m.applyOperation(change.Operation, change.Partition, m.Index())...)
 }
 
-func (m *Manifest) applyTableOperation(operation Operation) {
-	switch operation {
-	case DropPartition:
-		m.TruncatedAt = m.Index()
-	case StopMerges, StartMerges:
-		m.MergesStopped = operation == StopMerges
+// applyOperation applies operation to the block numbers up to index, and returns the partitions that it changed.
+func (m *Manifest) applyOperation(operation Operation, partitionID string, index uint64) []string {
+	if operation == NoOperation {
+		return nil
 	}
+	changed := []string{partitionID}
+	if partitionID == "" {
+		changed = slices.Sorted(maps.Keys(m.Partitions))
+		switch operation {
+		case DropPartition:
+			m.TruncatedAt = index
+		case StopMerges, StartMerges:
+			m.MergesStopped = operation == StopMerges
+		}
+	}
+	for _, id := range changed {
+		m.EnsurePartition(id).applyOperation(operation, index)
+	}
+	return changed
 }
 
 func (p *Partition) applyOperation(operation Operation, index uint64) {
 	switch operation {
 	case DropPartition:
-		p.remove(Tombstone{Min: p.DetachedThrough + 1, Max: index})
+		if p.DetachedThrough < index { // Repeated operations share one index.
+			p.remove(Tombstone{Min: p.DetachedThrough + 1, Max: index})
+		}
 	case DetachPartition:
 		p.DetachedThrough = index
 	case AttachPartition:

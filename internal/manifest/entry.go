@@ -29,6 +29,8 @@ type Entry struct {
 
 	// Expire states that no ticket of this epoch with a lower sequence will be logged after this entry.
 	Expire uint64 `cbor:"11,keyasint,omitempty"`
+	// HasDuplicate states that the entry acknowledges an insert whose rows the group had already.
+	HasDuplicate bool `cbor:"12,keyasint,omitempty"`
 
 	data []byte
 	hash Hash
@@ -112,6 +114,10 @@ const (
 	StartMerges
 )
 
+func (o Operation) String() string {
+	return [...]string{"no operation", "DROP", "DETACH", "ATTACH", "STOP MERGES", "START MERGES", "unknown operation"}[min(o, StartMerges+1)]
+}
+
 // Change is one DDL operation. It applies only to a manifest at PreviousVersion.
 type Change struct {
 	PreviousVersion uint64            `cbor:"1,keyasint"`
@@ -120,6 +126,16 @@ type Change struct {
 	Deletes         []string          `cbor:"4,keyasint,omitempty"`
 	Operation       Operation         `cbor:"5,keyasint,omitempty"`
 	Partition       string            `cbor:"6,keyasint,omitempty"` // Empty means every partition.
+	// Missed lists the operations between the two versions, which the group has logged before and lost.
+	// They are repeated before Operation if Manifest.CanRepeatMissed.
+	Missed []MissedOperation `cbor:"7,keyasint,omitempty"`
+}
+
+// MissedOperation is a drop, detach or attach of an abandoned branch.
+type MissedOperation struct {
+	_         struct{} `cbor:",toarray"`
+	Operation Operation
+	Partition string // Empty means every partition.
 }
 
 // Seal places the entry after previous, in epoch, and encodes it.

@@ -88,7 +88,15 @@ type Summary struct {
 	TruncatedAt   uint64 `cbor:"6,keyasint,omitempty"` // Index of the last drop of every partition.
 	// RebuiltIn is the epoch that derived the history from part files, or 0.
 	RebuiltIn Epoch `cbor:"7,keyasint,omitempty"`
+	// AssumedLostAt is the index of the first epoch_start since the last Change that assumed a replica lost, or 0.
+	// HasInsertsSinceLoss says that an insert, new or duplicate, was logged after it.
+	AssumedLostAt       uint64 `cbor:"8,keyasint,omitempty"`
+	HasInsertsSinceLoss bool   `cbor:"9,keyasint,omitempty"`
 }
+
+// CanRepeatMissed reports whether every row is older than the DDL that an assumed loss has abandoned. After an
+// insert it is unknown which rows such a drop may remove, because a duplicate leaves no part of its own.
+func (s *Summary) CanRepeatMissed() bool { return s.AssumedLostAt != 0 && !s.HasInsertsSinceLoss }
 
 // New returns the manifest of an empty log.
 func New() *Manifest {

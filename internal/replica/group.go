@@ -59,6 +59,7 @@ type group struct {
 	lastRestore             *epochRestore
 	activities              activities
 	isSalvaging             bool
+	salvageStartedAt        time.Time // Of the first attempt. The task that isSalvaging stands for owns it.
 	preloadedIndex          uint64
 }
 

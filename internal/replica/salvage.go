@@ -18,8 +18,8 @@ import (
 
 const (
 	salvageRetryDelay = 500 * time.Millisecond
-	// schemaTimeout is how long after the node's start a part waits for the group to log its columns. The catalog
-	// adopts the node's DDL unless there has been later DDL, in which case the columns never come.
+	// schemaTimeout is how long after the start of a salvage a part waits for the group to log the DDL before it. The
+	// catalog adopts the node's DDL unless there has been later DDL, in which case that version never comes.
 	schemaTimeout = time.Minute
 )
 
@@ -45,8 +45,12 @@ func (g *group) runSalvage(ctx context.Context) {
 	var names []string
 	var fileCount int
 	g.inspect(func() { names, fileCount = g.files.listDirectory(salvageDirectory), g.machine.GetStatus().SalvageCount })
-	err := g.salvageFiles(ctx, names)
-	if err != nil {
+	if g.salvageStartedAt.IsZero() {
+		g.salvageStartedAt = time.Now()
+	}
+	if err := g.salvageFiles(ctx, names); err == nil {
+		g.salvageStartedAt = time.Time{}
+	} else {
 		g.logger.Warn("salvage failed, and will be tried again", "error", err)
 		wait.Sleep(ctx, salvageRetryDelay)
 		fileCount = 0
@@ -107,10 +111,9 @@ func (g *group) examineSalvage(ctx context.Context, table *schema.Table, name st
 		return reasonBroken, nil
 	case err != nil:
 		return "", err
-	case file.handle.CheckTable(table) == nil:
-	case summary.TableVersion > table.Version && time.Since(g.host.startedAt) < schemaTimeout:
+	case summary.TableVersion > table.Version && time.Since(g.salvageStartedAt) < schemaTimeout:
 		return "", fmt.Errorf("part %s has schema version %d, and the group is at %d", name, summary.TableVersion, table.Version)
-	default:
+	case file.handle.CheckTable(table) != nil:
 		return reasonSchema, nil
 	}
 	g.inspect(func() {

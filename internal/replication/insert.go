@@ -66,7 +66,7 @@ func (g *Group) commit(id uint64, request *Commit) {
 	}
 	delete(p.tickets, request.Ticket.Sequence)
 	p.insertedAt = g.clock.Elapsed
-	entry := &manifest.Entry{}
+	entry := &manifest.Entry{HasDuplicate: existing != nil}
 	if len(request.Insert.Parts) > 0 {
 		entry.Insert = &manifest.Insert{Parts: request.Insert.Parts, Blocks: request.Insert.Blocks, TicketSequence: request.Ticket.Sequence}
 	}
@@ -88,6 +88,10 @@ func (g *Group) checkCommit(request *Commit) (existing []manifest.Range, refusal
 			return nil, Reply{Outcome: Outdated, Code: errcode.TooManySimultaneousQueries, Message: "a concurrent request changed a block ID"}
 		}
 		existing = append(existing, rows...)
+	}
+	// A drop in flight is otherwise concurrent with this insert, but a repeated one has succeeded before it began.
+	if p := &g.leadership.proposals; existing != nil && g.manifest.Version < min(p.version, p.repeatingVersion) {
+		return nil, Reply{Outcome: Outdated, Code: errcode.TooManySimultaneousQueries, Message: "the shard is repeating DDL"}
 	}
 	return existing, Reply{}
 }

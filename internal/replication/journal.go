@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/inventory"
@@ -143,6 +144,7 @@ func (g *Group) replayJournal(journal *Journal) {
 func (g *Group) applyThrough(index uint64) {
 	for g.manifest.Index() < index {
 		entry := g.log.getAfter(g.manifest.Index())[0]
+		g.reportMissedOperations(entry.Change)
 		g.applyEntry(entry)
 		for _, write := range entry.GetBlockWrites() {
 			g.journal.blocks[write.ID] = append(g.journal.blocks[write.ID], write)
@@ -153,6 +155,15 @@ func (g *Group) applyThrough(index uint64) {
 			g.leadership.markApplied(entry)
 			g.failVoidedWaiters(entry.Void)
 		}
+	}
+}
+
+func (g *Group) reportMissedOperations(change *manifest.Change) {
+	if change == nil || g.manifest.CanRepeatMissed() {
+		return
+	}
+	for _, missed := range change.Missed {
+		g.logEvent("not repeating the lost %s of partition %q, because it could affect later inserts", missed.Operation, cmp.Or(missed.Partition, "ALL"))
 	}
 }
 

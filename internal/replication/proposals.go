@@ -30,6 +30,8 @@ type proposalState struct {
 	// blocks and version describe the entries that are proposed and not applied.
 	blocks  map[schema.BlockID][]manifest.BlockWrite
 	version uint64
+	// repeatingVersion is that of the last change with missed operations that was proposed.
+	repeatingVersion uint64
 
 	tickets        map[uint64]openTicket
 	lastTicket     uint64
@@ -97,7 +99,9 @@ func (g *Group) propose(entry *manifest.Entry, w waiter) {
 		}
 	}
 	if entry.Change != nil {
-		p.version = entry.Change.Version
+		if p.version = entry.Change.Version; entry.Change.Missed != nil {
+			p.repeatingVersion = p.version
+		}
 	}
 	if w.id != 0 {
 		p.waiters = append(p.waiters, w)

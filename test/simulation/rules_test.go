@@ -96,6 +96,7 @@ var mutations = []mutation{
 	{"stalled-candidate-waits", "stalled-disk-of-candidate", "has delayed the election", []edit{{
 		"replication/election.go", "g.abandonCandidacy(blockedRetryDelay) // The disk", "g.abandonCandidacy(retryDelay) // The disk",
 	}}},
+	{"duplicate-waits-for-missed", "duplicate-during-missed-drop", "behind a missed drop", []edit{{"replication/proposals.go", "p.repeatingVersion = p.version", ""}}},
 	{"staged-unless-logged", "last-copy-is-staged", lacksSavedBlock, []edit{{"inventory/reconcile.go", "case isLogged &&", "case false && isLogged &&"}}},
 	{"staged-while-journaled", "entry-names-file-of-old-ticket", oneHolder, []edit{{
 		"inventory/reconcile.go", " || r.isNamedByUnappliedEntry(staged)", "",

@@ -26,6 +26,7 @@ var dropScenarios = []scenario{
 	{name: "drop-and-reload", run: runDropAndReload},
 	{name: "commit-after-drop", run: runCommitAfterDrop},
 	{name: "repeated-drop-operation", run: runRepeatedDropOperation},
+	{name: "duplicate-during-missed-drop", run: runDuplicateDuringMissedDrop},
 	{name: "drop-of-detached-partition", run: runDropOfDetachedPartition},
 	{name: "ttl-drop-after-merge", run: runTTLDropAfterMerge},
 	{name: "ttl-drop-after-alter", run: runTTLDropAfterAlter},
@@ -169,6 +170,23 @@ func runRepeatedDropOperation(s *script, r1, _, _ *node) {
 	s.execute("ALTER TABLE t DROP PARTITION 1")
 	s.saveNew("1")
 	s.call(&replication.Request{Change: s.clients.catalog.PlanGroupChange(tableUUID, version)})
+}
+
+// A duplicate reaches its commit while a change with missed operations is in flight, and could lose its rows to them.
+func runDuplicateDuringMissedDrop(s *script, r1, r2, r3 *node) {
+	saved := s.saveNew("1")
+	s.holdMessages(r1, r2, nil)
+	s.holdMessages(r1, r3, nil)
+	catalog := applyStatement(s.clients.catalog, "ALTER TABLE t MODIFY COMMENT 'later'", "later")
+	change := catalog.PlanGroupChange(tableUUID, r1.machine.Manifest().Version)
+	change.Missed = []manifest.MissedOperation{{Operation: manifest.DropPartition, Partition: "1"}}
+	r1.submit(&replication.Request{Change: change}, func(replication.Reply) {})
+	s.runFor(deliveryTime)
+	s.clients.catalog = catalog // Any earlier, the clients could submit the change without Missed.
+	ticket := s.call(&replication.Request{Reserve: &replication.Reserve{Blocks: []replication.Block{saved.block}}}).Ticket
+	if reply := s.call(&replication.Request{Commit: &replication.Commit{Ticket: ticket}}); reply.Outcome != replication.Outdated {
+		s.fail("a duplicate behind a missed drop has the outcome %d, expected %d", reply.Outcome, replication.Outdated)
+	}
 }
 
 // buildTTLDrop returns the request that drops the first part of partition, as leader has it now.

@@ -15,6 +15,8 @@ const (
 	maximumChangeBytes = 900 << 10
 	// recentEntryCount is the number of entries whose UUID the catalog keeps.
 	recentEntryCount = 64
+	// recentOperationCount bounds Table.RecentOperations.
+	recentOperationCount = 32
 	// The low counterBits of a catalog version count the entries. The others hold the time of the last statement.
 	counterBits = 20
 	counterMask = 1<<counterBits - 1
@@ -100,7 +102,8 @@ var groupOperations = map[OperationKind]manifest.Operation{
 }
 
 // PlanGroupChange returns the change that a group of the table must log next if it is at groupVersion, or nil.
-// Only a group whose journals were lost can be behind the pruned operations. It skips them.
+// Only a group that has lost entries can be behind the pruned operations. The change skips them, and lists those
+// that the group may have to repeat.
 func (s *State) PlanGroupChange(tableUUID string, groupVersion uint64) *manifest.Change {
 	table := s.FindTableByUUID(tableUUID)
 	if table == nil || groupVersion >= table.Definition.Version {
@@ -113,7 +116,29 @@ func (s *State) PlanGroupChange(tableUUID string, groupVersion uint64) *manifest
 	}
 	change := newChange(groupVersion, next.Definition.Version, Records{manifest.SchemaRecord: encodeRecord(next.Definition)})
 	change.Operation, change.Partition = groupOperations[next.Kind], next.PartitionID
+	change.Missed = table.listRecentOperations(groupVersion, s.GetFinishedVersion(table))
 	return change
+}
+
+func (t *Table) addRecentOperation(operation Operation) {
+	if operation.Kind != DropPartition && operation.Kind != DetachPartition && operation.Kind != AttachPartition {
+		return
+	}
+	t.RecentOperations = append(slices.Clip(t.RecentOperations), RecentOperation{operation.Kind, operation.PartitionID, operation.Definition.Version})
+	if len(t.RecentOperations) > recentOperationCount {
+		t.RecentAfter, t.RecentOperations = t.RecentOperations[0].Version, t.RecentOperations[1:]
+	}
+}
+
+// listRecentOperations returns the operations in (afterVersion, throughVersion]. It returns none unless it has all:
+// a drop without the detach before it would remove other rows.
+func (t *Table) listRecentOperations(afterVersion, throughVersion uint64) (missed []manifest.MissedOperation) {
+	for _, recent := range t.RecentOperations {
+		if t.RecentAfter <= afterVersion && afterVersion < recent.Version && recent.Version <= throughVersion {
+			missed = append(missed, manifest.MissedOperation{Operation: groupOperations[recent.Kind], Partition: recent.PartitionID})
+		}
+	}
+	return missed
 }
 
 // GetFinishedVersion returns the version of the table that every one of its groups is known to have logged.

@@ -263,6 +263,7 @@ func (p *planner) addOperations(table *Table, operations ...Operation) error {
 		}
 		operation.Definition, updated.Definition = &definition, &definition
 		p.update[getOperationKey(&definition)] = encodeRecord(operation)
+		updated.addRecentOperation(operation)
 	}
 	p.update[tablePrefix+uuid] = encodeRecord(updated)
 	return nil

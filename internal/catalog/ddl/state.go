@@ -62,6 +62,17 @@ type Table struct {
 	Target *sql.TableName `json:"target,omitempty"`
 	// UnstartedShards lists the shards whose group is not known to have logged the creation of the table.
 	UnstartedShards []int `json:"unstarted_shards,omitempty"`
+	// RecentOperations holds every drop, detach and attach after the version RecentAfter, in order. They outlive
+	// their Operation, because a group can lose them again when an operator assumes a replica lost.
+	RecentOperations []RecentOperation `json:"recent_operations,omitempty"`
+	RecentAfter      uint64            `json:"recent_after,omitempty"`
+}
+
+// RecentOperation is an Operation without its definition.
+type RecentOperation struct {
+	Kind        OperationKind `json:"kind"`
+	PartitionID string        `json:"partition_id,omitempty"`
+	Version     uint64        `json:"version"`
 }
 
 // HasGroup reports whether the table stores rows in shard.

@@ -54,6 +54,9 @@ func (h *Handler) serveRestore(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
+	if len(request.AssumeLost) > 0 || request.FromParts || h.config.Catalog.GetState().Version == 0 {
+		h.config.Catalog.SpreadNewestCopy(r.Context())
+	}
 	// A node that has just started on an empty disk would list no table. If it gets no catalog, the restore of the
 	// catalog group says why.
 	_, _ = h.config.Catalog.GetListableState(r.Context())
@@ -93,9 +96,15 @@ func selectTables(tables []tableIdentity, name string) ([]tableIdentity, error) 
 // restoreTables restores the groups concurrently. It makes the calls to report one at a time.
 func (h *Handler) restoreTables(ctx context.Context, request RestoreRequest, report func(RestoreEvent)) {
 	options := shard.RestoreOptions{DryRun: request.DryRun, AssumeLost: request.AssumeLost, FromParts: request.FromParts, VoidMissing: request.VoidMissing}
-	isStarted, groupCount := map[string]bool{}, 0
+	isStarted, groupCount, hasFailed := map[string]bool{}, 0, false
 	// The second pass covers the tables that this node learned of from the restored catalog.
-	for range 2 {
+	for pass := range 2 {
+		if pass > 0 && !hasFailed && !request.DryRun {
+			if _, err := h.config.Catalog.GetListableState(ctx); err != nil {
+				groupCount++
+				report(RestoreEvent{GroupCount: groupCount, Group: &GroupRestore{Table: CatalogName, Shard: manifest.CatalogGroup.Shard, Error: err.Error()}})
+			}
+		}
 		tables, _ := selectTables(h.listTables(), request.Table) // It fails only if the table has been dropped since.
 		tables = slices.DeleteFunc(tables, func(table tableIdentity) bool { return isStarted[table.uuid] })
 		for _, table := range tables {
@@ -115,6 +124,7 @@ func (h *Handler) restoreTables(ctx context.Context, request RestoreRequest, rep
 					}
 					mutex.Lock()
 					defer mutex.Unlock()
+					hasFailed = hasFailed || err != nil
 					report(RestoreEvent{GroupCount: groupCount, Group: &result})
 					return nil
 				})

@@ -1,0 +1,70 @@
+package faults
+
+import (
+	"fmt"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clustertest"
+	"lodestone.example/lodestone.git/internal/localcluster"
+	"lodestone.example/lodestone.git/internal/require"
+)
+
+// The catalog is in the same shard, so only the holder knows of the drop, which precedes its exclusive batches.
+func TestLostDropIsRepeatedUnlessInsertsHaveFollowed(t *testing.T) {
+	t.Parallel()
+	for _, hasReload := range []bool{false, true} {
+		t.Run(fmt.Sprint("reload=", hasReload), func(t *testing.T) {
+			t.Parallel()
+			f, holder, exclusive := startWithAbsentHolder(t, "ALTER TABLE "+table+" DROP PARTITION 1")
+			f.assumeLost(holder, exclusive)
+			if hasReload {
+				f.retryBatches(f.Nodes[1], true, 0, 1, 2)
+			} else {
+				for batch := range 3 {
+					delete(f.expected, share{batch, 1})
+				}
+			}
+			f.startNodes(holder)
+			f.setExpected(exclusive, true)
+			f.verifyReplicas()
+		})
+	}
+}
+
+// The other shard has the newest catalog. The command goes to the replica with an empty disk, which knows no table.
+func TestAssumedLossKeepsDDLThatAnotherShardKnows(t *testing.T) {
+	t.Parallel()
+	for shard := 1; shard <= 2; shard++ {
+		t.Run(fmt.Sprint("shard=", shard), func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, localcluster.Options{Shards: 2})
+			replicas := f.Nodes[3*(shard-1):]
+			holder, erased, lagging := replicas[0], replicas[1], replicas[2]
+			insert := func(node *clustertest.Node, values string) {
+				f.query(node, fmt.Sprintf("INSERT INTO %s (batch, bucket) SETTINGS insert_shard_id = %d VALUES %s", table, shard, values))
+			}
+			insert(holder, "(1, 0), (2, 1)")
+			f.query(lagging, "SYSTEM SYNC REPLICA "+table)
+			lagging.Kill()
+			f.query(holder, "ALTER TABLE "+table+" DROP PARTITION 1")
+			f.query(holder, "ALTER TABLE "+table+" ADD COLUMN extra UInt8 DEFAULT 5")
+			insert(holder, "(3, 1)")
+			holder.Kill()
+			require.NoError(t, erased.Erase())
+			f.wipeRegistry()
+			f.startNodes(erased, lagging)
+
+			f.runRestore(0, "--assume-lost", holder.Name, "--address", erased.HTTPAddress)
+			insert(lagging, "(4, 1)")
+			const query = "SELECT groupArray(batch), sum(extra) FROM (SELECT * FROM " + table + " ORDER BY batch) SETTINGS select_sequential_consistency = 1"
+			if actual, expected := f.query(lagging, query), "[1,4]\t10"; actual != expected {
+				t.Errorf("after the restore: %q, expected %q", actual, expected)
+			}
+			f.startNodes(holder)
+			f.query(holder, "SYSTEM SYNC REPLICA "+table)
+			if actual, expected := f.query(lagging, query), "[1,3,4]\t15"; actual != expected {
+				t.Errorf("after the salvage: %q, expected %q", actual, expected)
+			}
+		})
+	}
+}
