@@ -30,8 +30,13 @@ Pruning a partition needed the footer of each of its parts, and every query that
 | Bounds from the partition ID, for daily and monthly keys | 120 nodes, cold start: query p90 13.5 s to 3.4 s, current 92.4 s to 81.7 s. The p99 stayed: 18.3 s and 18.5 s. |
 
 The second change was expected to fix the p99. But the campaign report filters on `event_date`, a materialized column, and not on the
-key's `event_time`. Deriving its bounds too was rejected: the expression of a column can be altered, so old parts need not obey it, and a
-wrong bound gives a wrong answer. The complete fix is to store each partition's ranges in the journal.
+key's `event_time`. Deriving its bounds too was at first rejected, because the expression of a column could be altered. That was wrong:
+there is no `MODIFY COLUMN`, a column ID is never reused, and no insert can supply a materialized column. So `MATERIALIZED toDate(time)` now gets
+bounds too. The TTL check, which read every footer on each leader, uses them, and the preload starts with the newest partitions. Storing each
+partition's ranges in the journal would cover every column, but was not built.
+
+With those three changes together, on one machine with 30,000 parts outside the page cache, the first report over 7 days took 0.58, 0.70 and 0.55 s,
+against 3.42, 4.18 and 3.13 s in alternating runs.
 
 The first cold start at 120 nodes, without the bounds, also had: writes resumed in 6.8 s, 10 transactions and 532 kB per shard, live p99 85 ms
 when steady and 556 ms in the drain, and 1,594 MB on a node. All replicas were verified.
