@@ -4,14 +4,16 @@
 
 Fault 10 of [the history check](history-check.md) was a transfer that a 5 s timeout restarted forever. The random schedules cannot find
 that kind, because each of their steps takes milliseconds. So an independent review looked for every step whose duration grows with the
-data or the hardware, and whose restart begins from nothing. It found four, one of them in the fix of fault 10.
+data or the hardware, and whose restart begins from nothing. It found four, one of them in the fix of fault 10, and the run on
+separate machines a fifth.
 
 | Fault | Shown by | Cause |
 | --- | --- | --- |
 | A replaced disk never catches up under load | Real processes with 10 million block IDs and 2,600 one-row inserts a second: 5 manifests installed in 145 s, and no part fetched | A transfer scans the whole index, at 13 s for 10 million IDs. The leader meanwhile trims its log to 1 MiB, so the manifest is behind the log when it arrives. |
 | A leader without a quorum keeps its epoch forever, so `--assume-lost` never runs | The simulator, 3 of 3 seeds | The first fix used the leader's `needsSnapshot`, which only one report clears. That report was lost. |
 | No leader for 10 minutes when a journal sync takes 1.2 s | The simulator; 0.7 s passes | A campaign needs two syncs in sequence within 2 s. |
-| `--from-parts` never ends with 30,000 parts on a link of 8 Mbit/s | Real processes: none in 90 s, and 1.7 s without the limit | The file list must arrive within the same 2 s. |
+| `--from-parts` never ends with 30,000 parts on a link of 8 Mbit/s | Real processes: none in 90 s, and 1.7 s without the limit | The file list must arrive within the same 2 s. **Not fixed:** 8 s did not help. By the code, the list also delays the heartbeats on its link, and each repeated seal queues another. |
+| No leader at a round trip of 450 ms, or while a rebuild fills a link of 20 Mbit/s | Separate machines: none in 31 groups for 43 s; 350 ms passes | A vote counts only within 300 ms. |
 
 The first transfer to an empty disk also ran to its end and was discarded, because the epoch changes at once to admit the replica. That doubled
 the time, from 30 to 61 s.
@@ -28,6 +30,7 @@ the time, from 30 to 61 s.
 | The sender checks its epoch every 4,096 IDs | Chosen, against the discarded transfer. |
 | A longer fixed seal timeout | Rejected. A voter with a stalled disk delays every election by that timeout. |
 | Double the seal timeout after each failure, to 8 s | Chosen. More would not help, because a leader needs an acknowledgement within 5 s. |
+| Double the vote timeout in the same way, to 2.4 s | Chosen. The first attempt, and so an ordinary failover, is unchanged. |
 
 ## What the scenarios added
 

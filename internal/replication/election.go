@@ -15,8 +15,10 @@ const (
 	// leaderTimeout covers a leader whose node sends heartbeats but whose group sends no pushes.
 	leaderTimeout = 3 * time.Second
 	// voteTimeout is how long a candidate waits for the replicas that it can reach, and how long a vote
-	// keeps a replica from campaigning.
-	voteTimeout = 300 * time.Millisecond
+	// keeps a replica from campaigning. The wait doubles each time that it passes, until there is a leader:
+	// the fetches of a rebuild can queue on a link for longer.
+	voteTimeout      = 300 * time.Millisecond
+	maxVoteDoublings = 3
 	// sealTimeout is how long a candidate waits for its own seal and then the voters'. Each needs a journal sync, so
 	// it doubles with every campaign that ends for it, up to maxSealDoublings times.
 	sealTimeout      = 2 * time.Second
@@ -34,6 +36,7 @@ type electionState struct {
 	notBefore           time.Duration
 	thirdReportDeadline time.Duration
 	round               uint64
+	voteDoublings       int
 	sealDoublings       int
 	command             *RestoreCommand
 	mayStartEmpty       bool
@@ -124,6 +127,9 @@ func (g *Group) acceptLeader(message Message, isLeader, isImpaired bool) {
 		process: message.Process, replica: message.From, expiresAt: g.clock.Elapsed + leaderTimeout,
 		isLeader: isLeader, isImpaired: isImpaired,
 	}
+	if isLeader {
+		g.election.voteDoublings = 0
+	}
 	if !isImpaired {
 		g.election.blockingReason, g.election.waitingFor = "", 0
 		if g.candidacy != nil && g.candidacy.epoch == 0 {
@@ -173,6 +179,7 @@ func (g *Group) tickElection() {
 		g.election.blockingReason = "the coordination service is unavailable: " + g.registry.lastError
 		g.abandonCandidacy(voteTimeout)
 	case c.phase == voting && now >= c.deadline:
+		g.election.voteDoublings = min(g.election.voteDoublings+1, maxVoteDoublings)
 		g.finishPreVote()
 	case c.phase == voting:
 		g.requestVotes() // A node drops the request until it has started its replica of a new table.
@@ -198,7 +205,8 @@ func (g *Group) startPreVote() {
 		return
 	}
 	g.election.round++
-	c := &candidacy{round: g.election.round, startedAt: g.clock.Elapsed, deadline: g.clock.Elapsed + voteTimeout, command: g.election.command}
+	c := &candidacy{round: g.election.round, startedAt: g.clock.Elapsed, command: g.election.command}
+	c.deadline = c.startedAt + voteTimeout<<g.election.voteDoublings
 	report := g.createReport()
 	g.candidacy, c.votes[g.config.Replica] = c, &report
 	g.requestVotes()
@@ -397,7 +405,7 @@ func (g *Group) finishSeal() {
 	if c.reports[g.config.Replica] == nil {
 		g.abandonCandidacy(blockedRetryDelay) // The disk is slow or stalled, so the other replicas campaign first.
 	} else if decision, mayProceed := g.decide(c.reports); mayProceed {
-		c.phase, g.election.sealDoublings = publishing, 0
+		c.phase, g.election.voteDoublings, g.election.sealDoublings = publishing, 0, 0
 		g.publish(decision)
 		return
 	}

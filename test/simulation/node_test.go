@@ -28,6 +28,7 @@ type node struct {
 	diskFaultAt time.Duration
 	// Only scenarios set these faults.
 	syncDelay      time.Duration
+	messageDelay   time.Duration
 	failsSnapshots bool
 
 	*process // Nil while the node is down.
@@ -201,7 +202,7 @@ func (n *node) sendMessage(envelope replication.Envelope) {
 	target, generation := n.nodes[envelope.To], n.generation
 	for isSent := false; !isSent || n.chance(n.lossRate); isSent = true {
 		// A delayed message can reach a later process of the target.
-		n.scheduleStep(step{kind: messageStep, replica: envelope.To, message: envelope.Message}, n.getLatency(), func() {
+		n.scheduleStep(step{kind: messageStep, replica: envelope.To, message: envelope.Message}, n.getLatency()+n.messageDelay, func() {
 			target.deliver(target.process, func() {
 				if n.generation == generation {
 					target.machine.Receive(envelope.Message)

@@ -93,6 +93,7 @@ var mutations = []mutation{
 	}}},
 	{"log-outlasts-snapshot", "snapshot-outlasts-retained-log", "after three transfers", []edit{{"replication/journal.go", "catchUpLogFactor = 64", "catchUpLogFactor = 1"}}},
 	{"seal-timeout-doubles", "slow-syncs", "working disk leads", []edit{{"replication/election.go", "maxSealDoublings = 2", "maxSealDoublings = 0"}}},
+	{"vote-timeout-doubles", "slow-links", "working disk leads", []edit{{"replication/election.go", "maxVoteDoublings = 3", "maxVoteDoublings = 0"}}},
 	{"stalled-candidate-waits", "stalled-disk-of-candidate", "has delayed the election", []edit{{
 		"replication/election.go", "g.abandonCandidacy(blockedRetryDelay) // The disk", "g.abandonCandidacy(retryDelay) // The disk",
 	}}},

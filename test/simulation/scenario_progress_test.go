@@ -15,6 +15,7 @@ var progressScenarios = []scenario{
 	{name: "snapshot-always-fails", adjustLimits: useFrequentCheckpoints, run: runSnapshotAlwaysFails},
 	{name: "report-of-snapshot-is-lost", profile: profile{mayFork: true}, adjustLimits: useFrequentCheckpoints, run: runReportOfSnapshotIsLost},
 	{name: "slow-syncs", run: runSlowSyncs},
+	{name: "slow-links", run: runSlowLinks},
 	{name: "stalled-disk-of-candidate", run: runStalledDiskOfCandidate},
 }
 
@@ -122,6 +123,23 @@ func runSlowSyncs(s *script, r1, r2, r3 *node) {
 	s.waitForAnyLeader(r2, r3)
 	for _, n := range s.nodes {
 		n.syncDelay = 0
+	}
+}
+
+// Every vote arrives after the first timeout of a campaign, and the restore needs those of all three replicas.
+func runSlowLinks(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	for _, n := range s.nodes {
+		n.messageDelay = 400 * time.Millisecond
+		n.crash()
+	}
+	s.wipeRegistry("")
+	for _, n := range s.nodes {
+		n.start(false)
+	}
+	s.waitForAnyLeader(r1, r2, r3)
+	for _, n := range s.nodes {
+		n.messageDelay = 0
 	}
 }
 
