@@ -32,6 +32,13 @@ the drop on the abandoned branch are still salvaged. Salvage waits up to a minut
 An insert waits for the table version that its node knows. So it is enough that every node has the newest catalog before the groups resume,
 and the command now begins by spreading it. That also fixes the other two faults.
 
+## The TTL is not DDL
+
+The same check lost saved rows that had not expired. Salvage skips a partition that was dropped since the fork, and took any tombstone for such a drop. So one
+expired part on the adopted branch sent all of the holder's files of that partition to `detached/`. The simulator had both events, but its oracle excuses a
+partition with any drop in a schedule that can fork. A partition now records its last drop by DDL, and only that counts. Salvage can
+therefore write expired rows again, which is the safe direction.
+
 ## Limits
 
 The operations are not repeated if only the absent replica has them and an insert comes first, if more than 32 were missed, or after a second assumed

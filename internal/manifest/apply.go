@@ -173,6 +173,7 @@ func (p *Partition) applyOperation(operation Operation, index uint64) {
 	case DropPartition:
 		if p.DetachedThrough < index { // Repeated operations share one index.
 			p.remove(Tombstone{Min: p.DetachedThrough + 1, Max: index})
+			p.DroppedThrough = index
 		}
 	case DetachPartition:
 		p.DetachedThrough = index

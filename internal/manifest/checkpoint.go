@@ -34,6 +34,7 @@ type partitionSection struct {
 	PackedParts     []byte
 	Tombstones      []Tombstone
 	DetachedThrough uint64
+	DroppedThrough  uint64
 	MergesStopped   bool
 }
 
@@ -75,8 +76,8 @@ func (m *Manifest) Encode() [][]byte {
 	for _, partition := range m.ListPartitions() {
 		for start := 0; start == 0 || start < len(partition.Parts); start += partsPerSection {
 			section := partitionSection{
-				ID: partition.ID, DetachedThrough: partition.DetachedThrough, MergesStopped: partition.MergesStopped,
-				PackedParts: packParts(partition.Parts[start:min(start+partsPerSection, len(partition.Parts))]),
+				ID: partition.ID, DetachedThrough: partition.DetachedThrough, DroppedThrough: partition.DroppedThrough,
+				MergesStopped: partition.MergesStopped, PackedParts: packParts(partition.Parts[start:min(start+partsPerSection, len(partition.Parts))]),
 			}
 			if start == 0 {
 				section.Tombstones = partition.Tombstones
@@ -107,7 +108,7 @@ func Decode(chunks [][]byte) (*Manifest, error) {
 		maps.Copy(m.Records, decoded.Records)
 		for _, section := range decoded.Partitions {
 			partition := m.EnsurePartition(section.ID)
-			partition.DetachedThrough, partition.MergesStopped = section.DetachedThrough, section.MergesStopped
+			partition.DetachedThrough, partition.DroppedThrough, partition.MergesStopped = section.DetachedThrough, section.DroppedThrough, section.MergesStopped
 			partition.Tombstones = append(partition.Tombstones, section.Tombstones...)
 			var isValid bool
 			if partition.Parts, isValid = unpackParts(partition.Parts, section.PackedParts); !isValid {

@@ -41,7 +41,9 @@ type Partition struct {
 	Tombstones []Tombstone // Sorted by Min.
 	// DetachedThrough hides the parts up to this block number from reads, merges and drops. Replicas keep them.
 	DetachedThrough uint64
-	MergesStopped   bool
+	// DroppedThrough is the block number up to which DDL last dropped the partition, or 0.
+	DroppedThrough uint64
+	MergesStopped  bool
 }
 
 // FindParts returns the index range of the parts that overlap [minBlock, maxBlock].
@@ -144,13 +146,21 @@ func (m *Manifest) IsExpired(ticket Ticket) bool {
 	return ticket.Epoch < epoch || ticket.Epoch == epoch && ticket.Sequence < m.TicketFloor
 }
 
-// HasDropSince reports whether a drop removed a block number of at least index from partition.
+// HasDropSince reports whether DDL has dropped partition through a block number of at least index. The TTL does not
+// count: it removes single parts, and says nothing about rows outside the history.
 func (m *Manifest) HasDropSince(partition string, index uint64) bool {
-	if m.TruncatedAt != 0 && m.TruncatedAt >= index {
-		return true
+	droppedThrough := m.TruncatedAt
+	if state := m.Partitions[partition]; state != nil {
+		droppedThrough = max(droppedThrough, state.DroppedThrough)
 	}
+	return droppedThrough != 0 && droppedThrough >= index
+}
+
+// HasRemovalSince is HasDropSince, except that the TTL counts too.
+func (m *Manifest) HasRemovalSince(partition string, index uint64) bool {
 	state := m.Partitions[partition]
-	return state != nil && slices.ContainsFunc(state.Tombstones, func(t Tombstone) bool { return !t.Voided && t.Max >= index })
+	return m.HasDropSince(partition, index) ||
+		state != nil && slices.ContainsFunc(state.Tombstones, func(t Tombstone) bool { return !t.Voided && t.Max >= index })
 }
 
 // ListPartitions returns the partitions in order of ID.

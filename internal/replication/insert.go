@@ -106,7 +106,7 @@ func (g *Group) checkParts(request *Commit) Reply {
 			return refuse(errcode.NoSuchDataPart, "partition %s was dropped after the salvaged rows were written", part.Partition)
 		}
 		// This can be a delayed attempt whose retry was saved and then dropped. A writer that still waits reserves again.
-		if g.manifest.HasDropSince(part.Partition, g.leadership.proposals.tickets[request.Ticket.Sequence].appliedIndex+1) {
+		if g.manifest.HasRemovalSince(part.Partition, g.leadership.proposals.tickets[request.Ticket.Sequence].appliedIndex+1) {
 			return Reply{Outcome: Outdated, Code: errcode.TooManySimultaneousQueries, Message: "partition " + part.Partition + " was dropped during the insert"}
 		}
 		limit := g.config.Limits.MaxPartsInPartition

@@ -164,6 +164,9 @@ var mutations = []mutation{
 	}}},
 	{"orphans-while-missing", "last-copy-is-abandoned-merge", lacksSavedBlock, []edit{{"inventory/reconcile.go", "isNeeded := ", "isNeeded := false && "}}},
 	{"salvage-voided-orphans", "last-copy-is-abandoned-merge", lacksSavedBlock, []edit{{"inventory/reconcile.go", "return t.Voided && ", "return false && "}}},
+	{"replay-ignores-ttl", "replay-after-ttl-drop", "0 copies of block", []edit{{
+		"manifest/apply.go", "partition.remove(Tombstone{Min: r.Min,", "partition.DroppedThrough = r.Max\npartition.remove(Tombstone{Min: r.Min,",
+	}}},
 	{"replay-skips-drops", "drop-during-replay", rowsReturned, []edit{{"replication/insert.go", "if request.DropFloors != nil && g.", "if false && g."}}},
 	{"retry-completes-replay", "replay-after-drop", "acknowledged without its rows", []edit{{"manifest/blocks.go", "len(saved) >= int(partitionCount)", "partitionCount > 0"}}},
 	{"salvage-staged-after-rebuild", "from-parts-with-only-staged-files", lacksSavedBlock, []edit{{"inventory/rebuild.go", "state.RebuiltIn = epoch", ""}}},

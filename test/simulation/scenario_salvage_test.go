@@ -8,6 +8,7 @@ var salvageScenarios = []scenario{
 	{name: "assumed-lost-replica-returns", profile: profile{mayFork: true}, run: runAssumedLostReplicaReturns},
 	{name: "last-copy-is-staged", adjustLimits: useFrequentCheckpoints, run: runLastCopyIsStaged},
 	{name: "replay-after-drop", run: runReplayAfterDrop},
+	{name: "replay-after-ttl-drop", run: runReplayAfterTTLDrop},
 	{name: "drop-during-replay", run: runDropDuringReplay},
 	{name: "holder-returns-after-void", run: runHolderReturnsAfterVoid},
 	{name: "void-during-replay", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, true) }},
@@ -56,6 +57,16 @@ func runReplayAfterDrop(s *script, r1, r2, r3 *node) {
 	s.checkCopies(abandoned, "1", 0)
 	s.checkCopies(abandoned, "3", 1)
 	s.save(abandoned)
+}
+
+// The TTL drops a later part of the partition, which says nothing about the rows of the abandoned insert.
+func runReplayAfterTTLDrop(s *script, r1, r2, r3 *node) {
+	abandoned := abandonInsert(s, r2, r3, "1")
+	s.saveNew("1")
+	s.call(buildTTLDrop(r2, "1"))
+	s.connectAll()
+	s.waitForSync(r2, r1, r3)
+	s.checkCopies(abandoned, "1", 1)
 }
 
 // A partition is dropped after r1 has selected its rows for a replay.
