@@ -6,7 +6,7 @@ product, and before reading the insert, replication or query code.
 
 ```sh
 go test ./test/history                                   # the checker's unit tests, and two short runs
-go run ./test/history/cmd/history -duration 30m -seed 7  # a local cluster; -restore manual and -shards N vary it
+go run ./test/history/cmd/history -duration 30m -seed 7  # a local cluster; -restore manual, -shards N and -round-duration vary it
 go run ./test/history/cmd/history -config lodestone.toml -user admin -password-file admin.password -damage-registry
 ```
 
@@ -33,10 +33,17 @@ The last form runs the clients against a cluster whose machines someone else bre
 | Concurrent restores converge | P5 | Restores run in pairs during the faults and on six nodes at the end: once on the healthy registry, and twice after a wipe. Merges are stopped then, and each shard must keep its one digest. |
 | A restore copies no data that a replica has | README | `fetched_bytes` does not grow during those three restores. |
 | One disk of a shard is enough | P1, P2 | A local run ends by erasing the ensemble and two disks of every shard. Saved batches are repeated, and every replica must return the same rows as before. |
+| A shard that may lack saved inserts waits | runbook.md | For 2 s before `--assume-lost` and `--from-parts`, it acknowledges no insert. |
+| `--assume-lost` and `SYSTEM DROP REPLICA` give up only what the absent node alone has | P1, runbook.md | Only inserts since the remaining replica was last in sync may be absent. Sent again, each is present once. Drops from that time stay in effect. |
+| After a wrong `--assume-lost`, salvage returns each row once | runbook.md, guarantees.md | After the recovery every saved row is present, unless a drop of its partition overlapped the fork. A table that was truncated during the fork stays empty. |
+| `--void-missing` gives up only the missing parts | runbook.md | The newest parts of one partition are deleted from every reachable disk. No answer lacks them before the command, and none lacks other rows. Sent again, each batch is present once. |
+| `--from-parts` keeps every saved row | P4, runbook.md | No exception for saved inserts. Unknown and refused ones may appear, and dropped ones until the operator has repeated the drops. |
+| A TTL drops only expired rows, for good | statements.md | An eighth of the batches has rows that expire 0 to 49 s after the time of their partition. All rules apply until then. Once an answer lacks them, no later one has them, unless an insert was slow or a disaster came between. At the end, every fully expired partition is gone. |
+| A backup has whole inserts, each once | runbook.md, statements.md | A replica is frozen under inserts. The copy is loaded into the full table, and again after `TRUNCATE`. The result is checked as a read at the time of the freeze. |
 | The cluster recovers, and nothing crashes | runbook.md | After each 30 s of faults, every node saves an insert, passes `CHECK TABLE` and gets in sync. Only a node with a flipped journal may exit. |
 
 Inserts have 1 to 800,000 rows in up to 5 partitions of 3 tables. They use the native protocol, or HTTP with Native in LZ4
-frames, RowBinary, Values, TabSeparated, CSV or JSONEachRow. Some come back to back on one connection, with a `priority`.
+frames, RowBinary, Parquet, Values, TabSeparated, CSV or JSONEachRow. Some come back to back on one connection, with a `priority`.
 
 Faults overlap: SIGKILL, SIGTERM and SIGSTOP of one to three nodes of a shard or coordinators; SIGKILL of everything; partitions in five
 directions through a proxy for each link, with held bytes delivered late or discarded; wipes of everything, a subtree or
@@ -44,7 +51,18 @@ a key; old keys copied back; snapshot restore; an erased ensemble; an erased dis
 parts and journals. Only one disk of a shard is damaged between recoveries. Old disks and old registries never share a
 round, because the protocol allows a temporary fork then.
 
-Not covered: `--assume-lost`, `--from-parts`, `--void-missing`, TTL, backups and Parquet. Power loss, full disks, clock jumps
+In a local run, a disaster in one shard follows each recovery, while the clients keep running. The four kinds rotate: a holder that is
+rightly assumed lost, one that returns, lost journals, and lost parts. The check then acts as the runbook's operator, and injects
+more faults, except to disks, while the shard recovers. `check_exceptions.go` has every exception to the rules, each limited to that shard.
+
+Not covered:
+
+- With `-config`: disasters, and rows that expire, because the clocks of other machines can be wrong. In `manual` mode: backups.
+- Disasters in two shards at once, and `INSERT ... SELECT`, token conflicts, backups and the DDL script during one.
+- The documented losses of a fork. No DDL runs while shard 1, which hosts the catalog, is about to fork, and each table logs DDL between two assumed losses.
+- A backup that is copied to another node or loaded after `--void-missing`, exports, `MODIFY TTL`, and detached partitions in a disaster.
+
+Power loss, full disks, clock jumps
 and partitions between coordinators occur only on separate machines. A drop or insert with an unknown outcome may
 take effect at any later time, which weakens the rules for that partition or batch.
 
@@ -74,7 +92,18 @@ Besides the unit tests, deliberately broken builds were run:
 | The digest includes the log index | The same run | 6 changed digests |
 | A broken HTTP body ends like a whole one | The same run | 3 aborted batches present |
 | `DETACH PARTITION` does nothing | 15 s | 11 wrong results of the DDL script |
-| `TRUNCATE` leaves no table-wide tombstone | 20 s | None. The script's partitions all exist, and are dropped one by one too. |
+| `TRUNCATE` leaves no table-wide tombstone | One wrong `--assume-lost` | 1 truncated batch salvaged. The DDL script had not noticed: its partitions all exist, and are dropped one by one too. |
+| Salvage replays nothing | The same | 82 missing batches |
+| Salvage and `ATTACH BACKUP` change the block IDs | 15 s | 51 doubled batches |
+| `--from-parts` adopts two parts of a partition | One disaster | 625 missing batches |
+| `--void-missing` also gives up older parts, which are not salvaged | One disaster | The shard does not recover. |
+| Part files are adopted without `--from-parts` | One disaster | 1 insert accepted before the command |
+| Two reports always suffice for a restore | One wrong `--assume-lost`, twice | None, for a reason that was not found. The 2 s before the command are probably too short: the leader timeout is 3 s. |
+| `FREEZE` omits a partition's last part | 15 s | 5 missing and 4 partial batches |
+| The TTL looks at a part's earliest row | 30 s | 40 missing batches |
+| The TTL voids parts, so that replicas salvage them | 40 s | 9 expired batches back |
+| The TTL drops nothing | 65 s | 3 tables with expired partitions |
+| Parquet input ends after two row groups | 2 s | 56 partial batches |
 | Received parts are not synced | 640 s with power loss | A part is on no replica, so the cluster does not recover. The periodic checks had shown only code 234. |
 
 So the run in CI is a smoke test. Use several minutes after a change to replication or ingest.
@@ -125,6 +154,19 @@ So the run in CI is a smoke test. Use several minutes after a change to replicat
     A leader now keeps its epoch while a responsive follower fetches the manifest, and the index returns each record once (cc0f649).
     The scenario `slow-snapshot-after-two-lost-disks` fails without the first change. Started with both, the failed run's shard 2 left
     the recovering state in 4 s, and its replicas counted the same rows.
+11. **`--assume-lost` undid an acknowledged `DROP PARTITION`** in its shard, even when the holder returned (48 batches in the first run
+    with disasters). The catalog had pruned the operation, so the restored group skipped it. See [lost DDL](lost-ddl.md).
+12. **`restore --assume-lost` succeeded without restoring any table**, when it was sent to the replica with the empty disk. That node listed the tables
+    before it had a catalog. In another run the lagging node confirmed an old catalog, and gave code 47 for an added column.
+    The command now spreads the newest copy first (f40f595, with 11).
+13. **Salvage discarded saved rows that had not expired** (4 batches). A TTL drop of one part counted as a drop of its whole partition on that branch. Now only DDL counts (91f0af6).
+
+Three first versions of the new rules were stricter than the product, and were changed after they failed:
+
+- Expired rows came back after an acknowledged insert, 9 times at a load average above 300. Each of the five inserts that were examined had taken over 300 ms, so the probable cause is
+  the node's second attempt. It was not traced. The rule skips such inserts, and guarantees.md lists the limit.
+- After `--from-parts`, rows of attempts that were refused with 285 appeared, twice even after a drop that was sent before the command. P4 now names refused attempts.
+- A holder's TTL had dropped a part that the adopted history expected, so the table needed `--void-missing` after the holder's return. The check now runs that command, and still requires every unexpired row.
 
 ## Runs
 

@@ -20,12 +20,14 @@ const (
 	InsertIsAtomic      Promise = "every answer has whole inserts with their exact values"
 	RefusedIsAbsent     Promise = "a refused attempt never appears"
 	DroppedIsAbsent     Promise = "dropped rows and tables stay dropped"
+	ExpiredIsAbsent     Promise = "expired rows are dropped and stay dropped"
 	BadDataIsRejected   Promise = "bad data, an aborted body and a token with other rows store nothing"
 	DuplicateIsTrue     Promise = "only a repeated insert is reported as a duplicate"
 	SequentialIsFresh   Promise = "select_sequential_consistency=1 never gives a stale answer"
 	TableIsKnown        Promise = "an existing table is never reported as unknown"
 	ErrorsAreRetryable  Promise = "a fault causes only retryable errors"
 	DamageStopsInserts  Promise = "while the registry is missing or stale, inserts are refused and reads continue"
+	ShardWaits          Promise = "a shard that may lack saved inserts waits for the operator"
 	ReplicasConverge    Promise = "after the faults, all replicas have the same rows and registry digest"
 	RestoreIsRepeatable Promise = "a restore of an idle table gives the same registry digest and fetches nothing"
 	DefinitionsApply    Promise = "a query after a successful DDL statement shows its effect"
@@ -63,8 +65,10 @@ type checker struct {
 	drops map[partitionKey][]*Statement
 	// firstReads has the read that ended first among those that returned the fragment.
 	firstReads map[fragmentKey]*Read
-	isReported map[reportKey]bool
-	violations []Violation
+	// firstExpiredReads has the same among those that show that the TTL has dropped the fragment.
+	firstExpiredReads map[fragmentKey]*Read
+	isReported        map[reportKey]bool
+	violations        []Violation
 }
 
 // Check returns the violations in history, at most one for each promise and batch.
@@ -72,19 +76,20 @@ func Check(history *History) []Violation {
 	c := &checker{
 		history: history, attempts: make([][]*Insert, len(history.Batches)), shards: make([]int, len(history.Batches)),
 		drops: map[partitionKey][]*Statement{}, firstReads: map[fragmentKey]*Read{}, isReported: map[reportKey]bool{},
-		violations: slices.Clone(history.Failures),
+		firstExpiredReads: map[fragmentKey]*Read{}, violations: slices.Clone(history.Failures),
 	}
 	c.indexWrites()
 	c.indexReads()
 	for index := range history.Reads {
 		c.checkRead(&history.Reads[index])
 	}
+	c.checkExpiredStaysAbsent()
 	for index := range history.Inserts {
 		c.checkInsertReply(&history.Inserts[index])
 	}
 	for _, statement := range history.Statements {
 		// The clients limit the wait of their statements.
-		if statement.Code != errcode.TimeoutExceeded {
+		if statement.Code != errcode.TimeoutExceeded && (statement.Kind != LoadBackup || !isBackupLost(statement.Code)) {
 			c.checkErrorCode(statement.Operation, statement.Text)
 		}
 	}
@@ -209,7 +214,7 @@ func (c *checker) checkPresentFragment(read *Read, sent, actual Fragment) {
 	}
 	lastEffect := time.Duration(-1)
 	for _, attempt := range c.attempts[sent.Batch] {
-		if attempt.Outcome != Refused && attempt.Start < read.End {
+		if attempt.Start < read.End && c.canHaveWritten(attempt, read.End) {
 			lastEffect = max(lastEffect, attempt.getLatestEffect())
 		}
 	}
@@ -218,13 +223,19 @@ func (c *checker) checkPresentFragment(read *Read, sent, actual Fragment) {
 		return
 	}
 	for _, drop := range c.drops[partitionKey{read.Table, sent.Partition}] {
-		if !read.IsStale && lastEffect < drop.Start && drop.getLatestEffect() < read.Start {
+		if !read.IsStale && lastEffect < drop.Start && drop.getLatestEffect() < read.Start && !c.canUndoDrop(read, sent) {
 			c.reportBatch(DroppedIsAbsent, sent.Batch, "partition %d is present after the drop %s; %s", sent.Partition, drop.Operation, describeRead(read))
 		}
 	}
 }
 
 func (c *checker) checkAbsentFragment(read *Read, sent Fragment, hasOtherFragment bool) {
+	if c.canBeExpired(read, sent) {
+		if !read.IsStale {
+			c.indexExpiredFragment(read, sent)
+		}
+		return
+	}
 	// canBeDropped reports whether a drop can have taken effect between presentAt and the read.
 	canBeDropped := func(presentAt time.Duration) bool {
 		return slices.ContainsFunc(c.drops[partitionKey{read.Table, sent.Partition}], func(drop *Statement) bool {
@@ -233,18 +244,18 @@ func (c *checker) checkAbsentFragment(read *Read, sent Fragment, hasOtherFragmen
 	}
 	firstStart := endOfTime
 	for _, attempt := range c.attempts[sent.Batch] {
-		if attempt.Outcome != Refused {
+		if c.canHaveWritten(attempt, read.End) {
 			firstStart = min(firstStart, attempt.Start)
 		}
 	}
-	if hasOtherFragment && !canBeDropped(firstStart) {
+	if hasOtherFragment && !canBeDropped(firstStart) && !c.canBePartial(read, sent) {
 		c.reportBatch(InsertIsAtomic, sent.Batch, "only partition %d is absent; %s", sent.Partition, describeRead(read))
 	}
 	if read.IsStale {
 		return
 	}
 	for _, attempt := range c.attempts[sent.Batch] {
-		if attempt.Outcome == Succeeded && attempt.End < read.Start && !canBeDropped(attempt.Start) {
+		if attempt.Outcome == Succeeded && attempt.End < read.Start && !canBeDropped(attempt.Start) && !c.canLackSaved(read, attempt, sent) {
 			c.reportBatch(SavedIsPresent, sent.Batch, "partition %d is absent; %s", sent.Partition, describeRead(read))
 			return
 		}
@@ -254,7 +265,7 @@ func (c *checker) checkAbsentFragment(read *Read, sent Fragment, hasOtherFragmen
 		if first.IsStale {
 			presentAt = firstStart
 		}
-		if !canBeDropped(presentAt) {
+		if !canBeDropped(presentAt) && !c.canLackReturned(read, first, sent) {
 			c.reportBatch(ReadsAreMonotonic, sent.Batch, "partition %d is present in %s, and absent in %s", sent.Partition, describeRead(first), describeRead(read))
 		}
 	}
@@ -269,7 +280,7 @@ func (c *checker) checkInsertReply(insert *Insert) {
 		c.checkErrorCode(insert.Operation, fmt.Sprintf("insert of batch %d", insert.Batch))
 	}
 	if insert.IsDuplicate && !slices.ContainsFunc(c.attempts[insert.Batch], func(other *Insert) bool {
-		return other != insert && other.Outcome != Refused && other.Start < insert.End
+		return other != insert && other.Start < insert.End && c.canHaveWritten(other, insert.End)
 	}) {
 		c.reportBatch(DuplicateIsTrue, insert.Batch, "no other attempt can have saved it")
 	}

@@ -55,6 +55,28 @@ func (e *example) addFinalRead(partitions ...int) {
 	read.Shard, read.IsFinal = 1, true
 }
 
+// addDisaster damages shard 1 after atRisk has run, and ends after beforeEnd has run. It loses parts of partition 1.
+func (e *example) addDisaster(kind DisasterKind, atRisk, beforeEnd func()) {
+	disaster := Disaster{Kind: kind, Shard: 1, Partition: 1, Start: e.now + 6}
+	atRisk()
+	disaster.DamageTime, disaster.CommandTime = e.now+7, e.now+8
+	beforeEnd()
+	disaster.End = e.now + 9
+	e.Disasters = append(e.Disasters, disaster)
+}
+
+// addLoss adds a saved insert that is at risk, and then a read of partitions before the disaster ends.
+func (e *example) addLoss(kind DisasterKind, partitions ...int) {
+	e.addDisaster(kind, func() { e.addInsert(Succeeded) }, func() { e.addRead(partitions...) })
+}
+
+// addExpiringInsert gives partition 1 a TTL that passes at remaining after the start.
+func (e *example) addExpiringInsert(remaining time.Duration) {
+	e.Batches[0].Fragments[1].Partition = firstExpiringPartition
+	e.StartTime = time.Unix(firstExpiringPartition, 0).Add(-remaining)
+	e.addInsert(Succeeded)
+}
+
 func checkExample(build func(*example)) (promises []Promise) {
 	e := &example{History: History{Batches: []Batch{{Table: "t", Fragments: buildFragments(0, []uint32{0, 1}, 10)}}}}
 	build(e)
@@ -102,6 +124,26 @@ func TestCheckFindsViolation(t *testing.T) {
 		{"stale sequential read", SequentialIsFresh, func(e *example) { read := e.addRead(); read.IsStale, read.IsSequential = true, true }},
 		{"unknown table", TableIsKnown, func(e *example) { e.addInsert(Refused).Code = errcode.UnknownTable }},
 		{"permanent error for good data", ErrorsAreRetryable, func(e *example) { e.addInsert(Refused).Code = errcode.IncorrectData }},
+		{"dropped before its TTL", SavedIsPresent, func(e *example) {
+			e.addExpiringInsert(time.Minute)
+			e.Batches[0].Fragments = e.Batches[0].Fragments[1:]
+			e.addRead()
+		}},
+		{"expiry undone", ExpiredIsAbsent, func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addRead(0, 1) }},
+		{"not salvaged", SavedIsPresent, func(e *example) { e.addLoss(AssumeLostWrongly); e.addRead() }},
+		{"lost although not at risk", SavedIsPresent, func(e *example) { e.addInsert(Succeeded); e.addLoss(AssumeLost) }},
+		{"lost in another shard", SavedIsPresent, func(e *example) { e.Batches[0].Shard = 2; e.addLoss(AssumeLost) }},
+		{"lost before the command", SavedIsPresent, func(e *example) {
+			e.addDisaster(VoidMissing, func() { e.addInsert(Succeeded); e.addRead() }, func() {})
+		}},
+		{"other partition voided", SavedIsPresent, func(e *example) { e.addLoss(VoidMissing) }},
+		{"not reloaded after a loss", SavedIsPresent, func(e *example) { e.addLoss(AssumeLost); e.addInsert(Succeeded); e.addRead() }},
+		{"not adopted from parts", SavedIsPresent, func(e *example) { e.addLoss(FromParts) }},
+		{"drop undone by a fork", DroppedIsAbsent, func(e *example) {
+			e.addInsert(Succeeded)
+			e.addDisaster(AssumeLostWrongly, func() { e.addDrop(Succeeded) }, func() {})
+			e.addRead(0, 1)
+		}},
 		{"replicas differ", ReplicasConverge, func(e *example) { e.addInsert(Unknown); e.addFinalRead(); e.addFinalRead(0, 1) }},
 	} {
 		if actual := checkExample(test.build); !slices.Equal(actual, []Promise{test.expected}) {
@@ -124,6 +166,22 @@ func TestCheckAcceptsAllowedHistory(t *testing.T) {
 			e.addDrop(Succeeded)
 			e.addInsert(Succeeded)
 			e.addRead(0, 1)
+		},
+		"expired":              func(e *example) { e.addExpiringInsert(0); e.addRead(0, 1); e.addRead(0) },
+		"expired and reloaded": func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addInsert(Succeeded); e.addRead(0, 1) },
+		"salvaged":             func(e *example) { e.addLoss(AssumeLostWrongly); e.addRead(0, 1) },
+		"lost with its holder": func(e *example) { e.addLoss(AssumeLost); e.addRead() },
+		"voided":               func(e *example) { e.addLoss(VoidMissing, 0); e.addRead(0) },
+		"unknown insert adopted in part": func(e *example) {
+			e.addDisaster(FromParts, func() { e.addInsert(Unknown) }, func() { e.addRead(0) })
+		},
+		"refused insert adopted from parts": func(e *example) {
+			e.addDisaster(FromParts, func() { e.addInsert(Refused) }, func() { e.addRead(0, 1) })
+		},
+		"dropped rows adopted from parts": func(e *example) {
+			e.addInsert(Succeeded)
+			e.addDrop(Succeeded)
+			e.addDisaster(FromParts, func() {}, func() { e.addRead(0, 1) })
 		},
 		"column dropped during a read": func(e *example) { e.addColumnDrop(); e.addReadOfMissingColumn() },
 		"unknown drop applies late":    func(e *example) { e.addDrop(Unknown); e.addInsert(Succeeded); e.addRead(0, 1); e.addRead(0) },

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 const finalRepeatCount = 200
@@ -20,6 +21,11 @@ func (r *runner) checkFinalState(ctx context.Context) {
 	}
 	if err := r.waitForRecovery(ctx); err != nil {
 		r.addFailure(ClusterRecovers, "%v", err)
+	}
+	for _, source := range r.tables {
+		if err := r.finishExpiry(ctx, source); err != nil {
+			r.addFailure(ExpiredIsAbsent, "%v", err)
+		}
 	}
 	r.checkFinalRows(ctx)
 	for _, target := range r.nodes {
@@ -41,6 +47,20 @@ func (r *runner) checkFinalState(ctx context.Context) {
 	r.checkFinalRows(ctx)
 }
 
+// finishExpiry waits for the drop of the partitions whose rows have all expired, and then removes the TTL,
+// so that the table stops changing.
+func (r *runner) finishExpiry(ctx context.Context, source *table) error {
+	query := Statement{Kind: Maintenance, Table: source.name, Text: fmt.Sprintf("SELECT count() FROM %s WHERE partition_key BETWEEN %d AND %d",
+		source.name, firstExpiringPartition, time.Now().Add(-maxExpiryDelay).Unix())}
+	return errors.Join(r.waitUntil(ctx, func() error {
+		rowCount, err := r.sendStatement(ctx, r.nodes[0], query)
+		if err == nil && rowCount != "0" {
+			err = fmt.Errorf("%s returned %s, expected 0", query.Text, rowCount)
+		}
+		return err
+	}), r.executeUntilSuccess(ctx, r.nodes[0], Statement{Kind: Definition, Table: source.name, Text: "ALTER TABLE " + source.name + " REMOVE TTL"}))
+}
+
 // repeatSavedBatches sends saved batches of all ages again. None of their rows was dropped, so the tables
 // must not change.
 func (r *runner) repeatSavedBatches(ctx context.Context) error {
@@ -53,8 +73,8 @@ func (r *runner) repeatSavedBatches(ctx context.Context) error {
 		if !isFound || !batch.isPermanent() {
 			continue
 		}
-		if err := r.waitUntil(ctx, func() error { return w.sendOnce(ctx, batch).getError() }); err != nil {
-			return fmt.Errorf("repeat batch %d: %w", batch.ID, err)
+		if err := w.repeatUntilSaved(ctx, batch); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -95,7 +115,7 @@ func (r *runner) readReplicas(ctx context.Context, source *table) (err error) {
 // run may damage the registry. It stops the merges first, because they change the digests.
 func (r *runner) checkIdleRestores(ctx context.Context) error {
 	for _, source := range r.tables {
-		if err := r.executeUntilSuccess(ctx, Statement{Kind: Definition, Table: source.name, Text: "SYSTEM STOP MERGES " + source.name}); err != nil {
+		if err := r.executeUntilSuccess(ctx, r.nodes[0], Statement{Kind: Definition, Table: source.name, Text: "SYSTEM STOP MERGES " + source.name}); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ClickHouse/ch-go/compress"
 	"github.com/ClickHouse/ch-go/proto"
+	"github.com/parquet-go/parquet-go"
 
 	"lodestone.example/lodestone.git/internal/client"
 )
@@ -19,6 +20,7 @@ const (
 	nativeProtocol = "native protocol"
 	nativeFormat   = "Native" // Over HTTP, in LZ4 frames.
 	binaryFormat   = "RowBinary"
+	parquetFormat  = "Parquet"
 	jsonFormat     = "JSONEachRow"
 	// suppliedValue is above every value of addedColumnDefault.
 	suppliedValue = 1 << 50
@@ -34,7 +36,7 @@ var (
 	}
 	// textFormats are those in which a batch can have a MalformedRow.
 	textFormats   = []string{"TabSeparated", "CSV", jsonFormat}
-	insertFormats = append([]string{nativeProtocol, nativeProtocol, nativeProtocol, nativeFormat, nativeFormat, binaryFormat, "Values"}, textFormats...)
+	insertFormats = append([]string{nativeProtocol, nativeProtocol, nativeProtocol, nativeFormat, nativeFormat, binaryFormat, parquetFormat, "Values"}, textFormats...)
 
 	errAborted = errors.New("the client aborts the insert")
 )
@@ -50,8 +52,12 @@ func buildInsertRequest(batch Batch, format string, settings map[string]string) 
 		return client.Request{Query: formatInsert(batch, batch.Query), Settings: settings}
 	}
 	request := client.Request{Query: formatInsert(batch, "FORMAT "+format), Settings: settings}
-	for _, fragment := range batch.Fragments {
-		request.Data = appendFragment(request.Data, fragment, format)
+	if format == parquetFormat {
+		request.Data = encodeParquet(batch)
+	} else {
+		for _, fragment := range batch.Fragments {
+			request.Data = appendFragment(request.Data, fragment, format)
+		}
 	}
 	if batch.Column != "" { // Without a column list, a node that does not know the column would skip the field.
 		request.Query = "INSERT INTO " + batch.Table + " FORMAT " + jsonFormat
@@ -96,6 +102,31 @@ func appendNativeFrames(data []byte, fragment Fragment) []byte {
 		panic(err) // The columns have equal lengths, and the compressor sizes its own buffer.
 	}
 	return append(data, compressor.Data...)
+}
+
+// encodeParquet returns a file with one row group for each fragment. Its columns are in another order than the table's.
+func encodeParquet(batch Batch) []byte {
+	type row struct {
+		Payload   string `parquet:"payload,dict,snappy"`
+		Value     uint64 `parquet:"value,zstd"`
+		BatchID   uint32 `parquet:"batch_id,delta"`
+		Partition uint32 `parquet:"partition_key"`
+	}
+	var file bytes.Buffer
+	var err error
+	encoder := parquet.NewGenericWriter[row](&file)
+	for _, fragment := range batch.Fragments {
+		var rows []row
+		for value := range generateValues(fragment) {
+			rows = append(rows, row{strconv.FormatUint(value, 10), value, fragment.Batch, fragment.Partition})
+		}
+		_, writeError := encoder.Write(rows)
+		err = errors.Join(err, writeError, encoder.Flush())
+	}
+	if err := errors.Join(err, encoder.Close()); err != nil {
+		panic(err) // The rows match the schema, and a buffer does not fail.
+	}
+	return file.Bytes()
 }
 
 // columnBlock has the columns of insertColumns.

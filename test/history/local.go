@@ -29,6 +29,9 @@ type localCluster struct {
 	// hasFlippedJournal has the nodes whose journal can hold a flipped bit that they have not read yet.
 	hasFlippedJournal map[*localcluster.Process]bool
 	snapshotPaths     []string
+	// These change only while no fault is active.
+	disasterCount uint64
+	sparesDisks   bool
 }
 
 // RunLocal starts a cluster and checks it under every kind of fault. It keeps the cluster's directory.
@@ -124,9 +127,12 @@ func (c *localCluster) startSupervisor(ctx context.Context) (stop func()) {
 // finishRound requires a full recovery.
 func (c *localCluster) finishRound(ctx context.Context) error {
 	defer c.startSupervisor(ctx)()
+	start := time.Now()
 	if err := c.runner.waitForRecovery(ctx); err != nil {
 		return err
 	}
+	c.runner.rollbackTarget.Store(noRollback)
+	c.runner.logEvent("recovered in %.1f s", time.Since(start).Seconds())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for shard, node := range c.damagedNodes {

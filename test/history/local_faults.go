@@ -143,6 +143,9 @@ func (c *localCluster) eraseEnsemble(ctx context.Context, fault *activeFault) er
 // damageDisk calls damage for a node of a random shard. Saved rows can be on only two disks, so it is the
 // same node until the shard has recovered.
 func (c *localCluster) damageDisk(ctx context.Context, fault *activeFault, damage func(*localcluster.Node) error) error {
+	if c.sparesDisks {
+		return nil
+	}
 	node := chooseItem(fault.random, c.Nodes)
 	c.mutex.Lock()
 	if damaged := c.damagedNodes[node.Shard]; damaged != nil {

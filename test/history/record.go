@@ -122,6 +122,7 @@ type Read struct {
 	IsSequential          bool       // select_sequential_consistency=1
 	IsStale               bool       // Marked stale, or native without IsSequential: that protocol has no marker.
 	IsFinal               bool       // It ran after the faults and the writes had stopped.
+	IsBackup              bool       `json:",omitempty"` // The operation is a FREEZE, and the fragments were loaded from its copy.
 	Fragments             []Fragment // Ordered by batch and partition.
 }
 
@@ -140,6 +141,7 @@ const (
 	DropPartition StatementKind = "drop partition"
 	DropColumn    StatementKind = "drop column"
 	ScriptStep    StatementKind = "script step"
+	LoadBackup    StatementKind = "load backup"
 	Restore       StatementKind = "restore"
 	Definition    StatementKind = "definition"
 	Maintenance   StatementKind = "maintenance"
@@ -161,6 +163,31 @@ type Fault struct {
 	Start, End   time.Duration
 }
 
+// DisasterKind names the operator's command that a disaster needs.
+type DisasterKind string
+
+// The kinds of disasters.
+const (
+	AssumeLost        DisasterKind = "assume lost"
+	AssumeLostWrongly DisasterKind = "assume lost wrongly" // The node returns with its disk.
+	VoidMissing       DisasterKind = "void missing"
+	FromParts         DisasterKind = "from parts"
+)
+
+// Disaster is damage to one shard that only the operator can repair.
+type Disaster struct {
+	Kind      DisasterKind
+	Shard     int
+	Partition uint32 // The one in which VoidMissing loses parts.
+	// Only the inserts between Start and DamageTime are at risk, and only from CommandTime. By End, the
+	// shard has recovered and the operator has followed the runbook.
+	Start, DamageTime, CommandTime, End time.Duration
+}
+
+func (d Disaster) isAtRisk(insert Operation) bool {
+	return insert.Outcome != Refused && insert.Start < d.DamageTime && insert.getLatestEffect() > d.Start
+}
+
 // History is the record of a run.
 type History struct {
 	StartTime  time.Time
@@ -169,6 +196,7 @@ type History struct {
 	Reads      []Read
 	Statements []Statement
 	Faults     []Fault
+	Disasters  []Disaster
 	// Failures are the violations that need no analysis, such as a crash.
 	Failures []Violation
 }
@@ -182,7 +210,7 @@ func (h *History) Save(path string) error {
 	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // The level is valid.
 	encoder := json.NewEncoder(compressor)
 	return errors.Join(encodeLines(encoder, "start_time", []time.Time{h.StartTime}), encodeLines(encoder, "fault", h.Faults),
-		encodeLines(encoder, "failure", h.Failures), encodeLines(encoder, "statement", h.Statements),
+		encodeLines(encoder, "disaster", h.Disasters), encodeLines(encoder, "failure", h.Failures), encodeLines(encoder, "statement", h.Statements),
 		encodeLines(encoder, "batch", h.Batches), encodeLines(encoder, "insert", h.Inserts),
 		encodeLines(encoder, "read", h.Reads), compressor.Close(), file.Close())
 }
@@ -248,5 +276,6 @@ func (r *recorder) copyHistory() *History {
 	defer r.mutex.Unlock()
 	history := r.history // Batches, reads and failures are only appended, so they can be shared.
 	history.Inserts, history.Statements, history.Faults = slices.Clone(history.Inserts), slices.Clone(history.Statements), slices.Clone(history.Faults)
+	history.Disasters = slices.Clone(history.Disasters)
 	return &history
 }

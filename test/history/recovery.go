@@ -29,12 +29,18 @@ func (r *runner) waitUntil(ctx context.Context, check func() error) error {
 	}
 }
 
-// executeUntilSuccess repeats an idempotent statement on the first node.
-func (r *runner) executeUntilSuccess(ctx context.Context, statement Statement) error {
-	return r.waitUntil(ctx, func() error {
-		_, err := r.sendStatement(ctx, r.nodes[0], statement)
+// queryUntilSuccess repeats an idempotent statement, and returns its output.
+func (r *runner) queryUntilSuccess(ctx context.Context, target *node, statement Statement) (output string, err error) {
+	err = r.waitUntil(ctx, func() error {
+		output, err = r.sendStatement(ctx, target, statement)
 		return err
 	})
+	return output, err
+}
+
+func (r *runner) executeUntilSuccess(ctx context.Context, target *node, statement Statement) error {
+	_, err := r.queryUntilSuccess(ctx, target, statement)
+	return err
 }
 
 // visitReplicas calls visit concurrently for each table on each of nodes, and returns the first error.

@@ -38,6 +38,9 @@ func (r *Report) CountEvents() map[string]int {
 		if read.IsStale && !read.IsNative {
 			counts["read: marked stale"]++
 		}
+		if read.IsBackup {
+			counts["read: backup"]++
+		}
 		if read.IsFinal && read.Shard == 0 && !isCounted[read.Table] {
 			isCounted[read.Table] = true
 			counts["final: rows"] += read.countRows()

@@ -5,16 +5,30 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 const (
 	insertColumns = "(batch_id, partition_key, value, payload)"
 	// The sort key interleaves the rows of neighboring batches, so that a merge must move them.
-	tableDefinition = `(batch_id UInt32, partition_key UInt32, value UInt64, payload String)
-		ENGINE = ReplicatedMergeTree PARTITION BY partition_key ORDER BY (intDiv(batch_id, 64), value)`
+	tableDefinition = `(batch_id UInt32, partition_key UInt32, value UInt64, payload String,
+		expiry_time DateTime MATERIALIZED if(partition_key < 1000000000, 4000000000, partition_key + (batch_id % 8) * (batch_id % 8)))
+		ENGINE = ReplicatedMergeTree PARTITION BY partition_key ORDER BY (intDiv(batch_id, 64), value) TTL expiry_time`
+	// A partition from firstExpiringPartition on is a Unix time. Its rows expire up to maxExpiryDelay later, each
+	// batch at its own time.
+	firstExpiringPartition = 1_000_000_000
+	maxExpiryDelay         = 49 * time.Second
 	// addedColumnDefault is the value of every added column.
 	addedColumnDefault = "value + batch_id"
 )
+
+// getExpiryTime returns the column expiry_time of fragment's rows.
+func getExpiryTime(fragment Fragment) time.Time {
+	if fragment.Partition < firstExpiringPartition {
+		return time.Unix(4_000_000_000, 0)
+	}
+	return time.Unix(int64(fragment.Partition+(fragment.Batch%8)*(fragment.Batch%8)), 0)
+}
 
 // generateValues yields the column value of each row of fragment. The column payload is its decimal text.
 // Values have 40 bits, so their sum does not overflow.

@@ -26,6 +26,9 @@ type Options struct {
 	// Duration is the time in which faults start.
 	Duration      time.Duration
 	FaultInterval time.Duration // The mean time between the starts of two faults.
+	// RoundDuration is the time for which faults overlap before a local cluster must recover. A disaster
+	// follows each round, unless Duration is shorter. Default 30 seconds.
+	RoundDuration time.Duration
 	WriterCount   int
 	// RecoveryTimeout bounds each wait for a cluster without faults. It only ends a failing run. Default 2 minutes.
 	RecoveryTimeout time.Duration
@@ -48,15 +51,21 @@ type runner struct {
 	faultKinds, nextFaults []faultKind
 	faultRandom            *rand.Rand
 	// local is nil if others inject the faults of processes, disks and the network.
-	local        *localCluster
-	scriptCount  int // Only runDefinitionScript uses it.
-	isRecovering atomic.Bool
+	local       *localCluster
+	scriptCount int // Only runDefinitionScript uses it.
+	backupCount int // Only checkBackup uses it.
+	// disasterMutex is locked during a disaster. A client step that depends on saved rows needs a read lock.
+	disasterMutex sync.RWMutex
+	// definitionMutex is locked while the catalog can fork. DDL on the permanent tables needs a read lock.
+	definitionMutex sync.RWMutex
+	isRecovering    atomic.Bool
 	// rollbackTarget is what the faults of this round may roll back.
 	rollbackTarget atomic.Int32
 }
 
 func newRunner(options Options) *runner {
 	options.RecoveryTimeout = cmp.Or(options.RecoveryTimeout, 2*time.Minute)
+	options.RoundDuration = cmp.Or(options.RoundDuration, 30*time.Second)
 	r := &runner{options: options, faultRandom: rand.New(rand.NewPCG(options.Seed, 0))}
 	r.history.StartTime = time.Now()
 	return r
@@ -123,7 +132,7 @@ func (r *runner) createTables(ctx context.Context) error {
 		statements = append(statements, "CREATE TABLE IF NOT EXISTS "+created.name+" "+tableDefinition)
 	}
 	for _, text := range statements {
-		if err := r.executeUntilSuccess(ctx, Statement{Kind: Definition, Text: text}); err != nil {
+		if err := r.executeUntilSuccess(ctx, r.nodes[0], Statement{Kind: Definition, Text: text}); err != nil {
 			return err
 		}
 	}
@@ -141,16 +150,17 @@ func (r *runner) runRounds(ctx context.Context) {
 		r.injectFaults(ctx, r.options.Duration)
 	default:
 		for deadline := time.Now().Add(r.options.Duration); time.Now().Before(deadline) && ctx.Err() == nil; {
-			r.injectFaults(ctx, min(roundDuration, time.Until(deadline)))
-			start := time.Now()
-			if err := r.local.finishRound(ctx); ctx.Err() != nil {
+			r.injectFaults(ctx, min(r.options.RoundDuration, time.Until(deadline)))
+			err := r.local.finishRound(ctx)
+			if err == nil && r.options.Duration >= r.options.RoundDuration {
+				err = r.local.runDisaster(ctx)
+			}
+			if ctx.Err() != nil {
 				return
 			} else if err != nil {
 				r.addFailure(ClusterRecovers, "%v", err)
 				return // Damage to another disk could now destroy the last copy of a row.
 			}
-			r.rollbackTarget.Store(noRollback)
-			r.logEvent("recovered in %.1f s", time.Since(start).Seconds())
 		}
 	}
 }

@@ -21,7 +21,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Run(test.restoreMode, func(t *testing.T) {
 			report, err := RunLocal(t.Context(),
 				localcluster.Options{Binary: clustertest.GetBinary(t), Directory: t.TempDir(), Shards: test.shardCount, Restore: test.restoreMode, NodeCores: 2},
-				Options{Seed: 1, Duration: test.duration, FaultInterval: 650 * time.Millisecond, WriterCount: 4, Log: func(line string) { t.Log(line) }})
+				Options{Seed: 1, Duration: test.duration, RoundDuration: 20 * time.Second, FaultInterval: 650 * time.Millisecond, WriterCount: 4, Log: func(line string) { t.Log(line) }})
 			require.NoError(t, err)
 			t.Log(report)
 			if len(report.Violations) > 0 {

@@ -10,11 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/wait"
 )
 
-const (
-	maxFaultDuration = 6 * time.Second
-	// roundDuration is the time for which faults overlap before the cluster must recover.
-	roundDuration = 30 * time.Second
-)
+const maxFaultDuration = 6 * time.Second
 
 // The values of runner.rollbackTarget.
 const (
@@ -45,10 +41,25 @@ type activeFault struct {
 	replace func(Fault) // Nil before recordStart.
 }
 
+func (r *runner) createFault(kind string) *activeFault {
+	return &activeFault{runner: r, random: rand.New(rand.NewPCG(r.faultRandom.Uint64(), 0)), record: Fault{Kind: kind}}
+}
+
 func (f *activeFault) recordStart(target string) {
 	f.record.Target, f.record.Start = target, f.runner.getTime()
 	f.replace = appendRecord(&f.runner.recorder, &f.runner.history.Faults, f.record)
 	f.runner.logEvent("%s: %s", f.record.Kind, target)
+}
+
+func (f *activeFault) recordEnd() {
+	if f.replace == nil {
+		return
+	}
+	f.record.End = f.runner.getTime()
+	f.replace(f.record)
+	if f.record.End-f.record.Start > 100*time.Millisecond {
+		f.runner.logEvent("end of %s: %s", f.record.Kind, f.record.Target)
+	}
 }
 
 func (f *activeFault) logError(err error) {
@@ -81,18 +92,12 @@ func (r *runner) injectFaults(ctx context.Context, duration time.Duration) {
 		}
 		kind := r.nextFaults[0]
 		r.nextFaults = r.nextFaults[1:]
-		fault := &activeFault{runner: r, random: rand.New(rand.NewPCG(random.Uint64(), 0)), record: Fault{Kind: kind.name}}
+		fault := r.createFault(kind.name)
 		group.Go(func() {
 			if err := kind.inject(ctx, fault); err != nil && ctx.Err() == nil {
 				r.addFailure(ClusterRecovers, "%s: %s: %v", kind.name, fault.record.Target, err)
 			}
-			if fault.replace != nil {
-				fault.record.End = r.getTime()
-				fault.replace(fault.record)
-				if fault.record.End-fault.record.Start > 100*time.Millisecond {
-					r.logEvent("end of %s: %s", kind.name, fault.record.Target)
-				}
-			}
+			fault.recordEnd()
 		})
 	}
 }

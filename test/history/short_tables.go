@@ -52,12 +52,8 @@ func (r *runner) replaceShortTable(ctx context.Context, random *rand.Rand) {
 
 func (r *runner) checkShortTables(ctx context.Context, target *node) {
 	for _, filled := range r.shortTables.filled {
-		var rows string
-		err := r.waitUntil(ctx, func() (err error) {
-			rows, err = r.sendStatement(ctx, target, Statement{Kind: Maintenance,
-				Text: "SELECT shard FROM " + filled.name + " SETTINGS read_scope = 'replica', select_sequential_consistency = 1"})
-			return err
-		})
+		rows, err := r.queryUntilSuccess(ctx, target, Statement{Kind: Maintenance,
+			Text: "SELECT shard FROM " + filled.name + " SETTINGS read_scope = 'replica', select_sequential_consistency = 1"})
 		if rows != fmt.Sprint(target.Shard) {
 			r.addFailure(SavedIsPresent, "%s has the rows %q in %s, expected %d; error: %v", target.Name, rows, filled.name, target.Shard, err)
 		}

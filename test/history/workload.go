@@ -44,10 +44,26 @@ func (t *table) getNewestColumn() string {
 	return ""
 }
 
+func (t *table) buildDrop(partition uint32) Statement {
+	return Statement{Kind: DropPartition, Table: t.name, Partition: partition, Text: fmt.Sprintf("ALTER TABLE %s DROP PARTITION %d", t.name, partition)}
+}
+
 func chooseItem[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
 
 func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(limit)))
+}
+
+type clientStep func(context.Context, *rand.Rand)
+
+// skipWhileLocked returns a step that runs step under a read lock of mutex, or does nothing.
+func skipWhileLocked(mutex *sync.RWMutex, step clientStep) clientStep {
+	return func(ctx context.Context, random *rand.Rand) {
+		if mutex.TryRLock() {
+			defer mutex.RUnlock()
+			step(ctx, random)
+		}
+	}
 }
 
 // runClients runs the workload until ctx ends.
@@ -56,7 +72,7 @@ func (r *runner) runClients(ctx context.Context) {
 	var streamIndex uint64
 	// A client starts steps at a random rate, whether or not its earlier ones have ended. Otherwise all
 	// clients would soon wait for one paused node, and the others would have no load during the fault.
-	startClients := func(count, maxStepCount int, maxDelay time.Duration, step func(context.Context, *rand.Rand)) {
+	startClients := func(count, maxStepCount int, maxDelay time.Duration, step clientStep) {
 		for range count {
 			streamIndex++
 			random := rand.New(rand.NewPCG(r.options.Seed, streamIndex))
@@ -76,13 +92,14 @@ func (r *runner) runClients(ctx context.Context) {
 	})
 	startClients(max(2, r.options.WriterCount/3), maxPendingStepCount, 300*time.Millisecond, r.readBatches)
 	startClients(1, 2, 10*time.Second, r.loadBacklog)
-	startClients(1, 2, 4*time.Second, r.dropPartition)
-	startClients(1, 1, 4*time.Second, r.addColumn)
+	startClients(1, 2, 4*time.Second, skipWhileLocked(&r.definitionMutex, r.dropPartition))
+	startClients(1, 1, 4*time.Second, skipWhileLocked(&r.definitionMutex, r.addColumn))
 	startClients(1, 2, 8*time.Second, r.optimizeTable)
 	startClients(1, 2, 6*time.Second, r.restoreTables)
 	if r.cluster.Restore == config.RestoreAuto { // The operator restores only the permanent tables.
-		startClients(1, 1, 4*time.Second, r.replaceShortTable)
-		startClients(1, 1, 4*time.Second, r.runDefinitionScript)
+		for _, step := range []clientStep{r.replaceShortTable, r.runDefinitionScript, r.checkBackup} {
+			startClients(1, 1, 4*time.Second, skipWhileLocked(&r.disasterMutex, step))
+		}
 	}
 	group.Wait()
 }
@@ -123,8 +140,7 @@ func (r *runner) repeatStatement(ctx context.Context, random *rand.Rand, stateme
 func (r *runner) dropPartition(ctx context.Context, random *rand.Rand) {
 	target := chooseItem(random, r.tables)
 	partition := target.newestPartition.Add(1) - 1 - random.Uint32N(2)
-	r.repeatStatement(ctx, random, Statement{Kind: DropPartition, Table: target.name, Partition: partition,
-		Text: fmt.Sprintf("ALTER TABLE %s DROP PARTITION %d", target.name, partition)})
+	r.repeatStatement(ctx, random, target.buildDrop(partition))
 }
 
 // addColumn adds a column, uses it through every node, and drops the oldest added one.

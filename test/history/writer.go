@@ -31,7 +31,15 @@ func (w *writer) chooseSavedBatch() (batch Batch, isFound bool) {
 
 func (w *writer) writeBatch(ctx context.Context) {
 	saved, hasSaved := w.chooseSavedBatch()
-	switch choice := w.random.IntN(100); {
+	choice := w.random.IntN(100)
+	// A disaster can remove the rows that a copy selects, and the token that a conflict needs.
+	if choice < 8 && saved.Query != "" || choice == 8 || choice == 9 || choice == 23 {
+		if !w.disasterMutex.TryRLock() {
+			return
+		}
+		defer w.disasterMutex.RUnlock()
+	}
+	switch {
 	case choice < 8 && hasSaved: // A repeat also reloads the partitions that were dropped since.
 		w.insertBatch(ctx, saved)
 	case choice < 10 && hasSaved:
@@ -71,6 +79,13 @@ func (w *writer) sendOnce(ctx context.Context, batch Batch) Operation {
 	return w.sendInsert(ctx, chooseItem(w.random, w.nodes), batch, chooseItem(w.random, insertFormats))
 }
 
+func (w *writer) repeatUntilSaved(ctx context.Context, batch Batch) error {
+	if err := w.waitUntil(ctx, func() error { return w.sendOnce(ctx, batch).getError() }); err != nil {
+		return fmt.Errorf("repeat batch %d: %w", batch.ID, err)
+	}
+	return nil
+}
+
 // saveBatch inserts batch, and offers it for later repeats if that succeeds.
 func (w *writer) saveBatch(ctx context.Context, batch Batch) {
 	if w.insertBatch(ctx, batch) {
@@ -105,6 +120,9 @@ func (w *writer) createBatch(batch Batch) Batch {
 	for index := range partitions {
 		newest := target.newestPartition.Load()
 		partitions[index] = chooseItem(w.random, []uint32{w.random.Uint32N(permanentPartitionCount), 0, newest, newest - 1})
+	}
+	if w.local != nil && w.random.IntN(8) == 0 { // The clocks of other machines can be wrong.
+		partitions = append(partitions, uint32(time.Now().Truncate(10*time.Second).Unix()))
 	}
 	maxRowCount := 5
 	switch choice := w.random.IntN(10_000); {

@@ -28,6 +28,7 @@ var (
 	seed            = flag.Uint64("seed", uint64(time.Now().Unix()), "seed of the requests and faults")
 	duration        = flag.Duration("duration", time.Minute, "time in which faults start")
 	faultInterval   = flag.Duration("fault-interval", 0, "mean time between faults (default 1.5s, or 10s with -config)")
+	roundDuration   = flag.Duration("round-duration", 30*time.Second, "time of random faults between two disasters of the local cluster")
 	recoveryTimeout = flag.Duration("recovery-timeout", 2*time.Minute, "longest wait for a cluster without faults")
 	writerCount     = flag.Int("writers", 24, "number of inserting clients; there is one reading client for every three")
 	directory       = flag.String("dir", "", "directory for history.jsonl.gz and the local cluster (default: a new temporary one)")
@@ -71,7 +72,7 @@ func runCheck(ctx context.Context) (_ *history.Report, err error) {
 	}
 	fmt.Printf("seed %d, directory %s\n", *seed, *directory)
 	options := history.Options{Seed: *seed, Duration: *duration, FaultInterval: *faultInterval, WriterCount: *writerCount,
-		RecoveryTimeout: *recoveryTimeout, Log: func(line string) { fmt.Println(line) }}
+		RoundDuration: *roundDuration, RecoveryTimeout: *recoveryTimeout, Log: func(line string) { fmt.Println(line) }}
 	if *configPath != "" {
 		return checkRemoteCluster(ctx, options)
 	}
