@@ -31,8 +31,11 @@ type fileHeader struct {
 
 // A fetch publishes its files in batches, so that a replica with a slow disk advances before the transfer ends.
 const (
-	maxFetchBatchFiles    = 64
+	maxFetchBatchFiles    = 128
 	maxFetchBatchDuration = time.Second
+	// maxParallelFetchSyncs bounds the syncs of all fetches of the node, which would otherwise queue behind hundreds of
+	// inserts. On a saturated disk a sync takes hundreds of milliseconds, so two whole batches must fit.
+	maxParallelFetchSyncs = 2 * maxFetchBatchFiles
 )
 
 var (

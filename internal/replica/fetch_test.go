@@ -12,8 +12,8 @@ import (
 	"lodestone.example/lodestone.git/internal/shardtest"
 )
 
-// fetchedBatchCount gives more parts than a node has sync slots, and than one batch of a fetch has files.
-const fetchedBatchCount = 50
+// fetchedBatchCount gives more parts than a node has sync slots for inserts, and than one batch of a fetch has files.
+const fetchedBatchCount = 100
 
 // startWithoutMerges returns a shard, the index of a follower, and the batches to insert.
 func startWithoutMerges(t *testing.T) (s *shardtest.Shard, follower int, batches []int) {
@@ -63,7 +63,7 @@ func TestFetchPublishesFilesBeforeItsEnd(t *testing.T) {
 	})
 	s.Start(follower)
 	s.WaitUntil("the replica has most parts while the last one is stalled", func(context.Context) error {
-		if missingCount := s.Replicas[follower].GetStatus().MissingPartCount; createdCount.Load() < partCount || missingCount > 64 {
+		if missingCount := s.Replicas[follower].GetStatus().MissingPartCount; createdCount.Load() < partCount || missingCount > 128 {
 			return fmt.Errorf("%d files created and %d parts missing, of %d", createdCount.Load(), missingCount, partCount)
 		}
 		return nil
@@ -71,4 +71,41 @@ func TestFetchPublishesFilesBeforeItsEnd(t *testing.T) {
 	unblock()
 	s.Sync()
 	s.Verify(shardtest.ListShares(batches...))
+}
+
+func TestLargeAndSmallPartsAreFetchedIndependently(t *testing.T) {
+	// A merge of mergedBatchCount batches is a large part, and one batch a small one.
+	const mergedBatchCount, smallBatchCount, largeFileBytes = 120, 3, 512 << 10
+	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+	s.Create()
+	follower := (s.FindLeader() + 1) % len(s.Replicas)
+	var batches []int
+	for batch := range mergedBatchCount + smallBatchCount {
+		if batch == mergedBatchCount {
+			s.Optimize()
+			s.ApplyChange(manifest.Change{Operation: manifest.StopMerges})
+		}
+		s.Insert(batch)
+		batches = append(batches, batch)
+	}
+	s.Sync()
+	for isLargeBlocked, expectedCount := range map[bool]int{true: len(shardtest.Partitions), false: smallBatchCount * len(shardtest.Partitions)} {
+		s.Stop(follower)
+		disk := shardtest.NewDisk()
+		s.Replicas[follower].Disk = disk
+		unblock := blockOperations(t, disk, func(operation shardtest.Operation) bool {
+			info, err := disk.Stat(operation.Path)
+			isFetchedFile := err == nil && operation.Name == "sync" && strings.Contains(operation.Path, "/tmp/")
+			return isFetchedFile && (info.Size() >= largeFileBytes) == isLargeBlocked
+		})
+		s.Start(follower)
+		s.WaitUntil("only the blocked parts are missing", func(context.Context) error {
+			if missingCount := s.Replicas[follower].GetStatus().MissingPartCount; missingCount != expectedCount {
+				return fmt.Errorf("isLargeBlocked=%t: %d parts missing, expected %d", isLargeBlocked, missingCount, expectedCount)
+			}
+			return nil
+		})
+		unblock()
+		s.Verify(shardtest.ListShares(batches...))
+	}
 }

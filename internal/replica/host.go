@@ -119,7 +119,7 @@ func Open(config Config) (*Host, error) {
 	h := &Host{
 		config: config, node: node, process: manifest.ProcessID(rand.Uint64() | 1), startedAt: time.Now(),
 		metrics: newMetrics(config.Metrics), tasks: newTaskGroup(context.Background()),
-		stageSyncSlots: make(chan struct{}, maxParallelSyncs), fetchSyncSlots: make(chan struct{}, maxParallelSyncs),
+		stageSyncSlots: make(chan struct{}, maxParallelSyncs), fetchSyncSlots: make(chan struct{}, maxParallelFetchSyncs),
 	}
 	for replica, member := range config.Topology.GetReplicas(node.Shard) {
 		h.names[replica] = member.Name

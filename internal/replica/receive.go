@@ -24,7 +24,7 @@ const (
 	// writebackBytes makes a large file reach the disk in steps, so that its fsync does not stall the others.
 	writebackBytes = 4 << 20
 	// maxParallelSyncs lets the file system commit many files together. Each sync occupies a thread, so it bounds
-	// all inserts of the node, and separately all fetches, which would otherwise queue behind hundreds of inserts.
+	// all inserts of the node.
 	maxParallelSyncs = 32
 )
 

@@ -13,16 +13,19 @@ const (
 	// it. Only then does it count as missing, and is fetched.
 	settleDelay = 500 * time.Millisecond
 
-	maxRunningFetches = 2
+	maxRunningFetches = 4
 	maxFetchParts     = 256
 	maxFetchBytes     = 32 << 20
 	fetchRetryDelay   = 500 * time.Millisecond
+	// A fetch of parts below largePartBytes is limited by the latency of fsync, and uses little bandwidth.
+	largePartBytes = 512 << 10
 )
 
 // Fetch copies the rows of missing parts from a peer.
 type Fetch struct {
 	From            int
 	RequestedRanges []inventory.RequestedRange
+	hasLargeParts   bool
 }
 
 // settledIndex follows the applied index with a lag of one to two times settleDelay.
@@ -76,20 +79,37 @@ func (g *Group) StartFetch() *Fetch {
 	if g.following == nil || !g.isCaughtUp() || len(t.running) >= maxRunningFetches {
 		return nil
 	}
+	// Large and small parts get equal numbers of fetches, so that neither waits for the other.
+	largeCount := 0
+	for _, fetch := range t.running {
+		if fetch.hasLargeParts {
+			largeCount++
+		}
+	}
+	isLargeNext := 2*largeCount <= len(t.running)
+	if fetch := g.startFetchOfSize(isLargeNext); fetch != nil {
+		return fetch
+	}
+	return g.startFetchOfSize(!isLargeNext)
+}
+
+// startFetchOfSize returns a fetch of large parts only, or of small parts only, or nil.
+func (g *Group) startFetchOfSize(isLarge bool) *Fetch {
+	t := &g.transfers
 	for range replicaCount {
 		t.nextPeer = (t.nextPeer + 1) % replicaCount
 		if t.nextPeer == g.config.Replica || g.peers[t.nextPeer] == 0 {
 			continue
 		}
-		if requestedRanges := g.selectRequestedRanges(t.nextPeer); len(requestedRanges) > 0 {
-			t.running = append(t.running, &Fetch{From: t.nextPeer, RequestedRanges: requestedRanges})
+		if requestedRanges := g.selectRequestedRanges(t.nextPeer, isLarge); len(requestedRanges) > 0 {
+			t.running = append(t.running, &Fetch{From: t.nextPeer, RequestedRanges: requestedRanges, hasLargeParts: isLarge})
 			return t.running[len(t.running)-1]
 		}
 	}
 	return nil
 }
 
-func (g *Group) selectRequestedRanges(peer int) []inventory.RequestedRange {
+func (g *Group) selectRequestedRanges(peer int, isLarge bool) []inventory.RequestedRange {
 	t := &g.transfers
 	// What was logged before this epoch is no longer on its way.
 	settled := max(t.settled.index, g.following.start.Index)
@@ -97,7 +117,7 @@ func (g *Group) selectRequestedRanges(peer int) []inventory.RequestedRange {
 	var sizeBytes uint64
 	for part := range g.inventory.IterateMissing {
 		blocks := manifest.Range{Partition: part.Partition, Min: part.Min, Max: part.Max}
-		if part.Max > settled || t.refusals[blocks].peers.Has(peer) || t.isFetching(blocks) {
+		if (part.SizeBytes >= largePartBytes) != isLarge || part.Max > settled || t.refusals[blocks].peers.Has(peer) || t.isFetching(blocks) {
 			continue
 		}
 		requestedRanges = append(requestedRanges, g.inventory.GetRequestedRange(g.manifest, part))
