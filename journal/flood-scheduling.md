@@ -107,6 +107,58 @@ The goal of 0.5 s needs a shorter election timeout. I left it at 500 ms, because
 
 ## A rebuild on a saturated disk
 
-On a disk of 50 MB/s in a flood, an emptied replica fetched about 80 files a second, and these were the small seed parts: 89 MB in
-35 s. It reached the cap only when the flood had ended. My guess is that each fetch waits for an fsync behind the inserts' writes.
-Nothing slows a backfill for a replica that is being rebuilt. This is not fixed.
+**Problem.** On a disk of 50 MB/s in a flood, an emptied replica fetched 2,700 small parts but only 89 MB in 35 s, and reached the
+cap when the flood had ended. We concluded that a flood starves a rebuild. That was half wrong: the 3,000 seed parts are 89 MB, and
+they ran out just as the flood ended. With a longer flood, the same code went on to the large parts and finished after 73 s, 44 s
+before the flood did.
+
+**Method.** 3,000 small parts and 10 million rows, then a flood of 40 million, with one replica emptied after 10 s. Timers were
+put around the phases of each fetched batch. Three sets of three 2-core machines with capped disks ran the builds in rotation. The
+rehearsals used the development machine, with ext4 on a loop device over a FUSE file that passes 50 MiB/s. They reproduced the fault.
+
+| Suspect | Measured before the change, in three runs | Verdict |
+| --- | --- | --- |
+| The source's reads | The small parts' fetches waited 0.5 to 0.7 s for the peer, of 57 to 64 s. The source had the files in its page cache. | No |
+| The order | Partition order put the small parts, a tenth of the bytes, first. They occupied both fetches for 30 s, at 3 MB/s. | The main cause |
+| Syncs of small files | A batch of 64 waited for the disk three times: for one of 32 sync slots, for its last syncs, and for the directory. It took 1.1 s. | Yes |
+| Pushes of new parts | They take 27 to 31 MB/s. The disk serves writers in proportion to their queued bytes, and two fetches queue few. | In part |
+| The replica's own merges | 10 to 13 MB/s | Not the limit; see below |
+
+"Net" is the bytes fetched, less the new parts that the replica missed meanwhile and has to fetch too. "Rebuilt" is the first time
+with at most 5 parts missing. Each row adds one change to the previous one. Every run's rows were verified.
+
+| Change | Fetched after 35 s, MB | Net | Rebuilt, s | Backlog acknowledged, s | Time to current, s | Live insert p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| None (7718056) | 176, 170, 125 | 132, 101, 13 | 66, 69, 66 | 63, 63, 61 | 91, 94, 92 | 1,371, 1,241, 1,339 |
+| One fetch for large parts, one for small | 361 | 272 | 72 | 78 | 94 | 1,289 |
+| Two of each | 560, 590, 510 | 452, 446, 431 | 64, 58, 65 | 72, 75, 74 | 91, 91, 91 | 1,243, 1,844, 982 |
+| 256 sync slots and batches of 128 (chosen) | 534, 582, 559 | 441, 449, 479 | 54, 53, 56 | 86, 71, 84 | 94, 89, 92 | 1,377, 1,868, 1,354 |
+
+- Separating the sizes restores the rows early, but hardly ends the rebuild sooner: the large parts lengthen the disk's queue, and the
+  small ones then took 51 to 68 s. With the slots they take about 31 s again.
+- The bandwidth comes from the backfill, which is acknowledged 10 to 25 s later, and from merges: the replica peaked at 1,360 to 1,600
+  parts, against 1,130 to 1,200. The time to current is unchanged, because the disk writes the same bytes.
+- A node can now have 256 threads in `fsync` while it fetches small parts on a slow disk.
+- Two of the six runs with four fetches had a live insert p99 above 1,800 ms, and none of the three before. The runs are too few to
+  tell whether that is a cost.
+
+Rejected:
+
+| Option | Result |
+| --- | --- |
+| Every merge waits for running fetches, up to three quarters of the time | One rehearsal, with two fetches of each size: 632 MB after 35 s against 581, rebuilt in 56 s against 60, and 1,569 parts against 1,340. I expected much more, but merges were already down to 6 MB/s, because the leader skips rows that a replica lacks. It would also slow merges during a rebuild that the network limits. It was a patch of three lines, and was not committed. |
+| The largest part first | Not built. A flood keeps producing missed parts of megabytes, so the small ones could starve. |
+| The fewest copies first | Not built. After the loss of one disk, nearly every missing part has two copies. |
+| Delaying the backfill during a rebuild | Not built. Inserts and under-replicated parts have the same rank, and now get 26 and 18 MB/s. |
+
+**The ordinary drill** (`lodestone drill --reference --pin`) shows no change. On one 8-core machine, the time to current was 36.5 and
+34.9 s before, alternating with 36.3 and 35.1 s with four fetches, and then 33.2 s with the slots too. A second machine was too noisy
+to tell: 19.0 and 26.3 s before, and 32.1, 23.7 and 27.5 s with four fetches. All runs fetched 1.00 of what they lacked.
+
+The simulator's parts are all small, so its 20,000 schedules from seed 2,000,000 cover the four fetches but not the two sizes.
+1,500 of them also passed with the boundary lowered to 2,500 bytes. Four fetches were not measured on a slow link, of which they can take
+a larger share than two.
+
+`TestDrillPhasesRunAlone` failed once with this change, at a load average of several hundred, as an "implausible result" of a drill
+that had passed. I had truncated the line, so the field is unknown. It did not recur in 16 runs. My unconfirmed guess is a metrics
+sample that timed out, which leaves a counter at 0.

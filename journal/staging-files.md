@@ -54,4 +54,5 @@ The wrong guess was the size of the prize. Files were taken for 3 ms of an inser
 With a slow disk and inserts into 80 partitions, a node had 200 threads in `fsync`, because the bound of 32 applied to each transfer.
 Making it one bound for the node caused a worse fault, which the history check found: on a saturated disk a replica that was
 behind made no progress for 90 s. Its fetch queued behind every insert for each file, and published nothing until the last. Fetches now have
-32 slots of their own, and publish after 64 files or 1 s. Both tests in `internal/replica/fetch_test.go` fail without that.
+32 slots of their own, and publish after 64 files or 1 s. Two tests in `internal/replica/fetch_test.go` fail without that.
+Both numbers were [raised later](flood-scheduling.md#a-rebuild-on-a-saturated-disk).
