@@ -160,6 +160,8 @@ So the run in CI is a smoke test. Use several minutes after a change to replicat
     before it had a catalog. In another run the lagging node confirmed an old catalog, and gave code 47 for an added column.
     The command now spreads the newest copy first (f40f595, with 11).
 13. **Salvage discarded saved rows that had not expired** (4 batches). A TTL drop of one part counted as a drop of its whole partition on that branch. Now only DDL counts (91f0af6).
+14. **`--from-parts` doubled a batch that had been dropped and loaded again.** From the record, a stopped replica still had the
+    dropped copy, and both were adopted, because the rebuild compares no block IDs. This is open, and a long run can fail on it.
 
 Three first versions of the new rules were stricter than the product, and were changed after they failed:
 
@@ -202,6 +204,21 @@ Seven failed: three with fault 6, one each with 7 and 8, and two with 9. The las
 
 The fix has had neither a run of 30 minutes nor one on separate machines. The first and the last had their data on a disk; the others used a memory file system. Its recovery after a round took 0.8 s in the median
 and 67.5 s at most, which was the slow transfer of fault 10. It was stopped 3 minutes into that fault, so its rows were not read again.
+
+### With disasters
+
+These ran at 91f0af6, on a memory file system of a loaded machine. `-round-duration` was 1 to 3 s, except for seed 8811.
+
+| Seed | Shards | Time | Disasters | Acknowledged inserts | Backups checked | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8701 | 2 | 200 s | 11 | 34,980 | 18 | No violation |
+| 8705 | 1 | 160 s | 9 | 26,236 | 10 | No violation |
+| 8702, `manual` | 2 | 200 s | 10 | 32,147 | 0 | **Fault 14** |
+| 8811 | 2 | 240 s | 5 | 55,417 | 28 | No violation |
+| 8812 | 3 | 240 s | 11 | 40,355 | 17 | No violation |
+| 8813 | 1 | 240 s | 11 | 44,663 | 17 | No violation |
+
+An earlier run of 8702 failed because the check's operator did not restore its own truncated table. No run with disasters has lasted 30 minutes.
 
 ### On separate machines
 
