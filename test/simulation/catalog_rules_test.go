@@ -16,7 +16,7 @@ var catalogMutations = []mutation{
 	{"copy-is-synced", "journals-and-copies-lost", "has persisted version", []edit{{"durable/durable.go", "file.Sync(), ", ""}}},
 	{"success-needs-persisted-copies", "journals-lost-after-full-disks", "is not in the catalog", []edit{{"catalog/execute.go", "max(entry.ShardCount, 1)", "0"}}},
 	{"adoption-needs-two-of-each-shard", "journals-and-copies-lost", "is not in the catalog", []edit{{
-		"catalog/follow.go", "listShardsWithoutQuorum(errs); shards != nil", "listShardsWithoutQuorum(errs[:3]); shards != nil",
+		"catalog/follow.go", "listShardsWithoutQuorum(c.fetchFromAllNodes(ctx)); shards != nil", "listShardsWithoutQuorum(c.fetchFromAllNodes(ctx)[:3]); shards != nil",
 	}}},
 	{"operation-numbers-follow-time", "statement-after-fork", hasNoEffect, []edit{{"catalog/ddl/plan.go", "getMilliseconds(p.Time)", "0"}}},
 	{"success-needs-retained-entry", "statement-across-fork", hasNoEffect, []edit{{"catalog/execute.go", "return c.checkRetained(ctx, entry.Change)", "return nil"}}},
