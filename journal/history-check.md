@@ -161,7 +161,7 @@ So the run in CI is a smoke test. Use several minutes after a change to replicat
     The command now spreads the newest copy first (f40f595, with 11).
 13. **Salvage discarded saved rows that had not expired** (4 batches). A TTL drop of one part counted as a drop of its whole partition on that branch. Now only DDL counts (91f0af6).
 14. **`--from-parts` doubled a batch that had been dropped and loaded again.** From the record, a stopped replica still had the
-    dropped copy, and both were adopted, because the rebuild compares no block IDs. This is open, and a long run can fail on it.
+    dropped copy, and both were adopted, because the rebuild compared no block IDs. It now voids the older of two parts that share a block ID.
 
 Three first versions of the new rules were stricter than the product, and were changed after they failed:
 

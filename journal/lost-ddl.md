@@ -39,6 +39,13 @@ expired part on the adopted branch sent all of the holder's files of that partit
 partition with any drop in a schedule that can fork. A partition now records its last drop by DDL, and only that counts. Salvage can
 therefore write expired rows again, which is the safe direction.
 
+## A reload that `--from-parts` doubled
+
+A stopped replica had missed a drop and a reload. Without journals nothing says that its file was dropped, so both copies were adopted. The simulator's
+oracle had excused exactly that, as dropped rows that return. But a row may return only once. The rebuild reads every file's block IDs anyway, so it now
+finds the parts that share one within a partition, and voids the older. Leaving that part out would lose nothing after a real drop. It is voided instead, because
+salvage then replays its other rows, and a wrong conclusion costs only time. The oracle's excuse is gone.
+
 ## Limits
 
 The operations are not repeated if only the absent replica has them and an insert comes first, if more than 32 were missed, or after a second assumed

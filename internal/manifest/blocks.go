@@ -120,6 +120,38 @@ func (m *Manifest) IsForgotten(writes []BlockWrite) bool {
 	return true
 }
 
+// ListRepeatedParts takes the facts about one block ID, and returns each part that has rows of it which a later part
+// has too. Only a history from part files has such parts: a replica that missed a drop keeps the file from before a reload.
+func (m *Manifest) ListRepeatedParts(writes []BlockWrite) (repeated []Range) {
+	if len(writes) < 2 {
+		return nil
+	}
+	var holders []Range
+	for _, write := range writes {
+		for _, id := range write.Partitions {
+			if partition := m.Partitions[id]; partition != nil && m.Contains(write.Position) {
+				if start, end := partition.FindParts(write.Position.Index, write.Position.Index); start < end {
+					holders = append(holders, Range{Partition: id, Min: partition.Parts[start].Min, Max: partition.Parts[start].Max})
+				}
+			}
+		}
+	}
+	for _, holder := range holders {
+		if slices.ContainsFunc(holders, func(other Range) bool { return other.Partition == holder.Partition && other.Min > holder.Max }) {
+			repeated = append(repeated, holder)
+		}
+	}
+	return repeated
+}
+
+// VoidRepeatedParts completes a history from part files. Salvage then writes the rows of repeated that no other part has.
+func (m *Manifest) VoidRepeatedParts(repeated []Range) {
+	if repeated != nil {
+		m.removeRanges(repeated, true)
+		m.Head.Hash = m.GetDigest()
+	}
+}
+
 func (m *Manifest) findTombstone(partitionID string, index uint64) (Tombstone, bool) {
 	if partition := m.Partitions[partitionID]; partition != nil {
 		return partition.FindTombstone(index, index)

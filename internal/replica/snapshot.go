@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/errcode"
@@ -154,7 +156,16 @@ func (g *group) rebuildIndex(ctx context.Context, request *replication.IndexRequ
 			_, err = receiveSnapshotMessages(ctx, g, replica, insertsMethod, &insertsRequest{Table: g.id.Table, Files: files})
 		}
 	}
-	g.post(func() { g.machine.HandleIndexRebuilt(request.Epoch, err) })
+	repeated := map[manifest.Range]bool{}
+	if request.Rebuilt != nil && err == nil {
+		err = g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) error {
+			for _, blocks := range request.Rebuilt.ListRepeatedParts(writes) {
+				repeated[blocks] = true
+			}
+			return ctx.Err()
+		})
+	}
+	g.post(func() { g.machine.HandleIndexRebuilt(request.Epoch, slices.Collect(maps.Keys(repeated)), err) })
 }
 
 func (g *group) handleInserts(_ context.Context, request *insertsRequest, stream *peer.Stream) error {

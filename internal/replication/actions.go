@@ -53,6 +53,8 @@ type SnapshotRequest struct {
 type IndexRequest struct {
 	Epoch manifest.Epoch
 	Files [replicaCount][]inventory.File
+	// Rebuilt, if not nil, asks for its ListRepeatedParts of every block ID afterwards. It is read-only.
+	Rebuilt *manifest.Manifest
 }
 
 // EpochReport describes an epoch change.

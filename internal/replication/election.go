@@ -72,7 +72,7 @@ type candidacy struct {
 	epoch            manifest.Epoch // 0 before the claim.
 	guard            registry.Guard
 	transactionCount int
-	afterIndexBuilt  func()
+	afterIndexBuilt  func(repeated []manifest.Range)
 }
 
 // SetRestoreCommand makes command pending, or withdraws the pending one if command is nil.

@@ -57,7 +57,10 @@ func (g *Group) publish(decision Decision) {
 	case !c.needsFiles:
 		g.abandonCandidacy(0) // The seal did not collect the file lists.
 	default:
-		c.afterIndexBuilt = func() { g.writeAdoption(adopted) }
+		c.afterIndexBuilt = func(repeated []manifest.Range) {
+			adopted.snapshot.VoidRepeatedParts(repeated)
+			g.writeAdoption(adopted)
+		}
 		g.actions.RebuildIndex = g.planIndexRebuild(adopted.snapshot)
 	}
 }
@@ -66,6 +69,9 @@ func (g *Group) publish(decision Decision) {
 func (g *Group) planIndexRebuild(snapshot *manifest.Manifest) *IndexRequest {
 	c := g.candidacy
 	request := &IndexRequest{Epoch: c.epoch}
+	if snapshot.RebuiltIn == c.epoch {
+		request.Rebuilt = snapshot
+	}
 	selected := map[inventory.File]bool{}
 	for offset := range replicaCount {
 		replica := (g.config.Replica + offset) % replicaCount
@@ -80,7 +86,7 @@ func (g *Group) planIndexRebuild(snapshot *manifest.Manifest) *IndexRequest {
 }
 
 // HandleIndexRebuilt ends Actions.RebuildIndex.
-func (g *Group) HandleIndexRebuilt(epoch manifest.Epoch, err error) {
+func (g *Group) HandleIndexRebuilt(epoch manifest.Epoch, repeated []manifest.Range, err error) {
 	c := g.candidacy
 	if c == nil || c.epoch != epoch {
 		return
@@ -90,7 +96,7 @@ func (g *Group) HandleIndexRebuilt(epoch manifest.Epoch, err error) {
 		g.abandonCandidacy(blockedRetryDelay)
 		return
 	}
-	c.afterIndexBuilt()
+	c.afterIndexBuilt(repeated)
 }
 
 func (g *Group) writeAdoption(adopted *adoption) {

@@ -2,6 +2,8 @@ package faults
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clustertest"
@@ -67,4 +69,24 @@ func TestAssumedLossKeepsDDLThatAnotherShardKnows(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFromPartsKeepsOneCopyOfReloadedRows(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	batches := f.insertBatches(f.Nodes[0], 3)
+	f.mergeParts(f.Nodes[0])
+	f.verifyReplicas()
+	f.Nodes[2].Kill() // It keeps the dropped rows, which return.
+	f.query(f.Nodes[0], "ALTER TABLE "+table+" DROP PARTITION 1")
+	f.retryBatches(f.Nodes[0], false, batches[1])
+	killNodes(f.Nodes[:2]...)
+	for _, node := range f.Nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "journal")))
+	}
+	f.wipeRegistry()
+	f.startNodes(f.Nodes...)
+	f.runRestore(0, "--from-parts")
+	f.verifyReplicas()
+	f.retryBatches(f.Nodes[1], true, batches...)
 }

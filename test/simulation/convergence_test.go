@@ -114,7 +114,7 @@ func (w *world) checkRows() {
 		counts := map[rowKey]int{}
 		for _, s := range shares {
 			key := rowKey{s.block, s.partition}
-			if counts[key]++; counts[key] > 1 && !(w.profile.loseJournals && mayDiffer(s.partition)) {
+			if counts[key]++; counts[key] > 1 {
 				w.fail("%s holds block %x twice in partition %s", names[n.replica], s.block.ID[:2], s.partition)
 			}
 			if o.refused[s.digest] {

@@ -243,7 +243,10 @@ func (n *node) startTransfers(p *process, actions replication.Actions) {
 		n.postStep(snapshotStep, p, n.getLatency(), func() { n.fetchSnapshot(p, *request) })
 	}
 	if request := actions.RebuildIndex; request != nil {
-		n.post(p, n.getLatency(), func() { p.machine.HandleIndexRebuilt(request.Epoch, n.rebuildIndex(request)) })
+		n.post(p, n.getLatency(), func() {
+			repeated, err := n.rebuildIndex(request)
+			p.machine.HandleIndexRebuilt(request.Epoch, repeated, err)
+		})
 	}
 	for fetch := p.machine.StartFetch(); fetch != nil; fetch = p.machine.StartFetch() {
 		n.postStep(fetchStep, p, n.getLatency(), func() { n.fetchFiles(p, fetch) })
@@ -382,13 +385,13 @@ func (n *node) fetchSnapshot(p *process, request replication.SnapshotRequest) {
 	n.postStep(snapshotEndStep, p, n.getLatency(), func() { p.machine.HandleSnapshot(request, snapshot) })
 }
 
-func (n *node) rebuildIndex(request *replication.IndexRequest) error {
+func (n *node) rebuildIndex(request *replication.IndexRequest) (repeated []manifest.Range, err error) {
 	write := &replication.JournalWrite{}
 	for replica, files := range request.Files {
 		for _, file := range files {
 			source := n.nodes[replica]
 			if !n.isReachable(source) || source.readFile(file) == nil {
-				return errors.New("a file is not available")
+				return nil, errors.New("a file is not available")
 			}
 			for _, s := range source.readFile(file) {
 				write.Blocks = append(write.Blocks, manifest.BlockWrite{
@@ -398,8 +401,12 @@ func (n *node) rebuildIndex(request *replication.IndexRequest) error {
 			}
 		}
 	}
-	n.disk.writeJournal(write)
-	return nil
+	if n.disk.writeJournal(write); request.Rebuilt != nil {
+		for _, facts := range n.disk.journal.blocks {
+			repeated = append(repeated, request.Rebuilt.ListRepeatedParts(facts)...)
+		}
+	}
+	return repeated, nil
 }
 
 // replaySalvage offers the salvaged inserts to the group, in batches.

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"time"
+
 	"lodestone.example/lodestone.git/internal/replication"
 )
 
@@ -14,6 +16,7 @@ var salvageScenarios = []scenario{
 	{name: "void-during-replay", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, true) }},
 	{name: "void-before-replay-commits", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, false) }},
 	{name: "last-copy-is-abandoned-merge", profile: profile{mayFork: true}, run: runLastCopyIsAbandonedMerge},
+	{name: "from-parts-after-reload", profile: profile{mayFork: true, loseJournals: true}, run: runFromPartsAfterReload},
 	{name: "from-parts-with-only-staged-files", profile: profile{mayFork: true, loseJournals: true}, run: runFromPartsWithOnlyStagedFiles},
 }
 
@@ -138,6 +141,34 @@ func runFromPartsWithOnlyStagedFiles(s *script, r1, r2, r3 *node) {
 	holdFinalIndex(s, r1, r2)
 	holdFinalIndex(s, r1, r3)
 	s.saveNew("3")
+	s.restoreFromParts(r1)
+}
+
+// r3 has missed a drop and a reload, and still has one merged part with the reloaded insert and another.
+func runFromPartsAfterReload(s *script, r1, r2, r3 *node) {
+	reloaded, dropped := s.saveNew("1"), s.saveNew("1")
+	s.mergeParts()
+	s.waitForSync(r1, r2, r3)
+	s.runFor(time.Second)
+	s.isolate(r3)
+	s.execute("ALTER TABLE t DROP PARTITION 1")
+	// The rebuilt group would log a pending operation again.
+	pruned, err := s.clients.catalog.Apply(s.clients.catalog.PlanPruning(map[string][]uint64{tableUUID: {r1.machine.Manifest().Version}}, "pruning"))
+	if err != nil {
+		s.fail("prune the catalog: %v", err)
+	}
+	s.clients.catalog = pruned
+	s.save(reloaded)
+	s.waitForSync(r1, r2)
+	r1.disk.syncDirectory() // A file that is still staged would be salvaged, and not adopted.
+	s.restoreFromParts(r1)
+	s.waitForSync(r1, r2, r3)
+	s.checkCopies(reloaded, "1", 1)
+	s.checkCopies(dropped, "1", 1)
+}
+
+// restoreFromParts erases every journal and the registry, and waits until candidate leads.
+func (s *script) restoreFromParts(candidate *node) {
 	s.oracle.journalsLostAt = s.now
 	for _, n := range s.nodes {
 		withoutJournal := n.disk.copyDurable()
@@ -149,8 +180,9 @@ func runFromPartsWithOnlyStagedFiles(s *script, r1, r2, r3 *node) {
 	for _, n := range s.nodes {
 		n.start(false)
 	}
-	r1.commandRestore()
-	s.waitForLeader(r1)
+	s.connectAll()
+	candidate.commandRestore()
+	s.waitForLeader(candidate)
 }
 
 // r3 has staged the inserts of a merged part without journaling them, and the other copies are lost.
