@@ -29,6 +29,16 @@ The manifest records the first `epoch_start` with an assumed loss, and whether a
 lists the missed operations, applies them if that is safe, and clears both fields. The tombstone ends before the fork, so the rows that followed
 the drop on the abandoned branch are still salvaged. Salvage waits up to a minute for that change, because its own inserts would prevent it.
 
+The independent review broke this version twice:
+
+- **It deleted saved rows.** An old disk and a matching rollback had forked the history first, which leaves no mark, and inserts had followed. I had seen that
+  case and dismissed it as too rare, although the earlier code lost nothing there. Now the last epoch before the restore must also be older than the first missed
+  statement. That uses clocks, but only as a further condition: an error needs both forks and a wrong clock.
+- **Salvage came first** when all abandoned files were older than the drop, in 6 of 6 runs. It now also waits for the version in the node's own catalog.
+
+One more case came from reading, and 27 trials did not hit it. For some milliseconds after a statement had succeeded, the holder's copy still had the drop as
+pending, and a pending drop is unconditional. A statement now waits until two nodes of the catalog's shard have persisted its pruning.
+
 An insert waits for the table version that its node knows. So it is enough that every node has the newest catalog before the groups resume,
 and the command now begins by spreading it. That also fixes the other two faults.
 

@@ -24,6 +24,7 @@ func isCatalogGroup(group manifest.GroupID) bool { return group == manifest.Cata
 
 func (c *testCluster) getStartOptions(nodeName, tableUUID string) (options replica.StartOptions, isStarted bool) {
 	c.withLock(func() { options, isStarted = c.startedGroups[nodeName][tableUUID] })
+	options.TableVersion = 0 // It follows every statement.
 	return options, isStarted
 }
 

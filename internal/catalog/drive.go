@@ -110,7 +110,7 @@ func (c *Catalog) pruneAbandonedOperations() {
 		})
 		cancelRead()
 		pruneContext, cancelPrune := context.WithTimeout(c.ctx, callTimeout)
-		c.prune(pruneContext, versions)
+		_, _ = c.prune(pruneContext, versions) // The next round repeats a failed attempt.
 		cancelPrune()
 	}
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -184,12 +185,20 @@ func (c *Catalog) finishOperations(ctx context.Context, state *ddl.State, tableU
 	if slices.Sort(pendingShards); pendingShards != nil {
 		return newUnfinishedError(slices.Compact(pendingShards), cause)
 	}
-	if len(groups) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, failoverTimeout)
-		defer cancel()
-		c.prune(ctx, versions)
+	if len(groups) == 0 {
+		return nil
 	}
-	return nil
+	// A copy of the catalog in which a drop is pending can return after a fork, and would drop the rows saved since.
+	// So a statement succeeds only when its operations are pruned on two nodes of the catalog's shard.
+	err := c.retry(ctx, 200*time.Millisecond, func(ctx context.Context) (err error) {
+		state, err = c.prune(ctx, versions)
+		return err
+	})
+	if err != nil {
+		// The text of err speaks of a statement that was not executed.
+		return newUnfinishedError([]int{manifest.CatalogGroup.Shard}, errors.New("the catalog has not recorded that every shard has finished"))
+	}
+	return c.publish(ctx, state.Version, manifest.CatalogGroup.Shard)
 }
 
 // listUnfinishedGroups returns the groups of those tables that have operations. It also returns, for each table
@@ -236,11 +245,8 @@ func (c *Catalog) advanceGroup(ctx context.Context, state *ddl.State, group mani
 }
 
 // prune removes finished operations. After a failure pruneAbandonedOperations does it.
-func (c *Catalog) prune(ctx context.Context, versions map[string][]uint64) {
-	_, err := c.commit(ctx, func(state *ddl.State) (*manifest.Change, error) {
+func (c *Catalog) prune(ctx context.Context, versions map[string][]uint64) (*ddl.State, error) {
+	return c.commit(ctx, func(state *ddl.State) (*manifest.Change, error) {
 		return state.PlanPruning(versions, c.environment.generateUUID()), nil
 	})
-	if err != nil && c.ctx.Err() == nil {
-		c.config.Logger.Debug("cannot prune finished DDL operations", "error", err)
-	}
 }

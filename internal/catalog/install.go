@@ -83,6 +83,7 @@ func (c *Catalog) startGroup(table *ddl.Table, previous *ddl.State) error {
 	options := replica.StartOptions{
 		IsNew:         started.IsNew || isConfirmed && previous.FindTableByUUID(uuid) == nil,
 		MayStartEmpty: isConfirmed && slices.Contains(table.UnstartedShards, c.node.Shard),
+		TableVersion:  table.Definition.Version,
 	}
 	if isStarted && options == started {
 		return nil

@@ -137,7 +137,7 @@ func (m *Manifest) applyChange(change *Change) []string {
 		delete(m.Records, key)
 	}
 	var changed []string
-	if m.CanRepeatMissed() {
+	if m.CanRepeatMissed(change) {
 		// These end before the fork, so that salvage replays the rows that followed them on the abandoned branch.
 		for _, missed := range change.Missed {
 			changed = append(changed, m.applyOperation(missed.Operation, missed.Partition, m.AssumedLostAt-1)...)

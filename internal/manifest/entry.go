@@ -136,6 +136,7 @@ type MissedOperation struct {
 	_         struct{} `cbor:",toarray"`
 	Operation Operation
 	Partition string // Empty means every partition.
+	Version   uint64 // At least the time of its statement in Unix milliseconds.
 }
 
 // Seal places the entry after previous, in epoch, and encodes it.

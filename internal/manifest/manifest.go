@@ -96,9 +96,14 @@ type Summary struct {
 	HasInsertsSinceLoss bool   `cbor:"9,keyasint,omitempty"`
 }
 
-// CanRepeatMissed reports whether every row is older than the DDL that an assumed loss has abandoned. After an
-// insert it is unknown which rows such a drop may remove, because a duplicate leaves no part of its own.
-func (s *Summary) CanRepeatMissed() bool { return s.AssumedLostAt != 0 && !s.HasInsertsSinceLoss }
+// CanRepeatMissed reports whether every row is older than the missed operations of change.
+//
+// After an insert it is unknown which rows a drop may remove, because a duplicate leaves no part of its own. An epoch
+// that began after the first operation shows that the history had forked before, through an old disk.
+func (m *Manifest) CanRepeatMissed(change *Change) bool {
+	return len(change.Missed) > 0 && m.AssumedLostAt != 0 && !m.HasInsertsSinceLoss &&
+		uint64(m.GetEpoch(m.AssumedLostAt-1)>>counterShift) <= change.Missed[0].Version
+}
 
 // New returns the manifest of an empty log.
 func New() *Manifest {

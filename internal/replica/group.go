@@ -59,7 +59,8 @@ type group struct {
 	lastRestore             *epochRestore
 	activities              activities
 	isSalvaging             bool
-	salvageStartedAt        time.Time // Of the first attempt. The task that isSalvaging stands for owns it.
+	catalogVersion          atomic.Uint64 // StartOptions.TableVersion.
+	salvageStartedAt        time.Time     // Of the first attempt. The task that isSalvaging stands for owns it.
 	preloadedIndex          uint64
 }
 

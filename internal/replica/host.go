@@ -78,6 +78,8 @@ type StartOptions struct {
 	IsNew bool
 	// MayStartEmpty says that the catalog does not record that the group has started.
 	MayStartEmpty bool
+	// TableVersion is that of the table in this node's copy of the catalog.
+	TableVersion uint64
 }
 
 // Host is the set of groups on one node. It is safe for concurrent use.
@@ -185,6 +187,7 @@ func (h *Host) StartGroup(tableUUID string, options StartOptions) error {
 		}
 		h.replaceGroups(func(groups map[string]*group) { groups[tableUUID] = g })
 	}
+	g.catalogVersion.Store(options.TableVersion)
 	g.post(func() { g.machine.SetMayStartEmpty(options.MayStartEmpty) })
 	return nil
 }

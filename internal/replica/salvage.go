@@ -67,6 +67,10 @@ func (g *group) salvageFiles(ctx context.Context, names []string) error {
 	if table == nil {
 		return errors.New("the group has no schema yet")
 	}
+	// The first replayed insert would keep the group from repeating a drop that only this node knows of.
+	if version := g.catalogVersion.Load(); version > table.Version && time.Since(g.salvageStartedAt) < schemaTimeout {
+		return fmt.Errorf("the catalog has schema version %d, and the group is at %d", version, table.Version)
+	}
 	var files []*replayFile
 	for _, name := range names {
 		file := &replayFile{handle: s.cache.NewFile(s.getPath(salvageDirectory, name), 0)}

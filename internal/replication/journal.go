@@ -159,7 +159,7 @@ func (g *Group) applyThrough(index uint64) {
 }
 
 func (g *Group) reportMissedOperations(change *manifest.Change) {
-	if change == nil || g.manifest.CanRepeatMissed() {
+	if change == nil || g.manifest.CanRepeatMissed(change) {
 		return
 	}
 	for _, missed := range change.Missed {

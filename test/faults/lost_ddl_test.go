@@ -90,3 +90,50 @@ func TestFromPartsKeepsOneCopyOfReloadedRows(t *testing.T) {
 	f.verifyReplicas()
 	f.retryBatches(f.Nodes[1], true, batches...)
 }
+
+// The holder's files are all older than its drop, so nothing in them says that the group is behind.
+func TestSalvageWaitsForLostDrop(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.stopMerges()
+	f.insertBatches(holder, 2)
+	f.verifyReplicas()
+	lagging.Kill()
+	f.insertBatches(holder, 2)
+	f.dropPartition(holder, 1)
+	holder.Kill()
+	require.NoError(t, erased.Erase())
+	f.wipeRegistry()
+	f.startNodes(erased, lagging)
+	f.runRestore(0, "--assume-lost", holder.Name)
+	f.startNodes(holder)
+	f.verifyReplicas()
+}
+
+// An old disk has forked the history before the assumed loss, so the group has rows that are later than the drop.
+func TestLostDropSparesRowsOfEarlierFork(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	holder, rewound, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.insertBatches(holder, 2)
+	f.verifyReplicas()
+	killNodes(f.Nodes...)
+	snapshotPath, oldDisk := filepath.Join(t.TempDir(), "snapshot.db"), copyDirectory(t, rewound.DataDirectory)
+	require.NoError(t, f.SaveSnapshot(t.Context(), snapshotPath))
+	f.startNodes(holder, rewound)
+	f.query(holder, "ALTER TABLE "+table+" DROP PARTITION 1")
+	f.query(holder, "ALTER TABLE "+table+" ADD COLUMN extra UInt8")
+	holder.Kill()
+	replaceDisk(t, rewound, oldDisk)
+	require.NoError(t, f.RestoreSnapshot(t.Context(), snapshotPath))
+	f.startNodes(rewound, lagging)
+	f.insertBatches(lagging, 2)
+	f.verifyReplicas()
+	require.NoError(t, rewound.Erase())
+	f.startNodes(rewound)
+	f.runRestore(0, "--assume-lost", holder.Name)
+	f.startNodes(holder)
+	lagging.WaitForResult(t, "SELECT sum(extra) FROM "+table+" SETTINGS select_sequential_consistency = 1", "0") // The group has passed the drop.
+	f.verifyReplicas()
+}

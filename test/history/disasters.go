@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/errcode"
 	"lodestone.example/lodestone.git/internal/inventory"
 	"lodestone.example/lodestone.git/internal/localcluster"
@@ -167,6 +168,11 @@ func (d *activeDisaster) loseHolder(ctx context.Context) error {
 			}
 			return err
 		})
+		for _, other := range r.nodes { // SYSTEM DROP REPLICA restores only the shard of holder.
+			if other.Shard != d.record.Shard && other.Replica == 0 && r.cluster.Restore == config.RestoreManual {
+				err = errors.Join(err, r.executeUntilSuccess(ctx, other, Statement{Kind: Restore, Text: "SYSTEM RESTORE REPLICA " + d.truncatedTable}))
+			}
+		}
 	}
 	if err := errors.Join(err, r.executeUntilSuccess(ctx, d.targets[0], Statement{Kind: DropPartition, Table: d.truncatedTable, Text: "TRUNCATE TABLE " + d.truncatedTable})); err != nil {
 		return err

@@ -135,7 +135,7 @@ func (t *Table) addRecentOperation(operation Operation) {
 func (t *Table) listRecentOperations(afterVersion, throughVersion uint64) (missed []manifest.MissedOperation) {
 	for _, recent := range t.RecentOperations {
 		if t.RecentAfter <= afterVersion && afterVersion < recent.Version && recent.Version <= throughVersion {
-			missed = append(missed, manifest.MissedOperation{Operation: groupOperations[recent.Kind], Partition: recent.PartitionID})
+			missed = append(missed, manifest.MissedOperation{Operation: groupOperations[recent.Kind], Partition: recent.PartitionID, Version: recent.Version})
 		}
 	}
 	return missed

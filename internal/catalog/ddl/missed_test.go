@@ -79,7 +79,7 @@ func TestGroupRepeatsMissedOperationsOnlyOnOlderRows(t *testing.T) {
 			if actual := describeParts(state); actual != test.expected {
 				t.Errorf("parts %q, expected %q", actual, test.expected)
 			}
-			if state.HasDropSince("1", forkIndex) || state.CanRepeatMissed() {
+			if state.HasDropSince("1", forkIndex) || state.AssumedLostAt != 0 {
 				t.Errorf("the manifest %+v would refuse the salvage of later rows, or repeat operations again", state.Summary)
 			}
 		})
