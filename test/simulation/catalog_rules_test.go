@@ -14,7 +14,7 @@ var catalogMutations = []mutation{
 	{"new-only-if-confirmed", "empty-disk", "as new, although", []edit{{"catalog/install.go", "|| isConfirmed && previous.", "|| previous."}}},
 	{"copy-never-moves-back", "old-confirmation", "back to", []edit{{"catalog/install.go", "state.Version > previous.state.Version", "state.Version != previous.state.Version"}}},
 	{"copy-is-synced", "journals-and-copies-lost", "has persisted version", []edit{{"durable/durable.go", "file.Sync(), ", ""}}},
-	{"success-needs-persisted-copies", "journals-lost-after-full-disks", "is not in the catalog", []edit{{"catalog/execute.go", "max(entry.ShardCount, 1)", "0"}}},
+	{"success-needs-persisted-copies", "journals-lost-after-full-disks", "is not in the catalog", []edit{{"catalog/execute.go", "[:min(shardCount, ", "[:min(0, "}}},
 	{"adoption-needs-two-of-each-shard", "journals-and-copies-lost", "is not in the catalog", []edit{{
 		"catalog/follow.go", "listShardsWithoutQuorum(c.fetchFromAllNodes(ctx)); shards != nil", "listShardsWithoutQuorum(c.fetchFromAllNodes(ctx)[:3]); shards != nil",
 	}}},
