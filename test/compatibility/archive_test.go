@@ -6,9 +6,11 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clustertest"
+	"lodestone.example/lodestone.git/internal/replication"
 	"lodestone.example/lodestone.git/internal/require"
 )
 
@@ -34,6 +36,11 @@ func writeArchive(t *testing.T, path string) {
 	node.Query(t, "SYSTEM STOP MERGES "+table)
 	node.Query(t, "ALTER TABLE "+table+" DROP PARTITION 202502")
 	insertBatches(mergedBatchCount, firstAlteredBatch)
+
+	// A journal stores its manifest again only after this much log. Until then, that of the empty table is all it has.
+	node.Query(t, "ALTER TABLE "+table+" MODIFY COMMENT '"+strings.Repeat("x", replication.DefaultLimits.MinCheckpointBytes)+"'")
+	node.Query(t, "ALTER TABLE "+table+" MODIFY COMMENT ''")
+	syncReplicas(t, cluster)
 
 	// The restart moves the journals so far into table files, and the restore puts the parts into a checkpoint.
 	cluster.KillAll()
