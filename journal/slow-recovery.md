@@ -40,4 +40,14 @@ Each rule has a scenario in `test/simulation/scenario_progress_test.go`, and a m
 - With the longer timeout, a candidate whose own disk had stalled blocked the others for up to 16 s, in 5 of 20 seeds. It now waits 2 s before its
   next campaign. The first bound of that scenario, 5 s, forgot that the next candidate also waits 2 s for the stalled voter.
 
-A node with a stalled disk still sends heartbeats, so it is not treated as dead.
+## Afterwards
+
+| Case | Result |
+| --- | --- |
+| A replaced disk, 10 million block IDs, 2,400 inserts a second | In sync after 39 s, with one manifest |
+| Round trips of 450 and 600 ms | All 37 groups had a leader after 4 to 6 s and 6 to 10 s. `lodestone status` still timed out on running processes. |
+| Two erased disks in each shard and the ensemble, at 20 Mbit/s for three clusters | **Still fails:** 6 of 7 groups had no leader while the cap lasted. No row was lost. The probable cause is the fixed 400 ms of silence and 2 s to connect. |
+| The same for one cluster, with fetches capped at 1 MiB/s | Leaders within 1.5 s, but they kept changing. Two things changed at once, and the capped rebuild was not run to its end. |
+
+A node with a stalled disk still sends heartbeats, so it is not treated as dead. A transfer of block IDs cannot resume, and the first fault returns
+if more than 64 MiB is logged during one.
