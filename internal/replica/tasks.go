@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"lodestone.example/lodestone.git/internal/cores"
@@ -52,7 +53,11 @@ func (t *taskGroup) run(ctx context.Context, task func(context.Context) error) e
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
-	return task(ctx)
+	err := task(ctx)
+	if errors.Is(err, context.Canceled) && t.ctx.Err() != nil {
+		return errStopped
+	}
+	return err
 }
 
 func (t *taskGroup) stop() {
