@@ -27,6 +27,7 @@ var scenarios = []struct {
 }{
 	{"lost-reply", profile{}, runLostReply},
 	{"group-misses-operations", profile{}, runGroupMissesOperations},
+	{"pruning-is-not-persisted", profile{}, runPruningIsNotPersisted},
 	{"drop-without-second-shard", profile{}, runDropWithoutSecondShard},
 	{"empty-disk", profile{eraseDisk: true}, runEmptyDisk},
 	{"old-confirmation", profile{}, runOldConfirmation},
@@ -114,6 +115,18 @@ func runGroupMissesOperations(s script) {
 	for _, name := range []string{"s1r1", "s2r1", "s1r2"} {
 		s.execute(name, dropPartitionKind)
 		s.crashNode(s.findNode(name), statementTime/2)
+	}
+}
+
+// Two nodes of the catalog's shard persist a drop as pending, and their disks fill before it is pruned.
+func runPruningIsNotPersisted(s script) {
+	s.getTableGroup(2).downUntil = time.Now().Add(statementTime * 3 / 2)
+	drop := s.execute("s1r1", dropPartitionKind)
+	for _, name := range []string{"s1r2", "s1r3"} {
+		s.findNode(name).fullUntil = time.Now().Add(outageTime)
+	}
+	if s.advanceClock(outageTime / 2); drop.hasSucceeded {
+		s.fail("%s succeeded while two copies have it as pending", drop)
 	}
 }
 

@@ -114,21 +114,11 @@ func TestSalvageWaitsForLostDrop(t *testing.T) {
 // An old disk has forked the history before the assumed loss, so the group has rows that are later than the drop.
 func TestLostDropSparesRowsOfEarlierFork(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
+	f := forkByOldDisk(t, func(f *fixture) {
+		f.query(f.Nodes[0], "ALTER TABLE "+table+" DROP PARTITION 1")
+		f.query(f.Nodes[0], "ALTER TABLE "+table+" ADD COLUMN extra UInt8")
+	})
 	holder, rewound, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
-	f.insertBatches(holder, 2)
-	f.verifyReplicas()
-	killNodes(f.Nodes...)
-	snapshotPath, oldDisk := filepath.Join(t.TempDir(), "snapshot.db"), copyDirectory(t, rewound.DataDirectory)
-	require.NoError(t, f.SaveSnapshot(t.Context(), snapshotPath))
-	f.startNodes(holder, rewound)
-	f.query(holder, "ALTER TABLE "+table+" DROP PARTITION 1")
-	f.query(holder, "ALTER TABLE "+table+" ADD COLUMN extra UInt8")
-	holder.Kill()
-	replaceDisk(t, rewound, oldDisk)
-	require.NoError(t, f.RestoreSnapshot(t.Context(), snapshotPath))
-	f.startNodes(rewound, lagging)
-	f.insertBatches(lagging, 2)
 	f.verifyReplicas()
 	require.NoError(t, rewound.Erase())
 	f.startNodes(rewound)

@@ -162,9 +162,10 @@ func TestSalvageSkipsDroppedPartitionsAndConflictingTokens(t *testing.T) {
 	holder.WaitForResult(t, "SELECT DISTINCT partition_id, reason FROM system.detached_parts ORDER BY partition_id", "0\tsalvage-dropped\n1\tsalvage-conflict")
 }
 
-// An old disk and a registry that matches it cannot be told from a crash, so the history forks.
-func TestOldDiskWithMatchingRollbackIsSalvaged(t *testing.T) {
-	t.Parallel()
+// forkByOldDisk returns a shard whose second and third nodes have saved inserts without the effects of writeBranch,
+// which the first has. That node is down. An old disk and a registry that matches it cannot be told from a crash.
+func forkByOldDisk(t *testing.T, writeBranch func(*fixture)) *fixture {
+	t.Helper()
 	f := startFixture(t, localcluster.Options{})
 	holder, rewound, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 	f.insertBatches(holder, 2)
@@ -173,15 +174,22 @@ func TestOldDiskWithMatchingRollbackIsSalvaged(t *testing.T) {
 	snapshotPath, oldDisk := filepath.Join(t.TempDir(), "snapshot.db"), copyDirectory(t, rewound.DataDirectory)
 	require.NoError(t, f.SaveSnapshot(t.Context(), snapshotPath))
 	f.startNodes(holder, rewound)
-	exclusive := f.insertBatches(holder, 3)
+	writeBranch(f)
 	holder.Kill()
 	replaceDisk(t, rewound, oldDisk)
 	require.NoError(t, f.RestoreSnapshot(t.Context(), snapshotPath))
 	f.startNodes(rewound, lagging)
 	f.insertBatches(lagging, 2)
-	f.startNodes(holder)
+	return f
+}
+
+func TestOldDiskWithMatchingRollbackIsSalvaged(t *testing.T) {
+	t.Parallel()
+	var exclusive []int
+	f := forkByOldDisk(t, func(f *fixture) { exclusive = f.insertBatches(f.Nodes[0], 3) })
+	f.startNodes(f.Nodes[0])
 	f.verifyReplicas()
-	f.retryBatches(lagging, true, exclusive...)
+	f.retryBatches(f.Nodes[2], true, exclusive...)
 }
 
 func TestVoidMissingGivesUpOnlyPartsWithoutHolder(t *testing.T) {

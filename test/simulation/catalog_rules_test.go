@@ -9,6 +9,9 @@ var catalogMutations = []mutation{
 	}}},
 	{"operations-in-order", "group-misses-operations", "not the next operation", []edit{{"catalog/ddl/change.go", "next = operations[index]", ""}}},
 	{"prune-when-logged-everywhere", "group-misses-operations", "not the next operation", []edit{{"catalog/ddl/change.go", "slices.Min(versions)", "slices.Max(versions)"}}},
+	{"success-needs-persisted-pruning", "pruning-is-not-persisted", "as pending", []edit{{
+		"catalog/execute.go", "return c.publish(ctx, state.Version, manifest.CatalogGroup.Shard)", "return nil",
+	}}},
 	{"tombstone-removes-replicas", "drop-without-second-shard", hasNoEffect, []edit{{"catalog/install.go", "if state.IsDropped(uuid) {", "if false {"}}},
 	{"drop-waits-for-two-replicas", "drop-without-second-shard", hasNoEffect, []edit{{"catalog/execute.go", "max(entry.ShardCount, 1)", "1"}}},
 	{"new-only-if-confirmed", "empty-disk", "as new, although", []edit{{"catalog/install.go", "|| isConfirmed && previous.", "|| previous."}}},
