@@ -162,6 +162,10 @@ So the run in CI is a smoke test. Use several minutes after a change to replicat
 13. **Salvage discarded saved rows that had not expired** (4 batches). A TTL drop of one part counted as a drop of its whole partition on that branch. Now only DDL counts (91f0af6).
 14. **`--from-parts` doubled a batch that had been dropped and loaded again.** From the record, a stopped replica still had the
     dropped copy, and both were adopted, because the rebuild compared no block IDs. It now voids the older of two parts that share a block ID.
+15. **A stopping node gave a permanent error.** It found its journal corrupt during a `CHECK TABLE`, and answered with 394. A request that its replica's stop
+    cancels is now retryable (df55f69).
+
+Reviews beside these runs found [five steps that never ended](slow-recovery.md), and [two faults in the fix of 11](lost-ddl.md), one of which deleted saved rows.
 
 Three first versions of the new rules were stricter than the product, and were changed after they failed:
 
@@ -169,6 +173,14 @@ Three first versions of the new rules were stricter than the product, and were c
   the node's second attempt. It was not traced. The rule skips such inserts, and guarantees.md lists the limit.
 - After `--from-parts`, rows of attempts that were refused with 285 appeared, twice even after a drop that was sent before the command. P4 now names refused attempts.
 - A holder's TTL had dropped a part that the adopted history expected, so the table needed `--void-missing` after the holder's return. The check now runs that command, and still requires every unexpired row.
+
+A second model, which wrote neither the product nor these rules, found no older rule loosened outside disasters and the TTL. It judged these exceptions wider than necessary,
+and they have not been narrowed:
+
+- After `--from-parts`, a later drop may be undone, a refusal of any age may appear, and a saved batch with a refused attempt may be partial in a stale read.
+- The TTL rule accepts absence 1 s early, a return at any time after a disaster, and every insert slower than 300 ms.
+- `--void-missing` follows every assumed loss, and voided rows need not return with their holder.
+- A missing or corrupt backup is excused without a disk fault.
 
 ## Runs
 
@@ -202,8 +214,18 @@ Seven failed: three with fault 6, one each with 7 and 8, and two with 9. The las
 | 5da5f91 | 70501 | 5 minutes | 12 | 182 | 57,076 | 7,797 | 13,167,848 | No violation |
 | cc0f649, with the fix | 64001 | 16 minutes | 24 | 542 | 332,293 | 44,028 | 49,109,935 | No violation |
 
-The fix has had neither a run of 30 minutes nor one on separate machines. The first and the last had their data on a disk; the others used a memory file system. Its recovery after a round took 0.8 s in the median
+The first and the last had their data on a disk; the others used a memory file system. In the first, the recovery after a round took 0.8 s in the median
 and 67.5 s at most, which was the slow transfer of fault 10. It was stopped 3 minutes into that fault, so its rows were not read again.
+
+| Commit | Seed | Time | Writers | Faults | Acknowledged inserts | Answered reads | Final rows | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7718056, disk | 64001 | 20 minutes | 24 | 564 | 374,958 | 56,023 | 57,695,563 | **Not in sync within 2 minutes.** No wrong row. |
+| f382603, disk | 64001 | 30 minutes | 24 | 889 | 548,957 | 82,092 | 83,814,695 | No violation; one recovery took 91 s |
+| f382603, `manual` | 81002 | 15 minutes | 12 | 542 | 143,353 | 21,314 | 29,324,719 | No violation |
+
+Other work had saturated the disk during that failure: the load average was 750, and the median insert took 1.4 to 3.5 s. The status showed replicas that were 0 to 3 s
+behind, and new tables without a leader. That cause is probable, not proved, and no fix addresses it. In the next run, recoveries of 35 and 84 s coincided with
+median fsyncs of 20 to 90 ms, against under 1 ms otherwise.
 
 ### With disasters
 
@@ -218,7 +240,14 @@ These ran at 91f0af6, on a memory file system of a loaded machine. `-round-durat
 | 8812 | 3 | 240 s | 11 | 40,355 | 17 | No violation |
 | 8813 | 1 | 240 s | 11 | 44,663 | 17 | No violation |
 
-An earlier run of 8702 failed because the check's operator did not restore its own truncated table. No run with disasters has lasted 30 minutes.
+An earlier run of 8702 failed because the check's operator did not restore its own truncated table.
+
+| Commit | Seed | Time | Disasters | Acknowledged inserts | Result |
+| --- | --- | --- | --- | --- | --- |
+| 5ba640d, disk | 64001 | 1,509 s | 29 | 546,906 | **Fault 15** |
+| 5ba640d, `manual` | 91002 | 248 s | 3 | 39,981 | **Failed:** the check's operator did not restore the other shard after `SYSTEM DROP REPLICA`. That step was added. |
+| 5ba640d and 4872715 | 91002, 91003, 64001 | Five runs of 830 to 1,509 s | 166 | 887,585 | No violation until they were stopped for a newer commit |
+| 4872715 | 94001 | 10 minutes | 34 | 87,300 | No violation |
 
 ### On separate machines
 
@@ -226,7 +255,7 @@ Six storage machines, three coordinator machines and a client ran several cluste
 unsynced writes. It hit single machines, two replicas of a shard, all coordinators, and nine times everything. Each run also had
 20 partitions (two-way, one-way and three-way), an erased disk in each shard, an erased ensemble (for the clusters with registry
 damage), clocks that jumped by an hour, two full disks, packet loss and a freeze. The first run had 25 power losses and the first
-version of the check; the second had 31.
+version of the check; the later ones had 31.
 
 | Commit | Seed | Restore | Registry faults | Acknowledged inserts | Answered reads | Final rows | Result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -236,6 +265,8 @@ version of the check; the second had 31.
 | 47add82 | 9201 | `auto` | 59 | 219,892 | 31,524 | 33,866,401 | No violation |
 | 47add82 | 9202 | `manual` | 70 | 208,015 | 30,795 | 36,826,833 | No violation |
 | 47add82 | 9203 | `auto` | 0 | 220,629 | 31,428 | 36,342,376 | No violation |
+| 7718056 | 82001 to 82003 | The same three | 129 | 614,724 | 89,616 | 92,993,648 | No violation |
+| 5ba640d | 92001 to 92003 | The same three | 126 | 618,642 | 89,651 | 98,775,130 | No violation |
 
 After a power loss, a node's start took up to 13.8 s in the first run, and 0.63 s in the second. The second had twice the cores,
 and verified staged files in parallel; their shares of the gain were not measured.
