@@ -52,7 +52,8 @@ func (r *runner) checkBackup(ctx context.Context, random *rand.Rand) {
 	wait.Sleep(ctx, drawDuration(random, time.Second))
 	freeze := r.beginOperation(target.Name, false)
 	isFrozen := execute(Maintenance, "SYSTEM SYNC REPLICA %s") == nil && execute(Maintenance, "ALTER TABLE %s FREEZE WITH NAME 'history'") == nil
-	freeze.End, freeze.Outcome, freeze.Message = r.getTime(), Succeeded, "the content of a backup"
+	r.markEnd(&freeze)
+	freeze.Outcome, freeze.Message = Succeeded, "the content of a backup"
 	defer func() { _ = execute(Maintenance, "ALTER TABLE %s UNFREEZE WITH NAME 'history'") }() // Check judges the reply.
 	isLoaded := isFrozen && loadBackup()
 	unknownStarts := stopWriters()

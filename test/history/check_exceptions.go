@@ -18,7 +18,7 @@ const (
 
 // canBeExpired reports whether the TTL of fragment has passed when read ends.
 func (c *checker) canBeExpired(read *Read, fragment Fragment) bool {
-	return !c.history.StartTime.Add(read.End + clockTolerance).Before(getExpiryTime(fragment))
+	return !c.history.StartTime.Add(read.End + read.ClockStep + clockTolerance).Before(getExpiryTime(fragment))
 }
 
 // hasDisaster reports whether isMatch accepts a disaster of batch's shard whose command precedes end.

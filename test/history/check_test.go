@@ -167,11 +167,12 @@ func TestCheckAcceptsAllowedHistory(t *testing.T) {
 			e.addInsert(Succeeded)
 			e.addRead(0, 1)
 		},
-		"expired":              func(e *example) { e.addExpiringInsert(0); e.addRead(0, 1); e.addRead(0) },
-		"expired and reloaded": func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addInsert(Succeeded); e.addRead(0, 1) },
-		"salvaged":             func(e *example) { e.addLoss(AssumeLostWrongly); e.addRead(0, 1) },
-		"lost with its holder": func(e *example) { e.addLoss(AssumeLost); e.addRead() },
-		"voided":               func(e *example) { e.addLoss(VoidMissing, 0); e.addRead(0) },
+		"expired":               func(e *example) { e.addExpiringInsert(0); e.addRead(0, 1); e.addRead(0) },
+		"expired by clock step": func(e *example) { e.addExpiringInsert(time.Minute); e.addRead(0); e.Reads[0].ClockStep = time.Minute },
+		"expired and reloaded":  func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addInsert(Succeeded); e.addRead(0, 1) },
+		"salvaged":              func(e *example) { e.addLoss(AssumeLostWrongly); e.addRead(0, 1) },
+		"lost with its holder":  func(e *example) { e.addLoss(AssumeLost); e.addRead() },
+		"voided":                func(e *example) { e.addLoss(VoidMissing, 0); e.addRead(0) },
 		"unknown insert adopted in part": func(e *example) {
 			e.addDisaster(FromParts, func() { e.addInsert(Unknown) }, func() { e.addRead(0) })
 		},

@@ -41,9 +41,11 @@ type Operation struct {
 	Node       string
 	IsNative   bool `json:",omitempty"`
 	Start, End time.Duration
-	Outcome    Outcome
-	Code       errcode.Code `json:",omitempty"` // NetworkError if there was no reply.
-	Message    string       `json:",omitempty"`
+	// ClockStep is how far the wall clock has moved against the monotonic one by End, as when the machine is suspended.
+	ClockStep time.Duration `json:",omitempty"`
+	Outcome   Outcome
+	Code      errcode.Code `json:",omitempty"` // NetworkError if there was no reply.
+	Message   string       `json:",omitempty"`
 }
 
 // getLatestEffect returns the last time at which the operation can have taken effect.
@@ -232,6 +234,13 @@ type recorder struct {
 }
 
 func (r *recorder) getTime() time.Duration { return time.Since(r.history.StartTime) }
+
+// markEnd ends operation now.
+func (r *recorder) markEnd(operation *Operation) {
+	now := time.Now()
+	operation.End = now.Sub(r.history.StartTime)
+	operation.ClockStep = (now.Round(0).Sub(r.history.StartTime) - operation.End).Round(time.Millisecond)
+}
 
 func (r *recorder) beginOperation(node string, isNative bool) Operation {
 	return Operation{Node: node, IsNative: isNative, Start: r.getTime(), Outcome: Unknown}

@@ -55,7 +55,7 @@ func (n *node) closeConnections() {
 // finishOperation fills in the reply. isRefusal says whether the documentation defines an error from
 // the server as having no effect.
 func (r *recorder) finishOperation(ctx context.Context, operation *Operation, err error, isRefusal func(error) bool) {
-	operation.End = r.getTime()
+	r.markEnd(operation)
 	if err == nil {
 		operation.Outcome = Succeeded
 		return
