@@ -53,3 +53,6 @@ of the page cache for three copies.
 
 Three final runs gave 1.60, 1.99 and 1.97 for a million rows in Native, and 1.79, 2.33 and 1.90 for 1 kB strings in Native.
 **Both still miss 2x at the median.** The other three formats of both reach it in every run.
+
+A later series, with no change to that path, gave 1.53, 1.32 and 2.20 for a million rows in Native. For 1 kB strings, Native then passed at a median of 2.64, and
+RowBinary missed with 1.83, 1.68 and 1.81. The cause of the swap was not measured.
