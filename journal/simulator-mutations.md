@@ -12,7 +12,7 @@ scenarios without mutations, and checks that every mutation still matches the co
 | --- | ---: | --- | --- |
 | Random schedules, in seed order | 20 | 13, and 1 doubtful | Up to 7,000 schedules for each |
 | Fault profiles for single rules | | Not built. The [protocol's model](restore-design.md#a-model-before-the-code) needed up to 1.2 million schedules for some rules, and a seed goes stale with the code. | |
-| Scripted scenarios (chosen) | 68 for a group, 15 for the catalog | All, with each of 20 seeds | About a minute on 10 shared cores, with a warm build cache |
+| Scripted scenarios (chosen) | 69 for a group, 15 for the catalog | All, with each of 20 seeds | About a minute on 10 shared cores, with a warm build cache |
 
 ## First design: random schedules
 

@@ -100,8 +100,11 @@ type Group struct {
 
 	clusterGroupCount int
 	salvageCount      int
-	reportSequence    uint64
-	actions           Actions
+	// voidIndex is that of the last void that this process has applied, and settledVoidIndex that of the last one
+	// whose salvage it has seen end as the leader.
+	voidIndex, settledVoidIndex uint64
+	reportSequence              uint64
+	actions                     Actions
 }
 
 // New returns the state of a process that has just started.

@@ -175,6 +175,8 @@ func (g *Group) applyEntry(entry *manifest.Entry) {
 		g.inventory.Activate(entry)
 	case entry.EpochStart != nil:
 		g.inventory.InvalidateAll(g.manifest)
+	case entry.Void != nil:
+		g.voidIndex = entry.Position.Index
 	}
 	g.inventory.InvalidateStaged() // Any entry can raise the ticket floor.
 }
@@ -194,7 +196,7 @@ func (g *Group) installSnapshot(snapshot *manifest.Manifest) {
 	}
 	g.cutLog(g.manifest.Index(), min(g.manifest.Index()+1, snapshot.GetForkIndex(g.manifest.Head.Position.Epoch)))
 	g.manifest, g.log = snapshot, entryLog{base: snapshot.Head}
-	g.state.Applied = snapshot.Index()
+	g.state.Applied, g.voidIndex = snapshot.Index(), min(g.voidIndex, snapshot.Index())
 	g.journal.needsSnapshot = true
 	g.journal.markEntriesAfter(0)
 	g.transfers.settled = settledIndex{}

@@ -188,6 +188,10 @@ func (g *Group) startRead(id uint64, read *Read) {
 	for replica := range l.followers {
 		l.followers[replica].isPushDue = true
 	}
+	if !read.WithRecords && !g.settleVoid() {
+		g.reply(id, refuseTransiently(errcode.TableIsReadOnly, "the replicas are salvaging the remaining rows of voided parts"))
+		return
+	}
 	reply := Reply{Position: g.manifest.Head.Position, Version: g.manifest.Version}
 	if read.WithRecords && read.KnownVersion != g.manifest.Version {
 		reply.Records = g.manifest.Records

@@ -148,3 +148,22 @@ func (g *Group) proposeVoid(id uint64) {
 	}
 	g.propose(entry, waiter{id: id, hasEffect: true})
 }
+
+// settleVoid reports whether the responsive replicas have salvaged what they had of the voided parts. The target of
+// a pending merge is voided whole, so until then the history can lack saved rows that are intact.
+func (g *Group) settleVoid() bool {
+	if g.settledVoidIndex == g.voidIndex {
+		return true
+	}
+	g.updateOwnProgress()
+	for replica, progress := range g.leadership.followers {
+		if g.getActive().Has(replica) && (progress.report.Applied.Index < g.voidIndex || progress.report.SalvageCount > 0) {
+			return false
+		}
+	}
+	g.settledVoidIndex = g.voidIndex
+	return true
+}
+
+// HasVoidAfter reports whether the replica has applied a void that the confirmation of a read at index did not cover.
+func (g *Group) HasVoidAfter(index uint64) bool { return g.voidIndex > index }

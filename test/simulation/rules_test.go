@@ -168,6 +168,7 @@ var mutations = []mutation{
 		"manifest/apply.go", "partition.remove(Tombstone{Min: r.Min,", "partition.DroppedThrough = r.Max\npartition.remove(Tombstone{Min: r.Min,",
 	}}},
 	{"rebuild-voids-repeated", "from-parts-after-reload", "2 copies of block", []edit{{"replication/publish.go", "adopted.snapshot.VoidRepeatedParts(repeated)", ""}}},
+	{"reads-wait-for-void", "read-after-void-of-merge", "without the intact rows", []edit{{"replication/proposals.go", "!read.WithRecords && !g.settleVoid()", "false"}}},
 	{"replay-skips-drops", "drop-during-replay", rowsReturned, []edit{{"replication/insert.go", "if request.DropFloors != nil && g.", "if false && g."}}},
 	{"retry-completes-replay", "replay-after-drop", "acknowledged without its rows", []edit{{"manifest/blocks.go", "len(saved) >= int(partitionCount)", "partitionCount > 0"}}},
 	{"salvage-staged-after-rebuild", "from-parts-with-only-staged-files", lacksSavedBlock, []edit{{"inventory/rebuild.go", "state.RebuiltIn = epoch", ""}}},

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"maps"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/replication"
@@ -13,6 +14,7 @@ var salvageScenarios = []scenario{
 	{name: "replay-after-ttl-drop", run: runReplayAfterTTLDrop},
 	{name: "drop-during-replay", run: runDropDuringReplay},
 	{name: "holder-returns-after-void", run: runHolderReturnsAfterVoid},
+	{name: "read-after-void-of-merge", run: runReadAfterVoidOfMerge},
 	{name: "void-during-replay", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, true) }},
 	{name: "void-before-replay-commits", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, false) }},
 	{name: "last-copy-is-abandoned-merge", profile: profile{mayFork: true}, run: runLastCopyIsAbandonedMerge},
@@ -82,6 +84,34 @@ func runDropDuringReplay(s *script, r1, r2, r3 *node) {
 	reservations.release()
 	s.waitForSync(r2, r1, r3)
 	s.checkCopies(abandoned, "1", 0)
+}
+
+// One source of a pending merge is lost everywhere, so the void also removes the intact one until it is salvaged.
+func runReadAfterVoidOfMerge(s *script, r1, r2, r3 *node) {
+	intact := s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	intactFiles := maps.Clone(r1.disk.files)
+	lost := s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	s.holdMatching(func(next step) bool { return next.kind == mergeStep })
+	s.mergeParts()
+	confirmedIndex := s.call(&replication.Request{Read: &replication.Read{}}).Position.Index
+	for _, n := range s.nodes {
+		maps.DeleteFunc(n.disk.files, func(name string, _ []share) bool { return intactFiles[name] == nil })
+		n.disk.syncDirectory()
+	}
+	replays := s.holdMatching(func(next step) bool { return next.kind == requestStep && next.request.Reserve != nil })
+	s.voidMissing()
+	s.checkCopies(intact, "3", 0)
+	if reply := s.call(&replication.Request{Read: &replication.Read{}}); reply.Outcome == replication.Done || !r1.machine.HasVoidAfter(confirmedIndex) {
+		s.fail("a read is confirmed without the intact rows")
+	}
+	replays.release()
+	s.waitFor("a read is confirmed", func() bool {
+		return s.call(&replication.Request{Read: &replication.Read{}}).Outcome == replication.Done
+	})
+	s.checkCopies(intact, "3", 1)
+	s.save(lost)
 }
 
 func runHolderReturnsAfterVoid(s *script, r1, r2, r3 *node) {
