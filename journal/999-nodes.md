@@ -36,7 +36,10 @@ bounds too. The TTL check, which read every footer on each leader, uses them, an
 partition's ranges in the journal would cover every column, but was not built.
 
 With those three changes together, on one machine with 30,000 parts outside the page cache, the first report over 7 days took 0.58, 0.70 and 0.55 s,
-against 3.42, 4.18 and 3.13 s in alternating runs.
+against 3.42, 4.18 and 3.13 s in alternating runs. At 120 nodes the cold start's query p99 fell from 18.5 to 5.1 s, which still misses the target.
+Its time to current was 96.2 s against 81.7 s, and its CPU time 3.68 against 3.26 s per million rows. Simulations ran on 30 other machines of that cluster
+meanwhile, which is my unconfirmed explanation: the wipe on the same machines, without them, took 75.0 s and 2.75, against 80.6 s and 3.08 before.
+That wipe's first verification reported 1,320 violations, because I gave it the record of the cold start, whose partition I had dropped. With the right records it passed.
 
 The first cold start at 120 nodes, without the bounds, also had: writes resumed in 6.8 s, 10 transactions and 532 kB per shard, live p99 85 ms
 when steady and 556 ms in the drain, and 1,594 MB on a node. All replicas were verified.

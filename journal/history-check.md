@@ -164,6 +164,8 @@ So the run in CI is a smoke test. Use several minutes after a change to replicat
     dropped copy, and both were adopted, because the rebuild compared no block IDs. It now voids the older of two parts that share a block ID.
 15. **A stopping node gave a permanent error.** It found its journal corrupt during a `CHECK TABLE`, and answered with 394. A request that its replica's stop
     cancels is now retryable (df55f69).
+16. **`--void-missing` hid 1.4 million intact rows for 0.6 s** in unmarked reads. An `OPTIMIZE` had merged the lost parts with them in the manifest, and a void takes whole
+    parts. Voiding only the lost range would need the sources' row counts, which the manifest no longer has. So the leader now confirms no read until the replicas have salvaged.
 
 Reviews beside these runs found [five steps that never ended](slow-recovery.md), and [two faults in the fix of 11](lost-ddl.md), one of which deleted saved rows.
 
@@ -248,6 +250,12 @@ An earlier run of 8702 failed because the check's operator did not restore its o
 | 5ba640d, `manual` | 91002 | 248 s | 3 | 39,981 | **Failed:** the check's operator did not restore the other shard after `SYSTEM DROP REPLICA`. That step was added. |
 | 5ba640d and 4872715 | 91002, 91003, 64001 | Five runs of 830 to 1,509 s | 166 | 887,585 | No violation until they were stopped for a newer commit |
 | 4872715 | 94001 | 10 minutes | 34 | 87,300 | No violation |
+| df55f69, disk | 64001 | 30 minutes | 31 | Over 600,000 | **Failed by the clock.** None with the measured clock. |
+| df55f69, `manual` | 91002 | 30 minutes | 39 | 247,133 | The same |
+| df55f69 | 91003 | 30 minutes | 79 | 258,257 | **Failed by the clock, and fault 16** |
+
+The machine was suspended three times during those three runs, for 136 s in all. The check took the wall clock to follow the monotonic one, so it reported thousands
+of correct TTL drops as losses. Each operation now records the difference (b4eea35).
 
 ### On separate machines
 
@@ -267,6 +275,8 @@ version of the check; the later ones had 31.
 | 47add82 | 9203 | `auto` | 0 | 220,629 | 31,428 | 36,342,376 | No violation |
 | 7718056 | 82001 to 82003 | The same three | 129 | 614,724 | 89,616 | 92,993,648 | No violation |
 | 5ba640d | 92001 to 92003 | The same three | 126 | 618,642 | 89,651 | 98,775,130 | No violation |
+| c65af92 | 93001 to 93003 | The same three | 135 | 628,957 | 89,892 | 96,445,962 | No violation. One of the two disks was not erased. |
+| acffe7f | 95001 to 95003 | The same three | 129 | 623,131 | 91,010 | 97,359,845 | No violation |
 
 After a power loss, a node's start took up to 13.8 s in the first run, and 0.63 s in the second. The second had twice the cores,
 and verified staged files in parallel; their shares of the gain were not measured.

@@ -56,3 +56,10 @@ Reading that code showed one more hole, which no schedule had hit: a commit acce
    part's good sources.
 5. *Look the ticket up in the block ID index* (chosen). The file's name has one of its block IDs, and each fact has the ticket's
    sequence. The lookup is exact, reads no part file, and runs only for a file that would otherwise be deleted.
+
+## Later runs
+
+| Commit | Schedules of a group | Schedules of the catalog | Failures |
+| --- | --- | --- | --- |
+| cc0f649 | 0 to 999,999 | | 0 |
+| df55f69 | 0 to 299,999 | 14,000 | 0 |
