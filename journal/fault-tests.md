@@ -75,3 +75,13 @@ The registry and the parts were sampled 20 times. On 2 cores `test/faults` takes
 
 Six targets ran for 90 s each on one worker, 80,000 to 184,000 inputs each, with at most 4 MiB plus 1,024 times the
 input allocated. They recompute checksums and hashes, and apply what decodes. They found nothing.
+
+## A test that passed by accident
+
+`TestCorruptJournalRecoversWithoutFetch` flipped a bit at a fifth of a 9 kB write-ahead log, and expected the replica to be recovering. It failed once. Pebble
+finds such damage only through a later 32 KiB block, so in 24 of 24 trials it cut the log there and reported nothing. In 22 the remainder was too short to have
+the table, which also makes a replica recovering.
+
+A longer log was not enough. A new database's first log has no sync offsets (0 of 8 detected), and later ones understate them after large records (14 of 24). The
+test now restarts the node, damages the start of a long log, and also requires that the journal was replaced. Undetected damage loses a suffix of the batches, which the
+protocol treats as an old disk.

@@ -166,6 +166,9 @@ So the run in CI is a smoke test. Use several minutes after a change to replicat
     cancels is now retryable (df55f69).
 16. **`--void-missing` hid 1.4 million intact rows for 0.6 s** in unmarked reads. An `OPTIMIZE` had merged the lost parts with them in the manifest, and a void takes whole
     parts. Voiding only the lost range would need the sources' row counts, which the manifest no longer has. So the leader now confirms no read until the replicas have salvaged.
+    A directed test on real processes showed the fault in 7 of 7 variants before that change, and in none after it. **Two cases are open.** The index of the void is only in memory,
+    so after a journal checkpoint and a kill of all replicas during the salvage, 74 unmarked reads lacked rows; it belongs in the manifest. And one follower whose salvage keeps failing
+    now makes every read of the shard stale, although the others have replayed all rows.
 
 Reviews beside these runs found [five steps that never ended](slow-recovery.md), and [two faults in the fix of 11](lost-ddl.md), one of which deleted saved rows.
 

@@ -108,7 +108,14 @@ func TestCorruptJournalRecoversWithoutFetch(t *testing.T) {
 	t.Parallel()
 	f, batches := startWithUnmergedParts(t)
 	node, other := f.Nodes[0], f.Nodes[1]
-	for _, pattern := range []string{"*.log", "*.sst", "MANIFEST-*"} {
+	// Pebble tells damage from a torn write only if it is early in a long write-ahead log, other than a database's first.
+	require.NoError(t, node.Restart(t.Context()))
+	batches = append(batches, f.insertBatches(node, 20)...)
+	for _, letter := range []string{"a", "b"} {
+		f.query(node, "ALTER TABLE "+table+" MODIFY COMMENT '"+strings.Repeat(letter, 20_000)+"'")
+	}
+	f.verifyReplicas()
+	for index, pattern := range []string{"*.log", "*.sst", "MANIFEST-*"} {
 		if pattern != "*.log" {
 			require.NoError(t, node.Restart(t.Context())) // The start moves the write-ahead log into a table file.
 			f.verifyReplicas()
@@ -120,10 +127,13 @@ func TestCorruptJournalRecoversWithoutFetch(t *testing.T) {
 			t.Fatalf("journal files %s: %q, error %v", pattern, paths, err)
 		}
 		for _, path := range paths {
-			flipBit(t, path, 20)
+			flipBit(t, path, []int{1, 20, 20}[index])
 		}
 		f.startNodes(node)
 		f.waitForStatus(node, "state", "recovering")
+		if replaced, err := filepath.Glob(filepath.Join(node.DataDirectory, "journal.corrupt-*")); len(replaced) != index+1 {
+			t.Fatalf("%s: replaced journals %q, error %v; expected %d", pattern, replaced, err, index+1)
+		}
 		if result, err := node.Execute(t, client.Request{Query: contentQuery + replicaScope}); err == nil {
 			t.Fatalf("%s: the recovering replica answered:\n%s", pattern, result.Text())
 		}
