@@ -256,8 +256,10 @@ An earlier run of 8702 failed because the check's operator did not restore its o
 | df55f69, disk | 64001 | 30 minutes | 31 | Over 600,000 | **Failed by the clock.** None with the measured clock. |
 | df55f69, `manual` | 91002 | 30 minutes | 39 | 247,133 | The same |
 | df55f69 | 91003 | 30 minutes | 79 | 258,257 | **Failed by the clock, and fault 16** |
+| b4eea35 | 91003 | 30 minutes | 74 | 254,379 | No violation |
+| b4eea35, `manual` | 91002 | 30 minutes | 36 | 243,568 | **Fault 16** |
 
-The machine was suspended three times during those three runs, for 136 s in all. The check took the wall clock to follow the monotonic one, so it reported thousands
+The machine was suspended three times during the runs of df55f69, for 136 s in all. The check took the wall clock to follow the monotonic one, so it reported thousands
 of correct TTL drops as losses. Each operation now records the difference (b4eea35).
 
 ### On separate machines

@@ -111,7 +111,7 @@ func TestCorruptJournalRecoversWithoutFetch(t *testing.T) {
 	// Pebble tells damage from a torn write only if it is early in a long write-ahead log, other than a database's first.
 	require.NoError(t, node.Restart(t.Context()))
 	batches = append(batches, f.insertBatches(node, 20)...)
-	for _, letter := range []string{"a", "b"} {
+	for _, letter := range []string{"a", "b"} { // These take the log past its first block of 32 KiB.
 		f.query(node, "ALTER TABLE "+table+" MODIFY COMMENT '"+strings.Repeat(letter, 20_000)+"'")
 	}
 	f.verifyReplicas()
@@ -142,6 +142,30 @@ func TestCorruptJournalRecoversWithoutFetch(t *testing.T) {
 		f.requireFetchedBytes(node, 0)
 		f.retryBatches(node, true, batches...)
 	}
+}
+
+// Undetected damage cuts the write-ahead log, so the journal is older than the part files, and names deleted ones.
+func TestJournalWithoutItsEndCatchesUp(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	node := f.Nodes[0]
+	f.insertBatches(node, 3)
+	f.verifyReplicas()
+	node.Kill()
+	journalPath := filepath.Join(node.DataDirectory, "journal")
+	oldJournal := copyDirectory(t, journalPath)
+	f.startNodes(node)
+	f.dropPartition(node, 1)
+	batches := f.insertBatches(node, 3)
+	f.mergeParts(node)
+	f.verifyReplicas()
+	node.Kill()
+	require.NoError(t, os.RemoveAll(journalPath))
+	require.NoError(t, os.Rename(oldJournal, journalPath))
+	f.startNodes(node)
+	f.verifyReplicas()
+	f.retryBatches(node, true, batches...)
+	f.requireFetchedBytes(node, 0)
 }
 
 func TestTTLDropsOnlyWhollyExpiredParts(t *testing.T) {

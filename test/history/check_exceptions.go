@@ -10,7 +10,7 @@ import (
 // This file has the exceptions that the documentation makes for TTL and for the operator's commands.
 
 const (
-	// clockTolerance covers the drift between the wall clock of the servers and the monotonic clock of the record.
+	// clockTolerance covers the difference between the wall clocks of the servers and of the record.
 	clockTolerance = time.Second
 	// After hedgeDelay a node repeats an insert by itself. The slower of the two can write expired rows again.
 	hedgeDelay = 300 * time.Millisecond
