@@ -258,6 +258,8 @@ An earlier run of 8702 failed because the check's operator did not restore its o
 | df55f69 | 91003 | 30 minutes | 79 | 258,257 | **Failed by the clock, and fault 16** |
 | b4eea35 | 91003 | 30 minutes | 74 | 254,379 | No violation |
 | b4eea35, `manual` | 91002 | 30 minutes | 36 | 243,568 | **Fault 16** |
+| 14eda86 | 91003 | 14 minutes | 38 | 121,158 | No violation |
+| 14eda86, `manual`, disk | 97001 | 14 minutes | 32 | 133,362 | No violation |
 
 The machine was suspended three times during the runs of df55f69, for 136 s in all. The check took the wall clock to follow the monotonic one, so it reported thousands
 of correct TTL drops as losses. Each operation now records the difference (b4eea35).
@@ -282,6 +284,7 @@ version of the check; the later ones had 31.
 | 5ba640d | 92001 to 92003 | The same three | 126 | 618,642 | 89,651 | 98,775,130 | No violation |
 | c65af92 | 93001 to 93003 | The same three | 135 | 628,957 | 89,892 | 96,445,962 | No violation. One of the two disks was not erased. |
 | acffe7f | 95001 to 95003 | The same three | 129 | 623,131 | 91,010 | 97,359,845 | No violation |
+| 14eda86 | 96001 to 96003 | The same three | 133 | 618,971 | 90,520 | 99,073,546 | No violation |
 
 After a power loss, a node's start took up to 13.8 s in the first run, and 0.63 s in the second. The second had twice the cores,
 and verified staged files in parallel; their shares of the gain were not measured.
