@@ -2,8 +2,6 @@ package faults
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clustertest"
@@ -51,10 +49,7 @@ func TestAssumedLossKeepsDDLThatAnotherShardKnows(t *testing.T) {
 			f.query(holder, "ALTER TABLE "+table+" DROP PARTITION 1")
 			f.query(holder, "ALTER TABLE "+table+" ADD COLUMN extra UInt8 DEFAULT 5")
 			insert(holder, "(3, 1)")
-			holder.Kill()
-			require.NoError(t, erased.Erase())
-			f.wipeRegistry()
-			f.startNodes(erased, lagging)
+			f.loseHolder(holder, erased, lagging)
 
 			f.runRestore(0, "--assume-lost", holder.Name, "--address", erased.HTTPAddress)
 			insert(lagging, "(4, 1)")
@@ -81,11 +76,7 @@ func TestFromPartsKeepsOneCopyOfReloadedRows(t *testing.T) {
 	f.query(f.Nodes[0], "ALTER TABLE "+table+" DROP PARTITION 1")
 	f.retryBatches(f.Nodes[0], false, batches[1])
 	killNodes(f.Nodes[:2]...)
-	for _, node := range f.Nodes {
-		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "journal")))
-	}
-	f.wipeRegistry()
-	f.startNodes(f.Nodes...)
+	f.startWithoutJournals()
 	f.runRestore(0, "--from-parts")
 	f.verifyReplicas()
 	f.retryBatches(f.Nodes[1], true, batches...)
@@ -102,10 +93,7 @@ func TestSalvageWaitsForLostDrop(t *testing.T) {
 	lagging.Kill()
 	f.insertBatches(holder, 2)
 	f.dropPartition(holder, 1)
-	holder.Kill()
-	require.NoError(t, erased.Erase())
-	f.wipeRegistry()
-	f.startNodes(erased, lagging)
+	f.loseHolder(holder, erased, lagging)
 	f.runRestore(0, "--assume-lost", holder.Name)
 	f.startNodes(holder)
 	f.verifyReplicas()

@@ -36,12 +36,28 @@ func startWithAbsentHolder(t *testing.T, statements ...string) (f *fixture, hold
 		t.Fatalf("%d merged parts hold the new batches, expected %d", mergedCount, partitionCount)
 	}
 	exclusive = append(exclusive, f.insertBatches(holder, 2)...)
-	holder.Kill()
-	require.NoError(t, erased.Erase())
-	f.wipeRegistry()
-	f.startNodes(erased, lagging)
+	f.loseHolder(holder, erased, lagging)
 	lagging.WaitForResult(t, "SELECT count() FROM system.replicas"+whereTable+" AND toString(waiting_for) LIKE '%"+holder.Name+"%'", "1")
 	return f, holder, exclusive
+}
+
+// loseHolder leaves holder down as the only replica with the newest entries. lagging has been down, and is started.
+func (f *fixture) loseHolder(holder, erased, lagging *clustertest.Node) {
+	f.t.Helper()
+	holder.Kill()
+	require.NoError(f.t, erased.Erase())
+	f.wipeRegistry()
+	f.startNodes(erased, lagging)
+}
+
+// startWithoutJournals starts the stopped nodes with only their part files, and an empty registry.
+func (f *fixture) startWithoutJournals() {
+	f.t.Helper()
+	for _, node := range f.Nodes {
+		require.NoError(f.t, os.RemoveAll(filepath.Join(node.DataDirectory, "journal")))
+	}
+	f.wipeRegistry()
+	f.startNodes(f.Nodes...)
 }
 
 func TestRestoreWaitsForOnlyHolder(t *testing.T) {
@@ -250,11 +266,7 @@ func TestFromPartsAdoptsEveryReplicasFiles(t *testing.T) {
 	killNodes(f.Nodes...)
 	require.NoError(t, os.Remove(first[len(first)-1]))
 	require.NoError(t, os.Remove(second[len(second)-1]))
-	for _, node := range f.Nodes {
-		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "journal")))
-	}
-	f.wipeRegistry()
-	f.startNodes(f.Nodes...)
+	f.startWithoutJournals()
 
 	require.Contains(t, f.runRestore(3).Error, "--from-parts")
 	f.requireRefusal(f.Nodes[0], "--from-parts")
