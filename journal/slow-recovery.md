@@ -24,7 +24,7 @@ the time, from 30 to 61 s.
 | --- | --- |
 | Accept a manifest from an earlier epoch | Rejected. After a fork it is on an abandoned branch, and the follower cannot tell. |
 | Index the block IDs by position too, so that a second transfer is short | Not built. Every insert would write a second key, for a rare event. |
-| Keep the log for a follower that answers, up to 64 MiB | Chosen. An insert's entry has roughly 150 bytes, so that is about 400,000 inserts during one transfer. |
+| Keep the log for a follower that answers, up to 64 MiB | Chosen. At an estimated 150 bytes for an entry, that is about 400,000 inserts during one transfer. The leader's memory at that limit was not measured. |
 | Clear `needsSnapshot` on any later report | Rejected. A transfer that fails again and again would still keep the epoch. |
 | Every report says whether a transfer is running and none has failed | Chosen. A lost report is then harmless. |
 | The sender checks its epoch every 4,096 IDs | Chosen, against the discarded transfer. |
