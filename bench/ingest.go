@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"lodestone.example/lodestone.git/internal/clients/workload"
 	"lodestone.example/lodestone.git/internal/format"
-	"lodestone.example/lodestone.git/internal/workload"
 )
 
 // ingestCase is one cell of the matrix.

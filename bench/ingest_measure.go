@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lodestone.example/lodestone.git/internal/client"
+	"lodestone.example/lodestone.git/internal/clients/client"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"lodestone.example/lodestone.git/internal/column"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 const (

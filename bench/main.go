@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lodestone.example/lodestone.git/internal/localcluster"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
 )
 
 // commonFlags are the flags of every benchmark.

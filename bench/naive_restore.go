@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lodestone.example/lodestone.git/internal/config"
-	"lodestone.example/lodestone.git/internal/coordinator"
+	"lodestone.example/lodestone.git/internal/config/coordinator"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/workload"
+	"lodestone.example/lodestone.git/internal/clients/workload"
 )
 
 // The data of the query benchmark covers 1 to 7 March 2027.

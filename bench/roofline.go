@@ -17,7 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lodestone.example/lodestone.git/internal/drill"
+	"lodestone.example/lodestone.git/internal/clients/drill"
 )
 
 const samplePeriod = 2 * time.Millisecond
@@ -49,10 +49,10 @@ var stages = []stage{
 	newStage("hash", `contentHasher`),
 	newStage("receive", `httpapi\.`, `compress\.\(\*Reader\)|`+systemCall),
 	newStage("decode", `dataformat\.Load`),
-	newStage("queries", `internal/query`),
+	newStage("queries", `internal/statements/query`),
 	newStage("fsync", `handleStage|replica\.\(\*receiver\)`, `(?i)fsync|fdatasync`),
 	newStage("write", `handleStage`, `os\.|part\.Verify`),
-	newStage("send", `internal/peer\.|internal/shard\.`, `net\.\(\*`),
+	newStage("send", `internal/replica/peer\.|internal/replica/shard\.`, `net\.\(\*`),
 	newStage(logStage, `pebble/v2\.|etcd|grpc|internal/(journal|registry|replication|manifest)\.`),
 	newStage("delete merged parts", `os\.Remove`),
 	newStage("Go scheduler and collector", `runtime\.(sysmon|schedule|gcBgMarkWorker|bgsweep|bgscavenge)`),
@@ -152,7 +152,7 @@ func countSamples(script io.Reader, start, end time.Time) (map[string]int, error
 		}
 		p, stack := processes[processID], frames.String()
 		p.counts[findStage(stack)]++
-		p.isGenerator = p.isGenerator || strings.Contains(stack, "internal/drill.")
+		p.isGenerator = p.isGenerator || strings.Contains(stack, "internal/clients/drill.")
 		p.isNode = p.isNode || strings.Contains(stack, "internal/replica.")
 	}
 	counts := map[string]int{}

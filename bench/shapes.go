@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/workload"
+	"lodestone.example/lodestone.git/internal/clients/workload"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 // shape is a kind of row. Every shape has the columns of workload.EventKeys.

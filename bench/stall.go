@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lodestone.example/lodestone.git/internal/drill"
-	"lodestone.example/lodestone.git/internal/localcluster"
+	"lodestone.example/lodestone.git/internal/clients/drill"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
 )
 
 func newStallCommand(flags *commonFlags) *cobra.Command {

@@ -8,9 +8,9 @@ import (
 	"runtime"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/client"
-	"lodestone.example/lodestone.git/internal/localcluster"
-	"lodestone.example/lodestone.git/internal/reference"
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/clients/reference"
 )
 
 // systems is one shard of Lodestone, with three replicas and three coordinators, and one ClickHouse.

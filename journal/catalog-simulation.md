@@ -25,7 +25,7 @@ Faults are power losses, also between two file operations, full disks, cut-off n
 and replies, empty disks, the loss of all catalog journals with or without shard 1's copies, and a catalog group that loses
 its newest entries. All nodes share one clock, so the simulator says nothing about clock skew across a fork.
 
-    go test ./internal/catalog -run TestSimulatedSchedules -schedules 24000
+    go test ./internal/statements/catalog -run TestSimulatedSchedules -schedules 24000
 
 ## Faults found
 

@@ -27,7 +27,7 @@ design was wrong: a source that skips versions never sees a pending operation th
 requester that does hold that record would keep it forever. Each delta therefore carries a digest of all records, and a
 mismatch falls back to a full transfer.
 
-`go test ./internal/catalog -bench Statement`, 300 tables, `DROP PARTITION`, groups and disks in memory, all nodes in one
+`go test ./internal/statements/catalog -bench Statement`, 300 tables, `DROP PARTITION`, groups and disks in memory, all nodes in one
 process on 6 shared cores, one run each:
 
 | | 3 nodes | 120 nodes | Bytes to one node |

@@ -6,7 +6,7 @@ A byte of a new part is sent twice and written three times, and written three mo
 7 ms of CPU for each MB and copy, plus 4 ms for each merged copy, one byte per row costs 33 ns. The whole system has
 2,000 ns per row. So an encoding must be judged by its own time and by its bytes.
 
-All figures are for `ads.events` from `internal/workload`, on one core of an AMD EPYC at about 2.8 GHz. Other jobs
+All figures are for `ads.events` from `internal/clients/workload`, on one core of an AMD EPYC at about 2.8 GHz. Other jobs
 loaded the machine, and equal runs differed by up to 2x, so ranges are given where several runs exist.
 
 ## Our encodings against LZ4 and Zstandard

@@ -14,7 +14,7 @@ hash, and every insert pays for it, out of a budget of 2,000 ns per row for the 
 | One xxh3 stream for each column and kind of bytes, keyed by column ID (chosen) | Streams ignore batch boundaries, and a fixed-width column is one call. |
 
 A LowCardinality column feeds the 64-bit hash of each value, not its bytes. A dictionary is then hashed once and gathered,
-and plain strings give the same stream. For `ads.events` (`go test ./internal/ingest -bench ContentHash`, two runs):
+and plain strings give the same stream. For `ads.events` (`go test ./internal/statements/ingest -bench ContentHash`, two runs):
 
 | LowCardinality columns arrive as | ns per row |
 | --- | --- |

@@ -1,7 +1,7 @@
 # Expression kernels without SIMD
 
 Go does not vectorize, so a simple loop costs about one to two cycles for each row. The figures are nanoseconds for each
-row of an 8,192-row block, from `go test ./internal/expr -bench Evaluate` and throwaway benchmarks, on one core of a shared AMD EPYC
+row of an 8,192-row block, from `go test ./internal/sql/expr -bench Evaluate` and throwaway benchmarks, on one core of a shared AMD EPYC
 machine. Other load moved unchanged kernels by up to 2x between runs, so only larger differences mean much.
 
 ## Substring search
@@ -31,7 +31,7 @@ times, so `bytes.Index` leaves its fast path. The gain comes from choosing the b
 | `x < c`, the loop alone | 0.67 to 0.90 | 0.38 to 0.55 | One range test for all six operators, unrolled 8 times |
 
 Generalizing the UTC loop of `toDate` to any offset may have cost time: 0.7 before and 1.2 after, within the noise. Ingest spends 5.7 ns
-for each row on `toDate` and the partition key together (`go test ./internal/layout -bench .`), so a shortcut that derives the
+for each row on `toDate` and the partition key together (`go test ./internal/sql/layout -bench .`), so a shortcut that derives the
 partition from the minimum and maximum of a block was not built.
 
 A profile of whole queries showed the conversion of a mask to row numbers, and tests of one-byte flags. `flag = 1` with that

@@ -34,7 +34,7 @@ priority), and receiving, decoding and storing the flood 250. The process did no
 
 The last two rows peaked at 1,560 MB against 1,210 to 1,340, and had a live insert p99 of 421 and 520 ms against 255 to 400.
 
-- **Nice values** (`internal/cores`). I expected these alone to give a query the cores. They do not: most of the flood's CPU
+- **Nice values** (`internal/foundation/cores`). I expected these alone to give a query the cores. They do not: most of the flood's CPU
   time is in goroutines that wait on sockets, which cannot be confined to threads. Their gain was not measured apart from the
   other three changes of their row. On a machine that other processes saturate, backfills and merges now get less of it.
 - **More threads** claim a larger share at equal priority. Raising the query's priority would need a privilege.

@@ -10,7 +10,7 @@ gave the network a third of all CPU time. The default choice was gRPC, which the
 - **gRPC**: one multiplexed HTTP/2 connection to each node, Protocol Buffers.
 - **Own framing**: one call at a time on a pooled TCP connection, CBOR for messages, raw frames for bytes.
 
-`go test ./internal/peer -run xxx -bench Upload -cpu 2 -count 3`: one caller sends a payload over loopback and waits for
+`go test ./internal/replica/peer -run xxx -bench Upload -cpu 2 -count 3`: one caller sends a payload over loopback and waits for
 the answer. The figures are CPU time of both ends in one process, three runs each, on a shared 32-core VM. gRPC had 16 MiB
 windows and 512 KiB buffers, and one unary call with a `bytes` field. A custom gRPC codec could save its two copies in
 marshalling; that was not measured.

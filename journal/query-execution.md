@@ -82,12 +82,12 @@ At 50 million rows in the process, not alternating and under a load above 100: 7
 and 0.5 on reading and checksums. Each thread also fills a sketch of its own, which is why it scales badly. The other full
 scans that I profiled spend a sixth to a third of their time in bit unpacking.
 
-`go test -bench . -cpu 2 ./internal/query`: Q03 takes 15 ms and Q04 16 ms over 300 parts of 10,000 rows beside 30,000
+`go test -bench . -cpu 2 ./internal/statements/query`: Q03 takes 15 ms and Q04 16 ms over 300 parts of 10,000 rows beside 30,000
 excluded parts, with warm statistics. Over 333 shards that all share the same 2 cores they take 95 and 76 ms.
 
 ## Correctness
 
-Beside the recorded cases in `internal/query/testdata`, a throwaway generator made nested SELECTs with joins, unions,
+Beside the recorded cases in `internal/statements/query/testdata`, a throwaway generator made nested SELECTs with joins, unions,
 `ARRAY JOIN`, `DISTINCT`, `LIMIT BY` and totals, which ran on 3 shards and on ClickHouse 26.7. Of the first 2,500, 176 were
 skipped because ClickHouse printed the totals of an empty result before its header, 6 differed in the keys of the totals
 row (now a documented difference), and 1 was refused by mistake (fixed). A second 2,500 without totals had no difference.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
-	"lodestone.example/lodestone.git/internal/localcluster"
 )
 
 func newClusterCommand() *cobra.Command {

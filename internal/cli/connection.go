@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lodestone.example/lodestone.git/internal/auth"
-	"lodestone.example/lodestone.git/internal/client"
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/config/auth"
 )
 
 // Environment variables that replace flags. There is no flag for the password itself, because

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"lodestone.example/lodestone.git/internal/coordinator"
+	"lodestone.example/lodestone.git/internal/config/coordinator"
 )
 
 func newCoordinatorCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"lodestone.example/lodestone.git/internal/clients/drill"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
-	"lodestone.example/lodestone.git/internal/drill"
-	"lodestone.example/lodestone.git/internal/localcluster"
 )
 
 func newDrillCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"lodestone.example/lodestone.git/internal/drill"
+	"lodestone.example/lodestone.git/internal/clients/drill"
 )
 
 // drillDisplay prints the timeline as it happens, with a progress bar for long steps. It ignores errors,

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"lodestone.example/lodestone.git/internal/clients/drill"
 	"lodestone.example/lodestone.git/internal/config"
-	"lodestone.example/lodestone.git/internal/drill"
 )
 
 func newDrillPhaseCommands() []*cobra.Command {

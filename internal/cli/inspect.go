@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"lodestone.example/lodestone.git/internal/journal"
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/part"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/journal"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 func newInspectCommand() *cobra.Command {

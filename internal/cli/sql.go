@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lodestone.example/lodestone.git/internal/client"
-	"lodestone.example/lodestone.git/internal/shell"
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/shell"
 )
 
 type sqlFlags struct {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lodestone.example/lodestone.git/internal/version"
+	"lodestone.example/lodestone.git/internal/foundation/version"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -16,8 +16,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"lodestone.example/lodestone.git/internal/auth"
-	"lodestone.example/lodestone.git/internal/topology"
+	"lodestone.example/lodestone.git/internal/config/auth"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
 // FileName is the name under which commands write the cluster file.

@@ -8,7 +8,7 @@ import (
 	"os"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/auth"
+	"lodestone.example/lodestone.git/internal/config/auth"
 )
 
 // AuthorityKeyFileName holds the key of a generated certificate authority. No process reads it.

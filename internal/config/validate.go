@@ -8,8 +8,8 @@ import (
 	"net/netip"
 	"regexp"
 
-	"lodestone.example/lodestone.git/internal/auth"
-	"lodestone.example/lodestone.git/internal/topology"
+	"lodestone.example/lodestone.git/internal/config/auth"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
 // MaxCoordinatorCount is the size of the largest ensemble.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/column"
+	"lodestone.example/lodestone.git/internal/clients/workload"
 	"lodestone.example/lodestone.git/internal/format/compress"
-	"lodestone.example/lodestone.git/internal/workload"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 func makeEventBatch(rowCount int) workload.Batch {

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/column"
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
 	"lodestone.example/lodestone.git/internal/format/vectorpool"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strconv"
 
-	"lodestone.example/lodestone.git/internal/column"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 // isFlattened reports whether CSV has a column for each field of t.

@@ -7,8 +7,8 @@ import (
 	"io"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 // dialect says how a field protects the delimiter and the line end.

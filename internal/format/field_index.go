@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"lodestone.example/lodestone.git/internal/column"
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 // unknownField is the index of a name that no field has.

@@ -17,10 +17,10 @@ import (
 	"strings"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/errcode"
 	"lodestone.example/lodestone.git/internal/format/vectorpool"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 // ReaderOptions configures a Reader.

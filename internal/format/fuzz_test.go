@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // FuzzReader checks that any input gives valid batches or code 117, and that the size of the window, which

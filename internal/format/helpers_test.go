@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/column/vectortest"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/column/vectortest"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 // parseFields parses a list like "a UInt8, b String". In a name, two underscores stand for a dot.

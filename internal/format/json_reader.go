@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 // jsonRowKind is the byte that opens a row.

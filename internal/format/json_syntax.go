@@ -10,7 +10,7 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 // MaxNestingDepth limits the nesting of JSON values and of expressions in VALUES.

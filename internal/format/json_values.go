@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 // jsonParser appends the value that starts text, which is not empty. After an error, destination can hold

@@ -6,10 +6,10 @@ import (
 	"io"
 	"sync"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/errcode"
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
 	"lodestone.example/lodestone.git/internal/format/readerror"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 var bufferedReaderPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<<10) }}

@@ -3,7 +3,7 @@ package format
 import (
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/column"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 // replaceNulls marks as missing the NULLs that the input declares for a column that is not nullable.

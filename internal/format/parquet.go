@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 
-	"lodestone.example/lodestone.git/internal/column"
 	"lodestone.example/lodestone.git/internal/format/parquetfile"
 	"lodestone.example/lodestone.git/internal/format/readerror"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 // parquetReader returns one batch for each row group.

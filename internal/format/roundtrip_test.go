@@ -9,11 +9,11 @@ import (
 	"testing"
 	"unicode/utf8"
 
-	"lodestone.example/lodestone.git/internal/cast"
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/column/vectortest"
-	"lodestone.example/lodestone.git/internal/reference"
-	"lodestone.example/lodestone.git/internal/workload"
+	"lodestone.example/lodestone.git/internal/clients/reference"
+	"lodestone.example/lodestone.git/internal/clients/workload"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/column/vectortest"
+	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
 // listLosslessFormats omits the raw formats, which cannot hold a tab, and the aliases.

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"lodestone.example/lodestone.git/internal/errcode"
 	"lodestone.example/lodestone.git/internal/format/readerror"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 const (

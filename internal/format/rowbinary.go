@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 
-	"lodestone.example/lodestone.git/internal/column"
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 type rowBinaryDecoder struct {

@@ -7,8 +7,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 // scanKind selects the scanner for the usual spelling of a column's values.

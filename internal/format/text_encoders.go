@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 func newValuesEncoder(options WriterOptions) encoder {

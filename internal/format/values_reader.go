@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 // MaxExpressionBytes limits a value of VALUES that is not a literal.

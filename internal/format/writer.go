@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"io"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 // flushBytes is the size at which a writer flushes within a block.

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/inventory"
-	"lodestone.example/lodestone.git/internal/replication"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 // The types of Task, with the names of ClickHouse.

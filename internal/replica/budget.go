@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"lodestone.example/lodestone.git/internal/cores"
-	"lodestone.example/lodestone.git/internal/errcode"
-	"lodestone.example/lodestone.git/internal/wait"
+	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lodestone.example/lodestone.git/internal/durable"
-	"lodestone.example/lodestone.git/internal/topology"
+	"lodestone.example/lodestone.git/internal/foundation/durable"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
 // The layout of a data directory. docs/storage-format.md describes it.

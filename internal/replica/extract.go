@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"lodestone.example/lodestone.git/internal/inventory"
-	"lodestone.example/lodestone.git/internal/merge"
-	"lodestone.example/lodestone.git/internal/part"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/storage/merge"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // extractMissing takes rows that a peer could not supply from this replica's files that match no expected part.

@@ -8,12 +8,12 @@ import (
 	"io"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/inventory"
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/part"
-	"lodestone.example/lodestone.git/internal/peer"
-	"lodestone.example/lodestone.git/internal/replication"
-	"lodestone.example/lodestone.git/internal/wait"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // fetchMethod answers with a fileHeader and the bytes of each file that the peer can contribute.

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/shardtest"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
 // fetchedBatchCount gives more parts than a node has sync slots for inserts, and than one batch of a fetch has files.

@@ -7,9 +7,9 @@ import (
 	"io/fs"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/durable"
-	"lodestone.example/lodestone.git/internal/inventory"
-	"lodestone.example/lodestone.git/internal/part"
+	"lodestone.example/lodestone.git/internal/foundation/durable"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 func (g *group) performFileActions(actions inventory.Actions) error {

@@ -14,10 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"lodestone.example/lodestone.git/internal/durable"
-	"lodestone.example/lodestone.git/internal/inventory"
-	"lodestone.example/lodestone.git/internal/part"
-	"lodestone.example/lodestone.git/internal/replication"
+	"lodestone.example/lodestone.git/internal/foundation/durable"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // The reasons for which a file is moved to the detached directory. Each is the prefix of the file's name there.

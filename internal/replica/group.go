@@ -12,11 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/errcode"
-	"lodestone.example/lodestone.git/internal/journal"
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/replication"
-	"lodestone.example/lodestone.git/internal/schema"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/journal"
 )
 
 var errStopped = errcode.New(errcode.TableIsReadOnly, "the replica has stopped")

@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/manifest"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica"
-	"lodestone.example/lodestone.git/internal/replication"
-	"lodestone.example/lodestone.git/internal/require"
-	"lodestone.example/lodestone.git/internal/schema"
-	"lodestone.example/lodestone.git/internal/shard"
-	"lodestone.example/lodestone.git/internal/shardtest"
-	"lodestone.example/lodestone.git/internal/topology"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
 func TestLeadershipSpreadsEvenlyAfterRestart(t *testing.T) {

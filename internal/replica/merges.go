@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/cores"
-	"lodestone.example/lodestone.git/internal/inventory"
-	"lodestone.example/lodestone.git/internal/merge"
-	"lodestone.example/lodestone.git/internal/part"
+	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/storage/merge"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // Merges run in two lanes, so that a long one never keeps fresh parts waiting.

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/errcode"
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/part"
-	"lodestone.example/lodestone.git/internal/shard"
-	"lodestone.example/lodestone.git/internal/wait"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/part"
-	"lodestone.example/lodestone.git/internal/require"
-	"lodestone.example/lodestone.git/internal/shardtest"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 func TestSnapshotKeepsMergedAndDroppedFilesUntilRelease(t *testing.T) {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lodestone.example/lodestone.git/internal/errcode"
-	"lodestone.example/lodestone.git/internal/merge"
-	"lodestone.example/lodestone.git/internal/part"
-	"lodestone.example/lodestone.git/internal/schema"
-	"lodestone.example/lodestone.git/internal/shard"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/storage/merge"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // The limits of one replayed log entry.

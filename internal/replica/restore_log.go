@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/replication"
-	"lodestone.example/lodestone.git/internal/shard"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
 // epochRestore is the last republication of the registry by this replica.

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/errcode"
-	"lodestone.example/lodestone.git/internal/inventory"
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/replication"
-	"lodestone.example/lodestone.git/internal/shard"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
 // planRestore evaluates the same rules as an epoch change, and changes nothing.

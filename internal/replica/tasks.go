@@ -5,7 +5,7 @@ import (
 	"errors"
 	"sync"
 
-	"lodestone.example/lodestone.git/internal/cores"
+	"lodestone.example/lodestone.git/internal/foundation/cores"
 )
 
 // taskGroup runs goroutines that end together.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 func TestTaskThatItsGroupCancelsHasRetryableError(t *testing.T) {

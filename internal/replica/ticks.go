@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/wait"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
 // runTicks is the only frequent timer of an idle node, because a wakeup costs far more than the work that it

@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"strings"
 
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // getSpecialForm returns the parser of the arguments of a function with its own syntax, or nil.

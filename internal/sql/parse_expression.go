@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // The precedence of operators in ClickHouse, from the loosest to the tightest.

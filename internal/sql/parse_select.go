@@ -1,6 +1,6 @@
 package sql
 
-import "lodestone.example/lodestone.git/internal/errcode"
+import "lodestone.example/lodestone.git/internal/foundation/errcode"
 
 // parseSelect parses a query with its UNION branches.
 func (p *parser) parseSelect() *Select {

@@ -3,7 +3,7 @@ package sql
 import (
 	"strings"
 
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // unsupportedStatements are the first words of ClickHouse's other statements.

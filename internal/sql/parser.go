@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // Limits on a statement.

@@ -1,8 +1,8 @@
 package sql
 
 import (
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/schema"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 )
 
 // CreateDatabase is CREATE DATABASE.

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/require"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 const (
@@ -21,16 +21,10 @@ const (
 	importPrefix      = "lodestone.example/lodestone.git/internal/"
 )
 
-// packageRow is a row of the table of packages.
-type packageRow struct {
-	layer string
-	index int
-}
-
 // architecture holds the two tables of the document.
 type architecture struct {
 	importableLayers map[string][]string
-	packages         map[string]packageRow // By the name of a directory of internal/.
+	packages         []string // Paths below internal/, in the order of the table.
 }
 
 func readDocument(t *testing.T) string {
@@ -57,34 +51,42 @@ func listTableRows(document, heading string) (rows [][]string) {
 }
 
 func parseArchitecture(document string) architecture {
-	a := architecture{importableLayers: map[string][]string{}, packages: map[string]packageRow{}}
+	a := architecture{importableLayers: map[string][]string{}}
 	for _, row := range listTableRows(document, "Layers") {
-		a.importableLayers[row[0]] = append(strings.Split(row[1], ", "), "Foundation")
+		a.importableLayers[row[0]] = append(strings.Split(row[1], ", "), "foundation")
 	}
-	layer := ""
-	for index, row := range listTableRows(document, "Packages") {
-		if row[0] != "" {
-			layer = row[0]
-		}
-		a.packages[row[1]] = packageRow{layer: layer, index: index}
+	for _, row := range listTableRows(document, "Packages") {
+		a.packages = append(a.packages, row[0])
 	}
 	return a
 }
 
-// allowsImport takes the paths of two packages below internal/.
-func (a architecture) allowsImport(importer, imported string) bool {
-	source, target := a.packages[getTopDirectory(importer)], a.packages[getTopDirectory(imported)]
-	return !isTestSupport(imported) && source.index <= target.index &&
-		(source.layer == target.layer || slices.Contains(a.importableLayers[source.layer], target.layer))
+// findRow returns the index of the row of packagePath or of its nearest parent, or -1.
+func (a architecture) findRow(packagePath string) int {
+	for ; packagePath != "."; packagePath = path.Dir(packagePath) {
+		if index := slices.Index(a.packages, packagePath); index >= 0 {
+			return index
+		}
+	}
+	return -1
 }
 
-func getTopDirectory(packagePath string) string {
+// allowsImport takes the paths of two packages below internal/.
+func (a architecture) allowsImport(importer, imported string) bool {
+	sourceLayer, targetLayer := getLayer(importer), getLayer(imported)
+	if sourceLayer == targetLayer {
+		return !isTestSupport(imported) && a.findRow(importer) <= a.findRow(imported)
+	}
+	return !isTestSupport(imported) && slices.Contains(a.importableLayers[sourceLayer], targetLayer)
+}
+
+func getLayer(packagePath string) string {
 	directory, _, _ := strings.Cut(packagePath, "/")
 	return directory
 }
 
 func isTestSupport(packagePath string) bool {
-	return packagePath == "require" || strings.HasSuffix(packagePath, "test")
+	return packagePath == "foundation/require" || strings.HasSuffix(packagePath, "test")
 }
 
 func TestImportsFollowTheLayers(t *testing.T) {
@@ -94,7 +96,7 @@ func TestImportsFollowTheLayers(t *testing.T) {
 		if err != nil || path.Ext(filePath) != ".go" || strings.HasSuffix(filePath, "_test.go") || isTestSupport(importer) {
 			return err
 		}
-		if _, isListed := a.packages[getTopDirectory(importer)]; !isListed {
+		if a.findRow(importer) < 0 {
 			t.Errorf("%s: %s does not list its package", filePath, documentPath)
 			return nil
 		}
@@ -115,8 +117,16 @@ func TestImportsFollowTheLayers(t *testing.T) {
 func TestLayersRefuseImports(t *testing.T) {
 	a := parseArchitecture(readDocument(t))
 	for _, pair := range [][2]string{
-		{"manifest", "replication"}, {"replication", "journal"}, {"replication", "part"}, {"replica", "catalog"}, {"replica", "expr"},
-		{"expr/function", "query"}, {"engine", "server/admin"}, {"engine", "localcluster"}, {"drill", "engine"}, {"merge", "part/parttest"},
+		{"protocol/manifest", "protocol/replication"},
+		{"protocol/replication", "replica/journal"},
+		{"protocol/replication", "storage/part"},
+		{"replica", "statements/catalog"},
+		{"replica", "sql/expr"},
+		{"sql/expr/function", "statements/query"},
+		{"node/engine", "node/server/admin"},
+		{"node/engine", "clients/localcluster"},
+		{"clients/drill", "node/engine"},
+		{"storage/merge", "storage/part/parttest"},
 	} {
 		if a.allowsImport(pair[0], pair[1]) {
 			t.Errorf("%s may import %s, expected a refusal", pair[0], pair[1])

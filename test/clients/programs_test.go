@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/clustertest"
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // programLoader runs a script of testdata. Each takes URL execute SQL, URL load TABLE BATCH or URL report SQL,

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/clustertest"
-	"lodestone.example/lodestone.git/internal/replication"
-	"lodestone.example/lodestone.git/internal/require"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 var archiveName = flag.String("write-archive", "", "write testdata/`NAME`.zip with this build; never replace the archive of a release")

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"lodestone.example/lodestone.git/internal/client"
+	"lodestone.example/lodestone.git/internal/clients/client"
 )
 
 // This file describes the content of the archives. A change to it makes them unverifiable.

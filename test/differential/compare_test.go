@@ -14,9 +14,9 @@ import (
 	"strings"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/clustertest"
-	"lodestone.example/lodestone.git/internal/reference"
-	"lodestone.example/lodestone.git/internal/require"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/reference"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 var (

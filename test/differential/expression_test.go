@@ -7,12 +7,12 @@ import (
 	"strings"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/expr"
 	"lodestone.example/lodestone.git/internal/format"
-	"lodestone.example/lodestone.git/internal/require"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 	"lodestone.example/lodestone.git/internal/sql"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
 // memoryTable holds generated rows for tests that call package expr directly.

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/cast"
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/expr"
-	"lodestone.example/lodestone.git/internal/sortkey"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/sortkey"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 	"lodestone.example/lodestone.git/internal/sql"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/sql/cast"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
 // TestRangeAnalysisAgreesWithEvaluation checks that no verdict contradicts a row. It needs no ClickHouse.

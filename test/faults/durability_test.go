@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lodestone.example/lodestone.git/internal/part"
-	"lodestone.example/lodestone.git/internal/require"
-	"lodestone.example/lodestone.git/internal/shardtest"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // countStaleParts returns the number of part files that r serves without its peers.

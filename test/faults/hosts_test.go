@@ -12,12 +12,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lodestone.example/lodestone.git/internal/client"
-	"lodestone.example/lodestone.git/internal/errcode"
-	"lodestone.example/lodestone.git/internal/part"
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/replica"
-	"lodestone.example/lodestone.git/internal/shard"
-	"lodestone.example/lodestone.git/internal/shardtest"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 func createShard(t *testing.T) *shardtest.Shard {

@@ -13,10 +13,10 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/require"
-	"lodestone.example/lodestone.git/internal/shard"
-	"lodestone.example/lodestone.git/internal/shardtest"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
 // readCounter counts the reads of all keys, and the checks, that pass through an etcd client.

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/clustertest"
-	"lodestone.example/lodestone.git/internal/localcluster"
-	"lodestone.example/lodestone.git/internal/require"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 // The catalog is in the same shard, so only the holder knows of the drop, which precedes its exclusive batches.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // Promise is a property that the documentation states.

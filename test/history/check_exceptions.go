@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // This file has the exceptions that the documentation makes for TTL and for the operator's commands.

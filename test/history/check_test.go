@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // example builds a history of one batch with fragments in partitions 0 and 1. Each operation starts after

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/client"
-	"lodestone.example/lodestone.git/internal/wait"
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
 // definitionScript has statements on one table, each with the rows that the table has afterwards. An

@@ -13,7 +13,7 @@ import (
 	"github.com/ClickHouse/ch-go/proto"
 	"github.com/parquet-go/parquet-go"
 
-	"lodestone.example/lodestone.git/internal/client"
+	"lodestone.example/lodestone.git/internal/clients/client"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
-	"lodestone.example/lodestone.git/internal/localcluster"
-	"lodestone.example/lodestone.git/internal/wait"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
 // localCluster is a cluster whose processes, disks and network the check controls.

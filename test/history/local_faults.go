@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/localcluster"
-	"lodestone.example/lodestone.git/internal/wait"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
 type processChooser func(*rand.Rand) []*localcluster.Process

@@ -21,7 +21,7 @@ import (
 	"sync"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // Outcome is what a reply says about the effect of its request.

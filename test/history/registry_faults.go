@@ -8,7 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"lodestone.example/lodestone.git/internal/etcdstore"
+	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
 
 // registryTimeout bounds a request to etcd, which other faults can have stopped.

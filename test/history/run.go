@@ -11,10 +11,10 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"lodestone.example/lodestone.git/internal/client"
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/config"
-	"lodestone.example/lodestone.git/internal/coordinator"
-	"lodestone.example/lodestone.git/internal/wait"
+	"lodestone.example/lodestone.git/internal/config/coordinator"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
 const tableCount = 3

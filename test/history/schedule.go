@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/wait"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
 const maxFaultDuration = 6 * time.Second

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/wait"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
 // writer inserts one batch.

@@ -13,13 +13,13 @@ import (
 	"strings"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/client"
-	"lodestone.example/lodestone.git/internal/clustertest"
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/format/compress"
-	"lodestone.example/lodestone.git/internal/httpwire"
-	"lodestone.example/lodestone.git/internal/localcluster"
-	"lodestone.example/lodestone.git/internal/require"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/httpwire"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/clustertest"
-	"lodestone.example/lodestone.git/internal/require"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 func checkShell(t *testing.T, node *clustertest.Node) {

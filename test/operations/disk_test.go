@@ -9,10 +9,10 @@ import (
 	"syscall"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/client"
-	"lodestone.example/lodestone.git/internal/localcluster"
-	"lodestone.example/lodestone.git/internal/require"
-	"lodestone.example/lodestone.git/internal/server/admin"
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/node/server/admin"
 )
 
 const smallDiskBytes = 96 << 20

@@ -8,10 +8,10 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
-	"lodestone.example/lodestone.git/internal/localcluster"
-	"lodestone.example/lodestone.git/internal/require"
-	"lodestone.example/lodestone.git/internal/server/admin"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/node/server/admin"
 )
 
 var etcdEndpoint = flag.String("etcd-endpoint", "", "URL of a disposable etcd without TLS for TestExistingEtcd, which deletes its /lodestone/ keys")

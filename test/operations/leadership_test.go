@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/localcluster"
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/topology"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
 func TestNewTablesPreferTheReplicaWithTheFewest(t *testing.T) {

@@ -14,15 +14,15 @@ import (
 
 	"github.com/ClickHouse/ch-go"
 
-	"lodestone.example/lodestone.git/internal/auth"
-	"lodestone.example/lodestone.git/internal/client"
-	"lodestone.example/lodestone.git/internal/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
-	"lodestone.example/lodestone.git/internal/errcode"
-	"lodestone.example/lodestone.git/internal/localcluster"
-	"lodestone.example/lodestone.git/internal/peer"
-	"lodestone.example/lodestone.git/internal/require"
-	"lodestone.example/lodestone.git/internal/server/admin"
+	"lodestone.example/lodestone.git/internal/config/auth"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/node/server/admin"
+	"lodestone.example/lodestone.git/internal/replica/peer"
 )
 
 const wrongPassword = "a-wrong-password-that-must-stay-out-of-logs"

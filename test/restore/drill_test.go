@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/client"
-	"lodestone.example/lodestone.git/internal/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/drill"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/clients/workload"
 	"lodestone.example/lodestone.git/internal/config"
-	"lodestone.example/lodestone.git/internal/drill"
-	"lodestone.example/lodestone.git/internal/localcluster"
-	"lodestone.example/lodestone.git/internal/require"
-	"lodestone.example/lodestone.git/internal/workload"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 func TestCheckerFindsLostDoubledAndAlteredBatches(t *testing.T) {

@@ -5,12 +5,12 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/client"
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/drill"
+	"lodestone.example/lodestone.git/internal/clients/workload"
 	"lodestone.example/lodestone.git/internal/config"
-	"lodestone.example/lodestone.git/internal/drill"
-	"lodestone.example/lodestone.git/internal/errcode"
-	"lodestone.example/lodestone.git/internal/require"
-	"lodestone.example/lodestone.git/internal/workload"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 var restoreModes = []string{config.RestoreManual, config.RestoreAuto}

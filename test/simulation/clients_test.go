@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/catalog/ddl"
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/replication"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
 const tableUUID = "11111111-1111-1111-1111-111111111111"

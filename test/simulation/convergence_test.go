@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/registry"
-	"lodestone.example/lodestone.git/internal/replication"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/replication"
-	"lodestone.example/lodestone.git/internal/schema"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 // share is the rows that one attempt of one insert wrote to one partition. A file is a list of shares.

@@ -41,7 +41,7 @@ func TestMutationsAreDetected(t *testing.T) {
 		t.Skip("requires -mutations")
 	}
 	checkMutations(t, ".", mutations)
-	checkMutations(t, filepath.Join("..", "..", "internal", "catalog"), catalogMutations)
+	checkMutations(t, filepath.Join("..", "..", "internal", "statements", "catalog"), catalogMutations)
 }
 
 func checkMutations(t *testing.T, simulatorDirectory string, checked []mutation) {

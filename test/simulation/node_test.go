@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/inventory"
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/replication"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 var startTime = time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/inventory"
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/registry"
-	"lodestone.example/lodestone.git/internal/replication"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 // rowKey names the rows of one client insert in one partition, whichever attempt wrote them.

@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"lodestone.example/lodestone.git/internal/replication"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 var electionScenarios = []scenario{

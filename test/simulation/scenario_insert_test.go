@@ -1,7 +1,7 @@
 package simulation
 
 import (
-	"lodestone.example/lodestone.git/internal/registry"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
 
 var insertScenarios = []scenario{

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/replication"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 // progressScenarios make a step of recovery outlast the timeout or the log that surrounds it.

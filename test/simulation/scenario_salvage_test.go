@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/replication"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 var salvageScenarios = []scenario{

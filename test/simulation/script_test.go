@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/manifest"
-	"lodestone.example/lodestone.git/internal/mergeplan"
-	"lodestone.example/lodestone.git/internal/registry"
-	"lodestone.example/lodestone.git/internal/replication"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 var scenarioSeedCount = flag.Uint64("scenario-seeds", 3, "number of seeds with which each scenario runs")

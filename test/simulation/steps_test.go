@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/registry"
-	"lodestone.example/lodestone.git/internal/replication"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 type stepKind uint8

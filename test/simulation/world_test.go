@@ -10,8 +10,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/mergeplan"
-	"lodestone.example/lodestone.git/internal/replication"
+	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 const (

@@ -18,7 +18,7 @@ import (
 
 	clientcompress "github.com/ClickHouse/ch-go/compress"
 
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 var methods = map[Method]clientcompress.Method{None: clientcompress.None, LZ4: clientcompress.LZ4, ZSTD: clientcompress.ZSTD}

@@ -12,8 +12,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/pierrec/lz4/v4"
 
-	"lodestone.example/lodestone.git/internal/errcode"
 	"lodestone.example/lodestone.git/internal/format/readerror"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 var (

@@ -7,9 +7,9 @@ import (
 	"io"
 	"sync"
 
-	"lodestone.example/lodestone.git/internal/column"
 	"lodestone.example/lodestone.git/internal/format/readerror"
 	"lodestone.example/lodestone.git/internal/format/vectorpool"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 // The limits of a decoded block.

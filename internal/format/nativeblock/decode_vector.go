@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/column"
 	"lodestone.example/lodestone.git/internal/format/vectorpool"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 func (d *decoder) decodeVector(t *column.Type, count uint64) (column.Vector, error) {

@@ -13,7 +13,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"lodestone.example/lodestone.git/internal/column"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 // Options selects the variant of the format.

@@ -15,12 +15,12 @@ import (
 
 	"github.com/ClickHouse/ch-go/proto"
 
-	"lodestone.example/lodestone.git/internal/column"
-	"lodestone.example/lodestone.git/internal/column/vectortest"
-	"lodestone.example/lodestone.git/internal/errcode"
 	"lodestone.example/lodestone.git/internal/format/compress"
 	"lodestone.example/lodestone.git/internal/format/vectorpool"
-	"lodestone.example/lodestone.git/internal/textvalue"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/column/vectortest"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 func generateBlock(random *rand.Rand, types []*column.Type, rowCount int) ([]column.Field, *column.Block) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/parquet-go/parquet-go/format"
 
-	"lodestone.example/lodestone.git/internal/column"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 // extractBits returns bitWidth bits of data, starting at bitOffset. Bits past the end of data are zero.

@@ -10,7 +10,7 @@ import (
 	"io"
 	"net"
 
-	"lodestone.example/lodestone.git/internal/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // ErrTruncated describes input that ends inside a value.

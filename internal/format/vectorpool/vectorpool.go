@@ -5,7 +5,7 @@ package vectorpool
 import (
 	"sync"
 
-	"lodestone.example/lodestone.git/internal/column"
+	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
 // maxOversizedBytes is the capacity above which a mostly unused vector is dropped, so that small inserts

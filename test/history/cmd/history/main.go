@@ -18,9 +18,9 @@ import (
 	"syscall"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/client"
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
-	"lodestone.example/lodestone.git/internal/localcluster"
 	"lodestone.example/lodestone.git/test/history"
 )
 

@@ -1,0 +1,68 @@
+package drill
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/clients/workload"
+)
+
+// backlogBatch is one insert of the backlog.
+type backlogBatch struct {
+	workload.Batch
+	body []byte // Nil unless it was encoded in advance.
+}
+
+// planBacklog records the batches of the backlog in event time order, all in the partition of the live rows.
+func (s *shardLoad) planBacklog() error {
+	options := s.load.options
+	startTime := s.load.startTime.Add(-backlogDuration)
+	if today := getDay(s.load.startTime, 0); startTime.Before(today) {
+		startTime = today
+	}
+	s.backlog = make([]backlogBatch, countBatches(options.BacklogRows, options.BacklogBatchRows))
+	duration := backlogDuration / time.Duration(max(len(s.backlog), 1))
+	for index := range s.backlog {
+		batch, err := s.writer.addBatch(insertion{
+			rowCount:  min(options.BacklogBatchRows, options.BacklogRows-index*options.BacklogBatchRows),
+			startTime: startTime.Add(time.Duration(index) * duration), duration: duration,
+		})
+		if err != nil {
+			return err
+		}
+		s.backlog[index].Batch = batch
+	}
+	return nil
+}
+
+func countBatches(rowCount, batchRows int) int { return (rowCount + batchRows - 1) / batchRows }
+
+// encodeBacklog encodes the first batches of each shard before the load starts, as a real backlog already
+// exists when the restore begins. It stops at Options.PreparedMiB, or at a fixed start time.
+func (l *load) encodeBacklog(ctx context.Context) error {
+	options := l.options
+	if options.PreparedMiB == 0 {
+		return nil
+	}
+	encoders := make([]*encoder, runtime.GOMAXPROCS(0))
+	for index := range encoders {
+		encoders[index] = newEncoder(options.Seed)
+	}
+	var sizeBytes, rowCount atomic.Int64
+	err := runClosedLoop(ctx, len(encoders), len(l.shards)*len(l.shards[0].backlog), func(ctx context.Context, worker, index int) error {
+		isLate := !options.StartTime.IsZero() && time.Now().After(options.StartTime)
+		if !isLate && sizeBytes.Load()>>20 < int64(options.PreparedMiB) {
+			batch := &l.shards[index%len(l.shards)].backlog[index/len(l.shards)]
+			batch.body = bytes.Clone(encoders[worker].encode(batch.Batch))
+			sizeBytes.Add(int64(len(batch.body)))
+			rowCount.Add(int64(batch.RowCount))
+		}
+		return ctx.Err()
+	})
+	l.reporter.addEvent(EventStep, "encoded %.0f%% of the backlog in advance",
+		100*divide(float64(rowCount.Load()), float64(options.BacklogRows*len(l.shards))))
+	return err
+}

@@ -1,0 +1,222 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/workload"
+)
+
+// maxCurrentParts is the most active parts that the backlog's partition can have for a shard to be current.
+const maxCurrentParts = 300
+
+// runRecovery starts the clock, restores the registry and drains the backlog until every shard is current.
+func (l *load) runRecovery(ctx context.Context) error {
+	options := l.options
+	// In an automatic restore the clock is already running, so this reading must not delay the probes.
+	var startUsage Usage
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		startUsage, _ = l.coordinators.measure(groupContext)
+		return nil
+	})
+	switch {
+	case options.Loss == LossNone:
+	case options.ManualRestore:
+		l.reporter.addEvent(EventRestore, "SYSTEM RESTORE REPLICA on all replicas at once; the clock starts")
+	default:
+		l.reporter.addEvent(EventRestore, "the restore is automatic; the clock starts")
+	}
+	l.isClockRunning.Store(true)
+	now := time.Now()
+	var counters recoveryCounters
+	for _, shard := range l.shards {
+		if options.ManualRestore || options.Loss != LossWipe {
+			shard.clockStart = now
+		}
+		group.Go(func() error { return shard.runRecovery(groupContext, &counters) })
+	}
+	if options.Fault != "" {
+		group.Go(func() error { return l.shards[0].injectFault(groupContext) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	l.isClockRunning.Store(false)
+	usage, peakMemoryBytes := l.coordinators.measure(ctx)
+	l.reporter.update(func(report *Report) {
+		report.Coordinators = CoordinatorResult{
+			CPUSeconds: usage.CPUSeconds - startUsage.CPUSeconds, PeakMemoryBytes: peakMemoryBytes,
+			LeaderChanges: int64(divide(usage.LeaderChanges-startUsage.LeaderChanges, float64(len(l.coordinators))) + 0.5),
+		}
+	})
+	return nil
+}
+
+// recoveryCounters counts the shards that have passed each step, so that the last one reports it.
+type recoveryCounters struct {
+	resumed, restored, drained, current atomic.Int64
+}
+
+func (s *shardLoad) reportIfLast(counter *atomic.Int64, kind EventKind, text string) {
+	if counter.Add(1) == int64(len(s.load.shards)) {
+		s.load.reporter.addEvent(kind, "%s", text)
+	}
+}
+
+func (s *shardLoad) runRecovery(ctx context.Context, counters *recoveryCounters) error {
+	options := s.load.options
+	s.load.reporter.updateSample(s.clockStart, func(sample *Sample) { sample.BacklogChangeRows += int64(options.BacklogRows) })
+	s.writer.resetCounters()
+	group, groupContext := errgroup.WithContext(ctx)
+	if options.Loss != LossNone {
+		group.Go(func() error {
+			if err := s.restore(groupContext); err != nil {
+				return err
+			}
+			if err := s.measureRestore(groupContext); err != nil {
+				return err
+			}
+			s.reportIfLast(&counters.restored, EventStep, "all replicas are in sync again")
+			return nil
+		})
+	}
+	group.Go(func() error {
+		if options.Loss != LossNone {
+			if err := s.waitForResume(groupContext); err != nil {
+				return err
+			}
+			s.reportIfLast(&counters.resumed, EventResume, "writes have resumed; draining the backlog")
+		}
+		if err := s.drainBacklog(groupContext); err != nil {
+			return err
+		}
+		s.reportIfLast(&counters.drained, EventStep, "the backlog is acknowledged")
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := s.waitUntilCurrent(ctx); err != nil {
+		return err
+	}
+	s.reportIfLast(&counters.current, EventCurrent,
+		fmt.Sprintf("current: all replicas hold the backlog, in at most %d parts", maxCurrentParts))
+	return nil
+}
+
+// restore sends the restore command to all replicas at once, if the cluster needs one.
+func (s *shardLoad) restore(ctx context.Context) error {
+	options := s.load.options
+	if !options.ManualRestore {
+		return s.restartStoppedNode(ctx)
+	}
+	tables := []string{options.getTable()}
+	if options.SecondTable && options.Loss != LossWipe {
+		tables = append(tables, workload.Database+"."+options.getSecondTableName())
+	}
+	return runForEach(ctx, s.Nodes, func(ctx context.Context, node *Node) error {
+		return runForEach(ctx, tables, func(ctx context.Context, table string) error {
+			_, err := node.query(ctx, options.Timeout, "SYSTEM RESTORE REPLICA "+table)
+			return err
+		})
+	})
+}
+
+// waitForResume sends small inserts through every replica until one is acknowledged.
+func (s *shardLoad) waitForResume(ctx context.Context) error {
+	probeContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var hasResumed atomic.Bool
+	err := runForEach(probeContext, s.Nodes, func(ctx context.Context, node *Node) error {
+		return waitUntil(ctx, s.load.options.Timeout, func() (bool, error) {
+			err := s.writer.insertOnce(ctx, node, insertion{rowCount: probeRows, startTime: time.Now()})
+			if err == nil && hasResumed.CompareAndSwap(false, true) {
+				s.result.ResumeSeconds = time.Since(s.clockStart).Seconds()
+				cancel()
+			}
+			if client.IsRetryable(err) || errors.Is(err, context.DeadlineExceeded) {
+				return false, sleepUntil(ctx, time.Now().Add(5*time.Millisecond))
+			}
+			return true, err
+		})
+	})
+	if hasResumed.Load() {
+		return nil
+	}
+	return fmt.Errorf("wait until shard %d accepts inserts: %w", s.Number, err)
+}
+
+// drainBacklog sends the backlog in event time order. Each connection stays with one replica until that fails.
+func (s *shardLoad) drainBacklog(ctx context.Context) error {
+	options := s.load.options
+	s.setStage(stageDrain)
+	s.result.DrainedRows, _ = s.writer.resetCounters()
+	var repeatCount, unmarkedCount atomic.Int64
+	err := runClosedLoop(ctx, options.Connections, len(s.backlog), func(ctx context.Context, worker, index int) error {
+		batch := s.backlog[index]
+		rowCount := batch.RowCount
+		if err := s.writer.save(ctx, batch.Batch, batch.body, insertion{nodeIndex: worker, priority: options.BacklogPriority}); err != nil {
+			return err
+		}
+		s.drainedRows.Add(int64(rowCount))
+		s.load.drainProgress(int64(rowCount))
+		s.load.reporter.updateSample(time.Now(), func(sample *Sample) { sample.BacklogChangeRows -= int64(rowCount) })
+		for range int(float64(index+1)*options.RetryFraction) - int(float64(index)*options.RetryFraction) {
+			isMarked, err := s.writer.repeatSavedBatch(ctx, worker)
+			if err != nil {
+				return err
+			}
+			if !isMarked {
+				unmarkedCount.Add(1)
+			}
+			repeatCount.Add(1)
+		}
+		return nil
+	})
+	rowCount, longestGap := s.writer.resetCounters()
+	s.result.DrainSeconds, s.result.LongestStallSeconds = time.Since(s.clockStart).Seconds(), longestGap.Seconds()
+	s.result.DrainedRows += rowCount
+	s.result.RepeatedInserts, s.result.UnmarkedRepeats = repeatCount.Load(), unmarkedCount.Load()
+	if s.result.UnmarkedRepeats > 0 {
+		s.load.reporter.addEvent(EventStep, "warning: shard %d answered %d of %d repeats without X-Lodestone-Duplicate",
+			s.Number, s.result.UnmarkedRepeats, s.result.RepeatedInserts)
+	}
+	return err
+}
+
+func (s *shardLoad) waitUntilCurrent(ctx context.Context) error {
+	options := s.load.options
+	err := runForEach(ctx, s.Nodes, func(ctx context.Context, node *Node) error {
+		if err := node.waitForSync(ctx, options); err != nil {
+			return err
+		}
+		return waitUntil(ctx, options.Timeout, func() (bool, error) {
+			summary, err := node.summarizeParts(ctx, options, getDay(s.load.startTime, 0), 0)
+			if node == s.Nodes[0] {
+				s.result.StoredParts, s.result.StoredRows, s.result.StoredBytes = summary.partCount, summary.rowCount, summary.sizeBytes
+			}
+			if err != nil || summary.partCount <= maxCurrentParts {
+				return true, err
+			}
+			// Listing 30,000 parts costs the node CPU time that its merges need.
+			return false, sleepUntil(ctx, time.Now().Add(200*time.Millisecond))
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("wait until shard %d is current: %w", s.Number, err)
+	}
+	s.result.CurrentSeconds = time.Since(s.clockStart).Seconds()
+	s.setStage(stageCurrent)
+	rowCount, _ := s.writer.resetCounters()
+	s.result.DrainedRows += rowCount
+	usage, peakMemoryBytes := s.meters.measure(ctx)
+	s.result.CPUSeconds, s.result.PeakMemoryBytes = usage.CPUSeconds-s.startUsage.CPUSeconds, peakMemoryBytes
+	return nil
+}

@@ -1,0 +1,95 @@
+package drill
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/workload"
+)
+
+const (
+	// backlogDuration is the outage that the backlog stands for, and the period that the traffic panel shows.
+	backlogDuration = 20 * time.Minute
+
+	secondTableInterval  = 200 * time.Millisecond
+	secondTableBatchRows = 100
+)
+
+// startLiveLoad starts the inserts, queries and metric samples that run until stop is closed.
+func (l *load) startLiveLoad(ctx context.Context, group *errgroup.Group, stop <-chan struct{}) {
+	options, now := l.options, time.Now()
+	startLoop := func(interval time.Duration, shard int, action func(context.Context, int, time.Time) error) {
+		// The shards' inserts are spread over the interval, as those of independent producers are.
+		start := now.Add(interval * time.Duration(shard-1) / time.Duration(len(l.target.Shards)))
+		group.Go(func() error { return runOpenLoop(ctx, start, interval, stop, action) })
+	}
+	all := append(meters{}, l.coordinators...)
+	for _, shard := range l.shards {
+		all = append(all, shard.meters...)
+		if options.LiveRowsPerSecond > 0 {
+			interval := time.Second * time.Duration(options.LiveBatchRows) / time.Duration(options.LiveRowsPerSecond)
+			startLoop(interval, shard.Number, shard.insertLive)
+		}
+		if options.SecondTable {
+			table := workload.Database + "." + options.getSecondTableName()
+			// The second table's rows and errors stay out of the report.
+			writer := newWriter(shard.Shard, table, shard.writer.run, newReporter(options))
+			startLoop(secondTableInterval, shard.Number, func(ctx context.Context, index int, scheduledTime time.Time) error {
+				return l.insertIntoSecondTable(ctx, writer, index, scheduledTime)
+			})
+		}
+	}
+	if options.isPrimary() && options.QueriesPerSecond > 0 {
+		startLoop(time.Duration(float64(time.Second)/options.QueriesPerSecond), 1, l.runDashboardQuery)
+	}
+	group.Go(func() error {
+		all.run(ctx, stop)
+		return nil
+	})
+}
+
+// insertLive sends one live insert. A refusal during the outage is final, because the backlog stands for
+// those rows; Verify checks that they never appear.
+func (s *shardLoad) insertLive(ctx context.Context, index int, scheduledTime time.Time) error {
+	firstStage := s.getStage()
+	err := s.writer.insert(ctx, insertion{
+		rowCount: s.load.options.LiveBatchRows, startTime: scheduledTime.Add(-time.Second), duration: time.Second,
+		nodeIndex: index, acceptsRefusal: func() bool { return s.getStage() == stageOutage },
+	})
+	if err == nil && firstStage == stageDrain {
+		s.load.reporter.addLatency(drainInsertLatency, scheduledTime)
+	} else if err == nil && s.getStage() == stageSteady {
+		s.load.reporter.addLatency(steadyInsertLatency, scheduledTime)
+	}
+	return err
+}
+
+func (l *load) insertIntoSecondTable(ctx context.Context, writer *writer, index int, scheduledTime time.Time) error {
+	isMeasured := l.isClockRunning.Load()
+	err := writer.insert(ctx, insertion{rowCount: secondTableBatchRows, startTime: scheduledTime, nodeIndex: index})
+	if err == nil && isMeasured {
+		l.reporter.addLatency(secondTableInsertLatency, scheduledTime)
+	}
+	return err
+}
+
+// runDashboardQuery sends the traffic panel and the campaign report in turn, through a different shard each time.
+func (l *load) runDashboardQuery(ctx context.Context, index int, scheduledTime time.Time) error {
+	table := l.options.getTable() + "_all"
+	statement := workload.BuildTrafficQuery(table, scheduledTime.Add(-backlogDuration), scheduledTime)
+	if index%2 == 1 {
+		statement = workload.BuildCampaignQuery(table, getDay(scheduledTime, 6))
+	}
+	policy := client.RetryPolicy{Timeout: l.options.Timeout, AttemptTimeout: l.options.AttemptTimeout}
+	isDraining := l.isClockRunning.Load()
+	_, err := l.shards[index%len(l.shards)].queryFrom(ctx, index/2, policy, statement)
+	if err == nil && isDraining {
+		l.reporter.addLatency(drainQueryLatency, scheduledTime)
+	} else if err == nil && l.shards[0].getStage() == stageSteady {
+		l.reporter.addLatency(steadyQueryLatency, scheduledTime)
+	}
+	return err
+}

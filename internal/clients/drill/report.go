@@ -1,0 +1,254 @@
+package drill
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+// Report is the result of one or more phases. Scripts depend on its JSON names.
+type Report struct {
+	Passed bool `json:"passed"`
+	// Violations describes each broken promise.
+	Violations []string      `json:"violations"`
+	Figures    Figures       `json:"figures"`
+	Verified   Verified      `json:"verified"`
+	Options    Options       `json:"options"`
+	Timeline   []Event       `json:"timeline"`
+	Shards     []ShardResult `json:"shards"`
+	// Coordinators is set by the generator of shard 1.
+	Coordinators CoordinatorResult `json:"coordinators"`
+	// InsertErrors counts the failed insert attempts by the name of the error code.
+	InsertErrors map[string]int `json:"insert_errors"`
+	Series       []Sample       `json:"series"`
+	// Latencies holds every measured latency in milliseconds, by kind, so that merged percentiles are exact.
+	Latencies map[string][]float64 `json:"latencies_ms"`
+}
+
+// The keys of Report.Latencies.
+const (
+	steadyInsertLatency      = "live_insert_steady"
+	drainInsertLatency       = "live_insert_drain"
+	secondTableInsertLatency = "second_table_insert"
+	steadyQueryLatency       = "query_steady"
+	drainQueryLatency        = "query_drain"
+)
+
+// Verified counts what Verify compared, summed over replicas.
+type Verified struct {
+	ReplicaCount int    `json:"replicas"`
+	BatchCount   int    `json:"batches"`
+	RowCount     uint64 `json:"rows"`
+}
+
+// EventKind classifies an Event. The chart marks every kind except EventStep.
+type EventKind string
+
+// The event kinds.
+const (
+	EventStep    EventKind = "step"
+	EventLoss    EventKind = "loss"
+	EventRestore EventKind = "restore"
+	EventResume  EventKind = "resume"
+	EventFault   EventKind = "fault"
+	EventCurrent EventKind = "current"
+)
+
+// Event is one entry of the timeline.
+type Event struct {
+	Time time.Time `json:"time"`
+	Kind EventKind `json:"kind"`
+	Text string    `json:"text"`
+}
+
+// Sample describes one second of the load.
+type Sample struct {
+	UnixTime int64 `json:"unix_time"`
+	Rows     int64 `json:"rows"` // Newly acknowledged.
+	// BacklogChangeRows is positive when the backlog appears, and negative as it is acknowledged.
+	BacklogChangeRows int64   `json:"backlog_change_rows"`
+	BacklogRows       int64   `json:"backlog_rows"` // At the end of the second.
+	FailedAttempts    int     `json:"failed_attempts"`
+	CPUSeconds        float64 `json:"cpu_seconds"`       // Of all nodes and coordinators.
+	NodeMemoryBytes   int64   `json:"node_memory_bytes"` // The largest resident set.
+	RegistrySizeBytes int64   `json:"registry_size_bytes"`
+	// RegistryAppends counts the transactions that appended to a log. Each carries one or more inserts or merges.
+	RegistryAppends       int64   `json:"registry_appends"`
+	CoordinatorCPUSeconds float64 `json:"coordinator_cpu_seconds"`
+}
+
+// ShardResult holds the measurements of one shard. Times count from the start of the clock: the restore
+// command, or the damage if the restore is automatic.
+type ShardResult struct {
+	Shard               int     `json:"shard"`
+	PartsBefore         int     `json:"parts_before"`
+	MidMerge            bool    `json:"mid_merge"`   // A merge was running immediately before the damage.
+	LogTrimmed          bool    `json:"log_trimmed"` // After the steady stage. Checked only before a rollback or an external loss.
+	RefusingReplicas    int     `json:"refusing_replicas"`
+	ResumeSeconds       float64 `json:"resume_seconds"`
+	RestoreSeconds      float64 `json:"restore_seconds"` // Until all three replicas were in sync again.
+	DrainSeconds        float64 `json:"drain_seconds"`   // Until the backlog was acknowledged.
+	CurrentSeconds      float64 `json:"current_seconds"`
+	LongestStallSeconds float64 `json:"longest_stall_seconds"` // Between two acknowledgements in the drain.
+	// RegistryTransactions and RegistryBytes cover RestoreSeconds, without the log appends of inserts and merges.
+	RegistryTransactions int64   `json:"registry_transactions"`
+	RegistryBytes        int64   `json:"registry_bytes"`
+	LackedRows           int64   `json:"lacked_rows"`
+	LackedBytes          int64   `json:"lacked_bytes"`
+	FetchedBytes         int64   `json:"fetched_bytes"`
+	DrainedRows          int64   `json:"drained_rows"` // Backlog and live rows until CurrentSeconds.
+	RepeatedInserts      int64   `json:"repeated_inserts"`
+	UnmarkedRepeats      int64   `json:"unmarked_repeats"` // Answered without the duplicate header.
+	CPUSeconds           float64 `json:"cpu_seconds"`      // Of the three nodes until CurrentSeconds.
+	// StoredRows, StoredBytes and StoredParts describe the backlog's partition on one replica at CurrentSeconds.
+	StoredRows      int64 `json:"stored_rows"`
+	StoredBytes     int64 `json:"stored_bytes"`
+	StoredParts     int64 `json:"stored_parts"`
+	PeakMemoryBytes int64 `json:"peak_memory_bytes"` // The largest resident set of a node, sampled each second.
+}
+
+// CoordinatorResult holds the measurements of the etcd ensemble from the start of the clock.
+type CoordinatorResult struct {
+	CPUSeconds      float64 `json:"cpu_seconds"`
+	LeaderChanges   int64   `json:"leader_changes"`
+	PeakMemoryBytes int64   `json:"peak_memory_bytes"`
+}
+
+// AddViolation fails the report.
+func (r *Report) AddViolation(text string) {
+	r.Violations, r.Passed = append(r.Violations, text), false
+}
+
+// MergeReports combines the reports of several phases or load generators.
+func MergeReports(reports ...*Report) *Report {
+	merged := newReporter(Options{})
+	result := &merged.report
+	for index, report := range reports {
+		if index == 0 || len(result.Shards) == 0 && len(report.Shards) > 0 {
+			result.Options = report.Options
+		}
+		result.Violations = append(result.Violations, report.Violations...)
+		result.Timeline = append(result.Timeline, report.Timeline...)
+		result.Shards = append(result.Shards, report.Shards...)
+		result.Verified.ReplicaCount += report.Verified.ReplicaCount
+		result.Verified.BatchCount += report.Verified.BatchCount
+		result.Verified.RowCount += report.Verified.RowCount
+		result.Coordinators = cmp.Or(result.Coordinators, report.Coordinators)
+		for name, count := range report.InsertErrors {
+			result.InsertErrors[name] += count
+		}
+		for kind, latencies := range report.Latencies {
+			result.Latencies[kind] = append(result.Latencies[kind], latencies...)
+		}
+		for _, sample := range report.Series {
+			merged.updateSample(time.Unix(sample.UnixTime, 0), func(sum *Sample) { sum.add(sample) })
+		}
+	}
+	for _, report := range reports {
+		result.Options.FirstShard = min(result.Options.FirstShard, report.Options.FirstShard)
+		result.Options.LastShard = max(result.Options.LastShard, report.Options.LastShard)
+	}
+	return merged.finish()
+}
+
+func (s *Sample) add(other Sample) {
+	s.Rows += other.Rows
+	s.BacklogChangeRows += other.BacklogChangeRows
+	s.FailedAttempts += other.FailedAttempts
+	s.CPUSeconds += other.CPUSeconds
+	s.RegistryAppends += other.RegistryAppends
+	s.CoordinatorCPUSeconds += other.CoordinatorCPUSeconds
+	s.NodeMemoryBytes = max(s.NodeMemoryBytes, other.NodeMemoryBytes)
+	s.RegistrySizeBytes = max(s.RegistrySizeBytes, other.RegistrySizeBytes)
+}
+
+// reporter builds a Report from concurrent updates.
+type reporter struct {
+	options Options
+
+	mutex   sync.Mutex
+	report  Report
+	samples map[int64]*Sample
+}
+
+func newReporter(options Options) *reporter {
+	return &reporter{options: options, samples: map[int64]*Sample{}, report: Report{
+		Options: options, Violations: []string{}, InsertErrors: map[string]int{}, Latencies: map[string][]float64{},
+	}}
+}
+
+func (r *reporter) update(change func(*Report)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change(&r.report)
+}
+
+func (r *reporter) updateSample(at time.Time, change func(*Sample)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	sample := r.samples[at.Unix()]
+	if sample == nil {
+		sample = &Sample{UnixTime: at.Unix()}
+		r.samples[at.Unix()] = sample
+	}
+	change(sample)
+}
+
+func (r *reporter) addEvent(kind EventKind, format string, arguments ...any) {
+	r.update(func(report *Report) {
+		event := Event{Time: time.Now(), Kind: kind, Text: fmt.Sprintf(format, arguments...)}
+		report.Timeline = append(report.Timeline, event)
+		if r.options.OnEvent != nil {
+			r.options.OnEvent(event)
+		}
+	})
+}
+
+func (r *reporter) addViolation(format string, arguments ...any) {
+	r.update(func(report *Report) { report.Violations = append(report.Violations, fmt.Sprintf(format, arguments...)) })
+}
+
+func (r *reporter) addLatency(kind string, since time.Time) {
+	milliseconds := float64(time.Since(since).Microseconds()) / 1000
+	r.update(func(report *Report) { report.Latencies[kind] = append(report.Latencies[kind], milliseconds) })
+}
+
+func (r *reporter) countInsertError(err error) {
+	r.update(func(report *Report) { report.InsertErrors[errcode.Get(err).String()]++ })
+	r.updateSample(time.Now(), func(sample *Sample) { sample.FailedAttempts++ })
+}
+
+// startProgress returns a function that adds completed work to step.
+func (r *reporter) startProgress(step string, total int64) func(amount int64) {
+	var completed atomic.Int64
+	return func(amount int64) {
+		if r.options.OnProgress != nil {
+			r.options.OnProgress(step, completed.Add(amount), total)
+		}
+	}
+}
+
+// finish returns the report with its derived fields. No update may run concurrently with the report's use.
+func (r *reporter) finish() *Report {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	report := r.report
+	report.Passed = len(report.Violations) == 0
+	slices.SortStableFunc(report.Timeline, func(a, b Event) int { return a.Time.Compare(b.Time) })
+	slices.SortFunc(report.Shards, func(a, b ShardResult) int { return a.Shard - b.Shard })
+	var backlogRows int64
+	for _, unixTime := range slices.Sorted(maps.Keys(r.samples)) {
+		sample := *r.samples[unixTime]
+		backlogRows += sample.BacklogChangeRows
+		sample.BacklogRows = backlogRows
+		report.Series = append(report.Series, sample)
+	}
+	report.Figures = computeFigures(&report)
+	return &report
+}

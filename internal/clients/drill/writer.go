@@ -1,0 +1,245 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/workload"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+// writer inserts batches into one shard of one table and records their outcomes. It is safe for concurrent use.
+type writer struct {
+	shard     *Shard
+	table     string
+	statement string
+	run       uint64
+	reporter  *reporter
+	encoders  sync.Pool
+
+	mutex   sync.Mutex
+	batches []RecordedBatch // The index of a batch is the low bits of its number.
+	// lastSaveTime and longestGap track the longest time without an acknowledgement.
+	lastSaveTime time.Time
+	longestGap   time.Duration
+	savedRows    int64
+}
+
+func newWriter(shard *Shard, table string, run uint64, reporter *reporter) *writer {
+	return &writer{
+		shard: shard, table: table, run: run, reporter: reporter,
+		statement: workload.BuildInsert(table, "Native"),
+		encoders:  sync.Pool{New: func() any { return newEncoder(reporter.options.Seed) }},
+	}
+}
+
+// insertion describes one insert.
+type insertion struct {
+	rowCount  int
+	startTime time.Time
+	duration  time.Duration
+	// nodeIndex selects the first node to try, modulo the replica count. Each retry tries the next one.
+	nodeIndex int
+	priority  int // The setting of that name.
+	// acceptsRefusal, if not nil, says whether a refusal with code 242 ends the retries.
+	acceptsRefusal func() bool
+}
+
+// insert writes a new batch, and retries until it is saved or its refusal is accepted.
+func (w *writer) insert(ctx context.Context, insertion insertion) error {
+	batch, err := w.addBatch(insertion)
+	if err != nil {
+		return err
+	}
+	return w.save(ctx, batch, nil, insertion)
+}
+
+// save is insert for a batch from addBatch. body is its encoding, or nil.
+func (w *writer) save(ctx context.Context, batch workload.Batch, body []byte, insertion insertion) error {
+	mayBeSaved := false
+	err := w.send(ctx, batch, body, insertion, func(result client.Result, err error) error {
+		if err == nil && result.Duplicate && !mayBeSaved {
+			w.reporter.addViolation("shard %d: new batch %#x was answered as a duplicate", w.shard.Number, batch.Number)
+		}
+		mayBeSaved = mayBeSaved || !isDefiniteRefusal(err)
+		if !mayBeSaved && errcode.Is(err, errcode.TableIsReadOnly) && insertion.acceptsRefusal != nil && insertion.acceptsRefusal() {
+			return nil
+		}
+		return err
+	})
+	outcome := Saved
+	switch {
+	case !mayBeSaved:
+		outcome = Refused
+	case err != nil:
+		outcome = Unknown
+	}
+	w.setOutcome(batch, outcome)
+	return err
+}
+
+// insertOnce makes one attempt to write a new batch through node, and returns that attempt's error.
+func (w *writer) insertOnce(ctx context.Context, node *Node, insertion insertion) error {
+	batch, err := w.addBatch(insertion)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, w.reporter.options.AttemptTimeout)
+	defer cancel()
+	_, err = node.Client.Execute(ctx, w.buildRequest(batch, newEncoder(w.reporter.options.Seed).encode(batch)))
+	if err == nil {
+		w.setOutcome(batch, Saved)
+	} else if isDefiniteRefusal(err) {
+		w.setOutcome(batch, Refused)
+	}
+	return err
+}
+
+// repeatSavedBatch sends a random saved batch again, as a client does that missed the acknowledgement,
+// and reports whether the response marked it as a duplicate. A node omits the mark when its own earlier attempt
+// ended without an outcome, as in a failover. Verify checks that the rows count once in either case.
+func (w *writer) repeatSavedBatch(ctx context.Context, nodeIndex int) (isMarked bool, err error) {
+	batch, found := w.chooseSavedBatch()
+	if !found {
+		return false, fmt.Errorf("shard %d has no saved batch to repeat", w.shard.Number)
+	}
+	err = w.send(ctx, batch, nil, insertion{nodeIndex: nodeIndex}, func(result client.Result, err error) error {
+		isMarked = result.Duplicate
+		return err
+	})
+	return isMarked, err
+}
+
+// send passes the result of each attempt to inspect, and retries while inspect returns a retryable error.
+func (w *writer) send(ctx context.Context, batch workload.Batch, body []byte, insertion insertion,
+	inspect func(client.Result, error) error,
+) error {
+	hasFailed := false
+	if body == nil {
+		encoder := w.encoders.Get().(*encoder)
+		body = encoder.encode(batch)
+		defer func() {
+			// After an early error response, the HTTP transport can still be reading the body.
+			if !hasFailed {
+				w.encoders.Put(encoder)
+			}
+		}()
+	}
+	request := w.buildRequest(batch, body)
+	if insertion.priority > 0 {
+		request.Settings["priority"] = strconv.Itoa(insertion.priority)
+	}
+	options := w.reporter.options
+	policy := client.RetryPolicy{
+		InitialDelay: 10 * time.Millisecond, MaxDelay: 200 * time.Millisecond,
+		AttemptTimeout: options.AttemptTimeout, Timeout: options.Timeout,
+	}
+	err := client.Retry(ctx, policy, func(ctx context.Context, attemptIndex int) error {
+		node := w.shard.chooseNode(insertion.nodeIndex + attemptIndex)
+		result, err := node.Client.Execute(ctx, request)
+		if err != nil {
+			hasFailed = true
+			node.recordError(err)
+			w.reporter.countInsertError(err)
+		}
+		return inspect(result, err)
+	})
+	if err != nil {
+		return fmt.Errorf("insert batch %#x into shard %d of %s: %w", batch.Number, w.shard.Number, w.table, err)
+	}
+	return nil
+}
+
+func (w *writer) buildRequest(batch workload.Batch, body []byte) client.Request {
+	return client.Request{
+		Query:    w.statement,
+		Settings: map[string]string{"insert_shard_id": strconv.Itoa(w.shard.Number), "decompress": "1"},
+		Token:    fmt.Sprintf("drill-%x-%d", batch.Number, batch.StartTime.Unix()),
+		Data:     body,
+	}
+}
+
+// isDefiniteRefusal reports whether the attempt that returned err can never appear in the table.
+func isDefiniteRefusal(err error) bool {
+	if err == nil {
+		return false
+	}
+	switch errcode.Get(err) {
+	case errcode.TableIsReadOnly, errcode.TooFewLiveReplicas, errcode.TooManySimultaneousQueries, errcode.TooManyParts:
+		return true
+	default:
+		return errors.Is(err, client.ErrNotSent)
+	}
+}
+
+func (w *writer) addBatch(insertion insertion) (workload.Batch, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.batches) == 1<<batchIndexBits {
+		return workload.Batch{}, fmt.Errorf("shard %d: one run is limited to %d inserts", w.shard.Number, len(w.batches))
+	}
+	batch := workload.Batch{
+		Number:   buildBatchNumber(w.shard.Number, w.run, uint64(len(w.batches))),
+		RowCount: insertion.rowCount, StartTime: insertion.startTime.UTC(), Duration: insertion.duration,
+	}
+	w.batches = append(w.batches, RecordedBatch{Batch: batch, Shard: w.shard.Number, Outcome: Unknown})
+	return batch, nil
+}
+
+func (w *writer) setOutcome(batch workload.Batch, outcome Outcome) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.batches[batch.Number%(1<<batchIndexBits)].Outcome = outcome
+	if outcome == Saved {
+		now := time.Now()
+		w.longestGap = max(w.longestGap, now.Sub(w.lastSaveTime))
+		w.lastSaveTime = now
+		w.savedRows += int64(batch.RowCount)
+		w.reporter.updateSample(now, func(sample *Sample) { sample.Rows += int64(batch.RowCount) })
+	}
+}
+
+// markDropped records that the saved batches that start on day are gone.
+func (w *writer) markDropped(day time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for index, batch := range w.batches {
+		if batch.Outcome == Saved && batch.StartTime.Truncate(dayDuration).Equal(day) {
+			w.batches[index].Outcome = Dropped
+		}
+	}
+}
+
+func (w *writer) chooseSavedBatch() (workload.Batch, bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	first := rand.IntN(len(w.batches) + 1)
+	for offset := range w.batches {
+		if batch := w.batches[(first+offset)%len(w.batches)]; batch.Outcome == Saved {
+			return batch.Batch, true
+		}
+	}
+	return workload.Batch{}, false
+}
+
+// resetCounters returns the saved rows and the longest time between acknowledgements since the last call.
+func (w *writer) resetCounters() (savedRows int64, longestGap time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	savedRows, longestGap = w.savedRows, w.longestGap
+	w.savedRows, w.longestGap, w.lastSaveTime = 0, 0, time.Now()
+	return savedRows, longestGap
+}
+
+// appendBatches adds the writer's history to record.
+func (w *writer) appendBatches(record *Record) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	record.Batches = append(record.Batches, w.batches...)
+}

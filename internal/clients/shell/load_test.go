@@ -1,0 +1,74 @@
+package shell
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/httpwire"
+)
+
+func TestLoadRetriesPipedDataUnderOneToken(t *testing.T) {
+	requests := make(chan string, 10)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		requests <- r.URL.Query().Get("insert_deduplication_token") + " " + string(body)
+		if len(requests) == 1 {
+			http.Error(w, httpwire.FormatError(errcode.New(errcode.UnknownStatusOfInsert, "timeout")), http.StatusServiceUnavailable)
+			return
+		}
+		w.Header().Set(httpwire.HeaderDuplicate, "1")
+		w.Header().Set(httpwire.HeaderSummary, `{"written_rows":"2"}`)
+	}))
+	defer server.Close()
+	var messages strings.Builder
+	err := New(Options{
+		Client: client.New(client.Options{Address: server.URL}), Input: strings.NewReader("1\n2\n"), Messages: &messages, ShowProgress: true,
+	}).RunScript(t.Context(), "INSERT INTO t SETTINGS insert_deduplicate = 0 FORMAT TSV")
+	if err != nil || len(requests) != 2 {
+		t.Fatalf("%d requests and error %v, expected 2 and none", len(requests), err)
+	}
+	if first, second := <-requests, <-requests; first != second || strings.HasPrefix(first, " ") || !strings.HasSuffix(first, " 1\n2\n") {
+		t.Errorf("token and body of the attempts: %q and %q", first, second)
+	}
+	if !strings.Contains(messages.String(), "saved 2 rows") {
+		t.Errorf("messages %q do not report the rows", messages.String())
+	}
+}
+
+// A token that the shell adds makes a second load of the same file add its rows again. Without one, a retry
+// under insert_deduplicate = 0 does.
+func TestLoadAddsTokenOnlyWithoutDeduplication(t *testing.T) {
+	tokens := make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		tokens <- r.URL.Query().Get("insert_deduplication_token")
+	}))
+	defer server.Close()
+	for _, c := range []struct {
+		sessionValue, clause string
+		expectsToken         bool
+	}{
+		{"1", "", false},
+		{"0", "", true},
+		{"1", "SETTINGS insert_deduplicate = 1", false},
+		{"0", "SETTINGS insert_deduplicate=true", false},
+		{"1", "SETTINGS async_insert_deduplicate = 1", false},
+		{"1", "SETTINGS insert_deduplicate\n= 0", true},
+		{"1", "SETTINGS `insert_deduplicate` = false", true},
+	} {
+		err := New(Options{
+			Client: client.New(client.Options{Address: server.URL}), Input: strings.NewReader("1\n"), Messages: io.Discard,
+			Settings: map[string]string{"insert_deduplicate": c.sessionValue},
+		}).RunScript(t.Context(), "INSERT INTO t "+c.clause+" FORMAT TSV")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if token := <-tokens; (token != "") != c.expectsToken {
+			t.Errorf("%+v: token %q", c, token)
+		}
+	}
+}

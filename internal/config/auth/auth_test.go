@@ -1,0 +1,98 @@
+package auth
+
+import (
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"golang.org/x/crypto/bcrypt"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+func newTestAuthenticator(t testing.TB, cost int) *Authenticator {
+	hash, err := bcrypt.GenerateFromPassword([]byte("secret"), cost)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return NewAuthenticator([]Account{{Name: "writer", Role: ReadWrite, PasswordHash: string(hash)}})
+}
+
+func TestAuthenticate(t *testing.T) {
+	authenticator := newTestAuthenticator(t, bcrypt.MinCost)
+	// The order matters: a wrong password follows a cached one, and the unknown user sends the password of the decoy hash.
+	for _, test := range []struct {
+		name, password string
+		expected       User
+	}{
+		{"writer", "wrong", User{}},
+		{"writer", "secret", User{"writer", ReadWrite}},
+		{"writer", "secret", User{"writer", ReadWrite}},
+		{"writer", "secret2", User{}},
+		{"writer", "", User{}},
+		{"unknown", "secret", User{}},
+		{"", "", User{}},
+	} {
+		actual, err := authenticator.Authenticate(t.Context(), test.name, test.password)
+		if actual != test.expected || errcode.Is(err, errcode.AuthenticationFailed) != (test.expected == User{}) {
+			t.Errorf("Authenticate(%q, %q) = %v, %v, expected %v", test.name, test.password, actual, err, test.expected)
+		}
+	}
+}
+
+func TestRequireRole(t *testing.T) {
+	for role := range Admin + 1 {
+		for required := ReadOnly; required <= Admin; required++ {
+			err := User{Role: role}.RequireRole(required, "action")
+			if errcode.Is(err, errcode.AccessDenied) != (role < required) {
+				t.Errorf("role %s, required %s: error %v", role, required, err)
+			}
+		}
+	}
+}
+
+func TestAuthenticateRequest(t *testing.T) {
+	open, closed := NewAuthenticator(nil), newTestAuthenticator(t, bcrypt.MinCost)
+	for name, test := range map[string]struct {
+		authenticator *Authenticator
+		request       string // The method, the URL, and headers as name=value.
+		expected      errcode.Code
+	}{
+		"plain client":        {open, "POST http://127.0.0.1:8123/", 0},
+		"IPv6 loopback":       {open, "POST http://[::1]:8123/", 0},
+		"own page":            {open, "POST http://localhost:8123/ Sec-Fetch-Site=same-origin Origin=http://localhost:8123", 0},
+		"link to the page":    {open, "GET http://localhost:8123/status Sec-Fetch-Site=cross-site Sec-Fetch-Dest=document", 0},
+		"link with a query":   {open, "GET http://localhost:8123/?query=1 Sec-Fetch-Site=cross-site Sec-Fetch-Dest=document", errcode.AccessDenied},
+		"cross-site form":     {open, "POST http://localhost:8123/ Sec-Fetch-Site=cross-site Sec-Fetch-Dest=document", errcode.AccessDenied},
+		"page on other port":  {open, "POST http://localhost:8123/ Sec-Fetch-Site=same-site", errcode.AccessDenied},
+		"old browser":         {open, "POST http://localhost:8123/ Origin=http://page.example", errcode.AccessDenied},
+		"sandboxed page":      {open, "POST http://localhost:8123/ Origin=null", errcode.AccessDenied},
+		"DNS rebinding":       {open, "POST http://page.example:8123/ Sec-Fetch-Site=same-origin", errcode.AccessDenied},
+		"no credentials":      {closed, "POST http://node.example/", errcode.AuthenticationFailed},
+		"headers":             {closed, "POST http://node.example/ X-ClickHouse-User=writer X-ClickHouse-Key=secret", 0},
+		"URL parameters":      {closed, "POST http://node.example/?user=writer&password=secret", 0},
+		"cached by a browser": {closed, "POST http://node.example/?user=writer&password=secret Sec-Fetch-Site=cross-site", errcode.AccessDenied},
+	} {
+		fields := strings.Fields(test.request)
+		request := httptest.NewRequest(fields[0], fields[1], nil)
+		for _, header := range fields[2:] {
+			key, value, _ := strings.Cut(header, "=")
+			request.Header.Set(key, value)
+		}
+		_, err := test.authenticator.AuthenticateRequest(request)
+		if test.expected == 0 && err != nil || test.expected != 0 && !errcode.Is(err, test.expected) {
+			t.Errorf("%s: error %v, expected code %d", name, err, test.expected)
+		}
+	}
+}
+
+func BenchmarkAuthenticate(b *testing.B) {
+	authenticator := newTestAuthenticator(b, bcrypt.DefaultCost)
+	for name, password := range map[string]string{"cached": "secret", "bcrypt": "wrong"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, _ = authenticator.Authenticate(b.Context(), "writer", password)
+			}
+		})
+	}
+}

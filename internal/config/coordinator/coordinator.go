@@ -1,0 +1,174 @@
+// Package coordinator runs one embedded etcd member, connects to the ensemble, and saves and restores
+// its snapshots.
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/config/auth"
+)
+
+const (
+	// With these intervals, writes resume about 0.5 s after the etcd leader dies. etcd's defaults take
+	// twice as long.
+	heartbeatMilliseconds = 50
+	electionMilliseconds  = 500
+	// compactionRetention can be short because no reader of the registry needs old revisions.
+	compactionRetention = "1m"
+	quotaBytes          = 8 << 30
+	// stopTimeout bounds the leadership transfer, which cannot succeed when the whole ensemble stops.
+	stopTimeout = time.Second
+)
+
+// Run serves as the named member until ctx ends. A member with an empty dataDirectory replaces its
+// former self if the rest of the ensemble is running, and otherwise takes part in founding a new one.
+func Run(ctx context.Context, cluster *config.Config, name, dataDirectory string, logger *slog.Logger) error {
+	member, err := cluster.FindCoordinator(name)
+	if err != nil {
+		return err
+	}
+	settings, err := buildSettings(cluster, member, dataDirectory)
+	if err != nil {
+		return err
+	}
+	if err := rejoinEnsemble(ctx, cluster, member, settings, logger); err != nil {
+		return fmt.Errorf("rejoin the ensemble with the empty directory %s: %w", dataDirectory, err)
+	}
+	server, err := embed.StartEtcd(settings)
+	if err != nil {
+		return fmt.Errorf("start coordinator %s: %w", name, err)
+	}
+	defer stopServer(server)
+	maintenanceTimer := time.NewTimer(getMaintenanceDelay())
+	defer maintenanceTimer.Stop()
+	ready := server.Server.ReadyNotify()
+	for {
+		select {
+		case <-ready:
+			ready = nil
+			logger.Info("coordinator is ready", "endpoint", settings.AdvertiseClientUrls[0].String())
+		case <-server.Server.LeaderChangedNotify():
+			logger.Info("etcd has a new leader", "is_own", server.Server.Leader() == server.Server.MemberID())
+		case <-maintenanceTimer.C:
+			reclaimSpace(ctx, server.Server, logger)
+			maintenanceTimer.Reset(getMaintenanceDelay())
+		case err := <-server.Err():
+			return fmt.Errorf("coordinator %s: %w", name, err)
+		case <-server.Server.StopNotify():
+			return fmt.Errorf("coordinator %s: etcd has stopped; its log has the reason", name)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// stopServer skips etcd's own shutdown of the listeners, which waits 6 s for the clients' open watches.
+// The process exits after Run.
+func stopServer(server *embed.Etcd) {
+	transferred := make(chan struct{})
+	go func() {
+		defer close(transferred)
+		_ = server.Server.TryTransferLeadershipOnShutdown()
+	}()
+	select {
+	case <-transferred:
+	case <-time.After(stopTimeout):
+	}
+	server.Server.HardStop()
+}
+
+func buildSettings(cluster *config.Config, member config.Coordinator, dataDirectory string) (*embed.Config, error) {
+	settings := embed.NewConfig()
+	settings.Name = member.Name
+	settings.Dir = dataDirectory
+	settings.InitialCluster = formatInitialCluster(cluster)
+	settings.InitialClusterToken = cluster.ClusterName
+	settings.AdvertiseClientUrls = []url.URL{*buildURL(cluster, config.JoinAddress(member.Host, member.ClientPort))}
+	settings.AdvertisePeerUrls = []url.URL{*buildURL(cluster, config.JoinAddress(member.Host, member.PeerPort))}
+	for port, urls := range map[int]*[]url.URL{member.ClientPort: &settings.ListenClientUrls, member.PeerPort: &settings.ListenPeerUrls} {
+		// etcd binds only to IP addresses.
+		address, err := net.ResolveTCPAddr("tcp", cluster.GetListenAddress(member.Host, port))
+		if err != nil {
+			return nil, err
+		}
+		*urls = []url.URL{*buildURL(cluster, address.String())}
+	}
+	settings.TickMs, settings.ElectionMs = heartbeatMilliseconds, electionMilliseconds
+	settings.AutoCompactionMode, settings.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
+	settings.QuotaBackendBytes = quotaBytes
+	settings.EnableGRPCGateway = true
+	settings.LogLevel = "error"
+	if strings.EqualFold(cluster.LogLevel, "debug") {
+		settings.LogLevel = "info"
+	}
+	settings.CORS = map[string]struct{}{"null.invalid": {}} // An empty set allows every origin.
+	settings.HostWhitelist = map[string]struct{}{member.Host: {}, "localhost": {}, config.LoopbackHost: {}}
+	settings.GRPCAdditionalServerOptions = []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			if err := refuseBrowser(ctx); err != nil {
+				return nil, err
+			}
+			return handler(ctx, request)
+		}),
+		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			if err := refuseBrowser(stream.Context()); err != nil {
+				return err
+			}
+			return handler(server, stream)
+		}),
+	}
+	if files := cluster.TLS; files != nil {
+		settings.ClientTLSInfo = transport.TLSInfo{
+			CertFile:            cluster.ResolvePath(files.CertificateFile),
+			KeyFile:             cluster.ResolvePath(files.KeyFile),
+			TrustedCAFile:       cluster.ResolvePath(files.CAFile),
+			ClientCertAuth:      true,
+			ServerName:          auth.MemberName,
+			SkipClientSANVerify: true,
+		}
+		settings.PeerTLSInfo = settings.ClientTLSInfo
+	}
+	return settings, nil
+}
+
+// refuseBrowser keeps web pages from using the JSON gateway. Browsers add Origin to every POST and
+// WebSocket request, and the gateway passes it on as metadata.
+func refuseBrowser(ctx context.Context) error {
+	if len(metadata.ValueFromIncomingContext(ctx, "grpcgateway-origin")) > 0 {
+		return status.Error(codes.PermissionDenied, "requests with an Origin header are refused")
+	}
+	return nil
+}
+
+func buildURL(cluster *config.Config, address string) *url.URL {
+	if cluster.TLS != nil {
+		return &url.URL{Scheme: "https", Host: address}
+	}
+	return &url.URL{Scheme: "http", Host: address}
+}
+
+func formatPeerURL(cluster *config.Config, member config.Coordinator) string {
+	return buildURL(cluster, config.JoinAddress(member.Host, member.PeerPort)).String()
+}
+
+func formatInitialCluster(cluster *config.Config) string {
+	entries := make([]string, len(cluster.Coordinators))
+	for index, member := range cluster.Coordinators {
+		entries[index] = member.Name + "=" + formatPeerURL(cluster, member)
+	}
+	return strings.Join(entries, ",")
+}

@@ -1,0 +1,123 @@
+package hashtable
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+)
+
+// stringTable numbers byte strings, or nested values by their serialized form.
+type stringTable struct {
+	slotArray
+	values *column.Strings
+	// nested holds the value of each ID if the keys are arrays, maps or tuples. Otherwise it is nil.
+	nested column.Vector
+}
+
+func newStringTable(t *column.Type) *stringTable {
+	table := &stringTable{values: column.NewStrings()}
+	if len(t.Elements) > 0 {
+		table.nested = column.NewVector(t)
+	}
+	return table
+}
+
+func (t *stringTable) getSizeBytes() int {
+	sizeBytes := 8*len(t.slots) + cap(t.values.Data) + 4*cap(t.values.Offsets)
+	if t.nested != nil {
+		sizeBytes += t.nested.SizeBytes()
+	}
+	return sizeBytes
+}
+
+func (t *stringTable) reset() {
+	t.slotArray.reset()
+	t.values.Truncate(0)
+	if t.nested != nil {
+		t.nested.Truncate(0)
+	}
+}
+
+func (t *stringTable) gather(ids []uint32) column.Vector {
+	if t.nested != nil {
+		return t.nested.Gather(ids)
+	}
+	return t.values.Gather(ids)
+}
+
+// assignIDs sets the ID of each row of vector. An absent value is added if insert is true.
+func (t *stringTable) assignIDs(ids []uint32, vector column.Vector, scratch *packScratch, insert bool) {
+	switch v := vector.(type) {
+	case *column.Dictionary:
+		t.assignCodes(ids, v, scratch, insert)
+	case *column.Strings:
+		var hashes [probeBatchRows]uint64
+		for start := 0; start < len(ids); start += probeBatchRows {
+			batch := hashes[:min(probeBatchRows, len(ids)-start)]
+			for index := range batch {
+				batch[index] = xxh3.Hash(v.Get(start + index))
+			}
+			if insert {
+				t.prefetch(batch)
+			}
+			for index, hash := range batch {
+				ids[start+index] = t.getID(v.Get(start+index), hash, insert)
+			}
+		}
+	default:
+		for row := range ids {
+			scratch.serialized = column.AppendSerialized(scratch.serialized[:0], vector, row)
+			ids[row] = t.getID(scratch.serialized, xxh3.Hash(scratch.serialized), insert)
+			if t.count > t.nested.Len() {
+				t.nested.AppendRange(vector, row, row+1)
+			}
+		}
+	}
+}
+
+func (t *stringTable) assignCodes(ids []uint32, dictionary *column.Dictionary, scratch *packScratch, insert bool) {
+	// idByCode holds each ID plus 2, so that 0 means not looked up and 1 means NotFound.
+	scratch.idByCode = column.Resize(scratch.idByCode, dictionary.Values.Len())
+	idByCode := scratch.idByCode
+	clear(idByCode)
+	codes := dictionary.Codes[:len(ids)]
+	for row := 0; ; row++ {
+		if row += translateKnown(ids[row:], codes[row:], idByCode, 2); row == len(codes) {
+			return
+		}
+		value := dictionary.Values.Get(int(codes[row]))
+		ids[row] = t.getID(value, xxh3.Hash(value), insert)
+		idByCode[codes[row]] = ids[row] + 2
+	}
+}
+
+func (t *stringTable) getID(value []byte, hash uint64, insert bool) uint32 {
+	if len(t.slots) == 0 {
+		if !insert {
+			return NotFound
+		}
+		t.reserve(1)
+	}
+	mask := uint64(len(t.slots) - 1)
+	position := hash >> (t.shift & 63)
+	for ; t.slots[position] != 0; position = (position + 1) & mask {
+		slot := t.slots[position]
+		if id := uint32(slot) - 1; (slot^hash)&tagMask == 0 && bytes.Equal(t.values.Get(int(id)), value) {
+			return id
+		}
+	}
+	if !insert {
+		return NotFound
+	}
+	if len(t.values.Data)+len(value) > math.MaxUint32 {
+		panic("hashtable: the string keys exceed 4 GiB")
+	}
+	t.values.Append(value)
+	t.count++
+	t.slots[position] = hash&tagMask | uint64(t.count)
+	t.reserve(1)
+	return uint32(t.count - 1)
+}

@@ -1,0 +1,90 @@
+// Package schema defines tables as plain data. Expressions are SQL text, so that storage and
+// replication carry a schema without depending on the SQL packages.
+package schema
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+)
+
+// ColumnID identifies a column within a table. IDs start at 1 and are never reused.
+type ColumnID uint32
+
+// DefaultKind says how a column gets a value that the insert does not supply.
+type DefaultKind string
+
+// The default kinds.
+const (
+	NoDefault    DefaultKind = ""
+	Default      DefaultKind = "DEFAULT"
+	Materialized DefaultKind = "MATERIALIZED"
+)
+
+// Column is one stored column.
+type Column struct {
+	ID          ColumnID     `json:"id"`
+	Name        string       `json:"name"`
+	Type        *column.Type `json:"type"`
+	DefaultKind DefaultKind  `json:"default_kind,omitempty"`
+	Expression  string       `json:"expression,omitempty"`
+	// Hidden marks a materialized column that holds a sort key expression, so that a merge evaluates no
+	// SQL. Its Name is the expression. Users cannot see or select it.
+	Hidden  bool   `json:"hidden,omitempty"`
+	Comment string `json:"comment,omitempty"`
+	Codec   string `json:"codec,omitempty"` // As declared. The encoder chooses its own encodings.
+}
+
+// Table is the definition of a table at one version. It is immutable and shared by pointer.
+type Table struct {
+	UUID     string `json:"uuid"`
+	Database string `json:"database"`
+	Name     string `json:"name"`
+	// Version numbers the DDL operations on the table, from 1 for its creation. Each of the table's
+	// groups logs every version once, in order.
+	Version uint64 `json:"version"`
+	// ShardCount is fixed at creation. The table uses shards 1 to ShardCount.
+	ShardCount   int        `json:"shard_count"`
+	Columns      []Column   `json:"columns"`
+	NextColumnID ColumnID   `json:"next_column_id"`
+	PartitionBy  []string   `json:"partition_by,omitempty"` // One expression for each element of the key.
+	SortKey      []ColumnID `json:"sort_key,omitempty"`
+	TTL          string     `json:"ttl,omitempty"`
+	// Engine, PrimaryKey, Settings and Comment are kept as declared, for SHOW CREATE TABLE.
+	Engine     string            `json:"engine"`
+	PrimaryKey string            `json:"primary_key,omitempty"`
+	Settings   map[string]string `json:"settings,omitempty"`
+	Comment    string            `json:"comment,omitempty"`
+}
+
+// FindColumn returns the visible column with the given name, or nil.
+func (t *Table) FindColumn(name string) *Column {
+	return t.findColumn(func(c Column) bool { return c.Name == name && !c.Hidden })
+}
+
+// FindColumnByID returns the column with the given ID, or nil.
+func (t *Table) FindColumnByID(id ColumnID) *Column {
+	return t.findColumn(func(c Column) bool { return c.ID == id })
+}
+
+func (t *Table) findColumn(matches func(Column) bool) *Column {
+	if index := slices.IndexFunc(t.Columns, matches); index >= 0 {
+		return &t.Columns[index]
+	}
+	return nil
+}
+
+// Defaults computes the columns that were added to a table after a part was written.
+// It is safe for concurrent use.
+type Defaults interface {
+	// GetDependencies returns the columns that the default expression of id reads.
+	GetDependencies(id ColumnID) []ColumnID
+	// ComputeDefault returns rowCount values of id. inputs match GetDependencies(id).
+	ComputeDefault(id ColumnID, inputs []column.Vector, rowCount int) (column.Vector, error)
+}
+
+// BlockID is the deduplication key of an insert: a hash of its token or of its content.
+type BlockID [16]byte
+
+// ContentHash is a hash of the values that an insert supplied, independent of format and column order.
+type ContentHash [16]byte

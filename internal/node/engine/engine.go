@@ -1,0 +1,142 @@
+// Package engine executes parsed statements for the HTTP and native servers.
+//
+// It checks the role of the user, applies settings, and hands each statement to the package that does the work:
+// query for SELECT, ingest for INSERT, catalog for DDL, and shard and replica for SYSTEM statements. It also
+// provides the system tables, which describe this node, and tracks running statements for KILL QUERY.
+package engine
+
+import (
+	"cmp"
+	"context"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/statements/catalog"
+	"lodestone.example/lodestone.git/internal/statements/ingest"
+	"lodestone.example/lodestone.git/internal/statements/query"
+)
+
+// Config holds the dependencies of an Engine.
+type Config struct {
+	Topology      *topology.Topology
+	NodeName      string
+	DataDirectory string
+	PeerClient    *peer.Client
+	PeerServer    *peer.Server // New registers the handlers of the engine and of its query executor.
+	Catalog       *catalog.Catalog
+	Host          *replica.Host
+	Shards        *shard.Client
+	Ingest        *ingest.Service
+	// QueryMemoryLimitBytes bounds the memory of all queries on this node. 0 means the default of package query.
+	QueryMemoryLimitBytes int64
+}
+
+// Engine executes statements on one node. It is safe for concurrent use.
+type Engine struct {
+	config       Config
+	node         topology.Node
+	executor     *query.Executor
+	systemTables map[string]*query.VirtualTable
+	processes    processList
+}
+
+// New returns an engine and registers its handlers with config.PeerServer.
+func New(config Config) *Engine {
+	e := &Engine{config: config}
+	e.node, _ = config.Topology.FindNode(config.NodeName)
+	e.systemTables = e.defineSystemTables()
+	e.executor = query.New(query.Config{
+		Topology: config.Topology, NodeName: config.NodeName, PeerClient: config.PeerClient, PeerServer: config.PeerServer,
+		Tables: tableResolver{e}, OpenSnapshot: config.Host.OpenSnapshot, MemoryLimitBytes: config.QueryMemoryLimitBytes,
+	})
+	killMethod.Handle(config.PeerServer, e.handleKill)
+	maintainMethod.Handle(config.PeerServer, e.handleMaintenance)
+	return e
+}
+
+// Result describes a finished statement.
+type Result struct {
+	Stale                     bool // The rows that were read can lack acknowledged inserts.
+	Duplicate                 bool // The rows of an INSERT ... SELECT had been saved before.
+	ReadRows, ReadBytes       uint64
+	WrittenRows, WrittenBytes uint64
+	ResultRows                uint64
+	RowsBeforeLimit           *uint64 // Nil without LIMIT.
+}
+
+// execution is one running statement.
+type execution struct {
+	*Engine
+	session  *Session
+	settings settings.Settings
+	output   column.BlockWriter
+	process  *process // Nil for an INSERT with client data.
+	result   Result
+}
+
+// Execute runs any statement except an INSERT with client data. A statement without a result does not call
+// output. SET and USE change session.
+func (e *Engine) Execute(ctx context.Context, session *Session, statement sql.Statement, output column.BlockWriter) (Result, error) {
+	x, err := e.authorize(session, statement)
+	if err != nil {
+		return Result{}, err
+	}
+	ctx, x.process = e.processes.add(ctx, session)
+	defer e.processes.remove(x.process)
+	x.output = output
+	if err = x.execute(ctx, statement); err != nil && x.process.isKilled.Load() && errcode.Is(err, errcode.QueryWasCancelled) {
+		err = errcode.New(errcode.QueryWasCancelled, "the statement was cancelled by KILL QUERY")
+	}
+	return x.result, err
+}
+
+func (x *execution) execute(ctx context.Context, statement sql.Statement) error {
+	switch node := statement.(type) {
+	case *sql.Select:
+		return x.runQuery(ctx, node, x.output)
+	case *sql.Insert:
+		return x.insertSelect(ctx, node)
+	case *sql.Show:
+		return x.show(ctx, node)
+	case *sql.ShowCreate:
+		return x.showCreate(ctx, node)
+	case *sql.Describe:
+		return x.describe(ctx, node)
+	case *sql.Exists:
+		return x.checkExistence(ctx, node)
+	case *sql.Use:
+		if err := x.CheckDatabase(ctx, node.Database); err != nil {
+			return err
+		}
+		x.session.Database = node.Database
+		return nil
+	case *sql.Set:
+		x.session.Settings = x.settings
+		return nil
+	case *sql.KillQuery:
+		return x.killQueries(ctx, node)
+	case *sql.System:
+		return x.runSystem(ctx, node)
+	case *sql.Optimize:
+		return x.optimize(ctx, node)
+	case *sql.CheckTable:
+		return x.checkTable(ctx, node)
+	case *sql.AlterTable:
+		if kind := node.Commands[0].Kind; len(node.Commands) == 1 && (kind == sql.Freeze || kind == sql.Unfreeze || kind == sql.AttachBackup) {
+			return x.runBackupCommand(ctx, node)
+		}
+	}
+	return x.changeCatalog(ctx, statement)
+}
+
+func (x *execution) changeCatalog(ctx context.Context, statement sql.Statement) error {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(x.settings.DistributedDDLTaskTimeout, settings.Default().DistributedDDLTaskTimeout))
+	defer cancel()
+	return x.config.Catalog.Execute(ctx, statement, x.session.Database)
+}

@@ -1,0 +1,87 @@
+package engine
+
+import (
+	"context"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/sql"
+)
+
+type killRequest struct {
+	ProcessID string
+	Wait      bool
+}
+
+var killMethod = peer.NewMethod[killRequest, struct{}]("engine.kill")
+
+func (e *Engine) handleKill(ctx context.Context, request *killRequest) (*struct{}, error) {
+	if p := e.processes.find(request.ProcessID); p != nil {
+		p.isKilled.Store(true)
+		p.cancel()
+		if request.Wait {
+			select {
+			case <-p.done:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return &struct{}{}, ctx.Err()
+}
+
+// killTarget is a row of the result of KILL QUERY.
+type killTarget struct {
+	hostName, processID, queryID, user, text string
+}
+
+// killTargets collects the result of the query that findKillTargets runs.
+type killTargets []killTarget
+
+func (*killTargets) WriteHeader([]column.Field) error { return nil }
+
+func (*killTargets) WriteTotals(*column.Block) error { return nil }
+
+func (t *killTargets) WriteBlock(block *column.Block) error {
+	for row := range block.RowCount {
+		get := func(index int) string { return string(block.Vectors[index].(column.StringVector).Get(row)) }
+		*t = append(*t, killTarget{get(0), get(1), get(2), get(3), get(4)})
+	}
+	return nil
+}
+
+func (x *execution) findKillTargets(ctx context.Context, statement *sql.KillQuery) (killTargets, error) {
+	isOther := sql.NewCall("notEquals", sql.NewIdentifier("process_id"), &sql.Literal{Value: x.process.id})
+	search := selectFromSystem("processes", sql.And(isOther, statement.Where), "host_name", "process_id", "query_id", "user", "query")
+	if statement.OnCluster {
+		search.From = &sql.TableSource{Function: sql.NewCall("clusterAllReplicas",
+			&sql.Literal{Value: x.config.Topology.ClusterName}, sql.NewIdentifier("system", "processes"))}
+	}
+	var targets killTargets
+	_, err := x.executor.Run(ctx, x.newRequest(search), &targets)
+	return targets, err
+}
+
+func (x *execution) killQueries(ctx context.Context, statement *sql.KillQuery) error {
+	targets, err := x.findKillTargets(ctx, statement)
+	if err != nil {
+		return err
+	}
+	status := "unknown_status"
+	if !statement.Test {
+		if status = "waiting"; statement.Sync {
+			status = "finished"
+		}
+		for _, target := range targets {
+			request := &killRequest{ProcessID: target.processID, Wait: statement.Sync}
+			if _, err := killMethod.Call(ctx, x.config.PeerClient, target.hostName, request); err != nil {
+				return err
+			}
+		}
+	}
+	return writeRows(x, targets,
+		stringColumn("kill_status", constant[killTarget](status)),
+		stringColumn("query_id", func(t killTarget) string { return t.queryID }),
+		stringColumn("user", func(t killTarget) string { return t.user }),
+		stringColumn("query", func(t killTarget) string { return t.text }),
+	)
+}

@@ -1,0 +1,73 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+	"lodestone.example/lodestone.git/internal/statements/query"
+)
+
+// retryWithNewerCatalog runs attempt again if its error can come from DDL that this node had not yet received.
+// attempt reports whether it failed without any effect.
+func (e *Engine) retryWithNewerCatalog(ctx context.Context, attempt func() (isRepeatable bool, err error)) error {
+	version := e.config.Catalog.GetState().Version
+	isRepeatable, err := attempt()
+	codes := []errcode.Code{errcode.UnknownIdentifier, errcode.NoSuchColumnInTable, errcode.UnknownTable}
+	if err == nil || !isRepeatable || !slices.Contains(codes, errcode.Get(err)) {
+		return err
+	}
+	state, confirmError := e.config.Catalog.ConfirmAfterError(ctx, err)
+	if confirmError == nil && state.Version > version {
+		_, err = attempt()
+	}
+	return cmp.Or(confirmError, err)
+}
+
+// CheckDatabase returns an error unless the database exists.
+func (e *Engine) CheckDatabase(ctx context.Context, name string) error {
+	_, err := catalog.Lookup(ctx, e.config.Catalog, func(state *ddl.State) (struct{}, error) {
+		return struct{}{}, state.CheckDatabase(cmp.Or(name, ddl.DefaultDatabase))
+	})
+	return err
+}
+
+func (x *execution) qualify(name sql.TableName) sql.TableName {
+	return ddl.Qualify(name, x.session.Database)
+}
+
+func (x *execution) resolve(ctx context.Context, name sql.TableName) (*schema.Table, error) {
+	name = x.qualify(name)
+	return x.config.Catalog.Resolve(ctx, name.Database, name.Name)
+}
+
+// tableResolver implements query.Tables.
+type tableResolver struct {
+	engine *Engine
+}
+
+func (r tableResolver) FindVirtualTable(database, name string) *query.VirtualTable {
+	if database != ddl.SystemDatabase {
+		return nil
+	}
+	return r.engine.systemTables[name]
+}
+
+func (r tableResolver) Resolve(ctx context.Context, database, name string) (*schema.Table, error) {
+	return r.engine.config.Catalog.Resolve(ctx, database, name)
+}
+
+// resolvePartition returns a stored table and the ID of one of its partitions, or the empty string for all.
+func (x *execution) resolvePartition(ctx context.Context, name sql.TableName, partition sql.Partition) (*schema.Table, string, error) {
+	table, err := x.resolve(ctx, name)
+	if err != nil {
+		return nil, "", err
+	}
+	partitionID, err := ddl.GetPartitionID(table, partition)
+	return table, partitionID, err
+}

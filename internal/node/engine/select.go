@@ -1,0 +1,35 @@
+package engine
+
+import (
+	"context"
+
+	"lodestone.example/lodestone.git/internal/config/auth"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/query"
+)
+
+func (x *execution) newRequest(statement *sql.Select) query.Request {
+	return query.Request{
+		Select: statement, Database: x.qualify(sql.TableName{}).Database, Settings: x.settings, Parameters: x.session.Parameters,
+		User: x.session.User.Name, IsAdmin: x.session.User.Role >= auth.Admin,
+	}
+}
+
+func (x *execution) runQuery(ctx context.Context, statement *sql.Select, output column.BlockWriter) error {
+	request, hasStarted := x.newRequest(statement), false
+	request.Progress = &x.process.progress
+	request.OnStart = func(stale bool) {
+		if hasStarted = true; x.session.OnStart != nil {
+			x.session.OnStart(stale)
+		}
+	}
+	return x.retryWithNewerCatalog(ctx, func() (bool, error) {
+		statistics, err := x.executor.Run(ctx, request, output)
+		x.result = Result{
+			Stale: statistics.Stale, ReadRows: statistics.ReadRows, ReadBytes: statistics.ReadBytes, ResultRows: statistics.ResultRows,
+			RowsBeforeLimit: statistics.RowsBeforeLimit,
+		}
+		return !hasStarted, err
+	})
+}

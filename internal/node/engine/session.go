@@ -1,0 +1,77 @@
+package engine
+
+import (
+	"lodestone.example/lodestone.git/internal/config/auth"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
+)
+
+// Session is the state of one client connection or HTTP request. One goroutine uses it at a time.
+type Session struct {
+	User       auth.User
+	Database   string // Empty means the database default.
+	Settings   settings.Settings
+	Parameters map[string]string // The values of {name:Type}.
+	// QueryID, QueryText and ClientAddress describe the current statement in system.processes.
+	QueryID, QueryText, ClientAddress string
+	// OnStart, if not nil, is called before the WriteHeader of a query. stale says whether the result can lack
+	// acknowledged inserts.
+	OnStart func(stale bool)
+}
+
+// GetSettings returns the settings of the session with the SETTINGS clause of statement applied.
+func (s *Session) GetSettings(statement sql.Statement) (settings.Settings, error) {
+	result := s.Settings
+	assignments := statement.GetOptions().Settings
+	if create, ok := statement.(*sql.CreateTable); ok {
+		for _, setting := range create.TableSettings {
+			if settings.IsKnown(setting.Name) {
+				assignments = append([]sql.Setting{setting}, assignments...)
+			}
+		}
+	}
+	for _, setting := range assignments {
+		if err := result.Set(setting.Name, setting.Value); err != nil {
+			return result, err
+		}
+	}
+	return result, nil
+}
+
+// authorize checks that the session may run statement, and returns its execution.
+func (e *Engine) authorize(session *Session, statement sql.Statement) (*execution, error) {
+	role, action := getRequiredRole(statement)
+	if err := session.User.RequireRole(role, action); err != nil {
+		return nil, err
+	}
+	statementSettings, err := session.GetSettings(statement)
+	if err != nil {
+		return nil, err
+	}
+	if role > auth.ReadOnly && statementSettings.Readonly != 0 {
+		return nil, errcode.New(errcode.Readonly, "cannot run %s with readonly = %d; over HTTP, a GET request is read-only",
+			action, statementSettings.Readonly)
+	}
+	return &execution{Engine: e, session: session, settings: statementSettings}, nil
+}
+
+// getRequiredRole returns the least role that may run statement, and the name of the statement for errors.
+func getRequiredRole(statement sql.Statement) (auth.Role, string) {
+	switch node := statement.(type) {
+	case *sql.Select, *sql.Show, *sql.ShowCreate, *sql.Describe, *sql.Exists, *sql.Use, *sql.Set, *sql.KillQuery:
+		return auth.ReadOnly, "a query" // KILL QUERY finds only the queries that the user can see.
+	case *sql.Insert:
+		return auth.ReadWrite, "INSERT"
+	case *sql.System:
+		if node.Kind == sql.SyncReplica { // It only waits, and a reader runs it before a report.
+			return auth.ReadOnly, "SYSTEM " + string(node.Kind)
+		}
+		return auth.Admin, "SYSTEM " + string(node.Kind)
+	case *sql.Optimize:
+		return auth.Admin, "OPTIMIZE"
+	case *sql.CheckTable:
+		return auth.Admin, "CHECK TABLE"
+	}
+	return auth.Admin, "DDL"
+}

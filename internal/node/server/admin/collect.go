@@ -1,0 +1,114 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lodestone.example/lodestone.git/internal/foundation/version"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+const (
+	reportTimeout     = 2 * time.Second
+	reportConcurrency = 256
+	// maxRestoreCount is the number of recent restores that a status lists.
+	maxRestoreCount = 10
+)
+
+// nodeReport is what one node knows about itself.
+type nodeReport struct {
+	Version        string
+	StartTime      time.Time
+	IsDraining     bool
+	DiskFreeBytes  uint64
+	DiskTotalBytes uint64
+	Groups         []shard.GroupStatus
+	Restores       []shard.RestoreReport
+	Error          string // Set by the collecting node, instead of the other fields.
+}
+
+var reportMethod = peer.NewMethod[struct{}, nodeReport]("admin.report")
+
+func (h *Handler) buildNodeReport(ctx context.Context, _ *struct{}) (*nodeReport, error) {
+	report := &nodeReport{
+		Version:    version.GetBuild(),
+		StartTime:  h.startTime,
+		IsDraining: h.isDraining.Load(),
+		Groups:     h.config.Host.GetStatus(ctx, shard.StatusRequest{}),
+		Restores:   keepNewestRestores(h.config.Host.ListRestores()),
+	}
+	if usage, err := h.config.Host.GetDiskUsage(); err == nil {
+		report.DiskFreeBytes, report.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
+	}
+	return report, nil
+}
+
+func keepNewestRestores(restores []shard.RestoreReport) []shard.RestoreReport {
+	sorted := slices.SortedFunc(slices.Values(restores), func(a, b shard.RestoreReport) int { return b.Time.Compare(a.Time) })
+	return sorted[:min(len(sorted), maxRestoreCount)]
+}
+
+// getStatus returns a status whose collection began after the call. Concurrent calls share one.
+func (h *Handler) getStatus(ctx context.Context) *ClusterStatus {
+	requestTime := time.Now()
+	h.statusMutex.Lock()
+	defer h.statusMutex.Unlock()
+	if h.status == nil || h.status.Time.Before(requestTime) {
+		h.status = h.collectStatus(ctx)
+	}
+	return h.status
+}
+
+func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
+	observed := observation{topology: h.config.Topology, restoreMode: h.config.RestoreMode, tables: h.listTables(), reports: map[string]*nodeReport{}}
+	startTime := time.Now()
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(reportConcurrency)
+	group.Go(func() error {
+		observed.coordinators = h.config.CheckCoordinators(ctx)
+		return nil
+	})
+	for _, node := range h.config.Topology.ListNodes() {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+			defer cancel()
+			report, err := reportMethod.Call(ctx, h.config.PeerClient, node.Name, nil)
+			if err != nil {
+				report = &nodeReport{Error: err.Error()}
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			observed.reports[node.Name] = report
+			return nil
+		})
+	}
+	_ = group.Wait() // A failure is part of the status.
+	status := evaluateCluster(observed)
+	status.Time, status.Node = startTime, h.config.NodeName
+	return status
+}
+
+// CatalogName stands for the catalog wherever a table is named.
+const CatalogName = "(catalog)"
+
+// tableIdentity is a table, or the catalog.
+type tableIdentity struct {
+	uuid, name string
+	shardCount int
+}
+
+// listTables returns the catalog, followed by the tables that this node knows.
+func (h *Handler) listTables() []tableIdentity {
+	tables := []tableIdentity{{manifest.CatalogUUID, CatalogName, 1}}
+	for _, table := range h.config.Catalog.ListTables() {
+		tables = append(tables, tableIdentity{table.UUID, table.Database + "." + table.Name, table.ShardCount})
+	}
+	return tables
+}

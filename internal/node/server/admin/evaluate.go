@@ -1,0 +1,302 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/config/coordinator"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+// getMinimumFreeBytes returns the free space below which a disk is nearly full. That is a tenth of it, and more of a
+// small disk, so that the warning comes before a node refuses inserts at a fifth or 512 MiB.
+func getMinimumFreeBytes(totalBytes uint64) uint64 {
+	return min(10<<30, max(totalBytes/10, min(totalBytes/3, 1<<30)))
+}
+
+var stateOrder = []string{StateInSync, StateCatchingUp, StateDraining, StateRecovering, StateReadOnly, StateUnreachable}
+
+// observation is the input of evaluateCluster.
+type observation struct {
+	topology     *topology.Topology
+	restoreMode  string
+	tables       []tableIdentity
+	reports      map[string]*nodeReport // One for every node.
+	coordinators []coordinator.MemberStatus
+}
+
+// evaluator derives a ClusterStatus. It performs no I/O.
+type evaluator struct {
+	observation
+	status         *ClusterStatus
+	groups         map[manifest.GroupID][]shard.GroupStatus
+	problemIndexes map[string]int // Into status.Problems, by every field of a problem but its shards.
+	// hasQuorum is whether etcd can accept writes.
+	hasQuorum bool
+}
+
+func evaluateCluster(observed observation) *ClusterStatus {
+	e := evaluator{observation: observed, problemIndexes: map[string]int{}, groups: map[manifest.GroupID][]shard.GroupStatus{}, status: &ClusterStatus{
+		Cluster: observed.topology.ClusterName, RestoreMode: observed.restoreMode, Health: Healthy, Coordinators: observed.coordinators,
+		Problems: []Problem{}, Restores: []GroupRestore{},
+	}}
+	e.evaluateCoordinators()
+	var restores []shard.RestoreReport
+	for shardIndex, replicas := range e.topology.Shards {
+		e.status.Shards = append(e.status.Shards, ShardStatus{Shard: shardIndex + 1, Health: Healthy})
+		for _, node := range replicas {
+			e.evaluateNode(node)
+			restores = append(restores, e.reports[node.Name].Restores...)
+		}
+	}
+	tableNames := map[string]string{}
+	for _, table := range e.tables {
+		tableNames[table.uuid] = table.name
+		e.evaluateTable(table)
+	}
+	for _, report := range keepNewestRestores(restores) {
+		name := cmp.Or(tableNames[report.Group.Table], report.Group.Table)
+		e.status.Restores = append(e.status.Restores, GroupRestore{Table: name, Shard: report.Group.Shard, Report: &report})
+	}
+	for index, problem := range e.status.Problems {
+		e.status.Problems[index].Location = formatLocation(problem)
+	}
+	slices.SortStableFunc(e.status.Problems, func(a, b Problem) int { return cmp.Compare(a.Health, b.Health) }) // critical < degraded
+	e.status.Summary = e.summarizeCluster()
+	return e.status
+}
+
+// addProblem lists a problem that many shards share once, so that it cannot hide the others.
+func (e *evaluator) addProblem(problem Problem) {
+	e.status.Health.lowerTo(problem.Health)
+	for _, shardNumber := range problem.Shards {
+		e.status.Shards[shardNumber-1].Health.lowerTo(problem.Health)
+	}
+	key := fmt.Sprintf("%q", []any{problem.Table, problem.Node, problem.Description, problem.WaitingFor, problem.Action})
+	if index, ok := e.problemIndexes[key]; ok {
+		e.status.Problems[index].Shards = append(e.status.Problems[index].Shards, problem.Shards...)
+		return
+	}
+	e.problemIndexes[key] = len(e.status.Problems)
+	e.status.Problems = append(e.status.Problems, problem)
+}
+
+// formatLocation returns text such as "ads.events, shards 1-11, 13".
+func formatLocation(problem Problem) string {
+	var elements []string
+	for index, shardNumber := range problem.Shards {
+		switch {
+		case len(problem.Shards) == 1:
+			elements = append(elements, fmt.Sprint("shard ", shardNumber))
+		case index == 0:
+			elements = append(elements, fmt.Sprint("shards ", shardNumber))
+		case problem.Shards[index-1] != shardNumber-1:
+			elements = append(elements, strconv.Itoa(shardNumber))
+		case index == len(problem.Shards)-1 || problem.Shards[index+1] != shardNumber+1:
+			elements[len(elements)-1] += fmt.Sprint("-", shardNumber)
+		}
+	}
+	elements = slices.Concat([]string{problem.Table}, elements, []string{problem.Node})
+	return cmp.Or(strings.Join(slices.DeleteFunc(elements, func(element string) bool { return element == "" }), ", "), "cluster")
+}
+
+func (e *evaluator) evaluateCoordinators() {
+	e.hasQuorum = slices.ContainsFunc(e.coordinators, func(c coordinator.MemberStatus) bool { return c.HasQuorum })
+	if !e.hasQuorum {
+		e.addProblem(Problem{Health: Critical, Description: "the coordination service has no quorum, so inserts and DDL are refused; reads continue",
+			Action: `Start the coordinators. If their disks are lost, see "Ensemble lost" in docs/runbook.md.`})
+		return
+	}
+	for _, member := range e.coordinators {
+		if member.Error != "" {
+			e.addProblem(Problem{Health: Degraded, Node: member.Name, Description: "coordinator fails: " + member.Error,
+				Action: "Start it. With an empty data directory it rejoins by itself."})
+		}
+	}
+}
+
+func (e *evaluator) evaluateNode(node topology.Node) {
+	report := e.reports[node.Name]
+	status := NodeStatus{Name: node.Name, Address: node.HTTPAddress, State: StateInSync, Version: report.Version, StartTime: report.StartTime,
+		DiskFreeBytes: report.DiskFreeBytes, DiskTotalBytes: report.DiskTotalBytes}
+	addProblem := func(description, action string) {
+		e.addProblem(Problem{Health: Degraded, Shards: []int{node.Shard}, Node: node.Name, Description: description, Action: action})
+	}
+	if report.Error != "" {
+		status.State = StateUnreachable
+		addProblem("unreachable: "+strings.TrimPrefix(report.Error, "node "+node.Name+": "), `Start it. If its disk is lost, see "Disk lost" in docs/runbook.md.`)
+	} else if report.IsDraining {
+		status.State = StateDraining
+		addProblem("is shutting down", "Start it again when it has stopped.")
+	}
+	if report.DiskFreeBytes < getMinimumFreeBytes(report.DiskTotalBytes) {
+		addProblem(fmt.Sprintf("disk is nearly full: %d MiB are free", report.DiskFreeBytes>>20), `See "Disk full" in docs/runbook.md.`)
+	}
+	for _, group := range report.Groups {
+		e.groups[group.Group] = append(e.groups[group.Group], group)
+		status.lowerState(getReplicaState(group))
+		if group.IsLeader && group.Group != manifest.CatalogGroup {
+			status.LeaderCount++
+		}
+		status.RowCount += group.RowCount
+		status.PartCount += group.PartCount
+		status.SizeBytes += group.SizeBytes
+		status.MissingBytes += group.MissingBytes
+		status.InsertedRowCount += group.InsertedRowCount
+		status.LagSeconds = max(status.LagSeconds, group.Delay.Seconds())
+	}
+	shardStatus := &e.status.Shards[node.Shard-1]
+	shardStatus.Nodes = append(shardStatus.Nodes, status)
+}
+
+func (s *NodeStatus) lowerState(state string) {
+	if slices.Index(stateOrder, state) > slices.Index(stateOrder, s.State) {
+		s.State = state
+	}
+}
+
+func getReplicaState(group shard.GroupStatus) string {
+	switch {
+	case group.IsRecovering():
+		return StateRecovering
+	case group.IsReadOnly:
+		return StateReadOnly
+	case group.IsInSync:
+		return StateInSync
+	}
+	return StateCatchingUp
+}
+
+func (e *evaluator) evaluateTable(table tableIdentity) {
+	status := TableStatus{Name: table.name, ShardCount: table.shardCount}
+	for shardNumber := 1; shardNumber <= min(table.shardCount, len(e.topology.Shards)); shardNumber++ {
+		replicas := e.groups[manifest.GroupID{Table: table.uuid, Shard: shardNumber}]
+		var largest shard.GroupStatus
+		for _, replica := range replicas {
+			status.MissingBytes += replica.MissingBytes
+			if getReplicaState(replica) == StateInSync {
+				status.InSyncReplicaCount++
+			}
+			if replica.RowCount >= largest.RowCount {
+				largest = replica
+			}
+		}
+		status.RowCount += largest.RowCount
+		status.PartCount += largest.PartCount
+		status.SizeBytes += largest.SizeBytes
+		location := Problem{Table: table.name, Shards: []int{shardNumber}}
+		switch {
+		case !e.hasQuorum || !slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool { return r.IsLeader && !r.IsReadOnly }):
+			e.evaluateReadOnlyGroup(location, replicas)
+		case e.lacksDiskSpace(replicas):
+			location.Health, location.Description = Critical, "inserts are refused: fewer than two replicas have disk space"
+			location.Action = `See "Disk full" in docs/runbook.md.`
+			e.addProblem(location)
+		default:
+			status.WritableShardCount++
+			e.evaluateWritableGroup(location, replicas)
+		}
+	}
+	e.status.Tables = append(e.status.Tables, status)
+}
+
+// lacksDiskSpace reports whether full disks leave fewer than two of replicas to store an insert.
+func (e *evaluator) lacksDiskSpace(replicas []shard.GroupStatus) bool {
+	fullCount := 0
+	for _, status := range replicas {
+		if report := e.reports[status.Node]; report.DiskFreeBytes < replica.GetReservedBytes(report.DiskTotalBytes) {
+			fullCount++
+		}
+	}
+	return fullCount > 0 && len(replicas)-fullCount < 2
+}
+
+func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.GroupStatus) {
+	if !e.hasQuorum && len(replicas) > 0 {
+		e.status.Shards[problem.Shards[0]-1].Health = Critical // The coordinators' problem explains it.
+		return
+	}
+	reason := ""
+	for _, replica := range replicas {
+		if reason == "" || replica.IsLeader || len(replica.WaitingFor) > len(problem.WaitingFor) {
+			reason = cmp.Or(replica.Reason, reason)
+		}
+		problem.WaitingFor = append(problem.WaitingFor, replica.WaitingFor...)
+	}
+	slices.Sort(problem.WaitingFor)
+	problem.WaitingFor = slices.Compact(problem.WaitingFor)
+	problem.Health, problem.Description = Critical, "read-only: "+cmp.Or(reason, "there is no leader")
+	switch {
+	case len(replicas) == 0:
+		problem.Description, problem.Action = "unavailable: no replica answers for it", "Start the nodes of the shard."
+	case len(problem.WaitingFor) > 0:
+		problem.Action = `Start the replica that it waits for. If that is gone for good, see "A shard waits for a replica" in docs/runbook.md.`
+	case len(replicas) == 1:
+		problem.Action = "Start a second node of the shard."
+	case reason == replication.JournalsLostReason:
+		problem.Action = "Run `lodestone restore --from-parts`. Rows that were dropped or never acknowledged can return."
+	case e.restoreMode == config.RestoreManual:
+		problem.Action = "Run `lodestone restore`."
+	default:
+		problem.Action = "It recovers by itself. If this lasts, `lodestone restore` reports the cause."
+	}
+	e.addProblem(problem)
+}
+
+func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.GroupStatus) {
+	addProblem := func(health Health, nodeName, description, action string) {
+		location.Health, location.Node, location.Description, location.Action = health, nodeName, description, action
+		e.addProblem(location)
+	}
+	if !slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool {
+		return r.IsInSync || r.MissingPartCount == 0 && !r.IsRecovering()
+	}) {
+		addProblem(Critical, "", "no reachable replica holds every part", `Start every replica of the shard. If this lasts, see "No replica has a part" in docs/runbook.md.`)
+	}
+	const waitAction = "None. It catches up by itself."
+	for _, replica := range replicas {
+		if state := getReplicaState(replica); state != StateInSync {
+			description := fmt.Sprintf("%s: %s (%d MiB) to fetch, out of sync for %.0f s",
+				state, english.Plural(replica.MissingPartCount, "part", ""), replica.MissingBytes>>20, replica.Delay.Seconds())
+			if replica.Reason != "" {
+				description += "; " + replica.Reason
+			}
+			addProblem(Degraded, replica.Node, description, waitAction)
+		}
+	}
+	nodes := e.status.Shards[location.Shards[0]-1].Nodes
+	for index, node := range nodes {
+		if node.State != StateUnreachable && !slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool { return r.Node == node.Name }) {
+			nodes[index].lowerState(StateRecovering)
+			addProblem(Degraded, node.Name, "has not started its replica yet", waitAction)
+		}
+	}
+}
+
+func (e *evaluator) summarizeCluster() string {
+	criticalCount, nodeCounts := 0, map[string]int{}
+	for _, shardStatus := range e.status.Shards {
+		if shardStatus.Health == Critical {
+			criticalCount++
+		}
+		for _, node := range shardStatus.Nodes {
+			nodeCounts[node.State]++
+		}
+	}
+	shardCount := len(e.status.Shards)
+	nodeCount := shardCount * topology.ReplicaCount
+	if criticalCount > 0 {
+		return fmt.Sprintf("%d of %d shards refuse inserts or lack rows, and %d of %d nodes answer", criticalCount, shardCount, nodeCount-nodeCounts[StateUnreachable], nodeCount)
+	}
+	return fmt.Sprintf("every shard accepts inserts, and %d of %d nodes are in sync", nodeCounts[StateInSync], nodeCount)
+}

@@ -1,0 +1,102 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/config/coordinator"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+// observeHealthyCluster returns two shards and one table. The first replica of each shard leads.
+func observeHealthyCluster() observation {
+	cluster := config.New("")
+	for range 6 {
+		cluster.AppendNode(config.LoopbackHost)
+	}
+	observed := observation{
+		topology: cluster.BuildTopology(), restoreMode: config.RestoreManual, reports: map[string]*nodeReport{},
+		tables:       []tableIdentity{{"uuid", "ads.events", 2}},
+		coordinators: []coordinator.MemberStatus{{Name: "c1", HasQuorum: true}, {Name: "c2", HasQuorum: true}},
+	}
+	for _, node := range observed.topology.ListNodes() {
+		observed.reports[node.Name] = &nodeReport{DiskFreeBytes: 5 << 30, DiskTotalBytes: 8 << 30, Groups: []shard.GroupStatus{{
+			Group: manifest.GroupID{Table: "uuid", Shard: node.Shard}, Node: node.Name, State: "verified", IsLeader: node.Replica == 0, IsInSync: true, RowCount: 10,
+		}}}
+	}
+	return observed
+}
+
+func changeSecondShard(observed *observation, change func(*shard.GroupStatus)) {
+	for _, node := range observed.topology.GetReplicas(2) {
+		change(&observed.reports[node.Name].Groups[0])
+	}
+}
+
+func TestEvaluateCluster(t *testing.T) {
+	for name, test := range map[string]struct {
+		damage   func(*observation)
+		health   Health
+		expected string // In the location, description, awaited replicas or action of the first problem.
+	}{
+		"healthy": {func(*observation) {}, Healthy, ""},
+		"parts in transit": {func(o *observation) {
+			changeSecondShard(o, func(s *shard.GroupStatus) { s.MissingPartCount = 1 })
+		}, Healthy, ""},
+		"long lag": {func(o *observation) {
+			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsInSync, s.Delay = s.IsLeader, time.Minute })
+		}, Degraded, "s2r2 catching up: 0 parts (0 MiB) to fetch, out of sync for 60 s"},
+		"node down":        {func(o *observation) { o.reports["s2r3"] = &nodeReport{Error: "refused"} }, Degraded, "shard 2, s2r3 unreachable: refused"},
+		"replica absent":   {func(o *observation) { o.reports["s2r3"].Groups = nil }, Degraded, "s2r3 has not started"},
+		"disk full":        {func(o *observation) { o.reports["s1r1"].DiskFreeBytes = 100 << 20 }, Degraded, "100 MiB are free"},
+		"coordinator down": {func(o *observation) { o.coordinators[1] = coordinator.MemberStatus{Name: "c2", Error: "refused"} }, Degraded, "c2 coordinator fails"},
+		"no quorum":        {func(o *observation) { o.coordinators = nil }, Critical, "no quorum"},
+		"wiped": {func(o *observation) {
+			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsReadOnly, s.Reason = true, "the registry is missing" })
+		}, Critical, "ads.events, shard 2 read-only: the registry is missing  Run `lodestone restore`"},
+		"two disks full": {func(o *observation) {
+			o.reports["s1r1"].DiskFreeBytes, o.reports["s1r3"].DiskFreeBytes = 100<<20, 100<<20
+		}, Critical, "shard 1 inserts are refused"},
+		"journals lost": {func(o *observation) {
+			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsLeader, s.Reason = false, replication.JournalsLostReason })
+		}, Critical, "Run `lodestone restore --from-parts`"},
+		"waiting": {func(o *observation) {
+			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsLeader, s.WaitingFor = false, []string{"s2r3"} })
+			o.reports["s2r3"] = &nodeReport{Error: "refused"}
+		}, Critical, "no leader s2r3 Start the replica"},
+		"parts lost": {func(o *observation) {
+			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsInSync, s.MissingPartCount, s.Delay = false, 1, time.Minute })
+		}, Critical, "no reachable replica holds every part"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			observed := observeHealthyCluster()
+			test.damage(&observed)
+			status := evaluateCluster(observed)
+			actual := ""
+			if len(status.Problems) > 0 {
+				first := status.Problems[0]
+				actual = strings.Join([]string{first.Location, first.Description, strings.Join(first.WaitingFor, ","), first.Action}, " ")
+			}
+			if status.Health != test.health || !strings.Contains(actual, test.expected) || status.Tables[0].RowCount != 20 {
+				t.Fatalf("%s with %d rows and problem %q, expected %s with 20 rows and %q", status.Health, status.Tables[0].RowCount, actual, test.health, test.expected)
+			}
+		})
+	}
+}
+
+func TestSharedProblemIsListedOnce(t *testing.T) {
+	observed := observeHealthyCluster()
+	for _, report := range observed.reports {
+		report.Groups[0].IsReadOnly = true
+	}
+	if problems := evaluateCluster(observed).Problems; len(problems) != 1 || problems[0].Location != "ads.events, shards 1-2" {
+		t.Fatalf("problems %+v, expected one for both shards", problems)
+	}
+	if actual, expected := formatLocation(Problem{Shards: []int{1, 2, 3, 5, 7, 8}}), "shards 1-3, 5, 7-8"; actual != expected {
+		t.Fatalf("location %q, expected %q", actual, expected)
+	}
+}

@@ -1,0 +1,84 @@
+package admin
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"lodestone.example/lodestone.git/internal/foundation/version"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+// groupGauge is a gauge with one value for each group of the node.
+type groupGauge struct {
+	description *prometheus.Desc
+	getValue    func(shard.GroupStatus) float64
+}
+
+func newGroupGauge(name, help string, getValue func(shard.GroupStatus) float64) groupGauge {
+	return groupGauge{prometheus.NewDesc("lodestone_replica_"+name, help, []string{"table", "shard"}, nil), getValue}
+}
+
+func convertFlag(flag bool) float64 {
+	if flag {
+		return 1
+	}
+	return 0
+}
+
+var (
+	groupGauges = []groupGauge{
+		newGroupGauge("read_only", "1 if the replica refuses inserts.", func(s shard.GroupStatus) float64 { return convertFlag(s.IsReadOnly) }),
+		newGroupGauge("leader", "1 if the replica leads its group.", func(s shard.GroupStatus) float64 { return convertFlag(s.IsLeader) }),
+		newGroupGauge("in_sync", "1 if the replica is verified, current and holds every part.", func(s shard.GroupStatus) float64 { return convertFlag(getReplicaState(s) == StateInSync) }),
+		newGroupGauge("delay_seconds", "How long the replica has not been in sync.", func(s shard.GroupStatus) float64 { return s.Delay.Seconds() }),
+		newGroupGauge("rows", "Rows in active parts.", func(s shard.GroupStatus) float64 { return float64(s.RowCount) }),
+		newGroupGauge("size_bytes", "Size of the active parts.", func(s shard.GroupStatus) float64 { return float64(s.SizeBytes) }),
+		newGroupGauge("parts", "Active parts.", func(s shard.GroupStatus) float64 { return float64(s.PartCount) }),
+		newGroupGauge("max_parts_in_partition", "Active parts in the partition that has the most.", func(s shard.GroupStatus) float64 { return float64(s.MaxPartsInPartition) }),
+		newGroupGauge("missing_parts", "Expected parts that the replica lacks.", func(s shard.GroupStatus) float64 { return float64(s.MissingPartCount) }),
+		newGroupGauge("pending_merges", "Logged merges that the replica has not finished.", func(s shard.GroupStatus) float64 { return float64(s.PendingMergeCount) }),
+		newGroupGauge("salvage_pending", "Parts of a forked history that wait to be replayed.", func(s shard.GroupStatus) float64 { return float64(s.SalvageCount) }),
+	}
+	diskFreeDescription    = prometheus.NewDesc("lodestone_disk_free_bytes", "Free space on the file system of the data directory.", nil, nil)
+	diskTotalDescription   = prometheus.NewDesc("lodestone_disk_total_bytes", "Size of the file system of the data directory.", nil, nil)
+	lastRestoreDescription = prometheus.NewDesc("lodestone_last_restore_timestamp_seconds", "When this node last republished a registry.", nil, nil)
+	buildDescription       = prometheus.NewDesc("lodestone_build_info", "Always 1.", []string{"version", "node"}, nil)
+)
+
+// groupCollector reads the state of the node at each scrape.
+type groupCollector struct{ handler *Handler }
+
+// Describe sends nothing, which makes the collector unchecked: its series come and go with the tables.
+func (groupCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c groupCollector) Collect(metrics chan<- prometheus.Metric) {
+	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
+		// A table name that is not UTF-8 cannot be a label.
+		if metric, err := prometheus.NewConstMetric(description, prometheus.GaugeValue, value, labels...); err == nil {
+			metrics <- metric
+		}
+	}
+	report, _ := c.handler.buildNodeReport(context.Background(), nil)
+	sendGauge(buildDescription, 1, version.GetBuild(), c.handler.config.NodeName)
+	sendGauge(diskFreeDescription, float64(report.DiskFreeBytes))
+	sendGauge(diskTotalDescription, float64(report.DiskTotalBytes))
+	for _, restore := range report.Restores {
+		if restore.Republished {
+			sendGauge(lastRestoreDescription, float64(restore.Time.Unix()))
+			break
+		}
+	}
+	tableNames := map[string]string{}
+	for _, table := range c.handler.listTables() {
+		tableNames[table.uuid] = table.name
+	}
+	for _, group := range report.Groups {
+		if name, ok := tableNames[group.Group.Table]; ok {
+			for _, gauge := range groupGauges {
+				sendGauge(gauge.description, gauge.getValue(group), name, strconv.Itoa(group.Group.Shard))
+			}
+		}
+	}
+}

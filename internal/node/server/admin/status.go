@@ -1,0 +1,108 @@
+package admin
+
+import (
+	"time"
+
+	"lodestone.example/lodestone.git/internal/config/coordinator"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+// Health grades a cluster, a shard or a problem.
+type Health string
+
+// The grades, from best to worst.
+const (
+	Healthy  Health = "healthy"
+	Degraded Health = "degraded" // Reads and writes work, with less redundancy.
+	Critical Health = "critical" // Writes are refused, or rows are unavailable.
+)
+
+func (h *Health) lowerTo(other Health) {
+	if *h != Critical && other != Healthy {
+		*h = other
+	}
+}
+
+// The values of NodeStatus.State, from best to worst.
+const (
+	StateInSync      = "in sync"
+	StateCatchingUp  = "catching up"
+	StateDraining    = "draining"
+	StateRecovering  = "recovering"
+	StateReadOnly    = "read-only"
+	StateUnreachable = "unreachable"
+)
+
+// ClusterStatus is the body of StatusPath, and the output of `lodestone status --json`.
+type ClusterStatus struct {
+	Cluster      string                     `json:"cluster"`
+	Node         string                     `json:"node"` // The node that collected the status.
+	Time         time.Time                  `json:"time"`
+	RestoreMode  string                     `json:"restore_mode"`
+	Health       Health                     `json:"health"`
+	Summary      string                     `json:"summary"`
+	Problems     []Problem                  `json:"problems"` // The critical ones come first.
+	Coordinators []coordinator.MemberStatus `json:"coordinators"`
+	Tables       []TableStatus              `json:"tables"`
+	Shards       []ShardStatus              `json:"shards"`
+	Restores     []GroupRestore             `json:"restores"` // The most recent, newest first.
+}
+
+// Problem is one cause of ill health, and the action that ends it.
+type Problem struct {
+	Health      Health   `json:"health"`
+	Table       string   `json:"table,omitempty"`
+	Shards      []int    `json:"shards,omitempty"` // All that have this problem, in ascending order.
+	Node        string   `json:"node,omitempty"`
+	Location    string   `json:"location"` // Table, Shards and Node as text.
+	Description string   `json:"description"`
+	WaitingFor  []string `json:"waiting_for,omitempty"`
+	Action      string   `json:"action"`
+}
+
+// TableStatus sums one table over its shards, counting one replica of each.
+type TableStatus struct {
+	Name               string `json:"name"`
+	ShardCount         int    `json:"shard_count"`
+	WritableShardCount int    `json:"writable_shard_count"`
+	InSyncReplicaCount int    `json:"in_sync_replica_count"`
+	RowCount           uint64 `json:"row_count"`
+	PartCount          int    `json:"part_count"`
+	SizeBytes          uint64 `json:"size_bytes"`
+	MissingBytes       uint64 `json:"missing_bytes"` // What all replicas together have yet to fetch.
+}
+
+// ShardStatus is one shard, over all tables.
+type ShardStatus struct {
+	Shard  int          `json:"shard"`
+	Health Health       `json:"health"`
+	Nodes  []NodeStatus `json:"nodes"`
+}
+
+// NodeStatus is one node, over all tables.
+type NodeStatus struct {
+	Name           string    `json:"name"`
+	Address        string    `json:"address"`
+	State          string    `json:"state"`
+	Version        string    `json:"version,omitempty"`
+	StartTime      time.Time `json:"start_time,omitzero"`
+	LeaderCount    int       `json:"leader_count"` // The number of tables that it leads.
+	RowCount       uint64    `json:"row_count"`
+	PartCount      int       `json:"part_count"`
+	SizeBytes      uint64    `json:"size_bytes"`
+	LagSeconds     float64   `json:"lag_seconds"`
+	MissingBytes   uint64    `json:"missing_bytes"`
+	DiskFreeBytes  uint64    `json:"disk_free_bytes"`
+	DiskTotalBytes uint64    `json:"disk_total_bytes"`
+	// InsertedRowCount counts since StartTime. Its rate is the ingest rate of the shard.
+	InsertedRowCount uint64 `json:"inserted_row_count"`
+}
+
+// GroupRestore is the outcome of restoring one shard of one table. A restore that is not complete has
+// an Error, and can have a Report too.
+type GroupRestore struct {
+	Table  string               `json:"table"`
+	Shard  int                  `json:"shard"`
+	Report *shard.RestoreReport `json:"report,omitempty"`
+	Error  string               `json:"error,omitempty"`
+}

@@ -1,0 +1,113 @@
+// Package dataformat configures the readers and writers of package format from the settings of a statement,
+// for both servers.
+package dataformat
+
+import (
+	"io"
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/format"
+	"lodestone.example/lodestone.git/internal/format/compress"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
+	"lodestone.example/lodestone.git/internal/node/engine"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/statements/ingest"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+)
+
+// Load decodes all of data, which is in the named format, and appends it to insert, which has an admission.
+func Load(insert *ingest.Insert, formatName string, data io.Reader, session *engine.Session, s *settings.Settings) error {
+	options := makeReaderOptions(insert, s)
+	options.EvaluateExpression = func(text string, t *column.Type) (column.Vector, error) {
+		return evaluateValue(text, t, session)
+	}
+	reader, err := format.NewReader(formatName, data, options)
+	if err != nil {
+		return err
+	}
+	if strings.EqualFold(formatName, "Parquet") {
+		insert.RetainInput()
+	}
+	return insert.ExplainInputError(insert.AppendAll(reader))
+}
+
+// AppendBlock checks a block that nativeblock decoded, and appends it to insert.
+func AppendBlock(insert *ingest.Insert, fields []column.Field, block *column.Block, precedingRowCount int, s *settings.Settings) error {
+	batch, err := format.NewNativeBatch(fields, block, precedingRowCount, makeReaderOptions(insert, s))
+	if err != nil {
+		return err
+	}
+	return insert.Append(batch)
+}
+
+// dateOrders maps the values of date_time_input_format that select an order.
+var dateOrders = map[string]textvalue.DateOrder{
+	"best_effort_us":        textvalue.DateOrderMonthFirst,
+	"best_effort_day_first": textvalue.DateOrderDayFirst,
+}
+
+func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.ReaderOptions {
+	return format.ReaderOptions{
+		Fields:             insert.Fields(),
+		Reserve:            insert.ReserveDecoded,
+		SkipUnknownFields:  s.InputFormatSkipUnknownFields,
+		RecordSkippedField: insert.RecordSkippedField,
+		SkipFirstCSVLines:  s.InputFormatCSVSkipFirstLines,
+		SkipFirstTSVLines:  s.InputFormatTSVSkipFirstLines,
+		DateOrder:          dateOrders[s.DateTimeInputFormat],
+		RejectNulls:        !s.InputFormatNullAsDefault,
+		CSVDelimiter:       s.FormatCSVDelimiter[0],
+	}
+}
+
+// evaluateValue computes an expression in VALUES, which can refer to query parameters.
+func evaluateValue(text string, t *column.Type, session *engine.Session) (column.Vector, error) {
+	expression, err := sql.ParseExpression(text)
+	if err != nil {
+		return nil, err
+	}
+	options := expr.Options{Database: session.Database, User: session.User.Name, Constants: map[string]expr.Constant{}}
+	var bindParameters func(e sql.Expression) (sql.Expression, error)
+	bindParameters = func(e sql.Expression) (sql.Expression, error) {
+		parameter, ok := e.(*sql.Parameter)
+		if !ok {
+			return sql.MapChildren(e, bindParameters)
+		}
+		name := sql.FormatExpression(parameter)
+		constant, err := plan.EvaluateParameter(parameter, session.Parameters)
+		options.Constants[name] = constant
+		return sql.NewIdentifier(name), err
+	}
+	if strings.Contains(text, "{") {
+		if expression, err = bindParameters(expression); err != nil {
+			return nil, err
+		}
+	}
+	return expr.EvaluateAs(expression, t, options)
+}
+
+// NewWriter returns a writer of the named format. nativeRevision is the client's protocol revision, or 0.
+func NewWriter(formatName string, w io.Writer, s *settings.Settings, nativeRevision int) (format.Writer, error) {
+	return format.NewWriter(formatName, w, format.WriterOptions{
+		NativeRevision:     nativeRevision,
+		CSVDelimiter:       s.FormatCSVDelimiter[0],
+		TextStyle:          textvalue.Style(s.DateTimeOutputFormat),
+		QuoteDenormals:     s.OutputFormatJSONQuoteDenormals,
+		QuoteDecimals:      s.OutputFormatJSONQuoteDecimals,
+		Quote64BitIntegers: s.OutputFormatJSONQuote64BitIntegers,
+	})
+}
+
+// GetCompressionMethod returns the method of the checksummed frames that a server sends.
+func GetCompressionMethod(s *settings.Settings) compress.Method {
+	switch strings.ToLower(s.NetworkCompressionMethod) {
+	case "zstd":
+		return compress.ZSTD
+	case "none":
+		return compress.None
+	}
+	return compress.LZ4
+}

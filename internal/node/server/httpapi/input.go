@@ -1,0 +1,133 @@
+package httpapi
+
+import (
+	"cmp"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/format/compress"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/ingest"
+)
+
+// readStatement parses the URL parameter query, continued by the body. text ends with the part of the data
+// of an INSERT that has been read.
+func (x *statement) readStatement() (parsed sql.Statement, text string, err error) {
+	text = x.parameters.query
+	if x.request.Method != http.MethodPost || x.request.ContentLength == 0 {
+		return x.parseText(text)
+	}
+	if strings.HasPrefix(x.request.Header.Get("Content-Type"), "multipart/form-data") {
+		return nil, "", errcode.New(errcode.NotImplemented, "multipart/form-data (external tables) is not supported")
+	}
+	if text != "" {
+		if parsed, _, _ = x.parseText(text); hasData(parsed) {
+			if data := text[parsed.(*sql.Insert).DataOffset:]; data != "" && !strings.HasSuffix(data, "\n") {
+				text += "\n"
+			}
+			return parsed, text, nil
+		}
+		text += "\n"
+	}
+	if err := x.openData(); err != nil {
+		return nil, "", err
+	}
+	for _, prefixBytes := range []int{firstPrefixBytes, sql.MaximumLength + firstPrefixBytes} {
+		more, err := io.ReadAll(io.LimitReader(x.data, int64(prefixBytes)))
+		if err != nil {
+			return nil, "", err
+		}
+		if text += string(more); len(more) < prefixBytes {
+			break
+		}
+		// If data follows, the end of the prefix has cut neither the name of the format nor its line break.
+		if parsed, _, _ = x.parseText(text); hasData(parsed) && parsed.(*sql.Insert).DataOffset < len(text)-1 {
+			return parsed, text, nil
+		}
+	}
+	if len(text) > sql.MaximumLength+firstPrefixBytes {
+		return nil, "", errcode.New(errcode.SyntaxError, "the statement is longer than %d bytes", sql.MaximumLength)
+	}
+	return x.parseText(text)
+}
+
+func (x *statement) parseText(text string) (sql.Statement, string, error) {
+	if strings.TrimSpace(text) == "" {
+		return nil, "", errcode.New(errcode.SyntaxError, "empty query: send a statement in the body or in the URL parameter query")
+	}
+	parsed, err := sql.ParseWithParameters(text, x.session.Parameters)
+	if err != nil {
+		return nil, "", err
+	}
+	return parsed, text, nil
+}
+
+// hasData reports whether parsed is an INSERT that is complete up to its data.
+func hasData(parsed sql.Statement) bool {
+	insert, ok := parsed.(*sql.Insert)
+	return ok && insert.Select == nil && insert.Format != ""
+}
+
+// admit waits for admission once, and routes the body through it.
+func (x *statement) admit() (err error) {
+	if x.admission != nil {
+		return nil
+	}
+	ctx := x.request.Context()
+	x.admission, err = x.config.Ingest.Admit(ctx, ingest.AdmissionRequest{
+		Connection: ctx.Value(connectionKey{}).(*ingest.Connection),
+		SizeBytes:  x.request.ContentLength,
+		Priority:   cmp.Or(x.settings.Priority, x.session.Settings.Priority),
+	})
+	if err == nil {
+		x.source = x.admission.NewReader(&x.body)
+	}
+	return err
+}
+
+// Read reads the body as it was sent.
+func (x *statement) Read(buffer []byte) (int, error) { return x.source.Read(buffer) }
+
+// openData sets x.data once. A decompressor takes megabytes, so a compressed body waits for admission
+// even before its statement is known.
+func (x *statement) openData() error {
+	if x.data != nil {
+		return nil
+	}
+	x.data = x
+	encoding := x.request.Header.Get("Content-Encoding")
+	if encoding == "" && !x.parameters.decompress {
+		return nil
+	}
+	if err := x.admit(); err != nil {
+		return err
+	}
+	content, err := compress.NewContentReader(encoding, x, maxDecompressedBytes)
+	if err != nil {
+		return err
+	}
+	x.data, x.decoders = reservingReader{content, x.admission}, append(x.decoders, content)
+	if x.parameters.decompress {
+		frames := compress.NewReader(content, maxDecompressedBytes)
+		frames.Reserve = x.admission.ReserveDecompressed
+		x.data, x.decoders = frames, append(x.decoders, frames)
+	}
+	return nil
+}
+
+func (x *statement) closeDecoders() {
+	for _, decoder := range slices.Backward(x.decoders) {
+		_ = decoder.Close() // It only recycles buffers.
+	}
+	x.decoders = nil
+}
+
+func (x *statement) releaseInput() {
+	x.closeDecoders()
+	if x.admission != nil {
+		x.admission.Release()
+	}
+}

@@ -1,0 +1,119 @@
+package httpapi
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/format/compress"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/httpwire"
+)
+
+const (
+	// bufferBytes is the output that is held back, so that an error can still set the status.
+	bufferBytes = 1 << 20
+	// waitBufferBytes replaces it with wait_end_of_query=1.
+	waitBufferBytes   = 64 << 20
+	retryAfterSeconds = "1"
+)
+
+// response buffers the start of the output, and ends it with a status or an exception trailer.
+type response struct {
+	writer      http.ResponseWriter
+	controller  *http.ResponseController
+	bufferLimit int
+	buffer      []byte
+	// exceptionTag is set when the status has been sent.
+	exceptionTag string
+	// frames is not nil if the output is compressed. It writes to the response.
+	frames  *compress.Writer
+	summary httpwire.Summary
+}
+
+// setHeader keeps the letter case of name, for scripts that match ClickHouse's spelling.
+func (r *response) setHeader(name, value string) { r.writer.Header()[name] = []string{value} }
+
+// getOutput returns the destination of the result.
+func (r *response) getOutput() io.Writer {
+	if r.frames != nil {
+		return r.frames
+	}
+	return r
+}
+
+func (r *response) Write(data []byte) (int, error) {
+	if r.exceptionTag == "" {
+		if len(r.buffer)+len(data) <= r.bufferLimit {
+			r.buffer = append(r.buffer, data...)
+			return len(data), nil
+		}
+		r.exceptionTag = strings.ToLower(rand.Text()[:httpwire.TagLength])
+		r.setHeader(httpwire.HeaderExceptionTag, r.exceptionTag)
+		if err := r.sendBuffer(); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), r.send(data)
+}
+
+func (r *response) sendBuffer() error {
+	summary, _ := json.Marshal(r.summary) // Integers always encode.
+	r.setHeader(httpwire.HeaderSummary, string(summary))
+	buffer := r.buffer
+	r.buffer = nil
+	return r.send(buffer)
+}
+
+func (r *response) send(data []byte) error {
+	_ = r.controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // On a closed connection the write fails too.
+	if _, err := r.writer.Write(data); err != nil {
+		return errcode.New(errcode.NetworkError, "write to the client: %w", err)
+	}
+	return nil
+}
+
+// finish ends a successful response.
+func (r *response) finish() error {
+	if r.frames != nil {
+		if err := r.frames.Close(); err != nil {
+			return err
+		}
+	}
+	if r.exceptionTag != "" {
+		return nil
+	}
+	r.setHeader("Content-Length", strconv.Itoa(len(r.buffer)))
+	r.exceptionTag = "-"
+	return r.sendBuffer()
+}
+
+// fail ends the response with err. Failures to write are ignored: the client has gone.
+func (r *response) fail(err error) {
+	if r.exceptionTag != "" {
+		if r.frames != nil {
+			_ = r.frames.Flush()
+		}
+		_, _ = io.WriteString(r.getOutput(), httpwire.FormatTrailer(err, r.exceptionTag))
+		if r.frames != nil {
+			_ = r.frames.Flush()
+		}
+		_ = r.controller.Flush()
+		// Without the last chunk, even a client that ignores the trailer sees that the result is incomplete.
+		panic(http.ErrAbortHandler)
+	}
+	code := errcode.Get(err)
+	header := r.writer.Header()
+	delete(header, httpwire.HeaderFormat)
+	r.setHeader("Content-Type", "text/plain; charset=UTF-8")
+	r.setHeader(httpwire.HeaderExceptionCode, strconv.Itoa(int(code)))
+	if code.IsRetryable() {
+		r.setHeader("Retry-After", retryAfterSeconds)
+	}
+	r.writer.WriteHeader(code.HTTPStatus())
+	_ = r.send([]byte(httpwire.FormatError(err)))
+}

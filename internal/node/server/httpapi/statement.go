@@ -1,0 +1,234 @@
+package httpapi
+
+import (
+	"cmp"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+
+	"lodestone.example/lodestone.git/internal/format"
+	"lodestone.example/lodestone.git/internal/format/compress"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/httpwire"
+	"lodestone.example/lodestone.git/internal/node/engine"
+	"lodestone.example/lodestone.git/internal/node/server/dataformat"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/statements/ingest"
+)
+
+const (
+	// firstPrefixBytes of a body hold nearly every statement. Only a longer one makes the server read more
+	// before admission.
+	firstPrefixBytes = 8 << 10
+	// maxDecompressedBytes bounds the temporary disk space that a small compressed body can take.
+	maxDecompressedBytes = 256 << 30
+)
+
+// statement is one request to the SQL endpoint.
+type statement struct {
+	*Server
+	request    *http.Request
+	response   response
+	body       bodyReader
+	parameters *parameters
+	session    engine.Session
+	sessionKey sessionKey
+	settings   settings.Settings // With the SETTINGS clause applied.
+
+	source    io.Reader // The body, through the admission if there is one.
+	admission *ingest.Admission
+	data      io.Reader // The decompressed source. Nil until openData.
+	decoders  []io.Closer
+}
+
+func (s *Server) serveStatement(w http.ResponseWriter, r *http.Request) {
+	start, controller := time.Now(), http.NewResponseController(w)
+	x := &statement{
+		Server: s, request: r,
+		response: response{writer: w, controller: controller, bufferLimit: bufferBytes},
+		body:     bodyReader{request: r, controller: controller},
+	}
+	x.source = &x.body
+	err := x.run()
+	if err == nil {
+		x.response.summary.ElapsedNanos = uint64(time.Since(start))
+		err = x.response.finish()
+	}
+	if err == nil {
+		return
+	}
+	if errcode.IsInternal(err) {
+		s.config.Logger.Warn("statement failed", "client", r.RemoteAddr, "query_id", x.session.QueryID, "error", err)
+	}
+	x.body.drain()
+	x.response.fail(err)
+}
+
+func (x *statement) run() error {
+	defer x.releaseInput()
+	if err := x.openSession(); err != nil {
+		return err
+	}
+	parsed, text, err := x.readStatement()
+	if err != nil {
+		return err
+	}
+	if x.settings, err = x.session.GetSettings(parsed); err != nil {
+		return err
+	}
+	if insert, ok := parsed.(*sql.Insert); ok && insert.Select == nil {
+		x.session.QueryText = text[:insert.DataOffset]
+		return x.runInsert(insert, text[insert.DataOffset:])
+	}
+	x.releaseInput()
+	x.session.QueryText = text
+	switch parsed.(type) {
+	case *sql.Set, *sql.Use:
+		return x.changeSession(parsed)
+	}
+	return x.execute(parsed)
+}
+
+func (x *statement) openSession() error {
+	user, err := x.config.Authenticator.AuthenticateRequest(x.request)
+	if err != nil {
+		return err
+	}
+	if x.parameters, err = parseParameters(x.request); err != nil {
+		return err
+	}
+	x.sessionKey = sessionKey{user.Name, x.parameters.sessionID}
+	state := x.sessions.load(x.sessionKey, x.parameters.sessionTimeout)
+	x.session = engine.Session{
+		User: user, Database: cmp.Or(x.parameters.database, state.database), Settings: state.settings,
+		Parameters: x.parameters.values, QueryID: x.parameters.queryID, ClientAddress: x.request.RemoteAddr,
+	}
+	if x.session.QueryID == "" {
+		x.session.QueryID = uuid.NewString()
+	}
+	x.response.setHeader(httpwire.HeaderQueryID, x.session.QueryID)
+	x.response.setHeader(httpwire.HeaderDisplayName, x.config.NodeName)
+	x.response.setHeader(httpwire.HeaderTimeZone, "UTC")
+	if err := x.parameters.applySettings(&x.session.Settings); err != nil {
+		return err
+	}
+	if x.request.Method != http.MethodPost && x.session.Settings.Readonly == 0 {
+		x.session.Settings.Readonly = 2
+	}
+	return nil
+}
+
+func (x *statement) runInsert(parsed *sql.Insert, dataPrefix string) error {
+	ctx := x.request.Context()
+	insert, err := x.config.Engine.BeginInsert(ctx, &x.session, parsed)
+	if err != nil {
+		return err
+	}
+	defer insert.Abort()
+	if parsed.Format == "" {
+		return errcode.New(errcode.SyntaxError, "INSERT needs VALUES, FORMAT or SELECT")
+	}
+	if err := x.admit(); err != nil {
+		return err
+	}
+	if err := insert.Attach(x.admission); err != nil {
+		return err
+	}
+	if err := x.openData(); err != nil {
+		return err
+	}
+	data := x.data
+	if dataPrefix != "" {
+		data = io.MultiReader(strings.NewReader(dataPrefix), data)
+	}
+	content := &contentReader{reader: data}
+	if err := dataformat.Load(insert, parsed.Format, content, &x.session, &x.settings); err != nil {
+		return err
+	}
+	x.closeDecoders()
+	result, err := insert.Commit(ctx)
+	if err != nil {
+		return err
+	}
+	if result.RowCount == 0 && !content.hasContent {
+		// After a dropped connection, some clients repeat an insert without its body and trust the status.
+		return errcode.New(errcode.NoDataToInsert, "the INSERT has no data")
+	}
+	x.recordResult(engine.Result{Duplicate: result.Duplicate, WrittenRows: result.RowCount, WrittenBytes: result.SizeBytes})
+	return nil
+}
+
+// changeSession runs SET or USE on the stored session, so that the URL parameters do not outlast the request.
+func (x *statement) changeSession(parsed sql.Statement) error {
+	if x.sessionKey.id == "" {
+		return errcode.New(errcode.BadArguments, "SET and USE have no effect over HTTP without the URL parameter session_id")
+	}
+	state := x.sessions.load(x.sessionKey, x.parameters.sessionTimeout)
+	x.session.Database, x.session.Settings = state.database, state.settings
+	if _, err := x.config.Engine.Execute(x.request.Context(), &x.session, parsed, nil); err != nil {
+		return err
+	}
+	return x.sessions.store(x.sessionKey, x.parameters.sessionTimeout, sessionState{x.session.Database, x.session.Settings})
+}
+
+func (x *statement) execute(parsed sql.Statement) error {
+	start := time.Now()
+	if x.settings.WaitEndOfQuery {
+		x.response.bufferLimit = waitBufferBytes
+	}
+	if x.parameters.compress {
+		x.response.frames = compress.NewWriter(&x.response, dataformat.GetCompressionMethod(&x.settings))
+	}
+	formatName := cmp.Or(parsed.GetOptions().Format, x.parameters.defaultFormat)
+	writer, err := dataformat.NewWriter(formatName, x.response.getOutput(), &x.settings, x.parameters.protocolRevision)
+	if err != nil {
+		return err
+	}
+	output := &resultWriter{Writer: writer, response: &x.response, formatName: formatName}
+	x.session.OnStart = func(isStale bool) { x.recordResult(engine.Result{Stale: isStale}) }
+	result, err := x.config.Engine.Execute(x.request.Context(), &x.session, parsed, output)
+	if err != nil {
+		return err
+	}
+	x.recordResult(result)
+	if !output.hasHeader {
+		return nil
+	}
+	return writer.Close(format.Statistics{
+		Elapsed: time.Since(start), ReadRows: result.ReadRows, ReadBytes: result.ReadBytes, RowsBeforeLimit: result.RowsBeforeLimit,
+	})
+}
+
+func (x *statement) recordResult(result engine.Result) {
+	if result.Stale {
+		x.response.setHeader(httpwire.HeaderStale, "1")
+	}
+	if result.Duplicate {
+		x.response.setHeader(httpwire.HeaderDuplicate, "1")
+	}
+	x.response.summary = httpwire.Summary{
+		ReadRows: result.ReadRows, ReadBytes: result.ReadBytes, TotalRowsToRead: result.ReadRows,
+		WrittenRows: result.WrittenRows, WrittenBytes: result.WrittenBytes, ResultRows: result.ResultRows,
+	}
+}
+
+// resultWriter names the format in the headers if the statement has a result.
+type resultWriter struct {
+	format.Writer
+	response   *response
+	formatName string
+	hasHeader  bool
+}
+
+func (w *resultWriter) WriteHeader(fields []column.Field) error {
+	w.hasHeader = true
+	w.response.setHeader("Content-Type", w.ContentType())
+	w.response.setHeader("X-Content-Type-Options", "nosniff")
+	w.response.setHeader(httpwire.HeaderFormat, w.formatName)
+	return w.Writer.WriteHeader(fields)
+}

@@ -1,0 +1,350 @@
+package native
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/ClickHouse/ch-go/proto"
+	"github.com/google/uuid"
+
+	"lodestone.example/lodestone.git/internal/format/compress"
+	"lodestone.example/lodestone.git/internal/format/nativeblock"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/node/engine"
+	"lodestone.example/lodestone.git/internal/node/server/dataformat"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/statements/ingest"
+)
+
+const (
+	// flushBytes is the amount of output that is sent without waiting for more.
+	flushBytes         = 16 << 10
+	maxEmptyBlockBytes = 64
+	// maxUnadmittedBytes of strings in a Query packet are read without admission.
+	maxUnadmittedBytes = 32 << 10
+)
+
+// statement is one Query packet and its exchange. It implements column.BlockWriter for the result.
+type statement struct {
+	*connection
+	query     queryPacket
+	admission *ingest.Admission // Nil until a large Query packet or the data of an INSERT arrives.
+	settings  settings.Settings
+	fields    []column.Field // Of the blocks that are sent.
+	profile   proto.Profile
+	progress  proto.Progress
+	// blockBuffer holds a block before compression.
+	blockBuffer []byte
+}
+
+// runQuery handles a Query packet. If it returns nil, it has appended EndOfStream.
+func (c *connection) runQuery() error {
+	start := time.Now()
+	s := &statement{connection: c}
+	defer s.releaseAdmission()
+	if err := s.readQuery(); err != nil {
+		return protocolError{err}
+	}
+	if err := s.skipEmptyData(); err != nil {
+		return err
+	}
+	if err := s.run(); errors.Is(err, errCancelled) {
+		proto.ServerCodeEndOfStream.Encode(&c.output)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if s.profile.Blocks > 0 {
+		s.profile.EncodeAware(&c.output, c.revision)
+	}
+	s.progress.ElapsedNs = uint64(time.Since(start))
+	proto.ServerCodeProgress.Encode(&c.output)
+	s.progress.EncodeAware(&c.output, c.revision)
+	proto.ServerCodeEndOfStream.Encode(&c.output)
+	return nil
+}
+
+// readQuery reads the Query packet. A large one waits for admission, and counts as insert memory.
+func (s *statement) readQuery() (err error) {
+	packetBytes := 0
+	s.packets.reserve = func(sizeBytes int) error {
+		if packetBytes += sizeBytes; packetBytes <= maxUnadmittedBytes {
+			return nil
+		}
+		return s.admit(int64(packetBytes))
+	}
+	s.query, err = s.packets.readQuery(s.revision)
+	s.packets.reserve, s.input.source = nil, s.socket
+	return err
+}
+
+// skipEmptyData reads the Data packet that follows every Query packet. It can lack an admission, so it must be small.
+func (s *statement) skipEmptyData() error {
+	limited := &io.LimitedReader{R: s.socket, N: readBufferBytes}
+	s.input.source = limited
+	fields, _, err := s.readData()
+	s.input.source = s.socket
+	if len(fields) > 0 || err != nil && limited.N == 0 {
+		return protocolError{errExternalTable}
+	}
+	return err
+}
+
+var errExternalTable = errcode.New(errcode.NotImplemented, "external tables are not supported")
+
+// reserveFrame bounds the memory of the compressed frames of a Data packet.
+func (s *statement) reserveFrame(sizeBytes int) error {
+	if s.admission != nil {
+		return s.admission.ReserveDecompressed(sizeBytes)
+	}
+	if sizeBytes > maxEmptyBlockBytes {
+		return errExternalTable
+	}
+	return nil
+}
+
+func (s *statement) run() error {
+	session := s.session
+	session.QueryID, session.QueryText, session.Parameters = s.query.id, s.query.text, map[string]string{}
+	if session.QueryID == "" {
+		session.QueryID = uuid.NewString()
+	}
+	for _, parameter := range s.query.parameters {
+		session.Parameters[parameter.name] = parameter.value
+	}
+	for _, setting := range s.query.settings {
+		if name, ok := strings.CutPrefix(setting.name, "param_"); ok {
+			session.Parameters[name] = setting.value
+		} else if err := session.Settings.Set(setting.name, setting.value); err != nil {
+			return err
+		}
+	}
+	parsed, err := sql.ParseWithParameters(s.query.text, session.Parameters)
+	if err != nil {
+		return err
+	}
+	if s.settings, err = session.GetSettings(parsed); err != nil {
+		return err
+	}
+	switch parsed := parsed.(type) {
+	case *sql.Insert:
+		if parsed.Select == nil {
+			return s.runInsert(&session, parsed)
+		}
+	case *sql.Set, *sql.Use:
+		return s.execute(&s.session, parsed) // The settings of this Query packet do not outlast it.
+	}
+	return s.execute(&session, parsed)
+}
+
+// errCancelled ends a query that the client cancelled. The client expects EndOfStream.
+var errCancelled = errors.New("cancelled by the client")
+
+func (s *statement) execute(session *engine.Session, parsed sql.Statement) error {
+	s.releaseAdmission() // The parser has limited the text, and INSERT SELECT waits for an admission of its own.
+	ctx, cancel := context.WithCancelCause(s.server.running)
+	defer cancel(nil)
+	s.startPeek(func() { cancel(errCancelled) })
+	result, err := s.server.config.Engine.Execute(ctx, session, parsed, s)
+	// For any other statement, EndOfStream would say that it took effect.
+	if _, isSelect := parsed.(*sql.Select); isSelect && errcode.Is(err, errcode.QueryWasCancelled) && errors.Is(context.Cause(ctx), errCancelled) {
+		return errCancelled
+	}
+	s.progress = proto.Progress{Rows: result.ReadRows, Bytes: result.ReadBytes, WroteRows: result.WrittenRows, WroteBytes: result.WrittenBytes}
+	if result.RowsBeforeLimit != nil {
+		s.profile.AppliedLimit, s.profile.RowsBeforeLimit, s.profile.CalculatedRowsBeforeLimit = true, *result.RowsBeforeLimit, true
+	}
+	return err
+}
+
+func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) error {
+	ctx := s.server.running
+	insert, err := s.server.config.Engine.BeginInsert(ctx, session, parsed)
+	if err != nil {
+		return err
+	}
+	defer insert.Abort()
+	if data := s.query.text[parsed.DataOffset:]; strings.Trim(data, " \t\r\n;") != "" {
+		insert.RetainInput()
+		if err = s.attachAdmission(insert, int64(len(data))); err == nil {
+			err = dataformat.Load(insert, parsed.Format, strings.NewReader(data), session, &s.settings)
+		}
+		s.input.source = s.socket
+	} else {
+		err = s.receiveBlocks(insert)
+	}
+	if err != nil {
+		return err
+	}
+	result, err := insert.Commit(ctx)
+	if s.progress = (proto.Progress{WroteRows: result.RowCount, WroteBytes: result.SizeBytes}); err == nil {
+		s.appendProfileEvents()
+	}
+	return err
+}
+
+// profileEventFields are the columns of a ProfileEvents packet.
+var profileEventFields = []column.Field{
+	{Name: "host_name", Type: column.String}, {Name: "current_time", Type: column.DateTime}, {Name: "thread_id", Type: column.UInt64},
+	{Name: "type", Type: column.Int8}, {Name: "name", Type: column.String}, {Name: "value", Type: column.Int64},
+}
+
+// appendProfileEvents appends the packet that answers each block of an INSERT, and its end. Python's
+// clickhouse-driver waits for it. It has no events, and is never compressed.
+func (s *statement) appendProfileEvents() {
+	if s.revision >= revisionInsertProfileEvents {
+		proto.ServerProfileEvents.Encode(&s.output)
+		s.output.PutString("") // Table name.
+		s.output.Buf = nativeblock.Append(s.output.Buf, profileEventFields, nil, nativeblock.Options{Revision: s.revision})
+	}
+}
+
+// admit waits for admission once, and routes the socket through it. The caller resets s.input.source.
+func (s *statement) admit(sizeBytes int64) (err error) {
+	if s.admission == nil {
+		s.admission, err = s.server.config.Ingest.Admit(s.server.running,
+			ingest.AdmissionRequest{Connection: &s.history, SizeBytes: sizeBytes, Priority: s.settings.Priority})
+	}
+	if err == nil {
+		s.input.source = s.admission.NewReader(s.socket)
+	}
+	return err
+}
+
+func (s *statement) attachAdmission(insert *ingest.Insert, sizeBytes int64) error {
+	if err := s.admit(sizeBytes); err != nil {
+		return err
+	}
+	return insert.Attach(s.admission)
+}
+
+func (s *statement) releaseAdmission() {
+	if s.admission != nil {
+		s.admission.Release()
+		s.admission = nil
+	}
+}
+
+// receiveBlocks sends the header of an INSERT and appends the client's blocks.
+func (s *statement) receiveBlocks(insert *ingest.Insert) error {
+	s.fields = insert.Fields()
+	s.appendBlock(proto.ServerCodeData, nil)
+	if err := s.flush(); err != nil {
+		return err
+	}
+	// The insert holds no resources while the client collects its first block.
+	if _, err := s.packets.reader.Peek(1); err != nil {
+		return protocolError{errcode.New(errcode.NetworkError, "wait for the data of the INSERT: %w", err)}
+	}
+	defer func() { s.input.source = s.socket }()
+	if err := s.attachAdmission(insert, 0); err != nil {
+		return protocolError{err}
+	}
+	var appendErr error
+	var rowCount int
+	for {
+		fields, block, err := s.readData()
+		if err != nil {
+			return err
+		}
+		if len(fields) == 0 {
+			return appendErr
+		}
+		// After bad data the remaining blocks are discarded, so that the connection stays usable.
+		if appendErr == nil {
+			appendErr = dataformat.AppendBlock(insert, fields, block, rowCount, &s.settings)
+			rowCount += block.RowCount
+		} else {
+			s.admission.DiscardPending()
+		}
+		// A client that has sent more is not waiting, so its packets share a later write.
+		if s.appendProfileEvents(); s.packets.reader.Buffered() == 0 || len(s.output.Buf) >= flushBytes {
+			if err := s.flush(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// readData reads a Data packet. A block without fields ends the data.
+func (s *statement) readData() ([]column.Field, *column.Block, error) {
+	packetType := s.packets.readNumber()
+	if packetType == clientCancel {
+		return nil, nil, errcode.New(errcode.QueryWasCancelled, "the client cancelled the statement, so nothing was saved")
+	}
+	if s.packets.err == nil && packetType != clientData {
+		return nil, nil, protocolError{errcode.New(errcode.UnexpectedPacketFromClient, "packet type is %d, expected %d (Data)", packetType, clientData)}
+	}
+	s.packets.skipStrings(1) // Table name.
+	if err := s.packets.getError(); err != nil {
+		return nil, nil, protocolError{err}
+	}
+	var source nativeblock.Source = s.packets.reader
+	if s.query.isCompressed {
+		frames := compress.NewReader(s.packets.reader, nativeblock.MaxBlockBytes)
+		defer frames.Close()
+		frames.Reserve = s.reserveFrame
+		source = frames
+	}
+	options := nativeblock.Options{Revision: s.revision}
+	if s.admission != nil {
+		options.Reserve = s.admission.ReserveDecoded
+	}
+	fields, block, err := nativeblock.Decode(source, options)
+	if errcode.Is(err, errcode.StdException) {
+		err = errcode.New(errcode.IncorrectData, "cannot read a Data packet: %w", err)
+	}
+	if err == nil && s.query.isCompressed && source.Buffered() > 0 {
+		err = errcode.New(errcode.IncorrectData, "a compressed frame has %d bytes after its block", source.Buffered())
+	}
+	if err != nil {
+		return nil, nil, protocolError{err}
+	}
+	return fields, block, nil
+}
+
+// WriteHeader implements column.BlockWriter.
+func (s *statement) WriteHeader(fields []column.Field) error {
+	s.fields = fields
+	s.appendBlock(proto.ServerCodeData, nil)
+	return nil
+}
+
+// WriteBlock implements column.BlockWriter.
+func (s *statement) WriteBlock(block *column.Block) error {
+	if block.RowCount == 0 {
+		return nil
+	}
+	s.profile.Blocks++
+	s.profile.Rows += uint64(block.RowCount)
+	s.profile.Bytes += uint64(block.SizeBytes())
+	s.appendBlock(proto.ServerCodeData, block)
+	if len(s.output.Buf) < flushBytes {
+		return nil
+	}
+	return s.flush()
+}
+
+// WriteTotals implements column.BlockWriter.
+func (s *statement) WriteTotals(block *column.Block) error {
+	s.appendBlock(proto.ServerCodeTotals, block)
+	return nil
+}
+
+// appendBlock appends a packet with block, which is nil for a header.
+func (s *statement) appendBlock(packetType proto.ServerCode, block *column.Block) {
+	packetType.Encode(&s.output)
+	s.output.PutString("") // Table name.
+	options := nativeblock.Options{Revision: s.revision}
+	if !s.query.isCompressed {
+		s.output.Buf = nativeblock.Append(s.output.Buf, s.fields, block, options)
+		return
+	}
+	s.blockBuffer = nativeblock.Append(s.blockBuffer[:0], s.fields, block, options)
+	s.output.Buf = compress.AppendFrames(s.output.Buf, s.blockBuffer, dataformat.GetCompressionMethod(&s.settings))
+}

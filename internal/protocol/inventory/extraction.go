@@ -1,0 +1,56 @@
+package inventory
+
+import (
+	"math"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// Extraction selects the inserts that a missing part needs from a file that matches no expected part. A merge
+// that the adopted history lacks can have joined expected parts with each other or with abandoned rows, and its
+// file can then hold the only copy of several.
+type Extraction struct {
+	source, target File
+	requested      RequestedRange
+}
+
+// NewExtraction returns an extraction without inserts, or false if source can hold no rows of requested.
+func NewExtraction(source File, requested RequestedRange) (*Extraction, bool) {
+	return &Extraction{source: source, requested: requested, target: File{Partition: source.Partition, Min: math.MaxUint64}},
+		requested.Range.Overlaps(source.Partition, source.Min, source.Max)
+}
+
+// AddInsert takes one insert of the source if state expects it in the missing part, and reports whether it did.
+// indexed holds the facts about its block ID.
+func (e *Extraction) AddInsert(state *manifest.Manifest, indexed []manifest.BlockWrite, contentHash schema.ContentHash, rowCount, digest uint64) bool {
+	_, existing := state.Deduplicate(contentHash, indexed, nil)
+	for _, rows := range existing {
+		// An epoch after that of the source has logged another attempt under the same block ID.
+		index, epoch := rows.Min, state.GetEpoch(rows.Min)
+		if epoch > e.source.Epoch || !rows.Overlaps(e.source.Partition, e.source.Min, e.source.Max) || !e.requested.Range.Overlaps(rows.Partition, index, index) {
+			continue
+		}
+		target := &e.target
+		target.RowCount, target.Digest, target.Min = target.RowCount+rowCount, target.Digest+digest, min(target.Min, index)
+		if index > target.Max {
+			target.Max, target.Epoch = index, epoch
+		}
+		return true
+	}
+	return false
+}
+
+// GetTarget returns the file that the selected inserts form, or false if it would add nothing to the replica.
+func (e *Extraction) GetTarget() (File, bool) {
+	target := e.target
+	if target.Min < target.Max {
+		target.Level = 1
+	}
+	return target, target.Max != 0 && !e.requested.isHeld(target)
+}
+
+func (w RequestedRange) isHeld(file File) bool {
+	return slices.ContainsFunc(w.Held, func(held File) bool { return held.Min <= file.Min && file.Max <= held.Max })
+}

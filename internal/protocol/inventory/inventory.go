@@ -1,0 +1,244 @@
+// Package inventory reconciles the part files of one replica with the manifest. From file names alone it
+// decides which files are served, merged, deleted, detached or salvaged, and which rows must be fetched. It
+// performs no I/O.
+package inventory
+
+import (
+	"maps"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// Activation renames a staged file, because a final entry names it.
+type Activation struct {
+	Staged StagedFile
+	File   File
+}
+
+// Salvage selects a file whose inserts the history may lack, for replay under their block IDs.
+type Salvage struct {
+	FileName string
+	// DropFloor is the lowest block number whose drop forbids the replay.
+	DropFloor uint64
+}
+
+// Actions lists file operations. The inventory has already accounted for them.
+type Actions struct {
+	Activate []Activation
+	Salvage  []Salvage
+	Detach   []File   // Files that neither the manifest nor a tombstone explains.
+	Remove   []string // Names of files whose rows are dropped, held by another file or never logged.
+}
+
+// Inventory is the set of one replica's files for one group.
+type Inventory struct {
+	partitions map[string]*partition
+	dirty      map[string]struct{} // Partitions that Reconcile has to examine.
+	incomplete map[string]struct{} // Partitions with missing parts.
+	unmerged   map[string]struct{} // Partitions with merges to do.
+	staging    map[string]struct{} // Partitions with staged files.
+	version    uint64
+	actions    Actions
+}
+
+type partition struct {
+	files  []File // Sorted by compareFiles.
+	staged []StagedFile
+
+	// The results of the last reconciliation.
+	served  []File
+	missing []manifest.Part
+	gaps    []manifest.Range // The missing parts, with neighbors joined.
+	merges  []Merge
+	orphans []File // Files that match no expected part, but can hold rows of a missing one.
+	version uint64 // Changes whenever served can have changed.
+}
+
+// New returns an inventory of the given files. Reconcile must run before it is read.
+func New(files []File, staged []StagedFile) *Inventory {
+	inventory := &Inventory{
+		partitions: map[string]*partition{}, dirty: map[string]struct{}{}, incomplete: map[string]struct{}{},
+		unmerged: map[string]struct{}{}, staging: map[string]struct{}{},
+	}
+	for _, file := range slices.SortedFunc(slices.Values(files), compareFiles) {
+		inventory.AddFile(file)
+	}
+	for _, file := range staged {
+		inventory.AddStagedFile(file)
+	}
+	return inventory
+}
+
+func (v *Inventory) ensurePartition(id string) *partition {
+	local := v.partitions[id]
+	if local == nil {
+		local = &partition{}
+		v.partitions[id] = local
+	}
+	return local
+}
+
+// Invalidate makes the next Reconcile examine the given partitions.
+func (v *Inventory) Invalidate(partitions ...string) {
+	for _, id := range partitions {
+		v.dirty[id] = struct{}{}
+	}
+}
+
+// InvalidateAll makes the next Reconcile examine every partition of state and of the inventory.
+func (v *Inventory) InvalidateAll(state *manifest.Manifest) {
+	v.Invalidate(slices.Collect(maps.Keys(state.Partitions))...)
+	v.Invalidate(slices.Collect(maps.Keys(v.partitions))...)
+}
+
+// InvalidateStaged makes the next Reconcile examine the partitions that have staged files.
+func (v *Inventory) InvalidateStaged() { maps.Copy(v.dirty, v.staging) }
+
+// AddFile records a durable file.
+func (v *Inventory) AddFile(file File) {
+	local := v.ensurePartition(file.Partition)
+	if index, found := slices.BinarySearchFunc(local.files, file, compareFiles); !found {
+		local.files = slices.Insert(local.files, index, file)
+	}
+	v.Invalidate(file.Partition)
+}
+
+// RemoveFile records that file is gone or corrupt, and reports whether the inventory had it.
+func (v *Inventory) RemoveFile(file File) bool {
+	local := v.ensurePartition(file.Partition)
+	index, found := slices.BinarySearchFunc(local.files, file, compareFiles)
+	if found {
+		local.files = slices.Delete(local.files, index, index+1)
+		v.Invalidate(file.Partition)
+	}
+	return found
+}
+
+// AddStagedFile records a durable staged file.
+func (v *Inventory) AddStagedFile(staged StagedFile) {
+	local := v.ensurePartition(staged.Partition)
+	if !slices.Contains(local.staged, staged) {
+		local.staged = append(local.staged, staged)
+	}
+	v.staging[staged.Partition] = struct{}{}
+	v.Invalidate(staged.Partition)
+}
+
+func (p *partition) findStaged(rowCount, digest uint64) int {
+	return slices.IndexFunc(p.staged, func(s StagedFile) bool { return s.RowCount == rowCount && s.Digest == digest })
+}
+
+// takeStaged removes and returns the staged file with the given content.
+func (p *partition) takeStaged(rowCount, digest uint64) (StagedFile, bool) {
+	index := p.findStaged(rowCount, digest)
+	if index < 0 {
+		return StagedFile{}, false
+	}
+	staged := p.staged[index]
+	p.staged = slices.Delete(p.staged, index, index+1)
+	return staged, true
+}
+
+func getInsertedFile(position manifest.Position, part manifest.NewPart) File {
+	return File{
+		Partition: part.Partition, Min: position.Index, Max: position.Index,
+		RowCount: part.RowCount, Digest: part.Digest, Epoch: position.Epoch,
+	}
+}
+
+// Holds reports whether the replica has the rows of a part of the unapplied entry at position.
+func (v *Inventory) Holds(position manifest.Position, part manifest.NewPart) bool {
+	local := v.partitions[part.Partition]
+	return local != nil && (local.findStaged(part.RowCount, part.Digest) >= 0 || local.hasFile(getInsertedFile(position, part)))
+}
+
+func (p *partition) hasFile(file File) bool {
+	_, found := slices.BinarySearchFunc(p.files, file, compareFiles)
+	return found
+}
+
+// Activate gives the staged files of an insert entry that has just been applied their final names.
+func (v *Inventory) Activate(entry *manifest.Entry) {
+	for _, part := range entry.Insert.Parts {
+		v.activateFile(getInsertedFile(entry.Position, part))
+	}
+}
+
+// ActivateExpected gives its final name to each staged file that is an expected part of state.
+func (v *Inventory) ActivateExpected(state *manifest.Manifest) {
+	for _, id := range sortMembers(v.staging) {
+		if expected := state.Partitions[id]; expected != nil {
+			for _, part := range expected.Parts {
+				if part.Min == part.Max {
+					v.activateFile(GetFile(state, id, part))
+				}
+			}
+		}
+	}
+}
+
+// activateFile renames the staged file that has the content of file, and reports whether it did.
+func (v *Inventory) activateFile(file File) bool {
+	local := v.ensurePartition(file.Partition)
+	if local.hasFile(file) {
+		return false
+	}
+	staged, found := local.takeStaged(file.RowCount, file.Digest)
+	if found {
+		v.actions.Activate = append(v.actions.Activate, Activation{Staged: staged, File: file})
+		v.AddFile(file)
+	}
+	return found
+}
+
+// SalvageInsert salvages the staged files of an insert entry that is cut from the journal. The insert
+// may have been acknowledged on a branch that was then abandoned. If it was not, its outcome is unknown,
+// so a replay is allowed. An insert of which a part is absent was not acknowledged by this replica.
+func (v *Inventory) SalvageInsert(entry *manifest.Entry, dropFloor uint64) {
+	for _, part := range entry.Insert.Parts {
+		if !v.Holds(entry.Position, part) {
+			return
+		}
+	}
+	for _, part := range entry.Insert.Parts {
+		if staged, found := v.partitions[part.Partition].takeStaged(part.RowCount, part.Digest); found {
+			v.actions.Salvage = append(v.actions.Salvage, Salvage{FileName: staged.FileName(), DropFloor: dropFloor})
+		}
+	}
+}
+
+// TakeActions returns the file operations decided since the last call.
+func (v *Inventory) TakeActions() Actions {
+	actions := v.actions
+	v.actions = Actions{}
+	return actions
+}
+
+// ListFiles returns all files except staged ones, by partition.
+func (v *Inventory) ListFiles() []File {
+	var files []File
+	for _, id := range slices.Sorted(maps.Keys(v.partitions)) {
+		files = append(files, v.partitions[id].files...)
+	}
+	return files
+}
+
+// ListStagedFiles returns the staged files, by partition.
+func (v *Inventory) ListStagedFiles() []StagedFile {
+	var files []StagedFile
+	for _, id := range slices.Sorted(maps.Keys(v.staging)) {
+		files = append(files, v.partitions[id].staged...)
+	}
+	return files
+}
+
+// HasFiles reports whether the replica has any file other than staged ones.
+func (v *Inventory) HasFiles() bool {
+	for _, local := range v.partitions {
+		if len(local.files) > 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,286 @@
+package inventory
+
+import (
+	"maps"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// maxMergeSources bounds a local merge. A wider one runs in several steps.
+const maxMergeSources = 1000
+
+// Merge combines local files that are adjacent within one expected part.
+type Merge struct {
+	Target    File
+	Sources   []File
+	SizeBytes uint64 // An estimate.
+}
+
+// Conditions is what Reconcile needs to know beyond the manifest.
+type Conditions struct {
+	// IsCaughtUp says that the manifest is a leader's current one. Until then, a file that it does not
+	// explain may belong to a later entry.
+	IsCaughtUp bool
+	// Unapplied holds the journaled entries after the manifest. Their staged files are kept.
+	Unapplied []*manifest.Entry
+	// FindBlockWrites returns the applied facts about a block ID.
+	FindBlockWrites func(schema.BlockID) ([]manifest.BlockWrite, error)
+}
+
+// Reconcile compares the invalidated partitions with state.
+func (v *Inventory) Reconcile(state *manifest.Manifest, conditions Conditions) {
+	if len(v.dirty) == 0 {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(v.dirty)) {
+		expected := state.Partitions[id]
+		if expected == nil {
+			expected = &manifest.Partition{ID: id}
+		}
+		local := v.ensurePartition(id)
+		pass := reconciliation{Inventory: v, state: state, expected: expected, local: local, conditions: conditions}
+		if hasActivated := pass.run(); pass.expireStaged() || hasActivated {
+			pass.run() // A staged file arrived after its entry.
+		}
+		v.version++
+		local.version = v.version
+		setMember(v.incomplete, id, len(local.missing) > 0)
+		setMember(v.unmerged, id, len(local.merges) > 0)
+		setMember(v.staging, id, len(local.staged) > 0)
+		if len(local.files)+len(local.staged)+len(local.missing) == 0 {
+			delete(v.partitions, id)
+		}
+	}
+	clear(v.dirty)
+}
+
+func setMember(set map[string]struct{}, id string, isMember bool) {
+	if isMember {
+		set[id] = struct{}{}
+	} else {
+		delete(set, id)
+	}
+}
+
+// reconciliation is one pass over one partition.
+type reconciliation struct {
+	*Inventory
+	state      *manifest.Manifest
+	expected   *manifest.Partition
+	local      *partition
+	conditions Conditions
+	discarded  map[File]bool
+}
+
+// run walks the files and the expected parts together. It reports whether it activated a staged file.
+func (r *reconciliation) run() (hasActivated bool) {
+	local := r.local
+	local.served, local.missing, local.gaps, local.merges, local.orphans = local.served[:0], nil, nil, nil, nil
+	files := local.files
+	var inside []File
+	isPreviousMissing := false
+	for _, part := range r.expected.Parts {
+		inside = inside[:0]
+		for ; len(files) > 0 && files[0].Min <= part.Max; files = files[1:] {
+			if file := files[0]; r.isLive(file) {
+				if part.Min <= file.Min && file.Max <= part.Max {
+					inside = append(inside, file)
+				} else {
+					local.orphans = append(local.orphans, file)
+				}
+			}
+		}
+		isMissing := !r.cover(part, inside)
+		if isMissing {
+			r.addMissing(part, isPreviousMissing)
+		}
+		isPreviousMissing = isMissing
+	}
+	for _, file := range files {
+		if r.isLive(file) {
+			local.orphans = append(local.orphans, file)
+		}
+	}
+	r.detachOrphans()
+	if len(r.discarded) > 0 {
+		local.files = slices.DeleteFunc(local.files, func(file File) bool { return r.discarded[file] })
+	}
+	for _, part := range local.missing {
+		if len(local.staged) > 0 && part.Min == part.Max && r.activateFile(GetFile(r.state, r.expected.ID, part)) {
+			hasActivated = true
+		}
+	}
+	return hasActivated
+}
+
+// detachOrphans keeps only the orphans that overlap a missing part. A merge on an abandoned branch leaves such a
+// file. Its rows are extracted if no peer has them, and salvaged if the part is voided first.
+func (r *reconciliation) detachOrphans() {
+	r.local.orphans = slices.DeleteFunc(r.local.orphans, func(file File) bool {
+		isNeeded := slices.ContainsFunc(r.local.gaps, func(gap manifest.Range) bool { return gap.Overlaps(file.Partition, file.Min, file.Max) })
+		if !isNeeded {
+			r.detachUnexplained(file)
+		}
+		return !isNeeded
+	})
+}
+
+// isLive reports whether file belongs to the applied history and is not dropped. It disposes of a file
+// that is dropped or on another branch, and leaves one alone that a later entry can explain.
+func (r *reconciliation) isLive(file File) bool {
+	if !r.state.Contains(file.Position()) {
+		if r.state.Excludes(file.Position()) {
+			r.salvage(file, min(file.Min, r.state.GetForkIndex(file.Epoch)))
+		}
+		return false
+	}
+	tombstone, isDropped := r.expected.FindTombstone(file.Min, file.Max)
+	switch {
+	case isDropped && tombstone.Voided:
+		r.salvage(file, file.Min)
+	case isDropped:
+		r.remove(file)
+	}
+	return !isDropped
+}
+
+// cover serves part from files, which lie within it, if they hold exactly its rows.
+func (r *reconciliation) cover(part manifest.Part, files []File) bool {
+	sources := files
+	if len(files) > 1 {
+		sources = SelectMaximal(files)
+	}
+	var rowCount, digest uint64
+	for _, file := range sources {
+		rowCount += file.RowCount
+		digest += file.Digest
+	}
+	if rowCount != part.RowCount || digest != part.Digest {
+		if rowCount >= part.RowCount {
+			for _, file := range sources {
+				r.detachUnexplained(file)
+			}
+		}
+		return false
+	}
+	r.local.served = append(r.local.served, sources...)
+	remaining := sources
+	for _, file := range files {
+		if len(remaining) > 0 && file == remaining[0] {
+			remaining = remaining[1:]
+		} else {
+			r.remove(file)
+		}
+	}
+	if len(sources) > 1 {
+		r.local.merges = append(r.local.merges, planMerge(part, sources))
+	}
+	return true
+}
+
+// SelectMaximal returns the files of one partition, sorted by compareFiles, that no earlier one overlaps.
+func SelectMaximal(files []File) []File {
+	var selected []File
+	for _, file := range files {
+		if len(selected) == 0 || file.Min > selected[len(selected)-1].Max {
+			selected = append(selected, file)
+		}
+	}
+	return selected
+}
+
+func planMerge(part manifest.Part, sources []File) Merge {
+	isWhole := len(sources) <= maxMergeSources
+	if !isWhole {
+		sources = sources[len(sources)-maxMergeSources:]
+	}
+	first, last := sources[0], sources[len(sources)-1]
+	target := File{Partition: first.Partition, Min: first.Min, Max: last.Max, Epoch: last.Epoch}
+	for _, source := range sources {
+		target.Level = max(target.Level, source.Level+1)
+		target.RowCount += source.RowCount
+		target.Digest += source.Digest
+	}
+	if isWhole {
+		target.Level = part.Level
+	}
+	share := float64(target.RowCount) / float64(max(part.RowCount, 1))
+	return Merge{Target: target, Sources: sources, SizeBytes: uint64(float64(part.SizeBytes) * share)}
+}
+
+func (r *reconciliation) addMissing(part manifest.Part, isPreviousMissing bool) {
+	local := r.local
+	local.missing = append(local.missing, part)
+	if isPreviousMissing {
+		local.gaps[len(local.gaps)-1].Max = part.Max
+	} else {
+		local.gaps = append(local.gaps, manifest.Range{Partition: r.expected.ID, Min: part.Min, Max: part.Max})
+	}
+}
+
+// expireStaged disposes of the staged files that no entry can name any more. One that the history has logged
+// gets its position: it arrived after its entry, or a snapshot replaced the entry, and it can be the only copy of
+// an insert that has since been merged or voided. expireStaged reports whether there was such a file.
+func (r *reconciliation) expireStaged() (hasActivated bool) {
+	r.local.staged = slices.DeleteFunc(r.local.staged, func(staged StagedFile) bool {
+		if !r.state.IsExpired(staged.Ticket) || r.isNamedByUnappliedEntry(staged) {
+			return false
+		}
+		indexed, err := r.conditions.FindBlockWrites(staged.BlockID)
+		position, isLogged := r.state.FindAttempt(staged.Ticket, indexed)
+		file := getInsertedFile(position, manifest.NewPart{Partition: staged.Partition, RowCount: staged.RowCount, Digest: staged.Digest})
+		switch {
+		case err != nil:
+			return false
+		case isLogged && !r.local.hasFile(file):
+			r.actions.Activate, hasActivated = append(r.actions.Activate, Activation{Staged: staged, File: file}), true
+			r.AddFile(file)
+		case staged.Ticket.Epoch < r.state.RebuiltIn:
+			// The journals that could tell whether it was saved are lost.
+			r.actions.Salvage = append(r.actions.Salvage, Salvage{FileName: staged.FileName(), DropFloor: 1})
+		default:
+			r.actions.Remove = append(r.actions.Remove, staged.FileName())
+		}
+		return true
+	})
+	return hasActivated
+}
+
+func (r *reconciliation) isNamedByUnappliedEntry(staged StagedFile) bool {
+	return slices.ContainsFunc(r.conditions.Unapplied, func(entry *manifest.Entry) bool {
+		return entry.Insert != nil && slices.ContainsFunc(entry.Insert.Parts, func(part manifest.NewPart) bool {
+			return part.Digest == staged.Digest && part.Partition == staged.Partition
+		})
+	})
+}
+
+func (r *reconciliation) discard(file File) {
+	if r.discarded == nil {
+		r.discarded = map[File]bool{}
+	}
+	r.discarded[file] = true
+}
+
+func (r *reconciliation) remove(file File) {
+	r.discard(file)
+	r.actions.Remove = append(r.actions.Remove, file.FileName())
+}
+
+func (r *reconciliation) salvage(file File, dropFloor uint64) {
+	r.discard(file)
+	r.actions.Salvage = append(r.actions.Salvage, Salvage{FileName: file.FileName(), DropFloor: dropFloor})
+}
+
+func (r *reconciliation) detachUnexplained(file File) {
+	hasVoidedRows := func(t manifest.Tombstone) bool { return t.Voided && t.Min <= file.Max && file.Min <= t.Max }
+	switch {
+	case !r.conditions.IsCaughtUp:
+	case slices.ContainsFunc(r.expected.Tombstones, hasVoidedRows):
+		r.salvage(file, file.Min) // A merge on an abandoned branch has joined them with other rows.
+	default:
+		r.discard(file)
+		r.actions.Detach = append(r.actions.Detach, file)
+	}
+}

@@ -1,0 +1,195 @@
+package manifest
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+)
+
+// Part is an expected part. Its identity is logical: any files that cover [Min, Max] of the partition
+// with the same sums of rows and digests hold the same rows.
+type Part struct {
+	Min, Max  uint64
+	Level     uint32
+	RowCount  uint64
+	Digest    uint64 // The wrapping sum of the digests of the inserts covered.
+	SizeBytes uint64 // For a merged part, the sum over its sources.
+	UnixTime  int64  // When it was logged.
+}
+
+// GetName returns the part's name in ClickHouse's notation.
+func (p Part) GetName(partition string) string {
+	return fmt.Sprintf("%s_%d_%d_%d", partition, p.Min, p.Max, p.Level)
+}
+
+// Tombstone states that the inserts with block numbers in [Min, Max] were removed from a partition.
+type Tombstone struct {
+	_        struct{} `cbor:",toarray"`
+	Min, Max uint64
+	// Voided marks rows that were declared lost, not dropped: a replica that has some salvages them.
+	Voided bool
+}
+
+// Partition is the state of one partition.
+type Partition struct {
+	ID         string
+	Parts      []Part      // Sorted and disjoint.
+	Tombstones []Tombstone // Sorted by Min.
+	// DetachedThrough hides the parts up to this block number from reads, merges and drops. Replicas keep them.
+	DetachedThrough uint64
+	// DroppedThrough is the block number up to which DDL last dropped the partition, or 0.
+	DroppedThrough uint64
+	MergesStopped  bool
+}
+
+// FindParts returns the index range of the parts that overlap [minBlock, maxBlock].
+func (p *Partition) FindParts(minBlock, maxBlock uint64) (start, end int) {
+	start = sort.Search(len(p.Parts), func(index int) bool { return p.Parts[index].Max >= minBlock })
+	end = sort.Search(len(p.Parts), func(index int) bool { return p.Parts[index].Min > maxBlock })
+	return start, max(start, end)
+}
+
+// GetAttachedParts returns the parts that reads see.
+func (p *Partition) GetAttachedParts() []Part {
+	start, _ := p.FindParts(p.DetachedThrough+1, p.DetachedThrough+1)
+	return p.Parts[start:]
+}
+
+// FindTombstone returns a tombstone that contains [minBlock, maxBlock]. A drop takes precedence over a void.
+func (p *Partition) FindTombstone(minBlock, maxBlock uint64) (result Tombstone, found bool) {
+	for _, tombstone := range p.Tombstones {
+		if tombstone.Min <= minBlock && maxBlock <= tombstone.Max {
+			if result, found = tombstone, true; !tombstone.Voided {
+				break
+			}
+		}
+	}
+	return result, found
+}
+
+// Manifest is the state of a group after the entries up to Head.
+type Manifest struct {
+	Summary
+	Epochs     []Position // The first position of each epoch in the history, ascending.
+	Records    map[string][]byte
+	Partitions map[string]*Partition
+}
+
+// Summary holds the fields of a Manifest that have a fixed size.
+type Summary struct {
+	Head     Head                            `cbor:"1,keyasint"`
+	Version  uint64                          `cbor:"2,keyasint"` // Of the last Change.
+	Progress [topology.ReplicaCount]Progress `cbor:"3,keyasint"`
+	// TicketFloor is the highest Expire value in the epoch of Head.
+	TicketFloor   uint64 `cbor:"4,keyasint,omitempty"`
+	MergesStopped bool   `cbor:"5,keyasint,omitempty"`
+	TruncatedAt   uint64 `cbor:"6,keyasint,omitempty"` // Index of the last drop of every partition.
+	// RebuiltIn is the epoch that derived the history from part files, or 0.
+	RebuiltIn Epoch `cbor:"7,keyasint,omitempty"`
+	// AssumedLostAt is the index of the first epoch_start since the last Change that assumed a replica lost, or 0.
+	// HasInsertsSinceLoss says that an insert, new or duplicate, was logged after it.
+	AssumedLostAt       uint64 `cbor:"8,keyasint,omitempty"`
+	HasInsertsSinceLoss bool   `cbor:"9,keyasint,omitempty"`
+}
+
+// CanRepeatMissed reports whether every row is older than the missed operations of change.
+//
+// After an insert it is unknown which rows a drop may remove, because a duplicate leaves no part of its own. An epoch
+// that began after the first operation shows that the history had forked before, through an old disk.
+func (m *Manifest) CanRepeatMissed(change *Change) bool {
+	return len(change.Missed) > 0 && m.AssumedLostAt != 0 && !m.HasInsertsSinceLoss &&
+		uint64(m.GetEpoch(m.AssumedLostAt-1)>>counterShift) <= change.Missed[0].Version
+}
+
+// New returns the manifest of an empty log.
+func New() *Manifest {
+	return &Manifest{Records: map[string][]byte{}, Partitions: map[string]*Partition{}}
+}
+
+// Index returns the index of the last entry applied.
+func (m *Manifest) Index() uint64 { return m.Head.Position.Index }
+
+// GetEpoch returns the epoch of the entry at index, which is at most m.Index().
+func (m *Manifest) GetEpoch(index uint64) Epoch {
+	count := sort.Search(len(m.Epochs), func(i int) bool { return m.Epochs[i].Index > index })
+	if count == 0 {
+		return 0
+	}
+	return m.Epochs[count-1].Epoch
+}
+
+// Contains reports whether the entry at position is among those applied.
+func (m *Manifest) Contains(position Position) bool {
+	return position.Index <= m.Index() && m.GetEpoch(position.Index) == position.Epoch
+}
+
+// Excludes reports whether position is on another branch: no extension of this history contains it.
+func (m *Manifest) Excludes(position Position) bool {
+	if position.Index <= m.Index() {
+		return !m.Contains(position)
+	}
+	return position.Epoch < m.Head.Position.Epoch
+}
+
+// GetForkIndex returns the first index at which this history has left epoch.
+func (m *Manifest) GetForkIndex(epoch Epoch) uint64 {
+	for _, start := range m.Epochs {
+		if start.Epoch > epoch {
+			return start.Index
+		}
+	}
+	return m.Index() + 1
+}
+
+// IsExpired reports whether no later entry can log the parts staged under ticket.
+func (m *Manifest) IsExpired(ticket Ticket) bool {
+	epoch := m.Head.Position.Epoch
+	return ticket.Epoch < epoch || ticket.Epoch == epoch && ticket.Sequence < m.TicketFloor
+}
+
+// HasDropSince reports whether DDL has dropped partition through a block number of at least index. The TTL does not
+// count: it removes single parts, and says nothing about rows outside the history.
+func (m *Manifest) HasDropSince(partition string, index uint64) bool {
+	droppedThrough := m.TruncatedAt
+	if state := m.Partitions[partition]; state != nil {
+		droppedThrough = max(droppedThrough, state.DroppedThrough)
+	}
+	return droppedThrough != 0 && droppedThrough >= index
+}
+
+// HasRemovalSince is HasDropSince, except that the TTL counts too.
+func (m *Manifest) HasRemovalSince(partition string, index uint64) bool {
+	state := m.Partitions[partition]
+	return m.HasDropSince(partition, index) ||
+		state != nil && slices.ContainsFunc(state.Tombstones, func(t Tombstone) bool { return !t.Voided && t.Max >= index })
+}
+
+// ListPartitions returns the partitions in order of ID.
+func (m *Manifest) ListPartitions() []*Partition {
+	return slices.SortedFunc(maps.Values(m.Partitions), func(a, b *Partition) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// CountParts returns the number of expected parts and their rows, without detached ones.
+func (m *Manifest) CountParts() (partCount int, rowCount uint64) {
+	for _, partition := range m.Partitions {
+		for _, part := range partition.GetAttachedParts() {
+			partCount++
+			rowCount += part.RowCount
+		}
+	}
+	return partCount, rowCount
+}
+
+// EnsurePartition returns the partition with the given ID, and creates it if it is absent.
+func (m *Manifest) EnsurePartition(id string) *Partition {
+	partition := m.Partitions[id]
+	if partition == nil {
+		partition = &Partition{ID: id}
+		m.Partitions[id] = partition
+	}
+	return partition
+}

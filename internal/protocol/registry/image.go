@@ -1,0 +1,192 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// Batch locates one log key.
+type Batch struct {
+	First, Last uint64
+	SizeBytes   int
+}
+
+// Layout lists the keys that a head refers to.
+type Layout struct {
+	Head            Head
+	CheckpointKeys  []string
+	CheckpointBytes int
+	Batches         []Batch
+}
+
+// Image is the decoded content of a group's registry at one instant.
+type Image struct {
+	Guard  Guard
+	Values map[string][]byte
+	// HighestEpoch is the greater of the claimed epoch and the head's epoch, as far as they are readable.
+	HighestEpoch manifest.Epoch
+	Records      map[string]ReplicaRecord // By node name.
+
+	// Problem says why the registry is not complete. The fields below are valid only if it is nil.
+	Problem error
+	Layout
+	Chunks  [][]byte          // The checkpoint.
+	Base    manifest.Head     // The position of the checkpoint.
+	Entries []*manifest.Entry // The entries after Base.
+}
+
+// ErrMissing is the Problem of a registry without any key.
+var ErrMissing = errors.New("the registry is missing")
+
+// ReadImage decodes and verifies all keys of a group.
+func ReadImage(keys []KeyValue) *Image {
+	image := &Image{Values: make(map[string][]byte, len(keys)), Records: map[string]ReplicaRecord{}}
+	for _, stored := range keys {
+		image.Values[stored.Key] = stored.Value
+		if stored.Value == nil {
+			image.Values[stored.Key] = []byte{} // In a Guard, nil means that the key is absent.
+		}
+		var record ReplicaRecord
+		if name, found := strings.CutPrefix(stored.Key, replicaPrefix); found && manifest.DecodeValue(stored.Value, &record) == nil {
+			image.Records[name] = record
+		}
+	}
+	image.Guard = Guard{Claim: image.Values[ClaimKey], Head: image.Values[HeadKey]}
+	if len(keys) == 0 {
+		image.Problem = ErrMissing
+	} else if err := image.verify(); err != nil {
+		image.Problem = fmt.Errorf("the registry is damaged: %w", err)
+	}
+	return image
+}
+
+func (i *Image) verify() error {
+	claimError, headError := i.decode(ClaimKey, &i.HighestEpoch), i.decode(HeadKey, &i.Head)
+	claimed := i.HighestEpoch
+	i.HighestEpoch = max(claimed, i.Head.Last.Position.Epoch)
+	switch {
+	case headError != nil:
+		return headError
+	case claimError != nil:
+		return claimError
+	case claimed < i.HighestEpoch:
+		return fmt.Errorf("key %s holds epoch %s, older than the head's epoch %s", ClaimKey, claimed, i.HighestEpoch)
+	}
+	if err := i.readCheckpoint(); err != nil {
+		return err
+	}
+	return i.readLog()
+}
+
+func (i *Image) decode(key string, value any) error {
+	data, found := i.Values[key]
+	if !found {
+		return fmt.Errorf("key %s is missing", key)
+	}
+	if err := manifest.DecodeValue(data, value); err != nil {
+		return fmt.Errorf("key %s: %w", key, err)
+	}
+	return nil
+}
+
+func (i *Image) readChunk(hash manifest.Hash) ([]byte, error) {
+	key := getChunkKey(hash)
+	data := i.Values[key]
+	if manifest.HashBytes(data) != hash {
+		return nil, fmt.Errorf("key %s is missing or does not match its hash", key)
+	}
+	i.CheckpointKeys = append(i.CheckpointKeys, key)
+	i.CheckpointBytes += len(data)
+	return data, nil
+}
+
+func (i *Image) readCheckpoint() error {
+	if _, err := i.readChunk(i.Head.Checkpoint); err != nil {
+		return err
+	}
+	var hashes []manifest.Hash
+	if err := i.decode(getChunkKey(i.Head.Checkpoint), &hashes); err != nil {
+		return err
+	}
+	for _, hash := range hashes {
+		data, err := i.readChunk(hash)
+		if err != nil {
+			return err
+		}
+		i.Chunks = append(i.Chunks, data)
+	}
+	// The first chunk holds the position. The others are verified by their hashes only.
+	summary, err := manifest.Decode(i.Chunks[:min(1, len(i.Chunks))])
+	if err == nil {
+		i.Base = summary.Head
+	}
+	return err
+}
+
+func (i *Image) readLog() error {
+	last := i.Base
+	for first := i.Head.LogStart; first <= i.Head.Last.Position.Index; {
+		key := getLogKey(first)
+		var values [][]byte
+		if err := i.decode(key, &values); err != nil {
+			return err
+		}
+		entries, err := manifest.DecodeEntries(values)
+		if err != nil {
+			return fmt.Errorf("key %s: %w", key, err)
+		}
+		if len(entries) == 0 || entries[0].Position.Index != first {
+			return fmt.Errorf("key %s does not start with entry %d", key, first)
+		}
+		for _, entry := range entries {
+			if entry.Position.Index <= i.Base.Position.Index {
+				continue
+			}
+			if !entry.Follows(last) {
+				return fmt.Errorf("key %s: entry %s does not follow entry %s", key, entry.Position, last.Position)
+			}
+			i.Entries, last = append(i.Entries, entry), entry.Head()
+		}
+		i.Batches = append(i.Batches, Batch{First: first, Last: first + uint64(len(entries)) - 1, SizeBytes: len(i.Values[key])})
+		first += uint64(len(entries))
+	}
+	if last != i.Head.Last {
+		return fmt.Errorf("the log ends at %s, but the head is at %s", last.Position, i.Head.Last.Position)
+	}
+	return nil
+}
+
+// GetManifest returns the manifest at the head of a complete image.
+func (i *Image) GetManifest() (*manifest.Manifest, error) {
+	if i.Problem != nil {
+		return nil, i.Problem
+	}
+	state, err := manifest.Decode(i.Chunks)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range i.Entries {
+		state.Apply(entry)
+	}
+	return state, nil
+}
+
+// ListGarbage returns the keys of the image that neither layout nor a replica with one of the given names uses.
+func (i *Image) ListGarbage(layout *Layout, replicaNames []string) []string {
+	used := map[string]bool{ClaimKey: true, HeadKey: true}
+	for _, key := range layout.CheckpointKeys {
+		used[key] = true
+	}
+	for _, batch := range layout.Batches {
+		used[getLogKey(batch.First)] = true
+	}
+	for _, name := range replicaNames {
+		used[replicaPrefix+name] = true
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(i.Values)), func(key string) bool { return used[key] })
+}

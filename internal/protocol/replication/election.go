@@ -1,0 +1,415 @@
+package replication
+
+import (
+	"time"
+
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
+)
+
+// These times affect only how soon a group has a leader.
+const (
+	// rankDelay separates the campaigns of the reachable replicas, in order of preference.
+	rankDelay = 150 * time.Millisecond
+	// leaderTimeout covers a leader whose node sends heartbeats but whose group sends no pushes.
+	leaderTimeout = 3 * time.Second
+	// voteTimeout is how long a candidate waits for the replicas that it can reach, and how long a vote
+	// keeps a replica from campaigning. The wait doubles each time that it passes, until there is a leader:
+	// the fetches of a rebuild can queue on a link for longer.
+	voteTimeout      = 300 * time.Millisecond
+	maxVoteDoublings = 3
+	// sealTimeout is how long a candidate waits for its own seal and then the voters'. Each needs a journal sync, so
+	// it doubles with every campaign that ends for it, up to maxSealDoublings times.
+	sealTimeout      = 2 * time.Second
+	maxSealDoublings = 2
+	// thirdReportTimeout is how long after its start a process waits for a third report.
+	thirdReportTimeout = time.Second
+	retryDelay         = 50 * time.Millisecond
+	// blockedRetryDelay paces the attempts of a group that waits for a replica or an operator.
+	blockedRetryDelay = 2 * time.Second
+	// campaignOutageTimeout ends a campaign that cannot reach the registry.
+	campaignOutageTimeout = 2 * time.Second
+)
+
+type electionState struct {
+	notBefore           time.Duration
+	thirdReportDeadline time.Duration
+	round               uint64
+	voteDoublings       int
+	sealDoublings       int
+	command             *RestoreCommand
+	mayStartEmpty       bool
+	isDraining          bool
+	// blockingReason and waitingFor say why the last campaign could not succeed.
+	blockingReason string
+	waitingFor     manifest.ReplicaSet
+}
+
+type phase uint8
+
+const (
+	voting phase = iota
+	reading
+	claiming
+	sealing
+	publishing
+)
+
+// candidacy is one attempt at an epoch change.
+type candidacy struct {
+	phase            phase
+	round            uint64
+	startedAt        time.Duration
+	deadline         time.Duration // Of the voting or sealing phase.
+	nextSealAt       time.Duration
+	command          *RestoreCommand
+	votes            [replicaCount]*Report
+	reports          [replicaCount]*Report
+	files            [replicaCount][]inventory.File
+	needsFiles       bool
+	image            *registry.Image
+	epoch            manifest.Epoch // 0 before the claim.
+	guard            registry.Guard
+	transactionCount int
+	afterIndexBuilt  func(repeated []manifest.Range)
+}
+
+// SetRestoreCommand makes command pending, or withdraws the pending one if command is nil.
+func (g *Group) SetRestoreCommand(command *RestoreCommand) {
+	g.election.command = command
+	if command != nil && g.leadership == nil {
+		g.election.blockingReason, g.election.waitingFor, g.election.notBefore = "", 0, 0
+		if c := g.candidacy; c != nil {
+			c.mergeCommand(command)
+		}
+		g.tickElection()
+	}
+}
+
+// SetMayStartEmpty states whether the catalog lacks the record that the group has started.
+func (g *Group) SetMayStartEmpty(mayStartEmpty bool) {
+	if mayStartEmpty && !g.election.mayStartEmpty && g.election.blockingReason != "" {
+		g.election.notBefore = 0
+	}
+	g.election.mayStartEmpty = mayStartEmpty
+}
+
+func (c *candidacy) mergeCommand(command *RestoreCommand) {
+	if command == nil {
+		return
+	}
+	merged := *command
+	if c.command != nil {
+		merged.AssumeLost |= c.command.AssumeLost
+		merged.FromParts = merged.FromParts || c.command.FromParts
+	}
+	c.command = &merged
+}
+
+func (g *Group) getRank(replica int) int {
+	return (replica - g.config.PreferredLeader + replicaCount) % replicaCount
+}
+
+// getCampaignDelay lets the reachable replicas of better rank, except former, campaign first.
+func (g *Group) getCampaignDelay(former int) (delay time.Duration) {
+	for replica, process := range g.peers {
+		if process != 0 && replica != former && g.getRank(replica) < g.getRank(g.config.Replica) {
+			delay += rankDelay
+		}
+	}
+	return delay
+}
+
+// acceptLeader treats the sender of message as the leader, or as a candidate that is about to lead.
+func (g *Group) acceptLeader(message Message, isLeader, isImpaired bool) {
+	g.hint = leaderHint{
+		process: message.Process, replica: message.From, expiresAt: g.clock.Elapsed + leaderTimeout,
+		isLeader: isLeader, isImpaired: isImpaired,
+	}
+	if isLeader {
+		g.election.voteDoublings = 0
+	}
+	if !isImpaired {
+		g.election.blockingReason, g.election.waitingFor = "", 0
+		if g.candidacy != nil && g.candidacy.epoch == 0 {
+			g.abandonCandidacy(retryDelay)
+		}
+	}
+}
+
+func (g *Group) forgetLeader() {
+	g.hint.process = 0
+	g.election.notBefore = g.clock.Elapsed + g.getCampaignDelay(g.hint.replica)
+}
+
+func (g *Group) hasWorkingLeader() bool { return g.hint.process != 0 && !g.hint.isImpaired }
+
+func (g *Group) handlePeerChange() {
+	if g.hint.process != 0 && g.peers[g.hint.replica] != g.hint.process {
+		g.forgetLeader()
+	} else if g.election.blockingReason != "" {
+		g.election.notBefore = min(g.election.notBefore, g.clock.Elapsed+g.getCampaignDelay(-1))
+	}
+}
+
+func (g *Group) handleResign(from int, resign *Resign) {
+	if g.hint.process != 0 && g.hint.replica == from {
+		g.hint.process = 0
+		g.election.notBefore = max(g.election.notBefore, g.clock.Elapsed+rankDelay+g.getCampaignDelay(from))
+	}
+	if resign.Successor == g.config.Replica && g.leadership == nil {
+		g.election.notBefore = 0
+		g.tickElection()
+	}
+}
+
+func (g *Group) tickElection() {
+	now := g.clock.Elapsed
+	if g.hint.process != 0 && now >= g.hint.expiresAt {
+		g.forgetLeader()
+	}
+	c := g.candidacy
+	switch {
+	case c == nil:
+		if !g.hasWorkingLeader() && now >= g.election.notBefore && !g.election.isDraining {
+			g.startPreVote()
+		}
+	case g.getRegistryOutage() > campaignOutageTimeout:
+		g.election.blockingReason = "the coordination service is unavailable: " + g.registry.lastError
+		g.abandonCandidacy(voteTimeout)
+	case c.phase == voting && now >= c.deadline:
+		g.election.voteDoublings = min(g.election.voteDoublings+1, maxVoteDoublings)
+		g.finishPreVote()
+	case c.phase == voting:
+		g.requestVotes() // A node drops the request until it has started its replica of a new table.
+	case c.phase == sealing && now >= c.deadline:
+		g.finishSeal()
+	case c.phase >= sealing && now >= c.nextSealAt:
+		g.sendSeals()
+	}
+}
+
+// abandonCandidacy ends the campaign. The next one starts after delay and a random part of rankDelay.
+func (g *Group) abandonCandidacy(delay time.Duration) { g.yieldCandidacy(delay, -1) }
+
+func (g *Group) yieldCandidacy(delay time.Duration, successor int) {
+	g.candidacy, g.operation = nil, nil
+	g.election.notBefore = g.clock.Elapsed + delay + time.Duration(g.config.Random()%uint64(rankDelay))
+	g.broadcast(Message{Resign: &Resign{Successor: successor}})
+}
+
+func (g *Group) startPreVote() {
+	if g.getReachable().Len() < 2 {
+		g.election.blockingReason, g.election.waitingFor = "no other replica is reachable", manifest.AllReplicas&^g.getReachable()
+		return
+	}
+	g.election.round++
+	c := &candidacy{round: g.election.round, startedAt: g.clock.Elapsed, command: g.election.command}
+	c.deadline = c.startedAt + voteTimeout<<g.election.voteDoublings
+	report := g.createReport()
+	g.candidacy, c.votes[g.config.Replica] = c, &report
+	g.requestVotes()
+}
+
+func (g *Group) requestVotes() {
+	for replica, vote := range g.candidacy.votes {
+		if vote == nil {
+			g.send(replica, Message{PreVote: &PreVote{Round: g.candidacy.round}})
+		}
+	}
+}
+
+func (g *Group) handlePreVote(message Message, preVote *PreVote) {
+	hasLeader := g.hasWorkingLeader() && g.hint.replica != message.From
+	if c := g.candidacy; c != nil {
+		if hasLeader = c.phase != voting || g.getRank(g.config.Replica) < g.getRank(message.From); !hasLeader {
+			g.abandonCandidacy(voteTimeout)
+		}
+	}
+	if g.leadership != nil {
+		hasLeader = !g.isImpaired()
+	} else if !hasLeader && (g.hint.process == 0 || g.hint.replica == message.From) {
+		g.hint = leaderHint{process: message.Process, replica: message.From, expiresAt: g.clock.Elapsed + 2*voteTimeout}
+	}
+	g.send(message.From, Message{Vote: &Vote{Round: preVote.Round, HasLeader: hasLeader, Report: g.createReport(), Command: g.election.command}})
+}
+
+func (g *Group) handleVote(from int, vote *Vote) {
+	c := g.candidacy
+	if c == nil || c.phase != voting || c.round != vote.Round {
+		return
+	}
+	if vote.HasLeader {
+		g.abandonCandidacy(retryDelay)
+		return
+	}
+	c.votes[from] = &vote.Report
+	c.mergeCommand(vote.Command)
+	if g.getReachable()&^getReporters(c.votes) == 0 {
+		g.finishPreVote()
+	}
+}
+
+func getReporters(reports [replicaCount]*Report) (reporters manifest.ReplicaSet) {
+	for replica, report := range reports {
+		if report != nil {
+			reporters = reporters.With(replica)
+		}
+	}
+	return reporters
+}
+
+func getProcesses(reports [replicaCount]*Report) (processes [replicaCount]manifest.ProcessID) {
+	for replica, report := range reports {
+		if report != nil {
+			processes[replica] = report.Process
+		}
+	}
+	return processes
+}
+
+func (g *Group) finishPreVote() {
+	c := g.candidacy
+	voterCount, hasUnverified := getReporters(c.votes).Len(), false
+	for _, vote := range c.votes {
+		hasUnverified = hasUnverified || vote != nil && vote.State != Verified
+	}
+	if voterCount < 2 || voterCount < replicaCount && hasUnverified && g.clock.Elapsed < g.election.thirdReportDeadline {
+		g.abandonCandidacy(0)
+		return
+	}
+	c.phase = reading
+	g.execute(&registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}, func(result registry.Result, _ bool) {
+		c.image = registry.ReadImage(result.Keys)
+		if decision, mayProceed := g.decide(c.votes); mayProceed {
+			c.needsFiles = decision.Source == FromParts || decision.Source == FromRegistry && !g.connectsToRegistry(c.image)
+			g.claimEpoch()
+		}
+	})
+}
+
+// decide evaluates reports. It ends the campaign unless this replica can adopt the history.
+func (g *Group) decide(reports [replicaCount]*Report) (decision Decision, mayProceed bool) {
+	c := g.candidacy
+	decision = Decide(Evidence{
+		Reports: reports, Names: g.config.Names, Image: c.image, Command: c.command,
+		MayStartEmpty: g.election.mayStartEmpty, ManualRestore: g.config.ManualRestore,
+	})
+	// The registry has no block IDs. If no reporter's journal reaches its checkpoint, only the absent replica has them.
+	absent, last := manifest.AllReplicas&^getReporters(reports), reports[g.config.Replica].Last
+	if decision.BlockingReason == "" && decision.Source == FromRegistry && absent != 0 &&
+		last == reports[decision.Replica].Last && !g.connectsToRegistry(c.image) {
+		const problem = "the replicas that answered lack the block IDs of saved inserts"
+		if absent == decision.AssumedLost {
+			// The registry's later entries become an abandoned branch, whose rows return through salvage.
+			decision.Source, decision.Adopted, decision.RegistryProblem = FromJournal, last, problem
+		} else {
+			decision.BlockingReason, decision.WaitingFor = problem, absent
+		}
+	}
+	if decision.BlockingReason != "" && decision.BlockingReason != g.election.blockingReason {
+		g.logEvent("read-only: %s", decision.BlockingReason)
+	}
+	g.election.blockingReason, g.election.waitingFor = decision.BlockingReason, decision.WaitingFor
+	if decision.BlockingReason != "" {
+		g.abandonCandidacy(blockedRetryDelay)
+		return decision, false
+	}
+	isBehind := reports[g.config.Replica].Last != reports[decision.Replica].Last
+	if isBehind && !(decision.Source == FromRegistry && g.connectsToRegistry(c.image)) {
+		g.yieldCandidacy(blockedRetryDelay/2, decision.Replica)
+		return decision, false
+	}
+	return decision, true
+}
+
+// claimEpoch fences the previous leader and picks one winner among concurrent candidates. The guard
+// includes the head, so the image stays valid for as long as the claim does.
+func (g *Group) claimEpoch() {
+	c := g.candidacy
+	highest := max(c.image.HighestEpoch, g.state.Promised)
+	for _, vote := range c.votes {
+		if vote != nil {
+			highest = max(highest, vote.Promised, vote.Last.Epoch)
+		}
+	}
+	c.phase, c.epoch = claiming, manifest.NextEpoch(highest, g.clock.Wall, g.config.Replica, g.config.Random())
+	c.guard = c.image.Guard
+	g.executeForCandidate(&registry.Transaction{Puts: []registry.KeyValue{registry.PutClaim(c.epoch)}}, func() {
+		c.phase, c.deadline = sealing, g.clock.Elapsed+sealTimeout<<g.election.sealDoublings
+		g.hint.process = 0
+		g.seal(c.epoch, c.needsFiles, func(sealed *Sealed) { g.handleSealed(g.config.Replica, sealed) })
+		c.nextSealAt = c.deadline // The other replicas are sealed once this promise is durable.
+	})
+}
+
+func (g *Group) executeForCandidate(transaction *registry.Transaction, resume func()) {
+	c := g.candidacy
+	transaction.Purpose, transaction.Guard = registry.PurposeRestore, c.guard
+	c.transactionCount++
+	g.execute(transaction, func(result registry.Result, _ bool) {
+		if !result.Succeeded {
+			g.abandonCandidacy(retryDelay)
+			return
+		}
+		c.guard = transaction.GetResultingGuard()
+		resume()
+	})
+}
+
+func (g *Group) sendSeals() {
+	c := g.candidacy
+	c.nextSealAt = g.clock.Elapsed + voteTimeout
+	g.broadcast(Message{Seal: &Seal{Epoch: c.epoch, Processes: getProcesses(c.votes), NeedsFiles: c.needsFiles && c.phase == sealing}})
+}
+
+func (g *Group) handleSeal(message Message, seal *Seal) {
+	if seal.Epoch < g.state.Promised || g.following != nil && g.following.start.Epoch >= seal.Epoch {
+		return
+	}
+	if seal.Processes[g.config.Replica] == g.config.Process {
+		g.seal(seal.Epoch, seal.NeedsFiles, func(sealed *Sealed) { g.send(message.From, Message{Sealed: sealed}) })
+	}
+	if g.leadership == nil {
+		g.acceptLeader(message, false, false)
+	}
+}
+
+// seal promises epoch, and delivers the report once the promise and the reported entries are durable.
+func (g *Group) seal(epoch manifest.Epoch, needsFiles bool, deliver func(*Sealed)) {
+	g.promise(epoch)
+	sealed := &Sealed{Epoch: epoch, Report: g.createReport()}
+	if needsFiles {
+		sealed.Files = g.inventory.ListFiles()
+	}
+	g.runAfterSync(func() { deliver(sealed) })
+}
+
+func (g *Group) handleSealed(from int, sealed *Sealed) {
+	c := g.candidacy
+	if c == nil || c.phase != sealing || c.epoch != sealed.Epoch || c.reports[from] != nil {
+		return
+	}
+	c.reports[from], c.files[from] = &sealed.Report, sealed.Files
+	if from == g.config.Replica {
+		g.sendSeals()
+	}
+	if getReporters(c.votes)&g.getReachable()&^getReporters(c.reports) == 0 {
+		g.finishSeal()
+	}
+}
+
+func (g *Group) finishSeal() {
+	c := g.candidacy
+	if c.reports[g.config.Replica] == nil {
+		g.abandonCandidacy(blockedRetryDelay) // The disk is slow or stalled, so the other replicas campaign first.
+	} else if decision, mayProceed := g.decide(c.reports); mayProceed {
+		c.phase, g.election.voteDoublings, g.election.sealDoublings = publishing, 0, 0
+		g.publish(decision)
+		return
+	}
+	if g.clock.Elapsed >= c.deadline {
+		g.election.sealDoublings = min(g.election.sealDoublings+1, maxSealDoublings)
+	}
+}

@@ -1,0 +1,232 @@
+// Package replication is the replication and restore protocol of one replica of one group, as a pure
+// state machine. It has no I/O, clock or goroutine: the caller delivers events through the methods of
+// Group, then calls TakeActions and performs what it returns. A server and the simulator run the same code.
+//
+// The registry orders the log and fences leaders. Every replica also journals the log, so the registry
+// can be derived again from the replicas. A restore is an ordinary epoch change that also republishes the
+// registry. docs/protocol.md states the rules.
+package replication
+
+import (
+	"fmt"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
+)
+
+const replicaCount = topology.ReplicaCount
+
+// BlockIndex reads the journal's block ID index. It reflects every JournalWrite returned so far.
+type BlockIndex interface {
+	FindBlockWrites(id schema.BlockID) ([]manifest.BlockWrite, error)
+}
+
+// Limits holds the sizes that tests and the simulator reduce.
+type Limits struct {
+	// MinCheckpointBytes is the log size below which no checkpoint is written, however small the manifest.
+	MinCheckpointBytes int
+	// RetainedLogBytes is how much of the applied log a journal keeps for replicas that are behind.
+	RetainedLogBytes int
+	// MaxBatchBytes ends a batch of entries, or a transaction of checkpoint chunks.
+	MaxBatchBytes int
+	// MaxPartsInPartition refuses inserts while merges are behind.
+	MaxPartsInPartition int
+	MergePolicy         mergeplan.Policy
+	// HandbackDelay, if not 0, replaces handbackDelay.
+	HandbackDelay time.Duration
+}
+
+// DefaultLimits are the limits of a server.
+var DefaultLimits = Limits{
+	MinCheckpointBytes: 64 << 10, RetainedLogBytes: 1 << 20, MaxBatchBytes: 384 << 10, MaxPartsInPartition: 5000,
+}
+
+// Config identifies a replica and supplies its environment.
+type Config struct {
+	Replica         int
+	Names           [replicaCount]string
+	Process         manifest.ProcessID
+	DiskID          uint64
+	PreferredLeader int
+	// ManualRestore reserves the republication of a registry for an operator's command.
+	ManualRestore bool
+	Limits        Limits
+	Blocks        BlockIndex
+	Random        func() uint64
+}
+
+// Clock is a reading of the caller's clocks.
+type Clock struct {
+	Elapsed time.Duration // Monotonic.
+	Wall    time.Time
+}
+
+// Disk is what a replica finds when it starts.
+type Disk struct {
+	Journal *Journal // Nil if it is absent or corrupt.
+	Files   []inventory.File
+	Staged  []inventory.StagedFile
+	// IsNewTable says that this process has confirmed a catalog without the table, so that it cannot
+	// have forgotten anything about the group.
+	IsNewTable   bool
+	SalvageCount int
+}
+
+// Group is one replica's state for one group. It is not safe for concurrent use.
+type Group struct {
+	config Config
+	clock  Clock
+	peers  [replicaCount]manifest.ProcessID // The process of each reachable replica, or 0.
+
+	state      DurableState
+	isVerified bool
+	log        entryLog
+	manifest   *manifest.Manifest // After the entries up to state.Applied.
+	inventory  *inventory.Inventory
+	journal    journalState
+
+	hint       leaderHint
+	following  *following // The epoch that this replica acknowledges. A leader follows itself.
+	candidacy  *candidacy // At most one of candidacy and leadership is set.
+	leadership *leadership
+	election   electionState
+	operation  *registryOperation
+	registry   registryHealth
+	transfers  transferState
+
+	clusterGroupCount int
+	salvageCount      int
+	// voidIndex is that of the last void that this process has applied, and settledVoidIndex that of the last one
+	// whose salvage it has seen end as the leader.
+	voidIndex, settledVoidIndex uint64
+	reportSequence              uint64
+	actions                     Actions
+}
+
+// New returns the state of a process that has just started.
+func New(config Config, disk Disk, clock Clock) *Group {
+	g := &Group{
+		config: config, clock: clock, manifest: manifest.New(),
+		inventory: inventory.New(disk.Files, disk.Staged), salvageCount: disk.SalvageCount,
+	}
+	g.peers[config.Replica] = config.Process
+	g.journal.blocks = map[schema.BlockID][]manifest.BlockWrite{}
+	g.election.thirdReportDeadline = clock.Elapsed + thirdReportTimeout
+	g.election.notBefore = clock.Elapsed + time.Duration(g.getRank(config.Replica))*2*rankDelay
+	if disk.Journal == nil {
+		g.isVerified = disk.IsNewTable && len(disk.Files) == 0
+		g.state.Recovering = !g.isVerified
+		g.journal.isDirty = true
+		g.inventory.InvalidateAll(g.manifest)
+	} else {
+		g.replayJournal(disk.Journal)
+	}
+	return g
+}
+
+// SetClock advances the clocks. The caller sets them before each event.
+func (g *Group) SetClock(clock Clock) { g.clock = clock }
+
+// Tick runs the timers. peers holds the process of each replica whose heartbeats the node currently receives, or 0.
+// The caller invokes it about every 100 ms, except before GetIdleDeadline, and at once when peers changes.
+func (g *Group) Tick(peers [replicaCount]manifest.ProcessID) {
+	peers[g.config.Replica] = g.config.Process
+	if peers != g.peers {
+		g.recordQuorum() // An idle leader has omitted the ticks since its last heartbeat.
+		g.peers = peers
+		g.handlePeerChange()
+	}
+	g.retryRegistryOperation()
+	g.advanceSettledIndex()
+	if g.leadership != nil {
+		g.tickLeader()
+	}
+	if g.leadership == nil {
+		g.tickElection()
+	}
+}
+
+// Receive handles a message from another replica. Messages can be lost, delayed or duplicated.
+func (g *Group) Receive(message Message) {
+	if message.From < 0 || message.From >= replicaCount {
+		return
+	}
+	switch {
+	case message.Push != nil:
+		g.handlePush(message, message.Push)
+	case message.Report != nil:
+		g.handleReport(message.From, message.Report)
+	case message.PreVote != nil:
+		g.handlePreVote(message, message.PreVote)
+	case message.Vote != nil:
+		g.handleVote(message.From, message.Vote)
+	case message.Seal != nil:
+		g.handleSeal(message, message.Seal)
+	case message.Sealed != nil:
+		g.handleSealed(message.From, message.Sealed)
+	case message.Resign != nil:
+		g.handleResign(message.From, message.Resign)
+	}
+}
+
+// TakeActions does the work that the events since the last call have made due, and returns the actions.
+// The caller performs their Files and Journal before it delivers the next event.
+func (g *Group) TakeActions() Actions {
+	g.reconcile()
+	if g.leadership != nil {
+		g.flushLeader()
+	} else {
+		g.flushFollower()
+	}
+	g.flushJournal()
+	actions := g.actions
+	g.actions = Actions{}
+	return actions
+}
+
+// Manifest returns the applied state. It is read-only, and valid until the next event.
+func (g *Group) Manifest() *manifest.Manifest { return g.manifest }
+
+// Inventory returns the replica's files. It is read-only, and valid after TakeActions until the next event.
+func (g *Group) Inventory() *inventory.Inventory { return g.inventory }
+
+func (g *Group) getState() State {
+	switch {
+	case g.state.Recovering:
+		return Recovering
+	case g.isVerified:
+		return Verified
+	default:
+		return Unverified
+	}
+}
+
+func (g *Group) send(to int, message Message) {
+	message.From, message.Process = g.config.Replica, g.config.Process
+	g.actions.Messages = append(g.actions.Messages, Envelope{To: to, Message: message})
+}
+
+func (g *Group) broadcast(message Message) {
+	for replica := range replicaCount {
+		if replica != g.config.Replica {
+			g.send(replica, message)
+		}
+	}
+}
+
+func (g *Group) getReachable() (reachable manifest.ReplicaSet) {
+	for replica, process := range g.peers {
+		if process != 0 {
+			reachable = reachable.With(replica)
+		}
+	}
+	return reachable
+}
+
+func (g *Group) logEvent(format string, arguments ...any) {
+	g.actions.Events = append(g.actions.Events, fmt.Sprintf(format, arguments...))
+}

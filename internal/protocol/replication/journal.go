@@ -1,0 +1,241 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// DurableState is the part of a journal that has a fixed size.
+type DurableState struct {
+	Promised   manifest.Epoch `cbor:"1,keyasint"`
+	Recovering bool           `cbor:"2,keyasint"`
+	// Applied is a lower bound of the final index. The block ID index holds the facts up to it.
+	Applied uint64 `cbor:"3,keyasint"`
+	// ReadFloor is the lowest index at which a stale read may be answered. Rows missing below it were
+	// lost here, as opposed to not fetched yet.
+	ReadFloor uint64 `cbor:"4,keyasint"`
+}
+
+// Journal is the durable state of a replica as it is loaded.
+type Journal struct {
+	State    DurableState
+	Snapshot *manifest.Manifest // At or before State.Applied. The Group takes ownership.
+	// Entries are consecutive, start at or before the entry after Snapshot, and reach at least State.Applied.
+	Entries []*manifest.Entry
+}
+
+// JournalWrite is one atomic change of the journal. Writes become durable in order.
+type JournalWrite struct {
+	Sequence uint64
+	// NeedsSync asks for HandleJournalSynced once the write is durable.
+	NeedsSync bool
+	State     DurableState
+	// Snapshot, if not nil, replaces the stored manifest. All earlier renames of staged files must be
+	// durable first, because the entries that would repeat them are not applied again.
+	Snapshot [][]byte
+	// The journal keeps the entries in (TrimThrough, KeepThrough], and then adds Entries.
+	TrimThrough, KeepThrough uint64
+	Entries                  []*manifest.Entry
+	Blocks                   []manifest.BlockWrite
+}
+
+// journalState tracks what has to be written, and what waits for a write to be durable.
+type journalState struct {
+	sequence        uint64
+	isDirty         bool
+	needsSync       bool
+	keepThrough     uint64 // The stored entries up to this index are those of the log.
+	needsSnapshot   bool
+	snapshotBytes   int
+	appliedLogBytes int // Applied since the stored snapshot.
+	blocks          map[schema.BlockID][]manifest.BlockWrite
+	blockList       []manifest.BlockWrite
+	waiters         []syncWaiter
+}
+
+type syncWaiter struct {
+	sequence uint64
+	resume   func()
+}
+
+func (j *journalState) markEntriesAfter(index uint64) {
+	j.keepThrough, j.isDirty = min(j.keepThrough, index), true
+}
+
+// runAfterSync calls resume once the present state is durable.
+func (g *Group) runAfterSync(resume func()) {
+	g.journal.isDirty, g.journal.needsSync = true, true
+	g.journal.waiters = append(g.journal.waiters, syncWaiter{sequence: g.journal.sequence + 1, resume: resume})
+}
+
+// HandleJournalSynced reports that the writes up to sequence are durable.
+func (g *Group) HandleJournalSynced(sequence uint64) {
+	for len(g.journal.waiters) > 0 && g.journal.waiters[0].sequence <= sequence {
+		waiter := g.journal.waiters[0]
+		g.journal.waiters = g.journal.waiters[1:]
+		waiter.resume()
+	}
+}
+
+func (g *Group) flushJournal() {
+	j := &g.journal
+	if !j.isDirty {
+		return
+	}
+	j.sequence++
+	write := &JournalWrite{Sequence: j.sequence, NeedsSync: j.needsSync, State: g.state, Blocks: j.blockList}
+	if j.needsSnapshot || j.appliedLogBytes > max(j.snapshotBytes, g.config.Limits.MinCheckpointBytes) {
+		write.Snapshot = g.manifest.Encode()
+		j.needsSnapshot, j.snapshotBytes, j.appliedLogBytes = false, countBytes(write.Snapshot), 0
+		g.trimLog()
+	}
+	write.TrimThrough = g.log.base.Position.Index
+	write.KeepThrough = max(j.keepThrough, write.TrimThrough)
+	write.Entries = slices.Clip(g.log.getAfter(write.KeepThrough))
+	j.isDirty, j.needsSync, j.keepThrough, j.blockList = false, false, g.log.getLastIndex(), nil
+	clear(j.blocks)
+	g.actions.Journal = write
+}
+
+// catchUpLogFactor times RetainedLogBytes bounds the log that a leader keeps for a responsive follower.
+const catchUpLogFactor = 64
+
+// trimLog removes old applied entries. A leader keeps those that a responsive follower has yet to apply. Otherwise
+// each long transfer of the manifest would end behind the log, and need another.
+func (g *Group) trimLog() {
+	index, retainedBytes := g.manifest.Index(), g.config.Limits.RetainedLogBytes
+	g.log.trim(index, catchUpLogFactor*retainedBytes)
+	for replica := range replicaCount {
+		if g.leadership != nil && replica != g.config.Replica && g.isResponsive(replica) {
+			index = min(index, g.leadership.followers[replica].report.Applied.Index)
+		}
+	}
+	g.log.trim(max(index, g.log.base.Position.Index), retainedBytes)
+}
+
+func countBytes(values [][]byte) (sizeBytes int) {
+	for _, value := range values {
+		sizeBytes += len(value)
+	}
+	return sizeBytes
+}
+
+// replayJournal restores the state from journal. It repeats the renames of staged files that a crash has undone.
+func (g *Group) replayJournal(journal *Journal) {
+	g.state, g.manifest = journal.State, journal.Snapshot
+	g.log = entryLog{base: g.manifest.Head, entries: journal.Entries}
+	if len(journal.Entries) > 0 {
+		index := journal.Entries[0].Position.Index - 1
+		g.log.base = manifest.Head{Position: manifest.Position{Epoch: g.manifest.GetEpoch(index), Index: index}, Hash: journal.Entries[0].PreviousHash}
+	}
+	g.journal.keepThrough = g.log.getLastIndex()
+	g.inventory.ActivateExpected(g.manifest)
+	for _, entry := range g.log.getAfter(g.manifest.Index())[:g.state.Applied-g.manifest.Index()] {
+		g.applyEntry(entry)
+	}
+	g.inventory.InvalidateAll(g.manifest)
+}
+
+// applyThrough applies the journaled entries up to index, which are final.
+func (g *Group) applyThrough(index uint64) {
+	for g.manifest.Index() < index {
+		entry := g.log.getAfter(g.manifest.Index())[0]
+		g.reportMissedOperations(entry.Change)
+		g.applyEntry(entry)
+		for _, write := range entry.GetBlockWrites() {
+			g.journal.blocks[write.ID] = append(g.journal.blocks[write.ID], write)
+			g.journal.blockList = append(g.journal.blockList, write)
+		}
+		g.state.Applied, g.journal.isDirty = g.manifest.Index(), true
+		if g.leadership != nil {
+			g.leadership.markApplied(entry)
+			g.failVoidedWaiters(entry.Void)
+		}
+	}
+}
+
+func (g *Group) reportMissedOperations(change *manifest.Change) {
+	if change == nil || g.manifest.CanRepeatMissed(change) {
+		return
+	}
+	for _, missed := range change.Missed {
+		g.logEvent("not repeating the lost %s of partition %q, because it could affect later inserts", missed.Operation, cmp.Or(missed.Partition, "ALL"))
+	}
+}
+
+func (g *Group) applyEntry(entry *manifest.Entry) {
+	g.inventory.Invalidate(g.manifest.Apply(entry)...)
+	g.journal.appliedLogBytes += len(entry.Bytes())
+	switch {
+	case entry.Insert != nil:
+		g.inventory.Activate(entry)
+	case entry.EpochStart != nil:
+		g.inventory.InvalidateAll(g.manifest)
+	case entry.Void != nil:
+		g.voidIndex = entry.Position.Index
+	}
+	g.inventory.InvalidateStaged() // Any entry can raise the ticket floor.
+}
+
+// installSnapshot replaces the history with snapshot, a final state that the history does not contain.
+func (g *Group) installSnapshot(snapshot *manifest.Manifest) {
+	g.logEvent("installing the manifest at %s over the journal at %s", snapshot.Head.Position, g.log.getLast().Position)
+	// The journaled entries that snapshot includes are final, and applying them places their staged files.
+	for _, entry := range g.log.getAfter(g.manifest.Index()) {
+		if !snapshot.Contains(entry.Position) {
+			break
+		}
+		g.applyThrough(entry.Position.Index)
+	}
+	if !snapshot.Contains(g.manifest.Head.Position) {
+		g.state.ReadFloor = snapshot.Index()
+	}
+	g.cutLog(g.manifest.Index(), min(g.manifest.Index()+1, snapshot.GetForkIndex(g.manifest.Head.Position.Epoch)))
+	g.manifest, g.log = snapshot, entryLog{base: snapshot.Head}
+	g.state.Applied, g.voidIndex = snapshot.Index(), min(g.voidIndex, snapshot.Index())
+	g.journal.needsSnapshot = true
+	g.journal.markEntriesAfter(0)
+	g.transfers.settled = settledIndex{}
+	g.inventory.InvalidateAll(snapshot)
+}
+
+// isCaughtUp reports whether the replica has applied everything that its leader has called final.
+func (g *Group) isCaughtUp() bool {
+	f := g.following
+	return f != nil && f.isConfirmed && f.match >= f.start.Index && g.manifest.Index() >= max(f.start.Index, f.final)
+}
+
+// reconcile brings the inventory up to date and emits its file operations.
+func (g *Group) reconcile() {
+	f, isCaughtUp := g.following, g.isCaughtUp()
+	if isCaughtUp && f.needsFullReconciliation {
+		f.needsFullReconciliation = false
+		g.inventory.InvalidateAll(g.manifest)
+	}
+	g.inventory.Reconcile(g.manifest, inventory.Conditions{
+		IsCaughtUp: isCaughtUp, Unapplied: g.log.getAfter(g.manifest.Index()), FindBlockWrites: g.findBlockWrites,
+	})
+	files := g.inventory.TakeActions()
+	if removals := files.Remove; len(removals) > 0 {
+		// After a crash the journal must still explain why these files are gone.
+		g.runAfterSync(func() { g.actions.Files.Remove = append(g.actions.Files.Remove, removals...) })
+	}
+	g.salvageCount += len(files.Salvage)
+	pending := &g.actions.Files
+	pending.Activate = append(pending.Activate, files.Activate...)
+	pending.Salvage = append(pending.Salvage, files.Salvage...)
+	pending.Detach = append(pending.Detach, files.Detach...)
+	if g.state.ReadFloor < g.manifest.Index() && !g.state.Recovering {
+		g.state.ReadFloor = max(g.state.ReadFloor, g.inventory.GetReadableIndex(g.manifest))
+	}
+}
+
+// findBlockWrites returns the applied facts about id.
+func (g *Group) findBlockWrites(id schema.BlockID) ([]manifest.BlockWrite, error) {
+	writes, err := g.config.Blocks.FindBlockWrites(id)
+	return append(slices.Clip(writes), g.journal.blocks[id]...), err
+}

@@ -1,0 +1,370 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// catchUpInterval repeats a push that a follower has not answered.
+	catchUpInterval = 200 * time.Millisecond
+	// maxUnansweredPushes bounds the entries in transit to one follower.
+	maxUnansweredPushes = 32
+	// quorumTimeout ends the epoch of a leader that no follower acknowledges.
+	quorumTimeout = 5 * time.Second
+	// impairedAfter is the registry outage after which a leader refuses inserts and lets others campaign.
+	impairedAfter = 2 * time.Second
+	// handoverTimeout bounds the wait for inserts in flight before a planned epoch change.
+	handoverTimeout = time.Second
+	// handbackDelay is how long the preferred replica must be in sync before it is given the leadership back.
+	handbackDelay = 30 * time.Second
+)
+
+// leadership is the state of a leader. It ends with the epoch.
+type leadership struct {
+	epoch     manifest.Epoch
+	start     *manifest.Entry
+	final     uint64
+	followers [replicaCount]followerProgress // Includes the leader itself.
+	probe     uint64
+	quorumAt  time.Duration // When two replicas were last known to acknowledge.
+
+	proposals   proposalState
+	writer      registryWriter
+	merges      mergeState
+	restore     restoreState
+	handover    *handover
+	inSyncSince time.Duration // Of the preferred leader.
+}
+
+// followerProgress is what a leader knows of one replica.
+type followerProgress struct {
+	report      Report // The latest. Zero if there is none.
+	hasReport   bool
+	reportedAt  time.Duration
+	isConfirmed bool              // The registry has confirmed this leader since report.Process was first seen.
+	known       manifest.Progress // Outlives the replica's process.
+
+	next             uint64 // The index of the next entry to push.
+	needsSnapshot    bool
+	unansweredPushes int
+	pushedAt         time.Duration
+	pushedFinal      uint64
+	isPushDue        bool
+}
+
+// handover is a planned end of the epoch.
+type handover struct {
+	reason    string
+	successor int
+	deadline  time.Duration
+}
+
+func (g *Group) becomeLeader(adopted *adoption) {
+	c, start := g.candidacy, adopted.entries[len(adopted.entries)-1]
+	g.candidacy, g.hint.process = nil, 0
+	if adopted.snapshot != nil {
+		g.installSnapshot(adopted.snapshot)
+	}
+	g.appendEntries(adopted.entries)
+	g.following = &following{
+		leader: g.config.Replica, start: start.Position, reported: *start.EpochStart,
+		isConfirmed: true, verifiedAt: start.Position.Index, needsFullReconciliation: true,
+	}
+	now := g.clock.Elapsed
+	l := &leadership{epoch: c.epoch, start: start, quorumAt: now, inSyncSince: now}
+	l.proposals = proposalState{tip: start.Head(), tickets: map[uint64]openTicket{}, blocks: map[schema.BlockID][]manifest.BlockWrite{}}
+	l.writer = registryWriter{guard: c.guard, layout: adopted.layout, records: adopted.records, checkedAt: now, recordedAt: now}
+	l.writer.scheduleVerification(now, g.getCheckInterval())
+	l.writer.garbage = g.findGarbage(c.image, &l.writer)
+	l.restore = restoreState{checkRound: 1, index: start.Position.Index}
+	g.leadership = l
+	for replica := range l.followers {
+		progress := &l.followers[replica]
+		progress.known, progress.next, progress.isPushDue = start.Progress[replica], start.Position.Index+1, true
+		if report := c.reports[replica]; report != nil {
+			progress.report, progress.hasReport, progress.reportedAt, progress.isConfirmed = *report, true, now, true
+			g.rewind(progress)
+		}
+	}
+	g.recordMatch(start.Position.Index)
+	g.actions.Started = &EpochReport{
+		Epoch: c.epoch, Decision: adopted.decision, IsCommanded: c.command != nil,
+		TransactionCount: c.transactionCount, DurationMillis: (now - c.startedAt).Milliseconds(),
+	}
+}
+
+// stepDown ends the epoch. successor is the replica that should campaign at once, or -1.
+func (g *Group) stepDown(reason string, successor int) {
+	g.logEvent("ending epoch %s: %s", g.leadership.epoch, reason)
+	g.failRequests()
+	g.leadership, g.operation, g.following = nil, nil, nil
+	g.broadcast(Message{Resign: &Resign{Successor: successor}})
+	g.election.notBefore = g.clock.Elapsed + 2*rankDelay
+	if successor == g.config.Replica {
+		g.election.notBefore = 0
+		g.tickElection()
+	}
+}
+
+// isImpaired reports whether the leader has been unable to reach the registry for some time.
+func (g *Group) isImpaired() bool { return g.getRegistryOutage() > impairedAfter }
+
+// isServing reports whether the leader's epoch_start is final.
+func (l *leadership) isServing() bool { return l.final >= l.start.Position.Index }
+
+// getMatch returns the index up to which replica counts toward finality. A replica counts only once it
+// has journaled the epoch_start: an older entry that two replicas hold can still lose to a later epoch.
+func (l *leadership) getMatch(replica int) uint64 {
+	report := &l.followers[replica].report
+	if report.State == Recovering || report.Epoch != l.epoch || report.Match < l.start.Position.Index {
+		return 0
+	}
+	return report.Match
+}
+
+// holds reports whether replica has journaled index, and has the rows of ranges.
+func (l *leadership) holds(replica int, index uint64, ranges []manifest.Range) bool {
+	return l.getMatch(replica) >= index && !overlapsAny(l.followers[replica].report.Gaps, ranges)
+}
+
+func overlapsAny(ranges, others []manifest.Range) bool {
+	return slices.ContainsFunc(ranges, func(r manifest.Range) bool {
+		return slices.ContainsFunc(others, func(other manifest.Range) bool { return r.Overlaps(other.Partition, other.Min, other.Max) })
+	})
+}
+
+// getActive returns the replicas that are reachable and acknowledge this epoch.
+func (g *Group) getActive() (active manifest.ReplicaSet) {
+	for replica, progress := range g.leadership.followers {
+		if g.isResponsive(replica) && progress.report.State != Recovering {
+			active = active.With(replica)
+		}
+	}
+	return active
+}
+
+func (g *Group) isResponsive(replica int) bool {
+	progress := &g.leadership.followers[replica]
+	return progress.hasReport && g.peers[replica] == progress.report.Process && g.clock.Elapsed-progress.reportedAt < leaderTimeout
+}
+
+func (g *Group) handleReport(from int, report *Report) {
+	l := g.leadership
+	if l == nil || report.Epoch != l.epoch {
+		return
+	}
+	if report.Promised > l.epoch {
+		g.stepDown(g.config.Names[from]+" has promised a later epoch", -1)
+		return
+	}
+	progress := &l.followers[from]
+	if progress.report.Process != report.Process {
+		progress.isConfirmed, progress.needsSnapshot = false, false
+	} else if report.Sequence <= progress.report.Sequence {
+		return
+	}
+	g.recordReport(progress, report)
+	if report.IsRejected {
+		wasWaiting := progress.needsSnapshot
+		g.rewind(progress)
+		progress.isPushDue = !wasWaiting || !progress.needsSnapshot
+	}
+}
+
+func (g *Group) recordReport(progress *followerProgress, report *Report) {
+	progress.report, progress.hasReport, progress.reportedAt, progress.unansweredPushes = *report, true, g.clock.Elapsed, 0
+	if report.Match > 0 {
+		progress.known = manifest.Progress{Held: report.Match, Journaled: report.Match}
+		for _, gap := range report.Gaps {
+			progress.known.Held = min(progress.known.Held, gap.Min-1)
+		}
+	}
+}
+
+// rewind continues the pushes from where the follower's journal joins the log.
+func (g *Group) rewind(progress *followerProgress) {
+	progress.next, progress.needsSnapshot = g.log.getLastIndex()+1, true
+	for _, position := range []manifest.Position{progress.report.Last, progress.report.Applied} {
+		if g.contains(position) && position.Index >= g.log.base.Position.Index {
+			progress.next, progress.needsSnapshot = position.Index+1, false
+			return
+		}
+	}
+}
+
+func (g *Group) flushLeader() {
+	l := g.leadership
+	g.updateOwnProgress()
+	matches := []uint64{l.getMatch(0), l.getMatch(1), l.getMatch(2)}
+	slices.Sort(matches)
+	if final := matches[replicaCount-2]; final > l.final {
+		l.final, g.following.final = final, final
+		g.applyThrough(final)
+		g.reconcile()
+		g.updateOwnProgress()
+	}
+	g.replyToWaiters()
+	g.replyToReads()
+	if h := l.handover; h != nil && (l.proposals.isIdle() && l.final == g.log.getLastIndex() || g.clock.Elapsed >= h.deadline) {
+		g.stepDown(h.reason, h.successor)
+		return
+	}
+	g.following.requestedCheckRound = l.restore.checkRound
+	g.startFileCheck()
+	g.writeRegistry()
+	for replica := range l.followers {
+		if replica != g.config.Replica {
+			g.push(replica)
+		}
+	}
+}
+
+func (g *Group) updateOwnProgress() {
+	report := g.createFollowerReport()
+	g.recordReport(&g.leadership.followers[g.config.Replica], &report)
+}
+
+func (g *Group) push(replica int) {
+	l, now := g.leadership, g.clock.Elapsed
+	progress := &l.followers[replica]
+	if g.peers[replica] == 0 {
+		return
+	}
+	if progress.next <= g.log.base.Position.Index {
+		progress.next = g.log.getLastIndex() + 1 // The follower's rejection then tells what it needs.
+	}
+	var entries []*manifest.Entry
+	if progress.unansweredPushes < maxUnansweredPushes {
+		entries = takeBatch(g.log.getAfter(progress.next-1), g.config.Limits.MaxBatchBytes)
+	}
+	needsReport := progress.isPushDue || now-progress.pushedAt >= g.getPushInterval(replica)
+	if !needsReport && len(entries) == 0 && (progress.pushedFinal == l.final || progress.unansweredPushes >= maxUnansweredPushes) {
+		return
+	}
+	push := &Push{
+		Start: l.start.Position, Reported: *l.start.EpochStart, Previous: g.log.getHead(progress.next - 1).Position,
+		Entries: manifest.EncodeEntries(entries), Last: g.log.getLastIndex(), Final: l.final, Probe: l.probe,
+		CheckRound: l.restore.checkRound, NeedsReport: needsReport, NeedsSnapshot: progress.needsSnapshot, IsImpaired: g.isImpaired(),
+	}
+	if progress.isConfirmed {
+		push.Confirmed = progress.report.Process
+	}
+	if needsReport || len(entries) > 0 {
+		progress.pushedAt = now
+		progress.unansweredPushes++
+	}
+	progress.next, progress.pushedFinal, progress.isPushDue = progress.next+uint64(len(entries)), l.final, false
+	g.send(replica, Message{Push: push})
+}
+
+func (g *Group) getPushInterval(replica int) time.Duration {
+	report := &g.leadership.followers[replica].report
+	if report.Match < g.log.getLastIndex() || report.Probe < g.leadership.probe || report.Process != g.peers[replica] {
+		return catchUpInterval
+	}
+	return heartbeatInterval
+}
+
+// recordQuorum notes that a follower acknowledges. One that is behind the log can only answer.
+func (g *Group) recordQuorum() {
+	l := g.leadership
+	if l == nil || !l.isServing() {
+		return
+	}
+	for replica, progress := range l.followers {
+		if replica != g.config.Replica && g.getActive().Has(replica) && progress.report.Match >= g.log.base.Position.Index {
+			l.quorumAt = g.clock.Elapsed
+		}
+	}
+}
+
+func (g *Group) tickLeader() {
+	l, now := g.leadership, g.clock.Elapsed
+	if g.recordQuorum(); g.isSendingSnapshot() {
+		l.quorumAt = now
+	}
+	// A leader without a quorum resigns at once if it can tell: another replica may be able to succeed it.
+	if now-l.quorumAt > quorumTimeout || g.getReachable().Len() < 2 && now-l.quorumAt > heartbeatInterval {
+		g.stepDown("no second replica acknowledges", -1)
+		return
+	}
+	g.expireRequests()
+	if l.handover == nil {
+		g.planHandover()
+	}
+	if l.handover == nil && l.isServing() && !g.isImpaired() {
+		g.proposeExpire()
+		g.planMerges()
+	}
+}
+
+// isSendingSnapshot reports whether a responsive follower is fetching the manifest and the block IDs. That can take
+// longer than quorumTimeout, and a new epoch would start it again.
+func (g *Group) isSendingSnapshot() bool {
+	for replica, progress := range g.leadership.followers {
+		if progress.report.IsFetchingSnapshot && replica != g.config.Replica && g.isResponsive(replica) {
+			return true
+		}
+	}
+	return false
+}
+
+// planHandover ends the epoch to admit a recovering replica, to shut down, or to spread the leaders evenly.
+func (g *Group) planHandover() {
+	l, now, preferred := g.leadership, g.clock.Elapsed, g.config.PreferredLeader
+	schedule := func(reason string, successor int) {
+		l.handover = &handover{reason: reason, successor: successor, deadline: now + handoverTimeout}
+	}
+	if !g.getActive().Has(preferred) || l.followers[preferred].known.Held < g.transfers.settled.index {
+		l.inSyncSince = now
+	}
+	switch successor := g.chooseSuccessor(); {
+	case g.election.isDraining:
+		schedule("the node is shutting down", successor)
+	case g.isImpaired():
+	case g.needsRejoin():
+		schedule("a recovering replica needs to rejoin", g.config.Replica)
+	case preferred != g.config.Replica && now-l.inSyncSince > cmp.Or(g.config.Limits.HandbackDelay, handbackDelay) &&
+		now-l.proposals.insertedAt < heartbeatInterval:
+		schedule("the preferred leader is in sync", preferred)
+	}
+}
+
+func (g *Group) chooseSuccessor() int {
+	successor, l := -1, g.leadership
+	for replica := range replicaCount {
+		if replica != g.config.Replica && g.getActive().Has(replica) && (successor < 0 || l.getMatch(replica) > l.getMatch(successor)) {
+			successor = replica
+		}
+	}
+	return successor
+}
+
+// needsRejoin reports whether an epoch change would now let a replica leave the recovering state.
+func (g *Group) needsRejoin() bool {
+	l, needsRejoin := g.leadership, false
+	for replica, progress := range l.followers {
+		if !g.isResponsive(replica) {
+			return false
+		}
+		needsRejoin = needsRejoin || progress.report.State == Recovering && !l.start.EpochStart.Admits(replica, progress.report.Process)
+	}
+	return needsRejoin
+}
+
+// Drain makes the replica hand over its leadership and stop campaigning.
+func (g *Group) Drain() {
+	g.election.isDraining = true
+	if g.candidacy != nil {
+		g.abandonCandidacy(0)
+	}
+	if g.leadership != nil && g.leadership.handover == nil {
+		g.planHandover()
+	}
+}

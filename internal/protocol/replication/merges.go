@@ -1,0 +1,183 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
+)
+
+const (
+	// idleMergeInterval is how often unchanged partitions are examined, because age makes merges eligible.
+	idleMergeInterval = 5 * time.Second
+	// maxPendingMerges is how many merges of one partition the leader's own disk may be behind. Planning
+	// later lets each merge be wider.
+	maxPendingMerges = 2
+	// optimizeTimeout bounds the wait of OPTIMIZE for a replica that is reachable but behind.
+	optimizeTimeout = 3 * time.Second
+)
+
+type mergeState struct {
+	lastIndex uint64          // Of the last merge proposed.
+	changed   map[string]bool // Partitions to examine at the next tick.
+	scannedAt time.Duration
+	requests  []optimizeRequest
+}
+
+type optimizeRequest struct {
+	id        uint64
+	partition string
+	index     uint64
+	deadline  time.Duration
+}
+
+func (m *mergeState) markChanged(partition string) {
+	if m.changed == nil {
+		m.changed = map[string]bool{}
+	}
+	m.changed[partition] = true
+}
+
+func (m *mergeState) markApplied(entry *manifest.Entry) {
+	if entry.Merge != nil {
+		m.markChanged(entry.Merge.Partition)
+	}
+	if entry.Insert != nil {
+		for _, part := range entry.Insert.Parts {
+			m.markChanged(part.Partition)
+		}
+	}
+}
+
+func (g *Group) areMergesStopped(partition string) bool {
+	state := g.manifest.Partitions[partition]
+	return g.manifest.MergesStopped || state != nil && state.MergesStopped
+}
+
+func (g *Group) planMerges() {
+	m, now := &g.leadership.merges, g.clock.Elapsed
+	if m.lastIndex > g.manifest.Index() {
+		return
+	}
+	g.reconcile()
+	if len(m.requests) > 0 {
+		g.continueOptimize()
+		return
+	}
+	partitions := slices.Sorted(maps.Keys(m.changed))
+	if now-m.scannedAt >= idleMergeInterval {
+		m.scannedAt, partitions = now, slices.Sorted(maps.Keys(g.manifest.Partitions))
+	}
+	for _, id := range partitions {
+		if len(g.inventory.GetMerges(id)) < maxPendingMerges {
+			delete(m.changed, id)
+			g.planPartition(id, false)
+		}
+	}
+}
+
+// planPartition proposes the best merge of each run of the partition, and reports whether there was any.
+func (g *Group) planPartition(id string, isForced bool) (hasProposed bool) {
+	partition := g.manifest.Partitions[id]
+	if partition == nil || len(partition.Parts) < 2 || g.areMergesStopped(id) {
+		return false
+	}
+	selectMerge := mergeplan.Select
+	if isForced {
+		selectMerge = mergeplan.SelectForced
+	}
+	var candidates []mergeplan.Candidate
+	for _, run := range g.splitRuns(partition, isForced) {
+		candidates = candidates[:0]
+		for _, part := range run {
+			age := time.Duration(max(g.clock.Wall.Unix()-part.UnixTime, 0)) * time.Second
+			candidates = append(candidates, mergeplan.Candidate{SizeBytes: part.SizeBytes, Age: age})
+		}
+		if start, end, found := selectMerge(candidates, g.config.Limits.MergePolicy); found {
+			g.propose(&manifest.Entry{Merge: &manifest.Range{Partition: id, Min: run[start].Min, Max: run[end-1].Max}}, waiter{})
+			g.leadership.merges.lastIndex, hasProposed = g.leadership.proposals.tip.Position.Index, true
+		}
+	}
+	return hasProposed
+}
+
+// splitRuns returns the runs of adjacent parts that may be merged with each other.
+//
+// No merge spans the last known position of a replica, so that one that was away does not download rows
+// again that it has, inside a newer part. Parts that a reachable replica is still fetching stay as they
+// are, unless that would let the partition grow toward its part limit.
+func (g *Group) splitRuns(partition *manifest.Partition, isForced bool) [][]manifest.Part {
+	l := g.leadership
+	parts := partition.GetAttachedParts()
+	isNearPartLimit := len(parts) > g.config.Limits.MaxPartsInPartition/4
+	var barriers []uint64
+	var excluded []manifest.Range
+	for replica, progress := range l.followers {
+		barriers = append(barriers, progress.known.Held, progress.known.Journaled)
+		if replica != g.config.Replica && (isNearPartLimit || !g.isResponsive(replica)) {
+			continue
+		}
+		excluded = append(excluded, manifest.Range{Partition: partition.ID, Min: progress.report.Match + 1, Max: g.manifest.Index()})
+		for _, gap := range progress.report.Gaps {
+			if gap.Partition == partition.ID {
+				excluded = append(excluded, gap)
+			}
+		}
+	}
+	if !isForced {
+		for _, merge := range g.inventory.GetMerges(partition.ID) {
+			excluded = append(excluded, getRange(merge.Target))
+		}
+	}
+	var runs [][]manifest.Part
+	start := 0
+	for index, part := range parts {
+		isExcluded := slices.ContainsFunc(excluded, func(r manifest.Range) bool { return r.Min <= part.Max && part.Min <= r.Max })
+		isAfterBarrier := index > start && slices.ContainsFunc(barriers, func(barrier uint64) bool {
+			return parts[index-1].Min <= barrier && barrier < part.Max
+		})
+		if isExcluded || isAfterBarrier {
+			runs, start = append(runs, parts[start:index]), index
+		}
+		if isExcluded {
+			start++
+		}
+	}
+	return slices.DeleteFunc(append(runs, parts[start:]), func(run []manifest.Part) bool { return len(run) < 2 })
+}
+
+func getRange(file inventory.File) manifest.Range {
+	return manifest.Range{Partition: file.Partition, Min: file.Min, Max: file.Max}
+}
+
+func (g *Group) startOptimize(id uint64, partition string) {
+	m := &g.leadership.merges
+	m.requests = append(m.requests, optimizeRequest{id: id, partition: partition, index: g.manifest.Index(), deadline: g.clock.Elapsed + optimizeTimeout})
+	g.planMerges()
+}
+
+// continueOptimize plans one round of forced merges, once the reachable replicas hold what was inserted before.
+func (g *Group) continueOptimize() {
+	l := g.leadership
+	request := l.merges.requests[0]
+	for replica, progress := range l.followers {
+		if g.isResponsive(replica) && progress.known.Held < request.index && g.clock.Elapsed < request.deadline {
+			return
+		}
+	}
+	l.merges.requests = l.merges.requests[1:]
+	hasProposed := false
+	for _, partition := range g.manifest.ListPartitions() {
+		if (request.partition == "" || request.partition == partition.ID) && g.planPartition(partition.ID, true) {
+			hasProposed = true
+		}
+	}
+	if !hasProposed {
+		g.reply(request.id, Reply{Position: g.manifest.Head.Position})
+		return
+	}
+	l.proposals.waiters = append(l.proposals.waiters, waiter{id: request.id, index: l.merges.lastIndex, hasEffect: true, deadline: g.clock.Elapsed + waiterTimeout})
+}

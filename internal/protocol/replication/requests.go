@@ -1,0 +1,218 @@
+package replication
+
+import (
+	"fmt"
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// Request is a call to a group's leader. At most one field is set. With none, it asks who leads.
+type Request struct {
+	Reserve *Reserve `cbor:"1,keyasint,omitempty"`
+	Commit  *Commit  `cbor:"2,keyasint,omitempty"`
+	// Release cancels a ticket, so that its staged files can be removed.
+	Release *manifest.Ticket `cbor:"3,keyasint,omitempty"`
+	Change  *manifest.Change `cbor:"4,keyasint,omitempty"`
+	Read    *Read            `cbor:"5,keyasint,omitempty"`
+	// Optimize merges the parts of a partition, or of all if it is empty, as far as the barriers allow.
+	Optimize *string `cbor:"6,keyasint,omitempty"`
+	Drop     *Drop   `cbor:"7,keyasint,omitempty"`
+	// Verify checks the whole registry, and makes each replica compare its inventory with its disk.
+	Verify bool `cbor:"8,keyasint,omitempty"`
+	// VoidMissing voids the parts that no reachable replica holds.
+	VoidMissing bool `cbor:"9,keyasint,omitempty"`
+}
+
+// Block identifies one client insert.
+type Block struct {
+	_              struct{} `cbor:",toarray"`
+	ID             schema.BlockID
+	ContentHash    schema.ContentHash
+	PartitionCount uint32 // Of all its rows.
+}
+
+// Reserve asks which of Blocks have to be written, and for a ticket under which to stage them.
+type Reserve struct {
+	_            struct{} `cbor:",toarray"`
+	TableVersion uint64
+	Blocks       []Block
+	// IsVersionExact refuses the request, with the code VersionPassed, in a group that is past TableVersion.
+	IsVersionExact bool
+}
+
+// VersionPassed is the code of the refusal that Reserve.IsVersionExact asks for.
+const VersionPassed = errcode.MetadataMismatch
+
+// Commit logs parts that two replicas have staged. The leader judges every block of the reservation again,
+// and answers Outdated if a verdict has changed, or a partition of the parts was dropped, since then.
+// Duplicates and conflicts are committed too, so that a deposed leader cannot answer for them from old state.
+type Commit struct {
+	_      struct{} `cbor:",toarray"`
+	Ticket manifest.Ticket
+	Insert manifest.Insert
+	// DropFloors, if not nil, has one element for each part. It marks salvaged rows, which are refused if
+	// their partition has been dropped at or after that block number.
+	DropFloors []uint64
+}
+
+// Drop removes parts whose TTL has passed under the schema of Version.
+type Drop struct {
+	Parts   []manifest.Range
+	Version uint64
+}
+
+// Read asks for a position that includes every insert acknowledged so far.
+type Read struct {
+	// WithRecords also asks for the records, unless their version is KnownVersion.
+	WithRecords  bool
+	KnownVersion uint64
+}
+
+// Outcome is the result of a Request.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Done Outcome = iota
+	// Refused: the request had no effect and never will.
+	Refused
+	// Outdated: like Refused, but a new attempt from the beginning can succeed at once.
+	Outdated
+	// Unknown: the entry appears whole or not at all.
+	Unknown
+)
+
+// Reply answers a Request.
+type Reply struct {
+	ID      uint64  `cbor:"-"`
+	Outcome Outcome `cbor:"1,keyasint,omitempty"`
+	// Epoch is set if the replica leads.
+	Epoch   manifest.Epoch `cbor:"2,keyasint,omitempty"`
+	Code    errcode.Code   `cbor:"3,keyasint,omitempty"`
+	Message string         `cbor:"4,keyasint,omitempty"`
+	// IsTransient says that the refusal is expected to end within moments, as in a failover.
+	IsTransient bool `cbor:"5,keyasint,omitempty"`
+
+	Ticket   manifest.Ticket    `cbor:"6,keyasint"`
+	Verdicts []manifest.Verdict `cbor:"7,keyasint,omitempty"`
+	Position manifest.Position  `cbor:"8,keyasint"`
+	// HasEffect says that a Change was applied, or that Optimize or VoidMissing logged an entry.
+	HasEffect bool              `cbor:"9,keyasint,omitempty"`
+	Version   uint64            `cbor:"10,keyasint,omitempty"`
+	Records   map[string][]byte `cbor:"11,keyasint,omitempty"`
+	// Leader names the replica that a follower treats as the leader.
+	Leader string `cbor:"12,keyasint,omitempty"`
+}
+
+// Submit starts request. Exactly one Reply with id follows.
+func (g *Group) Submit(id uint64, request *Request) {
+	g.reconcile()
+	isWrite := request.Read == nil && request.Release == nil && (request.Reserve != nil || request.Commit != nil ||
+		request.Change != nil || request.Optimize != nil || request.Drop != nil || request.VoidMissing || request.Verify)
+	if refusal, isRefused := g.getRefusal(isWrite); isRefused {
+		if request.Commit != nil && g.leadership != nil {
+			g.releaseTicket(request.Commit.Ticket)
+		}
+		g.reply(id, refusal)
+		return
+	}
+	switch {
+	case request.Reserve != nil:
+		g.reserve(id, request.Reserve)
+	case request.Commit != nil:
+		g.commit(id, request.Commit)
+	case request.Change != nil:
+		g.proposeChange(id, request.Change)
+	case request.Read != nil:
+		g.startRead(id, request.Read)
+	case request.Optimize != nil:
+		g.startOptimize(id, *request.Optimize)
+	case request.Drop != nil:
+		g.proposeDrop(id, request.Drop)
+	case request.Verify:
+		g.startVerification(id)
+	case request.VoidMissing:
+		g.proposeVoid(id)
+	default:
+		if request.Release != nil {
+			g.releaseTicket(*request.Release)
+		}
+		g.reply(id, Reply{})
+	}
+}
+
+func (g *Group) reply(id uint64, reply Reply) {
+	if reply.ID = id; g.leadership != nil && g.leadership.isServing() && reply.Epoch == 0 {
+		reply.Epoch = g.leadership.epoch
+	}
+	g.actions.Replies = append(g.actions.Replies, reply)
+}
+
+func refuse(code errcode.Code, format string, arguments ...any) Reply {
+	return Reply{Outcome: Refused, Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func refuseTransiently(code errcode.Code, format string, arguments ...any) Reply {
+	reply := refuse(code, format, arguments...)
+	reply.IsTransient = true
+	return reply
+}
+
+// getRefusal says why the replica cannot take a request now.
+func (g *Group) getRefusal(isWrite bool) (Reply, bool) {
+	l := g.leadership
+	switch {
+	case l == nil:
+		return g.getFollowerRefusal(), true
+	case !l.isServing():
+		return refuseTransiently(errcode.TableIsReadOnly, "the new leader's epoch is not final yet"), true
+	case g.getReachable().Len() < 2 || isWrite && g.getActive().Len() < 2:
+		return refuseTransiently(errcode.TooFewLiveReplicas, "only one replica is available, waiting for %s",
+			g.formatNames(manifest.AllReplicas&^g.getActive())), true
+	case !isWrite:
+		return Reply{}, false
+	case l.handover != nil:
+		return refuseTransiently(errcode.TableIsReadOnly, "the leader is changing: %s", l.handover.reason), true
+	case g.isImpaired():
+		return refuse(errcode.TableIsReadOnly, "the coordination service is unavailable: %s", g.registry.lastError), true
+	case len(l.proposals.waiters) >= maxWaiters:
+		return refuse(errcode.TooManySimultaneousQueries, "%d requests are waiting for the log", maxWaiters), true
+	}
+	return Reply{}, false
+}
+
+func (g *Group) getFollowerRefusal() Reply {
+	e := &g.election
+	switch {
+	case g.hint.process != 0 && g.hint.isLeader:
+		redirect := refuseTransiently(errcode.TableIsReadOnly, "the leader, %s, did not answer", g.config.Names[g.hint.replica])
+		redirect.Leader = g.config.Names[g.hint.replica]
+		return redirect
+	case e.blockingReason == "":
+		return refuseTransiently(errcode.TableIsReadOnly, "a leader is being elected")
+	case e.waitingFor == 0:
+		return refuse(errcode.TableIsReadOnly, "%s", e.blockingReason)
+	case g.getReachable().Len() < 2:
+		return refuse(errcode.TooFewLiveReplicas, "%s; waiting for %s", e.blockingReason, g.formatNames(e.waitingFor))
+	default:
+		return refuse(errcode.TableIsReadOnly, "%s; waiting for %s", e.blockingReason, g.formatNames(e.waitingFor))
+	}
+}
+
+func (g *Group) formatNames(replicas manifest.ReplicaSet) string {
+	return strings.Join(ListNames(g.config.Names, replicas), " or ")
+}
+
+// ListNames returns the names of replicas.
+func ListNames(names [replicaCount]string, replicas manifest.ReplicaSet) []string {
+	var listed []string
+	for replica, name := range names {
+		if replicas.Has(replica) {
+			listed = append(listed, name)
+		}
+	}
+	return listed
+}

@@ -1,0 +1,87 @@
+package replication
+
+import (
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// Status describes a replica to an operator.
+type Status struct {
+	State    State
+	IsLeader bool
+	Leader   int // -1 if none is known.
+	// Reason says why the group refuses writes, as far as this replica knows. It is empty if it accepts them.
+	Reason     string
+	WaitingFor manifest.ReplicaSet
+	// IsInSync: verified, applied up to the leader's final position, holding every row that has had time
+	// to arrive, and with no salvage pending.
+	IsInSync      bool
+	IsCaughtUp    bool // It has applied the log of a current leader.
+	LastIndex     uint64
+	LeaderIndex   uint64
+	ActiveCount   int
+	SalvageCount  int
+	RegistryError string
+}
+
+// GetStatus returns the status. It is valid after TakeActions.
+func (g *Group) GetStatus() Status {
+	status := Status{
+		State: g.getState(), IsCaughtUp: g.isCaughtUp(), Leader: -1, LastIndex: g.log.getLastIndex(), LeaderIndex: g.log.getLastIndex(),
+		ActiveCount: g.getReachable().Len(), SalvageCount: g.salvageCount, RegistryError: g.registry.lastError,
+	}
+	refusal, isRefused := g.getRefusal(true)
+	switch {
+	case g.leadership != nil:
+		status.IsLeader, status.Leader, status.ActiveCount = true, g.config.Replica, g.getActive().Len()
+	case g.hint.process != 0 && g.hint.isLeader:
+		status.Leader, isRefused = g.hint.replica, g.hint.isImpaired
+		refusal = refuse(errcode.TableIsReadOnly, "the leader cannot reach the coordination service")
+	default:
+		status.WaitingFor = g.election.waitingFor
+	}
+	if isRefused {
+		status.Reason = refusal.Message
+	}
+	if f := g.following; f != nil && status.Leader >= 0 {
+		status.LeaderIndex = max(status.LeaderIndex, f.leaderLast)
+		status.IsInSync = status.State == Verified && g.isCaughtUp() && g.salvageCount == 0 &&
+			len(clipGaps(g.inventory.ListGaps(), max(g.transfers.settled.index, f.start.Index))) == 0
+	}
+	return status
+}
+
+// GetReadableIndex returns the index of the snapshot that the served files form, up to which a read
+// takes them. It fails if the replica must not answer even a stale read. It is valid after TakeActions.
+func (g *Group) GetReadableIndex() (uint64, error) {
+	name := g.config.Names[g.config.Replica]
+	if g.state.Recovering {
+		return 0, errcode.New(errcode.TableIsReadOnly, "replica %s is recovering its journal", name)
+	}
+	index := g.inventory.GetReadableIndex(g.manifest)
+	if index >= g.state.ReadFloor {
+		return index, nil
+	}
+	for part := range g.inventory.IterateMissing {
+		return 0, errcode.New(errcode.NoReplicaHasPart, "replica %s lacks part %s", name, part.GetName(part.Partition))
+	}
+	return 0, errcode.New(errcode.AllReplicasAreStale, "replica %s has not applied its journal yet", name)
+}
+
+// GetAgreedTime returns the latest time that both the leader's clock and another replica's have reached,
+// or false if this replica does not lead. One wrong clock therefore expires no rows.
+func (g *Group) GetAgreedTime() (time.Time, bool) {
+	l := g.leadership
+	if l == nil || !l.isServing() {
+		return time.Time{}, false
+	}
+	var peerTime int64
+	for replica, progress := range l.followers {
+		if replica != g.config.Replica && g.isResponsive(replica) {
+			peerTime = max(peerTime, progress.report.UnixTime)
+		}
+	}
+	return time.Unix(min(peerTime, g.clock.Wall.Unix()), 0), true
+}

@@ -1,0 +1,245 @@
+// Package etcdstore executes registry transactions on etcd.
+//
+// It relies only on etcd's atomic comparison of values. Revisions, leases and watches, which a rollback
+// rewinds or silences, decide nothing.
+package etcdstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
+)
+
+const (
+	// A request to a member that has lost its leader hangs for seconds, so the first attempt times out
+	// after a few times the recent latency, and later ones take longer.
+	minTimeout    = 250 * time.Millisecond
+	maxTimeout    = 5 * time.Second
+	latencyFactor = 5
+	// probeTimeout, plus the recent latency, bounds a read that a member answers from its own state.
+	probeTimeout = 50 * time.Millisecond
+	// probeAfterIdle makes a follower probe before it campaigns. Its member can have died long ago, and the
+	// timeout of the campaign's full read would stall the shard's inserts.
+	probeAfterIdle = 5 * time.Second
+	// timeoutBytesPerSecond extends the timeout of a large transaction. readAllBytes is assumed for ReadAll.
+	timeoutBytesPerSecond = 1 << 20
+	readAllBytes          = 1 << 20
+
+	// restoreBytesPerSecond is the cluster-wide rate at which restores write. Each shard has an equal share.
+	// Five members sustain about 30 MB/s, and a higher rate delays the appends of other tables (journal/999-nodes.md).
+	restoreBytesPerSecond = 20 << 20
+	// unpacedBytes is the size up to which a restore's transaction, such as a claim, does not wait.
+	unpacedBytes = 16 << 10
+)
+
+// GetClusterPrefix returns the prefix of all keys of a cluster.
+func GetClusterPrefix(cluster string) string { return "/lodestone/" + cluster + "/" }
+
+// GetTablePrefix returns the prefix of all keys of a table.
+func GetTablePrefix(cluster, tableUUID string) string {
+	return GetClusterPrefix(cluster) + "tables/" + tableUUID + "/"
+}
+
+// GetGroupPrefix returns the prefix of all keys of a group.
+func GetGroupPrefix(cluster string, group manifest.GroupID) string {
+	return fmt.Sprintf("%sshards/%d/", GetTablePrefix(cluster, group.Table), group.Shard)
+}
+
+// Store is one node's access to the registry. It is safe for concurrent use.
+type Store struct {
+	client      *clientv3.Client
+	cluster     string
+	connections []*grpc.ClientConn
+	members     []clientv3.KV
+	pace        *rate.Limiter
+
+	transactions, writtenBytes *prometheus.CounterVec
+	reads                      prometheus.Counter
+
+	mutex sync.Mutex
+	// member is the one in use. The store moves on when it fails, so that a frozen member delays one
+	// request and not every n-th.
+	member      int
+	latency     time.Duration // A moving average.
+	succeededAt time.Time
+	// lastBatch is the newest batch of appends, which can be open, in flight or done.
+	lastBatch *batch
+}
+
+// New returns a store for a cluster with shardCount shards. It does not wait for a connection.
+func New(client *clientv3.Client, cluster string, shardCount int, metrics prometheus.Registerer) (*Store, error) {
+	factory := promauto.With(metrics)
+	s := &Store{
+		client: client, cluster: cluster, pace: rate.NewLimiter(rate.Limit(restoreBytesPerSecond/shardCount), unpacedBytes),
+		transactions: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "lodestone_registry_transactions_total", Help: "Attempts to write to the registry.",
+		}, []string{"operation"}),
+		writtenBytes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "lodestone_registry_written_bytes_total", Help: "Bytes of keys and values sent to the registry.",
+		}, []string{"operation"}),
+		reads: factory.NewCounter(prometheus.CounterOpts{Name: "lodestone_registry_reads_total", Help: "Attempts to read or check the registry."}),
+	}
+	for _, endpoint := range client.Endpoints() {
+		connection, err := client.Dial(endpoint)
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("connect to etcd at %s: %w", endpoint, err), s.Close())
+		}
+		s.connections = append(s.connections, connection)
+		s.members = append(s.members, clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(singleAttemptConnection{connection}), client))
+	}
+	s.member = rand.IntN(len(s.members))
+	return s, nil
+}
+
+// Close closes the store's connections, but not its client.
+func (s *Store) Close() error {
+	var err error
+	for _, connection := range s.connections {
+		err = errors.Join(err, connection.Close())
+	}
+	return err
+}
+
+// Execute makes one attempt at transaction. attempt counts from 0. After an error the transaction may still be applied.
+func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction *registry.Transaction, attempt int) (registry.Result, error) {
+	sizeBytes := transaction.SizeBytes()
+	if transaction.Purpose == registry.PurposeRead {
+		s.reads.Inc()
+	} else {
+		s.transactions.WithLabelValues(string(transaction.Purpose)).Inc()
+		s.writtenBytes.WithLabelValues(string(transaction.Purpose)).Add(float64(sizeBytes))
+	}
+	if transaction.Purpose == registry.PurposeRestore && sizeBytes > unpacedBytes {
+		if err := s.waitForShare(ctx, sizeBytes); err != nil {
+			return registry.Result{}, err
+		}
+	}
+	single := request{prefix: GetGroupPrefix(s.cluster, group), transaction: transaction}
+	if attempt == 0 && isBatchable(transaction) {
+		return s.executeInBatch(ctx, single)
+	}
+	results, err := s.send(ctx, []request{single}, attempt)
+	if err != nil {
+		return registry.Result{}, err
+	}
+	return results[0], nil
+}
+
+// send makes one call to etcd, and returns a result for each of requests.
+func (s *Store) send(ctx context.Context, requests []request, attempt int) ([]registry.Result, error) {
+	sizeBytes := 0
+	for _, request := range requests {
+		if sizeBytes += request.transaction.SizeBytes(); request.transaction.ReadAll {
+			sizeBytes += readAllBytes
+		}
+	}
+	if attempt > 0 || s.isMemberUnconfirmed() {
+		s.skipSilentMembers(ctx)
+	}
+	member, timeout := s.chooseMember(sizeBytes, attempt)
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), timeout)
+	defer cancel()
+	start := time.Now()
+	results, err := runRequests(ctx, s.members[member], requests)
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		s.recordAttempt(member, time.Since(start), err)
+	}
+	switch {
+	case errors.Is(err, rpctypes.ErrNoSpace):
+		err = fmt.Errorf("etcd has raised its NOSPACE alarm: compact and defragment it, then disarm the alarm: %w", err)
+	case err != nil:
+		err = fmt.Errorf("etcd at %s: %w", s.client.Endpoints()[member], err)
+	}
+	return results, err
+}
+
+// waitForShare delays a restore's write until the node's share of the rate allows it. The write starts at
+// a random point of its interval, so that the shards of a cluster-wide restore do not write at once.
+func (s *Store) waitForShare(ctx context.Context, sizeBytes int) error {
+	now := time.Now()
+	start := s.pace.ReserveN(now, unpacedBytes).DelayFrom(now)
+	end := start
+	for reserved := unpacedBytes; reserved < sizeBytes; reserved += unpacedBytes {
+		end = s.pace.ReserveN(now, unpacedBytes).DelayFrom(now)
+	}
+	wait.Sleep(ctx, start+rand.N(end-start+1))
+	return ctx.Err()
+}
+
+func (s *Store) isMemberUnconfirmed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.succeededAt) > probeAfterIdle
+}
+
+// skipSilentMembers moves on to the next member that answers at all. During an election every member fails
+// in turn, and a retry would otherwise return to the dead or frozen leader with a longer timeout.
+func (s *Store) skipSilentMembers(ctx context.Context) {
+	s.mutex.Lock()
+	first, timeout := s.member, probeTimeout+s.latency
+	s.mutex.Unlock()
+	for offset := range s.members {
+		member := (first + offset) % len(s.members)
+		probeContext, cancel := context.WithTimeout(ctx, timeout)
+		_, err := s.members[member].Get(probeContext, GetClusterPrefix(s.cluster), clientv3.WithSerializable())
+		if cancel(); err == nil {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if s.member == first {
+				s.member = member
+			}
+			return
+		}
+	}
+}
+
+func (s *Store) chooseMember(sizeBytes, attempt int) (member int, timeout time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	timeout = max(minTimeout, latencyFactor*s.latency) + time.Duration(sizeBytes)*time.Second/timeoutBytesPerSecond
+	return s.member, min(timeout+timeout*time.Duration(min(attempt, 100))/2, maxTimeout)
+}
+
+func (s *Store) recordAttempt(member int, latency time.Duration, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil {
+		s.latency += (latency - s.latency) / 8
+		s.succeededAt = time.Now()
+	} else if s.member == member {
+		s.member = (member + 1) % len(s.members)
+	}
+}
+
+// ReadImage reads a group's registry, from any member that answers.
+func (s *Store) ReadImage(ctx context.Context, group manifest.GroupID) (*registry.Image, error) {
+	var err error
+	for attempt := range s.members {
+		var result registry.Result
+		if result, err = s.Execute(ctx, group, &registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}, attempt); err == nil {
+			return registry.ReadImage(result.Keys), nil
+		}
+	}
+	return nil, err
+}
+
+// DeleteGroup removes the keys of a group whose table has been dropped.
+func (s *Store) DeleteGroup(ctx context.Context, group manifest.GroupID) error {
+	_, err := s.client.Delete(ctx, GetGroupPrefix(s.cluster, group), clientv3.WithPrefix())
+	return err
+}

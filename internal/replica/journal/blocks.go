@@ -1,0 +1,104 @@
+package journal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// storedWrite is a manifest.BlockWrite without the ID, which is in the key. A value is a sequence of
+// these, each after its length, so that Pebble's concatenating merge adds one without a read.
+type storedWrite struct {
+	_              struct{} `cbor:",toarray"`
+	ContentHash    schema.ContentHash
+	Position       manifest.Position
+	Partitions     []string
+	PartitionCount uint32
+	TicketSequence uint64
+}
+
+func (g *Group) addBlockWrites(batch *pebble.Batch, writes []manifest.BlockWrite) error {
+	for _, write := range writes {
+		data := manifest.EncodeValue(storedWrite{
+			ContentHash: write.ContentHash, Position: write.Position, Partitions: write.Partitions,
+			PartitionCount: write.PartitionCount, TicketSequence: write.TicketSequence,
+		})
+		if err := batch.Merge(g.getKey(blockKind, write.ID[:]...), append(binary.AppendUvarint(nil, uint64(len(data))), data...), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decodeBlockWrites returns each fact once. A repeated transfer adds copies, which must not be passed on.
+func decodeBlockWrites(id schema.BlockID, value []byte) ([]manifest.BlockWrite, error) {
+	var writes []manifest.BlockWrite
+	var records [][]byte
+	for len(value) > 0 {
+		length, headerBytes := binary.Uvarint(value)
+		if headerBytes <= 0 || length > uint64(len(value)-headerBytes) {
+			return nil, fmt.Errorf("%w: the record of block ID %x is truncated", manifest.ErrCorrupt, id)
+		}
+		record := value[headerBytes:][:length]
+		if value = value[headerBytes:][length:]; slices.ContainsFunc(records, func(other []byte) bool { return bytes.Equal(other, record) }) {
+			continue
+		}
+		records = append(records, record)
+		var stored storedWrite
+		if err := manifest.DecodeValue(record, &stored); err != nil {
+			return nil, fmt.Errorf("decode the record of block ID %x: %w", id, err)
+		}
+		writes = append(writes, manifest.BlockWrite{
+			ID: id, ContentHash: stored.ContentHash, Position: stored.Position, Partitions: stored.Partitions,
+			PartitionCount: stored.PartitionCount, TicketSequence: stored.TicketSequence,
+		})
+	}
+	return writes, nil
+}
+
+// FindBlockWrites implements replication.BlockIndex.
+func (g *Group) FindBlockWrites(id schema.BlockID) ([]manifest.BlockWrite, error) {
+	value, closer, err := g.store.db.Get(g.getKey(blockKind, id[:]...))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	writes, err := decodeBlockWrites(id, value)
+	return writes, errors.Join(err, closer.Close())
+}
+
+// AddBlockWrites adds facts to the index. They are durable with the next synced write.
+func (g *Group) AddBlockWrites(writes []manifest.BlockWrite) error {
+	batch := g.store.db.NewBatch()
+	_, err := g.store.commit(batch, g.addBlockWrites(batch, writes))
+	return err
+}
+
+// ScanBlockWrites visits the facts of each block ID that the index held when the call began.
+func (g *Group) ScanBlockWrites(visit func(writes []manifest.BlockWrite) error) error {
+	return scanRange(g.store.db, g.getKey(blockKind), g.getEnd(blockKind), func(key, value []byte) error {
+		var id schema.BlockID
+		copy(id[:], key[prefixBytes:])
+		writes, err := decodeBlockWrites(id, value)
+		if err != nil || len(writes) == 0 {
+			return err
+		}
+		return visit(writes)
+	})
+}
+
+// DeleteBlock removes the facts of id. The caller excludes concurrent additions.
+func (g *Group) DeleteBlock(id schema.BlockID) error {
+	batch := g.store.db.NewBatch()
+	_, err := g.store.commit(batch, batch.Delete(g.getKey(blockKind, id[:]...), nil))
+	return err
+}

@@ -1,0 +1,214 @@
+// Package journal stores the journals of all groups of a node in one Pebble database: for each group its
+// durable state, a snapshot of its manifest, the entries since then, and its block ID index.
+//
+// Writes are visible at once and become durable in order. One fsync covers the writes of all groups.
+// docs/storage-format.md lists the keys.
+package journal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone.git/internal/foundation/durable"
+)
+
+const (
+	cacheBytes    = 32 << 20
+	memTableBytes = 8 << 20
+	// corruptMarker is the suffix of the file that makes the next Open rename the database.
+	corruptMarker = ".is-corrupt"
+)
+
+// Config configures a Store.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+	// OnFatalError is called when a write or an fsync has failed, or when the database is found corrupt
+	// while open. The process must then stop: the content of the files is unknown.
+	OnFatalError func(error)
+}
+
+// Store is an open database. It is safe for concurrent use.
+type Store struct {
+	config Config
+	db     *pebble.DB
+
+	// commitMutex makes batches reach the write-ahead log in the order of their numbers.
+	commitMutex sync.Mutex
+	// lastBatch is the number of the last batch, and syncedBatch that of one that is known to be durable.
+	lastBatch, syncedBatch atomic.Uint64
+
+	mutex       sync.Mutex
+	syncWaiters []func()
+	syncNeeded  chan struct{}
+	syncDone    chan struct{}
+}
+
+// Open opens or creates the database. A corrupt one is renamed and replaced by an empty one, so that
+// its groups start as recovering.
+func Open(config Config) (*Store, error) {
+	s := &Store{config: config, syncNeeded: make(chan struct{}, 1), syncDone: make(chan struct{})}
+	markerPath := config.Directory + corruptMarker
+	err := errors.New("it was found corrupt while open")
+	if _, statError := config.FS.Stat(markerPath); statError != nil {
+		if err = s.openChecked(s.getOptions()); err != nil && !isDamage(err) {
+			return nil, fmt.Errorf("open the journal in %s: %w", config.Directory, err)
+		}
+	}
+	if err != nil {
+		corruptPath := fmt.Sprintf("%s.corrupt-%d", config.Directory, time.Now().UnixNano())
+		config.Logger.Error("the journal is corrupt, and is replaced", "error", err, "moved_to", corruptPath)
+		if err := ignoreNotExist(config.FS.Rename(config.Directory, corruptPath)); err != nil {
+			return nil, fmt.Errorf("move the corrupt journal: %w", err)
+		}
+		if s.db, err = pebble.Open(config.Directory, s.getOptions()); err != nil {
+			return nil, fmt.Errorf("create the journal in %s: %w", config.Directory, err)
+		}
+		// A marker that returned after a power loss would discard the new database too.
+		if err := errors.Join(ignoreNotExist(config.FS.Remove(markerPath)), durable.SyncParent(s.config.FS, s.config.Directory)); err != nil {
+			return nil, errors.Join(err, s.db.Close())
+		}
+	}
+	// Opening has flushed the write-ahead log. Without a later batch, the loss of that flush would leave no gap.
+	if err := s.commitAndSync(s.db.NewBatch(), nil); err != nil {
+		return nil, errors.Join(err, s.db.Close())
+	}
+	go s.runSyncs()
+	return s, nil
+}
+
+// openChecked opens the database and reads everything except the block ID index.
+func (s *Store) openChecked(options *pebble.Options) error {
+	db, err := pebble.Open(s.config.Directory, options)
+	if err != nil {
+		return err
+	}
+	lastBatch, err := readLastBatch(db)
+	if err = errors.Join(err, scanRange(db, []byte{groupKind}, []byte{groupKind + 1}, func(_, _ []byte) error { return nil })); err != nil {
+		return errors.Join(err, db.Close())
+	}
+	s.db = db
+	s.lastBatch.Store(lastBatch)
+	return nil
+}
+
+// isDamage reports whether an error from Pebble is due to the files, and not to the system or the release.
+func isDamage(err error) bool {
+	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+		return errno == syscall.ENOENT
+	}
+	return !errors.Is(err, fs.ErrPermission) && !strings.Contains(err.Error(), "format major version")
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (s *Store) getOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS: orderedFS{s.config.FS}, Logger: pebbleLogger{s}, CacheSize: cacheBytes, MemTableSize: memTableBytes, Merger: merger,
+		// This format can tell a torn end of the write-ahead log from damage before it.
+		FormatMajorVersion: pebble.FormatWALSyncChunks,
+		EventListener:      &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { s.markCorrupt(info.Details) }},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Most lookups are for a new block ID. Lower levels inherit it.
+	return options
+}
+
+// markCorrupt stops the process, and makes its next start replace the database.
+func (s *Store) markCorrupt(cause error) {
+	if s.db == nil {
+		return // Open handles the error.
+	}
+	marker, err := s.config.FS.Create(s.config.Directory+corruptMarker, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(marker.Sync(), marker.Close(), durable.SyncParent(s.config.FS, s.config.Directory))
+	}
+	s.config.OnFatalError(fmt.Errorf("the journal is corrupt, and the next start will recover it from the other replicas: %w", errors.Join(cause, err)))
+}
+
+// RequestSync calls notify, on the store's goroutine, once all writes so far are durable.
+func (s *Store) RequestSync(notify func()) {
+	s.mutex.Lock()
+	s.syncWaiters = append(s.syncWaiters, notify)
+	s.mutex.Unlock()
+	select {
+	case s.syncNeeded <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store) runSyncs() {
+	defer close(s.syncDone)
+	for range s.syncNeeded {
+		s.mutex.Lock()
+		waiters := s.syncWaiters
+		s.syncWaiters = nil
+		s.mutex.Unlock()
+		if len(waiters) == 0 {
+			continue
+		}
+		lastBatch := s.lastBatch.Load()
+		if err := s.db.LogData(nil, pebble.Sync); err != nil {
+			s.config.OnFatalError(fmt.Errorf("fsync the journal: %w", err))
+			return
+		}
+		s.syncedBatch.Store(lastBatch)
+		for _, notify := range waiters {
+			notify()
+		}
+	}
+}
+
+// Close makes all writes durable and closes the database. No other call may be running or follow.
+func (s *Store) Close() error {
+	close(s.syncNeeded)
+	<-s.syncDone
+	return s.db.Close()
+}
+
+type pebbleLogger struct{ store *Store }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.store.config.Logger.Debug("journal: " + fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.store.config.Logger.Error("journal: " + fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble would continue as if the write had succeeded.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.store.config.OnFatalError(fmt.Errorf("journal: "+format, arguments...))
+	select {}
+}
+
+// scanRange visits the keys in [start, end). The arguments of visit are valid only during the call.
+func scanRange(reader pebble.Reader, start, end []byte, visit func(key, value []byte) error) error {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			err = visit(iterator.Key(), value)
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}

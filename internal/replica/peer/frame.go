@@ -1,0 +1,204 @@
+package peer
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+// A frame is a kind byte, a little-endian uint32 payload size, and the payload.
+type frameKind byte
+
+const (
+	frameHello   frameKind = iota + 1 // A hello; the first frame of a connection. frameEnd answers it.
+	frameCall                         // A uint64 timeout in nanoseconds (0 for none) and the method name.
+	frameMessage                      // One CBOR value. The first of a call is the request.
+	frameData                         // Raw bytes.
+	frameEnd                          // The sender has finished. The payload is a failure, or empty.
+)
+
+const (
+	protocolVersion  = 1
+	frameHeaderBytes = 5
+	// maxControlBytes bounds the hello and call frames, which precede any check of the sender.
+	maxControlBytes = 4 << 10
+	// maxDataBytes splits one large write so that the size fits the header.
+	maxDataBytes = 1 << 30
+	// readBufferBytes is small because a node keeps thousands of connections. Larger reads bypass it.
+	readBufferBytes = 4 << 10
+	// writeBufferBytes is the size at which buffered output is sent, and from which a write is not copied.
+	writeBufferBytes = 32 << 10
+	// maxPooledBufferBytes keeps the buffers of rare, large messages out of the pool.
+	maxPooledBufferBytes = 4 << 20
+)
+
+// hello identifies both ends of a new connection.
+type hello struct {
+	Version     int
+	ClusterName string
+	NodeName    string // The node that the client expects to have reached.
+}
+
+// failure is an error in transit.
+type failure struct {
+	Code      errcode.Code
+	Message   string
+	IsNotSent bool // No handler ran.
+}
+
+var (
+	encoder, decoder = createCodecs()
+	bufferPool       = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+)
+
+func createCodecs() (cbor.UserBufferEncMode, cbor.DecMode) {
+	encodeMode, err := cbor.EncOptions{
+		Time:          cbor.TimeRFC3339Nano,
+		TextMarshaler: cbor.TextMarshalerTextString,
+	}.UserBufferEncMode()
+	if err != nil {
+		panic(err)
+	}
+	// MaxMessageBytes bounds the element counts: the decoder checks that a message is complete first.
+	decodeMode, err := cbor.DecOptions{
+		MaxArrayElements: math.MaxInt32,
+		MaxMapPairs:      math.MaxInt32,
+		MaxNestedLevels:  1024,
+		UTF8:             cbor.UTF8DecodeInvalid,
+		TextUnmarshaler:  cbor.TextUnmarshalerTextString,
+	}.DecMode()
+	if err != nil {
+		panic(err)
+	}
+	return encodeMode, decodeMode
+}
+
+func acquireBuffer() *bytes.Buffer { return bufferPool.Get().(*bytes.Buffer) }
+
+func releaseBuffer(buffer *bytes.Buffer) {
+	if buffer.Cap() <= maxPooledBufferBytes {
+		buffer.Reset()
+		bufferPool.Put(buffer)
+	}
+}
+
+// connection frames a transport. One goroutine may read while another writes.
+type connection struct {
+	transport transport
+	reader    *bufio.Reader
+	// unreadBytes is the part of the current frame's payload that has not been read.
+	unreadBytes int
+	// output holds frames that are not yet sent. It is nil when empty, so idle connections hold no buffer.
+	output *bytes.Buffer
+}
+
+func newConnection(transport transport) *connection {
+	return &connection{transport: transport, reader: bufio.NewReaderSize(transport, readBufferBytes)}
+}
+
+// readHeader skips the rest of the current frame and starts the next.
+func (c *connection) readHeader() (frameKind, error) {
+	if _, err := c.reader.Discard(c.unreadBytes); err != nil {
+		return 0, err
+	}
+	c.unreadBytes = 0
+	header, err := c.reader.Peek(frameHeaderBytes)
+	if err != nil {
+		return 0, err
+	}
+	kind := frameKind(header[0])
+	if kind < frameHello || kind > frameEnd {
+		return 0, fmt.Errorf("unknown frame kind %d", kind)
+	}
+	c.unreadBytes = int(binary.LittleEndian.Uint32(header[1:]))
+	_, err = c.reader.Discard(frameHeaderBytes)
+	return kind, err
+}
+
+// readPayload passes the payload of the current frame to consume, which must not retain it.
+func (c *connection) readPayload(maxBytes int, consume func(payload []byte) error) error {
+	sizeBytes := c.unreadBytes
+	if sizeBytes > maxBytes {
+		return fmt.Errorf("frame of %d bytes exceeds the limit of %d", sizeBytes, maxBytes)
+	}
+	buffer := acquireBuffer()
+	defer releaseBuffer(buffer)
+	buffer.Grow(sizeBytes)
+	payload := buffer.AvailableBuffer()[:sizeBytes]
+	if _, err := io.ReadFull(c.reader, payload); err != nil {
+		return err
+	}
+	c.unreadBytes = 0
+	return consume(payload)
+}
+
+func (c *connection) readValue(maxBytes int, value any) error {
+	return c.readPayload(maxBytes, func(payload []byte) error { return decoder.Unmarshal(payload, value) })
+}
+
+func (c *connection) appendHeader(kind frameKind, sizeBytes int) {
+	if c.output == nil {
+		c.output = acquireBuffer()
+	}
+	c.output.Write(binary.LittleEndian.AppendUint32(append(c.output.AvailableBuffer(), byte(kind)), uint32(sizeBytes)))
+}
+
+// appendValue buffers one frame with the encoding of value. After an error nothing is buffered.
+func (c *connection) appendValue(kind frameKind, value any) error {
+	c.appendHeader(kind, 0)
+	start := c.output.Len()
+	err := encoder.MarshalToBuffer(value, c.output)
+	sizeBytes := c.output.Len() - start
+	if err == nil && sizeBytes > MaxMessageBytes {
+		err = fmt.Errorf("%d bytes exceed the limit of %d", sizeBytes, MaxMessageBytes)
+	}
+	if err != nil {
+		c.output.Truncate(start - frameHeaderBytes)
+		return errcode.New(errcode.LogicalError, "encode message %T: %w", value, err)
+	}
+	binary.LittleEndian.PutUint32(c.output.Bytes()[start-4:], uint32(sizeBytes))
+	return nil
+}
+
+// writeEnd sends the end frame. result is nil for success.
+func (c *connection) writeEnd(result *failure) error {
+	if result == nil {
+		c.appendHeader(frameEnd, 0)
+	} else if err := c.appendValue(frameEnd, result); err != nil {
+		return err
+	}
+	return c.flushOutput(nil)
+}
+
+// readEnd returns the failure in the current end frame, or nil for success.
+func (c *connection) readEnd() (result *failure, err error) {
+	if c.unreadBytes > 0 {
+		err = c.readValue(MaxMessageBytes, &result)
+	}
+	return result, err
+}
+
+// flushOutput sends the buffered frames followed by tail, which it does not copy.
+func (c *connection) flushOutput(tail []byte) error {
+	if c.output == nil {
+		return nil
+	}
+	err := c.transport.writePair(c.output.Bytes(), tail)
+	c.discardOutput()
+	return err
+}
+
+func (c *connection) discardOutput() {
+	if c.output != nil {
+		releaseBuffer(c.output)
+		c.output = nil
+	}
+}

@@ -1,0 +1,79 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+)
+
+var copyMethod = NewStreamMethod[[]string]("copy")
+
+func newTestServer() *Server {
+	server := NewServer(ServerConfig{ClusterName: "main", NodeName: "s1r1", Logger: slog.New(slog.DiscardHandler)})
+	copyMethod.Handle(server, func(_ context.Context, _ *[]string, stream *Stream) error {
+		_, err := io.Copy(stream, stream)
+		return err
+	})
+	return server
+}
+
+func TestOnlyUnusedConnectionsExpire(t *testing.T) {
+	server := newTestServer()
+	defer server.Close()
+	client := NewClient(ClientConfig{LocalServer: server, Topology: &topology.Topology{
+		ClusterName: "main", Shards: [][topology.ReplicaCount]topology.Node{{{Name: "s1r1"}}}}})
+	defer client.Close()
+	runCalls := func(count int) {
+		for range count {
+			stream, err := copyMethod.Open(t.Context(), client, "s1r1", nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer stream.Close()
+			if err := stream.Finish(); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	for _, concurrentCount := range []int{5, 2, 2, 0} {
+		runCalls(concurrentCount)
+		if client.closeUnusedConnections(); client.idleCount != concurrentCount {
+			t.Fatalf("%d idle connections after a sweep, expected %d", client.idleCount, concurrentCount)
+		}
+	}
+}
+
+// replayTransport reads recorded input and records output.
+type replayTransport struct {
+	io.ReadCloser
+	output bytes.Buffer
+}
+
+func (t *replayTransport) isClosed() bool { return false }
+
+func (t *replayTransport) writePair(head, tail []byte) error {
+	t.output.Write(head)
+	t.output.Write(tail)
+	return nil
+}
+
+// FuzzServer requires that any input produces only whole frames.
+func FuzzServer(f *testing.F) {
+	f.Add([]byte("\x02\x0c\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00copy\x03\x01\x00\x00\x00\x80\x04\x02\x00\x00\x00hi\x05\x00\x00\x00\x00"))
+	f.Add([]byte("\x02\xff\xff\xff\xff"))
+	server := newTestServer()
+	f.Fuzz(func(t *testing.T, input []byte) {
+		recorder := &replayTransport{ReadCloser: io.NopCloser(bytes.NewReader(input))}
+		server.serveCalls(t.Context(), func() {}, newConnection(recorder), "fuzz")
+		reader := newConnection(&replayTransport{ReadCloser: io.NopCloser(&recorder.output)})
+		for recorder.output.Len()+reader.reader.Buffered() > reader.unreadBytes {
+			if _, err := reader.readHeader(); err != nil {
+				t.Fatalf("output of the server: %v", err)
+			}
+		}
+	})
+}

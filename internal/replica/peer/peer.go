@@ -1,0 +1,132 @@
+// Package peer is the node-to-node RPC layer.
+//
+// A connection carries one call at a time and returns to a pool afterwards. There is no multiplexing,
+// so a part transfer cannot delay a heartbeat, flow control is TCP's, a small call costs one write and
+// one read on each side, and bulk data passes between the socket and the caller's buffer without a
+// copy. Cancelling a call closes its connection, which cancels the context of the handler.
+//
+// Messages are CBOR, so only exported fields travel. A call to the client's own node uses an in-memory
+// pipe with the same framing, and therefore has the same semantics as a remote call.
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+// MaxMessageBytes bounds one encoded request, response or stream message. The raw bytes of a stream
+// have no limit.
+const MaxMessageBytes = 64 << 20
+
+var (
+	// ErrTransport is wrapped by every error that did not come from the handler: the connection failed
+	// or the context ended. Unless ErrNotSent is wrapped too, the handler may have run.
+	ErrTransport = errors.New("peer transport failure")
+	// ErrNotSent is wrapped when the request certainly never reached the handler.
+	ErrNotSent = errors.New("request not sent")
+)
+
+// transportError describes a call that ended without a result from the handler.
+type transportError struct {
+	nodeName  string
+	cause     error
+	isNotSent bool
+}
+
+func (e *transportError) Error() string { return fmt.Sprintf("node %s: %v", e.nodeName, e.cause) }
+
+func (e *transportError) Unwrap() error { return e.cause }
+
+func (e *transportError) Is(target error) bool {
+	return target == ErrTransport || e.isNotSent && target == ErrNotSent
+}
+
+// newTransportError wraps cause, or the error of ctx if that has ended. The result never wraps io.EOF,
+// which readers would treat as the regular end of a stream.
+func newTransportError(ctx context.Context, nodeName string, cause error, isNotSent bool) error {
+	code := errcode.NetworkError
+	if ctx.Err() != nil {
+		cause, code = ctx.Err(), errcode.Get(ctx.Err())
+	} else if errors.Is(cause, io.EOF) {
+		cause = io.ErrUnexpectedEOF
+	}
+	return errcode.New(code, "%w", &transportError{nodeName: nodeName, cause: cause, isNotSent: isNotSent})
+}
+
+// Method is a call with one request and one response.
+type Method[Request, Response any] struct{ name string }
+
+// NewMethod declares a method. name must be unique among all methods.
+func NewMethod[Request, Response any](name string) Method[Request, Response] {
+	return Method[Request, Response]{name: name}
+}
+
+// Handle registers handler. Calls run concurrently. The errcode and the text of a returned error reach
+// the caller, but its chain does not. A nil response arrives as a zero value.
+func (m Method[Request, Response]) Handle(server *Server, handler func(context.Context, *Request) (*Response, error)) {
+	StreamMethod[Request](m).Handle(server, func(ctx context.Context, request *Request, stream *Stream) error {
+		response, err := handler(ctx, request)
+		if err != nil {
+			return err
+		}
+		return stream.Send(response)
+	})
+}
+
+// Call runs the method on the named node, at most once. ctx bounds the whole call, and its deadline
+// becomes the deadline of the handler.
+func (m Method[Request, Response]) Call(ctx context.Context, client *Client, nodeName string, request *Request) (*Response, error) {
+	stream, err := client.openStream(ctx, nodeName, m.name, request)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	response := new(Response)
+	if err := stream.Receive(response); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// StreamMethod is a call in which both sides exchange messages and raw bytes after the request.
+type StreamMethod[Request any] struct{ name string }
+
+// NewStreamMethod declares a streaming method. name must be unique among all methods.
+func NewStreamMethod[Request any](name string) StreamMethod[Request] {
+	return StreamMethod[Request]{name: name}
+}
+
+// Handle registers handler. When it returns, its output is flushed and the caller's next read reports
+// the returned error, or io.EOF for nil. The handler must not use the stream after it has returned.
+func (m StreamMethod[Request]) Handle(server *Server, handler func(context.Context, *Request, *Stream) error) {
+	server.registerHandler(m.name, func(ctx context.Context, stream *Stream) error {
+		request := new(Request)
+		if err := stream.Receive(request); err != nil {
+			return err
+		}
+		return handler(ctx, request, stream)
+	})
+}
+
+// Open sends request to the named node without waiting for the handler. ctx bounds the lifetime of the
+// stream on both sides. The caller must call Close on the stream.
+func (m StreamMethod[Request]) Open(ctx context.Context, client *Client, nodeName string, request *Request) (*Stream, error) {
+	stream, err := m.OpenBuffered(ctx, client, nodeName, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := stream.Flush(); err != nil {
+		_ = stream.Close()
+		return nil, err
+	}
+	return stream, nil
+}
+
+// OpenBuffered is like Open, but the request leaves with the stream's first output, in one system call.
+func (m StreamMethod[Request]) OpenBuffered(ctx context.Context, client *Client, nodeName string, request *Request) (*Stream, error) {
+	return client.openStream(ctx, nodeName, m.name, request)
+}

@@ -1,0 +1,233 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+const (
+	// serverHandshakeTimeout bounds how long an unauthenticated connection is kept.
+	serverHandshakeTimeout = 10 * time.Second
+	// cancellationCheckInterval is how often a running handler's connection is checked for a close. Short
+	// calls end before the first check, so they need no second goroutine to watch the socket.
+	// The interval grows to a tenth of the call's age, so that a permanent stream rarely wakes an idle node.
+	cancellationCheckInterval    = 50 * time.Millisecond
+	maxCancellationCheckInterval = 2 * time.Second
+	acceptRetryInterval          = 50 * time.Millisecond
+)
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	ClusterName string
+	NodeName    string
+	TLS         *tls.Config  // nil for plain TCP.
+	Logger      *slog.Logger // nil for slog.Default.
+}
+
+// Server runs the handlers of one node.
+type Server struct {
+	config   ServerConfig
+	ctx      context.Context
+	cancel   context.CancelFunc
+	handlers sync.Map // Method name to handlerFunc.
+
+	mutex      sync.Mutex // Orders goroutines.Go before goroutines.Wait.
+	goroutines sync.WaitGroup
+}
+
+type handlerFunc func(context.Context, *Stream) error
+
+// NewServer returns a server without handlers or listeners.
+func NewServer(config ServerConfig) *Server {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Server{config: config, ctx: ctx, cancel: cancel}
+}
+
+func (s *Server) registerHandler(methodName string, handler handlerFunc) {
+	if _, isDuplicate := s.handlers.LoadOrStore(methodName, handler); isDuplicate {
+		panic(fmt.Sprintf("peer method %q is registered twice", methodName))
+	}
+}
+
+// Serve accepts connections from a TCP listener in the background. Close closes the listener.
+func (s *Server) Serve(listener net.Listener) {
+	isStarted := s.startGoroutine(func() {
+		defer listener.Close()
+		defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
+		for {
+			accepted, err := listener.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if err != nil {
+				s.config.Logger.Warn("accept peer connection", "error", err)
+				time.Sleep(acceptRetryInterval)
+				continue
+			}
+			s.serveTransport(newSocketTransport(accepted, s.config.TLS, tls.Server), accepted.RemoteAddr().String())
+		}
+	})
+	if !isStarted {
+		_ = listener.Close()
+	}
+}
+
+// Close closes the listeners and connections, cancels the running handlers and waits for them.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+}
+
+func (s *Server) startGoroutine(run func()) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.goroutines.Go(run)
+	return true
+}
+
+// serveTransport serves the calls of one connection in the background. The server never closes an idle
+// connection, so a client cannot send a request into a close that is in transit.
+func (s *Server) serveTransport(transport transport, remoteAddress string) {
+	isStarted := s.startGoroutine(func() {
+		ctx, cancel := context.WithCancel(s.ctx)
+		defer cancel()
+		defer transport.Close()
+		context.AfterFunc(ctx, func() { _ = transport.Close() })
+		c := newConnection(transport)
+		timer := time.AfterFunc(serverHandshakeTimeout, cancel)
+		err := s.acceptHello(c)
+		timer.Stop()
+		if err != nil {
+			s.config.Logger.Debug("refused peer connection", "address", remoteAddress, "error", err)
+			return
+		}
+		s.serveCalls(ctx, cancel, c, remoteAddress)
+	})
+	if !isStarted {
+		_ = transport.Close()
+	}
+}
+
+func (s *Server) acceptHello(c *connection) error {
+	kind, err := c.readHeader()
+	if err != nil {
+		return err
+	}
+	if kind != frameHello {
+		return fmt.Errorf("frame kind %d, expected a hello", kind)
+	}
+	var actual hello
+	if err := c.readValue(maxControlBytes, &actual); err != nil {
+		return err
+	}
+	if expected := (hello{protocolVersion, s.config.ClusterName, s.config.NodeName}); actual != expected {
+		err := fmt.Errorf("reached node %q of cluster %q with protocol version %d, expected node %q of cluster %q with version %d",
+			expected.NodeName, expected.ClusterName, expected.Version, actual.NodeName, actual.ClusterName, actual.Version)
+		return errors.Join(err, c.writeEnd(&failure{Message: err.Error()}))
+	}
+	return c.writeEnd(nil)
+}
+
+func (s *Server) serveCalls(ctx context.Context, cancel context.CancelFunc, c *connection, remoteAddress string) {
+	connectTime := time.Now()
+	var callStart atomic.Int64 // The time from connectTime to the start of the running call, or 0.
+	var checkTimer atomic.Pointer[time.Timer]
+	checkTimer.Store(time.AfterFunc(time.Hour, func() {
+		if c.transport.isClosed() {
+			cancel()
+		} else if start := callStart.Load(); start != 0 {
+			age := time.Since(connectTime) - time.Duration(start)
+			checkTimer.Load().Reset(min(max(age/10, cancellationCheckInterval), maxCancellationCheckInterval))
+		}
+	}))
+	defer checkTimer.Load().Stop()
+	for {
+		kind, err := c.readHeader()
+		if err != nil {
+			return
+		}
+		if kind != frameCall {
+			continue // Input that the previous handler did not read.
+		}
+		methodName, timeout, err := readCall(c)
+		if err != nil {
+			return
+		}
+		callStart.Store(max(1, int64(time.Since(connectTime))))
+		checkTimer.Load().Reset(cancellationCheckInterval)
+		stream := &Stream{connection: c, nodeName: remoteAddress}
+		result := s.runHandler(ctx, methodName, timeout, stream)
+		callStart.Store(0)
+		checkTimer.Load().Stop()
+		stream.isClosed.Store(true)
+		// A goroutine that the handler left behind still uses the connection.
+		if !stream.readMutex.TryLock() || !stream.writeMutex.TryLock() {
+			return
+		}
+		stream.readMutex.Unlock()
+		stream.writeMutex.Unlock()
+		// When the server closes, the caller must see a transport failure and not the handler's cancellation.
+		if ctx.Err() != nil || c.writeEnd(result) != nil {
+			return
+		}
+	}
+}
+
+func readCall(c *connection) (methodName string, timeout time.Duration, err error) {
+	err = c.readPayload(maxControlBytes, func(payload []byte) error {
+		if len(payload) < 8 {
+			return fmt.Errorf("call frame of %d bytes, expected at least 8", len(payload))
+		}
+		timeout, methodName = time.Duration(binary.LittleEndian.Uint64(payload)), string(payload[8:])
+		return nil
+	})
+	return methodName, timeout, err
+}
+
+func (s *Server) runHandler(ctx context.Context, methodName string, timeout time.Duration, stream *Stream) (result *failure) {
+	handler, ok := s.handlers.Load(methodName)
+	if !ok {
+		return &failure{Message: fmt.Sprintf("method %q has no handler", methodName), IsNotSent: true}
+	}
+	var cancel context.CancelFunc
+	if timeout > 0 {
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+	} else {
+		ctx, cancel = context.WithCancel(ctx)
+	}
+	defer cancel()
+	if timeout > 0 {
+		// A frozen caller does not close the connection, and the handler may be blocked on it.
+		defer context.AfterFunc(ctx, func() { _ = stream.connection.transport.Close() })()
+	}
+	defer func() {
+		if value := recover(); value != nil {
+			s.config.Logger.Error("peer handler panicked", "method", methodName, "panic", value, "stack", string(debug.Stack()))
+			result = &failure{Code: errcode.LogicalError, Message: fmt.Sprintf("method %s on node %s: %v", methodName, s.config.NodeName, value)}
+		}
+	}()
+	stream.ctx = ctx
+	if err := handler.(handlerFunc)(ctx, stream); err != nil {
+		return &failure{Code: errcode.Get(err), Message: err.Error()}
+	}
+	return nil
+}

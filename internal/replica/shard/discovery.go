@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+)
+
+// discovery is what the replicas of a group say about their leader.
+type discovery struct {
+	leader    string
+	responder string            // Any replica that answered.
+	refusal   replication.Reply // Why there is no leader.
+}
+
+// discover asks the replicas of group, except excluded, who leads. Concurrent callers share one round.
+func (c *Client) discover(group manifest.GroupID, excluded string) discovery {
+	result, _, _ := c.discoveries.Do(group.String()+excluded, func() (any, error) { return c.queryReplicas(group, excluded), nil })
+	return result.(discovery)
+}
+
+func (c *Client) queryReplicas(group manifest.GroupID, excluded string) discovery {
+	result := discovery{refusal: replication.Reply{Outcome: replication.Refused, Code: errcode.TooFewLiveReplicas, Message: "no replica answered"}}
+	if group.Shard < 1 || group.Shard > len(c.topology.Shards) {
+		result.refusal.Message = "this node's configuration lacks the shard"
+		return result
+	}
+	type answer struct {
+		node  string
+		reply *replication.Reply
+	}
+	answers, pendingCount := make(chan answer, topology.ReplicaCount), 0
+	for _, node := range c.topology.GetReplicas(group.Shard) {
+		if node.Name == excluded {
+			continue
+		}
+		pendingCount++
+		go func() {
+			// The call runs to its end even if it is no longer needed, because cancelling closes its connection.
+			ctx, cancel := context.WithTimeout(context.Background(), discoveryTimeout)
+			defer cancel()
+			reply, _ := SubmitMethod.Call(ctx, c.peers, node.Name, &SubmitRequest{Table: group.Table})
+			answers <- answer{node.Name, reply}
+		}()
+	}
+	var grace <-chan time.Time
+	for ; pendingCount > 0 && result.leader == ""; pendingCount-- {
+		select {
+		case next := <-answers:
+			if next.reply != nil {
+				result.add(next.node, next.reply)
+			}
+			if pendingCount == 2 && result.responder != "" {
+				grace = time.After(discoveryGrace)
+			}
+		case <-grace:
+			return result
+		}
+	}
+	return result
+}
+
+// queryLocalReplica returns the leader that this node's replica of group names at once, or "".
+func (c *Client) queryLocalReplica(group manifest.GroupID) string {
+	local := c.local.Load()
+	if local == nil || local.node.Shard != group.Shard {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), localDiscoveryTimeout)
+	defer cancel()
+	var result discovery
+	if reply, err := local.submit(ctx, &SubmitRequest{Table: group.Table}); err == nil {
+		result.add(local.node.Name, reply)
+	}
+	return result.leader
+}
+
+func (d *discovery) add(node string, reply *replication.Reply) {
+	if d.leader = reply.Leader; reply.Epoch != 0 {
+		d.leader = node
+	}
+	isTransient := reply.IsTransient || d.responder != "" && d.refusal.IsTransient
+	if d.responder == "" || !reply.IsTransient {
+		d.responder, d.refusal = node, *reply
+	}
+	d.refusal.IsTransient = isTransient
+}
+
+func (c *Client) findLeader(group manifest.GroupID) (string, replication.Reply) {
+	if leader, found := c.leaders.Load(group); found {
+		return leader.(string), replication.Reply{}
+	}
+	result := discovery{leader: c.queryLocalReplica(group)}
+	if result.leader == "" {
+		result = c.discover(group, "")
+	}
+	if result.leader != "" {
+		c.leaders.Store(group, result.leader)
+	}
+	return result.leader, result.refusal
+}
+
+// GetLeader returns the node that was last known to lead group. It waits for a failover to end.
+func (c *Client) GetLeader(ctx context.Context, group manifest.GroupID) (string, error) {
+	for deadline := time.Now().Add(writeRetryWindow); ; {
+		leader, refusal := c.findLeader(group)
+		if leader != "" {
+			return leader, nil
+		}
+		if !c.waitToRetry(ctx, group, refusal, deadline) {
+			return "", getError(group, refusal)
+		}
+	}
+}
+
+// ForgetLeader makes the next request ask the replicas who leads group.
+func (c *Client) ForgetLeader(group manifest.GroupID) { c.leaders.Delete(group) }
+
+// watchLeader cancels a slow call once the other replicas have stopped following its leader.
+func (c *Client) watchLeader(ctx context.Context, cancel context.CancelFunc, group manifest.GroupID, leader string) {
+	for interval := suspectInterval; ctx.Err() == nil; interval += interval / 4 {
+		if result := c.discover(group, leader); result.responder != "" && result.leader != leader {
+			cancel()
+		}
+		wait.Sleep(ctx, interval)
+	}
+}

@@ -1,0 +1,142 @@
+package shard
+
+import (
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+)
+
+// The calls that any node makes to a replica. Package replica handles them.
+var (
+	SubmitMethod  = peer.NewMethod[SubmitRequest, replication.Reply]("group.submit")
+	StatusMethod  = peer.NewMethod[StatusRequest, []GroupStatus]("group.status")
+	RestoreMethod = peer.NewMethod[RestoreRequest, RestoreResponse]("group.restore")
+	// StageMethod is followed by the bytes of each part. The handler returns once they are durable.
+	StageMethod = peer.NewStreamMethod[StageRequest]("group.stage")
+)
+
+// SubmitRequest is a request to the receiver's replica of Table.
+type SubmitRequest struct {
+	_       struct{} `cbor:",toarray"`
+	Table   string
+	Request replication.Request
+}
+
+// StageRequest announces the parts of one insert.
+type StageRequest struct {
+	_      struct{} `cbor:",toarray"`
+	Table  string
+	Ticket manifest.Ticket
+	Parts  []manifest.NewPart
+	// BlockIDs holds, for each part, the ID of one of its inserts.
+	BlockIDs []schema.BlockID
+}
+
+// StatusRequest selects groups of one node.
+type StatusRequest struct {
+	Table              string // Empty means every group.
+	WithRegistryDigest bool   // Read the registry of each group.
+	WithReport         bool
+	WithFiles          bool
+}
+
+// GroupStatus describes one replica of one group.
+type GroupStatus struct {
+	Group      manifest.GroupID `json:"group"`
+	Node       string           `json:"node"`
+	State      string           `json:"state"`
+	IsLeader   bool             `json:"is_leader"`
+	IsReadOnly bool             `json:"is_readonly"`
+	IsInSync   bool             `json:"is_in_sync"`
+	Leader     string           `json:"leader"`
+	Reason     string           `json:"reason"` // Why it is read-only.
+	WaitingFor []string         `json:"waiting_for"`
+
+	RegistryPath   string `json:"registry_path"`
+	RegistryDigest string `json:"registry_digest"` // Empty if not requested, or if the registry is not complete.
+	RegistryError  string `json:"registry_error"`
+	MergeError     string `json:"merge_error"` // Of a pending merge that has failed repeatedly.
+
+	Version             uint64 `json:"version"`
+	LastIndex           uint64 `json:"last_index"`
+	AppliedIndex        uint64 `json:"applied_index"`
+	LeaderIndex         uint64 `json:"leader_index"`
+	ActiveReplicaCount  int    `json:"active_replica_count"`
+	PartCount           int    `json:"part_count"`
+	MaxPartsInPartition int    `json:"max_parts_in_partition"`
+	MissingPartCount    int    `json:"missing_part_count"`
+	PendingMergeCount   int    `json:"pending_merge_count"`
+	SalvageCount        int    `json:"salvage_count"`
+	RowCount            uint64 `json:"row_count"`
+	SizeBytes           uint64 `json:"size_bytes"` // Of the expected parts as they were inserted.
+	MissingBytes        uint64 `json:"missing_bytes"`
+	FetchedBytes        uint64 `json:"fetched_bytes"` // Since the process started.
+	InsertedRowCount    uint64 `json:"inserted_row_count"`
+	// Delay is how long the replica has not been in sync.
+	Delay time.Duration `json:"delay_ns"`
+
+	Report *replication.Report `json:"-" cbor:"report"`
+	Files  []inventory.File    `json:"-" cbor:"files"`
+}
+
+// IsRecovering reports whether the replica is in the state replication.Recovering.
+func (s GroupStatus) IsRecovering() bool { return s.State == replication.Recovering.String() }
+
+// RestoreOptions are the choices of an operator.
+type RestoreOptions struct {
+	DryRun      bool
+	FromParts   bool
+	VoidMissing bool
+	AssumeLost  []string // Node names. Those of other shards are ignored.
+}
+
+// RestoreRequest runs a restore at the receiver's replica of Table.
+type RestoreRequest struct {
+	Table   string
+	Options RestoreOptions
+	Elapsed time.Duration // Since the command began.
+}
+
+// RestoreResponse has a report, or names the replica to ask instead. With Code, the restore is not complete.
+type RestoreResponse struct {
+	Redirect string
+	Report   *RestoreReport
+	Code     errcode.Code
+	Message  string
+}
+
+// RestoreReport says what a restore of one group found and did.
+type RestoreReport struct {
+	Group            manifest.GroupID `json:"group"`
+	Time             time.Time        `json:"time"`
+	Duration         time.Duration    `json:"duration_ns"`
+	Leader           string           `json:"leader"`
+	Republished      bool             `json:"republished"` // In a dry run: whether it would be.
+	Automatic        bool             `json:"automatic"`
+	DryRun           bool             `json:"dry_run"`
+	RegistryProblem  string           `json:"registry_problem"`
+	AdoptedFrom      string           `json:"adopted_from"`
+	AdoptedPosition  string           `json:"adopted_position"`
+	PartCount        int              `json:"part_count"`
+	RowCount         uint64           `json:"row_count"`
+	TransactionCount int              `json:"transaction_count"`
+	FetchedBytes     uint64           `json:"fetched_bytes"`
+	WaitingFor       []string         `json:"waiting_for"`
+	MissingParts     []string         `json:"missing_parts"`
+	VoidedParts      []string         `json:"voided_parts"`
+	Warnings         []string         `json:"warnings"`
+	DetachedCount    int              `json:"detached_count"`
+	SalvageCount     int              `json:"salvage_count"`
+	RegistryDigest   string           `json:"registry_digest"`
+}
+
+// Records is the key-value state of a group at Version. Values is read-only.
+type Records struct {
+	Version uint64
+	Values  map[string][]byte
+}

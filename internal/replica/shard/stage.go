@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+)
+
+const (
+	// A transfer gets its timeout plus the time of its bytes at minBytesPerSecond and of its files at timePerFile.
+	stageTimeout      = 15 * time.Second
+	stragglerTimeout  = 2 * time.Second
+	minBytesPerSecond = 5 << 20
+	timePerFile       = 5 * time.Millisecond
+
+	// An insert that is durable on two replicas waits up to backpressureDelay for the third, if that one
+	// is making progress and is more than backpressureBytes behind. Otherwise a replica that is slightly
+	// slower than the others would never be in sync under full load.
+	backpressureBytes = 4 << 20
+	backpressureDelay = 200 * time.Millisecond
+	// maxStragglerBytes bounds the memory that a frozen replica holds up. It fetches what it has missed.
+	maxStragglerBytes = 32 << 20
+)
+
+var errStraggling = errors.New("it has not taken the previous parts")
+
+// straggler tracks the transfers to one node that continue after their quorum was reached.
+type straggler struct {
+	pendingBytes atomic.Int64
+	succeededAt  atomic.Int64 // Unix nanoseconds.
+}
+
+func (c *Client) getStraggler(nodeName string) *straggler {
+	state, found := c.stragglers.Load(nodeName)
+	if !found {
+		state, _ = c.stragglers.LoadOrStore(nodeName, &straggler{})
+	}
+	return state.(*straggler)
+}
+
+type stageResult struct {
+	replica int
+	err     error
+}
+
+// stage sends parts to all replicas of shard, and returns when two have made them durable.
+func (c *Client) stage(ctx context.Context, shard int, request *StageRequest, parts []Part, release func()) error {
+	var sizeBytes int64
+	for _, part := range parts {
+		sizeBytes += part.getSize()
+	}
+	transferTime := time.Duration(sizeBytes/(minBytesPerSecond/1000))*time.Millisecond + time.Duration(len(parts))*timePerFile
+	transferContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), stageTimeout+transferTime)
+	nodes := c.topology.GetReplicas(shard)
+	results := make(chan stageResult, topology.ReplicaCount)
+	var runningCount atomic.Int32
+	runningCount.Store(topology.ReplicaCount)
+	transfer := func(replica int) {
+		results <- stageResult{replica, c.sendParts(transferContext, nodes[replica].Name, request, parts)}
+		if runningCount.Add(-1) == 0 {
+			if cancel(); release != nil {
+				release()
+			}
+		}
+	}
+	for replica := range nodes {
+		cores.Go(func() { transfer(replica) })
+	}
+	var failures []string
+	lastReplica := 0 + 1 + 2 // Less the replicas that have answered.
+	for successCount := 0; successCount < 2; {
+		select {
+		case result := <-results:
+			if lastReplica -= result.replica; result.err == nil {
+				successCount++
+			} else if failures = append(failures, fmt.Sprintf("%s: %v", nodes[result.replica].Name, result.err)); len(failures) == 2 {
+				cancel()
+				return errors.New(strings.Join(failures, "; "))
+			}
+		case <-ctx.Done():
+			cancel()
+			return ctx.Err()
+		}
+	}
+	if len(failures) == 0 {
+		c.followStraggler(c.getStraggler(nodes[lastReplica].Name), sizeBytes, results, time.AfterFunc(stragglerTimeout+transferTime, cancel))
+	}
+	return nil
+}
+
+// followStraggler accounts for the third transfer until it ends, and applies the backpressure.
+func (c *Client) followStraggler(state *straggler, sizeBytes int64, results <-chan stageResult, timeout *time.Timer) {
+	isBehind := state.pendingBytes.Add(sizeBytes)-sizeBytes > backpressureBytes
+	done := make(chan struct{})
+	go func() {
+		<-results
+		timeout.Stop()
+		state.pendingBytes.Add(-sizeBytes)
+		close(done)
+	}()
+	if isBehind && time.Since(time.Unix(0, state.succeededAt.Load())) < backpressureDelay {
+		select {
+		case <-done:
+		case <-time.After(backpressureDelay):
+		}
+	}
+}
+
+func (c *Client) sendParts(ctx context.Context, nodeName string, request *StageRequest, parts []Part) error {
+	state := c.getStraggler(nodeName)
+	if state.pendingBytes.Load() > maxStragglerBytes && time.Since(time.Unix(0, state.succeededAt.Load())) > backpressureDelay {
+		return errStraggling
+	}
+	stream, err := StageMethod.OpenBuffered(ctx, c.peers, nodeName, request)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for _, part := range parts {
+		if part.File != nil {
+			_, err = io.CopyBuffer(stream, io.NewSectionReader(part.File, 0, part.SizeBytes), make([]byte, 256<<10))
+		} else {
+			_, err = stream.Write(part.Data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := stream.Wait(); err != nil {
+		return err
+	}
+	state.succeededAt.Store(time.Now().UnixNano())
+	return nil
+}

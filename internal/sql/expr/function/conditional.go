@@ -1,0 +1,211 @@
+package function
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql/cast"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
+)
+
+func listConditionalFunctions() []definition {
+	const selects = handlesNulls | dropsLowCardinality
+	return []definition{
+		{"if", 3, 3, selects | caseInsensitive, bindMultiIf},
+		{"multiIf", 3, variadic, selects, bindMultiIf},
+		{"caseWithExpression", 4, variadic, selects, bindCase},
+		{"coalesce", 1, variadic, handlesNulls | caseInsensitive, bindCoalesce},
+		{"ifNull", 2, 2, handlesNulls | caseInsensitive, bindCoalesce},
+		{"nullIf", 2, 2, handlesNulls | caseInsensitive, func(b *Builder, arguments []*Node) *Node {
+			if arguments[0].Type.Kind >= column.KindArray {
+				return b.refuseTypes(arguments...)
+			}
+			return b.addNulls(arguments[0], b.toMask(b.call("equals", arguments...)))
+		}},
+		{"greatest", 1, variadic, handlesNulls | caseInsensitive, bindExtreme("greater")},
+		{"least", 1, variadic, handlesNulls | caseInsensitive, bindExtreme("less")},
+	}
+}
+
+// findSupertype returns the common type of nodes. A UInt64 literal that fits counts as signed
+// if that is the only way to find one.
+func (b *Builder) findSupertype(nodes ...*Node) *column.Type {
+	types := listTypes(nodes)
+	result, err := cast.FindSupertype(types...)
+	if err == nil {
+		return result
+	}
+	for index, node := range nodes {
+		if value, fits := peekInteger(node); fits && node.Type.Kind == column.KindUInt64 && b.literals[uint64(value)] == node {
+			types[index] = column.Int64
+		}
+	}
+	if result, retryErr := cast.FindSupertype(types...); retryErr == nil {
+		return result
+	}
+	return b.fail(errcode.NoCommonType, "%w", err).Type
+}
+
+func bindMultiIf(b *Builder, arguments []*Node) *Node {
+	if len(arguments)%2 == 0 {
+		return b.fail(errcode.NumberOfArgumentsDoesntMatch, "%d arguments, expected an odd number", len(arguments))
+	}
+	last := len(arguments) - 1
+	var branches []*Node
+	for index := 1; index < last; index += 2 {
+		branches = append(branches, arguments[index])
+	}
+	t := b.findSupertype(append(branches, arguments[last])...)
+	if value, isConstant := peekMask(arguments[0]); isConstant && last == 2 {
+		// ClickHouse replaces the call with a branch that is not constant, if its type differs at most in the time zone.
+		branch := arguments[2-column.ToByte(value)]
+		if own := branch.Type; !branch.IsConstant() && hasTimeOfDay(t.Kind) && own.Kind == t.Kind && own.Scale == t.Scale && own.Nullable == t.Nullable {
+			return branch
+		}
+	}
+	result := b.convert(arguments[last], t)
+	for index := last - 2; index >= 0; index -= 2 {
+		result = b.choose(b.toMask(arguments[index]), b.convert(arguments[index+1], t), result)
+	}
+	return result
+}
+
+func bindCase(b *Builder, arguments []*Node) *Node {
+	for index := 1; index+1 < len(arguments); index += 2 {
+		arguments[index] = b.call("isNotDistinctFrom", arguments[0], arguments[index])
+	}
+	return bindMultiIf(b, arguments[1:])
+}
+
+func bindCoalesce(b *Builder, arguments []*Node) *Node {
+	arguments = slices.DeleteFunc(arguments, isNullLiteral)
+	if last := slices.IndexFunc(arguments, func(node *Node) bool { return !node.Type.Nullable }); last >= 0 {
+		arguments = arguments[:last+1]
+	}
+	if len(arguments) == 0 {
+		return b.NewLiteral(nil)
+	}
+	var branches []*Node
+	for _, argument := range arguments[:len(arguments)-1] {
+		branches = append(branches, b.invert(b.getNullMask(argument)), b.unwrap(argument))
+	}
+	return bindMultiIf(b, append(branches, arguments[len(arguments)-1]))
+}
+
+// bindExtreme returns the binder of greatest or least, which skip NULLs.
+func bindExtreme(comparison string) binder {
+	return func(b *Builder, arguments []*Node) *Node {
+		if len(arguments) == 2 && arguments[0].Type.Kind.IsInteger() && arguments[1].Type.Kind.IsInteger() {
+			if _, err := cast.FindSupertype(listTypes(arguments)...); err != nil {
+				return b.chooseMixedExtreme(comparison, arguments[0], arguments[1])
+			}
+		}
+		t := b.findSupertype(arguments...)
+		if t.Kind == column.KindBool && len(arguments) == 2 && !t.Nullable {
+			t = column.UInt8
+		}
+		result := b.convert(arguments[0], t)
+		for _, argument := range arguments[1:] {
+			next := b.convert(argument, t)
+			keeps := b.combine(disjunction, b.toMask(b.call(comparison, result, next)), b.getNullMask(next))
+			result = b.choose(keeps, result, next)
+		}
+		return result
+	}
+}
+
+// chooseMixedExtreme handles Int64 with UInt64, for which the result always fits in one of the two types.
+func (b *Builder) chooseMixedExtreme(comparison string, left, right *Node) *Node {
+	if cast.GetBitCount(left.Type) != cast.GetBitCount(right.Type) || left.Type.Nullable || right.Type.Nullable {
+		return b.refuseTypes(left, right)
+	}
+	t := cast.GetIntegerType(comparison == "less", 64)
+	return b.choose(b.call(comparison, left, right), b.convert(left, t), b.convert(right, t))
+}
+
+// choose returns whenTrue in the rows of mask and whenFalse in the others. The two have the same type, and
+// raise no error for a row that does not take them.
+func (b *Builder) choose(mask, whenTrue, whenFalse *Node) *Node {
+	if value, isConstant := peekMask(mask); isConstant && value {
+		return whenTrue
+	} else if isConstant {
+		return whenFalse
+	}
+	whenTrue = b.guard(whenTrue, func() *Node { return mask })
+	whenFalse = b.guard(whenFalse, func() *Node { return b.invert(mask) })
+	return b.apply(whenTrue.Type, graph.Operation{NewKernel: func() graph.Kernel { return newChoiceKernel(whenTrue.Type) }},
+		mask, whenTrue, whenFalse)
+}
+
+func newChoiceKernel(t *column.Type) graph.Kernel {
+	switch kernels := getKernels(t); {
+	case t.Nullable:
+		return newNullableChoiceKernel(newChoiceKernel(t.WithNullable(false)))
+	case kernels != nil:
+		return kernels.newChoice().NewKernel()
+	}
+	result, dictionary := column.NewVector(t), &column.Dictionary{Values: column.NewStrings()}
+	return func(operands []column.Vector, rowCount int) (column.Vector, error) {
+		mask := column.GetValues[uint8](operands[0])
+		if chooseCodes(dictionary, mask, operands[1], operands[2]) {
+			return dictionary, nil
+		}
+		result.Truncate(0)
+		for start, end := 0, 0; start < rowCount; start = end {
+			for end < rowCount && mask[end] == mask[start] {
+				end++
+			}
+			result.AppendRange(operands[2-mask[start]], start, end)
+			if start%1024 == 0 || end-start > 1024 {
+				if err := graph.CheckSize(result.SizeBytes()); err != nil {
+					return nil, err
+				}
+			}
+		}
+		return result, nil
+	}
+}
+
+// chooseCodes selects between two small dictionaries, such as constants, without a copy of each row.
+// It returns false for other operands.
+func chooseCodes(result *column.Dictionary, mask []uint8, whenTrue, whenFalse column.Vector) bool {
+	first, isFirstDictionary := whenTrue.(*column.Dictionary)
+	second, isSecondDictionary := whenFalse.(*column.Dictionary)
+	if !isFirstDictionary || !isSecondDictionary || first.Values.Len()+second.Values.Len() > len(mask) {
+		return false
+	}
+	result.Values.Truncate(0)
+	result.Values.AppendRange(second.Values, 0, second.Values.Len())
+	result.Values.AppendRange(first.Values, 0, first.Values.Len())
+	result.Codes = slices.Grow(result.Codes[:0], len(mask))[:len(mask)]
+	chooseNumbers(result.Codes, mask, first.Codes, second.Codes)
+	for codes, row, shift := result.Codes, 0, uint32(second.Values.Len()); row < len(mask); row++ {
+		codes[row] += uint32(mask[row]) * shift
+	}
+	return true
+}
+
+func newNullableChoiceKernel(chooseValues graph.Kernel) graph.Kernel {
+	nulls := &column.Fixed[uint8]{}
+	return func(operands []column.Vector, rowCount int) (column.Vector, error) {
+		whenTrue, whenFalse := operands[1].(*column.Nullable), operands[2].(*column.Nullable)
+		chooseNumbers(nulls.Resize(rowCount), column.GetValues[uint8](operands[0]), whenTrue.Nulls, whenFalse.Nulls)
+		values, err := chooseValues([]column.Vector{operands[0], whenTrue.Values, whenFalse.Values}, rowCount)
+		return &column.Nullable{Nulls: nulls.Values, Values: values}, err
+	}
+}
+
+func (kernelsOf[T]) newChoice() graph.Operation {
+	return newFixedOperation(func(results []T, operands []column.Vector) {
+		chooseNumbers(results, column.GetValues[uint8](operands[0]), column.GetValues[T](operands[1]), column.GetValues[T](operands[2]))
+	})
+}
+
+// chooseNumbers selects by index, because a branch on a random mask is mispredicted half of the time.
+func chooseNumbers[T column.Number](results []T, mask []uint8, whenTrue, whenFalse []T) {
+	results, whenTrue, whenFalse = results[:len(mask)], whenTrue[:len(mask)], whenFalse[:len(mask)]
+	for row, isTrue := range mask {
+		results[row] = [2]T{whenFalse[row], whenTrue[row]}[isTrue&1]
+	}
+}

@@ -1,0 +1,203 @@
+package function
+
+import (
+	"fmt"
+	"math"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
+	"lodestone.example/lodestone.git/internal/sql/cast"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
+)
+
+// targetResolver returns the value to convert and the target type from the arguments of a toType function.
+type targetResolver func(b *Builder, arguments []*Node) (*Node, *column.Type)
+
+func listConversionFunctions() []definition {
+	const convertsAll = handlesNulls | handlesLowCardinality
+	definitions := []definition{
+		{"CAST _CAST", 2, 2, convertsAll | caseInsensitive, bindCast(0, false)},
+		{"accurateCast", 2, 2, convertsAll, bindCast(cast.Lossless, false)},
+		{"accurateCastOrNull", 2, 2, convertsAll, bindCast(cast.Lossless|cast.DefaultOnFailure, true)},
+		{"toString", 1, 2, 0, func(b *Builder, arguments []*Node) *Node {
+			return b.convert(b.applyZone(arguments[0], arguments[1:]), column.String)
+		}},
+		{"toFixedString", 2, 2, 0, func(b *Builder, arguments []*Node) *Node {
+			length := b.requireInteger(arguments[1], "the length", 1, 1<<24-1)
+			return b.convert(arguments[0], &column.Type{Kind: column.KindFixedString, Length: int(length)})
+		}},
+		{"toLowCardinality", 1, 1, convertsAll, func(b *Builder, arguments []*Node) *Node {
+			if !canBeLowCardinality(arguments[0].Type) {
+				return b.refuseTypes(arguments...)
+			}
+			return b.retype(arguments[0], arguments[0].Type.WithLowCardinality(true))
+		}},
+		{"toBool", 1, 1, 0, func(b *Builder, arguments []*Node) *Node { return b.convertWithMode(arguments[0], column.Bool, 0) }},
+	}
+	for _, t := range []*column.Type{
+		column.UInt8, column.UInt16, column.UInt32, column.UInt64, column.Int8, column.Int16, column.Int32, column.Int64,
+		column.Float32, column.Float64, column.UUID, column.IPv4, column.IPv6,
+	} {
+		resolve := func(_ *Builder, arguments []*Node) (*Node, *column.Type) { return arguments[0], t }
+		definitions = append(definitions, defineConversions("to"+t.String(), 1, 1, resolve)...)
+	}
+	for bitCount, precision := range map[int]int{32: 9, 64: 18, 128: 38} {
+		resolve := func(b *Builder, arguments []*Node) (*Node, *column.Type) {
+			return arguments[0], column.DecimalOf(precision, int(b.requireInteger(arguments[1], "the scale", 0, int64(precision))))
+		}
+		definitions = append(definitions, defineConversions(fmt.Sprint("toDecimal", bitCount), 2, 2, resolve)...)
+	}
+	definitions = append(definitions, defineConversions("toDate", 1, 2, resolveDate(column.Date))...)
+	definitions = append(definitions, defineConversions("toDate32", 1, 2, resolveDate(column.Date32))...)
+	definitions = append(definitions, defineConversions("toDateTime", 1, 2, resolveDateTime)...)
+	definitions = append(definitions, defineConversions("toDateTime64", 1, 3, resolveDateTime64)...)
+	definitions = append(definitions, defineConversions("parseDateTimeBestEffort", 1, 2, resolveDateTime)...)
+	definitions = append(definitions, defineConversions("parseDateTime64BestEffort", 1, 3, resolveDateTime64)...)
+	return append(definitions, definition{"DATE", 1, 2, caseInsensitive, withArguments("toDate")})
+}
+
+// defineConversions defines name, and its variants that parse a string and replace a failure with NULL or zero.
+func defineConversions(name string, minimum, maximum int, resolve targetResolver) []definition {
+	bindParse := func(isNullable bool) binder {
+		return func(b *Builder, arguments []*Node) *Node {
+			b.requireKinds(column.Kind.IsString, arguments[0])
+			value, t := resolve(b, arguments)
+			return b.convertWithMode(value, t.WithNullable(isNullable), cast.DefaultOnFailure)
+		}
+	}
+	bind := func(b *Builder, arguments []*Node) *Node {
+		if isNullLiteral(arguments[0]) {
+			return arguments[0]
+		}
+		source := arguments[0]
+		arguments[0] = b.unwrap(source)
+		value, t := resolve(b, arguments)
+		if !source.Type.Nullable {
+			return b.convert(value, t)
+		}
+		return b.convert(b.addNulls(value, b.getNullMask(source)), t.WithNullable(true))
+	}
+	return []definition{
+		{name, minimum, maximum, handlesNulls, bind},
+		{name + "OrNull", minimum, maximum, 0, bindParse(true)},
+		{name + "OrZero", minimum, maximum, 0, bindParse(false)},
+	}
+}
+
+func resolveDate(t *column.Type) targetResolver {
+	return func(b *Builder, arguments []*Node) (*Node, *column.Type) {
+		value := arguments[0]
+		if len(arguments) == 2 && isNativeNumber(value.Type.Kind) {
+			// A number that is too large for a count of days is a Unix time, to which the zone applies.
+			limit := map[column.Kind]int{column.KindDate: math.MaxUint16, column.KindDate32: textvalue.MaxDate32}[t.Kind]
+			local := b.convert(b.call("toDateTime", arguments...), t)
+			return b.choose(b.call("greater", value, b.NewLiteral(limit)), local, b.convert(value, t)), t
+		}
+		return b.applyZone(value, arguments[1:]), t
+	}
+}
+
+func resolveDateTime(b *Builder, arguments []*Node) (*Node, *column.Type) {
+	return arguments[0], &column.Type{Kind: column.KindDateTime, TimeZone: b.getZoneName(arguments[0].Type, arguments[1:])}
+}
+
+func resolveDateTime64(b *Builder, arguments []*Node) (*Node, *column.Type) {
+	t := &column.Type{Kind: column.KindDateTime64, Scale: 3}
+	if len(arguments) > 1 {
+		t.Scale = int(b.requireInteger(arguments[1], "the scale", 0, 9))
+	}
+	t.TimeZone = b.getZoneName(arguments[0].Type, arguments[min(2, len(arguments)):])
+	return arguments[0], t
+}
+
+// getZoneName returns the time zone in an optional argument, or else that of t.
+func (b *Builder) getZoneName(t *column.Type, optional []*Node) string {
+	if len(optional) == 0 {
+		return t.TimeZone
+	}
+	name := b.requireString(optional[0], "the time zone")
+	if _, err := textvalue.LoadZone(name); err != nil {
+		b.fail(errcode.BadArguments, "%w", err)
+		return ""
+	}
+	return name
+}
+
+// applyZone gives a DateTime or a DateTime64 the time zone in an optional argument.
+func (b *Builder) applyZone(node *Node, optional []*Node) *Node {
+	t := *node.Type
+	if t.TimeZone = b.getZoneName(node.Type, optional); !hasTimeOfDay(t.Kind) {
+		return node
+	}
+	return b.retype(node, &t)
+}
+
+func hasTimeOfDay(k column.Kind) bool { return k == column.KindDateTime || k == column.KindDateTime64 }
+
+func bindCast(mode cast.Mode, isNullable bool) binder {
+	return func(b *Builder, arguments []*Node) *Node {
+		name := b.requireString(arguments[1], "the type")
+		parsed, err := column.ParseType(name)
+		if err != nil {
+			return b.Fail(err)
+		}
+		t := *parsed
+		if t.Nullable = t.Nullable || isNullable; t.Nullable && t.Kind >= column.KindArray {
+			return b.fail(errcode.IllegalTypeOfArgument, "%s cannot be Nullable", parsed)
+		}
+		if hasTimeOfDay(t.Kind) && t.TimeZone == "" {
+			t.TimeZone = arguments[0].Type.TimeZone
+		}
+		return b.convertWithMode(arguments[0], &t, mode)
+	}
+}
+
+// Convert returns node converted to t as by CAST.
+func (b *Builder) Convert(node *Node, t *column.Type) *Node {
+	b.name = "CAST"
+	return b.convertWithMode(node, t, 0)
+}
+
+// convert is an implicit conversion. Unlike CAST, it keeps the value of a UInt8 that becomes a Bool.
+func (b *Builder) convert(node *Node, t *column.Type) *Node {
+	if node.Type.Kind == column.KindUInt8 && t.Kind == column.KindBool {
+		return b.retype(b.convert(node, column.UInt8.WithNullable(t.Nullable)), t)
+	}
+	return b.convertWithMode(node, t, 0)
+}
+
+func (b *Builder) convertWithMode(node *Node, t *column.Type, mode cast.Mode) *Node {
+	if b.err != nil || node.Type.Equal(t) && node.Annotation == nil {
+		return node
+	}
+	return b.memoize(fmt.Sprint("convert ", t, mode), []*Node{node}, func() *Node {
+		conversion, err := cast.Prepare(node.Type, t, mode)
+		if err != nil {
+			return b.fail(errcode.IllegalTypeOfArgument, "%w", err)
+		}
+		if t.Nullable && !conversion.CanFail && !node.Type.Kind.IsString() && mode == 0 {
+			if plain, _ := cast.Prepare(node.Type.Base(), t.Base(), mode); plain.IsMonotonic {
+				return b.retype(b.addNulls(b.convert(b.unwrap(node), t.Base()), b.getNullMask(node)), t)
+			}
+		}
+		return b.apply(t, newConversionOperation(conversion), node)
+	})
+}
+
+func newConversionOperation(conversion cast.Conversion) graph.Operation {
+	if conversion.NewConverter == nil && conversion.IsMonotonic && conversion.Domain == nil {
+		return graph.Operation{}
+	}
+	operation := newViewOperation(func(vector column.Vector) column.Vector { return vector })
+	if conversion.NewConverter != nil {
+		operation.NewKernel = func() graph.Kernel {
+			convert := conversion.NewConverter()
+			return func(operands []column.Vector, _ int) (column.Vector, error) { return convert(operands[0]) }
+		}
+	}
+	if operation.CanFail = conversion.CanFail; conversion.IsMonotonic {
+		return markIncreasing(operation, conversion.Domain)
+	}
+	return operation
+}

@@ -1,0 +1,148 @@
+package function
+
+import (
+	"regexp"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
+)
+
+func listRegexpFunctions() []definition {
+	return []definition{
+		{"match REGEXP_MATCHES", 2, 2, caseInsensitive, bindMatch},
+		{"extract", 2, 2, 0, func(b *Builder, arguments []*Node) *Node {
+			expression := b.requireRegexp(arguments[1])
+			return b.extractGroup(arguments[0], expression, min(expression.NumSubexp(), 1))
+		}},
+		{"regexpExtract REGEXP_EXTRACT", 2, 3, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
+			expression := b.requireRegexp(arguments[1])
+			group := b.requireInteger(append(arguments, b.NewLiteral(1))[2], "the group", 0, int64(expression.NumSubexp()))
+			return b.extractGroup(arguments[0], expression, int(group))
+		}},
+		{"extractAll", 2, 2, 0, bindExtractAll},
+		{"splitByRegexp", 2, 2, 0, bindSplitByRegexp},
+		{"replaceRegexpOne", 3, 3, 0, bindRegexpReplace(1)},
+		{"replaceRegexpAll REGEXP_REPLACE", 3, 3, caseInsensitive, bindRegexpReplace(-1)},
+	}
+}
+
+func (b *Builder) requireRegexp(node *Node) *regexp.Regexp {
+	expression, err := compileRegexp(b.requireString(node, "the pattern"))
+	if err != nil {
+		b.Fail(err)
+		return regexp.MustCompile("")
+	}
+	return expression
+}
+
+func bindMatch(b *Builder, arguments []*Node) *Node {
+	b.requireKinds(column.Kind.IsString, arguments...)
+	if !arguments[1].IsConstant() {
+		return b.apply(column.UInt8, newVariableMatch(func(pattern string) (func([]byte) bool, error) {
+			expression, err := compileRegexp(pattern)
+			return expression.Match, err
+		}), arguments...)
+	}
+	expression := b.requireRegexp(arguments[1])
+	prefix, _ := expression.LiteralPrefix()
+	return b.apply(column.UInt8, newSubstringOperation([]byte(prefix), expression.Match), arguments[0])
+}
+
+// getGroup returns the text of a group, which is empty if the group took no part in match.
+func getGroup(value []byte, match []int, group int) []byte {
+	if match == nil || match[2*group] < 0 {
+		return nil
+	}
+	return value[match[2*group]:match[2*group+1]]
+}
+
+func (b *Builder) extractGroup(node *Node, expression *regexp.Regexp, group int) *Node {
+	b.requireKinds(column.Kind.IsString, node)
+	return b.apply(column.String, transformStrings(func(buffer, value []byte) []byte {
+		return append(buffer, getGroup(value, expression.FindSubmatchIndex(value), group)...)
+	}), node)
+}
+
+// bindExtractAll stops at the first empty match, as ClickHouse does.
+func bindExtractAll(b *Builder, arguments []*Node) *Node {
+	expression := b.requireRegexp(arguments[1])
+	group := min(expression.NumSubexp(), 1)
+	return b.splitStrings(arguments[0], func(parts *column.Strings, value []byte) {
+		for match := expression.FindSubmatchIndex(value); match != nil && match[1] > match[0]; match = expression.FindSubmatchIndex(value) {
+			parts.Append(getGroup(value, match, group))
+			value = value[match[1]:]
+		}
+	})
+}
+
+func bindSplitByRegexp(b *Builder, arguments []*Node) *Node {
+	if pattern, _ := peekString(arguments[0]); pattern == "" {
+		return bindSplit(b, arguments)
+	}
+	expression := b.requireRegexp(arguments[0])
+	return b.splitStrings(arguments[1], func(parts *column.Strings, value []byte) {
+		for match := expression.FindIndex(value); match != nil && match[1] > match[0]; match = expression.FindIndex(value) {
+			parts.Append(value[:match[0]])
+			value = value[match[1]:]
+		}
+		parts.Append(value)
+	})
+}
+
+// replacementPart is a text and the group that follows it, or -1.
+type replacementPart struct {
+	text  string
+	group int
+}
+
+// parseReplacement reads a text in which \0 to \9 are groups and \\ is a backslash.
+func parseReplacement(text string) []replacementPart {
+	parts := []replacementPart{{group: -1}}
+	for index := 0; index < len(text); index++ {
+		last := &parts[len(parts)-1]
+		if text[index] == '\\' && index+1 < len(text) {
+			if next := text[index+1]; next >= '0' && next <= '9' {
+				last.group, index = int(next-'0'), index+1
+				parts = append(parts, replacementPart{group: -1})
+				continue
+			} else if next == '\\' {
+				index++
+			}
+		}
+		last.text += text[index : index+1]
+	}
+	return parts
+}
+
+// bindRegexpReplace replaces at most limit matches, or all for -1.
+func bindRegexpReplace(limit int) binder {
+	return func(b *Builder, arguments []*Node) *Node {
+		b.requireKinds(column.Kind.IsString, arguments...)
+		expression, parts := b.requireRegexp(arguments[1]), parseReplacement(b.requireString(arguments[2], "the replacement"))
+		for _, part := range parts {
+			if part.group > expression.NumSubexp() {
+				return b.fail(errcode.BadArguments, "the pattern has no group %d", part.group)
+			}
+		}
+		if pattern, _ := peekString(arguments[1]); pattern == "" {
+			return b.convert(arguments[0], column.String)
+		}
+		// ClickHouse also replaces the empty matches after a match and inside a character, which Go does not find.
+		if limit < 0 && parts[0] != (replacementPart{group: -1}) && len(expression.FindAllString("\x00\x00", -1)) > 2 {
+			return b.fail(errcode.NotImplemented, "a pattern that matches the empty string everywhere is not supported")
+		}
+		return b.apply(column.String, transformStrings(func(buffer, value []byte) []byte {
+			copied := 0
+			for _, match := range expression.FindAllSubmatchIndex(value, limit) {
+				buffer, copied = append(buffer, value[copied:match[0]]...), match[1]
+				for index := 0; index < len(parts) && len(buffer) <= graph.MaximumVectorBytes; index++ {
+					if buffer = append(buffer, parts[index].text...); parts[index].group >= 0 {
+						buffer = append(buffer, getGroup(value, match, parts[index].group)...)
+					}
+				}
+			}
+			return append(buffer, value[copied:]...)
+		}), arguments[0])
+	}
+}

@@ -1,0 +1,86 @@
+package expr
+
+import (
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
+)
+
+// Program is a list of compiled expressions. It is immutable and safe for concurrent use.
+type Program struct {
+	inputs, outputs []*graph.Node
+	usedInputs      []int
+	isDeterministic bool
+}
+
+// Type returns the type of the first output.
+func (p *Program) Type() *column.Type { return p.outputs[0].Type }
+
+// Types returns the type of each output.
+func (p *Program) Types() []*column.Type {
+	types := make([]*column.Type, len(p.outputs))
+	for index, output := range p.outputs {
+		types[index] = output.Type
+	}
+	return types
+}
+
+// UsedInputs returns the indexes of the inputs that the program reads, in ascending order. The other vectors
+// of a block can be nil.
+func (p *Program) UsedInputs() []int { return p.usedInputs }
+
+// IsDeterministic reports whether the results depend on the inputs alone.
+func (p *Program) IsDeterministic() bool { return p.isDeterministic }
+
+// CanFail reports whether the value of a row can cause an error, as a division by zero does.
+func (p *Program) CanFail() bool {
+	for _, node := range graph.Sort(p.outputs, nil) {
+		if node.CanFail {
+			return true
+		}
+	}
+	return false
+}
+
+// Evaluate returns the first output. The caller keeps the result, which can alias block.
+func (p *Program) Evaluate(block *column.Block) (column.Vector, error) {
+	results, err := p.NewEvaluator().Evaluate(block)
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
+}
+
+// Evaluator runs a program and reuses its buffers. Each goroutine needs its own.
+type Evaluator struct {
+	runner     *graph.Runner
+	usedInputs []int
+	vectors    []column.Vector
+}
+
+// NewEvaluator returns an evaluator for p.
+func (p *Program) NewEvaluator() *Evaluator {
+	parameters := make([]*graph.Node, len(p.usedInputs))
+	for index, input := range p.usedInputs {
+		parameters[index] = p.inputs[input]
+	}
+	return &Evaluator{graph.NewRunner(parameters, p.outputs), p.usedInputs, make([]column.Vector, len(parameters))}
+}
+
+// Evaluate returns block.RowCount values of each output. They are read-only, can alias block, and are valid
+// until the next call. So is a Slice of them, and the dictionary that a Gather shares.
+func (e *Evaluator) Evaluate(block *column.Block) ([]column.Vector, error) {
+	for index, input := range e.usedInputs {
+		e.vectors[index] = block.Vectors[input]
+	}
+	return e.runner.Run(e.vectors, block.RowCount)
+}
+
+// SelectRows returns the indexes of the rows that a program from CompileFilter accepts. It reuses the
+// capacity of buffer.
+func (e *Evaluator) SelectRows(block *column.Block, buffer []uint32) ([]uint32, error) {
+	results, err := e.Evaluate(block)
+	if err != nil {
+		return nil, err
+	}
+	return graph.SelectRows(buffer, column.GetValues[uint8](results[0])), nil
+}

@@ -1,0 +1,230 @@
+// Package layout compiles the expressions of a table: defaults, the partition key and the TTL. It turns the
+// columns that a client supplied into complete rows, and assigns those to partitions.
+package layout
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
+)
+
+// Layout holds the compiled expressions of one version of a table. It is safe for concurrent use.
+type Layout struct {
+	table  *schema.Table
+	fields []column.Field // The inputs of every program: one for each of table.Columns.
+	// defaults is parallel to table.Columns, and nil for a column without an expression.
+	defaults []*expr.Program
+	// defaultOrder lists every column after those that its default reads.
+	defaultOrder []int
+	partitionKey *expr.Program // Nil without PARTITION BY.
+	evaluators   sync.Pool     // Of partitionKey.
+	calendarKey  calendarKey
+	ttl          sql.Expression
+	ttlInputs    []int
+}
+
+var _ schema.Defaults = (*Layout)(nil)
+
+// cache maps the UUID of a table to the layout of the version that was requested last.
+var cache = struct {
+	sync.Mutex
+	layouts map[string]*Layout
+}{layouts: map[string]*Layout{}}
+
+// maximumCachedLayouts bounds the memory that dropped tables retain.
+const maximumCachedLayouts = 4096
+
+// Get is Compile with a cache.
+func Get(table *schema.Table) (*Layout, error) {
+	cache.Lock()
+	defer cache.Unlock()
+	// A restore can give a version number to another definition, so the cache compares definitions.
+	if cached := cache.layouts[table.UUID]; cached != nil && haveEqualExpressions(cached.table, table) {
+		return cached, nil
+	}
+	compiled, err := Compile(table)
+	if err != nil {
+		return nil, err
+	}
+	if len(cache.layouts) >= maximumCachedLayouts {
+		clear(cache.layouts)
+	}
+	cache.layouts[table.UUID] = compiled
+	return compiled, nil
+}
+
+func haveEqualExpressions(a, b *schema.Table) bool {
+	return a == b || a.TTL == b.TTL && slices.Equal(a.PartitionBy, b.PartitionBy) &&
+		slices.EqualFunc(a.Columns, b.Columns, func(a, b schema.Column) bool {
+			return a.ID == b.ID && a.Name == b.Name && a.Expression == b.Expression && a.Type.Equal(b.Type)
+		})
+}
+
+// Compile validates and compiles the expressions of table.
+func Compile(table *schema.Table) (*Layout, error) {
+	l := &Layout{table: table, fields: listFields(table), defaults: make([]*expr.Program, len(table.Columns))}
+	for index, definition := range table.Columns {
+		if definition.Expression == "" {
+			continue
+		}
+		var err error
+		if l.defaults[index], err = l.compileDefault(definition); err != nil {
+			return nil, fmt.Errorf("expression of column %s: %w", definition.Name, err)
+		}
+	}
+	if err := l.orderDefaults(); err != nil {
+		return nil, err
+	}
+	if err := l.compilePartitionKey(); err != nil {
+		return nil, fmt.Errorf("PARTITION BY: %w", err)
+	}
+	if err := l.compileTTL(); err != nil {
+		return nil, fmt.Errorf("TTL: %w", err)
+	}
+	return l, nil
+}
+
+func listFields(table *schema.Table) []column.Field {
+	fields := make([]column.Field, len(table.Columns))
+	for index, definition := range table.Columns {
+		fields[index] = column.Field{Name: definition.Name, Type: definition.Type}
+	}
+	return fields
+}
+
+func (l *Layout) compileDefault(definition schema.Column) (*expr.Program, error) {
+	expression, err := sql.ParseExpression(definition.Expression)
+	if err != nil {
+		return nil, err
+	}
+	program, err := expr.CompileAs(expression, definition.Type, l.fields, expr.Options{Database: l.table.Database})
+	if err == nil && definition.Hidden && !program.IsDeterministic() {
+		return nil, errcode.New(errcode.BadArguments, "a sort key must be deterministic")
+	}
+	return program, err
+}
+
+func (l *Layout) orderDefaults() error {
+	isVisiting := make([]bool, len(l.defaults))
+	var visit func(index int) error
+	visit = func(index int) error {
+		if slices.Contains(l.defaultOrder, index) {
+			return nil
+		}
+		if isVisiting[index] {
+			return errcode.New(errcode.CyclicAliases, "the expression of column %s depends on itself", l.fields[index].Name)
+		}
+		isVisiting[index] = true
+		for _, input := range l.listInputs(index) {
+			if err := visit(input); err != nil {
+				return err
+			}
+		}
+		l.defaultOrder = append(l.defaultOrder, index)
+		return nil
+	}
+	for index := range l.defaults {
+		if err := visit(index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Layout) listInputs(index int) []int {
+	if l.defaults[index] == nil {
+		return nil
+	}
+	return l.defaults[index].UsedInputs()
+}
+
+// Complete returns a block with all columns of the table. supplied has one vector of the column's type for each
+// column, or nil where the default applies. missing is nil or parallel to supplied, and 1 for each row of a
+// supplied column that takes the default.
+func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount int) (*column.Block, error) {
+	block := &column.Block{RowCount: rowCount, Vectors: slices.Clone(supplied)}
+	for _, index := range l.defaultOrder {
+		var err error
+		if supplied[index] == nil {
+			block.Vectors[index], err = l.computeColumn(index, block)
+		} else if missing != nil && slices.Contains(missing[index], 1) {
+			block.Vectors[index], err = l.fillRows(index, block, missing[index])
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return block, nil
+}
+
+func (l *Layout) computeColumn(index int, block *column.Block) (column.Vector, error) {
+	if l.defaults[index] == nil {
+		return graph.NewDefaults(l.fields[index].Type, block.RowCount), nil
+	}
+	values, err := l.defaults[index].Evaluate(block)
+	if err != nil {
+		return nil, fmt.Errorf("expression of column %s: %w", l.fields[index].Name, err)
+	}
+	return values, nil
+}
+
+// fillRows evaluates the default for the missing rows only, because it can fail on the others.
+func (l *Layout) fillRows(index int, block *column.Block, missing []uint8) (column.Vector, error) {
+	rows := graph.SelectRows(nil, missing[:block.RowCount])
+	subset := &column.Block{RowCount: len(rows), Vectors: make([]column.Vector, len(block.Vectors))}
+	for _, input := range l.listInputs(index) {
+		subset.Vectors[input] = block.Vectors[input].Gather(rows)
+	}
+	defaults, err := l.computeColumn(index, subset)
+	if err != nil {
+		return nil, err
+	}
+	result, start := column.NewVector(l.fields[index].Type), 0
+	for position, row := range rows {
+		result.AppendRange(block.Vectors[index], start, int(row))
+		result.AppendRange(defaults, position, position+1)
+		start = int(row) + 1
+	}
+	result.AppendRange(block.Vectors[index], start, block.RowCount)
+	return result, nil
+}
+
+func (l *Layout) findColumn(id schema.ColumnID) int {
+	return slices.IndexFunc(l.table.Columns, func(definition schema.Column) bool { return definition.ID == id })
+}
+
+func (l *Layout) listIDs(indexes []int) []schema.ColumnID {
+	var ids []schema.ColumnID
+	for _, index := range indexes {
+		ids = append(ids, l.table.Columns[index].ID)
+	}
+	return ids
+}
+
+// GetDependencies implements schema.Defaults.
+func (l *Layout) GetDependencies(id schema.ColumnID) []schema.ColumnID {
+	if index := l.findColumn(id); index >= 0 {
+		return l.listIDs(l.listInputs(index))
+	}
+	return nil
+}
+
+// ComputeDefault implements schema.Defaults.
+func (l *Layout) ComputeDefault(id schema.ColumnID, inputs []column.Vector, rowCount int) (column.Vector, error) {
+	index := l.findColumn(id)
+	if index < 0 {
+		return nil, errcode.New(errcode.NoSuchColumnInTable, "table %s has no column with ID %d", l.table.Name, id)
+	}
+	block := &column.Block{RowCount: rowCount, Vectors: make([]column.Vector, len(l.fields))}
+	for position, input := range l.listInputs(index) {
+		block.Vectors[input] = inputs[position]
+	}
+	return l.computeColumn(index, block)
+}

@@ -1,0 +1,168 @@
+package settings
+
+import (
+	"math"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+var definitions = map[string]definition{
+	"insert_deduplication_token": define(stringType, "", func(s *Settings) *string { return &s.InsertDeduplicationToken },
+		"The block ID of an insert. A retry with the same token is counted once."),
+	"insert_deduplicate": define(boolType, "1", func(s *Settings) *bool { return &s.InsertDeduplicate },
+		"0 gives an insert without a token a random block ID, so that equal inserts are all kept."),
+	"insert_shard_id": define(newIntType(math.MaxInt32), "0", func(s *Settings) *int { return &s.InsertShardID },
+		"The shard of an insert, from 1. 0 routes by block ID. Every retry must name the same shard."),
+	"priority": define(newIntType(math.MaxInt32), "0", func(s *Settings) *int { return &s.Priority },
+		"0 means none. Among other values, lower is more urgent."),
+
+	"read_scope": define(newEnumType(ReadScopeCluster, ReadScopeReplica), ReadScopeCluster,
+		func(s *Settings) *string { return &s.ReadScope }, "replica reads only the data of this node."),
+	"select_sequential_consistency": define(boolType, "0", func(s *Settings) *bool { return &s.SelectSequentialConsistency },
+		"1 fails a query that would be answered from data that may be stale."),
+	"skip_unavailable_shards": define(boolType, "0", func(s *Settings) *bool { return &s.SkipUnavailableShards },
+		"1 omits the nodes of clusterAllReplicas that do not answer."),
+	"max_execution_time": define(secondsType, "0", func(s *Settings) *time.Duration { return &s.MaxExecutionTime },
+		"The time limit of a statement in seconds. 0 means none."),
+	"max_memory_usage": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.MaxMemoryUsage },
+		"The memory limit of a query on each node in bytes. 0 means the default of the server."),
+	"max_threads": define(newIntType(1024), "0", func(s *Settings) *int { return &s.MaxThreads },
+		"The parallelism of a query on each node. 0 means the CPU count."),
+	"max_block_size": define(newIntType(math.MaxInt32), "65536", func(s *Settings) *int { return &s.MaxBlockSize },
+		"The preferred row count of a result block."),
+	"max_result_rows": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.MaxResultRows },
+		"A query that returns more rows fails. 0 means no limit."),
+	"max_rows_to_read": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.MaxRowsToRead },
+		"A query that reads more rows fails. 0 means no limit."),
+	"limit": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.Limit },
+		"A LIMIT applied to the result of a query. 0 means none."),
+	"offset": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.Offset },
+		"An OFFSET applied to the result of a query."),
+	"join_use_nulls": define(boolType, "0", func(s *Settings) *bool { return &s.JoinUseNulls },
+		"1 fills the unmatched side of an outer join with NULL, 0 with default values."),
+	"readonly": defineReadonly(),
+
+	"describe_include_subcolumns": define(boolType, "0", func(s *Settings) *bool { return &s.DescribeIncludeSubcolumns },
+		"1 adds the column is_subcolumn to DESCRIBE."),
+	"check_query_single_value_result": define(boolType, "0", func(s *Settings) *bool { return &s.CheckQuerySingleValueResult },
+		"1 makes CHECK TABLE return one value instead of a row for each part."),
+	"distributed_ddl_task_timeout": define(secondsType, "25", func(s *Settings) *time.Duration { return &s.DistributedDDLTaskTimeout },
+		"The seconds that DDL waits to be final in every shard."),
+	"receive_timeout": define(secondsType, "300", func(s *Settings) *time.Duration { return &s.ReceiveTimeout },
+		"The seconds that SYSTEM statements and OPTIMIZE wait for their result."),
+
+	"input_format_skip_unknown_fields": define(boolType, "1", func(s *Settings) *bool { return &s.InputFormatSkipUnknownFields },
+		"0 refuses input with a field that the table lacks."),
+	"input_format_null_as_default": define(boolType, "1", func(s *Settings) *bool { return &s.InputFormatNullAsDefault },
+		"1 stores the default for a NULL in a column that is not Nullable. 0 refuses the insert."),
+	"format_csv_delimiter": define(characterType, ",", func(s *Settings) *string { return &s.FormatCSVDelimiter },
+		"The field separator of CSV."),
+	"output_format_json_quote_64bit_integers": define(boolType, "0",
+		func(s *Settings) *bool { return &s.OutputFormatJSONQuote64BitIntegers }, "1 writes 64-bit integers as JSON strings."),
+	"output_format_json_quote_denormals": define(boolType, "0",
+		func(s *Settings) *bool { return &s.OutputFormatJSONQuoteDenormals }, "1 writes NaN and infinities as JSON strings, not as null."),
+	"output_format_json_quote_decimals": define(boolType, "0",
+		func(s *Settings) *bool { return &s.OutputFormatJSONQuoteDecimals }, "1 writes decimals as JSON strings."),
+	"input_format_csv_skip_first_lines": define(uint64Type, "0",
+		func(s *Settings) *uint64 { return &s.InputFormatCSVSkipFirstLines }, "The count of lines to ignore at the start of CSV."),
+	"input_format_tsv_skip_first_lines": define(uint64Type, "0",
+		func(s *Settings) *uint64 { return &s.InputFormatTSVSkipFirstLines }, "The count of lines to ignore at the start of TabSeparated."),
+	"date_time_input_format": define(newEnumType("best_effort", "basic", "best_effort_us", "best_effort_day_first"), "best_effort",
+		func(s *Settings) *string { return &s.DateTimeInputFormat },
+		"The reading of 01/02/2024 in input: best_effort_us puts the month first, best_effort_day_first the day. The others refuse it."),
+	"date_time_output_format": define(newEnumType("simple", "iso", "unix_timestamp"), "simple",
+		func(s *Settings) *string { return &s.DateTimeOutputFormat }, "The spelling of times in text output."),
+
+	"wait_end_of_query": define(boolType, "0", func(s *Settings) *bool { return &s.WaitEndOfQuery },
+		"1 buffers an HTTP response, so that its status reports a late error."),
+	"network_compression_method": define(newEnumType("lz4", "lz4hc", "zstd", "none"), "lz4",
+		func(s *Settings) *string { return &s.NetworkCompressionMethod }, "The compression of result blocks."),
+
+	// Other values of these would change results.
+	"additional_table_filters":                 defineFixed("Map", "{}", ""),
+	"additional_result_filter":                 defineFixed("String", ""),
+	"aggregate_functions_null_for_empty":       defineFixed("Bool", "0"),
+	"count_distinct_implementation":            defineFixed("String", "uniqexact"),
+	"extremes":                                 defineFixed("Bool", "0"),
+	"final":                                    defineFixed("Bool", "0"),
+	"enable_positional_arguments":              defineFixed("Bool", "1"),
+	"input_format_allow_errors_num":            defineFixed("UInt64", "0"),
+	"input_format_allow_errors_ratio":          defineFixed("Float", "0"),
+	"input_format_defaults_for_omitted_fields": defineFixed("Bool", "1"),
+	"input_format_with_names_use_header":       defineFixed("Bool", "1"),
+	"join_default_strictness":                  defineFixed("String", "all"),
+	"prefer_column_name_to_alias":              defineFixed("Bool", "0"),
+	"read_overflow_mode":                       defineFixed("String", "throw"),
+	"result_overflow_mode":                     defineFixed("String", "throw"),
+	"session_timezone":                         defineFixed("String", "", "utc"),
+	"timeout_overflow_mode":                    defineFixed("String", "throw"),
+	"transform_null_in":                        defineFixed("Bool", "0"),
+
+	// An insert is always durable on two replicas before it is acknowledged, and DDL is always synchronous.
+	"alter_sync":                        defineIgnored("UInt64", "1"),
+	"async_insert":                      defineIgnored("Bool", "0"),
+	"async_insert_busy_timeout_ms":      defineIgnored("Milliseconds", "200"),
+	"async_insert_deduplicate":          defineIgnored("Bool", "1"),
+	"async_insert_max_data_size":        defineIgnored("UInt64", "10485760"),
+	"async_insert_max_query_number":     defineIgnored("UInt64", "450"),
+	"distributed_foreground_insert":     defineIgnored("Bool", "1"),
+	"insert_distributed_sync":           defineIgnored("Bool", "1"),
+	"insert_quorum":                     defineIgnored("UInt64", "2"),
+	"insert_quorum_parallel":            defineIgnored("Bool", "1"),
+	"insert_quorum_timeout":             defineIgnored("Milliseconds", "600000"),
+	"materialize_ttl_after_modify":      defineIgnored("Bool", "1"),
+	"mutations_sync":                    defineIgnored("UInt64", "0"),
+	"replication_alter_partitions_sync": defineIgnored("UInt64", "1"),
+	"wait_for_async_insert":             defineIgnored("Bool", "1"),
+	"wait_for_async_insert_timeout":     defineIgnored("Seconds", "120"),
+
+	// These tune parts of ClickHouse that have no counterpart here.
+	"allow_experimental_analyzer":                  defineIgnored("Bool", "1"),
+	"allow_suspicious_low_cardinality_types":       defineIgnored("Bool", "1"),
+	"cancel_http_readonly_queries_on_client_close": defineIgnored("Bool", "1"),
+	"connect_timeout":                              defineIgnored("Seconds", "10"),
+	"enable_analyzer":                              defineIgnored("Bool", "1"),
+	"enable_http_compression":                      defineIgnored("Bool", "0"),
+	"http_headers_progress_interval_ms":            defineIgnored("UInt64", "100"),
+	"http_zlib_compression_level":                  defineIgnored("Int64", "3"),
+	"input_format_import_nested_json":              defineIgnored("Bool", "1"),
+	"input_format_parallel_parsing":                defineIgnored("Bool", "1"),
+	"join_algorithm":                               defineIgnored("String", "hash"),
+	"load_balancing":                               defineIgnored("String", "random"),
+	"log_comment":                                  defineIgnored("String", ""),
+	"log_queries":                                  defineIgnored("Bool", "0"),
+	"max_bytes_before_external_group_by":           defineIgnored("UInt64", "0"),
+	"max_bytes_before_external_sort":               defineIgnored("UInt64", "0"),
+	"max_insert_block_size":                        defineIgnored("UInt64", "1048449"),
+	"max_insert_threads":                           defineIgnored("UInt64", "0"),
+	"max_partitions_per_insert_block":              defineIgnored("UInt64", "100"),
+	"max_query_size":                               defineIgnored("UInt64", "1048576"),
+	"min_insert_block_size_bytes":                  defineIgnored("UInt64", "268402944"),
+	"min_insert_block_size_rows":                   defineIgnored("UInt64", "1048449"),
+	"network_zstd_compression_level":               defineIgnored("Int64", "1"),
+	"optimize_move_to_prewhere":                    defineIgnored("Bool", "1"),
+	"optimize_read_in_order":                       defineIgnored("Bool", "1"),
+	"prefer_localhost_replica":                     defineIgnored("Bool", "1"),
+	"send_logs_level":                              defineIgnored("String", "fatal"),
+	"send_progress_in_http_headers":                defineIgnored("Bool", "0"),
+	"send_timeout":                                 defineIgnored("Seconds", "300"),
+	"use_query_cache":                              defineIgnored("Bool", "0"),
+	"use_query_condition_cache":                    defineIgnored("Bool", "0"),
+	"use_uncompressed_cache":                       defineIgnored("Bool", "0"),
+}
+
+func defineReadonly() definition {
+	readonly := define(newIntType(2), "0", func(s *Settings) *int { return &s.Readonly },
+		"1 and 2 allow only statements that read. It cannot be set back to 0.")
+	set := readonly.set
+	readonly.set = func(s *Settings, value string) error {
+		previous := s.Readonly
+		if err := set(s, value); err != nil || previous == 0 || s.Readonly != 0 {
+			return err
+		}
+		s.Readonly = previous
+		return errcode.New(errcode.Readonly, "the session is read-only")
+	}
+	return readonly
+}

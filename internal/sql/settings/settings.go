@@ -1,0 +1,119 @@
+// Package settings holds the settings of a session or a statement.
+//
+// A setting is implemented, or accepted because it cannot change a result, or accepted only with the value
+// that describes what Lodestone does. Any other name or value is refused, so no setting that would change a
+// result is ignored. definitions.go lists them all.
+package settings
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+// Values of Settings.ReadScope.
+const (
+	ReadScopeCluster = "cluster"
+	ReadScopeReplica = "replica"
+)
+
+// Settings is a plain value. Start from Default, and copy it for each statement.
+type Settings struct {
+	// Inserts.
+	InsertDeduplicationToken string
+	InsertDeduplicate        bool
+	InsertShardID            int // From 1. 0 routes by block ID.
+	Priority                 int // 0 means none. Among other values, lower is more urgent.
+
+	// Queries. A limit of 0 means none, or the default of the server.
+	ReadScope                   string
+	SelectSequentialConsistency bool
+	SkipUnavailableShards       bool
+	MaxExecutionTime            time.Duration
+	MaxMemoryUsage              uint64
+	MaxThreads                  int
+	MaxBlockSize                int
+	MaxResultRows               uint64
+	MaxRowsToRead               uint64
+	Limit                       uint64
+	Offset                      uint64
+	JoinUseNulls                bool
+	Readonly                    int // 1 and 2 allow only reads. A session cannot lower it.
+
+	// Other statements.
+	DescribeIncludeSubcolumns   bool
+	CheckQuerySingleValueResult bool
+	DistributedDDLTaskTimeout   time.Duration // The wait for DDL to be final in every shard.
+	ReceiveTimeout              time.Duration // The wait of SYSTEM statements and OPTIMIZE.
+
+	// Formats.
+	InputFormatSkipUnknownFields       bool
+	InputFormatNullAsDefault           bool
+	FormatCSVDelimiter                 string // One byte.
+	InputFormatCSVSkipFirstLines       uint64
+	InputFormatTSVSkipFirstLines       uint64
+	DateTimeInputFormat                string // basic, best_effort, best_effort_us or best_effort_day_first.
+	OutputFormatJSONQuote64BitIntegers bool
+	OutputFormatJSONQuoteDenormals     bool
+	OutputFormatJSONQuoteDecimals      bool
+	DateTimeOutputFormat               string // simple, iso or unix_timestamp.
+
+	// Transport.
+	WaitEndOfQuery           bool
+	NetworkCompressionMethod string // lz4, lz4hc, zstd or none.
+}
+
+// Default returns the default settings.
+func Default() Settings { return defaults }
+
+var defaults = func() Settings {
+	var s Settings
+	for name, definition := range definitions {
+		if err := definition.set(&s, definition.defaultValue); err != nil {
+			panic("invalid default of setting " + name + ": " + err.Error())
+		}
+	}
+	return s
+}()
+
+// IsKnown reports whether name is a setting.
+func IsKnown(name string) bool {
+	_, ok := definitions[name]
+	return ok
+}
+
+// Set assigns the setting name from text, as in a URL parameter or a SETTINGS clause.
+func (s *Settings) Set(name, value string) error {
+	definition, ok := definitions[name]
+	if !ok {
+		return errcode.New(errcode.UnknownSetting, "setting %.100q is unknown or not supported; system.settings lists the accepted ones", name)
+	}
+	if err := definition.set(s, value); err != nil {
+		return errcode.New(errcode.Get(err), "setting %s = %.100q: %w", name, value, err)
+	}
+	return nil
+}
+
+// Description is one row of system.settings.
+type Description struct {
+	Name, Type, Value, Default, Text string
+}
+
+// List describes every accepted setting, ordered by name.
+func (s *Settings) List() []Description {
+	descriptions := make([]Description, 0, len(definitions))
+	for _, name := range slices.Sorted(maps.Keys(definitions)) {
+		definition := definitions[name]
+		value := definition.defaultValue
+		if definition.get != nil {
+			value = definition.get(s)
+		}
+		text := cmp.Or(strings.TrimSpace(definition.text), "Accepted for compatibility. It has no effect.")
+		descriptions = append(descriptions, Description{name, definition.typeName, value, definition.defaultValue, text})
+	}
+	return descriptions
+}

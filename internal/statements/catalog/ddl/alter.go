@@ -1,0 +1,118 @@
+package ddl
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+)
+
+// alterDefinition applies a command that changes the definition to table, which the caller owns.
+// It reports whether anything changed.
+func alterDefinition(table *schema.Table, command sql.AlterCommand) (bool, error) {
+	table.Columns = slices.Clone(table.Columns)
+	switch command.Kind {
+	case sql.AddColumn:
+		if command.Conditional && table.FindColumn(command.Column.Name) != nil {
+			return false, nil
+		}
+		return true, addColumn(table, command)
+	case sql.DropColumn, sql.CommentColumn:
+		target := table.FindColumn(command.Column.Name)
+		switch {
+		case target == nil && command.Conditional:
+			return false, nil
+		case target == nil:
+			return false, newMissingColumnError(table, command.Column.Name)
+		case command.Kind == sql.DropColumn:
+			return true, dropColumn(table, *target)
+		}
+		target.Comment = command.Column.Comment
+	case sql.ModifyTTL:
+		table.TTL = sql.FormatExpression(command.TTL)
+	case sql.RemoveTTL:
+		table.TTL = ""
+	case sql.ModifyComment:
+		table.Comment = command.Comment
+	default:
+		return false, errcode.New(errcode.NotImplemented, "%s together with other ALTER commands is not supported", command.Kind)
+	}
+	return true, nil
+}
+
+func newMissingColumnError(table *schema.Table, name string) error {
+	return errcode.New(errcode.NoSuchColumnInTable, "table %s has no column %.255q", GetName(table), name)
+}
+
+func addColumn(table *schema.Table, command sql.AlterCommand) error {
+	index := slices.IndexFunc(table.Columns, func(c schema.Column) bool { return c.Hidden })
+	switch {
+	case command.First:
+		index = 0
+	case command.After != "":
+		if index = 1 + slices.IndexFunc(table.Columns, func(c schema.Column) bool { return c.Name == command.After && !c.Hidden }); index == 0 {
+			return newMissingColumnError(table, command.After)
+		}
+	case index < 0:
+		index = len(table.Columns)
+	}
+	// Each replica computes the column for the existing rows, at every read until they are merged.
+	if command.Column.Default != nil {
+		clause := "ADD COLUMN " + sql.QuoteName(command.Column.Name) + " must give existing rows the same value on every replica"
+		if err := requireDeterministic(table, command.Column.Default, clause); err != nil {
+			return err
+		}
+	}
+	if err := insertColumn(table, index, command.Column); err != nil {
+		return err
+	}
+	return inferColumnTypes(table)
+}
+
+func dropColumn(table *schema.Table, target schema.Column) error {
+	if user := findColumnUser(table, target); user != "" {
+		return errcode.New(errcode.IllegalColumn, "cannot drop column %q, because %s uses it", target.Name, user)
+	}
+	table.Columns = slices.DeleteFunc(table.Columns, func(c schema.Column) bool { return c.ID == target.ID })
+	return nil
+}
+
+// findColumnUser names a clause that depends on target, or returns the empty string.
+func findColumnUser(table *schema.Table, target schema.Column) string {
+	switch {
+	case IsInSortKey(table, target):
+		return "ORDER BY"
+	case MentionsColumn(target.Name, table.PartitionBy...):
+		return "PARTITION BY"
+	case MentionsColumn(target.Name, table.TTL):
+		return "TTL"
+	}
+	for _, other := range table.Columns {
+		if other.ID != target.ID && MentionsColumn(target.Name, other.Expression) {
+			return "the expression of column " + sql.QuoteName(other.Name)
+		}
+	}
+	return ""
+}
+
+// IsInSortKey reports whether an element of the sort key is target or reads it.
+func IsInSortKey(table *schema.Table, target schema.Column) bool {
+	return MentionsColumn(target.Name, ListSortKey(table)...)
+}
+
+// MentionsColumn reports whether one of the stored expressions contains the identifier name.
+func MentionsColumn(name string, expressions ...string) bool {
+	found := false
+	for _, text := range expressions {
+		expression, _ := sql.ParseExpression(text) // Only an absent, empty expression fails, and Walk skips nil.
+		sql.Walk(expression, func(node sql.Expression) bool {
+			if identifier, ok := node.(*sql.Identifier); ok && sql.ColumnName(identifier) == name {
+				found = true
+			}
+			lambda, ok := node.(*sql.Lambda)
+			return !ok || !slices.Contains(lambda.Parameters, name)
+		})
+	}
+	return found
+}

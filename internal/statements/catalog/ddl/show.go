@@ -1,0 +1,123 @@
+package ddl
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+)
+
+// GetName returns the qualified name of table.
+func GetName(table *schema.Table) sql.TableName {
+	return sql.TableName{Database: table.Database, Name: table.Name}
+}
+
+// ListVisibleColumns returns the columns that users can see.
+func ListVisibleColumns(table *schema.Table) []schema.Column {
+	return slices.DeleteFunc(slices.Clone(table.Columns), func(c schema.Column) bool { return c.Hidden })
+}
+
+// ListSortKey returns the elements of the sort key as SQL.
+func ListSortKey(table *schema.Table) []string {
+	elements := make([]string, len(table.SortKey))
+	for index, id := range table.SortKey {
+		if c := table.FindColumnByID(id); c.Hidden {
+			elements[index] = c.Expression
+		} else {
+			elements[index] = sql.QuoteName(c.Name)
+		}
+	}
+	return elements
+}
+
+// FormatKey returns the elements of a key as one expression, or the empty string if there are none.
+func FormatKey(elements []string) string {
+	if len(elements) <= 1 {
+		return strings.Join(elements, "")
+	}
+	return "(" + strings.Join(elements, ", ") + ")"
+}
+
+// GetEngineName returns the engine of table without its arguments.
+func GetEngineName(table *schema.Table) string {
+	name, _, _ := strings.Cut(table.Engine, "(")
+	return name
+}
+
+// FormatCreateTable returns the statement that creates table, as ClickHouse prints it.
+func FormatCreateTable(table *schema.Table, oneLine bool) string {
+	var definitions []string
+	for _, c := range ListVisibleColumns(table) {
+		definitions = append(definitions, formatColumn(c))
+	}
+	separator, columns := "\n", "(\n    "+strings.Join(definitions, ",\n    ")+"\n)"
+	if oneLine {
+		separator, columns = " ", "("+strings.Join(definitions, ", ")+")"
+	}
+	lines := []string{"CREATE TABLE " + GetName(table).String()}
+	if definitions != nil {
+		lines = append(lines, columns)
+	}
+	lines = append(lines, "ENGINE = "+FormatEngine(table, separator))
+	if table.Comment != "" {
+		lines = append(lines, "COMMENT "+sql.QuoteString(table.Comment))
+	}
+	return strings.Join(lines, separator)
+}
+
+func formatColumn(c schema.Column) string {
+	text := sql.Backquote(c.Name) + " " + c.Type.String()
+	if c.DefaultKind != schema.NoDefault {
+		text += " " + string(c.DefaultKind) + " " + c.Expression
+	}
+	if c.Comment != "" {
+		text += " COMMENT " + sql.QuoteString(c.Comment)
+	}
+	return strings.TrimSuffix(text+" "+FormatCodec(c), " ")
+}
+
+// FormatCodec returns the CODEC clause of c, or the empty string.
+func FormatCodec(c schema.Column) string {
+	if c.Codec == "" {
+		return ""
+	}
+	return "CODEC(" + c.Codec + ")"
+}
+
+// FormatPrimaryKey returns the comma-separated elements of the primary key, which defaults to the sort key.
+func FormatPrimaryKey(table *schema.Table) string {
+	elements := ListSortKey(table)
+	if declared, err := sql.ParseExpression(table.PrimaryKey); err == nil {
+		elements = elements[:min(len(elements), len(sql.GetTupleElements(declared)))]
+	}
+	return strings.Join(elements, ", ")
+}
+
+// FormatEngine returns the engine of table and its clauses, joined by separator.
+func FormatEngine(table *schema.Table, separator string) string {
+	orderBy := FormatKey(ListSortKey(table))
+	if orderBy == "" && table.ShardCount > 0 {
+		orderBy = "tuple()"
+	}
+	var assignments []string
+	for _, name := range slices.Sorted(maps.Keys(table.Settings)) {
+		value := table.Settings[name]
+		if _, err := strconv.ParseUint(value, 10, 64); err != nil {
+			value = sql.QuoteString(value)
+		}
+		assignments = append(assignments, name+" = "+value)
+	}
+	text := table.Engine
+	for _, clause := range [][2]string{
+		{"PARTITION BY", FormatKey(table.PartitionBy)}, {"PRIMARY KEY", table.PrimaryKey}, {"ORDER BY", orderBy},
+		{"TTL", table.TTL}, {"SETTINGS", strings.Join(assignments, ", ")},
+	} {
+		if clause[1] != "" {
+			text += separator + clause[0] + " " + clause[1]
+		}
+	}
+	return text
+}

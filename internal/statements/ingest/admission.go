@@ -1,0 +1,314 @@
+package ingest
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+const (
+	// admissionTimeout bounds the wait for memory. With commitTimeout it stays below the 30 s after which
+	// the least tolerant client gives up.
+	admissionTimeout = 10 * time.Second
+
+	// An insert first reserves an estimate of its decoded size. The estimate expires, so that a client
+	// that sends slowly is charged only for what it has sent.
+	estimateLifetime     = 2 * time.Second
+	expansionFactor      = 3 // Decoded bytes for each byte of LZ4 input.
+	unknownSizeBytes     = 512 << 10
+	readerOverheadBytes  = 128 << 10
+	maxLiveInsertBytes   = 4 << 20 // As sent.
+	smallerThanBulkRatio = 0.7
+	busyConnectionRatio  = 0.8
+	// A new connection counts as busy while more than one in busyLaneDivisor bytes of the live lane is in use.
+	busyLaneDivisor = 4
+
+	// Larger and less urgent inserts get a later deadline. The delays are bounded, so nothing starves.
+	deadlineDelayPerByte     = 100 * time.Nanosecond
+	maxSizeDeadlineDelay     = time.Second
+	deadlineDelayPerPriority = 500 * time.Millisecond
+	maxPriority              = 8
+
+	// A backfill waits for each part above undelayedPartCount, so that it settles at the rate of the merges,
+	// far below the part count at which all inserts are refused.
+	undelayedPartCount = 300
+	delayPerPart       = 2 * time.Millisecond
+	maxMergeDelay      = 2 * time.Second
+)
+
+// getCPUPriority returns the priority of the thread that builds the parts of an insert with the setting priority.
+func (l *lane) getCPUPriority(priority int) cores.Priority {
+	switch {
+	case priority > 0:
+		return cores.BackgroundPriority
+	case l.isBulk:
+		return cores.BulkPriority
+	}
+	return cores.ForegroundPriority
+}
+
+// AdmissionRequest describes an insert whose data has not been read yet.
+type AdmissionRequest struct {
+	Connection *Connection // Optional.
+	SizeBytes  int64       // As sent. Not positive if unknown.
+	Priority   int
+}
+
+// Admission is the share of the node's memory and CPU that one insert holds. One goroutine uses it at a time.
+type Admission struct {
+	ctx        context.Context
+	service    *Service
+	connection *Connection
+	lane       *lane
+	startTime  time.Time
+	deadline   time.Time
+	priority   int
+
+	isAttached    bool  // From then on, the goroutine holds CPU slots except while it reads from the network.
+	heldCPUSlots  int64 // In lane.cpu.
+	receivedBytes int64
+	bufferedBytes int64 // Decoded rows.
+	// pendingBytes were received, and expandedBytes decompressed, since the last batch was decoded.
+	pendingBytes, expandedBytes int64
+	decodedBytes                int64 // Of the batch that is being decoded, with dictionaries expanded.
+
+	mutex         sync.Mutex // The expiry of the estimate runs on another goroutine.
+	estimateTimer *time.Timer
+	estimateBytes int64
+	usedBytes     int64
+	reservedBytes int64 // In lane.memory.
+}
+
+// Admit waits until the node has memory for another insert, or fails with TooManySimultaneousQueries.
+// The caller must call Release.
+func (s *Service) Admit(ctx context.Context, request AdmissionRequest) (*Admission, error) {
+	now := time.Now()
+	connection := request.Connection
+	if connection == nil {
+		connection = &Connection{}
+	}
+	sizeBytes := request.SizeBytes
+	if sizeBytes <= 0 {
+		sizeBytes = connection.lastSizeBytes
+	}
+	if sizeBytes <= 0 {
+		sizeBytes = unknownSizeBytes
+	}
+	isBusy := connection.startInsert(now)
+	if connection.busyTime == 0 {
+		// A backfill can open a connection for each insert, or a thousand at once. It then fills the live lane.
+		isBusy = s.liveLane.memory.add(0) > s.liveLane.memory.capacity/busyLaneDivisor
+	}
+	a := &Admission{
+		ctx: ctx, service: s, connection: connection, startTime: now, priority: request.Priority,
+		lane: s.selectLane(isBusy, sizeBytes, request.Priority),
+	}
+	sizeBytes = min(sizeBytes, s.spillBytes/expansionFactor)
+	a.deadline = now.Add(min(time.Duration(sizeBytes)*deadlineDelayPerByte, maxSizeDeadlineDelay) + getPriorityDelay(a.priority))
+	a.estimateBytes = readerOverheadBytes + sizeBytes*expansionFactor
+
+	waitContext, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	if err := a.lane.memory.acquire(waitContext, a.deadline, a.estimateBytes); err != nil {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		return nil, refuseForOverload("other inserts held the %d MiB of insert memory for %v", a.lane.memory.capacity>>20, admissionTimeout)
+	}
+	a.reservedBytes, a.usedBytes = a.estimateBytes, readerOverheadBytes
+	a.estimateTimer = time.AfterFunc(estimateLifetime, a.dropEstimate)
+	return a, nil
+}
+
+// getMergeDelay returns how long the batch that starts with request waits for this node's merges. An insert
+// that can be forwarded does not wait, because its sender would then make a second attempt.
+func (s *Service) getMergeDelay(request *commitRequest) time.Duration {
+	if !request.lane.isBulk || request.isForwarded || request.sizeBytes <= maxForwardedBytes || s.config.CountUnmergedParts == nil {
+		return 0
+	}
+	return min(time.Duration(max(s.config.CountUnmergedParts()-undelayedPartCount, 0))*delayPerPart, maxMergeDelay)
+}
+
+func getPriorityDelay(priority int) time.Duration {
+	return time.Duration(min(priority, maxPriority)) * deadlineDelayPerPriority
+}
+
+// NewReader returns a reader of the insert's data from the network. It charges the bytes to the admission,
+// and releases the CPU slot while it waits for them.
+func (a *Admission) NewReader(r io.Reader) io.Reader { return &admittedReader{admission: a, reader: r} }
+
+type admittedReader struct {
+	admission *Admission
+	reader    io.Reader
+}
+
+func (r *admittedReader) Read(buffer []byte) (int, error) {
+	a := r.admission
+	a.releaseCPU()
+	count, readErr := r.reader.Read(buffer)
+	a.receivedBytes += int64(count)
+	a.pendingBytes += int64(count)
+	if _, err := a.updateMemory(); err != nil {
+		return 0, err
+	}
+	if a.isAttached {
+		if err := a.acquireCPU(); err != nil {
+			return 0, err
+		}
+	}
+	return count, readErr
+}
+
+// ReserveDecompressed charges sizeBytes of decompressed data, which can be far more than was received.
+func (a *Admission) ReserveDecompressed(sizeBytes int) error {
+	a.expandedBytes += int64(sizeBytes)
+	_, err := a.updateMemory()
+	return err
+}
+
+// ReserveDecoded charges sizeBytes of the batch that is being decoded. Most small calls only count.
+func (a *Admission) ReserveDecoded(sizeBytes int) error {
+	previousMiB := a.decodedBytes >> 20
+	if a.decodedBytes += int64(sizeBytes); a.decodedBytes>>20 == previousMiB {
+		return nil
+	}
+	_, err := a.updateMemory()
+	return err
+}
+
+// DiscardPending stops charging for the data that has been read, because it was decoded or skipped.
+func (a *Admission) DiscardPending() { a.pendingBytes, a.expandedBytes, a.decodedBytes = 0, 0, 0 }
+
+// Release returns the memory and the CPU slots. A second call does nothing.
+func (a *Admission) Release() {
+	a.releaseCPU()
+	a.estimateTimer.Stop()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isAttached, a.estimateBytes, a.usedBytes = false, 0, 0
+	a.adjustReservation()
+}
+
+// recordOutcome updates the metrics and the connection's history. After a failure the client backs off, and that pause
+// must not make a backfill look idle.
+func (a *Admission) recordOutcome(result outcome) {
+	now, laneName := time.Now(), "live"
+	if a.lane.isBulk {
+		laneName = "bulk"
+	}
+	insertDuration.WithLabelValues(laneName, result.String()).Observe(now.Sub(a.startTime).Seconds())
+	if result.err == nil {
+		a.connection.lastEnd, a.connection.lastSizeBytes = now, a.receivedBytes
+	}
+}
+
+// setPriority applies a priority that was unknown at admission, because it is in the statement.
+func (a *Admission) setPriority(priority int) {
+	if priority != a.priority {
+		a.deadline = a.deadline.Add(getPriorityDelay(priority) - getPriorityDelay(a.priority))
+		a.priority = priority
+	}
+	if priority > 0 {
+		a.moveToBulkLane()
+	}
+}
+
+func (a *Admission) moveToBulkLane() {
+	if a.lane.isBulk {
+		return
+	}
+	a.releaseCPU()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.lane.memory.add(-a.reservedBytes)
+	a.lane = &a.service.bulkLane
+	a.lane.memory.add(a.reservedBytes)
+}
+
+// updateMemory charges the current usage. It never waits, because inserts that hold memory and wait for
+// more would deadlock. isOverCapacity asks the caller to spill.
+func (a *Admission) updateMemory() (isOverCapacity bool, err error) {
+	inputBytes := max(a.pendingBytes, a.expandedBytes)
+	usedBytes := readerOverheadBytes + a.bufferedBytes + inputBytes + max(inputBytes, a.decodedBytes)
+	if usedBytes > readerOverheadBytes+maxLiveInsertBytes*expansionFactor {
+		a.moveToBulkLane()
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	isGrowing := usedBytes > a.reservedBytes
+	a.usedBytes = usedBytes
+	totalBytes := a.adjustReservation()
+	if isGrowing && totalBytes > 2*a.lane.memory.capacity {
+		if usedBytes-a.bufferedBytes > 2*a.lane.memory.capacity {
+			return true, errcode.New(errcode.IncorrectData,
+				"one block of the data needs more than %d MiB to decode; split it, or raise limits.memory_mib", 2*a.lane.memory.capacity>>20)
+		}
+		return true, refuseForOverload("inserts in progress hold more than %d MiB", 2*a.lane.memory.capacity>>20)
+	}
+	return isGrowing && totalBytes > a.lane.memory.capacity, nil
+}
+
+// reserveForMerge charges the memory of the merge of spilled runs.
+func (a *Admission) reserveForMerge(sizeBytes int64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.estimateBytes, a.usedBytes = 0, sizeBytes
+	a.adjustReservation()
+}
+
+func (a *Admission) dropEstimate() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.estimateBytes = 0
+	a.adjustReservation()
+}
+
+// adjustReservation returns the bytes that the whole lane has reserved. The caller holds the mutex.
+func (a *Admission) adjustReservation() int64 {
+	changeBytes := max(a.estimateBytes, a.usedBytes) - a.reservedBytes
+	a.reservedBytes += changeBytes
+	return a.lane.memory.add(changeBytes)
+}
+
+func (a *Admission) acquireCPU() error {
+	if a.heldCPUSlots > 0 {
+		return nil
+	}
+	slotCount := getCPUSlotCount(a.priority)
+	if err := a.lane.cpu.acquire(a.ctx, a.deadline, slotCount); err != nil {
+		return err
+	}
+	a.heldCPUSlots = slotCount
+	return nil
+}
+
+func (a *Admission) releaseCPU() {
+	if a.heldCPUSlots > 0 {
+		a.lane.cpu.add(-a.heldCPUSlots)
+		a.heldCPUSlots = 0
+	}
+}
+
+// yieldCPU takes a CPU slot as if the insert had just arrived, so that a long merge shares the cores.
+func (a *Admission) yieldCPU() error {
+	a.releaseCPU()
+	a.deadline = time.Now().Add(getPriorityDelay(a.priority))
+	return a.acquireCPU()
+}
+
+func refuseForOverload(format string, arguments ...any) error {
+	overloadRefusals.Inc()
+	return errcode.New(errcode.TooManySimultaneousQueries, "insert refused: "+format, arguments...)
+}
+
+// getCPUSlotCount makes an insert with a priority take two slots, so that such inserts use at most half the cores.
+func getCPUSlotCount(priority int) int64 {
+	if priority > 0 {
+		return 2
+	}
+	return 1
+}

@@ -1,0 +1,189 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+const (
+	// maxBatchBytes keeps the build of a combined part within a few scheduler time slices.
+	maxBatchBytes = 12 << 20
+	// bytesPerRunningBatch is the queue size that justifies one more concurrent batch.
+	bytesPerRunningBatch = 4 << 20
+	// queueTimeout bounds the wait for the start of a batch.
+	queueTimeout = 5 * time.Second
+)
+
+// commitRequest is a complete insert that waits to be saved.
+type commitRequest struct {
+	ctx         context.Context
+	table       *schema.Table
+	shard       int
+	blockID     schema.BlockID
+	contentHash schema.ContentHash
+	partitions  []*partitionRows // Sorted by ID.
+	sizeBytes   int64
+	lane        *lane
+	deadline    time.Time
+	priority    int
+	// isForwarded marks a request from another node, which may have made its own attempt and answered the
+	// client since. A later DROP PARTITION forgets the block ID, so the request must not follow any DDL.
+	isForwarded bool
+
+	queueTime time.Time
+	done      chan struct{} // Closed when the outcome is set.
+	outcome
+}
+
+// outcome is the result of one attempt.
+type outcome struct {
+	isDuplicate bool
+	err         error
+}
+
+func (o outcome) String() string {
+	switch {
+	case o.isDuplicate:
+		return "duplicate"
+	case o.err == nil:
+		return "saved"
+	case errcode.Is(o.err, errcode.UnknownStatusOfInsert):
+		return "unknown"
+	}
+	return "refused"
+}
+
+// queueKey identifies the inserts that can share a part.
+type queueKey struct {
+	tableUUID    string
+	tableVersion uint64
+	shard        int
+	lane         *lane
+	hasPriority  bool
+}
+
+type queue struct {
+	requests     []*commitRequest
+	sizeBytes    int64
+	runningCount int
+	timer        *time.Timer // Starts a batch when the first request has waited for maxQueueDelay.
+}
+
+// combiner is a group commit. An insert that finds its queue idle starts at once. Inserts that arrive
+// while a batch runs wait and form the next batch, which has one part for each partition. The number of
+// parts, fsyncs and registry transactions therefore follows the commit latency, not the insert rate.
+type combiner struct {
+	maxRunningCount int                    // For each queue.
+	saveBatch       func([]*commitRequest) // Sets the outcome of each request.
+
+	mutex  sync.Mutex
+	queues map[queueKey]*queue
+}
+
+// submit saves request in some batch. Once that batch has started, submit waits for it even if the
+// context of request ends, because the batch reads the request's rows.
+func (c *combiner) submit(request *commitRequest) outcome {
+	key := queueKey{request.table.UUID, request.table.Version, request.shard, request.lane, request.priority > 0}
+	request.queueTime, request.done = time.Now(), make(chan struct{})
+	c.mutex.Lock()
+	q := c.queues[key]
+	if q == nil {
+		q = &queue{}
+		c.queues[key] = q
+	}
+	q.requests, q.sizeBytes = append(q.requests, request), q.sizeBytes+request.sizeBytes
+	c.startBatches(key, q)
+	c.mutex.Unlock()
+
+	timeout := time.NewTimer(queueTimeout)
+	defer timeout.Stop()
+	var err error
+	select {
+	case <-request.done:
+		return request.outcome
+	case <-request.ctx.Done():
+		err = request.ctx.Err()
+	case <-timeout.C:
+		err = refuseForOverload("earlier inserts into shard %d of %s.%s did not finish within %v",
+			request.shard, request.table.Database, request.table.Name, queueTimeout)
+	}
+	c.mutex.Lock()
+	index := slices.Index(q.requests, request)
+	if index >= 0 {
+		q.requests, q.sizeBytes = slices.Delete(q.requests, index, index+1), q.sizeBytes-request.sizeBytes
+	}
+	c.mutex.Unlock()
+	if index >= 0 {
+		return outcome{err: err}
+	}
+	<-request.done
+	return request.outcome
+}
+
+// startBatches starts the batches that are due. The caller holds the mutex.
+func (c *combiner) startBatches(key queueKey, q *queue) {
+	if q.timer != nil {
+		q.timer.Stop()
+	}
+	for len(q.requests) > 0 && q.runningCount < c.maxRunningCount {
+		remainingDelay := key.lane.maxQueueDelay - time.Since(q.requests[0].queueTime)
+		if remainingDelay > 0 && q.sizeBytes < min(maxBatchBytes, int64(q.runningCount)*bytesPerRunningBatch) {
+			c.startTimer(key, q, remainingDelay)
+			return
+		}
+		q.runningCount++
+		go c.runBatch(key, q, q.takeBatch())
+	}
+	if q.runningCount == 0 && c.queues[key] == q {
+		delete(c.queues, key)
+	}
+}
+
+func (c *combiner) startTimer(key queueKey, q *queue, delay time.Duration) {
+	if q.timer != nil {
+		q.timer.Reset(delay)
+		return
+	}
+	q.timer = time.AfterFunc(delay, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.startBatches(key, q)
+	})
+}
+
+func (c *combiner) runBatch(key queueKey, q *queue, batch []*commitRequest) {
+	c.saveBatch(batch)
+	c.mutex.Lock()
+	q.runningCount--
+	c.startBatches(key, q)
+	c.mutex.Unlock()
+	for _, request := range batch {
+		close(request.done)
+	}
+}
+
+// takeBatch removes the oldest requests that fit in one batch.
+func (q *queue) takeBatch() (batch []*commitRequest) {
+	var sizeBytes int64
+	partitionIDs := map[string]bool{}
+	q.requests = slices.DeleteFunc(q.requests, func(request *commitRequest) bool {
+		isFull := len(batch) == shard.MaxBlockCount || len(batch) > 0 &&
+			(sizeBytes+request.sizeBytes > maxBatchBytes || len(partitionIDs)+len(request.partitions) > shard.MaxPartCount)
+		if isFull {
+			return false
+		}
+		for _, partition := range request.partitions {
+			partitionIDs[partition.id] = true
+		}
+		batch, sizeBytes = append(batch, request), sizeBytes+request.sizeBytes
+		return true
+	})
+	q.sizeBytes -= sizeBytes
+	return batch
+}

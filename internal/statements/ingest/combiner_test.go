@@ -1,0 +1,115 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+)
+
+// combinerFixture runs a combiner whose batches finish when the test says so.
+type combinerFixture struct {
+	combiner
+	lane     lane
+	started  chan []byte // The first byte of each block ID of a batch.
+	finish   chan struct{}
+	outcomes chan outcome
+}
+
+func newCombinerFixture(maxRunningCount int) *combinerFixture {
+	f := &combinerFixture{started: make(chan []byte, 16), finish: make(chan struct{}), outcomes: make(chan outcome, 16)}
+	f.lane.maxQueueDelay = time.Second
+	f.maxRunningCount, f.queues = maxRunningCount, map[queueKey]*queue{}
+	f.saveBatch = func(batch []*commitRequest) {
+		var ids []byte
+		for _, request := range batch {
+			ids = append(ids, request.blockID[0])
+		}
+		f.started <- ids
+		<-f.finish
+	}
+	return f
+}
+
+func (f *combinerFixture) submitInsert(ctx context.Context, id byte, sizeBytes int64) {
+	go func() {
+		f.outcomes <- f.submit(&commitRequest{ctx: ctx, table: &schema.Table{}, blockID: schema.BlockID{id}, sizeBytes: sizeBytes, lane: &f.lane})
+	}()
+	synctest.Wait()
+}
+
+func (f *combinerFixture) expectBatch(t *testing.T, expected ...byte) {
+	t.Helper()
+	synctest.Wait()
+	var actual []byte
+	if len(f.started) > 0 {
+		actual = <-f.started
+	}
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("started batch %v, expected %v", actual, expected)
+	}
+}
+
+func TestCombinerGroupsConcurrentInserts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newCombinerFixture(4)
+		f.submitInsert(t.Context(), 1, 100)
+		f.expectBatch(t, 1)
+		for _, id := range []byte{2, 3, 4} {
+			f.submitInsert(t.Context(), id, 100)
+		}
+		f.expectBatch(t)
+		f.finish <- struct{}{}
+		f.expectBatch(t, 2, 3, 4)
+		close(f.finish)
+		synctest.Wait()
+		if len(f.outcomes) != 4 || len(f.queues) != 0 {
+			t.Errorf("%d outcomes and %d queues, expected 4 and 0", len(f.outcomes), len(f.queues))
+		}
+	})
+}
+
+func TestCombinerStartsMoreBatchesForSizeOrDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newCombinerFixture(3)
+		defer close(f.finish)
+		f.submitInsert(t.Context(), 1, 100)
+		f.expectBatch(t, 1)
+		f.submitInsert(t.Context(), 2, bytesPerRunningBatch)
+		f.expectBatch(t, 2)
+		f.submitInsert(t.Context(), 3, 100)
+		f.expectBatch(t)
+		time.Sleep(f.lane.maxQueueDelay)
+		f.expectBatch(t, 3)
+
+		f.submitInsert(t.Context(), 4, maxBatchBytes)
+		if actual := <-f.outcomes; !errcode.Is(actual.err, errcode.TooManySimultaneousQueries) {
+			t.Errorf("insert behind three stalled batches: %v, expected a refusal", actual.err)
+		}
+		f.expectBatch(t)
+	})
+}
+
+func TestCombinerCancelsOnlyQueuedInserts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newCombinerFixture(1)
+		ctx, cancel := context.WithCancel(t.Context())
+		f.submitInsert(ctx, 1, 100)
+		f.expectBatch(t, 1)
+		f.submitInsert(ctx, 2, 100)
+		cancel()
+		if actual := <-f.outcomes; !errors.Is(actual.err, context.Canceled) {
+			t.Errorf("queued insert: %v, expected cancellation", actual.err)
+		}
+		close(f.finish)
+		if actual := <-f.outcomes; actual.err != nil {
+			t.Errorf("running insert: %v, expected the outcome of its batch", actual.err)
+		}
+		f.expectBatch(t)
+	})
+}

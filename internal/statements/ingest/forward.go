@@ -1,0 +1,252 @@
+package ingest
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/format/nativeblock"
+	"lodestone.example/lodestone.git/internal/format/vectorpool"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+const (
+	// maxForwardedBytes is the largest insert that goes to the leader. journal/insert-forwarding.md has the measurements.
+	maxForwardedBytes = 256 << 10
+	// forwardHedgeDelay is the silence of the leader after which the receiving node also tries by itself.
+	forwardHedgeDelay = 300 * time.Millisecond
+)
+
+// forwardMethod is followed by the Native blocks of each of the request's Partitions, in order, with all
+// columns of the table. It answers with a forwardResponse.
+var forwardMethod = peer.NewStreamMethod[forwardRequest]("ingest.forward")
+
+type forwardRequest struct {
+	TableUUID    string
+	TableVersion uint64
+	Shard        int
+	BlockID      schema.BlockID
+	ContentHash  schema.ContentHash
+	IsBulk       bool
+	Priority     int
+	Partitions   []forwardedPartition
+	SizeBytes    int
+}
+
+type forwardedPartition struct {
+	ID, Text   string
+	BlockCount int
+}
+
+type forwardResponse struct {
+	IsDuplicate bool
+	// IsDeclined means that nothing was written, because the leader has another version of the table.
+	IsDeclined bool
+}
+
+type forwardResult struct {
+	outcome
+	isAnswered bool // The leader made an attempt, and outcome is its outcome.
+	isLost     bool // The leader may have made an attempt.
+}
+
+var (
+	blockReaders   = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxForwardedBytes) }}
+	forwardBuffers = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// commitBuffered saves an insert whose rows are in memory.
+//
+// A small insert goes to the leader's node. If that fails or takes too long, this node makes its own
+// attempt, which follows a failover. Both attempts have the same block ID, so at most one adds rows.
+func (s *Service) commitBuffered(request *commitRequest) outcome {
+	if request.sizeBytes > maxForwardedBytes {
+		return s.combiner.submit(request)
+	}
+	group := manifest.GroupID{Table: request.table.UUID, Shard: request.shard}
+	leader, err := s.config.Shards.GetLeader(request.ctx, group)
+	if err != nil {
+		return outcome{err: err}
+	}
+	if leader == s.config.NodeName || s.config.PeerClient.IsSuspected(leader) {
+		return s.combiner.submit(request)
+	}
+	ctx, cancel := context.WithCancel(request.ctx)
+	defer cancel()
+	results := s.startForward(ctx, leader, request)
+	forwarded := waitForForward(results)
+	if forwarded.isAnswered {
+		if errcode.Get(forwarded.err).IsRetryable() {
+			s.config.Shards.ForgetLeader(group)
+		}
+		return forwarded.outcome
+	}
+	s.config.Shards.ForgetLeader(group)
+	local := s.combiner.submit(request)
+	if forwarded.err == errForwardPending && (local.err != nil || local.isDuplicate) { //nolint:errorlint // Never wrapped.
+		forwarded = waitForForward(results)
+	}
+	return reconcileAttempts(forwarded, local)
+}
+
+var errForwardPending = errors.New("the leader has not answered")
+
+func (s *Service) startForward(ctx context.Context, leader string, request *commitRequest) <-chan forwardResult {
+	forwardedInserts.Inc()
+	// The call can outlive the rows of request, so they are encoded first.
+	rows := forwardBuffers.Get().(*[]byte)
+	forward := encodeForward(request, rows)
+	results := make(chan forwardResult, 1)
+	cores.Go(func() {
+		response, err := s.sendForward(ctx, leader, forward, rows)
+		switch {
+		case errors.Is(err, peer.ErrNotSent) || err == nil && response.IsDeclined:
+			results <- forwardResult{}
+		case errors.Is(err, peer.ErrTransport):
+			results <- forwardResult{outcome: outcome{err: err}, isLost: true}
+		default:
+			results <- forwardResult{outcome: outcome{isDuplicate: err == nil && response.IsDuplicate, err: err}, isAnswered: true}
+		}
+	})
+	return results
+}
+
+// sendForward returns rows to forwardBuffers.
+func (s *Service) sendForward(ctx context.Context, leader string, forward *forwardRequest, rows *[]byte) (response forwardResponse, err error) {
+	stream, err := forwardMethod.OpenBuffered(ctx, s.config.PeerClient, leader, forward)
+	if err == nil {
+		defer stream.Close()
+		_, err = stream.Write(*rows)
+	}
+	if forwardBuffers.Put(rows); err == nil {
+		err = stream.Receive(&response)
+	}
+	return response, err
+}
+
+func waitForForward(results <-chan forwardResult) forwardResult {
+	timer := time.NewTimer(forwardHedgeDelay)
+	defer timer.Stop()
+	select {
+	case result := <-results:
+		return result
+	case <-timer.C:
+		return forwardResult{outcome: outcome{err: errForwardPending}, isLost: true}
+	}
+}
+
+// reconcileAttempts returns the outcome of an insert that was forwarded and then attempted locally.
+func reconcileAttempts(forwarded forwardResult, local outcome) outcome {
+	mayHaveSaved := forwarded.isLost || errcode.Is(forwarded.err, errcode.UnknownStatusOfInsert)
+	switch {
+	case forwarded.isAnswered && forwarded.err == nil:
+		// What the forward found can be the rows of the local attempt, unless that certainly wrote none.
+		isLocalRefused := local.err != nil && !errcode.Is(local.err, errcode.UnknownStatusOfInsert)
+		return outcome{isDuplicate: forwarded.isDuplicate && (isLocalRefused || local.isDuplicate)}
+	case !mayHaveSaved || errcode.Is(local.err, errcode.IncorrectData): // A conflict refuses both attempts.
+		return local
+	case local.err == nil:
+		return outcome{} // What the local attempt found can be the rows of the forward, so it is no proof of a duplicate.
+	}
+	return outcome{err: errcode.New(errcode.UnknownStatusOfInsert,
+		"the insert may have been saved; retry it with the same token or rows: forward to the leader: %w; second attempt: %w", forwarded.err, local.err)}
+}
+
+// encodeForward replaces the content of rows with the Native blocks of request.
+func encodeForward(request *commitRequest, rows *[]byte) *forwardRequest {
+	fields := make([]column.Field, len(request.table.Columns))
+	for index := range fields {
+		fields[index].Type = request.table.Columns[index].Type
+	}
+	forward := &forwardRequest{
+		TableUUID: request.table.UUID, TableVersion: request.table.Version, Shard: request.shard,
+		BlockID: request.blockID, ContentHash: request.contentHash, IsBulk: request.lane.isBulk, Priority: request.priority,
+	}
+	*rows = slices.Grow((*rows)[:0], int(request.sizeBytes)+64*len(fields))
+	for _, partition := range request.partitions {
+		forward.Partitions = append(forward.Partitions, forwardedPartition{partition.id, partition.text, len(partition.blocks)})
+		for _, block := range partition.blocks {
+			*rows = nativeblock.Append(*rows, fields, block, nativeblock.Options{})
+		}
+	}
+	forward.SizeBytes = len(*rows)
+	return forward
+}
+
+func (s *Service) handleForward(ctx context.Context, forward *forwardRequest, stream *peer.Stream) error {
+	response, err := s.saveForward(ctx, forward, io.LimitReader(stream, int64(forward.SizeBytes)))
+	if err != nil {
+		return err
+	}
+	return stream.Send(response)
+}
+
+// saveForward saves an insert that another node received. It never forwards it again.
+func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows io.Reader) (*forwardResponse, error) {
+	table := s.config.FindTable(forward.TableUUID)
+	if table == nil || table.Version != forward.TableVersion {
+		return &forwardResponse{IsDeclined: true}, nil
+	}
+	request := &commitRequest{
+		ctx: ctx, table: table, shard: forward.Shard, blockID: forward.BlockID, contentHash: forward.ContentHash,
+		sizeBytes: int64(forward.SizeBytes), lane: &s.liveLane, priority: forward.Priority, isForwarded: true,
+		deadline: time.Now().Add(getPriorityDelay(forward.Priority)),
+	}
+	if forward.IsBulk {
+		request.lane = &s.bulkLane
+	}
+	// Waiting for memory could deadlock with the inserts that this node forwards, so the sender keeps the work.
+	reservedBytes := 2 * request.sizeBytes
+	defer request.lane.memory.add(-reservedBytes)
+	if request.lane.memory.add(reservedBytes) > request.lane.memory.capacity*3/2 {
+		return &forwardResponse{IsDeclined: true}, nil
+	}
+	var err error
+	if request.partitions, err = decodeForward(forward, rows, table); err != nil {
+		return nil, errcode.New(errcode.LogicalError, "decode a forwarded insert: %w", err)
+	}
+	result := s.combiner.submit(request)
+	for _, partition := range request.partitions {
+		for _, block := range partition.blocks {
+			for index, vector := range block.Vectors {
+				vectorpool.Put(vector, table.Columns[index].Type)
+			}
+		}
+	}
+	if errcode.Is(result.err, shard.VersionPassed) {
+		return &forwardResponse{IsDeclined: true}, nil
+	}
+	return &forwardResponse{IsDuplicate: result.isDuplicate}, result.err
+}
+
+func decodeForward(forward *forwardRequest, rows io.Reader, table *schema.Table) ([]*partitionRows, error) {
+	source := blockReaders.Get().(*bufio.Reader)
+	defer blockReaders.Put(source)
+	defer source.Reset(nil)
+	source.Reset(rows)
+	partitions := make([]*partitionRows, len(forward.Partitions))
+	for index, forwarded := range forward.Partitions {
+		partitions[index] = &partitionRows{id: forwarded.ID, text: forwarded.Text}
+		for range forwarded.BlockCount {
+			fields, block, err := nativeblock.Decode(source, nativeblock.Options{})
+			if err != nil {
+				return nil, err
+			}
+			if !slices.EqualFunc(fields, table.Columns, func(field column.Field, c schema.Column) bool { return field.Type.Equal(c.Type) }) {
+				return nil, errors.New("its column types differ from those of the table")
+			}
+			partitions[index].blocks = append(partitions[index].blocks, block)
+		}
+	}
+	return partitions, nil
+}

@@ -1,0 +1,235 @@
+package ingest
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+)
+
+// contentHasher computes the ContentHash of an insert, batch by batch.
+//
+// Each column feeds its own byte streams, in row order, so neither the column order nor the batch
+// boundaries matter. The streams of a column are:
+//
+//	any column            the ranges of rows that supplied a value; then, for those rows only:
+//	fixed width           the little-endian values, with one bit pattern for NaN
+//	string                the lengths; the bytes
+//	LowCardinality string the 64-bit hash of each value, so that a dictionary is hashed once
+//	Nullable              the null flags; the streams of the values that are not NULL
+//	Array, Map            the lengths; the streams of the elements
+//	Tuple                 the streams of each field
+//
+// The result covers the row count and, by ascending column ID, each column that supplied a value.
+// A column that no row supplied contributes nothing, so ADD COLUMN does not change the hash of a retry.
+// Block IDs derived from this hash are stored: a change to it makes old inserts look new.
+type contentHasher struct {
+	columns  []columnHasher
+	rowCount uint64
+
+	freeStreams []*xxh3.Hasher
+	lengths     column.Fixed[uint32]
+	hashes      column.Fixed[uint64]
+	valueHashes []uint64
+}
+
+type columnHasher struct {
+	id      schema.ColumnID
+	streams []*xxh3.Hasher
+	// ranges holds the finished ranges of supplied rows. It is nil until a row is omitted between two others.
+	ranges               *xxh3.Hasher
+	rangeStart, rangeEnd uint64 // The last range of supplied rows.
+	nextStream           int    // Position of the walk over the column's type.
+}
+
+var contentHashers = sync.Pool{New: func() any { return new(contentHasher) }}
+
+// addColumn adds the values of one column of the current batch. missing is nil, or 1 for each omitted row.
+func (h *contentHasher) addColumn(id schema.ColumnID, t *column.Type, vector column.Vector, missing []uint8) {
+	index, found := slices.BinarySearchFunc(h.columns, id, func(c columnHasher, id schema.ColumnID) int {
+		return int(c.id) - int(id)
+	})
+	if !found {
+		h.columns = slices.Insert(h.columns, index, columnHasher{id: id})
+	}
+	hasher := &h.columns[index]
+	if slices.Contains(missing, 1) {
+		rows := listZeroRows(missing)
+		for _, row := range rows {
+			h.addRange(hasher, uint64(row), uint64(row)+1)
+		}
+		vector = vector.Gather(rows)
+	} else {
+		h.addRange(hasher, 0, uint64(vector.Len()))
+	}
+	hasher.nextStream = 0
+	h.addVector(hasher, t, vector)
+}
+
+// finishBatch ends the current batch.
+func (h *contentHasher) finishBatch(rowCount int) { h.rowCount += uint64(rowCount) }
+
+// sum returns the hash of all finished batches.
+func (h *contentHasher) sum() schema.ContentHash {
+	summary := make([]byte, 0, 8+64*len(h.columns))
+	summary = binary.LittleEndian.AppendUint64(summary, h.rowCount)
+	for _, hasher := range h.columns {
+		if hasher.rangeEnd == 0 {
+			continue
+		}
+		summary = binary.LittleEndian.AppendUint32(summary, uint32(hasher.id))
+		summary = binary.LittleEndian.AppendUint64(summary, hasher.rangeStart)
+		summary = binary.LittleEndian.AppendUint64(summary, hasher.rangeEnd)
+		summary = appendStreamHash(summary, hasher.ranges)
+		for _, stream := range hasher.streams {
+			summary = appendStreamHash(summary, stream)
+		}
+	}
+	return xxh3.Hash128(summary).Bytes()
+}
+
+// release resets the hasher and returns it to its pool.
+func (h *contentHasher) release() {
+	for _, hasher := range h.columns {
+		h.freeStreams = append(h.freeStreams, hasher.streams...)
+	}
+	h.columns, h.rowCount = h.columns[:0], 0
+	contentHashers.Put(h)
+}
+
+func appendStreamHash(summary []byte, stream *xxh3.Hasher) []byte {
+	var hash [16]byte
+	if stream != nil {
+		hash = stream.Sum128().Bytes()
+	}
+	return append(summary, hash[:]...)
+}
+
+// addRange records that rows [start, end) of the current batch supplied a value.
+func (h *contentHasher) addRange(hasher *columnHasher, start, end uint64) {
+	start, end = h.rowCount+start, h.rowCount+end
+	switch {
+	case start == end:
+	case hasher.rangeEnd == 0:
+		hasher.rangeStart, hasher.rangeEnd = start, end
+	case hasher.rangeEnd == start:
+		hasher.rangeEnd = end
+	default:
+		if hasher.ranges == nil {
+			hasher.ranges = xxh3.New()
+		}
+		var bounds [16]byte
+		binary.LittleEndian.PutUint64(bounds[:], hasher.rangeStart)
+		binary.LittleEndian.PutUint64(bounds[8:], hasher.rangeEnd)
+		_, _ = hasher.ranges.Write(bounds[:]) // A hash cannot fail.
+		hasher.rangeStart, hasher.rangeEnd = start, end
+	}
+}
+
+// writeStream appends data to the next stream of the column.
+func (h *contentHasher) writeStream(hasher *columnHasher, data []byte) {
+	if hasher.nextStream == len(hasher.streams) {
+		var stream *xxh3.Hasher
+		if last := len(h.freeStreams) - 1; last >= 0 {
+			stream, h.freeStreams = h.freeStreams[last], h.freeStreams[:last]
+			stream.Reset()
+		} else {
+			stream = xxh3.New()
+		}
+		hasher.streams = append(hasher.streams, stream)
+	}
+	_, _ = hasher.streams[hasher.nextStream].Write(data) // A hash cannot fail.
+	hasher.nextStream++
+}
+
+func (h *contentHasher) addVector(hasher *columnHasher, t *column.Type, vector column.Vector) {
+	switch v := vector.(type) {
+	case *column.Nullable:
+		h.writeStream(hasher, v.Nulls)
+		values := v.Values
+		if slices.Contains(v.Nulls, 1) {
+			values = values.Gather(listZeroRows(v.Nulls))
+		}
+		h.addVector(hasher, t, values)
+	case *column.Array:
+		h.writeLengths(hasher, v.Offsets)
+		h.addVector(hasher, t.ElementType(), v.UsedElements())
+	case *column.Tuple:
+		for index, field := range v.Fields {
+			h.addVector(hasher, t.Elements[index], field)
+		}
+	case column.StringVector:
+		h.addStrings(hasher, t, v)
+	case *column.Fixed[float32]:
+		h.writeStream(hasher, normalizeNaNs(v).Bytes())
+	case *column.Fixed[float64]:
+		h.writeStream(hasher, normalizeNaNs(v).Bytes())
+	default:
+		h.writeStream(hasher, vector.(column.FixedWidth).Bytes())
+	}
+}
+
+func (h *contentHasher) addStrings(hasher *columnHasher, t *column.Type, vector column.StringVector) {
+	if !t.LowCardinality {
+		values := column.ToStrings(vector)
+		h.writeLengths(hasher, values.Offsets)
+		h.writeStream(hasher, values.Data[values.Offsets[0]:values.Offsets[values.Len()]])
+		return
+	}
+	if dictionary, ok := vector.(*column.Dictionary); ok {
+		h.valueHashes = hashValues(h.valueHashes, dictionary.Values)
+		h.hashes.Values = column.GatherValues(h.hashes.Values, h.valueHashes, dictionary.Codes)
+	} else {
+		h.hashes.Values = hashValues(h.hashes.Values, vector.(*column.Strings))
+	}
+	h.writeStream(hasher, h.hashes.Bytes())
+}
+
+func (h *contentHasher) writeLengths(hasher *columnHasher, offsets []uint32) {
+	ends := offsets[1:]
+	lengths := slices.Grow(h.lengths.Values[:0], len(ends))[:len(ends)]
+	start := offsets[0]
+	for row, end := range ends {
+		lengths[row], start = end-start, end
+	}
+	h.lengths.Values = lengths
+	h.writeStream(hasher, h.lengths.Bytes())
+}
+
+// hashValues returns the hash of each of values. It reuses the capacity of buffer.
+func hashValues(buffer []uint64, values *column.Strings) []uint64 {
+	buffer = slices.Grow(buffer[:0], values.Len())[:values.Len()]
+	for row := range buffer {
+		buffer[row] = xxh3.Hash(values.Get(row))
+	}
+	return buffer
+}
+
+// normalizeNaNs returns vector, or a copy in which all NaNs have the same bits. Text cannot spell a NaN's payload.
+func normalizeNaNs[T float32 | float64](vector *column.Fixed[T]) *column.Fixed[T] {
+	result := vector
+	for row, value := range vector.Values {
+		if value != value { // Only NaN differs from itself.
+			if result == vector {
+				result = column.NewFixed(slices.Clone(vector.Values)...)
+			}
+			result.Values[row] = T(math.NaN())
+		}
+	}
+	return result
+}
+
+func listZeroRows(flags []uint8) []uint32 {
+	rows := make([]uint32, 0, len(flags))
+	for row, flag := range flags {
+		if flag == 0 {
+			rows = append(rows, uint32(row))
+		}
+	}
+	return rows
+}

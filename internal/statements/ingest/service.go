@@ -1,0 +1,121 @@
+// Package ingest turns the rows of an insert into parts and saves them in a shard.
+//
+// An insert passes through these stages, on the node that received it:
+//
+//	admission.go  waits for memory, and holds a CPU slot while it decodes
+//	lanes.go      separates live inserts from backfills
+//	insert.go     converts, hashes and completes each batch, and splits it by partition
+//	spill.go      writes sorted runs to disk if the rows do not fit in memory
+//	forward.go    sends a small insert to the leader of its shard, where more of them meet
+//	combiner.go   groups the inserts that wait for the same shard
+//	build.go      builds one part for each partition of a group, and calls shard.Client.Insert
+//
+// Nothing leaves the node before the last row has been read, so a bad insert stores nothing. Combined
+// inserts keep their own block IDs and outcomes.
+//
+// Live inserts and backfills use separate lanes of memory, CPU slots and queues. The lane follows from the
+// size of the insert, its priority and how busy its connection has been, so clients need no setting.
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+const (
+	memoryBytesPerCore = 128 << 20
+	minMemoryBytes     = 256 << 20
+	maxMemoryBytes     = 4 << 30
+	// maxBufferedBytes keeps the vectors of one insert far below their 4 GiB limit.
+	maxBufferedBytes = 512 << 20
+
+	liveQueueDelay = 20 * time.Millisecond
+	bulkQueueDelay = 200 * time.Millisecond
+)
+
+var (
+	insertedRows = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "lodestone_inserted_rows_total", Help: "Rows acknowledged through this node, without duplicates.",
+	})
+	insertDuration = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "lodestone_insert_duration_seconds", Help: "Time from the request for admission to the outcome of a complete insert.",
+		Buckets: prometheus.ExponentialBuckets(0.002, 2, 15),
+	}, []string{"lane", "outcome"})
+	overloadRefusals = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "lodestone_insert_overload_refusals_total", Help: "Inserts refused for lack of memory or for a full queue.",
+	})
+	forwardedInserts = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "lodestone_forwarded_inserts_total", Help: "Inserts sent to the leader of their shard to be combined there.",
+	})
+	builtParts = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "lodestone_built_parts_total", Help: "Parts built from inserts on this node.",
+	})
+	spilledBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "lodestone_insert_spilled_bytes_total", Help: "Bytes of sorted runs that large inserts wrote to temporary files.",
+	})
+)
+
+// Shards is the part of *shard.Client that a Service uses.
+type Shards interface {
+	Insert(ctx context.Context, request shard.InsertRequest) []shard.Outcome
+	ReadRecords(ctx context.Context, group manifest.GroupID, knownVersion uint64) (shard.Records, error)
+	GetLeader(ctx context.Context, group manifest.GroupID) (nodeName string, err error)
+	ForgetLeader(group manifest.GroupID)
+}
+
+// Config configures a Service.
+type Config struct {
+	NodeName   string
+	PeerClient *peer.Client
+	PeerServer *peer.Server // New registers the handler of forwarded inserts.
+	Shards     Shards
+	// FindTable returns this node's current definition of a table, or nil. It must not block.
+	FindTable func(uuid string) *schema.Table
+	// CountUnmergedParts, if not nil, returns the part count of the partition whose merges are furthest behind.
+	CountUnmergedParts func() int
+	// SpillDirectory holds the temporary files of large inserts. New empties it.
+	SpillDirectory string
+	// MemoryBytes is the size of the rows in flight above which inserts wait or spill.
+	// 0 means 128 MiB for each core, at least 256 MiB and at most 4 GiB.
+	MemoryBytes int64
+}
+
+// Service runs the inserts of one node. It is safe for concurrent use.
+type Service struct {
+	config             Config
+	liveLane, bulkLane lane
+	combiner           combiner
+	spillBytes         int64        // The most that one insert keeps in memory.
+	typicalBusyBytes   atomic.Int64 // Moving average of the size of the inserts of busy connections.
+}
+
+// New returns a service. It starts no goroutine.
+func New(config Config) (*Service, error) {
+	if err := os.RemoveAll(config.SpillDirectory); err != nil {
+		return nil, fmt.Errorf("remove the temporary files of earlier inserts: %w", err)
+	}
+	coreCount := int64(cores.Count())
+	memoryBytes := cmp.Or(config.MemoryBytes, min(max(coreCount*memoryBytesPerCore, minMemoryBytes), maxMemoryBytes))
+	s := &Service{
+		config:     config,
+		liveLane:   lane{memory: limiter{capacity: memoryBytes / 4}, cpu: limiter{capacity: coreCount}, maxQueueDelay: liveQueueDelay},
+		bulkLane:   lane{isBulk: true, memory: limiter{capacity: memoryBytes}, cpu: limiter{capacity: coreCount}, maxQueueDelay: bulkQueueDelay},
+		spillBytes: min(memoryBytes*3/4, maxBufferedBytes),
+	}
+	s.combiner = combiner{maxRunningCount: 2 * int(coreCount), saveBatch: s.saveBatch, queues: map[queueKey]*queue{}}
+	forwardMethod.Handle(config.PeerServer, s.handleForward)
+	return s, nil
+}

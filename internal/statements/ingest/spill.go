@@ -1,0 +1,214 @@
+package ingest
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/storage/merge"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+const (
+	// maxMergeWidth bounds the memory of a merge, which holds a decoded granule of each run.
+	maxMergeWidth         = 64
+	runMetadataCacheBytes = 16 << 20
+	mergeWriteBufferBytes = 256 << 10
+)
+
+// spill is the temporary directory of one insert. Nothing in it is synced: after a crash the client retries.
+type spill struct {
+	directory string
+	fileCount int
+	buffer    []byte // Reused from run to run.
+	// referenceCount counts the insert, and each merged result that a replica is still receiving.
+	referenceCount atomic.Int32
+}
+
+// run is a part file with some of an insert's rows of one partition.
+type run struct {
+	path     string
+	rowCount uint64
+}
+
+func (s *spill) makePath() string {
+	s.fileCount++
+	return filepath.Join(s.directory, strconv.Itoa(s.fileCount))
+}
+
+func (s *spill) release() {
+	if s.referenceCount.Add(-1) == 0 {
+		_ = os.RemoveAll(s.directory) // The next start removes what is left.
+	}
+}
+
+// wrapSpillError makes a failure of the temporary files retryable, since a full disk can get space again.
+func wrapSpillError(err error) error {
+	if errcode.Is(err, errcode.StdException) || errors.Is(err, part.ErrCorrupt) {
+		return errcode.New(errcode.TooManySimultaneousQueries, "insert refused: temporary file of a large insert: %w", err)
+	}
+	return err
+}
+
+// getSpillBytes returns the size of the buffered rows at which they are spilled.
+func (i *Insert) getSpillBytes(isOverCapacity bool) int64 {
+	switch {
+	case isOverCapacity:
+		return i.service.spillBytes / 16
+	case i.spill != nil: // The merge is certain now, and smaller runs leave memory to other inserts.
+		return i.service.spillBytes / 2
+	}
+	return i.service.spillBytes
+}
+
+// spillRuns writes the buffered rows of each partition as a sorted run. The caller holds a CPU slot.
+func (i *Insert) spillRuns(shouldFreeMemory bool) error {
+	if i.spill == nil {
+		parent := i.service.config.SpillDirectory
+		if err := os.MkdirAll(parent, 0o750); err != nil {
+			return wrapSpillError(err)
+		}
+		directory, err := os.MkdirTemp(parent, "insert-")
+		if err != nil {
+			return wrapSpillError(err)
+		}
+		i.spill = &spill{directory: directory}
+		i.spill.referenceCount.Store(1)
+	}
+	for _, partition := range i.partitions {
+		if len(partition.blocks) == 0 {
+			continue
+		}
+		// The block ID and the shard are not known yet. The merge sets them.
+		identity, rowCount := makeIdentity(i.table, 1, partition), uint64(partition.countRows())
+		identity.Inserts = []part.Insert{{RowCount: rowCount, Digest: 1}}
+		var err error
+		if i.spill.buffer, err = part.Build(i.spill.buffer[:0], identity, partition.blocks...); err != nil {
+			return err
+		}
+		path := i.spill.makePath()
+		if err := os.WriteFile(path, i.spill.buffer, 0o600); err != nil {
+			return wrapSpillError(err)
+		}
+		spilledBytes.Add(float64(len(i.spill.buffer)))
+		partition.blocks, partition.runs = nil, append(partition.runs, run{path, rowCount})
+	}
+	if i.admission.bufferedBytes > i.service.spillBytes*3/4 || shouldFreeMemory {
+		i.spill.buffer = nil // Later runs are smaller, or the memory is needed.
+	}
+	i.releaseBatches()
+	i.admission.bufferedBytes = 0
+	return nil
+}
+
+// commitSpilled merges the runs of each partition into one part, and saves those.
+func (i *Insert) commitSpilled(request *commitRequest) outcome {
+	if err := i.admission.acquireCPU(); err != nil {
+		return outcome{err: err}
+	}
+	if err := i.spillRuns(true); err != nil {
+		return outcome{err: err}
+	}
+	i.admission.releaseCPU()
+	i.admission.reserveForMerge(i.service.spillBytes / 2)
+	ctx, cancel := context.WithTimeout(request.ctx, commitTimeout+time.Duration(i.result.SizeBytes)*commitTimeoutPerByte)
+	defer cancel()
+	result := i.service.config.Shards.Insert(ctx, shard.InsertRequest{
+		Table: i.table, Shard: request.shard, Blocks: []shard.Block{request.getBlock()},
+		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
+			parts, release, err := i.mergePartitions(ctx, request, selectPartitions(i.partitions, selections[0]))
+			return parts, release, wrapSpillError(err)
+		},
+	})[0]
+	return outcome{isDuplicate: result.Duplicate, err: result.Err}
+}
+
+// mergePartitions writes the part of each of partitions into one file. It keeps the runs, because a
+// failover makes the shard client ask again.
+func (i *Insert) mergePartitions(ctx context.Context, request *commitRequest, partitions []*partitionRows) ([]shard.Part, func(), error) {
+	defer i.admission.releaseCPU()
+	file, err := os.Create(i.spill.makePath())
+	if err != nil {
+		return nil, nil, err
+	}
+	directory := i.spill
+	directory.referenceCount.Add(1)
+	release := func() {
+		_, _ = file.Close(), os.Remove(file.Name()) // The directory is removed in any case.
+		directory.release()
+	}
+	var parts []shard.Part
+	var offset int64
+	for _, partition := range partitions {
+		var summary part.Summary
+		if err = i.reduceRuns(ctx, request, partition); err == nil {
+			summary, err = i.mergeRuns(ctx, request, partition.runs, file)
+		}
+		if err != nil {
+			release()
+			return nil, nil, err
+		}
+		sizeBytes := int64(summary.SizeBytes)
+		parts = append(parts, shard.Part{
+			PartitionID: partition.id, RowCount: summary.RowCount, Digest: summary.Digest, Blocks: []int{0},
+			File: io.NewSectionReader(file, offset, sizeBytes), SizeBytes: sizeBytes,
+		})
+		offset += sizeBytes
+	}
+	builtParts.Add(float64(len(parts)))
+	return parts, release, nil
+}
+
+// reduceRuns merges adjacent runs of partition until at most maxMergeWidth remain.
+func (i *Insert) reduceRuns(ctx context.Context, request *commitRequest, partition *partitionRows) error {
+	for start := 0; len(partition.runs) > maxMergeWidth; start++ {
+		if start >= len(partition.runs)-1 {
+			start = 0
+		}
+		width := min(maxMergeWidth, len(partition.runs)-maxMergeWidth+1, len(partition.runs)-start)
+		sources := partition.runs[start : start+width]
+		file, err := os.Create(i.spill.makePath())
+		if err != nil {
+			return err
+		}
+		summary, err := i.mergeRuns(ctx, request, sources, file)
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+		for _, source := range sources {
+			_ = os.Remove(source.path) // The directory is removed in any case.
+		}
+		partition.runs = slices.Replace(partition.runs, start, start+width, run{file.Name(), summary.RowCount})
+	}
+	return nil
+}
+
+func (i *Insert) mergeRuns(ctx context.Context, request *commitRequest, runs []run, w io.Writer) (part.Summary, error) {
+	cache := part.NewCache(vfs.Default, part.CacheOptions{MaximumOpenFiles: maxMergeWidth, MaximumMemoryBytes: runMetadataCacheBytes})
+	defer cache.Close()
+	sources := make([]*part.File, len(runs))
+	for index, source := range runs {
+		sources[index] = cache.NewFile(source.path, source.rowCount)
+	}
+	insert := request.makePartInsert(0)
+	buffered := bufio.NewWriterSize(w, mergeWriteBufferBytes)
+	summary, err := merge.Run(ctx, buffered, sources, merge.Options{
+		Table: i.table, Defaults: i.layout, Shard: request.shard, SingleInsert: &insert,
+		Throttle: func(int) error { return i.admission.yieldCPU() },
+	})
+	if err != nil {
+		return summary, err
+	}
+	return summary, buffered.Flush()
+}

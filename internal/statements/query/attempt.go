@@ -1,0 +1,292 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+)
+
+// attempt runs the fragment of a target on one replica.
+type attempt struct {
+	candidate
+	target    *target
+	ctx       context.Context // It is the lifetime of the attempt, and claim checks it.
+	cancel    context.CancelCauseFunc
+	startTime time.Time
+	memory    *operator.Memory // Released if the attempt fails.
+	local     *fragmentRun     // Nil for another node. This node's result is used without encoding it.
+
+	mutex                             sync.Mutex // Guards the fields up to the blank line.
+	status                            fragmentStatus
+	lastMessageTime, lastProgressTime time.Time
+	isDelivering                      bool // It waits for a consumer, so the replica is not the cause of the delay.
+	hasWaited                         bool // isDelivering has been set, so its duration says nothing about the replica.
+
+	// The held result is in one of these.
+	aggregation   *operator.Aggregation
+	blocks        []*column.Block
+	encodedBlocks []encodedBlock
+	heldBytes     int // Of encodedBlocks.
+	hasSlot       bool
+
+	// err is set when run returns. consumerError is set too if the cause is not the replica.
+	err, consumerError error
+}
+
+func (t *target) newAttempt(ctx context.Context, c candidate) *attempt {
+	now := time.Now()
+	a := &attempt{candidate: c, target: t, startTime: now, lastMessageTime: now, lastProgressTime: now}
+	a.ctx, a.cancel = context.WithCancelCause(ctx)
+	a.memory = operator.NewMemory(t.environment.Memory, "", 0)
+	if c.nodeName == t.node.Name {
+		a.local = t.newFragmentRun(a.getFragment(), a.memory)
+		for name, data := range t.data {
+			a.local.environment.AddData(name, data)
+		}
+	}
+	return a
+}
+
+func (a *attempt) getFragment() *fragment {
+	f := a.target.fragment
+	f.AllowStale = a.allowStale
+	return &f
+}
+
+func (a *attempt) run() {
+	a.err = operator.CatchPanic(func() error {
+		read := a.readRemote
+		if a.local != nil {
+			read = a.readLocal
+		}
+		switch err := read(); {
+		case err != nil:
+			return err
+		case a.target.isStreamed:
+			return a.deliver(nil)
+		}
+		return a.target.claim(a)
+	})
+	if a.err != nil {
+		a.err = cmp.Or(context.Cause(a.ctx), a.err)
+		a.dropHeldResult()
+	}
+}
+
+func (a *attempt) readLocal() (err error) {
+	a.aggregation, err = a.local.run(a.ctx, func() error { return a.start(a.pollStatus()) }, func(block *column.Block, fields []column.Field) error {
+		if a.target.isStreamed {
+			return a.deliver(block)
+		}
+		held := column.NewBlock(fields)
+		held.AppendRange(block, 0, block.RowCount)
+		a.blocks = append(a.blocks, held)
+		return a.memory.NewReservation().Resize(held.SizeBytes())
+	})
+	return err
+}
+
+func (a *attempt) readRemote() error {
+	stream, err := fragmentMethod.Open(a.ctx, a.target.config.PeerClient, a.nodeName, a.getFragment())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	for chunk := range slices.Chunk(a.target.encodedData, receiveChunkBytes) {
+		if _, err := stream.Write(chunk); err != nil {
+			return err
+		}
+		a.recordActivity()
+	}
+	for isStarted := false; ; {
+		var message report
+		if err := stream.Receive(&message); errors.Is(err, io.EOF) {
+			return errcode.New(errcode.NetworkError, "the result ended without its last report")
+		} else if err != nil {
+			return err
+		}
+		if a.recordStatus(message.Status); message.Status.IsStarted && !isStarted {
+			if isStarted, err = true, a.start(message.Status); err != nil {
+				return err
+			}
+		}
+		if message.IsLast {
+			_ = stream.Finish() // It returns the connection to the pool. The result is complete either way.
+			return nil
+		}
+		if message.Block != nil {
+			if err := a.receiveBlock(stream, *message.Block); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// reserveLargeResult waits for a slot when the held result becomes large. Otherwise hundreds of shards would all
+// be held at once, although each can be merged and dropped as soon as it is complete.
+func (a *attempt) reserveLargeResult(extraBytes int) error {
+	if a.heldBytes += extraBytes; a.heldBytes <= largeResultBytes || a.hasSlot {
+		return nil
+	}
+	a.setDelivering(true)
+	defer a.setDelivering(false)
+	select {
+	case a.target.largeResultSlots <- struct{}{}:
+		a.hasSlot = true
+		return nil
+	case <-a.ctx.Done():
+		return a.ctx.Err()
+	}
+}
+
+// dropHeldResult releases the result, its memory and its slot.
+func (a *attempt) dropHeldResult() {
+	a.aggregation, a.blocks, a.encodedBlocks = nil, nil, nil
+	if a.memory.Release(); a.hasSlot {
+		<-a.target.largeResultSlots
+	}
+}
+
+func (a *attempt) receiveBlock(stream *peer.Stream, header blockHeader) error {
+	if !a.target.isStreamed {
+		if err := a.reserveLargeResult(header.SizeBytes); err != nil {
+			return err
+		}
+	}
+	encoded, err := receiveBlock(stream, header, a.recordActivity)
+	if err != nil {
+		return err
+	}
+	if !a.target.isStreamed {
+		a.encodedBlocks = append(a.encodedBlocks, encoded)
+		return a.memory.NewReservation().Resize(header.SizeBytes)
+	}
+	_, block, err := encoded.decode()
+	if err != nil {
+		return err
+	}
+	return a.deliver(block)
+}
+
+// start is called when the replica has opened its snapshot.
+func (a *attempt) start(status fragmentStatus) error {
+	if status.IsStale && a.target.isStreamed {
+		if err := a.target.markStale(); err != nil {
+			return err
+		}
+	}
+	a.target.markStarted()
+	return nil
+}
+
+func (a *attempt) deliver(block *column.Block) error {
+	a.setDelivering(true)
+	defer a.setDelivering(false)
+	return a.target.deliverStreamed(a, block)
+}
+
+// deliverHeldResult passes on the result of an attempt that has succeeded.
+func (a *attempt) deliverHeldResult(ctx context.Context) error {
+	t := a.target
+	if t.isStreamed {
+		return nil
+	}
+	status := a.pollStatus()
+	if t.environment.RowsBeforeLimit.Add(status.RowsBeforeLimit); status.IsStale {
+		if err := t.markStale(); err != nil {
+			return err
+		}
+	}
+	if a.aggregation != nil {
+		return t.aggregation.Absorb(a.aggregation)
+	}
+	defer a.dropHeldResult()
+	consume := t.mergeStates
+	if t.aggregation == nil {
+		consume = t.newConsumer()
+	}
+	for _, block := range a.blocks {
+		if err := consume(block); err != nil {
+			return err
+		}
+	}
+	for index, encoded := range a.encodedBlocks {
+		_, block, err := encoded.decode()
+		if err == nil {
+			err = cmp.Or(consume(block), ctx.Err())
+		}
+		if a.encodedBlocks[index].data = nil; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *attempt) setDelivering(isDelivering bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.hasWaited = a.hasWaited || isDelivering
+	a.isDelivering, a.lastMessageTime, a.lastProgressTime = isDelivering, time.Now(), time.Now()
+}
+
+// recordActivity records that data has moved.
+func (a *attempt) recordActivity() { a.setDelivering(false) }
+
+func (a *attempt) recordStatus(status fragmentStatus) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.lastMessageTime = time.Now(); status != a.status {
+		a.status, a.lastProgressTime = status, a.lastMessageTime
+	}
+}
+
+// pollStatus returns the latest status.
+func (a *attempt) pollStatus() fragmentStatus {
+	if a.local != nil {
+		status := a.local.getStatus()
+		a.recordStatus(status)
+		return status
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.status
+}
+
+// getSilence returns the time since the last message of a replica that should be sending.
+func (a *attempt) getSilence() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isDelivering || a.local != nil {
+		return 0
+	}
+	return time.Since(a.lastMessageTime)
+}
+
+// isStalled reports whether another replica should be tried alongside.
+func (a *attempt) isStalled() bool {
+	t := a.target
+	if a.getSilence() >= t.timing.silenceDelay {
+		return true
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	median := time.Duration(t.medianDuration.Load())
+	switch {
+	case a.isDelivering:
+		return false
+	case !a.status.IsStarted:
+		return time.Since(a.lastProgressTime) >= t.timing.silenceDelay
+	case median > 0 && !a.hasWaited && time.Since(a.startTime) >= stragglerFactor*median+t.timing.stallDelay && len(t.running) == 1:
+		return true
+	}
+	return time.Since(a.lastProgressTime) >= t.timing.stallDelay
+}

@@ -1,0 +1,152 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/format/nativeblock"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+)
+
+const (
+	largeResultBytes = 1 << 20
+	largeResultCount = 8
+)
+
+// distribution runs one fragment on every target and combines the results.
+type distribution struct {
+	*execution
+	fragment    fragment
+	data        map[string]plan.Data // The values of fragment.Data.
+	encodedData []byte
+	// aggregation merges the states of the targets. It is nil if they return rows.
+	aggregation *operator.Aggregation
+	// isStreamed says that rows are passed on as they arrive. Otherwise a target's result is held until it is complete.
+	isStreamed  bool
+	newConsumer func() operator.Consumer
+	mergeSlots  chan struct{} // Bounds the goroutines that merge states.
+	// largeResultSlots bounds the attempts that hold more than largeResultBytes. The others wait to read on.
+	largeResultSlots chan struct{}
+
+	startTime time.Time
+	// allStarted is closed when every target has opened a snapshot, so that staleness is known.
+	allStarted                  chan struct{}
+	targetCount                 int64
+	startedCount, finishedCount atomic.Int64
+	medianDuration              atomic.Int64 // Nanoseconds until half of the targets had finished, or 0.
+}
+
+// distribute returns the combined output of steps over source on all of its targets.
+func (x *execution) distribute(source plan.Source, steps []plan.Step) (operator.Stream, error) {
+	d := &distribution{execution: x, fragment: fragment{Session: x.session, Source: source, Steps: steps}, data: map[string]plan.Data{}}
+	for _, step := range steps {
+		for _, name := range step.ListUsedNames() {
+			if data, ok := x.environment.Data[name]; ok {
+				d.data[name] = data
+			}
+		}
+	}
+	rowSteps, aggregate := splitAggregate(steps)
+	// Applying the steps to a stream that never runs checks them and gives their types.
+	rows, err := x.environment.Apply(operator.Stream{Fields: source.ListFields()}, rowSteps)
+	if err != nil {
+		return operator.Stream{}, err
+	}
+	if aggregate == nil {
+		d.isStreamed = len(steps) == 0 || steps[len(steps)-1].Sort == nil
+		return operator.Stream{Fields: rows.Fields, Run: func(ctx context.Context, newConsumer func() operator.Consumer) error {
+			d.newConsumer = newConsumer
+			return d.run(ctx)
+		}}, nil
+	}
+	// Only the coordinator computes totals, and their filter can use data that the shards do not get.
+	partial := *aggregate
+	partial.WithTotals, partial.TotalsFilter = false, plan.Expression{}
+	d.fragment.Steps = append(slices.Clone(rowSteps), plan.Step{Aggregate: &partial})
+	if d.aggregation, err = x.environment.NewAggregation(aggregate, rows.Fields); err != nil {
+		return operator.Stream{}, err
+	}
+	d.mergeSlots = make(chan struct{}, x.environment.ThreadCount)
+	return d.aggregation.NewResultStream(d.run).Select(steps[len(steps)-1].Output), nil
+}
+
+func (d *distribution) run(ctx context.Context) error {
+	for name, data := range d.data {
+		start := len(d.encodedData)
+		d.encodedData = nativeblock.Append(d.encodedData, data.Fields, data.Block, nativeblock.Options{})
+		header := blockHeader{RowCount: data.Block.RowCount, SizeBytes: len(d.encodedData) - start}
+		d.fragment.Data = append(d.fragment.Data, dataHeader{Name: name, Kind: data.Kind, Block: header})
+	}
+	d.largeResultSlots = make(chan struct{}, largeResultCount)
+	targets, err := d.listTargets()
+	if err != nil {
+		return err
+	}
+	d.startTime, d.allStarted, d.targetCount = time.Now(), make(chan struct{}), int64(len(targets))
+	return operator.RunWorkers(ctx, len(targets), func(ctx context.Context, index int) error {
+		err := targets[index].run(ctx)
+		if d.finishedCount.Add(1) == (d.targetCount+1)/2 {
+			d.medianDuration.Store(int64(time.Since(d.startTime)))
+		}
+		return err
+	})
+}
+
+// listTargets returns the shards, or for clusterAllReplicas the nodes, that each contribute their rows once.
+func (d *distribution) listTargets() ([]*target, error) {
+	source, shards := d.fragment.Source, d.config.Topology.Shards
+	if table := source.Table; table != nil {
+		if table.ShardCount > len(shards) {
+			return nil, errcode.New(errcode.AllConnectionTriesFailed, "table %s has %d shards, but the configuration lists %d", table.Name, table.ShardCount, len(shards))
+		}
+		shards = shards[:table.ShardCount]
+	}
+	var targets []*target
+	for index, replicas := range shards {
+		switch {
+		case source.Scope == plan.OneReplicaPerShard:
+			targets = append(targets, d.newTarget(fmt.Sprintf("shard %d", index+1), d.orderReplicas(replicas)...))
+		case source.Scope == plan.AllReplicas:
+			for _, node := range replicas {
+				targets = append(targets, d.newTarget("node "+node.Name, node.Name))
+			}
+		case d.node.Shard == index+1:
+			targets = append(targets, d.newTarget("node "+d.node.Name, d.node.Name))
+		}
+	}
+	return targets, nil
+}
+
+// orderReplicas starts at the replica with the index of this node. That is this node for its own shard, and
+// spreads the coordinators evenly while each keeps using the same warm caches. Suspected nodes come last.
+func (e *Executor) orderReplicas(replicas [topology.ReplicaCount]topology.Node) []string {
+	var healthy, suspected []string
+	for offset := range replicas {
+		name := replicas[(e.node.Replica+offset)%len(replicas)].Name
+		if name != e.node.Name && (e.isRecentlySilent(name) || e.config.PeerClient.IsSuspected(name)) {
+			suspected = append(suspected, name)
+		} else {
+			healthy = append(healthy, name)
+		}
+	}
+	return append(healthy, suspected...)
+}
+
+func (e *Executor) isRecentlySilent(nodeName string) bool {
+	since, ok := e.silentSince.Load(nodeName)
+	return ok && time.Since(since.(time.Time)) < e.timing.suspicionPeriod
+}
+
+// mergeStates merges one block of a target's complete result.
+func (d *distribution) mergeStates(block *column.Block) error {
+	d.mergeSlots <- struct{}{}
+	defer func() { <-d.mergeSlots }()
+	return d.aggregation.MergeStates(block)
+}

@@ -1,0 +1,189 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/statements/query/scan"
+)
+
+// session is the part of a request that every node needs.
+type session struct {
+	Settings       settings.Settings
+	Database, User string
+	IsAdmin        bool
+	Now            time.Time // The value of now() on every node.
+}
+
+// execution is one statement on its coordinator. It implements plan.Host.
+type execution struct {
+	*Executor
+	session     session
+	environment *operator.Environment
+	counters    scan.Counters
+	resultRows  atomic.Uint64
+	// attempts counts the goroutines that read a replica. A cancelled one can outlive the statement.
+	attempts sync.WaitGroup
+	// trackedRows counts the streamed rows whose hashes are kept for a failover.
+	trackedRows atomic.Int64
+
+	mutex                 sync.Mutex
+	isStale, isHeaderSent bool
+}
+
+func (e *Executor) newExecution(request Request) *execution {
+	s := session{
+		Settings: request.Settings, Database: cmp.Or(request.Database, "default"), User: request.User, IsAdmin: request.IsAdmin,
+		Now: time.Now().Round(0),
+	}
+	x := &execution{Executor: e, session: s, environment: e.newEnvironment(&s, e.newQueryMemory(&s))}
+	x.counters.MaximumRows = s.Settings.MaxRowsToRead
+	return x
+}
+
+func (e *Executor) newQueryMemory(s *session) *operator.Memory {
+	return operator.NewMemory(e.memory, "the query (max_memory_usage)", int64(min(s.Settings.MaxMemoryUsage, 1<<62)))
+}
+
+func (e *Executor) newEnvironment(s *session, memory *operator.Memory) *operator.Environment {
+	return &operator.Environment{
+		ThreadCount: cmp.Or(min(s.Settings.MaxThreads, 4*cores.Count()), cores.CountQueryThreads()),
+		Memory:      memory,
+		Options:     expr.Options{Now: s.Now, Database: s.Database, User: s.User, HostName: e.config.NodeName},
+	}
+}
+
+// release returns the memory of the statement once its last attempt has ended. It waits for that up to timeout, so
+// that the client's next statement does not compete with this one.
+func (x *execution) release(timeout time.Duration) {
+	released := make(chan struct{})
+	go func() {
+		x.attempts.Wait()
+		x.environment.Memory.Release()
+		close(released)
+	}()
+	select {
+	case <-released:
+	case <-time.After(timeout):
+	}
+}
+
+func (x *execution) getStatistics() Statistics {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return Statistics{
+		ReadRows: x.counters.ReadRows.Load(), ReadBytes: x.counters.ReadBytes.Load(), ResultRows: x.resultRows.Load(),
+		PeakMemoryBytes: x.environment.Memory.GetPeakBytes(), Stale: x.isStale,
+	}
+}
+
+// markStale records that the result uses stale data. It fails if the client was already told otherwise.
+func (x *execution) markStale() error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.isHeaderSent && !x.isStale {
+		return errcode.New(errcode.AllReplicasAreStale, "only stale data is left, but the result has begun and is not marked stale")
+	}
+	x.isStale = true
+	return nil
+}
+
+// beginOutput fixes and returns the staleness of the result.
+func (x *execution) beginOutput() (isStale bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.isHeaderSent = true
+	return x.isStale
+}
+
+// FindVirtualFields implements plan.Host.
+func (x *execution) FindVirtualFields(name sql.TableName) []column.Field {
+	if table := x.findVirtualTable(name); table != nil {
+		return table.Fields
+	}
+	return nil
+}
+
+// ResolveTable implements plan.Host.
+func (x *execution) ResolveTable(ctx context.Context, name sql.TableName) (*schema.Table, error) {
+	return x.config.Tables.Resolve(ctx, name.Database, name.Name)
+}
+
+// Collect implements plan.Host.
+func (x *execution) Collect(ctx context.Context, pipeline *plan.Pipeline) (*column.Block, error) {
+	stream, err := x.buildPipeline(ctx, pipeline)
+	if err != nil {
+		return nil, err
+	}
+	return x.environment.Collect(ctx, stream)
+}
+
+// AddData implements plan.Host.
+func (x *execution) AddData(name string, data plan.Data) { x.environment.AddData(name, data) }
+
+// GetExpressionOptions implements plan.Host.
+func (x *execution) GetExpressionOptions() expr.Options { return x.environment.Options }
+
+// buildPipeline returns the stream of pipeline. It runs the right side of each join.
+func (x *execution) buildPipeline(ctx context.Context, pipeline *plan.Pipeline) (operator.Stream, error) {
+	for _, step := range pipeline.Steps {
+		if step.Join == nil {
+			continue
+		}
+		right, err := x.buildPipeline(ctx, step.Join.Right)
+		if err != nil {
+			return operator.Stream{}, err
+		}
+		rows, err := x.environment.Collect(ctx, right)
+		if err != nil {
+			return operator.Stream{}, err
+		}
+		x.AddData(step.Join.RightName, plan.Data{Kind: plan.JoinData, Fields: right.Fields, Block: rows})
+	}
+	stream, steps, err := x.buildSource(ctx, pipeline)
+	if err == nil {
+		stream, err = x.environment.Apply(stream, steps)
+	}
+	if err != nil {
+		return operator.Stream{}, err
+	}
+	return stream.Select(pipeline.Output), nil
+}
+
+// buildSource returns the source of pipeline after some of its steps, and the steps that remain.
+func (x *execution) buildSource(ctx context.Context, pipeline *plan.Pipeline) (operator.Stream, []plan.Step, error) {
+	source, fields := pipeline.Source, pipeline.Source.ListFields()
+	switch {
+	case source.Numbers != nil:
+		return x.environment.NewNumbers(source.Numbers, fields, func(rowCount int) error {
+			return x.counters.AddRows(uint64(rowCount), 8*uint64(rowCount))
+		}), pipeline.Steps, nil
+	case source.Union != nil:
+		branches := make([]operator.Stream, len(source.Union))
+		for index, branch := range source.Union {
+			var err error
+			if branches[index], err = x.buildPipeline(ctx, branch); err != nil {
+				return operator.Stream{}, nil, err
+			}
+		}
+		return operator.Concatenate(fields, branches), pipeline.Steps, nil
+	case source.Virtual != nil && source.Scope == plan.ThisNode:
+		stream, err := x.openVirtualTable(&x.session, source, pipeline.Steps, &x.counters)
+		return stream, pipeline.Steps, err
+	}
+	shardSteps, coordinatorSteps := plan.Split(pipeline.Steps)
+	stream, err := x.distribute(source, shardSteps)
+	return stream, coordinatorSteps, err
+}

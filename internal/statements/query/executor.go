@@ -1,0 +1,173 @@
+// Package query runs SELECT statements across the shards of a cluster.
+//
+// The node that receives a statement coordinates it. Package plan makes a pipeline of it. For each table
+// that the pipeline reads, the coordinator sends the first steps, as a fragment, to one replica of every
+// shard. The replica scans its snapshot (package scan), runs the steps (package operator) and returns
+// aggregate states, its top rows, or a stream of rows. The coordinator combines them and runs the remaining
+// steps. A replica that fails or stalls is replaced by another, without losing or repeating a row.
+package query
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// Tables resolves table names. It is safe for concurrent use.
+type Tables interface {
+	// FindVirtualTable returns nil if database.name is not a virtual table. The executor itself
+	// provides system.one and system.numbers.
+	FindVirtualTable(database, name string) *VirtualTable
+	// Resolve returns a stored table. It follows a Distributed table to its target.
+	Resolve(ctx context.Context, database, name string) (*schema.Table, error)
+}
+
+// Config holds the dependencies of an Executor.
+type Config struct {
+	Topology   *topology.Topology
+	NodeName   string
+	PeerClient *peer.Client
+	PeerServer *peer.Server // New registers the handlers of the executor.
+	Tables     Tables
+	// OpenSnapshot returns the parts of this node's shard.
+	OpenSnapshot func(ctx context.Context, tableUUID string, options part.ReadOptions) (*part.Snapshot, error)
+	// MemoryLimitBytes bounds the memory of all queries on this node. 0 means 384 MiB for each core.
+	MemoryLimitBytes int64
+}
+
+// Request is one SELECT statement. The executor applies the SETTINGS clauses of Select to Settings.
+type Request struct {
+	Select     *sql.Select
+	Database   string
+	Settings   settings.Settings
+	Parameters map[string]string // The values of {name:Type}, in the text form of the HTTP interface.
+	User       string            // For currentUser() and virtual tables.
+	IsAdmin    bool              // For virtual tables.
+	Progress   *Progress         // Optional. Run makes it follow the query.
+	// OnStart, if not nil, is called once before WriteHeader. stale says whether any shard answers from
+	// data that can lack acknowledged inserts.
+	OnStart func(stale bool)
+}
+
+// Statistics describes a finished query.
+type Statistics struct {
+	ReadRows, ReadBytes uint64
+	ResultRows          uint64
+	PeakMemoryBytes     int64
+	Stale               bool
+	// RowsBeforeLimit is a lower bound of the rows that the result would have without LIMIT. It is nil if there is none.
+	RowsBeforeLimit *uint64
+}
+
+// Progress reports on a running query. It is safe for concurrent use, and its zero value is ready.
+type Progress struct {
+	execution atomic.Pointer[execution]
+}
+
+// GetStatistics returns the statistics so far.
+func (p *Progress) GetStatistics() Statistics {
+	if running := p.execution.Load(); running != nil {
+		return running.getStatistics()
+	}
+	return Statistics{}
+}
+
+// defaultMemoryBytesPerCore leaves room for garbage and for ingest on a node with 1 GB for each core.
+const defaultMemoryBytesPerCore = 384 << 20
+
+// Executor runs queries on one node. It is safe for concurrent use.
+type Executor struct {
+	config Config
+	node   topology.Node
+	memory *operator.Memory
+	// silentSince maps the name of a node to the time at which it last failed to answer a query.
+	silentSince sync.Map
+	timing      timing
+}
+
+// New returns an executor and registers its handlers with config.PeerServer.
+func New(config Config) *Executor {
+	limitBytes := cmp.Or(config.MemoryLimitBytes, int64(cores.Count())*defaultMemoryBytesPerCore)
+	e := &Executor{config: config, memory: operator.NewMemory(nil, "the queries of node "+config.NodeName, limitBytes), timing: defaultTiming}
+	e.node, _ = config.Topology.FindNode(config.NodeName)
+	fragmentMethod.Handle(config.PeerServer, e.serveFragment)
+	return e
+}
+
+// Run executes request and streams the result to output. It delays WriteHeader until the result is complete,
+// large or slow, so most errors precede any output.
+func (e *Executor) Run(ctx context.Context, request Request, output column.BlockWriter) (Statistics, error) {
+	return e.execute(ctx, request, func(ctx context.Context, x *execution, statement *plan.Statement) error {
+		stream, err := x.buildPipeline(ctx, statement.Pipeline)
+		if err != nil {
+			return err
+		}
+		return newResultWriter(x, statement.Fields, request.OnStart, output).writeStream(ctx, stream)
+	})
+}
+
+// Describe returns the result columns of request. It runs only its scalar and IN subqueries.
+func (e *Executor) Describe(ctx context.Context, request Request) (fields []column.Field, err error) {
+	_, err = e.execute(ctx, request, func(_ context.Context, _ *execution, statement *plan.Statement) error {
+		fields = statement.Fields
+		return nil
+	})
+	return fields, err
+}
+
+// GetMemoryUsage returns the bytes that the running queries of this node have reserved.
+func (e *Executor) GetMemoryUsage() int64 { return e.memory.GetUsedBytes() }
+
+// execute plans request and calls use, within the limits of the request.
+func (e *Executor) execute(ctx context.Context, request Request, use func(context.Context, *execution, *plan.Statement) error) (Statistics, error) {
+	for _, setting := range request.Select.Settings {
+		if err := request.Settings.Set(setting.Name, setting.Value); err != nil {
+			return Statistics{}, err
+		}
+	}
+	if timeout := request.Settings.MaxExecutionTime; timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, timeout, errcode.New(errcode.TimeoutExceeded, "the query exceeded max_execution_time = %v", timeout))
+		defer cancel()
+	}
+	x := e.newExecution(request)
+	if request.Progress != nil {
+		request.Progress.execution.Store(x)
+	}
+	hasLimit := false
+	err := operator.CatchPanic(func() error {
+		options := plan.Options{ClusterName: e.config.Topology.ClusterName, Settings: request.Settings, Parameters: request.Parameters}
+		statement, err := plan.Analyze(ctx, request.Select, x, options)
+		if err != nil {
+			return err
+		}
+		hasLimit = statement.HasLimit
+		return use(ctx, x, statement)
+	})
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if errcode.Is(err, errcode.MemoryLimitExceeded) {
+		x.release(e.timing.silenceTimeout)
+	} else {
+		x.release(e.timing.heartbeatInterval)
+	}
+	statistics := x.getStatistics()
+	if hasLimit {
+		statistics.RowsBeforeLimit = new(x.environment.RowsBeforeLimit.Load())
+	}
+	return statistics, err
+}

@@ -1,0 +1,146 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/statements/query/scan"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// fragment is the work of one replica: a source, and the steps that plan.Split gives to the shards.
+type fragment struct {
+	Session    session
+	Source     plan.Source
+	Steps      []plan.Step
+	AllowStale bool
+	// Data describes the values that Steps refer to. On the network, their blocks follow the fragment.
+	Data []dataHeader
+}
+
+// splitAggregate returns the steps before a final aggregation, and that aggregation or nil.
+func splitAggregate(steps []plan.Step) ([]plan.Step, *plan.Aggregate) {
+	if last := len(steps) - 1; last >= 0 && steps[last].Aggregate != nil {
+		return steps[:last], steps[last].Aggregate
+	}
+	return steps, nil
+}
+
+// fragmentStatus is how far a replica is with a fragment.
+type fragmentStatus struct {
+	IsStarted           bool // The snapshot is open.
+	IsStale             bool
+	ReadRows, ReadBytes uint64
+	RowsBeforeLimit     uint64
+	Steps               uint64 // Grows while the replica makes progress.
+}
+
+// fragmentRun runs a fragment on this node.
+type fragmentRun struct {
+	executor    *Executor
+	fragment    *fragment
+	environment *operator.Environment
+
+	counters                      scan.Counters
+	isStarted, isStale, isScanned atomic.Bool
+}
+
+func (e *Executor) newFragmentRun(f *fragment, memory *operator.Memory) *fragmentRun {
+	r := &fragmentRun{executor: e, fragment: f, environment: e.newEnvironment(&f.Session, memory)}
+	r.counters.MaximumRows = f.Session.Settings.MaxRowsToRead
+	return r
+}
+
+// getStatus is safe for concurrent use.
+func (r *fragmentRun) getStatus() fragmentStatus {
+	if r.isScanned.Load() {
+		r.counters.Steps.Add(1) // Sorting and merging need only the CPU, so they cannot be stuck.
+	}
+	return fragmentStatus{
+		IsStarted: r.isStarted.Load(), IsStale: r.isStale.Load(),
+		ReadRows: r.counters.ReadRows.Load(), ReadBytes: r.counters.ReadBytes.Load(), Steps: r.counters.Steps.Load(),
+		RowsBeforeLimit: r.environment.RowsBeforeLimit.Load(),
+	}
+}
+
+// run calls onStart when the snapshot is open. It returns the aggregation if the fragment ends with one, and
+// otherwise passes the rows to emit, one block at a time.
+func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*column.Block, []column.Field) error) (*operator.Aggregation, error) {
+	steps, aggregate := splitAggregate(r.fragment.Steps)
+	var source operator.Stream
+	var err error
+	waitUntilDurable := func(context.Context) error { return nil }
+	if table := r.fragment.Source.Table; table == nil {
+		source, err = r.executor.openVirtualTable(&r.fragment.Session, r.fragment.Source, steps, &r.counters)
+	} else {
+		var snapshot *part.Snapshot
+		options := part.ReadOptions{AllowStale: r.fragment.AllowStale, MinimumVersion: table.Version}
+		if snapshot, err = r.executor.config.OpenSnapshot(ctx, table.UUID, options); err != nil {
+			return nil, err
+		}
+		if snapshot.Release != nil {
+			defer snapshot.Release()
+		}
+		if snapshot.WaitUntilDurable != nil {
+			waitUntilDurable = snapshot.WaitUntilDurable
+		}
+		r.isStale.Store(snapshot.Stale)
+		source, steps, err = r.openScan(snapshot, steps)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.isStarted.Store(true)
+	if err := onStart(); err != nil {
+		return nil, err
+	}
+	runSource := source.Run
+	source.Run = func(scanContext context.Context, newConsumer func() operator.Consumer) error {
+		defer r.isScanned.Store(true)
+		// The wait counts as scanning, so that a replica with a stuck disk is replaced.
+		return cmp.Or(runSource(scanContext, newConsumer), waitUntilDurable(ctx))
+	}
+	stream, err := r.environment.Apply(source, steps)
+	if err != nil {
+		return nil, err
+	}
+	if aggregate == nil {
+		return nil, stream.RunSerial(ctx, func(block *column.Block) error {
+			if err := waitUntilDurable(ctx); err != nil {
+				return err
+			}
+			return emit(block, stream.Fields)
+		})
+	}
+	aggregation, err := r.environment.NewAggregation(aggregate, stream.Fields)
+	if err != nil {
+		return nil, err
+	}
+	return aggregation, aggregation.AddRows(ctx, stream)
+}
+
+// openScan returns the scan of snapshot, which includes a leading filter of steps, and the other steps.
+func (r *fragmentRun) openScan(snapshot *part.Snapshot, steps []plan.Step) (operator.Stream, []plan.Step, error) {
+	if planned := r.fragment.Source.Table; planned.IsExpanded {
+		for _, added := range snapshot.Table.Columns {
+			if added.ID >= planned.NextColumnID {
+				return operator.Stream{}, nil, errcode.New(errcode.NoSuchColumnInTable, "column %s was added after the asterisk was expanded", added.Name)
+			}
+		}
+	}
+	request := scan.Request{Snapshot: snapshot, Columns: r.fragment.Source.Columns, Counters: &r.counters}
+	if len(steps) > 0 && steps[0].Filter != nil {
+		request.Filter, request.Output, steps = steps[0].Filter.Expression, steps[0].Output, steps[1:]
+	} else {
+		for _, source := range request.Columns {
+			request.Output = append(request.Output, source.Name)
+		}
+	}
+	stream, err := scan.NewStream(r.environment, request)
+	return stream, steps, err
+}

@@ -1,0 +1,88 @@
+package operator
+
+import (
+	"context"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/hashtable"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+)
+
+// keyTable numbers the values of some columns of a stream.
+type keyTable struct {
+	indexes     []int
+	table       *hashtable.Table
+	reservation *Reservation
+	rows        []uint32
+}
+
+func (e *Environment) newKeyTable(fields []column.Field, keys []string) *keyTable {
+	indexes := findFields(fields, keys)
+	return &keyTable{indexes: indexes, table: hashtable.New(listTypes(gatherByIndex(fields, indexes))), reservation: e.Memory.NewReservation()}
+}
+
+func (k *keyTable) insert(block *column.Block) (*hashtable.Assignment, error) {
+	ids := k.table.Insert(gatherByIndex(block.Vectors, k.indexes), block.RowCount)
+	return ids, k.reservation.Resize(k.table.SizeBytes())
+}
+
+// emitNewRows passes the first row of each new key to next.
+func (k *keyTable) emitNewRows(block *column.Block, next Consumer) error {
+	nextID := uint32(k.table.Len())
+	ids, err := k.insert(block)
+	if err != nil || int(nextID) == k.table.Len() {
+		return err
+	}
+	k.rows = k.rows[:0]
+	for row, id := range ids.GetRowIDs() {
+		if id == nextID {
+			k.rows, nextID = append(k.rows, uint32(row)), nextID+1
+		}
+	}
+	return emitRows(block, k.rows, next)
+}
+
+// maximumWorkerKeys bounds the table with which a worker removes duplicates before it takes the shared lock.
+const maximumWorkerKeys = 1 << 16
+
+func (e *Environment) applyDistinct(input Stream, step *plan.Distinct) Stream {
+	return Stream{Fields: input.Fields, GetTotals: input.GetTotals, Run: func(ctx context.Context, newConsumer func() Consumer) error {
+		shared, next := e.newKeyTable(input.Fields, step.Keys), newConsumer()
+		defer shared.reservation.Release()
+		emitShared := serializeConsumer(func(block *column.Block) error { return shared.emitNewRows(block, next) })
+		return input.Run(ctx, func() Consumer {
+			own := e.newKeyTable(input.Fields, step.Keys)
+			return func(block *column.Block) error {
+				if own != nil && (own.table.Len() > maximumWorkerKeys || own.reservation.sizeBytes > e.getWorkerLimitBytes()) {
+					own.reservation.Release()
+					own = nil
+				}
+				if own == nil {
+					return emitShared(block)
+				}
+				return own.emitNewRows(block, emitShared)
+			}
+		})
+	}}
+}
+
+func (e *Environment) applyLimitBy(input Stream, step *plan.LimitBy) Stream {
+	return Stream{Fields: input.Fields, GetTotals: input.GetTotals, Run: func(ctx context.Context, newConsumer func() Consumer) error {
+		keys, next := e.newKeyTable(input.Fields, step.Keys), newConsumer()
+		defer keys.reservation.Release()
+		var counts []uint64
+		return input.RunSerial(ctx, func(block *column.Block) error {
+			ids, err := keys.insert(block)
+			if err != nil {
+				return err
+			}
+			counts, keys.rows = append(counts, make([]uint64, keys.table.Len()-len(counts))...), keys.rows[:0]
+			for row, id := range ids.GetRowIDs() {
+				if counts[id]++; counts[id] > step.Limit.Offset && counts[id] <= step.Limit.GetEnd() {
+					keys.rows = append(keys.rows, uint32(row))
+				}
+			}
+			return emitRows(block, keys.rows, next)
+		})
+	}}
+}

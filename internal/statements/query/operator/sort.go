@@ -1,0 +1,128 @@
+package operator
+
+import (
+	"context"
+	"sync"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/sortkey"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+)
+
+// minimumSortSlack is the fewest rows that a sort with a limit collects between two truncations.
+const minimumSortSlack = 256
+
+type sorter struct {
+	step    *plan.Sort
+	fields  []column.Field
+	indexes []int
+	cutoff  *Cutoff // Nil without a limit.
+}
+
+// sortBuffer holds the rows of one worker.
+type sortBuffer struct {
+	rows        *column.Block
+	reservation *Reservation
+	selected    []uint32
+}
+
+func (e *Environment) applySort(input Stream, step *plan.Sort) Stream {
+	s := &sorter{step: step, fields: input.Fields, indexes: findFields(input.Fields, (&plan.Step{Sort: step}).ListUsedNames())}
+	if step.Limit > 0 {
+		s.cutoff = &Cutoff{Key: step.Keys[0], keyType: input.Fields[s.indexes[0]].Type}
+		if input.AcceptCutoff != nil {
+			input.AcceptCutoff(s.cutoff)
+		}
+	}
+	return Stream{Fields: input.Fields, GetTotals: input.GetTotals, Run: func(ctx context.Context, newConsumer func() Consumer) error {
+		var mutex sync.Mutex
+		var buffers []*sortBuffer
+		err := input.Run(ctx, func() Consumer {
+			buffer := &sortBuffer{rows: column.NewBlock(s.fields), reservation: e.Memory.NewReservation()}
+			mutex.Lock()
+			defer mutex.Unlock()
+			buffers = append(buffers, buffer)
+			return func(block *column.Block) error { return s.add(buffer, block) }
+		})
+		if err != nil || buffers == nil {
+			return err
+		}
+		all := buffers[0]
+		defer all.reservation.Release()
+		for _, buffer := range buffers[1:] {
+			if err := s.add(all, buffer.rows); err != nil {
+				return err
+			}
+			buffer.rows = nil
+			buffer.reservation.Release()
+		}
+		return s.emit(ctx, all.rows, newConsumer())
+	}}
+}
+
+func (s *sorter) add(buffer *sortBuffer, block *column.Block) error {
+	if s.cutoff == nil {
+		return appendBlock(buffer.rows, block, buffer.reservation)
+	}
+	if bound := s.cutoff.GetBound(); bound != nil {
+		if buffer.selected = bound.SelectRows(block.Vectors[s.indexes[0]], buffer.selected); len(buffer.selected) < block.RowCount {
+			block = block.Gather(buffer.selected)
+		}
+	}
+	if s.isOverLimit(block) {
+		block = s.truncate(block) // Only the keys of the other rows are ever read.
+	}
+	if err := appendBlock(buffer.rows, block, buffer.reservation); err != nil {
+		return err
+	}
+	if s.isOverLimit(buffer.rows) || s.cutoff.GetBound() == nil && uint64(buffer.rows.RowCount) >= s.step.Limit {
+		buffer.rows = s.truncate(buffer.rows)
+	}
+	return nil
+}
+
+func (s *sorter) isOverLimit(block *column.Block) bool {
+	return uint64(block.RowCount/2) >= s.step.Limit && uint64(block.RowCount) >= s.step.Limit+minimumSortSlack
+}
+
+// truncate returns the first rows of block in order, as many as the limit, and tightens the cutoff to the last.
+func (s *sorter) truncate(block *column.Block) *column.Block {
+	rows := s.findOrder(block)
+	s.cutoff.tighten(block.Vectors[s.indexes[0]].Gather(rows[len(rows)-1:]))
+	return block.Gather(rows)
+}
+
+// findOrder returns the rows of block in order, up to the limit.
+func (s *sorter) findOrder(block *column.Block) []uint32 {
+	keys := make([]sortkey.Column, len(s.indexes))
+	for position, index := range s.indexes {
+		keys[position] = newSortColumn(s.step.Keys[position], s.fields[index].Type, block.Vectors[index])
+	}
+	rows := sortkey.Sort(keys, block.RowCount)
+	if s.step.Limit > 0 {
+		rows = rows[:min(uint64(len(rows)), s.step.Limit)]
+	}
+	return rows
+}
+
+func newSortColumn(key plan.SortKey, t *column.Type, vector column.Vector) sortkey.Column {
+	return sortkey.Column{Vector: vector, Type: t, Descending: key.Descending, NullsFirst: key.NullsFirst}
+}
+
+// compareKeys compares row i of a with row j of b in the order of key.
+func compareKeys(key plan.SortKey, t *column.Type, a column.Vector, i int, b column.Vector, j int) int {
+	return sortkey.CompareRows([]sortkey.Column{newSortColumn(key, t, a)}, i, []sortkey.Column{newSortColumn(key, t, b)}, j)
+}
+
+func (s *sorter) emit(ctx context.Context, block *column.Block, next Consumer) error {
+	rows := s.findOrder(block)
+	for start := 0; start < len(rows); start += BlockRows {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := next(block.Gather(rows[start:min(start+BlockRows, len(rows))])); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,315 @@
+package plan
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/cast"
+	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/sql/settings"
+)
+
+// These limits keep planning quick. A common table expression counts at each use.
+const (
+	maximumSelectCount = 2000
+	maximumJoinCount   = 100   // JOIN, ARRAY JOIN and arrayJoin, in one statement.
+	maximumListLength  = 10000 // The selected columns and keys of one SELECT, or the arguments of its aggregate functions.
+)
+
+// Host is what the analyzer needs from its caller.
+type Host interface {
+	// FindVirtualFields returns the columns of a virtual table, or nil if name is not one.
+	FindVirtualFields(name sql.TableName) []column.Field
+	// ResolveTable returns a stored table.
+	ResolveTable(ctx context.Context, name sql.TableName) (*schema.Table, error)
+	// Collect runs a subquery and returns all of its rows.
+	Collect(ctx context.Context, pipeline *Pipeline) (*column.Block, error)
+	// AddData makes data available to the expressions of the statement.
+	AddData(name string, data Data)
+	// GetExpressionOptions returns options that include everything passed to AddData.
+	GetExpressionOptions() expr.Options
+}
+
+// Options holds the session state that affects a plan.
+type Options struct {
+	ClusterName string
+	Settings    settings.Settings // With the SETTINGS clause of the statement applied.
+	Parameters  map[string]string
+}
+
+// analyzer holds the state that all SELECTs of a statement share.
+type analyzer struct {
+	ctx     context.Context // An analyzer lives for one call of Analyze.
+	host    Host
+	options Options
+
+	types         map[string]*column.Type // Every name in use. The type of a set or a lambda parameter is nil.
+	constants     map[string]bool         // The names that are not columns.
+	nodes         nodeTable
+	selectCount   int
+	joinCount     int
+	subqueryCount int
+}
+
+// Analyze plans query. It runs the scalar and IN subqueries through host.
+func Analyze(ctx context.Context, query *sql.Select, host Host, options Options) (*Statement, error) {
+	a := &analyzer{
+		ctx: ctx, host: host, options: options,
+		types: map[string]*column.Type{}, constants: map[string]bool{}, nodes: newNodeTable(),
+	}
+	result, err := a.analyzeUnion(query, &withScope{settings: options.Settings})
+	if err != nil {
+		return nil, err
+	}
+	result.applyLimitSettings(options.Settings)
+	pipeline := optimizePipeline(result.pipeline)
+	return &Statement{Pipeline: pipeline, Fields: a.getFields(result), HasLimit: markRowsBeforeLimit(pipeline)}, nil
+}
+
+// relation is a pipeline and the names by which SQL refers to its output.
+type relation struct {
+	pipeline *Pipeline
+	names    []string
+}
+
+func (r relation) applyLimitSettings(s settings.Settings) {
+	if s.Limit == 0 && s.Offset == 0 {
+		return
+	}
+	limit := &Limit{Offset: s.Offset, Count: s.Limit}
+	if s.Limit == 0 {
+		limit.Count = unlimitedRows
+	}
+	r.pipeline.addStep(Step{Limit: limit})
+}
+
+func (p *Pipeline) addStep(step Step) { p.Steps = append(p.Steps, step) }
+
+func (a *analyzer) getFields(r relation) []column.Field {
+	fields := make([]column.Field, len(r.names))
+	for index, name := range r.names {
+		fields[index] = column.Field{Name: name, Type: a.types[r.pipeline.Output[index]]}
+	}
+	return fields
+}
+
+// withScope is one level of the WITH clauses that are visible to a SELECT.
+type withScope struct {
+	parent   *withScope
+	items    []sql.WithItem
+	settings settings.Settings
+}
+
+// findSelect returns the common table expression called name, and the scope that it sees.
+func (s *withScope) findSelect(name string) (*sql.Select, *withScope) {
+	for ; s != nil; s = s.parent {
+		for index, item := range s.items {
+			if item.Select != nil && item.Name == name {
+				others := slices.Delete(slices.Clone(s.items), index, index+1)
+				return item.Select, &withScope{parent: s.parent, items: others, settings: s.settings}
+			}
+		}
+	}
+	return nil, nil
+}
+
+// newName reserves a unique name that resembles hint.
+func (a *analyzer) newName(hint string, t *column.Type) string {
+	name := hint
+	for number := len(a.types); ; number++ {
+		if _, isUsed := a.types[name]; !isUsed && name != "" {
+			break
+		}
+		name = fmt.Sprintf("%s#%d", hint, number)
+	}
+	a.types[name] = t
+	return name
+}
+
+// addData names data and returns its identifier.
+func (a *analyzer) addData(hint string, data Data) sql.Expression {
+	var t *column.Type
+	if data.Kind == ConstantData {
+		t = data.Fields[0].Type
+	}
+	name := a.newName(hint, t)
+	a.constants[name] = true
+	a.host.AddData(name, data)
+	return a.nodes.getIdentifier(name)
+}
+
+// getTypes returns the types of resolved expressions.
+func (a *analyzer) getTypes(expressions ...sql.Expression) ([]*column.Type, error) {
+	if err := a.ctx.Err(); err != nil {
+		return nil, err
+	}
+	var inputs []column.Field
+	for _, name := range listNames(expressions...) {
+		if !a.constants[name] {
+			inputs = append(inputs, column.Field{Name: name, Type: a.types[name]})
+		}
+	}
+	program, err := expr.CompileAll(expressions, inputs, a.host.GetExpressionOptions())
+	if err != nil {
+		return nil, err
+	}
+	return program.Types(), nil
+}
+
+// getColumnName returns the name of the column that e is, if it is one.
+func (a *analyzer) getColumnName(e sql.Expression) (string, bool) {
+	if identifier, ok := e.(*sql.Identifier); ok && !a.constants[identifier.Parts[0]] {
+		return identifier.Parts[0], true
+	}
+	return "", false
+}
+
+// addColumns adds a step to pipeline that computes each of expressions as a new column.
+func (a *analyzer) addColumns(pipeline *Pipeline, expressions ...sql.Expression) ([]string, error) {
+	if len(expressions) == 0 {
+		return nil, nil
+	}
+	types, err := a.getTypes(expressions...)
+	if err != nil {
+		return nil, err
+	}
+	names, step := make([]string, len(expressions)), Step{}
+	for index, e := range expressions {
+		names[index] = a.newName("", types[index])
+		step.Compute = append(step.Compute, NamedExpression{Name: names[index], Expression: Expression{e}})
+	}
+	pipeline.addStep(step)
+	return names, nil
+}
+
+// convertColumn returns a column of pipeline with the values of the column name and type t.
+func (a *analyzer) convertColumn(pipeline *Pipeline, name string, t *column.Type) (string, error) {
+	if a.types[name].Equal(t) {
+		return name, nil
+	}
+	names, err := a.addColumns(pipeline, newCast(sql.NewIdentifier(name), t))
+	if err != nil {
+		return "", err
+	}
+	return names[0], nil
+}
+
+func newCast(e sql.Expression, t *column.Type) sql.Expression {
+	return sql.NewCall("CAST", e, &sql.Literal{Value: t.String()})
+}
+
+// analyzeSubquery plans a SELECT that is nested in another, and so can have settings of its own.
+func (a *analyzer) analyzeSubquery(query *sql.Select, outer *withScope) (relation, error) {
+	scope := &withScope{parent: outer, settings: outer.settings}
+	scope.settings.Limit, scope.settings.Offset = 0, 0
+	for _, setting := range query.Settings {
+		if err := scope.settings.Set(setting.Name, setting.Value); err != nil {
+			return relation{}, err
+		}
+	}
+	if scope.settings.SelectSequentialConsistency != outer.settings.SelectSequentialConsistency {
+		return relation{}, errcode.New(errcode.NotImplemented, "setting select_sequential_consistency is not supported in a subquery")
+	}
+	result, err := a.analyzeUnion(query, scope)
+	if err == nil {
+		result.applyLimitSettings(scope.settings)
+	}
+	return result, err
+}
+
+func (a *analyzer) analyzeUnion(query *sql.Select, outer *withScope) (relation, error) {
+	scope := &withScope{parent: outer, items: query.With, settings: outer.settings}
+	first, err := a.analyzeSelect(query, scope)
+	if err != nil || len(query.UnionAll) == 0 {
+		return first, err
+	}
+	union := &Pipeline{Source: Source{Union: []*Pipeline{first.pipeline}}}
+	for _, branch := range query.UnionAll {
+		next, err := a.analyzeSelect(branch, &withScope{parent: scope, items: branch.With, settings: scope.settings})
+		if err != nil {
+			return relation{}, err
+		}
+		if len(next.names) != len(first.names) {
+			return relation{}, errcode.New(errcode.UnionAllResultStructuresMismatch, "a branch of UNION ALL has %d columns, expected %d", len(next.names), len(first.names))
+		}
+		union.Source.Union = append(union.Source.Union, next.pipeline)
+	}
+	for index, name := range first.names {
+		t, err := a.unifyBranches(union.Source.Union, index)
+		if err != nil {
+			return relation{}, fmt.Errorf("column %s of UNION ALL: %w", name, err)
+		}
+		field := column.Field{Name: a.newName(name, t), Type: t}
+		union.Source.Columns = append(union.Source.Columns, SourceColumn{Field: field})
+		union.Output = append(union.Output, field.Name)
+	}
+	return relation{pipeline: union, names: first.names}, nil
+}
+
+// unifyBranches converts output column index of every branch to a common type, and returns that type.
+func (a *analyzer) unifyBranches(branches []*Pipeline, index int) (*column.Type, error) {
+	var types []*column.Type
+	for _, branch := range branches {
+		types = append(types, a.types[branch.Output[index]])
+	}
+	t, err := cast.FindSupertype(types...)
+	for _, branch := range branches {
+		if err == nil {
+			branch.Output[index], err = a.convertColumn(branch, branch.Output[index], t)
+		}
+	}
+	return t, err
+}
+
+// listNames returns the distinct names of the columns and constants in expressions. It skips nil.
+func listNames(expressions ...sql.Expression) []string {
+	var names []string
+	seen := map[string]bool{}
+	for _, e := range expressions {
+		sql.Walk(e, func(node sql.Expression) bool {
+			switch n := node.(type) {
+			case *sql.Lambda:
+				for _, parameter := range n.Parameters {
+					seen[parameter] = true
+				}
+			case *sql.Identifier:
+				if name := strings.Join(n.Parts, "."); !seen[name] {
+					seen[name] = true
+					names = append(names, name)
+				}
+			}
+			return true
+		})
+	}
+	return names
+}
+
+// SplitConjunction returns the operands of nested ANDs, in order.
+func SplitConjunction(e sql.Expression) []sql.Expression {
+	call, ok := e.(*sql.Function)
+	if !ok || call.Name != "and" || len(call.Arguments) < 2 {
+		return []sql.Expression{e}
+	}
+	var operands []sql.Expression
+	for _, argument := range call.Arguments {
+		operands = append(operands, SplitConjunction(argument)...)
+	}
+	return operands
+}
+
+// JoinConjunction returns the AND of operands, or nil if there are none.
+func JoinConjunction(operands []sql.Expression) sql.Expression {
+	switch len(operands) {
+	case 0:
+		return nil
+	case 1:
+		return operands[0]
+	}
+	return sql.NewCall("and", operands...)
+}

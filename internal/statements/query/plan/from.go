@@ -1,0 +1,148 @@
+package plan
+
+import (
+	"cmp"
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
+)
+
+// analyzeSource returns the rows of one table of the FROM clause, and the columns that it makes visible.
+func (b *binder) analyzeSource(source *sql.TableSource) (*Pipeline, []scopeColumn, error) {
+	if source == nil {
+		source = &sql.TableSource{Table: sql.TableName{Database: "system", Name: "one"}}
+	}
+	table, query, scope := &scopeTable{alias: source.Alias, name: source.Table}, source.Select, b.with
+	if source.Function != nil {
+		return b.analyzeTableFunction(source.Function, table)
+	}
+	if query == nil && source.Table.Database == "" {
+		query, scope = b.with.findSelect(source.Table.Name)
+	}
+	if query == nil {
+		return b.analyzeTable(table, ThisNode)
+	}
+	result, err := b.analyzeSubquery(query, scope)
+	if err != nil {
+		return nil, nil, err
+	}
+	columns := make([]scopeColumn, len(result.names))
+	for index, name := range result.names {
+		columns[index] = scopeColumn{table: table, name: name, column: result.pipeline.Output[index]}
+	}
+	return result.pipeline, columns, nil
+}
+
+// analyzeTable reads a stored or a virtual table. A scope other than ThisNode comes from a table function.
+func (b *binder) analyzeTable(table *scopeTable, scope Scope) (*Pipeline, []scopeColumn, error) {
+	table.name.Database = cmp.Or(table.name.Database, b.host.GetExpressionOptions().Database)
+	if table.name.Database == "system" && (table.name.Name == "numbers" || table.name.Name == "numbers_mt") {
+		return b.analyzeNumbers(table, &Numbers{Count: unlimitedRows})
+	}
+	if fields := b.host.FindVirtualFields(table.name); fields != nil {
+		var definitions []schema.Column
+		for _, field := range fields {
+			definitions = append(definitions, schema.Column{Name: field.Name, Type: field.Type})
+		}
+		return b.newSource(Source{Virtual: &table.name, Scope: scope}, table, definitions)
+	}
+	stored, err := b.host.ResolveTable(b.ctx, table.name)
+	if err != nil {
+		return nil, nil, err
+	}
+	if scope == ThisNode && b.with.settings.ReadScope != settings.ReadScopeReplica {
+		scope = OneReplicaPerShard
+	}
+	table.stored = &Table{UUID: stored.UUID, Name: table.name, Version: stored.Version, ShardCount: stored.ShardCount, NextColumnID: stored.NextColumnID}
+	return b.newSource(Source{Table: table.stored, Scope: scope}, table, stored.Columns)
+}
+
+func (b *binder) newSource(source Source, table *scopeTable, definitions []schema.Column) (*Pipeline, []scopeColumn, error) {
+	var columns []scopeColumn
+	for _, definition := range definitions {
+		if definition.Hidden {
+			continue
+		}
+		field := column.Field{Name: b.newName(definition.Name, definition.Type), Type: definition.Type}
+		source.Columns = append(source.Columns, SourceColumn{Field: field, TableName: definition.Name, ID: definition.ID})
+		columns = append(columns, scopeColumn{
+			table: table, name: definition.Name, column: field.Name, notInAsterisk: definition.DefaultKind == schema.Materialized,
+		})
+	}
+	return &Pipeline{Source: source}, columns, nil
+}
+
+func (b *binder) analyzeNumbers(table *scopeTable, numbers *Numbers) (*Pipeline, []scopeColumn, error) {
+	return b.newSource(Source{Numbers: numbers}, table, []schema.Column{{Name: "number", Type: column.UInt64}})
+}
+
+func (b *binder) analyzeTableFunction(call *sql.Function, table *scopeTable) (*Pipeline, []scopeColumn, error) {
+	switch name := strings.ToLower(call.Name); name {
+	case "numbers", "numbers_mt":
+		numbers, err := b.evaluateNumbersArguments(call)
+		if err != nil {
+			return nil, nil, err
+		}
+		numbers.IsParallel = name == "numbers_mt"
+		return b.analyzeNumbers(table, numbers)
+	case "cluster", "clusterallreplicas":
+		var err error
+		if table.name, err = b.parseClusterArguments(call); err != nil {
+			return nil, nil, err
+		}
+		if name == "cluster" {
+			return b.analyzeTable(table, OneReplicaPerShard)
+		}
+		return b.analyzeTable(table, AllReplicas)
+	}
+	return nil, nil, errcode.New(errcode.UnknownFunction, "table function %.100s is not supported", call.Name)
+}
+
+func (b *binder) evaluateNumbersArguments(call *sql.Function) (*Numbers, error) {
+	numbers := &Numbers{Count: unlimitedRows}
+	targets := []*uint64{&numbers.Start, &numbers.Count}
+	if len(call.Arguments) > len(targets) {
+		return nil, errcode.New(errcode.NumberOfArgumentsDoesntMatch, "table function %s accepts at most 2 arguments", call.Name)
+	}
+	for index, target := range targets[len(targets)-len(call.Arguments):] {
+		var err error
+		if *target, err = b.evaluateCount(call.Arguments[index], "the argument of "+call.Name, 0); err != nil {
+			return nil, err
+		}
+	}
+	return numbers, nil
+}
+
+// parseClusterArguments returns the table of (cluster, database.table) or (cluster, database, table).
+func (b *binder) parseClusterArguments(call *sql.Function) (sql.TableName, error) {
+	var names []string
+	for _, argument := range call.Arguments {
+		switch node := argument.(type) {
+		case *sql.Identifier:
+			names = append(names, node.Parts...)
+		case *sql.Literal:
+			text, _ := node.Value.(string)
+			if len(call.Arguments) == 2 && len(names) == 1 {
+				names = append(names, strings.SplitN(text, ".", 2)...)
+			} else {
+				names = append(names, text)
+			}
+		default:
+			return sql.TableName{}, errcode.New(errcode.NotImplemented, "table function %s accepts only names and strings as arguments", call.Name)
+		}
+	}
+	if len(names) != 2 && len(names) != 3 {
+		return sql.TableName{}, errcode.New(errcode.NumberOfArgumentsDoesntMatch, "table function %s needs a cluster and a table", call.Name)
+	}
+	if cluster := names[0]; cluster != b.options.ClusterName && cluster != "default" && cluster != "{cluster}" {
+		return sql.TableName{}, errcode.New(errcode.ClusterDoesntExist, "cluster %.100q does not exist; this cluster is %q", cluster, b.options.ClusterName)
+	}
+	if len(names) == 2 {
+		return sql.TableName{Name: names[1]}, nil
+	}
+	return sql.TableName{Database: names[1], Name: names[2]}, nil
+}

@@ -1,0 +1,111 @@
+package plan
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/aggregate"
+)
+
+// addAggregation adds GROUP BY, the aggregate functions and HAVING.
+func (s *selectAnalyzer) addAggregation(c *clauses) error {
+	calls := findCalls(isAggregateCall, slices.Concat(listValues(c.selected), []sql.Expression{c.having}, c.orderBy, c.limitBy)...)
+	keys := s.listGroupingKeys(c)
+	if calls == nil && keys == nil {
+		if s.query.WithTotals {
+			return errcode.New(errcode.NotImplemented, "WITH TOTALS needs GROUP BY or an aggregate function")
+		}
+		return s.addHaving(c, &Aggregate{})
+	}
+	inputs := slices.Clone(keys)
+	for _, call := range calls {
+		inputs = append(inputs, call.Arguments...)
+	}
+	if _, err := s.materialize(inputs, "GROUP BY or the argument of an aggregate function"); err != nil {
+		return err
+	}
+	step, results := &Aggregate{WithTotals: s.query.WithTotals}, map[sql.Expression]string{}
+	for _, key := range keys {
+		if results[key] = s.computed[key]; !slices.Contains(step.Keys, s.computed[key]) {
+			step.Keys = append(step.Keys, s.computed[key])
+		}
+		// A constant key stays a constant, because some functions need constant arguments.
+		if _, isLiteral := key.(*sql.Literal); isLiteral {
+			delete(results, key)
+		}
+	}
+	for _, call := range calls {
+		resolved, err := s.resolveAggregateCall(call)
+		if err != nil {
+			return err
+		}
+		step.Calls, results[call] = append(step.Calls, resolved), resolved.Name
+	}
+	s.pipeline.addStep(Step{Aggregate: step})
+	s.computed, s.isAggregated = results, true
+	return s.addHaving(c, step)
+}
+
+func (s *selectAnalyzer) listGroupingKeys(c *clauses) []sql.Expression {
+	var keys []sql.Expression
+	for _, key := range c.groupBy {
+		// GROUP BY (a, b) means GROUP BY a, b.
+		if call, ok := key.(*sql.Function); ok && call.Name == "tuple" {
+			keys = append(keys, call.Arguments...)
+		} else {
+			keys = append(keys, key)
+		}
+	}
+	if !s.query.GroupByAll {
+		return keys
+	}
+	for _, item := range c.selected {
+		sql.Walk(item.value, func(e sql.Expression) bool {
+			calls := findCalls(isAggregateCall, e)
+			if calls == nil && slices.ContainsFunc(listNames(e), func(name string) bool { return !s.constants[name] }) {
+				keys = append(keys, e)
+			}
+			return calls != nil && e != calls[0]
+		})
+	}
+	return keys
+}
+
+// resolveAggregateCall describes a call whose arguments are materialized.
+func (s *selectAnalyzer) resolveAggregateCall(call *sql.Function) (AggregateCall, error) {
+	resolved := AggregateCall{Function: call.Name}
+	for _, parameter := range call.Parameters {
+		number, err := s.evaluateNumber(parameter, "a parameter of "+call.Name)
+		if err != nil {
+			return resolved, err
+		}
+		resolved.Parameters = append(resolved.Parameters, number)
+	}
+	var types []*column.Type
+	for _, argument := range call.Arguments {
+		resolved.Arguments, types = append(resolved.Arguments, s.computed[argument]), append(types, s.types[s.computed[argument]])
+	}
+	function, err := aggregate.Resolve(call.Name, resolved.Parameters, types)
+	if err == nil {
+		resolved.Name = s.newName(call.Name+"()", function.ResultType)
+	}
+	return resolved, err
+}
+
+func (s *selectAnalyzer) addHaving(c *clauses, step *Aggregate) error {
+	if c.having == nil {
+		return nil
+	}
+	stepCount := len(s.pipeline.Steps)
+	if err := s.addFilter(c.having, "HAVING"); err != nil || !step.WithTotals {
+		return err
+	}
+	filter := s.pipeline.Steps[stepCount].Filter
+	if filter == nil {
+		return errcode.New(errcode.NotImplemented, "arrayJoin is not supported in HAVING of a query WITH TOTALS")
+	}
+	step.TotalsFilter = *filter
+	return nil
+}

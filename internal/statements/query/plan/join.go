@@ -1,0 +1,255 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/cast"
+)
+
+func (s *selectAnalyzer) addArrayJoin(clause sql.Join) error {
+	var arrays []sql.Expression
+	names := make([]string, len(clause.Arrays))
+	for index, e := range clause.Arrays {
+		definition, isAliased := e.(*sql.Alias)
+		if isAliased {
+			e = definition.Expression
+		}
+		array, err := s.bind(e)
+		if err != nil {
+			return err
+		}
+		if arrays, names[index] = append(arrays, array.value), sql.ColumnName(array.label); isAliased {
+			names[index] = definition.Name
+		}
+	}
+	elements, err := s.unnest(arrays, clause.Kind == sql.LeftArrayJoin, "ARRAY JOIN")
+	if err != nil {
+		return err
+	}
+	for index, name := range names {
+		delete(s.aliases, name)
+		if shadowed := s.findColumn([]string{name}); shadowed >= 0 {
+			s.columns[shadowed].column = elements[index]
+		} else {
+			s.columns = append(s.columns, scopeColumn{name: name, column: elements[index], notInAsterisk: true})
+		}
+	}
+	return nil
+}
+
+// unnest adds an ArrayJoin step and returns the columns of the elements.
+func (s *selectAnalyzer) unnest(arrays []sql.Expression, isLeft bool, clause string) ([]string, error) {
+	if err := s.countJoin(); err != nil {
+		return nil, err
+	}
+	names, err := s.materialize(arrays, clause)
+	if err != nil {
+		return nil, err
+	}
+	step := &ArrayJoin{Arrays: names, IsLeft: isLeft}
+	for _, name := range names {
+		t := s.types[name]
+		if t.Kind != column.KindArray && t.Kind != column.KindMap {
+			return nil, errcode.New(errcode.TypeMismatch, "%s needs an Array or a Map, not %s", clause, t)
+		}
+		step.Elements = append(step.Elements, s.newName("", t.ElementType()))
+	}
+	s.pipeline.addStep(Step{ArrayJoin: step})
+	return step.Elements, nil
+}
+
+func (a *analyzer) countJoin() error {
+	if a.joinCount++; a.joinCount > maximumJoinCount {
+		return errcode.New(errcode.TooDeepAST, "the statement has more than %d joins", maximumJoinCount)
+	}
+	return nil
+}
+
+func (s *selectAnalyzer) addJoin(clause sql.Join) error {
+	if err := s.countJoin(); err != nil {
+		return err
+	}
+	join := &Join{Kind: clause.Kind, Strictness: clause.Strictness, RightName: s.newName("join", nil)}
+	if clause.Kind == sql.CrossJoin {
+		join.Kind = sql.InnerJoin
+	}
+	if join.Strictness != sql.JoinAll && join.Kind != sql.LeftJoin && (join.Kind != sql.InnerJoin || join.Strictness != sql.JoinAny) {
+		return errcode.New(errcode.NotImplemented, "%s %s JOIN is not supported", join.Kind, join.Strictness)
+	}
+	right, rightColumns, err := s.analyzeSource(clause.Source)
+	if err != nil {
+		return err
+	}
+	join.Right = right
+	leftCount := len(s.columns)
+	s.columns = append(s.columns, rightColumns...)
+	if s.with.settings.JoinUseNulls {
+		if err := s.makeOuterSidesNullable(join, leftCount, clause.Using); err != nil {
+			return err
+		}
+	}
+	if clause.Kind == sql.CrossJoin {
+		clause.On = s.findJoinEqualities(leftCount)
+	}
+	if clause.On != nil {
+		err = s.analyzeJoinCondition(join, clause.On, leftCount)
+	} else {
+		err = s.analyzeUsing(join, clause.Using, leftCount)
+	}
+	s.pipeline.addStep(Step{Join: join})
+	if join.KeepsRightRows() {
+		clear(s.computed) // An expression over an unmatched row's defaults is not the default of its column.
+	}
+	return err
+}
+
+// findJoinEqualities returns the equalities of WHERE that make FROM a, b a hash join, or nil. WHERE keeps them.
+func (s *selectAnalyzer) findJoinEqualities(leftCount int) sql.Expression {
+	if s.query.Where == nil || slices.ContainsFunc(s.query.Joins, func(j sql.Join) bool { return j.Kind != sql.CrossJoin && j.Kind != sql.InnerJoin }) {
+		return nil
+	}
+	var equalities []sql.Expression
+	for _, operand := range SplitConjunction(s.query.Where) {
+		call, ok := operand.(*sql.Function)
+		if !ok || call.Name != "equals" || len(call.Arguments) != 2 {
+			continue
+		}
+		first, second := s.findPlainColumn(call.Arguments[0]), s.findPlainColumn(call.Arguments[1])
+		if min(first, second) < 0 || first < leftCount == (second < leftCount) {
+			continue
+		}
+		// Floats are left out, because their keys are equal by their bits.
+		if t, err := cast.FindSupertype(s.types[s.columns[first].column], s.types[s.columns[second].column]); err == nil && !t.Kind.IsFloat() {
+			equalities = append(equalities, operand)
+		}
+	}
+	return JoinConjunction(equalities)
+}
+
+// findPlainColumn returns the index of the visible column that the unresolved e names, or -1.
+func (s *selectAnalyzer) findPlainColumn(e sql.Expression) int {
+	if identifier, ok := e.(*sql.Identifier); ok && s.aliases[identifier.Parts[0]] == nil {
+		return s.findColumn(identifier.Parts)
+	}
+	return -1
+}
+
+func (s *selectAnalyzer) makeOuterSidesNullable(join *Join, leftCount int, using []string) error {
+	for index := range s.columns {
+		visible, pipeline, isOuter := &s.columns[index], s.pipeline, join.KeepsRightRows()
+		if index >= leftCount {
+			pipeline, isOuter = join.Right, join.Kind == sql.LeftJoin || join.Kind == sql.FullJoin
+		}
+		t := s.types[visible.column]
+		if !isOuter || len(t.Elements) > 0 || join.Kind != sql.FullJoin && slices.Contains(using, visible.name) && index < leftCount {
+			continue
+		}
+		var err error
+		if visible.column, err = s.convertColumn(pipeline, visible.column, t.WithNullable(true)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addJoinKey converts a pair of columns to a common type and makes them keys of join.
+func (s *selectAnalyzer) addJoinKey(join *Join, left, right string) error {
+	t, err := cast.FindSupertype(s.types[left], s.types[right])
+	if err != nil {
+		return fmt.Errorf("keys of JOIN: %w", err)
+	}
+	if left, err = s.convertColumn(s.pipeline, left, t); err != nil {
+		return err
+	}
+	right, err = s.convertColumn(join.Right, right, t)
+	join.LeftKeys, join.RightKeys = append(join.LeftKeys, left), append(join.RightKeys, right)
+	return err
+}
+
+func (s *selectAnalyzer) analyzeUsing(join *Join, names []string, leftCount int) error {
+	join.CopyKeys = join.KeepsRightRows()
+	for _, name := range names {
+		hasName := func(c scopeColumn) bool { return c.name == name }
+		leftIndex, rightIndex := slices.IndexFunc(s.columns[:leftCount], hasName), slices.IndexFunc(s.columns[leftCount:], hasName)
+		if leftIndex < 0 || rightIndex < 0 {
+			return errcode.New(errcode.UnknownIdentifier, "column %s of USING is not on both sides of the JOIN", name)
+		}
+		left, right := &s.columns[leftIndex], &s.columns[leftCount+rightIndex]
+		// The join can overwrite its left key, so the key is a copy that no other name refers to.
+		copies, err := s.addColumns(s.pipeline, sql.NewIdentifier(left.column))
+		if err != nil {
+			return err
+		}
+		if err := s.addJoinKey(join, copies[0], right.column); err != nil {
+			return err
+		}
+		if key := join.LeftKeys[len(join.LeftKeys)-1]; join.CopyKeys || !s.types[key].Base().Equal(s.types[left.column].Base()) {
+			left.column = key
+		}
+		right.notInAsterisk = true
+	}
+	return nil
+}
+
+// analyzeJoinCondition makes a key of each equality between the sides, and keeps the rest as the condition.
+func (s *selectAnalyzer) analyzeJoinCondition(join *Join, condition sql.Expression, leftCount int) error {
+	resolved, err := s.bind(condition)
+	if err != nil {
+		return err
+	}
+	if err := rejectCalls(resolved.value, "JOIN ON", isSpecialCall); err != nil {
+		return err
+	}
+	var others []sql.Expression
+	for _, operand := range SplitConjunction(resolved.value) {
+		left, right := s.splitEquality(operand, s.columns[leftCount:])
+		if left == nil {
+			others = append(others, operand)
+			continue
+		}
+		leftNames, err := s.materialize([]sql.Expression{left}, "JOIN ON")
+		if err != nil {
+			return err
+		}
+		rightNames, err := s.addColumns(join.Right, right)
+		if err != nil {
+			return err
+		}
+		if err := s.addJoinKey(join, leftNames[0], rightNames[0]); err != nil {
+			return err
+		}
+	}
+	join.Condition = Expression{JoinConjunction(others)}
+	if join.Strictness == sql.JoinAny && join.Kind == sql.InnerJoin && others != nil {
+		return errcode.New(errcode.NotImplemented, "INNER ANY JOIN is supported only with equalities in ON")
+	}
+	return nil
+}
+
+// splitEquality returns the operands of e if e is an equality between the left side and rightColumns.
+func (s *selectAnalyzer) splitEquality(e sql.Expression, rightColumns []scopeColumn) (left, right sql.Expression) {
+	call, ok := e.(*sql.Function)
+	if !ok || call.Name != "equals" || len(call.Arguments) != 2 {
+		return nil, nil
+	}
+	for _, operand := range call.Arguments {
+		usesLeft, usesRight := false, false
+		for _, name := range listNames(operand) {
+			isRight := slices.ContainsFunc(rightColumns, func(c scopeColumn) bool { return c.column == name })
+			usesLeft, usesRight = usesLeft || !isRight && !s.constants[name], usesRight || isRight
+		}
+		if usesLeft && !usesRight {
+			left = operand
+		} else if usesRight && !usesLeft {
+			right = operand
+		}
+	}
+	if left == nil || right == nil {
+		return nil, nil
+	}
+	return left, right
+}

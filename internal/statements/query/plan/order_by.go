@@ -1,0 +1,94 @@
+package plan
+
+import (
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql"
+)
+
+func (s *selectAnalyzer) getSortKey(c *clauses, index int) SortKey {
+	item := c.orderItems[index]
+	return SortKey{Name: s.computed[c.orderBy[index]], Descending: item.Descending, NullsFirst: item.NullsFirst}
+}
+
+func (s *selectAnalyzer) addOrderBy(c *clauses) error {
+	sort := &Sort{}
+	for index := range c.orderBy {
+		sort.Keys = append(sort.Keys, s.getSortKey(c, index))
+	}
+	if sort.Keys != nil {
+		s.pipeline.addStep(Step{Sort: sort})
+	}
+	return nil
+}
+
+func (s *selectAnalyzer) addFill(c *clauses) error {
+	var fill *Fill
+	var prefix []string
+	for index, item := range c.orderItems {
+		key := s.getSortKey(c, index)
+		if item.Fill != nil && fill != nil {
+			return errcode.New(errcode.NotImplemented, "WITH FILL on more than one key of ORDER BY is not supported")
+		}
+		if item.Fill != nil {
+			fill = &Fill{Prefix: prefix, Key: key}
+			if err := s.resolveFill(fill, item.Fill); err != nil {
+				return err
+			}
+			s.pipeline.addStep(Step{Fill: fill})
+		}
+		prefix = append(prefix, key.Name)
+	}
+	return nil
+}
+
+func (s *selectAnalyzer) resolveFill(fill *Fill, clause *sql.Fill) error {
+	t := s.types[fill.Key.Name].Base()
+	if !t.Kind.IsInteger() && !t.Kind.IsFloat() && !t.Kind.IsTemporal() && t.Kind != column.KindDecimal {
+		return errcode.New(errcode.BadArguments, "WITH FILL needs a number, date or time, not %s", t)
+	}
+	var step sql.Expression = &sql.Literal{Value: uint64(1)}
+	if fill.Key.Descending {
+		step = &sql.Literal{Value: int64(-1)}
+	}
+	for _, option := range []struct {
+		source sql.Expression
+		assign func(sql.Expression)
+	}{
+		{clause.From, func(e sql.Expression) { fill.From = Expression{newCast(e, t)} }},
+		{clause.To, func(e sql.Expression) { fill.To = Expression{newCast(e, t)} }},
+		{clause.Step, func(e sql.Expression) { step = e }},
+	} {
+		if option.source == nil {
+			continue
+		}
+		resolved, err := s.bind(option.source)
+		if err != nil {
+			return err
+		}
+		for _, name := range listNames(resolved.value) {
+			if !s.constants[name] {
+				return errcode.New(errcode.BadArguments, "FROM, TO and STEP of WITH FILL must be constant, but one uses column %s", name)
+			}
+		}
+		option.assign(resolved.value)
+	}
+	if t.Kind == column.KindDecimal {
+		step = newCast(step, t)
+	}
+	fill.Next = Expression{newCast(sql.NewCall("plus", sql.NewIdentifier(fill.Key.Name), step), t)}
+	return s.checkFillDirection(step, fill.Key.Descending)
+}
+
+func (s *selectAnalyzer) checkFillDirection(step sql.Expression, isDescending bool) error {
+	if interval, ok := step.(*sql.Function); ok && len(interval.Arguments) == 1 && strings.HasPrefix(interval.Name, "toInterval") {
+		step = interval.Arguments[0]
+	}
+	size, err := s.evaluateNumber(step, "STEP of WITH FILL")
+	if err == nil && (size == 0 || size < 0 != isDescending) {
+		return errcode.New(errcode.BadArguments, "STEP %v of WITH FILL does not advance in the direction of ORDER BY", size)
+	}
+	return err
+}

@@ -1,0 +1,83 @@
+package scan
+
+import (
+	"cmp"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+)
+
+// maximumConditionCount is what a conditionSet holds. Further operands are part of the last condition.
+const maximumConditionCount = 63
+
+// condition is one operand of the AND of the filter.
+type condition struct {
+	program *expr.Program
+	inputs  []int // Indexes of Request.Columns.
+	// isSimple says that the condition cannot fail and reads no long strings, so it can be evaluated earlier
+	// than it is written.
+	isSimple bool
+	// isStringTest says that the condition depends on one string only, and can be evaluated on strings of other rows.
+	isStringTest bool
+	usesTime     bool
+}
+
+func (s *scanner) compileConditions(fields []column.Field, options expr.Options) error {
+	if s.Filter == nil {
+		return nil
+	}
+	operands := plan.SplitConjunction(s.Filter)
+	if last := maximumConditionCount - 1; len(operands) > maximumConditionCount {
+		operands = append(operands[:last:last], plan.JoinConjunction(operands[last:]))
+	}
+	for _, operand := range operands {
+		program, err := expr.CompileFilter(operand, fields, options)
+		if err != nil {
+			return err
+		}
+		c := condition{program: program, inputs: program.UsedInputs(), isSimple: isComparison(operand, s.findColumn)}
+		for _, index := range c.inputs {
+			t := fields[index].Type
+			c.isSimple = c.isSimple && (t.Kind != column.KindString || t.LowCardinality) && len(t.Elements) == 0
+			c.isStringTest = len(c.inputs) == 1 && t.Equal(column.String) && program.IsDeterministic() && !program.CanFail()
+			c.usesTime = c.usesTime || t.Kind.IsTemporal()
+		}
+		s.conditions = append(s.conditions, c)
+	}
+	slices.SortStableFunc(s.conditions, func(a, b condition) int { return compareTrueFirst(a.isSimple, b.isSimple) })
+	// Tables are usually partitioned by time, and a partition that one condition excludes needs no statistics
+	// of the columns of the others.
+	for index := range s.conditions {
+		s.pruneOrder = append(s.pruneOrder, index)
+	}
+	slices.SortStableFunc(s.pruneOrder, func(a, b int) int { return compareTrueFirst(s.conditions[a].usesTime, s.conditions[b].usesTime) })
+	return nil
+}
+
+func compareTrueFirst(a, b bool) int {
+	rank := map[bool]int{false: 1}
+	return cmp.Compare(rank[a], rank[b])
+}
+
+var comparisons = []string{"equals", "notEquals", "less", "lessOrEquals", "greater", "greaterOrEquals", "in", "notIn", "isNull", "isNotNull"}
+
+// isComparison reports whether e compares a column with constants.
+func isComparison(e sql.Expression, findColumn func(string) int) bool {
+	call, ok := e.(*sql.Function)
+	if !ok || !slices.Contains(comparisons, call.Name) {
+		return false
+	}
+	columnCount, isPlain := 0, true
+	for _, argument := range call.Arguments {
+		sql.Walk(argument, func(node sql.Expression) bool {
+			if identifier, ok := node.(*sql.Identifier); ok && findColumn(identifier.Parts[0]) >= 0 {
+				columnCount, isPlain = columnCount+1, isPlain && node == argument
+			}
+			return true
+		})
+	}
+	return columnCount == 1 && isPlain
+}

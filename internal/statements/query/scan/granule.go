@@ -1,0 +1,76 @@
+package scan
+
+import (
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// granuleReader decodes the columns of one granule on demand, for a shrinking set of its rows.
+type granuleReader struct {
+	reader  *part.Reader
+	sources []plan.SourceColumn
+
+	segment *part.Segment
+	index   int
+	// block has the current rows. A vector is nil until load has been called for the current rows.
+	block     column.Block
+	rows      []uint32 // The current rows within the granule. Valid unless isWhole.
+	isWhole   bool
+	readBytes uint64
+
+	whole   []column.Vector // For each column, all its rows if they have been decoded.
+	buffers []column.Vector // For each column, reusable storage for some rows of whole.
+}
+
+func newGranuleReader(reader *part.Reader, sources []plan.SourceColumn) granuleReader {
+	return granuleReader{
+		reader: reader, sources: sources, block: column.Block{Vectors: make([]column.Vector, len(sources))},
+		whole: make([]column.Vector, len(sources)), buffers: make([]column.Vector, len(sources)),
+	}
+}
+
+func (g *granuleReader) begin(segment *part.Segment, index int) {
+	g.segment, g.index, g.isWhole, g.readBytes, g.block.RowCount = segment, index, true, 0, segment.GetRowCount(index)
+	clear(g.block.Vectors)
+	clear(g.whole)
+}
+
+// load sets the vectors of block that have the given indexes.
+func (g *granuleReader) load(indexes []int) (err error) {
+	for _, index := range indexes {
+		vector := g.block.Vectors[index]
+		switch {
+		case vector != nil:
+			continue
+		case g.isWhole:
+			vector, err = g.reader.Read(g.segment, g.index, g.sources[index].ID)
+			g.whole[index] = vector
+		case g.whole[index] != nil:
+			g.buffers[index] = column.GatherInto(g.buffers[index], g.whole[index], g.rows)
+			g.block.Vectors[index] = g.buffers[index]
+			continue
+		default:
+			vector, err = g.reader.ReadRows(g.segment, g.index, g.sources[index].ID, g.rows)
+		}
+		if err != nil {
+			return err
+		}
+		g.block.Vectors[index], g.readBytes = vector, g.readBytes+uint64(vector.SizeBytes())
+	}
+	return nil
+}
+
+// keepRows keeps the given rows of block, which are in ascending order.
+func (g *granuleReader) keepRows(rows []uint32) {
+	if len(rows) == g.block.RowCount {
+		return
+	}
+	if g.isWhole {
+		g.rows = append(g.rows[:0], rows...)
+	} else {
+		g.rows = column.GatherValues(g.rows, g.rows, rows)
+	}
+	g.isWhole, g.block.RowCount = false, len(rows)
+	clear(g.block.Vectors)
+}

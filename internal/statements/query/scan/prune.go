@@ -1,0 +1,129 @@
+package scan
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// selectedRange is a segment or a granule that can hold matching rows.
+type selectedRange struct {
+	index     int
+	undecided conditionSet
+}
+
+// statistics returns the ranges of a column for the same list of row sets at each call.
+type statistics func(id schema.ColumnID) (part.Ranges, error)
+
+// prune returns those of count row sets in which all of the undecided conditions can be true.
+func (w *worker) prune(getRanges statistics, count int, undecided conditionSet) ([]selectedRange, error) {
+	selected := make([]selectedRange, count)
+	for index := range selected {
+		selected[index] = selectedRange{index: index, undecided: undecided}
+	}
+	for _, index := range w.pruneOrder {
+		if undecided&(1<<index) == 0 || len(selected) == 0 {
+			continue
+		}
+		for _, input := range w.conditions[index].inputs {
+			ranges, err := getRanges(w.Columns[input].ID)
+			if err != nil {
+				return nil, err
+			}
+			w.ranges[input] = convertRanges(ranges)
+		}
+		if w.analyzers[index] == nil {
+			w.analyzers[index] = w.conditions[index].program.NewRangeAnalyzer()
+		}
+		verdicts := w.analyzers[index].Analyze(w.ranges, count)
+		clear(w.ranges)
+		selected = slices.DeleteFunc(selected, func(r selectedRange) bool { return verdicts[r.index] == expr.Never })
+		for position, r := range selected {
+			if verdicts[r.index] == expr.Always {
+				selected[position].undecided &^= 1 << index
+			}
+		}
+	}
+	return selected, nil
+}
+
+func convertRanges(ranges part.Ranges) expr.Range {
+	result := expr.Range{Minimums: ranges.Minimum, Maximums: ranges.Maximum, HasNulls: make([]uint8, len(ranges.Flags))}
+	var isUnbounded []uint8
+	for row, flags := range ranges.Flags {
+		if flags&part.HasNull != 0 {
+			result.HasNulls[row] = 1
+		}
+		if flags&part.HasBounds == 0 {
+			if isUnbounded == nil {
+				isUnbounded = make([]uint8, len(ranges.Flags))
+			}
+			isUnbounded[row] = 1
+		}
+	}
+	if isUnbounded != nil && ranges.Minimum != nil {
+		result.Minimums = &column.Nullable{Nulls: isUnbounded, Values: ranges.Minimum}
+		result.Maximums = &column.Nullable{Nulls: isUnbounded, Values: ranges.Maximum}
+	}
+	return result
+}
+
+// firstKey is the value that comes first in the order of the cutoff among some rows. It is unknown if values is nil.
+type firstKey struct {
+	values column.Vector
+	row    int
+}
+
+func (s *scanner) getFirstKey(ranges part.Ranges, row int) firstKey {
+	switch flags := ranges.Flags[row]; {
+	case flags&part.HasBounds == 0 || flags&part.HasNull != 0 && s.cutoff.Key.NullsFirst:
+		return firstKey{}
+	case s.cutoff.Key.Descending:
+		return firstKey{values: ranges.Maximum, row: row}
+	}
+	return firstKey{values: ranges.Minimum, row: row}
+}
+
+func (s *scanner) compareFirstKeys(a, b firstKey) int {
+	if a.values == nil || b.values == nil {
+		return compareTrueFirst(a.values == nil, b.values == nil)
+	}
+	return s.cutoff.Compare(a.values, a.row, b.values, b.row)
+}
+
+// isBeyondCutoff reports whether the sort no longer needs any row of one of ranges.
+func (s *scanner) isBeyondCutoff(ranges part.Ranges, row int) bool {
+	bound, first := s.cutoff.GetBound(), s.getFirstKey(ranges, row)
+	return bound != nil && first.values != nil && bound.Excludes(first.values, first.row)
+}
+
+// orderPartitions returns the partitions in the order that tightens the cutoff soonest.
+func (s *scanner) orderPartitions() []*part.Partition {
+	if s.cutoff == nil {
+		return s.Snapshot.Partitions
+	}
+	id := s.Columns[s.cutoffColumn].ID
+	return slices.SortedStableFunc(slices.Values(s.Snapshot.Partitions), func(a, b *part.Partition) int {
+		return s.compareFirstKeys(s.getFirstKey(a.GetRanges(id), 0), s.getFirstKey(b.GetRanges(id), 0))
+	})
+}
+
+// selectRanges is prune, followed by the same for the cutoff. It orders the rest by their first key.
+func (w *worker) selectRanges(getRanges statistics, count int, undecided conditionSet) ([]selectedRange, error) {
+	selected, err := w.prune(getRanges, count, undecided)
+	if w.cutoff == nil || len(selected) == 0 {
+		return selected, err
+	}
+	ranges, err := getRanges(w.Columns[w.cutoffColumn].ID)
+	if err != nil {
+		return nil, err
+	}
+	selected = slices.DeleteFunc(selected, func(r selectedRange) bool { return w.isBeyondCutoff(ranges, r.index) })
+	slices.SortStableFunc(selected, func(a, b selectedRange) int {
+		return w.compareFirstKeys(w.getFirstKey(ranges, a.index), w.getFirstKey(ranges, b.index))
+	})
+	return selected, nil
+}

@@ -1,0 +1,145 @@
+// Package scan reads the rows of a snapshot that satisfy a filter.
+//
+// The filter is split into the operands of its AND. Statistics decide each operand for a partition, then a
+// segment, then a granule. An operand that is never true skips the rows. One that is always true is not
+// evaluated, so its columns are not read. The rest are evaluated in order, each on the rows that passed the
+// previous ones, and the output columns are decoded only for the rows that pass all.
+//
+// Workers share a stack of tasks. A task for a partition or a part pushes smaller tasks, so both a few
+// large parts and many thousands of small ones are pruned and read in parallel.
+package scan
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/layout"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// Counters measures a scan while it runs.
+type Counters struct {
+	ReadRows, ReadBytes atomic.Uint64
+	// Steps grows whenever the scan makes progress, including by skipping rows.
+	Steps atomic.Uint64
+	// MaximumRows, if not 0, fails a scan that reads more rows.
+	MaximumRows uint64
+}
+
+// AddRows counts rows that are read.
+func (c *Counters) AddRows(rowCount, sizeBytes uint64) error {
+	c.Steps.Add(1)
+	c.ReadBytes.Add(sizeBytes)
+	if readRows := c.ReadRows.Add(rowCount); c.MaximumRows > 0 && readRows > c.MaximumRows {
+		return errcode.New(errcode.TooManyRows, "the query reads more than max_rows_to_read = %d rows", c.MaximumRows)
+	}
+	return nil
+}
+
+// Request describes a scan.
+type Request struct {
+	Snapshot *part.Snapshot
+	Columns  []plan.SourceColumn
+	Filter   sql.Expression // Optional.
+	Output   []string       // Names among Columns.
+	Counters *Counters
+}
+
+// scanner is the state that the workers of a scan share.
+type scanner struct {
+	Request
+	defaults   schema.Defaults
+	conditions []condition
+	pruneOrder []int // Indexes of conditions.
+	output     []int // Indexes of Columns.
+
+	cutoff       *operator.Cutoff // Nil unless ORDER BY ... LIMIT sorts by one of Columns first.
+	cutoffColumn int
+	tasks        taskStack
+}
+
+// NewStream returns the rows of request. The snapshot must stay valid until the stream has run.
+func NewStream(environment *operator.Environment, request Request) (operator.Stream, error) {
+	s := &scanner{Request: request}
+	fields := make([]column.Field, len(request.Columns))
+	for index, source := range request.Columns {
+		if stored := request.Snapshot.Table.FindColumnByID(source.ID); stored == nil || !stored.Type.Equal(source.Type) {
+			if request.Snapshot.Stale { // It can be from before ADD COLUMN, so another replica or a retry can succeed.
+				return operator.Stream{}, errcode.New(errcode.AllReplicasAreStale, "the stale replica lacks column %s", source.TableName)
+			}
+			return operator.Stream{}, errcode.New(errcode.NoSuchColumnInTable, "column %s was dropped or changed while the query started", source.TableName)
+		}
+		fields[index] = source.Field
+	}
+	var err error
+	if s.defaults, err = layout.Get(request.Snapshot.Table); err != nil {
+		return operator.Stream{}, err
+	}
+	if err := s.compileConditions(fields, environment.Options); err != nil {
+		return operator.Stream{}, err
+	}
+	stream := operator.Stream{}
+	for _, name := range request.Output {
+		s.output = append(s.output, s.findColumn(name))
+		stream.Fields = append(stream.Fields, fields[s.findColumn(name)])
+	}
+	stream.AcceptCutoff = func(cutoff *operator.Cutoff) {
+		if s.cutoffColumn = s.findColumn(cutoff.Key.Name); s.cutoffColumn >= 0 {
+			s.cutoff = cutoff
+		}
+	}
+	stream.Run = func(ctx context.Context, newConsumer func() operator.Consumer) error {
+		return s.run(ctx, environment.ThreadCount, newConsumer)
+	}
+	return stream, nil
+}
+
+func (s *scanner) findColumn(name string) int {
+	return slices.IndexFunc(s.Columns, func(source plan.SourceColumn) bool { return source.Name == name })
+}
+
+func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() operator.Consumer) error {
+	rowCount := uint64(0)
+	var tasks []task
+	for _, partition := range s.orderPartitions() {
+		tasks = append(tasks, task{partition: partition, undecided: 1<<len(s.conditions) - 1})
+		for index := 0; index < len(partition.Files) && rowCount < uint64(threadCount)*part.MaximumGranuleRows; index++ {
+			rowCount += partition.Files[index].RowCount()
+		}
+	}
+	s.tasks.initialize(tasks)
+	// A table of a few rows is read by one worker, which keeps its rows in order.
+	workerCount := int(min(uint64(threadCount), rowCount/part.MaximumGranuleRows+1))
+	return operator.RunWorkers(ctx, workerCount, func(ctx context.Context, _ int) error {
+		defer context.AfterFunc(ctx, s.tasks.stop)()
+		w := s.newWorker(newConsumer)
+		for next, ok := s.tasks.pop(); ok; next, ok = s.tasks.pop() {
+			w.subtasks = w.subtasks[:0]
+			if err := w.runTask(ctx, next); err != nil {
+				return s.reportCorruption(next.file, err)
+			}
+			s.Counters.Steps.Add(1)
+			s.tasks.finish(w.subtasks)
+		}
+		return ctx.Err()
+	})
+}
+
+// reportCorruption tells the replica if err says that file is corrupt, and returns err with a code.
+func (s *scanner) reportCorruption(file *part.File, err error) error {
+	if !errors.Is(err, part.ErrCorrupt) {
+		return err
+	}
+	if s.Snapshot.ReportCorrupt != nil {
+		s.Snapshot.ReportCorrupt(file, err)
+	}
+	return errcode.New(errcode.CorruptedData, "%w", err)
+}

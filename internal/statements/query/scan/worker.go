@@ -1,0 +1,208 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+const (
+	// taskGranuleCount is small enough to balance the workers, and large enough that the stack is rarely locked.
+	taskGranuleCount = 8
+	// countBlockRows bounds a block without columns, for which later steps can still compute constants.
+	countBlockRows = 1 << 16
+)
+
+// worker is the state of one goroutine of a scan.
+type worker struct {
+	*scanner
+	newConsumer func() operator.Consumer
+	consumer    operator.Consumer // Nil until the first block, so that an idle worker allocates no state downstream.
+	subtasks    []task
+
+	analyzers  []*expr.RangeAnalyzer // For each condition. Nil until used, like evaluators.
+	evaluators []*expr.Evaluator
+	ranges     []expr.Range // For each column.
+
+	granule      granuleReader
+	passed       []uint32
+	literalFlags []uint8
+	result       column.Block
+}
+
+func (s *scanner) newWorker(newConsumer func() operator.Consumer) *worker {
+	return &worker{
+		scanner: s, newConsumer: newConsumer,
+		analyzers: make([]*expr.RangeAnalyzer, len(s.conditions)), evaluators: make([]*expr.Evaluator, len(s.conditions)),
+		ranges:  make([]expr.Range, len(s.Columns)),
+		granule: newGranuleReader(part.NewReader(s.Snapshot.Table, s.defaults), s.Columns),
+	}
+}
+
+func (w *worker) runTask(ctx context.Context, t task) error {
+	switch {
+	case t.partition != nil:
+		return w.splitPartition(t)
+	case t.granules != nil:
+		return w.readGranules(ctx, t)
+	case t.segmentNumber == 0 && t.undecided == 0 && len(w.output) == 0:
+		return w.emitCount(ctx, t.file.RowCount())
+	case t.segmentNumber == 0:
+		return w.splitFile(t)
+	}
+	return w.splitSegment(t)
+}
+
+func (w *worker) splitPartition(t task) error {
+	// After a start, the exact ranges cost a read of every file's footer (journal/999-nodes.md).
+	if selected, err := w.prune(t.partition.GetKeyBounds, 1, t.undecided); len(selected) == 0 {
+		return err
+	}
+	selected, err := w.selectRanges(func(id schema.ColumnID) (part.Ranges, error) { return t.partition.GetRanges(id), nil }, 1, t.undecided)
+	if len(selected) == 0 {
+		return err
+	}
+	for _, file := range t.partition.Files {
+		w.subtasks = append(w.subtasks, task{file: file, undecided: selected[0].undecided})
+	}
+	if w.cutoff != nil && w.cutoff.Key.Descending {
+		slices.Reverse(w.subtasks) // Newer parts tend to hold greater values.
+	}
+	return nil
+}
+
+func (w *worker) splitFile(t task) error {
+	segmentCount, err := t.file.GetSegmentCount()
+	if err != nil {
+		return err
+	}
+	selected, err := w.selectRanges(t.file.GetSegmentRanges, segmentCount, t.undecided)
+	for _, segment := range selected {
+		w.subtasks = append(w.subtasks, task{file: t.file, segmentNumber: segment.index + 1, undecided: segment.undecided})
+	}
+	return err
+}
+
+func (w *worker) splitSegment(t task) error {
+	segment, err := t.file.LoadSegment(t.segmentNumber - 1)
+	if err != nil {
+		return err
+	}
+	selected, err := w.selectRanges(func(id schema.ColumnID) (part.Ranges, error) { return w.getGranuleRanges(segment, id) }, segment.GranuleCount(), t.undecided)
+	if err != nil {
+		return err
+	}
+	shared, err := w.evaluateShared(segment, selected)
+	for granules := range slices.Chunk(selected, taskGranuleCount) {
+		w.subtasks = append(w.subtasks, task{file: t.file, segment: segment, granules: granules, shared: shared})
+	}
+	return err
+}
+
+func (w *worker) emit(block *column.Block) error {
+	if w.consumer == nil {
+		w.consumer = w.newConsumer()
+	}
+	return w.consumer(block)
+}
+
+func (w *worker) emitCount(ctx context.Context, rowCount uint64) error {
+	err := w.Counters.AddRows(rowCount, 0)
+	for ; rowCount > 0 && err == nil; rowCount -= min(rowCount, countBlockRows) {
+		err = cmp.Or(ctx.Err(), w.emit(&column.Block{RowCount: int(min(rowCount, countBlockRows))}))
+	}
+	return err
+}
+
+func (w *worker) readGranules(ctx context.Context, t task) error {
+	var keyRanges part.Ranges
+	if w.cutoff != nil {
+		var err error
+		if keyRanges, err = w.getGranuleRanges(t.segment, w.Columns[w.cutoffColumn].ID); err != nil {
+			return err
+		}
+	}
+	for _, granule := range t.granules {
+		if w.cutoff != nil && w.isBeyondCutoff(keyRanges, granule.index) {
+			continue
+		}
+		w.granule.begin(t.segment, granule.index)
+		if err := w.readGranule(granule.undecided, t.shared); err != nil {
+			return err
+		}
+		if err := cmp.Or(w.Counters.AddRows(uint64(t.segment.GetRowCount(granule.index)), w.granule.readBytes), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *worker) readGranule(undecided conditionSet, shared *sharedVerdicts) error {
+	if shared != nil && undecided.getFirst() == shared.condition {
+		if err := w.applyShared(shared); err != nil {
+			return err
+		}
+		undecided &^= 1 << shared.condition
+	}
+	block, isCutOff := &w.granule.block, w.cutoff == nil
+	for index := 0; index <= len(w.conditions) && block.RowCount > 0; index++ {
+		var err error
+		// The cutoff is as cheap as a simple condition.
+		if !isCutOff && (index == len(w.conditions) || !w.conditions[index].isSimple) {
+			isCutOff, err = true, w.applyCutoff()
+		}
+		if err == nil && undecided&(1<<index) != 0 && block.RowCount > 0 {
+			err = w.applyCondition(index)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if block.RowCount == 0 {
+		return nil
+	}
+	if err := w.granule.load(w.output); err != nil {
+		return err
+	}
+	w.result.RowCount, w.result.Vectors = block.RowCount, w.result.Vectors[:0]
+	for _, index := range w.output {
+		w.result.Vectors = append(w.result.Vectors, block.Vectors[index])
+	}
+	return w.emit(&w.result)
+}
+
+func (w *worker) applyCutoff() error {
+	bound := w.cutoff.GetBound()
+	if bound == nil {
+		return nil
+	}
+	if err := w.granule.load([]int{w.cutoffColumn}); err != nil {
+		return err
+	}
+	w.passed = bound.SelectRows(w.granule.block.Vectors[w.cutoffColumn], w.passed)
+	w.granule.keepRows(w.passed)
+	return nil
+}
+
+func (w *worker) getEvaluator(index int) *expr.Evaluator {
+	if w.evaluators[index] == nil {
+		w.evaluators[index] = w.conditions[index].program.NewEvaluator()
+	}
+	return w.evaluators[index]
+}
+
+func (w *worker) applyCondition(index int) (err error) {
+	if err := w.granule.load(w.conditions[index].inputs); err != nil {
+		return err
+	}
+	if w.passed, err = w.getEvaluator(index).SelectRows(&w.granule.block, w.passed[:0]); err == nil {
+		w.granule.keepRows(w.passed)
+	}
+	return err
+}

@@ -1,0 +1,288 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+)
+
+// timing holds the intervals of failover.
+type timing struct {
+	heartbeatInterval time.Duration
+	// A further replica is started when every running one has sent nothing, or has not opened its snapshot,
+	// for silenceDelay, or has made no progress for stallDelay.
+	silenceDelay, stallDelay time.Duration
+	// silenceTimeout is when an attempt that sends nothing has failed.
+	silenceTimeout time.Duration
+	// suspicionPeriod is how long later queries avoid a node that was silent.
+	suspicionPeriod time.Duration
+}
+
+var defaultTiming = timing{
+	heartbeatInterval: 100 * time.Millisecond, silenceDelay: 400 * time.Millisecond, stallDelay: time.Second,
+	silenceTimeout: 5 * time.Second, suspicionPeriod: 5 * time.Second,
+}
+
+// stragglerFactor is how many times longer than the median shard, plus stallDelay, a replica may take.
+const stragglerFactor = 4
+
+// candidate is one way to read a target.
+type candidate struct {
+	nodeName   string
+	allowStale bool
+}
+
+// target reads the rows of one shard, or of one node, exactly once.
+//
+// It starts an attempt on the first candidate, and another whenever all running attempts have failed or
+// stalled. A stalled attempt keeps running. The first attempt that has something to deliver claims the target
+// and cancels the others. A held result is delivered only when it is complete, so a failure discards it whole.
+// A streamed result can move to another replica: the next attempt skips the rows that were delivered.
+type target struct {
+	*distribution
+	name       string
+	candidates []candidate // Not yet tried, in order.
+	running    []*attempt
+	finished   chan *attempt
+	failures   []error
+	// readRows and readBytes are the greatest counts of any attempt, which the statement has been charged.
+	readRows, readBytes uint64
+	markStarted         func()
+
+	claimMutex     sync.Mutex // Guards activeAttempts. It is never held while rows are delivered.
+	activeAttempts []*attempt
+	// deliveryMutex guards the fields below it.
+	deliveryMutex sync.Mutex
+	owner         *attempt
+	delivered     deliveredRows
+	consumer      operator.Consumer
+}
+
+func (d *distribution) newTarget(name string, nodeNames ...string) *target {
+	t := &target{distribution: d, name: name, delivered: deliveredRows{trackedRows: &d.trackedRows}}
+	for _, allowStale := range []bool{false, true} {
+		for _, nodeName := range nodeNames {
+			if !allowStale || d.fragment.Source.Table != nil && !d.session.Settings.SelectSequentialConsistency {
+				t.candidates = append(t.candidates, candidate{nodeName: nodeName, allowStale: allowStale})
+			}
+		}
+	}
+	t.finished = make(chan *attempt, len(t.candidates)) // No attempt blocks on it, even after the target has ended.
+	t.markStarted = sync.OnceFunc(func() {
+		if d.startedCount.Add(1) == d.targetCount {
+			close(d.allStarted)
+		}
+	})
+	return t
+}
+
+func (t *target) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer t.waitForDelivery()
+	defer cancel()
+	ticker := time.NewTicker(t.timing.heartbeatInterval / 2)
+	defer ticker.Stop()
+	for {
+		if t.startIfNeeded(ctx); len(t.running) == 0 {
+			return t.describeFailure()
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+			for _, a := range t.running {
+				if err := t.pollAttempt(a); err != nil {
+					return err
+				}
+			}
+		case a := <-t.finished:
+			t.running = slices.DeleteFunc(t.running, func(other *attempt) bool { return other == a })
+			if isOver, err := t.handleResult(ctx, a); isOver {
+				return err
+			}
+		}
+	}
+}
+
+// waitForDelivery returns when no attempt is in a consumer. A cancelled attempt cannot enter one again.
+func (t *target) waitForDelivery() {
+	t.deliveryMutex.Lock()
+	defer t.deliveryMutex.Unlock()
+	t.owner = nil
+}
+
+// startIfNeeded starts the next candidate unless a running attempt is making progress.
+func (t *target) startIfNeeded(ctx context.Context) {
+	isAnswering := false
+	for _, a := range t.running {
+		if !a.isStalled() {
+			return
+		}
+		isAnswering = isAnswering || a.getSilence() < t.timing.silenceDelay
+	}
+	index := slices.IndexFunc(t.candidates, func(c candidate) bool {
+		return !slices.ContainsFunc(t.running, func(a *attempt) bool { return a.nodeName == c.nodeName })
+	})
+	// Stale data is no substitute for a replica that is merely slow.
+	if index < 0 || t.candidates[index].allowStale && isAnswering && slices.ContainsFunc(t.running, func(a *attempt) bool { return !a.allowStale }) ||
+		!t.delivered.isResumable() {
+		return
+	}
+	a := t.newAttempt(ctx, t.candidates[index])
+	t.candidates, t.running = slices.Delete(t.candidates, index, index+1), append(t.running, a)
+	t.claimMutex.Lock()
+	t.activeAttempts = append(t.activeAttempts, a)
+	t.claimMutex.Unlock()
+	t.attempts.Go(func() {
+		a.run()
+		t.finished <- a
+	})
+}
+
+// pollAttempt charges the statement for the rows that a has read, and ends a if it is silent for too long.
+func (t *target) pollAttempt(a *attempt) error {
+	status := a.pollStatus()
+	if silence := a.getSilence(); silence >= t.timing.silenceDelay {
+		t.silentSince.Store(a.nodeName, time.Now())
+		if silence >= t.timing.silenceTimeout {
+			a.cancel(errcode.New(errcode.NetworkError, "%w for %v", errSilent, t.timing.silenceTimeout))
+		}
+	}
+	readRows, readBytes := max(t.readRows, status.ReadRows), max(t.readBytes, status.ReadBytes)
+	err := t.counters.AddRows(readRows-t.readRows, readBytes-t.readBytes)
+	t.readRows, t.readBytes = readRows, readBytes
+	return err
+}
+
+var (
+	errSuperseded = errors.New("another replica answered first")
+	errSilent     = errors.New("no answer")
+)
+
+// handleResult reports whether the target has ended with a, and how.
+func (t *target) handleResult(ctx context.Context, a *attempt) (isOver bool, err error) {
+	if err := t.pollAttempt(a); err != nil {
+		return true, err
+	}
+	switch {
+	case a.err == nil:
+		return true, a.deliverHeldResult(ctx)
+	case a.consumerError != nil:
+		return true, a.consumerError
+	case ctx.Err() != nil:
+		return true, ctx.Err()
+	case errors.Is(a.err, errSuperseded):
+		position := 0
+		if a.allowStale {
+			position = len(t.candidates)
+		}
+		t.candidates = slices.Insert(t.candidates, position, a.candidate)
+		return false, nil
+	case !isReplicaFailure(a.err):
+		return true, a.err
+	}
+	t.failures = append(t.failures, fmt.Errorf("%s: %w", a.nodeName, a.err))
+	if errors.Is(a.err, errSilent) || errors.Is(a.err, peer.ErrTransport) || errcode.Is(a.err, errcode.CorruptedData) {
+		t.candidates = slices.DeleteFunc(t.candidates, func(c candidate) bool { return c.nodeName == a.nodeName })
+	}
+	return false, nil
+}
+
+// isReplicaFailure reports whether another replica can succeed where one returned err.
+func isReplicaFailure(err error) bool {
+	switch code := errcode.Get(err); code {
+	case errcode.MemoryLimitExceeded:
+		return false
+	case errcode.CorruptedData, errcode.ChecksumDoesntMatch, errcode.StdException, errcode.UnknownTable, errcode.TimeoutExceeded, errcode.QueryWasCancelled:
+		return true
+	default:
+		return code.IsRetryable() || errors.Is(err, peer.ErrTransport)
+	}
+}
+
+// describeFailure returns the result of a target without further candidates.
+func (t *target) describeFailure() error {
+	source := t.fragment.Source
+	if t.session.Settings.SkipUnavailableShards && source.Scope == plan.AllReplicas && t.delivered.isEmpty() {
+		t.markStarted()
+		return nil
+	}
+	code, tableName := errcode.AllConnectionTriesFailed, source.Virtual
+	var causes []string
+	for _, failure := range t.failures {
+		if !errors.Is(failure, peer.ErrTransport) && !errors.Is(failure, errSilent) && !errcode.Is(failure, errcode.QueryWasCancelled) {
+			code = errcode.Get(failure)
+		}
+		if !slices.Contains(causes, failure.Error()) {
+			causes = append(causes, failure.Error())
+		}
+	}
+	if code == errcode.CorruptedData {
+		code = errcode.NoReplicaHasPart // The replica is fetching the part again, so a retry can succeed.
+	}
+	if !t.delivered.isResumable() {
+		causes = append(causes, fmt.Sprintf("a result cannot move to another replica after %d rows", maximumTrackedRows))
+	}
+	if source.Table != nil {
+		tableName = &source.Table.Name
+	}
+	return errcode.New(code, "cannot read %s of table %s: %s", t.name, tableName, strings.Join(causes, "; "))
+}
+
+// claim cancels every attempt but a. It fails if a has been cancelled.
+func (t *target) claim(a *attempt) error {
+	t.claimMutex.Lock()
+	defer t.claimMutex.Unlock()
+	if a.ctx.Err() != nil {
+		return context.Cause(a.ctx)
+	}
+	for _, other := range t.activeAttempts {
+		if other != a {
+			other.cancel(errSuperseded)
+		}
+	}
+	t.activeAttempts = append(t.activeAttempts[:0], a)
+	return nil
+}
+
+// deliverStreamed passes on the rows of block that no earlier attempt has delivered. A nil block ends the result.
+func (t *target) deliverStreamed(a *attempt, block *column.Block) error {
+	select {
+	case <-t.allStarted:
+	case <-a.ctx.Done():
+	}
+	t.deliveryMutex.Lock()
+	defer t.deliveryMutex.Unlock()
+	if err := t.claim(a); err != nil {
+		return err
+	}
+	if t.owner != a {
+		if err := t.delivered.restart(); err != nil {
+			return err
+		}
+		t.owner = a
+	}
+	if block == nil {
+		if err := t.delivered.checkComplete(); err != nil {
+			a.consumerError = fmt.Errorf("cannot continue to read %s on node %s: %w", t.name, a.nodeName, err)
+		}
+		return a.consumerError
+	}
+	if t.consumer == nil {
+		t.consumer = t.newConsumer()
+	}
+	if block = t.delivered.keepNewRows(block); block.RowCount > 0 {
+		a.consumerError = t.consumer(block)
+	}
+	return a.consumerError
+}

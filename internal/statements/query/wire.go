@@ -1,0 +1,158 @@
+package query
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/format/nativeblock"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+)
+
+// fragmentMethod runs a fragment on a replica. The caller sends a block for each of fragment.Data. The
+// replica sends reports: one when the snapshot is open, one with each block, one at every heartbeat, and a
+// last one.
+var fragmentMethod = peer.NewStreamMethod[fragment]("query.fragment")
+
+// blockHeader precedes a block in the Native format.
+type blockHeader struct {
+	RowCount  int // A block can have rows but no columns.
+	SizeBytes int
+}
+
+type dataHeader struct {
+	Name  string
+	Kind  plan.DataKind
+	Block blockHeader
+}
+
+type report struct {
+	Status fragmentStatus
+	Block  *blockHeader // Set if a block follows.
+	IsLast bool
+}
+
+// encodedBlock is a block that has been received and not decoded.
+type encodedBlock struct {
+	rowCount int
+	data     []byte
+}
+
+func (b encodedBlock) decode() ([]column.Field, *column.Block, error) {
+	fields, block, err := nativeblock.Decode(bufio.NewReader(bytes.NewReader(b.data)), nativeblock.Options{})
+	if err != nil {
+		return nil, nil, errcode.New(errcode.LogicalError, "decode a block from another node: %w", err)
+	}
+	block.RowCount = b.rowCount
+	return fields, block, nil
+}
+
+// receiveChunkBytes is the most that arrives between two calls of the onChunk of receiveBlock.
+const receiveChunkBytes = 64 << 10
+
+func receiveBlock(stream *peer.Stream, header blockHeader, onChunk func()) (encodedBlock, error) {
+	if header.SizeBytes < 0 || header.SizeBytes > nativeblock.MaxBlockBytes {
+		return encodedBlock{}, errcode.New(errcode.MemoryLimitExceeded, "a block from another node has %d bytes, the limit is %d", header.SizeBytes, nativeblock.MaxBlockBytes)
+	}
+	data := make([]byte, header.SizeBytes)
+	for start := 0; start < len(data); start += receiveChunkBytes {
+		if _, err := io.ReadFull(stream, data[start:min(start+receiveChunkBytes, len(data))]); err != nil {
+			return encodedBlock{}, err
+		}
+		onChunk()
+	}
+	return encodedBlock{rowCount: header.RowCount, data: data}, nil
+}
+
+// reporter sends the reports of a fragment. It is safe for concurrent use.
+type reporter struct {
+	run    *fragmentRun
+	mutex  sync.Mutex
+	stream *peer.Stream
+}
+
+func (r *reporter) send(message report, data []byte) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	message.Status = r.run.getStatus()
+	if err := r.stream.Send(message); err != nil {
+		return err
+	}
+	if len(data) > 0 {
+		if _, err := r.stream.Write(data); err != nil {
+			return err
+		}
+	}
+	return r.stream.Flush()
+}
+
+func (r *reporter) sendBlock(block *column.Block, fields []column.Field) error {
+	data := nativeblock.Append(nil, fields, block, nativeblock.Options{})
+	return r.send(report{Block: &blockHeader{RowCount: block.RowCount, SizeBytes: len(data)}}, data)
+}
+
+// startHeartbeats sends a report at each interval until stop is called.
+func (r *reporter) startHeartbeats(interval time.Duration) (stop func()) {
+	stopped := make(chan struct{})
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-ticker.C:
+				_ = r.send(report{}, nil) // A broken connection also cancels the context of the fragment.
+			}
+		}
+	})
+	return func() {
+		close(stopped)
+		sender.Wait()
+	}
+}
+
+func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.Stream) error {
+	memory := e.newQueryMemory(&f.Session)
+	defer memory.Release()
+	r := &reporter{run: e.newFragmentRun(f, memory), stream: stream}
+	stopHeartbeats := r.startHeartbeats(e.timing.heartbeatInterval)
+	err := operator.CatchPanic(func() error { return r.serve(ctx) })
+	if stopHeartbeats(); err != nil {
+		return err
+	}
+	return r.send(report{IsLast: true}, nil)
+}
+
+func (r *reporter) serve(ctx context.Context) error {
+	environment := r.run.environment
+	for _, header := range r.run.fragment.Data {
+		if err := environment.Memory.NewReservation().Resize(header.Block.SizeBytes); err != nil {
+			return err
+		}
+		encoded, err := receiveBlock(r.stream, header.Block, func() { r.run.counters.Steps.Add(1) })
+		if err != nil {
+			return err
+		}
+		data := plan.Data{Kind: header.Kind}
+		if data.Fields, data.Block, err = encoded.decode(); err != nil {
+			return err
+		}
+		environment.AddData(header.Name, data)
+	}
+	aggregation, err := r.run.run(ctx, func() error { return r.send(report{}, nil) }, r.sendBlock)
+	if err != nil || aggregation == nil {
+		return err
+	}
+	return aggregation.NewStateStream().Run(ctx, func() operator.Consumer {
+		return func(block *column.Block) error { return r.sendBlock(block, aggregation.StateFields) }
+	})
+}

@@ -1,0 +1,189 @@
+package codec
+
+import (
+	"bytes"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+)
+
+const (
+	// A reader loads the whole dictionary for any one block, so its size bounds the cost of a point query.
+	maximumDictionaryBytes   = 4 << 20
+	maximumDictionaryEntries = 1<<16 - 1
+	// A column with at most this many distinct values has all of them in the dictionary, sorted.
+	sortedDictionaryEntries = 256
+	maximumBoundBytes       = 256
+	// shortStringBytes is the length up to which a block's size is estimated from the dictionary alone.
+	shortStringBytes = 32
+)
+
+// stringEncoder encodes one string vector for one segment. Frequent values go into the segment's dictionary.
+// Each other value is a literal in the block of its row.
+type stringEncoder struct {
+	values    *column.Strings
+	model     *stringModel
+	isCoded   bool    // values holds the codes of model.
+	expansion float64 // The size of the strings divided by the size of values.
+
+	shared []uint32 // The dictionary, as indexes into values.
+	// rowCodes has for each row its index in shared, or for a literal len(shared) plus its index in values.
+	// It is ownedCodes, or the codes of the vector.
+	rowCodes, ownedCodes []uint32
+	// sharedLengths has the length of each of shared, and 0 for the literal code.
+	sharedLengths []uint32
+	isSorted      bool
+	// averageLength is the average of sharedLengths if all strings are shared and short, and otherwise -1.
+	averageLength int
+}
+
+// beginStrings chooses the dictionary of vector and appends it to buffer.
+func (e *Encoder) beginStrings(buffer []byte, s *stringEncoder, key leafKey, vector column.Vector) []byte {
+	s.model, s.isCoded, s.expansion = nil, false, 1
+	if coded, ok := vector.(*CodedStrings); ok {
+		vector, s.model, s.isCoded, s.expansion = coded.Dictionary, coded.model, true, coded.estimateExpansion()
+	}
+	dictionary, isDictionary := vector.(*column.Dictionary)
+	if isDictionary = isDictionary && dictionary.Values.Len() <= 4*dictionary.Len(); isDictionary {
+		s.values = dictionary.Values
+	} else {
+		s.values = column.ToStrings(vector)
+	}
+	e.ids = column.Resize(e.ids, s.values.Len())
+	e.finder.assignIDs(e.ids, s.values, !isDictionary)
+	firstEntries, distinctBytes := e.finder.firstEntries, 0
+	for _, entry := range firstEntries {
+		distinctBytes += len(s.values.Get(int(entry)))
+	}
+
+	// e.codesByID is set so that the code of entry i is e.codesByID[e.ids[i]].
+	s.isSorted = !s.isCoded && len(firstEntries) <= min(sortedDictionaryEntries, vector.Len()/2+1) &&
+		distinctBytes <= sortedDictionaryEntries*maximumBoundBytes
+	switch {
+	case s.isSorted:
+		e.shareAll(s)
+	case isDictionary:
+		s.ownedCodes = column.GatherValues(s.ownedCodes, e.ids, dictionary.Codes)
+		e.shareFrequent(s, s.ownedCodes)
+	default:
+		e.shareFrequent(s, e.ids)
+	}
+	column.GatherValues(e.ids, e.codesByID, e.ids)
+	switch {
+	case !isDictionary:
+		s.ownedCodes, e.ids = e.ids, s.ownedCodes
+		s.rowCodes = s.ownedCodes
+	case column.IsSequence(e.ids):
+		s.rowCodes = dictionary.Codes
+	default:
+		s.ownedCodes = column.GatherValues(s.ownedCodes, e.ids, dictionary.Codes)
+		s.rowCodes = s.ownedCodes
+	}
+	s.measureShared()
+
+	if s.model == nil {
+		s.model = e.getModel(key, s.values, firstEntries, distinctBytes)
+	}
+	if s.model.method == methodSymbols {
+		buffer = append(buffer, s.model.tableData...)
+	} else {
+		buffer = append(buffer, 0)
+	}
+	buffer, _ = e.appendStringList(buffer, s, s.shared)
+	return buffer
+}
+
+// shareAll puts every value into the dictionary, in ascending order.
+func (e *Encoder) shareAll(s *stringEncoder) {
+	s.shared, e.codesByID = append(s.shared[:0], e.finder.firstEntries...), column.Resize(e.codesByID, len(e.finder.firstEntries))
+	slices.SortFunc(s.shared, func(a, b uint32) int { return bytes.Compare(s.values.Get(int(a)), s.values.Get(int(b))) })
+	for code, entry := range s.shared {
+		e.codesByID[e.ids[entry]] = uint32(code)
+	}
+}
+
+// shareFrequent puts the most frequent repeated values into the dictionary, as many as fit.
+func (e *Encoder) shareFrequent(s *stringEncoder, rowIDs []uint32) {
+	const highestCount = 255
+	firstEntries := e.finder.firstEntries
+	e.codesByID = column.Resize(e.codesByID, len(firstEntries))
+	counts := e.codesByID
+	clear(counts)
+	for _, id := range rowIDs {
+		counts[id]++
+	}
+	repeatedIDs, repeatedCount := column.Resize(e.literals, len(counts)), 0
+	for id, count := range counts {
+		repeatedIDs[repeatedCount] = uint32(id)
+		repeatedCount += convertBool(count > 1)
+	}
+	e.literals, repeatedIDs = repeatedIDs, repeatedIDs[:repeatedCount]
+
+	// A value's cost is its bytes, but at least its share of the entry limit, so one budget enforces both limits.
+	getCost := func(id uint32) int {
+		return max(len(s.values.Get(int(firstEntries[id]))), maximumDictionaryBytes/maximumDictionaryEntries+1)
+	}
+	var costsByCount [highestCount + 1]int
+	for _, id := range repeatedIDs {
+		costsByCount[min(counts[id], highestCount)] += getCost(id)
+	}
+	// Values above threshold all fit. Those at threshold share the remaining budget.
+	threshold, budget := uint32(highestCount), maximumDictionaryBytes
+	for threshold > 1 && costsByCount[threshold] <= budget {
+		budget -= costsByCount[threshold]
+		threshold--
+	}
+	sharedIDs := repeatedIDs[:0]
+	for _, id := range repeatedIDs {
+		if count := min(counts[id], highestCount); count > threshold {
+			sharedIDs = append(sharedIDs, id)
+		} else if count == threshold && getCost(id) <= budget {
+			sharedIDs, budget = append(sharedIDs, id), budget-getCost(id)
+		}
+	}
+	s.shared = column.GatherValues(s.shared, firstEntries, sharedIDs)
+	for id, entry := range firstEntries {
+		e.codesByID[id] = uint32(len(sharedIDs)) + entry
+	}
+	for code, id := range sharedIDs {
+		e.codesByID[id] = uint32(code)
+	}
+}
+
+func (s *stringEncoder) measureShared() {
+	s.sharedLengths = s.sharedLengths[:0]
+	total, longest := 0, 0
+	for _, entry := range s.shared {
+		length := len(s.values.Get(int(entry)))
+		s.sharedLengths, total, longest = append(s.sharedLengths, uint32(length)), total+length, max(longest, length)
+	}
+	s.sharedLengths, s.averageLength = append(s.sharedLengths, 0), -1
+	if s.isSorted && longest <= shortStringBytes {
+		s.averageLength = total / max(len(s.shared), 1)
+	}
+}
+
+// appendStrings encodes rows as their codes and a list of literals.
+func (e *Encoder) appendStrings(buffer []byte, s *stringEncoder, rows []uint32) []byte {
+	codes := gatherLanes(&e.gathered, s.rowCodes, rows, 0)
+	literalCount, sizeBytes := 0, s.averageLength*len(rows)
+	if s.averageLength < 0 {
+		e.literals, sizeBytes = column.Resize(e.literals, len(rows)), 0
+		literals, lengths, literalCode := e.literals, s.sharedLengths, uint32(len(s.shared))
+		for index, code := range codes {
+			// A mask replaces the unpredictable branch.
+			isLiteral := uint32(convertBool(code >= literalCode))
+			literals[literalCount] = code - literalCode
+			code -= (code - literalCode) & -isLiteral
+			codes[index], literalCount, sizeBytes = code, literalCount+int(isLiteral), sizeBytes+int(lengths[code])
+		}
+	}
+	buffer, minimum, maximum := appendIntegers(&e.integers, buffer, codes)
+	buffer, literalBytes := e.appendStringList(buffer, s, e.literals[:literalCount])
+	e.statistics.SizeBytes += 4*len(rows) + int(s.expansion*float64(sizeBytes+literalBytes))
+	if s.isSorted {
+		e.statistics.Minimum, e.statistics.Maximum = s.values.Get(int(s.shared[minimum])), s.values.Get(int(s.shared[maximum]))
+		e.statistics.HasBounds = max(len(e.statistics.Minimum), len(e.statistics.Maximum)) <= maximumBoundBytes
+	}
+	return buffer
+}

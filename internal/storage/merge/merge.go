@@ -1,0 +1,291 @@
+// Package merge combines sorted parts into one.
+//
+// A merge is vertical. It first computes, from the key columns alone, which source supplies each row of the next
+// segment. It then writes that segment one column at a time: it decodes the column's rows from each source into
+// one vector, and the encoder gathers them in the merged order. So memory holds one column of one segment,
+// whatever the count and size of the sources, and no loop dispatches on a type or a source for each row.
+package merge
+
+import (
+	"context"
+	"io"
+	"math"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// MaximumSources is the largest source count of Run.
+const MaximumSources = 4096
+
+// Options configures Run.
+type Options struct {
+	Table       *schema.Table   // The output has its columns. It must not be older than the schema of a source.
+	Defaults    schema.Defaults // Computes the columns that a source lacks.
+	Shard       int
+	Compression part.Compression
+	Throttle    func(bytes int) error // Optional. Called before each write.
+	Progress    func(rows int)        // Optional. Called with the count of source rows merged since the last call.
+	// ReadBack, if not nil, reads the output. Run then verifies each segment as soon as it is written.
+	ReadBack io.ReaderAt
+	// FinishSegment, if not nil, is called after each segment but the last has been written and verified.
+	FinishSegment func() error
+	// SingleInsert, if not nil, declares the sources to be sorted runs of one insert. It replaces their inserts.
+	// Run sets the RowCount of its copy.
+	SingleInsert *part.Insert
+	// KeepInsert, if not nil, selects the inserts whose rows are kept. It is called once for each, in order.
+	// It is ignored with SingleInsert.
+	KeepInsert func(sourceIndex int, insert part.Insert) bool
+}
+
+// droppedInsert marks an insert that KeepInsert rejected.
+const droppedInsert = math.MaxUint32
+
+// source is one input of a merge.
+type source struct {
+	file     *part.File
+	rowCount uint64
+	// insertIndexes maps the source's inserts to those of the output, or to droppedInsert.
+	insertIndexes []uint32
+
+	orderedRows uint64        // The rows before it are written, or have their position in merger.order.
+	lookahead   granuleCursor // Finds the rows whose keys the next window reads.
+	sizes       granuleCursor // Supplies the row sizes for planning granules.
+	// The current granule of sizes has unmeasuredRows more rows, of rowBytes on average.
+	unmeasuredRows, rowBytes int
+}
+
+// merger is the state of one merge.
+type merger struct {
+	ctx     context.Context
+	options Options
+	sources []source
+	spans   []part.Span // For each source: its rows in the current segment.
+	reader  *part.Reader
+	*buffers
+	// The first measuredRows rows that no segment has planned yet were measured as measuredBytes in total.
+	measuredRows, measuredBytes int
+}
+
+// Run merges sources, which belong to one partition, and writes one part to w. Rows with equal keys keep the
+// order of sources. A corrupt source is reported as a *part.CorruptionError.
+func Run(ctx context.Context, w io.Writer, sources []*part.File, options Options) (part.Summary, error) {
+	m := &merger{ctx: ctx, options: options, reader: part.NewReader(options.Table, options.Defaults)}
+	identity, rowCount, err := m.openSources(sources)
+	if err != nil {
+		return part.Summary{}, err
+	}
+	m.buffers = acquireBuffers()
+	defer releaseBuffers(m.buffers)
+	if err := m.writer.Begin(throttledWriter{w, options.Throttle}, identity, options.Compression); err != nil {
+		return part.Summary{}, err
+	}
+	if err := m.writeInserts(rowCount); err != nil {
+		return part.Summary{}, err
+	}
+	for rowCount > 0 {
+		// Segments of equal length avoid a short last one, whose dictionaries would save little.
+		segmentCount := (rowCount + part.MaximumSegmentRows - 1) / part.MaximumSegmentRows
+		mergedRows, err := m.writeSegment(int((rowCount + segmentCount - 1) / segmentCount))
+		if err != nil {
+			return part.Summary{}, err
+		}
+		if rowCount -= uint64(mergedRows); options.Progress != nil {
+			options.Progress(mergedRows)
+		}
+		if rowCount > 0 {
+			if err = m.verifyWritten(); err == nil && options.FinishSegment != nil {
+				err = options.FinishSegment()
+			}
+		}
+		if err != nil {
+			return part.Summary{}, err
+		}
+	}
+	summary, err := m.writer.Finish()
+	if err == nil {
+		err = m.verifyWritten()
+	}
+	return summary, err
+}
+
+func (m *merger) verifyWritten() error {
+	if m.options.ReadBack == nil {
+		return nil
+	}
+	return m.writer.VerifyWritten(m.options.ReadBack)
+}
+
+func (m *merger) openSources(files []*part.File) (identity part.Identity, rowCount uint64, err error) {
+	if len(files) == 0 || len(files) > MaximumSources {
+		return identity, 0, errcode.New(errcode.LogicalError, "merge has %d sources, expected 1 to %d", len(files), MaximumSources)
+	}
+	for index, file := range files {
+		summary, err := file.Summary()
+		if err != nil {
+			return identity, 0, err
+		}
+		if err := file.CheckTable(m.options.Table); err != nil {
+			return identity, 0, err
+		}
+		if index == 0 {
+			identity = part.Identity{Table: m.options.Table, Shard: m.options.Shard, PartitionID: summary.PartitionID, Partition: summary.Partition}
+		} else if summary.PartitionID != identity.PartitionID {
+			return identity, 0, errcode.New(errcode.LogicalError, "part %s has partition ID %s, expected %s",
+				file.Path(), summary.PartitionID, identity.PartitionID)
+		}
+		cursor := granuleCursor{file: file}
+		m.sources = append(m.sources, source{file: file, rowCount: summary.RowCount, lookahead: cursor, sizes: cursor})
+		m.spans, rowCount = append(m.spans, part.Span{File: file}), rowCount+summary.RowCount
+	}
+	return identity, rowCount, nil
+}
+
+func (m *merger) writeInserts(rowCount uint64) error {
+	if m.options.SingleInsert != nil {
+		insert := *m.options.SingleInsert
+		insert.RowCount, m.options.KeepInsert = rowCount, nil
+		return m.writer.AddInsert(insert)
+	}
+	keptCount := uint32(0)
+	for index := range m.sources {
+		s := &m.sources[index]
+		err := s.file.ScanInserts(func(insert part.Insert) error {
+			if m.options.KeepInsert != nil && !m.options.KeepInsert(index, insert) {
+				s.insertIndexes = append(s.insertIndexes, droppedInsert)
+				return nil
+			}
+			s.insertIndexes = append(s.insertIndexes, keptCount)
+			keptCount++
+			return m.writer.AddInsert(insert)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeSegment writes the next segment, of at most maximumRows rows, and returns how many source rows it consumed.
+func (m *merger) writeSegment(maximumRows int) (int, error) {
+	rowCount, err := m.planSegment(maximumRows)
+	if err != nil {
+		return 0, err
+	}
+	m.computePermutation(m.order[:rowCount])
+	if m.options.KeepInsert != nil {
+		if err := m.removeDroppedRows(); err != nil {
+			return 0, err
+		}
+	}
+	if len(m.permutation) > 0 {
+		if err := m.writer.WriteSegment(m.permutation, m.plan.Granules, m.loadColumn); err != nil {
+			return 0, err
+		}
+	}
+	m.order = m.order[:copy(m.order, m.order[rowCount:])]
+	return rowCount, nil
+}
+
+// computePermutation advances spans, and sets the permutation of their concatenated rows.
+func (m *merger) computePermutation(order []uint16) {
+	m.positions = column.Resize(m.positions, len(m.sources))
+	positions, total := m.positions, uint32(0)
+	clear(positions)
+	for _, index := range order {
+		positions[index]++
+	}
+	for index, count := range positions {
+		span := &m.spans[index]
+		span.Start, span.End = span.End, span.End+uint64(count)
+		positions[index], total = total, total+count
+	}
+	permutation := column.Resize(m.permutation, len(order))
+	for row, index := range order {
+		permutation[row] = positions[index]
+		positions[index]++
+	}
+	m.permutation = permutation
+}
+
+// removeDroppedRows removes the rows of dropped inserts from the permutation and the granules.
+func (m *merger) removeDroppedRows() error {
+	vector, err := m.loadColumn(schema.Column{ID: part.InsertColumnID, Type: column.UInt32})
+	if err != nil {
+		return err
+	}
+	insertIndexes := vector.(*column.Fixed[uint32]).Values
+	rows, keptRows, keptGranules := m.permutation, m.permutation[:0], m.plan.Granules[:0]
+	for _, granule := range m.plan.Granules {
+		start := len(keptRows)
+		for _, row := range rows[:granule.RowCount] {
+			if insertIndexes[row] != droppedInsert {
+				keptRows = append(keptRows, row)
+			}
+		}
+		if rows = rows[granule.RowCount:]; len(keptRows) > start {
+			keptGranules = append(keptGranules, part.Granule{RowCount: len(keptRows) - start})
+		}
+	}
+	m.permutation, m.plan.Granules = keptRows, keptGranules
+	return nil
+}
+
+// loadColumn returns the concatenation of each source's rows for the current segment.
+func (m *merger) loadColumn(stored schema.Column) (vector column.Vector, err error) {
+	vector = m.vectors.GetVector(part.ValueRole, stored.Type, len(m.permutation))
+	if m.options.Compression == part.CompressionAuto && m.options.KeepInsert == nil {
+		if vector, err = m.reader.KeepCompressed(vector, stored.ID, m.spans); err != nil {
+			return nil, err
+		}
+	}
+	for index, span := range m.spans {
+		if err := m.ctx.Err(); err != nil {
+			return nil, err
+		}
+		if stored.ID == part.InsertColumnID {
+			err = m.appendInsertIndexes(vector.(*column.Fixed[uint32]), &m.sources[index], span)
+		} else {
+			err = m.reader.AppendSpan(vector, stored.ID, span)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return vector, nil
+}
+
+func (m *merger) appendInsertIndexes(vector *column.Fixed[uint32], s *source, span part.Span) error {
+	start := vector.Len()
+	if len(s.insertIndexes) == 1 {
+		vector.Values = column.AppendRepeated(vector.Values, s.insertIndexes[0], int(span.End-span.Start))
+		return nil
+	}
+	if err := m.reader.AppendSpan(vector, part.InsertColumnID, span); err != nil {
+		return err
+	}
+	indexes := vector.Values[start:]
+	for row, index := range indexes {
+		if int(index) >= len(s.insertIndexes) {
+			return part.NewCorruptionError(s.file.Path(), "insert index %d exceeds insert count %d", index, len(s.insertIndexes))
+		}
+		indexes[row] = s.insertIndexes[index]
+	}
+	return nil
+}
+
+type throttledWriter struct {
+	output   io.Writer
+	throttle func(bytes int) error
+}
+
+func (w throttledWriter) Write(data []byte) (int, error) {
+	if w.throttle != nil {
+		if err := w.throttle(len(data)); err != nil {
+			return 0, err
+		}
+	}
+	return w.output.Write(data)
+}

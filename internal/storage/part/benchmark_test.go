@@ -1,0 +1,87 @@
+package part_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/storage/part"
+	"lodestone.example/lodestone.git/internal/storage/part/parttest"
+)
+
+func reportRowTime(b *testing.B, rowCount int) {
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount), "ns/row")
+}
+
+func BenchmarkBuild(b *testing.B) {
+	for _, test := range []struct {
+		rowCount    int
+		compression part.Compression
+	}{
+		{100, part.CompressionAuto}, {600, part.CompressionAuto}, {1000, part.CompressionAuto}, {10_000, part.CompressionAuto},
+		{10_000, part.CompressionNone}, {10_000, part.CompressionZstd}, {100_000, part.CompressionAuto}, {1_000_000, part.CompressionAuto},
+	} {
+		b.Run(fmt.Sprintf("rows=%d/compression=%d", test.rowCount, test.compression), func(b *testing.B) {
+			// Several blocks in turn keep the branch predictor from learning one.
+			blocks := make([]*column.Block, min(max(100_000/test.rowCount, 1), 100))
+			for number := range blocks {
+				blocks[number] = parttest.GenerateEvents(number, test.rowCount)
+			}
+			identity := parttest.NewIdentity(parttest.NewEventsTable(), 1, test.rowCount)
+			identity.Table.UUID = b.Name()
+			data, _ := part.BuildWithCompression(nil, identity, test.compression, blocks[0])
+			b.ReportAllocs()
+			for iteration := 0; b.Loop(); iteration++ {
+				var err error
+				data, err = part.BuildWithCompression(data[:0], identity, test.compression, blocks[iteration%len(blocks)])
+				require.NoError(b, err)
+			}
+			reportRowTime(b, test.rowCount)
+			b.ReportMetric(float64(len(data))/float64(test.rowCount), "bytes/row")
+		})
+	}
+}
+
+func BenchmarkRead(b *testing.B) {
+	const rowCount = 1_000_000
+	table := parttest.NewEventsTable()
+	file := parttest.NewDiskStore(b).Build(b, parttest.NewIdentity(table, 1, rowCount), parttest.GenerateEvents(0, rowCount))
+	for _, definition := range table.Columns {
+		b.Run(definition.Name, func(b *testing.B) {
+			reader := part.NewReader(table, nil)
+			b.ReportAllocs()
+			for b.Loop() {
+				require.NoError(b, parttest.VisitGranules(file, func(segment *part.Segment, granule int) error {
+					_, err := reader.Read(segment, granule, definition.ID)
+					return err
+				}))
+			}
+			reportRowTime(b, rowCount)
+		})
+	}
+}
+
+func BenchmarkVerify(b *testing.B) {
+	const rowCount = 10_000
+	data, err := part.Build(nil, parttest.NewIdentity(parttest.NewEventsTable(), 1, rowCount), parttest.GenerateEvents(0, rowCount))
+	b.SetBytes(int64(len(data)))
+	b.ReportAllocs()
+	for b.Loop() {
+		require.NoError(b, err)
+		_, err = part.Verify(bytes.NewReader(data), int64(len(data)))
+	}
+	reportRowTime(b, rowCount)
+}
+
+// BenchmarkReadFooter measures the first pruning of a small part: open, read the footer, decode one range.
+func BenchmarkReadFooter(b *testing.B) {
+	file := parttest.NewDiskStore(b).Build(b, parttest.NewIdentity(parttest.NewEventsTable(), 1, 600), parttest.GenerateEvents(0, 600))
+	b.ReportAllocs()
+	for b.Loop() {
+		_, err := file.GetRanges(1)
+		require.NoError(b, err)
+		require.NoError(b, file.Close())
+	}
+}

@@ -1,0 +1,207 @@
+package part
+
+import (
+	"context"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+)
+
+// File is one part on disk. It is safe for concurrent use. The bytes at its path must not change: a replacement
+// needs a new File.
+type File struct {
+	cache    *Cache
+	path     string
+	rowCount uint64
+
+	descriptor *descriptor   // Guarded by cache.mutex.
+	entries    []*cacheEntry // Guarded by cache.mutex.
+}
+
+// Path returns the path of the file.
+func (f *File) Path() string { return f.path }
+
+// RowCount returns the row count that NewFile was given.
+func (f *File) RowCount() uint64 { return f.rowCount }
+
+// Close releases the file descriptor and the cached metadata. A later read opens the file again.
+func (f *File) Close() error { return f.cache.evictFile(f) }
+
+// fileReader reads a File through its cached descriptor.
+type fileReader File
+
+func (r *fileReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	open, err := r.cache.acquireDescriptor((*File)(r))
+	if err != nil {
+		return 0, err
+	}
+	defer r.cache.releaseDescriptor(open)
+	return open.file.ReadAt(buffer, offset)
+}
+
+func (f *File) getSource() source { return source{(*fileReader)(f), f.path} }
+
+func (f *File) loadFooter() (*footer, error) {
+	return loadCached(cacheKey{f, 0}, func() (*footer, int, error) {
+		open, err := f.cache.acquireDescriptor(f)
+		if err != nil {
+			return nil, 0, classifyError(f.path, err)
+		}
+		defer f.cache.releaseDescriptor(open)
+		info, err := open.file.Stat()
+		if err != nil {
+			return nil, 0, classifyError(f.path, err)
+		}
+		loaded, err := source{open.file, f.path}.readFooter(info.Size())
+		if err != nil {
+			return nil, 0, err
+		}
+		return loaded, loaded.measureMemory(), f.checkRowCount(loaded.summary)
+	})
+}
+
+func (f *File) checkRowCount(summary Summary) error {
+	if f.rowCount != 0 && f.rowCount != summary.RowCount {
+		return NewCorruptionError(f.path, "file has %d rows, expected %d", summary.RowCount, f.rowCount)
+	}
+	return nil
+}
+
+// Summary reads the footer.
+func (f *File) Summary() (Summary, error) {
+	loaded, err := f.loadFooter()
+	if err != nil {
+		return Summary{}, err
+	}
+	return loaded.summary, nil
+}
+
+// Verify checks every checksum of the file that is now at the path, bypassing the cache. throttle can be nil.
+func (f *File) Verify(ctx context.Context, throttle func(bytes int) error) error {
+	file, err := f.cache.fs.Open(f.path)
+	if err != nil {
+		return classifyError(f.path, err)
+	}
+	defer func() { _ = file.Close() }() // Closing a read-only file loses nothing.
+	info, err := file.Stat()
+	if err != nil {
+		return classifyError(f.path, err)
+	}
+	verified, err := source{file, f.path}.verify(info.Size(), func(bytes int) error {
+		if err := ctx.Err(); err != nil || throttle == nil {
+			return err
+		}
+		return throttle(bytes)
+	})
+	if err != nil {
+		return err
+	}
+	return f.checkRowCount(verified.summary)
+}
+
+// ScanInserts calls visit for each insert whose rows the part holds, in order, until visit returns an error.
+func (f *File) ScanInserts(visit func(Insert) error) error {
+	loaded, err := f.loadFooter()
+	if err != nil {
+		return err
+	}
+	return f.getSource().scanInserts(loaded.summary.InsertCount, visit)
+}
+
+// ListInserts returns the inserts whose rows the part holds.
+func (f *File) ListInserts() ([]Insert, error) {
+	var inserts []Insert
+	err := f.ScanInserts(func(insert Insert) error {
+		inserts = append(inserts, insert)
+		return nil
+	})
+	return inserts, err
+}
+
+// CheckTable returns an error unless the part can be rewritten with the columns of table without loss: it belongs
+// to table, has its sort key, and has no column that was added in a later version.
+func (f *File) CheckTable(table *schema.Table) error {
+	loaded, err := f.loadFooter()
+	if err != nil {
+		return err
+	}
+	stored := loaded.schema
+	hasSameKey := slices.EqualFunc(stored.sortKey, table.SortKey, func(index int, id schema.ColumnID) bool {
+		return stored.columns[index].ID == id
+	})
+	if loaded.summary.TableUUID != table.UUID || !hasSameKey {
+		return errcode.New(errcode.LogicalError, "part %s of table %s does not have the UUID and sort key of table %s",
+			f.path, loaded.summary.TableUUID, table.UUID)
+	}
+	for _, storedColumn := range stored.columns {
+		if loaded.summary.TableVersion > table.Version && storedColumn.ID != InsertColumnID && findColumnIndex(table, storedColumn.ID) < 0 {
+			return errcode.New(errcode.LogicalError, "part %s has column %s of table version %d, which version %d lacks",
+				f.path, storedColumn.Name, loaded.summary.TableVersion, table.Version)
+		}
+	}
+	return nil
+}
+
+func (f *File) appendSegmentRanges(list *rangeList, id schema.ColumnID) error {
+	loaded, err := f.loadFooter()
+	if err != nil {
+		return err
+	}
+	index, isStored := loaded.schema.indexByID[id]
+	if !isStored {
+		for range loaded.segments {
+			list.appendWithoutBounds(HasNull | HasValue)
+		}
+		return nil
+	}
+	if err := list.appendEncoded(loaded.ranges.Get(index), loaded.schema.columns[index].Type, len(loaded.segments)); err != nil {
+		return NewCorruptionError(f.path, "segment ranges of column %d: %w", id, err)
+	}
+	return nil
+}
+
+// GetRanges returns one range that covers the part. It reads only the footer.
+func (f *File) GetRanges(id schema.ColumnID) (Ranges, error) {
+	var list rangeList
+	if err := f.appendSegmentRanges(&list, id); err != nil {
+		return Ranges{}, err
+	}
+	return list.computeUnion(), nil
+}
+
+// GetSegmentRanges returns one range for each segment. It reads only the footer.
+func (f *File) GetSegmentRanges(id schema.ColumnID) (Ranges, error) {
+	var list rangeList
+	err := f.appendSegmentRanges(&list, id)
+	return list.Ranges, err
+}
+
+// GetSegmentCount returns the segment count.
+func (f *File) GetSegmentCount() (int, error) {
+	loaded, err := f.loadFooter()
+	if err != nil {
+		return 0, err
+	}
+	return len(loaded.segments), nil
+}
+
+// LoadSegment returns the index of a segment.
+func (f *File) LoadSegment(index int) (*Segment, error) {
+	loaded, err := f.loadFooter()
+	if err != nil {
+		return nil, err
+	}
+	return f.loadSegment(loaded, index)
+}
+
+func (f *File) loadSegment(loaded *footer, index int) (*Segment, error) {
+	return loadCached(cacheKey{f, loaded.segments[index].indexExtent.offset}, func() (*Segment, int, error) {
+		segment, err := f.getSource().readSegment(loaded, index)
+		if err != nil {
+			return nil, 0, err
+		}
+		segment.file = f
+		return segment, segment.measureMemory(), nil
+	})
+}

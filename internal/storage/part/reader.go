@@ -1,0 +1,270 @@
+package part
+
+import (
+	"cmp"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/storage/codec"
+)
+
+// Reader decodes granules of any part of one table. It is not safe for concurrent use: each worker has one.
+type Reader struct {
+	table    *schema.Table
+	defaults schema.Defaults
+	columns  map[schema.ColumnID]*columnReader
+	// inputs reads the columns that a default expression needs, so that this reader's results stay valid.
+	inputs *Reader
+
+	decoder          codec.Decoder
+	storedCodes      column.Dictionary // The result of ReadCodes.
+	blockBuffer      []byte
+	dictionaryBuffer []byte
+	readAhead        extent // During AppendSpan: the blocks that blockBuffer holds. Otherwise empty.
+}
+
+// columnReader is a Reader's state for one column.
+type columnReader struct {
+	schema.Column
+	buffer column.Vector
+
+	// The position of the column in storedSchema.columns, or -1.
+	storedSchema *storedSchema
+	storedIndex  int
+
+	// The dictionary of the column in dictionarySegment.
+	dictionarySegment *Segment
+	dictionary        *codec.Dictionary
+
+	// The latest result of Read, if resultSegment is not nil.
+	resultSegment *Segment
+	resultGranule int
+	result        column.Vector
+}
+
+// NewReader returns a reader. defaults computes the columns that a part lacks; nil gives the type's default.
+func NewReader(table *schema.Table, defaults schema.Defaults) *Reader {
+	return &Reader{
+		table: table, defaults: defaults, columns: map[schema.ColumnID]*columnReader{},
+		storedCodes: column.Dictionary{Values: column.NewStrings()},
+	}
+}
+
+// getColumn returns the state for id, with storedIndex set for segment.
+func (r *Reader) getColumn(segment *Segment, id schema.ColumnID) (*columnReader, error) {
+	c := r.columns[id]
+	if c == nil {
+		definition := &insertColumn
+		if id != InsertColumnID {
+			if definition = r.table.FindColumnByID(id); definition == nil {
+				return nil, errcode.New(errcode.LogicalError, "table %s has no column with ID %d", r.table.Name, id)
+			}
+		}
+		c = &columnReader{Column: *definition, buffer: codec.NewVector(definition.Type)}
+		r.columns[id] = c
+	}
+	if c.storedSchema != segment.schema {
+		index, isStored := segment.schema.indexByID[id]
+		if !isStored {
+			index = -1
+		} else if storedType := segment.schema.columns[index].Type; !haveSameLayout(column.NewVector(storedType), c.buffer) {
+			return nil, errcode.New(errcode.TypeMismatch, "part %s stores column %s as %s, expected %s", segment.path, c.Name, storedType, c.Type)
+		}
+		c.storedSchema, c.storedIndex = segment.schema, index
+	}
+	return c, nil
+}
+
+// Read returns one column of one granule. The vector is read-only, and valid until the reader is asked for other
+// rows of the same id. A string column is a *column.Strings or a *column.Dictionary.
+func (r *Reader) Read(segment *Segment, granule int, id schema.ColumnID) (column.Vector, error) {
+	return r.ReadRows(segment, granule, id, nil)
+}
+
+// ReadRows is like Read, but unless rows is nil it returns only those rows of the granule, in that order, and
+// decompresses only their strings.
+func (r *Reader) ReadRows(segment *Segment, granule int, id schema.ColumnID, rows []uint32) (column.Vector, error) {
+	c, err := r.getColumn(segment, id)
+	if err != nil {
+		return nil, err
+	}
+	if rows == nil && c.resultSegment == segment && c.resultGranule == granule {
+		return c.result, nil
+	}
+	if err := r.prepareDictionary(c, segment); err != nil {
+		return nil, err
+	}
+	c.resultSegment, c.buffer = nil, codec.ResetVector(c.buffer)
+	r.decoder.BeginColumn(c.dictionary)
+	if err := r.appendGranule(c.buffer, c, segment, granule, codec.Selection{End: segment.GetRowCount(granule), Rows: rows}); err != nil {
+		return nil, err
+	}
+	if c.result = simplifyDictionary(c.buffer); rows == nil {
+		c.resultSegment, c.resultGranule = segment, granule
+	}
+	return c.result, nil
+}
+
+// prepareDictionary sets c.dictionary for segment.
+func (r *Reader) prepareDictionary(c *columnReader, segment *Segment) (err error) {
+	if c.dictionarySegment == segment {
+		return nil
+	}
+	if c.dictionarySegment, c.dictionary = nil, nil; c.storedIndex >= 0 {
+		c.dictionary, err = r.loadDictionary(segment, c.storedIndex)
+	}
+	if err == nil {
+		c.dictionarySegment = segment
+	}
+	return err
+}
+
+// getStringColumn returns the state for id with its dictionary, or nil unless segment stores id as plain strings.
+func (r *Reader) getStringColumn(segment *Segment, id schema.ColumnID) (*columnReader, error) {
+	c, err := r.getColumn(segment, id)
+	if err == nil {
+		err = r.prepareDictionary(c, segment)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if _, isString := c.buffer.(*column.Dictionary); !isString || c.dictionary == nil {
+		return nil, nil
+	}
+	return c, nil
+}
+
+// ReadSharedValues returns the frequent values of a string column in segment, so that a filter can examine each
+// once. The caller owns them. The result is nil if the part lacks the column, or its type is nullable or no string.
+func (r *Reader) ReadSharedValues(segment *Segment, id schema.ColumnID) (*column.Strings, error) {
+	c, err := r.getStringColumn(segment, id)
+	if c == nil {
+		return nil, err
+	}
+	return r.decoder.DecodeShared(c.dictionary), nil
+}
+
+// ReadCodes returns one granule of a column for which ReadSharedValues is not nil. A code is an index into the
+// shared values, or their count for a row whose value is the next of literals. The results are read-only, and
+// valid until the next call of ReadCodes.
+func (r *Reader) ReadCodes(segment *Segment, granule int, id schema.ColumnID) (codes []uint32, literals *column.Strings, err error) {
+	c, err := r.getStringColumn(segment, id)
+	if c == nil {
+		return nil, nil, cmp.Or(err, errcode.New(errcode.LogicalError, "part %s has no string codes for column %d", segment.path, id))
+	}
+	err = r.decodeBlock(segment, c.storedIndex, granule, func(block codec.Block) error {
+		return r.decoder.DecodeCodes(&r.storedCodes, c.dictionary, block)
+	})
+	return r.storedCodes.Codes, r.storedCodes.Values, err
+}
+
+// simplifyDictionary returns the values of a dictionary whose codes are 0, 1, 2 and so on.
+func simplifyDictionary(vector column.Vector) column.Vector {
+	if dictionary, ok := vector.(*column.Dictionary); ok && dictionary.Values.Len() == dictionary.Len() && column.IsSequence(dictionary.Codes) {
+		return dictionary.Values
+	}
+	return vector
+}
+
+// loadDictionary returns the cached dictionary of a stored column, or nil if the column has no strings.
+func (r *Reader) loadDictionary(segment *Segment, storedIndex int) (*codec.Dictionary, error) {
+	location := segment.locateBlock(storedIndex, dictionaryGranule)
+	if location.sizeBytes == 0 {
+		return nil, nil
+	}
+	return loadCached(cacheKey{segment.file, location.offset}, func() (*codec.Dictionary, int, error) {
+		var buffer []byte
+		dictionary, err := r.readDictionary(&buffer, segment, storedIndex)
+		if err != nil {
+			return nil, 0, err
+		}
+		return dictionary, cap(buffer) + dictionary.SizeBytes(), nil
+	})
+}
+
+// readDictionary is loadDictionary without the cache. The result refers to buffer.
+func (r *Reader) readDictionary(buffer *[]byte, segment *Segment, storedIndex int) (*codec.Dictionary, error) {
+	location := segment.locateBlock(storedIndex, dictionaryGranule)
+	if location.sizeBytes == 0 {
+		return nil, nil
+	}
+	var err error
+	if *buffer, err = segment.file.getSource().readBlock(*buffer, location, segment.salt); err != nil {
+		return nil, err
+	}
+	dictionary, err := r.decoder.ParseDictionary(*buffer, segment.schema.columns[storedIndex].Type)
+	if err != nil {
+		return nil, NewCorruptionError(segment.path, "dictionary at offset %d: %w", location.offset, err)
+	}
+	return dictionary, nil
+}
+
+// appendGranule appends the selected rows to output. The decoder must have the column's dictionary.
+func (r *Reader) appendGranule(output column.Vector, c *columnReader, segment *Segment, granule int, selection codec.Selection) error {
+	if c.storedIndex < 0 {
+		return r.appendDefaults(output, c, segment, granule, selection)
+	}
+	return r.decodeBlock(segment, c.storedIndex, granule, func(block codec.Block) error {
+		return r.decoder.AppendBlock(output, block, selection)
+	})
+}
+
+// decodeBlock reads and checks one block, and reports a failure of decode as corruption.
+func (r *Reader) decodeBlock(segment *Segment, storedIndex, granule int, decode func(codec.Block) error) error {
+	location := segment.locateBlock(storedIndex, granule)
+	source, buffered := segment.file.getSource(), r.readAhead
+	var err error
+	if buffered.sizeBytes == 0 {
+		if r.blockBuffer, err = source.readBytes(r.blockBuffer, location); err != nil {
+			return err
+		}
+		buffered = location
+	}
+	block := codec.Block{RowCount: segment.GetRowCount(granule), MaximumBytes: segment.granules[granule].SizeBytes}
+	if block.Data, err = source.checkBlock(r.blockBuffer[location.offset-buffered.offset:][:location.sizeBytes], location.offset, segment.salt); err != nil {
+		return err
+	}
+	if err := decode(block); err != nil {
+		return NewCorruptionError(segment.path, "block at offset %d: %w", location.offset, err)
+	}
+	return nil
+}
+
+// appendDefaults appends the selected rows of a column that the part lacks.
+func (r *Reader) appendDefaults(output column.Vector, c *columnReader, segment *Segment, granule int, selection codec.Selection) error {
+	values, err := r.computeDefaults(c, segment, granule)
+	if err != nil {
+		return err
+	}
+	if selection.Rows != nil {
+		values, selection.Start, selection.End = values.Gather(selection.Rows), 0, len(selection.Rows)
+	}
+	output.AppendRange(values, selection.Start, selection.End)
+	return nil
+}
+
+func (r *Reader) computeDefaults(c *columnReader, segment *Segment, granule int) (column.Vector, error) {
+	rowCount := segment.GetRowCount(granule)
+	if r.defaults == nil || c.ID == InsertColumnID {
+		values := column.NewVector(c.Type)
+		column.AppendDefaults(values, c.Type, rowCount)
+		return values, nil
+	}
+	if r.inputs == nil {
+		r.inputs = NewReader(r.table, r.defaults)
+	}
+	var inputs []column.Vector
+	for _, id := range r.defaults.GetDependencies(c.ID) {
+		input, err := r.inputs.Read(segment, granule, id)
+		if err != nil {
+			return nil, err
+		}
+		inputs = append(inputs, input)
+	}
+	values, err := r.defaults.ComputeDefault(c.ID, inputs, rowCount)
+	if err != nil {
+		return nil, err
+	}
+	return values, checkVector(c.Column, c.buffer, values, rowCount)
+}

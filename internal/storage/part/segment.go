@@ -1,0 +1,137 @@
+package part
+
+import (
+	"math"
+	"sync"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/storage/codec"
+)
+
+// Granule describes consecutive rows that are stored as one block for each column.
+type Granule struct {
+	RowCount  int
+	SizeBytes int // Of the largest column, before compression.
+}
+
+// Segment is the index of consecutive granules. It is immutable and needs no release.
+type Segment struct {
+	file     *File // Nil during Verify and Describe.
+	path     string
+	schema   *storedSchema
+	salt     uint64
+	granules []Granule
+	rowCount int
+	// boundaries holds the offsets between which the blocks lie. Each column has a dictionary block, which is
+	// empty if the column has no strings, and then one block for each granule.
+	boundaries []int64
+	// sections has each column's encoded ranges, and then the encoded keys.
+	sections sectionList
+}
+
+// readSegment reads the index of one segment of f.
+func (s source) readSegment(f *footer, index int) (*Segment, error) {
+	entry, columnCount := f.segments[index], len(f.schema.columns)
+	payload, err := s.readBlock(nil, entry.indexExtent, f.summary.Digest)
+	if err != nil {
+		return nil, err
+	}
+	cursor := codec.NewCursor(payload)
+	segment := &Segment{path: s.path, schema: f.schema, salt: f.summary.Digest, rowCount: entry.rowCount}
+	segment.granules = make([]Granule, cursor.ReadCount(cursor.Len()/(columnCount+2)))
+	rowCount := 0
+	for granule := range segment.granules {
+		segment.granules[granule] = Granule{1 + cursor.ReadCount(MaximumGranuleRows-1), cursor.ReadCount(math.MaxUint32)}
+		rowCount += segment.granules[granule].RowCount
+	}
+	segment.boundaries = make([]int64, 1+columnCount*(1+len(segment.granules)))
+	position := entry.dataOffset
+	for block := range len(segment.boundaries) - 1 {
+		segment.boundaries[block] = position
+		position += int64(cursor.ReadCount(int(entry.indexExtent.offset - position)))
+	}
+	segment.boundaries[len(segment.boundaries)-1] = position
+	if rowCount == 0 || rowCount != entry.rowCount || position != entry.indexExtent.offset {
+		cursor.Fail("%d rows end at offset %d, expected %d rows and offset %d", rowCount, position, entry.rowCount, entry.indexExtent.offset)
+	}
+	segment.sections = readSections(&cursor, columnCount+1)
+	if err := cursor.Finish(); err != nil {
+		return nil, NewCorruptionError(s.path, "index of segment %d: %w", index, err)
+	}
+	return segment, nil
+}
+
+// appendSegmentIndex is the inverse of readSegment.
+func appendSegmentIndex(buffer []byte, granules []Granule, blockSizes []int, sections *sectionList) []byte {
+	buffer = codec.AppendCount(buffer, len(granules))
+	for _, granule := range granules {
+		buffer = codec.AppendCount(codec.AppendCount(buffer, granule.RowCount-1), granule.SizeBytes)
+	}
+	for _, sizeBytes := range blockSizes {
+		buffer = codec.AppendCount(buffer, sizeBytes)
+	}
+	for index := range sections.Len() {
+		buffer = codec.AppendPrefixed(buffer, sections.Get(index))
+	}
+	return buffer
+}
+
+func (s *Segment) measureMemory() int {
+	const fixedBytes = 160
+	return fixedBytes + 16*len(s.granules) + 8*len(s.boundaries) + s.sections.SizeBytes()
+}
+
+// dictionaryGranule stands for a column's dictionary in locateBlock.
+const dictionaryGranule = -1
+
+func (s *Segment) locateBlock(columnIndex, granule int) extent {
+	block := columnIndex*(1+len(s.granules)) + 1 + granule
+	return extent{s.boundaries[block], s.boundaries[block+1] - s.boundaries[block]}
+}
+
+// measureColumn returns the size of a column's blocks from firstGranule, which can be dictionaryGranule.
+func (s *Segment) measureColumn(columnIndex, firstGranule int) int64 {
+	return s.locateBlock(columnIndex, len(s.granules)-1).getEnd() - s.locateBlock(columnIndex, firstGranule).offset
+}
+
+// GranuleCount returns the granule count.
+func (s *Segment) GranuleCount() int { return len(s.granules) }
+
+// GetRowCount returns the row count of granule.
+func (s *Segment) GetRowCount(granule int) int { return s.granules[granule].RowCount }
+
+// GetGranule returns the description of granule.
+func (s *Segment) GetGranule(granule int) Granule { return s.granules[granule] }
+
+// GetRanges returns one range for each granule.
+func (s *Segment) GetRanges(id schema.ColumnID) (Ranges, error) {
+	index, isStored := s.schema.indexByID[id]
+	if !isStored {
+		return newUnknownRanges(len(s.granules)), nil
+	}
+	var list rangeList
+	if err := list.appendEncoded(s.sections.Get(index), s.schema.columns[index].Type, len(s.granules)); err != nil {
+		return Ranges{}, NewCorruptionError(s.path, "granule ranges of column %d: %w", id, err)
+	}
+	return list.Ranges, nil
+}
+
+var keyDecoderPool = sync.Pool{New: func() any { return new(codec.Decoder) }}
+
+// GetKeys returns the sparse index: one vector for each column of the sort key, with GranuleCount()+1 rows. Row 0
+// is the first key of the segment, and row g+1 is the last key of granule g. So the keys of granule g lie
+// between rows g and g+1, both inclusive.
+func (s *Segment) GetKeys() ([]column.Vector, error) {
+	decoder := keyDecoderPool.Get().(*codec.Decoder)
+	defer keyDecoderPool.Put(decoder)
+	cursor := codec.NewCursor(s.sections.Get(len(s.schema.columns)))
+	keys := make([]column.Vector, len(s.schema.sortKey))
+	for position, index := range s.schema.sortKey {
+		var err error
+		if keys[position], err = decoder.DecodeVector(&cursor, s.schema.columns[index].Type, len(s.granules)+1); err != nil {
+			return nil, NewCorruptionError(s.path, "sparse index: %w", err)
+		}
+	}
+	return keys, nil
+}

@@ -1,0 +1,91 @@
+package part
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+)
+
+// Partition is the active parts of one partition. It is immutable.
+type Partition struct {
+	ID    string
+	Files []*File
+	// DeriveBounds, if not nil, can find a range that contains the values of a column, none of them NULL.
+	// It is wider than their extremes.
+	DeriveBounds func(partitionID string, id schema.ColumnID) (minimum, maximum column.Vector, found bool)
+
+	rangesByColumn sync.Map // schema.ColumnID to Ranges.
+	// loadMutex makes the queries that reach a restarted node together read each footer once.
+	loadMutex   sync.Mutex
+	isPreloaded atomic.Bool
+}
+
+// NewPartition returns a partition that keeps files without a copy.
+func NewPartition(id string, files []*File) *Partition { return &Partition{ID: id, Files: files} }
+
+// GetKeyBounds returns one range that covers all files, without reading any. It is unknown unless DeriveBounds finds it.
+func (p *Partition) GetKeyBounds(id schema.ColumnID) (Ranges, error) {
+	if p.DeriveBounds != nil {
+		if minimum, maximum, found := p.DeriveBounds(p.ID, id); found {
+			return Ranges{Flags: []RangeFlags{HasValue | HasBounds}, Minimum: minimum, Maximum: maximum}, nil
+		}
+	}
+	return newUnknownRanges(1), nil
+}
+
+// GetRanges returns one range that covers all files. It is cached. A file that cannot be read makes the range
+// unknown, so that the error is reported by the query that needs the file.
+func (p *Partition) GetRanges(id schema.ColumnID) Ranges {
+	if cached, ok := p.rangesByColumn.Load(id); ok {
+		return cached.(Ranges)
+	}
+	p.loadMutex.Lock()
+	defer p.loadMutex.Unlock()
+	if cached, ok := p.rangesByColumn.Load(id); ok {
+		return cached.(Ranges)
+	}
+	var all rangeList
+	for _, file := range p.Files {
+		if file.appendSegmentRanges(&all, id) != nil {
+			return newUnknownRanges(1)
+		}
+	}
+	ranges := all.computeUnion()
+	p.rangesByColumn.Store(id, ranges)
+	return ranges
+}
+
+// PreloadFooters caches the footers of the files while the cache is less than half full. A second call does
+// nothing. A file that cannot be read is left to the query that needs it.
+func (p *Partition) PreloadFooters(ctx context.Context) {
+	if p.isPreloaded.Swap(true) {
+		return
+	}
+	for _, file := range p.Files {
+		if ctx.Err() != nil || file.cache.isHalfFull() {
+			return
+		}
+		_, _ = file.loadFooter()
+	}
+}
+
+// ReadOptions says which snapshot a query accepts.
+type ReadOptions struct {
+	AllowStale     bool   // Accept local data whose freshness the leader has not confirmed.
+	MinimumVersion uint64 // Lowest acceptable schema.Table.Version.
+}
+
+// Snapshot is the active parts of one table on one replica. Its files exist until Release is called.
+type Snapshot struct {
+	Table         *schema.Table
+	Partitions    []*Partition
+	Stale         bool
+	Release       func()
+	ReportCorrupt func(*File, error)
+	// WaitUntilDurable, if not nil, returns once no crash can make a later snapshot of this replica older.
+	// A query calls it before its first output, so that the fsync overlaps the scan.
+	WaitUntilDurable func(context.Context) error
+}

@@ -1,0 +1,257 @@
+package part
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/storage/codec"
+)
+
+// flushBytes is the size of a Writer's writes.
+const flushBytes = 1 << 20
+
+// Writer writes one part from rows whose order is known: Begin, every insert, each segment, Finish, and then
+// Release, which is also due after an error. It keeps its buffers for the next part. The zero value is ready for use.
+type Writer struct {
+	output       io.Writer // If nil, the part stays in buffer.
+	buffer       []byte
+	bufferOffset int64 // The offset of buffer[0] in the part. Negative if buffer starts with other data.
+	blockStart   int   // The position in buffer of the block being written.
+
+	table      *schema.Table
+	footer     footer
+	schemaData []byte
+	ranges     [][]byte // For each column: the encoded range of each finished segment.
+	insertRows uint64
+
+	encoder     codec.Encoder
+	verifier    verifier
+	ownedBuffer []byte
+	blockSizes  []int
+	sections    sectionList
+	keySections [][]byte
+	keyRows     []uint32
+}
+
+// Begin starts a part with the inserts of identity.
+func (w *Writer) Begin(output io.Writer, identity Identity, compression Compression) error {
+	w.output = output
+	return w.begin(w.ownedBuffer[:0], identity, compression)
+}
+
+func (w *Writer) begin(buffer []byte, identity Identity, compression Compression) error {
+	w.buffer, w.bufferOffset = append(buffer, magic...), -int64(len(buffer))
+	w.blockStart, w.table, w.insertRows = len(w.buffer), identity.Table, 0
+	w.footer = footer{compression: compression, segments: w.footer.segments[:0], summary: Summary{
+		TableUUID: identity.Table.UUID, TableVersion: identity.Table.Version, Shard: identity.Shard,
+		PartitionID: identity.PartitionID, Partition: identity.Partition,
+	}}
+	for _, insert := range identity.Inserts {
+		if err := w.AddInsert(insert); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Release drops the references to the caller's data.
+func (w *Writer) Release() {
+	if w.output != nil {
+		w.ownedBuffer = w.buffer
+	}
+	w.output, w.buffer, w.table = nil, nil, nil
+	w.encoder.Release()
+	w.verifier.reset()
+}
+
+// AddInsert adds an insert. It must precede the first segment.
+func (w *Writer) AddInsert(insert Insert) error {
+	summary := &w.footer.summary
+	w.buffer = appendInsert(w.buffer, insert)
+	w.insertRows += insert.RowCount
+	summary.Digest += insert.Digest
+	if summary.InsertCount++; summary.InsertCount%insertsPerBlock != 0 {
+		return nil
+	}
+	return w.finishBlock(0)
+}
+
+func (w *Writer) getOffset() int64 { return w.bufferOffset + int64(len(w.buffer)) }
+
+// finishBlock appends the checksum of the bytes from blockStart.
+func (w *Writer) finishBlock(salt uint64) error {
+	checksum := computeChecksum(w.buffer[w.blockStart:], w.bufferOffset+int64(w.blockStart), salt)
+	w.buffer = binary.LittleEndian.AppendUint64(w.buffer, checksum)
+	w.footer.blocksChecksum, w.footer.summary.Checksum = chainChecksum(w.footer.blocksChecksum, checksum), checksum
+	return w.flush(flushBytes)
+}
+
+// flush writes the buffer if it has at least minimumBytes, and starts the next block.
+func (w *Writer) flush(minimumBytes int) error {
+	if w.output != nil && len(w.buffer) >= minimumBytes {
+		if _, err := w.output.Write(w.buffer); err != nil {
+			return fmt.Errorf("write part: %w", err)
+		}
+		w.buffer, w.bufferOffset = w.buffer[:0], w.getOffset()
+	}
+	w.blockStart = len(w.buffer)
+	return nil
+}
+
+// finishInserts ends the list of inserts and fixes the stored columns, unless that has been done.
+func (w *Writer) finishInserts() error {
+	if w.footer.schema != nil {
+		return nil
+	}
+	columns := w.table.Columns
+	if w.footer.summary.InsertCount > 1 {
+		columns = append(slices.Clip(columns), insertColumn)
+	}
+	// Parsing the description proves that a reader can.
+	w.schemaData = appendSchema(w.schemaData[:0], w.table, columns)
+	var err error
+	if w.footer.schema, err = internSchema(w.schemaData); err != nil {
+		return errcode.New(errcode.LogicalError, "schema of table %s cannot be stored: %w", w.table.Name, err)
+	}
+	w.ranges = column.Resize(w.ranges, len(columns))
+	for index := range w.ranges {
+		w.ranges[index] = w.ranges[index][:0]
+	}
+	if len(w.buffer) == w.blockStart {
+		return nil
+	}
+	return w.finishBlock(0)
+}
+
+// WriteSegment writes one segment. load returns the unsorted vector of a column, including InsertColumnID if the
+// part has several inserts, and can reuse the memory of its previous result. rows lists the rows to write in
+// sorted order, and granules divides them. WriteSegment sets each granule's SizeBytes.
+func (w *Writer) WriteSegment(rows []uint32, granules []Granule, load func(schema.Column) (column.Vector, error)) error {
+	if err := w.finishInserts(); err != nil {
+		return err
+	}
+	stored := w.footer.schema
+	entry := segmentEntry{firstRow: w.footer.summary.RowCount, rowCount: len(rows), dataOffset: w.getOffset()}
+	w.blockSizes, w.keySections = w.blockSizes[:0], column.Resize(w.keySections, len(stored.sortKey))
+	w.sections = sectionList{Offsets: append(w.sections.Offsets[:0], 0), Data: w.sections.Data[:0]}
+	w.keyRows = append(w.keyRows[:0], rows[0])
+	end := 0
+	for index := range granules {
+		end += granules[index].RowCount
+		w.keyRows, granules[index].SizeBytes = append(w.keyRows, rows[end-1]), 0
+	}
+	for index, storedColumn := range stored.columns {
+		vector, err := load(storedColumn)
+		if err != nil {
+			return err
+		}
+		if err := w.writeColumn(index, vector, rows, granules); err != nil {
+			return err
+		}
+	}
+	for _, section := range w.keySections {
+		w.sections.Data = append(w.sections.Data, section...)
+	}
+	w.sections.FinishValue()
+	entry.indexExtent.offset = w.getOffset()
+	w.buffer = appendSegmentIndex(w.buffer, granules, w.blockSizes, &w.sections)
+	entry.indexExtent.sizeBytes = w.getOffset() + checksumBytes - entry.indexExtent.offset
+	w.footer.segments = append(w.footer.segments, entry)
+	w.footer.summary.RowCount += uint64(len(rows))
+	return w.finishBlock(w.footer.summary.Digest)
+}
+
+func (w *Writer) writeColumn(index int, vector column.Vector, rows []uint32, granules []Granule) error {
+	stored := w.footer.schema.columns[index]
+	for position, keyIndex := range w.footer.schema.sortKey {
+		if keyIndex == index {
+			w.keySections[position] = w.encoder.AppendVector(w.keySections[position][:0], stored.Type, vector.Gather(w.keyRows))
+		}
+	}
+	if _, isFixed := vector.(column.FixedWidth); !isFixed && len(rows) < vector.Len() {
+		// The dictionary must not depend on rows outside the segment.
+		vector, rows = vector.Gather(rows), column.FillSequence(nil, len(rows))
+	}
+	key := codec.ModelKey{Table: w.table.UUID, Column: uint32(stored.ID)}
+	w.buffer = w.encoder.BeginColumn(w.buffer, stored.Type, vector, key, w.footer.compression)
+	if len(w.buffer) == w.blockStart {
+		w.blockSizes = append(w.blockSizes, 0)
+	} else if err := w.finishColumnBlock(); err != nil {
+		return err
+	}
+	for granuleIndex := range granules {
+		granule := &granules[granuleIndex]
+		var statistics codec.Statistics
+		w.buffer, statistics = w.encoder.AppendBlock(w.buffer, rows[:granule.RowCount])
+		rows, granule.SizeBytes = rows[granule.RowCount:], max(granule.SizeBytes, statistics.SizeBytes)
+		w.footer.summary.UncompressedBytes += uint64(statistics.SizeBytes)
+		w.sections.Data = appendRange(w.sections.Data, stored.Type, statistics)
+		if err := w.finishColumnBlock(); err != nil {
+			return err
+		}
+	}
+	w.sections.FinishValue()
+	var err error
+	w.ranges[index], err = appendRangeUnion(w.ranges[index], w.sections.Get(index), stored.Type, len(granules))
+	return err
+}
+
+func (w *Writer) finishColumnBlock() error {
+	w.blockSizes = append(w.blockSizes, len(w.buffer)-w.blockStart+checksumBytes)
+	return w.finishBlock(w.footer.summary.Digest)
+}
+
+// Finish writes the footer.
+func (w *Writer) Finish() (Summary, error) {
+	if err := w.finishInserts(); err != nil {
+		return Summary{}, err
+	}
+	if w.insertRows != w.footer.summary.RowCount {
+		return Summary{}, errcode.New(errcode.LogicalError, "part has %d rows, but its inserts have %d", w.footer.summary.RowCount, w.insertRows)
+	}
+	w.buffer = appendFooter(w.buffer, &w.footer, w.schemaData, w.ranges)
+	footerBytes := len(w.buffer) - w.blockStart + checksumBytes
+	if footerBytes > maximumFooterBytes {
+		return Summary{}, errcode.New(errcode.LogicalError, "part footer has %d bytes, the limit is %d", footerBytes, maximumFooterBytes)
+	}
+	if err := w.finishBlock(0); err != nil {
+		return Summary{}, err
+	}
+	w.buffer = append(binary.LittleEndian.AppendUint32(w.buffer, uint32(footerBytes)), magic...)
+	w.footer.summary.SizeBytes = uint64(w.getOffset())
+	return w.footer.summary, w.flush(0)
+}
+
+// haveSameLayout reports whether two vectors can hold each other's rows.
+func haveSameLayout(a, b column.Vector) bool {
+	switch first := a.(type) {
+	case column.StringVector:
+		_, ok := b.(column.StringVector)
+		return ok
+	case *column.Nullable:
+		second, ok := b.(*column.Nullable)
+		return ok && haveSameLayout(first.Values, second.Values)
+	case *column.Array:
+		second, ok := b.(*column.Array)
+		return ok && haveSameLayout(first.Elements, second.Elements)
+	case *column.Tuple:
+		second, ok := b.(*column.Tuple)
+		return ok && slices.EqualFunc(first.Fields, second.Fields, haveSameLayout)
+	}
+	return reflect.TypeOf(a) == reflect.TypeOf(b)
+}
+
+// checkVector guards against storing bytes that the column's type would decode as other values. expected is any
+// vector of that type.
+func checkVector(stored schema.Column, expected, vector column.Vector, rowCount int) error {
+	if !haveSameLayout(expected, vector) || vector.Len() != rowCount {
+		return errcode.New(errcode.LogicalError, "column %s: vector %T is not %d rows of type %s", stored.Name, vector, rowCount, stored.Type)
+	}
+	return nil
+}
