@@ -25,9 +25,9 @@ const (
 	slowInsert = 50 * time.Millisecond
 	yieldStep  = 2 * time.Millisecond
 
-	// floodBytes of inserts within floodWindow make a flood.
-	floodBytes  = 16 << 20
-	floodWindow = 2 * time.Second
+	// bulkIngestThresholdBytes of inserts within bulkIngestWindow make a flood.
+	bulkIngestThresholdBytes = 16 << 20
+	bulkIngestWindow         = 2 * time.Second
 
 	scrubBytesPerSecond = 8 << 20
 	limiterBurstBytes   = 1 << 20
@@ -65,7 +65,7 @@ type diskBudget struct {
 	inserts       map[*time.Time]struct{} // When each transfer in progress began.
 	windowStart   time.Time
 	windowBytes   uint64
-	floodedAt     time.Time
+	bulkIngestAt  time.Time
 }
 
 func newDiskBudget(config Config) *diskBudget {
@@ -118,11 +118,11 @@ func (b *diskBudget) beginInsert(sizeBytes uint64) (finish func(), err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.inserts[&start] = struct{}{}
-	if start.Sub(b.windowStart) > floodWindow {
+	if start.Sub(b.windowStart) > bulkIngestWindow {
 		b.windowStart, b.windowBytes = start, 0
 	}
-	if b.windowBytes += sizeBytes; b.windowBytes > floodBytes {
-		b.floodedAt = start
+	if b.windowBytes += sizeBytes; b.windowBytes > bulkIngestThresholdBytes {
+		b.bulkIngestAt = start
 	}
 	return func() {
 		release()
@@ -132,10 +132,10 @@ func (b *diskBudget) beginInsert(sizeBytes uint64) (finish func(), err error) {
 	}, nil
 }
 
-func (b *diskBudget) isFlooded() bool {
+func (b *diskBudget) isBulkIngestActive() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return time.Since(b.floodedAt) < 2*floodWindow
+	return time.Since(b.bulkIngestAt) < 2*bulkIngestWindow
 }
 
 func (b *diskBudget) hasInsertOlderThan(age time.Duration) bool {

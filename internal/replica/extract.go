@@ -23,7 +23,7 @@ func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.
 			}
 		}
 	}
-	g.inspect(func() {
+	g.runLocked(func() {
 		for _, requested := range requestedRanges {
 			for _, source := range g.machine.Inventory().ListOrphans(requested.Range.Partition) {
 				sources[g.files.getPartPath(source.FileName())] = source
@@ -47,8 +47,8 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 	kept := map[part.Insert]bool{}
 	err := handle.ScanInserts(func(insert part.Insert) error {
 		writes, err := g.journal.FindBlockWrites(insert.BlockID)
-		g.inspect(func() {
-			kept[insert] = extraction.AddInsert(g.machine.Manifest(), writes, insert.ContentHash, insert.RowCount, insert.Digest)
+		g.runLocked(func() {
+			kept[insert] = extraction.AddInsert(g.machine.Manifest(), writes, insert.ContentHash, insert.RowCount, insert.AttemptIDSum)
 		})
 		return err
 	})

@@ -53,7 +53,7 @@ func (g *group) startFetch(fetch *replication.Fetch) {
 		if err != nil {
 			err = fmt.Errorf("fetch from %s: %w", g.host.names[fetch.From], err)
 		}
-		g.post(func() {
+		g.enqueueEvent(func() {
 			if err != nil && g.activities.lastFetchError.count == 0 {
 				g.logger.Warn("a fetch failed, and will be tried again", "error", err)
 			}
@@ -69,9 +69,9 @@ func (g *group) runWhileReachable(ctx context.Context, replica int, transfer fun
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for silentCount := 0; silentCount < 2 && wait.Sleep(ctx, reconnectAfter/2); {
-			if silentCount++; replica == g.host.node.Replica || g.host.links.getProcesses()[replica] != 0 {
-				silentCount = 0
+		for unresponsiveCount := 0; unresponsiveCount < 2 && wait.Sleep(ctx, reconnectAfter/2); {
+			if unresponsiveCount++; replica == g.host.node.Replica || g.host.links.getProcesses()[replica] != 0 {
+				unresponsiveCount = 0
 			}
 		}
 		cancel()
@@ -140,20 +140,20 @@ func (g *group) receiveFetchedFile(r *receiver, stream *peer.Stream, header file
 		return err
 	}
 	defer release()
-	expected := manifest.NewPart{RowCount: header.File.RowCount, Digest: header.File.Digest, SizeBytes: header.SizeBytes}
+	expected := manifest.NewPart{RowCount: header.File.RowCount, AttemptIDSum: header.File.AttemptIDSum, SizeBytes: header.SizeBytes}
 	return r.receive(stream, g.files.createTemporaryPath(), expected)
 }
 
 func (g *group) handleFetch(ctx context.Context, request *fetchRequest, stream *peer.Stream) error {
 	var files []inventory.File
 	var handles []*part.File
-	g.inspect(func() {
+	g.runLocked(func() {
 		for _, requested := range request.RequestedRanges {
 			files = append(files, g.machine.Inventory().SelectFiles(g.machine.Manifest(), requested)...)
 		}
 		handles = g.files.pin(files)
 	})
-	defer g.inspect(func() { g.files.unpin(files) })
+	defer g.runLocked(func() { g.files.unpin(files) })
 	for index, handle := range handles {
 		// A corrupt part is found here, where it can be repaired, and its bytes are not sent.
 		if err := g.verifyFile(ctx, handle, nil); errors.Is(err, part.ErrCorrupt) {

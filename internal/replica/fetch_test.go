@@ -29,11 +29,11 @@ func startWithoutMerges(t *testing.T) (s *shardtest.Shard, follower int, batches
 // blockOperations makes the selected operations of disk wait until unblock is called or the test ends.
 func blockOperations(t *testing.T, disk *shardtest.Disk, isSelected func(shardtest.Operation) bool) (unblock func()) {
 	unblocked := make(chan struct{})
-	disk.SetInterceptor(func(operation shardtest.Operation, perform func() error) error {
+	disk.SetInterceptor(func(operation shardtest.Operation, executeActions func() error) error {
 		if isSelected(operation) {
 			<-unblocked
 		}
-		return perform()
+		return executeActions()
 	})
 	unblock = sync.OnceFunc(func() { close(unblocked) })
 	t.Cleanup(unblock)

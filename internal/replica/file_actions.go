@@ -19,7 +19,7 @@ func (g *group) performFileActions(actions inventory.Actions) error {
 		name := activation.File.FileName()
 		delete(s.retired, name)
 		if err := s.fs.Rename(s.getPartPath(activation.Staged.FileName()), s.getPartPath(name)); errors.Is(err, fs.ErrNotExist) {
-			g.post(func() { g.machine.RemoveFile(activation.File) })
+			g.enqueueEvent(func() { g.machine.RemoveFile(activation.File) })
 		} else if err != nil {
 			return fmt.Errorf("activate a staged part: %w", err)
 		}
@@ -52,7 +52,7 @@ func (g *group) runRemovals(ctx context.Context) {
 			return
 		}
 		var paths []string
-		g.inspect(func() {
+		g.runLocked(func() {
 			for _, name := range s.listRemovable(batchSize) {
 				s.closeHandle(name)
 				delete(s.retired, name)
@@ -74,7 +74,7 @@ func (g *group) publishFiles(ctx context.Context, temporaryPaths []string, files
 	s := g.files
 	var err error
 	for index, file := range files {
-		g.inspect(func() {
+		g.runLocked(func() {
 			// A file of the same name has the same rows, and queries may have it open.
 			name := file.FileName()
 			delete(s.retired, name)
@@ -100,7 +100,7 @@ func (g *group) publishFiles(ctx context.Context, temporaryPaths []string, files
 func (g *group) checkFiles(ctx context.Context) {
 	s := g.files
 	var files []inventory.File
-	g.inspect(func() { files = g.machine.Inventory().ListFiles() })
+	g.runLocked(func() { files = g.machine.Inventory().ListFiles() })
 	if len(files) == 0 {
 		return
 	}
@@ -142,7 +142,7 @@ func (g *group) discardFile(file inventory.File, cause error) {
 func (g *group) reportCorrupt(handle *part.File, cause error) {
 	name := g.files.fs.PathBase(handle.Path())
 	if file, isPart := inventory.ParseFileName(name); isPart {
-		g.post(func() {
+		g.enqueueEvent(func() {
 			if g.files.handles[file] == handle {
 				g.discardFile(file, cause)
 			}

@@ -119,7 +119,7 @@ func (s *fileSet) recoverStaged(staged inventory.StagedFile) (isWhole bool, err 
 	}
 	info, err := file.Stat()
 	if err == nil {
-		err = verifyPart(file, info.Size(), staged.RowCount, staged.Digest)
+		err = verifyPart(file, info.Size(), staged.RowCount, staged.AttemptIDSum)
 	}
 	if errors.Is(err, part.ErrCorrupt) {
 		return false, errors.Join(file.Close(), s.fs.Remove(path))

@@ -90,8 +90,8 @@ func openGroup(h *Host, tableUUID string, isNew bool) (*group, error) {
 		PreferredLeader: g.id.GetPreferredLeader(),
 		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal, Random: rand.Uint64,
 	}, disk, h.readClock())
-	g.deliver(nil)
-	g.post(g.tick)
+	g.processEvents(nil)
+	g.enqueueEvent(g.tick)
 	g.tasks.start(g.run)
 	g.tasks.start(g.runRemovals)
 	return g, nil
@@ -107,8 +107,8 @@ func (g *group) stop() {
 	g.files.close()
 }
 
-// post queues an event. It runs under the mutex, on the group's goroutine.
-func (g *group) post(event func()) {
+// enqueueEvent queues an event. It runs under the mutex, on the group's goroutine.
+func (g *group) enqueueEvent(event func()) {
 	g.inboxMutex.Lock()
 	g.inbox = append(g.inbox, event)
 	g.inboxMutex.Unlock()
@@ -118,7 +118,7 @@ func (g *group) post(event func()) {
 // postAndWait returns once event has run and its actions have been performed.
 func (g *group) postAndWait(ctx context.Context, event func()) error {
 	hasRun := false
-	g.post(func() { event(); hasRun = true })
+	g.enqueueEvent(func() { event(); hasRun = true })
 	return g.waitUntil(ctx, func() bool { return hasRun })
 }
 
@@ -133,19 +133,19 @@ func (g *group) run(ctx context.Context) {
 		events := g.inbox
 		g.inbox = nil
 		g.inboxMutex.Unlock()
-		g.deliver(events)
+		g.processEvents(events)
 	}
 }
 
-// deliver runs events as one batch, so that they share one journal write, transaction and push.
-func (g *group) deliver(events []func()) {
+// processEvents runs events as one batch, so that they share one journal write, transaction and append.
+func (g *group) processEvents(events []func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.machine.SetClock(g.host.readClock())
 	for _, event := range events {
 		event()
 	}
-	if err := g.perform(g.machine.TakeActions()); err != nil {
+	if err := g.executeActions(g.machine.TakeActions()); err != nil {
 		g.host.fail(fmt.Errorf("%s: %w", g.id, err))
 		return
 	}
@@ -159,9 +159,9 @@ func (g *group) tick() {
 	g.machine.Tick(g.host.links.getProcesses())
 }
 
-// perform carries out actions in their order. An error means that the disk no longer matches the state
+// executeActions carries out actions in their order. An error means that the disk no longer matches the state
 // machine, so the messages and replies are withheld.
-func (g *group) perform(actions replication.Actions) error {
+func (g *group) executeActions(actions replication.Actions) error {
 	for _, event := range actions.Events {
 		g.logger.Info(event)
 	}
@@ -174,7 +174,7 @@ func (g *group) perform(actions replication.Actions) error {
 	if request := actions.Registry; request != nil {
 		g.tasks.start(func(ctx context.Context) {
 			result, err := g.host.registry.Execute(ctx, g.id, request.Transaction, request.Attempt)
-			g.post(func() { g.machine.HandleRegistryResult(request.ID, result, err) })
+			g.enqueueEvent(func() { g.machine.HandleRegistryResult(request.ID, result, err) })
 		})
 	}
 	g.host.links.send(g.id.Table, actions.Messages)
@@ -187,7 +187,7 @@ func (g *group) perform(actions replication.Actions) error {
 	if actions.CheckFiles {
 		g.tasks.start(func(ctx context.Context) {
 			g.checkFiles(ctx)
-			g.post(g.machine.HandleFilesChecked)
+			g.enqueueEvent(g.machine.HandleFilesChecked)
 		})
 	}
 	if request := actions.FetchSnapshot; request != nil {
@@ -215,7 +215,7 @@ func (g *group) writeJournal(write *replication.JournalWrite) error {
 		return fmt.Errorf("write the journal: %w", err)
 	}
 	if write.NeedsSync {
-		g.host.journal.RequestSync(func() { g.post(func() { g.machine.HandleJournalSynced(write.Sequence) }) })
+		g.host.journal.RequestSync(func() { g.enqueueEvent(func() { g.machine.HandleJournalSynced(write.Sequence) }) })
 	}
 	return nil
 }
@@ -276,8 +276,8 @@ func (g *group) getTable() (*schema.Table, TableLayout) {
 	return g.table, g.layout
 }
 
-// inspect runs visit under the mutex. visit must not deliver events to the machine.
-func (g *group) inspect(visit func()) {
+// runLocked runs visit under the mutex. visit must not deliver events to the machine.
+func (g *group) runLocked(visit func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	visit()
@@ -321,7 +321,7 @@ func closeSignal(signal *chan struct{}) {
 // submit passes request to the state machine. After an error its outcome is unknown.
 func (g *group) submit(ctx context.Context, request *replication.Request) (replication.Reply, error) {
 	channel := make(chan replication.Reply, 1)
-	g.post(func() {
+	g.enqueueEvent(func() {
 		g.lastRequestID++
 		g.replies[g.lastRequestID] = channel
 		g.machine.Submit(g.lastRequestID, request)

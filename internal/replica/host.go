@@ -188,7 +188,7 @@ func (h *Host) StartGroup(tableUUID string, options StartOptions) error {
 		h.replaceGroups(func(groups map[string]*group) { groups[tableUUID] = g })
 	}
 	g.catalogVersion.Store(options.TableVersion)
-	g.post(func() { g.machine.SetMayStartEmpty(options.MayStartEmpty) })
+	g.enqueueEvent(func() { g.machine.SetMayStartEmpty(options.MayStartEmpty) })
 	return nil
 }
 
@@ -245,7 +245,7 @@ func (h *Host) getGroup(tableUUID string) (*group, error) {
 func (h *Host) Drain(ctx context.Context) {
 	groups := *h.groups.Load()
 	for _, g := range groups {
-		g.post(g.machine.Drain)
+		g.enqueueEvent(g.machine.Drain)
 	}
 	for _, g := range groups {
 		// An error means that ctx has ended or the group has stopped, and either ends the wait.

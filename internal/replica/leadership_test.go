@@ -21,7 +21,7 @@ func TestLeadershipSpreadsEvenlyAfterRestart(t *testing.T) {
 	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
 	s.Configure = func(_ int, config *replica.Config) {
 		config.Limits = replication.DefaultLimits
-		config.Limits.HandbackDelay = 200 * time.Millisecond
+		config.Limits.LeaderTransferDelay = 200 * time.Millisecond
 	}
 	s.Create()
 	// As the catalog does, choose UUIDs that prefer the replicas in turn.

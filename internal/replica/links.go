@@ -15,9 +15,9 @@ import (
 
 const (
 	heartbeatInterval = 100 * time.Millisecond
-	// silenceTimeout is how long a replica can send no heartbeat before it counts as unreachable. A process that
+	// heartbeatTimeout is how long a replica can send no heartbeat before it counts as unreachable. A process that
 	// dies is noticed at once, because its link closes.
-	silenceTimeout = 400 * time.Millisecond
+	heartbeatTimeout = 400 * time.Millisecond
 	// reconnectAfter replaces a connection to a silent replica, on which TCP may have backed off for minutes.
 	reconnectAfter = 2 * time.Second
 	// maxQueuedMessages bounds an outbox. The protocol repeats what is dropped.
@@ -167,7 +167,7 @@ func (h *Host) handleLink(_ context.Context, request *linkRequest, stream *peer.
 		}
 		for _, received := range frame {
 			if g := h.findGroup(received.Table); g != nil && received.Message.From == sender.Replica {
-				g.post(func() { g.machine.Receive(received.Message) })
+				g.enqueueEvent(func() { g.machine.Receive(received.Message) })
 			}
 		}
 	}
@@ -201,11 +201,11 @@ func (h *Host) closeInbound(replica int, request *linkRequest) {
 func (l *links) expire(now, resumedAt time.Time) (hasChanged bool, nextExpiry time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	nextExpiry = now.Add(silenceTimeout)
+	nextExpiry = now.Add(heartbeatTimeout)
 	for replica := range l.peers {
 		source := &l.peers[replica]
 		if source.process != 0 {
-			remaining := max(silenceTimeout-now.Sub(source.lastHeartbeatAt), 2*heartbeatInterval-now.Sub(resumedAt))
+			remaining := max(heartbeatTimeout-now.Sub(source.lastHeartbeatAt), 2*heartbeatInterval-now.Sub(resumedAt))
 			if remaining <= 0 {
 				source.process, hasChanged = 0, true
 			} else if remaining < nextExpiry.Sub(now) {

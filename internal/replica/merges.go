@@ -88,7 +88,7 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 	var running *activity
 	var options merge.Options
 	var partCount int
-	g.inspect(func() {
+	g.runLocked(func() {
 		if job = g.selectMerge(lane); job != nil {
 			sources, running = g.files.pin(job.Sources), g.activities.beginMerge(job.Target)
 			options = merge.Options{Table: g.table, Defaults: g.layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression}
@@ -119,7 +119,7 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 	if err != nil && g.tasks.ctx.Err() == nil {
 		g.logger.Warn("a merge failed, and will be tried again", "part", job.Target.PartName(), "error", err)
 	}
-	g.inspect(func() {
+	g.runLocked(func() {
 		g.files.unpin(job.Sources)
 		g.activities.finishMerge(job.Target, err)
 	})
@@ -154,8 +154,8 @@ func (g *group) runMerge(ctx context.Context, job *inventory.Merge, level priori
 	}
 	// In a flood, merged parts would fill the page cache with columns that nobody reads. Without them, each segment
 	// reuses the pages of the previous one. journal/page-cache.md has the measurements.
-	isFlooded := g.host.budget.isFlooded()
-	if options.ReadBack = file; isFlooded {
+	isBulkIngestActive := g.host.budget.isBulkIngestActive()
+	if options.ReadBack = file; isBulkIngestActive {
 		options.FinishSegment = func() error {
 			defer releasePages(file)
 			return file.SyncData()
@@ -164,9 +164,9 @@ func (g *group) runMerge(ctx context.Context, job *inventory.Merge, level priori
 	var summary part.Summary
 	cores.Run(cpuPriorities[level], func() { summary, err = merge.Run(ctx, file, sources, options) })
 	if err == nil {
-		err = errors.Join(checkSummary(summary, job.Target.RowCount, job.Target.Digest), file.Sync())
+		err = errors.Join(checkSummary(summary, job.Target.RowCount, job.Target.AttemptIDSum), file.Sync())
 	}
-	if isFlooded || g.host.budget.isFlooded() {
+	if isBulkIngestActive || g.host.budget.isBulkIngestActive() {
 		releasePages(file)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

@@ -37,7 +37,7 @@ func (h *Host) runPreload(ctx context.Context) {
 
 // openPreloadSnapshot returns nil if the group is small, unchanged since the last call, or cannot be read.
 func (g *group) openPreloadSnapshot() (snapshot *part.Snapshot) {
-	g.inspect(func() {
+	g.runLocked(func() {
 		state, partCount := g.machine.Manifest(), 0
 		if state.Index() == g.preloadedIndex {
 			return

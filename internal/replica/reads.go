@@ -40,7 +40,7 @@ func (h *Host) OpenSnapshot(ctx context.Context, tableUUID string, options part.
 func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (snapshot *part.Snapshot, err error) {
 	h := g.host
 	if options.AllowStale {
-		g.inspect(func() { snapshot, err = g.createSnapshot(manifest.Position{}, 0, true) })
+		g.runLocked(func() { snapshot, err = g.createSnapshot(manifest.Position{}, 0, true) })
 		return snapshot, err
 	}
 	confirmContext, cancel := context.WithTimeout(ctx, confirmTimeout)
@@ -85,7 +85,7 @@ func (g *group) createSnapshot(position manifest.Position, minimumVersion uint64
 	s.snapshots[generation]++
 	snapshot := &part.Snapshot{Table: g.table, Stale: isStale, ReportCorrupt: g.reportCorrupt}
 	snapshot.Release = sync.OnceFunc(func() {
-		g.inspect(func() { decrement(s.snapshots, generation) })
+		g.runLocked(func() { decrement(s.snapshots, generation) })
 		wake(s.removalWakeup)
 	})
 	for _, id := range slices.Sorted(maps.Keys(state.Partitions)) {

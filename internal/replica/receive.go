@@ -80,7 +80,7 @@ func (r *receiver) copyVerified(file vfs.File, source io.Reader, expected manife
 			}
 		}
 		if sizeBytes <= copyBufferBytes {
-			if err := verifyPart(bytes.NewReader(chunk), sizeBytes, expected.RowCount, expected.Digest); err != nil {
+			if err := verifyPart(bytes.NewReader(chunk), sizeBytes, expected.RowCount, expected.AttemptIDSum); err != nil {
 				return err
 			}
 			_, err := file.Write(chunk)
@@ -90,7 +90,7 @@ func (r *receiver) copyVerified(file vfs.File, source io.Reader, expected manife
 			return err
 		}
 	}
-	return verifyPart(file, sizeBytes, expected.RowCount, expected.Digest)
+	return verifyPart(file, sizeBytes, expected.RowCount, expected.AttemptIDSum)
 }
 
 // finish waits until the files are durable. If that or the transfer has failed, it removes them.
@@ -110,10 +110,10 @@ func (r *receiver) finish(transferError error) error {
 
 // verifyPart checks every checksum of a part, and that it holds the expected rows. The encoders then learn of
 // its symbol tables.
-func verifyPart(file io.ReaderAt, sizeBytes int64, rowCount, digest uint64) error {
+func verifyPart(file io.ReaderAt, sizeBytes int64, rowCount, attemptIDSum uint64) error {
 	summary, err := part.Verify(file, sizeBytes)
 	if err == nil {
-		err = checkSummary(summary, rowCount, digest)
+		err = checkSummary(summary, rowCount, attemptIDSum)
 	}
 	if err == nil {
 		part.OfferSymbolTables(file, sizeBytes)
@@ -121,10 +121,10 @@ func verifyPart(file io.ReaderAt, sizeBytes int64, rowCount, digest uint64) erro
 	return err
 }
 
-func checkSummary(summary part.Summary, rowCount, digest uint64) error {
-	if summary.RowCount != rowCount || summary.Digest != digest {
+func checkSummary(summary part.Summary, rowCount, attemptIDSum uint64) error {
+	if summary.RowCount != rowCount || summary.AttemptIDSum != attemptIDSum {
 		return part.NewCorruptionError("", "the part has %d rows with digest %x, expected %d rows with digest %x",
-			summary.RowCount, summary.Digest, rowCount, digest)
+			summary.RowCount, summary.AttemptIDSum, rowCount, attemptIDSum)
 	}
 	return nil
 }
@@ -149,7 +149,7 @@ func (g *group) handleStage(_ context.Context, request *shard.StageRequest, stre
 	for index := 0; index < len(files) && err == nil; index++ {
 		newPart := request.Parts[index]
 		files[index] = inventory.StagedFile{
-			Ticket: request.Ticket, Partition: newPart.Partition, RowCount: newPart.RowCount, Digest: newPart.Digest, BlockID: request.BlockIDs[index],
+			Ticket: request.Ticket, Partition: newPart.Partition, RowCount: newPart.RowCount, AttemptIDSum: newPart.AttemptIDSum, BlockID: request.BlockIDs[index],
 		}
 		err = r.receive(stream, g.files.getPartPath(files[index].FileName()), newPart)
 	}
@@ -160,7 +160,7 @@ func (g *group) handleStage(_ context.Context, request *shard.StageRequest, stre
 		return fmt.Errorf("stage %d bytes: %w", sizeBytes, err)
 	}
 	g.host.metrics.stagedBytes.Add(float64(sizeBytes))
-	g.post(func() {
+	g.enqueueEvent(func() {
 		for _, staged := range files {
 			g.machine.AddStagedFile(staged)
 		}

@@ -183,7 +183,7 @@ func (p *replayPartition) build(ctx context.Context, output vfs.File, options me
 	}
 	summary, err := merge.Run(ctx, output, handles, options)
 	return shard.Part{
-		PartitionID: summary.PartitionID, RowCount: summary.RowCount, Digest: summary.Digest, Blocks: p.blocks,
+		PartitionID: summary.PartitionID, RowCount: summary.RowCount, AttemptIDSum: summary.AttemptIDSum, Blocks: p.blocks,
 		File: output, SizeBytes: int64(summary.SizeBytes), DropFloor: dropFloor,
 	}, err
 }

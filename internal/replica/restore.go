@@ -54,11 +54,11 @@ func (h *Host) handleRestore(ctx context.Context, request *shard.RestoreRequest)
 	if request.Options.DryRun {
 		return r.planRestore(ctx)
 	}
-	g.post(func() {
+	g.enqueueEvent(func() {
 		g.commands = append(g.commands, r.command)
 		g.machine.SetRestoreCommand(r.command)
 	})
-	defer g.post(r.withdrawCommand)
+	defer g.enqueueEvent(r.withdrawCommand)
 	return r.run(ctx)
 }
 
@@ -93,7 +93,7 @@ func (r *restoreRun) run(ctx context.Context) (*shard.RestoreResponse, error) {
 			unblockedAt = time.Now()
 		} else if time.Since(unblockedAt) > blockedTimeout {
 			report := &shard.RestoreReport{Group: r.id, Time: time.Now(), Duration: time.Since(r.startedAt), RegistryProblem: reply.Message}
-			r.inspect(func() { report.WaitingFor = replication.ListNames(r.host.names, r.machine.GetStatus().WaitingFor) })
+			r.runLocked(func() { report.WaitingFor = replication.ListNames(r.host.names, r.machine.GetStatus().WaitingFor) })
 			return &shard.RestoreResponse{Report: report, Code: reply.Code, Message: reply.Message}, nil
 		}
 	}
@@ -105,7 +105,7 @@ func (r *restoreRun) waitForReconciliation(ctx context.Context) (*shard.RestoreR
 	for wait.Sleep(ctx, restorePollInterval+time.Since(r.startedAt)/64) {
 		var progress replication.RestoreProgress
 		isLeader := false
-		if r.inspect(func() { progress, isLeader = r.machine.GetRestoreProgress() }); !isLeader {
+		if r.runLocked(func() { progress, isLeader = r.machine.GetRestoreProgress() }); !isLeader {
 			return nil, nil // The caller starts over.
 		}
 		if count := 2*len(progress.Missing) + len(progress.UnderReplicated); count != pendingCount {
@@ -146,7 +146,7 @@ func summarizeParts(parts []inventory.MissingPart) string {
 
 func (r *restoreRun) createResponse(ctx context.Context, progress replication.RestoreProgress, code errcode.Code, message string) *shard.RestoreResponse {
 	var report shard.RestoreReport
-	r.inspect(func() {
+	r.runLocked(func() {
 		state := r.machine.Manifest()
 		report = r.describeDecision(replication.Decision{Source: replication.FromRegistry, Adopted: state.Head.Position})
 		if last := r.lastRestore; last != nil && last.report.Time.After(r.startedAt) {

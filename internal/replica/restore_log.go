@@ -60,7 +60,7 @@ func (g *group) recordEpoch(started *replication.EpochReport) {
 	var watchContext context.Context
 	watchContext, g.stopWatch = context.WithCancel(g.tasks.ctx)
 	g.tasks.start(func(context.Context) {
-		h.registry.Watch(watchContext, g.id, func() { g.post(g.machine.HandleRegistryChange) })
+		h.registry.Watch(watchContext, g.id, func() { g.enqueueEvent(g.machine.HandleRegistryChange) })
 	})
 	if decision.Source == replication.FromNothing || decision.Source == replication.FromRegistry && decision.AssumedLost == 0 {
 		return

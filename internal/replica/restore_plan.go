@@ -45,7 +45,7 @@ func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, e
 	if decision.Source == replication.FromParts {
 		report.PartCount, report.RowCount = inventory.Rebuild(files, 0, func(inventory.File) uint64 { return 0 }).CountParts()
 	} else {
-		r.inspect(func() { r.describeMissingParts(&report, evidence) })
+		r.runLocked(func() { r.describeMissingParts(&report, evidence) })
 	}
 	return &shard.RestoreResponse{Report: &report}, nil
 }

@@ -42,7 +42,7 @@ func (g *group) expireParts(ctx context.Context) error {
 	var snapshot *part.Snapshot
 	var layout TableLayout
 	var now time.Time
-	g.inspect(func() {
+	g.runLocked(func() {
 		var isLeader bool
 		if now, isLeader = g.machine.GetAgreedTime(); isLeader && g.layout != nil && g.layout.HasTTL() {
 			layout = g.layout
@@ -97,14 +97,14 @@ func isExpired(layout TableLayout, now time.Time, getRanges func(schema.ColumnID
 // so this only frees space.
 func (g *group) sweepBlockIndex(ctx context.Context) error {
 	return g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) (err error) {
-		g.inspect(func() {
+		g.runLocked(func() {
 			state := g.machine.Manifest()
-			if !state.IsForgotten(writes) {
+			if !state.IsObsolete(writes) {
 				return
 			}
 			// The ID may have been written again since the scan began.
 			id := writes[0].ID
-			if writes, err = g.journal.FindBlockWrites(id); err == nil && state.IsForgotten(writes) {
+			if writes, err = g.journal.FindBlockWrites(id); err == nil && state.IsObsolete(writes) {
 				err = g.journal.DeleteBlock(id)
 			}
 		})

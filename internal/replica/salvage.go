@@ -44,7 +44,7 @@ func (g *group) moveToSalvage(files []inventory.Salvage) error {
 func (g *group) runSalvage(ctx context.Context) {
 	var names []string
 	var fileCount int
-	g.inspect(func() { names, fileCount = g.files.listDirectory(salvageDirectory), g.machine.GetStatus().SalvageCount })
+	g.runLocked(func() { names, fileCount = g.files.listDirectory(salvageDirectory), g.machine.GetStatus().SalvageCount })
 	if g.salvageStartedAt.IsZero() {
 		g.salvageStartedAt = time.Now()
 	}
@@ -55,7 +55,7 @@ func (g *group) runSalvage(ctx context.Context) {
 		wait.Sleep(ctx, salvageRetryDelay)
 		fileCount = 0
 	}
-	g.post(func() {
+	g.enqueueEvent(func() {
 		g.machine.FinishSalvage(fileCount)
 		g.isSalvaging = false
 	})
@@ -77,7 +77,7 @@ func (g *group) salvageFiles(ctx context.Context, names []string) error {
 		defer func() { s.logFailure("close a part", file.handle.Close()) }()
 		reason, err := g.examineSalvage(ctx, table, name, file)
 		if reason != "" {
-			err = s.detachSalvage(file, reason)
+			err = s.quarantineSalvage(file, reason)
 		} else if err == nil {
 			files = append(files, file)
 		}
@@ -92,7 +92,7 @@ func (g *group) salvageFiles(ctx context.Context, names []string) error {
 	g.logger.Info("salvage is complete", "files", len(files), "recovered_rows", rowCount)
 	for _, file := range files {
 		if file.hasConflict {
-			err = errors.Join(err, s.detachSalvage(file, reasonConflict))
+			err = errors.Join(err, s.quarantineSalvage(file, reasonConflict))
 		} else {
 			err = errors.Join(err, s.fs.Remove(file.handle.Path()))
 		}
@@ -120,7 +120,7 @@ func (g *group) examineSalvage(ctx context.Context, table *schema.Table, name st
 	case file.handle.CheckTable(table) != nil:
 		return reasonSchema, nil
 	}
-	g.inspect(func() {
+	g.runLocked(func() {
 		if g.machine.Manifest().HasDropSince(file.partition, file.dropFloor) {
 			reason = reasonDropped
 		}
@@ -128,7 +128,7 @@ func (g *group) examineSalvage(ctx context.Context, table *schema.Table, name st
 	return reason, nil
 }
 
-func (s *fileSet) detachSalvage(file *replayFile, reason string) error {
+func (s *fileSet) quarantineSalvage(file *replayFile, reason string) error {
 	_, name, _ := strings.Cut(s.fs.PathBase(file.handle.Path()), "_")
 	return s.detach(file.handle.Path(), name, reason)
 }

@@ -57,10 +57,10 @@ func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle fu
 		cpuPriority = cpuPriorities[scrubPriority]
 	}
 	var files []inventory.File
-	g.inspect(func() { files = g.machine.Inventory().ListFiles() })
+	g.runLocked(func() { files = g.machine.Inventory().ListFiles() })
 	for one := range slices.Chunk(files, 1) {
 		var handles []*part.File
-		g.inspect(func() {
+		g.runLocked(func() {
 			if (partitionID == "" || one[0].Partition == partitionID) && g.isServed(one[0]) {
 				handles = g.files.pin(one)
 			}
@@ -72,7 +72,7 @@ func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle fu
 			cores.Run(cpuPriority, func() { err = g.verifyFile(ctx, handles[0], throttle) })
 			return err
 		})
-		g.inspect(func() { g.files.unpin(one) })
+		g.runLocked(func() { g.files.unpin(one) })
 		if err != nil && !errors.Is(err, part.ErrCorrupt) {
 			return err
 		}

@@ -44,7 +44,7 @@ type snapshotMessage struct {
 	Writes []manifest.BlockWrite
 }
 
-// blockSender sends the facts of a block ID index in batches.
+// blockSender sends the records of a block ID index in batches.
 type blockSender struct {
 	stream *peer.Stream
 	writes []manifest.BlockWrite
@@ -63,8 +63,8 @@ func (s *blockSender) flush() error {
 	return err
 }
 
-// receiveSnapshotMessages adds the facts that a stream carries to the block ID index, and returns its chunks. The
-// facts count only once the manifest contains their positions, so an interrupted transfer is harmless.
+// receiveSnapshotMessages adds the records that a stream carries to the block ID index, and returns its chunks. The
+// records count only once the manifest contains their positions, so an interrupted transfer is harmless.
 func receiveSnapshotMessages[Request any](ctx context.Context, g *group, replica int, method peer.StreamMethod[Request], request *Request) (chunks [][]byte, err error) {
 	err = g.runWhileReachable(ctx, replica, func(ctx context.Context) error {
 		stream, err := method.Open(ctx, g.host.config.PeerClient, g.host.names[replica], request)
@@ -84,7 +84,7 @@ func receiveSnapshotMessages[Request any](ctx context.Context, g *group, replica
 				continue
 			}
 			// The mutex excludes the sweep of forgotten block IDs.
-			if g.inspect(func() { err = g.journal.AddBlockWrites(message.Writes) }); err != nil {
+			if g.runLocked(func() { err = g.journal.AddBlockWrites(message.Writes) }); err != nil {
 				return err
 			}
 		}
@@ -102,13 +102,13 @@ func (g *group) fetchSnapshot(ctx context.Context, request replication.SnapshotR
 		g.logger.Warn("the transfer of the manifest failed, and will be tried again", "from", g.host.names[request.From], "error", err)
 		wait.Sleep(ctx, snapshotRetryDelay)
 	}
-	g.post(func() { g.machine.HandleSnapshot(request, snapshot) })
+	g.enqueueEvent(func() { g.machine.HandleSnapshot(request, snapshot) })
 }
 
 func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stream *peer.Stream) error {
 	var chunks [][]byte
 	var knownIndex uint64
-	g.inspect(func() {
+	g.runLocked(func() {
 		if state := g.machine.GetSnapshot(request.Request.Epoch); state != nil {
 			if chunks = state.Encode(); state.Contains(request.Request.Known) {
 				knownIndex = request.Request.Known.Index
@@ -124,13 +124,13 @@ func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stre
 			return err
 		}
 	}
-	// The index is read after the manifest, so it has every fact up to the manifest's position. A fact
+	// The index is read after the manifest, so it has every record up to the manifest's position. A record
 	// that the sweep deletes in between belongs to a drop that the receiver journals before it votes.
 	sender, scannedCount := blockSender{stream: stream}, 0
 	err := g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) (err error) {
 		// The receiver discards the transfer of an earlier epoch, and starts the next one only after its end.
 		if scannedCount++; scannedCount%blockWritesPerMessage == 0 {
-			g.inspect(func() {
+			g.runLocked(func() {
 				if g.machine.GetSnapshot(request.Request.Epoch) == nil {
 					err = errDeposed
 				}
@@ -165,13 +165,13 @@ func (g *group) rebuildIndex(ctx context.Context, request *replication.IndexRequ
 			return ctx.Err()
 		})
 	}
-	g.post(func() { g.machine.HandleIndexRebuilt(request.Epoch, slices.Collect(maps.Keys(repeated)), err) })
+	g.enqueueEvent(func() { g.machine.HandleIndexRebuilt(request.Epoch, slices.Collect(maps.Keys(repeated)), err) })
 }
 
 func (g *group) handleInserts(_ context.Context, request *insertsRequest, stream *peer.Stream) error {
 	var handles []*part.File
-	g.inspect(func() { handles = g.files.pin(request.Files) })
-	defer g.inspect(func() { g.files.unpin(request.Files) })
+	g.runLocked(func() { handles = g.files.pin(request.Files) })
+	defer g.runLocked(func() { g.files.unpin(request.Files) })
 	sender := blockSender{stream: stream}
 	var corruption error
 	for index, file := range request.Files {

@@ -22,16 +22,16 @@ const digestTimeout = 3 * time.Second
 
 // PartInfo describes one part file.
 type PartInfo struct {
-	Name        string
-	PartitionID string
-	Path        string
-	MinBlock    uint64
-	MaxBlock    uint64
-	Level       uint32
-	RowCount    uint64
-	Digest      uint64
-	Active      bool
-	File        *part.File
+	Name         string
+	PartitionID  string
+	Path         string
+	MinBlock     uint64
+	MaxBlock     uint64
+	Level        uint32
+	RowCount     uint64
+	AttemptIDSum uint64
+	Active       bool
+	File         *part.File
 }
 
 // DetachedPart describes a part that reads do not see.
@@ -58,7 +58,7 @@ func (h *Host) GetStatus(ctx context.Context, request shard.StatusRequest) []sha
 			continue
 		}
 		var status shard.GroupStatus
-		g.inspect(func() { status = g.getStatus(request) })
+		g.runLocked(func() { status = g.getStatus(request) })
 		if request.WithRegistryDigest {
 			var err error
 			if status.RegistryDigest, err = g.readRegistryDigest(ctx); err != nil {
@@ -132,7 +132,7 @@ func (h *Host) listParts(tableUUID string, isDetached bool) []PartInfo {
 		return nil
 	}
 	var parts []PartInfo
-	g.inspect(func() {
+	g.runLocked(func() {
 		for _, file := range g.machine.Inventory().ListFiles() {
 			expected := g.machine.Manifest().Partitions[file.Partition]
 			if isDetached != (expected != nil && file.Max <= expected.DetachedThrough) {
@@ -141,7 +141,7 @@ func (h *Host) listParts(tableUUID string, isDetached bool) []PartInfo {
 			handle := g.files.getHandle(file)
 			parts = append(parts, PartInfo{
 				PartitionID: file.Partition, Path: handle.Path(), MinBlock: file.Min, MaxBlock: file.Max,
-				Level: file.Level, RowCount: file.RowCount, Digest: file.Digest, Active: g.isServed(file), File: handle,
+				Level: file.Level, RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum, Active: g.isServed(file), File: handle,
 			})
 		}
 	})

@@ -43,14 +43,14 @@ func (h *Host) getNextTickTime(now time.Time) time.Time {
 
 func (h *Host) tickGroups() {
 	for _, g := range *h.groups.Load() {
-		g.post(g.tick)
+		g.enqueueEvent(g.tick)
 	}
 }
 
 func (h *Host) tickActiveGroups(now time.Time) {
 	for _, g := range *h.groups.Load() {
 		if now.Sub(h.startedAt) >= time.Duration(g.idleDeadline.Load()) {
-			g.post(g.tick)
+			g.enqueueEvent(g.tick)
 		}
 	}
 }

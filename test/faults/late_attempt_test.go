@@ -55,7 +55,7 @@ func TestLeaderRefusesAttemptsFromBeforeDrop(t *testing.T) {
 	f.insertBatches(leader, 1)
 	f.dropPartition(leader, 0)
 	commit := &replication.Commit{Ticket: reservation.Ticket, Insert: manifest.Insert{
-		Parts:  []manifest.NewPart{{Partition: "0", RowCount: 1, Digest: 1, SizeBytes: 1}},
+		Parts:  []manifest.NewPart{{Partition: "0", RowCount: 1, AttemptIDSum: 1, SizeBytes: 1}},
 		Blocks: []manifest.InsertedBlock{{ID: block.ID, Parts: []int{0}}},
 	}}
 	if reply := submitRequest(replication.Request{Commit: commit}); reply.Outcome != replication.Outdated {

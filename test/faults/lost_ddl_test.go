@@ -100,7 +100,7 @@ func TestSalvageWaitsForLostDrop(t *testing.T) {
 }
 
 // An old disk has forked the history before the assumed loss, so the group has rows that are later than the drop.
-func TestLostDropSparesRowsOfEarlierFork(t *testing.T) {
+func TestRepeatedDropKeepsRowsInsertedAfterFork(t *testing.T) {
 	t.Parallel()
 	f := forkByOldDisk(t, func(f *fixture) {
 		f.query(f.Nodes[0], "ALTER TABLE "+table+" DROP PARTITION 1")

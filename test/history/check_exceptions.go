@@ -21,11 +21,11 @@ func (c *checker) canBeExpired(read *Read, fragment Fragment) bool {
 	return !c.history.StartTime.Add(read.End + read.ClockStep + clockTolerance).Before(getExpiryTime(fragment))
 }
 
-// hasDisaster reports whether isMatch accepts a disaster of batch's shard whose command precedes end.
-func (c *checker) hasDisaster(end time.Duration, batch uint32, isMatch func(Disaster) bool) bool {
+// hasDataLossFault reports whether isMatch accepts a disaster of batch's shard whose command precedes end.
+func (c *checker) hasDataLossFault(end time.Duration, batch uint32, isMatch func(DataLossFault) bool) bool {
 	shard := c.shards[batch]
-	return slices.ContainsFunc(c.history.Disasters, func(disaster Disaster) bool {
-		return (shard == 0 || shard == disaster.Shard) && disaster.CommandTime < end && isMatch(disaster)
+	return slices.ContainsFunc(c.history.DataLossFaults, func(dataLossFault DataLossFault) bool {
+		return (shard == 0 || shard == dataLossFault.Shard) && dataLossFault.CommandTime < end && isMatch(dataLossFault)
 	})
 }
 
@@ -33,58 +33,58 @@ func (c *checker) hasDisaster(end time.Duration, batch uint32, isMatch func(Disa
 // of refused attempts.
 func (c *checker) canHaveWritten(attempt *Insert, end time.Duration) bool {
 	canBeStaged := attempt.Code == errcode.TableIsReadOnly || attempt.Code == errcode.TooFewLiveReplicas
-	return attempt.Outcome != Refused || canBeStaged && c.hasDisaster(end, attempt.Batch, func(disaster Disaster) bool {
-		return disaster.Kind == FromParts && attempt.Start < disaster.DamageTime
+	return attempt.Outcome != Refused || canBeStaged && c.hasDataLossFault(end, attempt.Batch, func(dataLossFault DataLossFault) bool {
+		return dataLossFault.Kind == FromParts && attempt.Start < dataLossFault.DamageTime
 	})
 }
 
-// canLoseForGood reports whether disaster can have removed for good what attempt wrote of fragment.
-func (c *checker) canLoseForGood(disaster Disaster, attempt *Insert, fragment Fragment) bool {
+// canLosePermanently reports whether disaster can have removed for good what attempt wrote of fragment.
+func (c *checker) canLosePermanently(dataLossFault DataLossFault, attempt *Insert, fragment Fragment) bool {
 	switch {
-	case !disaster.isAtRisk(attempt.Operation):
+	case !dataLossFault.isAtRisk(attempt.Operation):
 		return false
-	case disaster.Kind == AssumeLostWrongly: // Salvage skips partitions that were dropped on either branch.
+	case dataLossFault.Kind == AssumeLostWrongly: // Salvage skips partitions that were dropped on either branch.
 		return slices.ContainsFunc(c.drops[partitionKey{c.history.Batches[fragment.Batch].Table, fragment.Partition}], func(drop *Statement) bool {
-			return drop.Start < disaster.End && drop.getLatestEffect() > disaster.Start
+			return drop.Start < dataLossFault.End && drop.getLatestEffect() > dataLossFault.Start
 		})
 	default:
-		return disaster.Kind == AssumeLost || disaster.Kind == VoidMissing && fragment.Partition == disaster.Partition
+		return dataLossFault.Kind == AssumeLost || dataLossFault.Kind == VoidMissing && fragment.Partition == dataLossFault.Partition
 	}
 }
 
 // canHide reports whether, because of disaster, read can lack what attempt wrote of fragment.
-func (c *checker) canHide(disaster Disaster, read *Read, attempt *Insert, fragment Fragment) bool {
-	isForked := disaster.Kind == AssumeLostWrongly && read.Start < disaster.End
-	return isForked && disaster.isAtRisk(attempt.Operation) || c.canLoseForGood(disaster, attempt, fragment)
+func (c *checker) canHide(dataLossFault DataLossFault, read *Read, attempt *Insert, fragment Fragment) bool {
+	isForked := dataLossFault.Kind == AssumeLostWrongly && read.Start < dataLossFault.End
+	return isForked && dataLossFault.isAtRisk(attempt.Operation) || c.canLosePermanently(dataLossFault, attempt, fragment)
 }
 
 // canLackSaved reports whether read can lack fragment although attempt was acknowledged.
 func (c *checker) canLackSaved(read *Read, attempt *Insert, fragment Fragment) bool {
-	return c.hasDisaster(read.End, fragment.Batch, func(disaster Disaster) bool { return c.canHide(disaster, read, attempt, fragment) })
+	return c.hasDataLossFault(read.End, fragment.Batch, func(dataLossFault DataLossFault) bool { return c.canHide(dataLossFault, read, attempt, fragment) })
 }
 
 // canLackReturned reports whether read can lack fragment although first returned it.
 func (c *checker) canLackReturned(read, first *Read, fragment Fragment) bool {
-	return c.hasDisaster(read.End, fragment.Batch, func(disaster Disaster) bool {
-		return first.End > disaster.Start && first.Start < disaster.End &&
-			slices.ContainsFunc(c.attempts[fragment.Batch], func(attempt *Insert) bool { return c.canHide(disaster, read, attempt, fragment) })
+	return c.hasDataLossFault(read.End, fragment.Batch, func(dataLossFault DataLossFault) bool {
+		return first.End > dataLossFault.Start && first.Start < dataLossFault.End &&
+			slices.ContainsFunc(c.attempts[fragment.Batch], func(attempt *Insert) bool { return c.canHide(dataLossFault, read, attempt, fragment) })
 	})
 }
 
 // canBePartial reports whether read can have other partitions of a batch without fragment.
 func (c *checker) canBePartial(read *Read, fragment Fragment) bool {
-	return c.hasDisaster(read.End, fragment.Batch, func(disaster Disaster) bool {
+	return c.hasDataLossFault(read.End, fragment.Batch, func(dataLossFault DataLossFault) bool {
 		return slices.ContainsFunc(c.attempts[fragment.Batch], func(attempt *Insert) bool {
-			return c.canLoseForGood(disaster, attempt, fragment) ||
-				disaster.Kind == FromParts && attempt.Outcome != Succeeded && attempt.Start < disaster.DamageTime
+			return c.canLosePermanently(dataLossFault, attempt, fragment) ||
+				dataLossFault.Kind == FromParts && attempt.Outcome != Succeeded && attempt.Start < dataLossFault.DamageTime
 		})
 	})
 }
 
 // canUndoDrop reports whether read can have fragment after a drop, because the operator has not repeated the drops yet.
 func (c *checker) canUndoDrop(read *Read, fragment Fragment) bool {
-	return c.hasDisaster(read.End, fragment.Batch, func(disaster Disaster) bool {
-		return disaster.Kind == FromParts && read.Start < disaster.End
+	return c.hasDataLossFault(read.End, fragment.Batch, func(dataLossFault DataLossFault) bool {
+		return dataLossFault.Kind == FromParts && read.Start < dataLossFault.End
 	})
 }
 
@@ -96,7 +96,7 @@ func (c *checker) checkExpiredStaysAbsent() {
 		for _, fragment := range read.Fragments {
 			absent := c.firstExpiredReads[fragmentKey{fragment.Batch, fragment.Partition}]
 			if absent != nil && !read.IsStale && absent.End < read.Start &&
-				!c.hasDisaster(read.End, fragment.Batch, func(disaster Disaster) bool { return absent.Start < disaster.End }) {
+				!c.hasDataLossFault(read.End, fragment.Batch, func(dataLossFault DataLossFault) bool { return absent.Start < dataLossFault.End }) {
 				c.reportBatch(ExpiredIsAbsent, fragment.Batch, "partition %d is absent in %s, and present in %s", fragment.Partition, describeRead(absent), describeRead(read))
 			}
 		}

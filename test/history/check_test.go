@@ -55,19 +55,19 @@ func (e *example) addFinalRead(partitions ...int) {
 	read.Shard, read.IsFinal = 1, true
 }
 
-// addDisaster damages shard 1 after atRisk has run, and ends after beforeEnd has run. It loses parts of partition 1.
-func (e *example) addDisaster(kind DisasterKind, atRisk, beforeEnd func()) {
-	disaster := Disaster{Kind: kind, Shard: 1, Partition: 1, Start: e.now + 6}
+// addDataLossFault damages shard 1 after atRisk has run, and ends after beforeEnd has run. It loses parts of partition 1.
+func (e *example) addDataLossFault(kind DataLossKind, atRisk, beforeEnd func()) {
+	dataLossFault := DataLossFault{Kind: kind, Shard: 1, Partition: 1, Start: e.now + 6}
 	atRisk()
-	disaster.DamageTime, disaster.CommandTime = e.now+7, e.now+8
+	dataLossFault.DamageTime, dataLossFault.CommandTime = e.now+7, e.now+8
 	beforeEnd()
-	disaster.End = e.now + 9
-	e.Disasters = append(e.Disasters, disaster)
+	dataLossFault.End = e.now + 9
+	e.DataLossFaults = append(e.DataLossFaults, dataLossFault)
 }
 
 // addLoss adds a saved insert that is at risk, and then a read of partitions before the disaster ends.
-func (e *example) addLoss(kind DisasterKind, partitions ...int) {
-	e.addDisaster(kind, func() { e.addInsert(Succeeded) }, func() { e.addRead(partitions...) })
+func (e *example) addLoss(kind DataLossKind, partitions ...int) {
+	e.addDataLossFault(kind, func() { e.addInsert(Succeeded) }, func() { e.addRead(partitions...) })
 }
 
 // addExpiringInsert gives partition 1 a TTL that passes at remaining after the start.
@@ -134,14 +134,14 @@ func TestCheckFindsViolation(t *testing.T) {
 		{"lost although not at risk", SavedIsPresent, func(e *example) { e.addInsert(Succeeded); e.addLoss(AssumeLost) }},
 		{"lost in another shard", SavedIsPresent, func(e *example) { e.Batches[0].Shard = 2; e.addLoss(AssumeLost) }},
 		{"lost before the command", SavedIsPresent, func(e *example) {
-			e.addDisaster(VoidMissing, func() { e.addInsert(Succeeded); e.addRead() }, func() {})
+			e.addDataLossFault(VoidMissing, func() { e.addInsert(Succeeded); e.addRead() }, func() {})
 		}},
 		{"other partition voided", SavedIsPresent, func(e *example) { e.addLoss(VoidMissing) }},
 		{"not reloaded after a loss", SavedIsPresent, func(e *example) { e.addLoss(AssumeLost); e.addInsert(Succeeded); e.addRead() }},
 		{"not adopted from parts", SavedIsPresent, func(e *example) { e.addLoss(FromParts) }},
 		{"drop undone by a fork", DroppedIsAbsent, func(e *example) {
 			e.addInsert(Succeeded)
-			e.addDisaster(AssumeLostWrongly, func() { e.addDrop(Succeeded) }, func() {})
+			e.addDataLossFault(AssumeLostWrongly, func() { e.addDrop(Succeeded) }, func() {})
 			e.addRead(0, 1)
 		}},
 		{"replicas differ", ReplicasConverge, func(e *example) { e.addInsert(Unknown); e.addFinalRead(); e.addFinalRead(0, 1) }},
@@ -174,15 +174,15 @@ func TestCheckAcceptsAllowedHistory(t *testing.T) {
 		"lost with its holder":  func(e *example) { e.addLoss(AssumeLost); e.addRead() },
 		"voided":                func(e *example) { e.addLoss(VoidMissing, 0); e.addRead(0) },
 		"unknown insert adopted in part": func(e *example) {
-			e.addDisaster(FromParts, func() { e.addInsert(Unknown) }, func() { e.addRead(0) })
+			e.addDataLossFault(FromParts, func() { e.addInsert(Unknown) }, func() { e.addRead(0) })
 		},
 		"refused insert adopted from parts": func(e *example) {
-			e.addDisaster(FromParts, func() { e.addInsert(Refused) }, func() { e.addRead(0, 1) })
+			e.addDataLossFault(FromParts, func() { e.addInsert(Refused) }, func() { e.addRead(0, 1) })
 		},
 		"dropped rows adopted from parts": func(e *example) {
 			e.addInsert(Succeeded)
 			e.addDrop(Succeeded)
-			e.addDisaster(FromParts, func() {}, func() { e.addRead(0, 1) })
+			e.addDataLossFault(FromParts, func() {}, func() { e.addRead(0, 1) })
 		},
 		"column dropped during a read": func(e *example) { e.addColumnDrop(); e.addReadOfMissingColumn() },
 		"unknown drop applies late":    func(e *example) { e.addDrop(Unknown); e.addInsert(Succeeded); e.addRead(0, 1); e.addRead(0) },

@@ -31,12 +31,12 @@ const (
 	repeatConcurrency = 16
 )
 
-// activeDisaster is one occurrence of a DisasterKind. The clients keep running during it.
-type activeDisaster struct {
+// activeDataLossFault is one occurrence of a DataLossKind. The clients keep running during it.
+type activeDataLossFault struct {
 	*localCluster
 	fault   *activeFault
-	record  Disaster
-	replace func(Disaster)
+	record  DataLossFault
+	replace func(DataLossFault)
 	// replicas are the nodes of the shard in random order, and targets their connections.
 	replicas   []*localcluster.Node
 	targets    []*node
@@ -45,16 +45,16 @@ type activeDisaster struct {
 	truncatedTable string
 }
 
-// runDisaster damages one shard of a recovered cluster so that it needs an operator, follows the runbook, and
+// runDataLossFault damages one shard of a recovered cluster so that it needs an operator, follows the runbook, and
 // injects other faults while the shard recovers.
-func (c *localCluster) runDisaster(ctx context.Context) error {
+func (c *localCluster) runDataLossFault(ctx context.Context) error {
 	r := c.runner
-	r.disasterMutex.Lock()
-	defer r.disasterMutex.Unlock()
-	kinds := []DisasterKind{AssumeLost, AssumeLostWrongly, FromParts, VoidMissing}
-	kind := kinds[(r.options.Seed+c.disasterCount)%uint64(len(kinds))]
-	c.disasterCount++
-	d := &activeDisaster{localCluster: c, fault: r.createFault(string(kind)), firstBatch: uint32(max(0, r.countBatches()-readBatchCount))}
+	r.dataLossMutex.Lock()
+	defer r.dataLossMutex.Unlock()
+	kinds := []DataLossKind{AssumeLost, AssumeLostWrongly, FromParts, VoidMissing}
+	kind := kinds[(r.options.Seed+c.dataLossFaultCount)%uint64(len(kinds))]
+	c.dataLossFaultCount++
+	d := &activeDataLossFault{localCluster: c, fault: r.createFault(string(kind)), firstBatch: uint32(max(0, r.countBatches()-readBatchCount))}
 	defer d.fault.recordEnd()
 	shard := chooseItem(d.fault.random, c.Nodes).Shard
 	for _, replica := range d.fault.random.Perm(3) {
@@ -67,11 +67,11 @@ func (c *localCluster) runDisaster(ctx context.Context) error {
 			return err
 		}
 	}
-	d.record = Disaster{Kind: kind, Shard: shard, Partition: d.fault.random.Uint32N(permanentPartitionCount),
+	d.record = DataLossFault{Kind: kind, Shard: shard, Partition: d.fault.random.Uint32N(permanentPartitionCount),
 		Start: r.getTime(), DamageTime: endOfTime, CommandTime: endOfTime, End: endOfTime}
-	d.replace = appendRecord(&r.recorder, &r.history.Disasters, d.record)
+	d.replace = appendRecord(&r.recorder, &r.history.DataLossFaults, d.record)
 	d.fault.recordStart(fmt.Sprint(d.replicas[0].Name, " ", d.replicas[1].Name, " ", d.replicas[2].Name))
-	inject := map[DisasterKind]func(context.Context) error{
+	inject := map[DataLossKind]func(context.Context) error{
 		AssumeLostWrongly: d.loseHolder, AssumeLost: d.loseHolder, VoidMissing: d.loseParts, FromParts: d.loseJournals,
 	}[kind]
 	if err := inject(ctx); err != nil {
@@ -81,17 +81,17 @@ func (c *localCluster) runDisaster(ctx context.Context) error {
 }
 
 // recordTime sets a field of d.record to the current time.
-func (d *activeDisaster) recordTime(field *time.Duration) {
+func (d *activeDataLossFault) recordTime(field *time.Duration) {
 	*field = d.runner.getTime()
 	d.replace(d.record)
 }
 
-func (d *activeDisaster) waitForClients(ctx context.Context) {
+func (d *activeDataLossFault) waitForClients(ctx context.Context) {
 	wait.Sleep(ctx, drawDuration(d.fault.random, maxPhaseDuration))
 }
 
 // killReplicas ends the time in which inserts are at risk.
-func (d *activeDisaster) killReplicas() {
+func (d *activeDataLossFault) killReplicas() {
 	for _, replica := range d.replicas {
 		replica.Kill()
 	}
@@ -109,17 +109,17 @@ func startNodes(ctx context.Context, nodes []*localcluster.Node) (err error) {
 }
 
 // loseHolder leaves the newest inserts on one stopped node, and restores without it.
-func (d *activeDisaster) loseHolder(ctx context.Context) error {
+func (d *activeDataLossFault) loseHolder(ctx context.Context) error {
 	r, random := d.runner, d.fault.random
 	lagging, erased, holder := d.replicas[0], d.replicas[1], d.replicas[2]
-	d.truncatedTable = fmt.Sprintf("%s.truncated_%d", r.database, d.disasterCount)
+	d.truncatedTable = fmt.Sprintf("%s.truncated_%d", r.database, d.dataLossFaultCount)
 	if err := r.executeUntilSuccess(ctx, r.nodes[0], Statement{Kind: Definition, Text: "CREATE TABLE IF NOT EXISTS " + d.truncatedTable + " " + tableDefinition}); err != nil {
 		return err
 	}
 	names := []string{d.truncatedTable}
 	for _, source := range r.tables {
 		// A shard repeats lost drops only if it has logged DDL since the previous assumed loss.
-		text := fmt.Sprintf("ALTER TABLE %s MODIFY COMMENT 'disaster %d'", source.name, d.disasterCount)
+		text := fmt.Sprintf("ALTER TABLE %s MODIFY COMMENT 'disaster %d'", source.name, d.dataLossFaultCount)
 		if err := r.executeUntilSuccess(ctx, d.targets[0], Statement{Kind: Definition, Table: source.name, Text: text}); err != nil {
 			return err
 		}
@@ -187,7 +187,7 @@ func (d *activeDisaster) loseHolder(ctx context.Context) error {
 
 // loseParts deletes the newest parts of one partition of each table from every disk. Half of the time one node
 // keeps them, but returns only after they were given up.
-func (d *activeDisaster) loseParts(ctx context.Context) error {
+func (d *activeDataLossFault) loseParts(ctx context.Context) error {
 	r, partition := d.runner, fmt.Sprint(d.record.Partition)
 	lastBlocks := map[string]uint64{} // By table UUID.
 	for _, source := range r.tables {
@@ -232,7 +232,7 @@ func (d *activeDisaster) loseParts(ctx context.Context) error {
 }
 
 // loseJournals deletes the registry and the journals of the shard. Half of the time one replica is behind.
-func (d *activeDisaster) loseJournals(ctx context.Context) error {
+func (d *activeDataLossFault) loseJournals(ctx context.Context) error {
 	if d.fault.random.IntN(2) == 0 {
 		d.replicas[0].Kill()
 	}
@@ -250,7 +250,7 @@ func (d *activeDisaster) loseJournals(ctx context.Context) error {
 }
 
 // checkShardWaits requires that the shard saves nothing without the operator, whose command must follow.
-func (d *activeDisaster) checkShardWaits(ctx context.Context) {
+func (d *activeDataLossFault) checkShardWaits(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxPhaseDuration)
 	defer cancel()
 	for ctx.Err() == nil {
@@ -264,7 +264,7 @@ func (d *activeDisaster) checkShardWaits(ctx context.Context) {
 }
 
 // runRestore repeats `lodestone restore` until it has restored every shard. Only --assume-lost may leave parts missing.
-func (d *activeDisaster) runRestore(ctx context.Context, flags ...string) error {
+func (d *activeDataLossFault) runRestore(ctx context.Context, flags ...string) error {
 	return d.runner.waitUntil(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
@@ -288,14 +288,14 @@ func (d *activeDisaster) runRestore(ctx context.Context, flags ...string) error 
 }
 
 // readBatches reads every batch that the disaster can have affected. Check judges the replies.
-func (d *activeDisaster) readBatches(ctx context.Context) {
+func (d *activeDataLossFault) readBatches(ctx context.Context) {
 	for _, source := range d.runner.tables {
 		d.runner.sendRead(ctx, d.targets[0], Read{Table: source.name, FirstBatch: d.firstBatch, LastBatch: math.MaxUint32, Shard: d.record.Shard})
 	}
 }
 
 // recoverUnderFaults damages no further disk, because rows can be on only one.
-func (d *activeDisaster) recoverUnderFaults(ctx context.Context) error {
+func (d *activeDataLossFault) recoverUnderFaults(ctx context.Context) error {
 	r := d.runner
 	d.sparesDisks = true
 	r.injectFaults(ctx, drawDuration(d.fault.random, 2*maxPhaseDuration))
@@ -330,7 +330,7 @@ func (d *activeDisaster) recoverUnderFaults(ctx context.Context) error {
 }
 
 // repeatLostBatches sends the saved batches that were at risk again, as their source would.
-func (d *activeDisaster) repeatLostBatches(ctx context.Context) error {
+func (d *activeDataLossFault) repeatLostBatches(ctx context.Context) error {
 	history := d.runner.copyHistory()
 	var repeats errgroup.Group
 	repeats.SetLimit(repeatConcurrency)
@@ -347,7 +347,7 @@ func (d *activeDisaster) repeatLostBatches(ctx context.Context) error {
 }
 
 // repeatDrops drops every partition of the shard that can have been dropped before.
-func (d *activeDisaster) repeatDrops(ctx context.Context) error {
+func (d *activeDataLossFault) repeatDrops(ctx context.Context) error {
 	r := d.runner
 	return r.visitReplicas(d.targets[:1], func(target *node, source *table) error {
 		partitions, err := r.queryUntilSuccess(ctx, target, Statement{Kind: Maintenance, Text: fmt.Sprintf(`SELECT DISTINCT partition_key FROM %s

@@ -30,8 +30,8 @@ type localCluster struct {
 	hasFlippedJournal map[*localcluster.Process]bool
 	snapshotPaths     []string
 	// These change only while no fault is active.
-	disasterCount uint64
-	sparesDisks   bool
+	dataLossFaultCount uint64
+	sparesDisks        bool
 }
 
 // RunLocal starts a cluster and checks it under every kind of fault. It keeps the cluster's directory.

@@ -165,20 +165,20 @@ type Fault struct {
 	Start, End   time.Duration
 }
 
-// DisasterKind names the operator's command that a disaster needs.
-type DisasterKind string
+// DataLossKind names the operator's command that a disaster needs.
+type DataLossKind string
 
 // The kinds of disasters.
 const (
-	AssumeLost        DisasterKind = "assume lost"
-	AssumeLostWrongly DisasterKind = "assume lost wrongly" // The node returns with its disk.
-	VoidMissing       DisasterKind = "void missing"
-	FromParts         DisasterKind = "from parts"
+	AssumeLost        DataLossKind = "assume lost"
+	AssumeLostWrongly DataLossKind = "assume lost wrongly" // The node returns with its disk.
+	VoidMissing       DataLossKind = "void missing"
+	FromParts         DataLossKind = "from parts"
 )
 
-// Disaster is damage to one shard that only the operator can repair.
-type Disaster struct {
-	Kind      DisasterKind
+// DataLossFault is damage to one shard that only the operator can repair.
+type DataLossFault struct {
+	Kind      DataLossKind
 	Shard     int
 	Partition uint32 // The one in which VoidMissing loses parts.
 	// Only the inserts between Start and DamageTime are at risk, and only from CommandTime. By End, the
@@ -186,19 +186,19 @@ type Disaster struct {
 	Start, DamageTime, CommandTime, End time.Duration
 }
 
-func (d Disaster) isAtRisk(insert Operation) bool {
+func (d DataLossFault) isAtRisk(insert Operation) bool {
 	return insert.Outcome != Refused && insert.Start < d.DamageTime && insert.getLatestEffect() > d.Start
 }
 
 // History is the record of a run.
 type History struct {
-	StartTime  time.Time
-	Batches    []Batch
-	Inserts    []Insert
-	Reads      []Read
-	Statements []Statement
-	Faults     []Fault
-	Disasters  []Disaster
+	StartTime      time.Time
+	Batches        []Batch
+	Inserts        []Insert
+	Reads          []Read
+	Statements     []Statement
+	Faults         []Fault
+	DataLossFaults []DataLossFault
 	// Failures are the violations that need no analysis, such as a crash.
 	Failures []Violation
 }
@@ -212,7 +212,7 @@ func (h *History) Save(path string) error {
 	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // The level is valid.
 	encoder := json.NewEncoder(compressor)
 	return errors.Join(encodeLines(encoder, "start_time", []time.Time{h.StartTime}), encodeLines(encoder, "fault", h.Faults),
-		encodeLines(encoder, "disaster", h.Disasters), encodeLines(encoder, "failure", h.Failures), encodeLines(encoder, "statement", h.Statements),
+		encodeLines(encoder, "disaster", h.DataLossFaults), encodeLines(encoder, "failure", h.Failures), encodeLines(encoder, "statement", h.Statements),
 		encodeLines(encoder, "batch", h.Batches), encodeLines(encoder, "insert", h.Inserts),
 		encodeLines(encoder, "read", h.Reads), compressor.Close(), file.Close())
 }
@@ -285,6 +285,6 @@ func (r *recorder) copyHistory() *History {
 	defer r.mutex.Unlock()
 	history := r.history // Batches, reads and failures are only appended, so they can be shared.
 	history.Inserts, history.Statements, history.Faults = slices.Clone(history.Inserts), slices.Clone(history.Statements), slices.Clone(history.Faults)
-	history.Disasters = slices.Clone(history.Disasters)
+	history.DataLossFaults = slices.Clone(history.DataLossFaults)
 	return &history
 }

@@ -54,8 +54,8 @@ type runner struct {
 	local       *localCluster
 	scriptCount int // Only runDefinitionScript uses it.
 	backupCount int // Only checkBackup uses it.
-	// disasterMutex is locked during a disaster. A client step that depends on saved rows needs a read lock.
-	disasterMutex sync.RWMutex
+	// dataLossMutex is locked during a disaster. A client step that depends on saved rows needs a read lock.
+	dataLossMutex sync.RWMutex
 	// definitionMutex is locked while the catalog can fork. DDL on the permanent tables needs a read lock.
 	definitionMutex sync.RWMutex
 	isRecovering    atomic.Bool
@@ -153,7 +153,7 @@ func (r *runner) runRounds(ctx context.Context) {
 			r.injectFaults(ctx, min(r.options.RoundDuration, time.Until(deadline)))
 			err := r.local.finishRound(ctx)
 			if err == nil && r.options.Duration >= r.options.RoundDuration {
-				err = r.local.runDisaster(ctx)
+				err = r.local.runDataLossFault(ctx)
 			}
 			if ctx.Err() != nil {
 				return

@@ -98,7 +98,7 @@ func (r *runner) runClients(ctx context.Context) {
 	startClients(1, 2, 6*time.Second, r.restoreTables)
 	if r.cluster.Restore == config.RestoreAuto { // The operator restores only the permanent tables.
 		for _, step := range []clientStep{r.replaceShortTable, r.runDefinitionScript, r.checkBackup} {
-			startClients(1, 1, 4*time.Second, skipWhileLocked(&r.disasterMutex, step))
+			startClients(1, 1, 4*time.Second, skipWhileLocked(&r.dataLossMutex, step))
 		}
 	}
 	group.Wait()

@@ -34,10 +34,10 @@ func (w *writer) writeBatch(ctx context.Context) {
 	choice := w.random.IntN(100)
 	// A disaster can remove the rows that a copy selects, and the token that a conflict needs.
 	if choice < 8 && saved.Query != "" || choice == 8 || choice == 9 || choice == 23 {
-		if !w.disasterMutex.TryRLock() {
+		if !w.dataLossMutex.TryRLock() {
 			return
 		}
-		defer w.disasterMutex.RUnlock()
+		defer w.dataLossMutex.RUnlock()
 	}
 	switch {
 	case choice < 8 && hasSaved: // A repeat also reloads the partitions that were dropped since.

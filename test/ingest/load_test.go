@@ -72,8 +72,8 @@ func sendInsert(t testing.TB, sender *client.Client, request client.Request) tim
 	return time.Since(start)
 }
 
-// sendFlood sends insertCount inserts with distinct tokens, back to back on each connection, and returns their latencies.
-func sendFlood(t testing.TB, nodes []*clustertest.Node, requests []client.Request, connectionCount, insertCount int) []time.Duration {
+// sendBulkInserts sends insertCount inserts with distinct tokens, back to back on each connection, and returns their latencies.
+func sendBulkInserts(t testing.TB, nodes []*clustertest.Node, requests []client.Request, connectionCount, insertCount int) []time.Duration {
 	latencies := make([]time.Duration, insertCount)
 	var sentCount atomic.Int64
 	var connections sync.WaitGroup
@@ -166,7 +166,7 @@ func TestMemoryIsBounded(t *testing.T) {
 	checkOversizedBlocks(t, cluster.Nodes[2])
 	sendInlineInserts(t, cluster.Nodes[2], 150)
 	cluster.Nodes[0].Query(t, "TRUNCATE TABLE "+eventsTable)
-	sendFlood(t, cluster.Nodes[1:2], []client.Request{makeEventsRequest(t, "Native", 0, 5000)}, 1000, 1000)
+	sendBulkInserts(t, cluster.Nodes[1:2], []client.Request{makeEventsRequest(t, "Native", 0, 5000)}, 1000, 1000)
 	cluster.Nodes[1].WaitForResult(t, "SELECT count() FROM "+eventsTable, "5000000")
 	for _, node := range cluster.Nodes {
 		peakMiB := getPeakMemoryMiB(t, node)
@@ -210,7 +210,7 @@ func reportLatencies(b *testing.B, name string, latencies []time.Duration) {
 }
 
 // The benchmarks do a fixed amount of work on a new cluster. Run them with -benchtime 1x, on at least 8 cores.
-func BenchmarkFlood(b *testing.B) {
+func BenchmarkBulkIngest(b *testing.B) {
 	for _, formatName := range []string{"Native", "RowBinary", "CSV", "JSONEachRow"} {
 		for _, c := range []struct{ batchRows, connectionCount, insertCount int }{
 			{100, 1, 1000}, {100, 32, 20_000}, {100, 1000, 100_000}, {1000, 32, 8000}, {3000, 32, 4000},
@@ -223,7 +223,7 @@ func BenchmarkFlood(b *testing.B) {
 					requests[index] = makeEventsRequest(b, formatName, index, c.batchRows)
 				}
 				b.ResetTimer()
-				latencies := sendFlood(b, cluster.Nodes, requests, c.connectionCount, c.insertCount)
+				latencies := sendBulkInserts(b, cluster.Nodes, requests, c.connectionCount, c.insertCount)
 				b.StopTimer()
 				reportLatencies(b, "insert", latencies)
 				reportCosts(b, cluster, c.batchRows*c.insertCount)
@@ -247,7 +247,7 @@ func BenchmarkLiveInserts(b *testing.B) {
 			}
 			b.ResetTimer()
 			drained := make(chan []time.Duration, 1)
-			go func() { drained <- sendFlood(b, nodes, backlog, 32, c.insertCount) }()
+			go func() { drained <- sendBulkInserts(b, nodes, backlog, 32, c.insertCount) }()
 			var pending []chan time.Duration
 			for ticks := time.Tick(100 * time.Millisecond); len(drained) == 0; <-ticks {
 				request, node, latency := live, nodes[len(pending)%len(nodes)], make(chan time.Duration, 1)

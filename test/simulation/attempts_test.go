@@ -65,10 +65,10 @@ func (w *world) buildAttempt(inserts []*insert, reservation replication.Reply) *
 			if verdict.Kind != manifest.NewBlock && verdict.Kind != manifest.PartialBlock || slices.Contains(verdict.SavedPartitions, partition) {
 				continue
 			}
-			s, dropFloor := share{block: i.block, partition: partition, digest: w.random.Uint64(), rowCount: 1 + w.random.Uint64N(9)}, uint64(0)
+			s, dropFloor := share{block: i.block, partition: partition, attemptID: w.random.Uint64(), rowCount: 1 + w.random.Uint64N(9)}, uint64(0)
 			if i.salvaged != nil {
 				s, dropFloor = i.salvaged[index], i.dropFloors[index]
-				w.note("replay")
+				w.recordCoverage("replay")
 			}
 			inserted.Parts, a.insertShares[insertIndex] = append(inserted.Parts, a.addShare(s, dropFloor)), append(a.insertShares[insertIndex], s)
 		}
@@ -77,8 +77,8 @@ func (w *world) buildAttempt(inserts []*insert, reservation replication.Reply) *
 		}
 	}
 	for index, part := range a.commit.Insert.Parts {
-		if w.oracle.partShares[part.Digest] = a.partShares[index]; len(a.partShares[index]) > 1 {
-			w.note("combined part")
+		if w.oracle.partShares[part.AttemptIDSum] = a.partShares[index]; len(a.partShares[index]) > 1 {
+			w.recordCoverage("combined part")
 		}
 	}
 	return a
@@ -96,7 +96,7 @@ func (a *attempt) addShare(s share, dropFloor uint64) int {
 		}
 	}
 	part := &commit.Insert.Parts[index]
-	part.RowCount, part.Digest, a.partShares[index] = part.RowCount+s.rowCount, part.Digest+s.digest, append(a.partShares[index], s)
+	part.RowCount, part.AttemptIDSum, a.partShares[index] = part.RowCount+s.rowCount, part.AttemptIDSum+s.attemptID, append(a.partShares[index], s)
 	if dropFloor != 0 {
 		commit.DropFloors[index] = min(commit.DropFloors[index], dropFloor)
 	}
@@ -114,7 +114,7 @@ func (w *world) stage(a *attempt, succeed, fail func()) {
 		n.postStep(stagingStep, p, w.getLatency(), func() {
 			for index, part := range parts {
 				staged := inventory.StagedFile{
-					Ticket: a.commit.Ticket, Partition: part.Partition, RowCount: part.RowCount, Digest: part.Digest, BlockID: a.partShares[index][0].block.ID,
+					Ticket: a.commit.Ticket, Partition: part.Partition, RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, BlockID: a.partShares[index][0].block.ID,
 				}
 				n.disk.createFile(staged.FileName(), a.partShares[index])
 				p.machine.AddStagedFile(staged)

@@ -23,6 +23,6 @@ var catalogMutations = []mutation{
 	}}},
 	{"operation-numbers-follow-time", "statement-after-fork", hasNoEffect, []edit{{"statements/catalog/ddl/plan.go", "getMilliseconds(p.Time)", "0"}}},
 	{"success-needs-retained-entry", "statement-across-fork", hasNoEffect, []edit{{"statements/catalog/execute.go", "return c.checkRetained(ctx, entry.Change)", "return nil"}}},
-	{"idle-group-is-refilled", "idle-after-fork", "no convergence", []edit{{"statements/catalog/drive.go", "\t\tc.refillCatalogGroup(earlier)\n", ""}}},
+	{"idle-group-is-refilled", "idle-after-fork", "no convergence", []edit{{"statements/catalog/drive.go", "\t\tc.restoreCatalogGroup(earlier)\n", ""}}},
 	{"newest-copy-is-offered", "newest-copy-misses-adoption", "no convergence", []edit{{"statements/catalog/follow.go", "response.Version < base.Version {", "false {"}}},
 }

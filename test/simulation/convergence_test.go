@@ -117,7 +117,7 @@ func (w *world) checkRows() {
 			if counts[key]++; counts[key] > 1 {
 				w.fail("%s holds block %x twice in partition %s", names[n.replica], s.block.ID[:2], s.partition)
 			}
-			if o.refused[s.digest] {
+			if o.refused[s.attemptID] {
 				w.fail("%s holds a refused attempt of block %x", names[n.replica], s.block.ID[:2])
 			}
 		}
@@ -147,6 +147,6 @@ func (w *world) checkIdleRestore() {
 		w.fail("the restore of a healthy group does not complete")
 	}
 	if w.registry.writeCount != writeCount && w.nodes[0].machine.Manifest().GetDigest() == digest {
-		w.note("idle write")
+		w.recordCoverage("idle write")
 	}
 }

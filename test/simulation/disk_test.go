@@ -14,7 +14,7 @@ import (
 type share struct {
 	block     replication.Block
 	partition string
-	digest    uint64
+	attemptID uint64
 	rowCount  uint64
 }
 
@@ -33,8 +33,8 @@ func (j journalImage) clone() journalImage {
 
 // apply applies write. One without a sequence only adds to the block ID index.
 func (j *journalImage) apply(write *replication.JournalWrite) {
-	for _, fact := range write.Blocks {
-		j.blocks[fact.ID] = append(slices.Clip(j.blocks[fact.ID]), fact)
+	for _, record := range write.Blocks {
+		j.blocks[record.ID] = append(slices.Clip(j.blocks[record.ID]), record)
 	}
 	if write.Sequence == 0 {
 		return
@@ -165,9 +165,9 @@ func (d *disk) losePower(random *rand.Rand) *disk {
 }
 
 // hasDurableShare reports whether a file has the rows of digest.
-func (d *disk) hasDurableShare(digest uint64, isEligible func(name string) bool) bool {
+func (d *disk) hasDurableShare(attemptID uint64, isEligible func(name string) bool) bool {
 	for name, shares := range d.durableFiles {
-		if isEligible(name) && slices.ContainsFunc(shares, func(s share) bool { return s.digest == digest }) {
+		if isEligible(name) && slices.ContainsFunc(shares, func(s share) bool { return s.attemptID == attemptID }) {
 			return true
 		}
 	}

@@ -113,7 +113,7 @@ func (n *node) commandRestore() {
 	}
 	n.log("restore command at %s: %+v", names[n.replica], command)
 	n.deliver(p, func() { p.machine.SetRestoreCommand(command) })
-	n.post(p, 2*time.Second, func() { p.machine.SetRestoreCommand(nil) })
+	n.enqueueEvent(p, 2*time.Second, func() { p.machine.SetRestoreCommand(nil) })
 	n.submit(&replication.Request{Verify: true}, func(replication.Reply) {})
 }
 
@@ -130,7 +130,7 @@ func (n *node) replaceDisk(description string, change func()) {
 		return
 	}
 	n.log("the disk of %s is %s", names[n.replica], description)
-	n.note(description)
+	n.recordCoverage(description)
 	n.restart()
 	change()
 	n.generation, n.diskFaultAt = n.generation+1, n.now
@@ -161,13 +161,13 @@ func (n *node) losePart() {
 	}
 	name := pick(n.random, fileNames...)
 	_, isPart := inventory.ParseFileName(name)
-	if isPart && !slices.ContainsFunc(n.disk.files[name], func(s share) bool { return !n.oracle.isShareHeldElsewhere(n, s.digest) }) {
+	if isPart && !slices.ContainsFunc(n.disk.files[name], func(s share) bool { return !n.oracle.isShareHeldElsewhere(n, s.attemptID) }) {
 		n.log("%s loses %s", names[n.replica], name)
-		n.note("lost part")
+		n.recordCoverage("lost part")
 		n.disk.rename(name, "")
 		n.disk.syncDirectory()
 		n.diskFaultAt = n.now
-		n.post(n.process, n.getFaultDuration(), n.checkFiles)
+		n.enqueueEvent(n.process, n.getFaultDuration(), n.checkFiles)
 	}
 }
 
@@ -195,7 +195,7 @@ func (w *world) stopFaults() {
 		if n.process == nil {
 			n.start(false)
 		} else if n.finishMerge != nil {
-			n.post(n.process, 3*time.Second, n.finishMerge) // A slow merge is a fault, and ends with the slow messages.
+			n.enqueueEvent(n.process, 3*time.Second, n.finishMerge) // A slow merge is a fault, and ends with the slow messages.
 		}
 	}
 }

@@ -112,8 +112,8 @@ func (n *node) scheduleTick(p *process) {
 
 func (n *node) isRunning() bool { return n.process != nil && n.pausedUntil <= n.now }
 
-// post delivers an event to p after delay, unless the process has ended by then.
-func (n *node) post(p *process, delay time.Duration, run func()) {
+// enqueueEvent delivers an event to p after delay, unless the process has ended by then.
+func (n *node) enqueueEvent(p *process, delay time.Duration, run func()) {
 	n.schedule(delay, func() { n.deliver(p, run) })
 }
 
@@ -121,7 +121,7 @@ func (n *node) deliver(p *process, run func()) {
 	switch {
 	case p == nil || n.process != p:
 	case p.pausedUntil > n.now:
-		n.post(p, p.pausedUntil-n.now+n.randomDuration(time.Millisecond), run)
+		n.enqueueEvent(p, p.pausedUntil-n.now+n.randomDuration(time.Millisecond), run)
 	default:
 		p.machine.SetClock(n.readClock())
 		run()
@@ -132,7 +132,7 @@ func (n *node) deliver(p *process, run func()) {
 func (n *node) perform(p *process, actions replication.Actions) {
 	for _, text := range actions.Events {
 		n.log("%s: %s", names[n.replica], text)
-		n.note(strings.Fields(text)[0])
+		n.recordCoverage(strings.Fields(text)[0])
 	}
 	n.performFileActions(p, actions.Files)
 	if write := actions.Journal; write != nil {
@@ -164,7 +164,7 @@ func (n *node) perform(p *process, actions replication.Actions) {
 	}
 	if started := actions.Started; started != nil {
 		n.log("%s leads epoch %s: %+v", names[n.replica], started.Epoch, started.Decision)
-		n.note(fmt.Sprint("source ", started.Decision.Source))
+		n.recordCoverage(fmt.Sprint("source ", started.Decision.Source))
 		n.oracle.observeEpoch(started)
 	}
 	n.startTransfers(p, actions)
@@ -174,7 +174,7 @@ func (n *node) performFileActions(p *process, actions inventory.Actions) {
 	d := n.disk
 	for _, activation := range actions.Activate {
 		if d.files[activation.Staged.FileName()] == nil {
-			n.post(p, 0, func() { p.machine.RemoveFile(activation.File) })
+			n.enqueueEvent(p, 0, func() { p.machine.RemoveFile(activation.File) })
 		}
 		d.rename(activation.Staged.FileName(), activation.File.FileName())
 	}
@@ -234,7 +234,7 @@ func (n *node) isReachable(peer *node) bool {
 
 func (n *node) startTransfers(p *process, actions replication.Actions) {
 	if actions.CheckFiles {
-		n.post(p, n.getLatency(), func() {
+		n.enqueueEvent(p, n.getLatency(), func() {
 			n.checkFiles()
 			p.machine.HandleFilesChecked()
 		})
@@ -243,7 +243,7 @@ func (n *node) startTransfers(p *process, actions replication.Actions) {
 		n.postStep(snapshotStep, p, n.getLatency(), func() { n.fetchSnapshot(p, *request) })
 	}
 	if request := actions.RebuildIndex; request != nil {
-		n.post(p, n.getLatency(), func() {
+		n.enqueueEvent(p, n.getLatency(), func() {
 			repeated, err := n.rebuildIndex(request)
 			p.machine.HandleIndexRebuilt(request.Epoch, repeated, err)
 		})
@@ -257,7 +257,7 @@ func (n *node) startTransfers(p *process, actions replication.Actions) {
 	}
 	if len(n.disk.salvage) > 0 && !p.isSalvaging && p.machine.GetStatus().IsCaughtUp {
 		p.isSalvaging = true
-		n.post(p, n.getLatency(), func() { n.replaySalvage(p) })
+		n.enqueueEvent(p, n.getLatency(), func() { n.replaySalvage(p) })
 	}
 }
 
@@ -271,7 +271,7 @@ func (n *node) checkFiles() {
 func (n *node) readFile(file inventory.File) []share {
 	shares, p := n.disk.files[file.FileName()], n.process
 	if shares == nil {
-		n.post(p, 0, func() {
+		n.enqueueEvent(p, 0, func() {
 			if n.disk.files[file.FileName()] == nil {
 				p.machine.RemoveFile(file)
 			}
@@ -281,11 +281,11 @@ func (n *node) readFile(file inventory.File) []share {
 }
 
 func (n *node) addFile(p *process, file inventory.File, shares []share) {
-	var rowCount, digest uint64
+	var rowCount, attemptID uint64
 	for _, s := range shares {
-		rowCount, digest = rowCount+s.rowCount, digest+s.digest
+		rowCount, attemptID = rowCount+s.rowCount, attemptID+s.attemptID
 	}
-	if rowCount != file.RowCount || digest != file.Digest {
+	if rowCount != file.RowCount || attemptID != file.AttemptIDSum {
 		n.fail("the content of %s does not match its name", file.FileName())
 	}
 	n.log("%s adds %s", names[n.replica], file.FileName())
@@ -301,9 +301,9 @@ func (n *node) fetchFiles(p *process, fetch *replication.Fetch) {
 		}
 		for _, file := range source.machine.Inventory().SelectFiles(source.machine.Manifest(), requested) {
 			if shares := source.readFile(file); shares != nil {
-				n.note("fetch")
+				n.recordCoverage("fetch")
 				isEmpty = false
-				n.post(p, n.getLatency(), func() { n.addFile(p, file, shares) })
+				n.enqueueEvent(p, n.getLatency(), func() { n.addFile(p, file, shares) })
 			}
 		}
 	}
@@ -312,7 +312,7 @@ func (n *node) fetchFiles(p *process, fetch *replication.Fetch) {
 			n.extractMissing(p, requested)
 		}
 	}
-	n.post(p, 5*time.Millisecond+n.getLatency(), func() { p.machine.FinishFetch(fetch) })
+	n.enqueueEvent(p, 5*time.Millisecond+n.getLatency(), func() { p.machine.FinishFetch(fetch) })
 }
 
 // extractMissing takes the rows of requested from the files that match no expected part.
@@ -331,12 +331,12 @@ func (n *node) extractMissing(p *process, requested inventory.RequestedRange) {
 			continue
 		}
 		shares := slices.DeleteFunc(slices.Clone(source.shares), func(s share) bool {
-			return !extraction.AddInsert(p.machine.Manifest(), n.disk.journal.blocks[s.block.ID], s.block.ContentHash, s.rowCount, s.digest)
+			return !extraction.AddInsert(p.machine.Manifest(), n.disk.journal.blocks[s.block.ID], s.block.ContentHash, s.rowCount, s.attemptID)
 		})
 		if target, isUseful := extraction.GetTarget(); isUseful {
 			n.log("%s extracts %s from %s", names[n.replica], target.FileName(), source.name)
-			n.note("extraction")
-			n.post(p, n.getLatency(), func() { n.addFile(p, target, shares) })
+			n.recordCoverage("extraction")
+			n.enqueueEvent(p, n.getLatency(), func() { n.addFile(p, target, shares) })
 		}
 	}
 }
@@ -358,11 +358,11 @@ func (n *node) mergeFiles(p *process) {
 	}
 	p.finishMerge = sync.OnceFunc(func() {
 		if p.isMerging = false; shares != nil {
-			n.note("merge")
+			n.recordCoverage("merge")
 			n.addFile(p, target, shares)
 		}
 	})
-	n.post(p, n.getLatency()*20, p.finishMerge)
+	n.enqueueEvent(p, n.getLatency()*20, p.finishMerge)
 }
 
 func (n *node) fetchSnapshot(p *process, request replication.SnapshotRequest) {
@@ -373,10 +373,10 @@ func (n *node) fetchSnapshot(p *process, request replication.SnapshotRequest) {
 			n.fail("a manifest does not decode: %v", err)
 		}
 		write := &replication.JournalWrite{}
-		for _, facts := range source.disk.journal.blocks {
-			for _, fact := range facts {
-				if fact.Position.Index > request.Known.Index || !snapshot.Contains(request.Known) {
-					write.Blocks = append(write.Blocks, fact)
+		for _, records := range source.disk.journal.blocks {
+			for _, record := range records {
+				if record.Position.Index > request.Known.Index || !snapshot.Contains(request.Known) {
+					write.Blocks = append(write.Blocks, record)
 				}
 			}
 		}
@@ -402,8 +402,8 @@ func (n *node) rebuildIndex(request *replication.IndexRequest) (repeated []manif
 		}
 	}
 	if n.disk.writeJournal(write); request.Rebuilt != nil {
-		for _, facts := range n.disk.journal.blocks {
-			repeated = append(repeated, request.Rebuilt.ListRepeatedParts(facts)...)
+		for _, records := range n.disk.journal.blocks {
+			repeated = append(repeated, request.Rebuilt.ListRepeatedParts(records)...)
 		}
 	}
 	return repeated, nil
@@ -440,9 +440,9 @@ func (n *node) replaySalvage(p *process) {
 		batch := inserts[:min(len(inserts), pick(n.random, 1, 4))]
 		n.attemptInserts(batch, func(isDone bool) {
 			if inserts = inserts[len(batch):]; isDone {
-				n.post(p, 0, replayNext)
+				n.enqueueEvent(p, 0, replayNext)
 			} else {
-				n.post(p, 200*time.Millisecond, func() { p.isSalvaging = false })
+				n.enqueueEvent(p, 200*time.Millisecond, func() { p.isSalvaging = false })
 			}
 		})
 	}

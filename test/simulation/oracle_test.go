@@ -21,7 +21,7 @@ type rowKey struct {
 // loggedShare is the life of a share in the agreed log.
 type loggedShare struct {
 	key          rowKey
-	digest       uint64
+	attemptID    uint64
 	position     manifest.Position
 	droppedIndex uint64 // 0 while it is live.
 	droppedAt    time.Duration
@@ -43,7 +43,7 @@ type oracle struct {
 	refused           map[uint64]bool // By digest.
 	journalsLostAt    time.Duration
 	acknowledgedIndex uint64
-	finalPosition     manifest.Position
+	committedPosition manifest.Position
 }
 
 func newOracle(w *world) *oracle {
@@ -82,7 +82,7 @@ func (o *oracle) observeRegistryWrite(transaction *registry.Transaction, previou
 func (o *oracle) listShares(entry *manifest.Entry) (shares []share) {
 	if entry.Insert != nil {
 		for _, part := range entry.Insert.Parts {
-			shares = append(shares, o.partShares[part.Digest]...)
+			shares = append(shares, o.partShares[part.AttemptIDSum]...)
 		}
 	}
 	return shares
@@ -93,7 +93,7 @@ func (o *oracle) observeLogged(entry *manifest.Entry) {
 		o.fail("two entries were logged at position %s", entry.Position)
 	}
 	o.entries[entry.Position] = entry
-	if slices.ContainsFunc(o.listShares(entry), func(s share) bool { return o.refused[s.digest] }) {
+	if slices.ContainsFunc(o.listShares(entry), func(s share) bool { return o.refused[s.attemptID] }) {
 		o.fail("a refused attempt was logged at %s", entry.Position)
 	}
 	for _, r := range entry.Drop {
@@ -114,10 +114,10 @@ func (o *oracle) observeJournalWrite(n *node, write *replication.JournalWrite) {
 	}
 }
 
-// observeEpoch checks that an adopted history is not behind what is final.
+// observeEpoch checks that an adopted history is not behind what is committed.
 func (o *oracle) observeEpoch(started *replication.EpochReport) {
-	if !o.profile.mayFork && started.Epoch > o.finalPosition.Epoch && started.Decision.Adopted.Index < o.finalPosition.Index {
-		o.fail("epoch %s adopts position %s, but %s is final", started.Epoch, started.Decision.Adopted, o.finalPosition)
+	if !o.profile.mayFork && started.Epoch > o.committedPosition.Epoch && started.Decision.Adopted.Index < o.committedPosition.Index {
+		o.fail("epoch %s adopts position %s, but %s is final", started.Epoch, started.Decision.Adopted, o.committedPosition)
 	}
 }
 
@@ -133,7 +133,7 @@ func (o *oracle) observeApplied(n *node) {
 		if index > 1 && !entry.Follows(o.agreed[index-2].Head()) {
 			o.fail("%s applies entry %s, which does not follow the final entry %s", names[n.replica], entry.Position, o.agreed[index-2].Position)
 		}
-		o.agreed, o.finalPosition = append(o.agreed, entry), entry.Position
+		o.agreed, o.committedPosition = append(o.agreed, entry), entry.Position
 		o.applyToModel(entry)
 	}
 	if state.Index() > 0 && o.agreed[state.Index()-1].Head() != state.Head {
@@ -150,7 +150,7 @@ func (o *oracle) applyToModel(entry *manifest.Entry) {
 				o.fail("block %x is in the log twice: at %s and at %s", s.block.ID[:2], other.position, entry.Position)
 			}
 		}
-		o.logged = append(o.logged, &loggedShare{key: key, digest: s.digest, position: entry.Position})
+		o.logged = append(o.logged, &loggedShare{key: key, attemptID: s.attemptID, position: entry.Position})
 	}
 	if change := entry.Change; change != nil {
 		if change.PreviousVersion != o.version || change.Version != o.version+1 {
@@ -183,7 +183,7 @@ func (o *oracle) hasTombstone(r manifest.Range, index uint64) bool {
 func (o *oracle) applyOperation(operation manifest.Operation, partition string, index uint64) {
 	switch operation {
 	case manifest.DropPartition:
-		o.note("drop")
+		o.recordCoverage("drop")
 		o.removeShares(manifest.Range{Partition: partition, Min: o.detached[partition] + 1, Max: index}, index, false)
 	case manifest.DetachPartition:
 		o.detached[partition] = index
@@ -212,14 +212,14 @@ func (o *oracle) observeAcknowledgement(reply replication.Reply) {
 func (o *oracle) observeOutcome(i *insert, shares []share, isConflict bool, reply replication.Reply, startedAt time.Duration) {
 	switch reply.Outcome {
 	case replication.Unknown:
-		o.note("unknown")
+		o.recordCoverage("unknown")
 	case replication.Refused, replication.Outdated:
 		for _, s := range shares {
 			// A replay reuses the digests of another attempt. An attempt from before all journals were lost may return.
 			if i.salvaged != nil || startedAt < o.journalsLostAt {
 				continue
 			}
-			o.refused[s.digest] = true
+			o.refused[s.attemptID] = true
 			for _, entry := range o.entries {
 				if slices.Contains(o.listShares(entry), s) {
 					o.fail("the attempt logged at %s was refused", entry.Position)
@@ -235,8 +235,8 @@ func (o *oracle) observeOutcome(i *insert, shares []share, isConflict bool, repl
 }
 
 func (o *oracle) observeSaved(i *insert, position manifest.Position, startedAt time.Duration) {
-	o.note("saved")
-	var digests []uint64
+	o.recordCoverage("saved")
+	var attemptIDs []uint64
 	for _, partition := range i.partitions {
 		key := rowKey{i.block, partition}
 		if o.profile.mayFork {
@@ -251,7 +251,7 @@ func (o *oracle) observeSaved(i *insert, position manifest.Position, startedAt t
 		}
 		switch {
 		case last != nil && last.droppedIndex == 0 && last.position.Index <= position.Index:
-			o.saved[key], digests = true, append(digests, last.digest)
+			o.saved[key], attemptIDs = true, append(attemptIDs, last.attemptID)
 		case last == nil && i.salvaged == nil || last != nil && last.droppedIndex != 0 && last.droppedAt < startedAt && i.salvaged == nil:
 			o.fail("block %x was acknowledged without its rows in partition %s", i.block.ID[:2], partition)
 		}
@@ -259,7 +259,9 @@ func (o *oracle) observeSaved(i *insert, position manifest.Position, startedAt t
 	holderCount := 0
 	for _, n := range o.nodes {
 		holds := n.disk.durableJournal.contains(position) &&
-			!slices.ContainsFunc(digests, func(digest uint64) bool { return !n.disk.hasDurableShare(digest, func(string) bool { return true }) })
+			!slices.ContainsFunc(attemptIDs, func(attemptID uint64) bool {
+				return !n.disk.hasDurableShare(attemptID, func(string) bool { return true })
+			})
 		// A replica that has lost data recently may have confirmed before that, or not have noticed it yet.
 		if holds || n.diskFaultAt != 0 && n.diskFaultAt > startedAt-10*time.Second {
 			holderCount++
@@ -270,21 +272,21 @@ func (o *oracle) observeSaved(i *insert, position manifest.Position, startedAt t
 	}
 }
 
-// isHeldElsewhere reports whether the disks other than that of n have the final log and every saved row.
+// isHeldElsewhere reports whether the disks other than that of n have the committed log and every saved row.
 func (o *oracle) isHeldElsewhere(n *node) bool {
-	hasLog := o.finalPosition.Index == 0
+	hasLog := o.committedPosition.Index == 0
 	for _, other := range o.nodes {
-		hasLog = hasLog || other != n && !other.disk.durableJournal.state.Recovering && other.disk.durableJournal.contains(o.finalPosition)
+		hasLog = hasLog || other != n && !other.disk.durableJournal.state.Recovering && other.disk.durableJournal.contains(o.committedPosition)
 	}
 	return hasLog && !slices.ContainsFunc(o.logged, func(s *loggedShare) bool {
-		return o.saved[s.key] && (s.droppedIndex == 0 || s.isVoided) && !o.isShareHeldElsewhere(n, s.digest)
+		return o.saved[s.key] && (s.droppedIndex == 0 || s.isVoided) && !o.isShareHeldElsewhere(n, s.attemptID)
 	})
 }
 
-func (o *oracle) isShareHeldElsewhere(n *node, digest uint64) bool {
-	index := slices.IndexFunc(o.logged, func(s *loggedShare) bool { return s.digest == digest && s.droppedIndex == 0 })
+func (o *oracle) isShareHeldElsewhere(n *node, attemptID uint64) bool {
+	index := slices.IndexFunc(o.logged, func(s *loggedShare) bool { return s.attemptID == attemptID && s.droppedIndex == 0 })
 	return index >= 0 && slices.ContainsFunc(o.nodes[:], func(other *node) bool {
-		return other != n && other.disk.hasDurableShare(digest, func(name string) bool {
+		return other != n && other.disk.hasDurableShare(attemptID, func(name string) bool {
 			// A staged file means nothing without its entry.
 			file, isPart := inventory.ParseFileName(name)
 			if isPart && other.process != nil && !slices.Contains(other.machine.Inventory().ListFiles(), file) {
@@ -335,20 +337,20 @@ func (o *oracle) checkRead(n *node) {
 	if !isWhole {
 		return
 	}
-	o.note("read")
+	o.recordCoverage("read")
 	state, counts := n.machine.Manifest(), map[uint64]int{}
 	for _, s := range shares {
-		counts[s.digest]++
+		counts[s.attemptID]++
 	}
 	for _, s := range o.logged {
 		if s.position.Index > index || s.droppedIndex != 0 && s.droppedIndex <= state.Index() {
 			continue
 		}
 		isDetached := s.position.Index <= state.Partitions[s.key.partition].DetachedThrough
-		if count := counts[s.digest]; count != 1 && !isDetached {
+		if count := counts[s.attemptID]; count != 1 && !isDetached {
 			o.fail("%s serves the rows logged at %s in partition %s %d times, in a snapshot at index %d", names[n.replica], s.position, s.key.partition, count, index)
 		}
-		delete(counts, s.digest)
+		delete(counts, s.attemptID)
 	}
 	if len(counts) > 0 {
 		o.fail("%s serves rows that are dropped or not logged, with digests %x", names[n.replica], slices.Sorted(maps.Keys(counts)))

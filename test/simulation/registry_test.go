@@ -61,7 +61,7 @@ func (w *world) executeTransaction(transaction *registry.Transaction) registry.R
 		keys[put.Key], isPut[put.Key] = put.Value, true
 	}
 	for _, deleted := range transaction.Deletes {
-		w.note("trim")
+		w.recordCoverage("trim")
 		maps.DeleteFunc(keys, func(key string, _ []byte) bool { return deleted.Contains(key) })
 	}
 	previous := r.keys
@@ -91,7 +91,7 @@ func (n *node) sendToRegistry(p *process, request replication.RegistryRequest) {
 	n.scheduleStep(step{kind: transactionStep, replica: n.replica, transaction: request.Transaction}, n.getLatency(), func() {
 		result := n.executeTransaction(request.Transaction)
 		if isAnswered && result.Succeeded && request.Transaction.Purpose != registry.PurposeRead {
-			n.note("late write")
+			n.recordCoverage("late write")
 		}
 		if !n.chance(n.lossRate) {
 			n.scheduleStep(step{kind: transactionReplyStep, replica: n.replica, transaction: request.Transaction}, n.getLatency(), func() { answer(result, nil) })
@@ -105,7 +105,7 @@ func (w *world) damageRegistry(description string, keys map[string][]byte) {
 	w.registry.replace(keys)
 	for _, n := range w.nodes {
 		if p := n.process; w.chance(0.3) {
-			n.post(p, w.getLatency(), func() { p.machine.HandleRegistryChange() })
+			n.enqueueEvent(p, w.getLatency(), func() { p.machine.HandleRegistryChange() })
 		}
 	}
 }

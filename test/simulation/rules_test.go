@@ -41,7 +41,7 @@ const (
 var mutations = []mutation{
 	// Epoch changes.
 	{"seal", "push-after-seal", adoptsLess, []edit{{"protocol/replication/election.go", "\tg.promise(epoch)\n", ""}}},
-	{"claim", "publication-after-later-epoch", appliesOther, []edit{ // The claim is written with the epoch_start, not before the seal.
+	{"claim", "publication-after-later-epoch", appliesOther, []edit{ // The claim is written with the epoch_start, not before the prepare message.
 		{"protocol/replication/election.go", "Puts: []registry.KeyValue{registry.PutClaim(c.epoch)}", ""},
 		{"protocol/replication/publish.go", "registry.PutHead(adopted.layout.Head))", "registry.PutClaim(c.epoch), registry.PutHead(adopted.layout.Head))"},
 	}},
@@ -52,11 +52,11 @@ var mutations = []mutation{
 		"protocol/replication/leader.go", " || report.Match < l.start.Position.Index", "",
 	}}},
 	{"process-id", "seal-reaches-erased-replica", appliesOther, []edit{{
-		"protocol/replication/election.go", "seal.Processes[g.config.Replica] == g.config.Process", "true",
+		"protocol/replication/election.go", "prepare.Processes[g.config.Replica] == g.config.Process", "true",
 	}}},
 	{"process-id-at-rejoin", "epoch-start-reaches-erased-replica", appliesOther, []edit{{"protocol/manifest/entry.go", "s.Processes[replica] == process", "true"}}},
 	{"confirmed-leader", "deposed-leader-reaches-old-disk", appliesOther, []edit{{
-		"protocol/replication/follower.go", "isConfirmed := push.Confirmed == g.config.Process", "isConfirmed := true",
+		"protocol/replication/follower.go", "isConfirmed := request.Confirmed == g.config.Process", "isConfirmed := true",
 	}}},
 	{"clock-epoch", "forgotten-epoch-returns", adoptsLess, []edit{{"protocol/manifest/position.go", "wallClock.UnixMilli()", "0"}}},
 	{"wait-for-block-ids", "journals-behind-checkpoint", loggedTwice, []edit{{
@@ -68,7 +68,7 @@ var mutations = []mutation{
 
 	// Inserts.
 	{"same-two", "rows-and-entry-on-different-replicas", oneHolder, []edit{{
-		"protocol/replication/proposals.go", "l.holds(replica, w.index, w.rows)", "l.holds(replica, w.index, nil)",
+		"protocol/replication/proposals.go", "l.hasRows(replica, w.index, w.rows)", "l.hasRows(replica, w.index, nil)",
 	}}},
 	{"refusal", "lost-append-reply-and-wipe", "was refused", []edit{{"protocol/replication/proposals.go", "if w.index > p.sentIndex {", "if true {"}}},
 	{"refusal-after-timeout", "lost-append-reply-and-wipe", "was refused", []edit{{"protocol/replication/writer.go", "if !isAmbiguous {", "if true {"}}},
@@ -92,7 +92,7 @@ var mutations = []mutation{
 		"protocol/replication/leader.go", "progress.report.IsFetchingSnapshot &&", "progress.needsSnapshot &&",
 	}}},
 	{"log-outlasts-snapshot", "snapshot-outlasts-retained-log", "after three transfers", []edit{{"protocol/replication/journal.go", "catchUpLogFactor = 64", "catchUpLogFactor = 1"}}},
-	{"seal-timeout-doubles", "slow-syncs", "working disk leads", []edit{{"protocol/replication/election.go", "maxSealDoublings = 2", "maxSealDoublings = 0"}}},
+	{"seal-timeout-doubles", "slow-syncs", "working disk leads", []edit{{"protocol/replication/election.go", "maxPrepareDoublings = 2", "maxPrepareDoublings = 0"}}},
 	{"vote-timeout-doubles", "slow-links", "working disk leads", []edit{{"protocol/replication/election.go", "maxVoteDoublings = 3", "maxVoteDoublings = 0"}}},
 	{"stalled-candidate-waits", "stalled-disk-of-candidate", "has delayed the election", []edit{{
 		"protocol/replication/election.go", "g.abandonCandidacy(blockedRetryDelay) // The disk", "g.abandonCandidacy(retryDelay) // The disk",

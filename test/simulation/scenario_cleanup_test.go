@@ -37,7 +37,7 @@ var trimScenarios = []scenario{
 	{name: "unused-log-key", run: runUnusedLogKey},
 }
 
-// Later entries become final between the staging and the commit of an insert.
+// Later entries become committed between the staging and the commit of an insert.
 func runSlowCommit(s *script, _, _, _ *node) {
 	commits := s.holdCommits()
 	wait := s.startAttempt(s.createInsertInto("3"))
@@ -146,7 +146,7 @@ func runDropAndReload(s *script, r1, _, _ *node) {
 	s.execute("ALTER TABLE t DROP PARTITION 1")
 	s.runFor(deliveryTime)
 	maps.DeleteFunc(r1.disk.journal.blocks, func(_ schema.BlockID, writes []manifest.BlockWrite) bool {
-		return r1.machine.Manifest().IsForgotten(writes)
+		return r1.machine.Manifest().IsObsolete(writes)
 	})
 	s.save(saved)
 }
@@ -228,7 +228,7 @@ func runTTLDropAfterAlter(s *script, r1, _, _ *node) {
 	s.checkCopies(saved, "1", 1)
 }
 
-// Checkpoints are written while later entries are not final. A replica restarts from its trimmed journal, and another
+// Checkpoints are written while later entries are not committed. A replica restarts from its trimmed journal, and another
 // returns behind the trimmed log.
 func runCheckpointsUnderLoad(s *script, r1, r2, r3 *node) {
 	const insertCount = 60

@@ -7,7 +7,7 @@ import (
 )
 
 var electionScenarios = []scenario{
-	{name: "push-after-seal", run: runPushAfterSeal},
+	{name: "push-after-seal", run: runAppendAfterPromise},
 	{name: "publication-after-later-epoch", run: runPublicationAfterLaterEpoch},
 	{name: "old-disk-and-wipe", run: runOldDiskAndWipe},
 	{name: "old-disk-behind-its-record", run: runOldDiskBehindItsRecord},
@@ -27,16 +27,16 @@ func useFrequentCheckpoints(limits *replication.Limits) {
 	limits.MinCheckpointBytes, limits.RetainedLogBytes = 200, 0
 }
 
-// The old leader's push reaches r3 after r3 has reported to the candidate without that entry.
-func runPushAfterSeal(s *script, r1, r2, r3 *node) {
-	pushes := s.journalAtLeaderOnly(s.createInsertInto("3"))
+// The old leader's append reaches r3 after r3 has reported to the candidate without that entry.
+func runAppendAfterPromise(s *script, r1, r2, r3 *node) {
+	appends := s.journalAtLeaderOnly(s.createInsertInto("3"))
 	s.holdSteps(tickStep, r1)
 	s.wipeRegistry("")
 	s.holdCampaigns(r3)
 	publication := s.holdPublication(r2)
 	s.waitForStep(publication)
 	s.connect(r1, r3)
-	pushes[r3.replica].release()
+	appends[r3.replica].release()
 	s.runFor(deliveryTime)
 	publication.release()
 	s.runFor(deliveryTime)
@@ -108,26 +108,26 @@ func runEmptyDiskAndRollback(s *script, r1, r2, r3 *node) {
 
 // An entry of an old epoch is on r1 and r3, and still loses to the later epoch_start that r2 has at its index.
 func runOldEntryOnTwoReplicas(s *script, r1, r2, r3 *node) {
-	isPush := func(message replication.Message) bool { return message.Push != nil }
+	isAppend := func(message replication.Message) bool { return message.Append != nil }
 	s.journalAtLeaderOnly(s.createInsertInto("3"))
 	entryIndex := r1.machine.GetStatus().LastIndex
 	s.wipeRegistry("")
 
-	campaigns, pushes := s.holdCampaigns(r3), s.holdMessages(r2, r3, isPush)
-	s.waitForStep(pushes)
+	campaigns, appends := s.holdCampaigns(r3), s.holdMessages(r2, r3, isAppend)
+	s.waitForStep(appends)
 	s.runFor(deliveryTime)
 	s.isolate(r2)
-	pushes.stop()
+	appends.stop()
 	s.wipeRegistry("")
 
 	s.holdCampaigns(r3).stop()
-	pushes = s.holdMessages(r1, r3, func(message replication.Message) bool {
-		return isPush(message) && message.Push.Previous.Index >= entryIndex
+	appends = s.holdMessages(r1, r3, func(message replication.Message) bool {
+		return isAppend(message) && message.Append.Previous.Index >= entryIndex
 	})
 	s.waitFor("r3 journals the old entry", func() bool { return r3.machine.GetStatus().LastIndex == entryIndex })
 	s.runFor(deliveryTime)
 	s.isolate(r1)
-	pushes.stop()
+	appends.stop()
 	s.wipeRegistry("")
 
 	s.elect(r2, r3)
@@ -135,12 +135,12 @@ func runOldEntryOnTwoReplicas(s *script, r1, r2, r3 *node) {
 }
 
 // Candidate r1 is overtaken by r3, which saves an insert with r2. Then r2 loses its disk, the registry is rolled
-// back to the claim of r1, and r1 continues. If isSealLate is set, its seal reaches only the new process of r2.
-func runStaleCandidate(s *script, r1, r2, r3 *node, isSealLate bool) {
-	seals := s.holdMessages(r1, r2, func(message replication.Message) bool { return isSealLate && message.Seal != nil })
+// back to the claim of r1, and r1 continues. If isPromiseLate is set, its prepare message reaches only the new process of r2.
+func runStaleCandidate(s *script, r1, r2, r3 *node, isPromiseLate bool) {
+	prepares := s.holdMessages(r1, r2, func(message replication.Message) bool { return isPromiseLate && message.Prepare != nil })
 	publication := s.holdPublication(r1)
 	s.forceCampaign(r1)
-	s.waitFor("r1 has sealed", func() bool { return len(seals.queued)+len(publication.queued) > 0 })
+	s.waitFor("r1 has sealed", func() bool { return len(prepares.queued)+len(publication.queued) > 0 })
 	timers := s.holdSteps(tickStep, r1)
 	s.runFor(deliveryTime)
 	snapshot := s.registry.keys
@@ -153,17 +153,17 @@ func runStaleCandidate(s *script, r1, r2, r3 *node, isSealLate bool) {
 	s.runFor(deliveryTime)
 	s.restartWithDisk(r2, newDisk())
 	s.registry.replace(snapshot)
-	seals.release()
+	prepares.release()
 	publication.release()
 	s.runFor(deliveryTime)
 	timers.release()
 	s.runFor(electionTime)
 }
 
-// The push of a leader that does not know that it is deposed reaches a disk from before the later epoch.
+// The append of a leader that does not know that it is deposed reaches a disk from before the later epoch.
 func runDeposedLeaderReachesOldDisk(s *script, r1, r2, r3 *node) {
 	backup := r2.disk.copyDurable()
-	pushes := s.journalAtLeaderOnly(s.createInsertInto("3"))
+	appends := s.journalAtLeaderOnly(s.createInsertInto("3"))
 	s.holdSteps(tickStep, r1)
 	s.holdSteps(transactionStep, r1)
 	s.wipeRegistry("")
@@ -172,7 +172,7 @@ func runDeposedLeaderReachesOldDisk(s *script, r1, r2, r3 *node) {
 
 	s.isolate(r3)
 	s.restartWithDisk(r2, backup)
-	pushes[r2.replica].release()
+	appends[r2.replica].release()
 	s.runFor(deliveryTime)
 }
 
@@ -180,8 +180,8 @@ func runDeposedLeaderReachesOldDisk(s *script, r1, r2, r3 *node) {
 func runForgottenEpochReturns(s *script, r1, r2, r3 *node) {
 	s.isolate(r1)
 	s.holdCampaigns(r3)
-	pushes := s.holdMessages(r2, r3, func(message replication.Message) bool { return message.Push != nil })
-	s.waitForStep(pushes)
+	appends := s.holdMessages(r2, r3, func(message replication.Message) bool { return message.Append != nil })
+	s.waitForStep(appends)
 	s.runFor(deliveryTime)
 	backup := r2.disk.copyDurable()
 	s.stopWithDisk(r2, newDisk())

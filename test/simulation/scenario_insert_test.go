@@ -48,7 +48,7 @@ func runLateAppendAfterRollback(s *script, _, _, _ *node) {
 	s.runFor(deliveryTime)
 }
 
-// Two attempts of one insert are both reserved as new, and the second commits while the first is not final.
+// Two attempts of one insert are both reserved as new, and the second commits while the first is not committed.
 func runConcurrentAttempts(s *script, _, _, _ *node) {
 	commits, repeated := s.holdCommits(), s.createInsertInto("3")
 	s.startAttempt(repeated)

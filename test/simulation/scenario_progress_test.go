@@ -153,7 +153,7 @@ func runStalledDiskOfCandidate(s *script, r1, r2, r3 *node) {
 	startedAt := s.now
 	s.runFor(3 * time.Second) // The campaign of r1 has timed out, and r2 is slower to start its own.
 	secondCampaigns.release()
-	// The next candidate waits 2 s for the seal of r1. A second campaign of r1 would add 4 s.
+	// The next candidate waits 2 s for the prepare message of r1. A second campaign of r1 would add 4 s.
 	if s.waitForAnyLeader(r2, r3); s.now-startedAt > 7*time.Second {
 		s.fail("the stalled replica has delayed the election by %v", s.now-startedAt)
 	}

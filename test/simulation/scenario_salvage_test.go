@@ -22,10 +22,10 @@ var salvageScenarios = []scenario{
 	{name: "from-parts-with-only-staged-files", profile: profile{mayFork: true, loseJournals: true}, run: runFromPartsWithOnlyStagedFiles},
 }
 
-// holdFinalIndex keeps follower from learning that any further entry is final, by losing the pushes without entries.
-func holdFinalIndex(s *script, leader, follower *node) *hold {
+// holdCommitIndex keeps follower from learning that any further entry is committed, by losing the appends without entries.
+func holdCommitIndex(s *script, leader, follower *node) *hold {
 	return s.holdMessages(leader, follower, func(message replication.Message) bool {
-		return message.Push != nil && len(message.Push.Entries) == 0
+		return message.Append != nil && len(message.Append.Entries) == 0
 	})
 }
 
@@ -34,11 +34,11 @@ func runAssumedLostReplicaReturns(s *script, r1, r2, r3 *node) {
 	r3.crash()
 	s.saveNew("3")
 	s.waitForSync(r1, r2)
-	pushes := holdFinalIndex(s, r1, r2)
+	appends := holdCommitIndex(s, r1, r2)
 	s.saveNew("3")
 	r2.crash()
 	s.restartWithDisk(r1, newDisk())
-	pushes.stop()
+	appends.stop()
 	s.wipeRegistry("")
 	r3.start(false)
 	s.assumeLost(r3, r1, r2)
@@ -168,8 +168,8 @@ func runLastCopyIsAbandonedMerge(s *script, r1, r2, r3 *node) {
 // All journals are lost while the only saved insert is in the staged files of the followers.
 func runFromPartsWithOnlyStagedFiles(s *script, r1, r2, r3 *node) {
 	s.holdSteps(stagingStep, r1)
-	holdFinalIndex(s, r1, r2)
-	holdFinalIndex(s, r1, r3)
+	holdCommitIndex(s, r1, r2)
+	holdCommitIndex(s, r1, r3)
 	s.saveNew("3")
 	s.restoreFromParts(r1)
 }

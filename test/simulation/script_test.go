@@ -291,20 +291,20 @@ func (s *script) saveNew(partitionIDs ...string) *insert {
 
 // journalAtLeaderOnly starts an insert whose entry reaches the registry and the leader's journal. It isolates the
 // leader, and returns the held messages to the others, by replica.
-func (s *script) journalAtLeaderOnly(i *insert) (pushes [replicaCount]*hold) {
+func (s *script) journalAtLeaderOnly(i *insert) (appends [replicaCount]*hold) {
 	leader := s.nodes[s.clients.leader]
 	for _, n := range s.nodes {
-		pushes[n.replica] = s.holdMessages(leader, n, nil)
+		appends[n.replica] = s.holdMessages(leader, n, nil)
 	}
 	lastIndex := leader.machine.GetStatus().LastIndex
 	s.startAttempt(i)
 	s.waitFor("the leader journals the insert", func() bool { return leader.machine.GetStatus().LastIndex > lastIndex })
 	s.runFor(deliveryTime)
 	s.isolate(leader)
-	for _, h := range pushes {
+	for _, h := range appends {
 		h.stop()
 	}
-	return pushes
+	return appends
 }
 
 // checkCopies fails unless the leader has expectedCount copies of the rows of i in partition. It is for rows that the

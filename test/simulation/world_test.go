@@ -149,8 +149,8 @@ func (w *world) log(format string, arguments ...any) {
 	}
 }
 
-// note counts an occurrence, so that a test can check that the schedules reach it.
-func (w *world) note(occurrence string) { w.coverage[occurrence]++ }
+// recordCoverage counts an occurrence, so that a test can check that the schedules reach it.
+func (w *world) recordCoverage(occurrence string) { w.coverage[occurrence]++ }
 
 func (w *world) fail(format string, arguments ...any) {
 	panic(violation(fmt.Sprintf(format, arguments...)))

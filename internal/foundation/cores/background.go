@@ -19,8 +19,8 @@ const (
 	IdlePriority       Priority = 19 // 1.5%.
 )
 
-// floodQueryThreadCount halves the latency of a query on 2 cores. journal/flood-scheduling.md has the measurements.
-const floodQueryThreadCount = 4
+// bulkIngestQueryThreadCount halves the latency of a query on 2 cores. journal/flood-scheduling.md has the measurements.
+const bulkIngestQueryThreadCount = 4
 
 // threadIdleTimeout is how long a thread waits for another task before it exits.
 const threadIdleTimeout = 10 * time.Second
@@ -31,15 +31,15 @@ var taskChannels = map[Priority]chan func(){
 	BulkPriority: make(chan func()), BackgroundPriority: make(chan func()), IdlePriority: make(chan func()),
 }
 
-// floodTaskCount counts the running tasks with UrgentPriority or BulkPriority, which a flood causes.
-var floodTaskCount atomic.Int64
+// bulkIngestTaskCount counts the running tasks with UrgentPriority or BulkPriority, which a flood causes.
+var bulkIngestTaskCount atomic.Int64
 
 // CountQueryThreads returns the default thread count of a query. The kernel shares a core equally among the
 // threads of one priority, and in a flood those that receive and store parts outnumber the cores. A query
 // then takes more threads, and so a larger share.
 func CountQueryThreads() int {
-	if floodTaskCount.Load() > 0 {
-		return count + floodQueryThreadCount
+	if bulkIngestTaskCount.Load() > 0 {
+		return count + bulkIngestQueryThreadCount
 	}
 	return count
 }
@@ -53,8 +53,8 @@ func Run(priority Priority, task func()) {
 		return
 	}
 	if priority <= BulkPriority {
-		floodTaskCount.Add(1)
-		defer floodTaskCount.Add(-1)
+		bulkIngestTaskCount.Add(1)
+		defer bulkIngestTaskCount.Add(-1)
 	}
 	done := make(chan struct{})
 	runTask := func() {

@@ -37,7 +37,7 @@ func (x *execution) runSystem(ctx context.Context, statement *sql.System) error 
 	ctx, cancel := x.limitWait(ctx)
 	defer cancel()
 	if statement.Kind == sql.DropReplica {
-		x.config.Catalog.SpreadNewestCopy(ctx)
+		x.config.Catalog.BroadcastLatestCatalog(ctx)
 	}
 	tables, err := catalog.Lookup(ctx, x.config.Catalog, func(state *ddl.State) ([]*schema.Table, error) {
 		return state.SelectTables(statement.Table, x.session.Database)

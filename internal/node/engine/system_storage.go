@@ -115,7 +115,7 @@ func (e *Engine) defineParts() *query.VirtualTable {
 		stringColumn("engine", func(r row) string { return ddl.GetEngineName(r.table) }),
 		stringColumn("disk_name", constant[row](diskName)),
 		stringColumn("path", func(r row) string { return r.item.Path }),
-		stringColumn("hash_of_all_files", func(r row) string { return fmt.Sprintf("%016x%016x", r.item.Digest, r.item.RowCount) }),
+		stringColumn("hash_of_all_files", func(r row) string { return fmt.Sprintf("%016x%016x", r.item.AttemptIDSum, r.item.RowCount) }),
 		stringColumn("file_checksum", func(r row) string { return fmt.Sprintf("%016x", readSummary(r.item.PartInfo).Checksum) }),
 	)
 }

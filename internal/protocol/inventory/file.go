@@ -19,20 +19,20 @@ const (
 // File is a part file that has a place in a history. Its name holds all of these fields, so a directory
 // listing is enough to reconcile a replica with a manifest.
 type File struct {
-	_         struct{} `cbor:",toarray"`
-	Partition string
-	Min, Max  uint64
-	Level     uint32
-	RowCount  uint64
-	Digest    uint64
-	Epoch     manifest.Epoch // Of the entry at index Max. It tells the branches of a forked history apart.
+	_            struct{} `cbor:",toarray"`
+	Partition    string
+	Min, Max     uint64
+	Level        uint32
+	RowCount     uint64
+	AttemptIDSum uint64
+	Epoch        manifest.Epoch // Of the entry at index Max. It tells the branches of a forked history apart.
 }
 
 // GetFile returns the file that holds exactly part, an expected part of state.
 func GetFile(state *manifest.Manifest, partition string, part manifest.Part) File {
 	return File{
 		Partition: partition, Min: part.Min, Max: part.Max, Level: part.Level,
-		RowCount: part.RowCount, Digest: part.Digest, Epoch: state.GetEpoch(part.Max),
+		RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, Epoch: state.GetEpoch(part.Max),
 	}
 }
 
@@ -46,7 +46,7 @@ func (f File) PartName() string {
 
 // FileName returns the name of the file in its directory.
 func (f File) FileName() string {
-	return fmt.Sprintf("%s.%d_%x_%s%s", f.PartName(), f.RowCount, f.Digest, f.Epoch, partSuffix)
+	return fmt.Sprintf("%s.%d_%x_%s%s", f.PartName(), f.RowCount, f.AttemptIDSum, f.Epoch, partSuffix)
 }
 
 // ParseFileName is the inverse of File.FileName.
@@ -57,7 +57,7 @@ func ParseFileName(name string) (File, bool) {
 	}
 	file := File{
 		Partition: partition, Min: values[0], Max: values[1], Level: uint32(values[2]),
-		RowCount: values[3], Digest: values[4], Epoch: manifest.Epoch(values[5]),
+		RowCount: values[3], AttemptIDSum: values[4], Epoch: manifest.Epoch(values[5]),
 	}
 	return file, 0 < file.Min && file.Min <= file.Max && file.FileName() == name
 }
@@ -65,21 +65,21 @@ func ParseFileName(name string) (File, bool) {
 // compareFiles orders the files of a partition so that a file precedes those that it contains.
 func compareFiles(a, b File) int {
 	return cmp.Or(cmp.Compare(a.Min, b.Min), cmp.Compare(b.Max, a.Max), cmp.Compare(b.Level, a.Level),
-		cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Digest, b.Digest), cmp.Compare(a.RowCount, b.RowCount))
+		cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.AttemptIDSum, b.AttemptIDSum), cmp.Compare(a.RowCount, b.RowCount))
 }
 
 // StagedFile is a durable part file that no applied entry has named yet.
 type StagedFile struct {
-	Ticket    manifest.Ticket
-	Partition string
-	RowCount  uint64
-	Digest    uint64
-	BlockID   schema.BlockID // Of one of its inserts. The block ID index then tells whether the file was logged.
+	Ticket       manifest.Ticket
+	Partition    string
+	RowCount     uint64
+	AttemptIDSum uint64
+	BlockID      schema.BlockID // Of one of its inserts. The block ID index then tells whether the file was logged.
 }
 
 // FileName returns the name of the file in its directory.
 func (s StagedFile) FileName() string {
-	return fmt.Sprintf("%s_%s_%d.%d_%x.%x_%x%s", s.Partition, s.Ticket.Epoch, s.Ticket.Sequence, s.RowCount, s.Digest, s.BlockID[:8], s.BlockID[8:], stagedSuffix)
+	return fmt.Sprintf("%s_%s_%d.%d_%x.%x_%x%s", s.Partition, s.Ticket.Epoch, s.Ticket.Sequence, s.RowCount, s.AttemptIDSum, s.BlockID[:8], s.BlockID[8:], stagedSuffix)
 }
 
 // ParseStagedFileName is the inverse of StagedFile.FileName.
@@ -90,7 +90,7 @@ func ParseStagedFileName(name string) (StagedFile, bool) {
 	}
 	staged := StagedFile{
 		Ticket:    manifest.Ticket{Epoch: manifest.Epoch(values[0]), Sequence: values[1]},
-		Partition: partition, RowCount: values[2], Digest: values[3],
+		Partition: partition, RowCount: values[2], AttemptIDSum: values[3],
 	}
 	binary.BigEndian.PutUint64(staged.BlockID[:8], values[4])
 	binary.BigEndian.PutUint64(staged.BlockID[8:], values[5])

@@ -125,13 +125,13 @@ func (v *Inventory) AddStagedFile(staged StagedFile) {
 	v.Invalidate(staged.Partition)
 }
 
-func (p *partition) findStaged(rowCount, digest uint64) int {
-	return slices.IndexFunc(p.staged, func(s StagedFile) bool { return s.RowCount == rowCount && s.Digest == digest })
+func (p *partition) findStaged(rowCount, attemptIDSum uint64) int {
+	return slices.IndexFunc(p.staged, func(s StagedFile) bool { return s.RowCount == rowCount && s.AttemptIDSum == attemptIDSum })
 }
 
 // takeStaged removes and returns the staged file with the given content.
-func (p *partition) takeStaged(rowCount, digest uint64) (StagedFile, bool) {
-	index := p.findStaged(rowCount, digest)
+func (p *partition) takeStaged(rowCount, attemptIDSum uint64) (StagedFile, bool) {
+	index := p.findStaged(rowCount, attemptIDSum)
 	if index < 0 {
 		return StagedFile{}, false
 	}
@@ -143,14 +143,14 @@ func (p *partition) takeStaged(rowCount, digest uint64) (StagedFile, bool) {
 func getInsertedFile(position manifest.Position, part manifest.NewPart) File {
 	return File{
 		Partition: part.Partition, Min: position.Index, Max: position.Index,
-		RowCount: part.RowCount, Digest: part.Digest, Epoch: position.Epoch,
+		RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, Epoch: position.Epoch,
 	}
 }
 
 // Holds reports whether the replica has the rows of a part of the unapplied entry at position.
 func (v *Inventory) Holds(position manifest.Position, part manifest.NewPart) bool {
 	local := v.partitions[part.Partition]
-	return local != nil && (local.findStaged(part.RowCount, part.Digest) >= 0 || local.hasFile(getInsertedFile(position, part)))
+	return local != nil && (local.findStaged(part.RowCount, part.AttemptIDSum) >= 0 || local.hasFile(getInsertedFile(position, part)))
 }
 
 func (p *partition) hasFile(file File) bool {
@@ -184,7 +184,7 @@ func (v *Inventory) activateFile(file File) bool {
 	if local.hasFile(file) {
 		return false
 	}
-	staged, found := local.takeStaged(file.RowCount, file.Digest)
+	staged, found := local.takeStaged(file.RowCount, file.AttemptIDSum)
 	if found {
 		v.actions.Activate = append(v.actions.Activate, Activation{Staged: staged, File: file})
 		v.AddFile(file)
@@ -202,7 +202,7 @@ func (v *Inventory) SalvageInsert(entry *manifest.Entry, dropFloor uint64) {
 		}
 	}
 	for _, part := range entry.Insert.Parts {
-		if staged, found := v.partitions[part.Partition].takeStaged(part.RowCount, part.Digest); found {
+		if staged, found := v.partitions[part.Partition].takeStaged(part.RowCount, part.AttemptIDSum); found {
 			v.actions.Salvage = append(v.actions.Salvage, Salvage{FileName: staged.FileName(), DropFloor: dropFloor})
 		}
 	}

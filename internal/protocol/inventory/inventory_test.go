@@ -10,11 +10,11 @@ import (
 )
 
 func TestFileNamesAreStable(t *testing.T) {
-	file := File{Partition: "2027-1", Min: 3, Max: 40, Level: 2, RowCount: 500, Digest: 0xabc, Epoch: 0x1f}
+	file := File{Partition: "2027-1", Min: 3, Max: 40, Level: 2, RowCount: 500, AttemptIDSum: 0xabc, Epoch: 0x1f}
 	if parsed, isValid := ParseFileName("2027-1_3_40_2.500_abc_1f.part"); !isValid || parsed != file {
 		t.Errorf("parsed %+v, expected %+v", parsed, file)
 	}
-	staged := StagedFile{Ticket: manifest.Ticket{Epoch: 0x1f, Sequence: 17}, Partition: "all", RowCount: 500, Digest: 0xabc, BlockID: schema.BlockID{1, 15: 2}}
+	staged := StagedFile{Ticket: manifest.Ticket{Epoch: 0x1f, Sequence: 17}, Partition: "all", RowCount: 500, AttemptIDSum: 0xabc, BlockID: schema.BlockID{1, 15: 2}}
 	if parsed, isValid := ParseStagedFileName("all_1f_17.500_abc.0100000000000000_0000000000000002.staged"); !isValid || parsed != staged {
 		t.Errorf("parsed %+v, expected %+v", parsed, staged)
 	}
@@ -46,7 +46,7 @@ func TestReconcile(t *testing.T) {
 	}
 	merged, first, second := GetFile(state, "a", state.Partitions["a"].Parts[0]), getInserted(3, 0), getInserted(4, 0)
 	otherRows, otherBranch := merged, merged
-	otherRows.Digest++
+	otherRows.AttemptIDSum++
 	otherBranch.Max = 8
 	type counts struct{ served, missing, merges, removed, detached, salvaged int }
 	for name, test := range map[string]struct {
@@ -79,11 +79,11 @@ func TestLateStagedFileCompletesMergedPart(t *testing.T) {
 	state, late := manifesttest.ApplyEntries(entries), entries[2].Insert.Parts[0]
 	first, second := getInsertedFile(entries[2].Position, late), getInsertedFile(entries[3].Position, entries[3].Insert.Parts[0])
 	logged := StagedFile{
-		Ticket: manifest.Ticket{Epoch: first.Epoch, Sequence: entries[2].Insert.TicketSequence}, Partition: "a", RowCount: late.RowCount, Digest: late.Digest,
+		Ticket: manifest.Ticket{Epoch: first.Epoch, Sequence: entries[2].Insert.TicketSequence}, Partition: "a", RowCount: late.RowCount, AttemptIDSum: late.AttemptIDSum,
 	}
 	refused := logged
 	refused.Ticket.Sequence++
-	refused.Digest++
+	refused.AttemptIDSum++
 	state.TicketFloor = refused.Ticket.Sequence + 1
 	held := New([]File{second}, []StagedFile{refused, logged})
 	held.Reconcile(state, Conditions{
@@ -110,7 +110,7 @@ func TestOrphanStaysWhileItsRowsAreMissing(t *testing.T) {
 	extraction, _ := NewExtraction(orphan, held.GetRequestedRange(state, MissingPart{Partition: "a", Part: parts[1]}))
 	for _, entry := range entries[3:5] {
 		part := entry.Insert.Parts[0]
-		extraction.AddInsert(state, entry.GetBlockWrites(), entry.Insert.Blocks[0].ContentHash, part.RowCount, part.Digest)
+		extraction.AddInsert(state, entry.GetBlockWrites(), entry.Insert.Blocks[0].ContentHash, part.RowCount, part.AttemptIDSum)
 	}
 	target, isUseful := extraction.GetTarget()
 	if expected := GetFile(state, "a", parts[1]); !isUseful || target != expected {

@@ -42,7 +42,7 @@ func Rebuild(files []File, epoch manifest.Epoch, estimateSize func(File) uint64)
 		if count := len(partition.Parts); count == 0 || file.Min > partition.Parts[count-1].Max {
 			partition.Parts = append(partition.Parts, manifest.Part{
 				Min: file.Min, Max: file.Max, Level: file.Level,
-				RowCount: file.RowCount, Digest: file.Digest, SizeBytes: estimateSize(file),
+				RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum, SizeBytes: estimateSize(file),
 			})
 		}
 	}

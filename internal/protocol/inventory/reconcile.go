@@ -25,7 +25,7 @@ type Conditions struct {
 	IsCaughtUp bool
 	// Unapplied holds the journaled entries after the manifest. Their staged files are kept.
 	Unapplied []*manifest.Entry
-	// FindBlockWrites returns the applied facts about a block ID.
+	// FindBlockWrites returns the applied records about a block ID.
 	FindBlockWrites func(schema.BlockID) ([]manifest.BlockWrite, error)
 }
 
@@ -92,7 +92,7 @@ func (r *reconciliation) run() (hasActivated bool) {
 				}
 			}
 		}
-		isMissing := !r.cover(part, inside)
+		isMissing := !r.matchFilesToPart(part, inside)
 		if isMissing {
 			r.addMissing(part, isPreviousMissing)
 		}
@@ -103,7 +103,7 @@ func (r *reconciliation) run() (hasActivated bool) {
 			local.orphans = append(local.orphans, file)
 		}
 	}
-	r.detachOrphans()
+	r.quarantineOrphans()
 	if len(r.discarded) > 0 {
 		local.files = slices.DeleteFunc(local.files, func(file File) bool { return r.discarded[file] })
 	}
@@ -115,13 +115,13 @@ func (r *reconciliation) run() (hasActivated bool) {
 	return hasActivated
 }
 
-// detachOrphans keeps only the orphans that overlap a missing part. A merge on an abandoned branch leaves such a
+// quarantineOrphans keeps only the orphans that overlap a missing part. A merge on an abandoned branch leaves such a
 // file. Its rows are extracted if no peer has them, and salvaged if the part is voided first.
-func (r *reconciliation) detachOrphans() {
+func (r *reconciliation) quarantineOrphans() {
 	r.local.orphans = slices.DeleteFunc(r.local.orphans, func(file File) bool {
 		isNeeded := slices.ContainsFunc(r.local.gaps, func(gap manifest.Range) bool { return gap.Overlaps(file.Partition, file.Min, file.Max) })
 		if !isNeeded {
-			r.detachUnexplained(file)
+			r.quarantineUnexplained(file)
 		}
 		return !isNeeded
 	})
@@ -146,21 +146,21 @@ func (r *reconciliation) isLive(file File) bool {
 	return !isDropped
 }
 
-// cover serves part from files, which lie within it, if they hold exactly its rows.
-func (r *reconciliation) cover(part manifest.Part, files []File) bool {
+// matchFilesToPart serves part from files, which lie within it, if they hold exactly its rows.
+func (r *reconciliation) matchFilesToPart(part manifest.Part, files []File) bool {
 	sources := files
 	if len(files) > 1 {
 		sources = SelectMaximal(files)
 	}
-	var rowCount, digest uint64
+	var rowCount, attemptIDSum uint64
 	for _, file := range sources {
 		rowCount += file.RowCount
-		digest += file.Digest
+		attemptIDSum += file.AttemptIDSum
 	}
-	if rowCount != part.RowCount || digest != part.Digest {
+	if rowCount != part.RowCount || attemptIDSum != part.AttemptIDSum {
 		if rowCount >= part.RowCount {
 			for _, file := range sources {
-				r.detachUnexplained(file)
+				r.quarantineUnexplained(file)
 			}
 		}
 		return false
@@ -201,7 +201,7 @@ func planMerge(part manifest.Part, sources []File) Merge {
 	for _, source := range sources {
 		target.Level = max(target.Level, source.Level+1)
 		target.RowCount += source.RowCount
-		target.Digest += source.Digest
+		target.AttemptIDSum += source.AttemptIDSum
 	}
 	if isWhole {
 		target.Level = part.Level
@@ -230,7 +230,7 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 		}
 		indexed, err := r.conditions.FindBlockWrites(staged.BlockID)
 		position, isLogged := r.state.FindAttempt(staged.Ticket, indexed)
-		file := getInsertedFile(position, manifest.NewPart{Partition: staged.Partition, RowCount: staged.RowCount, Digest: staged.Digest})
+		file := getInsertedFile(position, manifest.NewPart{Partition: staged.Partition, RowCount: staged.RowCount, AttemptIDSum: staged.AttemptIDSum})
 		switch {
 		case err != nil:
 			return false
@@ -251,7 +251,7 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 func (r *reconciliation) isNamedByUnappliedEntry(staged StagedFile) bool {
 	return slices.ContainsFunc(r.conditions.Unapplied, func(entry *manifest.Entry) bool {
 		return entry.Insert != nil && slices.ContainsFunc(entry.Insert.Parts, func(part manifest.NewPart) bool {
-			return part.Digest == staged.Digest && part.Partition == staged.Partition
+			return part.AttemptIDSum == staged.AttemptIDSum && part.Partition == staged.Partition
 		})
 	})
 }
@@ -273,7 +273,7 @@ func (r *reconciliation) salvage(file File, dropFloor uint64) {
 	r.actions.Salvage = append(r.actions.Salvage, Salvage{FileName: file.FileName(), DropFloor: dropFloor})
 }
 
-func (r *reconciliation) detachUnexplained(file File) {
+func (r *reconciliation) quarantineUnexplained(file File) {
 	hasVoidedRows := func(t manifest.Tombstone) bool { return t.Voided && t.Min <= file.Max && file.Min <= t.Max }
 	switch {
 	case !r.conditions.IsCaughtUp:

@@ -50,7 +50,7 @@ func (m *Manifest) applyInsert(entry *Entry) []string {
 		partition := m.EnsurePartition(part.Partition)
 		partition.Parts = append(partition.Parts, Part{
 			Min: m.Index(), Max: m.Index(),
-			RowCount: part.RowCount, Digest: part.Digest, SizeBytes: part.SizeBytes, UnixTime: entry.UnixTime,
+			RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, SizeBytes: part.SizeBytes, UnixTime: entry.UnixTime,
 		})
 		changed[index] = part.Partition
 	}
@@ -76,7 +76,7 @@ func (m *Manifest) applyMerge(r Range, unixTime int64) []string {
 	for _, source := range partition.Parts[start:end] {
 		merged.Level = max(merged.Level, source.Level+1)
 		merged.RowCount += source.RowCount
-		merged.Digest += source.Digest
+		merged.AttemptIDSum += source.AttemptIDSum
 		merged.SizeBytes += source.SizeBytes
 	}
 	partition.Parts = slices.Replace(partition.Parts, start, end, merged)

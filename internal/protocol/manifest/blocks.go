@@ -8,7 +8,7 @@ import (
 
 // BlockWrite records that the entry at Position wrote rows of a block ID to Partitions.
 //
-// The block ID index is a set of such facts and only grows. Whether a fact counts is decided against
+// The block ID index is a set of such records and only grows. Whether a record counts is decided against
 // the manifest, so a drop, a fork or an interrupted transfer needs no change to the index.
 type BlockWrite struct {
 	_           struct{} `cbor:",toarray"`
@@ -18,10 +18,10 @@ type BlockWrite struct {
 	Partitions  []string
 	// PartitionCount is the number of partitions in which the client insert has rows, written here or not.
 	PartitionCount uint32
-	TicketSequence uint64 // 0 if the fact was taken from a part file.
+	TicketSequence uint64 // 0 if the record was taken from a part file.
 }
 
-// GetBlockWrites returns the facts that the entry adds to the block ID index.
+// GetBlockWrites returns the records that the entry adds to the block ID index.
 func (e *Entry) GetBlockWrites() []BlockWrite {
 	if e.Insert == nil {
 		return nil
@@ -62,7 +62,7 @@ func (v Verdict) Equal(other Verdict) bool {
 	return v.Kind == other.Kind && slices.Equal(v.SavedPartitions, other.SavedPartitions)
 }
 
-// Deduplicate classifies an insert with contentHash. indexed holds the index's facts for its block ID, and
+// Deduplicate classifies an insert with contentHash. indexed holds the index's records for its block ID, and
 // pending those of entries after m.Head. It also returns where the existing rows are.
 //
 // An insert is complete when it has rows in as many partitions as it had when it was written. The partitions
@@ -97,7 +97,7 @@ func (m *Manifest) Deduplicate(contentHash schema.ContentHash, indexed, pending 
 }
 
 // FindAttempt returns the position at which the history has logged the attempt with ticket. indexed holds the
-// facts about one of its block IDs.
+// records about one of its block IDs.
 func (m *Manifest) FindAttempt(ticket Ticket, indexed []BlockWrite) (Position, bool) {
 	for _, write := range indexed {
 		if write.Position.Epoch == ticket.Epoch && write.TicketSequence == ticket.Sequence && m.Contains(write.Position) {
@@ -107,9 +107,9 @@ func (m *Manifest) FindAttempt(ticket Ticket, indexed []BlockWrite) (Position, b
 	return Position{}, false
 }
 
-// IsForgotten reports whether every row of the given facts has been dropped, so that the index can delete them.
-// The facts of voided rows stay, because they identify a staged file that has those rows.
-func (m *Manifest) IsForgotten(writes []BlockWrite) bool {
+// IsObsolete reports whether every row of the given records has been dropped, so that the index can delete them.
+// The records of voided rows stay, because they identify a staged file that has those rows.
+func (m *Manifest) IsObsolete(writes []BlockWrite) bool {
 	for _, write := range writes {
 		for _, partition := range write.Partitions {
 			if tombstone, found := m.findTombstone(partition, write.Position.Index); !found || tombstone.Voided || !m.Contains(write.Position) {
@@ -120,7 +120,7 @@ func (m *Manifest) IsForgotten(writes []BlockWrite) bool {
 	return true
 }
 
-// ListRepeatedParts takes the facts about one block ID, and returns each part that has rows of it which a later part
+// ListRepeatedParts takes the records about one block ID, and returns each part that has rows of it which a later part
 // has too. Only a history from part files has such parts: a replica that missed a drop keeps the file from before a reload.
 func (m *Manifest) ListRepeatedParts(writes []BlockWrite) (repeated []Range) {
 	if len(writes) < 2 {

@@ -128,7 +128,7 @@ func packParts(parts []Part) []byte {
 			data = binary.AppendUvarint(data, value)
 		}
 		data = binary.AppendVarint(data, part.UnixTime-previous.UnixTime)
-		data = binary.LittleEndian.AppendUint64(data, part.Digest)
+		data = binary.LittleEndian.AppendUint64(data, part.AttemptIDSum)
 		previous = part
 	}
 	return data
@@ -152,7 +152,7 @@ func unpackParts(parts []Part, data []byte) ([]Part, bool) {
 		previous = Part{
 			Min: previous.Max + values[0], Max: previous.Max + values[0] + values[1], Level: uint32(values[2]),
 			RowCount: values[3], SizeBytes: values[4], UnixTime: previous.UnixTime + timeDelta,
-			Digest: binary.LittleEndian.Uint64(data[length:]),
+			AttemptIDSum: binary.LittleEndian.Uint64(data[length:]),
 		}
 		parts, data = append(parts, previous), data[length+8:]
 	}

@@ -72,11 +72,11 @@ type Insert struct {
 
 // NewPart describes a staged part.
 type NewPart struct {
-	_         struct{} `cbor:",toarray"`
-	Partition string
-	RowCount  uint64
-	Digest    uint64
-	SizeBytes uint64
+	_            struct{} `cbor:",toarray"`
+	Partition    string
+	RowCount     uint64
+	AttemptIDSum uint64
+	SizeBytes    uint64
 }
 
 // InsertedBlock is one client insert within an Insert.
@@ -139,8 +139,8 @@ type MissedOperation struct {
 	Version   uint64 // At least the time of its statement in Unix milliseconds.
 }
 
-// Seal places the entry after previous, in epoch, and encodes it.
-func (e *Entry) Seal(previous Head, epoch Epoch) {
+// AssignPosition places the entry after previous, in epoch, and encodes it.
+func (e *Entry) AssignPosition(previous Head, epoch Epoch) {
 	e.Position = Position{Epoch: epoch, Index: previous.Position.Index + 1}
 	e.PreviousHash = previous.Hash
 	e.data = EncodeValue(e)

@@ -13,12 +13,12 @@ import (
 // Part is an expected part. Its identity is logical: any files that cover [Min, Max] of the partition
 // with the same sums of rows and digests hold the same rows.
 type Part struct {
-	Min, Max  uint64
-	Level     uint32
-	RowCount  uint64
-	Digest    uint64 // The wrapping sum of the digests of the inserts covered.
-	SizeBytes uint64 // For a merged part, the sum over its sources.
-	UnixTime  int64  // When it was logged.
+	Min, Max     uint64
+	Level        uint32
+	RowCount     uint64
+	AttemptIDSum uint64 // The wrapping sum of the attempt IDs of the inserts covered.
+	SizeBytes    uint64 // For a merged part, the sum over its sources.
+	UnixTime     int64  // When it was logged.
 }
 
 // GetName returns the part's name in ClickHouse's notation.

@@ -55,13 +55,13 @@ func TestLargeCheckpointHasSmallChunksAndKeepsUnchangedOnes(t *testing.T) {
 	state := manifest.New()
 	for index := range uint64(60000) {
 		partition := state.EnsurePartition(fmt.Sprint(min(index/500, 80))) // The last partition has 20,000 parts.
-		partition.Parts = append(partition.Parts, manifest.Part{Min: index + 1, Max: index + 1, RowCount: 1e6, Digest: index * 0x9e3779b97f4a7c15, SizeBytes: 5e7})
+		partition.Parts = append(partition.Parts, manifest.Part{Min: index + 1, Max: index + 1, RowCount: 1e6, AttemptIDSum: index * 0x9e3779b97f4a7c15, SizeBytes: 5e7})
 	}
 	before := state.Encode()
 	if decoded, err := manifest.Decode(before); err != nil || decoded.GetDigest() != state.GetDigest() {
 		t.Fatalf("the checkpoint does not decode to its manifest: %v", err)
 	}
-	state.Partitions["40"].Parts[0].Digest++
+	state.Partitions["40"].Parts[0].AttemptIDSum++
 	changedCount := 0
 	for _, chunk := range state.Encode() {
 		if len(chunk) > 256<<10 {
@@ -153,7 +153,7 @@ func FuzzDecodeEntries(f *testing.F) {
 			}
 			// Any entry that decodes can be applied, and leaves the parts sorted and disjoint.
 			entry, state := decoded[0], manifesttest.ApplyEntries(entries[:5])
-			entry.Seal(state.Head, state.Head.Position.Epoch)
+			entry.AssignPosition(state.Head, state.Head.Position.Epoch)
 			entry.GetBlockWrites()
 			state.Apply(entry)
 			for _, partition := range state.Partitions {

@@ -25,11 +25,11 @@ type load struct {
 func getBatchBytes(*rand.Rand) uint64 { return batchBytes }
 
 var (
-	fastFlood = load{"flood in 30 s", 6000, 5 * time.Millisecond, getBatchBytes}
-	slowFlood = load{"flood in 120 s", 7200, time.Second / 60, func(random *rand.Rand) uint64 { return batchBytes >> (random.IntN(6) / 5) }}
-	liveLoad  = load{"10 inserts/s for 2 h", 72_000, 100 * time.Millisecond, func(*rand.Rand) uint64 { return batchBytes / 2 }}
-	trickle   = load{"1 small insert/10 s for 12 h", 4320, 10 * time.Second, func(*rand.Rand) uint64 { return 8000 }}
-	mixedLoad = load{"10 mixed inserts/s for 1 h", 36_000, 100 * time.Millisecond, func(random *rand.Rand) uint64 { return 2000 << random.IntN(1+random.IntN(13)) }}
+	fastBulkIngest = load{"flood in 30 s", 6000, 5 * time.Millisecond, getBatchBytes}
+	slowBulkIngest = load{"flood in 120 s", 7200, time.Second / 60, func(random *rand.Rand) uint64 { return batchBytes >> (random.IntN(6) / 5) }}
+	liveLoad       = load{"10 inserts/s for 2 h", 72_000, 100 * time.Millisecond, func(*rand.Rand) uint64 { return batchBytes / 2 }}
+	trickle        = load{"1 small insert/10 s for 12 h", 4320, 10 * time.Second, func(*rand.Rand) uint64 { return 8000 }}
+	mixedLoad      = load{"10 mixed inserts/s for 1 h", 36_000, 100 * time.Millisecond, func(random *rand.Rand) uint64 { return 2000 << random.IntN(1+random.IntN(13)) }}
 )
 
 // simulatedPart is an active part, or the sources of a running merge.
@@ -113,7 +113,7 @@ func TestAmplificationAndPartCounts(t *testing.T) {
 		load
 		maximumAmplification float64
 		maximumPeakCount     int
-	}{{fastFlood, 1, 300}, {slowFlood, 1, 300}, {liveLoad, 3, 200}, {trickle, 15, 20}, {mixedLoad, 3.5, 400}} {
+	}{{fastBulkIngest, 1, 300}, {slowBulkIngest, 1, 300}, {liveLoad, 3, 200}, {trickle, 15, 20}, {mixedLoad, 3.5, 400}} {
 		s := &simulation{selectMerge: mergeplan.Select}
 		if s.insertAll(test.load); s.getAmplification() > test.maximumAmplification || s.peakCount > test.maximumPeakCount {
 			t.Errorf("%s: amplification %.2f and a peak of %d parts, expected at most %.2f and %d",
@@ -170,7 +170,7 @@ func TestForcedMergesReachOnePartInTwoPasses(t *testing.T) {
 
 // BenchmarkPolicies reports the simulations in journal/merge-selection.md.
 func BenchmarkPolicies(b *testing.B) {
-	for _, l := range []load{fastFlood, slowFlood, liveLoad, trickle, mixedLoad} {
+	for _, l := range []load{fastBulkIngest, slowBulkIngest, liveLoad, trickle, mixedLoad} {
 		for _, policy := range []mergeplan.Policy{
 			{MaximumWidth: 4}, {MaximumWidth: 10}, {MaximumWidth: 30}, {}, {AgeScale: 3 * time.Second}, {MaximumWidth: 300, TargetPartCount: 900},
 		} {
@@ -190,7 +190,7 @@ func BenchmarkPolicies(b *testing.B) {
 }
 
 func BenchmarkSelect(b *testing.B) {
-	for _, l := range []load{fastFlood, mixedLoad, {name: "maximum size", getSizeBytes: func(*rand.Rand) uint64 { return 30 << 30 }}} {
+	for _, l := range []load{fastBulkIngest, mixedLoad, {name: "maximum size", getSizeBytes: func(*rand.Rand) uint64 { return 30 << 30 }}} {
 		b.Run(l.name, func(b *testing.B) {
 			random, candidates := rand.New(rand.NewPCG(1, 1)), make([]mergeplan.Candidate, 30_000)
 			for index := range candidates {

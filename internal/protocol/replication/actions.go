@@ -40,8 +40,8 @@ type RegistryRequest struct {
 }
 
 // SnapshotRequest asks to copy the manifest of replica From, and to add to the block ID index every
-// fact of that replica that this replica can lack. Known is the applied position of this replica: if the
-// history of From contains it, the facts up to it can be left out.
+// record of that replica that this replica can lack. Known is the applied position of this replica: if the
+// history of From contains it, the records up to it can be left out.
 type SnapshotRequest struct {
 	From  int
 	Epoch manifest.Epoch

@@ -52,7 +52,7 @@ type reportCounts struct {
 }
 
 // Decide chooses the history with the highest position among the reports and the registry, provided that
-// the reports are certain to include every final entry. Histories are chosen, never united.
+// the reports are certain to include every committed entry. Histories are chosen, never united.
 func Decide(evidence Evidence) Decision {
 	decision := Decision{Replica: -1}
 	counts := evidence.countReports(&decision)

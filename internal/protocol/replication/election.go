@@ -12,17 +12,17 @@ import (
 const (
 	// rankDelay separates the campaigns of the reachable replicas, in order of preference.
 	rankDelay = 150 * time.Millisecond
-	// leaderTimeout covers a leader whose node sends heartbeats but whose group sends no pushes.
+	// leaderTimeout covers a leader whose node sends heartbeats but whose group sends no appends.
 	leaderTimeout = 3 * time.Second
 	// voteTimeout is how long a candidate waits for the replicas that it can reach, and how long a vote
 	// keeps a replica from campaigning. The wait doubles each time that it passes, until there is a leader:
 	// the fetches of a rebuild can queue on a link for longer.
 	voteTimeout      = 300 * time.Millisecond
 	maxVoteDoublings = 3
-	// sealTimeout is how long a candidate waits for its own seal and then the voters'. Each needs a journal sync, so
-	// it doubles with every campaign that ends for it, up to maxSealDoublings times.
-	sealTimeout      = 2 * time.Second
-	maxSealDoublings = 2
+	// prepareTimeout is how long a candidate waits for its own prepare message and then the voters'. Each needs a journal sync, so
+	// it doubles with every campaign that ends for it, up to maxPrepareDoublings times.
+	prepareTimeout      = 2 * time.Second
+	maxPrepareDoublings = 2
 	// thirdReportTimeout is how long after its start a process waits for a third report.
 	thirdReportTimeout = time.Second
 	retryDelay         = 50 * time.Millisecond
@@ -37,7 +37,7 @@ type electionState struct {
 	thirdReportDeadline time.Duration
 	round               uint64
 	voteDoublings       int
-	sealDoublings       int
+	prepareDoublings    int
 	command             *RestoreCommand
 	mayStartEmpty       bool
 	isDraining          bool
@@ -52,7 +52,7 @@ const (
 	voting phase = iota
 	reading
 	claiming
-	sealing
+	preparing
 	publishing
 )
 
@@ -62,7 +62,7 @@ type candidacy struct {
 	round            uint64
 	startedAt        time.Duration
 	deadline         time.Duration // Of the voting or sealing phase.
-	nextSealAt       time.Duration
+	nextPrepareAt    time.Duration
 	command          *RestoreCommand
 	votes            [replicaCount]*Report
 	reports          [replicaCount]*Report
@@ -122,15 +122,15 @@ func (g *Group) getCampaignDelay(former int) (delay time.Duration) {
 }
 
 // acceptLeader treats the sender of message as the leader, or as a candidate that is about to lead.
-func (g *Group) acceptLeader(message Message, isLeader, isImpaired bool) {
+func (g *Group) acceptLeader(message Message, isLeader, isRegistryUnreachable bool) {
 	g.hint = leaderHint{
 		process: message.Process, replica: message.From, expiresAt: g.clock.Elapsed + leaderTimeout,
-		isLeader: isLeader, isImpaired: isImpaired,
+		isLeader: isLeader, isRegistryUnreachable: isRegistryUnreachable,
 	}
 	if isLeader {
 		g.election.voteDoublings = 0
 	}
-	if !isImpaired {
+	if !isRegistryUnreachable {
 		g.election.blockingReason, g.election.waitingFor = "", 0
 		if g.candidacy != nil && g.candidacy.epoch == 0 {
 			g.abandonCandidacy(retryDelay)
@@ -143,7 +143,7 @@ func (g *Group) forgetLeader() {
 	g.election.notBefore = g.clock.Elapsed + g.getCampaignDelay(g.hint.replica)
 }
 
-func (g *Group) hasWorkingLeader() bool { return g.hint.process != 0 && !g.hint.isImpaired }
+func (g *Group) hasWorkingLeader() bool { return g.hint.process != 0 && !g.hint.isRegistryUnreachable }
 
 func (g *Group) handlePeerChange() {
 	if g.hint.process != 0 && g.peers[g.hint.replica] != g.hint.process {
@@ -183,10 +183,10 @@ func (g *Group) tickElection() {
 		g.finishPreVote()
 	case c.phase == voting:
 		g.requestVotes() // A node drops the request until it has started its replica of a new table.
-	case c.phase == sealing && now >= c.deadline:
-		g.finishSeal()
-	case c.phase >= sealing && now >= c.nextSealAt:
-		g.sendSeals()
+	case c.phase == preparing && now >= c.deadline:
+		g.finishPrepare()
+	case c.phase >= preparing && now >= c.nextPrepareAt:
+		g.sendPrepares()
 	}
 }
 
@@ -228,7 +228,7 @@ func (g *Group) handlePreVote(message Message, preVote *PreVote) {
 		}
 	}
 	if g.leadership != nil {
-		hasLeader = !g.isImpaired()
+		hasLeader = !g.isRegistryUnreachable()
 	} else if !hasLeader && (g.hint.process == 0 || g.hint.replica == message.From) {
 		g.hint = leaderHint{process: message.Process, replica: message.From, expiresAt: g.clock.Elapsed + 2*voteTimeout}
 	}
@@ -337,10 +337,10 @@ func (g *Group) claimEpoch() {
 	c.phase, c.epoch = claiming, manifest.NextEpoch(highest, g.clock.Wall, g.config.Replica, g.config.Random())
 	c.guard = c.image.Guard
 	g.executeForCandidate(&registry.Transaction{Puts: []registry.KeyValue{registry.PutClaim(c.epoch)}}, func() {
-		c.phase, c.deadline = sealing, g.clock.Elapsed+sealTimeout<<g.election.sealDoublings
+		c.phase, c.deadline = preparing, g.clock.Elapsed+prepareTimeout<<g.election.prepareDoublings
 		g.hint.process = 0
-		g.seal(c.epoch, c.needsFiles, func(sealed *Sealed) { g.handleSealed(g.config.Replica, sealed) })
-		c.nextSealAt = c.deadline // The other replicas are sealed once this promise is durable.
+		g.prepare(c.epoch, c.needsFiles, func(promise *Promise) { g.handlePromise(g.config.Replica, promise) })
+		c.nextPrepareAt = c.deadline // The other replicas are sealed once this promise is durable.
 	})
 }
 
@@ -358,58 +358,58 @@ func (g *Group) executeForCandidate(transaction *registry.Transaction, resume fu
 	})
 }
 
-func (g *Group) sendSeals() {
+func (g *Group) sendPrepares() {
 	c := g.candidacy
-	c.nextSealAt = g.clock.Elapsed + voteTimeout
-	g.broadcast(Message{Seal: &Seal{Epoch: c.epoch, Processes: getProcesses(c.votes), NeedsFiles: c.needsFiles && c.phase == sealing}})
+	c.nextPrepareAt = g.clock.Elapsed + voteTimeout
+	g.broadcast(Message{Prepare: &Prepare{Epoch: c.epoch, Processes: getProcesses(c.votes), NeedsFiles: c.needsFiles && c.phase == preparing}})
 }
 
-func (g *Group) handleSeal(message Message, seal *Seal) {
-	if seal.Epoch < g.state.Promised || g.following != nil && g.following.start.Epoch >= seal.Epoch {
+func (g *Group) handlePrepare(message Message, prepare *Prepare) {
+	if prepare.Epoch < g.state.Promised || g.following != nil && g.following.start.Epoch >= prepare.Epoch {
 		return
 	}
-	if seal.Processes[g.config.Replica] == g.config.Process {
-		g.seal(seal.Epoch, seal.NeedsFiles, func(sealed *Sealed) { g.send(message.From, Message{Sealed: sealed}) })
+	if prepare.Processes[g.config.Replica] == g.config.Process {
+		g.prepare(prepare.Epoch, prepare.NeedsFiles, func(promise *Promise) { g.send(message.From, Message{Promise: promise}) })
 	}
 	if g.leadership == nil {
 		g.acceptLeader(message, false, false)
 	}
 }
 
-// seal promises epoch, and delivers the report once the promise and the reported entries are durable.
-func (g *Group) seal(epoch manifest.Epoch, needsFiles bool, deliver func(*Sealed)) {
+// prepare promises epoch, and delivers the report once the promise and the reported entries are durable.
+func (g *Group) prepare(epoch manifest.Epoch, needsFiles bool, deliver func(*Promise)) {
 	g.promise(epoch)
-	sealed := &Sealed{Epoch: epoch, Report: g.createReport()}
+	promise := &Promise{Epoch: epoch, Report: g.createReport()}
 	if needsFiles {
-		sealed.Files = g.inventory.ListFiles()
+		promise.Files = g.inventory.ListFiles()
 	}
-	g.runAfterSync(func() { deliver(sealed) })
+	g.runAfterSync(func() { deliver(promise) })
 }
 
-func (g *Group) handleSealed(from int, sealed *Sealed) {
+func (g *Group) handlePromise(from int, promise *Promise) {
 	c := g.candidacy
-	if c == nil || c.phase != sealing || c.epoch != sealed.Epoch || c.reports[from] != nil {
+	if c == nil || c.phase != preparing || c.epoch != promise.Epoch || c.reports[from] != nil {
 		return
 	}
-	c.reports[from], c.files[from] = &sealed.Report, sealed.Files
+	c.reports[from], c.files[from] = &promise.Report, promise.Files
 	if from == g.config.Replica {
-		g.sendSeals()
+		g.sendPrepares()
 	}
 	if getReporters(c.votes)&g.getReachable()&^getReporters(c.reports) == 0 {
-		g.finishSeal()
+		g.finishPrepare()
 	}
 }
 
-func (g *Group) finishSeal() {
+func (g *Group) finishPrepare() {
 	c := g.candidacy
 	if c.reports[g.config.Replica] == nil {
 		g.abandonCandidacy(blockedRetryDelay) // The disk is slow or stalled, so the other replicas campaign first.
 	} else if decision, mayProceed := g.decide(c.reports); mayProceed {
-		c.phase, g.election.voteDoublings, g.election.sealDoublings = publishing, 0, 0
+		c.phase, g.election.voteDoublings, g.election.prepareDoublings = publishing, 0, 0
 		g.publish(decision)
 		return
 	}
 	if g.clock.Elapsed >= c.deadline {
-		g.election.sealDoublings = min(g.election.sealDoublings+1, maxSealDoublings)
+		g.election.prepareDoublings = min(g.election.prepareDoublings+1, maxPrepareDoublings)
 	}
 }

@@ -13,11 +13,11 @@ const maxReportedGaps = 512
 // leaderHint is the replica that this one treats as its leader or candidate. It affects routing and the
 // timing of elections, never safety.
 type leaderHint struct {
-	process    manifest.ProcessID // 0 if there is none.
-	replica    int
-	expiresAt  time.Duration
-	isLeader   bool
-	isImpaired bool
+	process               manifest.ProcessID // 0 if there is none.
+	replica               int
+	expiresAt             time.Duration
+	isLeader              bool
+	isRegistryUnreachable bool
 }
 
 // following is this replica's progress under the leader of one epoch.
@@ -27,13 +27,13 @@ type following struct {
 	reported manifest.EpochStart
 	// isConfirmed says that this replica may journal the leader's entries.
 	isConfirmed bool
-	// verifiedAt is the leader's last index in its first confirmed push, or 0.
-	verifiedAt   uint64
-	match        uint64
-	durableMatch uint64
-	final        uint64
-	leaderLast   uint64
-	probe        uint64
+	// verifiedAt is the leader's last index in its first confirmed append, or 0.
+	verifiedAt     uint64
+	match          uint64
+	durableMatch   uint64
+	commitIndex    uint64
+	leaderLast     uint64
+	readIndexRound uint64
 
 	requestedCheckRound, runningCheckRound, checkRound uint64
 
@@ -60,8 +60,8 @@ func (g *Group) promise(epoch manifest.Epoch) {
 	}
 }
 
-func (g *Group) handlePush(message Message, push *Push) {
-	epoch := push.Start.Epoch
+func (g *Group) handleAppend(message Message, request *Append) {
+	epoch := request.Start.Epoch
 	isSuperseded := g.following != nil && epoch < g.following.start.Epoch || g.candidacy != nil && epoch < g.candidacy.epoch
 	if epoch < g.state.Promised || isSuperseded {
 		report := g.createReport()
@@ -69,17 +69,17 @@ func (g *Group) handlePush(message Message, push *Push) {
 		g.send(message.From, Message{Report: &report})
 		return
 	}
-	isConfirmed := push.Confirmed == g.config.Process
+	isConfirmed := request.Confirmed == g.config.Process
 	mayJournal := isConfirmed || g.isVerified
 	if mayJournal {
 		g.promise(epoch)
 	} else if g.leadership != nil {
 		g.stepDown("a later epoch exists", -1)
 	}
-	if g.following == nil || g.following.start != push.Start {
-		g.following = &following{leader: message.From, start: push.Start, reported: push.Reported, needsFullReconciliation: true}
+	if g.following == nil || g.following.start != request.Start {
+		g.following = &following{leader: message.From, start: request.Start, reported: request.Reported, needsFullReconciliation: true}
 	}
-	g.acceptLeader(message, true, push.IsImpaired)
+	g.acceptLeader(message, true, request.IsRegistryUnreachable)
 	f := g.following
 	if !mayJournal {
 		f.isReportDue = true
@@ -87,31 +87,31 @@ func (g *Group) handlePush(message Message, push *Push) {
 	}
 	f.isConfirmed = true
 	if isConfirmed && f.verifiedAt == 0 {
-		f.verifiedAt = push.Last
+		f.verifiedAt = request.Last
 	}
-	f.isReportDue = f.isReportDue || push.NeedsReport
-	f.probe, f.leaderLast, f.final = max(f.probe, push.Probe), max(f.leaderLast, push.Last), max(f.final, push.Final)
-	f.requestedCheckRound = max(f.requestedCheckRound, push.CheckRound)
-	if !g.journalPush(push) {
+	f.isReportDue = f.isReportDue || request.NeedsReport
+	f.readIndexRound, f.leaderLast, f.commitIndex = max(f.readIndexRound, request.ReadIndexRound), max(f.leaderLast, request.Last), max(f.commitIndex, request.CommitIndex)
+	f.requestedCheckRound = max(f.requestedCheckRound, request.CheckRound)
+	if !g.journalAppend(request) {
 		f.isRejected, f.isReportDue = true, true
-		if push.NeedsSnapshot {
+		if request.NeedsSnapshot {
 			g.requestSnapshot(f)
 		}
 	}
-	g.applyThrough(min(f.final, f.match))
+	g.applyThrough(min(f.commitIndex, f.match))
 }
 
-// journalPush reports whether the entries of push connect to the journal.
-func (g *Group) journalPush(push *Push) bool {
-	entries, err := manifest.DecodeEntries(push.Entries)
+// journalAppend reports whether the entries of append connect to the journal.
+func (g *Group) journalAppend(request *Append) bool {
+	entries, err := manifest.DecodeEntries(request.Entries)
 	if err != nil {
 		g.logEvent("ignoring a push: %v", err)
 		return false
 	}
-	newEntries, connects := g.findNewEntries(push.Previous, entries)
+	newEntries, connects := g.findNewEntries(request.Previous, entries)
 	if connects {
 		g.appendEntries(newEntries)
-		g.recordMatch(push.Previous.Index + uint64(len(entries)))
+		g.recordMatch(request.Previous.Index + uint64(len(entries)))
 	}
 	return connects
 }
@@ -156,7 +156,7 @@ func (g *Group) flushFollower() {
 func (g *Group) createFollowerReport() Report {
 	f, report := g.following, g.createReport()
 	report.Epoch, report.Match, report.IsRejected = f.start.Epoch, f.durableMatch, f.isRejected
-	report.Probe, report.CheckRound = f.probe, f.checkRound
+	report.ReadIndexRound, report.CheckRound = f.readIndexRound, f.checkRound
 	report.IsFetchingSnapshot = g.transfers.isFetchingSnapshot && !f.hasSnapshotFailed
 	return report
 }

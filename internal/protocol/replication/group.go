@@ -36,8 +36,8 @@ type Limits struct {
 	// MaxPartsInPartition refuses inserts while merges are behind.
 	MaxPartsInPartition int
 	MergePolicy         mergeplan.Policy
-	// HandbackDelay, if not 0, replaces handbackDelay.
-	HandbackDelay time.Duration
+	// LeaderTransferDelay, if not 0, replaces leaderTransferDelay.
+	LeaderTransferDelay time.Duration
 }
 
 // DefaultLimits are the limits of a server.
@@ -141,7 +141,7 @@ func (g *Group) Tick(peers [replicaCount]manifest.ProcessID) {
 		g.handlePeerChange()
 	}
 	g.retryRegistryOperation()
-	g.advanceSettledIndex()
+	g.advanceFetchableIndex()
 	if g.leadership != nil {
 		g.tickLeader()
 	}
@@ -156,18 +156,18 @@ func (g *Group) Receive(message Message) {
 		return
 	}
 	switch {
-	case message.Push != nil:
-		g.handlePush(message, message.Push)
+	case message.Append != nil:
+		g.handleAppend(message, message.Append)
 	case message.Report != nil:
 		g.handleReport(message.From, message.Report)
 	case message.PreVote != nil:
 		g.handlePreVote(message, message.PreVote)
 	case message.Vote != nil:
 		g.handleVote(message.From, message.Vote)
-	case message.Seal != nil:
-		g.handleSeal(message, message.Seal)
-	case message.Sealed != nil:
-		g.handleSealed(message.From, message.Sealed)
+	case message.Prepare != nil:
+		g.handlePrepare(message, message.Prepare)
+	case message.Promise != nil:
+		g.handlePromise(message.From, message.Promise)
 	case message.Resign != nil:
 		g.handleResign(message.From, message.Resign)
 	}

@@ -21,9 +21,9 @@ func (g *Group) getCheckInterval() time.Duration {
 // peers, or 0 if every Tick is needed. It is valid after TakeActions, until the next event.
 func (g *Group) GetIdleDeadline() time.Duration {
 	t := &g.transfers
-	isSettled := t.settled.index == g.log.getLastIndex() && t.settled.next == t.settled.index && len(t.refusals) == 0
+	isIdle := t.settled.index == g.log.getLastIndex() && t.settled.next == t.settled.index && len(t.refusals) == 0
 	switch {
-	case !isSettled || g.operation != nil || g.candidacy != nil:
+	case !isIdle || g.operation != nil || g.candidacy != nil:
 		return 0
 	case g.leadership != nil:
 		return g.getLeaderIdleDeadline()
@@ -44,7 +44,7 @@ func (g *Group) getLeaderIdleDeadline() time.Duration {
 	deadline := min(l.writer.verifyAt, l.writer.checkedAt+g.getCheckInterval())
 	for replica := range l.followers {
 		if replica != g.config.Replica {
-			deadline = min(deadline, l.followers[replica].pushedAt+g.getPushInterval(replica))
+			deadline = min(deadline, l.followers[replica].appendSentAt+g.getAppendInterval(replica))
 		}
 	}
 	return deadline

@@ -13,7 +13,7 @@ import (
 type DurableState struct {
 	Promised   manifest.Epoch `cbor:"1,keyasint"`
 	Recovering bool           `cbor:"2,keyasint"`
-	// Applied is a lower bound of the final index. The block ID index holds the facts up to it.
+	// Applied is a lower bound of the committed index. The block ID index holds the records up to it.
 	Applied uint64 `cbor:"3,keyasint"`
 	// ReadFloor is the lowest index at which a stale read may be answered. Rows missing below it were
 	// lost here, as opposed to not fetched yet.
@@ -140,7 +140,7 @@ func (g *Group) replayJournal(journal *Journal) {
 	g.inventory.InvalidateAll(g.manifest)
 }
 
-// applyThrough applies the journaled entries up to index, which are final.
+// applyThrough applies the journaled entries up to index, which are committed.
 func (g *Group) applyThrough(index uint64) {
 	for g.manifest.Index() < index {
 		entry := g.log.getAfter(g.manifest.Index())[0]
@@ -181,10 +181,10 @@ func (g *Group) applyEntry(entry *manifest.Entry) {
 	g.inventory.InvalidateStaged() // Any entry can raise the ticket floor.
 }
 
-// installSnapshot replaces the history with snapshot, a final state that the history does not contain.
+// installSnapshot replaces the history with snapshot, a committed state that the history does not contain.
 func (g *Group) installSnapshot(snapshot *manifest.Manifest) {
 	g.logEvent("installing the manifest at %s over the journal at %s", snapshot.Head.Position, g.log.getLast().Position)
-	// The journaled entries that snapshot includes are final, and applying them places their staged files.
+	// The journaled entries that snapshot includes are committed, and applying them places their staged files.
 	for _, entry := range g.log.getAfter(g.manifest.Index()) {
 		if !snapshot.Contains(entry.Position) {
 			break
@@ -199,14 +199,14 @@ func (g *Group) installSnapshot(snapshot *manifest.Manifest) {
 	g.state.Applied, g.voidIndex = snapshot.Index(), min(g.voidIndex, snapshot.Index())
 	g.journal.needsSnapshot = true
 	g.journal.markEntriesAfter(0)
-	g.transfers.settled = settledIndex{}
+	g.transfers.settled = fetchableIndex{}
 	g.inventory.InvalidateAll(snapshot)
 }
 
-// isCaughtUp reports whether the replica has applied everything that its leader has called final.
+// isCaughtUp reports whether the replica has applied everything that its leader has called committed.
 func (g *Group) isCaughtUp() bool {
 	f := g.following
-	return f != nil && f.isConfirmed && f.match >= f.start.Index && g.manifest.Index() >= max(f.start.Index, f.final)
+	return f != nil && f.isConfirmed && f.match >= f.start.Index && g.manifest.Index() >= max(f.start.Index, f.commitIndex)
 }
 
 // reconcile brings the inventory up to date and emits its file operations.
@@ -234,7 +234,7 @@ func (g *Group) reconcile() {
 	}
 }
 
-// findBlockWrites returns the applied facts about id.
+// findBlockWrites returns the applied records about id.
 func (g *Group) findBlockWrites(id schema.BlockID) ([]manifest.BlockWrite, error) {
 	writes, err := g.config.Blocks.FindBlockWrites(id)
 	return append(slices.Clip(writes), g.journal.blocks[id]...), err

@@ -11,28 +11,28 @@ import (
 
 const (
 	heartbeatInterval = time.Second
-	// catchUpInterval repeats a push that a follower has not answered.
+	// catchUpInterval repeats a append that a follower has not answered.
 	catchUpInterval = 200 * time.Millisecond
-	// maxUnansweredPushes bounds the entries in transit to one follower.
-	maxUnansweredPushes = 32
+	// maxUnansweredAppends bounds the entries in transit to one follower.
+	maxUnansweredAppends = 32
 	// quorumTimeout ends the epoch of a leader that no follower acknowledges.
 	quorumTimeout = 5 * time.Second
-	// impairedAfter is the registry outage after which a leader refuses inserts and lets others campaign.
-	impairedAfter = 2 * time.Second
+	// registryUnreachableAfter is the registry outage after which a leader refuses inserts and lets others campaign.
+	registryUnreachableAfter = 2 * time.Second
 	// handoverTimeout bounds the wait for inserts in flight before a planned epoch change.
 	handoverTimeout = time.Second
-	// handbackDelay is how long the preferred replica must be in sync before it is given the leadership back.
-	handbackDelay = 30 * time.Second
+	// leaderTransferDelay is how long the preferred replica must be in sync before it is given the leadership back.
+	leaderTransferDelay = 30 * time.Second
 )
 
 // leadership is the state of a leader. It ends with the epoch.
 type leadership struct {
-	epoch     manifest.Epoch
-	start     *manifest.Entry
-	final     uint64
-	followers [replicaCount]followerProgress // Includes the leader itself.
-	probe     uint64
-	quorumAt  time.Duration // When two replicas were last known to acknowledge.
+	epoch          manifest.Epoch
+	start          *manifest.Entry
+	commitIndex    uint64
+	followers      [replicaCount]followerProgress // Includes the leader itself.
+	readIndexRound uint64
+	quorumAt       time.Duration // When two replicas were last known to acknowledge.
 
 	proposals   proposalState
 	writer      registryWriter
@@ -50,12 +50,12 @@ type followerProgress struct {
 	isConfirmed bool              // The registry has confirmed this leader since report.Process was first seen.
 	known       manifest.Progress // Outlives the replica's process.
 
-	next             uint64 // The index of the next entry to push.
-	needsSnapshot    bool
-	unansweredPushes int
-	pushedAt         time.Duration
-	pushedFinal      uint64
-	isPushDue        bool
+	next              uint64 // The index of the next entry to append.
+	needsSnapshot     bool
+	unansweredAppends int
+	appendSentAt      time.Duration
+	sentCommitIndex   uint64
+	isAppendDue       bool
 }
 
 // handover is a planned end of the epoch.
@@ -86,7 +86,7 @@ func (g *Group) becomeLeader(adopted *adoption) {
 	g.leadership = l
 	for replica := range l.followers {
 		progress := &l.followers[replica]
-		progress.known, progress.next, progress.isPushDue = start.Progress[replica], start.Position.Index+1, true
+		progress.known, progress.next, progress.isAppendDue = start.Progress[replica], start.Position.Index+1, true
 		if report := c.reports[replica]; report != nil {
 			progress.report, progress.hasReport, progress.reportedAt, progress.isConfirmed = *report, true, now, true
 			g.rewind(progress)
@@ -112,13 +112,13 @@ func (g *Group) stepDown(reason string, successor int) {
 	}
 }
 
-// isImpaired reports whether the leader has been unable to reach the registry for some time.
-func (g *Group) isImpaired() bool { return g.getRegistryOutage() > impairedAfter }
+// isRegistryUnreachable reports whether the leader has been unable to reach the registry for some time.
+func (g *Group) isRegistryUnreachable() bool { return g.getRegistryOutage() > registryUnreachableAfter }
 
-// isServing reports whether the leader's epoch_start is final.
-func (l *leadership) isServing() bool { return l.final >= l.start.Position.Index }
+// isServing reports whether the leader's epoch_start is committed.
+func (l *leadership) isServing() bool { return l.commitIndex >= l.start.Position.Index }
 
-// getMatch returns the index up to which replica counts toward finality. A replica counts only once it
+// getMatch returns the index up to which replica counts toward commitment. A replica counts only once it
 // has journaled the epoch_start: an older entry that two replicas hold can still lose to a later epoch.
 func (l *leadership) getMatch(replica int) uint64 {
 	report := &l.followers[replica].report
@@ -128,8 +128,8 @@ func (l *leadership) getMatch(replica int) uint64 {
 	return report.Match
 }
 
-// holds reports whether replica has journaled index, and has the rows of ranges.
-func (l *leadership) holds(replica int, index uint64, ranges []manifest.Range) bool {
+// hasRows reports whether replica has journaled index, and has the rows of ranges.
+func (l *leadership) hasRows(replica int, index uint64, ranges []manifest.Range) bool {
 	return l.getMatch(replica) >= index && !overlapsAny(l.followers[replica].report.Gaps, ranges)
 }
 
@@ -173,12 +173,12 @@ func (g *Group) handleReport(from int, report *Report) {
 	if report.IsRejected {
 		wasWaiting := progress.needsSnapshot
 		g.rewind(progress)
-		progress.isPushDue = !wasWaiting || !progress.needsSnapshot
+		progress.isAppendDue = !wasWaiting || !progress.needsSnapshot
 	}
 }
 
 func (g *Group) recordReport(progress *followerProgress, report *Report) {
-	progress.report, progress.hasReport, progress.reportedAt, progress.unansweredPushes = *report, true, g.clock.Elapsed, 0
+	progress.report, progress.hasReport, progress.reportedAt, progress.unansweredAppends = *report, true, g.clock.Elapsed, 0
 	if report.Match > 0 {
 		progress.known = manifest.Progress{Held: report.Match, Journaled: report.Match}
 		for _, gap := range report.Gaps {
@@ -187,7 +187,7 @@ func (g *Group) recordReport(progress *followerProgress, report *Report) {
 	}
 }
 
-// rewind continues the pushes from where the follower's journal joins the log.
+// rewind continues the appends from where the follower's journal joins the log.
 func (g *Group) rewind(progress *followerProgress) {
 	progress.next, progress.needsSnapshot = g.log.getLastIndex()+1, true
 	for _, position := range []manifest.Position{progress.report.Last, progress.report.Applied} {
@@ -203,15 +203,15 @@ func (g *Group) flushLeader() {
 	g.updateOwnProgress()
 	matches := []uint64{l.getMatch(0), l.getMatch(1), l.getMatch(2)}
 	slices.Sort(matches)
-	if final := matches[replicaCount-2]; final > l.final {
-		l.final, g.following.final = final, final
-		g.applyThrough(final)
+	if commitIndex := matches[replicaCount-2]; commitIndex > l.commitIndex {
+		l.commitIndex, g.following.commitIndex = commitIndex, commitIndex
+		g.applyThrough(commitIndex)
 		g.reconcile()
 		g.updateOwnProgress()
 	}
 	g.replyToWaiters()
 	g.replyToReads()
-	if h := l.handover; h != nil && (l.proposals.isIdle() && l.final == g.log.getLastIndex() || g.clock.Elapsed >= h.deadline) {
+	if h := l.handover; h != nil && (l.proposals.isIdle() && l.commitIndex == g.log.getLastIndex() || g.clock.Elapsed >= h.deadline) {
 		g.stepDown(h.reason, h.successor)
 		return
 	}
@@ -220,7 +220,7 @@ func (g *Group) flushLeader() {
 	g.writeRegistry()
 	for replica := range l.followers {
 		if replica != g.config.Replica {
-			g.push(replica)
+			g.request(replica)
 		}
 	}
 }
@@ -230,7 +230,7 @@ func (g *Group) updateOwnProgress() {
 	g.recordReport(&g.leadership.followers[g.config.Replica], &report)
 }
 
-func (g *Group) push(replica int) {
+func (g *Group) request(replica int) {
 	l, now := g.leadership, g.clock.Elapsed
 	progress := &l.followers[replica]
 	if g.peers[replica] == 0 {
@@ -240,32 +240,32 @@ func (g *Group) push(replica int) {
 		progress.next = g.log.getLastIndex() + 1 // The follower's rejection then tells what it needs.
 	}
 	var entries []*manifest.Entry
-	if progress.unansweredPushes < maxUnansweredPushes {
+	if progress.unansweredAppends < maxUnansweredAppends {
 		entries = takeBatch(g.log.getAfter(progress.next-1), g.config.Limits.MaxBatchBytes)
 	}
-	needsReport := progress.isPushDue || now-progress.pushedAt >= g.getPushInterval(replica)
-	if !needsReport && len(entries) == 0 && (progress.pushedFinal == l.final || progress.unansweredPushes >= maxUnansweredPushes) {
+	needsReport := progress.isAppendDue || now-progress.appendSentAt >= g.getAppendInterval(replica)
+	if !needsReport && len(entries) == 0 && (progress.sentCommitIndex == l.commitIndex || progress.unansweredAppends >= maxUnansweredAppends) {
 		return
 	}
-	push := &Push{
+	request := &Append{
 		Start: l.start.Position, Reported: *l.start.EpochStart, Previous: g.log.getHead(progress.next - 1).Position,
-		Entries: manifest.EncodeEntries(entries), Last: g.log.getLastIndex(), Final: l.final, Probe: l.probe,
-		CheckRound: l.restore.checkRound, NeedsReport: needsReport, NeedsSnapshot: progress.needsSnapshot, IsImpaired: g.isImpaired(),
+		Entries: manifest.EncodeEntries(entries), Last: g.log.getLastIndex(), CommitIndex: l.commitIndex, ReadIndexRound: l.readIndexRound,
+		CheckRound: l.restore.checkRound, NeedsReport: needsReport, NeedsSnapshot: progress.needsSnapshot, IsRegistryUnreachable: g.isRegistryUnreachable(),
 	}
 	if progress.isConfirmed {
-		push.Confirmed = progress.report.Process
+		request.Confirmed = progress.report.Process
 	}
 	if needsReport || len(entries) > 0 {
-		progress.pushedAt = now
-		progress.unansweredPushes++
+		progress.appendSentAt = now
+		progress.unansweredAppends++
 	}
-	progress.next, progress.pushedFinal, progress.isPushDue = progress.next+uint64(len(entries)), l.final, false
-	g.send(replica, Message{Push: push})
+	progress.next, progress.sentCommitIndex, progress.isAppendDue = progress.next+uint64(len(entries)), l.commitIndex, false
+	g.send(replica, Message{Append: request})
 }
 
-func (g *Group) getPushInterval(replica int) time.Duration {
+func (g *Group) getAppendInterval(replica int) time.Duration {
 	report := &g.leadership.followers[replica].report
-	if report.Match < g.log.getLastIndex() || report.Probe < g.leadership.probe || report.Process != g.peers[replica] {
+	if report.Match < g.log.getLastIndex() || report.ReadIndexRound < g.leadership.readIndexRound || report.Process != g.peers[replica] {
 		return catchUpInterval
 	}
 	return heartbeatInterval
@@ -298,7 +298,7 @@ func (g *Group) tickLeader() {
 	if l.handover == nil {
 		g.planHandover()
 	}
-	if l.handover == nil && l.isServing() && !g.isImpaired() {
+	if l.handover == nil && l.isServing() && !g.isRegistryUnreachable() {
 		g.proposeExpire()
 		g.planMerges()
 	}
@@ -327,10 +327,10 @@ func (g *Group) planHandover() {
 	switch successor := g.chooseSuccessor(); {
 	case g.election.isDraining:
 		schedule("the node is shutting down", successor)
-	case g.isImpaired():
+	case g.isRegistryUnreachable():
 	case g.needsRejoin():
 		schedule("a recovering replica needs to rejoin", g.config.Replica)
-	case preferred != g.config.Replica && now-l.inSyncSince > cmp.Or(g.config.Limits.HandbackDelay, handbackDelay) &&
+	case preferred != g.config.Replica && now-l.inSyncSince > cmp.Or(g.config.Limits.LeaderTransferDelay, leaderTransferDelay) &&
 		now-l.proposals.insertedAt < heartbeatInterval:
 		schedule("the preferred leader is in sync", preferred)
 	}

@@ -27,33 +27,33 @@ func (s State) String() string {
 type Message struct {
 	From    int                `cbor:"1,keyasint"`
 	Process manifest.ProcessID `cbor:"2,keyasint"`
-	Push    *Push              `cbor:"3,keyasint,omitempty"`
+	Append  *Append            `cbor:"3,keyasint,omitempty"`
 	Report  *Report            `cbor:"4,keyasint,omitempty"`
 	PreVote *PreVote           `cbor:"5,keyasint,omitempty"`
 	Vote    *Vote              `cbor:"6,keyasint,omitempty"`
-	Seal    *Seal              `cbor:"7,keyasint,omitempty"`
-	Sealed  *Sealed            `cbor:"8,keyasint,omitempty"`
+	Prepare *Prepare           `cbor:"7,keyasint,omitempty"`
+	Promise *Promise           `cbor:"8,keyasint,omitempty"`
 	Resign  *Resign            `cbor:"9,keyasint,omitempty"`
 }
 
-// Push carries entries that are in the registry, and the leader's state, to a follower.
-type Push struct {
-	_        struct{}          `cbor:",toarray"`
-	Start    manifest.Position // Of the leader's epoch_start.
-	Reported manifest.EpochStart
-	Previous manifest.Position // Of the entry before Entries.
-	Entries  [][]byte
-	Last     uint64
-	Final    uint64
+// Append carries entries that are in the registry, and the leader's state, to a follower.
+type Append struct {
+	_           struct{}          `cbor:",toarray"`
+	Start       manifest.Position // Of the leader's epoch_start.
+	Reported    manifest.EpochStart
+	Previous    manifest.Position // Of the entry before Entries.
+	Entries     [][]byte
+	Last        uint64
+	CommitIndex uint64
 	// Confirmed is the follower's process, if the registry has confirmed the leader since it learned of that process.
 	Confirmed manifest.ProcessID
-	// Probe numbers the rounds in which the leader confirms its position for reads.
-	Probe uint64
+	// ReadIndexRound numbers the rounds in which the leader confirms its position for reads.
+	ReadIndexRound uint64
 	// CheckRound numbers the requests to compare the inventory with the disk.
-	CheckRound    uint64
-	NeedsReport   bool
-	NeedsSnapshot bool // The log no longer connects to the follower's journal.
-	IsImpaired    bool // The leader cannot reach the registry, so another replica may take over.
+	CheckRound            uint64
+	NeedsReport           bool
+	NeedsSnapshot         bool // The log no longer connects to the follower's journal.
+	IsRegistryUnreachable bool // The leader cannot reach the registry, so another replica may take over.
 }
 
 // Report is a replica's state.
@@ -72,12 +72,12 @@ type Report struct {
 	UnixTime     int64
 	SalvageCount int
 
-	// The answer to the pushes of Epoch.
-	Epoch      manifest.Epoch
-	Match      uint64 // The journal durably equals the leader's log up to this index.
-	IsRejected bool   // A push did not connect to the journal.
-	Probe      uint64
-	CheckRound uint64
+	// The answer to the appends of Epoch.
+	Epoch          manifest.Epoch
+	Match          uint64 // The journal durably equals the leader's log up to this index.
+	IsRejected     bool   // A append did not connect to the journal.
+	ReadIndexRound uint64
+	CheckRound     uint64
 	// IsFetchingSnapshot says that a transfer of the manifest is running, and that none has failed in Epoch.
 	IsFetchingSnapshot bool
 }
@@ -95,15 +95,15 @@ type Vote struct {
 	Command   *RestoreCommand // An operator's command that is pending at the replica.
 }
 
-// Seal asks for the promise of a claimed epoch. A candidate repeats it until it leads.
-type Seal struct {
+// Prepare asks for the promise of a claimed epoch. A candidate repeats it until it leads.
+type Prepare struct {
 	Epoch      manifest.Epoch
 	Processes  [replicaCount]manifest.ProcessID // Those that answered the pre-vote.
 	NeedsFiles bool
 }
 
-// Sealed answers a Seal once the promise is durable.
-type Sealed struct {
+// Promise answers a Prepare once the promise is durable.
+type Promise struct {
 	Epoch  manifest.Epoch
 	Report Report
 	Files  []inventory.File

@@ -59,10 +59,10 @@ type waiter struct {
 }
 
 type readWaiter struct {
-	id       uint64
-	probe    uint64
-	reply    Reply
-	deadline time.Duration
+	id             uint64
+	readIndexRound uint64
+	reply          Reply
+	deadline       time.Duration
 }
 
 func (p *proposalState) isIdle() bool { return len(p.queue)+len(p.waiters) == 0 }
@@ -83,7 +83,7 @@ func (g *Group) propose(entry *manifest.Entry, w waiter) {
 	for replica := range l.followers {
 		entry.Progress[replica] = l.followers[replica].known
 	}
-	entry.Seal(p.tip, l.epoch)
+	entry.AssignPosition(p.tip, l.epoch)
 	if len(entry.Bytes()) > maxEntryBytes {
 		g.reply(w.id, refuse(errcode.BadArguments, "the log entry has %d bytes, above the limit of %d", len(entry.Bytes()), maxEntryBytes))
 		return
@@ -128,7 +128,7 @@ func (p *proposalState) forgetBlocks(entry *manifest.Entry) {
 func (g *Group) proposeChange(id uint64, change *manifest.Change) {
 	switch version := max(g.manifest.Version, g.leadership.proposals.version); {
 	case change.PreviousVersion != version || change.Version <= version:
-		// The empty entry makes the version that caused the mismatch final before the caller reads it.
+		// The empty entry makes the version that caused the mismatch committed before the caller reads it.
 		g.propose(&manifest.Entry{}, waiter{id: id})
 	case change.Partition != "" && !manifest.IsValidPartitionID(change.Partition):
 		g.reply(id, refuse(errcode.BadArguments, "partition ID %q is not valid", change.Partition))
@@ -164,12 +164,12 @@ func (g *Group) failVoidedWaiters(voided []manifest.Range) {
 func (g *Group) replyToWaiters() {
 	l := g.leadership
 	l.proposals.waiters = slices.DeleteFunc(l.proposals.waiters, func(w waiter) bool {
-		if w.index > l.final {
+		if w.index > l.commitIndex {
 			return false
 		}
 		holderCount := 0
 		for replica := range replicaCount {
-			if l.holds(replica, w.index, w.rows) {
+			if l.hasRows(replica, w.index, w.rows) {
 				holderCount++
 			}
 		}
@@ -180,13 +180,13 @@ func (g *Group) replyToWaiters() {
 	})
 }
 
-// startRead answers with the present final position once another replica confirms, after this moment,
+// startRead answers with the present committed position once another replica confirms, after this moment,
 // that it has promised no later epoch. A later leader needs the promise of one of the two.
 func (g *Group) startRead(id uint64, read *Read) {
 	l := g.leadership
-	l.probe++
+	l.readIndexRound++
 	for replica := range l.followers {
-		l.followers[replica].isPushDue = true
+		l.followers[replica].isAppendDue = true
 	}
 	if !read.WithRecords && !g.settleVoid() {
 		g.reply(id, refuseTransiently(errcode.TableIsReadOnly, "the replicas are salvaging the remaining rows of voided parts"))
@@ -196,18 +196,18 @@ func (g *Group) startRead(id uint64, read *Read) {
 	if read.WithRecords && read.KnownVersion != g.manifest.Version {
 		reply.Records = g.manifest.Records
 	}
-	l.proposals.reads = append(l.proposals.reads, readWaiter{id: id, probe: l.probe, reply: reply, deadline: g.clock.Elapsed + readTimeout})
+	l.proposals.reads = append(l.proposals.reads, readWaiter{id: id, readIndexRound: l.readIndexRound, reply: reply, deadline: g.clock.Elapsed + readTimeout})
 }
 
 func (g *Group) replyToReads() {
 	l := g.leadership
-	var confirmedProbe uint64
+	var confirmedReadIndexRound uint64
 	for replica, progress := range l.followers {
 		if replica != g.config.Replica && progress.report.State == Verified && progress.report.Epoch == l.epoch {
-			confirmedProbe = max(confirmedProbe, progress.report.Probe)
+			confirmedReadIndexRound = max(confirmedReadIndexRound, progress.report.ReadIndexRound)
 		}
 	}
-	for p := &l.proposals; len(p.reads) > 0 && p.reads[0].probe <= confirmedProbe; p.reads = p.reads[1:] {
+	for p := &l.proposals; len(p.reads) > 0 && p.reads[0].readIndexRound <= confirmedReadIndexRound; p.reads = p.reads[1:] {
 		g.reply(p.reads[0].id, p.reads[0].reply)
 	}
 }
@@ -217,7 +217,7 @@ func (g *Group) expireRequests() {
 	for ; len(p.reads) > 0 && now >= p.reads[0].deadline; p.reads = p.reads[1:] {
 		g.reply(p.reads[0].id, refuse(errcode.TooFewLiveReplicas, "no second replica confirmed the leader's position"))
 	}
-	if g.isImpaired() {
+	if g.isRegistryUnreachable() {
 		reason := "the coordination service is unavailable: " + g.registry.lastError
 		g.discardQueued()
 		g.failWaiters(reason, false, func(w waiter) bool { return w.index > g.log.getLastIndex() })
@@ -263,7 +263,7 @@ func (g *Group) failWaiters(reason string, isTransient bool, isSelected func(wai
 // failRequests answers every request at the end of the epoch.
 func (g *Group) failRequests() {
 	l := g.leadership
-	l.final = 0 // The replies must not name this replica as the leader.
+	l.commitIndex = 0 // The replies must not name this replica as the leader.
 	const reason = "the leader's epoch has ended"
 	g.failWaiters(reason, true, func(waiter) bool { return true })
 	refusal := refuseTransiently(errcode.TableIsReadOnly, reason)

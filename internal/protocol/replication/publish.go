@@ -55,7 +55,7 @@ func (g *Group) publish(decision Decision) {
 	case adopted.snapshot == nil:
 		g.writeAdoption(adopted)
 	case !c.needsFiles:
-		g.abandonCandidacy(0) // The seal did not collect the file lists.
+		g.abandonCandidacy(0) // The prepare message did not collect the file lists.
 	default:
 		c.afterIndexBuilt = func(repeated []manifest.Range) {
 			adopted.snapshot.VoidRepeatedParts(repeated)
@@ -124,7 +124,7 @@ func (g *Group) writeAdoption(adopted *adoption) {
 		Progress:   g.getInheritedProgress(adopted),
 		EpochStart: &manifest.EpochStart{Processes: getProcesses(c.reports), AssumedLost: adopted.decision.AssumedLost},
 	}
-	start.Seal(previous, c.epoch)
+	start.AssignPosition(previous, c.epoch)
 	adopted.entries = append(slices.Clip(adopted.entries), start)
 	for unpublished = append(slices.Clip(unpublished), start); len(unpublished) > 0; {
 		batch := takeBatch(unpublished, g.config.Limits.MaxBatchBytes)

@@ -176,7 +176,7 @@ func (g *Group) getRefusal(isWrite bool) (Reply, bool) {
 		return Reply{}, false
 	case l.handover != nil:
 		return refuseTransiently(errcode.TableIsReadOnly, "the leader is changing: %s", l.handover.reason), true
-	case g.isImpaired():
+	case g.isRegistryUnreachable():
 		return refuse(errcode.TableIsReadOnly, "the coordination service is unavailable: %s", g.registry.lastError), true
 	case len(l.proposals.waiters) >= maxWaiters:
 		return refuse(errcode.TooManySimultaneousQueries, "%d requests are waiting for the log", maxWaiters), true

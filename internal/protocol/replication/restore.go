@@ -16,7 +16,7 @@ type restoreState struct {
 	requests []uint64 // Verify requests that wait for a read of the registry.
 	// checkRound is the latest request to the replicas to compare their inventories with their disks.
 	checkRound uint64
-	index      uint64 // The final index at that request.
+	index      uint64 // The committed index at that request.
 	// recordingRound is the last round whose results have been sent to the registry, and recordedRound
 	// the last whose results are there.
 	recordingRound, recordedRound uint64
@@ -47,9 +47,9 @@ func (g *Group) answerVerifications(count int) {
 	for _, id := range r.requests[:count] {
 		g.reply(id, Reply{Position: g.manifest.Head.Position})
 	}
-	r.requests, r.checkRound, r.index = r.requests[count:], r.checkRound+1, l.final
+	r.requests, r.checkRound, r.index = r.requests[count:], r.checkRound+1, l.commitIndex
 	for replica := range l.followers {
-		l.followers[replica].isPushDue = true
+		l.followers[replica].isAppendDue = true
 	}
 }
 

@@ -15,7 +15,7 @@ type Status struct {
 	// Reason says why the group refuses writes, as far as this replica knows. It is empty if it accepts them.
 	Reason     string
 	WaitingFor manifest.ReplicaSet
-	// IsInSync: verified, applied up to the leader's final position, holding every row that has had time
+	// IsInSync: verified, applied up to the leader's committed position, holding every row that has had time
 	// to arrive, and with no salvage pending.
 	IsInSync      bool
 	IsCaughtUp    bool // It has applied the log of a current leader.
@@ -37,7 +37,7 @@ func (g *Group) GetStatus() Status {
 	case g.leadership != nil:
 		status.IsLeader, status.Leader, status.ActiveCount = true, g.config.Replica, g.getActive().Len()
 	case g.hint.process != 0 && g.hint.isLeader:
-		status.Leader, isRefused = g.hint.replica, g.hint.isImpaired
+		status.Leader, isRefused = g.hint.replica, g.hint.isRegistryUnreachable
 		refusal = refuse(errcode.TableIsReadOnly, "the leader cannot reach the coordination service")
 	default:
 		status.WaitingFor = g.election.waitingFor

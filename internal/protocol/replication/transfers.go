@@ -28,8 +28,8 @@ type Fetch struct {
 	hasLargeParts   bool
 }
 
-// settledIndex follows the applied index with a lag of one to two times settleDelay.
-type settledIndex struct {
+// fetchableIndex follows the applied index with a lag of one to two times settleDelay.
+type fetchableIndex struct {
 	index, next uint64
 	advanceAt   time.Duration
 }
@@ -37,7 +37,7 @@ type settledIndex struct {
 type transferState struct {
 	isCheckingFiles    bool
 	isFetchingSnapshot bool
-	settled            settledIndex
+	settled            fetchableIndex
 	running            []*Fetch
 	// refusals holds the peers that could not supply a missing part, and when to ask again.
 	refusals map[manifest.Range]fetchRefusal
@@ -49,7 +49,7 @@ type fetchRefusal struct {
 	retryAt time.Duration
 }
 
-func (g *Group) advanceSettledIndex() {
+func (g *Group) advanceFetchableIndex() {
 	if s := &g.transfers.settled; g.clock.Elapsed >= s.advanceAt {
 		s.index, s.next, s.advanceAt = s.next, g.manifest.Index(), g.clock.Elapsed+settleDelay
 		for blocks, refusal := range g.transfers.refusals {

@@ -105,7 +105,7 @@ func (g *Group) executeForLeader(transaction *registry.Transaction, batch []*man
 		w.guard = transaction.GetResultingGuard()
 		for replica := range l.followers {
 			if progress := &l.followers[replica]; progress.hasReport && !progress.isConfirmed && progress.report.Process == processes[replica] {
-				progress.isConfirmed, progress.isPushDue = true, true
+				progress.isConfirmed, progress.isAppendDue = true, true
 			}
 		}
 		g.appendEntries(batch)

@@ -149,7 +149,7 @@ func (s *Store) send(ctx context.Context, requests []request, attempt int) ([]re
 		}
 	}
 	if attempt > 0 || s.isMemberUnconfirmed() {
-		s.skipSilentMembers(ctx)
+		s.skipUnresponsiveMembers(ctx)
 	}
 	member, timeout := s.chooseMember(sizeBytes, attempt)
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), timeout)
@@ -187,9 +187,9 @@ func (s *Store) isMemberUnconfirmed() bool {
 	return time.Since(s.succeededAt) > probeAfterIdle
 }
 
-// skipSilentMembers moves on to the next member that answers at all. During an election every member fails
+// skipUnresponsiveMembers moves on to the next member that answers at all. During an election every member fails
 // in turn, and a retry would otherwise return to the dead or frozen leader with a longer timeout.
-func (s *Store) skipSilentMembers(ctx context.Context) {
+func (s *Store) skipUnresponsiveMembers(ctx context.Context) {
 	s.mutex.Lock()
 	first, timeout := s.member, probeTimeout+s.latency
 	s.mutex.Unlock()

@@ -37,7 +37,7 @@ func (g *Group) addBlockWrites(batch *pebble.Batch, writes []manifest.BlockWrite
 	return nil
 }
 
-// decodeBlockWrites returns each fact once. A repeated transfer adds copies, which must not be passed on.
+// decodeBlockWrites returns each record once. A repeated transfer adds copies, which must not be passed on.
 func decodeBlockWrites(id schema.BlockID, value []byte) ([]manifest.BlockWrite, error) {
 	var writes []manifest.BlockWrite
 	var records [][]byte
@@ -76,14 +76,14 @@ func (g *Group) FindBlockWrites(id schema.BlockID) ([]manifest.BlockWrite, error
 	return writes, errors.Join(err, closer.Close())
 }
 
-// AddBlockWrites adds facts to the index. They are durable with the next synced write.
+// AddBlockWrites adds records to the index. They are durable with the next synced write.
 func (g *Group) AddBlockWrites(writes []manifest.BlockWrite) error {
 	batch := g.store.db.NewBatch()
 	_, err := g.store.commit(batch, g.addBlockWrites(batch, writes))
 	return err
 }
 
-// ScanBlockWrites visits the facts of each block ID that the index held when the call began.
+// ScanBlockWrites visits the records of each block ID that the index held when the call began.
 func (g *Group) ScanBlockWrites(visit func(writes []manifest.BlockWrite) error) error {
 	return scanRange(g.store.db, g.getKey(blockKind), g.getEnd(blockKind), func(key, value []byte) error {
 		var id schema.BlockID
@@ -96,7 +96,7 @@ func (g *Group) ScanBlockWrites(visit func(writes []manifest.BlockWrite) error) 
 	})
 }
 
-// DeleteBlock removes the facts of id. The caller excludes concurrent additions.
+// DeleteBlock removes the records of id. The caller excludes concurrent additions.
 func (g *Group) DeleteBlock(id schema.BlockID) error {
 	batch := g.store.db.NewBatch()
 	_, err := g.store.commit(batch, batch.Delete(g.getKey(blockKind, id[:]...), nil))

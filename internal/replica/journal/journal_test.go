@@ -67,7 +67,7 @@ func TestKeysMatchGoldenFile(t *testing.T) {
 	manifesttest.CheckGolden(t, "keys.golden", text.String())
 }
 
-func TestRepeatedTransferAddsNoFact(t *testing.T) {
+func TestRepeatedTransferAddsNoRecord(t *testing.T) {
 	store, group, _ := openGroup(t, vfs.NewMem())
 	defer store.Close()
 	writeSample(t, group)
@@ -84,7 +84,7 @@ func TestSyncedCutAndTrimSurviveCrash(t *testing.T) {
 	defer store.Close()
 	writeSample(t, group)
 	replacement := &manifest.Entry{}
-	replacement.Seal(entries[6].Head(), entries[6].Position.Epoch+1)
+	replacement.AssignPosition(entries[6].Head(), entries[6].Position.Epoch+1)
 	require.NoError(t, group.Write(&replication.JournalWrite{State: replication.DurableState{Applied: 7}, TrimThrough: 5, KeepThrough: 7, Entries: []*manifest.Entry{replacement}}))
 	syncStore(store)
 

@@ -31,13 +31,13 @@ type Selection struct {
 
 // Part is one built part: Data, or SizeBytes of File.
 type Part struct {
-	PartitionID string
-	RowCount    uint64
-	Digest      uint64
-	Blocks      []int // Indexes into InsertRequest.Blocks of the blocks that have rows in the part.
-	Data        []byte
-	File        io.ReaderAt
-	SizeBytes   int64
+	PartitionID  string
+	RowCount     uint64
+	AttemptIDSum uint64
+	Blocks       []int // Indexes into InsertRequest.Blocks of the blocks that have rows in the part.
+	Data         []byte
+	File         io.ReaderAt
+	SizeBytes    int64
 	// DropFloor, if not 0, marks salvaged rows. See replication.Commit.
 	DropFloor uint64
 }
@@ -195,7 +195,7 @@ func (i *insertion) buildAndStage(ctx context.Context, selections []Selection, c
 	for index, part := range parts {
 		blockIDs[index] = i.Blocks[part.Blocks[0]].ID
 		commit.Insert.Parts = append(commit.Insert.Parts, manifest.NewPart{
-			Partition: part.PartitionID, RowCount: part.RowCount, Digest: part.Digest, SizeBytes: uint64(part.getSize()),
+			Partition: part.PartitionID, RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, SizeBytes: uint64(part.getSize()),
 		})
 		if part.DropFloor != 0 {
 			commit.DropFloors = append(commit.DropFloors, part.DropFloor)

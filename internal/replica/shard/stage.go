@@ -15,21 +15,21 @@ import (
 
 const (
 	// A transfer gets its timeout plus the time of its bytes at minBytesPerSecond and of its files at timePerFile.
-	stageTimeout      = 15 * time.Second
-	stragglerTimeout  = 2 * time.Second
-	minBytesPerSecond = 5 << 20
-	timePerFile       = 5 * time.Millisecond
+	stageTimeout           = 15 * time.Second
+	pendingTransferTimeout = 2 * time.Second
+	minBytesPerSecond      = 5 << 20
+	timePerFile            = 5 * time.Millisecond
 
 	// An insert that is durable on two replicas waits up to backpressureDelay for the third, if that one
 	// is making progress and is more than backpressureBytes behind. Otherwise a replica that is slightly
 	// slower than the others would never be in sync under full load.
 	backpressureBytes = 4 << 20
 	backpressureDelay = 200 * time.Millisecond
-	// maxStragglerBytes bounds the memory that a frozen replica holds up. It fetches what it has missed.
-	maxStragglerBytes = 32 << 20
+	// maxPendingBytes bounds the memory that a frozen replica holds up. It fetches what it has missed.
+	maxPendingBytes = 32 << 20
 )
 
-var errStraggling = errors.New("it has not taken the previous parts")
+var errReplicaLagging = errors.New("it has not taken the previous parts")
 
 // straggler tracks the transfers to one node that continue after their quorum was reached.
 type straggler struct {
@@ -90,13 +90,13 @@ func (c *Client) stage(ctx context.Context, shard int, request *StageRequest, pa
 		}
 	}
 	if len(failures) == 0 {
-		c.followStraggler(c.getStraggler(nodes[lastReplica].Name), sizeBytes, results, time.AfterFunc(stragglerTimeout+transferTime, cancel))
+		c.trackPendingTransfer(c.getStraggler(nodes[lastReplica].Name), sizeBytes, results, time.AfterFunc(pendingTransferTimeout+transferTime, cancel))
 	}
 	return nil
 }
 
-// followStraggler accounts for the third transfer until it ends, and applies the backpressure.
-func (c *Client) followStraggler(state *straggler, sizeBytes int64, results <-chan stageResult, timeout *time.Timer) {
+// trackPendingTransfer accounts for the third transfer until it ends, and applies the backpressure.
+func (c *Client) trackPendingTransfer(state *straggler, sizeBytes int64, results <-chan stageResult, timeout *time.Timer) {
 	isBehind := state.pendingBytes.Add(sizeBytes)-sizeBytes > backpressureBytes
 	done := make(chan struct{})
 	go func() {
@@ -115,8 +115,8 @@ func (c *Client) followStraggler(state *straggler, sizeBytes int64, results <-ch
 
 func (c *Client) sendParts(ctx context.Context, nodeName string, request *StageRequest, parts []Part) error {
 	state := c.getStraggler(nodeName)
-	if state.pendingBytes.Load() > maxStragglerBytes && time.Since(time.Unix(0, state.succeededAt.Load())) > backpressureDelay {
-		return errStraggling
+	if state.pendingBytes.Load() > maxPendingBytes && time.Since(time.Unix(0, state.succeededAt.Load())) > backpressureDelay {
+		return errReplicaLagging
 	}
 	stream, err := StageMethod.OpenBuffered(ctx, c.peers, nodeName, request)
 	if err != nil {

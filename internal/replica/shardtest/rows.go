@@ -56,14 +56,14 @@ func (s *Shard) TryInsert(ctx context.Context, batch int) shard.Outcome {
 				continue
 			}
 			insert := part.Insert{
-				BlockID: block.ID, ContentHash: block.ContentHash, RowCount: rowsPerShare, Digest: rand.Uint64() | 1, PartitionCount: block.PartitionCount,
+				BlockID: block.ID, ContentHash: block.ContentHash, RowCount: rowsPerShare, AttemptIDSum: rand.Uint64() | 1, PartitionCount: block.PartitionCount,
 			}
 			identity := part.Identity{Table: Table, Shard: Group.Shard, PartitionID: partition, Partition: partition, Inserts: []part.Insert{insert}}
 			data, err := part.Build(nil, identity, generateRows(batch))
 			if err != nil {
 				return nil, nil, err
 			}
-			parts = append(parts, shard.Part{PartitionID: partition, RowCount: rowsPerShare, Digest: insert.Digest, Blocks: []int{0}, Data: data})
+			parts = append(parts, shard.Part{PartitionID: partition, RowCount: rowsPerShare, AttemptIDSum: insert.AttemptIDSum, Blocks: []int{0}, Data: data})
 		}
 		return parts, nil, nil
 	}

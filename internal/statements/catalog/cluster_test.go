@@ -144,7 +144,7 @@ func (c *testCluster) ApplyChange(_ context.Context, group manifest.GroupID, cha
 		return false, err
 	}
 	entry := &manifest.Entry{Change: &change}
-	entry.Seal(m.Head, 1)
+	entry.AssignPosition(m.Head, 1)
 	m.Apply(entry)
 	close(c.changed)
 	c.changed = make(chan struct{})

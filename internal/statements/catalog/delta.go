@@ -22,10 +22,10 @@ type localCopy struct {
 
 // delta brings a copy to Version.
 type delta struct {
-	Version uint64
-	Digest  uint64      // Of all records at Version.
-	Records ddl.Records // An update, or all records if IsFull is set.
-	IsFull  bool
+	Version      uint64
+	AttemptIDSum uint64      // Of all records at Version.
+	Records      ddl.Records // An update, or all records if IsFull is set.
+	IsFull       bool
 }
 
 // computeDigest is independent of the order of the records.
@@ -64,7 +64,7 @@ func (c *localCopy) advance(state *ddl.State) *localCopy {
 
 // makeDelta returns what a node at version lacks.
 func (c *localCopy) makeDelta(version uint64) delta {
-	result := delta{Version: c.state.Version, Digest: c.digest, Records: ddl.Records{}}
+	result := delta{Version: c.state.Version, AttemptIDSum: c.digest, Records: ddl.Records{}}
 	if version < c.firstVersion || version == 0 {
 		result.Records, result.IsFull = c.state.Records, true
 		return result
@@ -84,5 +84,5 @@ func (d *delta) apply(base ddl.Records) (ddl.Records, bool) {
 		base = nil
 	}
 	records := ddl.ApplyUpdate(base, d.Records)
-	return records, computeDigest(records) == d.Digest
+	return records, computeDigest(records) == d.AttemptIDSum
 }

@@ -58,14 +58,14 @@ func (c *Catalog) driveLocalGroups() {
 			running[tableUUID] = done
 			c.background.Go(func() {
 				defer close(done)
-				c.driveGroup(manifest.GroupID{Table: tableUUID, Shard: c.node.Shard}, records.Version)
+				c.applyPendingOperations(manifest.GroupID{Table: tableUUID, Shard: c.node.Shard}, records.Version)
 			})
 		}
 	}
 }
 
-// driveGroup makes one attempt to bring a group from localVersion, that of this node's replica, to the catalog.
-func (c *Catalog) driveGroup(group manifest.GroupID, localVersion uint64) {
+// applyPendingOperations makes one attempt to bring a group from localVersion, that of this node's replica, to the catalog.
+func (c *Catalog) applyPendingOperations(group manifest.GroupID, localVersion uint64) {
 	ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
 	defer cancel()
 	records, err := c.config.Shards.ReadRecords(ctx, group, localVersion)
@@ -77,9 +77,9 @@ func (c *Catalog) driveGroup(group manifest.GroupID, localVersion uint64) {
 	}
 }
 
-// refillCatalogGroup makes the catalog group adopt the copies of the nodes if this node's replica is behind earlier, an
+// restoreCatalogGroup makes the catalog group adopt the copies of the nodes if this node's replica is behind earlier, an
 // old copy. Otherwise a group that has lost entries would stay behind until a statement, which would discard them.
-func (c *Catalog) refillCatalogGroup(earlier *ddl.State) {
+func (c *Catalog) restoreCatalogGroup(earlier *ddl.State) {
 	if records, _, err := c.config.Host.GetRecords(manifest.CatalogUUID); err == nil && records.Version < earlier.Version {
 		ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
 		defer cancel()
@@ -90,7 +90,7 @@ func (c *Catalog) refillCatalogGroup(earlier *ddl.State) {
 // pruneAbandonedOperations prunes the operations that their issuing node did not see finish.
 func (c *Catalog) pruneAbandonedOperations() {
 	for earlier := c.waitForWork(pruneInterval); earlier != nil; earlier = c.waitForWork(pruneInterval) {
-		c.refillCatalogGroup(earlier)
+		c.restoreCatalogGroup(earlier)
 		state := c.GetState()
 		groups, versions := listUnfinishedGroups(state, slices.DeleteFunc(earlier.ListPendingTables(), func(tableUUID string) bool {
 			table := state.FindTableByUUID(tableUUID)

@@ -106,9 +106,9 @@ func (c *Catalog) fetchFromAllNodes(ctx context.Context) []error {
 	return wait.RunAll(maximumConcurrentCalls, len(nodes), func(index int) error { return c.fetch(ctx, nodes[index].Name, false) })
 }
 
-// SpreadNewestCopy gives every reachable node the newest copy among them, without the catalog group. It precedes a
+// BroadcastLatestCatalog gives every reachable node the newest copy among them, without the catalog group. It precedes a
 // restore that can lose entries, so that no node confirms the older catalog or inserts under its table versions.
-func (c *Catalog) SpreadNewestCopy(ctx context.Context) {
+func (c *Catalog) BroadcastLatestCatalog(ctx context.Context) {
 	c.fetchFromAllNodes(ctx)
 	c.notifyNodes(ctx, c.GetState().Version, true)
 }

@@ -88,7 +88,7 @@ type simulatedGroup struct {
 
 func (g *simulatedGroup) apply(change manifest.Change) {
 	entry := &manifest.Entry{Change: &change}
-	entry.Seal(g.state.Head, 1)
+	entry.AssignPosition(g.state.Head, 1)
 	g.state.Apply(entry)
 	g.log = append(g.log, change)
 }
@@ -293,7 +293,7 @@ func callRemote[T any](ctx context.Context, p *simulatedProcess, description str
 	unlock := p.lock()
 	deadline, _ := ctx.Deadline()
 	random := p.createRandom(p.node.Name, description, deadline.UnixNano())
-	isRequestLost, isReplyLost, isSilent := random.Float64() < p.lossRate, random.Float64() < p.lossRate, random.IntN(2) == 0
+	isRequestLost, isReplyLost, isUnresponsive := random.Float64() < p.lossRate, random.Float64() < p.lossRate, random.IntN(2) == 0
 	requestLatency, replyLatency := p.getLatency(random), p.getLatency(random)
 	if p.node.process == p && ctx.Err() == nil {
 		p.callDigest += random.Uint64()
@@ -307,7 +307,7 @@ func callRemote[T any](ctx context.Context, p *simulatedProcess, description str
 				result = reply{err: errUnreachable}
 			}
 			unlock()
-			if (!isSilent || !isRequestLost && !isReplyLost) && wait.Sleep(p.simulatedCluster.ctx, replyLatency) {
+			if (!isUnresponsive || !isRequestLost && !isReplyLost) && wait.Sleep(p.simulatedCluster.ctx, replyLatency) {
 				replies <- result
 			}
 		})

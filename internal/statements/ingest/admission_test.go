@@ -144,7 +144,7 @@ func TestOnlyBackfillWaitsForMerges(t *testing.T) {
 	}
 }
 
-func TestFloodOfNewConnectionsLeavesRoomInLiveLane(t *testing.T) {
+func TestManyNewConnectionsLeaveCapacityInLiveLane(t *testing.T) {
 	service := newAdmissionService(256 << 20)
 	admit := func(sizeBytes int64) *Admission {
 		admission, err := service.Admit(t.Context(), AdmissionRequest{Connection: &Connection{}, SizeBytes: sizeBytes})

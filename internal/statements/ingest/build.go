@@ -86,7 +86,7 @@ func buildParts(requests []*commitRequest, selections []shard.Selection) ([]shar
 			source.blocks = append(source.blocks, partition.blocks...)
 			source.result.Blocks = append(source.result.Blocks, selection.Block)
 			source.result.RowCount += insert.RowCount
-			source.result.Digest += insert.Digest
+			source.result.AttemptIDSum += insert.AttemptIDSum
 		}
 	}
 	parts := make([]shard.Part, 0, len(sources))
@@ -141,6 +141,6 @@ func (r *commitRequest) getBlock() shard.Block {
 // makePartInsert draws a new digest, so that the parts of two attempts are never confused.
 func (r *commitRequest) makePartInsert(rowCount uint64) part.Insert {
 	return part.Insert{
-		BlockID: r.blockID, ContentHash: r.contentHash, RowCount: rowCount, Digest: max(rand.Uint64(), 1), PartitionCount: uint32(len(r.partitions)),
+		BlockID: r.blockID, ContentHash: r.contentHash, RowCount: rowCount, AttemptIDSum: max(rand.Uint64(), 1), PartitionCount: uint32(len(r.partitions)),
 	}
 }

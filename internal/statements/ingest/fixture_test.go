@@ -112,10 +112,10 @@ func (s *fakeShard) storePart(built shard.Part) {
 		data, _ = io.ReadAll(io.NewSectionReader(built.File, 0, built.SizeBytes)) // ReadSummary detects a short read.
 	}
 	summary, err := part.ReadSummary(data)
-	if err != nil || summary.RowCount != built.RowCount || summary.Digest != built.Digest ||
+	if err != nil || summary.RowCount != built.RowCount || summary.AttemptIDSum != built.AttemptIDSum ||
 		summary.PartitionID != built.PartitionID || summary.InsertCount != uint64(len(built.Blocks)) {
 		s.t.Errorf("part has summary %+v and error %v, but was declared with %d rows, digest %d, partition %s and blocks %v",
-			summary, err, built.RowCount, built.Digest, built.PartitionID, built.Blocks)
+			summary, err, built.RowCount, built.AttemptIDSum, built.PartitionID, built.Blocks)
 	}
 	file, err := os.CreateTemp(s.directory, "part-")
 	if err == nil {

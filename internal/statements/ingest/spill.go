@@ -92,7 +92,7 @@ func (i *Insert) spillRuns(shouldFreeMemory bool) error {
 		}
 		// The block ID and the shard are not known yet. The merge sets them.
 		identity, rowCount := makeIdentity(i.table, 1, partition), uint64(partition.countRows())
-		identity.Inserts = []part.Insert{{RowCount: rowCount, Digest: 1}}
+		identity.Inserts = []part.Insert{{RowCount: rowCount, AttemptIDSum: 1}}
 		var err error
 		if i.spill.buffer, err = part.Build(i.spill.buffer[:0], identity, partition.blocks...); err != nil {
 			return err
@@ -161,7 +161,7 @@ func (i *Insert) mergePartitions(ctx context.Context, request *commitRequest, pa
 		}
 		sizeBytes := int64(summary.SizeBytes)
 		parts = append(parts, shard.Part{
-			PartitionID: partition.id, RowCount: summary.RowCount, Digest: summary.Digest, Blocks: []int{0},
+			PartitionID: partition.id, RowCount: summary.RowCount, AttemptIDSum: summary.AttemptIDSum, Blocks: []int{0},
 			File: io.NewSectionReader(file, offset, sizeBytes), SizeBytes: sizeBytes,
 		})
 		offset += sizeBytes

@@ -261,8 +261,8 @@ func (a *attempt) pollStatus() fragmentStatus {
 	return a.status
 }
 
-// getSilence returns the time since the last message of a replica that should be sending.
-func (a *attempt) getSilence() time.Duration {
+// getHeartbeatAge returns the time since the last message of a replica that should be sending.
+func (a *attempt) getHeartbeatAge() time.Duration {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.isDelivering || a.local != nil {
@@ -274,7 +274,7 @@ func (a *attempt) getSilence() time.Duration {
 // isStalled reports whether another replica should be tried alongside.
 func (a *attempt) isStalled() bool {
 	t := a.target
-	if a.getSilence() >= t.timing.silenceDelay {
+	if a.getHeartbeatAge() >= t.timing.unresponsiveDelay {
 		return true
 	}
 	a.mutex.Lock()
@@ -284,7 +284,7 @@ func (a *attempt) isStalled() bool {
 	case a.isDelivering:
 		return false
 	case !a.status.IsStarted:
-		return time.Since(a.lastProgressTime) >= t.timing.silenceDelay
+		return time.Since(a.lastProgressTime) >= t.timing.unresponsiveDelay
 	case median > 0 && !a.hasWaited && time.Since(a.startTime) >= stragglerFactor*median+t.timing.stallDelay && len(t.running) == 1:
 		return true
 	}

@@ -58,7 +58,7 @@ func startCluster(t testing.TB, shardCount int) *testCluster {
 			Tables: node, OpenSnapshot: node.openSnapshot,
 		})
 		// A busy test machine must not cause a failover.
-		node.executor.timing.silenceDelay, node.executor.timing.stallDelay, node.executor.timing.silenceTimeout = time.Hour, time.Hour, time.Hour
+		node.executor.timing.unresponsiveDelay, node.executor.timing.stallDelay, node.executor.timing.heartbeatTimeout = time.Hour, time.Hour, time.Hour
 		c.nodes[name] = node
 	}
 	return c

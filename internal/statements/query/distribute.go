@@ -130,7 +130,7 @@ func (e *Executor) orderReplicas(replicas [topology.ReplicaCount]topology.Node) 
 	var healthy, suspected []string
 	for offset := range replicas {
 		name := replicas[(e.node.Replica+offset)%len(replicas)].Name
-		if name != e.node.Name && (e.isRecentlySilent(name) || e.config.PeerClient.IsSuspected(name)) {
+		if name != e.node.Name && (e.isRecentlyUnresponsive(name) || e.config.PeerClient.IsSuspected(name)) {
 			suspected = append(suspected, name)
 		} else {
 			healthy = append(healthy, name)
@@ -139,8 +139,8 @@ func (e *Executor) orderReplicas(replicas [topology.ReplicaCount]topology.Node) 
 	return append(healthy, suspected...)
 }
 
-func (e *Executor) isRecentlySilent(nodeName string) bool {
-	since, ok := e.silentSince.Load(nodeName)
+func (e *Executor) isRecentlyUnresponsive(nodeName string) bool {
+	since, ok := e.unresponsiveSince.Load(nodeName)
 	return ok && time.Since(since.(time.Time)) < e.timing.suspicionPeriod
 }
 

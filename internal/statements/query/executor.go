@@ -93,9 +93,9 @@ type Executor struct {
 	config Config
 	node   topology.Node
 	memory *operator.Memory
-	// silentSince maps the name of a node to the time at which it last failed to answer a query.
-	silentSince sync.Map
-	timing      timing
+	// unresponsiveSince maps the name of a node to the time at which it last failed to answer a query.
+	unresponsiveSince sync.Map
+	timing            timing
 }
 
 // New returns an executor and registers its handlers with config.PeerServer.
@@ -161,7 +161,7 @@ func (e *Executor) execute(ctx context.Context, request Request, use func(contex
 		err = context.Cause(ctx)
 	}
 	if errcode.Is(err, errcode.MemoryLimitExceeded) {
-		x.release(e.timing.silenceTimeout)
+		x.release(e.timing.heartbeatTimeout)
 	} else {
 		x.release(e.timing.heartbeatInterval)
 	}

@@ -94,9 +94,9 @@ func TestStoppedNodesAreReplaced(t *testing.T) {
 	checkError(t, err, errcode.AllConnectionTriesFailed, "shard 2 of table")
 }
 
-func TestSilentAndStalledNodesAreReplaced(t *testing.T) {
+func TestUnresponsiveAndStalledNodesAreReplaced(t *testing.T) {
 	c := startItemCluster(t)
-	c.nodes["s1r1"].executor.timing.silenceDelay = defaultTiming.silenceDelay
+	c.nodes["s1r1"].executor.timing.unresponsiveDelay = defaultTiming.unresponsiveDelay
 	c.network.RestartNode(t, "s2r1")
 	fragmentMethod.Handle(c.network.Servers["s2r1"], func(ctx context.Context, _ *fragment, _ *peer.Stream) error {
 		<-ctx.Done()
@@ -113,7 +113,7 @@ func TestSilentAndStalledNodesAreReplaced(t *testing.T) {
 
 func TestReplicaWithoutProgressIsReplaced(t *testing.T) {
 	c := startItemCluster(t)
-	c.nodes["s1r1"].executor.timing.stallDelay = defaultTiming.silenceDelay
+	c.nodes["s1r1"].executor.timing.stallDelay = defaultTiming.unresponsiveDelay
 	c.network.RestartNode(t, "s2r1")
 	fragmentMethod.Handle(c.network.Servers["s2r1"], func(ctx context.Context, _ *fragment, stream *peer.Stream) error {
 		err := errors.Join(stream.Send(report{Status: fragmentStatus{IsStarted: true}}), stream.Flush())

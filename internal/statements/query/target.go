@@ -20,17 +20,17 @@ import (
 type timing struct {
 	heartbeatInterval time.Duration
 	// A further replica is started when every running one has sent nothing, or has not opened its snapshot,
-	// for silenceDelay, or has made no progress for stallDelay.
-	silenceDelay, stallDelay time.Duration
-	// silenceTimeout is when an attempt that sends nothing has failed.
-	silenceTimeout time.Duration
+	// for unresponsiveDelay, or has made no progress for stallDelay.
+	unresponsiveDelay, stallDelay time.Duration
+	// heartbeatTimeout is when an attempt that sends nothing has failed.
+	heartbeatTimeout time.Duration
 	// suspicionPeriod is how long later queries avoid a node that was silent.
 	suspicionPeriod time.Duration
 }
 
 var defaultTiming = timing{
-	heartbeatInterval: 100 * time.Millisecond, silenceDelay: 400 * time.Millisecond, stallDelay: time.Second,
-	silenceTimeout: 5 * time.Second, suspicionPeriod: 5 * time.Second,
+	heartbeatInterval: 100 * time.Millisecond, unresponsiveDelay: 400 * time.Millisecond, stallDelay: time.Second,
+	heartbeatTimeout: 5 * time.Second, suspicionPeriod: 5 * time.Second,
 }
 
 // stragglerFactor is how many times longer than the median shard, plus stallDelay, a replica may take.
@@ -128,7 +128,7 @@ func (t *target) startIfNeeded(ctx context.Context) {
 		if !a.isStalled() {
 			return
 		}
-		isAnswering = isAnswering || a.getSilence() < t.timing.silenceDelay
+		isAnswering = isAnswering || a.getHeartbeatAge() < t.timing.unresponsiveDelay
 	}
 	index := slices.IndexFunc(t.candidates, func(c candidate) bool {
 		return !slices.ContainsFunc(t.running, func(a *attempt) bool { return a.nodeName == c.nodeName })
@@ -152,10 +152,10 @@ func (t *target) startIfNeeded(ctx context.Context) {
 // pollAttempt charges the statement for the rows that a has read, and ends a if it is silent for too long.
 func (t *target) pollAttempt(a *attempt) error {
 	status := a.pollStatus()
-	if silence := a.getSilence(); silence >= t.timing.silenceDelay {
-		t.silentSince.Store(a.nodeName, time.Now())
-		if silence >= t.timing.silenceTimeout {
-			a.cancel(errcode.New(errcode.NetworkError, "%w for %v", errSilent, t.timing.silenceTimeout))
+	if silence := a.getHeartbeatAge(); silence >= t.timing.unresponsiveDelay {
+		t.unresponsiveSince.Store(a.nodeName, time.Now())
+		if silence >= t.timing.heartbeatTimeout {
+			a.cancel(errcode.New(errcode.NetworkError, "%w for %v", errHeartbeatTimeout, t.timing.heartbeatTimeout))
 		}
 	}
 	readRows, readBytes := max(t.readRows, status.ReadRows), max(t.readBytes, status.ReadBytes)
@@ -165,8 +165,8 @@ func (t *target) pollAttempt(a *attempt) error {
 }
 
 var (
-	errSuperseded = errors.New("another replica answered first")
-	errSilent     = errors.New("no answer")
+	errSuperseded       = errors.New("another replica answered first")
+	errHeartbeatTimeout = errors.New("no answer")
 )
 
 // handleResult reports whether the target has ended with a, and how.
@@ -192,7 +192,7 @@ func (t *target) handleResult(ctx context.Context, a *attempt) (isOver bool, err
 		return true, a.err
 	}
 	t.failures = append(t.failures, fmt.Errorf("%s: %w", a.nodeName, a.err))
-	if errors.Is(a.err, errSilent) || errors.Is(a.err, peer.ErrTransport) || errcode.Is(a.err, errcode.CorruptedData) {
+	if errors.Is(a.err, errHeartbeatTimeout) || errors.Is(a.err, peer.ErrTransport) || errcode.Is(a.err, errcode.CorruptedData) {
 		t.candidates = slices.DeleteFunc(t.candidates, func(c candidate) bool { return c.nodeName == a.nodeName })
 	}
 	return false, nil
@@ -220,7 +220,7 @@ func (t *target) describeFailure() error {
 	code, tableName := errcode.AllConnectionTriesFailed, source.Virtual
 	var causes []string
 	for _, failure := range t.failures {
-		if !errors.Is(failure, peer.ErrTransport) && !errors.Is(failure, errSilent) && !errcode.Is(failure, errcode.QueryWasCancelled) {
+		if !errors.Is(failure, peer.ErrTransport) && !errors.Is(failure, errHeartbeatTimeout) && !errcode.Is(failure, errcode.QueryWasCancelled) {
 			code = errcode.Get(failure)
 		}
 		if !slices.Contains(causes, failure.Error()) {

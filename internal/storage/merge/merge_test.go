@@ -140,8 +140,8 @@ func TestWideMergeOfManyInserts(t *testing.T) {
 	}
 	merged := f.mergeFiles(f.files, merge.Options{Progress: func(rows int) { progressRows += rows }})
 	f.checkPart(merged, f.rows, f.inserts)
-	if summary, _ := merged.Summary(); summary.Digest != 120_000*120_001/2 || progressRows != 120_000 {
-		t.Errorf("digest %d and progress %d, expected the sum of all digests and 120000", summary.Digest, progressRows)
+	if summary, _ := merged.Summary(); summary.AttemptIDSum != 120_000*120_001/2 || progressRows != 120_000 {
+		t.Errorf("digest %d and progress %d, expected the sum of all digests and 120000", summary.AttemptIDSum, progressRows)
 	}
 }
 
@@ -182,7 +182,7 @@ func TestKeepInsert(t *testing.T) {
 	for _, kept := range [][]uint32{{1, 4, 5}, {2}, {}} {
 		var inserts []part.Insert
 		merged := f.mergeFiles(f.files, merge.Options{KeepInsert: func(sourceIndex int, insert part.Insert) bool {
-			isKept := slices.Contains(kept, uint32(insert.Digest-1)) && sourceIndex == int(insert.Digest-1)/2
+			isKept := slices.Contains(kept, uint32(insert.AttemptIDSum-1)) && sourceIndex == int(insert.AttemptIDSum-1)/2
 			if isKept {
 				inserts = append(inserts, insert)
 			}
@@ -201,12 +201,12 @@ func TestKeepInsert(t *testing.T) {
 }
 
 func TestSingleInsert(t *testing.T) {
-	f, insert := newEventsFixture(t), part.Insert{BlockID: schema.BlockID{9}, Digest: 77}
+	f, insert := newEventsFixture(t), part.Insert{BlockID: schema.BlockID{9}, AttemptIDSum: 77}
 	merged := f.mergeFiles(f.files, merge.Options{Shard: 4, SingleInsert: &insert})
 	insert.RowCount = uint64(f.rows.RowCount)
 	f.rows.Vectors[len(f.table.Columns)] = parttest.ListInsertIndexes([]part.Insert{insert}, 0)
 	f.checkPart(merged, f.rows, []part.Insert{insert})
-	if summary, _ := merged.Summary(); summary.Shard != 4 || summary.Digest != 77 {
+	if summary, _ := merged.Summary(); summary.Shard != 4 || summary.AttemptIDSum != 77 {
 		t.Errorf("summary %+v, expected shard 4 and digest 77", summary)
 	}
 }

@@ -104,7 +104,7 @@ func locateInserts(first, insertCount int64) extent {
 
 func appendInsert(buffer []byte, insert Insert) []byte {
 	buffer = append(append(buffer, insert.BlockID[:]...), insert.ContentHash[:]...)
-	buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, insert.RowCount), insert.Digest)
+	buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, insert.RowCount), insert.AttemptIDSum)
 	return binary.LittleEndian.AppendUint32(buffer, insert.PartitionCount)
 }
 
@@ -119,7 +119,7 @@ func (s source) scanInserts(insertCount uint64, visit func(Insert) error) error 
 		for record := payload; len(record) > 0; record = record[insertBytes:] {
 			err := visit(Insert{
 				BlockID: [16]byte(record), ContentHash: [16]byte(record[16:]),
-				RowCount: binary.LittleEndian.Uint64(record[32:]), Digest: binary.LittleEndian.Uint64(record[40:]),
+				RowCount: binary.LittleEndian.Uint64(record[32:]), AttemptIDSum: binary.LittleEndian.Uint64(record[40:]),
 				PartitionCount: binary.LittleEndian.Uint32(record[48:]),
 			})
 			if err != nil {

@@ -129,7 +129,7 @@ func appendFooter(buffer []byte, f *footer, schemaData []byte, ranges [][]byte) 
 		buffer = codec.AppendPrefixed(buffer, text)
 	}
 	for _, value := range [...]uint64{
-		summary.TableVersion, uint64(summary.Shard), summary.InsertCount, summary.Digest, summary.UncompressedBytes,
+		summary.TableVersion, uint64(summary.Shard), summary.InsertCount, summary.AttemptIDSum, summary.UncompressedBytes,
 		f.blocksChecksum,
 	} {
 		buffer = binary.AppendUvarint(buffer, value)
@@ -152,7 +152,7 @@ func parseFooter(cursor *codec.Cursor, offset int64) (*footer, error) {
 	f.summary = Summary{
 		TableUUID: string(cursor.ReadPrefixed()), PartitionID: string(cursor.ReadPrefixed()),
 		Partition: string(cursor.ReadPrefixed()), TableVersion: cursor.ReadUvarint(), Shard: cursor.ReadCount(math.MaxInt32),
-		InsertCount: uint64(cursor.ReadCount(int(offset / insertBytes))), Digest: cursor.ReadUvarint(),
+		InsertCount: uint64(cursor.ReadCount(int(offset / insertBytes))), AttemptIDSum: cursor.ReadUvarint(),
 		UncompressedBytes: cursor.ReadUvarint(),
 	}
 	f.blocksChecksum = cursor.ReadUvarint()

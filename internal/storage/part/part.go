@@ -35,10 +35,10 @@ var insertColumn = schema.Column{ID: InsertColumnID, Name: "_insert", Type: colu
 
 // Insert is one client insert's share of a partition.
 type Insert struct {
-	BlockID     schema.BlockID
-	ContentHash schema.ContentHash
-	RowCount    uint64
-	Digest      uint64 // Random, chosen for each attempt and partition.
+	BlockID      schema.BlockID
+	ContentHash  schema.ContentHash
+	RowCount     uint64
+	AttemptIDSum uint64 // Random, chosen for each attempt and partition.
 	// PartitionCount is the number of partitions in which the client insert has rows. It tells whether a set of
 	// files holds all of them.
 	PartitionCount uint32
@@ -62,7 +62,7 @@ type Summary struct {
 	Partition    string
 	RowCount     uint64
 	InsertCount  uint64
-	Digest       uint64 // Wrapping sum of the inserts' digests. Equal on all replicas.
+	AttemptIDSum uint64 // Wrapping sum of the inserts' attempt IDs. Equal on all replicas.
 	SizeBytes    uint64
 	// UncompressedBytes is the size of the values in memory.
 	UncompressedBytes uint64

@@ -180,7 +180,7 @@ func TestBuildAppendsToBuffer(t *testing.T) {
 	require.NoError(t, err)
 	expected := part.Summary{
 		TableUUID: identity.Table.UUID, TableVersion: 1, Shard: 1, PartitionID: "20270302", Partition: "20270302", RowCount: 600,
-		InsertCount: 2, Digest: 81, SizeBytes: uint64(len(data)), UncompressedBytes: summary.UncompressedBytes, Checksum: summary.Checksum,
+		InsertCount: 2, AttemptIDSum: 81, SizeBytes: uint64(len(data)), UncompressedBytes: summary.UncompressedBytes, Checksum: summary.Checksum,
 	}
 	if verified, err := part.Verify(bytes.NewReader(data), int64(len(data))); !hasPrefix || err != nil || summary != expected || verified != expected {
 		t.Errorf("prefix %t, summary %+v, verified %+v, error %v; expected %+v", hasPrefix, summary, verified, err, expected)

@@ -33,12 +33,12 @@ type Segment struct {
 // readSegment reads the index of one segment of f.
 func (s source) readSegment(f *footer, index int) (*Segment, error) {
 	entry, columnCount := f.segments[index], len(f.schema.columns)
-	payload, err := s.readBlock(nil, entry.indexExtent, f.summary.Digest)
+	payload, err := s.readBlock(nil, entry.indexExtent, f.summary.AttemptIDSum)
 	if err != nil {
 		return nil, err
 	}
 	cursor := codec.NewCursor(payload)
-	segment := &Segment{path: s.path, schema: f.schema, salt: f.summary.Digest, rowCount: entry.rowCount}
+	segment := &Segment{path: s.path, schema: f.schema, salt: f.summary.AttemptIDSum, rowCount: entry.rowCount}
 	segment.granules = make([]Granule, cursor.ReadCount(cursor.Len()/(columnCount+2)))
 	rowCount := 0
 	for granule := range segment.granules {

@@ -177,7 +177,7 @@ func Describe(w io.Writer, r io.ReaderAt, size int64) error {
 	printLine("sort key\t%s", strings.Join(keyNames, ", "))
 	printLine("rows\t%d in %d segments and %d granules", summary.RowCount, len(f.segments), granuleCount)
 	printLine("bytes\t%d, uncompressed %d", summary.SizeBytes, summary.UncompressedBytes)
-	printLine("digest\t%016x", summary.Digest)
+	printLine("digest\t%016x", summary.AttemptIDSum)
 	printLine("checksum\t%016x, all blocks verified", summary.Checksum)
 	printLine("\nID\tcolumn\ttype\tbytes\tbytes per row")
 	for index, stored := range f.schema.columns {
@@ -186,7 +186,7 @@ func Describe(w io.Writer, r io.ReaderAt, size int64) error {
 	}
 	printLine("\nblock ID\tcontent hash\tdigest\trows\tpartitions")
 	err = s.scanInserts(summary.InsertCount, func(insert Insert) error {
-		printLine("%x\t%x\t%016x\t%d\t%d", insert.BlockID, insert.ContentHash, insert.Digest, insert.RowCount, insert.PartitionCount)
+		printLine("%x\t%x\t%016x\t%d\t%d", insert.BlockID, insert.ContentHash, insert.AttemptIDSum, insert.RowCount, insert.PartitionCount)
 		return nil
 	})
 	if err != nil {

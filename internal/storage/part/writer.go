@@ -75,7 +75,7 @@ func (w *Writer) AddInsert(insert Insert) error {
 	summary := &w.footer.summary
 	w.buffer = appendInsert(w.buffer, insert)
 	w.insertRows += insert.RowCount
-	summary.Digest += insert.Digest
+	summary.AttemptIDSum += insert.AttemptIDSum
 	if summary.InsertCount++; summary.InsertCount%insertsPerBlock != 0 {
 		return nil
 	}
@@ -164,7 +164,7 @@ func (w *Writer) WriteSegment(rows []uint32, granules []Granule, load func(schem
 	entry.indexExtent.sizeBytes = w.getOffset() + checksumBytes - entry.indexExtent.offset
 	w.footer.segments = append(w.footer.segments, entry)
 	w.footer.summary.RowCount += uint64(len(rows))
-	return w.finishBlock(w.footer.summary.Digest)
+	return w.finishBlock(w.footer.summary.AttemptIDSum)
 }
 
 func (w *Writer) writeColumn(index int, vector column.Vector, rows []uint32, granules []Granule) error {
@@ -204,7 +204,7 @@ func (w *Writer) writeColumn(index int, vector column.Vector, rows []uint32, gra
 
 func (w *Writer) finishColumnBlock() error {
 	w.blockSizes = append(w.blockSizes, len(w.buffer)-w.blockStart+checksumBytes)
-	return w.finishBlock(w.footer.summary.Digest)
+	return w.finishBlock(w.footer.summary.AttemptIDSum)
 }
 
 // Finish writes the footer.

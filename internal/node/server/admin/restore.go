@@ -55,7 +55,7 @@ func (h *Handler) serveRestore(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	if len(request.AssumeLost) > 0 || request.FromParts || h.config.Catalog.GetState().Version == 0 {
-		h.config.Catalog.SpreadNewestCopy(r.Context())
+		h.config.Catalog.BroadcastLatestCatalog(r.Context())
 	}
 	// A node that has just started on an empty disk would list no table. If it gets no catalog, the restore of the
 	// catalog group says why.

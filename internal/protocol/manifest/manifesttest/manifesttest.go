@@ -23,7 +23,7 @@ var isUpdating = flag.Bool("update", false, "rewrite the golden files; a changed
 func CreateEntries() []*manifest.Entry {
 	createInsert := func(id byte) *manifest.Entry {
 		return &manifest.Entry{Insert: &manifest.Insert{
-			Parts:          []manifest.NewPart{{Partition: "a", RowCount: 10, Digest: uint64(id) << 56, SizeBytes: 700}, {Partition: "b", RowCount: 5, Digest: uint64(id), SizeBytes: 400}},
+			Parts:          []manifest.NewPart{{Partition: "a", RowCount: 10, AttemptIDSum: uint64(id) << 56, SizeBytes: 700}, {Partition: "b", RowCount: 5, AttemptIDSum: uint64(id), SizeBytes: 400}},
 			Blocks:         []manifest.InsertedBlock{{ID: schema.BlockID{id}, ContentHash: schema.ContentHash{id, id}, Parts: []int{0, 1}, PartitionCount: 2}},
 			TicketSequence: uint64(id),
 		}}
@@ -46,7 +46,7 @@ func CreateEntries() []*manifest.Entry {
 		if entry.EpochStart != nil {
 			epoch = manifest.NextEpoch(epoch, time.Unix(entry.UnixTime, 0), 1, 7)
 		}
-		entry.Seal(head, epoch)
+		entry.AssignPosition(head, epoch)
 		head = entry.Head()
 	}
 	return entries

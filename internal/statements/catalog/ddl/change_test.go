@@ -20,7 +20,7 @@ type testGroup struct {
 
 func (g *testGroup) submit(change *manifest.Change) bool {
 	entry, version := &manifest.Entry{Change: change}, g.manifest.Version
-	entry.Seal(g.manifest.Head, 1)
+	entry.AssignPosition(g.manifest.Head, 1)
 	if g.manifest.Apply(entry); g.manifest.Version == version {
 		return false
 	}

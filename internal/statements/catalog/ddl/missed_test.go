@@ -11,7 +11,7 @@ import (
 )
 
 func applyEntry(state *manifest.Manifest, entry *manifest.Entry) {
-	entry.Seal(state.Head, 1)
+	entry.AssignPosition(state.Head, 1)
 	state.Apply(entry)
 }
 

@@ -68,9 +68,9 @@ func GenerateBlock(random *rand.Rand, table *schema.Table, rowCount int) *column
 func NewIdentity(table *schema.Table, firstDigest uint64, rowCounts ...int) part.Identity {
 	identity := part.Identity{Table: table, Shard: 1, PartitionID: "20270302", Partition: "20270302"}
 	for index, rowCount := range rowCounts {
-		insert := part.Insert{RowCount: uint64(rowCount), Digest: firstDigest + uint64(index), PartitionCount: uint32(index) + 1}
-		copy(insert.BlockID[:], fmt.Sprintf("block %d", insert.Digest))
-		copy(insert.ContentHash[:], fmt.Sprintf("hash %d", insert.Digest))
+		insert := part.Insert{RowCount: uint64(rowCount), AttemptIDSum: firstDigest + uint64(index), PartitionCount: uint32(index) + 1}
+		copy(insert.BlockID[:], fmt.Sprintf("block %d", insert.AttemptIDSum))
+		copy(insert.ContentHash[:], fmt.Sprintf("hash %d", insert.AttemptIDSum))
 		identity.Inserts = append(identity.Inserts, insert)
 	}
 	return identity
