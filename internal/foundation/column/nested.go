@@ -52,7 +52,7 @@ type Array struct {
 }
 
 // FinishValue adds a row that holds the values appended to Elements since the previous row.
-func (v *Array) FinishValue() { v.Offsets = append(v.Offsets, uint32(v.Elements.Len())) }
+func (v *Array) FinishValue() { v.Offsets = append(v.Offsets, ToOffset(v.Elements.Len())) }
 
 // UsedElements returns a view of the elements that the rows refer to.
 func (v *Array) UsedElements() Vector {
@@ -73,7 +73,7 @@ func (v *Array) Slice(start, end int) Vector {
 // Gather implements Vector.
 func (v *Array) Gather(rows []uint32) Vector {
 	offsets := make([]uint32, 1, len(rows)+1)
-	var elementRows []uint32
+	elementRows := make([]uint32, 0, ToOffset(sumLengths(v.Offsets, rows)))
 	for _, row := range rows {
 		for element := v.Offsets[row]; element < v.Offsets[row+1]; element++ {
 			elementRows = append(elementRows, element)

@@ -9,7 +9,7 @@ type StringVector interface {
 	Get(row int) []byte
 }
 
-// Strings holds byte strings in one buffer of less than 4 GiB.
+// Strings holds byte strings in one buffer of less than 4 GiB. An append beyond that panics with ErrOffsetOverflow.
 type Strings struct {
 	// Offsets has one more element than there are rows. Row i is Data[Offsets[i]:Offsets[i+1]].
 	// Offsets[0] can be greater than 0.
@@ -42,7 +42,7 @@ func (v *Strings) AppendString(value string) {
 }
 
 // FinishValue adds a row that holds the bytes appended to Data since the previous row.
-func (v *Strings) FinishValue() { v.Offsets = append(v.Offsets, uint32(len(v.Data))) }
+func (v *Strings) FinishValue() { v.Offsets = append(v.Offsets, ToOffset(len(v.Data))) }
 
 // Len implements Vector.
 func (v *Strings) Len() int { return len(v.Offsets) - 1 }
@@ -65,11 +65,8 @@ func (v *Strings) Gather(rows []uint32) Vector {
 
 // AppendRows appends the given rows of source.
 func (v *Strings) AppendRows(source *Strings, rows []uint32) {
-	sizeBytes := 0
-	for _, row := range rows {
-		sizeBytes += int(source.Offsets[row+1] - source.Offsets[row])
-	}
-	end, firstRow := len(v.Data), len(v.Offsets)
+	end, firstRow, sizeBytes := len(v.Data), len(v.Offsets), sumLengths(source.Offsets, rows)
+	ToOffset(end + sizeBytes)
 	data := Grow(v.Data, sizeBytes+CopyPadding)[:end+sizeBytes+CopyPadding]
 	v.Offsets = Grow(v.Offsets, len(rows))[:firstRow+len(rows)]
 	ends, sourceOffsets, sourceData := v.Offsets[firstRow:][:len(rows)], source.Offsets, source.Data
@@ -115,30 +112,6 @@ func (v *Strings) AppendZeros(count int) { v.Offsets = repeatLastOffset(v.Offset
 func (v *Strings) Truncate(rowCount int) {
 	v.Offsets = v.Offsets[:rowCount+1]
 	v.Data = v.Data[:v.Offsets[rowCount]]
-}
-
-// appendOffsets appends the rows that source describes, shifted to start at the last of offsets.
-func appendOffsets(offsets, source []uint32) []uint32 {
-	shift := offsets[len(offsets)-1] - source[0]
-	return appendShifted(offsets, source[1:], shift)
-}
-
-// appendShifted appends each of source plus shift.
-func appendShifted(values, source []uint32, shift uint32) []uint32 {
-	values = Grow(values, len(source))[:len(values)+len(source)]
-	added := values[len(values)-len(source):][:len(source)]
-	for index, value := range source {
-		added[index] = value + shift
-	}
-	return values
-}
-
-func repeatLastOffset(offsets []uint32, count int) []uint32 {
-	lastOffset := offsets[len(offsets)-1]
-	for range count {
-		offsets = append(offsets, lastOffset)
-	}
-	return offsets
 }
 
 // Dictionary holds strings as indexes into Values. Values is in no particular order and can contain

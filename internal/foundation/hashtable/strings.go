@@ -2,7 +2,6 @@ package hashtable
 
 import (
 	"bytes"
-	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -26,9 +25,9 @@ func newStringTable(t *column.Type) *stringTable {
 }
 
 func (t *stringTable) getSizeBytes() int {
-	sizeBytes := 8*len(t.slots) + cap(t.values.Data) + 4*cap(t.values.Offsets)
+	sizeBytes := 8*len(t.slots) + column.MeasureCapacity(t.values)
 	if t.nested != nil {
-		sizeBytes += t.nested.SizeBytes()
+		sizeBytes += column.MeasureCapacity(t.nested)
 	}
 	return sizeBytes
 }
@@ -111,9 +110,6 @@ func (t *stringTable) getID(value []byte, hash uint64, insert bool) uint32 {
 	}
 	if !insert {
 		return NotFound
-	}
-	if len(t.values.Data)+len(value) > math.MaxUint32 {
-		panic("hashtable: the string keys exceed 4 GiB")
 	}
 	t.values.Append(value)
 	t.count++

@@ -23,8 +23,9 @@ type Accumulator interface {
 	Add(groups *hashtable.Assignment, arguments []column.Vector)
 	// GatherStates returns a new vector with the states of the given groups.
 	GatherStates(ids []uint32) column.Vector
-	// MergeStates merges row i of states into group ids[i]. ids can repeat.
-	MergeStates(ids []uint32, states column.Vector)
+	// MergeStates merges row i of states into group ids[i]. ids can repeat. An invalid state is an error with
+	// code CorruptedData, after which the states of all groups are unspecified.
+	MergeStates(ids []uint32, states column.Vector) error
 	// GatherResults returns a new vector with the results of the given groups.
 	GatherResults(ids []uint32, threadCount int) column.Vector
 	// SizeBytes returns the memory of the states. It is cheap enough to call for each block.
@@ -43,7 +44,9 @@ func Move(target Accumulator, ids []uint32, source Accumulator, sourceIDs []uint
 		mover.moveStates(ids, source, sourceIDs, threadCount)
 		return
 	}
-	target.MergeStates(ids, source.GatherStates(sourceIDs))
+	if err := target.MergeStates(ids, source.GatherStates(sourceIDs)); err != nil {
+		panic(err) // GatherStates returns only valid states.
+	}
 }
 
 // Function is an aggregate function for particular parameters and argument types.

@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/column/vectortest"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 func resolveFunction(t *testing.T, name string, parameters []float64, types ...*column.Type) *Function {
@@ -40,7 +41,7 @@ func assignRuns(ids []uint32) *hashtable.Assignment {
 
 // aggregateInPieces aggregates consecutive pieces of rows separately, by rows or by runs, and merges them in
 // order, by states or by Move.
-func aggregateInPieces(function *Function, groupCount int, ids []uint32, rows *column.Block, pieceRows int) column.Vector {
+func aggregateInPieces(t *testing.T, function *Function, groupCount int, ids []uint32, rows *column.Block, pieceRows int) column.Vector {
 	all, total := column.FillSequence(nil, groupCount), newAccumulator(function, groupCount)
 	for start, number := 0, 0; start < len(ids); start, number = start+pieceRows, number+1 {
 		end := min(start+pieceRows, len(ids))
@@ -49,7 +50,7 @@ func aggregateInPieces(function *Function, groupCount int, ids []uint32, rows *c
 			groups = assignRuns(groups.IDs)
 		}
 		if piece.Add(groups, rows.Slice(start, end).Vectors); number%3 == 0 {
-			total.MergeStates(all, piece.GatherStates(all))
+			require.NoError(t, total.MergeStates(all, piece.GatherStates(all)))
 		} else {
 			Move(total, all, piece, all, 3)
 		}
@@ -87,7 +88,7 @@ func TestResultDoesNotDependOnHowRowsAreSplit(t *testing.T) {
 				whole := newAccumulator(function, groupCount)
 				whole.Add(assignRows(ids), rows.Vectors)
 				expected := whole.GatherResults(column.FillSequence(nil, groupCount), 1)
-				vectortest.CheckEqual(t, base+suffix+" of "+valueType.String(), aggregateInPieces(function, groupCount, ids, rows, 90), expected)
+				vectortest.CheckEqual(t, base+suffix+" of "+valueType.String(), aggregateInPieces(t, function, groupCount, ids, rows, 90), expected)
 			}
 		}
 		if checkedCount == 0 {
@@ -124,8 +125,8 @@ func TestDistinctCountsOfLargeGroups(t *testing.T) {
 		{resolveFunction(t, "uniqExact", nil, column.UInt64, column.UInt64), pairs, 0},
 		{resolveFunction(t, "uniq", nil, column.UInt64), rows, 0.02},
 	} {
-		first := aggregateInPieces(test.function, len(expected), ids, test.rows, len(ids))
-		vectortest.CheckEqual(t, "counts from pieces", aggregateInPieces(test.function, len(expected), ids, test.rows, 300_000), first)
+		first := aggregateInPieces(t, test.function, len(expected), ids, test.rows, len(ids))
+		vectortest.CheckEqual(t, "counts from pieces", aggregateInPieces(t, test.function, len(expected), ids, test.rows, 300_000), first)
 		for id, count := range column.GetValues[uint64](first) {
 			if difference := math.Abs(float64(count) - expected[id]); difference > test.tolerance*expected[id] || difference > 0 && expected[id] <= maximumSketchSize {
 				t.Errorf("group %d has count %d, expected %v with tolerance %v", id, count, expected[id], test.tolerance)
@@ -141,7 +142,7 @@ func TestSampledQuantilesAreNearExactOnes(t *testing.T) {
 	function := resolveFunction(t, "quantiles", levels, column.UInt64)
 	// Pieces of unequal density check that merging weights each sample by its rate.
 	for _, pieceRows := range []int{len(ids), 1_700_000, 50_000} {
-		results := aggregateInPieces(function, len(counts), ids, rows, pieceRows).(*column.Array)
+		results := aggregateInPieces(t, function, len(counts), ids, rows, pieceRows).(*column.Array)
 		for index, value := range column.GetValues[float64](results.Elements) {
 			// The tolerance is more than 6 standard errors.
 			if level := levels[index%len(levels)]; math.Abs(value/valueCount-level) > 0.025 {

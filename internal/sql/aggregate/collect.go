@@ -23,7 +23,7 @@ type memberList struct {
 func (m *memberLists) addEntry(id uint32) {
 	group := &m.groups[id]
 	m.previous = append(m.previous, group.last)
-	group.last, group.count = uint32(len(m.previous)-1), group.count+1
+	group.last, group.count = column.ToOffset(len(m.previous))-1, group.count+1
 }
 
 // list returns the entries of the given groups in the order of their addition, and the offsets at which
@@ -39,7 +39,7 @@ func (m *memberLists) list(ids []uint32, limit int) (entries, offsets []uint32) 
 		if limit > 0 {
 			entries = entries[:min(len(entries), start+limit)]
 		}
-		offsets = append(offsets, uint32(len(entries)))
+		offsets = append(offsets, column.ToOffset(len(entries)))
 	}
 	return entries, offsets
 }
@@ -97,14 +97,17 @@ func (a *arrayCollector) GatherStates(ids []uint32) column.Vector {
 	return &column.Array{Offsets: offsets, Elements: a.values.Gather(entries)}
 }
 
-func (a *arrayCollector) MergeStates(ids []uint32, states column.Vector) {
+func (a *arrayCollector) MergeStates(ids []uint32, states column.Vector) error {
 	array := states.(*column.Array)
 	a.Add(assignElements(ids, array), []column.Vector{array.UsedElements()})
+	return nil
 }
 
 func (a *arrayCollector) GatherResults(ids []uint32, _ int) column.Vector { return a.GatherStates(ids) }
 
-func (a *arrayCollector) SizeBytes() int { return a.members.getSizeBytes() + a.values.SizeBytes() }
+func (a *arrayCollector) SizeBytes() int {
+	return a.members.getSizeBytes() + column.MeasureCapacity(a.values) + getCapacityBytes(a.rows)
+}
 
 // distinctValues counts the occurrences of each distinct tuple of arguments in each group. Its state is
 // Array(Tuple(arguments..., count)).
@@ -158,11 +161,12 @@ func (d *distinctValues) GatherStates(ids []uint32) column.Vector {
 	return &column.Array{Offsets: offsets, Elements: &column.Tuple{Fields: fields}}
 }
 
-func (d *distinctValues) MergeStates(ids []uint32, states column.Vector) {
+func (d *distinctValues) MergeStates(ids []uint32, states column.Vector) error {
 	array := states.(*column.Array)
 	fields := array.UsedElements().(*column.Tuple).Fields
 	entries := d.insert(assignElements(ids, array), fields[:len(fields)-1])
 	addRows(d.counts, entries, column.GetValues[uint64](fields[len(fields)-1]))
+	return nil
 }
 
 func (d *distinctValues) GatherResults(ids []uint32, threadCount int) column.Vector {
@@ -191,7 +195,7 @@ func resolveTopK(c call) (*Function, error) {
 			entries, _ := d.members.list(ids[index:index+1], 0)
 			slices.SortStableFunc(entries, func(a, b uint32) int { return cmp.Compare(d.counts[b], d.counts[a]) })
 			kept = append(kept, entries[:min(limit, len(entries))]...)
-			offsets = append(offsets, uint32(len(kept)))
+			offsets = append(offsets, column.ToOffset(len(kept)))
 		}
 		return &column.Array{Offsets: offsets, Elements: d.gatherValues(kept)[0]}
 	}), err

@@ -49,9 +49,18 @@ func (c *combination) GatherStates(ids []uint32) column.Vector {
 	return states
 }
 
-func (c *combination) MergeStates(ids []uint32, states column.Vector) {
+func (c *combination) MergeStates(ids []uint32, states column.Vector) error {
 	for index, part := range c.parts {
-		part.MergeStates(ids, states.(*column.Tuple).Fields[index])
+		if err := part.MergeStates(ids, states.(*column.Tuple).Fields[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *combination) moveStates(ids []uint32, source Accumulator, sourceIDs []uint32, threadCount int) {
+	for index, part := range c.parts {
+		Move(part, ids, source.(*combination).parts[index], sourceIDs, threadCount)
 	}
 }
 
@@ -223,6 +232,10 @@ type elementAdder struct {
 func (a *elementAdder) Add(groups *hashtable.Assignment, arguments []column.Vector) {
 	array := arguments[0].(*column.Array)
 	a.Accumulator.Add(assignElements(groups.GetRowIDs(), array), []column.Vector{array.UsedElements()})
+}
+
+func (a *elementAdder) moveStates(ids []uint32, source Accumulator, sourceIDs []uint32, threadCount int) {
+	Move(a.Accumulator, ids, source.(*elementAdder).Accumulator, sourceIDs, threadCount)
 }
 
 func resolveDistinct(c call) (*Function, error) {

@@ -111,12 +111,13 @@ func (a *momentAccumulator) GatherStates(ids []uint32) column.Vector {
 	return states
 }
 
-func (a *momentAccumulator) MergeStates(ids []uint32, states column.Vector) {
+func (a *momentAccumulator) MergeStates(ids []uint32, states column.Vector) error {
 	for moment, field := range states.(*column.Tuple).Fields {
 		for row, value := range column.GetValues[float64](field) {
 			a.states[ids[row]][moment] += value
 		}
 	}
+	return nil
 }
 
 func (a *momentAccumulator) GatherResults(ids []uint32, _ int) column.Vector {

@@ -217,7 +217,7 @@ func (s *samples[T]) GatherStates(ids []uint32) column.Vector {
 	return &column.Tuple{Fields: []column.Vector{gatherFixed(s.shifts, ids), array}}
 }
 
-func (s *samples[T]) MergeStates(ids []uint32, states column.Vector) {
+func (s *samples[T]) MergeStates(ids []uint32, states column.Vector) error {
 	fields := states.(*column.Tuple).Fields
 	array := fields[1].(*column.Array)
 	for row, shift := range column.GetValues[uint8](fields[0]) {
@@ -232,6 +232,7 @@ func (s *samples[T]) MergeStates(ids []uint32, states column.Vector) {
 		s.limitSize(id)
 		s.gaps[id] = s.drawGap(s.shifts[id])
 	}
+	return nil
 }
 
 func (s *samples[T]) GatherResults(ids []uint32, _ int) column.Vector {
@@ -243,7 +244,7 @@ func (s *samples[T]) GatherResults(ids []uint32, _ int) column.Vector {
 			low, value := s.findQuantile(s.values[id], level)
 			exact, interpolated = append(exact, low), append(interpolated, value)
 		}
-		offsets = append(offsets, uint32(len(exact)))
+		offsets = append(offsets, column.ToOffset(len(exact)))
 	}
 	var results column.Vector = column.NewFixed(exact...)
 	if s.getResultType != nil {

@@ -115,7 +115,7 @@ func (e *extreme[T]) GatherStates(ids []uint32) column.Vector {
 	return &column.Nullable{Nulls: column.GatherValues(nil, e.isEmpty, ids), Values: gatherFixed(e.values, ids)}
 }
 
-func (e *extreme[T]) MergeStates(ids []uint32, states column.Vector) {
+func (e *extreme[T]) MergeStates(ids []uint32, states column.Vector) error {
 	nullable := states.(*column.Nullable)
 	values := column.GetValues[T](nullable.Values)
 	for row, id := range ids {
@@ -123,6 +123,7 @@ func (e *extreme[T]) MergeStates(ids []uint32, states column.Vector) {
 			e.values[id], e.isEmpty[id] = e.reduce(e.values[id], values[row:row+1]), 0
 		}
 	}
+	return nil
 }
 
 func (e *extreme[T]) GatherResults(ids []uint32, _ int) column.Vector {
@@ -173,9 +174,10 @@ func (s *selection) Add(groups *hashtable.Assignment, arguments []column.Vector)
 	s.addRows(groups.GetRowIDs(), arguments, nil)
 }
 
-func (s *selection) MergeStates(ids []uint32, states column.Vector) {
+func (s *selection) MergeStates(ids []uint32, states column.Vector) error {
 	fields := states.(*column.Tuple).Fields
 	s.addRows(ids, fields[1:], column.GetValues[uint8](fields[0]))
+	return nil
 }
 
 func (s *selection) addRows(ids []uint32, arguments []column.Vector, mask []uint8) {
@@ -196,7 +198,7 @@ func (s *selection) addRows(ids []uint32, arguments []column.Vector, mask []uint
 	}
 	for index, id := range s.changed {
 		s.changed[index] = s.candidates[id] - 1
-		s.candidates[id], s.positions[id] = 0, uint32(s.kept.RowCount+index)
+		s.candidates[id], s.positions[id] = 0, column.ToOffset(s.kept.RowCount+index)
 	}
 	s.kept.AppendRange((&column.Block{Vectors: arguments}).Gather(s.changed), 0, len(s.changed))
 	if s.kept.RowCount > 2*len(s.positions)+64 {
@@ -260,4 +262,6 @@ func (s *selection) GatherResults(ids []uint32, _ int) column.Vector {
 	return s.kept.Vectors[0].Gather(column.GatherValues(nil, s.positions, ids))
 }
 
-func (s *selection) SizeBytes() int { return 8*cap(s.positions) + s.kept.SizeBytes() }
+func (s *selection) SizeBytes() int {
+	return 8*cap(s.positions) + getCapacityBytes(s.changed) + column.MeasureCapacity(&column.Tuple{Fields: s.kept.Vectors})
+}

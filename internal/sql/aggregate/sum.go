@@ -105,8 +105,9 @@ func (c *counter) addMasked(groups *hashtable.Assignment, _ []column.Vector, mas
 	}
 }
 
-func (c *counter) MergeStates(ids []uint32, states column.Vector) {
+func (c *counter) MergeStates(ids []uint32, states column.Vector) error {
 	addRows(c.values, ids, column.GetValues[uint64](states))
+	return nil
 }
 
 // adder sums values of type T in type S. Integers wrap.
@@ -142,8 +143,9 @@ func sumValues[T, S column.Number](values []T) S {
 	return sum
 }
 
-func (a *adder[T, S]) MergeStates(ids []uint32, states column.Vector) {
+func (a *adder[T, S]) MergeStates(ids []uint32, states column.Vector) error {
 	addRows(a.values, ids, column.GetValues[S](states))
+	return nil
 }
 
 // integerAdder multiplies by the mask, which a float cannot do: NaN * 0 is not 0.
@@ -225,10 +227,11 @@ func addDecimals[T int32 | int64](sums []column.Int128, ids []uint32, values []T
 	}
 }
 
-func (a *decimalAdder) MergeStates(ids []uint32, states column.Vector) {
+func (a *decimalAdder) MergeStates(ids []uint32, states column.Vector) error {
 	for row, value := range column.GetValues[column.Int128](states) {
 		a.values[ids[row]] = a.values[ids[row]].Add(value)
 	}
+	return nil
 }
 
 func resolveSum(c call) (*Function, error) {
@@ -325,7 +328,7 @@ func (b *bitwiseAccumulator[T]) Add(groups *hashtable.Assignment, arguments []co
 	b.MergeStates(groups.GetRowIDs(), arguments[0])
 }
 
-func (b *bitwiseAccumulator[T]) MergeStates(ids []uint32, states column.Vector) {
+func (b *bitwiseAccumulator[T]) MergeStates(ids []uint32, states column.Vector) error {
 	for row, value := range column.GetValues[T](states) {
 		switch state := &b.values[ids[row]]; b.operation {
 		case bitwiseAnd:
@@ -336,4 +339,5 @@ func (b *bitwiseAccumulator[T]) MergeStates(ids []uint32, states column.Vector) 
 			*state ^= value
 		}
 	}
+	return nil
 }

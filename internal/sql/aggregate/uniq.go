@@ -179,13 +179,14 @@ func (s *sketches) GatherStates(ids []uint32) column.Vector {
 	return &column.Tuple{Fields: []column.Vector{gatherFixed(s.thresholds, ids), array}}
 }
 
-func (s *sketches) MergeStates(ids []uint32, states column.Vector) {
+func (s *sketches) MergeStates(ids []uint32, states column.Vector) error {
 	fields := states.(*column.Tuple).Fields
 	for row, threshold := range column.GetValues[uint64](fields[0]) {
 		s.thresholds[ids[row]] = min(s.thresholds[ids[row]], threshold)
 	}
 	array := fields[1].(*column.Array)
 	s.addHashes(assignElements(ids, array), column.GetValues[uint64](array.UsedElements()))
+	return nil
 }
 
 func (s *sketches) GatherResults(ids []uint32, _ int) column.Vector {

@@ -186,9 +186,10 @@ func (e *exactSets[T]) GatherStates(ids []uint32) column.Vector {
 	return array
 }
 
-func (e *exactSets[T]) MergeStates(ids []uint32, states column.Vector) {
+func (e *exactSets[T]) MergeStates(ids []uint32, states column.Vector) error {
 	array := states.(*column.Array)
 	e.addHashes(assignElements(ids, array), column.GetValues[T](array.UsedElements()))
+	return nil
 }
 
 func (e *exactSets[T]) moveStates(ids []uint32, source Accumulator, sourceIDs []uint32, threadCount int) {

@@ -233,4 +233,5 @@ func (d *Decoder) decodeArrays(cursor *Cursor, output *column.Array, count int, 
 		}
 	}
 	d.decodeVector(cursor, output.Elements, elementCount, elements)
+	column.ToOffset(output.Elements.Len())
 }

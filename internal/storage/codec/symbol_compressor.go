@@ -108,7 +108,7 @@ func (c *symbolCompressor) appendLane(output *column.Strings, lane int) {
 			data[end], data[end+1], end = escapeCode, c.input[position], end+2
 		}
 		if piece.isLast {
-			output.Offsets = append(output.Offsets, uint32(end))
+			output.Offsets = append(output.Offsets, column.ToOffset(end))
 		}
 	}
 	output.Data = data[:end]

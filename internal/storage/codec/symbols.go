@@ -85,6 +85,7 @@ func (x *symbolExpander) appendDecoded(output *column.Strings, table *symbolTabl
 		decoded := x.output[:x.positions[codeCount]]
 		output.Data, start = append(column.Grow(output.Data, len(decoded)), decoded...), start+codeCount
 	}
+	column.ToOffset(len(output.Data))
 }
 
 // expand decodes a prefix of codes and returns its length. It sets the output position of each code and of the end.

@@ -128,7 +128,9 @@ func (a *Aggregation) MergeStates(block *column.Block) error {
 		table = a.newWorkerTable()
 	}
 	defer a.addWorkerTable(table)
-	table.mergeStates(block)
+	if err := table.mergeStates(block); err != nil {
+		return err
+	}
 	return a.limitWorkerTable(table)
 }
 
@@ -314,8 +316,8 @@ func (a *Aggregation) computeTotals(ctx context.Context, partitions []*partition
 				ids = column.GatherValues(nil, ids, rows)
 			}
 			states := table.gatherStates(ids)
-			totals.mergeStates(&column.Block{RowCount: len(ids), Vectors: states.Vectors[len(a.keyTypes):]})
-			return cmp.Or(totals.updateReservation(), ctx.Err())
+			err := totals.mergeStates(&column.Block{RowCount: len(ids), Vectors: states.Vectors[len(a.keyTypes):]})
+			return cmp.Or(err, totals.updateReservation(), ctx.Err())
 		})
 		if err != nil {
 			return nil, err

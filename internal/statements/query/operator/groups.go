@@ -93,11 +93,14 @@ func (t *groupTable) getSizeBytes() int {
 func (t *groupTable) updateReservation() error { return t.reservation.Resize(t.getSizeBytes()) }
 
 // mergeStates merges a block that has the key columns, then the states.
-func (t *groupTable) mergeStates(block *column.Block) {
+func (t *groupTable) mergeStates(block *column.Block) error {
 	ids := t.insert(block.Vectors[:t.keyCount], block.RowCount).GetRowIDs()
 	for index, accumulator := range t.accumulators {
-		accumulator.MergeStates(ids, block.Vectors[t.keyCount+index])
+		if err := accumulator.MergeStates(ids, block.Vectors[t.keyCount+index]); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // moveGroups merges the given groups of source into t.

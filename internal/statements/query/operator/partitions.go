@@ -133,7 +133,9 @@ func (a *Aggregation) mergePending(p *partition, spare *groupTable) error {
 		p.table = a.newGroupTable(a.keyTypes)
 	}
 	for _, block := range p.pending {
-		p.table.mergeStates(block)
+		if err := p.table.mergeStates(block); err != nil {
+			return err
+		}
 	}
 	_ = a.environment.Memory.add(-int64(p.pendingBytes)) // Only growth fails.
 	p.pending, p.pendingBytes = nil, 0

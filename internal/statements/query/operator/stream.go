@@ -8,6 +8,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"runtime/debug"
 	"slices"
@@ -232,7 +233,10 @@ func RunWorkers(ctx context.Context, workerCount int, work func(ctx context.Cont
 // CatchPanic calls run and turns a panic into an error, so that a defect fails one query and not the node.
 func CatchPanic(run func() error) (err error) {
 	defer func() {
-		if value := recover(); value != nil {
+		value := recover()
+		if cause, _ := value.(error); errors.Is(cause, column.ErrOffsetOverflow) {
+			err = cause
+		} else if value != nil {
 			slog.Error("panic in a query", "panic", value, "stack", string(debug.Stack()))
 			err = errcode.New(errcode.LogicalError, "internal error in the query: %v", value)
 		}
