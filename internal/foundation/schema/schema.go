@@ -40,9 +40,11 @@ type Table struct {
 	UUID     string `json:"uuid"`
 	Database string `json:"database"`
 	Name     string `json:"name"`
-	// Version numbers the DDL operations on the table, from 1 for its creation. Each of the table's
-	// groups logs every version once, in order.
+	// Version numbers the DDL operations on the table, from 1 for its creation. It only increases.
 	Version uint64 `json:"version"`
+	// FenceVersion is the version of the last change of the table's columns, or of the names that resolve to it.
+	// A shard refuses a request that was planned before it.
+	FenceVersion uint64 `json:"fence_version,omitempty"`
 	// ShardCount is fixed at creation. The table uses shards 1 to ShardCount.
 	ShardCount   int        `json:"shard_count"`
 	Columns      []Column   `json:"columns"`

@@ -31,6 +31,15 @@ type Head struct {
 	Sequence uint64 `cbor:"4,keyasint"`
 }
 
+// Stamp is what the coordination service itself knows of a key. A value that names the stamp under which it was
+// written no longer matches it after a snapshot restore, or when it is copied back.
+type Stamp struct {
+	// Lineage is a random, nonzero number that changes when the service is restored from a snapshot.
+	Lineage        uint64 `cbor:"1,keyasint"`
+	CreateRevision int64  `cbor:"2,keyasint"` // 0 if the key is absent.
+	Version        int64  `cbor:"3,keyasint"` // The number of writes since CreateRevision.
+}
+
 // ReplicaRecord states what one replica holds, as a difference from the manifest.
 type ReplicaRecord struct {
 	DiskID  uint64            `cbor:"1,keyasint"`
@@ -115,6 +124,7 @@ type Result struct {
 	Actual    Guard      // What the registry held, if the guard failed.
 	KeyCount  int        // For CountKeys.
 	Keys      []KeyValue // For ReadAll.
+	HeadStamp Stamp      // For ReadAll: that of HeadKey.
 
 	// Revision is etcd's revision after the transaction, or, if the guard failed, that of the last write
 	// of Actual. A rollback rewinds revisions, so they only make a read of all keys come sooner.

@@ -129,10 +129,13 @@ type RestoreReport struct {
 	WaitingFor       []string         `json:"waiting_for"`
 	MissingParts     []string         `json:"missing_parts"`
 	VoidedParts      []string         `json:"voided_parts"`
-	Warnings         []string         `json:"warnings"`
-	DetachedCount    int              `json:"detached_count"`
-	SalvageCount     int              `json:"salvage_count"`
-	RegistryDigest   string           `json:"registry_digest"`
+	// MissingRowCount counts the rows of MissingParts that no reachable replica has, and VoidedRowCount those given up.
+	MissingRowCount uint64   `json:"missing_row_count"`
+	VoidedRowCount  uint64   `json:"voided_row_count"`
+	Warnings        []string `json:"warnings"`
+	DetachedCount   int      `json:"detached_count"`
+	SalvageCount    int      `json:"salvage_count"`
+	RegistryDigest  string   `json:"registry_digest"`
 }
 
 // Records is the key-value state of a group at Version. Values is read-only.

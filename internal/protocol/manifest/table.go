@@ -1,0 +1,67 @@
+package manifest
+
+import "sort"
+
+// Table is what a committed catalog says about one table. It is immutable. The leader of each of the table's groups
+// logs the difference between it and the manifest.
+type Table struct {
+	Version uint64
+	// FenceVersion is the version of the last change of columns or names. An insert that was planned before it is refused.
+	FenceVersion uint64
+	Definition   []byte // The JSON of the schema.Table at Version.
+	// Operations holds, by strictly ascending version, every drop, detach and attach after OperationsAfter, and the
+	// merge stops and starts that still have an effect.
+	Operations []PartitionOperation
+	// OperationsAfter is 0, unless format version 1 has discarded the operations up to this version.
+	OperationsAfter uint64
+	// IsStarted says that the catalog records that this shard's group has logged a definition. Until then the group
+	// takes no insert, so a replica without a journal cannot have forgotten one.
+	IsStarted bool
+	// IsTTLSuspended says that an operator has given up DDL, which may have removed the TTL.
+	IsTTLSuspended bool
+}
+
+// PartitionOperation is one numbered operation of a table.
+type PartitionOperation struct {
+	Version   uint64    `cbor:"1,keyasint"           json:"version"`
+	Kind      Operation `cbor:"2,keyasint"           json:"kind"`
+	Partition string    `cbor:"3,keyasint,omitempty" json:"partition,omitempty"` // Empty means every partition.
+}
+
+// AffectsRows reports whether the operation drops, detaches or attaches partition.
+func (o PartitionOperation) AffectsRows(partition string) bool {
+	return (o.Partition == "" || o.Partition == partition) && o.Kind != StopMerges && o.Kind != StartMerges
+}
+
+// ListOperationsAfter returns the operations whose version is above version.
+func (t *Table) ListOperationsAfter(version uint64) []PartitionOperation {
+	return t.Operations[sort.Search(len(t.Operations), func(index int) bool { return t.Operations[index].Version > version }):]
+}
+
+// Visibility is what the operations of a table have done to a row.
+type Visibility uint8
+
+// The visibilities.
+const (
+	Visible Visibility = iota
+	Detached
+	Dropped
+)
+
+// GetVisibility returns the visibility, at t.Version, of a row that was saved in partition at insertVersion. It
+// depends on no log position, so it is the same on every branch of a forked history.
+func (t *Table) GetVisibility(partition string, insertVersion uint64) Visibility {
+	visibility := Visible
+	for _, operation := range t.ListOperationsAfter(insertVersion) {
+		switch {
+		case !operation.AffectsRows(partition):
+		case operation.Kind == DetachPartition:
+			visibility = Detached
+		case operation.Kind == AttachPartition:
+			visibility = Visible
+		case visibility == Visible:
+			return Dropped
+		}
+	}
+	return visibility
+}
