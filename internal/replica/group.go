@@ -62,6 +62,8 @@ type group struct {
 	catalogVersion          atomic.Uint64 // StartOptions.TableVersion.
 	salvageStartedAt        time.Time     // Of the first attempt. The task that isSalvaging stands for owns it.
 	preloadedIndex          uint64
+
+	registryChecker registryChecker // It has its own mutex.
 }
 
 func openGroup(h *Host, tableUUID string, isNew bool) (*group, error) {

@@ -19,7 +19,10 @@ const (
 	// confirmTimeout bounds the leader's confirmation of a read, and catchUpTimeout the wait for its position.
 	confirmTimeout = 2 * time.Second
 	catchUpTimeout = time.Second
-	syncRetryDelay = 100 * time.Millisecond
+	// electionTimeout is how long a read that no other replica can take waits for a leader. It exceeds
+	// registryCheckLifetime, so the read also notices a registry that was lost just before it.
+	electionTimeout = 2 * time.Second
+	syncRetryDelay  = 100 * time.Millisecond
 )
 
 // OpenSnapshot returns the parts of this node's shard of a table, at one position. Unless options allow a
@@ -38,11 +41,23 @@ func (h *Host) OpenSnapshot(ctx context.Context, tableUUID string, options part.
 }
 
 func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (snapshot *part.Snapshot, err error) {
-	h := g.host
-	if options.AllowStale {
-		g.runLocked(func() { snapshot, err = g.createSnapshot(manifest.Position{}, 0, true) })
-		return snapshot, err
+	for deadline := time.Now().Add(electionTimeout); ; {
+		if options.AllowStale || options.AllowStaleWithoutRegistry && g.isRegistryUnusable(ctx) {
+			g.runLocked(func() { snapshot, err = g.createSnapshot(manifest.Position{}, 0, true) })
+			return snapshot, err
+		}
+		if err != nil && time.Now().After(deadline) {
+			return nil, err
+		}
+		snapshot, err = g.waitForConfirmedSnapshot(ctx, options.MinimumVersion)
+		if !errcode.Is(err, errcode.AllReplicasAreStale) || !options.WaitForLeader || !wait.Sleep(ctx, syncRetryDelay) {
+			return snapshot, err
+		}
 	}
+}
+
+func (g *group) waitForConfirmedSnapshot(ctx context.Context, minimumVersion uint64) (snapshot *part.Snapshot, err error) {
+	h := g.host
 	confirmContext, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
 	position, err := h.config.Shards.ReadPosition(confirmContext, g.id)
@@ -52,7 +67,7 @@ func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (
 	catchUpContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	waitError := g.waitUntil(catchUpContext, func() bool {
-		snapshot, err = g.createSnapshot(position, options.MinimumVersion, false)
+		snapshot, err = g.createSnapshot(position, minimumVersion, false)
 		return !errcode.Is(err, errcode.AllReplicasAreStale)
 	})
 	return snapshot, cmp.Or(err, waitError)

@@ -65,12 +65,16 @@ func (n *node) insertNative(ctx context.Context, batch Batch, settings map[strin
 	return n.executeNative(ctx, query, settings)
 }
 
-func (n *node) readNative(ctx context.Context, query string, settings map[string]string) (fragments []Fragment, err error) {
+func (n *node) readNative(ctx context.Context, query string, settings map[string]string) (fragments []Fragment, isStale bool, err error) {
 	var batchIDs, partitions proto.ColUInt32
 	var rowCounts, wrongRowCounts, checksums proto.ColUInt64
 	err = n.executeNative(ctx, ch.Query{
 		Body:   query,
 		Result: proto.Results{{Data: &batchIDs}, {Data: &partitions}, {Data: &rowCounts}, {Data: &wrongRowCounts}, {Data: &checksums}},
+		OnLogs: func(context.Context, []ch.Log) error {
+			isStale = true
+			return nil
+		},
 		OnResult: func(context.Context, proto.Block) error {
 			for row, batchID := range batchIDs {
 				fragments = append(fragments, Fragment{batchID, partitions[row], uint32(rowCounts[row]), uint32(wrongRowCounts[row]), checksums[row]})
@@ -78,5 +82,5 @@ func (n *node) readNative(ctx context.Context, query string, settings map[string
 			return nil
 		},
 	}, settings)
-	return fragments, err
+	return fragments, isStale, err
 }

@@ -122,7 +122,7 @@ type Read struct {
 	Shard                 int        // Not 0 for read_scope=replica.
 	Column                string     `json:",omitempty"` // An added column that the query also verifies.
 	IsSequential          bool       // select_sequential_consistency=1
-	IsStale               bool       // Marked stale, or native without IsSequential: that protocol has no marker.
+	IsStale               bool       // Marked by the HTTP header or the native warning.
 	IsFinal               bool       // It ran after the faults and the writes had stopped.
 	IsBackup              bool       `json:",omitempty"` // The operation is a FREEZE, and the fragments were loaded from its copy.
 	Fragments             []Fragment // Ordered by batch and partition.

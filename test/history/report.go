@@ -35,7 +35,7 @@ func (r *Report) CountEvents() map[string]int {
 	isCounted := map[string]bool{}
 	for _, read := range r.History.Reads {
 		countReply("read", read.Operation)
-		if read.IsStale && !read.IsNative {
+		if read.IsStale {
 			counts["read: marked stale"]++
 		}
 		if read.IsBackup {

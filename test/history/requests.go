@@ -128,8 +128,7 @@ func (r *recorder) executeRead(ctx context.Context, target *node, read Read) Rea
 	var result client.Result
 	var err error
 	if read.IsNative {
-		read.IsStale = !read.IsSequential
-		read.Fragments, err = target.readNative(ctx, formatReadQuery(read), settings)
+		read.Fragments, read.IsStale, err = target.readNative(ctx, formatReadQuery(read), settings)
 	} else if result, err = target.http.Execute(ctx, client.Request{Query: formatReadQuery(read), Format: "RowBinary", Settings: settings}); err == nil {
 		read.IsStale = result.Stale
 		read.Fragments, err = decodeFragments(result.Body)

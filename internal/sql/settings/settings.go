@@ -32,6 +32,7 @@ type Settings struct {
 	// Queries. A limit of 0 means none, or the default of the server.
 	ReadScope                   string
 	SelectSequentialConsistency bool
+	FallbackToStaleReplicas     StaleReads
 	SkipUnavailableShards       bool
 	MaxExecutionTime            time.Duration
 	MaxMemoryUsage              uint64

@@ -58,7 +58,7 @@ func (t *target) newAttempt(ctx context.Context, c candidate) *attempt {
 
 func (a *attempt) getFragment() *fragment {
 	f := a.target.fragment
-	f.AllowStale = a.allowStale
+	f.IsFallback = a.isFallback
 	return &f
 }
 

@@ -40,6 +40,7 @@ type distribution struct {
 	allStarted                  chan struct{}
 	targetCount                 int64
 	startedCount, finishedCount atomic.Int64
+	skippedCount                atomic.Int64
 	medianDuration              atomic.Int64 // Nanoseconds until half of the targets had finished, or 0.
 }
 

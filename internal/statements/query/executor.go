@@ -57,8 +57,8 @@ type Request struct {
 	User       string            // For currentUser() and virtual tables.
 	IsAdmin    bool              // For virtual tables.
 	Progress   *Progress         // Optional. Run makes it follow the query.
-	// OnStart, if not nil, is called once before WriteHeader. stale says whether any shard answers from
-	// data that can lack acknowledged inserts.
+	// OnStart, if not nil, is called once before WriteHeader. stale says whether any shard is omitted, or
+	// answers from data that can lack acknowledged inserts.
 	OnStart func(stale bool)
 }
 

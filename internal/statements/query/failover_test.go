@@ -56,8 +56,9 @@ func checkError(t *testing.T, err error, expectedCode errcode.Code, expectedText
 	}
 }
 
+// refuseFreshReads imitates a replica without a leader and without a valid registry.
 func refuseFreshReads(_ context.Context, options part.ReadOptions, snapshot *part.Snapshot) error {
-	if snapshot.Stale = true; !options.AllowStale {
+	if snapshot.Stale = true; !options.AllowStale && !options.AllowStaleWithoutRegistry {
 		return errcode.New(errcode.AllReplicasAreStale, "the leader is unreachable")
 	}
 	return nil
@@ -161,6 +162,34 @@ func TestStaleDataIsTheLastChoice(t *testing.T) {
 	}
 	_, err = c.nodes["s1r1"].executor.Run(t.Context(), request, &output)
 	require.NoError(t, err)
+}
+
+func TestOmittedShardIsMarked(t *testing.T) {
+	c := startItemCluster(t)
+	const skipping = " SETTINGS skip_unavailable_shards = 1"
+	checkCounts := func(expected string, expectedStale bool) {
+		for _, text := range []string{"SELECT count() FROM items", "SELECT count() FROM (SELECT * FROM items LIMIT 1000000)"} {
+			actual, statistics, err := c.nodes["s1r1"].runFormatted(text+skipping, "TSV")
+			if err != nil || actual != expected || statistics.Stale != expectedStale {
+				t.Errorf("%s: result %q, stale %v, error %v; expected %q, stale %v", text, actual, statistics.Stale, err, expected, expectedStale)
+			}
+		}
+	}
+	checkCounts("400000\n", false)
+	for _, name := range []string{"s2r1", "s2r2", "s2r3"} {
+		c.network.Servers[name].Close()
+	}
+	checkCounts("200000\n", true)
+	for _, strict := range []string{"select_sequential_consistency = 1", "fallback_to_stale_replicas_for_distributed_queries = 0"} {
+		_, _, err := c.nodes["s1r1"].runFormatted("SELECT count() FROM items"+skipping+", "+strict, "TSV")
+		checkError(t, err, errcode.AllConnectionTriesFailed, "shard 2 of table")
+	}
+	for _, name := range []string{"s1r1", "s1r2", "s1r3"} {
+		c.nodes[name].setIntercept(c.removeLastFile)
+	}
+	if actual, _, err := c.nodes["s1r1"].runFormatted("SELECT sum(value) FROM items"+skipping, "TSV"); err == nil {
+		t.Errorf("result %q without any shard, expected an error", actual)
+	}
 }
 
 // streamAndStopReplica reads all items of shard 2, which are the odd values, and stops the replica after the first block.

@@ -7,6 +7,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/statements/query/scan"
@@ -15,12 +16,24 @@ import (
 
 // fragment is the work of one replica: a source, and the steps that plan.Split gives to the shards.
 type fragment struct {
-	Session    session
-	Source     plan.Source
-	Steps      []plan.Step
-	AllowStale bool
+	Session session
+	Source  plan.Source
+	Steps   []plan.Step
+	// IsFallback says that no replica could confirm its data at once. This one answers with stale data if the settings
+	// allow that, and otherwise waits for a leader.
+	IsFallback bool
 	// Data describes the values that Steps refer to. On the network, their blocks follow the fragment.
 	Data []dataHeader
+}
+
+func (f *fragment) getReadOptions() part.ReadOptions {
+	staleReads := f.Session.Settings.GetStaleReads()
+	return part.ReadOptions{
+		MinimumVersion:            f.Source.Table.Version,
+		WaitForLeader:             f.IsFallback,
+		AllowStale:                f.IsFallback && staleReads == settings.StaleReadsAlways,
+		AllowStaleWithoutRegistry: f.IsFallback && staleReads == settings.StaleReadsWithoutRegistry,
+	}
 }
 
 // splitAggregate returns the steps before a final aggregation, and that aggregation or nil.
@@ -79,8 +92,7 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 		source, err = r.executor.openVirtualTable(&r.fragment.Session, r.fragment.Source, steps, &r.counters)
 	} else {
 		var snapshot *part.Snapshot
-		options := part.ReadOptions{AllowStale: r.fragment.AllowStale, MinimumVersion: table.Version}
-		if snapshot, err = r.executor.config.OpenSnapshot(ctx, table.UUID, options); err != nil {
+		if snapshot, err = r.executor.config.OpenSnapshot(ctx, table.UUID, r.fragment.getReadOptions()); err != nil {
 			return nil, err
 		}
 		if snapshot.Release != nil {

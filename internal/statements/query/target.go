@@ -12,8 +12,8 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
-	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
 
 // timing holds the intervals of failover.
@@ -39,7 +39,7 @@ const stragglerFactor = 4
 // candidate is one way to read a target.
 type candidate struct {
 	nodeName   string
-	allowStale bool
+	isFallback bool // See fragment.IsFallback.
 }
 
 // target reads the rows of one shard, or of one node, exactly once.
@@ -70,10 +70,10 @@ type target struct {
 
 func (d *distribution) newTarget(name string, nodeNames ...string) *target {
 	t := &target{distribution: d, name: name, delivered: deliveredRows{trackedRows: &d.trackedRows}}
-	for _, allowStale := range []bool{false, true} {
+	for _, isFallback := range []bool{false, true} {
 		for _, nodeName := range nodeNames {
-			if !allowStale || d.fragment.Source.Table != nil && !d.session.Settings.SelectSequentialConsistency {
-				t.candidates = append(t.candidates, candidate{nodeName: nodeName, allowStale: allowStale})
+			if !isFallback || d.fragment.Source.Table != nil {
+				t.candidates = append(t.candidates, candidate{nodeName: nodeName, isFallback: isFallback})
 			}
 		}
 	}
@@ -94,6 +94,9 @@ func (t *target) run(ctx context.Context) error {
 	defer ticker.Stop()
 	for {
 		if t.startIfNeeded(ctx); len(t.running) == 0 {
+			if t.trySkip() {
+				return nil
+			}
 			return t.describeFailure()
 		}
 		select {
@@ -134,7 +137,7 @@ func (t *target) startIfNeeded(ctx context.Context) {
 		return !slices.ContainsFunc(t.running, func(a *attempt) bool { return a.nodeName == c.nodeName })
 	})
 	// Stale data is no substitute for a replica that is merely slow.
-	if index < 0 || t.candidates[index].allowStale && isAnswering && slices.ContainsFunc(t.running, func(a *attempt) bool { return !a.allowStale }) ||
+	if index < 0 || t.candidates[index].isFallback && isAnswering && slices.ContainsFunc(t.running, func(a *attempt) bool { return !a.isFallback }) ||
 		!t.delivered.isResumable() {
 		return
 	}
@@ -183,7 +186,7 @@ func (t *target) handleResult(ctx context.Context, a *attempt) (isOver bool, err
 		return true, ctx.Err()
 	case errors.Is(a.err, errSuperseded):
 		position := 0
-		if a.allowStale {
+		if a.isFallback {
 			position = len(t.candidates)
 		}
 		t.candidates = slices.Insert(t.candidates, position, a.candidate)
@@ -210,13 +213,21 @@ func isReplicaFailure(err error) bool {
 	}
 }
 
-// describeFailure returns the result of a target without further candidates.
+// trySkip omits a target without further candidates from the result, if the settings allow that and the result can
+// still be marked stale. At least one target must answer.
+func (t *target) trySkip() bool {
+	options := &t.session.Settings
+	isForbidden := t.fragment.Source.Table != nil && options.GetStaleReads() == settings.StaleReadsNever
+	if !options.SkipUnavailableShards || isForbidden || !t.delivered.isEmpty() || t.skippedCount.Add(1) == t.targetCount || t.markStale() != nil {
+		return false
+	}
+	t.markStarted()
+	return true
+}
+
+// describeFailure returns the error of a target without further candidates.
 func (t *target) describeFailure() error {
 	source := t.fragment.Source
-	if t.session.Settings.SkipUnavailableShards && source.Scope == plan.AllReplicas && t.delivered.isEmpty() {
-		t.markStarted()
-		return nil
-	}
 	code, tableName := errcode.AllConnectionTriesFailed, source.Virtual
 	var causes []string
 	for _, failure := range t.failures {

@@ -74,8 +74,10 @@ func (p *Partition) PreloadFooters(ctx context.Context) {
 
 // ReadOptions says which snapshot a query accepts.
 type ReadOptions struct {
-	AllowStale     bool   // Accept local data whose freshness the leader has not confirmed.
-	MinimumVersion uint64 // Lowest acceptable schema.Table.Version.
+	AllowStale                bool   // Accept local data whose freshness the leader has not confirmed.
+	AllowStaleWithoutRegistry bool   // Accept it only while a valid registry cannot be reached.
+	WaitForLeader             bool   // Wait for an election, instead of leaving the read to another replica.
+	MinimumVersion            uint64 // Lowest acceptable schema.Table.Version.
 }
 
 // Snapshot is the active parts of one table on one replica. Its files exist until Release is called.

@@ -150,6 +150,11 @@ func (s *statement) execute(session *engine.Session, parsed sql.Statement) error
 	ctx, cancel := context.WithCancelCause(s.server.running)
 	defer cancel(nil)
 	s.startPeek(func() { cancel(errCancelled) })
+	session.OnStart = func(isStale bool) {
+		if isStale {
+			s.appendWarning(session.QueryID, staleWarning)
+		}
+	}
 	result, err := s.server.config.Engine.Execute(ctx, session, parsed, s)
 	// For any other statement, EndOfStream would say that it took effect.
 	if _, isSelect := parsed.(*sql.Select); isSelect && errcode.Is(err, errcode.QueryWasCancelled) && errors.Is(context.Cause(ctx), errCancelled) {

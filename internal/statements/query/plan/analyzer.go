@@ -213,8 +213,9 @@ func (a *analyzer) analyzeSubquery(query *sql.Select, outer *withScope) (relatio
 			return relation{}, err
 		}
 	}
-	if scope.settings.SelectSequentialConsistency != outer.settings.SelectSequentialConsistency {
-		return relation{}, errcode.New(errcode.NotImplemented, "setting select_sequential_consistency is not supported in a subquery")
+	if scope.settings.GetStaleReads() != outer.settings.GetStaleReads() {
+		return relation{}, errcode.New(errcode.NotImplemented,
+			"settings select_sequential_consistency and fallback_to_stale_replicas_for_distributed_queries are not supported in a subquery")
 	}
 	result, err := a.analyzeUnion(query, scope)
 	if err == nil {
