@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/config/auth"
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/node/engine"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
@@ -60,8 +61,8 @@ func New(config Config) *Server {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    sql.MaximumLength,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, &ingest.Connection{})
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(clientconn.NewContext(ctx, connection), connectionKey{}, &ingest.Connection{})
 		},
 	}
 	return s

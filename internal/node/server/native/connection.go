@@ -10,6 +10,7 @@ import (
 
 	"github.com/ClickHouse/ch-go/proto"
 
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/version"
 	"lodestone.example/lodestone.git/internal/node/engine"
@@ -38,6 +39,7 @@ func (e protocolError) Unwrap() error { return e.error }
 // connection is one client. Its methods run on one goroutine, except for the one that startPeek starts.
 type connection struct {
 	server   *Server
+	ctx      context.Context // The parent of the contexts of its statements.
 	socket   net.Conn
 	input    socketReader
 	packets  packetReader
@@ -70,6 +72,7 @@ func (r *socketReader) Read(buffer []byte) (int, error) {
 
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{server: server, socket: socket, input: socketReader{socket: socket, source: socket}}
+	c.ctx = clientconn.NewContext(server.running, socket)
 	c.packets.reader = bufio.NewReaderSize(&c.input, readBufferBytes)
 	return c
 }

@@ -147,7 +147,7 @@ var errCancelled = errors.New("cancelled by the client")
 
 func (s *statement) execute(session *engine.Session, parsed sql.Statement) error {
 	s.releaseAdmission() // The parser has limited the text, and INSERT SELECT waits for an admission of its own.
-	ctx, cancel := context.WithCancelCause(s.server.running)
+	ctx, cancel := context.WithCancelCause(s.ctx)
 	defer cancel(nil)
 	s.startPeek(func() { cancel(errCancelled) })
 	session.OnStart = func(isStale bool) {
@@ -168,7 +168,7 @@ func (s *statement) execute(session *engine.Session, parsed sql.Statement) error
 }
 
 func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) error {
-	ctx := s.server.running
+	ctx := s.ctx
 	insert, err := s.server.config.Engine.BeginInsert(ctx, session, parsed)
 	if err != nil {
 		return err
