@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -84,8 +85,37 @@ func GetReservedBytes(totalBytes uint64) uint64 {
 	return min(journalReserveBytes, totalBytes/reserveDivisor) + min(mergeReserveBytes, totalBytes/reserveDivisor)
 }
 
-// reserve claims sizeBytes of free space until release is called.
-func (b *diskBudget) reserve(sizeBytes uint64, isInsert bool) (release func(), err error) {
+// spaceReservation is the free space that a writer has claimed and not yet used.
+type spaceReservation struct {
+	budget         *diskBudget
+	remainingBytes uint64 // Guarded by budget.mutex.
+}
+
+// consumeBytes ends the claim on byteCount written bytes, because the file system counts them from now on.
+func (r *spaceReservation) consumeBytes(byteCount uint64) {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	byteCount = min(byteCount, r.remainingBytes)
+	r.remainingBytes -= byteCount
+	r.budget.reservedBytes -= byteCount
+}
+
+func (r *spaceReservation) release() { r.consumeBytes(math.MaxUint64) }
+
+// reservedFile is a file whose writes consume a reservation.
+type reservedFile struct {
+	vfs.File
+	reservation *spaceReservation
+}
+
+func (f reservedFile) Write(data []byte) (int, error) {
+	writtenBytes, err := f.File.Write(data)
+	f.reservation.consumeBytes(uint64(writtenBytes))
+	return writtenBytes, err
+}
+
+// reserve claims sizeBytes of free space. The caller must release the reservation.
+func (b *diskBudget) reserve(sizeBytes uint64, isInsert bool) (*spaceReservation, error) {
 	usage, err := b.fs.GetDiskUsage(b.directory)
 	if err != nil {
 		return nil, err
@@ -101,19 +131,11 @@ func (b *diskBudget) reserve(sizeBytes uint64, isInsert bool) (release func(), e
 			b.nodeName, usage.AvailBytes, keptBytes, sizeBytes)
 	}
 	b.reservedBytes += sizeBytes
-	return func() {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		b.reservedBytes -= sizeBytes
-	}, nil
+	return &spaceReservation{budget: b, remainingBytes: sizeBytes}, nil
 }
 
-// beginInsert reserves space for the parts of an insert, and makes background work yield until finish is called.
-func (b *diskBudget) beginInsert(sizeBytes uint64) (finish func(), err error) {
-	release, err := b.reserve(sizeBytes, true)
-	if err != nil {
-		return nil, err
-	}
+// beginInsert makes background work yield to an insert of sizeBytes until finish is called.
+func (b *diskBudget) beginInsert(sizeBytes uint64) (finish func()) {
 	start := time.Now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -125,11 +147,10 @@ func (b *diskBudget) beginInsert(sizeBytes uint64) (finish func(), err error) {
 		b.bulkIngestAt = start
 	}
 	return func() {
-		release()
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		delete(b.inserts, &start)
-	}, nil
+	}
 }
 
 func (b *diskBudget) isBulkIngestActive() bool {

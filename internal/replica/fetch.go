@@ -135,13 +135,13 @@ func (g *group) receiveFetchedFile(r *receiver, stream *peer.Stream, header file
 	if parsed, isValid := inventory.ParseFileName(header.File.FileName()); !isValid || parsed != header.File {
 		return fmt.Errorf("file name %q is not valid", header.File.FileName())
 	}
-	release, err := g.host.budget.reserve(header.SizeBytes, false)
+	reservation, err := g.host.budget.reserve(header.SizeBytes, false)
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer reservation.release()
 	expected := manifest.NewPart{RowCount: header.File.RowCount, AttemptIDSum: header.File.AttemptIDSum, SizeBytes: header.SizeBytes}
-	return r.receive(stream, g.files.createTemporaryPath(), expected)
+	return r.receive(stream, g.files.createTemporaryPath(), expected, reservation)
 }
 
 func (g *group) handleFetch(ctx context.Context, request *fetchRequest, stream *peer.Stream) error {
@@ -153,7 +153,7 @@ func (g *group) handleFetch(ctx context.Context, request *fetchRequest, stream *
 		}
 		handles = g.files.pin(files)
 	})
-	defer g.runLocked(func() { g.files.unpin(files) })
+	defer g.files.unpin(files)
 	for index, handle := range handles {
 		// A corrupt part is found here, where it can be repaired, and its bytes are not sent.
 		if err := g.verifyFile(ctx, handle, nil); errors.Is(err, part.ErrCorrupt) {

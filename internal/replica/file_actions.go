@@ -17,7 +17,7 @@ func (g *group) performFileActions(actions inventory.Actions) error {
 	for _, activation := range actions.Activate {
 		g.insertedRowCount.Add(activation.File.RowCount)
 		name := activation.File.FileName()
-		delete(s.retired, name)
+		s.cancelRetirement(name)
 		if err := s.fs.Rename(s.getPartPath(activation.Staged.FileName()), s.getPartPath(name)); errors.Is(err, fs.ErrNotExist) {
 			g.enqueueEvent(func() { g.machine.RemoveFile(activation.File) })
 		} else if err != nil {
@@ -31,42 +31,8 @@ func (g *group) performFileActions(actions inventory.Actions) error {
 		s.closeHandle(file.FileName())
 		s.logFailure("detach a part", s.detach(s.getPartPath(file.FileName()), file.FileName(), reasonUnexpected))
 	}
-	if len(actions.Remove) > 0 {
-		for _, name := range actions.Remove {
-			s.retired[name] = s.generation
-		}
-		s.generation++
-		wake(s.removalWakeup)
-	}
+	s.retireFiles(actions.Remove)
 	return nil
-}
-
-// runRemovals deletes retired files. A rename under the mutex frees the name, and the slow unlink follows outside.
-func (g *group) runRemovals(ctx context.Context) {
-	const batchSize = 32
-	s := g.files
-	for {
-		select {
-		case <-s.removalWakeup:
-		case <-ctx.Done():
-			return
-		}
-		var paths []string
-		g.runLocked(func() {
-			for _, name := range s.listRemovable(batchSize) {
-				s.closeHandle(name)
-				delete(s.retired, name)
-				paths = append(paths, s.createTemporaryPath())
-				s.logFailure("remove a part", s.fs.Rename(s.getPartPath(name), paths[len(paths)-1]))
-			}
-		})
-		for _, path := range paths {
-			s.logFailure("remove a part", s.fs.Remove(path))
-		}
-		if len(paths) == batchSize {
-			wake(s.removalWakeup)
-		}
-	}
 }
 
 // publishFiles gives synced temporary files their names, makes those durable and adds them to the inventory.
@@ -74,17 +40,7 @@ func (g *group) publishFiles(ctx context.Context, temporaryPaths []string, files
 	s := g.files
 	var err error
 	for index, file := range files {
-		g.runLocked(func() {
-			// A file of the same name has the same rows, and queries may have it open.
-			name := file.FileName()
-			delete(s.retired, name)
-			if _, statError := s.fs.Stat(s.getPartPath(name)); statError == nil {
-				s.logFailure("remove a temporary file", s.fs.Remove(temporaryPaths[index]))
-				return
-			}
-			s.closeHandle(name)
-			err = errors.Join(err, s.fs.Rename(temporaryPaths[index], s.getPartPath(name)))
-		})
+		err = errors.Join(err, s.installFile(temporaryPaths[index], file.FileName()))
 	}
 	if err := errors.Join(err, s.syncParts()); err != nil {
 		return err
@@ -143,7 +99,7 @@ func (g *group) reportCorrupt(handle *part.File, cause error) {
 	name := g.files.fs.PathBase(handle.Path())
 	if file, isPart := inventory.ParseFileName(name); isPart {
 		g.enqueueEvent(func() {
-			if g.files.handles[file] == handle {
+			if g.files.isCurrentHandle(file, handle) {
 				g.discardFile(file, cause)
 			}
 		})
@@ -177,7 +133,7 @@ func (h *Host) Restart(ctx context.Context, tableUUID string) error {
 		}
 		for _, name := range names {
 			file, isPart := inventory.ParseFileName(name)
-			if _, isRetired := g.files.retired[name]; isPart && !known[file] && !isRetired {
+			if isPart && !known[file] && !g.files.isRetired(name) {
 				if _, err := g.files.fs.Stat(g.files.getPartPath(name)); err == nil {
 					g.machine.AddFile(file)
 				}

@@ -29,7 +29,7 @@ const (
 	reasonSchema     = "salvage-schema"
 )
 
-// fileSet is a group's directories and open parts. The group's mutex guards its maps and slices.
+// fileSet is a group's directories and open parts. It is safe for concurrent use.
 type fileSet struct {
 	fs        vfs.FS
 	cache     *part.Cache
@@ -38,28 +38,17 @@ type fileSet struct {
 	fail      func(error)
 
 	temporaryCount atomic.Uint64
-	handles        map[inventory.File]*part.File
-	partitions     map[string]cachedPartition
-
-	// A file is removed once the snapshots that began before its retirement are released, and nothing has pinned it.
-	generation    uint64
-	snapshots     map[uint64]int // Open snapshots by generation.
-	pins          map[string]int
-	retired       map[string]uint64 // The generation of each file that waits for its removal.
-	removalWakeup chan struct{}
-}
-
-type cachedPartition struct {
-	version   uint64
-	partition *part.Partition
+	fileReferences
 }
 
 // openFileSet lists the group's files into disk. It reads the contents of staged files only.
 func openFileSet(h *Host, logger *slog.Logger, tableUUID string, disk *replication.Disk) (*fileSet, error) {
 	s := &fileSet{
 		fs: h.config.FS, cache: h.config.PartCache, logger: logger, directory: h.getPath(tablesDirectory, tableUUID), fail: h.fail,
-		handles: map[inventory.File]*part.File{}, partitions: map[string]cachedPartition{}, snapshots: map[uint64]int{},
-		pins: map[string]int{}, retired: map[string]uint64{}, removalWakeup: make(chan struct{}, 1),
+		fileReferences: fileReferences{
+			parts: map[inventory.File]*referencedPart{}, partitions: map[string]*partitionVersion{},
+			retired: map[string]inventory.File{}, removalWakeup: make(chan struct{}, 1),
+		},
 	}
 	err := s.fs.RemoveAll(s.getPath(temporaryDirectory))
 	for _, name := range []string{temporaryDirectory, detachedDirectory, salvageDirectory} {
@@ -148,29 +137,6 @@ func (s *fileSet) syncParts() error {
 	return err
 }
 
-func (s *fileSet) getHandle(file inventory.File) *part.File {
-	handle := s.handles[file]
-	if handle == nil {
-		handle = s.cache.NewFile(s.getPartPath(file.FileName()), file.RowCount)
-		s.handles[file] = handle
-	}
-	return handle
-}
-
-func (s *fileSet) closeHandle(name string) {
-	if file, isPart := inventory.ParseFileName(name); isPart && s.handles[file] != nil {
-		handle := s.handles[file]
-		delete(s.handles, file)
-		s.logFailure("close a part", handle.Close())
-	}
-}
-
-func (s *fileSet) close() {
-	for _, handle := range s.handles {
-		s.logFailure("close a part", handle.Close())
-	}
-}
-
 func (s *fileSet) logFailure(operation string, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.logger.Error(operation, "error", err)
@@ -191,45 +157,6 @@ func (s *fileSet) detach(path, name, reason string) error {
 	return err
 }
 
-// pin keeps files from being removed until unpin, and returns their handles.
-func (s *fileSet) pin(files []inventory.File) []*part.File {
-	handles := make([]*part.File, len(files))
-	for index, file := range files {
-		s.pins[file.FileName()]++
-		handles[index] = s.getHandle(file)
-	}
-	return handles
-}
-
-func (s *fileSet) unpin(files []inventory.File) {
-	for _, file := range files {
-		decrement(s.pins, file.FileName())
-	}
-	wake(s.removalWakeup)
-}
-
-func decrement[Key comparable](counts map[Key]int, key Key) {
-	if counts[key]--; counts[key] == 0 {
-		delete(counts, key)
-	}
-}
-
-func (s *fileSet) listRemovable(limit int) []string {
-	oldestSnapshot := s.generation
-	for generation := range s.snapshots {
-		oldestSnapshot = min(oldestSnapshot, generation)
-	}
-	var names []string
-	for name, generation := range s.retired {
-		if generation < oldestSnapshot && s.pins[name] == 0 {
-			if names = append(names, name); len(names) == limit {
-				break
-			}
-		}
-	}
-	return names
-}
-
 func (s *fileSet) listDirectory(name string) []string {
 	names, err := s.fs.List(s.getPath(name))
 	s.logFailure("list a directory", err)
@@ -237,10 +164,14 @@ func (s *fileSet) listDirectory(name string) []string {
 	return names
 }
 
-func (s *fileSet) createFile(path string, sizeBytes uint64) (vfs.File, error) {
+// createFile returns a new file for about sizeBytes, whose writes consume reservation.
+func (s *fileSet) createFile(path string, sizeBytes uint64, reservation *spaceReservation) (vfs.File, error) {
 	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err == nil && sizeBytes > writebackBytes {
+	if err != nil {
+		return nil, err
+	}
+	if sizeBytes > writebackBytes {
 		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes, NoSyncOnClose: true})
 	}
-	return file, err
+	return reservedFile{File: file, reservation: reservation}, nil
 }

@@ -95,7 +95,7 @@ func openGroup(h *Host, tableUUID string, isNew bool) (*group, error) {
 	g.processEvents(nil)
 	g.enqueueEvent(g.tick)
 	g.tasks.start(g.run)
-	g.tasks.start(g.runRemovals)
+	g.tasks.start(g.files.runRemovals)
 	return g, nil
 }
 

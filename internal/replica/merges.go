@@ -119,10 +119,8 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 	if err != nil && g.tasks.ctx.Err() == nil {
 		g.logger.Warn("a merge failed, and will be tried again", "part", job.Target.PartName(), "error", err)
 	}
-	g.runLocked(func() {
-		g.files.unpin(job.Sources)
-		g.activities.finishMerge(job.Target, err)
-	})
+	g.files.unpin(job.Sources)
+	g.runLocked(func() { g.activities.finishMerge(job.Target, err) })
 	return true
 }
 
@@ -142,13 +140,13 @@ func (g *group) selectMerge(lane int) *inventory.Merge {
 // runMerge publishes the merged part only when it is durable and has been read back whole, because its
 // sources are deleted next.
 func (g *group) runMerge(ctx context.Context, job *inventory.Merge, level priority, sources []*part.File, options merge.Options) error {
-	release, err := g.host.budget.reserve(job.SizeBytes, false)
+	reservation, err := g.host.budget.reserve(job.SizeBytes, false)
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer reservation.release()
 	path := g.files.createTemporaryPath()
-	file, err := g.files.createFile(path, job.SizeBytes)
+	file, err := g.files.createFile(path, job.SizeBytes, reservation)
 	if err != nil {
 		return err
 	}

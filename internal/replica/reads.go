@@ -3,9 +3,9 @@ package replica
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
-	"sync"
+	"sort"
+	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -96,51 +96,45 @@ func (g *group) createSnapshot(position manifest.Position, minimumVersion uint64
 		return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s is at schema version %d, and the query needs version %d",
 			g.host.node.Name, state.Version, max(minimumVersion, 1))
 	}
-	generation := s.generation
-	s.snapshots[generation]++
 	snapshot := &part.Snapshot{Table: g.table, Stale: isStale, ReportCorrupt: g.reportCorrupt}
-	snapshot.Release = sync.OnceFunc(func() {
-		g.runLocked(func() { decrement(s.snapshots, generation) })
-		wake(s.removalWakeup)
-	})
-	for _, id := range slices.Sorted(maps.Keys(state.Partitions)) {
-		if partition := g.getPartition(state.Partitions[id], index); partition != nil {
-			snapshot.Partitions = append(snapshot.Partitions, partition)
+	var versions []*partitionVersion
+	for _, expected := range state.Partitions {
+		if version := g.acquirePartition(expected, index); version != nil {
+			versions = append(versions, version)
 		}
 	}
+	slices.SortFunc(versions, func(a, b *partitionVersion) int { return strings.Compare(a.partition.ID, b.partition.ID) })
+	for _, version := range versions {
+		snapshot.Partitions = append(snapshot.Partitions, version.partition)
+	}
+	snapshot.Release = func() { s.releasePartitions(versions) }
+	snapshot.ReleasePartition = func(index int) { s.releasePartitions(versions[index : index+1]) }
 	return snapshot, nil
 }
 
-// getPartition returns the attached files up to index, or nil if there are none. An unchanged partition
-// is reused, along with the statistics that queries have cached in it.
-func (g *group) getPartition(expected *manifest.Partition, index uint64) *part.Partition {
-	s := g.files
-	served, version := g.machine.Inventory().GetServed(expected.ID)
-	if len(served) == 0 {
-		delete(s.partitions, expected.ID)
+// acquirePartition returns a reference to the attached files up to index, or nil if there are none. An unchanged
+// partition is reused, along with the statistics that queries have cached in it.
+func (g *group) acquirePartition(expected *manifest.Partition, index uint64) *partitionVersion {
+	served, inventoryVersion := g.machine.Inventory().GetServed(expected.ID)
+	start := sort.Search(len(served), func(position int) bool { return served[position].Min > expected.DetachedThrough })
+	end := sort.Search(len(served), func(position int) bool { return served[position].Max > index })
+	if start >= end {
 		return nil
 	}
-	isWhole := served[len(served)-1].Max <= index
-	if cached := s.partitions[expected.ID]; cached.version == version && isWhole {
-		return cached.partition
-	}
-	var handles []*part.File
-	for _, file := range served {
-		if file.Min > expected.DetachedThrough && file.Max <= index {
-			handles = append(handles, s.getHandle(file))
+	isWhole := end == len(served)
+	if isWhole {
+		if cached := g.files.acquireCachedPartition(expected.ID, inventoryVersion); cached != nil {
+			return cached
 		}
 	}
-	var partition *part.Partition
-	if len(handles) > 0 {
-		partition = part.NewPartition(expected.ID, handles)
-		if g.layout != nil {
-			partition.DeriveBounds = g.layout.GetPartitionBounds
-		}
+	version := g.files.createPartition(expected.ID, served[start:end])
+	if g.layout != nil {
+		version.partition.DeriveBounds = g.layout.GetPartitionBounds
 	}
 	if isWhole {
-		s.partitions[expected.ID] = cachedPartition{version: version, partition: partition}
+		g.files.cachePartition(version, inventoryVersion)
 	}
-	return partition
+	return version
 }
 
 // Sync returns when this replica holds every insert that was acknowledged before the call, and has

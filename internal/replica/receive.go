@@ -43,9 +43,9 @@ type receiver struct {
 }
 
 // receive copies one part from source to a new file at path.
-func (r *receiver) receive(source io.Reader, path string, expected manifest.NewPart) error {
+func (r *receiver) receive(source io.Reader, path string, expected manifest.NewPart, reservation *spaceReservation) error {
 	r.paths = append(r.paths, path)
-	file, err := r.files.createFile(path, expected.SizeBytes)
+	file, err := r.files.createFile(path, expected.SizeBytes, reservation)
 	if err != nil {
 		return err
 	}
@@ -139,11 +139,13 @@ func (g *group) handleStage(_ context.Context, request *shard.StageRequest, stre
 	if insert := (manifest.Insert{Parts: request.Parts}); !insert.IsValid() || len(request.BlockIDs) != len(request.Parts) {
 		return errcode.New(errcode.BadArguments, "the %d parts to stage need distinct, valid partition IDs and one block ID each", len(request.Parts))
 	}
-	finish, err := g.host.budget.beginInsert(sizeBytes)
+	reservation, err := g.host.budget.reserve(sizeBytes, true)
 	if err != nil {
 		return err
 	}
-	defer finish()
+	defer reservation.release()
+	finishInsert := g.host.budget.beginInsert(sizeBytes)
+	defer finishInsert()
 	files := make([]inventory.StagedFile, len(request.Parts))
 	r := &receiver{files: g.files, syncSlots: g.host.stageSyncSlots}
 	for index := 0; index < len(files) && err == nil; index++ {
@@ -151,7 +153,7 @@ func (g *group) handleStage(_ context.Context, request *shard.StageRequest, stre
 		files[index] = inventory.StagedFile{
 			Ticket: request.Ticket, Partition: newPart.Partition, RowCount: newPart.RowCount, AttemptIDSum: newPart.AttemptIDSum, BlockID: request.BlockIDs[index],
 		}
-		err = r.receive(stream, g.files.getPartPath(files[index].FileName()), newPart)
+		err = r.receive(stream, g.files.getPartPath(files[index].FileName()), newPart, reservation)
 	}
 	if err = r.finish(err); err == nil {
 		err = r.finish(g.files.syncParts())

@@ -72,7 +72,7 @@ func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle fu
 			cores.Run(cpuPriority, func() { err = g.verifyFile(ctx, handles[0], throttle) })
 			return err
 		})
-		g.runLocked(func() { g.files.unpin(one) })
+		g.files.unpin(one)
 		if err != nil && !errors.Is(err, part.ErrCorrupt) {
 			return err
 		}

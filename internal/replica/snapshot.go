@@ -171,7 +171,7 @@ func (g *group) rebuildIndex(ctx context.Context, request *replication.IndexRequ
 func (g *group) handleInserts(_ context.Context, request *insertsRequest, stream *peer.Stream) error {
 	var handles []*part.File
 	g.runLocked(func() { handles = g.files.pin(request.Files) })
-	defer g.runLocked(func() { g.files.unpin(request.Files) })
+	defer g.files.unpin(request.Files)
 	sender := blockSender{stream: stream}
 	var corruption error
 	for index, file := range request.Files {

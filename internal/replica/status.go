@@ -123,7 +123,8 @@ func (g *group) readRegistryDigest(ctx context.Context) (string, error) {
 	return state.GetDigest().String(), nil
 }
 
-// ListParts returns the part files of a table, except those of detached partitions.
+// ListParts returns the part files of a table, except those of detached partitions. The files that only running
+// queries retain are inactive.
 func (h *Host) ListParts(tableUUID string) []PartInfo { return h.listParts(tableUUID, false) }
 
 func (h *Host) listParts(tableUUID string, isDetached bool) []PartInfo {
@@ -133,7 +134,9 @@ func (h *Host) listParts(tableUUID string, isDetached bool) []PartInfo {
 	}
 	var parts []PartInfo
 	g.runLocked(func() {
-		for _, file := range g.machine.Inventory().ListFiles() {
+		retained := g.files.pinRetained()
+		defer g.files.unpin(retained)
+		for _, file := range append(g.machine.Inventory().ListFiles(), retained...) {
 			expected := g.machine.Manifest().Partitions[file.Partition]
 			if isDetached != (expected != nil && file.Max <= expected.DetachedThrough) {
 				continue

@@ -87,6 +87,8 @@ type Snapshot struct {
 	Stale         bool
 	Release       func()
 	ReportCorrupt func(*File, error)
+	// ReleasePartition, if not nil, releases the files of Partitions[index] before the others. It is idempotent.
+	ReleasePartition func(index int)
 	// WaitUntilDurable, if not nil, returns once no crash can make a later snapshot of this replica older.
 	// A query calls it before its first output, so that the fsync overlaps the scan.
 	WaitUntilDurable func(context.Context) error

@@ -101,12 +101,12 @@ func (s *scanner) isBeyondCutoff(ranges part.Ranges, row int) bool {
 }
 
 // orderPartitions returns the partitions in the order that tightens the cutoff soonest.
-func (s *scanner) orderPartitions() []*part.Partition {
+func (s *scanner) orderPartitions(partitions []*partitionScan) []*partitionScan {
 	if s.cutoff == nil {
-		return s.Snapshot.Partitions
+		return partitions
 	}
 	id := s.Columns[s.cutoffColumn].ID
-	return slices.SortedStableFunc(slices.Values(s.Snapshot.Partitions), func(a, b *part.Partition) int {
+	return slices.SortedStableFunc(slices.Values(partitions), func(a, b *partitionScan) int {
 		return s.compareFirstKeys(s.getFirstKey(a.GetRanges(id), 0), s.getFirstKey(b.GetRanges(id), 0))
 	})
 }

@@ -107,9 +107,13 @@ func (s *scanner) findColumn(name string) int {
 }
 
 func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() operator.Consumer) error {
+	partitions, err := s.selectPartitions(ctx, threadCount)
+	if err != nil {
+		return err
+	}
 	rowCount := uint64(0)
 	var tasks []task
-	for _, partition := range s.orderPartitions() {
+	for _, partition := range s.orderPartitions(partitions) {
 		tasks = append(tasks, task{partition: partition, undecided: 1<<len(s.conditions) - 1})
 		for index := 0; index < len(partition.Files) && rowCount < uint64(threadCount)*part.MaximumGranuleRows; index++ {
 			rowCount += partition.Files[index].RowCount()
@@ -127,7 +131,7 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 				return s.reportCorruption(next.file, err)
 			}
 			s.Counters.Steps.Add(1)
-			s.tasks.finish(w.subtasks)
+			s.finishTask(next, w.subtasks)
 		}
 		return ctx.Err()
 	})

@@ -12,8 +12,8 @@ type conditionSet uint64
 
 // task is a partition, a file, a segment of a file, or some granules of a segment.
 type task struct {
-	partition *part.Partition
-	file      *part.File
+	partition *partitionScan
+	file      *part.File // Nil for the whole partition.
 	// segmentNumber is 1 plus the index of a segment, or 0 for the whole file.
 	segmentNumber int
 	segment       *part.Segment // Set together with granules.

@@ -47,7 +47,7 @@ func (s *scanner) newWorker(newConsumer func() operator.Consumer) *worker {
 
 func (w *worker) runTask(ctx context.Context, t task) error {
 	switch {
-	case t.partition != nil:
+	case t.file == nil:
 		return w.splitPartition(t)
 	case t.granules != nil:
 		return w.readGranules(ctx, t)
@@ -60,10 +60,6 @@ func (w *worker) runTask(ctx context.Context, t task) error {
 }
 
 func (w *worker) splitPartition(t task) error {
-	// After a start, the exact ranges cost a read of every file's footer (journal/999-nodes.md).
-	if selected, err := w.prune(t.partition.GetKeyBounds, 1, t.undecided); len(selected) == 0 {
-		return err
-	}
 	selected, err := w.selectRanges(func(id schema.ColumnID) (part.Ranges, error) { return t.partition.GetRanges(id), nil }, 1, t.undecided)
 	if len(selected) == 0 {
 		return err

@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+func TestWrittenBytesAreNotAlsoReserved(t *testing.T) {
+	const totalBytes, mergeBytes, spareBytes = 100 << 30, 1000, 10
+	filesystem := vfs.NewMem()
+	budget, files := newDiskBudget(Config{FS: filesystem}), &fileSet{fs: filesystem}
+	freeBytes := GetReservedBytes(totalBytes) + mergeBytes + spareBytes
+	filesystem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: freeBytes, TotalBytes: totalBytes})
+	reservation, err := budget.reserve(mergeBytes, false)
+	require.NoError(t, err)
+	file, err := files.createFile("merged", mergeBytes, reservation)
+	require.NoError(t, err)
+	for _, byteCount := range []uint64{0, 400, 600} {
+		_, err := file.Write(make([]byte, byteCount))
+		require.NoError(t, err)
+		freeBytes -= byteCount
+		filesystem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: freeBytes, TotalBytes: totalBytes})
+		if _, err := budget.reserve(spareBytes+1, true); err == nil {
+			t.Fatalf("an insert got space that the merge needs, with %d free bytes", freeBytes)
+		}
+		insert, err := budget.reserve(spareBytes, true)
+		require.NoError(t, err)
+		insert.release()
+	}
+	_, err = file.Write([]byte("above the estimate"))
+	require.NoError(t, err)
+	reservation.release()
+	if budget.reservedBytes != 0 {
+		t.Errorf("%d bytes are reserved after the release", budget.reservedBytes)
+	}
+}
