@@ -57,6 +57,8 @@ type Table struct {
 	PrimaryKey string            `json:"primary_key,omitempty"`
 	Settings   map[string]string `json:"settings,omitempty"`
 	Comment    string            `json:"comment,omitempty"`
+
+	Deduplication Deduplication `json:"deduplication,omitzero"`
 }
 
 // FindColumn returns the visible column with the given name, or nil.

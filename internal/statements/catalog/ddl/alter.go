@@ -64,6 +64,7 @@ func addColumn(table *schema.Table, command sql.AlterCommand) error {
 			return err
 		}
 	}
+	recordAddedColumn(table)
 	if err := insertColumn(table, index, command.Column); err != nil {
 		return err
 	}
@@ -74,6 +75,7 @@ func dropColumn(table *schema.Table, target schema.Column) error {
 	if user := findColumnUser(table, target); user != "" {
 		return errcode.New(errcode.IllegalColumn, "cannot drop column %q, because %s uses it", target.Name, user)
 	}
+	recordDroppedColumn(table, target)
 	table.Columns = slices.DeleteFunc(table.Columns, func(c schema.Column) bool { return c.ID == target.ID })
 	return nil
 }

@@ -22,7 +22,7 @@ const (
 	maximumDefinitionBytes = 256 << 10
 )
 
-// tableSettings lists the MergeTree settings that are accepted. None of them has an effect.
+// tableSettings lists the MergeTree settings that are accepted. Only those of deduplication have an effect.
 var tableSettings = strings.Fields(`allow_nullable_key enable_mixed_granularity_parts index_granularity
 	index_granularity_bytes max_bytes_to_merge_at_max_space_in_pool max_parts_in_total merge_max_block_size
 	merge_with_ttl_timeout min_age_to_force_merge_seconds min_bytes_for_wide_part min_rows_for_wide_part
@@ -44,8 +44,8 @@ func defineTable(statement *sql.CreateTable, source *schema.Table) (*schema.Tabl
 			return nil, err
 		}
 	}
-	engine := cmp.Or(statement.Engine, sql.NewCall("MergeTree"))
-	if engine.Name != "MergeTree" && engine.Name != "ReplicatedMergeTree" {
+	engine := cmp.Or(statement.Engine, sql.NewCall(schema.ReplicatedMergeTree))
+	if engine.Name != schema.MergeTree && engine.Name != schema.ReplicatedMergeTree {
 		return nil, errcode.New(errcode.NotImplemented,
 			"the table engine %.100s is not supported; use MergeTree, ReplicatedMergeTree or Distributed", engine.Name)
 	}
@@ -70,7 +70,10 @@ func defineTable(statement *sql.CreateTable, source *schema.Table) (*schema.Tabl
 	if statement.TTL != nil {
 		table.TTL = sql.FormatExpression(statement.TTL)
 	}
-	return table, defineSettings(table, statement.TableSettings)
+	if err := defineSettings(table, statement.TableSettings); err != nil {
+		return nil, err
+	}
+	return table, defineDeduplication(table)
 }
 
 // inheritDefinition completes statement with the columns of source and with the clauses that statement lacks.
@@ -218,9 +221,6 @@ func defineKeyColumn(table *schema.Table, element sql.Expression) (schema.Column
 func defineSettings(table *schema.Table, assignments []sql.Setting) error {
 	for _, setting := range assignments {
 		switch {
-		case setting.Name == "replicated_deduplication_window" && setting.Value == "0":
-			return errcode.New(errcode.NotImplemented,
-				"replicated_deduplication_window = 0 is not supported; send inserts with insert_deduplicate = 0")
 		case slices.Contains(tableSettings, setting.Name):
 			if table.Settings == nil {
 				table.Settings = map[string]string{}

@@ -103,7 +103,7 @@ func TestAlterNeverReusesColumnIDs(t *testing.T) {
 		"ALTER TABLE t DROP COLUMN b, ADD COLUMN b String DEFAULT x'ff' FIRST, ADD COLUMN c UInt8, ADD COLUMN d DEFAULT c + 1 AFTER b",
 		"ALTER TABLE d ADD COLUMN c UInt8", "ALTER TABLE t ADD COLUMN IF NOT EXISTS c String, DROP COLUMN IF EXISTS z")
 	c.checkDefinition(t, "t", "CREATE TABLE default.t (`b` String DEFAULT x'ff', `d` UInt16 DEFAULT c + 1, `a` UInt8, `c` UInt8) "+
-		"ENGINE = MergeTree ORDER BY a + 1")
+		"ENGINE = ReplicatedMergeTree ORDER BY a + 1")
 	if table := c.state.ListStoredTables()[0]; table.Version != 2 || table.FindColumn("b").ID != 4 {
 		t.Errorf("version %d, column b has ID %d, expected 2 and 4", table.Version, table.FindColumn("b").ID)
 	}

@@ -43,7 +43,7 @@ func FormatKey(elements []string) string {
 
 // GetEngineName returns the engine of table without its arguments.
 func GetEngineName(table *schema.Table) string {
-	name, _, _ := strings.Cut(table.Engine, "(")
+	name, _, _ := strings.Cut(table.GetEngine(), "(")
 	return name
 }
 
@@ -110,7 +110,7 @@ func FormatEngine(table *schema.Table, separator string) string {
 		}
 		assignments = append(assignments, name+" = "+value)
 	}
-	text := table.Engine
+	text := table.GetEngine()
 	for _, clause := range [][2]string{
 		{"PARTITION BY", FormatKey(table.PartitionBy)}, {"PRIMARY KEY", table.PrimaryKey}, {"ORDER BY", orderBy},
 		{"TTL", table.TTL}, {"SETTINGS", strings.Join(assignments, ", ")},

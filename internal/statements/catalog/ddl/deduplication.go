@@ -1,0 +1,40 @@
+package ddl
+
+import (
+	"slices"
+	"strconv"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+)
+
+// maximumDroppedColumnCount bounds the growth of a definition.
+const maximumDroppedColumnCount = 64
+
+// defineDeduplication validates the deduplication settings of a new table, and makes its engine select among them.
+func defineDeduplication(table *schema.Table) error {
+	table.Deduplication.FollowsEngine = true
+	for _, name := range []string{schema.NonReplicatedWindowSetting, schema.ReplicatedWindowSetting, schema.ReplicatedWindowSecondsSetting} {
+		value, isSet := table.Settings[name]
+		if _, err := strconv.ParseUint(value, 10, 64); isSet && err != nil {
+			return errcode.New(errcode.BadArguments, "the table setting %s is %.100q, expected an unsigned integer", name, value)
+		}
+	}
+	return nil
+}
+
+// recordAddedColumn is called before ADD COLUMN assigns table.NextColumnID.
+func recordAddedColumn(table *schema.Table) {
+	if table.Deduplication.FirstAddedColumnID == 0 {
+		table.Deduplication.FirstAddedColumnID = table.NextColumnID
+	}
+}
+
+// recordDroppedColumn keeps the first ID of each name and type, which is the one that content hashes use.
+func recordDroppedColumn(table *schema.Table, target schema.Column) {
+	dropped := table.Deduplication.DroppedColumns
+	if !slices.ContainsFunc(dropped, func(c schema.Column) bool { return c.Name == target.Name && c.Type.Equal(target.Type) }) {
+		dropped = append(slices.Clone(dropped), schema.Column{ID: target.ID, Name: target.Name, Type: target.Type})
+		table.Deduplication.DroppedColumns = dropped[max(len(dropped)-maximumDroppedColumnCount, 0):]
+	}
+}
