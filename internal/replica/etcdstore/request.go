@@ -112,6 +112,9 @@ func readAll(ctx context.Context, kv clientv3.KV, prefix string) (registry.Resul
 	result := registry.Result{Succeeded: true, Revision: response.Header.GetRevision(), Keys: make([]registry.KeyValue, len(response.Kvs))}
 	for index, stored := range response.Kvs {
 		result.Keys[index] = registry.KeyValue{Key: strings.TrimPrefix(string(stored.Key), prefix), Value: stored.Value}
+		if result.Keys[index].Key == registry.HeadKey {
+			result.HeadStamp = registry.Stamp{CreateRevision: stored.CreateRevision, Version: stored.Version}
+		}
 	}
 	return result, nil
 }

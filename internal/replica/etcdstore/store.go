@@ -1,7 +1,7 @@
 // Package etcdstore executes registry transactions on etcd.
 //
-// It relies only on etcd's atomic comparison of values. Revisions, leases and watches, which a rollback
-// rewinds or silences, decide nothing.
+// Writes rely only on etcd's atomic comparison of values, because a rollback rewinds revisions and leases and
+// silences watches. A full read also returns a registry.Stamp, by which a rollback is recognized.
 package etcdstore
 
 import (
@@ -79,6 +79,8 @@ type Store struct {
 	succeededAt time.Time
 	// lastBatch is the newest batch of appends, which can be open, in flight or done.
 	lastBatch *batch
+	// lastLineageCheck is the newest check, which can be waiting, in flight or done.
+	lastLineageCheck *lineageCheck
 }
 
 // New returns a store for a cluster with shardCount shards. It does not wait for a connection.
@@ -134,6 +136,9 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 		return s.executeInBatch(ctx, single)
 	}
 	results, err := s.send(ctx, []request{single}, attempt)
+	if err == nil && transaction.ReadAll {
+		results[0].HeadStamp.Lineage, err = s.ReadLineage(ctx)
+	}
 	if err != nil {
 		return registry.Result{}, err
 	}

@@ -41,8 +41,16 @@ const (
 // StartEtcd returns a client of an embedded etcd that ends with the test.
 func StartEtcd(t testing.TB) *clientv3.Client {
 	t.Helper()
+	client, _ := StartEtcdIn(t, t.TempDir())
+	return client
+}
+
+// StartEtcdIn is StartEtcd on dataDirectory, which can hold an earlier state. stop ends the client and the server.
+func StartEtcdIn(t testing.TB, dataDirectory string) (client *clientv3.Client, stop func()) {
+	t.Helper()
 	settings := embed.NewConfig()
-	settings.Dir, settings.UnsafeNoFsync, settings.EnableGRPCGateway = t.TempDir(), true, false
+	settings.Dir, settings.UnsafeNoFsync, settings.EnableGRPCGateway = dataDirectory, true, false
+	settings.TickMs, settings.ElectionMs = 10, 100 // The only member waits for an election timeout at each start.
 	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
 	anyPort := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	settings.ListenClientUrls, settings.AdvertiseClientUrls = anyPort, anyPort
@@ -50,12 +58,16 @@ func StartEtcd(t testing.TB) *clientv3.Client {
 	settings.InitialCluster = settings.InitialClusterFromName(settings.Name)
 	server, err := embed.StartEtcd(settings)
 	require.NoError(t, err)
-	t.Cleanup(server.Close)
+	stopServer := sync.OnceFunc(server.Close)
+	t.Cleanup(stopServer)
 	<-server.Server.ReadyNotify()
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{server.Clients[0].Addr().String()}, Logger: zap.NewNop()})
+	client, err = clientv3.New(clientv3.Config{Endpoints: []string{server.Clients[0].Addr().String()}, Logger: zap.NewNop()})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
-	return client
+	return client, func() {
+		_ = client.Close()
+		stopServer()
+	}
 }
 
 // Shard is three replicas of Table. Its methods fail the test unless they return an error.

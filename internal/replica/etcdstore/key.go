@@ -1,0 +1,59 @@
+package etcdstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// This file accesses single keys that belong to no group.
+
+// readKey is a linearizable read. It returns nil if key is absent, and etcd's revision.
+func (s *Store) readKey(ctx context.Context, key string, attempt int) (stored *mvccpb.KeyValue, revision int64, err error) {
+	response, err := callMember(ctx, s, attempt, func(ctx context.Context, member int) (*clientv3.GetResponse, error) {
+		return s.members[member].Get(ctx, key)
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(response.Kvs) > 0 {
+		stored = response.Kvs[0]
+	}
+	return stored, response.Header.GetRevision(), nil
+}
+
+// swapKey writes value if key still has the value of expected, or is absent if that is nil. It returns what key holds afterwards.
+func (s *Store) swapKey(ctx context.Context, key string, expected *mvccpb.KeyValue, value []byte, attempt int) (*mvccpb.KeyValue, error) {
+	var expectedValue []byte
+	if expected != nil {
+		expectedValue = append([]byte{}, expected.Value...) // An empty value arrives as nil.
+	}
+	response, err := callMember(ctx, s, attempt, func(ctx context.Context, member int) (*clientv3.TxnResponse, error) {
+		return s.members[member].Txn(ctx).If(compareValue(key, expectedValue)).
+			Then(clientv3.OpPut(key, string(value)), clientv3.OpGet(key)).Else(clientv3.OpGet(key)).Commit()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return getKey(response.Responses[len(response.Responses)-1]), nil
+}
+
+// callMember runs call on the member in use. The timeout is a second more than that of an append.
+func callMember[T any](ctx context.Context, s *Store, attempt int, call func(ctx context.Context, member int) (T, error)) (T, error) {
+	member, timeout := s.chooseMember(timeoutBytesPerSecond, attempt)
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), timeout)
+	defer cancel()
+	start := time.Now()
+	response, err := call(ctx, member)
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		s.recordAttempt(member, time.Since(start), err)
+	}
+	if err != nil {
+		err = fmt.Errorf("etcd at %s: %w", s.client.Endpoints()[member], err)
+	}
+	return response, err
+}
