@@ -18,12 +18,13 @@ import (
 
 // Partition names the rows of a block that have one value of the partition key.
 type Partition struct {
-	ID   string   // At most maximumIDLength characters of [0-9a-z-].
+	ID   string   // At most MaximumPartitionIDLength characters of [0-9a-z-].
 	Text string   // The value of the key, as system.parts shows it.
 	Rows []uint32 // Nil means all rows.
 }
 
-const maximumIDLength = 64
+// MaximumPartitionIDLength is in bytes.
+const MaximumPartitionIDLength = 64
 
 // wholeTable is the only partition of a table without a key.
 var wholeTable = Partition{ID: "all", Text: "tuple()"}
@@ -120,7 +121,7 @@ func describePartition(types []*column.Type, keys []column.Vector, row int) Part
 		}
 		identity = append(textvalue.NewLiteralFormatter(t)(identity, keys[index], row), ',')
 	}
-	if partition.ID = strings.Join(digits, "-"); len(digits) < len(types) || len(partition.ID) > maximumIDLength {
+	if partition.ID = strings.Join(digits, "-"); len(digits) < len(types) || len(partition.ID) > MaximumPartitionIDLength {
 		digest := sha256.Sum256(identity)
 		partition.ID = hex.EncodeToString(digest[:16])
 	}

@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/sql/layout"
 )
 
 const (
@@ -171,16 +172,23 @@ func (c *combiner) runBatch(key queueKey, q *queue, batch []*commitRequest) {
 // takeBatch removes the oldest requests that fit in one batch.
 func (q *queue) takeBatch() (batch []*commitRequest) {
 	var sizeBytes int64
+	var shareCount, partitionIDBytes int
 	partitionIDs := map[string]bool{}
 	q.requests = slices.DeleteFunc(q.requests, func(request *commitRequest) bool {
-		isFull := len(batch) == shard.MaxBlockCount || len(batch) > 0 &&
-			(sizeBytes+request.sizeBytes > maxBatchBytes || len(partitionIDs)+len(request.partitions) > shard.MaxPartCount)
-		if isFull {
+		// The test counts each partition of request as a new one.
+		addedCount := len(request.partitions)
+		fitsEntry := shard.FitsEntry(len(batch)+1, len(partitionIDs)+addedCount, shareCount+addedCount,
+			partitionIDBytes+addedCount*layout.MaximumPartitionIDLength)
+		if len(batch) > 0 && (sizeBytes+request.sizeBytes > maxBatchBytes || !fitsEntry) {
 			return false
 		}
 		for _, partition := range request.partitions {
-			partitionIDs[partition.id] = true
+			if !partitionIDs[partition.id] {
+				partitionIDs[partition.id] = true
+				partitionIDBytes += len(partition.id)
+			}
 		}
+		shareCount += addedCount
 		batch, sizeBytes = append(batch, request), sizeBytes+request.sizeBytes
 		return true
 	})

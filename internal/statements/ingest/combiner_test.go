@@ -3,13 +3,17 @@ package ingest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
 // combinerFixture runs a combiner whose batches finish when the test says so.
@@ -112,4 +116,24 @@ func TestCombinerCancelsOnlyQueuedInserts(t *testing.T) {
 		}
 		f.expectBatch(t)
 	})
+}
+
+func TestBatchOfInsertsWithManyPartitionsFitsOneEntry(t *testing.T) {
+	for _, c := range []struct{ insertCount, partitionCount int }{{450, 1000}, {1400, 365}, {3000, 1}} {
+		partitions := make([]*partitionRows, c.partitionCount)
+		insert, indexes := &manifest.Insert{}, make([]int, c.partitionCount)
+		for index := range partitions {
+			partitions[index], indexes[index] = &partitionRows{id: fmt.Sprintf("%064d", index)}, index
+			insert.Parts = append(insert.Parts, manifest.NewPart{Partition: partitions[index].id, AttemptIDSum: 1 << 60})
+		}
+		q := &queue{}
+		for range c.insertCount {
+			q.requests = append(q.requests, &commitRequest{partitions: partitions})
+		}
+		insert.Blocks = slices.Repeat([]manifest.InsertedBlock{{Parts: indexes}}, len(q.takeBatch()))
+		encoded, err := cbor.Marshal(insert)
+		if err != nil || len(encoded) > 1<<20 || len(insert.Blocks) < c.insertCount/2 {
+			t.Errorf("%+v: %d blocks in %d bytes (%v), expected at least half of them in at most 1 MiB", c, len(insert.Blocks), len(encoded), err)
+		}
+	}
 }

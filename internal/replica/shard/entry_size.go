@@ -1,0 +1,16 @@
+package shard
+
+// Upper bounds of the encoded size of an insert's log entry, which has to fit in one registry transaction.
+const (
+	maxInsertBytes = 1 << 20
+	bytesPerBlock  = 70
+	bytesPerPart   = 45 // Without the partition ID.
+	bytesPerShare  = 3
+)
+
+// FitsEntry reports whether one InsertRequest can have that many blocks and parts. A share is the rows of one block in
+// one part. partitionIDBytes is the total length of the partition IDs of the parts.
+func FitsEntry(blockCount, partCount, shareCount, partitionIDBytes int) bool {
+	return blockCount <= MaxBlockCount && partCount <= MaxPartCount &&
+		blockCount*bytesPerBlock+partCount*bytesPerPart+shareCount*bytesPerShare+partitionIDBytes <= maxInsertBytes
+}
