@@ -64,6 +64,7 @@ type group struct {
 	preloadedIndex          uint64
 
 	registryChecker registryChecker // It has its own mutex.
+	expiryChecker   expiryChecker   // Owned by runRetention.
 }
 
 func openGroup(h *Host, tableUUID string, isNew bool) (*group, error) {

@@ -44,7 +44,8 @@ type TableLayout interface {
 	GetPartitionBounds(partitionID string, id schema.ColumnID) (minimum, maximum column.Vector, found bool)
 	HasTTL() bool
 	GetTTLColumns() []schema.ColumnID
-	IsExpired(minimums, maximums []column.Vector, now time.Time) bool
+	AnalyzeExpiry(minimums, maximums []column.Vector, nowSeconds int64) (mayBeExpired, isExpired bool)
+	ComputeExpiry(rows *column.Block) (int64, error)
 }
 
 // Config configures a Host.

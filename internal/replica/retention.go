@@ -5,8 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/column"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -17,8 +15,7 @@ import (
 const (
 	ttlInterval = 10 * time.Second
 	// sweepInterval paces the deletion of block IDs whose rows have all been dropped.
-	sweepInterval   = 6 * time.Hour
-	maxExpiredParts = 10000
+	sweepInterval = 6 * time.Hour
 )
 
 // runRetention drops the parts whose TTL has passed, and forgets the block IDs of dropped rows.
@@ -53,44 +50,18 @@ func (g *group) expireParts(ctx context.Context) error {
 		return nil
 	}
 	defer snapshot.Release()
-	var expired []manifest.Range
-	for _, partition := range snapshot.Partitions {
-		// If not even the earliest row of the partition has expired, no part has.
-		if !isExpired(layout, now, func(id schema.ColumnID) (part.Ranges, error) {
-			ranges, err := partition.GetKeyBounds(id)
-			if ranges.Minimum == nil { // The exact ranges cost a read of every file's footer.
-				ranges = partition.GetRanges(id)
-			}
-			ranges.Maximum = ranges.Minimum
-			return ranges, err
-		}) {
-			continue
-		}
-		for _, handle := range partition.Files {
-			file, _ := inventory.ParseFileName(g.files.fs.PathBase(handle.Path()))
-			if len(expired) < maxExpiredParts && isExpired(layout, now, handle.GetRanges) {
-				expired = append(expired, manifest.Range{Partition: file.Partition, Min: file.Min, Max: file.Max})
-			}
-		}
+	handles, checkErr := g.expiryChecker.listExpiredFiles(ctx, snapshot, layout, now.Unix())
+	if handles == nil {
+		return checkErr
 	}
-	if expired == nil {
-		return nil
+	var expired []manifest.Range
+	for _, handle := range handles {
+		file, _ := inventory.ParseFileName(g.files.fs.PathBase(handle.Path()))
+		expired = append(expired, manifest.Range{Partition: file.Partition, Min: file.Min, Max: file.Max})
 	}
 	g.logger.Info("dropping parts whose TTL has passed", "count", len(expired))
 	_, err := g.submit(ctx, &replication.Request{Drop: &replication.Drop{Parts: expired, Version: snapshot.Table.Version}})
-	return err
-}
-
-func isExpired(layout TableLayout, now time.Time, getRanges func(schema.ColumnID) (part.Ranges, error)) bool {
-	var minimums, maximums []column.Vector
-	for _, id := range layout.GetTTLColumns() {
-		ranges, err := getRanges(id)
-		if err != nil || ranges.Flags[0] != part.HasValue|part.HasBounds {
-			return false
-		}
-		minimums, maximums = append(minimums, ranges.Minimum), append(maximums, ranges.Maximum)
-	}
-	return layout.IsExpired(minimums, maximums, now)
+	return errors.Join(err, checkErr)
 }
 
 // sweepBlockIndex deletes the block IDs whose rows have all been dropped. They count for nothing already,

@@ -26,8 +26,7 @@ type Layout struct {
 	partitionKey *expr.Program // Nil without PARTITION BY.
 	evaluators   sync.Pool     // Of partitionKey.
 	calendarKey  calendarKey
-	ttl          sql.Expression
-	ttlInputs    []int
+	ttl          *compiledTTL // Nil without a TTL.
 }
 
 var _ schema.Defaults = (*Layout)(nil)

@@ -3,7 +3,6 @@ package layout
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -93,33 +92,12 @@ func TestCompileRefusesInvalidExpressions(t *testing.T) {
 		"deterministic":      func(table *schema.Table) { table.PartitionBy = []string{"today()"} },
 		"Float64":            func(table *schema.Table) { table.PartitionBy = []string{"count / 2"} },
 		"expected a date":    func(table *schema.Table) { table.TTL = "count" },
-		"constant interval":  func(table *schema.Table) { table.TTL = "time + toIntervalDay(count)" },
 		"function of column": func(table *schema.Table) { table.TTL = "now()" },
 	} {
 		table := newTable()
 		change(table)
 		if _, err := Compile(table); err == nil || !strings.Contains(err.Error(), fragment) {
 			t.Errorf("error %v, expected %q", err, fragment)
-		}
-	}
-}
-
-func TestPartExpiresWithItsNewestRow(t *testing.T) {
-	minimums, maximums := []column.Vector{column.NewFixed[uint32](march2 - 1000)}, []column.Vector{column.NewFixed[uint32](march2)}
-	for _, c := range []struct {
-		ttl             string
-		expiry, delayed time.Duration
-	}{
-		{"time + INTERVAL 90 DAY", 90 * 24 * time.Hour, 0},
-		{"toDate(time) + 1", 24 * time.Hour, 0},
-		{"toTimeZone(time, 'Europe/Berlin') + INTERVAL 1 DAY", 24 * time.Hour, 5 * time.Hour},
-		{"time + INTERVAL 1 MONTH", 31 * 24 * time.Hour, 24 * time.Hour},
-	} {
-		table := newTable()
-		table.TTL = c.ttl
-		compiled, expiry := mustCompile(t, table), time.Unix(march2, 0).Add(c.expiry)
-		if compiled.IsExpired(minimums, maximums, expiry.Add(-time.Second)) || !compiled.IsExpired(minimums, maximums, expiry.Add(c.delayed)) {
-			t.Errorf("%s: expected expiry between %v and %v later", c.ttl, expiry, c.delayed)
 		}
 	}
 }

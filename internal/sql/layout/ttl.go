@@ -1,74 +1,139 @@
 package layout
 
 import (
+	"math"
 	"slices"
-	"time"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
-func (l *Layout) compileTTL() (err error) {
+// compiledTTL is the TTL of a table as a Unix time in seconds. As in ClickHouse, a row for which it is 0 never expires.
+type compiledTTL struct {
+	// expressions holds the TTL as declared and with widened arithmetic, as Int64. A row expires when both have passed.
+	expressions []sql.Expression
+	programs    []*expr.Program // Parallel to expressions.
+	columnIDs   []schema.ColumnID
+	fields      []column.Field // The inputs of programs, parallel to columnIDs.
+}
+
+func (l *Layout) compileTTL() error {
 	if l.table.TTL == "" {
 		return nil
 	}
-	if l.ttl, err = sql.ParseExpression(l.table.TTL); err != nil {
-		return err
-	}
-	program, err := expr.Compile(l.ttl, l.fields, expr.Options{})
+	declared, err := sql.ParseExpression(l.table.TTL)
 	if err != nil {
 		return err
 	}
-	l.ttlInputs = program.UsedInputs()
+	program, err := expr.Compile(declared, l.fields, expr.Options{})
 	switch {
+	case err != nil:
+		return err
 	case !program.Type().Kind.IsTemporal() || program.Type().Nullable:
 		return errcode.New(errcode.BadArguments, "the expression has the type %s, expected a date or a time", program.Type())
-	case !program.IsDeterministic() || len(l.ttlInputs) == 0:
+	case !program.IsDeterministic() || len(program.UsedInputs()) == 0:
 		return errcode.New(errcode.BadArguments, "the expression must be a deterministic function of columns")
-	case !l.canExpire():
-		return errcode.New(errcode.NotImplemented,
-			"whole parts expire by the range of their values, so the expression must be a time plus a constant interval")
+	}
+	l.ttl = &compiledTTL{columnIDs: l.listIDs(program.UsedInputs())}
+	for _, input := range program.UsedInputs() {
+		l.ttl.fields = append(l.ttl.fields, l.fields[input])
+	}
+	for _, expression := range []sql.Expression{declared, l.widenArithmetic(declared)} {
+		expression = sql.NewCall("toInt64", castToSeconds(expression))
+		program, err := expr.Compile(expression, l.ttl.fields, expr.Options{})
+		if err != nil {
+			return err
+		}
+		l.ttl.expressions, l.ttl.programs = append(l.ttl.expressions, expression), append(l.ttl.programs, program)
 	}
 	return nil
 }
 
-// canExpire reports whether range analysis understands the TTL: a part of small values must be expired at
-// the end of the calendar.
-func (l *Layout) canExpire() bool {
-	var values []column.Vector
-	for _, input := range l.ttlInputs {
-		value, err := expr.EvaluateText("10000000", l.fields[input].Type)
-		if err != nil {
-			if value, err = expr.EvaluateText("100", l.fields[input].Type); err != nil {
-				return false
-			}
-		}
-		values = append(values, value)
-	}
-	return l.IsExpired(values, values, time.Date(2099, 1, 1, 0, 0, 0, 0, time.UTC))
+// castToSeconds converts a date or a time to DateTime64(0). zone is empty or the name of a time zone.
+func castToSeconds(value sql.Expression, zone ...sql.Expression) sql.Expression {
+	return sql.NewCall("toDateTime64", append([]sql.Expression{value, &sql.Literal{Value: uint64(0)}}, zone...)...)
 }
 
-// HasTTL reports whether parts of the table expire.
+// widenArithmetic makes the additions and conversions in e compute with Date32 and DateTime64. A DateTime wraps in 2106
+// and a Date in 2149, so that `time + INTERVAL 100 YEAR` would be in the past.
+func (l *Layout) widenArithmetic(e sql.Expression) sql.Expression {
+	widened, _ := sql.MapChildren(e, func(child sql.Expression) (sql.Expression, error) { return l.widenArithmetic(child), nil })
+	call, isCall := widened.(*sql.Function)
+	if !isCall {
+		return widened
+	}
+	index := slices.IndexFunc(call.Arguments, func(argument sql.Expression) bool { return l.inferType(argument).Kind.IsTemporal() })
+	switch name := strings.ToLower(call.Name); {
+	case index < 0:
+		return call
+	case name == "todate":
+		call.Name = "toDate32"
+	case name == "todatetime":
+		widened = castToSeconds(call.Arguments[0], call.Arguments[1:]...)
+	case name != "plus" && !strings.Contains(name, "add"):
+	case cast.IsDate(l.inferType(call.Arguments[index])):
+		call.Arguments[index] = sql.NewCall("toDate32", call.Arguments[index])
+	default:
+		call.Arguments[index] = castToSeconds(call.Arguments[index])
+	}
+	if l.inferType(widened).Kind == column.KindNothing { // The function has no form for the wide types.
+		return e
+	}
+	return widened
+}
+
+// inferType returns the type of e, or Nothing if e does not compile over the columns.
+func (l *Layout) inferType(e sql.Expression) *column.Type {
+	program, err := expr.Compile(e, l.fields, expr.Options{})
+	if err != nil {
+		return &column.Type{Kind: column.KindNothing}
+	}
+	return program.Type()
+}
+
+// HasTTL reports whether parts of the table expire. The methods below require it.
 func (l *Layout) HasTTL() bool { return l.ttl != nil }
 
 // GetTTLColumns returns the columns that the TTL reads.
-func (l *Layout) GetTTLColumns() []schema.ColumnID { return l.listIDs(l.ttlInputs) }
+func (l *Layout) GetTTLColumns() []schema.ColumnID { return l.ttl.columnIDs }
 
-// IsExpired reports whether the TTL of every row has passed. minimums and maximums are parallel to
-// GetTTLColumns, with one row each. They bound rows without NULL.
-func (l *Layout) IsExpired(minimums, maximums []column.Vector, now time.Time) bool {
-	if l.ttl == nil {
-		return false
+// ComputeExpiry returns the Unix time at which the last of rows expires, or math.MaxInt64 if one never does.
+// The vectors of rows are parallel to GetTTLColumns.
+func (l *Layout) ComputeExpiry(rows *column.Block) (int64, error) {
+	expiry := int64(math.MinInt64)
+	for _, program := range l.ttl.programs {
+		times, err := program.Evaluate(rows)
+		if err != nil || slices.Contains(column.GetValues[int64](times), 0) {
+			return math.MaxInt64, err
+		}
+		expiry = max(expiry, slices.Max(column.GetValues[int64](times)))
 	}
-	var fields []column.Field
-	var ranges []expr.Range
-	for index, input := range l.ttlInputs {
-		fields = append(fields, l.fields[input])
-		ranges = append(ranges, expr.Range{Minimums: minimums[index], Maximums: maximums[index], HasNulls: []uint8{0}})
+	return expiry, nil
+}
+
+// AnalyzeExpiry reports whether some rows can have expired at the Unix time nowSeconds, and whether all must have. minimums and
+// maximums are parallel to GetTTLColumns. Each has one row that bounds values without NULL, or is nil for an unknown range.
+func (l *Layout) AnalyzeExpiry(minimums, maximums []column.Vector, nowSeconds int64) (mayBeExpired, isExpired bool) {
+	ranges := make([]expr.Range, len(minimums))
+	for index := range ranges {
+		if minimums[index] != nil {
+			ranges[index] = expr.Range{Minimums: minimums[index], Maximums: maximums[index], HasNulls: []uint8{0}}
+		}
 	}
-	program, err := expr.CompileFilter(sql.NewCall("lessOrEquals", l.ttl, sql.NewCall("now")), fields, expr.Options{Now: now})
-	return err == nil && slices.Equal(program.NewRangeAnalyzer().Analyze(ranges, 1), []expr.Verdict{expr.Always})
+	var condition sql.Expression
+	for _, expression := range l.ttl.expressions {
+		condition = sql.And(condition, sql.NewCall("lessOrEquals", expression, &sql.Literal{Value: nowSeconds}))
+		condition = sql.And(condition, sql.NewCall("notEquals", expression, &sql.Literal{Value: uint64(0)}))
+	}
+	program, err := expr.CompileFilter(condition, l.ttl.fields, expr.Options{})
+	if err != nil {
+		return true, false
+	}
+	verdict := program.NewRangeAnalyzer().Analyze(ranges, 1)[0]
+	return verdict != expr.Never, verdict == expr.Always
 }

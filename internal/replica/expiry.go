@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// maxExpiredParts bounds the size of one TTL entry.
+const maxExpiredParts = 10000
+
+// expiryChecker finds the parts of one table whose every row has expired. The ranges in the footers decide most parts.
+// It evaluates the TTL on the rows of the others, such as a part that is older than a column of the TTL.
+// It is not safe for concurrent use.
+type expiryChecker struct {
+	table *schema.Table
+	// minimumExpiries holds, for the parts whose rows were read under table, a Unix time before which they do not expire.
+	minimumExpiries map[*part.File]int64
+}
+
+// listExpiredFiles returns the files of snapshot that have expired at the Unix time nowSeconds. A file that cannot be
+// evaluated causes an error, but does not keep the others from expiring.
+func (c *expiryChecker) listExpiredFiles(
+	ctx context.Context, snapshot *part.Snapshot, layout TableLayout, nowSeconds int64,
+) (expired []*part.File, err error) {
+	previousExpiries := c.minimumExpiries
+	if c.table != snapshot.Table {
+		previousExpiries = nil
+	}
+	c.table, c.minimumExpiries = snapshot.Table, map[*part.File]int64{}
+	for _, partition := range snapshot.Partitions {
+		if !mayHaveExpiredRows(partition, layout, nowSeconds) {
+			continue
+		}
+		for _, file := range partition.Files {
+			mayBeExpired, isExpired := analyzeExpiry(layout, nowSeconds, file.GetRanges)
+			if mayBeExpired && !isExpired {
+				expiry := previousExpiries[file]
+				if expiry <= nowSeconds {
+					var readErr error
+					expiry, readErr = readExpiry(ctx, part.NewReader(snapshot.Table, layout), file, layout, nowSeconds)
+					if readErr != nil {
+						err = cmp.Or(err, fmt.Errorf("evaluate the TTL of %s: %w", file.Path(), readErr))
+						continue
+					}
+				}
+				c.minimumExpiries[file], isExpired = expiry, expiry <= nowSeconds
+			}
+			if isExpired && len(expired) < maxExpiredParts {
+				expired = append(expired, file)
+			}
+		}
+	}
+	return expired, err
+}
+
+func mayHaveExpiredRows(partition *part.Partition, layout TableLayout, nowSeconds int64) bool {
+	mayBeExpired, _ := analyzeExpiry(layout, nowSeconds, func(id schema.ColumnID) (part.Ranges, error) {
+		ranges, err := partition.GetKeyBounds(id)
+		if ranges.Minimum == nil { // The exact ranges cost a read of every file's footer.
+			ranges = partition.GetRanges(id)
+		}
+		return ranges, err
+	})
+	return mayBeExpired
+}
+
+func analyzeExpiry(layout TableLayout, nowSeconds int64, getRanges func(schema.ColumnID) (part.Ranges, error)) (mayBeExpired, isExpired bool) {
+	ids := layout.GetTTLColumns()
+	minimums, maximums := make([]column.Vector, len(ids)), make([]column.Vector, len(ids))
+	for index, id := range ids {
+		if ranges, err := getRanges(id); err == nil && ranges.Flags[0] == part.HasValue|part.HasBounds {
+			minimums[index], maximums[index] = ranges.Minimum, ranges.Maximum
+		}
+	}
+	return layout.AnalyzeExpiry(minimums, maximums, nowSeconds)
+}
+
+// readExpiry returns the expiry of the first granule of file that has not expired at nowSeconds, or nowSeconds if all have.
+func readExpiry(ctx context.Context, reader *part.Reader, file *part.File, layout TableLayout, nowSeconds int64) (int64, error) {
+	segmentCount, err := file.GetSegmentCount()
+	if err != nil {
+		return 0, err
+	}
+	for segmentIndex := range segmentCount {
+		segment, err := file.LoadSegment(segmentIndex)
+		if err != nil || ctx.Err() != nil {
+			return 0, cmp.Or(err, ctx.Err())
+		}
+		for granule := range segment.GranuleCount() {
+			rows := &column.Block{RowCount: segment.GetRowCount(granule)}
+			for _, id := range layout.GetTTLColumns() {
+				values, err := reader.Read(segment, granule, id)
+				if err != nil {
+					return 0, err
+				}
+				rows.Vectors = append(rows.Vectors, values)
+			}
+			if expiry, err := layout.ComputeExpiry(rows); err != nil || expiry > nowSeconds {
+				return expiry, err
+			}
+		}
+	}
+	return nowSeconds, nil
+}
