@@ -107,6 +107,8 @@ type Options struct {
 	Settings []Setting
 	// Format is the output format, or the input format of an INSERT. It is empty if the statement names none.
 	Format string
+	// Cluster is the name after ON CLUSTER. It is empty without that clause.
+	Cluster string
 }
 
 // GetOptions implements Statement.

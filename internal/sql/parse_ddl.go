@@ -184,7 +184,8 @@ func (p *parser) parseAlter() *AlterTable {
 	if !p.accept("TABLE") {
 		p.refuseKeywords("ALTER ")
 	}
-	statement := &AlterTable{Table: p.parseTableName(), OnCluster: p.acceptOnCluster()}
+	statement := &AlterTable{Table: p.parseTableName()}
+	p.acceptOnCluster()
 	statement.Commands = parseList(p, func() AlterCommand {
 		if !p.accept("(") {
 			return p.parseAlterCommand()

@@ -15,6 +15,7 @@ func (p *parser) parseStatement() Statement {
 		return p.parseInsert()
 	}
 	statement := p.parseStatementBody()
+	statement.GetOptions().Cluster = p.cluster
 	p.parseOptions(statement.GetOptions())
 	return statement
 }
@@ -77,17 +78,16 @@ func (p *parser) parseObjectName() TableName {
 	return p.parseTableName()
 }
 
-// acceptOnCluster consumes ON CLUSTER name. There is one cluster, so any name refers to it.
-func (p *parser) acceptOnCluster() bool {
-	if !p.accept("ON CLUSTER") {
-		return false
+// acceptOnCluster consumes the statement's ON CLUSTER clause, if it is next.
+func (p *parser) acceptOnCluster() {
+	if p.cluster != "" || !p.accept("ON CLUSTER") {
+		return
 	}
-	if p.token.kind == tokenString {
-		p.advance()
+	if p.token.kind == tokenString && p.token.text != "" {
+		p.cluster = p.advance().text
 	} else {
-		p.parseName("a cluster name")
+		p.cluster = p.parseName("a cluster name")
 	}
-	return true
 }
 
 func (p *parser) parseInsert() *Insert {
@@ -189,7 +189,7 @@ func (p *parser) parseSystem() *System {
 		}
 		statement.Kind, allowsAllTables = RestartReplica, true
 	}
-	statement.OnCluster = p.acceptOnCluster()
+	p.acceptOnCluster()
 	switch {
 	case statement.Kind == DropReplica:
 		statement.Replica = p.parseString()
@@ -203,7 +203,7 @@ func (p *parser) parseSystem() *System {
 			statement.Partition = p.parseOptionalPartition()
 		}
 	}
-	statement.OnCluster = p.acceptOnCluster() || statement.OnCluster
+	p.acceptOnCluster()
 	if statement.Kind == SyncReplica {
 		acceptAny(p, "STRICT", "LIGHTWEIGHT", "PULL")
 	}
@@ -247,7 +247,8 @@ func (p *parser) parseKill() *KillQuery {
 	if !p.accept("QUERY") {
 		p.refuseKeywords("KILL ")
 	}
-	statement := &KillQuery{OnCluster: p.acceptOnCluster()}
+	statement := &KillQuery{}
+	p.acceptOnCluster()
 	p.expect("WHERE")
 	statement.Where = p.parseExpression()
 	mode := acceptAny(p, "SYNC", "ASYNC", "TEST")

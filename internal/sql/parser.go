@@ -55,9 +55,10 @@ type parser struct {
 	parameters map[string]string
 	token      token // The next token to consume.
 	err        error
-	weight     int // Bounded by maximumWeight.
-	depth      int // The nesting of the node being parsed.
-	deepest    int // The greatest depth of any node in the innermost expression being parsed.
+	cluster    string // The name after ON CLUSTER.
+	weight     int    // Bounded by maximumWeight.
+	depth      int    // The nesting of the node being parsed.
+	deepest    int    // The greatest depth of any node in the innermost expression being parsed.
 }
 
 func newParser(text string, parameters map[string]string) *parser {

@@ -139,11 +139,14 @@ func TestSelectClauses(t *testing.T) {
 
 func newNumber(value uint64) Expression { return &Literal{Value: value} }
 
-var events = TableName{Database: "ads", Name: "events"}
+var (
+	events    = TableName{Database: "ads", Name: "events"}
+	onCluster = Options{Cluster: "main"}
+)
 
 var statementCases = map[string]Statement{
-	"CREATE DATABASE IF NOT EXISTS ads ON CLUSTER main ENGINE = Atomic": &CreateDatabase{Name: "ads", IfNotExists: true},
-	"DROP DATABASE IF EXISTS ads ON CLUSTER '{cluster}' SYNC":           &DropDatabase{Name: "ads", IfExists: true},
+	"CREATE DATABASE IF NOT EXISTS ads ON CLUSTER main ENGINE = Atomic": &CreateDatabase{Options: onCluster, Name: "ads", IfNotExists: true},
+	"DROP DATABASE IF EXISTS ads ON CLUSTER '{cluster}' SYNC":           &DropDatabase{Options: Options{Cluster: "{cluster}"}, Name: "ads", IfExists: true},
 	`CREATE TABLE t (index UInt8 NULL, b DEFAULT 1 COMMENT 'c' CODEC(Delta,ZSTD(1)),) ENGINE = MergeTree() ORDER BY (index, b)
 		PARTITION BY b TTL b DELETE SETTINGS index_granularity = 8192 COMMENT 'x'`: &CreateTable{
 		Table: TableName{Name: "t"}, Engine: NewCall("MergeTree"), Comment: "x",
@@ -155,13 +158,13 @@ var statementCases = map[string]Statement{
 		TableSettings: []Setting{{"index_granularity", "8192"}},
 	},
 	"CREATE TABLE t ON CLUSTER main AS ads.events ENGINE = Distributed(main, ads, events)": &CreateTable{
-		Table: TableName{Name: "t"}, As: &events,
+		Table: TableName{Name: "t"}, As: &events, Options: onCluster,
 		Engine: NewCall("Distributed", NewIdentifier("main"), NewIdentifier("ads"), NewIdentifier("events")),
 	},
-	"DROP TABLE IF EXISTS ads.events ON CLUSTER main SYNC": &DropTable{Tables: []TableName{events}, IfExists: true},
-	"TRUNCATE TABLE ads.events ON CLUSTER main":            &Truncate{Table: events},
+	"DROP TABLE IF EXISTS ads.events ON CLUSTER main SYNC": &DropTable{Options: onCluster, Tables: []TableName{events}, IfExists: true},
+	"TRUNCATE TABLE ads.events ON CLUSTER main":            &Truncate{Options: onCluster, Table: events},
 	"ALTER TABLE ads.events ON CLUSTER main ADD COLUMN IF NOT EXISTS d UInt32 DEFAULT 0 AFTER p, DROP COLUMN q": &AlterTable{
-		Table: events, OnCluster: true, Commands: []AlterCommand{
+		Table: events, Options: onCluster, Commands: []AlterCommand{
 			{Kind: AddColumn, Conditional: true, After: "p",
 				Column: ColumnDefinition{Name: "d", Type: column.UInt32, DefaultKind: schema.Default, Default: newNumber(0)}},
 			{Kind: DropColumn, Column: ColumnDefinition{Name: "q"}},
@@ -177,8 +180,8 @@ var statementCases = map[string]Statement{
 	"OPTIMIZE TABLE ads.events PARTITION 4 FINAL":           &Optimize{Table: events, Partition: Partition{Value: newNumber(4)}, Final: true},
 	"CHECK TABLE ads.events":                                &CheckTable{Table: events},
 	"SYSTEM RESTORE REPLICA ads.events":                     &System{Kind: RestoreReplica, Table: events},
-	"SYSTEM RESTORE REPLICA ads.events ON CLUSTER main":     &System{Kind: RestoreReplica, Table: events, OnCluster: true},
-	"SYSTEM RESTORE REPLICA ON CLUSTER main ads.events":     &System{Kind: RestoreReplica, Table: events, OnCluster: true},
+	"SYSTEM RESTORE REPLICA ads.events ON CLUSTER main":     &System{Kind: RestoreReplica, Table: events, Options: onCluster},
+	"SYSTEM RESTORE REPLICA ON CLUSTER main ads.events":     &System{Kind: RestoreReplica, Table: events, Options: onCluster},
 	"SYSTEM DROP REPLICA 'replica3' FROM TABLE ads.events":  &System{Kind: DropReplica, Table: events, Replica: "replica3"},
 	"SYSTEM STOP MERGES":                                    &System{Kind: StopMerges},
 	"SYSTEM START MERGES ads.events PARTITION ID '2027030'": &System{Kind: StartMerges, Table: events, Partition: Partition{ID: "2027030"}},

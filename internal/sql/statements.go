@@ -102,9 +102,8 @@ type AlterCommand struct {
 // AlterTable is ALTER TABLE.
 type AlterTable struct {
 	Options
-	Table     TableName
-	OnCluster bool
-	Commands  []AlterCommand
+	Table    TableName
+	Commands []AlterCommand
 }
 
 // Optimize is OPTIMIZE TABLE.
@@ -141,7 +140,6 @@ type System struct {
 	Kind SystemKind
 	// Table has an empty Name for all tables, or for all tables of Table.Database if that is set.
 	Table     TableName
-	OnCluster bool
 	Replica   string    // DropReplica.
 	Partition Partition // StopMerges and StartMerges.
 }
@@ -200,8 +198,7 @@ type Set struct {
 // KillQuery is KILL QUERY WHERE condition.
 type KillQuery struct {
 	Options
-	Where     Expression // Over system.processes.
-	OnCluster bool
-	Sync      bool // Wait until the queries have stopped.
-	Test      bool // Only list the queries.
+	Where Expression // Over system.processes.
+	Sync  bool       // Wait until the queries have stopped.
+	Test  bool       // Only list the queries.
 }

@@ -26,6 +26,8 @@ func TestDDL(t *testing.T) {
 		"drop partition, truncate": testDropPartition,
 		"detach and attach":        testDetachPartition,
 		"modify TTL":               testModifyTTL,
+		"TTL on an added column":   testTTLOnAddedColumn,
+		"another cluster":          testOtherClusterIsRefused,
 		"drop and create again":    testDropTable,
 		"insert with old columns":  testInsertWithOldColumns,
 		"insert select":            testInsertSelect,
@@ -122,6 +124,32 @@ func testModifyTTL(t *testing.T, cluster *clustertest.Cluster) {
 	node.Query(t, "INSERT INTO ads.expiring (event_time, event_id) VALUES (now() - INTERVAL 130 DAY, 1), (now() - INTERVAL 110 DAY, 2)")
 	node.Query(t, "ALTER TABLE ads.expiring ON CLUSTER main MODIFY TTL event_time + INTERVAL 120 DAY SETTINGS materialize_ttl_after_modify = 0")
 	node.WaitForResult(t, "SELECT event_id FROM ads.expiring", "2")
+}
+
+// Each partition is one part that lacks the column of the TTL. Only partition 1 has neither a zero nor a future value.
+func testTTLOnAddedColumn(t *testing.T, cluster *clustertest.Cluster) {
+	node := cluster.Nodes[0]
+	node.Query(t, "CREATE TABLE late_ttl (id UInt8, text String) PARTITION BY id ORDER BY text")
+	node.Query(t, "INSERT INTO late_ttl VALUES (1, '2020-01-01'), (2, ''), (3, ''), (3, '2020-01-01'), (4, '2020-01-01'), (4, '2100-01-01')")
+	node.Query(t, "ALTER TABLE late_ttl ADD COLUMN day Date MATERIALIZED toDateOrZero(text), MODIFY TTL day")
+	node.WaitForResult(t, "SELECT min(id), count() FROM late_ttl", "2\t5")
+}
+
+func testOtherClusterIsRefused(t *testing.T, cluster *clustertest.Cluster) {
+	node := cluster.Nodes[0]
+	node.Query(t, "CREATE DATABASE kept ON CLUSTER '{cluster}'")
+	node.Query(t, "CREATE TABLE kept.t ON CLUSTER default (a UInt8) ORDER BY a")
+	node.Query(t, "CREATE TABLE kept.d AS kept.t ENGINE = Distributed('{cluster}', kept, t)")
+	node.Query(t, "INSERT INTO kept.d VALUES (1)")
+	for _, statement := range []string{
+		"DROP DATABASE kept ON CLUSTER staging", "DROP TABLE kept.t ON CLUSTER staging", "TRUNCATE kept.t ON CLUSTER 'staging'",
+		"ALTER TABLE kept.t ON CLUSTER staging DROP PARTITION ALL", "SYSTEM STOP MERGES ON CLUSTER staging",
+		"OPTIMIZE TABLE kept.t ON CLUSTER staging", "KILL QUERY ON CLUSTER staging WHERE 0",
+		"CREATE TABLE kept.other AS kept.t ENGINE = Distributed(staging, kept, t)",
+	} {
+		expectError(t, node, statement, errcode.ClusterDoesntExist, `"staging"`)
+	}
+	expectResult(t, node, "SELECT a FROM kept.t", "1")
 }
 
 func testDropTable(t *testing.T, cluster *clustertest.Cluster) {

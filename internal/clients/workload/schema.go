@@ -17,7 +17,7 @@ import (
 const Database = "ads"
 
 // CreateDatabase creates Database.
-const CreateDatabase = "CREATE DATABASE IF NOT EXISTS ads ON CLUSTER main"
+const CreateDatabase = "CREATE DATABASE IF NOT EXISTS ads ON CLUSTER '{cluster}'"
 
 // EventColumns declares the columns of an events table.
 const EventColumns = `(
@@ -46,7 +46,7 @@ const EventKeys = "PARTITION BY toYYYYMMDD(event_time) ORDER BY (advertiser_id, 
 
 // BuildCreateEvents returns the statement that creates the events table ads.<name>. Rows expire after 90 days.
 func BuildCreateEvents(name string) string {
-	return fmt.Sprintf(`CREATE TABLE IF NOT EXISTS ads.%[1]s ON CLUSTER main
+	return fmt.Sprintf(`CREATE TABLE IF NOT EXISTS ads.%[1]s ON CLUSTER '{cluster}'
 %[2]s
 ENGINE = ReplicatedMergeTree('/clickhouse/tables/{shard}/ads/%[1]s', '{replica}')
 %[3]s
@@ -56,8 +56,8 @@ SETTINGS index_granularity = 8192, ttl_only_drop_parts = 1`, name, EventColumns,
 
 // BuildCreateDistributed returns the statement that creates ads.<name>_all as another name of ads.<name>.
 func BuildCreateDistributed(name string) string {
-	return fmt.Sprintf(`CREATE TABLE IF NOT EXISTS ads.%[1]s_all ON CLUSTER main AS ads.%[1]s
-ENGINE = Distributed(main, ads, %[1]s, cityHash64(user_id))`, name)
+	return fmt.Sprintf(`CREATE TABLE IF NOT EXISTS ads.%[1]s_all ON CLUSTER '{cluster}' AS ads.%[1]s
+ENGINE = Distributed('{cluster}', ads, %[1]s, cityHash64(user_id))`, name)
 }
 
 // ListSchemaStatements returns the statements that create ads.<name> and ads.<name>_all, in order.

@@ -67,8 +67,10 @@ const (
 	TooManyRowsOrBytes               Code = 396
 	DecimalOverflow                  Code = 407
 	CannotCompileRegexp              Code = 427
+	UnknownCodec                     Code = 432
 	UnknownQueryParameter            Code = 456
 	BadQueryParameter                Code = 457
+	UnknownPolicy                    Code = 478
 	AccessDenied                     Code = 497
 	AuthenticationFailed             Code = 516
 	ClusterDoesntExist               Code = 701
@@ -140,8 +142,10 @@ var descriptions = map[Code]struct {
 	TooManyRowsOrBytes:               {"TOO_MANY_ROWS_OR_BYTES", http.StatusBadRequest},
 	DecimalOverflow:                  {"DECIMAL_OVERFLOW", http.StatusBadRequest},
 	CannotCompileRegexp:              {"CANNOT_COMPILE_REGEXP", http.StatusBadRequest},
+	UnknownCodec:                     {"UNKNOWN_CODEC", http.StatusBadRequest},
 	UnknownQueryParameter:            {"UNKNOWN_QUERY_PARAMETER", http.StatusBadRequest},
 	BadQueryParameter:                {"BAD_QUERY_PARAMETER", http.StatusBadRequest},
+	UnknownPolicy:                    {"UNKNOWN_POLICY", http.StatusBadRequest},
 	AccessDenied:                     {"ACCESS_DENIED", http.StatusForbidden},
 	AuthenticationFailed:             {"AUTHENTICATION_FAILED", http.StatusForbidden},
 	ClusterDoesntExist:               {"CLUSTER_DOESNT_EXIST", http.StatusBadRequest},

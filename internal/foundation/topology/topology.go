@@ -2,6 +2,8 @@
 // configuration file, so it does not depend on the registry.
 package topology
 
+import "lodestone.example/lodestone.git/internal/foundation/errcode"
+
 // ReplicaCount is the number of replicas of each shard.
 const ReplicaCount = 3
 
@@ -44,4 +46,13 @@ func (t *Topology) FindNode(name string) (Node, bool) {
 		}
 	}
 	return Node{}, false
+}
+
+// CheckClusterName returns an error unless name, from a statement, means the cluster clusterName. ClickHouse's name for
+// an unnamed cluster and its macro for the node's own cluster do.
+func CheckClusterName(name, clusterName string) error {
+	if name != clusterName && name != "default" && name != "{cluster}" {
+		return errcode.New(errcode.ClusterDoesntExist, "cluster %.100q does not exist; this cluster is %q", name, clusterName)
+	}
+	return nil
 }

@@ -97,6 +97,9 @@ func (e *Engine) Execute(ctx context.Context, session *Session, statement sql.St
 }
 
 func (x *execution) execute(ctx context.Context, statement sql.Statement) error {
+	if err := x.checkClusterNames(statement); err != nil {
+		return err
+	}
 	switch node := statement.(type) {
 	case *sql.Select:
 		return x.runQuery(ctx, node, x.output)

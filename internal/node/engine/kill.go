@@ -52,7 +52,7 @@ func (t *killTargets) WriteBlock(block *column.Block) error {
 func (x *execution) findKillTargets(ctx context.Context, statement *sql.KillQuery) (killTargets, error) {
 	isOther := sql.NewCall("notEquals", sql.NewIdentifier("process_id"), &sql.Literal{Value: x.process.id})
 	search := selectFromSystem("processes", sql.And(isOther, statement.Where), "host_name", "process_id", "query_id", "user", "query")
-	if statement.OnCluster {
+	if statement.Cluster != "" {
 		search.From = &sql.TableSource{Function: sql.NewCall("clusterAllReplicas",
 			&sql.Literal{Value: x.config.Topology.ClusterName}, sql.NewIdentifier("system", "processes"))}
 	}

@@ -3,10 +3,12 @@ package engine
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
@@ -70,4 +72,21 @@ func (x *execution) resolvePartition(ctx context.Context, name sql.TableName, pa
 	}
 	partitionID, err := ddl.GetPartitionID(table, partition)
 	return table, partitionID, err
+}
+
+// checkClusterNames refuses a statement that names another cluster, after ON CLUSTER or in a Distributed engine.
+func (e *Engine) checkClusterNames(statement sql.Statement) error {
+	clusterName := e.config.Topology.ClusterName
+	if err := topology.CheckClusterName(cmp.Or(statement.GetOptions().Cluster, clusterName), clusterName); err != nil {
+		return err
+	}
+	create, isCreate := statement.(*sql.CreateTable)
+	if !isCreate || create.Engine == nil || create.Engine.Name != "Distributed" || len(create.Engine.Arguments) == 0 {
+		return nil
+	}
+	name := sql.ColumnName(create.Engine.Arguments[0])
+	if literal, isLiteral := create.Engine.Arguments[0].(*sql.Literal); isLiteral {
+		name = fmt.Sprint(literal.Value)
+	}
+	return topology.CheckClusterName(name, clusterName)
 }

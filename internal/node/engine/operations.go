@@ -48,7 +48,7 @@ func (x *execution) runSystem(ctx context.Context, statement *sql.System) error 
 	switch statement.Kind {
 	case sql.RestoreReplica:
 		onlyShard := x.node.Shard
-		if statement.OnCluster {
+		if statement.Cluster != "" {
 			onlyShard = 0
 		}
 		return x.restore(ctx, listGroups(tables, onlyShard), shard.RestoreOptions{})
@@ -63,7 +63,7 @@ func (x *execution) runSystem(ctx context.Context, statement *sql.System) error 
 		return x.restore(ctx, listGroups(tables, lost.Shard), shard.RestoreOptions{AssumeLost: []string{lost.Name}})
 	}
 	return runForEach(tables, func(table *schema.Table) string { return "table " + ddl.GetName(table).String() }, func(table *schema.Table) error {
-		return x.maintain(ctx, table, statement.OnCluster, maintenanceRequest{Action: string(statement.Kind)})
+		return x.maintain(ctx, table, statement.Cluster != "", maintenanceRequest{Action: string(statement.Kind)})
 	})
 }
 
@@ -143,5 +143,5 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 	if command.Kind == sql.Freeze && name == "" {
 		name = time.Now().UTC().Format("20060102T150405")
 	}
-	return x.maintain(ctx, table, statement.OnCluster, maintenanceRequest{Action: string(command.Kind), PartitionID: partitionID, BackupName: name})
+	return x.maintain(ctx, table, statement.Cluster != "", maintenanceRequest{Action: string(command.Kind), PartitionID: partitionID, BackupName: name})
 }

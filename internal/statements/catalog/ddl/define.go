@@ -49,6 +49,9 @@ func defineTable(statement *sql.CreateTable, source *schema.Table) (*schema.Tabl
 		return nil, errcode.New(errcode.NotImplemented,
 			"the table engine %.100s is not supported; use MergeTree, ReplicatedMergeTree or Distributed", engine.Name)
 	}
+	if err := checkEngineArguments(engine.Name, engine.Arguments); err != nil {
+		return nil, err
+	}
 	table := &schema.Table{NextColumnID: 1, Engine: formatEngine(engine), Comment: statement.Comment}
 	for _, definition := range statement.Columns {
 		if err := insertColumn(table, len(table.Columns), definition); err != nil {
@@ -106,6 +109,9 @@ func formatEngine(engine *sql.Function) string {
 // insertColumn adds a column at index. Its Type stays nil if the definition has none.
 func insertColumn(table *schema.Table, index int, definition sql.ColumnDefinition) error {
 	if err := validateName("column", definition.Name); err != nil {
+		return err
+	}
+	if err := checkCodec(definition); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return c.Name == definition.Name }) {
@@ -230,7 +236,7 @@ func defineSettings(table *schema.Table, assignments []sql.Setting) error {
 			return errcode.New(errcode.UnknownSetting, "the table setting %.100q is unknown or not supported", setting.Name)
 		}
 	}
-	return nil
+	return checkTableSettings(table.Settings)
 }
 
 // validateTable checks that every node can decode and compile table.

@@ -202,6 +202,9 @@ func (p *planner) createDistributedTable(name sql.TableName, statement *sql.Crea
 	if err := p.checkTarget(name, target, statement.Columns); err != nil {
 		return err
 	}
+	if err := checkDistributedClauses(statement, p.state.FindTable(target)); err != nil {
+		return err
+	}
 	definition := &schema.Table{
 		UUID: p.UUID, Database: name.Database, Name: name.Name, Comment: statement.Comment,
 		Engine: formatEngine(sql.NewCall("Distributed", printed...)),
@@ -291,6 +294,11 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 	definition, isChanged := *table.Definition, false
 	var operations []Operation
 	for _, command := range statement.Commands {
+		if isDistributed {
+			if err := checkDistributedCommand(command, &definition); err != nil {
+				return err
+			}
+		}
 		if kind, ok := partitionOperations[command.Kind]; ok {
 			partitionID, err := GetPartitionID(table.Definition, command.Partition)
 			if err != nil {
@@ -323,7 +331,8 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 func isRepeated(table *schema.Table, command sql.AlterCommand) bool {
 	existing := table.FindColumn(command.Column.Name)
 	if command.Kind == sql.AddColumn {
-		return existing != nil && (command.Column.Type == nil || command.Column.Type.Equal(existing.Type))
+		return existing != nil && (command.Column.Type == nil || command.Column.Type.Equal(existing.Type)) &&
+			(command.Column.Default == nil || hasEqualDefault(command.Column, existing))
 	}
 	return command.Kind == sql.DropColumn && existing == nil
 }
@@ -347,6 +356,9 @@ func (p *planner) truncate(statement *sql.Truncate) error {
 	table, err := p.resolve(statement.Table)
 	if err != nil {
 		return ignoreIf(statement.IfExists, err)
+	}
+	if GetName(table.Definition) != Qualify(statement.Table, p.Database) {
+		return newDistributedError("TRUNCATE", table.Definition)
 	}
 	return p.addOperations(table, Operation{Kind: DropPartition, Definition: table.Definition})
 }

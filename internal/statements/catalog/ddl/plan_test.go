@@ -136,6 +136,20 @@ func TestRefusedStatementsChangeNothing(t *testing.T) {
 		{"ALTER TABLE events ADD COLUMN a UInt8 AFTER absent", errcode.NoSuchColumnInTable, "absent"},
 		{"ALTER TABLE events DROP COLUMN t", errcode.IllegalColumn, "ORDER BY"},
 		{"ALTER TABLE events DROP PARTITION ID '../a'", errcode.BadArguments, "partition ID"},
+		{"CREATE TABLE t (a String CODEC(LZ4, AES_128_GCM_SIV)) ORDER BY a", errcode.NotImplemented, "encryption codec AES_128_GCM_SIV"},
+		{"ALTER TABLE events ADD COLUMN a UInt8 CODEC(Default, NONE, NoSuchCodec(3))", errcode.UnknownCodec, "NoSuchCodec"},
+		{"CREATE TABLE t (a Date) ENGINE = MergeTree(a, a, 8192) ORDER BY a", errcode.BadArguments, "argument 1"},
+		{"CREATE TABLE t (a Date) ENGINE = ReplicatedMergeTree('/t', 'r', a) ORDER BY a", errcode.BadArguments, "argument 3"},
+		{"CREATE TABLE t (a UInt8) ORDER BY a SETTINGS storage_policy = 'hot_to_s3'", errcode.UnknownPolicy, "hot_to_s3"},
+		{"CREATE TABLE t (a Date) ORDER BY a TTL a SETTINGS ttl_only_drop_parts = 0", errcode.NotImplemented, "ttl_only_drop_parts"},
+		{"CREATE TABLE t AS events ENGINE = Distributed(main, default, events) TTL t", errcode.BadArguments, "TTL"},
+		{"CREATE TABLE t (a UInt8 DEFAULT 1) ENGINE = Distributed(main, default, absent)", errcode.NotImplemented, "DEFAULT 1"},
+		{"ALTER TABLE events_all ADD COLUMN device String DEFAULT 'other'", errcode.DuplicateColumn, "device"},
+		{"TRUNCATE events_all", errcode.NotImplemented, "run it on default.events"},
+		{"ALTER TABLE events_all DROP PARTITION 20270301", errcode.NotImplemented, "DROP PARTITION"},
+		{"ALTER TABLE events_all DETACH PARTITION ALL", errcode.NotImplemented, "DETACH PARTITION"},
+		{"ALTER TABLE events_all DROP COLUMN IF EXISTS device", errcode.NotImplemented, "DROP COLUMN"},
+		{"ALTER TABLE events_all MODIFY TTL t", errcode.NotImplemented, "MODIFY TTL"},
 		{"TRUNCATE dangling", errcode.UnknownTable, "default.absent"},
 		{"DROP TABLE events, absent", errcode.UnknownTable, "default.absent"},
 	} {
@@ -144,6 +158,17 @@ func TestRefusedStatementsChangeNothing(t *testing.T) {
 			t.Errorf("%s: error %v, expected %s with %q", testCase.text, err, testCase.code, testCase.expected)
 		}
 	}
+}
+
+func TestStoredDefinitionWithRefusedClausesIsAlterable(t *testing.T) {
+	c := newTestCatalog(t, "CREATE TABLE t (a String) ORDER BY a")
+	stored := c.state.ListStoredTables()[0]
+	stored.Columns[0].Codec, stored.Settings = "AES_128_GCM_SIV", map[string]string{"storage_policy": "cold"}
+	if err := c.execute(t, "ALTER TABLE t ADD COLUMN b UInt8"); err != nil {
+		t.Fatal(err)
+	}
+	c.checkDefinition(t, "t",
+		"CREATE TABLE default.t (`a` String CODEC(AES_128_GCM_SIV), `b` UInt8) ENGINE = MergeTree ORDER BY a SETTINGS storage_policy = 'cold'")
 }
 
 func TestDropLeavesOnlyTombstones(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 )
@@ -138,8 +139,8 @@ func (b *binder) parseClusterArguments(call *sql.Function) (sql.TableName, error
 	if len(names) != 2 && len(names) != 3 {
 		return sql.TableName{}, errcode.New(errcode.NumberOfArgumentsDoesntMatch, "table function %s needs a cluster and a table", call.Name)
 	}
-	if cluster := names[0]; cluster != b.options.ClusterName && cluster != "default" && cluster != "{cluster}" {
-		return sql.TableName{}, errcode.New(errcode.ClusterDoesntExist, "cluster %.100q does not exist; this cluster is %q", cluster, b.options.ClusterName)
+	if err := topology.CheckClusterName(names[0], b.options.ClusterName); err != nil {
+		return sql.TableName{}, err
 	}
 	if len(names) == 2 {
 		return sql.TableName{Name: names[1]}, nil
