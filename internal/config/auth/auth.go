@@ -3,6 +3,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/crypto/bcrypt"
+	"golang.org/x/sync/singleflight"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
@@ -85,6 +87,10 @@ type Authenticator struct {
 	cacheKey []byte
 	// hashSlot admits one bcrypt computation at a time, so that wrong passwords cost at most one core.
 	hashSlot chan struct{}
+	// checks gives the concurrent logins with the same credentials one position in the queue for hashSlot. There are
+	// many after a start, and when clients still send a password that has been changed.
+	checks      singleflight.Group
+	compareHash func(hash, password []byte) error
 }
 
 type accountTable struct {
@@ -103,7 +109,7 @@ type accountState struct {
 // NewAuthenticator returns an authenticator for accounts. Without accounts it is open: every client is
 // an admin, whatever credentials it sends.
 func NewAuthenticator(accounts []Account) *Authenticator {
-	authenticator := &Authenticator{cacheKey: []byte(rand.Text()), hashSlot: make(chan struct{}, 1)}
+	authenticator := &Authenticator{cacheKey: []byte(rand.Text()), hashSlot: make(chan struct{}, 1), compareHash: bcrypt.CompareHashAndPassword}
 	authenticator.SetAccounts(accounts)
 	return authenticator
 }
@@ -114,8 +120,13 @@ func (a *Authenticator) SetAccounts(accounts []Account) {
 		return
 	}
 	table := &accountTable{byName: map[string]*accountState{}, dummyHash: accounts[0].PasswordHash}
+	previousTable := cmp.Or(a.accounts.Load(), &accountTable{})
 	for _, account := range accounts {
-		table.byName[account.Name] = &accountState{Account: account}
+		state := &accountState{Account: account}
+		if previous := previousTable.byName[account.Name]; previous != nil && previous.PasswordHash == account.PasswordHash {
+			state.verifiedDigest.Store(previous.verifiedDigest.Load())
+		}
+		table.byName[account.Name] = state
 	}
 	a.accounts.Store(table)
 }
@@ -134,7 +145,7 @@ func (a *Authenticator) Authenticate(ctx context.Context, name, password string)
 	}
 	account, isKnown := table.byName[name]
 	if !isKnown {
-		account = &accountState{Account: Account{PasswordHash: table.dummyHash}}
+		account = &accountState{Account: Account{Name: name, PasswordHash: table.dummyHash}}
 	}
 	isValid, err := a.verifyPassword(ctx, account, password)
 	if err != nil {
@@ -150,26 +161,32 @@ func (a *Authenticator) verifyPassword(ctx context.Context, account *accountStat
 	hasher := hmac.New(sha256.New, a.cacheKey)
 	hasher.Write([]byte(password))
 	digest := hasher.Sum(nil)
-	isCached := func() bool {
-		verified := account.verifiedDigest.Load()
-		return verified != nil && hmac.Equal(*verified, digest)
+	for {
+		if verified := account.verifiedDigest.Load(); verified != nil && hmac.Equal(*verified, digest) {
+			return true, nil
+		}
+		if err := ctx.Err(); err != nil {
+			return false, err
+		}
+		results := a.checks.DoChan(string(digest)+account.PasswordHash+account.Name, func() (any, error) {
+			select {
+			case a.hashSlot <- struct{}{}:
+				defer func() { <-a.hashSlot }()
+			case <-ctx.Done():
+				return false, ctx.Err()
+			}
+			isValid := a.compareHash([]byte(account.PasswordHash), []byte(password)) == nil
+			if isValid {
+				account.verifiedDigest.Store(&digest)
+			}
+			return isValid, nil
+		})
+		select {
+		case result := <-results:
+			if result.Err == nil { // Otherwise the client that began the check has left.
+				return result.Val.(bool), nil
+			}
+		case <-ctx.Done():
+		}
 	}
-	if isCached() {
-		return true, nil
-	}
-	select {
-	case a.hashSlot <- struct{}{}:
-		defer func() { <-a.hashSlot }()
-	case <-ctx.Done():
-		return false, ctx.Err()
-	}
-	// After a start, many connections of one user wait here, and only the first needs bcrypt.
-	if isCached() {
-		return true, nil
-	}
-	isValid := bcrypt.CompareHashAndPassword([]byte(account.PasswordHash), []byte(password)) == nil
-	if isValid {
-		account.verifiedDigest.Store(&digest)
-	}
-	return isValid, nil
 }

@@ -1,9 +1,13 @@
 package auth
 
 import (
+	"context"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/crypto/bcrypt"
 
@@ -38,6 +42,47 @@ func TestAuthenticate(t *testing.T) {
 			t.Errorf("Authenticate(%q, %q) = %v, %v, expected %v", test.name, test.password, actual, err, test.expected)
 		}
 	}
+}
+
+func TestPasswordChangeDelaysNoOtherLogin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hashDuration, dashboardCount = 70 * time.Millisecond, 200
+		accounts := []Account{{Name: "writer", PasswordHash: "unchanged"}, {Name: "reader", PasswordHash: "old"}}
+		authenticator := NewAuthenticator(accounts)
+		authenticator.compareHash = func(hash, password []byte) error {
+			time.Sleep(hashDuration)
+			if string(hash) != string(password) {
+				return bcrypt.ErrMismatchedHashAndPassword
+			}
+			return nil
+		}
+		checkLogin := func(name, password string, isValid bool, maxHashCount time.Duration) {
+			start := time.Now()
+			_, err := authenticator.Authenticate(t.Context(), name, password)
+			if isValid && err != nil || !isValid && !errcode.Is(err, errcode.AuthenticationFailed) || time.Since(start) > maxHashCount*hashDuration {
+				t.Errorf("login of %s with %q: error %v after %v of simulated time", name, password, err, time.Since(start))
+			}
+		}
+		checkLogin("writer", "unchanged", true, 1)
+		checkLogin("reader", "old", true, 1)
+		accounts[1].PasswordHash = "new"
+		authenticator.SetAccounts(accounts)
+		var clients sync.WaitGroup
+		clients.Go(func() { checkLogin("unknown", "unchanged", false, 1) })
+		synctest.Wait()
+		// The dashboards join the check of a client that leaves while it is queued.
+		ctx, cancel := context.WithCancel(t.Context())
+		clients.Go(func() { _, _ = authenticator.Authenticate(ctx, "reader", "old") })
+		synctest.Wait()
+		for range dashboardCount {
+			clients.Go(func() { checkLogin("reader", "old", false, 3) })
+		}
+		synctest.Wait()
+		cancel()
+		checkLogin("writer", "unchanged", true, 0)
+		checkLogin("reader", "new", true, 3)
+		clients.Wait()
+	})
 }
 
 func TestRequireRole(t *testing.T) {
