@@ -2,8 +2,6 @@ package etcdstore
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -44,16 +42,10 @@ func (s *Store) swapKey(ctx context.Context, key string, expected *mvccpb.KeyVal
 
 // callMember runs call on the member in use. The timeout is a second more than that of an append.
 func callMember[T any](ctx context.Context, s *Store, attempt int, call func(ctx context.Context, member int) (T, error)) (T, error) {
-	member, timeout := s.chooseMember(timeoutBytesPerSecond, attempt)
+	member, timeout := s.chooseMember(ctx, timeoutBytesPerSecond, attempt)
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), timeout)
 	defer cancel()
 	start := time.Now()
 	response, err := call(ctx, member)
-	if !errors.Is(ctx.Err(), context.Canceled) {
-		s.recordAttempt(member, time.Since(start), err)
-	}
-	if err != nil {
-		err = fmt.Errorf("etcd at %s: %w", s.client.Endpoints()[member], err)
-	}
-	return response, err
+	return response, s.recordAttempt(ctx, member, time.Since(start), err)
 }

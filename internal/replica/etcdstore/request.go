@@ -2,7 +2,6 @@ package etcdstore
 
 import (
 	"context"
-	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -19,10 +18,6 @@ type request struct {
 
 // runRequests executes requests in one call. Several become nested transactions, each with its own guard.
 func runRequests(ctx context.Context, kv clientv3.KV, requests []request) ([]registry.Result, error) {
-	if requests[0].transaction.ReadAll {
-		result, err := readAll(ctx, kv, requests[0].prefix)
-		return []registry.Result{result}, err
-	}
 	nested := make([]clientv3.Op, len(requests))
 	for index, request := range requests {
 		nested[index] = request.buildOperation()
@@ -102,19 +97,4 @@ func getKey(response *etcdserverpb.ResponseOp) *mvccpb.KeyValue {
 		return stored[0]
 	}
 	return nil
-}
-
-func readAll(ctx context.Context, kv clientv3.KV, prefix string) (registry.Result, error) {
-	response, err := kv.Get(ctx, prefix, clientv3.WithPrefix())
-	if err != nil {
-		return registry.Result{}, err
-	}
-	result := registry.Result{Succeeded: true, Revision: response.Header.GetRevision(), Keys: make([]registry.KeyValue, len(response.Kvs))}
-	for index, stored := range response.Kvs {
-		result.Keys[index] = registry.KeyValue{Key: strings.TrimPrefix(string(stored.Key), prefix), Value: stored.Value}
-		if result.Keys[index].Key == registry.HeadKey {
-			result.HeadStamp = registry.Stamp{CreateRevision: stored.CreateRevision, Version: stored.Version}
-		}
-	}
-	return result, nil
 }

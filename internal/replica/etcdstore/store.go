@@ -36,9 +36,8 @@ const (
 	// probeAfterIdle makes a follower probe before it campaigns. Its member can have died long ago, and the
 	// timeout of the campaign's full read would stall the shard's inserts.
 	probeAfterIdle = 5 * time.Second
-	// timeoutBytesPerSecond extends the timeout of a large transaction. readAllBytes is assumed for ReadAll.
+	// timeoutBytesPerSecond extends the timeout of a large transaction.
 	timeoutBytesPerSecond = 1 << 20
-	readAllBytes          = 1 << 20
 
 	// restoreBytesPerSecond is the cluster-wide rate at which restores write. Each shard has an equal share.
 	// Five members sustain about 30 MB/s, and a higher rate delays the appends of other tables (journal/999-nodes.md).
@@ -132,6 +131,9 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 		}
 	}
 	single := request{prefix: GetGroupPrefix(s.cluster, group), transaction: transaction}
+	if transaction.ReadAll {
+		return s.readAll(ctx, single.prefix, attempt)
+	}
 	if attempt == 0 && isBatchable(transaction) {
 		return s.executeInBatch(ctx, single)
 	}
@@ -149,28 +151,14 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 func (s *Store) send(ctx context.Context, requests []request, attempt int) ([]registry.Result, error) {
 	sizeBytes := 0
 	for _, request := range requests {
-		if sizeBytes += request.transaction.SizeBytes(); request.transaction.ReadAll {
-			sizeBytes += readAllBytes
-		}
+		sizeBytes += request.transaction.SizeBytes()
 	}
-	if attempt > 0 || s.isMemberUnconfirmed() {
-		s.skipUnresponsiveMembers(ctx)
-	}
-	member, timeout := s.chooseMember(sizeBytes, attempt)
+	member, timeout := s.chooseMember(ctx, sizeBytes, attempt)
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), timeout)
 	defer cancel()
 	start := time.Now()
 	results, err := runRequests(ctx, s.members[member], requests)
-	if !errors.Is(ctx.Err(), context.Canceled) {
-		s.recordAttempt(member, time.Since(start), err)
-	}
-	switch {
-	case errors.Is(err, rpctypes.ErrNoSpace):
-		err = fmt.Errorf("etcd has raised its NOSPACE alarm: compact and defragment it, then disarm the alarm: %w", err)
-	case err != nil:
-		err = fmt.Errorf("etcd at %s: %w", s.client.Endpoints()[member], err)
-	}
-	return results, err
+	return results, s.recordAttempt(ctx, member, time.Since(start), err)
 }
 
 // waitForShare delays a restore's write until the node's share of the rate allows it. The write starts at
@@ -213,22 +201,32 @@ func (s *Store) skipUnresponsiveMembers(ctx context.Context) {
 	}
 }
 
-func (s *Store) chooseMember(sizeBytes, attempt int) (member int, timeout time.Duration) {
+func (s *Store) chooseMember(ctx context.Context, sizeBytes, attempt int) (member int, timeout time.Duration) {
+	if attempt > 0 || s.isMemberUnconfirmed() {
+		s.skipUnresponsiveMembers(ctx)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	timeout = max(minTimeout, latencyFactor*s.latency) + time.Duration(sizeBytes)*time.Second/timeoutBytesPerSecond
 	return s.member, min(timeout+timeout*time.Duration(min(attempt, 100))/2, maxTimeout)
 }
 
-func (s *Store) recordAttempt(member int, latency time.Duration, err error) {
+// recordAttempt updates the latency or leaves the member that has failed. It returns err with its context.
+func (s *Store) recordAttempt(ctx context.Context, member int, latency time.Duration, err error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil {
 		s.latency += (latency - s.latency) / 8
 		s.succeededAt = time.Now()
-	} else if s.member == member {
+		return nil
+	}
+	if s.member == member && !errors.Is(ctx.Err(), context.Canceled) {
 		s.member = (member + 1) % len(s.members)
 	}
+	if errors.Is(err, rpctypes.ErrNoSpace) {
+		return fmt.Errorf("etcd has raised its NOSPACE alarm: compact and defragment it, then disarm the alarm: %w", err)
+	}
+	return fmt.Errorf("etcd at %s: %w", s.client.Endpoints()[member], err)
 }
 
 // ReadImage reads a group's registry, from any member that answers.
