@@ -10,10 +10,8 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -44,6 +42,8 @@ type Config struct {
 type Store struct {
 	config Config
 	db     *pebble.DB
+	// stalledAt is the time of Pebble's last report of a slow operation, or nil.
+	stalledAt atomic.Pointer[time.Time]
 
 	// commitMutex makes batches reach the write-ahead log in the order of their numbers.
 	commitMutex sync.Mutex
@@ -60,6 +60,9 @@ type Store struct {
 // its groups start as recovering.
 func Open(config Config) (*Store, error) {
 	s := &Store{config: config, syncNeeded: make(chan struct{}, 1), syncDone: make(chan struct{})}
+	if err := s.checkCompatibility(); err != nil {
+		return nil, fmt.Errorf("check the format of the journal in %s: %w", config.Directory, err)
+	}
 	markerPath := config.Directory + corruptMarker
 	err := errors.New("it was found corrupt while open")
 	if _, statError := config.FS.Stat(markerPath); statError != nil {
@@ -104,14 +107,6 @@ func (s *Store) openChecked(options *pebble.Options) error {
 	return nil
 }
 
-// isDamage reports whether an error from Pebble is due to the files, and not to the system or the release.
-func isDamage(err error) bool {
-	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
-		return errno == syscall.ENOENT
-	}
-	return !errors.Is(err, fs.ErrPermission) && !strings.Contains(err.Error(), "format major version")
-}
-
 func ignoreNotExist(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -124,22 +119,14 @@ func (s *Store) getOptions() *pebble.Options {
 		FS: orderedFS{s.config.FS}, Logger: pebbleLogger{s}, CacheSize: cacheBytes, MemTableSize: memTableBytes, Merger: merger,
 		// This format can tell a torn end of the write-ahead log from damage before it.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
-		EventListener:      &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { s.markCorrupt(info.Details) }},
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.markCorrupt(info.Details) },
+			BackgroundError: s.handleBackgroundError, DiskSlow: s.recordStall,
+		},
 	}
+	options.WithFSDefaults()                                // Adds the checks that call DiskSlow.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Most lookups are for a new block ID. Lower levels inherit it.
 	return options
-}
-
-// markCorrupt stops the process, and makes its next start replace the database.
-func (s *Store) markCorrupt(cause error) {
-	if s.db == nil {
-		return // Open handles the error.
-	}
-	marker, err := s.config.FS.Create(s.config.Directory+corruptMarker, vfs.WriteCategoryUnspecified)
-	if err == nil {
-		err = errors.Join(marker.Sync(), marker.Close(), durable.SyncParent(s.config.FS, s.config.Directory))
-	}
-	s.config.OnFatalError(fmt.Errorf("the journal is corrupt, and the next start will recover it from the other replicas: %w", errors.Join(cause, err)))
 }
 
 // RequestSync calls notify, on the store's goroutine, once all writes so far are durable.
@@ -180,22 +167,6 @@ func (s *Store) Close() error {
 	close(s.syncNeeded)
 	<-s.syncDone
 	return s.db.Close()
-}
-
-type pebbleLogger struct{ store *Store }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.store.config.Logger.Debug("journal: " + fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.store.config.Logger.Error("journal: " + fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return: Pebble would continue as if the write had succeeded.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.store.config.OnFatalError(fmt.Errorf("journal: "+format, arguments...))
-	select {}
 }
 
 // scanRange visits the keys in [start, end). The arguments of visit are valid only during the call.
