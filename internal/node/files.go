@@ -1,15 +1,31 @@
 package node
 
-import "syscall"
+import (
+	"fmt"
+	"syscall"
+)
 
-// maxOpenParts covers the parts that dashboards read repeatedly. An open file costs about 1 KiB.
-const maxOpenParts = 8192
+const (
+	// maxOpenParts covers the parts that dashboards read repeatedly. An open file costs about 1 KiB.
+	maxOpenParts = 8192
+	// connectionsPerMiB of limits.memory_mib bounds the buffers and stacks of idle connections.
+	connectionsPerMiB = 2
+	// maxPeerHandshakes covers the cold start of 999 nodes.
+	maxPeerHandshakes = 8192
+)
 
-// getOpenPartLimit leaves three quarters of the process's file descriptors to connections and new parts.
-func getOpenPartLimit() int {
+// descriptorBudget divides the file descriptors of the process. The rest is for peers, the journal and new parts.
+type descriptorBudget struct{ openPartCount, clientConnectionCount, peerHandshakeCount int }
+
+func divideDescriptors(memoryMiB int) (descriptorBudget, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return 0 // The default of the cache.
+		return descriptorBudget{}, fmt.Errorf("read the limit of open files: %w", err)
 	}
-	return int(min(limit.Cur/4, maxOpenParts))
+	maxConnections := uint64(memoryMiB) * connectionsPerMiB
+	return descriptorBudget{
+		openPartCount:         int(min(limit.Cur/4, maxOpenParts)),
+		clientConnectionCount: int(min(limit.Cur/4, maxConnections)),
+		peerHandshakeCount:    int(min(limit.Cur/8, maxPeerHandshakes)),
+	}, nil
 }

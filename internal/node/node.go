@@ -18,6 +18,7 @@ import (
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/config/coordinator"
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/version"
@@ -56,6 +57,7 @@ type clientServer interface {
 type node struct {
 	Options
 	own           config.Node
+	descriptors   descriptorBudget
 	authenticator *auth.Authenticator
 	peerServer    *peer.Server
 	peerClient    *peer.Client
@@ -79,12 +81,17 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	startTime := time.Now()
-	if err := n.assembleServices(); err != nil {
-		n.runCleanups()
-		return err
+	// A write to the journal blocks permanently after it has reported a failure, and for long on a stalled disk.
+	started := make(chan error, 1)
+	go func() { started <- n.startServices() }()
+	select {
+	case err = <-started:
+	case err = <-n.failures:
+	case <-ctx.Done():
+		n.Logger.Info("node has stopped during its start")
+		return nil
 	}
-	if err := n.startListeners(); err != nil {
-		n.runCleanups()
+	if err != nil {
 		return err
 	}
 	n.Logger.Info("node is ready", "version", version.GetBuild(), "http", config.JoinAddress(n.own.Host, n.own.HTTPPort),
@@ -105,6 +112,20 @@ func Run(ctx context.Context, options Options) (err error) {
 			return nil
 		}
 	}
+}
+
+func (n *node) startServices() (err error) {
+	n.descriptors, err = divideDescriptors(n.Cluster.Limits.MemoryMiB)
+	if err == nil {
+		err = n.assembleServices()
+	}
+	if err == nil {
+		err = n.startListeners()
+	}
+	if err != nil {
+		n.runCleanups()
+	}
+	return err
 }
 
 func (n *node) reportFailure(err error) {
@@ -136,7 +157,8 @@ func (n *node) assembleServices() error {
 		return err
 	}
 	n.addCleanup(func() { _ = etcd.Close() })
-	n.peerServer = peer.NewServer(peer.ServerConfig{ClusterName: cluster.ClusterName, NodeName: n.Name, TLS: memberTLS, Logger: n.Logger})
+	n.peerServer = peer.NewServer(peer.ServerConfig{ClusterName: cluster.ClusterName, NodeName: n.Name, TLS: memberTLS, Logger: n.Logger,
+		HandshakeLimit: n.descriptors.peerHandshakeCount})
 	n.peerClient = peer.NewClient(peer.ClientConfig{Topology: nodes, TLS: memberTLS, LocalServer: n.peerServer})
 	n.addCleanup(n.peerClient.Close)
 	shards := shard.NewClient(nodes, n.peerClient)
@@ -145,7 +167,7 @@ func (n *node) assembleServices() error {
 	n.host, err = replica.Open(replica.Config{
 		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: vfs.Default,
 		Etcd: etcd, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
-		PartCache:           part.NewCache(vfs.Default, part.CacheOptions{MaximumMemoryBytes: budget.partCacheBytes, MaximumOpenFiles: getOpenPartLimit()}),
+		PartCache:           part.NewCache(vfs.Default, part.CacheOptions{MaximumMemoryBytes: budget.partCacheBytes, MaximumOpenFiles: n.descriptors.openPartCount}),
 		ManualRestore:       cluster.Restore == config.RestoreManual,
 		FetchBytesPerSecond: int64(cluster.Limits.FetchMiBPerSecond) << 20,
 		CompileTable:        func(table *schema.Table) (replica.TableLayout, error) { return layout.Get(table) },
@@ -201,6 +223,7 @@ func (n *node) startListeners() error {
 	if err != nil {
 		return err
 	}
+	clients := clientconn.NewLimiter(n.descriptors.clientConnectionCount, n.Logger)
 	for _, port := range []int{n.own.PeerPort, n.own.NativePort, n.own.HTTPPort} {
 		listener, err := net.Listen("tcp", n.Cluster.GetListenAddress(n.own.Host, port))
 		if err != nil {
@@ -210,6 +233,7 @@ func (n *node) startListeners() error {
 			n.peerServer.Serve(listener)
 			continue
 		}
+		listener = clients.LimitListener(listener.(*net.TCPListener))
 		if publicTLS != nil {
 			listener = tls.NewListener(listener, publicTLS)
 		}

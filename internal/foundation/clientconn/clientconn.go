@@ -1,4 +1,4 @@
-// Package clientconn tells a statement whether its client is still connected.
+// Package clientconn limits the connections of a node, and tells a statement whether its client is still connected.
 //
 // A client that times out disconnects and repeats its statement on another node, so the first attempt must not take
 // effect later. The cancellation of a context cannot ensure that: another goroutine delivers it, and a process that
@@ -22,6 +22,8 @@ type socketKey struct{}
 // method NetConn, as tls.Conn does, or SyscallConn.
 func NewContext(ctx context.Context, connection net.Conn) context.Context {
 	switch c := connection.(type) {
+	case *limitedConnection:
+		return NewContext(context.WithValue(ctx, slotKey{}, c.slot), c.TCPConn)
 	case syscall.Conn:
 		if socket, err := c.SyscallConn(); err == nil {
 			return context.WithValue(ctx, socketKey{}, socket)

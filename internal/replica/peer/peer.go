@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
@@ -51,6 +52,9 @@ func newTransportError(ctx context.Context, nodeName string, cause error, isNotS
 	code := errcode.NetworkError
 	if ctx.Err() != nil {
 		cause, code = ctx.Err(), errcode.Get(ctx.Err())
+	} else if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+		// The server closes the connection at the deadline, which can precede the timer of ctx.
+		cause, code = context.DeadlineExceeded, errcode.Get(context.DeadlineExceeded)
 	} else if errors.Is(cause, io.EOF) {
 		cause = io.ErrUnexpectedEOF
 	}

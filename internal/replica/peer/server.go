@@ -1,18 +1,21 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
@@ -33,14 +36,17 @@ type ServerConfig struct {
 	NodeName    string
 	TLS         *tls.Config  // nil for plain TCP.
 	Logger      *slog.Logger // nil for slog.Default.
+	// HandshakeLimit bounds the connections that have not finished their handshake. 0 means no limit.
+	HandshakeLimit int
 }
 
 // Server runs the handlers of one node.
 type Server struct {
-	config   ServerConfig
-	ctx      context.Context
-	cancel   context.CancelFunc
-	handlers sync.Map // Method name to handlerFunc.
+	config     ServerConfig
+	ctx        context.Context
+	cancel     context.CancelFunc
+	handshakes *clientconn.Limiter
+	handlers   sync.Map // Method name to handlerFunc.
 
 	mutex      sync.Mutex // Orders goroutines.Go before goroutines.Wait.
 	goroutines sync.WaitGroup
@@ -54,7 +60,8 @@ func NewServer(config ServerConfig) *Server {
 		config.Logger = slog.Default()
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Server{config: config, ctx: ctx, cancel: cancel}
+	handshakes := clientconn.NewLimiter(cmp.Or(config.HandshakeLimit, math.MaxInt), config.Logger.With("port", "peer"))
+	return &Server{config: config, ctx: ctx, cancel: cancel, handshakes: handshakes}
 }
 
 func (s *Server) registerHandler(methodName string, handler handlerFunc) {
@@ -107,6 +114,7 @@ func (s *Server) startGoroutine(run func()) bool {
 // serveTransport serves the calls of one connection in the background. The server never closes an idle
 // connection, so a client cannot send a request into a close that is in transit.
 func (s *Server) serveTransport(transport transport, remoteAddress string) {
+	handshakeSlot := s.handshakes.AdmitConnection(transport)
 	isStarted := s.startGoroutine(func() {
 		ctx, cancel := context.WithCancel(s.ctx)
 		defer cancel()
@@ -116,6 +124,7 @@ func (s *Server) serveTransport(transport transport, remoteAddress string) {
 		timer := time.AfterFunc(serverHandshakeTimeout, cancel)
 		err := s.acceptHello(c)
 		timer.Stop()
+		handshakeSlot.Release()
 		if err != nil {
 			s.config.Logger.Debug("refused peer connection", "address", remoteAddress, "error", err)
 			return

@@ -85,6 +85,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 func (s *Server) routeRequest(w http.ResponseWriter, r *http.Request) {
+	finishRequest := clientconn.BeginRequest(r.Context())
+	defer finishRequest()
 	isRead := r.Method == http.MethodGet || r.Method == http.MethodHead
 	switch {
 	case r.URL.Path == "/ping" || r.URL.Path == "/" && isRead && r.URL.RawQuery == "":

@@ -92,7 +92,9 @@ func (c *connection) serve() {
 			proto.ServerCodePong.Encode(&c.output)
 		case clientCancel: // The statement ended first.
 		case clientQuery:
+			finishRequest := clientconn.BeginRequest(c.ctx)
 			err = c.runQuery()
+			finishRequest()
 		default:
 			err = protocolError{errcode.New(errcode.UnexpectedPacketFromClient, "packet type %d is not expected between statements", packetType)}
 		}
