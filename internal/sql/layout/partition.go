@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/cast"
@@ -55,6 +56,14 @@ func (l *Layout) compilePartitionKey() (err error) {
 	}
 	l.evaluators.New = func() any { return l.partitionKey.NewEvaluator() }
 	return nil
+}
+
+// GetPartitionKeyColumns returns the columns that PARTITION BY reads.
+func (l *Layout) GetPartitionKeyColumns() []schema.ColumnID {
+	if l.partitionKey == nil {
+		return nil
+	}
+	return l.listIDs(l.partitionKey.UsedInputs())
 }
 
 // SplitByPartition returns the partitions of a complete block, in the order of their first rows.

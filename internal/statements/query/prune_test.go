@@ -1,10 +1,17 @@
 package query
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/statements/query/scan"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -38,5 +45,34 @@ func TestTimeFilterOpensNoFileOfOtherPartitions(t *testing.T) {
 	}
 	if _, _, err := c.nodes["s1r1"].runFormatted("SELECT time FROM visits WHERE day <= '2027-03-01'", "TSV"); err == nil {
 		t.Error("a query of the missing file succeeded")
+	}
+}
+
+func TestScanRetainsOnlyPartitionsThatItCanStillRead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	table := &schema.Table{
+		UUID: "visits/" + t.Name(), Name: "visits", Version: 1, ShardCount: 1, NextColumnID: 2,
+		PartitionBy: []string{"toYYYYMMDD(day)"}, Columns: []schema.Column{{ID: 1, Name: "day", Type: column.Date}},
+	}
+	var events []string
+	snapshot := &part.Snapshot{
+		Table:            table,
+		Partitions:       c.buildPartitions(table, &column.Block{RowCount: 3, Vectors: []column.Vector{column.NewFixed[uint16](20001, 20002, 20003)}}, 1),
+		ReleasePartition: func(index int) { events = append(events, fmt.Sprint("release ", index)) },
+	}
+	filter, err := sql.ParseExpression("day < '2024-10-07'")
+	require.NoError(t, err)
+	stream, err := scan.NewStream(&operator.Environment{ThreadCount: 1}, scan.Request{
+		Snapshot: snapshot, Filter: filter, Counters: &scan.Counters{}, Output: []string{"day"},
+		Columns: []plan.SourceColumn{{ID: 1, Field: column.Field{Name: "day", Type: column.Date}}},
+	})
+	require.NoError(t, err)
+	require.NoError(t, stream.RunSerial(t.Context(), func(*column.Block) error {
+		events = append(events, "rows")
+		return nil
+	}))
+	if expected := []string{"release 2", "rows", "release 0", "rows", "release 1"}; !slices.Equal(events, expected) {
+		t.Fatalf("events %q, expected %q", events, expected)
 	}
 }

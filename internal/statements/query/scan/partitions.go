@@ -5,12 +5,13 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-// partitionsPerWorker is the count of key bounds whose evaluation outweighs the start of a goroutine.
-const partitionsPerWorker = 64
+// filesPerWorker is the file count whose pruning outweighs the start of a goroutine.
+const filesPerWorker = 64
 
 // partitionScan is a partition of the snapshot. The scan releases it after its last task, so that a slow client
 // retains only the files that the scan can still read.
@@ -20,16 +21,18 @@ type partitionScan struct {
 	pendingTaskCount atomic.Int64
 }
 
-// selectPartitions returns the partitions whose key bounds can satisfy the filter, and releases the others. It reads no
-// file: after a start, the exact ranges cost a read of every footer (journal/999-nodes.md).
+// selectPartitions returns the partitions whose key can satisfy the filter, and releases the others.
 func (s *scanner) selectPartitions(ctx context.Context, threadCount int) ([]*partitionScan, error) {
-	partitions := s.Snapshot.Partitions
+	partitions, fileCount := s.Snapshot.Partitions, 0
+	for _, partition := range partitions {
+		fileCount += len(partition.Files)
+	}
 	selected := make([]*partitionScan, len(partitions))
-	workerCount := min(threadCount, len(partitions)/partitionsPerWorker+1)
+	workerCount := min(threadCount, len(partitions), fileCount/filesPerWorker+1)
 	err := operator.RunWorkers(ctx, workerCount, func(ctx context.Context, workerIndex int) error {
 		w := s.newWorker(nil)
 		for index := workerIndex; index < len(partitions) && ctx.Err() == nil; index += workerCount {
-			ranges, err := w.prune(partitions[index].GetKeyBounds, 1, 1<<len(s.conditions)-1)
+			ranges, err := w.pruneByPartitionKey(partitions[index])
 			if err != nil {
 				return err
 			}
@@ -44,6 +47,21 @@ func (s *scanner) selectPartitions(ctx context.Context, threadCount int) ([]*par
 		return ctx.Err()
 	})
 	return slices.DeleteFunc(selected, func(partition *partitionScan) bool { return partition == nil }), err
+}
+
+// pruneByPartitionKey tries the bounds first, because after a start the exact ranges cost a read of every file's
+// footer (journal/999-nodes.md). It leaves the other columns to splitPartition, which a LIMIT can make unnecessary.
+func (w *worker) pruneByPartitionKey(partition *part.Partition) ([]selectedRange, error) {
+	selected, err := w.prune(partition.GetKeyBounds, 1, 1<<len(w.conditions)-1)
+	if len(selected) == 0 {
+		return nil, err
+	}
+	return w.prune(func(id schema.ColumnID) (part.Ranges, error) {
+		if slices.Contains(w.partitionKeyColumns, id) {
+			return partition.GetRanges(id), nil
+		}
+		return partition.GetKeyBounds(id)
+	}, 1, selected[0].undecided)
 }
 
 // finishTask replaces finished by its subtasks.

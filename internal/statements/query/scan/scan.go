@@ -61,6 +61,8 @@ type scanner struct {
 	pruneOrder []int // Indexes of conditions.
 	output     []int // Indexes of Columns.
 
+	partitionKeyColumns []schema.ColumnID
+
 	cutoff       *operator.Cutoff // Nil unless ORDER BY ... LIMIT sorts by one of Columns first.
 	cutoffColumn int
 	tasks        taskStack
@@ -79,10 +81,11 @@ func NewStream(environment *operator.Environment, request Request) (operator.Str
 		}
 		fields[index] = source.Field
 	}
-	var err error
-	if s.defaults, err = layout.Get(request.Snapshot.Table); err != nil {
+	tableLayout, err := layout.Get(request.Snapshot.Table)
+	if err != nil {
 		return operator.Stream{}, err
 	}
+	s.defaults, s.partitionKeyColumns = tableLayout, tableLayout.GetPartitionKeyColumns()
 	if err := s.compileConditions(fields, environment.Options); err != nil {
 		return operator.Stream{}, err
 	}
