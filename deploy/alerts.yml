@@ -3,6 +3,20 @@
 groups:
   - name: lodestone
     rules:
+      - alert: LodestoneClusterDown
+        expr: absent(lodestone_node_shard)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No node answers"
+          runbook: First look
+      - alert: LodestoneShardDown
+        expr: max(lodestone_cluster_shards) - (count(count_values("shard", lodestone_node_shard) >= 2) or vector(0)) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Fewer than two nodes answer in {{ $value }} of the shards"
+          runbook: First look
       - alert: LodestoneShardReadOnly
         expr: min by (table, shard) (lodestone_replica_read_only) == 1
         for: 30s
@@ -44,6 +58,13 @@ groups:
         annotations:
           summary: "A registry was damaged and has been restored; find out what changed etcd"
           runbook: Registry rolled back
+      - alert: LodestoneMergeFailing
+        expr: max_over_time(lodestone_replica_merge_failing[5m]) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A merge of {{ $labels.table }} keeps failing on {{ $labels.instance }}"
+          runbook: A merge keeps failing
       - alert: LodestoneMergesBehind
         expr: lodestone_replica_max_parts_in_partition > 1000
         for: 30m

@@ -29,7 +29,7 @@ clickhouse-driver could not be installed, so its test imitates it with ch-go.
 | etcd errors | Every error counts as an unknown outcome, `NOSPACE` included, and the same transaction is sent again. A value comparison fails on an absent key, so absence is compared by version. |
 | etcd reads | A transaction without writes is linearizable unless all its reads are serializable. The guard's `Else` reads never are. Responses have no size limit. |
 | etcd limits | At most 107 of 128 operations. No key is written twice or inside a deleted range. The coordinator compacts, and the docs require that of an existing cluster. |
-| Pebble | `LogData` with `Sync` covers all earlier batches. A start flushes what it replayed and writes a new `MANIFEST`, so it does not depend on pages whose write-back failed. A failed write calls `Fatalf`, which does not return. |
+| Pebble | `LogData` with `Sync` covers all earlier batches. A start flushes what it replayed and writes a new `MANIFEST`, so it does not depend on pages whose write-back failed. A failed write to the write-ahead log or the `MANIFEST` calls `Fatalf`, which does not return. A failed flush [does not](node-resources.md#the-journal). |
 | Files | Each is synced before its rename, and its directory afterwards. A file whose fsync failed is removed, never synced again. The `sync_file_range` of large files is followed by `fdatasync`. |
 | Error codes | All 66 numbers and names equalled `errorCodeToName` of ClickHouse 26.7. `VersionPassed` shared 999 and is now 342, `METADATA_MISMATCH`. |
 | Native protocol | The fields of `Query` and `ClientInfo` and their revisions, up to 54460 |

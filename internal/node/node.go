@@ -10,6 +10,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +22,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/version"
 	"lodestone.example/lodestone.git/internal/node/engine"
 	"lodestone.example/lodestone.git/internal/node/server/admin"
@@ -56,14 +58,15 @@ type clientServer interface {
 
 type node struct {
 	Options
-	own           config.Node
-	descriptors   descriptorBudget
-	authenticator *auth.Authenticator
-	peerServer    *peer.Server
-	peerClient    *peer.Client
-	host          *replica.Host
-	admin         *admin.Handler
-	servers       map[int]clientServer // By port.
+	own             config.Node
+	descriptors     descriptorBudget
+	authenticator   *auth.Authenticator
+	peerServer      *peer.Server
+	peerClient      *peer.Client
+	host            *replica.Host
+	admin           *admin.Handler
+	servers         map[int]clientServer              // By port.
+	currentTopology atomic.Pointer[topology.Topology] // The nodes of the start, with the addresses of the last reload.
 	// failures receives the first error that ends the process.
 	failures chan error
 	// cleanups run in reverse order when Run returns.
@@ -100,7 +103,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		select {
 		case cluster := <-n.Reloads:
 			n.authenticator.SetAccounts(cluster.Users)
-			n.peerClient.UpdateAddresses(cluster.BuildTopology())
+			nodes := n.currentTopology.Load().WithAddresses(cluster.BuildTopology())
+			n.currentTopology.Store(nodes)
+			n.peerClient.UpdateAddresses(nodes)
 			n.Logger.Info("reloaded the users and the node addresses", "user_count", len(cluster.Users))
 		case err := <-n.failures:
 			// The state in memory may be ahead of the disk, so the process ends as in a crash.
@@ -145,6 +150,7 @@ func (n *node) runCleanups() {
 
 func (n *node) assembleServices() error {
 	cluster, nodes := n.Cluster, n.Cluster.BuildTopology()
+	n.currentTopology.Store(nodes)
 	budget := divideMemory(cluster.Limits.MemoryMiB)
 	budget.tuneCollector()
 	cores.AddSpareProcessors()
@@ -188,22 +194,25 @@ func (n *node) assembleServices() error {
 	}
 	n.addCleanup(tables.Close)
 	n.addCleanup(n.peerServer.Close)
+	findTable := func(uuid string) *schema.Table {
+		if table := tables.GetState().FindTableByUUID(uuid); table != nil {
+			return table.Definition
+		}
+		return nil
+	}
+	shards.SetTableFinder(findTable)
 	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
-		FindTable: func(uuid string) *schema.Table {
-			if table := tables.GetState().FindTableByUUID(uuid); table != nil {
-				return table.Definition
-			}
-			return nil
-		},
+		FindTable:      findTable,
 		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), MemoryBytes: budget.ingestBytes, CountUnmergedParts: n.host.CountUnmergedParts})
 	if err != nil {
 		return err
 	}
 	statements := engine.New(engine.Config{Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts,
-		QueryMemoryLimitBytes: budget.queryBytes})
+		Logger: n.Logger, GetCurrentTopology: n.currentTopology.Load, QueryMemoryLimitBytes: budget.queryBytes})
 	n.admin = admin.New(admin.Config{Topology: nodes, NodeName: n.Name, RestoreMode: cluster.Restore, Authenticator: n.authenticator,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Logger: n.Logger,
+		GetCurrentTopology: n.currentTopology.Load,
 		CheckCoordinators: func(ctx context.Context) []coordinator.MemberStatus {
 			return coordinator.ListMembers(ctx, cluster, etcd)
 		}})

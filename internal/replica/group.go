@@ -36,6 +36,7 @@ type group struct {
 	fetchedBytes     atomic.Uint64
 	insertedRowCount atomic.Uint64
 	hasMerges        atomic.Bool
+	tableName        atomic.Pointer[string] // Nil until a schema is logged.
 	// idleDeadline is the machine's, as a time.Duration since the start of the host.
 	idleDeadline atomic.Int64
 
@@ -73,10 +74,11 @@ func openGroup(h *Host, tableUUID string, isNew bool) (*group, error) {
 		return nil, err
 	}
 	g := &group{
-		host: h, id: manifest.GroupID{Table: tableUUID, Shard: h.node.Shard}, logger: h.config.Logger.With("table", tableUUID),
+		host: h, id: manifest.GroupID{Table: tableUUID, Shard: h.node.Shard},
 		journal: groupJournal, tasks: newTaskGroup(h.tasks.ctx), wakeup: make(chan struct{}, 1), leader: -1,
 		replies: map[uint64]chan replication.Reply{}, inSyncAt: time.Now(), activities: newActivities(),
 	}
+	g.logger = g.newLogger()
 	disk := replication.Disk{IsNewTable: isNew}
 	if disk.Journal, err = groupJournal.Load(); errors.Is(err, manifest.ErrCorrupt) {
 		g.logger.Error("the journal is corrupt, and is recovered from the other replicas", "error", err)
@@ -149,7 +151,7 @@ func (g *group) processEvents(events []func()) {
 		event()
 	}
 	if err := g.executeActions(g.machine.TakeActions()); err != nil {
-		g.host.fail(fmt.Errorf("%s: %w", g.id, err))
+		g.host.fail(fmt.Errorf("table %s: %w", g.getTableName(), err))
 		return
 	}
 	g.observeState()
@@ -270,6 +272,7 @@ func (g *group) loadTable(state *manifest.Manifest) {
 		return
 	}
 	g.table = table
+	g.tableName.Store(new(table.GetQualifiedName()))
 }
 
 // getTable returns the applied schema. The table is nil if there is none yet.

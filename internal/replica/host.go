@@ -140,6 +140,7 @@ func Open(config Config) (*Host, error) {
 	h.tasks.start(h.runScrub)
 	h.tasks.start(h.runPreload)
 	h.tasks.start(h.runRetention)
+	h.tasks.start(h.runOutageLog)
 	return h, nil
 }
 
@@ -184,7 +185,7 @@ func (h *Host) StartGroup(tableUUID string, options StartOptions) error {
 	if g == nil {
 		var err error
 		if g, err = openGroup(h, tableUUID, options.IsNew); err != nil {
-			return fmt.Errorf("start the replica of table %s: %w", tableUUID, err)
+			return fmt.Errorf("start the replica of table %s: %w", h.config.Shards.GetTableName(tableUUID), err)
 		}
 		h.replaceGroups(func(groups map[string]*group) { groups[tableUUID] = g })
 	}
@@ -206,6 +207,10 @@ func (h *Host) RemoveGroup(tableUUID string) error {
 	if g := h.findGroup(tableUUID); g != nil {
 		h.replaceGroups(func(groups map[string]*group) { delete(groups, tableUUID) })
 		g.stop()
+		g.runLocked(func() {
+			partCount, rowCount := g.machine.Manifest().CountParts()
+			g.logger.Info("deleting the replica of a dropped table", "parts", partCount, "rows", rowCount)
+		})
 	}
 	groupJournal, err := h.journal.GetGroup(tableUUID)
 	if err != nil {
@@ -239,7 +244,8 @@ func (h *Host) getGroup(tableUUID string) (*group, error) {
 	if g := h.findGroup(tableUUID); g != nil {
 		return g, nil
 	}
-	return nil, errcode.New(errcode.TableIsReadOnly, "node %s has not started its replica of table %s", h.node.Name, tableUUID)
+	return nil, errcode.New(errcode.TableIsReadOnly, "node %s has not started its replica of table %s",
+		h.node.Name, h.config.Shards.GetTableName(tableUUID))
 }
 
 // Drain hands over the leadership of every group, and waits for that until ctx ends.

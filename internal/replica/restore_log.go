@@ -53,7 +53,7 @@ func (g *group) recordEpoch(started *replication.EpochReport) {
 	h, decision := g.host, started.Decision
 	h.metrics.epochChanges.Inc()
 	g.logger.Info("leading a new epoch", "epoch", started.Epoch.String(), "adopted", decision.Adopted.String(),
-		"registry_problem", decision.RegistryProblem, "transactions", started.TransactionCount, "milliseconds", started.DurationMillis)
+		"transactions", started.TransactionCount, "milliseconds", started.DurationMillis)
 	if g.stopWatch != nil {
 		g.stopWatch()
 	}
@@ -70,6 +70,8 @@ func (g *group) recordEpoch(started *replication.EpochReport) {
 	report.Duration, report.Automatic = time.Duration(started.DurationMillis)*time.Millisecond, !started.IsCommanded
 	report.Leader, report.TransactionCount = h.node.Name, started.TransactionCount
 	report.PartCount, report.RowCount = g.machine.Manifest().CountParts()
+	g.logger.Warn("restored the registry", "registry_problem", report.RegistryProblem,
+		"adopted_from", report.AdoptedFrom, "parts", report.PartCount, "rows", report.RowCount, "warnings", report.Warnings)
 	g.lastRestore = &epochRestore{report: report, fetchedBytes: g.fetchedBytes.Load()}
 	g.tasks.start(func(context.Context) { h.saveRestore(report) })
 }

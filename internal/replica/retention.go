@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/wait"
@@ -14,18 +15,24 @@ import (
 
 const (
 	ttlInterval = 10 * time.Second
-	// sweepInterval paces the deletion of block IDs whose rows have all been dropped.
-	sweepInterval = 6 * time.Hour
+	// sweepInterval paces the deletion of block IDs whose rows have all been dropped. Each step covers the IDs with one
+	// first byte, so a pass takes 6 hours.
+	sweepInterval = 6 * time.Hour / 256
 )
 
-// runRetention drops the parts whose TTL has passed, and forgets the block IDs of dropped rows.
+// runRetention drops the parts whose TTL has passed, and forgets the block IDs of dropped rows. The sweep starts at
+// a random ID, so that it covers the whole index on a node that restarts often.
 func (h *Host) runRetention(ctx context.Context) {
-	for sweptAt := time.Now(); wait.Sleep(ctx, ttlInterval); {
+	var sweptAt time.Time
+	for firstByte := byte(rand.Uint32()); wait.Sleep(ctx, ttlInterval); {
 		isSweepDue := time.Since(sweptAt) >= sweepInterval
+		if isSweepDue {
+			sweptAt, firstByte = time.Now(), firstByte+1
+		}
 		for _, g := range *h.groups.Load() {
 			err := g.tasks.run(ctx, g.expireParts)
 			if isSweepDue {
-				sweptAt, err = time.Now(), errors.Join(err, g.tasks.run(ctx, g.sweepBlockIndex))
+				err = errors.Join(err, g.tasks.run(ctx, func(ctx context.Context) error { return g.sweepBlockIndex(ctx, firstByte) }))
 			}
 			if err != nil && g.tasks.ctx.Err() == nil {
 				g.logger.Warn("retention failed, and will be tried again", "error", err)
@@ -64,10 +71,10 @@ func (g *group) expireParts(ctx context.Context) error {
 	return errors.Join(err, checkErr)
 }
 
-// sweepBlockIndex deletes the block IDs whose rows have all been dropped. They count for nothing already,
-// so this only frees space.
-func (g *group) sweepBlockIndex(ctx context.Context) error {
-	return g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) (err error) {
+// sweepBlockIndex deletes the block IDs that begin with firstByte and whose rows have all been dropped. They count
+// for nothing already, so this only frees space.
+func (g *group) sweepBlockIndex(ctx context.Context, firstByte byte) error {
+	return g.journal.ScanBlockPrefix(firstByte, func(writes []manifest.BlockWrite) (err error) {
 		g.runLocked(func() {
 			state := g.machine.Manifest()
 			if !state.IsObsolete(writes) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -58,6 +59,11 @@ func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle fu
 	}
 	var files []inventory.File
 	g.runLocked(func() { files = g.machine.Inventory().ListFiles() })
+	if throttle != nil && len(files) > 0 {
+		// A pass of the scrub can take days. From a fixed start, a node that restarts more often would never reach the last files.
+		start := rand.IntN(len(files))
+		files = slices.Concat(files[start:], files[:start])
+	}
 	for one := range slices.Chunk(files, 1) {
 		var handles []*part.File
 		g.runLocked(func() {

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -77,7 +78,7 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 		IsReadOnly: machine.Reason != "", Reason: machine.Reason, WaitingFor: replication.ListNames(h.names, machine.WaitingFor),
 		RegistryPath: etcdstore.GetGroupPrefix(h.config.Topology.ClusterName, g.id), RegistryError: machine.RegistryError,
 		Version: state.Version, LastIndex: machine.LastIndex, AppliedIndex: state.Index(), LeaderIndex: machine.LeaderIndex,
-		ActiveReplicaCount: machine.ActiveCount, PendingMergeCount: len(files.ListMerges()), SalvageCount: machine.SalvageCount,
+		ActiveReplicaCount: machine.ActiveCount, SalvageCount: machine.SalvageCount,
 		FetchedBytes: g.fetchedBytes.Load(), InsertedRowCount: g.insertedRowCount.Load(),
 	}
 	if machine.Leader >= 0 {
@@ -96,9 +97,14 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 	for missing := range files.IterateMissing {
 		status.MissingPartCount, status.MissingBytes = status.MissingPartCount+1, status.MissingBytes+missing.SizeBytes
 	}
-	for _, failed := range g.activities.mergeFailures {
-		if failed.count > 1 {
-			status.MergeError = failed.message
+	for _, job := range files.ListMerges() {
+		if request.MergePartition != "" && job.Target.Partition != request.MergePartition {
+			continue
+		}
+		status.PendingMergeCount++
+		if failed := g.activities.mergeFailures[job.Target]; failed.count > 1 {
+			status.MergeFailureCount += failed.count - 1
+			status.MergeError = fmt.Sprintf("partition ID %s: %s", job.Target.Partition, failed.message)
 		}
 	}
 	if request.WithFiles {
@@ -194,3 +200,6 @@ func (h *Host) ListDetachedParts(tableUUID string) []DetachedPart {
 func (h *Host) GetDiskUsage() (vfs.DiskUsage, error) {
 	return h.config.FS.GetDiskUsage(h.config.DataDirectory)
 }
+
+// IsDiskStalled reports whether a write to the journal is taking seconds. It takes no lock.
+func (h *Host) IsDiskStalled() bool { return h.journal.IsStalled() }

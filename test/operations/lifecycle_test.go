@@ -84,6 +84,7 @@ func TestReplacementAtAnotherAddress(t *testing.T) {
 	require.NoError(t, err)
 	for _, node := range f.Nodes[:2] {
 		require.NoError(t, syscall.Kill(node.GetPID(), syscall.SIGHUP))
+		node.WaitForResult(t, "SELECT port FROM system.clusters WHERE replica_name = 's1r3'", fmt.Sprint(entry.NativePort))
 	}
 	replaced.Command = append(replaced.Command, "--fetch-mib-per-second", "1")
 	require.NoError(t, replaced.Start(t.Context()))
@@ -221,4 +222,31 @@ func TestInspectAndRestoreCommands(t *testing.T) {
 	requireExit(t, clustertest.RunCommand(t, "inspect", journalDirectory), 3, "checksum")
 	requireExit(t, clustertest.RunCommand(t, "inspect", f.ConfigPath), 3, "corrupt")
 	requireExit(t, clustertest.RunCommand(t, "version"), 0, "lodestone ")
+}
+
+func TestIdleConnectionsDoNotUseUpFileDescriptors(t *testing.T) {
+	t.Parallel()
+	const descriptorLimit = 256
+	wrapperPath := filepath.Join(t.TempDir(), "lodestone")
+	wrapper := fmt.Sprintf("#!/bin/sh\nulimit -n %d && exec '%s' \"$@\"\n", descriptorLimit, clustertest.GetBinary(t))
+	// A concurrent fork would keep the file open for writing, which fails its execution.
+	syscall.ForkLock.RLock()
+	err := os.WriteFile(wrapperPath, []byte(wrapper), 0o755)
+	syscall.ForkLock.RUnlock()
+	require.NoError(t, err)
+	f := startFixture(t, localcluster.Options{Binary: wrapperPath})
+	for _, node := range f.Config.Nodes[:2] {
+		for _, port := range []int{node.HTTPPort, node.NativePort, node.PeerPort} {
+			for range descriptorLimit {
+				connection, err := net.Dial("tcp", config.JoinAddress(node.Host, port))
+				require.NoError(t, err)
+				t.Cleanup(func() { _ = connection.Close() })
+			}
+		}
+	}
+	f.verifyContent()
+	f.waitForHealth(admin.Healthy)
+	if line := f.findLogLine(syscall.EMFILE.Error()); line != "" {
+		t.Fatal(line)
+	}
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/node/server/admin"
 )
@@ -62,4 +65,24 @@ func TestStatusPageInBrowser(t *testing.T) {
 	if strings.Contains(string(output), "<img") {
 		t.Fatal("a table name became markup")
 	}
+}
+
+func TestCoordinatorsOfDifferentSnapshotsAreCritical(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{Coordinators: 3, Restore: config.RestoreManual})
+	older, newer := filepath.Join(t.TempDir(), "older.db"), filepath.Join(t.TempDir(), "newer.db")
+	require.NoError(t, f.SaveSnapshot(t.Context(), older))
+	f.insertBatches(30)
+	require.NoError(t, f.SaveSnapshot(t.Context(), newer))
+	f.KillCoordinators()
+	for index, path := range []string{newer, older, newer} {
+		member := f.Coordinators[index]
+		require.NoError(t, member.Erase())
+		requireExit(t, clustertest.RunCommand(t, "coordinator", "restore-snapshot", path,
+			"--config", f.ConfigPath, "--name", member.Name, "--data-dir", member.DataDirectory), 0)
+	}
+	require.NoError(t, f.StartCoordinators(t.Context()))
+	f.waitForStatus("the divergence is reported", func(status admin.ClusterStatus) bool {
+		return slices.ContainsFunc(status.Problems, func(p admin.Problem) bool { return strings.Contains(p.Description, "other data than its peers") })
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
@@ -81,6 +82,17 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 		run("Waits for: s1r3", "INCOMPLETE", "Kept 400 rows")
 		f.verifyContent()
 		require.NoError(f.t, f.Nodes[2].Start(f.t.Context()))
+	},
+	"A merge keeps failing": func(f *fixture, run func(...string)) {
+		f.Nodes[0].Query(f.t, "SYSTEM STOP MERGES "+table)
+		f.insertBatches(2)
+		f.Nodes[0].Query(f.t, "ALTER TABLE "+table+" ADD COLUMN ratio UInt64 DEFAULT intDiv(1, id)") // It fails in the even partition.
+		f.Nodes[0].Query(f.t, "SYSTEM START MERGES "+table)
+		_, err := f.Nodes[0].Execute(f.t, client.Request{Query: "OPTIMIZE TABLE " + table + " PARTITION " + evenPartition + " FINAL"})
+		require.Contains(f.t, fmt.Sprint(err), "a merge of shard 1 of table "+table)
+		f.Nodes[0].MustExecute(f.t, client.Request{Query: "OPTIMIZE TABLE " + table + " PARTITION " + oddPartition + " FINAL"})
+		run("a merge keeps failing: partition ID " + evenPartition)
+		run("HEALTHY")
 	},
 	"A corrupt part": func(f *fixture, run func(...string)) {
 		flipBit(f.t, f.mergePartitions(f.Nodes[2]), 100)

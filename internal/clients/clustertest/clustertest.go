@@ -6,6 +6,7 @@ package clustertest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -111,7 +112,7 @@ type Cluster struct {
 // that exits by itself fails the test, unless options.OnExit is set. A failed test prints the logs.
 func Start(t testing.TB, options localcluster.Options) *Cluster {
 	t.Helper()
-	options.Binary = GetBinary(t)
+	options.Binary = cmp.Or(options.Binary, GetBinary(t))
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}

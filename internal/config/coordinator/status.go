@@ -20,6 +20,8 @@ type MemberStatus struct {
 	HasQuorum bool   `json:"has_quorum"` // It answers, and knows a leader.
 	SizeBytes int64  `json:"size_bytes"`
 	Error     string `json:"error,omitempty"` // Includes alarms, such as NOSPACE.
+	// IsDivergent says that the member lacks revisions that another member has served.
+	IsDivergent bool `json:"is_divergent,omitempty"`
 }
 
 // ListMembers asks each endpoint of client, which Connect made from cluster, for its status.
@@ -44,5 +46,9 @@ func ListMembers(ctx context.Context, cluster *config.Config, client *clientv3.C
 		})
 	}
 	group.Wait()
+	markDivergentMembers(members, func(index int) int64 {
+		// The key need not exist. It is under the cluster's prefix, which an etcd user of the cluster may read.
+		return readRevision(ctx, client, endpoints[index], "/lodestone/"+cluster.ClusterName+"/")
+	})
 	return members
 }

@@ -61,6 +61,9 @@ type Table struct {
 	Deduplication Deduplication `json:"deduplication,omitzero"`
 }
 
+// GetQualifiedName returns "database.table" without quotes, for messages and metrics.
+func (t *Table) GetQualifiedName() string { return t.Database + "." + t.Name }
+
 // FindColumn returns the visible column with the given name, or nil.
 func (t *Table) FindColumn(name string) *Column {
 	return t.findColumn(func(c Column) bool { return c.Name == name && !c.Hidden })

@@ -2,7 +2,11 @@
 // configuration file, so it does not depend on the registry.
 package topology
 
-import "lodestone.example/lodestone.git/internal/foundation/errcode"
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
 
 // ReplicaCount is the number of replicas of each shard.
 const ReplicaCount = 3
@@ -55,4 +59,17 @@ func CheckClusterName(name, clusterName string) error {
 		return errcode.New(errcode.ClusterDoesntExist, "cluster %.100q does not exist; this cluster is %q", name, clusterName)
 	}
 	return nil
+}
+
+// WithAddresses returns a copy in which each node that updated has too takes its addresses from there.
+func (t *Topology) WithAddresses(updated *Topology) *Topology {
+	result := *t
+	result.Shards = slices.Clone(t.Shards)
+	for _, source := range updated.ListNodes() {
+		if node, found := t.FindNode(source.Name); found {
+			node.PeerAddress, node.HTTPAddress, node.NativeAddress = source.PeerAddress, source.HTTPAddress, source.NativeAddress
+			result.Shards[node.Shard-1][node.Replica] = node
+		}
+	}
+	return &result
 }

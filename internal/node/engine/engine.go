@@ -8,6 +8,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"log/slog"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -33,6 +34,9 @@ type Config struct {
 	Host          *replica.Host
 	Shards        *shard.Client
 	Ingest        *ingest.Service
+	Logger        *slog.Logger
+	// GetCurrentTopology returns Topology with the addresses of the last reload.
+	GetCurrentTopology func() *topology.Topology
 	// QueryMemoryLimitBytes bounds the memory of all queries on this node. 0 means the default of package query.
 	QueryMemoryLimitBytes int64
 }
@@ -135,7 +139,9 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 			return x.runBackupCommand(ctx, node)
 		}
 	}
-	return x.changeCatalog(ctx, statement)
+	err := x.changeCatalog(ctx, statement)
+	x.logRemovals(statement, err)
+	return err
 }
 
 func (x *execution) changeCatalog(ctx context.Context, statement sql.Statement) error {

@@ -194,7 +194,9 @@ func (e *Engine) defineClusters() *query.VirtualTable {
 		return host, uint16(port)
 	}
 	getHost := func(n row) string { host, _ := splitAddress(n); return host }
-	return newVirtualTable(func(context.Context, query.VirtualRead) ([]row, error) { return e.config.Topology.ListNodes(), nil },
+	return newVirtualTable(func(context.Context, query.VirtualRead) ([]row, error) {
+		return e.config.GetCurrentTopology().ListNodes(), nil
+	},
 		stringColumn("cluster", constant[row](e.config.Topology.ClusterName)),
 		uint32Column("shard_num", func(n row) int { return n.Shard }),
 		uint32Column("shard_weight", constant[row](1)),

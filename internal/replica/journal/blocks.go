@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -85,7 +86,20 @@ func (g *Group) AddBlockWrites(writes []manifest.BlockWrite) error {
 
 // ScanBlockWrites visits the records of each block ID that the index held when the call began.
 func (g *Group) ScanBlockWrites(visit func(writes []manifest.BlockWrite) error) error {
-	return scanRange(g.store.db, g.getKey(blockKind), g.getEnd(blockKind), func(key, value []byte) error {
+	return g.scanBlockRange(g.getKey(blockKind), g.getEnd(blockKind), visit)
+}
+
+// ScanBlockPrefix is ScanBlockWrites for the block IDs that begin with firstByte.
+func (g *Group) ScanBlockPrefix(firstByte byte, visit func(writes []manifest.BlockWrite) error) error {
+	end := g.getEnd(blockKind)
+	if firstByte < math.MaxUint8 {
+		end = g.getKey(blockKind, firstByte+1)
+	}
+	return g.scanBlockRange(g.getKey(blockKind, firstByte), end, visit)
+}
+
+func (g *Group) scanBlockRange(start, end []byte, visit func(writes []manifest.BlockWrite) error) error {
+	return scanRange(g.store.db, start, end, func(key, value []byte) error {
 		var id schema.BlockID
 		copy(id[:], key[prefixBytes:])
 		writes, err := decodeBlockWrites(id, value)

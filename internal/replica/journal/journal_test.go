@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 
@@ -182,4 +183,23 @@ func FuzzDecodeBlockWrites(f *testing.F) {
 			}
 		})
 	})
+}
+
+func TestPrefixScansVisitEachBlockIDOnce(t *testing.T) {
+	store, group, _ := openGroup(t, vfs.NewMem())
+	defer store.Close()
+	expected := []byte{0, 1, 254, 255}
+	for _, firstByte := range expected {
+		addBlock(t, group, firstByte)
+	}
+	var actual []byte
+	for firstByte := range 256 {
+		require.NoError(t, group.ScanBlockPrefix(byte(firstByte), func([]manifest.BlockWrite) error {
+			actual = append(actual, byte(firstByte))
+			return nil
+		}))
+	}
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("prefixes with a block ID: %v, expected %v", actual, expected)
+	}
 }

@@ -6,7 +6,9 @@ import (
 	"io"
 	"log/slog"
 	"testing"
+	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
@@ -76,4 +78,15 @@ func FuzzServer(f *testing.F) {
 			}
 		}
 	})
+}
+
+// lateTimerContext has passed its deadline, but its timer has not fired yet.
+type lateTimerContext struct{ context.Context }
+
+func (lateTimerContext) Deadline() (time.Time, bool) { return time.Unix(1, 0), true }
+
+func TestCloseAtTheDeadlineIsTimeout(t *testing.T) {
+	if err := newTransportError(lateTimerContext{t.Context()}, "s1r1", io.EOF, false); !errcode.Is(err, errcode.TimeoutExceeded) {
+		t.Fatalf("error %v has code %d, expected TimeoutExceeded", err, errcode.Get(err))
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -44,7 +45,8 @@ type Client struct {
 	topology *topology.Topology
 	peers    *peer.Client
 
-	local atomic.Pointer[localReplica]
+	local     atomic.Pointer[localReplica]
+	findTable atomic.Pointer[func(tableUUID string) *schema.Table]
 
 	leaders     sync.Map // manifest.GroupID to node name.
 	discoveries singleflight.Group
@@ -108,7 +110,7 @@ func (c *Client) call(ctx context.Context, group manifest.GroupID, request repli
 			return reply, nil
 		}
 		if !c.waitToRetry(ctx, group, reply, deadline) {
-			return reply, getError(group, reply)
+			return reply, c.getError(group, reply)
 		}
 	}
 }
@@ -125,9 +127,9 @@ func (c *Client) waitToRetry(ctx context.Context, group manifest.GroupID, reply 
 	return reply.IsTransient && time.Now().Before(deadline) && wait.Sleep(ctx, interval)
 }
 
-func getError(group manifest.GroupID, reply replication.Reply) error {
+func (c *Client) getError(group manifest.GroupID, reply replication.Reply) error {
 	if reply.Outcome == replication.Unknown {
-		return errcode.New(reply.Code, "the outcome in %s is unknown, and a retry settles it: %s", group, reply.Message)
+		return errcode.New(reply.Code, "the outcome in %s is unknown, and a retry settles it: %s", c.DescribeGroup(group), reply.Message)
 	}
-	return errcode.New(reply.Code, "%s refused the request: %s", group, reply.Message)
+	return errcode.New(reply.Code, "%s refused the request: %s", c.DescribeGroup(group), reply.Message)
 }

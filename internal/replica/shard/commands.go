@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -62,27 +63,34 @@ func (c *Client) Optimize(ctx context.Context, group manifest.GroupID, partition
 		}
 	}
 	for _, node := range c.topology.GetReplicas(group.Shard) {
-		if err := c.waitForMerges(ctx, node.Name, group, reply.Position.Index); err != nil {
+		if err := c.waitForMerges(ctx, node.Name, group, partitionID, reply.Position.Index); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// waitForMerges returns once the node has done the merges logged up to index, or is out of contact.
-func (c *Client) waitForMerges(ctx context.Context, nodeName string, group manifest.GroupID, index uint64) error {
-	for {
+// waitForMerges returns once the node has done the merges of partitionID logged up to index, or is out of contact.
+// Only an attempt that fails during the call fails the call, because the cause of an earlier failure may be gone.
+func (c *Client) waitForMerges(ctx context.Context, nodeName string, group manifest.GroupID, partitionID string, index uint64) error {
+	for previousFailureCount := math.MaxInt; ; {
 		statusContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
-		statuses, err := c.GetStatus(statusContext, nodeName, StatusRequest{Table: group.Table})
+		statuses, err := c.GetStatus(statusContext, nodeName, StatusRequest{Table: group.Table, MergePartition: partitionID})
 		cancel()
+		if err != nil || len(statuses) != 1 {
+			return ctx.Err()
+		}
+		status := statuses[0]
 		switch {
-		case err != nil || len(statuses) != 1 || statuses[0].Leader == "" || statuses[0].AppliedIndex >= index && statuses[0].PendingMergeCount == 0:
+		case status.Leader == "" || status.AppliedIndex >= index && status.PendingMergeCount == 0:
 			return nil
-		case statuses[0].MergeError != "":
-			return errcode.New(errcode.Unfinished, "a merge of %s has failed on %s, which will try it again: %s", group, nodeName, statuses[0].MergeError)
+		case status.MergeFailureCount > previousFailureCount:
+			return errcode.New(errcode.Unfinished, "a merge of %s has failed on %s, which will try it again: %s",
+				c.DescribeGroup(group), nodeName, status.MergeError)
 		case !wait.Sleep(ctx, pollInterval/4):
 			return ctx.Err()
 		}
+		previousFailureCount = status.MergeFailureCount
 	}
 }
 
@@ -94,7 +102,7 @@ func (c *Client) Restore(ctx context.Context, group manifest.GroupID, options Re
 		if target == "" {
 			result := c.discover(group, "")
 			if target = result.responder; target == "" {
-				return nil, getError(group, result.refusal)
+				return nil, c.getError(group, result.refusal)
 			}
 		}
 		response, err := RestoreMethod.Call(ctx, c.peers, target, &RestoreRequest{Table: group.Table, Options: options, Elapsed: time.Since(start)})
@@ -107,7 +115,7 @@ func (c *Client) Restore(ctx context.Context, group manifest.GroupID, options Re
 		case response.Redirect != "":
 			target = response.Redirect
 		case response.Code != 0:
-			return response.Report, errcode.New(response.Code, "the restore of %s is not complete: %s", group, response.Message)
+			return response.Report, errcode.New(response.Code, "the restore of %s is not complete: %s", c.DescribeGroup(group), response.Message)
 		default:
 			return response.Report, nil
 		}

@@ -113,7 +113,7 @@ func (c *Client) GetLeader(ctx context.Context, group manifest.GroupID) (string,
 			return leader, nil
 		}
 		if !c.waitToRetry(ctx, group, refusal, deadline) {
-			return "", getError(group, refusal)
+			return "", c.getError(group, refusal)
 		}
 	}
 }

@@ -132,7 +132,7 @@ func (i *insertion) run(ctx context.Context) error {
 			// After an append may have succeeded, the outcome is never "refused".
 			reply.Outcome, reply.Code = replication.Unknown, errcode.UnknownStatusOfInsert
 		}
-		return getError(i.group, reply)
+		return i.getError(i.group, reply)
 	}
 }
 

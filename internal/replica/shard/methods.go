@@ -43,6 +43,7 @@ type StatusRequest struct {
 	WithRegistryDigest bool   // Read the registry of each group.
 	WithReport         bool
 	WithFiles          bool
+	MergePartition     string // If not empty, only the merges of this partition are described.
 }
 
 // GroupStatus describes one replica of one group.
@@ -71,6 +72,7 @@ type GroupStatus struct {
 	MaxPartsInPartition int    `json:"max_parts_in_partition"`
 	MissingPartCount    int    `json:"missing_part_count"`
 	PendingMergeCount   int    `json:"pending_merge_count"`
+	MergeFailureCount   int    `json:"merge_failure_count"` // The failed retries of the pending merges.
 	SalvageCount        int    `json:"salvage_count"`
 	RowCount            uint64 `json:"row_count"`
 	SizeBytes           uint64 `json:"size_bytes"` // Of the expected parts as they were inserted.

@@ -237,7 +237,7 @@ func (c *Catalog) advanceGroup(ctx context.Context, state *ddl.State, group mani
 			return err
 		}
 		if records.Version == *version { // The change of another node is logged, but not yet final.
-			return errcode.New(errcode.Unfinished, "group %s is still at version %d", group, records.Version)
+			return errcode.New(errcode.Unfinished, "shard %d is still at version %d", group.Shard, records.Version)
 		}
 		*version = records.Version
 	}

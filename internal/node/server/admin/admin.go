@@ -50,6 +50,8 @@ type Config struct {
 	Catalog       *catalog.Catalog
 	Host          *replica.Host
 	Shards        *shard.Client
+	// GetCurrentTopology returns Topology with the addresses of the last reload.
+	GetCurrentTopology func() *topology.Topology
 	// CheckCoordinators reports on the coordination service, within a few seconds.
 	CheckCoordinators func(context.Context) []coordinator.MemberStatus
 	Logger            *slog.Logger
@@ -118,6 +120,9 @@ func (h *Handler) addRoute(pattern string, role auth.Role, serve http.HandlerFun
 func (h *Handler) checkReady() error {
 	if h.isDraining.Load() {
 		return errcode.New(errcode.NetworkError, "the node is shutting down")
+	}
+	if h.config.Host.IsDiskStalled() {
+		return errcode.New(errcode.NetworkError, "the disk of the node is stalled")
 	}
 	return nil
 }

@@ -66,7 +66,7 @@ func (h *Handler) getStatus(ctx context.Context) *ClusterStatus {
 }
 
 func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
-	observed := observation{topology: h.config.Topology, restoreMode: h.config.RestoreMode, tables: h.listTables(), reports: map[string]*nodeReport{}}
+	observed := observation{topology: h.config.GetCurrentTopology(), restoreMode: h.config.RestoreMode, tables: h.listTables(), reports: map[string]*nodeReport{}}
 	startTime := time.Now()
 	var mutex sync.Mutex
 	var group errgroup.Group
@@ -108,7 +108,7 @@ type tableIdentity struct {
 func (h *Handler) listTables() []tableIdentity {
 	tables := []tableIdentity{{manifest.CatalogUUID, CatalogName, 1}}
 	for _, table := range h.config.Catalog.ListTables() {
-		tables = append(tables, tableIdentity{table.UUID, table.Database + "." + table.Name, table.ShardCount})
+		tables = append(tables, tableIdentity{table.UUID, table.GetQualifiedName(), table.ShardCount})
 	}
 	return tables
 }

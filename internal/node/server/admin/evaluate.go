@@ -118,6 +118,10 @@ func (e *evaluator) evaluateCoordinators() {
 		return
 	}
 	for _, member := range e.coordinators {
+		if member.IsDivergent {
+			e.addProblem(Problem{Health: Critical, Node: member.Name, Description: "coordinator holds other data than its peers",
+				Action: `Replace the whole ensemble: see "Ensemble lost" in docs/runbook.md.`})
+		}
 		if member.Error != "" {
 			e.addProblem(Problem{Health: Degraded, Node: member.Name, Description: "coordinator fails: " + member.Error,
 				Action: "Start it. With an empty data directory it rejoins by itself."})
@@ -258,20 +262,25 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 		location.Health, location.Node, location.Description, location.Action = health, nodeName, description, action
 		e.addProblem(location)
 	}
+	const waitAction = "None. It catches up by itself."
+	catchUpAction := waitAction
 	if !slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool {
 		return r.IsInSync || r.MissingPartCount == 0 && !r.IsRecovering()
 	}) {
 		addProblem(Critical, "", "no reachable replica holds every part", `Start every replica of the shard. If this lasts, see "No replica has a part" in docs/runbook.md.`)
+		catchUpAction = "It catches up once a replica that has the parts is reachable."
 	}
-	const waitAction = "None. It catches up by itself."
 	for _, replica := range replicas {
+		if replica.MergeError != "" {
+			addProblem(Degraded, replica.Node, "a merge keeps failing: "+replica.MergeError, `See "A merge keeps failing" in docs/runbook.md.`)
+		}
 		if state := getReplicaState(replica); state != StateInSync {
 			description := fmt.Sprintf("%s: %s (%d MiB) to fetch, out of sync for %.0f s",
 				state, english.Plural(replica.MissingPartCount, "part", ""), replica.MissingBytes>>20, replica.Delay.Seconds())
 			if replica.Reason != "" {
 				description += "; " + replica.Reason
 			}
-			addProblem(Degraded, replica.Node, description, waitAction)
+			addProblem(Degraded, replica.Node, description, catchUpAction)
 		}
 	}
 	nodes := e.status.Shards[location.Shards[0]-1].Nodes

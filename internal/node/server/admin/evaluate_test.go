@@ -50,11 +50,12 @@ func TestEvaluateCluster(t *testing.T) {
 		"long lag": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsInSync, s.Delay = s.IsLeader, time.Minute })
 		}, Degraded, "s2r2 catching up: 0 parts (0 MiB) to fetch, out of sync for 60 s"},
-		"node down":        {func(o *observation) { o.reports["s2r3"] = &nodeReport{Error: "refused"} }, Degraded, "shard 2, s2r3 unreachable: refused"},
-		"replica absent":   {func(o *observation) { o.reports["s2r3"].Groups = nil }, Degraded, "s2r3 has not started"},
-		"disk full":        {func(o *observation) { o.reports["s1r1"].DiskFreeBytes = 100 << 20 }, Degraded, "100 MiB are free"},
-		"coordinator down": {func(o *observation) { o.coordinators[1] = coordinator.MemberStatus{Name: "c2", Error: "refused"} }, Degraded, "c2 coordinator fails"},
-		"no quorum":        {func(o *observation) { o.coordinators = nil }, Critical, "no quorum"},
+		"node down":             {func(o *observation) { o.reports["s2r3"] = &nodeReport{Error: "refused"} }, Degraded, "shard 2, s2r3 unreachable: refused"},
+		"replica absent":        {func(o *observation) { o.reports["s2r3"].Groups = nil }, Degraded, "s2r3 has not started"},
+		"disk full":             {func(o *observation) { o.reports["s1r1"].DiskFreeBytes = 100 << 20 }, Degraded, "100 MiB are free"},
+		"coordinator down":      {func(o *observation) { o.coordinators[1] = coordinator.MemberStatus{Name: "c2", Error: "refused"} }, Degraded, "c2 coordinator fails"},
+		"no quorum":             {func(o *observation) { o.coordinators = nil }, Critical, "no quorum"},
+		"divergent coordinator": {func(o *observation) { o.coordinators[1].IsDivergent = true }, Critical, "c2 coordinator holds other data"},
 		"wiped": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsReadOnly, s.Reason = true, "the registry is missing" })
 		}, Critical, "ads.events, shard 2 read-only: the registry is missing  Run `lodestone restore`"},

@@ -39,11 +39,14 @@ var (
 		newGroupGauge("max_parts_in_partition", "Active parts in the partition that has the most.", func(s shard.GroupStatus) float64 { return float64(s.MaxPartsInPartition) }),
 		newGroupGauge("missing_parts", "Expected parts that the replica lacks.", func(s shard.GroupStatus) float64 { return float64(s.MissingPartCount) }),
 		newGroupGauge("pending_merges", "Logged merges that the replica has not finished.", func(s shard.GroupStatus) float64 { return float64(s.PendingMergeCount) }),
+		newGroupGauge("merge_failing", "1 if a pending merge has failed repeatedly.", func(s shard.GroupStatus) float64 { return convertFlag(s.MergeError != "") }),
 		newGroupGauge("salvage_pending", "Parts of a forked history that wait to be replayed.", func(s shard.GroupStatus) float64 { return float64(s.SalvageCount) }),
 	}
 	diskFreeDescription    = prometheus.NewDesc("lodestone_disk_free_bytes", "Free space on the file system of the data directory.", nil, nil)
 	diskTotalDescription   = prometheus.NewDesc("lodestone_disk_total_bytes", "Size of the file system of the data directory.", nil, nil)
 	lastRestoreDescription = prometheus.NewDesc("lodestone_last_restore_timestamp_seconds", "When this node last republished a registry.", nil, nil)
+	shardCountDescription  = prometheus.NewDesc("lodestone_cluster_shards", "Shards in the cluster file.", nil, nil)
+	shardDescription       = prometheus.NewDesc("lodestone_node_shard", "The number of the shard of this node.", nil, nil)
 	buildDescription       = prometheus.NewDesc("lodestone_build_info", "Always 1.", []string{"version", "node"}, nil)
 )
 
@@ -62,6 +65,9 @@ func (c groupCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	report, _ := c.handler.buildNodeReport(context.Background(), nil)
 	sendGauge(buildDescription, 1, version.GetBuild(), c.handler.config.NodeName)
+	node, _ := c.handler.config.Topology.FindNode(c.handler.config.NodeName)
+	sendGauge(shardDescription, float64(node.Shard))
+	sendGauge(shardCountDescription, float64(len(c.handler.config.Topology.Shards)))
 	sendGauge(diskFreeDescription, float64(report.DiskFreeBytes))
 	sendGauge(diskTotalDescription, float64(report.DiskTotalBytes))
 	for _, restore := range report.Restores {
