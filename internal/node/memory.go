@@ -7,7 +7,7 @@ import (
 
 // memoryBudget divides limits.memory_mib.
 type memoryBudget struct {
-	queryBytes, ingestBytes, partCacheBytes int64
+	queryBytes, ingestBytes, partCacheBytes, mergeBytes int64
 	// runtimeBytes is the soft limit of the Go runtime. The rest is left for the executable and sockets.
 	runtimeBytes int64
 }
@@ -18,6 +18,7 @@ func divideMemory(totalMiB int) memoryBudget {
 		queryBytes:     totalBytes / 3,
 		ingestBytes:    totalBytes / 8, // Inserts wait above this, and are refused at twice as much.
 		partCacheBytes: totalBytes / 10,
+		mergeBytes:     totalBytes / 4,
 		runtimeBytes:   totalBytes / 8 * 7,
 	}
 }

@@ -174,6 +174,7 @@ func (n *node) assembleServices() error {
 		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: vfs.Default,
 		Etcd: etcd, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
 		PartCache:           part.NewCache(vfs.Default, part.CacheOptions{MaximumMemoryBytes: budget.partCacheBytes, MaximumOpenFiles: n.descriptors.openPartCount}),
+		MergeMemoryBytes:    budget.mergeBytes,
 		ManualRestore:       cluster.Restore == config.RestoreManual,
 		FetchBytesPerSecond: int64(cluster.Limits.FetchMiBPerSecond) << 20,
 		CompileTable:        func(table *schema.Table) (replica.TableLayout, error) { return layout.Get(table) },

@@ -35,6 +35,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/journal"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -63,6 +64,8 @@ type Config struct {
 	ManualRestore bool
 	// FetchBytesPerSecond caps the download of missing parts. 0 means no cap.
 	FetchBytesPerSecond int64
+	// MergeMemoryBytes decides the count of merge workers, and the budget of merges of long keys and wide rows.
+	MergeMemoryBytes int64
 	// MergeCompression changes the bytes of merged parts, never their rows.
 	MergeCompression part.Compression
 	// Limits is replication.DefaultLimits if it is zero.
@@ -130,6 +133,7 @@ func Open(config Config) (*Host, error) {
 	h.groups.Store(&map[string]*group{})
 	h.budget = newDiskBudget(config)
 	h.merges.wakeups = [laneCount]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}
+	h.merges.memory = merge.NewBudget(max(config.MergeMemoryBytes/2, mergeWorkerBytes))
 	h.links.initialize()
 	if err := h.openStores(); err != nil {
 		return nil, errors.Join(err, h.Close())

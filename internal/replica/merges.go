@@ -24,6 +24,8 @@ const (
 	smallMergeBytes = 256 << 20
 	mergeRetryDelay = 2 * time.Second
 	maxMergeWorkers = 8
+	// mergeWorkerBytes is the memory of a merge of ordinary rows.
+	mergeWorkerBytes = 128 << 20
 	// Above urgentMergePartCount parts in a partition, a small merge no longer yields to inserts: every query
 	// and the page cache pay for the parts that wait.
 	urgentMergePartCount = 150
@@ -31,6 +33,7 @@ const (
 
 type mergeScheduler struct {
 	wakeups [laneCount]chan struct{}
+	memory  *merge.Budget
 	// partCounts maps each running small merge to the parts that its partition had when it started.
 	partCounts sync.Map
 }
@@ -57,7 +60,8 @@ func getLane(job inventory.Merge) int {
 }
 
 func (h *Host) startMergeWorkers() {
-	for lane, workerCount := range [laneCount]int{smallLane: cores.Count(), largeLane: cores.Count() / 2} {
+	smallCount := min(cores.Count(), max(int(h.config.MergeMemoryBytes/mergeWorkerBytes), 2))
+	for lane, workerCount := range [laneCount]int{smallLane: smallCount, largeLane: smallCount / 2} {
 		for range min(max(workerCount, 1), maxMergeWorkers) {
 			h.tasks.start(func(ctx context.Context) { h.runMergeWorker(ctx, lane) })
 		}
@@ -159,6 +163,7 @@ func (g *group) runMerge(ctx context.Context, job *inventory.Merge, level priori
 			return file.SyncData()
 		}
 	}
+	options.CreateScratchFile, options.Budget = g.createScratchFile, g.host.merges.memory
 	var summary part.Summary
 	cores.Run(cpuPriorities[level], func() { summary, err = merge.Run(ctx, file, sources, options) })
 	if err == nil {
@@ -174,4 +179,22 @@ func (g *group) runMerge(ctx context.Context, job *inventory.Merge, level priori
 	g.host.metrics.mergedRows.Add(float64(summary.RowCount))
 	g.host.metrics.mergedBytes.Add(float64(summary.SizeBytes))
 	return g.publishFiles(ctx, []string{path}, []inventory.File{job.Target})
+}
+
+func (g *group) createScratchFile(sizeBytes uint64) (merge.ScratchFile, error) {
+	reservation, err := g.host.budget.reserve(sizeBytes, false)
+	if err != nil {
+		return merge.ScratchFile{}, err
+	}
+	path := g.files.createTemporaryPath()
+	output, err := g.files.createFile(path, sizeBytes, reservation)
+	if err != nil {
+		reservation.release()
+		return merge.ScratchFile{}, err
+	}
+	handle := g.files.cache.NewFile(path, 0)
+	return merge.ScratchFile{Output: output, Part: handle, Remove: func() {
+		reservation.release()
+		g.files.logFailure("remove a scratch file", errors.Join(handle.Close(), g.files.fs.Remove(path)))
+	}}, nil
 }

@@ -141,6 +141,7 @@ func (g *group) buildReplayParts(ctx context.Context, options merge.Options, bat
 			}
 		}
 	}
+	options.CreateScratchFile, options.Budget = g.createScratchFile, g.host.merges.memory
 	var parts []shard.Part
 	var cleanups []func()
 	release := func() {

@@ -206,6 +206,13 @@ func (i *Insert) mergeRuns(ctx context.Context, request *commitRequest, runs []r
 	summary, err := merge.Run(ctx, buffered, sources, merge.Options{
 		Table: i.table, Defaults: i.layout, Shard: request.shard, SingleInsert: &insert,
 		Throttle: func(int) error { return i.admission.yieldCPU() },
+		CreateScratchFile: func(uint64) (merge.ScratchFile, error) {
+			path := i.spill.makePath()
+			output, err := os.Create(path)
+			handle := cache.NewFile(path, 0)
+			remove := func() { _, _ = handle.Close(), os.Remove(path) } // The directory is removed in any case.
+			return merge.ScratchFile{Output: output, Part: handle, Remove: remove}, err
+		},
 	})
 	if err != nil {
 		return summary, err

@@ -4,6 +4,9 @@
 // segment. It then writes that segment one column at a time: it decodes the column's rows from each source into
 // one vector, and the encoder gathers them in the merged order. So memory holds one column of one segment,
 // whatever the count and size of the sources, and no loop dispatches on a type or a source for each row.
+//
+// Ordering needs the keys of one granule of every source. If those are too large together, groups of sources are
+// merged into scratch files first.
 package merge
 
 import (
@@ -38,6 +41,10 @@ type Options struct {
 	// KeepInsert, if not nil, selects the inserts whose rows are kept. It is called once for each, in order.
 	// It is ignored with SingleInsert.
 	KeepInsert func(sourceIndex int, insert part.Insert) bool
+	// CreateScratchFile returns a file for about sizeBytes. It is called only if the sources exceed PassBytes.
+	CreateScratchFile func(sizeBytes uint64) (ScratchFile, error)
+	PassBytes         int     // The memory for the sources of one pass. 0 means defaultPassBytes.
+	Budget            *Budget // Optional.
 }
 
 // droppedInsert marks an insert that KeepInsert rejected.
@@ -59,26 +66,25 @@ type source struct {
 
 // merger is the state of one merge.
 type merger struct {
-	ctx     context.Context
-	options Options
-	sources []source
-	spans   []part.Span // For each source: its rows in the current segment.
-	reader  *part.Reader
+	ctx      context.Context
+	options  Options
+	sources  []source
+	spans    []part.Span // For each source: its rows in the current segment.
+	reader   *part.Reader
+	keyWidth keyWidth
 	*buffers
 	// The first measuredRows rows that no segment has planned yet were measured as measuredBytes in total.
 	measuredRows, measuredBytes int
 }
 
-// Run merges sources, which belong to one partition, and writes one part to w. Rows with equal keys keep the
-// order of sources. A corrupt source is reported as a *part.CorruptionError.
-func Run(ctx context.Context, w io.Writer, sources []*part.File, options Options) (part.Summary, error) {
-	m := &merger{ctx: ctx, options: options, reader: part.NewReader(options.Table, options.Defaults)}
+// mergeSources is Run in one pass.
+func mergeSources(ctx context.Context, w io.Writer, sources []*part.File, options Options, b *buffers) (part.Summary, error) {
+	m := &merger{ctx: ctx, options: options, reader: part.NewReader(options.Table, options.Defaults), buffers: b}
+	m.keyWidth = getKeyWidth(options.Table)
 	identity, rowCount, err := m.openSources(sources)
 	if err != nil {
 		return part.Summary{}, err
 	}
-	m.buffers = acquireBuffers()
-	defer releaseBuffers(m.buffers)
 	if err := m.writer.Begin(throttledWriter{w, options.Throttle}, identity, options.Compression); err != nil {
 		return part.Summary{}, err
 	}
@@ -119,9 +125,6 @@ func (m *merger) verifyWritten() error {
 }
 
 func (m *merger) openSources(files []*part.File) (identity part.Identity, rowCount uint64, err error) {
-	if len(files) == 0 || len(files) > MaximumSources {
-		return identity, 0, errcode.New(errcode.LogicalError, "merge has %d sources, expected 1 to %d", len(files), MaximumSources)
-	}
 	for index, file := range files {
 		summary, err := file.Summary()
 		if err != nil {

@@ -78,7 +78,7 @@ func (m *merger) measureGroup(order []uint16) (rowCount, sizeBytes int, err erro
 	for _, index := range order[:min(len(order), maximumRows)] {
 		s := &m.sources[index]
 		if s.unmeasuredRows == 0 {
-			granule, err := s.sizes.advance()
+			granule, err := m.measureNextGranule(&s.sizes)
 			if err != nil {
 				return 0, 0, err
 			}
@@ -91,6 +91,25 @@ func (m *merger) measureGroup(order []uint16) (rowCount, sizeBytes int, err erro
 		rowCount, sizeBytes = rowCount+1, sizeBytes+s.rowBytes
 	}
 	return rowCount, sizeBytes, nil
+}
+
+// measureNextGranule advances cursor. The size of the result includes the columns that the source lacks.
+func (m *merger) measureNextGranule(cursor *granuleCursor) (part.Granule, error) {
+	granule, err := cursor.advance()
+	if err != nil {
+		return granule, err
+	}
+	for _, definition := range m.options.Table.Columns {
+		if cursor.segment.HasColumn(definition.ID) {
+			continue
+		}
+		sizeBytes, err := m.reader.MeasureDefaults(cursor.segment, cursor.granule, definition.ID)
+		if err != nil {
+			return granule, err
+		}
+		granule.SizeBytes = max(granule.SizeBytes, sizeBytes)
+	}
+	return granule, m.ctx.Err()
 }
 
 // extendOrder appends at least one row to order. It reads the keys of a window of rows from every source and
@@ -160,7 +179,8 @@ func (m *merger) advanceLookahead() error {
 		if err != nil {
 			return err
 		}
-		remainingRows, remainingBytes = remainingRows-granule.RowCount, remainingBytes-granule.SizeBytes
+		remainingRows -= granule.RowCount
+		remainingBytes -= max(granule.SizeBytes, m.keyWidth.measureKeys(granule)/2) // All key columns together get two segments.
 		if s.lookahead.endRow == s.rowCount {
 			heap.Pop(&queue)
 		} else {

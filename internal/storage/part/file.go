@@ -202,6 +202,6 @@ func (f *File) loadSegment(loaded *footer, index int) (*Segment, error) {
 			return nil, 0, err
 		}
 		segment.file = f
-		return segment, segment.measureMemory(), nil
+		return segment, segment.MeasureMemory(), nil
 	})
 }

@@ -244,6 +244,22 @@ func (r *Reader) appendDefaults(output column.Vector, c *columnReader, segment *
 	return nil
 }
 
+// MeasureDefaults returns the decoded size of one granule of a column that the part lacks.
+func (r *Reader) MeasureDefaults(segment *Segment, granule int, id schema.ColumnID) (int, error) {
+	c, err := r.getColumn(segment, id)
+	if err != nil {
+		return 0, err
+	}
+	if fixed, isFixed := c.buffer.(column.FixedWidth); isFixed {
+		return fixed.Width() * segment.GetRowCount(granule), nil
+	}
+	values, err := r.computeDefaults(c, segment, granule)
+	if err != nil {
+		return 0, err
+	}
+	return measureValues(values, 0, values.Len()), nil
+}
+
 func (r *Reader) computeDefaults(c *columnReader, segment *Segment, granule int) (column.Vector, error) {
 	rowCount := segment.GetRowCount(granule)
 	if r.defaults == nil || c.ID == InsertColumnID {
