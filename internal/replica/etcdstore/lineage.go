@@ -82,9 +82,6 @@ func (s *Store) runLineageCheck(check, previous *lineageCheck) {
 	check.isStarted = true
 	s.mutex.Unlock()
 	ctx := s.client.Ctx() // One caller's cancellation must not fail the others.
-	if check.attempt > 0 || s.isMemberUnconfirmed() {
-		s.skipUnresponsiveMembers(ctx)
-	}
 	check.lineage, check.err = s.verifyLineage(ctx, check.attempt)
 }
 

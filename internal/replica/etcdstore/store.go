@@ -132,15 +132,16 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 	}
 	single := request{prefix: GetGroupPrefix(s.cluster, group), transaction: transaction}
 	if transaction.ReadAll {
-		return s.readAll(ctx, single.prefix, attempt)
+		result, err := s.readAll(ctx, single.prefix, attempt)
+		if err == nil {
+			result.HeadStamp.Lineage, err = s.ReadLineage(ctx)
+		}
+		return result, err
 	}
 	if attempt == 0 && isBatchable(transaction) {
 		return s.executeInBatch(ctx, single)
 	}
 	results, err := s.send(ctx, []request{single}, attempt)
-	if err == nil && transaction.ReadAll {
-		results[0].HeadStamp.Lineage, err = s.ReadLineage(ctx)
-	}
 	if err != nil {
 		return registry.Result{}, err
 	}
