@@ -1,6 +1,10 @@
 package sql
 
-import "lodestone.example/lodestone.git/internal/foundation/errcode"
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
 
 // parseSelect parses a query with its UNION branches.
 func (p *parser) parseSelect() *Select {
@@ -190,6 +194,10 @@ func (p *parser) parseJoinKeywords() Join {
 
 func (p *parser) parseFilters(query *Select) {
 	if p.accept("PREWHERE") {
+		// It filters the first table, which equals a filter of the result unless a join adds rows without that table.
+		if slices.ContainsFunc(query.Joins, func(join Join) bool { return join.Kind == RightJoin || join.Kind == FullJoin }) {
+			p.failUnsupported("PREWHERE with a RIGHT or FULL JOIN")
+		}
 		query.Where = p.parseElement()
 	}
 	if p.accept("WHERE") {

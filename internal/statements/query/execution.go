@@ -150,7 +150,11 @@ func (x *execution) buildPipeline(ctx context.Context, pipeline *plan.Pipeline) 
 		if err != nil {
 			return operator.Stream{}, err
 		}
-		x.AddData(step.Join.RightName, plan.Data{Kind: plan.JoinData, Fields: right.Fields, Block: rows})
+		totals, err := right.FindTotals()
+		if err != nil {
+			return operator.Stream{}, err
+		}
+		x.AddData(step.Join.RightName, plan.Data{Kind: plan.JoinData, Fields: right.Fields, Block: rows, Totals: totals})
 	}
 	stream, steps, err := x.buildSource(ctx, pipeline)
 	if err == nil {

@@ -38,12 +38,9 @@ func (w *resultWriter) writeStream(ctx context.Context, stream operator.Stream) 
 	if err := stream.RunSerial(ctx, w.add); err != nil {
 		return err
 	}
-	var totals *column.Block
-	if stream.GetTotals != nil {
-		var err error
-		if totals, err = stream.GetTotals(); err != nil {
-			return err
-		}
+	totals, err := stream.FindTotals()
+	if err != nil {
+		return err
 	}
 	if err := w.flush(); err != nil || totals == nil {
 		return err

@@ -40,7 +40,7 @@ func (e *Environment) applyJoin(input Stream, step *plan.Join) (Stream, error) {
 			return Stream{}, err
 		}
 	}
-	return Stream{Fields: fields, Run: func(ctx context.Context, newConsumer func() Consumer) error {
+	return Stream{Fields: fields, GetTotals: j.joinTotals(input), Run: func(ctx context.Context, newConsumer func() Consumer) error {
 		reservation := e.Memory.NewReservation()
 		defer reservation.Release()
 		if err := j.buildTable(ctx, reservation); err != nil {

@@ -38,7 +38,7 @@ func (e *Environment) NewNumbers(numbers *plan.Numbers, fields []column.Field, c
 
 // Concatenate returns the rows of each of inputs in turn. Their columns match fields by position.
 func Concatenate(fields []column.Field, inputs []Stream) Stream {
-	return Stream{Fields: fields, Run: func(ctx context.Context, newConsumer func() Consumer) error {
+	return Stream{Fields: fields, GetTotals: selectFirstTotals(inputs), Run: func(ctx context.Context, newConsumer func() Consumer) error {
 		for _, input := range inputs {
 			if err := input.Run(ctx, newConsumer); err != nil {
 				return err

@@ -85,7 +85,7 @@ func (e *Environment) applyStep(input Stream, step plan.Step) (Stream, error) {
 	case step.Compute != nil:
 		return e.applyCompute(input, step.Compute)
 	case step.ArrayJoin != nil:
-		return applyArrayJoin(input, step), nil
+		return applyWithTotals(input, func(rows Stream) Stream { return applyArrayJoin(rows, step) }), nil
 	case step.Join != nil:
 		return e.applyJoin(input, step.Join)
 	case step.Aggregate != nil:

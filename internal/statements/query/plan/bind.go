@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,11 +13,17 @@ import (
 
 // scopeColumn is a column that the FROM clause makes visible.
 type scopeColumn struct {
-	table  *scopeTable // Nil for an element of ARRAY JOIN.
+	table  *scopeTable // Nil for a key of USING and for an alias of ARRAY JOIN.
 	name   string
 	column string // The unique name.
-	// notInAsterisk is set for a MATERIALIZED column, the right side of USING and an element of ARRAY JOIN.
+	// array is the unique name from before ARRAY JOIN replaced the column with its elements. table.* selects it.
+	array string
+	// notInAsterisk is set for a MATERIALIZED column and for an alias of ARRAY JOIN.
 	notInAsterisk bool
+	// isMerged says that a key of USING stands for the column in an unqualified asterisk.
+	isMerged bool
+	// isOuterKey says that the key of USING takes its values from the other side only.
+	isOuterKey bool
 }
 
 // scopeTable holds the names that can qualify a column.
@@ -26,17 +33,22 @@ type scopeTable struct {
 	stored *Table // Nil for any other source.
 }
 
-func (t *scopeTable) matches(qualifier []string) bool {
+// hasQualifier reports whether qualifier names t. The name of a table with an alias is not valid if it is the alias
+// of another table, or the name of one without an alias.
+func (b *binder) hasQualifier(t *scopeTable, qualifier []string) bool {
 	switch {
 	case len(qualifier) == 0:
 		return true
 	case t == nil:
 		return false
 	case len(qualifier) == 1:
-		return qualifier[0] == t.alias || qualifier[0] == t.name.Name
+		return qualifier[0] == t.getQualifier() || qualifier[0] == t.name.Name &&
+			!slices.ContainsFunc(b.tables, func(other *scopeTable) bool { return other.getQualifier() == qualifier[0] })
 	}
 	return len(qualifier) == 2 && qualifier[0] == t.name.Database && qualifier[1] == t.name.Name
 }
+
+func (t *scopeTable) getQualifier() string { return cmp.Or(t.alias, t.name.Name) }
 
 // bound is a resolved expression.
 type bound struct {
@@ -44,48 +56,20 @@ type bound struct {
 	label sql.Expression // What sql.ColumnName turns into the name of a result column.
 }
 
-type alias struct {
-	definition sql.Expression
-	value      sql.Expression // Set once it is resolved.
-	isActive   bool           // It is being resolved. Its name then refers to a column.
-}
-
 // binder resolves the expressions of one SELECT. An alias is visible everywhere in its SELECT and takes
 // precedence over a column, except within its own definition.
 type binder struct {
 	*analyzer
 	with    *withScope
-	columns []scopeColumn
+	tables  []*scopeTable
+	columns []scopeColumn // An unqualified name refers to its first column.
 	aliases map[string]*alias
+	// activeAliases holds the aliases that are being resolved, innermost last.
+	activeAliases []*alias
 	// lambdaParameters holds the visible parameters, innermost last.
 	lambdaParameters []scopeColumn
+	lambdaAliases    map[string]sql.Expression // The values of the aliases that use one of lambdaParameters.
 	depth            int
-}
-
-// collectAliases registers the aliases that are defined anywhere in e.
-func (b *binder) collectAliases(e sql.Expression) (err error) {
-	sql.Walk(e, func(node sql.Expression) bool {
-		if definition, ok := node.(*sql.Alias); ok {
-			previous := b.aliases[definition.Name]
-			if previous != nil && sql.FormatExpression(previous.definition) != sql.FormatExpression(definition.Expression) {
-				err = errcode.New(errcode.MultipleExpressionsForAlias, "alias %s has two different definitions", definition.Name)
-			}
-			b.aliases[definition.Name] = &alias{definition: definition.Expression}
-		}
-		return err == nil
-	})
-	return err
-}
-
-// inheritAliases registers the expressions of the visible WITH clauses, unless their names are taken.
-func (b *binder) inheritAliases() {
-	for scope := b.with; scope != nil; scope = scope.parent {
-		for _, item := range scope.items {
-			if item.Select == nil && b.aliases[item.Name] == nil {
-				b.aliases[item.Name] = &alias{definition: item.Expression}
-			}
-		}
-	}
 }
 
 func (b *binder) bind(e sql.Expression) (bound, error) {
@@ -99,7 +83,7 @@ func (b *binder) bind(e sql.Expression) (bound, error) {
 	case *sql.Identifier:
 		return b.bindIdentifier(node.Parts)
 	case *sql.Alias:
-		if b.aliases[node.Name] == nil || len(b.lambdaParameters) > 0 {
+		if b.aliases[node.Name] == nil {
 			return b.bind(node.Expression)
 		}
 		return b.bindAlias(node.Name)
@@ -154,12 +138,19 @@ func listLabels(list []bound) []sql.Expression {
 
 func (b *binder) expandAsterisk(asterisk *sql.Asterisk) ([]bound, error) {
 	var list []bound
-	for index, candidate := range b.columns {
-		if candidate.table.matches(asterisk.Qualifier) && !candidate.notInAsterisk && !slices.Contains(asterisk.Except, candidate.name) {
-			list = append(list, b.bindColumn(index))
-			if table := candidate.table; table != nil && table.stored != nil {
-				table.stored.IsExpanded = true
-			}
+	isQualified := len(asterisk.Qualifier) > 0
+	for _, candidate := range b.columns {
+		if !b.hasQualifier(candidate.table, asterisk.Qualifier) || candidate.notInAsterisk || candidate.isMerged && !isQualified ||
+			slices.Contains(asterisk.Except, candidate.name) {
+			continue
+		}
+		if isQualified {
+			candidate.column = cmp.Or(candidate.array, candidate.column)
+		}
+		first := b.columns[b.findColumn([]string{candidate.name})]
+		list = append(list, b.bindColumn(candidate, first.table == nil && first.notInAsterisk))
+		if table := candidate.table; table != nil && table.stored != nil {
+			table.stored.IsExpanded = true
 		}
 	}
 	if list == nil {
@@ -172,7 +163,7 @@ func (b *binder) expandAsterisk(asterisk *sql.Asterisk) ([]bound, error) {
 func (b *binder) findColumn(parts []string) int {
 	for split := range min(len(parts), 3) {
 		name := strings.Join(parts[split:], ".")
-		index := slices.IndexFunc(b.columns, func(c scopeColumn) bool { return c.name == name && c.table.matches(parts[:split]) })
+		index := slices.IndexFunc(b.columns, func(c scopeColumn) bool { return c.name == name && b.hasQualifier(c.table, parts[:split]) })
 		if index >= 0 {
 			return index
 		}
@@ -180,31 +171,24 @@ func (b *binder) findColumn(parts []string) int {
 	return -1
 }
 
-// bindColumn labels a column with its qualifier only if its name alone refers to another table's column.
-func (b *binder) bindColumn(index int) bound {
-	found := b.columns[index]
+// bindColumn labels a column with its qualifier if needsQualifier is set, or if its name alone can refer to an alias
+// or to another table. The label is also the name by which an outer SELECT refers to the column.
+func (b *binder) bindColumn(found scopeColumn, needsQualifier bool) bound {
 	label := sql.NewIdentifier(found.name)
-	if first := b.columns[b.findColumn(label.Parts)]; found.table != nil && (first.table != found.table || b.isAmbiguousInMultipleJoins(found)) {
-		for _, qualifier := range []string{found.table.name.Name, found.table.alias} {
-			if qualifier != "" {
-				label = sql.NewIdentifier(qualifier, found.name)
-			}
+	if table := found.table; table != nil && (needsQualifier || b.aliases[found.name] != nil || b.isAmbiguous(found)) {
+		if qualifier := table.getQualifier(); qualifier != "" {
+			label = sql.NewIdentifier(qualifier, found.name)
 		}
 	}
 	return bound{value: b.nodes.getIdentifier(found.column), label: label}
 }
 
-// isAmbiguousInMultipleJoins reports whether FROM has three or more tables, and another one has the name of
-// target. ClickHouse then also qualifies the column of the first table.
-func (b *binder) isAmbiguousInMultipleJoins(target scopeColumn) bool {
-	tables, isShared := map[*scopeTable]bool{}, false
-	for _, candidate := range b.columns {
-		if candidate.table != nil {
-			tables[candidate.table] = true
-			isShared = isShared || candidate.table != target.table && candidate.name == target.name && !candidate.notInAsterisk
-		}
-	}
-	return len(tables) > 2 && isShared
+// isAmbiguous reports whether another table has a column with the name of target. Of exactly two tables, the first
+// has precedence.
+func (b *binder) isAmbiguous(target scopeColumn) bool {
+	return (len(b.tables) > 2 || b.tables[0] != target.table) && slices.ContainsFunc(b.columns, func(c scopeColumn) bool {
+		return c.table != nil && c.table != target.table && c.name == target.name
+	})
 }
 
 func (b *binder) bindIdentifier(parts []string) (bound, error) {
@@ -226,13 +210,17 @@ func (b *binder) findIdentifier(parts []string) (result bound, isFound bool, err
 				return bound{value: b.nodes.getIdentifier(parameter.column), label: sql.NewIdentifier(parts...)}, true, nil
 			}
 		}
-		if definition := b.aliases[parts[0]]; definition != nil && !definition.isActive {
+		if b.isVisibleAlias(parts[0]) {
 			result, err = b.bindAlias(parts[0])
 			return result, true, err
 		}
 	}
 	if index := b.findColumn(parts); index >= 0 {
-		return b.bindColumn(index), true, nil
+		found := b.columns[index]
+		if len(parts) == 1 {
+			return bound{value: b.nodes.getIdentifier(found.column), label: sql.NewIdentifier(parts...)}, true, nil
+		}
+		return b.bindColumn(found, found.array != "" || found.isOuterKey), true, nil
 	}
 	if len(parts) == 1 || len(parts) > 8 {
 		return bound{}, false, nil
@@ -246,27 +234,10 @@ func (b *binder) findIdentifier(parts []string) (result bound, isFound bool, err
 	return bound{value: value, label: sql.NewIdentifier(parts...)}, true, err
 }
 
-func (b *binder) bindAlias(name string) (bound, error) {
-	definition := b.aliases[name]
-	if definition.isActive {
-		return bound{}, errcode.New(errcode.CyclicAliases, "alias %s is defined in terms of itself", name)
-	}
-	if definition.value == nil {
-		parameters := b.lambdaParameters
-		definition.isActive, b.lambdaParameters = true, nil
-		result, err := b.bind(definition.definition)
-		definition.isActive, b.lambdaParameters = false, parameters
-		if err != nil {
-			return bound{}, err
-		}
-		definition.value = result.value
-	}
-	return bound{value: definition.value, label: sql.NewIdentifier(name)}, nil
-}
-
 func (b *binder) bindLambda(lambda *sql.Lambda) (bound, error) {
-	outer := b.lambdaParameters
-	defer func() { b.lambdaParameters = outer }()
+	outerParameters, outerAliases := b.lambdaParameters, b.lambdaAliases
+	defer func() { b.lambdaParameters, b.lambdaAliases = outerParameters, outerAliases }()
+	b.lambdaAliases = map[string]sql.Expression{}
 	resolved := &sql.Lambda{}
 	for _, parameter := range lambda.Parameters {
 		// The name depends only on the nesting, so that equal lambdas are interned as one.

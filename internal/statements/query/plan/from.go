@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -18,6 +19,7 @@ func (b *binder) analyzeSource(source *sql.TableSource) (*Pipeline, []scopeColum
 		source = &sql.TableSource{Table: sql.TableName{Database: "system", Name: "one"}}
 	}
 	table, query, scope := &scopeTable{alias: source.Alias, name: source.Table}, source.Select, b.with
+	b.tables = append(b.tables, table)
 	if source.Function != nil {
 		return b.analyzeTableFunction(source.Function, table)
 	}
@@ -34,6 +36,14 @@ func (b *binder) analyzeSource(source *sql.TableSource) (*Pipeline, []scopeColum
 	columns := make([]scopeColumn, len(result.names))
 	for index, name := range result.names {
 		columns[index] = scopeColumn{table: table, name: name, column: result.pipeline.Output[index]}
+		// ARRAY JOIN replaces an array under one of its names only.
+		if first := slices.Index(result.pipeline.Output, columns[index].column); result.names[first] != name && b.types[columns[index].column].Elements != nil {
+			copies, err := b.addColumns(result.pipeline, sql.NewIdentifier(columns[index].column))
+			if err != nil {
+				return nil, nil, err
+			}
+			columns[index].column = copies[0]
+		}
 	}
 	return result.pipeline, columns, nil
 }

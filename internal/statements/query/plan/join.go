@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,32 +11,34 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
+// addArrayJoin makes the elements visible under their alias, or else instead of the column that holds the array.
 func (s *selectAnalyzer) addArrayJoin(clause sql.Join) error {
 	var arrays []sql.Expression
-	names := make([]string, len(clause.Arrays))
+	aliases := make([]string, len(clause.Arrays))
 	for index, e := range clause.Arrays {
-		definition, isAliased := e.(*sql.Alias)
-		if isAliased {
-			e = definition.Expression
+		if definition, ok := e.(*sql.Alias); ok {
+			e, aliases[index] = definition.Expression, definition.Name
 		}
 		array, err := s.bind(e)
 		if err != nil {
 			return err
 		}
-		if arrays, names[index] = append(arrays, array.value), sql.ColumnName(array.label); isAliased {
-			names[index] = definition.Name
-		}
+		arrays = append(arrays, array.value)
 	}
 	elements, err := s.unnest(arrays, clause.Kind == sql.LeftArrayJoin, "ARRAY JOIN")
 	if err != nil {
 		return err
 	}
-	for index, name := range names {
-		delete(s.aliases, name)
-		if shadowed := s.findColumn([]string{name}); shadowed >= 0 {
-			s.columns[shadowed].column = elements[index]
-		} else {
-			s.columns = append(s.columns, scopeColumn{name: name, column: elements[index], notInAsterisk: true})
+	for index, element := range elements {
+		if aliases[index] != "" {
+			s.columns = slices.Insert(s.columns, 0, scopeColumn{name: aliases[index], column: element, notInAsterisk: true})
+			continue
+		}
+		array, _ := s.getColumnName(arrays[index])
+		for position := range s.columns {
+			if visible := &s.columns[position]; visible.column == array {
+				visible.column, visible.array = element, cmp.Or(visible.array, array)
+			}
 		}
 	}
 	return nil
@@ -59,7 +62,14 @@ func (s *selectAnalyzer) unnest(arrays []sql.Expression, isLeft bool, clause str
 		step.Elements = append(step.Elements, s.newName("", t.ElementType()))
 	}
 	s.pipeline.addStep(Step{ArrayJoin: step})
-	return step.Elements, nil
+	elements := slices.Clone(step.Elements)
+	for index, name := range names {
+		if t := s.types[name]; t.Kind == column.KindMap && err == nil {
+			entry := &column.Type{Kind: column.KindTuple, Elements: t.Elements, FieldNames: []string{"keys", "values"}}
+			elements[index], err = s.convertColumn(s.pipeline, elements[index], entry)
+		}
+	}
+	return elements, err
 }
 
 func (a *analyzer) countJoin() error {
@@ -87,8 +97,12 @@ func (s *selectAnalyzer) addJoin(clause sql.Join) error {
 	join.Right = right
 	leftCount := len(s.columns)
 	s.columns = append(s.columns, rightColumns...)
+	keys, err := s.analyzeUsing(join, clause.Using, leftCount)
+	if err != nil {
+		return err
+	}
 	if s.with.settings.JoinUseNulls {
-		if err := s.makeOuterSidesNullable(join, leftCount, clause.Using); err != nil {
+		if err := s.makeOuterSidesNullable(join, leftCount); err != nil {
 			return err
 		}
 	}
@@ -97,9 +111,8 @@ func (s *selectAnalyzer) addJoin(clause sql.Join) error {
 	}
 	if clause.On != nil {
 		err = s.analyzeJoinCondition(join, clause.On, leftCount)
-	} else {
-		err = s.analyzeUsing(join, clause.Using, leftCount)
 	}
+	s.columns = append(keys, s.columns...)
 	s.pipeline.addStep(Step{Join: join})
 	if join.KeepsRightRows() {
 		clear(s.computed) // An expression over an unmatched row's defaults is not the default of its column.
@@ -138,14 +151,14 @@ func (s *selectAnalyzer) findPlainColumn(e sql.Expression) int {
 	return -1
 }
 
-func (s *selectAnalyzer) makeOuterSidesNullable(join *Join, leftCount int, using []string) error {
+func (s *selectAnalyzer) makeOuterSidesNullable(join *Join, leftCount int) error {
 	for index := range s.columns {
 		visible, pipeline, isOuter := &s.columns[index], s.pipeline, join.KeepsRightRows()
 		if index >= leftCount {
 			pipeline, isOuter = join.Right, join.Kind == sql.LeftJoin || join.Kind == sql.FullJoin
 		}
 		t := s.types[visible.column]
-		if !isOuter || len(t.Elements) > 0 || join.Kind != sql.FullJoin && slices.Contains(using, visible.name) && index < leftCount {
+		if !isOuter || len(t.Elements) > 0 {
 			continue
 		}
 		var err error
@@ -170,27 +183,59 @@ func (s *selectAnalyzer) addJoinKey(join *Join, left, right string) error {
 	return err
 }
 
-func (s *selectAnalyzer) analyzeUsing(join *Join, names []string, leftCount int) error {
-	join.CopyKeys = join.KeepsRightRows()
+// analyzeUsing returns one column for each of names, which has the value of whichever side has a row. The columns
+// of the sides keep their own values, in the common type.
+func (s *selectAnalyzer) analyzeUsing(join *Join, names []string, leftCount int) ([]scopeColumn, error) {
+	join.CopyKeys = names != nil && join.KeepsRightRows()
+	var keys []scopeColumn
 	for _, name := range names {
 		hasName := func(c scopeColumn) bool { return c.name == name }
 		leftIndex, rightIndex := slices.IndexFunc(s.columns[:leftCount], hasName), slices.IndexFunc(s.columns[leftCount:], hasName)
 		if leftIndex < 0 || rightIndex < 0 {
-			return errcode.New(errcode.UnknownIdentifier, "column %s of USING is not on both sides of the JOIN", name)
+			return nil, errcode.New(errcode.UnknownIdentifier, "column %s of USING is not on both sides of the JOIN", name)
 		}
 		left, right := &s.columns[leftIndex], &s.columns[leftCount+rightIndex]
+		t, err := cast.FindSupertype(s.types[left.column], s.types[right.column])
+		if err != nil {
+			return nil, fmt.Errorf("column %s of USING: %w", name, err)
+		}
+		keyType := t
+		if join.Kind == sql.FullJoin && s.with.settings.JoinUseNulls && len(t.Elements) == 0 {
+			keyType = t.WithNullable(true)
+		}
 		// The join can overwrite its left key, so the key is a copy that no other name refers to.
-		copies, err := s.addColumns(s.pipeline, sql.NewIdentifier(left.column))
+		copies, err := s.addColumns(s.pipeline, newCast(sql.NewIdentifier(left.column), keyType))
+		if err != nil {
+			return nil, err
+		}
+		if err := s.addJoinKey(join, copies[0], right.column); err != nil {
+			return nil, err
+		}
+		left.isMerged, right.isMerged = true, true
+		if err := s.convertMergedColumns(join, name, t, leftCount); err != nil {
+			return nil, err
+		}
+		left.isOuterKey, right.isOuterKey = join.Kind == sql.RightJoin, !join.KeepsRightRows()
+		keys = append(keys, scopeColumn{name: name, column: join.LeftKeys[len(keys)]})
+	}
+	return keys, nil
+}
+
+// convertMergedColumns converts to t the columns that the key name of USING stands for, also those of earlier joins.
+func (s *selectAnalyzer) convertMergedColumns(join *Join, name string, t *column.Type, leftCount int) error {
+	for index, visible := range s.columns {
+		if !visible.isMerged || visible.isOuterKey || visible.name != name {
+			continue
+		}
+		pipeline := s.pipeline
+		if index >= leftCount {
+			pipeline = join.Right
+		}
+		converted, err := s.convertColumn(pipeline, visible.column, t.WithNullable(t.Nullable || s.types[visible.column].Nullable))
 		if err != nil {
 			return err
 		}
-		if err := s.addJoinKey(join, copies[0], right.column); err != nil {
-			return err
-		}
-		if key := join.LeftKeys[len(join.LeftKeys)-1]; join.CopyKeys || !s.types[key].Base().Equal(s.types[left.column].Base()) {
-			left.column = key
-		}
-		right.notInAsterisk = true
+		s.columns[index].column = converted
 	}
 	return nil
 }

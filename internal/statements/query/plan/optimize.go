@@ -159,8 +159,8 @@ func (s *Step) commutesWithFilter(names []string) bool {
 		return true
 	case s.Join != nil:
 		return !s.Join.NeedsAllRows() && !usesAny(s.Join.Right.listDefinedColumns())
-	case s.Aggregate != nil:
-		return len(s.Aggregate.Keys) > 0 && !s.Aggregate.WithTotals && !usesAny(s.listDefinedColumns())
+	case s.Aggregate != nil: // As in ClickHouse, a filter on the keys also applies to the totals, unless there is a HAVING.
+		return len(s.Aggregate.Keys) > 0 && s.Aggregate.TotalsFilter.Expression == nil && !usesAny(s.listDefinedColumns())
 	}
 	return (s.Compute != nil || s.ArrayJoin != nil) && !usesAny(s.listDefinedColumns())
 }
@@ -346,5 +346,18 @@ func Split(steps []Step) (shardSteps, coordinatorSteps []Step) {
 
 // isRowLocal reports whether the step handles each row independently of the others.
 func (s *Step) isRowLocal() bool {
-	return s.Filter != nil || s.Compute != nil || s.ArrayJoin != nil || s.Join != nil && !s.Join.NeedsAllRows()
+	return s.Filter != nil || s.Compute != nil || s.ArrayJoin != nil || s.Join != nil && !s.Join.NeedsAllRows() && !s.Join.Right.hasTotals()
+}
+
+// hasTotals reports whether the result can have a row of WITH TOTALS, which exists on the coordinator only.
+func (p *Pipeline) hasTotals() bool {
+	for _, step := range slices.Backward(p.Steps) {
+		if step.Aggregate != nil {
+			return step.Aggregate.WithTotals
+		}
+		if step.Join != nil && step.Join.Right.hasTotals() {
+			return true
+		}
+	}
+	return slices.ContainsFunc(p.Source.Union, (*Pipeline).hasTotals)
 }

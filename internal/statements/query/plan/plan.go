@@ -204,6 +204,7 @@ type Data struct {
 	Kind   DataKind
 	Fields []column.Field
 	Block  *column.Block
+	Totals *column.Block // The row of WITH TOTALS of the right side of a join, or nil. The shards do not get it.
 }
 
 // DataKind says what a Data value stands for.

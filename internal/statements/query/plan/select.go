@@ -153,8 +153,11 @@ func (s *selectAnalyzer) bindClauses() (*clauses, error) {
 func (s *selectAnalyzer) bindKeys(keys []sql.Expression, selected []bound, clause string) ([]sql.Expression, error) {
 	var values []sql.Expression
 	for _, key := range keys {
-		position, isPosition := int64(0), false
-		if literal, ok := key.(*sql.Literal); ok {
+		position, isPosition, unaliased := int64(0), false, key
+		if definition, ok := key.(*sql.Alias); ok {
+			unaliased = definition.Expression
+		}
+		if literal, ok := unaliased.(*sql.Literal); ok {
 			switch number := literal.Value.(type) {
 			case uint64:
 				position, isPosition = int64(min(number, 1<<32))-1, true
