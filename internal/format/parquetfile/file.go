@@ -77,6 +77,11 @@ func (r *boundedReader) ReadField() (thrift.Field, error) {
 	return field, err
 }
 
+// Discard lets the library skip a binary field. Without it, the library skips in a copy of the reader.
+func (r *boundedReader) Discard(sizeBytes int) (int, error) {
+	return r.thriftReader.(interface{ Discard(int) (int, error) }).Discard(sizeBytes)
+}
+
 func (r *boundedReader) ReadList() (thrift.List, error) {
 	list, err := r.thriftReader.ReadList()
 	if err == nil {
@@ -95,11 +100,34 @@ func (r *boundedReader) ReadMap() (thrift.Map, error) {
 
 // decodeThrift decodes the structure at the start of data.
 func decodeThrift(data []byte, destination any) (rest []byte, err error) {
-	reader := &boundedReader{new(thrift.CompactProtocol).NewReaderFromBytes(data), budget{remainingBytes: maxMetadataBytes}}
+	reader := &boundedReader{
+		thriftReader: new(thrift.CompactProtocol).NewReaderFromBytes(data), budget: budget{remainingBytes: maxMetadataBytes},
+	}
 	if err := thrift.NewDecoder(reader).Decode(destination); err != nil {
 		return nil, err
 	}
 	return data[reader.BytesRead():], nil
+}
+
+// footer, rowGroup and columnChunk hold the metadata that the reader uses. The structures of parquet-go also require fields that
+// the specification leaves optional, such as the value of a metadata key.
+type footer struct {
+	Schema    []format.SchemaElement `thrift:"2,required"`
+	RowGroups []rowGroup             `thrift:"4,required"`
+}
+
+type rowGroup struct {
+	Columns []columnChunk `thrift:"1,required"`
+	NumRows int64         `thrift:"3,required"`
+}
+
+type columnChunk struct {
+	MetaData struct {
+		Codec                format.CompressionCodec `thrift:"4,required"`
+		NumValues            int64                   `thrift:"5,required"`
+		DataPageOffset       int64                   `thrift:"9,required"`
+		DictionaryPageOffset int64                   `thrift:"11,optional"`
+	} `thrift:"3,optional"`
 }
 
 // File is an opened Parquet file.
@@ -108,7 +136,7 @@ type File struct {
 	Reserve func(sizeBytes int) error
 
 	data     []byte
-	metadata format.FileMetaData
+	metadata footer
 	columns  []*node
 }
 

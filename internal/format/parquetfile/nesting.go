@@ -65,7 +65,7 @@ func (p *schemaParser) parseNode(parentLevels levels, depth int) (*node, error) 
 // groupReader decodes one row group.
 type groupReader struct {
 	data    []byte
-	group   *format.RowGroup
+	group   *rowGroup
 	budget  budget
 	scratch []byte // The decompressed page.
 }

@@ -123,6 +123,17 @@ func TestReadFilesOfLibrary(t *testing.T) {
 	}
 }
 
+func TestMetadataKeyNeedsNoValue(t *testing.T) {
+	data, _, _ := writeSample(t, 3, parquet.KeyValueMetadata("note", "x"))
+	// The key takes the bytes of the value's field, so that the length of the footer stays.
+	edited := bytes.Replace(data, []byte("\x04note\x18\x01x"), []byte("\x07comment"), 1)
+	rowCount := 0
+	err := visitRowGroups(edited, func(_ []column.Field, block *column.Block) { rowCount += block.RowCount })
+	if err != nil || rowCount != 3 || bytes.Equal(edited, data) {
+		t.Errorf("%d rows, error %v, expected 3 rows from an edited footer", rowCount, err)
+	}
+}
+
 func TestLibraryReadsWrittenFile(t *testing.T) {
 	data, expected, _ := writeSample(t, 100)
 	var buffer bytes.Buffer
