@@ -38,6 +38,8 @@ func TestExactKeepsOrRefuses(t *testing.T) {
 		{"Decimal(9, 2)", "1.25", "Decimal(9, 1)", refused},
 		{"Int64", "1803945600", "DateTime", "'2027-03-02 00:00:00'"},
 		{"Int64", "-1", "DateTime", refused},
+		{"Int64", "1709782160147", "DateTime64(3)", refused},
+		{"Decimal(18, 1)", "-1709782160147", "DateTime64(6)", refused},
 		{"Int64", "1803945600", "DateTime64(3)", "'2027-03-02 00:00:00.000'"},
 		{"DateTime64(3)", "'2027-03-02 00:00:01.000'", "DateTime", "'2027-03-02 00:00:01'"},
 		{"DateTime64(3)", "'2027-03-02 00:00:01.500'", "DateTime", refused},

@@ -24,17 +24,27 @@ func planToTemporal(from, to *column.Type, mode Mode) (plan, bool) {
 	case from.Kind.IsTemporal():
 		return planBetweenTemporal(from, to, mode), true
 	case from.Kind == column.KindDecimal && to.Kind == column.KindDateTime64:
-		return planDecimal(from, to, mode)
+		return planSecondsToTicks(from, to, mode)
 	case !from.Kind.IsInteger() && !from.Kind.IsFloat():
 		return plan{}, false
 	case mode&Lossless != 0 && to.Kind == column.KindDateTime64:
-		return planDecimal(from, to, mode)
+		return planSecondsToTicks(from, to, mode)
 	case mode&Lossless != 0:
 		return chain(planNumber(from, column.Int64, mode), planNarrowing(to, mode)), true
 	case to.Kind == column.KindDateTime && (from.Kind == column.KindUInt32 || from.Kind == column.KindUInt16):
 		return planNumber(from, to, mode), true
 	}
 	return planNumberToTemporal(from, to), true
+}
+
+// planSecondsToTicks converts a number to DateTime64. A lossless conversion refuses a time outside the calendar.
+func planSecondsToTicks(from, to *column.Type, mode Mode) (plan, bool) {
+	result, ok := planDecimal(from, to, mode)
+	multiplier := PowerOfTen(to.Scale)
+	if !ok || mode&Lossless == 0 || multiplier > math.MaxInt64/(maximumSeconds+1) {
+		return result, ok
+	}
+	return chain(result, planRangeCheck(column.Int64, NewLimits(minimumSeconds*multiplier, (maximumSeconds+1)*multiplier-1))), true
 }
 
 // planNumberToTemporal clamps a number. A number that is too large for a count of days is a Unix time.
