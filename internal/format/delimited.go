@@ -116,12 +116,15 @@ func skipLineEnd(text []byte, position int) int {
 // delimitedDecoder decodes CSV and TabSeparated.
 type delimitedDecoder struct {
 	tokenizer
-	builder          *batchBuilder
-	header           headerKind
-	skippedLineCount uint64
+	declaredTokenizer tokenizer
+	headerDetection   HeaderDetection
+	builder           *batchBuilder
+	header            headerKind
+	skippedLineCount  uint64
 	// unflattenedFields are the columns of the insert if the builder's options hold flattened tuples.
 	unflattenedFields []column.Field
 
+	names   fieldIndex       // Set on first use.
 	columns []*columnBuilder // For each field of a line; nil for one to skip.
 	// headerLine is the text of the header without its line end, to recognize it in concatenated files.
 	headerLine []byte
@@ -137,14 +140,14 @@ func defineDelimitedReader(dialect dialect, header headerKind) func(io.Reader, R
 }
 
 func newDelimitedReader(dialect dialect, header headerKind, source io.Reader, options ReaderOptions, unflattenedFields []column.Field) Reader {
-	name, delimiter, skippedLineCount := "TabSeparated", byte('\t'), options.SkipFirstTSVLines
+	name, delimiter, skippedLineCount, detection := "TabSeparated", byte('\t'), options.SkipFirstTSVLines, options.TSVHeaderDetection
 	if dialect == dialectCSV {
-		name, delimiter, skippedLineCount = "CSV", cmp.Or(options.CSVDelimiter, ','), options.SkipFirstCSVLines
+		name, delimiter, skippedLineCount, detection = "CSV", cmp.Or(options.CSVDelimiter, ','), options.SkipFirstCSVLines, options.CSVHeaderDetection
 	}
 	reader := newRowReader(name, true, source, options)
 	reader.decoder = &delimitedDecoder{
-		tokenizer: tokenizer{dialect: dialect, delimiter: delimiter, lineEnd: '\n'},
-		builder:   &reader.builder, header: header, skippedLineCount: skippedLineCount, unflattenedFields: unflattenedFields,
+		declaredTokenizer: tokenizer{dialect: dialect, delimiter: delimiter}, headerDetection: detection,
+		builder: &reader.builder, header: header, skippedLineCount: skippedLineCount, unflattenedFields: unflattenedFields,
 	}
 	return reader
 }
@@ -237,11 +240,10 @@ func (d *delimitedDecoder) decodeField(c *columnBuilder, text []byte) (int, erro
 		return end, err
 	}
 	kind, value := c.baseType.Kind, field.text
-	isText := kind.IsString() || kind.IsEnum()
 	switch {
 	case !field.isQuoted && string(value) == `\N`:
 		return end, c.setNull()
-	case len(value) == 0 && d.dialect == dialectCSV && !field.isQuoted, !isText && len(bytes.TrimSpace(value)) == 0:
+	case len(value) == 0 && d.dialect == dialectCSV && !field.isQuoted, !isTextKind(kind) && len(bytes.TrimSpace(value)) == 0:
 		c.setMissing()
 		return end, nil
 	case d.dialect == dialectEscaped && len(c.baseType.Elements) == 0 && bytes.IndexByte(value, '\\') >= 0:

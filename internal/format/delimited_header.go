@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,28 +13,12 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
-const (
-	// maxTitleLines is how many lines can precede the header.
-	maxTitleLines = 20
-	// alternativeDelimiters are tried in turn if the first lines do not fit the delimiter of the format.
-	alternativeDelimiters = ",;\t|"
-)
-
 // line is a tokenized line near the start of the input.
 type line struct {
 	cells       []string // Unescaped.
 	start, end  int      // end is the index of the line end.
 	filledCount int      // Of cells that are not empty.
 }
-
-// layoutMatch is the result of reading the first lines with one tokenizer.
-type layoutMatch uint8
-
-const (
-	matchNothing    layoutMatch = iota
-	matchFieldCount             // The first line that is not empty has a field for each column.
-	matchHeader
-)
 
 func (t *tokenizer) scanLine(window []byte, start int) (line, error) {
 	result := line{start: start, end: start - 1}
@@ -59,34 +44,38 @@ func (t *tokenizer) scanLine(window []byte, start int) (line, error) {
 	return result, nil
 }
 
-// decodeHeader finds the delimiter and the header, which formats without names can also have.
+// decodeHeader reads the input as its format declares it. Only if the first line is not what the format declares does it
+// look for another delimiter, a header or title lines.
 func (d *delimitedDecoder) decodeHeader(window []byte, isFinal bool) (int, error) {
-	// The last byte can be the line feed that the reader adds.
-	if d.lineEnd = '\n'; bytes.IndexByte(window[:len(window)-1], '\n') < 0 && bytes.IndexByte(window[:max(len(window)-2, 0)], '\r') >= 0 && d.dialect != dialectRaw {
-		d.lineEnd = '\r'
-	}
+	d.tokenizer, d.headerLine = d.declaredTokenizer, nil // A shorter window can have changed them.
+	d.lineEnd = d.detectLineEnd(window, isFinal)
 	start, err := d.skipPreamble(window, isFinal)
 	if err != nil {
 		return 0, err
 	}
-	if d.header == noHeader && d.startsWithData(window[start:]) {
-		d.setColumns(d.builder.selectAllFields())
-		return start, nil
+	findHeader := d.findRequiredHeader
+	if d.header == noHeader {
+		findHeader = d.findOptionalHeader
 	}
-	first, match, err := d.chooseTokenizer(window, start, isFinal)
-	if err != nil {
-		return 0, err
+	header, err := findHeader(window, start, isFinal)
+	if err != nil || header == nil {
+		return start, err
 	}
-	if match != matchHeader && d.header == noHeader {
-		d.setColumns(d.builder.selectAllFields())
-		return start, nil
+	return d.applyHeader(window, *header, isFinal)
+}
+
+// detectLineEnd returns a carriage return for input that has those and no line feed, unless they are in the values of one row.
+func (d *delimitedDecoder) detectLineEnd(window []byte, isFinal bool) byte {
+	text := window[:len(window)-1] // The last byte can be the line feed that the reader adds.
+	if d.dialect == dialectRaw || bytes.IndexByte(text, '\n') >= 0 || bytes.IndexByte(text[:max(len(text)-1, 0)], '\r') < 0 {
+		return '\n'
 	}
-	if match != matchHeader {
-		if first, err = d.scanFilledLine(window, start); err != nil {
-			return 0, err
-		}
+	fields := d.builder.options.Fields
+	isOneRow := bytes.Count(text, []byte{d.delimiter}) == len(fields)-1 && (len(fields) > 1 || isFinal && fields[0].Type.Kind.IsString())
+	if isOneRow && d.dialect == dialectEscaped && d.header == noHeader && text[len(text)-1] != '\r' {
+		return '\n'
 	}
-	return d.applyHeader(window, first, isFinal)
+	return '\r'
 }
 
 // skipPreamble consumes the lines that the options skip, and the sep= line of spreadsheets.
@@ -108,91 +97,85 @@ func (d *delimitedDecoder) skipPreamble(window []byte, isFinal bool) (start int,
 	return start, nil
 }
 
-// startsWithData recognizes the usual input without tokenizing: a first line that starts with a digit and
-// has one delimiter between each pair of columns.
-func (d *delimitedDecoder) startsWithData(window []byte) bool {
-	fields := d.builder.options.Fields
-	firstLine, _, _ := bytes.Cut(window, []byte{d.lineEnd})
-	text := bytes.TrimPrefix(firstLine, []byte{'"'})
-	return len(text) > 0 && text[0]-'0' <= 9 && text[len(text)-1] > ' ' && text[len(text)-1] != d.delimiter &&
-		bytes.Count(text, []byte{d.delimiter}) == len(fields)-1 &&
-		!slices.ContainsFunc(fields, func(field column.Field) bool { return field.Name == "" || field.Name[0] == text[0] })
+// findOptionalHeader returns nil if input in a format without names starts with its rows.
+func (d *delimitedDecoder) findOptionalHeader(window []byte, start int, isFinal bool) (*line, error) {
+	d.setColumns(d.builder.selectAllFields())
+	rowErr := d.checkFirstRow(window[start:])
+	switch {
+	case errors.Is(rowErr, errIncomplete) && !isFinal:
+		return nil, rowErr
+	case rowErr != nil:
+		return d.guessLayout(window, start, isFinal)
+	case d.headerDetection == DetectNoHeader || !d.columns[0].baseType.Kind.IsString():
+		return nil, nil
+	}
+	first, err := d.scanLine(window, start)
+	if err != nil {
+		return nil, err
+	}
+	// CSV output quotes every string, so it never has a row of unquoted names.
+	isUnquotedCSV := d.dialect == dialectCSV && bytes.IndexByte(window[first.start:first.end], '"') < 0
+	if (d.headerDetection == DetectExactHeader || isUnquotedCSV) && d.hasAllColumnNames(first) {
+		return &first, nil
+	}
+	return d.findHeaderBelowPaddedTitle(window, start), nil
 }
 
-// chooseTokenizer keeps the tokenizer of the format unless another one fits the first lines better.
-func (d *delimitedDecoder) chooseTokenizer(window []byte, start int, isFinal bool) (header line, bestMatch layoutMatch, err error) {
-	index := fieldIndex{fields: slices.Concat(d.builder.options.Fields, d.listWholeTuples())}
-	candidate, best := d.tokenizer, d.tokenizer
-	for attempt := 0; ; attempt++ {
-		first, match, err := d.matchLayout(&candidate, &index, window, start)
-		if errors.Is(err, errIncomplete) && !isFinal && attempt == 0 {
-			return line{}, 0, err
+// findRequiredHeader returns the first line that is not empty if it names a column.
+func (d *delimitedDecoder) findRequiredHeader(window []byte, start int, isFinal bool) (*line, error) {
+	first, scanErr := d.scanFilledLine(window, start)
+	matchCount, exactCount := d.countColumnNames(first)
+	if scanErr != nil || matchCount == 0 {
+		if header, err := d.guessLayout(window, start, isFinal); header != nil || err != nil {
+			return header, err
 		}
-		if match > bestMatch {
-			header, bestMatch, best = first, match, candidate
-		}
-		if bestMatch == matchHeader || attempt == len(alternativeDelimiters) {
-			break
-		}
-		candidate = tokenizer{dialect: dialectCSV, delimiter: alternativeDelimiters[attempt], lineEnd: d.lineEnd}
+	} else if exactCount == 0 { // A title such as "Revenue" resembles a column name.
+		return cmp.Or(d.findHeaderBelowPaddedTitle(window, start), &first), nil
 	}
-	d.tokenizer = best
-	return header, bestMatch, nil
+	return &first, scanErr
+}
+
+// checkFirstRow returns the error of the first row of window, if it has one. It leaves the batch empty.
+func (d *delimitedDecoder) checkFirstRow(window []byte) (err error) {
+	if d.builder.rowCapacity == 0 {
+		d.builder.growRowCapacity()
+	}
+	for length := 0; d.builder.rowCount == 0 && err == nil; window = window[length:] {
+		if len(window) == 0 {
+			return errIncomplete
+		}
+		length, err = d.decodeRow(window)
+	}
+	d.builder.rowCount = 0
+	d.builder.rollBackRow()
+	return err
+}
+
+// countColumnNames returns the count of distinct columns that candidate names, and the count of its exact names among them.
+func (d *delimitedDecoder) countColumnNames(candidate line) (matchCount, exactCount int) {
+	if d.names.fields == nil {
+		d.names.fields = slices.Concat(d.builder.options.Fields, d.listWholeTuples())
+	}
+	isMatched := make([]bool, len(d.names.fields))
+	for position, name := range candidate.cells {
+		if index, isExact := d.names.find([]byte(name), position); index != unknownField && !isMatched[index] {
+			isMatched[index], matchCount, exactCount = true, matchCount+1, exactCount+int(column.ToByte(isExact))
+		}
+	}
+	return matchCount, exactCount
+}
+
+func (d *delimitedDecoder) hasAllColumnNames(candidate line) bool {
+	if !slices.Contains(candidate.cells, d.columns[0].field.Name) { // The usual case needs no index of names.
+		return false
+	}
+	_, exactCount := d.countColumnNames(candidate)
+	return exactCount == len(d.columns)
 }
 
 // listWholeTuples returns the tuples that a CSV header can also name as one column.
 func (d *delimitedDecoder) listWholeTuples() []column.Field {
 	return slices.DeleteFunc(slices.Clone(d.unflattenedFields), func(field column.Field) bool { return !isFlattened(field.Type) })
-}
-
-// matchLayout looks for a header that only title lines precede. A title has at most one filled cell, or
-// fewer than half as many as the header.
-func (d *delimitedDecoder) matchLayout(candidate *tokenizer, index *fieldIndex, window []byte, start int) (line, layoutMatch, error) {
-	fieldCount, match, titleCellCount := len(d.builder.options.Fields), matchNothing, 0
-	for lineCount := 0; lineCount <= maxTitleLines && start < len(window); lineCount++ {
-		current, err := candidate.scanLine(window, start)
-		if err != nil && titleCellCount > 0 {
-			break
-		} else if err != nil {
-			return line{}, match, err
-		}
-		isBelowTitle := titleCellCount <= min(1, current.filledCount-1) || 2*titleCellCount < current.filledCount
-		if isBelowTitle && d.isHeader(current, index) {
-			return current, matchHeader, nil
-		}
-		if titleCellCount == 0 && current.filledCount > 0 && len(current.cells) >= fieldCount &&
-			strings.Join(current.cells[fieldCount:], "") == "" {
-			match = matchFieldCount
-		}
-		if titleCellCount = max(titleCellCount, current.filledCount); titleCellCount > max(1, fieldCount/2) {
-			break
-		}
-		start = skipLineEnd(window, current.end)
-	}
-	return line{}, match, nil
-}
-
-func (d *delimitedDecoder) isHeader(candidate line, index *fieldIndex) bool {
-	matchedIndexes := map[int]bool{}
-	for position, name := range candidate.cells {
-		fieldIndex, isExact := index.find([]byte(name), position)
-		// A lone string that resembles its column's name is more likely a value.
-		if fieldIndex != unknownField && (isExact || d.header != noHeader || len(candidate.cells) > 1 || !index.fields[fieldIndex].Type.Kind.IsString()) {
-			matchedIndexes[fieldIndex] = true
-		}
-	}
-	matchCount := len(matchedIndexes)
-	switch {
-	case matchCount == 0:
-		return false
-	case matchCount == 1 && len(index.fields) > 1:
-		// One name is also what a title or a row of strings can hold. A header with one known name is still
-		// accepted as the first line of a format with names.
-		return false
-	case d.header != noHeader:
-		return true
-	}
-	return 2*matchCount > candidate.filledCount
 }
 
 func (t *tokenizer) scanFilledLine(window []byte, start int) (line, error) {
@@ -223,8 +206,10 @@ func (d *delimitedDecoder) applyHeader(window []byte, names line, isFinal bool) 
 	if err != nil {
 		return 0, err
 	}
-	d.headerLine = bytes.Clone(window[names.start:names.end])
 	d.setColumns(columns)
+	if d.checkFirstRow(window[names.start:]) != nil { // Otherwise a row can equal the header.
+		d.headerLine = bytes.Clone(window[names.start:names.end])
+	}
 	return end, nil
 }
 
@@ -240,10 +225,10 @@ func (d *delimitedDecoder) setColumns(columns []*columnBuilder) {
 	d.columns = columns
 	// Empty fields are ordinary values of strings and of nullable columns.
 	d.skipsDelimiterLines = slices.ContainsFunc(d.builder.fields, func(field column.Field) bool {
-		return !field.Type.Nullable && !field.Type.Kind.IsString() && !field.Type.Kind.IsEnum()
+		return !field.Type.Nullable && !isTextKind(field.Type.Kind)
 	})
-	d.skipsEmptyLines = len(columns) > 1 || d.dialect == dialectCSV || !columns[0].baseType.Kind.IsString()
-	if !d.skipsDelimiterLines {
-		d.headerLine = nil // A row of strings can equal the header.
-	}
+	d.skipsEmptyLines = len(columns) > 1 || d.dialect == dialectCSV || !isTextKind(columns[0].baseType.Kind)
 }
+
+// isTextKind reports whether the empty text can be a value of kind.
+func isTextKind(kind column.Kind) bool { return kind.IsString() || kind.IsEnum() }

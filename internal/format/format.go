@@ -41,9 +41,22 @@ type ReaderOptions struct {
 	// CSVDelimiter is the separator to try first. Zero means a comma.
 	CSVDelimiter byte
 	// The counts of lines to ignore at the start of CSV and of TabSeparated input.
-	SkipFirstCSVLines, SkipFirstTSVLines uint64
-	DateOrder                            textvalue.DateOrder
+	SkipFirstCSVLines, SkipFirstTSVLines   uint64
+	DateOrder                              textvalue.DateOrder
+	CSVHeaderDetection, TSVHeaderDetection HeaderDetection
+	// SkipNestedObjects makes the JSON key "a" unknown instead of the parent of a column "a.b".
+	SkipNestedObjects bool
 }
+
+// HeaderDetection says when the first line of CSV or TabSeparated without names is a header.
+type HeaderDetection uint8
+
+// The values of HeaderDetection.
+const (
+	DetectEvidentHeader HeaderDetection = iota // If it is not a valid row, or is the unquoted names of all columns in CSV.
+	DetectExactHeader                          // Also if it is the names of all columns, quoted or in TabSeparated, as in ClickHouse.
+	DetectNoHeader
+)
 
 // Reader decodes the rows of an insert.
 type Reader interface {

@@ -2,13 +2,10 @@ package format
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
@@ -45,8 +42,15 @@ type jsonColumn struct {
 // predictedKey holds the bytes that preceded a value in the previous row, such as `,"name":`. Rows from one
 // producer repeat them, so one comparison replaces tokenizing and looking up the key.
 type predictedKey struct {
-	prefix []byte
-	column *jsonColumn // Nil for a value to skip.
+	prefix    []byte
+	column    *jsonColumn // Nil for a value to skip.
+	isInexact bool        // The key only resembles the name of the column.
+}
+
+// deferredMember is a member whose key only resembles the name of its column. It counts if the object lacks the exact name.
+type deferredMember struct {
+	column *jsonColumn
+	text   []byte // Starts with the value.
 }
 
 // jsonDecoder decodes the JSON formats. Each accepts its rows in sequence, in one array or in a document.
@@ -57,13 +61,14 @@ type jsonDecoder struct {
 	isDocument bool // The format is JSON or JSONCompact.
 	state      jsonState
 
-	columns     []*jsonColumn // For arrays, one for each element, nil for one to skip. For objects, one for each field.
-	names       fieldIndex
-	predictions []predictedKey
-	attempt     int // Counts calls of decodeObject.
-	setCount    int // Of columns with a value in the current row.
-	hasKnownKey bool
-	unknownKey  string // The first one, while no key is known.
+	columns         []*jsonColumn // For arrays, one for each element, nil for one to skip. For objects, one for each field.
+	names           fieldIndex
+	predictions     []predictedKey
+	deferredMembers []deferredMember // Of the current row.
+	attempt         int              // Counts calls of decodeObject.
+	setCount        int              // Of columns with a value in the current row.
+	hasKnownKey     bool
+	unknownKey      string // The first one, while no key is known.
 }
 
 func defineJSONReader(rowKind jsonRowKind, header headerKind, isDocument bool) func(io.Reader, ReaderOptions) Reader {
@@ -130,7 +135,7 @@ func (d *jsonDecoder) unmarshalValue(text []byte, destination any) (rest []byte,
 // consumes nothing of an object without "data", which is a row.
 func (d *jsonDecoder) decodeDocumentStart(text []byte) (rest []byte, names []string, err error) {
 	errFound := errors.New("found the data")
-	var meta []struct{ Name string }
+	var meta []struct{ Name, Type string }
 	_, err = visitJSONList(text, '{', func(member []byte) (_ []byte, err error) {
 		var key []byte
 		if key, member, err = cutJSONKey(nil, member); err != nil {
@@ -143,6 +148,10 @@ func (d *jsonDecoder) decodeDocumentStart(text []byte) (rest []byte, names []str
 			return nil, errFound
 		case string(key) == "meta" && member[0] == '[' && (!isColumn || d.names.fields[index].Type.Kind != column.KindArray):
 			return d.unmarshalValue(member, &meta)
+		case string(key) == "meta": // Either the columns of a document, or the value of the column meta in a row.
+			if _, err := d.unmarshalValue(member, &meta); err != nil || len(meta) == 0 || meta[0].Name == "" || meta[0].Type == "" {
+				meta = nil
+			}
 		}
 		return d.skipValue(member, 0)
 	})
@@ -269,127 +278,4 @@ func (d *jsonDecoder) decodeArray(text []byte) ([]byte, error) {
 	}
 	d.builder.rowCount++
 	return rest, nil
-}
-
-func (d *jsonDecoder) decodeObject(text []byte) (rest []byte, err error) {
-	d.attempt, d.setCount = d.attempt+1, 0
-	for position := 0; position == 0 || len(text) == 0 || text[0] != '}'; position++ {
-		if position < len(d.predictions) {
-			prediction := &d.predictions[position]
-			if length := len(prediction.prefix); length > 0 && len(text) > length && text[length] > ' ' && startsWithKey(text, prediction.prefix) {
-				if text, err = d.decodeMember(prediction.column, text[length:]); err != nil {
-					return nil, err
-				}
-				continue
-			}
-		}
-		if text, err = d.decodeUnpredictedMember(text, position); err != nil {
-			return nil, err
-		}
-	}
-	for index := 0; d.setCount < len(d.columns); index++ {
-		if c := d.columns[index]; c.lastAttempt != d.attempt {
-			c.setMissing()
-			d.setCount++
-		}
-	}
-	d.builder.rowCount++
-	return text[1:], nil
-}
-
-// startsWithKey compares a prefix of the usual length as two overlapping words. text is at least as long.
-func startsWithKey(text, prefix []byte) bool {
-	if last := len(prefix) - 8; uint(last) <= 8 {
-		return binary.LittleEndian.Uint64(text) == binary.LittleEndian.Uint64(prefix) &&
-			binary.LittleEndian.Uint64(text[last:]) == binary.LittleEndian.Uint64(prefix[last:])
-	}
-	return string(text[:len(prefix)]) == string(prefix)
-}
-
-func (d *jsonDecoder) decodeMember(c *jsonColumn, text []byte) ([]byte, error) {
-	if c != nil {
-		if c.lastAttempt == d.attempt {
-			return nil, c.describeError(errDuplicateKey)
-		}
-		c.lastAttempt = d.attempt
-		d.setCount++
-		// An unsigned integer is the commonest value, so it skips the dispatch.
-		if c.scanKind == scanInteger {
-			if value, length := textvalue.ScanDigits(text); length > 0 && length < len(text) && text[length] == ',' && value <= c.maxPositive {
-				c.store(d.builder.rowCount, value)
-				return text[length:], nil
-			}
-		}
-	}
-	return d.decodeValue(c, text)
-}
-
-// decodeUnpredictedMember consumes the brace or the comma before a member, and the member. At the end of the
-// object it stops at the closing brace.
-func (d *jsonDecoder) decodeUnpredictedMember(start []byte, position int) (rest []byte, err error) {
-	text := textvalue.SkipSpace(start)
-	if position == 0 {
-		text = text[1:]
-	} else if len(text) == 0 || text[0] != '}' {
-		if text, err = cutByte(text, ','); err != nil {
-			return nil, err
-		}
-	}
-	if text = textvalue.SkipSpace(text); len(text) > 0 && text[0] == '}' {
-		return text, nil
-	}
-	if d.scratch, text, err = cutJSONKey(d.scratch[:0], text); err != nil {
-		return nil, err
-	}
-	c, isParent, err := d.findColumn(d.scratch, position)
-	switch prefix := start[:len(start)-len(text)]; {
-	case err != nil:
-		return nil, err
-	case isParent:
-		return d.decodeNestedObject(string(d.scratch)+".", text)
-	case position < maxPredictedKeys && len(prefix) <= maxPredictedKeyBytes:
-		d.predictions = append(d.predictions, make([]predictedKey, max(position+1-len(d.predictions), 0))...)
-		d.predictions[position] = predictedKey{append(d.predictions[position].prefix[:0], prefix...), c}
-	}
-	return d.decodeMember(c, text)
-}
-
-// findColumn returns nil for a key to skip. isParent says that columns have names like "key.field".
-func (d *jsonDecoder) findColumn(key []byte, position int) (c *jsonColumn, isParent bool, err error) {
-	if index, _ := d.names.find(key, position); index != unknownField {
-		d.hasKnownKey = true
-		return d.columns[index], false, nil
-	}
-	if slices.ContainsFunc(d.names.fields, func(field column.Field) bool {
-		return len(field.Name) > len(key) && field.Name[len(key)] == '.' && strings.HasPrefix(field.Name, string(key))
-	}) {
-		return nil, true, nil
-	}
-	if !d.builder.options.SkipUnknownFields {
-		return nil, false, fmt.Errorf("unknown column %s", textvalue.QuoteExcerpt(key))
-	}
-	d.builder.options.noteSkippedField()
-	if d.unknownKey == "" {
-		d.unknownKey = textvalue.QuoteExcerpt(key)
-	}
-	return nil, false, nil
-}
-
-// decodeNestedObject sets the columns whose names are prefix and a key of the object.
-func (d *jsonDecoder) decodeNestedObject(prefix string, text []byte) ([]byte, error) {
-	if text[0] != '{' {
-		return d.skipValue(text, 0)
-	}
-	return visitJSONList(text, '{', func(text []byte) (rest []byte, err error) {
-		if d.scratch, text, err = cutJSONKey(append(d.scratch[:0], prefix...), text); err != nil {
-			return nil, err
-		}
-		c, isParent, err := d.findColumn(d.scratch, 0)
-		if err != nil {
-			return nil, err
-		} else if isParent {
-			return d.decodeNestedObject(string(d.scratch)+".", text)
-		}
-		return d.decodeMember(c, text)
-	})
 }

@@ -41,6 +41,7 @@ func (f *jsonParserFactory) newElementParser(t *column.Type) jsonParser {
 // newParser returns a parser for t, which is not nullable. Every type accepts its text in a JSON string.
 func (f *jsonParserFactory) newParser(t *column.Type) jsonParser {
 	parseString := textvalue.NewParser(t, f.builder.getTextOptions())
+	readsEmptyAsZero := t.Kind.IsInteger() && t.Kind != column.KindBool || t.Kind == column.KindDecimal // As in ClickHouse.
 	var parseOther jsonParser
 	switch t.Kind {
 	case column.KindArray:
@@ -58,6 +59,9 @@ func (f *jsonParserFactory) newParser(t *column.Type) jsonParser {
 		}
 		if f.scratch, rest, err = appendJSONString(f.scratch[:0], text); err != nil {
 			return nil, err
+		}
+		if len(f.scratch) == 0 && readsEmptyAsZero {
+			f.scratch = append(f.scratch, '0')
 		}
 		return rest, parseString(destination, f.scratch)
 	}
@@ -108,6 +112,8 @@ func (f *jsonParserFactory) newMapParser(t *column.Type) jsonParser {
 func (f *jsonParserFactory) newTupleParser(t *column.Type) jsonParser {
 	parsers := column.MapSlice(t.Elements, f.newElementParser)
 	names := fieldIndex{fields: listTupleFields("", t)}
+	// inexactValues holds the value of a key that only resembles the name of a field. An exact name takes precedence.
+	inexactValues := make([][]byte, len(parsers))
 	return func(destination column.Vector, text []byte) (rest []byte, err error) {
 		fields, row, count := destination.(*column.Tuple).Fields, destination.Len(), 0
 		if text[0] != '{' {
@@ -122,24 +128,33 @@ func (f *jsonParserFactory) newTupleParser(t *column.Type) jsonParser {
 			}
 			return rest, err
 		}
+		clear(inexactValues)
 		rest, err = visitJSONList(text, '{', func(text []byte) (rest []byte, err error) {
 			if f.scratch, text, err = cutJSONKey(f.scratch[:0], text); err != nil {
 				return nil, err
 			}
-			index, _ := names.find(f.scratch, count)
+			index, isExact := names.find(f.scratch, count)
 			switch count++; {
 			case index == unknownField && f.builder.options.SkipUnknownFields:
 				return f.skipValue(text, 0)
 			case index == unknownField:
 				return nil, fmt.Errorf("unknown tuple field %s", textvalue.QuoteExcerpt(f.scratch))
-			case fields[index].Len() > row:
+			case isExact && fields[index].Len() > row, !isExact && inexactValues[index] != nil:
 				return nil, errDuplicateKey
+			case !isExact:
+				inexactValues[index] = text
+				return f.skipValue(text, 0)
 			}
 			return parsers[index](fields[index], text)
 		})
 		for index := 0; index < len(fields) && err == nil; index++ {
-			if fields[index].Len() == row {
+			switch isSet := fields[index].Len() > row; {
+			case !isSet && inexactValues[index] != nil:
+				_, err = parsers[index](fields[index], inexactValues[index])
+			case !isSet:
 				err = textvalue.AppendDefault(fields[index], t.Elements[index])
+			case inexactValues[index] != nil && !f.builder.options.SkipUnknownFields:
+				err = errDuplicateKey
 			}
 		}
 		return rest, err

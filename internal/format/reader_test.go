@@ -25,6 +25,7 @@ type readCase struct {
 
 const (
 	sampleFields = "user_id UInt8, name String, at DateTime"
+	logFields    = "level String, at Date, message String"
 	sampleRows   = "1,'a','2024-01-31 10:00:00';2,'b','2024-02-01 00:00:00'"
 )
 
@@ -54,6 +55,22 @@ var acceptedCases = []readCase{
 	{"TSV", sampleFields, "1\ta\t2024-01-31 10:00:00\r\n\n2\tb\t\"2024-02-01\"\r\n", sampleRows},
 	{"TSV", sampleFields, "user_id,name,at\n1,a,2024-01-31 10:00:00\n2,b,2024-02-01\n", sampleRows},
 	{"TSV", "s String", "a\\tb\\\nc\\x41\\q\n\n\"q\"\n S \nx,y", `'a\tb\ncA\\q';'';'"q"';' S ';'x,y'`},
+	{"TSV", logFields, "a\t2027-01-08\tb\nc\t2027-01-08\tid, level, message\n", "'a','2027-01-08','b';'c','2027-01-08','id, level, message'"},
+	{"CSV", logFields, "a,2027-01-08,at|level|message\n", "'a','2027-01-08','at|level|message'"},
+	{"CSV", logFields, "a,,\nmessage,,level\n", "'a',?,?;'message',?,'level'"},
+	{"CSV", logFields, "Report,,\n,,\nmessage,at,level\na,2027-01-08,b\n", "'b','2027-01-08','a'"},
+	{"CSV", logFields, "Report, January\nmessage;at;level\na;2027-01-08;b\n", "'b','2027-01-08','a'"},
+	{"CSVWithNames", logFields, "message\na\nat|level\n", "?,?,'a';?,?,'at|level'"},
+	{"CSVWithNames", logFields, "Message\na\nat|level\n", "?,?,'a';?,?,'at|level'"},
+	{"CSVWithNames", logFields, "Message,\nlevel,message\na,b\n", "'a',?,'b'"},
+	{"CSV", "a String, b String", "b,a\nx,y\n", "'y','x'"},
+	{"CSV", "a String, b String", "B,A\nx,y\n", "'B','A';'x','y'"},
+	{"TSV", "a String, b String", "x\ry\tz\n", `'x\ry','z'`},
+	{"TSV", "a String, b String", "w\tx\ry\tz", `'w','x';'y','z'`},
+	{"JSONEachRow", sampleFields, `{"User-ID":"x","user_id":1} {"User-ID":2} {"user_id":3,"USER_ID":4,"User-ID":5}`, "1,?,?;2,?,?;3,?,?"},
+	{"JSONEachRow", "t Tuple(a UInt8, b UInt8)", `{"t":{"A":"x","a":1,"B":2}} {"t":{}}`, "(1,2);(0,0)"},
+	{"JSONEachRow", "a Int8, b Array(UInt8), d Decimal(9, 2)", `{"a":"","b":[""],"d":""}`, "0,[0],0"},
+	{"JSONEachRow", "t DateTime, d Date", `{"t":"0001-01-01T00:00:00Z","d":"0001-01-01"}`, "'1970-01-01 00:00:00','1970-01-01'"},
 	{"TSVRaw", "s String, n Nullable(UInt8)", "a\\tb\t\\N\n", `'a\\tb',NULL`},
 	{"TSV", "e Enum8('on' = 1, 'off' = 2), b Bool, d Decimal(5, 2)", "OFF\tYes\t1.239\n1\t0\t-1e2\n", "'off',true,1.23;'on',false,-100"},
 	{"JSONEachRow", sampleFields, `{"user_id":1,"name":"a","at":"2024-01-31 10:00:00"}{"at":1706745600, "x":[{"y":null}], "Name" : "\u0062","user_id":"2"}`, sampleRows},
@@ -93,6 +110,11 @@ var rejectedCases = []readCase{
 	{"CSV", sampleFields, "1,a,1969-12-31 23:59:59\n", "out of range"},
 	{"CSV", sampleFields, "1,a,01/02/2024\n", "the order of day and month is ambiguous"},
 	{"CSV", sampleFields, "1,a,45356.5\n", "the number is ambiguous"},
+	{"TSV", logFields, "a\tnever\tb\nc\t2027-01-08\tid, level, message\n", "row 1, column at"},
+	{"TSV", logFields, "a\nb\t2027-01-08\tc\nlevel, message\n", "row 1, column at"},
+	{"CSV", sampleFields, "1,,\nuser_id,name,at\n", "row 2, column user_id"},
+	{"JSONEachRow", sampleFields, `{"User-ID":1,"USER_ID":2}`, "the key twice"},
+	{"JSONEachRow", sampleFields, `{"at":"0001-01-02T00:00:00Z"}`, "out of range"},
 	{"TSV", "a Float32", "1,234\n", "the comma is ambiguous"},
 	{"CSV", "a Float32", "1e39\n", "out of range"},
 	{"CSV", "a UInt64", "18446744073709551616\n" + strings.Repeat(" ", 30), "out of range"},
@@ -195,6 +217,8 @@ func TestStrictOptions(t *testing.T) {
 		{"JSONEachRow", sampleFields, `{"user_id":1,"note":2}`, `row 1: unknown column "note"`},
 		{"JSONEachRow", sampleFields, `{"user_id":null}`, "row 1, column user_id: the value is NULL"},
 		{"JSONEachRow", "a Array(UInt8)", `{"a":[null]}`, "is not nullable"},
+		{"JSONEachRow", sampleFields, `{"Name":"a","name":"b"}`, "the key twice"},
+		{"JSONEachRow", "n__k Array(String)", `{"n":null} {"n":[{"k":"x"}]}`, `row 2: unknown column "n"`},
 		{"Values", sampleFields, "(1 + 1,'a',0)", "expected a literal"},
 	} {
 		_, err := describeRows(c.format, []byte(c.input), ReaderOptions{Fields: parseFields(t, c.fields), RejectNulls: true}, windowBytes)
@@ -209,6 +233,15 @@ func TestTextOptions(t *testing.T) {
 	const expected = "'2024-01-02','a,b'"
 	if actual, err := describeRows("CSV", []byte("x:y:z\nx\n01/02/2024:a,b\n"), options, windowBytes); err != nil || actual != expected {
 		t.Errorf("rows %s, error %v, expected %s", actual, err, expected)
+	}
+}
+
+func TestHeaderDetectionOptions(t *testing.T) {
+	options := ReaderOptions{Fields: parseFields(t, "a String"), CSVHeaderDetection: DetectNoHeader, TSVHeaderDetection: DetectExactHeader}
+	for name, expected := range map[string]string{"CSV": "'a';'b'", "TSV": "'b'"} {
+		if actual, err := describeRows(name, []byte("a\nb\n"), options, windowBytes); err != nil || actual != expected {
+			t.Errorf("%s: rows %s, error %v, expected %s", name, actual, err, expected)
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/workload"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/column/vectortest"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
@@ -71,6 +72,50 @@ func TestEveryFormatReadsWhatItWrites(t *testing.T) {
 			checkDecoded(t, name, input, fields, block, []int{1 + random.IntN(100), windowBytes}[random.IntN(2)])
 		}
 	}
+}
+
+// generateMisleadingText returns column names and other text that has a meaning in some format, joined by a separator.
+func generateMisleadingText(random *rand.Rand, fields []column.Field) string {
+	separators := []string{",", ", ", ";", "\t", "|", "\n", "\r", "\r\n", " "}
+	tokens := []string{"", "", " ", `"`, "'", `\`, `\N`, "NULL", "sep=", "String", "UInt8", "Report", "1"}
+	words := make([]string, 1+random.IntN(2)*random.IntN(len(fields)+1))
+	for index := range words {
+		name := fields[random.IntN(len(fields))].Name
+		words[index] = []string{name, name, strings.ToUpper(name), tokens[random.IntN(len(tokens))]}[random.IntN(4)]
+	}
+	return strings.Join(words, separators[random.IntN(len(separators))])
+}
+
+func TestExportWithNamesAndSeparatorsReloadsEqual(t *testing.T) {
+	types := parseFields(t, "a String, b String, c String, d Nullable(String), e UInt8, f Enum8('' = 1, 'data' = 2), g Array(UInt8)")
+	names := []string{"level", "message", "user id", "data", "meta", "1", "2", "String", "a,b"}
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		var fields []column.Field
+		for _, index := range random.Perm(len(names))[:1+random.IntN(4)] {
+			fields = append(fields, column.Field{Name: names[index], Type: types[random.IntN(len(types))].Type})
+		}
+		block := column.NewBlock(fields)
+		block.RowCount = 1 + random.IntN(4)
+		for index, field := range fields {
+			parse := textvalue.NewParser(field.Type, textvalue.Options{})
+			for range block.RowCount {
+				// The column takes the first of these that its type can hold.
+				texts := []string{field.Name, generateMisleadingText(random, fields), "1", "[1]"}[random.IntN(2):]
+				if !slices.ContainsFunc(texts, func(text string) bool { return parse(block.Vectors[index], []byte(text)) == nil }) {
+					t.Fatalf("none of %q is a value of %s", texts, field.Type)
+				}
+			}
+		}
+		for _, name := range listLosslessFormats() {
+			checkDecoded(t, name, encodeBlocks(t, name, fields, block), fields, block, windowBytes)
+		}
+	}
+}
+
+func TestBinaryStringIsNotDecodedAsUTF16(t *testing.T) {
+	fields, block := parseFields(t, "a String"), &column.Block{RowCount: 1, Vectors: []column.Vector{column.NewStrings("\xff\xfea\x00")}}
+	checkDecoded(t, "TSV", encodeBlocks(t, "TSV", fields, block), fields, block, windowBytes)
 }
 
 func TestLargeInputSpansBatches(t *testing.T) {

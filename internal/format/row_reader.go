@@ -149,7 +149,9 @@ func (r *rowReader) readFirstWindow() error {
 	if err := r.fillBuffer(); err != nil {
 		return err
 	}
-	if r.isText && (bytes.HasPrefix(r.buffer, []byte("\xff\xfe")) || bytes.HasPrefix(r.buffer, []byte("\xfe\xff"))) {
+	hasUTF16Mark := bytes.HasPrefix(r.buffer, []byte("\xff\xfe")) || bytes.HasPrefix(r.buffer, []byte("\xfe\xff"))
+	// A binary string can start with those bytes too, but TabSeparated escapes the zero byte that a UTF-16 line end has.
+	if r.isText && hasUTF16Mark && bytes.IndexByte(r.buffer, 0) >= 0 {
 		encoded := io.MultiReader(bytes.NewReader(bytes.Clone(r.buffer)), r.source)
 		r.source = transform.NewReader(encoded, unicode.BOMOverride(transform.Nop))
 		r.buffer, r.isFinal = r.buffer[:0], false

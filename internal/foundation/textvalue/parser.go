@@ -37,7 +37,8 @@ const (
 // Options configures a parser. The zero value suits CAST.
 type Options struct {
 	// Lenient also accepts what spreadsheets write: surrounding spaces, digit groups, a decimal comma,
-	// 1.0, 1e3 and true for an integer, and enum names in another letter case.
+	// 1.0, 1e3 and true for an integer, and enum names in another letter case. It reads 0001-01-01 as the least
+	// value of a Date, a Date32 or a DateTime.
 	Lenient bool
 	// NumberLiteral states that the text is an unquoted number of SQL or JSON. Such a number is a count of
 	// days for a Date, the value of an enum member, and never a date like 20240131.

@@ -31,12 +31,24 @@ func (t timestamp) toTicks(zone *Zone, scale int) (int64, error) {
 	return seconds*ticksPerSecond + fraction, nil
 }
 
+// zeroTimeSeconds is 0001-01-01 00:00:00, which Go and .NET write for a time that is not set.
+const zeroTimeSeconds = -62135596800
+
 func newTemporalParser(t *column.Type, options Options) Parser {
 	zone, err := LoadZone(t.TimeZone)
 	if err != nil {
 		return func(column.Vector, []byte) error { return err }
 	}
-	parseDays := func(text []byte) (int64, error) { return parseDate(text, options) }
+	parseDays := func(text []byte) (int64, error) {
+		days, err := parseDate(text, options)
+		switch {
+		case !options.Lenient || days != zeroTimeSeconds/secondsPerDay:
+			return days, err
+		case t.Kind == column.KindDate32:
+			return MinDate32, err
+		}
+		return 0, err
+	}
 	parseTicks := func(text []byte) (int64, error) {
 		if options.NumberLiteral && t.Scale > 0 {
 			// An integer is a count of ticks, unless its length is that of a current Unix time in some unit.
@@ -48,6 +60,9 @@ func newTemporalParser(t *column.Type, options Options) Parser {
 		parsed, err := parseTimestamp(text, options)
 		if err != nil {
 			return 0, err
+		}
+		if options.Lenient && parsed.seconds == zeroTimeSeconds && t.Kind == column.KindDateTime {
+			return 0, nil
 		}
 		return parsed.toTicks(zone, t.Scale)
 	}

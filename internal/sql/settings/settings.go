@@ -57,6 +57,9 @@ type Settings struct {
 	FormatCSVDelimiter                 string // One byte.
 	InputFormatCSVSkipFirstLines       uint64
 	InputFormatTSVSkipFirstLines       uint64
+	InputFormatCSVDetectHeader         string // auto, 0 or 1.
+	InputFormatTSVDetectHeader         string
+	InputFormatImportNestedJSON        bool
 	DateTimeInputFormat                string // basic, best_effort, best_effort_us or best_effort_day_first.
 	OutputFormatJSONQuote64BitIntegers bool
 	OutputFormatJSONQuoteDenormals     bool

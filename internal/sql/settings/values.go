@@ -132,6 +132,14 @@ func newStringType(name string, parse func(string) (string, error)) valueType[st
 
 var stringType = newStringType("String", func(text string) (string, error) { return text, nil })
 
+var autoBoolType = newStringType("BoolAuto", func(text string) (string, error) {
+	if strings.EqualFold(text, "auto") {
+		return "auto", nil
+	}
+	value, err := boolType.parse(text)
+	return boolType.format(value), err
+})
+
 var characterType = newStringType("Char", func(text string) (string, error) {
 	if len(text) != 1 {
 		return "", errcode.New(errcode.BadArguments, "expected one ASCII character")

@@ -49,6 +49,10 @@ var dateOrders = map[string]textvalue.DateOrder{
 	"best_effort_day_first": textvalue.DateOrderDayFirst,
 }
 
+var headerDetections = map[string]format.HeaderDetection{
+	"auto": format.DetectEvidentHeader, "0": format.DetectNoHeader, "1": format.DetectExactHeader,
+}
+
 func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.ReaderOptions {
 	return format.ReaderOptions{
 		Fields:             insert.Fields(),
@@ -58,6 +62,9 @@ func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.Reade
 		SkipFirstCSVLines:  s.InputFormatCSVSkipFirstLines,
 		SkipFirstTSVLines:  s.InputFormatTSVSkipFirstLines,
 		DateOrder:          dateOrders[s.DateTimeInputFormat],
+		CSVHeaderDetection: headerDetections[s.InputFormatCSVDetectHeader],
+		TSVHeaderDetection: headerDetections[s.InputFormatTSVDetectHeader],
+		SkipNestedObjects:  !s.InputFormatImportNestedJSON,
 		RejectNulls:        !s.InputFormatNullAsDefault,
 		CSVDelimiter:       s.FormatCSVDelimiter[0],
 	}
