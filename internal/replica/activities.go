@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
-	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 // The types of Task, with the names of ClickHouse.
@@ -36,7 +35,7 @@ type Task struct {
 type activities struct {
 	merges         map[inventory.File]*activity
 	mergeFailures  map[inventory.File]failure
-	fetches        map[*replication.Fetch]*activity
+	fetches        map[*inventory.Fetch]*activity
 	lastFetchError failure
 }
 
@@ -53,7 +52,7 @@ type failure struct {
 
 func newActivities() activities {
 	return activities{
-		merges: map[inventory.File]*activity{}, mergeFailures: map[inventory.File]failure{}, fetches: map[*replication.Fetch]*activity{},
+		merges: map[inventory.File]*activity{}, mergeFailures: map[inventory.File]failure{}, fetches: map[*inventory.Fetch]*activity{},
 	}
 }
 

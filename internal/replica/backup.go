@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -103,30 +104,29 @@ func (h *Host) AttachBackup(ctx context.Context, tableUUID, name string) error {
 	if err != nil {
 		return err
 	}
-	table, layout := g.getTable()
-	if table == nil {
+	var r *replayer
+	g.runLocked(func() { r = g.createReplayer() })
+	defer r.close()
+	if r.table == nil {
 		return errcode.New(errcode.TableIsReadOnly, "replica %s has no schema yet", h.node.Name)
 	}
-	files := make([]*replayFile, len(names))
+	files := make([]*replay.File, len(names))
 	for index, fileName := range names {
-		handle := h.config.PartCache.NewFile(h.config.FS.PathJoin(directory, fileName), 0)
-		defer func() { g.files.logFailure("close a part", handle.Close()) }()
-		summary, err := handle.Summary()
-		if err == nil && summary.Shard != g.id.Shard {
-			err = errcode.New(errcode.BadArguments, "it belongs to shard %d, and this node to shard %d", summary.Shard, g.id.Shard)
+		if files[index], err = r.openFile(ctx, h.config.FS.PathJoin(directory, fileName)); err != nil {
+			return fmt.Errorf("load %s: %w", files[index].Name, err)
 		}
-		if err != nil {
-			return fmt.Errorf("load %s: %w", handle.Path(), err)
+		if summary, _ := r.handles[files[index]].Summary(); summary.Shard != g.id.Shard {
+			return errcode.New(errcode.BadArguments, "%s belongs to shard %d, and this node to shard %d", files[index].Name, summary.Shard, g.id.Shard)
 		}
-		files[index] = &replayFile{handle: handle, partition: summary.PartitionID}
 	}
-	err = g.tasks.run(ctx, func(ctx context.Context) error {
-		_, err := g.replay(ctx, table, layout, files)
+	var conflicting []*replay.File
+	err = g.tasks.run(ctx, func(ctx context.Context) (err error) {
+		conflicting, err = r.replayFiles(ctx, files)
 		return err
 	})
-	if index := slices.IndexFunc(files, func(file *replayFile) bool { return file.hasConflict }); err == nil && index >= 0 {
+	if conflicting != nil {
 		err = errcode.New(errcode.IncorrectData, "%s holds an insert whose token has since been used with other values; all other inserts were loaded",
-			files[index].handle.Path())
+			conflicting[0].Name)
 	}
 	return err
 }

@@ -48,7 +48,7 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 	err := handle.ScanInserts(func(insert part.Insert) error {
 		writes, err := g.journal.FindBlockWrites(insert.BlockID)
 		g.runLocked(func() {
-			kept[insert] = extraction.AddInsert(g.machine.Manifest(), writes, insert.ContentHash, insert.RowCount, insert.AttemptIDSum)
+			kept[insert] = extraction.AddInsert(g.machine.Manifest(), writes, getBlock(insert).BlockIdentity, insert.RowCount, insert.AttemptIDSum)
 		})
 		return err
 	})

@@ -11,7 +11,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
-	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -43,7 +42,7 @@ var (
 	errFetchEnded     = errors.New("the peer has sent all of its files")
 )
 
-func (g *group) startFetch(fetch *replication.Fetch) {
+func (g *group) startFetch(fetch *inventory.Fetch) {
 	g.activities.fetches[fetch] = &activity{startedAt: time.Now()}
 	g.tasks.start(func(ctx context.Context) {
 		err := g.runWhileReachable(ctx, fetch.From, func(ctx context.Context) error { return g.runFetch(ctx, fetch) })
@@ -79,7 +78,7 @@ func (g *group) runWhileReachable(ctx context.Context, replica int, transfer fun
 	return transfer(ctx)
 }
 
-func (g *group) runFetch(ctx context.Context, fetch *replication.Fetch) error {
+func (g *group) runFetch(ctx context.Context, fetch *inventory.Fetch) error {
 	h := g.host
 	stream, err := fetchMethod.Open(ctx, h.config.PeerClient, h.names[fetch.From], &fetchRequest{Table: g.id.Table, RequestedRanges: fetch.RequestedRanges})
 	if err != nil {

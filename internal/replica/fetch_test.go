@@ -19,7 +19,7 @@ const fetchedBatchCount = 100
 func startWithoutMerges(t *testing.T) (s *shardtest.Shard, follower int, batches []int) {
 	s = shardtest.New(t, shardtest.StartEtcd(t), "main")
 	s.Create()
-	s.ApplyChange(manifest.Change{Operation: manifest.StopMerges})
+	s.ApplyOperation(manifest.StopMerges, "")
 	for batch := range fetchedBatchCount {
 		batches = append(batches, batch)
 	}
@@ -83,7 +83,7 @@ func TestLargeAndSmallPartsAreFetchedIndependently(t *testing.T) {
 	for batch := range mergedBatchCount + smallBatchCount {
 		if batch == mergedBatchCount {
 			s.Optimize()
-			s.ApplyChange(manifest.Change{Operation: manifest.StopMerges})
+			s.ApplyOperation(manifest.StopMerges, "")
 		}
 		s.Insert(batch)
 		batches = append(batches, batch)

@@ -24,10 +24,10 @@ func (g *group) performFileActions(actions inventory.Actions) error {
 			return fmt.Errorf("activate a staged part: %w", err)
 		}
 	}
-	if err := g.moveToSalvage(actions.Salvage); err != nil {
+	if err := s.moveToSalvage(actions.Salvage); err != nil {
 		return err
 	}
-	for _, file := range actions.Detach {
+	for _, file := range actions.Quarantine {
 		s.closeHandle(file.FileName())
 		s.logFailure("detach a part", s.detach(s.getPartPath(file.FileName()), file.FileName(), reasonUnexpected))
 	}

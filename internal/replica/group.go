@@ -60,15 +60,13 @@ type group struct {
 	lastRestore             *epochRestore
 	activities              activities
 	isSalvaging             bool
-	catalogVersion          atomic.Uint64 // StartOptions.TableVersion.
-	salvageStartedAt        time.Time     // Of the first attempt. The task that isSalvaging stands for owns it.
 	preloadedIndex          uint64
 
 	registryChecker registryChecker // It has its own mutex.
 	expiryChecker   expiryChecker   // Owned by runRetention.
 }
 
-func openGroup(h *Host, tableUUID string, isNew bool) (*group, error) {
+func openGroup(h *Host, tableUUID string) (*group, error) {
 	groupJournal, err := h.journal.GetGroup(tableUUID)
 	if err != nil {
 		return nil, err
@@ -79,10 +77,10 @@ func openGroup(h *Host, tableUUID string, isNew bool) (*group, error) {
 		replies: map[uint64]chan replication.Reply{}, inSyncAt: time.Now(), activities: newActivities(),
 	}
 	g.logger = g.newLogger()
-	disk := replication.Disk{IsNewTable: isNew}
+	var disk replication.Disk
 	if disk.Journal, err = groupJournal.Load(); errors.Is(err, manifest.ErrCorrupt) {
 		g.logger.Error("the journal is corrupt, and is recovered from the other replicas", "error", err)
-		disk.IsNewTable, err = false, groupJournal.Delete()
+		err = groupJournal.Delete()
 	}
 	if err != nil {
 		return nil, err
@@ -92,8 +90,8 @@ func openGroup(h *Host, tableUUID string, isNew bool) (*group, error) {
 	}
 	g.machine = replication.New(replication.Config{
 		Replica: h.node.Replica, Names: h.names, Process: h.process, DiskID: h.diskID,
-		PreferredLeader: g.id.GetPreferredLeader(),
-		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal, Random: rand.Uint64,
+		PreferredLeader: g.id.GetPreferredLeader(), IsCatalog: g.id == manifest.CatalogGroup,
+		ManualRestore: h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal, Random: rand.Uint64,
 	}, disk, h.readClock())
 	g.processEvents(nil)
 	g.enqueueEvent(g.tick)
@@ -198,8 +196,14 @@ func (g *group) executeActions(actions replication.Actions) error {
 	if request := actions.FetchSnapshot; request != nil {
 		g.tasks.start(func(ctx context.Context) { g.fetchSnapshot(ctx, *request) })
 	}
-	if request := actions.RebuildIndex; request != nil {
-		g.tasks.start(func(ctx context.Context) { g.rebuildIndex(ctx, request) })
+	if request := actions.IndexFiles; request != nil {
+		g.startIndexing(request)
+	}
+	if epoch := actions.ConfirmTable; epoch != 0 {
+		g.tasks.start(func(ctx context.Context) {
+			table, err := g.host.confirmTable(ctx, g.id.Table)
+			g.enqueueEvent(func() { g.machine.HandleTableConfirmed(epoch, table, err) })
+		})
 	}
 	if actions.Started != nil {
 		g.recordEpoch(actions.Started)
@@ -247,9 +251,8 @@ func (g *group) observeState() {
 	for fetch := g.machine.StartFetch(); fetch != nil; fetch = g.machine.StartFetch() {
 		g.startFetch(fetch)
 	}
-	if status.SalvageCount > 0 && status.IsCaughtUp && !g.isSalvaging && g.table != nil {
-		g.isSalvaging = true
-		g.tasks.start(g.runSalvage)
+	if table := g.machine.GetSalvageTable(); table != nil && !g.isSalvaging && g.table != nil {
+		g.startSalvage(table, status.SalvageCount)
 	}
 }
 
@@ -259,7 +262,8 @@ func (g *group) loadTable(state *manifest.Manifest) {
 	if bytes.Equal(data, g.schemaRecord) {
 		return
 	}
-	if g.schemaRecord, g.table, g.layout = data, nil, nil; data == nil {
+	g.schemaRecord, g.table, g.layout = data, nil, nil
+	if data == nil {
 		return
 	}
 	table := &schema.Table{}

@@ -22,7 +22,7 @@ func (h *Host) registerHandlers() {
 	handleGroupStream(h, shard.StageMethod, func(r *shard.StageRequest) string { return r.Table }, (*group).handleStage)
 	handleGroupStream(h, fetchMethod, func(r *fetchRequest) string { return r.Table }, (*group).handleFetch)
 	handleGroupStream(h, snapshotMethod, func(r *snapshotRequest) string { return r.Table }, (*group).handleSnapshot)
-	handleGroupStream(h, insertsMethod, func(r *insertsRequest) string { return r.Table }, (*group).handleInserts)
+	handleGroupStream(h, evidenceMethod, func(r *evidenceRequest) string { return r.Table }, (*group).handleEvidence)
 }
 
 // handleGroupStream registers a handler that uses a group's files or journal, so that the group's removal waits for it.

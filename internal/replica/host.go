@@ -78,12 +78,9 @@ type Config struct {
 
 // StartOptions says what the catalog knows about a group.
 type StartOptions struct {
-	// IsNew says that this process has confirmed, since it started, a catalog without the table.
+	Table *manifest.Table // From this node's copy. It can be nil.
+	// IsNew says that this process has confirmed a catalog without the table, or in which this shard is not started.
 	IsNew bool
-	// MayStartEmpty says that the catalog does not record that the group has started.
-	MayStartEmpty bool
-	// TableVersion is that of the table in this node's copy of the catalog.
-	TableVersion uint64
 }
 
 // Host is the set of groups on one node. It is safe for concurrent use.
@@ -108,6 +105,7 @@ type Host struct {
 
 	tasks     *taskGroup
 	hasFailed atomic.Bool
+	catalog   atomic.Pointer[ConfirmTable]
 	// lifecycleMutex serializes the start and the removal of groups, which can take long.
 	lifecycleMutex sync.Mutex
 	groups         atomic.Pointer[map[string]*group] // By table UUID. The map is replaced, not modified.
@@ -188,13 +186,19 @@ func (h *Host) StartGroup(tableUUID string, options StartOptions) error {
 	g := h.findGroup(tableUUID)
 	if g == nil {
 		var err error
-		if g, err = openGroup(h, tableUUID, options.IsNew); err != nil {
+		if g, err = openGroup(h, tableUUID); err != nil {
 			return fmt.Errorf("start the replica of table %s: %w", h.config.Shards.GetTableName(tableUUID), err)
 		}
 		h.replaceGroups(func(groups map[string]*group) { groups[tableUUID] = g })
 	}
-	g.catalogVersion.Store(options.TableVersion)
-	g.enqueueEvent(func() { g.machine.SetMayStartEmpty(options.MayStartEmpty) })
+	g.enqueueEvent(func() {
+		if options.Table != nil {
+			g.machine.SetTable(options.Table)
+		}
+		if options.IsNew {
+			g.machine.MarkNew()
+		}
+	})
 	return nil
 }
 

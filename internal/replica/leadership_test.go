@@ -32,10 +32,15 @@ func TestLeadershipSpreadsEvenlyAfterRestart(t *testing.T) {
 			continue
 		}
 		tables = append(tables, &schema.Table{UUID: group.Table})
+	}
+	startGroups := func() {
 		for _, r := range s.Replicas {
-			require.NoError(t, r.Host.StartGroup(group.Table, replica.StartOptions{IsNew: true, MayStartEmpty: true}))
+			for _, table := range tables {
+				require.NoError(t, r.Host.StartGroup(table.UUID, replica.StartOptions{IsNew: true, Table: &manifest.Table{IsStarted: true}}))
+			}
 		}
 	}
+	startGroups()
 	buildNothing := func(context.Context, []shard.Selection) ([]shard.Part, func(), error) { return nil, nil, nil }
 	waitForLeaders := func(description string, isExpected func(counts [topology.ReplicaCount]int) bool) {
 		t.Helper()
@@ -66,5 +71,6 @@ func TestLeadershipSpreadsEvenlyAfterRestart(t *testing.T) {
 	s.Stop(0)
 	waitForLeaders("the other replicas lead all tables", func(counts [topology.ReplicaCount]int) bool { return counts[1]+counts[2] == len(tables) })
 	s.Start(0)
+	startGroups()
 	waitForLeaders("the restarted replica leads its third again", isEven)
 }

@@ -88,9 +88,6 @@ func (g *group) createSnapshot(position manifest.Position, minimumVersion uint64
 	if err != nil {
 		return nil, err
 	}
-	if !isStale && g.machine.HasVoidAfter(position.Index) {
-		return nil, errcode.New(errcode.AllReplicasAreStale, "parts were voided after index %d, at which the read was confirmed", position.Index)
-	}
 	state, s := g.machine.Manifest(), g.files
 	if g.table == nil || state.Version < minimumVersion {
 		return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s is at schema version %d, and the query needs version %d",

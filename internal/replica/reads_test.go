@@ -21,7 +21,7 @@ func TestSnapshotKeepsMergedAndDroppedFilesUntilRelease(t *testing.T) {
 	snapshot, err := r.Host.OpenSnapshot(t.Context(), shardtest.Table.UUID, part.ReadOptions{AllowStale: true})
 	require.NoError(t, err)
 	s.Optimize()
-	s.ApplyChange(manifest.Change{Operation: manifest.DropPartition})
+	s.ApplyOperation(manifest.DropPartition, "")
 	s.Verify(shardtest.ListShares())
 	fileCount := 0
 	for _, partition := range snapshot.Partitions {
@@ -70,7 +70,7 @@ func TestSnapshotRetainsOnlyItsOwnFiles(t *testing.T) {
 	}
 	s.Insert(1, 2)
 	s.Verify(shardtest.ListShares(0, 1, 2))
-	s.ApplyChange(manifest.Change{Operation: manifest.DropPartition})
+	s.ApplyOperation(manifest.DropPartition, "")
 	// Repeated releases must not take the references of the other snapshot.
 	snapshots[0].ReleasePartition(1)
 	snapshots[0].Release()

@@ -66,7 +66,7 @@ func (g *group) startRegistryCheck() *registryCheck {
 		defer cancel()
 		// The registry is read last, or the appends of a working leader would make it look stale.
 		var journaled manifest.Position
-		g.runLocked(func() { journaled = g.machine.GetReport().Last })
+		g.runLocked(func() { journaled = g.machine.GetVoteReport().Last })
 		image, err := g.host.registry.ReadImage(ctx, g.id)
 		check.isValid = err == nil && image.Problem == nil && journaled.Compare(image.Head.Last.Position) <= 0
 		check.endTime = time.Now()

@@ -4,144 +4,96 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-// The limits of one replayed log entry.
-const (
-	maxReplayFiles = 1000
-	maxReplayRows  = 20_000_000
-)
-
-// replayFile is a part file whose inserts are offered to the group again.
-type replayFile struct {
-	handle      *part.File
-	partition   string
-	dropFloor   uint64 // 0 if drops do not forbid the replay.
-	hasConflict bool
+// replayer inserts the rows of part files under their original block IDs, so that those that the group has are skipped.
+// Package replay makes its decisions.
+type replayer struct {
+	shards         *shard.Client
+	shard          int
+	files          *fileSet
+	table          *schema.Table // Nil if the group has no schema yet.
+	mergeOptions   merge.Options
+	isVersionExact bool
+	handles        map[*replay.File]*part.File
 }
 
-// replayBlock is one client insert, with one file for each partition that it wrote.
-type replayBlock struct {
-	shard.Block
-	files    map[string]*replayFile
-	rowCount uint64
+// createReplayer runs under the mutex.
+func (g *group) createReplayer() *replayer {
+	return &replayer{
+		shards: g.host.config.Shards, shard: g.id.Shard, files: g.files, table: g.table,
+		mergeOptions: merge.Options{
+			Table: g.table, Defaults: g.layout, Shard: g.id.Shard, CreateScratchFile: g.createScratchFile, Budget: g.host.merges.memory,
+		},
+		handles: map[*replay.File]*part.File{},
+	}
 }
 
-// replay inserts the rows of files under their original block IDs, so that those that the group has are
-// skipped. Each insert stays whole across its partitions. It returns the rows of the inserts that were new.
-func (g *group) replay(ctx context.Context, table *schema.Table, defaults schema.Defaults, files []*replayFile) (rowCount uint64, err error) {
-	blocks, err := collectBlocks(files)
+func (r *replayer) close() {
+	for _, handle := range r.handles {
+		r.files.logFailure("close a part", handle.Close())
+	}
+}
+
+// openFile verifies the part at path, and keeps it open until close.
+func (r *replayer) openFile(ctx context.Context, path string) (*replay.File, error) {
+	handle := r.files.cache.NewFile(path, 0)
+	file, err := readInserts(handle)
+	r.handles[file] = handle
+	if err == nil {
+		err = handle.Verify(ctx, nil)
+	}
+	return file, err
+}
+
+func readInserts(handle *part.File) (*replay.File, error) {
+	summary, err := handle.Summary()
+	file := &replay.File{Name: handle.Path(), Partition: summary.PartitionID}
 	if err != nil {
-		return 0, err
+		return file, err
 	}
-	for len(blocks) > 0 {
-		batch := takeReplayBatch(blocks)
-		blocks = blocks[len(batch):]
-		request := shard.InsertRequest{Table: table, Shard: g.id.Shard}
-		for _, block := range batch {
-			request.Blocks = append(request.Blocks, block.Block)
-		}
-		request.Build = func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
-			return g.buildReplayParts(ctx, merge.Options{Table: table, Defaults: defaults, Shard: g.id.Shard}, batch, selections)
-		}
-		for index, outcome := range g.host.config.Shards.Insert(ctx, request) {
-			switch {
-			case errcode.Is(outcome.Err, errcode.IncorrectData):
-				for _, file := range batch[index].files {
-					file.hasConflict = true
-				}
-			case outcome.Err != nil:
-				return rowCount, outcome.Err
-			case !outcome.Duplicate:
-				rowCount += batch[index].rowCount
-			}
-		}
-	}
-	return rowCount, nil
+	return file, handle.ScanInserts(func(insert part.Insert) error {
+		file.Inserts = append(file.Inserts, replay.Insert{Block: getBlock(insert), RowCount: insert.RowCount, TableVersion: insert.TableVersion})
+		return nil
+	})
 }
 
-func getBlock(insert part.Insert) shard.Block {
-	return shard.Block{ID: insert.BlockID, ContentHash: insert.ContentHash, PartitionCount: insert.PartitionCount}
+func getBlock(insert part.Insert) manifest.Block {
+	return manifest.Block{ID: insert.BlockID, BlockIdentity: manifest.BlockIdentity{
+		ContentHash: insert.ContentHash, PartitionCount: insert.PartitionCount, PartitionSetHash: insert.PartitionSetHash, Generation: insert.Generation,
+	}}
 }
 
-func collectBlocks(files []*replayFile) ([]*replayBlock, error) {
-	var blocks []*replayBlock
-	known := map[shard.Block]*replayBlock{}
-	for _, file := range files {
-		err := file.handle.ScanInserts(func(insert part.Insert) error {
-			key := getBlock(insert)
-			block := known[key]
-			if block == nil {
-				block = &replayBlock{Block: key, files: map[string]*replayFile{}}
-				known[key], blocks = block, append(blocks, block)
-			}
-			// A merged part and its source can both be here, and so can two attempts with different partitions.
-			if block.files[file.partition] == nil && len(block.files) < int(insert.PartitionCount) {
-				block.files[file.partition] = file
-				block.rowCount += insert.RowCount
-			}
-			return nil
+// replayFiles returns the files that have an insert whose block ID the group has with other values.
+func (r *replayer) replayFiles(ctx context.Context, files []*replay.File) (conflicting []*replay.File, err error) {
+	for _, batch := range replay.PlanBatches(files) {
+		outcomes := r.shards.Insert(ctx, shard.InsertRequest{
+			Table: r.table, Shard: r.shard, Blocks: batch.Blocks, IsVersionExact: r.isVersionExact,
+			Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
+				return r.buildParts(ctx, batch.PlanParts(selections), selections[0].TableVersion)
+			},
 		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return blocks, nil
-}
-
-func takeReplayBatch(blocks []*replayBlock) []*replayBlock {
-	files := map[*replayFile]bool{}
-	var rowCount uint64
-	shareCount := 0
-	for count, block := range blocks {
-		for _, file := range block.files {
-			files[file] = true
-		}
-		rowCount, shareCount = rowCount+block.rowCount, shareCount+len(block.files)
-		if count > 0 && (shareCount > shard.MaxBlockCount || len(files) > maxReplayFiles || rowCount > maxReplayRows) {
-			return blocks[:count]
-		}
-	}
-	return blocks
-}
-
-// replayPartition is the content of one part to build.
-type replayPartition struct {
-	blocks  []int
-	sources []*replayFile
-	// unwritten maps each selected insert to the file that supplies it.
-	unwritten map[shard.Block]*replayFile
-}
-
-func (g *group) buildReplayParts(ctx context.Context, options merge.Options, batch []*replayBlock, selections []shard.Selection) ([]shard.Part, func(), error) {
-	partitions := map[string]*replayPartition{}
-	for _, selection := range selections {
-		block := batch[selection.Block]
-		for id, file := range block.files {
-			if slices.Contains(selection.SavedPartitions, id) {
-				continue
-			}
-			if partitions[id] == nil {
-				partitions[id] = &replayPartition{unwritten: map[shard.Block]*replayFile{}}
-			}
-			partition := partitions[id]
-			partition.blocks, partition.unwritten[block.Block] = append(partition.blocks, selection.Block), file
-			if !slices.Contains(partition.sources, file) {
-				partition.sources = append(partition.sources, file)
+		for index, outcome := range outcomes {
+			if errors.Is(outcome.Err, shard.ErrTokenConflict) {
+				conflicting = append(conflicting, batch.Sources[index]...)
+			} else if outcome.Err != nil && !errors.Is(outcome.Err, shard.ErrDetached) {
+				return nil, outcome.Err
 			}
 		}
 	}
-	options.CreateScratchFile, options.Budget = g.createScratchFile, g.host.merges.memory
+	return conflicting, nil
+}
+
+func (r *replayer) buildParts(ctx context.Context, plans []*replay.Part, tableVersion uint64) ([]shard.Part, func(), error) {
 	var parts []shard.Part
 	var cleanups []func()
 	release := func() {
@@ -149,42 +101,36 @@ func (g *group) buildReplayParts(ctx context.Context, options merge.Options, bat
 			cleanup()
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(partitions)) {
-		path := g.files.createTemporaryPath()
-		output, err := g.files.fs.Create(path, vfs.WriteCategoryUnspecified)
+	for _, plan := range plans {
+		path := r.files.createTemporaryPath()
+		output, err := r.files.fs.Create(path, vfs.WriteCategoryUnspecified)
 		if err == nil {
 			cleanups = append(cleanups, func() {
-				g.files.logFailure("remove a replayed part", errors.Join(output.Close(), g.files.fs.Remove(path)))
+				r.files.logFailure("remove a replayed part", errors.Join(output.Close(), r.files.fs.Remove(path)))
 			})
 			var built shard.Part
-			built, err = partitions[id].build(ctx, output, options)
+			built, err = r.buildPart(ctx, output, plan, tableVersion)
 			parts = append(parts, built)
 		}
 		if err != nil {
 			release()
-			return nil, nil, fmt.Errorf("rebuild the rows of partition %s: %w", id, err)
+			return nil, nil, fmt.Errorf("rebuild the rows of partition %s: %w", plan.Partition, err)
 		}
 	}
 	return parts, release, nil
 }
 
-func (p *replayPartition) build(ctx context.Context, output vfs.File, options merge.Options) (shard.Part, error) {
-	handles := make([]*part.File, len(p.sources))
-	dropFloor := p.sources[0].dropFloor
-	for index, source := range p.sources {
-		handles[index], dropFloor = source.handle, min(dropFloor, source.dropFloor)
+func (r *replayer) buildPart(ctx context.Context, output vfs.File, plan *replay.Part, tableVersion uint64) (shard.Part, error) {
+	handles := make([]*part.File, len(plan.Sources))
+	for index, source := range plan.Sources {
+		handles[index] = r.handles[source]
 	}
-	options.KeepInsert = func(sourceIndex int, insert part.Insert) bool {
-		key := getBlock(insert)
-		isKept := p.unwritten[key] == p.sources[sourceIndex]
-		if isKept {
-			delete(p.unwritten, key)
-		}
-		return isKept
-	}
+	options := r.mergeOptions
+	options.InsertVersion = tableVersion
+	options.KeepInsert = func(sourceIndex int, insert part.Insert) bool { return plan.TakeInsert(sourceIndex, getBlock(insert)) }
 	summary, err := merge.Run(ctx, output, handles, options)
 	return shard.Part{
-		PartitionID: summary.PartitionID, RowCount: summary.RowCount, AttemptIDSum: summary.AttemptIDSum, Blocks: p.blocks,
-		File: output, SizeBytes: int64(summary.SizeBytes), DropFloor: dropFloor,
+		PartitionID: summary.PartitionID, RowCount: summary.RowCount, AttemptIDSum: summary.AttemptIDSum, Blocks: plan.Blocks,
+		File: output, SizeBytes: int64(summary.SizeBytes),
 	}, err
 }

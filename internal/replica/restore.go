@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
@@ -18,14 +19,14 @@ const (
 	restorePollInterval = 20 * time.Millisecond
 	// blockedTimeout is how long a restore command waits for a replica or for etcd before it reports the blocking reason.
 	blockedTimeout = 5 * time.Second
-	// missingTimeout lets replicas that each hold some sources of a part exchange them before it counts as missing.
+	// missingTimeout paces the comparison of the replicas' files while a part has no holder.
 	missingTimeout = 3 * time.Second
 	// stallTimeout ends a restore whose under-replicated parts are not being fetched.
 	stallTimeout    = 30 * time.Second
 	maxKeptRestores = 1000
 	maxNamedParts   = 10
 
-	fromPartsWarning = "the history was derived from part files: rows that were dropped or never acknowledged may have returned"
+	fromPartsWarning = "the history was derived from part files: it is unknown whether parts are missing, and rows that were never acknowledged may have appeared"
 )
 
 // restoreRun is one operator's command at one replica.
@@ -34,7 +35,7 @@ type restoreRun struct {
 	options   shard.RestoreOptions
 	command   *replication.RestoreCommand
 	startedAt time.Time
-	voided    []string
+	voided    []inventory.Loss
 }
 
 func (h *Host) handleRestore(ctx context.Context, request *shard.RestoreRequest) (*shard.RestoreResponse, error) {
@@ -44,7 +45,7 @@ func (h *Host) handleRestore(ctx context.Context, request *shard.RestoreRequest)
 	}
 	r := &restoreRun{
 		group: g, options: request.Options, startedAt: time.Now().Add(-request.Elapsed),
-		command: &replication.RestoreCommand{FromParts: request.Options.FromParts},
+		command: &replication.RestoreCommand{FromParts: request.Options.FromParts, VoidMissing: request.Options.VoidMissing},
 	}
 	for replica, name := range h.names {
 		if slices.Contains(request.Options.AssumeLost, name) {
@@ -101,7 +102,7 @@ func (r *restoreRun) run(ctx context.Context) (*shard.RestoreResponse, error) {
 
 // waitForReconciliation returns nil if the leadership ends, or if the parts have to be examined again.
 func (r *restoreRun) waitForReconciliation(ctx context.Context) (*shard.RestoreResponse, error) {
-	pendingCount, progressAt := -1, time.Now()
+	pendingCount, progressAt, comparedAt := -1, time.Now(), time.Now()
 	for wait.Sleep(ctx, restorePollInterval+time.Since(r.startedAt)/64) {
 		var progress replication.RestoreProgress
 		isLeader := false
@@ -112,17 +113,15 @@ func (r *restoreRun) waitForReconciliation(ctx context.Context) (*shard.RestoreR
 			pendingCount, progressAt = count, time.Now()
 		}
 		switch stalled := time.Since(progressAt); {
-		case progress.IsRecorded && pendingCount == 0:
+		case progress.IsRecorded && pendingCount == 0 && progress.InsertRefusal == "":
 			return r.createResponse(ctx, progress, 0, ""), nil
-		case progress.IsRecorded && len(progress.Missing) > 0 && stalled > missingTimeout && r.options.VoidMissing:
-			reply, err := r.submit(ctx, &replication.Request{VoidMissing: true})
-			if reply.HasEffect {
-				r.voided = append(r.voided, listPartNames(progress.Missing)...)
+		case progress.IsRecorded && len(progress.Missing) > 0 && time.Since(comparedAt) > missingTimeout:
+			if losses := r.findLosses(ctx, progress.Unreachable); losses != nil {
+				return r.resolveLosses(ctx, progress, losses)
 			}
-			return nil, err
-		case progress.IsRecorded && len(progress.Missing) > 0 && stalled > missingTimeout:
-			return r.createResponse(ctx, progress, errcode.NoReplicaHasPart, fmt.Sprintf(
-				"writes have resumed, but no reachable replica holds %d parts: %s", len(progress.Missing), summarizeParts(progress.Missing))), nil
+			comparedAt = time.Now()
+		case progress.InsertRefusal != "" && (stalled > stallTimeout || progress.IsCatalogUnavailable && stalled > blockedTimeout):
+			return r.createResponse(ctx, progress, errcode.TableIsReadOnly, "the registry is current, but "+progress.InsertRefusal), nil
 		case stalled > stallTimeout:
 			return r.createResponse(ctx, progress, errcode.Unfinished, fmt.Sprintf(
 				"writes have resumed, but the replicas are still reconciling, and %d parts have one copy: %s",
@@ -130,6 +129,38 @@ func (r *restoreRun) waitForReconciliation(ctx context.Context) (*shard.RestoreR
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// findLosses returns nothing unless every replica outside unreachable has listed its files.
+func (r *restoreRun) findLosses(ctx context.Context, unreachable manifest.ReplicaSet) []inventory.Loss {
+	var state *manifest.Manifest
+	r.runLocked(func() { state = r.machine.Manifest().Clone() })
+	evidence := r.collectEvidence(ctx, evidenceRequest{WithFiles: true, ExtractsMissing: true})
+	for replica, report := range evidence.reports {
+		if report == nil && !unreachable.Has(replica) {
+			return nil
+		}
+	}
+	return inventory.FindLosses(state, evidence.files, evidence.staged)
+}
+
+// resolveLosses reports losses, or, with the operator's flag, gives some up and returns nil.
+func (r *restoreRun) resolveLosses(ctx context.Context, progress replication.RestoreProgress, losses []inventory.Loss) (*shard.RestoreResponse, error) {
+	names, rowCount := describeLosses(losses)
+	if !r.options.VoidMissing {
+		response := r.createResponse(ctx, progress, errcode.NoReplicaHasPart, fmt.Sprintf(
+			"no reachable replica holds %d rows of %d parts, which --void-missing would give up: %s",
+			rowCount, len(names), strings.Join(names[:min(len(names), maxNamedParts)], ", ")))
+		response.Report.MissingParts, response.Report.MissingRowCount = names, rowCount
+		return response, nil
+	}
+	r.logger.Warn("giving up rows that no reachable replica holds", "rows", rowCount, "parts", names)
+	voids := inventory.PlanVoid(losses)
+	reply, err := r.submit(ctx, &replication.Request{Void: voids})
+	if reply.HasEffect || reply.Outcome == replication.Unknown {
+		r.voided = append(r.voided, losses[:len(voids)]...)
+	}
+	return nil, err
 }
 
 func listPartNames(parts []inventory.MissingPart) []string {
@@ -156,7 +187,7 @@ func (r *restoreRun) createResponse(ctx context.Context, progress replication.Re
 		report.PartCount, report.RowCount = state.CountParts()
 	})
 	report.Leader, report.Duration = r.host.node.Name, time.Since(r.startedAt)
-	report.MissingParts, report.VoidedParts = listPartNames(progress.Missing), r.voided
+	report.VoidedParts, report.VoidedRowCount = describeLosses(r.voided)
 	report.SalvageCount, report.DetachedCount = progress.SalvageCount, len(r.files.listDirectory(detachedDirectory))
 	for _, name := range replication.ListNames(r.host.names, progress.Unreachable) {
 		report.Warnings = append(slices.Clip(report.Warnings), name+" is unreachable, and reconciles when it returns")

@@ -62,7 +62,7 @@ func (g *group) recordEpoch(started *replication.EpochReport) {
 	g.tasks.start(func(context.Context) {
 		h.registry.Watch(watchContext, g.id, func() { g.enqueueEvent(g.machine.HandleRegistryChange) })
 	})
-	if decision.Source == replication.FromNothing || decision.Source == replication.FromRegistry && decision.AssumedLost == 0 {
+	if decision.Source == replication.FromNothing || decision.Source == replication.FromRegistry && decision.Start.AssumedLost == 0 {
 		return
 	}
 	h.metrics.restores.Inc()
@@ -93,7 +93,7 @@ func (g *group) describeDecision(decision replication.Decision) shard.RestoreRep
 	case decision.Source == replication.FromNothing:
 		report.AdoptedFrom = "an empty history"
 	}
-	for _, name := range replication.ListNames(names, decision.AssumedLost) {
+	for _, name := range replication.ListNames(names, decision.Start.AssumedLost) {
 		report.Warnings = append(report.Warnings, fmt.Sprintf(
 			"%s is assumed lost: saved inserts that only it holds are given up, unless it returns with its disk", name))
 	}

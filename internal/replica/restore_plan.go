@@ -6,62 +6,137 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
-// planRestore evaluates the same rules as an epoch change, and changes nothing.
+// evidenceMethod answers with one replicaEvidence.
+var evidenceMethod = peer.NewStreamMethod[evidenceRequest]("replica.evidence")
+
+type evidenceRequest struct {
+	Table     string
+	WithFiles bool
+	// ExtractsMissing first takes the replica's missing rows from its files that match no expected part.
+	ExtractsMissing bool
+}
+
+type replicaEvidence struct {
+	Report replication.Report
+	Files  []inventory.File
+	Staged []inventory.StagedFile
+}
+
+// shardEvidence joins the answers of the replicas.
+type shardEvidence struct {
+	reports [topology.ReplicaCount]*replication.Report // Nil for a replica that did not answer.
+	files   []inventory.File
+	staged  []inventory.StagedFile
+}
+
+func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, stream *peer.Stream) error {
+	if request.ExtractsMissing {
+		var missing []inventory.RequestedRange
+		g.runLocked(func() {
+			for part := range g.machine.Inventory().IterateMissing {
+				missing = append(missing, g.machine.Inventory().GetRequestedRange(g.machine.Manifest(), part))
+			}
+		})
+		g.files.logFailure("extract missing rows", g.extractMissing(ctx, missing))
+	}
+	var evidence replicaEvidence
+	g.runLocked(func() {
+		evidence.Report = g.machine.GetVoteReport()
+		if request.WithFiles {
+			evidence.Files, evidence.Staged = g.machine.Inventory().ListFiles(), g.machine.Inventory().ListStagedFiles()
+			// The inventory does not know of a deleted file until a restore checks it, which a dry run must not do.
+			names := g.files.listDirectory(partsDirectory)
+			evidence.Files = slices.DeleteFunc(evidence.Files, func(file inventory.File) bool {
+				_, exists := slices.BinarySearch(names, file.FileName())
+				// Whatever an orphan can supply has been extracted.
+				return !exists || request.ExtractsMissing && slices.Contains(g.machine.Inventory().ListOrphans(file.Partition), file)
+			})
+		}
+	})
+	return stream.Send(evidence)
+}
+
+func (r *restoreRun) collectEvidence(ctx context.Context, request evidenceRequest) (joined shardEvidence) {
+	request.Table = r.id.Table
+	var answers [topology.ReplicaCount]replicaEvidence
+	errs := wait.RunAll(len(answers), len(answers), func(replica int) error {
+		return r.runWhileReachable(ctx, replica, func(ctx context.Context) error {
+			stream, err := evidenceMethod.Open(ctx, r.host.config.PeerClient, r.host.names[replica], &request)
+			if err != nil {
+				return err
+			}
+			defer stream.Close()
+			return stream.Receive(&answers[replica])
+		})
+	})
+	for replica, answer := range answers {
+		if errs[replica] == nil {
+			joined.reports[replica] = &answer.Report
+			joined.files, joined.staged = append(joined.files, answer.Files...), append(joined.staged, answer.Staged...)
+		}
+	}
+	return joined
+}
+
+// planRestore reports what replication.Decide and inventory.FindLosses would make a restore do, and changes nothing.
 func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, error) {
 	h := r.host
-	evidence := replication.Evidence{Names: h.names, Command: r.command, MayStartEmpty: r.id == manifest.CatalogGroup}
-	var statuses [len(h.names)]shard.GroupStatus
-	var files []inventory.File
-	request := shard.StatusRequest{Table: r.id.Table, WithReport: true, WithFiles: r.options.FromParts}
-	for replica, name := range h.names {
-		statusContext, cancel := context.WithTimeout(ctx, reconnectAfter)
-		if found, err := h.config.Shards.GetStatus(statusContext, name, request); err == nil && len(found) == 1 {
-			statuses[replica], evidence.Reports[replica] = found[0], found[0].Report
-			files = append(files, found[0].Files...)
-		}
-		cancel()
-	}
+	reports := r.collectEvidence(ctx, evidenceRequest{}).reports
 	// The registry is read last, or the appends of a working leader would make it look stale.
-	var err error
-	if evidence.Image, err = h.registry.ReadImage(ctx, r.id); err != nil {
+	image, err := h.registry.ReadImage(ctx, r.id)
+	if err != nil {
 		return nil, errcode.New(errcode.KeeperException, "read the registry: %w", err)
 	}
-	decision := replication.Decide(evidence)
+	decision := replication.Decide(replication.Evidence{Reports: reports, Names: h.names, Image: image, Command: r.command})
 	report := r.describeDecision(decision)
-	report.DryRun, report.Duration = true, time.Since(r.startedAt)
+	report.DryRun = true
 	if decision.BlockingReason != "" {
 		return &shard.RestoreResponse{Report: &report, Code: errcode.TableIsReadOnly, Message: decision.BlockingReason}, nil
 	}
-	if decision.Replica >= 0 {
-		best := statuses[decision.Replica]
-		report.Leader, report.PartCount, report.RowCount = best.Leader, best.PartCount+best.MissingPartCount, best.RowCount
+	state := manifest.New()
+	switch {
+	case decision.Source == replication.FromRegistry:
+		state, err = image.GetManifest()
+	case decision.Source == replication.FromJournal && decision.Replica != h.node.Replica:
+		return &shard.RestoreResponse{Redirect: h.names[decision.Replica]}, nil
+	case decision.Source == replication.FromJournal:
+		r.runLocked(func() { state = r.machine.CloneJournaledManifest() })
 	}
+	if err != nil {
+		return nil, err
+	}
+	evidence := r.collectEvidence(ctx, evidenceRequest{WithFiles: true})
 	if decision.Source == replication.FromParts {
-		report.PartCount, report.RowCount = inventory.Rebuild(files, 0, func(inventory.File) uint64 { return 0 }).CountParts()
-	} else {
-		r.runLocked(func() { r.describeMissingParts(&report, evidence) })
+		state = inventory.Rebuild(evidence.files, 0)
 	}
+	losses := inventory.FindLosses(state, evidence.files, evidence.staged)
+	report.PartCount, report.RowCount = state.CountParts()
+	report.MissingParts, report.MissingRowCount = describeLosses(losses)
+	if r.options.VoidMissing {
+		report.VoidedParts, report.VoidedRowCount = report.MissingParts, report.MissingRowCount
+		report.RowCount -= min(report.VoidedRowCount, report.RowCount)
+	}
+	r.runLocked(func() {
+		if leader := r.machine.GetStatus().Leader; leader >= 0 {
+			report.Leader = h.names[leader]
+		}
+	})
+	report.Duration = time.Since(r.startedAt)
 	return &shard.RestoreResponse{Report: &report}, nil
 }
 
-func (r *restoreRun) describeMissingParts(report *shard.RestoreReport, evidence replication.Evidence) {
-	for missing := range r.machine.Inventory().IterateMissing {
-		isHeld := slices.ContainsFunc(evidence.Reports[:], func(other *replication.Report) bool {
-			return other != nil && other.Last.Index >= missing.Max && !slices.ContainsFunc(other.Gaps, func(gap manifest.Range) bool {
-				return gap.Overlaps(missing.Partition, missing.Min, missing.Max)
-			})
-		})
-		if !isHeld {
-			report.MissingParts = append(report.MissingParts, missing.GetName(missing.Partition))
-		}
+func describeLosses(losses []inventory.Loss) (partNames []string, rowCount uint64) {
+	for _, loss := range losses {
+		partNames, rowCount = append(partNames, loss.GetName(loss.Partition)), rowCount+loss.LostRowCount
 	}
-	if r.options.VoidMissing {
-		report.VoidedParts = report.MissingParts
-	}
+	return partNames, rowCount
 }

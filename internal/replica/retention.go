@@ -66,6 +66,10 @@ func (g *group) expireParts(ctx context.Context) error {
 		file, _ := inventory.ParseFileName(g.files.fs.PathBase(handle.Path()))
 		expired = append(expired, manifest.Range{Partition: file.Partition, Min: file.Min, Max: file.Max})
 	}
+	// A REMOVE TTL can be committed and not logged here yet, and a diverged catalog must delete nothing.
+	if table, err := g.host.confirmTable(ctx, g.id.Table); err != nil || table.Version != snapshot.Table.Version || table.IsTTLSuspended {
+		return err
+	}
 	g.logger.Info("dropping parts whose TTL has passed", "count", len(expired))
 	_, err := g.submit(ctx, &replication.Request{Drop: &replication.Drop{Parts: expired, Version: snapshot.Table.Version}})
 	return errors.Join(err, checkErr)

@@ -5,130 +5,99 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"strconv"
+	"slices"
 	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
-	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 const (
 	salvageRetryDelay = 500 * time.Millisecond
-	// schemaTimeout is how long after the start of a salvage a part waits for the group to log the DDL before it. The
-	// catalog adopts the node's DDL unless there has been later DDL, in which case that version never comes.
-	schemaTimeout = time.Minute
+	// salvagePrefix gives the names in the salvage directory the form of those in the detached directory.
+	salvagePrefix = "abandoned_"
 )
 
-// moveToSalvage durably moves the files of an abandoned branch. The name gains the drop floor as a prefix.
-func (g *group) moveToSalvage(files []inventory.Salvage) error {
-	if len(files) == 0 {
+// moveToSalvage durably moves the files of an abandoned branch.
+func (s *fileSet) moveToSalvage(names []string) error {
+	if len(names) == 0 {
 		return nil
 	}
-	s := g.files
-	for _, file := range files {
-		s.closeHandle(file.FileName)
-		target := s.getPath(salvageDirectory, fmt.Sprintf("%d_%s", file.DropFloor, file.FileName))
-		if err := s.fs.Rename(s.getPartPath(file.FileName), target); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, name := range names {
+		s.closeHandle(name)
+		if err := s.fs.Rename(s.getPartPath(name), s.getPath(salvageDirectory, salvagePrefix+name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("salvage a part: %w", err)
 		}
 	}
-	g.logger.Warn("salvaging parts that the adopted history lacks", "count", len(files))
+	s.logger.Warn("salvaging parts that the adopted history lacks", "count", len(names))
 	return errors.Join(durable.SyncDirectory(s.fs, s.getPath(salvageDirectory)), s.syncParts())
 }
 
-// runSalvage makes one attempt to empty the salvage directory.
-func (g *group) runSalvage(ctx context.Context) {
-	var names []string
-	var fileCount int
-	g.runLocked(func() { names, fileCount = g.files.listDirectory(salvageDirectory), g.machine.GetStatus().SalvageCount })
-	if g.salvageStartedAt.IsZero() {
-		g.salvageStartedAt = time.Now()
-	}
-	if err := g.salvageFiles(ctx, names); err == nil {
-		g.salvageStartedAt = time.Time{}
-	} else {
-		g.logger.Warn("salvage failed, and will be tried again", "error", err)
-		wait.Sleep(ctx, salvageRetryDelay)
-		fileCount = 0
-	}
-	g.enqueueEvent(func() {
-		g.machine.FinishSalvage(fileCount)
-		g.isSalvaging = false
+// startSalvage begins one attempt to empty the salvage directory, in which fileCount files are pending. It runs under the mutex.
+func (g *group) startSalvage(table *manifest.Table, fileCount int) {
+	names, r := g.files.listDirectory(salvageDirectory), g.createReplayer()
+	r.isVersionExact = true // The visibility of the files holds for this version only.
+	g.isSalvaging = true
+	g.tasks.start(func(ctx context.Context) {
+		deferredCount, err := r.salvageFiles(ctx, table, names)
+		if err != nil {
+			g.logger.Warn("salvage failed, and will be tried again", "error", err)
+			wait.Sleep(ctx, salvageRetryDelay)
+		}
+		g.enqueueEvent(func() {
+			g.isSalvaging = false
+			if err == nil {
+				g.machine.FinishSalvage(fileCount, deferredCount, table.Version)
+			}
+		})
 	})
 }
 
-func (g *group) salvageFiles(ctx context.Context, names []string) error {
-	s := g.files
-	table, layout := g.getTable()
-	if table == nil {
-		return errors.New("the group has no schema yet")
-	}
-	// The first replayed insert would keep the group from repeating a drop that only this node knows of.
-	if version := g.catalogVersion.Load(); version > table.Version && time.Since(g.salvageStartedAt) < schemaTimeout {
-		return fmt.Errorf("the catalog has schema version %d, and the group is at %d", version, table.Version)
-	}
-	var files []*replayFile
+// salvageFiles replays or sets aside the given files, and returns how many remain because their rows are detached.
+func (r *replayer) salvageFiles(ctx context.Context, table *manifest.Table, names []string) (deferredCount int, err error) {
+	defer r.close()
+	s := r.files
+	var files []*replay.File
 	for _, name := range names {
-		file := &replayFile{handle: s.cache.NewFile(s.getPath(salvageDirectory, name), 0)}
-		defer func() { s.logFailure("close a part", file.handle.Close()) }()
-		reason, err := g.examineSalvage(ctx, table, name, file)
-		if reason != "" {
-			err = s.quarantineSalvage(file, reason)
-		} else if err == nil {
+		path := s.getPath(salvageDirectory, name)
+		file, err := r.openFile(ctx, path)
+		switch {
+		case errors.Is(err, part.ErrCorrupt):
+			err = s.quarantineSalvage(path, reasonBroken)
+		case err != nil:
+		case file.GetVisibility(table) == manifest.Dropped:
+			err = s.quarantineSalvage(path, reasonDropped)
+		case file.GetVisibility(table) == manifest.Detached:
+			deferredCount++
+		case r.handles[file].CheckTable(r.table) != nil:
+			err = s.quarantineSalvage(path, reasonSchema)
+		default:
 			files = append(files, file)
 		}
 		if err != nil {
-			return err
+			return 0, err
 		}
 	}
-	rowCount, err := g.replay(ctx, table, layout, files)
+	conflicting, err := r.replayFiles(ctx, files)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	g.logger.Info("salvage is complete", "files", len(files), "recovered_rows", rowCount)
+	s.logger.Info("salvage is complete", "replayed_files", len(files), "files_of_detached_partitions", deferredCount)
 	for _, file := range files {
-		if file.hasConflict {
-			err = errors.Join(err, s.quarantineSalvage(file, reasonConflict))
+		if slices.Contains(conflicting, file) {
+			err = errors.Join(err, s.quarantineSalvage(file.Name, reasonConflict))
 		} else {
-			err = errors.Join(err, s.fs.Remove(file.handle.Path()))
+			err = errors.Join(err, s.fs.Remove(file.Name))
 		}
 	}
-	return errors.Join(err, durable.SyncDirectory(s.fs, s.getPath(salvageDirectory)))
+	return deferredCount, errors.Join(err, durable.SyncDirectory(s.fs, s.getPath(salvageDirectory)))
 }
 
-// examineSalvage fills in file, and returns the reason to detach it if it must not be replayed.
-func (g *group) examineSalvage(ctx context.Context, table *schema.Table, name string, file *replayFile) (reason string, err error) {
-	prefix, _, _ := strings.Cut(name, "_")
-	if file.dropFloor, _ = strconv.ParseUint(prefix, 10, 64); file.dropFloor == 0 {
-		return reasonUnexpected, nil
-	}
-	var summary part.Summary
-	if err = file.handle.Verify(ctx, nil); err == nil {
-		summary, err = file.handle.Summary()
-	}
-	switch file.partition = summary.PartitionID; {
-	case errors.Is(err, part.ErrCorrupt):
-		return reasonBroken, nil
-	case err != nil:
-		return "", err
-	case summary.TableVersion > table.Version && time.Since(g.salvageStartedAt) < schemaTimeout:
-		return "", fmt.Errorf("part %s has schema version %d, and the group is at %d", name, summary.TableVersion, table.Version)
-	case file.handle.CheckTable(table) != nil:
-		return reasonSchema, nil
-	}
-	g.runLocked(func() {
-		if g.machine.Manifest().HasDropSince(file.partition, file.dropFloor) {
-			reason = reasonDropped
-		}
-	})
-	return reason, nil
-}
-
-func (s *fileSet) quarantineSalvage(file *replayFile, reason string) error {
-	_, name, _ := strings.Cut(s.fs.PathBase(file.handle.Path()), "_")
-	return s.detach(file.handle.Path(), name, reason)
+func (s *fileSet) quarantineSalvage(path, reason string) error {
+	_, name, _ := strings.Cut(s.fs.PathBase(path), "_")
+	return s.detach(path, name, reason)
 }

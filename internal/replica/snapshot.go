@@ -4,17 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
-	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
-	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/peer"
-	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 const (
@@ -22,26 +18,18 @@ const (
 	snapshotRetryDelay    = 200 * time.Millisecond
 )
 
-// Both methods answer with a sequence of snapshotMessage.
-var (
-	snapshotMethod = peer.NewStreamMethod[snapshotRequest]("replica.snapshot")
-	insertsMethod  = peer.NewStreamMethod[insertsRequest]("replica.inserts")
-)
+// snapshotMethod answers with a sequence of snapshotMessage.
+var snapshotMethod = peer.NewStreamMethod[snapshotRequest]("replica.snapshot")
 
 type snapshotRequest struct {
 	Table   string
 	Request replication.SnapshotRequest
 }
 
-// insertsRequest asks for the block IDs that part files hold.
-type insertsRequest struct {
-	Table string
-	Files []inventory.File
-}
-
 type snapshotMessage struct {
-	Chunk  []byte
-	Writes []manifest.BlockWrite
+	Chunk     []byte
+	Unindexed replication.IndexRange // With each chunk.
+	Writes    []manifest.BlockWrite
 }
 
 // blockSender sends the records of a block ID index in batches.
@@ -63,41 +51,41 @@ func (s *blockSender) flush() error {
 	return err
 }
 
-// receiveSnapshotMessages adds the records that a stream carries to the block ID index, and returns its chunks. The
-// records count only once the manifest contains their positions, so an interrupted transfer is harmless.
-func receiveSnapshotMessages[Request any](ctx context.Context, g *group, replica int, method peer.StreamMethod[Request], request *Request) (chunks [][]byte, err error) {
-	err = g.runWhileReachable(ctx, replica, func(ctx context.Context) error {
-		stream, err := method.Open(ctx, g.host.config.PeerClient, g.host.names[replica], request)
-		if err != nil {
-			return err
+// receiveSnapshot adds the sender's records to the block ID index, and returns its manifest. The records count only
+// once the manifest contains their positions, so an interrupted transfer is harmless.
+func (g *group) receiveSnapshot(ctx context.Context, request replication.SnapshotRequest) (*replication.Snapshot, error) {
+	stream, err := snapshotMethod.Open(ctx, g.host.config.PeerClient, g.host.names[request.From], &snapshotRequest{Table: g.id.Table, Request: request})
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	var chunks [][]byte
+	var unindexed replication.IndexRange
+	for err == nil {
+		var message snapshotMessage
+		err = stream.Receive(&message)
+		if message.Chunk != nil {
+			chunks, unindexed = append(chunks, message.Chunk), message.Unindexed
+		} else if err == nil {
+			err = g.addBlockWrites(message.Writes)
 		}
-		defer stream.Close()
-		for {
-			var message snapshotMessage
-			if err := stream.Receive(&message); errors.Is(err, io.EOF) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			if message.Chunk != nil {
-				chunks = append(chunks, message.Chunk)
-				continue
-			}
-			// The mutex excludes the sweep of forgotten block IDs.
-			if g.runLocked(func() { err = g.journal.AddBlockWrites(message.Writes) }); err != nil {
-				return err
-			}
-		}
-	})
-	return chunks, err
+	}
+	if !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	state, err := manifest.Decode(chunks)
+	if err != nil {
+		return nil, err
+	}
+	return &replication.Snapshot{Manifest: state, Unindexed: unindexed}, nil
 }
 
 func (g *group) fetchSnapshot(ctx context.Context, request replication.SnapshotRequest) {
-	var snapshot *manifest.Manifest
-	chunks, err := receiveSnapshotMessages(ctx, g, request.From, snapshotMethod, &snapshotRequest{Table: g.id.Table, Request: request})
-	if err == nil {
-		snapshot, err = manifest.Decode(chunks)
-	}
+	var snapshot *replication.Snapshot
+	err := g.runWhileReachable(ctx, request.From, func(ctx context.Context) (err error) {
+		snapshot, err = g.receiveSnapshot(ctx, request)
+		return err
+	})
 	if err != nil {
 		g.logger.Warn("the transfer of the manifest failed, and will be tried again", "from", g.host.names[request.From], "error", err)
 		wait.Sleep(ctx, snapshotRetryDelay)
@@ -108,11 +96,11 @@ func (g *group) fetchSnapshot(ctx context.Context, request replication.SnapshotR
 func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stream *peer.Stream) error {
 	var chunks [][]byte
 	var knownIndex uint64
+	var unindexed replication.IndexRange
 	g.runLocked(func() {
-		if state := g.machine.GetSnapshot(request.Request.Epoch); state != nil {
-			if chunks = state.Encode(); state.Contains(request.Request.Known) {
-				knownIndex = request.Request.Known.Index
-			}
+		if snapshot := g.machine.GetSnapshot(request.Request.Epoch); snapshot != nil {
+			chunks, unindexed = snapshot.Manifest.Encode(), snapshot.Unindexed
+			knownIndex = snapshot.Manifest.GetSharedIndex(request.Request.Known)
 		}
 	})
 	errDeposed := errcode.New(errcode.TableIsReadOnly, "node %s no longer leads epoch %s", g.host.node.Name, request.Request.Epoch)
@@ -120,7 +108,7 @@ func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stre
 		return errDeposed
 	}
 	for _, chunk := range chunks {
-		if err := stream.Send(snapshotMessage{Chunk: chunk}); err != nil {
+		if err := stream.Send(snapshotMessage{Chunk: chunk, Unindexed: unindexed}); err != nil {
 			return err
 		}
 	}
@@ -147,47 +135,4 @@ func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stre
 		return err
 	}
 	return sender.flush()
-}
-
-func (g *group) rebuildIndex(ctx context.Context, request *replication.IndexRequest) {
-	var err error
-	for replica, files := range request.Files {
-		if len(files) > 0 && err == nil {
-			_, err = receiveSnapshotMessages(ctx, g, replica, insertsMethod, &insertsRequest{Table: g.id.Table, Files: files})
-		}
-	}
-	repeated := map[manifest.Range]bool{}
-	if request.Rebuilt != nil && err == nil {
-		err = g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) error {
-			for _, blocks := range request.Rebuilt.ListRepeatedParts(writes) {
-				repeated[blocks] = true
-			}
-			return ctx.Err()
-		})
-	}
-	g.enqueueEvent(func() { g.machine.HandleIndexRebuilt(request.Epoch, slices.Collect(maps.Keys(repeated)), err) })
-}
-
-func (g *group) handleInserts(_ context.Context, request *insertsRequest, stream *peer.Stream) error {
-	var handles []*part.File
-	g.runLocked(func() { handles = g.files.pin(request.Files) })
-	defer g.files.unpin(request.Files)
-	sender := blockSender{stream: stream}
-	var corruption error
-	for index, file := range request.Files {
-		err := handles[index].ScanInserts(func(insert part.Insert) error {
-			return sender.add(manifest.BlockWrite{
-				ID: insert.BlockID, ContentHash: insert.ContentHash, Position: file.Position(),
-				Partitions: []string{file.Partition}, PartitionCount: insert.PartitionCount,
-			})
-		})
-		if errors.Is(err, part.ErrCorrupt) {
-			// The file is detached, so the next attempt uses another replica's copy or goes without.
-			g.reportCorrupt(handles[index], err)
-			corruption = err
-		} else if err != nil {
-			return err
-		}
-	}
-	return errors.Join(sender.flush(), corruption)
 }

@@ -107,12 +107,6 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 			status.MergeError = fmt.Sprintf("partition ID %s: %s", job.Target.Partition, failed.message)
 		}
 	}
-	if request.WithFiles {
-		status.Files = files.ListFiles()
-	}
-	if request.WithReport {
-		status.Report = new(g.machine.GetReport())
-	}
 	return status
 }
 

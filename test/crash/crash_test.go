@@ -99,7 +99,7 @@ func TestCrashDuringCheckpoint(t *testing.T) {
 			if err := r.Client.Optimize(r.t.Context(), shardtest.Group, ""); !errcode.Is(err, errcode.Unfinished) {
 				r.t.Fatalf("optimize on a full disk: error %v, expected code Unfinished", err)
 			}
-			r.ApplyChange(manifest.Change{Puts: map[string][]byte{"padding": make([]byte, 2000)}})
+			r.SetComment(strings.Repeat("x", 2000))
 			r.Sync()
 			disk.SetFreeBytes(shardtest.CapacityBytes)
 		})
@@ -215,6 +215,7 @@ func runScenario(t *testing.T, selected scenario) {
 func (r *recorder) startImage(t *testing.T, crashed *image, selected loss, roles []int, clusterName string) *shardtest.Shard {
 	recovered := shardtest.New(t, r.etcd, clusterName)
 	recovered.Configure = r.Configure
+	recovered.Catalog.Store(crashed.catalog)
 	otherHolder := roles[slices.IndexFunc(roles, func(index int) bool { return index != crashed.actor })]
 	for index, disk := range crashed.disks {
 		if index != otherHolder || !selected.disk {

@@ -49,6 +49,7 @@ type image struct {
 	actor    int // The replica whose operation was next.
 	disks    [topology.ReplicaCount]*vfs.MemFS
 	registry map[string]string
+	catalog  *manifest.Table
 	client   clientState
 }
 
@@ -89,7 +90,7 @@ func (r *recorder) dropPartition(partition string) {
 		maps.DeleteFunc(c.uncertain, func(share shardtest.Share, _ bool) bool { return share.Partition != partition })
 		maps.DeleteFunc(c.saved, func(share shardtest.Share, _ bool) bool { return share.Partition == partition })
 	})
-	r.ApplyChange(manifest.Change{Operation: manifest.DropPartition, Partition: partition})
+	r.ApplyOperation(manifest.DropPartition, partition)
 	r.changeClient(func(c *clientState) { c.uncertain = nil })
 }
 
@@ -127,7 +128,7 @@ func (r *recorder) takeImages(actor int, operation string) {
 		keys[strings.TrimPrefix(string(stored.Key), r.Prefix)] = string(stored.Value)
 	}
 	for _, kind := range []crashKind{lost, torn, kept} {
-		taken := &image{kind: kind, actor: actor, registry: keys, client: r.client}
+		taken := &image{kind: kind, actor: actor, registry: keys, catalog: r.Catalog.Load(), client: r.client}
 		taken.name = fmt.Sprintf("%d %s %s %s", r.operationCount, r.Replicas[actor].Name, operation, kind)
 		taken.disks[actor] = r.crashDisk(actor, kind)
 		// Most operations change nothing that survives. An equal disk needs no second recovery.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -14,7 +15,6 @@ import (
 	"google.golang.org/grpc"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
@@ -50,7 +50,7 @@ func TestReplacedValueInLargeRegistryIsFoundByCheck(t *testing.T) {
 			t.Cleanup(func() { _ = counted.Close() })
 			s := shardtest.New(t, counted, "main")
 			s.Create()
-			s.ApplyChange(manifest.Change{Puts: map[string][]byte{"padding": make([]byte, 1<<20)}})
+			s.SetComment(strings.Repeat("x", 1<<20))
 			batches := []int{0, 1}
 			s.Insert(batches...)
 			s.Restore(shard.RestoreOptions{}) // It reads all keys, and schedules the next such read by their size.

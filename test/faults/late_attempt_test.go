@@ -45,8 +45,8 @@ func TestLeaderRefusesAttemptsFromBeforeDrop(t *testing.T) {
 		require.NoError(t, err)
 		return reply
 	}
-	block := replication.Block{ID: schema.BlockID{1}}
-	reserve := &replication.Reserve{Blocks: []replication.Block{block}, IsVersionExact: true,
+	block := manifest.Block{ID: schema.BlockID{1}}
+	reserve := &replication.Reserve{Blocks: []manifest.Block{block}, IsVersionExact: true,
 		TableVersion: uint64(f.queryNumber(leader, "SELECT columns_version FROM system.replicas"+whereTable))}
 	reservation := submitRequest(replication.Request{Reserve: reserve})
 	if reservation.Outcome != replication.Done {

@@ -72,14 +72,16 @@ func TestFromPartsKeepsOneCopyOfReloadedRows(t *testing.T) {
 	batches := f.insertBatches(f.Nodes[0], 3)
 	f.mergeParts(f.Nodes[0])
 	f.verifyReplicas()
-	f.Nodes[2].Kill() // It keeps the dropped rows, which return.
-	f.query(f.Nodes[0], "ALTER TABLE "+table+" DROP PARTITION 1")
+	f.Nodes[2].Kill() // It keeps the dropped rows.
+	f.dropPartition(f.Nodes[0], 1)
 	f.retryBatches(f.Nodes[0], false, batches[1])
 	killNodes(f.Nodes[:2]...)
 	f.startWithoutJournals()
 	f.runRestore(0, "--from-parts")
 	f.verifyReplicas()
-	f.retryBatches(f.Nodes[1], true, batches...)
+	f.retryBatches(f.Nodes[1], true, batches[1])
+	f.retryBatches(f.Nodes[1], false, batches[0], batches[2])
+	f.verifyReplicas()
 }
 
 // The holder's files are all older than its drop, so nothing in them says that the group is behind.

@@ -32,7 +32,7 @@ func (f *fixture) waitForRepair(damage string) {
 		for key, value := range f.readRegistry() {
 			keys = append(keys, registry.KeyValue{Key: key, Value: []byte(value)})
 		}
-		image := registry.ReadImage(keys)
+		image := registry.ReadImage(registry.Result{Keys: keys})
 		state, err := image.GetManifest()
 		if err != nil {
 			return err

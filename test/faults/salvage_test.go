@@ -179,7 +179,7 @@ func TestSalvageSkipsDroppedPartitionsAndConflictingTokens(t *testing.T) {
 }
 
 // forkByOldDisk returns a shard whose second and third nodes have saved inserts without the effects of writeBranch,
-// which the first has. That node is down. An old disk and a registry that matches it cannot be told from a crash.
+// which the first has. That node is down. An old disk and a restored registry do not vouch for each other, so that takes an operator.
 func forkByOldDisk(t *testing.T, writeBranch func(*fixture)) *fixture {
 	t.Helper()
 	f := startFixture(t, localcluster.Options{})
@@ -195,6 +195,8 @@ func forkByOldDisk(t *testing.T, writeBranch func(*fixture)) *fixture {
 	replaceDisk(t, rewound, oldDisk)
 	require.NoError(t, f.RestoreSnapshot(t.Context(), snapshotPath))
 	f.startNodes(rewound, lagging)
+	f.requireRefusal(lagging, "restored from a snapshot")
+	f.runRestore(0, "--assume-lost", holder.Name)
 	f.insertBatches(lagging, 2)
 	return f
 }
@@ -273,7 +275,7 @@ func TestFromPartsAdoptsEveryReplicasFiles(t *testing.T) {
 	planned := f.runDryRun(2, "--from-parts").Report
 	restored := f.runRestore(0, "--from-parts").Report
 	for _, warnings := range [][]string{planned.Warnings, restored.Warnings} {
-		require.Contains(t, strings.Join(warnings, "\n"), "dropped or never acknowledged")
+		require.Contains(t, strings.Join(warnings, "\n"), "never acknowledged")
 	}
 	if expectedRows := uint64(len(f.expected) * rowsPerShare); planned.RowCount != expectedRows || restored.RowCount != expectedRows {
 		t.Fatalf("the dry run keeps %d rows and the restore %d, expected %d", planned.RowCount, restored.RowCount, expectedRows)

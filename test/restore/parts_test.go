@@ -135,7 +135,7 @@ func (f *fixture) checkGapHistory(prefix, nodeName string, revision int64, expec
 	hasSeenGap := false
 	for response := range f.target.Registry.Watch(ctx, prefix+key, clientv3.WithRev(revision+1), clientv3.WithFilterDelete()) {
 		for _, event := range response.Events {
-			record, found := registry.ReadImage([]registry.KeyValue{{Key: key, Value: event.Kv.Value}}).Records[nodeName]
+			record, found := registry.ReadImage(registry.Result{Keys: []registry.KeyValue{{Key: key, Value: event.Kv.Value}}}).Records[nodeName]
 			if !found {
 				f.t.Fatalf("the value of %s is not a replica record", key)
 			}

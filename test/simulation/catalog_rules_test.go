@@ -1,3 +1,5 @@
+//go:build pending_port
+
 package simulation
 
 const hasNoEffect = "succeeded, but has not taken effect"

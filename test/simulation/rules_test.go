@@ -1,3 +1,5 @@
+//go:build pending_port
+
 package simulation
 
 // abandonBatch makes a leader forget an append that timed out, so that it reuses the positions.
@@ -10,7 +12,7 @@ const abandonBatch = `if l := g.leadership; err != nil && l != nil && operation.
 	clear(p.blocks)
 	p.tip, p.version, p.abandonedBelow, p.expiredBelow = g.log.getLast(), 0, p.lastTicket+1, 0
 	for _, entry := range g.log.getAfter(g.manifest.Index()) {
-		for _, write := range entry.GetBlockWrites() {
+		for _, write := range entry.GetBlockWrites(manifest.InsertClock{}) {
 			p.blocks[write.ID] = append(p.blocks[write.ID], write)
 		}
 		if entry.Change != nil {

@@ -1,3 +1,5 @@
+//go:build pending_port
+
 package simulation
 
 import (

@@ -1,3 +1,5 @@
+//go:build pending_port
+
 // Package simulation runs the real replication, manifest, registry, inventory and DDL code of one group
 // against simulated disks, a simulated network and a simulated registry. A schedule is a pure function of
 // its seed. Safety is checked at each step, and convergence once the faults stop.

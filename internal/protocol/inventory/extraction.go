@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -24,8 +23,8 @@ func NewExtraction(source File, requested RequestedRange) (*Extraction, bool) {
 
 // AddInsert takes one insert of the source if state expects it in the missing part, and reports whether it did.
 // indexed holds the records about its block ID.
-func (e *Extraction) AddInsert(state *manifest.Manifest, indexed []manifest.BlockWrite, contentHash schema.ContentHash, rowCount, attemptIDSum uint64) bool {
-	_, existing := state.Deduplicate(contentHash, indexed, nil)
+func (e *Extraction) AddInsert(state *manifest.Manifest, indexed []manifest.BlockWrite, identity manifest.BlockIdentity, rowCount, attemptIDSum uint64) bool {
+	_, existing := state.Deduplicate(manifest.Block{BlockIdentity: identity}, indexed, nil)
 	for _, rows := range existing {
 		// An epoch after that of the source has logged another attempt under the same block ID.
 		index, epoch := rows.Min, state.GetEpoch(rows.Min)
@@ -33,7 +32,7 @@ func (e *Extraction) AddInsert(state *manifest.Manifest, indexed []manifest.Bloc
 			continue
 		}
 		target := &e.target
-		target.RowCount, target.AttemptIDSum, target.Min = target.RowCount+rowCount, target.AttemptIDSum+attemptIDSum, min(target.Min, index)
+		target.RowCount, target.AttemptIDSum, target.Min = target.RowCount+rowCount, target.AttemptIDSum+attemptIDSum, min(target.Min, rows.Min)
 		if index > target.Max {
 			target.Max, target.Epoch = index, epoch
 		}

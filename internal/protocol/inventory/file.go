@@ -39,6 +39,11 @@ func GetFile(state *manifest.Manifest, partition string, part manifest.Part) Fil
 // Position returns the position of the last insert that the file can hold.
 func (f File) Position() manifest.Position { return manifest.Position{Epoch: f.Epoch, Index: f.Max} }
 
+// GetRange returns the block numbers of the file.
+func (f File) GetRange() manifest.Range {
+	return manifest.Range{Partition: f.Partition, Min: f.Min, Max: f.Max}
+}
+
 // PartName returns the name in ClickHouse's notation.
 func (f File) PartName() string {
 	return manifest.Part{Min: f.Min, Max: f.Max, Level: f.Level}.GetName(f.Partition)

@@ -1,5 +1,5 @@
 // Package inventory reconciles the part files of one replica with the manifest. From file names alone it
-// decides which files are served, merged, deleted, detached or salvaged, and which rows must be fetched. It
+// decides which files are served, merged, deleted, quarantined or salvaged, and which rows must be fetched. It
 // performs no I/O.
 package inventory
 
@@ -10,34 +10,29 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// Activation renames a staged file, because a final entry names it.
+// Activation renames a staged file, because a committed entry names it.
 type Activation struct {
 	Staged StagedFile
 	File   File
 }
 
-// Salvage selects a file whose inserts the history may lack, for replay under their block IDs.
-type Salvage struct {
-	FileName string
-	// DropFloor is the lowest block number whose drop forbids the replay.
-	DropFloor uint64
-}
-
 // Actions lists file operations. The inventory has already accounted for them.
 type Actions struct {
-	Activate []Activation
-	Salvage  []Salvage
-	Detach   []File   // Files that neither the manifest nor a tombstone explains.
-	Remove   []string // Names of files whose rows are dropped, held by another file or never logged.
+	Activate   []Activation
+	Salvage    []string // Names of files whose inserts the history may lack, for replay under their block IDs.
+	Quarantine []File   // Files that neither the manifest nor a tombstone explains.
+	Remove     []string // Names of files whose rows are dropped, held by another file or never logged.
 }
 
 // Inventory is the set of one replica's files for one group.
 type Inventory struct {
 	partitions map[string]*partition
 	dirty      map[string]struct{} // Partitions that Reconcile has to examine.
-	incomplete map[string]struct{} // Partitions with missing parts.
-	unmerged   map[string]struct{} // Partitions with merges to do.
-	staging    map[string]struct{} // Partitions with staged files.
+	populated  partitionSet        // Partitions with served files.
+	incomplete partitionSet        // Partitions with missing parts.
+	unmerged   partitionSet        // Partitions with merges to do.
+	staging    partitionSet        // Partitions with staged files.
+	gapSummary *gapSummary         // Nil if it has to be computed again.
 	version    uint64
 	actions    Actions
 }
@@ -47,19 +42,19 @@ type partition struct {
 	staged []StagedFile
 
 	// The results of the last reconciliation.
-	served  []File
-	missing []manifest.Part
-	gaps    []manifest.Range // The missing parts, with neighbors joined.
-	merges  []Merge
-	orphans []File // Files that match no expected part, but can hold rows of a missing one.
-	version uint64 // Changes whenever served can have changed.
+	detachedThrough uint64
+	served          []File
+	missing         []manifest.Part
+	gaps            []manifest.Range // The missing parts, with neighbors joined.
+	merges          []Merge
+	orphans         []File // Files that match no expected part, but can hold rows of a missing one.
+	version         uint64 // Changes whenever served can have changed.
 }
 
 // New returns an inventory of the given files. Reconcile must run before it is read.
 func New(files []File, staged []StagedFile) *Inventory {
 	inventory := &Inventory{
-		partitions: map[string]*partition{}, dirty: map[string]struct{}{}, incomplete: map[string]struct{}{},
-		unmerged: map[string]struct{}{}, staging: map[string]struct{}{},
+		partitions: map[string]*partition{}, dirty: map[string]struct{}{},
 	}
 	for _, file := range slices.SortedFunc(slices.Values(files), compareFiles) {
 		inventory.AddFile(file)
@@ -93,7 +88,7 @@ func (v *Inventory) InvalidateAll(state *manifest.Manifest) {
 }
 
 // InvalidateStaged makes the next Reconcile examine the partitions that have staged files.
-func (v *Inventory) InvalidateStaged() { maps.Copy(v.dirty, v.staging) }
+func (v *Inventory) InvalidateStaged() { v.Invalidate(v.staging.list()...) }
 
 // AddFile records a durable file.
 func (v *Inventory) AddFile(file File) {
@@ -121,7 +116,7 @@ func (v *Inventory) AddStagedFile(staged StagedFile) {
 	if !slices.Contains(local.staged, staged) {
 		local.staged = append(local.staged, staged)
 	}
-	v.staging[staged.Partition] = struct{}{}
+	v.staging.setMember(staged.Partition, true)
 	v.Invalidate(staged.Partition)
 }
 
@@ -167,7 +162,7 @@ func (v *Inventory) Activate(entry *manifest.Entry) {
 
 // ActivateExpected gives its final name to each staged file that is an expected part of state.
 func (v *Inventory) ActivateExpected(state *manifest.Manifest) {
-	for _, id := range sortMembers(v.staging) {
+	for _, id := range v.staging.list() {
 		if expected := state.Partitions[id]; expected != nil {
 			for _, part := range expected.Parts {
 				if part.Min == part.Max {
@@ -195,7 +190,7 @@ func (v *Inventory) activateFile(file File) bool {
 // SalvageInsert salvages the staged files of an insert entry that is cut from the journal. The insert
 // may have been acknowledged on a branch that was then abandoned. If it was not, its outcome is unknown,
 // so a replay is allowed. An insert of which a part is absent was not acknowledged by this replica.
-func (v *Inventory) SalvageInsert(entry *manifest.Entry, dropFloor uint64) {
+func (v *Inventory) SalvageInsert(entry *manifest.Entry) {
 	for _, part := range entry.Insert.Parts {
 		if !v.Holds(entry.Position, part) {
 			return
@@ -203,7 +198,7 @@ func (v *Inventory) SalvageInsert(entry *manifest.Entry, dropFloor uint64) {
 	}
 	for _, part := range entry.Insert.Parts {
 		if staged, found := v.partitions[part.Partition].takeStaged(part.RowCount, part.AttemptIDSum); found {
-			v.actions.Salvage = append(v.actions.Salvage, Salvage{FileName: staged.FileName(), DropFloor: dropFloor})
+			v.actions.Salvage = append(v.actions.Salvage, staged.FileName())
 		}
 	}
 }
@@ -227,7 +222,7 @@ func (v *Inventory) ListFiles() []File {
 // ListStagedFiles returns the staged files, by partition.
 func (v *Inventory) ListStagedFiles() []StagedFile {
 	var files []StagedFile
-	for _, id := range slices.Sorted(maps.Keys(v.staging)) {
+	for _, id := range v.staging.list() {
 		files = append(files, v.partitions[id].staged...)
 	}
 	return files

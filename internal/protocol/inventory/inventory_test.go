@@ -67,7 +67,7 @@ func TestReconcile(t *testing.T) {
 		held.Reconcile(state, Conditions{IsCaughtUp: true})
 		served, _ := held.GetServed("a")
 		actions := held.TakeActions()
-		actual := counts{len(served) - 1, len(slices.Collect(held.IterateMissing)), len(held.ListMerges()), len(actions.Remove), len(actions.Detach), len(actions.Salvage)}
+		actual := counts{len(served) - 1, len(slices.Collect(held.IterateMissing)), len(held.ListMerges()), len(actions.Remove), len(actions.Quarantine), len(actions.Salvage)}
 		if actual != test.expected {
 			t.Errorf("%s: %+v, expected %+v", name, actual, test.expected)
 		}
@@ -87,7 +87,9 @@ func TestLateStagedFileCompletesMergedPart(t *testing.T) {
 	state.TicketFloor = refused.Ticket.Sequence + 1
 	held := New([]File{second}, []StagedFile{refused, logged})
 	held.Reconcile(state, Conditions{
-		IsCaughtUp: true, FindBlockWrites: func(schema.BlockID) ([]manifest.BlockWrite, error) { return entries[2].GetBlockWrites(), nil },
+		IsCaughtUp: true, FindBlockWrites: func(schema.BlockID) ([]manifest.BlockWrite, error) {
+			return entries[2].GetBlockWrites(manifest.InsertClock{}), nil
+		},
 	})
 	if served, _ := held.GetServed("a"); !slices.Equal(served, []File{first, second}) {
 		t.Errorf("served files %+v, expected the sources of part a_3_4", served)
@@ -104,13 +106,13 @@ func TestOrphanStaysWhileItsRowsAreMissing(t *testing.T) {
 	parts, orphan := state.Partitions["a"].Parts, File{Partition: "a", Min: 4, Max: 5, Level: 1, RowCount: 20, Epoch: state.GetEpoch(5)}
 	held := New([]File{orphan, GetFile(state, "a", parts[0])}, nil)
 	held.Reconcile(state, Conditions{IsCaughtUp: true})
-	if actions := held.TakeActions(); len(actions.Detach) > 0 || !slices.Equal(held.ListOrphans("a"), []File{orphan}) {
+	if actions := held.TakeActions(); len(actions.Quarantine) > 0 || !slices.Equal(held.ListOrphans("a"), []File{orphan}) {
 		t.Fatalf("actions %+v and orphans %+v, expected the file to stay", actions, held.ListOrphans("a"))
 	}
 	extraction, _ := NewExtraction(orphan, held.GetRequestedRange(state, MissingPart{Partition: "a", Part: parts[1]}))
 	for _, entry := range entries[3:5] {
 		part := entry.Insert.Parts[0]
-		extraction.AddInsert(state, entry.GetBlockWrites(), entry.Insert.Blocks[0].ContentHash, part.RowCount, part.AttemptIDSum)
+		extraction.AddInsert(state, entry.GetBlockWrites(manifest.InsertClock{}), entry.Insert.Blocks[0].BlockIdentity, part.RowCount, part.AttemptIDSum)
 	}
 	target, isUseful := extraction.GetTarget()
 	if expected := GetFile(state, "a", parts[1]); !isUseful || target != expected {
@@ -118,7 +120,7 @@ func TestOrphanStaysWhileItsRowsAreMissing(t *testing.T) {
 	}
 	held.AddFile(target)
 	held.Reconcile(state, Conditions{IsCaughtUp: true})
-	if actions := held.TakeActions(); !slices.Equal(actions.Detach, []File{orphan}) {
+	if actions := held.TakeActions(); !slices.Equal(actions.Quarantine, []File{orphan}) {
 		t.Fatalf("actions %+v, expected the file to be detached", actions)
 	}
 }
@@ -140,7 +142,7 @@ func TestRebuildCountsOverlappingFilesOnce(t *testing.T) {
 	}
 	// Index 6 of epoch 1 is on a branch that epoch 2 abandoned.
 	files := []File{createFile(1, 1, 1), createFile(2, 2, 1), createFile(1, 3, 1), createFile(1, 3, 1), createFile(4, 4, 1), createFile(6, 6, 1), createFile(6, 6, 2)}
-	state := Rebuild(files, 3, func(File) uint64 { return 0 })
+	state := Rebuild(files, 3)
 	if partCount, rowCount := state.CountParts(); partCount != 3 || rowCount != 5 || !state.Excludes(files[5].Position()) {
 		t.Fatalf("%d parts with %d rows and epochs %v, expected 3 parts with 5 rows, without index 6 of epoch 1", partCount, rowCount, state.Epochs)
 	}

@@ -7,10 +7,13 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
+// estimatedRowBytes sizes the parts that are adopted by name. It affects only merge selection.
+const estimatedRowBytes = 50
+
 // Rebuild derives a manifest from the files of all replicas when every journal is lost. It adopts the
 // largest cover without overlap. Where the files come from a forked history, the later epoch wins, and
-// reconciliation salvages the others. estimateSize gives a file's size for merge selection.
-func Rebuild(files []File, epoch manifest.Epoch, estimateSize func(File) uint64) *manifest.Manifest {
+// reconciliation salvages the others.
+func Rebuild(files []File, epoch manifest.Epoch) *manifest.Manifest {
 	state := manifest.New()
 	state.RebuiltIn = epoch
 	if len(files) == 0 {
@@ -42,10 +45,37 @@ func Rebuild(files []File, epoch manifest.Epoch, estimateSize func(File) uint64)
 		if count := len(partition.Parts); count == 0 || file.Min > partition.Parts[count-1].Max {
 			partition.Parts = append(partition.Parts, manifest.Part{
 				Min: file.Min, Max: file.Max, Level: file.Level,
-				RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum, SizeBytes: estimateSize(file),
+				RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum, SizeBytes: file.RowCount * estimatedRowBytes,
 			})
 		}
 	}
 	state.Head.Hash = state.GetDigest()
 	return state
+}
+
+// Inspection is what the insert records of a rebuilt history's files say.
+type Inspection struct {
+	Files []File // By partition and block number.
+	// Versions holds the highest table version among the inserts of each file.
+	Versions []uint64
+	// Repeated holds the results of Manifest.ListRepeatedParts.
+	Repeated map[manifest.Range]bool
+}
+
+// PlanCorrections compares the files with the operations of table, which a replica can have missed. It returns one
+// entry's voids of dropped and repeated parts, which hands their files to salvage, and the ranges that are detached.
+func (i *Inspection) PlanCorrections(table *manifest.Table) (voids []manifest.Void, detached []manifest.Range) {
+	for index, file := range i.Files {
+		visibility := table.GetVisibility(file.Partition, i.Versions[index])
+		switch last := len(detached) - 1; {
+		case visibility == manifest.Dropped || i.Repeated[file.GetRange()]:
+			voids = append(voids, manifest.Void{Range: file.GetRange()})
+		case visibility == manifest.Visible:
+		case last >= 0 && detached[last].Partition == file.Partition:
+			detached[last].Max = file.Max
+		default:
+			detached = append(detached, file.GetRange())
+		}
+	}
+	return voids[:min(len(voids), maxVoidedRanges)], detached
 }

@@ -25,6 +25,8 @@ type Conditions struct {
 	IsCaughtUp bool
 	// Unapplied holds the journaled entries after the manifest. Their staged files are kept.
 	Unapplied []*manifest.Entry
+	// IsIndexIncomplete says that the block ID index can lack logged inserts, so that it cannot explain a staged file.
+	IsIndexIncomplete bool
 	// FindBlockWrites returns the applied records about a block ID.
 	FindBlockWrites func(schema.BlockID) ([]manifest.BlockWrite, error)
 }
@@ -46,22 +48,19 @@ func (v *Inventory) Reconcile(state *manifest.Manifest, conditions Conditions) {
 		}
 		v.version++
 		local.version = v.version
-		setMember(v.incomplete, id, len(local.missing) > 0)
-		setMember(v.unmerged, id, len(local.merges) > 0)
-		setMember(v.staging, id, len(local.staged) > 0)
+		local.detachedThrough = expected.DetachedThrough
+		if v.incomplete.members[id] || len(local.missing) > 0 {
+			v.gapSummary = nil
+		}
+		v.populated.setMember(id, len(local.served) > 0)
+		v.incomplete.setMember(id, len(local.missing) > 0)
+		v.unmerged.setMember(id, len(local.merges) > 0)
+		v.staging.setMember(id, len(local.staged) > 0)
 		if len(local.files)+len(local.staged)+len(local.missing) == 0 {
 			delete(v.partitions, id)
 		}
 	}
 	clear(v.dirty)
-}
-
-func setMember(set map[string]struct{}, id string, isMember bool) {
-	if isMember {
-		set[id] = struct{}{}
-	} else {
-		delete(set, id)
-	}
 }
 
 // reconciliation is one pass over one partition.
@@ -132,14 +131,14 @@ func (r *reconciliation) quarantineOrphans() {
 func (r *reconciliation) isLive(file File) bool {
 	if !r.state.Contains(file.Position()) {
 		if r.state.Excludes(file.Position()) {
-			r.salvage(file, min(file.Min, r.state.GetForkIndex(file.Epoch)))
+			r.salvage(file)
 		}
 		return false
 	}
 	tombstone, isDropped := r.expected.FindTombstone(file.Min, file.Max)
 	switch {
 	case isDropped && tombstone.Voided:
-		r.salvage(file, file.Min)
+		r.salvage(file)
 	case isDropped:
 		r.remove(file)
 	}
@@ -206,8 +205,7 @@ func planMerge(part manifest.Part, sources []File) Merge {
 	if isWhole {
 		target.Level = part.Level
 	}
-	share := float64(target.RowCount) / float64(max(part.RowCount, 1))
-	return Merge{Target: target, Sources: sources, SizeBytes: uint64(float64(part.SizeBytes) * share)}
+	return Merge{Target: target, Sources: sources, SizeBytes: estimateSize(part, target.RowCount)}
 }
 
 func (r *reconciliation) addMissing(part manifest.Part, isPreviousMissing bool) {
@@ -237,9 +235,11 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 		case isLogged && !r.local.hasFile(file):
 			r.actions.Activate, hasActivated = append(r.actions.Activate, Activation{Staged: staged, File: file}), true
 			r.AddFile(file)
+		case !isLogged && r.conditions.IsIndexIncomplete:
+			return false
 		case staged.Ticket.Epoch < r.state.RebuiltIn:
 			// The journals that could tell whether it was saved are lost.
-			r.actions.Salvage = append(r.actions.Salvage, Salvage{FileName: staged.FileName(), DropFloor: 1})
+			r.actions.Salvage = append(r.actions.Salvage, staged.FileName())
 		default:
 			r.actions.Remove = append(r.actions.Remove, staged.FileName())
 		}
@@ -268,9 +268,9 @@ func (r *reconciliation) remove(file File) {
 	r.actions.Remove = append(r.actions.Remove, file.FileName())
 }
 
-func (r *reconciliation) salvage(file File, dropFloor uint64) {
+func (r *reconciliation) salvage(file File) {
 	r.discard(file)
-	r.actions.Salvage = append(r.actions.Salvage, Salvage{FileName: file.FileName(), DropFloor: dropFloor})
+	r.actions.Salvage = append(r.actions.Salvage, file.FileName())
 }
 
 func (r *reconciliation) quarantineUnexplained(file File) {
@@ -278,9 +278,9 @@ func (r *reconciliation) quarantineUnexplained(file File) {
 	switch {
 	case !r.conditions.IsCaughtUp:
 	case slices.ContainsFunc(r.expected.Tombstones, hasVoidedRows):
-		r.salvage(file, file.Min) // A merge on an abandoned branch has joined them with other rows.
+		r.salvage(file) // A merge has joined them with other rows.
 	default:
 		r.discard(file)
-		r.actions.Detach = append(r.actions.Detach, file)
+		r.actions.Quarantine = append(r.actions.Quarantine, file)
 	}
 }

@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"maps"
 	"slices"
 	"sort"
 
@@ -12,6 +11,11 @@ import (
 type MissingPart struct {
 	Partition string
 	manifest.Part
+}
+
+// GetRange returns the block numbers of the part.
+func (p MissingPart) GetRange() manifest.Range {
+	return manifest.Range{Partition: p.Partition, Min: p.Min, Max: p.Max}
 }
 
 // RequestedRange asks a peer for the rows of Range that the files in Held do not cover.
@@ -35,18 +39,12 @@ func (v *Inventory) CountAttached(state *manifest.Manifest, partition string) in
 	return len(served) - sort.Search(len(served), func(index int) bool { return served[index].Max > state.Partitions[partition].DetachedThrough })
 }
 
-// ListGaps returns the block ranges of the missing parts, by partition.
-func (v *Inventory) ListGaps() []manifest.Range {
-	var gaps []manifest.Range
-	for _, id := range sortMembers(v.incomplete) {
-		gaps = append(gaps, v.partitions[id].gaps...)
-	}
-	return gaps
-}
+// ListPartitions returns the IDs of the partitions that have served files, in order. It is valid until the next Reconcile.
+func (v *Inventory) ListPartitions() []string { return v.populated.list() }
 
 // IterateMissing yields the missing parts, by partition.
 func (v *Inventory) IterateMissing(yield func(MissingPart) bool) {
-	for _, id := range sortMembers(v.incomplete) {
+	for _, id := range v.incomplete.list() {
 		for _, part := range v.partitions[id].missing {
 			if !yield(MissingPart{Partition: id, Part: part}) {
 				return
@@ -58,14 +56,14 @@ func (v *Inventory) IterateMissing(yield func(MissingPart) bool) {
 // ListMerges returns the merges that turn the served files into the expected parts.
 func (v *Inventory) ListMerges() []Merge {
 	var merges []Merge
-	for _, id := range sortMembers(v.unmerged) {
+	for _, id := range v.unmerged.list() {
 		merges = append(merges, v.partitions[id].merges...)
 	}
 	return merges
 }
 
 // HasMerges reports whether any merge is pending.
-func (v *Inventory) HasMerges() bool { return len(v.unmerged) > 0 }
+func (v *Inventory) HasMerges() bool { return len(v.unmerged.members) > 0 }
 
 // GetMerges returns the pending merges of one partition.
 func (v *Inventory) GetMerges(partition string) []Merge {
@@ -85,8 +83,7 @@ func (v *Inventory) ListOrphans(partition string) []File {
 
 // GetRequestedRange returns the request for a missing part.
 func (v *Inventory) GetRequestedRange(state *manifest.Manifest, part MissingPart) RequestedRange {
-	blocks := manifest.Range{Partition: part.Partition, Min: part.Min, Max: part.Max}
-	return RequestedRange{Range: blocks, Held: v.findFiles(state, blocks)}
+	return RequestedRange{Range: part.GetRange(), Held: v.findFiles(state, part.GetRange())}
 }
 
 // SelectFiles returns the files that answer requested: those within its range that the requester lacks.
@@ -111,33 +108,4 @@ func (v *Inventory) findFiles(state *manifest.Manifest, blocks manifest.Range) [
 		}
 	}
 	return SelectMaximal(files)
-}
-
-// GetReadableIndex returns the highest index at which the served files form a snapshot of whole inserts:
-// no row up to it is missing, and no file has rows on both sides of it. Detached parts do not count.
-func (v *Inventory) GetReadableIndex(state *manifest.Manifest) uint64 {
-	index := state.Index()
-	for part := range v.IterateMissing {
-		if part.Max > state.Partitions[part.Partition].DetachedThrough {
-			index = min(index, part.Min-1)
-		}
-	}
-	for isLowered := index < state.Index(); isLowered; {
-		isLowered = false
-		for _, local := range v.partitions {
-			served := local.served
-			next := sort.Search(len(served), func(i int) bool { return served[i].Max > index })
-			if next < len(served) && served[next].Min <= index {
-				index, isLowered = served[next].Min-1, true
-			}
-		}
-	}
-	return index
-}
-
-func sortMembers(set map[string]struct{}) []string {
-	if len(set) == 0 {
-		return nil
-	}
-	return slices.Sorted(maps.Keys(set))
 }

@@ -3,7 +3,6 @@ package manifest
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 )
 
@@ -18,8 +17,15 @@ func (m *Manifest) Apply(entry *Entry) (changedPartitions []string) {
 	}
 	m.Head, m.Progress = entry.Head(), entry.Progress
 	m.TicketFloor = max(m.TicketFloor, entry.Expire)
-	m.trackAssumedLoss(entry)
+	changedPartitions = m.applyVersion1(entry.version1)
+	return append(m.applyContent(entry), changedPartitions...)
+}
+
+func (m *Manifest) applyContent(entry *Entry) (changedPartitions []string) {
 	switch {
+	case entry.EpochStart != nil:
+		m.Disks, m.IsUncertain = entry.EpochStart.Disks, m.IsUncertain || entry.EpochStart.IsUncertain
+		return nil
 	case entry.Insert != nil:
 		return m.applyInsert(entry)
 	case entry.Merge != nil:
@@ -27,24 +33,14 @@ func (m *Manifest) Apply(entry *Entry) (changedPartitions []string) {
 	case entry.Change != nil:
 		return m.applyChange(entry.Change)
 	case entry.Void != nil:
-		return m.removeRanges(entry.Void, true)
+		return m.applyVoid(entry.Void)
 	default:
-		return m.removeRanges(entry.Drop, false)
-	}
-}
-
-func (m *Manifest) trackAssumedLoss(entry *Entry) {
-	if m.AssumedLostAt != 0 {
-		m.HasInsertsSinceLoss = m.HasInsertsSinceLoss || entry.Insert != nil || entry.HasDuplicate
-		return
-	}
-	// A history from part files has version 0, and can have rows from after any operation.
-	if entry.EpochStart != nil && entry.EpochStart.AssumedLost != 0 && m.Version != 0 {
-		m.AssumedLostAt = m.Index()
+		return m.applyDrop(entry.Drop)
 	}
 }
 
 func (m *Manifest) applyInsert(entry *Entry) []string {
+	m.advanceInsertClock(entry)
 	changed := make([]string, len(entry.Insert.Parts))
 	for index, part := range entry.Insert.Parts {
 		partition := m.EnsurePartition(part.Partition)
@@ -83,13 +79,36 @@ func (m *Manifest) applyMerge(r Range, unixTime int64) []string {
 	return []string{r.Partition}
 }
 
-func (m *Manifest) removeRanges(ranges []Range, voided bool) []string {
-	var changed []string
+func (m *Manifest) applyDrop(ranges []Range) (changed []string) {
 	for _, r := range ranges {
-		if partition, _, _, found := m.findExactParts(r); found && (voided || r.Min > partition.DetachedThrough) {
-			partition.remove(Tombstone{Min: r.Min, Max: r.Max, Voided: voided})
+		if partition, _, _, found := m.findExactParts(r); found && r.Min > partition.DetachedThrough {
+			partition.remove(Tombstone{Min: r.Min, Max: r.Max})
 			changed = append(changed, r.Partition)
 		}
+	}
+	return changed
+}
+
+// applyVoid replaces each range by its survivors, and by tombstones for the block numbers between them.
+func (m *Manifest) applyVoid(voids []Void) (changed []string) {
+	m.VoidedAt = m.Index()
+	for _, void := range voids {
+		partition, start, end, found := m.findExactParts(void.Range)
+		if !found {
+			continue
+		}
+		partition.Parts = slices.Replace(partition.Parts, start, end, void.Survivors...)
+		next := void.Range.Min
+		for _, survivor := range void.Survivors {
+			if next < survivor.Min {
+				partition.remove(Tombstone{Min: next, Max: survivor.Min - 1, Voided: true})
+			}
+			next = survivor.Max + 1
+		}
+		if next <= void.Range.Max {
+			partition.remove(Tombstone{Min: next, Max: void.Range.Max, Voided: true})
+		}
+		changed = append(changed, partition.ID)
 	}
 	return changed
 }
@@ -123,63 +142,4 @@ func (p *Partition) canJoin(previous, next Tombstone) bool {
 	}
 	start, end := p.FindParts(previous.Min, next.Max)
 	return !next.Voided && start == end
-}
-
-func (m *Manifest) applyChange(change *Change) []string {
-	if change.PreviousVersion != m.Version || change.Version <= m.Version {
-		return nil
-	}
-	m.Version = change.Version
-	// The map is replaced, not modified, so that readers can keep the previous one without a copy.
-	m.Records = maps.Clone(m.Records)
-	maps.Copy(m.Records, change.Puts)
-	for _, key := range change.Deletes {
-		delete(m.Records, key)
-	}
-	var changed []string
-	if m.CanRepeatMissed(change) {
-		// These end before the fork, so that salvage replays the rows that followed them on the abandoned branch.
-		for _, missed := range change.Missed {
-			changed = append(changed, m.applyOperation(missed.Operation, missed.Partition, m.AssumedLostAt-1)...)
-		}
-	}
-	m.AssumedLostAt, m.HasInsertsSinceLoss = 0, false
-	return append(changed, m.applyOperation(change.Operation, change.Partition, m.Index())...)
-}
-
-// applyOperation applies operation to the block numbers up to index, and returns the partitions that it changed.
-func (m *Manifest) applyOperation(operation Operation, partitionID string, index uint64) []string {
-	if operation == NoOperation {
-		return nil
-	}
-	changed := []string{partitionID}
-	if partitionID == "" {
-		changed = slices.Sorted(maps.Keys(m.Partitions))
-		switch operation {
-		case DropPartition:
-			m.TruncatedAt = index
-		case StopMerges, StartMerges:
-			m.MergesStopped = operation == StopMerges
-		}
-	}
-	for _, id := range changed {
-		m.EnsurePartition(id).applyOperation(operation, index)
-	}
-	return changed
-}
-
-func (p *Partition) applyOperation(operation Operation, index uint64) {
-	switch operation {
-	case DropPartition:
-		if p.DetachedThrough < index { // Repeated operations share one index.
-			p.remove(Tombstone{Min: p.DetachedThrough + 1, Max: index})
-			p.DroppedThrough = index
-		}
-	case DetachPartition:
-		p.DetachedThrough = index
-	case AttachPartition:
-		p.DetachedThrough = 0
-	case StopMerges, StartMerges:
-		p.MergesStopped = operation == StopMerges
-	}
 }

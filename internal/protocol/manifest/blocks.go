@@ -1,28 +1,63 @@
 package manifest
 
 import (
+	"cmp"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 )
+
+// BlockIdentity describes the client insert behind a block ID. Types that embed it use the keys from 10.
+type BlockIdentity struct {
+	ContentHash schema.ContentHash `cbor:"1,keyasint"`
+	// PartitionCount is the number of partitions in which the insert has rows.
+	PartitionCount uint32 `cbor:"2,keyasint"`
+	// PartitionSetHash is the HashPartitionSet of those partitions, or 0 for an insert of format version 1.
+	PartitionSetHash uint32 `cbor:"3,keyasint,omitempty"`
+	// Generation tells apart the inserts that have the same block ID, and are further apart than its Window.
+	Generation uint32 `cbor:"4,keyasint,omitempty"`
+}
+
+// HashPartitionSet returns a nonzero hash of the IDs, whatever their order.
+func HashPartitionSet(partitionIDs []string) uint32 {
+	var sum uint32
+	for _, id := range partitionIDs {
+		sum += uint32(xxh3.HashString(id))
+	}
+	return max(sum, 1)
+}
+
+// Block is a client insert that is offered to a group.
+type Block struct {
+	BlockIdentity
+	ID schema.BlockID `cbor:"10,keyasint"`
+	// Window, if not zero, lets deduplication choose the generation.
+	Window Window `cbor:"11,keyasint,omitzero"`
+}
 
 // BlockWrite records that the entry at Position wrote rows of a block ID to Partitions.
 //
 // The block ID index is a set of such records and only grows. Whether a record counts is decided against
 // the manifest, so a drop, a fork or an interrupted transfer needs no change to the index.
 type BlockWrite struct {
-	_           struct{} `cbor:",toarray"`
-	ID          schema.BlockID
-	ContentHash schema.ContentHash
-	Position    Position
-	Partitions  []string
-	// PartitionCount is the number of partitions in which the client insert has rows, written here or not.
-	PartitionCount uint32
-	TicketSequence uint64 // 0 if the record was taken from a part file.
+	BlockIdentity
+	ID             schema.BlockID `cbor:"10,keyasint,omitzero"`
+	Position       Position       `cbor:"11,keyasint"`
+	Partitions     []string       `cbor:"12,keyasint"`
+	TicketSequence uint64         `cbor:"13,keyasint,omitempty"` // 0 if the record was read from a part file.
+	// MinIndex is set if the record was read from a part file. The entry is then anywhere from it to Position.
+	MinIndex uint64      `cbor:"14,keyasint,omitempty"`
+	Clock    InsertClock `cbor:"15,keyasint"`
+}
+
+func (w *BlockWrite) getRange(partition string) Range {
+	return Range{Partition: partition, Min: cmp.Or(w.MinIndex, w.Position.Index), Max: w.Position.Index}
 }
 
 // GetBlockWrites returns the records that the entry adds to the block ID index.
-func (e *Entry) GetBlockWrites() []BlockWrite {
+func (e *Entry) GetBlockWrites(clock InsertClock) []BlockWrite {
 	if e.Insert == nil {
 		return nil
 	}
@@ -33,8 +68,8 @@ func (e *Entry) GetBlockWrites() []BlockWrite {
 			partitions[offset] = e.Insert.Parts[partIndex].Partition
 		}
 		writes[index] = BlockWrite{
-			ID: block.ID, ContentHash: block.ContentHash, Position: e.Position, Partitions: partitions,
-			PartitionCount: block.PartitionCount, TicketSequence: e.Insert.TicketSequence,
+			ID: block.ID, BlockIdentity: block.BlockIdentity, Position: e.Position, Partitions: partitions,
+			Clock: clock, TicketSequence: e.Insert.TicketSequence,
 		}
 	}
 	return writes
@@ -53,47 +88,90 @@ const (
 
 // Verdict is the result of deduplication for one block ID.
 type Verdict struct {
-	Kind            VerdictKind
-	SavedPartitions []string // For PartialBlock: the partitions that must not be written again, sorted.
+	Kind            VerdictKind `cbor:"1,keyasint,omitempty"`
+	SavedPartitions []string    `cbor:"2,keyasint,omitempty"` // For PartialBlock: the partitions that must not be written again, sorted.
+	Generation      uint32      `cbor:"3,keyasint,omitempty"` // Under which new rows are written.
+	// DetachedPartition, if not empty, has existing rows of the insert that reads do not see.
+	DetachedPartition string `cbor:"4,keyasint,omitempty"`
 }
 
 // Equal reports whether both verdicts ask for the same writes.
 func (v Verdict) Equal(other Verdict) bool {
-	return v.Kind == other.Kind && slices.Equal(v.SavedPartitions, other.SavedPartitions)
+	return v.Kind == other.Kind && v.Generation == other.Generation && v.DetachedPartition == other.DetachedPartition &&
+		slices.Equal(v.SavedPartitions, other.SavedPartitions)
 }
 
-// Deduplicate classifies an insert with contentHash. indexed holds the index's records for its block ID, and
-// pending those of entries after m.Head. It also returns where the existing rows are.
-//
-// An insert is complete when it has rows in as many partitions as it had when it was written. The partitions
-// are counted and not compared, because a default such as now() can move the rows of a retry to other ones.
-func (m *Manifest) Deduplicate(contentHash schema.ContentHash, indexed, pending []BlockWrite) (Verdict, []Range) {
-	writes := slices.DeleteFunc(slices.Clone(indexed), func(write BlockWrite) bool { return !m.Contains(write.Position) })
+// Deduplicate classifies block. indexed holds the index's records for its ID, and pending those of entries after
+// m.Head. It also returns where the existing rows are.
+func (m *Manifest) Deduplicate(block Block, indexed, pending []BlockWrite) (Verdict, []Range) {
+	writes := append(m.listLiveWrites(indexed), pending...)
+	verdict := Verdict{Generation: m.chooseGeneration(block, writes)}
 	var existing []Range
 	var saved []string
-	var partitionCount uint32
-	for _, write := range append(writes, pending...) {
-		for _, partition := range write.Partitions {
-			index := write.Position.Index
-			if _, isDropped := m.findTombstone(partition, index); isDropped {
-				continue
+	var written BlockIdentity
+	for _, write := range writes {
+		if write.Generation != verdict.Generation {
+			continue
+		}
+		if write.ContentHash != block.ContentHash {
+			return Verdict{Kind: ConflictBlock}, nil
+		}
+		written = write.BlockIdentity
+		for _, id := range write.Partitions {
+			existing, saved = append(existing, write.getRange(id)), append(saved, id)
+			if partition := m.Partitions[id]; partition != nil && write.Position.Index <= partition.DetachedThrough {
+				verdict.DetachedPartition = id
 			}
-			if write.ContentHash != contentHash {
-				return Verdict{Kind: ConflictBlock}, nil
-			}
-			existing, saved = append(existing, Range{Partition: partition, Min: index, Max: index}), append(saved, partition)
-			partitionCount = max(partitionCount, write.PartitionCount)
 		}
 	}
 	slices.Sort(saved)
-	switch saved = slices.Compact(saved); {
+	saved = slices.Compact(saved)
+	// A default such as now() can move the rows of a repeat to other partitions. Writing any of them could double rows.
+	hasMoved := written.PartitionCount != block.PartitionCount ||
+		written.PartitionSetHash != block.PartitionSetHash && written.PartitionSetHash != 0 && block.PartitionSetHash != 0
+	switch {
 	case len(saved) == 0:
-		return Verdict{Kind: NewBlock}, nil
-	case len(saved) >= int(partitionCount):
-		return Verdict{Kind: DuplicateBlock}, existing
+		verdict.Kind = NewBlock
+	case len(saved) >= int(written.PartitionCount) || hasMoved:
+		verdict.Kind = DuplicateBlock
 	default:
-		return Verdict{Kind: PartialBlock, SavedPartitions: saved}, existing
+		verdict.Kind, verdict.SavedPartitions = PartialBlock, saved
 	}
+	return verdict, existing
+}
+
+// chooseGeneration returns the newest generation of writes if it is within the window of block, and otherwise the next.
+func (m *Manifest) chooseGeneration(block Block, writes []BlockWrite) (generation uint32) {
+	if block.Window == (Window{}) {
+		return block.Generation
+	}
+	if len(writes) == 0 {
+		return 0
+	}
+	newest := slices.MaxFunc(writes, func(a, b BlockWrite) int {
+		return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Clock.Count, b.Clock.Count))
+	})
+	if newest.Position.Index > m.Index() || block.Window.includes(newest.Clock, m.InsertClock) {
+		return newest.Generation
+	}
+	return newest.Generation + 1
+}
+
+// listLiveWrites returns the records of this history, without the partitions whose rows are dropped or voided.
+func (m *Manifest) listLiveWrites(indexed []BlockWrite) (live []BlockWrite) {
+	for _, write := range indexed {
+		write.Partitions = slices.DeleteFunc(slices.Clone(write.Partitions), func(id string) bool { return m.isRemoved(write.getRange(id)) })
+		if m.Contains(write.Position) && len(write.Partitions) > 0 {
+			live = append(live, write)
+		}
+	}
+	return live
+}
+
+// isRemoved reports whether a tombstone overlaps rows.
+func (m *Manifest) isRemoved(rows Range) bool {
+	partition := m.Partitions[rows.Partition]
+	return partition != nil && slices.ContainsFunc(partition.Tombstones, func(t Tombstone) bool { return rows.Overlaps(partition.ID, t.Min, t.Max) })
 }
 
 // FindAttempt returns the position at which the history has logged the attempt with ticket. indexed holds the
@@ -121,35 +199,24 @@ func (m *Manifest) IsObsolete(writes []BlockWrite) bool {
 }
 
 // ListRepeatedParts takes the records about one block ID, and returns each part that has rows of it which a later part
-// has too. Only a history from part files has such parts: a replica that missed a drop keeps the file from before a reload.
+// has too. Only a history from part files has such parts: they are from two branches of a fork.
 func (m *Manifest) ListRepeatedParts(writes []BlockWrite) (repeated []Range) {
 	if len(writes) < 2 {
 		return nil
 	}
-	var holders []Range
+	writes = m.listLiveWrites(writes)
 	for _, write := range writes {
 		for _, id := range write.Partitions {
-			if partition := m.Partitions[id]; partition != nil && m.Contains(write.Position) {
-				if start, end := partition.FindParts(write.Position.Index, write.Position.Index); start < end {
-					holders = append(holders, Range{Partition: id, Min: partition.Parts[start].Min, Max: partition.Parts[start].Max})
-				}
+			partition := cmp.Or(m.Partitions[id], &Partition{})
+			start, end := partition.FindParts(write.Position.Index, write.Position.Index)
+			if start < end && slices.ContainsFunc(writes, func(later BlockWrite) bool {
+				return later.Generation == write.Generation && later.Position.Index > partition.Parts[start].Max && slices.Contains(later.Partitions, id)
+			}) {
+				repeated = append(repeated, Range{Partition: id, Min: partition.Parts[start].Min, Max: partition.Parts[start].Max})
 			}
 		}
 	}
-	for _, holder := range holders {
-		if slices.ContainsFunc(holders, func(other Range) bool { return other.Partition == holder.Partition && other.Min > holder.Max }) {
-			repeated = append(repeated, holder)
-		}
-	}
 	return repeated
-}
-
-// VoidRepeatedParts completes a history from part files. Salvage then writes the rows of repeated that no other part has.
-func (m *Manifest) VoidRepeatedParts(repeated []Range) {
-	if repeated != nil {
-		m.removeRanges(repeated, true)
-		m.Head.Hash = m.GetDigest()
-	}
 }
 
 func (m *Manifest) findTombstone(partitionID string, index uint64) (Tombstone, bool) {

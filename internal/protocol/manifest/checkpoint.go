@@ -29,13 +29,11 @@ type chunk struct {
 
 // partitionSection holds up to partsPerSection parts. Only a partition's first section has tombstones.
 type partitionSection struct {
-	_               struct{} `cbor:",toarray"`
-	ID              string
-	PackedParts     []byte
-	Tombstones      []Tombstone
-	DetachedThrough uint64
-	DroppedThrough  uint64
-	MergesStopped   bool
+	ID              string      `cbor:"1,keyasint"`
+	PackedParts     []byte      `cbor:"2,keyasint,omitempty"`
+	Tombstones      []Tombstone `cbor:"3,keyasint,omitempty"`
+	DetachedThrough uint64      `cbor:"4,keyasint,omitempty"`
+	MergesStopped   bool        `cbor:"5,keyasint,omitempty"`
 }
 
 // chunkWriter groups records and partition sections into chunks.
@@ -76,7 +74,7 @@ func (m *Manifest) Encode() [][]byte {
 	for _, partition := range m.ListPartitions() {
 		for start := 0; start == 0 || start < len(partition.Parts); start += partsPerSection {
 			section := partitionSection{
-				ID: partition.ID, DetachedThrough: partition.DetachedThrough, DroppedThrough: partition.DroppedThrough,
+				ID: partition.ID, DetachedThrough: partition.DetachedThrough,
 				MergesStopped: partition.MergesStopped, PackedParts: packParts(partition.Parts[start:min(start+partsPerSection, len(partition.Parts))]),
 			}
 			if start == 0 {
@@ -108,7 +106,7 @@ func Decode(chunks [][]byte) (*Manifest, error) {
 		maps.Copy(m.Records, decoded.Records)
 		for _, section := range decoded.Partitions {
 			partition := m.EnsurePartition(section.ID)
-			partition.DetachedThrough, partition.DroppedThrough, partition.MergesStopped = section.DetachedThrough, section.DroppedThrough, section.MergesStopped
+			partition.DetachedThrough, partition.MergesStopped = section.DetachedThrough, section.MergesStopped
 			partition.Tombstones = append(partition.Tombstones, section.Tombstones...)
 			var isValid bool
 			if partition.Parts, isValid = unpackParts(partition.Parts, section.PackedParts); !isValid {
@@ -119,7 +117,10 @@ func Decode(chunks [][]byte) (*Manifest, error) {
 	return m, nil
 }
 
-// packParts encodes each part as six varints, relative to the previous part, and its digest.
+// Clone returns a copy that shares no memory with m.
+func (m *Manifest) Clone() *Manifest { return mustSucceed(Decode(m.Encode())) }
+
+// packParts encodes each part as six varints, relative to the previous part, and its attempt ID sum.
 func packParts(parts []Part) []byte {
 	data := make([]byte, 0, 20*len(parts))
 	var previous Part
@@ -159,7 +160,7 @@ func unpackParts(parts []Part, data []byte) ([]Part, bool) {
 	return parts, true
 }
 
-// GetDigest returns a hash of the records, the expected parts and the tombstones. The digests of the
+// GetDigest returns a hash of the records, the expected parts and the tombstones. The attempt IDs of the
 // parts stand for their inserts. Epochs and positions are left out, so a restore does not change it.
 func (m *Manifest) GetDigest() Hash {
 	content := Manifest{Summary: Summary{Version: m.Version, MergesStopped: m.MergesStopped}, Records: m.Records, Partitions: m.Partitions}

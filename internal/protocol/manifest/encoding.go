@@ -9,8 +9,8 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// FormatVersion is the version of every value in the registry and the journal.
-const FormatVersion = 1
+// FormatVersion is the version in which values are written. Every earlier one can be read.
+const FormatVersion = 2
 
 const (
 	valueMagic    = 'L'
@@ -21,11 +21,14 @@ const (
 var (
 	// ErrCorrupt marks a stored value that fails its checksum or has an invalid structure.
 	ErrCorrupt = errors.New("corrupt value")
-	// ErrUnknownVersion marks an intact value that another release wrote.
+	// ErrUnknownVersion marks an intact value with a version, field or kind that this release does not know.
+	// Its reader must stop. The value must not be skipped or replaced.
 	ErrUnknownVersion = errors.New("unknown format version")
 
 	encodeMode = mustSucceed(cbor.CoreDetEncOptions().EncMode())
-	decodeMode = mustSucceed(cbor.DecOptions{MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24}.DecMode())
+	decodeMode = mustSucceed(cbor.DecOptions{
+		MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24, ExtraReturnErrors: cbor.ExtraDecErrorUnknownField,
+	}.DecMode())
 )
 
 func mustSucceed[T any](value T, err error) T {
@@ -44,17 +47,32 @@ func EncodeValue(value any) []byte {
 	return binary.LittleEndian.AppendUint64(data, xxh3.Hash(data))
 }
 
-// DecodeValue is the inverse of EncodeValue. value does not refer to data afterwards.
-func DecodeValue(data []byte, value any) error {
+// CheckValue verifies the checksum and the version of a stored value.
+func CheckValue(data []byte) error {
 	end := len(data) - checksumBytes
 	if end < headerBytes || data[0] != valueMagic || binary.LittleEndian.Uint64(data[end:]) != xxh3.Hash(data[:end]) {
 		return fmt.Errorf("%w: checksum mismatch in %d bytes", ErrCorrupt, len(data))
 	}
-	if data[1] != FormatVersion {
-		return fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, data[1], FormatVersion)
+	if version := data[1]; version == 0 || version > FormatVersion {
+		return fmt.Errorf("%w %d, expected at most %d", ErrUnknownVersion, version, FormatVersion)
 	}
-	if err := decodeMode.Unmarshal(data[headerBytes:end], value); err != nil {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	return nil
+}
+
+// DecodeValue is the inverse of EncodeValue. value does not refer to data afterwards.
+func DecodeValue(data []byte, value any) error {
+	err := CheckValue(data)
+	if err != nil {
+		return err
+	}
+	version, body := data[1], data[headerBytes:len(data)-checksumBytes]
+	if decoder, hasChanged := value.(version1Decoder); hasChanged && version == 1 {
+		err = decoder.decodeVersion1(body)
+	} else {
+		err = decodeMode.Unmarshal(body, value)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: an intact %T of version %d has another layout: %w", ErrUnknownVersion, value, version, err)
 	}
 	return nil
 }

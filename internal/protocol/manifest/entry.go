@@ -11,11 +11,11 @@ import (
 // SchemaRecord is the record of a table's group that holds the JSON of its schema.Table.
 const SchemaRecord = "schema"
 
-// Entry is one element of a log. It is immutable once sealed.
+// Entry is one element of a log. It is immutable once it has a position.
 type Entry struct {
 	Position     Position `cbor:"1,keyasint"`
 	PreviousHash Hash     `cbor:"2,keyasint"`
-	UnixTime     int64    `cbor:"3,keyasint"` // The leader's clock. Only merge selection uses it.
+	UnixTime     int64    `cbor:"3,keyasint"` // The leader's clock. Merge selection and the InsertClock use it.
 	// Progress is what the leader last knew of each replica. A later leader takes its merge barriers from it.
 	Progress [topology.ReplicaCount]Progress `cbor:"4,keyasint"`
 
@@ -24,16 +24,15 @@ type Entry struct {
 	Insert     *Insert     `cbor:"6,keyasint,omitempty"`
 	Merge      *Range      `cbor:"7,keyasint,omitempty"`
 	Drop       []Range     `cbor:"8,keyasint,omitempty"` // Parts whose TTL has passed.
-	Void       []Range     `cbor:"9,keyasint,omitempty"` // Parts that an operator declared lost.
+	Void       []Void      `cbor:"9,keyasint,omitempty"` // Parts that an operator declared lost.
 	Change     *Change     `cbor:"10,keyasint,omitempty"`
 
 	// Expire states that no ticket of this epoch with a lower sequence will be logged after this entry.
 	Expire uint64 `cbor:"11,keyasint,omitempty"`
-	// HasDuplicate states that the entry acknowledges an insert whose rows the group had already.
-	HasDuplicate bool `cbor:"12,keyasint,omitempty"`
 
-	data []byte
-	hash Hash
+	data     []byte
+	hash     Hash
+	version1 *version1Entry // The stored form, if it has format version 1.
 }
 
 // Progress describes what one replica has.
@@ -45,10 +44,30 @@ type Progress struct {
 
 // EpochStart is the first entry of an epoch.
 type EpochStart struct {
-	_ struct{} `cbor:",toarray"`
 	// Processes lists the process that reported for each replica, or 0.
-	Processes   [topology.ReplicaCount]ProcessID
-	AssumedLost ReplicaSet
+	Processes   [topology.ReplicaCount]ProcessID `cbor:"1,keyasint"`
+	AssumedLost ReplicaSet                       `cbor:"2,keyasint,omitempty"`
+	Disks       Disks                            `cbor:"3,keyasint"`
+	// IsUncertain says that fewer than two verified replicas reported, so that the history can lack committed entries.
+	IsUncertain bool `cbor:"4,keyasint,omitempty"`
+}
+
+// Disks holds the ID of the disk with which each replica was last admitted, or 0.
+type Disks [topology.ReplicaCount]uint64
+
+// IsReplaced reports whether replica was last admitted with another disk than diskID.
+func (d Disks) IsReplaced(replica int, diskID uint64) bool {
+	return d[replica] != 0 && d[replica] != diskID
+}
+
+// Advance returns the disks after entries.
+func (d Disks) Advance(entries []*Entry) Disks {
+	for _, entry := range entries {
+		if entry.EpochStart != nil {
+			d = entry.EpochStart.Disks
+		}
+	}
+	return d
 }
 
 // Admits reports whether the entry lets process, which runs replica, leave the recovering state.
@@ -63,33 +82,30 @@ func (s *EpochStart) Admits(replica int, process ProcessID) bool {
 
 // Insert adds one part to each partition that it writes. The index of the entry is the parts' block number.
 type Insert struct {
-	_      struct{} `cbor:",toarray"`
-	Parts  []NewPart
-	Blocks []InsertedBlock
+	Parts  []NewPart       `cbor:"1,keyasint"`
+	Blocks []InsertedBlock `cbor:"2,keyasint"`
 	// TicketSequence identifies, within the epoch of the entry, the attempt that staged the parts.
-	TicketSequence uint64
+	TicketSequence uint64 `cbor:"3,keyasint"`
 }
 
 // NewPart describes a staged part.
 type NewPart struct {
-	_            struct{} `cbor:",toarray"`
-	Partition    string
-	RowCount     uint64
-	AttemptIDSum uint64
-	SizeBytes    uint64
+	Partition    string `cbor:"1,keyasint"`
+	RowCount     uint64 `cbor:"2,keyasint"`
+	AttemptIDSum uint64 `cbor:"3,keyasint"`
+	SizeBytes    uint64 `cbor:"4,keyasint"`
 }
 
 // InsertedBlock is one client insert within an Insert.
 type InsertedBlock struct {
-	_           struct{} `cbor:",toarray"`
-	ID          schema.BlockID
-	ContentHash schema.ContentHash
-	Parts       []int // Indexes into Insert.Parts.
-	// PartitionCount exceeds the length of Parts if other partitions of the insert are saved already, or lost.
-	PartitionCount uint32
+	BlockIdentity
+	ID schema.BlockID `cbor:"10,keyasint"`
+	// Parts holds indexes into Insert.Parts. They are fewer than PartitionCount if other partitions are saved already, or lost.
+	Parts []int `cbor:"11,keyasint"`
 }
 
-// Range is an inclusive range of block numbers within one partition.
+// Range is an inclusive range of block numbers within one partition. In a summary of gaps, an empty Partition
+// stands for every partition.
 type Range struct {
 	_         struct{} `cbor:",toarray"`
 	Partition string
@@ -98,45 +114,24 @@ type Range struct {
 
 // Overlaps reports whether r shares a block number with [minBlock, maxBlock] of partition.
 func (r Range) Overlaps(partition string, minBlock, maxBlock uint64) bool {
-	return r.Partition == partition && r.Min <= maxBlock && minBlock <= r.Max
+	return (r.Partition == partition || r.Partition == "") && r.Min <= maxBlock && minBlock <= r.Max
 }
 
-// Operation is what a Change does to partitions.
-type Operation uint8
-
-// The operations. Their numbers are stored.
-const (
-	NoOperation Operation = iota
-	DropPartition
-	DetachPartition
-	AttachPartition
-	StopMerges
-	StartMerges
-)
-
-func (o Operation) String() string {
-	return [...]string{"no operation", "DROP", "DETACH", "ATTACH", "STOP MERGES", "START MERGES", "unknown operation"}[min(o, StartMerges+1)]
+// Void gives up the rows of Range that Survivors lack.
+type Void struct {
+	Range     Range  `cbor:"1,keyasint"`           // Begins and ends with an expected part.
+	Survivors []Part `cbor:"2,keyasint,omitempty"` // Sources of a pending merge, sorted and disjoint. They become expected parts.
 }
 
-// Change is one DDL operation. It applies only to a manifest at PreviousVersion.
-type Change struct {
-	PreviousVersion uint64            `cbor:"1,keyasint"`
-	Version         uint64            `cbor:"2,keyasint"`
-	Puts            map[string][]byte `cbor:"3,keyasint,omitempty"`
-	Deletes         []string          `cbor:"4,keyasint,omitempty"`
-	Operation       Operation         `cbor:"5,keyasint,omitempty"`
-	Partition       string            `cbor:"6,keyasint,omitempty"` // Empty means every partition.
-	// Missed lists the operations between the two versions, which the group has logged before and lost.
-	// They are repeated before Operation if Manifest.CanRepeatMissed.
-	Missed []MissedOperation `cbor:"7,keyasint,omitempty"`
-}
-
-// MissedOperation is a drop, detach or attach of an abandoned branch.
-type MissedOperation struct {
-	_         struct{} `cbor:",toarray"`
-	Operation Operation
-	Partition string // Empty means every partition.
-	Version   uint64 // At least the time of its statement in Unix milliseconds.
+func (v Void) isInvalid() bool {
+	previousMax := v.Range.Min - 1
+	for _, survivor := range v.Survivors {
+		if survivor.Min <= previousMax || survivor.Max < survivor.Min || survivor.Max > v.Range.Max {
+			return true
+		}
+		previousMax = survivor.Max
+	}
+	return false
 }
 
 // AssignPosition places the entry after previous, in epoch, and encodes it.
@@ -147,7 +142,7 @@ func (e *Entry) AssignPosition(previous Head, epoch Epoch) {
 	e.hash = HashBytes(e.data)
 }
 
-// Bytes returns the stored form of a sealed or decoded entry.
+// Bytes returns the stored form of an entry that has a position.
 func (e *Entry) Bytes() []byte { return e.data }
 
 // Head returns the head of a log that ends with the entry.
@@ -169,8 +164,11 @@ func DecodeEntries(values [][]byte) ([]*Entry, error) {
 		if index > 0 && !entry.Follows(entries[index-1].Head()) {
 			return nil, fmt.Errorf("%w: entry %s does not follow entry %s", ErrCorrupt, entry.Position, entries[index-1].Position)
 		}
-		if entry.Position.Index == 0 || entry.Insert != nil && !entry.Insert.IsValid() {
+		if entry.Position.Index == 0 || entry.Insert != nil && !entry.Insert.IsValid() || slices.ContainsFunc(entry.Void, Void.isInvalid) {
 			return nil, fmt.Errorf("%w: entry %s has an invalid structure", ErrCorrupt, entry.Position)
+		}
+		if entry.Change != nil && slices.ContainsFunc(entry.Change.Operations, func(o PartitionOperation) bool { return !o.Kind.IsKnown() }) {
+			return nil, fmt.Errorf("%w: entry %s has an unknown partition operation", ErrUnknownVersion, entry.Position)
 		}
 		entries[index] = entry
 	}
@@ -208,4 +206,15 @@ func IsValidPartitionID(id string) bool {
 		}
 	}
 	return id != "" && len(id) <= 128
+}
+
+// TakeBatch returns the longest prefix of entries within maxBytes, and at least one entry.
+func TakeBatch(entries []*Entry, maxBytes int) []*Entry {
+	for count, entry := range entries {
+		maxBytes -= len(entry.Bytes())
+		if maxBytes < 0 && count > 0 {
+			return entries[:count]
+		}
+	}
+	return entries
 }

@@ -11,14 +11,15 @@ import (
 )
 
 // Part is an expected part. Its identity is logical: any files that cover [Min, Max] of the partition
-// with the same sums of rows and digests hold the same rows.
+// with the same sums of rows and attempt IDs hold the same rows.
 type Part struct {
-	Min, Max     uint64
-	Level        uint32
-	RowCount     uint64
-	AttemptIDSum uint64 // The wrapping sum of the attempt IDs of the inserts covered.
-	SizeBytes    uint64 // For a merged part, the sum over its sources.
-	UnixTime     int64  // When it was logged.
+	Min          uint64 `cbor:"1,keyasint"`
+	Max          uint64 `cbor:"2,keyasint"`
+	Level        uint32 `cbor:"3,keyasint"`
+	RowCount     uint64 `cbor:"4,keyasint"`
+	AttemptIDSum uint64 `cbor:"5,keyasint"` // The wrapping sum of the attempt IDs of the inserts covered.
+	SizeBytes    uint64 `cbor:"6,keyasint"` // For a merged part, the sum over its sources.
+	UnixTime     int64  `cbor:"7,keyasint"` // When it was logged.
 }
 
 // GetName returns the part's name in ClickHouse's notation.
@@ -41,9 +42,7 @@ type Partition struct {
 	Tombstones []Tombstone // Sorted by Min.
 	// DetachedThrough hides the parts up to this block number from reads, merges and drops. Replicas keep them.
 	DetachedThrough uint64
-	// DroppedThrough is the block number up to which DDL last dropped the partition, or 0.
-	DroppedThrough uint64
-	MergesStopped  bool
+	MergesStopped   bool
 }
 
 // FindParts returns the index range of the parts that overlap [minBlock, maxBlock].
@@ -87,22 +86,17 @@ type Summary struct {
 	// TicketFloor is the highest Expire value in the epoch of Head.
 	TicketFloor   uint64 `cbor:"4,keyasint,omitempty"`
 	MergesStopped bool   `cbor:"5,keyasint,omitempty"`
-	TruncatedAt   uint64 `cbor:"6,keyasint,omitempty"` // Index of the last drop of every partition.
 	// RebuiltIn is the epoch that derived the history from part files, or 0.
 	RebuiltIn Epoch `cbor:"7,keyasint,omitempty"`
-	// AssumedLostAt is the index of the first epoch_start since the last Change that assumed a replica lost, or 0.
-	// HasInsertsSinceLoss says that an insert, new or duplicate, was logged after it.
-	AssumedLostAt       uint64 `cbor:"8,keyasint,omitempty"`
-	HasInsertsSinceLoss bool   `cbor:"9,keyasint,omitempty"`
-}
-
-// CanRepeatMissed reports whether every row is older than the missed operations of change.
-//
-// After an insert it is unknown which rows a drop may remove, because a duplicate leaves no part of its own. An epoch
-// that began after the first operation shows that the history had forked before, through an old disk.
-func (m *Manifest) CanRepeatMissed(change *Change) bool {
-	return len(change.Missed) > 0 && m.AssumedLostAt != 0 && !m.HasInsertsSinceLoss &&
-		uint64(m.GetEpoch(m.AssumedLostAt-1)>>counterShift) <= change.Missed[0].Version
+	Version1State
+	FenceVersion uint64 `cbor:"10,keyasint,omitempty"` // See Table.
+	Disks        Disks  `cbor:"11,keyasint"`
+	// IsUncertain holds from an uncertain epoch start until a confirmed Change. Meanwhile the history can lack DDL
+	// that has succeeded, so the group takes no insert or TTL drop, and confirms no read.
+	IsUncertain bool        `cbor:"12,keyasint,omitempty"`
+	InsertClock InsertClock `cbor:"13,keyasint"`
+	InsertedAt  int64       `cbor:"14,keyasint,omitempty"` // The UnixTime of the last insert.
+	VoidedAt    uint64      `cbor:"15,keyasint,omitempty"` // The index of the last void.
 }
 
 // New returns the manifest of an empty log.
@@ -135,37 +129,19 @@ func (m *Manifest) Excludes(position Position) bool {
 	return position.Epoch < m.Head.Position.Epoch
 }
 
-// GetForkIndex returns the first index at which this history has left epoch.
-func (m *Manifest) GetForkIndex(epoch Epoch) uint64 {
-	for _, start := range m.Epochs {
-		if start.Epoch > epoch {
-			return start.Index
-		}
-	}
-	return m.Index() + 1
-}
-
 // IsExpired reports whether no later entry can log the parts staged under ticket.
 func (m *Manifest) IsExpired(ticket Ticket) bool {
 	epoch := m.Head.Position.Epoch
 	return ticket.Epoch < epoch || ticket.Epoch == epoch && ticket.Sequence < m.TicketFloor
 }
 
-// HasDropSince reports whether DDL has dropped partition through a block number of at least index. The TTL does not
-// count: it removes single parts, and says nothing about rows outside the history.
-func (m *Manifest) HasDropSince(partition string, index uint64) bool {
-	droppedThrough := m.TruncatedAt
-	if state := m.Partitions[partition]; state != nil {
-		droppedThrough = max(droppedThrough, state.DroppedThrough)
+// GetSharedIndex returns the index up to which a replica that has applied known needs no records of this
+// history's block ID index. After a void, the records of the surviving parts are read from their files again.
+func (m *Manifest) GetSharedIndex(known Position) uint64 {
+	if !m.Contains(known) || known.Index < m.VoidedAt {
+		return 0
 	}
-	return droppedThrough != 0 && droppedThrough >= index
-}
-
-// HasRemovalSince is HasDropSince, except that the TTL counts too.
-func (m *Manifest) HasRemovalSince(partition string, index uint64) bool {
-	state := m.Partitions[partition]
-	return m.HasDropSince(partition, index) ||
-		state != nil && slices.ContainsFunc(state.Tombstones, func(t Tombstone) bool { return !t.Voided && t.Max >= index })
+	return known.Index
 }
 
 // ListPartitions returns the partitions in order of ID.

@@ -30,8 +30,8 @@ func formatValues(values [][]byte) string {
 
 func TestStoredBytesMatchGoldenFiles(t *testing.T) {
 	entries := manifesttest.CreateEntries()
-	manifesttest.CheckGolden(t, "entries.golden", formatValues(manifest.EncodeEntries(entries)))
-	manifesttest.CheckGolden(t, "checkpoint.golden", formatValues(manifesttest.ApplyEntries(entries).Encode()))
+	manifesttest.CheckGolden(t, "entries.version2.golden", formatValues(manifest.EncodeEntries(entries)))
+	manifesttest.CheckGolden(t, "checkpoint.version2.golden", formatValues(manifesttest.ApplyEntries(entries).Encode()))
 }
 
 func TestCheckpointAndLaterEntriesEqualWholeLog(t *testing.T) {
@@ -97,9 +97,9 @@ func TestDamagedOrNewerValueIsRefused(t *testing.T) {
 func TestDeduplicate(t *testing.T) {
 	entries := manifesttest.CreateEntries()
 	state := manifesttest.ApplyEntries(entries)
-	abandoned := entries[3].GetBlockWrites()
+	abandoned := entries[3].GetBlockWrites(manifest.InsertClock{})
 	abandoned[0].Position.Epoch++
-	incomplete := entries[3].GetBlockWrites()
+	incomplete := entries[3].GetBlockWrites(manifest.InsertClock{})
 	incomplete[0].Partitions = []string{"a"}
 	partial := manifest.Verdict{Kind: manifest.PartialBlock, SavedPartitions: []string{"a"}}
 	for name, test := range map[string]struct {
@@ -107,14 +107,15 @@ func TestDeduplicate(t *testing.T) {
 		writes      []manifest.BlockWrite
 		expected    manifest.Verdict
 	}{
-		"merged":            {schema.ContentHash{4, 4}, entries[3].GetBlockWrites(), manifest.Verdict{Kind: manifest.DuplicateBlock}},
-		"other values":      {schema.ContentHash{9}, entries[3].GetBlockWrites(), manifest.Verdict{Kind: manifest.ConflictBlock}},
-		"partly dropped":    {schema.ContentHash{3, 3}, entries[2].GetBlockWrites(), partial},
-		"partly voided":     {schema.ContentHash{5, 5}, entries[4].GetBlockWrites(), partial},
+		"merged":            {schema.ContentHash{4, 4}, entries[3].GetBlockWrites(manifest.InsertClock{}), manifest.Verdict{Kind: manifest.DuplicateBlock}},
+		"other values":      {schema.ContentHash{9}, entries[3].GetBlockWrites(manifest.InsertClock{}), manifest.Verdict{Kind: manifest.ConflictBlock}},
+		"partly dropped":    {schema.ContentHash{3, 3}, entries[2].GetBlockWrites(manifest.InsertClock{}), partial},
+		"partly voided":     {schema.ContentHash{5, 5}, entries[4].GetBlockWrites(manifest.InsertClock{}), partial},
 		"partly recovered":  {schema.ContentHash{4, 4}, incomplete, partial},
 		"on another branch": {schema.ContentHash{4, 4}, abandoned, manifest.Verdict{Kind: manifest.NewBlock}},
 	} {
-		if verdict, _ := state.Deduplicate(test.contentHash, test.writes, nil); !cmp.Equal(verdict, test.expected) {
+		block := manifest.Block{BlockIdentity: manifest.BlockIdentity{ContentHash: test.contentHash, PartitionCount: 2}}
+		if verdict, _ := state.Deduplicate(block, test.writes, nil); !cmp.Equal(verdict, test.expected) {
 			t.Errorf("%s: verdict %+v, expected %+v", name, verdict, test.expected)
 		}
 	}
@@ -154,7 +155,7 @@ func FuzzDecodeEntries(f *testing.F) {
 			// Any entry that decodes can be applied, and leaves the parts sorted and disjoint.
 			entry, state := decoded[0], manifesttest.ApplyEntries(entries[:5])
 			entry.AssignPosition(state.Head, state.Head.Position.Epoch)
-			entry.GetBlockWrites()
+			entry.GetBlockWrites(manifest.InsertClock{})
 			state.Apply(entry)
 			for _, partition := range state.Partitions {
 				var previous manifest.Part

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -31,6 +32,7 @@ type Image struct {
 	// HighestEpoch is the greater of the claimed epoch and the head's epoch, as far as they are readable.
 	HighestEpoch manifest.Epoch
 	Records      map[string]ReplicaRecord // By node name.
+	headStamp    Stamp
 
 	// Problem says why the registry is not complete. The fields below are valid only if it is nil.
 	Problem error
@@ -38,31 +40,60 @@ type Image struct {
 	Chunks  [][]byte          // The checkpoint.
 	Base    manifest.Head     // The position of the checkpoint.
 	Entries []*manifest.Entry // The entries after Base.
+	Disks   manifest.Disks    // At the head.
+	// IsUntouched says that the head is the last that a leader wrote: etcd was not restored from a snapshot since,
+	// and the key was not copied back. Only such a registry is certain to have every committed entry.
+	IsUntouched bool
 }
 
-// ErrMissing is the Problem of a registry without any key.
-var ErrMissing = errors.New("the registry is missing")
+var (
+	// ErrMissing is the Problem of a registry that no leader has published.
+	ErrMissing = errors.New("the registry is missing")
+	// ErrRestored describes a complete registry without IsUntouched.
+	ErrRestored = errors.New("the registry can be old, because it was restored from a snapshot, copied back or written in format version 1")
+)
 
-// ReadImage decodes and verifies all keys of a group.
-func ReadImage(keys []KeyValue) *Image {
-	image := &Image{Values: make(map[string][]byte, len(keys)), Records: map[string]ReplicaRecord{}}
+// ReadImage decodes and verifies the result of a transaction with ReadAll.
+func ReadImage(result Result) *Image {
+	keys := result.Keys
+	image := &Image{headStamp: result.HeadStamp, Values: make(map[string][]byte, len(keys)), Records: map[string]ReplicaRecord{}}
 	for _, stored := range keys {
 		image.Values[stored.Key] = stored.Value
 		if stored.Value == nil {
 			image.Values[stored.Key] = []byte{} // In a Guard, nil means that the key is absent.
 		}
-		var record ReplicaRecord
-		if name, found := strings.CutPrefix(stored.Key, replicaPrefix); found && manifest.DecodeValue(stored.Value, &record) == nil {
-			image.Records[name] = record
-		}
 	}
 	image.Guard = Guard{Claim: image.Values[ClaimKey], Head: image.Values[HeadKey]}
-	if len(keys) == 0 {
+	switch formatError, err := image.checkFormats(keys), image.verify(); {
+	case formatError != nil || errors.Is(err, manifest.ErrUnknownVersion):
+		image.Problem = fmt.Errorf("a later release has written the registry: %w", cmp.Or(formatError, err))
+	case len(keys) == 0 || errors.Is(err, ErrMissing):
 		image.Problem = ErrMissing
-	} else if err := image.verify(); err != nil {
+	case err != nil:
 		image.Problem = fmt.Errorf("the registry is damaged: %w", err)
+	default:
+		image.Disks = image.Disks.Advance(image.Entries)
+		image.IsUntouched = image.Head.Stamp == image.headStamp && image.headStamp.Lineage != 0
 	}
 	return image
+}
+
+// checkFormats returns an error if any key has an unknown format, even one that damage hides from verify. It also
+// decodes the replica records.
+func (i *Image) checkFormats(keys []KeyValue) error {
+	for _, stored := range keys {
+		err := manifest.CheckValue(stored.Value)
+		if name, isRecord := strings.CutPrefix(stored.Key, replicaPrefix); isRecord {
+			var record ReplicaRecord
+			if err = manifest.DecodeValue(stored.Value, &record); err == nil {
+				i.Records[name] = record
+			}
+		}
+		if errors.Is(err, manifest.ErrUnknownVersion) {
+			return fmt.Errorf("key %s: %w", stored.Key, err)
+		}
+	}
+	return nil
 }
 
 func (i *Image) verify() error {
@@ -72,6 +103,8 @@ func (i *Image) verify() error {
 	switch {
 	case headError != nil:
 		return headError
+	case i.Head == Head{}:
+		return ErrMissing
 	case claimError != nil:
 		return claimError
 	case claimed < i.HighestEpoch:
@@ -123,7 +156,7 @@ func (i *Image) readCheckpoint() error {
 	// The first chunk holds the position. The others are verified by their hashes only.
 	summary, err := manifest.Decode(i.Chunks[:min(1, len(i.Chunks))])
 	if err == nil {
-		i.Base = summary.Head
+		i.Base, i.Disks = summary.Head, summary.Disks
 	}
 	return err
 }
@@ -189,4 +222,11 @@ func (i *Image) ListGarbage(layout *Layout, replicaNames []string) []string {
 		used[replicaPrefix+name] = true
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(i.Values)), func(key string) bool { return used[key] })
+}
+
+// SelectRecords returns a copy of the records of the replicas with the given names.
+func (i *Image) SelectRecords(replicaNames []string) map[string]ReplicaRecord {
+	records := maps.Clone(i.Records)
+	maps.DeleteFunc(records, func(name string, _ ReplicaRecord) bool { return !slices.Contains(replicaNames, name) })
+	return records
 }

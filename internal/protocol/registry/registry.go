@@ -29,6 +29,7 @@ type Head struct {
 	LogStart   uint64        `cbor:"3,keyasint"` // Index in the key of the first batch.
 	// Sequence counts the writes of an epoch. No write can therefore be applied twice.
 	Sequence uint64 `cbor:"4,keyasint"`
+	Stamp    Stamp  `cbor:"5,keyasint,omitzero"` // Of HeadKey, once it has this value.
 }
 
 // Stamp is what the coordination service itself knows of a key. A value that names the stamp under which it was
@@ -171,3 +172,22 @@ func GetLogAfter(index uint64) KeyRange { return KeyRange{getLogKey(index + 1), 
 func getLogKey(index uint64) string { return fmt.Sprintf("%s%020d", logPrefix, index) }
 
 func getChunkKey(hash manifest.Hash) string { return checkpointPrefix + hash.String() }
+
+// PlanClaim returns the writes that claim epoch over image. They create the head if it is absent, so that the first
+// real head can name its stamp.
+func PlanClaim(image *Image, epoch manifest.Epoch) []KeyValue {
+	if image.Guard.Head == nil {
+		return []KeyValue{PutClaim(epoch), PutHead(Head{})}
+	}
+	return []KeyValue{PutClaim(epoch)}
+}
+
+// GetFirstStamp returns the stamp of the first head after the writes of PlanClaim, which had claimRevision.
+func GetFirstStamp(image *Image, claimRevision int64) Stamp {
+	stamp := image.headStamp
+	if image.Guard.Head == nil {
+		stamp.CreateRevision, stamp.Version = claimRevision, 1
+	}
+	stamp.Version++
+	return stamp
+}

@@ -26,17 +26,32 @@ var sampleRecord = PutReplicaRecord("s1r2", ReplicaRecord{
 	DiskID: 99, Applied: manifest.Position{Epoch: 1 << 20, Index: 5}, Gaps: []manifest.Range{{Partition: "a", Min: 3, Max: 4}},
 })
 
+func readKeys(keys []KeyValue) *Image { return ReadImage(Result{Keys: keys}) }
+
+func TestVersion1RegistryIsCompleteButNotUntouched(t *testing.T) {
+	result := Result{HeadStamp: Stamp{Lineage: 1, CreateRevision: 2, Version: 3}}
+	keys, values := manifesttest.ReadGolden(t, "keys.golden")
+	for index, key := range keys {
+		result.Keys = append(result.Keys, KeyValue{key, values[index]})
+	}
+	image := ReadImage(result)
+	state, err := image.GetManifest()
+	if err != nil || state.GetDigest() != manifesttest.ApplyEntries(manifesttest.CreateEntries()).GetDigest() || image.IsUntouched {
+		t.Fatalf("error %v and IsUntouched %t, expected the sample manifest and false", err, image.IsUntouched)
+	}
+}
+
 func TestKeysMatchGoldenFile(t *testing.T) {
 	var text strings.Builder
 	for _, stored := range append(createKeys(), sampleRecord) {
 		fmt.Fprintf(&text, "%s %x\n", stored.Key, stored.Value)
 	}
-	manifesttest.CheckGolden(t, "keys.golden", text.String())
+	manifesttest.CheckGolden(t, "keys.version2.golden", text.String())
 }
 
 func TestCompleteImageYieldsManifestAndGarbage(t *testing.T) {
 	unused := PutBatch(manifesttest.CreateEntries()[:3])
-	image := ReadImage(append(createKeys(), sampleRecord, unused))
+	image := readKeys(append(createKeys(), sampleRecord, unused))
 	state, err := image.GetManifest()
 	if err != nil || state.GetDigest() != manifesttest.ApplyEntries(manifesttest.CreateEntries()).GetDigest() {
 		t.Fatalf("the image does not yield the manifest of its log: %v", err)
@@ -47,17 +62,17 @@ func TestCompleteImageYieldsManifestAndGarbage(t *testing.T) {
 }
 
 func TestDamageToAnyKeyIsDetected(t *testing.T) {
-	if problem := ReadImage(nil).Problem; !errors.Is(problem, ErrMissing) {
+	if problem := readKeys(nil).Problem; !errors.Is(problem, ErrMissing) {
 		t.Errorf("no keys: problem %v, expected ErrMissing", problem)
 	}
 	keys := createKeys()
 	for index, stored := range keys {
-		if ReadImage(slices.Delete(slices.Clone(keys), index, index+1)).Problem == nil {
+		if readKeys(slices.Delete(slices.Clone(keys), index, index+1)).Problem == nil {
 			t.Errorf("the absence of %s is not detected", stored.Key)
 		}
 		for _, value := range [][]byte{nil, stored.Value[1:], keys[(index+1)%len(keys)].Value, PutClaim(1).Value} {
 			damaged := slices.Clone(keys)
-			if damaged[index].Value = value; ReadImage(damaged).Problem == nil {
+			if damaged[index].Value = value; readKeys(damaged).Problem == nil {
 				t.Errorf("value %x in %s is not detected", value, stored.Key)
 			}
 		}
@@ -74,7 +89,7 @@ func FuzzReadImage(f *testing.F) {
 		damaged := slices.Clone(keys)
 		stored := &damaged[int(index)%len(keys)]
 		if stored.Value = manifesttest.WrapBody(body); strings.HasPrefix(stored.Key, checkpointPrefix) {
-			head := ReadImage(keys).Head
+			head := readKeys(keys).Head
 			chunks, rootHash := PutCheckpoint([][]byte{stored.Value})
 			if head.Checkpoint = rootHash; int(index)%len(keys) == len(keys)-2 {
 				head.Checkpoint = manifest.HashBytes(stored.Value) // It replaces the list of chunks.
@@ -82,7 +97,7 @@ func FuzzReadImage(f *testing.F) {
 			damaged = append(append(damaged[1:], chunks...), PutHead(head))
 		}
 		manifesttest.LimitAllocation(t, len(body), func() {
-			image := ReadImage(damaged)
+			image := readKeys(damaged)
 			if state, err := image.GetManifest(); err == nil && state.Head != image.Head.Last {
 				t.Fatalf("the manifest is at %s, and the head at %s", state.Head.Position, image.Head.Last.Position)
 			}

@@ -19,8 +19,11 @@ type Actions struct {
 	CheckFiles bool
 	// FetchSnapshot is answered with HandleSnapshot.
 	FetchSnapshot *SnapshotRequest
-	// RebuildIndex is answered with HandleIndexRebuilt.
-	RebuildIndex *IndexRequest
+	// IndexFiles is answered with HandleFilesIndexed.
+	IndexFiles *IndexRequest
+	// ConfirmTable, if not 0, asks for the table of a catalog that has every statement committed so far. It is
+	// answered with HandleTableConfirmed.
+	ConfirmTable manifest.Epoch
 	// Started describes an epoch change that this replica has completed.
 	Started *EpochReport
 	Events  []string // For the operator's log.
@@ -40,21 +43,34 @@ type RegistryRequest struct {
 }
 
 // SnapshotRequest asks to copy the manifest of replica From, and to add to the block ID index every
-// record of that replica that this replica can lack. Known is the applied position of this replica: if the
-// history of From contains it, the records up to it can be left out.
+// record of that replica that this replica can lack. Known is the applied position of this replica: see
+// Manifest.GetSharedIndex.
 type SnapshotRequest struct {
 	From  int
 	Epoch manifest.Epoch
 	Known manifest.Position
 }
 
-// IndexRequest asks to add to the block ID index the inserts of the given files, which each replica
-// reads from its own disk. A file's inserts are recorded at File.Position.
+// Snapshot answers a SnapshotRequest.
+type Snapshot struct {
+	Manifest  *manifest.Manifest
+	Unindexed IndexRange // Of the sender, before its records were read.
+}
+
+// IndexRequest asks to add the GetBlockWrite of each insert of the replica's Files to the block ID index.
 type IndexRequest struct {
-	Epoch manifest.Epoch
-	Files [replicaCount][]inventory.File
-	// Rebuilt, if not nil, asks for its ListRepeatedParts of every block ID afterwards. It is read-only.
-	Rebuilt *manifest.Manifest
+	Files []inventory.File
+	Clock manifest.InsertClock
+	// NeedsRepeated asks for Inspection.Repeated, which takes a scan of the whole index.
+	NeedsRepeated bool
+}
+
+// GetBlockWrite returns the record of block, an insert of file.
+func (r *IndexRequest) GetBlockWrite(file inventory.File, block manifest.Block) manifest.BlockWrite {
+	return manifest.BlockWrite{
+		ID: block.ID, BlockIdentity: block.BlockIdentity, Partitions: []string{file.Partition},
+		MinIndex: file.Min, Position: file.Position(), Clock: r.Clock,
+	}
 }
 
 // EpochReport describes an epoch change.

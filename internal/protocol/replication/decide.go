@@ -1,7 +1,10 @@
 package replication
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
@@ -14,21 +17,19 @@ type Source uint8
 const (
 	FromJournal  Source = iota // The registry is republished from the journal of Decision.Replica.
 	FromRegistry               // The registry is current.
-	FromParts                  // Every journal is lost.
+	FromParts                  // Every journal is lost, and the registry too.
 	FromNothing                // The group starts empty.
 )
 
-// JournalsLostReason is the BlockingReason of a group whose history can only be derived from its part files.
-const JournalsLostReason = "every journal is lost: run `lodestone restore --from-parts` to adopt the part files"
+// JournalsLostReason begins the BlockingReason of a group of which no replica has a journal.
+const JournalsLostReason = "every journal is lost"
 
 // Evidence is the input of Decide.
 type Evidence struct {
-	Reports [replicaCount]*Report // Nil for a replica that has not answered.
-	Names   [replicaCount]string
-	Image   *registry.Image
-	Command *RestoreCommand // Nil without an operator's command.
-	// MayStartEmpty says that the catalog does not record that the group has started.
-	MayStartEmpty bool
+	Reports       [replicaCount]*Report // Nil for a replica that has not answered.
+	Names         [replicaCount]string
+	Image         *registry.Image
+	Command       *RestoreCommand // Nil without an operator's command.
 	ManualRestore bool
 }
 
@@ -42,87 +43,137 @@ type Decision struct {
 	Source          Source
 	Replica         int // The reporter with the highest position.
 	Adopted         manifest.Position
-	AssumedLost     manifest.ReplicaSet
+	// Start is the first entry of the new epoch.
+	Start manifest.EpochStart
 }
 
-// reportCounts summarizes the reports.
-type reportCounts struct {
-	reporters, voters, verified manifest.ReplicaSet
-	hasFiles                    bool
+// reporters classifies the replicas that answered.
+type reporters struct {
+	all manifest.ReplicaSet
+	// voters have a journal that nothing shows to be old. An empty, replaced or old disk is no evidence.
+	voters               manifest.ReplicaSet
+	verified             manifest.ReplicaSet
+	hasJournal, hasFiles bool
 }
 
 // Decide chooses the history with the highest position among the reports and the registry, provided that
-// the reports are certain to include every committed entry. Histories are chosen, never united.
+// they are certain to include every committed entry, or an operator has accepted that they do not. Histories
+// are chosen, never united. It is the whole rule: a campaign and a dry run add nothing to it.
 func Decide(evidence Evidence) Decision {
-	decision := Decision{Replica: -1}
-	counts := evidence.countReports(&decision)
-	image := evidence.Image
+	decision := evidence.findNewestHistory()
+	if errors.Is(evidence.Image.Problem, manifest.ErrUnknownVersion) {
+		decision.BlockingReason = decision.RegistryProblem
+		return decision
+	}
+	command := cmp.Or(evidence.Command, &RestoreCommand{})
+	replicas := evidence.classifyReporters(decision.Start.Disks)
+	assumedLost := command.AssumeLost &^ replicas.voters
+	hasAllReports := replicas.all|assumedLost == manifest.AllReplicas && replicas.all.Len() >= quorumSize
+	isRegistryComplete := decision.RegistryProblem == "" && evidence.Image.IsUntouched
 	switch {
-	case image.Problem != nil:
-		decision.RegistryProblem = image.Problem.Error()
-	case decision.Adopted.Compare(image.Head.Last.Position) > 0:
-		decision.RegistryProblem = fmt.Sprintf("the registry is stale: its head is at %s, but %s has journaled %s",
-			image.Head.Last.Position, evidence.Names[decision.Replica], decision.Adopted)
-	}
-	isCurrent := decision.RegistryProblem == ""
-	if evidence.Command != nil {
-		decision.AssumedLost = evidence.Command.AssumeLost &^ counts.reporters
-	}
-	hasJournal := counts.voters != 0 || decision.Adopted.Index > 0
-	hasAllReports := counts.reporters|decision.AssumedLost == manifest.AllReplicas && counts.reporters.Len() >= 2
-
-	if !(isCurrent && counts.voters.Len() >= 2 || counts.verified.Len() >= 2 || hasAllReports) {
-		decision.WaitingFor = manifest.AllReplicas &^ counts.reporters
-		decision.BlockingReason = "the replicas that answered may lack saved inserts"
-		if !isCurrent {
-			decision.BlockingReason = decision.RegistryProblem + ", and " + decision.BlockingReason
-		}
+	case replicas.verified.Len() >= quorumSize:
+	case isRegistryComplete && (replicas.voters.Len() >= quorumSize || hasAllReports):
+	case hasAllReports && ((replicas.voters|assumedLost).Len() >= quorumSize || !replicas.hasJournal):
+	default:
+		decision.WaitingFor = cmp.Or(manifest.AllReplicas&^replicas.all&^assumedLost, manifest.AllReplicas&^replicas.voters)
+		decision.BlockingReason = evidence.describeInsufficientReports(decision, replicas)
 		return decision
 	}
 	switch {
-	case hasJournal && isCurrent:
-		decision.Source, decision.Adopted = FromRegistry, image.Head.Last.Position
-	case decision.Adopted.Index > 0:
-		if evidence.ManualRestore && evidence.Command == nil {
-			decision.BlockingReason = decision.RegistryProblem + ", and restore is manual: run `lodestone restore` or SYSTEM RESTORE REPLICA"
-		}
-	case !counts.hasFiles && (hasJournal || evidence.MayStartEmpty && !evidence.registryHasParts()):
+	case !replicas.hasJournal:
+		evidence.decideWithoutJournals(&decision, command, isRegistryComplete, replicas.hasFiles)
+	case decision.RegistryProblem == "":
+		decision.Source, decision.Adopted = FromRegistry, evidence.Image.Head.Last.Position
+	case decision.Adopted.Index == 0 && replicas.hasFiles:
+		evidence.decideWithoutJournals(&decision, command, false, true)
+	case decision.Adopted.Index == 0:
 		decision.Source = FromNothing
-	case evidence.Command != nil && evidence.Command.FromParts:
-		decision.Source = FromParts
-	default:
-		decision.BlockingReason = JournalsLostReason
+	case evidence.ManualRestore && evidence.Command == nil:
+		decision.BlockingReason = decision.RegistryProblem + ", and restore is manual: run `lodestone restore` or SYSTEM RESTORE REPLICA"
+	}
+	start := &decision.Start
+	start.Processes, start.AssumedLost, start.IsUncertain = getProcesses(evidence.Reports), assumedLost, replicas.verified.Len() < quorumSize
+	for replica, report := range evidence.Reports {
+		if report != nil && (hasAllReports || replicas.voters.Has(replica)) {
+			start.Disks[replica] = report.DiskID
+		}
 	}
 	return decision
 }
 
-func (e *Evidence) countReports(decision *Decision) (counts reportCounts) {
+// findNewestHistory compares the positions of the reports and the registry.
+func (e *Evidence) findNewestHistory() Decision {
+	decision := Decision{Replica: -1}
+	for replica, report := range e.Reports {
+		if report != nil && (decision.Replica < 0 || report.Last.Compare(decision.Adopted) > 0) {
+			decision.Replica, decision.Adopted, decision.Start.Disks = replica, report.Last, report.Disks
+		}
+	}
+	switch head := e.Image.Head.Last.Position; {
+	case e.Image.Problem != nil:
+		decision.RegistryProblem = e.Image.Problem.Error()
+	case decision.Adopted.Compare(head) > 0:
+		decision.RegistryProblem = fmt.Sprintf("the registry is stale: its head is at %s, but %s has journaled %s",
+			head, e.Names[decision.Replica], decision.Adopted)
+	default:
+		decision.Start.Disks = e.Image.Disks
+	}
+	return decision
+}
+
+func (e *Evidence) classifyReporters(disks manifest.Disks) (replicas reporters) {
 	for replica, report := range e.Reports {
 		if report == nil {
 			continue
 		}
-		if decision.Replica < 0 || report.Last.Compare(decision.Adopted) > 0 {
-			decision.Replica, decision.Adopted = replica, report.Last
-		}
-		counts.reporters = counts.reporters.With(replica)
-		counts.hasFiles = counts.hasFiles || report.HasFiles
-		// A journal that is behind what the registry recorded for it is an old copy.
-		isOldCopy := report.State == Unverified && report.Last.Compare(e.Image.Records[e.Names[replica]].Applied) < 0
-		if report.State != Recovering && !isOldCopy {
-			counts.voters = counts.voters.With(replica)
-		}
+		isOldDisk := disks.IsReplaced(replica, report.DiskID) || report.Last.Compare(e.Image.Records[e.Names[replica]].Applied) < 0
+		replicas.all = replicas.all.With(replica)
 		if report.State == Verified {
-			counts.verified = counts.verified.With(replica)
+			replicas.verified = replicas.verified.With(replica)
 		}
+		if report.State == Verified || report.State == Unverified && !isOldDisk {
+			replicas.voters = replicas.voters.With(replica)
+		}
+		replicas.hasJournal = replicas.hasJournal || replicas.voters != 0 || report.Last.Index > 0
+		replicas.hasFiles = replicas.hasFiles || report.HasFiles
 	}
-	return counts
+	return replicas
 }
 
-func (e *Evidence) registryHasParts() bool {
-	state, err := e.Image.GetManifest()
-	if err != nil {
-		return false
+func (e *Evidence) describeInsufficientReports(decision Decision, replicas reporters) string {
+	reason := "the replicas that answered may lack saved inserts"
+	if others := replicas.all &^ replicas.voters; others != 0 {
+		reason += fmt.Sprintf(" (empty, replaced or old disk: %s)", strings.Join(ListNames(e.Names, others), ", "))
 	}
-	partCount, _ := state.CountParts()
-	return partCount > 0
+	switch {
+	case decision.RegistryProblem != "":
+		return decision.RegistryProblem + ", and " + reason
+	case !e.Image.IsUntouched:
+		return registry.ErrRestored.Error() + ", and " + reason
+	}
+	return reason
+}
+
+// decideWithoutJournals needs an operator even if the registry is complete, because the likeliest cause is that the
+// volumes are not mounted.
+func (e *Evidence) decideWithoutJournals(decision *Decision, command *RestoreCommand, isRegistryComplete, hasFiles bool) {
+	listed := "no registry says what the shard had"
+	if state, err := e.Image.GetManifest(); err == nil {
+		partCount, rowCount := state.CountParts()
+		listed = fmt.Sprintf("the registry lists %d rows in %d parts", rowCount, partCount)
+	}
+	switch {
+	case !hasFiles && !(command.FromParts && command.VoidMissing):
+		decision.BlockingReason = fmt.Sprintf("%s and no replica has a part file, while %s: check that the data directories are mounted; "+
+			"`lodestone restore --from-parts --void-missing` gives up all rows of the shard", JournalsLostReason, listed)
+	case !command.FromParts && isRegistryComplete:
+		decision.BlockingReason = fmt.Sprintf("%s, and %s: `lodestone restore --from-parts` adopts it, and gives up nothing", JournalsLostReason, listed)
+	case !command.FromParts:
+		decision.BlockingReason = JournalsLostReason + ": `lodestone restore --from-parts` adopts the part files; " +
+			"it cannot tell whether any are missing, and rows that were never acknowledged can appear"
+	case isRegistryComplete:
+		decision.Source, decision.Adopted = FromRegistry, e.Image.Head.Last.Position
+	default:
+		decision.Source, decision.RegistryProblem = FromParts, cmp.Or(decision.RegistryProblem, registry.ErrRestored.Error())
+	}
 }

@@ -19,7 +19,7 @@ const (
 	// the fetches of a rebuild can queue on a link for longer.
 	voteTimeout      = 300 * time.Millisecond
 	maxVoteDoublings = 3
-	// prepareTimeout is how long a candidate waits for its own prepare message and then the voters'. Each needs a journal sync, so
+	// prepareTimeout is how long a candidate waits for its own promise and then the voters'. Each needs a journal sync, so
 	// it doubles with every campaign that ends for it, up to maxPrepareDoublings times.
 	prepareTimeout      = 2 * time.Second
 	maxPrepareDoublings = 2
@@ -39,7 +39,7 @@ type electionState struct {
 	voteDoublings       int
 	prepareDoublings    int
 	command             *RestoreCommand
-	mayStartEmpty       bool
+	isRestoreRequested  bool
 	isDraining          bool
 	// blockingReason and waitingFor say why the last campaign could not succeed.
 	blockingReason string
@@ -61,7 +61,7 @@ type candidacy struct {
 	phase            phase
 	round            uint64
 	startedAt        time.Duration
-	deadline         time.Duration // Of the voting or sealing phase.
+	deadline         time.Duration // Of the voting or preparing phase.
 	nextPrepareAt    time.Duration
 	command          *RestoreCommand
 	votes            [replicaCount]*Report
@@ -72,13 +72,15 @@ type candidacy struct {
 	epoch            manifest.Epoch // 0 before the claim.
 	guard            registry.Guard
 	transactionCount int
-	afterIndexBuilt  func(repeated []manifest.Range)
+	headStamp        registry.Stamp // Of the first head that the candidate writes.
 }
 
-// SetRestoreCommand makes command pending, or withdraws the pending one if command is nil.
+// SetRestoreCommand makes command pending. A nil command withdraws the flags of the pending one. The request
+// itself gives up nothing, and stays until the group has a leader, however late the awaited replica returns.
 func (g *Group) SetRestoreCommand(command *RestoreCommand) {
 	g.election.command = command
 	if command != nil && g.leadership == nil {
+		g.election.isRestoreRequested = true
 		g.election.blockingReason, g.election.waitingFor, g.election.notBefore = "", 0, 0
 		if c := g.candidacy; c != nil {
 			c.mergeCommand(command)
@@ -87,12 +89,11 @@ func (g *Group) SetRestoreCommand(command *RestoreCommand) {
 	}
 }
 
-// SetMayStartEmpty states whether the catalog lacks the record that the group has started.
-func (g *Group) SetMayStartEmpty(mayStartEmpty bool) {
-	if mayStartEmpty && !g.election.mayStartEmpty && g.election.blockingReason != "" {
-		g.election.notBefore = 0
+func (e *electionState) getCommand() *RestoreCommand {
+	if e.command == nil && e.isRestoreRequested {
+		return &RestoreCommand{}
 	}
-	g.election.mayStartEmpty = mayStartEmpty
+	return e.command
 }
 
 func (c *candidacy) mergeCommand(command *RestoreCommand) {
@@ -103,6 +104,7 @@ func (c *candidacy) mergeCommand(command *RestoreCommand) {
 	if c.command != nil {
 		merged.AssumeLost |= c.command.AssumeLost
 		merged.FromParts = merged.FromParts || c.command.FromParts
+		merged.VoidMissing = merged.VoidMissing || c.command.VoidMissing
 	}
 	c.command = &merged
 }
@@ -128,7 +130,7 @@ func (g *Group) acceptLeader(message Message, isLeader, isRegistryUnreachable bo
 		isLeader: isLeader, isRegistryUnreachable: isRegistryUnreachable,
 	}
 	if isLeader {
-		g.election.voteDoublings = 0
+		g.election.voteDoublings, g.election.isRestoreRequested = 0, false
 	}
 	if !isRegistryUnreachable {
 		g.election.blockingReason, g.election.waitingFor = "", 0
@@ -200,14 +202,15 @@ func (g *Group) yieldCandidacy(delay time.Duration, successor int) {
 }
 
 func (g *Group) startPreVote() {
-	if g.getReachable().Len() < 2 {
+	g.election.isRestoreRequested = g.election.getCommand() != nil
+	if g.getReachable().Len() < quorumSize {
 		g.election.blockingReason, g.election.waitingFor = "no other replica is reachable", manifest.AllReplicas&^g.getReachable()
 		return
 	}
 	g.election.round++
-	c := &candidacy{round: g.election.round, startedAt: g.clock.Elapsed, command: g.election.command}
+	c := &candidacy{round: g.election.round, startedAt: g.clock.Elapsed, command: g.election.getCommand()}
 	c.deadline = c.startedAt + voteTimeout<<g.election.voteDoublings
-	report := g.createReport()
+	report := g.GetVoteReport()
 	g.candidacy, c.votes[g.config.Replica] = c, &report
 	g.requestVotes()
 }
@@ -232,7 +235,7 @@ func (g *Group) handlePreVote(message Message, preVote *PreVote) {
 	} else if !hasLeader && (g.hint.process == 0 || g.hint.replica == message.From) {
 		g.hint = leaderHint{process: message.Process, replica: message.From, expiresAt: g.clock.Elapsed + 2*voteTimeout}
 	}
-	g.send(message.From, Message{Vote: &Vote{Round: preVote.Round, HasLeader: hasLeader, Report: g.createReport(), Command: g.election.command}})
+	g.send(message.From, Message{Vote: &Vote{Round: preVote.Round, HasLeader: hasLeader, Report: g.GetVoteReport(), Command: g.election.getCommand()}})
 }
 
 func (g *Group) handleVote(from int, vote *Vote) {
@@ -275,15 +278,15 @@ func (g *Group) finishPreVote() {
 	for _, vote := range c.votes {
 		hasUnverified = hasUnverified || vote != nil && vote.State != Verified
 	}
-	if voterCount < 2 || voterCount < replicaCount && hasUnverified && g.clock.Elapsed < g.election.thirdReportDeadline {
+	if voterCount < quorumSize || voterCount < replicaCount && hasUnverified && g.clock.Elapsed < g.election.thirdReportDeadline {
 		g.abandonCandidacy(0)
 		return
 	}
 	c.phase = reading
 	g.execute(&registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}, func(result registry.Result, _ bool) {
-		c.image = registry.ReadImage(result.Keys)
+		c.image = registry.ReadImage(result)
 		if decision, mayProceed := g.decide(c.votes); mayProceed {
-			c.needsFiles = decision.Source == FromParts || decision.Source == FromRegistry && !g.connectsToRegistry(c.image)
+			c.needsFiles = decision.Source == FromParts
 			g.claimEpoch()
 		}
 	})
@@ -294,20 +297,8 @@ func (g *Group) decide(reports [replicaCount]*Report) (decision Decision, mayPro
 	c := g.candidacy
 	decision = Decide(Evidence{
 		Reports: reports, Names: g.config.Names, Image: c.image, Command: c.command,
-		MayStartEmpty: g.election.mayStartEmpty, ManualRestore: g.config.ManualRestore,
+		ManualRestore: g.config.ManualRestore,
 	})
-	// The registry has no block IDs. If no reporter's journal reaches its checkpoint, only the absent replica has them.
-	absent, last := manifest.AllReplicas&^getReporters(reports), reports[g.config.Replica].Last
-	if decision.BlockingReason == "" && decision.Source == FromRegistry && absent != 0 &&
-		last == reports[decision.Replica].Last && !g.connectsToRegistry(c.image) {
-		const problem = "the replicas that answered lack the block IDs of saved inserts"
-		if absent == decision.AssumedLost {
-			// The registry's later entries become an abandoned branch, whose rows return through salvage.
-			decision.Source, decision.Adopted, decision.RegistryProblem = FromJournal, last, problem
-		} else {
-			decision.BlockingReason, decision.WaitingFor = problem, absent
-		}
-	}
 	if decision.BlockingReason != "" && decision.BlockingReason != g.election.blockingReason {
 		g.logEvent("read-only: %s", decision.BlockingReason)
 	}
@@ -336,15 +327,16 @@ func (g *Group) claimEpoch() {
 	}
 	c.phase, c.epoch = claiming, manifest.NextEpoch(highest, g.clock.Wall, g.config.Replica, g.config.Random())
 	c.guard = c.image.Guard
-	g.executeForCandidate(&registry.Transaction{Puts: []registry.KeyValue{registry.PutClaim(c.epoch)}}, func() {
+	g.executeForCandidate(&registry.Transaction{Puts: registry.PlanClaim(c.image, c.epoch)}, func(result registry.Result) {
+		c.headStamp = registry.GetFirstStamp(c.image, result.Revision)
 		c.phase, c.deadline = preparing, g.clock.Elapsed+prepareTimeout<<g.election.prepareDoublings
 		g.hint.process = 0
 		g.prepare(c.epoch, c.needsFiles, func(promise *Promise) { g.handlePromise(g.config.Replica, promise) })
-		c.nextPrepareAt = c.deadline // The other replicas are sealed once this promise is durable.
+		c.nextPrepareAt = c.deadline // The other replicas are asked once this promise is durable.
 	})
 }
 
-func (g *Group) executeForCandidate(transaction *registry.Transaction, resume func()) {
+func (g *Group) executeForCandidate(transaction *registry.Transaction, resume func(registry.Result)) {
 	c := g.candidacy
 	transaction.Purpose, transaction.Guard = registry.PurposeRestore, c.guard
 	c.transactionCount++
@@ -354,7 +346,7 @@ func (g *Group) executeForCandidate(transaction *registry.Transaction, resume fu
 			return
 		}
 		c.guard = transaction.GetResultingGuard()
-		resume()
+		resume(result)
 	})
 }
 
@@ -379,7 +371,7 @@ func (g *Group) handlePrepare(message Message, prepare *Prepare) {
 // prepare promises epoch, and delivers the report once the promise and the reported entries are durable.
 func (g *Group) prepare(epoch manifest.Epoch, needsFiles bool, deliver func(*Promise)) {
 	g.promise(epoch)
-	promise := &Promise{Epoch: epoch, Report: g.createReport()}
+	promise := &Promise{Epoch: epoch, Report: g.completeReport(g.GetVoteReport())}
 	if needsFiles {
 		promise.Files = g.inventory.ListFiles()
 	}
@@ -404,7 +396,9 @@ func (g *Group) finishPrepare() {
 	c := g.candidacy
 	if c.reports[g.config.Replica] == nil {
 		g.abandonCandidacy(blockedRetryDelay) // The disk is slow or stalled, so the other replicas campaign first.
-	} else if decision, mayProceed := g.decide(c.reports); mayProceed {
+	} else if decision, mayProceed := g.decide(c.reports); mayProceed && decision.Source == FromParts && !c.needsFiles {
+		g.abandonCandidacy(0) // The promises lack the file lists.
+	} else if mayProceed {
 		c.phase, g.election.voteDoublings, g.election.prepareDoublings = publishing, 0, 0
 		g.publish(decision)
 		return

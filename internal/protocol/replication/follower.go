@@ -1,14 +1,12 @@
 package replication
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
-
-// maxReportedGaps bounds a report. Beyond it, each partition's gaps are joined into one.
-const maxReportedGaps = 512
 
 // leaderHint is the replica that this one treats as its leader or candidate. It affects routing and the
 // timing of elections, never safety.
@@ -60,11 +58,21 @@ func (g *Group) promise(epoch manifest.Epoch) {
 	}
 }
 
+// startFollowing begins the epoch whose first entry is start, at position. A disk that the group has replaced must
+// be admitted again like an empty one, because it lacks the promises of its successor.
+func (g *Group) startFollowing(leader int, position manifest.Position, start manifest.EpochStart) {
+	g.following = &following{leader: leader, start: position, reported: start, needsFullReconciliation: true}
+	if g.getState() == Unverified && start.Disks.IsReplaced(g.config.Replica, g.config.DiskID) {
+		g.state.Recovering, g.journal.isDirty = true, true
+		g.logEvent("disk %d has been replaced by disk %d, and must rejoin", g.config.DiskID, start.Disks[g.config.Replica])
+	}
+}
+
 func (g *Group) handleAppend(message Message, request *Append) {
 	epoch := request.Start.Epoch
 	isSuperseded := g.following != nil && epoch < g.following.start.Epoch || g.candidacy != nil && epoch < g.candidacy.epoch
 	if epoch < g.state.Promised || isSuperseded {
-		report := g.createReport()
+		report := g.completeReport(g.describeJournal())
 		report.Epoch = epoch
 		g.send(message.From, Message{Report: &report})
 		return
@@ -77,7 +85,7 @@ func (g *Group) handleAppend(message Message, request *Append) {
 		g.stepDown("a later epoch exists", -1)
 	}
 	if g.following == nil || g.following.start != request.Start {
-		g.following = &following{leader: message.From, start: request.Start, reported: request.Reported, needsFullReconciliation: true}
+		g.startFollowing(message.From, request.Start, request.Reported)
 	}
 	g.acceptLeader(message, true, request.IsRegistryUnreachable)
 	f := g.following
@@ -90,9 +98,15 @@ func (g *Group) handleAppend(message Message, request *Append) {
 		f.verifiedAt = request.Last
 	}
 	f.isReportDue = f.isReportDue || request.NeedsReport
-	f.readIndexRound, f.leaderLast, f.commitIndex = max(f.readIndexRound, request.ReadIndexRound), max(f.leaderLast, request.Last), max(f.commitIndex, request.CommitIndex)
+	f.readIndexRound = max(f.readIndexRound, request.ReadIndexRound)
+	f.leaderLast, f.commitIndex = max(f.leaderLast, request.Last), max(f.commitIndex, request.CommitIndex)
 	f.requestedCheckRound = max(f.requestedCheckRound, request.CheckRound)
-	if !g.journalAppend(request) {
+	entries, err := manifest.DecodeEntries(request.Entries)
+	if errors.Is(err, manifest.ErrUnknownVersion) && g.formatError == nil {
+		g.formatError = err
+		g.logEvent("the replica stops before an entry of a later release: %v", err)
+	}
+	if g.formatError == nil && (err != nil || !g.journalEntries(request.Previous, entries)) {
 		f.isRejected, f.isReportDue = true, true
 		if request.NeedsSnapshot {
 			g.requestSnapshot(f)
@@ -101,17 +115,12 @@ func (g *Group) handleAppend(message Message, request *Append) {
 	g.applyThrough(min(f.commitIndex, f.match))
 }
 
-// journalAppend reports whether the entries of append connect to the journal.
-func (g *Group) journalAppend(request *Append) bool {
-	entries, err := manifest.DecodeEntries(request.Entries)
-	if err != nil {
-		g.logEvent("ignoring a push: %v", err)
-		return false
-	}
-	newEntries, connects := g.findNewEntries(request.Previous, entries)
+// journalEntries reports whether entries, which follow previous, connect to the journal.
+func (g *Group) journalEntries(previous manifest.Position, entries []*manifest.Entry) bool {
+	newEntries, connects := g.findNewEntries(previous, entries)
 	if connects {
 		g.appendEntries(newEntries)
-		g.recordMatch(request.Previous.Index + uint64(len(entries)))
+		g.recordMatch(previous.Index + uint64(len(entries)))
 	}
 	return connects
 }
@@ -154,25 +163,35 @@ func (g *Group) flushFollower() {
 }
 
 func (g *Group) createFollowerReport() Report {
-	f, report := g.following, g.createReport()
+	f, report := g.following, g.completeReport(g.describeJournal())
 	report.Epoch, report.Match, report.IsRejected = f.start.Epoch, f.durableMatch, f.isRejected
 	report.ReadIndexRound, report.CheckRound = f.readIndexRound, f.checkRound
-	report.IsFetchingSnapshot = g.transfers.isFetchingSnapshot && !f.hasSnapshotFailed
+	report.IsFetchingSnapshot = g.isFetchingSnapshot && !f.hasSnapshotFailed
 	return report
 }
 
-func (g *Group) createReport() Report {
-	g.reconcile()
-	g.reportSequence++
+func (g *Group) describeJournal() Report {
 	return Report{
-		Process: g.config.Process, Sequence: g.reportSequence, DiskID: g.config.DiskID, State: g.getState(),
+		Process: g.config.Process, DiskID: g.config.DiskID, State: g.getState(),
 		Promised: g.state.Promised, Last: g.log.getLast().Position, Applied: g.manifest.Head.Position,
-		HasFiles: g.inventory.HasFiles(), Gaps: g.listGaps(), UnixTime: g.clock.Wall.Unix(), SalvageCount: g.salvageCount,
+		UnixTime: g.clock.Wall.Unix(),
 	}
 }
 
-// GetReport returns the report that the replica would give in an epoch change.
-func (g *Group) GetReport() Report { return g.createReport() }
+// completeReport adds what a leader tracks: the gaps, and the next sequence number.
+func (g *Group) completeReport(report Report) Report {
+	g.reconcile()
+	g.reportSequence++
+	report.Sequence, report.Gaps, report.SalvageCount = g.reportSequence, g.listGaps(), g.countSalvageFiles()
+	return report
+}
+
+// GetVoteReport returns the report that the replica gives in a Vote. It has no effect.
+func (g *Group) GetVoteReport() Report {
+	report := g.describeJournal()
+	report.HasFiles, report.Disks = g.inventory.HasFiles(), g.manifest.Disks.Advance(g.log.getAfter(g.manifest.Index()))
+	return report
+}
 
 // listGaps returns the ranges of the expected parts and of the unapplied inserts that the replica lacks.
 func (g *Group) listGaps() []manifest.Range {
@@ -187,66 +206,55 @@ func (g *Group) listGaps() []manifest.Range {
 			}
 		}
 	}
-	if len(gaps) <= maxReportedGaps {
-		return gaps
-	}
-	var joined []manifest.Range
-	indexes := map[string]int{}
-	for _, gap := range gaps {
-		if index, found := indexes[gap.Partition]; found {
-			joined[index].Max = gap.Max
-		} else {
-			indexes[gap.Partition], joined = len(joined), append(joined, gap)
-		}
-	}
-	return joined
+	return gaps
 }
 
 // startFileCheck compares the inventory with the disk when the leader asks for it, as each epoch does.
 func (g *Group) startFileCheck() {
-	if f := g.following; !g.transfers.isCheckingFiles && f.requestedCheckRound > f.checkRound {
-		g.transfers.isCheckingFiles, g.actions.CheckFiles = true, true
+	if f := g.following; !g.isCheckingFiles && f.requestedCheckRound > f.checkRound {
+		g.isCheckingFiles, g.actions.CheckFiles = true, true
 		f.runningCheckRound = f.requestedCheckRound
 	}
 }
 
 // HandleFilesChecked ends Actions.CheckFiles.
 func (g *Group) HandleFilesChecked() {
-	g.transfers.isCheckingFiles = false
+	g.isCheckingFiles = false
 	if f := g.following; f != nil {
 		f.checkRound, f.isReportDue = f.runningCheckRound, true
 	}
 }
 
 func (g *Group) requestSnapshot(f *following) {
-	if !g.transfers.isFetchingSnapshot {
-		g.transfers.isFetchingSnapshot = true
+	if !g.isFetchingSnapshot {
+		g.isFetchingSnapshot = true
 		g.actions.FetchSnapshot = &SnapshotRequest{From: f.leader, Epoch: f.start.Epoch, Known: g.manifest.Head.Position}
 	}
 }
 
-// GetSnapshot returns the manifest that answers a SnapshotRequest, or nil unless this replica leads
-// epoch. It is read-only, and valid until the next event.
-func (g *Group) GetSnapshot(epoch manifest.Epoch) *manifest.Manifest {
+// GetSnapshot answers a SnapshotRequest, or returns nil unless this replica leads epoch. The result is read-only,
+// and valid until the next event.
+func (g *Group) GetSnapshot(epoch manifest.Epoch) *Snapshot {
 	if g.leadership == nil || g.leadership.epoch != epoch {
 		return nil
 	}
-	return g.manifest
+	return &Snapshot{Manifest: g.manifest, Unindexed: g.state.Unindexed}
 }
 
 // HandleSnapshot ends Actions.FetchSnapshot. snapshot is nil if the transfer failed. The Group takes ownership.
-func (g *Group) HandleSnapshot(request SnapshotRequest, snapshot *manifest.Manifest) {
-	g.transfers.isFetchingSnapshot = false
+func (g *Group) HandleSnapshot(request SnapshotRequest, snapshot *Snapshot) {
+	g.isFetchingSnapshot = false
 	f := g.following
 	if f == nil || f.start.Epoch != request.Epoch {
 		return
 	}
-	if f.hasSnapshotFailed = snapshot == nil; f.hasSnapshotFailed {
+	f.hasSnapshotFailed = snapshot == nil
+	if f.hasSnapshotFailed {
 		return
 	}
-	if !g.contains(snapshot.Head.Position) {
-		g.installSnapshot(snapshot)
+	if !g.contains(snapshot.Manifest.Head.Position) {
+		g.installSnapshot(snapshot.Manifest, snapshot.Unindexed)
 	}
-	g.recordMatch(snapshot.Index())
+	g.recordMatch(snapshot.Manifest.Index())
 	f.isRejected, f.isReportDue = true, true // The leader resumes from the reported position.
 }

@@ -18,7 +18,10 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
 )
 
-const replicaCount = topology.ReplicaCount
+const (
+	replicaCount = topology.ReplicaCount
+	quorumSize   = replicaCount/2 + 1
+)
 
 // BlockIndex reads the journal's block ID index. It reflects every JournalWrite returned so far.
 type BlockIndex interface {
@@ -54,9 +57,11 @@ type Config struct {
 	PreferredLeader int
 	// ManualRestore reserves the republication of a registry for an operator's command.
 	ManualRestore bool
-	Limits        Limits
-	Blocks        BlockIndex
-	Random        func() uint64
+	// IsCatalog marks the group that holds the catalog. It takes its changes from requests.
+	IsCatalog bool
+	Limits    Limits
+	Blocks    BlockIndex
+	Random    func() uint64
 }
 
 // Clock is a reading of the caller's clocks.
@@ -67,12 +72,9 @@ type Clock struct {
 
 // Disk is what a replica finds when it starts.
 type Disk struct {
-	Journal *Journal // Nil if it is absent or corrupt.
-	Files   []inventory.File
-	Staged  []inventory.StagedFile
-	// IsNewTable says that this process has confirmed a catalog without the table, so that it cannot
-	// have forgotten anything about the group.
-	IsNewTable   bool
+	Journal      *Journal // Nil if it is absent or corrupt.
+	Files        []inventory.File
+	Staged       []inventory.StagedFile
 	SalvageCount int
 }
 
@@ -88,6 +90,7 @@ type Group struct {
 	manifest   *manifest.Manifest // After the entries up to state.Applied.
 	inventory  *inventory.Inventory
 	journal    journalState
+	table      *manifest.Table // The newest that the node knows. Nil until SetTable.
 
 	hint       leaderHint
 	following  *following // The epoch that this replica acknowledges. A leader follows itself.
@@ -96,30 +99,31 @@ type Group struct {
 	election   electionState
 	operation  *registryOperation
 	registry   registryHealth
-	transfers  transferState
+	fetches    inventory.FetchPlanner
+	indexing   indexingState
+	salvage    salvageState
 
-	clusterGroupCount int
-	salvageCount      int
-	// voidIndex is that of the last void that this process has applied, and settledVoidIndex that of the last one
-	// whose salvage it has seen end as the leader.
-	voidIndex, settledVoidIndex uint64
-	reportSequence              uint64
-	actions                     Actions
+	clusterGroupCount  int
+	isCheckingFiles    bool
+	isFetchingSnapshot bool
+	// formatError is set once a leader has sent an entry that this release cannot read. No later one is journaled.
+	formatError    error
+	reportSequence uint64
+	actions        Actions
 }
 
 // New returns the state of a process that has just started.
 func New(config Config, disk Disk, clock Clock) *Group {
 	g := &Group{
 		config: config, clock: clock, manifest: manifest.New(),
-		inventory: inventory.New(disk.Files, disk.Staged), salvageCount: disk.SalvageCount,
+		inventory: inventory.New(disk.Files, disk.Staged), salvage: salvageState{pendingCount: disk.SalvageCount},
 	}
 	g.peers[config.Replica] = config.Process
 	g.journal.blocks = map[schema.BlockID][]manifest.BlockWrite{}
 	g.election.thirdReportDeadline = clock.Elapsed + thirdReportTimeout
 	g.election.notBefore = clock.Elapsed + time.Duration(g.getRank(config.Replica))*2*rankDelay
 	if disk.Journal == nil {
-		g.isVerified = disk.IsNewTable && len(disk.Files) == 0
-		g.state.Recovering = !g.isVerified
+		g.state.Recovering = true
 		g.journal.isDirty = true
 		g.inventory.InvalidateAll(g.manifest)
 	} else {
@@ -141,7 +145,7 @@ func (g *Group) Tick(peers [replicaCount]manifest.ProcessID) {
 		g.handlePeerChange()
 	}
 	g.retryRegistryOperation()
-	g.advanceFetchableIndex()
+	g.fetches.Tick(g.clock.Elapsed, g.manifest.Index())
 	if g.leadership != nil {
 		g.tickLeader()
 	}
@@ -182,6 +186,7 @@ func (g *Group) TakeActions() Actions {
 	} else {
 		g.flushFollower()
 	}
+	g.startIndexing()
 	g.flushJournal()
 	actions := g.actions
 	g.actions = Actions{}
@@ -190,6 +195,15 @@ func (g *Group) TakeActions() Actions {
 
 // Manifest returns the applied state. It is read-only, and valid until the next event.
 func (g *Group) Manifest() *manifest.Manifest { return g.manifest }
+
+// CloneJournaledManifest returns the state after all journaled entries, committed or not.
+func (g *Group) CloneJournaledManifest() *manifest.Manifest {
+	state := g.manifest.Clone()
+	for _, entry := range g.log.getAfter(state.Index()) {
+		state.Apply(entry)
+	}
+	return state
+}
 
 // Inventory returns the replica's files. It is read-only, and valid after TakeActions until the next event.
 func (g *Group) Inventory() *inventory.Inventory { return g.inventory }

@@ -20,8 +20,7 @@ func (g *Group) getCheckInterval() time.Duration {
 // GetIdleDeadline returns the value of Clock.Elapsed before which the caller may omit a Tick with unchanged
 // peers, or 0 if every Tick is needed. It is valid after TakeActions, until the next event.
 func (g *Group) GetIdleDeadline() time.Duration {
-	t := &g.transfers
-	isIdle := t.settled.index == g.log.getLastIndex() && t.settled.next == t.settled.index && len(t.refusals) == 0
+	isIdle := g.fetches.IsIdle(g.log.getLastIndex()) && g.state.Unindexed.isEmpty() && !g.manifest.IsUncertain
 	switch {
 	case !isIdle || g.operation != nil || g.candidacy != nil:
 		return 0
@@ -41,7 +40,7 @@ func (g *Group) getLeaderIdleDeadline() time.Duration {
 	if hasRequests || l.handover != nil || g.getActive().Len() < replicaCount {
 		return 0
 	}
-	deadline := min(l.writer.verifyAt, l.writer.checkedAt+g.getCheckInterval())
+	deadline := min(l.checks.verifyAt, l.checks.checkedAt+g.getCheckInterval())
 	for replica := range l.followers {
 		if replica != g.config.Replica {
 			deadline = min(deadline, l.followers[replica].appendSentAt+g.getAppendInterval(replica))

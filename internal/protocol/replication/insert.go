@@ -1,24 +1,17 @@
 package replication
 
 import (
-	"time"
-
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-const (
-	// ticketTimeout bounds the time from a reservation to its commit, and so the life of staged files
-	// whose writer has died.
-	ticketTimeout = 10 * time.Minute
-	// stoppedMergesFactor raises the part limit of a partition whose merges an operator has stopped.
-	stoppedMergesFactor = 20
-)
+// stoppedMergesFactor raises the part limit of a partition whose merges an operator has stopped.
+const stoppedMergesFactor = 20
 
 // deduplicateBlock deduplicates block against the applied entries and those in flight.
-func (g *Group) deduplicateBlock(block Block) (manifest.Verdict, []manifest.Range, error) {
+func (g *Group) deduplicateBlock(block manifest.Block) (manifest.Verdict, []manifest.Range, error) {
 	indexed, err := g.findBlockWrites(block.ID)
-	verdict, existing := g.manifest.Deduplicate(block.ContentHash, indexed, g.leadership.proposals.blocks[block.ID])
+	verdict, existing := g.manifest.Deduplicate(block, indexed, g.leadership.reservations.pendingWrites[block.ID])
 	return verdict, existing, err
 }
 
@@ -26,47 +19,57 @@ func refuseUnreadableIndex(err error) Reply {
 	return refuse(errcode.TableIsReadOnly, "the leader cannot read its block ID index: %v", err)
 }
 
-func (g *Group) reserve(id uint64, request *Reserve) {
-	if g.manifest.Version < request.TableVersion {
-		g.reply(id, refuseTransiently(errcode.TableIsReadOnly, "the shard is at schema version %d and has not logged version %d yet",
-			g.manifest.Version, request.TableVersion))
-		return
+// getInsertRefusal says why a leader that takes other writes cannot take an insert.
+func (g *Group) getInsertRefusal() (Reply, bool) {
+	switch {
+	case !g.state.Unindexed.isEmpty():
+		return g.refuseUnindexed(), true
+	case g.manifest.IsUncertain:
+		return g.refuseUncertain(), true
+	case g.table == nil || !g.table.IsStarted:
+		return refuseTransiently(errcode.TableIsReadOnly, "the catalog has not recorded the creation of the table in this shard yet"), true
 	}
-	if request.IsVersionExact && g.manifest.Version > request.TableVersion {
-		g.reply(id, refuse(VersionPassed, "the shard is at schema version %d, expected %d", g.manifest.Version, request.TableVersion))
-		return
+	return Reply{}, false
+}
+
+func (g *Group) reserveTicket(request *Reserve) Reply {
+	l, version := g.leadership, g.manifest.Version
+	if refusal, isRefused := g.getInsertRefusal(); isRefused {
+		return refusal
+	}
+	switch {
+	case request.TableVersion < g.manifest.FenceVersion || request.IsVersionExact && request.TableVersion < version:
+		return refuse(VersionPassed, "the insert was planned at table version %d, and the shard is at version %d", request.TableVersion, version)
+	case request.TableVersion > version || g.isChangeInFlight():
+		return refuseTransiently(errcode.TableIsReadOnly, "the shard is at table version %d and has not logged the next one yet", version)
 	}
 	verdicts := make([]manifest.Verdict, len(request.Blocks))
 	for index, block := range request.Blocks {
 		var err error
 		if verdicts[index], _, err = g.deduplicateBlock(block); err != nil {
-			g.reply(id, refuseUnreadableIndex(err))
-			return
+			return refuseUnreadableIndex(err)
 		}
 	}
-	l := g.leadership
-	p := &l.proposals
-	p.lastTicket++
-	p.tickets[p.lastTicket] = openTicket{deadline: g.clock.Elapsed + ticketTimeout, appliedIndex: g.manifest.Index(), blocks: request.Blocks, verdicts: verdicts}
-	g.reply(id, Reply{Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: p.lastTicket}, Verdicts: verdicts})
+	sequence := l.reservations.issueTicket(request.Blocks, verdicts, g.clock.Elapsed)
+	return Reply{Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: sequence}, Verdicts: verdicts, Version: version}
 }
 
-func (g *Group) commit(id uint64, request *Commit) {
+func (g *Group) commitTicket(id uint64, request *Commit) {
 	l := g.leadership
-	p := &l.proposals
-	if _, isOpen := p.tickets[request.Ticket.Sequence]; request.Ticket.Epoch != l.epoch || !isOpen {
+	ticket := l.reservations.open[request.Ticket.Sequence]
+	if request.Ticket.Epoch != l.epoch || ticket == nil {
 		g.reply(id, Reply{Outcome: Outdated, Code: errcode.TableIsReadOnly, Message: "the reservation has expired"})
 		return
 	}
-	existing, refusal := g.checkCommit(request)
+	existing, refusal := g.checkCommit(request, ticket)
 	if refusal.Outcome != Done {
 		g.releaseTicket(request.Ticket)
 		g.reply(id, refusal)
 		return
 	}
-	delete(p.tickets, request.Ticket.Sequence)
-	p.insertedAt = g.clock.Elapsed
-	entry := &manifest.Entry{HasDuplicate: existing != nil}
+	delete(l.reservations.open, request.Ticket.Sequence)
+	l.proposals.insertedAt = g.clock.Elapsed
+	entry := &manifest.Entry{}
 	if len(request.Insert.Parts) > 0 {
 		entry.Insert = &manifest.Insert{Parts: request.Insert.Parts, Blocks: request.Insert.Blocks, TicketSequence: request.Ticket.Sequence}
 	}
@@ -74,11 +77,13 @@ func (g *Group) commit(id uint64, request *Commit) {
 }
 
 // checkCommit repeats the deduplication. It returns where the rows are that request takes as saved already.
-func (g *Group) checkCommit(request *Commit) (existing []manifest.Range, refusal Reply) {
-	if refusal = g.checkParts(request); refusal.Outcome != Done {
+func (g *Group) checkCommit(request *Commit, ticket *reservation) (existing []manifest.Range, refusal Reply) {
+	if refusal, isRefused := g.getInsertRefusal(); isRefused {
 		return nil, refusal
 	}
-	ticket := g.leadership.proposals.tickets[request.Ticket.Sequence]
+	if refusal := g.checkParts(request, ticket); refusal.Outcome != Done {
+		return nil, refusal
+	}
 	for index, block := range ticket.blocks {
 		verdict, rows, err := g.deduplicateBlock(block)
 		if err != nil {
@@ -89,25 +94,17 @@ func (g *Group) checkCommit(request *Commit) (existing []manifest.Range, refusal
 		}
 		existing = append(existing, rows...)
 	}
-	// A drop in flight is otherwise concurrent with this insert, but a repeated one has succeeded before it began.
-	if p := &g.leadership.proposals; existing != nil && g.manifest.Version < min(p.version, p.repeatingVersion) {
-		return nil, Reply{Outcome: Outdated, Code: errcode.TooManySimultaneousQueries, Message: "the shard is repeating DDL"}
-	}
 	return existing, Reply{}
 }
 
-func (g *Group) checkParts(request *Commit) Reply {
-	parts := request.Insert.Parts
-	if !request.Insert.IsValid() || request.DropFloors != nil && len(request.DropFloors) != len(parts) {
-		return refuse(errcode.LogicalError, "the commit of %d parts has an invalid structure", len(parts))
+func (g *Group) checkParts(request *Commit, ticket *reservation) Reply {
+	if !request.Insert.IsValid() {
+		return refuse(errcode.LogicalError, "the commit of %d parts has an invalid structure", len(request.Insert.Parts))
 	}
-	for index, part := range parts {
-		if request.DropFloors != nil && g.manifest.HasDropSince(part.Partition, request.DropFloors[index]) {
-			return refuse(errcode.NoSuchDataPart, "partition %s was dropped after the salvaged rows were written", part.Partition)
-		}
-		// This can be a delayed attempt whose retry was saved and then dropped. A writer that still waits reserves again.
-		if g.manifest.HasRemovalSince(part.Partition, g.leadership.proposals.tickets[request.Ticket.Sequence].appliedIndex+1) {
-			return Reply{Outcome: Outdated, Code: errcode.TooManySimultaneousQueries, Message: "partition " + part.Partition + " was dropped during the insert"}
+	for _, part := range request.Insert.Parts {
+		// The rows carry the table version of the reservation, which must order them as the log does.
+		if ticket.isOutdated(part.Partition) {
+			return Reply{Outcome: Outdated, Code: errcode.TooManySimultaneousQueries, Message: "DDL changed partition " + part.Partition + " during the insert"}
 		}
 		limit := g.config.Limits.MaxPartsInPartition
 		if g.areMergesStopped(part.Partition) {
@@ -122,37 +119,7 @@ func (g *Group) checkParts(request *Commit) Reply {
 }
 
 func (g *Group) releaseTicket(ticket manifest.Ticket) {
-	p := &g.leadership.proposals
-	if _, isOpen := p.tickets[ticket.Sequence]; isOpen && ticket.Epoch == g.leadership.epoch {
-		delete(p.tickets, ticket.Sequence)
-		p.abandonedBelow = max(p.abandonedBelow, ticket.Sequence+1)
-	}
-}
-
-// getTicketFloor returns the lowest ticket that can still be committed. Every entry carries it.
-func (p *proposalState) getTicketFloor() uint64 {
-	floor := p.lastTicket + 1
-	for sequence := range p.tickets {
-		floor = min(floor, sequence)
-	}
-	return floor
-}
-
-// proposeExpire logs the ticket floor of a group that is otherwise idle, which frees the staged files of
-// abandoned tickets.
-func (g *Group) proposeExpire() {
-	l, now := g.leadership, g.clock.Elapsed
-	p := &l.proposals
-	if now-p.expiredAt < expireInterval {
-		return
-	}
-	p.expiredAt = now
-	for sequence, ticket := range p.tickets {
-		if now >= ticket.deadline {
-			g.releaseTicket(manifest.Ticket{Epoch: l.epoch, Sequence: sequence})
-		}
-	}
-	if p.abandonedBelow > p.expiredBelow && p.getTicketFloor() > max(p.expiredBelow, 1) {
-		g.propose(&manifest.Entry{}, waiter{})
+	if l := g.leadership; l != nil && ticket.Epoch == l.epoch {
+		l.reservations.releaseTicket(ticket.Sequence)
 	}
 }

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -18,6 +17,8 @@ type DurableState struct {
 	// ReadFloor is the lowest index at which a stale read may be answered. Rows missing below it were
 	// lost here, as opposed to not fetched yet.
 	ReadFloor uint64 `cbor:"4,keyasint"`
+	// Unindexed holds the applied inserts whose records the block ID index can lack.
+	Unindexed IndexRange `cbor:"5,keyasint,omitzero"`
 }
 
 // Journal is the durable state of a replica as it is loaded.
@@ -144,26 +145,19 @@ func (g *Group) replayJournal(journal *Journal) {
 func (g *Group) applyThrough(index uint64) {
 	for g.manifest.Index() < index {
 		entry := g.log.getAfter(g.manifest.Index())[0]
-		g.reportMissedOperations(entry.Change)
 		g.applyEntry(entry)
-		for _, write := range entry.GetBlockWrites() {
+		for _, write := range entry.GetBlockWrites(g.manifest.InsertClock) {
 			g.journal.blocks[write.ID] = append(g.journal.blocks[write.ID], write)
 			g.journal.blockList = append(g.journal.blockList, write)
 		}
 		g.state.Applied, g.journal.isDirty = g.manifest.Index(), true
+		for _, void := range entry.Void {
+			g.markUnindexed(getSurvivorRange(void))
+		}
 		if g.leadership != nil {
 			g.leadership.markApplied(entry)
 			g.failVoidedWaiters(entry.Void)
 		}
-	}
-}
-
-func (g *Group) reportMissedOperations(change *manifest.Change) {
-	if change == nil || g.manifest.CanRepeatMissed(change) {
-		return
-	}
-	for _, missed := range change.Missed {
-		g.logEvent("not repeating the lost %s of partition %q, because it could affect later inserts", missed.Operation, cmp.Or(missed.Partition, "ALL"))
 	}
 }
 
@@ -175,14 +169,12 @@ func (g *Group) applyEntry(entry *manifest.Entry) {
 		g.inventory.Activate(entry)
 	case entry.EpochStart != nil:
 		g.inventory.InvalidateAll(g.manifest)
-	case entry.Void != nil:
-		g.voidIndex = entry.Position.Index
 	}
 	g.inventory.InvalidateStaged() // Any entry can raise the ticket floor.
 }
 
 // installSnapshot replaces the history with snapshot, a committed state that the history does not contain.
-func (g *Group) installSnapshot(snapshot *manifest.Manifest) {
+func (g *Group) installSnapshot(snapshot *manifest.Manifest, unindexed IndexRange) {
 	g.logEvent("installing the manifest at %s over the journal at %s", snapshot.Head.Position, g.log.getLast().Position)
 	// The journaled entries that snapshot includes are committed, and applying them places their staged files.
 	for _, entry := range g.log.getAfter(g.manifest.Index()) {
@@ -194,12 +186,13 @@ func (g *Group) installSnapshot(snapshot *manifest.Manifest) {
 	if !snapshot.Contains(g.manifest.Head.Position) {
 		g.state.ReadFloor = snapshot.Index()
 	}
-	g.cutLog(g.manifest.Index(), min(g.manifest.Index()+1, snapshot.GetForkIndex(g.manifest.Head.Position.Epoch)))
+	g.cutLog(g.manifest.Index())
 	g.manifest, g.log = snapshot, entryLog{base: snapshot.Head}
-	g.state.Applied, g.voidIndex = snapshot.Index(), min(g.voidIndex, snapshot.Index())
+	g.state.Applied = snapshot.Index()
+	g.markUnindexed(unindexed)
 	g.journal.needsSnapshot = true
 	g.journal.markEntriesAfter(0)
-	g.transfers.settled = fetchableIndex{}
+	g.fetches.ResetIndex()
 	g.inventory.InvalidateAll(snapshot)
 }
 
@@ -218,18 +211,19 @@ func (g *Group) reconcile() {
 	}
 	g.inventory.Reconcile(g.manifest, inventory.Conditions{
 		IsCaughtUp: isCaughtUp, Unapplied: g.log.getAfter(g.manifest.Index()), FindBlockWrites: g.findBlockWrites,
+		IsIndexIncomplete: !g.state.Unindexed.isEmpty(),
 	})
 	files := g.inventory.TakeActions()
 	if removals := files.Remove; len(removals) > 0 {
 		// After a crash the journal must still explain why these files are gone.
 		g.runAfterSync(func() { g.actions.Files.Remove = append(g.actions.Files.Remove, removals...) })
 	}
-	g.salvageCount += len(files.Salvage)
+	g.salvage.pendingCount += len(files.Salvage)
 	pending := &g.actions.Files
 	pending.Activate = append(pending.Activate, files.Activate...)
 	pending.Salvage = append(pending.Salvage, files.Salvage...)
-	pending.Detach = append(pending.Detach, files.Detach...)
-	if g.state.ReadFloor < g.manifest.Index() && !g.state.Recovering {
+	pending.Quarantine = append(pending.Quarantine, files.Quarantine...)
+	if g.state.ReadFloor < g.inventory.GetCompleteIndex(g.manifest) && !g.state.Recovering {
 		g.state.ReadFloor = max(g.state.ReadFloor, g.inventory.GetReadableIndex(g.manifest))
 	}
 }

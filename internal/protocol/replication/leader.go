@@ -2,16 +2,15 @@ package replication
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
 
 const (
 	heartbeatInterval = time.Second
-	// catchUpInterval repeats a append that a follower has not answered.
+	// catchUpInterval repeats an Append that a follower has not answered.
 	catchUpInterval = 200 * time.Millisecond
 	// maxUnansweredAppends bounds the entries in transit to one follower.
 	maxUnansweredAppends = 32
@@ -27,35 +26,21 @@ const (
 
 // leadership is the state of a leader. It ends with the epoch.
 type leadership struct {
+	tracker
 	epoch          manifest.Epoch
-	start          *manifest.Entry
 	commitIndex    uint64
-	followers      [replicaCount]followerProgress // Includes the leader itself.
 	readIndexRound uint64
 	quorumAt       time.Duration // When two replicas were last known to acknowledge.
 
-	proposals   proposalState
-	writer      registryWriter
-	merges      mergeState
-	restore     restoreState
-	handover    *handover
-	inSyncSince time.Duration // Of the preferred leader.
-}
-
-// followerProgress is what a leader knows of one replica.
-type followerProgress struct {
-	report      Report // The latest. Zero if there is none.
-	hasReport   bool
-	reportedAt  time.Duration
-	isConfirmed bool              // The registry has confirmed this leader since report.Process was first seen.
-	known       manifest.Progress // Outlives the replica's process.
-
-	next              uint64 // The index of the next entry to append.
-	needsSnapshot     bool
-	unansweredAppends int
-	appendSentAt      time.Duration
-	sentCommitIndex   uint64
-	isAppendDue       bool
+	proposals    proposalState
+	reservations reservations
+	writer       *registry.Writer
+	checks       checkSchedule
+	table        tableState
+	merges       mergeState
+	restore      restoreState
+	handover     *handover
+	inSyncSince  time.Duration // Of the preferred leader.
 }
 
 // handover is a planned end of the epoch.
@@ -67,21 +52,21 @@ type handover struct {
 
 func (g *Group) becomeLeader(adopted *adoption) {
 	c, start := g.candidacy, adopted.entries[len(adopted.entries)-1]
-	g.candidacy, g.hint.process = nil, 0
+	g.candidacy, g.hint.process, g.election.isRestoreRequested = nil, 0, false
 	if adopted.snapshot != nil {
-		g.installSnapshot(adopted.snapshot)
+		unindexed := IndexRange{After: adopted.snapshot.GetSharedIndex(g.manifest.Head.Position), Through: adopted.snapshot.Index()}
+		g.installSnapshot(adopted.snapshot, unindexed)
 	}
 	g.appendEntries(adopted.entries)
-	g.following = &following{
-		leader: g.config.Replica, start: start.Position, reported: *start.EpochStart,
-		isConfirmed: true, verifiedAt: start.Position.Index, needsFullReconciliation: true,
-	}
+	g.startFollowing(g.config.Replica, start.Position, *start.EpochStart)
+	g.following.isConfirmed, g.following.verifiedAt = true, start.Position.Index
 	now := g.clock.Elapsed
-	l := &leadership{epoch: c.epoch, start: start, quorumAt: now, inSyncSince: now}
-	l.proposals = proposalState{tip: start.Head(), tickets: map[uint64]openTicket{}, blocks: map[schema.BlockID][]manifest.BlockWrite{}}
-	l.writer = registryWriter{guard: c.guard, layout: adopted.layout, records: adopted.records, checkedAt: now, recordedAt: now}
-	l.writer.scheduleVerification(now, g.getCheckInterval())
-	l.writer.garbage = g.findGarbage(c.image, &l.writer)
+	l := &leadership{
+		tracker: tracker{start: start.Position}, epoch: c.epoch, quorumAt: now, inSyncSince: now,
+		proposals: proposalState{tip: start.Head()}, reservations: newReservations(),
+		writer: registry.NewWriter(c.image, c.guard, adopted.layout, adopted.records), checks: checkSchedule{recordedAt: now},
+	}
+	l.checks.recordVerification(now, g.getCheckInterval(), l.writer.SizeBytes())
 	l.restore = restoreState{checkRound: 1, index: start.Position.Index}
 	g.leadership = l
 	for replica := range l.followers {
@@ -115,29 +100,8 @@ func (g *Group) stepDown(reason string, successor int) {
 // isRegistryUnreachable reports whether the leader has been unable to reach the registry for some time.
 func (g *Group) isRegistryUnreachable() bool { return g.getRegistryOutage() > registryUnreachableAfter }
 
-// isServing reports whether the leader's epoch_start is committed.
-func (l *leadership) isServing() bool { return l.commitIndex >= l.start.Position.Index }
-
-// getMatch returns the index up to which replica counts toward commitment. A replica counts only once it
-// has journaled the epoch_start: an older entry that two replicas hold can still lose to a later epoch.
-func (l *leadership) getMatch(replica int) uint64 {
-	report := &l.followers[replica].report
-	if report.State == Recovering || report.Epoch != l.epoch || report.Match < l.start.Position.Index {
-		return 0
-	}
-	return report.Match
-}
-
-// hasRows reports whether replica has journaled index, and has the rows of ranges.
-func (l *leadership) hasRows(replica int, index uint64, ranges []manifest.Range) bool {
-	return l.getMatch(replica) >= index && !overlapsAny(l.followers[replica].report.Gaps, ranges)
-}
-
-func overlapsAny(ranges, others []manifest.Range) bool {
-	return slices.ContainsFunc(ranges, func(r manifest.Range) bool {
-		return slices.ContainsFunc(others, func(other manifest.Range) bool { return r.Overlaps(other.Partition, other.Min, other.Max) })
-	})
-}
+// isServing reports whether the leader's epoch start is committed.
+func (l *leadership) isServing() bool { return l.commitIndex >= l.start.Index }
 
 // getActive returns the replicas that are reachable and acknowledge this epoch.
 func (g *Group) getActive() (active manifest.ReplicaSet) {
@@ -169,21 +133,11 @@ func (g *Group) handleReport(from int, report *Report) {
 	} else if report.Sequence <= progress.report.Sequence {
 		return
 	}
-	g.recordReport(progress, report)
+	progress.recordReport(report, g.clock.Elapsed)
 	if report.IsRejected {
 		wasWaiting := progress.needsSnapshot
 		g.rewind(progress)
 		progress.isAppendDue = !wasWaiting || !progress.needsSnapshot
-	}
-}
-
-func (g *Group) recordReport(progress *followerProgress, report *Report) {
-	progress.report, progress.hasReport, progress.reportedAt, progress.unansweredAppends = *report, true, g.clock.Elapsed, 0
-	if report.Match > 0 {
-		progress.known = manifest.Progress{Held: report.Match, Journaled: report.Match}
-		for _, gap := range report.Gaps {
-			progress.known.Held = min(progress.known.Held, gap.Min-1)
-		}
 	}
 }
 
@@ -201,9 +155,7 @@ func (g *Group) rewind(progress *followerProgress) {
 func (g *Group) flushLeader() {
 	l := g.leadership
 	g.updateOwnProgress()
-	matches := []uint64{l.getMatch(0), l.getMatch(1), l.getMatch(2)}
-	slices.Sort(matches)
-	if commitIndex := matches[replicaCount-2]; commitIndex > l.commitIndex {
+	if commitIndex := l.getQuorumMatch(); commitIndex > l.commitIndex {
 		l.commitIndex, g.following.commitIndex = commitIndex, commitIndex
 		g.applyThrough(commitIndex)
 		g.reconcile()
@@ -217,20 +169,21 @@ func (g *Group) flushLeader() {
 	}
 	g.following.requestedCheckRound = l.restore.checkRound
 	g.startFileCheck()
+	g.logTable()
 	g.writeRegistry()
 	for replica := range l.followers {
 		if replica != g.config.Replica {
-			g.request(replica)
+			g.sendAppend(replica)
 		}
 	}
 }
 
 func (g *Group) updateOwnProgress() {
 	report := g.createFollowerReport()
-	g.recordReport(&g.leadership.followers[g.config.Replica], &report)
+	g.leadership.followers[g.config.Replica].recordReport(&report, g.clock.Elapsed)
 }
 
-func (g *Group) request(replica int) {
+func (g *Group) sendAppend(replica int) {
 	l, now := g.leadership, g.clock.Elapsed
 	progress := &l.followers[replica]
 	if g.peers[replica] == 0 {
@@ -241,14 +194,14 @@ func (g *Group) request(replica int) {
 	}
 	var entries []*manifest.Entry
 	if progress.unansweredAppends < maxUnansweredAppends {
-		entries = takeBatch(g.log.getAfter(progress.next-1), g.config.Limits.MaxBatchBytes)
+		entries = manifest.TakeBatch(g.log.getAfter(progress.next-1), g.config.Limits.MaxBatchBytes)
 	}
 	needsReport := progress.isAppendDue || now-progress.appendSentAt >= g.getAppendInterval(replica)
 	if !needsReport && len(entries) == 0 && (progress.sentCommitIndex == l.commitIndex || progress.unansweredAppends >= maxUnansweredAppends) {
 		return
 	}
 	request := &Append{
-		Start: l.start.Position, Reported: *l.start.EpochStart, Previous: g.log.getHead(progress.next - 1).Position,
+		Start: l.start, Reported: g.following.reported, Previous: g.log.getHead(progress.next - 1).Position,
 		Entries: manifest.EncodeEntries(entries), Last: g.log.getLastIndex(), CommitIndex: l.commitIndex, ReadIndexRound: l.readIndexRound,
 		CheckRound: l.restore.checkRound, NeedsReport: needsReport, NeedsSnapshot: progress.needsSnapshot, IsRegistryUnreachable: g.isRegistryUnreachable(),
 	}
@@ -290,7 +243,7 @@ func (g *Group) tickLeader() {
 		l.quorumAt = now
 	}
 	// A leader without a quorum resigns at once if it can tell: another replica may be able to succeed it.
-	if now-l.quorumAt > quorumTimeout || g.getReachable().Len() < 2 && now-l.quorumAt > heartbeatInterval {
+	if now-l.quorumAt > quorumTimeout || g.getReachable().Len() < quorumSize && now-l.quorumAt > heartbeatInterval {
 		g.stepDown("no second replica acknowledges", -1)
 		return
 	}
@@ -299,7 +252,9 @@ func (g *Group) tickLeader() {
 		g.planHandover()
 	}
 	if l.handover == nil && l.isServing() && !g.isRegistryUnreachable() {
-		g.proposeExpire()
+		if l.reservations.expireTickets(now) {
+			g.propose(&manifest.Entry{}, waiter{})
+		}
 		g.planMerges()
 	}
 }
@@ -321,7 +276,7 @@ func (g *Group) planHandover() {
 	schedule := func(reason string, successor int) {
 		l.handover = &handover{reason: reason, successor: successor, deadline: now + handoverTimeout}
 	}
-	if !g.getActive().Has(preferred) || l.followers[preferred].known.Held < g.transfers.settled.index {
+	if !g.getActive().Has(preferred) || l.followers[preferred].known.Held < g.fetches.FetchableIndex() {
 		l.inSyncSince = now
 	}
 	switch successor := g.chooseSuccessor(); {
@@ -353,7 +308,7 @@ func (g *Group) needsRejoin() bool {
 		if !g.isResponsive(replica) {
 			return false
 		}
-		needsRejoin = needsRejoin || progress.report.State == Recovering && !l.start.EpochStart.Admits(replica, progress.report.Process)
+		needsRejoin = needsRejoin || progress.report.State == Recovering && !g.following.reported.Admits(replica, progress.report.Process)
 	}
 	return needsRejoin
 }

@@ -46,16 +46,6 @@ func (l *entryLog) trim(index uint64, retainedBytes int) {
 	}
 }
 
-// takeBatch returns the longest prefix of entries within maxBytes, and at least one entry.
-func takeBatch(entries []*manifest.Entry, maxBytes int) []*manifest.Entry {
-	for count, entry := range entries {
-		if maxBytes -= len(entry.Bytes()); maxBytes < 0 && count > 0 {
-			return entries[:count]
-		}
-	}
-	return entries
-}
-
 // contains reports whether the replica's history, trimmed or not, has the entry at position.
 func (g *Group) contains(position manifest.Position) bool {
 	if position.Index <= g.manifest.Index() {
@@ -86,14 +76,13 @@ func (g *Group) appendEntries(entries []*manifest.Entry) {
 		return
 	}
 	previousIndex := entries[0].Position.Index - 1
-	g.cutLog(previousIndex, previousIndex+1)
+	g.cutLog(previousIndex)
 	g.log.entries = append(g.log.entries, entries...)
 	g.journal.markEntriesAfter(previousIndex)
 }
 
-// cutLog removes the unapplied entries after index, and salvages their inserts. forkIndex is the first
-// index at which the adopted history can differ from this one.
-func (g *Group) cutLog(index, forkIndex uint64) {
+// cutLog removes the unapplied entries after index, and salvages their inserts.
+func (g *Group) cutLog(index uint64) {
 	tail := g.log.getAfter(index)
 	if len(tail) == 0 {
 		return
@@ -101,7 +90,7 @@ func (g *Group) cutLog(index, forkIndex uint64) {
 	g.logEvent("cutting %d entries after index %d that the adopted history lacks", len(tail), index)
 	for _, entry := range tail {
 		if entry.Insert != nil {
-			g.inventory.SalvageInsert(entry, forkIndex)
+			g.inventory.SalvageInsert(entry)
 		}
 	}
 	g.log.cutAfter(index)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
 )
@@ -122,35 +121,17 @@ func (g *Group) splitRuns(partition *manifest.Partition, isForced bool) [][]mani
 		}
 		excluded = append(excluded, manifest.Range{Partition: partition.ID, Min: progress.report.Match + 1, Max: g.manifest.Index()})
 		for _, gap := range progress.report.Gaps {
-			if gap.Partition == partition.ID {
+			if gap.Overlaps(partition.ID, gap.Min, gap.Max) {
 				excluded = append(excluded, gap)
 			}
 		}
 	}
 	if !isForced {
 		for _, merge := range g.inventory.GetMerges(partition.ID) {
-			excluded = append(excluded, getRange(merge.Target))
+			excluded = append(excluded, merge.Target.GetRange())
 		}
 	}
-	var runs [][]manifest.Part
-	start := 0
-	for index, part := range parts {
-		isExcluded := slices.ContainsFunc(excluded, func(r manifest.Range) bool { return r.Min <= part.Max && part.Min <= r.Max })
-		isAfterBarrier := index > start && slices.ContainsFunc(barriers, func(barrier uint64) bool {
-			return parts[index-1].Min <= barrier && barrier < part.Max
-		})
-		if isExcluded || isAfterBarrier {
-			runs, start = append(runs, parts[start:index]), index
-		}
-		if isExcluded {
-			start++
-		}
-	}
-	return slices.DeleteFunc(append(runs, parts[start:]), func(run []manifest.Part) bool { return len(run) < 2 })
-}
-
-func getRange(file inventory.File) manifest.Range {
-	return manifest.Range{Partition: file.Partition, Min: file.Min, Max: file.Max}
+	return mergeplan.SplitRuns(partition, barriers, excluded)
 }
 
 func (g *Group) startOptimize(id uint64, partition string) {

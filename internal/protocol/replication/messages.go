@@ -38,48 +38,48 @@ type Message struct {
 
 // Append carries entries that are in the registry, and the leader's state, to a follower.
 type Append struct {
-	_           struct{}          `cbor:",toarray"`
-	Start       manifest.Position // Of the leader's epoch_start.
-	Reported    manifest.EpochStart
-	Previous    manifest.Position // Of the entry before Entries.
-	Entries     [][]byte
-	Last        uint64
-	CommitIndex uint64
+	Start       manifest.Position   `cbor:"1,keyasint,omitzero"` // Of the leader's epoch start.
+	Reported    manifest.EpochStart `cbor:"2,keyasint,omitzero"`
+	Previous    manifest.Position   `cbor:"3,keyasint,omitzero"` // Of the entry before Entries.
+	Entries     [][]byte            `cbor:"4,keyasint,omitzero"`
+	Last        uint64              `cbor:"5,keyasint,omitzero"`
+	CommitIndex uint64              `cbor:"6,keyasint,omitzero"`
 	// Confirmed is the follower's process, if the registry has confirmed the leader since it learned of that process.
-	Confirmed manifest.ProcessID
+	Confirmed manifest.ProcessID `cbor:"7,keyasint,omitzero"`
 	// ReadIndexRound numbers the rounds in which the leader confirms its position for reads.
-	ReadIndexRound uint64
+	ReadIndexRound uint64 `cbor:"8,keyasint,omitzero"`
 	// CheckRound numbers the requests to compare the inventory with the disk.
-	CheckRound            uint64
-	NeedsReport           bool
-	NeedsSnapshot         bool // The log no longer connects to the follower's journal.
-	IsRegistryUnreachable bool // The leader cannot reach the registry, so another replica may take over.
+	CheckRound            uint64 `cbor:"9,keyasint,omitzero"`
+	NeedsReport           bool   `cbor:"10,keyasint,omitzero"`
+	NeedsSnapshot         bool   `cbor:"11,keyasint,omitzero"` // The log no longer connects to the follower's journal.
+	IsRegistryUnreachable bool   `cbor:"12,keyasint,omitzero"` // The leader cannot reach the registry, so another replica may take over.
 }
 
 // Report is a replica's state.
 type Report struct {
-	_        struct{} `cbor:",toarray"`
-	Process  manifest.ProcessID
-	Sequence uint64 // Orders the reports of a process.
-	DiskID   uint64
-	State    State
-	Promised manifest.Epoch
-	Last     manifest.Position
-	Applied  manifest.Position
-	HasFiles bool
-	// Gaps holds the block ranges up to Last whose rows the replica lacks. It can overstate them.
-	Gaps         []manifest.Range
-	UnixTime     int64
-	SalvageCount int
+	Process  manifest.ProcessID `cbor:"1,keyasint,omitzero"`
+	Sequence uint64             `cbor:"2,keyasint,omitzero"` // Orders the reports of a process.
+	DiskID   uint64             `cbor:"3,keyasint,omitzero"`
+	State    State              `cbor:"4,keyasint,omitzero"`
+	Promised manifest.Epoch     `cbor:"5,keyasint,omitzero"`
+	Last     manifest.Position  `cbor:"6,keyasint,omitzero"`
+	Applied  manifest.Position  `cbor:"7,keyasint,omitzero"`
+	// HasFiles and Disks, which is that of the journal, are set only for an epoch change.
+	HasFiles bool           `cbor:"8,keyasint,omitzero"`
+	Disks    manifest.Disks `cbor:"9,keyasint,omitzero"`
+	// Gaps holds the block ranges up to Last whose rows the replica lacks. It can overstate them. A Vote has none.
+	Gaps         []manifest.Range `cbor:"10,keyasint,omitzero"`
+	UnixTime     int64            `cbor:"11,keyasint,omitzero"`
+	SalvageCount int              `cbor:"12,keyasint,omitzero"`
 
 	// The answer to the appends of Epoch.
-	Epoch          manifest.Epoch
-	Match          uint64 // The journal durably equals the leader's log up to this index.
-	IsRejected     bool   // A append did not connect to the journal.
-	ReadIndexRound uint64
-	CheckRound     uint64
+	Epoch          manifest.Epoch `cbor:"13,keyasint,omitzero"`
+	Match          uint64         `cbor:"14,keyasint,omitzero"` // The journal durably equals the leader's log up to this index.
+	IsRejected     bool           `cbor:"15,keyasint,omitzero"` // An Append did not connect to the journal.
+	ReadIndexRound uint64         `cbor:"16,keyasint,omitzero"`
+	CheckRound     uint64         `cbor:"17,keyasint,omitzero"`
 	// IsFetchingSnapshot says that a transfer of the manifest is running, and that none has failed in Epoch.
-	IsFetchingSnapshot bool
+	IsFetchingSnapshot bool `cbor:"18,keyasint,omitzero"`
 }
 
 // PreVote asks whether the receiver would take part in an epoch change. It changes no durable state.
@@ -119,4 +119,6 @@ type Resign struct {
 type RestoreCommand struct {
 	AssumeLost manifest.ReplicaSet
 	FromParts  bool
+	// VoidMissing lets FromParts adopt disks that have no part file.
+	VoidMissing bool
 }

@@ -86,7 +86,7 @@ func (g *Group) HandleRegistryResult(id uint64, result registry.Result, err erro
 		result = registry.Result{Succeeded: true, KeyCount: -1, Revision: result.Revision} // An earlier attempt was applied.
 	}
 	if result.Succeeded && g.registry.recordRevisions(transaction, result) && g.leadership != nil {
-		g.leadership.writer.isVerifyDue = true
+		g.leadership.checks.isVerifyDue = true
 	}
 	operation.resume(result, isAmbiguous)
 }

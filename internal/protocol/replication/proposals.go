@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -16,37 +15,16 @@ const (
 	// waiterTimeout ends the wait for two holders. The outcome is then unknown.
 	waiterTimeout = 20 * time.Second
 	readTimeout   = time.Second
-	// expireInterval paces the expire entries.
-	expireInterval = time.Second
 )
 
 // proposalState holds a leader's entries from their proposal until their requests are answered.
 type proposalState struct {
-	tip       manifest.Head     // Of the last entry proposed.
-	queue     []*manifest.Entry // Not sent to the registry yet.
-	sentIndex uint64            // Entries above it are certain not to be in the registry.
-	waiters   []waiter          // By index.
-	reads     []readWaiter
-	// blocks and version describe the entries that are proposed and not applied.
-	blocks  map[schema.BlockID][]manifest.BlockWrite
-	version uint64
-	// repeatingVersion is that of the last change with missed operations that was proposed.
-	repeatingVersion uint64
-
-	tickets        map[uint64]openTicket
-	lastTicket     uint64
-	abandonedBelow uint64 // A ticket below it may have left staged files.
-	expiredBelow   uint64
-	expiredAt      time.Duration
-	insertedAt     time.Duration
-}
-
-// openTicket is a reservation that can still be committed.
-type openTicket struct {
-	deadline     time.Duration
-	appliedIndex uint64 // At the time of the reservation.
-	blocks       []Block
-	verdicts     []manifest.Verdict // Parallel to blocks.
+	tip        manifest.Head     // Of the last entry proposed.
+	queue      []*manifest.Entry // Not sent to the registry yet.
+	sentIndex  uint64            // Entries above it are certain not to be in the registry.
+	waiters    []waiter          // By index.
+	reads      []readWaiter
+	insertedAt time.Duration
 }
 
 // waiter is a request that is answered when the same two replicas have journaled index and hold rows.
@@ -68,7 +46,7 @@ type readWaiter struct {
 func (p *proposalState) isIdle() bool { return len(p.queue)+len(p.waiters) == 0 }
 
 func (p *proposalState) takeQueued(maxBytes int) []*manifest.Entry {
-	batch := slices.Clip(takeBatch(p.queue, maxBytes))
+	batch := slices.Clip(manifest.TakeBatch(p.queue, maxBytes))
 	if len(batch) > 0 {
 		p.queue, p.sentIndex = p.queue[len(batch):], batch[len(batch)-1].Position.Index
 	}
@@ -79,28 +57,18 @@ func (p *proposalState) takeQueued(maxBytes int) []*manifest.Entry {
 func (g *Group) propose(entry *manifest.Entry, w waiter) {
 	l := g.leadership
 	p := &l.proposals
-	entry.UnixTime, entry.Expire = g.clock.Wall.Unix(), p.getTicketFloor()
-	for replica := range l.followers {
-		entry.Progress[replica] = l.followers[replica].known
-	}
+	entry.UnixTime, entry.Expire, entry.Progress = g.clock.Wall.Unix(), l.reservations.getFloor(), l.getProgress()
 	entry.AssignPosition(p.tip, l.epoch)
 	if len(entry.Bytes()) > maxEntryBytes {
 		g.reply(w.id, refuse(errcode.BadArguments, "the log entry has %d bytes, above the limit of %d", len(entry.Bytes()), maxEntryBytes))
 		return
 	}
-	p.tip, p.queue, p.expiredBelow = entry.Head(), append(p.queue, entry), entry.Expire
+	p.tip, p.queue = entry.Head(), append(p.queue, entry)
 	w.index, w.deadline = entry.Position.Index, g.clock.Elapsed+waiterTimeout
-	for _, write := range entry.GetBlockWrites() {
-		p.blocks[write.ID] = append(p.blocks[write.ID], write)
-	}
+	l.reservations.addProposal(entry, g.manifest.InsertClock)
 	if entry.Insert != nil {
 		for _, part := range entry.Insert.Parts {
 			w.rows = append(w.rows, manifest.Range{Partition: part.Partition, Min: w.index, Max: w.index})
-		}
-	}
-	if entry.Change != nil {
-		if p.version = entry.Change.Version; entry.Change.Missed != nil {
-			p.repeatingVersion = p.version
 		}
 	}
 	if w.id != 0 {
@@ -109,47 +77,29 @@ func (g *Group) propose(entry *manifest.Entry, w waiter) {
 }
 
 func (l *leadership) markApplied(entry *manifest.Entry) {
-	l.proposals.forgetBlocks(entry)
+	l.reservations.removeProposal(entry)
 	l.merges.markApplied(entry)
 }
 
-func (p *proposalState) forgetBlocks(entry *manifest.Entry) {
-	if entry.Insert == nil {
-		return
-	}
-	for _, block := range entry.Insert.Blocks {
-		p.blocks[block.ID] = slices.DeleteFunc(p.blocks[block.ID], func(w manifest.BlockWrite) bool { return w.Position.Index == entry.Position.Index })
-		if len(p.blocks[block.ID]) == 0 {
-			delete(p.blocks, block.ID)
-		}
-	}
-}
-
 func (g *Group) proposeChange(id uint64, change *manifest.Change) {
-	switch version := max(g.manifest.Version, g.leadership.proposals.version); {
-	case change.PreviousVersion != version || change.Version <= version:
+	if g.isChangeInFlight() || change.PreviousVersion != g.manifest.Version || change.Version <= g.manifest.Version {
 		// The empty entry makes the version that caused the mismatch committed before the caller reads it.
 		g.propose(&manifest.Entry{}, waiter{id: id})
-	case change.Partition != "" && !manifest.IsValidPartitionID(change.Partition):
-		g.reply(id, refuse(errcode.BadArguments, "partition ID %q is not valid", change.Partition))
-	default:
-		g.propose(&manifest.Entry{Change: change}, waiter{id: id, hasEffect: true})
-	}
-}
-
-func (g *Group) proposeDrop(id uint64, drop *Drop) {
-	if version := max(g.manifest.Version, g.leadership.proposals.version); version != drop.Version {
-		g.reply(id, Reply{Outcome: Outdated, Code: errcode.TableIsReadOnly, Message: "the schema has changed"})
 		return
 	}
-	g.propose(&manifest.Entry{Drop: drop.Parts}, waiter{id: id})
+	g.propose(&manifest.Entry{Change: change}, waiter{id: id, hasEffect: true})
+	g.leadership.table.lastIndex = g.leadership.proposals.tip.Position.Index
 }
 
 // failVoidedWaiters ends the requests that wait for voided rows. No replica lacks those any more, so the
 // requests would otherwise be acknowledged without them.
-func (g *Group) failVoidedWaiters(voided []manifest.Range) {
-	if voided == nil {
+func (g *Group) failVoidedWaiters(voids []manifest.Void) {
+	if voids == nil {
 		return
+	}
+	var voided []manifest.Range
+	for _, void := range voids {
+		voided = append(voided, void.Range)
 	}
 	p := &g.leadership.proposals
 	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
@@ -164,19 +114,11 @@ func (g *Group) failVoidedWaiters(voided []manifest.Range) {
 func (g *Group) replyToWaiters() {
 	l := g.leadership
 	l.proposals.waiters = slices.DeleteFunc(l.proposals.waiters, func(w waiter) bool {
-		if w.index > l.commitIndex {
-			return false
-		}
-		holderCount := 0
-		for replica := range replicaCount {
-			if l.hasRows(replica, w.index, w.rows) {
-				holderCount++
-			}
-		}
-		if holderCount >= 2 {
+		isDone := w.index <= l.commitIndex && l.isHeldByQuorum(w.index, w.rows)
+		if isDone {
 			g.reply(w.id, Reply{HasEffect: w.hasEffect, Position: manifest.Position{Epoch: l.epoch, Index: w.index}})
 		}
-		return holderCount >= 2
+		return isDone
 	})
 }
 
@@ -184,14 +126,12 @@ func (g *Group) replyToWaiters() {
 // that it has promised no later epoch. A later leader needs the promise of one of the two.
 func (g *Group) startRead(id uint64, read *Read) {
 	l := g.leadership
-	l.readIndexRound++
-	for replica := range l.followers {
-		l.followers[replica].isAppendDue = true
-	}
-	if !read.WithRecords && !g.settleVoid() {
-		g.reply(id, refuseTransiently(errcode.TableIsReadOnly, "the replicas are salvaging the remaining rows of voided parts"))
+	if !read.WithRecords && g.manifest.IsUncertain {
+		g.reply(id, g.refuseUncertain())
 		return
 	}
+	l.readIndexRound++
+	l.requestReports()
 	reply := Reply{Position: g.manifest.Head.Position, Version: g.manifest.Version}
 	if read.WithRecords && read.KnownVersion != g.manifest.Version {
 		reply.Records = g.manifest.Records
@@ -201,12 +141,7 @@ func (g *Group) startRead(id uint64, read *Read) {
 
 func (g *Group) replyToReads() {
 	l := g.leadership
-	var confirmedReadIndexRound uint64
-	for replica, progress := range l.followers {
-		if replica != g.config.Replica && progress.report.State == Verified && progress.report.Epoch == l.epoch {
-			confirmedReadIndexRound = max(confirmedReadIndexRound, progress.report.ReadIndexRound)
-		}
-	}
+	confirmedReadIndexRound := l.getConfirmedReadIndexRound(g.config.Replica)
 	for p := &l.proposals; len(p.reads) > 0 && p.reads[0].readIndexRound <= confirmedReadIndexRound; p.reads = p.reads[1:] {
 		g.reply(p.reads[0].id, p.reads[0].reply)
 	}
@@ -234,14 +169,10 @@ func (g *Group) discardQueued() {
 	}
 	first := p.queue[0]
 	p.tip = manifest.Head{Position: manifest.Position{Epoch: first.Position.Epoch, Index: first.Position.Index - 1}, Hash: first.PreviousHash}
-	for _, entry := range slices.Backward(p.queue) {
-		p.forgetBlocks(entry)
-		if entry.Change != nil {
-			p.version = entry.Change.PreviousVersion
-		}
-	}
-	p.queue, p.abandonedBelow, p.expiredBelow = nil, p.lastTicket+1, 0
-	g.leadership.merges.lastIndex = min(g.leadership.merges.lastIndex, p.tip.Position.Index)
+	l := g.leadership
+	l.reservations.withdrawProposals(p.queue)
+	p.queue = nil
+	l.merges.lastIndex, l.table.lastIndex = min(l.merges.lastIndex, p.tip.Position.Index), min(l.table.lastIndex, p.tip.Position.Index)
 }
 
 // failWaiters ends the selected requests. One is refused only if no append of its entry can have succeeded.

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -22,40 +21,28 @@ type Request struct {
 	Drop     *Drop   `cbor:"7,keyasint,omitempty"`
 	// Verify checks the whole registry, and makes each replica compare its inventory with its disk.
 	Verify bool `cbor:"8,keyasint,omitempty"`
-	// VoidMissing voids the parts that no reachable replica holds.
-	VoidMissing bool `cbor:"9,keyasint,omitempty"`
-}
-
-// Block identifies one client insert.
-type Block struct {
-	_              struct{} `cbor:",toarray"`
-	ID             schema.BlockID
-	ContentHash    schema.ContentHash
-	PartitionCount uint32 // Of all its rows.
+	// Void gives up rows that no reachable replica holds.
+	Void []manifest.Void `cbor:"9,keyasint,omitempty"`
 }
 
 // Reserve asks which of Blocks have to be written, and for a ticket under which to stage them.
 type Reserve struct {
-	_            struct{} `cbor:",toarray"`
-	TableVersion uint64
-	Blocks       []Block
+	TableVersion uint64           `cbor:"1,keyasint,omitzero"`
+	Blocks       []manifest.Block `cbor:"2,keyasint,omitzero"`
 	// IsVersionExact refuses the request, with the code VersionPassed, in a group that is past TableVersion.
-	IsVersionExact bool
+	IsVersionExact bool `cbor:"3,keyasint,omitzero"`
 }
 
-// VersionPassed is the code of the refusal that Reserve.IsVersionExact asks for.
+// VersionPassed is the code that refuses an insert which was planned before the table's FenceVersion, or, with
+// Reserve.IsVersionExact, before its version.
 const VersionPassed = errcode.MetadataMismatch
 
 // Commit logs parts that two replicas have staged. The leader judges every block of the reservation again,
-// and answers Outdated if a verdict has changed, or a partition of the parts was dropped, since then.
+// and answers Outdated if a verdict has changed, or a partition of the parts was changed by DDL, since then.
 // Duplicates and conflicts are committed too, so that a deposed leader cannot answer for them from old state.
 type Commit struct {
-	_      struct{} `cbor:",toarray"`
-	Ticket manifest.Ticket
-	Insert manifest.Insert
-	// DropFloors, if not nil, has one element for each part. It marks salvaged rows, which are refused if
-	// their partition has been dropped at or after that block number.
-	DropFloors []uint64
+	Ticket manifest.Ticket `cbor:"1,keyasint,omitzero"`
+	Insert manifest.Insert `cbor:"2,keyasint,omitzero"`
 }
 
 // Drop removes parts whose TTL has passed under the schema of Version.
@@ -111,9 +98,9 @@ type Reply struct {
 func (g *Group) Submit(id uint64, request *Request) {
 	g.reconcile()
 	isWrite := request.Read == nil && request.Release == nil && (request.Reserve != nil || request.Commit != nil ||
-		request.Change != nil || request.Optimize != nil || request.Drop != nil || request.VoidMissing || request.Verify)
+		request.Change != nil || request.Optimize != nil || request.Drop != nil || request.Void != nil || request.Verify)
 	if refusal, isRefused := g.getRefusal(isWrite); isRefused {
-		if request.Commit != nil && g.leadership != nil {
+		if request.Commit != nil {
 			g.releaseTicket(request.Commit.Ticket)
 		}
 		g.reply(id, refusal)
@@ -121,9 +108,9 @@ func (g *Group) Submit(id uint64, request *Request) {
 	}
 	switch {
 	case request.Reserve != nil:
-		g.reserve(id, request.Reserve)
+		g.reply(id, g.reserveTicket(request.Reserve))
 	case request.Commit != nil:
-		g.commit(id, request.Commit)
+		g.commitTicket(id, request.Commit)
 	case request.Change != nil:
 		g.proposeChange(id, request.Change)
 	case request.Read != nil:
@@ -134,8 +121,8 @@ func (g *Group) Submit(id uint64, request *Request) {
 		g.proposeDrop(id, request.Drop)
 	case request.Verify:
 		g.startVerification(id)
-	case request.VoidMissing:
-		g.proposeVoid(id)
+	case request.Void != nil:
+		g.proposeVoid(id, request.Void)
 	default:
 		if request.Release != nil {
 			g.releaseTicket(*request.Release)
@@ -168,8 +155,8 @@ func (g *Group) getRefusal(isWrite bool) (Reply, bool) {
 	case l == nil:
 		return g.getFollowerRefusal(), true
 	case !l.isServing():
-		return refuseTransiently(errcode.TableIsReadOnly, "the new leader's epoch is not final yet"), true
-	case g.getReachable().Len() < 2 || isWrite && g.getActive().Len() < 2:
+		return refuseTransiently(errcode.TableIsReadOnly, "the new leader's epoch is not committed yet"), true
+	case g.getReachable().Len() < quorumSize || isWrite && g.getActive().Len() < quorumSize:
 		return refuseTransiently(errcode.TooFewLiveReplicas, "only one replica is available, waiting for %s",
 			g.formatNames(manifest.AllReplicas&^g.getActive())), true
 	case !isWrite:
@@ -195,7 +182,7 @@ func (g *Group) getFollowerRefusal() Reply {
 		return refuseTransiently(errcode.TableIsReadOnly, "a leader is being elected")
 	case e.waitingFor == 0:
 		return refuse(errcode.TableIsReadOnly, "%s", e.blockingReason)
-	case g.getReachable().Len() < 2:
+	case g.getReachable().Len() < quorumSize:
 		return refuse(errcode.TooFewLiveReplicas, "%s; waiting for %s", e.blockingReason, g.formatNames(e.waitingFor))
 	default:
 		return refuse(errcode.TableIsReadOnly, "%s; waiting for %s", e.blockingReason, g.formatNames(e.waitingFor))

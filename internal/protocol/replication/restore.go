@@ -8,9 +8,6 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// maxVoidedParts bounds one void entry.
-const maxVoidedParts = 10000
-
 // restoreState follows the reconciliation that completes an epoch change or an operator's restore.
 type restoreState struct {
 	requests []uint64 // Verify requests that wait for a read of the registry.
@@ -27,14 +24,18 @@ type RestoreProgress struct {
 	// IsRecorded says that every reachable replica has checked its files, and that its record matches them.
 	IsRecorded bool
 	// Missing lists the expected parts that no reachable replica holds, and UnderReplicated those that one does.
+	// Both can overstate. inventory.FindLosses is exact.
 	Missing, UnderReplicated []inventory.MissingPart
 	Unreachable              manifest.ReplicaSet
 	SalvageCount             int
+	// InsertRefusal says why the group takes no inserts yet, and IsCatalogUnavailable that this needs an operator.
+	InsertRefusal        string
+	IsCatalogUnavailable bool
 }
 
 func (g *Group) startVerification(id uint64) {
 	l := g.leadership
-	l.restore.requests, l.writer.isVerifyDue = append(l.restore.requests, id), true
+	l.restore.requests, l.checks.isVerifyDue = append(l.restore.requests, id), true
 }
 
 // answerVerifications answers the first count requests, which began before the registry was read.
@@ -48,9 +49,7 @@ func (g *Group) answerVerifications(count int) {
 		g.reply(id, Reply{Position: g.manifest.Head.Position})
 	}
 	r.requests, r.checkRound, r.index = r.requests[count:], r.checkRound+1, l.commitIndex
-	for replica := range l.followers {
-		l.followers[replica].isAppendDue = true
-	}
+	l.requestReports()
 }
 
 func (g *Group) failVerifications(refusal Reply) {
@@ -82,8 +81,11 @@ func (g *Group) GetRestoreProgress() (RestoreProgress, bool) {
 	}
 	active := g.getActive()
 	progress := RestoreProgress{
-		IsRecorded:  l.restore.recordedRound == l.restore.checkRound && active.Len() >= 2 && !g.needsRejoin(),
+		IsRecorded:  l.restore.recordedRound == l.restore.checkRound && active.Len() >= quorumSize && !g.needsRejoin(),
 		Unreachable: manifest.AllReplicas &^ g.getReachable(),
+	}
+	if refusal, isRefused := g.getInsertRefusal(); isRefused && !g.config.IsCatalog {
+		progress.InsertRefusal, progress.IsCatalogUnavailable = refusal.Message, l.table.confirmation.lastError != nil
 	}
 	seen := map[inventory.MissingPart]bool{}
 	for replica, follower := range l.followers {
@@ -107,13 +109,18 @@ func (g *Group) GetRestoreProgress() (RestoreProgress, bool) {
 	return progress, true
 }
 
-func (g *Group) findExpectedParts(ranges []manifest.Range) []inventory.MissingPart {
-	var parts []inventory.MissingPart
+func (g *Group) findExpectedParts(ranges []manifest.Range) (parts []inventory.MissingPart) {
 	for _, r := range ranges {
-		if partition := g.manifest.Partitions[r.Partition]; partition != nil {
+		var partitions []*manifest.Partition
+		if r.Partition == "" {
+			partitions = g.manifest.ListPartitions()
+		} else if partition := g.manifest.Partitions[r.Partition]; partition != nil {
+			partitions = append(partitions, partition)
+		}
+		for _, partition := range partitions {
 			start, end := partition.FindParts(r.Min, r.Max)
 			for _, part := range partition.Parts[start:end] {
-				parts = append(parts, inventory.MissingPart{Partition: r.Partition, Part: part})
+				parts = append(parts, inventory.MissingPart{Partition: partition.ID, Part: part})
 			}
 		}
 	}
@@ -131,39 +138,14 @@ func (g *Group) countHolders(part inventory.MissingPart) (count int) {
 	return count
 }
 
-// proposeVoid voids the missing parts. A replica that still has some of their rows salvages them.
-func (g *Group) proposeVoid(id uint64) {
-	progress, _ := g.GetRestoreProgress()
-	if !progress.IsRecorded {
-		g.reply(id, refuseTransiently(errcode.TableIsReadOnly, "the replicas have not checked their files yet"))
-		return
-	}
-	entry := &manifest.Entry{}
-	for _, part := range progress.Missing[:min(len(progress.Missing), maxVoidedParts)] {
-		entry.Void = append(entry.Void, manifest.Range{Partition: part.Partition, Min: part.Min, Max: part.Max})
-	}
-	if entry.Void == nil {
-		g.reply(id, Reply{})
-		return
-	}
-	g.propose(entry, waiter{id: id, hasEffect: true})
-}
-
-// settleVoid reports whether the responsive replicas have salvaged what they had of the voided parts. The target of
-// a pending merge is voided whole, so until then the history can lack saved rows that are intact.
-func (g *Group) settleVoid() bool {
-	if g.settledVoidIndex == g.voidIndex {
-		return true
-	}
-	g.updateOwnProgress()
-	for replica, progress := range g.leadership.followers {
-		if g.getActive().Has(replica) && (progress.report.Applied.Index < g.voidIndex || progress.report.SalvageCount > 0) {
-			return false
+// proposeVoid logs voids, unless a replica that holds one of their parts has become reachable since they were planned.
+func (g *Group) proposeVoid(id uint64, voids []manifest.Void) {
+	for _, void := range voids {
+		parts := g.findExpectedParts([]manifest.Range{void.Range})
+		if len(parts) != 1 || parts[0].GetRange() != void.Range || g.countHolders(parts[0]) > 0 || !g.haveReplicasChecked() {
+			g.reply(id, Reply{Outcome: Outdated, Code: errcode.TableIsReadOnly, Message: "the missing parts have changed"})
+			return
 		}
 	}
-	g.settledVoidIndex = g.voidIndex
-	return true
+	g.propose(&manifest.Entry{Void: voids}, waiter{id: id, hasEffect: true})
 }
-
-// HasVoidAfter reports whether the replica has applied a void that the confirmation of a read at index did not cover.
-func (g *Group) HasVoidAfter(index uint64) bool { return g.voidIndex > index }

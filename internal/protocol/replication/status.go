@@ -30,25 +30,33 @@ type Status struct {
 func (g *Group) GetStatus() Status {
 	status := Status{
 		State: g.getState(), IsCaughtUp: g.isCaughtUp(), Leader: -1, LastIndex: g.log.getLastIndex(), LeaderIndex: g.log.getLastIndex(),
-		ActiveCount: g.getReachable().Len(), SalvageCount: g.salvageCount, RegistryError: g.registry.lastError,
+		ActiveCount: g.getReachable().Len(), SalvageCount: g.countSalvageFiles(), RegistryError: g.registry.lastError,
 	}
 	refusal, isRefused := g.getRefusal(true)
 	switch {
 	case g.leadership != nil:
 		status.IsLeader, status.Leader, status.ActiveCount = true, g.config.Replica, g.getActive().Len()
+		if !isRefused && !g.config.IsCatalog {
+			refusal, isRefused = g.getInsertRefusal()
+		}
 	case g.hint.process != 0 && g.hint.isLeader:
 		status.Leader, isRefused = g.hint.replica, g.hint.isRegistryUnreachable
 		refusal = refuse(errcode.TableIsReadOnly, "the leader cannot reach the coordination service")
+		if !isRefused && g.manifest.IsUncertain {
+			refusal, isRefused = g.refuseUncertain(), true
+		}
 	default:
 		status.WaitingFor = g.election.waitingFor
 	}
 	if isRefused {
 		status.Reason = refusal.Message
 	}
-	if f := g.following; f != nil && status.Leader >= 0 {
+	if g.formatError != nil {
+		status.Reason = "this replica must be upgraded: " + g.formatError.Error()
+	} else if f := g.following; f != nil && status.Leader >= 0 {
 		status.LeaderIndex = max(status.LeaderIndex, f.leaderLast)
-		status.IsInSync = status.State == Verified && g.isCaughtUp() && g.salvageCount == 0 &&
-			len(clipGaps(g.inventory.ListGaps(), max(g.transfers.settled.index, f.start.Index))) == 0
+		status.IsInSync = status.State == Verified && g.isCaughtUp() && status.SalvageCount == 0 && !g.manifest.IsUncertain &&
+			len(clipGaps(g.inventory.ListGaps(), max(g.fetches.FetchableIndex(), f.start.Index))) == 0
 	}
 	return status
 }

@@ -236,7 +236,7 @@ func (s *Store) ReadImage(ctx context.Context, group manifest.GroupID) (*registr
 	for attempt := range s.members {
 		var result registry.Result
 		if result, err = s.Execute(ctx, group, &registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}, attempt); err == nil {
-			return registry.ReadImage(result.Keys), nil
+			return registry.ReadImage(result), nil
 		}
 	}
 	return nil, err

@@ -1,12 +1,10 @@
 package journal
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,24 +12,14 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// storedWrite is a manifest.BlockWrite without the ID, which is in the key. A value is a sequence of
-// these, each after its length, so that Pebble's concatenating merge adds one without a read.
-type storedWrite struct {
-	_              struct{} `cbor:",toarray"`
-	ContentHash    schema.ContentHash
-	Position       manifest.Position
-	Partitions     []string
-	PartitionCount uint32
-	TicketSequence uint64
-}
-
+// addBlockWrites stores each record without its ID, which is in the key. A value is a sequence of records, each after
+// its length, so that Pebble's concatenating merge adds one without a read.
 func (g *Group) addBlockWrites(batch *pebble.Batch, writes []manifest.BlockWrite) error {
 	for _, write := range writes {
-		data := manifest.EncodeValue(storedWrite{
-			ContentHash: write.ContentHash, Position: write.Position, Partitions: write.Partitions,
-			PartitionCount: write.PartitionCount, TicketSequence: write.TicketSequence,
-		})
-		if err := batch.Merge(g.getKey(blockKind, write.ID[:]...), append(binary.AppendUvarint(nil, uint64(len(data))), data...), nil); err != nil {
+		key := g.getKey(blockKind, write.ID[:]...)
+		write.ID = schema.BlockID{}
+		data := manifest.EncodeValue(write)
+		if err := batch.Merge(key, append(binary.AppendUvarint(nil, uint64(len(data))), data...), nil); err != nil {
 			return err
 		}
 	}
@@ -41,25 +29,23 @@ func (g *Group) addBlockWrites(batch *pebble.Batch, writes []manifest.BlockWrite
 // decodeBlockWrites returns each record once. A repeated transfer adds copies, which must not be passed on.
 func decodeBlockWrites(id schema.BlockID, value []byte) ([]manifest.BlockWrite, error) {
 	var writes []manifest.BlockWrite
-	var records [][]byte
+	isDecoded := map[string]bool{}
 	for len(value) > 0 {
 		length, headerBytes := binary.Uvarint(value)
 		if headerBytes <= 0 || length > uint64(len(value)-headerBytes) {
 			return nil, fmt.Errorf("%w: the record of block ID %x is truncated", manifest.ErrCorrupt, id)
 		}
 		record := value[headerBytes:][:length]
-		if value = value[headerBytes:][length:]; slices.ContainsFunc(records, func(other []byte) bool { return bytes.Equal(other, record) }) {
+		value = value[headerBytes:][length:]
+		if isDecoded[string(record)] {
 			continue
 		}
-		records = append(records, record)
-		var stored storedWrite
-		if err := manifest.DecodeValue(record, &stored); err != nil {
+		isDecoded[string(record)] = true
+		write := manifest.BlockWrite{ID: id}
+		if err := manifest.DecodeValue(record, &write); err != nil {
 			return nil, fmt.Errorf("decode the record of block ID %x: %w", id, err)
 		}
-		writes = append(writes, manifest.BlockWrite{
-			ID: id, ContentHash: stored.ContentHash, Position: stored.Position, Partitions: stored.Partitions,
-			PartitionCount: stored.PartitionCount, TicketSequence: stored.TicketSequence,
-		})
+		writes = append(writes, write)
 	}
 	return writes, nil
 }

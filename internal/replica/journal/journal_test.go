@@ -3,9 +3,11 @@ package journal
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -45,7 +47,7 @@ func writeSample(t *testing.T, group *Group) {
 		Snapshot: manifesttest.ApplyEntries(entries[:5]).Encode(), TrimThrough: 3, KeepThrough: 3, Entries: entries[3:],
 	}
 	for _, entry := range entries {
-		write.Blocks = append(write.Blocks, entry.GetBlockWrites()...)
+		write.Blocks = append(write.Blocks, entry.GetBlockWrites(manifest.InsertClock{})...)
 	}
 	require.NoError(t, group.Write(write))
 }
@@ -65,14 +67,34 @@ func TestKeysMatchGoldenFile(t *testing.T) {
 		_, err := fmt.Fprintf(&text, "%x %x\n", key, value)
 		return err
 	}))
-	manifesttest.CheckGolden(t, "keys.golden", text.String())
+	manifesttest.CheckGolden(t, "keys.version2.golden", text.String())
+}
+
+func TestVersion1JournalLoads(t *testing.T) {
+	store, group, _ := openGroup(t, vfs.NewMem())
+	defer store.Close()
+	keys, values := manifesttest.ReadGolden(t, "keys.golden")
+	for index, text := range keys {
+		key, err := hex.DecodeString(text)
+		require.NoError(t, errors.Join(err, store.db.Set(key, values[index], nil)))
+	}
+	loaded, err := group.Load()
+	require.NoError(t, err)
+	expected := manifesttest.CreateEntries()
+	if last := loaded.Entries[len(loaded.Entries)-1].Position; last != expected[len(expected)-1].Position {
+		t.Errorf("the journal ends at %s, expected %s", last, expected[len(expected)-1].Position)
+	}
+	writes, err := group.FindBlockWrites(schema.BlockID{4})
+	if err != nil || !reflect.DeepEqual(writes, expected[3].GetBlockWrites(manifest.InsertClock{})) {
+		t.Errorf("block writes %+v and error %v, expected those of entry 4", writes, err)
+	}
 }
 
 func TestRepeatedTransferAddsNoRecord(t *testing.T) {
 	store, group, _ := openGroup(t, vfs.NewMem())
 	defer store.Close()
 	writeSample(t, group)
-	repeated := manifesttest.CreateEntries()[3].GetBlockWrites()
+	repeated := manifesttest.CreateEntries()[3].GetBlockWrites(manifest.InsertClock{})
 	require.NoError(t, group.AddBlockWrites(repeated))
 	if writes, err := group.FindBlockWrites(repeated[0].ID); err != nil || len(writes) != 1 {
 		t.Fatalf("block writes %+v, error %v; expected one", writes, err)
@@ -172,7 +194,7 @@ func FuzzDecodeJournal(f *testing.F) {
 }
 
 func FuzzDecodeBlockWrites(f *testing.F) {
-	f.Add([]byte{}, manifesttest.GetBody(manifest.EncodeValue(storedWrite{Partitions: []string{"a", "b"}})))
+	f.Add([]byte{}, manifesttest.GetBody(manifest.EncodeValue(manifest.BlockWrite{Partitions: []string{"a", "b"}})))
 	f.Add(bytes.Repeat([]byte{0xff}, 9), []byte{0x83})
 	f.Fuzz(func(t *testing.T, prefix, body []byte) {
 		record := manifesttest.WrapBody(body)

@@ -2,11 +2,14 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
@@ -17,17 +20,15 @@ const (
 	MaxPartCount  = 2000
 )
 
-// VersionPassed is the error code for InsertRequest.IsVersionExact.
+// VersionPassed is the error code for an insert that was planned before the table's FenceVersion, or, with
+// InsertRequest.IsVersionExact, before its version.
 const VersionPassed = replication.VersionPassed
 
 // Block identifies one client insert.
-type Block = replication.Block
+type Block = manifest.Block
 
 // Selection names a block whose rows have to be written.
-type Selection struct {
-	Block           int      // Index into InsertRequest.Blocks.
-	SavedPartitions []string // Their rows are left out.
-}
+type Selection = insertion.Selection
 
 // Part is one built part: Data, or SizeBytes of File.
 type Part struct {
@@ -38,8 +39,6 @@ type Part struct {
 	Data         []byte
 	File         io.ReaderAt
 	SizeBytes    int64
-	// DropFloor, if not 0, marks salvaged rows. See replication.Commit.
-	DropFloor uint64
 }
 
 // InsertRequest saves the rows of one or more client inserts as one log entry.
@@ -61,55 +60,50 @@ type Outcome struct {
 	Err       error
 }
 
-// insertion is the state of one InsertRequest across its attempts.
-type insertion struct {
+// The errors of a block that a commit has answered.
+var (
+	// ErrTokenConflict says that the shard has other rows under the block ID.
+	ErrTokenConflict = errcode.New(errcode.IncorrectData, "insert_deduplication_token was already used for an insert with other values")
+	// ErrDetached says that the shard has the rows, but that reads do not see them.
+	ErrDetached = errors.New("these rows are saved already, but detached")
+)
+
+// insertRun is the state of one InsertRequest across its attempts.
+type insertRun struct {
 	*Client
 	InsertRequest
-	group    manifest.GroupID
-	distinct []int // The first block with each ID.
-	outcomes []Outcome
-	// mayBeWritten marks the blocks of attempts whose outcome is unknown.
-	mayBeWritten []bool
-	isUnknown    bool
+	group     manifest.GroupID
+	decisions *insertion.Insertion
 }
 
 // Insert returns one outcome for each block. It retries through a failover.
 func (c *Client) Insert(ctx context.Context, request InsertRequest) []Outcome {
-	i := &insertion{
+	i := &insertRun{
 		Client: c, InsertRequest: request, group: manifest.GroupID{Table: request.Table.UUID, Shard: request.Shard},
-		outcomes: make([]Outcome, len(request.Blocks)), mayBeWritten: make([]bool, len(request.Blocks)),
+		decisions: insertion.New(request.Blocks, request.Table.Version, request.IsVersionExact),
 	}
-	firstIndexes := make(map[schema.BlockID]int, len(request.Blocks))
-	for index, block := range request.Blocks {
-		if _, isRepeated := firstIndexes[block.ID]; !isRepeated {
-			firstIndexes[block.ID], i.distinct = index, append(i.distinct, index)
-		}
+	err := i.run(ctx)
+	outcomes := slices.Repeat([]Outcome{{Err: err}}, len(request.Blocks))
+	for index := 0; index < len(outcomes) && err == nil; index++ {
+		outcomes[index] = getOutcome(i.decisions.GetResult(index))
 	}
-	if err := i.run(ctx); err != nil {
-		for index := range i.outcomes {
-			i.outcomes[index] = Outcome{Err: err}
-		}
-		return i.outcomes
-	}
-	for index, block := range request.Blocks {
-		switch first := firstIndexes[block.ID]; {
-		case first == index:
-		case block.ContentHash == request.Blocks[first].ContentHash:
-			i.outcomes[index] = Outcome{Duplicate: i.outcomes[first].Err == nil, Err: i.outcomes[first].Err}
-		case i.outcomes[first].Err == nil:
-			i.outcomes[index].Err = getConflictError()
-		default:
-			i.outcomes[index].Err = errcode.New(errcode.TooManySimultaneousQueries, "a concurrent insert uses the same deduplication token")
-		}
-	}
-	return i.outcomes
+	return outcomes
 }
 
-func getConflictError() error {
-	return errcode.New(errcode.IncorrectData, "insert_deduplication_token was already used for an insert with other values")
+func getOutcome(result insertion.Result) Outcome {
+	switch {
+	case result.Kind == insertion.Conflict:
+		return Outcome{Err: ErrTokenConflict}
+	case result.Kind == insertion.Undecided:
+		return Outcome{Err: errcode.New(errcode.TooManySimultaneousQueries, "a concurrent insert uses the same deduplication token")}
+	case result.DetachedPartition != "":
+		return Outcome{Err: errcode.New(errcode.BadArguments, "%w: run ATTACH PARTITION ID '%s', or use a new insert_deduplication_token to store them again",
+			ErrDetached, result.DetachedPartition)}
+	}
+	return Outcome{Duplicate: result.Kind == insertion.Duplicate}
 }
 
-func (i *insertion) run(ctx context.Context) error {
+func (i *insertRun) run(ctx context.Context) error {
 	var deadline time.Time
 	for {
 		reply, err := i.attempt(ctx)
@@ -122,13 +116,13 @@ func (i *insertion) run(ctx context.Context) error {
 		if err == nil && i.waitToRetry(ctx, i.group, reply, deadline) {
 			continue
 		}
-		if err != nil && !i.isUnknown {
+		if err != nil && !i.decisions.IsUnknown() {
 			return err
 		}
 		if err != nil {
 			reply.Message = err.Error()
 		}
-		if i.isUnknown {
+		if i.decisions.IsUnknown() {
 			// After an append may have succeeded, the outcome is never "refused".
 			reply.Outcome, reply.Code = replication.Unknown, errcode.UnknownStatusOfInsert
 		}
@@ -137,80 +131,42 @@ func (i *insertion) run(ctx context.Context) error {
 }
 
 // attempt reserves the block IDs, builds and stages the rows that are not saved yet, and commits.
-func (i *insertion) attempt(ctx context.Context) (replication.Reply, error) {
-	reserve := &replication.Reserve{TableVersion: i.Table.Version, IsVersionExact: i.IsVersionExact, Blocks: make([]Block, len(i.distinct))}
-	for offset, index := range i.distinct {
-		reserve.Blocks[offset] = i.Blocks[index]
-	}
-	reservation := i.submit(ctx, i.group, replication.Request{Reserve: reserve})
+func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
+	reservation := i.submit(ctx, i.group, replication.Request{Reserve: i.decisions.Reserve()})
 	if reservation.Outcome != replication.Done {
 		return reservation, nil
 	}
-	var selections []Selection
-	for offset, verdict := range reservation.Verdicts {
-		if verdict.Kind == manifest.NewBlock || verdict.Kind == manifest.PartialBlock {
-			selections = append(selections, Selection{Block: i.distinct[offset], SavedPartitions: verdict.SavedPartitions})
-		}
+	parts, reply, err := i.buildAndStage(ctx, reservation)
+	if err != nil || reply.Outcome != replication.Done {
+		go i.submit(context.WithoutCancel(ctx), i.group, replication.Request{Release: &reservation.Ticket})
+		return reply, err
 	}
-	commit := &replication.Commit{Ticket: reservation.Ticket}
-	partsOfBlock := make([][]int, len(i.Blocks))
-	if len(selections) > 0 {
-		if reply, err := i.buildAndStage(ctx, selections, commit, partsOfBlock); err != nil || reply.Outcome != replication.Done {
-			go i.submit(context.WithoutCancel(ctx), i.group, replication.Request{Release: &reservation.Ticket})
-			return reply, err
-		}
-	}
-	for offset, index := range i.distinct {
-		block := i.Blocks[index]
-		switch kind := reservation.Verdicts[offset].Kind; {
-		case len(partsOfBlock[index]) > 0:
-			commit.Insert.Blocks = append(commit.Insert.Blocks, manifest.InsertedBlock{
-				ID: block.ID, ContentHash: block.ContentHash, Parts: partsOfBlock[index], PartitionCount: block.PartitionCount,
-			})
-			i.outcomes[index] = Outcome{}
-		case kind == manifest.ConflictBlock:
-			i.outcomes[index] = Outcome{Err: getConflictError()}
-		case kind == manifest.NewBlock:
-			i.outcomes[index] = Outcome{} // It has no rows.
-		default:
-			i.outcomes[index] = Outcome{Duplicate: !i.mayBeWritten[index]}
-		}
-	}
-	reply := i.submit(ctx, i.group, replication.Request{Commit: commit})
-	if reply.Outcome == replication.Unknown {
-		i.isUnknown = true
-		for index, parts := range partsOfBlock {
-			i.mayBeWritten[index] = i.mayBeWritten[index] || len(parts) > 0
-		}
-	}
+	reply = i.submit(ctx, i.group, replication.Request{Commit: i.decisions.CreateCommit(reservation, parts)})
+	i.decisions.HandleCommitReply(reply)
 	return reply, nil
 }
 
-func (i *insertion) buildAndStage(ctx context.Context, selections []Selection, commit *replication.Commit, partsOfBlock [][]int) (replication.Reply, error) {
+func (i *insertRun) buildAndStage(ctx context.Context, reservation replication.Reply) (staged []insertion.Part, refusal replication.Reply, err error) {
+	selections := i.decisions.Select(reservation)
+	if len(selections) == 0 {
+		return nil, refusal, nil
+	}
 	parts, release, err := i.Build(ctx, selections)
 	if err != nil {
-		return replication.Reply{}, err
+		return nil, refusal, err
 	}
-	blockIDs := make([]schema.BlockID, len(parts))
-	for index, part := range parts {
-		blockIDs[index] = i.Blocks[part.Blocks[0]].ID
-		commit.Insert.Parts = append(commit.Insert.Parts, manifest.NewPart{
-			Partition: part.PartitionID, RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, SizeBytes: uint64(part.getSize()),
-		})
-		if part.DropFloor != 0 {
-			commit.DropFloors = append(commit.DropFloors, part.DropFloor)
-		}
-		for _, block := range part.Blocks {
-			partsOfBlock[block] = append(partsOfBlock[block], index)
-		}
+	request := &StageRequest{Table: i.group.Table, Ticket: reservation.Ticket}
+	for _, part := range parts {
+		newPart := manifest.NewPart{Partition: part.PartitionID, RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, SizeBytes: uint64(part.getSize())}
+		request.Parts, request.BlockIDs = append(request.Parts, newPart), append(request.BlockIDs, i.Blocks[part.Blocks[0]].ID)
+		staged = append(staged, insertion.Part{NewPart: newPart, Blocks: part.Blocks})
 	}
-	request := &StageRequest{Table: i.group.Table, Ticket: commit.Ticket, Parts: commit.Insert.Parts, BlockIDs: blockIDs}
 	if err := i.stage(ctx, i.Shard, request, parts, release); err != nil {
-		return replication.Reply{
+		refusal = replication.Reply{
 			Outcome: replication.Refused, Code: errcode.TooFewLiveReplicas, Message: "fewer than two replicas stored the rows: " + err.Error(),
-		}, nil
+		}
 	}
-	return replication.Reply{}, nil
+	return staged, refusal, nil
 }
 
 func (p *Part) getSize() int64 {

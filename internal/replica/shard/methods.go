@@ -5,7 +5,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -22,27 +21,23 @@ var (
 
 // SubmitRequest is a request to the receiver's replica of Table.
 type SubmitRequest struct {
-	_       struct{} `cbor:",toarray"`
-	Table   string
-	Request replication.Request
+	Table   string              `cbor:"1,keyasint"`
+	Request replication.Request `cbor:"2,keyasint"`
 }
 
 // StageRequest announces the parts of one insert.
 type StageRequest struct {
-	_      struct{} `cbor:",toarray"`
-	Table  string
-	Ticket manifest.Ticket
-	Parts  []manifest.NewPart
+	Table  string             `cbor:"1,keyasint"`
+	Ticket manifest.Ticket    `cbor:"2,keyasint"`
+	Parts  []manifest.NewPart `cbor:"3,keyasint"`
 	// BlockIDs holds, for each part, the ID of one of its inserts.
-	BlockIDs []schema.BlockID
+	BlockIDs []schema.BlockID `cbor:"4,keyasint"`
 }
 
 // StatusRequest selects groups of one node.
 type StatusRequest struct {
 	Table              string // Empty means every group.
 	WithRegistryDigest bool   // Read the registry of each group.
-	WithReport         bool
-	WithFiles          bool
 	MergePartition     string // If not empty, only the merges of this partition are described.
 }
 
@@ -81,9 +76,6 @@ type GroupStatus struct {
 	InsertedRowCount    uint64 `json:"inserted_row_count"`
 	// Delay is how long the replica has not been in sync.
 	Delay time.Duration `json:"delay_ns"`
-
-	Report *replication.Report `json:"-" cbor:"report"`
-	Files  []inventory.File    `json:"-" cbor:"files"`
 }
 
 // IsRecovering reports whether the replica is in the state replication.Recovering.

@@ -47,7 +47,7 @@ func generateRows(batch int) *column.Block {
 
 // TryInsert makes one request to save batch. The batch number is its block ID.
 func (s *Shard) TryInsert(ctx context.Context, batch int) shard.Outcome {
-	block := shard.Block{PartitionCount: uint32(len(Partitions))}
+	block := shard.Block{BlockIdentity: manifest.BlockIdentity{PartitionCount: uint32(len(Partitions))}}
 	binary.BigEndian.PutUint64(block.ID[:], uint64(batch)+1)
 	block.ContentHash = schema.ContentHash(block.ID)
 	build := func(_ context.Context, selections []shard.Selection) (parts []shard.Part, release func(), err error) {
@@ -57,6 +57,7 @@ func (s *Shard) TryInsert(ctx context.Context, batch int) shard.Outcome {
 			}
 			insert := part.Insert{
 				BlockID: block.ID, ContentHash: block.ContentHash, RowCount: rowsPerShare, AttemptIDSum: rand.Uint64() | 1, PartitionCount: block.PartitionCount,
+				TableVersion: selections[0].TableVersion,
 			}
 			identity := part.Identity{Table: Table, Shard: Group.Shard, PartitionID: partition, Partition: partition, Inserts: []part.Insert{insert}}
 			data, err := part.Build(nil, identity, generateRows(batch))

@@ -4,13 +4,16 @@ package shardtest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,6 +78,8 @@ type Shard struct {
 	Replicas [topology.ReplicaCount]*Replica
 	// Client belongs to no replica, so it outlives their restarts.
 	Client *shard.Client
+	// Catalog holds the committed state of Table.
+	Catalog atomic.Pointer[manifest.Table]
 	// Prefix is that of the table's registry keys.
 	Prefix string
 	// Configure, if not nil, changes the configuration of each replica that starts.
@@ -131,20 +136,18 @@ func New(t testing.TB, etcd *clientv3.Client, clusterName string) *Shard {
 // Create starts the three replicas and logs the table's schema.
 func (s *Shard) Create() {
 	s.t.Helper()
-	s.startReplicas(replica.StartOptions{IsNew: true, MayStartEmpty: true}, 0, 1, 2)
-	definition, err := json.Marshal(Table)
-	require.NoError(s.t, err)
-	s.ApplyChange(manifest.Change{Puts: map[string][]byte{manifest.SchemaRecord: definition}})
+	s.advanceTable(func(*manifest.Table, *schema.Table) {})
+	s.startReplicas(true, 0, 1, 2)
 	s.Sync()
 }
 
 // Start starts the replicas with the given indexes on their disks.
 func (s *Shard) Start(indexes ...int) {
 	s.t.Helper()
-	s.startReplicas(replica.StartOptions{}, indexes...)
+	s.startReplicas(false, indexes...)
 }
 
-func (s *Shard) startReplicas(options replica.StartOptions, indexes ...int) {
+func (s *Shard) startReplicas(isNew bool, indexes ...int) {
 	s.t.Helper()
 	for _, index := range indexes {
 		r := s.Replicas[index]
@@ -163,7 +166,8 @@ func (s *Shard) startReplicas(options replica.StartOptions, indexes ...int) {
 		var err error
 		r.Host, err = replica.Open(config)
 		require.NoError(s.t, err)
-		require.NoError(s.t, r.Host.StartGroup(Table.UUID, options))
+		r.Host.SetCatalog(func(context.Context, string) (*manifest.Table, error) { return s.Catalog.Load(), nil })
+		require.NoError(s.t, r.Host.StartGroup(Table.UUID, replica.StartOptions{Table: s.Catalog.Load(), IsNew: isNew}))
 		r.server.Serve(r.reservedPort.listen())
 	}
 }
@@ -197,16 +201,47 @@ func (s *Shard) WaitUntil(description string, attempt func(context.Context) erro
 	}
 }
 
-// ApplyChange logs change as the group's next version.
-func (s *Shard) ApplyChange(change manifest.Change) {
+// advanceTable commits the next version of the table, and gives it to the running replicas.
+func (s *Shard) advanceTable(modify func(*manifest.Table, *schema.Table)) {
 	s.t.Helper()
-	s.WaitUntil("the version is known", func(ctx context.Context) error {
-		records, err := s.Client.ReadRecords(ctx, Group, 0)
-		change.PreviousVersion, change.Version = records.Version, records.Version+1
-		return err
+	table, definition := *cmp.Or(s.Catalog.Load(), &manifest.Table{IsStarted: true}), *Table
+	table.Version++
+	definition.Version = table.Version
+	modify(&table, &definition)
+	var err error
+	table.Definition, err = json.Marshal(&definition)
+	require.NoError(s.t, err)
+	s.Catalog.Store(&table)
+	for _, r := range s.Replicas {
+		if r.Host != nil {
+			require.NoError(s.t, r.Host.StartGroup(Table.UUID, replica.StartOptions{Table: &table}))
+		}
+	}
+}
+
+// ApplyOperation commits an operation as the table's next version, and waits until the group has logged it.
+func (s *Shard) ApplyOperation(kind manifest.Operation, partition string) {
+	s.t.Helper()
+	s.advanceTable(func(table *manifest.Table, _ *schema.Table) {
+		table.Operations = append(slices.Clip(table.Operations), manifest.PartitionOperation{Version: table.Version, Kind: kind, Partition: partition})
 	})
-	s.WaitUntil("the change is logged", func(ctx context.Context) error {
-		_, err := s.Client.ApplyChange(ctx, Group, change)
+	s.waitForTable()
+}
+
+// SetComment is ApplyOperation for a change of the table's comment.
+func (s *Shard) SetComment(comment string) {
+	s.t.Helper()
+	s.advanceTable(func(_ *manifest.Table, definition *schema.Table) { definition.Comment = comment })
+	s.waitForTable()
+}
+
+func (s *Shard) waitForTable() {
+	s.t.Helper()
+	s.WaitUntil("the table's version is logged", func(ctx context.Context) error {
+		records, err := s.Client.ReadRecords(ctx, Group, 0)
+		if err == nil && records.Version < s.Catalog.Load().Version {
+			err = fmt.Errorf("the group is at version %d", records.Version)
+		}
 		return err
 	})
 }

@@ -38,6 +38,7 @@ import (
 // Host runs the replicas of this node. *replica.Host implements it.
 type Host interface {
 	StartGroup(tableUUID string, options replica.StartOptions) error
+	SetCatalog(confirm replica.ConfirmTable)
 	RemoveGroup(tableUUID string) error
 	ListGroups() []string
 	GetRecords(tableUUID string) (records shard.Records, changed <-chan struct{}, err error)
@@ -95,6 +96,16 @@ func Open(config Config) (*Catalog, error) {
 	}
 	fetchMethod.Handle(config.PeerServer, c.handleFetch)
 	notifyMethod.Handle(config.PeerServer, c.handleNotify)
+	config.Host.SetCatalog(func(ctx context.Context, tableUUID string) (*manifest.Table, error) {
+		state, err := c.confirm(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if table := state.FindTableByUUID(tableUUID); table != nil {
+			return table.GetGroupTable(c.node.Shard), nil
+		}
+		return nil, errcode.New(errcode.UnknownTable, "the catalog has no table %s", tableUUID)
+	})
 	c.startFollowing()
 	return c, nil
 }
@@ -123,7 +134,7 @@ func load(config Config, environment environment) (*Catalog, error) {
 	c.persistedVersion = state.Version
 	if c.isCatalogReplica() {
 		// An empty catalog group is harmless: it confirms nothing until it has adopted the copies of the nodes.
-		if err := config.Host.StartGroup(manifest.CatalogUUID, replica.StartOptions{MayStartEmpty: true}); err != nil {
+		if err := config.Host.StartGroup(manifest.CatalogUUID, replica.StartOptions{IsNew: true}); err != nil {
 			return nil, fmt.Errorf("start the catalog group: %w", err)
 		}
 	}

@@ -224,14 +224,6 @@ func listUnfinishedGroups(state *ddl.State, tableUUIDs []string) ([]manifest.Gro
 // advanceGroup submits the operations of state that follow *version, and keeps *version at that of the group.
 func (c *Catalog) advanceGroup(ctx context.Context, state *ddl.State, group manifest.GroupID, version *uint64) error {
 	for change := state.PlanGroupChange(group.Table, *version); change != nil; change = state.PlanGroupChange(group.Table, *version) {
-		isApplied, err := c.config.Shards.ApplyChange(ctx, group, *change)
-		if err != nil {
-			return err
-		}
-		if isApplied {
-			*version = change.Version
-			continue
-		}
 		records, err := c.config.Shards.ReadRecords(ctx, group, change.Version)
 		if err != nil {
 			return err

@@ -79,14 +79,10 @@ func (c *Catalog) persist(state *ddl.State) error {
 // proves neither that the table is new nor that the group has never started.
 func (c *Catalog) startGroup(table *ddl.Table, previous *ddl.State) error {
 	uuid, isConfirmed := table.Definition.UUID, c.isConfirmed.Load()
-	started, isStarted := c.groupOptions[uuid]
+	started := c.groupOptions[uuid]
 	options := replica.StartOptions{
-		IsNew:         started.IsNew || isConfirmed && previous.FindTableByUUID(uuid) == nil,
-		MayStartEmpty: isConfirmed && slices.Contains(table.UnstartedShards, c.node.Shard),
-		TableVersion:  table.Definition.Version,
-	}
-	if isStarted && options == started {
-		return nil
+		IsNew: started.IsNew || isConfirmed && (previous.FindTableByUUID(uuid) == nil || slices.Contains(table.UnstartedShards, c.node.Shard)),
+		Table: table.GetGroupTable(c.node.Shard),
 	}
 	if err := c.config.Host.StartGroup(uuid, options); err != nil {
 		return fmt.Errorf("start the group of table %s: %w", ddl.GetName(table.Definition), err)

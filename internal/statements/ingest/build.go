@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -75,13 +76,14 @@ func buildParts(requests []*commitRequest, selections []shard.Selection) ([]shar
 	sources := map[string]*partSource{}
 	for _, selection := range selections {
 		request := requests[selection.Block]
+		block := request.getBlock()
 		for _, partition := range selectPartitions(request.partitions, selection) {
 			source := sources[partition.id]
 			if source == nil {
 				source = &partSource{identity: makeIdentity(request.table, request.shard, partition), result: shard.Part{PartitionID: partition.id}}
 				sources[partition.id] = source
 			}
-			insert := request.makePartInsert(uint64(partition.countRows()))
+			insert := makePartInsert(block, selection, uint64(partition.countRows()))
 			source.identity.Inserts = append(source.identity.Inserts, insert)
 			source.blocks = append(source.blocks, partition.blocks...)
 			source.result.Blocks = append(source.result.Blocks, selection.Block)
@@ -112,7 +114,8 @@ func buildParts(requests []*commitRequest, selections []shard.Selection) ([]shar
 }
 
 // selectPartitions returns the partitions that selection asks for. A repeat of an insert writes only those that
-// the shard lacks. It writes none if a default such as now() has moved its rows, because they would be doubled.
+// the shard lacks. Records of format version 1 do not let the leader tell that a default such as now() has moved its
+// rows, which would then be doubled.
 func selectPartitions(partitions []*partitionRows, selection shard.Selection) []*partitionRows {
 	if selection.SavedPartitions == nil {
 		return partitions
@@ -135,12 +138,19 @@ func makeIdentity(table *schema.Table, shardNumber int, partition *partitionRows
 }
 
 func (r *commitRequest) getBlock() shard.Block {
-	return shard.Block{ID: r.blockID, ContentHash: r.contentHash, PartitionCount: uint32(len(r.partitions))}
+	partitionIDs := make([]string, len(r.partitions))
+	for index, partition := range r.partitions {
+		partitionIDs[index] = partition.id
+	}
+	return shard.Block{ID: r.blockID, BlockIdentity: manifest.BlockIdentity{
+		ContentHash: r.contentHash, PartitionCount: uint32(len(r.partitions)), PartitionSetHash: manifest.HashPartitionSet(partitionIDs),
+	}}
 }
 
-// makePartInsert draws a new digest, so that the parts of two attempts are never confused.
-func (r *commitRequest) makePartInsert(rowCount uint64) part.Insert {
+// makePartInsert draws a new attempt ID, so that the parts of two attempts are never confused.
+func makePartInsert(block shard.Block, selection shard.Selection, rowCount uint64) part.Insert {
 	return part.Insert{
-		BlockID: r.blockID, ContentHash: r.contentHash, RowCount: rowCount, AttemptIDSum: max(rand.Uint64(), 1), PartitionCount: uint32(len(r.partitions)),
+		BlockID: block.ID, ContentHash: block.ContentHash, PartitionCount: block.PartitionCount, PartitionSetHash: block.PartitionSetHash,
+		RowCount: rowCount, AttemptIDSum: max(rand.Uint64(), 1), Generation: selection.Generation, TableVersion: selection.TableVersion,
 	}
 }

@@ -127,7 +127,7 @@ func (i *Insert) commitSpilled(request *commitRequest) outcome {
 	result := i.service.config.Shards.Insert(ctx, shard.InsertRequest{
 		Table: i.table, Shard: request.shard, Blocks: []shard.Block{request.getBlock()},
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
-			parts, release, err := i.mergePartitions(ctx, request, selectPartitions(i.partitions, selections[0]))
+			parts, release, err := i.mergePartitions(ctx, request, selections[0])
 			return parts, release, wrapSpillError(err)
 		},
 	})[0]
@@ -136,7 +136,7 @@ func (i *Insert) commitSpilled(request *commitRequest) outcome {
 
 // mergePartitions writes the part of each of partitions into one file. It keeps the runs, because a
 // failover makes the shard client ask again.
-func (i *Insert) mergePartitions(ctx context.Context, request *commitRequest, partitions []*partitionRows) ([]shard.Part, func(), error) {
+func (i *Insert) mergePartitions(ctx context.Context, request *commitRequest, selection shard.Selection) ([]shard.Part, func(), error) {
 	defer i.admission.releaseCPU()
 	file, err := os.Create(i.spill.makePath())
 	if err != nil {
@@ -150,10 +150,11 @@ func (i *Insert) mergePartitions(ctx context.Context, request *commitRequest, pa
 	}
 	var parts []shard.Part
 	var offset int64
-	for _, partition := range partitions {
+	block := request.getBlock()
+	for _, partition := range selectPartitions(i.partitions, selection) {
 		var summary part.Summary
 		if err = i.reduceRuns(ctx, request, partition); err == nil {
-			summary, err = i.mergeRuns(ctx, request, partition.runs, file)
+			summary, err = i.mergeRuns(ctx, request, makePartInsert(block, selection, 0), partition.runs, file)
 		}
 		if err != nil {
 			release()
@@ -182,7 +183,7 @@ func (i *Insert) reduceRuns(ctx context.Context, request *commitRequest, partiti
 		if err != nil {
 			return err
 		}
-		summary, err := i.mergeRuns(ctx, request, sources, file)
+		summary, err := i.mergeRuns(ctx, request, part.Insert{}, sources, file)
 		if err := errors.Join(err, file.Close()); err != nil {
 			return err
 		}
@@ -194,14 +195,13 @@ func (i *Insert) reduceRuns(ctx context.Context, request *commitRequest, partiti
 	return nil
 }
 
-func (i *Insert) mergeRuns(ctx context.Context, request *commitRequest, runs []run, w io.Writer) (part.Summary, error) {
+func (i *Insert) mergeRuns(ctx context.Context, request *commitRequest, insert part.Insert, runs []run, w io.Writer) (part.Summary, error) {
 	cache := part.NewCache(vfs.Default, part.CacheOptions{MaximumOpenFiles: maxMergeWidth, MaximumMemoryBytes: runMetadataCacheBytes})
 	defer cache.Close()
 	sources := make([]*part.File, len(runs))
 	for index, source := range runs {
 		sources[index] = cache.NewFile(source.path, source.rowCount)
 	}
-	insert := request.makePartInsert(0)
 	buffered := bufio.NewWriterSize(w, mergeWriteBufferBytes)
 	summary, err := merge.Run(ctx, buffered, sources, merge.Options{
 		Table: i.table, Defaults: i.layout, Shard: request.shard, SingleInsert: &insert,

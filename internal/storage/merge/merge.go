@@ -10,6 +10,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math"
@@ -45,6 +46,8 @@ type Options struct {
 	CreateScratchFile func(sizeBytes uint64) (ScratchFile, error)
 	PassBytes         int     // The memory for the sources of one pass. 0 means defaultPassBytes.
 	Budget            *Budget // Optional.
+	// InsertVersion, if not 0, replaces the TableVersion of each kept insert.
+	InsertVersion uint64
 }
 
 // droppedInsert marks an insert that KeepInsert rejected.
@@ -162,6 +165,7 @@ func (m *merger) writeInserts(rowCount uint64) error {
 			}
 			s.insertIndexes = append(s.insertIndexes, keptCount)
 			keptCount++
+			insert.TableVersion = cmp.Or(m.options.InsertVersion, insert.TableVersion)
 			return m.writer.AddInsert(insert)
 		})
 		if err != nil {

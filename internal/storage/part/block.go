@@ -15,13 +15,10 @@ import (
 
 const (
 	magic         = "LODEPART"
-	formatVersion = 1
+	formatVersion = 2
 	checksumBytes = 8
 	trailerBytes  = 4 + len(magic) // The size of the footer block, and the magic.
-	// The inserts follow the leading magic as records of a fixed size, in blocks of insertsPerBlock.
-	insertBytes     = 52
-	insertsPerBlock = 1024
-	oddMultiplier   = 0x9e3779b97f4a7c15
+	oddMultiplier = 0x9e3779b97f4a7c15
 )
 
 // extent locates a checksummed block. sizeBytes includes the checksum.
@@ -90,42 +87,4 @@ func (s source) readBlock(buffer []byte, location extent, salt uint64) ([]byte, 
 		return nil, err
 	}
 	return s.checkBlock(block, location.offset, salt)
-}
-
-// measureInserts returns the size of the blocks that hold count inserts.
-func measureInserts(count int64) int64 {
-	return count*insertBytes + (count+insertsPerBlock-1)/insertsPerBlock*checksumBytes
-}
-
-// locateInserts returns the block that starts with insert first, of insertCount in total.
-func locateInserts(first, insertCount int64) extent {
-	return extent{int64(len(magic)) + measureInserts(first), measureInserts(min(insertCount-first, insertsPerBlock))}
-}
-
-func appendInsert(buffer []byte, insert Insert) []byte {
-	buffer = append(append(buffer, insert.BlockID[:]...), insert.ContentHash[:]...)
-	buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, insert.RowCount), insert.AttemptIDSum)
-	return binary.LittleEndian.AppendUint32(buffer, insert.PartitionCount)
-}
-
-// scanInserts calls visit for each of the insertCount inserts, in order.
-func (s source) scanInserts(insertCount uint64, visit func(Insert) error) error {
-	var payload []byte
-	for first := int64(0); first < int64(insertCount); first += insertsPerBlock {
-		var err error
-		if payload, err = s.readBlock(payload, locateInserts(first, int64(insertCount)), 0); err != nil {
-			return err
-		}
-		for record := payload; len(record) > 0; record = record[insertBytes:] {
-			err := visit(Insert{
-				BlockID: [16]byte(record), ContentHash: [16]byte(record[16:]),
-				RowCount: binary.LittleEndian.Uint64(record[32:]), AttemptIDSum: binary.LittleEndian.Uint64(record[40:]),
-				PartitionCount: binary.LittleEndian.Uint32(record[48:]),
-			})
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -106,7 +106,7 @@ func findBlockStart(data []byte, end int, salt uint64) int {
 func TestUnknownVersionIsNotCorruption(t *testing.T) {
 	_, _, data := buildSmallPart(t)
 	footerStart := findBlockStart(data, len(data)-12, 0)
-	data[footerStart] = 2
+	data[footerStart]++
 	writeChecksum(data, footerStart, len(data)-12, 0)
 	if _, err := part.ReadSummary(data); !errors.Is(err, part.ErrUnsupportedVersion) || errors.Is(err, part.ErrCorrupt) {
 		t.Errorf("error %v, expected only ErrUnsupportedVersion", err)

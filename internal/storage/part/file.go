@@ -106,7 +106,7 @@ func (f *File) ScanInserts(visit func(Insert) error) error {
 	if err != nil {
 		return err
 	}
-	return f.getSource().scanInserts(loaded.summary.InsertCount, visit)
+	return f.getSource().scanInserts(loaded, visit)
 }
 
 // ListInserts returns the inserts whose rows the part holds.

@@ -96,6 +96,7 @@ type segmentEntry struct {
 
 // footer is the parsed footer of a part. It is immutable.
 type footer struct {
+	isVersion1  bool
 	summary     Summary
 	compression Compression
 	schema      *storedSchema
@@ -147,12 +148,12 @@ func appendFooter(buffer []byte, f *footer, schemaData []byte, ranges [][]byte) 
 }
 
 // parseFooter parses the payload of the footer block that starts at offset.
-func parseFooter(cursor *codec.Cursor, offset int64) (*footer, error) {
-	f := &footer{compression: Compression(cursor.ReadUint8())}
+func parseFooter(cursor *codec.Cursor, offset int64, version uint64) (*footer, error) {
+	f := &footer{isVersion1: version == 1, compression: Compression(cursor.ReadUint8())}
 	f.summary = Summary{
 		TableUUID: string(cursor.ReadPrefixed()), PartitionID: string(cursor.ReadPrefixed()),
 		Partition: string(cursor.ReadPrefixed()), TableVersion: cursor.ReadUvarint(), Shard: cursor.ReadCount(math.MaxInt32),
-		InsertCount: uint64(cursor.ReadCount(int(offset / insertBytes))), AttemptIDSum: cursor.ReadUvarint(),
+		InsertCount: uint64(cursor.ReadCount(int(offset / f.getInsertBytes()))), AttemptIDSum: cursor.ReadUvarint(),
 		UncompressedBytes: cursor.ReadUvarint(),
 	}
 	f.blocksChecksum = cursor.ReadUvarint()
@@ -160,7 +161,7 @@ func parseFooter(cursor *codec.Cursor, offset int64) (*footer, error) {
 	if f.schema, err = internSchema(cursor.ReadPrefixed()); err != nil {
 		return nil, err
 	}
-	position := int64(len(magic)) + measureInserts(int64(f.summary.InsertCount))
+	position := int64(len(magic)) + f.measureInserts(int64(f.summary.InsertCount))
 	f.segments = make([]segmentEntry, cursor.ReadCount(cursor.Len()/3))
 	for index := range f.segments {
 		segment := segmentEntry{firstRow: f.summary.RowCount, rowCount: cursor.ReadCount(MaximumSegmentRows), dataOffset: position}
@@ -203,10 +204,11 @@ func (s source) readFooter(sizeBytes int64) (*footer, error) {
 		return nil, err
 	}
 	cursor := codec.NewCursor(payload)
-	if version := cursor.ReadUvarint(); version != formatVersion {
-		return nil, errcode.New(errcode.NotImplemented, "part %s: %w %d, expected %d", s.path, ErrUnsupportedVersion, version, formatVersion)
+	version := cursor.ReadUvarint()
+	if version == 0 || version > formatVersion {
+		return nil, errcode.New(errcode.NotImplemented, "part %s: %w %d, expected at most %d", s.path, ErrUnsupportedVersion, version, formatVersion)
 	}
-	f, err := parseFooter(&cursor, location.offset)
+	f, err := parseFooter(&cursor, location.offset, version)
 	if err != nil {
 		return nil, NewCorruptionError(s.path, "footer: %w", err)
 	}

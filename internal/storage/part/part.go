@@ -41,7 +41,12 @@ type Insert struct {
 	AttemptIDSum uint64 // Random, chosen for each attempt and partition.
 	// PartitionCount is the number of partitions in which the client insert has rows. It tells whether a set of
 	// files holds all of them.
-	PartitionCount uint32
+	PartitionCount   uint32
+	PartitionSetHash uint32 // Of those partitions. 0 in format version 1.
+	Generation       uint32 // Tells apart equal inserts that are further apart than the deduplication window.
+	// TableVersion is the version at which the shard reserved the insert. A drop removes the rows exactly if its
+	// version is higher. Format version 1 has only that of the whole part.
+	TableVersion uint64
 }
 
 // Identity says what a new part holds.

@@ -268,7 +268,7 @@ func newGoldenPart() (part.Identity, *column.Block) {
 }
 
 func readGolden(t testing.TB, path string, current []byte) []byte {
-	if *shouldUpdate {
+	if *shouldUpdate && !strings.Contains(path, "version1") {
 		require.NoError(t, os.WriteFile(path, current, 0o600))
 	}
 	data, err := os.ReadFile(path)
@@ -280,9 +280,18 @@ func readGolden(t testing.TB, path string, current []byte) []byte {
 // other encodings, and the other tests show that the reader understands those.
 func TestGoldenFile(t *testing.T) {
 	identity, block := newGoldenPart()
+	for index := range identity.Inserts {
+		identity.Inserts[index].TableVersion = identity.Table.Version
+	}
+	checkGoldenFile(t, "testdata/version1", identity, block)
+	identity.Inserts[0].TableVersion, identity.Inserts[0].Generation, identity.Inserts[0].PartitionSetHash = 7, 8, 9
+	checkGoldenFile(t, "testdata/version2", identity, block)
+}
+
+func checkGoldenFile(t *testing.T, pathPrefix string, identity part.Identity, block *column.Block) {
 	current, err := part.Build(nil, identity, block)
 	require.NoError(t, err)
-	data := readGolden(t, "testdata/version1.part", current)
+	data := readGolden(t, pathPrefix+".part", current)
 	file, sorted := parttest.NewStore(part.CacheOptions{}).Write(t, data, 300), parttest.SortBlock(identity.Table, block)
 	parttest.CheckRows(t, identity.Table, file, sorted)
 	checkIndexes(t, identity.Table, file, sorted)
@@ -291,7 +300,7 @@ func TestGoldenFile(t *testing.T) {
 	}
 	var description bytes.Buffer
 	require.NoError(t, part.Describe(&description, bytes.NewReader(data), int64(len(data))))
-	if expected := readGolden(t, "testdata/version1.txt", description.Bytes()); !bytes.Equal(description.Bytes(), expected) {
+	if expected := readGolden(t, pathPrefix+".txt", description.Bytes()); !bytes.Equal(description.Bytes(), expected) {
 		t.Errorf("description:\n%s\nexpected:\n%s", &description, expected)
 	}
 }

@@ -63,7 +63,7 @@ func (v *verifier) checkRest(sizeBytes int64) (*footer, error) {
 // checkSegments continues to the end of the last segment of f.
 func (v *verifier) checkSegments(f *footer) error {
 	if v.offset == 0 {
-		if err := v.checkInserts(int64(f.summary.InsertCount)); err != nil {
+		if err := v.checkInserts(f); err != nil {
 			return err
 		}
 	}
@@ -80,7 +80,7 @@ func (v *verifier) checkSegments(f *footer) error {
 	return nil
 }
 
-func (v *verifier) checkInserts(count int64) (err error) {
+func (v *verifier) checkInserts(f *footer) (err error) {
 	v.offset = int64(len(magic))
 	if v.buffer, err = v.readBytes(v.buffer, extent{0, v.offset}); err != nil {
 		return err
@@ -88,8 +88,8 @@ func (v *verifier) checkInserts(count int64) (err error) {
 	if !bytes.Equal(v.buffer, []byte(magic)) {
 		return NewCorruptionError(v.path, "file starts with %q, expected %q", v.buffer, magic)
 	}
-	for first := int64(0); first < count && err == nil; first += insertsPerBlock {
-		err = v.checkBlocks([]int64{locateInserts(first, count).getEnd()}, 0)
+	for first := int64(0); first < int64(f.summary.InsertCount) && err == nil; first += insertsPerBlock {
+		err = v.checkBlocks([]int64{f.locateInserts(first).getEnd()}, 0)
 	}
 	return err
 }
@@ -170,7 +170,11 @@ func Describe(w io.Writer, r io.ReaderAt, size int64) error {
 	for position, index := range f.schema.sortKey {
 		keyNames[position] = f.schema.columns[index].Name
 	}
-	printLine("format version\t%d", formatVersion)
+	version := formatVersion
+	if f.isVersion1 {
+		version = 1
+	}
+	printLine("format version\t%d", version)
 	printLine("table\t%s.%s, UUID %s, version %d", f.schema.database, f.schema.table, summary.TableUUID, summary.TableVersion)
 	printLine("shard\t%d", summary.Shard)
 	printLine("partition\t%q, ID %s", summary.Partition, summary.PartitionID)
@@ -185,7 +189,7 @@ func Describe(w io.Writer, r io.ReaderAt, size int64) error {
 			float64(columnBytes[index])/float64(max(summary.RowCount, 1)))
 	}
 	printLine("\nblock ID\tcontent hash\tdigest\trows\tpartitions")
-	err = s.scanInserts(summary.InsertCount, func(insert Insert) error {
+	err = s.scanInserts(f, func(insert Insert) error {
 		printLine("%x\t%x\t%016x\t%d\t%d", insert.BlockID, insert.ContentHash, insert.AttemptIDSum, insert.RowCount, insert.PartitionCount)
 		return nil
 	})

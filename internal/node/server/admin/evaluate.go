@@ -247,7 +247,7 @@ func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.Grou
 		problem.Action = `Start the replica that it waits for. If that is gone for good, see "A shard waits for a replica" in docs/runbook.md.`
 	case len(replicas) == 1:
 		problem.Action = "Start a second node of the shard."
-	case reason == replication.JournalsLostReason:
+	case strings.HasPrefix(reason, replication.JournalsLostReason):
 		problem.Action = "Run `lodestone restore --from-parts`. Rows that were dropped or never acknowledged can return."
 	case e.restoreMode == config.RestoreManual:
 		problem.Action = "Run `lodestone restore`."

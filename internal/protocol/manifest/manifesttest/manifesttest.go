@@ -3,16 +3,19 @@ package manifesttest
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"flag"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/zeebo/xxh3"
 
+	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -24,7 +27,7 @@ func CreateEntries() []*manifest.Entry {
 	createInsert := func(id byte) *manifest.Entry {
 		return &manifest.Entry{Insert: &manifest.Insert{
 			Parts:          []manifest.NewPart{{Partition: "a", RowCount: 10, AttemptIDSum: uint64(id) << 56, SizeBytes: 700}, {Partition: "b", RowCount: 5, AttemptIDSum: uint64(id), SizeBytes: 400}},
-			Blocks:         []manifest.InsertedBlock{{ID: schema.BlockID{id}, ContentHash: schema.ContentHash{id, id}, Parts: []int{0, 1}, PartitionCount: 2}},
+			Blocks:         []manifest.InsertedBlock{{ID: schema.BlockID{id}, BlockIdentity: manifest.BlockIdentity{ContentHash: schema.ContentHash{id, id}, PartitionCount: 2}, Parts: []int{0, 1}}},
 			TicketSequence: uint64(id),
 		}}
 	}
@@ -35,8 +38,8 @@ func CreateEntries() []*manifest.Entry {
 		{Merge: &manifest.Range{Partition: "a", Min: 3, Max: 4}},
 		{EpochStart: &manifest.EpochStart{Processes: [...]manifest.ProcessID{11, 17, 0}, AssumedLost: 4}},
 		{Drop: []manifest.Range{{Partition: "b", Min: 3, Max: 3}}},
-		{Void: []manifest.Range{{Partition: "b", Min: 5, Max: 5}}},
-		{Change: &manifest.Change{PreviousVersion: 1, Version: 2, Deletes: []string{"other"}, Operation: manifest.StopMerges, Partition: "a"}},
+		{Void: []manifest.Void{{Range: manifest.Range{Partition: "b", Min: 5, Max: 5}}}},
+		{Change: &manifest.Change{PreviousVersion: 1, Version: 2, Deletes: []string{"other"}, Operations: []manifest.PartitionOperation{{Version: 2, Kind: manifest.StopMerges, Partition: "a"}}}},
 		{Expire: 4},
 	}
 	var head manifest.Head
@@ -98,4 +101,18 @@ func CheckGolden(t *testing.T, name, actual string) {
 	if difference := cmp.Diff(string(expected), actual); difference != "" {
 		t.Fatalf("%s (-expected +actual):\n%s", path, difference)
 	}
+}
+
+// ReadGolden returns the first field and the decoded last field of each line of a golden file.
+func ReadGolden(t *testing.T, name string) (keys []string, values [][]byte) {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join("testdata", name))
+	require.NoError(t, err)
+	for line := range strings.Lines(string(text)) {
+		fields := strings.Fields(line)
+		value, err := hex.DecodeString(fields[len(fields)-1])
+		require.NoError(t, err)
+		keys, values = append(keys, fields[0]), append(values, value)
+	}
+	return keys, values
 }

@@ -15,8 +15,6 @@ const (
 	maximumChangeBytes = 900 << 10
 	// recentEntryCount is the number of entries whose UUID the catalog keeps.
 	recentEntryCount = 64
-	// recentOperationCount bounds Table.RecentOperations.
-	recentOperationCount = 32
 	// The low counterBits of a catalog version count the entries. The others hold the time of the last statement.
 	counterBits = 20
 	counterMask = 1<<counterBits - 1
@@ -97,7 +95,7 @@ func PlanAdoption(groupVersion uint64, current Records, newest *State) *manifest
 }
 
 var groupOperations = map[OperationKind]manifest.Operation{
-	SetDefinition: manifest.NoOperation, DropPartition: manifest.DropPartition, DetachPartition: manifest.DetachPartition,
+	DropPartition: manifest.DropPartition, DetachPartition: manifest.DetachPartition,
 	AttachPartition: manifest.AttachPartition, StopMerges: manifest.StopMerges, StartMerges: manifest.StartMerges,
 }
 
@@ -115,30 +113,26 @@ func (s *State) PlanGroupChange(tableUUID string, groupVersion uint64) *manifest
 		next = operations[index]
 	}
 	change := newChange(groupVersion, next.Definition.Version, Records{manifest.SchemaRecord: encodeRecord(next.Definition)})
-	change.Operation, change.Partition = groupOperations[next.Kind], next.PartitionID
-	change.Missed = table.listRecentOperations(groupVersion, s.GetFinishedVersion(table))
+	change.Operations = []manifest.PartitionOperation{{Kind: groupOperations[next.Kind], Partition: next.PartitionID}}
 	return change
 }
 
 func (t *Table) addRecentOperation(operation Operation) {
-	if operation.Kind != DropPartition && operation.Kind != DetachPartition && operation.Kind != AttachPartition {
-		return
-	}
-	t.RecentOperations = append(slices.Clip(t.RecentOperations), RecentOperation{operation.Kind, operation.PartitionID, operation.Definition.Version})
-	if len(t.RecentOperations) > recentOperationCount {
-		t.RecentAfter, t.RecentOperations = t.RecentOperations[0].Version, t.RecentOperations[1:]
+	if operation.Kind != SetDefinition {
+		t.RecentOperations = append(slices.Clip(t.RecentOperations), RecentOperation{operation.Kind, operation.PartitionID, operation.Definition.Version})
 	}
 }
 
-// listRecentOperations returns the operations in (afterVersion, throughVersion]. It returns none unless it has all:
-// a drop without the detach before it would remove other rows.
-func (t *Table) listRecentOperations(afterVersion, throughVersion uint64) (missed []manifest.MissedOperation) {
-	for _, recent := range t.RecentOperations {
-		if t.RecentAfter <= afterVersion && afterVersion < recent.Version && recent.Version <= throughVersion {
-			missed = append(missed, manifest.MissedOperation{Operation: groupOperations[recent.Kind], Partition: recent.PartitionID, Version: recent.Version})
-		}
+// GetGroupTable returns the table as its group in shard needs it.
+func (t *Table) GetGroupTable(shard int) *manifest.Table {
+	table := &manifest.Table{
+		Version: t.Definition.Version, FenceVersion: t.Definition.FenceVersion, Definition: encodeRecord(t.Definition),
+		OperationsAfter: t.RecentAfter, IsStarted: !slices.Contains(t.UnstartedShards, shard),
 	}
-	return missed
+	for _, recent := range t.RecentOperations {
+		table.Operations = append(table.Operations, manifest.PartitionOperation{Version: recent.Version, Kind: groupOperations[recent.Kind], Partition: recent.PartitionID})
+	}
+	return table
 }
 
 // GetFinishedVersion returns the version of the table that every one of its groups is known to have logged.

@@ -88,7 +88,7 @@ func TestGroupsLogEachOperationOnceInOrder(t *testing.T) {
 			}
 			var partitions []string
 			for _, change := range group.applied {
-				partitions = append(partitions, change.Partition)
+				partitions = append(partitions, change.Operations[0].Partition)
 			}
 			if !slices.Equal(partitions, expectedPartitions) {
 				t.Fatalf("the group dropped the partitions %q, expected %q", partitions, expectedPartitions)

@@ -264,6 +264,9 @@ func (p *planner) addOperations(table *Table, operations ...Operation) error {
 		if definition.Version = operation.PreviousVersion + 1; operation.PreviousVersion > 0 {
 			definition.Version = max(definition.Version, getMilliseconds(p.Time))
 		}
+		if !slices.EqualFunc(definition.Columns, updated.Definition.Columns, func(a, b schema.Column) bool { return a.ID == b.ID && a.Name == b.Name }) {
+			definition.FenceVersion = definition.Version
+		}
 		operation.Definition, updated.Definition = &definition, &definition
 		p.update[getOperationKey(&definition)] = encodeRecord(operation)
 		updated.addRecentOperation(operation)

@@ -1,0 +1,145 @@
+// Package insertion holds the decisions of the node that writes an insert: what it reserves, which rows it builds,
+// what it commits, and what it tells each client. It performs no I/O.
+package insertion
+
+import (
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+)
+
+// Selection names a block whose rows have to be written.
+type Selection struct {
+	Block           int      // Index into the blocks of the Insertion.
+	SavedPartitions []string // Their rows are left out.
+	// Generation and TableVersion go into the block's insert records.
+	Generation   uint32
+	TableVersion uint64
+}
+
+// Part is a built part.
+type Part struct {
+	manifest.NewPart
+	Blocks []int // Indexes of the blocks that have rows in it.
+}
+
+// ResultKind is what became of one block.
+type ResultKind uint8
+
+// The result kinds.
+const (
+	Saved     ResultKind = iota
+	Duplicate            // The group had its rows before this insertion.
+	Conflict             // The group has other rows under its ID.
+	Undecided            // Another block of the insertion has its ID, and that one conflicted. A retry decides it.
+)
+
+// Result is the outcome of one block.
+type Result struct {
+	Kind ResultKind
+	// DetachedPartition, if not empty, has rows of the block that reads do not see.
+	DetachedPartition string
+}
+
+// Insertion saves blocks as one log entry. Each attempt is Reserve, Select, CreateCommit and HandleCommitReply.
+type Insertion struct {
+	blocks  []manifest.Block
+	reserve replication.Reserve
+	// reserved holds the index of each block of reserve, and offsets maps each block to the one there that has its ID.
+	reserved, offsets []int
+	results           []Result // Parallel to reserved, like mayBeWritten and isWritten.
+	isWritten         []bool   // By the last commit.
+	mayBeWritten      []bool   // By a commit whose outcome is unknown.
+	isUnknown         bool
+}
+
+// New returns the insertion of blocks, which were planned at tableVersion. See replication.Reserve.
+func New(blocks []manifest.Block, tableVersion uint64, isVersionExact bool) *Insertion {
+	type identity struct {
+		id         schema.BlockID
+		generation uint32
+	}
+	i := &Insertion{blocks: blocks, reserve: replication.Reserve{TableVersion: tableVersion, IsVersionExact: isVersionExact}}
+	offsets := make(map[identity]int, len(blocks))
+	for index, block := range blocks {
+		key := identity{block.ID, block.Generation}
+		if _, isRepeated := offsets[key]; !isRepeated {
+			offsets[key] = len(i.reserved)
+			i.reserved, i.reserve.Blocks = append(i.reserved, index), append(i.reserve.Blocks, block)
+		}
+		i.offsets = append(i.offsets, offsets[key])
+	}
+	i.results, i.isWritten, i.mayBeWritten = make([]Result, len(offsets)), make([]bool, len(offsets)), make([]bool, len(offsets))
+	return i
+}
+
+// Reserve returns the request that begins an attempt.
+func (i *Insertion) Reserve() *replication.Reserve { return &i.reserve }
+
+// Select returns the rows that the attempt with reservation has to build and stage.
+func (i *Insertion) Select(reservation replication.Reply) (selections []Selection) {
+	for offset, verdict := range reservation.Verdicts {
+		if verdict.Kind == manifest.NewBlock || verdict.Kind == manifest.PartialBlock {
+			selections = append(selections, Selection{
+				Block: i.reserved[offset], SavedPartitions: verdict.SavedPartitions, Generation: verdict.Generation, TableVersion: reservation.Version,
+			})
+		}
+	}
+	return selections
+}
+
+// CreateCommit returns the request that logs parts, which two replicas have staged.
+func (i *Insertion) CreateCommit(reservation replication.Reply, parts []Part) *replication.Commit {
+	commit := &replication.Commit{Ticket: reservation.Ticket}
+	partIndexes := make([][]int, len(i.reserved))
+	for index, part := range parts {
+		commit.Insert.Parts = append(commit.Insert.Parts, part.NewPart)
+		for _, block := range part.Blocks {
+			partIndexes[i.offsets[block]] = append(partIndexes[i.offsets[block]], index)
+		}
+	}
+	for offset, verdict := range reservation.Verdicts {
+		block := i.reserve.Blocks[offset]
+		block.Generation = verdict.Generation
+		i.results[offset], i.isWritten[offset] = Result{DetachedPartition: verdict.DetachedPartition}, partIndexes[offset] != nil
+		switch {
+		case i.isWritten[offset]:
+			commit.Insert.Blocks = append(commit.Insert.Blocks,
+				manifest.InsertedBlock{ID: block.ID, BlockIdentity: block.BlockIdentity, Parts: partIndexes[offset]})
+		case verdict.Kind == manifest.ConflictBlock:
+			i.results[offset].Kind = Conflict
+		case verdict.Kind != manifest.NewBlock && !i.mayBeWritten[offset]: // A new block without a part has no rows.
+			i.results[offset].Kind = Duplicate
+		}
+	}
+	return commit
+}
+
+// HandleCommitReply takes the answer to the last commit.
+func (i *Insertion) HandleCommitReply(reply replication.Reply) {
+	if reply.Outcome == replication.Unknown {
+		i.isUnknown = true
+		for offset, isWritten := range i.isWritten {
+			i.mayBeWritten[offset] = i.mayBeWritten[offset] || isWritten
+		}
+	}
+}
+
+// IsUnknown reports whether an attempt may have been logged. A failure must then not be reported as a refusal.
+func (i *Insertion) IsUnknown() bool { return i.isUnknown }
+
+// GetResult returns the outcome of the block with the given index, once a commit is done.
+func (i *Insertion) GetResult(index int) Result {
+	offset := i.offsets[index]
+	result := i.results[offset]
+	switch isEqual := i.blocks[index].ContentHash == i.reserve.Blocks[offset].ContentHash; {
+	case i.reserved[offset] == index || isEqual && result.Kind == Conflict:
+	case isEqual:
+		result.Kind = Duplicate
+	case result.Kind == Conflict:
+		result.Kind = Undecided
+	default:
+		result = Result{Kind: Conflict}
+	}
+	return result
+}

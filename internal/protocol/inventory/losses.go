@@ -1,0 +1,66 @@
+package inventory
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// Loss is an expected part that the replicas together cannot complete.
+type Loss struct {
+	MissingPart
+	LostRowCount uint64
+	Survivors    []manifest.Part // The sources of its merge that exist.
+}
+
+// FindLosses returns the expected parts of state whose rows files and staged do not all hold. They are the files of
+// every reachable replica, listed after state was taken.
+func FindLosses(state *manifest.Manifest, files []File, staged []StagedFile) []Loss {
+	union := New(files, staged)
+	union.ActivateExpected(state)
+	var losses []Loss
+	for _, partition := range state.ListPartitions() {
+		for _, part := range partition.Parts {
+			loss := Loss{MissingPart: MissingPart{Partition: partition.ID, Part: part}, LostRowCount: part.RowCount}
+			for _, file := range union.findFiles(state, loss.GetRange()) {
+				loss.LostRowCount -= min(file.RowCount, loss.LostRowCount)
+				loss.Survivors = append(loss.Survivors, manifest.Part{
+					Min: file.Min, Max: file.Max, Level: file.Level, RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum,
+					SizeBytes: estimateSize(part, file.RowCount), UnixTime: part.UnixTime,
+				})
+			}
+			if loss.LostRowCount > 0 && !union.hasMerged(state, loss.GetRange()) {
+				losses = append(losses, loss)
+			}
+		}
+	}
+	return losses
+}
+
+// maxVoidedRanges bounds the parts and survivors of one void entry.
+const maxVoidedRanges = 5000
+
+// PlanVoid returns the voids of as many of losses, from the first, as one entry takes.
+func PlanVoid(losses []Loss) (voids []manifest.Void) {
+	rangeCount := 0
+	for _, loss := range losses {
+		rangeCount += 1 + len(loss.Survivors)
+		if voids != nil && rangeCount > maxVoidedRanges {
+			break
+		}
+		voids = append(voids, manifest.Void{Range: loss.GetRange(), Survivors: loss.Survivors})
+	}
+	return voids
+}
+
+// estimateSize returns the share of the size of part that rowCount of its rows take.
+func estimateSize(part manifest.Part, rowCount uint64) uint64 {
+	return uint64(float64(part.SizeBytes) * float64(rowCount) / float64(max(part.RowCount, 1)))
+}
+
+// hasMerged reports whether a file of the history of state, or of a later one, has merged blocks with other parts.
+func (v *Inventory) hasMerged(state *manifest.Manifest, blocks manifest.Range) bool {
+	return slices.ContainsFunc(v.ensurePartition(blocks.Partition).files, func(file File) bool {
+		return file.Min <= blocks.Min && blocks.Max <= file.Max && !state.Excludes(file.Position())
+	})
+}

@@ -1,0 +1,121 @@
+package manifest
+
+import (
+	"maps"
+	"slices"
+)
+
+// Operation is what DDL does to partitions.
+type Operation uint8
+
+// The operations. Their numbers are stored.
+const (
+	DropPartition Operation = iota + 1
+	DetachPartition
+	AttachPartition
+	StopMerges
+	StartMerges
+)
+
+// IsKnown reports whether this release can apply the operation.
+func (o Operation) IsKnown() bool { return DropPartition <= o && o <= StartMerges }
+
+func (o Operation) String() string {
+	if !o.IsKnown() {
+		return "unknown operation"
+	}
+	return [...]string{"DROP", "DETACH", "ATTACH", "STOP MERGES", "START MERGES"}[o-DropPartition]
+}
+
+// Change is the DDL between two versions of a table. It applies only to a manifest at PreviousVersion.
+type Change struct {
+	PreviousVersion uint64               `cbor:"1,keyasint"`
+	Version         uint64               `cbor:"2,keyasint"`
+	Puts            map[string][]byte    `cbor:"3,keyasint,omitempty"`
+	Deletes         []string             `cbor:"8,keyasint,omitempty"`
+	FenceVersion    uint64               `cbor:"4,keyasint,omitempty"`
+	Operations      []PartitionOperation `cbor:"5,keyasint,omitempty"`
+	// IsConfirmed says that Version was the catalog's newest at some time in the entry's epoch. It ends Summary.IsUncertain.
+	IsConfirmed bool `cbor:"6,keyasint,omitempty"`
+	// Detached lists the detached parts of a history from part files, to which the operations cannot be applied by position.
+	Detached []Range `cbor:"7,keyasint,omitempty"`
+}
+
+// maxChangeOperations keeps a Change within one registry transaction.
+const maxChangeOperations = 1000
+
+// PlanChange returns the next change that brings the manifest to table, or nil. isConfirmed says that table was the
+// catalog's newest at some time in the present epoch.
+func (m *Manifest) PlanChange(table *Table, isConfirmed bool) *Change {
+	if m.IsUncertain && !isConfirmed || !m.IsUncertain && table.Version <= m.Version {
+		return nil
+	}
+	change := &Change{PreviousVersion: m.Version, Version: m.Version, Operations: table.ListOperationsAfter(m.Version)}
+	if m.NeedsInspection() {
+		change.Operations = slices.DeleteFunc(slices.Clone(change.Operations), func(o PartitionOperation) bool { return o.AffectsRows(o.Partition) })
+	} else if len(change.Operations) > maxChangeOperations {
+		change.Operations = change.Operations[:maxChangeOperations]
+		change.Version = change.Operations[maxChangeOperations-1].Version
+		return change
+	}
+	change.IsConfirmed = m.IsUncertain
+	if table.Version > m.Version {
+		change.Version, change.FenceVersion, change.Puts = table.Version, table.FenceVersion, map[string][]byte{SchemaRecord: table.Definition}
+	}
+	return change
+}
+
+// NeedsInspection reports whether the manifest was derived from part files, and has not been compared with the
+// table's operations yet.
+func (m *Manifest) NeedsInspection() bool { return m.RebuiltIn != 0 && m.Version == 0 }
+
+func (m *Manifest) applyChange(change *Change) (changed []string) {
+	if change.PreviousVersion != m.Version || change.Version < m.Version {
+		return nil
+	}
+	m.Version, m.FenceVersion = change.Version, max(m.FenceVersion, change.FenceVersion)
+	m.IsUncertain = m.IsUncertain && !change.IsConfirmed
+	// The map is replaced, not modified, so that readers can keep the previous one without a copy.
+	m.Records = maps.Clone(m.Records)
+	maps.Copy(m.Records, change.Puts)
+	for _, key := range change.Deletes {
+		delete(m.Records, key)
+	}
+	for _, operation := range change.Operations {
+		changed = append(changed, m.applyOperation(operation.Kind, operation.Partition, m.Index())...)
+	}
+	for _, detached := range change.Detached {
+		changed = append(changed, m.applyOperation(DetachPartition, detached.Partition, detached.Max)...)
+	}
+	return changed
+}
+
+// applyOperation applies operation to the block numbers up to index, and returns the partitions that it changed.
+func (m *Manifest) applyOperation(operation Operation, partitionID string, index uint64) []string {
+	changed := []string{partitionID}
+	if partitionID == "" {
+		changed = slices.Sorted(maps.Keys(m.Partitions))
+		if operation == StopMerges || operation == StartMerges {
+			m.MergesStopped = operation == StopMerges
+		}
+	}
+	for _, id := range changed {
+		m.EnsurePartition(id).applyOperation(operation, index)
+	}
+	return changed
+}
+
+func (p *Partition) applyOperation(operation Operation, index uint64) {
+	switch operation {
+	case DropPartition:
+		if p.DetachedThrough < index { // The operations of one change share an index.
+			p.remove(Tombstone{Min: p.DetachedThrough + 1, Max: index})
+		}
+	case DetachPartition:
+		p.DetachedThrough = index
+	case AttachPartition:
+		p.DetachedThrough = 0
+	case StopMerges, StartMerges:
+		p.MergesStopped = operation == StopMerges
+	}
+}

@@ -1,0 +1,142 @@
+// Package replay decides how the inserts of salvaged or backed-up part files are offered to a group again, under
+// their block IDs. It performs no I/O.
+package replay
+
+import (
+	"maps"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/protocol/insertion"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// The limits of one batch, which becomes one log entry. A share is the rows of one insert in one partition.
+const (
+	maxBatchShares = 2000
+	maxBatchFiles  = 1000
+	maxBatchRows   = 20_000_000
+)
+
+// Insert is one insert record of a File.
+type Insert struct {
+	Block        manifest.Block
+	RowCount     uint64
+	TableVersion uint64
+}
+
+// File is a part file. Its inserts were merged while they were visible, so DDL has treated them all alike.
+type File struct {
+	Name      string
+	Partition string
+	Inserts   []Insert
+}
+
+// GetVersion returns the highest table version among the inserts.
+func (f *File) GetVersion() (version uint64) {
+	for _, insert := range f.Inserts {
+		version = max(version, insert.TableVersion)
+	}
+	return version
+}
+
+// GetVisibility says what salvage does with the file. It replays visible rows, keeps detached ones until the table
+// changes, and sets aside dropped ones, and those of which format version 1 has not kept every later operation.
+func (f *File) GetVisibility(table *manifest.Table) manifest.Visibility {
+	if f.GetVersion() < table.OperationsAfter {
+		return manifest.Dropped
+	}
+	return table.GetVisibility(f.Partition, f.GetVersion())
+}
+
+// Batch is the client inserts of one log entry. Each stays whole across its partitions.
+type Batch struct {
+	Blocks []manifest.Block
+	// Sources holds, for each block, one file for each of its partitions.
+	Sources [][]*File
+}
+
+// PlanBatches groups the inserts of files.
+func PlanBatches(files []*File) (batches []Batch) {
+	var all Batch
+	var rowCounts []uint64
+	indexes := map[manifest.Block]int{}
+	for _, file := range files {
+		for _, insert := range file.Inserts {
+			index, isKnown := indexes[insert.Block]
+			if !isKnown {
+				index, indexes[insert.Block] = len(all.Blocks), len(all.Blocks)
+				all.Blocks, all.Sources, rowCounts = append(all.Blocks, insert.Block), append(all.Sources, nil), append(rowCounts, 0)
+			}
+			// A merged part and its source can both be here, and so can two attempts.
+			hasPartition := slices.ContainsFunc(all.Sources[index], func(other *File) bool { return other.Partition == file.Partition })
+			if !hasPartition && len(all.Sources[index]) < int(insert.Block.PartitionCount) {
+				all.Sources[index] = append(all.Sources[index], file)
+				rowCounts[index] += insert.RowCount
+			}
+		}
+	}
+	for start := 0; start < len(all.Blocks); {
+		end := start + countFittingBlocks(all.Sources[start:], rowCounts[start:])
+		batches, start = append(batches, Batch{Blocks: all.Blocks[start:end], Sources: all.Sources[start:end]}), end
+	}
+	return batches
+}
+
+func countFittingBlocks(sources [][]*File, rowCounts []uint64) int {
+	files := map[*File]bool{}
+	var rowCount uint64
+	shareCount := 0
+	for count := range sources {
+		for _, file := range sources[count] {
+			files[file] = true
+		}
+		rowCount, shareCount = rowCount+rowCounts[count], shareCount+len(sources[count])
+		if count > 0 && (shareCount > maxBatchShares || len(files) > maxBatchFiles || rowCount > maxBatchRows) {
+			return count
+		}
+	}
+	return len(sources)
+}
+
+// Part is the content of one part to build.
+type Part struct {
+	Partition string
+	Blocks    []int // Indexes into Batch.Blocks.
+	Sources   []*File
+	// unwritten maps each selected insert to the file that supplies it.
+	unwritten map[manifest.Block]*File
+}
+
+// PlanParts returns one part for each partition of the selected rows, in order.
+func (b *Batch) PlanParts(selections []insertion.Selection) (parts []*Part) {
+	partitions := map[string]*Part{}
+	for _, selection := range selections {
+		for _, file := range b.Sources[selection.Block] {
+			if slices.Contains(selection.SavedPartitions, file.Partition) {
+				continue
+			}
+			if partitions[file.Partition] == nil {
+				partitions[file.Partition] = &Part{Partition: file.Partition, unwritten: map[manifest.Block]*File{}}
+			}
+			part := partitions[file.Partition]
+			part.Blocks, part.unwritten[b.Blocks[selection.Block]] = append(part.Blocks, selection.Block), file
+			if !slices.Contains(part.Sources, file) {
+				part.Sources = append(part.Sources, file)
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(partitions)) {
+		parts = append(parts, partitions[id])
+	}
+	return parts
+}
+
+// TakeInsert reports whether the part gets the rows of block from the source with the given index. It is true at most
+// once for a block.
+func (p *Part) TakeInsert(sourceIndex int, block manifest.Block) bool {
+	isTaken := p.unwritten[block] == p.Sources[sourceIndex]
+	if isTaken {
+		delete(p.unwritten, block)
+	}
+	return isTaken
+}

@@ -1,0 +1,65 @@
+package replication
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
+)
+
+func TestDecide(t *testing.T) {
+	const diskID = 7
+	disks := manifest.Disks{diskID, diskID, diskID}
+	createReport := func(state State, index uint64) *Report {
+		return &Report{Process: 1, DiskID: diskID, Disks: disks, State: state, Last: manifest.Position{Epoch: 1, Index: index}, HasFiles: true}
+	}
+	createImage := func(index uint64, isUntouched bool) *registry.Image {
+		image := &registry.Image{IsUntouched: isUntouched, Disks: disks}
+		image.Head.Last.Position = manifest.Position{Epoch: 1, Index: index}
+		return image
+	}
+	type reports = [replicaCount]*Report
+	verified, started, replaced := createReport(Verified, 5), createReport(Unverified, 5), createReport(Unverified, 4)
+	replaced.DiskID++
+	empty, filesOnly := &Report{Process: 1, DiskID: 9}, &Report{Process: 1, DiskID: diskID, HasFiles: true}
+	untouched, restored, stale := createImage(5, true), createImage(5, false), createImage(3, false)
+	wiped, newer := &registry.Image{Problem: registry.ErrMissing}, &registry.Image{Problem: manifest.ErrUnknownVersion}
+	for name, test := range map[string]struct {
+		reports  reports
+		image    *registry.Image
+		command  RestoreCommand
+		expected string
+	}{
+		"failover":                         {reports{verified, verified}, untouched, RestoreCommand{}, "registry, certain"},
+		"wipe":                             {reports{verified, verified}, wiped, RestoreCommand{}, "journal, certain"},
+		"rollback":                         {reports{verified, verified}, stale, RestoreCommand{}, "journal, certain"},
+		"restart without a replica":        {reports{started, started}, untouched, RestoreCommand{}, "registry, uncertain"},
+		"restart after a snapshot restore": {reports{verified, started}, restored, RestoreCommand{}, "restored from a snapshot"},
+		"full restart after a wipe":        {reports{started, started, started}, wiped, RestoreCommand{}, "journal, uncertain"},
+		"one empty disk and a wipe":        {reports{started, started, empty}, wiped, RestoreCommand{}, "journal, uncertain"},
+		"two empty disks":                  {reports{started, empty, empty}, untouched, RestoreCommand{}, "registry, uncertain"},
+		"two empty disks and a wipe":       {reports{verified, empty, empty}, wiped, RestoreCommand{}, "old disk: r2, r3"},
+		"two empty disks and a rollback":   {reports{started, empty, empty}, restored, RestoreCommand{}, "may lack saved inserts"},
+		"empty disk assumed lost":          {reports{started, empty, empty}, wiped, RestoreCommand{AssumeLost: 2}, "journal, uncertain"},
+		"absent replica assumed lost":      {reports{started, empty}, wiped, RestoreCommand{AssumeLost: 4}, "journal, uncertain"},
+		"assumed loss keeps the registry":  {reports{createReport(Unverified, 1), empty}, untouched, RestoreCommand{AssumeLost: 4}, "registry, uncertain"},
+		"replaced disk":                    {reports{started, replaced}, untouched, RestoreCommand{}, "old disk: r2"},
+		"registry of a later release":      {reports{verified, verified, verified}, newer, RestoreCommand{}, "unknown format version"},
+		"no journal":                       {reports{filesOnly, filesOnly, empty}, wiped, RestoreCommand{}, JournalsLostReason},
+		"from parts":                       {reports{filesOnly, filesOnly, empty}, restored, RestoreCommand{FromParts: true}, "parts, uncertain"},
+		"from parts keeps the registry":    {reports{filesOnly, filesOnly, empty}, untouched, RestoreCommand{FromParts: true}, "registry, uncertain"},
+		"from parts on empty disks":        {reports{empty, empty, empty}, untouched, RestoreCommand{FromParts: true}, "gives up all rows"},
+	} {
+		decision := Decide(Evidence{Reports: test.reports, Names: [...]string{"r1", "r2", "r3"}, Image: test.image, Command: &test.command})
+		actual := decision.BlockingReason
+		if actual == "" {
+			actual = fmt.Sprintf("%s, %s", []string{"journal", "registry", "parts", "nothing"}[decision.Source],
+				map[bool]string{false: "certain", true: "uncertain"}[decision.Start.IsUncertain])
+		}
+		if !strings.Contains(actual, test.expected) {
+			t.Errorf("%s: decision %q, expected %q", name, actual, test.expected)
+		}
+	}
+}

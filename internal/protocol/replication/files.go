@@ -1,0 +1,61 @@
+package replication
+
+import (
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// AddStagedFile reports a staged file that is durable.
+func (g *Group) AddStagedFile(staged inventory.StagedFile) { g.inventory.AddStagedFile(staged) }
+
+// AddFile reports a merged or fetched file that is durable and verified.
+func (g *Group) AddFile(file inventory.File) { g.inventory.AddFile(file) }
+
+// RemoveFile reports that file is gone or corrupt. It returns whether the replica was counting on it.
+func (g *Group) RemoveFile(file inventory.File) bool { return g.inventory.RemoveFile(file) }
+
+// salvageState counts the files in the salvage directory.
+type salvageState struct {
+	pendingCount int
+	// deferredCount files have rows that are detached at deferredVersion. They are pending again at any other version.
+	deferredCount   int
+	deferredVersion uint64
+}
+
+func (g *Group) countSalvageFiles() int {
+	if s := &g.salvage; s.deferredVersion != g.manifest.Version {
+		return s.pendingCount + s.deferredCount
+	}
+	return g.salvage.pendingCount
+}
+
+// GetSalvageTable returns the table by which a salvage judges its files, or nil unless one should begin now.
+func (g *Group) GetSalvageTable() *manifest.Table {
+	if g.countSalvageFiles() == 0 || !g.isCaughtUp() || g.manifest.IsUncertain || g.table == nil || g.table.Version != g.manifest.Version {
+		return nil
+	}
+	return g.table
+}
+
+// FinishSalvage ends a salvage that began at a Status.SalvageCount of fileCount, under the table at version. Of all
+// files that were in the directory then, deferredCount remain.
+func (g *Group) FinishSalvage(fileCount, deferredCount int, version uint64) {
+	s := &g.salvage
+	if s.deferredVersion != version {
+		fileCount -= s.deferredCount
+	}
+	s.pendingCount, s.deferredCount, s.deferredVersion = s.pendingCount-fileCount, deferredCount, version
+}
+
+// StartFetch returns the next fetch to run, or nil. The caller reports each file with AddFile, and then
+// calls FinishFetch. It is valid after TakeActions.
+func (g *Group) StartFetch() *inventory.Fetch {
+	if !g.isCaughtUp() {
+		return nil
+	}
+	peers := g.getReachable() &^ manifest.ReplicaSet(0).With(g.config.Replica)
+	return g.fetches.Start(g.inventory, g.manifest, peers, g.following.start.Index)
+}
+
+// FinishFetch ends fetch, whether or not it succeeded.
+func (g *Group) FinishFetch(fetch *inventory.Fetch) { g.fetches.Finish(fetch, g.clock.Elapsed) }

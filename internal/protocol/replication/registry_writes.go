@@ -1,0 +1,129 @@
+package replication
+
+import (
+	"time"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
+)
+
+const (
+	// The check finds a replaced value by its revision, which a rollback can hide. A read of every key backs
+	// it up, paced by verifyBytesPerSecond within the check interval and maxVerifyInterval.
+	verifyBytesPerSecond = 4 << 10
+	maxVerifyInterval    = 10 * time.Minute
+	// recordInterval paces the updates of the replica records.
+	recordInterval = 2 * time.Second
+)
+
+// checkSchedule says when a leader checks the registry, and when it updates the replica records.
+type checkSchedule struct {
+	checkedAt, verifyAt, recordedAt time.Duration
+	isCheckDue, isVerifyDue         bool
+}
+
+func (s *checkSchedule) recordVerification(now, checkInterval time.Duration, registryBytes int) {
+	s.isVerifyDue, s.checkedAt = false, now
+	s.verifyAt = now + max(min(time.Duration(registryBytes/verifyBytesPerSecond)*time.Second, maxVerifyInterval), checkInterval)
+}
+
+// HandleRegistryChange reports that a watch saw a change of the group's keys.
+func (g *Group) HandleRegistryChange() {
+	if g.leadership != nil {
+		g.leadership.checks.isCheckDue = true
+	}
+}
+
+// writeRegistry starts the leader's next transaction, if there is anything to write or check.
+func (g *Group) writeRegistry() {
+	l, now, limits := g.leadership, g.clock.Elapsed, &g.config.Limits
+	if g.operation != nil {
+		return
+	}
+	l.checks.isVerifyDue = l.checks.isVerifyDue || l.listUnconfirmed() != [replicaCount]manifest.ProcessID{}
+	if l.checks.isVerifyDue || now >= l.checks.verifyAt {
+		g.verifyRegistry()
+		return
+	}
+	transaction := l.writer.Begin()
+	var batch []*manifest.Entry
+	if len(transaction.Deletes) == 0 {
+		batch = l.proposals.takeQueued(limits.MaxBatchBytes)
+		l.writer.AddBatch(transaction, batch)
+		if transaction.SizeBytes() < limits.MaxBatchBytes/2 && l.isServing() {
+			l.writer.StartCheckpoint(g.manifest, limits.MinCheckpointBytes)
+			l.writer.AddCheckpointStep(transaction, limits.MaxBatchBytes/4)
+		}
+		g.addReplicaRecords(transaction)
+	}
+	keyCount, isCountKnown := l.writer.CountKeys()
+	if isCountKnown && (l.checks.isCheckDue || now-l.checks.checkedAt >= g.getCheckInterval()) {
+		l.checks.checkedAt, l.checks.isCheckDue = now, false
+		transaction.CountKeys, transaction.CheckedRevision = true, g.registry.checkedRevision
+	}
+	l.writer.Finish(transaction)
+	if transaction.Purpose == registry.PurposeRead && !transaction.CountKeys {
+		return
+	}
+	g.execute(transaction, func(result registry.Result, isAmbiguous bool) {
+		if !result.Succeeded {
+			if !isAmbiguous {
+				l.proposals.sentIndex = g.log.getLastIndex()
+			}
+			g.stepDown(registry.ErrGuardChanged.Error(), g.config.Replica)
+			return
+		}
+		g.appendEntries(batch)
+		g.recordMatch(g.log.getLastIndex())
+		l.restore.recordedRound = l.restore.recordingRound
+		if transaction.CountKeys && result.KeyCount >= 0 && result.KeyCount != keyCount {
+			l.checks.isVerifyDue = true
+		}
+	})
+}
+
+// verifyRegistry reads and checks every key. It writes nothing. It also confirms the leader to the processes that
+// started before it. A guard alone cannot, because a rollback makes the guard of a deposed leader hold again.
+func (g *Group) verifyRegistry() {
+	l := g.leadership
+	requestCount, processes := len(l.restore.requests), l.listUnconfirmed()
+	transaction := &registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}
+	l.checks.recordVerification(g.clock.Elapsed, g.getCheckInterval(), l.writer.SizeBytes())
+	g.execute(transaction, func(result registry.Result, _ bool) {
+		if err := l.writer.Verify(registry.ReadImage(result), g.config.Names[:]); err != nil {
+			g.stepDown(err.Error(), g.config.Replica)
+			return
+		}
+		l.confirmProcesses(processes)
+		g.answerVerifications(requestCount)
+	})
+}
+
+// addReplicaRecords updates the records lazily.
+func (g *Group) addReplicaRecords(transaction *registry.Transaction) {
+	l, now := g.leadership, g.clock.Elapsed
+	isRestoreWaiting := l.restore.recordingRound < l.restore.checkRound && g.haveReplicasChecked()
+	if !isRestoreWaiting && now-l.checks.recordedAt < recordInterval {
+		return
+	}
+	for replica, name := range g.config.Names {
+		report := &l.followers[replica].report
+		if !g.isResponsive(replica) || report.Match < l.start.Index {
+			continue
+		}
+		record := createReplicaRecord(report, max(g.fetches.FetchableIndex(), l.restore.index))
+		// Applied must not be ahead of what is durable, or a crash would look like an old disk.
+		if record.Applied.Index > report.Match {
+			record.Applied = manifest.Position{Epoch: l.epoch, Index: report.Match}
+		}
+		if l.writer.AddRecord(transaction, name, record) {
+			l.checks.recordedAt = now
+		}
+	}
+	if isRestoreWaiting {
+		l.restore.recordingRound = l.restore.checkRound
+		if len(transaction.Puts) == 0 {
+			l.restore.recordedRound = l.restore.checkRound
+		}
+	}
+}

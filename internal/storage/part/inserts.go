@@ -1,0 +1,64 @@
+package part
+
+import "encoding/binary"
+
+// insertsPerBlock is the size of the blocks in which the insert records follow the leading magic.
+const insertsPerBlock = 1024
+
+// getInsertBytes returns the size of one insert record.
+func (f *footer) getInsertBytes() int64 {
+	if f.isVersion1 {
+		return 52
+	}
+	return 68
+}
+
+// measureInserts returns the size of the blocks that hold count inserts.
+func (f *footer) measureInserts(count int64) int64 {
+	return count*f.getInsertBytes() + (count+insertsPerBlock-1)/insertsPerBlock*checksumBytes
+}
+
+// locateInserts returns the block that starts with insert first.
+func (f *footer) locateInserts(first int64) extent {
+	return extent{int64(len(magic)) + f.measureInserts(first), f.measureInserts(min(int64(f.summary.InsertCount)-first, insertsPerBlock))}
+}
+
+func appendInsert(buffer []byte, insert Insert) []byte {
+	buffer = append(append(buffer, insert.BlockID[:]...), insert.ContentHash[:]...)
+	buffer = binary.LittleEndian.AppendUint64(buffer, insert.RowCount)
+	buffer = binary.LittleEndian.AppendUint64(buffer, insert.AttemptIDSum)
+	buffer = binary.LittleEndian.AppendUint32(buffer, insert.PartitionCount)
+	buffer = binary.LittleEndian.AppendUint32(buffer, insert.PartitionSetHash)
+	buffer = binary.LittleEndian.AppendUint32(buffer, insert.Generation)
+	return binary.LittleEndian.AppendUint64(buffer, insert.TableVersion)
+}
+
+func (f *footer) parseInsert(record []byte) Insert {
+	insert := Insert{
+		BlockID: [16]byte(record), ContentHash: [16]byte(record[16:]),
+		RowCount: binary.LittleEndian.Uint64(record[32:]), AttemptIDSum: binary.LittleEndian.Uint64(record[40:]),
+		PartitionCount: binary.LittleEndian.Uint32(record[48:]), TableVersion: f.summary.TableVersion,
+	}
+	if !f.isVersion1 {
+		insert.PartitionSetHash, insert.Generation = binary.LittleEndian.Uint32(record[52:]), binary.LittleEndian.Uint32(record[56:])
+		insert.TableVersion = binary.LittleEndian.Uint64(record[60:])
+	}
+	return insert
+}
+
+// scanInserts calls visit for each insert of the part with footer f, in order.
+func (s source) scanInserts(f *footer, visit func(Insert) error) error {
+	var payload []byte
+	for first := int64(0); first < int64(f.summary.InsertCount); first += insertsPerBlock {
+		var err error
+		if payload, err = s.readBlock(payload, f.locateInserts(first), 0); err != nil {
+			return err
+		}
+		for record := payload; len(record) > 0; record = record[f.getInsertBytes():] {
+			if err := visit(f.parseInsert(record)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
