@@ -2,7 +2,7 @@
 //
 // An Accumulator holds the states of one function for all groups in columnar form, and is called once
 // for each block. A state is an ordinary column value of Function.StateType: a number for sum, a tuple
-// for avg, an array for uniq. Threads and shards therefore exchange states as ordinary blocks.
+// for avg, an array for uniqExact, a string for a sketch. Threads and shards therefore exchange states as ordinary blocks.
 package aggregate
 
 import (
@@ -97,8 +97,8 @@ func buildDefinitions() map[string]definition {
 	binary := func(resolve func(call) (*Function, error)) definition {
 		return definition{minimumArguments: 2, maximumArguments: 2, resolve: resolve}
 	}
-	counter := func(resolve func(call) (*Function, error)) definition {
-		return definition{minimumArguments: 1, maximumArguments: unlimited, resolve: resolve, neverNull: true}
+	counter := func(resolve func(call) (*Function, error), maximumParameters int) definition {
+		return definition{minimumArguments: 1, maximumArguments: unlimited, maximumParameters: maximumParameters, resolve: resolve, neverNull: true}
 	}
 	collector := func(resolve func(call) (*Function, error), maximumParameters int) definition {
 		return definition{minimumArguments: 1, maximumArguments: 1, maximumParameters: maximumParameters, resolve: resolve}
@@ -124,11 +124,11 @@ func buildDefinitions() map[string]definition {
 		"covarPop":        binary(resolveMoments(computeCovariance(0))),
 		"covarSamp":       binary(resolveMoments(computeCovariance(1))),
 		"corr":            binary(resolveMoments(computeCorrelation)),
-		"uniq":            counter(resolveUniq),
-		"uniqCombined":    counter(resolveUniq),
-		"uniqCombined64":  counter(resolveUniq),
-		"uniqHLL12":       counter(resolveUniq),
-		"uniqExact":       counter(resolveUniqExact),
+		"uniq":            counter(resolveUniq, 0),
+		"uniqCombined":    counter(resolveHyperLogLog(combinedPrecision), 1),
+		"uniqCombined64":  counter(resolveHyperLogLog(combinedPrecision), 1),
+		"uniqHLL12":       counter(resolveHyperLogLog(12), 0),
+		"uniqExact":       counter(resolveUniqExact, 0),
 		"groupArray":      collector(resolveGroupArray, 1),
 		"groupUniqArray":  collector(resolveGroupUniqArray, 1),
 		"topK":            collector(resolveTopK, 2),

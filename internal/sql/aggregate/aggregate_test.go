@@ -13,7 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
-func resolveFunction(t *testing.T, name string, parameters []float64, types ...*column.Type) *Function {
+func resolveFunction(t testing.TB, name string, parameters []float64, types ...*column.Type) *Function {
 	t.Helper()
 	function, err := Resolve(name, parameters, types)
 	if err != nil {
@@ -68,14 +68,17 @@ func TestResultDoesNotDependOnHowRowsAreSplit(t *testing.T) {
 		}
 	}
 	for _, base := range ListNames() {
-		checkedCount := 0
+		checkedCount, parameters := 0, []float64{1}
+		if strings.HasPrefix(base, "uniqCombined") {
+			parameters[0] = minimumPrecision
+		}
 		for _, valueType := range vectortest.ListTypes(t) {
 			for _, suffix := range []string{"", "If", "Distinct", "OrNull"} {
 				types := slices.Repeat([]*column.Type{valueType}, max(definitions[base].minimumArguments, 1))
 				if suffix == "If" {
 					types = append(types, column.UInt8.WithNullable(true))
 				}
-				function, err := Resolve(base+suffix, []float64{1}[:min(definitions[base].maximumParameters, 1)], types)
+				function, err := Resolve(base+suffix, parameters[:min(definitions[base].maximumParameters, 1)], types)
 				checkedCount += int(column.ToByte(err == nil))
 				// The rounding of float sums depends on their order, and either zero can be an extreme.
 				if err != nil || valueType.Kind.IsFloat() || function.ResultType.Kind.IsFloat() && !strings.Contains(base, "quantile") && base != "avg" {
@@ -128,7 +131,7 @@ func TestDistinctCountsOfLargeGroups(t *testing.T) {
 		first := aggregateInPieces(t, test.function, len(expected), ids, test.rows, len(ids))
 		vectortest.CheckEqual(t, "counts from pieces", aggregateInPieces(t, test.function, len(expected), ids, test.rows, 300_000), first)
 		for id, count := range column.GetValues[uint64](first) {
-			if difference := math.Abs(float64(count) - expected[id]); difference > test.tolerance*expected[id] || difference > 0 && expected[id] <= maximumSketchSize {
+			if difference := math.Abs(float64(count) - expected[id]); difference > test.tolerance*expected[id] || difference > 0 && expected[id] <= maximumSampledHashes {
 				t.Errorf("group %d has count %d, expected %v with tolerance %v", id, count, expected[id], test.tolerance)
 			}
 		}

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -63,6 +64,7 @@ func (e *exactSets[T]) Add(groups *hashtable.Assignment, arguments []column.Vect
 }
 
 func (e *exactSets[T]) addHashes(groups *hashtable.Assignment, hashes []T) {
+	defer e.deduplicator.release()
 	if groups.RunEnds == nil {
 		for row, id := range groups.IDs {
 			if set := &e.sets[id]; len(set.values) < cap(set.values) {
@@ -97,7 +99,7 @@ func (e *exactSets[T]) addToSet(set *exactSet[T], hashes []T) {
 }
 
 func (e *exactSets[T]) ensureCapacity(values []T) []T {
-	values, growthBytes := ensureCapacity(values)
+	values, growthBytes := ensureCapacity(values, math.MaxInt)
 	e.valueBytes += growthBytes
 	return values
 }
@@ -112,8 +114,6 @@ func (e *exactSets[T]) split(set *exactSet[T], buckets *[bucketCount][]T) {
 	}
 	e.addToBuckets(set, values)
 }
-
-func getCapacityBytes[T any](values []T) int { return cap(values) * int(unsafe.Sizeof(values[0])) }
 
 func (e *exactSets[T]) addToBuckets(set *exactSet[T], hashes []T) {
 	buckets := set.buckets
@@ -142,6 +142,7 @@ func sumOverBuckets[T hashValue](buckets *[bucketCount][]T, threadCount int, vis
 	var nextIndex, sum atomic.Int64
 	work := func() {
 		var scratch deduplicator[T]
+		defer scratch.release()
 		for index := nextIndex.Add(1) - 1; index < bucketCount; index = nextIndex.Add(1) - 1 {
 			sum.Add(int64(visit(&scratch, int(index))))
 		}
@@ -168,12 +169,12 @@ func deduplicateBuckets[T hashValue](buckets *[bucketCount][]T, threadCount int)
 }
 
 func (e *exactSets[T]) GatherStates(ids []uint32) column.Vector {
-	var scratch deduplicator[T] // Concurrent calls share e.
+	defer e.deduplicator.release()
 	elements := &column.Fixed[T]{}
 	array := &column.Array{Offsets: []uint32{0}, Elements: elements}
 	for _, id := range ids {
 		set := &e.sets[id]
-		set.values = scratch.deduplicate(set.values)
+		set.values = e.deduplicator.deduplicate(set.values)
 		if elements.Values = append(elements.Values, set.values...); set.buckets != nil {
 			start := len(elements.Values)
 			elements.Values = hashtable.Grow(elements.Values, start+deduplicateBuckets(set.buckets, 1))[:start]
@@ -193,6 +194,7 @@ func (e *exactSets[T]) MergeStates(ids []uint32, states column.Vector) error {
 }
 
 func (e *exactSets[T]) moveStates(ids []uint32, source Accumulator, sourceIDs []uint32, threadCount int) {
+	defer e.deduplicator.release()
 	for row, id := range ids {
 		switch set, moved := &e.sets[id], source.(*exactSets[T]).sets[sourceIDs[row]]; {
 		case moved.buckets == nil:
@@ -217,12 +219,13 @@ func (d *deduplicator[T]) appendValues(values, added []T) []T {
 	d.reset(len(values) + len(added))
 	values, added = d.keepNew(values), d.keepNew(added)
 	if count := len(values) + len(added); 2*count > cap(values) {
-		values = append(make([]T, 0, 3*count), values...)
+		values = append(allocateValues[T](3*count), values...)
 	}
 	return append(values, added...)
 }
 
 func (e *exactSets[T]) GatherResults(ids []uint32, threadCount int) column.Vector {
+	defer e.deduplicator.release()
 	counts := make([]uint64, len(ids))
 	for row, id := range ids {
 		set := &e.sets[id]

@@ -114,9 +114,11 @@ func computeIntHash64(value uint64) uint64 {
 	return value ^ value>>33
 }
 
-// computeIntHash32 is Thomas Wang's 64-to-32-bit hash with rotations and ClickHouse's salt.
-func computeIntHash32(value uint64) uint64 {
-	value ^= 0x75d9543de018bf45
+// computeIntHash32 is MixIntHash32 with ClickHouse's salt.
+func computeIntHash32(value uint64) uint64 { return MixIntHash32(value ^ 0x75d9543de018bf45) }
+
+// MixIntHash32 is Thomas Wang's 64-to-32-bit hash with rotations. The hash is the low 32 bits of the result.
+func MixIntHash32(value uint64) uint64 {
 	value = ^value + value<<18
 	value = (value ^ bits.RotateLeft64(value, -31)) * 21
 	value ^= bits.RotateLeft64(value, -11)
