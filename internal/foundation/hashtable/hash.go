@@ -14,7 +14,8 @@ func mixWord(word uint64) uint64 {
 	return word ^ word>>32
 }
 
-// Hasher computes hashes of rows that depend only on their values, and are equal on every node.
+// Hasher computes hashes of rows that depend only on their values, and are equal on every node. The states of
+// the uniq functions contain them, so they must not change (docs/aggregate-states.md).
 type Hasher struct {
 	// Seed selects one of a family of hash functions.
 	Seed uint64

@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -81,9 +82,13 @@ func (s *sketches[S]) GatherStates(ids []uint32) column.Vector {
 }
 
 func (s *sketches[S]) MergeStates(ids []uint32, states column.Vector) error {
+	encoded, ok := states.(column.StringVector)
+	if !ok {
+		return rejectState(errors.New("the type is not String; a node of an older version can be the cause"))
+	}
 	var source S
 	for row, id := range ids {
-		if err := s.decodeState(&source, states.(column.StringVector).Get(row)); err != nil {
+		if err := s.decodeState(&source, encoded.Get(row)); err != nil {
 			return rejectState(err)
 		}
 		s.mergeIntoGroup(id, &source)

@@ -103,6 +103,7 @@ func TestInvalidStateIsRejected(t *testing.T) {
 		{"quantileTDigest", parseHex("01050100"), "has 1 bytes"},
 		{"quantileTDigest", parseHex("010501" + nan), "is NaN"},
 		{"quantileTDigest", parseHex("010501" + two + "01" + one), "expected at least 2"},
+		{"uniqHLL12", newSample(column.NewFixed[uint64](math.MaxUint64), column.NewFixed[uint64]()), "older version"},
 		{"uniq", newSample(column.NewFixed[uint64](1<<40), column.NewFixed[uint64]()), "threshold"},
 		{"quantile", newSample(column.NewFixed[uint8](64), column.NewFixed(1.0)), "2^-64"},
 		{"quantile", newSample(column.NewFixed[uint8](0), column.NewFixed(math.NaN())), "NaN"},

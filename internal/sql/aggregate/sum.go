@@ -217,7 +217,7 @@ func (a *decimalAdder) Add(groups *hashtable.Assignment, arguments []column.Vect
 	case *column.Fixed[int64]:
 		addDecimals(a.values, groups.GetRowIDs(), v.Values)
 	default:
-		a.MergeStates(groups.GetRowIDs(), v)
+		_ = a.MergeStates(groups.GetRowIDs(), v) // Every value is a valid state.
 	}
 }
 
@@ -325,7 +325,7 @@ func (b *bitwiseAccumulator[T]) Grow(groupCount int) {
 }
 
 func (b *bitwiseAccumulator[T]) Add(groups *hashtable.Assignment, arguments []column.Vector) {
-	b.MergeStates(groups.GetRowIDs(), arguments[0])
+	_ = b.MergeStates(groups.GetRowIDs(), arguments[0]) // Every value is a valid state.
 }
 
 func (b *bitwiseAccumulator[T]) MergeStates(ids []uint32, states column.Vector) error {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 // A constant is one dictionary value, so 5,000 rows of it reach an aggregate function without taking 5 GB.
