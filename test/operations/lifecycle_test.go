@@ -193,7 +193,7 @@ func TestInitGeneratesValidCluster(t *testing.T) {
 func TestInspectAndRestoreCommands(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{Restore: config.RestoreManual})
-	requireExit(t, f.runCommand("restore"), 0, "found 0 damaged", "Registry transactions: 0")
+	requireExit(t, f.runCommand("restore"), 0, "0 restored, 0 failed", "Registry transactions: 0")
 	requireExit(t, f.runCommand("restore", "--table", "ads.absent"), 1, "ads.absent")
 	requireExit(t, f.runCommand("restore", "--assume-lost", "s9r9"), 1, "s9r9")
 	f.wipeRegistry()

@@ -27,7 +27,12 @@ func runForEach[T any](targets []T, getName func(T) string, run func(T) error) e
 			names = append(names, getName(targets[index]))
 		}
 	}
-	err := fmt.Errorf("%s: %w", names[0], cmp.Or(errs...))
+	return summarizeFailures(names, cmp.Or(errs...))
+}
+
+// summarizeFailures takes the names of the targets that failed, and the error of the first.
+func summarizeFailures(names []string, firstError error) error {
+	err := fmt.Errorf("%s: %w", names[0], firstError)
 	const maximumNameCount = 20
 	if others := names[1:]; len(others) > 0 {
 		err = fmt.Errorf("%w; %d more failed: %s", err, len(others), strings.Join(others[:min(len(others), maximumNameCount)], ", "))
@@ -49,15 +54,10 @@ func (t tableShard) String() string {
 	return fmt.Sprintf("table %s, shard %d", ddl.GetName(t.table), t.shard)
 }
 
-// listGroups returns the groups of tables in onlyShard, or in all shards if that is 0.
-func listGroups(tables []*schema.Table, onlyShard int) []tableShard {
-	var groups []tableShard
-	for _, table := range tables {
-		for number := 1; number <= table.ShardCount; number++ {
-			if onlyShard == 0 || number == onlyShard {
-				groups = append(groups, tableShard{table, number})
-			}
-		}
+func listGroups(table *schema.Table) []tableShard {
+	groups := make([]tableShard, table.ShardCount)
+	for index := range groups {
+		groups[index] = tableShard{table, index + 1}
 	}
 	return groups
 }

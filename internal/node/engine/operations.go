@@ -3,26 +3,19 @@ package engine
 import (
 	"cmp"
 	"context"
-	"log/slog"
+	"fmt"
 	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
-)
-
-const (
-	// The restore of a table also restores the catalog group, for at most catalogRestoreTimeout. Once the table is
-	// restored, the statement waits for that for at most catalogRestoreWait.
-	catalogRestoreTimeout = 30 * time.Second
-	catalogRestoreWait    = time.Second
+	"lodestone.example/lodestone.git/internal/statements/restore"
 )
 
 // limitWait applies receive_timeout.
@@ -36,22 +29,16 @@ func (x *execution) runSystem(ctx context.Context, statement *sql.System) error 
 	}
 	ctx, cancel := x.limitWait(ctx)
 	defer cancel()
-	if statement.Kind == sql.DropReplica {
-		x.config.Catalog.BroadcastLatestCatalog(ctx)
-	}
-	tables, err := catalog.Lookup(ctx, x.config.Catalog, func(state *ddl.State) ([]*schema.Table, error) {
+	selectTables := func(state *ddl.State) ([]*schema.Table, error) {
 		return state.SelectTables(statement.Table, x.session.Database)
-	})
-	if err != nil {
-		return err
 	}
 	switch statement.Kind {
 	case sql.RestoreReplica:
-		onlyShard := x.node.Shard
-		if statement.Cluster != "" {
-			onlyShard = 0
+		request := restore.Request{SelectTables: selectTables}
+		if statement.Cluster == "" {
+			request.Shard = x.node.Shard
 		}
-		return x.restore(ctx, listGroups(tables, onlyShard), shard.RestoreOptions{})
+		return x.runRestore(ctx, request)
 	case sql.DropReplica:
 		lost, ok := x.config.Topology.FindNode(statement.Replica)
 		if !ok {
@@ -60,31 +47,29 @@ func (x *execution) runSystem(ctx context.Context, statement *sql.System) error 
 		if lost.Name == x.node.Name {
 			return errcode.New(errcode.BadArguments, "replica %s is this node, which is not lost", lost.Name)
 		}
-		return x.restore(ctx, listGroups(tables, lost.Shard), shard.RestoreOptions{AssumeLost: []string{lost.Name}})
+		options := shard.RestoreOptions{AssumeLost: []string{lost.Name}}
+		return x.runRestore(ctx, restore.Request{SelectTables: selectTables, Shard: lost.Shard, Options: options})
+	}
+	tables, err := catalog.Lookup(ctx, x.config.Catalog, selectTables)
+	if err != nil {
+		return err
 	}
 	return runForEach(tables, func(table *schema.Table) string { return "table " + ddl.GetName(table).String() }, func(table *schema.Table) error {
 		return x.maintain(ctx, table, statement.Cluster != "", maintenanceRequest{Action: string(statement.Kind)})
 	})
 }
 
-// restore restores groups, and beside them the catalog group. The outcome does not depend on the catalog.
-func (x *execution) restore(ctx context.Context, groups []tableShard, options shard.RestoreOptions) error {
-	catalogDone := make(chan struct{})
-	go func() {
-		defer close(catalogDone)
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), catalogRestoreTimeout)
-		defer cancel()
-		if _, err := x.config.Shards.Restore(ctx, manifest.CatalogGroup, options); err != nil {
-			slog.Warn("cannot restore the catalog group", "error", err)
+func (x *execution) runRestore(ctx context.Context, request restore.Request) error {
+	var names []string
+	var errs []error
+	cluster := restore.Cluster{Topology: x.config.Topology, Catalog: x.config.Catalog, Shards: x.config.Shards}
+	err := cluster.Restore(ctx, request, func(_ int, result *restore.Result) {
+		if result != nil && result.Err != nil {
+			names, errs = append(names, fmt.Sprintf("table %s, shard %d", result.Table, result.Shard)), append(errs, result.Err)
 		}
-	}()
-	err := runForEach(groups, tableShard.String, func(group tableShard) error {
-		_, err := x.config.Shards.Restore(ctx, group.getID(), options)
-		return err
 	})
-	select {
-	case <-catalogDone:
-	case <-time.After(catalogRestoreWait):
+	if len(errs) > 0 {
+		return summarizeFailures(names, errs[0])
 	}
 	return err
 }
@@ -97,7 +82,7 @@ func (x *execution) optimize(ctx context.Context, statement *sql.Optimize) error
 	if err != nil {
 		return err
 	}
-	err = runForEach(listGroups([]*schema.Table{table}, 0), tableShard.String, func(group tableShard) error {
+	err = runForEach(listGroups(table), tableShard.String, func(group tableShard) error {
 		return x.config.Shards.Optimize(ctx, group.getID(), partitionID)
 	})
 	if err != nil {

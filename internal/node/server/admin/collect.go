@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/restore"
 )
 
 const (
@@ -96,7 +97,7 @@ func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
 }
 
 // CatalogName stands for the catalog wherever a table is named.
-const CatalogName = "(catalog)"
+const CatalogName = restore.CatalogName
 
 // tableIdentity is a table, or the catalog.
 type tableIdentity struct {

@@ -244,17 +244,35 @@ func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.Grou
 	case len(replicas) == 0:
 		problem.Description, problem.Action = "unavailable: no replica answers for it", "Start the nodes of the shard."
 	case len(problem.WaitingFor) > 0:
-		problem.Action = `Start the replica that it waits for. If that is gone for good, see "A shard waits for a replica" in docs/runbook.md.`
+		problem.Action = "Start the replica that it waits for, on its own disk. If that is gone for good, `--assume-lost` gives up the saved " +
+			`rows and DDL that only it has: see "A shard waits for a replica" in docs/runbook.md.`
 	case len(replicas) == 1:
 		problem.Action = "Start a second node of the shard."
 	case strings.HasPrefix(reason, replication.JournalsLostReason):
-		problem.Action = "Run `lodestone restore --from-parts`. Rows that were dropped or never acknowledged can return."
+		problem.Action = "Run `lodestone restore --from-parts --dry-run` to see what the part files hold. Without `--dry-run`, saved " +
+			"rows that are in no part file are lost, and rows that were dropped or never acknowledged can return."
 	case e.restoreMode == config.RestoreManual:
 		problem.Action = "Run `lodestone restore`."
 	default:
 		problem.Action = "It recovers by itself. If this lasts, `lodestone restore` reports the cause."
 	}
+	problem.Action = formatMountAdvice(replicas) + problem.Action
 	e.addProblem(problem)
+}
+
+// formatMountAdvice returns the first action for replicas that have started without their journal, if there are any.
+func formatMountAdvice(replicas []shard.GroupStatus) string {
+	var names []string
+	for _, replica := range replicas {
+		if replica.IsRecovering() {
+			names = append(names, replica.Node)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return "First check the mounts and `--data-dir` of " + english.WordSeries(names, "and") +
+		": a node on an empty or old directory needs only a restart on the right one. "
 }
 
 func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.GroupStatus) {
@@ -267,7 +285,8 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 	if !slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool {
 		return r.IsInSync || r.MissingPartCount == 0 && !r.IsRecovering()
 	}) {
-		addProblem(Critical, "", "no reachable replica holds every part", `Start every replica of the shard. If this lasts, see "No replica has a part" in docs/runbook.md.`)
+		addProblem(Critical, "", "no reachable replica holds every part", formatMountAdvice(replicas)+
+			`Start every replica of the shard. Giving up a part loses its rows: see "No replica has a part" in docs/runbook.md.`)
 		catchUpAction = "It catches up once a replica that has the parts is reachable."
 	}
 	for _, replica := range replicas {

@@ -64,7 +64,10 @@ func TestEvaluateCluster(t *testing.T) {
 		}, Critical, "shard 1 inserts are refused"},
 		"journals lost": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsLeader, s.Reason = false, replication.JournalsLostReason })
-		}, Critical, "Run `lodestone restore --from-parts`"},
+		}, Critical, "saved rows that are in no part file are lost"},
+		"empty disks": {func(o *observation) {
+			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsLeader, s.State = false, replication.Recovering.String() })
+		}, Critical, "First check the mounts and `--data-dir` of s2r1, s2r2 and s2r3"},
 		"waiting": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsLeader, s.WaitingFor = false, []string{"s2r3"} })
 			o.reports["s2r3"] = &nodeReport{Error: "refused"}

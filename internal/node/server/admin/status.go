@@ -105,4 +105,6 @@ type GroupRestore struct {
 	Shard  int                  `json:"shard"`
 	Report *shard.RestoreReport `json:"report,omitempty"`
 	Error  string               `json:"error,omitempty"`
+	// IsLossUnknown says, in the answer to a restore command, that saved rows can be absent that Report does not count.
+	IsLossUnknown bool `json:"is_loss_unknown,omitempty"`
 }

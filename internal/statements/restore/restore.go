@@ -1,0 +1,165 @@
+// Package restore restores the catalog and the groups of many tables. `lodestone restore`, SYSTEM RESTORE REPLICA and
+// SYSTEM DROP REPLICA share it. Each group makes its own decision, in package replication.
+package restore
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/catalog"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+)
+
+// CatalogName stands for the catalog wherever a table is named.
+const CatalogName = "(catalog)"
+
+const (
+	// groupConcurrency is high because a restore also waits for fetches, and must not delay the writes
+	// of other groups meanwhile. The nodes limit their own load on etcd.
+	groupConcurrency = 1024
+	// The restore of one shard does not depend on the catalog. It restores that for at most optionalCatalogTimeout,
+	// and waits for at most optionalCatalogWait after its own groups.
+	optionalCatalogTimeout = 30 * time.Second
+	optionalCatalogWait    = time.Second
+)
+
+// Cluster is a node's access to the cluster.
+type Cluster struct {
+	Topology *topology.Topology
+	Catalog  *catalog.Catalog
+	Shards   *shard.Client
+}
+
+// Request selects what to restore. The catalog is always included.
+type Request struct {
+	SelectTables func(*ddl.State) ([]*schema.Table, error)
+	Shard        int // 0 selects every shard.
+	Options      shard.RestoreOptions
+}
+
+// Result is the outcome for one shard of one table, or for the catalog. A Report can accompany Err.
+type Result struct {
+	Table  string
+	Shard  int
+	Report *shard.RestoreReport
+	Err    error
+	// IsLossUnknown says that saved rows can be absent that Report does not count.
+	IsLossUnknown bool
+}
+
+type run struct {
+	Cluster
+	Request
+	isStarted map[string]bool // By table UUID.
+
+	mutex      sync.Mutex // Serializes the calls of report, and guards groupCount.
+	report     func(groupCount int, result *Result)
+	groupCount int
+}
+
+// Restore restores the groups concurrently, and passes each result to report, one call at a time. A call without a
+// result announces a higher groupCount. An error means that request is invalid, and that report has not been called.
+func (c Cluster) Restore(ctx context.Context, request Request, report func(groupCount int, result *Result)) error {
+	options := request.Options
+	for _, name := range options.AssumeLost {
+		if _, ok := c.Topology.FindNode(name); !ok {
+			return errcode.New(errcode.BadArguments, "assume lost: the configuration has no node %q", name)
+		}
+	}
+	if len(options.AssumeLost) > 0 || options.FromParts || c.Catalog.GetState().Version == 0 {
+		c.Catalog.BroadcastLatestCatalog(ctx)
+	}
+	tables, err := catalog.Lookup(ctx, c.Catalog, request.SelectTables)
+	if err != nil {
+		return err
+	}
+	r := &run{Cluster: c, Request: request, isStarted: map[string]bool{}, report: report}
+	waitForCatalog := r.startCatalogRestore(ctx)
+	r.restoreTables(ctx, tables)
+	waitForCatalog()
+	// The restored catalog can have more tables. The selection fails only if its table has been dropped since.
+	if tables, err := request.SelectTables(c.Catalog.GetState()); err == nil {
+		r.restoreTables(ctx, tables)
+	}
+	return nil
+}
+
+func (r *run) startCatalogRestore(ctx context.Context) (waitForCatalog func()) {
+	done := make(chan struct{})
+	if r.Shard == 0 {
+		r.reportProgress(1, nil)
+		go func() {
+			defer close(done)
+			r.reportProgress(0, r.restoreCatalog(ctx))
+		}()
+		return func() { <-done }
+	}
+	go func() {
+		defer close(done)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), optionalCatalogTimeout)
+		defer cancel()
+		if err := r.restoreCatalog(ctx).Err; err != nil {
+			slog.Warn("cannot restore the catalog", "error", err)
+		}
+	}()
+	return func() {
+		select {
+		case <-done:
+		case <-time.After(optionalCatalogWait):
+		}
+	}
+}
+
+func (r *run) restoreCatalog(ctx context.Context) *Result {
+	result := r.restoreGroup(ctx, CatalogName, manifest.CatalogGroup)
+	if result.Err == nil && !r.Options.DryRun {
+		_, result.Err = r.Catalog.GetListableState(ctx) // A node without a copy would select no table.
+	}
+	return result
+}
+
+// restoreTables skips the tables of an earlier call.
+func (r *run) restoreTables(ctx context.Context, tables []*schema.Table) {
+	var names []string
+	var groups []manifest.GroupID
+	for _, table := range tables {
+		for number := 1; number <= table.ShardCount && !r.isStarted[table.UUID]; number++ {
+			if r.Shard == 0 || number == r.Shard {
+				names, groups = append(names, table.GetQualifiedName()), append(groups, manifest.GroupID{Table: table.UUID, Shard: number})
+			}
+		}
+		r.isStarted[table.UUID] = true
+	}
+	r.reportProgress(len(groups), nil)
+	wait.RunAll(groupConcurrency, len(groups), func(index int) error {
+		r.reportProgress(0, r.restoreGroup(ctx, names[index], groups[index]))
+		return nil
+	})
+}
+
+func (r *run) restoreGroup(ctx context.Context, name string, group manifest.GroupID) *Result {
+	report, err := r.Shards.Restore(ctx, group, r.Options)
+	isForced := r.Options.FromParts || slices.ContainsFunc(r.Options.AssumeLost, func(lostName string) bool {
+		lost, _ := r.Topology.FindNode(lostName)
+		return lost.Shard == group.Shard
+	})
+	// Only a history that is known to be complete lists every saved insert.
+	isLossUnknown := report == nil || report.AdoptedFrom == "" || isForced && report.Republished
+	return &Result{Table: name, Shard: group.Shard, Report: report, Err: err, IsLossUnknown: isLossUnknown}
+}
+
+func (r *run) reportProgress(addedGroupCount int, result *Result) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.groupCount += addedGroupCount
+	r.report(r.groupCount, result)
+}
