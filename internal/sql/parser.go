@@ -349,10 +349,7 @@ func (p *parser) parseSettingValue() string {
 	start := p.token.start
 	switch {
 	case p.token.is("{"):
-		if p.accept("{ }") {
-			return "{}"
-		}
-		p.failUnsupported("a map or a parameter as the value of a setting")
+		return FormatSettingMap(p.parseSettingMap())
 	case p.accept("-"):
 		if p.token.kind == tokenNumber {
 			return "-" + p.advance().text

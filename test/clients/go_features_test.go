@@ -2,6 +2,7 @@ package clients_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -59,6 +60,8 @@ func TestGoClientFeatures(t *testing.T) {
 	t.Run("bad_block", func(t *testing.T) { checkBadBlock(t, node) })
 	t.Run("profile_events", func(t *testing.T) { checkInsertProfileEvents(t, node) })
 	t.Run("cancel", func(t *testing.T) { checkCancel(t, node) })
+	t.Run("progress", func(t *testing.T) { checkProgress(t, node) })
+	t.Run("table_columns", func(t *testing.T) { checkTableColumns(t, node) })
 	t.Run("session", func(t *testing.T) { checkNativeSession(t, node) })
 }
 
@@ -225,5 +228,46 @@ func checkNativeSession(t *testing.T, node *clustertest.Node) {
 	}))
 	if names.Rows() != 2 || names.Row(0) != "session" {
 		t.Errorf("%d rows, expected 2 with the database of USE", names.Rows())
+	}
+}
+
+// checkProgress cancels an endless query when it reports rows.
+func checkProgress(t *testing.T, node *clustertest.Node) {
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
+	defer cancel()
+	ctx = clickhouse.Context(ctx, clickhouse.WithProgress(func(progress *clickhouse.Progress) {
+		if progress.Rows > 0 {
+			cancel()
+		}
+	}))
+	connection := openConnection(t, makeOptions(node, clickhouse.Native, clickhouse.CompressionLZ4))
+	if err := connection.Exec(ctx, "SELECT sum(cityHash64(number)) FROM system.numbers"); !errors.Is(err, context.Canceled) {
+		t.Errorf("error %v, expected the cancellation after a Progress packet", err)
+	}
+}
+
+// recordingSocket keeps the bytes that a client reads.
+type recordingSocket struct {
+	net.Conn
+	received strings.Builder
+}
+
+func (s *recordingSocket) Read(buffer []byte) (int, error) {
+	return io.TeeReader(s.Conn, &s.received).Read(buffer)
+}
+
+func checkTableColumns(t *testing.T, node *clustertest.Node) {
+	node.Query(t, "CREATE TABLE table_columns (id UInt8, name String DEFAULT 'none') ORDER BY id + 1")
+	options, socket := makeOptions(node, clickhouse.Native, clickhouse.CompressionNone), &recordingSocket{}
+	options.DialContext = func(ctx context.Context, address string) (_ net.Conn, err error) {
+		socket.Conn, err = (&tls.Dialer{Config: options.TLS}).DialContext(ctx, "tcp", address)
+		return socket, err
+	}
+	batch, err := openConnection(t, options).PrepareBatch(t.Context(), "INSERT INTO table_columns")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(batch.Append(uint8(1), "a"), batch.Send()))
+	const expected = "columns format version: 1\n2 columns:\n`id` UInt8\n`name` String\tDEFAULT\t\\'none\\'\n"
+	if actual := socket.received.String(); !strings.Contains(actual, expected) {
+		t.Errorf("the client received %q, expected %q in it", actual, expected)
 	}
 }

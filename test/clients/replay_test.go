@@ -120,6 +120,8 @@ func replayGrafana(t *testing.T, node *clustertest.Node) {
 			"SELECT name, is_aggregate FROM system.functions WHERE name LIKE 'uniq%'":                                                         "uniqExact 1",
 			`SELECT DISTINCT "host" FROM "logs"."grafana" ORDER BY "host" LIMIT 1000`:                                                         "b",
 			"SELECT count() FROM logs.grafana WHERE time >= fromUnixTimestamp64Milli(1700000005000) AND toDate(time) <= toDate('2023-11-14')": "2",
+			`SELECT sum(value) FROM "logs"."grafana"
+				settings additional_table_filters={'logs.grafana' : ' host = \'a\' '}`: "3",
 			`SELECT toStartOfInterval(toDateTime("time"), INTERVAL 60 second) AS "t", sum(value) FROM "logs"."grafana"
 				WHERE ("time" >= toDateTime(1699999000) AND "time" <= toDateTime(1700001000)) GROUP BY t ORDER BY t ASC LIMIT 1000`: "2023-11-14T22:13:00Z 3",
 		} {

@@ -5,10 +5,13 @@ import (
 	"bufio"
 	"bytes"
 	"compress/gzip"
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
 	"strings"
 	"testing"
@@ -29,7 +32,7 @@ func TestHTTPInterface(t *testing.T) {
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
 	for name, check := range map[string]func(*testing.T, *clustertest.Node){
 		"requests": checkRequests, "bad_input": checkBadInput, "truncated_body": checkTruncatedBody,
-		"error_after_output": checkErrorAfterOutput, "shell": checkShell,
+		"error_after_output": checkErrorAfterOutput, "shell": checkShell, "progress": checkProgressHeaders,
 	} {
 		t.Run(name, func(t *testing.T) {
 			node.Query(t, "CREATE TABLE "+name+" (id UInt32, name String DEFAULT 'none', day Date) ENGINE = MergeTree PARTITION BY day ORDER BY id")
@@ -72,6 +75,9 @@ func checkRequests(t *testing.T, node *clustertest.Node) {
 		{"POST", "/", "", padding(500_000) + "SELECT 8", 200, "8\n"},
 		{"POST", "/?session_id=s", "", "SET limit = 1", 200, ""},
 		{"POST", "/?session_id=s", "", "SELECT * FROM numbers(5)", 200, "Content-Length: 2"},
+		{"POST", "/?session_id=s&session_check=1&close_session=1", "", "SELECT * FROM numbers(5)", 200, "Content-Length: 2"},
+		{"POST", "/?session_id=s&session_check=1", "", "SELECT 1", 404, "Code: 372."},
+		{"POST", "/?http_write_exception_in_output_format=0&http_response_buffer_size=1&fsync_after_insert=1", "", "SELECT 1", 200, "1\n"},
 		{"POST", "/?session_id=other", "", "SELECT * FROM numbers(5)", 200, "Content-Length: 10"},
 
 		{"POST", withQuery(insert + "FORMAT TSV"), "", "1\n", 200, ""},
@@ -182,6 +188,33 @@ func checkTruncatedBody(t *testing.T, node *clustertest.Node) {
 	}
 	if actual := node.Query(t, "SELECT count() FROM truncated_body"); actual != "0" {
 		t.Errorf("%s rows were stored, expected none", actual)
+	}
+}
+
+// checkProgressHeaders kills an endless query after its first progress report. The error must still set the status.
+func checkProgressHeaders(t *testing.T, node *clustertest.Node) {
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
+	defer cancel()
+	reported, markReported := context.WithCancel(ctx)
+	defer markReported()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
+		if strings.Contains(header.Get("X-ClickHouse-Progress"), "read_rows") {
+			markReported()
+		}
+		return nil
+	}})
+	queryErrors := make(chan error, 1)
+	go func() {
+		_, err := node.Client.Execute(ctx, client.Request{
+			Query:    "SELECT sum(cityHash64(number)) FROM system.numbers",
+			Settings: map[string]string{"send_progress_in_http_headers": "1", "query_id": "progress"},
+		})
+		queryErrors <- err
+	}()
+	<-reported.Done()
+	node.Query(t, "KILL QUERY WHERE query_id = 'progress'")
+	if err := <-queryErrors; !errcode.Is(err, errcode.QueryWasCancelled) || ctx.Err() != nil {
+		t.Errorf("error %v, expected the cancellation after a progress report", err)
 	}
 }
 

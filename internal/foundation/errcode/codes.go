@@ -62,6 +62,7 @@ const (
 	MetadataMismatch                 Code = 342
 	CannotInsertNullInOrdinaryColumn Code = 349
 	AllReplicasAreStale              Code = 369
+	SessionNotFound                  Code = 372
 	NoCommonType                     Code = 386
 	QueryWasCancelled                Code = 394
 	TooManyRowsOrBytes               Code = 396
@@ -137,6 +138,7 @@ var descriptions = map[Code]struct {
 	MetadataMismatch:                 {"METADATA_MISMATCH", http.StatusServiceUnavailable},
 	CannotInsertNullInOrdinaryColumn: {"CANNOT_INSERT_NULL_IN_ORDINARY_COLUMN", http.StatusBadRequest},
 	AllReplicasAreStale:              {"ALL_REPLICAS_ARE_STALE", http.StatusServiceUnavailable},
+	SessionNotFound:                  {"SESSION_NOT_FOUND", http.StatusNotFound},
 	NoCommonType:                     {"NO_COMMON_TYPE", http.StatusBadRequest},
 	QueryWasCancelled:                {"QUERY_WAS_CANCELLED", http.StatusInternalServerError},
 	TooManyRowsOrBytes:               {"TOO_MANY_ROWS_OR_BYTES", http.StatusBadRequest},

@@ -20,6 +20,7 @@ const (
 	HeaderDatabase      = "X-ClickHouse-Database"
 	HeaderFormat        = "X-ClickHouse-Format"
 	HeaderQueryID       = "X-ClickHouse-Query-Id"
+	HeaderProgress      = "X-ClickHouse-Progress"
 	HeaderSummary       = "X-ClickHouse-Summary"
 	HeaderTimeZone      = "X-ClickHouse-Timezone"
 	HeaderDisplayName   = "X-ClickHouse-Server-Display-Name"

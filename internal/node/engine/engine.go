@@ -94,6 +94,8 @@ func (e *Engine) Execute(ctx context.Context, session *Session, statement sql.St
 	ctx, x.process = e.processes.add(ctx, session)
 	defer e.processes.remove(x.process)
 	x.output = output
+	stopProgress := x.startProgress()
+	defer stopProgress()
 	if err = x.execute(ctx, statement); err != nil && x.process.isKilled.Load() && errcode.Is(err, errcode.QueryWasCancelled) {
 		err = errcode.New(errcode.QueryWasCancelled, "the statement was cancelled by KILL QUERY")
 	}

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"time"
+
 	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -18,6 +20,10 @@ type Session struct {
 	// OnStart, if not nil, is called before the WriteHeader of a query. stale says whether the result can lack
 	// acknowledged inserts.
 	OnStart func(stale bool)
+	// OnProgress, if not nil, is called on another goroutine after each ProgressInterval of Execute, with the counts so far.
+	// It never runs concurrently with OnStart or with a method of the output.
+	OnProgress       func(Result)
+	ProgressInterval time.Duration
 }
 
 // GetSettings returns the settings of the session with the SETTINGS clause of statement applied.

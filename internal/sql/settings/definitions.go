@@ -1,13 +1,21 @@
 package settings
 
 import (
+	"maps"
 	"math"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
-var definitions = map[string]definition{
+// definitions holds every accepted setting.
+var definitions = func() map[string]definition {
+	all := maps.Clone(compatibilityDefinitions)
+	maps.Copy(all, implementedDefinitions)
+	return all
+}()
+
+var implementedDefinitions = map[string]definition{
 	"insert_deduplication_token": define(stringType, "", func(s *Settings) *string { return &s.InsertDeduplicationToken },
 		"The block ID of an insert. A retry with the same token is counted once."),
 	"insert_deduplicate": define(boolType, "1", func(s *Settings) *bool { return &s.InsertDeduplicate },
@@ -44,6 +52,8 @@ var definitions = map[string]definition{
 		"An OFFSET applied to the result of a query."),
 	"join_use_nulls": define(boolType, "0", func(s *Settings) *bool { return &s.JoinUseNulls },
 		"1 fills the unmatched side of an outer join with NULL, 0 with default values."),
+	"additional_table_filters": define(newStringType("Map", stringType.parse), "{}",
+		func(s *Settings) *string { return &s.AdditionalTableFilters }, "A condition for each read of a table, as in {'events': 'cost > 0'}."),
 	"readonly": defineReadonly(),
 
 	"describe_include_subcolumns": define(boolType, "0", func(s *Settings) *bool { return &s.DescribeIncludeSubcolumns },
@@ -85,79 +95,14 @@ var definitions = map[string]definition{
 
 	"wait_end_of_query": define(boolType, "0", func(s *Settings) *bool { return &s.WaitEndOfQuery },
 		"1 buffers an HTTP response, so that its status reports a late error."),
+	"send_progress_in_http_headers": define(boolType, "0", func(s *Settings) *bool { return &s.SendProgressInHTTPHeaders },
+		"1 sends the header X-ClickHouse-Progress while a statement runs."),
+	"http_headers_progress_interval_ms": define(newIntType(math.MaxInt32), "100",
+		func(s *Settings) *int { return &s.HTTPProgressIntervalMilliseconds }, "The milliseconds between those headers."),
+	"interactive_delay": define(newIntType(math.MaxInt32), "100000", func(s *Settings) *int { return &s.InteractiveDelayMicroseconds },
+		"The microseconds between the Progress packets of the native protocol."),
 	"network_compression_method": define(newEnumType("lz4", "lz4hc", "zstd", "none"), "lz4",
 		func(s *Settings) *string { return &s.NetworkCompressionMethod }, "The compression of result blocks."),
-
-	// Other values of these would change results.
-	"additional_table_filters":                 defineFixed("Map", "{}", ""),
-	"additional_result_filter":                 defineFixed("String", ""),
-	"aggregate_functions_null_for_empty":       defineFixed("Bool", "0"),
-	"count_distinct_implementation":            defineFixed("String", "uniqexact"),
-	"extremes":                                 defineFixed("Bool", "0"),
-	"final":                                    defineFixed("Bool", "0"),
-	"enable_positional_arguments":              defineFixed("Bool", "1"),
-	"input_format_allow_errors_num":            defineFixed("UInt64", "0"),
-	"input_format_allow_errors_ratio":          defineFixed("Float", "0"),
-	"input_format_defaults_for_omitted_fields": defineFixed("Bool", "1"),
-	"input_format_with_names_use_header":       defineFixed("Bool", "1"),
-	"join_default_strictness":                  defineFixed("String", "all"),
-	"prefer_column_name_to_alias":              defineFixed("Bool", "0"),
-	"read_overflow_mode":                       defineFixed("String", "throw"),
-	"result_overflow_mode":                     defineFixed("String", "throw"),
-	"session_timezone":                         defineFixed("String", "", "utc"),
-	"timeout_overflow_mode":                    defineFixed("String", "throw"),
-	"transform_null_in":                        defineFixed("Bool", "0"),
-
-	// An insert is always durable on two replicas before it is acknowledged, and DDL is always synchronous.
-	"alter_sync":                        defineIgnored("UInt64", "1"),
-	"async_insert":                      defineIgnored("Bool", "0"),
-	"async_insert_busy_timeout_ms":      defineIgnored("Milliseconds", "200"),
-	"async_insert_deduplicate":          defineIgnored("Bool", "1"),
-	"async_insert_max_data_size":        defineIgnored("UInt64", "10485760"),
-	"async_insert_max_query_number":     defineIgnored("UInt64", "450"),
-	"distributed_foreground_insert":     defineIgnored("Bool", "1"),
-	"insert_distributed_sync":           defineIgnored("Bool", "1"),
-	"insert_quorum":                     defineIgnored("UInt64", "2"),
-	"insert_quorum_parallel":            defineIgnored("Bool", "1"),
-	"insert_quorum_timeout":             defineIgnored("Milliseconds", "600000"),
-	"materialize_ttl_after_modify":      defineIgnored("Bool", "1"),
-	"mutations_sync":                    defineIgnored("UInt64", "0"),
-	"replication_alter_partitions_sync": defineIgnored("UInt64", "1"),
-	"wait_for_async_insert":             defineIgnored("Bool", "1"),
-	"wait_for_async_insert_timeout":     defineIgnored("Seconds", "120"),
-
-	// These tune parts of ClickHouse that have no counterpart here.
-	"allow_experimental_analyzer":                  defineIgnored("Bool", "1"),
-	"allow_suspicious_low_cardinality_types":       defineIgnored("Bool", "1"),
-	"cancel_http_readonly_queries_on_client_close": defineIgnored("Bool", "1"),
-	"connect_timeout":                              defineIgnored("Seconds", "10"),
-	"enable_analyzer":                              defineIgnored("Bool", "1"),
-	"enable_http_compression":                      defineIgnored("Bool", "0"),
-	"http_headers_progress_interval_ms":            defineIgnored("UInt64", "100"),
-	"http_zlib_compression_level":                  defineIgnored("Int64", "3"),
-	"input_format_parallel_parsing":                defineIgnored("Bool", "1"),
-	"join_algorithm":                               defineIgnored("String", "hash"),
-	"load_balancing":                               defineIgnored("String", "random"),
-	"log_comment":                                  defineIgnored("String", ""),
-	"log_queries":                                  defineIgnored("Bool", "0"),
-	"max_bytes_before_external_group_by":           defineIgnored("UInt64", "0"),
-	"max_bytes_before_external_sort":               defineIgnored("UInt64", "0"),
-	"max_insert_block_size":                        defineIgnored("UInt64", "1048449"),
-	"max_insert_threads":                           defineIgnored("UInt64", "0"),
-	"max_partitions_per_insert_block":              defineIgnored("UInt64", "100"),
-	"max_query_size":                               defineIgnored("UInt64", "1048576"),
-	"min_insert_block_size_bytes":                  defineIgnored("UInt64", "268402944"),
-	"min_insert_block_size_rows":                   defineIgnored("UInt64", "1048449"),
-	"network_zstd_compression_level":               defineIgnored("Int64", "1"),
-	"optimize_move_to_prewhere":                    defineIgnored("Bool", "1"),
-	"optimize_read_in_order":                       defineIgnored("Bool", "1"),
-	"prefer_localhost_replica":                     defineIgnored("Bool", "1"),
-	"send_logs_level":                              defineIgnored("String", "fatal"),
-	"send_progress_in_http_headers":                defineIgnored("Bool", "0"),
-	"send_timeout":                                 defineIgnored("Seconds", "300"),
-	"use_query_cache":                              defineIgnored("Bool", "0"),
-	"use_query_condition_cache":                    defineIgnored("Bool", "0"),
-	"use_uncompressed_cache":                       defineIgnored("Bool", "0"),
 }
 
 func defineReadonly() definition {

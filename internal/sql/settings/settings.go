@@ -2,7 +2,7 @@
 //
 // A setting is implemented, or accepted because it cannot change a result, or accepted only with the value
 // that describes what Lodestone does. Any other name or value is refused, so no setting that would change a
-// result is ignored. definitions.go lists them all.
+// result is ignored. definitions.go and compatibility.go list them all.
 package settings
 
 import (
@@ -43,7 +43,8 @@ type Settings struct {
 	Limit                       uint64
 	Offset                      uint64
 	JoinUseNulls                bool
-	Readonly                    int // 1 and 2 allow only reads. A session cannot lower it.
+	AdditionalTableFilters      string // A map literal.
+	Readonly                    int    // 1 and 2 allow only reads. A session cannot lower it.
 
 	// Other statements.
 	DescribeIncludeSubcolumns   bool
@@ -67,8 +68,11 @@ type Settings struct {
 	DateTimeOutputFormat               string // simple, iso or unix_timestamp.
 
 	// Transport.
-	WaitEndOfQuery           bool
-	NetworkCompressionMethod string // lz4, lz4hc, zstd or none.
+	WaitEndOfQuery                   bool
+	SendProgressInHTTPHeaders        bool
+	HTTPProgressIntervalMilliseconds int
+	InteractiveDelayMicroseconds     int
+	NetworkCompressionMethod         string // lz4, lz4hc, zstd or none.
 }
 
 // Default returns the default settings.

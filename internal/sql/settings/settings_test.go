@@ -35,7 +35,7 @@ func TestSetRefusesValues(t *testing.T) {
 		{"max_memory_usage", "99999999999Ti", errcode.BadArguments},
 		{"max_execution_time", "nan", errcode.BadArguments},
 		{"read_scope", "shard", errcode.BadArguments},
-		{"additional_table_filters", "{'t': 'a = 1'}", errcode.NotImplemented},
+		{"additional_result_filter", "a = 1", errcode.NotImplemented},
 		{"readonly", "0", errcode.Readonly},
 	} {
 		original := Default()

@@ -129,6 +129,9 @@ func (i *Insert) resolveColumns() error {
 // Fields returns the columns that the insert can supply, in the order of the statement.
 func (i *Insert) Fields() []column.Field { return i.fields }
 
+// Table returns the definition under which the insert began.
+func (i *Insert) Table() *schema.Table { return i.table }
+
 // Attach makes the insert use and release admission. A server calls it before it decodes any data, so
 // that decoding counts against the node's limits. Otherwise the first Append waits for admission.
 func (i *Insert) Attach(admission *Admission) error {

@@ -21,6 +21,8 @@ type parameters struct {
 	queryID          string
 	sessionID        string
 	sessionTimeout   time.Duration
+	checksSession    bool
+	closesSession    bool
 	compress         bool // The response is in checksummed frames.
 	decompress       bool // The body is.
 	protocolRevision int
@@ -65,6 +67,10 @@ func (p *parameters) set(name, value string) (err error) {
 		var seconds uint64
 		seconds, err = strconv.ParseUint(value, 10, 32)
 		p.sessionTimeout = min(time.Duration(seconds)*time.Second, maxSessionTimeout)
+	case "session_check":
+		p.checksSession, err = strconv.ParseBool(value)
+	case "close_session":
+		p.closesSession, err = strconv.ParseBool(value)
 	case "compress":
 		p.compress, err = strconv.ParseBool(value)
 	case "decompress":
@@ -72,7 +78,7 @@ func (p *parameters) set(name, value string) (err error) {
 	case "client_protocol_version":
 		p.protocolRevision, err = strconv.Atoi(value)
 	case "user", "password": // The authenticator reads them.
-	case "quota_key", "session_check", "close_session", "buffer_size", "stacktrace": // They cannot change a result.
+	case "quota_key", "buffer_size", "stacktrace": // They cannot change a result.
 	default:
 		if parameterName, ok := strings.CutPrefix(name, "param_"); ok {
 			p.values[parameterName] = value

@@ -33,6 +33,8 @@ type response struct {
 	// frames is not nil if the output is compressed. It writes to the response.
 	frames  *compress.Writer
 	summary httpwire.Summary
+	// hasProgressHeader makes the final response repeat the summary as progress.
+	hasProgressHeader bool
 }
 
 // setHeader keeps the letter case of name, for scripts that match ClickHouse's spelling.
@@ -61,9 +63,28 @@ func (r *response) Write(data []byte) (int, error) {
 	return len(data), r.send(data)
 }
 
-func (r *response) sendBuffer() error {
+func (r *response) setSummaryHeader(name string) {
 	summary, _ := json.Marshal(r.summary) // Integers always encode.
-	r.setHeader(httpwire.HeaderSummary, string(summary))
+	r.setHeader(name, string(summary))
+}
+
+// sendProgress sends the summary in an interim response, so that a later error still sets the status. 100 is the only
+// interim status that Python's http.client skips.
+func (r *response) sendProgress(elapsed time.Duration) {
+	if r.exceptionTag != "" {
+		return
+	}
+	r.summary.ElapsedNanos = uint64(elapsed)
+	r.setSummaryHeader(httpwire.HeaderProgress)
+	_ = r.controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // On a closed connection the write fails too.
+	r.writer.WriteHeader(http.StatusContinue)
+}
+
+func (r *response) sendBuffer() error {
+	r.setSummaryHeader(httpwire.HeaderSummary)
+	if r.hasProgressHeader {
+		r.setSummaryHeader(httpwire.HeaderProgress)
+	}
 	buffer := r.buffer
 	r.buffer = nil
 	return r.send(buffer)

@@ -37,16 +37,22 @@ type sessionStore struct {
 }
 
 // load returns the state of the session, or the initial state, and extends the session by timeout.
-func (s *sessionStore) load(key sessionKey, timeout time.Duration) sessionState {
+func (s *sessionStore) load(key sessionKey, timeout time.Duration) (state sessionState, isStored bool) {
 	if key.id != "" {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if session := s.sessions[key]; session != nil && time.Now().Before(session.expiryTime) {
 			session.expiryTime = time.Now().Add(timeout)
-			return session.sessionState
+			return session.sessionState, true
 		}
 	}
-	return sessionState{settings: settings.Default()}
+	return sessionState{settings: settings.Default()}, false
+}
+
+func (s *sessionStore) remove(key sessionKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.sessions, key)
 }
 
 func (s *sessionStore) store(key sessionKey, timeout time.Duration, state sessionState) error {

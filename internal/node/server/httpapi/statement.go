@@ -74,6 +74,9 @@ func (x *statement) run() error {
 	if err := x.openSession(); err != nil {
 		return err
 	}
+	if x.parameters.closesSession {
+		defer x.sessions.remove(x.sessionKey)
+	}
 	parsed, text, err := x.readStatement()
 	if err != nil {
 		return err
@@ -81,6 +84,7 @@ func (x *statement) run() error {
 	if x.settings, err = x.session.GetSettings(parsed); err != nil {
 		return err
 	}
+	x.response.hasProgressHeader = x.settings.SendProgressInHTTPHeaders
 	if insert, ok := parsed.(*sql.Insert); ok && insert.Select == nil {
 		x.session.QueryText = text[:insert.DataOffset]
 		return x.runInsert(insert, text[insert.DataOffset:])
@@ -103,7 +107,10 @@ func (x *statement) openSession() error {
 		return err
 	}
 	x.sessionKey = sessionKey{user.Name, x.parameters.sessionID}
-	state := x.sessions.load(x.sessionKey, x.parameters.sessionTimeout)
+	state, isStored := x.sessions.load(x.sessionKey, x.parameters.sessionTimeout)
+	if x.parameters.checksSession && !isStored {
+		return errcode.New(errcode.SessionNotFound, "session %.100q has expired, or has run no SET or USE on this node", x.sessionKey.id)
+	}
 	x.session = engine.Session{
 		User: user, Database: cmp.Or(x.parameters.database, state.database), Settings: state.settings,
 		Parameters: x.parameters.values, QueryID: x.parameters.queryID, ClientAddress: x.request.RemoteAddr,
@@ -168,7 +175,7 @@ func (x *statement) changeSession(parsed sql.Statement) error {
 	if x.sessionKey.id == "" {
 		return errcode.New(errcode.BadArguments, "SET and USE have no effect over HTTP without the URL parameter session_id")
 	}
-	state := x.sessions.load(x.sessionKey, x.parameters.sessionTimeout)
+	state, _ := x.sessions.load(x.sessionKey, x.parameters.sessionTimeout)
 	x.session.Database, x.session.Settings = state.database, state.settings
 	if _, err := x.config.Engine.Execute(x.request.Context(), &x.session, parsed, nil); err != nil {
 		return err
@@ -191,6 +198,13 @@ func (x *statement) execute(parsed sql.Statement) error {
 	}
 	output := &resultWriter{Writer: writer, response: &x.response, formatName: formatName}
 	x.session.OnStart = func(isStale bool) { x.recordResult(engine.Result{Stale: isStale}) }
+	if x.settings.SendProgressInHTTPHeaders && x.request.ProtoAtLeast(1, 1) {
+		x.session.ProgressInterval = time.Duration(x.settings.HTTPProgressIntervalMilliseconds) * time.Millisecond
+		x.session.OnProgress = func(result engine.Result) {
+			x.recordResult(result)
+			x.response.sendProgress(time.Since(start))
+		}
+	}
 	result, err := x.config.Engine.Execute(x.request.Context(), &x.session, parsed, output)
 	if err != nil {
 		return err

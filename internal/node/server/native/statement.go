@@ -32,20 +32,21 @@ const (
 // statement is one Query packet and its exchange. It implements column.BlockWriter for the result.
 type statement struct {
 	*connection
-	query     queryPacket
-	admission *ingest.Admission // Nil until a large Query packet or the data of an INSERT arrives.
-	settings  settings.Settings
-	fields    []column.Field // Of the blocks that are sent.
-	profile   proto.Profile
-	progress  proto.Progress
+	query        queryPacket
+	admission    *ingest.Admission // Nil until a large Query packet or the data of an INSERT arrives.
+	settings     settings.Settings
+	fields       []column.Field // Of the blocks that are sent.
+	profile      proto.Profile
+	progress     proto.Progress // The totals of the statement.
+	sentProgress proto.Progress // The sums of the Progress packets.
+	startTime    time.Time
 	// blockBuffer holds a block before compression.
 	blockBuffer []byte
 }
 
 // runQuery handles a Query packet. If it returns nil, it has appended EndOfStream.
 func (c *connection) runQuery() error {
-	start := time.Now()
-	s := &statement{connection: c}
+	s := &statement{connection: c, startTime: time.Now()}
 	defer s.releaseAdmission()
 	if err := s.readQuery(); err != nil {
 		return protocolError{err}
@@ -62,9 +63,7 @@ func (c *connection) runQuery() error {
 	if s.profile.Blocks > 0 {
 		s.profile.EncodeAware(&c.output, c.revision)
 	}
-	s.progress.ElapsedNs = uint64(time.Since(start))
-	proto.ServerCodeProgress.Encode(&c.output)
-	s.progress.EncodeAware(&c.output, c.revision)
+	s.appendProgress()
 	proto.ServerCodeEndOfStream.Encode(&c.output)
 	return nil
 }
@@ -155,6 +154,14 @@ func (s *statement) execute(session *engine.Session, parsed sql.Statement) error
 			s.appendWarning(session.QueryID, staleWarning)
 		}
 	}
+	session.ProgressInterval = time.Duration(s.settings.InteractiveDelayMicroseconds) * time.Microsecond
+	session.OnProgress = func(result engine.Result) {
+		s.progress = proto.Progress{Rows: result.ReadRows, Bytes: result.ReadBytes}
+		s.appendProgress()
+		if s.flush() != nil {
+			_ = s.socket.Close() // The output can end inside a packet. The goroutine of startPeek then cancels the statement.
+		}
+	}
 	result, err := s.server.config.Engine.Execute(ctx, session, parsed, s)
 	// For any other statement, EndOfStream would say that it took effect.
 	if _, isSelect := parsed.(*sql.Select); isSelect && errcode.Is(err, errcode.QueryWasCancelled) && errors.Is(context.Cause(ctx), errCancelled) {
@@ -165,6 +172,18 @@ func (s *statement) execute(session *engine.Session, parsed sql.Statement) error
 		s.profile.AppliedLimit, s.profile.RowsBeforeLimit, s.profile.CalculatedRowsBeforeLimit = true, *result.RowsBeforeLimit, true
 	}
 	return err
+}
+
+// appendProgress appends a Progress packet, which holds the increments since the previous one.
+func (s *statement) appendProgress() {
+	sent, total := s.sentProgress, s.progress
+	// A query that restarts with a newer catalog counts from 0 again.
+	total.Rows, total.Bytes, total.ElapsedNs = max(total.Rows, sent.Rows), max(total.Bytes, sent.Bytes), uint64(time.Since(s.startTime))
+	increment := total
+	increment.Rows, increment.Bytes, increment.ElapsedNs = total.Rows-sent.Rows, total.Bytes-sent.Bytes, total.ElapsedNs-sent.ElapsedNs
+	s.sentProgress = total
+	proto.ServerCodeProgress.Encode(&s.output)
+	increment.EncodeAware(&s.output, s.revision)
 }
 
 func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) error {
@@ -238,6 +257,7 @@ func (s *statement) releaseAdmission() {
 // receiveBlocks sends the header of an INSERT and appends the client's blocks.
 func (s *statement) receiveBlocks(insert *ingest.Insert) error {
 	s.fields = insert.Fields()
+	appendTableColumns(&s.output, insert.Table().Columns)
 	s.appendBlock(proto.ServerCodeData, nil)
 	if err := s.flush(); err != nil {
 		return err

@@ -84,7 +84,8 @@ func (b *binder) newSource(source Source, table *scopeTable, definitions []schem
 			table: table, name: definition.Name, column: field.Name, notInAsterisk: definition.DefaultKind == schema.Materialized,
 		})
 	}
-	return &Pipeline{Source: source}, columns, nil
+	pipeline := &Pipeline{Source: source}
+	return pipeline, columns, b.addTableFilter(pipeline, table, columns)
 }
 
 func (b *binder) analyzeNumbers(table *scopeTable, numbers *Numbers) (*Pipeline, []scopeColumn, error) {
