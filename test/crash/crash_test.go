@@ -35,7 +35,9 @@ var losses = []loss{{disk: true, registry: true}, {}, {disk: true}, {disk: true,
 // stopped, the others hold the only two copies of each insert.
 type scenario struct {
 	limits replication.Limits
-	run    func(r *recorder, roles []int)
+	// hasEmptyDisk says that a further lost disk can leave one journal, which needs an operator.
+	hasEmptyDisk bool
+	run          func(r *recorder, roles []int)
 }
 
 // smallLimits makes every few entries a checkpoint of several transactions, and trims the whole log.
@@ -120,7 +122,7 @@ func TestCrashDuringRestore(t *testing.T) {
 }
 
 func TestCrashDuringRecoveryOfEmptyDisk(t *testing.T) {
-	runScenario(t, scenario{limits: smallLimits, run: func(r *recorder, roles []int) {
+	runScenario(t, scenario{hasEmptyDisk: true, limits: smallLimits, run: func(r *recorder, roles []int) {
 		r.insert(0, 1, 2)
 		r.Optimize()
 		r.Sync()
@@ -202,7 +204,10 @@ func runScenario(t *testing.T, selected scenario) {
 			recoveries.Go(func() {
 				defer func() { <-slots }()
 				t.Run(fmt.Sprintf("%s %+v", crashed.name, selectedLoss), func(t *testing.T) {
-					recovered := r.startImage(t, crashed, selectedLoss, roles, clusterName)
+					recovered, otherHolder := r.startImage(t, crashed, selectedLoss, roles, clusterName)
+					if selected.hasEmptyDisk && selectedLoss.disk {
+						recovered.Restore(shard.RestoreOptions{AssumeLost: []string{otherHolder.Name}})
+					}
 					checkRecovery(t, recovered, crashed.client)
 				})
 			})
@@ -212,7 +217,7 @@ func runScenario(t *testing.T, selected scenario) {
 	t.Logf("%d operations, %d distinct images, %d recoveries", r.operationCount, len(r.images), recoveryCount)
 }
 
-func (r *recorder) startImage(t *testing.T, crashed *image, selected loss, roles []int, clusterName string) *shardtest.Shard {
+func (r *recorder) startImage(t *testing.T, crashed *image, selected loss, roles []int, clusterName string) (*shardtest.Shard, *shardtest.Replica) {
 	recovered := shardtest.New(t, r.etcd, clusterName)
 	recovered.Configure = r.Configure
 	recovered.Catalog.Store(crashed.catalog)
@@ -231,7 +236,7 @@ func (r *recorder) startImage(t *testing.T, crashed *image, selected loss, roles
 		}
 	}
 	recovered.Start(roles...)
-	return recovered
+	return recovered, recovered.Replicas[otherHolder]
 }
 
 func checkRecovery(t *testing.T, recovered *shardtest.Shard, client clientState) {

@@ -43,6 +43,8 @@ func TestTwoDisksAndRegistryLost(t *testing.T) {
 			}
 			require.NoError(t, f.EraseCoordinators(t.Context()))
 			f.startNodes(f.Nodes...)
+			f.waitForRefusal(survivor, "may lack saved inserts")
+			f.runRestore(0, "--assume-lost", nodes[0].Name)
 			f.verifyReplicas()
 			f.retryBatches(nodes[0], true, batches...)
 		})

@@ -53,6 +53,7 @@ type fixture struct {
 	t        *testing.T
 	registry *clientv3.Client
 	prefix   string // Of the table's registry keys.
+	shardID  int    // If not 0, the shard that takes every batch.
 
 	mutex      sync.Mutex
 	batchCount int
@@ -82,6 +83,14 @@ func buildInsert(batch int) (request client.Request, sums [partitionCount]uint64
 		request.Data = fmt.Appendf(request.Data, "%d,%d,%d\n", batch, row%partitionCount, payload)
 	}
 	return request, sums
+}
+
+func (f *fixture) buildRequest(batch int) client.Request {
+	request, _ := buildInsert(batch)
+	if f.shardID != 0 {
+		request.Query = strings.Replace(request.Query, "FORMAT", fmt.Sprintf("SETTINGS insert_shard_id = %d FORMAT", f.shardID), 1)
+	}
+	return request
 }
 
 func (f *fixture) query(node *clustertest.Node, statement string) string {
@@ -140,8 +149,7 @@ func (f *fixture) allocateBatch() int {
 
 // saveBatch inserts batch until it is acknowledged. Any goroutine can call it.
 func (f *fixture) saveBatch(node *clustertest.Node, batch int) (isDuplicate bool, err error) {
-	request, _ := buildInsert(batch)
-	result, err := node.ExecuteWithRetries(f.t, request)
+	result, err := node.ExecuteWithRetries(f.t, f.buildRequest(batch))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for partition := range partitionCount {
@@ -174,8 +182,7 @@ func (f *fixture) retryBatches(node *clustertest.Node, expectedDuplicate bool, b
 // requireRefusal sends a new batch once, and requires a retryable error that contains expectedText.
 func (f *fixture) requireRefusal(node *clustertest.Node, expectedText string) {
 	f.t.Helper()
-	request, _ := buildInsert(f.allocateBatch())
-	if _, err := node.Execute(f.t, request); !client.IsRetryable(err) || !strings.Contains(err.Error(), expectedText) {
+	if _, err := node.Execute(f.t, f.buildRequest(f.allocateBatch())); !client.IsRetryable(err) || !strings.Contains(err.Error(), expectedText) {
 		f.t.Fatalf("insert through %s: error %v, expected a retryable error with %q", node.Name, err, expectedText)
 	}
 }

@@ -195,7 +195,7 @@ func forkByOldDisk(t *testing.T, writeBranch func(*fixture)) *fixture {
 	replaceDisk(t, rewound, oldDisk)
 	require.NoError(t, f.RestoreSnapshot(t.Context(), snapshotPath))
 	f.startNodes(rewound, lagging)
-	f.requireRefusal(lagging, "restored from a snapshot")
+	f.waitForRefusal(lagging, "restored from a snapshot")
 	f.runRestore(0, "--assume-lost", holder.Name)
 	f.insertBatches(lagging, 2)
 	return f
