@@ -16,7 +16,7 @@ endif
 .PHONY: build check lint test race install-linter install-node-packages release clean
 
 build:
-	go build -o bin/lodestone ./cmd/lodestone
+	go build -buildvcs=auto -o bin/lodestone ./cmd/lodestone
 
 check: lint test race
 

@@ -163,7 +163,7 @@ func (n *node) assembleServices() error {
 		return err
 	}
 	n.addCleanup(func() { _ = etcd.Close() })
-	n.peerServer = peer.NewServer(peer.ServerConfig{ClusterName: cluster.ClusterName, NodeName: n.Name, TLS: memberTLS, Logger: n.Logger,
+	n.peerServer = peer.NewServer(peer.ServerConfig{Topology: nodes, NodeName: n.Name, TLS: memberTLS, Logger: n.Logger,
 		HandshakeLimit: n.descriptors.peerHandshakeCount})
 	n.peerClient = peer.NewClient(peer.ClientConfig{Topology: nodes, TLS: memberTLS, LocalServer: n.peerServer})
 	n.addCleanup(n.peerClient.Close)

@@ -30,7 +30,8 @@ const (
 	detachedDirectory  = "detached"
 	salvageDirectory   = "salvage"
 
-	directoryVersion = 1
+	minDirectoryVersion = 1
+	directoryVersion    = 2
 )
 
 // identity binds a data directory to one replica.
@@ -47,10 +48,11 @@ func (i identity) String() string {
 	return fmt.Sprintf("node %s of shard %d in cluster %s with cluster_id %q", i.Node, i.Shard, i.Cluster, i.ClusterID)
 }
 
-// openDataDirectory locks the directory, and checks or creates its identity.
+// openDataDirectory locks the directory, and checks or creates its identity. It raises the format version
+// before anything else is written, so that an older build refuses the directory instead of misreading it.
 func openDataDirectory(config Config, node topology.Node) (lock io.Closer, diskID uint64, err error) {
 	filesystem, directory := config.FS, config.DataDirectory
-	if err := durable.CreateDirectory(filesystem, filesystem.PathJoin(directory, tablesDirectory)); err != nil {
+	if err := durable.CreateDirectory(filesystem, directory); err != nil {
 		return nil, 0, err
 	}
 	if lock, err = filesystem.Lock(filesystem.PathJoin(directory, lockFile)); err != nil {
@@ -65,11 +67,18 @@ func openDataDirectory(config Config, node topology.Node) (lock io.Closer, diskI
 	switch err = readJSON(filesystem, path, &actual); {
 	case errors.Is(err, fs.ErrNotExist):
 		actual, err = expected, writeJSON(filesystem, path, expected)
+	case actual.FormatVersion > directoryVersion || err == nil && actual.FormatVersion < minDirectoryVersion:
+		err = fmt.Errorf("data directory %s has format version %d, and this build reads versions %d to %d: see docs/upgrades.md",
+			directory, actual.FormatVersion, minDirectoryVersion, directoryVersion)
 	case err != nil:
-	case actual.FormatVersion != directoryVersion:
-		err = fmt.Errorf("data directory %s has format version %d, expected %d", directory, actual.FormatVersion, directoryVersion)
 	case actual.String() != expected.String():
 		err = fmt.Errorf("data directory %s belongs to %s, but this process is %s", directory, actual, expected)
+	case actual.FormatVersion < directoryVersion:
+		actual.FormatVersion = directoryVersion
+		err = writeJSON(filesystem, path, actual)
+	}
+	if err == nil {
+		err = durable.CreateDirectory(filesystem, filesystem.PathJoin(directory, tablesDirectory))
 	}
 	return lock, actual.DiskID, err
 }

@@ -51,7 +51,7 @@ func getCPUTime(b *testing.B) time.Duration {
 }
 
 func startPeerUpload(b *testing.B, tlsConfig *tls.Config, listener net.Listener, payload []byte) func() error {
-	server := peer.NewServer(peer.ServerConfig{NodeName: "s1r1", TLS: tlsConfig})
+	server := peer.NewServer(peer.ServerConfig{Topology: &topology.Topology{}, NodeName: "s1r1", TLS: tlsConfig})
 	b.Cleanup(server.Close)
 	received := make([]byte, len(payload))
 	streamMethod.Handle(server, func(_ context.Context, _ *message, stream *peer.Stream) error {

@@ -182,7 +182,7 @@ func (c *Client) connectNode(nodeName, address string) (*connection, error) {
 	if err == nil {
 		stopWatch := context.AfterFunc(ctx, func() { _ = opened.Close() })
 		connected := newConnection(opened)
-		err = exchangeHello(connected, hello{protocolVersion, c.config.Topology.ClusterName, nodeName})
+		err = exchangeHello(connected, newHello(c.config.Topology, c.getOwnName(), nodeName))
 		if stopWatch() && err == nil {
 			return connected, nil
 		}
@@ -192,6 +192,14 @@ func (c *Client) connectNode(nodeName, address string) (*connection, error) {
 		return nil, fmt.Errorf("connect to %s: no response within %v", address, connectTimeout)
 	}
 	return nil, fmt.Errorf("connect to %s: %w", address, err)
+}
+
+// getOwnName returns "" if the client belongs to no node.
+func (c *Client) getOwnName() string {
+	if c.config.LocalServer == nil {
+		return ""
+	}
+	return c.config.LocalServer.config.NodeName
 }
 
 func (c *Client) openTransport(ctx context.Context, nodeName, address string) (transport, error) {
@@ -205,27 +213,6 @@ func (c *Client) openTransport(ctx context.Context, nodeName, address string) (t
 		return nil, err
 	}
 	return newSocketTransport(dialed, c.config.TLS, tls.Client), nil
-}
-
-func exchangeHello(c *connection, message hello) error {
-	if err := c.appendValue(frameHello, message); err != nil {
-		return err
-	}
-	if err := c.flushOutput(nil); err != nil {
-		return err
-	}
-	kind, err := c.readHeader()
-	if err != nil {
-		return err
-	}
-	if kind != frameEnd {
-		return fmt.Errorf("frame kind %d, expected the answer to a hello", kind)
-	}
-	refusal, err := c.readEnd()
-	if refusal != nil {
-		return errors.New(refusal.Message)
-	}
-	return err
 }
 
 func (c *Client) popIdle(node *nodeState) *connection {

@@ -18,7 +18,7 @@ import (
 type frameKind byte
 
 const (
-	frameHello   frameKind = iota + 1 // A hello; the first frame of a connection. frameEnd answers it.
+	frameHello   frameKind = iota + 1 // A hello or its acceptance: the first frame in each direction.
 	frameCall                         // A uint64 timeout in nanoseconds (0 for none) and the method name.
 	frameMessage                      // One CBOR value. The first of a call is the request.
 	frameData                         // Raw bytes.
@@ -26,7 +26,6 @@ const (
 )
 
 const (
-	protocolVersion  = 1
 	frameHeaderBytes = 5
 	// maxControlBytes bounds the hello and call frames, which precede any check of the sender.
 	maxControlBytes = 4 << 10
@@ -39,13 +38,6 @@ const (
 	// maxPooledBufferBytes keeps the buffers of rare, large messages out of the pool.
 	maxPooledBufferBytes = 4 << 20
 )
-
-// hello identifies both ends of a new connection.
-type hello struct {
-	Version     int
-	ClusterName string
-	NodeName    string // The node that the client expects to have reached.
-}
 
 // failure is an error in transit.
 type failure struct {
@@ -94,6 +86,7 @@ func releaseBuffer(buffer *bytes.Buffer) {
 type connection struct {
 	transport transport
 	reader    *bufio.Reader
+	version   int // Of the protocol, from the handshake.
 	// unreadBytes is the part of the current frame's payload that has not been read.
 	unreadBytes int
 	// output holds frames that are not yet sent. It is nil when empty, so idle connections hold no buffer.

@@ -9,13 +9,12 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
 var copyMethod = NewStreamMethod[[]string]("copy")
 
 func newTestServer() *Server {
-	server := NewServer(ServerConfig{ClusterName: "main", NodeName: "s1r1", Logger: slog.New(slog.DiscardHandler)})
+	server := NewServer(ServerConfig{Topology: testTopology, NodeName: "s1r1", Logger: slog.New(slog.DiscardHandler)})
 	copyMethod.Handle(server, func(_ context.Context, _ *[]string, stream *Stream) error {
 		_, err := io.Copy(stream, stream)
 		return err
@@ -26,8 +25,7 @@ func newTestServer() *Server {
 func TestOnlyUnusedConnectionsExpire(t *testing.T) {
 	server := newTestServer()
 	defer server.Close()
-	client := NewClient(ClientConfig{LocalServer: server, Topology: &topology.Topology{
-		ClusterName: "main", Shards: [][topology.ReplicaCount]topology.Node{{{Name: "s1r1"}}}}})
+	client := NewClient(ClientConfig{LocalServer: server, Topology: testTopology})
 	defer client.Close()
 	runCalls := func(count int) {
 		for range count {

@@ -242,14 +242,16 @@ func TestUndeliverableRequestIsNotSent(t *testing.T) {
 		clusterName, nodeName, address, expected string
 		sizeBytes                                int
 	}{
-		"other cluster":  {"other", "s1r2", address, `expected node "s1r2" of cluster "other"`, 0},
+		"other cluster":  {"other", "s1r2", address, `the caller in "other"`, 0},
 		"other node":     {"main", "s9r9", address, `reached node "s1r2"`, 0},
 		"unknown method": {"main", "s1r3", network.Topology.Shards[0][2].PeerAddress, "has no handler", 0},
 		"too large":      {"main", "s1r2", address, "exceed the limit", peer.MaxMessageBytes},
 		"frozen":         {"main", "s1r2", frozen.Addr().String(), "no response within", 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			nodes := [topology.ReplicaCount]topology.Node{{Name: test.nodeName, PeerAddress: test.address}}
+			node, _ := network.Topology.FindNode(test.nodeName)
+			node.Name, node.PeerAddress = test.nodeName, test.address
+			nodes := [topology.ReplicaCount]topology.Node{node}
 			client := peer.NewClient(peer.ClientConfig{Topology: &topology.Topology{ClusterName: test.clusterName, Shards: [][topology.ReplicaCount]topology.Node{nodes}}})
 			defer client.Close()
 			_, err := echoMethod.Call(t.Context(), client, test.nodeName, &message{Text: strings.Repeat("x", test.sizeBytes)})

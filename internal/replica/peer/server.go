@@ -15,8 +15,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
 const (
@@ -28,25 +31,28 @@ const (
 	cancellationCheckInterval    = 50 * time.Millisecond
 	maxCancellationCheckInterval = 2 * time.Second
 	acceptRetryInterval          = 50 * time.Millisecond
+	// refusalLogInterval limits the log, because a refused replica connects 20 times a second.
+	refusalLogInterval = 5 * time.Second
 )
 
 // ServerConfig configures a Server.
 type ServerConfig struct {
-	ClusterName string
-	NodeName    string
-	TLS         *tls.Config  // nil for plain TCP.
-	Logger      *slog.Logger // nil for slog.Default.
+	Topology *topology.Topology
+	NodeName string
+	TLS      *tls.Config  // nil for plain TCP.
+	Logger   *slog.Logger // nil for slog.Default.
 	// HandshakeLimit bounds the connections that have not finished their handshake. 0 means no limit.
 	HandshakeLimit int
 }
 
 // Server runs the handlers of one node.
 type Server struct {
-	config     ServerConfig
-	ctx        context.Context
-	cancel     context.CancelFunc
-	handshakes *clientconn.Limiter
-	handlers   sync.Map // Method name to handlerFunc.
+	config            ServerConfig
+	ctx               context.Context
+	cancel            context.CancelFunc
+	handshakes        *clientconn.Limiter
+	handlers          sync.Map // Method name to handlerFunc.
+	refusalLogLimiter *rate.Limiter
 
 	mutex      sync.Mutex // Orders goroutines.Go before goroutines.Wait.
 	goroutines sync.WaitGroup
@@ -61,7 +67,8 @@ func NewServer(config ServerConfig) *Server {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	handshakes := clientconn.NewLimiter(cmp.Or(config.HandshakeLimit, math.MaxInt), config.Logger.With("port", "peer"))
-	return &Server{config: config, ctx: ctx, cancel: cancel, handshakes: handshakes}
+	return &Server{config: config, ctx: ctx, cancel: cancel, handshakes: handshakes,
+		refusalLogLimiter: rate.NewLimiter(rate.Every(refusalLogInterval), 1)}
 }
 
 func (s *Server) registerHandler(methodName string, handler handlerFunc) {
@@ -122,7 +129,7 @@ func (s *Server) serveTransport(transport transport, remoteAddress string) {
 		context.AfterFunc(ctx, func() { _ = transport.Close() })
 		c := newConnection(transport)
 		timer := time.AfterFunc(serverHandshakeTimeout, cancel)
-		err := s.acceptHello(c)
+		err := s.acceptHello(c, remoteAddress)
 		timer.Stop()
 		handshakeSlot.Release()
 		if err != nil {
@@ -134,26 +141,6 @@ func (s *Server) serveTransport(transport transport, remoteAddress string) {
 	if !isStarted {
 		_ = transport.Close()
 	}
-}
-
-func (s *Server) acceptHello(c *connection) error {
-	kind, err := c.readHeader()
-	if err != nil {
-		return err
-	}
-	if kind != frameHello {
-		return fmt.Errorf("frame kind %d, expected a hello", kind)
-	}
-	var actual hello
-	if err := c.readValue(maxControlBytes, &actual); err != nil {
-		return err
-	}
-	if expected := (hello{protocolVersion, s.config.ClusterName, s.config.NodeName}); actual != expected {
-		err := fmt.Errorf("reached node %q of cluster %q with protocol version %d, expected node %q of cluster %q with version %d",
-			expected.NodeName, expected.ClusterName, expected.Version, actual.NodeName, actual.ClusterName, actual.Version)
-		return errors.Join(err, c.writeEnd(&failure{Message: err.Error()}))
-	}
-	return c.writeEnd(nil)
 }
 
 func (s *Server) serveCalls(ctx context.Context, cancel context.CancelFunc, c *connection, remoteAddress string) {

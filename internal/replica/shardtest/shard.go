@@ -152,7 +152,7 @@ func (s *Shard) startReplicas(isNew bool, indexes ...int) {
 	for _, index := range indexes {
 		r := s.Replicas[index]
 		logger := slog.New(slog.NewTextHandler(&s.log, nil)).With("node", r.Name)
-		r.server = peer.NewServer(peer.ServerConfig{ClusterName: s.topology.ClusterName, NodeName: r.Name, Logger: logger})
+		r.server = peer.NewServer(peer.ServerConfig{Topology: s.topology, NodeName: r.Name, Logger: logger})
 		r.client = peer.NewClient(peer.ClientConfig{Topology: s.topology, LocalServer: r.server})
 		config := replica.Config{
 			Topology: s.topology, NodeName: r.Name, DataDirectory: DataDirectory, FS: r.Disk, Etcd: s.etcd, Logger: logger,

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,7 @@ type nodeReport struct {
 	Groups         []shard.GroupStatus
 	Restores       []shard.RestoreReport
 	Error          string // Set by the collecting node, instead of the other fields.
+	IsMismatched   bool   // Error is the node's refusal of the handshake.
 }
 
 var reportMethod = peer.NewMethod[struct{}, nodeReport]("admin.report")
@@ -82,7 +84,7 @@ func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
 			defer cancel()
 			report, err := reportMethod.Call(ctx, h.config.PeerClient, node.Name, nil)
 			if err != nil {
-				report = &nodeReport{Error: err.Error()}
+				report = &nodeReport{Error: err.Error(), IsMismatched: errors.Is(err, peer.ErrRefused)}
 			}
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -138,7 +138,12 @@ func (e *evaluator) evaluateNode(node topology.Node) {
 	}
 	if report.Error != "" {
 		status.State = StateUnreachable
-		addProblem("unreachable: "+strings.TrimPrefix(report.Error, "node "+node.Name+": "), `Start it. If its disk is lost, see "Disk lost" in docs/runbook.md.`)
+		cause := strings.TrimPrefix(report.Error, "node "+node.Name+": ")
+		if report.IsMismatched {
+			addProblem("has another version or cluster file: "+cause, `Give all nodes the same ones: see "Mismatches" in docs/upgrades.md.`)
+		} else {
+			addProblem("unreachable: "+cause, `Start it. If its disk is lost, see "Disk lost" in docs/runbook.md.`)
+		}
 	} else if report.IsDraining {
 		status.State = StateDraining
 		addProblem("is shutting down", "Start it again when it has stopped.")

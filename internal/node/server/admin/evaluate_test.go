@@ -56,6 +56,9 @@ func TestEvaluateCluster(t *testing.T) {
 		"coordinator down":      {func(o *observation) { o.coordinators[1] = coordinator.MemberStatus{Name: "c2", Error: "refused"} }, Degraded, "c2 coordinator fails"},
 		"no quorum":             {func(o *observation) { o.coordinators = nil }, Critical, "no quorum"},
 		"divergent coordinator": {func(o *observation) { o.coordinators[1].IsDivergent = true }, Critical, "c2 coordinator holds other data"},
+		"other version": {func(o *observation) {
+			o.reports["s2r3"] = &nodeReport{Error: "protocol version 1", IsMismatched: true}
+		}, Degraded, "s2r3 has another version or cluster file: protocol version 1"},
 		"wiped": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsReadOnly, s.Reason = true, "the registry is missing" })
 		}, Critical, "ads.events, shard 2 read-only: the registry is missing  Run `lodestone restore`"},

@@ -64,7 +64,7 @@ func (n *Network) startServer(t testing.TB, name, address string) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := peer.NewServer(peer.ServerConfig{ClusterName: n.Topology.ClusterName, NodeName: name, TLS: n.tlsConfig})
+	server := peer.NewServer(peer.ServerConfig{Topology: n.Topology, NodeName: name, TLS: n.tlsConfig})
 	server.Serve(listener)
 	t.Cleanup(server.Close)
 	n.Servers[name] = server

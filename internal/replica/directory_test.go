@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone.git/internal/foundation/durable"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+)
+
+func openDirectoryWithIdentity(t *testing.T, content string) (*vfs.MemFS, error) {
+	t.Helper()
+	filesystem := vfs.NewCrashableMem()
+	require.NoError(t, durable.CreateDirectory(filesystem, "/data"))
+	require.NoError(t, durable.WriteFile(filesystem, "/data/"+identityFile, []byte(content)))
+	config := Config{FS: filesystem, DataDirectory: "/data", Topology: &topology.Topology{ClusterName: "main"}}
+	_, _, err := openDataDirectory(config, topology.Node{Name: "s1r1", Shard: 1})
+	return filesystem, err
+}
+
+func TestDirectoryOfVersion1IsUpgradedDurably(t *testing.T) {
+	filesystem, err := openDirectoryWithIdentity(t, `{"format_version":1,"cluster":"main","shard":1,"node":"s1r1","disk_id":"7"}`)
+	require.NoError(t, err)
+	var actual identity
+	require.NoError(t, readJSON(filesystem.CrashClone(vfs.CrashCloneCfg{}), "/data/"+identityFile, &actual))
+	if expected := (identity{FormatVersion: 2, Cluster: "main", Shard: 1, Node: "s1r1", DiskID: 7}); actual != expected {
+		t.Fatalf("identity after a crash: %#v, expected %#v", actual, expected)
+	}
+}
+
+func TestDirectoryOfUnknownVersionIsRefused(t *testing.T) {
+	filesystem, err := openDirectoryWithIdentity(t, `{"shard":["of another type"],"format_version":3}`)
+	require.Contains(t, fmt.Sprint(err), "has format version 3")
+	if _, err := filesystem.Stat("/data/" + tablesDirectory); err == nil {
+		t.Fatal("the refused directory was changed")
+	}
+}

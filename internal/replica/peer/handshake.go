@@ -1,0 +1,136 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+)
+
+// The range of protocol versions that this build speaks. docs/upgrades.md says when each bound can rise.
+const (
+	minProtocolVersion = 2
+	maxProtocolVersion = 2
+)
+
+// ErrRefused is wrapped when the other node runs, but has another protocol version, cluster or node order.
+var ErrRefused = errors.New("handshake refused")
+
+// hello is the first frame of a connection. Every version must be able to decode it, so fields are only added.
+type hello struct {
+	Version     int // The highest that the client speaks. Version 1 compares only this one.
+	MinVersion  int
+	ClusterName string
+	ClusterID   string
+	member             // The node that the client expects to have reached.
+	Sender      member // Zero if the client is no node.
+}
+
+// member is a node as one cluster file lists it.
+type member struct {
+	NodeName       string
+	Shard, Replica int
+}
+
+func (m member) String() string { return fmt.Sprintf("replica %d of shard %d", m.Replica+1, m.Shard) }
+
+func findMember(nodes *topology.Topology, name string) member {
+	node, _ := nodes.FindNode(name)
+	return member{NodeName: name, Shard: node.Shard, Replica: node.Replica}
+}
+
+// acceptance answers a hello, in a frameHello. A refusal is a frameEnd.
+type acceptance struct {
+	Version int // The highest that both ends speak.
+}
+
+func newHello(nodes *topology.Topology, senderName, receiverName string) hello {
+	return hello{
+		Version: maxProtocolVersion, MinVersion: minProtocolVersion, ClusterName: nodes.ClusterName, ClusterID: nodes.ClusterID,
+		member: findMember(nodes, receiverName), Sender: findMember(nodes, senderName),
+	}
+}
+
+// checkHello returns the reason why the node with ownName refuses actual, or nil.
+func checkHello(actual hello, nodes *topology.Topology, ownName string) error {
+	expected := newHello(nodes, actual.Sender.NodeName, ownName)
+	switch {
+	case actual.Version < expected.MinVersion || actual.MinVersion > expected.Version:
+		return fmt.Errorf("protocol version mismatch: node %q speaks versions %d to %d, and the caller %d to %d",
+			ownName, expected.MinVersion, expected.Version, max(actual.MinVersion, 1), actual.Version)
+	case actual.ClusterName != expected.ClusterName || actual.ClusterID != expected.ClusterID:
+		return fmt.Errorf("cluster mismatch: node %q is in cluster %q with cluster_id %q, and the caller in %q with cluster_id %q",
+			ownName, expected.ClusterName, expected.ClusterID, actual.ClusterName, actual.ClusterID)
+	case actual.NodeName != ownName:
+		return fmt.Errorf("address mismatch: reached node %q, expected node %q", ownName, actual.NodeName)
+	case actual.member != expected.member:
+		return newOrderError(actual.member, expected.member)
+	// While shards are being added, this node's file can lack that of the sender.
+	case actual.Sender != expected.Sender && (expected.Sender.Shard != 0 || actual.Sender.Shard <= len(nodes.Shards)):
+		return newOrderError(actual.Sender, expected.Sender)
+	}
+	return nil
+}
+
+func newOrderError(actual, expected member) error {
+	listed := "absent"
+	if expected.Shard != 0 {
+		listed = expected.String()
+	}
+	return fmt.Errorf("node order mismatch: %q is %s in the caller's cluster file, and %s in the receiver's", actual.NodeName, actual, listed)
+}
+
+func (s *Server) acceptHello(c *connection, remoteAddress string) error {
+	kind, err := c.readHeader()
+	if err != nil {
+		return err
+	}
+	if kind != frameHello {
+		return fmt.Errorf("frame kind %d, expected a hello", kind)
+	}
+	var actual hello
+	if err := c.readValue(maxControlBytes, &actual); err != nil {
+		return err
+	}
+	if err := checkHello(actual, s.config.Topology, s.config.NodeName); err != nil {
+		if s.refusalLogLimiter.Allow() {
+			s.config.Logger.Warn("refused a peer", "peer", actual.Sender.NodeName, "address", remoteAddress, "error", err)
+		}
+		return errors.Join(err, c.writeEnd(&failure{Message: err.Error()}))
+	}
+	c.version = min(actual.Version, maxProtocolVersion)
+	return c.writeHello(acceptance{Version: c.version})
+}
+
+func (c *connection) writeHello(message any) error {
+	if err := c.appendValue(frameHello, message); err != nil {
+		return err
+	}
+	return c.flushOutput(nil)
+}
+
+func exchangeHello(c *connection, message hello) error {
+	if err := c.writeHello(message); err != nil {
+		return err
+	}
+	kind, err := c.readHeader()
+	switch {
+	case err != nil:
+		return err
+	case kind == frameEnd:
+		var refusal failure
+		if err := c.readValue(MaxMessageBytes, &refusal); err != nil {
+			return err
+		}
+		return fmt.Errorf("%w: %s", ErrRefused, refusal.Message)
+	case kind != frameHello:
+		return fmt.Errorf("frame kind %d, expected the answer to a hello", kind)
+	}
+	var accepted acceptance
+	err = c.readValue(maxControlBytes, &accepted)
+	c.version = accepted.Version
+	return err
+}
+
+// GetProtocolVersion returns the highest protocol version that both ends speak.
+func (s *Stream) GetProtocolVersion() int { return s.connection.version }

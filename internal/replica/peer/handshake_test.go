@@ -1,0 +1,55 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+)
+
+var testTopology = &topology.Topology{ClusterName: "main", ClusterID: "own", Shards: [][topology.ReplicaCount]topology.Node{
+	{{Name: "s1r1", Shard: 1}, {Name: "s1r2", Shard: 1, Replica: 1}, {Name: "s1r3", Shard: 1, Replica: 2}},
+}}
+
+func TestHandshake(t *testing.T) {
+	for name, test := range map[string]struct {
+		change          func(*hello)
+		expectedRefusal string
+	}{
+		"same release":    {func(*hello) {}, ""},
+		"next release":    {func(h *hello) { h.Version++ }, ""},
+		"added shard":     {func(h *hello) { h.Sender = member{NodeName: "s2r1", Shard: 2} }, ""},
+		"version 1":       {func(h *hello) { h.Version, h.MinVersion, h.ClusterID = 1, 0, "" }, "and the caller 1 to 1"},
+		"later release":   {func(h *hello) { h.Version, h.MinVersion = 99, 98 }, "and the caller 98 to 99"},
+		"other cluster":   {func(h *hello) { h.ClusterID = "other" }, `cluster_id "own", and the caller in "main" with cluster_id "other"`},
+		"moved sender":    {func(h *hello) { h.Sender.Replica = 2 }, `"s1r2" is replica 3 of shard 1 in the caller's`},
+		"moved receiver":  {func(h *hello) { h.Replica = 2 }, `"s1r1" is replica 3 of shard 1 in the caller's`},
+		"unlisted sender": {func(h *hello) { h.Sender.NodeName = "renamed" }, "absent in the receiver's"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var log strings.Builder
+			server := NewServer(ServerConfig{Topology: testTopology, NodeName: "s1r1", Logger: slog.New(slog.NewTextHandler(&log, nil))})
+			clientEnd, serverEnd := newPipeTransports()
+			server.serveTransport(serverEnd, "test")
+			message, stream := newHello(testTopology, "s1r2", "s1r1"), &Stream{connection: newConnection(clientEnd)}
+			test.change(&message)
+			err := exchangeHello(stream.connection, message)
+			server.Close()
+			if test.expectedRefusal == "" {
+				if version := stream.GetProtocolVersion(); err != nil || version != maxProtocolVersion {
+					t.Fatalf("version %d, error %v; expected version %d", version, err, maxProtocolVersion)
+				}
+				return
+			}
+			if !errors.Is(err, ErrRefused) {
+				t.Fatalf("error %v, expected ErrRefused", err)
+			}
+			require.Contains(t, fmt.Sprint(err), test.expectedRefusal)
+			require.Contains(t, log.String(), "WARN", "mismatch")
+		})
+	}
+}
