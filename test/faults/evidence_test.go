@@ -204,7 +204,7 @@ func TestVoidKeepsIntactSourcesOfPendingMerge(t *testing.T) {
 		intactPaths = append(intactPaths, paths[0], paths[2])
 	}
 	f.query(f.Nodes[0], "SYSTEM START MERGES "+table)
-	_, _ = f.Nodes[0].Execute(t, client.Request{Query: "OPTIMIZE TABLE " + table + " FINAL"}) // The merge is logged, and fails.
+	_, _ = f.Nodes[0].Execute(t, client.Request{Query: "OPTIMIZE TABLE " + table + " FINAL SETTINGS receive_timeout = 2"}) // The merge is logged, and fails.
 	for _, node := range f.Nodes {
 		node.WaitForResult(t, "SELECT count() FROM system.detached_parts WHERE reason = 'broken'", "1")
 	}

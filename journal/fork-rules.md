@@ -1,0 +1,55 @@
+# Fork rules: table versions in place of repeated drops
+
+## Problem
+
+Directed tests of 7db1556 lost, doubled or revived rows in twelve ways, although hours of random histories had found none. Recovery
+from a fork had grown one guard for each counterexample ([lost DDL](lost-ddl.md)): the last 32 operations, a comparison of the clock in an epoch with the
+clock in a table version, a one-minute timer before salvage, drop floors in file names, and a read barrier for voids that lived only in memory.
+All of them tried to order a row against a drop by log position, and a position means nothing on another branch.
+
+## Decision
+
+| Rule | Replaces |
+| --- | --- |
+| An insert record stores the table version of its reservation, and the catalog keeps every drop, detach and attach. | Drop floors, `DroppedThrough`, `TruncatedAt`, and the known limit that salvage skipped saved rows |
+| An uncertain epoch logs a confirmed catalog before anything else. | `Change.Missed`, `AssumedLostAt`, `HasDuplicate`, the clock comparison, the salvage timer |
+| A void lists the surviving sources. | `settleVoid` and both void indexes |
+| A replica records which log range its block ID index lacks, and reads those IDs from its own files. | The index rebuild inside the election, its RPC, and the override of `Decide` that the dry run did not see |
+
+## Options
+
+**Who logs DDL.** Nodes used to push each operation to the leader, so the catalog had to keep pending operations with their definitions, and prune them.
+Now the leader pulls the difference from its node's committed copy. A group that is a thousand operations behind takes the same path as one that is
+one behind, which is what rule 2 needs.
+
+**Which epochs are uncertain.** "Without two verified reports or three real ones" would spare a cold start its confirmation of the catalog. We chose
+"without two verified reports", because three real-looking disks can include an old copy, and the cost is one read.
+
+**Which DDL outdates a reservation.** Any new version is simplest. But a script that drops one partition a second would then starve every insert that takes longer than
+that to build. So each open ticket collects the operations proposed after it, and only those on its partitions count.
+
+**Detached rows in salvage.** `DETACH`, `DROP`, `ATTACH` keeps a row, so comparing with the last drop alone would lose it. Visibility folds over all later
+operations. A file whose rows are detached now cannot be replayed visibly or discarded, so it stays until the version changes.
+
+**A file that returns after a void.** If a later merge spanned the gap, the old merged file would lie inside an expected part, and displace its sources.
+Telling it apart by merge level fails for extracted and partial merges. A void is therefore a permanent merge barrier. The cost is at most one
+unmerged part for each surviving source.
+
+**`--from-parts` as an offline command** would have removed it from the election. It would also have broken the documented command. Only the file lists
+remain in the election; dropped and repeated rows are removed afterwards, by ordinary void entries.
+
+**Two journals and an empty disk, without a registry.** Strictly, an empty disk should count like an absent one, and this case should wait. Then every cold start that
+follows a wipe and one replaced disk would need an operator, although it loses nothing unless a second disk is an old copy. It resumes, as an uncertain epoch,
+and the fault model names the exception.
+
+**Restamping.** The first design let a running leader write a new stamp after a snapshot restore that matched its guard. A deposed leader would have made an old registry
+look untouched. A wrong stamp now ends the epoch. The same reasoning showed that a guard alone must not verify a follower's new process, so
+that takes a full read.
+
+**Deduplication windows.** A unique ID beside a separate index of recent content would double an insert that was saved on both branches. A chain of derived IDs needs one
+lookup for each repeat. Equal inserts therefore share an ID, and differ in a generation that the insert record stores.
+
+## Results
+
+The eleven tests of `test/faults/evidence_test.go` fail on 7db1556. With 60,000 partitions and a lagging replica, 7db1556 was reported not to resume within 45 s, because
+every vote sorted all gaps. Votes now carry none, and writes resumed after 1.2 s (one run, on a shared machine).
