@@ -3,6 +3,7 @@ package sql
 import (
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -275,10 +276,8 @@ func (p *parser) parseOperand() Expression {
 		return p.parseOperators(precedenceNegate)
 	case p.accept("NOT"):
 		return NewCall("not", p.parseOperators(precedenceNot))
-	case p.token.is("("):
-		return p.parseParenthesized()
-	case p.accept("["):
-		return NewCall("array", p.parseElements("]")...)
+	case p.token.is("(") || p.token.is("["):
+		return p.parseBracketed()
 	case p.accept("*"):
 		return p.parseAsterisk(nil)
 	case p.token.is("{"):
@@ -301,6 +300,36 @@ func (p *parser) parseNumberOperand(sign string) Expression {
 		return &Literal{Value: sign + text}
 	}
 	return p.parseNumber(sign)
+}
+
+// parseBracketed parses an operand in parentheses or square brackets. Before :: an array or a tuple of numbers and
+// strings stays text, like a single number.
+func (p *parser) parseBracketed() (result Expression) {
+	first := p.token
+	if p.accept("[") {
+		result = NewCall("array", p.parseElements("]")...)
+	} else {
+		result = p.parseParenthesized()
+	}
+	if !p.token.is("::") || p.err != nil {
+		return result
+	}
+	if literal, ok := result.(*Literal); ok {
+		if literal.Text != "" {
+			return &Literal{Value: literal.Text}
+		}
+		return literal
+	}
+	last := first
+	for next := first; next.start < p.token.start; last, next = next, p.scanAfter(next) {
+		isDecimal := next.kind == tokenNumber && !strings.ContainsAny(next.text, "xXbB_")
+		if !isDecimal && next.kind != tokenString && !slices.ContainsFunc([]string{"(", ")", "[", "]", ",", "-"}, next.is) ||
+			last.is(",") && (next.is(")") || next.is("]")) ||
+			next.is("-") && (!slices.ContainsFunc([]string{"(", "[", ","}, last.is) || p.scanAfter(next).kind != tokenNumber) {
+			return result
+		}
+	}
+	return &Literal{Value: p.text[first.start:last.end]}
 }
 
 func (p *parser) parseNumber(sign string) *Literal {

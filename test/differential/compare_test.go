@@ -3,7 +3,6 @@
 package differential
 
 import (
-	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -38,8 +37,8 @@ func startReference(t *testing.T, statements ...string) *reference.Engine {
 	}
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = engine.Close() }) // The context of the test has already killed the process.
-	// The rewrite of max(c - x) as c - min(x) changes the result of no rows.
-	const settings = "SET max_threads = 1, optimize_arithmetic_operations_in_aggregate_functions = 0"
+	// The rewrite of max(c - x) as c - min(x) changes the result of no rows. A runtime filter changes the totals of a subquery.
+	const settings = "SET max_threads = 1, enable_join_runtime_filters = 0, optimize_arithmetic_operations_in_aggregate_functions = 0"
 	for _, statement := range append([]string{settings}, statements...) {
 		_, err := engine.Query(statement)
 		require.NoError(t, err)
@@ -58,6 +57,9 @@ var documentedRefusals = regexp.MustCompile(strings.Join([]string{
 	`from Decimal\(38, 0\) to U?Int`,                   // ClickHouse wraps an integer that overflows in rounding.
 	`intDiv\(.*, -1\).* => .*division is out of range`, // ClickHouse negates the smallest integer, which wraps.
 }, "|"))
+
+// unsupportedTypes matches the result types that only ClickHouse has.
+var unsupportedTypes = regexp.MustCompile(`Variant\(|Nullable\(Tuple`)
 
 // documentedDifferences matches "query => difference" where ClickHouse has a defect or an accident of its optimizer.
 // docs/functions.md lists them.
@@ -83,7 +85,7 @@ func (c *tally) compare(t *testing.T, engine *reference.Engine, query, actual st
 	switch {
 	case expectedErr != nil:
 		c.referenceErrorCount++
-	case actualErr != nil && documentedRefusals.MatchString(query+" => "+actualErr.Error()), bytes.Contains(expected.Output, []byte("Variant(")):
+	case actualErr != nil && documentedRefusals.MatchString(query+" => "+actualErr.Error()), unsupportedTypes.Match(expected.Output):
 		c.refusedCount++
 	case actualErr != nil:
 		t.Errorf("%s\n\tfailed: %v", query, actualErr)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"math"
 	"net/netip"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -52,13 +53,19 @@ func AppendUUID(buffer []byte, value column.Int128) []byte {
 	return buffer
 }
 
-func parseIPv4(text []byte) (uint32, error) {
-	address, err := netip.ParseAddr(viewString(text))
-	if err != nil || !address.Is4() {
+// parseIPv4 reads an octet with leading zeros as decimal, like ClickHouse. Package netip refuses it.
+func parseIPv4(text []byte) (address uint32, err error) {
+	if bytes.Count(text, []byte(".")) != 3 {
 		return 0, errSyntax
 	}
-	octets := address.As4()
-	return binary.BigEndian.Uint32(octets[:]), nil
+	for digits := range bytes.SplitSeq(text, []byte(".")) {
+		octet, digitCount := scanDigitsBytewise(digits)
+		if digitCount != len(digits) || digitCount < 1 || digitCount > 3 || octet > math.MaxUint8 {
+			return 0, errSyntax
+		}
+		address = address<<8 | uint32(octet)
+	}
+	return address, nil
 }
 
 // AppendIPv4 appends an address in dotted decimal.

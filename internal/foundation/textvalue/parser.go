@@ -34,7 +34,7 @@ const (
 	DateOrderMonthFirst
 )
 
-// Options configures a parser. The zero value suits CAST.
+// Options configures a parser.
 type Options struct {
 	// Lenient also accepts what spreadsheets write: surrounding spaces, digit groups, a decimal comma,
 	// 1.0, 1e3 and true for an integer, and enum names in another letter case. It reads 0001-01-01 as the least
@@ -44,6 +44,7 @@ type Options struct {
 	// days for a Date, the value of an enum member, and never a date like 20240131.
 	NumberLiteral bool
 	DateOrder     DateOrder
+	TimeSyntax    TimeSyntax
 }
 
 // Parser appends the value that text spells to destination, a vector from column.NewVector. It does not

@@ -57,7 +57,7 @@ func newTemporalParser(t *column.Type, options Options) Parser {
 				return ticks, nil
 			}
 		}
-		parsed, err := parseTimestamp(text, options)
+		parsed, err := parseTimestamp(text, t.Kind, options)
 		if err != nil {
 			return 0, err
 		}
@@ -101,12 +101,15 @@ func parseDate(text []byte, options Options) (int64, error) {
 			return 0, errors.New("expected a date such as 2024-01-31")
 		}
 	}
-	parsed, err := parseTimestamp(text, options)
+	parsed, err := parseTimestamp(text, column.KindDate, options)
 	days, _ := divideFloor(parsed.seconds, secondsPerDay)
 	return days, err
 }
 
-func parseTimestamp(text []byte, options Options) (timestamp, error) {
+func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, error) {
+	if options.TimeSyntax == BasicSyntax {
+		return parseBasicTime(text, kind)
+	}
 	if seconds, ok := ScanDateTime(text); ok {
 		parsed := timestamp{seconds: seconds}
 		scanner := dateScanner{text: text[DateTimeLength:]}
@@ -117,6 +120,9 @@ func parseTimestamp(text []byte, options Options) (timestamp, error) {
 	}
 	if days, ok := ScanDate(text); ok && len(text) == DateLength {
 		return timestamp{seconds: days * secondsPerDay}, nil
+	}
+	if options.TimeSyntax == BestEffortSyntax {
+		return parseBestEffortTime(text, kind)
 	}
 	if !options.NumberLiteral {
 		if seconds, ok := parseCompactDate(text); ok {
@@ -261,7 +267,7 @@ func (s *dateScanner) scanTimestamp() (timestamp, error) {
 		return timestamp{}, err
 	}
 	if !isValidDate(year, month, day) {
-		return timestamp{}, errors.New("the calendar has no such date")
+		return timestamp{}, errNoSuchDate
 	}
 	parsed := timestamp{seconds: DaysFromCivil(year, month, day) * secondsPerDay}
 	if s.skip("Tt ,_:") {

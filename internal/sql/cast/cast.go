@@ -23,6 +23,8 @@ const (
 	Lossless Mode = 1 << iota
 	// DefaultOnFailure gives a row that cannot be converted the default of the target: NULL if it is nullable.
 	DefaultOnFailure
+	// BasicTimes reads the text of a time in textvalue.BasicSyntax, as toDateTimeOrNull does.
+	BasicTimes
 )
 
 // RowError is the failure to convert one row.

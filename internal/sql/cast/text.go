@@ -57,6 +57,17 @@ func planToString(from, to *column.Type) (plan, bool) {
 	}), true
 }
 
+// GetTimeSyntax returns the syntax in which the mode reads text as the type to.
+func (m Mode) GetTimeSyntax(to *column.Type) textvalue.TimeSyntax {
+	switch {
+	case m&BasicTimes != 0, IsDate(to) && m&DefaultOnFailure != 0:
+		return textvalue.BasicSyntax
+	case m == Lossless || IsDate(to) || !to.Kind.IsTemporal():
+		return textvalue.InputSyntax
+	}
+	return textvalue.BestEffortSyntax
+}
+
 func planParse(from, to *column.Type, mode Mode) (plan, bool) {
 	if from.Kind == column.KindFixedString && from.Length == 16 && to.Kind == column.KindIPv6 {
 		return plan{}, true
@@ -64,7 +75,7 @@ func planParse(from, to *column.Type, mode Mode) (plan, bool) {
 	if to.Kind == column.KindNothing {
 		return plan{}, false
 	}
-	parse := textvalue.NewParser(to, textvalue.Options{})
+	parse := textvalue.NewParser(to, textvalue.Options{TimeSyntax: mode.GetTimeSyntax(to)})
 	checksFraction := mode&Lossless != 0 && to.Kind == column.KindDecimal
 	return planRows(to, true, func(result, source column.Vector, row int) bool {
 		text := getText(from, source, row)

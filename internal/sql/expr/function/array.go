@@ -25,7 +25,7 @@ func listArrayFunctions() []definition {
 		}},
 		{"arrayPopBack", 1, 1, 0, withArguments("arraySlice", 1, -1)},
 		{"arrayPopFront", 1, 1, 0, withArguments("arraySlice", 2)},
-		{"arraySlice", 2, 3, 0, bindArraySlice},
+		{"arraySlice", 2, 3, handlesNulls, bindArraySlice},
 		{"arrayReverse", 1, 1, 0, func(b *Builder, arguments []*Node) *Node {
 			return b.selectElements(arguments, func([]column.Vector) elementSelector {
 				return func(elements []uint32, _ int) []uint32 { slices.Reverse(elements); return elements }
@@ -167,7 +167,16 @@ func (b *Builder) selectElements(operands []*Node, prepare func(operands []colum
 	}), operands...)
 }
 
+// bindArraySlice takes a NULL position or count as absent.
 func bindArraySlice(b *Builder, arguments []*Node) *Node {
+	if isNullLiteral(arguments[0]) {
+		return arguments[0]
+	}
+	for index, absent := range []int64{1, math.MaxInt64}[:len(arguments)-1] {
+		if argument := arguments[index+1]; argument.Type.Nullable && (argument.Type.Kind.IsInteger() || isNullLiteral(argument)) {
+			arguments[index+1] = b.call("ifNull", b.convert(argument, column.Int64.WithNullable(true)), newInteger(column.Int64, absent))
+		}
+	}
 	return b.selectElements(b.listSliceOperands(arguments), func(operands []column.Vector) elementSelector {
 		positions, counts := column.GetValues[int64](operands[1]), column.GetValues[int64](operands[2])
 		return func(elements []uint32, row int) []uint32 {

@@ -96,7 +96,7 @@ func (b *Builder) truncateTime(node *Node, unit *timeUnit, count int64, zoneArgu
 		return b.fail(errcode.IllegalTypeOfArgument, "%s has no unit %s", node.Type, unit.name)
 	case unit.scale > 0:
 		t.Kind, t.Scale = column.KindDateTime64, unit.scale
-		return b.fromInt64(b.floorToMultiple(b.toInt64(b.convert(node, t)), count), t)
+		return b.fromInt64(b.floorToMultiple(b.getTicks(node, t), count), t)
 	}
 	return b.truncateSeconds(node, t, unit.seconds*count, unit.seconds == secondsPerHour)
 }

@@ -3,6 +3,7 @@ package function
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -59,11 +60,18 @@ func listConversionFunctions() []definition {
 
 // defineConversions defines name, and its variants that parse a string and replace a failure with NULL or zero.
 func defineConversions(name string, minimum, maximum int, resolve targetResolver) []definition {
+	mode := cast.DefaultOnFailure
+	if !strings.HasSuffix(name, "BestEffort") {
+		mode |= cast.BasicTimes
+	}
 	bindParse := func(isNullable bool) binder {
 		return func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(column.Kind.IsString, arguments[0])
 			value, t := resolve(b, arguments)
-			return b.convertWithMode(value, t.WithNullable(isNullable), cast.DefaultOnFailure)
+			if t.Kind == column.KindDate32 && !isNullable { // Its zero is its minimum.
+				return b.call("ifNull", b.convertWithMode(value, t.WithNullable(true), mode), newInteger(t, textvalue.MinDate32))
+			}
+			return b.convertWithMode(value, t.WithNullable(isNullable), mode)
 		}
 	}
 	bind := func(b *Builder, arguments []*Node) *Node {
@@ -148,6 +156,12 @@ func bindCast(mode cast.Mode, isNullable bool) binder {
 		}
 		if hasTimeOfDay(t.Kind) && t.TimeZone == "" {
 			t.TimeZone = arguments[0].Type.TimeZone
+		}
+		// In ClickHouse an accurate cast also drops the digits beyond a scale, and takes any number as a Bool.
+		if from := arguments[0].Type.Kind; t.Kind == column.KindDecimal || t.Kind == column.KindBool ||
+			from == column.KindDecimal || from == column.KindDateTime64 || from.IsTemporal() && t.Kind.IsTemporal() ||
+			from.IsString() && hasTimeOfDay(t.Kind) {
+			return b.convertWithMode(arguments[0], &t, mode&^cast.Lossless)
 		}
 		return b.convertWithMode(arguments[0], &t, mode)
 	}

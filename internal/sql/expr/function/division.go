@@ -68,14 +68,18 @@ func (d divider) divideFloats(b *Builder, t *column.Type, left, right *Node) *No
 func (d divider) bindRemainder(b *Builder, arguments []*Node) *Node {
 	left, right := arguments[0], arguments[1]
 	if left.Type.Kind == column.KindDate || left.Type.Kind == column.KindDateTime {
-		left = b.toPlainNumber(left)
+		remainder := d.bindRemainder(b, []*Node{b.toPlainNumber(left), right})
+		if right.Type.Kind.IsSigned() {
+			return b.convert(remainder, right.Type)
+		}
+		return remainder
 	}
 	if !b.requireKinds(isNativeNumber, left, right) {
 		return b.Fail(b.err)
 	}
 	l, r := left.Type, right.Type
 	if l.Kind.IsFloat() || r.Kind.IsFloat() {
-		return b.apply(column.Float64, mapPairs(d.computeFloatRemainder), b.convert(left, column.Float64), b.convert(right, column.Float64))
+		return b.apply(column.Float64, mapPairs(computeFloatRemainder), b.convert(left, column.Float64), b.convert(right, column.Float64))
 	}
 	// The operands meet in the type that C++ promotes them to.
 	bitCount := max(32, cast.GetBitCount(l), cast.GetBitCount(r))
@@ -88,10 +92,7 @@ func (d divider) bindRemainder(b *Builder, arguments []*Node) *Node {
 	return b.convert(d.divideIntegers(b, left, right, common), t)
 }
 
-func (d divider) computeFloatRemainder(dividend, divisor float64) float64 {
-	if d.givesZero && divisor == 0 {
-		return 0
-	}
+func computeFloatRemainder(dividend, divisor float64) float64 {
 	return dividend - float64(math.Trunc(dividend/divisor)*divisor)
 }
 

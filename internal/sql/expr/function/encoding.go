@@ -3,10 +3,10 @@ package function
 import (
 	"bytes"
 	"encoding/base64"
-	"encoding/hex"
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
@@ -32,7 +32,9 @@ func listEncodingFunctions() []definition {
 		defineReadable("formatReadableSize", 1024, " B", " KiB", " MiB", " GiB", " TiB", " PiB", " EiB", " ZiB", " YiB"),
 		defineReadable("formatReadableDecimalSize", 1000, " B", " KB", " MB", " GB", " TB", " PB", " EB", " ZB", " YB"),
 		defineReadable("formatReadableQuantity", 1000, "", " thousand", " million", " billion", " trillion", " quadrillion",
-			" quintillion", " sextillion", " septillion"),
+			" quintillion", " sextillion", " septillion", " octillion", " nonillion", " decillion", " undecillion", " duodecillion",
+			" tredecillion", " quattuordecillion", " quindecillion", " sexdecillion", " septendecillion", " octodecillion",
+			" novemdecillion", " vigintillion"),
 	}
 }
 
@@ -45,12 +47,22 @@ func appendHex(buffer, value []byte) []byte {
 	return buffer
 }
 
-// appendUnhexed reads an odd number of digits as if a zero preceded them. It stops at another character.
+// getHexValue returns the value of a hexadecimal digit and, like ClickHouse, 0xFF for any other character.
+func getHexValue(character byte) byte {
+	if isLetter(character) {
+		character &^= 'a' - 'A'
+	}
+	return byte(strings.IndexByte(upperHexDigits, character))
+}
+
+// appendUnhexed reads an odd number of digits as if a zero preceded them.
 func appendUnhexed(buffer, value []byte) []byte {
 	if len(value)%2 == 1 {
-		value = append([]byte{'0'}, value...)
+		buffer, value = append(buffer, getHexValue(value[0])), value[1:]
 	}
-	buffer, _ = hex.AppendDecode(buffer, value)
+	for ; len(value) > 0; value = value[2:] {
+		buffer = append(buffer, getHexValue(value[0])<<4+getHexValue(value[1]))
+	}
 	return buffer
 }
 

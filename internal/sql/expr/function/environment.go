@@ -41,7 +41,7 @@ func listEnvironmentFunctions() []definition {
 			return column.Int128{Low: rand.Uint64()&^0xf000 | 0x4000, High: rand.Uint64()>>2 | 1<<63}
 		}),
 		{"toTypeName", 1, 1, inspectsType, func(b *Builder, arguments []*Node) *Node { return b.NewLiteral(arguments[0].Type.String()) }},
-		{"timezoneOf timeZoneOf", 1, 1, 0, func(b *Builder, arguments []*Node) *Node {
+		{"timezoneOf timeZoneOf", 1, 1, handlesNulls, func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(hasTimeOfDay, arguments...)
 			return b.NewLiteral(cmp.Or(arguments[0].Type.TimeZone, "UTC"))
 		}},

@@ -11,7 +11,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/sql/cast"
-	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
 
 // hashFamily is a 64-bit hash of any number of arguments.
@@ -58,6 +57,8 @@ func (h hashFamily) fold(b *Builder, result *Node, arguments []*Node) *Node {
 		switch {
 		case argument.Type.Kind == column.KindTuple:
 			result = h.fold(b, result, b.listFields(argument))
+		case hasElements(argument.Type.Kind):
+			result = h.foldElements(b, result, argument)
 		case result == nil:
 			result = h.hash(b, argument)
 		default:
@@ -69,14 +70,8 @@ func (h hashFamily) fold(b *Builder, result *Node, arguments []*Node) *Node {
 
 func (h hashFamily) hash(b *Builder, node *Node) *Node {
 	switch t := node.Type; {
-	case t.Nullable || t.Kind == column.KindMap || t.Kind == column.KindNothing:
+	case t.Nullable || t.Kind == column.KindNothing:
 		return b.refuseTypes(node)
-	case t.Kind == column.KindArray:
-		if t.Elements[0].Kind == column.KindTuple {
-			return b.refuseTypes(node)
-		}
-		hashes := b.mapElements(node, func(elements *Node) *Node { return h.hash(b, elements) })
-		return b.apply(column.UInt64, h.newArrayOperation(), hashes)
 	case t.Kind.IsString() || t.Kind == column.KindIPv6:
 		return b.apply(column.UInt64, measureStrings(h.hashBytes), node)
 	case h.hashWord != nil && t.Kind != column.KindUUID && t.Kind != column.KindDecimal && t.Kind != column.KindDateTime64:
@@ -91,19 +86,22 @@ func (h hashFamily) hash(b *Builder, node *Node) *Node {
 	}), node)
 }
 
-// newArrayOperation combines the hashes of the elements, starting from a hash of their count.
-func (h hashFamily) newArrayOperation() graph.Operation {
-	return newFixedOperation(func(results []uint64, operands []column.Vector) {
-		array := operands[0].(*column.Array)
+// foldElements adds to result the length of an array or a map, and then the hash of each element.
+func (h hashFamily) foldElements(b *Builder, result, array *Node) *Node {
+	seed := b.call("intHash64", b.call("length", array))
+	if result != nil {
+		seed = b.apply(column.UInt64, mapPairs(h.combine), result, seed)
+	}
+	return b.apply(column.UInt64, newFixedOperation(func(results []uint64, operands []column.Vector) {
+		array := operands[1].(*column.Array)
 		hashes := column.GetValues[uint64](array.Elements)
-		for row := range results {
-			start, end := array.Offsets[row], array.Offsets[row+1]
-			results[row] = computeIntHash64(uint64(end - start))
-			for _, hash := range hashes[start:end] {
-				results[row] = h.combine(results[row], hash)
+		for row, combined := range column.GetValues[uint64](operands[0]) {
+			for _, hash := range hashes[array.Offsets[row]:array.Offsets[row+1]] {
+				combined = h.combine(combined, hash)
 			}
+			results[row] = combined
 		}
-	})
+	}), seed, b.mapElements(array, func(element *Node) *Node { return h.fold(b, nil, []*Node{element}) }))
 }
 
 // computeIntHash64 is the finalizer of MurmurHash3 with ClickHouse's salt.

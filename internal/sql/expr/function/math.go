@@ -34,7 +34,7 @@ func listMathFunctions() []definition {
 		{"e", 0, 0, 0, func(b *Builder, _ []*Node) *Node { return b.NewLiteral(math.E) }},
 	}
 	for name, compute := range map[string]func(float64) float64{
-		"sqrt": math.Sqrt, "cbrt": math.Cbrt, "exp": math.Exp, "exp2": math.Exp2, "log ln": math.Log, "log2": math.Log2,
+		"sqrt": math.Sqrt, "cbrt": math.Cbrt, "exp": math.Exp, "exp2": math.Exp2, "log ln": computeLog, "log2": computeLog2,
 		"log10": computeLog10, "log1p": math.Log1p, "sin": math.Sin, "cos": math.Cos, "tan": math.Tan, "asin": math.Asin,
 		"acos": math.Acos, "atan": math.Atan,
 		"exp10":   func(value float64) float64 { return math.Pow(10, value) },
@@ -46,9 +46,25 @@ func listMathFunctions() []definition {
 	return definitions
 }
 
+// computeLog scales a subnormal value, for which the amd64 version of math.Log is wrong.
+func computeLog(value float64) float64 {
+	if value < 0x1p-1022 {
+		return math.Log(value*0x1p52) - 52*math.Ln2
+	}
+	return math.Log(value)
+}
+
+// computeLog2 avoids the cancellation of math.Log2 just above 1.
+func computeLog2(value float64) float64 {
+	if value > 1 && value < 2 {
+		return math.Log(value) / math.Ln2
+	}
+	return math.Log2(value)
+}
+
 // computeLog10 is exact for powers of ten. math.Log10(1000) is less than 3, which floor would expose.
 func computeLog10(value float64) float64 {
-	result := math.Log10(value)
+	result := computeLog(value) * (1 / math.Ln10)
 	if nearest := math.Round(result); math.Abs(nearest) <= 308 && math.Pow10(int(nearest)) == value {
 		return nearest
 	}

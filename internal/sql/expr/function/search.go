@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -23,16 +22,16 @@ func listSearchFunctions() []definition {
 			return b.apply(column.UInt8, operation, arguments...)
 		}}
 	}
-	definePosition := func(name string, flags flags, foldName string, countsRunes bool) definition {
+	definePosition := func(name string, flags flags, fold func(*Builder, *Node) *Node, countsRunes bool) definition {
 		return definition{name, 2, 2, flags, func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(column.Kind.IsString, arguments...)
-			if foldName != "" {
-				arguments = column.MapSlice(arguments, func(node *Node) *Node { return b.call(foldName, node) })
+			if fold != nil {
+				arguments = column.MapSlice(arguments, func(node *Node) *Node { return fold(b, node) })
 			}
 			return b.apply(column.UInt64, measureStringPairs(func(value, needle []byte) uint64 {
 				index := bytes.Index(value, needle)
 				if countsRunes && index > 0 {
-					index = utf8.RuneCount(value[:index])
+					index = countCodePoints(value[:index])
 				}
 				return uint64(index + 1)
 			}), arguments...)
@@ -45,10 +44,12 @@ func listSearchFunctions() []definition {
 		{"notILike", 2, 2, 0, negated(bindLike(true))},
 		defineAffix("startsWith", bytes.HasPrefix),
 		defineAffix("endsWith", bytes.HasSuffix),
-		definePosition("position", caseInsensitive, "", false),
-		definePosition("positionUTF8", 0, "", true),
-		definePosition("positionCaseInsensitive", 0, "lower", false),
-		definePosition("positionCaseInsensitiveUTF8", 0, "lowerUTF8", true),
+		definePosition("position", caseInsensitive, nil, false),
+		definePosition("positionUTF8", 0, nil, true),
+		definePosition("positionCaseInsensitive", 0, func(b *Builder, text *Node) *Node { return b.call("lower", text) }, false),
+		definePosition("positionCaseInsensitiveUTF8", 0, func(b *Builder, text *Node) *Node {
+			return b.apply(column.String, transformStrings(appendFolded), text)
+		}, true),
 		{"countSubstrings", 2, 2, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(column.Kind.IsString, arguments...)
 			return b.apply(column.UInt64, measureStringPairs(func(value, needle []byte) uint64 {
@@ -154,7 +155,7 @@ func bindLike(ignoresCase bool) binder {
 		}
 		b.requireKinds(column.Kind.IsString, arguments...)
 		text, isConstant := peekString(arguments[1])
-		if isASCII := !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }); isConstant && isASCII && ignoresCase {
+		if isConstant && ignoresCase && isASCII([]byte(text)) {
 			return b.call("like", b.call("lower", arguments[0]), b.call("lower", arguments[1]))
 		}
 		if !isConstant {

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"unicode/utf8"
+	"unicode"
+
+	"golang.org/x/text/cases"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -26,16 +28,14 @@ func listStringFunctions() []definition {
 		{"length OCTET_LENGTH", 1, 1, caseInsensitive, bindLength},
 		{"lengthUTF8 char_length character_length", 1, 1, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(column.Kind.IsString, arguments...)
-			return b.apply(column.UInt64, measureStrings(func(value []byte) uint64 { return uint64(utf8.RuneCount(value)) }), arguments...)
+			return b.apply(column.UInt64, measureStrings(func(value []byte) uint64 { return uint64(countCodePoints(value)) }), arguments...)
 		}},
 		{"empty", 1, 1, 0, bindEmpty},
 		{"notEmpty", 1, 1, 0, negated(bindEmpty)},
 		defineCase("lower lcase", 'A', 'Z'),
 		defineCase("upper ucase", 'a', 'z'),
-		defineTransform("lowerUTF8", func(buffer, value []byte) []byte { return append(buffer, bytes.ToLower(value)...) }),
-		defineTransform("upperUTF8", func(buffer, value []byte) []byte {
-			return append(buffer, bytes.ToUpper(bytes.ReplaceAll(value, []byte("ß"), []byte("SS")))...)
-		}),
+		defineUnicodeCase("lowerUTF8", cases.Lower, unicode.LowerCase),
+		defineUnicodeCase("upperUTF8", cases.Upper, unicode.UpperCase),
 		{"reverse", 1, 1, caseInsensitive, bindReverse},
 		{"concat", 1, variadic, caseInsensitive, bindConcat},
 		{"concatWithSeparator concat_ws", 2, variadic, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
@@ -45,8 +45,8 @@ func listStringFunctions() []definition {
 			}
 			return b.concatenate(parts[1:])
 		}},
-		{"substring substr mid", 2, 3, caseInsensitive, bindSubstring(false)},
-		{"substringUTF8", 2, 3, 0, bindSubstring(true)},
+		{"substring substr mid", 2, 3, caseInsensitive, bindSubstring(sliceBytes)},
+		{"substringUTF8", 2, 3, 0, bindSubstring(sliceCodePoints)},
 		{"left", 2, 2, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
 			return b.call("substring", arguments[0], b.NewLiteral(1), arguments[1])
 		}},
@@ -194,24 +194,16 @@ func (b *Builder) listSliceOperands(arguments []*Node) []*Node {
 	return []*Node{arguments[0], b.convert(arguments[1], column.Int64), b.convert(arguments[2], column.Int64)}
 }
 
-func bindSubstring(countsRunes bool) binder {
-	skipRunes := func(value []byte, count int) (offset int) {
-		for range count {
-			_, size := utf8.DecodeRune(value[offset:])
-			offset += size
-		}
-		return offset
-	}
+func sliceBytes(value []byte, position, count int64) []byte {
+	start, end := getSliceBounds(len(value), position, count)
+	return value[start:end]
+}
+
+func bindSubstring(slice func(value []byte, position, count int64) []byte) binder {
 	operation := buildStrings(func(operands []column.Vector) rowAppender {
 		values, positions, counts := readStrings(operands[0]), column.GetValues[int64](operands[1]), column.GetValues[int64](operands[2])
 		return func(buffer []byte, row int) []byte {
-			value := values.get(row)
-			if !countsRunes {
-				start, end := getSliceBounds(len(value), positions[row], counts[row])
-				return append(buffer, value[start:end]...)
-			}
-			start, end := getSliceBounds(utf8.RuneCount(value), positions[row], counts[row])
-			return append(buffer, value[skipRunes(value, start):skipRunes(value, end)]...)
+			return append(buffer, slice(values.get(row), positions[row], counts[row])...)
 		}
 	})
 	return func(b *Builder, arguments []*Node) *Node {

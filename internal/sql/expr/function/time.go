@@ -21,7 +21,7 @@ func listTimeFunctions() []definition {
 			return b.fromInt64(b.mapIntegers(b.getSeconds(arguments[0], ""), nil, cast.GetZone(arguments[0].Type).GetOffset), column.Int32)
 		}},
 		{"toUnixTimestamp", 1, 2, 0, func(b *Builder, arguments []*Node) *Node {
-			if arguments[0].Type.Kind == column.KindDateTime64 {
+			if kind := arguments[0].Type.Kind; kind == column.KindDateTime64 || isNumber(kind) || kind.IsEnum() {
 				return b.convert(arguments[0], column.UInt32)
 			}
 			return b.convert(b.call("toDateTime", arguments...), column.UInt32)

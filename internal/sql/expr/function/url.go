@@ -35,13 +35,7 @@ func listURLFunctions() []definition {
 			query := takeAfter(url, '?')
 			return append(append(buffer, takeBefore(url, "?")...), query[len(takeBefore(query, "#")):]...)
 		}),
-		defineTransform("cutWWW", func(buffer, url []byte) []byte {
-			host := extractHost(url)
-			if !bytes.HasPrefix(host, []byte("www.")) || bytes.HasPrefix(url, host) {
-				return append(buffer, url...)
-			}
-			return append(buffer, bytes.Replace(url, host, host[len("www."):], 1)...)
-		}),
+		defineTransform("cutWWW", appendWithoutWWW),
 		defineTransform("decodeURLComponent", appendPercentDecoded),
 		defineTransform("encodeURLComponent", appendPercentEncoded),
 		{"extractURLParameter", 2, 2, 0, func(b *Builder, arguments []*Node) *Node {
@@ -123,6 +117,20 @@ func extractHost(url []byte) []byte {
 		return nil
 	}
 	return url[start:end]
+}
+
+// appendWithoutWWW removes "www." from a host that follows two slashes. The host need not be valid.
+func appendWithoutWWW(buffer, url []byte) []byte {
+	rest := url
+	if protocol := extractProtocol(url); len(protocol) > 0 {
+		rest = url[len(protocol)+1:]
+	}
+	rest, hasSlashes := bytes.CutPrefix(rest, []byte("//"))
+	rest = rest[bytes.LastIndexByte(takeBefore(rest, ":/?#"), '@')+1:]
+	if after, ok := bytes.CutPrefix(rest, []byte("www.")); ok && hasSlashes && len(after) > 0 {
+		return append(append(buffer, url[:len(url)-len(rest)]...), after...)
+	}
+	return append(buffer, url...)
 }
 
 func extractTopLevelDomain(url []byte) []byte {

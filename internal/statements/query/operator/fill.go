@@ -2,10 +2,12 @@ package operator
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/sortkey"
+	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
@@ -89,13 +91,17 @@ func (f *filler) hasPrefix(block *column.Block, row int) bool {
 
 // advanceTo inserts the rows that precede a row of the input with the given key.
 func (f *filler) advanceTo(ctx context.Context, key column.Vector) error {
+	isNull := false
 	if nullable, ok := key.(*column.Nullable); ok {
-		if nullable.Nulls[0] != 0 && f.step.Key.NullsFirst {
+		key, isNull = nullable.Values, nullable.Nulls[0] != 0
+	}
+	var number [1]float64
+	cast.CopyNumbers(number[:], key)
+	if isNull || math.IsNaN(number[0]) { // Neither is part of the sequence.
+		if f.step.Key.NullsFirst {
 			return nil
-		} else if nullable.Nulls[0] != 0 {
-			return f.insertBefore(ctx, f.to)
 		}
-		key = nullable.Values
+		return f.insertBefore(ctx, f.to)
 	}
 	if !f.isActive {
 		f.upcoming, f.isActive = key, true
