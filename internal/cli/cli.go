@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"lodestone.example/lodestone.git/internal/replica"
 )
 
 // Exit codes. docs/operations.md lists them for each command.
@@ -53,5 +55,8 @@ func Run(arguments []string) int {
 		return int(code)
 	}
 	fmt.Fprintln(os.Stderr, "lodestone:", err)
+	if errors.Is(err, replica.ErrSuperseded) {
+		return exitCritical // A supervisor must not restart the process, which would end the newer one.
+	}
 	return exitFailure
 }

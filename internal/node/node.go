@@ -253,6 +253,7 @@ func (n *node) startListeners() error {
 			}
 		}()
 	}
+	n.host.StartRegistration()
 	return nil
 }
 

@@ -132,7 +132,7 @@ func Open(config Config) (*Host, error) {
 	h.budget = newDiskBudget(config)
 	h.merges.wakeups = [laneCount]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}
 	h.merges.memory = merge.NewBudget(max(config.MergeMemoryBytes/2, mergeWorkerBytes))
-	h.links.initialize()
+	h.links.initialize(node.Replica, h.process)
 	if err := h.openStores(); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}

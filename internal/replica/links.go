@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,27 +41,54 @@ type groupMessage struct {
 	Message replication.Message
 }
 
+// linkFrame is one heartbeat.
+type linkFrame struct {
+	Messages []groupMessage `cbor:"1,keyasint,omitempty"`
+	// Processes is set in the first frame of a stream, and when it has changed.
+	Processes []processReport `cbor:"2,keyasint,omitempty"`
+}
+
 // links is the node's contact with the other replicas of its shard.
 type links struct {
-	mutex sync.Mutex
-	peers [topology.ReplicaCount]link
+	mutex     sync.Mutex
+	peers     [topology.ReplicaCount]link
+	processes processTable
+	reports   []processReport // Derived from processes. The slice is replaced, not modified.
 }
 
 type link struct {
-	outbox          []groupMessage
-	wakeup          chan struct{}
-	process         manifest.ProcessID // 0 while the replica is unreachable.
-	lastHeartbeatAt time.Time
-	// inbound is the stream of the last heartbeat, and closeOutbound ends the stream in the other direction.
-	inbound       *linkRequest
-	closeOutbound context.CancelFunc
-	connectedAt   time.Time
+	outbox            []groupMessage
+	hasCurrentReports bool // The outbound stream has carried links.reports.
+	wakeup            chan struct{}
+	process           manifest.ProcessID // The one that counts as the replica, or 0.
+	lastHeartbeatAt   time.Time          // Of that process.
+	closeOutbound     context.CancelFunc
+	connectedAt       time.Time
 }
 
-func (l *links) initialize() {
+func (l *links) initialize(ownReplica int, ownProcess manifest.ProcessID) {
 	for replica := range l.peers {
 		l.peers[replica].wakeup = make(chan struct{}, 1)
 	}
+	l.processes.ownReplica, l.processes.own.Process = ownReplica, ownProcess
+	l.updateProcesses()
+}
+
+// updateProcesses follows a change of l.processes, and reports whether another process counts. The caller holds mutex.
+func (l *links) updateProcesses() (hasChanged bool) {
+	for replica := range l.peers {
+		if selected := l.processes.selectProcess(replica); selected != l.peers[replica].process {
+			l.peers[replica].process, hasChanged = selected, true
+		}
+	}
+	if reports := l.processes.buildReports(); !reflect.DeepEqual(reports, l.reports) {
+		l.reports = reports
+		for replica := range l.peers {
+			l.peers[replica].hasCurrentReports = false
+			wake(l.peers[replica].wakeup)
+		}
+	}
+	return hasChanged
 }
 
 func (l *links) getProcesses() (processes [topology.ReplicaCount]manifest.ProcessID) {
@@ -82,12 +111,15 @@ func (l *links) send(table string, envelopes []replication.Envelope) {
 	}
 }
 
-func (l *links) takeFrame(replica int) []groupMessage {
+func (l *links) takeFrame(replica int) linkFrame {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	target := &l.peers[replica]
 	count := min(len(target.outbox), maxFrameMessages)
-	frame := target.outbox[:count]
+	frame := linkFrame{Messages: target.outbox[:count]}
+	if !target.hasCurrentReports {
+		frame.Processes, target.hasCurrentReports = l.reports, true
+	}
 	if target.outbox = target.outbox[count:]; len(target.outbox) > 0 {
 		wake(target.wakeup)
 	} else {
@@ -110,7 +142,7 @@ func (h *Host) runOutboundLink(ctx context.Context, replica int) {
 		linkContext, cancel := context.WithCancel(ctx)
 		target := &h.links.peers[replica]
 		h.links.mutex.Lock()
-		target.closeOutbound, target.connectedAt = cancel, time.Now()
+		target.closeOutbound, target.connectedAt, target.hasCurrentReports = cancel, time.Now(), false
 		h.links.mutex.Unlock()
 		err := h.sendFrames(linkContext, replica)
 		cancel()
@@ -150,22 +182,19 @@ func (h *Host) handleLink(_ context.Context, request *linkRequest, stream *peer.
 	if !found || sender.Shard != h.node.Shard || sender.Replica == h.node.Replica {
 		return errcode.New(errcode.BadArguments, "node %q is not another replica of shard %d", request.Node, h.node.Shard)
 	}
-	defer h.closeInbound(sender.Replica, request)
-	for isRefused := false; ; {
-		var frame []groupMessage
+	source := &inboundStream{replica: sender.Replica, process: request.Process}
+	defer h.changeProcesses(func(table *processTable) {
+		table.streams = slices.DeleteFunc(table.streams, func(other *inboundStream) bool { return other == source })
+	})
+	for {
+		var frame linkFrame
 		if err := stream.Receive(&frame); err != nil {
 			return err
 		}
-		if !h.recordHeartbeat(sender.Replica, request) {
-			// The stream stays open, so that the sender is accepted once the other process is gone. It never reads
-			// the stream, so it would not notice its end.
-			if !isRefused {
-				h.config.Logger.Warn("refusing a second process that claims a replica", "replica", request.Node)
-			}
-			isRefused = true
-			continue
+		if !h.recordHeartbeat(source, frame.Processes) {
+			continue // The stream stays open, so that its sender can count once another process of the replica is gone.
 		}
-		for _, received := range frame {
+		for _, received := range frame.Messages {
 			if g := h.findGroup(received.Table); g != nil && received.Message.From == sender.Replica {
 				g.enqueueEvent(func() { g.machine.Receive(received.Message) })
 			}
@@ -173,45 +202,50 @@ func (h *Host) handleLink(_ context.Context, request *linkRequest, stream *peer.
 	}
 }
 
-// recordHeartbeat reports false if another process of the same replica is sending heartbeats.
-func (h *Host) recordHeartbeat(replica int, request *linkRequest) bool {
-	h.links.mutex.Lock()
-	source := &h.links.peers[replica]
-	previous := source.process
-	if previous == 0 || previous == request.Process {
-		source.process, source.lastHeartbeatAt, source.inbound = request.Process, time.Now(), request
+// recordHeartbeat reports whether the process of source counts as its replica. reports is nil if they have not changed.
+func (h *Host) recordHeartbeat(source *inboundStream, reports []processReport) (isCounted bool) {
+	isListed, isCounted := h.links.renewStream(source)
+	if !isListed || reports != nil {
+		h.changeProcesses(func(table *processTable) {
+			if !isListed {
+				table.streams = append(table.streams, source)
+			}
+			if reports != nil {
+				table.applyReports(source, reports)
+			}
+		})
+		_, isCounted = h.links.renewStream(source)
 	}
-	h.links.mutex.Unlock()
-	if previous == 0 {
-		h.tickGroups()
-	}
-	return previous == 0 || previous == request.Process
+	return isCounted && !h.hasFailed.Load()
 }
 
-func (h *Host) closeInbound(replica int, request *linkRequest) {
-	h.links.mutex.Lock()
-	if source := &h.links.peers[replica]; source.inbound == request {
-		source.process = 0
+func (l *links) renewStream(source *inboundStream) (isListed, isCounted bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	source.lastHeartbeatAt = time.Now()
+	isCounted = l.peers[source.replica].process == source.process
+	if isCounted {
+		l.peers[source.replica].lastHeartbeatAt = source.lastHeartbeatAt
 	}
-	h.links.mutex.Unlock()
-	h.tickGroups()
+	return slices.Contains(l.processes.streams, source), isCounted
 }
 
-// expire marks the silent replicas unreachable. It reports whether there were any, and when the next can expire.
+// expire removes the silent processes. It reports whether another process counts, and when the next can expire.
 func (l *links) expire(now, resumedAt time.Time) (hasChanged bool, nextExpiry time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	nextExpiry = now.Add(heartbeatTimeout)
+	streamCount := len(l.processes.streams)
+	l.processes.streams = slices.DeleteFunc(l.processes.streams, func(stream *inboundStream) bool {
+		remaining := max(heartbeatTimeout-now.Sub(stream.lastHeartbeatAt), 2*heartbeatInterval-now.Sub(resumedAt))
+		if remaining > 0 && remaining < nextExpiry.Sub(now) {
+			nextExpiry = now.Add(remaining)
+		}
+		return remaining <= 0
+	})
+	hasChanged = len(l.processes.streams) < streamCount && l.updateProcesses()
 	for replica := range l.peers {
 		source := &l.peers[replica]
-		if source.process != 0 {
-			remaining := max(heartbeatTimeout-now.Sub(source.lastHeartbeatAt), 2*heartbeatInterval-now.Sub(resumedAt))
-			if remaining <= 0 {
-				source.process, hasChanged = 0, true
-			} else if remaining < nextExpiry.Sub(now) {
-				nextExpiry = now.Add(remaining)
-			}
-		}
 		if source.process == 0 && source.closeOutbound != nil && now.Sub(source.lastHeartbeatAt) > reconnectAfter && now.Sub(source.connectedAt) > reconnectAfter {
 			source.closeOutbound()
 		}

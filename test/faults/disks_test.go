@@ -1,11 +1,7 @@
 package faults
 
 import (
-	"fmt"
-	"net"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -146,66 +142,4 @@ func TestForeignDataDirectoryIsRefused(t *testing.T) {
 
 	f.startNodes(f.Nodes...)
 	f.requireContent(own, f.query(own, contentQuery+" SETTINGS select_sequential_consistency = 1"))
-}
-
-func findFreePort(t *testing.T) int {
-	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().(*net.TCPAddr).Port
-}
-
-// The second process runs on a copy of the leader's disk, as a cloned virtual machine does.
-func TestSecondProcessOfReplicaNeverWrites(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
-	f.stopMerges()
-	f.insertBatches(f.Nodes[0], 2)
-	f.verifyReplicas()
-	nodes := f.listByRole()
-	original := nodes[0]
-	httpPort := findFreePort(t)
-	clonePath := f.writeConfig(func(changed *config.Config) {
-		for index := range changed.Nodes {
-			if node := &changed.Nodes[index]; node.Name == original.Name {
-				node.HTTPPort, node.NativePort, node.PeerPort = httpPort, findFreePort(t), findFreePort(t)
-			}
-		}
-	})
-	requireStartRefused(t, clonePath, original.Name, original.DataDirectory, "in use by another process")
-
-	require.NoError(t, original.Pause())
-	cloneDisk := copyDirectory(t, original.DataDirectory)
-	require.NoError(t, original.Resume())
-	f.insertBatches(original, 1)
-	f.verifyReplicas()
-	logFile, err := os.Create(filepath.Join(t.TempDir(), "clone.log"))
-	require.NoError(t, err)
-	command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), "server", "--config", clonePath, "--name", original.Name, "--data-dir", cloneDisk)
-	command.Stderr = logFile
-	require.NoError(t, command.Start())
-	t.Cleanup(func() { _, _ = command.Wait(), logFile.Close() })
-	clone := &clustertest.Node{Node: original.Node, Client: client.New(client.Options{Address: fmt.Sprint("127.0.0.1:", httpPort)})}
-	defer clone.Client.Close()
-	f.waitForStatus(clone, "state", "unverified")
-	clustertest.WaitUntil(t, "a peer reports the second process", func() error {
-		return findText(nodes[1].ReadLogTail(100), "refusing a second process")
-	})
-	f.insertBatches(original, 2)
-
-	// While the original is frozen, the peers accept the heartbeats of the clone.
-	require.NoError(t, original.Pause())
-	f.insertBatches(nodes[1], 2)
-	f.insertBatches(clone, 2)
-	clustertest.WaitUntil(t, "the follower accepts the clone", func() error {
-		return findText(f.readStatus(nodes[1], "active_replicas")+f.readStatus(nodes[2], "active_replicas"), "3")
-	})
-	require.NoError(t, original.Resume())
-	f.insertBatches(original, 2)
-	if state := f.readStatus(clone, "state, is_leader"); state != "unverified\t0" {
-		t.Fatalf("state and is_leader of the clone: %q, expected unverified and 0", state)
-	}
-	require.NoError(t, command.Process.Kill())
-	f.verifyReplicas()
 }

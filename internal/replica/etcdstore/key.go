@@ -24,20 +24,16 @@ func (s *Store) readKey(ctx context.Context, key string, attempt int) (stored *m
 	return stored, response.Header.GetRevision(), nil
 }
 
-// swapKey writes value if key still has the value of expected, or is absent if that is nil. It returns what key holds afterwards.
-func (s *Store) swapKey(ctx context.Context, key string, expected *mvccpb.KeyValue, value []byte, attempt int) (*mvccpb.KeyValue, error) {
+// swapKey writes value if key still has the value of expected, or is absent if that is nil.
+func (s *Store) swapKey(ctx context.Context, key string, expected *mvccpb.KeyValue, value []byte, attempt int) error {
 	var expectedValue []byte
 	if expected != nil {
 		expectedValue = append([]byte{}, expected.Value...) // An empty value arrives as nil.
 	}
-	response, err := callMember(ctx, s, attempt, func(ctx context.Context, member int) (*clientv3.TxnResponse, error) {
-		return s.members[member].Txn(ctx).If(compareValue(key, expectedValue)).
-			Then(clientv3.OpPut(key, string(value)), clientv3.OpGet(key)).Else(clientv3.OpGet(key)).Commit()
+	_, err := callMember(ctx, s, attempt, func(ctx context.Context, member int) (*clientv3.TxnResponse, error) {
+		return s.members[member].Txn(ctx).If(compareValue(key, expectedValue)).Then(clientv3.OpPut(key, string(value))).Commit()
 	})
-	if err != nil {
-		return nil, err
-	}
-	return getKey(response.Responses[len(response.Responses)-1]), nil
+	return err
 }
 
 // callMember runs call on the member in use. The timeout is a second more than that of an append.

@@ -108,9 +108,9 @@ func (s *Store) verifyLineage(ctx context.Context, attempt int) (uint64, error) 
 			err = fmt.Errorf("etcd key %s: %w", key, decodeError)
 		case status.GetRaftIndex() >= minRaftIndex:
 			record = lineageRecord{Lineage: 1 + rand.Uint64N(math.MaxUint64), MinOffset: int64(status.GetRaftIndex()) - revision}
-			_, err = s.swapKey(ctx, key, stored, manifest.EncodeValue(record), attempt)
+			err = s.swapKey(ctx, key, stored, manifest.EncodeValue(record), attempt)
 		case decodeError == nil: // Padding would make the record match again, so it is erased first.
-			_, err = s.swapKey(ctx, key, stored, nil, attempt)
+			err = s.swapKey(ctx, key, stored, nil, attempt)
 		default:
 			err = s.padRaftLog(ctx, key+"/absent", attempt)
 		}

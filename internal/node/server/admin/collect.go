@@ -32,19 +32,21 @@ type nodeReport struct {
 	DiskTotalBytes uint64
 	Groups         []shard.GroupStatus
 	Restores       []shard.RestoreReport
-	Error          string // Set by the collecting node, instead of the other fields.
-	IsMismatched   bool   // Error is the node's refusal of the handshake.
+	DuplicateNodes []string // Those of its shard that run as more than one process.
+	Error          string   // Set by the collecting node, instead of the other fields.
+	IsMismatched   bool     // Error is the node's refusal of the handshake.
 }
 
 var reportMethod = peer.NewMethod[struct{}, nodeReport]("admin.report")
 
 func (h *Handler) buildNodeReport(ctx context.Context, _ *struct{}) (*nodeReport, error) {
 	report := &nodeReport{
-		Version:    version.GetBuild(),
-		StartTime:  h.startTime,
-		IsDraining: h.isDraining.Load(),
-		Groups:     h.config.Host.GetStatus(ctx, shard.StatusRequest{}),
-		Restores:   keepNewestRestores(h.config.Host.ListRestores()),
+		Version:        version.GetBuild(),
+		StartTime:      h.startTime,
+		IsDraining:     h.isDraining.Load(),
+		Groups:         h.config.Host.GetStatus(ctx, shard.StatusRequest{}),
+		Restores:       keepNewestRestores(h.config.Host.ListRestores()),
+		DuplicateNodes: h.config.Host.ListDuplicateNodes(),
 	}
 	if usage, err := h.config.Host.GetDiskUsage(); err == nil {
 		report.DiskFreeBytes, report.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes

@@ -148,6 +148,10 @@ func (e *evaluator) evaluateNode(node topology.Node) {
 		status.State = StateDraining
 		addProblem("is shutting down", "Start it again when it has stopped.")
 	}
+	replicas := e.topology.GetReplicas(node.Shard)
+	if slices.ContainsFunc(replicas[:], func(n topology.Node) bool { return slices.Contains(e.reports[n.Name].DuplicateNodes, node.Name) }) {
+		addProblem("runs as two processes, and does not count until one is known to be newer", "Stop the one on the replaced machine or disk.")
+	}
 	if report.DiskFreeBytes < getMinimumFreeBytes(report.DiskTotalBytes) {
 		addProblem(fmt.Sprintf("disk is nearly full: %d MiB are free", report.DiskFreeBytes>>20), `See "Disk full" in docs/runbook.md.`)
 	}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/etcdstore"
+)
+
+const (
+	// maxSupersedesCount bounds the list of one incarnation, and maxSupersededCount what a node remembers of its shard.
+	maxSupersedesCount = 16
+	maxSupersededCount = 1024
+)
+
+// processTable decides which process counts as each replica of the shard. It performs no I/O.
+//
+// Processes are ordered by causality, not by a counter or a clock, which a rollback or an old disk would rewind: a process
+// supersedes those whose random IDs it finds in etcd or gets from a peer. A process that has ended before another starts cannot
+// have learned that one's ID, so the only process of a node is never superseded.
+type processTable struct {
+	ownReplica  int
+	own         etcdstore.Incarnation
+	streams     []*inboundStream // Those with a recent heartbeat.
+	superseded  []manifest.ProcessID
+	lastCounted [topology.ReplicaCount]manifest.ProcessID
+}
+
+// inboundStream is one link from a process of another replica.
+type inboundStream struct {
+	replica         int
+	process         manifest.ProcessID
+	predecessor     manifest.ProcessID
+	lastHeartbeatAt time.Time
+	reports         []processReport // The last that it has sent.
+}
+
+// processReport describes its sender, or a process whose heartbeats the sender receives.
+type processReport struct {
+	Replica     int                   `cbor:"1,keyasint"`
+	Incarnation etcdstore.Incarnation `cbor:"2,keyasint"`
+	// Predecessor is the process that the sender had counted as the replica before this one.
+	Predecessor  manifest.ProcessID `cbor:"3,keyasint,omitempty"`
+	IsSuperseded bool               `cbor:"4,keyasint,omitempty"`
+}
+
+// addProcesses returns a list with the last maxCount of processes and added, without repeats. It does not modify processes.
+func addProcesses(processes []manifest.ProcessID, maxCount int, added ...manifest.ProcessID) []manifest.ProcessID {
+	for _, process := range added {
+		if process != 0 && !slices.Contains(processes, process) {
+			processes = append(slices.Clip(processes), process)
+		}
+	}
+	return processes[max(0, len(processes)-maxCount):]
+}
+
+func (t *processTable) markSuperseded(processes ...manifest.ProcessID) {
+	t.superseded = addProcesses(t.superseded, maxSupersededCount, processes...)
+}
+
+func (t *processTable) isSuperseded(process manifest.ProcessID) bool {
+	return slices.Contains(t.superseded, process)
+}
+
+// supersedeProcesses makes this process the successor of others of its node, unless it has a successor itself.
+func (t *processTable) supersedeProcesses(processes ...manifest.ProcessID) {
+	if !t.isSuperseded(t.own.Process) {
+		t.own.Supersedes = addProcesses(t.own.Supersedes, maxSupersedesCount, processes...)
+		t.markSuperseded(processes...)
+	}
+}
+
+// applyRegistration takes what etcd holds for replica.
+func (t *processTable) applyRegistration(replica int, registered etcdstore.Incarnation) {
+	t.markSuperseded(registered.Supersedes...)
+	if replica == t.ownReplica && registered.Process != t.own.Process {
+		t.supersedeProcesses(append(slices.Clip(registered.Supersedes), registered.Process)...)
+	}
+}
+
+func (t *processTable) applyReports(source *inboundStream, reports []processReport) {
+	source.reports = reports
+	for _, report := range reports {
+		t.markSuperseded(report.Incarnation.Supersedes...)
+		if report.IsSuperseded {
+			t.markSuperseded(report.Incarnation.Process)
+		}
+	}
+	for _, report := range reports {
+		if report.Incarnation.Process == t.own.Process {
+			t.supersedeProcesses(report.Predecessor)
+		}
+	}
+}
+
+// listProcesses returns the running processes of replica that this node or a peer receives heartbeats from.
+func (t *processTable) listProcesses(replica int) (processes []manifest.ProcessID) {
+	if replica == t.ownReplica {
+		processes = append(processes, t.own.Process)
+	}
+	for _, stream := range t.streams {
+		for _, report := range stream.reports {
+			if report.Replica == replica && !slices.Contains(processes, report.Incarnation.Process) {
+				processes = append(processes, report.Incarnation.Process)
+			}
+		}
+	}
+	return processes
+}
+
+// selectProcess returns the process that counts as replica, or 0 if that is unreachable or has two unordered processes.
+func (t *processTable) selectProcess(replica int) (selected manifest.ProcessID) {
+	candidates := slices.DeleteFunc(t.listProcesses(replica), t.isSuperseded)
+	for _, stream := range t.streams {
+		if len(candidates) == 1 && stream.process == candidates[0] {
+			selected = stream.process
+			if t.lastCounted[replica] != selected {
+				stream.predecessor, t.lastCounted[replica] = t.lastCounted[replica], selected
+			}
+		}
+	}
+	return selected
+}
+
+// buildReports passes on only what this node receives directly, so that no report circulates after its process has ended.
+func (t *processTable) buildReports() []processReport {
+	reports := []processReport{{Replica: t.ownReplica, Incarnation: t.own}}
+	for _, stream := range t.streams {
+		for _, report := range stream.reports {
+			if report.Incarnation.Process == stream.process {
+				report.Predecessor, report.IsSuperseded = stream.predecessor, t.isSuperseded(stream.process)
+				reports = append(reports, report)
+			}
+		}
+	}
+	return reports
+}

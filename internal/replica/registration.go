@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/replica/etcdstore"
+)
+
+// A node checks its registration once a second, or less often in a cluster of more than ten shards.
+const (
+	minRegistrationInterval      = time.Second
+	registrationIntervalPerShard = 100 * time.Millisecond
+)
+
+// ErrSuperseded is wrapped by the fatal error of a process whose node has a newer one.
+var ErrSuperseded = errors.New("a newer process of this node has started")
+
+// StartRegistration keeps this process registered in etcd, which ends any earlier process of the node. The caller must have
+// bound its ports, so that a start that fails ends nothing. Nothing waits for the registration.
+func (h *Host) StartRegistration() {
+	keys := h.registry.GetIncarnationKeys(h.config.Topology.ClusterID, h.node.Shard)
+	interval := max(minRegistrationInterval, time.Duration(len(h.config.Topology.Shards))*registrationIntervalPerShard)
+	h.tasks.start(func(ctx context.Context) {
+		for failureCount := 0; ctx.Err() == nil; wait.Sleep(ctx, interval/2+rand.N(interval)) {
+			if err := h.checkRegistration(ctx, keys, failureCount); err != nil {
+				h.config.Logger.Debug("check the registration of this process", "error", err)
+				failureCount++
+			} else {
+				failureCount = 0
+			}
+		}
+	})
+}
+
+func (h *Host) checkRegistration(ctx context.Context, keys etcdstore.IncarnationKeys, attempt int) error {
+	registrations, err := keys.ReadRegistrations(ctx, attempt)
+	if err != nil {
+		return err
+	}
+	var own etcdstore.Incarnation
+	h.changeProcesses(func(table *processTable) {
+		for replica, name := range h.names {
+			table.applyRegistration(replica, registrations[name].Incarnation)
+		}
+		own = table.own
+	})
+	registered := registrations[h.node.Name]
+	if h.hasFailed.Load() || registered.Process == own.Process && slices.Equal(registered.Supersedes, own.Supersedes) {
+		return nil
+	}
+	return keys.ReplaceRegistration(ctx, h.node.Name, registered, own)
+}
+
+// changeProcesses applies change, and passes its consequences to the peers and the groups.
+func (h *Host) changeProcesses(change func(*processTable)) {
+	h.links.mutex.Lock()
+	change(&h.links.processes)
+	hasChanged, isSuperseded := h.links.updateProcesses(), h.links.processes.isSuperseded(h.process)
+	h.links.mutex.Unlock()
+	if isSuperseded {
+		h.fail(fmt.Errorf("%w: %s runs twice, so this process, on %s, exits; do not start it again while the other one runs",
+			ErrSuperseded, h.node.Name, h.config.DataDirectory))
+	}
+	if hasChanged {
+		h.tickGroups()
+	}
+}
+
+// ListDuplicateNodes returns the names of the shard's nodes that have more than one running process.
+func (h *Host) ListDuplicateNodes() (names []string) {
+	h.links.mutex.Lock()
+	defer h.links.mutex.Unlock()
+	for replica, name := range h.names {
+		if len(h.links.processes.listProcesses(replica)) > 1 {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,100 @@
+package faults
+
+import (
+	"fmt"
+	"net"
+	"os/exec"
+	"testing"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+func findFreePort(t *testing.T) int {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	return listener.Addr().(*net.TCPAddr).Port
+}
+
+// startClone runs a second process of original on other ports, and returns it with the path of its cluster file.
+func (f *fixture) startClone(original *clustertest.Node, dataDirectory string) (clone *clustertest.Node, configPath string) {
+	f.t.Helper()
+	httpPort := findFreePort(f.t)
+	configPath = f.writeConfig(func(changed *config.Config) {
+		for index := range changed.Nodes {
+			if node := &changed.Nodes[index]; node.Name == original.Name {
+				node.HTTPPort, node.NativePort, node.PeerPort = httpPort, findFreePort(f.t), findFreePort(f.t)
+			}
+		}
+	})
+	command := exec.CommandContext(f.t.Context(), clustertest.GetBinary(f.t),
+		"server", "--config", configPath, "--name", original.Name, "--data-dir", dataDirectory)
+	require.NoError(f.t, command.Start())
+	f.t.Cleanup(func() { _ = command.Wait() })
+	clone = &clustertest.Node{Node: original.Node, Client: client.New(client.Options{Address: fmt.Sprint("127.0.0.1:", httpPort)})}
+	f.t.Cleanup(clone.Client.Close)
+	return clone, configPath
+}
+
+// The leader is moved by copying its disk, its old process keeps running, and at first only one peer has the new address.
+func TestOlderProcessOfNodeExits(t *testing.T) {
+	t.Parallel()
+	exits := make(chan string, 8)
+	f := startFixture(t, localcluster.Options{OnExit: func(process *localcluster.Process, err error) {
+		exits <- fmt.Sprint(process.Name, ": ", err)
+	}})
+	f.insertBatches(f.Nodes[0], 2)
+	nodes := f.listByRole()
+	original := nodes[0]
+	require.NoError(t, original.Pause())
+	cloneDisk := copyDirectory(t, original.DataDirectory)
+	require.NoError(t, original.Resume())
+	f.insertBatches(original, 1)
+
+	clone, clonePath := f.startClone(original, cloneDisk)
+	select {
+	case exit := <-exits:
+		require.Contains(t, exit, original.Name+": exit status 3")
+		require.Contains(t, original.ReadLogTail(20), "a newer process of this node has started")
+	case <-time.After(time.Minute):
+		t.Fatal("the older process still runs")
+	}
+	for index, peer := range nodes[1:] {
+		peer.Kill()
+		peer.Command = append(peer.Command, "--config", clonePath)
+		f.startNodes(peer)
+		f.insertBatches(peer, 2)
+		reader := nodes[2-index]
+		f.requireContent(reader, f.query(reader, contentQuery+" SETTINGS select_sequential_consistency = 1"))
+	}
+	f.verifyReplicas()
+	f.query(clone, "SYSTEM SYNC REPLICA "+table)
+	f.requireContent(clone, f.query(clone, contentQuery+replicaScope))
+}
+
+// The fixture fails the test if a process exits.
+func TestFailedStartEndsNoProcess(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	running := f.Nodes[0]
+	requireStartRefused(t, f.ConfigPath, running.Name, running.DataDirectory, "in use by another process")
+	requireStartRefused(t, f.ConfigPath, running.Name, t.TempDir(), "address already in use")
+	f.insertBatches(running, 2)
+	f.verifyReplicas()
+}
+
+func TestStatusNamesNodeWithTwoProcesses(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	f.KillCoordinators() // Nothing orders the two processes.
+	f.startClone(f.Nodes[2], t.TempDir())
+	clustertest.WaitUntil(t, "status names the node", func() error {
+		return findText(clustertest.RunCommand(t, "status", "--config", f.ConfigPath).Stdout, "s1r3: runs as two processes")
+	})
+}
