@@ -12,7 +12,7 @@ their time. [Performance](../docs/performance.md) has the current ones, and [the
 | Input formats | [Decoding speed](format-decoding.md), [untrusted and untidy input](format-untrusted-input.md) |
 | Parts and merges | [Column encodings](column-encodings.md), [building and merging](part-merging.md), [merge selection](merge-selection.md), [which replica merges](merge-placement.md) |
 | Queries | [The parser](sql-parser.md), [the expression graph](expression-graph.md), [kernels](expression-kernels.md), [execution](query-execution.md), [aggregation memory](aggregation-memory.md), [approximate aggregates](approximate-aggregates.md), [columns above 4 GiB](offset-overflow.md), [failover](query-failover.md) |
-| A node under load | [CPU scheduling](flood-scheduling.md), [the page cache](page-cache.md), [the garbage collector](garbage-collector.md) |
+| A node under load | [CPU scheduling](flood-scheduling.md), [the page cache](page-cache.md), [the garbage collector](garbage-collector.md), [files, connections and merge memory](node-resources.md) |
 | Scale | [120 and 999 nodes](999-nodes.md), [idle nodes and many tables](idle-cost.md), [one shard at ten times the size](growth.md) |
 | Simulation | [A million schedules](long-simulation.md), [removed rules](simulator-mutations.md), [the catalog](catalog-simulation.md) |
 | Checks and reviews | [Fault and crash tests](fault-tests.md), [the history check](history-check.md), [contracts with dependencies](dependency-contracts.md), [the design review](design-review.md) |

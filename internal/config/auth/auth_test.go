@@ -56,10 +56,10 @@ func TestPasswordChangeDelaysNoOtherLogin(t *testing.T) {
 			}
 			return nil
 		}
-		checkLogin := func(name, password string, isValid bool, maxHashCount time.Duration) {
-			start := time.Now()
+		checkLogin := func(name, password string, isValid bool, maxHashCount int) {
+			start, limit := time.Now(), time.Duration(maxHashCount)*hashDuration
 			_, err := authenticator.Authenticate(t.Context(), name, password)
-			if isValid && err != nil || !isValid && !errcode.Is(err, errcode.AuthenticationFailed) || time.Since(start) > maxHashCount*hashDuration {
+			if isValid && err != nil || !isValid && !errcode.Is(err, errcode.AuthenticationFailed) || time.Since(start) > limit {
 				t.Errorf("login of %s with %q: error %v after %v of simulated time", name, password, err, time.Since(start))
 			}
 		}

@@ -55,8 +55,9 @@ const droppedInsert = math.MaxUint32
 
 // source is one input of a merge.
 type source struct {
-	file     *part.File
-	rowCount uint64
+	file           *part.File
+	rowCount       uint64
+	missingColumns []schema.ColumnID
 	// insertIndexes maps the source's inserts to those of the output, or to droppedInsert.
 	insertIndexes []uint32
 
@@ -142,8 +143,12 @@ func (m *merger) openSources(files []*part.File) (identity part.Identity, rowCou
 			return identity, 0, errcode.New(errcode.LogicalError, "part %s has partition ID %s, expected %s",
 				file.Path(), summary.PartitionID, identity.PartitionID)
 		}
+		missingColumns, err := file.ListMissingColumns(m.options.Table)
+		if err != nil {
+			return identity, 0, err
+		}
 		cursor := granuleCursor{file: file}
-		m.sources = append(m.sources, source{file: file, rowCount: summary.RowCount, lookahead: cursor, sizes: cursor})
+		m.sources = append(m.sources, source{file: file, rowCount: summary.RowCount, missingColumns: missingColumns, lookahead: cursor, sizes: cursor})
 		m.spans, rowCount = append(m.spans, part.Span{File: file}), rowCount+summary.RowCount
 	}
 	return identity, rowCount, nil

@@ -8,26 +8,43 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-// granuleCursor visits the granules of a part in order.
+// granuleCursor visits the granules of a part in order. It leaves the segment index, which has whole keys, to the cache.
 type granuleCursor struct {
 	file         *part.File
-	segmentCount int // The count of segments loaded so far.
-	segment      *part.Segment
+	segmentCount int            // The count of segments loaded so far.
+	granules     []part.Granule // Of the current segment.
 	granule      int
 	endRow       uint64           // The end of the current granule in the part.
-	keys         []sortkey.Column // The sparse index of segment, or nil if it has not been needed.
+	keys         []sortkey.Column // The sparse index of the current segment, or nil if it has not been needed.
+}
+
+func (c *granuleCursor) loadSegment() (*part.Segment, error) {
+	return c.file.LoadSegment(c.segmentCount - 1)
+}
+
+func (c *granuleCursor) loadKeys() ([]column.Vector, error) {
+	segment, err := c.loadSegment()
+	if err != nil {
+		return nil, err
+	}
+	return segment.GetKeys()
 }
 
 // advance moves to the next granule, which must exist.
 func (c *granuleCursor) advance() (part.Granule, error) {
-	if c.granule++; c.segment == nil || c.granule == c.segment.GranuleCount() {
-		segment, err := c.file.LoadSegment(c.segmentCount)
+	c.granule++
+	if c.granule >= len(c.granules) {
+		c.segmentCount++
+		segment, err := c.loadSegment()
 		if err != nil {
 			return part.Granule{}, err
 		}
-		c.segment, c.segmentCount, c.granule, c.keys = segment, c.segmentCount+1, 0, nil
+		c.granules, c.granule, c.keys = c.granules[:0], 0, nil
+		for granule := range segment.GranuleCount() {
+			c.granules = append(c.granules, segment.GetGranule(granule))
+		}
 	}
-	granule := c.segment.GetGranule(c.granule)
+	granule := c.granules[c.granule]
 	c.endRow += uint64(granule.RowCount)
 	return granule, nil
 }
@@ -78,7 +95,7 @@ func (m *merger) measureGroup(order []uint16) (rowCount, sizeBytes int, err erro
 	for _, index := range order[:min(len(order), maximumRows)] {
 		s := &m.sources[index]
 		if s.unmeasuredRows == 0 {
-			granule, err := m.measureNextGranule(&s.sizes)
+			granule, err := m.measureNextGranule(s)
 			if err != nil {
 				return 0, 0, err
 			}
@@ -93,17 +110,18 @@ func (m *merger) measureGroup(order []uint16) (rowCount, sizeBytes int, err erro
 	return rowCount, sizeBytes, nil
 }
 
-// measureNextGranule advances cursor. The size of the result includes the columns that the source lacks.
-func (m *merger) measureNextGranule(cursor *granuleCursor) (part.Granule, error) {
-	granule, err := cursor.advance()
+// measureNextGranule advances s.sizes. The size of the result includes the columns that s lacks.
+func (m *merger) measureNextGranule(s *source) (part.Granule, error) {
+	granule, err := s.sizes.advance()
+	if err != nil || len(s.missingColumns) == 0 {
+		return granule, err
+	}
+	segment, err := s.sizes.loadSegment()
 	if err != nil {
 		return granule, err
 	}
-	for _, definition := range m.options.Table.Columns {
-		if cursor.segment.HasColumn(definition.ID) {
-			continue
-		}
-		sizeBytes, err := m.reader.MeasureDefaults(cursor.segment, cursor.granule, definition.ID)
+	for _, id := range s.missingColumns {
+		sizeBytes, err := m.reader.MeasureDefaults(segment, s.sizes.granule, id)
 		if err != nil {
 			return granule, err
 		}
@@ -196,7 +214,7 @@ func (m *merger) addGranule(s *source) (part.Granule, error) {
 	if err != nil || cursor.keys != nil || cursor.endRow == s.rowCount {
 		return granule, err
 	}
-	vectors, err := cursor.segment.GetKeys()
+	vectors, err := cursor.loadKeys()
 	if err != nil {
 		return granule, err
 	}

@@ -63,7 +63,7 @@ func (w keyWidth) measureKeys(granule part.Granule) int {
 // pass is consecutive sources that are merged at once.
 type pass struct {
 	sources []*part.File
-	// sourceBytes is the memory for the current segment index of each source, and the keys of its current granule.
+	// sourceBytes is the memory for the current sparse index of each source, and the keys of its current granule.
 	sourceBytes         int
 	largestGranuleBytes int
 	storedBytes         uint64
@@ -80,10 +80,10 @@ func measureSource(ctx context.Context, file *part.File, width keyWidth) (pass, 
 			return pass{}, err
 		}
 		if cursor.granule == 0 {
-			indexBytes = 2 * cursor.segment.MeasureMemory() // source.lookahead and source.sizes
+			indexBytes = 0
 		}
 		if cursor.granule == 0 && cursor.endRow < summary.RowCount {
-			keys, err := cursor.segment.GetKeys()
+			keys, err := cursor.loadKeys()
 			if err != nil {
 				return pass{}, err
 			}

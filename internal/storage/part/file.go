@@ -119,6 +119,20 @@ func (f *File) ListInserts() ([]Insert, error) {
 	return inserts, err
 }
 
+// ListMissingColumns returns the columns of table that the part does not store.
+func (f *File) ListMissingColumns(table *schema.Table) (ids []schema.ColumnID, err error) {
+	loaded, err := f.loadFooter()
+	if err != nil {
+		return nil, err
+	}
+	for _, definition := range table.Columns {
+		if _, isStored := loaded.schema.indexByID[definition.ID]; !isStored {
+			ids = append(ids, definition.ID)
+		}
+	}
+	return ids, nil
+}
+
 // CheckTable returns an error unless the part can be rewritten with the columns of table without loss: it belongs
 // to table, has its sort key, and has no column that was added in a later version.
 func (f *File) CheckTable(table *schema.Table) error {
@@ -202,6 +216,6 @@ func (f *File) loadSegment(loaded *footer, index int) (*Segment, error) {
 			return nil, 0, err
 		}
 		segment.file = f
-		return segment, segment.MeasureMemory(), nil
+		return segment, segment.measureMemory(), nil
 	})
 }

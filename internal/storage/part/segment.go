@@ -77,14 +77,7 @@ func appendSegmentIndex(buffer []byte, granules []Granule, blockSizes []int, sec
 	return buffer
 }
 
-// HasColumn reports whether the part stores column id.
-func (s *Segment) HasColumn(id schema.ColumnID) bool {
-	_, isStored := s.schema.indexByID[id]
-	return isStored
-}
-
-// MeasureMemory returns the size of the index in memory.
-func (s *Segment) MeasureMemory() int {
+func (s *Segment) measureMemory() int {
 	const fixedBytes = 160
 	return fixedBytes + 16*len(s.granules) + 8*len(s.boundaries) + s.sections.SizeBytes()
 }
