@@ -236,7 +236,9 @@ func (c *Client) readError(ctx context.Context, response *http.Response) error {
 	if err != nil {
 		return c.wrapNetworkError(ctx, err)
 	}
-	if err := httpwire.ParseError(body); err != nil {
+	if err := httpwire.ParseError(body); err != nil && response.StatusCode == http.StatusBadRequest {
+		return errcode.NewPermanent(errcode.Get(err), "%w", err)
+	} else if err != nil {
 		return err
 	}
 	// A proxy, or an endpoint other than the SQL one, answers without a code.

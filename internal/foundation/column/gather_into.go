@@ -32,3 +32,14 @@ func gatherFixed[T Scalar](buffer Vector, source *Fixed[T], rows []uint32) Vecto
 	result.Values = GatherValues(result.Values, source.Values, rows)
 	return result
 }
+
+// GatherView is source.Gather(rows), but its result is read-only and can share the memory of both arguments.
+func GatherView(source Vector, rows []uint32) Vector {
+	if len(rows) == 1 {
+		return source.Slice(int(rows[0]), int(rows[0])+1)
+	}
+	if values, ok := source.(*Strings); ok {
+		return &Dictionary{Codes: rows, Values: values}
+	}
+	return source.Gather(rows)
+}

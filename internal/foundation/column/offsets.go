@@ -8,7 +8,7 @@ import (
 
 // ErrOffsetOverflow is the panic value of an operation whose result has more string bytes or array elements than a
 // 32-bit offset addresses. Like bytes.ErrTooLarge, it stands for a failed allocation. A query reports it as its error.
-var ErrOffsetOverflow = errcode.New(errcode.MemoryLimitExceeded,
+var ErrOffsetOverflow = errcode.NewPermanent(errcode.MemoryLimitExceeded,
 	"one column in memory would exceed the limit of %d string bytes or array elements", uint32(math.MaxUint32))
 
 // ToOffset converts a count of bytes or elements to an offset, or panics with ErrOffsetOverflow. Every offset that has

@@ -40,6 +40,8 @@ func MeasureLargestValue(vector Vector) int {
 		return 4 + findLargestDifference(v.Offsets)
 	case *Dictionary:
 		return MeasureLargestValue(v.Values)
+	case *Repeated:
+		return MeasureLargestValue(v.Values)
 	case *Nullable:
 		return 1 + MeasureLargestValue(v.Values)
 	case *Array:

@@ -6,18 +6,42 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 )
 
 // Error is an error with a ClickHouse error code.
 type Error struct {
-	Code  Code
-	cause error
+	Code        Code
+	cause       error
+	isPermanent bool
 }
 
 // New returns an error with code. It formats like fmt.Errorf, so %w wraps a cause.
 func New(code Code, format string, arguments ...any) error {
 	return &Error{Code: code, cause: fmt.Errorf(format, arguments...)}
 }
+
+// NewPermanent is New for a failure that a retry would repeat, although other failures with code are temporary.
+func NewPermanent(code Code, format string, arguments ...any) error {
+	return &Error{Code: code, cause: fmt.Errorf(format, arguments...), isPermanent: true}
+}
+
+// IsPermanent reports whether the outermost code of err is from NewPermanent.
+func IsPermanent(err error) bool {
+	coded, ok := errors.AsType[*Error](err)
+	return ok && coded.isPermanent
+}
+
+// GetHTTPStatus returns the status that the HTTP interface sends with err.
+func GetHTTPStatus(err error) int {
+	if code := Get(err); !code.IsRetryable() || !IsPermanent(err) {
+		return code.HTTPStatus()
+	}
+	return http.StatusBadRequest
+}
+
+// IsRetryable reports whether the request that returned err can succeed later.
+func IsRetryable(err error) bool { return err != nil && Get(err).IsRetryable() && !IsPermanent(err) }
 
 func (e *Error) Error() string { return e.cause.Error() }
 

@@ -82,6 +82,9 @@ func addIntegers[T column.Integer](s *Sorter, values []T, isDescending bool, nul
 }
 
 func (s *Sorter) addColumn(key Column, nulls []uint8, rowCount int) {
+	if s.isCancelled() {
+		return
+	}
 	switch vector := key.Vector.(type) {
 	case *column.Nullable:
 		s.addNullable(key, vector, nulls, rowCount)
@@ -153,7 +156,7 @@ func (s *Sorter) normalize(values []uint64, key Column) {
 		s.rankStrings(ranks, vector.Values)
 		column.GatherValues(values, ranks, vector.Codes[:len(values)])
 	default:
-		rankByComparison(values, key)
+		s.rankByComparison(values, key)
 	}
 }
 
@@ -171,8 +174,11 @@ func normalizeFloats[T float32 | float64](output []uint64, input []T, nullOrder 
 	}
 }
 
-func rankByComparison(ranks []uint64, key Column) {
+func (s *Sorter) rankByComparison(ranks []uint64, key Column) {
 	compare := func(i, j uint32) int {
+		if s.isCancelled() {
+			return 0
+		}
 		return compareValues(key.Type, key.Vector, int(i), key.Vector, int(j), key.getNullOrder())
 	}
 	rows := column.FillSequence(nil, len(ranks))
@@ -194,7 +200,7 @@ func (s *Sorter) rankStrings(ranks []uint64, values *column.Strings) {
 	const lengthBits = 3
 	rows := column.FillSequence(nil, len(ranks))
 	stack, rank := []span{{0, len(rows), 0}}, uint64(0)
-	for len(stack) > 0 {
+	for len(stack) > 0 && !s.isCancelled() {
 		current := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
 		spanRows := rows[current.start:current.end]

@@ -7,6 +7,7 @@
 package sortkey
 
 import (
+	"context"
 	"math/bits"
 	"slices"
 	"sync"
@@ -30,6 +31,7 @@ type Sorter struct {
 	bufferCount int
 	words       []uint64
 	spareWords  []uint64
+	ctx         context.Context // Set during SortContext.
 }
 
 var sorterPool = sync.Pool{New: func() any { return new(Sorter) }}
@@ -40,6 +42,18 @@ func Sort(columns []Column, rowCount int) []uint32 {
 	defer sorterPool.Put(sorter)
 	return sorter.Sort(nil, columns, rowCount)
 }
+
+// SortContext is Sort, but returns early with an error when ctx ends.
+func SortContext(ctx context.Context, columns []Column, rowCount int) ([]uint32, error) {
+	sorter := sorterPool.Get().(*Sorter)
+	sorter.ctx = ctx
+	rows := sorter.Sort(nil, columns, rowCount)
+	sorter.ctx = nil
+	sorterPool.Put(sorter)
+	return rows, ctx.Err()
+}
+
+func (s *Sorter) isCancelled() bool { return s.ctx != nil && s.ctx.Err() != nil }
 
 // Sort is like the function Sort, and reuses the capacity of buffer for the result.
 func (s *Sorter) Sort(buffer []uint32, columns []Column, rowCount int) []uint32 {
@@ -57,7 +71,7 @@ func (s *Sorter) Sort(buffer []uint32, columns []Column, rowCount int) []uint32 
 	for len(components) > 0 && components[len(components)-1].isSorted() {
 		components = components[:len(components)-1]
 	}
-	if len(components) == 0 {
+	if len(components) == 0 || s.isCancelled() {
 		return column.FillSequence(buffer, rowCount)
 	}
 	key := keyBits{components, components[0].getBitCount()}
@@ -101,6 +115,9 @@ func (k keyBits) pack(words []uint64, rows []uint32) (rest keyBits, bitCount int
 
 // sortPacked sorts rows, which start at offset in the permutation, by their packed bitCount bits and then by rest.
 func (s *Sorter) sortPacked(rows []uint32, offset, bitCount int, rest keyBits) {
+	if s.isCancelled() {
+		return
+	}
 	s.sortByWords(rows, offset, bitCount)
 	if len(rest.components) == 0 {
 		return

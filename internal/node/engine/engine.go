@@ -11,7 +11,6 @@ import (
 	"log/slog"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -58,6 +57,7 @@ func New(config Config) *Engine {
 	e.executor = query.New(query.Config{
 		Topology: config.Topology, NodeName: config.NodeName, PeerClient: config.PeerClient, PeerServer: config.PeerServer,
 		Tables: tableResolver{e}, OpenSnapshot: config.Host.OpenSnapshot, MemoryLimitBytes: config.QueryMemoryLimitBytes,
+		RunFragment: e.runFragment,
 	})
 	killMethod.Handle(config.PeerServer, e.handleKill)
 	maintainMethod.Handle(config.PeerServer, e.handleMaintenance)
@@ -81,6 +81,7 @@ type execution struct {
 	settings settings.Settings
 	output   column.BlockWriter
 	process  *process // Nil for an INSERT with client data.
+	progress query.Progress
 	result   Result
 }
 
@@ -91,14 +92,13 @@ func (e *Engine) Execute(ctx context.Context, session *Session, statement sql.St
 	if err != nil {
 		return Result{}, err
 	}
-	ctx, x.process = e.processes.add(ctx, session)
-	defer e.processes.remove(x.process)
-	x.output = output
+	x.output, x.process = output, &process{
+		queryID: session.QueryID, text: session.QueryText, user: session.User.Name, address: session.ClientAddress,
+		databaseName: session.Database, getStatistics: x.progress.GetStatistics,
+	}
 	stopProgress := x.startProgress()
 	defer stopProgress()
-	if err = x.execute(ctx, statement); err != nil && x.process.isKilled.Load() && errcode.Is(err, errcode.QueryWasCancelled) {
-		err = errcode.New(errcode.QueryWasCancelled, "the statement was cancelled by KILL QUERY")
-	}
+	err = e.runProcess(ctx, x.process, func(ctx context.Context) error { return x.execute(ctx, statement) })
 	return x.result, err
 }
 

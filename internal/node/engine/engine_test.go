@@ -54,7 +54,8 @@ func TestEachStatementRequiresItsRole(t *testing.T) {
 func TestOnlyAdminSeesOtherUsersProcesses(t *testing.T) {
 	var processes processList
 	for _, name := range []string{"analyst", "loader"} {
-		_, added := processes.add(t.Context(), &Session{User: auth.User{Name: name}})
+		added := &process{id: name, user: name, cancel: func() {}, done: make(chan struct{})}
+		processes.add(added)
 		defer processes.remove(added)
 	}
 	own, _ := processes.listVisible(t.Context(), query.VirtualRead{User: "analyst"})

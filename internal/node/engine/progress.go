@@ -29,7 +29,7 @@ func (x *execution) startProgress() (stop func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.timer = time.AfterFunc(interval, func() {
-		statistics := x.process.progress.GetStatistics()
+		statistics := x.progress.GetStatistics()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if !r.isStopped {

@@ -13,12 +13,16 @@ func (x *execution) newRequest(statement *sql.Select) query.Request {
 	return query.Request{
 		Select: statement, Database: x.qualify(sql.TableName{}).Database, Settings: x.settings, Parameters: x.session.Parameters,
 		User: x.session.User.Name, IsAdmin: x.session.User.Role >= auth.Admin,
+		QueryID: x.process.queryID, QueryText: x.process.text,
 	}
 }
 
 func (x *execution) runQuery(ctx context.Context, statement *sql.Select, output column.BlockWriter) error {
 	request, hasStarted := x.newRequest(statement), false
-	request.Progress = &x.process.progress
+	request.Progress = &x.progress
+	if output == x.output {
+		request.InterruptOutput = x.session.InterruptOutput
+	}
 	request.OnStart = func(stale bool) {
 		if hasStarted = true; x.session.OnStart != nil {
 			x.session.OnStart(stale)

@@ -24,6 +24,8 @@ type Session struct {
 	// It never runs concurrently with OnStart or with a method of the output.
 	OnProgress       func(Result)
 	ProgressInterval time.Duration
+	// InterruptOutput, if not nil, makes a blocked write to the client fail. Another goroutine calls it.
+	InterruptOutput func()
 }
 
 // GetSettings returns the settings of the session with the SETTINGS clause of statement applied.

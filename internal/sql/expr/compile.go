@@ -6,7 +6,6 @@
 package expr
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -36,6 +35,8 @@ type Options struct {
 	// Constants and Sets are the values of identifiers.
 	Constants map[string]Constant
 	Sets      map[string]Set
+	// Resources is nil outside a query, where a fixed memory limit applies.
+	Resources *Resources
 }
 
 // FunctionInfo describes one name of a scalar function.
@@ -87,6 +88,7 @@ func EvaluateConstant(expression sql.Expression, options Options) (Constant, err
 	if err != nil {
 		return Constant{}, err
 	}
+	defer program.Release()
 	value, err := program.Evaluate(&column.Block{RowCount: 1})
 	return Constant{program.Type(), value}, err
 }
@@ -120,23 +122,30 @@ func EvaluateAs(expression sql.Expression, t *column.Type, options Options) (col
 	return cast.Exact(constant.Value, constant.Type, t)
 }
 
+// maximumResultTypeCount bounds a nested tuple, which can double with each subquery.
+const maximumResultTypeCount = 1 << 14
+
 // compiler walks a syntax tree. Errors accumulate in the builder.
 type compiler struct {
-	builder *function.Builder
-	options Options
-	inputs  []*graph.Node
-	// names and compiled belong to the innermost lambda. compiled keeps a tree with shared nodes linear.
+	builder     *function.Builder
+	reservation Reservation
+	options     Options
+	inputs      []*graph.Node
+	// names and compiled belong to the innermost lambda, which outer encloses. compiled keeps a tree with shared nodes linear.
+	outer    *compiler
 	names    map[string]*graph.Node
 	compiled map[sql.Expression]*graph.Node
 }
 
 func newCompiler(inputs []column.Field, options Options) *compiler {
 	environment := function.Environment{Now: options.Now, Database: options.Database, User: options.User, HostName: options.HostName}
+	budget, reservation := options.Resources.newBudget()
 	c := &compiler{
-		builder:  function.NewBuilder(environment),
-		options:  options,
-		names:    make(map[string]*graph.Node, len(inputs)),
-		compiled: map[sql.Expression]*graph.Node{},
+		builder:     function.NewBuilder(environment, budget),
+		reservation: reservation,
+		options:     options,
+		names:       make(map[string]*graph.Node, len(inputs)),
+		compiled:    map[sql.Expression]*graph.Node{},
 	}
 	for _, input := range inputs {
 		c.inputs = append(c.inputs, graph.NewParameter(input.Type))
@@ -155,8 +164,14 @@ func (c *compiler) finish(outputs ...*graph.Node) (*Program, error) {
 		if output.Annotation != nil {
 			return nil, errcode.New(errcode.NotImplemented, "an interval, a lambda or a set cannot be the result of an expression")
 		}
+		if function.CountTypes(output.Type, maximumResultTypeCount) == maximumResultTypeCount {
+			return nil, errcode.New(errcode.TooDeepAST, "the type of an expression has %d or more elements", maximumResultTypeCount)
+		}
 	}
-	program := &Program{inputs: c.inputs, outputs: outputs, isDeterministic: !c.builder.DependsOnEnvironment}
+	program := &Program{
+		inputs: c.inputs, outputs: outputs, isDeterministic: !c.builder.DependsOnEnvironment,
+		resources: c.options.Resources, reservation: c.reservation,
+	}
 	for _, node := range graph.Sort(outputs, nil) {
 		if node.FoldError != nil {
 			return nil, node.FoldError
@@ -219,6 +234,9 @@ func (c *compiler) findName(name string) *graph.Node {
 	if c.names[name] != nil {
 		return c.names[name]
 	}
+	if c.outer != nil {
+		return c.outer.findName(name)
+	}
 	if constant, ok := c.options.Constants[name]; ok {
 		c.names[name] = graph.NewConstant(constant.Type, constant.Value)
 	} else if set, ok := c.options.Sets[name]; ok {
@@ -229,7 +247,7 @@ func (c *compiler) findName(name string) *graph.Node {
 
 func (c *compiler) bindLambda(lambda *sql.Lambda) func([]*graph.Node) *graph.Node {
 	return func(parameters []*graph.Node) *graph.Node {
-		inner := &compiler{builder: c.builder, options: c.options, names: maps.Clone(c.names), compiled: map[sql.Expression]*graph.Node{}}
+		inner := &compiler{builder: c.builder, options: c.options, outer: c, names: map[string]*graph.Node{}, compiled: map[sql.Expression]*graph.Node{}}
 		for index, name := range lambda.Parameters {
 			inner.names[name] = parameters[index]
 		}

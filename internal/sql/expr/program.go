@@ -10,7 +10,12 @@ type Program struct {
 	inputs, outputs []*graph.Node
 	usedInputs      []int
 	isDeterministic bool
+	resources       *Resources
+	reservation     Reservation
 }
+
+// Release returns the memory of the constants to the query before that ends. The caller evaluates p no more.
+func (p *Program) Release() { p.reservation.Release() }
 
 // Type returns the type of the first output.
 func (p *Program) Type() *column.Type { return p.outputs[0].Type }
@@ -43,7 +48,9 @@ func (p *Program) CanFail() bool {
 
 // Evaluate returns the first output. The caller keeps the result, which can alias block.
 func (p *Program) Evaluate(block *column.Block) (column.Vector, error) {
-	results, err := p.NewEvaluator().Evaluate(block)
+	evaluator := p.NewEvaluator()
+	defer evaluator.Release()
+	results, err := evaluator.Evaluate(block)
 	if err != nil {
 		return nil, err
 	}
@@ -52,9 +59,10 @@ func (p *Program) Evaluate(block *column.Block) (column.Vector, error) {
 
 // Evaluator runs a program and reuses its buffers. Each goroutine needs its own.
 type Evaluator struct {
-	runner     *graph.Runner
-	usedInputs []int
-	vectors    []column.Vector
+	runner      *graph.Runner
+	reservation Reservation
+	usedInputs  []int
+	vectors     []column.Vector
 }
 
 // NewEvaluator returns an evaluator for p.
@@ -63,16 +71,35 @@ func (p *Program) NewEvaluator() *Evaluator {
 	for index, input := range p.usedInputs {
 		parameters[index] = p.inputs[input]
 	}
-	return &Evaluator{graph.NewRunner(parameters, p.outputs), p.usedInputs, make([]column.Vector, len(parameters))}
+	budget, reservation := p.resources.newBudget()
+	return &Evaluator{graph.NewRunner(budget, parameters, p.outputs), reservation, p.usedInputs, make([]column.Vector, len(parameters))}
+}
+
+// Release returns the memory of the buffers to the query before that ends. The caller uses e no more.
+func (e *Evaluator) Release() {
+	e.runner = nil
+	e.reservation.Release()
+}
+
+func (e *Evaluator) loadInputs(block *column.Block) []column.Vector {
+	if standalone, ok := e.reservation.(*standaloneReservation); ok {
+		standalone.rowCount = max(standalone.rowCount, block.RowCount)
+	}
+	for index, input := range e.usedInputs {
+		e.vectors[index] = block.Vectors[input]
+	}
+	return e.vectors
 }
 
 // Evaluate returns block.RowCount values of each output. They are read-only, can alias block, and are valid
 // until the next call. So is a Slice of them, and the dictionary that a Gather shares.
 func (e *Evaluator) Evaluate(block *column.Block) ([]column.Vector, error) {
-	for index, input := range e.usedInputs {
-		e.vectors[index] = block.Vectors[input]
-	}
-	return e.runner.Run(e.vectors, block.RowCount)
+	return e.runner.Run(e.loadInputs(block), block.RowCount)
+}
+
+// EvaluateChunks passes the results to visit in pieces of a bounded size, in order.
+func (e *Evaluator) EvaluateChunks(block *column.Block, visit graph.ChunkVisitor) error {
+	return e.runner.RunChunks(e.loadInputs(block), block.RowCount, visit)
 }
 
 // SelectRows returns the indexes of the rows that a program from CompileFilter accepts. It reuses the

@@ -48,7 +48,7 @@ func (t *target) newAttempt(ctx context.Context, c candidate) *attempt {
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	a.memory = operator.NewMemory(t.environment.Memory, "", 0)
 	if c.nodeName == t.node.Name {
-		a.local = t.newFragmentRun(a.getFragment(), a.memory)
+		a.local = t.newFragmentRun(a.ctx, a.getFragment(), a.memory)
 		for name, data := range t.data {
 			a.local.environment.AddData(name, data)
 		}
@@ -87,10 +87,13 @@ func (a *attempt) readLocal() (err error) {
 		if a.target.isStreamed {
 			return a.deliver(block)
 		}
+		if err := a.memory.NewReservation().Reserve(column.MeasureExpanded(block.Vectors...)); err != nil {
+			return err
+		}
 		held := column.NewBlock(fields)
 		held.AppendRange(block, 0, block.RowCount)
 		a.blocks = append(a.blocks, held)
-		return a.memory.NewReservation().Resize(held.SizeBytes())
+		return nil
 	})
 	return err
 }
@@ -118,6 +121,9 @@ func (a *attempt) readRemote() error {
 			if isStarted, err = true, a.start(message.Status); err != nil {
 				return err
 			}
+		}
+		if failure := message.Failure; failure != nil {
+			return errcode.NewPermanent(failure.Code, "%s", failure.Message)
 		}
 		if message.IsLast {
 			_ = stream.Finish() // It returns the connection to the pool. The result is complete either way.
@@ -162,14 +168,19 @@ func (a *attempt) receiveBlock(stream *peer.Stream, header blockHeader) error {
 			return err
 		}
 	}
+	reservation := a.memory.NewReservation()
+	if err := reservation.Reserve(header.SizeBytes); err != nil {
+		return err
+	}
 	encoded, err := receiveBlock(stream, header, a.recordActivity)
 	if err != nil {
 		return err
 	}
 	if !a.target.isStreamed {
 		a.encodedBlocks = append(a.encodedBlocks, encoded)
-		return a.memory.NewReservation().Resize(header.SizeBytes)
+		return nil
 	}
+	defer reservation.Release() // It passes from the encoded block to the decoded one.
 	_, block, err := encoded.decode()
 	if err != nil {
 		return err
@@ -285,7 +296,7 @@ func (a *attempt) isStalled() bool {
 		return false
 	case !a.status.IsStarted:
 		return time.Since(a.lastProgressTime) >= t.timing.unresponsiveDelay
-	case median > 0 && !a.hasWaited && time.Since(a.startTime) >= stragglerFactor*median+t.timing.stallDelay && len(t.running) == 1:
+	case median > 0 && !a.hasWaited && len(t.running) == 1 && time.Since(a.startTime) >= t.getStragglerDelay(median, a.status):
 		return true
 	}
 	return time.Since(a.lastProgressTime) >= t.timing.stallDelay

@@ -56,6 +56,7 @@ func startCluster(t testing.TB, shardCount int) *testCluster {
 		node.executor = New(Config{
 			Topology: c.network.Topology, NodeName: name, PeerClient: c.network.Clients[name], PeerServer: server,
 			Tables: node, OpenSnapshot: node.openSnapshot,
+			RunFragment: func(ctx context.Context, _ Fragment, run func(context.Context) error) error { return run(ctx) },
 		})
 		// A busy test machine must not cause a failover.
 		node.executor.timing.unresponsiveDelay, node.executor.timing.stallDelay, node.executor.timing.heartbeatTimeout = time.Hour, time.Hour, time.Hour

@@ -1,26 +1,40 @@
 package query
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
 )
 
-// maximumTrackedRows bounds the hashes that one statement keeps for failover, at 64 MiB.
-const maximumTrackedRows = 8 << 20
+const (
+	hashBytes = 8
+	// The hashes of one statement take at most maximumTrackedBytes. They also take at most one in trackedShare bytes of
+	// its memory limit, and those of all statements at most one in trackedShare bytes of the node's limit.
+	maximumTrackedBytes = 64 << 20
+	trackedShare        = 8
+)
 
 // deliveredRows lets a streamed result continue on another replica. Replicas hold the same rows in different
 // parts, so a position means nothing there. Instead it keeps a 64-bit hash of each delivered row. The next
 // attempt starts from the beginning, and as many rows with each hash are skipped as were delivered. If all of
 // them are found, the rows delivered in total are exactly those of that attempt's snapshot.
+//
+// When there is no memory for further hashes, it drops them all, and the result goes on without failover.
 type deliveredRows struct {
-	trackedRows *atomic.Int64 // Shared by the statement.
-	hashes      []uint64
-	hasher      hashtable.Hasher
-	// unseen counts, by hash, the delivered rows that the current attempt has not produced yet.
-	unseen map[uint64]int
+	// reservations each cover the hashes, in the statement and in the node's share for all statements.
+	reservations [2]*operator.Reservation
+	hashes       [][]uint64
+	hashCount    int
+	hasher       hashtable.Hasher
+	// earlier holds the sorted hashes of the previous attempts. The current one has produced skipCounts[i] rows with
+	// the hash that begins at earlier[i], and still lacks unseenCount rows.
+	earlier     []uint64
+	skipCounts  []uint32
+	unseenCount int
 	// hasRows and isUntracked can be read while another goroutine delivers.
 	hasRows, isUntracked atomic.Bool
 }
@@ -34,44 +48,70 @@ func (d *deliveredRows) restart() error {
 	if !d.isResumable() {
 		return errcode.New(errcode.NetworkError, "too many rows have been delivered")
 	}
-	d.unseen = make(map[uint64]int, len(d.hashes))
-	for _, hash := range d.hashes {
-		d.unseen[hash]++
-	}
+	d.earlier = slices.Concat(d.hashes...)
+	slices.Sort(d.earlier)
+	d.hashes, d.skipCounts, d.unseenCount = [][]uint64{d.earlier}, make([]uint32, d.hashCount), d.hashCount
 	return nil
 }
 
 // keepNewRows returns the rows of block that have not been delivered, and records them as delivered.
 func (d *deliveredRows) keepNewRows(block *column.Block) *column.Block {
 	d.hasRows.Store(true)
-	if !d.isResumable() && len(d.unseen) == 0 {
+	if !d.isResumable() && d.unseenCount == 0 {
+		d.release()
 		return block
 	}
 	hashes := d.hasher.HashRows(block.Vectors, block.RowCount)
-	if len(d.unseen) > 0 {
+	if d.unseenCount > 0 {
 		var rows []uint32
 		for row, hash := range hashes {
-			switch count := d.unseen[hash]; count {
-			case 0:
+			if !d.trySkip(hash) {
 				rows = append(rows, uint32(row))
-			case 1:
-				delete(d.unseen, hash)
-			default:
-				d.unseen[hash] = count - 1
 			}
 		}
 		block, hashes = block.Gather(rows), column.GatherValues(nil, hashes, rows)
 	}
-	if d.hashes = append(d.hashes, hashes...); d.trackedRows.Add(int64(len(hashes))) > maximumTrackedRows {
-		d.hashes = nil
-		d.isUntracked.Store(true)
-	}
+	d.track(hashes)
 	return block
+}
+
+// trySkip reports whether a row with hash was delivered earlier and has not been skipped yet.
+func (d *deliveredRows) trySkip(hash uint64) bool {
+	first, isFound := slices.BinarySearch(d.earlier, hash)
+	if !isFound {
+		return false
+	}
+	if next := first + int(d.skipCounts[first]); next == len(d.earlier) || d.earlier[next] != hash {
+		return false
+	}
+	d.skipCounts[first]++
+	d.unseenCount--
+	return true
+}
+
+func (d *deliveredRows) track(hashes []uint64) {
+	d.hashCount += len(hashes)
+	for _, reservation := range d.reservations {
+		if !d.isResumable() || reservation.Reserve(hashBytes*d.hashCount+4*len(d.skipCounts)) != nil {
+			d.hashes = nil
+			d.isUntracked.Store(true)
+			return
+		}
+	}
+	d.hashes = append(d.hashes, slices.Clone(hashes))
+}
+
+// release drops the hashes.
+func (d *deliveredRows) release() {
+	d.hashes, d.earlier, d.skipCounts = nil, nil, nil
+	for _, reservation := range d.reservations {
+		reservation.Release()
+	}
 }
 
 // checkComplete is called after the last row of an attempt.
 func (d *deliveredRows) checkComplete() error {
-	if len(d.unseen) > 0 {
+	if d.unseenCount > 0 {
 		return errcode.New(errcode.NetworkError, "it lacks rows that a failed replica has already delivered")
 	}
 	return nil

@@ -18,6 +18,9 @@ import (
 const (
 	largeResultBytes = 1 << 20
 	largeResultCount = 8
+	// These bound fragment.BlockBytes.
+	minimumBlockBytes = 32 << 10
+	maximumBlockBytes = 2 << 20
 )
 
 // distribution runs one fragment on every target and combines the results.
@@ -41,11 +44,12 @@ type distribution struct {
 	targetCount                 int64
 	startedCount, finishedCount atomic.Int64
 	skippedCount                atomic.Int64
-	medianDuration              atomic.Int64 // Nanoseconds until half of the targets had finished, or 0.
+	finishedRows                atomic.Uint64 // The rows that the finished targets have read.
+	medianDuration              atomic.Int64  // Nanoseconds until half of the targets had finished, or 0.
 }
 
 // distribute returns the combined output of steps over source on all of its targets.
-func (x *execution) distribute(source plan.Source, steps []plan.Step) (operator.Stream, error) {
+func (x *execution) distribute(ctx context.Context, source plan.Source, steps []plan.Step) (operator.Stream, error) {
 	d := &distribution{execution: x, fragment: fragment{Session: x.session, Source: source, Steps: steps}, data: map[string]plan.Data{}}
 	for _, step := range steps {
 		for _, name := range step.ListUsedNames() {
@@ -55,14 +59,13 @@ func (x *execution) distribute(source plan.Source, steps []plan.Step) (operator.
 		}
 	}
 	rowSteps, aggregate := splitAggregate(steps)
-	// Applying the steps to a stream that never runs checks them and gives their types.
-	rows, err := x.environment.Apply(operator.Stream{Fields: source.ListFields()}, rowSteps)
+	fields, err := x.environment.CheckSteps(ctx, source.ListFields(), rowSteps)
 	if err != nil {
 		return operator.Stream{}, err
 	}
 	if aggregate == nil {
 		d.isStreamed = len(steps) == 0 || steps[len(steps)-1].Sort == nil
-		return operator.Stream{Fields: rows.Fields, Run: func(ctx context.Context, newConsumer func() operator.Consumer) error {
+		return operator.Stream{Fields: fields, Run: func(ctx context.Context, newConsumer func() operator.Consumer) error {
 			d.newConsumer = newConsumer
 			return d.run(ctx)
 		}}, nil
@@ -71,7 +74,7 @@ func (x *execution) distribute(source plan.Source, steps []plan.Step) (operator.
 	partial := *aggregate
 	partial.WithTotals, partial.TotalsFilter = false, plan.Expression{}
 	d.fragment.Steps = append(slices.Clone(rowSteps), plan.Step{Aggregate: &partial})
-	if d.aggregation, err = x.environment.NewAggregation(aggregate, rows.Fields); err != nil {
+	if d.aggregation, err = x.environment.NewAggregation(aggregate, fields); err != nil {
 		return operator.Stream{}, err
 	}
 	d.mergeSlots = make(chan struct{}, x.environment.ThreadCount)
@@ -90,9 +93,12 @@ func (d *distribution) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The coordinator holds a block of each target at once.
+	d.fragment.BlockBytes = int(min(max(d.environment.Memory.GetLimitBytes()/16/int64(len(targets)+1), minimumBlockBytes), maximumBlockBytes))
 	d.startTime, d.allStarted, d.targetCount = time.Now(), make(chan struct{}), int64(len(targets))
 	return operator.RunWorkers(ctx, len(targets), func(ctx context.Context, index int) error {
 		err := targets[index].run(ctx)
+		d.finishedRows.Add(targets[index].readRows)
 		if d.finishedCount.Add(1) == (d.targetCount+1)/2 {
 			d.medianDuration.Store(int64(time.Since(d.startTime)))
 		}

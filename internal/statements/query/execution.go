@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,10 +22,11 @@ import (
 
 // session is the part of a request that every node needs.
 type session struct {
-	Settings       settings.Settings
-	Database, User string
-	IsAdmin        bool
-	Now            time.Time // The value of now() on every node.
+	Settings           settings.Settings
+	Database, User     string
+	IsAdmin            bool
+	QueryID, QueryText string
+	Now                time.Time // The value of now() on every node.
 }
 
 // execution is one statement on its coordinator. It implements plan.Host.
@@ -36,20 +38,25 @@ type execution struct {
 	resultRows  atomic.Uint64
 	// attempts counts the goroutines that read a replica. A cancelled one can outlive the statement.
 	attempts sync.WaitGroup
-	// trackedRows counts the streamed rows whose hashes are kept for a failover.
-	trackedRows atomic.Int64
+	// trackedMemory holds the hashes of streamed rows, which are kept for a failover.
+	trackedMemory *operator.Memory
 
 	mutex                 sync.Mutex
 	isStale, isHeaderSent bool
+	tableNames            []string
 }
 
-func (e *Executor) newExecution(request Request) *execution {
+// maximumSharedTextBytes is how much of the text of a statement the other nodes get, for system.processes.
+const maximumSharedTextBytes = 1 << 10
+
+func (e *Executor) newExecution(ctx context.Context, request Request) *execution {
 	s := session{
 		Settings: request.Settings, Database: cmp.Or(request.Database, "default"), User: request.User, IsAdmin: request.IsAdmin,
-		Now: time.Now().Round(0),
+		Now: time.Now().Round(0), QueryID: request.QueryID, QueryText: request.QueryText[:min(len(request.QueryText), maximumSharedTextBytes)],
 	}
-	x := &execution{Executor: e, session: s, environment: e.newEnvironment(&s, e.newQueryMemory(&s))}
+	x := &execution{Executor: e, session: s, environment: e.newEnvironment(ctx, &s, e.newQueryMemory(&s))}
 	x.counters.MaximumRows = s.Settings.MaxRowsToRead
+	x.trackedMemory = operator.NewMemory(x.environment.Memory, "", min(maximumTrackedBytes, 1+x.environment.Memory.GetLimitBytes()/trackedShare))
 	return x
 }
 
@@ -57,12 +64,10 @@ func (e *Executor) newQueryMemory(s *session) *operator.Memory {
 	return operator.NewMemory(e.memory, "the query (max_memory_usage)", int64(min(s.Settings.MaxMemoryUsage, 1<<62)))
 }
 
-func (e *Executor) newEnvironment(s *session, memory *operator.Memory) *operator.Environment {
-	return &operator.Environment{
-		ThreadCount: cmp.Or(min(s.Settings.MaxThreads, 4*cores.Count()), cores.CountQueryThreads()),
-		Memory:      memory,
-		Options:     expr.Options{Now: s.Now, Database: s.Database, User: s.User, HostName: e.config.NodeName},
-	}
+func (e *Executor) newEnvironment(ctx context.Context, s *session, memory *operator.Memory) *operator.Environment {
+	threadCount := cmp.Or(min(s.Settings.MaxThreads, 4*cores.Count()), cores.CountQueryThreads())
+	options := expr.Options{Now: s.Now, Database: s.Database, User: s.User, HostName: e.config.NodeName}
+	return operator.NewEnvironment(ctx, threadCount, memory, options)
 }
 
 // release returns the memory of the statement once its last attempt has ended. It waits for that up to timeout, so
@@ -85,7 +90,7 @@ func (x *execution) getStatistics() Statistics {
 	defer x.mutex.Unlock()
 	return Statistics{
 		ReadRows: x.counters.ReadRows.Load(), ReadBytes: x.counters.ReadBytes.Load(), ResultRows: x.resultRows.Load(),
-		PeakMemoryBytes: x.environment.Memory.GetPeakBytes(), Stale: x.isStale,
+		PeakMemoryBytes: x.environment.Memory.GetPeakBytes(), Stale: x.isStale, TableNames: slices.Clone(x.tableNames),
 	}
 }
 
@@ -118,6 +123,11 @@ func (x *execution) FindVirtualFields(name sql.TableName) []column.Field {
 
 // ResolveTable implements plan.Host.
 func (x *execution) ResolveTable(ctx context.Context, name sql.TableName) (*schema.Table, error) {
+	x.mutex.Lock()
+	if !slices.Contains(x.tableNames, name.String()) {
+		x.tableNames = append(x.tableNames, name.String())
+	}
+	x.mutex.Unlock()
 	return x.config.Tables.Resolve(ctx, name.Database, name.Name)
 }
 
@@ -188,6 +198,6 @@ func (x *execution) buildSource(ctx context.Context, pipeline *plan.Pipeline) (o
 		return stream, pipeline.Steps, err
 	}
 	shardSteps, coordinatorSteps := plan.Split(pipeline.Steps)
-	stream, err := x.distribute(source, shardSteps)
+	stream, err := x.distribute(ctx, source, shardSteps)
 	return stream, coordinatorSteps, err
 }

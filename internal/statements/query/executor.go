@@ -46,6 +46,16 @@ type Config struct {
 	OpenSnapshot func(ctx context.Context, tableUUID string, options part.ReadOptions) (*part.Snapshot, error)
 	// MemoryLimitBytes bounds the memory of all queries on this node. 0 means 384 MiB for each core.
 	MemoryLimitBytes int64
+	// RunFragment wraps the work that this node does for a statement of another. It returns the result of
+	// run. A permanent error ends the statement, where another would move the fragment to the next replica.
+	RunFragment func(ctx context.Context, description Fragment, run func(context.Context) error) error
+}
+
+// Fragment describes the share of a statement that one replica runs.
+type Fragment struct {
+	QueryID, QueryText, Database, User string
+	Table                              sql.TableName
+	GetStatistics                      func() Statistics // Safe for concurrent use.
 }
 
 // Request is one SELECT statement. The executor applies the SETTINGS clauses of Select to Settings.
@@ -60,6 +70,10 @@ type Request struct {
 	// OnStart, if not nil, is called once before WriteHeader. stale says whether any shard is omitted, or
 	// answers from data that can lack acknowledged inserts.
 	OnStart func(stale bool)
+	// InterruptOutput, if not nil, makes a blocked call of the output fail. Another goroutine calls it.
+	InterruptOutput func()
+	// QueryID and QueryText name the statement in its fragments.
+	QueryID, QueryText string
 }
 
 // Statistics describes a finished query.
@@ -68,6 +82,7 @@ type Statistics struct {
 	ResultRows          uint64
 	PeakMemoryBytes     int64
 	Stale               bool
+	TableNames          []string // Of the stored tables that the query refers to.
 	// RowsBeforeLimit is a lower bound of the rows that the result would have without LIMIT. It is nil if there is none.
 	RowsBeforeLimit *uint64
 }
@@ -93,6 +108,8 @@ type Executor struct {
 	config Config
 	node   topology.Node
 	memory *operator.Memory
+	// allTrackedMemory bounds the hashes that all statements keep for a failover. They also count in memory.
+	allTrackedMemory *operator.Memory
 	// unresponsiveSince maps the name of a node to the time at which it last failed to answer a query.
 	unresponsiveSince sync.Map
 	timing            timing
@@ -102,6 +119,7 @@ type Executor struct {
 func New(config Config) *Executor {
 	limitBytes := cmp.Or(config.MemoryLimitBytes, int64(cores.Count())*defaultMemoryBytesPerCore)
 	e := &Executor{config: config, memory: operator.NewMemory(nil, "the queries of node "+config.NodeName, limitBytes), timing: defaultTiming}
+	e.allTrackedMemory = operator.NewMemory(nil, "", limitBytes/trackedShare)
 	e.node, _ = config.Topology.FindNode(config.NodeName)
 	fragmentMethod.Handle(config.PeerServer, e.serveFragment)
 	return e
@@ -115,7 +133,7 @@ func (e *Executor) Run(ctx context.Context, request Request, output column.Block
 		if err != nil {
 			return err
 		}
-		return newResultWriter(x, statement.Fields, request.OnStart, output).writeStream(ctx, stream)
+		return newResultWriter(x, statement.Fields, &request, output).writeStream(ctx, stream)
 	})
 }
 
@@ -143,7 +161,7 @@ func (e *Executor) execute(ctx context.Context, request Request, use func(contex
 		ctx, cancel = context.WithTimeoutCause(ctx, timeout, errcode.New(errcode.TimeoutExceeded, "the query exceeded max_execution_time = %v", timeout))
 		defer cancel()
 	}
-	x := e.newExecution(request)
+	x := e.newExecution(ctx, request)
 	if request.Progress != nil {
 		request.Progress.execution.Store(x)
 	}

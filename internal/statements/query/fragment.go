@@ -7,6 +7,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
@@ -22,8 +23,16 @@ type fragment struct {
 	// IsFallback says that no replica could confirm its data at once. This one answers with stale data if the settings
 	// allow that, and otherwise waits for a leader.
 	IsFallback bool
+	BlockBytes int // The size above which the replica divides a block of its result.
 	// Data describes the values that Steps refer to. On the network, their blocks follow the fragment.
 	Data []dataHeader
+}
+
+func (f *fragment) getTableName() sql.TableName {
+	if f.Source.Table != nil {
+		return f.Source.Table.Name
+	}
+	return *f.Source.Virtual
 }
 
 func (f *fragment) getReadOptions() part.ReadOptions {
@@ -63,16 +72,16 @@ type fragmentRun struct {
 	isStarted, isStale, isScanned atomic.Bool
 }
 
-func (e *Executor) newFragmentRun(f *fragment, memory *operator.Memory) *fragmentRun {
-	r := &fragmentRun{executor: e, fragment: f, environment: e.newEnvironment(&f.Session, memory)}
+func (e *Executor) newFragmentRun(ctx context.Context, f *fragment, memory *operator.Memory) *fragmentRun {
+	r := &fragmentRun{executor: e, fragment: f, environment: e.newEnvironment(ctx, &f.Session, memory)}
 	r.counters.MaximumRows = f.Session.Settings.MaxRowsToRead
 	return r
 }
 
 // getStatus is safe for concurrent use.
 func (r *fragmentRun) getStatus() fragmentStatus {
-	if r.isScanned.Load() {
-		r.counters.Steps.Add(1) // Sorting and merging need only the CPU, so they cannot be stuck.
+	if r.isScanned.Load() || r.counters.ComputingCount.Load() > 0 {
+		r.counters.Steps.Add(1) // Work that needs only the CPU is not stuck, and would take as long on another replica.
 	}
 	return fragmentStatus{
 		IsStarted: r.isStarted.Load(), IsStale: r.isStale.Load(),
@@ -117,7 +126,9 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 		// The wait counts as scanning, so that a replica with a stuck disk is replaced.
 		return cmp.Or(runSource(scanContext, newConsumer), waitUntilDurable(ctx))
 	}
+	r.counters.ComputingCount.Add(1)
 	stream, err := r.environment.Apply(source, steps)
+	r.counters.ComputingCount.Add(-1)
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +149,8 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 
 // openScan returns the scan of snapshot, which includes a leading filter of steps, and the other steps.
 func (r *fragmentRun) openScan(snapshot *part.Snapshot, steps []plan.Step) (operator.Stream, []plan.Step, error) {
+	r.counters.ComputingCount.Add(1)
+	defer r.counters.ComputingCount.Add(-1)
 	if planned := r.fragment.Source.Table; planned.IsExpanded {
 		for _, added := range snapshot.Table.Columns {
 			if added.ID >= planned.NextColumnID {

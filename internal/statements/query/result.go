@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -16,26 +17,36 @@ const (
 	resultBufferBytes = 1 << 20
 	// resultFlushInterval is the age at which held rows are written when further rows arrive.
 	resultFlushInterval = time.Second
+	// outputGracePeriod is how long a cancelled statement lets a write finish, so that a client that reads gets the error.
+	outputGracePeriod = time.Second
 )
 
 // resultWriter passes the result of a statement to the client.
 type resultWriter struct {
 	execution *execution
 	fields    []column.Field
-	onStart   func(stale bool)
+	request   *Request
 	output    column.BlockWriter
 
 	buffer       *column.Block
+	reservation  *operator.Reservation // Of buffer, and of its encoding by output.
+	isWriting    atomic.Bool
 	lastFlush    time.Time
 	isHeaderSent bool
 }
 
-func newResultWriter(x *execution, fields []column.Field, onStart func(stale bool), output column.BlockWriter) *resultWriter {
-	return &resultWriter{execution: x, fields: fields, onStart: onStart, output: output, buffer: column.NewBlock(fields), lastFlush: time.Now()}
+func newResultWriter(x *execution, fields []column.Field, request *Request, output column.BlockWriter) *resultWriter {
+	return &resultWriter{
+		execution: x, fields: fields, request: request, output: output,
+		buffer: column.NewBlock(fields), reservation: x.environment.Memory.NewReservation(), lastFlush: time.Now(),
+	}
 }
 
 func (w *resultWriter) writeStream(ctx context.Context, stream operator.Stream) error {
-	if err := stream.RunSerial(ctx, w.add); err != nil {
+	if w.request.InterruptOutput != nil {
+		defer w.watchOutput(ctx)()
+	}
+	if err := stream.RunSerial(ctx, func(block *column.Block) error { return w.add(ctx, block) }); err != nil {
 		return err
 	}
 	totals, err := stream.FindTotals()
@@ -48,12 +59,16 @@ func (w *resultWriter) writeStream(ctx context.Context, stream operator.Stream) 
 	return w.output.WriteTotals(totals)
 }
 
-func (w *resultWriter) add(block *column.Block) error {
+func (w *resultWriter) add(ctx context.Context, block *column.Block) error {
 	maximumRows := w.execution.session.Settings.MaxResultRows
 	if rowCount := w.execution.resultRows.Add(uint64(block.RowCount)); maximumRows > 0 && rowCount > maximumRows {
 		return errcode.New(errcode.TooManyRowsOrBytes, "the result has more than max_result_rows = %d rows", maximumRows)
 	}
-	return operator.AppendInChunks(w.buffer, block, func() error {
+	return operator.VisitChunks(block, resultBufferBytes, func(chunk *column.Block, sizeBytes int) error {
+		if err := cmp.Or(ctx.Err(), w.reservation.Reserve(2*(w.buffer.SizeBytes()+sizeBytes))); err != nil {
+			return err
+		}
+		w.buffer.AppendRange(chunk, 0, chunk.RowCount)
 		if w.buffer.SizeBytes() < resultBufferBytes && time.Since(w.lastFlush) < resultFlushInterval {
 			return nil
 		}
@@ -61,11 +76,37 @@ func (w *resultWriter) add(block *column.Block) error {
 	})
 }
 
+// watchOutput keeps a client that has stopped reading from holding a statement whose ctx has ended.
+func (w *resultWriter) watchOutput(ctx context.Context) (stop func()) {
+	stopped, finished := make(chan struct{}), make(chan struct{})
+	unregister := context.AfterFunc(ctx, func() {
+		defer close(finished)
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(outputGracePeriod):
+				if w.isWriting.Load() {
+					w.request.InterruptOutput()
+				}
+			}
+		}
+	})
+	return func() {
+		close(stopped)
+		if !unregister() {
+			<-finished
+		}
+	}
+}
+
 func (w *resultWriter) flush() error {
+	w.isWriting.Store(true)
+	defer w.isWriting.Store(false)
 	if !w.isHeaderSent {
 		w.isHeaderSent = true
-		if isStale := w.execution.beginOutput(); w.onStart != nil {
-			w.onStart(isStale)
+		if isStale := w.execution.beginOutput(); w.request.OnStart != nil {
+			w.request.OnStart(isStale)
 		}
 		if err := w.output.WriteHeader(w.fields); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // timing holds the intervals of failover.
@@ -36,6 +38,22 @@ var defaultTiming = timing{
 // stragglerFactor is how many times longer than the median shard, plus stallDelay, a replica may take.
 const stragglerFactor = 4
 
+// maximumLostReplicas is how many replicas of a shard can die or fall silent while they run one fragment. The fragment may be
+// the cause, so the last replica is spared.
+const maximumLostReplicas = 2
+
+// getStragglerDelay returns the time after which an attempt is slow for its share of the table. A large shard, or one with
+// many matching rows, takes longer on any replica.
+func (d *distribution) getStragglerDelay(median time.Duration, status fragmentStatus) time.Duration {
+	finishedRows := d.finishedRows.Load() / uint64(max(d.finishedCount.Load(), 1))
+	if finishedRows == 0 {
+		return math.MaxInt64
+	}
+	// The granules in progress are not counted yet.
+	workRatio := max(float64(status.ReadRows+part.MaximumGranuleRows)/float64(finishedRows), 1)
+	return time.Duration(min(stragglerFactor*workRatio*float64(median), 1<<62)) + d.timing.stallDelay
+}
+
 // candidate is one way to read a target.
 type candidate struct {
 	nodeName   string
@@ -55,6 +73,7 @@ type target struct {
 	running    []*attempt
 	finished   chan *attempt
 	failures   []error
+	lostCount  int // The attempts whose node became unreachable after it had started.
 	// readRows and readBytes are the greatest counts of any attempt, which the statement has been charged.
 	readRows, readBytes uint64
 	markStarted         func()
@@ -69,7 +88,8 @@ type target struct {
 }
 
 func (d *distribution) newTarget(name string, nodeNames ...string) *target {
-	t := &target{distribution: d, name: name, delivered: deliveredRows{trackedRows: &d.trackedRows}}
+	t := &target{distribution: d, name: name}
+	t.delivered.reservations = [...]*operator.Reservation{d.trackedMemory.NewReservation(), d.allTrackedMemory.NewReservation()}
 	for _, isFallback := range []bool{false, true} {
 		for _, nodeName := range nodeNames {
 			if !isFallback || d.fragment.Source.Table != nil {
@@ -122,23 +142,28 @@ func (t *target) waitForDelivery() {
 	t.deliveryMutex.Lock()
 	defer t.deliveryMutex.Unlock()
 	t.owner = nil
+	t.delivered.release()
 }
 
 // startIfNeeded starts the next candidate unless a running attempt is making progress.
 func (t *target) startIfNeeded(ctx context.Context) {
-	isAnswering := false
+	isAnswering, lostCount := false, t.lostCount
 	for _, a := range t.running {
 		if !a.isStalled() {
 			return
 		}
-		isAnswering = isAnswering || a.getHeartbeatAge() < t.timing.unresponsiveDelay
+		if a.getHeartbeatAge() < t.timing.unresponsiveDelay {
+			isAnswering = true
+		} else if a.pollStatus().IsStarted {
+			lostCount++
+		}
 	}
 	index := slices.IndexFunc(t.candidates, func(c candidate) bool {
 		return !slices.ContainsFunc(t.running, func(a *attempt) bool { return a.nodeName == c.nodeName })
 	})
 	// Stale data is no substitute for a replica that is merely slow.
 	if index < 0 || t.candidates[index].isFallback && isAnswering && slices.ContainsFunc(t.running, func(a *attempt) bool { return !a.isFallback }) ||
-		!t.delivered.isResumable() {
+		!t.delivered.isResumable() || lostCount >= maximumLostReplicas {
 		return
 	}
 	a := t.newAttempt(ctx, t.candidates[index])
@@ -191,11 +216,15 @@ func (t *target) handleResult(ctx context.Context, a *attempt) (isOver bool, err
 		}
 		t.candidates = slices.Insert(t.candidates, position, a.candidate)
 		return false, nil
-	case !isReplicaFailure(a.err):
+	case errcode.IsPermanent(a.err) || !isReplicaFailure(a.err):
 		return true, a.err
 	}
 	t.failures = append(t.failures, fmt.Errorf("%s: %w", a.nodeName, a.err))
-	if errors.Is(a.err, errHeartbeatTimeout) || errors.Is(a.err, peer.ErrTransport) || errcode.Is(a.err, errcode.CorruptedData) {
+	isUnreachable := errors.Is(a.err, errHeartbeatTimeout) || errors.Is(a.err, peer.ErrTransport)
+	if isUnreachable && a.pollStatus().IsStarted {
+		t.lostCount++
+	}
+	if isUnreachable || errcode.Is(a.err, errcode.CorruptedData) {
 		t.candidates = slices.DeleteFunc(t.candidates, func(c candidate) bool { return c.nodeName == a.nodeName })
 	}
 	return false, nil
@@ -227,8 +256,7 @@ func (t *target) trySkip() bool {
 
 // describeFailure returns the error of a target without further candidates.
 func (t *target) describeFailure() error {
-	source := t.fragment.Source
-	code, tableName := errcode.AllConnectionTriesFailed, source.Virtual
+	code := errcode.AllConnectionTriesFailed
 	var causes []string
 	for _, failure := range t.failures {
 		if !errors.Is(failure, peer.ErrTransport) && !errors.Is(failure, errHeartbeatTimeout) && !errcode.Is(failure, errcode.QueryWasCancelled) {
@@ -242,12 +270,12 @@ func (t *target) describeFailure() error {
 		code = errcode.NoReplicaHasPart // The replica is fetching the part again, so a retry can succeed.
 	}
 	if !t.delivered.isResumable() {
-		causes = append(causes, fmt.Sprintf("a result cannot move to another replica after %d rows", maximumTrackedRows))
+		causes = append(causes, "the result is too large to continue on another replica")
 	}
-	if source.Table != nil {
-		tableName = &source.Table.Name
+	if t.lostCount >= maximumLostReplicas {
+		causes = append(causes, fmt.Sprintf("%d replicas were lost while they ran the query, so it is not sent to another", t.lostCount))
 	}
-	return errcode.New(code, "cannot read %s of table %s: %s", t.name, tableName, strings.Join(causes, "; "))
+	return errcode.New(code, "cannot read %s of table %s: %s", t.name, t.fragment.getTableName(), strings.Join(causes, "; "))
 }
 
 // claim cancels every attempt but a. It fails if a has been cancelled.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
@@ -37,6 +38,13 @@ type report struct {
 	Status fragmentStatus
 	Block  *blockHeader // Set if a block follows.
 	IsLast bool
+	// Failure, in the last report, is an error of the statement, which another replica must not be asked to repeat.
+	Failure *statementFailure
+}
+
+type statementFailure struct {
+	Code    errcode.Code
+	Message string
 }
 
 // encodedBlock is a block that has been received and not decoded.
@@ -59,7 +67,8 @@ const receiveChunkBytes = 64 << 10
 
 func receiveBlock(stream *peer.Stream, header blockHeader, onChunk func()) (encodedBlock, error) {
 	if header.SizeBytes < 0 || header.SizeBytes > nativeblock.MaxBlockBytes {
-		return encodedBlock{}, errcode.New(errcode.MemoryLimitExceeded, "a block from another node has %d bytes, the limit is %d", header.SizeBytes, nativeblock.MaxBlockBytes)
+		return encodedBlock{}, errcode.NewPermanent(errcode.MemoryLimitExceeded,
+			"a block from another node has %d bytes, the limit is %d", header.SizeBytes, nativeblock.MaxBlockBytes)
 	}
 	data := make([]byte, header.SizeBytes)
 	for start := 0; start < len(data); start += receiveChunkBytes {
@@ -94,8 +103,12 @@ func (r *reporter) send(message report, data []byte) error {
 }
 
 func (r *reporter) sendBlock(block *column.Block, fields []column.Field) error {
-	data := nativeblock.Append(nil, fields, block, nativeblock.Options{})
-	return r.send(report{Block: &blockHeader{RowCount: block.RowCount, SizeBytes: len(data)}}, data)
+	return operator.VisitChunks(block, r.run.fragment.BlockBytes, func(chunk *column.Block, sizeBytes int) error {
+		return r.run.environment.Memory.RunReserved(sizeBytes, func() error {
+			data := nativeblock.Append(nil, fields, chunk, nativeblock.Options{})
+			return r.send(report{Block: &blockHeader{RowCount: chunk.RowCount, SizeBytes: len(data)}}, data)
+		})
+	})
 }
 
 // startHeartbeats sends a report at each interval until stop is called.
@@ -123,10 +136,27 @@ func (r *reporter) startHeartbeats(interval time.Duration) (stop func()) {
 func (e *Executor) serveFragment(ctx context.Context, f *fragment, stream *peer.Stream) error {
 	memory := e.newQueryMemory(&f.Session)
 	defer memory.Release()
-	r := &reporter{run: e.newFragmentRun(f, memory), stream: stream}
-	stopHeartbeats := r.startHeartbeats(e.timing.heartbeatInterval)
-	err := operator.CatchPanic(func() error { return r.serve(ctx) })
-	if stopHeartbeats(); err != nil {
+	r := &reporter{stream: stream}
+	var running atomic.Pointer[fragmentRun]
+	run := func(ctx context.Context) error {
+		r.run = e.newFragmentRun(ctx, f, memory)
+		running.Store(r.run)
+		defer r.startHeartbeats(e.timing.heartbeatInterval)()
+		return operator.CatchPanic(func() error { return r.serve(ctx) })
+	}
+	s := &f.Session
+	description := Fragment{QueryID: s.QueryID, QueryText: s.QueryText, Database: s.Database, User: s.User, Table: f.getTableName()}
+	description.GetStatistics = func() Statistics {
+		statistics := Statistics{PeakMemoryBytes: memory.GetPeakBytes(), TableNames: []string{f.getTableName().String()}}
+		if started := running.Load(); started != nil {
+			statistics.ReadRows, statistics.ReadBytes = started.counters.ReadRows.Load(), started.counters.ReadBytes.Load()
+		}
+		return statistics
+	}
+	switch err := e.config.RunFragment(ctx, description, run); {
+	case errcode.IsPermanent(err):
+		return r.send(report{IsLast: true, Failure: &statementFailure{Code: errcode.Get(err), Message: err.Error()}}, nil)
+	case err != nil:
 		return err
 	}
 	return r.send(report{IsLast: true}, nil)

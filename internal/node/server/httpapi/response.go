@@ -132,9 +132,9 @@ func (r *response) fail(err error) {
 	delete(header, httpwire.HeaderFormat)
 	r.setHeader("Content-Type", "text/plain; charset=UTF-8")
 	r.setHeader(httpwire.HeaderExceptionCode, strconv.Itoa(int(code)))
-	if code.IsRetryable() {
+	if errcode.IsRetryable(err) {
 		r.setHeader("Retry-After", retryAfterSeconds)
 	}
-	r.writer.WriteHeader(code.HTTPStatus())
+	r.writer.WriteHeader(errcode.GetHTTPStatus(err))
 	_ = r.send([]byte(httpwire.FormatError(err)))
 }

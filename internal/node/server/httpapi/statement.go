@@ -197,6 +197,7 @@ func (x *statement) execute(parsed sql.Statement) error {
 		return err
 	}
 	output := &resultWriter{Writer: writer, response: &x.response, formatName: formatName}
+	x.session.InterruptOutput = func() { _ = x.response.controller.SetWriteDeadline(time.Now()) } // It fails only if writes do.
 	x.session.OnStart = func(isStale bool) { x.recordResult(engine.Result{Stale: isStale}) }
 	if x.settings.SendProgressInHTTPHeaders && x.request.ProtoAtLeast(1, 1) {
 		x.session.ProgressInterval = time.Duration(x.settings.HTTPProgressIntervalMilliseconds) * time.Millisecond

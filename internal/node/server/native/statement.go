@@ -149,6 +149,7 @@ func (s *statement) execute(session *engine.Session, parsed sql.Statement) error
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	defer cancel(nil)
 	s.startPeek(func() { cancel(errCancelled) })
+	session.InterruptOutput = func() { _ = s.socket.SetWriteDeadline(time.Now()) } // It fails only if writes do.
 	session.OnStart = func(isStale bool) {
 		if isStale {
 			s.appendWarning(session.QueryID, staleWarning)

@@ -87,9 +87,6 @@ func newJoinOperation(element *column.Type, getRange func(operand column.Vector,
 					result.Elements.AppendRange(getRange(operand, row))
 				}
 				result.FinishValue()
-				if err := graph.CheckSize(result.Elements.SizeBytes()); err != nil {
-					return nil, err
-				}
 			}
 			return result, nil
 		}
@@ -110,37 +107,66 @@ func bindElement(b *Builder, arguments []*Node) *Node {
 	}
 	t, index := array.Type.ElementType(), b.convert(index, column.Int64)
 	if constant, ok := array.Constant.(*column.Array); ok { // A large constant is not repeated for each row.
-		return b.apply(t, newStatelessOperation(func(operands []column.Vector, _ int) (column.Vector, error) {
-			return pickElements(t, constant, 0, column.GetValues[int64](operands[0]))
+		return b.apply(t, newPickOperation(t, func(operands []column.Vector) (*column.Array, []uint32) {
+			return constant, make([]uint32, operands[0].Len())
 		}), index)
 	}
-	return b.apply(t, newStatelessOperation(func(operands []column.Vector, _ int) (column.Vector, error) {
-		return pickElements(t, operands[0].(*column.Array), 1, column.GetValues[int64](operands[1]))
-	}), array, index)
+	operation := newPickOperation(t, func(operands []column.Vector) (*column.Array, []uint32) {
+		if repeated, ok := operands[0].(*column.Repeated); ok {
+			return repeated.Values.(*column.Array), slices.Clone(repeated.Rows)
+		}
+		return operands[0].(*column.Array), column.FillSequence(nil, operands[0].Len())
+	})
+	operation.AcceptsRepeated = true
+	return b.apply(t, operation, array, index)
 }
 
-// pickElements returns one element for each index. stride is 1 for an array in each row, and 0 for one array.
-func pickElements(t *column.Type, array *column.Array, stride int, indexes []int64) (column.Vector, error) {
-	first, end := array.Offsets[0], array.Offsets[array.Len()]
-	rows, needsDefault := make([]uint32, len(indexes)), false
-	for row, index := range indexes {
-		start := array.Offsets[row*stride]
-		length := int64(array.Offsets[row*stride+1] - start)
-		if index < 0 {
-			index += length + 1
+// newPickOperation returns one element for each index of the last operand. getArrays returns the arrays, and a new
+// slice with the array of each index.
+func newPickOperation(t *column.Type, getArrays func(operands []column.Vector) (*column.Array, []uint32)) graph.Operation {
+	// locate returns the rows of the elements that exist, and the positions of the indexes that have none.
+	locate := func(operands []column.Vector) (elements column.Vector, found, absent []uint32) {
+		array, rows := getArrays(operands)
+		found = rows[:0]
+		for position, index := range column.GetValues[int64](operands[len(operands)-1]) {
+			start := array.Offsets[rows[position]]
+			length := int64(array.Offsets[rows[position]+1] - start)
+			if index < 0 {
+				index += length + 1
+			}
+			if index < 1 || index > length {
+				absent = append(absent, uint32(position))
+			} else {
+				found = append(found, start+uint32(index-1))
+			}
 		}
-		if rows[row] = start - first + uint32(index-1); index < 1 || index > length {
-			rows[row], needsDefault = end-first, true
-		}
+		return array.Elements, found, absent
 	}
-	elements := array.UsedElements()
-	if needsDefault {
-		extended := column.NewVector(t)
-		extended.AppendRange(elements, 0, elements.Len())
+	operation := newStatelessOperation(func(operands []column.Vector, rowCount int) (column.Vector, error) {
+		elements, found, absent := locate(operands)
+		picked := column.GatherView(elements, found)
+		if absent == nil {
+			return picked, nil
+		}
+		extended, rows, next := column.NewVector(t), make([]uint32, rowCount), uint32(0)
+		extended.AppendRange(picked, 0, len(found))
 		column.AppendDefaults(extended, t, 1)
-		elements = extended
+		for position := range rows {
+			if len(absent) > 0 && int(absent[0]) == position {
+				rows[position], absent = uint32(len(found)), absent[1:]
+			} else {
+				rows[position], next = next, next+1
+			}
+		}
+		return extended.Gather(rows), nil
+	})
+	if _, isFixed := column.MeasureDefault(t); isFixed {
+		return operation
 	}
-	return gatherBounded(elements, rows)
+	return withEstimate(operation, func(operands []column.Vector) int {
+		elements, found, _ := locate(operands)
+		return column.MeasureRows(elements, found)
+	})
 }
 
 // elementSelector receives the indexes of the elements of one row, and returns those to keep, in their new
@@ -151,9 +177,9 @@ type elementSelector func(elements []uint32, row int) []uint32
 // element. prepare is called once for each block.
 func (b *Builder) selectElements(operands []*Node, prepare func(operands []column.Vector) elementSelector) *Node {
 	b.requireKinds(isArray, operands[0])
-	return b.apply(operands[0].Type, newStatelessOperation(func(operands []column.Vector, rowCount int) (column.Vector, error) {
+	operation := newStatelessOperation(func(operands []column.Vector, rowCount int) (column.Vector, error) {
 		array, selectRow := operands[0].(*column.Array), prepare(operands)
-		offsets, resultOffsets := getRelativeOffsets(array), make([]uint32, rowCount+1)
+		offsets, resultOffsets := graph.GetRelativeOffsets(array), make([]uint32, rowCount+1)
 		kept := make([]uint32, 0, offsets[rowCount])
 		for row := range rowCount {
 			elements := kept[len(kept):]
@@ -164,7 +190,9 @@ func (b *Builder) selectElements(operands []*Node, prepare func(operands []colum
 			resultOffsets[row+1] = uint32(len(kept))
 		}
 		return &column.Array{Offsets: resultOffsets, Elements: array.UsedElements().Gather(kept)}, nil
-	}), operands...)
+	})
+	const elementBytes = 24 // For its index, and its entry in a hash table.
+	return b.apply(operands[0].Type, withElementCost(operation, elementBytes), operands...)
 }
 
 // bindArraySlice takes a NULL position or count as absent.
@@ -207,28 +235,37 @@ func bindRange(b *Builder, arguments []*Node) *Node {
 	arguments = column.MapSlice(append(arguments, b.NewLiteral(1))[:3], func(node *Node) *Node {
 		return b.convertWithMode(node, column.Int64, cast.Lossless)
 	})
-	operation := newStatelessOperation(buildRanges)
+	operation := withEstimate(newStatelessOperation(buildRanges), func(operands []column.Vector) (sizeBytes int) {
+		starts, ends := column.GetValues[int64](operands[0]), column.GetValues[int64](operands[1])
+		for row, step := range column.GetValues[int64](operands[2]) {
+			sizeBytes += 8 * countRange(starts[row], ends[row], step)
+		}
+		return sizeBytes
+	})
 	operation.CanFail = true
 	return b.convert(b.apply(column.ArrayOf(column.Int64), operation, arguments...), column.ArrayOf(t))
 }
 
+// countRange returns the length of a range, up to graph.MaximumVectorBytes.
+func countRange(start, end, step int64) int {
+	if step == 0 || start == end || start < end != (step > 0) {
+		return 0
+	}
+	distance, stride := uint64(end-start), uint64(step)
+	if step < 0 {
+		distance, stride = -distance, -stride
+	}
+	return int(min((distance-1)/stride+1, graph.MaximumVectorBytes))
+}
+
 func buildRanges(operands []column.Vector, rowCount int) (column.Vector, error) {
 	starts, ends, steps := column.GetValues[int64](operands[0]), column.GetValues[int64](operands[1]), column.GetValues[int64](operands[2])
-	offsets, total := make([]uint32, rowCount+1), uint64(0)
+	offsets, total := make([]uint32, rowCount+1), 0
 	for row, step := range steps {
-		distance, stride := uint64(ends[row]-starts[row]), uint64(step)
-		if step < 0 {
-			distance, stride = -distance, -stride
-		}
 		if step == 0 {
 			return nil, errcode.New(errcode.ArgumentOutOfBound, "function range: the step is 0")
 		}
-		if starts[row] != ends[row] && starts[row] < ends[row] == (step > 0) {
-			total += min((distance-1)/stride+1, graph.MaximumVectorBytes)
-		}
-		if err := graph.CheckSize(int(total) * 8); err != nil {
-			return nil, err
-		}
+		total += countRange(starts[row], ends[row], step)
 		offsets[row+1] = uint32(total)
 	}
 	values := make([]int64, total)

@@ -9,7 +9,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
 	"lodestone.example/lodestone.git/internal/foundation/sortkey"
 	"lodestone.example/lodestone.git/internal/sql/cast"
-	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
 
 // This file holds the functions that examine the elements of arrays. Each computes one array with a subgraph,
@@ -168,10 +167,16 @@ func (b *Builder) removeNulls(array *Node) *Node {
 }
 
 func (b *Builder) sortArray(array, keys *Node, isDescending bool) *Node {
+	ctx := b.budget.Context()
 	return b.selectElements([]*Node{array, keys}, func(operands []column.Vector) elementSelector {
 		key := []sortkey.Column{{Vector: operands[1].(*column.Array).UsedElements(), Type: keys.Type.Elements[0], Descending: isDescending}}
 		return func(elements []uint32, _ int) []uint32 {
-			slices.SortStableFunc(elements, func(a, b uint32) int { return sortkey.CompareRows(key, int(a), key, int(b)) })
+			slices.SortStableFunc(elements, func(a, b uint32) int {
+				if ctx.Err() != nil {
+					return 0
+				}
+				return sortkey.CompareRows(key, int(a), key, int(b))
+			})
 			return elements
 		}
 	})
@@ -239,11 +244,11 @@ func (b *Builder) sumArray(array *Node) *Node {
 func bindStringJoin(b *Builder, arguments []*Node) *Node {
 	separator := b.requireString(append(arguments, b.NewLiteral(""))[1], "the separator")
 	texts := b.convert(b.removeNulls(arguments[0]), column.ArrayOf(column.String))
-	return b.apply(column.String, buildStrings(func(operands []column.Vector) rowAppender {
+	operation := buildStrings(func(operands []column.Vector) rowAppender {
 		array := operands[0].(*column.Array)
 		elements := readStrings(array.Elements)
 		return func(buffer []byte, row int) []byte {
-			for element := array.Offsets[row]; element < array.Offsets[row+1] && len(buffer) <= graph.MaximumVectorBytes; element++ {
+			for element := array.Offsets[row]; element < array.Offsets[row+1]; element++ {
 				if element > array.Offsets[row] {
 					buffer = append(buffer, separator...)
 				}
@@ -251,7 +256,8 @@ func bindStringJoin(b *Builder, arguments []*Node) *Node {
 			}
 			return buffer
 		}
-	}), texts)
+	})
+	return b.apply(column.String, withElementCost(operation, len(separator)), texts)
 }
 
 // bindTransform maps a value through two constant arrays. Another value becomes the fourth argument, or stays.

@@ -45,6 +45,7 @@ func NewAnnotated(annotation any) *Node { return &Node{Type: column.Nothing, Ann
 // after a failure its methods return NULL nodes, and the caller checks Err once.
 type Builder struct {
 	environment Environment
+	budget      *graph.Budget
 	err         error
 	name        string // The function that the user called, for error messages.
 	nodeIDs     map[*Node]uint32
@@ -54,10 +55,11 @@ type Builder struct {
 	DependsOnEnvironment bool
 }
 
-// NewBuilder returns a builder for one graph.
-func NewBuilder(environment Environment) *Builder {
+// NewBuilder returns a builder for one graph, whose nodes and constants budget holds.
+func NewBuilder(environment Environment, budget *graph.Budget) *Builder {
 	return &Builder{
 		environment: environment,
+		budget:      budget,
 		nodeIDs:     map[*Node]uint32{},
 		memoized:    map[string]*Node{},
 		literals:    map[any]*Node{},
@@ -122,6 +124,7 @@ func (b *Builder) memoize(label string, operands []*Node, build func() *Node) *N
 	}
 	node, ok := b.memoized[string(key)]
 	if !ok {
+		b.hold(nodeBytes + len(key))
 		node = build()
 		b.memoized[string(key)] = node
 	}
@@ -204,15 +207,35 @@ func (b *Builder) bindNullable(d *definition, arguments []*Node) *Node {
 		// No argument is computed, so none can fail. The result is not a constant in ClickHouse.
 		return b.call("materialize", newDefault(result.Type.WithNullable(true)))
 	}
-	return b.addNulls(graph.Guard(result, func() *Node { return b.invert(isNull) }, arguments...), isNull)
+	return b.addNulls(b.guard(result, func() *Node { return b.invert(isNull) }, graph.Evaluated{}.Add(arguments...)), isNull)
 }
 
 // apply adds a node for operation.
 func (b *Builder) apply(t *column.Type, operation graph.Operation, operands ...*Node) *Node {
-	if b.err != nil {
+	typeCount := CountTypes(t, maximumTypeCount)
+	if typeCount == maximumTypeCount {
+		return b.fail(errcode.TooDeepAST, "the result type has %d or more elements", maximumTypeCount)
+	}
+	if !b.hold(nodeBytes + vectorBytes*typeCount + 8*len(operands)) {
 		return b.Fail(b.err)
 	}
-	return graph.Apply(t, operation, operands...)
+	return graph.Apply(b.budget, t, operation, operands...)
+}
+
+const (
+	// nodeBytes stands for a node or its entry in memoized, and vectorBytes for an empty vector.
+	nodeBytes   = 256
+	vectorBytes = 64
+	// maximumTypeCount bounds a nested tuple, which can double with each call. A list after IN is a tuple too.
+	maximumTypeCount = 1 << 20
+)
+
+// hold accounts memory of the graph, and reports whether building can continue.
+func (b *Builder) hold(sizeBytes int) bool {
+	if b.err == nil {
+		b.err = b.budget.Hold(sizeBytes)
+	}
+	return b.err == nil
 }
 
 // retype changes the type of node to one with the same vectors and order.
@@ -220,7 +243,7 @@ func (b *Builder) retype(node *Node, t *column.Type) *Node {
 	if b.err != nil || node.Type.Equal(t) && node.Annotation == nil {
 		return node
 	}
-	return b.memoize("retype "+t.String(), []*Node{node}, func() *Node { return graph.Retype(node, t) })
+	return b.memoize("retype "+t.String(), []*Node{node}, func() *Node { return graph.Apply(b.budget, t, graph.Operation{}, node) })
 }
 
 func listTypes(nodes []*Node) []*column.Type {

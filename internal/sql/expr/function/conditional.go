@@ -64,11 +64,11 @@ func bindMultiIf(b *Builder, arguments []*Node) *Node {
 			return branch
 		}
 	}
-	result := b.convert(arguments[last], t)
-	for index := last - 2; index >= 0; index -= 2 {
-		result = b.choose(b.toMask(arguments[index]), b.convert(arguments[index+1], t), result)
+	var conditions []*Node
+	for index := 0; index < last; index += 2 {
+		conditions = append(conditions, b.toMask(arguments[index]))
 	}
-	return result
+	return b.chooseFirst(conditions, b.convertAll(append(branches, arguments[last]), t))
 }
 
 func bindCase(b *Builder, arguments []*Node) *Node {
@@ -113,7 +113,7 @@ func bindExtreme(comparison string) binder {
 				isSkipped := b.combine(conjunction, b.toMask(b.call("isNaN", next)), b.invert(b.getNullMask(result)))
 				keeps = b.combine(disjunction, keeps, isSkipped, b.toMask(b.call("equals", result, next)))
 			}
-			result = b.choose(keeps, result, next)
+			result = b.selectValues(keeps, result, next)
 		}
 		return result
 	}
@@ -128,16 +128,50 @@ func (b *Builder) chooseMixedExtreme(comparison string, left, right *Node) *Node
 	return b.choose(b.call(comparison, left, right), b.convert(left, t), b.convert(right, t))
 }
 
-// choose returns whenTrue in the rows of mask and whenFalse in the others. The two have the same type, and
-// raise no error for a row that does not take them.
+// choose is chooseFirst for one mask.
 func (b *Builder) choose(mask, whenTrue, whenFalse *Node) *Node {
+	return b.chooseFirst([]*Node{mask}, []*Node{whenTrue, whenFalse})
+}
+
+// chooseFirst returns, in each row, the branch of the first mask that is 1, or else the last branch, which has no mask. The
+// branches have the same type. A mask or a branch raises no error for a row that does not reach it. Each has a guard of
+// its own, beside the others, so the graph is linear in their count.
+func (b *Builder) chooseFirst(masks, branches []*Node) *Node {
+	var values, isDecidedBy []*Node
+	isDecided, otherwise, evaluated := b.newMask(false), branches[len(masks)], graph.Evaluated{}
+	getUndecided := func() *Node { return b.invert(isDecided) }
+	for index, mask := range masks {
+		if value, isConstant := peekMask(mask); isConstant && value {
+			otherwise = branches[index]
+			break
+		} else if isConstant {
+			continue
+		}
+		mask = b.guard(mask, getUndecided, evaluated)
+		values = append(values, b.guard(branches[index], func() *Node { return b.combine(conjunction, getUndecided(), mask) }, evaluated))
+		isDecided = b.combine(disjunction, isDecided, mask)
+		isDecidedBy = append(isDecidedBy, isDecided)
+	}
+	return b.selectFirst(isDecidedBy, append(values, b.guard(otherwise, getUndecided, evaluated)))
+}
+
+// selectFirst returns values[i] in the rows where i is the first mask that is 1. Each mask includes the earlier ones, which
+// allows a balanced tree: a string is copied at each level.
+func (b *Builder) selectFirst(masks, values []*Node) *Node {
+	if len(masks) == 0 {
+		return values[0]
+	}
+	middle := len(masks) / 2
+	return b.selectValues(masks[middle], b.selectFirst(masks[:middle], values[:middle+1]), b.selectFirst(masks[middle+1:], values[middle+1:]))
+}
+
+// selectValues is choose for values that are evaluated in all rows.
+func (b *Builder) selectValues(mask, whenTrue, whenFalse *Node) *Node {
 	if value, isConstant := peekMask(mask); isConstant && value {
 		return whenTrue
 	} else if isConstant {
 		return whenFalse
 	}
-	whenTrue = b.guard(whenTrue, func() *Node { return mask })
-	whenFalse = b.guard(whenFalse, func() *Node { return b.invert(mask) })
 	return b.apply(whenTrue.Type, graph.Operation{NewKernel: func() graph.Kernel { return newChoiceKernel(whenTrue.Type) }},
 		mask, whenTrue, whenFalse)
 }
@@ -161,11 +195,6 @@ func newChoiceKernel(t *column.Type) graph.Kernel {
 				end++
 			}
 			result.AppendRange(operands[2-mask[start]], start, end)
-			if start%1024 == 0 || end-start > 1024 {
-				if err := graph.CheckSize(result.SizeBytes()); err != nil {
-					return nil, err
-				}
-			}
 		}
 		return result, nil
 	}

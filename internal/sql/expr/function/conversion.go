@@ -195,7 +195,7 @@ func (b *Builder) convertWithMode(node *Node, t *column.Type, mode cast.Mode) *N
 				return b.retype(b.addNulls(b.convert(b.unwrap(node), t.Base()), b.getNullMask(node)), t)
 			}
 		}
-		return b.apply(t, newConversionOperation(conversion), node)
+		return b.apply(t, withEstimate(newConversionOperation(conversion), newConversionEstimate(node.Type, t)), node)
 	})
 }
 
@@ -205,6 +205,7 @@ func newConversionOperation(conversion cast.Conversion) graph.Operation {
 	}
 	operation := newViewOperation(func(vector column.Vector) column.Vector { return vector })
 	if conversion.NewConverter != nil {
+		operation.IsView = false
 		operation.NewKernel = func() graph.Kernel {
 			convert := conversion.NewConverter()
 			return func(operands []column.Vector, _ int) (column.Vector, error) { return convert(operands[0]) }

@@ -73,7 +73,9 @@ func newStatelessOperation(kernel graph.Kernel) graph.Operation {
 
 // newViewOperation returns an operation that returns a part of its operand.
 func newViewOperation(view func(column.Vector) column.Vector) graph.Operation {
-	return newStatelessOperation(func(operands []column.Vector, _ int) (column.Vector, error) { return view(operands[0]), nil })
+	operation := newStatelessOperation(func(operands []column.Vector, _ int) (column.Vector, error) { return view(operands[0]), nil })
+	operation.IsView = true
+	return operation
 }
 
 func markBoolean(operation graph.Operation) graph.Operation {
@@ -166,9 +168,7 @@ func buildStrings(prepare func(operands []column.Vector) rowAppender) graph.Oper
 			result.Truncate(0)
 			appendRow := prepare(operands)
 			for row := range rowCount {
-				if result.Data = appendRow(result.Data, row); len(result.Data) > graph.MaximumVectorBytes {
-					return nil, graph.CheckSize(len(result.Data))
-				}
+				result.Data = appendRow(result.Data, row)
 				result.FinishValue()
 			}
 			return result, nil

@@ -122,18 +122,18 @@ func (c connective) isUndecided(b *Builder, mask *Node) *Node {
 
 // fold combines masks from left to right. A mask raises no error for a row that is already decided.
 func (c connective) fold(b *Builder, masks []*Node) *Node {
-	result := masks[0]
+	result, evaluated := masks[0], graph.Evaluated{}
 	for _, mask := range masks[1:] {
-		result = b.combine(c, result, b.guard(mask, func() *Node { return c.isUndecided(b, result) }))
+		result = b.combine(c, result, b.guard(mask, func() *Node { return c.isUndecided(b, result) }, evaluated))
 	}
 	return result
 }
 
-func (b *Builder) guard(body *Node, newMask func() *Node) *Node {
-	if b.err != nil {
+func (b *Builder) guard(body *Node, newMask func() *Node, evaluated graph.Evaluated) *Node {
+	if !b.hold(nodeBytes) {
 		return body
 	}
-	return graph.Guard(body, newMask)
+	return graph.Guard(b.budget, body, newMask, evaluated)
 }
 
 // combine joins masks, all of which are evaluated for every row.

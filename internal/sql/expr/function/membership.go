@@ -17,6 +17,9 @@ import (
 // set needs no table, and its range analysis can also find that every row matches.
 const maximumComparedMembers = 4
 
+// setChunkBytes is how much of a set is added to its table between two checks of the budget.
+const setChunkBytes = 256 << 10
+
 func listMembershipFunctions() []definition {
 	return []definition{
 		{"in globalIn", 2, 2, handlesNulls | acceptsSet, bindIn},
@@ -106,12 +109,20 @@ func (b *Builder) findInSets(keys []*Node, sets []Set) *Node {
 	}
 	types := listTypes(keys)
 	table := hashtable.New(types)
+	memberBytes, _ := column.MeasureDefault(column.TupleOf(types...))
+	chunkRows := max(setChunkBytes/memberBytes, 1)
 	for _, set := range sets {
-		members, err := convertSet(set, types)
-		if err != nil {
-			return b.Fail(err)
+		for start := 0; start == 0 || start < set.Block.RowCount; start += chunkRows {
+			members, err := convertSet(Set{set.Types, set.Block.Slice(start, min(start+chunkRows, set.Block.RowCount))}, types)
+			if err != nil {
+				return b.Fail(err)
+			}
+			previousBytes := table.SizeBytes()
+			table.Insert(members.Vectors, members.RowCount)
+			if !b.hold(table.SizeBytes() - previousBytes) {
+				return b.Fail(b.err)
+			}
 		}
-		table.Insert(members.Vectors, members.RowCount)
 	}
 	if table.Len() == 0 {
 		return b.newMask(false)

@@ -1,11 +1,8 @@
 package function
 
 import (
-	"regexp"
-
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
 
 func listRegexpFunctions() []definition {
@@ -13,11 +10,11 @@ func listRegexpFunctions() []definition {
 		{"match REGEXP_MATCHES", 2, 2, caseInsensitive, bindMatch},
 		{"extract", 2, 2, 0, func(b *Builder, arguments []*Node) *Node {
 			expression := b.requireRegexp(arguments[1])
-			return b.extractGroup(arguments[0], expression, min(expression.NumSubexp(), 1))
+			return b.extractGroup(arguments[0], expression, min(expression.compiled.NumSubexp(), 1))
 		}},
 		{"regexpExtract REGEXP_EXTRACT", 2, 3, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
 			expression := b.requireRegexp(arguments[1])
-			group := b.requireInteger(append(arguments, b.NewLiteral(1))[2], "the group", 0, int64(expression.NumSubexp()))
+			group := b.requireInteger(append(arguments, b.NewLiteral(1))[2], "the group", 0, int64(expression.compiled.NumSubexp()))
 			return b.extractGroup(arguments[0], expression, int(group))
 		}},
 		{"extractAll", 2, 2, 0, bindExtractAll},
@@ -27,11 +24,11 @@ func listRegexpFunctions() []definition {
 	}
 }
 
-func (b *Builder) requireRegexp(node *Node) *regexp.Regexp {
-	expression, err := compileRegexp(b.requireString(node, "the pattern"))
+func (b *Builder) requireRegexp(node *Node) *matcher {
+	expression, err := b.compileConstantRegexp(b.requireString(node, "the pattern"))
 	if err != nil {
 		b.Fail(err)
-		return regexp.MustCompile("")
+		expression, _ = b.compileConstantRegexp("") // It cannot fail.
 	}
 	return expression
 }
@@ -40,13 +37,13 @@ func bindMatch(b *Builder, arguments []*Node) *Node {
 	b.requireKinds(column.Kind.IsString, arguments...)
 	if !arguments[1].IsConstant() {
 		return b.apply(column.UInt8, newVariableMatch(func(pattern string) (func([]byte) bool, error) {
-			expression, err := compileRegexp(pattern)
-			return expression.Match, err
+			expression, err := b.compileVariableRegexp(pattern)
+			return expression.match, err
 		}), arguments...)
 	}
 	expression := b.requireRegexp(arguments[1])
-	prefix, _ := expression.LiteralPrefix()
-	return b.apply(column.UInt8, newSubstringOperation([]byte(prefix), expression.Match), arguments[0])
+	prefix, _ := expression.compiled.LiteralPrefix()
+	return b.apply(column.UInt8, newSubstringOperation([]byte(prefix), expression.match), arguments[0])
 }
 
 // getGroup returns the text of a group, which is empty if the group took no part in match.
@@ -57,19 +54,19 @@ func getGroup(value []byte, match []int, group int) []byte {
 	return value[match[2*group]:match[2*group+1]]
 }
 
-func (b *Builder) extractGroup(node *Node, expression *regexp.Regexp, group int) *Node {
+func (b *Builder) extractGroup(node *Node, expression *matcher, group int) *Node {
 	b.requireKinds(column.Kind.IsString, node)
 	return b.apply(column.String, transformStrings(func(buffer, value []byte) []byte {
-		return append(buffer, getGroup(value, expression.FindSubmatchIndex(value), group)...)
+		return append(buffer, getGroup(value, expression.findFirst(value), group)...)
 	}), node)
 }
 
 // bindExtractAll stops at the first empty match, as ClickHouse does.
 func bindExtractAll(b *Builder, arguments []*Node) *Node {
 	expression := b.requireRegexp(arguments[1])
-	group := min(expression.NumSubexp(), 1)
+	group := min(expression.compiled.NumSubexp(), 1)
 	return b.splitStrings(arguments[0], func(parts *column.Strings, value []byte) {
-		for match := expression.FindSubmatchIndex(value); match != nil && match[1] > match[0]; match = expression.FindSubmatchIndex(value) {
+		for match := expression.findFirst(value); match != nil && match[1] > match[0]; match = expression.findFirst(value) {
 			parts.Append(getGroup(value, match, group))
 			value = value[match[1]:]
 		}
@@ -82,7 +79,7 @@ func bindSplitByRegexp(b *Builder, arguments []*Node) *Node {
 	}
 	expression := b.requireRegexp(arguments[0])
 	return b.splitStrings(arguments[1], func(parts *column.Strings, value []byte) {
-		for match := expression.FindIndex(value); match != nil && match[1] > match[0]; match = expression.FindIndex(value) {
+		for match := expression.findFirst(value); match != nil && match[1] > match[0]; match = expression.findFirst(value) {
 			parts.Append(value[:match[0]])
 			value = value[match[1]:]
 		}
@@ -119,9 +116,10 @@ func parseReplacement(text string) []replacementPart {
 func bindRegexpReplace(limit int) binder {
 	return func(b *Builder, arguments []*Node) *Node {
 		b.requireKinds(column.Kind.IsString, arguments...)
-		expression, parts := b.requireRegexp(arguments[1]), parseReplacement(b.requireString(arguments[2], "the replacement"))
+		expression, replacement := b.requireRegexp(arguments[1]), b.requireString(arguments[2], "the replacement")
+		parts := parseReplacement(replacement)
 		for _, part := range parts {
-			if part.group > expression.NumSubexp() {
+			if part.group > expression.compiled.NumSubexp() {
 				return b.fail(errcode.BadArguments, "the pattern has no group %d", part.group)
 			}
 		}
@@ -129,20 +127,27 @@ func bindRegexpReplace(limit int) binder {
 			return b.convert(arguments[0], column.String)
 		}
 		// ClickHouse also replaces the empty matches after a match and inside a character, which Go does not find.
-		if limit < 0 && parts[0] != (replacementPart{group: -1}) && len(expression.FindAllString("\x00\x00", -1)) > 2 {
+		if limit < 0 && parts[0] != (replacementPart{group: -1}) && len(expression.compiled.FindAllString("\x00\x00", -1)) > 2 {
 			return b.fail(errcode.NotImplemented, "a pattern that matches the empty string everywhere is not supported")
 		}
-		return b.apply(column.String, transformStrings(func(buffer, value []byte) []byte {
+		operation := transformStrings(func(buffer, value []byte) []byte {
 			copied := 0
-			for _, match := range expression.FindAllSubmatchIndex(value, limit) {
+			for match := range expression.findAll(value, limit) {
 				buffer, copied = append(buffer, value[copied:match[0]]...), match[1]
-				for index := 0; index < len(parts) && len(buffer) <= graph.MaximumVectorBytes; index++ {
+				for index := 0; index < len(parts); index++ {
 					if buffer = append(buffer, parts[index].text...); parts[index].group >= 0 {
 						buffer = append(buffer, getGroup(value, match, parts[index].group)...)
 					}
 				}
 			}
 			return append(buffer, value[copied:]...)
+		})
+		return b.apply(column.String, withEstimate(operation, func(operands []column.Vector) int {
+			valueBytes, matchCount := column.MeasureExpanded(operands[0]), operands[0].Len()
+			if limit < 0 {
+				matchCount = valueBytes
+			}
+			return valueBytes*len(parts) + matchCount*len(replacement)
 		}), arguments[0])
 	}
 }

@@ -66,7 +66,7 @@ func bindMultiSearch(b *Builder, arguments []*Node) *Node {
 		return b.fail(errcode.IllegalColumn, "expected a string and a constant array of strings")
 	}
 	var masks []*Node
-	for element, elements := 0, array.UsedElements(); element < elements.Len(); element++ {
+	for element, elements := 0, array.UsedElements(); element < elements.Len() && b.err == nil; element++ {
 		needle := b.requireString(graph.NewConstant(arguments[1].Type.ElementType(), elements.Slice(element, element+1)), "each needle")
 		masks = append(masks, b.apply(column.UInt8, newSubstringOperation([]byte(needle), nil), arguments[0]))
 	}
@@ -103,7 +103,7 @@ func parseLikePattern(pattern string) (likePattern, error) {
 }
 
 // newMatcher returns a function that tests one value.
-func (p likePattern) newMatcher(ignoresCase bool) (func([]byte) bool, error) {
+func (p likePattern) newMatcher(ignoresCase bool, compileRegexp func(string) (*matcher, error)) (func([]byte) bool, error) {
 	if !ignoresCase && !slices.Contains(p.wildcards, '_') {
 		literals := column.MapSlice(p.literals, func(literal string) []byte { return []byte(literal) })
 		return func(value []byte) bool { return matchLiterals(value, literals) }, nil
@@ -117,7 +117,7 @@ func (p likePattern) newMatcher(ignoresCase bool) (func([]byte) bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	return expression.Match, nil
+	return expression.match, nil
 }
 
 // matchLiterals matches a pattern whose wildcards are all %.
@@ -132,21 +132,13 @@ func matchLiterals(value []byte, literals [][]byte) bool {
 	return ok && bytes.HasSuffix(value, literals[len(literals)-1])
 }
 
-func compileRegexp(source string) (*regexp.Regexp, error) {
-	expression, err := regexp.Compile("(?s)" + source)
-	if err != nil {
-		return nil, errcode.New(errcode.CannotCompileRegexp, "cannot compile the regular expression %q: %w", source, err)
-	}
-	return expression, nil
-}
-
 func bindLike(ignoresCase bool) binder {
-	compile := func(text string) (likePattern, func([]byte) bool, error) {
+	compile := func(text string, compileRegexp func(string) (*matcher, error)) (likePattern, func([]byte) bool, error) {
 		pattern, err := parseLikePattern(text)
 		if err != nil {
 			return pattern, nil, err
 		}
-		matches, err := pattern.newMatcher(ignoresCase)
+		matches, err := pattern.newMatcher(ignoresCase, compileRegexp)
 		return pattern, matches, err
 	}
 	return func(b *Builder, arguments []*Node) *Node {
@@ -160,11 +152,11 @@ func bindLike(ignoresCase bool) binder {
 		}
 		if !isConstant {
 			return b.apply(column.UInt8, newVariableMatch(func(text string) (func([]byte) bool, error) {
-				_, matches, err := compile(text)
+				_, matches, err := compile(text, b.compileVariableRegexp)
 				return matches, err
 			}), arguments...)
 		}
-		pattern, matches, err := compile(text)
+		pattern, matches, err := compile(text, b.compileConstantRegexp)
 		if err != nil {
 			return b.Fail(err)
 		}

@@ -160,7 +160,7 @@ func (b *Builder) concatenate(parts []*Node) *Node {
 	return b.apply(column.String, buildStrings(func(operands []column.Vector) rowAppender {
 		readers := column.MapSlice(operands, readStrings)
 		return func(buffer []byte, row int) []byte {
-			for index := 0; index < len(readers) && len(buffer) <= graph.MaximumVectorBytes; index++ {
+			for index := 0; index < len(readers); index++ {
 				buffer = append(buffer, readers[index].get(row)...)
 			}
 			return buffer
@@ -243,8 +243,15 @@ func (b *Builder) limitCount(count, factor *Node) *Node {
 
 func bindRepeat(b *Builder, arguments []*Node) *Node {
 	arguments[1] = b.limitCount(arguments[1], b.call("length", arguments[0]))
-	return b.applyWithCount(arguments, buildWithCount(func(buffer, value []byte, count int64) []byte {
+	operation := buildWithCount(func(buffer, value []byte, count int64) []byte {
 		return append(buffer, bytes.Repeat(value, int(count))...)
+	})
+	return b.applyWithCount(arguments, withEstimate(operation, func(operands []column.Vector) (sizeBytes int) {
+		values := readStrings(operands[0])
+		for row, count := range column.GetValues[int64](operands[1]) {
+			sizeBytes += int(count) * len(values.get(row))
+		}
+		return sizeBytes
 	}))
 }
 
@@ -255,7 +262,7 @@ func definePadding(name string, padsLeft bool) definition {
 			padding, _ = peekString(arguments[2])
 		}
 		arguments[1] = b.limitCount(arguments[1], b.NewLiteral(1))
-		return b.applyWithCount(arguments, buildWithCount(func(buffer, value []byte, length int64) []byte {
+		operation := buildWithCount(func(buffer, value []byte, length int64) []byte {
 			value = value[:min(len(value), int(length))]
 			if !padsLeft {
 				buffer = append(buffer, value...)
@@ -267,6 +274,9 @@ func definePadding(name string, padsLeft bool) definition {
 				buffer = append(buffer, value...)
 			}
 			return buffer
+		})
+		return b.applyWithCount(arguments, withEstimate(operation, func(operands []column.Vector) int {
+			return int(sumNumbers(column.GetValues[int64](operands[1])))
 		}))
 	}}
 }
@@ -296,7 +306,7 @@ func defineReplace(name string, limit int) definition {
 		values, needles, replacements := readStrings(operands[0]), readStrings(operands[1]), readStrings(operands[2])
 		return func(buffer []byte, row int) []byte {
 			value, needle := values.get(row), needles.get(row)
-			for count := 0; count != limit && len(needle) > 0 && len(buffer) <= graph.MaximumVectorBytes; count++ {
+			for count := 0; count != limit && len(needle) > 0; count++ {
 				before, after, found := bytes.Cut(value, needle)
 				if !found {
 					break
@@ -306,6 +316,16 @@ func defineReplace(name string, limit int) definition {
 			return append(buffer, value...)
 		}
 	})
+	operation.EstimateBytes = func(operands []column.Vector) int {
+		values, needles, replacements := readStrings(operands[0]), readStrings(operands[1]), readStrings(operands[2])
+		sizeBytes := column.MeasureExpanded(operands[0], operands[2])
+		for row := 0; row < operands[0].Len() && limit < 0 && sizeBytes <= graph.MaximumVectorBytes; row++ {
+			if growth := len(replacements.get(row)) - len(needles.get(row)); growth > 0 {
+				sizeBytes += growth * bytes.Count(values.get(row), needles.get(row))
+			}
+		}
+		return sizeBytes
+	}
 	return definition{name, 3, 3, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
 		b.requireKinds(column.Kind.IsString, arguments...)
 		return b.apply(column.String, operation, arguments...)
@@ -331,7 +351,7 @@ func bindSplit(b *Builder, arguments []*Node) *Node {
 func (b *Builder) splitStrings(node *Node, split func(parts *column.Strings, value []byte)) *Node {
 	b.requireKinds(column.Kind.IsString, node)
 	t := column.ArrayOf(column.String)
-	return b.apply(t, graph.Operation{NewKernel: func() graph.Kernel {
+	operation := graph.Operation{NewKernel: func() graph.Kernel {
 		result := column.NewVector(t).(*column.Array)
 		return func(operands []column.Vector, rowCount int) (column.Vector, error) {
 			result.Truncate(0)
@@ -339,11 +359,9 @@ func (b *Builder) splitStrings(node *Node, split func(parts *column.Strings, val
 			for row := range rowCount {
 				split(parts, values.get(row))
 				result.FinishValue()
-				if err := graph.CheckSize(parts.SizeBytes()); err != nil {
-					return nil, err
-				}
 			}
 			return result, nil
 		}
-	}}, node)
+	}}
+	return b.apply(t, withGrowth(operation, 5), node) // Each byte can become a part with an offset.
 }

@@ -65,6 +65,14 @@ func newSubstringFinder(needle, data []byte) substringFinder {
 
 // find returns the first occurrence in data at or after start, or -1.
 func (f *substringFinder) find(data []byte, start int) int {
+	// Comparing a long needle at each candidate can take quadratic time, which bytes.Index avoids.
+	const maximumNeedleBytes = 256
+	if len(f.needle) > maximumNeedleBytes {
+		if offset := bytes.Index(data[start:], f.needle); offset >= 0 {
+			return start + offset
+		}
+		return -1
+	}
 	for last := len(data) - len(f.needle); start <= last; start++ {
 		offset := bytes.IndexByte(data[start+f.rareIndex:last+f.rareIndex+1], f.needle[f.rareIndex])
 		if offset < 0 {

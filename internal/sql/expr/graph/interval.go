@@ -71,9 +71,23 @@ type Analyzer struct {
 	values  []Interval
 }
 
-// NewAnalyzer returns an analyzer for output.
+const (
+	// maximumBoundBytes is the size above which a constant is not copied for each case.
+	maximumBoundBytes = 256
+	// maximumCaseBytes bounds the values of all nodes for one case.
+	maximumCaseBytes = 128 << 10
+)
+
+// NewAnalyzer returns an analyzer for output. It knows nothing about a graph that exceeds maximumCaseBytes.
 func NewAnalyzer(output *Node) *Analyzer {
-	nodes := Sort([]*Node{output}, isOpaque)
+	nodes, caseBytes := Sort([]*Node{output}, isOpaque), 0
+	for _, node := range nodes {
+		sizeBytes, _ := column.MeasureDefault(node.Type)
+		caseBytes += sizeBytes
+	}
+	if caseBytes > maximumCaseBytes {
+		nodes = []*Node{{Type: output.Type, Operation: Operation{NewKernel: func() Kernel { return nil }}}}
+	}
 	a := &Analyzer{nodes, map[*Node]int{}, make([][2]Kernel, len(nodes)), make([]Interval, len(nodes))}
 	for index, node := range nodes {
 		a.indexes[node] = index
@@ -85,7 +99,7 @@ func NewAnalyzer(output *Node) *Analyzer {
 }
 
 func isOpaque(node *Node) bool {
-	return node.NewKernel != nil && node.Monotonicity == nil && node.Bound == nil
+	return node.hasKernel() && node.Monotonicity == nil && node.Bound == nil
 }
 
 // Analyze returns the interval of the output, which is valid until the next call. getParameter returns the
@@ -114,10 +128,9 @@ func newFixedInterval(node *Node, caseCount int) Interval {
 			value = nil
 		}
 	}
-	if value != nil {
-		if values, err := repeatConstant(value, caseCount); err == nil {
-			return Interval{values, values, make([]uint8, caseCount)}
-		}
+	if _, isString := value.(column.StringVector); isString || value != nil && column.MeasureExpanded(value) <= maximumBoundBytes {
+		values := repeatConstant(value, caseCount)
+		return Interval{values, values, make([]uint8, caseCount)}
 	}
 	return NewUnknownInterval(node.Type, caseCount)
 }

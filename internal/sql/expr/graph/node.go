@@ -3,9 +3,13 @@
 // The package knows no SQL. A Runner computes values block by block, and an Analyzer computes bounds of
 // the same nodes from bounds of the inputs. Any node can serve as a parameter of a Runner, so a kernel can
 // run a subgraph on other rows than its own: that is how guarded branches and lambdas work.
+//
+// Kernels do not account memory. The runner predicts it from the type and the operands of a node, and asks its
+// Budget before it calls the kernel (journal/expression-memory.md).
 package graph
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -19,6 +23,15 @@ type Kernel func(operands []column.Vector, rowCount int) (column.Vector, error)
 type Operation struct {
 	// NewKernel returns a kernel with its own buffers. Nil means that the node has the values of its operand.
 	NewKernel func() Kernel
+	// newNestedKernel replaces NewKernel for a kernel that runs a subgraph, within the budget of its caller.
+	newNestedKernel func(*Budget) Kernel
+	// EstimateBytes returns the most that the kernel allocates beyond a default value for each row. If it is nil, that is
+	// nothing for a type of fixed size, and otherwise about the size of the operands.
+	EstimateBytes func(operands []column.Vector) int
+	// IsView is set if the result is a part of the operand, so the kernel allocates nothing.
+	IsView bool
+	// AcceptsRepeated is set if the first operand can be a *column.Repeated.
+	AcceptsRepeated bool
 	// CanFail is set if the kernel can return an error that depends on the value of a row.
 	CanFail bool
 	// IsVolatile is set if the result does not depend on the operands alone.
@@ -41,6 +54,9 @@ type Node struct {
 	FoldError error
 	// Annotation belongs to the code that builds the graph.
 	Annotation any
+
+	// These say that CanFail or IsVolatile is set for the node or for one that it depends on.
+	isFallible, dependsOnVolatile bool
 }
 
 // NewParameter returns a node whose values the caller of a Runner supplies.
@@ -54,76 +70,80 @@ func (n *Node) IsConstant() bool { return n.Constant != nil }
 
 func isVariable(n *Node) bool { return n.Constant == nil }
 
-// Apply returns the node for operation on operands. If all operands are constant, so is the result.
-func Apply(t *column.Type, operation Operation, operands ...*Node) *Node {
-	node := &Node{Operation: operation, Type: t, Operands: operands}
-	if operation.NewKernel == nil {
+func (n *Node) hasKernel() bool { return n.NewKernel != nil || n.newNestedKernel != nil }
+
+// Apply returns the node for operation on operands. If all operands are constant, so is the result, which budget holds.
+func Apply(budget *Budget, t *column.Type, operation Operation, operands ...*Node) *Node {
+	node := &Node{Operation: operation, Type: t, Operands: operands, isFallible: operation.CanFail, dependsOnVolatile: operation.IsVolatile}
+	for _, operand := range operands {
+		node.isFallible, node.dependsOnVolatile = node.isFallible || operand.isFallible, node.dependsOnVolatile || operand.dependsOnVolatile
+	}
+	if !node.hasKernel() {
 		node.IsBoolean = operands[0].IsBoolean
 	}
 	if operation.IsVolatile || slices.ContainsFunc(operands, isVariable) {
 		return node
 	}
-	if operation.NewKernel == nil {
+	if !node.hasKernel() {
 		return NewConstant(t, operands[0].Constant)
 	}
-	values := make([]column.Vector, len(operands))
+	s := newSlot(budget, node)
 	for index, operand := range operands {
-		values[index] = operand.Constant
+		s.buffer[index] = operand.Constant
 	}
-	value, err := operation.NewKernel()(values, 1)
-	if err != nil {
-		node.FoldError, node.CanFail = err, true
+	previousBytes := budget.heldBytes
+	value, err := s.callKernel(1)
+	budget.heldBytes = previousBytes + s.peakResultBytes // The buffers of a subgraph are garbage now.
+	if err := cmp.Or(err, budget.ctx.Err()); err != nil {
+		node.FoldError, node.CanFail, node.isFallible = err, true, true
 		return node
 	}
 	return NewConstant(t, value)
 }
 
-// Retype returns a node with the values of node and the type t, which has the same physical vector and order.
-func Retype(node *Node, t *column.Type) *Node {
-	if node.Type.Equal(t) && node.Annotation == nil {
-		return node
-	}
-	return Apply(t, Operation{}, node)
-}
-
 // Sort returns the nodes that outputs depend on, operands first. It includes the nodes that
 // isLeaf accepts, but not their operands.
 func Sort(outputs []*Node, isLeaf func(*Node) bool) []*Node {
+	// A long AND or CASE is a chain of nodes, which is too deep for recursion.
+	type frame struct {
+		node      *Node
+		unvisited []*Node
+	}
 	var order []*Node
 	visited := map[*Node]bool{}
-	var visit func(node *Node)
-	visit = func(node *Node) {
-		if visited[node] {
-			return
+	for stack := []frame{{unvisited: outputs}}; len(stack) > 1 || len(stack[0].unvisited) > 0; {
+		top := &stack[len(stack)-1]
+		if len(top.unvisited) == 0 {
+			order, stack = append(order, top.node), stack[:len(stack)-1]
+			continue
+		}
+		node := top.unvisited[0]
+		top.unvisited = top.unvisited[1:]
+		switch {
+		case visited[node]:
+		case isLeaf != nil && isLeaf(node):
+			order = append(order, node)
+		default:
+			stack = append(stack, frame{node, node.Operands})
 		}
 		visited[node] = true
-		if isLeaf == nil || !isLeaf(node) {
-			for _, operand := range node.Operands {
-				visit(operand)
-			}
-		}
-		order = append(order, node)
-	}
-	for _, output := range outputs {
-		visit(output)
 	}
 	return order
 }
 
-// FindBoundary splits the graph below output in two. The inner nodes are those that isInner accepts and
+// findBoundary splits the graph below output in two. The inner nodes are those that isInner accepts and
 // those that depend on one. It returns the variable outer nodes that an inner node reads, and whether
-// output is inner. The nodes in outer are not examined.
-func FindBoundary(output *Node, outer []*Node, isInner func(*Node) bool) (boundary []*Node, ok bool) {
-	isOuter := func(node *Node) bool { return slices.Contains(outer, node) }
-	inner := map[*Node]bool{}
+// output is inner. The nodes that isOuter accepts are not examined.
+func findBoundary(output *Node, isOuter, isInner func(*Node) bool) (boundary []*Node, ok bool) {
+	inner, listed := map[*Node]bool{}, map[*Node]bool{}
 	for _, node := range Sort([]*Node{output}, isOuter) {
 		if isOuter(node) || !isInner(node) && !slices.ContainsFunc(node.Operands, func(n *Node) bool { return inner[n] }) {
 			continue
 		}
 		inner[node] = true
 		for _, operand := range node.Operands {
-			if !inner[operand] && !operand.IsConstant() && !slices.Contains(boundary, operand) {
-				boundary = append(boundary, operand)
+			if !inner[operand] && !operand.IsConstant() && !listed[operand] {
+				boundary, listed[operand] = append(boundary, operand), true
 			}
 		}
 	}

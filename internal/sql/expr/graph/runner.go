@@ -1,167 +1,167 @@
 package graph
 
 import (
+	"errors"
+	"math"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
-// MaximumVectorBytes limits the size of a vector that an expression produces from one block.
-const MaximumVectorBytes = 1 << 30
-
-// CheckSize returns an error if sizeBytes exceeds MaximumVectorBytes.
-func CheckSize(sizeBytes int) error {
-	if sizeBytes > MaximumVectorBytes || sizeBytes < 0 {
-		return errcode.New(errcode.ArgumentOutOfBound, "an expression produces more than %d bytes for one block",
-			MaximumVectorBytes)
-	}
-	return nil
-}
-
-// Runner evaluates nodes block by block and reuses its buffers. It is not safe for concurrent use.
+// Runner evaluates nodes block by block and reuses its buffers. It divides a block into chunks whose values fit the
+// chunk limit of its budget; only a single row can exceed that. It is not safe for concurrent use.
 type Runner struct {
-	slots   []slot // The parameters, then the other nodes in evaluation order.
-	outputs []*slot
-	results []column.Vector
-	// parameterCount is the number of leading slots that Run fills.
-	parameterCount int
-}
+	budget              *Budget
+	parameters, outputs []*Node
+	chunkRows           int // The most rows that the next chunk gets.
+	heldBytes           int // The share of budget.heldBytes that ends with slots, nested runners included.
 
-// slot holds the value of one node.
-type slot struct {
-	node     *Node
-	value    column.Vector
-	operands []*slot
-	kernel   Kernel
-	buffer   []column.Vector
-	repeated column.Vector // For a constant: at least as many copies as any block had rows.
-	// stringOperand is the only variable operand, if it holds strings. When it arrives as a dictionary, the
-	// kernel runs once for each dictionary value.
-	stringOperand *slot
-	expanded      column.Vector
+	slots       []slot // The parameters, then the other nodes in evaluation order. Nil until they are needed.
+	outputSlots []*slot
+	results     []column.Vector
 }
 
 // NewRunner returns a runner that computes outputs from the values of parameters.
-func NewRunner(parameters, outputs []*Node) *Runner {
-	indexes := make(map[*Node]int, len(parameters))
-	for index, parameter := range parameters {
-		indexes[parameter] = index
+func NewRunner(budget *Budget, parameters, outputs []*Node) *Runner {
+	return &Runner{budget: budget, parameters: parameters, outputs: outputs, chunkRows: math.MaxInt}
+}
+
+// ChunkVisitor receives the values of each output for rows [start, end). They are valid until the next chunk.
+type ChunkVisitor func(start, end int, results []column.Vector) error
+
+// chunkLoader returns the values of the parameters for rows [start, end).
+type chunkLoader func(start, end int) ([]column.Vector, error)
+
+func sliceVectors(vectors []column.Vector, rowCount, start, end int) ([]column.Vector, error) {
+	if end-start == rowCount {
+		return vectors, nil
 	}
-	isParameter := func(node *Node) bool { _, ok := indexes[node]; return ok }
-	nodes := slices.Concat(parameters, slices.DeleteFunc(Sort(outputs, isParameter), isParameter))
-	r := &Runner{slots: make([]slot, len(nodes)), parameterCount: len(parameters)}
-	for index := len(parameters); index < len(nodes); index++ {
-		node, s := nodes[index], &r.slots[index]
-		indexes[node] = index
-		for _, operand := range node.Operands {
-			s.operands = append(s.operands, &r.slots[indexes[operand]])
-		}
-		s.node, s.buffer = node, make([]column.Vector, len(node.Operands))
-		if node.NewKernel != nil {
-			s.kernel = node.NewKernel()
-		}
-		variables := slices.DeleteFunc(slices.Clone(s.operands), (*slot).isConstant)
-		if len(variables) == 1 && !node.IsVolatile {
-			s.stringOperand = variables[0]
-		}
-	}
-	for _, output := range outputs {
-		r.outputs = append(r.outputs, &r.slots[indexes[output]])
-	}
-	r.results = make([]column.Vector, len(outputs))
-	return r
+	return (&column.Block{Vectors: vectors}).Slice(start, end).Vectors, nil
 }
 
 // Run returns rowCount values of each output. They are valid until the next call and can alias parameters.
 func (r *Runner) Run(parameters []column.Vector, rowCount int) ([]column.Vector, error) {
-	for index := range r.slots {
-		s := &r.slots[index]
-		if index < r.parameterCount {
-			s.value = parameters[index]
-		} else if err := s.evaluate(rowCount); err != nil {
-			return nil, err
-		}
-	}
-	for index, output := range r.outputs {
-		var err error
-		if r.results[index], err = output.getValue(rowCount); err != nil {
-			return nil, err
-		}
-	}
-	return r.results, nil
+	return r.collectChunks(rowCount, func(start, end int) ([]column.Vector, error) { return sliceVectors(parameters, rowCount, start, end) })
 }
 
-func (s *slot) isConstant() bool { return s.node != nil && s.node.IsConstant() }
-
-func (s *slot) evaluate(rowCount int) (err error) {
-	switch {
-	case s.isConstant():
-		return nil
-	case s.kernel == nil:
-		s.value = s.operands[0].value
-		return nil
-	case s.stringOperand != nil && s.evaluateDictionary(rowCount):
-		return nil
-	}
-	s.value, err = s.runKernel(rowCount)
-	return err
+// RunChunks is Run without the memory for all results at once.
+func (r *Runner) RunChunks(parameters []column.Vector, rowCount int, visit ChunkVisitor) error {
+	return r.visitChunks(rowCount, func(start, end int) ([]column.Vector, error) { return sliceVectors(parameters, rowCount, start, end) }, visit)
 }
 
-func (s *slot) runKernel(rowCount int) (_ column.Vector, err error) {
-	for index, operand := range s.operands {
-		if s.buffer[index], err = operand.getValue(rowCount); err != nil {
-			return nil, err
+func (r *Runner) collectChunks(rowCount int, load chunkLoader) (collected []column.Vector, err error) {
+	err = r.visitChunks(rowCount, load, func(start, end int, results []column.Vector) error {
+		if end-start == rowCount {
+			collected = results
+			return nil
+		}
+		sizeBytes := column.MeasureExpanded(results...)
+		for index, result := range results {
+			if _, isDictionary := result.(*column.Dictionary); start == 0 && isDictionary {
+				collected = append(collected, &column.Dictionary{Values: column.NewStrings()})
+			} else if start == 0 {
+				collected = append(collected, column.NewVector(r.outputs[index].Type))
+			}
+			sizeBytes += collected[index].SizeBytes()
+		}
+		if err := r.budget.admit(sizeBytes); err != nil {
+			return err
+		}
+		for index, result := range results {
+			collected[index].AppendRange(result, 0, end-start)
+		}
+		return nil
+	})
+	return collected, err
+}
+
+func (r *Runner) visitChunks(rowCount int, load chunkLoader, visit ChunkVisitor) error {
+	b := r.budget
+	if b.canSplit { // An enclosing runner divides the work.
+		if err := r.runChunk(0, rowCount, load); err != nil {
+			return err
+		}
+		return visit(0, rowCount, r.results)
+	}
+	// The caller sees the sum of the chunks, so that it does not take a row that had to be divided for a small one.
+	totalBytes := b.chunkBytes
+	defer func() { b.chunkBytes = totalBytes }()
+	for start := 0; ; {
+		end := start + min(r.chunkRows, rowCount-start)
+		b.chunkBytes, b.canSplit = 0, end-start > 1
+		err := r.runChunk(start, end, load)
+		b.canSplit = false
+		if errors.Is(err, errChunkTooLarge) {
+			r.chunkRows = (end - start) / 2
+			r.dropBuffers()
+			continue
+		}
+		totalBytes = min(totalBytes+b.chunkBytes, MaximumVectorBytes)
+		if end-start == r.chunkRows && b.chunkBytes < b.chunkLimitBytes/8 {
+			r.chunkRows += 1 + r.chunkRows/4
+		}
+		if err == nil {
+			err = visit(start, end, r.results)
+		}
+		if err != nil || end == rowCount {
+			return err
+		}
+		start = end
+	}
+}
+
+func (r *Runner) dropBuffers() {
+	r.budget.heldBytes -= r.heldBytes
+	r.slots, r.outputSlots, r.results, r.heldBytes = nil, nil, nil, 0
+}
+
+// runChunk sets r.results.
+func (r *Runner) runChunk(start, end int, load chunkLoader) error {
+	defer func(previousBytes int) { r.heldBytes += r.budget.heldBytes - previousBytes }(r.budget.heldBytes)
+	parameters, err := load(start, end)
+	if err == nil && r.slots == nil {
+		err = r.createSlots()
+	}
+	for index := 0; index < len(r.slots) && err == nil; index++ {
+		if index < len(parameters) {
+			r.slots[index].value = parameters[index]
+		} else {
+			err = r.slots[index].evaluate(end - start)
 		}
 	}
-	return s.kernel(s.buffer, rowCount)
-}
-
-// evaluateDictionary runs the kernel on the values of a dictionary, and reports whether it set s.value.
-// A failure is not final, because a dictionary can hold values that no row uses.
-func (s *slot) evaluateDictionary(rowCount int) bool {
-	dictionary, ok := s.stringOperand.value.(*column.Dictionary)
-	if !ok || dictionary.Values.Len() >= rowCount {
-		return false
+	for index := 0; index < len(r.results) && err == nil; index++ {
+		r.results[index], err = r.outputSlots[index].getValue(end - start)
 	}
-	s.stringOperand.value = dictionary.Values
-	values, err := s.runKernel(dictionary.Values.Len())
-	s.stringOperand.value = dictionary
 	if err != nil {
-		return false
+		return err
 	}
-	if _, isArray := values.(*column.Array); isArray {
-		return false // The kernel bounds the size of its own result, and a gather does not.
-	}
-	if strings, ok := values.(*column.Strings); ok {
-		s.value = &column.Dictionary{Codes: dictionary.Codes, Values: strings}
-	} else {
-		s.expanded = column.GatherInto(s.expanded, values, dictionary.Codes)
-		s.value = s.expanded
-	}
-	return true
+	return r.budget.ctx.Err()
 }
 
-// getValue returns the values of the slot. It expands a constant to rowCount rows.
-func (s *slot) getValue(rowCount int) (_ column.Vector, err error) {
-	if !s.isConstant() || s.value != nil && s.value.Len() == rowCount {
-		return s.value, nil
+func (r *Runner) createSlots() error {
+	indexes := make(map[*Node]int, len(r.parameters))
+	for index, parameter := range r.parameters {
+		indexes[parameter] = index
 	}
-	if s.repeated == nil || s.repeated.Len() < rowCount {
-		if s.repeated, err = repeatConstant(s.node.Constant, rowCount); err != nil {
-			return nil, err
+	isParameter := func(node *Node) bool { _, ok := indexes[node]; return ok }
+	nodes := slices.Concat(r.parameters, slices.DeleteFunc(Sort(r.outputs, isParameter), isParameter))
+	if err := r.budget.Hold(slotBytes * len(nodes)); err != nil {
+		return err
+	}
+	r.slots = make([]slot, len(nodes))
+	for index, node := range nodes {
+		s := &r.slots[index]
+		if index < len(r.parameters) {
+			s.budget = r.budget
+			continue
+		}
+		*s, indexes[node] = newSlot(r.budget, node), index
+		s.operands = column.MapSlice(node.Operands, func(operand *Node) *slot { return &r.slots[indexes[operand]] })
+		if !node.IsVolatile {
+			s.variables = slices.DeleteFunc(slices.Clone(s.operands), (*slot).isConstant)
 		}
 	}
-	s.value = s.repeated.Slice(0, rowCount)
-	return s.value, nil
-}
-
-func repeatConstant(value column.Vector, rowCount int) (column.Vector, error) {
-	if _, isString := value.(column.StringVector); isString {
-		return &column.Dictionary{Codes: make([]uint32, rowCount), Values: column.ToStrings(value)}, nil
-	}
-	if err := CheckSize(value.SizeBytes() * rowCount); err != nil {
-		return nil, err
-	}
-	return column.Repeat(value, 0, rowCount), nil
+	r.outputSlots = column.MapSlice(r.outputs, func(output *Node) *slot { return &r.slots[indexes[output]] })
+	r.results = make([]column.Vector, len(r.outputs))
+	return nil
 }

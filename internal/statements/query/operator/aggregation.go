@@ -56,7 +56,7 @@ func (e *Environment) NewAggregation(step *plan.Aggregate, fields []column.Field
 	a := &Aggregation{environment: e, step: step, keyIndexes: findFields(fields, step.Keys)}
 	a.StateFields, a.resultFields = gatherByIndex(fields, a.keyIndexes), gatherByIndex(fields, a.keyIndexes)
 	a.keyTypes = listTypes(a.StateFields)
-	a.pendingLimitBytes = int(min(maximumPendingBytes, e.Memory.getLimitBytes()/4) / partitionCount)
+	a.pendingLimitBytes = int(min(maximumPendingBytes, e.Memory.GetLimitBytes()/4) / partitionCount)
 	for _, call := range step.Calls {
 		arguments := findFields(fields, call.Arguments)
 		function, err := aggregate.Resolve(call.Function, call.Parameters, listTypes(gatherByIndex(fields, arguments)))
@@ -76,6 +76,7 @@ func (e *Environment) NewAggregation(step *plan.Aggregate, fields []column.Field
 
 // AddRows aggregates the rows of input.
 func (a *Aggregation) AddRows(ctx context.Context, input Stream) error {
+	usedIndexes := append(slices.Concat(a.arguments...), a.keyIndexes...)
 	return input.Run(ctx, func() Consumer {
 		table := a.newWorkerTable()
 		a.addWorkerTable(table)
@@ -87,13 +88,13 @@ func (a *Aggregation) AddRows(ctx context.Context, input Stream) error {
 			}
 			return vectors
 		}
-		return func(block *column.Block) error {
+		return a.environment.boundCopies(usedIndexes, func(block *column.Block) error {
 			groups := table.insert(gatherVectors(block, a.keyIndexes), block.RowCount)
 			for index, accumulator := range table.accumulators {
 				accumulator.Add(groups, gatherVectors(block, a.arguments[index]))
 			}
 			return a.limitWorkerTable(table)
-		}
+		})
 	})
 }
 
@@ -221,9 +222,9 @@ func (a *Aggregation) finish(ctx context.Context) ([]*partition, error) {
 		})
 		return []*partition{{table: a.takeWorkerTable()}}, err
 	}
-	err := RunWorkers(ctx, min(len(a.workerTables), a.environment.ThreadCount), func(context.Context, int) error {
+	err := RunWorkers(ctx, min(len(a.workerTables), a.environment.ThreadCount), func(ctx context.Context, _ int) error {
 		for table := a.takeWorkerTable(); table != nil; table = a.takeWorkerTable() {
-			if err := a.moveToPartitions(table); err != nil {
+			if err := cmp.Or(a.moveToPartitions(table), ctx.Err()); err != nil {
 				return err
 			}
 		}
@@ -309,7 +310,9 @@ func (a *Aggregation) computeTotals(ctx context.Context, partitions []*partition
 		table := p.table
 		err := table.visitGroups(func(ids []uint32) error {
 			if a.totalsFilter != nil {
-				rows, err := a.totalsFilter.NewEvaluator().SelectRows(table.gatherResults(ids, a.environment.ThreadCount), nil)
+				evaluator := a.totalsFilter.NewEvaluator()
+				defer evaluator.Release()
+				rows, err := evaluator.SelectRows(table.gatherResults(ids, a.environment.ThreadCount), nil)
 				if err != nil {
 					return err
 				}

@@ -5,10 +5,15 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
 
-func applyArrayJoin(input Stream, step plan.Step) Stream {
+// maximumCopiedValueBytes is the size up to which ARRAY JOIN copies a value for each element. It passes larger ones on as a
+// *column.Repeated, on which expressions run once for each value.
+const maximumCopiedValueBytes = 64
+
+func (e *Environment) applyArrayJoin(input Stream, step plan.Step) Stream {
 	arrays := findFields(input.Fields, step.ArrayJoin.Arrays)
 	kept := findFields(input.Fields, slices.DeleteFunc(slices.Clone(step.Output), func(name string) bool {
 		return slices.Contains(step.ArrayJoin.Elements, name)
@@ -17,45 +22,119 @@ func applyArrayJoin(input Stream, step plan.Step) Stream {
 	for position, index := range arrays {
 		fields = append(fields, column.Field{Name: step.ArrayJoin.Elements[position], Type: input.Fields[index].Type.ElementType()})
 	}
-	return input.wrap(fields, func(next Consumer) Consumer {
+	chunkRows := e.getChunkRows(len(kept)*maximumCopiedValueBytes + measureDefaults(fields[len(kept):]))
+	output := input.wrap(fields, func(next Consumer) Consumer {
+		j := &arrayJoiner{memory: e.Memory, elementFields: fields[len(kept):], isLeft: step.ArrayJoin.IsLeft, chunkRows: chunkRows, next: next}
 		return func(block *column.Block) error {
-			elements, rows, elementRows, err := listElements(gatherByIndex(block.Vectors, arrays), fields[len(kept):], step.ArrayJoin.IsLeft)
-			repeated := &column.Block{Vectors: gatherByIndex(block.Vectors, kept)}
-			chunkRows := getChunkRows(column.MeasureLargestRow(repeated.Vectors))
-			for start := 0; start < len(rows) && err == nil; start += chunkRows {
-				end := min(start+chunkRows, len(rows))
-				output := repeated.Gather(rows[start:end])
-				output.Vectors = append(output.Vectors, elements.Gather(elementRows[start:end]).Vectors...)
-				err = next(output)
-			}
-			return err
+			return j.joinBlock(gatherByIndex(block.Vectors, kept), gatherByIndex(block.Vectors, arrays))
 		}
+	})
+	for _, field := range fields[:len(kept)] {
+		if sizeBytes, isFixed := column.MeasureDefault(field.Type); !isFixed || sizeBytes > maximumCopiedValueBytes {
+			output.repeatedNames = append(output.repeatedNames, field.Name)
+		}
+	}
+	return output
+}
+
+// arrayJoiner is the state of one worker.
+type arrayJoiner struct {
+	memory        *Memory
+	elementFields []column.Field
+	isLeft        bool
+	chunkRows     int
+	next          Consumer
+
+	// These describe the current block.
+	kept       []column.Vector
+	isRepeated []bool // For each of kept.
+	elements   *column.Block
+	offsets    []uint32 // Into elements.
+}
+
+func (j *arrayJoiner) joinBlock(kept, arrays []column.Vector) error {
+	j.kept, j.elements, j.offsets = kept, &column.Block{}, graph.GetRelativeOffsets(arrays[0].(*column.Array))
+	j.isRepeated = column.MapSlice(kept, func(vector column.Vector) bool {
+		_, isRepeated := vector.(*column.Repeated) // Its Gather copies no values.
+		return !isRepeated && column.MeasureLargestValue(vector) > maximumCopiedValueBytes
+	})
+	for _, vector := range arrays {
+		if !slices.Equal(graph.GetRelativeOffsets(vector.(*column.Array)), j.offsets) {
+			return errcode.New(errcode.SizesOfArraysDontMatch, "the arrays of ARRAY JOIN have different lengths")
+		}
+		j.elements.Vectors = append(j.elements.Vectors, vector.(*column.Array).UsedElements())
+	}
+	var rows []uint32
+	start, end := 0, 0 // The elements of rows.
+	for row := range uint32(len(j.offsets) - 1) {
+		length := int(j.offsets[row+1] - j.offsets[row])
+		for range max(length, int(column.ToByte(j.isLeft))) {
+			rows, end = append(rows, row), end+min(length, 1)
+			if len(rows) < j.chunkRows {
+				continue
+			}
+			if err := j.emitChunk(rows, j.elements.Slice(start, end)); err != nil {
+				return err
+			}
+			rows, start = rows[:0], end
+		}
+	}
+	return j.emitChunk(rows, j.elements.Slice(start, end))
+}
+
+// emitChunk passes on the given input rows, each with the next of elements, or with defaults if its arrays are empty.
+func (j *arrayJoiner) emitChunk(rows []uint32, elements *column.Block) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	if elements.RowCount < len(rows) {
+		return j.memory.RunReserved(column.MeasureExpanded(elements.Vectors...), func() error {
+			return j.emitChunk(rows, j.insertDefaults(rows, elements))
+		})
+	}
+	output := &column.Block{RowCount: len(rows)}
+	for index, vector := range j.kept {
+		if j.isRepeated[index] {
+			output.Vectors = append(output.Vectors, &column.Repeated{Rows: rows, Values: vector})
+		} else {
+			output.Vectors = append(output.Vectors, vector.Gather(rows))
+		}
+	}
+	return j.next(concatenateColumns(output, elements))
+}
+
+func (j *arrayJoiner) insertDefaults(rows []uint32, elements *column.Block) *column.Block {
+	extended, sourceRows, next := newDefaultBlock(j.elementFields, 1), make([]uint32, len(rows)), uint32(1)
+	extended.AppendRange(elements, 0, elements.RowCount)
+	for position, row := range rows {
+		if j.offsets[row] < j.offsets[row+1] {
+			sourceRows[position], next = next, next+1
+		}
+	}
+	return extended.Gather(sourceRows)
+}
+
+// expandRepeated returns input with ordinary vectors in those of the named columns that it still has.
+func (e *Environment) expandRepeated(input Stream, names []string) Stream {
+	var indexes []int
+	for index, field := range input.Fields {
+		if slices.Contains(names, field.Name) {
+			indexes = append(indexes, index)
+		}
+	}
+	if indexes == nil {
+		return input
+	}
+	return input.wrap(input.Fields, func(next Consumer) Consumer {
+		return e.reserveCopies(indexes, func(block *column.Block) error { return next(expandBlock(block)) })
 	})
 }
 
-// listElements returns the elements of arrays and, for each output row, its input row and its row in elements.
-func listElements(arrays []column.Vector, fields []column.Field, isLeft bool) (elements *column.Block, rows, elementRows []uint32, err error) {
-	elements, offsets := column.NewBlock(fields), arrays[0].(*column.Array).Offsets
-	for index, vector := range arrays {
-		array := vector.(*column.Array)
-		if !slices.EqualFunc(array.Offsets, offsets, func(a, b uint32) bool { return a-array.Offsets[0] == b-offsets[0] }) {
-			return nil, nil, nil, errcode.New(errcode.SizesOfArraysDontMatch, "the arrays of ARRAY JOIN have different lengths")
+func expandBlock(block *column.Block) *column.Block {
+	return &column.Block{RowCount: block.RowCount, Vectors: column.MapSlice(block.Vectors, func(vector column.Vector) column.Vector {
+		if repeated, ok := vector.(*column.Repeated); ok {
+			return repeated.Expand()
 		}
-		used := array.UsedElements()
-		if !isLeft {
-			elements.Vectors[index] = used
-			continue
-		}
-		elements.Vectors[index].AppendRange(used, 0, used.Len())
-		column.AppendDefaults(elements.Vectors[index], fields[index].Type, 1)
-	}
-	for row := range uint32(len(offsets) - 1) {
-		if isLeft && offsets[row] == offsets[row+1] {
-			rows, elementRows = append(rows, row), append(elementRows, offsets[len(offsets)-1]-offsets[0])
-		}
-		for element := offsets[row]; element < offsets[row+1]; element++ {
-			rows, elementRows = append(rows, row), append(elementRows, element-offsets[0])
-		}
-	}
-	return elements, rows, elementRows, nil
+		return vector
+	})}
 }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
@@ -17,7 +18,7 @@ type keyTable struct {
 }
 
 func (e *Environment) newKeyTable(fields []column.Field, keys []string) *keyTable {
-	indexes := findFields(fields, keys)
+	indexes := findFields(fields, slices.Compact(slices.Sorted(slices.Values(keys))))
 	return &keyTable{indexes: indexes, table: hashtable.New(listTypes(gatherByIndex(fields, indexes))), reservation: e.Memory.NewReservation()}
 }
 

@@ -14,29 +14,35 @@ import (
 
 // filler inserts rows into a sorted stream. Its vectors of keys have one row and are not nullable.
 type filler struct {
-	step     *plan.Fill
-	fields   []column.Field
-	keyIndex int
-	keyType  *column.Type
-	prefix   []int
-	program  *expr.Program // The key after a key.
-	from, to column.Vector // Nil if absent.
+	environment *Environment
+	step        *plan.Fill
+	fields      []column.Field
+	keyIndex    int
+	keyType     *column.Type
+	prefix      []int
+	evaluator   *expr.Evaluator // Computes the key after a key.
+	from, to    column.Vector   // Nil if absent.
 
-	next     Consumer
-	output   *column.Block
-	previous *column.Block // The first row with the current prefix, or nil before the first row.
-	upcoming column.Vector // The next key to insert. Nil before the first key, and after an overflow.
-	isActive bool          // The sequence of the current prefix has started.
+	next      Consumer
+	output    *column.Block
+	chunkRows int           // The rows at which output is passed on.
+	previous  *column.Block // The first row with the current prefix, or nil before the first row.
+	upcoming  column.Vector // The next key to insert. Nil before the first key, and after an overflow.
+	isActive  bool          // The sequence of the current prefix has started.
 }
 
 func (e *Environment) applyFill(input Stream, step *plan.Fill) (Stream, error) {
-	f := &filler{step: step, fields: input.Fields, prefix: findFields(input.Fields, step.Prefix), output: column.NewBlock(input.Fields)}
+	f := &filler{
+		environment: e, step: step, fields: input.Fields, prefix: findFields(input.Fields, step.Prefix),
+		output: column.NewBlock(input.Fields), chunkRows: e.getChunkRows(measureDefaults(input.Fields)),
+	}
 	f.keyIndex = findFields(input.Fields, []string{step.Key.Name})[0]
 	f.keyType = input.Fields[f.keyIndex].Type.Base()
-	var err error
-	if f.program, err = expr.Compile(step.Next.Expression, []column.Field{{Name: step.Key.Name, Type: f.keyType}}, e.Options); err != nil {
+	program, err := expr.Compile(step.Next.Expression, []column.Field{{Name: step.Key.Name, Type: f.keyType}}, e.Options)
+	if err != nil {
 		return Stream{}, err
 	}
+	f.evaluator = program.NewEvaluator()
 	for target, bound := range map[*column.Vector]plan.Expression{&f.from: step.From, &f.to: step.To} {
 		if bound.Expression != nil {
 			constant, err := expr.EvaluateConstant(bound.Expression, e.Options)
@@ -73,6 +79,7 @@ func (f *filler) addBlock(ctx context.Context, block *column.Block) error {
 			}
 			f.previous = column.NewBlock(f.fields)
 			f.previous.AppendRange(block, row, row+1)
+			f.chunkRows = min(f.chunkRows, f.environment.getChunkRows(f.previous.SizeBytes()))
 			f.restart()
 		}
 		if err := f.advanceTo(ctx, block.Vectors[f.keyIndex].Slice(row, row+1)); err != nil {
@@ -117,11 +124,12 @@ func (f *filler) compare(a, b column.Vector) int {
 }
 
 func (f *filler) advance() error {
-	key, err := f.program.Evaluate(&column.Block{RowCount: 1, Vectors: []column.Vector{f.upcoming}})
-	if err == nil && f.compare(key, f.upcoming) <= 0 {
-		key = nil
+	keys, err := f.evaluator.Evaluate(&column.Block{RowCount: 1, Vectors: []column.Vector{f.upcoming}})
+	if err != nil || f.compare(keys[0], f.upcoming) <= 0 {
+		f.upcoming = nil
+	} else {
+		f.upcoming = column.Repeat(keys[0], 0, 1) // The evaluator reuses its result.
 	}
-	f.upcoming = key
 	return err
 }
 
@@ -141,7 +149,7 @@ func (f *filler) insertBefore(ctx context.Context, end column.Vector) error {
 			}
 		}
 		f.output.RowCount++
-		if err := f.flush(ctx, BlockRows); err != nil {
+		if err := f.flush(ctx, f.chunkRows); err != nil {
 			return err
 		}
 		if err := f.advance(); err != nil {

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -16,12 +17,13 @@ const noRow = hashtable.NotFound
 
 // hashJoin holds the right side of a join. The output has the left columns, then the right ones.
 type hashJoin struct {
-	step       *plan.Join
-	leftFields []column.Field
-	leftKeys   []int
-	right      plan.Data
-	rightKeys  []int
-	condition  *expr.Program // Optional.
+	environment *Environment
+	step        *plan.Join
+	leftFields  []column.Field
+	leftKeys    []int
+	right       plan.Data
+	rightKeys   []int
+	condition   *expr.Program // Optional.
 
 	table         *hashtable.Table
 	firstRows     []uint32 // For each key, its first right row. A key with a NULL has none.
@@ -31,7 +33,7 @@ type hashJoin struct {
 }
 
 func (e *Environment) applyJoin(input Stream, step *plan.Join) (Stream, error) {
-	j := &hashJoin{step: step, leftFields: input.Fields, leftKeys: findFields(input.Fields, step.LeftKeys), right: e.Data[step.RightName]}
+	j := &hashJoin{environment: e, step: step, leftFields: input.Fields, leftKeys: findFields(input.Fields, step.LeftKeys), right: e.Data[step.RightName]}
 	j.rightKeys = findFields(j.right.Fields, step.RightKeys)
 	fields := slices.Concat(input.Fields, j.right.Fields)
 	if step.Condition.Expression != nil {
@@ -43,34 +45,36 @@ func (e *Environment) applyJoin(input Stream, step *plan.Join) (Stream, error) {
 	return Stream{Fields: fields, GetTotals: j.joinTotals(input), Run: func(ctx context.Context, newConsumer func() Consumer) error {
 		reservation := e.Memory.NewReservation()
 		defer reservation.Release()
+		var evaluators evaluatorList
+		defer evaluators.release()
 		if err := j.buildTable(ctx, reservation); err != nil {
 			return err
 		}
 		err := input.Run(ctx, func() Consumer {
 			p := &joinProbe{hashJoin: j, finder: j.table.NewFinder(), next: newConsumer()}
 			if j.condition != nil {
-				p.evaluator = j.condition.NewEvaluator()
+				p.evaluator = evaluators.add(j.condition)
 			}
 			return func(block *column.Block) error { return p.probeBlock(ctx, block) }
 		})
 		if err != nil || !step.KeepsRightRows() {
 			return err
 		}
-		return j.emitUnusedRows(newConsumer())
+		return j.emitUnusedRows(ctx, newConsumer())
 	}}, nil
 }
 
 func (j *hashJoin) buildTable(ctx context.Context, reservation *Reservation) error {
 	j.table = hashtable.New(listTypes(gatherByIndex(j.right.Fields, j.rightKeys)))
-	err := EmitBlock(ctx, j.right.Block, func(block *column.Block) error {
+	err := EmitBlock(ctx, j.right.Block, j.environment.boundCopies(j.rightKeys, func(block *column.Block) error {
 		j.nextRows = append(j.nextRows, j.table.Insert(gatherByIndex(block.Vectors, j.rightKeys), block.RowCount).GetRowIDs()...)
 		return reservation.Resize(j.table.SizeBytes() + 4*j.table.Len() + 8*len(j.nextRows))
-	})
+	}))
 	if err != nil {
 		return err
 	}
 	j.firstRows, j.isUsed = slices.Repeat([]uint32{noRow}, j.table.Len()), make([]atomic.Bool, len(j.nextRows))
-	j.rightRowBytes = column.MeasureLargestRow(j.right.Block.Vectors)
+	j.rightRowBytes = max(column.MeasureLargestRow(j.right.Block.Vectors), measureDefaults(j.right.Fields))
 	keys := gatherByIndex(j.right.Block.Vectors, j.rightKeys)
 	for row, id := range slices.Backward(j.nextRows) {
 		hasNull := slices.ContainsFunc(keys, func(key column.Vector) bool {
@@ -97,19 +101,19 @@ func concatenateColumns(left, right *column.Block) *column.Block {
 	return &column.Block{RowCount: left.RowCount, Vectors: slices.Concat(left.Vectors, right.Vectors)}
 }
 
-func (j *hashJoin) emitUnusedRows(next Consumer) error {
+func (j *hashJoin) emitUnusedRows(ctx context.Context, next Consumer) error {
 	var unused []uint32
 	for row := range j.isUsed {
 		if !j.isUsed[row].Load() {
 			unused = append(unused, uint32(row))
 		}
 	}
-	for rows := range slices.Chunk(unused, BlockRows) {
+	for rows := range slices.Chunk(unused, j.environment.getChunkRows(measureDefaults(j.leftFields)+j.rightRowBytes)) {
 		left, right := newDefaultBlock(j.leftFields, len(rows)), j.right.Block.Gather(rows)
 		for position := 0; position < len(j.leftKeys) && j.step.CopyKeys; position++ {
 			left.Vectors[j.leftKeys[position]] = right.Vectors[j.rightKeys[position]]
 		}
-		if err := next(concatenateColumns(left, right)); err != nil {
+		if err := cmp.Or(next(concatenateColumns(left, right)), ctx.Err()); err != nil {
 			return err
 		}
 	}
@@ -125,12 +129,14 @@ type joinProbe struct {
 
 	leftRows, rightRows []uint32 // Candidate pairs.
 	selected            []uint32
+	pairBytes           int    // An upper bound for the left block.
 	isMatched           []bool // For each row of the left block.
 }
 
 func (p *joinProbe) probeBlock(ctx context.Context, block *column.Block) error {
 	p.isMatched = append(p.isMatched[:0], make([]bool, block.RowCount)...)
-	chunkRows := getChunkRows(column.MeasureLargestRow(block.Vectors) + p.rightRowBytes)
+	p.pairBytes = column.MeasureLargestRow(block.Vectors) + p.rightRowBytes
+	chunkRows := p.environment.getChunkRows(p.pairBytes)
 	needsOneCandidate := p.step.Strictness != sql.JoinAll && p.condition == nil
 	for row, id := range p.finder.Find(gatherByIndex(block.Vectors, p.leftKeys), block.RowCount) {
 		if id == hashtable.NotFound {
@@ -159,9 +165,17 @@ func (p *joinProbe) probeBlock(ctx context.Context, block *column.Block) error {
 			p.selected = append(p.selected, uint32(row))
 		}
 	}
-	return emitRows(block, p.selected, func(left *column.Block) error {
-		return p.next(concatenateColumns(left, newDefaultBlock(p.right.Fields, left.RowCount)))
-	})
+	for rows := range slices.Chunk(p.selected, chunkRows) {
+		err := emitRows(block, rows, func(left *column.Block) error {
+			return p.environment.Memory.RunReserved(len(rows)*p.rightRowBytes, func() error {
+				return p.next(concatenateColumns(left, newDefaultBlock(p.right.Fields, left.RowCount)))
+			})
+		})
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // emitMatches emits the candidate pairs that satisfy the condition and the strictness, and forgets all pairs.
@@ -169,6 +183,11 @@ func (p *joinProbe) emitMatches(ctx context.Context, block *column.Block) (err e
 	leftRows, rightRows := p.leftRows, p.rightRows
 	if p.leftRows, p.rightRows = leftRows[:0], rightRows[:0]; len(leftRows) == 0 || ctx.Err() != nil {
 		return ctx.Err()
+	}
+	reservation := p.environment.Memory.NewReservation()
+	defer reservation.Release()
+	if err := reservation.Reserve(len(leftRows) * p.pairBytes); err != nil {
+		return err
 	}
 	pairs := concatenateColumns(block.Gather(leftRows), p.right.Block.Gather(rightRows))
 	if p.evaluator == nil {

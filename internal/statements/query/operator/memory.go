@@ -19,8 +19,8 @@ const (
 	minimumWorkerBytes  = 1 << 20
 )
 
-// Memory counts the bytes of hash tables, states and buffered rows against a limit. Blocks in flight are
-// bounded by the thread count and are not counted. It is safe for concurrent use.
+// Memory counts the bytes of hash tables, states, expressions and buffered rows against a limit. One without a
+// parent is shared by queries. It is safe for concurrent use.
 type Memory struct {
 	parent               *Memory
 	name                 string
@@ -40,8 +40,8 @@ func (m *Memory) GetUsedBytes() int64 { return m.usedBytes.Load() }
 // GetPeakBytes returns the highest usage so far.
 func (m *Memory) GetPeakBytes() int64 { return m.peakBytes.Load() }
 
-// getLimitBytes returns the lowest limit that applies.
-func (m *Memory) getLimitBytes() int64 {
+// GetLimitBytes returns the lowest limit that applies.
+func (m *Memory) GetLimitBytes() int64 {
 	limitBytes := int64(math.MaxInt64)
 	for ; m != nil; m = m.parent {
 		if m.limitBytes > 0 {
@@ -53,24 +53,55 @@ func (m *Memory) getLimitBytes() int64 {
 
 // getWorkerLimitBytes returns the size up to which a worker can hold what other workers may hold too.
 func (e *Environment) getWorkerLimitBytes() int {
-	return max(int(min(maximumWorkersBytes, e.Memory.getLimitBytes()/8))/e.ThreadCount, minimumWorkerBytes)
+	return max(int(min(maximumWorkersBytes, e.Memory.GetLimitBytes()/8))/e.ThreadCount, minimumWorkerBytes)
 }
+
+// getChunkBytes returns the size of the intermediate values that a step of one worker aims at.
+func (e *Environment) getChunkBytes() int { return min(e.getWorkerLimitBytes(), maximumChunkBytes) }
 
 // Release returns all usage to the parent. Nothing may use m afterwards.
 func (m *Memory) Release() { _ = m.add(-m.usedBytes.Load()) }
 
 // add counts deltaBytes even if it returns an error, because the memory is already allocated.
-func (m *Memory) add(deltaBytes int64) (err error) {
-	for ; m != nil; m = m.parent {
-		usedBytes := m.usedBytes.Add(deltaBytes)
-		for peak := m.peakBytes.Load(); usedBytes > peak && !m.peakBytes.CompareAndSwap(peak, usedBytes); {
-			peak = m.peakBytes.Load()
-		}
-		if err == nil && deltaBytes > 0 && m.limitBytes > 0 && usedBytes > m.limitBytes {
-			err = errcode.New(errcode.MemoryLimitExceeded, "%s would use %d bytes of memory, the limit is %d", m.name, usedBytes, m.limitBytes)
+func (m *Memory) add(deltaBytes int64) error {
+	for level := m; level != nil; level = level.parent {
+		usedBytes := level.usedBytes.Add(deltaBytes)
+		for peak := level.peakBytes.Load(); usedBytes > peak && !level.peakBytes.CompareAndSwap(peak, usedBytes); {
+			peak = level.peakBytes.Load()
 		}
 	}
-	return err
+	if deltaBytes <= 0 {
+		return nil
+	}
+	return m.checkLimits(0)
+}
+
+// checkLimits fails if extraBytes more would exceed a limit. The error is permanent unless other queries are its cause.
+func (m *Memory) checkLimits(extraBytes int64) error {
+	for queryBytes := int64(0); m != nil; m = m.parent {
+		usedBytes := m.usedBytes.Load() + extraBytes
+		if m.parent != nil {
+			queryBytes = usedBytes
+		}
+		if m.limitBytes > 0 && usedBytes > m.limitBytes {
+			newError := errcode.New
+			if queryBytes > m.limitBytes {
+				newError = errcode.NewPermanent
+			}
+			return newError(errcode.MemoryLimitExceeded, "%s would use %d bytes of memory, the limit is %d", m.name, usedBytes, m.limitBytes)
+		}
+	}
+	return nil
+}
+
+// RunReserved calls run with sizeBytes reserved, or fails if that would exceed a limit.
+func (m *Memory) RunReserved(sizeBytes int, run func() error) error {
+	reservation := Reservation{memory: m}
+	defer reservation.Release()
+	if err := reservation.Reserve(sizeBytes); err != nil {
+		return err
+	}
+	return run()
 }
 
 // Reservation is the memory of one object. It is not safe for concurrent use.
@@ -92,16 +123,38 @@ func (r *Reservation) Resize(sizeBytes int) error {
 	return r.memory.add(int64(deltaBytes))
 }
 
+// Reserve raises the reservation to sizeBytes before they are allocated. A refused request is not counted, so that it
+// cannot fail other queries.
+func (r *Reservation) Reserve(sizeBytes int) error {
+	previousBytes := r.sizeBytes
+	if sizeBytes <= previousBytes {
+		return nil
+	}
+	if err := r.memory.checkLimits(int64(sizeBytes - previousBytes)); err != nil {
+		return err
+	}
+	err := r.Resize(sizeBytes)
+	if err != nil {
+		_ = r.Resize(previousBytes) // Only growth fails.
+	}
+	return err
+}
+
 // Release records that the object is gone.
 func (r *Reservation) Release() { _ = r.Resize(0) }
 
 // appendBlock appends block to rows, whose memory is reservation.
 func appendBlock(rows, block *column.Block, reservation *Reservation) error {
-	return AppendInChunks(rows, block, func() error {
-		sizeBytes := rows.SizeBytes() + rowOverheadBytes*rows.RowCount
+	return VisitChunks(block, maximumChunkBytes, func(chunk *column.Block, chunkBytes int) error {
+		sizeBytes := rows.SizeBytes() + chunkBytes + rowOverheadBytes*(rows.RowCount+chunk.RowCount)
 		if sizeBytes > maximumBufferBytes {
-			return errcode.New(errcode.MemoryLimitExceeded, "a sort, a join or a subquery needs more than %d bytes of rows in memory", maximumBufferBytes)
+			return errcode.NewPermanent(errcode.MemoryLimitExceeded,
+				"a sort, a join or a subquery needs more than %d bytes of rows in memory", maximumBufferBytes)
 		}
-		return reservation.Resize(sizeBytes)
+		if err := reservation.Reserve(sizeBytes); err != nil {
+			return err
+		}
+		rows.AppendRange(chunk, 0, chunk.RowCount)
+		return nil
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -22,14 +23,43 @@ func emitRows(block *column.Block, rows []uint32, next Consumer) error {
 	return next(block.Gather(rows))
 }
 
+// evaluatorList holds the evaluators of the workers of one step. It is safe for concurrent use.
+type evaluatorList struct {
+	mutex      sync.Mutex
+	evaluators []*expr.Evaluator
+}
+
+func (l *evaluatorList) add(program *expr.Program) *expr.Evaluator {
+	evaluator := program.NewEvaluator()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.evaluators = append(l.evaluators, evaluator)
+	return evaluator
+}
+
+// release is called when the workers have ended.
+func (l *evaluatorList) release() {
+	for _, evaluator := range l.evaluators {
+		evaluator.Release()
+	}
+}
+
+// wrapEvaluating is wrap for consumers that each need an evaluator of program.
+func (s Stream) wrapEvaluating(fields []column.Field, program *expr.Program, newConsumer func(*expr.Evaluator, Consumer) Consumer) Stream {
+	return Stream{Fields: fields, Run: func(ctx context.Context, newNext func() Consumer) error {
+		var evaluators evaluatorList
+		defer evaluators.release()
+		return s.wrap(fields, func(next Consumer) Consumer { return newConsumer(evaluators.add(program), next) }).Run(ctx, newNext)
+	}}
+}
+
 func (e *Environment) applyFilter(input Stream, step plan.Step) (Stream, error) {
 	program, err := expr.CompileFilter(step.Filter.Expression, input.Fields, e.Options)
 	if err != nil {
 		return Stream{}, err
 	}
 	kept := findFields(input.Fields, step.Output)
-	output := input.wrap(gatherByIndex(input.Fields, kept), func(next Consumer) Consumer {
-		evaluator := program.NewEvaluator()
+	output := input.wrapEvaluating(gatherByIndex(input.Fields, kept), program, func(evaluator *expr.Evaluator, next Consumer) Consumer {
 		var rows []uint32
 		return func(block *column.Block) (err error) {
 			if rows, err = evaluator.SelectRows(block, rows[:0]); err != nil {
@@ -55,14 +85,25 @@ func (e *Environment) applyCompute(input Stream, columns []plan.NamedExpression)
 	for index, t := range program.Types() {
 		fields = append(fields, column.Field{Name: columns[index].Name, Type: t})
 	}
-	return input.transform(fields, func() func(*column.Block) (*column.Block, error) {
-		evaluator, output := program.NewEvaluator(), &column.Block{}
-		return func(block *column.Block) (*column.Block, error) {
-			vectors, err := evaluator.Evaluate(block)
-			output.RowCount, output.Vectors = block.RowCount, append(append(output.Vectors[:0], block.Vectors...), vectors...)
-			return output, err
+	output := input.wrapEvaluating(fields, program, func(evaluator *expr.Evaluator, next Consumer) Consumer {
+		extended := &column.Block{}
+		return func(block *column.Block) error {
+			return evaluator.EvaluateChunks(block, func(start, end int, results []column.Vector) error {
+				chunk := block
+				if end-start < block.RowCount {
+					chunk = block.Slice(start, end)
+				}
+				extended.RowCount, extended.Vectors = chunk.RowCount, append(append(extended.Vectors[:0], chunk.Vectors...), results...)
+				return next(extended)
+			})
 		}
-	}), nil
+	})
+	output.AcceptCutoff = input.AcceptCutoff
+	output.GetTotals = input.mapTotals(func(totals *column.Block) ([]column.Vector, error) {
+		results, err := program.NewEvaluator().Evaluate(totals)
+		return slices.Concat(totals.Vectors, results), err
+	})
+	return output, nil
 }
 
 func applyLimit(input Stream, bounds plan.Limit) Stream {

@@ -13,6 +13,7 @@ import (
 const minimumSortSlack = 256
 
 type sorter struct {
+	memory  *Memory
 	step    *plan.Sort
 	fields  []column.Field
 	indexes []int
@@ -27,7 +28,7 @@ type sortBuffer struct {
 }
 
 func (e *Environment) applySort(input Stream, step *plan.Sort) Stream {
-	s := &sorter{step: step, fields: input.Fields, indexes: findFields(input.Fields, (&plan.Step{Sort: step}).ListUsedNames())}
+	s := &sorter{memory: e.Memory, step: step, fields: input.Fields, indexes: findFields(input.Fields, (&plan.Step{Sort: step}).ListUsedNames())}
 	if step.Limit > 0 {
 		s.cutoff = &Cutoff{Key: step.Keys[0], keyType: input.Fields[s.indexes[0]].Type}
 		if input.AcceptCutoff != nil {
@@ -42,7 +43,7 @@ func (e *Environment) applySort(input Stream, step *plan.Sort) Stream {
 			mutex.Lock()
 			defer mutex.Unlock()
 			buffers = append(buffers, buffer)
-			return func(block *column.Block) error { return s.add(buffer, block) }
+			return func(block *column.Block) error { return s.add(ctx, buffer, block) }
 		})
 		if err != nil || buffers == nil {
 			return err
@@ -50,7 +51,7 @@ func (e *Environment) applySort(input Stream, step *plan.Sort) Stream {
 		all := buffers[0]
 		defer all.reservation.Release()
 		for _, buffer := range buffers[1:] {
-			if err := s.add(all, buffer.rows); err != nil {
+			if err := s.add(ctx, all, buffer.rows); err != nil {
 				return err
 			}
 			buffer.rows = nil
@@ -60,7 +61,7 @@ func (e *Environment) applySort(input Stream, step *plan.Sort) Stream {
 	}}
 }
 
-func (s *sorter) add(buffer *sortBuffer, block *column.Block) error {
+func (s *sorter) add(ctx context.Context, buffer *sortBuffer, block *column.Block) (err error) {
 	if s.cutoff == nil {
 		return appendBlock(buffer.rows, block, buffer.reservation)
 	}
@@ -70,15 +71,18 @@ func (s *sorter) add(buffer *sortBuffer, block *column.Block) error {
 		}
 	}
 	if s.isOverLimit(block) {
-		block = s.truncate(block) // Only the keys of the other rows are ever read.
+		block, err = s.truncate(ctx, block) // Only the keys of the other rows are ever read.
+		if err != nil {
+			return err
+		}
 	}
 	if err := appendBlock(buffer.rows, block, buffer.reservation); err != nil {
 		return err
 	}
 	if s.isOverLimit(buffer.rows) || s.cutoff.GetBound() == nil && uint64(buffer.rows.RowCount) >= s.step.Limit {
-		buffer.rows = s.truncate(buffer.rows)
+		buffer.rows, err = s.truncate(ctx, buffer.rows)
 	}
-	return nil
+	return err
 }
 
 func (s *sorter) isOverLimit(block *column.Block) bool {
@@ -86,23 +90,29 @@ func (s *sorter) isOverLimit(block *column.Block) bool {
 }
 
 // truncate returns the first rows of block in order, as many as the limit, and tightens the cutoff to the last.
-func (s *sorter) truncate(block *column.Block) *column.Block {
-	rows := s.findOrder(block)
+func (s *sorter) truncate(ctx context.Context, block *column.Block) (*column.Block, error) {
+	rows, err := s.findOrder(ctx, block)
+	if err != nil {
+		return nil, err
+	}
 	s.cutoff.tighten(block.Vectors[s.indexes[0]].Gather(rows[len(rows)-1:]))
-	return block.Gather(rows)
+	return block.Gather(rows), nil
 }
 
 // findOrder returns the rows of block in order, up to the limit.
-func (s *sorter) findOrder(block *column.Block) []uint32 {
+func (s *sorter) findOrder(ctx context.Context, block *column.Block) (rows []uint32, err error) {
 	keys := make([]sortkey.Column, len(s.indexes))
 	for position, index := range s.indexes {
 		keys[position] = newSortColumn(s.step.Keys[position], s.fields[index].Type, block.Vectors[index])
 	}
-	rows := sortkey.Sort(keys, block.RowCount)
+	err = s.memory.RunReserved(8*(len(keys)-1)*block.RowCount, func() (err error) { // rowOverheadBytes covers the first key.
+		rows, err = sortkey.SortContext(ctx, keys, block.RowCount)
+		return err
+	})
 	if s.step.Limit > 0 {
 		rows = rows[:min(uint64(len(rows)), s.step.Limit)]
 	}
-	return rows
+	return rows, err
 }
 
 func newSortColumn(key plan.SortKey, t *column.Type, vector column.Vector) sortkey.Column {
@@ -115,7 +125,10 @@ func compareKeys(key plan.SortKey, t *column.Type, a column.Vector, i int, b col
 }
 
 func (s *sorter) emit(ctx context.Context, block *column.Block, next Consumer) error {
-	rows := s.findOrder(block)
+	rows, err := s.findOrder(ctx, block)
+	if err != nil {
+		return err
+	}
 	for start := 0; start < len(rows); start += BlockRows {
 		if err := ctx.Err(); err != nil {
 			return err

@@ -37,6 +37,8 @@ type Stream struct {
 	GetTotals func() (*column.Block, error)
 	// AcceptCutoff, if not nil, offers a cutoff to the source, which can then omit the rows beyond it.
 	AcceptCutoff func(*Cutoff)
+	// repeatedNames lists the columns that can be a *column.Repeated. Only Apply sees such a stream.
+	repeatedNames []string
 }
 
 // Environment is what the steps of one query share on one node.
@@ -47,6 +49,24 @@ type Environment struct {
 	Data        map[string]plan.Data
 	// RowsBeforeLimit counts the input of the steps with CountsRows.
 	RowsBeforeLimit atomic.Uint64
+}
+
+// NewEnvironment returns an environment whose expressions count against memory and stop when ctx ends.
+func NewEnvironment(ctx context.Context, threadCount int, memory *Memory, options expr.Options) *Environment {
+	e := &Environment{ThreadCount: threadCount, Memory: memory, Options: options}
+	e.Options.Resources = &expr.Resources{
+		Context: ctx, ChunkBytes: e.getChunkBytes(), NewReservation: func() expr.Reservation { return memory.NewReservation() },
+	}
+	return e
+}
+
+// CheckSteps returns the columns that steps make of fields, and keeps nothing of their compilation.
+func (e *Environment) CheckSteps(ctx context.Context, fields []column.Field, steps []plan.Step) ([]column.Field, error) {
+	temporary := NewEnvironment(ctx, e.ThreadCount, NewMemory(e.Memory, "", 0), e.Options)
+	defer temporary.Memory.Release()
+	temporary.Data = e.Data
+	output, err := temporary.Apply(Stream{Fields: fields}, steps)
+	return output.Fields, err
 }
 
 // AddData makes data available to expressions and joins.
@@ -65,7 +85,15 @@ func (e *Environment) AddData(name string, data plan.Data) {
 
 // Apply returns the result of steps on input.
 func (e *Environment) Apply(input Stream, steps []plan.Step) (Stream, error) {
+	var repeatedNames []string
 	for _, step := range steps {
+		if step.ArrayJoin != nil {
+			input = e.expandRepeated(input, slices.DeleteFunc(slices.Clone(repeatedNames), func(name string) bool {
+				return !slices.Contains(step.ArrayJoin.Arrays, name)
+			}))
+		} else if step.Filter == nil && step.Compute == nil && step.Limit == nil {
+			input, repeatedNames = e.expandRepeated(input, repeatedNames), nil
+		}
 		if step.CountsRows {
 			input = e.countRows(input)
 		}
@@ -73,9 +101,9 @@ func (e *Environment) Apply(input Stream, steps []plan.Step) (Stream, error) {
 		if err != nil {
 			return Stream{}, err
 		}
-		input = output.Select(step.Output)
+		input, repeatedNames = output.Select(step.Output), append(repeatedNames, output.repeatedNames...)
 	}
-	return input, nil
+	return e.expandRepeated(input, repeatedNames), nil
 }
 
 func (e *Environment) applyStep(input Stream, step plan.Step) (Stream, error) {
@@ -85,7 +113,7 @@ func (e *Environment) applyStep(input Stream, step plan.Step) (Stream, error) {
 	case step.Compute != nil:
 		return e.applyCompute(input, step.Compute)
 	case step.ArrayJoin != nil:
-		return applyWithTotals(input, func(rows Stream) Stream { return applyArrayJoin(rows, step) }), nil
+		return applyWithTotals(input, func(rows Stream) Stream { return e.applyArrayJoin(rows, step) }), nil
 	case step.Join != nil:
 		return e.applyJoin(input, step.Join)
 	case step.Aggregate != nil:
@@ -123,47 +151,51 @@ func (s Stream) Select(names []string) Stream {
 		return s
 	}
 	indexes := findFields(s.Fields, names)
-	return s.transform(gatherByIndex(s.Fields, indexes), func() func(*column.Block) (*column.Block, error) {
-		output := &column.Block{Vectors: make([]column.Vector, len(indexes))}
-		return func(block *column.Block) (*column.Block, error) {
-			for position, index := range indexes {
-				output.Vectors[position] = block.Vectors[index]
-			}
-			output.RowCount = block.RowCount
-			return output, nil
-		}
-	})
-}
-
-// transform returns the stream that maps each block, and the totals, to a block with the same rows.
-func (s Stream) transform(fields []column.Field, newMapper func() func(*column.Block) (*column.Block, error)) Stream {
-	output := s.wrap(fields, func(next Consumer) Consumer {
-		mapBlock := newMapper()
+	output := s.wrap(gatherByIndex(s.Fields, indexes), func(next Consumer) Consumer {
+		selected := &column.Block{Vectors: make([]column.Vector, len(indexes))}
 		return func(block *column.Block) error {
-			result, err := mapBlock(block)
-			if err != nil {
-				return err
+			for position, index := range indexes {
+				selected.Vectors[position] = block.Vectors[index]
 			}
-			return next(result)
+			selected.RowCount = block.RowCount
+			return next(selected)
 		}
 	})
 	output.AcceptCutoff = s.AcceptCutoff
-	if s.GetTotals != nil {
-		output.GetTotals = func() (*column.Block, error) {
-			totals, err := s.GetTotals()
-			if totals == nil {
-				return nil, err
-			}
-			return newMapper()(totals)
-		}
-	}
+	output.GetTotals = s.mapTotals(func(totals *column.Block) ([]column.Vector, error) {
+		return gatherByIndex(totals.Vectors, indexes), nil
+	})
 	return output
+}
+
+// mapTotals returns the GetTotals of a stream that has the rows of s with other columns.
+func (s Stream) mapTotals(mapRow func(totals *column.Block) ([]column.Vector, error)) func() (*column.Block, error) {
+	if s.GetTotals == nil {
+		return nil
+	}
+	return func() (*column.Block, error) {
+		totals, err := s.GetTotals()
+		if totals == nil || err != nil {
+			return nil, err
+		}
+		vectors, err := mapRow(totals)
+		return &column.Block{RowCount: totals.RowCount, Vectors: vectors}, err
+	}
 }
 
 // wrap returns the stream in which each worker's blocks pass through a consumer of its own.
 func (s Stream) wrap(fields []column.Field, newConsumer func(next Consumer) Consumer) Stream {
 	return Stream{Fields: fields, Run: func(ctx context.Context, newNext func() Consumer) error {
-		return s.Run(ctx, func() Consumer { return newConsumer(newNext()) })
+		return s.Run(ctx, func() Consumer {
+			next := newNext()
+			// A step can make any number of blocks from one, so the checks of the source do not suffice.
+			return newConsumer(func(block *column.Block) error {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				return next(block)
+			})
+		})
 	}}
 }
 
@@ -246,14 +278,17 @@ func CatchPanic(run func() error) (err error) {
 
 // findFields returns the index of each of names. The planner guarantees that fields has them.
 func findFields(fields []column.Field, names []string) []int {
-	indexes := make([]int, len(names))
-	for position, name := range names {
-		indexes[position] = slices.IndexFunc(fields, func(field column.Field) bool { return field.Name == name })
-		if indexes[position] < 0 {
+	indexes := make(map[string]int, len(fields))
+	for index, field := range slices.Backward(fields) {
+		indexes[field.Name] = index
+	}
+	return column.MapSlice(names, func(name string) int {
+		index, ok := indexes[name]
+		if !ok {
 			panic("the input of a step lacks column " + name)
 		}
-	}
-	return indexes
+		return index
+	})
 }
 
 func gatherByIndex[T any](values []T, indexes []int) []T {

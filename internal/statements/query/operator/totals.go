@@ -51,7 +51,7 @@ func applyWithTotals(input Stream, apply func(Stream) Stream) Stream {
 		}
 		source := Stream{Fields: input.Fields, Run: func(_ context.Context, newConsumer func() Consumer) error { return newConsumer()(totals) }}
 		err = applyLimit(apply(source), plan.Limit{Count: 1}).RunSerial(context.Background(), func(block *column.Block) error {
-			first = block.Gather([]uint32{0})
+			first = expandBlock(block.Gather([]uint32{0}))
 			return nil
 		})
 		return first, err

@@ -159,6 +159,7 @@ func (a *analyzer) getTypes(expressions ...sql.Expression) ([]*column.Type, erro
 	if err != nil {
 		return nil, err
 	}
+	defer program.Release()
 	return program.Types(), nil
 }
 

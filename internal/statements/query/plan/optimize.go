@@ -7,10 +7,11 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
-// optimizePipeline moves filters toward the source, passes limits to sorts, removes the columns that nothing uses
-// and sets the Output of each step. It changes and returns pipeline.
+// optimizePipeline moves filters toward the source and computed columns past limits, passes limits to sorts, removes
+// the columns that nothing uses and sets the Output of each step. It changes and returns pipeline.
 func optimizePipeline(pipeline *Pipeline) *Pipeline {
 	pushFilters(pipeline)
+	deferColumns(pipeline)
 	pushLimits(pipeline.Steps)
 	pruneColumns(pipeline)
 	if pipeline.Source.Table != nil {

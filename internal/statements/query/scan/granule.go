@@ -2,14 +2,16 @@ package scan
 
 import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // granuleReader decodes the columns of one granule on demand, for a shrinking set of its rows.
 type granuleReader struct {
-	reader  *part.Reader
-	sources []plan.SourceColumn
+	reader      *part.Reader
+	sources     []plan.SourceColumn
+	reservation *operator.Reservation // Of the largest granule, because buffers are reused.
 
 	segment *part.Segment
 	index   int
@@ -23,9 +25,9 @@ type granuleReader struct {
 	buffers []column.Vector // For each column, reusable storage for some rows of whole.
 }
 
-func newGranuleReader(reader *part.Reader, sources []plan.SourceColumn) granuleReader {
+func newGranuleReader(reader *part.Reader, sources []plan.SourceColumn, reservation *operator.Reservation) granuleReader {
 	return granuleReader{
-		reader: reader, sources: sources, block: column.Block{Vectors: make([]column.Vector, len(sources))},
+		reader: reader, sources: sources, reservation: reservation, block: column.Block{Vectors: make([]column.Vector, len(sources))},
 		whole: make([]column.Vector, len(sources)), buffers: make([]column.Vector, len(sources)),
 	}
 }
@@ -57,6 +59,9 @@ func (g *granuleReader) load(indexes []int) (err error) {
 			return err
 		}
 		g.block.Vectors[index], g.readBytes = vector, g.readBytes+uint64(vector.SizeBytes())
+		if err := g.reservation.Reserve(int(g.readBytes)); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ type Counters struct {
 	ReadRows, ReadBytes atomic.Uint64
 	// Steps grows whenever the scan makes progress, including by skipping rows.
 	Steps atomic.Uint64
+	// ComputingCount is the number of goroutines that compile or process rows, and so cannot be stuck on a disk.
+	ComputingCount atomic.Int64
 	// MaximumRows, if not 0, fails a scan that reads more rows.
 	MaximumRows uint64
 }
@@ -56,6 +58,7 @@ type Request struct {
 // scanner is the state that the workers of a scan share.
 type scanner struct {
 	Request
+	memory     *operator.Memory
 	defaults   schema.Defaults
 	conditions []condition
 	pruneOrder []int // Indexes of conditions.
@@ -70,7 +73,7 @@ type scanner struct {
 
 // NewStream returns the rows of request. The snapshot must stay valid until the stream has run.
 func NewStream(environment *operator.Environment, request Request) (operator.Stream, error) {
-	s := &scanner{Request: request}
+	s := &scanner{Request: request, memory: environment.Memory}
 	fields := make([]column.Field, len(request.Columns))
 	for index, source := range request.Columns {
 		if stored := request.Snapshot.Table.FindColumnByID(source.ID); stored == nil || !stored.Type.Equal(source.Type) {
@@ -128,6 +131,7 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 	return operator.RunWorkers(ctx, workerCount, func(ctx context.Context, _ int) error {
 		defer context.AfterFunc(ctx, s.tasks.stop)()
 		w := s.newWorker(newConsumer)
+		defer w.release()
 		for next, ok := s.tasks.pop(); ok; next, ok = s.tasks.pop() {
 			w.subtasks = w.subtasks[:0]
 			if err := w.runTask(ctx, next); err != nil {

@@ -55,6 +55,8 @@ func (w *worker) evaluateStrings(index int, values column.Vector) ([]uint8, erro
 	}
 	block := &column.Block{RowCount: values.Len(), Vectors: make([]column.Vector, len(w.Columns))}
 	block.Vectors[w.conditions[index].inputs[0]] = values
+	w.Counters.ComputingCount.Add(1)
+	defer w.Counters.ComputingCount.Add(-1)
 	results, err := w.getEvaluator(index).Evaluate(block)
 	if err != nil {
 		return nil, err

@@ -41,7 +41,17 @@ func (s *scanner) newWorker(newConsumer func() operator.Consumer) *worker {
 		scanner: s, newConsumer: newConsumer,
 		analyzers: make([]*expr.RangeAnalyzer, len(s.conditions)), evaluators: make([]*expr.Evaluator, len(s.conditions)),
 		ranges:  make([]expr.Range, len(s.Columns)),
-		granule: newGranuleReader(part.NewReader(s.Snapshot.Table, s.defaults), s.Columns),
+		granule: newGranuleReader(part.NewReader(s.Snapshot.Table, s.defaults), s.Columns, s.memory.NewReservation()),
+	}
+}
+
+// release returns the memory of the worker's buffers.
+func (w *worker) release() {
+	w.granule.reservation.Release()
+	for _, evaluator := range w.evaluators {
+		if evaluator != nil {
+			evaluator.Release()
+		}
 	}
 }
 
@@ -102,6 +112,8 @@ func (w *worker) splitSegment(t task) error {
 }
 
 func (w *worker) emit(block *column.Block) error {
+	w.Counters.ComputingCount.Add(1)
+	defer w.Counters.ComputingCount.Add(-1)
 	if w.consumer == nil {
 		w.consumer = w.newConsumer()
 	}
@@ -197,6 +209,8 @@ func (w *worker) applyCondition(index int) (err error) {
 	if err := w.granule.load(w.conditions[index].inputs); err != nil {
 		return err
 	}
+	w.Counters.ComputingCount.Add(1)
+	defer w.Counters.ComputingCount.Add(-1)
 	if w.passed, err = w.getEvaluator(index).SelectRows(&w.granule.block, w.passed[:0]); err == nil {
 		w.granule.keepRows(w.passed)
 	}

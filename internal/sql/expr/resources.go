@@ -1,0 +1,54 @@
+package expr
+
+import (
+	"context"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql/expr/graph"
+)
+
+const (
+	// Outside a query, a compilation or the evaluation of a block can use standaloneLimitBytes, and standaloneRowBytes
+	// more for each row.
+	standaloneLimitBytes = 256 << 20
+	standaloneRowBytes   = 32
+)
+
+// Reservation is memory that counts against a limit until it is released.
+type Reservation interface {
+	graph.Reservation
+	Release()
+}
+
+// Resources ties expressions to the statement that they are part of.
+type Resources struct {
+	// Context ends compilation and evaluation.
+	Context context.Context
+	// NewReservation is called once for each compilation and each Evaluator, possibly concurrently.
+	NewReservation func() Reservation
+	// ChunkBytes bounds the intermediate values of the rows that are evaluated together. 0 means a default.
+	ChunkBytes int
+}
+
+// newBudget returns a budget and its reservation. A nil r stands for an expression outside a query.
+func (r *Resources) newBudget() (*graph.Budget, Reservation) {
+	if r == nil {
+		reservation := &standaloneReservation{}
+		return graph.NewBudget(context.Background(), reservation, 0), reservation
+	}
+	reservation := r.NewReservation()
+	return graph.NewBudget(r.Context, reservation, r.ChunkBytes), reservation
+}
+
+type standaloneReservation struct {
+	rowCount int // Of the largest block.
+}
+
+func (r *standaloneReservation) Reserve(sizeBytes int) error {
+	if limitBytes := standaloneLimitBytes + standaloneRowBytes*r.rowCount; sizeBytes > limitBytes {
+		return errcode.NewPermanent(errcode.MemoryLimitExceeded, "an expression would use %d bytes of memory, the limit is %d", sizeBytes, limitBytes)
+	}
+	return nil
+}
+
+func (*standaloneReservation) Release() {}
