@@ -31,7 +31,7 @@ const (
 	Saved     ResultKind = iota
 	Duplicate            // The group had its rows before this insertion.
 	Conflict             // The group has other rows under its ID.
-	Undecided            // Another block of the insertion has its ID, and that one conflicted. A retry decides it.
+	Undecided            // Another block of the insertion has its ID, and the answer for that one does not apply. A retry decides it.
 )
 
 // Result is the outcome of one block.
@@ -134,6 +134,8 @@ func (i *Insertion) GetResult(index int) Result {
 	result := i.results[offset]
 	switch isEqual := i.blocks[index].ContentHash == i.reserve.Blocks[offset].ContentHash; {
 	case i.reserved[offset] == index || isEqual && result.Kind == Conflict:
+	case isEqual && result.Kind == Duplicate && i.blocks[index].PartitionSetHash != i.reserve.Blocks[offset].PartitionSetHash:
+		result.Kind = Undecided
 	case isEqual:
 		result.Kind = Duplicate
 	case result.Kind == Conflict:

@@ -71,11 +71,15 @@ type reconciliation struct {
 	local      *partition
 	conditions Conditions
 	discarded  map[File]bool
+	wasServed  []File // Before this pass. It is set only in a history from part files.
 }
 
 // run walks the files and the expected parts together. It reports whether it activated a staged file.
 func (r *reconciliation) run() (hasActivated bool) {
 	local := r.local
+	if r.state.RebuiltIn != 0 {
+		r.wasServed = slices.Clone(local.served)
+	}
 	local.served, local.missing, local.gaps, local.merges, local.orphans = local.served[:0], nil, nil, nil, nil
 	files := local.files
 	var inside []File
@@ -263,7 +267,13 @@ func (r *reconciliation) discard(file File) {
 	r.discarded[file] = true
 }
 
+// remove deletes a file whose range shows that its rows are dropped or in another file. A history from part files
+// lacks the older files that were absent then, even within its ranges. It vouches only for those that it has served.
 func (r *reconciliation) remove(file File) {
+	if _, wasServed := slices.BinarySearchFunc(r.wasServed, file, compareFiles); file.Epoch < r.state.RebuiltIn && !wasServed {
+		r.salvage(file)
+		return
+	}
 	r.discard(file)
 	r.actions.Remove = append(r.actions.Remove, file.FileName())
 }
@@ -277,6 +287,8 @@ func (r *reconciliation) quarantineUnexplained(file File) {
 	hasVoidedRows := func(t manifest.Tombstone) bool { return t.Voided && t.Min <= file.Max && file.Min <= t.Max }
 	switch {
 	case !r.conditions.IsCaughtUp:
+	case file.Epoch < r.state.RebuiltIn:
+		r.salvage(file)
 	case slices.ContainsFunc(r.expected.Tombstones, hasVoidedRows):
 		r.salvage(file) // A merge has joined them with other rows.
 	default:

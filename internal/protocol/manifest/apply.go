@@ -124,16 +124,21 @@ func (p *Partition) remove(tombstone Tombstone) {
 	sorted := append(slices.Clone(p.Tombstones), tombstone)
 	slices.SortStableFunc(sorted, func(a, b Tombstone) int { return cmp.Or(cmp.Compare(a.Min, b.Min), cmp.Compare(b.Max, a.Max)) })
 	p.Tombstones = p.Tombstones[:0]
+	var voidedThrough uint64
 	for _, next := range sorted {
-		if count := len(p.Tombstones); count > 0 && p.canJoin(p.Tombstones[count-1], next) {
+		if count := len(p.Tombstones); count > 0 && p.canJoin(p.Tombstones[count-1], next, voidedThrough) {
 			p.Tombstones[count-1].Max = max(p.Tombstones[count-1].Max, next.Max)
-		} else {
-			p.Tombstones = append(p.Tombstones, next)
+			continue
+		}
+		p.Tombstones = append(p.Tombstones, next)
+		if next.Voided {
+			voidedThrough = max(voidedThrough, next.Max)
 		}
 	}
 }
 
-func (p *Partition) canJoin(previous, next Tombstone) bool {
+// canJoin reports whether neither a part nor voided rows lie between the tombstones. A void can span both.
+func (p *Partition) canJoin(previous, next Tombstone, voidedThrough uint64) bool {
 	if previous.Voided {
 		return false
 	}
@@ -141,5 +146,5 @@ func (p *Partition) canJoin(previous, next Tombstone) bool {
 		return true
 	}
 	start, end := p.FindParts(previous.Min, next.Max)
-	return !next.Voided && start == end
+	return !next.Voided && start == end && voidedThrough <= previous.Max
 }

@@ -168,10 +168,16 @@ func (m *Manifest) listLiveWrites(indexed []BlockWrite) (live []BlockWrite) {
 	return live
 }
 
-// isRemoved reports whether a tombstone overlaps rows.
+// isRemoved reports whether a tombstone contains rows, or no single part does. The range of a merged file can
+// span the tombstone of other rows. Once a void has split it, the survivors get records of their own.
 func (m *Manifest) isRemoved(rows Range) bool {
 	partition := m.Partitions[rows.Partition]
-	return partition != nil && slices.ContainsFunc(partition.Tombstones, func(t Tombstone) bool { return rows.Overlaps(partition.ID, t.Min, t.Max) })
+	if partition == nil {
+		return true
+	}
+	_, hasTombstone := partition.FindTombstone(rows.Min, rows.Max)
+	start, end := partition.FindParts(rows.Max, rows.Max)
+	return hasTombstone || start == end || partition.Parts[start].Min > rows.Min
 }
 
 // FindAttempt returns the position at which the history has logged the attempt with ticket. indexed holds the

@@ -76,14 +76,15 @@ func PlanBatches(files []*File) (batches []Batch) {
 		}
 	}
 	for start := 0; start < len(all.Blocks); {
-		end := start + countFittingBlocks(all.Sources[start:], rowCounts[start:])
+		end := start + countFittingBlocks(all.Blocks[start:], all.Sources[start:], rowCounts[start:])
 		batches, start = append(batches, Batch{Blocks: all.Blocks[start:end], Sources: all.Sources[start:end]}), end
 	}
 	return batches
 }
 
-func countFittingBlocks(sources [][]*File, rowCounts []uint64) int {
-	files := map[*File]bool{}
+// countFittingBlocks also ends a batch before a repeated ID, because one reservation decides each ID once.
+func countFittingBlocks(blocks []manifest.Block, sources [][]*File, rowCounts []uint64) int {
+	files, hasID := map[*File]bool{}, map[manifest.Block]bool{}
 	var rowCount uint64
 	shareCount := 0
 	for count := range sources {
@@ -91,9 +92,11 @@ func countFittingBlocks(sources [][]*File, rowCounts []uint64) int {
 			files[file] = true
 		}
 		rowCount, shareCount = rowCount+rowCounts[count], shareCount+len(sources[count])
-		if count > 0 && (shareCount > maxBatchShares || len(files) > maxBatchFiles || rowCount > maxBatchRows) {
+		id := manifest.Block{ID: blocks[count].ID, BlockIdentity: manifest.BlockIdentity{Generation: blocks[count].Generation}}
+		if hasID[id] || count > 0 && (shareCount > maxBatchShares || len(files) > maxBatchFiles || rowCount > maxBatchRows) {
 			return count
 		}
+		hasID[id] = true
 	}
 	return len(sources)
 }

@@ -32,6 +32,7 @@ type following struct {
 	commitIndex    uint64
 	leaderLast     uint64
 	readIndexRound uint64
+	abandoned      manifest.Position // See Append.
 
 	requestedCheckRound, runningCheckRound, checkRound uint64
 
@@ -109,6 +110,7 @@ func (g *Group) handleAppend(message Message, request *Append) {
 	if g.formatError == nil && (err != nil || !g.journalEntries(request.Previous, entries)) {
 		f.isRejected, f.isReportDue = true, true
 		if request.NeedsSnapshot {
+			f.abandoned = request.Abandoned
 			g.requestSnapshot(f)
 		}
 	}
@@ -252,7 +254,8 @@ func (g *Group) HandleSnapshot(request SnapshotRequest, snapshot *Snapshot) {
 	if f.hasSnapshotFailed {
 		return
 	}
-	if !g.contains(snapshot.Manifest.Head.Position) {
+	// Until the first entry of a fork is committed, the leader's manifest is a prefix of the abandoned branch.
+	if !g.contains(snapshot.Manifest.Head.Position) || f.abandoned.Index > 0 && g.manifest.Contains(f.abandoned) {
 		g.installSnapshot(snapshot.Manifest, snapshot.Unindexed)
 	}
 	g.recordMatch(snapshot.Manifest.Index())

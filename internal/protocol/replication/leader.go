@@ -208,6 +208,9 @@ func (g *Group) sendAppend(replica int) {
 	if progress.isConfirmed {
 		request.Confirmed = progress.report.Process
 	}
+	if progress.needsSnapshot && !g.contains(progress.report.Applied) {
+		request.Abandoned = progress.report.Applied
+	}
 	if needsReport || len(entries) > 0 {
 		progress.appendSentAt = now
 		progress.unansweredAppends++

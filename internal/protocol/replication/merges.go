@@ -20,7 +20,7 @@ const (
 )
 
 type mergeState struct {
-	lastIndex uint64          // Of the last merge proposed.
+	lastIndex uint64          // Of the last entry proposed that replaces parts: a merge, a TTL drop or a void.
 	changed   map[string]bool // Partitions to examine at the next tick.
 	scannedAt time.Duration
 	requests  []optimizeRequest
@@ -56,9 +56,18 @@ func (g *Group) areMergesStopped(partition string) bool {
 	return g.manifest.MergesStopped || state != nil && state.MergesStopped
 }
 
+func (g *Group) proposeReplacement(entry *manifest.Entry, w waiter) {
+	g.propose(entry, w)
+	g.leadership.merges.lastIndex = g.leadership.proposals.tip.Position.Index
+}
+
+func (g *Group) isReplacementInFlight() bool {
+	return g.leadership.merges.lastIndex > g.manifest.Index()
+}
+
 func (g *Group) planMerges() {
 	m, now := &g.leadership.merges, g.clock.Elapsed
-	if m.lastIndex > g.manifest.Index() {
+	if g.isReplacementInFlight() {
 		return
 	}
 	g.reconcile()
@@ -81,7 +90,8 @@ func (g *Group) planMerges() {
 // planPartition proposes the best merge of each run of the partition, and reports whether there was any.
 func (g *Group) planPartition(id string, isForced bool) (hasProposed bool) {
 	partition := g.manifest.Partitions[id]
-	if partition == nil || len(partition.Parts) < 2 || g.areMergesStopped(id) {
+	// Before the inspection, a merge could join visible rows with dropped, detached or repeated ones.
+	if partition == nil || len(partition.Parts) < 2 || g.areMergesStopped(id) || g.manifest.NeedsInspection() {
 		return false
 	}
 	selectMerge := mergeplan.Select
@@ -96,8 +106,8 @@ func (g *Group) planPartition(id string, isForced bool) (hasProposed bool) {
 			candidates = append(candidates, mergeplan.Candidate{SizeBytes: part.SizeBytes, Age: age})
 		}
 		if start, end, found := selectMerge(candidates, g.config.Limits.MergePolicy); found {
-			g.propose(&manifest.Entry{Merge: &manifest.Range{Partition: id, Min: run[start].Min, Max: run[end-1].Max}}, waiter{})
-			g.leadership.merges.lastIndex, hasProposed = g.leadership.proposals.tip.Position.Index, true
+			g.proposeReplacement(&manifest.Entry{Merge: &manifest.Range{Partition: id, Min: run[start].Min, Max: run[end-1].Max}}, waiter{})
+			hasProposed = true
 		}
 	}
 	return hasProposed

@@ -53,6 +53,8 @@ type Append struct {
 	NeedsReport           bool   `cbor:"10,keyasint,omitzero"`
 	NeedsSnapshot         bool   `cbor:"11,keyasint,omitzero"` // The log no longer connects to the follower's journal.
 	IsRegistryUnreachable bool   `cbor:"12,keyasint,omitzero"` // The leader cannot reach the registry, so another replica may take over.
+	// Abandoned, if not zero, is a position that the follower has applied and the log lacks.
+	Abandoned manifest.Position `cbor:"13,keyasint,omitzero"`
 }
 
 // Report is a replica's state.

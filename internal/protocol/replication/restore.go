@@ -139,13 +139,15 @@ func (g *Group) countHolders(part inventory.MissingPart) (count int) {
 }
 
 // proposeVoid logs voids, unless a replica that holds one of their parts has become reachable since they were planned.
+// No other entry may change those parts first, or the void would not remove what the operator was told.
 func (g *Group) proposeVoid(id uint64, voids []manifest.Void) {
+	isSettled := g.haveReplicasChecked() && !g.isChangeInFlight() && !g.isReplacementInFlight()
 	for _, void := range voids {
 		parts := g.findExpectedParts([]manifest.Range{void.Range})
-		if len(parts) != 1 || parts[0].GetRange() != void.Range || g.countHolders(parts[0]) > 0 || !g.haveReplicasChecked() {
+		if len(parts) != 1 || parts[0].GetRange() != void.Range || g.countHolders(parts[0]) > 0 || !isSettled {
 			g.reply(id, Reply{Outcome: Outdated, Code: errcode.TableIsReadOnly, Message: "the missing parts have changed"})
 			return
 		}
 	}
-	g.propose(&manifest.Entry{Void: voids}, waiter{id: id, hasEffect: true})
+	g.proposeReplacement(&manifest.Entry{Void: voids}, waiter{id: id, hasEffect: true})
 }
