@@ -1,139 +1,130 @@
-//go:build pending_port
-
 package simulation
 
 import (
-	"slices"
+	"sync"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
-// attempt is one commit of one or more inserts.
+type builtPart struct {
+	records []insertRecord
+	blocks  []int // Indexes of the blocks that have rows in it.
+}
+
+// insertRun performs the I/O of an insertion.Insertion, as shard.Client does.
+type insertRun struct {
+	*group
+	decisions  *insertion.Insertion
+	retryCount int
+	build      func([]insertion.Selection) []builtPart
+	// isCanceled, if not nil, reports that the process of the run has ended.
+	isCanceled func() bool
+	// observe gets each attempt whose commit was answered, and finish the last reply.
+	observe func(*attempt)
+	finish  func(replication.Reply)
+}
+
+// attempt is one reservation and its commit.
 type attempt struct {
-	commit       *replication.Commit
-	insertShares [][]share // Parallel to the inserts.
-	partShares   [][]share // Parallel to the parts of commit.
+	startedAt        time.Duration
+	completedVersion uint64 // The DDL that was complete at startedAt.
+	leader           *node
+	reservedAt       *history // What leader had applied at the reservation.
+	reservation      replication.Reply
+	parts            []builtPart
+	reply            replication.Reply
 }
 
-func (w *world) attemptInsert(i *insert, finish func(isDone bool)) {
-	w.attemptInserts([]*insert{i}, finish)
-}
+func ignoreReply(replication.Reply) {}
 
-// attemptInserts follows shard.Client: reserve, stage on all replicas, and commit once two have the parts.
-func (w *world) attemptInserts(inserts []*insert, finish func(isDone bool)) {
-	startedAt, reserve := w.now, &replication.Reserve{TableVersion: 1}
-	for _, i := range inserts {
-		reserve.Blocks = append(reserve.Blocks, i.block)
-	}
-	w.callLeader(&replication.Request{Reserve: reserve}, func(leader *node, reservation replication.Reply) {
+func (r *insertRun) startAttempt() {
+	a := &attempt{startedAt: r.now, completedVersion: r.oracle.completedVersion}
+	r.callLeader(&replication.Request{Reserve: r.decisions.Reserve()}, func(leader *node, reservation replication.Reply) {
 		if reservation.Outcome != replication.Done {
-			finish(false)
+			r.finishAttempt(reservation)
 			return
 		}
-		a := w.buildAttempt(inserts, reservation)
-		send := func() {
-			leader.submit(&replication.Request{Commit: a.commit}, func(reply replication.Reply) {
-				for index, i := range inserts {
-					shares, verdict := a.insertShares[index], reservation.Verdicts[index]
-					w.log("insert %x %v to %s: outcome %d at %s, verdict %v %s", i.block.ID[:2], shares, names[leader.replica], reply.Outcome, reply.Position, verdict, reply.Message)
-					w.oracle.observeOutcome(i, shares, verdict.Kind == manifest.ConflictBlock, reply, startedAt)
-				}
-				finish(reply.Outcome == replication.Done)
-			})
+		a.leader, a.reservedAt, a.reservation = leader, leader.applied, reservation
+		selections := r.decisions.Select(reservation)
+		if selections != nil {
+			a.parts = r.build(selections)
 		}
-		if len(a.partShares) == 0 {
-			send()
-			return
-		}
-		w.stage(a, send, func() {
-			// Most writers that fail give their ticket back. One that dies does not.
-			if w.chance(0.98) {
-				leader.submit(&replication.Request{Release: &reservation.Ticket}, func(replication.Reply) {})
-			}
-			finish(false)
-		})
-	})
-}
-
-func (w *world) buildAttempt(inserts []*insert, reservation replication.Reply) *attempt {
-	a := &attempt{commit: &replication.Commit{Ticket: reservation.Ticket}, insertShares: make([][]share, len(inserts))}
-	for insertIndex, i := range inserts {
-		verdict := reservation.Verdicts[insertIndex]
-		inserted := manifest.InsertedBlock{ID: i.block.ID, ContentHash: i.block.ContentHash, PartitionCount: i.block.PartitionCount}
-		for index, partition := range i.partitions {
-			if verdict.Kind != manifest.NewBlock && verdict.Kind != manifest.PartialBlock || slices.Contains(verdict.SavedPartitions, partition) {
-				continue
-			}
-			s, dropFloor := share{block: i.block, partition: partition, attemptID: w.random.Uint64(), rowCount: 1 + w.random.Uint64N(9)}, uint64(0)
-			if i.salvaged != nil {
-				s, dropFloor = i.salvaged[index], i.dropFloors[index]
-				w.recordCoverage("replay")
-			}
-			inserted.Parts, a.insertShares[insertIndex] = append(inserted.Parts, a.addShare(s, dropFloor)), append(a.insertShares[insertIndex], s)
-		}
-		if inserted.Parts != nil {
-			a.commit.Insert.Blocks = append(a.commit.Insert.Blocks, inserted)
-		}
-	}
-	for index, part := range a.commit.Insert.Parts {
-		if w.oracle.partShares[part.AttemptIDSum] = a.partShares[index]; len(a.partShares[index]) > 1 {
-			w.recordCoverage("combined part")
-		}
-	}
-	return a
-}
-
-// addShare adds s to the part of its partition, and returns the index of that part. dropFloor is 0 except in a replay.
-func (a *attempt) addShare(s share, dropFloor uint64) int {
-	commit := a.commit
-	index := slices.IndexFunc(commit.Insert.Parts, func(part manifest.NewPart) bool { return part.Partition == s.partition })
-	if index < 0 {
-		index, a.partShares = len(a.partShares), append(a.partShares, nil)
-		commit.Insert.Parts = append(commit.Insert.Parts, manifest.NewPart{Partition: s.partition, SizeBytes: 1000})
-		if dropFloor != 0 {
-			commit.DropFloors = append(commit.DropFloors, dropFloor)
-		}
-	}
-	part := &commit.Insert.Parts[index]
-	part.RowCount, part.AttemptIDSum, a.partShares[index] = part.RowCount+s.rowCount, part.AttemptIDSum+s.attemptID, append(a.partShares[index], s)
-	if dropFloor != 0 {
-		commit.DropFloors[index] = min(commit.DropFloors[index], dropFloor)
-	}
-	return index
-}
-
-func (w *world) stage(a *attempt, succeed, fail func()) {
-	successCount := 0
-	isFinished := false
-	for _, n := range w.nodes {
-		p, parts := n.process, a.commit.Insert.Parts
-		if w.chance(w.lossRate) {
-			parts = parts[:w.random.IntN(len(parts))] // The transfer is cut short.
-		}
-		n.postStep(stagingStep, p, w.getLatency(), func() {
-			for index, part := range parts {
-				staged := inventory.StagedFile{
-					Ticket: a.commit.Ticket, Partition: part.Partition, RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, BlockID: a.partShares[index][0].block.ID,
-				}
-				n.disk.createFile(staged.FileName(), a.partShares[index])
-				p.machine.AddStagedFile(staged)
-			}
-			if len(parts) < len(a.partShares) {
+		r.stage(a, func(isStaged bool) {
+			if isStaged && (r.isCanceled == nil || !r.isCanceled()) {
+				r.commit(a)
 				return
 			}
-			if successCount++; successCount == 2 && !isFinished {
-				isFinished = true
-				w.schedule(0, succeed)
+			// Most writers that fail give their ticket back. One that dies does not.
+			if r.chance(0.98) {
+				leader.submit(&replication.Request{Release: &reservation.Ticket}, ignoreReply)
+			} else {
+				r.clients.abandonedTickets = append(r.clients.abandonedTickets, reservation.Ticket)
+			}
+			r.finishAttempt(replication.Reply{Outcome: replication.Refused})
+		})
+	})
+}
+
+func (r *insertRun) commit(a *attempt) {
+	var parts []insertion.Part
+	for _, part := range a.parts {
+		parts = append(parts, insertion.Part{NewPart: describePart(part.records), Blocks: part.blocks})
+	}
+	a.leader.submit(&replication.Request{Commit: r.decisions.CreateCommit(a.reservation, parts)}, func(reply replication.Reply) {
+		a.reply = reply
+		r.decisions.HandleCommitReply(reply)
+		r.observe(a)
+		r.finishAttempt(reply)
+	})
+}
+
+func (r *insertRun) finishAttempt(reply replication.Reply) {
+	if reply.Outcome == replication.Done || r.retryCount == 0 || reply.Code == replication.VersionPassed {
+		r.finish(reply)
+		return
+	}
+	r.retryCount--
+	r.schedule(r.randomDuration(100*time.Millisecond), r.startAttempt)
+}
+
+// stage sends the parts to all replicas, and succeeds once two have them.
+func (g *group) stage(a *attempt, finish func(isStaged bool)) {
+	if a.parts == nil {
+		finish(true)
+		return
+	}
+	successCount := 0
+	finishOnce := sync.OnceFunc(func() { finish(successCount >= 2) })
+	for _, n := range g.nodes {
+		p, parts := n.process, a.parts
+		if g.chance(g.lossRate) {
+			parts = parts[:g.random.IntN(len(parts))] // The transfer is cut short.
+		}
+		n.postStep(stagingStep, p, g.getLatency(), func() {
+			for _, part := range parts {
+				n.addStagedFile(a.reservation.Ticket, part.records)
+			}
+			if len(parts) < len(a.parts) {
+				return
+			}
+			if successCount++; successCount == 2 {
+				g.schedule(0, finishOnce)
 			}
 		})
 	}
-	w.schedule(time.Second, func() {
-		if !isFinished {
-			isFinished = true
-			fail()
-		}
-	})
+	g.schedule(time.Second, finishOnce)
+}
+
+func (n *node) addStagedFile(ticket manifest.Ticket, records []insertRecord) {
+	part := describePart(records)
+	staged := inventory.StagedFile{
+		Ticket: ticket, Partition: part.Partition, RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, BlockID: records[0].block.ID,
+	}
+	n.oracle.contents[part.AttemptIDSum] = records
+	n.disk.createFile(staged.FileName(), records)
+	n.machine.AddStagedFile(staged)
 }

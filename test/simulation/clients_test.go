@@ -1,191 +1,145 @@
-//go:build pending_port
-
 package simulation
 
 import (
-	"encoding/binary"
-	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
-	"lodestone.example/lodestone.git/internal/sql"
-	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
-const tableUUID = "11111111-1111-1111-1111-111111111111"
-
-// Rows in the last partition are never dropped, so that they can be checked after any fork.
-var partitions = []string{"1", "2", "3"}
-
 type clients struct {
-	inserts []*insert
-	leader  int // The replica that last answered as the leader.
-	// catalog is always available here. The group logs its operations, which any node submits at any time.
-	catalog         *ddl.State
-	hasGroupStarted bool
-	isIdle          bool
-}
-
-// insert is one client insert, which can be attempted many times.
-type insert struct {
-	block      replication.Block
-	partitions []string
-	salvaged   []share // Parallel to partitions, for a replay.
-	dropFloors []uint64
-}
-
-// initialCatalog is immutable, so the schedules share it.
-var initialCatalog = func() *ddl.State {
-	empty, err := ddl.Decode(nil, nil)
-	if err == nil {
-		empty, err = empty.Apply(ddl.PlanAdoption(0, nil, empty))
-	}
-	if err != nil {
-		panic(err)
-	}
-	return applyStatement(empty, "CREATE TABLE t (p UInt8) ENGINE = MergeTree PARTITION BY p ORDER BY p", tableUUID)
-}()
-
-func applyStatement(state *ddl.State, text, uuid string) *ddl.State {
-	statement, err := sql.Parse(text)
-	var entry ddl.Entry
-	if err == nil {
-		entry, err = ddl.Plan(state, ddl.Request{Statement: statement, UUID: uuid, ShardCount: 1})
-	}
-	if err == nil && entry.Change != nil {
-		state, err = state.Apply(entry.Change)
-	}
-	if err != nil {
-		panic(fmt.Sprintf("%s: %v", text, err))
-	}
-	return state
-}
-
-func (w *world) startClients() {
-	w.clients.catalog = initialCatalog
-	repeat := func(meanInterval time.Duration, isEnabled func() bool, act func()) {
-		var next func()
-		next = func() {
-			if isEnabled() {
-				act()
-				w.schedule(w.randomDuration(2*meanInterval), next)
-			}
-		}
-		w.schedule(w.randomDuration(meanInterval), next)
-	}
-	whileFaults := func() bool { return w.hasFaults }
-	repeat(pick(w.random, 30*time.Millisecond, 150*time.Millisecond), whileFaults, w.sendInsert)
-	repeat(300*time.Millisecond, whileFaults, w.sendRead)
-	repeat(pick(w.random, time.Second, 10*time.Second), whileFaults, w.sendStatement)
-	repeat(200*time.Millisecond, func() bool { return !w.clients.isIdle }, w.driveDDL)
+	inserts          []*insert
+	leader           int // The replica that last answered as the leader.
+	abandonedTickets []manifest.Ticket
 }
 
 // callLeader sends request to the last known leader, or sometimes to any replica, such as a deposed one.
-func (w *world) callLeader(request *replication.Request, respond func(*node, replication.Reply)) {
-	n := w.nodes[w.clients.leader]
-	if w.hasFaults && w.chance(0.25) {
-		n = pick(w.random, w.nodes[:]...)
+func (g *group) callLeader(request *replication.Request, respond func(*node, replication.Reply)) {
+	n := g.nodes[g.clients.leader]
+	if g.hasFaults && g.chance(0.2) {
+		n = pick(g.random, g.nodes[:]...)
 	}
 	n.submit(request, func(reply replication.Reply) {
 		if reply.Epoch != 0 {
-			w.clients.leader = n.replica
-		} else if w.clients.leader == n.replica {
-			w.clients.leader = w.random.IntN(replicaCount)
+			g.clients.leader = n.replica
+		} else if g.clients.leader == n.replica {
+			g.clients.leader = (n.replica + 1) % replicaCount
 		}
 		respond(n, reply)
 	})
 }
 
-func (w *world) createInsert() *insert {
-	created := &insert{}
-	binary.BigEndian.PutUint16(created.block.ID[:], uint16(len(w.clients.inserts)))
-	for _, index := range w.random.Perm(len(partitions))[:pick(w.random, 1, 1, 2, 3)] {
+func (g *group) createInsertInto(partitionIDs ...string) *insert {
+	created := &insert{number: uint16(len(g.clients.inserts)), partitions: partitionIDs, expiresAt: neverExpires}
+	g.clients.inserts = append(g.clients.inserts, created)
+	return created
+}
+
+func (g *group) createInsert() *insert {
+	created := g.createInsertInto()
+	for _, index := range g.random.Perm(partitionCount - 1)[:pick(g.random, 1, 1, 2, 3)] {
 		created.partitions = append(created.partitions, partitions[index])
 	}
-	created.block.PartitionCount = uint32(len(created.partitions))
-	w.clients.inserts = append(w.clients.inserts, created)
+	if g.chance(0.2) {
+		created.window = pick(g.random, manifest.Window{Count: 3}, manifest.Window{Seconds: 1}, manifest.Window{Seconds: 3, Count: 20})
+	}
+	// The TTL drops only whole parts, so the rows that expire are concentrated in one partition.
+	if slices.Contains(created.partitions, partitions[0]) && g.chance(0.9) {
+		created.expiresAt = g.now + g.randomDuration(4*time.Second) - 2*time.Second
+	}
 	return created
 }
 
 // sendInsert sends new inserts and retries. Several are combined into one entry, as a node does with concurrent ones.
-func (w *world) sendInsert() {
+func (g *group) sendInsert() {
 	var combined []*insert
-	for range pick(w.random, 1, 1, 1, 2, 3) {
-		var next insert
-		if earlier := w.clients.inserts; len(earlier) > 0 && w.chance(0.4) {
-			next = *earlier[len(earlier)-1-w.random.IntN(min(len(earlier), pick(w.random, 3, len(earlier))))]
-			if !w.profile.mayFork && w.chance(0.05) {
-				next.block.ContentHash[0]++ // The same token with other values.
-			}
-		} else {
-			next = *w.createInsert()
+	for range pick(g.random, 1, 1, 1, 2, 3) {
+		earlier := g.clients.inserts
+		if len(earlier) == 0 || g.chance(0.6) {
+			combined = append(combined, g.createInsert())
+			continue
 		}
-		if !slices.ContainsFunc(combined, func(other *insert) bool { return other.block.ID == next.block.ID }) {
-			combined = append(combined, &next)
+		retry := *earlier[len(earlier)-1-g.random.IntN(min(len(earlier), pick(g.random, 3, len(earlier))))]
+		if retry.window == (manifest.Window{}) && g.chance(0.05) {
+			retry.content++
 		}
+		if retry.number%8 == 0 {
+			retry.shift = g.random.IntN(2)
+		}
+		combined = append(combined, &retry)
 	}
-	w.attemptInserts(combined, func(bool) {})
+	if local := g.pickNode().disk.catalog; local != nil {
+		g.startInserts(combined, local.version, g.random.IntN(2), ignoreReply)
+	}
 }
 
-func (w *world) sendRead() {
-	reader, acknowledged := pick(w.random, w.nodes[:]...), w.oracle.acknowledgedIndex
-	w.callLeader(&replication.Request{Read: &replication.Read{}}, func(_ *node, reply replication.Reply) {
-		if reply.Outcome == replication.Done && !w.profile.mayFork && reply.Position.Index < acknowledged {
-			w.fail("a confirmed read is at index %d, but index %d was acknowledged before it", reply.Position.Index, acknowledged)
+// startInserts saves inserts, which were planned at tableVersion, as one entry.
+func (g *group) startInserts(inserts []*insert, tableVersion uint64, retryCount int, finish func(replication.Reply)) {
+	var blocks []manifest.Block
+	for _, i := range inserts {
+		blocks = append(blocks, i.getBlock())
+	}
+	run := &insertRun{group: g, decisions: insertion.New(blocks, tableVersion, false), retryCount: retryCount}
+	var built []builtPart
+	run.build = func(selections []insertion.Selection) []builtPart {
+		parts := g.buildParts(inserts, selections)
+		built = append(built, parts...)
+		return parts
+	}
+	run.observe = func(a *attempt) { g.oracle.observeAttempt(inserts, run.decisions, a) }
+	run.finish = func(reply replication.Reply) {
+		if reply.Code == replication.VersionPassed {
+			g.recordCoverage("fenced insert")
 		}
-		w.schedule(w.getLatency(), func() { w.oracle.checkRead(reader) })
+		if reply.Outcome != replication.Done && !run.decisions.IsUnknown() {
+			g.oracle.observeRefusal(built)
+		}
+		finish(reply)
+	}
+	run.startAttempt()
+}
+
+func (g *group) buildParts(inserts []*insert, selections []insertion.Selection) []builtPart {
+	parts := make([]builtPart, partitionCount)
+	for _, selection := range selections {
+		i := inserts[selection.Block]
+		block := i.getBlock()
+		block.Window, block.Generation = manifest.Window{}, selection.Generation
+		for rowSet := range i.partitions {
+			partition := i.getPartition(rowSet)
+			if slices.Contains(selection.SavedPartitions, partition) {
+				continue
+			}
+			s := &share{
+				key: i.getKey(selection.Generation, rowSet), insert: i, block: block, partition: partition,
+				attemptID: g.random.Uint64(), rowCount: 1 + g.random.Uint64N(9), version: selection.TableVersion,
+			}
+			part := &parts[getPartitionIndex(partition)]
+			part.records, part.blocks = append(part.records, insertRecord{s, selection.TableVersion}), append(part.blocks, selection.Block)
+			if len(part.records) > 1 {
+				g.recordCoverage("combined part")
+			}
+		}
+	}
+	return slices.DeleteFunc(parts, func(part builtPart) bool { return part.records == nil })
+}
+
+// sendRead confirms a position at the leader, and reads at any replica.
+func (g *group) sendRead() {
+	reader, acknowledged, completedVersion := pick(g.random, g.nodes[:]...), g.oracle.acknowledged, g.oracle.completedVersion
+	g.callLeader(&replication.Request{Read: &replication.Read{}}, func(leader *node, reply replication.Reply) {
+		if reply.Outcome == replication.Done {
+			g.oracle.checkConfirmedRead(leader.applied.getAncestor(reply.Position.Index), acknowledged, completedVersion)
+		}
+		g.schedule(g.getLatency(), func() { g.oracle.checkRead(reader) })
 	})
 }
 
-func (w *world) sendStatement() {
-	partition := pick(w.random, partitions[:len(partitions)-1]...)
-	statements := []string{
-		"ALTER TABLE t DROP PARTITION " + partition, "ALTER TABLE t DROP PARTITION " + partition,
-		"ALTER TABLE t DETACH PARTITION " + partition, "ALTER TABLE t ATTACH PARTITION " + partition,
-		"SYSTEM STOP MERGES t PARTITION " + partition, "SYSTEM START MERGES t",
-		"ALTER TABLE t ADD COLUMN c" + strconv.FormatUint(w.sequence, 10) + " UInt8",
-	}
-	if !w.profile.mayFork {
-		statements = append(statements, "TRUNCATE TABLE t")
-	}
-	switch w.random.IntN(5) {
-	case 0:
-		w.callLeader(&replication.Request{Optimize: new("")}, func(*node, replication.Reply) {})
-	case 1:
-		w.expirePart(partition)
-	default:
-		text := pick(w.random, statements...)
-		w.log("statement: %s", text)
-		w.clients.catalog = applyStatement(w.clients.catalog, text, fmt.Sprint(w.sequence))
-	}
-}
-
-// expirePart drops one part, as the TTL does.
-func (w *world) expirePart(partitionID string) {
-	n := w.nodes[w.clients.leader]
-	if n.process == nil {
-		return
-	}
-	state := n.machine.Manifest()
-	if partition := state.Partitions[partitionID]; partition != nil && len(partition.Parts) > 0 {
-		expired := pick(w.random, partition.Parts...)
-		drop := &replication.Drop{Parts: []manifest.Range{{Partition: partitionID, Min: expired.Min, Max: expired.Max}}, Version: state.Version}
-		n.submit(&replication.Request{Drop: drop}, func(replication.Reply) {})
-	}
-}
-
-// driveDDL submits the operation that one replica, whose view can be old, treats as the next.
-func (w *world) driveDDL() {
-	n := pick(w.random, w.nodes[:]...)
-	if n.process == nil {
-		return
-	}
-	version := n.machine.Manifest().Version
-	w.clients.hasGroupStarted = w.clients.hasGroupStarted || version > 0
-	if change := w.clients.catalog.PlanGroupChange(tableUUID, version); change != nil {
-		w.callLeader(&replication.Request{Change: change}, func(_ *node, reply replication.Reply) { w.oracle.observeAcknowledgement(reply) })
-	}
+// runMaintenance runs OPTIMIZE, the TTL or the sweep of the block ID index.
+func (g *group) runMaintenance() {
+	n := pick(g.random, g.nodes[g.clients.leader], pick(g.random, g.nodes[:]...))
+	optimize := func() { n.submit(&replication.Request{Optimize: new("")}, ignoreReply) }
+	n.deliver(n.process, pick(g.random, optimize, n.expireParts, n.expireParts, n.sweepBlockIndex))
 }

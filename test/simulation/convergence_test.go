@@ -1,5 +1,3 @@
-//go:build pending_port
-
 package simulation
 
 import (
@@ -9,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
@@ -16,8 +15,8 @@ import (
 const (
 	// recoveryTimeout is how long after the last fault the group may take to be whole and writable.
 	recoveryTimeout = time.Minute
-	// voidDelay is how long the operator waits before giving up rows that are on no disk.
-	voidDelay = 12 * time.Second
+	// flagDelay is how long the operator waits before using a flag that can give up rows.
+	flagDelay = 7 * time.Second
 	// idleTime is how long a converged group is watched for writes.
 	idleTime = 6 * time.Second
 )
@@ -26,129 +25,171 @@ const (
 func (w *world) converge() {
 	start := w.now
 	w.runFor(3 * time.Second) // The longest delay of a message or a transaction.
-	isWritable := false
-	w.waitUntil(start+recoveryTimeout, func() string {
-		if w.isManual || w.profile.loseJournals {
-			pick(w.random, w.nodes[:]...).commandRestore()
+	isWritable := map[*group]bool{}
+	w.waitUntil(start+recoveryTimeout, func(g *group) string {
+		if command := g.chooseFlags(); w.now-start > flagDelay && command != (replication.RestoreCommand{}) {
+			g.nodes[g.clients.leader].commandRestore(command)
+			g.callLeader(&replication.Request{}, func(*node, replication.Reply) {})
+		} else if w.isManual {
+			pick(w.random, g.nodes[:]...).commandRestore(replication.RestoreCommand{})
 		}
-		if w.diskFaultCount > 0 && w.now-start > voidDelay {
-			w.callLeader(&replication.Request{Verify: true}, func(leader *node, _ replication.Reply) {
-				w.schedule(500*time.Millisecond, func() { leader.submit(&replication.Request{VoidMissing: true}, func(replication.Reply) {}) })
+		if !isWritable[g] {
+			g.startInserts([]*insert{g.createInsert()}, w.catalog.committed.version, 2, func(reply replication.Reply) {
+				isWritable[g] = isWritable[g] || reply.Outcome == replication.Done
 			})
-		}
-		if !isWritable {
-			w.attemptInsert(w.createInsert(), func(isDone bool) { isWritable = isWritable || isDone })
 			return "no insert succeeds"
 		}
-		return w.findDivergence()
+		return g.findDivergence()
 	})
-	w.clients.isIdle = true
-	w.waitUntil(w.now+convergenceTimeout, func() string {
-		for _, n := range w.nodes {
+	w.attachPartitions()
+	w.releaseTickets()
+	w.waitUntil(w.now+convergenceTimeout, func(g *group) string {
+		for _, n := range g.nodes {
 			if staged := n.machine.Inventory().ListStagedFiles(); len(staged) > 0 {
 				return fmt.Sprintf("%s keeps staged file %s", names[n.replica], staged[0].FileName())
 			}
+			if files := listFiles(n.disk.salvage); files != nil {
+				return fmt.Sprintf("%s has not salvaged %s", names[n.replica], files[0].name)
+			}
 		}
-		return w.findDivergence()
+		return g.findDivergence()
 	})
-	w.checkRows()
+	for _, g := range w.groups {
+		g.oracle.checkRows()
+	}
 	w.checkIdleRestore()
 }
 
-// waitUntil runs the world until getProblem returns the empty string.
-func (w *world) waitUntil(deadline time.Duration, getProblem func() string) {
-	for problem := getProblem(); problem != ""; problem = getProblem() {
-		if w.now > deadline {
-			for _, n := range w.nodes {
-				w.log("%s: %+v gaps %v", names[n.replica], n.machine.GetStatus(), n.machine.Inventory().ListGaps())
+// chooseFlags returns the flags that the faults so far can make necessary. A group that needs another does not converge.
+func (g *group) chooseFlags() replication.RestoreCommand {
+	command := replication.RestoreCommand{VoidMissing: g.diskFaultCount > 0}
+	var damaged manifest.ReplicaSet
+	for replica, n := range g.nodes {
+		if n.disk.state != intactDisk {
+			damaged = damaged.With(replica)
+		}
+	}
+	if damaged.Len() >= 2 && g.diskFaultCount > 0 {
+		command.AssumeLost = damaged
+		command.FromParts = !slices.ContainsFunc(g.nodes[:], func(n *node) bool { return n.machine.GetStatus().LastIndex > 0 })
+	}
+	return command
+}
+
+// attachPartitions ends every detachment, so that deferred salvage completes.
+func (w *world) attachPartitions() {
+	w.waitUntil(w.now+recoveryTimeout, func(g *group) string {
+		for _, id := range partitions {
+			if w.catalog.committed.isDetached(id) {
+				g.nodes[0].executeStatement("ALTER TABLE t ATTACH PARTITION " + id)
+				return "partition " + id + " is detached"
 			}
-			w.fail("no convergence: %s", problem)
+		}
+		return g.findDivergence()
+	})
+}
+
+// releaseTickets spares most random schedules the wait for the timeout of abandoned tickets.
+func (w *world) releaseTickets() {
+	w.isIdle = true
+	if w.profile.isScripted || w.chance(0.05) {
+		return
+	}
+	for _, g := range w.groups {
+		for _, ticket := range g.clients.abandonedTickets {
+			for _, n := range g.nodes {
+				n.submit(&replication.Request{Release: &ticket}, ignoreReply)
+			}
+		}
+	}
+}
+
+// waitUntil runs the world until getProblem returns the empty string for every group.
+func (w *world) waitUntil(deadline time.Duration, getProblem func(*group) string) {
+	for {
+		isDone := true
+		for _, g := range w.groups {
+			problem := getProblem(g)
+			isDone = isDone && problem == ""
+			if problem != "" && w.now > deadline {
+				for _, n := range g.nodes {
+					g.log("%s: %+v gaps %v", names[n.replica], n.machine.GetStatus(), n.machine.Inventory().ListGaps())
+				}
+				g.fail("no convergence: %s", problem)
+			}
+		}
+		if isDone {
+			return
 		}
 		w.runFor(time.Second)
 	}
 }
 
-func (w *world) findDivergence() string {
-	image := registry.ReadImage(w.registry.list())
+func (g *group) findDivergence() string {
+	for _, n := range g.nodes {
+		n.deliver(n.process, n.checkFiles)
+		if status := n.machine.GetStatus(); !status.IsInSync || len(n.machine.Inventory().ListGaps()) > 0 || !n.isRunning() {
+			return fmt.Sprintf("%s is not in sync: %+v", names[n.replica], status)
+		}
+	}
+	image := g.readImage()
 	published, err := image.GetManifest()
-	if err != nil {
+	switch garbage := image.ListGarbage(&image.Layout, names[:]); {
+	case err != nil:
 		return err.Error()
-	}
-	if garbage := image.ListGarbage(&image.Layout, names[:]); len(garbage) > 0 {
+	case !image.IsUntouched:
+		return registry.ErrRestored.Error()
+	case len(garbage) > 0:
 		return "the registry keeps key " + garbage[0]
+	case published.Version != g.catalog.committed.version:
+		return "a statement is not logged"
 	}
-	if w.clients.catalog.PlanGroupChange(tableUUID, published.Version) != nil {
-		return "a DDL operation is not logged"
-	}
-	for replica, n := range w.nodes {
-		n.checkFiles()
+	digest := published.GetDigest()
+	for replica, n := range g.nodes {
 		state, files := n.machine.Manifest(), n.machine.Inventory()
 		record, hasRecord := image.Records[names[replica]]
-		_, isWhole := n.readServed(state.Index())
+		_, isWhole := n.readFiles(files.ListFiles())
 		fileCount := len(files.ListStagedFiles())
 		for _, partition := range state.Partitions {
 			fileCount += len(partition.Parts)
 		}
-		switch status := n.machine.GetStatus(); {
-		case !status.IsInSync || !isWhole || len(files.ListGaps()) > 0:
-			return fmt.Sprintf("%s is not in sync: %+v", names[replica], status)
-		case state.Head != published.Head || state.GetDigest() != published.GetDigest():
+		switch {
+		case state.Head != published.Head || state.GetDigest() != digest:
 			return names[replica] + " differs from the registry"
 		case !hasRecord || record.DiskID != n.disk.id || len(record.Gaps) > 0:
 			return "the record of " + names[replica] + " does not match its disk"
-		case len(n.disk.files) != fileCount:
+		case !isWhole || len(n.disk.files) != fileCount:
 			return fmt.Sprintf("%s has other files than the expected parts: %s", names[replica], strings.Join(slices.Sorted(maps.Keys(n.disk.files)), " "))
 		}
 	}
 	return ""
 }
 
-// checkRows checks that each replica holds every saved row once, and no refused one.
-func (w *world) checkRows() {
-	o := w.oracle
-	// Salvage skips a partition with a drop, and a history derived from parts can bring dropped rows back.
-	mayDiffer := func(partition string) bool {
-		return o.isDropped[partition] && (w.profile.mayFork || slices.ContainsFunc(o.logged, func(s *loggedShare) bool { return s.isVoided }))
-	}
-	for _, n := range w.nodes {
-		o.checkRead(n)
-		shares, _ := n.readServed(n.machine.Manifest().Index())
-		counts := map[rowKey]int{}
-		for _, s := range shares {
-			key := rowKey{s.block, s.partition}
-			if counts[key]++; counts[key] > 1 {
-				w.fail("%s holds block %x twice in partition %s", names[n.replica], s.block.ID[:2], s.partition)
-			}
-			if o.refused[s.attemptID] {
-				w.fail("%s holds a refused attempt of block %x", names[n.replica], s.block.ID[:2])
-			}
-		}
-		for _, i := range w.clients.inserts {
-			for _, partition := range i.partitions {
-				if key := (rowKey{i.block, partition}); o.saved[key] && counts[key] == 0 && !mayDiffer(partition) {
-					w.fail("%s lacks the saved block %x in partition %s", names[n.replica], i.block.ID[:2], partition)
-				}
-			}
-		}
-	}
-}
-
 // checkIdleRestore checks that a restore of a healthy group completes, and that only merges write to the registry.
 func (w *world) checkIdleRestore() {
-	isVerified := false
-	digest, writeCount := w.nodes[0].machine.Manifest().GetDigest(), w.registry.writeCount
-	for _, n := range w.nodes {
-		n.commandRestore()
+	heads, writeCounts := map[*group]*history{}, map[*group]int{}
+	for _, g := range w.groups {
+		heads[g], writeCounts[g] = g.nodes[0].applied, g.registry.writeCount
+		for _, n := range g.nodes {
+			n.commandRestore(replication.RestoreCommand{})
+		}
 	}
 	w.runFor(idleTime)
-	for _, n := range w.nodes {
-		progress, _ := n.machine.GetRestoreProgress()
-		isVerified = isVerified || progress.IsRecorded && len(progress.Missing)+len(progress.UnderReplicated) == 0
-	}
-	if !isVerified {
-		w.fail("the restore of a healthy group does not complete")
-	}
-	if w.registry.writeCount != writeCount && w.nodes[0].machine.Manifest().GetDigest() == digest {
-		w.recordCoverage("idle write")
+	for _, g := range w.groups {
+		if !slices.ContainsFunc(g.nodes[:], func(n *node) bool {
+			progress, _ := n.machine.GetRestoreProgress()
+			return progress.IsRecorded && progress.InsertRefusal == "" && len(progress.Missing)+len(progress.UnderReplicated) == 0
+		}) {
+			g.fail("the restore of a healthy group does not complete")
+		}
+		head := g.nodes[0].applied
+		if count := g.registry.writeCount - writeCounts[g]; count > 0 && head == heads[g] {
+			g.fail("an idle group has written to the registry %d times", count)
+		}
+		for ; head != heads[g]; head = head.parent {
+			if head.entry.Merge == nil {
+				g.fail("an idle group has logged entry %s", head)
+			}
+		}
 	}
 }

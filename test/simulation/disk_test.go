@@ -1,5 +1,3 @@
-//go:build pending_port
-
 package simulation
 
 import (
@@ -12,14 +10,6 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
-// share is the rows that one attempt of one insert wrote to one partition. A file is a list of shares.
-type share struct {
-	block     replication.Block
-	partition string
-	attemptID uint64
-	rowCount  uint64
-}
-
 type journalImage struct {
 	exists   bool
 	state    replication.DurableState
@@ -29,14 +19,24 @@ type journalImage struct {
 }
 
 func (j journalImage) clone() journalImage {
-	j.blocks = maps.Clone(j.blocks)
+	j.blocks, j.entries = maps.Clone(j.blocks), slices.Clip(j.entries)
 	return j
 }
 
-// apply applies write. One without a sequence only adds to the block ID index.
-func (j *journalImage) apply(write *replication.JournalWrite) {
+// journalWrite is one batch of the journal. One without a sequence only changes the block ID index.
+type journalWrite struct {
+	replication.JournalWrite
+	deletedBlocks []schema.BlockID
+}
+
+func (j *journalImage) apply(write *journalWrite) {
 	for _, record := range write.Blocks {
-		j.blocks[record.ID] = append(slices.Clip(j.blocks[record.ID]), record)
+		if !slices.ContainsFunc(j.blocks[record.ID], func(other manifest.BlockWrite) bool { return isSameWrite(record, other) }) {
+			j.blocks[record.ID] = append(slices.Clip(j.blocks[record.ID]), record)
+		}
+	}
+	for _, id := range write.deletedBlocks {
+		delete(j.blocks, id)
 	}
 	if write.Sequence == 0 {
 		return
@@ -45,10 +45,18 @@ func (j *journalImage) apply(write *replication.JournalWrite) {
 	if write.Snapshot != nil {
 		j.snapshot = write.Snapshot
 	}
-	kept := slices.DeleteFunc(slices.Clone(j.entries), func(entry *manifest.Entry) bool {
-		return entry.Position.Index <= write.TrimThrough || entry.Position.Index > write.KeepThrough
-	})
-	j.entries = append(kept, write.Entries...)
+	for len(j.entries) > 0 && j.entries[0].Position.Index <= write.TrimThrough {
+		j.entries = j.entries[1:]
+	}
+	for len(j.entries) > 0 && j.entries[len(j.entries)-1].Position.Index > write.KeepThrough {
+		j.entries = slices.Clip(j.entries[:len(j.entries)-1])
+	}
+	j.entries = append(j.entries, write.Entries...)
+}
+
+func isSameWrite(a, b manifest.BlockWrite) bool {
+	return a.Position == b.Position && a.MinIndex == b.MinIndex && a.Clock == b.Clock && a.BlockIdentity == b.BlockIdentity &&
+		slices.Equal(a.Partitions, b.Partitions)
 }
 
 func (j *journalImage) load() *replication.Journal {
@@ -76,32 +84,49 @@ type rename struct {
 	source, target string
 }
 
+// diskState says what a journal can have lost since a process on its disk was last verified.
+type diskState uint8
+
+const (
+	intactDisk diskState = iota
+	emptyDisk
+	oldDisk // An earlier copy, or a disk that was replaced.
+)
+
 // disk keeps what a process sees apart from what a power loss leaves.
 type disk struct {
 	id                      uint64
+	state                   diskState
 	journal, durableJournal journalImage
-	unsyncedWrites          []*replication.JournalWrite
-	files, durableFiles     map[string][]share
+	unsyncedWrites          []*journalWrite
+	files, durableFiles     map[string][]insertRecord
 	unsyncedRenames         []rename
-	salvage                 map[string]salvagedFile
-	detached                []salvagedFile
+	salvage                 map[string][]insertRecord
+	quarantined             []namedFile
+	catalog                 *catalogVersion // Nil if the node has no copy.
 }
 
-type salvagedFile struct {
-	name      string
-	shares    []share
-	dropFloor uint64
+type namedFile struct {
+	name    string
+	records []insertRecord
+}
+
+func listFiles(directory map[string][]insertRecord) (files []namedFile) {
+	for _, name := range slices.Sorted(maps.Keys(directory)) {
+		files = append(files, namedFile{name, directory[name]})
+	}
+	return files
 }
 
 func newDisk() *disk {
-	d := &disk{files: map[string][]share{}, durableFiles: map[string][]share{}, salvage: map[string]salvagedFile{}}
+	d := &disk{files: map[string][]insertRecord{}, durableFiles: map[string][]insertRecord{}, salvage: map[string][]insertRecord{}}
 	d.eraseJournal()
 	return d
 }
 
 func (d *disk) eraseJournal() {
 	d.journal = journalImage{blocks: map[schema.BlockID][]manifest.BlockWrite{}}
-	d.durableJournal, d.unsyncedWrites = d.journal.clone(), nil
+	d.durableJournal, d.unsyncedWrites, d.state = d.journal.clone(), nil, emptyDisk
 }
 
 // FindBlockWrites implements replication.BlockIndex.
@@ -109,13 +134,17 @@ func (d *disk) FindBlockWrites(id schema.BlockID) ([]manifest.BlockWrite, error)
 	return d.journal.blocks[id], nil
 }
 
-func (d *disk) writeJournal(write *replication.JournalWrite) {
+func (d *disk) writeJournal(write *journalWrite) {
 	d.journal.apply(write)
 	d.unsyncedWrites = append(d.unsyncedWrites, write)
 }
 
+func (d *disk) addBlockWrites(writes []manifest.BlockWrite) {
+	d.writeJournal(&journalWrite{JournalWrite: replication.JournalWrite{Blocks: writes}})
+}
+
 // syncJournal makes the writes up to last durable, unless a later sync has done so.
-func (d *disk) syncJournal(last *replication.JournalWrite) {
+func (d *disk) syncJournal(last *journalWrite) {
 	count := slices.Index(d.unsyncedWrites, last) + 1
 	for _, write := range d.unsyncedWrites[:count] {
 		d.durableJournal.apply(write)
@@ -123,9 +152,9 @@ func (d *disk) syncJournal(last *replication.JournalWrite) {
 	d.unsyncedWrites = d.unsyncedWrites[count:]
 }
 
-func (r rename) apply(files map[string][]share) {
-	if shares, found := files[r.source]; found && r.target != "" {
-		files[r.target] = shares
+func (r rename) apply(files map[string][]insertRecord) {
+	if records, found := files[r.source]; found && r.target != "" {
+		files[r.target] = records
 	}
 	delete(files, r.source)
 }
@@ -143,16 +172,16 @@ func (d *disk) syncDirectory() {
 	d.unsyncedRenames = nil
 }
 
-func (d *disk) createFile(name string, shares []share) {
+func (d *disk) createFile(name string, records []insertRecord) {
 	d.syncDirectory()
-	d.files[name], d.durableFiles[name] = shares, shares
+	d.files[name], d.durableFiles[name] = records, records
 }
 
 // copyDurable returns the disk as a power loss that keeps nothing unsynced would leave it.
 func (d *disk) copyDurable() *disk {
 	return &disk{
-		id: d.id, journal: d.durableJournal.clone(), durableJournal: d.durableJournal.clone(),
-		files: maps.Clone(d.durableFiles), durableFiles: maps.Clone(d.durableFiles), salvage: maps.Clone(d.salvage), detached: d.detached,
+		id: d.id, state: d.state, catalog: d.catalog, journal: d.durableJournal.clone(), durableJournal: d.durableJournal.clone(),
+		files: maps.Clone(d.durableFiles), durableFiles: maps.Clone(d.durableFiles), salvage: maps.Clone(d.salvage), quarantined: d.quarantined,
 	}
 }
 
@@ -164,14 +193,4 @@ func (d *disk) losePower(random *rand.Rand) *disk {
 	d.unsyncedRenames = slices.DeleteFunc(d.unsyncedRenames, func(rename) bool { return random.IntN(2) == 0 })
 	d.syncDirectory()
 	return d.copyDurable()
-}
-
-// hasDurableShare reports whether a file has the rows of digest.
-func (d *disk) hasDurableShare(attemptID uint64, isEligible func(name string) bool) bool {
-	for name, shares := range d.durableFiles {
-		if isEligible(name) && slices.ContainsFunc(shares, func(s share) bool { return s.attemptID == attemptID }) {
-			return true
-		}
-	}
-	return false
 }

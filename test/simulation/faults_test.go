@@ -1,58 +1,60 @@
-//go:build pending_port
-
 package simulation
 
 import (
-	"maps"
-	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/protocol/inventory"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
-	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
 
-func (w *world) scheduleFault(meanInterval time.Duration) {
-	w.schedule(w.randomDuration(2*meanInterval), func() {
-		// Faults come in bursts, so that they also hit the recovery from each other.
-		for burst := pick(w.random, 1, 1, 2, 3); burst > 0 && w.hasFaults; burst-- {
-			w.schedule(w.randomDuration(pick(w.random, time.Millisecond, 30*time.Millisecond)), w.injectFault)
-		}
-		if w.hasFaults {
-			w.scheduleFault(meanInterval)
-		}
-	})
+// injectBurst injects several faults at nearly the same time, so that they also hit the recovery from each other.
+func (g *group) injectBurst() {
+	for range pick(g.random, 1, 1, 2, 3) {
+		g.schedule(g.randomDuration(pick(g.random, time.Millisecond, 30*time.Millisecond)), g.injectFault)
+	}
 }
 
 func (w *world) getFaultDuration() time.Duration {
 	return w.randomDuration(pick(w.random, 50*time.Millisecond, time.Second, 6*time.Second))
 }
 
-func (w *world) injectFault() {
-	if !w.hasFaults {
+func (g *group) injectFault() {
+	if !g.hasFaults {
 		return
 	}
-	n, p := pick(w.random, w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[w.clients.leader]), w.profile
-	faults := []func(){n.restart, n.pause, n.partition, n.partition, n.interruptAppend, n.cutRegistry, n.jumpClock, n.commandRestore}
+	n, p := pick(g.random, g.nodes[0], g.nodes[1], g.nodes[2], g.nodes[g.clients.leader]), g.profile
+	faults := []func(){n.restart, n.pause, n.partition, n.partition, n.interruptAppend, n.cutRegistry, n.cutCatalog, n.jumpClock, n.commandRandomRestore}
 	for _, optional := range []struct {
 		isEnabled bool
 		inject    func()
 	}{
-		{p.wipe, w.deleteKeys}, {p.rollback, w.rollBack}, {p.emptyDisk, n.eraseDisk}, {p.oldDisk, n.restoreOldDisk},
-		{p.oldDisk, n.backUpDisk}, {p.corruptPart, n.losePart}, {p.assumeLost, n.commandRestore}, {p.loseJournals, w.loseJournals},
+		{p.wipe, g.deleteKeys}, {p.rollback, g.rollBack}, {p.silentRollback, g.rollBackSilently},
+		{p.emptyDisk, n.eraseDisk}, {p.oldDisk, n.returnSpareDisk}, {p.oldDisk, n.backUpDisk}, {p.corruptPart, n.losePart},
+		{p.assumeLost, n.forkWithout}, {p.assumeLost, n.commandRandomRestore}, {p.loseJournals, g.loseJournals},
+		{p.loseRows, n.loseRows}, {p.loseRows, n.returnLostFile},
 	} {
 		if optional.isEnabled {
 			faults = append(faults, optional.inject, optional.inject)
 		}
 	}
-	pick(w.random, faults...)()
+	pick(g.random, faults...)()
 }
 
-func (n *node) restart() {
+// scheduleFault calls inject after delay, unless the faults have stopped by then.
+func (w *world) scheduleFault(delay time.Duration, inject func()) {
+	w.schedule(delay, func() {
+		if w.hasFaults {
+			inject()
+		}
+	})
+}
+
+func (n *node) restart() { n.stopFor(n.getFaultDuration()) }
+
+func (n *node) stopFor(downtime time.Duration) {
 	n.crash()
-	n.schedule(n.getFaultDuration(), func() {
+	n.schedule(downtime, func() {
 		if n.process == nil {
-			n.start(false)
+			n.start()
 		}
 	})
 }
@@ -100,104 +102,85 @@ func (n *node) cutRegistry() {
 	}
 }
 
+func (n *node) cutCatalog() {
+	until := n.now + n.getFaultDuration()
+	n.log("%s cannot reach the catalog until %s", names[n.replica], until)
+	*pick(n.random, &n.catalogDownUntil, &n.catalogDownUntil, &n.catalog.downUntil) = until
+}
+
 // jumpClock moves a wall clock. The clock orders epochs once two disks and the registry have forgotten one,
 // so the schedules that can lose two disks keep their clocks.
 func (n *node) jumpClock() {
-	if p := n.profile; !p.emptyDisk && !p.oldDisk && !p.loseJournals {
-		n.clockOffset = n.randomDuration(2*time.Hour) - time.Hour
+	if !n.profile.damagesJournals() {
+		latest := &n.oracle.latestTimes[n.replica]
+		*latest, n.clockOffset = max(*latest, n.now+n.clockOffset), n.randomDuration(2*time.Hour)-time.Hour
 	}
 }
 
-func (n *node) commandRestore() {
-	p, command := n.process, &replication.RestoreCommand{FromParts: n.profile.loseJournals}
-	if n.profile.assumeLost && n.hasFaults {
-		command.AssumeLost = manifest.ReplicaSet(0).With(n.random.IntN(replicaCount))
-	}
-	n.log("restore command at %s: %+v", names[n.replica], command)
-	n.deliver(p, func() { p.machine.SetRestoreCommand(command) })
-	n.enqueueEvent(p, 2*time.Second, func() { p.machine.SetRestoreCommand(nil) })
-	n.submit(&replication.Request{Verify: true}, func(replication.Reply) {})
-}
-
-// mayLoseData reports whether the other disks hold everything that was promised. No protocol survives more.
-func (n *node) mayLoseData() bool {
-	if n.profile.mayFork {
-		return n.diskFaultCount == 0
-	}
-	return n.oracle.isHeldElsewhere(n)
-}
-
-func (n *node) replaceDisk(description string, change func()) {
-	if !n.mayLoseData() {
-		return
-	}
-	n.log("the disk of %s is %s", names[n.replica], description)
-	n.recordCoverage(description)
-	n.restart()
-	change()
-	n.generation, n.diskFaultAt = n.generation+1, n.now
-	n.diskFaultCount++
-}
-
-func (n *node) eraseDisk() {
-	if n.chance(0.7) {
-		n.replaceDisk("erased", func() { n.disk = newDisk() })
-	} else {
-		n.replaceDisk("left without its journal", func() { n.disk.eraseJournal() })
+// notifyWatches lets the watch of each node notice a change of the registry, or not.
+func (g *group) notifyWatches() {
+	for _, n := range g.nodes {
+		if p := n.process; g.chance(0.3) {
+			n.enqueueEvent(p, g.getLatency(), func() { p.machine.HandleRegistryChange() })
+		}
 	}
 }
 
-func (n *node) backUpDisk() { n.backups = append(n.backups, n.disk.copyDurable()) }
-
-func (n *node) restoreOldDisk() {
-	if len(n.backups) > 0 {
-		n.replaceDisk("an old copy", func() { n.disk = pick(n.random, n.backups...).copyDurable() })
+// deleteKeys removes one key, one subtree or everything.
+func (g *group) deleteKeys() {
+	switch stored := g.registry.listKeys(); {
+	case g.chance(0.2):
+		g.wipeEtcd()
+	case stored != nil && g.chance(0.2):
+		g.wipeRegistry(pick(g.random, stored...).Key)
+	default:
+		g.wipeRegistry(pick(g.random, "", "", "log/", "checkpoint/", "replicas/", registry.ClaimKey, registry.HeadKey))
 	}
+	g.notifyWatches()
 }
 
-// losePart destroys one part file under a running process, which finds out when it next reads the file.
-func (n *node) losePart() {
-	fileNames := slices.Sorted(maps.Keys(n.disk.files))
-	if len(fileNames) == 0 {
-		return
+func (w *world) pickEtcdBackup() etcdBackup {
+	history := w.etcd.history
+	if len(history) == 0 {
+		return w.backUpEtcd()
 	}
-	name := pick(n.random, fileNames...)
-	_, isPart := inventory.ParseFileName(name)
-	if isPart && !slices.ContainsFunc(n.disk.files[name], func(s share) bool { return !n.oracle.isShareHeldElsewhere(n, s.attemptID) }) {
-		n.log("%s loses %s", names[n.replica], name)
-		n.recordCoverage("lost part")
-		n.disk.rename(name, "")
-		n.disk.syncDirectory()
-		n.diskFaultAt = n.now
-		n.enqueueEvent(n.process, n.getFaultDuration(), n.checkFiles)
-	}
+	return history[len(history)-1-w.random.IntN(min(len(history), pick(w.random, 2, 6, len(history))))]
 }
 
-func (w *world) loseJournals() {
-	if w.diskFaultCount > 0 || !w.clients.hasGroupStarted {
-		return
+// rollBack restores a snapshot, or copies some or all keys of an earlier state back.
+func (g *group) rollBack() {
+	switch backup := g.pickEtcdBackup(); g.random.IntN(5) {
+	case 0:
+		g.copyKeysBack(backup, pick(g.random, 0.5, 1))
+	case 1:
+		g.wipeRegistry("")
+		g.copyKeysBack(backup, 1)
+	default:
+		g.restoreEtcd(backup, false)
 	}
-	w.diskFaultCount++
-	w.log("all journals are lost")
-	w.oracle.journalsLostAt = w.now
-	clear(w.oracle.refused)
-	for _, n := range w.nodes {
-		n.restart()
-		n.disk.eraseJournal()
-		n.generation++
-	}
+	g.notifyWatches()
+}
+
+func (g *group) rollBackSilently() {
+	g.restoreEtcd(g.pickEtcdBackup(), true)
+	g.notifyWatches()
 }
 
 func (w *world) stopFaults() {
 	w.log("the faults stop")
-	w.hasFaults, w.lossRate, w.slowRate, w.registry.afterWrite = false, 0, 0, nil
+	w.hasFaults, w.lossRate, w.slowRate, w.mergeDelay, w.catalog.downUntil = false, 0, 0, time.Millisecond, 0
+	for _, g := range w.groups {
+		g.registry.afterWrite = nil
+	}
 	w.runFor(10 * time.Millisecond) // Lets a fault that has been triggered happen.
-	w.isCut, w.registry.downUntil = [replicaCount][replicaCount]bool{}, [replicaCount]time.Duration{}
-	for _, n := range w.nodes {
-		if n.process == nil {
-			n.start(false)
-		} else if n.finishMerge != nil {
-			n.enqueueEvent(n.process, 3*time.Second, n.finishMerge) // A slow merge is a fault, and ends with the slow messages.
+	for _, g := range w.groups {
+		g.isCut, g.registry.downUntil = [replicaCount][replicaCount]bool{}, [replicaCount]time.Duration{}
+		g.startNodes()
+		for _, n := range g.nodes {
+			n.catalogDownUntil = 0
+			if n.finishMerge != nil {
+				n.enqueueEvent(n.process, 3*time.Second, n.finishMerge) // A slow merge is a fault, and ends with the slow messages.
+			}
 		}
 	}
 }

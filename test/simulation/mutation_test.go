@@ -1,5 +1,3 @@
-//go:build pending_port
-
 package simulation
 
 import (

@@ -1,14 +1,10 @@
-//go:build pending_port
-
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -20,14 +16,18 @@ var startTime = time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
 
 // node plays the part of package replica for one machine.
 type node struct {
-	*world
-	replica     int
-	disk        *disk
-	backups     []*disk
-	clockOffset time.Duration
+	*group
+	replica          int
+	disk             *disk
+	spareDisks       []*disk // Backups, and disks that were replaced.
+	clockOffset      time.Duration
+	catalogDownUntil time.Duration
 	// generation changes with the disk's content, so that what the previous disk has sent is not delivered.
-	generation  int
-	diskFaultAt time.Duration
+	generation      int
+	diskFaultAt     time.Duration
+	highestPromised manifest.Epoch // On any of its disks.
+	// unnoticedLosses holds the destroyed files that the process still counts on.
+	unnoticedLosses []namedFile
 	// Only scenarios set these faults.
 	syncDelay      time.Duration
 	messageDelay   time.Duration
@@ -38,24 +38,38 @@ type node struct {
 
 // process is the memory of a running node.
 type process struct {
-	id           manifest.ProcessID
-	machine      *replication.Group
-	pausedUntil  time.Duration
-	peers        [replicaCount]manifest.ProcessID
-	replies      map[uint64]func(replication.Reply)
-	isMerging    bool
-	finishMerge  func() // Of the last merge started. It has no effect once that has ended.
-	isSalvaging  bool
-	checkedIndex uint64 // The oracle has seen the entries up to it.
+	id             manifest.ProcessID
+	machine        *replication.Group
+	pausedUntil    time.Duration
+	peers          [replicaCount]manifest.ProcessID
+	replies        map[uint64]func(replication.Reply)
+	isMerging      bool
+	finishMerge    func() // Of the last merge started. It has no effect once that has ended.
+	mergeStartedAt time.Duration
+	isSalvaging    bool
+	// firstConfirmed is the node's copy of the catalog after the first confirmation of this process.
+	firstConfirmed    *catalogVersion
+	isConfirming      bool
+	lastCommand       *replication.RestoreCommand
+	registryRequestID uint64 // Of the last request.
+	processFacts
 }
 
 func (n *node) readClock() replication.Clock {
 	return replication.Clock{Elapsed: n.now, Wall: startTime.Add(n.now + n.clockOffset)}
 }
 
-func (n *node) start(isNewTable bool) {
+func (g *group) startNodes() {
+	for _, n := range g.nodes {
+		if n.process == nil {
+			n.start()
+		}
+	}
+}
+
+func (n *node) start() {
 	n.log("%s starts", names[n.replica])
-	disk := replication.Disk{Journal: n.disk.journal.load(), IsNewTable: isNewTable, SalvageCount: len(n.disk.salvage)}
+	disk := replication.Disk{Journal: n.disk.journal.load(), SalvageCount: len(n.disk.salvage)}
 	n.disk.syncDirectory()
 	for _, name := range slices.Sorted(maps.Keys(n.disk.files)) {
 		if file, isPart := inventory.ParseFileName(name); isPart {
@@ -75,7 +89,9 @@ func (n *node) start(isNewTable bool) {
 		Limits: n.limits, Blocks: n.disk, Random: n.random.Uint64,
 	}, disk, n.readClock())
 	n.process = p
-	n.deliver(p, func() {})
+	n.oracle.observeStart(n)
+	n.deliver(p, n.applyCatalog)
+	n.followCatalog()
 	n.scheduleTick(p)
 }
 
@@ -87,12 +103,13 @@ func (n *node) crash() {
 		}
 	}
 	n.process, n.disk = nil, n.disk.losePower(n.random)
+	n.oracle.observeLossNoticed(n)
 }
 
 func (n *node) scheduleTick(p *process) {
 	interval := tickInterval
-	if n.clients.isIdle {
-		interval *= 5 // Nothing but timeouts is left to wait for.
+	if n.isIdle {
+		interval *= 5
 	}
 	n.postStep(tickStep, p, interval/2+n.randomDuration(interval), func() {
 		previousPeers := p.peers
@@ -104,7 +121,7 @@ func (n *node) scheduleTick(p *process) {
 				}
 			}
 		}
-		p.machine.SetMayStartEmpty(!n.clients.hasGroupStarted)
+		n.followCatalog()
 		if p.peers != previousPeers || n.readClock().Elapsed >= p.machine.GetIdleDeadline() {
 			p.machine.Tick(p.peers)
 		}
@@ -136,12 +153,14 @@ func (n *node) perform(p *process, actions replication.Actions) {
 		n.log("%s: %s", names[n.replica], text)
 		n.recordCoverage(strings.Fields(text)[0])
 	}
+	n.oracle.observeApplied(n)
 	n.performFileActions(p, actions.Files)
-	if write := actions.Journal; write != nil {
+	if actions.Journal != nil {
+		write := &journalWrite{JournalWrite: *actions.Journal}
 		if write.Snapshot != nil {
 			n.disk.syncDirectory()
 		}
-		n.oracle.observeJournalWrite(n, write)
+		n.oracle.observeJournalWrite(n, actions.Journal)
 		if n.disk.writeJournal(write); write.NeedsSync {
 			n.postStep(journalSyncStep, p, n.getLatency()+n.syncDelay, func() {
 				n.disk.syncJournal(write)
@@ -149,7 +168,6 @@ func (n *node) perform(p *process, actions replication.Actions) {
 			})
 		}
 	}
-	n.oracle.observeApplied(n)
 	if actions.Registry != nil {
 		n.sendToRegistry(p, *actions.Registry)
 	}
@@ -167,28 +185,32 @@ func (n *node) perform(p *process, actions replication.Actions) {
 	if started := actions.Started; started != nil {
 		n.log("%s leads epoch %s: %+v", names[n.replica], started.Epoch, started.Decision)
 		n.recordCoverage(fmt.Sprint("source ", started.Decision.Source))
-		n.oracle.observeEpoch(started)
+		n.oracle.observeEpoch(n)
 	}
-	n.startTransfers(p, actions)
+	n.startTasks(p, actions)
 }
 
 func (n *node) performFileActions(p *process, actions inventory.Actions) {
 	d := n.disk
 	for _, activation := range actions.Activate {
-		if d.files[activation.Staged.FileName()] == nil {
+		name := activation.Staged.FileName()
+		if d.files[name] == nil {
 			n.enqueueEvent(p, 0, func() { p.machine.RemoveFile(activation.File) })
+			continue
 		}
-		d.rename(activation.Staged.FileName(), activation.File.FileName())
+		d.rename(name, activation.File.FileName())
 	}
-	for _, file := range actions.Salvage {
-		n.log("%s salvages %s", names[n.replica], file.FileName)
-		d.salvage[fmt.Sprint(n.sequence, file.FileName)] = salvagedFile{name: file.FileName, shares: d.files[file.FileName], dropFloor: file.DropFloor}
-		d.rename(file.FileName, "")
+	for _, name := range actions.Salvage {
+		n.log("%s salvages %s", names[n.replica], name)
+		if d.files[name] != nil {
+			d.salvage[name] = d.files[name]
+		}
+		d.rename(name, "")
 		d.syncDirectory()
 	}
-	for _, file := range actions.Detach {
-		n.oracle.observeDetach(n, file)
-		d.detached = append(slices.Clip(d.detached), salvagedFile{name: file.FileName(), shares: d.files[file.FileName()]})
+	for _, file := range actions.Quarantine {
+		n.oracle.observeQuarantine(n, file)
+		d.quarantined = append(slices.Clip(d.quarantined), namedFile{file.FileName(), d.files[file.FileName()]})
 		d.rename(file.FileName(), "")
 	}
 	for _, name := range actions.Remove {
@@ -232,221 +254,4 @@ func (n *node) submit(request *replication.Request, respond func(replication.Rep
 // isReachable reports whether a transfer from peer succeeds.
 func (n *node) isReachable(peer *node) bool {
 	return peer == n || peer.isRunning() && !n.isCut[n.replica][peer.replica] && !n.isCut[peer.replica][n.replica]
-}
-
-func (n *node) startTransfers(p *process, actions replication.Actions) {
-	if actions.CheckFiles {
-		n.enqueueEvent(p, n.getLatency(), func() {
-			n.checkFiles()
-			p.machine.HandleFilesChecked()
-		})
-	}
-	if request := actions.FetchSnapshot; request != nil {
-		n.postStep(snapshotStep, p, n.getLatency(), func() { n.fetchSnapshot(p, *request) })
-	}
-	if request := actions.RebuildIndex; request != nil {
-		n.enqueueEvent(p, n.getLatency(), func() {
-			repeated, err := n.rebuildIndex(request)
-			p.machine.HandleIndexRebuilt(request.Epoch, repeated, err)
-		})
-	}
-	for fetch := p.machine.StartFetch(); fetch != nil; fetch = p.machine.StartFetch() {
-		n.postStep(fetchStep, p, n.getLatency(), func() { n.fetchFiles(p, fetch) })
-	}
-	if !p.isMerging && p.machine.Inventory().HasMerges() {
-		p.isMerging = true
-		n.postStep(mergeStep, p, n.getLatency(), func() { n.mergeFiles(p) })
-	}
-	if len(n.disk.salvage) > 0 && !p.isSalvaging && p.machine.GetStatus().IsCaughtUp {
-		p.isSalvaging = true
-		n.enqueueEvent(p, n.getLatency(), func() { n.replaySalvage(p) })
-	}
-}
-
-func (n *node) checkFiles() {
-	for _, file := range n.machine.Inventory().ListFiles() {
-		n.readFile(file)
-	}
-}
-
-// readFile returns nil, and reports the loss, if file is not on the disk.
-func (n *node) readFile(file inventory.File) []share {
-	shares, p := n.disk.files[file.FileName()], n.process
-	if shares == nil {
-		n.enqueueEvent(p, 0, func() {
-			if n.disk.files[file.FileName()] == nil {
-				p.machine.RemoveFile(file)
-			}
-		})
-	}
-	return shares
-}
-
-func (n *node) addFile(p *process, file inventory.File, shares []share) {
-	var rowCount, attemptID uint64
-	for _, s := range shares {
-		rowCount, attemptID = rowCount+s.rowCount, attemptID+s.attemptID
-	}
-	if rowCount != file.RowCount || attemptID != file.AttemptIDSum {
-		n.fail("the content of %s does not match its name", file.FileName())
-	}
-	n.log("%s adds %s", names[n.replica], file.FileName())
-	n.disk.createFile(file.FileName(), shares)
-	p.machine.AddFile(file)
-}
-
-func (n *node) fetchFiles(p *process, fetch *replication.Fetch) {
-	source, isEmpty := n.nodes[fetch.From], true
-	for _, requested := range fetch.RequestedRanges {
-		if !n.isReachable(source) {
-			break
-		}
-		for _, file := range source.machine.Inventory().SelectFiles(source.machine.Manifest(), requested) {
-			if shares := source.readFile(file); shares != nil {
-				n.recordCoverage("fetch")
-				isEmpty = false
-				n.enqueueEvent(p, n.getLatency(), func() { n.addFile(p, file, shares) })
-			}
-		}
-	}
-	if isEmpty && n.isReachable(source) {
-		for _, requested := range fetch.RequestedRanges {
-			n.extractMissing(p, requested)
-		}
-	}
-	n.enqueueEvent(p, 5*time.Millisecond+n.getLatency(), func() { p.machine.FinishFetch(fetch) })
-}
-
-// extractMissing takes the rows of requested from the files that match no expected part.
-func (n *node) extractMissing(p *process, requested inventory.RequestedRange) {
-	sources := slices.Clone(n.disk.detached)
-	for _, name := range slices.Sorted(maps.Keys(n.disk.salvage)) {
-		sources = append(sources, n.disk.salvage[name])
-	}
-	for _, orphan := range p.machine.Inventory().ListOrphans(requested.Range.Partition) {
-		sources = append(sources, salvagedFile{name: orphan.FileName(), shares: n.disk.files[orphan.FileName()]})
-	}
-	for _, source := range sources {
-		file, isPart := inventory.ParseFileName(source.name)
-		extraction, isPossible := inventory.NewExtraction(file, requested)
-		if !isPart || !isPossible {
-			continue
-		}
-		shares := slices.DeleteFunc(slices.Clone(source.shares), func(s share) bool {
-			return !extraction.AddInsert(p.machine.Manifest(), n.disk.journal.blocks[s.block.ID], s.block.ContentHash, s.rowCount, s.attemptID)
-		})
-		if target, isUseful := extraction.GetTarget(); isUseful {
-			n.log("%s extracts %s from %s", names[n.replica], target.FileName(), source.name)
-			n.recordCoverage("extraction")
-			n.enqueueEvent(p, n.getLatency(), func() { n.addFile(p, target, shares) })
-		}
-	}
-}
-
-func (n *node) mergeFiles(p *process) {
-	var shares []share
-	var target inventory.File
-	if merges := p.machine.Inventory().ListMerges(); len(merges) > 0 {
-		job := pick(n.random, merges...)
-		target = job.Target
-		for _, source := range job.Sources {
-			content := n.readFile(source)
-			if content == nil {
-				shares = nil
-				break
-			}
-			shares = append(shares, content...)
-		}
-	}
-	p.finishMerge = sync.OnceFunc(func() {
-		if p.isMerging = false; shares != nil {
-			n.recordCoverage("merge")
-			n.addFile(p, target, shares)
-		}
-	})
-	n.enqueueEvent(p, n.getLatency()*20, p.finishMerge)
-}
-
-func (n *node) fetchSnapshot(p *process, request replication.SnapshotRequest) {
-	var snapshot *manifest.Manifest
-	if source := n.nodes[request.From]; n.isReachable(source) && !source.failsSnapshots && source.machine.GetSnapshot(request.Epoch) != nil {
-		var err error
-		if snapshot, err = manifest.Decode(source.machine.Manifest().Encode()); err != nil {
-			n.fail("a manifest does not decode: %v", err)
-		}
-		write := &replication.JournalWrite{}
-		for _, records := range source.disk.journal.blocks {
-			for _, record := range records {
-				if record.Position.Index > request.Known.Index || !snapshot.Contains(request.Known) {
-					write.Blocks = append(write.Blocks, record)
-				}
-			}
-		}
-		n.disk.writeJournal(write)
-	}
-	n.postStep(snapshotEndStep, p, n.getLatency(), func() { p.machine.HandleSnapshot(request, snapshot) })
-}
-
-func (n *node) rebuildIndex(request *replication.IndexRequest) (repeated []manifest.Range, err error) {
-	write := &replication.JournalWrite{}
-	for replica, files := range request.Files {
-		for _, file := range files {
-			source := n.nodes[replica]
-			if !n.isReachable(source) || source.readFile(file) == nil {
-				return nil, errors.New("a file is not available")
-			}
-			for _, s := range source.readFile(file) {
-				write.Blocks = append(write.Blocks, manifest.BlockWrite{
-					ID: s.block.ID, ContentHash: s.block.ContentHash, Position: file.Position(),
-					Partitions: []string{s.partition}, PartitionCount: s.block.PartitionCount,
-				})
-			}
-		}
-	}
-	if n.disk.writeJournal(write); request.Rebuilt != nil {
-		for _, records := range n.disk.journal.blocks {
-			repeated = append(repeated, request.Rebuilt.ListRepeatedParts(records)...)
-		}
-	}
-	return repeated, nil
-}
-
-// replaySalvage offers the salvaged inserts to the group, in batches.
-func (n *node) replaySalvage(p *process) {
-	fileNames := slices.Sorted(maps.Keys(n.disk.salvage))
-	var inserts []*insert
-	for _, name := range fileNames {
-		file := n.disk.salvage[name]
-		for _, s := range file.shares {
-			index := slices.IndexFunc(inserts, func(other *insert) bool { return other.block == s.block })
-			if index < 0 {
-				index, inserts = len(inserts), append(inserts, &insert{block: s.block})
-			}
-			if target := inserts[index]; !p.machine.Manifest().HasDropSince(s.partition, file.dropFloor) && !slices.Contains(target.partitions, s.partition) {
-				target.partitions, target.salvaged = append(target.partitions, s.partition), append(target.salvaged, s)
-				target.dropFloors = append(target.dropFloors, file.dropFloor)
-			}
-		}
-	}
-	inserts = slices.DeleteFunc(inserts, func(i *insert) bool { return i.salvaged == nil })
-	var replayNext func()
-	replayNext = func() {
-		if len(inserts) == 0 {
-			for _, name := range fileNames {
-				delete(n.disk.salvage, name)
-			}
-			p.machine.FinishSalvage(len(fileNames))
-			p.isSalvaging = false
-			return
-		}
-		batch := inserts[:min(len(inserts), pick(n.random, 1, 4))]
-		n.attemptInserts(batch, func(isDone bool) {
-			if inserts = inserts[len(batch):]; isDone {
-				n.enqueueEvent(p, 0, replayNext)
-			} else {
-				n.enqueueEvent(p, 200*time.Millisecond, func() { p.isSalvaging = false })
-			}
-		})
-	}
-	replayNext()
 }

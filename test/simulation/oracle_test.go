@@ -1,9 +1,6 @@
-//go:build pending_port
-
 package simulation
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -14,48 +11,85 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
-// rowKey names the rows of one client insert in one partition, whichever attempt wrote them.
-type rowKey struct {
-	block     replication.Block
-	partition string
-}
-
-// loggedShare is the life of a share in the agreed log.
-type loggedShare struct {
-	key          rowKey
-	attemptID    uint64
-	position     manifest.Position
-	droppedIndex uint64 // 0 while it is live.
-	droppedAt    time.Duration
-	isVoided     bool
-}
-
-// oracle checks the promises against its own model of the log. It does not use manifest.Apply.
+// oracle checks the promises of one group. This file checks which histories are committed, model_test.go what each
+// history holds, and oracle_rows_test.go what the clients were told.
 type oracle struct {
-	*world
-	entries    map[manifest.Position]*manifest.Entry // Every entry that has been in the registry.
-	agreed     []*manifest.Entry                     // The entries that any replica has applied.
-	logged     []*loggedShare
-	partShares map[uint64][]share // The content of each part that was built, by its digest.
-	version    uint64
-	detached   map[string]uint64
-	isDropped  map[string]bool // Partitions that have had a drop on any branch.
+	*group
+	histories map[historyKey]*history
+	positions map[manifest.Position]*history // The entries that have been in the registry.
+	processes map[manifest.ProcessID]*processFacts
+	contents  map[uint64][]insertRecord // Of each file that was built, by its attempt ID sum.
+	rows      map[rowKey]*rowFacts
 
-	saved             map[rowKey]bool
-	refused           map[uint64]bool // By digest.
-	journalsLostAt    time.Duration
-	acknowledgedIndex uint64
-	committedPosition manifest.Position
+	// final is the applied history with the highest position, and acknowledged the highest that a client has learned.
+	final, acknowledged *history
+	// completedVersion is the highest table version that the group has confirmed to a statement.
+	completedVersion uint64
+	latestTimes      [replicaCount]time.Duration // The most that each wall clock showed before it was last set.
+
+	flags     replication.RestoreCommand // The union of the operator's commands.
+	hasForked bool
+	// hasRevivedLeader says that a silent rollback has let a deposed leader vouch for an old disk.
+	hasRevivedLeader bool
+	// hasForgottenCreation says that a replica has lost its journal before the catalog recorded the start of the group.
+	hasForgottenCreation bool
 }
 
-func newOracle(w *world) *oracle {
+// historyKey omits the epoch, which an entry does not state of its predecessor.
+type historyKey struct {
+	index uint64
+	hash  manifest.Hash
+}
+
+// processFacts is what the oracle knows of a process.
+type processFacts struct {
+	diskID     uint64
+	diskState  diskState // At the start.
+	isVerified bool
+	// verifiedAfter is the last epoch for which the process can have reported before it was verified.
+	verifiedAfter manifest.Epoch
+	applied       *history
+	// The state of the registry at the last read of all keys.
+	readDamage     registryDamage
+	readFaultCount int
+}
+
+func newOracle(g *group) *oracle {
+	root := &history{model: &model{}}
 	return &oracle{
-		world: w, entries: map[manifest.Position]*manifest.Entry{}, detached: map[string]uint64{},
-		isDropped: map[string]bool{}, saved: map[rowKey]bool{}, refused: map[uint64]bool{}, partShares: map[uint64][]share{},
+		group: g, histories: map[historyKey]*history{{}: root}, positions: map[manifest.Position]*history{}, final: root, acknowledged: root,
+		processes: map[manifest.ProcessID]*processFacts{}, contents: map[uint64][]insertRecord{}, rows: map[rowKey]*rowFacts{},
 	}
 }
 
-func (o *oracle) observeRegistryWrite(transaction *registry.Transaction, previous map[string][]byte) {
+func (o *oracle) observeStart(n *node) {
+	if journal := &n.disk.journal; !journal.exists || journal.state.Recovering {
+		n.disk.state = emptyDisk
+	}
+	n.processFacts = processFacts{diskID: n.disk.id, diskState: n.disk.state, applied: o.histories[historyKey{}]}
+	o.processes[n.id] = &n.processFacts
+}
+
+func (o *oracle) observeNewGroup(n *node) {
+	o.hasForgottenCreation = o.hasForgottenCreation || n.generation > 0
+}
+
+func (o *oracle) observeCommand(command *replication.RestoreCommand) {
+	o.flags.AssumeLost, o.flags.FromParts = o.flags.AssumeLost|command.AssumeLost, o.flags.FromParts || command.FromParts
+}
+
+func (o *oracle) observeFullRead(p *process) {
+	p.readDamage, p.readFaultCount = o.registry.damage, o.registry.faultCount
+	if !p.readDamage.isSilent || !p.machine.GetStatus().IsLeader {
+		return
+	}
+	o.hasRevivedLeader = o.hasRevivedLeader || slices.ContainsFunc(o.nodes[:], func(n *node) bool {
+		return n.disk.state == oldDisk && n.highestPromised > p.machine.GetVoteReport().Promised
+	})
+}
+
+// observeProposals returns the histories that end with the entries of transaction, which p is about to send.
+func (o *oracle) observeProposals(p *process, transaction *registry.Transaction) (proposed []*history) {
 	for _, put := range transaction.Puts {
 		if !strings.HasPrefix(put.Key, "log/") {
 			continue
@@ -67,294 +101,219 @@ func (o *oracle) observeRegistryWrite(transaction *registry.Transaction, previou
 			o.fail("key %s does not decode: %v %v", put.Key, err, decodeError)
 		}
 		for _, entry := range entries {
-			o.observeLogged(entry)
-		}
-	}
-	if transaction.Purpose != registry.PurposeRestore && len(transaction.Deletes) > 0 {
-		before := registryServer{keys: previous}
-		if problem := registry.ReadImage(o.registry.list()).Problem; problem != nil && registry.ReadImage(before.list()).Problem == nil {
-			// A key that was destroyed while unused, and then reused, is not the leader's doing.
-			if !o.profile.wipe {
-				o.fail("a leader's trim left the registry incomplete: %v", problem)
+			key := historyKey{entry.Position.Index, entry.Head().Hash}
+			if o.histories[key] == nil {
+				o.histories[key] = o.createHistory(p, entry)
 			}
+			proposed = append(proposed, o.histories[key])
 		}
 	}
+	return proposed
 }
 
-func (o *oracle) listShares(entry *manifest.Entry) (shares []share) {
-	if entry.Insert != nil {
-		for _, part := range entry.Insert.Parts {
-			shares = append(shares, o.partShares[part.AttemptIDSum]...)
+func (o *oracle) createHistory(p *process, entry *manifest.Entry) *history {
+	index := entry.Position.Index
+	parentKey := historyKey{index - 1, entry.PreviousHash}
+	if o.histories[parentKey] == nil {
+		if !o.flags.FromParts {
+			o.fail("entry %s follows no known history, without --from-parts", entry.Position)
+		}
+		o.histories[parentKey] = &history{head: manifest.Head{Position: manifest.Position{Index: index - 1}}}
+	}
+	parent := o.histories[parentKey]
+	h := &history{parent: parent, entry: entry, head: entry.Head(), forkIndex: parent.forkIndex}
+	h.isBeforeStart = !o.catalog.committed.tables[o.shard-1].IsStarted
+	if entry.EpochStart != nil && o.mayLoseEntries(h, p.readDamage) {
+		h.forkIndex = index
+	}
+	return h
+}
+
+// mayLoseEntries is the fault model. It reports whether the epoch that start begins may lack committed entries.
+func (o *oracle) mayLoseEntries(start *history, damage registryDamage) bool {
+	var counts [oldDisk + 1]int
+	for replica, id := range start.entry.EpochStart.Processes {
+		if reporter := o.processes[id]; reporter != nil {
+			counts[o.getReportedState(reporter, replica, start)]++
 		}
 	}
-	return shares
+	reportCount, assumedLost := counts[intactDisk]+counts[emptyDisk]+counts[oldDisk], start.entry.EpochStart.AssumedLost
+	switch {
+	case counts[intactDisk] >= 2 || damage == registryDamage{}:
+		return false
+	case assumedLost != 0:
+		return assumedLost&^o.flags.AssumeLost == 0
+	case start.parent.entry == nil && start.parent.getIndex() > 0: // The history was derived from part files.
+		return reportCount == replicaCount
+	case damage.isSilent:
+		return counts[oldDisk] > 0 || reportCount == replicaCount
+	}
+	return reportCount == replicaCount && counts[emptyDisk] <= 1
 }
 
-func (o *oracle) observeLogged(entry *manifest.Entry) {
-	if earlier := o.entries[entry.Position]; earlier != nil && earlier.Head() != entry.Head() {
-		o.fail("two entries were logged at position %s", entry.Position)
+// getReportedState returns the state of the disk with which reporter took part in start. A disk that the adopted
+// history has replaced is as recognizable as an empty one.
+func (o *oracle) getReportedState(reporter *processFacts, replica int, start *history) diskState {
+	if reporter.diskState == intactDisk || reporter.isVerified && start.head.Position.Epoch > reporter.verifiedAfter {
+		return intactDisk
 	}
-	o.entries[entry.Position] = entry
-	if slices.ContainsFunc(o.listShares(entry), func(s share) bool { return o.refused[s.attemptID] }) {
-		o.fail("a refused attempt was logged at %s", entry.Position)
+	for h := start.parent; h.entry != nil; h = h.parent {
+		if earlier := h.entry.EpochStart; earlier != nil && !slices.Contains(earlier.Processes[:], 0) {
+			if o.processes[earlier.Processes[replica]].diskID != reporter.diskID {
+				return emptyDisk
+			}
+			break
+		} else if earlier != nil && earlier.AssumedLost != 0 && earlier.Processes[replica] != 0 {
+			break
+		}
 	}
-	for _, r := range entry.Drop {
-		o.isDropped[r.Partition] = true
-	}
-	if change := entry.Change; change != nil && change.Operation == manifest.DropPartition {
-		for _, partition := range partitions {
-			o.isDropped[partition] = o.isDropped[partition] || change.Partition == "" || change.Partition == partition
+	return reporter.diskState
+}
+
+func (o *oracle) observeLogged(logged []*history) {
+	for _, h := range logged {
+		if earlier := o.positions[h.head.Position]; earlier != nil && earlier != h {
+			o.fail("two entries were logged at position %s", h)
+		}
+		o.positions[h.head.Position] = h
+		if h.entry.Insert == nil {
+			continue
+		}
+		for _, part := range h.entry.Insert.Parts {
+			for _, record := range o.contents[part.AttemptIDSum] {
+				record.isLogged = true
+				o.checkRefusal(record.share)
+			}
 		}
 	}
 }
 
 func (o *oracle) observeJournalWrite(n *node, write *replication.JournalWrite) {
+	n.highestPromised = max(n.highestPromised, write.State.Promised)
 	for _, entry := range write.Entries {
-		if o.entries[entry.Position] == nil {
+		if o.positions[entry.Position] == nil {
 			o.fail("%s journals entry %s, which has never been in the registry", names[n.replica], entry.Position)
 		}
 	}
 }
 
-// observeEpoch checks that an adopted history is not behind what is committed.
-func (o *oracle) observeEpoch(started *replication.EpochReport) {
-	if !o.profile.mayFork && started.Epoch > o.committedPosition.Epoch && started.Decision.Adopted.Index < o.committedPosition.Index {
-		o.fail("epoch %s adopts position %s, but %s is final", started.Epoch, started.Decision.Adopted, o.committedPosition)
+// observeEpoch checks that the history which leader has adopted is not behind what is committed.
+func (o *oracle) observeEpoch(leader *node) {
+	if start := o.positions[leader.machine.GetVoteReport().Last]; start.isLaterThan(o.final) && !o.maySupersede(start, o.final) {
+		o.fail("epoch %s adopts position %s, but %s is final", start.head.Position.Epoch, start.parent, o.final)
 	}
 }
 
-// observeApplied checks that all replicas apply one sequence of entries.
+func (o *oracle) maySupersede(later, earlier *history) bool {
+	hasNoInsert := earlier.model.clock.Count == 0 && earlier.isBeforeStart
+	return later.maySupersede(earlier) || o.hasRevivedLeader || o.hasForgottenCreation && hasNoInsert
+}
+
+// observeApplied follows each event of n.
 func (o *oracle) observeApplied(n *node) {
+	if !n.isVerified && n.machine.GetVoteReport().State == replication.Verified {
+		n.isVerified, n.verifiedAfter, n.disk.state = true, n.machine.GetVoteReport().Promised, intactDisk
+	}
 	state := n.machine.Manifest()
-	if o.profile.mayFork || state.Index() == n.checkedIndex {
+	if state.Head.Hash == n.applied.head.Hash && state.Index() == n.applied.getIndex() {
 		return
 	}
-	n.checkedIndex = state.Index()
-	for index := uint64(len(o.agreed)) + 1; index <= state.Index(); index++ {
-		entry := o.entries[manifest.Position{Epoch: state.GetEpoch(index), Index: index}]
-		if index > 1 && !entry.Follows(o.agreed[index-2].Head()) {
-			o.fail("%s applies entry %s, which does not follow the final entry %s", names[n.replica], entry.Position, o.agreed[index-2].Position)
-		}
-		o.agreed, o.committedPosition = append(o.agreed, entry), entry.Position
-		o.applyToModel(entry)
+	n.applied = o.histories[historyKey{state.Index(), state.Head.Hash}]
+	if n.applied.entry == nil && n.applied.model == nil {
+		n.applied.head, n.applied.model = state.Head, o.createRebuiltModel(state)
 	}
-	if state.Index() > 0 && o.agreed[state.Index()-1].Head() != state.Head {
-		o.fail("%s has applied %s, but %s is final at that index", names[n.replica], state.Head.Position, o.agreed[state.Index()-1].Position)
+	o.commitHistory(n, n.applied)
+}
+
+// commitHistory checks that all replicas apply one sequence of entries, unless the fault model allows a fork.
+func (o *oracle) commitHistory(n *node, h *history) {
+	if h.model != nil {
+		return
+	}
+	o.computeModel(h)
+	later, earlier := h, o.final
+	if earlier.isLaterThan(later) {
+		later, earlier = earlier, later
+	}
+	if !o.maySupersede(later, earlier) {
+		o.fail("%s has applied %s, but %s is final", names[n.replica], h, o.final)
+	}
+	if !later.contains(earlier) {
+		o.log("the history forks: %s supersedes %s", later, earlier)
+		o.recordCoverage("fork")
+		if o.hasForked {
+			o.recordCoverage("repeated fork")
+		}
+		o.hasForked = true
+	}
+	o.final = later
+}
+
+func (o *oracle) computeModel(h *history) {
+	if h.model == nil {
+		o.computeModel(h.parent)
+		h.model = o.applyEntry(h.parent.model, h.entry)
 	}
 }
 
-func (o *oracle) applyToModel(entry *manifest.Entry) {
-	index := entry.Position.Index
-	for _, s := range o.listShares(entry) {
-		key := rowKey{s.block, s.partition}
-		for _, other := range o.logged {
-			if other.droppedIndex == 0 && other.key.block.ID == s.block.ID && (other.key == key || other.key.block != s.block) {
-				o.fail("block %x is in the log twice: at %s and at %s", s.block.ID[:2], other.position, entry.Position)
-			}
-		}
-		o.logged = append(o.logged, &loggedShare{key: key, attemptID: s.attemptID, position: entry.Position})
+// getAgreedTime returns the latest time that two wall clocks have shown.
+func (o *oracle) getAgreedTime() time.Duration {
+	times := o.latestTimes
+	for replica, n := range o.nodes {
+		times[replica] = max(times[replica], o.now+n.clockOffset)
 	}
-	if change := entry.Change; change != nil {
-		if change.PreviousVersion != o.version || change.Version != o.version+1 {
-			o.fail("operation %d was logged after operation %d", change.Version, o.version)
-		}
-		o.version = change.Version
-		for _, partition := range partitions {
-			if change.Partition == "" || change.Partition == partition {
-				o.applyOperation(change.Operation, partition, index)
-			}
-		}
-	}
-	for _, r := range slices.Concat(entry.Drop, entry.Void) {
-		// Such an entry has no effect if a merge has overtaken it, which the tombstone tells.
-		if o.hasTombstone(r, index) {
-			o.removeShares(r, index, entry.Void != nil)
-		}
+	slices.Sort(times[:])
+	return times[1]
+}
+
+func (o *oracle) observeQuarantine(n *node, file inventory.File) {
+	o.log("%s quarantines %s", names[n.replica], file.FileName())
+	if !o.hasForked {
+		o.fail("%s quarantines %s, although the history has not forked", names[n.replica], file.FileName())
 	}
 }
 
-func (o *oracle) hasTombstone(r manifest.Range, index uint64) bool {
-	state := manifest.New()
-	for _, entry := range o.agreed[:index] {
-		state.Apply(entry)
+// checkConfirmedRead checks the position of a read that began after acknowledged and completedVersion were known.
+func (o *oracle) checkConfirmedRead(confirmed, acknowledged *history, completedVersion uint64) {
+	o.recordCoverage("confirmed read")
+	if !o.maySupersede(confirmed, acknowledged) {
+		o.fail("a confirmed read is at %s, but %s was acknowledged before it", confirmed, acknowledged)
 	}
-	_, found := state.Partitions[r.Partition].FindTombstone(r.Min, r.Max)
-	return found
-}
-
-func (o *oracle) applyOperation(operation manifest.Operation, partition string, index uint64) {
-	switch operation {
-	case manifest.DropPartition:
-		o.recordCoverage("drop")
-		o.removeShares(manifest.Range{Partition: partition, Min: o.detached[partition] + 1, Max: index}, index, false)
-	case manifest.DetachPartition:
-		o.detached[partition] = index
-	case manifest.AttachPartition:
-		o.detached[partition] = 0
+	if m := confirmed.model; m.clock.Count > 0 || m.isRebuilt { // A group that has never had rows is right at any version.
+		o.checkVersion("a confirmed read", m.version, completedVersion)
 	}
 }
 
-func (o *oracle) removeShares(r manifest.Range, index uint64, isVoid bool) {
-	for _, s := range o.logged {
-		if s.droppedIndex == 0 && r.Overlaps(s.key.partition, s.position.Index, s.position.Index) {
-			s.droppedIndex, s.droppedAt, s.isVoided = index, o.now, isVoid
-			if !isVoid {
-				delete(o.saved, s.key)
-			}
-		}
+func (o *oracle) checkVersion(subject string, version, completedVersion uint64) {
+	if version < completedVersion && !o.hasRevivedLeader {
+		o.fail("%s is at table version %d, but version %d was complete before it", subject, version, completedVersion)
 	}
 }
 
-func (o *oracle) observeAcknowledgement(reply replication.Reply) {
-	if reply.Outcome == replication.Done {
-		o.acknowledgedIndex = max(o.acknowledgedIndex, reply.Position.Index)
-	}
-}
-
-func (o *oracle) observeOutcome(i *insert, shares []share, isConflict bool, reply replication.Reply, startedAt time.Duration) {
-	switch reply.Outcome {
-	case replication.Unknown:
-		o.recordCoverage("unknown")
-	case replication.Refused, replication.Outdated:
-		for _, s := range shares {
-			// A replay reuses the digests of another attempt. An attempt from before all journals were lost may return.
-			if i.salvaged != nil || startedAt < o.journalsLostAt {
-				continue
-			}
-			o.refused[s.attemptID] = true
-			for _, entry := range o.entries {
-				if slices.Contains(o.listShares(entry), s) {
-					o.fail("the attempt logged at %s was refused", entry.Position)
-				}
-			}
-		}
-	case replication.Done:
-		o.observeAcknowledgement(reply)
-		if !isConflict {
-			o.observeSaved(i, reply.Position, startedAt)
-		}
-	}
-}
-
-func (o *oracle) observeSaved(i *insert, position manifest.Position, startedAt time.Duration) {
-	o.recordCoverage("saved")
-	var attemptIDs []uint64
-	for _, partition := range i.partitions {
-		key := rowKey{i.block, partition}
-		if o.profile.mayFork {
-			o.saved[key] = true
-			continue
-		}
-		var last *loggedShare
-		for _, s := range o.logged {
-			if s.key == key {
-				last = s
-			}
-		}
-		switch {
-		case last != nil && last.droppedIndex == 0 && last.position.Index <= position.Index:
-			o.saved[key], attemptIDs = true, append(attemptIDs, last.attemptID)
-		case last == nil && i.salvaged == nil || last != nil && last.droppedIndex != 0 && last.droppedAt < startedAt && i.salvaged == nil:
-			o.fail("block %x was acknowledged without its rows in partition %s", i.block.ID[:2], partition)
-		}
-	}
-	holderCount := 0
-	for _, n := range o.nodes {
-		holds := n.disk.durableJournal.contains(position) &&
-			!slices.ContainsFunc(attemptIDs, func(attemptID uint64) bool {
-				return !n.disk.hasDurableShare(attemptID, func(string) bool { return true })
-			})
-		// A replica that has lost data recently may have confirmed before that, or not have noticed it yet.
-		if holds || n.diskFaultAt != 0 && n.diskFaultAt > startedAt-10*time.Second {
-			holderCount++
-		}
-	}
-	if holderCount < 2 && !o.profile.mayFork {
-		o.fail("block %x was acknowledged at %s with %d durable holders", i.block.ID[:2], position, holderCount)
-	}
-}
-
-// isHeldElsewhere reports whether the disks other than that of n have the committed log and every saved row.
-func (o *oracle) isHeldElsewhere(n *node) bool {
-	hasLog := o.committedPosition.Index == 0
-	for _, other := range o.nodes {
-		hasLog = hasLog || other != n && !other.disk.durableJournal.state.Recovering && other.disk.durableJournal.contains(o.committedPosition)
-	}
-	return hasLog && !slices.ContainsFunc(o.logged, func(s *loggedShare) bool {
-		return o.saved[s.key] && (s.droppedIndex == 0 || s.isVoided) && !o.isShareHeldElsewhere(n, s.attemptID)
-	})
-}
-
-func (o *oracle) isShareHeldElsewhere(n *node, attemptID uint64) bool {
-	index := slices.IndexFunc(o.logged, func(s *loggedShare) bool { return s.attemptID == attemptID && s.droppedIndex == 0 })
-	return index >= 0 && slices.ContainsFunc(o.nodes[:], func(other *node) bool {
-		return other != n && other.disk.hasDurableShare(attemptID, func(name string) bool {
-			// A staged file means nothing without its entry.
-			file, isPart := inventory.ParseFileName(name)
-			if isPart && other.process != nil && !slices.Contains(other.machine.Inventory().ListFiles(), file) {
-				return false // Its removal only waits for a sync, because a merged file has replaced it.
-			}
-			return (isPart || slices.ContainsFunc(other.disk.durableJournal.entries, func(entry *manifest.Entry) bool {
-				return entry.Position == o.logged[index].position
-			})) && other.disk.files[name] != nil
-		})
-	})
-}
-
-func (o *oracle) observeDetach(n *node, file inventory.File) {
-	o.log("%s detaches %s", names[n.replica], file.FileName())
-	if !o.profile.mayFork {
-		o.fail("%s detaches %s, although the history has not forked", names[n.replica], file.FileName())
-	}
-}
-
-// readServed returns the shares that n serves up to index, or false if a file is lost.
-func (n *node) readServed(index uint64) (shares []share, isWhole bool) {
-	for _, partition := range partitions {
-		served, _ := n.machine.Inventory().GetServed(partition)
-		for _, file := range served {
-			if file.Max > index {
-				continue
-			}
-			content := n.readFile(file)
-			if content == nil {
-				return nil, false
-			}
-			shares = append(shares, content...)
-		}
-	}
-	return shares, true
-}
-
-// checkRead checks that the snapshot of n has exactly the rows of the log up to its index, each once.
+// checkRead checks that the snapshot of n, stale or not, has exactly the visible rows of its history up to its index.
 func (o *oracle) checkRead(n *node) {
-	if o.profile.mayFork || !n.isRunning() {
+	if !n.isRunning() || n.applied.model.version == 0 {
 		return
 	}
 	index, err := n.machine.GetReadableIndex()
-	if err != nil {
-		return
-	}
-	shares, isWhole := n.readServed(index)
-	if !isWhole {
+	contents, isWhole := n.readFiles(n.listAttachedFiles(index))
+	if err != nil || !isWhole {
 		return
 	}
 	o.recordCoverage("read")
-	state, counts := n.machine.Manifest(), map[uint64]int{}
-	for _, s := range shares {
-		counts[s.attemptID]++
+	// Attempt IDs are random, so equal sums mean equal sets.
+	var servedCount, expectedCount int
+	var difference uint64
+	for _, records := range contents {
+		servedCount, difference = servedCount+len(records), difference+describePart(records).AttemptIDSum
 	}
-	for _, s := range o.logged {
-		if s.position.Index > index || s.droppedIndex != 0 && s.droppedIndex <= state.Index() {
-			continue
+	for s := range n.applied.model.iterateShares {
+		if s.index <= index && !n.applied.model.isDetached(s) {
+			expectedCount, difference = expectedCount+1, difference-s.attemptID
 		}
-		isDetached := s.position.Index <= state.Partitions[s.key.partition].DetachedThrough
-		if count := counts[s.attemptID]; count != 1 && !isDetached {
-			o.fail("%s serves the rows logged at %s in partition %s %d times, in a snapshot at index %d", names[n.replica], s.position, s.key.partition, count, index)
-		}
-		delete(counts, s.attemptID)
 	}
-	if len(counts) > 0 {
-		o.fail("%s serves rows that are dropped or not logged, with digests %x", names[n.replica], slices.Sorted(maps.Keys(counts)))
+	if difference != 0 {
+		o.fail("%s serves other rows than its history %s has at index %d: %d row sets, expected %d",
+			names[n.replica], n.applied, index, servedCount, expectedCount)
 	}
 }

@@ -1,34 +1,25 @@
-//go:build pending_port
-
 package simulation
 
 // abandonBatch makes a leader forget an append that timed out, so that it reuses the positions.
-const abandonBatch = `if l := g.leadership; err != nil && l != nil && operation.request.Attempt == 0 &&
-	operation.request.Transaction.Purpose == registry.PurposeAppend &&
-	len(operation.request.Transaction.Puts) == 2 && len(operation.request.Transaction.Deletes) == 0 {
-	p, layout, lastIndex := &l.proposals, &l.writer.layout, g.log.getLastIndex()
-	g.failWaiters("timeout", true, func(w waiter) bool { return w.index > lastIndex })
-	g.discardQueued()
-	clear(p.blocks)
-	p.tip, p.version, p.abandonedBelow, p.expiredBelow = g.log.getLast(), 0, p.lastTicket+1, 0
-	for _, entry := range g.log.getAfter(g.manifest.Index()) {
-		for _, write := range entry.GetBlockWrites(manifest.InsertClock{}) {
-			p.blocks[write.ID] = append(p.blocks[write.ID], write)
-		}
-		if entry.Change != nil {
-			p.version = entry.Change.Version
-		}
-	}
-	layout.Batches, layout.Head.Last = layout.Batches[:len(layout.Batches)-1], p.tip
-	l.merges.lastIndex, g.operation = min(l.merges.lastIndex, lastIndex), nil
+const abandonBatch = `if l := g.leadership; err != nil && l != nil && operation.request.Transaction.Purpose == registry.PurposeAppend {
+	g.failWaiters("timeout", true, func(w waiter) bool { return w.index > g.log.getLastIndex() })
+	clear(l.reservations.pendingWrites)
+	l.proposals.tip, g.operation = g.log.getLast(), nil
+	l.writer.Undo(operation.request.Transaction, g.log.getLast())
 	return
+}
+`
+
+const undoBatch = `func (w *Writer) Undo(transaction *Transaction, last manifest.Head) {
+	w.guard, w.layout.Batches, w.layout.Head.Last = transaction.Guard, w.layout.Batches[:len(w.layout.Batches)-1], last
+	w.layout.Head.Stamp.Version--
 }
 `
 
 // Parts of the oracle's messages.
 const (
 	adoptsLess      = "adopts position"
-	appliesOther    = "(applies entry|has applied) "
+	appliesOther    = "has applied "
 	lacksSavedBlock = "lacks the saved block"
 	loggedTwice     = "is in the log twice"
 	oneHolder       = "with 1 durable holders"
@@ -36,22 +27,36 @@ const (
 	keepsStagedFile = "no convergence: r. keeps staged file"
 	keepsOtherFiles = "no convergence: r. has other files than the expected parts"
 	incompleteTrim  = "trim left the registry incomplete"
-	rowsReturned    = "has 1 copies of block .*, expected 0"
+	rowsReturned    = "the dropped block .* is back"
+	withoutRows     = "acknowledged without its rows"
+	notExpired      = "which has not expired"
+	notDetached     = "is detached: false, expected true"
+	mustWait        = "leads, but the group must wait"
+	noLeader        = "timed out while waiting until (a replica with a working disk leads|r. accepts writes|r. leads)"
+	oldVersion      = "was complete before it"
+	beforeCatalog   = "before the history has been compared with the catalog"
+	wrongVoid       = "the void at .* reports"
+	wrongGeneration = "got generation"
 	rowsRemoved     = "has 0 copies of block .*, expected 1"
 )
 
 var mutations = []mutation{
 	// Epoch changes.
 	{"seal", "push-after-seal", adoptsLess, []edit{{"protocol/replication/election.go", "\tg.promise(epoch)\n", ""}}},
-	{"claim", "publication-after-later-epoch", appliesOther, []edit{ // The claim is written with the epoch_start, not before the prepare message.
-		{"protocol/replication/election.go", "Puts: []registry.KeyValue{registry.PutClaim(c.epoch)}", ""},
+	{"claim", "publication-after-later-epoch", appliesOther, []edit{
+		{"protocol/replication/election.go", "Puts: registry.PlanClaim(c.image, c.epoch)", ""},
 		{"protocol/replication/publish.go", "registry.PutHead(adopted.layout.Head))", "registry.PutClaim(c.epoch), registry.PutHead(adopted.layout.Head))"},
+		{"protocol/registry/writer.go", "case !image.IsUntouched:", "case false:"},
 	}},
-	{"verified", "old-disk-and-wipe", adoptsLess, []edit{{"protocol/replication/decide.go", "counts.verified.Len() >= 2", "counts.voters.Len() >= 2"}}},
-	{"replica-record", "old-disk-behind-its-record", adoptsLess, []edit{{"protocol/replication/decide.go", "&& !isOldCopy {", "&& (true || isOldCopy) {"}}},
-	{"recovering", "empty-disk-and-rollback", adoptsLess, []edit{{"protocol/replication/group.go", "g.state.Recovering = !g.isVerified", ""}}},
-	{"epoch-start", "old-entry-on-two-replicas", adoptsLess + "|" + appliesOther, []edit{{
-		"protocol/replication/leader.go", " || report.Match < l.start.Position.Index", "",
+	{"verified", "old-disk-and-wipe", adoptsLess, []edit{{
+		"protocol/replication/decide.go", "case replicas.verified.Len()", "case replicas.voters.Len()",
+	}}},
+	{"replica-record", "old-disk-behind-its-record", mustWait, []edit{{
+		"protocol/replication/decide.go", "Applied) < 0", "Applied) < -1",
+	}}},
+	{"recovering", "empty-disk-and-rollback", adoptsLess, []edit{{"protocol/replication/group.go", "g.state.Recovering = true", ""}}},
+	{"epoch-start", "old-entry-on-two-replicas", adoptsLess, []edit{{
+		"protocol/replication/tracker.go", " || report.Match < t.start.Index", "",
 	}}},
 	{"process-id", "seal-reaches-erased-replica", appliesOther, []edit{{
 		"protocol/replication/election.go", "prepare.Processes[g.config.Replica] == g.config.Process", "true",
@@ -61,32 +66,39 @@ var mutations = []mutation{
 		"protocol/replication/follower.go", "isConfirmed := request.Confirmed == g.config.Process", "isConfirmed := true",
 	}}},
 	{"clock-epoch", "forgotten-epoch-returns", adoptsLess, []edit{{"protocol/manifest/position.go", "wallClock.UnixMilli()", "0"}}},
-	{"wait-for-block-ids", "journals-behind-checkpoint", loggedTwice, []edit{{
-		"protocol/replication/election.go", "decision.BlockingReason, decision.WaitingFor = problem, absent", "",
-	}}},
-	{"adopt-journal-with-block-ids", "journals-behind-checkpoint-assume-lost", "holds block .* twice", []edit{{
-		"protocol/replication/election.go", "decision.Source, decision.Adopted, decision.RegistryProblem = FromJournal, last, problem", "",
-	}}},
 
 	// Inserts.
 	{"same-two", "rows-and-entry-on-different-replicas", oneHolder, []edit{{
-		"protocol/replication/proposals.go", "l.hasRows(replica, w.index, w.rows)", "l.hasRows(replica, w.index, nil)",
+		"protocol/replication/proposals.go", "(w.index, w.rows)", "(w.index, nil)",
 	}}},
 	{"refusal", "lost-append-reply-and-wipe", "was refused", []edit{{"protocol/replication/proposals.go", "if w.index > p.sentIndex {", "if true {"}}},
-	{"refusal-after-timeout", "lost-append-reply-and-wipe", "was refused", []edit{{"protocol/replication/writer.go", "if !isAmbiguous {", "if true {"}}},
-	{"same-batch", "late-append-after-rollback", "two entries were logged", []edit{{
-		"protocol/replication/operation.go", "if err != nil {", abandonBatch + "if err != nil {",
+	{"refusal-after-timeout", "lost-append-reply-and-wipe", "was refused", []edit{{
+		"protocol/replication/registry_writes.go", "if !isAmbiguous {", "if true {",
 	}}},
+	{"same-batch", "late-append-after-rollback", "two entries were logged", []edit{
+		{"protocol/replication/operation.go", "if err != nil {", abandonBatch + "if err != nil {"},
+		{"protocol/registry/writer.go", "// Begin returns", undoBatch + "// Begin returns"},
+	}},
 	{"deduplication", "retry", loggedTwice, []edit{{"protocol/manifest/blocks.go", "case len(saved) == 0:", "case true:"}}},
 	{"deduplication-at-commit", "concurrent-attempts", loggedTwice, []edit{{"protocol/replication/insert.go", "if !verdict.Equal(", "if false && !verdict.Equal("}}},
-	{"deduplication-in-flight", "concurrent-attempts", loggedTwice, []edit{{"protocol/replication/insert.go", "g.leadership.proposals.blocks[block.ID]", "nil"}}},
+	{"deduplication-in-flight", "concurrent-attempts", loggedTwice, []edit{{
+		"protocol/replication/insert.go", "g.leadership.reservations.pendingWrites[block.ID]", "nil",
+	}}},
 
 	// Cleanup of staged files and parts.
 	{"staged-until-expired", "slow-commit", "no convergence: no insert succeeds|" + notInSync, []edit{{"protocol/inventory/reconcile.go", "!r.state.IsExpired(staged.Ticket) || ", ""}}},
-	{"floor-below-open-tickets", "slow-commit", notInSync, []edit{{"protocol/replication/insert.go", "floor = min(floor, sequence)", "_ = sequence"}}},
-	{"commit-needs-open-ticket", "commit-after-ticket-timeout", notInSync, []edit{{"protocol/replication/insert.go", "l.epoch || !isOpen {", "l.epoch && !isOpen {"}}},
-	{"ticket-timeout", "abandoned-ticket", keepsStagedFile, []edit{{"protocol/replication/insert.go", "now >= ticket.deadline", "ticket.deadline < 0"}}},
-	{"expire-entry", "abandoned-ticket", keepsStagedFile, []edit{{"protocol/replication/insert.go", "g.propose(&manifest.Entry{}, waiter{})", ""}}},
+	{"floor-below-open-tickets", "slow-commit", notInSync, []edit{{
+		"protocol/replication/reservations.go", "floor = min(floor, sequence)", "_ = sequence",
+	}}},
+	{"commit-needs-open-ticket", "commit-after-ticket-timeout", notInSync, []edit{{
+		"protocol/replication/insert.go", "\tif request.Ticket.Epoch != l.epoch || ticket == nil {", "if ticket == nil {\nticket = &reservation{}\n}\nif request.Ticket.Epoch != l.epoch {",
+	}}},
+	{"ticket-timeout", "abandoned-ticket", keepsStagedFile, []edit{{
+		"protocol/replication/reservations.go", "now >= ticket.deadline", "ticket.deadline < 0",
+	}}},
+	{"expire-entry", "abandoned-ticket", keepsStagedFile, []edit{{
+		"protocol/replication/leader.go", "g.propose(&manifest.Entry{}, waiter{})", "",
+	}}},
 	{"epoch-outlasts-snapshot", "slow-snapshot-after-two-lost-disks", "after three transfers", []edit{{"protocol/replication/leader.go", "; g.isSendingSnapshot() {", "; false {"}}},
 	{"failed-snapshot-ends-epoch", "snapshot-always-fails", "ends its epoch", []edit{{"protocol/replication/follower.go", " && !f.hasSnapshotFailed", ""}}},
 	{"quorum-needs-the-log", "snapshot-always-fails", "ends its epoch", []edit{{"protocol/replication/leader.go", "progress.report.Match >= g.log.base.Position.Index", "progress.hasReport"}}},
@@ -99,7 +111,6 @@ var mutations = []mutation{
 	{"stalled-candidate-waits", "stalled-disk-of-candidate", "has delayed the election", []edit{{
 		"protocol/replication/election.go", "g.abandonCandidacy(blockedRetryDelay) // The disk", "g.abandonCandidacy(retryDelay) // The disk",
 	}}},
-	{"duplicate-waits-for-missed", "duplicate-during-missed-drop", "behind a missed drop", []edit{{"protocol/replication/proposals.go", "p.repeatingVersion = p.version", ""}}},
 	{"staged-unless-logged", "last-copy-is-staged", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "case isLogged &&", "case false && isLogged &&"}}},
 	{"staged-while-journaled", "entry-names-file-of-old-ticket", oneHolder, []edit{{
 		"protocol/inventory/reconcile.go", " || r.isNamedByUnappliedEntry(staged)", "",
@@ -114,50 +125,66 @@ var mutations = []mutation{
 		"if len(sources) > 1 {\nfor _, source := range sources {\nr.remove(source)\n}\nreturn false\n}\nr.local.served = append(",
 	}}},
 	{"remove-covered-sources", "merge", keepsOtherFiles, []edit{{"protocol/inventory/reconcile.go", "} else {\n\t\t\tr.remove(file)", "} else {"}}},
-	{"detach-when-caught-up", "merge-entry-lost-in-power-loss", "detaches", []edit{{"protocol/inventory/reconcile.go", "case !r.conditions.IsCaughtUp:", ""}}},
+	{"quarantine-when-caught-up", "merge-entry-lost-in-power-loss", "quarantines", []edit{{"protocol/inventory/reconcile.go", "case !r.conditions.IsCaughtUp:", ""}}},
 	{"unexplained-files-are-kept", "merge-entry-lost-with-two-disks", "has deleted a file", []edit{{
-		"protocol/inventory/reconcile.go", "r.actions.Detach = append(r.actions.Detach, file)", "r.remove(file)",
+		"protocol/inventory/reconcile.go", "r.actions.Quarantine = append(r.actions.Quarantine, file)", "r.remove(file)",
 	}}},
 
 	// Drops.
-	{"tombstone-reconciliation", "drop-and-reload", "detaches", []edit{{
+	{"tombstone-reconciliation", "drop-and-reload", "quarantines", []edit{{
 		"protocol/inventory/reconcile.go", "\tswitch {\n\tcase isDropped &&", "isDropped = false\nswitch {\ncase isDropped &&",
 	}}},
-	{"tombstone-deduplication", "drop-and-reload", "acknowledged without its rows", []edit{{"protocol/manifest/blocks.go", "index); isDropped {", "index); isDropped && false {"}}},
+	{"tombstone-deduplication", "drop-and-reload", withoutRows, []edit{{
+		"protocol/manifest/blocks.go", "return m.isRemoved(write.getRange(id))", "return false",
+	}}},
 	{"forget-only-dropped-ids", "drop-and-reload", loggedTwice, []edit{{
 		"protocol/manifest/blocks.go", "m.findTombstone(partition, write.Position.Index)", "m.findTombstone(min(partition, write.Partitions[0]), write.Position.Index)",
 	}}},
-	{"no-commit-across-drop", "commit-after-drop", rowsReturned, []edit{{"protocol/replication/insert.go", ".appliedIndex+1)", ".appliedIndex+1) && false"}}},
-	{"operation-once", "repeated-drop-operation", "was logged after operation", []edit{{
-		"protocol/replication/proposals.go", "case change.PreviousVersion != version || change.Version <= version:", "case version < change.PreviousVersion:",
+	{"no-commit-across-drop", "commit-after-drop", rowsReturned, []edit{{
+		"protocol/replication/insert.go", "if ticket.isOutdated(part.Partition) {", "if false {",
 	}}},
-	{"drop-spares-detached", "drop-of-detached-partition", rowsRemoved, []edit{{"protocol/manifest/apply.go", "Min: p.DetachedThrough + 1,", "Min: 1,"}}},
-	{"ttl-spares-detached", "drop-of-detached-partition", rowsRemoved, []edit{{"protocol/manifest/apply.go", " && (voided || r.Min > partition.DetachedThrough)", ""}}},
-	{"ttl-drops-whole-parts", "ttl-drop-after-merge", "detaches", []edit{{
+	{"operation-once", "insert-during-drop", "was logged at version", []edit{{
+		"protocol/replication/table.go", "g.isRegistryUnreachable() || g.isChangeInFlight()", "g.isRegistryUnreachable()",
+	}}},
+	{"drop-spares-detached", "drop-of-detached-partition", rowsRemoved, []edit{{
+		"protocol/manifest/change.go", "Min: p.DetachedThrough + 1,", "Min: 1,",
+	}}},
+	{"ttl-spares-detached", "drop-of-detached-partition", rowsRemoved, []edit{{
+		"protocol/manifest/apply.go", "found && r.Min > partition.DetachedThrough", "found",
+	}}},
+	{"ttl-drops-whole-parts", "ttl-drop-after-merge", "quarantines", []edit{{
 		"protocol/manifest/apply.go", " && partition.Parts[start].Min == r.Min && partition.Parts[end-1].Max == r.Max", "",
 	}}},
-	{"ttl-schema-version", "ttl-drop-after-alter", rowsRemoved, []edit{{"protocol/replication/proposals.go", "version != drop.Version", "version < drop.Version"}}},
+	{"ttl-schema-version", "ttl-drop-after-alter", notExpired, []edit{{
+		"protocol/replication/table.go", "g.manifest.Version != drop.Version", "false",
+	}}},
 
 	// Trimming.
 	{"trim-checkpointed", "checkpoints-under-load", incompleteTrim, []edit{{
-		"protocol/replication/writer.go", "return batch.Last <= upload.index", "return batch.Last < w.layout.Head.Last.Position.Index",
+		"protocol/registry/writer.go", "return batch.Last <= upload.index", "return batch.Last < w.layout.Head.Last.Position.Index",
 	}}},
 	{"keep-shared-chunks", "checkpoints-under-load", incompleteTrim, []edit{{
-		"protocol/replication/writer.go", "if slices.Contains(upload.layout.CheckpointKeys, key) {", "if false {",
+		"protocol/registry/writer.go", "if slices.Contains(upload.layout.CheckpointKeys, key) {", "if false {",
 	}}},
-	{"checkpoint-bounds-log", "checkpoints-under-load", "the registry keeps \\d+ entries", []edit{{"protocol/replication/writer.go", "g.addCheckpointStep(transaction)", ""}}},
+	{"checkpoint-bounds-log", "checkpoints-under-load", "the registry keeps \\d+ entries", []edit{{
+		"protocol/replication/registry_writes.go", "l.writer.StartCheckpoint(g.manifest, limits.MinCheckpointBytes)", "",
+	}}},
 	{"trim-journal-with-snapshot", "checkpoints-under-load", "panic", []edit{{
 		"protocol/replication/journal.go", "\twrite.TrimThrough = ", "g.log.trim(g.manifest.Index(), g.config.Limits.RetainedLogBytes)\nwrite.TrimThrough = ",
 	}}},
-	{"remove-unused-keys", "unused-log-key", "the registry keeps key", []edit{{"protocol/replication/writer.go", "\treturn garbage\n", "return nil\n"}}},
-	{"unused-keys-before-appends", "unused-log-key", incompleteTrim, []edit{{
-		"protocol/replication/writer.go", "if len(w.garbage) > 0 {", "if len(w.garbage) > 0 && len(l.proposals.queue) == 0 {",
+	{"remove-unused-keys", "unused-log-key", "the registry keeps key", []edit{{
+		"protocol/registry/writer.go", "w.garbage = append(w.garbage, keys)", "",
+	}}},
+	{"unused-keys-before-appends", "unused-log-key", "writes key .* twice", []edit{{
+		"protocol/replication/registry_writes.go", "if len(transaction.Deletes) == 0 {", "if true {",
 	}}},
 
 	// Salvage.
-	{"salvage-cut-entries", "assumed-lost-replica-returns", lacksSavedBlock, []edit{{"protocol/replication/log.go", "g.inventory.SalvageInsert(entry, forkIndex)", ""}}},
+	{"salvage-cut-entries", "assumed-lost-replica-returns", lacksSavedBlock, []edit{{
+		"protocol/replication/log.go", "g.inventory.SalvageInsert(entry)", "",
+	}}},
 	{"salvage-other-branch", "assumed-lost-replica-returns", lacksSavedBlock, []edit{{
-		"protocol/inventory/reconcile.go", "r.salvage(file, min(file.Min, r.state.GetForkIndex(file.Epoch)))", "r.remove(file)",
+		"protocol/inventory/reconcile.go", "\t\t\tr.salvage(file)", "r.remove(file)",
 	}}},
 	{"salvage-voided-files", "holder-returns-after-void", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "case isDropped && tombstone.Voided:", "case tombstone.Max == 1<<63:"}}},
 	{"void-ends-waits", "void-during-replay", lacksSavedBlock, []edit{{"protocol/replication/journal.go", "g.failVoidedWaiters(entry.Void)", ""}}},
@@ -166,15 +193,225 @@ var mutations = []mutation{
 	}}},
 	{"orphans-while-missing", "last-copy-is-abandoned-merge", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "isNeeded := ", "isNeeded := false && "}}},
 	{"salvage-voided-orphans", "last-copy-is-abandoned-merge", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "return t.Voided && ", "return false && "}}},
-	{"replay-ignores-ttl", "replay-after-ttl-drop", "0 copies of block", []edit{{
-		"protocol/manifest/apply.go", "partition.remove(Tombstone{Min: r.Min,", "partition.DroppedThrough = r.Max\npartition.remove(Tombstone{Min: r.Min,",
+	{"retry-completes-replay", "replay-after-drop", withoutRows, []edit{{
+		"protocol/manifest/blocks.go", "len(saved) >= int(written.PartitionCount)", "true",
 	}}},
-	{"rebuild-voids-repeated", "from-parts-after-reload", "2 copies of block", []edit{{"protocol/replication/publish.go", "adopted.snapshot.VoidRepeatedParts(repeated)", ""}}},
-	{"reads-wait-for-void", "read-after-void-of-merge", "without the intact rows", []edit{{"protocol/replication/proposals.go", "!read.WithRecords && !g.settleVoid()", "false"}}},
-	{"replay-skips-drops", "drop-during-replay", rowsReturned, []edit{{"protocol/replication/insert.go", "if request.DropFloors != nil && g.", "if false && g."}}},
-	{"retry-completes-replay", "replay-after-drop", "acknowledged without its rows", []edit{{"protocol/manifest/blocks.go", "len(saved) >= int(partitionCount)", "partitionCount > 0"}}},
 	{"salvage-staged-after-rebuild", "from-parts-with-only-staged-files", lacksSavedBlock, []edit{{"protocol/inventory/rebuild.go", "state.RebuiltIn = epoch", ""}}},
 	{"rebuild-starts-at-index-1", "from-parts-with-only-staged-files", lacksSavedBlock, []edit{{
 		"protocol/inventory/rebuild.go", "\tif len(files) == 0 {\n", "if len(files) == 0 {\nreturn state\n",
+	}}},
+
+	// Evidence.
+	{"two-verified-suffice", "failover-after-wipe", noLeader, []edit{{
+		"protocol/replication/decide.go", "case replicas.verified.Len() >= quorumSize:", "",
+	}}},
+	{"registry-and-two-voters-suffice", "restart-with-one-replica-down", noLeader, []edit{{
+		"protocol/replication/decide.go", "replicas.voters.Len() >= quorumSize || hasAllReports", "hasAllReports",
+	}}},
+	{"registry-and-all-reports-suffice", "two-empty-disks", noLeader, []edit{{
+		"protocol/replication/decide.go", "quorumSize || hasAllReports", "quorumSize",
+	}}},
+	{"registry-needs-voters", "empty-disk-and-rollback", adoptsLess, []edit{{
+		"protocol/replication/decide.go", "(replicas.voters.Len() >=", "(replicas.all.Len() >=",
+	}}},
+	{"all-reports-and-two-voters-suffice", "restart-with-empty-disk-and-wipe", noLeader, []edit{{
+		"protocol/replication/decide.go", "(replicas.voters|assumedLost).Len()", "(replicas.verified|assumedLost).Len()",
+	}}},
+	{"voters-need-all-reports", "old-disk-and-wipe", adoptsLess, []edit{{
+		"protocol/replication/decide.go", "case hasAllReports && (", "case (",
+	}}},
+	{"empty-disk-is-no-evidence", "two-empty-disks-and-wipe", adoptsLess, []edit{{
+		"protocol/replication/decide.go", "(replicas.voters|assumedLost).Len()", "replicas.all.Len()",
+	}}},
+	{"assumed-lost-is-a-voter", "two-empty-disks-and-wipe", noLeader, []edit{{
+		"protocol/replication/decide.go", "(replicas.voters|assumedLost).Len()", "replicas.voters.Len()",
+	}}},
+	{"assumed-lost-has-reported", "assumed-lost-replica-returns", noLeader, []edit{{
+		"protocol/replication/decide.go", "replicas.all|assumedLost ==", "replicas.all ==",
+	}}},
+	{"stale-registry", "silent-rollback", adoptsLess, []edit{{
+		"protocol/replication/decide.go", "decision.Adopted.Compare(head) > 0", "false",
+	}}},
+	{"manual-restore", "manual-restore", mustWait, []edit{{
+		"protocol/replication/decide.go", "evidence.ManualRestore && evidence.Command == nil", "false",
+	}}},
+	{"lost-journals-need-no-voters", "journals-lost", noLeader, []edit{{
+		"protocol/replication/decide.go", " || !replicas.hasJournal", "",
+	}}},
+	{"registry-alone-needs-flag", "journals-lost", mustWait, []edit{
+		{"protocol/replication/decide.go", "case !command.FromParts && isRegistryComplete:", "case false:"},
+		{"protocol/replication/decide.go", "case !command.FromParts:", "case !command.FromParts && !isRegistryComplete:"},
+	}},
+	{"parts-need-flag", "journals-lost", mustWait, []edit{{"protocol/replication/decide.go", "case !command.FromParts:", "case false:"}}},
+	{"registry-before-parts", "journals-lost", adoptsLess, []edit{{
+		"protocol/replication/decide.go", "case isRegistryComplete:", "case false:",
+	}}},
+	{"files-need-a-history", "only-journal-is-new", mustWait, []edit{{
+		"protocol/replication/decide.go", "decision.Adopted.Index == 0 && replicas.hasFiles", "false",
+	}}},
+	{"no-files-need-void-flag", "volumes-not-mounted", mustWait, []edit{{
+		"protocol/replication/decide.go", "command.FromParts && command.VoidMissing", "command.FromParts",
+	}}},
+	{"replaced-disk-is-no-voter", "replaced-disk-returns", adoptsLess, []edit{{
+		"protocol/replication/decide.go", "disks.IsReplaced(replica, report.DiskID) || ", "",
+	}}},
+	{"admission-records-disk", "replaced-disk-returns", adoptsLess, []edit{{
+		"protocol/replication/decide.go", "start.Disks[replica] = report.DiskID", "",
+	}}},
+	{"replaced-disk-rejoins", "replaced-disks-alternate", mustWait, []edit{{
+		"protocol/replication/follower.go", "g.getState() == Unverified &&", "false &&",
+	}}},
+	{"untouched-registry", "old-disk-and-snapshot-restore", adoptsLess, []edit{{
+		"protocol/replication/decide.go", " && evidence.Image.IsUntouched", "",
+	}}},
+	{"stamp-lineage", "old-disk-and-snapshot-restore", adoptsLess, []edit{{
+		"protocol/registry/image.go", "\t\timage.IsUntouched = image.Head.Stamp ==", "stamp := image.Head.Stamp\nstamp.Lineage = image.headStamp.Lineage\nimage.IsUntouched = stamp ==",
+	}}},
+	{"stamp-version", "old-disk-and-copied-keys", adoptsLess, []edit{{
+		"protocol/registry/image.go", "\t\timage.IsUntouched = image.Head.Stamp ==", "stamp := image.Head.Stamp\nstamp.Version = image.headStamp.Version\nimage.IsUntouched = stamp ==",
+	}}},
+	{"stamp-creation", "old-disk-and-recreated-keys", adoptsLess, []edit{{
+		"protocol/registry/image.go", "\t\timage.IsUntouched = image.Head.Stamp ==", "stamp := image.Head.Stamp\nstamp.CreateRevision = image.headStamp.CreateRevision\nimage.IsUntouched = stamp ==",
+	}}},
+	{"leader-checks-stamp", "deposed-leader-and-snapshot-restore", appliesOther, []edit{{
+		"protocol/registry/writer.go", "case !image.IsUntouched:", "case false:",
+	}}},
+	{"new-process-needs-full-read", "deposed-leader-and-snapshot-restore", appliesOther, []edit{{
+		"protocol/replication/leader.go", "progress.needsSnapshot = false, false", "progress.needsSnapshot = true, false",
+	}}},
+
+	// Unknown formats.
+	{"unknown-registry-blocks", "registry-of-later-release", mustWait, []edit{{
+		"protocol/replication/decide.go", "if errors.Is(", "if false && errors.Is(",
+	}}},
+	{"damage-hides-no-format", "registry-of-later-release", mustWait, []edit{{
+		"protocol/registry/image.go", "formatError != nil || ", "",
+	}}},
+	{"unknown-field", "registry-of-later-release", mustWait, []edit{{
+		"protocol/manifest/encoding.go", " ExtraReturnErrors: cbor.ExtraDecErrorUnknownField,", "",
+	}}},
+	{"unknown-entry-stops", "entry-of-later-release", "has not stopped", []edit{{
+		"protocol/replication/follower.go", "if g.formatError == nil && (err", "if (err",
+	}}},
+
+	// Table versions.
+	{"uncertain-epoch", "fork-without-catalog", oldVersion, []edit{{
+		"protocol/replication/decide.go", "assumedLost, replicas.verified.Len() < quorumSize", "assumedLost, false",
+	}}},
+	{"uncertain-after-failover", "fork-without-catalog", beforeCatalog, []edit{{"protocol/manifest/apply.go", "m.IsUncertain || ", ""}}},
+	{"uncertain-needs-confirmation", "fork-without-catalog", oldVersion, []edit{{
+		"protocol/replication/table.go", "g.table, l.table.isConfirmed)", "g.table, true)",
+	}}},
+	{"uncertain-refuses-inserts", "fork-without-catalog", beforeCatalog, []edit{{
+		"protocol/replication/insert.go", "case g.manifest.IsUncertain:", "case false:",
+	}}},
+	{"uncertain-refuses-reads", "fork-without-catalog", oldVersion, []edit{{
+		"protocol/replication/proposals.go", "&& g.manifest.IsUncertain {", "&& false {",
+	}}},
+	{"uncertain-refuses-ttl", "fork-without-catalog", beforeCatalog, []edit{{
+		"protocol/replication/table.go", "case g.manifest.IsUncertain:", "case false:",
+	}}},
+	{"no-reservation-during-change", "insert-during-drop", rowsReturned, []edit{{
+		"protocol/replication/insert.go", " || g.isChangeInFlight()", "",
+	}}},
+	{"no-ttl-during-change", "ttl-drop-during-alter", notExpired, []edit{{
+		"protocol/replication/table.go", "drop.Version || g.isChangeInFlight()", "drop.Version",
+	}}},
+	{"fence", "insert-planned-before-alter", "after the columns changed", []edit{{
+		"protocol/replication/insert.go", "request.TableVersion < g.manifest.FenceVersion || ", "",
+	}}},
+	{"no-insert-before-start", "empty-disk-before-start", adoptsLess, []edit{{
+		"protocol/replication/insert.go", " || !g.table.IsStarted", "",
+	}}},
+
+	// Deduplication.
+	{"moved-partitions", "retry-in-other-partitions", loggedTwice, []edit{{
+		"protocol/manifest/blocks.go", "|| hasMoved:", "|| hasMoved && false:",
+	}}},
+	{"moved-block-decides-no-other", "retry-in-other-partitions", withoutRows, []edit{{
+		"protocol/insertion/insertion.go", "case isEqual && result.Kind == Duplicate &&", "case false &&",
+	}}},
+	{"window-count", "equal-inserts-in-a-count-window", wrongGeneration, []edit{{
+		"protocol/manifest/window.go", "< w.Count", "<= w.Count",
+	}}},
+	{"window-seconds", "equal-inserts-in-a-time-window", wrongGeneration, []edit{{
+		"protocol/manifest/window.go", "w.Seconds == 0 ||", "true ||",
+	}}},
+	{"window-ignores-pauses", "equal-inserts-in-a-time-window", wrongGeneration, []edit{{
+		"protocol/manifest/window.go", "maxGapSeconds = 10", "maxGapSeconds = 1000",
+	}}},
+	{"generation-is-logged", "equal-inserts-in-a-count-window", "is in the log twice|got generation", []edit{{
+		"protocol/insertion/insertion.go", "block.Generation = verdict.Generation", "",
+	}}},
+	{"unknown-is-no-refusal", "lost-append-reply-and-wipe", "was refused", []edit{{
+		"protocol/insertion/insertion.go", "i.isUnknown = true", "",
+	}}},
+
+	// Visibility in salvage.
+	{"replay-skips-drops", "replay-after-drop", rowsReturned, []edit{{
+		"protocol/replay/replay.go", "return table.GetVisibility(f.Partition, f.GetVersion())", "return manifest.Visible",
+	}}},
+	{"replay-at-exact-version", "drop-during-replay", rowsReturned, []edit{{
+		"protocol/replication/insert.go", "request.IsVersionExact &&", "false &&",
+	}}},
+	{"replay-defers-detached", "replay-of-detached-rows", lacksSavedBlock, []edit{{
+		"protocol/manifest/table.go", "visibility = Detached", "",
+	}}},
+	{"deferred-replay-resumes", "replay-of-detached-rows", "has not salvaged", []edit{{
+		"protocol/replication/files.go", "s.deferredVersion != g.manifest.Version", "false",
+	}}},
+	{"replay-batch-has-id-once", "replay-of-two-conflicts", notInSync, []edit{{"protocol/replay/replay.go", "hasID[id] = true", ""}}},
+
+	// Voids.
+	{"void-keeps-survivors", "void-of-pending-merge", wrongVoid, []edit{{
+		"protocol/inventory/losses.go", ", Survivors: loss.Survivors", "",
+	}}},
+	{"void-waits-for-replacements", "concurrent-voids", wrongVoid, []edit{{
+		"protocol/replication/restore.go", " && !g.isReplacementInFlight()", "",
+	}}},
+	{"no-merge-across-void", "copy-returns-after-void-and-merge", lacksSavedBlock, []edit{{
+		"protocol/mergeplan/runs.go", "if tombstone.Voided {", "if false {",
+	}}},
+	{"no-join-within-void", "copy-returns-between-ttl-drops", lacksSavedBlock, []edit{{"protocol/manifest/apply.go", " && voidedThrough <= previous.Max", ""}}},
+
+	// Histories without block IDs.
+	{"checkpoint-is-unindexed", "retry-during-indexing", loggedTwice, []edit{{
+		"protocol/replication/leader.go", "Through: adopted.snapshot.Index()", "Through: 0",
+	}}},
+	{"unindexed-refuses-inserts", "retry-during-indexing", loggedTwice, []edit{{
+		"protocol/replication/insert.go", "case !g.state.Unindexed.isEmpty():", "case false:",
+	}}},
+	{"unindexed-is-transferred", "retry-during-indexing", loggedTwice, []edit{{
+		"protocol/replication/follower.go", ", Unindexed: g.state.Unindexed", "",
+	}}},
+	{"indexing-needs-all-files", "two-empty-disks", loggedTwice, []edit{{
+		"protocol/replication/indexing.go", " || g.countMissing(indexes) > 0", "",
+	}}},
+	{"file-record-spans-tombstones", "indexed-file-spans-ttl-drop", loggedTwice, []edit{{
+		"protocol/manifest/blocks.go", "return hasTombstone ||", "return hasTombstone || rows.Min < rows.Max && partition.Tombstones != nil ||",
+	}}},
+	{"survivors-are-indexed", "void-splits-indexed-file", loggedTwice, []edit{{
+		"protocol/replication/indexing.go", "if len(void.Survivors) == 0 {", "if true {",
+	}}},
+	{"void-resets-shared-index", "void-splits-indexed-file", loggedTwice, []edit{{
+		"protocol/manifest/manifest.go", " || known.Index < m.VoidedAt", "",
+	}}},
+	{"inspection-voids-repeated", "from-parts-after-reload", loggedTwice, []edit{{
+		"protocol/inventory/rebuild.go", " || i.Repeated[file.GetRange()]", "",
+	}}},
+	{"inspection-voids-dropped", "from-parts-after-drop", rowsReturned, []edit{{
+		"protocol/inventory/rebuild.go", "visibility == manifest.Dropped || ", "",
+	}}},
+	{"no-merge-before-inspection", "from-parts-after-drop", rowsReturned, []edit{{
+		"protocol/replication/merges.go", " || g.manifest.NeedsInspection()", "",
+	}}},
+	{"inspection-detaches", "from-parts-after-detach", notDetached, []edit{{
+		"protocol/replication/table.go", "entry.Void, change.Detached =", "entry.Void, _ =",
+	}}},
+	{"rebuild-salvages-unexplained", "copy-returns-after-from-parts", lacksSavedBlock, []edit{{
+		"protocol/inventory/reconcile.go", "case file.Epoch < r.state.RebuiltIn:", "case false:",
+	}}},
+	{"rebuild-salvages-covered", "copy-returns-after-from-parts-and-merge", lacksSavedBlock, []edit{{
+		"protocol/inventory/reconcile.go", "&& !wasServed {", "&& !wasServed && false {",
 	}}},
 }

@@ -1,15 +1,10 @@
-//go:build pending_port
-
 package simulation
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
@@ -21,14 +16,12 @@ var cleanupScenarios = []scenario{
 	{name: "entry-names-file-of-old-ticket", run: runEntryNamesFileOfOldTicket},
 	{name: "merge", run: runMerge},
 	{name: "merge-entry-lost-in-power-loss", run: func(s *script, _, _, r3 *node) { mergeWithoutSync(s, r3) }},
-	{name: "merge-entry-lost-with-two-disks", profile: profile{mayFork: true}, run: runMergeEntryLostWithTwoDisks},
+	{name: "merge-entry-lost-with-two-disks", run: runMergeEntryLostWithTwoDisks},
 }
 
 var dropScenarios = []scenario{
 	{name: "drop-and-reload", run: runDropAndReload},
 	{name: "commit-after-drop", run: runCommitAfterDrop},
-	{name: "repeated-drop-operation", run: runRepeatedDropOperation},
-	{name: "duplicate-during-missed-drop", run: runDuplicateDuringMissedDrop},
 	{name: "drop-of-detached-partition", run: runDropOfDetachedPartition},
 	{name: "ttl-drop-after-merge", run: runTTLDropAfterMerge},
 	{name: "ttl-drop-after-alter", run: runTTLDropAfterAlter},
@@ -72,17 +65,14 @@ func runAbandonedTicket(s *script, _, _, _ *node) {
 // r2 has the rows of an insert only from an earlier attempt. It acknowledges the entry, and then applies the entry
 // before it, which expires the ticket of that attempt.
 func runEntryNamesFileOfOldTicket(s *script, r1, r2, r3 *node) {
-	oldTicket := s.call(&replication.Request{Reserve: &replication.Reserve{}}).Ticket
+	oldTicket := s.call(&replication.Request{Reserve: &replication.Reserve{TableVersion: s.catalog.committed.version}}).Ticket
 	s.holdSteps(stagingStep, r2)
 	s.holdMessages(r1, r3, nil)
 	commits := s.holdCommits()
 	wait := s.startAttempt(s.createInsertInto("3"))
 	s.waitForStep(commits)
 	staged := r1.machine.Inventory().ListStagedFiles()[0]
-	shares := r1.disk.files[staged.FileName()]
-	staged.Ticket = oldTicket
-	r2.disk.createFile(staged.FileName(), shares)
-	r2.deliver(r2.process, func() { r2.machine.AddStagedFile(staged) })
+	r2.deliver(r2.process, func() { r2.addStagedFile(oldTicket, r1.disk.files[staged.FileName()]) })
 
 	expireIndex := r1.machine.GetStatus().LastIndex + 1
 	holdReports := func(index uint64) *hold {
@@ -129,15 +119,16 @@ func runMergeEntryLostWithTwoDisks(s *script, r1, r2, r3 *node) {
 	s.stopWithDisk(r1, newDisk())
 	s.stopWithDisk(r2, newDisk())
 	s.wipeRegistry("")
-	r3.start(false)
+	r3.start()
 	s.runFor(deliveryTime)
 	if _, err := r3.machine.GetReadableIndex(); err != nil {
 		s.fail("r3 cannot answer a read from its own disk after a power loss: %v", err)
 	}
-	r1.start(false)
-	r2.start(false)
+	r1.start()
+	r2.start()
+	s.assumeLost(r3, r1, r2)
 	s.waitForSync(r3, r1, r2)
-	if len(r3.disk.detached) == 0 {
+	if len(r3.disk.quarantined) == 0 {
 		s.fail("r3 has deleted a file that its history does not explain")
 	}
 }
@@ -147,9 +138,7 @@ func runDropAndReload(s *script, r1, _, _ *node) {
 	saved := s.saveNew("1", "3")
 	s.execute("ALTER TABLE t DROP PARTITION 1")
 	s.runFor(deliveryTime)
-	maps.DeleteFunc(r1.disk.journal.blocks, func(_ schema.BlockID, writes []manifest.BlockWrite) bool {
-		return r1.machine.Manifest().IsObsolete(writes)
-	})
+	r1.sweepBlockIndex()
 	s.save(saved)
 }
 
@@ -166,45 +155,18 @@ func runCommitAfterDrop(s *script, _, _, _ *node) {
 	s.checkCopies(repeated, "1", 0)
 }
 
-// A second submission of a DROP PARTITION arrives after later rows.
-func runRepeatedDropOperation(s *script, r1, _, _ *node) {
-	version := r1.machine.Manifest().Version
-	s.execute("ALTER TABLE t DROP PARTITION 1")
-	s.saveNew("1")
-	s.call(&replication.Request{Change: s.clients.catalog.PlanGroupChange(tableUUID, version)})
-}
-
-// A duplicate reaches its commit while a change with missed operations is in flight, and could lose its rows to them.
-func runDuplicateDuringMissedDrop(s *script, r1, r2, r3 *node) {
-	saved := s.saveNew("1")
-	s.holdMessages(r1, r2, nil)
-	s.holdMessages(r1, r3, nil)
-	catalog := applyStatement(s.clients.catalog, "ALTER TABLE t MODIFY COMMENT 'later'", "later")
-	change := catalog.PlanGroupChange(tableUUID, r1.machine.Manifest().Version)
-	change.Missed = []manifest.MissedOperation{{Operation: manifest.DropPartition, Partition: "1"}}
-	r1.submit(&replication.Request{Change: change}, func(replication.Reply) {})
-	s.runFor(deliveryTime)
-	s.clients.catalog = catalog // Any earlier, the clients could submit the change without Missed.
-	ticket := s.call(&replication.Request{Reserve: &replication.Reserve{Blocks: []replication.Block{saved.block}}}).Ticket
-	if reply := s.call(&replication.Request{Commit: &replication.Commit{Ticket: ticket}}); reply.Outcome != replication.Outdated {
-		s.fail("a duplicate behind a missed drop has the outcome %d, expected %d", reply.Outcome, replication.Outdated)
-	}
-}
-
-// buildTTLDrop returns the request that drops the first part of partition, as leader has it now.
-func buildTTLDrop(leader *node, partition string) *replication.Request {
-	state := leader.machine.Manifest()
-	first := state.Partitions[partition].Parts[0]
-	return &replication.Request{Drop: &replication.Drop{
-		Parts: []manifest.Range{{Partition: partition, Min: first.Min, Max: first.Max}}, Version: state.Version,
-	}}
+func (s *script) planTTLDrop(leader *node) *replication.Request {
+	s.waitFor("a part has expired", func() bool { return leader.planTTLDrop() != nil })
+	return leader.planTTLDrop()
 }
 
 // Neither DROP PARTITION nor the TTL removes detached rows.
 func runDropOfDetachedPartition(s *script, r1, _, _ *node) {
-	saved := s.saveNew("1")
+	saved := s.saveExpired("1")
+	drop := s.planTTLDrop(r1)
 	s.execute("ALTER TABLE t DETACH PARTITION 1")
-	s.call(buildTTLDrop(r1, "1"))
+	drop.Drop.Version = s.catalog.committed.version
+	s.call(drop)
 	s.execute("ALTER TABLE t DROP PARTITION 1")
 	s.execute("ALTER TABLE t ATTACH PARTITION 1")
 	s.checkCopies(saved, "1", 1)
@@ -212,20 +174,20 @@ func runDropOfDetachedPartition(s *script, r1, _, _ *node) {
 
 // A merge joins an expired part with a live one before the drop is logged.
 func runTTLDropAfterMerge(s *script, r1, r2, r3 *node) {
-	s.saveNew("1")
+	s.saveExpired("1")
 	live := s.saveNew("1")
-	drop := buildTTLDrop(r1, "1")
+	drop := s.planTTLDrop(r1)
 	s.waitForSync(r1, r2, r3)
 	s.mergeParts()
 	s.call(drop)
 	s.checkCopies(live, "1", 1)
 }
 
-// The definition, and so possibly the TTL, changes before the drop is logged.
+// The TTL is removed before the drop is logged.
 func runTTLDropAfterAlter(s *script, r1, _, _ *node) {
-	saved := s.saveNew("1")
-	drop := buildTTLDrop(r1, "1")
-	s.execute("ALTER TABLE t ADD COLUMN c UInt8")
+	saved := s.saveExpired("1")
+	drop := s.planTTLDrop(r1)
+	s.execute(removeTTL)
 	s.call(drop)
 	s.checkCopies(saved, "1", 1)
 }
@@ -241,17 +203,17 @@ func runCheckpointsUnderLoad(s *script, r1, r2, r3 *node) {
 		s.runFor(3 * time.Millisecond)
 	}
 	s.waitForSync(r1, r2)
-	if image := registry.ReadImage(s.registry.list()); len(image.Entries) > insertCount/2 {
+	if image := s.readImage(); len(image.Entries) > insertCount/2 {
 		s.fail("the registry keeps %d entries after %d inserts", len(image.Entries), insertCount)
 	}
-	r3.start(false)
+	r3.start()
 	s.waitForSync(r1, r2, r3)
 	for range 3 {
 		for range 5 {
 			s.saveNew("3")
 		}
 		r2.crash()
-		r2.start(false)
+		r2.start()
 		s.waitForSync(r1, r2, r3)
 	}
 	s.isolate(r1)
@@ -261,11 +223,9 @@ func runCheckpointsUnderLoad(s *script, r1, r2, r3 *node) {
 
 // The leader finds a log key beyond its head while an insert waits to be appended.
 func runUnusedLogKey(s *script, r1, _, _ *node) {
-	keys := maps.Clone(s.registry.keys)
-	keys[registry.GetLogAfter(1000).Start] = []byte("unused")
-	s.registry.replace(keys)
+	s.writeKeys(&s.registry, []registry.KeyValue{{Key: registry.GetLogAfter(1000).Start, Value: []byte("unused")}}, nil)
 	replies := s.holdSteps(transactionReplyStep, r1)
-	r1.submit(&replication.Request{Verify: true}, func(replication.Reply) {})
+	r1.submit(&replication.Request{Verify: true}, ignoreReply)
 	s.waitForStep(replies)
 	wait := s.startAttempt(s.createInsertInto("3"))
 	s.runFor(deliveryTime)

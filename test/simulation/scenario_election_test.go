@@ -1,5 +1,3 @@
-//go:build pending_port
-
 package simulation
 
 import (
@@ -20,7 +18,6 @@ var electionScenarios = []scenario{
 	{name: "deposed-leader-reaches-old-disk", run: runDeposedLeaderReachesOldDisk},
 	{name: "forgotten-epoch-returns", run: runForgottenEpochReturns},
 	{name: "journals-behind-checkpoint", adjustLimits: useFrequentCheckpoints, run: runJournalsBehindCheckpoint},
-	{name: "journals-behind-checkpoint-assume-lost", profile: profile{mayFork: true}, adjustLimits: useFrequentCheckpoints, run: runAssumeLostBehindCheckpoint},
 }
 
 func useOneEntryPerBatch(limits *replication.Limits) { limits.MaxBatchBytes = 1 }
@@ -46,7 +43,7 @@ func runAppendAfterPromise(s *script, r1, r2, r3 *node) {
 
 // Candidate r1 is overtaken by r2, and publishes to a registry that is empty again, as it was when r1 read it.
 func runPublicationAfterLaterEpoch(s *script, r1, r2, r3 *node) {
-	backup := r2.disk.copyDurable()
+	backup := r2.disk.copyAsOld()
 	publication := s.holdPublication(r1)
 	s.wipeRegistry("")
 	s.forceCampaign(r1)
@@ -71,13 +68,13 @@ func saveWithoutThird(s *script, r1, r3 *node) *insert {
 	r3.crash()
 	saved := s.saveNew("3")
 	r1.crash()
-	r3.start(false)
+	r3.start()
 	return saved
 }
 
 // Two replicas whose journals look whole both lack a saved insert, and so does the registry.
 func runOldDiskAndWipe(s *script, r1, r2, r3 *node) {
-	backup := r2.disk.copyDurable()
+	backup := r2.disk.copyAsOld()
 	saveWithoutThird(s, r1, r3)
 	s.restartWithDisk(r2, backup)
 	s.wipeRegistry("")
@@ -86,24 +83,24 @@ func runOldDiskAndWipe(s *script, r1, r2, r3 *node) {
 
 // Only its record in the rolled-back registry shows that the disk of r2 is an old copy.
 func runOldDiskBehindItsRecord(s *script, r1, r2, r3 *node) {
-	backup := r2.disk.copyDurable()
+	backup := r2.disk.copyAsOld()
 	s.saveNew("3")
 	s.runFor(3 * time.Second) // The next append also updates the records.
 	s.saveNew("3")
-	snapshot := s.registry.keys
+	snapshot := s.backUpEtcd()
 	saveWithoutThird(s, r1, r3)
 	s.restartWithDisk(r2, backup)
-	s.registry.replace(snapshot)
-	s.runFor(electionTime)
+	s.restoreEtcd(snapshot, true)
+	s.checkNoLeader()
 }
 
-// A replica with an empty disk must not vote that a rolled-back registry is current. Its record would expose it too,
+// A replica without a journal must not vote that a rolled-back registry is current. Its record would expose it too,
 // but records are written lazily.
 func runEmptyDiskAndRollback(s *script, r1, r2, r3 *node) {
-	snapshot := s.registry.keys
+	snapshot := s.backUpEtcd()
 	saveWithoutThird(s, r1, r3)
-	s.restartWithDisk(r2, newDisk())
-	s.registry.replace(snapshot)
+	s.restartWithDisk(r2, r2.disk.copyWithoutJournal())
+	s.restoreEtcd(snapshot, true)
 	s.wipeRegistry("replicas/")
 	s.runFor(electionTime)
 }
@@ -145,7 +142,7 @@ func runStaleCandidate(s *script, r1, r2, r3 *node, isPromiseLate bool) {
 	s.waitFor("r1 has sealed", func() bool { return len(prepares.queued)+len(publication.queued) > 0 })
 	timers := s.holdSteps(tickStep, r1)
 	s.runFor(deliveryTime)
-	snapshot := s.registry.keys
+	snapshot := s.backUpEtcd()
 	s.isolate(r1)
 	s.elect(r3, r2)
 	s.saveNew("3")
@@ -154,7 +151,7 @@ func runStaleCandidate(s *script, r1, r2, r3 *node, isPromiseLate bool) {
 	s.holdSteps(tickStep, r3)
 	s.runFor(deliveryTime)
 	s.restartWithDisk(r2, newDisk())
-	s.registry.replace(snapshot)
+	s.restoreEtcd(snapshot, true)
 	prepares.release()
 	publication.release()
 	s.runFor(deliveryTime)
@@ -164,7 +161,7 @@ func runStaleCandidate(s *script, r1, r2, r3 *node, isPromiseLate bool) {
 
 // The append of a leader that does not know that it is deposed reaches a disk from before the later epoch.
 func runDeposedLeaderReachesOldDisk(s *script, r1, r2, r3 *node) {
-	backup := r2.disk.copyDurable()
+	backup := r2.disk.copyAsOld()
 	appends := s.journalAtLeaderOnly(s.createInsertInto("3"))
 	s.holdSteps(tickStep, r1)
 	s.holdSteps(transactionStep, r1)
@@ -185,16 +182,16 @@ func runForgottenEpochReturns(s *script, r1, r2, r3 *node) {
 	appends := s.holdMessages(r2, r3, func(message replication.Message) bool { return message.Append != nil })
 	s.waitForStep(appends)
 	s.runFor(deliveryTime)
-	backup := r2.disk.copyDurable()
+	backup := r2.disk.copyAsOld()
 	s.stopWithDisk(r2, newDisk())
 	s.stopWithDisk(r3, newDisk())
 	s.holds = nil
 	s.wipeRegistry("")
 	s.waitFor("r1 steps down", func() bool { return !r1.machine.GetStatus().IsLeader })
 	s.connectAll()
-	r2.start(false)
-	r3.start(false)
-	s.waitForLeader(r1)
+	r2.start()
+	r3.start()
+	s.assumeLost(r1, r2, r3)
 	s.waitForSync(r1, r2, r3)
 	s.saveNew("3")
 	s.restartWithDisk(r2, backup)
@@ -203,14 +200,14 @@ func runForgottenEpochReturns(s *script, r1, r2, r3 *node) {
 
 // putJournalsBehindCheckpoint leaves r1, which is down, with the only journal that has the returned insert.
 func putJournalsBehindCheckpoint(s *script, r1, r2, r3 *node) *insert {
-	backup := r2.disk.copyDurable()
+	backup := r2.disk.copyAsOld()
 	r3.crash()
 	saved := s.saveNew("3")
 	for range 20 {
 		s.saveNew("3")
 	}
 	r1.crash()
-	r3.start(false)
+	r3.start()
 	s.restartWithDisk(r2, backup)
 	s.wipeRegistry("replicas/")
 	return saved
@@ -223,10 +220,4 @@ func runJournalsBehindCheckpoint(s *script, r1, r2, r3 *node) {
 		s.runFor(electionTime / 10)
 		s.startAttempt(saved)()
 	}
-}
-
-func runAssumeLostBehindCheckpoint(s *script, r1, r2, r3 *node) {
-	saved := putJournalsBehindCheckpoint(s, r1, r2, r3)
-	s.assumeLost(r2, r3, r1)
-	s.save(saved)
 }

@@ -1,8 +1,9 @@
-//go:build pending_port
-
 package simulation
 
 import (
+	"time"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
 
@@ -12,6 +13,9 @@ var insertScenarios = []scenario{
 	{name: "late-append-after-rollback", run: runLateAppendAfterRollback},
 	{name: "retry", run: func(s *script, _, _, _ *node) { s.save(s.saveNew("2", "3")) }},
 	{name: "concurrent-attempts", run: runConcurrentAttempts},
+	{name: "retry-in-other-partitions", run: runRetryInOtherPartitions},
+	{name: "equal-inserts-in-a-count-window", run: func(s *script, _, _, _ *node) { runEqualInserts(s, manifest.Window{Count: 2}) }},
+	{name: "equal-inserts-in-a-time-window", run: func(s *script, _, _, _ *node) { runEqualInserts(s, manifest.Window{Seconds: 15}) }},
 }
 
 // The rows are on r2 and r3, and the entry is on r1 and r2.
@@ -42,10 +46,10 @@ func runLateAppendAfterRollback(s *script, _, _, _ *node) {
 	wait := s.startAttempt(s.createInsertInto("3"))
 	s.waitForStep(appends)
 	appends.stop()
-	snapshot := s.registry.keys
+	snapshot := s.backUpEtcd()
 	wait()
 	s.saveNew("3")
-	s.registry.replace(snapshot)
+	s.restoreEtcd(snapshot, true)
 	appends.release()
 	s.runFor(deliveryTime)
 }
@@ -58,4 +62,27 @@ func runConcurrentAttempts(s *script, _, _, _ *node) {
 	s.waitFor("both attempts are staged", func() bool { return len(commits.queued) == 2 })
 	commits.release()
 	s.runFor(deliveryTime)
+}
+
+// A default moves the rows of a retry, after a drop has removed some of the first attempt. That retry is then combined
+// with one in the first partitions.
+func runRetryInOtherPartitions(s *script, _, _, _ *node) {
+	saved := s.saveNew("1", "3")
+	s.execute("ALTER TABLE t DROP PARTITION 1")
+	moved := *saved
+	moved.shift = 1
+	s.save(&moved)
+	s.startInserts([]*insert{&moved, saved}, s.catalog.committed.version, 0, ignoreReply)
+	s.runFor(deliveryTime)
+}
+
+// An insert without a token is repeated after each other insert. The pauses are longer than the window, but count for less.
+func runEqualInserts(s *script, window manifest.Window) {
+	repeated := s.createInsertInto("3")
+	repeated.window = window
+	for range 5 {
+		s.save(repeated)
+		s.runFor(20 * time.Second)
+		s.saveNew("2")
+	}
 }

@@ -1,5 +1,3 @@
-//go:build pending_port
-
 package simulation
 
 import (
@@ -15,7 +13,8 @@ var progressScenarios = []scenario{
 	{name: "slow-snapshot-after-two-lost-disks", adjustLimits: useFrequentCheckpoints, run: runSlowSnapshotAfterTwoLostDisks},
 	{name: "snapshot-outlasts-retained-log", adjustLimits: useSmallRetainedLog, run: runSnapshotOutlastsRetainedLog},
 	{name: "snapshot-always-fails", adjustLimits: useFrequentCheckpoints, run: runSnapshotAlwaysFails},
-	{name: "report-of-snapshot-is-lost", profile: profile{mayFork: true}, adjustLimits: useFrequentCheckpoints, run: runReportOfSnapshotIsLost},
+	{name: "report-of-snapshot-is-lost", adjustLimits: useFrequentCheckpoints, run: runReportOfSnapshotIsLost},
+	{name: "holders-return-before-fork-commits", run: runHoldersReturnBeforeForkCommits},
 	{name: "slow-syncs", run: runSlowSyncs},
 	{name: "slow-links", run: runSlowLinks},
 	{name: "stalled-disk-of-candidate", run: runStalledDiskOfCandidate},
@@ -36,6 +35,7 @@ func runSlowSnapshotAfterTwoLostDisks(s *script, r1, r2, r3 *node) {
 	s.wipeRegistry("")
 	s.restartWithDisk(r2, newDisk())
 	s.restartWithDisk(r3, newDisk())
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r3.replica)}, r1)
 	for range 3 {
 		s.runFor(20 * time.Second)
 		transfers.release()
@@ -105,14 +105,28 @@ func runReportOfSnapshotIsLost(s *script, r1, r2, r3 *node) {
 	transfers.release()
 	s.waitForStep(reports)
 	reports.stop()
-	setCommand := func(command *replication.RestoreCommand) {
-		for _, n := range []*node{r1, r2} {
-			n.deliver(n.process, func() { n.machine.SetRestoreCommand(command) })
-		}
-	}
-	setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r3.replica)})
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r3.replica)}, r1, r2)
 	s.waitFor("r2 is verified", func() bool { return r2.machine.GetStatus().State == replication.Verified })
-	setCommand(nil)
+	s.setCommand(nil, r1, r2)
+}
+
+// r3 has published a fork, but has committed nothing, when both other replicas return with later applied entries.
+func runHoldersReturnBeforeForkCommits(s *script, r1, r2, r3 *node) {
+	r3.crash()
+	s.saveNew("3")
+	s.saveNew("3")
+	s.waitForSync(r1, r2)
+	backup := r2.disk.copyAsOld()
+	r1.crash()
+	s.restartWithDisk(r2, newDisk())
+	s.wipeRegistry("")
+	r3.start()
+	appends := s.holdMessages(r3, r2, func(message replication.Message) bool { return message.Append != nil })
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r1.replica)}, r3)
+	s.waitForStep(appends)
+	s.setCommand(nil, r3)
+	s.restartWithDisk(r2, backup)
+	appends.stop()
 }
 
 // A campaign needs two syncs in sequence, which together exceed its first timeout.
@@ -137,7 +151,7 @@ func runSlowLinks(s *script, r1, r2, r3 *node) {
 	}
 	s.wipeRegistry("")
 	for _, n := range s.nodes {
-		n.start(false)
+		n.start()
 	}
 	s.waitForAnyLeader(r1, r2, r3)
 	for _, n := range s.nodes {

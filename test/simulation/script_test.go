@@ -1,13 +1,8 @@
-//go:build pending_port
-
 package simulation
 
 import (
 	"flag"
-	"fmt"
-	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -31,26 +26,25 @@ const (
 // scenario is a directed schedule. It starts with r1 as the leader of an empty table and all replicas in sync, and
 // ends like a random schedule: the faults stop, and the group must converge. The seed chooses only latencies and IDs.
 type scenario struct {
-	name    string
-	profile profile
+	name string
 	// adjustLimits, if not nil, changes limits under which the group neither checkpoints nor merges by itself.
 	adjustLimits func(*replication.Limits)
-	run          func(s *script, r1, r2, r3 *node)
+	// isUnstarted keeps the catalog from recording the start of the group.
+	isUnstarted bool
+	run         func(s *script, r1, r2, r3 *node)
 }
 
-var scenarios = slices.Concat(electionScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios, salvageScenarios, progressScenarios)
+var scenarios = slices.Concat(electionScenarios, evidenceScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios,
+	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios)
 
 // script holds the operations of a scenario.
-type script struct{ *world }
+type script struct{ *group }
 
 func TestScenarios(t *testing.T) {
 	for _, current := range scenarios {
 		t.Run(current.name, func(t *testing.T) {
 			for seed := *firstSeed; seed < *firstSeed+*scenarioSeedCount; seed++ {
-				w := newWorld(seed)
-				if *isTraced {
-					w.trace = func(format string, arguments ...any) { fmt.Printf(format+"\n", arguments...) }
-				}
+				w := newWorld(seed, profile{isScripted: true})
 				if failure := catchViolation(func() { current.runIn(w) }); failure != "" {
 					t.Errorf("violation with -first-seed %d: %s", seed, failure)
 				}
@@ -60,21 +54,21 @@ func TestScenarios(t *testing.T) {
 }
 
 func (c scenario) runIn(w *world) {
-	w.profile, w.hasFaults, w.isManual, w.lossRate, w.slowRate = c.profile, false, false, 0, 0
+	w.hasFaults, w.isManual, w.lossRate, w.slowRate, w.mergeDelay = false, false, 0, 0, time.Millisecond
 	w.limits = replication.DefaultLimits
 	w.limits.MergePolicy = mergeplan.Policy{AgeScale: 1000 * time.Hour}
 	if c.adjustLimits != nil {
 		c.adjustLimits(&w.limits)
 	}
-	for _, n := range w.nodes {
-		n.start(true)
+	s := &script{w.groups[0]}
+	s.startNodes()
+	if c.isUnstarted {
+		s.holdMatching(func(next step) bool { return next.kind == requestStep && next.request.Read != nil })
+	} else {
+		s.waitForLeader(s.nodes[0])
 	}
-	w.startClients() // Without faults, the clients only submit the catalog's operations.
-	s := &script{w}
-	s.waitForLeader(w.nodes[0])
-	s.waitForSync(w.nodes[:]...)
-	w.clients.hasGroupStarted = true
-	c.run(s, w.nodes[0], w.nodes[1], w.nodes[2])
+	s.waitForSync(s.nodes[:]...)
+	c.run(s, s.nodes[0], s.nodes[1], s.nodes[2])
 	for len(w.holds) > 0 {
 		w.holds[0].release()
 	}
@@ -107,7 +101,7 @@ func (s *script) waitForSync(nodes ...*node) {
 		return !slices.ContainsFunc(nodes, func(n *node) bool {
 			state, status := n.machine.Manifest(), n.machine.GetStatus()
 			return !status.IsInSync || state.Index() != nodes[0].machine.GetStatus().LastIndex ||
-				len(n.machine.Inventory().ListGaps()) > 0 || s.clients.catalog.PlanGroupChange(tableUUID, state.Version) != nil
+				len(n.machine.Inventory().ListGaps()) > 0 || state.Version != s.catalog.committed.version
 		})
 	})
 	s.runFor(deliveryTime)
@@ -138,8 +132,7 @@ func (s *script) holdMessages(source, target *node, matches func(replication.Mes
 // holdPublication holds the transaction with which candidate would start its epoch.
 func (s *script) holdPublication(candidate *node) *hold {
 	return s.holdMatching(func(next step) bool {
-		return next.kind == transactionStep && next.replica == candidate.replica && next.transaction.Purpose == registry.PurposeRestore &&
-			slices.ContainsFunc(next.transaction.Puts, func(put registry.KeyValue) bool { return put.Key == registry.HeadKey })
+		return next.kind == transactionStep && next.replica == candidate.replica && isPublication(next.transaction)
 	})
 }
 
@@ -170,7 +163,7 @@ func (s *script) elect(candidate, voter *node) {
 // forceCampaign makes leader find its claim missing, so that it campaigns again.
 func (s *script) forceCampaign(leader *node) {
 	s.wipeRegistry(registry.ClaimKey)
-	leader.submit(&replication.Request{Verify: true}, func(replication.Reply) {})
+	leader.submit(&replication.Request{Verify: true}, ignoreReply)
 }
 
 func (s *script) setLink(first, second *node, isCut bool) {
@@ -189,24 +182,15 @@ func (s *script) isolate(n *node) {
 
 func (s *script) connectAll() { s.isCut = [replicaCount][replicaCount]bool{} }
 
-// wipeRegistry deletes the keys that start with prefix. No watch notices it.
-func (s *script) wipeRegistry(prefix string) {
-	s.log("script: the registry is wiped under prefix '%s'", prefix)
-	keys := maps.Clone(s.registry.keys)
-	maps.DeleteFunc(keys, func(key string, _ []byte) bool { return strings.HasPrefix(key, prefix) })
-	s.registry.replace(keys)
-}
-
 // stopWithDisk stops n and gives it another disk, whatever is lost by that.
 func (s *script) stopWithDisk(n *node, replacement *disk) {
 	n.crash()
-	n.disk, n.generation, n.diskFaultAt = replacement, n.generation+1, s.now
-	s.diskFaultCount++
+	n.setDisk(replacement)
 }
 
 func (s *script) restartWithDisk(n *node, replacement *disk) {
 	s.stopWithDisk(n, replacement)
-	n.start(false)
+	n.start()
 }
 
 // losePower stops n. Its unsynced renames and removals persist, and its unsynced journal writes do not.
@@ -226,12 +210,19 @@ func (s *script) loseFiles(n *node) {
 
 // assumeLost restores the group at candidate without lost.
 func (s *script) assumeLost(candidate, voter, lost *node) {
-	p := candidate.process
-	candidate.deliver(p, func() {
-		p.machine.SetRestoreCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(lost.replica)})
-	})
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(lost.replica)}, candidate)
 	s.elect(candidate, voter)
-	candidate.deliver(p, func() { p.machine.SetRestoreCommand(nil) })
+	s.setCommand(nil, candidate)
+}
+
+// setCommand makes command pending at nodes, until it is replaced.
+func (s *script) setCommand(command *replication.RestoreCommand, nodes ...*node) {
+	if command != nil {
+		s.oracle.observeCommand(command)
+	}
+	for _, n := range nodes {
+		n.deliver(n.process, func() { n.machine.SetRestoreCommand(command) })
+	}
 }
 
 // call returns the leader's reply to request.
@@ -244,10 +235,11 @@ func (s *script) call(request *replication.Request) replication.Reply {
 
 // voidMissing gives up the parts that no reachable replica holds.
 func (s *script) voidMissing() {
+	voidCount := s.coverage["void"]
 	s.waitFor("the missing parts are voided", func() bool {
-		s.call(&replication.Request{Verify: true})
-		s.runFor(time.Second)
-		return s.call(&replication.Request{VoidMissing: true}).HasEffect
+		s.nodes[s.clients.leader].commandRestore(replication.RestoreCommand{VoidMissing: true})
+		s.runFor(commandLifetime + 2*restorePollInterval)
+		return s.coverage["void"] > voidCount
 	})
 	s.runFor(deliveryTime)
 }
@@ -256,25 +248,43 @@ func (s *script) mergeParts() {
 	s.waitFor("a merge is logged", func() bool { return s.call(&replication.Request{Optimize: new("")}).HasEffect })
 }
 
-// execute adds a statement to the catalog, and waits until the leader has applied it.
-func (s *script) execute(text string) {
-	s.clients.catalog = applyStatement(s.clients.catalog, text, fmt.Sprint(s.sequence))
-	leader := s.nodes[s.clients.leader]
-	s.waitFor(text, func() bool {
-		return s.clients.catalog.PlanGroupChange(tableUUID, leader.machine.Manifest().Version) == nil
+// waitForMerges waits until nodes have executed the logged merges.
+func (s *script) waitForMerges(nodes ...*node) {
+	s.waitForSync(nodes...)
+	s.waitFor("the merges are done", func() bool {
+		return !slices.ContainsFunc(nodes, func(n *node) bool { return n.machine.Inventory().HasMerges() })
 	})
+	s.runFor(deliveryTime)
+	for _, n := range nodes {
+		n.disk.syncDirectory()
+	}
 }
 
-func (s *script) createInsertInto(partitionIDs ...string) *insert {
-	created := s.createInsert()
-	created.partitions, created.block.PartitionCount = partitionIDs, uint32(len(partitionIDs))
-	return created
+// checkNoLeader fails if a replica leads after the time that an election takes.
+func (s *script) checkNoLeader() {
+	s.runFor(electionTime)
+	for _, n := range s.nodes {
+		if n.process != nil && n.machine.GetStatus().IsLeader {
+			s.fail("%s leads, but the group must wait", names[n.replica])
+		}
+	}
+}
+
+// execute adds a statement to the catalog, and waits until it is complete.
+func (s *script) execute(text string) {
+	leader := s.nodes[s.clients.leader]
+	leader.executeStatement(text)
+	s.waitFor(text, func() bool { return s.oracle.completedVersion == s.catalog.committed.version })
 }
 
 // startAttempt starts one attempt of i, and returns a function that waits for its end.
 func (s *script) startAttempt(i *insert) (wait func() (isSaved bool)) {
+	return s.startAttemptAt(s.catalog.committed.version, i)
+}
+
+func (s *script) startAttemptAt(tableVersion uint64, i *insert) (wait func() (isSaved bool)) {
 	var result *bool
-	s.attemptInsert(i, func(isDone bool) { result = &isDone })
+	s.startInserts([]*insert{i}, tableVersion, 0, func(reply replication.Reply) { result = new(reply.Outcome == replication.Done) })
 	return func() bool {
 		s.waitFor("the attempt ends", func() bool { return result != nil })
 		return *result
@@ -289,6 +299,13 @@ func (s *script) save(i *insert) *insert {
 
 func (s *script) saveNew(partitionIDs ...string) *insert {
 	return s.save(s.createInsertInto(partitionIDs...))
+}
+
+// saveExpired saves rows whose TTL has passed.
+func (s *script) saveExpired(partition string) *insert {
+	expired := s.createInsertInto(partition)
+	expired.expiresAt = 0
+	return s.save(expired)
 }
 
 // journalAtLeaderOnly starts an insert whose entry reaches the registry and the leader's journal. It isolates the
@@ -313,13 +330,13 @@ func (s *script) journalAtLeaderOnly(i *insert) (appends [replicaCount]*hold) {
 // oracle allows to be present or absent.
 func (s *script) checkCopies(i *insert, partition string, expectedCount int) {
 	leader, count := s.nodes[s.clients.leader], 0
-	shares, _ := leader.readServed(leader.machine.Manifest().Index())
-	for _, served := range shares {
-		if served.block.ID == i.block.ID && served.partition == partition {
+	contents, _ := leader.readFiles(leader.listAttachedFiles(leader.machine.Manifest().Index()))
+	for _, served := range slices.Concat(contents...) {
+		if served.key.number == i.number && served.partition == partition {
 			count++
 		}
 	}
 	if count != expectedCount {
-		s.fail("the leader has %d copies of block %x in partition %s, expected %d", count, i.block.ID[:2], partition, expectedCount)
+		s.fail("the leader has %d copies of block %d in partition %s, expected %d", count, i.number, partition, expectedCount)
 	}
 }

@@ -1,10 +1,7 @@
-//go:build pending_port
-
 package simulation
 
 import (
 	"flag"
-	"fmt"
 	"maps"
 	"runtime"
 	"sync"
@@ -21,15 +18,17 @@ var (
 
 // requiredOccurrences are the situations that any thousand schedules must reach.
 var requiredOccurrences = []string{
-	"saved", "unknown", "read", "merge", "fetch", "drop", "trim", "late write", "cutting", "installing", "left", "replay", "combined part",
-	"erased", "an old copy", "lost part", "source 0", "source 1", "source 2", "source 3",
+	"saved", "unknown", "conflict", "detached duplicate", "fenced insert", "moved partitions", "new generation", "combined part",
+	"read", "confirmed read", "merge", "fetch", "drop", "expired row", "trim", "late write", "cutting", "installing", "left",
+	"erased", "an old copy", "a replaced one", "lost part", "returned file", "source 0", "source 1", "source 2", "source 3",
+	"fork", "repeated fork", "replay", "deferred salvage", "dropped salvage", "extraction", "void", "survivor", "row given up", "indexed file",
 }
+
+func newSchedule(seed uint64) *world { return newWorld(seed, profiles[seed%uint64(len(profiles))]) }
 
 func TestSchedules(t *testing.T) {
 	if *isTraced {
-		w := newWorld(*firstSeed)
-		w.trace = func(format string, arguments ...any) { fmt.Printf(format+"\n", arguments...) }
-		if failure := w.run(); failure != "" {
+		if failure := newSchedule(*firstSeed).run(); failure != "" {
 			t.Fatal(failure)
 		}
 		return
@@ -42,7 +41,7 @@ func TestSchedules(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := nextOffset.Add(1) - 1; offset < *scheduleCount && failureCount.Load() < *maxFailures; offset = nextOffset.Add(1) - 1 {
-				w := newWorld(*firstSeed + offset)
+				w := newSchedule(*firstSeed + offset)
 				if failure := w.run(); failure != "" {
 					failureCount.Add(1)
 					t.Errorf("violation with -first-seed %d (%s): %s", *firstSeed+offset, w.profile.name, failure)
@@ -66,7 +65,7 @@ func TestSchedules(t *testing.T) {
 
 func TestScheduleIsDeterministic(t *testing.T) {
 	for seed := range uint64(2 * len(profiles)) {
-		first, second := newWorld(seed), newWorld(seed)
+		first, second := newSchedule(seed), newSchedule(seed)
 		if first.run() != second.run() || first.sequence != second.sequence || !maps.Equal(first.coverage, second.coverage) {
 			t.Errorf("two runs of seed %d differ: %d and %d events", seed, first.sequence, second.sequence)
 		}

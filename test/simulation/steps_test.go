@@ -1,5 +1,3 @@
-//go:build pending_port
-
 package simulation
 
 import (
@@ -24,6 +22,10 @@ const (
 	mergeStep
 	snapshotStep
 	snapshotEndStep
+	indexingStep
+	indexingEndStep
+	catalogStep
+	confirmationStep
 )
 
 // step describes an event that a scripted scenario can delay or lose.
@@ -54,7 +56,12 @@ func (w *world) runStep(s step, run func()) {
 }
 
 func (w *world) scheduleStep(s step, delay time.Duration, run func()) {
-	w.schedule(delay, func() { w.runStep(s, run) })
+	if !w.profile.isScripted {
+		w.schedule(delay, run)
+		return
+	}
+	held := s // Only this copy is allocated.
+	w.schedule(delay, func() { w.runStep(held, run) })
 }
 
 // postStep is post for an event that a hold can match.

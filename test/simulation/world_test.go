@@ -1,8 +1,6 @@
-//go:build pending_port
-
-// Package simulation runs the real replication, manifest, registry, inventory and DDL code of one group
-// against simulated disks, a simulated network and a simulated registry. A schedule is a pure function of
-// its seed. Safety is checked at each step, and convergence once the faults stop.
+// Package simulation runs the production decisions of one table against simulated disks, a simulated network and a
+// simulated etcd: every package of internal/protocol, and the DDL planner. A schedule is a pure function of its seed.
+// Safety is checked at each step, and convergence once the faults stop.
 package simulation
 
 import (
@@ -25,28 +23,6 @@ const (
 
 var names = [replicaCount]string{"r1", "r2", "r3"}
 
-// profile selects the faults of a schedule beyond crashes, pauses, partitions, delays and clock jumps.
-type profile struct {
-	name                                  string
-	wipe, rollback, emptyDisk, oldDisk    bool
-	assumeLost, loseJournals, corruptPart bool
-	// mayFork says that the faults can fork the history. Only the state after salvage is checked then.
-	mayFork bool
-}
-
-var profiles = []profile{
-	{name: "crashes"},
-	{name: "wipe", wipe: true, corruptPart: true},
-	{name: "rollback", wipe: true, rollback: true},
-	{name: "empty disks", wipe: true, emptyDisk: true},
-	{name: "rollback and empty disks", wipe: true, rollback: true, emptyDisk: true, corruptPart: true},
-	{name: "old disks", wipe: true, oldDisk: true},
-	{name: "old and empty disks", wipe: true, emptyDisk: true, oldDisk: true, corruptPart: true},
-	{name: "rollback and an old disk", wipe: true, rollback: true, oldDisk: true, mayFork: true},
-	{name: "assume lost", wipe: true, rollback: true, emptyDisk: true, assumeLost: true, mayFork: true},
-	{name: "all journals lost", wipe: true, loseJournals: true, mayFork: true},
-}
-
 // violation is the panic that ends a schedule.
 type violation string
 
@@ -56,20 +32,23 @@ type event struct {
 	run      func()
 }
 
-type eventQueue []event
-
-func (q eventQueue) Len() int { return len(q) }
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].time < q[j].time || q[i].time == q[j].time && q[i].sequence < q[j].sequence
+func (e *event) precedes(other *event) bool {
+	return e.time < other.time || e.time == other.time && e.sequence < other.sequence
 }
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *eventQueue) Push(e any)   { *q = append(*q, e.(event)) }
+
+type eventQueue []*event
+
+func (q eventQueue) Len() int           { return len(q) }
+func (q eventQueue) Less(i, j int) bool { return q[i].precedes(q[j]) }
+func (q eventQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *eventQueue) Push(e any)        { *q = append(*q, e.(*event)) }
 func (q *eventQueue) Pop() any {
 	last := (*q)[len(*q)-1]
 	*q = (*q)[:len(*q)-1]
 	return last
 }
 
+// world is a cluster with one table.
 type world struct {
 	random   *rand.Rand
 	profile  profile
@@ -83,36 +62,63 @@ type world struct {
 	queue    eventQueue
 	holds    []*hold
 
+	groups  []*group
+	catalog catalog
+	etcd    etcd
+
+	// The share of messages that are lost, and of operations that are slow. Both are 0 once the faults stop.
+	lossRate, slowRate float64
+	mergeDelay         time.Duration // The most that a merge takes beyond its latency.
+	hasFaults          bool
+	isIdle             bool // Nothing but timeouts is left to wait for.
+}
+
+// group is one shard of the table.
+type group struct {
+	*world
+	shard    int
 	nodes    [replicaCount]*node
 	isCut    [replicaCount][replicaCount]bool
 	registry registryServer
 	oracle   *oracle
 	clients  clients
 
-	// The share of messages that are lost, and of operations that are slow. Both are 0 once the faults stop.
-	lossRate, slowRate float64
-	hasFaults          bool
-	diskFaultCount     int
+	diskFaultCount int
+	lostFiles      []namedFile // Copies of destroyed part files, which an operator can bring back.
 }
 
-func newWorld(seed uint64) *world {
+func newWorld(seed uint64, faults profile) *world {
 	random := rand.New(rand.NewPCG(seed, 1))
 	w := &world{
-		random: random, profile: profiles[seed%uint64(len(profiles))], coverage: map[string]int{}, hasFaults: true,
-		isManual: random.IntN(4) == 0, lossRate: pick(random, 0, 0.01, 0.1), slowRate: pick(random, 0.002, 0.02, 0.15),
+		random: random, profile: faults, coverage: map[string]int{}, hasFaults: true, etcd: etcd{lineage: 1},
+		isManual: random.IntN(4) == 0, lossRate: pick(random, 0, 0.01, 0.1), slowRate: pick(random, 0.002, 0.002, 0.02, 0.15),
+		mergeDelay: pick(random, time.Millisecond, time.Millisecond, 4*time.Second),
 		limits: replication.Limits{
 			MinCheckpointBytes: pick(random, 200, 2000, 1<<20), RetainedLogBytes: pick(random, 0, 500, 1<<20),
 			MaxBatchBytes: pick(random, 200, 1000, 1<<20), MaxPartsInPartition: pick(random, 40, 5000),
 			MergePolicy: mergeplan.Policy{MaximumWidth: 5, TargetPartCount: pick(random, 3, 8), AgeScale: time.Second},
 		},
 	}
-	w.registry.keys = map[string][]byte{}
-	w.oracle = newOracle(w)
-	for replica := range w.nodes {
-		w.nodes[replica] = &node{world: w, replica: replica, disk: newDisk()}
+	if *isTraced {
+		w.trace = func(format string, arguments ...any) { fmt.Printf(format+"\n", arguments...) }
 	}
+	shardCount := 1
+	if faults.shardCounts != nil {
+		shardCount = pick(random, faults.shardCounts...)
+	}
+	for index := range shardCount {
+		g := &group{world: w, shard: index + 1}
+		g.oracle = newOracle(g)
+		for replica := range g.nodes {
+			g.nodes[replica] = &node{group: g, replica: replica, disk: newDisk()}
+		}
+		w.groups = append(w.groups, g)
+	}
+	w.createTable()
 	return w
 }
+
+func (w *world) pickNode() *node { return pick(w.random, pick(w.random, w.groups...).nodes[:]...) }
 
 func pick[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 
@@ -132,13 +138,13 @@ func (w *world) getLatency() time.Duration {
 
 func (w *world) schedule(delay time.Duration, run func()) {
 	w.sequence++
-	heap.Push(&w.queue, event{time: w.now + delay, sequence: w.sequence, run: run})
+	heap.Push(&w.queue, &event{time: w.now + delay, sequence: w.sequence, run: run})
 }
 
 func (w *world) runFor(duration time.Duration) {
 	end := w.now + duration
 	for len(w.queue) > 0 && w.queue[0].time <= end {
-		next := heap.Pop(&w.queue).(event)
+		next := heap.Pop(&w.queue).(*event)
 		w.now = next.time
 		next.run()
 	}
@@ -151,11 +157,31 @@ func (w *world) log(format string, arguments ...any) {
 	}
 }
 
+func (g *group) log(format string, arguments ...any) {
+	if g.trace != nil {
+		g.world.log("s%d "+format, append([]any{g.shard}, arguments...)...)
+	}
+}
+
+// repeatDuringFaults calls act at random times until the faults stop.
+func (w *world) repeatDuringFaults(meanInterval time.Duration, act func()) {
+	w.schedule(w.randomDuration(2*meanInterval), func() {
+		if w.hasFaults {
+			act()
+			w.repeatDuringFaults(meanInterval, act)
+		}
+	})
+}
+
 // recordCoverage counts an occurrence, so that a test can check that the schedules reach it.
 func (w *world) recordCoverage(occurrence string) { w.coverage[occurrence]++ }
 
 func (w *world) fail(format string, arguments ...any) {
 	panic(violation(fmt.Sprintf(format, arguments...)))
+}
+
+func (g *group) fail(format string, arguments ...any) {
+	g.world.fail("shard %d: "+format, append([]any{g.shard}, arguments...)...)
 }
 
 // catchViolation calls run, and returns its violation or the empty string.
@@ -178,11 +204,15 @@ func (w *world) run() violation { return catchViolation(w.runSchedule) }
 
 func (w *world) runSchedule() {
 	w.log("profile %q, manual %t, loss %g, slow %g, limits %+v", w.profile.name, w.isManual, w.lossRate, w.slowRate, w.limits)
-	for _, n := range w.nodes {
-		n.start(w.chance(0.8))
+	scale := time.Duration(len(w.groups))
+	for _, g := range w.groups {
+		g.startNodes()
+		w.repeatDuringFaults(scale*pick(w.random, 50*time.Millisecond, 200*time.Millisecond), g.sendInsert)
+		w.repeatDuringFaults(scale*300*time.Millisecond, g.sendRead)
+		w.repeatDuringFaults(scale*time.Second, g.runMaintenance)
+		w.repeatDuringFaults(scale*pick(w.random, 300*time.Millisecond, 800*time.Millisecond, 2*time.Second), g.injectBurst)
 	}
-	w.startClients()
-	w.scheduleFault(pick(w.random, 200*time.Millisecond, 800*time.Millisecond, 2*time.Second))
+	w.repeatDuringFaults(pick(w.random, 500*time.Millisecond, 2*time.Second, 10*time.Second), w.sendStatement)
 	w.runFor(pick(w.random, 5*time.Second, 12*time.Second, 25*time.Second))
 	w.stopFaults()
 	w.converge()

@@ -1,0 +1,279 @@
+package simulation
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// history is one log, identified by its last entry. All logs of a group form a forest, with a root for the empty log
+// and one for each derivation from part files.
+type history struct {
+	parent *history
+	entry  *manifest.Entry // Nil in a root.
+	head   manifest.Head
+	// forkIndex is that of the last entry at which the fault model lets this log lack committed entries, or 0.
+	forkIndex     uint64
+	isBeforeStart bool   // It was proposed before the catalog recorded the start of the group.
+	model         *model // Nil until a replica has applied the entry.
+}
+
+func (h *history) String() string { return h.head.Position.String() }
+
+func (h *history) getIndex() uint64 { return h.head.Position.Index }
+
+func (h *history) isLaterThan(other *history) bool {
+	return h.head.Position.Compare(other.head.Position) > 0
+}
+
+// getAncestor returns the prefix that ends at index, or the root if that is later.
+func (h *history) getAncestor(index uint64) *history {
+	for h.getIndex() > index && h.parent != nil {
+		h = h.parent
+	}
+	return h
+}
+
+func (h *history) contains(other *history) bool { return h.getAncestor(other.getIndex()) == other }
+
+// maySupersede reports whether h contains other, or has left its branch in a way that the fault model allows.
+func (h *history) maySupersede(other *history) bool {
+	return h.contains(other) || h.forkIndex > 0 && !other.contains(h.getAncestor(h.forkIndex))
+}
+
+// loggedShare is a share within a history.
+type loggedShare struct {
+	*share
+	index uint64
+	clock manifest.InsertClock
+}
+
+type modelPart struct {
+	minIndex, maxIndex uint64
+	shares             []loggedShare
+}
+
+type modelPartition struct {
+	parts           []*modelPart
+	detachedThrough uint64
+	isStopped       bool // Of its merges.
+}
+
+// model is the oracle's own state after a history. It is immutable, and uses no method of manifest.Manifest.
+type model struct {
+	partitions             [partitionCount]modelPartition
+	version                uint64
+	clock                  manifest.InsertClock
+	insertedAt             int64
+	isUncertain, isRebuilt bool
+}
+
+func (m *model) iterateShares(yield func(*loggedShare) bool) {
+	for index := range m.partitions {
+		for _, part := range m.partitions[index].parts {
+			for offset := range part.shares {
+				if !yield(&part.shares[offset]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// listShares returns the shares that have the block ID number.
+func (m *model) listShares(number uint16) (shares []*loggedShare) {
+	for s := range m.iterateShares {
+		if s.key.number == number {
+			shares = append(shares, s)
+		}
+	}
+	return shares
+}
+
+func (m *model) isDetached(s *loggedShare) bool {
+	return s.index <= m.partitions[getPartitionIndex(s.partition)].detachedThrough
+}
+
+// findParts returns the parts that make up r exactly. An entry for any other range has been overtaken, and has no effect.
+func (m *model) findParts(r manifest.Range) (partition *modelPartition, start, end int) {
+	partition = &m.partitions[getPartitionIndex(r.Partition)]
+	start = slices.IndexFunc(partition.parts, func(part *modelPart) bool { return part.minIndex == r.Min })
+	last := slices.IndexFunc(partition.parts, func(part *modelPart) bool { return part.maxIndex == r.Max })
+	if start < 0 || last < start {
+		return partition, 0, 0
+	}
+	return partition, start, last + 1
+}
+
+// replaceParts returns the shares of the replaced parts.
+func (p *modelPartition) replaceParts(start, end int, replacements ...*modelPart) (shares []loggedShare) {
+	for _, part := range p.parts[start:end] {
+		shares = append(shares, part.shares...)
+	}
+	p.parts = slices.Concat(p.parts[:start], replacements, p.parts[end:])
+	return shares
+}
+
+// createRebuiltModel returns the model of a manifest that was derived from part files.
+func (o *oracle) createRebuiltModel(state *manifest.Manifest) *model {
+	m := &model{isUncertain: true, isRebuilt: true}
+	for id, expected := range state.Partitions {
+		partition := &m.partitions[getPartitionIndex(id)]
+		for _, part := range expected.Parts {
+			adopted := &modelPart{minIndex: part.Min, maxIndex: part.Max}
+			for _, record := range o.contents[part.AttemptIDSum] {
+				adopted.shares = append(adopted.shares, loggedShare{share: record.share, index: part.Max})
+			}
+			partition.parts = append(partition.parts, adopted)
+		}
+	}
+	return m
+}
+
+// applyEntry returns the model after entry, and checks that a group may commit entry in the state previous.
+func (o *oracle) applyEntry(previous *model, entry *manifest.Entry) *model {
+	m := new(*previous)
+	if m.isUncertain && (entry.Insert != nil || entry.Drop != nil) {
+		o.fail("entry %s changes rows before the history has been compared with the catalog", entry.Position)
+	}
+	switch {
+	case entry.EpochStart != nil:
+		m.isUncertain = m.isUncertain || entry.EpochStart.IsUncertain
+	case entry.Insert != nil:
+		o.applyInsert(m, entry)
+	case entry.Merge != nil:
+		partition, start, end := m.findParts(*entry.Merge)
+		if end-start > 1 && !partition.isStopped && entry.Merge.Min > partition.detachedThrough {
+			merged := &modelPart{minIndex: entry.Merge.Min, maxIndex: entry.Merge.Max}
+			merged.shares = partition.replaceParts(start, end, merged)
+		}
+	case entry.Change != nil:
+		o.applyChange(m, entry)
+	}
+	for _, expired := range entry.Drop {
+		o.applyTTLDrop(m, expired)
+	}
+	for _, void := range entry.Void {
+		o.applyVoid(m, void)
+	}
+	return m
+}
+
+func (o *oracle) applyInsert(m *model, entry *manifest.Entry) {
+	const maxGapSeconds = 10
+	index := entry.Position.Index
+	m.clock.Seconds += uint64(max(0, min(entry.UnixTime-m.insertedAt, maxGapSeconds)))
+	m.clock.Count, m.insertedAt = m.clock.Count+uint64(len(entry.Insert.Blocks)), entry.UnixTime
+	for _, part := range entry.Insert.Parts {
+		added, partition := &modelPart{minIndex: index, maxIndex: index}, &m.partitions[getPartitionIndex(part.Partition)]
+		partition.parts = append(slices.Clip(partition.parts), added)
+		for _, record := range o.contents[part.AttemptIDSum] {
+			added.shares = append(added.shares, loggedShare{share: record.share, index: index, clock: m.clock})
+			o.log("entry %s has %s", entry.Position, record.share)
+			o.checkShare(m, &added.shares[len(added.shares)-1])
+		}
+	}
+}
+
+// checkShare checks that m has the rows of s once, and as visible as the statements have left them.
+func (o *oracle) checkShare(m *model, s *loggedShare) {
+	for _, other := range m.listShares(s.key.number) {
+		if other != s && other.key.generation == s.key.generation && (other.key == s.key || other.key.content != s.key.content) {
+			o.fail("%s is in the log twice: at index %d, and as %s at index %d", s.share, s.index, other.share, other.index)
+		}
+	}
+	o.checkVisibility(m, s)
+}
+
+func (o *oracle) checkVisibility(m *model, s *loggedShare) {
+	switch isDropped, isDetached := o.catalog.committed.getRowState(s.share, m.version); {
+	case isDropped:
+		o.fail("the dropped %s is back at index %d of version %d", s.share, s.index, m.version)
+	case isDetached != m.isDetached(s):
+		o.fail("%s at index %d of version %d is detached: %t, expected %t", s.share, s.index, m.version, !isDetached, isDetached)
+	}
+}
+
+// applyChange takes the effects on rows from the statements, and not from the entry.
+func (o *oracle) applyChange(m *model, entry *manifest.Entry) {
+	change, isInspection := entry.Change, m.isRebuilt && m.version == 0
+	o.log("entry %s changes the version to %d", entry.Position, change.Version)
+	if change.PreviousVersion != m.version || change.Version < m.version {
+		o.fail("the change from version %d to %d was logged at version %d", change.PreviousVersion, change.Version, m.version)
+	}
+	for index, id := range partitions {
+		partition := &m.partitions[index]
+		for _, s := range o.catalog.committed.statements {
+			if !isInspection && m.version < s.version && s.version <= change.Version && (s.partition == "" || s.partition == id) {
+				o.applyStatement(partition, s.effect, entry.Position.Index)
+			}
+		}
+		for _, operation := range change.Operations {
+			isStop := operation.Kind == manifest.StopMerges
+			if (isStop || operation.Kind == manifest.StartMerges) && (operation.Partition == "" || operation.Partition == id) {
+				partition.isStopped = isStop
+			}
+		}
+	}
+	for _, detached := range change.Detached {
+		m.partitions[getPartitionIndex(detached.Partition)].detachedThrough = detached.Max
+	}
+	m.version, m.isUncertain = change.Version, m.isUncertain && !change.IsConfirmed
+	for s := range m.iterateShares {
+		if isInspection {
+			o.checkShare(m, s)
+		} else {
+			o.checkVisibility(m, s)
+		}
+	}
+}
+
+func (o *oracle) applyStatement(partition *modelPartition, applied effect, index uint64) {
+	switch applied {
+	case dropsRows:
+		o.recordCoverage("drop")
+		partition.parts = slices.DeleteFunc(slices.Clone(partition.parts), func(part *modelPart) bool { return part.minIndex > partition.detachedThrough })
+	case detachesRows:
+		partition.detachedThrough = index
+	case attachesRows:
+		partition.detachedThrough = 0
+	}
+}
+
+func (o *oracle) applyTTLDrop(m *model, expired manifest.Range) {
+	partition, start, end := m.findParts(expired)
+	if expired.Min <= partition.detachedThrough {
+		return
+	}
+	for _, s := range partition.replaceParts(start, end) {
+		if !o.catalog.committed.hasTTL(m.version) || s.insert.expiresAt > o.getAgreedTime() {
+			o.fail("the TTL removes %s, which has not expired at version %d", s.share, m.version)
+		}
+		o.recordCoverage("expired row")
+		o.getRow(s.key).isExpired = true
+	}
+}
+
+func (o *oracle) applyVoid(m *model, void manifest.Void) {
+	partition, start, end := m.findParts(void.Range)
+	if start == end {
+		return
+	}
+	o.log("void of %v", void)
+	o.recordCoverage("void")
+	lost := partition.replaceParts(start, end)
+	for offset, survivor := range void.Survivors {
+		o.recordCoverage("survivor")
+		kept := &modelPart{minIndex: survivor.Min, maxIndex: survivor.Max}
+		for _, record := range o.contents[survivor.AttemptIDSum] {
+			index := slices.IndexFunc(lost, func(s loggedShare) bool { return s.share == record.share })
+			if index < 0 {
+				o.fail("the void of %v keeps %s, which the part does not have", void.Range, record.share)
+			}
+			lost[index].index = min(lost[index].index, survivor.Max)
+			kept.shares = append(kept.shares, lost[index])
+			lost = slices.Delete(lost, index, index+1)
+		}
+		partition.replaceParts(start+offset, start+offset, kept)
+	}
+}

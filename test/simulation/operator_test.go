@@ -1,0 +1,142 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+)
+
+const (
+	// commandLifetime is how long an operator's command runs.
+	commandLifetime     = 2500 * time.Millisecond
+	restorePollInterval = 200 * time.Millisecond
+)
+
+// commandRandomRestore runs a restore with flags that the profile allows, whether or not the group needs them.
+func (n *node) commandRandomRestore() {
+	command := replication.RestoreCommand{FromParts: n.profile.loseJournals && n.oracle.flags.FromParts}
+	command.VoidMissing = (n.profile.manyDisks || n.profile.loseRows) && n.chance(0.5)
+	if n.profile.assumeLost {
+		command.AssumeLost = manifest.ReplicaSet(0).With(n.random.IntN(replicaCount))
+	}
+	n.commandRestore(command)
+}
+
+// restoreRun performs the I/O of an operator's command at one replica.
+type restoreRun struct {
+	*node
+	owner    *process
+	command  *replication.RestoreCommand
+	deadline time.Duration
+}
+
+func (n *node) commandRestore(command replication.RestoreCommand) {
+	r := &restoreRun{node: n, owner: n.process, command: &command, deadline: n.now + commandLifetime}
+	n.log("restore command at %s: %+v", names[n.replica], command)
+	n.oracle.observeCommand(r.command)
+	n.deliver(r.owner, func() {
+		n.lastCommand = r.command
+		n.machine.SetRestoreCommand(r.command)
+		n.enqueueEvent(r.owner, commandLifetime, func() {
+			if n.lastCommand == r.command {
+				n.machine.SetRestoreCommand(nil)
+			}
+		})
+		r.verify()
+	})
+}
+
+func (r *restoreRun) continueWith(next func()) {
+	if r.now < r.deadline && r.command.VoidMissing {
+		r.enqueueEvent(r.owner, r.randomDuration(2*restorePollInterval), next)
+	}
+}
+
+func (r *restoreRun) verify() {
+	r.submit(&replication.Request{Verify: true}, func(reply replication.Reply) {
+		if reply.Outcome == replication.Done {
+			r.continueWith(r.waitForReconciliation)
+		} else {
+			r.continueWith(r.verify)
+		}
+	})
+}
+
+func (r *restoreRun) waitForReconciliation() {
+	switch progress, isLeader := r.machine.GetRestoreProgress(); {
+	case !isLeader:
+		r.continueWith(r.verify)
+	case progress.IsRecorded && len(progress.Missing) > 0:
+		r.findLosses(progress.Unreachable)
+	default:
+		r.continueWith(r.waitForReconciliation)
+	}
+}
+
+// findLosses lists the files of each replica at another time.
+func (r *restoreRun) findLosses(unreachable manifest.ReplicaSet) {
+	state, pendingCount := r.machine.Manifest().Clone(), replicaCount
+	var files []inventory.File
+	var staged []inventory.StagedFile
+	for _, source := range r.nodes {
+		r.schedule(r.getLatency(), func() {
+			if source.isRunning() && r.isReachable(source) {
+				files, staged = append(files, source.listEvidence()...), append(staged, source.machine.Inventory().ListStagedFiles()...)
+			} else if !unreachable.Has(source.replica) {
+				return
+			}
+			if pendingCount--; pendingCount == 0 {
+				r.enqueueEvent(r.owner, r.getLatency(), func() { r.voidLosses(inventory.FindLosses(state, files, staged)) })
+			}
+		})
+	}
+}
+
+// listEvidence extracts the missing rows that n has, and then returns its files.
+func (n *node) listEvidence() []inventory.File {
+	files := n.machine.Inventory()
+	n.deliver(n.process, func() {
+		for _, part := range slices.Collect(files.IterateMissing) {
+			n.extractMissing(files.GetRequestedRange(n.machine.Manifest(), part), func(file inventory.File, records []insertRecord) {
+				n.addFile(n.process, file, records)
+			})
+		}
+	})
+	return slices.DeleteFunc(files.ListFiles(), func(file inventory.File) bool {
+		return n.disk.files[file.FileName()] == nil || slices.Contains(files.ListOrphans(file.Partition), file)
+	})
+}
+
+func (r *restoreRun) voidLosses(losses []inventory.Loss) {
+	voids := inventory.PlanVoid(losses)
+	if voids == nil {
+		r.continueWith(r.waitForReconciliation)
+		return
+	}
+	r.submit(&replication.Request{Void: voids}, func(reply replication.Reply) {
+		if reply.HasEffect {
+			r.oracle.checkVoid(losses[:len(voids)], r.oracle.positions[reply.Position])
+		}
+		r.continueWith(r.verify)
+	})
+}
+
+// checkVoid checks that the last entry of voided has removed as many rows as the operator was told.
+func (o *oracle) checkVoid(reported []inventory.Loss, voided *history) {
+	var reportedCount, removedCount uint64
+	for _, loss := range reported {
+		reportedCount += loss.LostRowCount
+	}
+	for s := range voided.parent.model.iterateShares {
+		removedCount += s.rowCount
+	}
+	for s := range voided.model.iterateShares {
+		removedCount -= s.rowCount
+	}
+	if removedCount != reportedCount {
+		o.fail("the void at %s reports %d lost rows, and has removed %d", voided, reportedCount, removedCount)
+	}
+}

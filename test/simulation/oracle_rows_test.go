@@ -1,0 +1,199 @@
+package simulation
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/protocol/insertion"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+)
+
+// rowFacts is what has happened to one row set, on any branch.
+type rowFacts struct {
+	acknowledged []*share // The attempts on which an answer to a client has relied.
+	isExpired    bool     // The TTL has removed it.
+	// remaining holds the copies that were left at damagedAt, when a fault last changed them. That is 0 if none has.
+	remaining []*share
+	damagedAt time.Duration
+	// isConflicting says that salvage has set it aside, because its token was used for other values while it was lost.
+	isConflicting bool
+}
+
+func (o *oracle) getRow(key rowKey) *rowFacts {
+	if o.rows[key] == nil {
+		o.rows[key] = &rowFacts{}
+	}
+	return o.rows[key]
+}
+
+func (o *oracle) observeRefusal(parts []builtPart) {
+	for _, part := range parts {
+		for _, record := range part.records {
+			record.isRefused = true
+			o.checkRefusal(record.share)
+		}
+	}
+}
+
+// checkRefusal allows what --from-parts announces: rows that were never acknowledged can appear.
+func (o *oracle) checkRefusal(s *share) {
+	if s.isLogged && s.isRefused && !o.flags.FromParts {
+		o.fail("%s is logged, but its attempt was refused", s)
+	}
+}
+
+// observeAttempt checks the answer to a commit of a client.
+func (o *oracle) observeAttempt(inserts []*insert, decisions *insertion.Insertion, a *attempt) {
+	reserve := decisions.Reserve()
+	o.log("insert %d of %d to %s: outcome %d at %s, verdicts %v %s",
+		inserts[0].number, len(inserts), names[a.leader.replica], a.reply.Outcome, a.reply.Position, a.reservation.Verdicts, a.reply.Message)
+	switch a.reply.Outcome {
+	case replication.Unknown:
+		o.recordCoverage("unknown")
+		return
+	case replication.Refused, replication.Outdated:
+		o.observeRefusal(a.parts)
+		return
+	}
+	if committed := o.positions[a.reply.Position]; committed.isLaterThan(o.acknowledged) {
+		o.acknowledged = committed
+	}
+	o.checkVersion("a saved insert", a.reservation.Version, a.completedVersion)
+	if fence := o.catalog.committed.findLast(changesColumns, a.reservation.Version); reserve.TableVersion < fence {
+		o.fail("an insert that was planned at version %d was saved after the columns changed at version %d", reserve.TableVersion, fence)
+	}
+	for index, i := range inserts {
+		id := i.getBlock().ID
+		verdict := a.reservation.Verdicts[slices.IndexFunc(reserve.Blocks, func(block manifest.Block) bool { return block.ID == id })]
+		o.checkResult(i, decisions.GetResult(index), verdict.Generation, a)
+	}
+}
+
+// listConcurrentShares returns the shares with the block ID number that were in the log at some time during a, and
+// were not voided since. Those that were removed last come first.
+func listConcurrentShares(number uint16, a *attempt) []*loggedShare {
+	shares := a.leader.applied.model.listShares(number)
+	for h := a.leader.applied; h != a.reservedAt; h = h.parent {
+		if h.entry.Change == nil && h.entry.Drop == nil {
+			continue
+		}
+		remaining := h.model.listShares(number)
+		shares = append(shares, slices.DeleteFunc(h.parent.model.listShares(number), func(s *loggedShare) bool { return slices.Contains(remaining, s) })...)
+	}
+	return shares
+}
+
+func (o *oracle) checkResult(i *insert, result insertion.Result, generation uint32, a *attempt) {
+	shares, reservedShares := listConcurrentShares(i.number, a), a.reservedAt.model.listShares(i.number)
+	isDetached := slices.ContainsFunc(reservedShares, func(s *loggedShare) bool {
+		return s.key.generation == generation && a.reservedAt.model.isDetached(s)
+	})
+	switch {
+	case result.Kind == insertion.Undecided:
+	case result.Kind == insertion.Conflict:
+		o.recordCoverage("conflict")
+		if !slices.ContainsFunc(append(shares, reservedShares...), func(s *loggedShare) bool { return s.key.content != i.content }) {
+			o.fail("block %d conflicts, but the log has no other values for it", i.number)
+		}
+	case isDetached != (result.DetachedPartition != ""):
+		o.fail("the answer for block %d names the detached partition %q, but its rows are detached: %t", i.number, result.DetachedPartition, isDetached)
+	case isDetached:
+		o.recordCoverage("detached duplicate")
+	default:
+		o.checkGeneration(i, generation, reservedShares, shares, a)
+		o.observeSaved(i, generation, slices.DeleteFunc(shares, func(s *loggedShare) bool { return s.key.generation != generation }), a)
+	}
+}
+
+// checkGeneration checks that an equal insert is a duplicate within its window, and a new insert after it. Reading
+// a block ID from a file starts its window again.
+func (o *oracle) checkGeneration(i *insert, generation uint32, reservedShares, shares []*loggedShare, a *attempt) {
+	isConcurrent := func(s *loggedShare) bool {
+		return a.reservedAt.getIndex() < s.index && s.index < a.reply.Position.Index
+	}
+	if i.window == (manifest.Window{}) || reservedShares == nil || slices.ContainsFunc(shares, isConcurrent) {
+		return
+	}
+	newest := slices.MaxFunc(reservedShares, func(a, b *loggedShare) int { return cmp.Compare(a.key.generation, b.key.generation) }).key.generation
+	now := a.reservedAt.model.clock
+	isInWindow := func(clock manifest.InsertClock) bool {
+		return (i.window.Seconds == 0 || now.Seconds <= clock.Seconds+i.window.Seconds) && (i.window.Count == 0 || now.Count < clock.Count+i.window.Count)
+	}
+	mustRepeat, mayRepeat := false, false
+	for _, s := range reservedShares {
+		if s.key.generation == newest {
+			mustRepeat, mayRepeat = mustRepeat || isInWindow(s.clock), mayRepeat || isInWindow(s.indexedAt)
+		}
+	}
+	switch {
+	case generation == newest && (mustRepeat || mayRepeat):
+	case generation > newest && !mustRepeat:
+		o.recordCoverage("new generation")
+	default:
+		o.fail("block %d got generation %d, but generation %d is within the window %v: %t", i.number, generation, newest, i.window, mustRepeat)
+	}
+}
+
+func (o *oracle) observeSaved(i *insert, generation uint32, shares []*loggedShare, a *attempt) {
+	o.recordCoverage("saved")
+	// The rows of a retry cannot be matched with those of an attempt in other partitions, so it restores no dropped ones.
+	hasMoved := slices.ContainsFunc(shares, func(s *loggedShare) bool { return s.insert.shift != i.shift })
+	if hasMoved {
+		o.recordCoverage("moved partitions")
+	}
+	var live []*share
+	for rowSet := range i.partitions {
+		key := i.getKey(generation, rowSet)
+		index := slices.IndexFunc(shares, func(s *loggedShare) bool { return s.key == key })
+		if index < 0 && hasMoved {
+			continue
+		}
+		if index < 0 {
+			o.fail("%s was acknowledged without its rows", key)
+		}
+		row := o.getRow(key)
+		row.acknowledged = append(row.acknowledged, shares[index].share)
+		if slices.ContainsFunc(o.final.model.listShares(i.number), func(s *loggedShare) bool { return s.share == shares[index].share }) {
+			live = append(live, shares[index].share)
+		}
+	}
+	o.checkHolders(live, a)
+}
+
+func (o *oracle) observeConflictingReplay(block manifest.Block) {
+	conflicting := insert{number: binary.BigEndian.Uint16(block.ID[:]), content: block.ContentHash[0]}
+	for rowSet := range int(block.PartitionCount) {
+		o.getRow(conflicting.getKey(block.Generation, rowSet)).isConflicting = true
+	}
+}
+
+// checkRows checks that the converged group has every acknowledged row that nothing was allowed to remove. The model has
+// checked that no row is there twice, or after its drop.
+func (o *oracle) checkRows() {
+	for _, n := range o.nodes {
+		o.checkRead(n)
+	}
+	final, isPresent := o.nodes[0].applied.model, map[rowKey]bool{}
+	for s := range final.iterateShares {
+		isPresent[s.key] = true
+	}
+	var missing []string
+	for key, row := range o.rows {
+		for _, s := range row.acknowledged {
+			isDropped, _ := o.catalog.committed.getRowState(s, final.version)
+			switch {
+			case isPresent[key] || isDropped || row.isExpired || row.isConflicting:
+			case o.isDestroyed(row):
+				o.recordCoverage("row given up")
+			default:
+				missing = append(missing, s.String())
+			}
+		}
+	}
+	if missing != nil {
+		o.fail("the group lacks the saved %s", slices.Min(missing))
+	}
+}

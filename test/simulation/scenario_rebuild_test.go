@@ -1,0 +1,150 @@
+package simulation
+
+import (
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+)
+
+// rebuildScenarios take a history from a checkpoint or from part files, neither of which names block IDs.
+var rebuildScenarios = []scenario{
+	{name: "from-parts-after-reload", run: runFromPartsAfterReload},
+	{name: "from-parts-with-only-staged-files", run: runFromPartsWithOnlyStagedFiles},
+	{name: "from-parts-after-drop", run: func(s *script, r1, _, r3 *node) { runFromPartsAfterStatement(s, r1, r3, "DROP") }},
+	{name: "from-parts-after-detach", run: func(s *script, r1, _, r3 *node) { runFromPartsAfterStatement(s, r1, r3, "DETACH") }},
+	{name: "copy-returns-after-from-parts", run: func(s *script, r1, r2, r3 *node) { runCopyReturnsAfterFromParts(s, r1, r2, r3, false) }},
+	{name: "copy-returns-after-from-parts-and-merge", run: func(s *script, r1, r2, r3 *node) { runCopyReturnsAfterFromParts(s, r1, r2, r3, true) }},
+	{name: "retry-during-indexing", adjustLimits: useFrequentCheckpoints, run: runRetryDuringIndexing},
+	{name: "indexed-file-spans-ttl-drop", run: runIndexedFileSpansTTLDrop},
+	{name: "void-splits-indexed-file", adjustLimits: useFrequentCheckpoints, run: runVoidSplitsIndexedFile},
+}
+
+// eraseJournals restarts every replica without its journal.
+func (s *script) eraseJournals() {
+	for _, n := range s.nodes {
+		s.stopWithDisk(n, n.disk.copyWithoutJournal())
+	}
+	s.holds = nil
+	s.connectAll()
+	s.startNodes()
+}
+
+// restoreFromParts erases every journal and the registry, and waits until candidate leads.
+func (s *script) restoreFromParts(candidate *node) {
+	s.eraseJournals()
+	s.wipeRegistry("")
+	candidate.commandRestore(replication.RestoreCommand{FromParts: true, VoidMissing: true})
+	s.waitForLeader(candidate)
+}
+
+// advanceCheckpoint logs enough entries for frequent checkpoints to replace the earlier ones.
+func (s *script) advanceCheckpoint() {
+	for range 30 {
+		s.saveNew("2")
+	}
+}
+
+// All journals are lost while the only saved insert is in the staged files of the followers.
+func runFromPartsWithOnlyStagedFiles(s *script, r1, r2, r3 *node) {
+	s.holdSteps(stagingStep, r1)
+	holdCommitIndex(s, r1, r2)
+	holdCommitIndex(s, r1, r3)
+	s.saveNew("3")
+	s.restoreFromParts(r1)
+}
+
+// r3 has missed the expiry and the reload of an insert.
+func runFromPartsAfterReload(s *script, r1, r2, r3 *node) {
+	reloaded := s.saveExpired("1")
+	s.waitForMerges(r1, r2, r3)
+	r3.crash()
+	s.call(s.planTTLDrop(r1))
+	s.save(reloaded)
+	s.waitForMerges(r1, r2)
+	s.restoreFromParts(r1)
+	s.checkCopies(reloaded, "1", 1)
+}
+
+// r3 has missed a statement, and still has the part that it has removed from reads. OPTIMIZE precedes the inspection.
+func runFromPartsAfterStatement(s *script, r1, r3 *node, verb string) {
+	s.saveNew("1")
+	s.waitForMerges(s.nodes[:]...)
+	r3.crash()
+	s.execute("ALTER TABLE t " + verb + " PARTITION 1")
+	s.saveNew("1")
+	s.waitForMerges(r1)
+	s.eraseJournals()
+	s.wipeRegistry("")
+	s.holdSteps(confirmationStep, r1)
+	r1.commandRestore(replication.RestoreCommand{FromParts: true})
+	s.runFor(electionTime)
+	s.call(&replication.Request{Optimize: new("")})
+}
+
+// A part is absent when the history is derived, and returns later. If isMerged is set, a merge has spanned its place by then.
+func runCopyReturnsAfterFromParts(s *script, r1, r2, r3 *node, isMerged bool) {
+	s.saveNew("3")
+	lost := s.saveNew("3")
+	s.saveNew("3")
+	s.waitForMerges(r1, r2, r3)
+	destroyRows(lost.getKey(0, 0), r1, r2, r3)
+	s.restoreFromParts(r1)
+	if isMerged {
+		s.mergeParts()
+	}
+	s.waitForMerges(r1, r2, r3)
+	s.returnFiles(r3, s.lostFiles[0])
+}
+
+// The followers copy the manifest of a leader that has not read its block IDs yet. One of them then takes over.
+func runRetryDuringIndexing(s *script, r1, r2, r3 *node) {
+	saved := s.saveNew("3")
+	s.advanceCheckpoint()
+	s.waitForMerges(r1, r2, r3)
+	s.eraseJournals()
+	s.holdSteps(indexingStep, r1)
+	r1.commandRestore(replication.RestoreCommand{FromParts: true})
+	s.waitForSync(r1, r2, r3)
+	s.startAttempt(saved)()
+	s.isolate(r1)
+	s.elect(r2, r3)
+	s.save(saved)
+}
+
+func runIndexedFileSpansTTLDrop(s *script, r1, r2, r3 *node) {
+	saved := s.saveNew("1")
+	s.saveExpired("1")
+	s.saveNew("1")
+	s.waitForMerges(r1, r2, r3)
+	s.call(s.planTTLDrop(r1))
+	s.mergeParts()
+	s.waitForMerges(r1, r2, r3)
+	s.wipeRegistry("") // The leader publishes a checkpoint.
+	s.saveNew("2")
+	s.waitForMerges(r1, r2, r3)
+	s.eraseJournals()
+	r1.commandRestore(replication.RestoreCommand{FromParts: true})
+	s.save(saved)
+}
+
+// The block IDs are known only as those of a merged file. That is lost, one source returns, and r3 misses the void.
+func runVoidSplitsIndexedFile(s *script, r1, r2, r3 *node) {
+	intact, lost := s.saveNew("3"), s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	source := r1.listPartFiles()[0]
+	s.mergeParts()
+	s.waitForMerges(r1, r2, r3)
+	s.restoreFromParts(r1)
+	s.waitForSync(r1, r2, r3)
+	s.saveNew("2")
+	s.waitForSync(r1, r2, r3)
+	r3.crash()
+	destroyRows(lost.getKey(0, 0), r1, r2, r3)
+	s.returnFiles(r2, source)
+	s.voidMissing()
+	s.save(intact)
+	s.advanceCheckpoint()
+	r3.start()
+	s.waitForSync(r1, r2, r3)
+	s.isolate(r1)
+	s.elect(r3, r2)
+	s.save(intact)
+}

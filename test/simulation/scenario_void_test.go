@@ -1,0 +1,147 @@
+package simulation
+
+import (
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+)
+
+var voidScenarios = []scenario{
+	{name: "holder-returns-after-void", run: runHolderReturnsAfterVoid},
+	{name: "void-during-replay", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, true) }},
+	{name: "void-before-replay-commits", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, false) }},
+	{name: "last-copy-is-abandoned-merge", run: runLastCopyIsAbandonedMerge},
+	{name: "void-of-pending-merge", run: runVoidOfPendingMerge},
+	{name: "copy-returns-after-void-and-merge", run: runCopyReturnsAfterVoidAndMerge},
+	{name: "copy-returns-between-ttl-drops", run: runCopyReturnsBetweenTTLDrops},
+	{name: "concurrent-voids", run: runConcurrentVoids},
+}
+
+// voidRows destroys every copy of lost, and gives it up.
+func (s *script) voidRows(lost *insert) {
+	destroyRows(lost.getKey(0, 0), s.nodes[:]...)
+	s.voidMissing()
+}
+
+// returnFiles restarts n with files in its parts directory.
+func (s *script) returnFiles(n *node, files ...namedFile) {
+	n.crash()
+	for _, file := range files {
+		n.returnFile(file)
+	}
+	n.start()
+}
+
+func runHolderReturnsAfterVoid(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	r3.crash()
+	s.loseFiles(r2)
+	s.loseFiles(r1)
+	s.elect(r1, r2)
+	s.voidMissing()
+}
+
+// The replay of r1 is a duplicate of rows that no replica holds. They are voided after its reservation, and after
+// its commit too if isCommitted is set.
+func runVoidAndReplay(s *script, r1, r2, r3 *node, isCommitted bool) {
+	abandoned := abandonInsert(s, r2, r3, "3")
+	staging := s.holdSteps(stagingStep, r1)
+	s.save(abandoned)
+	s.waitForSync(r2, r3)
+	staging.stop()
+	s.loseFiles(r2)
+	s.loseFiles(r3)
+	s.elect(r2, r3)
+	commits := s.holdCommits()
+	s.connectAll()
+	s.waitForStep(commits)
+	if isCommitted {
+		commits.release()
+	}
+	s.voidMissing()
+}
+
+// r3 has the only copy of two expected parts, in a merge that the adopted history lacks. They are voided before r3
+// extracts them.
+func runLastCopyIsAbandonedMerge(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	backup := r1.disk.copyAsOld()
+	s.mergeParts()
+	s.waitFor("r3 has only the merged file", func() bool { return len(r3.disk.files) == 1 })
+	s.losePower(r3)
+	s.stopWithDisk(r1, backup)
+	s.loseFiles(r1)
+	s.restartWithDisk(r2, newDisk())
+	s.wipeRegistry("")
+	s.assumeLost(r1, r2, r3)
+	s.holdSteps(fetchStep, r3)
+	r3.start()
+	s.waitFor("r3 is caught up", func() bool { return r3.machine.GetStatus().IsCaughtUp })
+	s.runFor(deliveryTime)
+	if !s.call(planVoid(r1, r2)).HasEffect {
+		s.fail("the void is refused")
+	}
+}
+
+// planVoid returns the request that gives up what leader and others lack now.
+func planVoid(leader *node, others ...*node) *replication.Request {
+	files := leader.listEvidence()
+	for _, n := range others {
+		files = append(files, n.listEvidence()...)
+	}
+	return &replication.Request{Void: inventory.PlanVoid(inventory.FindLosses(leader.machine.Manifest(), files, nil))}
+}
+
+// One source of a pending merge is lost everywhere.
+func runVoidOfPendingMerge(s *script, r1, r2, r3 *node) {
+	intact, lost := s.saveNew("3"), s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	s.holdMatching(func(next step) bool { return next.kind == mergeStep })
+	s.mergeParts()
+	s.voidRows(lost)
+	s.checkCopies(intact, "3", 1)
+}
+
+func runCopyReturnsAfterVoidAndMerge(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	lost := s.saveNew("3")
+	s.saveNew("3")
+	s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	s.voidRows(lost)
+	s.mergeParts()
+	s.waitForMerges(r1, r2, r3)
+	s.returnFiles(r3, s.lostFiles[0])
+}
+
+// A voided merge spans two parts that the TTL had dropped. A copy of the source between them returns.
+func runCopyReturnsBetweenTTLDrops(s *script, r1, r2, r3 *node) {
+	s.saveNew("1")
+	s.saveExpired("1")
+	lost := s.saveNew("1")
+	s.saveExpired("1")
+	s.saveNew("1")
+	s.waitForSync(r1, r2, r3)
+	source := r1.listPartFiles()[2]
+	s.call(s.planTTLDrop(r1))
+	s.mergeParts()
+	s.waitForMerges(r1, r2, r3)
+	s.voidRows(lost)
+	s.returnFiles(r3, source)
+}
+
+// Two operators give up the same rows. Only one may be told so.
+func runConcurrentVoids(s *script, r1, r2, r3 *node) {
+	lost := s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	destroyRows(lost.getKey(0, 0), r1, r2, r3)
+	s.call(&replication.Request{Verify: true})
+	s.runFor(deliveryTime)
+	for range 2 {
+		(&restoreRun{node: r1, owner: r1.process, command: &replication.RestoreCommand{}}).findLosses(0)
+	}
+	voids := s.holdMatching(func(next step) bool { return next.kind == requestStep && next.request.Void != nil })
+	s.waitFor("both voids are planned", func() bool { return len(voids.queued) == 2 })
+}
