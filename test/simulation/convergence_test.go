@@ -65,7 +65,8 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 	command := replication.RestoreCommand{VoidMissing: g.diskFaultCount > 0}
 	var damaged manifest.ReplicaSet
 	for replica, n := range g.nodes {
-		if n.disk.state != intactDisk {
+		// The disk of a replica on an abandoned branch can be unknown to the final history.
+		if n.disk.state != intactDisk || !g.oracle.final.contains(n.applied) {
 			damaged = damaged.With(replica)
 		}
 	}
