@@ -127,7 +127,9 @@ func (s *restoreSummary) formatLoss(rowCount uint64, partCount int) string {
 }
 
 func (s *restoreSummary) formatVerdict() string {
-	if s.isIncomplete() {
+	// A dry run lists the parts that it would give up as missing too.
+	wouldVoidAll := s.DryRun && s.FailedCount == 0 && s.VoidedPartCount > 0 && s.VoidedPartCount == s.MissingPartCount
+	if s.isIncomplete() && !wouldVoidAll {
 		return s.selectText("INCOMPLETE", "The restore would be INCOMPLETE") + ": see the shards above, and docs/runbook.md."
 	}
 	verdict := "Every registry is current"

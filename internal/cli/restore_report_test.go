@@ -23,6 +23,8 @@ func TestRestoreReportStatesLoss(t *testing.T) {
 			"Missing: 1,500 rows in 2 parts.", "would be INCOMPLETE"},
 		"voided": {admin.GroupRestore{Report: &shard.RestoreReport{VoidedParts: parts, VoidedRowCount: 1500}},
 			"Given up: 1,500 rows in 2 parts.", "Would give up: 1,500 rows in 2 parts."},
+		"missing and voided": {admin.GroupRestore{Report: &shard.RestoreReport{MissingParts: parts, VoidedParts: parts}},
+			"INCOMPLETE", "would be current. The rows to be given up would be lost."},
 		"forced": {admin.GroupRestore{Report: &shard.RestoreReport{Republished: true}, IsLossUnknown: true},
 			"Missing: unknown. Given up: unknown.", "Would give up: unknown."},
 		"forced with a known part of the loss": {admin.GroupRestore{Report: &shard.RestoreReport{VoidedRowCount: 7}, IsLossUnknown: true},

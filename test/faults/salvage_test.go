@@ -196,7 +196,9 @@ func forkByOldDisk(t *testing.T, writeBranch func(*fixture)) *fixture {
 	require.NoError(t, f.RestoreSnapshot(t.Context(), snapshotPath))
 	f.startNodes(rewound, lagging)
 	f.waitForRefusal(lagging, "restored from a snapshot")
-	f.runRestore(0, "--assume-lost", holder.Name)
+	if group := f.runRestore(0, "--assume-lost", holder.Name); !group.IsLossUnknown {
+		t.Fatalf("the restore claims to know its loss: %+v", group.Report)
+	}
 	f.insertBatches(lagging, 2)
 	return f
 }

@@ -20,8 +20,10 @@ const (
 	// minRaftIndex is the least number of entries without a write (restarts, elections, failed transactions) that a
 	// restored etcd must log before its first check for the restore to be missed. Each later revision adds one.
 	minRaftIndex = 1024
-	// paddingEntryCount is the number of concurrent requests that advance a Raft index below minRaftIndex.
-	paddingEntryCount = 16
+	// The shards share paddingConcurrency requests that advance a Raft index below minRaftIndex. A node sends at least
+	// minPaddingConcurrency, because it can be the only one.
+	paddingConcurrency    = 128
+	minPaddingConcurrency = 16
 )
 
 // lineageRecord is the value of lineageKey.
@@ -129,8 +131,9 @@ func (s *Store) readStatus(ctx context.Context, attempt int) (*etcdserverpb.Stat
 
 // padRaftLog appends entries to etcd's Raft log that change no key.
 func (s *Store) padRaftLog(ctx context.Context, absentKey string, attempt int) error {
+	count := max(minPaddingConcurrency, paddingConcurrency/s.shardCount)
 	_, err := callMember(ctx, s, attempt, func(ctx context.Context, member int) (struct{}, error) {
-		return struct{}{}, cmp.Or(wait.RunAll(paddingEntryCount, paddingEntryCount, func(int) error {
+		return struct{}{}, cmp.Or(wait.RunAll(count, count, func(int) error {
 			_, err := s.members[member].Delete(ctx, absentKey)
 			return err
 		})...)

@@ -63,6 +63,7 @@ func GetGroupPrefix(cluster string, group manifest.GroupID) string {
 type Store struct {
 	client      *clientv3.Client
 	cluster     string
+	shardCount  int
 	connections []*grpc.ClientConn
 	members     []clientv3.KV
 	pace        *rate.Limiter
@@ -86,7 +87,8 @@ type Store struct {
 func New(client *clientv3.Client, cluster string, shardCount int, metrics prometheus.Registerer) (*Store, error) {
 	factory := promauto.With(metrics)
 	s := &Store{
-		client: client, cluster: cluster, pace: rate.NewLimiter(rate.Limit(restoreBytesPerSecond/shardCount), unpacedBytes),
+		client: client, cluster: cluster, shardCount: shardCount,
+		pace: rate.NewLimiter(rate.Limit(restoreBytesPerSecond/shardCount), unpacedBytes),
 		transactions: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "lodestone_registry_transactions_total", Help: "Attempts to write to the registry.",
 		}, []string{"operation"}),

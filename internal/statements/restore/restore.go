@@ -148,12 +148,12 @@ func (r *run) restoreTables(ctx context.Context, tables []*schema.Table) {
 
 func (r *run) restoreGroup(ctx context.Context, name string, group manifest.GroupID) *Result {
 	report, err := r.Shards.Restore(ctx, group, r.Options)
-	isForced := r.Options.FromParts || slices.ContainsFunc(r.Options.AssumeLost, func(lostName string) bool {
+	hasAssumedLoss := slices.ContainsFunc(r.Options.AssumeLost, func(lostName string) bool {
 		lost, _ := r.Topology.FindNode(lostName)
 		return lost.Shard == group.Shard
 	})
-	// Only a history that is known to be complete lists every saved insert.
-	isLossUnknown := report == nil || report.AdoptedFrom == "" || isForced && report.Republished
+	// A registry that was rolled back can match the remaining replicas, so an assumed loss need not republish it.
+	isLossUnknown := report == nil || report.AdoptedFrom == "" || hasAssumedLoss || r.Options.FromParts && report.Republished
 	return &Result{Table: name, Shard: group.Shard, Report: report, Err: err, IsLossUnknown: isLossUnknown}
 }
 
