@@ -140,11 +140,13 @@ func (d *delimitedDecoder) checkFirstRow(window []byte) (err error) {
 	if d.builder.rowCapacity == 0 {
 		d.builder.growRowCapacity()
 	}
-	for length := 0; d.builder.rowCount == 0 && err == nil; window = window[length:] {
+	for d.builder.rowCount == 0 && err == nil {
 		if len(window) == 0 {
 			return errIncomplete
 		}
+		var length int
 		length, err = d.decodeRow(window)
+		window = window[length:]
 	}
 	d.builder.rowCount = 0
 	d.builder.rollBackRow()

@@ -145,6 +145,7 @@ func TestRefusedStatementsChangeNothing(t *testing.T) {
 		{"CREATE TABLE t AS events ENGINE = Distributed(main, default, events) TTL t", errcode.BadArguments, "TTL"},
 		{"CREATE TABLE t (a UInt8 DEFAULT 1) ENGINE = Distributed(main, default, absent)", errcode.NotImplemented, "DEFAULT 1"},
 		{"ALTER TABLE events_all ADD COLUMN device String DEFAULT 'other'", errcode.DuplicateColumn, "device"},
+		{"CREATE TABLE t ENGINE = Distributed(main, default, events) SETTINGS skip_unavailable_shards = 1", errcode.UnknownSetting, "skip"},
 		{"TRUNCATE events_all", errcode.NotImplemented, "run it on default.events"},
 		{"ALTER TABLE events_all DROP PARTITION 20270301", errcode.NotImplemented, "DROP PARTITION"},
 		{"ALTER TABLE events_all DETACH PARTITION ALL", errcode.NotImplemented, "DETACH PARTITION"},
@@ -161,7 +162,7 @@ func TestRefusedStatementsChangeNothing(t *testing.T) {
 }
 
 func TestStoredDefinitionWithRefusedClausesIsAlterable(t *testing.T) {
-	c := newTestCatalog(t, "CREATE TABLE t (a String) ORDER BY a")
+	c := newTestCatalog(t, "CREATE TABLE t (a String) ENGINE = MergeTree ORDER BY a")
 	stored := c.state.ListStoredTables()[0]
 	stored.Columns[0].Codec, stored.Settings = "AES_128_GCM_SIV", map[string]string{"storage_policy": "cold"}
 	if err := c.execute(t, "ALTER TABLE t ADD COLUMN b UInt8"); err != nil {

@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
 )
 
 // The checks in this file refuse clauses that would have an effect in ClickHouse and have none here. They apply to
@@ -64,10 +65,21 @@ func checkTableSettings(values map[string]string) error {
 	return nil
 }
 
+// distributedSettings tune ClickHouse's queue of inserts into a Distributed table. Here an insert is synchronous.
+var distributedSettings = strings.Fields(`background_insert_batch background_insert_max_sleep_time_ms background_insert_sleep_time_ms
+	background_insert_split_batch_on_failure bytes_to_delay_insert bytes_to_throw_insert flush_on_detach fsync_after_insert
+	fsync_directories max_delay_to_insert`)
+
 // checkDistributedClauses refuses what a Distributed table would have to do by itself. target is nil if it does not exist yet.
 func checkDistributedClauses(statement *sql.CreateTable, target *Table) error {
 	if cmp.Or(statement.TTL, statement.PartitionBy, statement.OrderBy, statement.PrimaryKey) != nil {
 		return errcode.New(errcode.BadArguments, "a Distributed table cannot have TTL, PARTITION BY, ORDER BY or PRIMARY KEY")
+	}
+	for _, setting := range statement.TableSettings {
+		// The clause can also hold settings of the statement, but skip_unavailable_shards would apply to the table.
+		if !slices.Contains(distributedSettings, setting.Name) && (!settings.IsKnown(setting.Name) || setting.Name == "skip_unavailable_shards") {
+			return errcode.New(errcode.UnknownSetting, "the setting %.100q of a Distributed table is unknown or not supported", setting.Name)
+		}
 	}
 	for _, declared := range statement.Columns {
 		if err := checkCodec(declared); err != nil {
