@@ -2,7 +2,7 @@
 const { createClient, ClickHouseError } = require('@clickhouse/client')
 const { setTimeout } = require('node:timers/promises')
 
-const RETRYABLE_CODES = new Set(['202', '210', '241', '242', '252', '285', '319', '999'])
+const RETRYABLE_CODES = new Set(['202', '210', '234', '241', '242', '252', '279', '285', '319', '342', '369', '999'])
 
 async function insertWithRetry(client, table, values, token) {
   for (let delayMs = 100; ; delayMs = Math.min(2 * delayMs, 5000)) {

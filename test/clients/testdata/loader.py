@@ -8,7 +8,7 @@ from datetime import datetime, timedelta, timezone
 import clickhouse_connect
 from clickhouse_connect.driver.exceptions import DatabaseError
 
-RETRYABLE_CODES = {202, 210, 241, 242, 252, 285, 319, 999}
+RETRYABLE_CODES = {202, 210, 234, 241, 242, 252, 279, 285, 319, 342, 369, 999}
 START_TIME = datetime.fromtimestamp(1700000000, timezone.utc)
 
 
