@@ -138,6 +138,7 @@ func testTTLOnAddedColumn(t *testing.T, cluster *clustertest.Cluster) {
 func testOtherClusterIsRefused(t *testing.T, cluster *clustertest.Cluster) {
 	node := cluster.Nodes[0]
 	node.Query(t, "CREATE DATABASE kept ON CLUSTER '{cluster}'")
+	defer node.Query(t, "DROP DATABASE kept") // Another subtest lists the databases.
 	node.Query(t, "CREATE TABLE kept.t ON CLUSTER default (a UInt8) ORDER BY a")
 	node.Query(t, "CREATE TABLE kept.d AS kept.t ENGINE = Distributed('{cluster}', kept, t)")
 	node.Query(t, "INSERT INTO kept.d VALUES (1)")
