@@ -9,11 +9,12 @@ column of a `JSONEachRow` insert as an unknown field, and acknowledges the rows 
 | A lease on the catalog, without which a node refuses | Not built. Every insert of the cluster would depend on shard 1. |
 | Refuse every insert whose table version is behind its shard's | Not built. Each `DROP PARTITION` would fail the inserts in flight. |
 | Confirm the catalog when a field was skipped | Not built. Loaders that always send extra fields would depend on shard 1. |
-| Read the schema from the insert's own shard, only when a field was skipped or the input was refused | Chosen. A shard has every DDL that succeeded, and the insert needs that shard anyway. |
+| Read the schema from the insert's own shard, only when a field was skipped or the input was refused | Built first, and removed. An insert that named a column which had been dropped and added again lost its values, and one into a moved `Distributed` name reached the old table. Queries needed a guard of their own for `SELECT *`. |
+| The shard refuses a request that was planned before the last change of columns or names | Chosen. It costs one comparison, and `DROP PARTITION` does not trigger it. |
 
-The cost is one confirmed read at the shard's leader, without etcd, for each insert that skips a field. It was not measured.
-For an unknown column in a statement, the node confirms the catalog as it does for an unknown table, and returns 242 if it cannot.
+After that refusal the node confirms its catalog, and plans a query again. The input of an insert is gone by then, so the node keeps the
+decoded rows only if they lack nothing: the insert listed its columns and all remain, or columns were only dropped, or only added while no
+field was skipped. Otherwise it returns code 242. Failing every insert would be simpler, but a native client holds a batch open for
+seconds, so each `ALTER` would fail most live inserts.
 
-The history check then found the last case: `SELECT *` was planned from the old copy and answered by shards that had the
-column, so `INSERT ... SELECT *` would have lost its values. A shard now refuses a plan whose asterisk predates one of its columns, and
-the node plans again with a confirmed catalog.
+Input that does not parse also confirms the catalog first. While the catalog is unavailable, bad data therefore gets a retryable error.

@@ -32,15 +32,16 @@ type columnBuilder struct {
 	strings        *column.Strings
 	zone           *textvalue.Zone
 
-	field    column.Field
-	baseType *column.Type
-	batch    *batchBuilder
-	values   column.Vector     // Without the NULL marks.
-	fixed    column.FixedWidth // The same as values, or nil.
-	scratch  column.FixedWidth // Receives a fixed-width value from a general parser.
-	nulls    []uint8           // Set rows are NULL. Can be shorter than the batch.
-	missing  []uint8           // Set rows take the default. Can be shorter than the batch.
-	parse    textvalue.Parser  // Created on first use.
+	field     column.Field
+	isDropped bool // The field is one of ReaderOptions.DroppedFields.
+	baseType  *column.Type
+	batch     *batchBuilder
+	values    column.Vector     // Without the NULL marks.
+	fixed     column.FixedWidth // The same as values, or nil.
+	scratch   column.FixedWidth // Receives a fixed-width value from a general parser.
+	nulls     []uint8           // Set rows are NULL. Can be shorter than the batch.
+	missing   []uint8           // Set rows take the default. Can be shorter than the batch.
+	parse     textvalue.Parser  // Created on first use.
 }
 
 // beginValue returns the vector to which a general parser appends the value of the current row. It removes
@@ -131,14 +132,21 @@ func (b *batchBuilder) getTextOptions() textvalue.Options {
 
 // setFields is called before the first row.
 func (b *batchBuilder) setFields(fields []column.Field) {
-	b.fields, b.columns, b.rowCapacity = fields, make([]columnBuilder, len(fields)), 0
+	b.fields, b.columns, b.rowCapacity = fields, make([]columnBuilder, 0, len(fields)+len(b.options.DroppedFields)), 0
 	rowBytes := 1
-	for index, field := range fields {
-		b.columns[index] = columnBuilder{field: field, baseType: field.Type.WithNullable(false), batch: b}
-		b.columns[index].selectScanner()
+	for _, field := range fields {
+		b.addColumn(field)
 		rowBytes += getDefaultSizeBytes(field.Type)
 	}
 	b.maxRowCount = min(max(maxBatchBytes/rowBytes, 1), maxBatchRows)
+}
+
+// addColumn stays within the capacity of columns, so the other builders do not move.
+func (b *batchBuilder) addColumn(field column.Field) *columnBuilder {
+	b.columns = append(b.columns, columnBuilder{field: field, baseType: field.Type.WithNullable(false), batch: b})
+	c := &b.columns[len(b.columns)-1]
+	c.selectScanner()
+	return c
 }
 
 // getDefaultSizeBytes estimates the memory of a value that takes no input.
@@ -167,19 +175,26 @@ func (b *batchBuilder) selectFields(names, typeNames []string) ([]*columnBuilder
 		if index == unknownField {
 			continue
 		}
-		field := b.options.Fields[index]
+		field := b.options.getField(index)
 		if typeNames != nil {
-			if field.Type, err = nativeblock.ParseType([]byte(typeNames[position])); err != nil {
+			field.Type, err = nativeblock.ParseType([]byte(typeNames[position]))
+			if err != nil && index >= len(b.options.Fields) {
+				indexes[position] = unknownField
+				b.options.noteSkippedField()
+				continue
+			}
+			if err != nil {
 				return nil, fmt.Errorf("type of column %s in the header: %w", field.Name, err)
 			}
 		}
-		indexes[position], fields = len(fields), append(fields, field)
+		fields = append(fields, field)
 	}
 	b.setFields(fields)
-	columns := make([]*columnBuilder, len(names))
+	columns, remaining := make([]*columnBuilder, len(names)), b.columns
 	for position, index := range indexes {
 		if index != unknownField {
-			columns[position] = &b.columns[index]
+			columns[position], remaining = &remaining[0], remaining[1:]
+			columns[position].isDropped = index >= len(b.options.Fields)
 		}
 	}
 	return columns, nil
@@ -197,21 +212,24 @@ func (b *batchBuilder) selectAllFields() []*columnBuilder {
 
 // growRowCapacity makes room for more rows. At the start of a batch it takes vectors from the pool.
 func (b *batchBuilder) growRowCapacity() {
-	const storeBytes = 8
 	isNewBatch := b.rowCapacity == 0
 	b.rowCapacity = min(max(4*b.rowCapacity, initialRowCapacity), b.maxRowCount)
 	for index := range b.columns {
-		c := &b.columns[index]
-		if isNewBatch {
-			c.values = vectorpool.Get(c.baseType)
-			c.fixed, _ = c.values.(column.FixedWidth)
-			c.strings, _ = c.values.(*column.Strings)
-		}
-		if c.fixed != nil {
-			c.fixed.Truncate(b.rowCount)
-			c.fixed.Extend(b.rowCapacity - b.rowCount + storeBytes)
-			c.width, c.slots = c.fixed.Width(), c.fixed.Bytes()
-		}
+		b.columns[index].growCapacity(isNewBatch)
+	}
+}
+
+func (c *columnBuilder) growCapacity(needsVector bool) {
+	const storeBytes = 8
+	if needsVector {
+		c.values = vectorpool.Get(c.baseType)
+		c.fixed, _ = c.values.(column.FixedWidth)
+		c.strings, _ = c.values.(*column.Strings)
+	}
+	if c.fixed != nil {
+		c.fixed.Truncate(min(c.fixed.Len(), c.batch.rowCount))
+		c.fixed.Extend(c.batch.rowCapacity - c.fixed.Len() + storeBytes)
+		c.width, c.slots = c.fixed.Width(), c.fixed.Bytes()
 	}
 }
 

@@ -49,7 +49,7 @@ func defineCSVReader(header headerKind) func(io.Reader, ReaderOptions) Reader {
 		}
 		fields := options.Fields
 		options.Fields = flattenTuples(nil, fields)
-		return &tupleAssembler{newDelimitedReader(dialectCSV, header, source, options, fields), fields}
+		return &tupleAssembler{newDelimitedReader(dialectCSV, header, source, options, fields), slices.Concat(fields, options.DroppedFields)}
 	}
 }
 

@@ -178,7 +178,11 @@ func (d *delimitedDecoder) decodeRow(window []byte) (int, error) {
 		if end := position + length; length < 0 || end >= len(window) ||
 			window[end] != d.delimiter && window[end] != '\n' && (window[end] != '\r' || end+1 == len(window) || window[end+1] != '\n') {
 			var err error
-			if length, err = d.decodeField(c, window[position:]); err != nil {
+			length, err = d.decodeField(c, window[position:])
+			if err != nil && c.discardValue(err) {
+				length, err = d.decodeField(nil, window[position:])
+			}
+			if err != nil {
 				return 0, c.describeError(err)
 			}
 		}
@@ -288,7 +292,7 @@ func (d *delimitedDecoder) finishRow(window []byte, position int) (int, error) {
 // finishShortRow handles a line that ends after fieldCount fields.
 func (d *delimitedDecoder) finishShortRow(window []byte, position, fieldCount int) (int, error) {
 	for _, c := range d.columns[fieldCount:] {
-		if c != nil {
+		if c != nil && !c.discardValue(nil) {
 			return 0, c.describeError(fmt.Errorf("the line has %d fields separated by %q, expected %d", fieldCount, d.delimiter, len(d.columns)))
 		}
 	}

@@ -86,6 +86,7 @@ func (o *ReaderOptions) resolveHeader(names []string) ([]int, error) {
 	if knownCount == 0 {
 		return nil, fmt.Errorf("%w: the header starts with %.64q", errNoKnownColumn, names[:min(len(names), 3)])
 	}
+	o.resolveDroppedFields(names, indexes)
 	if slices.Contains(indexes, unknownField) {
 		o.noteSkippedField()
 	}

@@ -36,6 +36,9 @@ type ReaderOptions struct {
 	SkipUnknownFields bool
 	// RecordSkippedField, if not nil, is called if the input has such a column.
 	RecordSkippedField func()
+	// DroppedFields are former columns. Where SkipUnknownFields would skip one by its name, a batch has its values, which
+	// identify the insert. A value that its type cannot hold is skipped.
+	DroppedFields []column.Field
 	// RejectNulls makes NULL in a column that is not nullable an error instead of the default.
 	RejectNulls bool
 	// CSVDelimiter is the separator to try first. Zero means a comma.

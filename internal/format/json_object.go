@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -57,6 +58,10 @@ func (d *jsonDecoder) decodeMember(c *jsonColumn, isInexact bool, text []byte) (
 	}
 	if c != nil {
 		if c.lastAttempt == d.attempt {
+			if c.isDropped {
+				d.builder.options.noteSkippedField()
+				return d.skipValue(text, 0)
+			}
 			return nil, c.describeError(errDuplicateKey)
 		}
 		c.lastAttempt = d.attempt
@@ -153,6 +158,10 @@ func (d *jsonDecoder) findColumn(key []byte, position int) (*jsonColumn, keyMatc
 		return nil, parentKey, nil
 	case index != unknownField:
 		return d.columns[index], inexactKey, nil
+	}
+	if c := d.findDroppedColumn(key); c != nil {
+		d.unknownKey = cmp.Or(d.unknownKey, textvalue.QuoteExcerpt(key))
+		return c, exactKey, nil
 	}
 	return nil, unknownKey, d.skipUnknownKey(key)
 }

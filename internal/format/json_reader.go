@@ -63,6 +63,7 @@ type jsonDecoder struct {
 
 	columns         []*jsonColumn // For arrays, one for each element, nil for one to skip. For objects, one for each field.
 	names           fieldIndex
+	droppedNames    fieldIndex
 	predictions     []predictedKey
 	deferredMembers []deferredMember // Of the current row.
 	attempt         int              // Counts calls of decodeObject.
@@ -77,6 +78,7 @@ func defineJSONReader(rowKind jsonRowKind, header headerKind, isDocument bool) f
 		reader.decoder = &jsonDecoder{
 			jsonParserFactory: jsonParserFactory{builder: &reader.builder},
 			rowKind:           rowKind, header: header, isDocument: isDocument, names: fieldIndex{fields: options.Fields},
+			droppedNames: fieldIndex{fields: options.DroppedFields},
 		}
 		return reader
 	}
@@ -254,6 +256,9 @@ func (d *jsonDecoder) decodeValue(c *jsonColumn, text []byte) (rest []byte, err 
 		c.commitValue()
 	}
 	if err != nil {
+		if c.discardValue(err) {
+			return d.skipValue(text, 0)
+		}
 		return nil, c.describeError(err)
 	}
 	return rest, nil

@@ -82,7 +82,7 @@ func NewNativeBatch(fields []column.Field, block *column.Block, precedingRowCoun
 	}
 	for position, index := range indexes {
 		if index != unknownField {
-			batch.Fields = append(batch.Fields, column.Field{Name: options.Fields[index].Name, Type: fields[position].Type})
+			batch.Fields = append(batch.Fields, column.Field{Name: options.getField(index).Name, Type: fields[position].Type})
 			batch.Block.Vectors = append(batch.Block.Vectors, block.Vectors[position])
 		}
 	}

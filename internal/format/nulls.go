@@ -8,6 +8,7 @@ import (
 
 // replaceNulls marks as missing the NULLs that the input declares for a column that is not nullable.
 func replaceNulls(batch *Batch, options ReaderOptions) {
+	options.Fields = append(slices.Clip(options.Fields), options.DroppedFields...)
 	names, ownsFields := fieldIndex{fields: options.Fields}, false
 	for position, field := range batch.Fields {
 		if options.RejectNulls || !field.Type.Nullable {

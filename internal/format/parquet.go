@@ -43,7 +43,7 @@ func (r *parquetReader) Read() (*Batch, error) {
 			r.err = readerror.Wrap(err, fmt.Sprintf("Parquet: row group at row %d", r.rowCount+1))
 		} else if block.RowCount > 0 {
 			for position, index := range r.fieldIndexes {
-				fields[position].Name = r.options.Fields[index].Name
+				fields[position].Name = r.options.getField(index).Name
 			}
 			batch := &Batch{Fields: fields, Block: block}
 			if r.err = validateBatch("Parquet", batch, r.rowCount); r.err == nil {

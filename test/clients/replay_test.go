@@ -28,7 +28,7 @@ func TestReplayedRequests(t *testing.T) {
 	for name, replay := range map[string]func(*testing.T, *clustertest.Node){"vector": replayVector, "kafka": replayKafka, "grafana": replayGrafana} {
 		t.Run(name, func(t *testing.T) {
 			node.Query(t, "CREATE TABLE logs."+name+" (time DateTime, host LowCardinality(String) DEFAULT 'unknown', value UInt8) "+
-				"ENGINE = MergeTree ORDER BY time")
+				"ENGINE = ReplicatedMergeTree ORDER BY time")
 			replay(t, node)
 		})
 	}

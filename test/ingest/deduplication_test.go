@@ -19,7 +19,7 @@ func TestDeduplicationAcrossNodesAndFormats(t *testing.T) {
 	t.Parallel()
 	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
 	nodes[0].Query(t, `CREATE TABLE t (id UInt64, kind LowCardinality(String), score Nullable(Float32), tags Array(String),
-		received DateTime64(6) DEFAULT now64(6)) ENGINE = MergeTree PARTITION BY id % 3 ORDER BY id`)
+		received DateTime64(6) MATERIALIZED now64(6)) ENGINE = ReplicatedMergeTree PARTITION BY id % 3 ORDER BY id`)
 	// The first size is forwarded to the leader, and the second is built on the receiving node from several batches.
 	for _, rowCount := range []int{10, 70_000} {
 		for _, token := range []string{"", fmt.Sprint("token-", rowCount)} {

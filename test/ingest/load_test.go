@@ -158,6 +158,32 @@ func sendInlineInserts(t *testing.T, node *clustertest.Node, connectionCount int
 	node.WaitForResult(t, "SELECT count() FROM texts", strconv.Itoa(connectionCount*rowCount))
 }
 
+// Each insert sends a few MiB in one block, and its complete rows or their sorting need more than the node has.
+func TestMemoryOfDefaultsIsBounded(t *testing.T) {
+	const memoryMiB = 512
+	cluster := clustertest.Start(t, localcluster.Options{Configure: func(c *config.Config) { c.Limits.MemoryMiB = memoryMiB }})
+	node, manyColumns := cluster.Nodes[0], ""
+	for index := range 999 {
+		manyColumns += fmt.Sprintf(", c%d UInt64", index)
+	}
+	for index, c := range []struct {
+		columns  string
+		rowCount int
+	}{
+		{manyColumns, 80_000}, {", padded FixedString(200)", 3_000_000},
+		{", text String DEFAULT repeat(toString(n), 100000)", 6000}, {"", 24_000_000},
+	} {
+		node.Query(t, fmt.Sprintf("CREATE TABLE t%d (n UInt8%s) ORDER BY n", index, c.columns))
+		block := append(binary.AppendUvarint([]byte{1}, uint64(c.rowCount)), "\x01n\x05UInt8"...)
+		block = append(block, bytes.Repeat([]byte{2, 1}, c.rowCount/2)...)
+		node.MustExecute(t, client.Request{Query: fmt.Sprintf("INSERT INTO t%d (n) FORMAT Native", index), Data: block})
+		node.WaitForResult(t, fmt.Sprint("SELECT sum(n) FROM t", index), strconv.Itoa(c.rowCount/2*3))
+		if peakMiB := getPeakMemoryMiB(t, node); peakMiB > memoryMiB {
+			t.Fatalf("%d MiB for %d rows with the columns %.40q, and the limit is %d", peakMiB, c.rowCount, c.columns, memoryMiB)
+		}
+	}
+}
+
 // Each load is larger than the memory of the node. The benchmarks repeat them at the default of 2 GiB.
 func TestMemoryIsBounded(t *testing.T) {
 	const memoryMiB = 512

@@ -25,7 +25,7 @@ type RetryPolicy struct {
 }
 
 // IsRetryable reports whether the request that returned err can succeed later. Repeating an insert is
-// safe if it has the same token, or no token and the same rows.
+// safe if it has the same token.
 func IsRetryable(err error) bool { return errcode.IsRetryable(err) }
 
 // Retry calls attempt, with attemptIndex from 0, until it returns nil or an error that is not retryable.

@@ -13,12 +13,15 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/schollz/progressbar/v3"
+	"github.com/zeebo/xxh3"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 )
+
+const standardInputName = "standard input"
 
 var (
 	encodingsByExtension = map[string]string{".gz": "gzip", ".zst": "zstd", ".lz4": "lz4", ".br": "br"}
@@ -58,19 +61,18 @@ func (s *Shell) loadFile(ctx context.Context, table, path, format string) error 
 func (s *Shell) loadInput(ctx context.Context, statement string) error {
 	input := s.options.Input
 	s.options.Input = nil
-	return s.loadStream(ctx, s.newRequest(statement), "standard input", input)
+	return s.loadStream(ctx, s.newRequest(statement), standardInputName, input)
 }
 
-// loadStream sends data as one atomic insert, and repeats it until it is saved. The server recognizes a
-// repeat by its content, so loading the same file again also adds nothing.
+// loadStream sends data as one atomic insert, and repeats it until it is saved.
 func (s *Shell) loadStream(ctx context.Context, request client.Request, name string, data io.Reader) error {
 	section, closeSection, err := openSection(data)
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	defer closeSection()
-	if isDeduplicationDisabled(request) && request.Settings["insert_deduplication_token"] == "" {
-		request.Token = rand.Text() // Makes only the retries of this load duplicates.
+	if err := setToken(&request, name, section); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
 	}
 	var result client.Result
 	var hadUnknownOutcome bool
@@ -106,19 +108,33 @@ func (s *Shell) loadStream(ctx context.Context, request client.Request, name str
 	return nil
 }
 
-// isDeduplicationDisabled applies insert_deduplicate as the server does: the SETTINGS clause takes precedence.
-func isDeduplicationDisabled(request client.Request) bool {
-	const name = "insert_deduplicate"
-	value := request.Settings[name]
-	if statement, err := sql.ParseWithParameters(request.Query, request.Parameters); err == nil {
-		for _, setting := range statement.GetOptions().Settings {
-			if setting.Name == name {
-				value = setting.Value
-			}
+// setToken makes the retries of request count once in any table. The token of a file derives from its base name and content,
+// so loading it again adds nothing. For standard input the table decides that, as for any insert without a token.
+func setToken(request *client.Request, name string, data *io.SectionReader) error {
+	effective := settings.Default()
+	for setting, value := range request.Settings {
+		_ = effective.Set(setting, value) // The server reports an invalid setting.
+	}
+	var columns []string
+	statement, _ := sql.ParseWithParameters(request.Query, request.Parameters) // The server reports a syntax error.
+	if insert, isInsert := statement.(*sql.Insert); isInsert {
+		columns = insert.Columns
+		for _, setting := range insert.GetOptions().Settings {
+			_ = effective.Set(setting.Name, setting.Value)
 		}
 	}
-	effective := settings.Default()
-	return effective.Set(name, value) == nil && !effective.InsertDeduplicate
+	switch {
+	case effective.InsertDeduplicationToken != "":
+	case name == standardInputName || !effective.AllowsDeduplication(effective.AsyncInsert):
+		request.Settings["insert_fallback_token"] = rand.Text()
+	default:
+		hasher := xxh3.New()
+		if _, err := io.Copy(hasher, data); err != nil {
+			return err
+		}
+		request.Token = fmt.Sprintf("%s-%x-%x", filepath.Base(name), hasher.Sum128().Bytes(), xxh3.HashString(strings.Join(columns, "\x00")))
+	}
+	return nil
 }
 
 // openSection returns the rest of data in a form that can be read again. A pipe is copied to a temporary file.

@@ -10,13 +10,14 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/httpwire"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 func TestLoadRetriesPipedDataUnderOneToken(t *testing.T) {
 	requests := make(chan string, 10)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
-		requests <- r.URL.Query().Get("insert_deduplication_token") + " " + string(body)
+		requests <- r.URL.Query().Get("insert_fallback_token") + " " + string(body)
 		if len(requests) == 1 {
 			http.Error(w, httpwire.FormatError(errcode.New(errcode.UnknownStatusOfInsert, "timeout")), http.StatusServiceUnavailable)
 			return
@@ -40,17 +41,15 @@ func TestLoadRetriesPipedDataUnderOneToken(t *testing.T) {
 	}
 }
 
-// A token that the shell adds makes a second load of the same file add its rows again. Without one, a retry
-// under insert_deduplicate = 0 does.
-func TestLoadAddsTokenOnlyWithoutDeduplication(t *testing.T) {
+func TestFileRepeatsItsTokenOnlyWithDeduplication(t *testing.T) {
 	tokens := make(chan string, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		tokens <- r.URL.Query().Get("insert_deduplication_token")
+		tokens <- r.URL.Query().Get("insert_deduplication_token") + r.URL.Query().Get("insert_fallback_token")
 	}))
 	defer server.Close()
 	for _, c := range []struct {
 		sessionValue, clause string
-		expectsToken         bool
+		expectsNewToken      bool
 	}{
 		{"1", "", false},
 		{"0", "", true},
@@ -60,15 +59,21 @@ func TestLoadAddsTokenOnlyWithoutDeduplication(t *testing.T) {
 		{"1", "SETTINGS insert_deduplicate\n= 0", true},
 		{"1", "SETTINGS `insert_deduplicate` = false", true},
 	} {
-		err := New(Options{
-			Client: client.New(client.Options{Address: server.URL}), Input: strings.NewReader("1\n"), Messages: io.Discard,
+		shell := New(Options{
+			Client: client.New(client.Options{Address: server.URL}), Messages: io.Discard,
 			Settings: map[string]string{"insert_deduplicate": c.sessionValue},
-		}).RunScript(t.Context(), "INSERT INTO t "+c.clause+" FORMAT TSV")
-		if err != nil {
-			t.Fatal(err)
+		})
+		getToken := func(name, content string) string {
+			request := shell.newRequest("INSERT INTO t " + c.clause + " FORMAT TSV")
+			require.NoError(t, shell.loadStream(t.Context(), request, name, strings.NewReader(content)))
+			return <-tokens
 		}
-		if token := <-tokens; (token != "") != c.expectsToken {
-			t.Errorf("%+v: token %q", c, token)
+		first := getToken("monday.tsv", "1\n")
+		if second := getToken("./monday.tsv", "1\n"); first == "" || (first != second) != c.expectsNewToken {
+			t.Errorf("%+v: tokens %q and %q", c, first, second)
+		}
+		if first == getToken("monday.tsv", "2\n") || first == getToken("tuesday.tsv", "1\n") {
+			t.Errorf("%+v: another file also has the token %q", c, first)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 )
@@ -22,11 +23,22 @@ func (e *Engine) BeginInsert(ctx context.Context, session *Session, statement *s
 
 func (x *execution) beginInsert(ctx context.Context, statement *sql.Insert) (insert *ingest.Insert, err error) {
 	options := ingest.Options{
-		Columns: statement.Columns, Token: x.settings.InsertDeduplicationToken, Deduplicate: x.settings.InsertDeduplicate,
+		Columns: statement.Columns, Token: x.settings.InsertDeduplicationToken, FallbackToken: x.settings.InsertFallbackToken,
 		ShardID: x.settings.InsertShardID, Priority: x.settings.Priority, IsUnordered: statement.Select != nil,
+		ResolveAgain: func(ctx context.Context, cause error) (*schema.Table, error) {
+			state, err := x.config.Catalog.ConfirmAfterError(ctx, cause)
+			if err != nil {
+				return nil, err
+			}
+			return state.Resolve(x.qualify(statement.Table))
+		},
 	}
 	err = x.retryWithNewerCatalog(ctx, func() (bool, error) {
 		table, err := x.resolve(ctx, statement.Table)
+		if err != nil {
+			return false, err
+		}
+		options.Deduplicate, err = x.allowsDeduplication(statement, table)
 		if err != nil {
 			return false, err
 		}
@@ -34,6 +46,28 @@ func (x *execution) beginInsert(ctx context.Context, statement *sql.Insert) (ins
 		return true, err
 	})
 	return insert, err
+}
+
+// allowsDeduplication reports whether the settings let table recognize statement by its content.
+func (x *execution) allowsDeduplication(statement *sql.Insert, table *schema.Table) (bool, error) {
+	s, query := &x.settings, statement.Select
+	isForced := query != nil && s.DeduplicateInsertSelect == "force_enable"
+	isDisabled := !isForced && (s.DeduplicateInsert == "disable" || query != nil && s.DeduplicateInsertSelect == "disable")
+	if isDisabled && s.InsertDeduplicationToken != "" {
+		return false, errcode.New(errcode.BadArguments, "an insert with an insert_deduplication_token is always deduplicated; "+
+			"remove the token, or the value 'disable' of deduplicate_insert or deduplicate_insert_select")
+	}
+	isEnabled := !isDisabled && s.AllowsDeduplication(s.AsyncInsert && query == nil)
+	if query == nil {
+		return isEnabled, nil
+	}
+	// ClickHouse takes only this clause as proof that a query returns the same rows again.
+	isStable := query.OrderByAll && len(query.UnionAll) == 0 || s.InsertDeduplicationToken != "" || !table.Deduplication.FollowsEngine
+	if isForced && !isStable {
+		return false, errcode.New(errcode.DeduplicationIsNotPossible,
+			"deduplicate_insert_select = 'force_enable' needs ORDER BY ALL or an insert_deduplication_token")
+	}
+	return isForced || isEnabled && (isStable || s.DeduplicateInsertSelect == "enable_even_for_bad_queries"), nil
 }
 
 // insertSelect runs INSERT ... SELECT as one atomic insert.
@@ -65,7 +99,8 @@ type insertWriter struct {
 func (w *insertWriter) WriteHeader(fields []column.Field) error {
 	w.fields = slices.Clone(w.insert.Fields())
 	if len(fields) != len(w.fields) {
-		return errcode.New(errcode.NumberOfColumnsDoesntMatch, "the SELECT returns %d columns, but the INSERT has %d", len(fields), len(w.fields))
+		return w.insert.ExplainInputError(errcode.New(errcode.NumberOfColumnsDoesntMatch,
+			"the SELECT returns %d columns, but the INSERT has %d", len(fields), len(w.fields)))
 	}
 	for index, field := range fields {
 		w.fields[index].Type = field.Type
@@ -76,7 +111,7 @@ func (w *insertWriter) WriteHeader(fields []column.Field) error {
 func (w *insertWriter) WriteBlock(block *column.Block) error {
 	batch := &format.Batch{Fields: w.fields, Block: column.NewBlock(w.fields)}
 	batch.Block.AppendRange(block, 0, block.RowCount)
-	return w.insert.Append(batch)
+	return w.insert.ExplainInputError(w.insert.Append(batch))
 }
 
 func (w *insertWriter) WriteTotals(*column.Block) error { return nil }

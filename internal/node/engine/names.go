@@ -18,17 +18,21 @@ import (
 // retryWithNewerCatalog runs attempt again if its error can come from DDL that this node had not yet received.
 // attempt reports whether it failed without any effect.
 func (e *Engine) retryWithNewerCatalog(ctx context.Context, attempt func() (isRepeatable bool, err error)) error {
-	version := e.config.Catalog.GetState().Version
-	isRepeatable, err := attempt()
-	codes := []errcode.Code{errcode.UnknownIdentifier, errcode.NoSuchColumnInTable, errcode.UnknownTable}
-	if err == nil || !isRepeatable || !slices.Contains(codes, errcode.Get(err)) {
-		return err
+	codes := []errcode.Code{
+		errcode.UnknownIdentifier, errcode.NoSuchColumnInTable, errcode.IllegalColumn, errcode.UnknownTable, errcode.MetadataMismatch,
 	}
-	state, confirmError := e.config.Catalog.ConfirmAfterError(ctx, err)
-	if confirmError == nil && state.Version > version {
-		_, err = attempt()
+	for {
+		version := e.config.Catalog.GetState().Version
+		isRepeatable, err := attempt()
+		if err == nil || !isRepeatable || !slices.Contains(codes, errcode.Get(err)) {
+			return err
+		}
+		state, confirmError := e.config.Catalog.ConfirmAfterError(ctx, err)
+		if confirmError != nil || state.Version <= version {
+			return cmp.Or(confirmError, err)
+		}
+		codes = []errcode.Code{errcode.MetadataMismatch} // The other errors are final once the catalog is confirmed.
 	}
-	return cmp.Or(confirmError, err)
 }
 
 // CheckDatabase returns an error unless the database exists.

@@ -53,7 +53,7 @@ func listBoundedColumns(t *testing.T, compiled *Layout, value column.Vector) (na
 	t.Helper()
 	supplied := make([]column.Vector, len(compiled.table.Columns))
 	supplied[0] = value
-	block, err := compiled.Complete(supplied, nil, 1)
+	block, err := compiled.Complete(supplied, nil, 1, nil)
 	require.NoError(t, err)
 	partitions, err := compiled.SplitByPartition(block)
 	require.NoError(t, err)

@@ -23,10 +23,14 @@ type Layout struct {
 	defaults []*expr.Program
 	// defaultOrder lists every column after those that its default reads.
 	defaultOrder []int
-	partitionKey *expr.Program // Nil without PARTITION BY.
-	evaluators   sync.Pool     // Of partitionKey.
-	calendarKey  calendarKey
-	ttl          *compiledTTL // Nil without a TTL.
+	// zeroBytes is parallel to table.Columns, and has the size of the default value of each type.
+	zeroBytes       []int
+	minimumRowBytes int
+	volatileColumns []int
+	partitionKey    *expr.Program // Nil without PARTITION BY.
+	evaluators      sync.Pool     // Of partitionKey.
+	calendarKey     calendarKey
+	ttl             *compiledTTL // Nil without a TTL.
 }
 
 var _ schema.Defaults = (*Layout)(nil)
@@ -70,12 +74,17 @@ func haveEqualExpressions(a, b *schema.Table) bool {
 func Compile(table *schema.Table) (*Layout, error) {
 	l := &Layout{table: table, fields: listFields(table), defaults: make([]*expr.Program, len(table.Columns))}
 	for index, definition := range table.Columns {
+		l.zeroBytes = append(l.zeroBytes, measureZeroValue(definition.Type))
+		l.minimumRowBytes += l.zeroBytes[index]
 		if definition.Expression == "" {
 			continue
 		}
 		var err error
 		if l.defaults[index], err = l.compileDefault(definition); err != nil {
 			return nil, fmt.Errorf("expression of column %s: %w", definition.Name, err)
+		}
+		if !l.defaults[index].IsDeterministic() {
+			l.volatileColumns = append(l.volatileColumns, index)
 		}
 	}
 	if err := l.orderDefaults(); err != nil {
@@ -144,10 +153,13 @@ func (l *Layout) listInputs(index int) []int {
 	return l.defaults[index].UsedInputs()
 }
 
+// ListVolatileColumns returns the indexes of the columns whose expression is not deterministic.
+func (l *Layout) ListVolatileColumns() []int { return l.volatileColumns }
+
 // Complete returns a block with all columns of the table. supplied has one vector of the column's type for each
 // column, or nil where the default applies. missing is nil or parallel to supplied, and 1 for each row of a
-// supplied column that takes the default.
-func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount int) (*column.Block, error) {
+// supplied column that takes the default. reserve, if not nil, gets the size of each computed vector, and can refuse it.
+func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount int, reserve func(sizeBytes int) error) (*column.Block, error) {
 	block := &column.Block{RowCount: rowCount, Vectors: slices.Clone(supplied)}
 	for _, index := range l.defaultOrder {
 		var err error
@@ -155,6 +167,11 @@ func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount 
 			block.Vectors[index], err = l.computeColumn(index, block)
 		} else if missing != nil && slices.Contains(missing[index], 1) {
 			block.Vectors[index], err = l.fillRows(index, block, missing[index])
+		} else {
+			continue
+		}
+		if err == nil && reserve != nil {
+			err = reserve(block.Vectors[index].SizeBytes())
 		}
 		if err != nil {
 			return nil, err

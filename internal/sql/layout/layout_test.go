@@ -34,7 +34,7 @@ func mustCompile(t testing.TB, table *schema.Table) *Layout {
 
 func TestCompleteEvaluatesDefaultsOnlyWhereMissing(t *testing.T) {
 	supplied := []column.Vector{column.NewFixed[uint8](7, 0, 0), nil, column.NewFixed[uint32](0, 86400, 86401), column.NewFixed[int8](0, 5, 0), nil}
-	block, err := mustCompile(t, newTable()).Complete(supplied, [][]uint8{{0, 1, 1}, nil, nil, {0, 0, 1}, nil}, 3)
+	block, err := mustCompile(t, newTable()).Complete(supplied, [][]uint8{{0, 1, 1}, nil, nil, {0, 0, 1}, nil}, 3, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -68,7 +68,7 @@ func TestPartitionsHaveTheIDsOfTheirExpressions(t *testing.T) {
 		{[]string{"name"}, "'a/b'", []Partition{{"b1697890e74a23b4e5479a3a9fae36f6", "a/b", nil}}},
 	} {
 		compiled := mustCompile(t, newTable(c.key...))
-		block, err := compiled.Complete(supplied, nil, 3)
+		block, err := compiled.Complete(supplied, nil, 3, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -113,7 +113,7 @@ func BenchmarkCompleteAndSplit(b *testing.B) {
 	supplied := []column.Vector{unread, nil, column.NewFixed(times...), unread, unread}
 	b.ReportAllocs()
 	for b.Loop() {
-		block, err := compiled.Complete(supplied, nil, rowCount)
+		block, err := compiled.Complete(supplied, nil, rowCount, nil)
 		if err == nil {
 			_, err = compiled.SplitByPartition(block)
 		}

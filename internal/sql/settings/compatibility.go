@@ -57,11 +57,9 @@ var compatibilityDefinitions = map[string]definition{
 
 	// An insert is always durable on two replicas before it is acknowledged, and DDL is always synchronous.
 	"alter_sync":                                             defineIgnored("UInt64", "1"),
-	"async_insert":                                           defineIgnored("Bool", "0"),
 	"async_insert_busy_timeout_max_ms":                       defineIgnored("Milliseconds", "200"),
 	"async_insert_busy_timeout_min_ms":                       defineIgnored("Milliseconds", "50"),
 	"async_insert_busy_timeout_ms":                           defineIgnored("Milliseconds", "200"),
-	"async_insert_deduplicate":                               defineIgnored("Bool", "1"),
 	"async_insert_max_data_size":                             defineIgnored("UInt64", "10485760"),
 	"async_insert_max_query_number":                          defineIgnored("UInt64", "450"),
 	"async_insert_use_adaptive_busy_timeout":                 defineIgnored("Bool", "1"),

@@ -26,6 +26,11 @@ type Settings struct {
 	// Inserts.
 	InsertDeduplicationToken string
 	InsertDeduplicate        bool
+	InsertFallbackToken      string
+	DeduplicateInsert        string
+	DeduplicateInsertSelect  string
+	AsyncInsert              bool
+	AsyncInsertDeduplicate   bool
 	InsertShardID            int // From 1. 0 routes by block ID.
 	Priority                 int // 0 means none. Among other values, lower is more urgent.
 
@@ -104,6 +109,14 @@ func (s *Settings) Set(name, value string) error {
 		return errcode.New(errcode.Get(err), "setting %s = %.100q: %w", name, value, err)
 	}
 	return nil
+}
+
+// AllowsDeduplication reports whether a table may recognize an insert without a token by its content.
+func (s *Settings) AllowsDeduplication(isAsynchronous bool) bool {
+	if s.DeduplicateInsert != "backward_compatible_choice" {
+		return s.DeduplicateInsert == "enable"
+	}
+	return s.InsertDeduplicate && (!isAsynchronous || s.AsyncInsertDeduplicate)
 }
 
 // Description is one row of system.settings.

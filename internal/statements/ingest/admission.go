@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// admissionTimeout bounds the wait for memory. With commitTimeout it stays below the 30 s after which
-	// the least tolerant client gives up.
+	// admissionTimeout bounds the wait for memory. The wait counts against insertTimeout.
 	admissionTimeout = 10 * time.Second
 
 	// An insert first reserves an estimate of its decoded size. The estimate expires, so that a client
@@ -65,13 +64,17 @@ type Admission struct {
 	connection *Connection
 	lane       *lane
 	startTime  time.Time
+	waitTime   time.Duration // For admission.
 	deadline   time.Time
 	priority   int
 
-	isAttached    bool  // From then on, the goroutine holds CPU slots except while it reads from the network.
-	heldCPUSlots  int64 // In lane.cpu.
-	receivedBytes int64
-	bufferedBytes int64 // Decoded rows.
+	isAttached       bool  // From then on, the goroutine holds CPU slots except while it reads from the network.
+	heldCPUSlots     int64 // In lane.cpu.
+	receivedBytes    int64
+	bufferedBytes    int64 // Decoded rows.
+	bufferedRowCount int64
+	// hasExceededCapacity says that the insert has grown beyond the capacity of its lane, and should spill.
+	hasExceededCapacity bool
 	// pendingBytes were received, and expandedBytes decompressed, since the last batch was decoded.
 	pendingBytes, expandedBytes int64
 	decodedBytes                int64 // Of the batch that is being decoded, with dictionaries expanded.
@@ -120,6 +123,7 @@ func (s *Service) Admit(ctx context.Context, request AdmissionRequest) (*Admissi
 		return nil, refuseForOverload("other inserts held the %d MiB of insert memory for %v", a.lane.memory.capacity>>20, admissionTimeout)
 	}
 	a.reservedBytes, a.usedBytes = a.estimateBytes, readerOverheadBytes
+	a.waitTime = time.Since(now)
 	a.estimateTimer = time.AfterFunc(estimateLifetime, a.dropEstimate)
 	return a, nil
 }
@@ -152,7 +156,7 @@ func (r *admittedReader) Read(buffer []byte) (int, error) {
 	count, readErr := r.reader.Read(buffer)
 	a.receivedBytes += int64(count)
 	a.pendingBytes += int64(count)
-	if _, err := a.updateMemory(); err != nil {
+	if err := a.updateMemory(); err != nil {
 		return 0, err
 	}
 	if a.isAttached {
@@ -166,8 +170,7 @@ func (r *admittedReader) Read(buffer []byte) (int, error) {
 // ReserveDecompressed charges sizeBytes of decompressed data, which can be far more than was received.
 func (a *Admission) ReserveDecompressed(sizeBytes int) error {
 	a.expandedBytes += int64(sizeBytes)
-	_, err := a.updateMemory()
-	return err
+	return a.updateMemory()
 }
 
 // ReserveDecoded charges sizeBytes of the batch that is being decoded. Most small calls only count.
@@ -176,8 +179,7 @@ func (a *Admission) ReserveDecoded(sizeBytes int) error {
 	if a.decodedBytes += int64(sizeBytes); a.decodedBytes>>20 == previousMiB {
 		return nil
 	}
-	_, err := a.updateMemory()
-	return err
+	return a.updateMemory()
 }
 
 // DiscardPending stops charging for the data that has been read, because it was decoded or skipped.
@@ -229,11 +231,16 @@ func (a *Admission) moveToBulkLane() {
 	a.lane.memory.add(a.reservedBytes)
 }
 
+// getBufferCharge returns the memory that the buffered rows count as.
+func (a *Admission) getBufferCharge() int64 {
+	return max(a.bufferedBytes, a.bufferedRowCount*sortBytesPerRow)
+}
+
 // updateMemory charges the current usage. It never waits, because inserts that hold memory and wait for
-// more would deadlock. isOverCapacity asks the caller to spill.
-func (a *Admission) updateMemory() (isOverCapacity bool, err error) {
+// more would deadlock.
+func (a *Admission) updateMemory() error {
 	inputBytes := max(a.pendingBytes, a.expandedBytes)
-	usedBytes := readerOverheadBytes + a.bufferedBytes + inputBytes + max(inputBytes, a.decodedBytes)
+	usedBytes := readerOverheadBytes + a.getBufferCharge() + inputBytes + max(inputBytes, a.decodedBytes)
 	if usedBytes > readerOverheadBytes+maxLiveInsertBytes*expansionFactor {
 		a.moveToBulkLane()
 	}
@@ -242,14 +249,15 @@ func (a *Admission) updateMemory() (isOverCapacity bool, err error) {
 	isGrowing := usedBytes > a.reservedBytes
 	a.usedBytes = usedBytes
 	totalBytes := a.adjustReservation()
+	a.hasExceededCapacity = a.hasExceededCapacity || isGrowing && totalBytes > a.lane.memory.capacity
 	if isGrowing && totalBytes > 2*a.lane.memory.capacity {
 		if usedBytes-a.bufferedBytes > 2*a.lane.memory.capacity {
-			return true, errcode.New(errcode.IncorrectData,
+			return errcode.New(errcode.IncorrectData,
 				"one block of the data needs more than %d MiB to decode; split it, or raise limits.memory_mib", 2*a.lane.memory.capacity>>20)
 		}
-		return true, refuseForOverload("inserts in progress hold more than %d MiB", 2*a.lane.memory.capacity>>20)
+		return refuseForOverload("inserts in progress hold more than %d MiB", 2*a.lane.memory.capacity>>20)
 	}
-	return isGrowing && totalBytes > a.lane.memory.capacity, nil
+	return nil
 }
 
 // reserveForMerge charges the memory of the merge of spilled runs.

@@ -1,68 +1,20 @@
 package ingest
 
 import (
-	"context"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
-	"lodestone.example/lodestone.git/internal/foundation/cores"
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-const (
-	// commitTimeout bounds the save of a batch, failovers included. It grows with the size of the batch.
-	commitTimeout        = 14 * time.Second
-	commitTimeoutPerByte = 100 * time.Nanosecond
-)
-
 var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// saveBatch saves requests, which have the same queueKey, and sets their outcomes.
-func (s *Service) saveBatch(requests []*commitRequest) {
-	first := requests[0]
-	time.Sleep(s.getMergeDelay(first))
-	blocks := make([]shard.Block, len(requests))
-	timeout := commitTimeout
-	for index, request := range requests {
-		blocks[index] = request.getBlock()
-		timeout += time.Duration(request.sizeBytes) * commitTimeoutPerByte
-	}
-	// No client's disconnection may cancel the inserts of the others.
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
-		Table: first.table, Shard: first.shard, Blocks: blocks,
-		IsVersionExact: slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isForwarded }),
-		Build: func(ctx context.Context, selections []shard.Selection) (parts []shard.Part, release func(), err error) {
-			slotCount := getCPUSlotCount(first.priority)
-			if err := first.lane.cpu.acquire(ctx, first.deadline, slotCount); err != nil {
-				return nil, nil, refuseForOverload("no CPU slot became free within %v", timeout)
-			}
-			defer first.lane.cpu.add(-slotCount)
-			cores.Run(first.lane.getCPUPriority(first.priority), func() { parts, release, err = buildParts(requests, selections) })
-			return parts, release, err
-		},
-	})
-	var remaining []*commitRequest
-	for index, request := range requests {
-		request.outcome = outcome{isDuplicate: outcomes[index].Duplicate, err: outcomes[index].Err}
-		if !request.isForwarded && errcode.Is(request.err, shard.VersionPassed) {
-			remaining = append(remaining, request)
-		}
-	}
-	if len(remaining) > 0 {
-		s.saveBatch(remaining)
-	}
-}
 
 // partSource is the rows of one part, grouped by insert.
 type partSource struct {
@@ -142,8 +94,9 @@ func (r *commitRequest) getBlock() shard.Block {
 	for index, partition := range r.partitions {
 		partitionIDs[index] = partition.id
 	}
-	return shard.Block{ID: r.blockID, BlockIdentity: manifest.BlockIdentity{
-		ContentHash: r.contentHash, PartitionCount: uint32(len(r.partitions)), PartitionSetHash: manifest.HashPartitionSet(partitionIDs),
+	return shard.Block{ID: r.blockID, Window: r.window, BlockIdentity: manifest.BlockIdentity{
+		ContentHash: r.contentHash, Generation: r.generation,
+		PartitionCount: uint32(len(r.partitions)), PartitionSetHash: manifest.HashPartitionSet(partitionIDs),
 	}}
 }
 

@@ -19,27 +19,38 @@ const (
 	bytesPerRunningBatch = 4 << 20
 	// queueTimeout bounds the wait for the start of a batch.
 	queueTimeout = 5 * time.Second
+	// minSaveTime is the remaining time below which an insert joins no batch, which would get its deadline.
+	minSaveTime = 2 * time.Second
 )
 
 // commitRequest is a complete insert that waits to be saved.
 type commitRequest struct {
-	ctx         context.Context
-	table       *schema.Table
-	shard       int
-	blockID     schema.BlockID
-	contentHash schema.ContentHash
-	partitions  []*partitionRows // Sorted by ID.
-	sizeBytes   int64
-	lane        *lane
-	deadline    time.Time
-	priority    int
+	ctx   context.Context
+	table *schema.Table
+	shard int
+	identity
+	partitions []*partitionRows // Sorted by ID.
+	sizeBytes  int64
+	lane       *lane
+	deadline   time.Time
+	priority   int
 	// isForwarded marks a request from another node, which may have made its own attempt and answered the
 	// client since. A later DROP PARTITION forgets the block ID, so the request must not follow any DDL.
 	isForwarded bool
+	// generation is the one under which an attempt has written the rows, if wasSelected.
+	generation  uint32
+	wasSelected bool
 
 	queueTime time.Time
 	done      chan struct{} // Closed when the outcome is set.
 	outcome
+}
+
+func (r *commitRequest) getRemainingTime() time.Duration {
+	if deadline, hasDeadline := r.ctx.Deadline(); hasDeadline {
+		return time.Until(deadline)
+	}
+	return insertTimeout
 }
 
 // outcome is the result of one attempt.
@@ -91,6 +102,10 @@ type combiner struct {
 // context of request ends, because the batch reads the request's rows.
 func (c *combiner) submit(request *commitRequest) outcome {
 	key := queueKey{request.table.UUID, request.table.Version, request.shard, request.lane, request.priority > 0}
+	maxWaitTime := min(queueTimeout, request.getRemainingTime()-minSaveTime)
+	if maxWaitTime <= 0 {
+		return outcome{err: refuseForOverload("less than %v of its timeout is left", minSaveTime)}
+	}
 	request.queueTime, request.done = time.Now(), make(chan struct{})
 	c.mutex.Lock()
 	q := c.queues[key]
@@ -102,7 +117,7 @@ func (c *combiner) submit(request *commitRequest) outcome {
 	c.startBatches(key, q)
 	c.mutex.Unlock()
 
-	timeout := time.NewTimer(queueTimeout)
+	timeout := time.NewTimer(maxWaitTime)
 	defer timeout.Stop()
 	var err error
 	select {
@@ -112,7 +127,7 @@ func (c *combiner) submit(request *commitRequest) outcome {
 		err = request.ctx.Err()
 	case <-timeout.C:
 		err = refuseForOverload("earlier inserts into shard %d of %s.%s did not finish within %v",
-			request.shard, request.table.Database, request.table.Name, queueTimeout)
+			request.shard, request.table.Database, request.table.Name, maxWaitTime.Round(time.Millisecond))
 	}
 	c.mutex.Lock()
 	index := slices.Index(q.requests, request)

@@ -42,7 +42,7 @@ func newCombinerFixture(maxRunningCount int) *combinerFixture {
 
 func (f *combinerFixture) submitInsert(ctx context.Context, id byte, sizeBytes int64) {
 	go func() {
-		f.outcomes <- f.submit(&commitRequest{ctx: ctx, table: &schema.Table{}, blockID: schema.BlockID{id}, sizeBytes: sizeBytes, lane: &f.lane})
+		f.outcomes <- f.submit(&commitRequest{ctx: ctx, table: &schema.Table{}, identity: identity{blockID: schema.BlockID{id}}, sizeBytes: sizeBytes, lane: &f.lane})
 	}()
 	synctest.Wait()
 }

@@ -13,7 +13,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/column"
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -25,7 +24,7 @@ import (
 // testTable is (id UInt64, day UInt8, name LowCardinality(String) DEFAULT 'none', twice UInt64 MATERIALIZED id * 2)
 // PARTITION BY day ORDER BY id.
 var testTable = &schema.Table{
-	UUID: "ingest-test", Database: "default", Name: "t", Version: 1, ShardCount: 1, NextColumnID: 5,
+	UUID: "ingest-test", Database: "default", Name: "t", Version: 1, ShardCount: 1, NextColumnID: 5, Engine: schema.ReplicatedMergeTree,
 	Columns: []schema.Column{
 		{ID: 1, Name: "id", Type: column.UInt64},
 		{ID: 2, Name: "day", Type: column.UInt8},
@@ -60,10 +59,6 @@ func (c *fakeShardClient) GetLeader(context.Context, manifest.GroupID) (string, 
 	return "s1r1", nil
 }
 
-func (c *fakeShardClient) ReadRecords(_ context.Context, _ manifest.GroupID, knownVersion uint64) (shard.Records, error) {
-	return shard.Records{Version: knownVersion}, nil
-}
-
 func (c *fakeShardClient) ForgetLeader(manifest.GroupID) {}
 
 func (c *fakeShardClient) Insert(ctx context.Context, request shard.InsertRequest) []shard.Outcome {
@@ -83,12 +78,11 @@ func (s *fakeShard) save(ctx context.Context, nodeName string, request shard.Ins
 	for index, block := range request.Blocks {
 		switch hash, isKnown := s.blocks[block.ID]; {
 		case !isKnown:
-			s.blocks[block.ID] = block.ContentHash
 			selections = append(selections, shard.Selection{Block: index, SavedPartitions: s.savedPartitions})
 		case hash == block.ContentHash:
 			outcomes[index].Duplicate = true
 		default:
-			outcomes[index].Err = errcode.New(errcode.IncorrectData, "token conflict")
+			outcomes[index].Err = shard.ErrTokenConflict
 		}
 	}
 	if len(selections) == 0 {
@@ -102,6 +96,9 @@ func (s *fakeShard) save(ctx context.Context, nodeName string, request shard.Ins
 	defer release()
 	for _, built := range parts {
 		s.storePart(built)
+		for _, index := range built.Blocks {
+			s.blocks[request.Blocks[index].ID] = request.Blocks[index].ContentHash
+		}
 	}
 	return outcomes
 }

@@ -11,6 +11,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
 	"lodestone.example/lodestone.git/internal/format/vectorpool"
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -37,6 +38,7 @@ type forwardRequest struct {
 	Shard        int
 	BlockID      schema.BlockID
 	ContentHash  schema.ContentHash
+	Window       manifest.Window // If not zero, the identity is a first choice.
 	IsBulk       bool
 	Priority     int
 	Partitions   []forwardedPartition
@@ -50,6 +52,7 @@ type forwardedPartition struct {
 
 type forwardResponse struct {
 	IsDuplicate bool
+	IsConflict  bool // The error was shard.ErrTokenConflict.
 	// IsDeclined means that nothing was written, because the leader has another version of the table.
 	IsDeclined bool
 }
@@ -70,7 +73,7 @@ var (
 // A small insert goes to the leader's node. If that fails or takes too long, this node makes its own
 // attempt, which follows a failover. Both attempts have the same block ID, so at most one adds rows.
 func (s *Service) commitBuffered(request *commitRequest) outcome {
-	if request.sizeBytes > maxForwardedBytes {
+	if !request.canForward() {
 		return s.combiner.submit(request)
 	}
 	group := manifest.GroupID{Table: request.table.UUID, Shard: request.shard}
@@ -80,6 +83,10 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 	}
 	if leader == s.config.NodeName || s.config.PeerClient.IsSuspected(leader) {
 		return s.combiner.submit(request)
+	}
+	// The forward names the table version that was read before this check, so it cannot follow a later DROP PARTITION.
+	if err := clientconn.Check(request.ctx); err != nil {
+		return outcome{err: err}
 	}
 	ctx, cancel := context.WithCancel(request.ctx)
 	defer cancel()
@@ -99,6 +106,13 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 	return reconcileAttempts(forwarded, local)
 }
 
+// canForward requires that the later of two attempts finds the rows of the other. A forward can arrive after any window,
+// which only a first choice withstands, and the local attempt must arrive within the window.
+func (r *commitRequest) canForward() bool {
+	isWindowSafe := r.isFirstChoice && r.window.Count == 0 && r.window.Seconds > uint64(2*insertTimeout/time.Second)
+	return r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && (r.window == manifest.Window{} || isWindowSafe)
+}
+
 var errForwardPending = errors.New("the leader has not answered")
 
 func (s *Service) startForward(ctx context.Context, leader string, request *commitRequest) <-chan forwardResult {
@@ -112,6 +126,8 @@ func (s *Service) startForward(ctx context.Context, leader string, request *comm
 		switch {
 		case errors.Is(err, peer.ErrNotSent) || err == nil && response.IsDeclined:
 			results <- forwardResult{}
+		case err == nil && response.IsConflict:
+			results <- forwardResult{outcome: outcome{err: shard.ErrTokenConflict}, isAnswered: true}
 		case errors.Is(err, peer.ErrTransport):
 			results <- forwardResult{outcome: outcome{err: err}, isLost: true}
 		default:
@@ -153,7 +169,7 @@ func reconcileAttempts(forwarded forwardResult, local outcome) outcome {
 		// What the forward found can be the rows of the local attempt, unless that certainly wrote none.
 		isLocalRefused := local.err != nil && !errcode.Is(local.err, errcode.UnknownStatusOfInsert)
 		return outcome{isDuplicate: forwarded.isDuplicate && (isLocalRefused || local.isDuplicate)}
-	case !mayHaveSaved || errcode.Is(local.err, errcode.IncorrectData): // A conflict refuses both attempts.
+	case !mayHaveSaved || errors.Is(local.err, shard.ErrTokenConflict): // A conflict refuses both attempts.
 		return local
 	case local.err == nil:
 		return outcome{} // What the local attempt found can be the rows of the forward, so it is no proof of a duplicate.
@@ -170,7 +186,8 @@ func encodeForward(request *commitRequest, rows *[]byte) *forwardRequest {
 	}
 	forward := &forwardRequest{
 		TableUUID: request.table.UUID, TableVersion: request.table.Version, Shard: request.shard,
-		BlockID: request.blockID, ContentHash: request.contentHash, IsBulk: request.lane.isBulk, Priority: request.priority,
+		BlockID: request.blockID, ContentHash: request.contentHash, Window: request.window,
+		IsBulk: request.lane.isBulk, Priority: request.priority,
 	}
 	*rows = slices.Grow((*rows)[:0], int(request.sizeBytes)+64*len(fields))
 	for _, partition := range request.partitions {
@@ -198,7 +215,8 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 		return &forwardResponse{IsDeclined: true}, nil
 	}
 	request := &commitRequest{
-		ctx: ctx, table: table, shard: forward.Shard, blockID: forward.BlockID, contentHash: forward.ContentHash,
+		ctx: ctx, table: table, shard: forward.Shard,
+		identity:  identity{forward.BlockID, forward.ContentHash, forward.Window, forward.Window != manifest.Window{}},
 		sizeBytes: int64(forward.SizeBytes), lane: &s.liveLane, priority: forward.Priority, isForwarded: true,
 		deadline: time.Now().Add(getPriorityDelay(forward.Priority)),
 	}
@@ -225,6 +243,9 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 	}
 	if errcode.Is(result.err, shard.VersionPassed) {
 		return &forwardResponse{IsDeclined: true}, nil
+	}
+	if errors.Is(result.err, shard.ErrTokenConflict) {
+		return &forwardResponse{IsConflict: true}, nil
 	}
 	return &forwardResponse{IsDuplicate: result.isDuplicate}, result.err
 }

@@ -51,6 +51,14 @@ var contentHashers = sync.Pool{New: func() any { return new(contentHasher) }}
 
 // addColumn adds the values of one column of the current batch. missing is nil, or 1 for each omitted row.
 func (h *contentHasher) addColumn(id schema.ColumnID, t *column.Type, vector column.Vector, missing []uint8) {
+	if slices.Contains(missing, 1) {
+		vector = vector.Gather(listZeroRows(missing))
+	}
+	h.addValues(id, t, vector, missing)
+}
+
+// addValues is addColumn for a vector without the omitted rows.
+func (h *contentHasher) addValues(id schema.ColumnID, t *column.Type, vector column.Vector, missing []uint8) {
 	index, found := slices.BinarySearchFunc(h.columns, id, func(c columnHasher, id schema.ColumnID) int {
 		return int(c.id) - int(id)
 	})
@@ -59,11 +67,11 @@ func (h *contentHasher) addColumn(id schema.ColumnID, t *column.Type, vector col
 	}
 	hasher := &h.columns[index]
 	if slices.Contains(missing, 1) {
-		rows := listZeroRows(missing)
-		for _, row := range rows {
-			h.addRange(hasher, uint64(row), uint64(row)+1)
+		for row, flag := range missing {
+			if flag == 0 {
+				h.addRange(hasher, uint64(row), uint64(row)+1)
+			}
 		}
-		vector = vector.Gather(rows)
 	} else {
 		h.addRange(hasher, 0, uint64(vector.Len()))
 	}
@@ -76,10 +84,15 @@ func (h *contentHasher) finishBatch(rowCount int) { h.rowCount += uint64(rowCoun
 
 // sum returns the hash of all finished batches.
 func (h *contentHasher) sum() schema.ContentHash {
+	return h.sumColumns(func(schema.ColumnID) bool { return true })
+}
+
+// sumColumns is sum as if only the included columns had been supplied.
+func (h *contentHasher) sumColumns(isIncluded func(schema.ColumnID) bool) schema.ContentHash {
 	summary := make([]byte, 0, 8+64*len(h.columns))
 	summary = binary.LittleEndian.AppendUint64(summary, h.rowCount)
 	for _, hasher := range h.columns {
-		if hasher.rangeEnd == 0 {
+		if hasher.rangeEnd == 0 || !isIncluded(hasher.id) {
 			continue
 		}
 		summary = binary.LittleEndian.AppendUint32(summary, uint32(hasher.id))

@@ -2,10 +2,7 @@ package ingest
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 
@@ -15,22 +12,23 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/sql/cast"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 )
 
-// maxPartitionCount bounds the parts that one insert creates. It allows years of daily partitions.
-const maxPartitionCount = 1000
-
 // Options configures one insert.
 type Options struct {
-	Columns     []string // Nil means all columns that are not MATERIALIZED.
-	Token       string   // insert_deduplication_token.
-	Deduplicate bool     // If false, an insert without a Token gets a random block ID.
-	ShardID     int      // From 1. 0 routes by block ID.
-	Priority    int      // 0 is the most urgent.
+	Columns []string // Nil means all columns that are not MATERIALIZED.
+	Token   string   // insert_deduplication_token.
+	// FallbackToken replaces an absent Token, unless the table identifies the insert by its supplied values.
+	FallbackToken string
+	Deduplicate   bool // The settings let the table identify an insert without a Token by its content.
+	ShardID       int  // From 1. 0 routes by block ID.
+	Priority      int  // 0 is the most urgent.
 	// IsUnordered says that a retry can have the rows in another order. No batch may then omit a value.
 	IsUnordered bool
+	// ResolveAgain resolves the statement's table name in a confirmed catalog, after cause has suggested that it has changed.
+	ResolveAgain func(ctx context.Context, cause error) (*schema.Table, error)
 }
 
 // Result describes a saved insert.
@@ -51,30 +49,22 @@ type Insert struct {
 	fields        []column.Field
 	columnIndexes map[string]int // Index in table.Columns of each of fields.
 
-	admission       *Admission
-	hasher          *contentHasher // Nil once the insert has ended.
-	unorderedHasher unorderedHasher
-	hasSkippedField bool
-	partitions      []*partitionRows
-	batches         []*format.Batch // Those whose vectors the partitions refer to.
-	spill           *spill          // Nil while all rows are in memory.
-	result          Result
+	identityKind   identityKind
+	window         manifest.Window
+	values         *valueHasher // Nil once the insert has ended.
+	inputHasher    *xxh3.Hasher // Nil unless the identity can depend on the bytes of the input.
+	isHashComplete bool
+	// hasSkippedField and hasDroppedField say that the input has a field which the table never had, or no longer has.
+	hasSkippedField, hasDroppedField bool
 
-	isInputRetained bool
-}
+	admission  *Admission
+	partitions []*partitionRows
+	batches    []*format.Batch // Those whose vectors the partitions refer to.
+	spill      *spill          // Nil while all rows are in memory.
+	result     Result
 
-// partitionRows holds an insert's rows of one partition. Each block has all columns of the table.
-type partitionRows struct {
-	id, text string
-	blocks   []*column.Block
-	runs     []run // The rows that precede blocks.
-}
-
-func (p *partitionRows) countRows() (rowCount int) {
-	for _, block := range p.blocks {
-		rowCount += block.RowCount
-	}
-	return rowCount
+	isInputRetained   bool
+	dividedBatchCount int // The batches whose chunks are being added.
 }
 
 // Begin starts an insert into table. It reserves nothing. ctx bounds the calls to Append.
@@ -92,7 +82,13 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 	if err := insert.resolveColumns(); err != nil {
 		return nil, err
 	}
-	insert.hasher = contentHashers.Get().(*contentHasher)
+	insert.selectIdentityKind()
+	insert.values = &valueHasher{
+		deduplication: &table.Deduplication, allowsRounding: insert.identityKind == tokenIdentity, supplied: contentHashers.Get().(*contentHasher),
+	}
+	if options.IsUnordered {
+		insert.values.unordered = &unorderedHasher{}
+	}
 	return insert, nil
 }
 
@@ -131,6 +127,24 @@ func (i *Insert) Fields() []column.Field { return i.fields }
 
 // Table returns the definition under which the insert began.
 func (i *Insert) Table() *schema.Table { return i.table }
+
+// ListDroppedFields returns the dropped columns whose values identify the retry of an insert from before the drop.
+func (i *Insert) ListDroppedFields() (fields []column.Field) {
+	if i.identityKind == randomIdentity || i.options.Columns != nil {
+		return nil
+	}
+	for _, dropped := range slices.Backward(i.table.Deduplication.DroppedColumns) {
+		_, isColumn := i.columnIndexes[dropped.Name]
+		if !isColumn && !slices.ContainsFunc(fields, func(field column.Field) bool { return field.Name == dropped.Name }) {
+			fields = append(fields, column.Field{Name: dropped.Name, Type: dropped.Type})
+		}
+	}
+	return fields
+}
+
+// RecordSkippedField records that the input has a field that the table lacks. It can be a column whose DDL has
+// succeeded without reaching this node.
+func (i *Insert) RecordSkippedField() { i.hasSkippedField = true }
 
 // Attach makes the insert use and release admission. A server calls it before it decodes any data, so
 // that decoding counts against the node's limits. Otherwise the first Append waits for admission.
@@ -178,10 +192,7 @@ func (i *Insert) Append(batch *format.Batch) error {
 	if err := i.admission.acquireCPU(); err != nil {
 		return err
 	}
-	block, err := i.completeBatch(batch)
-	if err == nil {
-		err = i.bufferBlock(block, batch)
-	}
+	err := i.addBatch(batch)
 	i.admission.releaseCPU() // Lets an insert with an earlier deadline run between the batches of a long one.
 	if err == nil && i.admission.isAttached {
 		return i.admission.acquireCPU()
@@ -189,153 +200,13 @@ func (i *Insert) Append(batch *format.Batch) error {
 	return err
 }
 
-// completeBatch converts and hashes the supplied values, and then computes the other columns.
-func (i *Insert) completeBatch(batch *format.Batch) (*column.Block, error) {
-	supplied := make([]column.Vector, len(i.table.Columns))
-	var missing [][]uint8
-	for fieldIndex, field := range batch.Fields {
-		index, ok := i.columnIndexes[field.Name]
-		if !ok {
-			return nil, errcode.New(errcode.NoSuchColumnInTable, "the data has column %q, which is not a column of this INSERT into %s.%s",
-				field.Name, i.table.Database, i.table.Name)
-		}
-		if supplied[index] != nil {
-			return nil, errcode.New(errcode.DuplicateColumn, "the data has column %q more than once", field.Name)
-		}
-		var omitted []uint8
-		if batch.Missing != nil && batch.Missing[fieldIndex] != nil {
-			if missing == nil {
-				missing = make([][]uint8, len(supplied))
-			}
-			omitted = batch.Missing[fieldIndex]
-			missing[index] = omitted
-		}
-		target := &i.table.Columns[index]
-		vector, err := i.convertVector(batch.Block.Vectors[fieldIndex], field, target.Type)
-		if err != nil {
-			return nil, err
-		}
-		supplied[index] = vector
-		if !i.options.IsUnordered {
-			i.hasher.addColumn(target.ID, target.Type, vector, omitted)
-		}
-	}
-	if i.options.IsUnordered {
-		i.unorderedHasher.addRows(i.table.Columns, supplied, batch.Block.RowCount)
-	}
-	i.hasher.finishBatch(batch.Block.RowCount)
-	return i.layout.Complete(supplied, missing, batch.Block.RowCount)
-}
-
-func (i *Insert) convertVector(vector column.Vector, field column.Field, target *column.Type) (column.Vector, error) {
-	if field.Type.Equal(target) {
-		return vector, nil
-	}
-	converted, err := cast.Exact(vector, field.Type, target)
-	if rowError, ok := errors.AsType[*cast.RowError](err); ok {
-		return nil, fmt.Errorf("row %d, column %q: %w", i.result.RowCount+uint64(rowError.Row)+1, field.Name, err)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("column %q: %w", field.Name, err)
-	}
-	return converted, nil
-}
-
-func (i *Insert) bufferBlock(block *column.Block, batch *format.Batch) error {
-	partitions, err := i.layout.SplitByPartition(block)
-	if err != nil {
-		return err
-	}
-	for _, partition := range partitions {
-		index, found := slices.BinarySearchFunc(i.partitions, partition.ID, comparePartitionID)
-		if !found {
-			if len(i.partitions) == maxPartitionCount {
-				return errcode.New(errcode.BadArguments, "the insert has rows of more than %d partitions; split it by partition", maxPartitionCount)
-			}
-			i.partitions = slices.Insert(i.partitions, index, &partitionRows{id: partition.ID, text: partition.Text})
-		}
-		rows := block
-		if partition.Rows != nil {
-			rows = block.Gather(partition.Rows)
-		}
-		i.partitions[index].blocks = append(i.partitions[index].blocks, rows)
-	}
-	if len(partitions) == 1 { // Otherwise the rows were copied, and keeping the batch would double their memory.
-		i.batches = append(i.batches, batch)
-	}
-	sizeBytes := block.SizeBytes()
-	i.result.RowCount += uint64(block.RowCount)
-	i.result.SizeBytes += uint64(sizeBytes)
-
-	admission := i.admission
-	admission.bufferedBytes += int64(sizeBytes)
-	if admission.decodedBytes = 0; !i.isInputRetained {
-		admission.DiscardPending()
-	}
-	isOverCapacity, err := admission.updateMemory()
-	if admission.bufferedBytes >= i.getSpillBytes(isOverCapacity) {
-		if err := i.spillRuns(isOverCapacity); err != nil {
-			return err
-		}
-		_, err = admission.updateMemory()
-	}
-	return err
-}
-
-// Commit saves the rows and ends the insert. The code of an error says whether the insert was refused, or
-// its outcome is unknown (UnknownStatusOfInsert). An insert without rows succeeds and writes nothing.
-func (i *Insert) Commit(ctx context.Context) (Result, error) {
-	defer i.Abort()
-	if i.result.RowCount == 0 {
-		return Result{}, nil
-	}
-	request := i.makeCommitRequest(ctx)
-	if i.hasSkippedField {
-		if err := i.checkSkippedFields(ctx, request.shard); err != nil {
-			return Result{}, err
-		}
-	}
-	var result outcome
-	if i.spill != nil {
-		result = i.commitSpilled(request)
-	} else {
-		i.admission.releaseCPU()
-		i.admission.dropEstimate()
-		result = i.service.commitBuffered(request)
-	}
-	i.admission.recordOutcome(result)
-	if result.err != nil {
-		return Result{}, result.err
-	}
-	if i.result.Duplicate = result.isDuplicate; !result.isDuplicate {
-		insertedRows.Add(float64(i.result.RowCount))
-	}
-	return i.result, nil
-}
-
-func (i *Insert) makeCommitRequest(ctx context.Context) *commitRequest {
-	request := &commitRequest{
-		ctx: ctx, table: i.table, contentHash: i.hasher.sum(), partitions: i.partitions,
-		sizeBytes: i.admission.bufferedBytes, lane: i.admission.lane, deadline: i.admission.deadline, priority: i.options.Priority,
-	}
-	if i.options.IsUnordered {
-		request.contentHash = i.unorderedHasher.sum()
-	}
-	request.blockID = makeBlockID(i.options, request.contentHash)
-	request.shard = i.options.ShardID
-	if request.shard == 0 {
-		request.shard = selectShard(request.blockID, i.table.ShardCount)
-	}
-	return request
-}
-
 // Abort ends the insert without saving it. After Commit or Abort it does nothing.
 func (i *Insert) Abort() {
-	if i.hasher == nil {
+	if i.values == nil {
 		return
 	}
-	i.hasher.release()
-	i.hasher, i.partitions = nil, nil
+	i.values.release()
+	i.values, i.partitions = nil, nil
 	i.releaseBatches()
 	if i.spill != nil {
 		i.spill.release()
@@ -350,21 +221,4 @@ func (i *Insert) releaseBatches() {
 		batch.Release()
 	}
 	i.batches = nil
-}
-
-// makeBlockID derives the deduplication key. The prefixes keep a token from colliding with a content hash.
-func makeBlockID(options Options, contentHash schema.ContentHash) (blockID schema.BlockID) {
-	switch {
-	case options.Token != "":
-		return xxh3.HashString128("token:" + options.Token).Bytes()
-	case options.Deduplicate:
-		return xxh3.HashString128("content:" + string(contentHash[:])).Bytes()
-	}
-	_, _ = rand.Read(blockID[:]) // Documented never to fail.
-	return blockID
-}
-
-// selectShard must never change: a retry has to reach the shard that remembers its block ID.
-func selectShard(blockID schema.BlockID, shardCount int) int {
-	return int(binary.LittleEndian.Uint64(blockID[:])%uint64(shardCount)) + 1
 }

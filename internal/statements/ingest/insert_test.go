@@ -119,13 +119,7 @@ func TestCombinedInsertsKeepTheirOutcomes(t *testing.T) {
 	require.NoError(t, err)
 	requests := make([]*commitRequest, 4)
 	for index := range requests {
-		insert, err := f.leader.Begin(t.Context(), testTable, Options{Token: fmt.Sprint(index)})
-		require.NoError(t, err)
-		defer insert.Abort()
-		reader, err := format.NewReader("CSV", strings.NewReader(fmt.Sprintf("%d,1,a\n", index)), format.ReaderOptions{Fields: insert.Fields()})
-		require.NoError(t, err)
-		require.NoError(t, insert.AppendAll(reader))
-		requests[index] = insert.makeCommitRequest(t.Context())
+		requests[index] = prepareRequest(t.Context(), f, Options{Token: fmt.Sprint(index)}, fmt.Sprintf("%d,1,a", index))
 	}
 	f.leader.saveBatch(requests)
 	for index, expected := range []string{"duplicate", "refused", "saved", "saved"} {

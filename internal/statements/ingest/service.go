@@ -4,11 +4,14 @@
 //
 //	admission.go  waits for memory, and holds a CPU slot while it decodes
 //	lanes.go      separates live inserts from backfills
-//	insert.go     converts, hashes and completes each batch, and splits it by partition
+//	rows.go       converts, completes and hashes each batch, and splits it by partition
 //	spill.go      writes sorted runs to disk if the rows do not fit in memory
+//	commit.go     tries the block IDs of identity.go within one deadline
 //	forward.go    sends a small insert to the leader of its shard, where more of them meet
 //	combiner.go   groups the inserts that wait for the same shard
-//	build.go      builds one part for each partition of a group, and calls shard.Client.Insert
+//	save.go       calls shard.Client.Insert for a group, and leaves out the inserts of disconnected clients
+//	build.go      builds one part for each partition of a group
+//	replan.go     moves the rows to a newer definition if the shard refuses the one that they were read with
 //
 // Nothing leaves the node before the last row has been read, so a bad insert stores nothing. Combined
 // inserts keep their own block IDs and outcomes.
@@ -71,7 +74,6 @@ var (
 // Shards is the part of *shard.Client that a Service uses.
 type Shards interface {
 	Insert(ctx context.Context, request shard.InsertRequest) []shard.Outcome
-	ReadRecords(ctx context.Context, group manifest.GroupID, knownVersion uint64) (shard.Records, error)
 	GetLeader(ctx context.Context, group manifest.GroupID) (nodeName string, err error)
 	ForgetLeader(group manifest.GroupID)
 }

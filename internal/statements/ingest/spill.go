@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -108,7 +107,7 @@ func (i *Insert) spillRuns(shouldFreeMemory bool) error {
 		i.spill.buffer = nil // Later runs are smaller, or the memory is needed.
 	}
 	i.releaseBatches()
-	i.admission.bufferedBytes = 0
+	i.admission.bufferedBytes, i.admission.bufferedRowCount = 0, 0
 	return nil
 }
 
@@ -122,16 +121,15 @@ func (i *Insert) commitSpilled(request *commitRequest) outcome {
 	}
 	i.admission.releaseCPU()
 	i.admission.reserveForMerge(i.service.spillBytes / 2)
-	ctx, cancel := context.WithTimeout(request.ctx, commitTimeout+time.Duration(i.result.SizeBytes)*commitTimeoutPerByte)
-	defer cancel()
-	result := i.service.config.Shards.Insert(ctx, shard.InsertRequest{
-		Table: i.table, Shard: request.shard, Blocks: []shard.Block{request.getBlock()},
-		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
-			parts, release, err := i.mergePartitions(ctx, request, selections[0])
-			return parts, release, wrapSpillError(err)
-		},
-	})[0]
-	return outcome{isDuplicate: result.Duplicate, err: result.Err}
+	build := func(ctx context.Context, _ []*commitRequest, selections []shard.Selection) ([]shard.Part, func(), error) {
+		if len(selections) == 0 {
+			return nil, nil, nil
+		}
+		parts, release, err := i.mergePartitions(ctx, request, selections[0])
+		return parts, release, wrapSpillError(err)
+	}
+	i.service.saveRequests(request.ctx, []*commitRequest{request}, build)
+	return request.outcome
 }
 
 // mergePartitions writes the part of each of partitions into one file. It keeps the runs, because a

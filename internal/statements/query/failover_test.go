@@ -292,22 +292,22 @@ func TestStaleReplicaWithoutAddedColumnIsReplaced(t *testing.T) {
 	checkError(t, err, errcode.AllReplicasAreStale, "lacks column value")
 }
 
-func TestAsteriskDoesNotOmitAddedColumn(t *testing.T) {
+func TestShardRefusesQueryPlannedBeforeFence(t *testing.T) {
 	c := startItemCluster(t)
 	for _, node := range c.nodes {
 		node.setIntercept(func(_ context.Context, _ part.ReadOptions, snapshot *part.Snapshot) error {
 			newer := *snapshot.Table
 			newer.Version++
+			newer.FenceVersion = newer.Version
 			newer.Columns = append(slices.Clip(newer.Columns), schema.Column{ID: newer.NextColumnID, Name: "added", Type: column.UInt8})
 			snapshot.Table = &newer
 			return nil
 		})
 	}
-	if _, _, err := c.nodes["s1r1"].runFormatted("SELECT count(*), sum(value) FROM items", "TSV"); err != nil {
-		t.Errorf("a query that names its columns: %v", err)
+	for _, text := range []string{"SELECT count() FROM items", "SELECT * FROM items"} {
+		_, _, err := c.nodes["s1r1"].runFormatted(text, "TSV")
+		checkError(t, err, errcode.MetadataMismatch, "its columns or names changed")
 	}
-	_, _, err := c.nodes["s1r1"].runFormatted("SELECT * FROM items", "TSV")
-	checkError(t, err, errcode.NoSuchColumnInTable, "column added was added")
 }
 
 func TestNoRowLeavesSnapshotThatIsNotDurable(t *testing.T) {

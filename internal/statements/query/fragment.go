@@ -151,12 +151,10 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 func (r *fragmentRun) openScan(snapshot *part.Snapshot, steps []plan.Step) (operator.Stream, []plan.Step, error) {
 	r.counters.ComputingCount.Add(1)
 	defer r.counters.ComputingCount.Add(-1)
-	if planned := r.fragment.Source.Table; planned.IsExpanded {
-		for _, added := range snapshot.Table.Columns {
-			if added.ID >= planned.NextColumnID {
-				return operator.Stream{}, nil, errcode.New(errcode.NoSuchColumnInTable, "column %s was added after the asterisk was expanded", added.Name)
-			}
-		}
+	if planned := r.fragment.Source.Table; planned.Version < snapshot.Table.FenceVersion {
+		return operator.Stream{}, nil, errcode.New(errcode.MetadataMismatch,
+			"the query was planned at version %d of table %s, and its columns or names changed at version %d; retry the query",
+			planned.Version, planned.Name, snapshot.Table.FenceVersion)
 	}
 	request := scan.Request{Snapshot: snapshot, Columns: r.fragment.Source.Columns, Counters: &r.counters}
 	if len(steps) > 0 && steps[0].Filter != nil {

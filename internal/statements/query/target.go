@@ -233,7 +233,7 @@ func (t *target) handleResult(ctx context.Context, a *attempt) (isOver bool, err
 // isReplicaFailure reports whether another replica can succeed where one returned err.
 func isReplicaFailure(err error) bool {
 	switch code := errcode.Get(err); code {
-	case errcode.MemoryLimitExceeded:
+	case errcode.MemoryLimitExceeded, errcode.MetadataMismatch:
 		return false
 	case errcode.CorruptedData, errcode.ChecksumDoesntMatch, errcode.StdException, errcode.UnknownTable, errcode.TimeoutExceeded, errcode.QueryWasCancelled:
 		return true

@@ -24,6 +24,9 @@ func Load(insert *ingest.Insert, formatName string, data io.Reader, session *eng
 	options.EvaluateExpression = func(text string, t *column.Type) (column.Vector, error) {
 		return evaluateValue(text, t, session)
 	}
+	if !strings.EqualFold(formatName, "Values") { // It can have parameters and calls of now().
+		data = insert.HashInput(data)
+	}
 	reader, err := format.NewReader(formatName, data, options)
 	if err != nil {
 		return err
@@ -37,10 +40,10 @@ func Load(insert *ingest.Insert, formatName string, data io.Reader, session *eng
 // AppendBlock checks a block that nativeblock decoded, and appends it to insert.
 func AppendBlock(insert *ingest.Insert, fields []column.Field, block *column.Block, precedingRowCount int, s *settings.Settings) error {
 	batch, err := format.NewNativeBatch(fields, block, precedingRowCount, makeReaderOptions(insert, s))
-	if err != nil {
-		return err
+	if err == nil {
+		err = insert.Append(batch)
 	}
-	return insert.Append(batch)
+	return insert.ExplainInputError(err)
 }
 
 // dateOrders maps the values of date_time_input_format that select an order.
@@ -56,6 +59,7 @@ var headerDetections = map[string]format.HeaderDetection{
 func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.ReaderOptions {
 	return format.ReaderOptions{
 		Fields:             insert.Fields(),
+		DroppedFields:      insert.ListDroppedFields(),
 		Reserve:            insert.ReserveDecoded,
 		SkipUnknownFields:  s.InputFormatSkipUnknownFields,
 		RecordSkippedField: insert.RecordSkippedField,

@@ -32,9 +32,12 @@ func recordAddedColumn(table *schema.Table) {
 
 // recordDroppedColumn keeps the first ID of each name and type, which is the one that content hashes use.
 func recordDroppedColumn(table *schema.Table, target schema.Column) {
-	dropped := table.Deduplication.DroppedColumns
-	if !slices.ContainsFunc(dropped, func(c schema.Column) bool { return c.Name == target.Name && c.Type.Equal(target.Type) }) {
-		dropped = append(slices.Clone(dropped), schema.Column{ID: target.ID, Name: target.Name, Type: target.Type})
-		table.Deduplication.DroppedColumns = dropped[max(len(dropped)-maximumDroppedColumnCount, 0):]
+	record := schema.Column{ID: target.ID, Name: target.Name, Type: target.Type}
+	dropped := slices.Clone(table.Deduplication.DroppedColumns)
+	if index := slices.IndexFunc(dropped, func(c schema.Column) bool { return c.Name == target.Name && c.Type.Equal(target.Type) }); index >= 0 {
+		record = dropped[index]
+		dropped = slices.Delete(dropped, index, index+1)
 	}
+	dropped = append(dropped, record)
+	table.Deduplication.DroppedColumns = dropped[max(len(dropped)-maximumDroppedColumnCount, 0):]
 }

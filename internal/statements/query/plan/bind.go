@@ -28,9 +28,8 @@ type scopeColumn struct {
 
 // scopeTable holds the names that can qualify a column.
 type scopeTable struct {
-	alias  string
-	name   sql.TableName
-	stored *Table // Nil for any other source.
+	alias string
+	name  sql.TableName
 }
 
 // hasQualifier reports whether qualifier names t. The name of a table with an alias is not valid if it is the alias
@@ -149,9 +148,6 @@ func (b *binder) expandAsterisk(asterisk *sql.Asterisk) ([]bound, error) {
 		}
 		first := b.columns[b.findColumn([]string{candidate.name})]
 		list = append(list, b.bindColumn(candidate, first.table == nil && first.notInAsterisk))
-		if table := candidate.table; table != nil && table.stored != nil {
-			table.stored.IsExpanded = true
-		}
 	}
 	if list == nil {
 		return nil, errcode.New(errcode.UnknownIdentifier, "%s matches no column", sql.FormatExpression(asterisk))

@@ -68,8 +68,8 @@ func (b *binder) analyzeTable(table *scopeTable, scope Scope) (*Pipeline, []scop
 	if scope == ThisNode && b.with.settings.ReadScope != settings.ReadScopeReplica {
 		scope = OneReplicaPerShard
 	}
-	table.stored = &Table{UUID: stored.UUID, Name: table.name, Version: stored.Version, ShardCount: stored.ShardCount, NextColumnID: stored.NextColumnID}
-	return b.newSource(Source{Table: table.stored, Scope: scope}, table, stored.Columns)
+	planned := &Table{UUID: stored.UUID, Name: table.name, Version: stored.Version, ShardCount: stored.ShardCount}
+	return b.newSource(Source{Table: planned, Scope: scope}, table, stored.Columns)
 }
 
 func (b *binder) newSource(source Source, table *scopeTable, definitions []schema.Column) (*Pipeline, []scopeColumn, error) {

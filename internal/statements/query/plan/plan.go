@@ -72,13 +72,10 @@ type SourceColumn struct {
 
 // Table is a stored table at the version that the analyzer saw.
 type Table struct {
-	UUID         string
-	Name         sql.TableName
-	Version      uint64
-	ShardCount   int
-	NextColumnID schema.ColumnID
-	// IsExpanded says that an asterisk stands for the table's columns, so that a column added since would be missing.
-	IsExpanded bool
+	UUID       string
+	Name       sql.TableName
+	Version    uint64
+	ShardCount int
 }
 
 // Numbers is the sequence Start, Start+1, ... It has at most one column.

@@ -1,0 +1,116 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/format"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql/layout"
+)
+
+// ExplainInputError returns a retryable error in place of err if the input may have been refused because this node read it
+// with an outdated definition. A loader would otherwise discard valid rows.
+func (i *Insert) ExplainInputError(err error) error {
+	if err == nil || errcode.Get(err).HTTPStatus() != http.StatusBadRequest {
+		return err
+	}
+	if i.admission != nil {
+		i.admission.releaseCPU()
+	}
+	table, resolveError := i.resolveAgain(i.ctx, err)
+	if resolveError == nil && table.FenceVersion > i.table.Version {
+		return i.createOutdatedError()
+	}
+	return cmp.Or(resolveError, err)
+}
+
+// resolveAgain returns the confirmed definition of the insert's table. Its errors are retryable.
+func (i *Insert) resolveAgain(ctx context.Context, cause error) (*schema.Table, error) {
+	table, err := i.options.ResolveAgain(ctx, cause)
+	if err != nil && !errcode.IsRetryable(err) || err == nil && table.UUID != i.table.UUID {
+		return nil, i.createOutdatedError()
+	}
+	return table, err
+}
+
+func (i *Insert) createOutdatedError() error {
+	return errcode.New(errcode.TableIsReadOnly,
+		"the columns or names of table %s.%s have changed since version %d, with which node %s read the input; retry the insert",
+		i.table.Database, i.table.Name, i.table.Version, i.service.config.NodeName)
+}
+
+// replan moves the rows to the table's current definition, after a shard has refused them with cause.
+func (i *Insert) replan(ctx context.Context, cause error) error {
+	table, err := i.resolveAgain(ctx, cause)
+	if err != nil {
+		return err
+	}
+	if table.Version <= i.table.Version || !i.hasSameMeaning(table) {
+		return i.createOutdatedError()
+	}
+	tableLayout, err := layout.Get(table)
+	if err != nil {
+		return err
+	}
+	batches := i.takeBufferedRows(table)
+	i.table, i.layout = table, tableLayout // The merge of spilled runs computes the columns that they lack.
+	defer func(result Result) { i.result = result }(i.result)
+	for index, batch := range batches {
+		batches[index] = nil
+		if err := i.Append(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasSameMeaning reports whether the rows that were read lack nothing that the input says under the definition table.
+func (i *Insert) hasSameMeaning(table *schema.Table) bool {
+	hasLostField := false
+	for _, previous := range i.table.Columns {
+		current := table.FindColumnByID(previous.ID)
+		if current != nil && (current.Name != previous.Name || current.Expression != previous.Expression || !current.Type.Equal(previous.Type)) {
+			return false
+		}
+		hasLostField = hasLostField || current == nil && slices.ContainsFunc(i.fields, func(f column.Field) bool { return f.Name == previous.Name })
+	}
+	if i.options.Columns != nil {
+		return !hasLostField
+	}
+	// After only additions or only drops, the values of a row without names can no longer be those of the new columns.
+	i.hasDroppedField = i.hasDroppedField || hasLostField
+	return !slices.ContainsFunc(table.Columns, func(c schema.Column) bool {
+		return c.ID >= i.table.NextColumnID && c.DefaultKind != schema.Materialized &&
+			(i.hasSkippedField || i.hasDroppedField || format.CanShadowField(c.Name, i.fields))
+	})
+}
+
+// takeBufferedRows removes the rows in memory, and returns them with the columns that table still has.
+func (i *Insert) takeBufferedRows(table *schema.Table) (batches []*format.Batch) {
+	var fields []column.Field
+	var sourceIndexes []int
+	for index, c := range i.table.Columns {
+		if table.FindColumnByID(c.ID) != nil {
+			fields, sourceIndexes = append(fields, column.Field{Name: c.Name, Type: c.Type}), append(sourceIndexes, index)
+		}
+	}
+	for _, partition := range i.partitions {
+		for _, block := range partition.blocks {
+			vectors := column.MapSlice(sourceIndexes, func(index int) column.Vector { return block.Vectors[index] })
+			batches = append(batches, &format.Batch{Fields: fields, Block: &column.Block{RowCount: block.RowCount, Vectors: vectors}})
+		}
+		partition.blocks = nil
+	}
+	clear(i.columnIndexes)
+	for index, c := range table.Columns {
+		i.columnIndexes[c.Name] = index
+	}
+	i.batches = nil // A spill must not recycle their vectors.
+	i.admission.bufferedBytes, i.admission.bufferedRowCount = 0, 0
+	return batches
+}

@@ -1,0 +1,239 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/format"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql/cast"
+)
+
+const (
+	// maxPartitionCount bounds the parts that one insert creates. It allows years of daily partitions.
+	maxPartitionCount = 1000
+	// maxChunkBytes bounds the rows that are converted and completed at once.
+	maxChunkBytes = 32 << 20
+	// sortBytesPerRow is the memory that sorting takes. A smaller row is charged this much.
+	sortBytesPerRow = 32
+)
+
+// partitionRows holds an insert's rows of one partition. Each block has all columns of the table.
+type partitionRows struct {
+	id, text string
+	blocks   []*column.Block
+	runs     []run // The rows that precede blocks.
+}
+
+func (p *partitionRows) countRows() (rowCount int) {
+	for _, block := range p.blocks {
+		rowCount += block.RowCount
+	}
+	return rowCount
+}
+
+// suppliedColumns is the input of layout.Complete.
+type suppliedColumns struct {
+	vectors []column.Vector
+	missing [][]uint8
+}
+
+// addBatch converts, completes, hashes and buffers the rows of batch. A few bytes of input can become a row of megabytes,
+// so a batch whose complete rows would exceed the chunk size is divided, and the insert can spill between the chunks.
+func (i *Insert) addBatch(batch *format.Batch) error {
+	rowCount := batch.Block.RowCount
+	if chunkRows := i.getChunkRowCount(i.layout.GetMinimumRowBytes()); rowCount > chunkRows {
+		return i.addChunks(batch, chunkRows)
+	}
+	supplied, err := i.convertBatch(batch)
+	if err != nil {
+		return err
+	}
+	defaultBytes := i.layout.EstimateDefaultBytes(supplied.vectors, supplied.missing, rowCount)
+	if chunkRows := i.getChunkRowCount(defaultBytes); rowCount > chunkRows {
+		return i.addChunks(batch, chunkRows)
+	}
+	block, err := i.completeRows(supplied, rowCount, rowCount*defaultBytes)
+	if err != nil {
+		return err
+	}
+	if i.identityKind != randomIdentity && !i.isHashComplete {
+		i.hashBatch(batch, supplied, block)
+	}
+	return i.bufferBlock(block, batch)
+}
+
+// completeRows charges estimatedBytes before it computes the defaults, and any excess after each column.
+func (i *Insert) completeRows(supplied suppliedColumns, rowCount, estimatedBytes int) (*column.Block, error) {
+	defer func(sizeBytes int64) { i.admission.decodedBytes = sizeBytes }(i.admission.decodedBytes) // bufferBlock charges the result.
+	if err := i.admission.ReserveDecoded(estimatedBytes); err != nil {
+		return nil, err
+	}
+	return i.layout.Complete(supplied.vectors, supplied.missing, rowCount, func(sizeBytes int) error {
+		coveredBytes := min(sizeBytes, estimatedBytes)
+		estimatedBytes -= coveredBytes
+		return i.admission.ReserveDecoded(sizeBytes - coveredBytes)
+	})
+}
+
+func (i *Insert) getChunkRowCount(rowBytes int) int {
+	return max(int(min(maxChunkBytes, i.service.spillBytes))/max(rowBytes, sortBytesPerRow), 1)
+}
+
+// addChunks copies each chunk, because a slice would keep all of batch in memory, and each would have all of a dictionary.
+func (i *Insert) addChunks(batch *format.Batch, chunkRows int) error {
+	i.dividedBatchCount++
+	defer func() { i.dividedBatchCount--; i.discardInput() }()
+	defer batch.Release()
+	for start := 0; start < batch.Block.RowCount; start += chunkRows {
+		end := min(start+chunkRows, batch.Block.RowCount)
+		chunk := &format.Batch{Fields: batch.Fields, Block: column.NewBlock(batch.Fields), Missing: slices.Clone(batch.Missing)}
+		chunk.Block.AppendRange(batch.Block, start, end)
+		for index, missing := range chunk.Missing {
+			if missing != nil {
+				chunk.Missing[index] = missing[start:end]
+			}
+		}
+		i.admission.releaseCPU()
+		if err := errors.Join(i.ctx.Err(), i.admission.acquireCPU()); err != nil {
+			return err
+		}
+		if err := i.addBatch(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discardInput stops charging for the input, unless some of it is still in use.
+func (i *Insert) discardInput() {
+	if i.dividedBatchCount > 0 {
+		return
+	}
+	i.admission.decodedBytes = 0
+	if !i.isInputRetained {
+		i.admission.DiscardPending()
+	}
+}
+
+func getMissing(batch *format.Batch, fieldIndex int) []uint8 {
+	if batch.Missing == nil {
+		return nil
+	}
+	return batch.Missing[fieldIndex]
+}
+
+func (i *Insert) convertBatch(batch *format.Batch) (supplied suppliedColumns, err error) {
+	supplied.vectors = make([]column.Vector, len(i.table.Columns))
+	if batch.Missing != nil {
+		supplied.missing = make([][]uint8, len(supplied.vectors))
+	}
+	for fieldIndex, field := range batch.Fields {
+		index, isColumn := i.columnIndexes[field.Name]
+		switch {
+		case !isColumn && slices.ContainsFunc(i.ListDroppedFields(), func(dropped column.Field) bool { return dropped.Name == field.Name }):
+			i.hasDroppedField = true
+			continue
+		case !isColumn:
+			return supplied, errcode.New(errcode.NoSuchColumnInTable, "the data has column %q, which is not a column of this INSERT into %s.%s",
+				field.Name, i.table.Database, i.table.Name)
+		case supplied.vectors[index] != nil:
+			return supplied, errcode.New(errcode.DuplicateColumn, "the data has column %q more than once", field.Name)
+		case supplied.missing != nil:
+			supplied.missing[index] = batch.Missing[fieldIndex]
+		}
+		supplied.vectors[index], err = i.convertVector(batch.Block.Vectors[fieldIndex], field, i.table.Columns[index].Type)
+		if err != nil {
+			return supplied, err
+		}
+	}
+	return supplied, nil
+}
+
+func (i *Insert) convertVector(vector column.Vector, field column.Field, target *column.Type) (column.Vector, error) {
+	if field.Type.Equal(target) {
+		return vector, nil
+	}
+	converted, err := cast.Exact(vector, field.Type, target)
+	if rowError, ok := errors.AsType[*cast.RowError](err); ok {
+		return nil, fmt.Errorf("row %d, column %q: %w", i.result.RowCount+uint64(rowError.Row)+1, field.Name, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("column %q: %w", field.Name, err)
+	}
+	return converted, nil
+}
+
+// hashBatch hashes the supplied values. As in ClickHouse, the defaults of the statement's own columns count too for an
+// insert without a token, and those of the columns that it does not list never count.
+func (i *Insert) hashBatch(batch *format.Batch, supplied suppliedColumns, block *column.Block) {
+	if i.values.unordered != nil {
+		i.values.unordered.addRows(i.table.Columns, supplied.vectors, block.RowCount)
+		return
+	}
+	defer i.values.supplied.finishBatch(block.RowCount)
+	for fieldIndex, field := range batch.Fields {
+		if index, isColumn := i.columnIndexes[field.Name]; isColumn {
+			field.Type = i.table.Columns[index].Type
+			i.values.addColumn(&i.table.Columns[index], field, supplied.vectors[index], getMissing(batch, fieldIndex))
+		} else {
+			i.values.addColumn(nil, field, batch.Block.Vectors[fieldIndex], getMissing(batch, fieldIndex))
+		}
+	}
+	if i.identityKind != contentIdentity || !i.table.Deduplication.FollowsEngine {
+		return
+	}
+	for _, index := range i.layout.ListVolatileColumns() {
+		target := &i.table.Columns[index]
+		switch _, isListed := i.columnIndexes[target.Name]; {
+		case isListed && supplied.vectors[index] == nil:
+			i.values.addVolatileDefaults(target, block.Vectors[index], nil)
+		case isListed && supplied.missing != nil && slices.Contains(supplied.missing[index], 1):
+			i.values.addVolatileDefaults(target, block.Vectors[index], supplied.missing[index])
+		}
+	}
+}
+
+func (i *Insert) bufferBlock(block *column.Block, batch *format.Batch) error {
+	partitions, err := i.layout.SplitByPartition(block)
+	if err != nil {
+		return err
+	}
+	for _, partition := range partitions {
+		index, found := slices.BinarySearchFunc(i.partitions, partition.ID, comparePartitionID)
+		if !found {
+			if len(i.partitions) == maxPartitionCount {
+				return errcode.New(errcode.BadArguments, "the insert has rows of more than %d partitions; split it by partition", maxPartitionCount)
+			}
+			i.partitions = slices.Insert(i.partitions, index, &partitionRows{id: partition.ID, text: partition.Text})
+		}
+		rows := block
+		if partition.Rows != nil {
+			rows = block.Gather(partition.Rows)
+		}
+		i.partitions[index].blocks = append(i.partitions[index].blocks, rows)
+	}
+	if len(partitions) == 1 { // Otherwise the rows were copied, and keeping the batch would double their memory.
+		i.batches = append(i.batches, batch)
+	}
+	sizeBytes := block.SizeBytes()
+	i.result.RowCount += uint64(block.RowCount)
+	i.result.SizeBytes += uint64(sizeBytes)
+
+	admission := i.admission
+	admission.bufferedBytes += int64(sizeBytes)
+	admission.bufferedRowCount += int64(block.RowCount)
+	i.discardInput()
+	err = admission.updateMemory()
+	isOverCapacity := admission.hasExceededCapacity
+	admission.hasExceededCapacity = false
+	if admission.getBufferCharge() >= i.getSpillBytes(isOverCapacity) {
+		if err := i.spillRuns(isOverCapacity); err != nil {
+			return err
+		}
+		err = admission.updateMemory()
+	}
+	return err
+}

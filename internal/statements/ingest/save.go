@@ -1,0 +1,111 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
+	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+// partBuilder is shard.InsertRequest.Build for the blocks of requests.
+type partBuilder func(ctx context.Context, requests []*commitRequest, selections []shard.Selection) ([]shard.Part, func(), error)
+
+// errWindowPassed marks a request whose own earlier attempt may have left the deduplication window.
+var errWindowPassed = errors.New("the deduplication window passed between two attempts")
+
+// saveBatch saves requests, which have the same queueKey, and sets their outcomes.
+func (s *Service) saveBatch(requests []*commitRequest) {
+	first := requests[0]
+	timeout := first.getRemainingTime()
+	for _, request := range requests {
+		timeout = min(timeout, request.getRemainingTime())
+	}
+	// No client's disconnection may cancel the inserts of the others.
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	time.Sleep(min(s.getMergeDelay(first), timeout-minSaveTime))
+	build := func(ctx context.Context, requests []*commitRequest, selections []shard.Selection) (parts []shard.Part, release func(), err error) {
+		slotCount := getCPUSlotCount(first.priority)
+		if err := first.lane.cpu.acquire(ctx, first.deadline, slotCount); err != nil {
+			return nil, nil, refuseForOverload("no CPU slot became free within %v", timeout.Round(time.Second))
+		}
+		defer first.lane.cpu.add(-slotCount)
+		cores.Run(first.lane.getCPUPriority(first.priority), func() { parts, release, err = buildParts(requests, selections) })
+		return parts, release, err
+	}
+	// An entry has one verdict for each block ID, and a request must not get that of another which was left out.
+	hasBlockID := make(map[schema.BlockID]bool, len(requests))
+	var distinct, repeated []*commitRequest
+	for _, request := range requests {
+		if hasBlockID[request.blockID] {
+			repeated = append(repeated, request)
+		} else {
+			hasBlockID[request.blockID], distinct = true, append(distinct, request)
+		}
+	}
+	s.saveRequests(ctx, distinct, build)
+	var repeats sync.WaitGroup
+	for _, request := range repeated {
+		repeats.Go(func() { s.saveRequests(ctx, []*commitRequest{request}, build) })
+	}
+	repeats.Wait()
+}
+
+// saveRequests sets the outcomes of requests, which have the same table and shard, and distinct block IDs.
+func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, build partBuilder) {
+	blocks := make([]shard.Block, len(requests))
+	for index, request := range requests {
+		blocks[index] = request.getBlock()
+	}
+	exclusions := make([]error, len(requests)) // Why an attempt left out the rows of a request.
+	hasForward := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isForwarded })
+	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
+		Table: requests[0].table, Shard: requests[0].shard, Blocks: blocks, IsVersionExact: hasForward,
+		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
+			return build(ctx, requests, slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool {
+				exclusions[selection.Block] = requests[selection.Block].acceptSelection(selection)
+				return exclusions[selection.Block] != nil
+			}))
+		},
+	})
+	var remaining []*commitRequest
+	for index, request := range requests {
+		mayBeSaved := errors.Is(request.err, errWindowPassed)
+		request.outcome = outcome{isDuplicate: outcomes[index].Duplicate && !mayBeSaved, err: outcomes[index].Err}
+		if request.err == nil && exclusions[index] != nil {
+			request.outcome = outcome{err: exclusions[index]}
+		}
+		switch {
+		case mayBeSaved && request.err != nil:
+			request.err = errcode.New(errcode.UnknownStatusOfInsert, "the insert may have been saved: %v", request.err)
+		case errors.Is(request.err, errWindowPassed):
+			request.window, remaining = manifest.Window{}, append(remaining, request) // The next attempt names its generation.
+		case hasForward && !request.isForwarded && errcode.Is(request.err, shard.VersionPassed):
+			remaining = append(remaining, request)
+		}
+	}
+	if len(remaining) > 0 {
+		s.saveRequests(ctx, remaining, build)
+	}
+}
+
+// acceptSelection returns nil if the rows are to be written. It runs after the reservation: a DROP PARTITION that follows
+// the client's retry on another node either precedes this check of the connection, or makes the commit fail.
+func (r *commitRequest) acceptSelection(selection shard.Selection) error {
+	switch {
+	case r.wasSelected && selection.Generation != r.generation:
+		return errWindowPassed
+	case r.isFirstChoice && selection.Generation > 0:
+		return shard.ErrTokenConflict
+	}
+	r.wasSelected, r.generation = true, selection.Generation
+	return clientconn.Check(r.ctx)
+}

@@ -1,0 +1,110 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"lodestone.example/lodestone.git/internal/format"
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+// prepareRequest reads one row of CSV on the leader, and returns the request with its last identity.
+func prepareRequest(ctx context.Context, f *fixture, options Options, row string) *commitRequest {
+	insert, err := f.leader.Begin(ctx, testTable, options)
+	require.NoError(f.t, err)
+	f.t.Cleanup(insert.Abort)
+	reader, err := format.NewReader("CSV", strings.NewReader(row), format.ReaderOptions{Fields: insert.Fields()})
+	require.NoError(f.t, err)
+	require.NoError(f.t, insert.AppendAll(reader))
+	identities := slices.Collect(insert.listIdentities())
+	return insert.makeCommitRequest(ctx, identities[len(identities)-1])
+}
+
+func TestBatchLeavesOutOnlyDisconnectedClients(t *testing.T) {
+	f := newFixture(t, 0)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	disconnected := clientconn.NewContext(t.Context(), connection)
+	requests := []*commitRequest{
+		prepareRequest(disconnected, f, Options{Token: "abandoned"}, "1,1,a"), prepareRequest(disconnected, f, Options{Token: "retried"}, "2,1,a"),
+		prepareRequest(t.Context(), f, Options{Token: "other"}, "3,1,a"), prepareRequest(t.Context(), f, Options{Token: "retried"}, "2,1,a"),
+	}
+	require.NoError(t, connection.Close())
+	f.leader.saveBatch(requests)
+	for index, expected := range []string{"refused", "refused", "saved", "saved"} {
+		if actual := requests[index].String(); actual != expected {
+			t.Errorf("insert %d: %s (%v), expected %s", index, actual, requests[index].err, expected)
+		}
+	}
+	if diff := cmp.Diff([][]uint64{{3}, {2}}, f.readNumbers(1)); diff != "" {
+		t.Errorf("IDs of each part (-expected +actual):\n%s", diff)
+	}
+}
+
+// scriptedShard replaces the Insert of a shard client.
+type scriptedShard struct {
+	Shards
+	insert func(context.Context, shard.InsertRequest) shard.Outcome
+}
+
+func (s scriptedShard) Insert(ctx context.Context, request shard.InsertRequest) []shard.Outcome {
+	return []shard.Outcome{s.insert(ctx, request)}
+}
+
+// The first attempt is logged with an unknown outcome, and other inserts fill the window before the second.
+func TestAttemptAfterWindowDoesNotRepeatRows(t *testing.T) {
+	f, partCount := newFixture(t, 0), 0
+	f.leader.config.Shards = scriptedShard{f.leaderClient, func(ctx context.Context, request shard.InsertRequest) shard.Outcome {
+		if block := request.Blocks[0]; block.Window == (manifest.Window{}) {
+			if block.Generation != 4 {
+				return shard.Outcome{Err: errors.New("the block does not name the generation of its first attempt")}
+			}
+			return shard.Outcome{Duplicate: true}
+		}
+		for _, generation := range []uint32{4, 5} {
+			parts, _, err := request.Build(ctx, []shard.Selection{{Generation: generation}})
+			require.NoError(t, err)
+			partCount += len(parts)
+		}
+		return shard.Outcome{}
+	}}
+	request := prepareRequest(t.Context(), f, Options{Deduplicate: true}, "1,1,a")
+	f.leader.saveBatch([]*commitRequest{request})
+	if request.String() != "saved" || partCount != 1 {
+		t.Errorf("%s (%v) with %d parts, expected saved with 1", request, request.err, partCount)
+	}
+}
+
+// Admission is slow, and the shard never answers.
+func TestWaitsOfInsertShareOneDeadline(t *testing.T) {
+	f := newFixture(t, 0)
+	f.leader.config.Shards = scriptedShard{f.leaderClient, func(ctx context.Context, _ shard.InsertRequest) shard.Outcome {
+		<-ctx.Done()
+		return shard.Outcome{Err: ctx.Err()}
+	}}
+	synctest.Test(t, func(t *testing.T) {
+		start, memory := time.Now(), &f.leader.liveLane.memory
+		f.leader.typicalBusyBytes.Store(maxLiveInsertBytes)
+		memory.add(memory.capacity)
+		time.AfterFunc(admissionTimeout-time.Second, func() { memory.add(-memory.capacity) })
+		_, err := insertText(t.Context(), f.leader, Options{}, "CSV", "1,1,a\n")
+		if elapsed := time.Since(start).Round(time.Second); elapsed != insertTimeout || !errcode.IsRetryable(err) {
+			t.Errorf("error %v after %v, expected a retryable one after %v", err, elapsed, insertTimeout)
+		}
+	})
+}

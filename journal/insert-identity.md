@@ -1,0 +1,49 @@
+# The identity of an insert
+
+## Problem
+
+Every insert without a token was identified by its values, forever: +500, -500, +500 summed to 0. The hash also covered only the
+fields that were columns, so the same JSON got another hash after `ADD COLUMN` or `DROP COLUMN`. It was then doubled without a token, and
+refused with one.
+
+## What ClickHouse 26.7 does
+
+Each insert was sent twice to the embedded engine, into a `MergeTree` with `non_replicated_deduplication_window = 100`. A replicated table
+was not run; its defaults are 3,600 s and 10,000 inserts.
+
+| Insert | Copies | Here |
+| --- | --- | --- |
+| The column list omits a `DEFAULT now()` or UUID column, or it is `MATERIALIZED` | 1 | The same |
+| A JSON row omits a `DEFAULT generateUUIDv4()` column | 2 | The same |
+| Those with `async_insert = 1` | As without it | The same |
+| `INSERT ... SELECT`, also with `ORDER BY a, b`, or `ORDER BY ALL` in a subquery or a union | 2 | The same |
+| The same with `ORDER BY ALL`, or a token | 1 | The same |
+| `insert_deduplicate = 0`, or `async_insert_deduplicate = 0` | 1, because `deduplicate_insert` defaults to `enable` | 2: the client asked for that |
+| A token with `deduplicate_insert = 'disable'` | 2 | Refused |
+
+There is no default count here, because a backlog can exceed 10,000 inserts. Tables from before this change keep ignoring all defaults and
+deduplicating every `INSERT ... SELECT`, so that their stored hashes still match.
+
+## A hash that survives ALTER
+
+Without a token the hash selects the shard, so a retry cannot cheaply look under several block IDs.
+
+| Option | Result |
+| --- | --- |
+| Hash the bytes as sent | Not built. A token retried in another format or key order would conflict, and no stored hash would match. |
+| Look up the hash under each earlier set of columns | Not built. Every insert into an altered table would call other shards. |
+| Derive the block ID from the original columns, and decide on a conflict | Chosen. An ordinary insert makes no further call, and stored hashes match. |
+
+- A dropped column stays in the definition, and readers still decode its field for the hash. A value that does not parse is skipped.
+- With a token, a conflict is tried again without the added columns, newest first.
+- Without one, an insert that skips a field stores the hash of its bytes. A different insert with the same original columns conflicts,
+  and takes a second block ID from its bytes. Storing only "a field was skipped" would lose rows: after `ADD COLUMN event_id`, every
+  event that equalled an earlier one in the other columns would be a duplicate for an hour.
+- The first block ID is not taken again after its window. Otherwise the retry of an insert under a second ID could find the first one
+  free. This also makes a late forward harmless.
+
+A window can pass between two attempts of one request, such as after a failover with a count of 100. The later attempt then names the
+generation of the first. An insert with such a window is not forwarded.
+
+Not recognized: a retry that is encoded again without a dropped column, or an `INSERT ... SELECT` whose columns changed. With a token both
+get code 117. A definition keeps 64 dropped columns.
