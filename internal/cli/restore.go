@@ -35,6 +35,11 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if request.AbandonDDL && !request.DryRun {
+				if err := announceAbandonedDDL(command, client.New(options), request); err != nil {
+					return err
+				}
+			}
 			summary, err := runRestore(command.Context(), client.New(options), request)
 			if err != nil {
 				return err
@@ -58,12 +63,27 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&request.Table, "table", "", "restore only this table, as database.name")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "report what a restore would do, and change nothing")
 	flags.StringSliceVar(&request.AssumeLost, "assume-lost", nil,
-		"do not wait for this node, and give up the saved rows and DDL that only it has; its rows are replayed if it returns")
+		"do not wait for this node, and give up the saved rows that only it has; its rows are replayed if it returns")
 	flags.BoolVar(&request.FromParts, "from-parts", false,
 		"where all three journals are lost, adopt the part files; rows in no file are lost, and dropped rows can return")
 	flags.BoolVar(&request.VoidMissing, "void-missing", false, "give up the parts that no reachable replica holds; their rows are lost")
+	flags.BoolVar(&request.AbandonDDL, "abandon-ddl", false,
+		"give up the DDL that only absent nodes, lost disks or diverged copies have; this can suspend TTL")
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	return command
+}
+
+// announceAbandonedDDL prints what a dry run of request gives up.
+func announceAbandonedDDL(command *cobra.Command, node *client.Client, request admin.RestoreRequest) error {
+	request.DryRun = true
+	summary, err := runRestore(command.Context(), node, request)
+	if err != nil {
+		return err
+	}
+	for _, text := range summary.AbandonedDDL {
+		command.PrintErrln("Giving up DDL:", sanitizeText(text))
+	}
+	return nil
 }
 
 func runRestore(ctx context.Context, node *client.Client, request admin.RestoreRequest) (*restoreSummary, error) {

@@ -31,6 +31,7 @@ type restoreSummary struct {
 	UnknownLossCount int                  `json:"unknown_loss_count"`
 	DetachedCount    int                  `json:"detached_count"`
 	SalvageCount     int                  `json:"salvage_count"`
+	AbandonedDDL     []string             `json:"abandoned_ddl,omitempty"`
 	Groups           []admin.GroupRestore `json:"groups"`
 
 	restoredCount int // The groups that were changed, and did not fail.
@@ -53,9 +54,10 @@ func (s *restoreSummary) addGroup(group admin.GroupRestore) {
 	if isDamaged {
 		s.DamagedCount++
 	}
-	if group.Error == "" && (isDamaged || len(report.VoidedParts) > 0 || report.VoidedRowCount > 0) {
+	if group.Error == "" && (isDamaged || len(report.VoidedParts) > 0 || report.VoidedRowCount > 0 || report.AbandonedDDL != nil) {
 		s.restoredCount++
 	}
+	s.AbandonedDDL = append(s.AbandonedDDL, report.AbandonedDDL...)
 	s.RowCount += report.RowCount
 	s.PartCount += report.PartCount
 	s.FetchedBytes += report.FetchedBytes
@@ -184,6 +186,9 @@ func (s *restoreSummary) describeGroup(group admin.GroupRestore) (lines []string
 		if report.DetachedCount+report.SalvageCount > 0 {
 			lines = append(lines, fmt.Sprintf("Parts detached: %d (see system.detached_parts); being salvaged: %d",
 				report.DetachedCount, report.SalvageCount))
+		}
+		for _, text := range report.AbandonedDDL {
+			lines = append(lines, s.selectText("DDL given up: ", "Would give up DDL: ")+text)
 		}
 		for _, warning := range report.Warnings {
 			lines = append(lines, "Warning: "+warning)

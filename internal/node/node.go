@@ -189,7 +189,8 @@ func (n *node) assembleServices() error {
 		}
 	})
 	tables, err := catalog.Open(catalog.Config{Topology: nodes, NodeName: n.Name, Directory: n.DataDirectory,
-		PeerClient: n.peerClient, PeerServer: n.peerServer, Host: n.host, Shards: shards, Logger: n.Logger})
+		PeerClient: n.peerClient, PeerServer: n.peerServer, Host: n.host, Shards: shards, Logger: n.Logger,
+		Registry: n.host.GetRegistry(), ManualRestore: cluster.Restore == config.RestoreManual})
 	if err != nil {
 		return err
 	}

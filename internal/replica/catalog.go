@@ -3,9 +3,13 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/google/uuid"
+
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
 
 // catalogTimeout bounds one confirmation of the catalog.
@@ -25,4 +29,23 @@ func (h *Host) confirmTable(ctx context.Context, tableUUID string) (*manifest.Ta
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	return (*confirm)(ctx, tableUUID)
+}
+
+// GetRegistry returns this node's access to etcd.
+func (h *Host) GetRegistry() *etcdstore.Store { return h.registry }
+
+// HasTableFiles reports whether the data directory has the directory of any table.
+func (h *Host) HasTableFiles() (bool, error) {
+	names, err := h.config.FS.List(h.getPath(tablesDirectory))
+	return slices.ContainsFunc(names, func(name string) bool { return uuid.Validate(name) == nil && name != manifest.LegacyCatalogUUID }), err
+}
+
+// RemoveLegacyCatalogGroup removes this node's replica of the group that held the catalog in format 1, if it has one.
+func (h *Host) RemoveLegacyCatalogGroup() error {
+	directories, listError := h.config.FS.List(h.getPath(tablesDirectory))
+	journals, err := h.journal.ListGroups()
+	if err := errors.Join(listError, err); err != nil || !slices.Contains(append(directories, journals...), manifest.LegacyCatalogUUID) {
+		return err
+	}
+	return h.RemoveGroup(manifest.LegacyCatalogUUID)
 }

@@ -45,22 +45,20 @@ type group struct {
 	mutex   sync.Mutex
 	machine *replication.Group
 	files   *fileSet
-	// changed is closed after the next events. recordsChanged is closed at a new version or leader.
-	changed, recordsChanged chan struct{}
-	version                 uint64
-	leader                  int
-	table                   *schema.Table // Nil for the catalog, and before the first schema is logged.
-	layout                  TableLayout
-	schemaRecord            []byte // From which table was decoded.
-	replies                 map[uint64]chan replication.Reply
-	lastRequestID           uint64
-	stopWatch               context.CancelFunc
-	inSyncAt                time.Time
-	commands                []*replication.RestoreCommand
-	lastRestore             *epochRestore
-	activities              activities
-	isSalvaging             bool
-	preloadedIndex          uint64
+	// changed is closed after the next events.
+	changed        chan struct{}
+	table          *schema.Table // Nil before the first schema is logged.
+	layout         TableLayout
+	schemaRecord   []byte // From which table was decoded.
+	replies        map[uint64]chan replication.Reply
+	lastRequestID  uint64
+	stopWatch      context.CancelFunc
+	inSyncAt       time.Time
+	commands       []*replication.RestoreCommand
+	lastRestore    *epochRestore
+	activities     activities
+	isSalvaging    bool
+	preloadedIndex uint64
 
 	registryChecker registryChecker // It has its own mutex.
 	expiryChecker   expiryChecker   // Owned by runRetention.
@@ -73,7 +71,7 @@ func openGroup(h *Host, tableUUID string) (*group, error) {
 	}
 	g := &group{
 		host: h, id: manifest.GroupID{Table: tableUUID, Shard: h.node.Shard},
-		journal: groupJournal, tasks: newTaskGroup(h.tasks.ctx), wakeup: make(chan struct{}, 1), leader: -1,
+		journal: groupJournal, tasks: newTaskGroup(h.tasks.ctx), wakeup: make(chan struct{}, 1),
 		replies: map[uint64]chan replication.Reply{}, inSyncAt: time.Now(), activities: newActivities(),
 	}
 	g.logger = g.newLogger()
@@ -90,8 +88,8 @@ func openGroup(h *Host, tableUUID string) (*group, error) {
 	}
 	g.machine = replication.New(replication.Config{
 		Replica: h.node.Replica, Names: h.names, Process: h.process, DiskID: h.diskID,
-		PreferredLeader: g.id.GetPreferredLeader(), IsCatalog: g.id == manifest.CatalogGroup,
-		ManualRestore: h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal, Random: rand.Uint64,
+		PreferredLeader: g.id.GetPreferredLeader(),
+		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal, Random: rand.Uint64,
 	}, disk, h.readClock())
 	g.processEvents(nil)
 	g.enqueueEvent(g.tick)
@@ -236,10 +234,6 @@ func (g *group) observeState() {
 		g.inSyncAt = time.Now()
 	}
 	g.loadTable(state)
-	if state.Version != g.version || status.Leader != g.leader {
-		g.version, g.leader = state.Version, status.Leader
-		closeSignal(&g.recordsChanged)
-	}
 	if !status.IsLeader && g.stopWatch != nil {
 		g.stopWatch()
 		g.stopWatch = nil

@@ -162,7 +162,9 @@ func (h *Host) openStores() (err error) {
 	}
 	tables, err := h.journal.ListGroups()
 	for _, table := range tables {
-		err = errors.Join(err, h.StartGroup(table, StartOptions{}))
+		if table != manifest.LegacyCatalogUUID {
+			err = errors.Join(err, h.StartGroup(table, StartOptions{}))
+		}
 	}
 	return err
 }

@@ -11,7 +11,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
-	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -183,16 +182,4 @@ func (g *group) startAppliedSync() (wait func(context.Context) error) {
 			return errStopped
 		}
 	}
-}
-
-// GetRecords returns the applied records of a group, and a channel that is closed at its next version or leader.
-func (h *Host) GetRecords(tableUUID string) (records shard.Records, changed <-chan struct{}, err error) {
-	g, err := h.getGroup(tableUUID)
-	if err != nil {
-		return records, nil, err
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	state := g.machine.Manifest()
-	return shard.Records{Version: state.Version, Values: state.Records}, getSignal(&g.recordsChanged), nil
 }

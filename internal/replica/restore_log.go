@@ -38,7 +38,8 @@ func (h *Host) ListRestores() []shard.RestoreReport {
 	return slices.Clone(h.restores.reports)
 }
 
-func (h *Host) saveRestore(report shard.RestoreReport) {
+// SaveRestore adds a report to those of ListRestores.
+func (h *Host) SaveRestore(report shard.RestoreReport) {
 	l := &h.restores
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -73,7 +74,7 @@ func (g *group) recordEpoch(started *replication.EpochReport) {
 	g.logger.Warn("restored the registry", "registry_problem", report.RegistryProblem,
 		"adopted_from", report.AdoptedFrom, "parts", report.PartCount, "rows", report.RowCount, "warnings", report.Warnings)
 	g.lastRestore = &epochRestore{report: report, fetchedBytes: g.fetchedBytes.Load()}
-	g.tasks.start(func(context.Context) { h.saveRestore(report) })
+	g.tasks.start(func(context.Context) { h.SaveRestore(report) })
 }
 
 func (g *group) describeDecision(decision replication.Decision) shard.RestoreReport {

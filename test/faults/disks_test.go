@@ -40,7 +40,7 @@ func TestTwoDisksAndRegistryLost(t *testing.T) {
 			require.NoError(t, f.EraseCoordinators(t.Context()))
 			f.startNodes(f.Nodes...)
 			f.waitForRefusal(survivor, "may lack saved inserts")
-			f.runRestore(0, "--assume-lost", nodes[0].Name)
+			f.runRestore(0, "--assume-lost", nodes[0].Name, "--abandon-ddl")
 			f.verifyReplicas()
 			f.retryBatches(nodes[0], true, batches...)
 		})

@@ -9,26 +9,15 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
-// The catalog is in the same shard, so only the holder knows of the drop, which precedes its exclusive batches.
-func TestLostDropIsRepeatedUnlessInsertsHaveFollowed(t *testing.T) {
+// In a cluster of one shard, only the holder knows of the drop, which precedes its exclusive batches.
+func TestAbandonedDropNeverTakesEffect(t *testing.T) {
 	t.Parallel()
-	for _, hasReload := range []bool{false, true} {
-		t.Run(fmt.Sprint("reload=", hasReload), func(t *testing.T) {
-			t.Parallel()
-			f, holder, exclusive := startWithAbsentHolder(t, "ALTER TABLE "+table+" DROP PARTITION 1")
-			f.assumeLost(holder, exclusive)
-			if hasReload {
-				f.retryBatches(f.Nodes[1], true, 0, 1, 2)
-			} else {
-				for batch := range 3 {
-					delete(f.expected, share{batch, 1})
-				}
-			}
-			f.startNodes(holder)
-			f.setExpected(exclusive, true)
-			f.verifyReplicas()
-		})
-	}
+	f, holder, exclusive := startWithAbsentHolder(t, "ALTER TABLE "+table+" DROP PARTITION 1")
+	f.assumeLost(holder, exclusive)
+	f.retryBatches(f.Nodes[1], true, 0, 1, 2)
+	f.adoptOnHolder(holder, "DROP PARTITION ID '1'")
+	f.setExpected(exclusive, true)
+	f.verifyReplicas()
 }
 
 // The other shard has the newest catalog. The command goes to the replica with an empty disk, which knows no table.
@@ -87,7 +76,7 @@ func TestFromPartsKeepsOneCopyOfReloadedRows(t *testing.T) {
 // The holder's files are all older than its drop, so nothing in them says that the group is behind.
 func TestSalvageWaitsForLostDrop(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
+	f := startBesideHealthyShard(t)
 	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 	f.stopMerges()
 	f.insertBatches(holder, 2)
@@ -102,18 +91,17 @@ func TestSalvageWaitsForLostDrop(t *testing.T) {
 }
 
 // An old disk has forked the history before the assumed loss, so the group has rows that are later than the drop.
-func TestRepeatedDropKeepsRowsInsertedAfterFork(t *testing.T) {
+func TestAbandonedDropKeepsRowsInsertedAfterFork(t *testing.T) {
 	t.Parallel()
 	f := forkByOldDisk(t, func(f *fixture) {
 		f.query(f.Nodes[0], "ALTER TABLE "+table+" DROP PARTITION 1")
 		f.query(f.Nodes[0], "ALTER TABLE "+table+" ADD COLUMN extra UInt8")
 	})
-	holder, rewound, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	holder, rewound := f.Nodes[0], f.Nodes[1]
 	f.verifyReplicas()
 	require.NoError(t, rewound.Erase())
 	f.startNodes(rewound)
 	f.runRestore(0, "--assume-lost", holder.Name)
-	f.startNodes(holder)
-	lagging.WaitForResult(t, "SELECT sum(extra) FROM "+table+" SETTINGS select_sequential_consistency = 1", "0") // The group has passed the drop.
+	f.adoptOnHolder(holder, "DROP PARTITION ID '1'", "ADD COLUMN extra")
 	f.verifyReplicas()
 }

@@ -79,10 +79,10 @@ func TestRestoreWaitsForOnlyHolder(t *testing.T) {
 // assumeLost restores without holder, and removes the batches that only it holds from the record.
 func (f *fixture) assumeLost(holder *clustertest.Node, exclusive []int) {
 	f.t.Helper()
-	planned := f.runDryRun(2, "--assume-lost", holder.Name).Report
+	planned := f.runDryRun(2, "--assume-lost", holder.Name, "--abandon-ddl").Report
 	require.Contains(f.t, strings.Join(planned.Warnings, "\n"), holder.Name+" is assumed lost")
 	f.setExpected(exclusive, false)
-	restored := f.runRestore(0, "--assume-lost", holder.Name).Report
+	restored := f.runRestore(0, "--assume-lost", holder.Name, "--abandon-ddl").Report
 	if expectedRows := uint64(len(f.expected) * rowsPerShare); planned.RowCount != expectedRows || restored.RowCount != expectedRows {
 		f.t.Fatalf("the dry run keeps %d rows and the restore %d, expected %d", planned.RowCount, restored.RowCount, expectedRows)
 	}
@@ -127,7 +127,7 @@ func TestSalvageOfRowsWrittenAfterAbandonedDDL(t *testing.T) {
 			f, holder, exclusive := startWithAbsentHolder(t, statement)
 			f.assumeLost(holder, exclusive)
 			f.insertBatches(f.Nodes[1], 1)
-			f.startNodes(holder)
+			f.adoptOnHolder(holder, "ALTER TABLE "+table)
 			f.setExpected(exclusive, true)
 			f.verifyReplicas()
 			f.retryBatches(holder, true, exclusive...)
@@ -137,7 +137,7 @@ func TestSalvageOfRowsWrittenAfterAbandonedDDL(t *testing.T) {
 	}
 }
 
-// The branch with the later statement wins, although the abandoned one has more entries.
+// The forced generation prevails, although the abandoned one has more entries.
 func TestSalvageAfterDDLOnBothBranches(t *testing.T) {
 	t.Parallel()
 	const columns = " (x UInt8) ENGINE = MergeTree ORDER BY x"
@@ -146,7 +146,7 @@ func TestSalvageAfterDDLOnBothBranches(t *testing.T) {
 	for _, statement := range []string{"ALTER TABLE " + table + " ADD COLUMN adopted UInt8 DEFAULT 7", "CREATE TABLE later" + columns, "INSERT INTO later VALUES (1)"} {
 		f.query(f.Nodes[1], statement)
 	}
-	f.startNodes(holder)
+	f.adoptOnHolder(holder, "ADD COLUMN abandoned", "default.first", "default.second")
 	f.setExpected(exclusive, true)
 	f.verifyReplicas()
 	f.query(holder, "INSERT INTO "+table+" (batch, adopted) VALUES (1000, 9)")
@@ -196,7 +196,7 @@ func forkByOldDisk(t *testing.T, writeBranch func(*fixture)) *fixture {
 	require.NoError(t, f.RestoreSnapshot(t.Context(), snapshotPath))
 	f.startNodes(rewound, lagging)
 	f.waitForRefusal(lagging, "restored from a snapshot")
-	if group := f.runRestore(0, "--assume-lost", holder.Name); !group.IsLossUnknown {
+	if group := f.runRestore(0, "--assume-lost", holder.Name, "--abandon-ddl"); !group.IsLossUnknown {
 		t.Fatalf("the restore claims to know its loss: %+v", group.Report)
 	}
 	f.insertBatches(lagging, 2)

@@ -27,7 +27,6 @@ import (
 const (
 	// maxPhaseDuration bounds each time for which a disaster only lets the clients run.
 	maxPhaseDuration  = 2 * time.Second
-	catalogShard      = 1
 	repeatConcurrency = 16
 )
 
@@ -118,18 +117,14 @@ func (d *activeDataLossFault) loseHolder(ctx context.Context) error {
 	}
 	names := []string{d.truncatedTable}
 	for _, source := range r.tables {
-		// A shard repeats lost drops only if it has logged DDL since the previous assumed loss.
-		text := fmt.Sprintf("ALTER TABLE %s MODIFY COMMENT 'disaster %d'", source.name, d.dataLossFaultCount)
-		if err := r.executeUntilSuccess(ctx, d.targets[0], Statement{Kind: Definition, Table: source.name, Text: text}); err != nil {
-			return err
-		}
 		names = append(names, source.name)
 	}
 	for _, filled := range r.shortTables.filled {
 		names = append(names, filled.name)
 	}
 	allowDefinitions := func() {}
-	if d.record.Shard == catalogShard { // A fork of the catalog gives up DDL.
+	isOnlyShard := len(r.nodes) == len(d.replicas)
+	if isOnlyShard { // No other shard keeps the catalog, so the operator has to give up DDL.
 		r.definitionMutex.Lock()
 		allowDefinitions = sync.OnceFunc(r.definitionMutex.Unlock)
 		defer allowDefinitions()
@@ -158,9 +153,16 @@ func (d *activeDataLossFault) loseHolder(ctx context.Context) error {
 	}
 	d.checkShardWaits(ctx)
 	var err error
-	if random.IntN(2) == 0 {
+	switch {
+	case isOnlyShard:
+		err = d.runRestore(ctx, "--assume-lost", holder.Name, "--abandon-ddl")
+		for _, source := range r.tables {
+			resumption := Statement{Kind: Definition, Table: source.name, Text: "ALTER TABLE " + source.name + " MODIFY TTL expiry_time"}
+			err = errors.Join(err, r.executeUntilSuccess(ctx, d.targets[0], resumption))
+		}
+	case random.IntN(2) == 0:
 		err = d.runRestore(ctx, "--assume-lost", holder.Name)
-	} else {
+	default:
 		err = r.waitUntil(ctx, func() error {
 			_, err := r.sendStatement(ctx, d.targets[random.IntN(2)], Statement{Kind: Restore, Text: "SYSTEM DROP REPLICA '" + holder.Name + "'"})
 			if errcode.Is(err, errcode.NoReplicaHasPart) { // Writes have resumed.

@@ -3,6 +3,7 @@ package operations
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -82,6 +83,20 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 		run("Waits for: s1r3", "INCOMPLETE", "Kept 400 rows")
 		f.verifyContent()
 		require.NoError(f.t, f.Nodes[2].Start(f.t.Context()))
+	},
+	"Catalog": func(f *fixture, run func(...string)) {
+		lagging, erased, holder := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+		lagging.Query(f.t, "SYSTEM SYNC REPLICA "+table)
+		lagging.Kill()
+		holder.MustExecuteWithRetries(f.t, client.Request{Query: "CREATE DATABASE abandoned"})
+		holder.Kill()
+		require.NoError(f.t, erased.Erase())
+		f.wipeRegistry()
+		require.NoError(f.t, errors.Join(lagging.Start(f.t.Context()), erased.Start(f.t.Context())))
+		run("(catalog): unavailable", "Would give up DDL: any statement that only s1r3", "TTL is suspended")
+		run()
+		require.NoError(f.t, holder.Start(f.t.Context()))
+		run("another history is on s1r3", "CREATE DATABASE abandoned", "HEALTHY")
 	},
 	"A merge keeps failing": func(f *fixture, run func(...string)) {
 		f.Nodes[0].Query(f.t, "SYSTEM STOP MERGES "+table)

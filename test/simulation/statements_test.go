@@ -65,23 +65,21 @@ func mustSucceed[T any](value T, err error) T {
 	return value
 }
 
-func planChange(state *ddl.State, text, uuid string, shardCount int) *manifest.Change {
+func planChange(state *ddl.State, text, uuid string, shardCount int) *ddl.Change {
 	return mustSucceed(ddl.Plan(state, ddl.Request{Statement: mustSucceed(sql.Parse(text)), UUID: uuid, ShardCount: shardCount})).Change
 }
 
 func (w *world) createTable() {
 	const text = "CREATE TABLE t (p UInt8, d DateTime) ENGINE = MergeTree PARTITION BY p ORDER BY p TTL d"
-	empty := mustSucceed(ddl.Decode(nil, nil))
-	first := &catalogVersion{state: mustSucceed(empty.Apply(ddl.PlanAdoption(0, nil, empty))), tables: slices.Repeat([]*manifest.Table{{}}, len(w.groups))}
+	first := &catalogVersion{state: ddl.NewState(), tables: slices.Repeat([]*manifest.Table{{}}, len(w.groups))}
 	w.catalog.committed = first.applyChange(planChange(first.state, text, tableUUID, len(w.groups)))
 	w.watchGroups()
 }
 
-func (v *catalogVersion) applyChange(change *manifest.Change) *catalogVersion {
-	next := &catalogVersion{parent: v, index: v.index + 1, state: mustSucceed(v.state.Apply(change)), statements: v.statements}
-	for index, previous := range v.tables {
-		table := next.state.FindTableByUUID(tableUUID).GetGroupTable(index + 1)
-		table.Operations, table.OperationsAfter = slices.Concat(previous.Operations, table.ListOperationsAfter(previous.Version)), 0
+func (v *catalogVersion) applyChange(change *ddl.Change) *catalogVersion {
+	next := &catalogVersion{parent: v, index: v.index + 1, state: v.state.Apply(change), statements: v.statements}
+	for index := range v.tables {
+		table := next.state.FindTableByUUID(tableUUID).BuildGroupTable(index + 1)
 		next.tables, next.version = append(next.tables, table), table.Version
 	}
 	return next
@@ -105,9 +103,7 @@ func (v *catalogVersion) planStart(shard int) *catalogVersion {
 	if v.tables[shard-1].IsStarted {
 		return nil
 	}
-	versions := make([]uint64, len(v.tables))
-	versions[shard-1] = 1
-	return v.applyChange(v.state.PlanPruning(map[string][]uint64{tableUUID: versions}, strconv.Itoa(v.index)))
+	return v.applyChange(v.state.PlanStartedShards([]manifest.GroupID{{Table: tableUUID, Shard: shard}}))
 }
 
 func (w *world) sendStatement() {

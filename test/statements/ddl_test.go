@@ -236,8 +236,8 @@ func testInsertSelect(t *testing.T, cluster *clustertest.Cluster) {
 }
 
 func TestDDLWithUnavailableShard(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
-	issuer, reader, absent := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[4:]
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 3})
+	issuer, reader, absent := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[4:6]
 	createEvents(t, issuer, "events")
 	createEvents(t, issuer, "dropped")
 	for day := 1; day <= 2; day++ {

@@ -236,7 +236,8 @@ func (c *Client) readError(ctx context.Context, response *http.Response) error {
 	if err != nil {
 		return c.wrapNetworkError(ctx, err)
 	}
-	if err := httpwire.ParseError(body); err != nil && response.StatusCode == http.StatusBadRequest {
+	isPermanent := response.StatusCode == http.StatusBadRequest || response.StatusCode == http.StatusConflict
+	if err := httpwire.ParseError(body); err != nil && isPermanent {
 		return errcode.NewPermanent(errcode.Get(err), "%w", err)
 	} else if err != nil {
 		return err

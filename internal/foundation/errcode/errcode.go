@@ -21,7 +21,7 @@ func New(code Code, format string, arguments ...any) error {
 	return &Error{Code: code, cause: fmt.Errorf(format, arguments...)}
 }
 
-// NewPermanent is New for a failure that a retry would repeat, although other failures with code are temporary.
+// NewPermanent is New for a failure that must not be retried, although other failures with code are temporary.
 func NewPermanent(code Code, format string, arguments ...any) error {
 	return &Error{Code: code, cause: fmt.Errorf(format, arguments...), isPermanent: true}
 }
@@ -36,6 +36,9 @@ func IsPermanent(err error) bool {
 func GetHTTPStatus(err error) int {
 	if code := Get(err); !code.IsRetryable() || !IsPermanent(err) {
 		return code.HTTPStatus()
+	}
+	if Is(err, Unfinished) {
+		return http.StatusConflict // The request can take effect, and a retry would then have a second one.
 	}
 	return http.StatusBadRequest
 }

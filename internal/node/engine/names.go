@@ -22,13 +22,13 @@ func (e *Engine) retryWithNewerCatalog(ctx context.Context, attempt func() (isRe
 		errcode.UnknownIdentifier, errcode.NoSuchColumnInTable, errcode.IllegalColumn, errcode.UnknownTable, errcode.MetadataMismatch,
 	}
 	for {
-		version := e.config.Catalog.GetState().Version
+		earlier := e.config.Catalog.GetState()
 		isRepeatable, err := attempt()
 		if err == nil || !isRepeatable || !slices.Contains(codes, errcode.Get(err)) {
 			return err
 		}
 		state, confirmError := e.config.Catalog.ConfirmAfterError(ctx, err)
-		if confirmError != nil || state.Version <= version {
+		if confirmError != nil || state == earlier {
 			return cmp.Or(confirmError, err)
 		}
 		codes = []errcode.Code{errcode.MetadataMismatch} // The other errors are final once the catalog is confirmed.

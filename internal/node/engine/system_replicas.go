@@ -8,9 +8,9 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/query"
 )
@@ -84,7 +84,7 @@ func (e *Engine) defineReplicas() *query.VirtualTable {
 	})...)
 }
 
-// listRestores includes the reports of the catalog group, as system.catalog, and those of dropped tables.
+// listRestores includes the reports of the catalog, as system.catalog, and those of dropped tables.
 func (e *Engine) listRestores(context.Context, query.VirtualRead) ([]*tableItem[shard.RestoreReport], error) {
 	state := e.config.Catalog.GetState()
 	var rows []*tableItem[shard.RestoreReport]
@@ -92,7 +92,7 @@ func (e *Engine) listRestores(context.Context, query.VirtualRead) ([]*tableItem[
 		definition := &schema.Table{}
 		if table := state.FindTableByUUID(report.Group.Table); table != nil {
 			definition = table.Definition
-		} else if report.Group == manifest.CatalogGroup {
+		} else if report.Group == catalog.ReportGroup {
 			definition.Database, definition.Name = ddl.SystemDatabase, "catalog"
 		}
 		rows = append(rows, &tableItem[shard.RestoreReport]{definition, report})

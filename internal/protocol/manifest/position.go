@@ -17,11 +17,8 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
-// CatalogUUID is the table UUID of the catalog group.
-const CatalogUUID = "00000000-0000-0000-0000-000000000000"
-
-// CatalogGroup is the group that holds databases and tables.
-var CatalogGroup = GroupID{Table: CatalogUUID, Shard: 1}
+// LegacyCatalogUUID is the table UUID of the group that held the catalog in format 1.
+const LegacyCatalogUUID = "00000000-0000-0000-0000-000000000000"
 
 // GroupID identifies one shard of one table.
 type GroupID struct {
@@ -30,9 +27,6 @@ type GroupID struct {
 }
 
 func (g GroupID) String() string {
-	if g == CatalogGroup {
-		return "the catalog"
-	}
 	return fmt.Sprintf("shard %d of table %s", g.Shard, g.Table)
 }
 

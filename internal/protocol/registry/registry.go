@@ -41,6 +41,12 @@ type Stamp struct {
 	Version        int64  `cbor:"3,keyasint"` // The number of writes since CreateRevision.
 }
 
+// StampedValue is a stored value with the stamp of its key. It is zero for an absent key.
+type StampedValue struct {
+	Value []byte
+	Stamp Stamp
+}
+
 // ReplicaRecord states what one replica holds, as a difference from the manifest.
 type ReplicaRecord struct {
 	DiskID  uint64            `cbor:"1,keyasint"`
@@ -81,6 +87,7 @@ const (
 	PurposeAppend      Purpose = "append"      // A leader's write of log entries.
 	PurposeMaintenance Purpose = "maintenance" // A leader's write without log entries.
 	PurposeRestore     Purpose = "restore"     // A write of an epoch change.
+	PurposeCatalog     Purpose = "catalog"     // A write of the catalog's key.
 )
 
 // Transaction is one atomic request. If ReadAll is set it returns every key of the group, without a

@@ -57,11 +57,9 @@ type Config struct {
 	PreferredLeader int
 	// ManualRestore reserves the republication of a registry for an operator's command.
 	ManualRestore bool
-	// IsCatalog marks the group that holds the catalog. It takes its changes from requests.
-	IsCatalog bool
-	Limits    Limits
-	Blocks    BlockIndex
-	Random    func() uint64
+	Limits        Limits
+	Blocks        BlockIndex
+	Random        func() uint64
 }
 
 // Clock is a reading of the caller's clocks.

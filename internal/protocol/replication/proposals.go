@@ -81,16 +81,6 @@ func (l *leadership) markApplied(entry *manifest.Entry) {
 	l.merges.markApplied(entry)
 }
 
-func (g *Group) proposeChange(id uint64, change *manifest.Change) {
-	if g.isChangeInFlight() || change.PreviousVersion != g.manifest.Version || change.Version <= g.manifest.Version {
-		// The empty entry makes the version that caused the mismatch committed before the caller reads it.
-		g.propose(&manifest.Entry{}, waiter{id: id})
-		return
-	}
-	g.propose(&manifest.Entry{Change: change}, waiter{id: id, hasEffect: true})
-	g.leadership.table.lastIndex = g.leadership.proposals.tip.Position.Index
-}
-
 // failVoidedWaiters ends the requests that wait for voided rows. No replica lacks those any more, so the
 // requests would otherwise be acknowledged without them.
 func (g *Group) failVoidedWaiters(voids []manifest.Void) {

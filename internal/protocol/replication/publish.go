@@ -74,7 +74,6 @@ func (g *Group) writeAdoption(adopted *adoption) {
 		Progress:   g.getInheritedProgress(adopted),
 		EpochStart: new(adopted.decision.Start),
 	}
-	start.EpochStart.IsUncertain = start.EpochStart.IsUncertain && !g.config.IsCatalog
 	start.AssignPosition(previous, c.epoch)
 	adopted.entries = append(slices.Clip(adopted.entries), start)
 	for unpublished = append(slices.Clip(unpublished), start); len(unpublished) > 0; {

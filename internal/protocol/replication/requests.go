@@ -14,7 +14,6 @@ type Request struct {
 	Commit  *Commit  `cbor:"2,keyasint,omitempty"`
 	// Release cancels a ticket, so that its staged files can be removed.
 	Release *manifest.Ticket `cbor:"3,keyasint,omitempty"`
-	Change  *manifest.Change `cbor:"4,keyasint,omitempty"`
 	Read    *Read            `cbor:"5,keyasint,omitempty"`
 	// Optimize merges the parts of a partition, or of all if it is empty, as far as the barriers allow.
 	Optimize *string `cbor:"6,keyasint,omitempty"`
@@ -98,7 +97,7 @@ type Reply struct {
 func (g *Group) Submit(id uint64, request *Request) {
 	g.reconcile()
 	isWrite := request.Read == nil && request.Release == nil && (request.Reserve != nil || request.Commit != nil ||
-		request.Change != nil || request.Optimize != nil || request.Drop != nil || request.Void != nil || request.Verify)
+		request.Optimize != nil || request.Drop != nil || request.Void != nil || request.Verify)
 	if refusal, isRefused := g.getRefusal(isWrite); isRefused {
 		if request.Commit != nil {
 			g.releaseTicket(request.Commit.Ticket)
@@ -111,8 +110,6 @@ func (g *Group) Submit(id uint64, request *Request) {
 		g.reply(id, g.reserveTicket(request.Reserve))
 	case request.Commit != nil:
 		g.commitTicket(id, request.Commit)
-	case request.Change != nil:
-		g.proposeChange(id, request.Change)
 	case request.Read != nil:
 		g.startRead(id, request.Read)
 	case request.Optimize != nil:

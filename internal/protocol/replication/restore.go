@@ -84,7 +84,7 @@ func (g *Group) GetRestoreProgress() (RestoreProgress, bool) {
 		IsRecorded:  l.restore.recordedRound == l.restore.checkRound && active.Len() >= quorumSize && !g.needsRejoin(),
 		Unreachable: manifest.AllReplicas &^ g.getReachable(),
 	}
-	if refusal, isRefused := g.getInsertRefusal(); isRefused && !g.config.IsCatalog {
+	if refusal, isRefused := g.getInsertRefusal(); isRefused {
 		progress.InsertRefusal, progress.IsCatalogUnavailable = refusal.Message, l.table.confirmation.lastError != nil
 	}
 	seen := map[inventory.MissingPart]bool{}

@@ -36,7 +36,7 @@ func (g *Group) GetStatus() Status {
 	switch {
 	case g.leadership != nil:
 		status.IsLeader, status.Leader, status.ActiveCount = true, g.config.Replica, g.getActive().Len()
-		if !isRefused && !g.config.IsCatalog {
+		if !isRefused {
 			refusal, isRefused = g.getInsertRefusal()
 		}
 	case g.hint.process != 0 && g.hint.isLeader:

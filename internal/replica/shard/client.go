@@ -25,10 +25,7 @@ const (
 	writeRetryWindow = 5 * time.Second
 	readRetryWindow  = 700 * time.Millisecond
 	retryInterval    = 20 * time.Millisecond
-	// Every node asks the catalog group when it starts, so catalogRetryIntervalPerShard bounds the rate at which
-	// the whole cluster retries (journal/999-nodes.md).
-	catalogRetryIntervalPerShard = 2 * time.Millisecond
-	discoveryTimeout             = time.Second
+	discoveryTimeout = time.Second
 	// localDiscoveryTimeout is how long the node's own replica can take before all three are asked.
 	localDiscoveryTimeout = 10 * time.Millisecond
 	// discoveryGrace is how long discovery waits for the third replica once two know no leader.
@@ -109,22 +106,18 @@ func (c *Client) call(ctx context.Context, group manifest.GroupID, request repli
 		if reply.Outcome == replication.Done {
 			return reply, nil
 		}
-		if !c.waitToRetry(ctx, group, reply, deadline) {
+		if !waitToRetry(ctx, reply, deadline) {
 			return reply, c.getError(group, reply)
 		}
 	}
 }
 
 // waitToRetry reports whether a request that failed with reply should be tried again, after a pause.
-func (c *Client) waitToRetry(ctx context.Context, group manifest.GroupID, reply replication.Reply, deadline time.Time) bool {
+func waitToRetry(ctx context.Context, reply replication.Reply, deadline time.Time) bool {
 	if reply.Outcome == replication.Outdated {
 		return ctx.Err() == nil && time.Now().Before(deadline)
 	}
-	interval := retryInterval
-	if group == manifest.CatalogGroup {
-		interval = max(interval, time.Duration(len(c.topology.Shards))*catalogRetryIntervalPerShard)
-	}
-	return reply.IsTransient && time.Now().Before(deadline) && wait.Sleep(ctx, interval)
+	return reply.IsTransient && time.Now().Before(deadline) && wait.Sleep(ctx, retryInterval)
 }
 
 func (c *Client) getError(group manifest.GroupID, reply replication.Reply) error {

@@ -19,13 +19,6 @@ const (
 	maxRestoreFailures = 10
 )
 
-// ApplyChange logs change if the group is at change.PreviousVersion, and reports whether it was. After a
-// failover, false can also mean that an earlier attempt of this call applied it.
-func (c *Client) ApplyChange(ctx context.Context, group manifest.GroupID, change manifest.Change) (bool, error) {
-	reply, err := c.call(ctx, group, replication.Request{Change: &change}, writeRetryWindow)
-	return reply.HasEffect, err
-}
-
 // ReadRecords returns the records after every change that has succeeded. Values is nil if their version is knownVersion.
 func (c *Client) ReadRecords(ctx context.Context, group manifest.GroupID, knownVersion uint64) (Records, error) {
 	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{WithRecords: true, KnownVersion: knownVersion}}, readRetryWindow)

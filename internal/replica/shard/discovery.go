@@ -112,7 +112,7 @@ func (c *Client) GetLeader(ctx context.Context, group manifest.GroupID) (string,
 		if leader != "" {
 			return leader, nil
 		}
-		if !c.waitToRetry(ctx, group, refusal, deadline) {
+		if !waitToRetry(ctx, refusal, deadline) {
 			return "", c.getError(group, refusal)
 		}
 	}

@@ -113,7 +113,7 @@ func (i *insertRun) run(ctx context.Context) error {
 		if deadline.IsZero() {
 			deadline = time.Now().Add(writeRetryWindow)
 		}
-		if err == nil && i.waitToRetry(ctx, i.group, reply, deadline) {
+		if err == nil && waitToRetry(ctx, reply, deadline) {
 			continue
 		}
 		if err != nil && !i.decisions.IsUnknown() {

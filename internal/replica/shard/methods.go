@@ -86,6 +86,7 @@ type RestoreOptions struct {
 	DryRun      bool
 	FromParts   bool
 	VoidMissing bool
+	AbandonDDL  bool     // Only the catalog reads it.
 	AssumeLost  []string // Node names. Those of other shards are ignored.
 }
 
@@ -130,6 +131,8 @@ type RestoreReport struct {
 	DetachedCount   int      `json:"detached_count"`
 	SalvageCount    int      `json:"salvage_count"`
 	RegistryDigest  string   `json:"registry_digest"`
+	// AbandonedDDL says what the catalog gives up, or may give up.
+	AbandonedDDL []string `json:"abandoned_ddl,omitempty"`
 }
 
 // Records is the key-value state of a group at Version. Values is read-only.

@@ -1,5 +1,3 @@
-//go:build pending_port
-
 package catalog
 
 import (
@@ -10,7 +8,7 @@ import (
 )
 
 // BenchmarkStatement runs DDL with 300 tables. The groups are in memory, so it measures planning, propagation and
-// persistence. delta-bytes is what one node receives for a statement and its pruning.
+// persistence. entry-bytes is what one node receives and stores for a statement.
 func BenchmarkStatement(b *testing.B) {
 	for _, shardCount := range []int{1, 40} {
 		b.Run(fmt.Sprint("shards=", shardCount), func(b *testing.B) {
@@ -19,21 +17,11 @@ func BenchmarkStatement(b *testing.B) {
 			for index := range 300 {
 				c.mustExecute("s1r1", workload.BuildCreateEvents(fmt.Sprint("events", index)))
 			}
-			issuer, deltaBytes := c.catalogs["s1r1"], 0
 			for b.Loop() {
-				version := issuer.GetState().Version
 				c.mustExecute("s1r1", "ALTER TABLE ads.events0 DROP PARTITION 20270301")
-				deltaBytes = measureDelta(issuer.current.Load().makeDelta(version))
 			}
-			b.ReportMetric(float64(deltaBytes), "delta-bytes")
-			b.ReportMetric(float64(measureDelta(issuer.current.Load().makeDelta(0))), "catalog-bytes")
+			history := c.catalogs["s1r1"].current.Load().history
+			b.ReportMetric(float64(len(history[len(history)-1].Data)), "entry-bytes")
 		})
 	}
-}
-
-func measureDelta(d delta) (sizeBytes int) {
-	for key, value := range d.Records {
-		sizeBytes += len(key) + len(value)
-	}
-	return sizeBytes
 }

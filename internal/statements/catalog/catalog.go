@@ -1,26 +1,23 @@
 // Package catalog keeps each node's copy of the databases and tables, and executes DDL.
 //
-// The catalog is the record map of one more replicated group, hosted by shard 1. Package ddl decides what goes
-// into it; this package does the I/O.
+// The catalog is a hash-chained history on the disks of all nodes. Package ddl decides what goes into it, and package
+// consensus when an entry is committed; this package does the I/O. docs/catalog.md describes the design.
 //
-// Every node persists the final catalog, never moves backwards, and resolves names from that copy without
-// waiting. Only a name that the copy lacks is confirmed with the leader of the catalog group, so an outage gives
-// a retryable error and never an unknown table.
+// A node installs only committed descendants of its copy, and resolves names from that copy without waiting. Only a name
+// that the copy lacks is confirmed with the voters, so an outage gives a retryable error and never an unknown table.
 //
-// A statement commits a catalog entry by compare-and-swap, makes every reachable node fetch it, and submits its
-// operations to the table's groups. If the issuing node dies, the others learn the entry from their long poll,
-// each group's own replicas submit the operations, and shard 1 prunes them. Nodes exchange deltas, and an idle
-// node sends one request every pollTimeout, whatever the number of tables.
+// A statement commits an entry, makes every reachable node fetch it, and waits until the leaders of the table's groups
+// have logged it from their own copies. If its node dies, the others learn the entry from their polls.
 package catalog
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,26 +25,37 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
 // Host runs the replicas of this node. *replica.Host implements it.
 type Host interface {
 	StartGroup(tableUUID string, options replica.StartOptions) error
-	SetCatalog(confirm replica.ConfirmTable)
 	RemoveGroup(tableUUID string) error
 	ListGroups() []string
-	GetRecords(tableUUID string) (records shard.Records, changed <-chan struct{}, err error)
+	SetCatalog(confirm replica.ConfirmTable)
+	HasTableFiles() (bool, error)
+	RemoveLegacyCatalogGroup() error
+	SaveRestore(report shard.RestoreReport)
 }
 
 // Groups reaches the leader of any group. *shard.Client implements it.
 type Groups interface {
-	ApplyChange(ctx context.Context, group manifest.GroupID, change manifest.Change) (applied bool, err error)
 	ReadRecords(ctx context.Context, group manifest.GroupID, knownVersion uint64) (shard.Records, error)
+}
+
+// Registry reaches etcd. *etcdstore.Store implements it.
+type Registry interface {
+	ReadWitness(ctx context.Context, clusterID string) (registry.StampedValue, error)
+	ReplaceWitness(ctx context.Context, clusterID string, previous registry.StampedValue, value []byte) (isReplaced bool, err error)
+	ListTables(ctx context.Context) (tableUUIDs []string, err error)
+	DeleteTable(ctx context.Context, tableUUID string) error
 }
 
 // Config holds the dependencies of a Catalog.
@@ -60,7 +68,10 @@ type Config struct {
 	PeerServer *peer.Server // Open registers the handlers of the catalog.
 	Host       Host
 	Shards     Groups
+	Registry   Registry
 	Logger     *slog.Logger // Nil means slog.Default.
+	// ManualRestore leaves the repair of a damaged witness to Restore.
+	ManualRestore bool
 }
 
 // Catalog is one node's view of the catalog. It is safe for concurrent use.
@@ -69,19 +80,39 @@ type Catalog struct {
 	environment environment
 	node        topology.Node
 
+	startTime time.Time
+	hasTables bool // The disk held files of tables at startTime.
+	files     files
+
 	current atomic.Pointer[localCopy]
-	// isConfirmed says that, since the process started, current was at least as new as the catalog group once.
-	isConfirmed atomic.Bool
+	// firstConfirmed is the copy after the first confirmation of this process, or nil.
+	firstConfirmed atomic.Pointer[ddl.State]
 	// hasCaughtUp is closed after the first attempt to fetch the DDL that this node missed while it was down.
 	hasCaughtUp chan struct{}
+	// isContradictedByWitness says that the witness was last seen to name an entry that the copy lacks.
+	isContradictedByWitness atomic.Bool
+	// formatError is set once another node has offered an entry of a later release.
+	formatError atomic.Pointer[error]
+	voterIndex  atomic.Int64 // Selects the voter that a node of another shard asks.
+
+	// acceptorMutex serializes changes of acceptor with their writes. It is locked before installMutex.
+	acceptorMutex sync.Mutex
+	acceptor      atomic.Pointer[consensus.Acceptor]
 
 	// installMutex serializes changes of current with their effects on the disk and the host, and guards these.
-	installMutex     sync.Mutex
-	persistedVersion uint64
-	groupOptions     map[string]replica.StartOptions // What each group of this node was last started with.
-	installError     error                           // Why the disk or the host lags behind current.
+	installMutex           sync.Mutex
+	startedGroups          map[string]startedGroup // By table UUID.
+	isLegacyCatalogRemoved bool
 
-	commitSlot chan struct{} // Held while committing an entry, so that a node does not conflict with itself.
+	// mutex guards these, and is never held during I/O.
+	mutex            sync.Mutex
+	installError     error // Why the disk or the host lags behind current.
+	divergedNodes    map[string]bool
+	nextConfirmation *sharedConfirmation // It is also the only element of confirmations, until it starts.
+
+	confirmations chan *sharedConfirmation
+	sweepRequests chan struct{}
+	commitSlot    chan struct{} // Held while committing an entry, so that a node does not conflict with itself.
 
 	ctx        context.Context // Ends with Close.
 	cancel     context.CancelFunc
@@ -90,67 +121,45 @@ type Catalog struct {
 
 // Open loads the persisted catalog, starts the groups of this node, and follows the catalog in the background.
 func Open(config Config) (*Catalog, error) {
-	c, err := load(config, serverEnvironment{config.PeerClient})
+	c, err := load(config, newServerEnvironment(config.PeerClient))
 	if err != nil {
 		return nil, err
 	}
-	fetchMethod.Handle(config.PeerServer, c.handleFetch)
-	notifyMethod.Handle(config.PeerServer, c.handleNotify)
-	config.Host.SetCatalog(func(ctx context.Context, tableUUID string) (*manifest.Table, error) {
-		state, err := c.confirm(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if table := state.FindTableByUUID(tableUUID); table != nil {
-			return table.GetGroupTable(c.node.Shard), nil
-		}
-		return nil, errcode.New(errcode.UnknownTable, "the catalog has no table %s", tableUUID)
-	})
-	c.startFollowing()
+	c.registerHandlers(config.PeerServer)
+	for _, task := range c.listBackgroundTasks() {
+		c.background.Go(task)
+	}
 	return c, nil
 }
 
-func load(config Config, environment environment) (*Catalog, error) {
+func load(config Config, environment environment) (_ *Catalog, err error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
 	c := &Catalog{
-		config: config, environment: environment, hasCaughtUp: make(chan struct{}),
-		groupOptions: map[string]replica.StartOptions{}, commitSlot: make(chan struct{}, 1),
+		config: config, environment: environment, startTime: time.Now(), files: files{fs: config.FS, directory: config.Directory},
+		hasCaughtUp: make(chan struct{}), startedGroups: map[string]startedGroup{}, divergedNodes: map[string]bool{},
+		confirmations: make(chan *sharedConfirmation, 1), sweepRequests: make(chan struct{}, 1), commitSlot: make(chan struct{}, 1),
 	}
 	c.node, _ = config.Topology.FindNode(config.NodeName)
-	records, err := readFile(config.FS, config.Directory)
-	if errors.Is(err, manifest.ErrCorrupt) {
-		config.Logger.Warn("fetching the catalog again", "error", err)
-	} else if err != nil {
-		return nil, fmt.Errorf("read the catalog in %s: %w", config.Directory, err)
-	}
-	state, err := ddl.Decode(records, nil)
-	if err != nil {
+	c.voterIndex.Store(int64(c.node.Shard*topology.ReplicaCount + c.node.Replica))
+	c.hasTables, err = config.Host.HasTableFiles()
+	if err := errors.Join(err, c.loadFiles()); err != nil {
 		return nil, err
 	}
-	c.current.Store(newLocalCopy(state))
-	c.persistedVersion = state.Version
-	if c.isCatalogReplica() {
-		// An empty catalog group is harmless: it confirms nothing until it has adopted the copies of the nodes.
-		if err := config.Host.StartGroup(manifest.CatalogUUID, replica.StartOptions{IsNew: true}); err != nil {
-			return nil, fmt.Errorf("start the catalog group: %w", err)
-		}
-	}
-	c.applyEffects(state, state)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	config.Host.SetCatalog(c.confirmTable)
+	c.applyEffects(c.current.Load())
 	return c, nil
 }
 
-func (c *Catalog) startFollowing() {
-	c.background.Go(c.confirmAtStart)
-	c.background.Go(c.pollForChanges)
-	c.background.Go(c.driveLocalGroups)
-	if c.isCatalogReplica() {
-		c.background.Go(c.watchCatalogGroup)
-		c.background.Go(c.pruneAbandonedOperations)
+func (c *Catalog) listBackgroundTasks() []func() {
+	tasks := []func(){c.runConfirmations, c.confirmAtStart, c.followPeers}
+	if c.isCandidate() {
+		tasks = append(tasks, c.maintainCatalog, c.recordAbandonedStarts, c.sweepRegistry)
 	}
+	return tasks
 }
 
 // Close stops the background work. The host stays open.
@@ -159,16 +168,16 @@ func (c *Catalog) Close() {
 	c.background.Wait()
 }
 
-func (c *Catalog) isCatalogReplica() bool { return c.node.Shard == manifest.CatalogGroup.Shard }
-
 // GetState returns this node's copy of the catalog, without waiting.
 func (c *Catalog) GetState() *ddl.State { return c.current.Load().state }
 
 // ListTables returns the stored tables of this node's copy, without waiting.
 func (c *Catalog) ListTables() []*schema.Table { return c.GetState().ListStoredTables() }
 
-// IsReady reports whether this process has confirmed its copy with the catalog group.
-func (c *Catalog) IsReady() bool { return c.isConfirmed.Load() }
+// IsReady reports whether this process has confirmed its copy and, if its shard can vote, has been verified.
+func (c *Catalog) IsReady() bool {
+	return c.firstConfirmed.Load() != nil && (!c.isCandidate() || c.acceptor.Load().IsVerified)
+}
 
 // Resolve returns the stored table with the given name. It follows a Distributed table to its target.
 func (c *Catalog) Resolve(ctx context.Context, database, name string) (*schema.Table, error) {
@@ -195,11 +204,10 @@ func Lookup[T any](ctx context.Context, c *Catalog, find func(*ddl.State) (T, er
 // ConfirmAfterError returns a confirmed catalog, with which to repeat a step that failed with nameError on this node's
 // copy. Without one it returns a retryable error, because the copy can lack DDL that has succeeded.
 func (c *Catalog) ConfirmAfterError(ctx context.Context, nameError error) (*ddl.State, error) {
-	state, err := c.confirmWithRetries(ctx)
-	if err != nil {
+	if _, err := c.confirmWithRetries(ctx); err != nil {
 		return nil, errcode.New(errcode.TableIsReadOnly, "the catalog is unavailable, so this node cannot confirm that %q: %w", nameError.Error(), err)
 	}
-	return state, nil
+	return c.GetState(), nil
 }
 
 // GetListableState returns this node's copy for a listing of databases or tables. It fails with a retryable error
@@ -214,7 +222,7 @@ func (c *Catalog) GetListableState(ctx context.Context) (*ddl.State, error) {
 	return c.GetState(), nil
 }
 
-// waitForCatchUp waits only in the first moments of the process, for at most twice confirmTimeout.
+// waitForCatchUp waits only in the first moments of the process, for at most twice startTimeout.
 func (c *Catalog) waitForCatchUp(ctx context.Context) {
 	select {
 	case <-c.hasCaughtUp:

@@ -1,32 +1,33 @@
-//go:build pending_port
-
 package catalog
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/go-cmp/cmp"
 
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
 const createTable = "CREATE TABLE t (a UInt8) ORDER BY a"
 
-func isCatalogGroup(group manifest.GroupID) bool { return group == manifest.CatalogGroup }
-
 func (c *testCluster) getStartOptions(nodeName, tableUUID string) (options replica.StartOptions, isStarted bool) {
 	c.withLock(func() { options, isStarted = c.startedGroups[nodeName][tableUUID] })
-	options.TableVersion = 0 // It follows every statement.
 	return options, isStarted
 }
 
@@ -39,7 +40,7 @@ func TestEveryNodeSeesSuccessfulDDL(t *testing.T) {
 		if tables := catalog.ListTables(); len(tables) != 1 || tables[0].FindColumn("b") == nil {
 			t.Errorf("node %s has the tables %+v", name, tables)
 		}
-		if options, _ := c.getStartOptions(name, uuid); options != (replica.StartOptions{IsNew: true}) {
+		if options, _ := c.getStartOptions(name, uuid); !options.IsNew || !options.Table.IsStarted || options.Table.FenceVersion != 2 {
 			t.Errorf("node %s runs the group with %+v", name, options)
 		}
 	}
@@ -66,14 +67,14 @@ func TestConcurrentStatementsEachApplyOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	table := c.catalogs["s1r1"].ListTables()[0]
-	if count := c.countChanges(manifest.GroupID{Table: table.UUID, Shard: 2}); count != 1+statementCount || len(table.Columns) != 1+statementCount {
-		t.Errorf("%d changes in the group, %d columns, expected %d", count, len(table.Columns), 1+statementCount)
+	if table.Version != 1+statementCount || len(table.Columns) != 1+statementCount {
+		t.Errorf("version %d with %d columns, expected %d", table.Version, len(table.Columns), 1+statementCount)
 	}
 }
 
-func TestStatementOnAllTablesSpansSeveralEntries(t *testing.T) {
+func TestOperationsAreStoredWithoutDefinitions(t *testing.T) {
 	c := startTestCluster(t, 1)
-	for index := range 6 {
+	for index := range 12 {
 		c.mustExecute("s1r1", fmt.Sprintf("CREATE TABLE t%d (a UInt8) ORDER BY a COMMENT '%s'", index, strings.Repeat("c", 100_000)))
 	}
 	c.mustExecute("s1r1", "SYSTEM STOP MERGES")
@@ -84,49 +85,48 @@ func TestStatementOnAllTablesSpansSeveralEntries(t *testing.T) {
 			}
 		})
 	}
+	history := c.catalogs["s1r1"].current.Load().history
+	if sizeBytes := len(history[len(history)-1].Data); sizeBytes > 4096 {
+		t.Errorf("the entry has %d bytes", sizeBytes)
+	}
 }
 
-func TestPendingShardFinishesWithoutIssuingNode(t *testing.T) {
+func TestUnfinishedDropIsNotRetryable(t *testing.T) {
 	c := startTestCluster(t, 3)
 	c.mustExecute("s3r1", createTable)
-	c.setUnavailable(func(group manifest.GroupID) bool { return group.Shard == 2 })
+	c.withLock(func() { c.unavailableShard = 2 })
 	uuid := c.catalogs["s3r1"].ListTables()[0].UUID
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
 	go func() { result <- c.execute(ctx, "s3r1", "TRUNCATE t") }()
-	waitUntil(t, "the other shards have logged the operation", func() bool {
-		return c.countChanges(manifest.GroupID{Table: uuid, Shard: 1}) == 2 && c.countChanges(manifest.GroupID{Table: uuid, Shard: 3}) == 2
+	waitUntil(t, "the other shards have logged the operation", func() (hasLogged bool) {
+		c.withLock(func() {
+			hasLogged = c.getManifest(manifest.GroupID{Table: uuid, Shard: 1}).Version+c.getManifest(manifest.GroupID{Table: uuid, Shard: 3}).Version == 4
+		})
+		return hasLogged
 	})
 	cancel()
-	if err := <-result; !errcode.Is(err, errcode.Unfinished) || !strings.Contains(err.Error(), "pending in shard 2,") {
-		t.Fatalf("error %v, expected one that names shard 2", err)
-	}
-	c.crashNode("s3r1")
-	c.setUnavailable(nil)
-	waitUntil(t, "the operation is pruned", func() bool {
-		// A copy from before the statement has no pending operation either.
-		state := c.catalogs["s3r2"].GetState()
-		table := state.FindTableByUUID(uuid)
-		return table != nil && table.Definition.Version > 1 && state.ListPendingTables() == nil
-	})
-	if count := c.countChanges(manifest.GroupID{Table: uuid, Shard: 2}); count != 2 {
-		t.Errorf("shard 2 has logged %d changes, expected 2", count)
+	err := <-result
+	if !errcode.Is(err, errcode.Unfinished) || errcode.IsRetryable(err) || !regexp.MustCompile("pending in shard 2,.*do not reload").MatchString(err.Error()) {
+		t.Fatalf("error %v, expected one that names shard 2 and is not retryable", err)
 	}
 }
 
 func TestOutageNeverLooksLikeUnknownTable(t *testing.T) {
-	c := startTestCluster(t, 2)
+	c := startTestCluster(t, 3)
 	c.mustExecute("s1r1", createTable)
 	c.crashNode("s2r3")
 	c.mustExecute("s1r1", "CREATE TABLE missed (a UInt8) ORDER BY a")
-	c.setUnavailable(isCatalogGroup)
+	for _, name := range []string{"s1r1", "s1r2", "s3r1", "s3r2"} {
+		c.crashNode(name)
+	}
 	restarted := c.startNode("s2r3")
 	for _, name := range []string{"t", "missed"} {
 		table, err := restarted.Resolve(t.Context(), "", name)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if options, isStarted := c.getStartOptions("s2r3", table.UUID); !isStarted || options != (replica.StartOptions{}) {
+		if options, isStarted := c.getStartOptions("s2r3", table.UUID); !isStarted || options.IsNew {
 			t.Errorf("table %s: started %t with %+v, expected a recovering group", name, isStarted, options)
 		}
 	}
@@ -137,68 +137,91 @@ func TestOutageNeverLooksLikeUnknownTable(t *testing.T) {
 	}
 }
 
-func TestEmptiedCatalogGroupAdoptsPersistedCopy(t *testing.T) {
-	c := startTestCluster(t, 2)
-	c.mustExecute("s1r1", createTable)
-	c.mustExecute("s1r1", "CREATE TABLE dropped (a UInt8) ORDER BY a")
-	droppedUUID := c.catalogs["s1r1"].ListTables()[0].UUID
-	c.mustExecute("s1r1", "DROP TABLE dropped")
-	for _, node := range c.Topology.ListNodes() {
-		if c.crashNode(node.Name); node.Shard == 1 {
-			delete(c.disks, node.Name)
+func TestCorruptFilesAreFetchedAgain(t *testing.T) {
+	for _, name := range []string{logFile, voteFile} {
+		c := startTestCluster(t, 1)
+		c.mustExecute("s1r1", createTable)
+		c.crashNode("s1r2")
+		require.NoError(t, durable.WriteFile(c.disks["s1r2"], "/"+name, []byte("damaged")))
+		restarted := c.startNode("s1r2")
+		waitUntil(t, "the node has caught up", restarted.IsReady)
+		persisted, err := (&files{fs: c.disks["s1r2"], directory: "/"}).readLog()
+		if expected := c.catalogs["s1r1"].current.Load().history.GetHead(); err != nil || persisted.GetHead() != expected {
+			t.Errorf("after the corruption of %s: persisted head %s, expected %s; error %v", name, persisted.GetHead(), expected, err)
 		}
 	}
-	c.withLock(func() { delete(c.manifests, manifest.CatalogGroup) })
-	for _, node := range c.Topology.GetReplicas(1) {
+}
+
+func TestUnknownFormatStopsNodeAndStays(t *testing.T) {
+	encodeLog := func(change string) []byte {
+		entry := consensus.EncodeEntry(consensus.Entry{Change: []byte(change)})
+		return append(binary.LittleEndian.AppendUint32(nil, uint32(len(entry.Data))), entry.Data...)
+	}
+	c := startTestCluster(t, 1)
+	for _, test := range []struct {
+		name         string
+		content      []byte
+		expectedText string
+	}{
+		{logFile, encodeLog(`{"views": []}`), `"views"`},
+		{logFile, encodeLog(`{"tables": [{"definition": {"projections": []}}]}`), `"projections"`},
+		{logFile, encodeLog(`{"operations": {"u": [{"version": 2, "kind": 99}]}}`), "kind 99"},
+		{voteFile, manifest.EncodeValue(map[int]int{99: 1}), voteFile},
+		{legacyFile, manifest.EncodeValue(ddl.LegacyRecords{"view/v": []byte("{}")}), `"view"`},
+	} {
+		c.crashNode("s1r2")
+		c.disks["s1r2"] = vfs.NewCrashableMem()
+		require.NoError(t, durable.WriteFile(c.disks["s1r2"], "/"+test.name, bytes.Clone(test.content)))
+		if _, err := c.openCatalog("s1r2"); !errors.Is(err, manifest.ErrUnknownVersion) || !strings.Contains(err.Error(), test.expectedText) {
+			t.Errorf("error %v, expected an unknown format with %s", err, test.expectedText)
+		}
+		if content, _ := (&files{fs: c.disks["s1r2"], directory: "/"}).readFile(test.name); !bytes.Equal(content, test.content) {
+			t.Errorf("%s has changed", test.name)
+		}
+	}
+}
+
+func TestWitnessOfAnotherHistoryOrReleaseStays(t *testing.T) {
+	foreign := startTestCluster(t, 1)
+	foreign.mustExecute("s1r1", createTable)
+	witness, _ := foreign.ReadWitness(t.Context(), "")
+	for expectedText, value := range map[string][]byte{"of another history": witness.Value, "unknown format": manifest.EncodeValue(map[int]int{99: 1})} {
+		c := startTestCluster(t, 1)
+		c.withLock(func() { c.etcd.witness = registry.StampedValue{Value: value, Stamp: witness.Stamp} })
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		err := c.execute(ctx, "s1r1", createTable)
+		cancel()
+		if !errcode.Is(err, errcode.TableIsReadOnly) {
+			t.Errorf("error %v, expected a refusal", err)
+		}
+		if err := c.catalogs["s1r2"].CheckHealth(t.Context()).WriteError; err == nil || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("write error %v, expected %q", err, expectedText)
+		}
+		if actual, _ := c.ReadWitness(t.Context(), ""); !bytes.Equal(actual.Value, value) {
+			t.Errorf("the witness (%s) was replaced", expectedText)
+		}
+	}
+}
+
+func TestMigrationOfCatalogAboveRequestLimit(t *testing.T) {
+	const databaseCount = 50
+	records := ddl.LegacyRecords{"version": []byte("9")}
+	for index := range databaseCount {
+		records[fmt.Sprint("database/d", index)] = fmt.Appendf(nil, `{"name": "d%d", "comment": "%s"}`, index, strings.Repeat("c", 100_000))
+	}
+	c := startTestCluster(t, 1)
+	for name := range c.catalogs {
+		c.crashNode(name)
+		c.disks[name] = vfs.NewCrashableMem()
+		require.NoError(t, durable.WriteFile(c.disks[name], "/"+legacyFile, manifest.EncodeValue(records)))
+	}
+	c.withLock(func() { c.etcd = simulatedEtcd{} })
+	for _, node := range c.Topology.ListNodes() {
 		c.startNode(node.Name)
 	}
-	if _, err := c.catalogs["s1r1"].confirm(t.Context()); err == nil || !strings.Contains(err.Error(), "copies of shard 2") {
-		t.Fatalf("error %v, expected a wait for shard 2", err)
-	}
-	c.startNode("s2r1")
-	c.startNode("s2r2")
-	c.mustExecute("s1r2", "ALTER TABLE t ADD COLUMN b UInt8")
-	if state := c.catalogs["s1r3"].GetState(); len(state.ListTables()) != 1 || !state.IsDropped(droppedUUID) {
-		t.Errorf("records after adoption: %s", state.Records)
-	}
-}
-
-func TestDeltaHoldsOnlyChangesAndDetectsGaps(t *testing.T) {
-	makeState := func(version uint64, keys ...string) *ddl.State {
-		state := &ddl.State{Version: version, Records: ddl.Records{}}
-		for _, key := range keys {
-			state.Records[key] = []byte("1")
-		}
-		return state
-	}
-	first, skipped, last := makeState(1, "kept", "deleted"), makeState(2, "kept", "transient"), makeState(3, "kept", "added")
-	source := newLocalCopy(first).advance(last)
-	update := source.makeDelta(first.Version)
-	if records, ok := update.apply(first.Records); !ok || len(update.Records) != 2 || !cmp.Equal(records, last.Records) {
-		t.Errorf("delta %+v gave %s", update, records)
-	}
-	update = source.makeDelta(skipped.Version)
-	if records, ok := update.apply(skipped.Records); ok {
-		t.Errorf("a delta over a skipped version gave %s", records)
-	}
-}
-
-func TestCorruptFileIsFetchedAgain(t *testing.T) {
-	c := startTestCluster(t, 1)
-	c.mustExecute("s1r1", createTable)
-	c.crashNode("s1r2")
-	file, err := c.disks["s1r2"].Create("/"+fileName, vfs.WriteCategoryUnspecified)
-	if err == nil {
-		_, err = file.Write([]byte("damaged"))
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	restarted := c.startNode("s1r2")
-	if _, err := restarted.Resolve(t.Context(), "", "t"); err != nil {
-		t.Fatal(err)
-	}
-	if records, err := readFile(c.disks["s1r2"], "/"); err != nil || !cmp.Equal(records, restarted.GetState().Records) {
-		t.Errorf("persisted records %s, error %v", records, err)
+	waitUntil(t, "the catalog is migrated", c.catalogs["s1r2"].IsReady)
+	c.mustExecute("s1r2", createTable)
+	if count := len(c.catalogs["s1r2"].GetState().ListDatabases()); count != databaseCount+2 {
+		t.Errorf("%d databases, expected %d", count, databaseCount+2)
 	}
 }

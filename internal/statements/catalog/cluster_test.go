@@ -1,5 +1,3 @@
-//go:build pending_port
-
 package catalog
 
 import (
@@ -15,7 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer/peertest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -24,25 +24,25 @@ import (
 
 const testTimeout = 60 * time.Second
 
-// testCluster runs real catalogs over loopback. Each replicated group is one manifest in memory.
+// testCluster runs real catalogs over loopback. Each replicated group is one manifest, and etcd is in memory.
 type testCluster struct {
 	*peertest.Network
 	t        testing.TB
 	catalogs map[string]*Catalog
 	disks    map[string]*vfs.MemFS
 
-	mutex             sync.Mutex
-	manifests         map[manifest.GroupID]*manifest.Manifest
-	changed           chan struct{}
-	unavailableGroups func(manifest.GroupID) bool
-	lostAnswerCount   int                                        // ApplyChange takes effect but fails this many times.
-	startedGroups     map[string]map[string]replica.StartOptions // By node and table.
+	mutex            sync.Mutex
+	manifests        map[manifest.GroupID]*manifest.Manifest
+	etcd             simulatedEtcd
+	unavailableShard int
+	lostAnswerCount  int                                        // ReplaceWitness takes effect but fails this many times.
+	startedGroups    map[string]map[string]replica.StartOptions // By node and table.
 }
 
 func startTestCluster(t testing.TB, shardCount int) *testCluster {
 	c := &testCluster{
 		Network: peertest.Start(t, shardCount), t: t, catalogs: map[string]*Catalog{}, disks: map[string]*vfs.MemFS{},
-		manifests: map[manifest.GroupID]*manifest.Manifest{}, changed: make(chan struct{}),
+		manifests:     map[manifest.GroupID]*manifest.Manifest{},
 		startedGroups: map[string]map[string]replica.StartOptions{},
 	}
 	for _, node := range c.Topology.ListNodes() {
@@ -74,19 +74,20 @@ func (c *testCluster) withLock(run func()) {
 	run()
 }
 
-func (c *testCluster) startNode(name string) *Catalog {
+func (c *testCluster) openCatalog(name string) (*Catalog, error) {
 	if c.disks[name] == nil {
 		c.disks[name] = vfs.NewCrashableMem()
 	}
-	node, _ := c.Topology.FindNode(name)
 	c.withLock(func() { c.startedGroups[name] = map[string]replica.StartOptions{} })
-	catalog, err := Open(Config{
+	return Open(Config{
 		Topology: c.Topology, NodeName: name, FS: c.disks[name], Directory: "/", PeerClient: c.Clients[name], PeerServer: c.Servers[name],
-		Host: &testHost{c, name, node.Shard}, Shards: c, Logger: slog.New(slog.DiscardHandler),
+		Host: &testHost{c, name}, Shards: c, Registry: c, Logger: slog.New(slog.DiscardHandler),
 	})
-	if err != nil {
-		c.t.Fatal(err)
-	}
+}
+
+func (c *testCluster) startNode(name string) *Catalog {
+	catalog, err := c.openCatalog(name)
+	require.NoError(c.t, err)
 	c.catalogs[name] = catalog
 	return catalog
 }
@@ -96,10 +97,6 @@ func (c *testCluster) crashNode(name string) {
 	c.catalogs[name].Close()
 	c.RestartNode(c.t, name)
 	c.disks[name] = c.disks[name].CrashClone(vfs.CrashCloneCfg{})
-}
-
-func (c *testCluster) setUnavailable(isUnavailable func(manifest.GroupID) bool) {
-	c.withLock(func() { c.unavailableGroups = isUnavailable })
 }
 
 func (c *testCluster) execute(ctx context.Context, nodeName, text string) error {
@@ -126,52 +123,48 @@ func (c *testCluster) getManifest(group manifest.GroupID) *manifest.Manifest {
 	return c.manifests[group]
 }
 
-func (c *testCluster) countChanges(group manifest.GroupID) (count uint64) {
-	c.withLock(func() { count = c.getManifest(group).Index() })
-	return count
-}
-
-func (c *testCluster) checkAvailable(group manifest.GroupID) error {
-	if c.unavailableGroups != nil && c.unavailableGroups(group) {
-		return errcode.New(errcode.TableIsReadOnly, "group %s has no leader", group)
-	}
-	return nil
-}
-
-func (c *testCluster) ApplyChange(_ context.Context, group manifest.GroupID, change manifest.Change) (bool, error) {
+// ReadRecords lets the group log the table of its first replica, as a leader does.
+func (c *testCluster) ReadRecords(_ context.Context, group manifest.GroupID, _ uint64) (shard.Records, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	m := c.getManifest(group)
-	if err := c.checkAvailable(group); err != nil || m.Version != change.PreviousVersion {
-		return false, err
+	m, table := c.getManifest(group), c.startedGroups[c.Topology.GetReplicas(group.Shard)[0].Name][group.Table].Table
+	if table == nil || group.Shard == c.unavailableShard {
+		return shard.Records{}, errcode.New(errcode.TableIsReadOnly, "group %s has no leader", group)
 	}
-	entry := &manifest.Entry{Change: &change}
-	entry.AssignPosition(m.Head, 1)
-	m.Apply(entry)
-	close(c.changed)
-	c.changed = make(chan struct{})
+	if change := m.PlanChange(table, true); change != nil {
+		entry := &manifest.Entry{Change: change}
+		entry.AssignPosition(m.Head, 1)
+		m.Apply(entry)
+	}
+	return shard.Records{Version: m.Version}, nil
+}
+
+func (c *testCluster) ReadWitness(context.Context, string) (witness registry.StampedValue, _ error) {
+	c.withLock(func() { witness = c.etcd.witness })
+	return witness, nil
+}
+
+func (c *testCluster) ReplaceWitness(_ context.Context, _ string, previous registry.StampedValue, value []byte) (bool, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(value) > 3<<19 {
+		return false, errors.New("etcdserver: request is too large")
+	}
+	isReplaced := c.etcd.replaceWitness(previous, value, 1)
 	if c.lostAnswerCount > 0 {
 		c.lostAnswerCount--
 		return false, errors.New("the connection was reset")
 	}
-	return true, nil
+	return isReplaced, nil
 }
 
-func (c *testCluster) ReadRecords(_ context.Context, group manifest.GroupID, knownVersion uint64) (shard.Records, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	records := shard.Records{Version: c.getManifest(group).Version}
-	if records.Version != knownVersion {
-		records.Values = c.getManifest(group).Records
-	}
-	return records, c.checkAvailable(group)
-}
+func (*testCluster) ListTables(context.Context) ([]string, error) { return nil, nil }
+func (*testCluster) DeleteTable(context.Context, string) error    { return nil }
 
 // testHost records the groups that a catalog starts.
 type testHost struct {
 	cluster  *testCluster
 	nodeName string
-	shard    int
 }
 
 func (h *testHost) StartGroup(tableUUID string, options replica.StartOptions) error {
@@ -189,10 +182,7 @@ func (h *testHost) ListGroups() (uuids []string) {
 	return uuids
 }
 
-func (h *testHost) GetRecords(tableUUID string) (records shard.Records, changed <-chan struct{}, err error) {
-	h.cluster.withLock(func() {
-		m := h.cluster.getManifest(manifest.GroupID{Table: tableUUID, Shard: h.shard})
-		records, changed = shard.Records{Version: m.Version, Values: m.Records}, h.cluster.changed
-	})
-	return records, changed, nil
-}
+func (*testHost) SetCatalog(replica.ConfirmTable) {}
+func (*testHost) HasTableFiles() (bool, error)    { return false, nil }
+func (*testHost) RemoveLegacyCatalogGroup() error { return nil }
+func (*testHost) SaveRestore(shard.RestoreReport) {}

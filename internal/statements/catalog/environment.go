@@ -8,34 +8,64 @@ import (
 	"github.com/google/uuid"
 
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
 
-// environment supplies the calls to other nodes and the randomness. With Config, it is all that the simulator replaces.
-type environment interface {
-	fetch(ctx context.Context, nodeName string, request *fetchRequest) (*delta, error)
-	notify(ctx context.Context, nodeName string, request *notifyRequest) error
-	// IsSuspected reports whether a call to the node has failed recently.
-	IsSuspected(nodeName string) bool
-	generateJitter(limit time.Duration) time.Duration
-	generateUUID() string
+type call[Request, Response any] func(ctx context.Context, nodeName string, request *Request) (*Response, error)
+
+// environment holds the calls to other nodes and the randomness. With Config, it is all that the simulator replaces.
+type environment struct {
+	report  call[struct{}, consensus.Report]
+	prepare call[consensus.PrepareRequest, consensus.Report]
+	accept  call[consensus.AcceptRequest, struct{}]
+	fetch   call[fetchRequest, fetchResponse]
+	notify  call[notifyRequest, struct{}]
+	confirm call[struct{}, confirmation]
+	adopt   call[adoptRequest, adoptResponse]
+
+	// isSuspected reports whether a call to the node has failed recently.
+	isSuspected    func(nodeName string) bool
+	generateJitter func(limit time.Duration) time.Duration
+	generateID     func() uint64
+	generateUUID   func() string
 }
 
 var (
-	fetchMethod  = peer.NewMethod[fetchRequest, delta]("catalog.fetch")
-	notifyMethod = peer.NewMethod[notifyRequest, struct{}]("catalog.notify")
+	reportMethod  = peer.NewMethod[struct{}, consensus.Report]("catalog.report")
+	prepareMethod = peer.NewMethod[consensus.PrepareRequest, consensus.Report]("catalog.prepare")
+	acceptMethod  = peer.NewMethod[consensus.AcceptRequest, struct{}]("catalog.accept")
+	fetchMethod   = peer.NewMethod[fetchRequest, fetchResponse]("catalog.fetch")
+	notifyMethod  = peer.NewMethod[notifyRequest, struct{}]("catalog.notify")
+	confirmMethod = peer.NewMethod[struct{}, confirmation]("catalog.confirm")
+	adoptMethod   = peer.NewMethod[adoptRequest, adoptResponse]("catalog.adopt")
 )
 
-type serverEnvironment struct{ *peer.Client }
-
-func (e serverEnvironment) fetch(ctx context.Context, nodeName string, request *fetchRequest) (*delta, error) {
-	return fetchMethod.Call(ctx, e.Client, nodeName, request)
+func (c *Catalog) registerHandlers(server *peer.Server) {
+	reportMethod.Handle(server, c.handleReport)
+	prepareMethod.Handle(server, c.handlePrepare)
+	acceptMethod.Handle(server, c.handleAccept)
+	fetchMethod.Handle(server, c.handleFetch)
+	notifyMethod.Handle(server, c.handleNotify)
+	confirmMethod.Handle(server, c.handleConfirm)
+	adoptMethod.Handle(server, c.handleAdopt)
 }
 
-func (e serverEnvironment) notify(ctx context.Context, nodeName string, request *notifyRequest) error {
-	_, err := notifyMethod.Call(ctx, e.Client, nodeName, request)
-	return err
+func newServerEnvironment(client *peer.Client) environment {
+	return environment{
+		report:  bindClient(reportMethod, client),
+		prepare: bindClient(prepareMethod, client),
+		accept:  bindClient(acceptMethod, client),
+		fetch:   bindClient(fetchMethod, client),
+		notify:  bindClient(notifyMethod, client),
+		confirm: bindClient(confirmMethod, client),
+		adopt:   bindClient(adoptMethod, client),
+
+		isSuspected: client.IsSuspected, generateJitter: rand.N[time.Duration], generateID: rand.Uint64, generateUUID: uuid.NewString,
+	}
 }
 
-func (serverEnvironment) generateJitter(limit time.Duration) time.Duration { return rand.N(limit) }
-
-func (serverEnvironment) generateUUID() string { return uuid.NewString() }
+func bindClient[Request, Response any](method peer.Method[Request, Response], client *peer.Client) call[Request, Response] {
+	return func(ctx context.Context, nodeName string, request *Request) (*Response, error) {
+		return method.Call(ctx, client, nodeName, request)
+	}
+}

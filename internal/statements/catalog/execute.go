@@ -4,50 +4,89 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
-	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
-// unavailableTimeout is how long a statement retries while the catalog group refuses it.
+// unavailableTimeout is how long a statement retries while the catalog commits nothing.
 const unavailableTimeout = 8 * time.Second
 
-// Execute runs a statement that ddl.Plan accepts. It returns when the statement is final in every group of the
-// table, and persisted on two nodes of each of its shards. If ctx ends before that, the error has the code Unfinished
-// and names the shards that finish later.
+// Execute runs a statement that ddl.Plan accepts. It returns when every group of the table has logged the statement, and two
+// nodes of each of its shards have installed it. If a statement that fails can have an effect, its error is a permanent Unfinished.
 func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionDatabase string) error {
 	request := ddl.Request{Statement: statement, Database: sessionDatabase, ShardCount: len(c.config.Topology.Shards)}
-	var state *ddl.State
-	var err error
-	entry := ddl.Entry{IsPartial: true}
-	for entry.IsPartial {
-		request.UUID = c.environment.generateUUID()
-		if state, err = c.commit(ctx, func(state *ddl.State) (change *manifest.Change, err error) {
-			request.Time = time.Now()
-			if _, isCreation := statement.(*sql.CreateTable); isCreation {
-				request.UUID = c.generateTableUUID(state)
-			}
-			entry, err = ddl.Plan(state, request)
-			return entry.Change, err
-		}); err != nil {
-			return err
+	var entry ddl.Entry
+	var planError error
+	checkClient := func() error { return cmp.Or(ctx.Err(), clientconn.Check(ctx)) }
+	isProposed, err := c.commit(ctx, checkClient, func(state *ddl.State, confirmed confirmation) (*ddl.Change, error) {
+		request.UUID = c.generateTableUUID(state)
+		entry, planError = ddl.Plan(state, request)
+		if entry.Change != nil && confirmed.Divergence != "" {
+			return nil, errors.New(confirmed.Divergence)
 		}
-		request.PlannedTables = append(request.PlannedTables, entry.Awaited...)
+		return entry.Change, nil
+	})
+	switch {
+	case err != nil && isProposed:
+		return newUnfinishedError("the statement may or may not take effect when the catalog is available again", entry.Change, err)
+	case err != nil:
+		return errcode.New(errcode.TableIsReadOnly, "the catalog is unavailable, and the statement was not executed: %w", err)
+	case planError != nil:
+		return planError
 	}
-	// Nodes start the groups of a new table when they learn of it, so finishOperations retries until then.
-	notified := make(chan error, 1)
-	go func() { notified <- c.publish(ctx, state.Version, max(entry.ShardCount, 1)) }()
-	err = c.finishOperations(ctx, state, request.PlannedTables)
-	if err = cmp.Or(err, <-notified); err != nil || entry.Change == nil {
-		return err
+	if shards, err := c.finishStatement(ctx, entry); err != nil {
+		outcome := fmt.Sprintf("the statement is in the catalog, but is pending in %s, where it will finish later", formatShards(shards))
+		return newUnfinishedError(outcome, entry.Change, err)
 	}
-	return c.checkRetained(ctx, entry.Change)
+	return nil
+}
+
+// finishStatement returns the shards in which a committed statement is still pending when ctx ends.
+func (c *Catalog) finishStatement(ctx context.Context, entry ddl.Entry) (pendingShards []int, cause error) {
+	local := c.current.Load()
+	var unpublishedShards []int
+	var publishError error
+	published := make(chan struct{})
+	go func() {
+		defer close(published)
+		unpublishedShards, publishError = c.publish(ctx, local.history.GetHead(), entry.ShardCount)
+	}()
+	groups := listGroups(local.state, entry.Awaited)
+	pendingShards, cause = c.waitForGroups(ctx, local.state, groups)
+	<-published
+	switch {
+	case cause != nil:
+		return pendingShards, cause
+	case local.state.PlanStartedShards(groups) != nil:
+		return c.publish(ctx, c.current.Load().history.GetHead(), entry.ShardCount)
+	}
+	return unpublishedShards, publishError
+}
+
+func newUnfinishedError(outcome string, change *ddl.Change, cause error) error {
+	advice := ""
+	if change != nil && change.RemovesRows() {
+		advice = ", and do not reload the rows yet: until a shard has finished, the statement also removes new rows there"
+	}
+	return errcode.NewPermanent(errcode.Unfinished, "%s; do not repeat it%s: %w", outcome, advice, cause)
+}
+
+func formatShards(shards []int) string {
+	numbers := strings.ReplaceAll(strings.Trim(fmt.Sprint(shards), "[]"), " ", ", ")
+	if len(shards) == 1 {
+		return "shard " + numbers
+	}
+	return "shards " + numbers
 }
 
 // generateTableUUID returns a UUID whose preferred leaders are the replicas that the fewest tables of state prefer.
@@ -64,181 +103,69 @@ func (c *Catalog) generateTableUUID(state *ddl.State) string {
 	}
 }
 
-// checkRetained fails if the catalog has lost change. Groups and nodes that have a later version of another branch
-// answer as if they had applied it.
-func (c *Catalog) checkRetained(ctx context.Context, change *manifest.Change) error {
-	state, err := c.waitForConfirmation(ctx)
-	if err != nil {
-		return errcode.New(errcode.Unfinished, "the statement was committed, but the catalog has become unavailable; do not repeat it: %w", err)
-	}
-	if contains, isKnown := state.Contains(change); isKnown && !contains {
-		return errcode.New(errcode.TableIsReadOnly, "the catalog was restored without the statement, which may or may not have taken effect in each shard")
-	}
-	return nil
-}
+// planFunction returns the change for a confirmed catalog, or nil. Its error is a reason to try again.
+type planFunction func(*ddl.State, confirmation) (*ddl.Change, error)
 
-// publish notifies the nodes of version, and waits for two nodes of each of the first shardCount shards. adopt relies
-// on their copies, and a dropped table can acknowledge inserts until they have removed it.
-func (c *Catalog) publish(ctx context.Context, version uint64, shardCount int) error {
-	waitForAll := false
-	return c.retry(ctx, time.Second, func(ctx context.Context) error {
-		errs := c.notifyNodes(ctx, version, waitForAll)[:min(shardCount, len(c.config.Topology.Shards))*topology.ReplicaCount]
-		waitForAll = true
-		if shards := listShardsWithoutQuorum(errs); shards != nil {
-			return newUnfinishedError(shards, errs[slices.IndexFunc(errs, func(err error) bool { return err != nil })])
-		}
-		return nil
-	})
-}
-
-func newUnfinishedError(shards []int, cause error) error {
-	return errcode.New(errcode.Unfinished, "the statement is in the catalog, but is pending in %s, where it will finish later; "+
-		"do not repeat it: %w", formatShards(shards), cause)
-}
-
-// commit appends the change that plan returns for the newest catalog, and returns the catalog after it.
-// It plans again after a conflict. A nil change commits nothing.
-func (c *Catalog) commit(ctx context.Context, plan func(*ddl.State) (*manifest.Change, error)) (*ddl.State, error) {
+// commit appends the change that plan returns, at most once. After an error, isProposed says whether that can still happen.
+func (c *Catalog) commit(ctx context.Context, checkClient func() error, plan planFunction) (isProposed bool, err error) {
 	select {
 	case c.commitSlot <- struct{}{}:
 		defer func() { <-c.commitSlot }()
 	case <-ctx.Done():
-		return nil, errcode.New(errcode.TableIsReadOnly, "the statement waited for other DDL, and was not executed: %w", ctx.Err())
+		return false, fmt.Errorf("wait for other DDL: %w", ctx.Err())
 	}
+	t := &transaction{Catalog: c, checkClient: checkClient, plan: plan}
 	for {
-		state, err := c.waitForConfirmation(ctx)
-		if err != nil {
-			return nil, errcode.New(errcode.TableIsReadOnly, "the catalog is unavailable, and the statement was not executed: %w", err)
+		earlier := c.current.Load()
+		retryContext, cancel := context.WithTimeout(ctx, unavailableTimeout)
+		err := c.retry(retryContext, 200*time.Millisecond, t.attemptCommit)
+		cancel()
+		if err == nil || ctx.Err() != nil || c.current.Load() == earlier {
+			return t.proposed != nil, err
 		}
-		change, err := plan(state)
-		if err != nil || change == nil {
-			return state, err
-		}
-		if isApplied, err := c.submit(ctx, change); err != nil {
-			return nil, err
-		} else if !isApplied {
-			continue
-		}
-		if state, err = state.Apply(change); err == nil {
-			c.install(state, false)
-		}
-		return state, err
 	}
 }
 
-func (c *Catalog) waitForConfirmation(ctx context.Context) (state *ddl.State, err error) {
-	err = c.retryWhileUnavailable(ctx, func(ctx context.Context) error {
-		state, err = c.confirm(ctx)
-		return err
-	})
-	return state, err
+// transaction holds the state of commit between its attempts.
+type transaction struct {
+	*Catalog
+	checkClient func() error
+	plan        planFunction
+	// proposed can be committed by any round. The change is not planned again until another entry has taken its index.
+	proposed *consensus.Entry
 }
 
-func (c *Catalog) retryWhileUnavailable(ctx context.Context, attempt func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, unavailableTimeout)
-	defer cancel()
-	return c.retry(ctx, 200*time.Millisecond, attempt)
-}
-
-// submit sends change to the catalog group until its outcome is known, and reports whether it was applied.
-func (c *Catalog) submit(ctx context.Context, change *manifest.Change) (isApplied bool, err error) {
-	err = c.retryWhileUnavailable(ctx, func(ctx context.Context) error {
-		if isApplied, err = c.config.Shards.ApplyChange(ctx, manifest.CatalogGroup, *change); err != nil || isApplied {
-			return err
-		}
-		// The version has moved on: by another statement, or by an earlier attempt whose answer was lost.
-		state, err := c.confirm(ctx)
+func (t *transaction) attemptCommit(ctx context.Context) error {
+	proposal := t.proposed
+	if proposal == nil {
+		confirmed, err := t.confirm(ctx)
 		if err != nil {
 			return err
 		}
-		var isKnown bool
-		if isApplied, isKnown = state.Contains(change); !isKnown {
-			return errcode.New(errcode.Unfinished, "the catalog is at version %d, and the entry was for version %d", state.Version, change.Version)
+		local := t.current.Load()
+		change, err := t.plan(local.state, confirmed)
+		if change == nil || err != nil {
+			return err
 		}
+		proposal = consensus.EncodeEntry(t.newEntry(local.history, change))
+	}
+	o, err := t.observe(ctx, t.listCandidates(), consensus.Voters.HasVerifiedWriteQuorum)
+	if err == nil {
+		p := &proposer{Catalog: t.Catalog, observation: o, proposal: proposal, checkClient: t.checkClient}
+		err = p.run()
+		if p.isProposed {
+			t.proposed = proposal
+		}
+	}
+	switch history := t.current.Load().history; {
+	case history.Contains(proposal.Head):
 		return nil
-	})
-	if err != nil {
-		return false, errcode.New(errcode.TableIsReadOnly, "the catalog is unavailable, and the statement may or may not take effect: %w", err)
-	}
-	return isApplied, nil
-}
-
-// finishOperations makes every group of the given tables log the operations that state holds, and prunes them.
-func (c *Catalog) finishOperations(ctx context.Context, state *ddl.State, tableUUIDs []string) error {
-	groups, versions := listUnfinishedGroups(state, tableUUIDs)
-	errs := wait.RunAll(maximumConcurrentCalls, len(groups), func(index int) error {
-		group := groups[index]
-		return c.retry(ctx, 200*time.Millisecond, func(ctx context.Context) error {
-			if c.GetState().IsDropped(group.Table) {
-				return nil
-			}
-			return c.advanceGroup(ctx, state, group, &versions[group.Table][group.Shard-1])
-		})
-	})
-	var pendingShards []int
-	var cause error
-	for index, err := range errs {
-		if err != nil {
-			pendingShards, cause = append(pendingShards, groups[index].Shard), err
+	case history.Excludes(consensus.Position{Head: proposal.Head}):
+		// A forced generation can have given up the entry after some shards had applied it.
+		if head := history.GetHead(); head.Origin == proposal.Head.Origin && head.Generation == proposal.Generation {
+			t.proposed = nil
 		}
+		return consensus.ErrConflict
 	}
-	if slices.Sort(pendingShards); pendingShards != nil {
-		return newUnfinishedError(slices.Compact(pendingShards), cause)
-	}
-	if len(groups) == 0 {
-		return nil
-	}
-	// A copy of the catalog in which a drop is pending can return after a fork, and would drop the rows saved since.
-	// So a statement succeeds only when its operations are pruned on two nodes of the catalog's shard.
-	err := c.retry(ctx, 200*time.Millisecond, func(ctx context.Context) (err error) {
-		state, err = c.prune(ctx, versions)
-		return err
-	})
-	if err != nil {
-		// The text of err speaks of a statement that was not executed.
-		return newUnfinishedError([]int{manifest.CatalogGroup.Shard}, errors.New("the catalog has not recorded that every shard has finished"))
-	}
-	return c.publish(ctx, state.Version, manifest.CatalogGroup.Shard)
-}
-
-// listUnfinishedGroups returns the groups of those tables that have operations. It also returns, for each table
-// and shard, the version that the group is known to have.
-func listUnfinishedGroups(state *ddl.State, tableUUIDs []string) ([]manifest.GroupID, map[string][]uint64) {
-	var groups []manifest.GroupID
-	versions := map[string][]uint64{}
-	for _, tableUUID := range tableUUIDs {
-		table := state.FindTableByUUID(tableUUID)
-		if table == nil {
-			continue
-		}
-		if finished := state.GetFinishedVersion(table); finished < table.Definition.Version {
-			versions[tableUUID] = slices.Repeat([]uint64{finished}, table.Definition.ShardCount)
-			for index := range table.Definition.ShardCount {
-				groups = append(groups, manifest.GroupID{Table: tableUUID, Shard: index + 1})
-			}
-		}
-	}
-	return groups, versions
-}
-
-// advanceGroup submits the operations of state that follow *version, and keeps *version at that of the group.
-func (c *Catalog) advanceGroup(ctx context.Context, state *ddl.State, group manifest.GroupID, version *uint64) error {
-	for change := state.PlanGroupChange(group.Table, *version); change != nil; change = state.PlanGroupChange(group.Table, *version) {
-		records, err := c.config.Shards.ReadRecords(ctx, group, change.Version)
-		if err != nil {
-			return err
-		}
-		if records.Version == *version { // The change of another node is logged, but not yet final.
-			return errcode.New(errcode.Unfinished, "shard %d is still at version %d", group.Shard, records.Version)
-		}
-		*version = records.Version
-	}
-	return nil
-}
-
-// prune removes finished operations. After a failure pruneAbandonedOperations does it.
-func (c *Catalog) prune(ctx context.Context, versions map[string][]uint64) (*ddl.State, error) {
-	return c.commit(ctx, func(state *ddl.State) (*manifest.Change, error) {
-		return state.PlanPruning(versions, c.environment.generateUUID()), nil
-	})
+	return cmp.Or(err, consensus.ErrConflict)
 }

@@ -3,98 +3,212 @@ package catalog
 import (
 	"errors"
 	"fmt"
-	"slices"
 
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
-// install makes state this node's copy, unless the copy is at least as new. isConfirmed says that the leader of
-// the catalog group confirmed state.
-func (c *Catalog) install(state *ddl.State, isConfirmed bool) {
-	if state.Version <= c.GetState().Version && (!isConfirmed || c.isConfirmed.Load()) {
+// localCopy is this node's committed history, and the state that it produces. It is immutable.
+type localCopy struct {
+	history consensus.History
+	state   *ddl.State
+	// legacy is the catalog of format 1, from which state stems while history is empty.
+	legacy        *ddl.Change
+	legacyVersion uint64
+	replaced      chan struct{} // Closed when a newer copy is installed.
+}
+
+func newEmptyCopy() *localCopy {
+	return &localCopy{state: ddl.NewState(), replaced: make(chan struct{})}
+}
+
+func (l *localCopy) getPosition() consensus.Position {
+	return consensus.Position{Head: l.history.GetHead(), LegacyVersion: l.legacyVersion}
+}
+
+// extend returns the copy after entries, which can begin with some that l has. It fails unless the result descends from l.
+func (l *localCopy) extend(entries []*consensus.Entry) (*localCopy, error) {
+	next := &localCopy{history: l.history, replaced: make(chan struct{})}
+	var changes []*ddl.Change
+	for _, entry := range entries {
+		if l.history.Contains(entry.Head) {
+			continue
+		}
+		if head := next.history.GetHead(); entry.Parent != head {
+			return nil, fmt.Errorf("%w: entry %s does not follow %s", consensus.ErrDiverged, entry.Head, head)
+		}
+		change, err := ddl.DecodeChange(entry.Change)
+		if err != nil {
+			return nil, fmt.Errorf("decode catalog entry %s: %w", entry.Head, err)
+		}
+		next.history, changes = append(next.history, entry), append(changes, change)
+	}
+	switch {
+	case changes == nil:
+		return l, nil
+	case next.history.Excludes(l.getPosition()):
+		return nil, fmt.Errorf("%w: it was migrated without version %d of format 1", consensus.ErrDiverged, l.legacyVersion)
+	case len(l.history) == 0:
+		next.state = ddl.NewState().Apply(changes...)
+	default:
+		next.state = l.state.Apply(changes...)
+	}
+	return next, nil
+}
+
+// loadFiles sets the copy and the acceptor. What fails its checksum is fetched again, and the disk then counts as empty.
+func (c *Catalog) loadFiles() error {
+	ignoreCorruption := func(err error) error {
+		if !errors.Is(err, manifest.ErrCorrupt) {
+			return err
+		}
+		c.config.Logger.Warn("fetching the catalog again", "error", err)
+		return nil
+	}
+	var record consensus.Record
+	var legacyRecords ddl.LegacyRecords
+	history, err := c.files.readLog()
+	err = errors.Join(ignoreCorruption(err), ignoreCorruption(c.files.readValue(voteFile, &record)), c.files.syncFiles())
+	if len(history) == 0 {
+		err = errors.Join(err, ignoreCorruption(c.files.readValue(legacyFile, &legacyRecords)))
+	}
+	if err != nil {
+		return err
+	}
+	local, err := newEmptyCopy().extend(history)
+	if err != nil {
+		return fmt.Errorf("read %s: %w", c.files.getPath(logFile), err)
+	}
+	if legacyRecords != nil {
+		local.legacy, local.legacyVersion, err = legacyRecords.Convert()
+		if err != nil {
+			return fmt.Errorf("read %s: %w", c.files.getPath(legacyFile), err)
+		}
+		local.state = local.state.Apply(local.legacy)
+	}
+	if !history.Contains(record.Vote.Base) {
+		record = consensus.Record{Promised: record.Promised}
+	}
+	c.current.Store(local)
+	c.acceptor.Store(&consensus.Acceptor{Record: record, ProcessID: c.environment.generateID()})
+	return nil
+}
+
+// install extends this node's copy by committed entries.
+func (c *Catalog) install(entries ...*consensus.Entry) error {
+	c.installMutex.Lock()
+	defer c.installMutex.Unlock()
+	next, err := c.current.Load().extend(entries)
+	if err == nil && next != c.current.Load() {
+		c.replaceCopy(next)
+	}
+	return err
+}
+
+func (c *Catalog) replaceCopy(next *localCopy) {
+	c.applyEffects(next)
+	close(c.current.Swap(next).replaced)
+}
+
+// markConfirmed records that the current copy has every entry that was committed before this process started.
+func (c *Catalog) markConfirmed() {
+	if c.firstConfirmed.Load() != nil {
 		return
 	}
 	c.installMutex.Lock()
 	defer c.installMutex.Unlock()
-	previous := c.current.Load()
-	if state.Version > previous.state.Version {
-		c.applyEffects(state, previous.state)
-		c.current.Store(previous.advance(state))
-		close(previous.replaced)
+	if c.firstConfirmed.CompareAndSwap(nil, c.GetState()) {
+		c.applyEffects(c.current.Load())
+		c.requestSweep()
 	}
-	if isConfirmed && !c.isConfirmed.Swap(true) {
-		c.applyEffects(c.GetState(), c.GetState())
-	}
+}
+
+// persistHistory makes the current copy durable.
+func (c *Catalog) persistHistory() error {
+	c.installMutex.Lock()
+	defer c.installMutex.Unlock()
+	return c.files.extendLog(c.current.Load().history)
 }
 
 // repeatInstallation applies the effects of the current copy again if they failed, and returns their error.
 func (c *Catalog) repeatInstallation() error {
 	c.installMutex.Lock()
 	defer c.installMutex.Unlock()
-	if c.installError != nil {
-		c.applyEffects(c.GetState(), c.GetState())
+	if c.getInstallError() != nil {
+		c.applyEffects(c.current.Load())
 	}
+	return c.getInstallError()
+}
+
+func (c *Catalog) getInstallError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return c.installError
 }
 
-// applyEffects persists state, and starts and removes groups to match it. A failure does not hold back the copy in
-// memory: on a full disk, DROP TABLE must still free space. driveLocalGroups repeats what failed.
-func (c *Catalog) applyEffects(state, previous *ddl.State) {
-	persistError := c.persist(state)
+// applyEffects persists local, and starts and removes groups to match it. A failure does not hold back the copy in
+// memory: on a full disk, DROP TABLE must still free space. followPeers repeats what failed.
+func (c *Catalog) applyEffects(local *localCopy) {
+	persistError := c.files.extendLog(local.history)
 	var errs []error
 	for _, uuid := range c.config.Host.ListGroups() {
-		if state.IsDropped(uuid) {
+		if local.state.IsDropped(uuid) {
 			errs = append(errs, c.config.Host.RemoveGroup(uuid))
-			delete(c.groupOptions, uuid)
+			delete(c.startedGroups, uuid)
 		}
 	}
 	if persistError != nil {
-		errs = append(errs, c.persist(state))
+		persistError = c.files.extendLog(local.history)
 	}
-	for _, table := range state.ListTables() {
+	if persistError == nil && len(local.history) > 0 {
+		errs = append(errs, c.removeLegacyCatalog())
+	}
+	for _, table := range local.state.ListTables() {
 		if table.HasGroup(c.node.Shard) {
-			errs = append(errs, c.startGroup(table, previous))
+			errs = append(errs, c.startGroup(table))
 		}
 	}
-	err := errors.Join(errs...)
+	err := errors.Join(append(errs, persistError)...)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if err != nil && c.installError == nil {
-		c.config.Logger.Error("cannot apply the catalog to this node", "version", state.Version, "error", err)
+		c.config.Logger.Error("cannot apply the catalog to this node", "head", local.history.GetHead().String(), "error", err)
 	}
 	c.installError = err
 }
 
-func (c *Catalog) persist(state *ddl.State) error {
-	if state.Version <= c.persistedVersion {
+// removeLegacyCatalog completes a migration once its result is durable. Each process does so once, in case the last one crashed.
+func (c *Catalog) removeLegacyCatalog() error {
+	if c.isLegacyCatalogRemoved {
 		return nil
 	}
-	if err := writeFile(c.config.FS, c.config.Directory, state.Records); err != nil {
-		return fmt.Errorf("persist the catalog in %s: %w", c.config.Directory, err)
-	}
-	c.persistedVersion = state.Version
-	return nil
+	err := errors.Join(c.config.Host.RemoveLegacyCatalogGroup(), c.files.removeLegacyFile())
+	c.isLegacyCatalogRemoved = err == nil
+	return err
+}
+
+// startedGroup is what a group of this node was last started with.
+type startedGroup struct {
+	table *ddl.Table
+	isNew bool
 }
 
 // startGroup starts or updates the group of table. A copy that is not confirmed can come from an old disk, so it
-// proves neither that the table is new nor that the group has never started.
-func (c *Catalog) startGroup(table *ddl.Table, previous *ddl.State) error {
-	uuid, isConfirmed := table.Definition.UUID, c.isConfirmed.Load()
-	started := c.groupOptions[uuid]
-	options := replica.StartOptions{
-		IsNew: started.IsNew || isConfirmed && (previous.FindTableByUUID(uuid) == nil || slices.Contains(table.UnstartedShards, c.node.Shard)),
-		Table: table.GetGroupTable(c.node.Shard),
+// does not prove that the group has taken no insert.
+func (c *Catalog) startGroup(table *ddl.Table) error {
+	uuid, group := table.Definition.UUID, startedGroup{table: table}
+	if confirmed := c.firstConfirmed.Load(); confirmed != nil {
+		earlier := confirmed.FindTableByUUID(uuid)
+		group.isNew = earlier == nil || !earlier.IsStarted(c.node.Shard)
 	}
-	if err := c.config.Host.StartGroup(uuid, options); err != nil {
+	if c.startedGroups[uuid] == group {
+		return nil
+	}
+	if err := c.config.Host.StartGroup(uuid, replica.StartOptions{Table: table.BuildGroupTable(c.node.Shard), IsNew: group.isNew}); err != nil {
 		return fmt.Errorf("start the group of table %s: %w", ddl.GetName(table.Definition), err)
 	}
-	c.groupOptions[uuid] = options
+	c.startedGroups[uuid] = group
 	return nil
-}
-
-func (c *Catalog) installRecords(records ddl.Records) error {
-	state, err := ddl.Decode(records, c.GetState())
-	if err == nil {
-		c.install(state, false)
-	}
-	return err
 }

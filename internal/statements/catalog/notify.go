@@ -3,22 +3,23 @@ package catalog
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
 
 type notifyRequest struct {
-	Source  string // A node that has Version.
-	Version uint64
+	Source string         `cbor:"1,keyasint"` // A node that has committed Head.
+	Head   consensus.Head `cbor:"2,keyasint"`
 }
 
-// handleNotify returns when this node has persisted the version, and has started and removed groups to match it.
+// handleNotify returns when this node has persisted the entry, and has started and removed groups to match it.
 func (c *Catalog) handleNotify(ctx context.Context, request *notifyRequest) (*struct{}, error) {
-	if c.GetState().Version < request.Version {
-		if err := c.fetch(ctx, request.Source, false); err != nil {
-			return nil, err
-		}
+	if err := c.fetchThrough(ctx, request.Source, request.Head); err != nil {
+		return nil, err
 	}
 	return &struct{}{}, c.repeatInstallation()
 }
@@ -28,19 +29,20 @@ const notifyTimeout = time.Second
 
 var errNotAnswered = errors.New("no answer yet")
 
-// notifyNodes makes every reachable node install version, and returns one error for each node. It does not wait
-// for a node that failed recently, unless waitForAll is set. Such a node receives the version from its long poll.
-func (c *Catalog) notifyNodes(ctx context.Context, version uint64, waitForAll bool) []error {
+// notifyNodes makes every reachable node install head, and returns one error for each node. It does not wait
+// for a node that failed recently, unless waitForAll is set. Such a node receives the entry from its next poll.
+func (c *Catalog) notifyNodes(ctx context.Context, head consensus.Head, waitForAll bool) []error {
 	nodes := c.config.Topology.ListNodes()
-	request := &notifyRequest{Source: c.node.Name, Version: version}
+	request := &notifyRequest{Source: c.node.Name, Head: head}
 	notify := func(ctx context.Context, nodeName string) error {
 		ctx, cancel := context.WithTimeout(ctx, notifyTimeout)
 		defer cancel()
-		return c.environment.notify(ctx, nodeName, request)
+		_, err := c.environment.notify(ctx, nodeName, request)
+		return err
 	}
 	return wait.RunAll(maximumConcurrentCalls, len(nodes), func(index int) error {
 		name := nodes[index].Name
-		if waitForAll || !c.environment.IsSuspected(name) {
+		if waitForAll || !c.environment.isSuspected(name) {
 			return notify(ctx, name)
 		}
 		// The node may be back already. If so, it answers at once.
@@ -53,4 +55,26 @@ func (c *Catalog) notifyNodes(ctx context.Context, version uint64, waitForAll bo
 			return errNotAnswered
 		}
 	})
+}
+
+// publish notifies the nodes of head, and waits for two nodes of each of the first shardCount shards: a dropped table
+// can acknowledge inserts until they have removed it. It returns the shards for which ctx ended before that.
+func (c *Catalog) publish(ctx context.Context, head consensus.Head, shardCount int) (pendingShards []int, cause error) {
+	waitForAll := false
+	cause = c.retry(ctx, time.Second, func(attemptContext context.Context) (cause error) {
+		errs := c.notifyNodes(attemptContext, head, waitForAll)
+		var shards []int
+		for index := range min(shardCount, len(c.config.Topology.Shards)) {
+			shardErrors := errs[index*topology.ReplicaCount:][:topology.ReplicaCount]
+			if failures := slices.DeleteFunc(shardErrors, func(err error) bool { return err == nil }); len(failures) > 1 {
+				shards, cause = append(shards, index+1), failures[0]
+			}
+		}
+		if !waitForAll || ctx.Err() == nil {
+			pendingShards = shards
+		}
+		waitForAll = true
+		return cause
+	})
+	return pendingShards, cause
 }

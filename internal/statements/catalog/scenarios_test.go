@@ -1,65 +1,84 @@
-//go:build pending_port
-
 package catalog
 
 import (
+	"context"
 	"flag"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
 var scenarioSeedCount = flag.Uint64("scenario-seeds", 3, "number of seeds with which each scenario runs")
 
 const (
 	// outageTime outlasts the statements that a scenario sends during an outage.
-	outageTime = 10 * time.Second
+	outageTime = 20 * time.Second
 	// statementTime suffices for a statement that meets no fault.
 	statementTime = 2 * time.Second
+	// firstTable is created by script.start.
+	firstTable = "t0"
 )
 
-// scenarios are directed schedules on two shards, which have one table. They are judged like random ones. The
-// mutations in test/simulation/catalog_rules_test.go name them.
+// scenarios are directed schedules, which are judged like random ones. The mutations in
+// test/simulation/catalog_rules_test.go name them.
 var scenarios = []struct {
-	name    string
-	profile profile
-	run     func(s script)
+	name        string
+	size        clusterSize
+	hasOperator bool
+	run         func(s script)
 }{
-	{"lost-reply", profile{}, runLostReply},
-	{"group-misses-operations", profile{}, runGroupMissesOperations},
-	{"pruning-is-not-persisted", profile{}, runPruningIsNotPersisted},
-	{"drop-without-second-shard", profile{}, runDropWithoutSecondShard},
-	{"empty-disk", profile{eraseDisk: true}, runEmptyDisk},
-	{"old-confirmation", profile{}, runOldConfirmation},
-	{"journals-lost-after-full-disks", profile{loseJournals: true}, runJournalsLostAfterFullDisks},
-	{"journals-and-copies-lost", profile{loseJournals: true}, runJournalsAndCopiesLost},
-	{"statement-after-fork", profile{forkCatalog: true}, runStatementAfterFork},
-	{"statement-across-fork", profile{forkCatalog: true}, runStatementAcrossFork},
-	{"idle-after-fork", profile{forkCatalog: true}, runIdleAfterFork},
-	{"newest-copy-misses-adoption", profile{loseJournals: true}, runNewestCopyMissesAdoption},
+	{"any-shard-down", clusterSize{3, 3}, false, runAnyShardDown},
+	{"isolated-shard", clusterSize{3, 3}, false, runIsolatedShard},
+	{"two-shards-apart", clusterSize{2, 2}, false, runTwoShardsApart},
+	{"non-voter", clusterSize{6, 6}, false, runNonVoter},
+	{"proposer-is-cut-off", clusterSize{1, 1}, false, runProposerIsCutOff},
+	{"proposer-dies-between-entries", clusterSize{1, 1}, false, runProposerDiesBetweenEntries},
+	{"lost-reply", clusterSize{1, 1}, false, runLostReply},
+	{"late-votes", clusterSize{1, 1}, false, runLateVotes},
+	{"client-disconnects", clusterSize{1, 1}, false, runClientDisconnects},
+	{"power-loss-and-wipe", clusterSize{1, 1}, false, runPowerLossAndWipe},
+	{"restart-with-one-node-down", clusterSize{1, 1}, false, runRestartWithOneNodeDown},
+	{"rollback-with-one-node-down", clusterSize{1, 1}, false, runRollbackWithOneNodeDown},
+	{"two-empty-disks", clusterSize{1, 1}, true, runTwoEmptyDisks},
+	{"two-empty-disks-beside-shard", clusterSize{2, 2}, false, runTwoEmptyDisks},
+	{"two-old-disks", clusterSize{1, 1}, true, runTwoOldDisks},
+	{"two-lost-logs", clusterSize{1, 1}, true, runTwoLostLogs},
+	{"old-disk", clusterSize{1, 1}, false, func(s script) { runOldDisk(s, func() {}) }},
+	{"old-disk-and-wipe", clusterSize{1, 1}, false, func(s script) { runOldDisk(s, s.wipeRegistry) }},
+	{"old-disk-and-snapshot", clusterSize{1, 1}, false, func(s script) {
+		runOldDisk(s, func() { s.restoreSnapshot(s.snapshot, s.createRandom()) })
+	}},
+	{"old-disk-and-copied-key", clusterSize{1, 1}, false, func(s script) { runOldDisk(s, func() { s.copyWitnessBack(s.snapshot) }) }},
+	{"empty-disk", clusterSize{1, 1}, false, runEmptyDisk},
+	{"empty-directories", clusterSize{1, 1}, false, runEmptyDirectories},
+	{"catalog-files-lost", clusterSize{1, 1}, true, runCatalogFilesLost},
+	{"holder-returns", clusterSize{1, 1}, false, runHolderReturns},
+	{"new-voters", clusterSize{1, 3}, false, runNewVoters},
+	{"drop-without-last-shard", clusterSize{3, 3}, false, runDropWithoutLastShard},
+	{"creator-dies", clusterSize{3, 3}, false, runCreatorDies},
+	{"migration", clusterSize{2, 2}, false, runMigration},
+	{"migration-without-newest-copy", clusterSize{1, 1}, true, runMigrationWithoutNewestCopy},
 }
 
 // script runs with the mutex, which it releases only while the clock advances.
-type script struct {
-	*simulatedCluster
-	table *tableHistory
-}
+type script struct{ *simulatedCluster }
 
 func TestScenarios(t *testing.T) {
 	for _, scenario := range scenarios {
 		t.Run(scenario.name, func(t *testing.T) {
+			t.Parallel()
 			for seed := *firstSeed; seed < *firstSeed+*scenarioSeedCount; seed++ {
-				result := runSimulation(t, seed, 2, scenario.profile, func(c *simulatedCluster) {
+				result := runSimulation(t, seed, scenario.size, profile{hasOperator: scenario.hasOperator}, func(c *simulatedCluster) {
 					defer c.lock()()
-					s := script{c, c.addTable()}
-					s.advanceClock(statementTime)
-					s.execute("s1r1", createKind)
-					if !s.table.isCreated {
-						s.fail("the table was not created")
-					}
-					scenario.run(s)
+					scenario.run(script{c})
 				})
 				if *isTraced {
 					t.Log(strings.Join(result.trace, "\n"))
@@ -72,146 +91,402 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
-func (s script) advanceClock(duration time.Duration) {
+func (s script) runUnlocked(run func()) {
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
-	time.Sleep(duration + generateDuration(s.createRandom(), time.Microsecond))
+	run()
 }
 
-// execute starts a statement on the table, and lets statementTime pass.
-func (s script) execute(nodeName string, kind statementKind) *statement {
-	started := s.findNode(nodeName).process.startStatement(kind, s.table, recoveryTimeout/2)
+func (s script) advanceClock(duration time.Duration) {
+	s.runUnlocked(func() { time.Sleep(duration + generateDuration(s.createRandom(), time.Microsecond)) })
+}
+
+// start starts the nodes, and creates firstTable. It returns the nodes of shard 1.
+func (s script) start() (first, second, third *simulatedNode) {
+	s.runUnlocked(s.startNodes)
+	s.advanceClock(statementTime)
+	s.mustExecute(s.nodes[0], createKind)
+	return s.nodes[0], s.nodes[1], s.nodes[2]
+}
+
+// execute starts a confirmation and a statement on firstTable, and lets statementTime pass.
+func (s script) execute(n *simulatedNode, kind statementKind) *statement {
+	n.process.startConfirmation()
+	started := n.process.startStatement(kind, firstTable, statementTime*9/10)
 	s.advanceClock(statementTime)
 	return started
 }
 
-func (s script) cutOff(nodeNames ...string) {
-	for _, name := range nodeNames {
-		s.findNode(name).cutUntil = time.Now().Add(outageTime)
+func (s script) mustExecute(n *simulatedNode, kind statementKind) {
+	if executed := s.execute(n, kind); !executed.hasSucceeded() {
+		s.fail("%s has failed, although it has a quorum: %v", executed.text, executed.err)
 	}
 }
 
-// commitAndCutOff starts a statement at s2r1, and cuts that node off for duration as soon as it has installed the entry.
-func (s script) commitAndCutOff(kind statementKind, duration time.Duration) {
-	author := s.findNode("s2r1")
-	author.process.startStatement(kind, s.table, 2*outageTime)
-	for version := author.process.catalog.GetState().Version; author.process.catalog.GetState().Version == version; {
+func (s script) requireRefusal(n *simulatedNode, expectedText string) {
+	if executed := s.execute(n, addColumnKind); !executed.isRefused() || !strings.Contains(executed.err.Error(), expectedText) {
+		s.fail("%s was not refused with %q: %v", executed.text, expectedText, executed.err)
+	}
+}
+
+func (s script) stopNodes(nodes ...*simulatedNode) {
+	for _, n := range nodes {
+		s.crashNode(n, outageTime)
+	}
+}
+
+func (s script) restartNodes(nodes ...*simulatedNode) {
+	s.stopNodes(nodes...)
+	for _, n := range nodes {
+		s.advanceClock(time.Microsecond)
+		s.runUnlocked(func() { s.startNode(n) })
+	}
+	s.advanceClock(statementTime)
+}
+
+func (s script) restore(n *simulatedNode, options shard.RestoreOptions) (abandonedDDL string) {
+	s.runUnlocked(func() { abandonedDDL = strings.Join(s.runRestore(n, options).AbandonedDDL, "\n") })
+	return abandonedDDL
+}
+
+func (s script) confirmFirstTable(n *simulatedNode) (table *manifest.Table, err error) {
+	catalog := n.process.catalog
+	s.runUnlocked(func() { table, err = catalog.confirmTable(context.Background(), catalog.ListTables()[0].UUID) })
+	return table, err
+}
+
+// commitAndCutOff starts a statement, and cuts its node off as soon as that has installed the entry.
+func (s script) commitAndCutOff(author *simulatedNode, kind statementKind) {
+	author.process.startStatement(kind, firstTable, outageTime)
+	for earlier := author.process.catalog.GetState(); author.process.catalog.GetState() == earlier && s.failure == ""; {
 		s.advanceClock(time.Microsecond)
 	}
-	author.cutUntil = time.Now().Add(duration)
+	author.process.observeCopy()
+	s.cutOff(outageTime, author)
 }
 
-func (s script) getTableGroup(shardNumber int) *simulatedGroup {
-	return s.getGroup(manifest.GroupID{Table: s.table.uuids[0], Shard: shardNumber})
-}
-
-// The catalog logs an entry, and its reply is lost.
-func runLostReply(s script) {
-	s.afterChange = func(author *simulatedNode) { author.cutUntil = time.Now().Add(statementTime / 2) }
-	s.execute("s2r1", dropPartitionKind)
-}
-
-// Shard 2 is down through several statements, whose nodes crash.
-func runGroupMissesOperations(s script) {
-	s.getTableGroup(2).downUntil = time.Now().Add(2 * outageTime)
-	for _, name := range []string{"s1r1", "s2r1", "s1r2"} {
-		s.execute(name, dropPartitionKind)
-		s.crashNode(s.findNode(name), statementTime/2)
+func runAnyShardDown(s script) {
+	s.start()
+	for shardNumber := 1; shardNumber <= 3; shardNumber++ {
+		s.stopNodes(s.listReplicas(shardNumber)...)
+		if executed := s.execute(s.listReplicas(shardNumber%3 + 1)[0], addColumnKind); s.findEntries(executed) == nil {
+			s.fail("the catalog is not writable without shard %d: %v", shardNumber, executed.err)
+		}
+		s.restartNodes(s.listReplicas(shardNumber)...)
 	}
 }
 
-// Two nodes of the catalog's shard persist a drop as pending, and their disks fill before it is pruned.
-func runPruningIsNotPersisted(s script) {
-	s.getTableGroup(2).downUntil = time.Now().Add(statementTime * 3 / 2)
-	drop := s.execute("s1r1", dropPartitionKind)
-	for _, name := range []string{"s1r2", "s1r3"} {
-		s.findNode(name).fullUntil = time.Now().Add(outageTime)
-	}
-	if s.advanceClock(outageTime / 2); drop.hasSucceeded {
-		s.fail("%s succeeded while two copies have it as pending", drop)
-	}
+func runIsolatedShard(s script) {
+	first, _, _ := s.start()
+	s.cutOff(outageTime, s.listReplicas(3)...)
+	s.execute(first, addColumnKind)
+	s.requireRefusal(s.listReplicas(3)[0], "waiting for s1r1")
 }
 
-func runDropWithoutSecondShard(s script) {
-	s.cutOff("s2r1", "s2r2")
-	s.execute("s1r1", dropTableKind)
-}
-
-// A node with an empty disk learns of the table from its shard while the catalog group is down.
-func runEmptyDisk(s script) {
-	s.getGroup(manifest.CatalogGroup).downUntil = time.Now().Add(outageTime)
-	s.eraseDisk(s.findNode("s2r1"), statementTime)
-}
-
-// A node that has just started receives a confirmation that is older than its copy.
-func runOldConfirmation(s script) {
-	node := s.findNode("s2r1")
-	s.crashNode(node, statementTime)
-	s.getGroup(manifest.CatalogGroup).downUntil = time.Now().Add(outageTime)
-	s.advanceClock(2 * statementTime)
-	latest := s.checkPersistedCopy(node)
-	old := s.decode(s.getGroup(manifest.CatalogGroup).log[0].Puts)
-	s.mutex.Unlock()
-	node.process.catalog.install(old, true)
-	s.mutex.Lock()
-	if current := node.process.catalog.GetState(); current.Version < latest.Version {
-		s.fail("%s has moved from version %x back to %x", node.Name, latest.Version, current.Version)
-	}
-}
-
-// No node can persist a statement before the catalog's journals are lost and all nodes crash.
-func runJournalsLostAfterFullDisks(s script) {
-	for _, n := range s.nodes {
-		n.fullUntil = time.Now().Add(outageTime)
-	}
-	s.execute("s1r1", addColumnKind)
-	s.loseCatalogJournals(s.createRandom(), false)
-	for _, n := range s.nodes {
-		s.crashNode(n, statementTime)
-	}
-}
-
-// Shard 1 loses its catalog while the only nodes that have a statement are down.
-func runJournalsAndCopiesLost(s script) {
-	s.crashNode(s.findNode("s2r3"), outageTime/2)
-	s.execute("s1r1", addColumnKind)
-	s.crashNode(s.findNode("s2r1"), 4*outageTime)
-	s.crashNode(s.findNode("s2r2"), 4*outageTime)
-	s.loseCatalogJournals(s.createRandom(), true)
-	for range 15 {
-		s.advanceClock(statementTime)
-		if p := s.findNode("s1r1").process; p != nil {
-			p.startStatement(createKind, s.addTable(), statementTime)
+func runTwoShardsApart(s script) {
+	s.start()
+	s.cutOff(outageTime, s.listReplicas(2)...)
+	s.execute(s.nodes[0], addColumnKind)
+	for _, n := range []*simulatedNode{s.nodes[3], s.nodes[0]} {
+		s.requireRefusal(n, "was not executed")
+		if _, err := s.confirmFirstTable(n); err != nil {
+			s.fail("shard %d alone does not confirm the catalog: %v", n.Shard, err)
 		}
 	}
 }
 
-// The table's groups have logged an operation that the catalog has lost. A node that has missed it drops a partition.
-func runStatementAfterFork(s script) {
-	s.cutOff("s2r3")
-	s.execute("s1r1", addColumnKind)
-	s.forkCatalog(2)
-	s.findNode("s2r3").cutUntil = time.Now()
-	s.execute("s2r3", dropPartitionKind)
+func runNonVoter(s script) {
+	s.start()
+	last := s.listReplicas(6)[2]
+	s.cutOff(statementTime, last)
+	s.mustExecute(s.listReplicas(6)[0], addColumnKind)
+	s.mustExecute(last, dropPartitionKind)
 }
 
-// The catalog loses the entry of a statement at once, and a later operation overtakes it while its node is cut off.
-func runStatementAcrossFork(s script) {
-	s.afterChange = func(*simulatedNode) { s.forkCatalog(1) }
-	s.commitAndCutOff(dropPartitionKind, outageTime)
-	s.execute("s1r1", addColumnKind)
+func runProposerIsCutOff(s script) {
+	author, other, _ := s.start()
+	s.commitAndCutOff(author, addColumnKind)
+	s.wipeRegistry()
+	s.mustExecute(other, dropPartitionKind)
 }
 
-// Only the issuing node has a statement when the catalog's journals are lost, and it is cut off during the adoption.
-func runNewestCopyMissesAdoption(s script) {
-	s.afterChange = func(*simulatedNode) { s.loseCatalogJournals(s.createRandom(), true) }
-	s.commitAndCutOff(addColumnKind, 3*outageTime)
-	s.advanceClock(4 * outageTime)
+// Only the witness says that the first entry is committed.
+func runProposerDiesBetweenEntries(s script) {
+	author, other, _ := s.start()
+	s.delayRequest = func(source, target *simulatedNode, _ any) time.Duration {
+		if source != author && target == author {
+			return outageTime
+		}
+		return 0
+	}
+	s.commitAndCutOff(author, addColumnKind)
+	author.cutUntil = time.Time{}
+	s.afterProposal = func(*simulatedNode) { s.stopNodes(author) }
+	s.execute(author, addColumnKind)
+	s.advanceClock(3 * statementTime)
+	s.mustExecute(other, dropPartitionKind)
 }
 
-// The catalog group is behind every node, and no statement follows.
-func runIdleAfterFork(s script) {
-	s.execute("s1r1", addColumnKind)
-	s.forkCatalog(2)
-	s.advanceClock(recoveryTimeout / 2)
+// Other nodes commit the entry while its author cannot learn of that.
+func runLostReply(s script) {
+	author, _, _ := s.start()
+	s.afterProposal = func(*simulatedNode) { s.cutOff(5*time.Second, author) }
+	author.process.startStatement(dropPartitionKind, firstTable, outageTime).mustSucceed = true
+	s.advanceClock(outageTime)
+}
+
+// The requests for votes arrive after a wipe, and after another entry has taken the index.
+func runLateVotes(s script) {
+	author, other, _ := s.start()
+	s.afterProposal = func(*simulatedNode) {
+		s.wipeRegistry()
+		s.delayRequest = func(source, target *simulatedNode, request any) time.Duration {
+			switch _, isAccept := request.(*consensus.AcceptRequest); {
+			case source == author && isAccept:
+				return callTimeout * 9 / 10
+			case source == author || target == author:
+				return outageTime
+			}
+			return 0
+		}
+	}
+	s.execute(author, addColumnKind)
+	s.execute(other, dropPartitionKind)
+	s.advanceClock(statementTime)
+}
+
+func runClientDisconnects(s script) {
+	author, _, _ := s.start()
+	abandoned := author.process.startStatement(dropPartitionKind, firstTable, outageTime)
+	s.delayRequest = func(_, _ *simulatedNode, request any) time.Duration {
+		if _, isPrepare := request.(*consensus.PrepareRequest); isPrepare {
+			abandoned.cancel()
+		}
+		return 0
+	}
+	s.advanceClock(outageTime)
+	if s.findEntries(abandoned) != nil {
+		s.fail("%s was committed after its client had disconnected", abandoned.text)
+	}
+}
+
+// Only votes hold the entry, because its author cannot persist it.
+func runPowerLossAndWipe(s script) {
+	author, other, _ := s.start()
+	author.fullUntil = time.Now().Add(time.Second)
+	s.commitAndCutOff(author, addColumnKind)
+	author.cutUntil = time.Time{}
+	s.wipeRegistry()
+	s.restartNodes(s.nodes...)
+	s.mustExecute(other, dropPartitionKind)
+}
+
+func runRestartWithOneNodeDown(s script) {
+	first, second, third := s.start()
+	s.afterProposal = func(*simulatedNode) { s.stopNodes(first, second, third) }
+	s.execute(first, addColumnKind)
+	s.restartNodes(second, third)
+	s.mustExecute(second, createKind)
+}
+
+func runRollbackWithOneNodeDown(s script) {
+	first, second, _ := s.start()
+	s.takeBackups()
+	s.mustExecute(first, dropTableKind)
+	s.stopNodes(first)
+	s.restoreSnapshot(s.snapshot, s.createRandom())
+	s.mustExecute(second, createKind)
+	if len(s.etcd.tables) != 1 {
+		s.fail("the registry has keys of a dropped table")
+	}
+}
+
+// missStatements makes the third node miss statements, after backups of everything. All of shard 1 is then stopped.
+func (s script) missStatements(kinds ...statementKind) (first, second, lagging *simulatedNode) {
+	first, second, lagging = s.start()
+	s.takeBackups()
+	s.stopNodes(lagging)
+	for _, kind := range kinds {
+		s.mustExecute(first, kind)
+	}
+	s.stopNodes(first, second)
+	return first, second, lagging
+}
+
+func runTwoEmptyDisks(s script) {
+	first, second, lagging := s.missStatements(addColumnKind, dropPartitionKind)
+	s.damageDisk(first, emptyDisk, 0)
+	s.damageDisk(second, emptyDisk, 0)
+	s.wipeRegistry()
+	s.restartNodes(first, second, lagging)
+	s.execute(first, dropPartitionKind)
+}
+
+func runTwoOldDisks(s script) {
+	first, second, lagging := s.missStatements(addColumnKind, dropPartitionKind)
+	s.damageDisk(first, oldDisk, 0)
+	s.damageDisk(second, oldDisk, 0)
+	s.restartNodes(first, second, lagging)
+	s.requireRefusal(first, "the registry records entry")
+}
+
+func (s script) removeFile(name string, nodes ...*simulatedNode) {
+	for _, n := range nodes {
+		if err := n.disk.fs.Remove("/" + name); err != nil {
+			s.fail("remove %s of %s: %v", name, n.Name, err)
+		}
+	}
+}
+
+func runTwoLostLogs(s script) {
+	first, second, lagging := s.missStatements(addColumnKind, dropPartitionKind)
+	s.removeFile(logFile, first, second)
+	s.wipeRegistry()
+	s.restartNodes(first, second, lagging)
+	s.requireRefusal(first, "empty disk: s1r1, s1r2")
+}
+
+func runOldDisk(s script, damageRegistry func()) {
+	holder, reverted, lagging := s.missStatements(addColumnKind)
+	s.damageDisk(reverted, oldDisk, 0)
+	damageRegistry()
+	s.restartNodes(reverted, lagging)
+	s.restore(lagging, shard.RestoreOptions{AssumeLost: []string{holder.Name}})
+	s.execute(lagging, dropPartitionKind)
+}
+
+// With an untouched witness, --assume-lost suffices.
+func runEmptyDisk(s script) {
+	lost, erased, survivor := s.start()
+	s.stopNodes(lost)
+	s.damageDisk(erased, emptyDisk, time.Millisecond)
+	s.advanceClock(statementTime)
+	s.requireRefusal(survivor, "waiting for s1r1")
+	s.restore(survivor, shard.RestoreOptions{AssumeLost: []string{lost.Name}})
+	s.mustExecute(erased, addColumnKind)
+}
+
+func runEmptyDirectories(s script) {
+	first, _, _ := s.start()
+	s.takeBackups()
+	for _, state := range []diskState{emptyDisk, oldDisk} {
+		for _, n := range s.nodes {
+			s.damageDisk(n, state, time.Millisecond)
+		}
+		s.advanceClock(statementTime)
+		if state == emptyDisk {
+			s.requireRefusal(first, "the registry records")
+		}
+	}
+}
+
+func runCatalogFilesLost(s script) {
+	first, _, _ := s.start()
+	s.stopNodes(s.nodes...)
+	s.removeFile(logFile, s.nodes...)
+	s.wipeRegistry()
+	s.restartNodes(s.nodes...)
+	s.requireRefusal(first, "has files of tables")
+}
+
+func runHolderReturns(s script) {
+	holder, erased, lagging := s.missStatements(addColumnKind, dropPartitionKind)
+	s.damageDisk(erased, emptyDisk, 0)
+	s.wipeRegistry()
+	s.restartNodes(erased, lagging)
+	for _, isDryRun := range []bool{true, false} {
+		if text := s.restore(erased, shard.RestoreOptions{AbandonDDL: true, DryRun: isDryRun}); !strings.Contains(text, "that only s1r1") {
+			s.fail("the restore does not say that it gives up the DDL of s1r1: %q", text)
+		}
+	}
+	s.mustExecute(lagging, createKind)
+	s.mustExecute(lagging, addColumnKind)
+	s.restartNodes(holder)
+	s.requireRefusal(lagging, "another history is on s1r1")
+	s.requireRefusal(holder, "has diverged")
+	catalog := lagging.process.catalog
+	s.runUnlocked(func() {
+		table, err := catalog.confirmTable(context.Background(), catalog.ListTables()[1].UUID)
+		defer s.lock()()
+		if err != nil || !table.IsTTLSuspended {
+			s.fail("a new table expires rows during a divergence, or is not confirmed: %v", err)
+		}
+	})
+	for _, n := range []*simulatedNode{lagging, holder} {
+		if text := s.restore(n, shard.RestoreOptions{AbandonDDL: true, DryRun: n == lagging}); !strings.Contains(text, "ADD COLUMN c1_") {
+			s.fail("the restore does not list the DDL of s1r1: %q", text)
+		}
+	}
+	names, _ := holder.disk.fs.List("/")
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, logFile+".abandoned") }) {
+		s.fail("the diverged copy was not kept: %v", names)
+	}
+}
+
+// The old voters are cut off before they receive the entry that adds the new ones.
+func runNewVoters(s script) {
+	first, _, _ := s.start()
+	s.delayRequest = func(source, target *simulatedNode, request any) time.Duration {
+		accept, isAccept := request.(*consensus.AcceptRequest)
+		_, isFetch := request.(*fetchRequest)
+		_, isReport := request.(*struct{})
+		if isAccept && accept.Vote.Entry != nil && target.Shard == 1 || (isFetch || isReport) && source.Shard == 1 && target.Shard > 1 {
+			return outageTime
+		}
+		return 0
+	}
+	s.addShards(time.Millisecond)
+	s.advanceClock(outageTime / 2)
+	first.process.startConfirmation()
+	s.advanceClock(statementTime)
+}
+
+func runDropWithoutLastShard(s script) {
+	first, _, _ := s.start()
+	s.cutOff(outageTime, s.listReplicas(3)[:2]...)
+	s.execute(first, dropTableKind)
+}
+
+func runCreatorDies(s script) {
+	author, other, _ := s.start()
+	s.stopNodes(s.listReplicas(3)...)
+	s.commitAndCutOff(author, createKind)
+	s.advanceClock(outageTime / 2)
+	if tables := other.process.catalog.GetState().ListTables(); len(tables) != 2 || !slices.Equal(tables[1].UnstartedShards, []int{3}) {
+		s.fail("a started group is not recorded")
+	}
+}
+
+// writeLegacyCatalogs gives each node a catalog of format 1, with a database that is named after its version.
+func (s script) writeLegacyCatalogs(versions ...int) {
+	for index, version := range versions {
+		records := ddl.LegacyRecords{"version": fmt.Append(nil, version), "database/d": fmt.Appendf(nil, `{"name":"d%d"}`, version)}
+		if err := durable.WriteFile(s.nodes[index].disk.fs, "/"+legacyFile, manifest.EncodeValue(records)); err != nil {
+			s.fail("write the catalog of format 1: %v", err)
+		}
+	}
+}
+
+// Every node crashes at some file operation of the migration.
+func runMigration(s script) {
+	s.writeLegacyCatalogs(5, 6, 6, 6, 7, 5)
+	s.runUnlocked(s.startNodes)
+	for _, n := range s.nodes {
+		n.process.crashCountdown = 1 + s.createRandom(n.Name).IntN(24)
+	}
+	s.advanceClock(3 * outageTime)
+	for _, n := range s.nodes {
+		if _, err := n.disk.fs.Stat("/" + legacyFile); err == nil || n.process == nil || n.process.catalog.GetState().FindDatabase("d7") == nil {
+			s.fail("%s has not migrated to the newest copy", n.Name)
+		}
+	}
+}
+
+func runMigrationWithoutNewestCopy(s script) {
+	s.writeLegacyCatalogs(6, 6, 7)
+	s.restartNodes(s.nodes[:2]...)
+	s.advanceClock(migrationTimeout)
+	s.mustExecute(s.nodes[0], createKind)
+	s.restartNodes(s.nodes[2])
+	s.requireRefusal(s.nodes[0], "another history is on s1r3")
 }

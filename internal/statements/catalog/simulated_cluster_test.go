@@ -1,5 +1,3 @@
-//go:build pending_port
-
 package catalog
 
 import (
@@ -37,66 +35,77 @@ var (
 // nanosecond resolution, so that its effect has an instant to itself, and the latency is a hash of the seed, the time
 // and the call, not the next value of a shared generator.
 //
-// A replicated group is a linearizable log here, which is what test/simulation establishes for the real one.
+// A group is here only the highest version that its replicas were given. test/simulation covers the real one.
 type simulatedCluster struct {
 	seed      uint64
-	topology  *topology.Topology
 	startedAt time.Time
 	ctx       context.Context // Ends with the schedule.
 	tasks     sync.WaitGroup
 
-	mutex  sync.Mutex // Guards everything below, and the fields of the nodes.
-	nodes  []*simulatedNode
-	groups map[manifest.GroupID]*simulatedGroup
+	mutex          sync.Mutex // Guards everything below, and the fields of the nodes.
+	nodes          []*simulatedNode
+	topology       *topology.Topology // The cluster file of the processes that start from now on.
+	groupVersions  map[manifest.GroupID]uint64
+	etcd, snapshot simulatedEtcd
 	// The share of messages that are lost, and of those that are slow.
 	lossRate, slowRate float64
-	afterChange        func(author *simulatedNode) // Runs once, when a group next logs a change.
+	// delayRequest, if set, returns a further latency for a request to another node.
+	delayRequest  func(source, target *simulatedNode, request any) time.Duration
+	afterProposal func(author *simulatedNode) // Runs once, when the witness is next replaced.
 	oracle
 }
+
+// simulatedDisk is what a node keeps.
+type simulatedDisk struct {
+	fs     *vfs.MemFS
+	tables map[string]bool // The UUIDs of its replicas.
+}
+
+func newSimulatedDisk() simulatedDisk { return simulatedDisk{vfs.NewCrashableMem(), map[string]bool{}} }
+
+// clone returns what a power loss leaves of the disk.
+func (d simulatedDisk) clone() simulatedDisk {
+	return simulatedDisk{d.fs.CrashClone(vfs.CrashCloneCfg{}), maps.Clone(d.tables)}
+}
+
+// diskState says what a disk can have lost since a process on it was last verified.
+type diskState int
+
+const (
+	emptyDisk diskState = iota
+	oldDisk
+	intactDisk
+)
 
 // simulatedNode is a machine and its disk.
 type simulatedNode struct {
 	topology.Node
-	fs        *vfs.MemFS
-	journals  map[string]shard.Records // What its replica of each group has applied, by table UUID.
-	process   *simulatedProcess        // Nil while the node is down.
+	disk      simulatedDisk
+	diskState diskState
+	backup    simulatedDisk
+	// removedReplicas holds the UUIDs of the tables whose replicas the node has removed.
+	removedReplicas map[string]bool
+	process         *simulatedProcess // Nil while the node is down.
+	// Until cutUntil, the node reaches only those on its side.
 	cutUntil  time.Time
+	side      int
 	fullUntil time.Time // Of the disk.
 }
 
-// simulatedProcess is one run of a node. It implements environment, Host and Groups.
+// simulatedProcess is one run of a node. It implements Host, Groups and Registry.
 type simulatedProcess struct {
 	*simulatedCluster
-	node      *simulatedNode
-	catalog   *Catalog // Nil while it loads.
-	running   map[string]replica.StartOptions
-	changed   chan struct{} // Closed when the replica of the catalog group changes.
-	failedAt  map[string]time.Time
-	uuidCount atomic.Uint64
-	// hasReplayedCatalog is false at the instant of the start, at which all goroutines of the catalog begin to run.
-	hasReplayedCatalog bool
+	node         *simulatedNode
+	catalog      *Catalog // Nil while it loads.
+	startTime    time.Time
+	running      map[string]replica.StartOptions
+	failedAt     map[string]time.Time
+	uuidCount    atomic.Uint64
+	observedCopy *localCopy // The last one that the oracle has checked.
 	// crashCountdown, if positive, is the number of the file or group operation before which the process crashes.
 	crashCountdown int
 	ctx            context.Context // Ends with the crash.
 	cancel         context.CancelFunc
-}
-
-type simulatedGroup struct {
-	log       []manifest.Change
-	state     *manifest.Manifest
-	isStarted bool
-	downUntil time.Time
-}
-
-func (g *simulatedGroup) apply(change manifest.Change) {
-	entry := &manifest.Entry{Change: &change}
-	entry.AssignPosition(g.state.Head, 1)
-	g.state.Apply(entry)
-	g.log = append(g.log, change)
-}
-
-func (g *simulatedGroup) getRecords() shard.Records {
-	return shard.Records{Version: g.state.Version, Values: g.state.Records}
 }
 
 func (c *simulatedCluster) lock() (unlock func()) {
@@ -117,13 +126,6 @@ func (c *simulatedCluster) getLatency(random *rand.Rand) time.Duration {
 	return time.Microsecond + generateDuration(random, limit)
 }
 
-func (c *simulatedCluster) getGroup(id manifest.GroupID) *simulatedGroup {
-	if c.groups[id] == nil {
-		c.groups[id] = &simulatedGroup{state: manifest.New()}
-	}
-	return c.groups[id]
-}
-
 func (c *simulatedCluster) listReplicas(shardNumber int) []*simulatedNode {
 	return c.nodes[(shardNumber-1)*topology.ReplicaCount:][:topology.ReplicaCount]
 }
@@ -135,34 +137,35 @@ func (c *simulatedCluster) findNode(name string) *simulatedNode {
 // startNode starts a process unless the node has one. The caller does not hold the mutex.
 func (c *simulatedCluster) startNode(n *simulatedNode) {
 	unlock := c.lock()
-	if n.process != nil || c.ctx.Err() != nil {
+	if n.process != nil || c.ctx.Err() != nil || n.Shard > len(c.topology.Shards) {
 		unlock()
 		return
 	}
 	p := &simulatedProcess{
-		simulatedCluster: c, node: n, running: map[string]replica.StartOptions{}, changed: make(chan struct{}), failedAt: map[string]time.Time{},
+		simulatedCluster: c, node: n, running: map[string]replica.StartOptions{}, startTime: time.Now(), failedAt: map[string]time.Time{},
 	}
 	p.ctx, p.cancel = context.WithCancel(c.ctx)
 	n.process = p
 	c.log("%s starts", n.Name)
-	for uuid := range n.journals {
+	for uuid := range n.disk.tables {
 		p.running[uuid] = replica.StartOptions{}
-		c.replicate(n, uuid)
 	}
-	fs := errorfs.Wrap(n.fs, errorfs.InjectorFunc(p.injectFileFault))
+	config := Config{
+		Topology: c.topology, NodeName: n.Name, FS: errorfs.Wrap(n.disk.fs, errorfs.InjectorFunc(p.injectFileFault)), Directory: "/",
+		Host: p, Shards: p, Registry: p, Logger: slog.New(slog.DiscardHandler),
+	}
 	unlock()
-	catalog, err := load(Config{Topology: c.topology, NodeName: n.Name, FS: fs, Directory: "/", Host: p, Shards: p, Logger: slog.New(slog.DiscardHandler)}, p)
+	catalog, err := load(config, p.newEnvironment())
 	defer c.lock()()
 	if err != nil {
 		c.fail("%s does not start: %v", n.Name, err)
 		return
 	}
 	p.catalog = catalog
-	catalog.startFollowing()
-	c.tasks.Go(func() {
-		<-p.ctx.Done()
-		catalog.Close()
-	})
+	context.AfterFunc(p.ctx, catalog.cancel)
+	for index, task := range catalog.listBackgroundTasks() {
+		c.runAfter(1+generateDuration(c.createRandom(n.Name, index), time.Millisecond), task)
+	}
 }
 
 // crashNode ends the process with a power loss. The node starts again after downtime.
@@ -171,9 +174,10 @@ func (c *simulatedCluster) crashNode(n *simulatedNode, downtime time.Duration) {
 		return
 	}
 	c.log("%s crashes for %s", n.Name, downtime)
+	n.process.observeCopy()
 	n.process.cancel()
-	n.process, n.fs = nil, n.fs.CrashClone(vfs.CrashCloneCfg{})
-	c.checkPersistedCopy(n)
+	n.process, n.disk = nil, n.disk.clone()
+	downtime += generateDuration(c.createRandom(n.Name), time.Millisecond)
 	c.runAfter(downtime, func() { c.startNode(n) })
 }
 
@@ -188,7 +192,7 @@ func (c *simulatedCluster) runAfter(delay time.Duration, run func()) {
 // checkAlive fails once the process has crashed, which this operation can cause.
 func (p *simulatedProcess) checkAlive() error {
 	if p.crashCountdown--; p.crashCountdown == 0 && p.node.process == p {
-		p.note("crash during an installation")
+		p.recordCoverage("crash during an installation")
 		p.crashNode(p.node, generateFaultDuration(p.createRandom(p.node.Name)))
 	}
 	if p.node.process != p {
@@ -199,34 +203,11 @@ func (p *simulatedProcess) checkAlive() error {
 
 func (p *simulatedProcess) injectFileFault(operation errorfs.Op) error {
 	defer p.lock()()
-	if operation.Kind == errorfs.OpFileWrite && time.Now().Before(p.node.fullUntil) {
-		p.note("full disk")
+	if (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) && time.Now().Before(p.node.fullUntil) {
+		p.recordCoverage("full disk")
 		return errors.New("no space left on device")
 	}
 	return p.checkAlive()
-}
-
-// replicate brings the replica of n up to date, after a delay.
-func (c *simulatedCluster) replicate(n *simulatedNode, uuid string) {
-	p := n.process
-	c.runAfter(c.getLatency(c.createRandom(n.Name, uuid)), func() {
-		defer c.lock()()
-		if _, hasJournal := n.journals[uuid]; !hasJournal || p == nil || n.process != p {
-			return
-		}
-		if time.Now().Before(n.cutUntil) {
-			c.runAfter(time.Until(n.cutUntil)+c.getLatency(c.createRandom(n.Name, uuid)), func() {
-				defer c.lock()()
-				c.replicate(n, uuid)
-			})
-		} else {
-			n.journals[uuid] = c.getGroup(manifest.GroupID{Table: uuid, Shard: n.Shard}).getRecords()
-		}
-		if uuid == manifest.CatalogUUID {
-			close(p.changed)
-			p.changed, p.hasReplayedCatalog = make(chan struct{}), true
-		}
-	})
 }
 
 func (p *simulatedProcess) StartGroup(uuid string, options replica.StartOptions) error {
@@ -234,12 +215,8 @@ func (p *simulatedProcess) StartGroup(uuid string, options replica.StartOptions)
 	if err := p.checkAlive(); err != nil {
 		return err
 	}
-	if _, hasJournal := p.node.journals[uuid]; !hasJournal {
-		p.observeNewReplica(p.node, uuid, options)
-		p.node.journals[uuid] = shard.Records{}
-		p.replicate(p.node, uuid)
-	}
-	p.running[uuid] = options
+	p.checkStartOptions(uuid, options)
+	p.running[uuid], p.node.disk.tables[uuid] = options, true
 	return nil
 }
 
@@ -248,9 +225,10 @@ func (p *simulatedProcess) RemoveGroup(uuid string) error {
 	if err := p.checkAlive(); err != nil {
 		return err
 	}
-	p.observeRemoval(p.node, uuid)
+	p.removedTables[uuid], p.node.removedReplicas[uuid] = true, true
 	delete(p.running, uuid)
-	delete(p.node.journals, uuid)
+	delete(p.node.disk.tables, uuid)
+	delete(p.etcd.tables, uuid)
 	return nil
 }
 
@@ -259,166 +237,34 @@ func (p *simulatedProcess) ListGroups() []string {
 	return slices.Sorted(maps.Keys(p.running))
 }
 
-func (p *simulatedProcess) GetRecords(uuid string) (shard.Records, <-chan struct{}, error) {
+func (p *simulatedProcess) HasTableFiles() (bool, error) {
 	defer p.lock()()
-	if _, isRunning := p.running[uuid]; !isRunning || p.node.process != p {
-		return shard.Records{}, nil, errCrashed
-	}
-	if uuid == manifest.CatalogUUID && !p.hasReplayedCatalog {
-		return shard.Records{}, p.changed, nil
-	}
-	return p.node.journals[uuid], p.changed, nil
+	return len(p.node.disk.tables) > 0, nil
 }
 
-func (p *simulatedProcess) generateJitter(limit time.Duration) time.Duration {
-	return generateDuration(p.createRandom(p.node.Name), limit)
-}
+func (*simulatedProcess) SetCatalog(replica.ConfirmTable) {}
+func (*simulatedProcess) RemoveLegacyCatalogGroup() error { return nil }
+func (*simulatedProcess) SaveRestore(shard.RestoreReport) {}
 
-// generateUUID can count its calls, because a process plans one entry at a time.
-func (p *simulatedProcess) generateUUID() string {
-	return fmt.Sprintf("%08x-0000-4000-8000-000000000000", p.createRandom(p.node.Name, p.uuidCount.Add(1)).Uint32())
-}
-
-func (p *simulatedProcess) IsSuspected(nodeName string) bool {
-	defer p.lock()()
-	return time.Since(p.failedAt[nodeName]) < 3*time.Second
-}
-
-// callRemote runs handle after a latency, even if the caller has timed out or crashed by then. The request or the reply
-// can be lost, which the caller learns from an error or from the end of ctx.
-func callRemote[T any](ctx context.Context, p *simulatedProcess, description string, handle func() (T, error)) (T, error) {
-	type reply struct {
-		value T
-		err   error
-	}
-	replies := make(chan reply, 1)
-	unlock := p.lock()
-	deadline, _ := ctx.Deadline()
-	random := p.createRandom(p.node.Name, description, deadline.UnixNano())
-	isRequestLost, isReplyLost, isUnresponsive := random.Float64() < p.lossRate, random.Float64() < p.lossRate, random.IntN(2) == 0
-	requestLatency, replyLatency := p.getLatency(random), p.getLatency(random)
-	if p.node.process == p && ctx.Err() == nil {
-		p.callDigest += random.Uint64()
-		p.runAfter(requestLatency, func() {
-			result := reply{err: errUnreachable}
-			if !isRequestLost {
-				result.value, result.err = handle()
-			}
-			unlock := p.lock()
-			if isReplyLost || time.Now().Before(p.node.cutUntil) {
-				result = reply{err: errUnreachable}
-			}
-			unlock()
-			if (!isUnresponsive || !isRequestLost && !isReplyLost) && wait.Sleep(p.simulatedCluster.ctx, replyLatency) {
-				replies <- result
-			}
-		})
-	}
-	unlock()
-	select {
-	case result := <-replies:
-		return result.value, result.err
-	case <-ctx.Done():
-		time.Sleep(1 + requestLatency%time.Millisecond) // A timeout can coincide with a timer of the same process.
-		return *new(T), ctx.Err()
-	}
-}
-
-func (p *simulatedProcess) canReach(target *simulatedNode) bool {
-	now := time.Now()
-	return target.process != nil && (target == p.node || !now.Before(target.cutUntil) && !now.Before(p.node.cutUntil))
-}
-
-func callNode[T any](ctx context.Context, p *simulatedProcess, nodeName string, request any, handle func(context.Context, *Catalog) (T, error)) (T, error) {
-	deadline, _ := ctx.Deadline()
-	result, err := callRemote(ctx, p, fmt.Sprint(nodeName, request), func() (result T, err error) {
-		unlock := p.lock()
-		node := p.findNode(nodeName)
-		target, isReachable := node.process, p.canReach(node)
-		unlock()
-		if !isReachable {
-			return result, errUnreachable
-		}
-		handlerContext, cancel := context.WithDeadline(target.ctx, deadline)
-		defer cancel()
-		if result, err = handle(handlerContext, target.catalog); target.ctx.Err() != nil {
-			err = errUnreachable
-		}
-		return result, err
-	})
-	if err != nil {
+// ReadRecords needs two replicas that run the group. For its first start they must know it to be new, or else be three.
+func (p *simulatedProcess) ReadRecords(ctx context.Context, id manifest.GroupID, knownVersion uint64) (shard.Records, error) {
+	return callRemote(ctx, p, fmt.Sprint(id, knownVersion), 0, func() (shard.Records, error) {
 		defer p.lock()()
-		p.failedAt[nodeName] = time.Now()
-	}
-	return result, err
-}
-
-func (p *simulatedProcess) fetch(ctx context.Context, nodeName string, request *fetchRequest) (*delta, error) {
-	return callNode(ctx, p, nodeName, request, func(ctx context.Context, target *Catalog) (*delta, error) { return target.handleFetch(ctx, request) })
-}
-
-func (p *simulatedProcess) notify(ctx context.Context, nodeName string, request *notifyRequest) error {
-	_, err := callNode(ctx, p, nodeName, request, func(ctx context.Context, target *Catalog) (*struct{}, error) {
-		return target.handleNotify(ctx, request)
-	})
-	return err
-}
-
-// reachGroup returns the group if p can reach two replicas that run it. A group first starts as replication.Decide allows.
-func (p *simulatedProcess) reachGroup(id manifest.GroupID) (*simulatedGroup, error) {
-	group, runningCount, newCount, mayStartEmpty := p.getGroup(id), 0, 0, false
-	for _, n := range p.listReplicas(id.Shard) {
-		if !p.canReach(n) {
-			continue
-		}
-		if options, isRunning := n.process.running[id.Table]; isRunning {
-			runningCount, mayStartEmpty = runningCount+1, mayStartEmpty || options.MayStartEmpty || options.IsNew
+		version, runningCount, newCount := p.groupVersions[id], 0, 0
+		for _, n := range p.listReplicas(id.Shard) {
+			if !p.canReach(n) || n.process.running[id.Table].Table == nil {
+				continue
+			}
+			options := n.process.running[id.Table]
+			version, runningCount = max(version, options.Table.Version), runningCount+1
 			if options.IsNew {
 				newCount++
 			}
 		}
-	}
-	group.isStarted = group.isStarted || newCount >= 2 || runningCount == topology.ReplicaCount && mayStartEmpty
-	if !group.isStarted || runningCount < 2 || time.Now().Before(group.downUntil) {
-		return nil, errcode.New(errcode.TableIsReadOnly, "%s has no leader", id)
-	}
-	return group, nil
-}
-
-func (p *simulatedProcess) ApplyChange(ctx context.Context, id manifest.GroupID, change manifest.Change) (bool, error) {
-	return callRemote(ctx, p, fmt.Sprint(id, change.PreviousVersion, change.Version), func() (bool, error) {
-		defer p.lock()()
-		group, err := p.reachGroup(id)
-		if err != nil || group.state.Version != change.PreviousVersion {
-			return false, err
+		if runningCount < 2 || p.groupVersions[id] == 0 && newCount < 2 && runningCount < topology.ReplicaCount {
+			return shard.Records{}, errcode.New(errcode.TableIsReadOnly, "%s has no leader", id)
 		}
-		if ctx.Err() != nil {
-			p.note("late change")
-		}
-		group.apply(change)
-		p.observeChange(p.node, id, group)
-		for _, n := range p.listReplicas(id.Shard) {
-			p.replicate(n, id.Table)
-		}
-		if trigger := p.afterChange; trigger != nil {
-			p.afterChange = nil
-			trigger(p.node)
-		}
-		return true, nil
-	})
-}
-
-func (p *simulatedProcess) ReadRecords(ctx context.Context, id manifest.GroupID, knownVersion uint64) (shard.Records, error) {
-	return callRemote(ctx, p, fmt.Sprint(id, knownVersion), func() (shard.Records, error) {
-		defer p.lock()()
-		group, err := p.reachGroup(id)
-		if err != nil {
-			return shard.Records{}, err
-		}
-		records := group.getRecords()
-		if records.Version == knownVersion {
-			records.Values = nil
-		}
-		return records, nil
+		p.groupVersions[id], p.etcd.tables[id.Table] = version, true
+		return shard.Records{Version: version}, nil
 	})
 }

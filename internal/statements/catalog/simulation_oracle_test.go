@@ -1,26 +1,156 @@
-//go:build pending_port
-
 package catalog
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
+
+// oracle records every entry that any node has installed, and judges the nodes and the statements by them.
+//
+// The entries form a tree. A branch is a forced or first entry with its descendants up to the next forced ones. Every rule
+// holds without exception within a branch, and only --abandon-ddl may create a second one.
+type oracle struct {
+	profile    profile
+	trace      []string
+	failure    string
+	coverage   map[string]int
+	callDigest uint64
+
+	mayForce bool
+	entries  map[consensus.Head]*installedEntry
+	// successors holds the entry that follows each head without being forced.
+	successors map[consensus.Head]consensus.Head
+	// lastIndexes holds the highest installed index of each branch.
+	lastIndexes   map[consensus.Head]uint64
+	startTimes    map[manifest.GroupID]time.Time // When a node first installed the record that the group has started.
+	removedTables map[string]bool
+	statements    []*statement
+}
+
+type installedEntry struct {
+	*consensus.Entry
+	change *ddl.Change
+	branch consensus.Head
+}
+
+func newOracle(faults profile) oracle {
+	return oracle{
+		profile: faults, coverage: map[string]int{}, entries: map[consensus.Head]*installedEntry{},
+		successors: map[consensus.Head]consensus.Head{}, lastIndexes: map[consensus.Head]uint64{},
+		startTimes: map[manifest.GroupID]time.Time{}, removedTables: map[string]bool{},
+	}
+}
+
+func (c *simulatedCluster) log(format string, arguments ...any) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.trace = append(c.trace, fmt.Sprintf("%013.9f ", time.Since(c.startedAt).Seconds())+fmt.Sprintf(format, arguments...))
+}
+
+func (c *simulatedCluster) fail(format string, arguments ...any) {
+	if c.failure == "" {
+		c.failure = fmt.Sprintf(format, arguments...)
+		c.log("VIOLATION: %s", c.failure)
+	}
+}
+
+func (o *oracle) recordCoverage(occurrence string) { o.coverage[occurrence]++ }
+
+// observeCopy runs before a process sends or answers anything.
+func (p *simulatedProcess) observeCopy() {
+	if p.catalog == nil || p.node.process != p {
+		return
+	}
+	local := p.catalog.current.Load()
+	if p.catalog.acceptor.Load().IsVerified || !p.catalog.isCandidate() && len(local.history) > 0 {
+		p.node.diskState = intactDisk
+	}
+	if local == p.observedCopy {
+		return
+	}
+	if previous := p.observedCopy; previous != nil && !local.history.Contains(previous.history.GetHead()) {
+		p.recordCoverage("adoption")
+		if !p.mayForce {
+			p.fail("%s has moved from entry %s to %s, which is no descendant", p.node.Name, previous.history.GetHead(), local.history.GetHead())
+		}
+	}
+	p.observedCopy = local
+	for _, entry := range local.history {
+		if p.entries[entry.Head] == nil {
+			p.recordEntry(entry)
+		}
+	}
+}
+
+func (p *simulatedProcess) recordEntry(entry *consensus.Entry) {
+	change, err := ddl.DecodeChange(entry.Change)
+	if err != nil {
+		panic(err)
+	}
+	p.log("%s has installed entry %s: %s", p.node.Name, entry.Head, change.Summary)
+	installed, parent := &installedEntry{Entry: entry, change: change, branch: entry.Head}, p.entries[entry.Parent]
+	if entry.Generation > entry.Parent.Generation {
+		p.recordCoverage("forced generation")
+		if !p.mayForce {
+			p.fail("entry %s is forced without --abandon-ddl", entry.Head)
+		}
+	} else {
+		if sibling, exists := p.successors[entry.Parent]; exists {
+			p.fail("the catalog has forked at index %d: %q and %q", entry.Head.Index, p.entries[sibling].change.Summary, change.Summary)
+		}
+		p.successors[entry.Parent] = entry.Head
+		if parent != nil {
+			installed.branch = parent.branch
+		}
+	}
+	if parent != nil && !slices.Equal(parent.Voters, entry.Voters) {
+		p.recordCoverage("change of voters")
+	}
+	p.entries[entry.Head], p.lastIndexes[installed.branch] = installed, entry.Head.Index
+	for uuid, shards := range change.StartedShards {
+		for _, shardNumber := range shards {
+			p.startTimes[manifest.GroupID{Table: uuid, Shard: shardNumber}] = time.Now()
+		}
+	}
+}
+
+func (p *simulatedProcess) checkStartOptions(tableUUID string, options replica.StartOptions) {
+	startTime, isStarted := p.startTimes[manifest.GroupID{Table: tableUUID, Shard: p.node.Shard}]
+	if options.IsNew && isStarted && startTime.Before(p.startTime) && len(p.lastIndexes) == 1 {
+		p.fail("%s starts the group of %s as new, although it took inserts before the process started", p.node.Name, tableUUID)
+	}
+}
+
+// startConfirmation checks that a confirmation has every entry of its branch that any node had installed before it began.
+func (p *simulatedProcess) startConfirmation() {
+	expectedIndexes := maps.Clone(p.lastIndexes)
+	p.tasks.Go(func() {
+		result, err := p.catalog.confirmWithRetries(p.ctx)
+		defer p.lock()()
+		if err != nil || p.ctx.Err() != nil {
+			return
+		}
+		p.observeCopy()
+		p.recordCoverage("confirmation")
+		if expected := expectedIndexes[p.entries[result.Head].branch]; result.Head.Index < expected {
+			p.fail("%s has confirmed the stale entry %s, expected index %d", p.node.Name, result.Head, expected)
+		}
+	})
+}
 
 type statementKind int
 
@@ -31,307 +161,219 @@ const (
 	dropTableKind
 )
 
-// statement is one DDL statement of a client. No two add the same column or drop the same partition.
 type statement struct {
-	kind  statementKind
-	table *tableHistory
-	name  string // Of the column or the partition.
-
-	isRunning, mustSucceed, hasSucceeded, isRefused bool
+	kind statementKind
+	text string
+	// summaryPrefix identifies its entries. Only two drops of one table share it.
+	summaryPrefix string
+	cancel        context.CancelFunc
+	mustSucceed   bool
+	isDone        bool
+	err           error // errCrashed if no answer was sent.
 }
 
-func (s *statement) String() string {
-	return [...]string{
-		createKind:        "CREATE TABLE " + s.table.name + " (p UInt32) PARTITION BY p ORDER BY p",
-		addColumnKind:     "ALTER TABLE " + s.table.name + " ADD COLUMN " + s.name + " UInt8",
-		dropPartitionKind: "ALTER TABLE " + s.table.name + " DROP PARTITION ID '" + s.name + "'",
-		dropTableKind:     "DROP TABLE " + s.table.name,
-	}[s.kind]
+func (s *statement) hasSucceeded() bool { return s.isDone && s.err == nil }
+
+// isRefused reports whether the answer says that the statement has no effect.
+func (s *statement) isRefused() bool {
+	return s.err != nil && errcode.GetHTTPStatus(s.err) != http.StatusConflict && !errors.Is(s.err, errCrashed)
 }
 
-// isIn reports whether change, an entry of one of the table's groups, shows the effect of s.
-func (s *statement) isIn(change manifest.Change) bool {
-	return s.kind == createKind || s.kind == dropPartitionKind && change.Partition == s.name ||
-		s.kind == addColumnKind && bytes.Contains(change.Puts[manifest.SchemaRecord], []byte(`"`+s.name+`"`))
-}
-
-// tableHistory is what the clients have done with one table name, which is never reused.
-type tableHistory struct {
-	name                  string
-	uuids                 []string // More than one only if the catalog lost the entry of a running CREATE TABLE.
-	isCreated, isDropSent bool
-	erasedNodes           []string // Their replica of the table was erased.
-}
-
-// oracle holds the history of a schedule. Its methods on simulatedCluster need the mutex.
-type oracle struct {
-	profile           profile
-	failure           string // The first violation.
-	trace             []string
-	callDigest        uint64 // Depends on the time and content of every remote call.
-	coverage          map[string]int
-	tables            []*tableHistory
-	statements        []*statement
-	persistedVersions map[string]uint64 // By node name.
-}
-
-func newOracle(faults profile) oracle {
-	return oracle{profile: faults, coverage: map[string]int{}, persistedVersions: map[string]uint64{}}
-}
-
-func (c *simulatedCluster) log(format string, arguments ...any) {
-	if c.ctx.Err() == nil {
-		c.trace = append(c.trace, fmt.Sprintf("%013.9f ", time.Since(c.startedAt).Seconds())+fmt.Sprintf(format, arguments...))
+func newStatement(kind statementKind, tableName string, number int) *statement {
+	s := &statement{kind: kind}
+	switch kind {
+	case createKind:
+		s.text = fmt.Sprintf("CREATE TABLE t%d (a UInt32, t DateTime) PARTITION BY a ORDER BY a TTL t + INTERVAL 1 DAY", number)
+		s.summaryPrefix = fmt.Sprintf("CREATE TABLE default.t%d ", number)
+	case addColumnKind:
+		s.summaryPrefix = fmt.Sprintf("ALTER TABLE default.%s ADD COLUMN c%d_", tableName, number)
+		s.text = s.summaryPrefix + " UInt8"
+	case dropPartitionKind:
+		s.summaryPrefix = fmt.Sprintf("ALTER TABLE default.%s DROP PARTITION ID '%d'", tableName, number)
+		s.text = s.summaryPrefix
+	case dropTableKind:
+		s.text = "DROP TABLE default." + tableName
+		s.summaryPrefix = s.text + ";"
 	}
+	return s
 }
 
-func (c *simulatedCluster) note(occurrence string) { c.coverage[occurrence]++ }
-
-func (c *simulatedCluster) fail(format string, arguments ...any) {
-	if c.failure == "" {
-		c.failure = fmt.Sprintf(format, arguments...)
-		c.log("violation: %s", c.failure)
-	}
-}
-
-func (c *simulatedCluster) addTable() *tableHistory {
-	c.tables = append(c.tables, &tableHistory{name: fmt.Sprint("t", len(c.tables))})
-	return c.tables[len(c.tables)-1]
-}
-
-func (c *simulatedCluster) findTable(uuid string) *tableHistory {
-	for _, table := range c.tables {
-		if slices.Contains(table.uuids, uuid) {
-			return table
-		}
-	}
-	return &tableHistory{}
-}
-
-func (c *simulatedCluster) decode(records ddl.Records) *ddl.State {
-	state, err := ddl.Decode(records, nil)
+func (p *simulatedProcess) startStatement(kind statementKind, tableName string, timeout time.Duration) *statement {
+	s := newStatement(kind, tableName, len(p.statements))
+	p.statements = append(p.statements, s)
+	parsed, err := sql.Parse(s.text)
 	if err != nil {
 		panic(err)
 	}
-	return state
-}
-
-func (c *simulatedCluster) getGroupCatalog() *ddl.State {
-	return c.decode(c.getGroup(manifest.CatalogGroup).state.Records)
-}
-
-// startStatement sends a statement to p. The client gives up after timeout.
-func (p *simulatedProcess) startStatement(kind statementKind, table *tableHistory, timeout time.Duration) *statement {
-	s := &statement{kind: kind, table: table, name: fmt.Sprint("n", len(p.statements)), isRunning: true}
-	p.statements, table.isDropSent = append(p.statements, s), table.isDropSent || kind == dropTableKind
-	p.log("%s executes %s", p.node.Name, s)
-	parsed, err := sql.Parse(s.String())
-	if err != nil {
-		panic(err)
-	}
-	wasCreated := table.isCreated
+	p.log("%s receives %s", p.node.Name, s.text)
+	var ctx context.Context
+	ctx, s.cancel = context.WithTimeout(p.ctx, timeout)
 	p.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(p.ctx, timeout)
-		defer cancel()
+		defer s.cancel()
 		err := p.catalog.Execute(ctx, parsed, "")
 		defer p.lock()()
-		if s.isRunning = false; p.node.process == p {
-			p.checkLookup(p.node, table, wasCreated, err)
-			p.observeOutcome(s, err)
+		s.isDone, s.err = true, errCrashed
+		if p.ctx.Err() == nil {
+			s.err = err
+			p.checkAnswer(s)
 		}
 	})
 	return s
 }
 
-func (p *simulatedProcess) startLookup(table *tableHistory) {
-	wasCreated := table.isCreated
-	p.tasks.Go(func() {
-		_, err := p.catalog.Resolve(p.ctx, "", table.name)
-		defer p.lock()()
-		p.checkLookup(p.node, table, wasCreated, err)
-	})
-}
-
-// checkLookup checks that no outage and no old copy hides a table whose creation had succeeded before the request.
-func (c *simulatedCluster) checkLookup(n *simulatedNode, table *tableHistory, wasCreated bool, err error) {
-	if errcode.Is(err, errcode.UnknownTable) && wasCreated && !table.isDropSent && !c.profile.mayLoseStatements() {
-		c.fail("%s reports that table %s does not exist", n.Name, table.name)
-	}
-}
-
-func (c *simulatedCluster) observeOutcome(s *statement, err error) {
-	if err != nil {
-		c.log("%s fails with %s", s, errcode.Get(err))
-		c.note("statement failed")
-		s.isRefused = strings.Contains(err.Error(), "was not executed")
-		// The catalog can report these only if it has executed the statement a second time.
-		isRepeated := errcode.Is(err, errcode.TableAlreadyExists) || errcode.Is(err, errcode.DuplicateColumn)
-		if s.mustSucceed || isRepeated && !c.profile.mayLoseEntries() {
-			c.fail("%s fails: %v", s, err)
+func (o *oracle) findEntries(s *statement) (entries []*installedEntry) {
+	for _, entry := range o.entries {
+		if strings.HasPrefix(entry.change.Summary+";", s.summaryPrefix) {
+			entries = append(entries, entry)
 		}
-		return
 	}
-	c.log("%s succeeds", s)
-	c.note("statement succeeded")
-	s.hasSucceeded, s.table.isCreated = true, s.table.isCreated || s.kind == createKind
-	for shardNumber := 1; shardNumber <= len(c.topology.Shards); shardNumber++ {
-		if !slices.ContainsFunc(s.table.uuids, func(uuid string) bool { return c.isFinished(s, manifest.GroupID{Table: uuid, Shard: shardNumber}) }) {
-			c.fail("%s succeeded, but has not taken effect in shard %d", s, shardNumber)
+	return entries
+}
+
+func (p *simulatedProcess) checkAnswer(s *statement) {
+	p.observeCopy()
+	p.log("%s answers %s: %v", p.node.Name, s.text, s.err)
+	switch {
+	case s.err != nil && s.mustSucceed:
+		p.fail("%s has failed without a fault: %v", s.text, s.err)
+	case s.isRefused():
+		p.recordCoverage("statement refused")
+	case s.err != nil:
+		p.recordCoverage("statement unfinished")
+	default:
+		p.recordCoverage("statement succeeded")
+		if !slices.ContainsFunc(p.findEntries(s), p.hasTakenEffect) {
+			p.fail("%s succeeded, but has not taken effect", s.text)
 		}
 	}
 }
 
-func (c *simulatedCluster) isFinished(s *statement, id manifest.GroupID) bool {
-	if s.kind != dropTableKind {
-		return s.table.isDropSent || slices.ContainsFunc(c.getGroup(id).log, s.isIn)
+func (p *simulatedProcess) hasTakenEffect(entry *installedEntry) bool {
+	state, versions := p.catalog.GetState(), map[string]uint64{}
+	for _, table := range entry.change.Tables {
+		versions[table.Definition.UUID] = table.Definition.Version
 	}
-	// A replica that is started again on an empty disk is recovering, and acknowledges nothing.
-	return len(slices.DeleteFunc(slices.Clone(c.listReplicas(id.Shard)), func(n *simulatedNode) bool {
-		_, hasJournal := n.journals[id.Table]
-		return !hasJournal || slices.Contains(s.table.erasedNodes, n.Name)
-	})) < 2
-}
-
-// observeChange checks the newest entry of a group.
-func (c *simulatedCluster) observeChange(author *simulatedNode, id manifest.GroupID, group *simulatedGroup) {
-	change, earlier := group.log[len(group.log)-1], group.log[:len(group.log)-1]
-	if id == manifest.CatalogGroup {
-		c.log("the catalog logs version %x from %s: puts %v, deletes %v", change.Version, author.Name, slices.Sorted(maps.Keys(change.Puts)), change.Deletes)
-		c.observeCatalogChange(change, len(earlier) == 0)
-		return
+	for uuid, operations := range entry.change.Operations {
+		versions[uuid] = operations[0].Version
 	}
-	c.log("shard %d of %s logs version %d %s from %s", id.Shard, c.findTable(id.Table).name, change.Version, change.Partition, author.Name)
-	for _, s := range c.statements {
-		if s.kind == dropPartitionKind && s.isIn(change) && s.isRefused {
-			c.fail("%s was refused, but %s logs it", s, id)
+	for _, group := range listGroups(state, slices.Collect(maps.Keys(versions))) {
+		if p.groupVersions[group] < versions[group.Table] || p.startTimes[group].IsZero() && entry.Parent.Origin == p.getFreshOrigin() {
+			return false
 		}
 	}
-	if c.profile.mayLoseEntries() {
-		return
-	}
-	if change.Partition != "" && slices.ContainsFunc(earlier, func(other manifest.Change) bool { return other.Partition == change.Partition }) {
-		c.fail("%s logs the drop of partition %s twice", id, change.Partition)
-	}
-	if expected := c.listOperations(id.Table); len(expected) <= len(earlier) || expected[len(earlier)].Definition.Version != change.Version ||
-		expected[len(earlier)].PartitionID != change.Partition {
-		c.fail("entry %d of %s has version %d, which is not the next operation of the catalog", len(earlier), id, change.Version)
-	}
-}
-
-// listOperations returns the operations that the catalog's log has for a table, in order. No statement has two.
-func (c *simulatedCluster) listOperations(uuid string) (operations []ddl.Operation) {
-	for _, change := range c.getGroup(manifest.CatalogGroup).log {
-		for key, value := range change.Puts {
-			var operation ddl.Operation
-			if strings.HasPrefix(key, "operation/"+uuid) && json.Unmarshal(value, &operation) == nil {
-				operations = append(operations, operation)
-			}
+	for group := range p.groupVersions {
+		if slices.Contains(entry.change.DroppedTables, group.Table) && p.countIntactReplicas(group) > 1 {
+			return false
 		}
 	}
-	return operations
+	return true
 }
 
-func (c *simulatedCluster) observeCatalogChange(change manifest.Change, isFirst bool) {
-	if isFirst && len(change.Puts) > 1 {
-		c.note("adoption")
+// getFreshOrigin returns the origin of the history, unless it was migrated with tables that had already started.
+func (o *oracle) getFreshOrigin() uint64 {
+	if first := o.entries[o.successors[consensus.Head{}]]; first != nil && first.LegacyVersion == 0 {
+		return first.Head.Origin
 	}
-	for _, definition := range c.decode(change.Puts).ListStoredTables() {
-		table := c.tables[slices.IndexFunc(c.tables, func(table *tableHistory) bool { return table.name == definition.Name })]
-		if !slices.Contains(table.uuids, definition.UUID) {
-			table.uuids = append(table.uuids, definition.UUID)
+	return 0
+}
+
+// countIntactReplicas counts the replicas of group on nodes that have never removed theirs.
+func (c *simulatedCluster) countIntactReplicas(group manifest.GroupID) (count int) {
+	for _, n := range c.listReplicas(group.Shard) {
+		if n.disk.tables[group.Table] && !n.removedReplicas[group.Table] {
+			count++
 		}
 	}
+	return count
 }
 
-// observeNewReplica checks that a replica is not trusted as new if its disk has forgotten the group.
-func (c *simulatedCluster) observeNewReplica(n *simulatedNode, uuid string, options replica.StartOptions) {
-	if table := c.findTable(uuid); options.IsNew && slices.Contains(table.erasedNodes, n.Name) && !c.profile.mayLoseEntries() {
-		c.fail("%s starts table %s as new, although it has lost a replica of it", n.Name, table.name)
+// findDifference describes why the cluster has not converged, or returns the empty string.
+func (c *simulatedCluster) findDifference() string {
+	if slices.ContainsFunc(c.statements, func(s *statement) bool { return !s.isDone }) {
+		return "a statement is running"
 	}
-}
-
-func (c *simulatedCluster) observeErasure(n *simulatedNode) {
-	delete(c.persistedVersions, n.Name)
-	for uuid := range n.journals {
-		table := c.findTable(uuid)
-		table.erasedNodes = append(table.erasedNodes, n.Name)
-	}
-}
-
-func (c *simulatedCluster) observeRemoval(n *simulatedNode, uuid string) {
-	c.note("removal")
-	if table := c.findTable(uuid); !table.isDropSent {
-		c.fail("%s removes table %s, which no statement has dropped", n.Name, table.name)
-	}
-}
-
-// checkPersistedCopy checks that the copy that a power loss would leave is whole, and has not moved backwards.
-func (c *simulatedCluster) checkPersistedCopy(n *simulatedNode) *ddl.State {
-	records, err := readFile(n.fs.CrashClone(vfs.CrashCloneCfg{}), "/")
-	state := c.decode(records)
-	if previous := c.persistedVersions[n.Name]; err != nil || state.Version < previous {
-		c.fail("%s has persisted version %x after version %x, error %v", n.Name, state.Version, previous, err)
-	}
-	c.persistedVersions[n.Name] = state.Version
-	return state
-}
-
-// findDivergence says how the cluster differs from one in which all DDL is finished, or returns the empty string.
-func (c *simulatedCluster) findDivergence() string {
-	if index := slices.IndexFunc(c.statements, func(s *statement) bool { return s.isRunning }); index >= 0 {
-		return c.statements[index].String() + " is running"
-	}
-	state := c.getGroupCatalog()
-	if pending := state.ListPendingTables(); len(pending) > 0 {
-		return "table " + c.findTable(pending[0]).name + " has a pending operation"
-	}
-	for _, n := range c.nodes {
-		if n.process == nil || time.Now().Before(n.cutUntil) || time.Now().Before(n.fullUntil) || !n.process.catalog.IsReady() {
+	var first *localCopy
+	for _, n := range c.listMembers() {
+		if n.process == nil || !n.process.catalog.IsReady() || n.process.catalog.getInstallError() != nil {
 			return n.Name + " is not ready"
 		}
-		for _, local := range []*ddl.State{n.process.catalog.GetState(), c.checkPersistedCopy(n)} {
-			if local.Version != state.Version || !slices.EqualFunc(local.ListStoredTables(), state.ListStoredTables(), isSameDefinition) {
-				return fmt.Sprintf("%s has version %x, and the catalog group has %x", n.Name, local.Version, state.Version)
-			}
+		n.process.observeCopy()
+		local := n.process.observedCopy
+		if first == nil {
+			first = local
 		}
-		if slices.ContainsFunc(slices.Collect(maps.Keys(n.journals)), state.IsDropped) {
-			return n.Name + " keeps a dropped table"
+		if local.getPosition() != first.getPosition() {
+			return fmt.Sprintf("%s is at entry %s, and another node at %s", n.Name, local.history.GetHead(), first.history.GetHead())
 		}
-		for _, definition := range state.ListStoredTables() {
-			if _, isRunning := n.process.running[definition.UUID]; !isRunning {
-				return n.Name + " does not run table " + definition.Name
-			}
+		if slices.ContainsFunc(slices.Collect(maps.Keys(n.disk.tables)), local.state.IsDropped) {
+			return n.Name + " has a replica of a dropped table"
 		}
+	}
+	witness := consensus.Decide(consensus.Observation{Topology: c.topology, History: first.history, Witness: consensus.DecodeWitness(c.etcd.witness, nil)})
+	switch {
+	case witness.Witness != consensus.WitnessCurrent || witness.Undecided != nil:
+		return "the witness is not current"
+	case !slices.Equal(first.history.GetVoters(), consensus.GetDefaultVoters(len(c.topology.Shards))):
+		return fmt.Sprint("the voters are ", first.history.GetVoters())
+	case slices.ContainsFunc(first.state.ListTables(), func(table *ddl.Table) bool { return len(table.UnstartedShards) > 0 }):
+		return "a started group is not recorded"
+	case slices.ContainsFunc(slices.Collect(maps.Keys(c.etcd.tables)), first.state.IsDropped):
+		return "the registry has keys of a dropped table"
 	}
 	return ""
 }
 
-func isSameDefinition(first, second *schema.Table) bool {
-	return first.UUID == second.UUID && first.Version == second.Version && slices.EqualFunc(first.Columns, second.Columns,
-		func(a, b schema.Column) bool { return a.ID == b.ID && a.Name == b.Name })
-}
-
-// checkEndState checks that every group has the catalog's definition, and that the catalog has every successful statement.
 func (c *simulatedCluster) checkEndState() {
-	state := c.getGroupCatalog()
-	for _, definition := range state.ListStoredTables() {
-		for shardNumber := 1; shardNumber <= definition.ShardCount; shardNumber++ {
-			var logged schema.Table
-			group := c.getGroup(manifest.GroupID{Table: definition.UUID, Shard: shardNumber})
-			if json.Unmarshal(group.state.Records[manifest.SchemaRecord], &logged) != nil || !isSameDefinition(&logged, definition) {
-				c.fail("shard %d of table %s has another definition than the catalog", shardNumber, definition.Name)
-			}
+	acceptedCounts := map[string]int{}
+	for _, s := range c.statements {
+		if !s.isRefused() {
+			acceptedCounts[s.text]++
 		}
 	}
 	for _, s := range c.statements {
-		table := state.FindTable(sql.TableName{Database: ddl.DefaultDatabase, Name: s.table.name})
-		isVisible := table != nil && (s.kind == createKind || s.kind == addColumnKind && table.Definition.FindColumn(s.name) != nil)
-		switch {
-		case s.isRefused && isVisible:
-			c.fail("%s was refused, but is in the catalog", s)
-		case !s.hasSucceeded || s.kind == dropPartitionKind || c.profile.mayLoseStatements():
-		case s.kind == dropTableKind && table != nil, s.kind != dropTableKind && !isVisible && !s.table.isDropSent:
-			c.fail("%s succeeded, but is not in the catalog", s)
+		switch count := len(c.findEntries(s)); {
+		case count > 0 && acceptedCounts[s.text] == 0:
+			c.fail("%s was refused, but is in the catalog: %v", s.text, s.err)
+		case count > acceptedCounts[s.text]:
+			c.fail("%s is in the catalog twice", s.text)
+		}
+	}
+	final := c.nodes[0].process.observedCopy
+	for uuid := range c.removedTables {
+		if !final.state.IsDropped(uuid) && len(c.lastIndexes) == 1 {
+			c.fail("table %s was removed, but is not dropped", uuid)
+		}
+	}
+	for _, entry := range c.entries {
+		if !final.history.Contains(entry.Head) {
+			c.checkAbandonedEntry(entry, final)
+		}
+	}
+}
+
+// checkAbandonedEntry checks that the final history cannot reuse the numbers of an entry that it lacks, or expire rows without it.
+func (c *simulatedCluster) checkAbandonedEntry(entry *installedEntry, final *localCopy) {
+	head := final.history.GetHead()
+	if entry.branch == c.entries[head].branch {
+		c.fail("entry %s is lost", entry.Head)
+	}
+	if entry.Generation >= head.Generation {
+		return // Only lost disks had that generation, so no node can know of it.
+	}
+	for _, table := range final.state.ListTables() {
+		uuid := table.Definition.UUID
+		for _, lost := range entry.change.Tables {
+			if lost.Definition.UUID == uuid && lost.Definition.NextColumnID+1000 > table.Definition.NextColumnID {
+				c.fail("table %s can reuse a column ID of the abandoned entry %s", uuid, entry.Head)
+			}
+		}
+		for _, lost := range entry.change.Operations[uuid] {
+			if lost.Version >= table.Definition.FenceVersion {
+				c.fail("table %s can reuse a version of the abandoned entry %s", uuid, entry.Head)
+			}
+			if !table.IsTTLSuspended {
+				c.fail("table %s expires rows without the abandoned entry %s", uuid, entry.Head)
+			}
 		}
 	}
 }

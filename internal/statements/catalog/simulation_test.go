@@ -1,12 +1,9 @@
-//go:build pending_port
-
 package catalog
 
 import (
 	"context"
 	"flag"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -16,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/go-cmp/cmp"
 
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -32,34 +28,34 @@ var (
 
 const (
 	// maximumLatency exceeds callTimeout, so that a request can take effect after its caller has given up.
-	maximumLatency = 8 * time.Second
+	maximumLatency       = 8 * time.Second
+	maximumFaultDuration = 15 * time.Second
 	// recoveryTimeout is how long after the last fault the nodes may take to agree.
 	recoveryTimeout = time.Minute
 )
 
 // profile selects the faults of a schedule beyond crashes, partitions, outages, full disks, and lost or late messages.
 type profile struct {
-	name                                 string
-	eraseDisk, loseJournals, forkCatalog bool
+	name            string
+	damagesRegistry bool
+	// damagesDisk lets one disk of each shard at a time be empty or old. The cluster must recover without an operator.
+	damagesDisk bool
+	// hasOperator lets several disks of a shard be empty, and an operator run --assume-lost and --abandon-ddl.
+	hasOperator bool
 }
-
-// mayLoseEntries reports whether the catalog group can lose final entries.
-func (p profile) mayLoseEntries() bool { return p.loseJournals || p.forkCatalog }
-
-// mayLoseStatements reports whether the catalog can lose a statement that has succeeded.
-func (p profile) mayLoseStatements() bool { return p.forkCatalog }
 
 var profiles = []profile{
 	{name: "crashes"},
-	{name: "empty disks", eraseDisk: true},
-	{name: "catalog journals lost", loseJournals: true},
-	{name: "catalog forks", eraseDisk: true, loseJournals: true, forkCatalog: true},
+	{name: "registry", damagesRegistry: true},
+	{name: "disks", damagesDisk: true},
+	{name: "disks and registry", damagesRegistry: true, damagesDisk: true},
+	{name: "forced generations", damagesRegistry: true, damagesDisk: true, hasOperator: true},
 }
 
 // requiredOccurrences are the situations that any 100 schedules must reach.
 var requiredOccurrences = []string{
-	"statement succeeded", "statement failed", "late change", "crash during an installation", "full disk", "removal",
-	"adoption", "disk erased", "fork",
+	"statement succeeded", "statement refused", "statement unfinished", "confirmation", "crash during an installation", "full disk",
+	"empty disk", "old disk", "wipe", "rollback", "forced generation", "change of voters",
 }
 
 func pick[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -69,7 +65,7 @@ func generateDuration(random *rand.Rand, limit time.Duration) time.Duration {
 }
 
 func generateFaultDuration(random *rand.Rand) time.Duration {
-	return time.Millisecond + generateDuration(random, pick(random, 100*time.Millisecond, 2*time.Second, 15*time.Second))
+	return time.Millisecond + generateDuration(random, pick(random, 100*time.Millisecond, 2*time.Second, maximumFaultDuration))
 }
 
 func TestSimulatedSchedules(t *testing.T) {
@@ -120,11 +116,15 @@ func TestSimulatedScheduleIsDeterministic(t *testing.T) {
 // runSchedule runs the schedule of seed, and returns its record.
 func runSchedule(t *testing.T, seed uint64) *oracle {
 	random := rand.New(rand.NewPCG(seed, 0))
-	return runSimulation(t, seed, pick(random, 1, 2, 2, 3), profiles[seed%uint64(len(profiles))], func(c *simulatedCluster) {
+	shardCount := pick(random, 1, 1, 1, 2, 2, 3, 3, 6)
+	size := clusterSize{initialShardCount: pick(random, shardCount, shardCount, 1+random.IntN(shardCount)), shardCount: shardCount}
+	return runSimulation(t, seed, size, profiles[seed%uint64(len(profiles))], func(c *simulatedCluster) {
+		c.startNodes()
+		time.Sleep(pick(random, 0, time.Second, time.Second))
 		unlock := c.lock()
-		c.lossRate, c.slowRate = pick(random, 0, 0.02, 0.15), pick(random, 0.002, 0.03, 0.15)
+		c.lossRate, c.slowRate = pick(random, 0, 0, 0.02, 0.15), pick(random, 0, 0.002, 0.03, 0.15)
 		unlock()
-		meanInterval, faultShare := pick(random, 20*time.Millisecond, 400*time.Millisecond), pick(random, 0.05, 0.25)
+		meanInterval, faultShare := pick(random, 20*time.Millisecond, 400*time.Millisecond), pick(random, 0.1, 0.3, 0.5)
 		for range 50 {
 			time.Sleep(generateDuration(random, 2*meanInterval))
 			if random.Float64() < faultShare {
@@ -136,27 +136,28 @@ func runSchedule(t *testing.T, seed uint64) *oracle {
 	})
 }
 
-// runSimulation starts a cluster and calls run. Then it stops the faults, checks the end state, and returns the record.
-func runSimulation(t *testing.T, seed uint64, shardCount int, faults profile, run func(*simulatedCluster)) (result *oracle) {
+// clusterSize has the number of shards before and after addShards.
+type clusterSize struct{ initialShardCount, shardCount int }
+
+// runSimulation creates a cluster and calls run. Then it stops the faults, checks the end state, and returns the record.
+func runSimulation(t *testing.T, seed uint64, size clusterSize, faults profile, run func(*simulatedCluster)) (result *oracle) {
 	synctest.Test(t, func(*testing.T) {
 		ctx, cancel := context.WithCancel(context.Background())
 		c := &simulatedCluster{
-			seed: seed, startedAt: time.Now(), ctx: ctx, groups: map[manifest.GroupID]*simulatedGroup{}, oracle: newOracle(faults),
-			topology: &topology.Topology{Shards: make([][topology.ReplicaCount]topology.Node, shardCount)},
+			seed: seed, startedAt: time.Now(), ctx: ctx, groupVersions: map[manifest.GroupID]uint64{}, oracle: newOracle(faults),
+			etcd: simulatedEtcd{tables: map[string]bool{}},
 		}
-		for index := range shardCount * topology.ReplicaCount {
+		for index := range size.shardCount * topology.ReplicaCount {
 			node := topology.Node{Shard: index/topology.ReplicaCount + 1, Replica: index % topology.ReplicaCount}
 			node.Name = fmt.Sprintf("s%dr%d", node.Shard, node.Replica+1)
-			c.topology.Shards[node.Shard-1][node.Replica] = node
-			c.nodes = append(c.nodes, &simulatedNode{Node: node, fs: vfs.NewCrashableMem(), journals: map[string]shard.Records{}})
+			c.nodes = append(c.nodes, &simulatedNode{Node: node, disk: newSimulatedDisk(), backup: newSimulatedDisk(), removedReplicas: map[string]bool{}})
 		}
-		for _, n := range c.nodes {
-			c.startNode(n)
-			time.Sleep(time.Microsecond + generateDuration(c.createRandom(), time.Millisecond))
-		}
+		c.setShardCount(size.initialShardCount)
+		c.snapshot = c.etcd.clone()
 		run(c)
 		c.converge()
 		cancel()
+		time.Sleep(time.Second) // Ends the calls for which no task waits.
 		c.tasks.Wait()
 		slices.Sort(c.trace) // Only lines with the same time change their order.
 		result = &c.oracle
@@ -164,19 +165,54 @@ func runSimulation(t *testing.T, seed uint64, shardCount int, faults profile, ru
 	return result
 }
 
-// scheduleFaults injects one fault now, or a burst while the next change is spreading.
+func (c *simulatedCluster) setShardCount(shardCount int) {
+	c.topology = &topology.Topology{Shards: make([][topology.ReplicaCount]topology.Node, shardCount)}
+	for _, n := range c.listMembers() {
+		c.topology.Shards[n.Shard-1][n.Replica] = n.Node
+	}
+}
+
+func (c *simulatedCluster) listMembers() []*simulatedNode {
+	return c.nodes[:len(c.topology.Shards)*topology.ReplicaCount]
+}
+
+func (c *simulatedCluster) startNodes() {
+	for _, n := range c.nodes {
+		c.startNode(n)
+		time.Sleep(time.Microsecond + generateDuration(c.createRandom(), time.Millisecond))
+	}
+}
+
+// addShards completes the cluster file. Each node starts with it at some time within duration.
+func (c *simulatedCluster) addShards(duration time.Duration) {
+	if len(c.listMembers()) == len(c.nodes) {
+		return
+	}
+	c.log("shards are added")
+	c.setShardCount(len(c.nodes) / topology.ReplicaCount)
+	for _, n := range c.nodes {
+		c.runAfter(generateDuration(c.createRandom(n.Name), duration), func() {
+			unlock := c.lock()
+			c.crashNode(n, time.Millisecond)
+			unlock()
+			c.startNode(n)
+		})
+	}
+}
+
+// scheduleFaults injects one fault now, or a burst during the next round.
 func (c *simulatedCluster) scheduleFaults(random *rand.Rand) {
 	defer c.lock()()
 	if random.IntN(2) == 0 {
-		c.injectFault(random, pick(random, c.nodes...))
+		c.injectFault(random, pick(random, c.listMembers()...))
 		return
 	}
-	c.afterChange = func(author *simulatedNode) {
+	c.afterProposal = func(author *simulatedNode) {
 		for index := range 3 {
 			random := c.createRandom(index)
 			c.runAfter(1+generateDuration(random, 12*time.Millisecond), func() {
 				defer c.lock()()
-				c.injectFault(random, pick(random, author, pick(random, c.nodes...)))
+				c.injectFault(random, pick(random, author, pick(random, c.listMembers()...)))
 			})
 		}
 	}
@@ -192,93 +228,127 @@ func (c *simulatedCluster) injectFault(random *rand.Rand, n *simulatedNode) {
 				n.process.crashCountdown = 1 + random.IntN(16)
 			}
 		},
-		func() {
-			c.log("%s is cut off for %s", n.Name, duration)
-			n.cutUntil = until
-		},
+		func() { c.cutOff(duration, pick(random, []*simulatedNode{n}, c.listReplicas(n.Shard))...) },
+		func() { c.addShards(duration) },
 		func() {
 			c.log("the disk of %s is full for %s", n.Name, duration)
 			n.fullUntil = until
 		},
 		func() {
-			id := manifest.GroupID{Table: pick(random, append(slices.Sorted(maps.Keys(n.journals)), manifest.CatalogUUID)...), Shard: n.Shard}
-			c.log("%s is down for %s", id, duration)
-			c.getGroup(id).downUntil = until
+			c.log("etcd is down for %s", duration/4)
+			c.etcd.downUntil = time.Now().Add(duration / 4)
 		},
 	}
-	if c.profile.eraseDisk {
-		faults = append(faults, func() { c.eraseDisk(n, duration) })
+	damageRegistry := func() {
+		pick(random, c.wipeRegistry, func() { c.restoreSnapshot(c.snapshot, random) }, func() { c.copyWitnessBack(c.snapshot) })()
 	}
-	if c.profile.loseJournals {
-		faults = append(faults, func() { c.loseCatalogJournals(random, len(c.topology.Shards) > 1 && random.IntN(2) == 0) })
+	if c.profile.damagesRegistry {
+		faults = append(faults, damageRegistry, damageRegistry)
 	}
-	if c.profile.forkCatalog {
-		faults = append(faults, func() { c.forkCatalog(1 + random.IntN(4)) })
+	if c.profile.damagesDisk {
+		damageDisk := func() { c.damageDiskWithinModel(n, pick(random, emptyDisk, oldDisk), duration/4) }
+		faults = append(faults, damageDisk, func() {
+			damageDisk()
+			c.crashNode(pick(random, c.listReplicas(n.Shard)...), duration)
+			if c.profile.damagesRegistry {
+				damageRegistry()
+			}
+		})
+	}
+	if c.profile.hasOperator {
+		faults = append(faults, func() {
+			c.crashNode(n, duration+time.Second)
+			c.damageDiskWithinModel(pick(random, c.listReplicas(n.Shard)...), emptyDisk, time.Millisecond)
+			damageRegistry()
+			options := shard.RestoreOptions{AssumeLost: []string{n.Name}, AbandonDDL: random.IntN(4) > 0, DryRun: random.IntN(8) == 0}
+			operator := pick(random, c.listMembers()...)
+			c.runAfter(generateDuration(random, time.Second), func() { c.runRestore(operator, options) })
+		})
 	}
 	pick(random, faults...)()
 }
 
-func (c *simulatedCluster) eraseDisk(n *simulatedNode, downtime time.Duration) {
-	c.crashNode(n, downtime)
-	c.log("the disk of %s is erased", n.Name)
-	c.note("disk erased")
-	c.observeErasure(n)
-	n.fs, n.journals = vfs.NewCrashableMem(), map[string]shard.Records{}
-}
-
-// loseCatalogJournals empties the catalog group. With areCopiesLost, its replicas also lose their persisted catalogs.
-func (c *simulatedCluster) loseCatalogJournals(random *rand.Rand, areCopiesLost bool) {
-	c.log("the catalog journals are lost, with the persisted copies: %t", areCopiesLost)
-	delete(c.groups, manifest.CatalogGroup)
-	for _, n := range c.listReplicas(manifest.CatalogGroup.Shard) {
-		c.crashNode(n, generateFaultDuration(random))
-		delete(n.journals, manifest.CatalogUUID)
-		if areCopiesLost {
-			n.fs = vfs.NewCrashableMem()
-			delete(c.persistedVersions, n.Name)
+// damageDiskWithinModel keeps to the fault model: an old disk is the only damaged one of its shard.
+func (c *simulatedCluster) damageDiskWithinModel(n *simulatedNode, state diskState, downtime time.Duration) {
+	damagedCount := 0
+	for _, other := range c.listMembers() {
+		if other == n || other.diskState == intactDisk {
+			continue
+		}
+		damagedCount++
+		if other.Shard == n.Shard && (!c.profile.hasOperator || state == oldDisk || other.diskState == oldDisk) {
+			return
 		}
 	}
+	// A cluster that has lost nearly all of its disks and its registry rightly starts a new history.
+	if damagedCount < max(2, len(c.listMembers())/2) {
+		c.damageDisk(n, state, downtime)
+	}
 }
 
-// forkCatalog removes the newest entries of the catalog group, as a wrong --assume-lost does.
-func (c *simulatedCluster) forkCatalog(lostCount int) {
-	group := c.getGroup(manifest.CatalogGroup)
-	kept := group.log[:max(len(group.log)-lostCount, 0)]
-	group.log, group.state = nil, manifest.New()
-	for _, change := range kept {
-		group.apply(change)
+func (c *simulatedCluster) damageDisk(n *simulatedNode, state diskState, downtime time.Duration) {
+	c.crashNode(n, downtime)
+	description := "old disk"
+	n.disk, n.diskState = n.backup.clone(), state
+	if state == emptyDisk {
+		n.disk, description = newSimulatedDisk(), "empty disk"
 	}
-	for _, n := range c.listReplicas(manifest.CatalogGroup.Shard) {
-		c.replicate(n, manifest.CatalogUUID)
+	c.log("%s has an %s", n.Name, description)
+	c.recordCoverage(description)
+}
+
+// takeBackups copies every disk and the registry.
+func (c *simulatedCluster) takeBackups() {
+	c.snapshot = c.etcd.clone()
+	for _, n := range c.nodes {
+		n.backup = n.disk.clone()
 	}
-	c.log("the catalog group returns to version %x", group.state.Version)
-	c.note("fork")
+}
+
+// runRestore returns the report, or nil if the node is down. The caller does not hold the mutex.
+func (c *simulatedCluster) runRestore(n *simulatedNode, options shard.RestoreOptions) *shard.RestoreReport {
+	unlock := c.lock()
+	p := n.process
+	c.mayForce = c.mayForce || options.AbandonDDL && !options.DryRun
+	unlock()
+	if p == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, recoveryTimeout)
+	defer cancel()
+	report, err := p.catalog.Restore(ctx, options)
+	defer c.lock()()
+	if p.ctx.Err() == nil {
+		c.log("%s has run a restore with %+v, which gives up %q: %v", n.Name, options, report.AbandonedDDL, err)
+	}
+	return report
 }
 
 func (c *simulatedCluster) sendRandomRequest(random *rand.Rand) {
 	defer c.lock()()
-	p, kind := pick(random, c.nodes...).process, pick(random, createKind, createKind, addColumnKind, addColumnKind, dropPartitionKind, dropPartitionKind, dropPartitionKind, dropTableKind)
+	if random.IntN(8) == 0 {
+		c.takeBackups()
+	}
+	p := pick(random, c.listMembers()...).process
 	if p == nil {
 		return
 	}
-	tables := c.getGroupCatalog().ListStoredTables()
-	if len(tables) == 0 || kind == createKind && len(tables) < 3 {
-		p.startStatement(createKind, c.addTable(), generateFaultDuration(random))
-		return
-	}
-	table := c.findTable(pick(random, tables...).UUID)
-	if kind == createKind {
-		p.startLookup(table)
-	} else {
-		p.startStatement(kind, table, pick(random, generateFaultDuration(random), 30*time.Second))
+	tables, timeout := p.catalog.ListTables(), pick(random, generateFaultDuration(random), 30*time.Second)
+	switch kind := pick(random, createKind, addColumnKind, addColumnKind, dropPartitionKind, dropPartitionKind, dropPartitionKind, dropTableKind); {
+	case random.IntN(3) == 0:
+		p.startConfirmation()
+	case len(tables) == 0 || kind == createKind:
+		p.startStatement(createKind, "", timeout)
+	default:
+		p.startStatement(kind, pick(random, tables...).Name, timeout)
 	}
 }
 
-// converge stops the faults. The nodes must agree by themselves, and a statement on each table must then succeed.
+// converge stops the faults. The nodes must agree, without an operator unless the profile has one, and statements must then succeed.
 func (c *simulatedCluster) converge() {
 	unlock := c.lock()
 	c.log("the faults stop")
-	c.lossRate, c.slowRate, c.afterChange = 0, 0, nil
+	c.lossRate, c.slowRate, c.afterProposal, c.delayRequest = 0, 0, nil, nil
 	unlock()
 	time.Sleep(maximumLatency) // Lets the triggered faults happen and the late messages arrive.
 	unlock = c.lock()
@@ -287,22 +357,29 @@ func (c *simulatedCluster) converge() {
 			n.process.crashCountdown = 0
 		}
 	}
+	members := c.listMembers()
 	unlock()
-	c.waitUntil(c.findDivergence)
-	unlock = c.lock()
-	tables := c.getGroupCatalog().ListStoredTables()
-	unlock()
-	for index, definition := range tables {
-		time.Sleep(time.Millisecond + generateDuration(c.createRandom(), time.Millisecond))
+	time.Sleep(maximumFaultDuration)
+	if c.profile.hasOperator {
+		c.runRestore(pick(c.createRandom(), members...), shard.RestoreOptions{AbandonDDL: true})
+	}
+	c.waitUntil(c.findDifference)
+	for index, kind := range []statementKind{createKind, dropPartitionKind, addColumnKind} {
 		unlock := c.lock()
-		if p := c.nodes[index%len(c.nodes)].process; c.failure == "" {
-			p.startStatement(dropPartitionKind, c.findTable(definition.UUID), recoveryTimeout).mustSucceed = true
+		if p := members[index].process; c.failure == "" {
+			tableName := ""
+			if kind != createKind {
+				tableName = pick(c.createRandom(), p.catalog.ListTables()...).Name
+			}
+			p.startStatement(kind, tableName, recoveryTimeout).mustSucceed = true
 		}
 		unlock()
+		c.waitUntil(c.findDifference)
 	}
-	c.waitUntil(c.findDivergence)
 	defer c.lock()()
-	c.checkEndState()
+	if c.failure == "" {
+		c.checkEndState()
+	}
 }
 
 // waitUntil advances the clock until findProblem, which runs with the mutex, returns the empty string.

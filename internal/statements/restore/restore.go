@@ -75,15 +75,25 @@ func (c Cluster) Restore(ctx context.Context, request Request, report func(group
 			return errcode.New(errcode.BadArguments, "assume lost: the configuration has no node %q", name)
 		}
 	}
-	if len(options.AssumeLost) > 0 || options.FromParts || c.Catalog.GetState().Version == 0 {
-		c.Catalog.BroadcastLatestCatalog(ctx)
+	r := &run{Cluster: c, Request: request, isStarted: map[string]bool{}, report: report}
+	// A group that is forced needs the catalog to resume, and a node without a copy would select no table.
+	var catalogResult *Result
+	if len(options.AssumeLost) > 0 || options.FromParts || options.AbandonDDL || c.Catalog.GetState().Version == 0 {
+		catalogResult = r.restoreCatalog(ctx)
 	}
 	tables, err := catalog.Lookup(ctx, c.Catalog, request.SelectTables)
-	if err != nil {
+	if err != nil && (catalogResult == nil || catalogResult.Err == nil && !catalogResult.IsLossUnknown) {
 		return err
 	}
-	r := &run{Cluster: c, Request: request, isStarted: map[string]bool{}, report: report}
-	waitForCatalog := r.startCatalogRestore(ctx)
+	waitForCatalog := func() {}
+	if catalogResult == nil {
+		waitForCatalog = r.startCatalogRestore(ctx)
+	} else {
+		r.reportProgress(1, catalogResult)
+	}
+	if err != nil {
+		r.reportProgress(1, &Result{Table: CatalogName, Shard: catalogResult.Shard, Err: err})
+	}
 	r.restoreTables(ctx, tables)
 	waitForCatalog()
 	// The restored catalog can have more tables. The selection fails only if its table has been dropped since.
@@ -120,11 +130,8 @@ func (r *run) startCatalogRestore(ctx context.Context) (waitForCatalog func()) {
 }
 
 func (r *run) restoreCatalog(ctx context.Context) *Result {
-	result := r.restoreGroup(ctx, CatalogName, manifest.CatalogGroup)
-	if result.Err == nil && !r.Options.DryRun {
-		_, result.Err = r.Catalog.GetListableState(ctx) // A node without a copy would select no table.
-	}
-	return result
+	report, err := r.Catalog.Restore(ctx, r.Options)
+	return &Result{Table: CatalogName, Shard: report.Group.Shard, Report: report, Err: err, IsLossUnknown: report.AbandonedDDL != nil}
 }
 
 // restoreTables skips the tables of an earlier call.

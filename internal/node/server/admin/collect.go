@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lodestone.example/lodestone.git/internal/foundation/version"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/restore"
@@ -71,13 +70,18 @@ func (h *Handler) getStatus(ctx context.Context) *ClusterStatus {
 }
 
 func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
-	observed := observation{topology: h.config.GetCurrentTopology(), restoreMode: h.config.RestoreMode, tables: h.listTables(), reports: map[string]*nodeReport{}}
+	observed := observation{topology: h.config.GetCurrentTopology(), restoreMode: h.config.RestoreMode, reports: map[string]*nodeReport{}}
+	observed.tables = h.listTables()
 	startTime := time.Now()
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(reportConcurrency)
 	group.Go(func() error {
 		observed.coordinators = h.config.CheckCoordinators(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		observed.catalog = h.config.Catalog.CheckHealth(ctx)
 		return nil
 	})
 	for _, node := range h.config.Topology.ListNodes() {
@@ -103,15 +107,15 @@ func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
 // CatalogName stands for the catalog wherever a table is named.
 const CatalogName = restore.CatalogName
 
-// tableIdentity is a table, or the catalog.
+// tableIdentity is a stored table.
 type tableIdentity struct {
 	uuid, name string
 	shardCount int
 }
 
-// listTables returns the catalog, followed by the tables that this node knows.
+// listTables returns the tables that this node knows.
 func (h *Handler) listTables() []tableIdentity {
-	tables := []tableIdentity{{manifest.CatalogUUID, CatalogName, 1}}
+	var tables []tableIdentity
 	for _, table := range h.config.Catalog.ListTables() {
 		tables = append(tables, tableIdentity{table.UUID, table.GetQualifiedName(), table.ShardCount})
 	}

@@ -16,6 +16,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/catalog"
 )
 
 // getMinimumFreeBytes returns the free space below which a disk is nearly full. That is a tenth of it, and more of a
@@ -33,6 +34,7 @@ type observation struct {
 	tables       []tableIdentity
 	reports      map[string]*nodeReport // One for every node.
 	coordinators []coordinator.MemberStatus
+	catalog      catalog.Health
 }
 
 // evaluator derives a ClusterStatus. It performs no I/O.
@@ -59,7 +61,8 @@ func evaluateCluster(observed observation) *ClusterStatus {
 			restores = append(restores, e.reports[node.Name].Restores...)
 		}
 	}
-	tableNames := map[string]string{}
+	e.evaluateCatalog()
+	tableNames := map[string]string{catalog.ReportGroup.Table: CatalogName}
 	for _, table := range e.tables {
 		tableNames[table.uuid] = table.name
 		e.evaluateTable(table)
@@ -157,8 +160,11 @@ func (e *evaluator) evaluateNode(node topology.Node) {
 	}
 	for _, group := range report.Groups {
 		e.groups[group.Group] = append(e.groups[group.Group], group)
-		status.lowerState(getReplicaState(group))
-		if group.IsLeader && group.Group != manifest.CatalogGroup {
+		// The replica of a table whose creation was given up stays on its disk.
+		if slices.ContainsFunc(e.tables, func(table tableIdentity) bool { return table.uuid == group.Group.Table }) {
+			status.lowerState(getReplicaState(group))
+		}
+		if group.IsLeader {
 			status.LeaderCount++
 		}
 		status.RowCount += group.RowCount
@@ -254,7 +260,7 @@ func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.Grou
 		problem.Description, problem.Action = "unavailable: no replica answers for it", "Start the nodes of the shard."
 	case len(problem.WaitingFor) > 0:
 		problem.Action = "Start the replica that it waits for, on its own disk. If that is gone for good, `--assume-lost` gives up the saved " +
-			`rows and DDL that only it has: see "A shard waits for a replica" in docs/runbook.md.`
+			`rows that only it has: see "A shard waits for a replica" in docs/runbook.md.`
 	case len(replicas) == 1:
 		problem.Action = "Start a second node of the shard."
 	case strings.HasPrefix(reason, replication.JournalsLostReason):

@@ -10,6 +10,8 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/catalog"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
 
 // observeHealthyCluster returns two shards and one table. The first replica of each shard leads.
@@ -75,6 +77,12 @@ func TestEvaluateCluster(t *testing.T) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsLeader, s.WaitingFor = false, []string{"s2r3"} })
 			o.reports["s2r3"] = &nodeReport{Error: "refused"}
 		}, Critical, "no leader s2r3 Start the replica"},
+		"diverged catalog": {func(o *observation) { o.catalog.Divergence = consensus.ErrDiverged }, Critical, "(catalog) DDL and TTL are blocked"},
+		"catalog without evidence": {func(o *observation) {
+			o.catalog = catalog.Health{ReadError: consensus.ErrNoEvidence, WriteError: consensus.ErrNoEvidence, AbsentVoters: []string{"s2r3"}}
+		}, Critical, "can lack DDL s2r3 Start every node"},
+		"unverified voter": {func(o *observation) { o.catalog.UnverifiedNodes = []string{"s2r1"} }, Degraded, "s2r1 has not caught up"},
+		"suspended TTL":    {func(o *observation) { o.catalog.SuspendedTables = []string{"ads.events"} }, Degraded, "ads.events TTL is suspended"},
 		"parts lost": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsInSync, s.MissingPartCount, s.Delay = false, 1, time.Minute })
 		}, Critical, "no reachable replica holds every part"},
@@ -88,8 +96,8 @@ func TestEvaluateCluster(t *testing.T) {
 				first := status.Problems[0]
 				actual = strings.Join([]string{first.Location, first.Description, strings.Join(first.WaitingFor, ","), first.Action}, " ")
 			}
-			if status.Health != test.health || !strings.Contains(actual, test.expected) || status.Tables[0].RowCount != 20 {
-				t.Fatalf("%s with %d rows and problem %q, expected %s with 20 rows and %q", status.Health, status.Tables[0].RowCount, actual, test.health, test.expected)
+			if status.Health != test.health || !strings.Contains(actual, test.expected) || status.Tables[1].RowCount != 20 {
+				t.Fatalf("%s with %d rows and problem %q, expected %s with 20 rows and %q", status.Health, status.Tables[1].RowCount, actual, test.health, test.expected)
 			}
 		})
 	}

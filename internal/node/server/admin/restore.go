@@ -23,6 +23,7 @@ type RestoreRequest struct {
 	AssumeLost  []string `json:"assume_lost,omitempty"`
 	FromParts   bool     `json:"from_parts,omitempty"`
 	VoidMissing bool     `json:"void_missing,omitempty"`
+	AbandonDDL  bool     `json:"abandon_ddl,omitempty"`
 }
 
 // RestoreEvent is one line of the response. Exactly the last line has IsLast set.
@@ -41,7 +42,7 @@ func (h *Handler) serveRestore(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	h.config.Logger.Info("restore requested", "table", request.Table, "dry_run", request.DryRun,
-		"assume_lost", request.AssumeLost, "from_parts", request.FromParts, "void_missing", request.VoidMissing)
+		"assume_lost", request.AssumeLost, "from_parts", request.FromParts, "void_missing", request.VoidMissing, "abandon_ddl", request.AbandonDDL)
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	encoder, controller := json.NewEncoder(w), http.NewResponseController(w)
 	sendEvent := func(event RestoreEvent) {
@@ -54,6 +55,7 @@ func (h *Handler) serveRestore(w http.ResponseWriter, r *http.Request) {
 	cluster := restore.Cluster{Topology: h.config.Topology, Catalog: h.config.Catalog, Shards: h.config.Shards}
 	err := cluster.Restore(r.Context(), restore.Request{SelectTables: request.selectTables, Options: shard.RestoreOptions{
 		DryRun: request.DryRun, AssumeLost: request.AssumeLost, FromParts: request.FromParts, VoidMissing: request.VoidMissing,
+		AbandonDDL: request.AbandonDDL,
 	}}, func(groupCount int, result *restore.Result) {
 		last.GroupCount = groupCount
 		sendEvent(RestoreEvent{GroupCount: groupCount, Group: convertRestoreResult(result)})

@@ -2,169 +2,180 @@ package ddl
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
-	"strconv"
-	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
 const (
-	// maximumChangeBytes bounds the records of one change, so that it fits in a registry transaction.
+	// maximumChangeBytes bounds the change of a statement, so that it fits in a request to etcd.
 	maximumChangeBytes = 900 << 10
-	// recentEntryCount is the number of entries whose UUID the catalog keeps.
-	recentEntryCount = 64
-	// The low counterBits of a catalog version count the entries. The others hold the time of the last statement.
-	counterBits = 20
-	counterMask = 1<<counterBits - 1
+	// Each forced generation skips these ranges, from which the DDL that it gives up can have taken numbers.
+	generationVersionCount  = 1 << 32
+	generationColumnIDCount = 1 << 20
 )
 
-func measureRecords(records Records) (sizeBytes int) {
-	for key, value := range records {
-		sizeBytes += len(key) + len(value)
+// Change is the content of one catalog entry. Its fields apply in their order.
+type Change struct {
+	Summary          string      `json:"summary"` // For operators.
+	Databases        []*Database `json:"databases,omitempty"`
+	DroppedDatabases []string    `json:"dropped_databases,omitempty"`
+	Tables           []*Table    `json:"tables,omitempty"` // New or changed. A table keeps its operations.
+	// The other fields identify tables by UUID.
+	DroppedTables []string                                 `json:"dropped_tables,omitempty"`
+	Operations    map[string][]manifest.PartitionOperation `json:"operations,omitempty"`
+	StartedShards map[string][]int                         `json:"started_shards,omitempty"`
+	// ForcedGenerationCount is by how much the entry raises the generation.
+	ForcedGenerationCount uint64 `json:"forced_generation_count,omitempty"`
+}
+
+// Encode returns the stored form of c.
+func (c *Change) Encode() []byte { return encodeJSON(c) }
+
+// DecodeChange is the inverse of Encode. data has passed its checksum, so what cannot be decoded is from another release.
+func DecodeChange(data []byte) (*Change, error) {
+	change := &Change{}
+	if err := decodeJSON(data, change); err != nil {
+		return nil, err
 	}
-	return sizeBytes
-}
-
-func getEntryKey(version uint64) string {
-	return entryPrefix + strconv.FormatUint(version%recentEntryCount, 10)
-}
-
-func newChange(previousVersion, version uint64, update Records) *manifest.Change {
-	change := &manifest.Change{PreviousVersion: previousVersion, Version: version, Puts: Records{}}
-	for _, key := range slices.Sorted(maps.Keys(update)) {
-		if value := update[key]; len(value) > 0 {
-			change.Puts[key] = value
-		} else {
-			change.Deletes = append(change.Deletes, key)
-		}
-	}
-	return change
-}
-
-// makeChange returns the catalog entry that follows s and applies update. now is zero unless it is a statement's.
-//
-// A wrong --assume-lost can fork the catalog, and nodes keep the copy with the higher version. The time in the
-// version makes that the branch with the latest statement, and keeps two branches from sharing a version.
-func (s *State) makeChange(update Records, entryUUID string, now time.Time) *manifest.Change {
-	version := s.Version + 1
-	version = max(version, getMilliseconds(now)<<counterBits|version&counterMask)
-	update[versionKey], update[getEntryKey(version)] = encodeRecord(version), encodeRecord(entryUUID)
-	return newChange(s.Version, version, update)
-}
-
-func getMilliseconds(now time.Time) uint64 {
-	return uint64(min(max(now.UnixMilli(), 0), 1<<(63-counterBits)))
-}
-
-// Apply returns the state after change, which was planned on s.
-func (s *State) Apply(change *manifest.Change) (*State, error) {
-	records := ApplyUpdate(s.Records, change.Puts)
-	for _, key := range change.Deletes {
-		delete(records, key)
-	}
-	return Decode(records, s)
-}
-
-// Contains reports whether change, a result of Plan, is in the history of s. isKnown is false if s is too old
-// or too new to tell.
-func (s *State) Contains(change *manifest.Change) (contains, isKnown bool) {
-	key := getEntryKey(change.Version)
-	return bytes.Equal(s.Records[key], change.Puts[key]), s.Version > change.PreviousVersion && (s.Version-change.PreviousVersion)&counterMask <= recentEntryCount
-}
-
-// PlanAdoption returns the next change that fills the catalog group from newest, the highest final catalog among
-// the nodes. The group is empty or has lost its newest entries; it is at groupVersion and holds current. A large
-// catalog takes several changes, and only the last sets the version record. In a new cluster newest is empty.
-func PlanAdoption(groupVersion uint64, current Records, newest *State) *manifest.Change {
-	version := max(groupVersion, newest.Version) + 1
-	update, sizeBytes := Records{versionKey: encodeRecord(version)}, 0
-	for _, key := range slices.Sorted(maps.Keys(ApplyUpdate(current, newest.Records))) {
-		value := newest.Records[key]
-		if key == versionKey || bytes.Equal(current[key], value) {
-			continue
-		}
-		if sizeBytes += len(key) + len(value); sizeBytes > maximumChangeBytes {
-			update[versionKey] = nil
-			break
-		}
-		update[key] = value
-	}
-	return newChange(groupVersion, version, update)
-}
-
-var groupOperations = map[OperationKind]manifest.Operation{
-	DropPartition: manifest.DropPartition, DetachPartition: manifest.DetachPartition,
-	AttachPartition: manifest.AttachPartition, StopMerges: manifest.StopMerges, StartMerges: manifest.StartMerges,
-}
-
-// PlanGroupChange returns the change that a group of the table must log next if it is at groupVersion, or nil.
-// Only a group that has lost entries can be behind the pruned operations. The change skips them, and lists those
-// that the group may have to repeat.
-func (s *State) PlanGroupChange(tableUUID string, groupVersion uint64) *manifest.Change {
-	table := s.FindTableByUUID(tableUUID)
-	if table == nil || groupVersion >= table.Definition.Version {
-		return nil
-	}
-	next := &Operation{Kind: SetDefinition, Definition: table.Definition}
-	operations := s.operations[tableUUID]
-	if index := slices.IndexFunc(operations, func(o *Operation) bool { return o.Definition.Version > groupVersion }); index >= 0 {
-		next = operations[index]
-	}
-	change := newChange(groupVersion, next.Definition.Version, Records{manifest.SchemaRecord: encodeRecord(next.Definition)})
-	change.Operations = []manifest.PartitionOperation{{Kind: groupOperations[next.Kind], Partition: next.PartitionID}}
-	return change
-}
-
-func (t *Table) addRecentOperation(operation Operation) {
-	if operation.Kind != SetDefinition {
-		t.RecentOperations = append(slices.Clip(t.RecentOperations), RecentOperation{operation.Kind, operation.PartitionID, operation.Definition.Version})
-	}
-}
-
-// GetGroupTable returns the table as its group in shard needs it.
-func (t *Table) GetGroupTable(shard int) *manifest.Table {
-	table := &manifest.Table{
-		Version: t.Definition.Version, FenceVersion: t.Definition.FenceVersion, Definition: encodeRecord(t.Definition),
-		OperationsAfter: t.RecentAfter, IsStarted: !slices.Contains(t.UnstartedShards, shard),
-	}
-	for _, recent := range t.RecentOperations {
-		table.Operations = append(table.Operations, manifest.PartitionOperation{Version: recent.Version, Kind: groupOperations[recent.Kind], Partition: recent.PartitionID})
-	}
-	return table
-}
-
-// GetFinishedVersion returns the version of the table that every one of its groups is known to have logged.
-func (s *State) GetFinishedVersion(table *Table) uint64 {
-	if operations := s.operations[table.Definition.UUID]; operations != nil {
-		return operations[0].PreviousVersion
-	}
-	return table.Definition.Version
-}
-
-// PlanPruning returns the catalog entry that removes finished operations and records started groups, or nil.
-// groupVersions maps a table UUID to a version that is final in each of its groups, in the order of shards.
-func (s *State) PlanPruning(groupVersions map[string][]uint64, entryUUID string) *manifest.Change {
-	update := Records{}
-	for _, uuid := range slices.Sorted(maps.Keys(groupVersions)) {
-		table, versions := s.FindTableByUUID(uuid), groupVersions[uuid]
-		if table == nil || len(versions) == 0 || measureRecords(update) > maximumChangeBytes/2 {
-			continue
-		}
-		for _, operation := range s.operations[uuid] {
-			if operation.Definition.Version <= slices.Min(versions) {
-				update[getOperationKey(operation.Definition)] = nil
+	for _, operations := range change.Operations {
+		for _, operation := range operations {
+			if !operation.Kind.IsKnown() {
+				return nil, fmt.Errorf("%w: operation kind %d", manifest.ErrUnknownVersion, operation.Kind)
 			}
 		}
-		updated := *table
-		updated.UnstartedShards = slices.DeleteFunc(slices.Clone(table.UnstartedShards), func(shard int) bool { return versions[shard-1] > 0 })
-		if len(updated.UnstartedShards) < len(table.UnstartedShards) {
-			update[tablePrefix+uuid] = encodeRecord(updated)
+	}
+	return change, nil
+}
+
+func encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode catalog record of type %T: %v", value, err))
+	}
+	return encoded
+}
+
+func decodeJSON(data []byte, value any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return fmt.Errorf("%w: %w", manifest.ErrUnknownVersion, err)
+	}
+	return nil
+}
+
+// RemovesRows reports whether c drops or detaches a partition.
+func (c *Change) RemovesRows() bool {
+	for _, operations := range c.Operations {
+		for _, operation := range operations {
+			if operation.Kind == manifest.DropPartition || operation.Kind == manifest.DetachPartition {
+				return true
+			}
 		}
 	}
-	if len(update) == 0 {
+	return false
+}
+
+// Apply returns the state after changes, each of which was planned on the state before it. The result appends to the
+// arrays of Table.Operations, so all calls on one state must continue the same history.
+func (s *State) Apply(changes ...*Change) *State {
+	next := &State{
+		Version: s.Version + uint64(len(changes)), databases: maps.Clone(s.databases), tables: maps.Clone(s.tables),
+		tablesByUUID: maps.Clone(s.tablesByUUID), tombstones: s.tombstones,
+	}
+	for _, change := range changes {
+		next.applyChange(change)
+	}
+	return next
+}
+
+func (s *State) applyChange(change *Change) {
+	for _, database := range change.Databases {
+		s.databases[database.Name] = database
+	}
+	for _, name := range change.DroppedDatabases {
+		delete(s.databases, name)
+	}
+	for _, table := range change.Tables {
+		updated := *table
+		if previous := s.tablesByUUID[table.Definition.UUID]; previous != nil {
+			updated.Operations = previous.Operations
+			delete(s.tables, GetName(previous.Definition))
+		}
+		s.putTable(&updated)
+	}
+	for _, uuid := range change.DroppedTables {
+		if table := s.tablesByUUID[uuid]; table != nil {
+			delete(s.tables, GetName(table.Definition))
+			delete(s.tablesByUUID, uuid)
+		}
+		s.tombstones = s.tombstones.add(uuid)
+	}
+	for uuid, operations := range change.Operations {
+		s.updateTable(uuid, func(table *Table) {
+			table.Operations = append(table.Operations, operations...)
+			table.Definition.Version = max(table.Definition.Version, operations[len(operations)-1].Version)
+		})
+	}
+	for uuid, shards := range change.StartedShards {
+		s.updateTable(uuid, func(table *Table) {
+			isStarted := func(shard int) bool { return slices.Contains(shards, shard) }
+			table.UnstartedShards = slices.DeleteFunc(slices.Clone(table.UnstartedShards), isStarted)
+		})
+	}
+	if count := change.ForcedGenerationCount; count > 0 {
+		for _, definition := range s.ListStoredTables() {
+			s.updateTable(definition.UUID, func(table *Table) {
+				table.Definition.Version = table.getLastUsedVersion() + count*generationVersionCount
+				table.Definition.FenceVersion = table.Definition.Version
+				table.Definition.NextColumnID += schema.ColumnID(count * generationColumnIDCount)
+				table.IsTTLSuspended = true
+			})
+		}
+	}
+}
+
+func (s *State) putTable(table *Table) {
+	s.tables[GetName(table.Definition)], s.tablesByUUID[table.Definition.UUID] = table, table
+}
+
+func (s *State) updateTable(uuid string, update func(*Table)) {
+	table := s.tablesByUUID[uuid].clone()
+	update(table)
+	s.putTable(table)
+}
+
+// PlanStartedShards returns the change that records that groups have logged a definition, or nil if s records that of all.
+func (s *State) PlanStartedShards(groups []manifest.GroupID) *Change {
+	started := map[string][]int{}
+	for _, group := range groups {
+		if table := s.tablesByUUID[group.Table]; table != nil && !table.IsStarted(group.Shard) {
+			started[group.Table] = append(started[group.Table], group.Shard)
+		}
+	}
+	if len(started) == 0 {
 		return nil
 	}
-	return s.makeChange(update, entryUUID, time.Time{})
+	return &Change{Summary: "(shards have started a new table)", StartedShards: started}
+}
+
+// tombstoneSet is an immutable set of table UUIDs. Its maps are in descending order of size, and merge like the digits of
+// a binary counter, so that an addition copies a logarithmic number of elements on average.
+type tombstoneSet []map[string]bool
+
+func (t tombstoneSet) add(uuid string) tombstoneSet {
+	merged := map[string]bool{uuid: true}
+	for ; len(t) > 0 && len(t[len(t)-1]) <= len(merged); t = t[:len(t)-1] {
+		maps.Copy(merged, t[len(t)-1])
+	}
+	return append(slices.Clip(t), merged)
+}
+
+func (t tombstoneSet) contains(uuid string) bool {
+	return slices.ContainsFunc(t, func(uuids map[string]bool) bool { return uuids[uuid] })
 }

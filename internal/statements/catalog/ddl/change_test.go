@@ -3,127 +3,111 @@ package ddl
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
-	"pgregory.net/rapid"
 
+	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// testGroup logs changes in a real manifest.
-type testGroup struct {
-	manifest *manifest.Manifest
-	applied  []*manifest.Change
-}
+const createExpiring = "CREATE TABLE t (a UInt8, d Date) PARTITION BY a ORDER BY a TTL d + INTERVAL 1 DAY"
 
-func (g *testGroup) submit(change *manifest.Change) bool {
-	entry, version := &manifest.Entry{Change: change}, g.manifest.Version
-	entry.AssignPosition(g.manifest.Head, 1)
-	if g.manifest.Apply(entry); g.manifest.Version == version {
-		return false
-	}
-	g.applied = append(g.applied, change)
-	return true
-}
-
-// Any node can plan from any past catalog and any past version of a group, and its change can arrive late or
-// twice. Each group must still log every committed operation once, in order.
-func TestGroupsLogEachOperationOnceInOrder(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		c := newTestCatalog(t, "CREATE TABLE t (a UInt32) PARTITION BY a ORDER BY a")
-		uuid, history := c.state.ListStoredTables()[0].UUID, []*State{c.state}
-		groups := make([]*testGroup, testShardCount)
-		for index := range groups {
-			groups[index] = &testGroup{manifest: manifest.New()}
-		}
-		expectedPartitions := []string{""}
-		commit := func(change *manifest.Change) bool {
-			if change == nil || change.PreviousVersion != c.state.Version {
-				return false
-			}
-			c.apply(t, change)
-			history = append(history, c.state)
-			return true
-		}
-		drawState := func(t *rapid.T) *State {
-			return history[max(0, len(history)-1-rapid.IntRange(0, 3).Draw(t, "age"))]
-		}
-		var inFlight []func()
-		t.Repeat(map[string]func(*rapid.T){
-			"drop partition": func(t *rapid.T) {
-				partition := fmt.Sprint(c.uuidCount)
-				entry, err := c.plan(t, drawState(t), "ALTER TABLE t DROP PARTITION "+partition)
-				if err != nil {
-					t.Fatalf("plan: %v", err)
-				}
-				isCommitted := commit(entry.Change)
-				if contains, isKnown := c.state.Contains(entry.Change); !isKnown || contains != isCommitted {
-					t.Fatalf("Contains = %t, %t, but the entry was committed: %t", contains, isKnown, isCommitted)
-				}
-				if isCommitted {
-					expectedPartitions = append(expectedPartitions, partition)
-				}
-			},
-			"plan group change": func(t *rapid.T) {
-				group := rapid.SampledFrom(groups).Draw(t, "group")
-				if change := drawState(t).PlanGroupChange(uuid, rapid.Uint64Range(0, group.manifest.Version).Draw(t, "version")); change != nil {
-					inFlight = append(inFlight, func() { group.submit(change) })
-				}
-			},
-			"deliver": func(t *rapid.T) {
-				if len(inFlight) > 0 {
-					inFlight[rapid.IntRange(0, len(inFlight)-1).Draw(t, "message")]()
-				}
-			},
-			"prune": func(t *rapid.T) {
-				versions := []uint64{groups[0].manifest.Version, groups[1].manifest.Version}
-				commit(drawState(t).PlanPruning(map[string][]uint64{uuid: versions}, "pruning"))
-			},
-		})
-		for _, group := range groups {
-			for change := c.state.PlanGroupChange(uuid, group.manifest.Version); change != nil; change = c.state.PlanGroupChange(uuid, group.manifest.Version) {
-				group.submit(change)
-			}
-			var partitions []string
-			for _, change := range group.applied {
-				partitions = append(partitions, change.Operations[0].Partition)
-			}
-			if !slices.Equal(partitions, expectedPartitions) {
-				t.Fatalf("the group dropped the partitions %q, expected %q", partitions, expectedPartitions)
-			}
-		}
-		commit(c.state.PlanPruning(map[string][]uint64{uuid: {groups[0].manifest.Version, groups[1].manifest.Version}}, "last"))
-		if table := c.state.FindTableByUUID(uuid); c.state.ListPendingTables() != nil || table.UnstartedShards != nil {
-			t.Fatalf("records after pruning: %s", c.state.Records)
-		}
-	})
-}
-
-func TestAdoptionOfLargeCatalogIsAtomicForReaders(t *testing.T) {
-	c := newTestCatalog(t)
-	for index := range 10 {
-		text := fmt.Sprintf("CREATE TABLE t%d (a UInt8) ORDER BY a COMMENT '%s'", index, strings.Repeat("c", 100_000))
-		if err := c.execute(t, text); err != nil {
-			t.Fatal(err)
+func TestFenceFollowsColumnsAndNames(t *testing.T) {
+	c := newTestCatalog(t, createExpiring, "CREATE DATABASE other",
+		"CREATE TABLE first AS t ENGINE = Distributed(main, default, t)", "CREATE TABLE other.second AS t ENGINE = Distributed(main, default, t)",
+		"CREATE TABLE other.third AS t ENGINE = Distributed(main, default, t)")
+	for _, step := range []struct {
+		text                  string
+		version, fenceVersion uint64
+	}{
+		{"ALTER TABLE t DROP PARTITION 1, DROP PARTITION 2", 3, 0},
+		{"ALTER TABLE t ADD COLUMN b UInt8", 4, 4},
+		{"ALTER TABLE t COMMENT COLUMN b 'text', REMOVE TTL", 5, 4},
+		{"ALTER TABLE t DROP COLUMN b, ADD COLUMN b UInt8", 6, 6},
+		{"DROP TABLE first", 7, 7},
+		{"DROP DATABASE other", 8, 8},
+	} {
+		entry, err := c.plan(t, c.state, step.text)
+		require.NoError(t, err)
+		c.state = c.state.Apply(entry.Change)
+		table := c.state.ListStoredTables()[0]
+		if table.Version != step.version || table.FenceVersion != step.fenceVersion || !slices.Equal(entry.Awaited, []string{table.UUID}) {
+			t.Errorf("%s: version %d, fence %d, awaited %v; expected %+v", step.text, table.Version, table.FenceVersion, entry.Awaited, step)
 		}
 	}
-	group := &testGroup{manifest: manifest.New()}
-	group.submit(newChange(0, 1, Records{versionKey: encodeRecord(1), databasePrefix + "dropped": encodeRecord(Database{Name: "dropped"})}))
-	adopted := &State{}
-	for adopted.Version == 0 {
-		change := PlanAdoption(group.manifest.Version, group.manifest.Records, c.state)
-		if sizeBytes := measureRecords(change.Puts); !group.submit(change) || sizeBytes > 1<<20 || change.Version <= c.state.Version {
-			t.Fatalf("change to version %d with %d bytes", change.Version, sizeBytes)
-		}
-		var err error
-		if adopted, err = Decode(group.manifest.Records, nil); err != nil {
-			t.Fatal(err)
+}
+
+func TestEveryOperationIsKept(t *testing.T) {
+	const dropCount = 300
+	c := newTestCatalog(t, createExpiring)
+	var earlier *Table
+	for index := range dropCount {
+		earlier = c.state.ListTables()[0]
+		require.NoError(t, c.execute(t, fmt.Sprint("ALTER TABLE t DROP PARTITION ", index%200)))
+		require.NoError(t, c.execute(t, fmt.Sprintf("ALTER TABLE t MODIFY COMMENT '%d'", index)))
+	}
+	table := c.state.ListTables()[0].BuildGroupTable(1)
+	if len(table.Operations) != dropCount || len(earlier.Operations) != dropCount-1 || table.GetVisibility("199", 1) != manifest.Dropped {
+		t.Errorf("%d operations, and %d in the earlier state; expected %d", len(table.Operations), len(earlier.Operations), dropCount)
+	}
+}
+
+func TestTombstonesDoNotReachEarlierStates(t *testing.T) {
+	sets := []tombstoneSet{nil}
+	for index := range 70 {
+		sets = append(sets, sets[index].add(fmt.Sprint(index)))
+	}
+	for count, set := range sets {
+		for index := range sets {
+			if actual := set.contains(fmt.Sprint(index)); actual != (index < count) {
+				t.Fatalf("the set of %d tombstones contains number %d: %t", count, index, actual)
+			}
 		}
 	}
-	expected := ApplyUpdate(c.state.Records, Records{versionKey: encodeRecord(group.manifest.Version)})
-	if len(group.applied) < 3 || !cmp.Equal(adopted.Records, expected) {
-		t.Errorf("%d changes gave %d records, expected several changes and %d records", len(group.applied), len(adopted.Records), len(expected))
+}
+
+func TestOnlyTTLStatementsResumeTTL(t *testing.T) {
+	for text, expectedSuspension := range map[string]bool{
+		"ALTER TABLE t MODIFY TTL d + INTERVAL 1 DAY": false, "ALTER TABLE t REMOVE TTL": false,
+		"ALTER TABLE t ADD COLUMN b UInt8": true, "TRUNCATE t": true,
+	} {
+		c := newTestCatalog(t, createExpiring)
+		c.state = c.state.Apply(&Change{ForcedGenerationCount: 1})
+		require.NoError(t, c.execute(t, text))
+		if actual := c.state.ListTables()[0].BuildGroupTable(1).IsTTLSuspended; actual != expectedSuspension {
+			t.Errorf("%s: suspended %t, expected %t", text, actual, expectedSuspension)
+		}
+	}
+}
+
+func TestLegacyOperationsAreRecentOrPending(t *testing.T) {
+	const definition = `"definition": {"uuid": "u", "database": "default", "name": "t", "shard_count": 2, "version": %d}`
+	pending := func(kind string, previousVersion, version int) []byte {
+		return fmt.Appendf(nil, `{"kind": %q, "previous_version": %d, `+definition+`}`, kind, previousVersion, version)
+	}
+	change, version, err := LegacyRecords{
+		"version": []byte("77"), "entry/13": []byte(`"e"`), "tombstone/dropped": []byte("5"),
+		"table/u": fmt.Appendf(nil, `{`+definition+`, "unstarted_shards": [2], "recent_after": 90,
+			"recent_operations": [{"kind": "detach_partition", "version": 100}]}`, 120),
+		"operation/u/90": pending("drop_partition", 80, 90), "operation/u/100": pending("detach_partition", 90, 100),
+		"operation/u/110": pending("stop_merges", 100, 110), "operation/u/120": pending("set_definition", 110, 120),
+	}.Convert()
+	require.NoError(t, err)
+	c := &testCatalog{state: NewState().Apply(change)}
+	actual := c.state.FindTableByUUID("u").BuildGroupTable(2)
+	expected := &manifest.Table{
+		Version: 120, FenceVersion: 120, Definition: actual.Definition, OperationsAfter: 80,
+		Operations: []manifest.PartitionOperation{
+			{Version: 90, Kind: manifest.DropPartition}, {Version: 100, Kind: manifest.DetachPartition}, {Version: 110, Kind: manifest.StopMerges},
+		},
+	}
+	if difference := cmp.Diff(expected, actual); difference != "" || version != 77 || !c.state.IsDropped("dropped") {
+		t.Errorf("catalog version %d, table (-expected +actual):\n%s", version, difference)
+	}
+	// A group can have logged a version that only a lost copy had.
+	require.NoError(t, c.execute(t, "TRUNCATE t"))
+	if next := c.state.FindTableByUUID("u").Definition.Version; next <= legacyVersionLimit {
+		t.Errorf("the next version is %d, expected one above %d", next, uint64(legacyVersionLimit))
 	}
 }

@@ -1,8 +1,9 @@
 package ddl
 
 import (
+	"fmt"
 	"slices"
-	"time"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -11,44 +12,44 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/layout"
 )
 
-// maximumPendingOperations bounds the operations that wait for an unavailable shard, for each table.
-const maximumPendingOperations = 256
+// maximumSummaryLength bounds Change.Summary, in characters.
+const maximumSummaryLength = 1000
 
 // Request is a statement and the inputs that planning it needs.
 type Request struct {
 	Statement  sql.Statement
-	Database   string    // Of the session.
-	UUID       string    // Random. It identifies the entry, and the table that the statement creates.
-	ShardCount int       // Of the cluster.
-	Time       time.Time // Orders the branches of a forked catalog, and their operations. It can be zero.
-	// PlannedTables holds the Awaited tables of the earlier partial entries of the statement.
-	PlannedTables []string
+	Database   string // Of the session.
+	UUID       string // Random. It identifies the table that the statement creates.
+	ShardCount int    // Of the cluster.
 }
 
 // Entry is a planned catalog entry.
 type Entry struct {
-	// Change is for the catalog group. It is nil if the statement changes nothing.
-	Change *manifest.Change
-	// Awaited holds the UUIDs of the stored tables whose operations must finish before the statement succeeds.
+	// Change is nil if the statement changes nothing.
+	Change *Change
+	// Awaited holds the UUIDs of the stored tables whose groups must reach the table's version before the statement succeeds.
 	// A repeated CREATE TABLE IF NOT EXISTS thus waits for what the first attempt left pending.
 	Awaited []string
 	// ShardCount is the greatest shard count of the tables that the statement changes or drops.
 	ShardCount int
-	// IsPartial says that a statement on all tables needs a further entry for the rest of them.
-	IsPartial bool
 }
 
 type planner struct {
 	Request
-	state  *State
-	update Records
-	entry  Entry
+	state   *State
+	change  Change
+	effects []string // One description for each part of change.
+	entry   Entry
+}
+
+func (p *planner) describeEffect(format string, arguments ...any) {
+	p.effects = append(p.effects, strings.TrimSpace(fmt.Sprintf(format, arguments...)))
 }
 
 // Plan returns the catalog entry that executes a statement on state: CREATE, DROP, ALTER TABLE except FREEZE and
 // UNFREEZE, TRUNCATE, or SYSTEM STOP or START MERGES.
 func Plan(state *State, request Request) (Entry, error) {
-	p := &planner{Request: request, state: state, update: Records{}}
+	p := &planner{Request: request, state: state, change: Change{Operations: map[string][]manifest.PartitionOperation{}}}
 	var err error
 	switch statement := request.Statement.(type) {
 	case *sql.CreateDatabase:
@@ -71,18 +72,21 @@ func Plan(state *State, request Request) (Entry, error) {
 	if err != nil {
 		return Entry{}, err
 	}
-	if sizeBytes := measureRecords(p.update); sizeBytes > maximumChangeBytes {
+	if p.effects == nil {
+		return p.entry, nil
+	}
+	p.change.Summary = fmt.Sprintf("%.*s", maximumSummaryLength, strings.Join(p.effects, "; "))
+	if sizeBytes := len(p.change.Encode()); sizeBytes > maximumChangeBytes {
 		return Entry{}, errcode.New(errcode.BadArguments, "the catalog entry has %d bytes, the limit is %d; split the statement", sizeBytes, maximumChangeBytes)
 	}
-	if len(p.update) > 0 {
-		p.entry.Change = state.makeChange(p.update, request.UUID, request.Time)
-	}
+	p.entry.Change = &p.change
 	return p.entry, nil
 }
 
 func (p *planner) createDatabase(statement *sql.CreateDatabase) error {
 	if p.state.FindDatabase(statement.Name) == nil {
-		p.update[databasePrefix+statement.Name] = encodeRecord(Database{Name: statement.Name, Comment: statement.Comment})
+		p.change.Databases = []*Database{{Name: statement.Name, Comment: statement.Comment}}
+		p.describeEffect("CREATE DATABASE %s", sql.QuoteName(statement.Name))
 		return validateName("database", statement.Name)
 	}
 	if statement.IfNotExists {
@@ -98,12 +102,14 @@ func (p *planner) dropDatabase(statement *sql.DropDatabase) error {
 	if err := p.state.CheckDatabase(statement.Name); err != nil {
 		return ignoreIf(statement.IfExists, err)
 	}
-	p.update[databasePrefix+statement.Name] = nil
+	p.change.DroppedDatabases = []string{statement.Name}
+	p.describeEffect("DROP DATABASE %s", sql.QuoteName(statement.Name))
 	for _, table := range p.state.ListTables() {
 		if table.Definition.Database == statement.Name {
 			p.dropTable(table)
 		}
 	}
+	p.fenceTargets()
 	return nil
 }
 
@@ -123,6 +129,7 @@ func (p *planner) dropTables(statement *sql.DropTable) error {
 			return err
 		}
 	}
+	p.fenceTargets()
 	return nil
 }
 
@@ -130,15 +137,22 @@ func (p *planner) dropTables(statement *sql.DropTable) error {
 // sees the tombstone, so a table can be dropped even if one of its groups cannot make progress.
 func (p *planner) dropTable(table *Table) {
 	definition := table.Definition
-	p.update[tablePrefix+definition.UUID] = nil
-	if table.Target != nil {
-		return
-	}
-	p.update[tombstonePrefix+definition.UUID] = encodeRecord(p.state.Version + 1)
-	for _, operation := range p.state.operations[definition.UUID] {
-		p.update[getOperationKey(operation.Definition)] = nil
-	}
+	p.change.DroppedTables = append(p.change.DroppedTables, definition.UUID)
+	p.describeEffect("DROP TABLE %s", GetName(definition))
 	p.entry.ShardCount = max(p.entry.ShardCount, definition.ShardCount)
+}
+
+// fenceTargets makes the remaining targets of the dropped Distributed tables refuse requests that were planned under those names.
+func (p *planner) fenceTargets() {
+	for _, uuid := range p.change.DroppedTables {
+		target, err := p.state.Resolve(GetName(p.state.FindTableByUUID(uuid).Definition))
+		if err != nil || slices.Contains(p.change.DroppedTables, target.UUID) || slices.Contains(p.entry.Awaited, target.UUID) {
+			continue
+		}
+		table := p.editTable(target.UUID)
+		p.putTable(table)
+		table.Definition.FenceVersion = table.Definition.Version
+	}
 }
 
 func (p *planner) createTable(statement *sql.CreateTable) error {
@@ -150,7 +164,7 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 		return err
 	}
 	if existing := p.state.FindTable(name); existing != nil {
-		p.entry.Awaited = []string{existing.Definition.UUID}
+		p.awaitTable(existing)
 		return ignoreIf(statement.IfNotExists, errcode.New(errcode.TableAlreadyExists, "Table %s already exists", name))
 	}
 	if err := validateName("table", name.Name); err != nil {
@@ -178,7 +192,10 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 	for shard := 1; shard <= p.ShardCount; shard++ {
 		table.UnstartedShards = append(table.UnstartedShards, shard)
 	}
-	return p.addOperations(table, Operation{Kind: SetDefinition, Definition: definition})
+	p.awaitTable(table)
+	p.putTable(table)
+	p.describeEffect("CREATE TABLE %s UUID '%s'", name, p.UUID)
+	return nil
 }
 
 func (p *planner) createDistributedTable(name sql.TableName, statement *sql.CreateTable) error {
@@ -209,7 +226,8 @@ func (p *planner) createDistributedTable(name sql.TableName, statement *sql.Crea
 		UUID: p.UUID, Database: name.Database, Name: name.Name, Comment: statement.Comment,
 		Engine: formatEngine(sql.NewCall("Distributed", printed...)),
 	}
-	p.update[tablePrefix+p.UUID] = encodeRecord(Table{Definition: definition, Target: &target})
+	p.change.Tables = []*Table{{Definition: definition, Target: &target}}
+	p.describeEffect("CREATE TABLE %s ENGINE = %s", name, definition.Engine)
 	return validateText(definition)
 }
 
@@ -243,48 +261,48 @@ func (p *planner) checkTarget(name, targetName sql.TableName, declared []sql.Col
 	return nil
 }
 
-// addOperations numbers the operations, and makes the definition of the last one the newest of table.
-//
-// Every number after the creation's is at least the time in milliseconds. The table's groups can have logged an
-// operation that the catalog has since lost, and would skip a new one that reused its number.
-func (p *planner) addOperations(table *Table, operations ...Operation) error {
-	uuid := table.Definition.UUID
-	p.entry.Awaited, p.entry.ShardCount = append(p.entry.Awaited, uuid), max(p.entry.ShardCount, table.Definition.ShardCount)
-	if len(operations) == 0 {
-		return nil
-	}
-	if count := len(p.state.operations[uuid]) + len(operations); count > maximumPendingOperations {
-		return errcode.New(errcode.Unfinished, "table %s would have %d unfinished operations, the limit is %d",
-			GetName(table.Definition), count, maximumPendingOperations)
-	}
-	updated := *table
-	for _, operation := range operations {
-		definition := *operation.Definition
-		operation.PreviousVersion = updated.Definition.Version
-		if definition.Version = operation.PreviousVersion + 1; operation.PreviousVersion > 0 {
-			definition.Version = max(definition.Version, getMilliseconds(p.Time))
-		}
-		if !slices.EqualFunc(definition.Columns, updated.Definition.Columns, func(a, b schema.Column) bool { return a.ID == b.ID && a.Name == b.Name }) {
-			definition.FenceVersion = definition.Version
-		}
-		operation.Definition, updated.Definition = &definition, &definition
-		p.update[getOperationKey(&definition)] = encodeRecord(operation)
-		updated.addRecentOperation(operation)
-	}
-	p.update[tablePrefix+uuid] = encodeRecord(updated)
-	return nil
+func (p *planner) awaitTable(table *Table) {
+	p.entry.Awaited = append(p.entry.Awaited, table.Definition.UUID)
+	p.entry.ShardCount = max(p.entry.ShardCount, table.Definition.ShardCount)
 }
 
+// editTable returns a copy of a stored table for putTable and addOperation, and makes the statement wait for its groups.
+func (p *planner) editTable(uuid string) *Table {
+	table := p.state.FindTableByUUID(uuid).clone()
+	p.awaitTable(table)
+	return table
+}
+
+// putTable stores table under its next version.
+func (p *planner) putTable(table *Table) {
+	table.Definition.Version = table.getLastUsedVersion() + 1
+	p.change.Tables = append(p.change.Tables, table)
+}
+
+// addOperation records an operation under the next version of table. An empty partitionID means all partitions.
+func (p *planner) addOperation(table *Table, kind manifest.Operation, partitionID string) {
+	definition := table.Definition
+	definition.Version = table.getLastUsedVersion() + 1
+	operation := manifest.PartitionOperation{Version: definition.Version, Kind: kind, Partition: partitionID}
+	p.change.Operations[definition.UUID] = append(p.change.Operations[definition.UUID], operation)
+	if partitionID == "" {
+		p.describeEffect("ALTER TABLE %s %s PARTITION ALL", GetName(definition), kind)
+	} else {
+		p.describeEffect("ALTER TABLE %s %s PARTITION ID '%s'", GetName(definition), kind, partitionID)
+	}
+}
+
+// resolve is editTable for a name.
 func (p *planner) resolve(name sql.TableName) (*Table, error) {
 	definition, err := p.state.Resolve(Qualify(name, p.Database))
 	if err != nil {
 		return nil, err
 	}
-	return p.state.FindTableByUUID(definition.UUID), nil
+	return p.editTable(definition.UUID), nil
 }
 
-var partitionOperations = map[sql.AlterKind]OperationKind{
-	sql.DropPartition: DropPartition, sql.DetachPartition: DetachPartition, sql.AttachPartition: AttachPartition,
+var partitionOperations = map[sql.AlterKind]manifest.Operation{
+	sql.DropPartition: manifest.DropPartition, sql.DetachPartition: manifest.DetachPartition, sql.AttachPartition: manifest.AttachPartition,
 }
 
 func (p *planner) alterTable(statement *sql.AlterTable) error {
@@ -295,7 +313,6 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 	// Migrations for ClickHouse alter the columns of a table, and then again those of its Distributed table.
 	isDistributed := GetName(table.Definition) != Qualify(statement.Table, p.Database)
 	definition, isChanged := *table.Definition, false
-	var operations []Operation
 	for _, command := range statement.Commands {
 		if isDistributed {
 			if err := checkDistributedCommand(command, &definition); err != nil {
@@ -307,27 +324,42 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 			if err != nil {
 				return err
 			}
-			operations = append(operations, Operation{Kind: kind, Definition: table.Definition, PartitionID: partitionID})
+			p.addOperation(table, kind, partitionID)
 			continue
 		}
 		command.Conditional = command.Conditional || isDistributed && isRepeated(&definition, command)
-		if command.Kind == sql.AddColumn && definition.NextColumnID < 1<<30 {
-			// Columns that two branches of a forked catalog add must not share an ID, or salvage would mix their values.
-			definition.NextColumnID += schema.ColumnID(p.Time.Nanosecond() / 1000 % 65521)
-		}
 		changed, err := alterDefinition(&definition, command)
 		if err != nil {
 			return err
 		}
-		isChanged = isChanged || changed
-	}
-	if isChanged {
-		if err := validateTable(&definition); err != nil {
-			return err
+		if changed {
+			isChanged = true
+			p.describeCommand(&definition, command)
 		}
-		operations = append(operations, Operation{Kind: SetDefinition, Definition: &definition})
+		if command.Kind == sql.ModifyTTL || command.Kind == sql.RemoveTTL {
+			table.IsTTLSuspended = false
+		}
 	}
-	return p.addOperations(table, operations...)
+	if !isChanged {
+		return nil
+	}
+	hasSameColumns := slices.EqualFunc(table.Definition.Columns, definition.Columns, func(a, b schema.Column) bool {
+		return a.ID == b.ID && a.Name == b.Name && a.Type.Equal(b.Type) && a.DefaultKind == b.DefaultKind && a.Expression == b.Expression
+	})
+	table.Definition = &definition
+	p.putTable(table)
+	if !hasSameColumns {
+		definition.FenceVersion = definition.Version
+	}
+	return validateTable(&definition)
+}
+
+func (p *planner) describeCommand(altered *schema.Table, command sql.AlterCommand) {
+	argument := command.Column.Name
+	if command.Kind == sql.ModifyTTL {
+		argument = altered.TTL
+	}
+	p.describeEffect("ALTER TABLE %s %s %s", GetName(altered), command.Kind, argument)
 }
 
 // isRepeated reports whether table already is what an ADD COLUMN or DROP COLUMN command would make it.
@@ -363,33 +395,25 @@ func (p *planner) truncate(statement *sql.Truncate) error {
 	if GetName(table.Definition) != Qualify(statement.Table, p.Database) {
 		return newDistributedError("TRUNCATE", table.Definition)
 	}
-	return p.addOperations(table, Operation{Kind: DropPartition, Definition: table.Definition})
+	p.addOperation(table, manifest.DropPartition, "")
+	return nil
 }
 
 func (p *planner) setMerges(statement *sql.System) error {
-	kind := StopMerges
+	kind := manifest.StopMerges
 	if statement.Kind == sql.StartMerges {
-		kind = StartMerges
+		kind = manifest.StartMerges
 	}
 	definitions, err := p.state.SelectTables(statement.Table, p.Database)
 	if err != nil {
 		return err
 	}
 	for _, definition := range definitions {
-		if slices.Contains(p.PlannedTables, definition.UUID) {
-			continue
-		}
-		if p.entry.IsPartial = measureRecords(p.update) > maximumChangeBytes/4; p.entry.IsPartial {
-			break
-		}
 		partitionID, err := GetPartitionID(definition, statement.Partition)
 		if err != nil {
 			return err
 		}
-		operation := Operation{Kind: kind, Definition: definition, PartitionID: partitionID}
-		if err := p.addOperations(p.state.FindTableByUUID(definition.UUID), operation); err != nil {
-			return err
-		}
+		p.addOperation(p.editTable(definition.UUID), kind, partitionID)
 	}
 	return nil
 }

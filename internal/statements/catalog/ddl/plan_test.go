@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
@@ -23,19 +22,9 @@ type fatalReporter interface {
 	Fatalf(format string, arguments ...any)
 }
 
-func (c *testCatalog) apply(t fatalReporter, change *manifest.Change) {
-	t.Helper()
-	state, err := c.state.Apply(change)
-	if err != nil {
-		t.Fatalf("apply %+v: %v", change, err)
-	}
-	c.state = state
-}
-
 func newTestCatalog(t fatalReporter, statements ...string) *testCatalog {
 	t.Helper()
-	c := &testCatalog{state: &State{}}
-	c.apply(t, PlanAdoption(0, nil, c.state))
+	c := &testCatalog{state: NewState()}
 	for _, text := range statements {
 		if err := c.execute(t, text); err != nil {
 			t.Fatalf("%s: %v", text, err)
@@ -58,7 +47,11 @@ func (c *testCatalog) execute(t fatalReporter, text string) error {
 	t.Helper()
 	entry, err := c.plan(t, c.state, text)
 	if entry.Change != nil {
-		c.apply(t, entry.Change)
+		decoded, err := DecodeChange(entry.Change.Encode())
+		if err != nil {
+			t.Fatalf("%s: %v", text, err)
+		}
+		c.state = c.state.Apply(decoded)
 	}
 	return err
 }
@@ -178,19 +171,7 @@ func TestDropLeavesOnlyTombstones(t *testing.T) {
 	if err := c.execute(t, "DROP DATABASE d"); err != nil {
 		t.Fatal(err)
 	}
-	if !c.state.IsDropped(uuid) || c.state.ListTables() != nil || c.state.ListPendingTables() != nil || c.state.FindDatabase("d") != nil {
-		t.Errorf("records after DROP DATABASE: %s", c.state.Records)
-	}
-}
-
-func TestPendingOperationsAreBounded(t *testing.T) {
-	c := newTestCatalog(t, "CREATE TABLE t (a UInt8) ORDER BY a")
-	for range maximumPendingOperations - 1 {
-		if err := c.execute(t, "TRUNCATE t"); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if err := c.execute(t, "TRUNCATE t"); !errcode.Is(err, errcode.Unfinished) {
-		t.Errorf("error %v, expected %s", err, errcode.Unfinished)
+	if !c.state.IsDropped(uuid) || c.state.ListTables() != nil || c.state.FindDatabase("d") != nil {
+		t.Errorf("state after DROP DATABASE: %+v", c.state)
 	}
 }

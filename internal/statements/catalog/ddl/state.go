@@ -1,31 +1,18 @@
-// Package ddl holds the decisions of the catalog as pure functions: no I/O, clock or randomness.
+// Package ddl holds the content of the catalog, and plans statements, as pure functions: no I/O, clock or randomness.
 //
-// The catalog is the record map of the catalog group:
-//
-//	version                       the version of the catalog group
-//	entry/<version modulo 64>     the UUID of a recent entry, by which its author learns an unknown outcome
-//	database/<name>               a Database
-//	table/<uuid>                  a Table: the newest definition, and which shards have not yet started
-//	operation/<uuid>/<version>    an Operation that some of the table's groups may not have logged yet
-//	tombstone/<uuid>              a dropped table; permanent
-//
-// Plan turns a statement into the next catalog entry. An entry that changes a stored table gives it a higher
-// schema.Table.Version and records an Operation under that number. PlanGroupChange tells a group which operation
-// to log next. Both results are compare-and-swap changes, so any number of nodes can submit them concurrently
-// and each is logged once, in order. PlanPruning removes the operations that every group has logged.
+// Plan turns a statement into a Change, and State.Apply gives the catalog after it. Each change of a stored table, and each
+// operation on its partitions, takes the table's next schema.Table.Version.
 package ddl
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
@@ -34,19 +21,6 @@ const (
 	DefaultDatabase = "default"
 	SystemDatabase  = "system"
 )
-
-// Record keys and their prefixes.
-const (
-	versionKey      = "version"
-	entryPrefix     = "entry/"
-	databasePrefix  = "database/"
-	tablePrefix     = "table/"
-	operationPrefix = "operation/"
-	tombstonePrefix = "tombstone/"
-)
-
-// Records maps keys to JSON values. In an update, an empty value deletes its key.
-type Records = map[string][]byte
 
 // Database is a namespace of tables.
 type Database struct {
@@ -62,127 +36,55 @@ type Table struct {
 	Target *sql.TableName `json:"target,omitempty"`
 	// UnstartedShards lists the shards whose group is not known to have logged the creation of the table.
 	UnstartedShards []int `json:"unstarted_shards,omitempty"`
-	// RecentOperations holds every drop, detach and attach after the version RecentAfter, in order. They outlive
-	// their Operation, because a group can lose them again when an operator assumes a replica lost.
-	RecentOperations []RecentOperation `json:"recent_operations,omitempty"`
-	RecentAfter      uint64            `json:"recent_after,omitempty"`
-}
-
-// RecentOperation is an Operation without its definition.
-type RecentOperation struct {
-	Kind        OperationKind `json:"kind"`
-	PartitionID string        `json:"partition_id,omitempty"`
-	Version     uint64        `json:"version"`
+	// Operations holds every partition operation after the version OperationsAfter, in order. A Change adds to them separately.
+	Operations      []manifest.PartitionOperation `json:"-"`
+	OperationsAfter uint64                        `json:"operations_after,omitempty"`
+	// ReservedVersion bounds the versions that a group can have logged under format 1. New versions are above it.
+	ReservedVersion uint64 `json:"reserved_version,omitempty"`
+	// IsTTLSuspended holds from a forced generation until MODIFY TTL or REMOVE TTL.
+	IsTTLSuspended bool `json:"is_ttl_suspended,omitempty"`
 }
 
 // HasGroup reports whether the table stores rows in shard.
 func (t *Table) HasGroup(shard int) bool { return shard <= t.Definition.ShardCount }
 
-// OperationKind says what an Operation does besides setting the definition.
-type OperationKind string
+// IsStarted reports whether the group of shard is known to have logged a definition.
+func (t *Table) IsStarted(shard int) bool { return !slices.Contains(t.UnstartedShards, shard) }
 
-// The operation kinds.
-const (
-	SetDefinition   OperationKind = "set_definition"
-	DropPartition   OperationKind = "drop_partition"
-	DetachPartition OperationKind = "detach_partition"
-	AttachPartition OperationKind = "attach_partition"
-	StopMerges      OperationKind = "stop_merges"
-	StartMerges     OperationKind = "start_merges"
-)
-
-// Operation is one numbered change of a table. Definition.Version is its number.
-type Operation struct {
-	Kind        OperationKind `json:"kind"`
-	Definition  *schema.Table `json:"definition"`
-	PartitionID string        `json:"partition_id,omitempty"` // Empty means all partitions.
-	// PreviousVersion is the number of the operation before it. The numbers are not consecutive.
-	PreviousVersion uint64 `json:"previous_version,omitempty"`
+// BuildGroupTable returns what the group of shard needs to know of the table.
+func (t *Table) BuildGroupTable(shard int) *manifest.Table {
+	return &manifest.Table{
+		Version: t.Definition.Version, FenceVersion: t.Definition.FenceVersion, Definition: encodeJSON(t.Definition),
+		Operations: slices.Clip(t.Operations), OperationsAfter: t.OperationsAfter,
+		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended,
+	}
 }
 
-func getOperationKey(table *schema.Table) string {
-	return fmt.Sprintf("%s%s/%d", operationPrefix, table.UUID, table.Version)
+func (t *Table) getLastUsedVersion() uint64 { return max(t.Definition.Version, t.ReservedVersion) }
+
+// clone returns a shallow copy of t and of its definition.
+func (t *Table) clone() *Table {
+	table, definition := *t, *t.Definition
+	table.Definition = &definition
+	return &table
 }
 
 // State is the catalog at one version. It is immutable and shared by pointer.
 type State struct {
-	// Version is 0 while the records are not a whole catalog: before and during PlanAdoption.
-	Version uint64
-	Records Records
+	Version uint64 // The number of changes that have been applied.
 
-	decoded    map[string]any // The decoded form of Records, which the next State reuses.
-	databases  map[string]*Database
-	tables     map[sql.TableName]*Table
-	operations map[string][]*Operation // By table UUID, in order.
+	databases    map[string]*Database
+	tables       map[sql.TableName]*Table
+	tablesByUUID map[string]*Table
+	tombstones   tombstoneSet
 }
 
-// Decode returns the state that records describe. It reuses the unchanged values of previous, which can be nil.
-func Decode(records Records, previous *State) (*State, error) {
-	s := &State{
-		Records: records, decoded: make(map[string]any, len(records)),
-		databases:  map[string]*Database{DefaultDatabase: {Name: DefaultDatabase}, SystemDatabase: {Name: SystemDatabase}},
-		tables:     map[sql.TableName]*Table{},
-		operations: map[string][]*Operation{},
+// NewState returns the catalog before its first change.
+func NewState() *State {
+	return &State{
+		databases: map[string]*Database{DefaultDatabase: {Name: DefaultDatabase}, SystemDatabase: {Name: SystemDatabase}},
+		tables:    map[sql.TableName]*Table{}, tablesByUUID: map[string]*Table{},
 	}
-	for key, value := range records {
-		if previous != nil && bytes.Equal(previous.Records[key], value) {
-			s.decoded[key] = previous.decoded[key]
-		} else if err := s.decodeRecord(key, value); err != nil {
-			return nil, errcode.New(errcode.CorruptedData, "catalog record %q: %w", key, err)
-		}
-		switch record := s.decoded[key].(type) {
-		case *uint64:
-			s.Version = *record
-		case *Database:
-			s.databases[record.Name] = record
-		case *Table:
-			s.tables[GetName(record.Definition)] = record
-		case *Operation:
-			s.operations[record.Definition.UUID] = append(s.operations[record.Definition.UUID], record)
-		}
-	}
-	for _, operations := range s.operations {
-		slices.SortFunc(operations, func(a, b *Operation) int { return cmp.Compare(a.Definition.Version, b.Definition.Version) })
-	}
-	return s, nil
-}
-
-func (s *State) decodeRecord(key string, value []byte) error {
-	switch {
-	case key == versionKey:
-		s.decoded[key] = new(uint64)
-	case strings.HasPrefix(key, databasePrefix):
-		s.decoded[key] = &Database{}
-	case strings.HasPrefix(key, tablePrefix):
-		s.decoded[key] = &Table{Definition: &schema.Table{}}
-	case strings.HasPrefix(key, operationPrefix):
-		s.decoded[key] = &Operation{Definition: &schema.Table{}}
-	default:
-		return nil
-	}
-	return json.Unmarshal(value, s.decoded[key])
-}
-
-func encodeRecord(value any) []byte {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		panic(fmt.Sprintf("encode catalog record of type %T: %v", value, err))
-	}
-	return encoded
-}
-
-// ApplyUpdate returns a copy of records with update applied.
-func ApplyUpdate(records, update Records) Records {
-	result := make(Records, len(records)+len(update))
-	maps.Copy(result, records)
-	for key, value := range update {
-		if len(value) == 0 {
-			delete(result, key)
-		} else {
-			result[key] = value
-		}
-	}
-	return result
 }
 
 // FindDatabase returns the database with the given name, or nil.
@@ -197,10 +99,7 @@ func (s *State) ListDatabases() []*Database {
 func (s *State) FindTable(name sql.TableName) *Table { return s.tables[name] }
 
 // FindTableByUUID returns the table with the given UUID, or nil.
-func (s *State) FindTableByUUID(uuid string) *Table {
-	table, _ := s.decoded[tablePrefix+uuid].(*Table)
-	return table
-}
+func (s *State) FindTableByUUID(uuid string) *Table { return s.tablesByUUID[uuid] }
 
 // ListTables returns the stored and the Distributed tables, ordered by database and name.
 func (s *State) ListTables() []*Table {
@@ -221,17 +120,20 @@ func (s *State) ListStoredTables() []*schema.Table {
 }
 
 // IsDropped reports whether the table with the given UUID has a tombstone.
-func (s *State) IsDropped(uuid string) bool { return s.Records[tombstonePrefix+uuid] != nil }
+func (s *State) IsDropped(uuid string) bool { return s.tombstones.contains(uuid) }
 
-// ListPendingTables returns the UUIDs of the tables that have operations, in order.
-func (s *State) ListPendingTables() []string { return slices.Sorted(maps.Keys(s.operations)) }
-
-// CountPendingOperations returns how many operations a group of the table has to log if it is at groupVersion.
-func (s *State) CountPendingOperations(tableUUID string, groupVersion uint64) (count int) {
-	for change := s.PlanGroupChange(tableUUID, groupVersion); change != nil; change = s.PlanGroupChange(tableUUID, change.Version) {
-		count++
+// CountPendingOperations returns how many operations a group of the table has to log if it is at groupVersion. Changes of
+// the definition after the last partition operation count as one.
+func (s *State) CountPendingOperations(tableUUID string, groupVersion uint64) int {
+	table := s.tablesByUUID[tableUUID]
+	if table == nil || groupVersion >= table.Definition.Version {
+		return 0
 	}
-	return count
+	pending := (&manifest.Table{Operations: table.Operations}).ListOperationsAfter(groupVersion)
+	if len(pending) > 0 && pending[len(pending)-1].Version == table.Definition.Version {
+		return len(pending)
+	}
+	return len(pending) + 1
 }
 
 // CheckDatabase returns an UnknownDatabase error unless the database exists.

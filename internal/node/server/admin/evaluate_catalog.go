@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"errors"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
+)
+
+const abandonAdvice = "`lodestone restore --abandon-ddl --dry-run` states which DDL would be given up; see \"Catalog\" in docs/runbook.md."
+
+// evaluateCatalog follows evaluateNode.
+func (e *evaluator) evaluateCatalog() {
+	health := e.catalog
+	status := TableStatus{Name: CatalogName, ShardCount: health.VoterCount, InSyncReplicaCount: health.VerifiedCount}
+	problem := Problem{Health: Critical, Table: CatalogName}
+	switch {
+	case health.Divergence != nil:
+		problem.Description = "DDL and TTL are blocked: " + health.Divergence.Error()
+		problem.Action = "Check that each node has its own data directory and this cluster's registry. " + abandonAdvice
+	case health.WriteError == nil:
+		status.WritableShardCount = status.ShardCount
+	case !e.hasQuorum: // The coordinators' problem explains it.
+	case health.ReadError != nil:
+		problem.Description, problem.WaitingFor = "unavailable: "+health.ReadError.Error(), health.AbsentVoters
+		problem.Action = "Start every node, on its own data directory. If disks are gone for good, " + abandonAdvice
+	case errors.Is(health.WriteError, consensus.ErrRestoreNeeded):
+		problem.Description, problem.Action = "read-only: "+health.WriteError.Error(), "Run `lodestone restore`."
+	default:
+		problem.Description, problem.WaitingFor = "read-only: "+health.WriteError.Error(), health.AbsentVoters
+		problem.Action = "Start the nodes that it waits for, if necessary on empty disks."
+	}
+	if problem.Description != "" {
+		e.addProblem(problem)
+	}
+	e.status.Tables = append(e.status.Tables, status)
+	for _, name := range health.SuspendedTables {
+		e.addProblem(Problem{Health: Degraded, Table: name, Description: "TTL is suspended, because DDL that changed it can have been given up",
+			Action: "Check the TTL in SHOW CREATE TABLE. Then run ALTER TABLE with REMOVE TTL, or with MODIFY TTL, which deletes the expired rows."})
+	}
+	for _, shardStatus := range e.status.Shards {
+		for index := range shardStatus.Nodes {
+			e.evaluateCatalogCopy(shardStatus.Shard, &shardStatus.Nodes[index])
+		}
+	}
+}
+
+func (e *evaluator) evaluateCatalogCopy(shardNumber int, node *NodeStatus) {
+	problem := Problem{Health: Degraded, Table: CatalogName, Shards: []int{shardNumber}, Node: node.Name}
+	isUnverified := slices.Contains(e.catalog.UnverifiedNodes, node.Name)
+	if isUnverified {
+		node.lowerState(StateRecovering)
+	}
+	if text := e.catalog.InstallErrors[node.Name]; text != "" {
+		problem.Description, problem.Action = "cannot apply the catalog: "+text, "Repair its disk, or upgrade it if the format is unknown."
+		e.addProblem(problem)
+	} else if isUnverified && e.catalog.WriteError == nil {
+		problem.Description, problem.Action = "has not caught up since it started", "None. It catches up by itself."
+		e.addProblem(problem)
+	}
+}

@@ -1,0 +1,90 @@
+package etcdstore
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"lodestone.example/lodestone.git/internal/protocol/registry"
+)
+
+// GetWitnessKey returns the catalog's key. Clusters of one name cannot touch each other's, unless their IDs are equal too.
+func GetWitnessKey(cluster, clusterID string) string {
+	return GetClusterPrefix(cluster) + "catalog/" + clusterID
+}
+
+// ReadWitness reads the catalog's key, from any member that answers.
+func (s *Store) ReadWitness(ctx context.Context, clusterID string) (witness registry.StampedValue, err error) {
+	for attempt := range s.members {
+		witness, err = s.readStampedValue(ctx, GetWitnessKey(s.cluster, clusterID), attempt)
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return witness, err
+}
+
+func (s *Store) readStampedValue(ctx context.Context, key string, attempt int) (registry.StampedValue, error) {
+	s.reads.Inc()
+	if attempt > 0 || s.isMemberUnconfirmed() {
+		s.skipUnresponsiveMembers(ctx)
+	}
+	stored, _, err := s.readKey(ctx, key, attempt)
+	if stored == nil || err != nil {
+		return registry.StampedValue{}, err
+	}
+	// The lineage is read last, so a restore between the two reads cannot make an old value match.
+	lineage, err := s.ReadLineage(ctx)
+	stamp := registry.Stamp{Lineage: lineage, CreateRevision: stored.CreateRevision, Version: stored.Version}
+	return registry.StampedValue{Value: stored.Value, Stamp: stamp}, err
+}
+
+// ReplaceWitness makes one attempt to write value, provided that the key is as previous says. After an error it may still be written.
+func (s *Store) ReplaceWitness(ctx context.Context, clusterID string, previous registry.StampedValue, value []byte) (isReplaced bool, err error) {
+	key := GetWitnessKey(s.cluster, clusterID)
+	s.transactions.WithLabelValues(string(registry.PurposeCatalog)).Inc()
+	s.writtenBytes.WithLabelValues(string(registry.PurposeCatalog)).Add(float64(len(key) + len(value)))
+	isPresent := previous.Stamp.CreateRevision != 0
+	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(key), "=", previous.Stamp.CreateRevision)}
+	if isPresent {
+		conditions = append(conditions,
+			clientv3.Compare(clientv3.Version(key), "=", previous.Stamp.Version), clientv3.Compare(clientv3.Value(key), "=", string(previous.Value)))
+	}
+	response, err := callMember(ctx, s, 0, func(ctx context.Context, member int) (*clientv3.TxnResponse, error) {
+		return s.members[member].Txn(ctx).If(conditions...).Then(clientv3.OpPut(key, string(value))).Commit()
+	})
+	if err != nil || !response.Succeeded {
+		return false, err
+	}
+	if !isPresent {
+		return true, nil
+	}
+	lineage, err := s.ReadLineage(ctx)
+	if err == nil && lineage != previous.Stamp.Lineage {
+		err = errors.New("etcd was restored or wiped during the write of the catalog's key")
+	}
+	return err == nil, err
+}
+
+// ListTables returns the UUIDs of the tables that have keys. It reads one key of each.
+func (s *Store) ListTables(ctx context.Context) (tableUUIDs []string, err error) {
+	prefix := GetClusterPrefix(s.cluster) + "tables/"
+	for start := prefix; ; {
+		response, err := callMember(ctx, s, 0, func(ctx context.Context, member int) (*clientv3.GetResponse, error) {
+			return s.members[member].Get(ctx, start, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(1), clientv3.WithKeysOnly())
+		})
+		if err != nil || len(response.Kvs) == 0 {
+			return tableUUIDs, err
+		}
+		tableUUID, _, _ := strings.Cut(string(response.Kvs[0].Key[len(prefix):]), "/")
+		tableUUIDs, start = append(tableUUIDs, tableUUID), clientv3.GetPrefixRangeEnd(GetTablePrefix(s.cluster, tableUUID))
+	}
+}
+
+// DeleteTable removes the keys of all groups of a table that has been dropped.
+func (s *Store) DeleteTable(ctx context.Context, tableUUID string) error {
+	_, err := s.client.Delete(ctx, GetTablePrefix(s.cluster, tableUUID), clientv3.WithPrefix())
+	return err
+}

@@ -1,0 +1,208 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+)
+
+func (r *restorer) addLoss(format string, arguments ...any) {
+	if text := fmt.Sprintf(format, arguments...); !slices.Contains(r.report.AbandonedDDL, text) {
+		r.report.AbandonedDDL = append(r.report.AbandonedDDL, text)
+	}
+}
+
+func (r *restorer) needsForcedGeneration(o consensus.Observation) bool {
+	decision := consensus.Decide(o)
+	return errors.Is(decision.Err, consensus.ErrNoEvidence) || decision.Witness == consensus.WitnessDiverged ||
+		decision.Err == nil && decision.Undecided != nil && o.CheckWritable() != nil || o.History.GetHead().Generation < r.minimumGeneration
+}
+
+// forceGeneration continues the newest history that the nodes of o have, whatever can have followed it.
+func (r *restorer) forceGeneration(ctx context.Context, o consensus.Observation) error {
+	proposal, err := r.planForcedEntry(ctx, o)
+	if err != nil {
+		return err
+	}
+	r.describeForcedGeneration(o, proposal)
+	o.IsForced = true
+	if _, err := consensus.PlanRound(o, consensus.Ballot{}, proposal); err != nil || r.options.DryRun {
+		return err
+	}
+	r.config.Logger.Warn("forcing a generation of the catalog", "head", proposal.Head.String(), "given_up", r.report.AbandonedDDL)
+	if err := r.runRound(o, proposal); err != nil {
+		return err
+	}
+	r.notifyNodes(ctx, proposal.Head, true)
+	r.forcedHead, r.trustedProcesses = proposal.Head, nil
+	for _, report := range o.Reports {
+		r.trustedProcesses = append(r.trustedProcesses, report.Acceptor.ProcessID)
+	}
+	return errRestoreContinues
+}
+
+func (r *restorer) planForcedEntry(ctx context.Context, o consensus.Observation) (_ *consensus.Entry, err error) {
+	voters := consensus.GetDefaultVoters(len(r.config.Topology.Shards)).ListAnswering(o.Reports)
+	if voters == nil {
+		r.report.WaitingFor = o.ListAbsentVoters()
+		return nil, fmt.Errorf("it needs two running nodes, which can be empty, in one of the first %d shards", consensus.MaximumVoterCount)
+	}
+	change, legacyVersion := &ddl.Change{Summary: "(restore --abandon-ddl)"}, uint64(0)
+	if len(o.History) == 0 {
+		change, legacyVersion, err = r.fetchFirstChange(ctx, o)
+		if err != nil {
+			return nil, err
+		}
+	}
+	head := o.History.GetHead()
+	generation := max(head.Generation+1, o.Witness.GetBase().Generation+1, r.minimumGeneration)
+	change.ForcedGenerationCount = generation - head.Generation
+	entry := r.newEntry(o.History, change)
+	entry.Generation, entry.Voters, entry.LegacyVersion = generation, voters, legacyVersion
+	return consensus.EncodeEntry(entry), nil
+}
+
+const suspendedTTLWarning = "TTL is suspended for every table, until you run MODIFY TTL or REMOVE TTL on it"
+
+func (r *restorer) describeForcedGeneration(o consensus.Observation, proposal *consensus.Entry) {
+	decision, head := consensus.Decide(o), o.History.GetHead()
+	holders := strings.Join(append(o.ListAbsentVoters(), "a lost or replaced disk"), " or ")
+	const consequence = "A table that it created is not listed, an added column loses its values, and dropped rows can return"
+	if head.Index > 0 {
+		r.addLoss("any statement that only %s has, after entry %d: %s. %s", holders, head.Index, summarizeEntry(o.History[head.Index-1]), consequence)
+	} else {
+		r.addLoss("any statement that only %s has. The nodes start from %s. %s", holders, summarizeEntry(proposal), consequence)
+	}
+	if decision.Witness == consensus.WitnessAhead || decision.Witness == consensus.WitnessDiverged {
+		r.addLoss("the history that the registry records, up to entry %s; the nodes are at %s", o.Witness.GetBase(), head)
+	}
+	if decision.Undecided != nil {
+		r.addLoss("this statement, which may have taken effect: %s", summarizeEntry(decision.Undecided))
+	}
+	r.report.Warnings = []string{suspendedTTLWarning}
+	r.report.Republished = true
+}
+
+func summarizeEntry(entry *consensus.Entry) string {
+	change, err := ddl.DecodeChange(entry.Change)
+	if err != nil {
+		return err.Error()
+	}
+	return change.Summary
+}
+
+// endDivergence makes every node that answers adopt the prevailing history.
+func (r *restorer) endDivergence(ctx context.Context, o consensus.Observation) error {
+	request := &adoptRequest{Source: o.FindPrevailingNode(), DryRun: r.options.DryRun}
+	reports := o.Diverged
+	if request.Source != r.node.Name {
+		reports = slices.Concat(o.Reports, o.Diverged)
+	}
+	if o.Witness.Err != nil { // A forced generation may have to follow.
+		return o.CheckWitness()
+	}
+	responses := make([]*adoptResponse, len(reports))
+	errs := wait.RunAll(maximumConcurrentCalls, len(reports), func(index int) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		responses[index], err = r.environment.adopt(ctx, reports[index].Node, request)
+		return err
+	})
+	for index, response := range responses {
+		if errs[index] != nil || response.AbandonedDDL == nil {
+			continue
+		}
+		for _, summary := range response.AbandonedDDL {
+			r.addLoss("on %s, and not in the history of %s: %s", reports[index].Node, request.Source, summary)
+		}
+		// Two histories of one generation have used the same table versions and column IDs.
+		if generation := reports[index].Position.Head.Generation; generation >= response.Head.Generation {
+			r.minimumGeneration = max(r.minimumGeneration, generation+1)
+			r.report.Warnings = []string{suspendedTTLWarning}
+		}
+	}
+	return errors.Join(errs...)
+}
+
+type adoptRequest struct {
+	Source string `cbor:"1,keyasint"`
+	DryRun bool   `cbor:"2,keyasint,omitempty"`
+}
+
+type adoptResponse struct {
+	Head         consensus.Head `cbor:"1,keyasint"`           // Of the source.
+	AbandonedDDL []string       `cbor:"2,keyasint,omitempty"` // Empty if the node has not diverged from the source.
+}
+
+// handleAdopt replaces a diverged copy by that of request.Source. It deletes neither the copy, nor the files of
+// the tables that only the copy has.
+func (c *Catalog) handleAdopt(ctx context.Context, request *adoptRequest) (*adoptResponse, error) {
+	local := c.current.Load()
+	if _, _, err := c.fetchEntries(ctx, request.Source, local); !errors.Is(err, consensus.ErrDiverged) {
+		return &adoptResponse{}, err
+	}
+	adopted, err := c.fetchCopy(ctx, request.Source)
+	if err != nil {
+		return nil, err
+	}
+	response := &adoptResponse{Head: adopted.history.GetHead(), AbandonedDDL: local.listDDLMissingFrom(adopted)}
+	if request.DryRun {
+		return response, nil
+	}
+	// The mutex keeps the acceptor from voting between its reset and the change of the copy.
+	c.acceptorMutex.Lock()
+	defer c.acceptorMutex.Unlock()
+	c.installMutex.Lock()
+	defer c.installMutex.Unlock()
+	if c.current.Load() != local || len(adopted.history) == 0 {
+		return nil, consensus.ErrConflict
+	}
+	record := consensus.Record{Promised: c.acceptor.Load().Record.Promised}
+	c.acceptor.Store(&consensus.Acceptor{Record: record, ProcessID: c.environment.generateID()})
+	if err := c.files.writeVote(record); err != nil {
+		return nil, err
+	}
+	if err := c.files.quarantineCopy(local.getPosition()); err != nil {
+		return nil, err
+	}
+	c.config.Logger.Warn("adopting the catalog of another node", "source", request.Source, "given_up", response.AbandonedDDL)
+	c.firstConfirmed.Store(nil)
+	c.replaceCopy(adopted)
+	return response, nil
+}
+
+func (c *Catalog) fetchCopy(ctx context.Context, nodeName string) (*localCopy, error) {
+	for fetched := newEmptyCopy(); ; {
+		entries, isLast, err := c.fetchEntries(ctx, nodeName, fetched)
+		if err == nil {
+			fetched, err = fetched.extend(entries)
+		}
+		if err != nil || isLast {
+			return fetched, err
+		}
+	}
+}
+
+func (l *localCopy) listDDLMissingFrom(other *localCopy) (summaries []string) {
+	for _, entry := range l.history {
+		if !other.history.Contains(entry.Head) {
+			summaries = append(summaries, summarizeEntry(entry))
+		}
+	}
+	if l.legacy == nil {
+		return summaries
+	}
+	summaries = []string{fmt.Sprintf("(version %d of the catalog of format 1)", l.legacyVersion)}
+	for _, table := range l.state.ListTables() {
+		if known := other.state.FindTableByUUID(table.Definition.UUID); known == nil || known.Definition.Version != table.Definition.Version {
+			summaries = append(summaries, fmt.Sprintf("version %d of table %s", table.Definition.Version, ddl.GetName(table.Definition)))
+		}
+	}
+	return summaries
+}

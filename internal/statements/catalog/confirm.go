@@ -1,0 +1,176 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
+)
+
+const (
+	// lookupTimeout bounds the wait of a lookup that needs a confirmed catalog.
+	lookupTimeout = 3 * time.Second
+	// proposerTimeout is how long a node leaves an undecided entry to its proposer.
+	proposerTimeout = 250 * time.Millisecond
+	// confirmationDelay lets the callers that one event has woken share a confirmation.
+	confirmationDelay = 100 * time.Microsecond
+)
+
+var errNotStarted = errors.New("the nodes have not yet agreed on the first entry of the catalog")
+
+// confirmation is the result of a linearizable read.
+type confirmation struct {
+	Head consensus.Head `cbor:"1,keyasint"`
+	// Divergence describes another history that some node or the witness has, if one is known.
+	Divergence string `cbor:"2,keyasint,omitempty"`
+}
+
+// sharedConfirmation serves the callers that arrive before it starts.
+type sharedConfirmation struct {
+	done   chan struct{}
+	result confirmation
+	err    error
+}
+
+// confirm installs every entry that was committed before the call.
+func (c *Catalog) confirm(ctx context.Context) (confirmation, error) {
+	c.mutex.Lock()
+	shared := c.nextConfirmation
+	if shared == nil {
+		shared = &sharedConfirmation{done: make(chan struct{})}
+		c.nextConfirmation = shared
+		c.confirmations <- shared
+	}
+	c.mutex.Unlock()
+	select {
+	case <-shared.done:
+		return shared.result, shared.err
+	case <-ctx.Done():
+		return confirmation{}, ctx.Err()
+	case <-c.ctx.Done():
+		return confirmation{}, c.ctx.Err()
+	}
+}
+
+func (c *Catalog) runConfirmations() {
+	run := c.confirmWithQuorum
+	if !c.isCandidate() {
+		run = c.confirmThroughVoter
+	}
+	for {
+		select {
+		case shared := <-c.confirmations:
+			time.Sleep(confirmationDelay)
+			c.mutex.Lock()
+			c.nextConfirmation = nil
+			c.mutex.Unlock()
+			ctx, cancel := context.WithTimeout(c.ctx, attemptTimeout)
+			shared.result, shared.err = run(ctx)
+			cancel()
+			if shared.err == nil {
+				c.markConfirmed()
+			}
+			close(shared.done)
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *Catalog) confirmWithQuorum(ctx context.Context) (confirmation, error) {
+	for {
+		o, err := c.collectReports(ctx, c.listCandidates(), consensus.Voters.HasVerifiedReadQuorum)
+		if err != nil {
+			return confirmation{}, err
+		}
+		if !o.History.GetVoters().HasVerifiedReadQuorum(o.Reports) || c.isContradictedByWitness.Load() {
+			o.Witness = c.readWitness(ctx)
+		}
+		decision := consensus.Decide(o)
+		switch {
+		case decision.Err != nil:
+			return confirmation{}, decision.Err
+		case len(o.History) == 0:
+			return confirmation{}, errNotStarted
+		case decision.Undecided != nil:
+			if err := c.decideEntry(ctx, decision.Undecided); err != nil {
+				return confirmation{}, err
+			}
+			// No later entry was committed before the observation, unless other voters have decided it.
+			if history := c.current.Load().history; len(history) <= len(o.History) || history.ChangesVoters(history[len(o.History)]) {
+				continue
+			}
+		}
+		result := confirmation{Head: c.current.Load().history.GetHead()}
+		if err := o.CheckDivergence(); err != nil {
+			result.Divergence = err.Error()
+		}
+		return result, nil
+	}
+}
+
+// decideEntry waits until the index of entry is committed, and runs a round if that takes too long.
+func (c *Catalog) decideEntry(ctx context.Context, entry *consensus.Entry) error {
+	if local := c.current.Load(); local.history.GetHead() == entry.Parent {
+		select {
+		case <-local.replaced:
+		case <-time.After(proposerTimeout + c.environment.generateJitter(proposerTimeout)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if c.current.Load().history.GetHead() != entry.Parent {
+		return nil
+	}
+	o, err := c.observe(ctx, c.listCandidates(), consensus.Voters.HasVerifiedWriteQuorum)
+	if err != nil || o.History.GetHead() != entry.Parent {
+		return err
+	}
+	return (&proposer{Catalog: c, observation: o}).run()
+}
+
+// confirmThroughVoter keeps the load on the voters independent of the size of the cluster.
+func (c *Catalog) confirmThroughVoter(ctx context.Context) (result confirmation, err error) {
+	err = c.callVoter(ctx, func(ctx context.Context, nodeName string) error {
+		response, err := c.environment.confirm(ctx, nodeName, &struct{}{})
+		if err != nil {
+			return err
+		}
+		result = *response
+		return c.fetchThrough(ctx, nodeName, result.Head)
+	})
+	return result, err
+}
+
+func (c *Catalog) handleConfirm(ctx context.Context, _ *struct{}) (*confirmation, error) {
+	result, err := c.confirm(ctx)
+	return &result, err
+}
+
+func (c *Catalog) confirmWithRetries(ctx context.Context) (result confirmation, err error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	err = c.retry(ctx, c.scaleDelay(100*time.Millisecond), func(ctx context.Context) error {
+		result, err = c.confirm(ctx)
+		return err
+	})
+	return result, err
+}
+
+// confirmTable is the linearizable read of the groups of this node.
+func (c *Catalog) confirmTable(ctx context.Context, tableUUID string) (*manifest.Table, error) {
+	result, err := c.confirmWithRetries(ctx)
+	if err != nil {
+		return nil, errcode.New(errcode.TableIsReadOnly, "the catalog is unavailable: %w", err)
+	}
+	table := c.GetState().FindTableByUUID(tableUUID)
+	if table == nil {
+		return nil, errcode.New(errcode.UnknownTable, "the catalog has no table with the UUID %s", tableUUID)
+	}
+	groupTable := table.BuildGroupTable(c.node.Shard)
+	groupTable.IsTTLSuspended = groupTable.IsTTLSuspended || result.Divergence != ""
+	return groupTable, nil
+}

@@ -1,0 +1,124 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+)
+
+const (
+	// startBatchDelay is how long a started group waits for others, so that one entry records them all.
+	startBatchDelay = 100 * time.Millisecond
+	// takeoverDelay is the mean time for which a voter leaves that entry to the node of the statement.
+	takeoverDelay = time.Second
+)
+
+func listGroups(state *ddl.State, tableUUIDs []string) (groups []manifest.GroupID) {
+	for _, tableUUID := range tableUUIDs {
+		if table := state.FindTableByUUID(tableUUID); table != nil {
+			for index := range table.Definition.ShardCount {
+				groups = append(groups, manifest.GroupID{Table: tableUUID, Shard: index + 1})
+			}
+		}
+	}
+	return groups
+}
+
+// waitForGroups waits until each group has logged the version that its table has in state, and the catalog records
+// that it has started. It returns the shards for which ctx ended before that.
+func (c *Catalog) waitForGroups(ctx context.Context, state *ddl.State, groups []manifest.GroupID) (pendingShards []int, cause error) {
+	type result struct {
+		group manifest.GroupID
+		err   error
+	}
+	results, slots := make(chan result, len(groups)), make(chan struct{}, maximumConcurrentCalls)
+	for _, group := range groups {
+		go func() {
+			results <- result{group, c.retry(ctx, 200*time.Millisecond, func(ctx context.Context) error {
+				slots <- struct{}{}
+				defer func() { <-slots }()
+				return c.checkGroupVersion(ctx, group, state.FindTableByUUID(group.Table).Definition.Version)
+			})}
+		}()
+	}
+	var started []manifest.GroupID
+	var batchTimer <-chan time.Time
+	addFailure := func(err error, failed ...manifest.GroupID) {
+		for _, group := range failed {
+			pendingShards, cause = append(pendingShards, group.Shard), cmp.Or(cause, err)
+		}
+	}
+	recordBatch := func() {
+		if err := c.recordStartedGroups(ctx, started); err != nil {
+			addFailure(fmt.Errorf("the catalog has not recorded that the shard has started the table: %w", err), started...)
+		}
+		started, batchTimer = nil, nil
+	}
+	for remainingCount := len(groups); remainingCount > 0; {
+		select {
+		case result := <-results:
+			remainingCount--
+			if result.err != nil {
+				addFailure(result.err, result.group)
+			} else if !state.FindTableByUUID(result.group.Table).IsStarted(result.group.Shard) {
+				if started == nil {
+					batchTimer = time.After(startBatchDelay)
+				}
+				started = append(started, result.group)
+			}
+		case <-batchTimer:
+			recordBatch()
+		}
+	}
+	recordBatch()
+	slices.Sort(pendingShards)
+	return slices.Compact(pendingShards), cause
+}
+
+func (c *Catalog) checkGroupVersion(ctx context.Context, group manifest.GroupID, version uint64) error {
+	if c.GetState().IsDropped(group.Table) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	records, err := c.config.Shards.ReadRecords(ctx, group, version)
+	if err == nil && records.Version < version {
+		return fmt.Errorf("shard %d is still at version %d, expected %d", group.Shard, records.Version, version)
+	}
+	return err
+}
+
+func (c *Catalog) recordStartedGroups(ctx context.Context, groups []manifest.GroupID) error {
+	return c.retry(ctx, 200*time.Millisecond, func(ctx context.Context) error {
+		if c.GetState().PlanStartedShards(groups) == nil {
+			return nil
+		}
+		_, err := c.commit(ctx, nil, func(state *ddl.State, _ confirmation) (*ddl.Change, error) {
+			return state.PlanStartedShards(groups), nil
+		})
+		return err
+	})
+}
+
+// recordAbandonedStarts records the groups that start after their statement has ended, or after its node has died.
+func (c *Catalog) recordAbandonedStarts() {
+	for earlier := c.GetState(); c.sleepWithJitter(c.ctx, takeoverDelay); earlier = c.GetState() {
+		state := c.GetState()
+		var groups []manifest.GroupID
+		for _, table := range state.ListTables() {
+			for _, shardNumber := range table.UnstartedShards {
+				if uuid := table.Definition.UUID; earlier.FindTableByUUID(uuid) != nil && shardNumber <= len(c.config.Topology.Shards) {
+					groups = append(groups, manifest.GroupID{Table: uuid, Shard: shardNumber})
+				}
+			}
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
+		_, _ = c.waitForGroups(ctx, state, groups) // The next iteration repeats what has failed.
+		cancel()
+	}
+}

@@ -1,0 +1,61 @@
+package catalog
+
+import (
+	"context"
+
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
+)
+
+// Health describes the catalog of the whole cluster.
+type Health struct {
+	VoterCount int // The number of shards that can vote.
+	// ReadError says why no node can confirm the catalog, and WriteError why none can change it.
+	ReadError, WriteError error
+	// Divergence is set if a node or the registry has another history.
+	Divergence   error
+	AbsentVoters []string
+	// UnverifiedNodes are the nodes that can vote, and have not caught up since they started.
+	UnverifiedNodes []string
+	VerifiedCount   int
+	InstallErrors   map[string]string // By node name.
+	// SuspendedTables names the tables whose TTL is suspended by a forced generation.
+	SuspendedTables []string
+}
+
+// CheckHealth asks every node and reads the witness. It changes nothing but this node's copy.
+func (c *Catalog) CheckHealth(ctx context.Context) Health {
+	o, err := c.observe(ctx, c.config.Topology.ListNodes(), waitForAllReports)
+	if err != nil {
+		return Health{ReadError: err, WriteError: err}
+	}
+	decision := consensus.Decide(o)
+	health := Health{
+		ReadError: decision.Err, WriteError: o.CheckWritable(), AbsentVoters: o.ListAbsentVoters(),
+		VoterCount: len(consensus.GetDefaultVoters(len(o.Topology.Shards))), InstallErrors: map[string]string{},
+	}
+	switch {
+	case decision.Err == nil && len(o.History) == 0:
+		health.ReadError, health.WriteError = errNotStarted, errNotStarted
+	case decision.Undecided != nil:
+		health.ReadError = health.WriteError
+	}
+	if len(o.Diverged) > 0 || decision.Witness == consensus.WitnessDiverged {
+		health.Divergence = o.CheckDivergence()
+	}
+	for _, report := range o.Reports {
+		if report.Acceptor.IsVerified {
+			health.VerifiedCount++
+		} else if report.Shard <= consensus.MaximumVoterCount {
+			health.UnverifiedNodes = append(health.UnverifiedNodes, report.Node)
+		}
+		if report.InstallError != "" {
+			health.InstallErrors[report.Node] = report.InstallError
+		}
+	}
+	for _, table := range c.GetState().ListTables() {
+		if table.IsTTLSuspended && table.Definition.TTL != "" {
+			health.SuspendedTables = append(health.SuspendedTables, table.Definition.GetQualifiedName())
+		}
+	}
+	return health
+}

@@ -1,0 +1,156 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
+)
+
+const (
+	// reportTimeout bounds the request for a report, and the read of the witness.
+	reportTimeout = 2 * time.Second
+	// stragglerTimeout is how long a fan-out that has enough replies waits for the others.
+	stragglerTimeout = 20 * time.Millisecond
+)
+
+// gatherReports calls request for each index below count, and returns the successful replies in that order. The calls that
+// are late continue, because cancelling one closes its connection.
+func (c *Catalog) gatherReports(ctx context.Context, count int, timeout time.Duration,
+	request func(ctx context.Context, index int) (*consensus.Report, error), isSufficient func([]consensus.Report) bool,
+) (reports []consensus.Report, lastError error) {
+	type reply struct {
+		index  int
+		report *consensus.Report
+		err    error
+	}
+	replies := make(chan reply, count)
+	for index := range count {
+		go func() {
+			ctx, cancel := context.WithTimeout(c.ctx, timeout)
+			defer cancel()
+			report, err := request(ctx, index)
+			replies <- reply{index, report, err}
+		}()
+	}
+	var indexes []int
+	var stragglerTimer <-chan time.Time
+	for range count {
+		select {
+		case result := <-replies:
+			if result.err != nil {
+				lastError = result.err
+				continue
+			}
+			position, _ := slices.BinarySearch(indexes, result.index)
+			indexes, reports = slices.Insert(indexes, position, result.index), slices.Insert(reports, position, *result.report)
+			if stragglerTimer == nil && isSufficient(reports) {
+				stragglerTimer = time.After(stragglerTimeout)
+			}
+		case <-stragglerTimer:
+			return reports, lastError
+		case <-ctx.Done():
+			return reports, ctx.Err()
+		}
+	}
+	return reports, lastError
+}
+
+// listCandidates returns the nodes of the shards that can vote.
+func (c *Catalog) listCandidates() []topology.Node {
+	var nodes []topology.Node
+	for _, shardNumber := range consensus.GetDefaultVoters(len(c.config.Topology.Shards)) {
+		replicas := c.config.Topology.GetReplicas(shardNumber)
+		nodes = append(nodes, replicas[:]...)
+	}
+	return nodes
+}
+
+func (c *Catalog) isCandidate() bool { return c.node.Shard <= consensus.MaximumVoterCount }
+
+// quorumTest reports whether an observation need not wait for further reports.
+type quorumTest func(consensus.Voters, []consensus.Report) bool
+
+func waitForAllReports(consensus.Voters, []consensus.Report) bool { return false }
+
+// collectReports returns an observation without the witness. It installs the entries that the reporters have committed.
+func (c *Catalog) collectReports(ctx context.Context, nodes []topology.Node, hasQuorum quorumTest) (consensus.Observation, error) {
+	earlier := c.current.Load().history
+	reports, _ := c.gatherReports(ctx, len(nodes), reportTimeout, func(ctx context.Context, index int) (*consensus.Report, error) {
+		return c.environment.report(ctx, nodes[index].Name, &struct{}{})
+	}, func(reports []consensus.Report) bool {
+		isDiverged := func(report consensus.Report) bool { return earlier.Excludes(report.Position) }
+		return c.hasOwnReport(reports) && hasQuorum(earlier.GetVoters(), slices.DeleteFunc(slices.Clone(reports), isDiverged))
+	})
+	o := consensus.Observation{Topology: c.config.Topology, Observer: c.node.Name}
+	o.IsManual = c.config.ManualRestore
+	if err := ctx.Err(); err != nil {
+		return o, err
+	}
+	isDiverged := map[string]bool{}
+	for _, report := range slices.SortedStableFunc(slices.Values(reports), compareNewestFirst) {
+		if report.Position.Head.Index <= uint64(len(c.current.Load().history)) {
+			continue
+		}
+		err := c.fetch(ctx, report.Node)
+		isDiverged[report.Node] = errors.Is(err, consensus.ErrDiverged)
+		if err != nil && !isDiverged[report.Node] {
+			return o, err
+		}
+	}
+	o.History = c.current.Load().history
+	for _, report := range reports {
+		if isDiverged[report.Node] || o.History.Excludes(report.Position) {
+			o.Diverged = append(o.Diverged, report)
+			c.setDiverged(report.Node, true)
+		} else {
+			o.Reports = append(o.Reports, report)
+		}
+	}
+	return o, nil
+}
+
+func compareNewestFirst(a, b consensus.Report) int {
+	first, second := a.Position.Head, b.Position.Head
+	return cmp.Or(cmp.Compare(second.Generation, first.Generation), cmp.Compare(second.Index, first.Index))
+}
+
+func (c *Catalog) hasOwnReport(reports []consensus.Report) bool {
+	return slices.ContainsFunc(reports, func(report consensus.Report) bool { return report.Node == c.node.Name })
+}
+
+// observe collects the reports and then reads the witness, which thus vouches for every process that has reported.
+func (c *Catalog) observe(ctx context.Context, nodes []topology.Node, hasQuorum quorumTest) (consensus.Observation, error) {
+	for {
+		earlierHead := c.current.Load().history.GetHead()
+		o, err := c.collectReports(ctx, nodes, hasQuorum)
+		if err != nil {
+			return o, err
+		}
+		o.Witness = c.readWitness(ctx)
+		if entry := o.FindCommittedEntry(); entry != nil && c.install(entry) == nil {
+			continue
+		}
+		state := consensus.Decide(o).Witness
+		if state == consensus.WitnessAhead {
+			// Concurrent DDL can explain that. If so, the nodes have the entries by now.
+			if later, err := c.collectReports(ctx, nodes, hasQuorum); err == nil && later.History.GetHead() != earlierHead {
+				continue
+			}
+		}
+		if state != consensus.WitnessUnavailable {
+			c.isContradictedByWitness.Store(state == consensus.WitnessAhead || state == consensus.WitnessDiverged)
+		}
+		return o, nil
+	}
+}
+
+func (c *Catalog) readWitness(ctx context.Context) consensus.Witness {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	return consensus.DecodeWitness(c.config.Registry.ReadWitness(ctx, c.config.Topology.ClusterID))
+}
