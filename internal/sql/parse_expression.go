@@ -267,6 +267,8 @@ func (p *parser) parseOperand() Expression {
 		return &Literal{Value: p.advance().text}
 	case p.accept("- inf"):
 		return &Literal{Value: math.Inf(-1)}
+	case p.accept("- nan"):
+		return &Literal{Value: math.NaN()}
 	case p.accept("-"):
 		if p.token.kind == tokenNumber {
 			return p.parseNumberOperand("-")

@@ -121,8 +121,10 @@ func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, 
 	if days, ok := ScanDate(text); ok && len(text) == DateLength {
 		return timestamp{seconds: days * secondsPerDay}, nil
 	}
-	if options.TimeSyntax == BestEffortSyntax {
-		return parseBestEffortTime(text, kind)
+	if options.TimeSyntax != InputSyntax {
+		if parsed, err := parseBestEffortTime(text, kind); err == nil || options.TimeSyntax == BestEffortSyntax {
+			return parsed, err
+		}
 	}
 	if !options.NumberLiteral {
 		if seconds, ok := parseCompactDate(text); ok {

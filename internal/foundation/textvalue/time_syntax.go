@@ -17,6 +17,8 @@ const (
 	InputSyntax TimeSyntax = iota
 	// BestEffortSyntax is that of ClickHouse's parseDateTimeBestEffort.
 	BestEffortSyntax
+	// CastSyntax is BestEffortSyntax, and InputSyntax for the text that it refuses, such as the Unix time '0'.
+	CastSyntax
 	// BasicSyntax is that of ClickHouse's toDateOrNull and toDateTimeOrNull.
 	BasicSyntax
 )

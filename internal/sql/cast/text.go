@@ -64,8 +64,10 @@ func (m Mode) GetTimeSyntax(to *column.Type) textvalue.TimeSyntax {
 		return textvalue.BasicSyntax
 	case m == Lossless || IsDate(to) || !to.Kind.IsTemporal():
 		return textvalue.InputSyntax
+	case m&DefaultOnFailure != 0:
+		return textvalue.BestEffortSyntax
 	}
-	return textvalue.BestEffortSyntax
+	return textvalue.CastSyntax
 }
 
 func planParse(from, to *column.Type, mode Mode) (plan, bool) {

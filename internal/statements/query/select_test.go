@@ -107,3 +107,10 @@ func TestRowsBeforeLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestFillRefusesBoundOutsideKeyType(t *testing.T) {
+	const text = "SELECT toUInt32(1) AS n ORDER BY n WITH FILL TO -2 LIMIT 3"
+	if actual, _, err := startCluster(t, 1).nodes["s1r1"].runFormatted(text, "TSV"); !errcode.Is(err, errcode.CannotConvertType) {
+		t.Errorf("%s: result %q, error %v; expected CannotConvertType", text, actual, err)
+	}
+}

@@ -73,7 +73,7 @@ func listArrayContentFunctions() []definition {
 		defineLambda("arraySum", 1, func(b *Builder, _, results *Node) *Node { return b.sumArray(results) }),
 		defineLambda("arrayAvg", 1, func(b *Builder, _, results *Node) *Node {
 			count := b.call("greatest", b.call("length", results), b.NewLiteral(1))
-			return b.call("divide", b.convert(b.sumArray(results), column.Float64), count)
+			return b.convert(b.call("divide", b.sumArray(results), count), column.Float64) // A Decimal quotient keeps its scale.
 		}),
 		{"arrayDistinct", 1, 1, 0, func(b *Builder, arguments []*Node) *Node { return b.removeDuplicates(b.removeNulls(arguments[0])) }},
 		{"arrayUniq", 1, 1, 0, func(b *Builder, arguments []*Node) *Node {

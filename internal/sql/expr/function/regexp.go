@@ -66,9 +66,8 @@ func bindExtractAll(b *Builder, arguments []*Node) *Node {
 	expression := b.requireRegexp(arguments[1])
 	group := min(expression.compiled.NumSubexp(), 1)
 	return b.splitStrings(arguments[0], func(parts *column.Strings, value []byte) {
-		for match := expression.findFirst(value); match != nil && match[1] > match[0]; match = expression.findFirst(value) {
+		for match := expression.findFirst(value); match != nil && match[1] > match[0]; match = expression.findFrom(value, match[1]) {
 			parts.Append(getGroup(value, match, group))
-			value = value[match[1]:]
 		}
 	})
 }
@@ -79,11 +78,12 @@ func bindSplitByRegexp(b *Builder, arguments []*Node) *Node {
 	}
 	expression := b.requireRegexp(arguments[0])
 	return b.splitStrings(arguments[1], func(parts *column.Strings, value []byte) {
-		for match := expression.findFirst(value); match != nil && match[1] > match[0]; match = expression.findFirst(value) {
-			parts.Append(value[:match[0]])
-			value = value[match[1]:]
+		start := 0
+		for match := expression.findFirst(value); match != nil && match[1] > match[0]; match = expression.findFrom(value, start) {
+			parts.Append(value[start:match[0]])
+			start = match[1]
 		}
-		parts.Append(value)
+		parts.Append(value[start:])
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"sync"
 	"unicode/utf8"
 
@@ -31,6 +32,7 @@ type matcher struct {
 	compiled         *regexp.Regexp
 	instructionCount int
 	sizeBytes        int
+	looksBehind      bool // A match can depend on the character before it.
 	// getContinuation returns the pattern that skips one character and then has compiled as its first group.
 	getContinuation func() *regexp.Regexp
 }
@@ -63,7 +65,7 @@ func compileRegexp(ctx context.Context, source string, limitBytes int) (*matcher
 	if err != nil {
 		return refuse(err)
 	}
-	m := &matcher{ctx: ctx, instructionCount: countInstructions(tree)}
+	m := &matcher{ctx: ctx, instructionCount: countInstructions(tree), looksBehind: hasLookBehind(tree)}
 	m.sizeBytes = m.instructionCount * (instructionBytes + groupBytes*tree.MaxCap())
 	if m.sizeBytes > limitBytes {
 		return refuse(tooLarge)
@@ -74,6 +76,11 @@ func compileRegexp(ctx context.Context, source string, limitBytes int) (*matcher
 	}
 	m.getContinuation = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile("(?s:.)(" + tree.String() + ")") })
 	return m, nil
+}
+
+func hasLookBehind(tree *syntax.Regexp) bool {
+	return slices.Contains([]syntax.Op{syntax.OpBeginLine, syntax.OpBeginText, syntax.OpWordBoundary, syntax.OpNoWordBoundary}, tree.Op) ||
+		slices.ContainsFunc(tree.Sub, hasLookBehind)
 }
 
 func countInstructions(tree *syntax.Regexp) int {
@@ -159,15 +166,19 @@ func (m *matcher) findAll(value []byte, limit int) iter.Seq[[]int] {
 
 // findFrom is findFirst for the matches from position on. ^ and \b see the character before it.
 func (m *matcher) findFrom(value []byte, position int) []int {
-	if position == 0 {
-		return m.findFirst(value)
+	if position == 0 || !m.looksBehind {
+		return shiftMatch(m.findFirst(value[position:]), position)
 	}
 	// The last byte of a longer character reads as one invalid character, which is no letter or newline either.
 	match := m.getContinuation().FindReaderSubmatchIndex(m.newText(value[position-1:]))
+	return shiftMatch(match[min(len(match), 2):], position-1)
+}
+
+func shiftMatch(match []int, distance int) []int {
 	for index, offset := range match {
 		if offset >= 0 {
-			match[index] += position - 1
+			match[index] += distance
 		}
 	}
-	return match[min(len(match), 2):]
+	return match
 }

@@ -8,10 +8,11 @@ import (
 )
 
 type alias struct {
-	definition sql.Expression
-	value      sql.Expression // Set once it is resolved.
-	isActive   bool           // It is being resolved. Its name then refers to a column.
-	isInCycle  bool           // As in `a AS b, b AS a`. Its value depends on which aliases are active, and is not cached.
+	definition  sql.Expression
+	value       sql.Expression // Set once it is resolved.
+	isActive    bool           // It is being resolved. Its name then refers to a column.
+	isInherited bool           // It is from the WITH clause of an enclosing SELECT, so a column of its name has precedence.
+	isInCycle   bool           // As in `a AS b, b AS a`. Its value depends on which aliases are active, and is not cached.
 }
 
 // collectAliases registers the aliases that are defined anywhere in e.
@@ -31,10 +32,12 @@ func (b *binder) collectAliases(e sql.Expression) (err error) {
 
 // inheritAliases registers the expressions of the visible WITH clauses, unless their names are taken.
 func (b *binder) inheritAliases() {
+	isInherited := false
 	for scope := b.with; scope != nil; scope = scope.parent {
+		isInherited = isInherited || scope.isSubquery
 		for _, item := range scope.items {
 			if item.Select == nil && b.aliases[item.Name] == nil {
-				b.aliases[item.Name] = &alias{definition: item.Expression}
+				b.aliases[item.Name] = &alias{definition: item.Expression, isInherited: isInherited}
 			}
 		}
 	}
@@ -43,8 +46,11 @@ func (b *binder) inheritAliases() {
 // isVisibleAlias reports whether name refers to an alias. It marks the cycle that name closes, if any.
 func (b *binder) isVisibleAlias(name string) bool {
 	definition := b.aliases[name]
-	if definition == nil || !definition.isActive {
-		return definition != nil
+	if definition == nil || definition.isInherited && b.findColumn([]string{name}) >= 0 {
+		return false
+	}
+	if !definition.isActive {
+		return true
 	}
 	if cycle := b.activeAliases[slices.Index(b.activeAliases, definition):]; len(cycle) > 1 {
 		for _, member := range cycle {

@@ -101,9 +101,10 @@ func (a *analyzer) getFields(r relation) []column.Field {
 
 // withScope is one level of the WITH clauses that are visible to a SELECT.
 type withScope struct {
-	parent   *withScope
-	items    []sql.WithItem
-	settings settings.Settings
+	parent     *withScope
+	items      []sql.WithItem
+	settings   settings.Settings
+	isSubquery bool // The items of parent belong to an enclosing SELECT.
 }
 
 // findSelect returns the common table expression called name, and the scope that it sees.
@@ -207,7 +208,7 @@ func newCast(e sql.Expression, t *column.Type) sql.Expression {
 
 // analyzeSubquery plans a SELECT that is nested in another, and so can have settings of its own.
 func (a *analyzer) analyzeSubquery(query *sql.Select, outer *withScope) (relation, error) {
-	scope := &withScope{parent: outer, settings: outer.settings}
+	scope := &withScope{parent: outer, settings: outer.settings, isSubquery: true}
 	scope.settings.Limit, scope.settings.Offset = 0, 0
 	for _, setting := range query.Settings {
 		if err := scope.settings.Set(setting.Name, setting.Value); err != nil {

@@ -171,7 +171,8 @@ func (b *binder) findColumn(parts []string) int {
 // or to another table. The label is also the name by which an outer SELECT refers to the column.
 func (b *binder) bindColumn(found scopeColumn, needsQualifier bool) bound {
 	label := sql.NewIdentifier(found.name)
-	if table := found.table; table != nil && (needsQualifier || b.aliases[found.name] != nil || b.isAmbiguous(found)) {
+	isAlias := b.aliases[found.name] != nil && !b.aliases[found.name].isInherited
+	if table := found.table; table != nil && (needsQualifier || isAlias || b.isAmbiguous(found)) {
 		if qualifier := table.getQualifier(); qualifier != "" {
 			label = sql.NewIdentifier(qualifier, found.name)
 		}

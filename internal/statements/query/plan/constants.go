@@ -88,7 +88,7 @@ func (b *binder) getSubqueryScope() *withScope {
 		if scope == nil {
 			return nil
 		}
-		result := &withScope{parent: filter(scope.parent), settings: scope.settings}
+		result := &withScope{parent: filter(scope.parent), settings: scope.settings, isSubquery: scope.isSubquery}
 		for _, item := range scope.items {
 			if definition := b.aliases[item.Name]; item.Select != nil || definition == nil || !definition.isActive {
 				result.items = append(result.items, item)

@@ -54,6 +54,9 @@ func (s *selectAnalyzer) listGroupingKeys(c *clauses) []sql.Expression {
 		// GROUP BY (a, b) means GROUP BY a, b.
 		if call, ok := key.(*sql.Function); ok && call.Name == "tuple" {
 			keys = append(keys, call.Arguments...)
+			if len(call.Arguments) == 0 { // A constant key, with which no rows give no group.
+				keys = append(keys, s.nodes.getLiteral(&sql.Literal{Value: uint64(0)}))
+			}
 		} else {
 			keys = append(keys, key)
 		}

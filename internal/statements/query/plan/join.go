@@ -24,6 +24,10 @@ func (s *selectAnalyzer) addArrayJoin(clause sql.Join) error {
 			return err
 		}
 		arrays = append(arrays, array.value)
+		_, isColumn := s.getColumnName(array.value)
+		if field, ok := e.(*sql.Identifier); ok && len(field.Parts) > 1 && !isColumn { // A field of a tuple.
+			aliases[index] = sql.ColumnName(field)
+		}
 	}
 	elements, err := s.unnest(arrays, clause.Kind == sql.LeftArrayJoin, "ARRAY JOIN")
 	if err != nil {
@@ -186,7 +190,6 @@ func (s *selectAnalyzer) addJoinKey(join *Join, left, right string) error {
 // analyzeUsing returns one column for each of names, which has the value of whichever side has a row. The columns
 // of the sides keep their own values, in the common type.
 func (s *selectAnalyzer) analyzeUsing(join *Join, names []string, leftCount int) ([]scopeColumn, error) {
-	join.CopyKeys = names != nil && join.KeepsRightRows()
 	var keys []scopeColumn
 	for _, name := range names {
 		hasName := func(c scopeColumn) bool { return c.name == name }
@@ -199,26 +202,36 @@ func (s *selectAnalyzer) analyzeUsing(join *Join, names []string, leftCount int)
 		if err != nil {
 			return nil, fmt.Errorf("column %s of USING: %w", name, err)
 		}
-		keyType := t
-		if join.Kind == sql.FullJoin && s.with.settings.JoinUseNulls && len(t.Elements) == 0 {
-			keyType = t.WithNullable(true)
-		}
-		// The join can overwrite its left key, so the key is a copy that no other name refers to.
-		copies, err := s.addColumns(s.pipeline, newCast(sql.NewIdentifier(left.column), keyType))
-		if err != nil {
-			return nil, err
-		}
-		if err := s.addJoinKey(join, copies[0], right.column); err != nil {
-			return nil, err
-		}
 		left.isMerged, right.isMerged = true, true
 		if err := s.convertMergedColumns(join, name, t, leftCount); err != nil {
 			return nil, err
 		}
 		left.isOuterKey, right.isOuterKey = join.Kind == sql.RightJoin, !join.KeepsRightRows()
-		keys = append(keys, scopeColumn{name: name, column: join.LeftKeys[len(keys)]})
+		key, err := s.addUsingKey(join, left.column, right.column)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, scopeColumn{name: name, column: key})
 	}
 	return keys, nil
+}
+
+// addUsingKey makes two columns of one type keys of join. It returns the column that has the key in every row of the result.
+func (s *selectAnalyzer) addUsingKey(join *Join, left, right string) (string, error) {
+	switch t := s.types[left]; join.Kind {
+	case sql.RightJoin:
+		return right, s.addJoinKey(join, left, right)
+	case sql.FullJoin: // The join overwrites its left key, so the key is a copy that no other name refers to.
+		if s.with.settings.JoinUseNulls && len(t.Elements) == 0 {
+			t = t.WithNullable(true)
+		}
+		copies, err := s.addColumns(s.pipeline, newCast(sql.NewIdentifier(left), t))
+		if err != nil {
+			return "", err
+		}
+		left, join.CopyKeys = copies[0], true
+	}
+	return left, s.addJoinKey(join, left, right)
 }
 
 // convertMergedColumns converts to t the columns that the key name of USING stands for, also those of earlier joins.

@@ -6,6 +6,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
 func (s *selectAnalyzer) getSortKey(c *clauses, index int) SortKey {
@@ -57,8 +58,8 @@ func (s *selectAnalyzer) resolveFill(fill *Fill, clause *sql.Fill) error {
 		source sql.Expression
 		assign func(sql.Expression)
 	}{
-		{clause.From, func(e sql.Expression) { fill.From = Expression{newCast(e, t)} }},
-		{clause.To, func(e sql.Expression) { fill.To = Expression{newCast(e, t)} }},
+		{clause.From, func(e sql.Expression) { fill.From = newFillBound(e, t) }},
+		{clause.To, func(e sql.Expression) { fill.To = newFillBound(e, t) }},
 		{clause.Step, func(e sql.Expression) { step = e }},
 	} {
 		if option.source == nil {
@@ -75,19 +76,30 @@ func (s *selectAnalyzer) resolveFill(fill *Fill, clause *sql.Fill) error {
 		}
 		option.assign(resolved.value)
 	}
-	if t.Kind == column.KindDecimal {
-		step = newCast(step, t)
-	}
-	fill.Next = Expression{newCast(sql.NewCall("plus", sql.NewIdentifier(fill.Key.Name), step), t)}
-	return s.checkFillDirection(step, fill.Key.Descending)
+	return s.resolveFillStep(fill, step, t)
 }
 
-func (s *selectAnalyzer) checkFillDirection(step sql.Expression, isDescending bool) error {
-	if interval, ok := step.(*sql.Function); ok && len(interval.Arguments) == 1 && strings.HasPrefix(interval.Name, "toInterval") {
-		step = interval.Arguments[0]
+// newFillBound converts FROM or TO to the type of the key. An integer that does not fit is an error, because it would wrap.
+func newFillBound(e sql.Expression, t *column.Type) Expression {
+	if t.Kind.IsInteger() {
+		return Expression{sql.NewCall("accurateCast", e, &sql.Literal{Value: t.String()})}
 	}
-	size, err := s.evaluateNumber(step, "STEP of WITH FILL")
-	if err == nil && (size == 0 || size < 0 != isDescending) {
+	return Expression{newCast(e, t)}
+}
+
+// resolveFillStep sets fill.Next for a key of type t, and checks the direction of step.
+func (s *selectAnalyzer) resolveFillStep(fill *Fill, step sql.Expression, t *column.Type) error {
+	key, count := sql.Expression(sql.NewIdentifier(fill.Key.Name)), step
+	if interval, ok := step.(*sql.Function); ok && len(interval.Arguments) == 1 && strings.HasPrefix(interval.Name, "toInterval") {
+		count = interval.Arguments[0]
+	} else if t.Kind == column.KindDecimal || t.Kind == column.KindDateTime64 { // The step can have a fraction.
+		decimal := column.DecimalOf(cast.Wide.Precision, t.Scale)
+		key, step = newCast(key, decimal), newCast(step, decimal)
+		count = step
+	}
+	fill.Next = Expression{newCast(sql.NewCall("plus", key, step), t)}
+	size, err := s.evaluateNumber(count, "STEP of WITH FILL")
+	if err == nil && (size == 0 || size < 0 != fill.Key.Descending) {
 		return errcode.New(errcode.BadArguments, "STEP %v of WITH FILL does not advance in the direction of ORDER BY", size)
 	}
 	return err
