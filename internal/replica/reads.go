@@ -3,9 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sort"
-	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -94,14 +92,10 @@ func (g *group) createSnapshot(position manifest.Position, minimumVersion uint64
 	}
 	snapshot := &part.Snapshot{Table: g.table, Stale: isStale, ReportCorrupt: g.reportCorrupt}
 	var versions []*partitionVersion
-	for _, expected := range state.Partitions {
-		if version := g.acquirePartition(expected, index); version != nil {
-			versions = append(versions, version)
+	for _, id := range g.machine.Inventory().ListPartitions() {
+		if version := g.acquirePartition(state.Partitions[id], index); version != nil {
+			versions, snapshot.Partitions = append(versions, version), append(snapshot.Partitions, version.partition)
 		}
-	}
-	slices.SortFunc(versions, func(a, b *partitionVersion) int { return strings.Compare(a.partition.ID, b.partition.ID) })
-	for _, version := range versions {
-		snapshot.Partitions = append(snapshot.Partitions, version.partition)
 	}
 	snapshot.Release = func() { s.releasePartitions(versions) }
 	snapshot.ReleasePartition = func(index int) { s.releasePartitions(versions[index : index+1]) }

@@ -8,14 +8,14 @@ import (
 )
 
 // runTicks is the only frequent timer of an idle node, because a wakeup costs far more than the work that it
-// does (journal/idle-cost.md). It sends the heartbeats, detects silence and ticks the groups that are not idle.
+// does (journal/idle-cost.md). It sends the heartbeats, detects missed ones and ticks the groups that are not idle.
 func (h *Host) runTicks(ctx context.Context) {
 	resumedAt := time.Now()
 	tickAt := h.getNextTickTime(resumedAt)
 	for wakeAt := tickAt; wait.Sleep(ctx, time.Until(wakeAt)); {
 		now := time.Now()
 		if now.Sub(wakeAt) > heartbeatInterval {
-			resumedAt = now // This process was paused or starved, so the silence is its own.
+			resumedAt = now // This process was paused or starved, so missed heartbeats do not indicate a peer failure.
 		}
 		hasChanged, nextExpiry := h.links.expire(now, resumedAt)
 		if hasChanged {

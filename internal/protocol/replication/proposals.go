@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -95,7 +96,7 @@ func (g *Group) failVoidedWaiters(voids []manifest.Void) {
 	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
 		isVoided := overlapsAny(w.rows, voided)
 		if isVoided {
-			g.reply(w.id, Reply{Outcome: Unknown, Code: errcode.UnknownStatusOfInsert, Message: "the rows were given up as lost", IsTransient: true})
+			g.reply(w.id, Reply{Outcome: Unknown, Code: errcode.UnknownStatusOfInsert, Message: fmt.Sprintf("the rows were voided at index %d", g.manifest.Index()), IsTransient: true})
 		}
 		return isVoided
 	})
@@ -148,7 +149,7 @@ func (g *Group) expireRequests() {
 		g.failWaiters(reason, false, func(w waiter) bool { return w.index > g.log.getLastIndex() })
 		g.failVerifications(refuse(errcode.TableIsReadOnly, "%s", reason))
 	}
-	g.failWaiters("two replicas did not confirm the rows in time", false, func(w waiter) bool { return now >= w.deadline && w.index <= p.sentIndex })
+	g.failWaiters("no quorum holds the entry and its rows after "+waiterTimeout.String(), false, func(w waiter) bool { return now >= w.deadline && w.index <= p.sentIndex })
 }
 
 // discardQueued withdraws the entries that have not left this process.

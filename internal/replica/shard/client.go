@@ -45,9 +45,9 @@ type Client struct {
 	local     atomic.Pointer[localReplica]
 	findTable atomic.Pointer[func(tableUUID string) *schema.Table]
 
-	leaders     sync.Map // manifest.GroupID to node name.
-	discoveries singleflight.Group
-	stragglers  sync.Map // Node name to *straggler.
+	leaders          sync.Map // manifest.GroupID to node name.
+	discoveries      singleflight.Group
+	pendingTransfers sync.Map // Node name to *pendingTransfers.
 }
 
 // NewClient returns a client for the groups of nodes.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -29,20 +30,18 @@ const (
 	maxPendingBytes = 32 << 20
 )
 
-var errReplicaLagging = errors.New("it has not taken the previous parts")
-
-// straggler tracks the transfers to one node that continue after their quorum was reached.
-type straggler struct {
+// pendingTransfers tracks the transfers to one node that continue after their quorum was reached.
+type pendingTransfers struct {
 	pendingBytes atomic.Int64
 	succeededAt  atomic.Int64 // Unix nanoseconds.
 }
 
-func (c *Client) getStraggler(nodeName string) *straggler {
-	state, found := c.stragglers.Load(nodeName)
+func (c *Client) getPendingTransfers(nodeName string) *pendingTransfers {
+	state, found := c.pendingTransfers.Load(nodeName)
 	if !found {
-		state, _ = c.stragglers.LoadOrStore(nodeName, &straggler{})
+		state, _ = c.pendingTransfers.LoadOrStore(nodeName, &pendingTransfers{})
 	}
-	return state.(*straggler)
+	return state.(*pendingTransfers)
 }
 
 type stageResult struct {
@@ -65,7 +64,8 @@ func (c *Client) stage(ctx context.Context, shard int, request *StageRequest, pa
 	transfer := func(replica int) {
 		results <- stageResult{replica, c.sendParts(transferContext, nodes[replica].Name, request, parts)}
 		if runningCount.Add(-1) == 0 {
-			if cancel(); release != nil {
+			cancel()
+			if release != nil {
 				release()
 			}
 		}
@@ -74,13 +74,17 @@ func (c *Client) stage(ctx context.Context, shard int, request *StageRequest, pa
 		cores.Go(func() { transfer(replica) })
 	}
 	var failures []string
-	lastReplica := 0 + 1 + 2 // Less the replicas that have answered.
+	var hasAnswered [topology.ReplicaCount]bool
 	for successCount := 0; successCount < 2; {
 		select {
 		case result := <-results:
-			if lastReplica -= result.replica; result.err == nil {
+			hasAnswered[result.replica] = true
+			if result.err == nil {
 				successCount++
-			} else if failures = append(failures, fmt.Sprintf("%s: %v", nodes[result.replica].Name, result.err)); len(failures) == 2 {
+				continue
+			}
+			failures = append(failures, fmt.Sprintf("%s: %v", nodes[result.replica].Name, result.err))
+			if len(failures) == 2 {
 				cancel()
 				return errors.New(strings.Join(failures, "; "))
 			}
@@ -90,13 +94,14 @@ func (c *Client) stage(ctx context.Context, shard int, request *StageRequest, pa
 		}
 	}
 	if len(failures) == 0 {
-		c.trackPendingTransfer(c.getStraggler(nodes[lastReplica].Name), sizeBytes, results, time.AfterFunc(pendingTransferTimeout+transferTime, cancel))
+		lastReplica := slices.Index(hasAnswered[:], false)
+		c.trackPendingTransfer(c.getPendingTransfers(nodes[lastReplica].Name), sizeBytes, results, time.AfterFunc(pendingTransferTimeout+transferTime, cancel))
 	}
 	return nil
 }
 
 // trackPendingTransfer accounts for the third transfer until it ends, and applies the backpressure.
-func (c *Client) trackPendingTransfer(state *straggler, sizeBytes int64, results <-chan stageResult, timeout *time.Timer) {
+func (c *Client) trackPendingTransfer(state *pendingTransfers, sizeBytes int64, results <-chan stageResult, timeout *time.Timer) {
 	isBehind := state.pendingBytes.Add(sizeBytes)-sizeBytes > backpressureBytes
 	done := make(chan struct{})
 	go func() {
@@ -114,9 +119,9 @@ func (c *Client) trackPendingTransfer(state *straggler, sizeBytes int64, results
 }
 
 func (c *Client) sendParts(ctx context.Context, nodeName string, request *StageRequest, parts []Part) error {
-	state := c.getStraggler(nodeName)
-	if state.pendingBytes.Load() > maxPendingBytes && time.Since(time.Unix(0, state.succeededAt.Load())) > backpressureDelay {
-		return errReplicaLagging
+	state := c.getPendingTransfers(nodeName)
+	if pendingBytes := state.pendingBytes.Load(); pendingBytes > maxPendingBytes && time.Since(time.Unix(0, state.succeededAt.Load())) > backpressureDelay {
+		return fmt.Errorf("%d bytes of earlier parts are pending, above maxPendingBytes (%d)", pendingBytes, maxPendingBytes)
 	}
 	stream, err := StageMethod.OpenBuffered(ctx, c.peers, nodeName, request)
 	if err != nil {
