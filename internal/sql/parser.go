@@ -40,7 +40,17 @@ func ParseWithParameters(text string, parameters map[string]string) (Statement, 
 
 // ParseExpression parses text as one expression.
 func ParseExpression(text string) (Expression, error) {
-	p := newParser(text, nil)
+	return newParser(text, nil).parseWholeExpression()
+}
+
+// ParseFormattedExpression is ParseExpression for the result of FormatExpression, which can exceed MaximumLength.
+func ParseFormattedExpression(text string) (Expression, error) {
+	p := &parser{text: text, maximumLength: len(text)}
+	p.advance()
+	return p.parseWholeExpression()
+}
+
+func (p *parser) parseWholeExpression() (Expression, error) {
 	expression := p.parseAliased(false)
 	if p.expectEnd(); p.err != nil {
 		return nil, p.err
@@ -51,30 +61,31 @@ func ParseExpression(text string) (Expression, error) {
 // parser records its first error and then behaves as if the text had ended, so its methods return no errors.
 // It never backtracks, which keeps its time linear.
 type parser struct {
-	text       string
-	parameters map[string]string
-	token      token // The next token to consume.
-	err        error
-	cluster    string // The name after ON CLUSTER.
-	weight     int    // Bounded by maximumWeight.
-	depth      int    // The nesting of the node being parsed.
-	deepest    int    // The greatest depth of any node in the innermost expression being parsed.
+	text          string
+	maximumLength int
+	parameters    map[string]string
+	token         token // The next token to consume.
+	err           error
+	cluster       string // The name after ON CLUSTER.
+	weight        int    // Bounded by maximumWeight.
+	depth         int    // The nesting of the node being parsed.
+	deepest       int    // The greatest depth of any node in the innermost expression being parsed.
 }
 
 func newParser(text string, parameters map[string]string) *parser {
-	p := &parser{text: text, parameters: parameters}
+	p := &parser{text: text, maximumLength: MaximumLength, parameters: parameters}
 	p.advance()
 	return p
 }
 
-// scanAfter returns the token after previous. It reads at most one byte past MaximumLength.
+// scanAfter returns the token after previous. It reads at most one byte past maximumLength.
 func (p *parser) scanAfter(previous token) token {
 	if p.err != nil {
 		return p.token
 	}
-	next := scanToken(p.text[:min(len(p.text), MaximumLength+1)], previous)
-	if next.end > MaximumLength {
-		next.kind, next.text = tokenInvalid, fmt.Sprintf("the statement exceeds the limit of %d bytes", MaximumLength)
+	next := scanToken(p.text[:min(len(p.text), p.maximumLength+1)], previous)
+	if next.end > p.maximumLength {
+		next.kind, next.text = tokenInvalid, fmt.Sprintf("the statement exceeds the limit of %d bytes", p.maximumLength)
 	}
 	return next
 }

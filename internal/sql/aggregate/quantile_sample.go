@@ -188,9 +188,14 @@ func (s *samples[T]) reserveValues(id uint32, count int) {
 func (s *samples[T]) GatherResults(ids []uint32, _ int) column.Vector {
 	var exact []T
 	var interpolated []float64
+	const maximumSelections = 32 // One sort costs about as much.
+	isSorted := len(s.levels) > maximumSelections
 	for _, id := range ids {
+		if isSorted {
+			slices.Sort(s.values[id])
+		}
 		for _, level := range s.levels {
-			low, value := s.findQuantile(s.values[id], level)
+			low, value := s.findQuantile(s.values[id], level, isSorted)
 			exact, interpolated = append(exact, low), append(interpolated, value)
 		}
 	}
@@ -202,7 +207,7 @@ func (s *samples[T]) GatherResults(ids []uint32, _ int) column.Vector {
 }
 
 // findQuantile returns the value at or before the position of level, and the interpolated value. It reorders values.
-func (s *samples[T]) findQuantile(values []T, level float64) (low T, interpolated float64) {
+func (s *samples[T]) findQuantile(values []T, level float64, isSorted bool) (low T, interpolated float64) {
 	if len(values) == 0 {
 		if s.valueType.Kind.IsFloat() && !s.isArray { // quantilesExact of no rows is zeros.
 			low = T(math.NaN())
@@ -211,7 +216,11 @@ func (s *samples[T]) findQuantile(values []T, level float64) (low T, interpolate
 	}
 	position := min(max(s.getPosition(level, len(values)), 0), float64(len(values)-1))
 	rank := int(position)
-	selectRank(values, rank)
+	if isSorted {
+		values = values[:min(rank+2, len(values))]
+	} else {
+		selectRank(values, rank)
+	}
 	low = values[rank]
 	if position == float64(rank) {
 		return low, float64(low)

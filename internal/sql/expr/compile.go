@@ -35,7 +35,7 @@ type Options struct {
 	// Constants and Sets are the values of identifiers.
 	Constants map[string]Constant
 	Sets      map[string]Set
-	// Resources is nil outside a query, where a fixed memory limit applies.
+	// Resources is nil outside a query, where fixed limits apply.
 	Resources *Resources
 }
 

@@ -60,6 +60,7 @@ func (p *Program) Evaluate(block *column.Block) (column.Vector, error) {
 // Evaluator runs a program and reuses its buffers. Each goroutine needs its own.
 type Evaluator struct {
 	runner      *graph.Runner
+	budget      *graph.Budget
 	reservation Reservation
 	usedInputs  []int
 	vectors     []column.Vector
@@ -72,7 +73,7 @@ func (p *Program) NewEvaluator() *Evaluator {
 		parameters[index] = p.inputs[input]
 	}
 	budget, reservation := p.resources.newBudget()
-	return &Evaluator{graph.NewRunner(budget, parameters, p.outputs), reservation, p.usedInputs, make([]column.Vector, len(parameters))}
+	return &Evaluator{graph.NewRunner(budget, parameters, p.outputs), budget, reservation, p.usedInputs, make([]column.Vector, len(parameters))}
 }
 
 // Release returns the memory of the buffers to the query before that ends. The caller uses e no more.
@@ -84,6 +85,7 @@ func (e *Evaluator) Release() {
 func (e *Evaluator) loadInputs(block *column.Block) []column.Vector {
 	if standalone, ok := e.reservation.(*standaloneReservation); ok {
 		standalone.rowCount = max(standalone.rowCount, block.RowCount)
+		e.budget.LimitWork(standaloneWorkBytes + standaloneRowWorkBytes*block.RowCount)
 	}
 	for index, input := range e.usedInputs {
 		e.vectors[index] = block.Vectors[input]

@@ -12,6 +12,9 @@ const (
 	// more for each row.
 	standaloneLimitBytes = 256 << 20
 	standaloneRowBytes   = 32
+	// The sum of all its intermediate values, which stands for its time, is bounded in the same way.
+	standaloneWorkBytes    = 4 << 30
+	standaloneRowWorkBytes = 16 << 20
 )
 
 // Reservation is memory that counts against a limit until it is released.
@@ -24,7 +27,8 @@ type Reservation interface {
 type Resources struct {
 	// Context ends compilation and evaluation.
 	Context context.Context
-	// NewReservation is called once for each compilation and each Evaluator, possibly concurrently.
+	// NewReservation is called once for each compilation and each Evaluator, possibly concurrently. If it is nil, the
+	// limits outside a query apply.
 	NewReservation func() Reservation
 	// ChunkBytes bounds the intermediate values of the rows that are evaluated together. 0 means a default.
 	ChunkBytes int
@@ -33,8 +37,13 @@ type Resources struct {
 // newBudget returns a budget and its reservation. A nil r stands for an expression outside a query.
 func (r *Resources) newBudget() (*graph.Budget, Reservation) {
 	if r == nil {
+		r = &Resources{Context: context.Background()}
+	}
+	if r.NewReservation == nil {
 		reservation := &standaloneReservation{}
-		return graph.NewBudget(context.Background(), reservation, 0), reservation
+		budget := graph.NewBudget(r.Context, reservation, r.ChunkBytes)
+		budget.LimitWork(standaloneWorkBytes)
+		return budget, reservation
 	}
 	reservation := r.NewReservation()
 	return graph.NewBudget(r.Context, reservation, r.ChunkBytes), reservation

@@ -154,6 +154,9 @@ func (i *Insert) Attach(admission *Admission) error {
 	return admission.acquireCPU()
 }
 
+// Context returns the context of the statement.
+func (i *Insert) Context() context.Context { return i.ctx }
+
 // ReserveDecoded is Admission.ReserveDecoded of the attached admission.
 func (i *Insert) ReserveDecoded(sizeBytes int) error { return i.admission.ReserveDecoded(sizeBytes) }
 

@@ -285,8 +285,9 @@ func (a *attempt) getHeartbeatAge() time.Duration {
 // isStalled reports whether another replica should be tried alongside.
 func (a *attempt) isStalled() bool {
 	t := a.target
-	if a.getHeartbeatAge() >= t.timing.unresponsiveDelay {
-		return true
+	// A heavy query can itself pause its node, so a silence also has to outlast the work that another replica would repeat.
+	if silence := a.getHeartbeatAge(); silence >= t.timing.unresponsiveDelay {
+		return 2*silence >= time.Since(a.startTime)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -67,6 +67,9 @@ func TestNodeMemoryLimitCoversAllQueries(t *testing.T) {
 	}})
 	require.NoError(t, err)
 	checkError(t, innerError, errcode.MemoryLimitExceeded, "the node")
+	if !errcode.IsRetryable(innerError) {
+		t.Errorf("error %v is permanent, expected a retryable one because another query caused it", innerError)
+	}
 	c.checkReleased()
 }
 

@@ -27,6 +27,7 @@ type resultWriter struct {
 	fields    []column.Field
 	request   *Request
 	output    column.BlockWriter
+	expansion int // See estimateExpansion.
 
 	buffer       *column.Block
 	reservation  *operator.Reservation // Of buffer, and of its encoding by output.
@@ -37,9 +38,37 @@ type resultWriter struct {
 
 func newResultWriter(x *execution, fields []column.Field, request *Request, output column.BlockWriter) *resultWriter {
 	return &resultWriter{
-		execution: x, fields: fields, request: request, output: output,
+		execution: x, fields: fields, request: request, output: output, expansion: estimateExpansion(fields),
 		buffer: column.NewBlock(fields), reservation: x.environment.Memory.NewReservation(), lastFlush: time.Now(),
 	}
+}
+
+// estimateExpansion returns the bytes of output for a byte of values. It is 1 unless names are unusually long: a format can write
+// those of columns, tuple fields and enum members with each value.
+func estimateExpansion(fields []column.Field) int {
+	const usualNameBytes = 64
+	nameBytes, rowBytes, longestInType := 0, 1, 0
+	for _, field := range fields {
+		defaultBytes, _ := column.MeasureDefault(field.Type)
+		nameBytes, rowBytes, longestInType = nameBytes+len(field.Name), rowBytes+defaultBytes, max(longestInType, findLongestName(field.Type))
+	}
+	if longestInType > 4*usualNameBytes { // One array can have any number of these values.
+		return longestInType
+	}
+	return 1 + nameBytes/rowBytes/usualNameBytes
+}
+
+func findLongestName(t *column.Type) (length int) {
+	for _, member := range t.EnumValues {
+		length = max(length, len(member.Name))
+	}
+	for _, name := range t.FieldNames {
+		length = max(length, len(name))
+	}
+	for _, element := range t.Elements {
+		length = max(length, findLongestName(element))
+	}
+	return length
 }
 
 func (w *resultWriter) writeStream(ctx context.Context, stream operator.Stream) error {
@@ -64,12 +93,13 @@ func (w *resultWriter) add(ctx context.Context, block *column.Block) error {
 	if rowCount := w.execution.resultRows.Add(uint64(block.RowCount)); maximumRows > 0 && rowCount > maximumRows {
 		return errcode.New(errcode.TooManyRowsOrBytes, "the result has more than max_result_rows = %d rows", maximumRows)
 	}
-	return operator.VisitChunks(block, resultBufferBytes, func(chunk *column.Block, sizeBytes int) error {
-		if err := cmp.Or(ctx.Err(), w.reservation.Reserve(2*(w.buffer.SizeBytes()+sizeBytes))); err != nil {
+	bufferBytes := resultBufferBytes / w.expansion
+	return operator.VisitChunks(block, bufferBytes, func(chunk *column.Block, sizeBytes int) error {
+		if err := cmp.Or(ctx.Err(), w.reservation.Reserve((1+w.expansion)*(w.buffer.SizeBytes()+sizeBytes))); err != nil {
 			return err
 		}
 		w.buffer.AppendRange(chunk, 0, chunk.RowCount)
-		if w.buffer.SizeBytes() < resultBufferBytes && time.Since(w.lastFlush) < resultFlushInterval {
+		if w.buffer.SizeBytes() < bufferBytes && time.Since(w.lastFlush) < resultFlushInterval {
 			return nil
 		}
 		return w.flush()

@@ -3,12 +3,14 @@
 package dataformat
 
 import (
+	"context"
 	"io"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/format/compress"
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 	"lodestone.example/lodestone.git/internal/node/engine"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -21,9 +23,7 @@ import (
 // Load decodes all of data, which is in the named format, and appends it to insert, which has an admission.
 func Load(insert *ingest.Insert, formatName string, data io.Reader, session *engine.Session, s *settings.Settings) error {
 	options := makeReaderOptions(insert, s)
-	options.EvaluateExpression = func(text string, t *column.Type) (column.Vector, error) {
-		return evaluateValue(text, t, session)
-	}
+	options.EvaluateExpression = newValueEvaluator(insert.Context(), session)
 	if !strings.EqualFold(formatName, "Values") { // It can have parameters and calls of now().
 		data = insert.HashInput(data)
 	}
@@ -74,13 +74,32 @@ func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.Reade
 	}
 }
 
+// newValueEvaluator returns evaluateValue for one insert. Admission counts the text of an insert, so the results of its
+// expressions are limited in proportion to that.
+func newValueEvaluator(ctx context.Context, session *engine.Session) func(string, *column.Type) (column.Vector, error) {
+	const initialLimitBytes, maximumExpansion = 128 << 20, 64
+	limitBytes, resultBytes := initialLimitBytes, 0
+	return func(text string, t *column.Type) (column.Vector, error) {
+		value, err := evaluateValue(ctx, text, t, session)
+		if err != nil {
+			return nil, err
+		}
+		limitBytes, resultBytes = limitBytes+maximumExpansion*len(text), resultBytes+column.MeasureExpanded(value)
+		if resultBytes > limitBytes {
+			return nil, errcode.New(errcode.TooManyRowsOrBytes, "the expressions of the insert produce more than %d bytes", limitBytes)
+		}
+		return value, nil
+	}
+}
+
 // evaluateValue computes an expression in VALUES, which can refer to query parameters.
-func evaluateValue(text string, t *column.Type, session *engine.Session) (column.Vector, error) {
+func evaluateValue(ctx context.Context, text string, t *column.Type, session *engine.Session) (column.Vector, error) {
 	expression, err := sql.ParseExpression(text)
 	if err != nil {
 		return nil, err
 	}
 	options := expr.Options{Database: session.Database, User: session.User.Name, Constants: map[string]expr.Constant{}}
+	options.Resources = &expr.Resources{Context: ctx}
 	var bindParameters func(e sql.Expression) (sql.Expression, error)
 	bindParameters = func(e sql.Expression) (sql.Expression, error) {
 		parameter, ok := e.(*sql.Parameter)

@@ -119,7 +119,7 @@ func (b *Builder) findInSets(keys []*Node, sets []Set) *Node {
 			}
 			previousBytes := table.SizeBytes()
 			table.Insert(members.Vectors, members.RowCount)
-			if !b.hold(table.SizeBytes() - previousBytes) {
+			if !b.hold(2 * (table.SizeBytes() - previousBytes)) { // Range analysis keeps a copy of the members.
 				return b.Fail(b.err)
 			}
 		}

@@ -35,6 +35,8 @@ type Budget struct {
 	chunkLimitBytes int
 
 	heldBytes, reservedBytes int
+	// workBytes is the sum of all admitted sizes. It fails the work above workLimitBytes, unless that is 0.
+	workBytes, workLimitBytes int
 	// chunkBytes is the size of the values of the current chunk. canSplit says that it has several rows, so
 	// chunkLimitBytes applies.
 	chunkBytes int
@@ -48,6 +50,9 @@ func NewBudget(ctx context.Context, reservation Reservation, chunkLimitBytes int
 
 // Context returns the context of the work. A kernel with a long loop can watch it, and return any values once it has ended.
 func (b *Budget) Context() context.Context { return b.ctx }
+
+// LimitWork bounds the total size of the values that are computed from now on, for work that no context may ever end.
+func (b *Budget) LimitWork(limitBytes int) { b.workBytes, b.workLimitBytes = 0, limitBytes }
 
 // Hold accounts sizeBytes that stay allocated.
 func (b *Budget) Hold(sizeBytes int) error {
@@ -76,6 +81,10 @@ func (b *Budget) admit(sizeBytes int) error {
 	}
 	if sizeBytes > MaximumVectorBytes {
 		return errcode.New(errcode.ArgumentOutOfBound, "an expression needs more than %d bytes for one result", MaximumVectorBytes)
+	}
+	b.workBytes += sizeBytes
+	if b.workLimitBytes > 0 && b.workBytes > b.workLimitBytes {
+		return errcode.New(errcode.TooManyRowsOrBytes, "an expression computes more than %d bytes of intermediate values", b.workLimitBytes)
 	}
 	return b.reserve(sizeBytes)
 }

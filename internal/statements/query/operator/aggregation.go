@@ -40,6 +40,8 @@ type Aggregation struct {
 	// StateFields describes the blocks of states: the keys, then a state for each function.
 	StateFields  []column.Field
 	resultFields []column.Field
+	// chunkRows is how many groups are gathered at once. Even an empty state can have a large result.
+	chunkRows int
 
 	mutex         sync.Mutex
 	workerTables  []*groupTable // Guarded by mutex. They have no owner while they are listed here.
@@ -57,7 +59,9 @@ func (e *Environment) NewAggregation(step *plan.Aggregate, fields []column.Field
 	a.StateFields, a.resultFields = gatherByIndex(fields, a.keyIndexes), gatherByIndex(fields, a.keyIndexes)
 	a.keyTypes = listTypes(a.StateFields)
 	a.pendingLimitBytes = int(min(maximumPendingBytes, e.Memory.GetLimitBytes()/4) / partitionCount)
+	levelCount := 0
 	for _, call := range step.Calls {
+		levelCount += len(call.Parameters)
 		arguments := findFields(fields, call.Arguments)
 		function, err := aggregate.Resolve(call.Function, call.Parameters, listTypes(gatherByIndex(fields, arguments)))
 		if err != nil {
@@ -67,6 +71,7 @@ func (e *Environment) NewAggregation(step *plan.Aggregate, fields []column.Field
 		a.StateFields = append(a.StateFields, column.Field{Name: call.Name, Type: function.StateType})
 		a.resultFields = append(a.resultFields, column.Field{Name: call.Name, Type: function.ResultType})
 	}
+	a.chunkRows = e.getChunkRows(measureDefaults(a.resultFields) + 8*levelCount)
 	var err error
 	if step.TotalsFilter.Expression != nil {
 		a.totalsFilter, err = expr.CompileFilter(step.TotalsFilter.Expression, a.resultFields, e.Options)

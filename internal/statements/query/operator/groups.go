@@ -10,6 +10,7 @@ import (
 type groupTable struct {
 	keys         *hashtable.Table
 	keyCount     int
+	chunkRows    int
 	accumulators []aggregate.Accumulator
 	reservation  *Reservation
 	// rowCount and lookupCount count from the last reset. A run of rows is one lookup.
@@ -24,7 +25,7 @@ type groupTable struct {
 func (a *Aggregation) newGroupTable(keyTypes []*column.Type) *groupTable {
 	t := &groupTable{
 		keys: hashtable.New(keyTypes), keyCount: len(keyTypes), accumulators: make([]aggregate.Accumulator, len(a.functions)),
-		reservation: a.environment.Memory.NewReservation(),
+		reservation: a.environment.Memory.NewReservation(), chunkRows: a.chunkRows,
 	}
 	t.reset(a.functions)
 	return t
@@ -129,11 +130,11 @@ func (t *groupTable) gatherResults(ids []uint32, threadCount int) *column.Block 
 	return block
 }
 
-// visitGroups calls visit for all groups, BlockRows at a time.
+// visitGroups calls visit for all groups, chunkRows at a time.
 func (t *groupTable) visitGroups(visit func(ids []uint32) error) error {
 	var ids []uint32
-	for start := 0; start < t.getGroupCount(); start += BlockRows {
-		ids = column.FillRange(ids, start, min(BlockRows, t.getGroupCount()-start))
+	for start := 0; start < t.getGroupCount(); start += t.chunkRows {
+		ids = column.FillRange(ids, start, min(t.chunkRows, t.getGroupCount()-start))
 		if err := visit(ids); err != nil {
 			return err
 		}

@@ -52,6 +52,8 @@ type analyzer struct {
 	types         map[string]*column.Type // Every name in use. The type of a set or a lambda parameter is nil.
 	constants     map[string]bool         // The names that are not columns.
 	nodes         nodeTable
+	reservation   expr.Reservation // Of nodeCount nodes.
+	nodeCount     int
 	selectCount   int
 	joinCount     int
 	subqueryCount int
@@ -62,6 +64,7 @@ func Analyze(ctx context.Context, query *sql.Select, host Host, options Options)
 	a := &analyzer{
 		ctx: ctx, host: host, options: options,
 		types: map[string]*column.Type{}, constants: map[string]bool{}, nodes: newNodeTable(),
+		reservation: host.GetExpressionOptions().Resources.NewReservation(),
 	}
 	result, err := a.analyzeUnion(query, &withScope{settings: options.Settings})
 	if err != nil {

@@ -76,6 +76,16 @@ func (b *binder) bind(e sql.Expression) (bound, error) {
 		return bound{}, errcode.New(errcode.TooDeepAST, "aliases are nested more than %d levels deep", 2*sql.MaximumDepth)
 	}
 	defer func() { b.depth-- }()
+	previousCount := b.nodeCount
+	result, err := b.bindNode(e)
+	if err != nil {
+		return bound{}, err
+	}
+	// The operands have been counted, unless they come from an alias that was resolved before.
+	return result, b.addNodes(max(b.nodes.sizes[result.value].nodeCount-(b.nodeCount-previousCount), 1))
+}
+
+func (b *binder) bindNode(e sql.Expression) (bound, error) {
 	switch node := e.(type) {
 	case *sql.Literal:
 		return bound{value: b.nodes.getLiteral(node), label: node}, nil
@@ -142,6 +152,9 @@ func (b *binder) expandAsterisk(asterisk *sql.Asterisk) ([]bound, error) {
 		if !b.hasQualifier(candidate.table, asterisk.Qualifier) || candidate.notInAsterisk || candidate.isMerged && !isQualified ||
 			slices.Contains(asterisk.Except, candidate.name) {
 			continue
+		}
+		if err := b.addNodes(1 + len(candidate.name)/textBytesPerNode); err != nil {
+			return nil, err
 		}
 		if isQualified {
 			candidate.column = cmp.Or(candidate.array, candidate.column)

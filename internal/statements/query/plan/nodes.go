@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maximumExpandedNodes bounds an expression after its aliases are expanded, which can double it at each level.
+	// maximumExpandedNodes bounds a statement after its aliases are expanded, which can double it at each level.
 	maximumExpandedNodes = 1 << 20
 	// maximumExpandedDepth leaves room for the calls that the analyzer adds, so that a shard can parse the result.
 	maximumExpandedDepth = sql.MaximumDepth/2 - 10
@@ -47,7 +47,8 @@ func (t nodeTable) getIdentifier(name string) sql.Expression {
 }
 
 func (t nodeTable) getLiteral(literal *sql.Literal) sql.Expression {
-	return t.intern("literal "+sql.FormatExpression(literal), literal, nodeSize{nodeCount: 1})
+	text := sql.FormatExpression(literal)
+	return t.intern("literal "+text, literal, nodeSize{nodeCount: 1 + len(text)/textBytesPerNode})
 }
 
 // getCall interns a call whose parameters and arguments are interned.
@@ -67,9 +68,8 @@ func (t nodeTable) internParent(prefix string, e sql.Expression, children []sql.
 		key = strconv.AppendInt(append(key, ' '), int64(childSize.id), 36)
 		size.nodeCount, size.depth = size.nodeCount+childSize.nodeCount, max(size.depth, childSize.depth+1)
 	}
-	if size.nodeCount > maximumExpandedNodes || size.depth > maximumExpandedDepth {
-		return nil, errcode.New(errcode.TooDeepAST, "with its aliases expanded, an expression exceeds %d nodes or %d levels",
-			maximumExpandedNodes, maximumExpandedDepth)
+	if size.depth > maximumExpandedDepth {
+		return nil, errcode.New(errcode.TooDeepAST, "with its aliases expanded, an expression exceeds %d levels", maximumExpandedDepth)
 	}
 	return t.intern(string(key), e, size), nil
 }

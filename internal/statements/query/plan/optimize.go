@@ -65,6 +65,10 @@ func markRowsBeforeLimit(pipeline *Pipeline) bool {
 // pushFilters splits each filter into the operands of its AND, and moves each as far up as it can go.
 func pushFilters(pipeline *Pipeline) {
 	var steps []Step
+	source := pipeline.Source
+	if source.Union != nil && !pipeline.canCopyFilters() {
+		source.Union = nil // The filters stay after the union.
+	}
 	for _, step := range pipeline.Steps {
 		if step.Filter == nil {
 			steps = append(steps, step)
@@ -75,7 +79,7 @@ func pushFilters(pipeline *Pipeline) {
 			conditions = []sql.Expression{step.Filter.Expression}
 		}
 		for _, condition := range conditions {
-			steps = insertCondition(&pipeline.Source, steps, condition)
+			steps = insertCondition(&source, steps, condition)
 		}
 	}
 	pipeline.Steps = mergeFilters(steps)
@@ -247,15 +251,13 @@ func pushLimits(steps []Step) {
 }
 
 func pruneColumns(pipeline *Pipeline) {
-	isColumn := map[string]bool{}
-	for _, name := range pipeline.listDefinedColumns() {
-		isColumn[name] = true
-	}
+	isColumn := newNameSet(pipeline.listDefinedColumns())
 	var used []string
 	addUsed := func(names []string) {
+		isUsed := newNameSet(used)
 		for _, name := range names {
-			if isColumn[name] && !slices.Contains(used, name) {
-				used = append(used, name)
+			if isColumn[name] && !isUsed[name] {
+				used, isUsed[name] = append(used, name), true
 			}
 		}
 	}
@@ -267,8 +269,8 @@ func pruneColumns(pipeline *Pipeline) {
 			continue
 		}
 		addUsed(step.ListUsedNames())
-		defined := step.listDefinedColumns()
-		isDefined := func(name string) bool { return slices.Contains(defined, name) }
+		defined := newNameSet(step.listDefinedColumns())
+		isDefined := func(name string) bool { return defined[name] }
 		if step.Join != nil {
 			step.Join.Right.Output = slices.DeleteFunc(slices.Clone(used), func(name string) bool { return !isDefined(name) })
 			optimizePipeline(step.Join.Right)
@@ -280,21 +282,23 @@ func pruneColumns(pipeline *Pipeline) {
 
 // removeUnusedColumns removes the definitions that Output lacks. It reports whether the step is still needed.
 func (s *Step) removeUnusedColumns() bool {
+	isOutput := newNameSet(s.Output)
 	if s.Aggregate != nil {
 		s.Aggregate.Calls = slices.DeleteFunc(s.Aggregate.Calls, func(call AggregateCall) bool {
-			return !slices.Contains(s.Output, call.Name)
+			return !isOutput[call.Name]
 		})
 	}
 	if s.Compute == nil {
 		return true
 	}
-	s.Compute = slices.DeleteFunc(s.Compute, func(computed NamedExpression) bool { return !slices.Contains(s.Output, computed.Name) })
+	s.Compute = slices.DeleteFunc(s.Compute, func(computed NamedExpression) bool { return !isOutput[computed.Name] })
 	return len(s.Compute) > 0
 }
 
 func (s *Source) keepColumns(names []string) {
+	isKept := newNameSet(names)
 	for index := len(s.Columns) - 1; index >= 0; index-- {
-		if slices.Contains(names, s.Columns[index].Name) {
+		if isKept[s.Columns[index].Name] {
 			continue
 		}
 		s.Columns = slices.Delete(s.Columns, index, index+1)

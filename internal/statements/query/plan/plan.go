@@ -29,7 +29,7 @@ func (e Expression) MarshalText() ([]byte, error) {
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (e *Expression) UnmarshalText(text []byte) (err error) {
 	if len(text) > 0 {
-		e.Expression, err = sql.ParseExpression(string(text))
+		e.Expression, err = sql.ParseFormattedExpression(string(text))
 	}
 	return err
 }
