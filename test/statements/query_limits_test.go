@@ -18,7 +18,7 @@ import (
 
 func TestQueriesThatHitLimitsAreVisibleAndEnd(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{ShardCount: 2, NodeCores: 2})
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2, NodeCores: 2})
 	node := cluster.Nodes[0]
 	node.Query(t, "CREATE TABLE lists (items Array(UInt32)) ENGINE = MergeTree ORDER BY tuple()")
 	node.Query(t, "INSERT INTO lists SETTINGS insert_shard_id = 2 SELECT range(1000000)")

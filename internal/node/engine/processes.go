@@ -49,7 +49,7 @@ func (e *Engine) runProcess(ctx context.Context, p *process, run func(context.Co
 	err := run(ctx)
 	var message string
 	switch {
-	case p.isKilled.Load() && errcode.Is(err, errcode.QueryWasCancelled):
+	case errcode.Is(err, errcode.QueryWasCancelled) && (p.isKilled.Load() || errcode.IsPermanent(err)): // p or one of its fragments.
 		message, err = "query killed", errcode.NewPermanent(errcode.QueryWasCancelled, "the statement was cancelled by KILL QUERY")
 	case errcode.Is(err, errcode.MemoryLimitExceeded):
 		message = "query exceeded a memory limit"

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,14 +36,47 @@ func newTestResources(ctx context.Context, limitBytes, chunkBytes int) *Resource
 func evaluateOnNumbers(t *testing.T, text string, rowCount int, resources *Resources) (allocatedBytes uint64, err error) {
 	expression := parse(t, text)
 	block := &column.Block{RowCount: rowCount, Vectors: []column.Vector{column.NewFixed(column.FillSequence(nil, rowCount)...)}}
+	allocatedBytes = measureAllocations(func() {
+		var program *Program
+		program, err = Compile(expression, []column.Field{{Name: "n", Type: column.UInt32}}, Options{Resources: resources})
+		if err == nil {
+			_, err = program.Evaluate(block)
+		}
+	})
+	return allocatedBytes, err
+}
+
+func measureAllocations(run func()) (sizeBytes uint64) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	program, err := Compile(expression, []column.Field{{Name: "n", Type: column.UInt32}}, Options{Resources: resources})
-	if err == nil {
-		_, err = program.Evaluate(block)
-	}
+	run()
 	runtime.ReadMemStats(&after)
-	return after.TotalAlloc - before.TotalAlloc, err
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// A kernel that copies a constant into each row, and has no estimate, would produce 24 MB for the first chunk.
+func TestNoFunctionAmplifiesItsInputWithoutEstimate(t *testing.T) {
+	const limitBytes = 8 << 20
+	fields, sample := newSampleBlock(t)
+	block, errFirstChunk := sample.Gather(slices.Repeat([]uint32{2}, 4000)), errors.New("the first chunk is complete")
+	options := Options{Resources: newTestResources(t.Context(), limitBytes, 64<<10)}
+	for _, pattern := range []string{"@, 6000", "@, #", "#, @", "@, 'a', #", "@, #, 'a'"} {
+		for _, field := range fields {
+			arguments := parse(t, "f("+strings.NewReplacer("@", field.Name, "#", "'"+strings.Repeat("b", 6000)+"'").Replace(pattern)+")")
+			for _, info := range ListFunctions() {
+				program, err := Compile(sql.NewCall(info.Name, arguments.(*sql.Function).Arguments...), fields, options)
+				if err != nil {
+					continue
+				}
+				allocatedBytes := measureAllocations(func() {
+					err = program.NewEvaluator().EvaluateChunks(block, func(int, int, []column.Vector) error { return errFirstChunk })
+				})
+				if allocatedBytes > limitBytes {
+					t.Errorf("%s(%s) of %s allocated %d bytes (%v), expected at most %d", info.Name, pattern, field.Type, allocatedBytes, err, limitBytes)
+				}
+			}
+		}
+	}
 }
 
 // nestTemplate applies template count times to innermost. In it, @ is the previous text and # the level.
@@ -60,8 +94,6 @@ func TestConditionalsAreLinearInTheirSize(t *testing.T) {
 		{"caseWithExpression(intDiv(n, n %% 2 + 1), %s)", "#, n + #, @"},
 		{"%s", "if(n = #, intDiv(n * #, n + 1), @)"},
 		{"greatest(%s)", "intDiv(#, n + 1), @"},
-		{"%s", "ifNull(nullIf(@, #), n)"},
-		{"%s", "abs(@ - #)"},
 	} {
 		var sizes [2]uint64
 		for index, count := range []int{50, 200} {
@@ -72,6 +104,14 @@ func TestConditionalsAreLinearInTheirSize(t *testing.T) {
 		if sizes[1] > 6*sizes[0] {
 			t.Errorf("%q: 50 levels allocate %d bytes and 200 levels %d, expected at most 6 times as much", test, sizes[0], sizes[1])
 		}
+	}
+}
+
+// These functions use their argument in a condition and in a branch. A copy for each would double at every level.
+func TestBranchSharesFallibleOperandWithItsCondition(t *testing.T) {
+	for _, template := range []string{"ifNull(nullIf(@, #), n)", "abs(@ - #)"} {
+		_, err := evaluateOnNumbers(t, nestTemplate(template, "intDiv(7, n + 1)", 100), 500, newTestResources(t.Context(), 8<<20, 0))
+		require.NoError(t, err)
 	}
 }
 

@@ -57,17 +57,16 @@ func TestQueryThatExceedsLimitAloneIsNotRetryable(t *testing.T) {
 	c := startItemCluster(t)
 	c.nodes["s1r1"].executor.memory = operator.NewMemory(nil, "the node", 50<<20)
 	const large = "WITH repeat('a', 999999 + number) AS b SELECT "
-	doubling := "WITH number AS a0"
-	for level := range 17 {
-		doubling += fmt.Sprintf(", a%d + a%[1]d AS a%d", level, level+1)
-	}
+	manyUses := "WITH [" + formatList("number + #", 1000) + "] AS a SELECT " + formatList("a[#]", 5000) + " FROM numbers(1)"
+	_, _, err := c.nodes["s1r2"].runFormatted(manyUses, "TSV")
+	checkError(t, err, errcode.TooDeepAST, "nodes")
 	for text, expectedCode := range map[string]errcode.Code{
 		"SELECT max(range(value + 9000000)) FROM items WHERE value = 1 SETTINGS max_memory_usage = 9000000": errcode.MemoryLimitExceeded,
 		large + formatList("b", 9000) + " FROM numbers(1)":                                                  errcode.MemoryLimitExceeded,
 		large + formatList("length(argMax(b, number + #))", 3000) + " FROM numbers(1)":                      errcode.MemoryLimitExceeded,
 		"SELECT arrayMap(x -> CAST(1 AS Enum8('" + strings.Repeat("x", 99999) + "' = 1)), range(99999))":    errcode.MemoryLimitExceeded,
-		doubling + " SELECT " + formatList("a17 + #", 5000) + " FROM numbers(1)":                            errcode.TooDeepAST,
-		strings.Repeat("SELECT (a, a) AS a FROM (", 60) + "SELECT 1 AS a" + strings.Repeat(")", 60):         errcode.TooDeepAST,
+		manyUses: errcode.MemoryLimitExceeded,
+		strings.Repeat("SELECT (a, a) AS a FROM (", 60) + "SELECT 1 AS a" + strings.Repeat(")", 60): errcode.TooDeepAST,
 	} {
 		if _, _, err := c.nodes["s1r1"].runFormatted(text, "TSV"); !errcode.Is(err, expectedCode) || errcode.IsRetryable(err) {
 			t.Errorf("%.100s: error %v, expected the permanent code %s", text, err, expectedCode)

@@ -92,6 +92,10 @@ func (b *Builder) requireString(node *Node, description string) string {
 	if !ok {
 		b.fail(errcode.IllegalColumn, "%s must be a constant string", description)
 	}
+	const parsedBytes = 32 // A binder can make an object of each character of a format or a pattern.
+	if !b.hold(parsedBytes * len(value)) {
+		return ""
+	}
 	return value
 }
 

@@ -89,7 +89,7 @@ func bindSplitByRegexp(b *Builder, arguments []*Node) *Node {
 
 // replacementPart is a text and the group that follows it, or -1.
 type replacementPart struct {
-	text  string
+	text  []byte
 	group int
 }
 
@@ -107,7 +107,7 @@ func parseReplacement(text string) []replacementPart {
 				index++
 			}
 		}
-		last.text += text[index : index+1]
+		last.text = append(last.text, text[index])
 	}
 	return parts
 }
@@ -127,7 +127,7 @@ func bindRegexpReplace(limit int) binder {
 			return b.convert(arguments[0], column.String)
 		}
 		// ClickHouse also replaces the empty matches after a match and inside a character, which Go does not find.
-		if limit < 0 && parts[0] != (replacementPart{group: -1}) && len(expression.compiled.FindAllString("\x00\x00", -1)) > 2 {
+		if limit < 0 && replacement != "" && len(expression.compiled.FindAllString("\x00\x00", -1)) > 2 {
 			return b.fail(errcode.NotImplemented, "a pattern that matches the empty string everywhere is not supported")
 		}
 		operation := transformStrings(func(buffer, value []byte) []byte {

@@ -73,6 +73,8 @@ func bindMultiSearch(b *Builder, arguments []*Node) *Node {
 	return b.combine(disjunction, masks...)
 }
 
+const maximumWildcardCount = 1 << 18
+
 // likePattern is a parsed LIKE pattern.
 type likePattern struct {
 	// literals holds the texts between the wildcards. The first and the last can be empty.
@@ -86,6 +88,8 @@ func parseLikePattern(pattern string) (likePattern, error) {
 	var literal []byte
 	for index := 0; index < len(pattern); index++ {
 		switch character := pattern[index]; {
+		case len(result.wildcards) > maximumWildcardCount:
+			return result, errcode.New(errcode.BadArguments, "a LIKE pattern has more than %d wildcards", maximumWildcardCount)
 		case character == '%' || character == '_':
 			result.literals, result.wildcards = append(result.literals, string(literal)), append(result.wildcards, character)
 			literal = literal[:0]

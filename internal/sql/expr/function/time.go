@@ -99,7 +99,9 @@ func newTextAppender(text string) timeAppender {
 
 func bindFormatDateTime(b *Builder, arguments []*Node) *Node {
 	var appenders []timeAppender
-	for format := b.requireString(arguments[1], "the format"); format != ""; {
+	format := b.requireString(arguments[1], "the format")
+	rowBytes := 5 * len(format) // The two bytes of a specifier produce up to ten.
+	for format != "" {
 		text, rest, hasSpecifier := strings.Cut(format, "%")
 		appenders = append(appenders, newTextAppender(text))
 		if !hasSpecifier {
@@ -113,11 +115,13 @@ func bindFormatDateTime(b *Builder, arguments []*Node) *Node {
 	b.requireKinds(column.Kind.IsTemporal, arguments[0])
 	t := &column.Type{Kind: column.KindDateTime64, Scale: arguments[0].Type.Scale, TimeZone: b.getZoneName(arguments[0].Type, arguments[2:])}
 	location, multiplier := cast.GetZone(t).Location, cast.PowerOfTen(t.Scale)
-	return b.apply(column.String, formatValues(func(buffer []byte, ticks int64) []byte {
+	operation := formatValues(func(buffer []byte, ticks int64) []byte {
 		value := time.Unix(ticks/multiplier, ticks%multiplier*(1e9/multiplier)).In(location)
 		for _, appendPart := range appenders {
 			buffer = appendPart(buffer, value)
 		}
 		return buffer
-	}), b.convert(arguments[0], t))
+	})
+	operation.EstimateBytes = func(operands []column.Vector) int { return operands[0].Len() * rowBytes }
+	return b.apply(column.String, operation, b.convert(arguments[0], t))
 }
