@@ -45,5 +45,8 @@ Without a token the hash selects the shard, so a retry cannot cheaply look under
 A window can pass between two attempts of one request, such as after a failover with a count of 100. The later attempt then names the
 generation of the first. An insert with such a window is not forwarded.
 
+`go run ./bench insert-cost` ran three times before and after, alternately, with the whole cluster on 3 cores of a busy machine. An insert
+with a token cost 28.4 to 30.7 ms of CPU before and 29.8 to 33.4 after in `serial`, and 6.1 to 6.7 against 5.2 to 6.6 in `1-table`.
+
 Not recognized: a retry that is encoded again without a dropped column, or an `INSERT ... SELECT` whose columns changed. With a token both
 get code 117. A definition keeps 64 dropped columns.

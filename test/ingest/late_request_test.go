@@ -127,6 +127,15 @@ func TestRequestAfterDDLUsesIt(t *testing.T) {
 		"INSERT INTO costs (id, cost) VALUES (1, 500)": "", "INSERT INTO costs VALUES (2, -1)": "", "SELECT cost FROM costs WHERE id = 0": "7",
 	})
 	admin.WaitForResult(t, "SELECT sum(cost) FROM costs", "4997")
+
+	admin.Query(t, "CREATE TABLE next_costs AS costs")
+	admin.Query(t, "CREATE TABLE events AS costs ENGINE = Distributed(main, default, costs)")
+	paused.Query(t, "SELECT count() FROM events")
+	pauseNode(t, paused)
+	admin.Query(t, "DROP TABLE events")
+	admin.Query(t, "CREATE TABLE events AS costs ENGINE = Distributed(main, default, next_costs)")
+	resumeWithRequests(t, paused, map[string]string{"INSERT INTO events VALUES (3, 1)": "", "SELECT count() FROM events WHERE id = 0": "0"})
+	admin.WaitForResult(t, "SELECT count() FROM next_costs", "10")
 }
 
 // resumeWithRequests sends each statement of expectedResults 10 times to a paused node, resumes it, and retries after a 503.
