@@ -3,12 +3,14 @@
 package compatibility
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
@@ -16,6 +18,8 @@ import (
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -72,6 +76,25 @@ func requireDuplicates(t *testing.T, cluster *clustertest.Cluster, first, end in
 	}
 }
 
+func waitForRemovalOfCatalogGroup(t *testing.T, cluster *clustertest.Cluster) {
+	t.Helper()
+	registry, err := cluster.ConnectRegistry()
+	require.NoError(t, err)
+	defer registry.Close()
+	clustertest.WaitUntil(t, "the catalog of format 1 is removed", func() error {
+		for _, name := range []string{"catalog", filepath.Join("tables", manifest.LegacyCatalogUUID)} {
+			if paths, err := filepath.Glob(filepath.Join(cluster.Directory, "*", name)); err != nil || paths != nil {
+				return errors.Join(err, fmt.Errorf("files %q", paths))
+			}
+		}
+		response, err := registry.Get(t.Context(), etcdstore.GetTablePrefix("main", manifest.LegacyCatalogUUID), clientv3.WithPrefix())
+		if err == nil && response.Count > 0 {
+			return fmt.Errorf("key %s", response.Kvs[0].Key)
+		}
+		return err
+	})
+}
+
 func TestStoredDataOpens(t *testing.T) {
 	if *archiveName != "" {
 		t.Run("write", func(t *testing.T) { writeArchive(t, filepath.Join("testdata", *archiveName+".zip")) })
@@ -108,6 +131,8 @@ func verifyArchive(t *testing.T, path string) {
 	}
 	requireRows(t, cluster, listExpectedRows(batchCount, 0))
 	requireResult(t, cluster, "SELECT fetched_bytes FROM system.replicas WHERE table = 'events'", "0")
+
+	waitForRemovalOfCatalogGroup(t, cluster)
 
 	// A repeat of a merged batch writes only its dropped rows. Stored parts then merge with new ones.
 	wipeAndRestore(t, cluster)

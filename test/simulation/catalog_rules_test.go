@@ -28,7 +28,7 @@ var catalogMutations = []mutation{
 
 	// Rounds.
 	{"undecided-entry-is-completed", "proposer-is-cut-off", isForkedOrOld, []edit{{catalogDecide, "countVote(report.Acceptor.Record.Vote)", ""}}},
-	{"vote-needs-promise", "late-votes", "acknowledged a vote below its promise", []edit{{
+	{"vote-needs-promise", "late-votes", isForkedOrOld, []edit{{
 		catalogDirectory + "consensus/acceptor.go", " || request.Ballot != a.Record.Promised", "",
 	}}},
 	{"vote-is-durable", "power-loss-and-wipe", isForkedOrOld, []edit{{
@@ -72,7 +72,7 @@ var catalogMutations = []mutation{
 
 	// Forced generations and divergence.
 	{"divergence-blocks-ddl", "holder-returns", isNotRefused, []edit{{catalogDirectory + "execute.go", `confirmed.Divergence != ""`, "false"}}},
-	{"divergence-blocks-ttl", "holder-returns", "during a divergence", []edit{{catalogDirectory + "confirm.go", `result.Divergence != ""`, "false"}}},
+	{"divergence-blocks-ttl", "holder-returns", "during a divergence", []edit{{catalogDirectory + "confirm.go", `result.Divergence != ""`, "result.Head.Index == 0"}}},
 	{"generation-skips-versions", "holder-returns", "reuse a version", []edit{{catalogChange, "count*generationVersionCount", "0"}}},
 	{"generation-skips-column-ids", "holder-returns", "reuse a column ID", []edit{{catalogChange, "count * generationColumnIDCount", "0"}}},
 	{"generation-suspends-ttl", "holder-returns", "expires rows without", []edit{{catalogChange, "table.IsTTLSuspended = true", ""}}},

@@ -91,6 +91,9 @@ type Catalog struct {
 	hasCaughtUp chan struct{}
 	// isContradictedByWitness says that the witness was last seen to name an entry that the copy lacks.
 	isContradictedByWitness atomic.Bool
+	isBlocked               atomic.Bool // See IsBlocked.
+	// laterGeneration is one that a diverged node of the same origin was found to have.
+	laterGeneration atomic.Uint64
 	// formatError is set once another node has offered an entry of a later release.
 	formatError atomic.Pointer[error]
 	voterIndex  atomic.Int64 // Selects the voter that a node of another shard asks.
@@ -155,9 +158,9 @@ func load(config Config, environment environment) (_ *Catalog, err error) {
 }
 
 func (c *Catalog) listBackgroundTasks() []func() {
-	tasks := []func(){c.runConfirmations, c.confirmAtStart, c.followPeers}
+	tasks := []func(){c.runConfirmations, c.confirmAtStart, c.followPeers, c.sweepRegistry}
 	if c.isCandidate() {
-		tasks = append(tasks, c.maintainCatalog, c.recordAbandonedStarts, c.sweepRegistry)
+		tasks = append(tasks, c.maintainCatalog, c.recordAbandonedStarts, c.requestSweeps)
 	}
 	return tasks
 }
@@ -177,6 +180,14 @@ func (c *Catalog) ListTables() []*schema.Table { return c.GetState().ListStoredT
 // IsReady reports whether this process has confirmed its copy and, if its shard can vote, has been verified.
 func (c *Catalog) IsReady() bool {
 	return c.firstConfirmed.Load() != nil && (!c.isCandidate() || c.acceptor.Load().IsVerified)
+}
+
+// IsBlocked reports whether this node's last check found that DDL is refused. Only a node that can vote checks.
+func (c *Catalog) IsBlocked() (isBlocked, isKnown bool) { return c.isBlocked.Load(), c.isCandidate() }
+
+// IsAbandoned reports whether this node's copy has DDL that a forced generation has given up.
+func (c *Catalog) IsAbandoned() bool {
+	return c.listDivergedNodes() != nil && c.laterGeneration.Load() > c.current.Load().history.GetHead().Generation
 }
 
 // Resolve returns the stored table with the given name. It follows a Distributed table to its target.

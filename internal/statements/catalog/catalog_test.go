@@ -95,6 +95,7 @@ func TestUnfinishedDropIsNotRetryable(t *testing.T) {
 	c := startTestCluster(t, 3)
 	c.mustExecute("s3r1", createTable)
 	c.withLock(func() { c.unavailableShard = 2 })
+	c.mustExecute("s3r1", "CREATE TABLE IF NOT EXISTS t (a UInt8) ORDER BY a") // It needs no shard.
 	uuid := c.catalogs["s3r1"].ListTables()[0].UUID
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)

@@ -74,8 +74,11 @@ func (c *Catalog) finishStatement(ctx context.Context, entry ddl.Entry) (pending
 }
 
 func newUnfinishedError(outcome string, change *ddl.Change, cause error) error {
+	if change == nil { // The statement only waits for an earlier one.
+		return errcode.New(errcode.Unfinished, "%s: %w", outcome, cause)
+	}
 	advice := ""
-	if change != nil && change.RemovesRows() {
+	if change.RemovesRows() {
 		advice = ", and do not reload the rows yet: until a shard has finished, the statement also removes new rows there"
 	}
 	return errcode.NewPermanent(errcode.Unfinished, "%s; do not repeat it%s: %w", outcome, advice, cause)

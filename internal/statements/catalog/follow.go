@@ -63,6 +63,9 @@ func (c *Catalog) fetchEntries(ctx context.Context, nodeName string, local *loca
 		return nil, false, err
 	}
 	if response.IsDiverged || local.history.Excludes(response.Position) {
+		if own, other := local.history.GetHead(), response.Position.Head; other.Origin == own.Origin && other.Generation > own.Generation {
+			c.laterGeneration.Store(other.Generation)
+		}
 		return nil, false, fmt.Errorf("%w: %s is at entry %s, and %s at %s",
 			consensus.ErrDiverged, c.node.Name, local.history.GetHead(), nodeName, response.Position.Head)
 	}

@@ -121,7 +121,9 @@ func (c *Catalog) markConfirmed() {
 	defer c.installMutex.Unlock()
 	if c.firstConfirmed.CompareAndSwap(nil, c.GetState()) {
 		c.applyEffects(c.current.Load())
-		c.requestSweep()
+		if c.isCandidate() {
+			c.requestSweep()
+		}
 	}
 }
 

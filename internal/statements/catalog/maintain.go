@@ -18,8 +18,8 @@ const (
 	checkInterval = 2 * time.Second
 	// migrationTimeout is how long after its start a node postpones the migration for absent nodes, whose copies can be newer.
 	migrationTimeout = 10 * time.Second
-	// sweepInterval is the time between two searches for keys of dropped tables, unless the witness was damaged.
-	sweepInterval = 10 * time.Minute
+	// sweepInterval is the mean time between two searches for keys of dropped tables in the whole cluster.
+	sweepInterval = time.Minute
 )
 
 var errNotVerified = errors.New("no round has verified this process")
@@ -27,27 +27,30 @@ var errNotVerified = errors.New("no round has verified this process")
 // maintainCatalog runs on the nodes that can vote.
 func (c *Catalog) maintainCatalog() {
 	for isActive := true; isActive; isActive = c.sleepWithJitter(c.ctx, checkInterval) {
-		_ = c.retry(c.ctx, c.scaleDelay(250*time.Millisecond), func(ctx context.Context) error { // It fails only when the catalog closes.
-			o, err := c.observe(ctx, c.listCandidates(), consensus.Voters.HasVerifiedWriteQuorum)
-			if err != nil {
-				return err
-			}
-			if len(o.History) == 0 {
-				// The first entry needs reports of all shards, which one node collects.
-				if len(o.Reports) == 0 || o.Reports[0].Node != c.node.Name {
-					return errNotStarted
-				}
-				o, err = c.observe(ctx, c.config.Topology.ListNodes(), waitForAllReports)
-			}
-			if err == nil {
-				err = c.repair(ctx, o)
-			}
-			if err == nil && !c.acceptor.Load().IsVerified {
-				return errNotVerified
-			}
-			return err
-		})
+		_ = c.retry(c.ctx, c.scaleDelay(250*time.Millisecond), c.checkAndRepair) // It fails only when the catalog closes.
 	}
+}
+
+func (c *Catalog) checkAndRepair(ctx context.Context) error {
+	o, err := c.observe(ctx, c.listCandidates(), consensus.Voters.HasVerifiedWriteQuorum)
+	if err != nil {
+		return err
+	}
+	c.isBlocked.Store(o.CheckWritable() != nil || o.CheckDivergence() != nil)
+	if len(o.History) == 0 {
+		// The first entry needs reports of all shards, which one node collects.
+		if len(o.Reports) == 0 || o.Reports[0].Node != c.node.Name {
+			return errNotStarted
+		}
+		o, err = c.observe(ctx, c.config.Topology.ListNodes(), waitForAllReports)
+	}
+	if err == nil {
+		err = c.repair(ctx, o)
+	}
+	if err == nil && !c.acceptor.Load().IsVerified {
+		return errNotVerified
+	}
+	return err
 }
 
 // repair runs the round that o calls for, if any.
@@ -124,11 +127,17 @@ func (c *Catalog) sweepRegistry() {
 	for {
 		select {
 		case <-c.sweepRequests:
-		case <-time.After(sweepInterval/2 + c.environment.generateJitter(sweepInterval)):
 		case <-c.ctx.Done():
 			return
 		}
 		_ = c.retry(c.ctx, callTimeout, c.deleteDroppedKeys) // It fails only when the catalog closes.
+	}
+}
+
+// requestSweeps covers keys that return without damage to the witness.
+func (c *Catalog) requestSweeps() {
+	for c.sleepWithJitter(c.ctx, sweepInterval*time.Duration(len(c.listCandidates()))) {
+		c.requestSweep()
 	}
 }
 

@@ -119,8 +119,9 @@ func compareNewestFirst(a, b consensus.Report) int {
 	return cmp.Or(cmp.Compare(second.Generation, first.Generation), cmp.Compare(second.Index, first.Index))
 }
 
+// hasOwnReport holds without one on a node that cannot vote.
 func (c *Catalog) hasOwnReport(reports []consensus.Report) bool {
-	return slices.ContainsFunc(reports, func(report consensus.Report) bool { return report.Node == c.node.Name })
+	return !c.isCandidate() || slices.ContainsFunc(reports, func(report consensus.Report) bool { return report.Node == c.node.Name })
 }
 
 // observe collects the reports and then reads the witness, which thus vouches for every process that has reported.

@@ -405,6 +405,9 @@ func runHolderReturns(s script) {
 	s.requireRefusal(lagging, "another history is on s1r1")
 	s.requireRefusal(holder, "has diverged")
 	catalog := lagging.process.catalog
+	if isBlocked, _ := catalog.IsBlocked(); !isBlocked || catalog.IsAbandoned() || !holder.process.catalog.IsAbandoned() {
+		s.fail("the metric or the readiness of the nodes hides the divergence")
+	}
 	s.runUnlocked(func() {
 		table, err := catalog.confirmTable(context.Background(), catalog.ListTables()[1].UUID)
 		defer s.lock()()

@@ -8,6 +8,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/version"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/catalog"
 )
 
 // groupGauge is a gauge with one value for each group of the node.
@@ -28,8 +29,9 @@ func convertFlag(flag bool) float64 {
 }
 
 var (
-	groupGauges = []groupGauge{
-		newGroupGauge("read_only", "1 if the replica refuses inserts.", func(s shard.GroupStatus) float64 { return convertFlag(s.IsReadOnly) }),
+	readOnlyGauge = newGroupGauge("read_only", "1 if the replica refuses inserts.", func(s shard.GroupStatus) float64 { return convertFlag(s.IsReadOnly) })
+	groupGauges   = []groupGauge{
+		readOnlyGauge,
 		newGroupGauge("leader", "1 if the replica leads its group.", func(s shard.GroupStatus) float64 { return convertFlag(s.IsLeader) }),
 		newGroupGauge("in_sync", "1 if the replica is verified, current and holds every part.", func(s shard.GroupStatus) float64 { return convertFlag(getReplicaState(s) == StateInSync) }),
 		newGroupGauge("delay_seconds", "How long the replica has not been in sync.", func(s shard.GroupStatus) float64 { return s.Delay.Seconds() }),
@@ -75,6 +77,9 @@ func (c groupCollector) Collect(metrics chan<- prometheus.Metric) {
 			sendGauge(lastRestoreDescription, float64(restore.Time.Unix()))
 			break
 		}
+	}
+	if isBlocked, isKnown := c.handler.config.Catalog.IsBlocked(); isKnown {
+		sendGauge(readOnlyGauge.description, convertFlag(isBlocked), CatalogName, strconv.Itoa(catalog.ReportGroup.Shard))
 	}
 	tableNames := map[string]string{}
 	for _, table := range c.handler.listTables() {

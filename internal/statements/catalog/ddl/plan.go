@@ -164,7 +164,9 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 		return err
 	}
 	if existing := p.state.FindTable(name); existing != nil {
-		p.awaitTable(existing)
+		if len(existing.UnstartedShards) > 0 {
+			p.awaitTable(existing)
+		}
 		return ignoreIf(statement.IfNotExists, errcode.New(errcode.TableAlreadyExists, "Table %s already exists", name))
 	}
 	if err := validateName("table", name.Name); err != nil {

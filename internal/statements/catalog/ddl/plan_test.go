@@ -162,7 +162,7 @@ func TestStoredDefinitionWithRefusedClausesIsAlterable(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.checkDefinition(t, "t",
-		"CREATE TABLE default.t (`a` String CODEC(AES_128_GCM_SIV), `b` UInt8) ENGINE = ReplicatedMergeTree ORDER BY a SETTINGS storage_policy = 'cold'")
+		"CREATE TABLE default.t (`a` String CODEC(AES_128_GCM_SIV), `b` UInt8) ENGINE = MergeTree ORDER BY a SETTINGS storage_policy = 'cold'")
 }
 
 func TestDropLeavesOnlyTombstones(t *testing.T) {
