@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/backoff"
 
 	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/foundation/traffic"
 )
 
 // Connect returns a client of the cluster's etcd. It does not wait for a connection, so it succeeds
@@ -36,7 +37,9 @@ func buildClientSettings(cluster *config.Config) (clientv3.Config, error) {
 	for _, member := range cluster.Coordinators {
 		endpoints = append(endpoints, formatClientURL(cluster, member))
 	}
+	meter := &traffic.Meter{}
 	return clientv3.Config{
+		Context:   traffic.NewContext(context.Background(), meter),
 		Endpoints: endpoints,
 		TLS:       tlsConfig,
 		Logger:    zap.NewNop(),
@@ -44,7 +47,7 @@ func buildClientSettings(cluster *config.Config) (clientv3.Config, error) {
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: 2 * time.Second,
 		// gRPC's default backoff reaches 120 s, which would delay the restore after an outage by as much.
-		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
+		DialOptions: []grpc.DialOption{grpc.WithContextDialer(meter.Dial), grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
 			MinConnectTimeout: 5 * time.Second,
 		})},

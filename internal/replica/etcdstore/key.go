@@ -2,7 +2,6 @@ package etcdstore
 
 import (
 	"context"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -12,7 +11,7 @@ import (
 
 // readKey is a linearizable read. It returns nil if key is absent, and etcd's revision.
 func (s *Store) readKey(ctx context.Context, key string, attempt int) (stored *mvccpb.KeyValue, revision int64, err error) {
-	response, err := callMember(ctx, s, attempt, func(ctx context.Context, member int) (*clientv3.GetResponse, error) {
+	response, err := callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (*clientv3.GetResponse, error) {
 		return s.members[member].Get(ctx, key)
 	})
 	if err != nil {
@@ -30,18 +29,8 @@ func (s *Store) swapKey(ctx context.Context, key string, expected *mvccpb.KeyVal
 	if expected != nil {
 		expectedValue = append([]byte{}, expected.Value...) // An empty value arrives as nil.
 	}
-	_, err := callMember(ctx, s, attempt, func(ctx context.Context, member int) (*clientv3.TxnResponse, error) {
+	_, err := callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (*clientv3.TxnResponse, error) {
 		return s.members[member].Txn(ctx).If(compareValue(key, expectedValue)).Then(clientv3.OpPut(key, string(value))).Commit()
 	})
 	return err
-}
-
-// callMember runs call on the member in use. The timeout is a second more than that of an append.
-func callMember[T any](ctx context.Context, s *Store, attempt int, call func(ctx context.Context, member int) (T, error)) (T, error) {
-	member, timeout := s.chooseMember(ctx, timeoutBytesPerSecond, attempt)
-	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), timeout)
-	defer cancel()
-	start := time.Now()
-	response, err := call(ctx, member)
-	return response, s.recordAttempt(ctx, member, time.Since(start), err)
 }

@@ -123,7 +123,7 @@ func (s *Store) verifyLineage(ctx context.Context, attempt int) (uint64, error) 
 }
 
 func (s *Store) readStatus(ctx context.Context, attempt int) (*etcdserverpb.StatusResponse, error) {
-	return callMember(ctx, s, attempt, func(ctx context.Context, member int) (*etcdserverpb.StatusResponse, error) {
+	return callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (*etcdserverpb.StatusResponse, error) {
 		return etcdserverpb.NewMaintenanceClient(singleAttemptConnection{s.connections[member]}).
 			Status(ctx, &etcdserverpb.StatusRequest{}, grpc.WaitForReady(true))
 	})
@@ -132,7 +132,7 @@ func (s *Store) readStatus(ctx context.Context, attempt int) (*etcdserverpb.Stat
 // padRaftLog appends entries to etcd's Raft log that change no key.
 func (s *Store) padRaftLog(ctx context.Context, absentKey string, attempt int) error {
 	count := max(minPaddingConcurrency, paddingConcurrency/s.shardCount)
-	_, err := callMember(ctx, s, attempt, func(ctx context.Context, member int) (struct{}, error) {
+	_, err := callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (struct{}, error) {
 		return struct{}{}, cmp.Or(wait.RunAll(count, count, func(int) error {
 			_, err := s.members[member].Delete(ctx, absentKey)
 			return err

@@ -2,6 +2,7 @@ package etcdstore
 
 import (
 	"context"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -97,4 +98,19 @@ func getKey(response *etcdserverpb.ResponseOp) *mvccpb.KeyValue {
 		return stored[0]
 	}
 	return nil
+}
+
+func readAll(ctx context.Context, kv clientv3.KV, prefix string) (registry.Result, error) {
+	response, err := kv.Get(ctx, prefix, clientv3.WithPrefix())
+	if err != nil {
+		return registry.Result{}, err
+	}
+	result := registry.Result{Succeeded: true, Revision: response.Header.GetRevision(), Keys: make([]registry.KeyValue, len(response.Kvs))}
+	for index, stored := range response.Kvs {
+		result.Keys[index] = registry.KeyValue{Key: strings.TrimPrefix(string(stored.Key), prefix), Value: stored.Value}
+		if result.Keys[index].Key == registry.HeadKey {
+			result.HeadStamp = registry.Stamp{CreateRevision: stored.CreateRevision, Version: stored.Version}
+		}
+	}
+	return result, nil
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"lodestone.example/lodestone.git/internal/foundation/traffic"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
@@ -38,6 +40,8 @@ const (
 	probeAfterIdle = 5 * time.Second
 	// timeoutBytesPerSecond extends the timeout of a large transaction.
 	timeoutBytesPerSecond = 1 << 20
+	// readBytes is the size that the timeout of a read assumes.
+	readBytes = 1 << 20
 
 	// restoreBytesPerSecond is the cluster-wide rate at which restores write. Each shard has an equal share.
 	// Five members sustain about 30 MB/s, and a higher rate delays the appends of other tables (journal/999-nodes.md).
@@ -66,6 +70,8 @@ type Store struct {
 	shardCount  int
 	connections []*grpc.ClientConn
 	members     []clientv3.KV
+	addresses   []string // Of the members, as meter knows them.
+	meter       *traffic.Meter
 	pace        *rate.Limiter
 
 	transactions, writtenBytes *prometheus.CounterVec
@@ -87,7 +93,7 @@ type Store struct {
 func New(client *clientv3.Client, cluster string, shardCount int, metrics prometheus.Registerer) (*Store, error) {
 	factory := promauto.With(metrics)
 	s := &Store{
-		client: client, cluster: cluster, shardCount: shardCount,
+		client: client, cluster: cluster, shardCount: shardCount, meter: traffic.FromContext(client.Ctx()),
 		pace: rate.NewLimiter(rate.Limit(restoreBytesPerSecond/shardCount), unpacedBytes),
 		transactions: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "lodestone_registry_transactions_total", Help: "Attempts to write to the registry.",
@@ -102,7 +108,7 @@ func New(client *clientv3.Client, cluster string, shardCount int, metrics promet
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("connect to etcd at %s: %w", endpoint, err), s.Close())
 		}
-		s.connections = append(s.connections, connection)
+		s.connections, s.addresses = append(s.connections, connection), append(s.addresses, path.Base(endpoint))
 		s.members = append(s.members, clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(singleAttemptConnection{connection}), client))
 	}
 	s.member = rand.IntN(len(s.members))
@@ -134,7 +140,9 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 	}
 	single := request{prefix: GetGroupPrefix(s.cluster, group), transaction: transaction}
 	if transaction.ReadAll {
-		result, err := s.readAll(ctx, single.prefix, attempt)
+		result, err := callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (registry.Result, error) {
+			return readAll(ctx, s.members[member], single.prefix)
+		})
 		if err == nil {
 			result.HeadStamp.Lineage, err = s.ReadLineage(ctx)
 		}
@@ -156,12 +164,23 @@ func (s *Store) send(ctx context.Context, requests []request, attempt int) ([]re
 	for _, request := range requests {
 		sizeBytes += request.transaction.SizeBytes()
 	}
+	return callMember(ctx, s, sizeBytes, attempt, func(ctx context.Context, member int) ([]registry.Result, error) {
+		return runRequests(ctx, s.members[member], requests)
+	})
+}
+
+// callMember runs call, which transfers about sizeBytes, on the member in use. Its timeout starts again while the
+// member keeps sending, because the response can be large, or queued behind a large one. etcd ends a call that hangs.
+func callMember[T any](ctx context.Context, s *Store, sizeBytes, attempt int, call func(ctx context.Context, member int) (T, error)) (T, error) {
 	member, timeout := s.chooseMember(ctx, sizeBytes, attempt)
-	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), timeout)
+	callContext, cancel := s.meter.WithIdleTimeout(clientv3.WithRequireLeader(ctx), s.addresses[member], timeout)
 	defer cancel()
 	start := time.Now()
-	results, err := runRequests(ctx, s.members[member], requests)
-	return results, s.recordAttempt(ctx, member, time.Since(start), err)
+	response, err := call(callContext, member)
+	if err != nil && callContext.Err() != nil {
+		err = context.Cause(callContext)
+	}
+	return response, s.recordAttempt(ctx, member, min(time.Since(start), timeout), err)
 }
 
 // waitForShare delays a restore's write until the node's share of the rate allows it. The write starts at
