@@ -49,7 +49,7 @@ type group struct {
 	changed        chan struct{}
 	table          *schema.Table // Nil before the first schema is logged.
 	layout         TableLayout
-	schemaRecord   []byte // From which table was decoded.
+	definition     []byte // From which table was decoded.
 	replies        map[uint64]chan replication.Reply
 	lastRequestID  uint64
 	stopWatch      context.CancelFunc
@@ -251,12 +251,12 @@ func (g *group) observeState() {
 }
 
 func (g *group) loadTable(state *manifest.Manifest) {
-	data := state.Records[manifest.SchemaRecord]
+	data := state.Definition
 	// The version does not identify the schema: a snapshot from another branch can have the same one.
-	if bytes.Equal(data, g.schemaRecord) {
+	if bytes.Equal(data, g.definition) {
 		return
 	}
-	g.schemaRecord, g.table, g.layout = data, nil, nil
+	g.definition, g.table, g.layout = data, nil, nil
 	if data == nil {
 		return
 	}

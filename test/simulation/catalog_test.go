@@ -100,7 +100,7 @@ func (w *world) watchGroups() {
 		}
 		for _, n := range g.nodes {
 			if n.process != nil && n.machine.GetStatus().IsLeader {
-				n.submit(&replication.Request{Read: &replication.Read{WithRecords: true}}, g.handleLoggedVersion)
+				n.submit(&replication.Request{Read: &replication.Read{IsVersionOnly: true}}, g.handleLoggedVersion)
 			}
 		}
 	}

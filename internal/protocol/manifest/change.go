@@ -31,8 +31,7 @@ func (o Operation) String() string {
 type Change struct {
 	PreviousVersion uint64               `cbor:"1,keyasint"`
 	Version         uint64               `cbor:"2,keyasint"`
-	Puts            map[string][]byte    `cbor:"3,keyasint,omitempty"`
-	Deletes         []string             `cbor:"8,keyasint,omitempty"`
+	Definition      []byte               `cbor:"3,keyasint,omitempty"` // Nil if it stays.
 	FenceVersion    uint64               `cbor:"4,keyasint,omitempty"`
 	Operations      []PartitionOperation `cbor:"5,keyasint,omitempty"`
 	// IsConfirmed says that Version was the catalog's newest at some time in the entry's epoch. It ends Summary.IsUncertain.
@@ -60,7 +59,7 @@ func (m *Manifest) PlanChange(table *Table, isConfirmed bool) *Change {
 	}
 	change.IsConfirmed = m.IsUncertain
 	if table.Version > m.Version {
-		change.Version, change.FenceVersion, change.Puts = table.Version, table.FenceVersion, map[string][]byte{SchemaRecord: table.Definition}
+		change.Version, change.FenceVersion, change.Definition = table.Version, table.FenceVersion, table.Definition
 	}
 	return change
 }
@@ -75,11 +74,8 @@ func (m *Manifest) applyChange(change *Change) (changed []string) {
 	}
 	m.Version, m.FenceVersion = change.Version, max(m.FenceVersion, change.FenceVersion)
 	m.IsUncertain = m.IsUncertain && !change.IsConfirmed
-	// The map is replaced, not modified, so that readers can keep the previous one without a copy.
-	m.Records = maps.Clone(m.Records)
-	maps.Copy(m.Records, change.Puts)
-	for _, key := range change.Deletes {
-		delete(m.Records, key)
+	if change.Definition != nil {
+		m.Definition = change.Definition
 	}
 	for _, operation := range change.Operations {
 		changed = append(changed, m.applyOperation(operation.Kind, operation.Partition, m.Index())...)

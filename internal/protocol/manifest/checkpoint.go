@@ -3,7 +3,6 @@ package manifest
 import (
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -23,7 +22,7 @@ const (
 type chunk struct {
 	Summary    *Summary           `cbor:"1,keyasint,omitempty"`
 	Epochs     []Position         `cbor:"2,keyasint,omitempty"`
-	Records    map[string][]byte  `cbor:"3,keyasint,omitempty"`
+	Definition []byte             `cbor:"3,keyasint,omitempty"`
 	Partitions []partitionSection `cbor:"4,keyasint,omitempty"`
 }
 
@@ -36,7 +35,7 @@ type partitionSection struct {
 	MergesStopped   bool        `cbor:"5,keyasint,omitempty"`
 }
 
-// chunkWriter groups records and partition sections into chunks.
+// chunkWriter groups partition sections into chunks.
 type chunkWriter struct {
 	chunks    [][]byte
 	current   chunk
@@ -51,7 +50,7 @@ func (w *chunkWriter) finishItem(name string, sizeBytes int) {
 }
 
 func (w *chunkWriter) flush() {
-	if w.current.Records != nil || w.current.Partitions != nil {
+	if w.current.Partitions != nil {
 		w.chunks = append(w.chunks, EncodeValue(w.current))
 	}
 	w.current, w.sizeBytes = chunk{}, 0
@@ -63,14 +62,9 @@ func (m *Manifest) Encode() [][]byte {
 	for epochs := range slices.Chunk(m.Epochs, epochsPerChunk) {
 		writer.chunks = append(writer.chunks, EncodeValue(chunk{Epochs: epochs}))
 	}
-	for _, key := range slices.Sorted(maps.Keys(m.Records)) {
-		if writer.current.Records == nil {
-			writer.current.Records = map[string][]byte{}
-		}
-		writer.current.Records[key] = m.Records[key]
-		writer.finishItem(key, len(m.Records[key]))
+	if m.Definition != nil {
+		writer.chunks = append(writer.chunks, EncodeValue(chunk{Definition: m.Definition}))
 	}
-	writer.flush()
 	for _, partition := range m.ListPartitions() {
 		for start := 0; start == 0 || start < len(partition.Parts); start += partsPerSection {
 			section := partitionSection{
@@ -103,7 +97,7 @@ func Decode(chunks [][]byte) (*Manifest, error) {
 			m.Summary = *decoded.Summary
 		}
 		m.Epochs = append(m.Epochs, decoded.Epochs...)
-		maps.Copy(m.Records, decoded.Records)
+		m.Definition = append(m.Definition, decoded.Definition...)
 		for _, section := range decoded.Partitions {
 			partition := m.EnsurePartition(section.ID)
 			partition.DetachedThrough, partition.MergesStopped = section.DetachedThrough, section.MergesStopped
@@ -160,9 +154,9 @@ func unpackParts(parts []Part, data []byte) ([]Part, bool) {
 	return parts, true
 }
 
-// GetDigest returns a hash of the records, the expected parts and the tombstones. The attempt IDs of the
+// GetDigest returns a hash of the definition, the expected parts and the tombstones. The attempt IDs of the
 // parts stand for their inserts. Epochs and positions are left out, so a restore does not change it.
 func (m *Manifest) GetDigest() Hash {
-	content := Manifest{Summary: Summary{Version: m.Version, MergesStopped: m.MergesStopped}, Records: m.Records, Partitions: m.Partitions}
+	content := Manifest{Summary: Summary{Version: m.Version, MergesStopped: m.MergesStopped}, Definition: m.Definition, Partitions: m.Partitions}
 	return HashBytes(slices.Concat(content.Encode()...))
 }

@@ -8,9 +8,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
-// SchemaRecord is the record of a table's group that holds the JSON of its schema.Table.
-const SchemaRecord = "schema"
-
 // Entry is one element of a log. It is immutable once it has a position.
 type Entry struct {
 	Position     Position `cbor:"1,keyasint"`

@@ -74,7 +74,7 @@ func (p *Partition) FindTombstone(minBlock, maxBlock uint64) (result Tombstone, 
 type Manifest struct {
 	Summary
 	Epochs     []Position // The first position of each epoch in the history, ascending.
-	Records    map[string][]byte
+	Definition []byte     // The JSON of the schema.Table. It is replaced, not modified.
 	Partitions map[string]*Partition
 }
 
@@ -101,7 +101,7 @@ type Summary struct {
 
 // New returns the manifest of an empty log.
 func New() *Manifest {
-	return &Manifest{Records: map[string][]byte{}, Partitions: map[string]*Partition{}}
+	return &Manifest{Partitions: map[string]*Partition{}}
 }
 
 // Index returns the index of the last entry applied.

@@ -8,6 +8,9 @@ import (
 // This file reads the values of format version 1 whose layout has changed. An entry keeps its bytes, because the hash
 // chain covers them, and is applied as version 1 applied it, because replicas can have snapshots on both sides of it.
 
+// version1SchemaKey is the only key of the records of a table's group.
+const version1SchemaKey = "schema"
+
 // version1Decoder is a value that has another layout in version 1.
 type version1Decoder interface {
 	decodeVersion1(body []byte) error
@@ -88,7 +91,7 @@ func (e *Entry) decodeVersion1(body []byte) error {
 		e.Void = append(e.Void, Void{Range: voided})
 	}
 	if change := old.Change; change != nil {
-		e.Change = &Change{PreviousVersion: change.PreviousVersion, Version: change.Version, Puts: change.Puts, Deletes: change.Deletes}
+		e.Change = &Change{PreviousVersion: change.PreviousVersion, Version: change.Version, Definition: change.Puts[version1SchemaKey]}
 		if change.Operation != 0 {
 			e.Change.Operations = []PartitionOperation{{Version: change.Version, Kind: change.Operation, Partition: change.Partition}}
 		}
@@ -150,7 +153,7 @@ func (c *chunk) decodeVersion1(body []byte) error {
 		} `cbor:"4,keyasint"`
 	}
 	err := decodeMode.Unmarshal(body, &old)
-	c.Epochs, c.Records = old.Epochs, old.Records
+	c.Epochs, c.Definition = old.Epochs, old.Records[version1SchemaKey]
 	if old.Summary != nil {
 		c.Summary = &old.Summary.Summary
 	}

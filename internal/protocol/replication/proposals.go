@@ -117,16 +117,13 @@ func (g *Group) replyToWaiters() {
 // that it has promised no later epoch. A later leader needs the promise of one of the two.
 func (g *Group) startRead(id uint64, read *Read) {
 	l := g.leadership
-	if !read.WithRecords && g.manifest.IsUncertain {
+	if !read.IsVersionOnly && g.manifest.IsUncertain {
 		g.reply(id, g.refuseUncertain())
 		return
 	}
 	l.readIndexRound++
 	l.requestReports()
 	reply := Reply{Position: g.manifest.Head.Position, Version: g.manifest.Version}
-	if read.WithRecords && read.KnownVersion != g.manifest.Version {
-		reply.Records = g.manifest.Records
-	}
 	l.proposals.reads = append(l.proposals.reads, readWaiter{id: id, readIndexRound: l.readIndexRound, reply: reply, deadline: g.clock.Elapsed + readTimeout})
 }
 

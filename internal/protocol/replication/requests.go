@@ -52,9 +52,8 @@ type Drop struct {
 
 // Read asks for a position that includes every insert acknowledged so far.
 type Read struct {
-	// WithRecords also asks for the records, unless their version is KnownVersion.
-	WithRecords  bool
-	KnownVersion uint64
+	// IsVersionOnly asks only for the logged table version, which an uncertain epoch can give too.
+	IsVersionOnly bool
 }
 
 // Outcome is the result of a Request.
@@ -85,10 +84,9 @@ type Reply struct {
 	Ticket   manifest.Ticket    `cbor:"6,keyasint"`
 	Verdicts []manifest.Verdict `cbor:"7,keyasint,omitempty"`
 	Position manifest.Position  `cbor:"8,keyasint"`
-	// HasEffect says that a Change was applied, or that Optimize or VoidMissing logged an entry.
-	HasEffect bool              `cbor:"9,keyasint,omitempty"`
-	Version   uint64            `cbor:"10,keyasint,omitempty"`
-	Records   map[string][]byte `cbor:"11,keyasint,omitempty"`
+	// HasEffect says that Optimize or Void logged an entry.
+	HasEffect bool   `cbor:"9,keyasint,omitempty"`
+	Version   uint64 `cbor:"10,keyasint,omitempty"`
 	// Leader names the replica that a follower treats as the leader.
 	Leader string `cbor:"12,keyasint,omitempty"`
 }

@@ -19,13 +19,10 @@ const (
 	maxRestoreFailures = 10
 )
 
-// ReadRecords returns the records after every change that has succeeded. Values is nil if their version is knownVersion.
-func (c *Client) ReadRecords(ctx context.Context, group manifest.GroupID, knownVersion uint64) (Records, error) {
-	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{WithRecords: true, KnownVersion: knownVersion}}, readRetryWindow)
-	if reply.Records == nil && reply.Version != knownVersion {
-		reply.Records = map[string][]byte{}
-	}
-	return Records{Version: reply.Version, Values: reply.Records}, err
+// ReadVersion returns the table version that group has logged.
+func (c *Client) ReadVersion(ctx context.Context, group manifest.GroupID) (uint64, error) {
+	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{IsVersionOnly: true}}, readRetryWindow)
+	return reply.Version, err
 }
 
 // ReadPosition returns a position of group that includes every insert acknowledged before the call.

@@ -134,9 +134,3 @@ type RestoreReport struct {
 	// AbandonedDDL says what the catalog gives up, or may give up.
 	AbandonedDDL []string `json:"abandoned_ddl,omitempty"`
 }
-
-// Records is the key-value state of a group at Version. Values is read-only.
-type Records struct {
-	Version uint64
-	Values  map[string][]byte
-}

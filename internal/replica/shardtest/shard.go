@@ -238,9 +238,9 @@ func (s *Shard) SetComment(comment string) {
 func (s *Shard) waitForTable() {
 	s.t.Helper()
 	s.WaitUntil("the table's version is logged", func(ctx context.Context) error {
-		records, err := s.Client.ReadRecords(ctx, Group, 0)
-		if err == nil && records.Version < s.Catalog.Load().Version {
-			err = fmt.Errorf("the group is at version %d", records.Version)
+		version, err := s.Client.ReadVersion(ctx, Group)
+		if err == nil && version < s.Catalog.Load().Version {
+			err = fmt.Errorf("the group is at version %d", version)
 		}
 		return err
 	})

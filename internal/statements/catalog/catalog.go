@@ -47,7 +47,7 @@ type Host interface {
 
 // Groups reaches the leader of any group. *shard.Client implements it.
 type Groups interface {
-	ReadRecords(ctx context.Context, group manifest.GroupID, knownVersion uint64) (shard.Records, error)
+	ReadVersion(ctx context.Context, group manifest.GroupID) (uint64, error)
 }
 
 // Registry reaches etcd. *etcdstore.Store implements it.

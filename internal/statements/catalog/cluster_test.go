@@ -123,20 +123,20 @@ func (c *testCluster) getManifest(group manifest.GroupID) *manifest.Manifest {
 	return c.manifests[group]
 }
 
-// ReadRecords lets the group log the table of its first replica, as a leader does.
-func (c *testCluster) ReadRecords(_ context.Context, group manifest.GroupID, _ uint64) (shard.Records, error) {
+// ReadVersion lets the group log the table of its first replica, as a leader does.
+func (c *testCluster) ReadVersion(_ context.Context, group manifest.GroupID) (uint64, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	m, table := c.getManifest(group), c.startedGroups[c.Topology.GetReplicas(group.Shard)[0].Name][group.Table].Table
 	if table == nil || group.Shard == c.unavailableShard {
-		return shard.Records{}, errcode.New(errcode.TableIsReadOnly, "group %s has no leader", group)
+		return 0, errcode.New(errcode.TableIsReadOnly, "group %s has no leader", group)
 	}
 	if change := m.PlanChange(table, true); change != nil {
 		entry := &manifest.Entry{Change: change}
 		entry.AssignPosition(m.Head, 1)
 		m.Apply(entry)
 	}
-	return shard.Records{Version: m.Version}, nil
+	return m.Version, nil
 }
 
 func (c *testCluster) ReadWitness(context.Context, string) (witness registry.StampedValue, _ error) {

@@ -86,9 +86,9 @@ func (c *Catalog) checkGroupVersion(ctx context.Context, group manifest.GroupID,
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	records, err := c.config.Shards.ReadRecords(ctx, group, version)
-	if err == nil && records.Version < version {
-		return fmt.Errorf("shard %d is still at version %d, expected %d", group.Shard, records.Version, version)
+	loggedVersion, err := c.config.Shards.ReadVersion(ctx, group)
+	if err == nil && loggedVersion < version {
+		return fmt.Errorf("shard %d is still at version %d, expected %d", group.Shard, loggedVersion, version)
 	}
 	return err
 }

@@ -246,9 +246,9 @@ func (*simulatedProcess) SetCatalog(replica.ConfirmTable) {}
 func (*simulatedProcess) RemoveLegacyCatalogGroup() error { return nil }
 func (*simulatedProcess) SaveRestore(shard.RestoreReport) {}
 
-// ReadRecords needs two replicas that run the group. For its first start they must know it to be new, or else be three.
-func (p *simulatedProcess) ReadRecords(ctx context.Context, id manifest.GroupID, knownVersion uint64) (shard.Records, error) {
-	return callRemote(ctx, p, fmt.Sprint(id, knownVersion), 0, func() (shard.Records, error) {
+// ReadVersion needs two replicas that run the group. For its first start they must know it to be new, or else be three.
+func (p *simulatedProcess) ReadVersion(ctx context.Context, id manifest.GroupID) (uint64, error) {
+	return callRemote(ctx, p, fmt.Sprint(id), 0, func() (uint64, error) {
 		defer p.lock()()
 		version, runningCount, newCount := p.groupVersions[id], 0, 0
 		for _, n := range p.listReplicas(id.Shard) {
@@ -262,9 +262,9 @@ func (p *simulatedProcess) ReadRecords(ctx context.Context, id manifest.GroupID,
 			}
 		}
 		if runningCount < 2 || p.groupVersions[id] == 0 && newCount < 2 && runningCount < topology.ReplicaCount {
-			return shard.Records{}, errcode.New(errcode.TableIsReadOnly, "%s has no leader", id)
+			return 0, errcode.New(errcode.TableIsReadOnly, "%s has no leader", id)
 		}
 		p.groupVersions[id], p.etcd.tables[id.Table] = version, true
-		return shard.Records{Version: version}, nil
+		return version, nil
 	})
 }

@@ -33,13 +33,13 @@ func CreateEntries() []*manifest.Entry {
 	}
 	entries := []*manifest.Entry{
 		{EpochStart: &manifest.EpochStart{Processes: [...]manifest.ProcessID{11, 13, 15}}},
-		{Change: &manifest.Change{Version: 1, Puts: map[string][]byte{manifest.SchemaRecord: []byte("{}"), "other": {1}}}},
+		{Change: &manifest.Change{Version: 1, Definition: []byte("{}")}},
 		createInsert(3), createInsert(4), createInsert(5),
 		{Merge: &manifest.Range{Partition: "a", Min: 3, Max: 4}},
 		{EpochStart: &manifest.EpochStart{Processes: [...]manifest.ProcessID{11, 17, 0}, AssumedLost: 4}},
 		{Drop: []manifest.Range{{Partition: "b", Min: 3, Max: 3}}},
 		{Void: []manifest.Void{{Range: manifest.Range{Partition: "b", Min: 5, Max: 5}}}},
-		{Change: &manifest.Change{PreviousVersion: 1, Version: 2, Deletes: []string{"other"}, Operations: []manifest.PartitionOperation{{Version: 2, Kind: manifest.StopMerges, Partition: "a"}}}},
+		{Change: &manifest.Change{PreviousVersion: 1, Version: 2, Operations: []manifest.PartitionOperation{{Version: 2, Kind: manifest.StopMerges, Partition: "a"}}}},
 		{Expire: 4},
 	}
 	var head manifest.Head
