@@ -12,6 +12,7 @@ import (
 type clients struct {
 	inserts          []*insert
 	leader           int // The replica that last answered as the leader.
+	runningCount     int
 	abandonedTickets []manifest.Ticket
 }
 
@@ -96,8 +97,10 @@ func (g *group) startInserts(inserts []*insert, tableVersion uint64, retryCount 
 		if reply.Outcome != replication.Done && !run.decisions.IsUnknown() {
 			g.oracle.observeRefusal(built)
 		}
+		g.clients.runningCount--
 		finish(reply)
 	}
+	g.clients.runningCount++
 	run.startAttempt()
 }
 

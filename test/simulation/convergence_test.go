@@ -44,6 +44,9 @@ func (w *world) converge() {
 	w.attachPartitions()
 	w.releaseTickets()
 	w.waitUntil(w.now+convergenceTimeout, func(g *group) string {
+		if g.clients.runningCount > 0 {
+			return "an insert gets no answer"
+		}
 		for _, n := range g.nodes {
 			if staged := n.machine.Inventory().ListStagedFiles(); len(staged) > 0 {
 				return fmt.Sprintf("%s keeps staged file %s", names[n.replica], staged[0].FileName())

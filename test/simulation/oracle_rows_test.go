@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -18,8 +17,8 @@ type rowFacts struct {
 	// remaining holds the copies that were left at damagedAt, when a fault last changed them. That is 0 if none has.
 	remaining []*share
 	damagedAt time.Duration
-	// isConflicting says that salvage has set it aside, because its token was used for other values while it was lost.
-	isConflicting bool
+	// isSuperseded says that its replay has found its block ID taken by other values, or by an attempt in other partitions.
+	isSuperseded bool
 }
 
 func (o *oracle) getRow(key rowKey) *rowFacts {
@@ -94,10 +93,7 @@ func (o *oracle) checkResult(i *insert, result insertion.Result, generation uint
 	switch {
 	case result.Kind == insertion.Undecided:
 	case result.Kind == insertion.Conflict:
-		o.recordCoverage("conflict")
-		if !slices.ContainsFunc(append(shares, reservedShares...), func(s *loggedShare) bool { return s.key.content != i.content }) {
-			o.fail("block %d conflicts, but the log has no other values for it", i.number)
-		}
+		o.checkConflict(i, shares, a)
 	case isDetached != (result.DetachedPartition != ""):
 		o.fail("the answer for block %d names the detached partition %q, but its rows are detached: %t", i.number, result.DetachedPartition, isDetached)
 	case isDetached:
@@ -139,16 +135,14 @@ func (o *oracle) checkGeneration(i *insert, generation uint32, reservedShares, s
 
 func (o *oracle) observeSaved(i *insert, generation uint32, shares []*loggedShare, a *attempt) {
 	o.recordCoverage("saved")
-	// The rows of a retry cannot be matched with those of an attempt in other partitions, so it restores no dropped ones.
-	hasMoved := slices.ContainsFunc(shares, func(s *loggedShare) bool { return s.insert.shift != i.shift })
-	if hasMoved {
+	if hasMoved(i, shares) {
 		o.recordCoverage("moved partitions")
 	}
 	var live []*share
 	for rowSet := range i.partitions {
 		key := i.getKey(generation, rowSet)
 		index := slices.IndexFunc(shares, func(s *loggedShare) bool { return s.key == key })
-		if index < 0 && hasMoved {
+		if index < 0 && hasMoved(i, shares) {
 			continue
 		}
 		if index < 0 {
@@ -163,10 +157,32 @@ func (o *oracle) observeSaved(i *insert, generation uint32, shares []*loggedShar
 	o.checkHolders(live, a)
 }
 
-func (o *oracle) observeConflictingReplay(block manifest.Block) {
-	conflicting := insert{number: binary.BigEndian.Uint16(block.ID[:]), content: block.ContentHash[0]}
-	for rowSet := range int(block.PartitionCount) {
-		o.getRow(conflicting.getKey(block.Generation, rowSet)).isConflicting = true
+// checkReplay checks the answer on which salvage removes or sets aside its copy of replayed.
+func (o *oracle) checkReplay(replayed *share, result insertion.Result, a *attempt) {
+	shares := listConcurrentShares(replayed.key.number, a)
+	switch {
+	case result.Kind == insertion.Conflict:
+		o.checkConflict(replayed.insert, shares, a)
+		o.getRow(replayed.key).isSuperseded = true
+	case result.Kind == insertion.Undecided || slices.ContainsFunc(shares, func(s *loggedShare) bool { return s.key == replayed.key }):
+	case hasMoved(replayed.insert, shares):
+		o.recordCoverage("moved replay")
+		o.getRow(replayed.key).isSuperseded = true
+	default:
+		o.fail("the replay of %s was acknowledged without its rows", replayed)
+	}
+}
+
+// hasMoved reports whether shares stem from an attempt in other partitions than those of i. The rows of the two cannot
+// be matched, so i does not restore those that were dropped or voided.
+func hasMoved(i *insert, shares []*loggedShare) bool {
+	return slices.ContainsFunc(shares, func(s *loggedShare) bool { return s.insert.shift != i.shift })
+}
+
+func (o *oracle) checkConflict(i *insert, shares []*loggedShare, a *attempt) {
+	o.recordCoverage("conflict")
+	if !slices.ContainsFunc(append(shares, a.reservedAt.model.listShares(i.number)...), func(s *loggedShare) bool { return s.key.content != i.content }) {
+		o.fail("block %d conflicts, but the log has no other values for it", i.number)
 	}
 }
 
@@ -185,8 +201,8 @@ func (o *oracle) checkRows() {
 		for _, s := range row.acknowledged {
 			isDropped, _ := o.catalog.committed.getRowState(s, final.version)
 			switch {
-			case isPresent[key] || isDropped || row.isExpired || row.isConflicting:
-			case o.isDestroyed(row):
+			case isPresent[key] || isDropped || row.isExpired || row.isSuperseded:
+			case o.isDestroyed(row) && o.profile.mayDestroyRows():
 				o.recordCoverage("row given up")
 			default:
 				missing = append(missing, s.String())

@@ -17,6 +17,8 @@ type profile struct {
 
 func (p profile) damagesJournals() bool { return p.emptyDisk || p.oldDisk || p.loseJournals }
 
+func (p profile) mayDestroyRows() bool { return p.manyDisks || p.loseRows || p.loseJournals }
+
 var profiles = []profile{
 	{name: "crashes"},
 	{name: "rollback", wipe: true, rollback: true, silentRollback: true, corruptPart: true},

@@ -187,8 +187,8 @@ var mutations = []mutation{
 		"protocol/inventory/reconcile.go", "\t\t\tr.salvage(file)", "r.remove(file)",
 	}}},
 	{"salvage-voided-files", "holder-returns-after-void", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "case isDropped && tombstone.Voided:", "case tombstone.Max == 1<<63:"}}},
-	{"void-ends-waits", "void-during-replay", lacksSavedBlock, []edit{{"protocol/replication/journal.go", "g.failVoidedWaiters(entry.Void)", ""}}},
-	{"commit-keeps-verdicts", "void-before-replay-commits", lacksSavedBlock, []edit{{
+	{"void-ends-waits", "void-during-replay", withoutRows, []edit{{"protocol/replication/journal.go", "g.failVoidedWaiters(entry.Void)", ""}}},
+	{"commit-keeps-verdicts", "void-before-replay-commits", withoutRows, []edit{{
 		"protocol/replication/insert.go", "if !verdict.Equal(", "if verdict.Kind != manifest.NewBlock && !verdict.Equal(",
 	}}},
 	{"orphans-while-missing", "last-copy-is-abandoned-merge", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "isNeeded := ", "isNeeded := false && "}}},
@@ -197,9 +197,6 @@ var mutations = []mutation{
 		"protocol/manifest/blocks.go", "len(saved) >= int(written.PartitionCount)", "true",
 	}}},
 	{"salvage-staged-after-rebuild", "from-parts-with-only-staged-files", lacksSavedBlock, []edit{{"protocol/inventory/rebuild.go", "state.RebuiltIn = epoch", ""}}},
-	{"rebuild-starts-at-index-1", "from-parts-with-only-staged-files", lacksSavedBlock, []edit{{
-		"protocol/inventory/rebuild.go", "\tif len(files) == 0 {\n", "if len(files) == 0 {\nreturn state\n",
-	}}},
 
 	// Evidence.
 	{"two-verified-suffice", "failover-after-wipe", noLeader, []edit{{
@@ -235,7 +232,7 @@ var mutations = []mutation{
 	{"manual-restore", "manual-restore", mustWait, []edit{{
 		"protocol/replication/decide.go", "evidence.ManualRestore && evidence.Command == nil", "false",
 	}}},
-	{"lost-journals-need-no-voters", "journals-lost", noLeader, []edit{{
+	{"lost-journals-need-no-voters", "from-parts-after-reload", noLeader, []edit{{
 		"protocol/replication/decide.go", " || !replicas.hasJournal", "",
 	}}},
 	{"registry-alone-needs-flag", "journals-lost", mustWait, []edit{
@@ -259,7 +256,10 @@ var mutations = []mutation{
 		"protocol/replication/decide.go", "start.Disks[replica] = report.DiskID", "",
 	}}},
 	{"replaced-disk-rejoins", "replaced-disks-alternate", mustWait, []edit{{
-		"protocol/replication/follower.go", "g.getState() == Unverified &&", "false &&",
+		"protocol/replication/follower.go", "!g.state.Recovering &&", "false &&",
+	}}},
+	{"new-disk-of-new-group-rejoins", "disk-replaced-before-start", noLeader, []edit{{
+		"protocol/replication/follower.go", "!g.state.Recovering &&", "g.getState() == Unverified &&",
 	}}},
 	{"untouched-registry", "old-disk-and-snapshot-restore", adoptsLess, []edit{{
 		"protocol/replication/decide.go", " && evidence.Image.IsUntouched", "",
@@ -372,6 +372,9 @@ var mutations = []mutation{
 	{"no-merge-across-void", "copy-returns-after-void-and-merge", lacksSavedBlock, []edit{{
 		"protocol/mergeplan/runs.go", "if tombstone.Voided {", "if false {",
 	}}},
+	{"void-adds-tombstones-together", "copy-returns-between-ttl-drops", lacksSavedBlock, []edit{{
+		"protocol/manifest/apply.go", "partition.addTombstones(gaps...)", "for _, gap := range gaps {\npartition.addTombstones(gap)\n}",
+	}}},
 	{"no-join-within-void", "copy-returns-between-ttl-drops", lacksSavedBlock, []edit{{"protocol/manifest/apply.go", " && voidedThrough <= previous.Max", ""}}},
 
 	// Histories without block IDs.
@@ -395,6 +398,15 @@ var mutations = []mutation{
 	}}},
 	{"void-resets-shared-index", "void-splits-indexed-file", loggedTwice, []edit{{
 		"protocol/manifest/manifest.go", " || known.Index < m.VoidedAt", "",
+	}}},
+	{"rebuild-has-own-position", "journal-returns-after-from-parts", notInSync, []edit{{
+		"protocol/inventory/rebuild.go", "state.Head.Position.Index = files[0].Max + 1", "state.Head.Position = files[0].Position()",
+	}}},
+	{"rebuild-shares-no-records", "journal-returns-after-from-parts-and-merge", loggedTwice, []edit{{
+		"protocol/manifest/manifest.go", " || known.Epoch < m.RebuiltIn", "",
+	}}},
+	{"rebuild-ignores-old-records", "journal-returns-after-from-parts-and-merge", withoutRows, []edit{{
+		"protocol/manifest/blocks.go", "write.TicketSequence != 0 &&", "false &&",
 	}}},
 	{"inspection-voids-repeated", "from-parts-after-reload", loggedTwice, []edit{{
 		"protocol/inventory/rebuild.go", " || i.Repeated[file.GetRange()]", "",

@@ -68,7 +68,11 @@ func (r *salvageRun) replayBatches(batches []replay.Batch) {
 		for index := 0; index < len(batch.Blocks) && a.reply.Outcome == replication.Done; index++ {
 			if run.decisions.GetResult(index).Kind == insertion.Conflict {
 				r.conflicting = append(r.conflicting, batch.Sources[index]...)
-				r.oracle.observeConflictingReplay(batch.Blocks[index])
+			}
+			for _, source := range batch.Sources[index] {
+				records := r.contents[source.Name]
+				replayed := records[slices.IndexFunc(records, func(record insertRecord) bool { return record.block == batch.Blocks[index] })]
+				r.oracle.checkReplay(replayed.share, run.decisions.GetResult(index), a)
 			}
 		}
 	}

@@ -60,6 +60,7 @@ func runAbandonedTicket(s *script, _, _, _ *node) {
 	s.startAttempt(s.createInsertInto("3"))
 	s.waitForStep(commits)
 	commits.stop()
+	s.clients.runningCount--
 }
 
 // r2 has the rows of an insert only from an earlier attempt. It acknowledges the entry, and then applies the entry

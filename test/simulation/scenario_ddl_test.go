@@ -13,6 +13,7 @@ var ddlScenarios = []scenario{
 	{name: "ttl-drop-during-alter", run: runTTLDropDuringAlter},
 	{name: "insert-planned-before-alter", run: runInsertPlannedBeforeAlter},
 	{name: "empty-disk-before-start", isUnstarted: true, run: runEmptyDiskBeforeStart},
+	{name: "disk-replaced-before-start", isUnstarted: true, run: runDiskReplacedBeforeStart},
 }
 
 // A fork loses two statements that are complete, and its replicas cannot reach the catalog. Clients that know as little
@@ -87,4 +88,13 @@ func runEmptyDiskBeforeStart(s *script, r1, r2, r3 *node) {
 	s.restartWithDisk(r2, newDisk())
 	s.wipeRegistry("")
 	s.waitFor("r3 leads", func() bool { return r3.machine.GetStatus().IsLeader })
+}
+
+// The second disk of r3 is verified as that of a new group. The history must still record it, or it is no voter after a restart.
+func runDiskReplacedBeforeStart(s *script, r1, r2, r3 *node) {
+	s.restartWithDisk(r3, newDisk())
+	s.waitForSync(r1, r2, r3)
+	s.holds = nil
+	s.waitForLeader(r1)
+	runRestartWithEmptyDiskAndWipe(s, r1, r2, r3)
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
@@ -12,9 +13,11 @@ var rebuildScenarios = []scenario{
 	{name: "from-parts-after-detach", run: func(s *script, r1, _, r3 *node) { runFromPartsAfterStatement(s, r1, r3, "DETACH") }},
 	{name: "copy-returns-after-from-parts", run: func(s *script, r1, r2, r3 *node) { runCopyReturnsAfterFromParts(s, r1, r2, r3, false) }},
 	{name: "copy-returns-after-from-parts-and-merge", run: func(s *script, r1, r2, r3 *node) { runCopyReturnsAfterFromParts(s, r1, r2, r3, true) }},
+	{name: "journal-returns-after-from-parts", run: runJournalReturnsAfterFromParts},
+	{name: "journal-returns-after-from-parts-and-merge", run: runJournalReturnsAfterFromPartsAndMerge},
 	{name: "retry-during-indexing", adjustLimits: useFrequentCheckpoints, run: runRetryDuringIndexing},
 	{name: "indexed-file-spans-ttl-drop", run: runIndexedFileSpansTTLDrop},
-	{name: "void-splits-indexed-file", adjustLimits: useFrequentCheckpoints, run: runVoidSplitsIndexedFile},
+	{name: "void-splits-indexed-file", destroysRows: true, adjustLimits: useFrequentCheckpoints, run: runVoidSplitsIndexedFile},
 }
 
 // eraseJournals restarts every replica without its journal.
@@ -92,6 +95,40 @@ func runCopyReturnsAfterFromParts(s *script, r1, r2, r3 *node, isMerged bool) {
 	}
 	s.waitForMerges(r1, r2, r3)
 	s.returnFiles(r3, s.lostFiles[0])
+}
+
+// restoreWithoutThird derives a history from the files of r1 and r2, while r3 is down with its journal.
+func restoreWithoutThird(s *script, r1, r2, r3 *node) {
+	r3.disk.durableJournal, r3.disk.unsyncedWrites = r3.disk.journal.clone(), nil
+	r3.crash()
+	s.restartWithDisk(r1, r1.disk.copyWithoutJournal())
+	s.restartWithDisk(r2, r2.disk.copyWithoutJournal())
+	s.wipeRegistry("")
+	r1.commandRestore(replication.RestoreCommand{FromParts: true, AssumeLost: manifest.ReplicaSet(0).With(r3.replica)})
+	s.elect(r1, r2)
+}
+
+// The journal of r3 ends at the position of the newest part file.
+func runJournalReturnsAfterFromParts(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	s.waitForMerges(r1, r2, r3)
+	restoreWithoutThird(s, r1, r2, r3)
+}
+
+// r3 leads with the block IDs of its old journal, of which the derived history lacks one.
+func runJournalReturnsAfterFromPartsAndMerge(s *script, r1, r2, r3 *node) {
+	kept, lost := s.saveNew("3"), s.saveNew("3")
+	s.saveNew("3")
+	s.waitForMerges(r1, r2, r3)
+	destroyRows(lost.getKey(0, 0), r1, r2, r3)
+	restoreWithoutThird(s, r1, r2, r3)
+	s.mergeParts()
+	r3.start()
+	s.waitForSync(r1, r2, r3)
+	s.isolate(r1)
+	s.elect(r3, r2)
+	s.save(kept)
+	s.save(lost)
 }
 
 // The followers copy the manifest of a leader that has not read its block IDs yet. One of them then takes over.

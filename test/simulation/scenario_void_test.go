@@ -10,10 +10,10 @@ var voidScenarios = []scenario{
 	{name: "void-during-replay", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, true) }},
 	{name: "void-before-replay-commits", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, false) }},
 	{name: "last-copy-is-abandoned-merge", run: runLastCopyIsAbandonedMerge},
-	{name: "void-of-pending-merge", run: runVoidOfPendingMerge},
+	{name: "void-of-pending-merge", destroysRows: true, run: runVoidOfPendingMerge},
 	{name: "copy-returns-after-void-and-merge", run: runCopyReturnsAfterVoidAndMerge},
 	{name: "copy-returns-between-ttl-drops", run: runCopyReturnsBetweenTTLDrops},
-	{name: "concurrent-voids", run: runConcurrentVoids},
+	{name: "concurrent-voids", destroysRows: true, run: runConcurrentVoids},
 }
 
 // voidRows destroys every copy of lost, and gives it up.
@@ -83,6 +83,7 @@ func runLastCopyIsAbandonedMerge(s *script, r1, r2, r3 *node) {
 	if !s.call(planVoid(r1, r2)).HasEffect {
 		s.fail("the void is refused")
 	}
+	s.runFor(deliveryTime)
 }
 
 // planVoid returns the request that gives up what leader and others lack now.
@@ -104,32 +105,40 @@ func runVoidOfPendingMerge(s *script, r1, r2, r3 *node) {
 	s.checkCopies(intact, "3", 1)
 }
 
+// Only r3 has executed a merge when one source is voided. Its file returns after the survivor has been merged again.
 func runCopyReturnsAfterVoidAndMerge(s *script, r1, r2, r3 *node) {
 	s.saveNew("3")
 	lost := s.saveNew("3")
-	s.saveNew("3")
-	s.saveNew("3")
 	s.waitForSync(r1, r2, r3)
+	merges := s.holdMatching(func(next step) bool { return next.kind == mergeStep && next.replica != r3.replica })
+	s.mergeParts()
+	s.waitForSync(r1, r2, r3)
+	s.waitForMerges(r3)
+	merged := r3.listPartFiles()[0]
 	s.voidRows(lost)
+	merges.release()
+	s.saveNew("3")
+	s.saveNew("3")
 	s.mergeParts()
 	s.waitForMerges(r1, r2, r3)
-	s.returnFiles(r3, s.lostFiles[0])
+	s.returnFiles(r3, merged)
 }
 
-// A voided merge spans two parts that the TTL had dropped. A copy of the source between them returns.
+// A pending merge spans two parts that the TTL had dropped. The source between them and another are voided, and return.
 func runCopyReturnsBetweenTTLDrops(s *script, r1, r2, r3 *node) {
+	first := s.saveNew("1")
 	s.saveNew("1")
 	s.saveExpired("1")
-	lost := s.saveNew("1")
+	between := s.saveNew("1")
 	s.saveExpired("1")
 	s.saveNew("1")
 	s.waitForSync(r1, r2, r3)
-	source := r1.listPartFiles()[2]
 	s.call(s.planTTLDrop(r1))
+	s.holdMatching(func(next step) bool { return next.kind == mergeStep })
 	s.mergeParts()
-	s.waitForMerges(r1, r2, r3)
-	s.voidRows(lost)
-	s.returnFiles(r3, source)
+	destroyRows(first.getKey(0, 0), r1, r2, r3)
+	s.voidRows(between)
+	s.returnFiles(r3, s.lostFiles...)
 }
 
 // Two operators give up the same rows. Only one may be told so.

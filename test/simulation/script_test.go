@@ -31,7 +31,9 @@ type scenario struct {
 	adjustLimits func(*replication.Limits)
 	// isUnstarted keeps the catalog from recording the start of the group.
 	isUnstarted bool
-	run         func(s *script, r1, r2, r3 *node)
+	// destroysRows says that no copy of some saved row is left. Otherwise the group must end with them all.
+	destroysRows bool
+	run          func(s *script, r1, r2, r3 *node)
 }
 
 var scenarios = slices.Concat(electionScenarios, evidenceScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios,
@@ -44,7 +46,7 @@ func TestScenarios(t *testing.T) {
 	for _, current := range scenarios {
 		t.Run(current.name, func(t *testing.T) {
 			for seed := *firstSeed; seed < *firstSeed+*scenarioSeedCount; seed++ {
-				w := newWorld(seed, profile{isScripted: true})
+				w := newWorld(seed, profile{isScripted: true, loseRows: current.destroysRows})
 				if failure := catchViolation(func() { current.runIn(w) }); failure != "" {
 					t.Errorf("violation with -first-seed %d: %s", seed, failure)
 				}

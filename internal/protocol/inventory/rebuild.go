@@ -16,15 +16,13 @@ const estimatedRowBytes = 50
 func Rebuild(files []File, epoch manifest.Epoch) *manifest.Manifest {
 	state := manifest.New()
 	state.RebuiltIn = epoch
-	if len(files) == 0 {
-		// A position above zero makes every replica install this manifest, and so salvage its staged files.
-		state.Head.Position = manifest.Position{Epoch: epoch - 1, Index: 1}
-		state.Epochs = []manifest.Position{state.Head.Position}
-		return state
-	}
 	// From the newest position down, keep the files whose indexes descend together with their epochs.
 	files = slices.SortedFunc(slices.Values(files), func(a, b File) int { return b.Position().Compare(a.Position()) })
-	state.Head.Position = files[0].Position()
+	// The head is a position that no journal has, so every replica installs this manifest, even one that returns later.
+	state.Head.Position = manifest.Position{Epoch: epoch - 1, Index: 1}
+	if len(files) > 0 {
+		state.Head.Position.Index = files[0].Max + 1
+	}
 	lowest := state.Head.Position
 	var adopted []File
 	for _, file := range files {

@@ -98,30 +98,37 @@ func (m *Manifest) applyVoid(voids []Void) (changed []string) {
 			continue
 		}
 		partition.Parts = slices.Replace(partition.Parts, start, end, void.Survivors...)
+		var gaps []Tombstone
 		next := void.Range.Min
 		for _, survivor := range void.Survivors {
 			if next < survivor.Min {
-				partition.remove(Tombstone{Min: next, Max: survivor.Min - 1, Voided: true})
+				gaps = append(gaps, Tombstone{Min: next, Max: survivor.Min - 1, Voided: true})
 			}
 			next = survivor.Max + 1
 		}
 		if next <= void.Range.Max {
-			partition.remove(Tombstone{Min: next, Max: void.Range.Max, Voided: true})
+			gaps = append(gaps, Tombstone{Min: next, Max: void.Range.Max, Voided: true})
 		}
+		partition.addTombstones(gaps...)
 		changed = append(changed, partition.ID)
 	}
 	return changed
 }
 
-// remove deletes the parts within tombstone and records it. Drop tombstones with nothing between them
-// are joined, so that their number does not grow with the number of parts dropped.
+// remove deletes the parts within tombstone and records it.
 func (p *Partition) remove(tombstone Tombstone) {
 	start, end := p.FindParts(tombstone.Min, tombstone.Max)
 	p.Parts = slices.Delete(p.Parts, start, end)
+	p.addTombstones(tombstone)
+}
+
+// addTombstones records all that an entry has removed from p.Parts. Drop tombstones with nothing between them
+// are joined, so that their number does not grow with the number of parts dropped.
+func (p *Partition) addTombstones(added ...Tombstone) {
 	if len(p.Parts) == 0 {
 		p.Parts = nil
 	}
-	sorted := append(slices.Clone(p.Tombstones), tombstone)
+	sorted := slices.Concat(p.Tombstones, added)
 	slices.SortStableFunc(sorted, func(a, b Tombstone) int { return cmp.Or(cmp.Compare(a.Min, b.Min), cmp.Compare(b.Max, a.Max)) })
 	p.Tombstones = p.Tombstones[:0]
 	var voidedThrough uint64

@@ -161,7 +161,9 @@ func (m *Manifest) chooseGeneration(block Block, writes []BlockWrite) (generatio
 func (m *Manifest) listLiveWrites(indexed []BlockWrite) (live []BlockWrite) {
 	for _, write := range indexed {
 		write.Partitions = slices.DeleteFunc(slices.Clone(write.Partitions), func(id string) bool { return m.isRemoved(write.getRange(id)) })
-		if m.Contains(write.Position) && len(write.Partitions) > 0 {
+		// A history from part files can lack the rows of an older entry, so only the records from its files count.
+		isBeforeRebuild := write.TicketSequence != 0 && write.Position.Epoch < m.RebuiltIn
+		if m.Contains(write.Position) && !isBeforeRebuild && len(write.Partitions) > 0 {
 			live = append(live, write)
 		}
 	}

@@ -137,8 +137,9 @@ func (m *Manifest) IsExpired(ticket Ticket) bool {
 
 // GetSharedIndex returns the index up to which a replica that has applied known needs no records of this
 // history's block ID index. After a void, the records of the surviving parts are read from their files again.
+// A history from part files shares no records with the journals from before it.
 func (m *Manifest) GetSharedIndex(known Position) uint64 {
-	if !m.Contains(known) || known.Index < m.VoidedAt {
+	if !m.Contains(known) || known.Index < m.VoidedAt || known.Epoch < m.RebuiltIn {
 		return 0
 	}
 	return known.Index

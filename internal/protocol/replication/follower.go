@@ -63,7 +63,7 @@ func (g *Group) promise(epoch manifest.Epoch) {
 // be admitted again like an empty one, because it lacks the promises of its successor.
 func (g *Group) startFollowing(leader int, position manifest.Position, start manifest.EpochStart) {
 	g.following = &following{leader: leader, start: position, reported: start, needsFullReconciliation: true}
-	if g.getState() == Unverified && start.Disks.IsReplaced(g.config.Replica, g.config.DiskID) {
+	if !g.state.Recovering && start.Disks.IsReplaced(g.config.Replica, g.config.DiskID) {
 		g.state.Recovering, g.journal.isDirty = true, true
 		g.logEvent("disk %d has been replaced by disk %d, and must rejoin", g.config.DiskID, start.Disks[g.config.Replica])
 	}
