@@ -265,13 +265,17 @@ func (d *activeDataLossFault) checkShardWaits(ctx context.Context) {
 	d.recordTime(&d.record.CommandTime)
 }
 
-// runRestore repeats `lodestone restore` until it has restored every shard. Only --assume-lost may leave parts missing.
 func (d *activeDataLossFault) runRestore(ctx context.Context, flags ...string) error {
-	return d.runner.waitUntil(ctx, func() error {
+	return d.repeatRestoreCommand(ctx, d.fault.random, d.replicas[:2], flags...)
+}
+
+// repeatRestoreCommand runs `lodestone restore` until it has restored every shard. Only --assume-lost may leave parts missing.
+func (c *localCluster) repeatRestoreCommand(ctx context.Context, random *rand.Rand, nodes []*localcluster.Node, flags ...string) error {
+	return c.runner.waitUntil(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		arguments := append([]string{"restore", "--json", "--config", d.ConfigPath, "--address", d.replicas[d.fault.random.IntN(2)].Name}, flags...)
-		output, err := exec.CommandContext(ctx, d.replicas[0].Command[0], arguments...).Output()
+		arguments := append([]string{"restore", "--json", "--config", c.ConfigPath, "--address", chooseItem(random, nodes).Name}, flags...)
+		output, err := exec.CommandContext(ctx, nodes[0].Command[0], arguments...).Output()
 		var summary struct {
 			Groups          []struct{ Error string }
 			VoidedPartCount int `json:"voided_part_count"`
@@ -279,7 +283,7 @@ func (d *activeDataLossFault) runRestore(ctx context.Context, flags ...string) e
 		if parseError := json.Unmarshal(output, &summary); parseError != nil {
 			return errors.Join(err, parseError)
 		}
-		d.runner.logEvent("restore %v gave up %d parts; error: %v", flags, summary.VoidedPartCount, err)
+		c.runner.logEvent("restore %v gave up %d parts; error: %v", flags, summary.VoidedPartCount, err)
 		for _, group := range summary.Groups {
 			if group.Error != "" && (flags[0] != "--assume-lost" || !strings.Contains(group.Error, "writes have resumed")) {
 				return fmt.Errorf("restore %v: %s", flags, group.Error)

@@ -171,19 +171,22 @@ func (c *localCluster) eraseDisk(ctx context.Context, fault *activeFault) error 
 	})
 }
 
-// eraseMajorities erases the registry and two disks of every shard. Every replica must be in sync, and no
-// client may be writing.
+// eraseMajorities erases the registry and two disks of every shard, and restores as the runbook says. Every replica
+// must be in sync, and no client may be writing.
 func (c *localCluster) eraseMajorities(ctx context.Context) error {
 	c.runner.logEvent("erase the ensemble and two disks of every shard")
 	var errs []error
+	var flags []string
 	for replicas := range slices.Chunk(c.Nodes, 3) {
 		survivor := c.runner.faultRandom.IntN(3)
 		if replicas[survivor] == c.damagedNodes[replicas[0].Shard] { // Its journal can have a flipped bit.
 			survivor = (survivor + 1) % 3
 		}
 		errs = append(errs, replicas[(survivor+1)%3].Erase(), replicas[(survivor+2)%3].Erase())
+		flags = append(flags, "--assume-lost", replicas[(survivor+1)%3].Name)
 	}
-	return errors.Join(errors.Join(errs...), c.EraseCoordinators(ctx), c.StartAll(ctx))
+	return errors.Join(errors.Join(errs...), c.EraseCoordinators(ctx), c.StartAll(ctx),
+		c.repeatRestoreCommand(ctx, c.runner.faultRandom, c.Nodes, append(flags, "--abandon-ddl")...))
 }
 
 // restoreOldDisk copies the data directory, lets the node run, and then puts the copy back.

@@ -39,6 +39,7 @@ var scenarios = []struct {
 	{"isolated-shard", clusterSize{3, 3}, false, runIsolatedShard},
 	{"two-shards-apart", clusterSize{2, 2}, false, runTwoShardsApart},
 	{"non-voter", clusterSize{6, 6}, false, runNonVoter},
+	{"every-node-proposes", clusterSize{8, 8}, false, runEveryNodeProposes},
 	{"proposer-is-cut-off", clusterSize{1, 1}, false, runProposerIsCutOff},
 	{"proposer-dies-between-entries", clusterSize{1, 1}, false, runProposerDiesBetweenEntries},
 	{"lost-reply", clusterSize{1, 1}, false, runLostReply},
@@ -201,6 +202,13 @@ func runNonVoter(s script) {
 	s.cutOff(statementTime, last)
 	s.mustExecute(s.listReplicas(6)[0], addColumnKind)
 	s.mustExecute(last, dropPartitionKind)
+}
+
+func runEveryNodeProposes(s script) {
+	s.start()
+	for _, n := range s.nodes {
+		n.process.startStatement(addColumnKind, firstTable, 3*time.Minute).mustSucceed = true
+	}
 }
 
 func runProposerIsCutOff(s script) {

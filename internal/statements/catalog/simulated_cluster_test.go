@@ -87,9 +87,10 @@ type simulatedNode struct {
 	removedReplicas map[string]bool
 	process         *simulatedProcess // Nil while the node is down.
 	// Until cutUntil, the node reaches only those on its side.
-	cutUntil  time.Time
-	side      int
-	fullUntil time.Time // Of the disk.
+	cutUntil         time.Time
+	side             int
+	reachesEtcdUntil time.Time // Although it is cut off.
+	fullUntil        time.Time // Of the disk.
 }
 
 // simulatedProcess is one run of a node. It implements Host, Groups and Registry.

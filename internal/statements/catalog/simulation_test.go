@@ -55,7 +55,7 @@ var profiles = []profile{
 // requiredOccurrences are the situations that any 100 schedules must reach.
 var requiredOccurrences = []string{
 	"statement succeeded", "statement refused", "statement unfinished", "confirmation", "crash during an installation", "full disk",
-	"empty disk", "old disk", "wipe", "rollback", "forced generation", "change of voters",
+	"empty disk", "old disk", "wipe", "rollback", "forced generation", "adoption", "change of voters",
 }
 
 func pick[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -263,6 +263,13 @@ func (c *simulatedCluster) injectFault(random *rand.Rand, n *simulatedNode) {
 			options := shard.RestoreOptions{AssumeLost: []string{n.Name}, AbandonDDL: random.IntN(4) > 0, DryRun: random.IntN(8) == 0}
 			operator := pick(random, c.listMembers()...)
 			c.runAfter(generateDuration(random, time.Second), func() { c.runRestore(operator, options) })
+		}, func() {
+			// The other shards go on without this one, whose operator takes them for lost.
+			c.cutOff(duration, c.listReplicas(n.Shard)...)
+			for _, replica := range c.listReplicas(n.Shard) {
+				replica.reachesEtcdUntil = until
+			}
+			c.runAfter(generateDuration(random, duration), func() { c.runRestore(n, shard.RestoreOptions{AbandonDDL: true}) })
 		})
 	}
 	pick(random, faults...)()
