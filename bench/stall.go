@@ -17,6 +17,7 @@ import (
 func newStallCommand(flags *commonFlags) *cobra.Command {
 	options := drill.ReferenceOptions()
 	options.Loss, options.ManualRestore, options.SeedParts, options.SteadyDuration = drill.LossNone, false, 0, 0
+	options.Routing = drill.RoutingShard
 	cluster := localcluster.Options{Shards: 1, Coordinators: 3, NodeCores: 2}
 	var repeatCount int
 	command := &cobra.Command{
@@ -24,7 +25,7 @@ func newStallCommand(flags *commonFlags) *cobra.Command {
 		RunE: flags.wrap(func(ctx context.Context, env environment) error {
 			cluster.Binary, cluster.Directory, options.Seed = env.binary, filepath.Join(env.directory, "stall"), env.seed
 			table := startTable(20, "Fault", "Median stall, s", "Longest stall, s", "Worst live insert p99, ms")
-			for _, options.Fault = range append([]drill.Fault{""}, drill.Faults...) {
+			for _, options.Fault = range append([]drill.Fault{""}, drill.MinorityFaults...) {
 				name := string(options.Fault)
 				if name == "" {
 					name = "none"

@@ -123,6 +123,8 @@ func registerSeedFlags(set *pflag.FlagSet, options *drill.Options) {
 
 func registerLoadFlags(set *pflag.FlagSet, options *drill.Options) {
 	set.StringVar((*string)(&options.Loss), "loss", string(options.Loss), "wipe, rollback or erase (local drill only), external (by the operator) or none")
+	set.StringVar((*string)(&options.Routing), "routing", string(options.Routing),
+		"balanced: to the node with the fewest outstanding inserts; sticky: a connection stays on one node; shard: with insert_shard_id")
 	set.IntVar(&options.LiveRowsPerSecond, "live-rate", options.LiveRowsPerSecond, "live rows per second for each shard")
 	set.IntVar(&options.LiveBatchRows, "live-batch-rows", options.LiveBatchRows, "rows in a live insert")
 	set.Float64Var(&options.QueriesPerSecond, "query-rate", options.QueriesPerSecond, "dashboard queries per second for the cluster")
@@ -141,6 +143,6 @@ func registerLoadFlags(set *pflag.FlagSet, options *drill.Options) {
 }
 
 func registerFaultFlags(set *pflag.FlagSet, options *drill.Options) {
-	set.StringVar((*string)(&options.Fault), "fault", "", fmt.Sprintf("fault at the middle of the drain: one of %v", drill.Faults))
-	set.DurationVar(&options.FaultDuration, "fault-duration", options.FaultDuration, "time until the faulty process restarts or resumes")
+	set.StringVar((*string)(&options.Fault), "fault", "", fmt.Sprintf("fault in the drain or the restore: one of %v", drill.Faults))
+	set.DurationVar(&options.FaultDuration, "fault-duration", options.FaultDuration, "time until the faulty processes restart or resume")
 }

@@ -173,7 +173,8 @@ func newDrillReportCommand() *cobra.Command {
 	var output drillOutput
 	var faults []string
 	command := &cobra.Command{
-		Use: "report REPORT...", Short: "Merge the --json reports of several phases and generators", Args: cobra.MinimumNArgs(1),
+		Use: "report REPORT...", Short: "Merge the --json reports of several phases and generators, and verify across shards",
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			reports, err := readJSONFiles[drill.Report](paths)
 			if err != nil {
@@ -191,17 +192,23 @@ func newDrillReportCommand() *cobra.Command {
 			return output.write(command, report)
 		},
 	}
-	command.Flags().StringArrayVar(&faults, "fault", nil, "TIME=TEXT: mark a fault that the operator caused, at a time in Unix seconds or RFC 3339; repeatable")
+	command.Flags().StringArrayVar(&faults, "fault", nil,
+		"START=TEXT marks a fault that the operator caused; START..END=TEXT also reports its drain rate. Unix seconds or RFC 3339; repeatable")
 	output.register(command)
 	return command
 }
 
 func parseFaultEvent(text string) (drill.Event, error) {
 	event := drill.Event{Kind: drill.EventFault}
-	var timeText string
-	timeText, event.Text, _ = strings.Cut(text, "=")
-	if err := (timeFlag{&event.Time}).Set(timeText); err != nil || event.Text == "" {
-		return event, fmt.Errorf("--fault is %q, expected TIME=TEXT with a time in Unix seconds or RFC 3339", text)
+	var window string
+	window, event.Text, _ = strings.Cut(text, "=")
+	startText, endText, hasEnd := strings.Cut(window, "..")
+	err := timeFlag{&event.Time}.Set(startText)
+	if hasEnd {
+		err = errors.Join(err, timeFlag{&event.EndTime}.Set(endText))
+	}
+	if err != nil || event.Text == "" || hasEnd && !event.EndTime.After(event.Time) {
+		return event, fmt.Errorf("--fault is %q, expected START=TEXT or START..END=TEXT with ascending times in Unix seconds or RFC 3339", text)
 	}
 	return event, nil
 }

@@ -50,6 +50,34 @@ func TestCheckerFindsLostDoubledAndAlteredBatches(t *testing.T) {
 	}
 }
 
+func TestCheckerFindsLostAndDoubledBatchesAcrossShards(t *testing.T) {
+	t.Parallel()
+	f := startFixtureWith(t, localcluster.Options{Shards: 2})
+	f.options.LastShard = 2
+	// storeBatch records a batch as one that named no shard, and stores it in each of shards.
+	storeBatch := func(shards ...string) workload.Batch {
+		batch := f.addBatch(0, drill.Saved)
+		f.record.Batches[batch.Number].Shard = drill.AnyShard
+		for _, shard := range shards {
+			request := f.buildInsert(batch, "Native")
+			request.Settings = map[string]string{"insert_shard_id": shard}
+			f.Nodes[0].MustExecuteWithRetries(t, request)
+		}
+		return batch
+	}
+	storeBatch("1")
+	storeBatch("2")
+	f.verifyReplicas()
+
+	expectedTexts := []string{fmt.Sprintf("%#x is doubled", storeBatch("1", "2").Number), fmt.Sprintf("%#x is lost", storeBatch().Number)}
+	violations := f.runChecker().Violations
+	for _, expected := range expectedTexts {
+		if len(violations) != len(expectedTexts) || countContaining(violations, expected) != 1 {
+			t.Errorf("violations %q, expected two, one of them with %q", violations, expected)
+		}
+	}
+}
+
 // swapFirstDifferingValues exchanges the values of one column between two rows, which changes no column's sum.
 func swapFirstDifferingValues(request client.Request, columnIndex int) client.Request {
 	lines := strings.Split(strings.TrimSuffix(string(request.Data), "\n"), "\n")
@@ -119,6 +147,26 @@ func TestLocalDrillPasses(t *testing.T) {
 	}
 }
 
+func TestLocalDrillPassesWithFaultyShard(t *testing.T) {
+	t.Parallel()
+	for fault, flags := range map[drill.Fault][]string{
+		drill.AbsentHolder: nil,
+		drill.KillQuorum:   {"--routing=sticky"},
+		drill.SlowShard:    {"--routing=shard"},
+	} {
+		t.Run(string(fault), func(t *testing.T) {
+			t.Parallel()
+			arguments := slices.Concat([]string{"drill", "--parts=100", "--shards=2", "--coordinators=1", "--dir", t.TempDir(),
+				"--fault", string(fault), "--fault-duration=2s"}, smallLoadFlags, flags)
+			report := decodeReport(t, clustertest.RunCommand(t, arguments...))
+			checkFullReport(t, report, 2)
+			if resumeSeconds := report.Shards[0].ResumeSeconds; fault == drill.AbsentHolder && resumeSeconds < 2 {
+				t.Errorf("shard 1 resumed after %.2f s, expected it to wait 2 s for its holder", resumeSeconds)
+			}
+		})
+	}
+}
+
 // Two generators share a cluster with TLS and passwords, and know only its cluster file.
 func TestDrillPhasesRunAlone(t *testing.T) {
 	t.Parallel()
@@ -163,6 +211,10 @@ func TestDrillPhasesRunAlone(t *testing.T) {
 		t.Errorf("chart %.20q, error %v, expected SVG that marks the fault", chart, err)
 	}
 
+	withoutShard := clustertest.RunCommand(t, "drill", "report", getPath("verify-report", 0))
+	if withoutShard.ExitCode != 3 || !strings.Contains(withoutShard.Stdout, "each of the 2 shards once") {
+		t.Errorf("report with one of two shards verified: exit code %d, expected 3; output:\n%s", withoutShard.ExitCode, withoutShard.Stdout)
+	}
 	withoutLoad := clustertest.RunCommand(t, slices.Concat([]string{"drill", "verify", "--shards=1", getPath("seed", 0)}, connection)...)
 	if withoutLoad.ExitCode != 3 || !strings.Contains(withoutLoad.Stdout, "was never sent") {
 		t.Errorf("verify without the record of the load: exit code %d, expected 3; output:\n%s", withoutLoad.ExitCode, withoutLoad.Stdout)

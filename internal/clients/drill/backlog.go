@@ -29,6 +29,7 @@ func (s *shardLoad) planBacklog() error {
 		batch, err := s.writer.addBatch(insertion{
 			rowCount:  min(options.BacklogBatchRows, options.BacklogRows-index*options.BacklogBatchRows),
 			startTime: startTime.Add(time.Duration(index) * duration), duration: duration,
+			allowsAnyShard: options.allowsAnyShard(),
 		})
 		if err != nil {
 			return err

@@ -36,12 +36,32 @@ func (l *load) runRecovery(ctx context.Context) error {
 	l.isClockRunning.Store(true)
 	now := time.Now()
 	var counters recoveryCounters
+	backlogAcknowledged := make(chan struct{})
+	drains, drainContext := errgroup.WithContext(groupContext)
+	drains.Go(func() error {
+		return errors.Join(l.drainBarrier.enter(drainContext), l.insertBarrier.enter(drainContext))
+	})
 	for _, shard := range l.shards {
-		if options.ManualRestore || options.Loss != LossWipe {
-			shard.clockStart = now
-		}
-		group.Go(func() error { return shard.runRecovery(groupContext, &counters) })
+		shard.startClock(now)
+		resumed, shareAcknowledged := make(chan struct{}), make(chan struct{})
+		drains.Go(func() error { return shard.runDrain(drainContext, &counters, resumed, shareAcknowledged) })
+		group.Go(func() error {
+			if options.allowsAnyShard() {
+				return shard.runRecovery(groupContext, &counters, resumed, backlogAcknowledged)
+			}
+			return shard.runRecovery(groupContext, &counters, resumed, shareAcknowledged)
+		})
 	}
+	group.Go(func() error {
+		if err := drains.Wait(); err != nil {
+			return err
+		}
+		if err := l.drainBarrier.leaveAndWait(groupContext); err != nil {
+			return err
+		}
+		close(backlogAcknowledged)
+		return nil
+	})
 	if options.Fault != "" {
 		group.Go(func() error { return l.shards[0].injectFault(groupContext) })
 	}
@@ -70,10 +90,38 @@ func (s *shardLoad) reportIfLast(counter *atomic.Int64, kind EventKind, text str
 	}
 }
 
-func (s *shardLoad) runRecovery(ctx context.Context, counters *recoveryCounters) error {
+func (s *shardLoad) startClock(now time.Time) {
 	options := s.load.options
+	if options.ManualRestore || options.Loss != LossWipe {
+		s.clockStart = now
+	}
 	s.load.reporter.updateSample(s.clockStart, func(sample *Sample) { sample.BacklogChangeRows += int64(options.BacklogRows) })
-	s.writer.resetCounters()
+	s.writer.resetSavedRows()
+	s.writer.resetLongestGap()
+}
+
+// runDrain sends the shard's share of the backlog, and then closes acknowledged. Clients that name no shard
+// cannot know when writes have resumed, so they start at once.
+func (s *shardLoad) runDrain(ctx context.Context, counters *recoveryCounters, resumed <-chan struct{}, acknowledged chan<- struct{}) error {
+	if !s.load.options.allowsAnyShard() {
+		if err := waitForClose(ctx, resumed); err != nil {
+			return err
+		}
+	}
+	if err := s.drainBacklog(ctx); err != nil {
+		return err
+	}
+	s.reportIfLast(&counters.drained, EventStep, "the backlog is acknowledged")
+	close(acknowledged)
+	return nil
+}
+
+// runRecovery restores the shard, closes resumed when it accepts inserts, and waits until it is current.
+// acknowledged is closed when no insert of the backlog can reach the shard any more.
+func (s *shardLoad) runRecovery(ctx context.Context, counters *recoveryCounters,
+	resumed chan<- struct{}, acknowledged <-chan struct{},
+) error {
+	options := s.load.options
 	group, groupContext := errgroup.WithContext(ctx)
 	if options.Loss != LossNone {
 		group.Go(func() error {
@@ -94,11 +142,10 @@ func (s *shardLoad) runRecovery(ctx context.Context, counters *recoveryCounters)
 			}
 			s.reportIfLast(&counters.resumed, EventResume, "writes have resumed; draining the backlog")
 		}
-		if err := s.drainBacklog(groupContext); err != nil {
-			return err
-		}
-		s.reportIfLast(&counters.drained, EventStep, "the backlog is acknowledged")
-		return nil
+		s.setStage(stageDrain)
+		s.writer.resetLongestGap()
+		close(resumed)
+		return waitForClose(groupContext, acknowledged)
 	})
 	if err := group.Wait(); err != nil {
 		return err
@@ -153,23 +200,27 @@ func (s *shardLoad) waitForResume(ctx context.Context) error {
 	return fmt.Errorf("wait until shard %d accepts inserts: %w", s.Number, err)
 }
 
-// drainBacklog sends the backlog in event time order. Each connection stays with one replica until that fails.
+// drainBacklog sends the shard's share of the backlog. Each connection sends its batches in event time order,
+// and repeats one until it is saved.
 func (s *shardLoad) drainBacklog(ctx context.Context) error {
 	options := s.load.options
-	s.setStage(stageDrain)
-	s.result.DrainedRows, _ = s.writer.resetCounters()
+	runConnections := runClosedLoop
+	if options.allowsAnyShard() {
+		runConnections = runFixedShares
+	}
 	var repeatCount, unmarkedCount atomic.Int64
-	err := runClosedLoop(ctx, options.Connections, len(s.backlog), func(ctx context.Context, worker, index int) error {
+	err := runConnections(ctx, options.Connections, len(s.backlog), func(ctx context.Context, worker, index int) error {
 		batch := s.backlog[index]
 		rowCount := batch.RowCount
-		if err := s.writer.save(ctx, batch.Batch, batch.body, insertion{nodeIndex: worker, priority: options.BacklogPriority}); err != nil {
+		route := insertion{nodeIndex: worker, allowsAnyShard: options.allowsAnyShard(), priority: options.BacklogPriority}
+		if err := s.writer.save(ctx, batch.Batch, batch.body, route); err != nil {
 			return err
 		}
 		s.drainedRows.Add(int64(rowCount))
 		s.load.drainProgress(int64(rowCount))
 		s.load.reporter.updateSample(time.Now(), func(sample *Sample) { sample.BacklogChangeRows -= int64(rowCount) })
 		for range int(float64(index+1)*options.RetryFraction) - int(float64(index)*options.RetryFraction) {
-			isMarked, err := s.writer.repeatSavedBatch(ctx, worker)
+			isMarked, err := s.writer.repeatSavedBatch(ctx, route)
 			if err != nil {
 				return err
 			}
@@ -180,12 +231,10 @@ func (s *shardLoad) drainBacklog(ctx context.Context) error {
 		}
 		return nil
 	})
-	rowCount, longestGap := s.writer.resetCounters()
-	s.result.DrainSeconds, s.result.LongestStallSeconds = time.Since(s.clockStart).Seconds(), longestGap.Seconds()
-	s.result.DrainedRows += rowCount
+	s.result.DrainSeconds, s.result.LongestStallSeconds = time.Since(s.clockStart).Seconds(), s.writer.resetLongestGap().Seconds()
 	s.result.RepeatedInserts, s.result.UnmarkedRepeats = repeatCount.Load(), unmarkedCount.Load()
 	if s.result.UnmarkedRepeats > 0 {
-		s.load.reporter.addEvent(EventStep, "warning: shard %d answered %d of %d repeats without X-Lodestone-Duplicate",
+		s.load.reporter.addEvent(EventStep, "warning: in the share of shard %d, %d of %d repeats got no X-Lodestone-Duplicate",
 			s.Number, s.result.UnmarkedRepeats, s.result.RepeatedInserts)
 	}
 	return err
@@ -214,8 +263,7 @@ func (s *shardLoad) waitUntilCurrent(ctx context.Context) error {
 	}
 	s.result.CurrentSeconds = time.Since(s.clockStart).Seconds()
 	s.setStage(stageCurrent)
-	rowCount, _ := s.writer.resetCounters()
-	s.result.DrainedRows += rowCount
+	s.result.DrainedRows = s.writer.resetSavedRows()
 	usage, peakMemoryBytes := s.meters.measure(ctx)
 	s.result.CPUSeconds, s.result.PeakMemoryBytes = usage.CPUSeconds-s.startUsage.CPUSeconds, peakMemoryBytes
 	return nil

@@ -33,21 +33,20 @@ func TestCompareChecksums(t *testing.T) {
 		{Refused, whole, "is present"},
 		{Dropped, whole, "is present"},
 	} {
-		expectedChecksums := []workload.Checksum{whole}
-		if test.outcome == Refused || test.outcome == Dropped {
-			expectedChecksums[0] = workload.Checksum{}
+		batch := SentBatch{Number: 1, Outcome: test.outcome}
+		if test.outcome == Saved || test.outcome == Unknown {
+			batch.Checksum = whole
 		}
 		actual := map[uint64]workload.Checksum{}
 		if test.found.RowCount > 0 {
 			actual[1] = test.found
 		}
-		batches := []RecordedBatch{{Batch: workload.Batch{Number: 1}, Outcome: test.outcome}}
-		mismatches := strings.Join(compareChecksums(batches, expectedChecksums, actual), "; ")
+		mismatches := strings.Join(compareChecksums([]SentBatch{batch}, actual), "; ")
 		if (mismatches == "") != (test.expected == "") || !strings.Contains(mismatches, test.expected) {
 			t.Errorf("%s batch found as %v: mismatches %q, expected %q", test.outcome, test.found, mismatches, test.expected)
 		}
 	}
-	if mismatches := compareChecksums(nil, nil, map[uint64]workload.Checksum{2: whole}); len(mismatches) != 1 {
+	if mismatches := compareChecksums(nil, map[uint64]workload.Checksum{2: whole}); len(mismatches) != 1 {
 		t.Errorf("mismatches for a batch that was never sent: %q, expected one", mismatches)
 	}
 }
@@ -74,7 +73,8 @@ func buildTestReports() []*Report {
 func TestMergeReports(t *testing.T) {
 	merged := MergeReports(buildTestReports()...)
 	expectedFigures := Figures{
-		TimeToCurrentSeconds: 4, DrainRowsPerSecond: 500_000, CPUSecondsPerMillionRows: 3, DrainInsertP99Milliseconds: 9,
+		TimeToCurrentSeconds: 4, MedianTimeToCurrentSeconds: 2,
+		DrainRowsPerSecond: 500_000, CPUSecondsPerMillionRows: 3, DrainInsertP99Milliseconds: 9,
 		FetchedBytes: 22, LackedBytes: 20, FetchedPerLackedByte: 1.1,
 	}
 	if difference := cmp.Diff(expectedFigures, merged.Figures); difference != "" {

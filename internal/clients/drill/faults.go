@@ -3,49 +3,105 @@ package drill
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 )
 
-// injectFault applies Options.Fault when half of the shard's backlog is acknowledged, and
-// undoes it after Options.FaultDuration.
+// SlowShard pauses a process for slowPauseDuration after each slowRunDuration. The pause is too short for a failover.
+const (
+	slowPauseDuration = 240 * time.Millisecond
+	slowRunDuration   = 10 * time.Millisecond
+)
+
+// injectFault applies Options.Fault to the shard or the etcd ensemble, and undoes it after Options.FaultDuration.
 func (s *shardLoad) injectFault(ctx context.Context) error {
 	options := s.load.options
 	err := waitUntil(ctx, options.Timeout, func() (bool, error) {
-		return s.getStage() >= stageDrain && s.drainedRows.Load() >= int64(options.BacklogRows)/2, nil
+		return options.Fault == AbsentHolder || s.getStage() >= stageDrain && s.drainedRows.Load() >= int64(options.BacklogRows)/2, nil
 	})
 	if err != nil {
 		return fmt.Errorf("wait for the middle of the drain: %w", err)
 	}
-	fault := options.Fault
-	process, err := s.chooseFaultyProcess(ctx, fault)
+	processes, err := s.chooseFaultyProcesses(ctx)
 	if err != nil {
 		return err
 	}
-	s.load.reporter.addEvent(EventFault, "%s: %s, for %s", fault, process.Name, options.FaultDuration)
-	isFrozen := fault == FreezeLeader || fault == FreezeReplica || fault == FreezeCoordinator
-	if !isFrozen {
-		process.Kill()
-	} else if err := process.Pause(); err != nil {
-		return err
+	var names []string
+	for _, process := range processes {
+		names = append(names, process.Name)
 	}
-	if err := sleepUntil(ctx, time.Now().Add(options.FaultDuration)); err != nil {
-		return err
-	}
-	if isFrozen {
-		return process.Resume()
-	}
-	return process.Start(ctx)
+	endTime := time.Now().Add(options.FaultDuration)
+	s.load.reporter.addInterval(EventFault, endTime,
+		fmt.Sprintf("%s: %s, for %s", options.Fault, strings.Join(names, " and "), options.FaultDuration))
+	return runForEach(ctx, processes, func(ctx context.Context, process *localcluster.Process) error {
+		return applyFault(ctx, options.Fault, process, endTime)
+	})
 }
 
-func (s *shardLoad) chooseFaultyProcess(ctx context.Context, fault Fault) (*localcluster.Process, error) {
-	if fault == KillCoordinator || fault == FreezeCoordinator {
-		return s.load.target.findCoordinatorLeader(ctx)
+func applyFault(ctx context.Context, fault Fault, process *localcluster.Process, endTime time.Time) error {
+	switch fault {
+	case FreezeLeader, FreezeReplica, FreezeCoordinator, FreezeQuorum:
+		return pauseUntil(ctx, process, endTime)
+	case SlowShard:
+		for time.Now().Before(endTime) {
+			if err := pauseUntil(ctx, process, time.Now().Add(slowPauseDuration)); err != nil {
+				return err
+			}
+			time.Sleep(slowRunDuration)
+		}
+		return nil
+	default:
+		process.Kill()
+		if err := sleepUntil(ctx, endTime); err != nil {
+			return err
+		}
+		return process.Start(ctx)
 	}
-	index, err := s.findLeader(ctx, s.load.options)
-	if fault == KillReplica || fault == FreezeReplica {
-		index++
+}
+
+func pauseUntil(ctx context.Context, process *localcluster.Process, endTime time.Time) error {
+	if err := process.Pause(); err != nil {
+		return err
 	}
-	return s.load.target.Processes.FindNode(s.Nodes[index%len(s.Nodes)].Name).Process, err
+	if err := sleepUntil(ctx, endTime); err != nil {
+		return err
+	}
+	return process.Resume()
+}
+
+func (s *shardLoad) chooseFaultyProcesses(ctx context.Context) ([]*localcluster.Process, error) {
+	var offsets []int // From the index of the leader.
+	switch s.load.options.Fault {
+	case KillCoordinator, FreezeCoordinator:
+		process, err := s.load.target.findCoordinatorLeader(ctx)
+		return []*localcluster.Process{process}, err
+	case AbsentHolder:
+		return []*localcluster.Process{s.absentHolder}, nil
+	case KillLeader, FreezeLeader:
+		offsets = []int{0}
+	case KillReplica, FreezeReplica:
+		offsets = []int{1}
+	case KillQuorum, FreezeQuorum, SlowShard:
+		offsets = []int{0, 1}
+	}
+	leaderIndex, err := s.findLeader(ctx, s.load.options)
+	var processes []*localcluster.Process
+	for _, offset := range offsets {
+		processes = append(processes, s.findProcess(leaderIndex+offset))
+	}
+	return processes, err
+}
+
+// findProcess returns the process of the replica with index, modulo the replica count.
+func (s *shardLoad) findProcess(index int) *localcluster.Process {
+	return s.load.target.Processes.FindNode(s.Nodes[index%len(s.Nodes)].Name).Process
+}
+
+// stopHolder begins the fault AbsentHolder, if the shard has it. It must precede the restore.
+func (s *shardLoad) stopHolder() {
+	if s.absentHolder != nil {
+		s.absentHolder.Kill()
+	}
 }

@@ -9,6 +9,7 @@ import (
 // A figure that the run did not measure is 0.
 type Figures struct {
 	TimeToCurrentSeconds         float64 `json:"time_to_current_seconds"`
+	MedianTimeToCurrentSeconds   float64 `json:"time_to_current_median_seconds"`
 	WritesResumeSeconds          float64 `json:"writes_resume_seconds"`
 	RestoreSeconds               float64 `json:"restore_seconds"`
 	RegistryTransactionsPerShard int64   `json:"registry_transactions_per_shard"`
@@ -25,6 +26,7 @@ type Figures struct {
 	DrainQueryP99Milliseconds    float64 `json:"query_p99_drain_ms"`
 	LongestStallSeconds          float64 `json:"longest_insert_stall_seconds"`
 	PeakNodeMemoryBytes          int64   `json:"peak_node_memory_bytes"`
+	FaultRates
 }
 
 func computeFigures(report *Report) Figures {
@@ -33,10 +35,13 @@ func computeFigures(report *Report) Figures {
 		DrainInsertP99Milliseconds:  computeP99(report.Latencies[drainInsertLatency]),
 		SecondTableP99Milliseconds:  computeP99(report.Latencies[secondTableInsertLatency]),
 		DrainQueryP99Milliseconds:   computeP99(report.Latencies[drainQueryLatency]),
+		FaultRates:                  computeFaultRates(report),
 	}
 	cpuSeconds := report.Coordinators.CPUSeconds
 	var drainedRows, storedRows, storedBytes int64
+	var currentSeconds []float64
 	for _, shard := range report.Shards {
+		currentSeconds = append(currentSeconds, shard.CurrentSeconds)
 		figures.TimeToCurrentSeconds = max(figures.TimeToCurrentSeconds, shard.CurrentSeconds)
 		figures.WritesResumeSeconds = max(figures.WritesResumeSeconds, shard.ResumeSeconds)
 		figures.RestoreSeconds = max(figures.RestoreSeconds, shard.RestoreSeconds)
@@ -51,6 +56,7 @@ func computeFigures(report *Report) Figures {
 		storedRows += shard.StoredRows
 		storedBytes += shard.StoredBytes
 	}
+	figures.MedianTimeToCurrentSeconds = computeQuantile(currentSeconds, 0.5)
 	figures.FetchedPerLackedByte = divide(float64(figures.FetchedBytes), float64(figures.LackedBytes))
 	figures.DrainRowsPerSecond = divide(float64(drainedRows), figures.TimeToCurrentSeconds)
 	figures.CPUSecondsPerMillionRows = divide(cpuSeconds, float64(drainedRows)/1e6)
@@ -66,10 +72,12 @@ func divide(numerator, denominator float64) float64 {
 	return numerator / denominator
 }
 
-// computeP99 returns the 99th percentile by the nearest-rank method.
-func computeP99(values []float64) float64 {
+func computeP99(values []float64) float64 { return computeQuantile(values, 0.99) }
+
+// computeQuantile uses the nearest-rank method. level must be in (0, 1].
+func computeQuantile(values []float64, level float64) float64 {
 	if len(values) == 0 {
 		return 0
 	}
-	return slices.Sorted(slices.Values(values))[int(math.Ceil(0.99*float64(len(values))))-1]
+	return slices.Sorted(slices.Values(values))[int(math.Ceil(level*float64(len(values))))-1]
 }

@@ -133,7 +133,10 @@ func (s *shardLoad) stopLeader(ctx context.Context) error {
 	}
 	s.baselines[leaderIndex].fetchedBytes = 0 // The next process counts from 0.
 	s.stoppedNode = s.Nodes[leaderIndex]
-	s.load.target.Processes.FindNode(s.stoppedNode.Name).Kill()
+	s.findProcess(leaderIndex).Kill()
+	if s.load.options.Fault == AbsentHolder && s.Number == 1 {
+		s.absentHolder = s.findProcess(leaderIndex + 1)
+	}
 	return nil
 }
 

@@ -36,10 +36,16 @@ func (l *load) startLiveLoad(ctx context.Context, group *errgroup.Group, stop <-
 		if options.SecondTable {
 			table := workload.Database + "." + options.getSecondTableName()
 			// The second table's rows and errors stay out of the report.
-			writer := newWriter(shard.Shard, table, shard.writer.run, newReporter(options))
+			writer := newWriter(shard.Shard, l.target.balancer, table, shard.writer.run, newReporter(options))
 			startLoop(secondTableInterval, shard.Number, func(ctx context.Context, index int, scheduledTime time.Time) error {
 				return l.insertIntoSecondTable(ctx, writer, index, scheduledTime)
 			})
+		}
+	}
+	for _, shard := range l.target.Shards {
+		// The metric samples are the health check of this generator's own shards.
+		if options.allowsAnyShard() && !options.selectsShard(shard.Number) {
+			startLoop(sampleInterval, shard.Number, shard.checkHealth)
 		}
 	}
 	if options.isPrimary() && options.QueriesPerSecond > 0 {
@@ -58,6 +64,7 @@ func (s *shardLoad) insertLive(ctx context.Context, index int, scheduledTime tim
 	err := s.writer.insert(ctx, insertion{
 		rowCount: s.load.options.LiveBatchRows, startTime: scheduledTime.Add(-time.Second), duration: time.Second,
 		nodeIndex: index, acceptsRefusal: func() bool { return s.getStage() == stageOutage },
+		allowsAnyShard: s.load.options.allowsAnyShard(),
 	})
 	if err == nil && firstStage == stageDrain {
 		s.load.reporter.addLatency(drainInsertLatency, scheduledTime)
@@ -69,7 +76,9 @@ func (s *shardLoad) insertLive(ctx context.Context, index int, scheduledTime tim
 
 func (l *load) insertIntoSecondTable(ctx context.Context, writer *writer, index int, scheduledTime time.Time) error {
 	isMeasured := l.isClockRunning.Load()
-	err := writer.insert(ctx, insertion{rowCount: secondTableBatchRows, startTime: scheduledTime, nodeIndex: index})
+	err := writer.insert(ctx, insertion{
+		rowCount: secondTableBatchRows, startTime: scheduledTime, nodeIndex: index, allowsAnyShard: l.options.allowsAnyShard(),
+	})
 	if err == nil && isMeasured {
 		l.reporter.addLatency(secondTableInsertLatency, scheduledTime)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/clients/workload"
 )
 
@@ -37,9 +38,11 @@ type load struct {
 	// isClockRunning is true from the restore until all of the generator's shards are current.
 	isClockRunning atomic.Bool
 	drainProgress  func(rowCount int64)
+	// drainBarrier ends with the last generator's backlog, and insertBarrier with its live inserts.
+	drainBarrier, insertBarrier *barrier
 }
 
-// shardLoad is the state of one shard in a load.
+// shardLoad is the state of one shard in a load, and of its share of the clients.
 type shardLoad struct {
 	*Shard
 	load   *load
@@ -53,6 +56,8 @@ type shardLoad struct {
 	firstLogKey  string // At the end of the steady stage.
 	// stoppedNode is the replica that the drill killed, or nil.
 	stoppedNode *Node
+	// absentHolder is the replica that the fault AbsentHolder stops, or nil.
+	absentHolder *localcluster.Process
 	// baselines holds, by replica, what it had before the restore.
 	baselines  []baseline
 	clockStart time.Time
@@ -73,6 +78,9 @@ func Load(ctx context.Context, target *Target, options Options) (*Record, *Repor
 	}
 	l := newLoad(target, options)
 	err := l.run(ctx)
+	if err != nil {
+		l.abandonBarriers(ctx)
+	}
 	record := &Record{Table: options.getTable(), Seed: options.Seed}
 	if options.Loss != LossNone && err == nil {
 		record.AddedColumns = []string{l.addedColumn}
@@ -94,7 +102,7 @@ func newLoad(target *Target, options Options) *load {
 	l.addedColumn = fmt.Sprintf("deal_id_%d", run)
 	for _, shard := range target.selectShards(options) {
 		state := &shardLoad{
-			Shard: shard, load: l, writer: newWriter(shard, options.getTable(), run, l.reporter),
+			Shard: shard, load: l, writer: newWriter(shard, target.balancer, options.getTable(), run, l.reporter),
 			result: ShardResult{Shard: shard.Number}, baselines: make([]baseline, len(shard.Nodes)),
 		}
 		for _, node := range shard.Nodes {
@@ -107,6 +115,7 @@ func newLoad(target *Target, options Options) *load {
 			l.coordinators = append(l.coordinators, &meter{endpoint: endpoint, reporter: l.reporter})
 		}
 	}
+	l.drainBarrier, l.insertBarrier = l.newBarrier("drain"), l.newBarrier("insert")
 	l.drainProgress = l.reporter.startProgress("drain", int64(options.BacklogRows)*int64(len(l.shards)))
 	return l
 }
@@ -131,14 +140,26 @@ func (l *load) run(ctx context.Context) error {
 	if err := sleepUntil(ctx, l.startTime); err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	stop := make(chan struct{})
-	l.startLiveLoad(ctx, group, stop)
+	l.startLiveLoad(groupContext, group, stop)
 	group.Go(func() error {
 		defer close(stop)
-		return l.runStages(ctx)
+		return l.runStages(groupContext)
 	})
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	// Verify can follow at once, and needs shards that no generator still inserts into.
+	return l.insertBarrier.leaveAndWait(ctx)
+}
+
+// abandonBarriers releases the other generators after a failure. If that fails too, their own timeout ends their wait.
+func (l *load) abandonBarriers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), barrierRequestTimeout)
+	defer cancel()
+	_ = l.drainBarrier.leave(ctx)
+	_ = l.insertBarrier.leave(ctx)
 }
 
 func (l *load) runOnShards(ctx context.Context, action func(*shardLoad, context.Context) error) error {

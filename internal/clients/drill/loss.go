@@ -48,6 +48,7 @@ func (l *load) causeOutage(ctx context.Context) error {
 		return err
 	}
 	l.reporter.addEvent(EventStep, "checked on every replica that inserts get code 242 (TABLE_IS_READ_ONLY) and that reads continue")
+	l.shards[0].stopHolder()
 	return nil
 }
 
@@ -68,6 +69,9 @@ func (l *load) damageDuringMerge(ctx context.Context) error {
 			s.waitForMerge(ctx)
 		}
 		s.setStage(stageOutage)
+		if !options.ManualRestore {
+			s.stopHolder()
+		}
 		if options.Loss != LossWipe {
 			return nil
 		}

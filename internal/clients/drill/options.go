@@ -4,8 +4,8 @@
 // The drill is a client. It talks to the nodes through HTTP, reads their costs from /metrics, and believes
 // only its own Record of acknowledgements. It has four phases, SetUp, Seed, Load and Verify, which RunLocal
 // runs in order on a temporary cluster. Each phase also runs alone for a range of shards, so that several
-// load generators can share a large cluster. They never talk to each other: they derive their schedule from
-// one wall-clock start time, and MergeReports combines their reports afterwards.
+// load generators can share a large cluster. They derive their schedule from one wall-clock start time,
+// wait for each other only after the drain, and MergeReports combines their reports afterwards.
 package drill
 
 import (
@@ -29,10 +29,10 @@ const (
 	LossNone     Loss = "none"     // No damage: the drill measures only the drain.
 )
 
-// Fault is a process failure at the middle of the drain. It affects shard 1 or the etcd ensemble.
+// Fault is a process failure in shard 1 or the etcd ensemble.
 type Fault string
 
-// The faults. Each lasts for Options.FaultDuration.
+// The faults. Each lasts for Options.FaultDuration, from the middle of the drain unless stated otherwise.
 const (
 	KillLeader        Fault = "kill-leader"
 	FreezeLeader      Fault = "freeze-leader"
@@ -40,10 +40,19 @@ const (
 	FreezeReplica     Fault = "freeze-replica"
 	KillCoordinator   Fault = "kill-coordinator"
 	FreezeCoordinator Fault = "freeze-coordinator"
+	KillQuorum        Fault = "kill-quorum" // The leader and one other replica.
+	FreezeQuorum      Fault = "freeze-quorum"
+	SlowShard         Fault = "slow-shard" // The same two replicas run for 4% of the time.
+	// AbsentHolder lasts from the start of the clock. One replica with all rows is down and the lagging one has
+	// restarted, so the shard's restore cannot finish.
+	AbsentHolder Fault = "absent-holder"
 )
 
+// MinorityFaults lists the faults that leave every quorum intact.
+var MinorityFaults = []Fault{KillLeader, FreezeLeader, KillReplica, FreezeReplica, KillCoordinator, FreezeCoordinator}
+
 // Faults lists every Fault.
-var Faults = []Fault{KillLeader, FreezeLeader, KillReplica, FreezeReplica, KillCoordinator, FreezeCoordinator}
+var Faults = slices.Concat(MinorityFaults, []Fault{KillQuorum, FreezeQuorum, SlowShard, AbsentHolder})
 
 // Options sizes a drill. Part counts, row counts and rates are for each shard. Durations are nanoseconds in JSON.
 type Options struct {
@@ -56,6 +65,9 @@ type Options struct {
 
 	SeedParts    int `json:"seed_parts"`
 	SeedPartRows int `json:"seed_part_rows"`
+
+	// Routing applies to the live inserts and the backlog. Inserts that prepare or probe one shard always name it.
+	Routing Routing `json:"routing"`
 
 	LiveRowsPerSecond int     `json:"live_rows_per_second"`
 	LiveBatchRows     int     `json:"live_batch_rows"`
@@ -99,7 +111,7 @@ type Options struct {
 // DefaultOptions returns a drill that takes less than a minute on 2 cores.
 func DefaultOptions() Options {
 	return Options{
-		Table: "events", Seed: 1, FirstShard: 1, LastShard: 1,
+		Table: "events", Seed: 1, FirstShard: 1, LastShard: 1, Routing: RoutingBalanced,
 		SeedParts: 2400, SeedPartRows: 100,
 		LiveRowsPerSecond: 10_000, LiveBatchRows: 1000, QueriesPerSecond: 2,
 		LagRows: 300_000, BacklogRows: 2_000_000, BacklogBatchRows: 10_000, Connections: 8, RetryFraction: 0.05,
@@ -137,6 +149,10 @@ func (o Options) validate(shardCount int, controlsProcesses bool) error {
 		return errors.New("a rollback, an erase and faults need a local cluster; cause them yourself with loss external")
 	case o.Fault != "" && !slices.Contains(Faults, o.Fault):
 		return fmt.Errorf("fault %q is not one of %v", o.Fault, Faults)
+	case o.Fault == AbsentHolder && (o.Loss == LossNone || o.Loss == LossExternal):
+		return fmt.Errorf("fault %s needs a restore, but loss is %s", o.Fault, o.Loss)
+	case !slices.Contains([]Routing{RoutingBalanced, RoutingSticky, RoutingShard}, o.Routing):
+		return fmt.Errorf("routing %q is not balanced, sticky or shard", o.Routing)
 	}
 	return nil
 }
@@ -144,5 +160,11 @@ func (o Options) validate(shardCount int, controlsProcesses bool) error {
 func (o Options) getTable() string { return workload.Database + "." + o.Table }
 
 func (o Options) getSecondTableName() string { return o.Table + "_second" }
+
+func (o Options) allowsAnyShard() bool { return o.Routing != RoutingShard }
+
+func (o Options) selectsShard(number int) bool {
+	return o.FirstShard <= number && number <= o.LastShard
+}
 
 func (o Options) isPrimary() bool { return o.FirstShard == 1 }

@@ -17,10 +17,13 @@ const (
 	Dropped Outcome = "dropped" // Saved, and then its partition was dropped: must be absent.
 )
 
+// AnyShard is the RecordedBatch.Shard of an insert that names no shard.
+const AnyShard = 0
+
 // RecordedBatch is one insert and its outcome.
 type RecordedBatch struct {
 	workload.Batch
-	Shard   int     `json:"shard"`
+	Shard   int     `json:"shard"` // The insert_shard_id, or AnyShard.
 	Outcome Outcome `json:"outcome"`
 }
 
@@ -33,7 +36,8 @@ type Record struct {
 	AddedColumns []string `json:"added_columns,omitempty"`
 }
 
-// A batch number consists of the shard, the run and an index, so that generators and runs need no coordination.
+// A batch number consists of the shard to whose share of the load it belongs, the run and an index, so that
+// generators and runs need no coordination.
 const (
 	batchIndexBits = 20
 	runBits        = 10
@@ -44,6 +48,8 @@ const (
 func buildBatchNumber(shard int, run, index uint64) uint64 {
 	return (uint64(shard)<<runBits|run)<<batchIndexBits | index
 }
+
+func extractShare(batchNumber uint64) int { return int(batchNumber >> (runBits + batchIndexBits)) }
 
 // deriveRun returns a run number other than seedRun. It repeats after almost three hours.
 func deriveRun(startTime time.Time) uint64 {

@@ -16,12 +16,14 @@ import (
 type Report struct {
 	Passed bool `json:"passed"`
 	// Violations describes each broken promise.
-	Violations []string      `json:"violations"`
-	Figures    Figures       `json:"figures"`
-	Verified   Verified      `json:"verified"`
-	Options    Options       `json:"options"`
-	Timeline   []Event       `json:"timeline"`
-	Shards     []ShardResult `json:"shards"`
+	Violations []string `json:"violations"`
+	Figures    Figures  `json:"figures"`
+	Verified   Verified `json:"verified"`
+	// Unmatched is set by a Verify of only some shards. MergeReports completes that verification.
+	Unmatched Inventory     `json:"unmatched,omitzero"`
+	Options   Options       `json:"options"`
+	Timeline  []Event       `json:"timeline"`
+	Shards    []ShardResult `json:"shards"`
 	// Coordinators is set by the generator of shard 1.
 	Coordinators CoordinatorResult `json:"coordinators"`
 	// InsertErrors counts the failed insert attempts by the name of the error code.
@@ -65,6 +67,8 @@ type Event struct {
 	Time time.Time `json:"time"`
 	Kind EventKind `json:"kind"`
 	Text string    `json:"text"`
+	// EndTime is set for a fault of known duration.
+	EndTime time.Time `json:"end_time,omitzero"`
 }
 
 // Sample describes one second of the load.
@@ -84,7 +88,8 @@ type Sample struct {
 }
 
 // ShardResult holds the measurements of one shard. Times count from the start of the clock: the restore
-// command, or the damage if the restore is automatic.
+// command, or the damage if the restore is automatic. DrainSeconds, LongestStallSeconds, DrainedRows and the
+// repeats describe the shard's share of the clients, whichever shards store their rows.
 type ShardResult struct {
 	Shard               int     `json:"shard"`
 	PartsBefore         int     `json:"parts_before"`
@@ -125,15 +130,18 @@ func (r *Report) AddViolation(text string) {
 	r.Violations, r.Passed = append(r.Violations, text), false
 }
 
-// MergeReports combines the reports of several phases or load generators.
+// MergeReports combines the reports of several phases or load generators, and compares the batches that one
+// generator sent with those that another found.
 func MergeReports(reports ...*Report) *Report {
 	merged := newReporter(Options{})
 	result := &merged.report
+	var inventory Inventory
 	for index, report := range reports {
 		if index == 0 || len(result.Shards) == 0 && len(report.Shards) > 0 {
 			result.Options = report.Options
 		}
 		result.Violations = append(result.Violations, report.Violations...)
+		inventory.add(report.Unmatched)
 		result.Timeline = append(result.Timeline, report.Timeline...)
 		result.Shards = append(result.Shards, report.Shards...)
 		result.Verified.ReplicaCount += report.Verified.ReplicaCount
@@ -154,6 +162,7 @@ func MergeReports(reports ...*Report) *Report {
 		result.Options.FirstShard = min(result.Options.FirstShard, report.Options.FirstShard)
 		result.Options.LastShard = max(result.Options.LastShard, report.Options.LastShard)
 	}
+	result.Violations = append(result.Violations, inventory.listViolations()...)
 	return merged.finish()
 }
 
@@ -201,8 +210,13 @@ func (r *reporter) updateSample(at time.Time, change func(*Sample)) {
 }
 
 func (r *reporter) addEvent(kind EventKind, format string, arguments ...any) {
+	r.addInterval(kind, time.Time{}, fmt.Sprintf(format, arguments...))
+}
+
+// addInterval adds an event that lasts from now until endTime.
+func (r *reporter) addInterval(kind EventKind, endTime time.Time, text string) {
 	r.update(func(report *Report) {
-		event := Event{Time: time.Now(), Kind: kind, Text: fmt.Sprintf(format, arguments...)}
+		event := Event{Time: time.Now(), Kind: kind, Text: text, EndTime: endTime}
 		report.Timeline = append(report.Timeline, event)
 		if r.options.OnEvent != nil {
 			r.options.OnEvent(event)
@@ -211,7 +225,11 @@ func (r *reporter) addEvent(kind EventKind, format string, arguments ...any) {
 }
 
 func (r *reporter) addViolation(format string, arguments ...any) {
-	r.update(func(report *Report) { report.Violations = append(report.Violations, fmt.Sprintf(format, arguments...)) })
+	r.addViolations([]string{fmt.Sprintf(format, arguments...)})
+}
+
+func (r *reporter) addViolations(violations []string) {
+	r.update(func(report *Report) { report.Violations = append(report.Violations, violations...) })
 }
 
 func (r *reporter) addLatency(kind string, since time.Time) {

@@ -54,7 +54,7 @@ func Seed(ctx context.Context, target *Target, options Options) (*Record, *Repor
 	reporter.addEvent(EventStep, "seeding %d parts of %d rows per replica", options.SeedParts, options.SeedPartRows)
 	var writers []*writer
 	for _, shard := range target.selectShards(options) {
-		writers = append(writers, newWriter(shard, options.getTable(), seedRun, reporter))
+		writers = append(writers, newWriter(shard, target.balancer, options.getTable(), seedRun, reporter))
 	}
 	progress := reporter.startProgress("seed", int64(options.SeedParts*len(writers)))
 	err := runForEach(ctx, writers, func(ctx context.Context, writer *writer) error {

@@ -40,16 +40,20 @@ func (n *Node) recordError(err error) {
 	}
 }
 
-// chooseNode returns the first node from index, cyclically, that has not just failed.
-func (s *Shard) chooseNode(index int) *Node {
-	now := time.Now().UnixNano()
-	for offset := range s.Nodes {
-		if node := s.Nodes[(index+offset)%len(s.Nodes)]; node.avoidUntil.Load() < now {
+func (n *Node) isReachable(now time.Time) bool { return n.avoidUntil.Load() < now.UnixNano() }
+
+// chooseReachableNode returns the first of nodes from index, cyclically, that has not just failed.
+func chooseReachableNode(nodes []*Node, index int) *Node {
+	now := time.Now()
+	for offset := range nodes {
+		if node := nodes[(index+offset)%len(nodes)]; node.isReachable(now) {
 			return node
 		}
 	}
-	return s.Nodes[index%len(s.Nodes)]
+	return nodes[index%len(nodes)]
 }
+
+func (s *Shard) chooseNode(index int) *Node { return chooseReachableNode(s.Nodes, index) }
 
 // query runs statement on the node, with retries.
 func (n *Node) query(ctx context.Context, timeout time.Duration, statement string) (string, error) {

@@ -44,6 +44,13 @@ func (r *Report) WriteSummary(w io.Writer) error {
 		}
 		text.WriteString("The targets apply to the reference drill (--reference).\n\n")
 	}
+	if rates := r.Figures.FaultRates; rates.FaultSeconds > 0 {
+		fmt.Fprintf(&text, "Rows per second in %d s of the fault: %.0f", rates.FaultSeconds, rates.FaultRowsPerSecond)
+		if rates.HealthyRowsPerSecond > 0 {
+			fmt.Fprintf(&text, ", which is %.0f%% of the healthy rate", 100*rates.FaultRateRatio)
+		}
+		text.WriteString("\n")
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.InsertErrors)) {
 		fmt.Fprintf(&text, "Insert attempts answered with %s: %d\n", name, r.InsertErrors[name])
 	}
@@ -53,6 +60,8 @@ func (r *Report) WriteSummary(w io.Writer) error {
 	switch {
 	case !r.Passed:
 		fmt.Fprintf(&text, "FAILED: %d violations\n", len(r.Violations))
+	case r.Unmatched.hasBatches():
+		text.WriteString("No violation so far. To verify the batches that named no shard, give the --json reports of all shards to `drill report`.\n")
 	case r.Verified.ReplicaCount > 0:
 		fmt.Fprintf(&text, "PASSED: %d replicas hold exactly the saved rows, each once (%d rows compared)\n",
 			r.Verified.ReplicaCount, r.Verified.RowCount)
@@ -76,6 +85,7 @@ func (r *Report) listFigureRows() []figureRow {
 	f := r.Figures
 	return []figureRow{
 		{"Time to current", f.TimeToCurrentSeconds, "%.2f s", "120 s", "60 s"},
+		{"Time to current, median shard", f.MedianTimeToCurrentSeconds, "%.2f s", "", ""},
 		{"Writes resume, slowest shard", f.WritesResumeSeconds, "%.2f s", "5 s", "1 s"},
 		{"All replicas in sync again", f.RestoreSeconds, "%.2f s", "", ""},
 		{"Registry transactions per shard in the restore", float64(f.RegistryTransactionsPerShard), "%.0f", "50", "15"},
@@ -83,6 +93,7 @@ func (r *Report) listFigureRows() []figureRow {
 		{"Bytes that the replicas lacked", float64(f.LackedBytes) / 1e6, "%.1f MB", "", ""},
 		{"Bytes fetched / bytes lacked", f.FetchedPerLackedByte, "%.2f", "1.1", "1.0"},
 		{"Rows per second until current", f.DrainRowsPerSecond, "%.0f", "", ""},
+		{"Rows per second in the healthy drain", f.HealthyRowsPerSecond, "%.0f", "", ""},
 		{"CPU-seconds per million rows, all servers", f.CPUSecondsPerMillionRows, "%.2f", "4", "2"},
 		{"Stored bytes per row", f.StoredBytesPerRow, "%.1f", "", ""},
 		{"Live insert p99, steady", f.SteadyInsertP99Milliseconds, "%.0f ms", "100 ms", "30 ms"},

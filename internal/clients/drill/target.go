@@ -22,6 +22,8 @@ type Target struct {
 	Registry     *clientv3.Client
 	// Processes is nil unless the drill controls the cluster's processes.
 	Processes *localcluster.Cluster
+
+	balancer *balancer
 }
 
 // Connect returns the target that cluster describes. credentials apply to every node; its Address is
@@ -46,6 +48,7 @@ func Connect(cluster *config.Config, credentials client.Options) (*Target, error
 		}
 		target.Shards = append(target.Shards, shard)
 	}
+	target.balancer = newBalancer(target.Shards)
 	return target, nil
 }
 

@@ -14,11 +14,9 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/workload"
 )
 
-// maxReportedMismatches limits the violations that one replica adds to a report.
-const maxReportedMismatches = 10
-
-// Verify compares every replica of the selected shards with records, which together must hold all inserts
-// into those shards. A difference is a violation in the report; an error means that the check did not run.
+// Verify compares every replica of the selected shards with records, which together must hold those shards'
+// share of all inserts. A difference is a violation in the report; an error means that the check did not run.
+// Unless all shards are selected, the batches that named no shard remain in Report.Unmatched.
 func Verify(ctx context.Context, target *Target, options Options, records ...*Record) (*Report, error) {
 	if err := target.validate(options); err != nil {
 		return nil, err
@@ -34,11 +32,29 @@ func Verify(ctx context.Context, target *Target, options Options, records ...*Re
 	}
 	reporter := newReporter(options)
 	reporter.addEvent(EventStep, "verifying every replica against %d recorded inserts", len(combined.Batches))
-	err := runForEach(ctx, target.selectShards(options), func(ctx context.Context, shard *Shard) error {
-		return verifyShard(ctx, shard, &combined, reporter)
+	v := &verifier{record: &combined, reporter: reporter, isUnnamed: map[uint64]bool{}}
+	shards := target.selectShards(options)
+	inventory := Inventory{ClusterShardCount: len(target.Shards), Sent: v.computeChecksums(func(batch RecordedBatch) bool {
+		return batch.Shard == AnyShard && !v.isOfOtherGenerator(batch.Number)
+	})}
+	for _, batch := range inventory.Sent {
+		v.isUnnamed[batch.Number] = true
+	}
+	var mutex sync.Mutex
+	err := runForEach(ctx, shards, func(ctx context.Context, shard *Shard) error {
+		stored, err := v.verifyShard(ctx, shard)
+		mutex.Lock()
+		defer mutex.Unlock()
+		inventory.add(Inventory{VerifiedShards: []int{shard.Number}, Stored: stored})
+		return err
 	})
 	if err != nil {
 		return nil, err
+	}
+	if len(shards) == len(target.Shards) {
+		reporter.addViolations(inventory.listViolations())
+	} else {
+		reporter.update(func(report *Report) { report.Unmatched = inventory })
 	}
 	report := reporter.finish()
 	reporter.addEvent(EventStep, "compared %d rows on %d replicas by content; %d violations",
@@ -46,65 +62,87 @@ func Verify(ctx context.Context, target *Target, options Options, records ...*Re
 	return reporter.finish(), nil
 }
 
-func verifyShard(ctx context.Context, shard *Shard, record *Record, reporter *reporter) error {
-	batches := slices.DeleteFunc(slices.Clone(record.Batches), func(b RecordedBatch) bool { return b.Shard != shard.Number })
-	expected := computeChecksums(record.Seed, batches)
-	timeout := reporter.options.Timeout
-	actual := make([]map[uint64]workload.Checksum, len(shard.Nodes))
-	err := runForEach(ctx, shard.Nodes, func(ctx context.Context, node *Node) error {
-		if _, err := node.query(ctx, timeout, "SYSTEM SYNC REPLICA "+record.Table); err != nil {
-			return err
-		}
-		checksums, err := readChecksums(ctx, node, record, timeout)
-		if err != nil {
-			return err
-		}
-		actual[slices.Index(shard.Nodes, node)] = checksums
-		mismatches := compareChecksums(batches, expected, checksums)
-		for _, mismatch := range mismatches[:min(len(mismatches), maxReportedMismatches)] {
-			reporter.addViolation("replica %s: %s", node.Name, mismatch)
-		}
-		if omittedCount := len(mismatches) - maxReportedMismatches; omittedCount > 0 {
-			reporter.addViolation("replica %s: %d more batches differ", node.Name, omittedCount)
-		}
-		reporter.update(func(report *Report) {
-			report.Verified.ReplicaCount++
-			for _, checksum := range checksums {
-				report.Verified.BatchCount++
-				report.Verified.RowCount += checksum.RowCount
-			}
-		})
-		return verifyColumns(ctx, node, record, reporter)
-	})
-	if err != nil {
-		return err
-	}
-	for _, batch := range batches {
-		if batch.Outcome == Unknown && (actual[0][batch.Number] != actual[1][batch.Number] ||
-			actual[0][batch.Number] != actual[2][batch.Number]) {
-			reporter.addViolation("shard %d: the replicas disagree on batch %#x", shard.Number, batch.Number)
-		}
-	}
-	return verifyDigests(ctx, shard, reporter)
+// verifier is the read-only state of one Verify.
+type verifier struct {
+	record   *Record
+	reporter *reporter
+	// isUnnamed has the numbers of the batches in the selected shards' share that named no shard.
+	isUnnamed map[uint64]bool
 }
 
-// computeChecksums generates the batches that can be present again, and returns their checksums by index.
-func computeChecksums(seed uint64, batches []RecordedBatch) []workload.Checksum {
-	checksums := make([]workload.Checksum, len(batches))
+// needsAllShards reports whether only an Inventory of all shards can decide if a shard may store the batch.
+func (v *verifier) needsAllShards(batchNumber uint64) bool {
+	return v.isUnnamed[batchNumber] || v.isOfOtherGenerator(batchNumber)
+}
+
+func (v *verifier) isOfOtherGenerator(batchNumber uint64) bool {
+	share := extractShare(batchNumber)
+	return share > 0 && !v.reporter.options.selectsShard(share)
+}
+
+// verifyShard checks the batches that named shard, and that its replicas are equal. It returns the other batches.
+func (v *verifier) verifyShard(ctx context.Context, shard *Shard) ([]StoredBatch, error) {
+	expected := v.computeChecksums(func(batch RecordedBatch) bool { return batch.Shard == shard.Number })
+	replicas := make([]map[uint64]workload.Checksum, len(shard.Nodes))
+	err := runForEach(ctx, shard.Nodes, func(ctx context.Context, node *Node) (err error) {
+		replicas[slices.Index(shard.Nodes, node)], err = v.verifyReplica(ctx, node, expected)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	v.reporter.addViolations(limitMismatches(fmt.Sprint("shard ", shard.Number), compareReplicas(replicas)))
+	var stored []StoredBatch
+	for _, number := range slices.Sorted(maps.Keys(replicas[0])) {
+		if v.needsAllShards(number) {
+			stored = append(stored, StoredBatch{Number: number, Shard: shard.Number, Checksum: replicas[0][number]})
+		}
+	}
+	return stored, verifyDigests(ctx, shard, v.reporter)
+}
+
+// verifyReplica compares node with expected, the batches that named its shard. It returns all of the node's checksums.
+func (v *verifier) verifyReplica(ctx context.Context, node *Node, expected []SentBatch) (map[uint64]workload.Checksum, error) {
+	if err := node.waitForSync(ctx, v.reporter.options); err != nil {
+		return nil, err
+	}
+	checksums, err := readChecksums(ctx, node, v.record, v.reporter.options.Timeout)
+	if err != nil {
+		return nil, err
+	}
+	actual := maps.Clone(checksums)
+	maps.DeleteFunc(actual, func(number uint64, _ workload.Checksum) bool { return v.needsAllShards(number) })
+	v.reporter.addViolations(limitMismatches("replica "+node.Name, compareChecksums(expected, actual)))
+	v.reporter.update(func(report *Report) {
+		report.Verified.ReplicaCount++
+		for _, checksum := range checksums {
+			report.Verified.BatchCount++
+			report.Verified.RowCount += checksum.RowCount
+		}
+	})
+	return checksums, verifyColumns(ctx, node, v.record, v.reporter)
+}
+
+// computeChecksums returns the recorded batches for which isSelected holds. It generates those that can be present again.
+func (v *verifier) computeChecksums(isSelected func(RecordedBatch) bool) []SentBatch {
+	batches := slices.DeleteFunc(slices.Clone(v.record.Batches), func(batch RecordedBatch) bool { return !isSelected(batch) })
+	sent := make([]SentBatch, len(batches))
 	workerCount := runtime.GOMAXPROCS(0)
 	var workers sync.WaitGroup
 	for worker := range workerCount {
 		workers.Go(func() {
-			generator := workload.NewGenerator(seed)
+			generator := workload.NewGenerator(v.record.Seed)
 			for index := worker; index < len(batches); index += workerCount {
-				if batch := batches[index]; batch.Outcome == Saved || batch.Outcome == Unknown {
-					checksums[index] = workload.ComputeChecksum(generator.Generate(batch.Batch))
+				batch := batches[index]
+				sent[index] = SentBatch{Number: batch.Number, Outcome: batch.Outcome}
+				if batch.Outcome == Saved || batch.Outcome == Unknown {
+					sent[index].Checksum = workload.ComputeChecksum(generator.Generate(batch.Batch))
 				}
 			}
 		})
 	}
 	workers.Wait()
-	return checksums
+	return sent
 }
 
 // readChecksums returns the checksum of each batch in the replica's own data, by batch number.
@@ -126,30 +164,33 @@ func readChecksums(ctx context.Context, node *Node, record *Record, timeout time
 }
 
 // compareChecksums describes each difference between a replica's batches and the record.
-func compareChecksums(batches []RecordedBatch, expected []workload.Checksum, actual map[uint64]workload.Checksum) []string {
+func compareChecksums(expected []SentBatch, actual map[uint64]workload.Checksum) []string {
 	var mismatches []string
 	unexplained := maps.Clone(actual)
-	for index, batch := range batches {
-		found, isPresent := actual[batch.Number]
+	for _, batch := range expected {
 		delete(unexplained, batch.Number)
-		var problem string
-		switch {
-		case found == expected[index] || !isPresent && batch.Outcome == Unknown:
-			continue
-		case batch.Outcome == Refused || batch.Outcome == Dropped:
-			problem = "is present"
-		case found.RowCount < expected[index].RowCount:
-			problem = "is lost"
-		case found.RowCount > expected[index].RowCount:
-			problem = "is doubled"
-		default:
-			problem = "is altered"
+		if mismatch := batch.compareChecksum(actual[batch.Number]); mismatch != "" {
+			mismatches = append(mismatches, mismatch)
 		}
-		mismatches = append(mismatches, fmt.Sprintf("%s batch %#x %s: %d rows with hash %#x, expected %d with %#x",
-			batch.Outcome, batch.Number, problem, found.RowCount, found.Hash, expected[index].RowCount, expected[index].Hash))
 	}
 	for _, number := range slices.Sorted(maps.Keys(unexplained)) {
 		mismatches = append(mismatches, fmt.Sprintf("batch %#x was never sent: %d rows", number, actual[number].RowCount))
+	}
+	return mismatches
+}
+
+// compareReplicas describes each batch that differs between the replicas of a shard.
+func compareReplicas(replicas []map[uint64]workload.Checksum) []string {
+	union := map[uint64]workload.Checksum{}
+	for _, checksums := range replicas {
+		maps.Copy(union, checksums)
+	}
+	var mismatches []string
+	for _, number := range slices.Sorted(maps.Keys(union)) {
+		first, second, third := replicas[0][number], replicas[1][number], replicas[2][number]
+		if first != second || first != third {
+			mismatches = append(mismatches, fmt.Sprintf("the replicas disagree on batch %#x: %+v, %+v and %+v", number, first, second, third))
+		}
 	}
 	return mismatches
 }

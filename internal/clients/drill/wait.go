@@ -35,6 +35,15 @@ func sleepUntil(ctx context.Context, deadline time.Time) error {
 	return context.Cause(ctx)
 }
 
+func waitForClose(ctx context.Context, channel <-chan struct{}) error {
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
 // runForEach calls action for all items concurrently. The first error cancels the others.
 func runForEach[T any](ctx context.Context, items []T, action func(context.Context, T) error) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -56,6 +65,21 @@ func runClosedLoop(ctx context.Context, workerCount, count int, action func(ctx 
 				}
 			}
 			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// runFixedShares is runClosedLoop with every workerCount-th index assigned to one worker, so no other worker
+// takes over from one that is blocked.
+func runFixedShares(ctx context.Context, workerCount, count int, action func(ctx context.Context, worker, index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for worker := range workerCount {
+		group.Go(func() (err error) {
+			for index := worker; index < count && err == nil; index += workerCount {
+				err = action(ctx, worker, index)
+			}
+			return err
 		})
 	}
 	return group.Wait()

@@ -14,9 +14,11 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
-// writer inserts batches into one shard of one table and records their outcomes. It is safe for concurrent use.
+// writer inserts one shard's share of the batches into one table and records their outcomes.
+// It is safe for concurrent use.
 type writer struct {
 	shard     *Shard
+	balancer  *balancer
 	table     string
 	statement string
 	run       uint64
@@ -31,9 +33,9 @@ type writer struct {
 	savedRows    int64
 }
 
-func newWriter(shard *Shard, table string, run uint64, reporter *reporter) *writer {
+func newWriter(shard *Shard, balancer *balancer, table string, run uint64, reporter *reporter) *writer {
 	return &writer{
-		shard: shard, table: table, run: run, reporter: reporter,
+		shard: shard, balancer: balancer, table: table, run: run, reporter: reporter,
 		statement: workload.BuildInsert(table, "Native"),
 		encoders:  sync.Pool{New: func() any { return newEncoder(reporter.options.Seed) }},
 	}
@@ -44,7 +46,9 @@ type insertion struct {
 	rowCount  int
 	startTime time.Time
 	duration  time.Duration
-	// nodeIndex selects the first node to try, modulo the replica count. Each retry tries the next one.
+	// allowsAnyShard omits insert_shard_id, and leaves the choice of the node to Options.Routing.
+	allowsAnyShard bool
+	// nodeIndex selects the first replica to try, modulo the replica count. RoutingBalanced ignores it.
 	nodeIndex int
 	priority  int // The setting of that name.
 	// acceptsRefusal, if not nil, says whether a refusal with code 242 ends the retries.
@@ -92,7 +96,7 @@ func (w *writer) insertOnce(ctx context.Context, node *Node, insertion insertion
 	}
 	ctx, cancel := context.WithTimeout(ctx, w.reporter.options.AttemptTimeout)
 	defer cancel()
-	_, err = node.Client.Execute(ctx, w.buildRequest(batch, newEncoder(w.reporter.options.Seed).encode(batch)))
+	_, err = node.Client.Execute(ctx, w.buildRequest(batch, newEncoder(w.reporter.options.Seed).encode(batch), insertion))
 	if err == nil {
 		w.setOutcome(batch, Saved)
 	} else if isDefiniteRefusal(err) {
@@ -104,12 +108,13 @@ func (w *writer) insertOnce(ctx context.Context, node *Node, insertion insertion
 // repeatSavedBatch sends a random saved batch again, as a client does that missed the acknowledgement,
 // and reports whether the response marked it as a duplicate. A node omits the mark when its own earlier attempt
 // ended without an outcome, as in a failover. Verify checks that the rows count once in either case.
-func (w *writer) repeatSavedBatch(ctx context.Context, nodeIndex int) (isMarked bool, err error) {
-	batch, found := w.chooseSavedBatch()
+// The batch is one that was sent with the same insertion.allowsAnyShard.
+func (w *writer) repeatSavedBatch(ctx context.Context, insertion insertion) (isMarked bool, err error) {
+	batch, found := w.chooseSavedBatch(w.getNamedShard(insertion))
 	if !found {
 		return false, fmt.Errorf("shard %d has no saved batch to repeat", w.shard.Number)
 	}
-	err = w.send(ctx, batch, nil, insertion{nodeIndex: nodeIndex}, func(result client.Result, err error) error {
+	err = w.send(ctx, batch, nil, insertion, func(result client.Result, err error) error {
 		isMarked = result.Duplicate
 		return err
 	})
@@ -131,17 +136,23 @@ func (w *writer) send(ctx context.Context, batch workload.Batch, body []byte, in
 			}
 		}()
 	}
-	request := w.buildRequest(batch, body)
-	if insertion.priority > 0 {
-		request.Settings["priority"] = strconv.Itoa(insertion.priority)
-	}
+	request := w.buildRequest(batch, body, insertion)
 	options := w.reporter.options
 	policy := client.RetryPolicy{
 		InitialDelay: 10 * time.Millisecond, MaxDelay: 200 * time.Millisecond,
 		AttemptTimeout: options.AttemptTimeout, Timeout: options.Timeout,
 	}
 	err := client.Retry(ctx, policy, func(ctx context.Context, attemptIndex int) error {
-		node := w.shard.chooseNode(insertion.nodeIndex + attemptIndex)
+		var node *Node
+		switch {
+		case !insertion.allowsAnyShard:
+			node = w.shard.chooseNode(insertion.nodeIndex + attemptIndex)
+		case options.Routing == RoutingSticky:
+			node = w.balancer.chooseStickyNode(w.shard.Nodes[insertion.nodeIndex%len(w.shard.Nodes)])
+		default:
+			node = w.balancer.acquireNode()
+			defer w.balancer.releaseNode(node)
+		}
 		result, err := node.Client.Execute(ctx, request)
 		if err != nil {
 			hasFailed = true
@@ -151,15 +162,29 @@ func (w *writer) send(ctx context.Context, batch workload.Batch, body []byte, in
 		return inspect(result, err)
 	})
 	if err != nil {
-		return fmt.Errorf("insert batch %#x into shard %d of %s: %w", batch.Number, w.shard.Number, w.table, err)
+		return fmt.Errorf("insert batch %#x of shard %d's share into %s: %w", batch.Number, w.shard.Number, w.table, err)
 	}
 	return nil
 }
 
-func (w *writer) buildRequest(batch workload.Batch, body []byte) client.Request {
+func (w *writer) getNamedShard(insertion insertion) int {
+	if insertion.allowsAnyShard {
+		return AnyShard
+	}
+	return w.shard.Number
+}
+
+func (w *writer) buildRequest(batch workload.Batch, body []byte, insertion insertion) client.Request {
+	settings := map[string]string{"decompress": "1"}
+	if !insertion.allowsAnyShard {
+		settings["insert_shard_id"] = strconv.Itoa(w.shard.Number)
+	}
+	if insertion.priority > 0 {
+		settings["priority"] = strconv.Itoa(insertion.priority)
+	}
 	return client.Request{
 		Query:    w.statement,
-		Settings: map[string]string{"insert_shard_id": strconv.Itoa(w.shard.Number), "decompress": "1"},
+		Settings: settings,
 		Token:    fmt.Sprintf("drill-%x-%d", batch.Number, batch.StartTime.Unix()),
 		Data:     body,
 	}
@@ -188,7 +213,7 @@ func (w *writer) addBatch(insertion insertion) (workload.Batch, error) {
 		Number:   buildBatchNumber(w.shard.Number, w.run, uint64(len(w.batches))),
 		RowCount: insertion.rowCount, StartTime: insertion.startTime.UTC(), Duration: insertion.duration,
 	}
-	w.batches = append(w.batches, RecordedBatch{Batch: batch, Shard: w.shard.Number, Outcome: Unknown})
+	w.batches = append(w.batches, RecordedBatch{Batch: batch, Shard: w.getNamedShard(insertion), Outcome: Unknown})
 	return batch, nil
 }
 
@@ -216,25 +241,32 @@ func (w *writer) markDropped(day time.Time) {
 	}
 }
 
-func (w *writer) chooseSavedBatch() (workload.Batch, bool) {
+func (w *writer) chooseSavedBatch(namedShard int) (workload.Batch, bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	first := rand.IntN(len(w.batches) + 1)
 	for offset := range w.batches {
-		if batch := w.batches[(first+offset)%len(w.batches)]; batch.Outcome == Saved {
+		if batch := w.batches[(first+offset)%len(w.batches)]; batch.Outcome == Saved && batch.Shard == namedShard {
 			return batch.Batch, true
 		}
 	}
 	return workload.Batch{}, false
 }
 
-// resetCounters returns the saved rows and the longest time between acknowledgements since the last call.
-func (w *writer) resetCounters() (savedRows int64, longestGap time.Duration) {
+// resetSavedRows returns the count of the rows that were saved since the last call.
+func (w *writer) resetSavedRows() (savedRows int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	savedRows, longestGap = w.savedRows, w.longestGap
-	w.savedRows, w.longestGap, w.lastSaveTime = 0, 0, time.Now()
-	return savedRows, longestGap
+	savedRows, w.savedRows = w.savedRows, 0
+	return savedRows
+}
+
+// resetLongestGap returns the longest time between acknowledgements since the last call.
+func (w *writer) resetLongestGap() (longestGap time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	longestGap, w.longestGap, w.lastSaveTime = w.longestGap, 0, time.Now()
+	return longestGap
 }
 
 // appendBatches adds the writer's history to record.

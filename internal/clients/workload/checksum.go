@@ -11,9 +11,9 @@ import (
 
 // Checksum summarizes a set of rows, independent of their order.
 type Checksum struct {
-	RowCount uint64
+	RowCount uint64 `json:"row_count"`
 	// Hash is the wrapping sum of cityHash64 over all columns of each row.
-	Hash uint64
+	Hash uint64 `json:"hash"`
 }
 
 // BuildChecksumQuery returns a query with one row for each batch of seed that table holds: the batch number,
