@@ -245,19 +245,20 @@ func validateTable(table *schema.Table) error {
 	if !slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return c.DefaultKind != schema.Materialized }) {
 		return errcode.New(errcode.BadArguments, "a table needs at least one column that is not MATERIALIZED")
 	}
-	for _, c := range table.Columns {
-		if _, err := column.ParseType(c.Type.String()); err != nil || containsNothing(c.Type) {
-			return errcode.New(errcode.IllegalColumn, "column %q: the type %s cannot be stored", c.Name, c.Type)
-		}
-	}
-	if err := validateText(table); err != nil {
+	if err := validateEncoding(table); err != nil {
 		return err
 	}
 	_, err := layout.Compile(table)
 	return err
 }
 
-func validateText(table *schema.Table) error {
+// validateEncoding checks that the stored form of table can be decoded.
+func validateEncoding(table *schema.Table) error {
+	for _, c := range table.Columns {
+		if _, err := column.ParseType(c.Type.String()); err != nil || containsNothing(c.Type) {
+			return errcode.New(errcode.IllegalColumn, "column %q: the type %s cannot be stored", c.Name, c.Type)
+		}
+	}
 	if text := FormatCreateTable(table, true); !utf8.ValidString(text) || len(text) > maximumDefinitionBytes {
 		return errcode.New(errcode.BadArguments, "the definition of a table must be UTF-8 of at most %d bytes", maximumDefinitionBytes)
 	}

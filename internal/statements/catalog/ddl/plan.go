@@ -180,7 +180,10 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 		}
 	}
 	if statement.Engine != nil && statement.Engine.Name == "Distributed" {
-		return p.createDistributedTable(name, statement)
+		return p.createDistributedTable(name, statement, source)
+	}
+	if source != nil && statement.Engine == nil && GetName(source) != Qualify(*statement.As, p.Database) {
+		return errcode.New(errcode.NotImplemented, "CREATE TABLE AS a Distributed table needs an ENGINE; for an empty copy, write AS %s", GetName(source))
 	}
 	definition, err := defineTable(statement, source)
 	if err != nil {
@@ -197,70 +200,7 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 	p.awaitTable(table)
 	p.putTable(table)
 	p.describeEffect("CREATE TABLE %s UUID '%s'", name, p.UUID)
-	return nil
-}
-
-func (p *planner) createDistributedTable(name sql.TableName, statement *sql.CreateTable) error {
-	arguments := statement.Engine.Arguments
-	if len(arguments) < 3 || len(arguments) > 5 {
-		return errcode.New(errcode.NumberOfArgumentsDoesntMatch, "Distributed takes a cluster, a database, a table and an optional sharding key")
-	}
-	var names [3]string
-	printed := slices.Clone(arguments)
-	for index := range names {
-		var ok bool
-		if names[index], ok = p.getEngineArgument(arguments[index]); !ok {
-			return errcode.New(errcode.BadArguments, "argument %d of Distributed must be a name or a string", index+1)
-		}
-		if err := validateName("Distributed argument", names[index]); err != nil {
-			return err
-		}
-		printed[index] = &sql.Literal{Value: names[index]}
-	}
-	target := Qualify(sql.TableName{Database: names[1], Name: names[2]}, name.Database)
-	if err := p.checkTarget(name, target, statement.Columns); err != nil {
-		return err
-	}
-	if err := checkDistributedClauses(statement, p.state.FindTable(target)); err != nil {
-		return err
-	}
-	definition := &schema.Table{
-		UUID: p.UUID, Database: name.Database, Name: name.Name, Comment: statement.Comment,
-		Engine: formatEngine(sql.NewCall("Distributed", printed...)),
-	}
-	p.change.Tables = []*Table{{Definition: definition, Target: &target}}
-	p.describeEffect("CREATE TABLE %s ENGINE = %s", name, definition.Engine)
-	return validateText(definition)
-}
-
-func (p *planner) getEngineArgument(argument sql.Expression) (string, bool) {
-	switch node := argument.(type) {
-	case *sql.Identifier:
-		return sql.ColumnName(node), true
-	case *sql.Literal:
-		text, ok := node.Value.(string)
-		return text, ok
-	case *sql.Function:
-		return Qualify(sql.TableName{}, p.Database).Database, node.Name == "currentDatabase"
-	}
-	return "", false
-}
-
-// checkTarget checks that a Distributed table declares the columns of its target. The target can be created later.
-func (p *planner) checkTarget(name, targetName sql.TableName, declared []sql.ColumnDefinition) error {
-	target := p.state.FindTable(targetName)
-	if name == targetName || target != nil && target.Target != nil {
-		return errcode.New(errcode.BadArguments, "the target %s of a Distributed table must be a stored table", targetName)
-	}
-	if target == nil || declared == nil {
-		return nil
-	}
-	if !slices.EqualFunc(declared, ListVisibleColumns(target.Definition), func(a sql.ColumnDefinition, b schema.Column) bool {
-		return a.Name == b.Name && (a.Type == nil || a.Type.Equal(b.Type))
-	}) {
-		return errcode.New(errcode.NotImplemented, "a Distributed table with other columns than its target %s is not supported", targetName)
-	}
-	return nil
+	return p.bindDistributedTables(definition)
 }
 
 func (p *planner) awaitTable(table *Table) {
@@ -294,33 +234,22 @@ func (p *planner) addOperation(table *Table, kind manifest.Operation, partitionI
 	}
 }
 
-// resolve is editTable for a name.
-func (p *planner) resolve(name sql.TableName) (*Table, error) {
-	definition, err := p.state.Resolve(Qualify(name, p.Database))
-	if err != nil {
-		return nil, err
-	}
-	return p.editTable(definition.UUID), nil
-}
-
 var partitionOperations = map[sql.AlterKind]manifest.Operation{
 	sql.DropPartition: manifest.DropPartition, sql.DetachPartition: manifest.DetachPartition, sql.AttachPartition: manifest.AttachPartition,
 }
 
 func (p *planner) alterTable(statement *sql.AlterTable) error {
-	table, err := p.resolve(statement.Table)
+	name := Qualify(statement.Table, p.Database)
+	stored, err := p.state.Resolve(name)
 	if err != nil {
 		return err
 	}
-	// Migrations for ClickHouse alter the columns of a table, and then again those of its Distributed table.
-	isDistributed := GetName(table.Definition) != Qualify(statement.Table, p.Database)
+	table := p.editTable(stored.UUID)
+	if GetName(stored) != name {
+		return p.alterDistributedTable(p.state.FindTable(name), stored, statement.Commands)
+	}
 	definition, isChanged := *table.Definition, false
 	for _, command := range statement.Commands {
-		if isDistributed {
-			if err := checkDistributedCommand(command, &definition); err != nil {
-				return err
-			}
-		}
 		if kind, ok := partitionOperations[command.Kind]; ok {
 			partitionID, err := GetPartitionID(table.Definition, command.Partition)
 			if err != nil {
@@ -329,7 +258,6 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 			p.addOperation(table, kind, partitionID)
 			continue
 		}
-		command.Conditional = command.Conditional || isDistributed && isRepeated(&definition, command)
 		changed, err := alterDefinition(&definition, command)
 		if err != nil {
 			return err
@@ -364,16 +292,6 @@ func (p *planner) describeCommand(altered *schema.Table, command sql.AlterComman
 	p.describeEffect("ALTER TABLE %s %s %s", GetName(altered), command.Kind, argument)
 }
 
-// isRepeated reports whether table already is what an ADD COLUMN or DROP COLUMN command would make it.
-func isRepeated(table *schema.Table, command sql.AlterCommand) bool {
-	existing := table.FindColumn(command.Column.Name)
-	if command.Kind == sql.AddColumn {
-		return existing != nil && (command.Column.Type == nil || command.Column.Type.Equal(existing.Type)) &&
-			(command.Column.Default == nil || hasEqualDefault(command.Column, existing))
-	}
-	return command.Kind == sql.DropColumn && existing == nil
-}
-
 // GetPartitionID returns the ID of the partition that a statement names, or the empty string for all partitions.
 func GetPartitionID(table *schema.Table, partition sql.Partition) (string, error) {
 	if partition.Value == nil {
@@ -390,14 +308,15 @@ func GetPartitionID(table *schema.Table, partition sql.Partition) (string, error
 }
 
 func (p *planner) truncate(statement *sql.Truncate) error {
-	table, err := p.resolve(statement.Table)
+	name := Qualify(statement.Table, p.Database)
+	stored, err := p.state.Resolve(name)
 	if err != nil {
 		return ignoreIf(statement.IfExists, err)
 	}
-	if GetName(table.Definition) != Qualify(statement.Table, p.Database) {
-		return newDistributedError("TRUNCATE", table.Definition)
+	if GetName(stored) != name {
+		return newDistributedError("TRUNCATE", stored)
 	}
-	p.addOperation(table, manifest.DropPartition, "")
+	p.addOperation(p.editTable(stored.UUID), manifest.DropPartition, "")
 	return nil
 }
 

@@ -80,7 +80,7 @@ const (
 )
 
 func TestDefinitions(t *testing.T) {
-	c := newTestCatalog(t, createEvents, createAlias, "CREATE TABLE copy AS events_all", "CREATE TABLE keys AS events ENGINE = MergeTree")
+	c := newTestCatalog(t, createEvents, createAlias, "CREATE TABLE copy AS events", "CREATE TABLE keys AS events ENGINE = MergeTree")
 	c.checkDefinition(t, "events", "CREATE TABLE default.events "+eventsColumns+eventsEngine)
 	c.checkDefinition(t, "copy", "CREATE TABLE default.copy "+eventsColumns+eventsEngine)
 	c.checkDefinition(t, "keys", "CREATE TABLE default.keys "+eventsColumns+" ENGINE = MergeTree"+eventsKeys)
@@ -144,6 +144,12 @@ func TestRefusedStatementsChangeNothing(t *testing.T) {
 		{"ALTER TABLE events_all DETACH PARTITION ALL", errcode.NotImplemented, "DETACH PARTITION"},
 		{"ALTER TABLE events_all DROP COLUMN IF EXISTS device", errcode.NotImplemented, "DROP COLUMN"},
 		{"ALTER TABLE events_all MODIFY TTL t", errcode.NotImplemented, "MODIFY TTL"},
+		{"ALTER TABLE events_all ADD COLUMN IF NOT EXISTS cost UInt8", errcode.NotImplemented, "run it on default.events"},
+		{"ALTER TABLE events_all ADD COLUMN device String FIRST", errcode.DuplicateColumn, "position"},
+		{"ALTER TABLE events_all COMMENT COLUMN id 'other'", errcode.NotImplemented, "run it on default.events"},
+		{"CREATE TABLE t AS events_all", errcode.NotImplemented, "needs an ENGINE"},
+		{"CREATE TABLE t AS events ENGINE = Distributed(main, default, other)", errcode.NotImplemented, "defaults of its target"},
+		{"CREATE TABLE absent (b UInt8, a UInt8) ORDER BY a", errcode.NotImplemented, "default.dangling has other columns"},
 		{"TRUNCATE dangling", errcode.UnknownTable, "default.absent"},
 		{"DROP TABLE events, absent", errcode.UnknownTable, "default.absent"},
 	} {
@@ -151,6 +157,26 @@ func TestRefusedStatementsChangeNothing(t *testing.T) {
 		if !errcode.Is(err, testCase.code) || !strings.Contains(err.Error(), testCase.expected) || entry.Change != nil {
 			t.Errorf("%s: error %v, expected %s with %q", testCase.text, err, testCase.code, testCase.expected)
 		}
+	}
+}
+
+func TestMigrationAltersTargetAndThenDistributedTable(t *testing.T) {
+	c := newTestCatalog(t, "CREATE TABLE d (a UInt8, z UInt8) ENGINE = Distributed(main, '', t)", "CREATE TABLE t (a UInt8, z UInt8) ORDER BY a")
+	for _, name := range []string{"t", "d"} {
+		for _, command := range []string{
+			"ADD COLUMN IF NOT EXISTS a UInt8", "ADD COLUMN b UInt8 DEFAULT 1 AFTER a", "ADD COLUMN IF NOT EXISTS c UInt8 AFTER a",
+			"DROP COLUMN z", "COMMENT COLUMN a 'key'", "MODIFY COMMENT '" + name + "'",
+		} {
+			if err := c.execute(t, "ALTER TABLE "+name+" "+command); err != nil {
+				t.Fatalf("%s on %s: %v", command, name, err)
+			}
+		}
+	}
+	const columns = "(`a` UInt8 COMMENT 'key', `c` UInt8, `b` UInt8 DEFAULT 1)"
+	c.checkDefinition(t, "t", "CREATE TABLE default.t "+columns+" ENGINE = ReplicatedMergeTree ORDER BY a COMMENT 't'")
+	c.checkDefinition(t, "d", "CREATE TABLE default.d "+columns+" ENGINE = Distributed('main', '', 't') COMMENT 'd'")
+	if err := c.execute(t, "ALTER TABLE d ADD COLUMN IF NOT EXISTS b UInt8 DEFAULT 2 AFTER a"); !errcode.Is(err, errcode.DuplicateColumn) {
+		t.Errorf("another default: error %v, expected %s", err, errcode.DuplicateColumn)
 	}
 }
 

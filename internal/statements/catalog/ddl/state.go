@@ -30,7 +30,8 @@ type Database struct {
 
 // Table is a stored table or a Distributed table.
 type Table struct {
-	// Definition is the newest version. A Distributed table has only an identity, an Engine and a Comment.
+	// Definition is the newest version. A Distributed table has only an identity, an Engine and a Comment,
+	// and the names and types of its declared columns until its target is created.
 	Definition *schema.Table `json:"definition"`
 	// Target is the table for which a Distributed table is another name. It is nil for a stored table.
 	Target *sql.TableName `json:"target,omitempty"`

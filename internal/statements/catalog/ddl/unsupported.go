@@ -1,15 +1,12 @@
 package ddl
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
-	"lodestone.example/lodestone.git/internal/sql/settings"
 )
 
 // The checks in this file refuse clauses that would have an effect in ClickHouse and have none here. They apply to
@@ -63,55 +60,4 @@ func checkTableSettings(values map[string]string) error {
 			"ttl_only_drop_parts = %.100s is not supported: a part is dropped when all its rows have expired", value)
 	}
 	return nil
-}
-
-// distributedSettings tune ClickHouse's queue of inserts into a Distributed table. Here an insert is synchronous.
-var distributedSettings = strings.Fields(`background_insert_batch background_insert_max_sleep_time_ms background_insert_sleep_time_ms
-	background_insert_split_batch_on_failure bytes_to_delay_insert bytes_to_throw_insert flush_on_detach fsync_after_insert
-	fsync_directories max_delay_to_insert`)
-
-// checkDistributedClauses refuses what a Distributed table would have to do by itself. target is nil if it does not exist yet.
-func checkDistributedClauses(statement *sql.CreateTable, target *Table) error {
-	if cmp.Or(statement.TTL, statement.PartitionBy, statement.OrderBy, statement.PrimaryKey) != nil {
-		return errcode.New(errcode.BadArguments, "a Distributed table cannot have TTL, PARTITION BY, ORDER BY or PRIMARY KEY")
-	}
-	for _, setting := range statement.TableSettings {
-		// The clause can also hold settings of the statement, but skip_unavailable_shards would apply to the table.
-		if !slices.Contains(distributedSettings, setting.Name) && (!settings.IsKnown(setting.Name) || setting.Name == "skip_unavailable_shards") {
-			return errcode.New(errcode.UnknownSetting, "the setting %.100q of a Distributed table is unknown or not supported", setting.Name)
-		}
-	}
-	for _, declared := range statement.Columns {
-		if err := checkCodec(declared); err != nil {
-			return err
-		}
-		if declared.Default == nil {
-			continue
-		}
-		if target == nil || !hasEqualDefault(declared, target.Definition.FindColumn(declared.Name)) {
-			return errcode.New(errcode.NotImplemented,
-				"column %q: a Distributed table uses the defaults of its target, which lacks %s %s; declare it there first",
-				declared.Name, declared.DefaultKind, sql.FormatExpression(declared.Default))
-		}
-	}
-	return nil
-}
-
-func hasEqualDefault(declared sql.ColumnDefinition, stored *schema.Column) bool {
-	return stored != nil && stored.DefaultKind == declared.DefaultKind && stored.Expression == sql.FormatExpression(declared.Default)
-}
-
-// checkDistributedCommand refuses a command on a Distributed name that would delete or hide data of its target.
-func checkDistributedCommand(command sql.AlterCommand, target *schema.Table) error {
-	switch command.Kind {
-	case sql.AddColumn, sql.CommentColumn, sql.ModifyComment:
-		return nil
-	default:
-		return ignoreIf(isRepeated(target, command), newDistributedError(string(command.Kind), target))
-	}
-}
-
-func newDistributedError(action string, target *schema.Table) error {
-	return errcode.New(errcode.NotImplemented, "%s is not supported on a Distributed table; to change the stored data, run it on %s",
-		action, GetName(target))
 }
