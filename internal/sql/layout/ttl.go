@@ -15,7 +15,7 @@ import (
 
 // compiledTTL is the TTL of a table as a Unix time in seconds. As in ClickHouse, a row for which it is 0 never expires.
 type compiledTTL struct {
-	// expressions holds the TTL as declared and with widened arithmetic, as Int64. A row expires when both have passed.
+	// expressions holds the TTL as declared, with widened arithmetic, and its overflow guards, as Int64. A row expires when all have passed.
 	expressions []sql.Expression
 	programs    []*expr.Program // Parallel to expressions.
 	columnIDs   []schema.ColumnID
@@ -43,8 +43,8 @@ func (l *Layout) compileTTL() error {
 	for _, input := range program.UsedInputs() {
 		l.ttl.fields = append(l.ttl.fields, l.fields[input])
 	}
-	for _, expression := range []sql.Expression{declared, l.widenArithmetic(declared)} {
-		expression = sql.NewCall("toInt64", castToSeconds(expression))
+	widened := l.widenArithmetic(declared)
+	for _, expression := range append(l.listOverflowGuards(widened), castToUnixTime(declared), castToUnixTime(widened)) {
 		program, err := expr.Compile(expression, l.ttl.fields, expr.Options{})
 		if err != nil {
 			return err
@@ -57,6 +57,30 @@ func (l *Layout) compileTTL() error {
 // castToSeconds converts a date or a time to DateTime64(0). zone is empty or the name of a time zone.
 func castToSeconds(value sql.Expression, zone ...sql.Expression) sql.Expression {
 	return sql.NewCall("toDateTime64", append([]sql.Expression{value, &sql.Literal{Value: uint64(0)}}, zone...)...)
+}
+
+func castToUnixTime(value sql.Expression) sql.Expression {
+	return sql.NewCall("toInt64", castToSeconds(value))
+}
+
+// listOverflowGuards covers the functions in e that have no wide result, such as toStartOfDay and CAST. Each guard is the
+// Unix time of an argument if a DateTime cannot hold it, and otherwise in the past.
+func (l *Layout) listOverflowGuards(e sql.Expression) (guards []sql.Expression) {
+	call, isCall := e.(*sql.Function)
+	if !isCall {
+		return nil
+	}
+	times := slices.DeleteFunc(slices.Clone(call.Arguments), func(argument sql.Expression) bool { return !l.inferType(argument).Kind.IsTemporal() })
+	if len(times) != 1 { // Among several, as in if and least, a late one need not be the result.
+		return nil
+	}
+	from, to := l.inferType(times[0]).Kind, l.inferType(call).Kind
+	if (to == column.KindDate || to == column.KindDateTime) && from != to && from != column.KindDateTime {
+		seconds := castToUnixTime(times[0])
+		isOutOfRange := sql.NewCall("greater", seconds, &sql.Literal{Value: uint64(math.MaxUint32)})
+		guards = append(guards, sql.NewCall("if", isOutOfRange, seconds, &sql.Literal{Value: int64(-1)}))
+	}
+	return append(guards, l.listOverflowGuards(times[0])...)
 }
 
 // widenArithmetic makes the additions and conversions in e compute with Date32 and DateTime64. A DateTime wraps in 2106
