@@ -82,6 +82,11 @@ func (d *delimitedDecoder) detectLineEnd(window []byte, isFinal bool) byte {
 func (d *delimitedDecoder) skipPreamble(window []byte, isFinal bool) (start int, err error) {
 	for range d.skippedLineCount {
 		length := bytes.IndexByte(window[start:], d.lineEnd) + 1
+		if skipped, err := d.scanLine(window, start); d.dialect == dialectCSV && err == nil { // A quoted field can hold line ends.
+			length = skipLineEnd(window, skipped.end) - start
+		} else if errors.Is(err, errIncomplete) && !isFinal {
+			return 0, err
+		}
 		if length == 0 && isFinal {
 			return len(window), nil
 		} else if length == 0 {
@@ -229,7 +234,7 @@ func (d *delimitedDecoder) setColumns(columns []*columnBuilder) {
 	d.skipsDelimiterLines = slices.ContainsFunc(d.builder.fields, func(field column.Field) bool {
 		return !field.Type.Nullable && !isTextKind(field.Type.Kind)
 	})
-	d.skipsEmptyLines = len(columns) > 1 || d.dialect == dialectCSV || !isTextKind(columns[0].baseType.Kind)
+	d.skipsEmptyLines = len(columns) > 1 || d.skipsDelimiterLines
 }
 
 // isTextKind reports whether the empty text can be a value of kind.

@@ -167,6 +167,18 @@ func (d *jsonDecoder) decodeDocumentStart(text []byte) (rest []byte, names []str
 	return rest, names, nil
 }
 
+// checkTrailingMeta consumes a "meta" that follows "data". It must list the columns in the order in which the rows were read.
+func (d *jsonDecoder) checkTrailingMeta(text []byte) ([]byte, error) {
+	var meta []struct{ Name string }
+	rest, err := d.unmarshalValue(text, &meta)
+	for position, description := range meta {
+		if index, _ := d.names.find([]byte(description.Name), position); index != position {
+			return nil, fmt.Errorf(`"meta" has column %.64q at position %d, unlike the insert, so it must precede "data"`, description.Name, position+1)
+		}
+	}
+	return rest, err
+}
+
 func (d *jsonDecoder) checkEnd() error {
 	if d.state != jsonAtTopLevel && d.state != jsonAfterResult {
 		return fmt.Errorf("%w: the array or the object that holds the rows is not closed", errIncomplete)
@@ -211,6 +223,9 @@ func (d *jsonDecoder) skipPunctuation(text []byte) (rest []byte, err error) {
 		}
 		if string(d.scratch) == "data" || string(d.scratch) == "exception" {
 			return nil, fmt.Errorf("the document has the member %q after its data", d.scratch)
+		}
+		if string(d.scratch) == "meta" && d.rowKind == jsonArrayRows && text[0] == '[' {
+			return d.checkTrailingMeta(text)
 		}
 		return d.skipValue(text, 0)
 	case d.state == jsonAfterResult:

@@ -64,6 +64,10 @@ var acceptedCases = []readCase{
 	{"CSVWithNames", logFields, "Message\na\nat|level\n", "?,?,'a';?,?,'at|level'"},
 	{"CSVWithNames", logFields, "Message,\nlevel,message\na,b\n", "'a',?,'b'"},
 	{"CSV", "a String, b String", "b,a\nx,y\n", "'y','x'"},
+	{"CSVWithNames", "a Nullable(UInt8)", "a\r\n1\r\n\r\n2\r\n", "1;?;2"},
+	{"CSV", "a String", "\nx\n\ny\n", "?;'x';?;'y'"},
+	{"CSV", "a UInt8", "1\n\n2\n", "1;2"},
+	{"JSONCompact", "a UInt8, b UInt8", `{"data":[[1,2]],"meta":[{"name":"a"},{"name":"b"}]}`, "1,2"},
 	{"CSV", "a String, b String", "B,A\nx,y\n", "'B','A';'x','y'"},
 	{"TSV", "a String, b String", "x\ry\tz\n", `'x\ry','z'`},
 	{"TSV", "a String, b String", "w\tx\ry\tz", `'w','x';'y','z'`},
@@ -109,6 +113,8 @@ var rejectedCases = []readCase{
 	{"CSV", sampleFields, "1,a,2106-02-07 06:28:16\n", "out of range"},
 	{"CSV", sampleFields, "1,a,1969-12-31 23:59:59\n", "out of range"},
 	{"CSV", sampleFields, "1,a,01/02/2024\n", "the order of day and month is ambiguous"},
+	{"JSONCompact", "a UInt8, b UInt8", `{"data":[[1,2]],"meta":[{"name":"b"},{"name":"a"}]}`, `must precede "data"`},
+	{"CSV", sampleFields, "1,a,202401311000\n", "the number is ambiguous"},
 	{"CSV", sampleFields, "1,a,45356.5\n", "the number is ambiguous"},
 	{"TSV", logFields, "a\tnever\tb\nc\t2027-01-08\tid, level, message\n", "row 1, column at"},
 	{"TSV", logFields, "a\nb\t2027-01-08\tc\nlevel, message\n", "row 1, column at"},
@@ -207,6 +213,17 @@ func TestRejectedInput(t *testing.T) {
 			if !checkRejected(t, fmt.Sprintf("%s, window %d, %q", c.format, windowSize, c.input), err, c.expected) {
 				break
 			}
+		}
+	}
+}
+
+func TestSkippedCSVLineCanHoldQuotedLineEnd(t *testing.T) {
+	const input = "\"two\nlines\",z\nx,y\n"
+	options := makeCaseOptions(t, "a String, b String")
+	options.SkipFirstCSVLines = 1
+	for _, windowSize := range listWindowSizes(input) {
+		if actual, err := describeRows("CSV", []byte(input), options, windowSize); actual != "'x','y'" || err != nil {
+			t.Fatalf("window %d: rows %s, error %v, expected only the second row", windowSize, actual, err)
 		}
 	}
 }

@@ -77,7 +77,7 @@ func TestEveryFormatReadsWhatItWrites(t *testing.T) {
 // generateMisleadingText returns column names and other text that has a meaning in some format, joined by a separator.
 func generateMisleadingText(random *rand.Rand, fields []column.Field) string {
 	separators := []string{",", ", ", ";", "\t", "|", "\n", "\r", "\r\n", " "}
-	tokens := []string{"", "", " ", `"`, "'", `\`, `\N`, "NULL", "sep=", "String", "UInt8", "Report", "1"}
+	tokens := []string{"", "", " ", `"`, "'", `\`, `\N`, "NULL", "sep=", "String", "UInt8", "Report", "1", byteOrderMark}
 	words := make([]string, 1+random.IntN(2)*random.IntN(len(fields)+1))
 	for index := range words {
 		name := fields[random.IntN(len(fields))].Name

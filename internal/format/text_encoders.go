@@ -20,13 +20,21 @@ func defineTSVEncoder(dialect dialect, header headerKind) func(WriterOptions) en
 	return func(options WriterOptions) encoder {
 		newFormatter := func(t *column.Type) textvalue.Formatter {
 			if dialect == dialectEscaped && (t.Kind.IsString() || t.Kind.IsEnum()) {
-				return textvalue.WrapNullable(t, `\N`, newStringFormatter(t, textvalue.AppendEscaped))
+				return textvalue.WrapNullable(t, `\N`, newStringFormatter(t, appendTSVString))
 			}
 			return options.TextStyle.NewFormatter(t)
 		}
 		layout := rowLayout{separator: "\t", closing: "\n"}
 		return &rowEncoder{layout: layout, newFormatter: newFormatter, header: header, hasTotals: true}
 	}
+}
+
+// appendTSVString also escapes a leading byte order mark, which a reader removes from the start of its input.
+func appendTSVString(buffer, value []byte) []byte {
+	if len(value) >= len(byteOrderMark) && string(value[:len(byteOrderMark)]) == byteOrderMark {
+		buffer, value = append(buffer, `\xEF\xBB\xBF`...), value[len(byteOrderMark):]
+	}
+	return textvalue.AppendEscaped(buffer, value)
 }
 
 // newStringFormatter returns a formatter that passes the text of a string or an enum to appendValue.

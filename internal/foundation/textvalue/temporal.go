@@ -140,6 +140,11 @@ func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, 
 	if options.Lenient && !options.NumberLiteral && digitCount < 9 && string(text) != "0" {
 		return timestamp{}, errors.New("the number is ambiguous: expected a date such as 2024-01-31 or a Unix time of at least 9 digits")
 	}
+	if options.Lenient && !options.NumberLiteral && len(text) == len("YYYYMMDDhhmm") && string(text[:2]) == "20" {
+		if _, isDate := parseCompactDate([]byte(string(text) + "00")); isDate {
+			return timestamp{}, errors.New("the number is ambiguous: it can be YYYYMMDDhhmm or milliseconds; write a time such as 2024-01-31 10:00")
+		}
+	}
 	return parseUnixTime(text, digitCount)
 }
 
