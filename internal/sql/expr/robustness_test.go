@@ -3,6 +3,7 @@ package expr
 import (
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,8 +43,8 @@ var sampleConstants = []string{
 	"INTERVAL 1 MONTH", "INTERVAL 1 SECOND", "INTERVAL i NANOSECOND", "(z -> z)", "((y, z) -> 1)", "map()", "toDate(1)", "[][1]",
 }
 
-// checkRobustness requires a result of the right length, or an error with a code.
-func checkRobustness(t *testing.T, fields []column.Field, block *column.Block, text string) {
+// checkRobustness requires a result of the right length, or an error with a code. It reports whether there was a result.
+func checkRobustness(t *testing.T, fields []column.Field, block *column.Block, text string) (hasResult bool) {
 	defer func() {
 		if failure := recover(); failure != nil {
 			t.Errorf("%s: panic: %v\n%s", text, failure, debug.Stack())
@@ -51,7 +52,7 @@ func checkRobustness(t *testing.T, fields []column.Field, block *column.Block, t
 	}()
 	expression, err := sql.ParseExpression(text)
 	if err != nil {
-		return
+		return false
 	}
 	if filter, err := CompileFilter(expression, fields, Options{}); err == nil {
 		filter.NewRangeAnalyzer().Analyze(make([]Range, len(fields)), 1)
@@ -66,7 +67,7 @@ func checkRobustness(t *testing.T, fields []column.Field, block *column.Block, t
 			if errcode.Is(err, errcode.StdException) {
 				t.Errorf("%s: error without a code: %v", text, err)
 			}
-			return
+			return false
 		}
 		if result.Len() != rows.RowCount {
 			t.Errorf("%s: %d rows, expected %d", text, result.Len(), rows.RowCount)
@@ -75,6 +76,7 @@ func checkRobustness(t *testing.T, fields []column.Field, block *column.Block, t
 			textvalue.NewFormatter(program.Type())(nil, result, row)
 		}
 	}
+	return true
 }
 
 func newSampleBlock(t testing.TB) ([]column.Field, *column.Block) {
@@ -91,7 +93,13 @@ func newSampleBlock(t testing.TB) ([]column.Field, *column.Block) {
 	return fields, block
 }
 
-// TestAnyArgumentsGiveResultOrError calls every function with arguments of every type, most of them wrong.
+// rareArgumentLists are valid for the functions whose signatures random arguments seldom match.
+var rareArgumentLists = []string{
+	"", "1, 2", "1, 2, 3", "'a', 'a'", "'a', 1", "'a', 'a', 'a'", "'2024-01-31'", "t, 1", "t, 'UTC'", "t, INTERVAL 1 SECOND", "'day', t", "'day', t, t",
+	"'day', 1, t", "1, 'String'", "a, 1", "a, a", "(z -> z), [1, 2]", "1, [1], [2], 3", "m, 'a'", "p, 1", "'a', ['a']", "'1.2.3.4'", "'1', 2",
+}
+
+// TestAnyArgumentsGiveResultOrError calls every function with arguments of every type, most of them wrong. Some call of each must succeed.
 func TestAnyArgumentsGiveResultOrError(t *testing.T) {
 	fields, block := newSampleBlock(t)
 	arguments := sampleConstants
@@ -100,12 +108,22 @@ func TestAnyArgumentsGiveResultOrError(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, info := range ListFunctions() {
-		for index := 0; index < 300 && info.AliasOf == ""; index++ {
+		if info.AliasOf != "" {
+			continue
+		}
+		checkCall := func(list string) bool {
+			return checkRobustness(t, fields, block, sql.Backquote(info.Name)+"("+list+")")
+		}
+		hasResult := slices.ContainsFunc(rareArgumentLists, checkCall)
+		for index := range 300 {
 			list := []string{arguments[index%len(arguments)]}
 			for range min(index/len(arguments), 1+random.IntN(3)) {
 				list = append(list, arguments[random.IntN(len(arguments))])
 			}
-			checkRobustness(t, fields, block, sql.Backquote(info.Name)+"("+strings.Join(list, ", ")+")")
+			hasResult = checkCall(strings.Join(list, ", ")) || hasResult
+		}
+		if !hasResult {
+			t.Errorf("no call of %s has a result; add valid arguments to rareArgumentLists", info.Name)
 		}
 	}
 }
