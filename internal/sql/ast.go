@@ -125,7 +125,7 @@ type TableName struct {
 	Name     string
 }
 
-// Select is a query. The outermost Select also holds the Settings of its UNION ALL branches.
+// Select is a query. Its Settings apply to its UNION ALL branches too, which have none of their own.
 type Select struct {
 	Options
 	With       []WithItem // Also visible in UnionAll and in subqueries.

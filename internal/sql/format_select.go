@@ -50,12 +50,12 @@ func (f *formatter) writeSelect(query *Select) {
 	}
 	f.writeClause("LIMIT", query.Limit)
 	f.writeClause("OFFSET", query.Offset)
-	f.writeIf(query.Settings != nil, " SETTINGS ")
-	writeList(f, query.Settings, ", ", func(setting Setting) { f.write(QuoteName(setting.Name), " = ", QuoteString(setting.Value)) })
 	for _, branch := range query.UnionAll {
 		f.write(" UNION ALL ")
 		f.writeSelect(branch)
 	}
+	f.writeIf(query.Settings != nil, " SETTINGS ")
+	writeList(f, query.Settings, ", ", func(setting Setting) { f.write(QuoteName(setting.Name), " = ", QuoteString(setting.Value)) })
 }
 
 func (f *formatter) writeWithItem(item WithItem) {

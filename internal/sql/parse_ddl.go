@@ -153,12 +153,12 @@ func (p *parser) parseColumnType() *column.Type {
 	name := p.parseTypeName()
 	if p.accept("NULL") {
 		name = "Nullable(" + name + ")"
-	} else {
-		p.accept("NOT NULL")
 	}
 	t, err := column.ParseType(name)
 	if err != nil {
 		p.failAt(start, errcode.Get(err), "%v", err)
+	} else if p.accept("NOT NULL") && t.Nullable {
+		p.failAt(start, errcode.SyntaxError, "Syntax error: NOT NULL contradicts the type %s", t)
 	}
 	return t
 }

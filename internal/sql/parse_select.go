@@ -12,7 +12,8 @@ func (p *parser) parseSelect() *Select {
 	return p.parseUnion(p.parseBranch())
 }
 
-// parseUnion parses the branches that follow first.
+// parseUnion parses the branches that follow first. As in ClickHouse, the settings of the last branch apply to all
+// branches, and those of another branch only to itself.
 func (p *parser) parseUnion(first *Select) *Select {
 	result := first
 	for p.accept("UNION") {
@@ -20,25 +21,35 @@ func (p *parser) parseUnion(first *Select) *Select {
 		if mode == "" {
 			p.failExpected("ALL or DISTINCT after UNION")
 		}
+		if result.Settings != nil {
+			result = p.nestSelect(result)
+		}
 		branch := p.parseBranch()
-		result.Settings = append(result.Settings, branch.Settings...)
-		branch.Settings = nil
-		if branch.UnionAll != nil {
+		if !p.token.is("UNION") {
+			result.Settings, branch.Settings = branch.Settings, nil
+		}
+		if branch.UnionAll != nil || branch.Settings != nil {
 			branch = selectAllFrom(branch)
 			p.addLevel()
 		}
 		result.UnionAll = append(result.UnionAll, branch)
 		if mode == "DISTINCT" {
 			inner := result
-			result = selectAllFrom(inner)
+			result = p.nestSelect(inner)
 			result.Distinct = true
-			result.With, inner.With = inner.With, nil
 			result.Settings, inner.Settings = inner.Settings, nil
-			p.addLevel()
 		}
 	}
 	p.refuse("", "INTERSECT", "EXCEPT")
 	return result
+}
+
+// nestSelect returns SELECT * FROM (inner) with the WITH clause of inner, which later branches see too.
+func (p *parser) nestSelect(inner *Select) *Select {
+	outer := selectAllFrom(inner)
+	outer.With, inner.With = inner.With, nil
+	p.addLevel()
+	return outer
 }
 
 func selectAllFrom(source *Select) *Select {

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"regexp"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -112,6 +113,9 @@ func (p *parser) parseInsert() *Insert {
 			p.failExpected("a format name")
 		}
 		insert.Format, insert.DataOffset = p.token.text, findData(p.text, p.token.end)
+		if isSettingsClause(p.text[p.token.end:], insert.Format) {
+			p.fail(errcode.SyntaxError, "Syntax error: SETTINGS must precede FORMAT in an INSERT, because data follows the format name")
+		}
 	case p.isAtSelect() || p.token.is("("):
 		insert.Select = p.parseSelect()
 		insert.Settings = append(insert.Settings, insert.Select.Settings...)
@@ -126,15 +130,29 @@ func (p *parser) parseInsert() *Insert {
 	return insert
 }
 
+var settingsClausePattern = regexp.MustCompile(`^\s+(?i:SETTINGS)\s+\w+\s*=`)
+
+// isSettingsClause reports whether the text after a format name is a SETTINGS clause, which a reader would skip as a title.
+// On a later line, that text can be a row, unless the format starts with a header.
+func isSettingsClause(text, formatName string) bool {
+	clause := strings.TrimLeft(settingsClausePattern.FindString(text), " \t")
+	return clause != "" && (clause[0] > ' ' || strings.Contains(strings.ToLower(formatName), "withnames"))
+}
+
 // findData returns the offset of the data that follows the statement text[:end]. Like ClickHouse, it skips blanks
 // and then one line break, because the data can itself start with white space.
 func findData(text string, end int) int {
-	offset := skipWhile(text, end, func(c byte) bool { return c == ' ' || c == '\t' || c == '\f' })
-	rest := strings.TrimPrefix(strings.TrimPrefix(text[offset:], "\r"), "\n")
-	if offset == end && strings.HasPrefix(rest, ";") && len(rest) == len(text)-end && strings.TrimSpace(rest) == ";" {
-		return len(text)
+	const blanks = " \t\f"
+	rest := strings.TrimLeft(text[end:], blanks)
+	if tail, hasSemicolon := strings.CutPrefix(rest, ";"); hasSemicolon { // At the end of the line, it ends the statement.
+		switch tail := strings.TrimLeft(tail, blanks); {
+		case strings.TrimSpace(tail) == "":
+			return len(text)
+		case tail[0] == '\r' || tail[0] == '\n':
+			rest = tail
+		}
 	}
-	return len(text) - len(rest)
+	return len(text) - len(strings.TrimPrefix(strings.TrimPrefix(rest, "\r"), "\n"))
 }
 
 func (p *parser) parseTruncate() *Truncate {
@@ -177,7 +195,12 @@ func (p *parser) parsePartition() Partition {
 		}
 		return Partition{ID: p.parseString()}
 	}
-	return Partition{Value: p.parseExpression()}
+	first := p.token
+	value := p.parseExpression()
+	if call, isCall := value.(*Function); isCall && first.kind == tokenNumber && (call.Name == "minus" || call.Name == "divide") {
+		p.failAt(first.start, errcode.SyntaxError, "Syntax error: the partition is an arithmetic expression; write a date in quotes")
+	}
+	return Partition{Value: value}
 }
 
 func (p *parser) parseSystem() *System {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql/settings"
 )
 
 // Limits on a statement.
@@ -352,15 +353,20 @@ func (p *parser) parseSettings() []Setting {
 	return parseList(p, func() Setting {
 		name := p.parseName("a setting name")
 		p.expect("=")
-		return Setting{Name: name, Value: p.parseSettingValue()}
+		return Setting{Name: name, Value: p.parseSettingValue(name)}
 	})
 }
 
-func (p *parser) parseSettingValue() string {
+func (p *parser) parseSettingValue(name string) string {
 	start := p.token.start
 	switch {
 	case p.token.is("{"):
 		return FormatSettingMap(p.parseSettingMap())
+	case p.accept("DEFAULT"):
+		if value, isKnown := settings.GetDefaultValue(name); isKnown {
+			return value
+		}
+	case p.token.is("NULL"):
 	case p.accept("-"):
 		if p.token.kind == tokenNumber {
 			return "-" + p.advance().text

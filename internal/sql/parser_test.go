@@ -109,7 +109,8 @@ var selectCases = [][2]string{
 	{"SELECT 1 FROM a, b GLOBAL ANY LEFT OUTER JOIN c USING x, y JOIN (SELECT 1) d ON p = q ANTI JOIN e USING (x)",
 		"SELECT 1 FROM a CROSS JOIN b LEFT ANY JOIN c USING (x, y) INNER JOIN (SELECT 1) AS d ON p = q LEFT ANTI JOIN e USING (x)"},
 	{"SELECT x FROM t LEFT ARRAY JOIN a AS x, b ARRAY JOIN c", ""},
-	{"(SELECT 1 LIMIT 1) UNION ALL SELECT 2 SETTINGS max_threads = 1", "SELECT 1 LIMIT 1 SETTINGS max_threads = '1' UNION ALL SELECT 2"},
+	{"(SELECT 1 LIMIT 1) UNION ALL SELECT 2 SETTINGS max_threads = 1", "SELECT 1 LIMIT 1 UNION ALL SELECT 2 SETTINGS max_threads = '1'"},
+	{"SELECT 1 SETTINGS insert_deduplication_token = DEFAULT", "SELECT 1 SETTINGS insert_deduplication_token = ''"},
 	{"SELECT 1 UNION DISTINCT SELECT 2 UNION ALL SELECT 3", "SELECT DISTINCT * FROM (SELECT 1 UNION ALL SELECT 2) UNION ALL SELECT 3"},
 	{"SELECT a IN ((SELECT 1) UNION ALL (SELECT 2)), a = ANY (SELECT 1), exists(SELECT 1)",
 		"SELECT a IN (SELECT 1 UNION ALL SELECT 2), a IN (SELECT 1), exists((SELECT 1))"},
@@ -212,6 +213,9 @@ func TestInsertStopsAtData(t *testing.T) {
 		{"INSERT INTO t FORMAT Native\n", "\x01\xff'unclosed", "Native"},
 		{"INSERT INTO t FORMAT CSV \r\n", "\n/* data", "CSV"},
 		{"INSERT INTO t FORMAT TSV\n", "\tsecond column", "TSV"},
+		{"INSERT INTO t FORMAT TSV ;\n", "first row", "TSV"},
+		{"INSERT INTO t FORMAT CSV ", ";second column", "CSV"},
+		{"INSERT INTO t FORMAT TSV\n", "SETTINGS a = 1", "TSV"},
 		{"INSERT INTO t FORMAT JSONEachRow ", `{"a": 1}`, "JSONEachRow"},
 		{"INSERT INTO TABLE t (a, `b`) SETTINGS insert_deduplication_token = 'x' VALUES", "(1, 2)", "Values"},
 		{"INSERT INTO t VALUES ", strings.Repeat("(1),", MaximumLength), "Values"},
@@ -267,6 +271,18 @@ func checkError(t *testing.T, text string, code errcode.Code, expected string) {
 func TestErrorsNameTheConstruct(t *testing.T) {
 	for _, testCase := range errorCases {
 		checkError(t, testCase.text, testCase.code, testCase.expected)
+	}
+}
+
+func TestClausesThatWouldBeMisreadAreRefused(t *testing.T) {
+	for text, expected := range map[string]string{
+		"INSERT INTO t FORMAT CSV SETTINGS insert_deduplication_token = 'a'\na,b":         "SETTINGS must precede FORMAT",
+		"INSERT INTO t FORMAT CSVWithNames\nsettings insert_deduplication_token='a'\na,b": "SETTINGS must precede FORMAT",
+		"ALTER TABLE t DROP PARTITION 2024-01-01":                                         "write a date in quotes",
+		"ALTER TABLE t ADD COLUMN a Nullable(UInt8) NOT NULL":                             "NOT NULL contradicts",
+		"SET insert_deduplication_token = NULL":                                           "the value of a setting",
+	} {
+		checkError(t, text, errcode.SyntaxError, expected)
 	}
 }
 

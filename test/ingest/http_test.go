@@ -225,8 +225,10 @@ func checkErrorAfterOutput(t *testing.T, node *clustertest.Node) {
 		!bytes.HasPrefix(result.Body, []byte("0\t0\n1\t0\n")) || !bytes.HasSuffix(result.Body, []byte("\t0\n")) {
 		t.Errorf("%d bytes and error %v, expected whole rows and an exception trailer", len(result.Body), err)
 	}
-	request.Settings = map[string]string{"wait_end_of_query": "1"}
-	if result, err = node.Execute(t, request); !errcode.Is(err, errcode.IllegalDivision) || len(result.Body) > 0 {
-		t.Errorf("with wait_end_of_query: %d bytes and error %v, expected only the error", len(result.Body), err)
+	for name, value := range map[string]string{"wait_end_of_query": "1", "http_response_buffer_size": "20000000", "buffer_size": "20000000"} {
+		request.Settings = map[string]string{name: value}
+		if result, err := node.Execute(t, request); !errcode.Is(err, errcode.IllegalDivision) || len(result.Body) > 0 {
+			t.Errorf("with %s: %d bytes and error %v, expected only the error", name, len(result.Body), err)
+		}
 	}
 }

@@ -122,7 +122,7 @@ func testModifyTTL(t *testing.T, cluster *clustertest.Cluster) {
 	node := cluster.Nodes[1]
 	createEvents(t, node, "expiring")
 	node.Query(t, "INSERT INTO ads.expiring (event_time, event_id) VALUES (now() - INTERVAL 130 DAY, 1), (now() - INTERVAL 110 DAY, 2)")
-	node.Query(t, "ALTER TABLE ads.expiring ON CLUSTER main MODIFY TTL event_time + INTERVAL 120 DAY SETTINGS materialize_ttl_after_modify = 0")
+	node.Query(t, "ALTER TABLE ads.expiring ON CLUSTER main MODIFY TTL event_time + INTERVAL 120 DAY SETTINGS materialize_ttl_after_modify = 1")
 	node.WaitForResult(t, "SELECT event_id FROM ads.expiring", "2")
 }
 

@@ -61,7 +61,24 @@ func (e *Engine) authorize(session *Session, statement sql.Statement) (*executio
 		return nil, errcode.New(errcode.Readonly, "cannot run %s with readonly = %d; over HTTP, a GET request is read-only",
 			action, statementSettings.Readonly)
 	}
+	if err := checkStatementSize(statement, session.QueryText, statementSettings.MaxQueryBytes); err != nil {
+		return nil, err
+	}
 	return &execution{Engine: e, session: session, settings: statementSettings}, nil
+}
+
+func checkStatementSize(statement sql.Statement, text string, limitBytes uint64) error {
+	sizeBytes := len(text)
+	switch node := statement.(type) {
+	case *sql.Set: // A session must be able to raise its limit again.
+		return nil
+	case *sql.Insert:
+		sizeBytes = node.DataOffset
+	}
+	if limitBytes != 0 && uint64(sizeBytes) > limitBytes {
+		return errcode.New(errcode.SyntaxError, "the statement has %d bytes, more than max_query_size = %d", sizeBytes, limitBytes)
+	}
+	return nil
 }
 
 // getRequiredRole returns the least role that may run statement, and the name of the statement for errors.

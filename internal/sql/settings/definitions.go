@@ -33,6 +33,8 @@ var implementedDefinitions = map[string]definition{
 		"0 is insert_deduplicate = 0 for an insert with async_insert = 1."),
 	"insert_shard_id": define(newIntType(math.MaxInt32), "0", func(s *Settings) *int { return &s.InsertShardID },
 		"The shard of an insert, from 1. 0 routes by block ID. Every retry must name the same shard."),
+	"max_partitions_per_insert_block": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.MaxPartitionsPerInsert },
+		"An insert with rows of more partitions fails. 0 means the limit of the server, which no value raises."),
 	"priority": define(newIntType(math.MaxInt32), "0", func(s *Settings) *int { return &s.Priority },
 		"0 means none. Among other values, lower is more urgent."),
 
@@ -67,6 +69,8 @@ var implementedDefinitions = map[string]definition{
 		func(s *Settings) *string { return &s.AdditionalTableFilters }, "A condition for each read of a table, as in {'events': 'cost > 0'}."),
 	"readonly": defineReadonly(),
 
+	"max_query_size": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.MaxQueryBytes },
+		"A statement of more bytes, without insert data, fails. 0 means the limit of the server, which no value raises."),
 	"describe_include_subcolumns": define(boolType, "0", func(s *Settings) *bool { return &s.DescribeIncludeSubcolumns },
 		"1 adds the column is_subcolumn to DESCRIBE."),
 	"check_query_single_value_result": define(boolType, "0", func(s *Settings) *bool { return &s.CheckQuerySingleValueResult },
@@ -106,6 +110,8 @@ var implementedDefinitions = map[string]definition{
 
 	"wait_end_of_query": define(boolType, "0", func(s *Settings) *bool { return &s.WaitEndOfQuery },
 		"1 buffers an HTTP response, so that its status reports a late error."),
+	"http_response_buffer_size": define(uint64Type, "0", func(s *Settings) *uint64 { return &s.HTTPResponseBufferBytes },
+		"The bytes of an HTTP response that are buffered, from 1 MiB to 64 MiB."),
 	"send_progress_in_http_headers": define(boolType, "0", func(s *Settings) *bool { return &s.SendProgressInHTTPHeaders },
 		"1 sends the header X-ClickHouse-Progress while a statement runs."),
 	"http_headers_progress_interval_ms": define(newIntType(math.MaxInt32), "100",

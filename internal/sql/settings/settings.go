@@ -31,6 +31,7 @@ type Settings struct {
 	DeduplicateInsertSelect  string
 	AsyncInsert              bool
 	AsyncInsertDeduplicate   bool
+	MaxPartitionsPerInsert   uint64
 	InsertShardID            int // From 1. 0 routes by block ID.
 	Priority                 int // 0 means none. Among other values, lower is more urgent.
 
@@ -52,6 +53,7 @@ type Settings struct {
 	Readonly                    int    // 1 and 2 allow only reads. A session cannot lower it.
 
 	// Other statements.
+	MaxQueryBytes               uint64
 	DescribeIncludeSubcolumns   bool
 	CheckQuerySingleValueResult bool
 	DistributedDDLTaskTimeout   time.Duration // The wait for DDL to be final in every shard.
@@ -74,6 +76,7 @@ type Settings struct {
 
 	// Transport.
 	WaitEndOfQuery                   bool
+	HTTPResponseBufferBytes          uint64
 	SendProgressInHTTPHeaders        bool
 	HTTPProgressIntervalMilliseconds int
 	InteractiveDelayMicroseconds     int
@@ -97,6 +100,12 @@ var defaults = func() Settings {
 func IsKnown(name string) bool {
 	_, ok := definitions[name]
 	return ok
+}
+
+// GetDefaultValue returns the default of the setting name as text, and false if there is no such setting.
+func GetDefaultValue(name string) (string, bool) {
+	definition, ok := definitions[name]
+	return definition.defaultValue, ok
 }
 
 // Set assigns the setting name from text, as in a URL parameter or a SETTINGS clause.

@@ -36,6 +36,8 @@ func TestSetRefusesValues(t *testing.T) {
 		{"max_execution_time", "nan", errcode.BadArguments},
 		{"read_scope", "shard", errcode.BadArguments},
 		{"additional_result_filter", "a = 1", errcode.NotImplemented},
+		{"materialize_ttl_after_modify", "0", errcode.NotImplemented},
+		{"insert_quorum", "3", errcode.NotImplemented},
 		{"readonly", "0", errcode.Readonly},
 	} {
 		original := Default()

@@ -25,6 +25,8 @@ type Options struct {
 	Deduplicate   bool // The settings let the table identify an insert without a Token by its content.
 	ShardID       int  // From 1. 0 routes by block ID.
 	Priority      int  // 0 is the most urgent.
+	// MaxPartitionCount, unless it is 0, lowers the limit on the partitions of the rows.
+	MaxPartitionCount uint64
 	// IsUnordered says that a retry can have the rows in another order. No batch may then omit a value.
 	IsUnordered bool
 	// ResolveAgain resolves the statement's table name in a confirmed catalog, after cause has suggested that it has changed.

@@ -204,6 +204,9 @@ func (i *Insert) bufferBlock(block *column.Block, batch *format.Batch) error {
 	for _, partition := range partitions {
 		index, found := slices.BinarySearchFunc(i.partitions, partition.ID, comparePartitionID)
 		if !found {
+			if limit := i.options.MaxPartitionCount; limit != 0 && uint64(len(i.partitions)) == limit {
+				return errcode.New(errcode.BadArguments, "the insert has rows of more than max_partitions_per_insert_block = %d partitions", limit)
+			}
 			if len(i.partitions) == maxPartitionCount {
 				return errcode.New(errcode.BadArguments, "the insert has rows of more than %d partitions; split it by partition", maxPartitionCount)
 			}

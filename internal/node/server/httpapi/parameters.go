@@ -78,7 +78,9 @@ func (p *parameters) set(name, value string) (err error) {
 	case "client_protocol_version":
 		p.protocolRevision, err = strconv.Atoi(value)
 	case "user", "password": // The authenticator reads them.
-	case "quota_key", "buffer_size", "stacktrace": // They cannot change a result.
+	case "buffer_size":
+		p.settings["http_response_buffer_size"] = value
+	case "quota_key", "stacktrace": // They cannot change a result.
 	default:
 		if parameterName, ok := strings.CutPrefix(name, "param_"); ok {
 			p.values[parameterName] = value

@@ -17,7 +17,7 @@ import (
 const (
 	// bufferBytes is the output that is held back, so that an error can still set the status.
 	bufferBytes = 1 << 20
-	// waitBufferBytes replaces it with wait_end_of_query=1.
+	// waitBufferBytes replaces it with wait_end_of_query=1, and bounds http_response_buffer_size.
 	waitBufferBytes   = 64 << 20
 	retryAfterSeconds = "1"
 )

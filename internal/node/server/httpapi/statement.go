@@ -185,6 +185,7 @@ func (x *statement) changeSession(parsed sql.Statement) error {
 
 func (x *statement) execute(parsed sql.Statement) error {
 	start := time.Now()
+	x.response.bufferLimit = int(min(max(x.settings.HTTPResponseBufferBytes, bufferBytes), waitBufferBytes))
 	if x.settings.WaitEndOfQuery {
 		x.response.bufferLimit = waitBufferBytes
 	}

@@ -218,15 +218,29 @@ func (a *analyzer) analyzeSubquery(query *sql.Select, outer *withScope) (relatio
 			return relation{}, err
 		}
 	}
-	if scope.settings.GetStaleReads() != outer.settings.GetStaleReads() {
-		return relation{}, errcode.New(errcode.NotImplemented,
-			"settings select_sequential_consistency and fallback_to_stale_replicas_for_distributed_queries are not supported in a subquery")
+	if name := findChangedStatementSetting(&outer.settings, &scope.settings); name != "" {
+		return relation{}, errcode.New(errcode.NotImplemented, "setting %s is not supported in a subquery; set it for the whole statement", name)
 	}
 	result, err := a.analyzeUnion(query, scope)
 	if err == nil {
 		result.applyLimitSettings(scope.settings)
 	}
 	return result, err
+}
+
+// findChangedStatementSetting names a setting that differs in inner, although all reads of a statement share one value of it.
+func findChangedStatementSetting(outer, inner *settings.Settings) string {
+	switch {
+	case inner.GetStaleReads() != outer.GetStaleReads():
+		return "select_sequential_consistency or fallback_to_stale_replicas_for_distributed_queries"
+	case inner.ReadScope != outer.ReadScope:
+		return "read_scope"
+	case inner.SkipUnavailableShards != outer.SkipUnavailableShards:
+		return "skip_unavailable_shards"
+	case inner.MaxRowsToRead != outer.MaxRowsToRead:
+		return "max_rows_to_read"
+	}
+	return ""
 }
 
 func (a *analyzer) analyzeUnion(query *sql.Select, outer *withScope) (relation, error) {
