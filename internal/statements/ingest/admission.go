@@ -253,7 +253,8 @@ func (a *Admission) updateMemory() error {
 	if isGrowing && totalBytes > 2*a.lane.memory.capacity {
 		if usedBytes-a.bufferedBytes > 2*a.lane.memory.capacity {
 			return errcode.New(errcode.IncorrectData,
-				"one block of the data needs more than %d MiB to decode; split it, or raise limits.memory_mib", 2*a.lane.memory.capacity>>20)
+				"one block or Parquet file has more than %d MiB, or needs more than %d MiB to decode; split it, or raise limits.memory_mib",
+				a.lane.memory.capacity>>20, 2*a.lane.memory.capacity>>20)
 		}
 		return refuseForOverload("inserts in progress hold more than %d MiB", 2*a.lane.memory.capacity>>20)
 	}
