@@ -200,22 +200,3 @@ func decodeEscape(text string) (string, int) {
 	}
 	return text[:2], 2
 }
-
-// SplitStatements splits a script at its semicolons and omits empty statements. rest is the text after the
-// last semicolon, or empty if that holds only white space and comments.
-func SplitStatements(script string) (statements []string, rest string) {
-	start := -1
-	for current := scanToken(script, token{}); current.kind != tokenEnd; current = scanToken(script, current) {
-		switch {
-		case current.is(";") && start >= 0:
-			statements = append(statements, script[start:current.start])
-			start = -1
-		case !current.is(";") && start < 0:
-			start = current.start
-		}
-	}
-	if start >= 0 {
-		rest = script[start:]
-	}
-	return statements, rest
-}

@@ -77,3 +77,23 @@ func TestFileRepeatsItsTokenOnlyWithDeduplication(t *testing.T) {
 		}
 	}
 }
+
+func TestSemicolonInInlineDataEndsNoStatement(t *testing.T) {
+	queries := make(chan string, 10)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		queries <- r.URL.Query().Get("query") + string(body)
+	}))
+	defer server.Close()
+	shell := New(Options{Client: client.New(client.Options{Address: server.URL}), Output: io.Discard})
+	const insert = "INSERT INTO t FORMAT TSV\n1\ta; DROP TABLE t;\n2\tO'Brien\n"
+	if err := shell.RunScript(t.Context(), insert); err == nil || len(queries) > 0 {
+		t.Fatalf("unterminated data: %d requests and error %v, expected a refusal", len(queries), err)
+	}
+	if err := shell.RunScript(t.Context(), insert+";\nSELECT 1 FORMAT TSV; SELECT 2"); err != nil || len(queries) != 3 {
+		t.Fatalf("%d requests and error %v, expected 3 and none", len(queries), err)
+	}
+	if actual := <-queries; actual != insert {
+		t.Errorf("first statement %q, expected %q", actual, insert)
+	}
+}

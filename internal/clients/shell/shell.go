@@ -53,6 +53,10 @@ var infilePattern = regexp.MustCompile(`(?is)^(?:\s|--[^\n]*\n)*INSERT\s+INTO\s+
 // RunScript runs the statements of script, which semicolons separate. It stops at the first error.
 func (s *Shell) RunScript(ctx context.Context, script string) error {
 	statements, rest := sql.SplitStatements(strings.TrimPrefix(script, "\ufeff"))
+	if sql.HasAmbiguousData(rest, s.options.Parameters) {
+		return fmt.Errorf("statement %d: a semicolon in inline CSV or TSV data is ambiguous; end the data with a line that has only a semicolon",
+			len(statements)+1)
+	}
 	if rest != "" {
 		statements = append(statements, rest)
 	}
