@@ -287,7 +287,11 @@ func ColumnName(e Expression) string {
 func (f *formatter) writeColumnName(e Expression) {
 	switch node := e.(type) {
 	case *Literal:
-		f.write(formatValue(node.Value))
+		if text, ok := node.Value.(string); ok { // A name keeps bytes that are not UTF-8.
+			f.write("'", stringEscaper.Replace(text), "'")
+		} else {
+			f.write(formatValue(node.Value))
+		}
 	case *Identifier:
 		f.write(strings.Join(node.Parts, "."))
 	case *Alias:

@@ -23,17 +23,26 @@ var undefinedCalls = regexp.MustCompile(strings.Join([]string{
 	// ClickHouse rounds the last second of 1969 up.
 	`^(monthName|dateTrunc|.*[cC](ast|AST)\w*)\(.*'1969-12-31 23:59:59.5`,
 	// Malformed text, text that is out of range, and a date without a year.
-	`^(to[A-Z]|parseDate|IPv4StringToNum|tryBase64|.*[cC](ast|AST)).*'([-+.e]?|-0|1e400| 1|1 |-?1[.,]\d*|\d+\.\d+\.[\d./]+|\d{14}|Y Q==|.* 7:05 PM.+)'`,
+	`^(to[A-Z]|DATE|add|subtract|plus|minus|parseDate|IPv4StringToNum|tryBase64|.*[cC](ast|AST)).*'([-+.e]?|-0|1e400| 1|1 |-?1[.,]\d*|\d+\.\d+\.[\d./]+|\d{14}|Y Q==|.* 7:05 PM.+)'`,
 	// Searches with NULL, or with a value of another type.
 	`^(has|hasAny|hasAll|indexOf|countEqual|mapContains\w+|transform)\(.*(NULL|nullIf|Enum|toDate.*toDate)`,
 	`^(assumeNotNull|isIPAddressInRange)\(.*(nullIf|toNullable)`,
 	`^(in|notIn)\(.*, materialize`,
 	`^greatest\(.*(\[[^\]]*(nan|NULL)|\((nan|NULL),|AS Nullable)`,
 	`^arrayCompact\(.*-0\.0`,
-	// Other result types for unusual pairs of types.
+	`^is(Not)?DistinctFrom\(.*\[NULL`,
+	`^multiSearchAny\([^']*'',`,
+	// A pattern on bytes that are not UTF-8.
+	`^(\w*[rR]egexp\w*|extract\w*|match|\w*[lL]ike|positionCaseInsensitiveUTF8)\(.*\\x`,
+	// The digits of a float beyond its precision.
+	`^toDecimal128\(.*(1e19|20\))`,
+	// Other result types for unusual arguments.
+	`^(to|parse)DateTime64\w+\(.*, (materialize\()?(to\w+\()?(0|false)\b`,
+	`^array\w+\(.*->.*\[\]`,
 	`^(greatest|least)\(.*(Decimal.*\d{10}|\d{10}.*Decimal)`,
 	`^arrayPushFront\(.*(true|false)`,
-	`^accurateCast.*'IPv4'`,
+	// An accurate cast of a number to an address, or of a fraction to a date.
+	`^accurateCast.*('IPv4'|\.\d+\)*, '.*Date)`,
 }, "|"))
 
 // mutateArguments returns a copy of arguments with one of them replaced, or else new arguments.

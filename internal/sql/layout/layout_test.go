@@ -123,3 +123,14 @@ func BenchmarkCompleteAndSplit(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount), "ns/row")
 }
+
+// Stored tables have such defaults, although ClickHouse's toDateTime refuses the text.
+func TestDefaultAcceptsShortUnixTime(t *testing.T) {
+	table := &schema.Table{Columns: []schema.Column{
+		{ID: 1, Name: "time", Type: column.DateTime, DefaultKind: schema.Default, Expression: "toDateTime('404')"},
+	}}
+	values, err := mustCompile(t, table).ComputeDefault(1, nil, 1)
+	if err != nil || !cmp.Equal(values, column.Vector(column.NewFixed[uint32](404))) {
+		t.Errorf("values %v, error %v; expected 404", values, err)
+	}
+}

@@ -76,3 +76,17 @@ func TestScanRetainsOnlyPartitionsThatItCanStillRead(t *testing.T) {
 		t.Fatalf("events %q, expected %q", events, expected)
 	}
 }
+
+// A new version can change the value of a function in a key, so a partition ID says nothing about that expression.
+func TestPruningIgnoresStoredValuesOfKeyExpression(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.createTable("CREATE TABLE rehashed ENGINE = MergeTree PARTITION BY n % 4 ORDER BY (n) AS SELECT number AS n FROM numbers(100)")
+	c.tables["rehashed"].PartitionBy = []string{"cityHash64(n, [n]) % 4"}
+	const query = "SELECT sum(n) FROM %s WHERE cityHash64(n, [n]) %% 4 = 1"
+	expected, _, err := c.nodes["s1r1"].runFormatted(fmt.Sprintf(query, "(SELECT number AS n FROM numbers(100))"), "TSV")
+	require.NoError(t, err)
+	if actual, _, err := c.nodes["s1r1"].runFormatted(fmt.Sprintf(query, "rehashed"), "TSV"); actual != expected || err != nil {
+		t.Errorf("sum %q, error %v; expected %q", actual, err, expected)
+	}
+}

@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -109,6 +110,12 @@ func (b *binder) bindScalarSubquery(query *sql.Select) (bound, error) {
 		t, value = column.TupleOf(), &column.Tuple{Fields: data.Block.Vectors}
 		for _, field := range data.Fields {
 			t.Elements = append(t.Elements, field.Type)
+			if sql.QuoteName(field.Name) == field.Name && !slices.Contains(t.FieldNames, field.Name) {
+				t.FieldNames = append(t.FieldNames, field.Name)
+			}
+		}
+		if len(t.FieldNames) < len(t.Elements) {
+			t.FieldNames = nil
 		}
 	}
 	if !t.Nullable && !t.LowCardinality && len(t.Elements) == 0 {
