@@ -134,7 +134,7 @@ func bindRegexpReplace(limit int) binder {
 			copied := 0
 			for match := range expression.findAll(value, limit) {
 				buffer, copied = append(buffer, value[copied:match[0]]...), match[1]
-				for index := 0; index < len(parts); index++ {
+				for index := range parts {
 					if buffer = append(buffer, parts[index].text...); parts[index].group >= 0 {
 						buffer = append(buffer, getGroup(value, match, parts[index].group)...)
 					}

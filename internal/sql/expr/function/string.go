@@ -160,7 +160,7 @@ func (b *Builder) concatenate(parts []*Node) *Node {
 	return b.apply(column.String, buildStrings(func(operands []column.Vector) rowAppender {
 		readers := column.MapSlice(operands, readStrings)
 		return func(buffer []byte, row int) []byte {
-			for index := 0; index < len(readers); index++ {
+			for index := range readers {
 				buffer = append(buffer, readers[index].get(row)...)
 			}
 			return buffer
