@@ -4,44 +4,53 @@ import (
 	"errors"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
 
 var errCatalogUnavailable = errors.New("the catalog is unavailable")
 
-// catalog is a catalog whose voters are outside the simulation. It loses nothing, but can be unavailable, and each
-// node's copy of it lags.
+// catalog is the cluster's catalog. Without profile.hasVoters, its voters are outside the simulation. It then loses
+// nothing, but can be unavailable, and each node's copy of it lags.
 type catalog struct {
-	committed *catalogVersion
+	committed *catalogVersion                    // The newest, on the branch with the highest generation.
+	versions  map[consensus.Head]*catalogVersion // All that were proposed.
+	loss      catalogLoss
 	downUntil time.Duration
+	topology  *topology.Topology
+	witness   registryServer
 }
 
 func (n *node) canReachCatalog() bool { return n.now >= max(n.catalog.downUntil, n.catalogDownUntil) }
 
-// commitCatalogChange commits the result of plan, unless that is nil or the catalog is unavailable.
-func (n *node) commitCatalogChange(description string, plan func(*catalogVersion) *catalogVersion) {
-	if !n.canReachCatalog() {
-		return
+// commitCatalogChange tries once to commit the result of plan, unless that is nil.
+func (n *node) commitCatalogChange(plan func(*catalogVersion) *catalogVersion) {
+	if n.profile.hasVoters {
+		n.newCatalogTask().commit(plan)
+	} else if next := plan(n.catalog.committed); next != nil && n.canReachCatalog() {
+		n.createProposal(next, 0, nil)
+		n.observeCommitted(next)
+		n.notifyNodes()
 	}
-	next := plan(n.catalog.committed)
-	if next == nil {
-		return
-	}
-	n.world.log("catalog entry %d, table version %d: %s", next.index, next.version, description)
-	n.catalog.committed = next
-	for _, g := range n.groups {
-		for _, other := range g.nodes {
-			if !n.hasFaults || n.chance(0.7) {
-				other.fetchCatalog()
-			}
+}
+
+func (n *node) notifyNodes() {
+	for _, other := range n.listNodes() {
+		if !n.hasFaults || n.chance(0.7) {
+			other.fetchCatalog(n)
 		}
 	}
 }
 
-func (n *node) fetchCatalog() {
-	if committed := n.catalog.committed; n.canReachCatalog() && committed != n.disk.catalog {
-		n.postStep(catalogStep, n.process, n.getLatency(), func() { n.installCatalog(committed) })
+func (n *node) fetchCatalog(source *node) {
+	fetched := n.catalog.committed
+	if n.profile.hasVoters {
+		fetched = source.disk.catalog
+	}
+	if n.canReachCatalog() && fetched != nil && fetched != n.disk.catalog && (!n.profile.hasVoters || source.isRunning()) {
+		n.postStep(catalogStep, n.process, n.getLatency(), func() { n.installCatalog(fetched) })
 	}
 }
 
@@ -52,31 +61,73 @@ func (n *node) followCatalog() {
 		n.confirmTable(func(*manifest.Table, error) { n.isConfirming = false })
 	}
 	if n.chance(0.2) {
-		n.fetchCatalog()
+		n.fetchCatalog(n.pickNode())
+	}
+	if n.profile.hasVoters && !n.isMaintaining && !n.isIdle && (n.chance(maintenanceChance) || !n.isAcceptorVerified && n.chance(0.3)) {
+		n.isMaintaining = true
+		n.newCatalogTask().maintain(func() { n.isMaintaining = false })
 	}
 }
 
 // confirmTable passes finish a table that has every statement committed before the call.
 func (n *node) confirmTable(finish func(*manifest.Table, error)) {
-	committed, isAvailable := n.catalog.committed, n.canReachCatalog()
-	n.postStep(confirmationStep, n.process, n.getLatency(), func() {
-		if !isAvailable {
-			finish(nil, errCatalogUnavailable)
+	respond := func(hasDivergence bool, err error) {
+		if err != nil {
+			finish(nil, err)
 			return
 		}
-		n.installCatalog(committed)
 		if n.firstConfirmed == nil {
 			n.firstConfirmed = n.disk.catalog
 			n.applyCatalog()
 		}
-		finish(n.disk.catalog.tables[n.shard-1], nil)
+		table := *n.disk.catalog.tables[n.shard-1]
+		table.IsTTLSuspended = table.IsTTLSuspended || hasDivergence
+		finish(&table, nil)
+	}
+	if n.profile.hasVoters {
+		n.newCatalogTask().confirm(maxAttemptCount, respond)
+		return
+	}
+	committed, isAvailable := n.catalog.committed, n.canReachCatalog()
+	n.postStep(confirmationStep, n.process, n.getLatency(), func() {
+		if !isAvailable {
+			respond(false, errCatalogUnavailable)
+			return
+		}
+		n.installCatalog(committed)
+		respond(false, nil)
 	})
 }
 
+// installCatalog replaces the node's copy by version, which is committed, if that descends from it.
 func (n *node) installCatalog(version *catalogVersion) {
-	if n.disk.catalog == nil || version.index > n.disk.catalog.index {
-		n.disk.catalog = version
-		n.applyCatalog()
+	if version == n.disk.catalog || !version.history.Contains(n.getHistory().GetHead()) {
+		return
+	}
+	n.disk.catalog = version
+	n.applyCatalog()
+	if !version.isCommitted {
+		n.observeCommitted(version)
+		n.notifyNodes()
+	}
+}
+
+// restoreCatalog is the catalog's part of a restore.
+func (n *node) restoreCatalog(assumedLost manifest.ReplicaSet, abandonsDDL bool) {
+	if !n.profile.hasVoters {
+		return
+	}
+	t := n.newCatalogTask()
+	t.options.IsRestore = true
+	for replica, lost := range n.nodes {
+		if assumedLost.Has(replica) {
+			t.options.AssumedLost = append(t.options.AssumedLost, lost.getFullName())
+		}
+	}
+	if abandonsDDL {
+		t.abandonDDL(2 * maxAttemptCount)
+	} else {
+		t.maintain(func() {})
 	}
 }
 
@@ -112,6 +163,6 @@ func (g *group) handleLoggedVersion(reply replication.Reply) {
 	}
 	g.oracle.completedVersion = max(g.oracle.completedVersion, reply.Version)
 	if !g.catalog.committed.tables[g.shard-1].IsStarted {
-		g.pickNode().commitCatalogChange("a group has started", func(v *catalogVersion) *catalogVersion { return v.planStart(g.shard) })
+		g.pickNode().commitCatalogChange(func(v *catalogVersion) *catalogVersion { return v.planStart(g.shard) })
 	}
 }

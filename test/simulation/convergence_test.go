@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,22 +11,23 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
 
 const (
 	// recoveryTimeout is how long after the last fault the group may take to be whole and writable.
 	recoveryTimeout = time.Minute
 	// flagDelay is how long the operator waits before using a flag that can give up rows.
-	flagDelay = 7 * time.Second
+	flagDelay = 4 * time.Second
 	// idleTime is how long a converged group is watched for writes.
 	idleTime = 6 * time.Second
 )
 
 // converge plays an operator who does only what the documentation asks, and then checks the end state.
 func (w *world) converge() {
-	start := w.now
 	w.runFor(3 * time.Second) // The longest delay of a message or a transaction.
-	isWritable := map[*group]bool{}
+	w.convergeCatalog()
+	start, isWritable := w.now, map[*group]bool{}
 	w.waitUntil(start+recoveryTimeout, func(g *group) string {
 		if command := g.chooseFlags(); w.now-start > flagDelay && command != (replication.RestoreCommand{}) {
 			g.nodes[g.clients.leader].commandRestore(command)
@@ -61,6 +63,39 @@ func (w *world) converge() {
 		g.oracle.checkRows()
 	}
 	w.checkIdleRestore()
+}
+
+// convergeCatalog waits until every voter is verified, and has the same copy.
+func (w *world) convergeCatalog() {
+	if !w.profile.hasVoters {
+		return
+	}
+	start, first := w.now, w.groups[0].nodes[0]
+	w.waitUntil(start+recoveryTimeout, func(g *group) string {
+		if g != first.group {
+			return ""
+		}
+		problem := "the catalog does not answer"
+		first.newCatalogTask().observe(false, func(o consensus.Observation) {
+			isBehind := func(report consensus.Report) bool {
+				return !report.Acceptor.IsVerified || report.Position.Head != o.History.GetHead()
+			}
+			problem = ""
+			if err := cmp.Or(o.CheckWritable(), o.CheckDivergence()); err != nil {
+				problem = err.Error()
+			} else if consensus.Decide(o).Undecided != nil || len(o.Reports) < len(w.listNodes()) || slices.ContainsFunc(o.Reports, isBehind) {
+				problem = "a voter is behind"
+			}
+		})
+		if w.runFor(deliveryTime); problem != "" {
+			first.restoreCatalog(0, w.profile.manyDisks && w.now-start > flagDelay)
+		}
+		return problem
+	})
+	if !first.disk.catalog.contains(w.catalog.committed) && w.catalog.loss.lastVersion == 0 {
+		w.fail("the catalog has lost entry %s without a forced generation", w.catalog.committed.history.GetHead())
+	}
+	w.catalog.setCommitted(first.disk.catalog)
 }
 
 // chooseFlags returns the flags that the faults so far can make necessary. A group that needs another does not converge.

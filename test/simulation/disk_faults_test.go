@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -12,7 +13,11 @@ import (
 // setDisk gives the stopped node another disk, whatever is lost by that.
 func (n *node) setDisk(replacement *disk) {
 	changed := slices.Concat(listFiles(n.disk.files), listFiles(n.disk.salvage), listFiles(replacement.files), listFiles(replacement.salvage))
+	if !slices.ContainsFunc(n.listNodes(), func(other *node) bool { return other != n && other.disk.catalog != nil }) {
+		replacement.catalog = cmp.Or(replacement.catalog, n.disk.catalog) // Without any copy, there would be no table to check.
+	}
 	n.disk, n.generation, n.diskFaultAt = replacement, n.generation+1, n.now
+	n.disk.hasLostVotes = n.profile.hasVoters
 	n.diskFaultCount++
 	n.oracle.observeDiskChange(changed)
 }
@@ -47,7 +52,9 @@ func (n *node) isHeldElsewhere(files ...namedFile) bool {
 }
 
 func (n *node) replaceDisk(description string, createReplacement func() *disk) {
-	hasOtherDamage := slices.ContainsFunc(n.nodes[:], func(other *node) bool { return other != n && other.disk.state != intactDisk })
+	hasOtherDamage := slices.ContainsFunc(n.nodes[:], func(other *node) bool {
+		return other != n && (other.disk.state != intactDisk || other.disk.hasLostVotes)
+	})
 	if !n.profile.manyDisks && (hasOtherDamage || !n.isHeldElsewhere(listFiles(n.disk.files)...)) {
 		return
 	}
@@ -94,7 +101,8 @@ func (n *node) forkWithout() {
 		erased.setDisk(newDisk())
 		n.wipeRegistry("")
 		n.commandRestore(replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(absent.replica)})
-		if n.chance(0.5) {
+		n.scheduleFault(500*time.Millisecond, func() { n.restoreCatalog(0, true) })
+		if n.profile.oldDisk && n.chance(0.5) {
 			n.scheduleFault(2*time.Second+n.getFaultDuration(), erased.returnSpareDisk)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
 
 type journalImage struct {
@@ -104,6 +105,8 @@ type disk struct {
 	salvage                 map[string][]insertRecord
 	quarantined             []namedFile
 	catalog                 *catalogVersion // Nil if the node has no copy.
+	vote                    consensus.Record
+	hasLostVotes            bool // No acceptor on it has been verified since it replaced another disk.
 }
 
 type namedFile struct {
@@ -180,7 +183,8 @@ func (d *disk) createFile(name string, records []insertRecord) {
 // copyDurable returns the disk as a power loss that keeps nothing unsynced would leave it.
 func (d *disk) copyDurable() *disk {
 	return &disk{
-		id: d.id, state: d.state, catalog: d.catalog, journal: d.durableJournal.clone(), durableJournal: d.durableJournal.clone(),
+		id: d.id, state: d.state, catalog: d.catalog, vote: d.vote, hasLostVotes: d.hasLostVotes,
+		journal: d.durableJournal.clone(), durableJournal: d.durableJournal.clone(),
 		files: maps.Clone(d.durableFiles), durableFiles: maps.Clone(d.durableFiles), salvage: maps.Clone(d.salvage), quarantined: d.quarantined,
 	}
 }

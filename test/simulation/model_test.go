@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"sort"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -39,6 +40,13 @@ func (h *history) contains(other *history) bool { return h.getAncestor(other.get
 // maySupersede reports whether h contains other, or has left its branch in a way that the fault model allows.
 func (h *history) maySupersede(other *history) bool {
 	return h.contains(other) || h.forkIndex > 0 && !other.contains(h.getAncestor(h.forkIndex))
+}
+
+// hasVoidAround reports whether a void has split a part that contained blocks. A file with that range then spans several survivors.
+func (h *history) hasVoidAround(blocks manifest.Range) bool {
+	return h.entry != nil && (slices.ContainsFunc(h.entry.Void, func(void manifest.Void) bool {
+		return void.Range.Partition == blocks.Partition && void.Range.Min <= blocks.Min && blocks.Max <= void.Range.Max
+	}) || h.parent.hasVoidAround(blocks))
 }
 
 // loggedShare is a share within a history.
@@ -187,6 +195,7 @@ func (o *oracle) checkShare(m *model, s *loggedShare) {
 
 func (o *oracle) checkVisibility(m *model, s *loggedShare) {
 	switch isDropped, isDetached := o.catalog.committed.getRowState(s.share, m.version); {
+	case o.catalog.isUndetermined(s.share):
 	case isDropped:
 		o.fail("the dropped %s is back at index %d of version %d", s.share, s.index, m.version)
 	case isDetached != m.isDetached(s):
@@ -194,7 +203,7 @@ func (o *oracle) checkVisibility(m *model, s *loggedShare) {
 	}
 }
 
-// applyChange takes the effects on rows from the statements, and not from the entry.
+// applyChange applies the operations of the entry, and compares the result with the statements.
 func (o *oracle) applyChange(m *model, entry *manifest.Entry) {
 	change, isInspection := entry.Change, m.isRebuilt && m.version == 0
 	o.log("entry %s changes the version to %d", entry.Position, change.Version)
@@ -202,16 +211,9 @@ func (o *oracle) applyChange(m *model, entry *manifest.Entry) {
 		o.fail("the change from version %d to %d was logged at version %d", change.PreviousVersion, change.Version, m.version)
 	}
 	for index, id := range partitions {
-		partition := &m.partitions[index]
-		for _, s := range o.catalog.committed.statements {
-			if !isInspection && m.version < s.version && s.version <= change.Version && (s.partition == "" || s.partition == id) {
-				o.applyStatement(partition, s.effect, entry.Position.Index)
-			}
-		}
 		for _, operation := range change.Operations {
-			isStop := operation.Kind == manifest.StopMerges
-			if (isStop || operation.Kind == manifest.StartMerges) && (operation.Partition == "" || operation.Partition == id) {
-				partition.isStopped = isStop
+			if operation.Partition == "" || operation.Partition == id {
+				o.applyOperation(&m.partitions[index], operation, entry.Position.Index)
 			}
 		}
 	}
@@ -228,15 +230,22 @@ func (o *oracle) applyChange(m *model, entry *manifest.Entry) {
 	}
 }
 
-func (o *oracle) applyStatement(partition *modelPartition, applied effect, index uint64) {
-	switch applied {
-	case dropsRows:
+func (o *oracle) applyOperation(partition *modelPartition, operation manifest.PartitionOperation, index uint64) {
+	switch operation.Kind {
+	case manifest.DropPartition:
 		o.recordCoverage("drop")
-		partition.parts = slices.DeleteFunc(slices.Clone(partition.parts), func(part *modelPart) bool { return part.minIndex > partition.detachedThrough })
-	case detachesRows:
+		start := sort.Search(len(partition.parts), func(offset int) bool { return partition.parts[offset].minIndex > partition.detachedThrough })
+		for _, s := range partition.replaceParts(start, len(partition.parts)) {
+			if isDropped, _ := o.catalog.committed.getRowState(s.share, operation.Version); !isDropped && !o.catalog.isUndetermined(s.share) {
+				o.fail("the drop of version %d removes %s", operation.Version, s.share)
+			}
+		}
+	case manifest.DetachPartition:
 		partition.detachedThrough = index
-	case attachesRows:
+	case manifest.AttachPartition:
 		partition.detachedThrough = 0
+	case manifest.StopMerges, manifest.StartMerges:
+		partition.isStopped = operation.Kind == manifest.StopMerges
 	}
 }
 
@@ -246,7 +255,7 @@ func (o *oracle) applyTTLDrop(m *model, expired manifest.Range) {
 		return
 	}
 	for _, s := range partition.replaceParts(start, end) {
-		if !o.catalog.committed.hasTTL(m.version) || s.insert.expiresAt > o.getAgreedTime() {
+		if !o.catalog.committed.hasTTL(m.version) && !o.catalog.loss.isAmbiguous(m.version) || s.insert.expiresAt > o.getAgreedTime() {
 			o.fail("the TTL removes %s, which has not expired at version %d", s.share, m.version)
 		}
 		o.recordCoverage("expired row")

@@ -52,6 +52,7 @@ type process struct {
 	isConfirming      bool
 	lastCommand       *replication.RestoreCommand
 	registryRequestID uint64 // Of the last request.
+	voter
 	processFacts
 }
 
@@ -88,7 +89,7 @@ func (n *node) start() {
 		Replica: n.replica, Names: names, Process: p.id, DiskID: n.disk.id, ManualRestore: n.isManual,
 		Limits: n.limits, Blocks: n.disk, Random: n.random.Uint64,
 	}, disk, n.readClock())
-	n.process = p
+	n.process, p.acceptorID = p, uint64(p.id)
 	n.oracle.observeStart(n)
 	n.deliver(p, n.applyCatalog)
 	n.followCatalog()

@@ -46,6 +46,7 @@ func (n *node) commandRestore(command replication.RestoreCommand) {
 			}
 		})
 		r.verify()
+		n.restoreCatalog(command.AssumeLost, false)
 	})
 }
 

@@ -163,3 +163,9 @@ func (o *oracle) isDestroyed(row *rowFacts) bool {
 		return !isDropped
 	})
 }
+
+// mayDestroyRows reports whether the faults may take the last copy of a row. Otherwise they spare those of the final history.
+func (o *oracle) mayDestroyRows() bool {
+	p := o.profile
+	return p.manyDisks || p.loseRows || p.loseJournals || o.hasForked && !p.isScripted
+}

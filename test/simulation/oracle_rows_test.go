@@ -61,7 +61,8 @@ func (o *oracle) observeAttempt(inserts []*insert, decisions *insertion.Insertio
 		o.acknowledged = committed
 	}
 	o.checkVersion("a saved insert", a.reservation.Version, a.completedVersion)
-	if fence := o.catalog.committed.findLast(changesColumns, a.reservation.Version); reserve.TableVersion < fence {
+	fence := o.catalog.committed.findLast(changesColumns, a.reservation.Version)
+	if reserve.TableVersion < fence && !o.catalog.loss.isAmbiguous(a.reservation.Version) {
 		o.fail("an insert that was planned at version %d was saved after the columns changed at version %d", reserve.TableVersion, fence)
 	}
 	for index, i := range inserts {
@@ -201,8 +202,8 @@ func (o *oracle) checkRows() {
 		for _, s := range row.acknowledged {
 			isDropped, _ := o.catalog.committed.getRowState(s, final.version)
 			switch {
-			case isPresent[key] || isDropped || row.isExpired || row.isSuperseded:
-			case o.isDestroyed(row) && o.profile.mayDestroyRows():
+			case isPresent[key] || isDropped || row.isExpired || row.isSuperseded || o.catalog.isUndetermined(s):
+			case o.isDestroyed(row) && o.mayDestroyRows():
 				o.recordCoverage("row given up")
 			default:
 				missing = append(missing, s.String())

@@ -206,13 +206,27 @@ func (o *oracle) observeEpoch(leader *node) {
 
 func (o *oracle) maySupersede(later, earlier *history) bool {
 	hasNoInsert := earlier.model.clock.Count == 0 && earlier.isBeforeStart
-	return later.maySupersede(earlier) || o.hasRevivedLeader || o.hasForgottenCreation && hasNoInsert
+	return later.maySupersede(earlier) || o.hasRevivedLeader || o.hasForgottenCreation && (hasNoInsert || o.catalog.loss.hasLostStart)
+}
+
+func (o *oracle) observeVerification(n *node) {
+	report := n.machine.GetVoteReport()
+	if report.State != replication.Verified {
+		return
+	}
+	if !n.isVerified {
+		n.isVerified, n.verifiedAfter = true, report.Promised
+	}
+	// The replacement disk of a new group is verified at once, but has rejoined only when it has applied an entry.
+	if n.generation == 0 || report.Applied.Index > 0 {
+		n.disk.state = intactDisk
+	}
 }
 
 // observeApplied follows each event of n.
 func (o *oracle) observeApplied(n *node) {
-	if !n.isVerified && n.machine.GetVoteReport().State == replication.Verified {
-		n.isVerified, n.verifiedAfter, n.disk.state = true, n.machine.GetVoteReport().Promised, intactDisk
+	if !n.isVerified || n.disk.state != intactDisk {
+		o.observeVerification(n)
 	}
 	state := n.machine.Manifest()
 	if state.Head.Hash == n.applied.head.Hash && state.Index() == n.applied.getIndex() {
@@ -268,7 +282,7 @@ func (o *oracle) getAgreedTime() time.Duration {
 
 func (o *oracle) observeQuarantine(n *node, file inventory.File) {
 	o.log("%s quarantines %s", names[n.replica], file.FileName())
-	if !o.hasForked {
+	if !o.hasForked && !n.applied.hasVoidAround(file.GetRange()) {
 		o.fail("%s quarantines %s, although the history has not forked", names[n.replica], file.FileName())
 	}
 }
@@ -285,7 +299,8 @@ func (o *oracle) checkConfirmedRead(confirmed, acknowledged *history, completedV
 }
 
 func (o *oracle) checkVersion(subject string, version, completedVersion uint64) {
-	if version < completedVersion && !o.hasRevivedLeader {
+	// Nodes that a forced generation has left behind can still confirm their own branch of the catalog.
+	if version < completedVersion && !o.hasRevivedLeader && (version > o.catalog.loss.lastVersion || completedVersion <= o.catalog.loss.firstVersion) {
 		o.fail("%s is at table version %d, but version %d was complete before it", subject, version, completedVersion)
 	}
 }

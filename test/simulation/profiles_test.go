@@ -4,6 +4,7 @@ package simulation
 type profile struct {
 	name        string
 	shardCounts []int // Nil means one shard.
+	hasVoters   bool  // The nodes are the voters of the catalog.
 	isScripted  bool
 
 	// Faults of etcd. A rollback is a snapshot restore or keys that are copied back. A silent one is a copy of etcd's
@@ -16,8 +17,6 @@ type profile struct {
 }
 
 func (p profile) damagesJournals() bool { return p.emptyDisk || p.oldDisk || p.loseJournals }
-
-func (p profile) mayDestroyRows() bool { return p.manyDisks || p.loseRows || p.loseJournals }
 
 var profiles = []profile{
 	{name: "crashes"},
@@ -35,8 +34,10 @@ var profiles = []profile{
 		name: "all faults", wipe: true, rollback: true, silentRollback: true, emptyDisk: true, oldDisk: true, corruptPart: true,
 		manyDisks: true, assumeLost: true, loseJournals: true, loseRows: true,
 	},
+	{name: "voters with one damaged disk", shardCounts: []int{1, 2, 3}, hasVoters: true, wipe: true, rollback: true, emptyDisk: true, oldDisk: true},
+	{name: "forks of the only shard", hasVoters: true, wipe: true, rollback: true, emptyDisk: true, manyDisks: true, assumeLost: true},
 	{
-		name: "several shards", shardCounts: []int{1, 2, 2, 3},
-		wipe: true, rollback: true, emptyDisk: true, oldDisk: true, manyDisks: true, assumeLost: true,
+		name: "several shards", shardCounts: []int{2, 2, 3}, hasVoters: true,
+		wipe: true, rollback: true, emptyDisk: true, manyDisks: true, assumeLost: true,
 	},
 }

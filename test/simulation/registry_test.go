@@ -62,7 +62,7 @@ func (w *world) listPrefixes() (prefixes []*registryServer) {
 	for _, g := range w.groups {
 		prefixes = append(prefixes, &g.registry)
 	}
-	return prefixes
+	return append(prefixes, &w.catalog.witness)
 }
 
 func (w *world) backUpEtcd() etcdBackup {

@@ -261,6 +261,7 @@ var mutations = []mutation{
 	{"new-disk-of-new-group-rejoins", "disk-replaced-before-start", noLeader, []edit{{
 		"protocol/replication/follower.go", "!g.state.Recovering &&", "g.getState() == Unverified &&",
 	}}},
+	{"new-group-follows-again", "disk-replaced-before-start", noLeader, []edit{{"protocol/replication/table.go", "g.following = nil", ""}}},
 	{"untouched-registry", "old-disk-and-snapshot-restore", adoptsLess, []edit{{
 		"protocol/replication/decide.go", " && evidence.Image.IsUntouched", "",
 	}}},
@@ -326,7 +327,7 @@ var mutations = []mutation{
 
 	// Deduplication.
 	{"moved-partitions", "retry-in-other-partitions", loggedTwice, []edit{{
-		"protocol/manifest/blocks.go", "|| hasMoved:", "|| hasMoved && false:",
+		"protocol/manifest/blocks.go", " || block.hasMovedFrom(written)", "",
 	}}},
 	{"moved-block-decides-no-other", "retry-in-other-partitions", withoutRows, []edit{{
 		"protocol/insertion/insertion.go", "case isEqual && result.Kind == Duplicate &&", "case false &&",
@@ -410,6 +411,9 @@ var mutations = []mutation{
 	}}},
 	{"inspection-voids-repeated", "from-parts-after-reload", loggedTwice, []edit{{
 		"protocol/inventory/rebuild.go", " || i.Repeated[file.GetRange()]", "",
+	}}},
+	{"inspection-voids-moved", "from-parts-after-moved-reload", loggedTwice, []edit{{
+		"protocol/manifest/blocks.go", " || later.hasMovedFrom(write.BlockIdentity)", "",
 	}}},
 	{"inspection-voids-dropped", "from-parts-after-drop", rowsReturned, []edit{{
 		"protocol/inventory/rebuild.go", "visibility == manifest.Dropped || ", "",

@@ -92,7 +92,11 @@ func runEmptyDiskBeforeStart(s *script, r1, r2, r3 *node) {
 
 // The second disk of r3 is verified as that of a new group. The history must still record it, or it is no voter after a restart.
 func runDiskReplacedBeforeStart(s *script, r1, r2, r3 *node) {
+	confirmations, reports := s.holdSteps(confirmationStep, r3), s.holdMessages(r3, r1, nil)
 	s.restartWithDisk(r3, newDisk())
+	s.waitForStep(reports)
+	confirmations.release()
+	reports.release()
 	s.waitForSync(r1, r2, r3)
 	s.holds = nil
 	s.waitForLeader(r1)

@@ -7,7 +7,8 @@ import (
 
 // rebuildScenarios take a history from a checkpoint or from part files, neither of which names block IDs.
 var rebuildScenarios = []scenario{
-	{name: "from-parts-after-reload", run: runFromPartsAfterReload},
+	{name: "from-parts-after-reload", run: func(s *script, r1, r2, r3 *node) { runFromPartsAfterReload(s, r1, r2, r3, 0) }},
+	{name: "from-parts-after-moved-reload", run: func(s *script, r1, r2, r3 *node) { runFromPartsAfterReload(s, r1, r2, r3, 1) }},
 	{name: "from-parts-with-only-staged-files", run: runFromPartsWithOnlyStagedFiles},
 	{name: "from-parts-after-drop", run: func(s *script, r1, _, r3 *node) { runFromPartsAfterStatement(s, r1, r3, "DROP") }},
 	{name: "from-parts-after-detach", run: func(s *script, r1, _, r3 *node) { runFromPartsAfterStatement(s, r1, r3, "DETACH") }},
@@ -54,16 +55,17 @@ func runFromPartsWithOnlyStagedFiles(s *script, r1, r2, r3 *node) {
 	s.restoreFromParts(r1)
 }
 
-// r3 has missed the expiry and the reload of an insert.
-func runFromPartsAfterReload(s *script, r1, r2, r3 *node) {
-	reloaded := s.saveExpired("1")
+// r3 has missed the expiry and the reload of an insert, whose rows have moved by shift partitions.
+func runFromPartsAfterReload(s *script, r1, r2, r3 *node, shift int) {
+	reloaded := new(*s.saveExpired("1"))
+	reloaded.shift = shift
 	s.waitForMerges(r1, r2, r3)
 	r3.crash()
 	s.call(s.planTTLDrop(r1))
 	s.save(reloaded)
 	s.waitForMerges(r1, r2)
 	s.restoreFromParts(r1)
-	s.checkCopies(reloaded, "1", 1)
+	s.checkCopies(reloaded, reloaded.getPartition(0), 1)
 }
 
 // r3 has missed a statement, and still has the part that it has removed from reads. OPTIMIZE precedes the inspection.

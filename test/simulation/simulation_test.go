@@ -4,6 +4,7 @@ import (
 	"flag"
 	"maps"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,6 +23,7 @@ var requiredOccurrences = []string{
 	"read", "confirmed read", "merge", "fetch", "drop", "expired row", "trim", "late write", "cutting", "installing", "left",
 	"erased", "an old copy", "a replaced one", "lost part", "returned file", "source 0", "source 1", "source 2", "source 3",
 	"fork", "repeated fork", "replay", "deferred salvage", "dropped salvage", "extraction", "void", "survivor", "row given up", "indexed file",
+	"forced generation", "catalog fork", "adopted catalog",
 }
 
 func newSchedule(seed uint64) *world { return newWorld(seed, profiles[seed%uint64(len(profiles))]) }
@@ -33,6 +35,7 @@ func TestSchedules(t *testing.T) {
 		}
 		return
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // A schedule keeps a few megabytes, and allocates far more.
 	var nextOffset atomic.Uint64
 	var failureCount atomic.Int64
 	var mutex sync.Mutex

@@ -2,11 +2,11 @@ package simulation
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
@@ -37,6 +37,10 @@ type statement struct {
 	partition string // Empty means all.
 }
 
+func (s statement) affects(rows *share) bool {
+	return dropsRows <= s.effect && s.effect <= attachesRows && rows.version < s.version && (s.partition == "" || s.partition == rows.partition)
+}
+
 func describeStatement(text string, version uint64) statement {
 	described := statement{version: version}
 	_, described.partition, _ = strings.Cut(text, "PARTITION ")
@@ -48,14 +52,16 @@ func describeStatement(text string, version uint64) statement {
 	return described
 }
 
-// catalogVersion is the catalog after one entry. It is immutable.
+// catalogVersion is the catalog after one entry.
 type catalogVersion struct {
-	parent     *catalogVersion
-	index      int
-	state      *ddl.State
-	version    uint64            // Of the table.
-	tables     []*manifest.Table // By shard, from 0.
-	statements []statement
+	parent      *catalogVersion
+	changes     []*ddl.Change
+	history     consensus.History
+	isCommitted bool
+	state       *ddl.State
+	version     uint64            // Of the table.
+	tables      []*manifest.Table // By shard, from 0.
+	statements  []statement
 }
 
 func mustSucceed[T any](value T, err error) T {
@@ -65,19 +71,26 @@ func mustSucceed[T any](value T, err error) T {
 	return value
 }
 
-func planChange(state *ddl.State, text, uuid string, shardCount int) *ddl.Change {
-	return mustSucceed(ddl.Plan(state, ddl.Request{Statement: mustSucceed(sql.Parse(text)), UUID: uuid, ShardCount: shardCount})).Change
+func planChange(state *ddl.State, text string, shardCount int) *ddl.Change {
+	return mustSucceed(ddl.Plan(state, ddl.Request{Statement: mustSucceed(sql.Parse(text)), UUID: tableUUID, ShardCount: shardCount})).Change
 }
 
 func (w *world) createTable() {
 	const text = "CREATE TABLE t (p UInt8, d DateTime) ENGINE = MergeTree PARTITION BY p ORDER BY p TTL d"
 	first := &catalogVersion{state: ddl.NewState(), tables: slices.Repeat([]*manifest.Table{{}}, len(w.groups))}
-	w.catalog.committed = first.applyChange(planChange(first.state, text, tableUUID, len(w.groups)))
+	created := first.applyChange(planChange(first.state, text, len(w.groups)))
+	w.catalog = catalog{committed: created, versions: map[consensus.Head]*catalogVersion{}}
+	w.createProposal(created, 0, consensus.GetDefaultVoters(len(w.groups)))
+	created.isCommitted = true
+	if w.profile.hasVoters {
+		w.createVoters()
+	}
 	w.watchGroups()
 }
 
 func (v *catalogVersion) applyChange(change *ddl.Change) *catalogVersion {
-	next := &catalogVersion{parent: v, index: v.index + 1, state: v.state.Apply(change), statements: v.statements}
+	next := &catalogVersion{parent: v, changes: append(slices.Clip(v.changes), change), statements: v.statements}
+	next.state = ddl.NewState().Apply(next.changes...) // A state can have only one successor, and proposals compete.
 	for index := range v.tables {
 		table := next.state.FindTableByUUID(tableUUID).BuildGroupTable(index + 1)
 		next.tables, next.version = append(next.tables, table), table.Version
@@ -87,7 +100,7 @@ func (v *catalogVersion) applyChange(change *ddl.Change) *catalogVersion {
 
 // planStatement returns the catalog after text, or nil if that changes nothing.
 func (v *catalogVersion) planStatement(text string) *catalogVersion {
-	change := planChange(v.state, text, strconv.Itoa(v.index), len(v.tables))
+	change := planChange(v.state, text, len(v.tables))
 	if change == nil {
 		return nil
 	}
@@ -122,7 +135,7 @@ func (w *world) sendStatement() {
 const removeTTL = "ALTER TABLE t REMOVE TTL"
 
 func (n *node) executeStatement(text string) {
-	n.commitCatalogChange(text, func(v *catalogVersion) *catalogVersion {
+	n.commitCatalogChange(func(v *catalogVersion) *catalogVersion {
 		if text == removeTTL && !v.hasTTL(v.version) {
 			return nil // The planner refuses it.
 		}
@@ -148,7 +161,7 @@ func (v *catalogVersion) findLast(expected effect, version uint64) uint64 {
 // getRowState returns what the statements up to version have done to the rows of s.
 func (v *catalogVersion) getRowState(s *share, version uint64) (isDropped, isDetached bool) {
 	for _, later := range v.statements {
-		if s.version < later.version && later.version <= version && (later.partition == "" || later.partition == s.partition) {
+		if later.version <= version && later.affects(s) {
 			isDetached = later.effect == detachesRows || isDetached && later.effect != attachesRows
 			if later.effect == dropsRows && !isDetached {
 				return true, false

@@ -1,6 +1,6 @@
 // Package simulation runs the production decisions of one table against simulated disks, a simulated network and a
-// simulated etcd: every package of internal/protocol, and the DDL planner. A schedule is a pure function of its seed.
-// Safety is checked at each step, and convergence once the faults stop.
+// simulated etcd: every package of internal/protocol, and the catalog's packages ddl and consensus.
+// A schedule is a pure function of its seed. Safety is checked at each step, and convergence once the faults stop.
 package simulation
 
 import (
@@ -118,7 +118,14 @@ func newWorld(seed uint64, faults profile) *world {
 	return w
 }
 
-func (w *world) pickNode() *node { return pick(w.random, pick(w.random, w.groups...).nodes[:]...) }
+func (w *world) listNodes() (nodes []*node) {
+	for _, g := range w.groups {
+		nodes = append(nodes, g.nodes[:]...)
+	}
+	return nodes
+}
+
+func (w *world) pickNode() *node { return pick(w.random, w.listNodes()...) }
 
 func pick[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 

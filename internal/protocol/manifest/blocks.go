@@ -20,6 +20,13 @@ type BlockIdentity struct {
 	Generation uint32 `cbor:"4,keyasint,omitempty"`
 }
 
+// hasMovedFrom reports whether a default such as now() has put the rows in other partitions than those of written.
+// Keeping rows of both attempts could double some.
+func (b BlockIdentity) hasMovedFrom(written BlockIdentity) bool {
+	return written.PartitionCount != b.PartitionCount ||
+		written.PartitionSetHash != b.PartitionSetHash && written.PartitionSetHash != 0 && b.PartitionSetHash != 0
+}
+
 // HashPartitionSet returns a nonzero hash of the IDs, whatever their order.
 func HashPartitionSet(partitionIDs []string) uint32 {
 	var sum uint32
@@ -126,13 +133,10 @@ func (m *Manifest) Deduplicate(block Block, indexed, pending []BlockWrite) (Verd
 	}
 	slices.Sort(saved)
 	saved = slices.Compact(saved)
-	// A default such as now() can move the rows of a repeat to other partitions. Writing any of them could double rows.
-	hasMoved := written.PartitionCount != block.PartitionCount ||
-		written.PartitionSetHash != block.PartitionSetHash && written.PartitionSetHash != 0 && block.PartitionSetHash != 0
 	switch {
 	case len(saved) == 0:
 		verdict.Kind = NewBlock
-	case len(saved) >= int(written.PartitionCount) || hasMoved:
+	case len(saved) >= int(written.PartitionCount) || block.hasMovedFrom(written):
 		verdict.Kind = DuplicateBlock
 	default:
 		verdict.Kind, verdict.SavedPartitions = PartialBlock, saved
@@ -207,7 +211,7 @@ func (m *Manifest) IsObsolete(writes []BlockWrite) bool {
 }
 
 // ListRepeatedParts takes the records about one block ID, and returns each part that has rows of it which a later part
-// has too. Only a history from part files has such parts: they are from two branches of a fork.
+// has too, or contradicts. Only a history from part files has such parts: they are from two branches of a fork.
 func (m *Manifest) ListRepeatedParts(writes []BlockWrite) (repeated []Range) {
 	if len(writes) < 2 {
 		return nil
@@ -218,7 +222,9 @@ func (m *Manifest) ListRepeatedParts(writes []BlockWrite) (repeated []Range) {
 			partition := cmp.Or(m.Partitions[id], &Partition{})
 			start, end := partition.FindParts(write.Position.Index, write.Position.Index)
 			if start < end && slices.ContainsFunc(writes, func(later BlockWrite) bool {
-				return later.Generation == write.Generation && later.Position.Index > partition.Parts[start].Max && slices.Contains(later.Partitions, id)
+				isLater := cmp.Or(cmp.Compare(later.Position.Index, partition.Parts[start].Max), cmp.Compare(slices.Min(later.Partitions), id)) > 0
+				return isLater && later.Generation == write.Generation &&
+					(slices.Contains(later.Partitions, id) || later.hasMovedFrom(write.BlockIdentity) || later.ContentHash != write.ContentHash)
 			}) {
 				repeated = append(repeated, Range{Partition: id, Min: partition.Parts[start].Min, Max: partition.Parts[start].Max})
 			}

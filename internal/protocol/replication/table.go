@@ -53,6 +53,7 @@ func (g *Group) SetTable(table *manifest.Table) {
 func (g *Group) MarkNew() {
 	if !g.isVerified && !g.inventory.HasFiles() && g.log.getLastIndex() == 0 {
 		g.isVerified, g.state.Recovering, g.journal.isDirty = true, false, true
+		g.following = nil // The next append shows whether the history has admitted another disk.
 		g.election.notBefore = min(g.election.notBefore, g.clock.Elapsed+time.Duration(g.getRank(g.config.Replica))*2*rankDelay)
 	}
 }
