@@ -103,13 +103,13 @@ func IsInSortKey(table *schema.Table, target schema.Column) bool {
 	return MentionsColumn(target.Name, ListSortKey(table)...)
 }
 
-// MentionsColumn reports whether one of the stored expressions contains the identifier name.
+// MentionsColumn reports whether one of the stored expressions contains the identifier name, or a field such as name.a.
 func MentionsColumn(name string, expressions ...string) bool {
 	found := false
 	for _, text := range expressions {
 		expression, _ := sql.ParseExpression(text) // Only an absent, empty expression fails, and Walk skips nil.
 		sql.Walk(expression, func(node sql.Expression) bool {
-			if identifier, ok := node.(*sql.Identifier); ok && sql.ColumnName(identifier) == name {
+			if identifier, ok := node.(*sql.Identifier); ok && (sql.ColumnName(identifier) == name || identifier.Parts[0] == name) {
 				found = true
 			}
 			lambda, ok := node.(*sql.Lambda)

@@ -180,6 +180,15 @@ func TestMigrationAltersTargetAndThenDistributedTable(t *testing.T) {
 	}
 }
 
+func TestColumnWhoseFieldIsUsedCannotBeReplaced(t *testing.T) {
+	for _, clauses := range []string{"ORDER BY a PARTITION BY p.day", "ORDER BY a TTL p.day"} {
+		c := newTestCatalog(t, "CREATE TABLE t (a UInt8, p Tuple(day Date)) "+clauses)
+		if err := c.execute(t, "ALTER TABLE t DROP COLUMN p, ADD COLUMN p Tuple(day Date)"); !errcode.Is(err, errcode.IllegalColumn) {
+			t.Errorf("%s: error %v, expected %s", clauses, err, errcode.IllegalColumn)
+		}
+	}
+}
+
 func TestStoredDefinitionWithRefusedClausesIsAlterable(t *testing.T) {
 	c := newTestCatalog(t, "CREATE TABLE t (a String) ENGINE = MergeTree ORDER BY a")
 	stored := c.state.ListStoredTables()[0]
