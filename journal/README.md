@@ -11,7 +11,7 @@ their time. [Performance](../docs/performance.md) has the current ones, and [the
 | Inserts | [Where a part is built](insert-forwarding.md), [the content hash](content-hash.md), [the identity of an insert](insert-identity.md), [admission](insert-admission.md), [the fixed cost](insert-fixed-cost.md), [staging files](staging-files.md), [large inserts](large-inserts.md) |
 | Input formats | [Decoding speed](format-decoding.md), [untrusted and untidy input](format-untrusted-input.md), [when a layout is guessed](layout-guessing.md) |
 | Parts and merges | [Column encodings](column-encodings.md), [building and merging](part-merging.md), [merge selection](merge-selection.md), [which replica merges](merge-placement.md), [when a part expires](part-expiry.md) |
-| Queries | [The parser](sql-parser.md), [finding wrong answers](sql-conformance.md), [the expression graph](expression-graph.md), [kernels](expression-kernels.md), [expression memory and cancellation](expression-memory.md), [stale reads](stale-reads.md), [execution](query-execution.md), [aggregation memory](aggregation-memory.md), [approximate aggregates](approximate-aggregates.md), [columns above 4 GiB](offset-overflow.md), [failover](query-failover.md), [progress over HTTP](http-progress.md) |
+| Queries | [The parser](sql-parser.md), [clauses that were misread](ignored-clauses.md), [finding wrong answers](sql-conformance.md), [the expression graph](expression-graph.md), [kernels](expression-kernels.md), [expression memory and cancellation](expression-memory.md), [stale reads](stale-reads.md), [execution](query-execution.md), [aggregation memory](aggregation-memory.md), [approximate aggregates](approximate-aggregates.md), [columns above 4 GiB](offset-overflow.md), [failover](query-failover.md), [progress over HTTP](http-progress.md) |
 | A node under load | [CPU scheduling](flood-scheduling.md), [the page cache](page-cache.md), [the garbage collector](garbage-collector.md), [files, connections and merge memory](node-resources.md) |
 | Scale | [120 and 999 nodes](999-nodes.md), [idle nodes and many tables](idle-cost.md), [one shard at ten times the size](growth.md) |
 | Simulation | [A million schedules](long-simulation.md), [removed rules](simulator-mutations.md), [the catalog](catalog-simulation.md) |
