@@ -51,5 +51,15 @@ lookup for each repeat. Equal inserts therefore share an ID, and differ in a gen
 
 ## Results
 
-The eleven tests of `test/faults/evidence_test.go` fail on 7db1556. With 60,000 partitions and a lagging replica, 7db1556 was reported not to resume within 45 s, because
+The first eleven tests of `test/faults/evidence_test.go` fail on 7db1556. With 60,000 partitions and a lagging replica, 7db1556 was reported not to resume within 45 s, because
 every vote sorted all gaps. Votes now carry none, and writes resumed after 1.2 s (one run, on a shared machine).
+
+One wrong guess: at first every replica without a journal counted as an empty disk. A table that was created while one replica was down then needed an operator
+after a wipe and one further fault. A disk that has had a confirmed catalog without the table is merely behind, and now votes as `unverified`.
+
+A registry that takes seconds to read was first read in pages, each with its own timeout. That passed a test with simulated timeouts, and failed behind a proxy of 60 kB/s: no insert
+within 60 s, for 450 kB. One value outlasted its timeout, and every abandoned response delayed the next. A call now waits while its connection receives bytes. With
+300 kB, writes resumed after 8 s at that rate, and after 76 s at 20 kB/s (one run each, on an overloaded machine).
+
+`Manifest.Epochs` and the tombstones of emptied partitions still only grow, by tens of bytes for each election or drop. They explain the files of a disk that returns
+at any later time. Queries no longer visit emptied partitions.

@@ -64,7 +64,7 @@ type group struct {
 	expiryChecker   expiryChecker   // Owned by runRetention.
 }
 
-func openGroup(h *Host, tableUUID string) (*group, error) {
+func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error) {
 	groupJournal, err := h.journal.GetGroup(tableUUID)
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func openGroup(h *Host, tableUUID string) (*group, error) {
 		replies: map[uint64]chan replication.Reply{}, inSyncAt: time.Now(), activities: newActivities(),
 	}
 	g.logger = g.newLogger()
-	var disk replication.Disk
+	disk := replication.Disk{HasMissedCreation: hasMissedCreation}
 	if disk.Journal, err = groupJournal.Load(); errors.Is(err, manifest.ErrCorrupt) {
 		g.logger.Error("the journal is corrupt, and is recovered from the other replicas", "error", err)
 		err = groupJournal.Delete()

@@ -80,7 +80,8 @@ type Config struct {
 type StartOptions struct {
 	Table *manifest.Table // From this node's copy. It can be nil.
 	// IsNew says that this process has confirmed a catalog without the table, or in which this shard is not started.
-	IsNew bool
+	IsNew             bool
+	HasMissedCreation bool // See replication.Disk.
 }
 
 // Host is the set of groups on one node. It is safe for concurrent use.
@@ -188,7 +189,7 @@ func (h *Host) StartGroup(tableUUID string, options StartOptions) error {
 	g := h.findGroup(tableUUID)
 	if g == nil {
 		var err error
-		if g, err = openGroup(h, tableUUID); err != nil {
+		if g, err = openGroup(h, tableUUID, options.HasMissedCreation); err != nil {
 			return fmt.Errorf("start the replica of table %s: %w", h.config.Shards.GetTableName(tableUUID), err)
 		}
 		h.replaceGroups(func(groups map[string]*group) { groups[tableUUID] = g })

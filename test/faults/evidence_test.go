@@ -303,3 +303,17 @@ func TestRegistryOfLaterReleaseIsNotOverwritten(t *testing.T) {
 		t.Fatal("the registry was changed")
 	}
 }
+
+func TestReplicaThatMissedTheCreationIsEvidence(t *testing.T) {
+	t.Parallel()
+	f := startBesideHealthyShard(t)
+	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	lagging.Kill()
+	f.query(holder, "CREATE TABLE later (x UInt8) ENGINE = MergeTree ORDER BY x")
+	f.query(holder, "INSERT INTO later SETTINGS insert_shard_id = 1, insert_deduplication_token = 'a' VALUES (7)")
+	f.loseHolder(holder, erased, lagging)
+	f.startNodes(holder)
+	if actual := f.query(lagging, "SELECT x FROM later SETTINGS select_sequential_consistency = 1"); actual != "7" {
+		t.Fatalf("rows %q, expected 7", actual)
+	}
+}

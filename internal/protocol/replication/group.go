@@ -74,6 +74,9 @@ type Disk struct {
 	Files        []inventory.File
 	Staged       []inventory.StagedFile
 	SalvageCount int
+	// HasMissedCreation says that this disk had a confirmed catalog before the table existed, and has not heard of the
+	// table since. Its journal is then empty because it is behind, and not because it was lost.
+	HasMissedCreation bool
 }
 
 // Group is one replica's state for one group. It is not safe for concurrent use.
@@ -121,7 +124,7 @@ func New(config Config, disk Disk, clock Clock) *Group {
 	g.election.thirdReportDeadline = clock.Elapsed + thirdReportTimeout
 	g.election.notBefore = clock.Elapsed + time.Duration(g.getRank(config.Replica))*2*rankDelay
 	if disk.Journal == nil {
-		g.state.Recovering = true
+		g.state.Recovering = !disk.HasMissedCreation || len(disk.Files) > 0
 		g.journal.isDirty = true
 		g.inventory.InvalidateAll(g.manifest)
 	} else {

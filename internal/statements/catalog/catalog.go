@@ -83,6 +83,8 @@ type Catalog struct {
 	startTime time.Time
 	hasTables bool // The disk held files of tables at startTime.
 	files     files
+	// confirmedAtStart is the copy that the disk held at startTime, if an earlier process had confirmed it or an ancestor.
+	confirmedAtStart *ddl.State
 
 	current atomic.Pointer[localCopy]
 	// firstConfirmed is the copy after the first confirmation of this process, or nil.

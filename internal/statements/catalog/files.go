@@ -19,6 +19,8 @@ const (
 	logFile    = "catalog.log"
 	voteFile   = "catalog.vote"
 	legacyFile = "catalog"
+	// confirmedFile holds the head of a copy that some process on this disk has confirmed.
+	confirmedFile = "catalog.confirmed"
 	// lengthBytes is the size of the length before each entry of logFile.
 	lengthBytes = 4
 )

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
@@ -68,9 +69,11 @@ func (c *Catalog) loadFiles() error {
 		return nil
 	}
 	var record consensus.Record
+	var confirmedHead consensus.Head
 	var legacyRecords ddl.LegacyRecords
 	history, err := c.files.readLog()
 	err = errors.Join(ignoreCorruption(err), ignoreCorruption(c.files.readValue(voteFile, &record)), c.files.syncFiles())
+	err = errors.Join(err, ignoreCorruption(c.files.readValue(confirmedFile, &confirmedHead)))
 	if len(history) == 0 {
 		err = errors.Join(err, ignoreCorruption(c.files.readValue(legacyFile, &legacyRecords)))
 	}
@@ -90,6 +93,9 @@ func (c *Catalog) loadFiles() error {
 	}
 	if !history.Contains(record.Vote.Base) {
 		record = consensus.Record{Promised: record.Promised}
+	}
+	if confirmedHead.Index > 0 && history.Contains(confirmedHead) {
+		c.confirmedAtStart = local.state
 	}
 	c.current.Store(local)
 	c.acceptor.Store(&consensus.Acceptor{Record: record, ProcessID: c.environment.generateID()})
@@ -121,6 +127,10 @@ func (c *Catalog) markConfirmed() {
 	defer c.installMutex.Unlock()
 	if c.firstConfirmed.CompareAndSwap(nil, c.GetState()) {
 		c.applyEffects(c.current.Load())
+		head := manifest.EncodeValue(c.current.Load().history.GetHead())
+		if err := durable.WriteFile(c.files.fs, c.files.getPath(confirmedFile), head); err != nil {
+			c.config.Logger.Warn("cannot record that the catalog was confirmed", "error", err)
+		}
 		if c.isCandidate() {
 			c.requestSweep()
 		}
@@ -208,7 +218,11 @@ func (c *Catalog) startGroup(table *ddl.Table) error {
 	if c.startedGroups[uuid] == group {
 		return nil
 	}
-	if err := c.config.Host.StartGroup(uuid, replica.StartOptions{Table: table.BuildGroupTable(c.node.Shard), IsNew: group.isNew}); err != nil {
+	options := replica.StartOptions{
+		Table: table.BuildGroupTable(c.node.Shard), IsNew: group.isNew,
+		HasMissedCreation: c.confirmedAtStart != nil && c.confirmedAtStart.FindTableByUUID(uuid) == nil,
+	}
+	if err := c.config.Host.StartGroup(uuid, options); err != nil {
 		return fmt.Errorf("start the group of table %s: %w", ddl.GetName(table.Definition), err)
 	}
 	c.startedGroups[uuid] = group
