@@ -71,8 +71,8 @@ func (h *Host) Unfreeze(tableUUID, partitionID, name string) error {
 	if err := h.removeFrozen(directory, partitionID, nil); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	// These fail while the directories hold other partitions or tables.
-	if h.config.FS.Remove(directory) == nil {
+	// An empty directory is still a backup of a shard. The second call fails while other tables have one.
+	if partitionID == "" && h.config.FS.Remove(directory) == nil {
 		_ = h.config.FS.Remove(h.config.FS.PathDir(directory))
 	}
 	return nil
@@ -97,7 +97,8 @@ func (h *Host) AttachBackup(ctx context.Context, tableUUID, name string) error {
 	}
 	names, err := h.config.FS.List(directory)
 	if err != nil {
-		return errcode.New(errcode.NoSuchDataPart, "node %s has no backup %q of the table: %w", h.node.Name, name, err)
+		return errcode.New(errcode.NoSuchDataPart, "there is no backup %q of this table; a backup loads only into the table, by UUID, from which it was taken: %w",
+			name, err)
 	}
 	slices.Sort(names)
 	g, err := h.getGroup(tableUUID)

@@ -48,7 +48,8 @@ func (g *group) expireParts(ctx context.Context) error {
 	var now time.Time
 	g.runLocked(func() {
 		var isLeader bool
-		if now, isLeader = g.machine.GetAgreedTime(); isLeader && g.layout != nil && g.layout.HasTTL() {
+		now, isLeader = g.machine.GetAgreedTime()
+		if isLeader && g.layout != nil && g.layout.HasTTL() && !g.machine.Manifest().MergesStopped {
 			layout = g.layout
 			snapshot, _ = g.createSnapshot(manifest.Position{}, 0, true) // A leader that lacks parts tries later.
 		}

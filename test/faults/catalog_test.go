@@ -57,10 +57,17 @@ func (f *fixture) requireOwnCatalog() {
 	f.verifyReplicas()
 }
 
+// startDivergedNode does not wait for readiness, which ends as soon as the node has heard of the other history.
+func (f *fixture) startDivergedNode(node *clustertest.Node) {
+	f.t.Helper()
+	require.NoError(f.t, node.Launch())
+	node.WaitForResult(f.t, "SELECT 1", "1")
+}
+
 // adoptOnHolder starts a node whose catalog has diverged, and gives up the DDL that only it has.
 func (f *fixture) adoptOnHolder(holder *clustertest.Node, expectedDDL ...string) {
 	f.t.Helper()
-	f.startNodes(holder)
+	f.startDivergedNode(holder)
 	f.requireCommand("status", 3, "CRITICAL", "another history is on")
 	f.requireCommand("restore --abandon-ddl", 0, expectedDDL...)
 }
@@ -163,7 +170,7 @@ func TestAssumedLossNeedsSecondFlagForCatalog(t *testing.T) {
 	f.requireCommand("restore --abandon-ddl", 0, "Giving up DDL: any statement that only "+holder.Name, "TTL is suspended")
 	f.query(survivor, "ALTER TABLE "+table+" ADD COLUMN cost UInt32")
 
-	f.startNodes(holder)
+	f.startDivergedNode(holder)
 	partPath := f.query(holder, "SELECT path FROM system.parts WHERE table = 'later'")
 	f.requireRefusedDDL(survivor, "another history is on "+holder.Name)
 	f.requireRefusedDDL(holder, "has diverged")

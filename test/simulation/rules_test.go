@@ -54,7 +54,7 @@ var mutations = []mutation{
 	{"replica-record", "old-disk-behind-its-record", mustWait, []edit{{
 		"protocol/replication/decide.go", "Applied) < 0", "Applied) < -1",
 	}}},
-	{"recovering", "empty-disk-and-rollback", adoptsLess, []edit{{"protocol/replication/group.go", "g.state.Recovering = true", ""}}},
+	{"recovering", "empty-disk-and-rollback", adoptsLess, []edit{{"protocol/replication/group.go", "g.state.Recovering = !disk.HasMissedCreation || len(disk.Files) > 0", ""}}},
 	{"epoch-start", "old-entry-on-two-replicas", adoptsLess, []edit{{
 		"protocol/replication/tracker.go", " || report.Match < t.start.Index", "",
 	}}},
