@@ -14,25 +14,30 @@ type Promise string
 
 // The promises. journal/history-check.md has the source of each.
 const (
-	SavedIsPresent      Promise = "an answer that is not marked stale includes every earlier acknowledged insert"
-	ReadsAreMonotonic   Promise = "an answer that is not marked stale includes every insert that an earlier answer had"
-	CountedOnce         Promise = "a retried insert is counted once"
-	InsertIsAtomic      Promise = "every answer has whole inserts with their exact values"
-	RefusedIsAbsent     Promise = "a refused attempt never appears"
-	DroppedIsAbsent     Promise = "dropped rows and tables stay dropped"
-	ExpiredIsAbsent     Promise = "expired rows are dropped and stay dropped"
-	BadDataIsRejected   Promise = "bad data, an aborted body and a token with other rows store nothing"
-	DuplicateIsTrue     Promise = "only a repeated insert is reported as a duplicate"
-	SequentialIsFresh   Promise = "select_sequential_consistency=1 never gives a stale answer"
-	TableIsKnown        Promise = "an existing table is never reported as unknown"
-	ErrorsAreRetryable  Promise = "a fault causes only retryable errors"
-	DamageStopsInserts  Promise = "while the registry is missing or stale, inserts are refused and reads continue"
-	ShardWaits          Promise = "a shard that may lack saved inserts waits for the operator"
-	ReplicasConverge    Promise = "after the faults, all replicas have the same rows and registry digest"
-	RestoreIsRepeatable Promise = "a restore of an idle table gives the same registry digest and fetches nothing"
-	DefinitionsApply    Promise = "a query after a successful DDL statement shows its effect"
-	ClusterRecovers     Promise = "after the faults, every shard accepts inserts and every replica gets in sync"
-	ProcessesSurvive    Promise = "no process crashes"
+	SavedIsPresent       Promise = "an answer that is not marked stale includes every earlier acknowledged insert"
+	ReadsAreMonotonic    Promise = "an answer that is not marked stale includes every insert that an earlier answer had"
+	CountedOnce          Promise = "a retried insert is counted once"
+	InsertIsAtomic       Promise = "every answer has whole inserts with their exact values"
+	RefusedIsAbsent      Promise = "a refused attempt never appears"
+	DroppedIsAbsent      Promise = "dropped rows and tables stay dropped"
+	ExpiredIsAbsent      Promise = "expired rows are dropped and stay dropped"
+	BadDataIsRejected    Promise = "bad data, an aborted body and a token with other rows store nothing"
+	DuplicateIsTrue      Promise = "only a repeated insert is reported as a duplicate"
+	SequentialIsFresh    Promise = "select_sequential_consistency=1 never gives a stale answer"
+	StaleNeedsOutage     Promise = "by default, an answer is stale only while the registry is damaged or unreachable"
+	UnknownIsNotRetried  Promise = "DDL with an unknown outcome never gets a retryable status"
+	ReportIsTrue         Promise = "--void-missing loses exactly the rows that it reports"
+	DryRunAgrees         Promise = "a dry run makes the same decision as the command"
+	ShardsAreIndependent Promise = "while a shard is down, the others take inserts, and with three shards DDL"
+	TableIsKnown         Promise = "an existing table is never reported as unknown"
+	ErrorsAreRetryable   Promise = "a fault causes only retryable errors"
+	DamageStopsInserts   Promise = "while the registry is missing or stale, inserts are refused and reads continue"
+	ShardWaits           Promise = "a shard that may lack saved inserts waits for the operator"
+	ReplicasConverge     Promise = "after the faults, all replicas have the same rows and registry digest"
+	RestoreIsRepeatable  Promise = "a restore of an idle table gives the same registry digest and fetches nothing"
+	DefinitionsApply     Promise = "a query after a successful DDL statement shows its effect"
+	ClusterRecovers      Promise = "after the faults, every shard accepts inserts and every replica gets in sync"
+	ProcessesSurvive     Promise = "no process crashes"
 )
 
 // Violation is a broken promise and its evidence.
@@ -66,9 +71,11 @@ type checker struct {
 	// firstReads has the read that ended first among those that returned the fragment.
 	firstReads map[fragmentKey]*Read
 	// firstExpiredReads has the same among those that show that the TTL has dropped the fragment.
-	firstExpiredReads map[fragmentKey]*Read
-	isReported        map[reportKey]bool
-	violations        []Violation
+	firstExpiredReads map[expiryKey]*Read
+	// survivorReads has the unmarked reads of a DataLossFault.Survivor's own data, from the time at which inserts were at risk.
+	survivorReads map[fragmentKey][]*Read
+	isReported    map[reportKey]bool
+	violations    []Violation
 }
 
 // Check returns the violations in history, at most one for each promise and batch.
@@ -76,7 +83,7 @@ func Check(history *History) []Violation {
 	c := &checker{
 		history: history, attempts: make([][]*Insert, len(history.Batches)), shards: make([]int, len(history.Batches)),
 		drops: map[partitionKey][]*Statement{}, firstReads: map[fragmentKey]*Read{}, isReported: map[reportKey]bool{},
-		firstExpiredReads: map[fragmentKey]*Read{}, violations: slices.Clone(history.Failures),
+		firstExpiredReads: map[expiryKey]*Read{}, survivorReads: map[fragmentKey][]*Read{}, violations: slices.Clone(history.Failures),
 	}
 	c.indexWrites()
 	c.indexReads()
@@ -88,11 +95,9 @@ func Check(history *History) []Violation {
 		c.checkInsertReply(&history.Inserts[index])
 	}
 	for _, statement := range history.Statements {
-		// The clients limit the wait of their statements.
-		if statement.Code != errcode.TimeoutExceeded && (statement.Kind != LoadBackup || !isBackupLost(statement.Code)) {
-			c.checkErrorCode(statement.Operation, statement.Text)
-		}
+		c.checkStatementReply(statement)
 	}
+	c.checkRestores()
 	c.checkFinalReads()
 	return c.violations
 }
@@ -113,17 +118,32 @@ func (c *checker) indexWrites() {
 		}
 		c.earliestStarts[id] = earliest
 	}
-	for index := range c.history.Statements {
-		if statement := &c.history.Statements[index]; statement.Kind == DropPartition && statement.Outcome != Refused {
+	for index, statement := range c.history.Statements {
+		if statement.Kind == DropPartition && statement.Outcome != Refused {
 			key := partitionKey{statement.Table, statement.Partition}
-			c.drops[key] = append(c.drops[key], statement)
+			c.drops[key] = append(c.drops[key], settleDrop(statement, c.history.Statements[index+1:]))
 		}
 	}
+}
+
+// settleDrop returns a pending drop as one that succeeded with the table's next successful drop, because a shard
+// logs DDL in order. It returns any other drop unchanged.
+func settleDrop(drop Statement, laterStatements []Statement) *Statement {
+	for _, later := range laterStatements {
+		if !drop.isPending() {
+			break
+		}
+		if later.Kind == DropPartition && later.Table == drop.Table && later.Outcome == Succeeded && later.Start > drop.End {
+			drop.Outcome, drop.Code, drop.End = Succeeded, 0, later.End
+		}
+	}
+	return &drop
 }
 
 func (c *checker) indexReads() {
 	for index := range c.history.Reads {
 		read := &c.history.Reads[index]
+		isFromSurvivor := c.isFromSurvivor(read)
 		for _, fragment := range read.Fragments {
 			if !c.isRequested(read, fragment) {
 				c.addViolation(InsertIsAtomic, "no client sent %+v; %s", fragment, describeRead(read))
@@ -132,6 +152,9 @@ func (c *checker) indexReads() {
 			key := fragmentKey{fragment.Batch, fragment.Partition}
 			if first := c.firstReads[key]; first == nil || read.End < first.End {
 				c.firstReads[key] = read
+			}
+			if isFromSurvivor {
+				c.survivorReads[key] = append(c.survivorReads[key], read)
 			}
 			if shard := &c.shards[fragment.Batch]; *shard == 0 {
 				*shard = read.Shard
@@ -160,6 +183,8 @@ func (c *checker) checkRead(read *Read) {
 	}
 	if read.IsStale && read.IsSequential {
 		c.addViolation(SequentialIsFresh, "%s", describeRead(read))
+	} else if read.IsStale && !c.canBeStale(read) {
+		c.addViolation(StaleNeedsOutage, "%s", describeRead(read))
 	}
 	returned := make(map[fragmentKey]Fragment, len(read.Fragments))
 	hasBatch := map[uint32]bool{}
@@ -223,7 +248,7 @@ func (c *checker) checkPresentFragment(read *Read, sent, actual Fragment) {
 		return
 	}
 	for _, drop := range c.drops[partitionKey{read.Table, sent.Partition}] {
-		if !read.IsStale && lastEffect < drop.Start && drop.getLatestEffect() < read.Start && !c.canUndoDrop(read, sent) {
+		if !read.IsStale && lastEffect < drop.Start && drop.getLatestEffect() < read.Start {
 			c.reportBatch(DroppedIsAbsent, sent.Batch, "partition %d is present after the drop %s; %s", sent.Partition, drop.Operation, describeRead(read))
 		}
 	}
@@ -283,6 +308,18 @@ func (c *checker) checkInsertReply(insert *Insert) {
 		return other != insert && other.Start < insert.End && c.canHaveWritten(other, insert.End)
 	}) {
 		c.reportBatch(DuplicateIsTrue, insert.Batch, "no other attempt can have saved it")
+	}
+}
+
+func (c *checker) checkStatementReply(statement Statement) {
+	switch {
+	case statement.isDefinition() && (statement.Code == errcode.Unfinished || strings.Contains(statement.Message, "may or may not")):
+		if statement.HasRetryableStatus {
+			c.addViolation(UnknownIsNotRetried, "%s: %s", statement.Text, statement.Operation)
+		}
+	case statement.Code == errcode.TimeoutExceeded: // The clients limit the wait of their statements.
+	case !c.canLackBackup(statement):
+		c.checkErrorCode(statement.Operation, statement.Text)
 	}
 }
 

@@ -7,96 +7,153 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
-// This file has the exceptions that the documentation makes for TTL and for the operator's commands.
+// This file has the exceptions that the documentation makes for TTL, for stale reads and for the operator's commands.
 
 const (
-	// clockTolerance covers the difference between the wall clocks of the servers and of the record.
-	clockTolerance = time.Second
+	// clockTolerance covers the rounding of Operation.ClockStep. Rows expire only in runs on one machine.
+	clockTolerance = 2 * time.Millisecond
 	// After hedgeDelay a node repeats an insert by itself. The slower of the two can write expired rows again.
 	hedgeDelay = 300 * time.Millisecond
+	// After ticketLifetime the staged files of an attempt that was not committed are deleted.
+	ticketLifetime = 10 * time.Minute
+	// staleReadDelay is how long an outage can affect later reads: the timeout of a replica's check of the
+	// registry, plus the time for which it reuses the result.
+	staleReadDelay = 3 * time.Second
 )
+
+// canBeStale reports whether read overlaps an outage of the registry.
+func (c *checker) canBeStale(read *Read) bool {
+	return slices.ContainsFunc(c.history.RegistryOutages, func(outage Interval) bool {
+		return outage.Start < read.End && read.Start-staleReadDelay < outage.End
+	})
+}
+
+// canLackBackup reports whether load has failed because a fault damaged its node's disk after the table was created.
+func (c *checker) canLackBackup(load Statement) bool {
+	if load.Kind != LoadBackup || !isBackupLost(load.Code) {
+		return false
+	}
+	creation := c.history.Statements[slices.IndexFunc(c.history.Statements, func(other Statement) bool { return other.Table == load.Table })]
+	return slices.ContainsFunc(c.history.Faults, func(fault Fault) bool {
+		return fault.DamagesDisk && fault.Target == load.Node && fault.Start < load.End && (fault.End == 0 || fault.End > creation.Start)
+	})
+}
+
+func (c *checker) canBeInShard(batch uint32, shard int) bool {
+	return c.shards[batch] == 0 || c.shards[batch] == shard
+}
+
+// hasDataLossFault reports whether isMatch accepts a disaster of batch's shard whose command precedes end.
+func (c *checker) hasDataLossFault(end time.Duration, batch uint32, isMatch func(DataLossFault) bool) bool {
+	return slices.ContainsFunc(c.history.DataLossFaults, func(fault DataLossFault) bool {
+		return c.canBeInShard(batch, fault.Shard) && fault.CommandTime < end && isMatch(fault)
+	})
+}
+
+// canAdoptStagedFiles reports whether fault can have adopted files that attempt staged and did not commit.
+func canAdoptStagedFiles(fault DataLossFault, attempt *Insert) bool {
+	canBeStaged := attempt.Outcome == Unknown || attempt.Code == errcode.TableIsReadOnly || attempt.Code == errcode.TooFewLiveReplicas
+	return fault.Kind == FromParts && canBeStaged && attempt.Start < fault.DamageTime && attempt.Start+requestTimeout+ticketLifetime > fault.Start
+}
+
+// canHaveWritten reports whether rows of attempt can be visible before end.
+func (c *checker) canHaveWritten(attempt *Insert, end time.Duration) bool {
+	return attempt.Outcome != Refused ||
+		c.hasDataLossFault(end, attempt.Batch, func(fault DataLossFault) bool { return canAdoptStagedFiles(fault, attempt) })
+}
+
+func (c *checker) isFromSurvivor(read *Read) bool {
+	return !read.IsStale && slices.ContainsFunc(c.history.DataLossFaults, func(fault DataLossFault) bool { return isSurvivorRead(fault, read) })
+}
+
+func isSurvivorRead(fault DataLossFault, read *Read) bool {
+	return read.Node == fault.Survivor && read.Shard != 0 && read.Start > fault.Start && read.End < fault.DamageTime
+}
+
+// canHide reports whether, because of fault, read can lack what attempt wrote of fragment.
+func (c *checker) canHide(fault DataLossFault, read *Read, attempt *Insert, fragment Fragment) bool {
+	switch {
+	case !fault.isAtRisk(attempt.Operation) || fault.HolderReturns && read.Start > fault.End:
+		return false
+	case fault.Kind == AssumeLost:
+		return !slices.ContainsFunc(c.survivorReads[fragmentKey{fragment.Batch, fragment.Partition}], func(earlier *Read) bool {
+			return isSurvivorRead(fault, earlier) && earlier.Start > attempt.End
+		})
+	default:
+		return fault.Kind == VoidMissing && fragment.Partition == fault.Partition && c.canBeVoided(fault, fragment)
+	}
+}
+
+// canBeVoided reports whether a command of fault has named the partition of fragment as given up, or has yet to report.
+func (c *checker) canBeVoided(fault DataLossFault, fragment Fragment) bool {
+	return fault.End == endOfTime || slices.ContainsFunc(fault.Restores, func(restore TableRestore) bool {
+		return restore.Table == c.history.Batches[fragment.Batch].Table && slices.Contains(restore.Actual.VoidedPartitions, fragment.Partition)
+	})
+}
+
+// canLackSaved reports whether read can lack fragment although attempt was acknowledged.
+func (c *checker) canLackSaved(read *Read, attempt *Insert, fragment Fragment) bool {
+	return c.hasDataLossFault(read.End, fragment.Batch, func(fault DataLossFault) bool { return c.canHide(fault, read, attempt, fragment) })
+}
+
+// canLackReturned reports whether read can lack fragment although first returned it.
+func (c *checker) canLackReturned(read, first *Read, fragment Fragment) bool {
+	return c.hasDataLossFault(read.End, fragment.Batch, func(fault DataLossFault) bool {
+		return first.End > fault.Start && first.Start < fault.End &&
+			slices.ContainsFunc(c.attempts[fragment.Batch], func(attempt *Insert) bool { return c.canHide(fault, read, attempt, fragment) })
+	})
+}
+
+// canBePartial reports whether read can have other partitions of a batch without fragment. That takes a void, or
+// staged files of a batch that was not saved. AssumeLost by itself hides whole inserts.
+func (c *checker) canBePartial(read *Read, fragment Fragment) bool {
+	attempts := c.attempts[fragment.Batch]
+	return c.hasDataLossFault(read.End, fragment.Batch, func(fault DataLossFault) bool {
+		wasSaved := slices.ContainsFunc(attempts, func(attempt *Insert) bool { return attempt.Outcome == Succeeded && attempt.End < fault.DamageTime })
+		return slices.ContainsFunc(attempts, func(attempt *Insert) bool {
+			return c.canHide(fault, read, attempt, fragment) && c.canBeVoided(fault, fragment) || !wasSaved && canAdoptStagedFiles(fault, attempt)
+		})
+	})
+}
 
 // canBeExpired reports whether the TTL of fragment has passed when read ends.
 func (c *checker) canBeExpired(read *Read, fragment Fragment) bool {
 	return !c.history.StartTime.Add(read.End + read.ClockStep + clockTolerance).Before(getExpiryTime(fragment))
 }
 
-// hasDataLossFault reports whether isMatch accepts a disaster of batch's shard whose command precedes end.
-func (c *checker) hasDataLossFault(end time.Duration, batch uint32, isMatch func(DataLossFault) bool) bool {
-	shard := c.shards[batch]
-	return slices.ContainsFunc(c.history.DataLossFaults, func(dataLossFault DataLossFault) bool {
-		return (shard == 0 || shard == dataLossFault.Shard) && dataLossFault.CommandTime < end && isMatch(dataLossFault)
-	})
+// canUndoExpiry reports whether fault can lose the entry of a TTL drop, which the TTL then repeats.
+func canUndoExpiry(fault DataLossFault) bool {
+	return fault.Kind == AssumeLost || fault.Kind == FromParts
 }
 
-// canHaveWritten reports whether rows of attempt can be visible before end. FromParts also adopts the staged files
-// of refused attempts.
-func (c *checker) canHaveWritten(attempt *Insert, end time.Duration) bool {
-	canBeStaged := attempt.Code == errcode.TableIsReadOnly || attempt.Code == errcode.TooFewLiveReplicas
-	return attempt.Outcome != Refused || canBeStaged && c.hasDataLossFault(end, attempt.Batch, func(dataLossFault DataLossFault) bool {
-		return dataLossFault.Kind == FromParts && attempt.Start < dataLossFault.DamageTime
-	})
+// expiryKey names a fragment in the time between two disasters that can undo its expiry.
+type expiryKey struct {
+	fragmentKey
+	endedFaultCount int
 }
 
-// canLosePermanently reports whether disaster can have removed for good what attempt wrote of fragment.
-func (c *checker) canLosePermanently(dataLossFault DataLossFault, attempt *Insert, fragment Fragment) bool {
-	switch {
-	case !dataLossFault.isAtRisk(attempt.Operation):
-		return false
-	case dataLossFault.Kind == AssumeLostWrongly: // Salvage skips partitions that were dropped on either branch.
-		return slices.ContainsFunc(c.drops[partitionKey{c.history.Batches[fragment.Batch].Table, fragment.Partition}], func(drop *Statement) bool {
-			return drop.Start < dataLossFault.End && drop.getLatestEffect() > dataLossFault.Start
-		})
-	default:
-		return dataLossFault.Kind == AssumeLost || dataLossFault.Kind == VoidMissing && fragment.Partition == dataLossFault.Partition
+func (c *checker) getExpiryKey(read *Read, fragment Fragment) expiryKey {
+	key := expiryKey{fragmentKey: fragmentKey{fragment.Batch, fragment.Partition}}
+	for _, fault := range c.history.DataLossFaults {
+		if canUndoExpiry(fault) && c.canBeInShard(fragment.Batch, fault.Shard) && fault.End < read.Start {
+			key.endedFaultCount++
+		}
 	}
-}
-
-// canHide reports whether, because of disaster, read can lack what attempt wrote of fragment.
-func (c *checker) canHide(dataLossFault DataLossFault, read *Read, attempt *Insert, fragment Fragment) bool {
-	isForked := dataLossFault.Kind == AssumeLostWrongly && read.Start < dataLossFault.End
-	return isForked && dataLossFault.isAtRisk(attempt.Operation) || c.canLosePermanently(dataLossFault, attempt, fragment)
-}
-
-// canLackSaved reports whether read can lack fragment although attempt was acknowledged.
-func (c *checker) canLackSaved(read *Read, attempt *Insert, fragment Fragment) bool {
-	return c.hasDataLossFault(read.End, fragment.Batch, func(dataLossFault DataLossFault) bool { return c.canHide(dataLossFault, read, attempt, fragment) })
-}
-
-// canLackReturned reports whether read can lack fragment although first returned it.
-func (c *checker) canLackReturned(read, first *Read, fragment Fragment) bool {
-	return c.hasDataLossFault(read.End, fragment.Batch, func(dataLossFault DataLossFault) bool {
-		return first.End > dataLossFault.Start && first.Start < dataLossFault.End &&
-			slices.ContainsFunc(c.attempts[fragment.Batch], func(attempt *Insert) bool { return c.canHide(dataLossFault, read, attempt, fragment) })
-	})
-}
-
-// canBePartial reports whether read can have other partitions of a batch without fragment.
-func (c *checker) canBePartial(read *Read, fragment Fragment) bool {
-	return c.hasDataLossFault(read.End, fragment.Batch, func(dataLossFault DataLossFault) bool {
-		return slices.ContainsFunc(c.attempts[fragment.Batch], func(attempt *Insert) bool {
-			return c.canLosePermanently(dataLossFault, attempt, fragment) ||
-				dataLossFault.Kind == FromParts && attempt.Outcome != Succeeded && attempt.Start < dataLossFault.DamageTime
-		})
-	})
-}
-
-// canUndoDrop reports whether read can have fragment after a drop, because the operator has not repeated the drops yet.
-func (c *checker) canUndoDrop(read *Read, fragment Fragment) bool {
-	return c.hasDataLossFault(read.End, fragment.Batch, func(dataLossFault DataLossFault) bool {
-		return dataLossFault.Kind == FromParts && read.Start < dataLossFault.End
-	})
+	return key
 }
 
 // checkExpiredStaysAbsent requires that a fragment which an answer lacked after its TTL and all its attempts
-// is in no later answer. A disaster between the two can undo the drop, which the TTL then repeats.
+// is in no later answer, unless a disaster between the two can have undone the drop.
 func (c *checker) checkExpiredStaysAbsent() {
 	for index := range c.history.Reads {
 		read := &c.history.Reads[index]
 		for _, fragment := range read.Fragments {
-			absent := c.firstExpiredReads[fragmentKey{fragment.Batch, fragment.Partition}]
-			if absent != nil && !read.IsStale && absent.End < read.Start &&
-				!c.hasDataLossFault(read.End, fragment.Batch, func(dataLossFault DataLossFault) bool { return absent.Start < dataLossFault.End }) {
+			if read.IsStale || !c.isRequested(read, fragment) || !c.canBeExpired(read, fragment) {
+				continue
+			}
+			absent := c.firstExpiredReads[c.getExpiryKey(read, fragment)]
+			if absent != nil && absent.End < read.Start &&
+				!c.hasDataLossFault(read.End, fragment.Batch, func(fault DataLossFault) bool { return canUndoExpiry(fault) && absent.Start < fault.End }) {
 				c.reportBatch(ExpiredIsAbsent, fragment.Batch, "partition %d is absent in %s, and present in %s", fragment.Partition, describeRead(absent), describeRead(read))
 			}
 		}
@@ -105,7 +162,7 @@ func (c *checker) checkExpiredStaysAbsent() {
 
 // indexExpiredFragment notes that read, which is not stale, lacks fragment after its TTL.
 func (c *checker) indexExpiredFragment(read *Read, fragment Fragment) {
-	key := fragmentKey{fragment.Batch, fragment.Partition}
+	key := c.getExpiryKey(read, fragment)
 	if first := c.firstExpiredReads[key]; (first == nil || read.End < first.End) && !slices.ContainsFunc(c.attempts[fragment.Batch], func(attempt *Insert) bool {
 		return attempt.Outcome != Refused && (attempt.getLatestEffect() > read.Start || attempt.End-attempt.Start >= hedgeDelay)
 	}) {

@@ -38,8 +38,28 @@ func (e *example) addRead(partitions ...int) *Read {
 }
 
 // addDrop adds a drop of partition 1.
-func (e *example) addDrop(outcome Outcome) {
+func (e *example) addDrop(outcome Outcome) *Statement {
 	e.Statements = append(e.Statements, Statement{Operation: e.createOperation(outcome, 0), Kind: DropPartition, Table: "t", Partition: 1})
+	return &e.Statements[len(e.Statements)-1]
+}
+
+func (e *example) addPendingDrop() *Statement {
+	drop := e.addDrop(Unknown)
+	drop.Code, drop.Message = errcode.Unfinished, "pending in shard 1"
+	return drop
+}
+
+// addSettledDrop adds a pending drop, and then a successful one of another partition.
+func (e *example) addSettledDrop() {
+	e.addPendingDrop()
+	e.addDrop(Succeeded).Partition = 7
+}
+
+// addStaleRead adds a stale read during an outage of the registry.
+func (e *example) addStaleRead(partitions ...int) {
+	read := e.addRead(partitions...)
+	read.IsStale = true
+	e.RegistryOutages = append(e.RegistryOutages, Interval{read.Start, read.End})
 }
 
 func (e *example) addColumnDrop() {
@@ -55,27 +75,15 @@ func (e *example) addFinalRead(partitions ...int) {
 	read.Shard, read.IsFinal = 1, true
 }
 
-// addDataLossFault damages shard 1 after atRisk has run, and ends after beforeEnd has run. It loses parts of partition 1.
-func (e *example) addDataLossFault(kind DataLossKind, atRisk, beforeEnd func()) {
-	dataLossFault := DataLossFault{Kind: kind, Shard: 1, Partition: 1, Start: e.now + 6}
-	atRisk()
-	dataLossFault.DamageTime, dataLossFault.CommandTime = e.now+7, e.now+8
-	beforeEnd()
-	dataLossFault.End = e.now + 9
-	e.DataLossFaults = append(e.DataLossFaults, dataLossFault)
-}
-
-// addLoss adds a saved insert that is at risk, and then a read of partitions before the disaster ends.
-func (e *example) addLoss(kind DataLossKind, partitions ...int) {
-	e.addDataLossFault(kind, func() { e.addInsert(Succeeded) }, func() { e.addRead(partitions...) })
-}
-
 // addExpiringInsert gives partition 1 a TTL that passes at remaining after the start.
 func (e *example) addExpiringInsert(remaining time.Duration) {
 	e.Batches[0].Fragments[1].Partition = firstExpiringPartition
 	e.StartTime = time.Unix(firstExpiringPartition, 0).Add(-remaining)
 	e.addInsert(Succeeded)
 }
+
+// removeFirstFragment leaves only partition 1, whose absence is then no violation of InsertIsAtomic.
+func (e *example) removeFirstFragment() { e.Batches[0].Fragments = e.Batches[0].Fragments[1:] }
 
 func checkExample(build func(*example)) (promises []Promise) {
 	e := &example{History: History{Batches: []Batch{{Table: "t", Fragments: buildFragments(0, []uint32{0, 1}, 10)}}}}
@@ -86,12 +94,32 @@ func checkExample(build func(*example)) (promises []Promise) {
 	return promises
 }
 
+type violationCase struct {
+	name     string
+	expected Promise
+	build    func(*example)
+}
+
+func requireViolations(t *testing.T, cases []violationCase) {
+	t.Helper()
+	for _, test := range cases {
+		if actual := checkExample(test.build); !slices.Equal(actual, []Promise{test.expected}) {
+			t.Errorf("%s: violated %q, expected %q", test.name, actual, test.expected)
+		}
+	}
+}
+
+func requireNoViolations(t *testing.T, cases map[string]func(*example)) {
+	t.Helper()
+	for name, build := range cases {
+		if actual := checkExample(build); len(actual) > 0 {
+			t.Errorf("%s: violated %q, expected no violation", name, actual)
+		}
+	}
+}
+
 func TestCheckFindsViolation(t *testing.T) {
-	for _, test := range []struct {
-		name     string
-		expected Promise
-		build    func(*example)
-	}{
+	requireViolations(t, []violationCase{
 		{"lost", SavedIsPresent, func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1); e.addRead() }},
 		{"stale but unmarked", SavedIsPresent, func(e *example) { e.addInsert(Succeeded); e.addRead(); e.addRead(0, 1) }},
 		{"lost on one replica", SavedIsPresent, func(e *example) { e.addInsert(Succeeded); e.addRead().Shard = 2; e.addRead(0, 1).Shard = 2 }},
@@ -106,7 +134,7 @@ func TestCheckFindsViolation(t *testing.T) {
 		{"row missing", InsertIsAtomic, func(e *example) { e.addInsert(Unknown); e.addRead(0, 1).Fragments[1].RowCount-- }},
 		{"value changed", InsertIsAtomic, func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1).Fragments[1].Checksum++ }},
 		{"columns disagree", InsertIsAtomic, func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1).Fragments[1].WrongRowCount++ }},
-		{"partition missing in a stale answer", InsertIsAtomic, func(e *example) { e.addInsert(Unknown); e.addRead(0).IsStale = true }},
+		{"partition missing in a stale answer", InsertIsAtomic, func(e *example) { e.addInsert(Unknown); e.addStaleRead(0) }},
 		{"never sent", InsertIsAtomic, func(e *example) { e.addRead(0).Fragments[0].Batch = 7 }},
 		{"refused but present", RefusedIsAbsent, func(e *example) { e.addInsert(Refused); e.addRead(0, 1) }},
 		{"refused but present before the retry", RefusedIsAbsent, func(e *example) { e.addInsert(Refused); e.addRead(0, 1); e.addInsert(Succeeded) }},
@@ -125,70 +153,48 @@ func TestCheckFindsViolation(t *testing.T) {
 		{"unknown table", TableIsKnown, func(e *example) { e.addInsert(Refused).Code = errcode.UnknownTable }},
 		{"permanent error for good data", ErrorsAreRetryable, func(e *example) { e.addInsert(Refused).Code = errcode.IncorrectData }},
 		{"dropped before its TTL", SavedIsPresent, func(e *example) {
-			e.addExpiringInsert(time.Minute)
-			e.Batches[0].Fragments = e.Batches[0].Fragments[1:]
+			e.addExpiringInsert(100 * time.Millisecond)
+			e.removeFirstFragment()
 			e.addRead()
 		}},
 		{"expiry undone", ExpiredIsAbsent, func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addRead(0, 1) }},
-		{"not salvaged", SavedIsPresent, func(e *example) { e.addLoss(AssumeLostWrongly); e.addRead() }},
-		{"lost although not at risk", SavedIsPresent, func(e *example) { e.addInsert(Succeeded); e.addLoss(AssumeLost) }},
-		{"lost in another shard", SavedIsPresent, func(e *example) { e.Batches[0].Shard = 2; e.addLoss(AssumeLost) }},
-		{"lost before the command", SavedIsPresent, func(e *example) {
-			e.addDataLossFault(VoidMissing, func() { e.addInsert(Succeeded); e.addRead() }, func() {})
-		}},
-		{"other partition voided", SavedIsPresent, func(e *example) { e.addLoss(VoidMissing) }},
-		{"not reloaded after a loss", SavedIsPresent, func(e *example) { e.addLoss(AssumeLost); e.addInsert(Succeeded); e.addRead() }},
-		{"not adopted from parts", SavedIsPresent, func(e *example) { e.addLoss(FromParts) }},
-		{"drop undone by a fork", DroppedIsAbsent, func(e *example) {
-			e.addInsert(Succeeded)
-			e.addDataLossFault(AssumeLostWrongly, func() { e.addDrop(Succeeded) }, func() {})
-			e.addRead(0, 1)
-		}},
 		{"replicas differ", ReplicasConverge, func(e *example) { e.addInsert(Unknown); e.addFinalRead(); e.addFinalRead(0, 1) }},
-	} {
-		if actual := checkExample(test.build); !slices.Equal(actual, []Promise{test.expected}) {
-			t.Errorf("%s: violated %q, expected %q", test.name, actual, test.expected)
-		}
-	}
+		{"pending DDL is retryable", UnknownIsNotRetried, func(e *example) { e.addPendingDrop().HasRetryableStatus = true }},
+		{"undecided DDL is retryable", UnknownIsNotRetried, func(e *example) {
+			drop := e.addDrop(Refused)
+			drop.Code, drop.Message, drop.HasRetryableStatus = errcode.TableIsReadOnly, "it may or may not take effect", true
+		}},
+		{"refused drop applied", SavedIsPresent, func(e *example) { e.removeFirstFragment(); e.addInsert(Succeeded); e.addDrop(Refused); e.addRead() }},
+		{"pending drop lost", DroppedIsAbsent, func(e *example) { e.addInsert(Succeeded); e.addSettledDrop(); e.addRead(0, 1) }},
+		{"pending drop applied out of order", SavedIsPresent, func(e *example) {
+			e.removeFirstFragment()
+			e.addSettledDrop()
+			e.addInsert(Succeeded)
+			e.addRead()
+		}},
+	})
 }
 
 func TestCheckAcceptsAllowedHistory(t *testing.T) {
-	for name, build := range map[string]func(*example){
+	requireNoViolations(t, map[string]func(*example){
 		"retried":                    func(e *example) { e.addInsert(Unknown); e.addInsert(Succeeded).IsDuplicate = true; e.addRead(0, 1) },
 		"unknown appears late":       func(e *example) { e.addInsert(Unknown); e.addRead(); e.addRead(0, 1) },
-		"marked stale":               func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1); e.addRead().IsStale = true },
+		"marked stale":               func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1); e.addStaleRead() },
 		"read overlaps the insert":   func(e *example) { e.addInsert(Succeeded).End = 100; e.addRead() },
 		"other shard":                func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1).Shard = 1; e.addRead().Shard = 2 },
 		"dropped":                    func(e *example) { e.addInsert(Succeeded); e.addRead(0, 1); e.addDrop(Succeeded); e.addRead(0) },
-		"stale answer before a drop": func(e *example) { e.addInsert(Succeeded); e.addDrop(Succeeded); e.addRead(0, 1).IsStale = true },
+		"stale answer before a drop": func(e *example) { e.addInsert(Succeeded); e.addDrop(Succeeded); e.addStaleRead(0, 1) },
 		"reloaded after a drop": func(e *example) {
 			e.addInsert(Succeeded)
 			e.addDrop(Succeeded)
 			e.addInsert(Succeeded)
 			e.addRead(0, 1)
 		},
-		"expired":               func(e *example) { e.addExpiringInsert(0); e.addRead(0, 1); e.addRead(0) },
-		"expired by clock step": func(e *example) { e.addExpiringInsert(time.Minute); e.addRead(0); e.Reads[0].ClockStep = time.Minute },
-		"expired and reloaded":  func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addInsert(Succeeded); e.addRead(0, 1) },
-		"salvaged":              func(e *example) { e.addLoss(AssumeLostWrongly); e.addRead(0, 1) },
-		"lost with its holder":  func(e *example) { e.addLoss(AssumeLost); e.addRead() },
-		"voided":                func(e *example) { e.addLoss(VoidMissing, 0); e.addRead(0) },
-		"unknown insert adopted in part": func(e *example) {
-			e.addDataLossFault(FromParts, func() { e.addInsert(Unknown) }, func() { e.addRead(0) })
-		},
-		"refused insert adopted from parts": func(e *example) {
-			e.addDataLossFault(FromParts, func() { e.addInsert(Refused) }, func() { e.addRead(0, 1) })
-		},
-		"dropped rows adopted from parts": func(e *example) {
-			e.addInsert(Succeeded)
-			e.addDrop(Succeeded)
-			e.addDataLossFault(FromParts, func() {}, func() { e.addRead(0, 1) })
-		},
+		"expired":                      func(e *example) { e.addExpiringInsert(0); e.addRead(0, 1); e.addRead(0) },
+		"expired by clock step":        func(e *example) { e.addExpiringInsert(time.Minute); e.addRead(0); e.Reads[0].ClockStep = time.Minute },
+		"expired and reloaded":         func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addInsert(Succeeded); e.addRead(0, 1) },
 		"column dropped during a read": func(e *example) { e.addColumnDrop(); e.addReadOfMissingColumn() },
 		"unknown drop applies late":    func(e *example) { e.addDrop(Unknown); e.addInsert(Succeeded); e.addRead(0, 1); e.addRead(0) },
-	} {
-		if actual := checkExample(build); len(actual) > 0 {
-			t.Errorf("%s: violated %q, expected no violation", name, actual)
-		}
-	}
+		"pending drop applies late":    func(e *example) { e.addPendingDrop(); e.addInsert(Succeeded); e.addRead(0, 1); e.addRead(0) },
+	})
 }

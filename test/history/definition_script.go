@@ -2,13 +2,11 @@ package history
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
@@ -38,8 +36,7 @@ func (r *runner) runDefinitionScript(ctx context.Context, random *rand.Rand) {
 		statement := Statement{Kind: ScriptStep, Table: name, Text: fmt.Sprintf(step.text, name)}
 		target := chooseItem(random, r.nodes)
 		for _, err := r.sendStatement(ctx, target, statement); err != nil; _, err = r.sendStatement(ctx, target, statement) {
-			isRefused := errors.Is(err, client.ErrNotSent) || isStatementRefusal(err)
-			if !isRefused || !wait.Sleep(ctx, 200*time.Millisecond) {
+			if !statement.isRefusal(err) || !wait.Sleep(ctx, 200*time.Millisecond) {
 				return
 			}
 			target = chooseItem(random, r.nodes)

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,8 @@ import (
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
+
+const maxPortsPerProcess = 3
 
 // localCluster is a cluster whose processes, disks and network the check controls.
 type localCluster struct {
@@ -31,6 +34,7 @@ type localCluster struct {
 	snapshotPaths     []string
 	// These change only while no fault is active.
 	dataLossFaultCount uint64
+	scenarios          []scenario // They occur in turn.
 	sparesDisks        bool
 }
 
@@ -38,6 +42,10 @@ type localCluster struct {
 func RunLocal(ctx context.Context, clusterOptions localcluster.Options, options Options) (*Report, error) {
 	local := &localCluster{runner: newRunner(options), isBusy: map[*localcluster.Process]bool{},
 		damagedNodes: map[int]*localcluster.Node{}, hasFlippedJournal: map[*localcluster.Process]bool{}}
+	local.scenarios = slices.DeleteFunc(listScenarios(), func(s scenario) bool { return !strings.Contains(s.name, options.DisasterFilter) })
+	if len(local.scenarios) == 0 {
+		return nil, fmt.Errorf("no disaster has %q in its name", options.DisasterFilter)
+	}
 	clusterOptions.OnExit = local.recordExit
 	clusterOptions.Configure = func(cluster *config.Config) { cluster.Limits.MemoryMiB = 512 }
 	var err error
@@ -50,7 +58,7 @@ func RunLocal(ctx context.Context, clusterOptions localcluster.Options, options 
 			_ = link.listener.Close() // Closing a listener loses nothing.
 		}
 	}()
-	if err := local.routeThroughLinks(ctx); err != nil {
+	if err := local.routeThroughLinks(ctx, clusterOptions.BasePort); err != nil {
 		return nil, err
 	}
 	local.runner.faultKinds = slices.Concat(local.runner.listRegistryFaults(), local.listFaults())
@@ -59,8 +67,8 @@ func RunLocal(ctx context.Context, clusterOptions localcluster.Options, options 
 }
 
 // routeThroughLinks restarts each node with a cluster file of its own, in which the port of every other
-// process is that of a proxy.
-func (c *localCluster) routeThroughLinks(ctx context.Context) error {
+// process is that of a proxy. Unless basePort is 0, the proxies' ports follow those of the cluster.
+func (c *localCluster) routeThroughLinks(ctx context.Context, basePort int) error {
 	for _, source := range c.Nodes {
 		directory := filepath.Join(c.Directory, "configurations", source.Name)
 		data, readError := os.ReadFile(c.ConfigPath)
@@ -77,7 +85,11 @@ func (c *localCluster) routeThroughLinks(ctx context.Context) error {
 		}
 		delete(ports, source.Name)
 		for target, port := range ports {
-			link, err := openLink(source.Name, target, config.JoinAddress(config.LoopbackHost, *port))
+			listenPort := 0
+			if basePort != 0 {
+				listenPort = basePort + maxPortsPerProcess*len(c.listAllProcesses()) + len(c.links)
+			}
+			link, err := openLink(source.Name, target, config.JoinAddress(config.LoopbackHost, *port), listenPort)
 			if err != nil {
 				return err
 			}
@@ -131,7 +143,7 @@ func (c *localCluster) finishRound(ctx context.Context) error {
 	if err := c.runner.waitForRecovery(ctx); err != nil {
 		return err
 	}
-	c.runner.rollbackTarget.Store(noRollback)
+	c.runner.endRegistryOutages()
 	c.runner.logEvent("recovered in %.1f s", time.Since(start).Seconds())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -24,17 +24,22 @@ func (c *localCluster) listFaults() []faultKind {
 		return nil
 	}
 	pause, resume := (*localcluster.Process).Pause, (*localcluster.Process).Resume
-	launch := (*localcluster.Process).Launch
+	launch, wrapRegistryFault := (*localcluster.Process).Launch, c.runner.wrapRegistryFault
+	chooseAll := func(*rand.Rand) []*localcluster.Process { return c.listAllProcesses() }
+	pauseNodes := func(ctx context.Context, fault *activeFault) error {
+		defer c.runner.beginRegistryOutage()() // A paused node's request to etcd times out.
+		return c.interruptProcesses(c.chooseNodes, pause, resume)(ctx, fault)
+	}
 	return []faultKind{
 		{"kill nodes", 4, c.interruptProcesses(c.chooseNodes, killProcess, launch)},
 		{"terminate nodes", 1, c.interruptProcesses(c.chooseNodes, (*localcluster.Process).Terminate, launch)},
-		{"pause nodes", 3, c.interruptProcesses(c.chooseNodes, pause, resume)},
-		{"kill coordinators", 1, c.interruptProcesses(c.chooseCoordinators, killProcess, launch)},
-		{"kill all processes", 1, c.interruptProcesses(func(*rand.Rand) []*localcluster.Process { return c.listAllProcesses() }, killProcess, launch)},
-		{"pause coordinators", 1, c.interruptProcesses(c.chooseCoordinators, pause, resume)},
+		{"pause nodes", 3, pauseNodes},
+		{"kill coordinators", 1, wrapRegistryFault(c.interruptProcesses(c.chooseCoordinators, killProcess, launch))},
+		{"kill all processes", 1, wrapRegistryFault(c.interruptProcesses(chooseAll, killProcess, launch))},
+		{"pause coordinators", 1, wrapRegistryFault(c.interruptProcesses(c.chooseCoordinators, pause, resume))},
 		{"partition", 6, c.partitionNetwork},
-		{"restore snapshot", 1, c.restoreSnapshot},
-		{"erase ensemble", 1, c.eraseEnsemble},
+		{"restore snapshot", 1, wrapRegistryFault(c.restoreSnapshot)},
+		{"erase ensemble", 1, wrapRegistryFault(c.eraseEnsemble)},
 		{"erase disk", 1, c.eraseDisk},
 		{"restore old disk", 1, c.restoreOldDisk},
 		{"flip part bits", 2, c.flipPartBits},
@@ -58,7 +63,7 @@ func (c *localCluster) chooseCoordinators(random *rand.Rand) []*localcluster.Pro
 }
 
 // interruptProcesses does not wait for a restarted process, so the next fault can hit it during its start.
-func (c *localCluster) interruptProcesses(choose processChooser, interrupt, undo func(*localcluster.Process) error) func(context.Context, *activeFault) error {
+func (c *localCluster) interruptProcesses(choose processChooser, interrupt, undo func(*localcluster.Process) error) faultInjector {
 	return func(ctx context.Context, fault *activeFault) error {
 		processes := choose(fault.random)
 		return c.useProcesses(ctx, fault, processes, func() error {
@@ -83,7 +88,9 @@ func (c *localCluster) partitionNetwork(ctx context.Context, fault *activeFault)
 	for _, process := range chooseItem(random, [][]*localcluster.Process{
 		nodes, coordinators, slices.Concat(nodes, coordinators), {c.GetReplicas(node.Shard)[random.IntN(3)].Process, chooseItem(random, coordinators)},
 	}) {
-		others = append(others, process.Name)
+		if !slices.Contains(coordinators, process) || c.runner.reserveRegistry() {
+			others = append(others, process.Name)
+		}
 	}
 	// Each mode lists the blocked directions of the links that the node opens, and of those that it accepts.
 	both := []int{requestDirection, replyDirection}
@@ -120,9 +127,6 @@ func (c *localCluster) partitionNetwork(ctx context.Context, fault *activeFault)
 
 // restoreSnapshot saves a snapshot, and then rolls etcd back to it or to any earlier one.
 func (c *localCluster) restoreSnapshot(ctx context.Context, fault *activeFault) error {
-	if !c.runner.reserveRollback(registryRollback) {
-		return nil
-	}
 	return c.useProcesses(ctx, fault, c.listCoordinators(), func() error {
 		path := filepath.Join(c.Directory, fmt.Sprintf("snapshot-%d.db", len(c.snapshotPaths)%8))
 		if err := c.runner.waitUntil(ctx, func() error { return c.SaveSnapshot(ctx, path) }); err != nil {
@@ -153,6 +157,7 @@ func (c *localCluster) damageDisk(ctx context.Context, fault *activeFault, damag
 	}
 	c.damagedNodes[node.Shard] = node
 	c.mutex.Unlock()
+	fault.record.DamagesDisk = true
 	return c.useProcesses(ctx, fault, []*localcluster.Process{node.Process}, func() error { return damage(node) })
 }
 
@@ -183,26 +188,42 @@ func (c *localCluster) eraseMajorities(ctx context.Context) error {
 			survivor = (survivor + 1) % 3
 		}
 		errs = append(errs, replicas[(survivor+1)%3].Erase(), replicas[(survivor+2)%3].Erase())
-		flags = append(flags, "--assume-lost", replicas[(survivor+1)%3].Name)
+		flags = append(flags, assumeLostFlag, replicas[(survivor+1)%3].Name)
 	}
-	return errors.Join(errors.Join(errs...), c.EraseCoordinators(ctx), c.StartAll(ctx),
-		c.repeatRestoreCommand(ctx, c.runner.faultRandom, c.Nodes, append(flags, "--abandon-ddl")...))
+	if err := errors.Join(errors.Join(errs...), c.EraseCoordinators(ctx), startNodes(ctx, c.Nodes)); err != nil {
+		return err
+	}
+	_, _, err := operator{c, c.runner.faultRandom, c.Nodes}.repeatRestore(ctx, append(flags, abandonDDLFlag)...)
+	return err
 }
 
 // restoreOldDisk copies the data directory, lets the node run, and then puts the copy back.
 func (c *localCluster) restoreOldDisk(ctx context.Context, fault *activeFault) error {
-	if !c.runner.reserveRollback(diskRollback) {
-		return nil
-	}
 	return c.damageDisk(ctx, fault, func(node *localcluster.Node) error {
 		node.Kill()
-		copyPath := node.DataDirectory + ".old"
-		if err := errors.Join(os.MkdirAll(node.DataDirectory, 0o755), os.CopyFS(copyPath, os.DirFS(node.DataDirectory)), node.Launch()); err != nil {
+		if err := errors.Join(copyDisk(node), node.Launch()); err != nil {
 			return err
 		}
 		wait.Sleep(ctx, time.Second+drawDuration(fault.random, maxFaultDuration))
-		return errors.Join(node.Erase(), os.Rename(copyPath, node.DataDirectory), node.Launch())
+		return errors.Join(restoreDiskCopy(node), node.Launch())
 	})
+}
+
+func getDiskCopyPath(node *localcluster.Node) string { return node.DataDirectory + ".old" }
+
+// copyDisk copies the data directory of a stopped node.
+func copyDisk(node *localcluster.Node) error {
+	return errors.Join(os.MkdirAll(node.DataDirectory, 0o755), os.CopyFS(getDiskCopyPath(node), os.DirFS(node.DataDirectory)))
+}
+
+// unmountDisk leaves a stopped node with an empty disk, and keeps the original as its copy.
+func unmountDisk(node *localcluster.Node) error {
+	return os.Rename(node.DataDirectory, getDiskCopyPath(node))
+}
+
+// restoreDiskCopy kills node, and replaces its data directory with the copy.
+func restoreDiskCopy(node *localcluster.Node) error {
+	return errors.Join(node.Erase(), os.Rename(getDiskCopyPath(node), node.DataDirectory))
 }
 
 func (c *localCluster) flipPartBits(ctx context.Context, fault *activeFault) error {

@@ -26,8 +26,8 @@ type link struct {
 	connections map[net.Conn]bool
 }
 
-func openLink(source, target, targetAddress string) (*link, error) {
-	listener, err := net.Listen("tcp", config.JoinAddress(config.LoopbackHost, 0))
+func openLink(source, target, targetAddress string, listenPort int) (*link, error) {
+	listener, err := net.Listen("tcp", config.JoinAddress(config.LoopbackHost, listenPort))
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -46,6 +47,8 @@ type Operation struct {
 	Outcome   Outcome
 	Code      errcode.Code `json:",omitempty"` // NetworkError if there was no reply.
 	Message   string       `json:",omitempty"`
+	// HasRetryableStatus says that the server has replied with an error that clients retry.
+	HasRetryableStatus bool `json:",omitempty"`
 }
 
 // getLatestEffect returns the last time at which the operation can have taken effect.
@@ -159,35 +162,68 @@ type Statement struct {
 	Text      string
 }
 
-// Fault is an injected failure.
+// isDefinition reports whether the statement is DDL, which the catalog orders.
+func (s Statement) isDefinition() bool {
+	return slices.Contains([]StatementKind{DropPartition, DropColumn, ScriptStep, Definition}, s.Kind) && !strings.HasPrefix(s.Text, "INSERT")
+}
+
+// isPending reports whether the reply says that the catalog has the statement, and that some shards have yet to log it.
+func (s Statement) isPending() bool {
+	return s.Code == errcode.Unfinished && strings.Contains(s.Message, "pending in shard")
+}
+
+// Fault is an injected failure. End is 0 while it lasts.
 type Fault struct {
 	Kind, Target string
 	Start, End   time.Duration
+	DamagesDisk  bool `json:",omitempty"` // That of the node Target.
 }
 
-// DataLossKind names the operator's command that a disaster needs.
+// Interval is a range of time. End is endOfTime while it lasts.
+type Interval struct{ Start, End time.Duration }
+
+// DataLossKind names the flag whose documented loss a disaster can cause.
 type DataLossKind string
 
 // The kinds of disasters.
 const (
-	AssumeLost        DataLossKind = "assume lost"
-	AssumeLostWrongly DataLossKind = "assume lost wrongly" // The node returns with its disk.
-	VoidMissing       DataLossKind = "void missing"
-	FromParts         DataLossKind = "from parts"
+	NoLoss      DataLossKind = "no loss" // No flag is used, or --from-parts finds an untouched registry.
+	AssumeLost  DataLossKind = "assume lost"
+	VoidMissing DataLossKind = "void missing"
+	FromParts   DataLossKind = "from parts"
 )
 
-// DataLossFault is damage to one shard that only the operator can repair.
+// DataLossFault is a disaster: the failure of two or three replicas of one shard.
 type DataLossFault struct {
-	Kind      DataLossKind
-	Shard     int
-	Partition uint32 // The one in which VoidMissing loses parts.
-	// Only the inserts between Start and DamageTime are at risk, and only from CommandTime. By End, the
-	// shard has recovered and the operator has followed the runbook.
+	Kind  DataLossKind
+	Shard int
+	// HolderReturns says that a disk with all rows that the command gave up is back by End.
+	HolderReturns bool
+	Survivor      string // The node whose disk AssumeLost keeps.
+	Partition     uint32 // The one in which VoidMissing loses parts.
+	// Only the inserts between Start and DamageTime are at risk, and only from CommandTime, which follows the
+	// dry run. At End, every replica is in sync.
 	Start, DamageTime, CommandTime, End time.Duration
+	Restores                            []TableRestore // Complete only at End.
 }
 
 func (d DataLossFault) isAtRisk(insert Operation) bool {
 	return insert.Outcome != Refused && insert.Start < d.DamageTime && insert.getLatestEffect() > d.Start
+}
+
+// TableRestore is what `lodestone restore` and its dry run have reported for one table in the shard of a disaster.
+type TableRestore struct {
+	Table           string
+	Flags           []string
+	End             time.Duration
+	Planned, Actual RestoreResult
+}
+
+// RestoreResult is the part of a restore's report that concurrent inserts do not change.
+type RestoreResult struct {
+	AdoptedPosition  string // Empty unless the registry is published again.
+	VoidedRowCount   uint64
+	VoidedPartitions []uint32
 }
 
 // History is the record of a run.
@@ -199,6 +235,8 @@ type History struct {
 	Statements     []Statement
 	Faults         []Fault
 	DataLossFaults []DataLossFault
+	// RegistryOutages covers every time at which the registry can be damaged, or unreachable for a node.
+	RegistryOutages []Interval
 	// Failures are the violations that need no analysis, such as a crash.
 	Failures []Violation
 }
@@ -213,7 +251,7 @@ func (h *History) Save(path string) error {
 	encoder := json.NewEncoder(compressor)
 	return errors.Join(encodeLines(encoder, "start_time", []time.Time{h.StartTime}), encodeLines(encoder, "fault", h.Faults),
 		encodeLines(encoder, "disaster", h.DataLossFaults), encodeLines(encoder, "failure", h.Failures), encodeLines(encoder, "statement", h.Statements),
-		encodeLines(encoder, "batch", h.Batches), encodeLines(encoder, "insert", h.Inserts),
+		encodeLines(encoder, "registry_outage", h.RegistryOutages), encodeLines(encoder, "batch", h.Batches), encodeLines(encoder, "insert", h.Inserts),
 		encodeLines(encoder, "read", h.Reads), compressor.Close(), file.Close())
 }
 
@@ -259,6 +297,21 @@ func appendRecord[T any](r *recorder, list *[]T, value T) (replace func(T)) {
 	}
 }
 
+// beginRegistryOutage records an outage that lasts until the call of end or of endRegistryOutages.
+func (r *recorder) beginRegistryOutage() (end func()) {
+	start := r.getTime()
+	replace := appendRecord(r, &r.history.RegistryOutages, Interval{start, endOfTime})
+	return func() { replace(Interval{start, r.getTime()}) }
+}
+
+func (r *recorder) endRegistryOutages() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index, outage := range r.history.RegistryOutages {
+		r.history.RegistryOutages[index].End = min(outage.End, r.getTime())
+	}
+}
+
 // addBatch gives batch the next ID, and divides rowCount rows among partitions.
 func (r *recorder) addBatch(batch Batch, partitions []uint32, rowCount int) Batch {
 	return r.completeBatch(batch, func(batch *Batch) { batch.Fragments = buildFragments(batch.ID, partitions, rowCount) })
@@ -285,6 +338,6 @@ func (r *recorder) copyHistory() *History {
 	defer r.mutex.Unlock()
 	history := r.history // Batches, reads and failures are only appended, so they can be shared.
 	history.Inserts, history.Statements, history.Faults = slices.Clone(history.Inserts), slices.Clone(history.Statements), slices.Clone(history.Faults)
-	history.DataLossFaults = slices.Clone(history.DataLossFaults)
+	history.DataLossFaults, history.RegistryOutages = slices.Clone(history.DataLossFaults), slices.Clone(history.RegistryOutages)
 	return &history
 }

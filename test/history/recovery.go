@@ -43,6 +43,18 @@ func (r *runner) executeUntilSuccess(ctx context.Context, target *node, statemen
 	return err
 }
 
+// executeWhileRefused repeats a statement that is not idempotent, for as long as it is refused.
+func (r *runner) executeWhileRefused(ctx context.Context, target *node, statement Statement) (err error) {
+	_ = r.waitUntil(ctx, func() error { // Its error is err.
+		_, err = r.sendStatement(ctx, target, statement)
+		if statement.isRefusal(err) {
+			return err
+		}
+		return nil
+	})
+	return err
+}
+
 // visitReplicas calls visit concurrently for each table on each of nodes, and returns the first error.
 func (r *runner) visitReplicas(nodes []*node, visit func(*node, *table) error) error {
 	var group errgroup.Group
@@ -128,6 +140,7 @@ func (r *runner) checkNodeState(ctx context.Context, target *node) error {
 // checkManualRestore wipes the registry, restores it, and puts old heads back. It runs before the clients
 // start, which is the only time at which no restore command can be pending.
 func (r *runner) checkManualRestore(ctx context.Context) error {
+	r.beginRegistryOutage()
 	if err := r.deleteKeys(ctx, r.getRegistryPrefix()); err != nil {
 		return err
 	}

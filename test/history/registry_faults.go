@@ -17,9 +17,9 @@ const registryTimeout = 5 * time.Second
 // listRegistryFaults returns the faults that need only etcd's API.
 func (r *runner) listRegistryFaults() []faultKind {
 	return []faultKind{
-		{"wipe registry", 3, r.wipeRegistry},
-		{"wipe keys", 3, r.wipeKeys},
-		{"copy back old keys", 2, r.copyBackKeys},
+		{"wipe registry", 3, r.wrapRegistryFault(r.wipeRegistry)},
+		{"wipe keys", 3, r.wrapRegistryFault(r.wipeKeys)},
+		{"copy back old keys", 2, r.wrapRegistryFault(r.copyBackKeys)},
 	}
 }
 
@@ -81,7 +81,7 @@ func (r *runner) wipeKeys(ctx context.Context, fault *activeFault) error {
 
 func (r *runner) copyBackKeys(ctx context.Context, fault *activeFault) error {
 	prefix, err := r.choosePrefix(ctx, fault.random)
-	if err != nil || !r.reserveRollback(registryRollback) {
+	if err != nil {
 		return nil
 	}
 	old, err := r.readKeys(ctx, prefix)
@@ -92,10 +92,15 @@ func (r *runner) copyBackKeys(ctx context.Context, fault *activeFault) error {
 	fault.recordStart(prefix)
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
-	for _, index := range fault.random.Perm(len(old.Kvs)) {
+	fault.logError(r.writeKeys(ctx, fault.random, old))
+	return nil
+}
+
+// writeKeys puts the keys of old back, one at a time and in random order.
+func (r *runner) writeKeys(ctx context.Context, random *rand.Rand, old *clientv3.GetResponse) error {
+	for _, index := range random.Perm(len(old.Kvs)) {
 		if _, err := r.registry.Put(ctx, string(old.Kvs[index].Key), string(old.Kvs[index].Value)); err != nil {
-			fault.logError(err)
-			break
+			return err
 		}
 	}
 	return nil

@@ -5,9 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/ClickHouse/ch-go"
@@ -63,9 +64,18 @@ func (r *recorder) finishOperation(ctx context.Context, operation *Operation, er
 	operation.Code, operation.Message = errcode.Get(err), err.Error()
 	if ctx.Err() != nil {
 		operation.Code = errcode.NetworkError
-	} else if errors.Is(err, client.ErrNotSent) || isRefusal(err) {
+		return
+	}
+	operation.HasRetryableStatus = hasRetryableStatus(err)
+	if errors.Is(err, client.ErrNotSent) || isRefusal(err) {
 		operation.Outcome = Refused
 	}
+}
+
+// hasRetryableStatus reports whether err is a retryable reply of the server, as opposed to a failed connection.
+func hasRetryableStatus(err error) bool {
+	_, isConnectionError := errors.AsType[net.Error](err)
+	return errcode.IsRetryable(err) && !isConnectionError && !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, io.EOF)
 }
 
 func isInsertRefusal(err error) bool {
@@ -77,8 +87,10 @@ func isInsertRefusal(err error) bool {
 	}
 }
 
-func isStatementRefusal(err error) bool {
-	return errcode.Is(err, errcode.TableIsReadOnly) && strings.Contains(err.Error(), "was not executed")
+// isRefusal reports whether err promises that the statement has no effect. Clients repeat DDL after any retryable
+// status, so each of those is such a promise.
+func (s Statement) isRefusal(err error) bool {
+	return errors.Is(err, client.ErrNotSent) || s.isDefinition() && hasRetryableStatus(err)
 }
 
 // sendInsert makes one attempt. format is one of insertFormats.
@@ -164,9 +176,12 @@ func (r *recorder) sendStatement(ctx context.Context, target *node, statement St
 	defer cancel()
 	statement.Operation = r.beginOperation(target.Name, false)
 	replace := appendRecord(r, &r.history.Statements, statement)
-	result, err := target.http.Execute(ctx, client.Request{Query: statement.Text,
-		Settings: map[string]string{"receive_timeout": statementTimeoutSeconds, "distributed_ddl_task_timeout": statementTimeoutSeconds}})
-	r.finishOperation(ctx, &statement.Operation, err, isStatementRefusal)
+	settings := map[string]string{"receive_timeout": statementTimeoutSeconds}
+	if statement.Kind != ScriptStep { // A script ends at DDL that is pending, so its steps have the longer default.
+		settings["distributed_ddl_task_timeout"] = statementTimeoutSeconds
+	}
+	result, err := target.http.Execute(ctx, client.Request{Query: statement.Text, Settings: settings})
+	r.finishOperation(ctx, &statement.Operation, err, statement.isRefusal)
 	replace(statement)
 	if err != nil {
 		return "", fmt.Errorf("%s on %s: %w", statement.Text, target.Name, err)

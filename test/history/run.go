@@ -29,7 +29,9 @@ type Options struct {
 	// RoundDuration is the time for which faults overlap before a local cluster must recover. A disaster
 	// follows each round, unless Duration is shorter. Default 30 seconds.
 	RoundDuration time.Duration
-	WriterCount   int
+	// DisasterFilter selects the disasters whose name contains it.
+	DisasterFilter string
+	WriterCount    int
 	// RecoveryTimeout bounds each wait for a cluster without faults. It only ends a failing run. Default 2 minutes.
 	RecoveryTimeout time.Duration
 	Log             func(line string)
@@ -56,11 +58,11 @@ type runner struct {
 	backupCount int // Only checkBackup uses it.
 	// dataLossMutex is locked during a disaster. A client step that depends on saved rows needs a read lock.
 	dataLossMutex sync.RWMutex
-	// definitionMutex is locked while the catalog can fork. DDL on the permanent tables needs a read lock.
+	// definitionMutex is locked while --abandon-ddl would give up new DDL. DDL on the permanent tables needs a read lock.
 	definitionMutex sync.RWMutex
 	isRecovering    atomic.Bool
-	// rollbackTarget is what the faults of this round may roll back.
-	rollbackTarget atomic.Int32
+	// sparesRegistry is true in the rounds in which no read may be stale. It changes only while no fault is active.
+	sparesRegistry bool
 }
 
 func newRunner(options Options) *runner {
@@ -76,6 +78,7 @@ func newRunner(options Options) *runner {
 // It leaves a new database behind.
 func RunRemote(ctx context.Context, cluster *config.Config, credentials client.Options, damagesRegistry bool, options Options) (*Report, error) {
 	r := newRunner(options)
+	r.beginRegistryOutage() // The times of the caller's faults are unknown.
 	if damagesRegistry {
 		r.faultKinds = r.listRegistryFaults()
 	}
@@ -150,6 +153,7 @@ func (r *runner) runRounds(ctx context.Context) {
 		r.injectFaults(ctx, r.options.Duration)
 	default:
 		for deadline := time.Now().Add(r.options.Duration); time.Now().Before(deadline) && ctx.Err() == nil; {
+			r.sparesRegistry = r.local.dataLossFaultCount%3 == 2
 			r.injectFaults(ctx, min(r.options.RoundDuration, time.Until(deadline)))
 			err := r.local.finishRound(ctx)
 			if err == nil && r.options.Duration >= r.options.RoundDuration {

@@ -12,17 +12,25 @@ import (
 
 const maxFaultDuration = 6 * time.Second
 
-// The values of runner.rollbackTarget.
-const (
-	noRollback = iota
-	registryRollback
-	diskRollback
-)
+// reserveRegistry reports whether this round may damage the registry or make it unreachable. If so, it records
+// an outage until the next recovery.
+func (r *runner) reserveRegistry() bool {
+	if !r.sparesRegistry {
+		r.beginRegistryOutage()
+	}
+	return !r.sparesRegistry
+}
 
-// reserveRollback keeps old disks and old registries in different rounds. Together they can look like a
-// plain crash, and salvage then restores the rows only after the third replica has returned.
-func (r *runner) reserveRollback(target int32) bool {
-	return r.rollbackTarget.CompareAndSwap(noRollback, target) || r.rollbackTarget.Load() == target
+type faultInjector func(context.Context, *activeFault) error
+
+// wrapRegistryFault returns an injector that calls inject only after reserveRegistry.
+func (r *runner) wrapRegistryFault(inject faultInjector) faultInjector {
+	return func(ctx context.Context, fault *activeFault) error {
+		if !r.reserveRegistry() {
+			return nil
+		}
+		return inject(ctx, fault)
+	}
 }
 
 // faultKind is one way to fail. inject returns when it has undone the fault. Its error means that a
@@ -30,7 +38,7 @@ func (r *runner) reserveRollback(target int32) bool {
 type faultKind struct {
 	name   string
 	weight int // How often it occurs in one pass over all kinds.
-	inject func(context.Context, *activeFault) error
+	inject faultInjector
 }
 
 // activeFault is one occurrence of a faultKind.

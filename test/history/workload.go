@@ -136,11 +136,17 @@ func (r *runner) repeatStatement(ctx context.Context, random *rand.Rand, stateme
 	}
 }
 
-// dropPartition drops the partition that has just stopped receiving new batches, or one that still does.
+// dropPartition drops the partition that has just stopped receiving new batches, or one that still does. It repeats
+// only refused drops, and abandons some of those, because only they show whether a refusal was true.
 func (r *runner) dropPartition(ctx context.Context, random *rand.Rand) {
 	target := chooseItem(random, r.tables)
-	partition := target.newestPartition.Add(1) - 1 - random.Uint32N(2)
-	r.repeatStatement(ctx, random, target.buildDrop(partition))
+	drop := target.buildDrop(target.newestPartition.Add(1) - 1 - random.Uint32N(2))
+	for {
+		_, err := r.sendStatement(ctx, chooseItem(random, r.nodes), drop)
+		if !drop.isRefusal(err) || random.IntN(4) == 0 || !wait.Sleep(ctx, 500*time.Millisecond) {
+			return
+		}
+	}
 }
 
 // addColumn adds a column, uses it through every node, and drops the oldest added one.

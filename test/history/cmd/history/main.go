@@ -33,9 +33,11 @@ var (
 	writerCount     = flag.Int("writers", 24, "number of inserting clients; there is one reading client for every three")
 	directory       = flag.String("dir", "", "directory for history.jsonl.gz and the local cluster (default: a new temporary one)")
 
-	binary      = flag.String("binary", "", "lodestone executable of the local cluster (default: build it)")
-	shardCount  = flag.Int("shards", 2, "shards of the local cluster")
-	restoreMode = flag.String("restore", config.RestoreAuto, "restore mode of the local cluster: auto or manual")
+	binary         = flag.String("binary", "", "lodestone executable of the local cluster (default: build it)")
+	shardCount     = flag.Int("shards", 2, "shards of the local cluster")
+	basePort       = flag.Int("base-port", 0, "first port of the local cluster and its proxies (default: free ports)")
+	disasterFilter = flag.String("disasters", "", "inject only the disasters whose name contains this text")
+	restoreMode    = flag.String("restore", config.RestoreAuto, "restore mode of the local cluster: auto or manual")
 
 	configPath      = flag.String("config", "", "cluster file of a running cluster to check instead; the caller injects its faults")
 	user            = flag.String("user", "", "admin user of that cluster")
@@ -72,7 +74,7 @@ func runCheck(ctx context.Context) (_ *history.Report, err error) {
 	}
 	fmt.Printf("seed %d, directory %s\n", *seed, *directory)
 	options := history.Options{Seed: *seed, Duration: *duration, FaultInterval: *faultInterval, WriterCount: *writerCount,
-		RoundDuration: *roundDuration, RecoveryTimeout: *recoveryTimeout, Log: func(line string) { fmt.Println(line) }}
+		RoundDuration: *roundDuration, DisasterFilter: *disasterFilter, RecoveryTimeout: *recoveryTimeout, Log: func(line string) { fmt.Println(line) }}
 	if *configPath != "" {
 		return checkRemoteCluster(ctx, options)
 	}
@@ -85,7 +87,8 @@ func runCheck(ctx context.Context) (_ *history.Report, err error) {
 			return nil, err
 		}
 	}
-	return history.RunLocal(ctx, localcluster.Options{Binary: *binary, Directory: *directory, Shards: *shardCount, Restore: *restoreMode, NodeCores: 2}, options)
+	return history.RunLocal(ctx, localcluster.Options{Binary: *binary, Directory: *directory, Shards: *shardCount, Restore: *restoreMode,
+		BasePort: *basePort, NodeCores: 2}, options)
 }
 
 func checkRemoteCluster(ctx context.Context, options history.Options) (*history.Report, error) {
