@@ -314,7 +314,7 @@ func (c *checker) checkInsertReply(insert *Insert) {
 func (c *checker) checkStatementReply(statement Statement) {
 	switch {
 	case statement.isDefinition() && (statement.Code == errcode.Unfinished || strings.Contains(statement.Message, "may or may not")):
-		if statement.HasRetryableStatus {
+		if statement.HasRetryableStatus && !c.isIdempotentRepeat(statement) {
 			c.addViolation(UnknownIsNotRetried, "%s: %s", statement.Text, statement.Operation)
 		}
 	case statement.Code == errcode.TimeoutExceeded: // The clients limit the wait of their statements.

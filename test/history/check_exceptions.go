@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -25,6 +26,13 @@ const (
 func (c *checker) canBeStale(read *Read) bool {
 	return slices.ContainsFunc(c.history.RegistryOutages, func(outage Interval) bool {
 		return outage.Start < read.End && read.Start-staleReadDelay < outage.End
+	})
+}
+
+// isIdempotentRepeat reports whether an earlier attempt can have left statement nothing to do but wait for the shards.
+func (c *checker) isIdempotentRepeat(statement Statement) bool {
+	return statement.isPending() && strings.Contains(statement.Text, " EXISTS ") && slices.ContainsFunc(c.history.Statements, func(earlier Statement) bool {
+		return earlier.Text == statement.Text && earlier.Start < statement.Start && earlier.Outcome != Refused
 	})
 }
 

@@ -49,6 +49,11 @@ func (e *example) addPendingDrop() *Statement {
 	return drop
 }
 
+func (e *example) addPendingTableDrop(hasRetryableStatus bool) {
+	drop := e.addPendingDrop()
+	drop.Kind, drop.Text, drop.HasRetryableStatus = Definition, "DROP TABLE IF EXISTS u", hasRetryableStatus
+}
+
 // addSettledDrop adds a pending drop, and then a successful one of another partition.
 func (e *example) addSettledDrop() {
 	e.addPendingDrop()
@@ -160,6 +165,8 @@ func TestCheckFindsViolation(t *testing.T) {
 		{"expiry undone", ExpiredIsAbsent, func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addRead(0, 1) }},
 		{"replicas differ", ReplicasConverge, func(e *example) { e.addInsert(Unknown); e.addFinalRead(); e.addFinalRead(0, 1) }},
 		{"pending DDL is retryable", UnknownIsNotRetried, func(e *example) { e.addPendingDrop().HasRetryableStatus = true }},
+		{"repeated drop is retryable", UnknownIsNotRetried, func(e *example) { e.addPendingDrop(); e.addPendingDrop().HasRetryableStatus = true }},
+		{"first IF EXISTS is retryable", UnknownIsNotRetried, func(e *example) { e.addPendingTableDrop(true) }},
 		{"undecided DDL is retryable", UnknownIsNotRetried, func(e *example) {
 			drop := e.addDrop(Refused)
 			drop.Code, drop.Message, drop.HasRetryableStatus = errcode.TableIsReadOnly, "it may or may not take effect", true
@@ -195,6 +202,7 @@ func TestCheckAcceptsAllowedHistory(t *testing.T) {
 		"expired and reloaded":         func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addInsert(Succeeded); e.addRead(0, 1) },
 		"column dropped during a read": func(e *example) { e.addColumnDrop(); e.addReadOfMissingColumn() },
 		"unknown drop applies late":    func(e *example) { e.addDrop(Unknown); e.addInsert(Succeeded); e.addRead(0, 1); e.addRead(0) },
+		"repeated IF EXISTS waits":     func(e *example) { e.addPendingTableDrop(false); e.addPendingTableDrop(true) },
 		"pending drop applies late":    func(e *example) { e.addPendingDrop(); e.addInsert(Succeeded); e.addRead(0, 1); e.addRead(0) },
 	})
 }

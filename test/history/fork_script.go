@@ -19,6 +19,7 @@ type scriptRow struct {
 	id, partition, extraValue int
 	isDetached                bool
 	isAtRisk                  bool // The surviving replica was down when it was saved.
+	canBeDropped              bool // By a drop that --abandon-ddl can give up.
 }
 
 // forkScript runs random inserts, drops, detaches and column changes on a table of its own, one at a time, in each
@@ -67,7 +68,7 @@ func (s *forkScript) changeTable(ctx context.Context, target *node, partition in
 		s.executeDefinition(ctx, target, "TRUNCATE TABLE "+s.table)
 		s.rows = slices.DeleteFunc(s.rows, func(row scriptRow) bool { return !row.isDetached })
 	case choice < 5:
-		s.executeDefinition(ctx, target, fmt.Sprintf("ALTER TABLE %s DROP PARTITION %d", s.table, partition))
+		s.dropPartition(ctx, target, partition)
 		s.rows = slices.DeleteFunc(s.rows, func(row scriptRow) bool { return !row.isDetached && row.partition == partition })
 	case choice < 10:
 		s.toggleDetached(ctx, target, partition)
@@ -77,6 +78,20 @@ func (s *forkScript) changeTable(ctx context.Context, target *node, partition in
 			s.rows[index].extraValue = s.stepCount
 		}
 	}
+}
+
+// dropBeforeAbandonment drops a partition at a time whose DDL the operator is about to give up. The rows saved
+// afterwards must survive either way.
+func (s *forkScript) dropBeforeAbandonment(ctx context.Context, target *node) {
+	partition := s.random.IntN(scriptPartitionCount)
+	s.dropPartition(ctx, target, partition)
+	for index, row := range s.rows {
+		s.rows[index].canBeDropped = !row.isDetached && row.partition == partition
+	}
+}
+
+func (s *forkScript) dropPartition(ctx context.Context, target *node, partition int) {
+	s.executeDefinition(ctx, target, fmt.Sprintf("ALTER TABLE %s DROP PARTITION %d", s.table, partition))
 }
 
 func (s *forkScript) toggleDetached(ctx context.Context, target *node, partition int) {
@@ -112,7 +127,8 @@ func compareScriptRows(rows []scriptRow, output string, canLackRowsAtRisk bool) 
 		case row.isDetached:
 		case len(lines) > 0 && lines[0] == fmt.Sprintf("%d\t%d\t%d", row.id, row.partition, row.extraValue):
 			lines = lines[1:]
-		case !row.isAtRisk || !canLackRowsAtRisk:
+		case row.canBeDropped || row.isAtRisk && canLackRowsAtRisk:
+		default:
 			return fmt.Errorf("the result %q differs at row %d, expected %+v", output, row.id, rows)
 		}
 	}

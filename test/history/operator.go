@@ -159,16 +159,33 @@ func (d *activeDataLossFault) abandonsDefinitions() bool {
 	return d.record.Kind == AssumeLost && len(d.Nodes) == len(d.replicas)
 }
 
+// abandonDefinitions restores with flags and --abandon-ddl, and sets the TTL again, which that suspends.
+func (d *activeDataLossFault) abandonDefinitions(ctx context.Context, flags ...string) error {
+	if err := d.restoreAfterDryRun(ctx, append(flags, abandonDDLFlag)...); err != nil {
+		return err
+	}
+	return d.runner.visitReplicas(d.targets[:1], func(target *node, source *table) error {
+		return d.runner.executeUntilSuccess(ctx, target, Statement{Kind: Definition, Text: "ALTER TABLE " + source.name + " MODIFY TTL expiry_time"})
+	})
+}
+
+// startHolder starts the last replica on its original disk, and ends the divergence if that has abandoned DDL.
+func (d *activeDataLossFault) startHolder(ctx context.Context) error {
+	if !d.abandonsDefinitions() {
+		return d.replicas[2].Launch()
+	}
+	if err := d.replicas[2].Start(ctx); err != nil {
+		return err
+	}
+	d.waitForClients(ctx)
+	return d.abandonDefinitions(ctx)
+}
+
 // declareHolderLost uses the command or the statement.
 func (d *activeDataLossFault) declareHolderLost(ctx context.Context) error {
 	r, holderName := d.runner, d.replicas[2].Name
 	if d.abandonsDefinitions() {
-		if err := d.restoreAfterDryRun(ctx, assumeLostFlag, holderName, abandonDDLFlag); err != nil {
-			return err
-		}
-		return r.visitReplicas(d.targets[:1], func(target *node, source *table) error { // The flag has suspended the TTL.
-			return r.executeUntilSuccess(ctx, target, Statement{Kind: Definition, Text: "ALTER TABLE " + source.name + " MODIFY TTL expiry_time"})
-		})
+		return d.abandonDefinitions(ctx, assumeLostFlag, holderName)
 	}
 	if d.random.IntN(3) > 0 {
 		return d.restoreAfterDryRun(ctx, assumeLostFlag, holderName)

@@ -70,6 +70,9 @@ func (d *activeDataLossFault) saveWithoutSurvivor(ctx context.Context, stopSurvi
 		return err
 	}
 	defer d.killReplicas(ctx)
+	if d.abandonsDefinitions() {
+		d.script.dropBeforeAbandonment(ctx, d.targets[2])
+	}
 	return d.script.runSteps(ctx, d.targets[2], scriptPhase{hasInserts: true, hasDefinitions: !d.abandonsDefinitions(), isAtRisk: true})
 }
 
@@ -92,11 +95,13 @@ func (d *activeDataLossFault) forkShard(ctx context.Context) error {
 }
 
 func (d *activeDataLossFault) loseHolder(ctx context.Context) error {
-	holder := d.replicas[2]
-	if err := d.forkShard(ctx); err != nil || d.record.HolderReturns {
-		return errors.Join(err, holder.Launch())
+	if err := d.forkShard(ctx); err != nil {
+		return err
 	}
-	return errors.Join(holder.Erase(), holder.Launch())
+	if d.record.HolderReturns {
+		return d.startHolder(ctx)
+	}
+	return errors.Join(d.replicas[2].Erase(), d.replicas[2].Launch())
 }
 
 // forkTwice replaces the holder's disk after a fork, and returns the original only after a second fork.
@@ -111,7 +116,8 @@ func (d *activeDataLossFault) forkTwice(ctx context.Context) error {
 	if err := d.runScenario(ctx, scenario{"second fork", AssumeLost, true, (*activeDataLossFault).loseHolder}, d.record.Shard); err != nil {
 		return err
 	}
-	return errors.Join(d.script.runSteps(ctx, d.targets[0], scriptPhase{hasInserts: true, hasDefinitions: true}), restoreDiskCopy(holder), holder.Launch())
+	return errors.Join(d.script.runSteps(ctx, d.targets[0], scriptPhase{hasInserts: true, hasDefinitions: true}),
+		restoreDiskCopy(holder), d.startHolder(ctx))
 }
 
 // unmountTwoDisks starts a lagging replica beside two empty disks. Their originals return one at a time, because
@@ -136,7 +142,7 @@ func (d *activeDataLossFault) unmountTwoDisks(ctx context.Context) error {
 		}
 	}
 	d.readBatches(ctx)
-	if err := errors.Join(restoreDiskCopy(d.replicas[2]), d.finishRecovery(ctx)); err != nil {
+	if err := errors.Join(restoreDiskCopy(d.replicas[2]), d.startHolder(ctx), d.finishRecovery(ctx)); err != nil {
 		return err
 	}
 	return errors.Join(restoreDiskCopy(d.replicas[1]), d.replicas[1].Launch())
@@ -160,7 +166,7 @@ func (d *activeDataLossFault) rollBackDiskAndRegistry(ctx context.Context) error
 	}
 	d.checkShardWaits(ctx)
 	if d.record.Kind == AssumeLost {
-		return errors.Join(d.assumeHolderLost(ctx), d.replicas[2].Launch())
+		return errors.Join(d.assumeHolderLost(ctx), d.startHolder(ctx))
 	}
 	return d.replicas[2].Launch()
 }
