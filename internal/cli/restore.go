@@ -65,7 +65,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringSliceVar(&request.AssumeLost, "assume-lost", nil,
 		"do not wait for this node, and give up the saved rows that only it has; its rows are replayed if it returns")
 	flags.BoolVar(&request.FromParts, "from-parts", false,
-		"where all three journals are lost, adopt the part files; rows in no file are lost, and dropped rows can return")
+		"where all three journals are lost, adopt the part files; rows in no file are lost, and unacknowledged rows can appear")
 	flags.BoolVar(&request.VoidMissing, "void-missing", false, "give up the parts that no reachable replica holds; their rows are lost")
 	flags.BoolVar(&request.AbandonDDL, "abandon-ddl", false,
 		"give up the DDL that only absent nodes, lost disks or diverged copies have; this can suspend TTL")
