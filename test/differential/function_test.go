@@ -20,6 +20,7 @@ var undefinedCalls = regexp.MustCompile(strings.Join([]string{
 	`^(plus|minus|.*[cC](ast|AST)\w*)\((.*Date.*(32768|65535|\d{10}|1e\d|inf|nan)|.*(32768|65535|\d{10}|1e\d|inf|nan).*Date)`,
 	`^(toStartOf(Day|Hour|\w*Minutes?)|timeSlot|toDate|DATE)\(.*'(1960|1969|2200)-`,
 	`^toStartOfInterval\(.*'(1960|1969|2200)-.*\d (SECOND|MINUTE|HOUR|DAY|WEEK|MONTH|QUARTER|YEAR)`,
+	`^fromUnixTimestamp\([^']*-\d`,
 	// ClickHouse rounds the last second of 1969 up.
 	`^(monthName|dateTrunc|.*[cC](ast|AST)\w*)\(.*'1969-12-31 23:59:59.5`,
 	// Malformed text, text that is out of range, and a date without a year.
@@ -40,6 +41,7 @@ var undefinedCalls = regexp.MustCompile(strings.Join([]string{
 	`^(to|parse)DateTime64\w+\(.*, (materialize\()?(to\w+\()?(0|false)\b`,
 	`^array\w+\(.*->.*\[\]`,
 	`^(greatest|least)\(.*(Decimal.*\d{10}|\d{10}.*Decimal)`,
+	`^(caseWithExpression|multiIf|if)\(.*LowCardinality`,
 	`^arrayPushFront\(.*(true|false)`,
 	// An accurate cast of a number to an address, or of a fraction to a date.
 	`^accurateCast.*('IPv4'|\.\d+\)*, '.*Date)`,

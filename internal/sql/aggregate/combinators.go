@@ -119,6 +119,14 @@ func resolveOrEmpty(c call, withNull bool) (*Function, error) {
 	if _, suffix := splitName(c.name); suffix == "If" {
 		return nil, errcode.New(errcode.NotImplemented, "the combinators -OrNull and -OrDefault must precede -If in aggregate function %s", c.name)
 	}
+	if withNull && !inner.ResultType.Nullable && slices.ContainsFunc(c.types, func(t *column.Type) bool { return t.Nullable }) {
+		// A function such as count has a result for a group of only NULLs, but that group is empty too.
+		inner, err = Resolve(c.name, c.parameters, column.MapSlice(c.types, (*column.Type).Base))
+		if err != nil {
+			return nil, err
+		}
+		return filterRows(replaceEmptyResult(inner, true), false), nil
+	}
 	return replaceEmptyResult(inner, withNull), nil
 }
 

@@ -27,8 +27,8 @@ var quantileMethods = map[string]quantileMethod{
 	"Exact":          {getPosition: truncateRank},
 	"ExactHigh":      {getPosition: truncateRank},
 	"ExactLow":       {getPosition: truncateRankLow},
-	"ExactInclusive": {getPosition: interpolateInclusive, getResultType: widenNumber(column.Float64)},
-	"ExactExclusive": {getPosition: interpolateExclusive, getResultType: widenNumber(column.Float64)},
+	"ExactInclusive": {getPosition: interpolateInclusive, getResultType: widenUnscaled},
+	"ExactExclusive": {getPosition: interpolateExclusive, getResultType: widenUnscaled},
 }
 
 func interpolateInclusive(level float64, count int) float64 { return level * float64(count-1) }
@@ -52,6 +52,14 @@ func widenNumber(floatType *column.Type) func(*column.Type) *column.Type {
 		}
 		return t
 	}
+}
+
+// widenUnscaled maps every type but a Decimal and a DateTime64 to Float64.
+func widenUnscaled(t *column.Type) *column.Type {
+	if t.Kind == column.KindDecimal || t.Kind == column.KindDateTime64 {
+		return t
+	}
+	return column.Float64
 }
 
 func getTimingResultType(*column.Type) *column.Type { return column.Float32 }

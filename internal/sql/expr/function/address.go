@@ -29,11 +29,13 @@ func listAddressFunctions() []definition {
 	}
 	addressBytes := &column.Type{Kind: column.KindFixedString, Length: 16}
 	return []definition{
-		defineTest("isIPv4String", "toIPv4OrNull", "."),
+		defineTest("isIPv4String", "IPv4StringToNumOrNull", "."),
 		defineTest("isIPv6String", "toIPv6OrNull", ":"),
 		defineParse("IPv4StringToNum", "toIPv4", column.UInt32),
-		defineParse("IPv4StringToNumOrDefault", "toIPv4OrZero", column.UInt32),
-		defineParse("IPv4StringToNumOrNull", "toIPv4OrNull", column.UInt32.WithNullable(true)),
+		{"IPv4StringToNumOrDefault", 1, 1, 0, func(b *Builder, arguments []*Node) *Node {
+			return b.call("assumeNotNull", bindCanonicalIPv4(b, arguments))
+		}},
+		{"IPv4StringToNumOrNull", 1, 1, 0, bindCanonicalIPv4},
 		defineParse("IPv6StringToNum", "toIPv6", addressBytes),
 		defineFormat("IPv4NumToString", textvalue.AppendIPv4),
 		defineFormat("IPv4NumToStringClassC", func(buffer []byte, address uint32) []byte {
@@ -49,6 +51,13 @@ func listAddressFunctions() []definition {
 		{"IPv4CIDRToRange", 2, 2, 0, bindAddressRange},
 		{"isIPAddressInRange", 2, 2, 0, bindAddressInRange},
 	}
+}
+
+// bindCanonicalIPv4 gives NULL also for an address with leading zeros, which toIPv4 accepts.
+func bindCanonicalIPv4(b *Builder, arguments []*Node) *Node {
+	address := b.call("toIPv4OrNull", arguments...)
+	hasLeadingZeros := b.toMask(b.call("notEquals", b.call("toString", address), arguments[0]))
+	return b.addNulls(b.convert(address, column.UInt32.WithNullable(true)), hasLeadingZeros)
 }
 
 func bindAddressRange(b *Builder, arguments []*Node) *Node {

@@ -55,7 +55,7 @@ func listConversionFunctions() []definition {
 	definitions = append(definitions, defineConversions("toDateTime64", 1, 3, resolveDateTime64)...)
 	definitions = append(definitions, defineConversions("parseDateTimeBestEffort", 1, 2, resolveDateTime)...)
 	definitions = append(definitions, defineConversions("parseDateTime64BestEffort", 1, 3, resolveDateTime64)...)
-	return append(definitions, definition{"DATE", 1, 2, caseInsensitive, withArguments("toDate")})
+	return append(definitions, definition{"DATE", 1, 2, handlesNulls | caseInsensitive, withArguments("toDate")})
 }
 
 // defineConversions defines name, and its variants that parse a string and replace a failure with NULL or zero.
