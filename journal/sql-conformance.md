@@ -65,3 +65,14 @@ Pruning uses the stored minimum and maximum of the columns that a filter names. 
 expression, and reads a partition ID only for `toYYYYMM`, `toYYYYMMDD` and `toDate` of a date or time column, which did not change. A sort key's
 expression is a stored hidden column, so merges keep their order. As a check, 7db1556 wrote 100,000 rows with changed functions in both keys.
 The new build added 1,000 and merged them. Three filters on the key expressions then gave the same counts and sums as over `numbers`.
+
+## After the fixes
+
+| Test | Seeds | Equal results | Failures |
+| --- | --- | --- | --- |
+| `TestQueries`, on 1 and 4 shards | 21 to 23 | 9,534 | 0 |
+| `TestExpressions` | 21 to 23 | 26,625 | 0 |
+| `TestFunctions` | 31 to 33 | 68,945 | 10 |
+
+Four of the 10 were the time zone of `arrayPushFront`, which was then fixed, and one is documented. The other five remain, such as
+`range(false, toNullable(2))` and a comparison of a time with `'1.5'`. A new seed with a large factor can therefore fail on such a call.

@@ -32,7 +32,7 @@ var undefinedCalls = regexp.MustCompile(strings.Join([]string{
 	`^greatest\(.*(\[[^\]]*(nan|NULL)|\((nan|NULL),|AS Nullable)`,
 	`^arrayCompact\(.*-0\.0`,
 	`^is(Not)?DistinctFrom\(.*\[NULL`,
-	`^multiSearchAny\([^']*'',`,
+	`^multiSearchAny\([^']*''\)*,`,
 	// A pattern on bytes that are not UTF-8.
 	`^(\w*[rR]egexp\w*|extract\w*|match|\w*[lL]ike|positionCaseInsensitiveUTF8)\(.*\\x`,
 	// The digits of a float beyond its precision.
@@ -42,7 +42,6 @@ var undefinedCalls = regexp.MustCompile(strings.Join([]string{
 	`^array\w+\(.*->.*\[\]`,
 	`^(greatest|least)\(.*(Decimal.*\d{10}|\d{10}.*Decimal)`,
 	`^(caseWithExpression|multiIf|if)\(.*LowCardinality`,
-	`^arrayPushFront\(.*(true|false)`,
 	// An accurate cast of a number to an address, or of a fraction to a date.
 	`^accurateCast.*('IPv4'|\.\d+\)*, '.*Date)`,
 }, "|"))

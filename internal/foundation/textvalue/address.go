@@ -54,18 +54,22 @@ func AppendUUID(buffer []byte, value column.Int128) []byte {
 }
 
 // parseIPv4 reads an octet with leading zeros as decimal, like ClickHouse. Package netip refuses it.
-func parseIPv4(text []byte) (address uint32, err error) {
-	if bytes.Count(text, []byte(".")) != 3 {
-		return 0, errSyntax
-	}
-	for digits := range bytes.SplitSeq(text, []byte(".")) {
-		octet, digitCount := scanDigitsBytewise(digits)
-		if digitCount != len(digits) || digitCount < 1 || digitCount > 3 || octet > math.MaxUint8 {
+func parseIPv4(text []byte) (uint32, error) {
+	var address, octet, digitCount, dotCount uint32
+	for _, character := range text {
+		if character == '.' && digitCount > 0 {
+			address, octet, digitCount, dotCount = address<<8|octet, 0, 0, dotCount+1
+			continue
+		}
+		octet, digitCount = octet*10+uint32(character-'0'), digitCount+1
+		if !isDigit(character) || digitCount > 3 || octet > math.MaxUint8 {
 			return 0, errSyntax
 		}
-		address = address<<8 | uint32(octet)
 	}
-	return address, nil
+	if dotCount != 3 || digitCount == 0 {
+		return 0, errSyntax
+	}
+	return address<<8 | octet, nil
 }
 
 // AppendIPv4 appends an address in dotted decimal.

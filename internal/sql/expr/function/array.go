@@ -21,7 +21,11 @@ func listArrayFunctions() []definition {
 			return b.call("arrayConcat", arguments[0], b.call("array", arguments[1]))
 		}},
 		{"arrayPushFront", 2, 2, handlesNulls, func(b *Builder, arguments []*Node) *Node {
-			return b.call("arrayConcat", b.call("array", arguments[1]), arguments[0])
+			if isNullLiteral(arguments[0]) {
+				return arguments[0]
+			}
+			front := b.call("array", arguments[1]) // The result has the time zone of the array.
+			return b.call("arrayConcat", b.convert(front, b.call("arrayPushBack", arguments...).Type), arguments[0])
 		}},
 		{"arrayPopBack", 1, 1, 0, withArguments("arraySlice", 1, -1)},
 		{"arrayPopFront", 1, 1, 0, withArguments("arraySlice", 2)},
