@@ -29,6 +29,7 @@ func BenchmarkEvaluate(b *testing.B) {
 	for _, text := range []string{
 		"campaign = 7", "campaign > 3 AND cost < 100", "campaign IN (3, 7)", "campaign IN (1, 3, 5, 7, 9, 11)", "kind = 'click'",
 		"cost * 2 + campaign", "cost / 1e6", "campaign % 7", "if(campaign > 9, cost, 0)", "multiIf(campaign = 1, '1', campaign <= 5, '2-5', '6+')",
+		"caseWithExpression(campaign, " + nestTemplate("#, 'name #', @", "NULL", 20) + ")",
 		"toDate(time)", "toDate(time, 'America/New_York')", "toYYYYMMDD(time)", "toYYYYMM(time) = 202703", "toStartOfHour(time)", "toHour(time)",
 		"url LIKE '%/sports/article-a%'", "url LIKE '%/sport/%'", "url ILIKE '%/SPORTS/%'", "domain(url)", "cityHash64(cost, campaign)",
 	} {

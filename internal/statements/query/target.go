@@ -202,12 +202,16 @@ func (t *target) handleResult(ctx context.Context, a *attempt) (isOver bool, err
 	if err := t.pollAttempt(a); err != nil {
 		return true, err
 	}
+	deadline, hasDeadline := ctx.Deadline()
 	switch {
 	case a.err == nil:
 		return true, a.deliverHeldResult(ctx)
 	case a.consumerError != nil:
 		return true, a.consumerError
 	case ctx.Err() != nil:
+		return true, ctx.Err()
+	case hasDeadline && !time.Now().Before(deadline): // A connection or a replica can notice it before ctx does.
+		<-ctx.Done()
 		return true, ctx.Err()
 	case errors.Is(a.err, errSuperseded):
 		position := 0

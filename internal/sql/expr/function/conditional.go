@@ -152,17 +152,20 @@ func (b *Builder) chooseFirst(masks, branches []*Node) *Node {
 		isDecided = b.combine(disjunction, isDecided, mask)
 		isDecidedBy = append(isDecidedBy, isDecided)
 	}
-	return b.selectFirst(isDecidedBy, append(values, b.guard(otherwise, getUndecided, evaluated)))
+	return b.selectFirst(b.newMask(false), isDecidedBy, append(values, b.guard(otherwise, getUndecided, evaluated)))
 }
 
 // selectFirst returns values[i] in the rows where i is the first mask that is 1. Each mask includes the earlier ones, which
-// allows a balanced tree: a string is copied at each level.
-func (b *Builder) selectFirst(masks, values []*Node) *Node {
+// allows a balanced tree: a dictionary is copied at each level. The rows of isDecided have unspecified values.
+func (b *Builder) selectFirst(isDecided *Node, masks, values []*Node) *Node {
 	if len(masks) == 0 {
 		return values[0]
 	}
 	middle := len(masks) / 2
-	return b.selectValues(masks[middle], b.selectFirst(masks[:middle], values[:middle+1]), b.selectFirst(masks[middle+1:], values[middle+1:]))
+	// Strings are copied in runs of equal mask values, which a sparse mask keeps long.
+	isInFirstHalf := b.combine(conjunction, b.invert(isDecided), masks[middle])
+	return b.selectValues(isInFirstHalf,
+		b.selectFirst(isDecided, masks[:middle], values[:middle+1]), b.selectFirst(masks[middle], masks[middle+1:], values[middle+1:]))
 }
 
 // selectValues is choose for values that are evaluated in all rows.

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"regexp/syntax"
 	"slices"
+	"strings"
 	"sync"
 	"unicode/utf8"
 
@@ -22,6 +23,8 @@ const (
 	// An instruction needs instructionBytes, and groupBytes for each group.
 	instructionBytes = 256
 	groupBytes       = 8
+	// unicodeClassBytes is what the parser allocates for a class such as \pL.
+	unicodeClassBytes = 32 << 10
 	// maximumUncheckedSteps bounds the product of instructions and text bytes of a match that cannot be cancelled.
 	maximumUncheckedSteps = 1 << 22
 )
@@ -58,7 +61,8 @@ func compileRegexp(ctx context.Context, source string, limitBytes int) (*matcher
 		return nil, errcode.New(errcode.CannotCompileRegexp, "cannot compile the regular expression %.1000q: %.1000v", source, cause)
 	}
 	const tooLarge = "it needs too much memory"
-	if len(source)*instructionBytes > limitBytes {
+	classCount := strings.Count(source, `\p`) + strings.Count(source, `\P`)
+	if len(source)*instructionBytes+classCount*unicodeClassBytes > limitBytes {
 		return refuse(tooLarge)
 	}
 	tree, err := syntax.Parse(source, syntax.Perl|syntax.DotNL)

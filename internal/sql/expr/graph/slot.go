@@ -194,6 +194,9 @@ func (s *slot) getValue(rowCount int) (column.Vector, error) {
 }
 
 func repeatConstant(value column.Vector, rowCount int) column.Vector {
+	if nullable, ok := value.(*column.Nullable); ok {
+		return &column.Nullable{Nulls: slices.Repeat(nullable.Nulls[:1], rowCount), Values: repeatConstant(nullable.Values, rowCount)}
+	}
 	if _, isString := value.(column.StringVector); isString {
 		return &column.Dictionary{Codes: make([]uint32, rowCount), Values: column.ToStrings(value)}
 	}
