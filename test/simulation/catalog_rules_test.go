@@ -74,7 +74,9 @@ var catalogMutations = []mutation{
 	{"divergence-blocks-ddl", "holder-returns", isNotRefused, []edit{{catalogDirectory + "execute.go", `confirmed.Divergence != ""`, "false"}}},
 	{"divergence-blocks-ttl", "holder-returns", "during a divergence", []edit{{catalogDirectory + "confirm.go", `result.Divergence != ""`, "result.Head.Index == 0"}}},
 	{"generation-skips-versions", "holder-returns", "reuse a version", []edit{{catalogChange, "count*generationVersionCount", "0"}}},
-	{"generation-skips-column-ids", "holder-returns", "reuse a column ID", []edit{{catalogChange, "count * generationColumnIDCount", "0"}}},
+	{"generation-skips-column-ids", "holder-returns", "reuse a column ID", []edit{{
+		catalogChange, "count*generationColumnIDCount + uint64(change.ColumnIDOffset)", "0",
+	}}},
 	{"generation-suspends-ttl", "holder-returns", "expires rows without", []edit{{catalogChange, "table.IsTTLSuspended = true", ""}}},
 	{"diverged-copy-is-kept", "holder-returns", "was not kept", []edit{{
 		catalogDirectory + "files.go", "f.fs.Rename(f.getPath(name), f.getPath(name+suffix))", "f.fs.Remove(f.getPath(name + suffix[:0]))",

@@ -70,10 +70,13 @@ func (c *Catalog) repair(ctx context.Context, o consensus.Observation) (err erro
 		entry.Voters = o.PlanVoters()
 		p.proposal = consensus.EncodeEntry(entry)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = p.run()
 	}
-	return p.run()
+	if err == nil && p.isProposed {
+		c.notifyNodes(ctx, p.proposal.Head, false)
+	}
+	return err
 }
 
 // checkDisk keeps a node that cannot store a vote from interrupting the rounds of the others.

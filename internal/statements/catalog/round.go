@@ -115,7 +115,7 @@ func (p *proposer) collectVotes(round *consensus.Round) error {
 	if err := p.install(round.Entry); err != nil {
 		return err
 	}
-	if !hasProposal || p.checkClient == nil { // A statement notifies the nodes itself, and waits for them.
+	if !hasProposal { // Otherwise the caller notifies the nodes.
 		go p.notifyNodes(p.ctx, round.Entry.Head, false)
 	}
 	return nil

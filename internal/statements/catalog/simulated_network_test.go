@@ -27,7 +27,7 @@ func callRemote[T any](ctx context.Context, p *simulatedProcess, description str
 	random := p.createRandom(p.node.Name, description, deadline.UnixNano())
 	isRequestLost, isReplyLost, isUnresponsive := random.Float64() < p.lossRate, random.Float64() < p.lossRate, random.IntN(2) == 0
 	requestLatency, replyLatency := delay+p.getLatency(random), p.getLatency(random)
-	if p.node.process == p && ctx.Err() == nil {
+	if p.ctx.Err() == nil && ctx.Err() == nil {
 		p.observeCopy()
 		p.callDigest += random.Uint64()
 		p.runAfter(requestLatency, func() {

@@ -344,7 +344,17 @@ func (c *simulatedCluster) checkEndState() {
 			c.fail("table %s was removed, but is not dropped", uuid)
 		}
 	}
+	columnNames := map[string]string{} // By table UUID and column ID.
 	for _, entry := range c.entries {
+		for _, table := range entry.change.Tables {
+			for _, column := range table.Definition.Columns {
+				key := fmt.Sprint(table.Definition.UUID, "/", column.ID)
+				if name := columnNames[key]; name != "" && name != column.Name {
+					c.fail("two branches reuse a column ID: %s", key)
+				}
+				columnNames[key] = column.Name
+			}
+		}
 		if !final.history.Contains(entry.Head) {
 			c.checkAbandonedEntry(entry, final)
 		}

@@ -31,6 +31,8 @@ type Change struct {
 	StartedShards map[string][]int                         `json:"started_shards,omitempty"`
 	// ForcedGenerationCount is by how much the entry raises the generation.
 	ForcedGenerationCount uint64 `json:"forced_generation_count,omitempty"`
+	// ColumnIDOffset is random, so that two histories that were forced without knowing of each other take different column IDs.
+	ColumnIDOffset uint16 `json:"column_id_offset,omitempty"`
 }
 
 // Encode returns the stored form of c.
@@ -133,7 +135,7 @@ func (s *State) applyChange(change *Change) {
 			s.updateTable(definition.UUID, func(table *Table) {
 				table.Definition.Version = table.getLastUsedVersion() + count*generationVersionCount
 				table.Definition.FenceVersion = table.Definition.Version
-				table.Definition.NextColumnID += schema.ColumnID(count * generationColumnIDCount)
+				table.Definition.NextColumnID += schema.ColumnID(count*generationColumnIDCount + uint64(change.ColumnIDOffset))
 				table.IsTTLSuspended = true
 			})
 		}
