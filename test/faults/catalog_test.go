@@ -167,7 +167,8 @@ func TestAssumedLossNeedsSecondFlagForCatalog(t *testing.T) {
 	if _, err := survivor.Execute(t, client.Request{Query: "SELECT x FROM later"}); !client.IsRetryable(err) {
 		t.Fatalf("a table that only the holder knows: error %v, expected a retryable one", err)
 	}
-	f.requireCommand("restore --abandon-ddl", 0, "Giving up DDL: any statement that only "+holder.Name, "TTL is suspended")
+	f.requireCommand("restore --abandon-ddl", 0, "Giving up DDL: any statement that only "+holder.Name,
+		"after this one: CREATE TABLE "+table, "TTL is suspended")
 	f.query(survivor, "ALTER TABLE "+table+" ADD COLUMN cost UInt32")
 
 	f.startDivergedNode(holder)

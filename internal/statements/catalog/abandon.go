@@ -75,7 +75,7 @@ func (r *restorer) describeForcedGeneration(o consensus.Observation, proposal *c
 	holders := strings.Join(append(o.ListAbsentVoters(), "a lost or replaced disk"), " or ")
 	const consequence = "A table that it created is not listed, an added column loses its values, and dropped rows can return"
 	if head.Index > 0 {
-		r.addLoss("any statement that only %s has, after entry %d: %s. %s", holders, head.Index, summarizeEntry(o.History[head.Index-1]), consequence)
+		r.addLoss("any statement that only %s has, after this one: %s. %s", holders, summarizeLastStatement(o.History), consequence)
 	} else {
 		r.addLoss("any statement that only %s has. The nodes start from %s. %s", holders, summarizeEntry(proposal), consequence)
 	}
@@ -87,6 +87,17 @@ func (r *restorer) describeForcedGeneration(o consensus.Observation, proposal *c
 	}
 	r.report.Warnings = []string{suspendedTTLWarning}
 	r.report.Republished = true
+}
+
+// summarizeLastStatement skips the entries that no client has sent, whose summaries are in parentheses.
+func summarizeLastStatement(history consensus.History) (summary string) {
+	for _, entry := range slices.Backward(history) {
+		summary = summarizeEntry(entry)
+		if !strings.HasPrefix(summary, "(") {
+			break
+		}
+	}
+	return summary
 }
 
 func summarizeEntry(entry *consensus.Entry) string {

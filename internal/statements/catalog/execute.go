@@ -115,7 +115,9 @@ func (c *Catalog) commit(ctx context.Context, checkClient func() error, plan pla
 	case c.commitSlot <- struct{}{}:
 		defer func() { <-c.commitSlot }()
 	case <-ctx.Done():
-		return false, fmt.Errorf("wait for other DDL: %w", ctx.Err())
+	}
+	if err := ctx.Err(); err != nil {
+		return false, fmt.Errorf("wait for other DDL: %w", err)
 	}
 	t := &transaction{Catalog: c, checkClient: checkClient, plan: plan}
 	for {

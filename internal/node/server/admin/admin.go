@@ -121,9 +121,6 @@ func (h *Handler) checkReady() error {
 	if h.isDraining.Load() {
 		return errcode.New(errcode.NetworkError, "the node is shutting down")
 	}
-	if h.config.Catalog.IsAbandoned() {
-		return errcode.New(errcode.TableIsReadOnly, "the catalog of this node has DDL that was given up")
-	}
 	if h.config.Host.IsDiskStalled() {
 		return errcode.New(errcode.NetworkError, "the disk of the node is stalled")
 	}
@@ -131,6 +128,9 @@ func (h *Handler) checkReady() error {
 }
 
 func (h *Handler) checkCatalog() error {
+	if h.config.Catalog.IsAbandoned() {
+		return errcode.New(errcode.TableIsReadOnly, "the catalog of this node has DDL that was given up")
+	}
 	if !h.config.Catalog.IsReady() {
 		return errcode.New(errcode.TableIsReadOnly, "the node has not confirmed the catalog since it started")
 	}
