@@ -1,6 +1,9 @@
 package manifest
 
-import "sort"
+import (
+	"errors"
+	"sort"
+)
 
 // Table is what a committed catalog says about one table. It is immutable. The leader of each of the table's groups
 // logs the difference between it and the manifest.
@@ -20,6 +23,9 @@ type Table struct {
 	// IsTTLSuspended says that an operator has given up DDL, which may have removed the TTL.
 	IsTTLSuspended bool
 }
+
+// ErrCatalogDiverged means that two copies of the catalog are not prefixes of one history.
+var ErrCatalogDiverged = errors.New("the catalog has diverged")
 
 // PartitionOperation is one numbered operation of a table.
 type PartitionOperation struct {

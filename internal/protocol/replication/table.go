@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -60,11 +61,19 @@ func (g *Group) MarkNew() {
 
 // HandleTableConfirmed ends Actions.ConfirmTable.
 func (g *Group) HandleTableConfirmed(epoch manifest.Epoch, table *manifest.Table, err error) {
-	if l := g.leadership; l != nil && l.epoch == epoch {
-		l.table.confirmation.finish(g.clock.Elapsed, err)
-		if err == nil {
-			l.table.isConfirmed = true
-			g.SetTable(table)
+	l := g.leadership
+	if l == nil || l.epoch != epoch {
+		return
+	}
+	l.table.confirmation.finish(g.clock.Elapsed, err)
+	if err == nil {
+		l.table.isConfirmed = true
+		g.SetTable(table)
+	}
+	// A node with an abandoned catalog can never confirm it, but the next replica may.
+	for offset := 1; offset < replicaCount && l.handover == nil && errors.Is(err, manifest.ErrCatalogDiverged); offset++ {
+		if successor := (g.config.Replica + offset) % replicaCount; g.getActive().Has(successor) {
+			l.handover = &handover{reason: err.Error(), successor: successor, deadline: g.clock.Elapsed + handoverTimeout}
 		}
 	}
 }

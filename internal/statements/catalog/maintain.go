@@ -154,6 +154,13 @@ func (c *Catalog) requestSweep() {
 func (c *Catalog) deleteDroppedKeys(ctx context.Context) error {
 	uuids, err := c.config.Registry.ListTables(ctx)
 	local := c.current.Load()
+	if slices.ContainsFunc(uuids, local.state.IsDropped) {
+		// The drop in a diverged copy can be of a table that the other nodes still use.
+		if _, err := c.confirmWithRetries(ctx); err != nil {
+			return err
+		}
+		local = c.current.Load()
+	}
 	isMigrated := len(local.history) > 0 && local.history[0].LegacyVersion > 0
 	for _, uuid := range uuids {
 		if local.state.IsDropped(uuid) || uuid == manifest.LegacyCatalogUUID && isMigrated {

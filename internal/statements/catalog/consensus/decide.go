@@ -14,7 +14,7 @@ var (
 	// ErrNoEvidence means that an entry can be committed which the observer has not found.
 	ErrNoEvidence = errors.New("the catalog can lack DDL")
 	// ErrDiverged means that two copies of the catalog are not prefixes of one history.
-	ErrDiverged = errors.New("the catalog has diverged")
+	ErrDiverged = manifest.ErrCatalogDiverged
 )
 
 // Observation is what one node has learned: first the reports, and then the witness.
