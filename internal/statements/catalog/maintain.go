@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
@@ -98,7 +99,10 @@ func (c *Catalog) planFirstEntry(ctx context.Context, o consensus.Observation) (
 	if err != nil {
 		return nil, err
 	}
-	if legacyVersion > 0 && len(o.Reports) < len(c.config.Topology.ListNodes()) && time.Since(c.startTime) < migrationTimeout {
+	isAwaited := func(node topology.Node) bool {
+		return o.FindReport(node.Name) == nil && !slices.Contains(o.AssumedLost, node.Name)
+	}
+	if legacyVersion > 0 && slices.ContainsFunc(c.config.Topology.ListNodes(), isAwaited) && time.Since(c.startTime) < migrationTimeout {
 		return nil, errNotStarted
 	}
 	entry := c.newEntry(nil, change)

@@ -99,13 +99,25 @@ func (r *restorer) attemptRestore(ctx context.Context) error {
 		return err
 	}
 	if !r.options.DryRun {
-		err = r.runRound(o, nil)
-		if err == nil {
-			_, err = r.confirm(ctx)
-		}
+		err = r.repairAndConfirm(ctx, o)
 	}
 	if len(o.Diverged) > 0 {
 		return cmp.Or(err, o.CheckDivergence())
+	}
+	return err
+}
+
+// repairAndConfirm runs one round, which migrates the catalog of format 1 if that has not happened yet.
+func (r *restorer) repairAndConfirm(ctx context.Context, o consensus.Observation) (err error) {
+	var proposal *consensus.Entry
+	if len(o.History) == 0 {
+		proposal, err = r.planFirstEntry(ctx, o)
+	}
+	if err == nil {
+		err = r.runRound(o, proposal)
+	}
+	if err == nil {
+		_, err = r.confirm(ctx)
 	}
 	return err
 }
@@ -115,7 +127,7 @@ func (r *restorer) observeNodes(ctx context.Context) (o consensus.Observation, e
 	if !r.options.AbandonDDL {
 		o, err = r.observe(ctx, r.listCandidates(), consensus.Voters.HasVerifiedWriteQuorum)
 	}
-	if r.options.AbandonDDL || err == nil && consensus.Decide(o).Err != nil {
+	if r.options.AbandonDDL || err == nil && (len(o.History) == 0 || consensus.Decide(o).Err != nil) {
 		o, err = r.observe(ctx, r.config.Topology.ListNodes(), waitForAllReports)
 	}
 	o.IsRestore, o.AssumedLost = true, r.options.AssumeLost

@@ -67,6 +67,7 @@ var scenarios = []struct {
 	{"creator-dies", clusterSize{3, 3}, false, runCreatorDies},
 	{"migration", clusterSize{2, 2}, false, runMigration},
 	{"migration-without-newest-copy", clusterSize{1, 1}, true, runMigrationWithoutNewestCopy},
+	{"migration-with-assumed-loss", clusterSize{1, 1}, false, runMigrationWithAssumedLoss},
 }
 
 // script runs with the mutex, which it releases only while the clock advances.
@@ -500,4 +501,14 @@ func runMigrationWithoutNewestCopy(s script) {
 	s.mustExecute(s.nodes[0], createKind)
 	s.restartNodes(s.nodes[2])
 	s.requireRefusal(s.nodes[0], "another history is on s1r3")
+}
+
+func runMigrationWithAssumedLoss(s script) {
+	s.writeLegacyCatalogs(6, 6, 6)
+	s.restartNodes(s.nodes[:2]...)
+	s.restore(s.nodes[1], shard.RestoreOptions{AssumeLost: []string{s.nodes[2].Name}})
+	if process := s.nodes[1].process; len(process.catalog.current.Load().history) == 0 || time.Since(process.startTime) >= migrationTimeout {
+		s.fail("the restore has not migrated the catalog before migrationTimeout")
+	}
+	s.restartNodes(s.nodes[2])
 }
