@@ -21,7 +21,7 @@ const snapshotFile = "registry.snapshot"
 
 // writeArchive builds the table that rows_test.go describes, and stores the state that a crash leaves.
 func writeArchive(t *testing.T, path string) {
-	cluster := startCluster(t)
+	cluster := startCluster(t, 1)
 	node := cluster.Nodes[0]
 	insertBatches := func(first, end int) {
 		for batch := first; batch < end; batch++ {

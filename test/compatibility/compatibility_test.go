@@ -25,10 +25,11 @@ import (
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // startCluster uses manual restores, so that an unreadable registry is not replaced silently.
-func startCluster(t *testing.T) *clustertest.Cluster {
+func startCluster(t *testing.T, shardCount int) *clustertest.Cluster {
 	t.Helper()
 	return clustertest.Start(t, localcluster.Options{
-		Restore: config.RestoreManual, NodeCores: 2, Configure: func(cluster *config.Config) { cluster.ClusterID = "compatibility" },
+		Shards: shardCount, Restore: config.RestoreManual, NodeCores: 2,
+		Configure: func(cluster *config.Config) { cluster.ClusterID = "compatibility" },
 	})
 }
 
@@ -109,7 +110,7 @@ func TestStoredDataOpens(t *testing.T) {
 }
 
 func verifyArchive(t *testing.T, path string) {
-	cluster := startCluster(t)
+	cluster := startCluster(t, 1)
 	snapshotPath := loadArchive(t, cluster, path)
 
 	// Without etcd no replica can repair another, so each answers from its own catalog, journal and parts.
