@@ -83,12 +83,15 @@ func openDataDirectory(config Config, node topology.Node) (lock io.Closer, diskI
 	return lock, actual.DiskID, err
 }
 
+// readJSON refuses a field that value lacks.
 func readJSON(filesystem vfs.FS, path string, value any) error {
 	file, err := filesystem.Open(path)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewDecoder(file).Decode(value), file.Close()); err != nil {
+	decoder := json.NewDecoder(file)
+	decoder.DisallowUnknownFields()
+	if err := errors.Join(decoder.Decode(value), file.Close()); err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	return nil

@@ -31,10 +31,15 @@ func TestDirectoryOfVersion1IsUpgradedDurably(t *testing.T) {
 	}
 }
 
-func TestDirectoryOfUnknownVersionIsRefused(t *testing.T) {
-	filesystem, err := openDirectoryWithIdentity(t, `{"shard":["of another type"],"format_version":3}`)
-	require.Contains(t, fmt.Sprint(err), "has format version 3")
-	if _, err := filesystem.Stat("/data/" + tablesDirectory); err == nil {
-		t.Fatal("the refused directory was changed")
+func TestDirectoryOfUnknownFormatIsRefused(t *testing.T) {
+	for content, expected := range map[string]string{
+		`{"shard":["of another type"],"zone":"a","format_version":3}`:              "has format version 3",
+		`{"format_version":2,"cluster":"main","shard":1,"node":"s1r1","zone":"a"}`: `unknown field "zone"`,
+	} {
+		filesystem, err := openDirectoryWithIdentity(t, content)
+		require.Contains(t, fmt.Sprint(err), expected)
+		if _, err := filesystem.Stat("/data/" + tablesDirectory); err == nil {
+			t.Fatal("the refused directory was changed")
+		}
 	}
 }

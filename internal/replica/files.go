@@ -113,8 +113,10 @@ func (s *fileSet) recoverStaged(staged inventory.StagedFile) (isWhole bool, err 
 	if errors.Is(err, part.ErrCorrupt) {
 		return false, errors.Join(file.Close(), s.fs.Remove(path))
 	}
-	err = errors.Join(err, file.Sync(), file.Close())
-	return err == nil, err
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return false, fmt.Errorf("recover %s: %w", path, err)
+	}
+	return true, nil
 }
 
 func (s *fileSet) getPath(elements ...string) string {

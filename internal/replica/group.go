@@ -57,6 +57,7 @@ type group struct {
 	commands       []*replication.RestoreCommand
 	lastRestore    *epochRestore
 	activities     activities
+	salvageError   error // Of the last attempt.
 	isSalvaging    bool
 	preloadedIndex uint64
 

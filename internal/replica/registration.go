@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
 
@@ -27,9 +29,14 @@ func (h *Host) StartRegistration() {
 	keys := h.registry.GetIncarnationKeys(h.config.Topology.ClusterID, h.node.Shard)
 	interval := max(minRegistrationInterval, time.Duration(len(h.config.Topology.Shards))*registrationIntervalPerShard)
 	h.tasks.start(func(ctx context.Context) {
+		hasLoggedFormat := false
 		for failureCount := 0; ctx.Err() == nil; wait.Sleep(ctx, interval/2+rand.N(interval)) {
 			if err := h.checkRegistration(ctx, keys, failureCount); err != nil {
-				h.config.Logger.Debug("check the registration of this process", "error", err)
+				level := slog.LevelDebug
+				if errors.Is(err, manifest.ErrUnknownVersion) && !hasLoggedFormat {
+					level, hasLoggedFormat = slog.LevelError, true
+				}
+				h.config.Logger.Log(ctx, level, "cannot check the registration of this process", "error", err)
 				failureCount++
 			} else {
 				failureCount = 0

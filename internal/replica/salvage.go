@@ -49,7 +49,7 @@ func (g *group) startSalvage(table *manifest.Table, fileCount int) {
 			wait.Sleep(ctx, salvageRetryDelay)
 		}
 		g.enqueueEvent(func() {
-			g.isSalvaging = false
+			g.isSalvaging, g.salvageError = false, err
 			if err == nil {
 				g.machine.FinishSalvage(fileCount, deferredCount, table.Version)
 			}

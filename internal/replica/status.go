@@ -84,6 +84,9 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 	if machine.Leader >= 0 {
 		status.Leader = h.names[machine.Leader]
 	}
+	if g.salvageError != nil {
+		status.SalvageError = g.salvageError.Error()
+	}
 	if !machine.IsInSync {
 		status.Delay = time.Since(g.inSyncAt)
 	}

@@ -82,6 +82,9 @@ func (m *Manifest) Encode() [][]byte {
 	return writer.chunks
 }
 
+// CheckChunk verifies the checksum and the format of one result of Encode.
+func CheckChunk(data []byte) error { return DecodeValue(data, &chunk{}) }
+
 // Decode is the inverse of Encode.
 func Decode(chunks [][]byte) (*Manifest, error) {
 	m := New()

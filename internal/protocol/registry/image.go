@@ -64,7 +64,8 @@ func ReadImage(result Result) *Image {
 		}
 	}
 	image.Guard = Guard{Claim: image.Values[ClaimKey], Head: image.Values[HeadKey]}
-	switch formatError, err := image.checkFormats(keys), image.verify(); {
+	err := image.verify()
+	switch formatError := image.checkFormats(keys, err == nil); {
 	case formatError != nil || errors.Is(err, manifest.ErrUnknownVersion):
 		image.Problem = fmt.Errorf("a later release has written the registry: %w", cmp.Or(formatError, err))
 	case len(keys) == 0 || errors.Is(err, ErrMissing):
@@ -79,15 +80,30 @@ func ReadImage(result Result) *Image {
 }
 
 // checkFormats returns an error if any key has an unknown format, even one that damage hides from verify. It also
-// decodes the replica records.
-func (i *Image) checkFormats(keys []KeyValue) error {
+// decodes the replica records. isComplete says that verify has succeeded, so that the log is not decoded twice.
+func (i *Image) checkFormats(keys []KeyValue, isComplete bool) error {
 	for _, stored := range keys {
 		err := manifest.CheckValue(stored.Value)
-		if name, isRecord := strings.CutPrefix(stored.Key, replicaPrefix); isRecord {
+		switch name, isRecord := strings.CutPrefix(stored.Key, replicaPrefix); {
+		case err != nil || stored.Key == HeadKey:
+		case stored.Key == ClaimKey:
+			err = manifest.DecodeValue(stored.Value, new(manifest.Epoch))
+		case isRecord:
 			var record ReplicaRecord
-			if err = manifest.DecodeValue(stored.Value, &record); err == nil {
+			err = manifest.DecodeValue(stored.Value, &record)
+			if err == nil {
 				i.Records[name] = record
 			}
+		case strings.HasPrefix(stored.Key, logPrefix):
+			if !isComplete {
+				_, err = decodeBatch(stored.Value)
+			}
+		case strings.HasPrefix(stored.Key, checkpointPrefix):
+			if isRoot := manifest.DecodeValue(stored.Value, new([]manifest.Hash)) == nil; !isRoot {
+				err = manifest.CheckChunk(stored.Value)
+			}
+		default:
+			err = fmt.Errorf("%w: an intact value under an unknown kind of key", manifest.ErrUnknownVersion)
 		}
 		if errors.Is(err, manifest.ErrUnknownVersion) {
 			return fmt.Errorf("key %s: %w", stored.Key, err)
@@ -161,15 +177,22 @@ func (i *Image) readCheckpoint() error {
 	return err
 }
 
+func decodeBatch(data []byte) ([]*manifest.Entry, error) {
+	var values [][]byte
+	if err := manifest.DecodeValue(data, &values); err != nil {
+		return nil, err
+	}
+	return manifest.DecodeEntries(values)
+}
+
 func (i *Image) readLog() error {
 	last := i.Base
 	for first := i.Head.LogStart; first <= i.Head.Last.Position.Index; {
 		key := getLogKey(first)
-		var values [][]byte
-		if err := i.decode(key, &values); err != nil {
-			return err
+		if i.Values[key] == nil {
+			return fmt.Errorf("key %s is missing", key)
 		}
-		entries, err := manifest.DecodeEntries(values)
+		entries, err := decodeBatch(i.Values[key])
 		if err != nil {
 			return fmt.Errorf("key %s: %w", key, err)
 		}

@@ -79,6 +79,22 @@ func TestDamageToAnyKeyIsDetected(t *testing.T) {
 	}
 }
 
+func TestUnknownFormatIsNotDamage(t *testing.T) {
+	unknownField := manifest.EncodeValue(map[int]int{99: 1})
+	for key, value := range map[string][]byte{
+		HeadKey: unknownField, ClaimKey: unknownField, sampleRecord.Key: unknownField, "leases/1": manifest.EncodeValue(1),
+		getLogKey(4): manifest.EncodeValue([][]byte{unknownField}), getChunkKey(manifest.HashBytes(unknownField)): unknownField,
+	} {
+		for _, missingKey := range []string{"", HeadKey} {
+			keys := slices.DeleteFunc(createKeys(), func(stored KeyValue) bool { return stored.Key == key || stored.Key == missingKey })
+			problem := readKeys(append(keys, KeyValue{key, value})).Problem
+			if !errors.Is(problem, manifest.ErrUnknownVersion) || !strings.Contains(problem.Error(), key) {
+				t.Errorf("key %s, missing key %q: problem %v, expected ErrUnknownVersion with the key", key, missingKey, problem)
+			}
+		}
+	}
+}
+
 // FuzzReadImage replaces one value. A replaced checkpoint key keeps a matching hash in the head.
 func FuzzReadImage(f *testing.F) {
 	keys := append(createKeys(), sampleRecord)

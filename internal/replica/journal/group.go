@@ -74,7 +74,11 @@ func (g *Group) getEnd(kind byte) []byte { return g.getKey(kind, bytes.Repeat([]
 func (g *Group) Load() (*replication.Journal, error) {
 	sections := map[byte][][]byte{}
 	err := scanRange(g.store.db, g.getKey(groupKind, 0), g.getEnd(groupKind), func(key, value []byte) error {
-		sections[key[prefixBytes]] = append(sections[key[prefixBytes]], bytes.Clone(value))
+		section := key[prefixBytes]
+		if section != stateSection && section != snapshotSection && section != entrySection {
+			return fmt.Errorf("%w: the journal has a key of section %q", manifest.ErrUnknownVersion, section)
+		}
+		sections[section] = append(sections[section], bytes.Clone(value))
 		return nil
 	})
 	if err != nil || len(sections) == 0 {

@@ -171,6 +171,22 @@ func TestJournalMarkedCorruptIsReplacedOnce(t *testing.T) {
 	}
 }
 
+func TestUnknownFormatIsNotCorruption(t *testing.T) {
+	for _, section := range []byte{stateSection, snapshotSection, entrySection, 'x'} {
+		store, group, _ := openGroup(t, vfs.NewMem())
+		writeSample(t, group)
+		key := group.getIndexedKey(section, 100)
+		if section == stateSection {
+			key = group.getKey(groupKind, section)
+		}
+		require.NoError(t, store.db.Set(key, manifest.EncodeValue(map[int]int{99: 1}), nil))
+		if _, err := group.Load(); !errors.Is(err, manifest.ErrUnknownVersion) || errors.Is(err, manifest.ErrCorrupt) {
+			t.Errorf("section %q: error %v, expected only ErrUnknownVersion", section, err)
+		}
+		require.NoError(t, store.Close())
+	}
+}
+
 // FuzzDecodeJournal also starts a replica on whatever the loader accepts.
 func FuzzDecodeJournal(f *testing.F) {
 	entries := manifesttest.CreateEntries()

@@ -56,7 +56,8 @@ type GroupStatus struct {
 	RegistryPath   string `json:"registry_path"`
 	RegistryDigest string `json:"registry_digest"` // Empty if not requested, or if the registry is not complete.
 	RegistryError  string `json:"registry_error"`
-	MergeError     string `json:"merge_error"` // Of a pending merge that has failed repeatedly.
+	MergeError     string `json:"merge_error"`   // Of a pending merge that has failed repeatedly.
+	SalvageError   string `json:"salvage_error"` // Of the last attempt.
 
 	Version             uint64 `json:"version"`
 	LastIndex           uint64 `json:"last_index"`

@@ -103,13 +103,26 @@ func findBlockStart(data []byte, end int, salt uint64) int {
 	return -1
 }
 
-func TestUnknownVersionIsNotCorruption(t *testing.T) {
+// appendFooter appends a footer block with the given payload, and the trailer.
+func appendFooter(blocks, payload []byte) []byte {
+	data := slices.Concat(blocks, payload, make([]byte, 8))
+	writeChecksum(data, len(blocks), len(data), 0)
+	return append(binary.LittleEndian.AppendUint32(data, uint32(len(payload)+8)), "LODEPART"...)
+}
+
+func TestUnknownFormatIsNotCorruption(t *testing.T) {
 	_, _, data := buildSmallPart(t)
 	footerStart := findBlockStart(data, len(data)-12, 0)
-	data[footerStart]++
-	writeChecksum(data, footerStart, len(data)-12, 0)
-	if _, err := part.ReadSummary(data); !errors.Is(err, part.ErrUnsupportedVersion) || errors.Is(err, part.ErrCorrupt) {
-		t.Errorf("error %v, expected only ErrUnsupportedVersion", err)
+	footer := data[footerStart : len(data)-20]
+	for name, payload := range map[string][]byte{
+		"version":     slices.Concat([]byte{footer[0] + 1}, footer[1:]),
+		"field":       slices.Concat(footer, []byte{1}),
+		"column type": bytes.Replace(footer, []byte("String"), []byte("Tensor"), 1),
+	} {
+		_, err := part.ReadSummary(appendFooter(data[:footerStart], payload))
+		if !errors.Is(err, part.ErrUnsupportedVersion) || errors.Is(err, part.ErrCorrupt) {
+			t.Errorf("unknown %s: error %v, expected only ErrUnsupportedVersion", name, err)
+		}
 	}
 }
 
@@ -125,9 +138,7 @@ func FuzzMetadata(f *testing.F) {
 		data := slices.Clone(original[:footerStart])
 		copy(data[indexStart:], index)
 		writeChecksum(data, indexStart, footerStart, digest)
-		data = append(append(data, footer...), make([]byte, 8)...)
-		writeChecksum(data, footerStart, len(data), 0)
-		data = append(binary.LittleEndian.AppendUint32(data, uint32(len(footer)+8)), "LODEPART"...)
+		data = appendFooter(data, footer)
 
 		file, reader := parttest.NewStore(part.CacheOptions{}).Write(t, data, 0), part.NewReader(table, nil)
 		_, err := file.ListInserts()

@@ -3,6 +3,7 @@ package part
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -69,7 +70,7 @@ func parseSchema(data []byte) (*storedSchema, error) {
 		id, name := schema.ColumnID(cursor.ReadCount(math.MaxUint32)), string(cursor.ReadPrefixed())
 		columnType, err := column.ParseType(string(cursor.ReadPrefixed()))
 		if err != nil {
-			return nil, fmt.Errorf("column %q: %w", name, err)
+			return nil, fmt.Errorf("%w: column %q: %w", ErrUnsupportedVersion, name, err)
 		}
 		s.columns, s.indexByID[id] = append(s.columns, schema.Column{ID: id, Name: name, Type: columnType}), index
 	}
@@ -174,6 +175,9 @@ func parseFooter(cursor *codec.Cursor, offset int64, version uint64) (*footer, e
 		cursor.Fail("blocks end at offset %d, expected %d", position, offset)
 	}
 	f.ranges = readSections(cursor, len(f.schema.columns))
+	if cursor.Len() > 0 {
+		return nil, fmt.Errorf("%w: %d bytes follow the known fields", ErrUnsupportedVersion, cursor.Len())
+	}
 	return f, cursor.Finish()
 }
 
@@ -209,7 +213,9 @@ func (s source) readFooter(sizeBytes int64) (*footer, error) {
 		return nil, errcode.New(errcode.NotImplemented, "part %s: %w %d, expected at most %d", s.path, ErrUnsupportedVersion, version, formatVersion)
 	}
 	f, err := parseFooter(&cursor, location.offset, version)
-	if err != nil {
+	if errors.Is(err, ErrUnsupportedVersion) {
+		return nil, errcode.New(errcode.NotImplemented, "part %s: footer: %w", s.path, err)
+	} else if err != nil {
 		return nil, NewCorruptionError(s.path, "footer: %w", err)
 	}
 	f.summary.SizeBytes, f.summary.Checksum = uint64(sizeBytes), getStoredChecksum(block)

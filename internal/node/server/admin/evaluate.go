@@ -17,6 +17,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // getMinimumFreeBytes returns the free space below which a disk is nearly full. That is a tenth of it, and more of a
@@ -80,7 +81,15 @@ func evaluateCluster(observed observation) *ClusterStatus {
 }
 
 // addProblem lists a problem that many shards share once, so that it cannot hide the others.
+// namesUnknownFormat reports whether description, which can come from another node, has an error about data of a later release.
+func namesUnknownFormat(description string) bool {
+	return strings.Contains(description, manifest.ErrUnknownVersion.Error()) || strings.Contains(description, part.ErrUnsupportedVersion.Error())
+}
+
 func (e *evaluator) addProblem(problem Problem) {
+	if namesUnknownFormat(problem.Description) {
+		problem.Action = `Install the release that wrote the data: see "Unknown formats" in docs/upgrades.md.`
+	}
 	e.status.Health.lowerTo(problem.Health)
 	for _, shardNumber := range problem.Shards {
 		e.status.Shards[shardNumber-1].Health.lowerTo(problem.Health)
@@ -308,7 +317,9 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 		if replica.MergeError != "" {
 			addProblem(Degraded, replica.Node, "a merge keeps failing: "+replica.MergeError, `See "A merge keeps failing" in docs/runbook.md.`)
 		}
-		if state := getReplicaState(replica); state != StateInSync {
+		if replica.SalvageError != "" {
+			addProblem(Degraded, replica.Node, "salvage has failed: "+replica.SalvageError, "It is tried again. If this lasts, remove the cause.")
+		} else if state := getReplicaState(replica); state != StateInSync {
 			description := fmt.Sprintf("%s: %s (%d MiB) to fetch, out of sync for %.0f s",
 				state, english.Plural(replica.MissingPartCount, "part", ""), replica.MissingBytes>>20, replica.Delay.Seconds())
 			if replica.Reason != "" {

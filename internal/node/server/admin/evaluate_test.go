@@ -61,6 +61,9 @@ func TestEvaluateCluster(t *testing.T) {
 		"other version": {func(o *observation) {
 			o.reports["s2r3"] = &nodeReport{Error: "protocol version 1", IsMismatched: true}
 		}, Degraded, "s2r3 has another version or cluster file: protocol version 1"},
+		"registry of a later release": {func(o *observation) {
+			o.catalog.WriteError = manifest.ErrUnknownVersion
+		}, Critical, "unknown format version  Install the release"},
 		"wiped": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsReadOnly, s.Reason = true, "the registry is missing" })
 		}, Critical, "ads.events, shard 2 read-only: the registry is missing  Run `lodestone restore`"},
