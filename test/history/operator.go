@@ -169,12 +169,13 @@ func (d *activeDataLossFault) abandonDefinitions(ctx context.Context, flags ...s
 	})
 }
 
-// startHolder starts the last replica on its original disk, and ends the divergence if that has abandoned DDL.
-func (d *activeDataLossFault) startHolder(ctx context.Context) error {
-	if !d.abandonsDefinitions() {
-		return d.replicas[2].Launch()
+// rejoinReplica starts d.replicas[index] on its original disk, and ends the divergence if that has abandoned DDL.
+func (d *activeDataLossFault) rejoinReplica(ctx context.Context, index int) error {
+	if err := d.replicas[index].Launch(); err != nil || !d.abandonsDefinitions() {
+		return err
 	}
-	if err := d.replicas[2].Start(ctx); err != nil {
+	// A node that has diverged answers, but does not become ready.
+	if err := d.runner.executeUntilSuccess(ctx, d.targets[index], Statement{Kind: Maintenance, Text: "SELECT 1"}); err != nil {
 		return err
 	}
 	d.waitForClients(ctx)

@@ -99,7 +99,7 @@ func (d *activeDataLossFault) loseHolder(ctx context.Context) error {
 		return err
 	}
 	if d.record.HolderReturns {
-		return d.startHolder(ctx)
+		return d.rejoinReplica(ctx, 2)
 	}
 	return errors.Join(d.replicas[2].Erase(), d.replicas[2].Launch())
 }
@@ -117,7 +117,7 @@ func (d *activeDataLossFault) forkTwice(ctx context.Context) error {
 		return err
 	}
 	return errors.Join(d.script.runSteps(ctx, d.targets[0], scriptPhase{hasInserts: true, hasDefinitions: true}),
-		restoreDiskCopy(holder), d.startHolder(ctx))
+		restoreDiskCopy(holder), d.rejoinReplica(ctx, 2))
 }
 
 // unmountTwoDisks starts a lagging replica beside two empty disks. Their originals return one at a time, because
@@ -142,10 +142,10 @@ func (d *activeDataLossFault) unmountTwoDisks(ctx context.Context) error {
 		}
 	}
 	d.readBatches(ctx)
-	if err := errors.Join(restoreDiskCopy(d.replicas[2]), d.startHolder(ctx), d.finishRecovery(ctx)); err != nil {
+	if err := errors.Join(restoreDiskCopy(d.replicas[2]), d.rejoinReplica(ctx, 2), d.finishRecovery(ctx)); err != nil {
 		return err
 	}
-	return errors.Join(restoreDiskCopy(d.replicas[1]), d.replicas[1].Launch())
+	return errors.Join(restoreDiskCopy(d.replicas[1]), d.rejoinReplica(ctx, 1))
 }
 
 // rollBackDiskAndRegistry returns one disk and the registry to the moment at which the lagging replica stopped,
@@ -166,7 +166,7 @@ func (d *activeDataLossFault) rollBackDiskAndRegistry(ctx context.Context) error
 	}
 	d.checkShardWaits(ctx)
 	if d.record.Kind == AssumeLost {
-		return errors.Join(d.assumeHolderLost(ctx), d.startHolder(ctx))
+		return errors.Join(d.assumeHolderLost(ctx), d.rejoinReplica(ctx, 2))
 	}
 	return d.replicas[2].Launch()
 }
