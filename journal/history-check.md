@@ -2,11 +2,12 @@
 
 The simulator runs the protocol, but not the servers, the ingest path, the query coordinator or etcd. `test/history`
 runs all of them as real processes. It was written from the list of promises and the manual, by a model that wrote none of the
-product, and before reading the insert, replication or query code.
+product, and before reading the insert, replication or query code. After the [fork rules](fork-rules.md) and the catalog were replaced, another such model
+listed the promises again, and [narrowed the exceptions](#narrowing-the-exceptions).
 
 ```sh
 go test ./test/history                                   # the checker's unit tests, and two short runs
-go run ./test/history/cmd/history -duration 30m -seed 7  # a local cluster; -restore manual, -shards N and -round-duration vary it
+go run ./test/history/cmd/history -duration 30m -seed 7  # a local cluster; -restore manual, -shards N, -round-duration and -disasters vary it
 go run ./test/history/cmd/history -config lodestone.toml -user admin -password-file admin.password -damage-registry
 ```
 
@@ -22,7 +23,10 @@ The last form runs the clients against a cluster whose machines someone else bre
 | 202, 241, 242, 252, 285 and 4xx store nothing | clients.md | A visible batch needs an attempt that was not refused and began before the read ended. A third of the failed batches is never retried. |
 | An insert is atomic, also with 319 or no answer | clients.md | Every answer, stale or not, has all partitions of a batch or none, unless a drop explains it. |
 | Reads do not go backwards | guarantees.md | What any answer had, every later unmarked answer has. |
-| `select_sequential_consistency=1` is never stale | statements.md | Direct. A native read without it has no marker, and is checked like a stale one. |
+| `select_sequential_consistency=1` is never stale | statements.md | Direct. |
+| By default, a result is stale only while the registry is damaged or unreachable | P3, guarantees.md | A stale answer overlaps an outage, or the 3 s after it in which a replica can reuse a failed check. An outage lasts from a fault of etcd, its keys or a link to it until the next recovery, or while a node is paused. Every third round has no such fault but pauses. |
+| DDL with an unknown outcome never gets a retryable status | statements.md | Code 341 is not retryable, except for a repeat with `IF [NOT] EXISTS` that only waits. Any retryable reply counts as a refusal, so a drop that got one must remove nothing. A quarter of those is not repeated. |
+| A pending drop takes effect once, in order | statements.md | It counts as successful from the end of the table's next successful drop. |
 | Dropped partitions and tables stay dropped; a repeat reloads only what was dropped | runbook.md, statements.md | Rows whose attempts all ended before a successful drop are absent after it. |
 | Bad data, an aborted body, and a token with other rows store nothing | clients.md | Never acknowledged, never visible. |
 | The duplicate header is true | clients.md | Another attempt can have saved the batch. |
@@ -32,13 +36,17 @@ The last form runs the clients against a cluster whose machines someone else bre
 | While the registry is missing or stale, inserts are refused and reads continue | P3 | One wipe and one rollback at the start of a `manual` run. Later a restore command can always be pending. |
 | Concurrent restores converge | P5 | Restores run in pairs during the faults and on six nodes at the end: once on the healthy registry, and twice after a wipe. Merges are stopped then, and each shard must keep its one digest. |
 | A restore copies no data that a replica has | README | `fetched_bytes` does not grow during those three restores. |
-| One disk of a shard is enough | P1, P2 | A local run ends by erasing the ensemble and two disks of every shard. Saved batches are repeated, and every replica must return the same rows as before. |
-| A shard that may lack saved inserts waits | runbook.md | For 2 s before `--assume-lost` and `--from-parts`, it acknowledges no insert. |
-| `--assume-lost` and `SYSTEM DROP REPLICA` give up only what the absent node alone has | P1, runbook.md | Only inserts since the remaining replica was last in sync may be absent. Sent again, each is present once. Drops from that time stay in effect. |
-| After a wrong `--assume-lost`, salvage returns each row once | runbook.md, guarantees.md | After the recovery every saved row is present, unless a drop of its partition overlapped the fork. A table that was truncated during the fork stays empty. |
-| `--void-missing` gives up only the missing parts | runbook.md | The newest parts of one partition are deleted from every reachable disk. No answer lacks them before the command, and none lacks other rows. Sent again, each batch is present once. |
-| `--from-parts` keeps every saved row | P4, runbook.md | No exception for saved inserts. Unknown and refused ones may appear, and dropped ones until the operator has repeated the drops. |
-| A TTL drops only expired rows, for good | statements.md | An eighth of the batches has rows that expire 0 to 49 s after the time of their partition. All rules apply until then. Once an answer lacks them, no later one has them, unless an insert was slow or a disaster came between. At the end, every fully expired partition is gone. |
+| One disk of a shard is enough | P1, P2 | A local run ends by erasing the ensemble and two disks of every shard, and restoring with `--assume-lost`. Saved batches are repeated, and every replica must return the same rows as before. |
+| A shard that may lack saved inserts waits | runbook.md | For 4 s it acknowledges no insert, and a dry run without a flag says so. Two replicas that restart with an untouched registry do not wait. |
+| Only a flag gives anything up | guarantees.md | No exception for a disaster without one, or for `--from-parts` with an untouched registry. |
+| No flag brings dropped rows back, or loses rows because they followed a drop | protocol.md | No exception. Only a drop that `--abandon-ddl` gives up can be undone. |
+| `--assume-lost` and `SYSTEM DROP REPLICA` hide only what the named node alone has, until it returns | guarantees.md | Only whole inserts since the survivor's last `SYSTEM SYNC REPLICA` may be absent, and none that the survivor had returned. All are present once the holder is in sync, or, without it, after they are sent again. |
+| `--void-missing` loses exactly the rows that it reports | runbook.md | The newest parts of one partition are deleted. No answer lacks them before the command, which follows its dry run, and none lacks other rows. The reported count equals the rows that the next complete read lacks, give or take unknown and repeated inserts. The rows return with their holder. |
+| `--from-parts` keeps every saved row | P4, runbook.md | No exception for saved inserts. Unknown and refused attempts of the last 10 minutes may appear, also in part. |
+| A dry run makes the same decision | protocol.md | Both succeed, adopt the same position and give up as many rows. Fewer are allowed if some are in a partition that can be dropped or expire meanwhile. |
+| Drops, detaches and column changes hold on every branch | protocol.md | Each disaster has a table with random statements before, during and after the damage. Every replica must return the exact rows, also after all partitions are attached. |
+| No shard depends on another | catalog.md | While one is down, every other node saves an insert. With three shards, it goes into a table that is created then. |
+| A TTL drops only expired rows, for good | statements.md | An eighth of the batches has rows that expire 0 to 49 s after the time of their partition. All rules apply until then. Once an answer lacks them, no later one has them, unless an insert was slow or a fork of its shard came between. At the end, every fully expired partition is gone. |
 | A backup has whole inserts, each once | runbook.md, statements.md | A replica is frozen under inserts. The copy is loaded into the full table, and again after `TRUNCATE`. The result is checked as a read at the time of the freeze. |
 | The cluster recovers, and nothing crashes | runbook.md | After each 30 s of faults, every node saves an insert, passes `CHECK TABLE` and gets in sync. Only a node with a flipped journal may exit. |
 
@@ -48,22 +56,32 @@ frames, RowBinary, Parquet, Values, TabSeparated, CSV or JSONEachRow. Some come 
 Faults overlap: SIGKILL, SIGTERM and SIGSTOP of one to three nodes of a shard or coordinators; SIGKILL of everything; partitions in five
 directions through a proxy for each link, with held bytes delivered late or discarded; wipes of everything, a subtree or
 a key; old keys copied back; snapshot restore; an erased ensemble; an erased disk; an old copy of a disk; deleted parts; flipped bits in
-parts and journals. Only one disk of a shard is damaged between recoveries. Old disks and old registries never share a
-round, because the protocol allows a temporary fork then.
+parts and journals. Only one disk of a shard is damaged between recoveries.
 
-In a local run, a disaster in one shard follows each recovery, while the clients keep running. The four kinds rotate: a holder that is
-rightly assumed lost, one that returns, lost journals, and lost parts. The check then acts as the runbook's operator, and injects
-more faults, except to disks, while the shard recovers. `check_exceptions.go` has every exception to the rules, each limited to that shard.
+In a local run, a disaster in one shard follows each recovery, while the clients keep running. The check then acts as the runbook's operator, and injects
+more faults, except to disks, while the shard recovers. `check_exceptions.go` has every exception to the rules, each limited to that shard. Twelve disasters rotate:
+
+| Damage | Variants |
+| --- | --- |
+| One replica lags, one disk is erased, and the holder is down | The holder is lost; it returns; its disk is replaced, and returns after a second fork. |
+| One replica lags, and two disks are empty. Their originals return one at a time. | No flag, with or without a wipe; `--assume-lost` |
+| An old disk with a matching snapshot, or with keys copied back, while the holder is down | The holder returns before or after `--assume-lost`. |
+| The newest parts are deleted | From every disk; from all but that of a stopped node |
+| All journals are deleted | With or without the registry |
+| The whole shard is down | |
+
+With one shard, the holder also logs a drop that `--abandon-ddl` gives up, and the same flag ends the divergence when it returns.
 
 Not covered:
 
-- With `-config`: disasters, and rows that expire, because the clocks of other machines can be wrong. In `manual` mode: backups.
-- Disasters in two shards at once, and `INSERT ... SELECT`, token conflicts, backups and the DDL script during one.
-- The documented losses of a fork. No DDL runs while shard 1, which hosts the catalog, is about to fork, and each table logs DDL between two assumed losses.
-- A backup that is copied to another node or loaded after `--void-missing`, exports, `MODIFY TTL`, and detached partitions in a disaster.
+- With `-config`: disasters, the rule for stale reads, and rows that expire, because the clocks of other machines can be wrong. In `manual` mode: backups.
+- Disasters in two shards at once, and `INSERT ... SELECT`, token conflicts and backups during one.
+- Abandoned DDL other than one `DROP PARTITION`, and whether the command's text names it.
+- The count of a `--void-missing` that follows `--assume-lost` is compared only with its dry run.
+- A backup that is copied to another node or loaded after `--void-missing`, exports, and a `MODIFY TTL` to another expression.
 
 Power loss, full disks, clock jumps
-and partitions between coordinators occur only on separate machines. A drop or insert with an unknown outcome may
+and partitions between coordinators occur only on separate machines. A drop without a reply, or an insert with an unknown outcome, may
 take effect at any later time, which weakens the rules for that partition or batch.
 
 ## Design
@@ -179,13 +197,30 @@ Three first versions of the new rules were stricter than the product, and were c
 - After `--from-parts`, rows of attempts that were refused with 285 appeared, twice even after a drop that was sent before the command. P4 now names refused attempts.
 - A holder's TTL had dropped a part that the adopted history expected, so the table needed `--void-missing` after the holder's return. The check now runs that command, and still requires every unexpired row.
 
-A second model, which wrote neither the product nor these rules, found no older rule loosened outside disasters and the TTL. It judged these exceptions wider than necessary,
-and they have not been narrowed:
+## Narrowing the exceptions
 
-- After `--from-parts`, a later drop may be undone, a refusal of any age may appear, and a saved batch with a refused attempt may be partial in a stale read.
-- The TTL rule accepts absence 1 s early, a return at any time after a disaster, and every insert slower than 300 ms.
-- `--void-missing` follows every assumed loss, and voided rows need not return with their holder.
-- A missing or corrupt backup is excused without a disk fault.
+A review had judged several exceptions wider than necessary, and directed tests had found losses that they excused or that the faults never reached.
+Each row has a recorded history in the unit tests that the check now rejects.
+
+| Was excused | Now |
+| --- | --- |
+| After `--from-parts`, any dropped row until the operator had repeated the drops | None. The operator repeats nothing. |
+| After `--from-parts`, a refusal of any age, and a partial batch that had also been saved | Only attempts whose ticket can be open, and no saved batch |
+| After a wrong `--assume-lost`, the loss of any partition with a drop during the fork | None |
+| After `--assume-lost`, partial inserts, and inserts that the survivor had | Partial only in a partition that `--void-missing` has named |
+| `--void-missing` after every assumed loss; voided rows that did not return with their holder | It runs only if a restore reports missing parts. With the holder back, only expired ones may be missing. |
+| Absence 1 s before the TTL; a return of expired rows at any time after any disaster | 2 ms; only across `--assume-lost` or `--from-parts` in their shard |
+| A missing or corrupt backup | Only if a fault damaged that node's disk after the table was created |
+| Any stale read; any retryable reply to DDL as an unknown outcome | See the promises. |
+| Old disks and old registries never shared a round. | They do. |
+
+An insert slower than 300 ms can still bring expired rows back, as guarantees.md says.
+
+Three first versions were wrong, and were changed after they failed:
+
+- The catalog's dry run reports the head before `--abandon-ddl`, and the command the head after its own entry. Positions are compared only for tables.
+- A repeated `ADD COLUMN IF NOT EXISTS` got code 341 with a retryable status. It had changed nothing and only waited, so its outcome was known.
+- The operator waited for a node with abandoned DDL to become ready. That needs `--abandon-ddl` first, for each disk that returns.
 
 ## Runs
 
