@@ -122,6 +122,10 @@ Besides the unit tests, deliberately broken builds were run:
 | The TTL voids parts, so that replicas salvage them | 40 s | 9 expired batches back |
 | The TTL drops nothing | 65 s | 3 tables with expired partitions |
 | Parquet input ends after two row groups | 2 s | 56 partial batches |
+| Every complete registry counts as untouched | One matching rollback | 1 insert accepted while the shard must wait, and 12 missing batches |
+| A row's table version is ignored | Two forks | 43 dropped batches back, and 6 wrong results of the disaster's own table |
+| `--void-missing` and its dry run count 10% too few rows | Three disasters | 7 wrong counts, of 9 |
+| Any unconfirmed read is answered stale | Two unmounted disks | 28 stale answers without an outage. None in three losses of parts, in which no read was unconfirmed. |
 | Received parts are not synced | 640 s with power loss | A part is on no replica, so the cluster does not recover. The periodic checks had shown only code 234. |
 
 So the run in CI is a smoke test. Use several minutes after a change to replication or ingest.
@@ -220,7 +224,8 @@ Three first versions were wrong, and were changed after they failed:
 
 - The catalog's dry run reports the head before `--abandon-ddl`, and the command the head after its own entry. Positions are compared only for tables.
 - A repeated `ADD COLUMN IF NOT EXISTS` got code 341 with a retryable status. It had changed nothing and only waited, so its outcome was known.
-- The operator waited for a node with abandoned DDL to become ready. That needs `--abandon-ddl` first, for each disk that returns.
+  statements.md now lists that reply.
+- The operator ended the divergence of only the first of two returning disks. Each needs `--abandon-ddl`.
 
 ## Runs
 

@@ -174,8 +174,7 @@ func (d *activeDataLossFault) rejoinReplica(ctx context.Context, index int) erro
 	if err := d.replicas[index].Launch(); err != nil || !d.abandonsDefinitions() {
 		return err
 	}
-	// A node that has diverged answers, but does not become ready.
-	if err := d.runner.executeUntilSuccess(ctx, d.targets[index], Statement{Kind: Maintenance, Text: "SELECT 1"}); err != nil {
+	if err := d.replicas[index].Start(ctx); err != nil {
 		return err
 	}
 	d.waitForClients(ctx)
