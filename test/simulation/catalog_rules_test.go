@@ -93,6 +93,9 @@ var catalogMutations = []mutation{
 	{"drop-waits-for-two-replicas", "drop-without-last-shard", hasNoEffect, []edit{{
 		catalogDirectory + "notify.go", "len(failures) > 1", "len(failures) > 2",
 	}}},
+	{"success-needs-entry-in-each-shard", "statement-is-abandoned", hasNoEffect, []edit{{
+		catalogDirectory + "execute.go", "publishError == nil && ", "",
+	}}},
 	{"dropped-keys-are-deleted", "rollback-with-one-node-down", "keys of a dropped table", []edit{{
 		catalogDirectory + "restore.go", "p.requestSweep()", "",
 	}}},

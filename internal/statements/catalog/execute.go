@@ -67,7 +67,7 @@ func (c *Catalog) finishStatement(ctx context.Context, entry ddl.Entry) (pending
 	switch {
 	case cause != nil:
 		return pendingShards, cause
-	case local.state.PlanStartedShards(groups) != nil:
+	case publishError == nil && local.state.PlanStartedShards(groups) != nil:
 		return c.publish(ctx, c.current.Load().history.GetHead(), entry.ShardCount)
 	}
 	return unpublishedShards, publishError

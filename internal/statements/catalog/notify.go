@@ -58,7 +58,8 @@ func (c *Catalog) notifyNodes(ctx context.Context, head consensus.Head, waitForA
 }
 
 // publish notifies the nodes of head, and waits for two nodes of each of the first shardCount shards: a dropped table
-// can acknowledge inserts until they have removed it. It returns the shards for which ctx ended before that.
+// can acknowledge inserts until they have removed it, and a group can have the version of a forced generation that lacks head.
+// It returns the shards for which ctx ended before that.
 func (c *Catalog) publish(ctx context.Context, head consensus.Head, shardCount int) (pendingShards []int, cause error) {
 	waitForAll := false
 	cause = c.retry(ctx, time.Second, func(attemptContext context.Context) (cause error) {

@@ -62,6 +62,7 @@ var scenarios = []struct {
 	{"empty-directories", clusterSize{1, 1}, false, runEmptyDirectories},
 	{"catalog-files-lost", clusterSize{1, 1}, true, runCatalogFilesLost},
 	{"holder-returns", clusterSize{1, 1}, false, runHolderReturns},
+	{"statement-is-abandoned", clusterSize{3, 3}, false, runStatementIsAbandoned},
 	{"new-voters", clusterSize{1, 3}, false, runNewVoters},
 	{"drop-without-last-shard", clusterSize{3, 3}, false, runDropWithoutLastShard},
 	{"creator-dies", clusterSize{3, 3}, false, runCreatorDies},
@@ -433,6 +434,23 @@ func runHolderReturns(s script) {
 	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, logFile+".abandoned") }) {
 		s.fail("the diverged copy was not kept: %v", names)
 	}
+}
+
+// A statement waits for a shard that has not started its table, and that returns with a forced generation.
+func runStatementIsAbandoned(s script) {
+	s.runUnlocked(s.startNodes)
+	s.advanceClock(statementTime)
+	author, isolated := s.nodes[0], s.listReplicas(3)
+	author.process.startStatement(createKind, firstTable, statementTime)
+	for len(isolated[0].disk.tables) == 0 {
+		s.advanceClock(time.Microsecond)
+	}
+	s.cutOffFromNodes(outageTime, isolated...)
+	author.process.startStatement(dropPartitionKind, firstTable, 2*outageTime)
+	s.advanceClock(statementTime)
+	s.restore(isolated[0], shard.RestoreOptions{AbandonDDL: true})
+	s.advanceClock(outageTime)
+	s.restore(author, shard.RestoreOptions{AbandonDDL: true})
 }
 
 // The old voters are cut off before they receive the entry that adds the new ones.

@@ -68,6 +68,14 @@ func (c *simulatedCluster) cutOff(duration time.Duration, nodes ...*simulatedNod
 	}
 }
 
+// cutOffFromNodes is cutOff with etcd.
+func (c *simulatedCluster) cutOffFromNodes(duration time.Duration, nodes ...*simulatedNode) {
+	c.cutOff(duration, nodes...)
+	for _, n := range nodes {
+		n.reachesEtcdUntil = n.cutUntil
+	}
+}
+
 func (p *simulatedProcess) canReach(target *simulatedNode) bool {
 	return target.process != nil && target.process.catalog != nil && target.getSide() == p.node.getSide() &&
 		target.Shard <= len(p.catalog.config.Topology.Shards)

@@ -266,7 +266,7 @@ func (p *simulatedProcess) hasTakenEffect(entry *installedEntry) bool {
 			return false
 		}
 	}
-	return true
+	return p.observedCopy.history.Contains(entry.Head)
 }
 
 // getFreshOrigin returns the origin of the history, unless it was migrated with tables that had already started.

@@ -265,10 +265,7 @@ func (c *simulatedCluster) injectFault(random *rand.Rand, n *simulatedNode) {
 			c.runAfter(generateDuration(random, time.Second), func() { c.runRestore(operator, options) })
 		}, func() {
 			// The other shards go on without this one, whose operator takes them for lost.
-			c.cutOff(duration, c.listReplicas(n.Shard)...)
-			for _, replica := range c.listReplicas(n.Shard) {
-				replica.reachesEtcdUntil = until
-			}
+			c.cutOffFromNodes(duration, c.listReplicas(n.Shard)...)
 			c.runAfter(generateDuration(random, duration), func() { c.runRestore(n, shard.RestoreOptions{AbandonDDL: true}) })
 		})
 	}
