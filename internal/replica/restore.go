@@ -112,8 +112,12 @@ func (r *restoreRun) waitForReconciliation(ctx context.Context) (*shard.RestoreR
 		if count := 2*len(progress.Missing) + len(progress.UnderReplicated); count != pendingCount {
 			pendingCount, progressAt = count, time.Now()
 		}
+		isReconciled := progress.IsRecorded && pendingCount == 0 && progress.InsertRefusal == ""
 		switch stalled := time.Since(progressAt); {
-		case progress.IsRecorded && pendingCount == 0 && progress.InsertRefusal == "":
+		case isReconciled && progress.IsRebuildPending && stalled > stallTimeout:
+			return r.createResponse(ctx, progress, errcode.Unfinished, fmt.Sprintf(
+				"writes have resumed, but reads are stale until %d parts have been salvaged", progress.SalvageCount)), nil
+		case isReconciled && !progress.IsRebuildPending:
 			return r.createResponse(ctx, progress, 0, ""), nil
 		case progress.IsRecorded && len(progress.Missing) > 0 && time.Since(comparedAt) > missingTimeout:
 			if losses := r.findLosses(ctx, progress.Unreachable); losses != nil {

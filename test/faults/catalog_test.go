@@ -266,3 +266,21 @@ func TestRollbackLeavesNoKeysOfDroppedTable(t *testing.T) {
 	require.NoError(t, f.RestoreSnapshot(t.Context(), path))
 	waitForDeletion()
 }
+
+func TestSyncOnClusterWaitsForPendingDrop(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{Shards: 3})
+	informed, uninformed := f.Nodes[:6], f.Nodes[6:]
+	f.query(informed[0], "CREATE TABLE reloaded"+oneColumn)
+	killNodes(uninformed...)
+	_, err := informed[0].Execute(t, client.Request{Query: "DROP TABLE reloaded SETTINGS distributed_ddl_task_timeout = 3"})
+	require.Contains(t, fmt.Sprint(err), "do not reload the rows before SYSTEM SYNC REPLICA ON CLUSTER")
+	killNodes(informed...)
+	f.startNodes(uninformed...)
+	sync := client.Request{Query: "SYSTEM SYNC REPLICA ON CLUSTER main reloaded"}
+	_, err = uninformed[0].Execute(t, sync)
+	require.Contains(t, fmt.Sprint(err), "DDL can be pending")
+	f.startNodes(informed...)
+	f.query(informed[0], "CREATE TABLE reloaded"+oneColumn)
+	f.query(uninformed[0], sync.Query)
+}

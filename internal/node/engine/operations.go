@@ -50,7 +50,13 @@ func (x *execution) runSystem(ctx context.Context, statement *sql.System) error 
 		options := shard.RestoreOptions{AssumeLost: []string{lost.Name}}
 		return x.runRestore(ctx, restore.Request{SelectTables: selectTables, Shard: lost.Shard, Options: options})
 	}
-	tables, err := catalog.Lookup(ctx, x.config.Catalog, selectTables)
+	var tables []*schema.Table
+	var err error
+	if statement.Kind == sql.SyncReplica && statement.Cluster != "" {
+		tables, err = x.config.Catalog.WaitForDDL(ctx, selectTables)
+	} else {
+		tables, err = catalog.Lookup(ctx, x.config.Catalog, selectTables)
+	}
 	if err != nil {
 		return err
 	}

@@ -37,16 +37,27 @@ type Change struct {
 	// IsConfirmed says that Version was the catalog's newest at some time in the entry's epoch. It ends Summary.IsUncertain.
 	IsConfirmed bool `cbor:"6,keyasint,omitempty"`
 	// Detached lists the detached parts of a history from part files, to which the operations cannot be applied by position.
-	Detached []Range `cbor:"7,keyasint,omitempty"`
+	Detached     []Range `cbor:"7,keyasint,omitempty"`
+	GenerationID uint64  `cbor:"8,keyasint,omitempty"` // Of Definition. See Table.
 }
 
 // maxChangeOperations keeps a Change within one registry transaction.
 const maxChangeOperations = 1000
 
+// NeedsConfirmation reports whether the manifest takes table only from a confirmed catalog.
+func (m *Manifest) NeedsConfirmation(table *Table) bool {
+	return m.IsUncertain || table != nil && table.Version > m.Version && table.GenerationID != m.GenerationID
+}
+
+// IsAt reports whether table is the one that the manifest has logged last.
+func (m *Manifest) IsAt(table *Table) bool {
+	return table != nil && table.Version == m.Version && table.GenerationID == m.GenerationID
+}
+
 // PlanChange returns the next change that brings the manifest to table, or nil. isConfirmed says that table was the
 // catalog's newest at some time in the present epoch.
 func (m *Manifest) PlanChange(table *Table, isConfirmed bool) *Change {
-	if m.IsUncertain && !isConfirmed || !m.IsUncertain && table.Version <= m.Version {
+	if m.NeedsConfirmation(table) && !isConfirmed || !m.IsUncertain && table.Version <= m.Version {
 		return nil
 	}
 	change := &Change{PreviousVersion: m.Version, Version: m.Version, Operations: table.ListOperationsAfter(m.Version)}
@@ -60,6 +71,7 @@ func (m *Manifest) PlanChange(table *Table, isConfirmed bool) *Change {
 	change.IsConfirmed = m.IsUncertain
 	if table.Version > m.Version {
 		change.Version, change.FenceVersion, change.Definition = table.Version, table.FenceVersion, table.Definition
+		change.GenerationID = table.GenerationID
 	}
 	return change
 }
@@ -75,7 +87,7 @@ func (m *Manifest) applyChange(change *Change) (changed []string) {
 	m.Version, m.FenceVersion = change.Version, max(m.FenceVersion, change.FenceVersion)
 	m.IsUncertain = m.IsUncertain && !change.IsConfirmed
 	if change.Definition != nil {
-		m.Definition = change.Definition
+		m.Definition, m.GenerationID = change.Definition, change.GenerationID
 	}
 	for _, operation := range change.Operations {
 		changed = append(changed, m.applyOperation(operation.Kind, operation.Partition, m.Index())...)

@@ -93,10 +93,11 @@ type Summary struct {
 	Disks        Disks  `cbor:"11,keyasint"`
 	// IsUncertain holds from an uncertain epoch start until a confirmed Change. Meanwhile the history can lack DDL
 	// that has succeeded, so the group takes no insert or TTL drop, and confirms no read.
-	IsUncertain bool        `cbor:"12,keyasint,omitempty"`
-	InsertClock InsertClock `cbor:"13,keyasint"`
-	InsertedAt  int64       `cbor:"14,keyasint,omitempty"` // The UnixTime of the last insert.
-	VoidedAt    uint64      `cbor:"15,keyasint,omitempty"` // The index of the last void.
+	IsUncertain  bool        `cbor:"12,keyasint,omitempty"`
+	InsertClock  InsertClock `cbor:"13,keyasint"`
+	InsertedAt   int64       `cbor:"14,keyasint,omitempty"` // The UnixTime of the last insert.
+	VoidedAt     uint64      `cbor:"15,keyasint,omitempty"` // The index of the last void.
+	GenerationID uint64      `cbor:"16,keyasint,omitempty"` // See Table.
 }
 
 // New returns the manifest of an empty log.

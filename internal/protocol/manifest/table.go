@@ -22,6 +22,9 @@ type Table struct {
 	IsStarted bool
 	// IsTTLSuspended says that an operator has given up DDL, which may have removed the TTL.
 	IsTTLSuspended bool
+	// GenerationID is the random ID of the last forced generation of the catalog since the table's creation, or 0. Two
+	// generations that were forced without knowing of each other use the same versions for different DDL.
+	GenerationID uint64
 }
 
 // ErrCatalogDiverged means that two copies of the catalog are not prefixes of one history.

@@ -31,7 +31,7 @@ func (g *Group) countSalvageFiles() int {
 
 // GetSalvageTable returns the table by which a salvage judges its files, or nil unless one should begin now.
 func (g *Group) GetSalvageTable() *manifest.Table {
-	if g.countSalvageFiles() == 0 || !g.isCaughtUp() || g.manifest.IsUncertain || g.table == nil || g.table.Version != g.manifest.Version {
+	if g.countSalvageFiles() == 0 || !g.isCaughtUp() || g.manifest.IsUncertain || !g.manifest.IsAt(g.table) {
 		return nil
 	}
 	return g.table

@@ -121,6 +121,10 @@ func (g *Group) startRead(id uint64, read *Read) {
 		g.reply(id, g.refuseUncertain())
 		return
 	}
+	if !read.IsVersionOnly && g.isRebuildPending() {
+		g.reply(id, refuseTransiently(errcode.TableIsReadOnly, "the shard is salvaging parts after a restore from parts"))
+		return
+	}
 	l.readIndexRound++
 	l.requestReports()
 	reply := Reply{Position: g.manifest.Head.Position, Version: g.manifest.Version}

@@ -28,6 +28,7 @@ type RestoreProgress struct {
 	Missing, UnderReplicated []inventory.MissingPart
 	Unreachable              manifest.ReplicaSet
 	SalvageCount             int
+	IsRebuildPending         bool // See Group.isRebuildPending.
 	// InsertRefusal says why the group takes no inserts yet, and IsCatalogUnavailable that this needs an operator.
 	InsertRefusal        string
 	IsCatalogUnavailable bool
@@ -73,6 +74,21 @@ func (g *Group) haveReplicasChecked() bool {
 	return true
 }
 
+// isRebuildPending reports whether this leader has derived the history from part files, and a replica can still have to
+// salvage files that were left out of it. Those hold saved rows.
+func (g *Group) isRebuildPending() bool {
+	l := g.leadership
+	if g.manifest.RebuiltIn != l.epoch {
+		return false
+	}
+	for replica, follower := range l.followers {
+		if g.isResponsive(replica) && (follower.report.SalvageCount > 0 || follower.report.Applied.Index < g.manifest.VoidedAt) {
+			return true
+		}
+	}
+	return false
+}
+
 // GetRestoreProgress returns the progress, or false if this replica does not lead.
 func (g *Group) GetRestoreProgress() (RestoreProgress, bool) {
 	l := g.leadership
@@ -82,7 +98,7 @@ func (g *Group) GetRestoreProgress() (RestoreProgress, bool) {
 	active := g.getActive()
 	progress := RestoreProgress{
 		IsRecorded:  l.restore.recordedRound == l.restore.checkRound && active.Len() >= quorumSize && !g.needsRejoin(),
-		Unreachable: manifest.AllReplicas &^ g.getReachable(),
+		Unreachable: manifest.AllReplicas &^ g.getReachable(), IsRebuildPending: g.isRebuildPending(),
 	}
 	if refusal, isRefused := g.getInsertRefusal(); isRefused {
 		progress.InsertRefusal, progress.IsCatalogUnavailable = refusal.Message, l.table.confirmation.lastError != nil

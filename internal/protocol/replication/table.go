@@ -44,6 +44,12 @@ type tableState struct {
 
 // SetTable gives the replica the table of its node's copy of the catalog.
 func (g *Group) SetTable(table *manifest.Table) {
+	if g.table != nil && table.GenerationID != g.table.GenerationID {
+		g.table = nil
+		if g.leadership != nil {
+			g.leadership.table.isConfirmed = false
+		}
+	}
 	if g.table == nil || table.Version > g.table.Version || table.Version == g.table.Version && table.IsStarted {
 		g.table = table
 	}
@@ -64,6 +70,9 @@ func (g *Group) HandleTableConfirmed(epoch manifest.Epoch, table *manifest.Table
 	l := g.leadership
 	if l == nil || l.epoch != epoch {
 		return
+	}
+	if err == nil && g.table != nil && table.GenerationID != g.table.GenerationID {
+		err = errors.New("the generation of the catalog changed during its confirmation")
 	}
 	l.table.confirmation.finish(g.clock.Elapsed, err)
 	if err == nil {
@@ -87,7 +96,7 @@ func (g *Group) logTable() {
 	if !l.isServing() || l.handover != nil || g.isRegistryUnreachable() || g.isChangeInFlight() {
 		return
 	}
-	if g.manifest.IsUncertain && !l.table.isConfirmed && l.table.confirmation.start(g.clock.Elapsed) {
+	if g.manifest.NeedsConfirmation(g.table) && !l.table.isConfirmed && l.table.confirmation.start(g.clock.Elapsed) {
 		g.actions.ConfirmTable = l.epoch
 	}
 	if g.table == nil {

@@ -11,6 +11,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -51,6 +52,26 @@ func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionD
 	return nil
 }
 
+// WaitForDDL returns the tables that selectTables finds in a confirmed catalog, once each of their shards has finished
+// every statement that was committed before the call.
+func (c *Catalog) WaitForDDL(ctx context.Context, selectTables func(*ddl.State) ([]*schema.Table, error)) ([]*schema.Table, error) {
+	if _, err := c.confirmWithRetries(ctx); err != nil {
+		return nil, errcode.New(errcode.TableIsReadOnly, "the catalog is unavailable, so DDL can be pending: %w", err)
+	}
+	tables, err := selectTables(c.GetState())
+	if err != nil {
+		return nil, err
+	}
+	var entry ddl.Entry
+	for _, table := range tables {
+		entry.Awaited, entry.ShardCount = append(entry.Awaited, table.UUID), max(entry.ShardCount, table.ShardCount)
+	}
+	if shards, err := c.finishStatement(ctx, entry); err != nil {
+		return nil, newUnfinishedError("DDL is pending in "+formatShards(shards), nil, err)
+	}
+	return tables, nil
+}
+
 // finishStatement returns the shards in which a committed statement is still pending when ctx ends.
 func (c *Catalog) finishStatement(ctx context.Context, entry ddl.Entry) (pendingShards []int, cause error) {
 	local := c.current.Load()
@@ -79,7 +100,7 @@ func newUnfinishedError(outcome string, change *ddl.Change, cause error) error {
 	}
 	advice := ""
 	if change.RemovesRows() {
-		advice = ", and do not reload the rows yet: until a shard has finished, the statement also removes new rows there"
+		advice = ", and do not reload the rows before SYSTEM SYNC REPLICA ON CLUSTER has succeeded: until a shard has finished, the statement also removes new rows there"
 	}
 	return errcode.NewPermanent(errcode.Unfinished, "%s; do not repeat it%s: %w", outcome, advice, cause)
 }

@@ -17,6 +17,7 @@ const (
 	// Each forced generation skips these ranges, from which the DDL that it gives up can have taken numbers.
 	generationVersionCount  = 1 << 32
 	generationColumnIDCount = 1 << 20
+	columnIDOffsetCount     = 1 << 16
 )
 
 // Change is the content of one catalog entry. Its fields apply in their order.
@@ -31,8 +32,8 @@ type Change struct {
 	StartedShards map[string][]int                         `json:"started_shards,omitempty"`
 	// ForcedGenerationCount is by how much the entry raises the generation.
 	ForcedGenerationCount uint64 `json:"forced_generation_count,omitempty"`
-	// ColumnIDOffset is random, so that two histories that were forced without knowing of each other take different column IDs.
-	ColumnIDOffset uint16 `json:"column_id_offset,omitempty"`
+	// GenerationID is random. It distinguishes two histories that were forced without knowing of each other, and offsets their column IDs.
+	GenerationID uint64 `json:"generation_id,omitempty"`
 }
 
 // Encode returns the stored form of c.
@@ -71,7 +72,7 @@ func decodeJSON(data []byte, value any) error {
 	return nil
 }
 
-// RemovesRows reports whether c drops or detaches a partition.
+// RemovesRows reports whether c drops a table, or drops or detaches a partition.
 func (c *Change) RemovesRows() bool {
 	for _, operations := range c.Operations {
 		for _, operation := range operations {
@@ -80,7 +81,7 @@ func (c *Change) RemovesRows() bool {
 			}
 		}
 	}
-	return false
+	return len(c.DroppedTables) > 0
 }
 
 // Apply returns the state after changes, each of which was planned on the state before it. The result appends to the
@@ -135,8 +136,9 @@ func (s *State) applyChange(change *Change) {
 			s.updateTable(definition.UUID, func(table *Table) {
 				table.Definition.Version = table.getLastUsedVersion() + count*generationVersionCount
 				table.Definition.FenceVersion = table.Definition.Version
-				table.Definition.NextColumnID += schema.ColumnID(count*generationColumnIDCount + uint64(change.ColumnIDOffset))
+				table.Definition.NextColumnID += schema.ColumnID(count*generationColumnIDCount + change.GenerationID%columnIDOffsetCount)
 				table.IsTTLSuspended = true
+				table.GenerationID = change.GenerationID
 			})
 		}
 	}
