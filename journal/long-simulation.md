@@ -63,3 +63,47 @@ Reading that code showed one more hole, which no schedule had hit: a commit acce
 | --- | --- | --- | --- |
 | cc0f649 | 0 to 999,999 | | 0 |
 | df55f69 | 0 to 299,999 | 14,000 | 0 |
+
+## An oracle that is exact through forks
+
+**Problem.** The oracle modelled one log, and checked almost nothing in a schedule that could fork. The simulator also had its own
+salvage and insert client. The fork, void and evidence rules had just been replaced, and had passed only directed tests.
+
+**Design.** The oracle keeps a model for every entry of every branch, and checks each as it is applied. Whether a row is dropped follows from
+the text of the statements. `mayLoseEntries` states the fault model from the true state of the disks and of etcd. Copies of a row are
+counted when a fault takes one, so the product is to blame if it deletes the last one afterwards. A schedule costs 0.03 CPU-seconds
+instead of 0.2. It was about 0.05 before `GOGC` was raised to 400; the other changes were not measured separately.
+
+The catalog runs on goroutines, so the simulator drives its package `consensus` with its own I/O. Its first entry, its files and the
+transfer of entries are modelled, and so is the sequence of steps in a round and in `--abandon-ddl`.
+
+| Fault | Found by | Fix, and its mutation |
+| --- | --- | --- |
+| A block ID that was read from a merged file stopped counting if the file spanned a TTL tombstone. A retry doubled the rows. | 1 of 1,300 schedules | `file-record-spans-tombstones` |
+| Merges ran before the inspection of a history from part files. Dropped and detached rows became visible. | 3 of 6,500 | `no-merge-before-inspection` |
+| That history quarantined or deleted a returning file that it had never adopted. | 3 of 3,900 | `rebuild-salvages-unexplained`, `rebuild-salvages-covered` |
+| The first fix trusted what a replica had served under its old journal. | 1 of 30,000 | `rebuild-forgets-served-files` |
+| Such a file became the survivor of a void. | 1 of 30,000 | `rebuild-has-no-old-survivors` |
+| Its head was the position of the newest file. A journal that returned with that position never caught up. | 3 of 13,000 | `rebuild-has-own-position` |
+| A journal from before it kept the block IDs of rows that it lacked. | Reading | `rebuild-ignores-old-records`, `rebuild-shares-no-records` |
+| It kept two attempts of one insert in different partitions. | Reading | `inspection-voids-moved` |
+| Another entry overtook a void, which then reported rows that it had not removed. | 6 of 1,300 | `void-waits-for-replacements` |
+| Two TTL tombstones were joined across voided rows, and a returning copy was deleted. | Reading | `no-join-within-void` |
+| The same, because a void added its tombstones one at a time. | 1 of 6,500 | `void-adds-tombstones-together` |
+| A fork never committed if its followers had applied more than its leader. They took its manifest for an old one. | 1 of 1,300 | `Append.Abandoned`; `abandoned-branch-is-replaced` |
+| The replacement disk of a new group was never admitted, and was no voter after a restart. | 2 of 28,000 | `new-disk-of-new-group-rejoins`, `new-group-follows-again` |
+| After two forks, extraction took another attempt's rows for the logged ones. | 1 of 30,000 | `extraction-checks-attempts` |
+| Both branches merged one range, one after a TTL drop. The replica with the shorter file never fetched the part. | 1 of 30,000 | `salvage-shorter-merge` |
+| One answer stood for two blocks with one ID. Two conflicting files made salvage fail for ever. | 1 of 3,900, and reading | `moved-block-decides-no-other`, `replay-batch-has-id-once` |
+
+The oracle was wrong about as often. It took a late answer for a claim about a later reload, a merge in flight for an idle write, and the
+unadmitted disk of a new group for an intact one. It also rejected the quarantine of a merged file that a void had split into survivors.
+
+### What the oracle accepts
+
+- A replay is a duplicate if the history has some rows of its block ID in other partitions, even if others were dropped or voided. Salvage then removes its file.
+- A replay whose token was used for other values meanwhile is set aside.
+- Equal inserts without a token, on two branches of a fork, can get the same generation. Salvage keeps one.
+- Rows that DDL given up by `--abandon-ddl` has dropped, detached or attached can be in either state.
+- A staged file counts as a copy only beside its journal entry and the other parts of that entry.
+- A copy of etcd's data directories can also fork a group with two empty disks, and not only with an old one.

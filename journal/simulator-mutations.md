@@ -89,12 +89,22 @@ Each passed without its mutation, and most also with it. Requiring the violation
 - `staged-while-journaled` survived, because the removal was not synced and the oracle counts durable files.
 - `orphans-while-missing` was detected for 3 seeds of 20. An extraction overtook the void.
 
+### After the fork rules were replaced
+
+There are 142 mutations for a group and 38 for the catalog. All of them take about 2 minutes 40 seconds on 7 cores, or 18 CPU-minutes,
+nearly all in the compiler and the linker. The mutations of removed rules are gone, among them `wait-for-block-ids`,
+`adopt-journal-with-block-ids` and `rebuild-starts-at-index-1`.
+
+Six old mutations survived the new oracle at first, because it excuses a row of which faults have left no usable copy, and the old one excused none.
+A scenario must now declare that it destroys rows, and the answer to a replay is checked like that to a client.
+
+Three rules have no mutation. `Conditions.IsIndexIncomplete` only delays the removal of a staged file. `Table.OperationsAfter` needs data of format version 1.
+In `Decide`, the condition under which a reporter's disk is recorded is always true: a report that is not a voter's counts only among all three.
+
 ### Limits
 
-- The oracle allows some rows to be present or absent, such as those of an unknown attempt after a drop. Nine mutations
-  are therefore detected by a check in their script, not by the oracle: `no-commit-across-drop`, `replay-skips-drops`,
-  `drop-spares-detached`, `ttl-spares-detached`, `ttl-schema-version`, `checkpoint-bounds-log`, `remove-after-sync`,
-  `unexplained-files-are-kept`, and the catalog's `copy-never-moves-back`.
+- A check in the script, and not the oracle, detects the mutations whose pattern is `mustWait`, `noLeader` or `rowsRemoved`, and those of
+  progress, log size and unknown entries.
 - `trim-journal-with-snapshot` is detected as a panic at the next start.
 - Rules that package `replica` implements are outside the simulator: the directory sync before a snapshot, and keeping a
   replaced part until its last query ends.

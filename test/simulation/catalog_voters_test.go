@@ -37,7 +37,8 @@ func (n *node) getFullName() string { return n.catalog.topology.Shards[n.shard-1
 func (w *world) createVoters() {
 	w.catalog.topology = &topology.Topology{Shards: make([][replicaCount]topology.Node, len(w.groups))}
 	for _, n := range w.listNodes() {
-		w.catalog.topology.Shards[n.shard-1][n.replica] = topology.Node{Name: fmt.Sprint("s", n.shard, names[n.replica]), Shard: n.shard, Replica: n.replica}
+		name := fmt.Sprint("s", n.shard, names[n.replica])
+		w.catalog.topology.Shards[n.shard-1][n.replica] = topology.Node{Name: name, Shard: n.shard, Replica: n.replica}
 		n.disk.catalog, n.disk.vote.HasCaughtUp = w.catalog.committed, true
 	}
 }
@@ -58,7 +59,8 @@ func (n *node) updateAcceptor(update func(consensus.Acceptor) (consensus.Accepto
 	n.disk.vote, n.isAcceptorVerified = acceptor.Record, acceptor.IsVerified
 	n.disk.hasLostVotes = n.disk.hasLostVotes && !acceptor.IsVerified
 	return &consensus.Report{
-		Node: n.getFullName(), Shard: n.shard, Position: consensus.Position{Head: n.getHistory().GetHead()}, Acceptor: acceptor, ShardCount: len(n.groups),
+		Node: n.getFullName(), Shard: n.shard, Position: consensus.Position{Head: n.getHistory().GetHead()},
+		Acceptor: acceptor, ShardCount: len(n.groups),
 	}
 }
 
@@ -82,7 +84,8 @@ func (t *catalogTask) gatherReports(targets []*node, handle func(*node) *consens
 		latency := t.getLatency()
 		endsAfter = max(endsAfter, min(latency, voterCallTimeout))
 		t.schedule(latency, func() {
-			isConnected := target == t.node || t.now >= max(t.catalogDownUntil, target.catalogDownUntil) && (target.group != t.group || t.isReachable(target))
+			isConnected := target == t.node ||
+				t.now >= max(t.catalogDownUntil, target.catalogDownUntil) && (target.group != t.group || t.isReachable(target))
 			if !target.isRunning() || !isConnected {
 				return
 			}
@@ -168,7 +171,8 @@ func compareHeads(a, b consensus.Head) int {
 
 func (t *catalogTask) classifyReports(reports []consensus.Report) consensus.Observation {
 	o := consensus.Observation{Topology: t.catalog.topology, Observer: t.getFullName(), Options: t.options}
-	for _, report := range slices.SortedStableFunc(slices.Values(reports), func(a, b consensus.Report) int { return compareHeads(b.Position.Head, a.Position.Head) }) {
+	compareNewestFirst := func(a, b consensus.Report) int { return compareHeads(b.Position.Head, a.Position.Head) }
+	for _, report := range slices.SortedStableFunc(slices.Values(reports), compareNewestFirst) {
 		t.installHead(report.Position.Head)
 	}
 	o.History = t.getHistory()
@@ -321,7 +325,8 @@ func (t *catalogTask) abandonDDL(attemptCount int) {
 		case errors.Is(decision.Err, consensus.ErrNoEvidence) || decision.Witness == consensus.WitnessDiverged ||
 			decision.Undecided != nil && o.CheckWritable() != nil || head.Generation < t.minimumGeneration:
 			count := max(head.Generation+1, o.Witness.GetBase().Generation+1, t.minimumGeneration) - head.Generation
-			proposal := t.createProposal(t.catalog.versions[head].applyChange(&ddl.Change{Summary: "forced", ForcedGenerationCount: count}), count, voters)
+			forced := t.catalog.versions[head].applyChange(&ddl.Change{Summary: "forced", ForcedGenerationCount: count})
+			proposal := t.createProposal(forced, count, voters)
 			o.IsForced = true
 			t.runRound(o, proposal, func() {
 				t.options.TrustedProcesses = nil

@@ -119,6 +119,9 @@ func (g *group) buildParts(inserts []*insert, selections []insertion.Selection) 
 				key: i.getKey(selection.Generation, rowSet), insert: i, block: block, partition: partition,
 				attemptID: g.random.Uint64(), rowCount: 1 + g.random.Uint64N(9), version: selection.TableVersion,
 			}
+			if g.profile.isScripted {
+				s.rowCount = 1
+			}
 			part := &parts[getPartitionIndex(partition)]
 			part.records, part.blocks = append(part.records, insertRecord{s, selection.TableVersion}), append(part.blocks, selection.Block)
 			if len(part.records) > 1 {

@@ -204,11 +204,16 @@ func (g *group) findDivergence() string {
 	return ""
 }
 
-// checkIdleRestore checks that a restore of a healthy group completes, and that only merges write to the registry.
+func (g *group) getLoggedHistory() *history {
+	return g.oracle.positions[g.readImage().Head.Last.Position]
+}
+
+// checkIdleRestore checks that a restore of a healthy group completes, and that only merges and the release of tickets
+// write to the registry.
 func (w *world) checkIdleRestore() {
 	heads, writeCounts := map[*group]*history{}, map[*group]int{}
 	for _, g := range w.groups {
-		heads[g], writeCounts[g] = g.nodes[0].applied, g.registry.writeCount
+		heads[g], writeCounts[g] = g.getLoggedHistory(), g.registry.writeCount
 		for _, n := range g.nodes {
 			n.commandRestore(replication.RestoreCommand{})
 		}
@@ -221,12 +226,12 @@ func (w *world) checkIdleRestore() {
 		}) {
 			g.fail("the restore of a healthy group does not complete")
 		}
-		head := g.nodes[0].applied
+		head := g.getLoggedHistory()
 		if count := g.registry.writeCount - writeCounts[g]; count > 0 && head == heads[g] {
 			g.fail("an idle group has written to the registry %d times", count)
 		}
 		for ; head != heads[g]; head = head.parent {
-			if head.entry.Merge == nil {
+			if head.entry.Merge == nil && (head.entry.EpochStart != nil || head.entry.Expire <= head.parent.entry.Expire) {
 				g.fail("an idle group has logged entry %s", head)
 			}
 		}

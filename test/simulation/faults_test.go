@@ -22,7 +22,9 @@ func (g *group) injectFault() {
 		return
 	}
 	n, p := pick(g.random, g.nodes[0], g.nodes[1], g.nodes[2], g.nodes[g.clients.leader]), g.profile
-	faults := []func(){n.restart, n.pause, n.partition, n.partition, n.interruptAppend, n.cutRegistry, n.cutCatalog, n.jumpClock, n.commandRandomRestore}
+	faults := []func(){
+		n.restart, n.pause, n.partition, n.partition, n.interruptAppend, n.cutRegistry, n.cutCatalog, n.jumpClock, n.commandRandomRestore,
+	}
 	for _, optional := range []struct {
 		isEnabled bool
 		inject    func()

@@ -130,7 +130,8 @@ func (o *oracle) checkHolders(shares []*share, a *attempt) {
 	holderCount := 0
 	for _, n := range o.nodes {
 		isMissing := func(s *share) bool { return !n.disk.hasDurableShare(s) }
-		if holderCount < 2 && (n.mayHaveFalseReport(a.startedAt) || n.disk.durableJournal.contains(a.reply.Position) && !slices.ContainsFunc(shares, isMissing)) {
+		if holderCount < 2 && (n.mayHaveFalseReport(a.startedAt) ||
+			n.disk.durableJournal.contains(a.reply.Position) && !slices.ContainsFunc(shares, isMissing)) {
 			holderCount++
 		}
 	}
@@ -157,11 +158,12 @@ func (d *disk) hasDurableShare(s *share) bool {
 
 // isDestroyed reports whether faults have left no copy of row, other than those of attempts that were dropped.
 func (o *oracle) isDestroyed(row *rowFacts) bool {
-	committed := o.catalog.committed
-	return row.damagedAt != 0 && !slices.ContainsFunc(row.remaining, func(s *share) bool {
-		isDropped, _ := committed.getRowState(s, committed.version)
-		return !isDropped
-	})
+	return row.damagedAt != 0 && !slices.ContainsFunc(row.remaining, func(s *share) bool { return !o.isDropped(s) })
+}
+
+func (o *oracle) isDropped(s *share) bool {
+	isDropped, _ := o.catalog.committed.getRowState(s, o.catalog.committed.version)
+	return isDropped
 }
 
 // mayDestroyRows reports whether the faults may take the last copy of a row. Otherwise they spare those of the final history.

@@ -13,6 +13,7 @@ import (
 // rowFacts is what has happened to one row set, on any branch.
 type rowFacts struct {
 	acknowledged []*share // The attempts on which an answer to a client has relied.
+	movedTo      []*share // The attempts in other partitions of which a replay was a duplicate.
 	isExpired    bool     // The TTL has removed it.
 	// remaining holds the copies that were left at damagedAt, when a fault last changed them. That is 0 if none has.
 	remaining []*share
@@ -81,13 +82,15 @@ func listConcurrentShares(number uint16, a *attempt) []*loggedShare {
 			continue
 		}
 		remaining := h.model.listShares(number)
-		shares = append(shares, slices.DeleteFunc(h.parent.model.listShares(number), func(s *loggedShare) bool { return slices.Contains(remaining, s) })...)
+		isRemaining := func(s *loggedShare) bool { return slices.Contains(remaining, s) }
+		shares = append(shares, slices.DeleteFunc(h.parent.model.listShares(number), isRemaining)...)
 	}
 	return shares
 }
 
 func (o *oracle) checkResult(i *insert, result insertion.Result, generation uint32, a *attempt) {
 	shares, reservedShares := listConcurrentShares(i.number, a), a.reservedAt.model.listShares(i.number)
+	shares = slices.DeleteFunc(shares, func(s *loggedShare) bool { return s.index > a.reply.Position.Index })
 	isDetached := slices.ContainsFunc(reservedShares, func(s *loggedShare) bool {
 		return s.key.generation == generation && a.reservedAt.model.isDetached(s)
 	})
@@ -117,7 +120,8 @@ func (o *oracle) checkGeneration(i *insert, generation uint32, reservedShares, s
 	newest := slices.MaxFunc(reservedShares, func(a, b *loggedShare) int { return cmp.Compare(a.key.generation, b.key.generation) }).key.generation
 	now := a.reservedAt.model.clock
 	isInWindow := func(clock manifest.InsertClock) bool {
-		return (i.window.Seconds == 0 || now.Seconds <= clock.Seconds+i.window.Seconds) && (i.window.Count == 0 || now.Count < clock.Count+i.window.Count)
+		return (i.window.Seconds == 0 || now.Seconds <= clock.Seconds+i.window.Seconds) &&
+			(i.window.Count == 0 || now.Count < clock.Count+i.window.Count)
 	}
 	mustRepeat, mayRepeat := false, false
 	for _, s := range reservedShares {
@@ -151,7 +155,7 @@ func (o *oracle) observeSaved(i *insert, generation uint32, shares []*loggedShar
 		}
 		row := o.getRow(key)
 		row.acknowledged = append(row.acknowledged, shares[index].share)
-		if slices.ContainsFunc(o.final.model.listShares(i.number), func(s *loggedShare) bool { return s.share == shares[index].share }) {
+		if slices.ContainsFunc(o.final.model.listShares(i.number), func(s *loggedShare) bool { return *s == *shares[index] }) {
 			live = append(live, shares[index].share)
 		}
 	}
@@ -161,11 +165,15 @@ func (o *oracle) observeSaved(i *insert, generation uint32, shares []*loggedShar
 // checkReplay checks the answer on which salvage removes or sets aside its copy of replayed.
 func (o *oracle) checkReplay(replayed *share, result insertion.Result, a *attempt) {
 	shares := listConcurrentShares(replayed.key.number, a)
-	switch {
+	switch index := slices.IndexFunc(shares, func(s *loggedShare) bool { return s.key == replayed.key }); {
 	case result.Kind == insertion.Conflict:
 		o.checkConflict(replayed.insert, shares, a)
 		o.getRow(replayed.key).isSuperseded = true
-	case result.Kind == insertion.Undecided || slices.ContainsFunc(shares, func(s *loggedShare) bool { return s.key == replayed.key }):
+	case result.Kind == insertion.Undecided:
+	case index >= 0:
+		if row := o.getRow(replayed.key); shares[index].partition != replayed.partition {
+			row.movedTo = append(row.movedTo, shares[index].share)
+		}
 	case hasMoved(replayed.insert, shares):
 		o.recordCoverage("moved replay")
 		o.getRow(replayed.key).isSuperseded = true
@@ -182,7 +190,8 @@ func hasMoved(i *insert, shares []*loggedShare) bool {
 
 func (o *oracle) checkConflict(i *insert, shares []*loggedShare, a *attempt) {
 	o.recordCoverage("conflict")
-	if !slices.ContainsFunc(append(shares, a.reservedAt.model.listShares(i.number)...), func(s *loggedShare) bool { return s.key.content != i.content }) {
+	shares = slices.Concat(shares, a.reservedAt.model.listShares(i.number))
+	if !slices.ContainsFunc(shares, func(s *loggedShare) bool { return s.key.content != i.content }) {
 		o.fail("block %d conflicts, but the log has no other values for it", i.number)
 	}
 }
@@ -200,9 +209,9 @@ func (o *oracle) checkRows() {
 	var missing []string
 	for key, row := range o.rows {
 		for _, s := range row.acknowledged {
-			isDropped, _ := o.catalog.committed.getRowState(s, final.version)
 			switch {
-			case isPresent[key] || isDropped || row.isExpired || row.isSuperseded || o.catalog.isUndetermined(s):
+			case isPresent[key] || row.isExpired || o.isDropped(s) || slices.ContainsFunc(row.movedTo, o.isDropped):
+			case row.isSuperseded || o.catalog.isUndetermined(s):
 			case o.isDestroyed(row) && o.mayDestroyRows():
 				o.recordCoverage("row given up")
 			default:

@@ -300,7 +300,8 @@ func (o *oracle) checkConfirmedRead(confirmed, acknowledged *history, completedV
 
 func (o *oracle) checkVersion(subject string, version, completedVersion uint64) {
 	// Nodes that a forced generation has left behind can still confirm their own branch of the catalog.
-	if version < completedVersion && !o.hasRevivedLeader && (version > o.catalog.loss.lastVersion || completedVersion <= o.catalog.loss.firstVersion) {
+	isAbandoned := version <= o.catalog.loss.lastVersion && o.catalog.loss.firstVersion < completedVersion
+	if version < completedVersion && !o.hasRevivedLeader && !isAbandoned {
 		o.fail("%s is at table version %d, but version %d was complete before it", subject, version, completedVersion)
 	}
 }

@@ -35,6 +35,7 @@ const (
 	noLeader        = "timed out while waiting until (a replica with a working disk leads|r. accepts writes|r. leads)"
 	oldVersion      = "was complete before it"
 	beforeCatalog   = "before the history has been compared with the catalog"
+	foreignSurvivor = "which the part does not have"
 	wrongVoid       = "the void at .* reports"
 	wrongGeneration = "got generation"
 	rowsRemoved     = "has 0 copies of block .*, expected 1"
@@ -106,6 +107,9 @@ var mutations = []mutation{
 		"protocol/replication/leader.go", "progress.report.IsFetchingSnapshot &&", "progress.needsSnapshot &&",
 	}}},
 	{"log-outlasts-snapshot", "snapshot-outlasts-retained-log", "after three transfers", []edit{{"protocol/replication/journal.go", "catchUpLogFactor = 64", "catchUpLogFactor = 1"}}},
+	{"abandoned-branch-is-replaced", "holders-return-before-fork-commits", "no insert succeeds", []edit{{
+		"protocol/replication/follower.go", "f.abandoned = request.Abandoned", "",
+	}}},
 	{"seal-timeout-doubles", "slow-syncs", "working disk leads", []edit{{"protocol/replication/election.go", "maxPrepareDoublings = 2", "maxPrepareDoublings = 0"}}},
 	{"vote-timeout-doubles", "slow-links", "working disk leads", []edit{{"protocol/replication/election.go", "maxVoteDoublings = 3", "maxVoteDoublings = 0"}}},
 	{"stalled-candidate-waits", "stalled-disk-of-candidate", "has delayed the election", []edit{{
@@ -373,6 +377,12 @@ var mutations = []mutation{
 	{"no-merge-across-void", "copy-returns-after-void-and-merge", lacksSavedBlock, []edit{{
 		"protocol/mergeplan/runs.go", "if tombstone.Voided {", "if false {",
 	}}},
+	{"extraction-checks-attempts", "abandoned-retry-beside-lost-source", foreignSurvivor, []edit{{
+		"protocol/inventory/extraction.go", "e.isForeign || ", "",
+	}}},
+	{"salvage-shorter-merge", "abandoned-merge-has-fewer-rows", notInSync, []edit{{
+		"protocol/inventory/reconcile.go", "case len(sources) == 1 &&", "case false &&",
+	}}},
 	{"void-adds-tombstones-together", "copy-returns-between-ttl-drops", lacksSavedBlock, []edit{{
 		"protocol/manifest/apply.go", "partition.addTombstones(gaps...)", "for _, gap := range gaps {\npartition.addTombstones(gap)\n}",
 	}}},
@@ -408,6 +418,12 @@ var mutations = []mutation{
 	}}},
 	{"rebuild-ignores-old-records", "journal-returns-after-from-parts-and-merge", withoutRows, []edit{{
 		"protocol/manifest/blocks.go", "write.TicketSequence != 0 &&", "false &&",
+	}}},
+	{"rebuild-forgets-served-files", "served-file-returns-after-from-parts", lacksSavedBlock, []edit{{
+		"protocol/inventory/reconcile.go", " && r.state.RebuiltIn == local.rebuiltIn", "",
+	}}},
+	{"rebuild-has-no-old-survivors", "dropped-file-returns-before-void", foreignSurvivor, []edit{{
+		"protocol/inventory/losses.go", "file.Epoch < state.RebuiltIn", "false",
 	}}},
 	{"inspection-voids-repeated", "from-parts-after-reload", loggedTwice, []edit{{
 		"protocol/inventory/rebuild.go", " || i.Repeated[file.GetRange()]", "",

@@ -84,10 +84,11 @@ func runEmptyDiskBeforeStart(s *script, r1, r2, r3 *node) {
 	s.isolate(r3)
 	s.startAttempt(s.createInsertInto("3"))()
 	r1.crash()
+	s.runFor(deliveryTime)
 	s.connectAll()
 	s.restartWithDisk(r2, newDisk())
 	s.wipeRegistry("")
-	s.waitFor("r3 leads", func() bool { return r3.machine.GetStatus().IsLeader })
+	s.runFor(electionTime)
 }
 
 // The second disk of r3 is verified as that of a new group. The history must still record it, or it is no voter after a restart.

@@ -16,6 +16,8 @@ var rebuildScenarios = []scenario{
 	{name: "copy-returns-after-from-parts-and-merge", run: func(s *script, r1, r2, r3 *node) { runCopyReturnsAfterFromParts(s, r1, r2, r3, true) }},
 	{name: "journal-returns-after-from-parts", run: runJournalReturnsAfterFromParts},
 	{name: "journal-returns-after-from-parts-and-merge", run: runJournalReturnsAfterFromPartsAndMerge},
+	{name: "served-file-returns-after-from-parts", run: runServedFileReturnsAfterFromParts},
+	{name: "dropped-file-returns-before-void", destroysRows: true, run: runDroppedFileReturnsBeforeVoid},
 	{name: "retry-during-indexing", adjustLimits: useFrequentCheckpoints, run: runRetryDuringIndexing},
 	{name: "indexed-file-spans-ttl-drop", run: runIndexedFileSpansTTLDrop},
 	{name: "void-splits-indexed-file", destroysRows: true, adjustLimits: useFrequentCheckpoints, run: runVoidSplitsIndexedFile},
@@ -133,6 +135,34 @@ func runJournalReturnsAfterFromPartsAndMerge(s *script, r1, r2, r3 *node) {
 	s.save(lost)
 }
 
+// Only r3 has a part, and serves it under its old journal. The derived history has meanwhile let the parts around it expire.
+func runServedFileReturnsAfterFromParts(s *script, r1, r2, r3 *node) {
+	s.saveExpired("1")
+	lost := s.saveNew("1")
+	s.saveExpired("1")
+	s.waitForMerges(r1, r2, r3)
+	destroyRows(lost.getKey(0, 0), r1, r2)
+	restoreWithoutThird(s, r1, r2, r3)
+	s.call(s.planTTLDrop(r1))
+}
+
+// The file of an expired part returns into the range of a merged part that is lost.
+func runDroppedFileReturnsBeforeVoid(s *script, r1, r2, r3 *node) {
+	lost := s.saveNew("1")
+	s.saveExpired("1")
+	s.saveNew("1")
+	s.waitForMerges(r1, r2, r3)
+	expired := r1.listPartFiles()[1]
+	s.call(s.planTTLDrop(r1))
+	s.mergeParts()
+	s.waitForMerges(r1, r2, r3)
+	s.restoreFromParts(r1)
+	s.waitForSync(r1, r2, r3)
+	destroyRows(lost.getKey(0, 0), r1, r2, r3)
+	s.returnFiles(r3, expired)
+	s.voidMissing()
+}
+
 // The followers copy the manifest of a leader that has not read its block IDs yet. One of them then takes over.
 func runRetryDuringIndexing(s *script, r1, r2, r3 *node) {
 	saved := s.saveNew("3")
@@ -171,8 +201,10 @@ func runVoidSplitsIndexedFile(s *script, r1, r2, r3 *node) {
 	source := r1.listPartFiles()[0]
 	s.mergeParts()
 	s.waitForMerges(r1, r2, r3)
-	s.restoreFromParts(r1)
-	s.waitForSync(r1, r2, r3)
+	s.advanceCheckpoint()
+	s.waitForMerges(r1, r2, r3)
+	s.eraseJournals()
+	r1.commandRestore(replication.RestoreCommand{FromParts: true})
 	s.saveNew("2")
 	s.waitForSync(r1, r2, r3)
 	r3.crash()

@@ -12,6 +12,8 @@ var salvageScenarios = []scenario{
 	{name: "drop-during-replay", run: runDropDuringReplay},
 	{name: "replay-of-detached-rows", run: runReplayOfDetachedRows},
 	{name: "replay-of-two-conflicts", run: runReplayOfTwoConflicts},
+	{name: "abandoned-merge-has-fewer-rows", run: runAbandonedMergeHasFewerRows},
+	{name: "abandoned-retry-beside-lost-source", destroysRows: true, run: runAbandonedRetryBesideLostSource},
 }
 
 // holdCommitIndex keeps follower from learning that any further entry is committed, by losing the appends without entries.
@@ -128,4 +130,36 @@ func runReplayOfTwoConflicts(s *script, r1, r2, r3 *node) {
 	}
 	s.save(first)
 	s.returnFiles(r3, s.lostFiles...)
+}
+
+// A fork saves a retry at the index of the first attempt. A second fork returns to the first branch, without its files.
+func runAbandonedRetryBesideLostSource(s *script, r1, r2, r3 *node) {
+	r3.crash()
+	s.saveNew("3")
+	s.saveNew("3")
+	repeated := s.saveNew("3") // The fork uses the two indexes before it for its epoch start and its confirmation.
+	s.mergeParts()
+	s.waitForMerges(r1, r2)
+	s.forkAt(r3, r2, r1)
+	s.save(repeated)
+	s.waitForMerges(r3, r2)
+	destroyRows(repeated.getKey(0, 0), r1)
+	s.forkAt(r1, r2, r3)
+}
+
+// Both branches of a fork merge the same range, but only the abandoned one has let a part within it expire.
+func runAbandonedMergeHasFewerRows(s *script, r1, r2, r3 *node) {
+	s.saveNew("1")
+	s.saveExpired("1")
+	s.saveNew("1")
+	s.waitForMerges(r1, r2, r3)
+	s.saveNew("2")
+	s.waitForSync(r1, r2, r3)
+	r3.crash()
+	s.call(s.planTTLDrop(r1))
+	s.mergeParts()
+	s.waitForMerges(r1, r2)
+	s.forkAt(r3, r2, r1)
+	s.mergeParts()
+	s.waitForMerges(r3, r2)
 }

@@ -134,10 +134,13 @@ func runCopyReturnsBetweenTTLDrops(s *script, r1, r2, r3 *node) {
 	s.saveNew("1")
 	s.waitForSync(r1, r2, r3)
 	s.call(s.planTTLDrop(r1))
+	s.waitForSync(r1, r2, r3)
 	s.holdMatching(func(next step) bool { return next.kind == mergeStep })
 	s.mergeParts()
 	destroyRows(first.getKey(0, 0), r1, r2, r3)
 	s.voidRows(between)
+	s.saveNew("2") // Its journal write makes the application of the void durable.
+	s.waitForSync(r1, r2, r3)
 	s.returnFiles(r3, s.lostFiles...)
 }
 

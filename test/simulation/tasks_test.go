@@ -230,7 +230,7 @@ func (n *node) planTTLDrop() *replication.Request {
 	now, isLeader := n.machine.GetAgreedTime()
 	index, err := n.machine.GetReadableIndex()
 	drop := &replication.Drop{Version: n.machine.Manifest().Version}
-	if !isLeader || err != nil || !n.catalog.committed.hasTTL(drop.Version) {
+	if !isLeader || err != nil || !n.catalog.committed.hasTTL(drop.Version) || n.machine.Manifest().MergesStopped {
 		return nil
 	}
 	for _, file := range n.listAttachedFiles(index) {

@@ -211,14 +211,17 @@ func (w *world) run() violation { return catchViolation(w.runSchedule) }
 
 func (w *world) runSchedule() {
 	w.log("profile %q, manual %t, loss %g, slow %g, limits %+v", w.profile.name, w.isManual, w.lossRate, w.slowRate, w.limits)
-	scale := time.Duration(len(w.groups))
 	for _, g := range w.groups {
 		g.startNodes()
-		w.repeatDuringFaults(scale*pick(w.random, 50*time.Millisecond, 200*time.Millisecond), g.sendInsert)
-		w.repeatDuringFaults(scale*300*time.Millisecond, g.sendRead)
-		w.repeatDuringFaults(scale*time.Second, g.runMaintenance)
-		w.repeatDuringFaults(scale*pick(w.random, 300*time.Millisecond, 800*time.Millisecond, 2*time.Second), g.injectBurst)
 	}
+	// The shards share the load and the faults, so that a schedule costs about the same with any number of them.
+	repeatInAnyGroup := func(act func(*group), meanIntervals ...time.Duration) {
+		w.repeatDuringFaults(pick(w.random, meanIntervals...), func() { act(pick(w.random, w.groups...)) })
+	}
+	repeatInAnyGroup((*group).sendInsert, 50*time.Millisecond, 200*time.Millisecond)
+	repeatInAnyGroup((*group).sendRead, 300*time.Millisecond)
+	repeatInAnyGroup((*group).runMaintenance, time.Second)
+	repeatInAnyGroup((*group).injectBurst, 300*time.Millisecond, 800*time.Millisecond, 2*time.Second)
 	w.repeatDuringFaults(pick(w.random, 500*time.Millisecond, 2*time.Second, 10*time.Second), w.sendStatement)
 	w.runFor(pick(w.random, 5*time.Second, 12*time.Second, 25*time.Second))
 	w.stopFaults()

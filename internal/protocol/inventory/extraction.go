@@ -13,6 +13,9 @@ import (
 type Extraction struct {
 	source, target File
 	requested      RequestedRange
+	expected       manifest.Part // The missing part.
+	// isForeign says that the history lacks the epoch of source, which can then hold other attempts under the same block IDs.
+	isForeign bool
 }
 
 // NewExtraction returns an extraction without inserts, or false if source can hold no rows of requested.
@@ -31,6 +34,10 @@ func (e *Extraction) AddInsert(state *manifest.Manifest, indexed []manifest.Bloc
 		if epoch > e.source.Epoch || !rows.Overlaps(e.source.Partition, e.source.Min, e.source.Max) || !e.requested.Range.Overlaps(rows.Partition, index, index) {
 			continue
 		}
+		partition := state.Partitions[rows.Partition]
+		start, _ := partition.FindParts(index, index)
+		e.expected = partition.Parts[start]
+		e.isForeign = !slices.ContainsFunc(state.Epochs, func(first manifest.Position) bool { return first.Epoch == e.source.Epoch })
 		target := &e.target
 		target.RowCount, target.AttemptIDSum, target.Min = target.RowCount+rowCount, target.AttemptIDSum+attemptIDSum, min(target.Min, rows.Min)
 		if index > target.Max {
@@ -47,7 +54,14 @@ func (e *Extraction) GetTarget() (File, bool) {
 	if target.Min < target.Max {
 		target.Level = 1
 	}
-	return target, target.Max != 0 && !e.requested.isHeld(target)
+	sum := target.AttemptIDSum
+	for _, held := range e.requested.Held {
+		if held.Max < target.Min || target.Max < held.Min {
+			sum += held.AttemptIDSum
+		}
+	}
+	mustComplete := e.isForeign || target.GetRange() == e.requested.Range
+	return target, target.Max != 0 && !e.requested.isHeld(target) && (!mustComplete || sum == e.expected.AttemptIDSum)
 }
 
 func (w RequestedRange) isHeld(file File) bool {

@@ -42,6 +42,7 @@ type partition struct {
 	staged []StagedFile
 
 	// The results of the last reconciliation.
+	rebuiltIn       manifest.Epoch
 	detachedThrough uint64
 	served          []File
 	missing         []manifest.Part

@@ -22,14 +22,19 @@ func FindLosses(state *manifest.Manifest, files []File, staged []StagedFile) []L
 	for _, partition := range state.ListPartitions() {
 		for _, part := range partition.Parts {
 			loss := Loss{MissingPart: MissingPart{Partition: partition.ID, Part: part}, LostRowCount: part.RowCount}
+			var rowCount, attemptIDSum uint64
 			for _, file := range union.findFiles(state, loss.GetRange()) {
+				rowCount, attemptIDSum = rowCount+file.RowCount, attemptIDSum+file.AttemptIDSum
+				if file.Epoch < state.RebuiltIn {
+					continue // Nothing shows that the history has adopted it. The void hands it to salvage.
+				}
 				loss.LostRowCount -= min(file.RowCount, loss.LostRowCount)
 				loss.Survivors = append(loss.Survivors, manifest.Part{
 					Min: file.Min, Max: file.Max, Level: file.Level, RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum,
 					SizeBytes: estimateSize(part, file.RowCount), UnixTime: part.UnixTime,
 				})
 			}
-			if loss.LostRowCount > 0 && !union.hasMerged(state, loss.GetRange()) {
+			if (rowCount != part.RowCount || attemptIDSum != part.AttemptIDSum) && !union.hasMerged(state, loss.GetRange()) {
 				losses = append(losses, loss)
 			}
 		}

@@ -77,9 +77,10 @@ type reconciliation struct {
 // run walks the files and the expected parts together. It reports whether it activated a staged file.
 func (r *reconciliation) run() (hasActivated bool) {
 	local := r.local
-	if r.state.RebuiltIn != 0 {
+	if r.state.RebuiltIn != 0 && r.state.RebuiltIn == local.rebuiltIn {
 		r.wasServed = slices.Clone(local.served)
 	}
+	local.rebuiltIn = r.state.RebuiltIn
 	local.served, local.missing, local.gaps, local.merges, local.orphans = local.served[:0], nil, nil, nil, nil
 	files := local.files
 	var inside []File
@@ -161,10 +162,13 @@ func (r *reconciliation) matchFilesToPart(part manifest.Part, files []File) bool
 		attemptIDSum += file.AttemptIDSum
 	}
 	if rowCount != part.RowCount || attemptIDSum != part.AttemptIDSum {
-		if rowCount >= part.RowCount {
+		switch {
+		case rowCount >= part.RowCount:
 			for _, file := range sources {
 				r.quarantineUnexplained(file)
 			}
+		case len(sources) == 1 && sources[0].Min == part.Min && sources[0].Max == part.Max && r.conditions.IsCaughtUp:
+			r.salvage(sources[0]) // An abandoned branch has merged the same range after a TTL drop. No fetch could complete it.
 		}
 		return false
 	}
