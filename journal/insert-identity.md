@@ -26,21 +26,28 @@ deduplicating every `INSERT ... SELECT`, so that their stored hashes still match
 
 ## A hash that survives ALTER
 
-Without a token the hash selects the shard, so a retry cannot cheaply look under several block IDs.
-
 | Option | Result |
 | --- | --- |
 | Hash the bytes as sent | Not built. A token retried in another format or key order would conflict, and no stored hash would match. |
 | Look up the hash under each earlier set of columns | Not built. Every insert into an altered table would call other shards. |
-| Derive the block ID from the original columns, and decide on a conflict | Chosen. An ordinary insert makes no further call, and stored hashes match. |
+| Derive a first block ID from the original columns, and take a second on a conflict | Built and removed. The ID depended on the order of arrival; see below. |
+| Hash the bytes whenever a field is skipped or belongs to an added column | Not built. It needs no lookup, but after one `ADD COLUMN` a retry in another format or key order would be doubled. |
+| Select the shard by the original columns, write under one ID, and look up one other | Chosen. Stored hashes match. An insert into an altered table makes one more reservation at its own shard, and releases it. That cost was not measured. |
 
 - A dropped column stays in the definition, and readers still decode its field for the hash. A value that does not parse is skipped.
 - With a token, a conflict is tried again without the added columns, newest first.
-- Without one, an insert that skips a field stores the hash of its bytes. A different insert with the same original columns conflicts,
-  and takes a second block ID from its bytes. Storing only "a field was skipped" would lose rows: after `ADD COLUMN event_id`, every
-  event that equalled an earlier one in the other columns would be a duplicate for an hour.
-- The first block ID is not taken again after its window. Otherwise the retry of an insert under a second ID could find the first one
-  free. This also makes a late forward harmless.
+- Without one, the block ID is the hash of the values, or of the bytes if a field was skipped. Storing only "a field was skipped" would
+  lose rows: after `ADD COLUMN event_id`, every event that equalled an earlier one in the other columns would be a duplicate for an hour.
+- `ALTER` can change which of the two applies, so the other is looked up first. Rows are written under it only to complete an insert that
+  has lost a partition.
+- The lookup and the write are two steps. A change of the columns therefore outdates open tickets. Otherwise an attempt from before the
+  change could commit after its retry's lookup.
+- A forwarded insert never starts a later generation, so one that arrives after the window is harmless. Its sender writes that generation.
+
+The removed option gave two inserts that differed only in an added column the same first ID. Once the record of the earlier one was gone,
+through a TTL, a void, a lost replica or `TRUNCATE`, the retry of the later one took the free ID. It was doubled in all four cases. When
+the lost replica or a backup returned, the earlier insert conflicted with it and stayed out. That option also doubled a retry whose
+skipped field was null or empty and had become a column.
 
 A window can pass between two attempts of one request, such as after a failover with a count of 100. The later attempt then names the
 generation of the first. An insert with such a window is not forwarded.
@@ -49,4 +56,7 @@ generation of the first. An insert with such a window is not forwarded.
 with a token cost 28.4 to 30.7 ms of CPU before and 29.8 to 33.4 after in `serial`, and 6.1 to 6.7 against 5.2 to 6.6 in `1-table`.
 
 Not recognized: a retry that is encoded again without a dropped column, or an `INSERT ... SELECT` whose columns changed. With a token both
-get code 117. A definition keeps 64 dropped columns.
+get code 117. A definition keeps 64 dropped columns. Without a token, two more cases are stored twice:
+
+- The retry omits a `DEFAULT now()` column that was added since, because that value counts.
+- A skipped field becomes a column, the insert is sent again while its rows are absent, and a backup or a lost replica then returns them.

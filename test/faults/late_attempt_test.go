@@ -34,6 +34,15 @@ func TestLateForwardDoesNotUndoDrop(t *testing.T) {
 
 func TestLeaderRefusesAttemptsFromBeforeDrop(t *testing.T) {
 	t.Parallel()
+	checkEarlierAttemptsAreRefused(t, func(f *fixture) { f.dropPartition(f.listByRole()[0], 0) })
+}
+
+func TestLeaderRefusesAttemptsFromBeforeColumnChange(t *testing.T) {
+	t.Parallel()
+	checkEarlierAttemptsAreRefused(t, func(f *fixture) { f.query(f.listByRole()[0], "ALTER TABLE "+table+" ADD COLUMN added UInt8") })
+}
+
+func checkEarlierAttemptsAreRefused(t *testing.T, runDDL func(*fixture)) {
 	f := startFixture(t, localcluster.Options{})
 	f.insertBatches(f.Nodes[0], 1)
 	leader := f.listByRole()[0]
@@ -50,19 +59,19 @@ func TestLeaderRefusesAttemptsFromBeforeDrop(t *testing.T) {
 		TableVersion: uint64(f.queryNumber(leader, "SELECT columns_version FROM system.replicas"+whereTable))}
 	reservation := submitRequest(replication.Request{Reserve: reserve})
 	if reservation.Outcome != replication.Done {
-		t.Fatalf("reservation before the drop: %+v, expected a ticket", reservation)
+		t.Fatalf("reservation before the DDL: %+v, expected a ticket", reservation)
 	}
 	f.insertBatches(leader, 1)
-	f.dropPartition(leader, 0)
+	runDDL(f)
 	commit := &replication.Commit{Ticket: reservation.Ticket, Insert: manifest.Insert{
 		Parts:  []manifest.NewPart{{Partition: "0", RowCount: 1, AttemptIDSum: 1, SizeBytes: 1}},
 		Blocks: []manifest.InsertedBlock{{ID: block.ID, Parts: []int{0}}},
 	}}
 	if reply := submitRequest(replication.Request{Commit: commit}); reply.Outcome != replication.Outdated {
-		t.Errorf("commit after the drop: %+v, expected Outdated", reply)
+		t.Errorf("commit after the DDL: %+v, expected Outdated", reply)
 	}
 	if reply := submitRequest(replication.Request{Reserve: reserve}); reply.Code != replication.VersionPassed {
-		t.Errorf("reservation after the drop: %+v, expected code %d", reply, replication.VersionPassed)
+		t.Errorf("reservation after the DDL: %+v, expected code %d", reply, replication.VersionPassed)
 	}
 	f.verifyReplicas()
 }

@@ -143,6 +143,60 @@ func TestRetryAcrossAlterCountsOnce(t *testing.T) {
 	checkRowCount(t, nodes[0], "distinct inserts", 2+len(rows))
 }
 
+// The inserts have equal original columns, and differ in an added column or in a skipped field.
+func TestBlockIDDoesNotDependOnOtherInserts(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	for index, template := range []string{
+		"FORMAT CSV 1,%d", "VALUES (1, %d)", "(a, cost) FORMAT CSV 1,%d",
+		`FORMAT JSONEachRow {"a":1,"unknown":%d}`, `FORMAT JSONEachRow {"a":1,"cost":%d,"unknown":0}`,
+	} {
+		checkInsert := func(value int, isDuplicateExpected bool) {
+			t.Helper()
+			query := "INSERT INTO t " + fmt.Sprintf(template, value)
+			if actual := node.MustExecute(t, client.Request{Query: query}).Duplicate; actual != isDuplicateExpected {
+				t.Errorf("%s: duplicate is %t, expected %t", query, actual, isDuplicateExpected)
+			}
+		}
+		replaceTable(t, node, "(a UInt32) ORDER BY a")
+		node.Query(t, "ALTER TABLE t ADD COLUMN cost UInt32")
+		checkInsert(5, false)
+		checkInsert(7, false)
+		node.Query(t, fmt.Sprintf("ALTER TABLE t FREEZE WITH NAME 'b%d'", index))
+		node.Query(t, "TRUNCATE TABLE t")
+		checkInsert(7, false)
+		node.Query(t, fmt.Sprintf("ALTER TABLE t ATTACH BACKUP 'b%d'", index))
+		checkInsert(7, true)
+		checkInsert(5, true)
+		checkRowCount(t, node, template, 2)
+	}
+}
+
+func TestRetryInAlteredTableCountsOnce(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
+	replaceTable(t, nodes[0], "(a UInt32) ORDER BY a")
+	inserts := []string{`FORMAT JSONEachRow {"a":1,"b":null}`, "FORMAT CSVWithNames\na,b\n2,\n", `FORMAT JSONEachRow {"a":3,"b":1,"c":1}`}
+	for step, command := range []string{"MODIFY COMMENT 'first'", "ADD COLUMN b UInt32", "ADD COLUMN c UInt32"} {
+		nodes[0].Query(t, "ALTER TABLE t "+command)
+		for _, insert := range inserts {
+			nodes[step].Query(t, "INSERT INTO t "+insert)
+		}
+		checkRowCount(t, nodes[0], command, len(inserts))
+	}
+	for index, template := range []string{"FORMAT CSV 4,0,%d", "VALUES (4, 0, %d)", `FORMAT JSONEachRow {"c":%d,"b":0,"a":4}`} {
+		for value := range 3 {
+			nodes[index].Query(t, "INSERT INTO t "+fmt.Sprintf(template, value))
+		}
+		checkRowCount(t, nodes[0], template, len(inserts)+3)
+	}
+	nodes[0].Query(t, "ALTER TABLE t ADD COLUMN time DateTime")
+	for _, order := range []string{"best_effort_us", "best_effort_day_first", "best_effort_us"} {
+		nodes[0].Query(t, "INSERT INTO t SETTINGS date_time_input_format = '"+order+`' FORMAT JSONEachRow {"time":"01/02/2024","unknown":0}`)
+	}
+	checkRowCount(t, nodes[0], "equal bytes with two date orders", len(inserts)+5)
+}
+
 func TestReloadOfDetachedRowsIsRefused(t *testing.T) {
 	t.Parallel()
 	nodes := clustertest.Start(t, localcluster.Options{}).Nodes

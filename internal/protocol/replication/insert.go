@@ -50,7 +50,7 @@ func (g *Group) reserveTicket(request *Reserve) Reply {
 			return refuseUnreadableIndex(err)
 		}
 	}
-	sequence := l.reservations.issueTicket(request.Blocks, verdicts, g.clock.Elapsed)
+	sequence := l.reservations.issueTicket(request.Blocks, verdicts, version, g.clock.Elapsed)
 	return Reply{Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: sequence}, Verdicts: verdicts, Version: version}
 }
 
@@ -100,6 +100,10 @@ func (g *Group) checkCommit(request *Commit, ticket *reservation) (existing []ma
 func (g *Group) checkParts(request *Commit, ticket *reservation) Reply {
 	if !request.Insert.IsValid() {
 		return refuse(errcode.LogicalError, "the commit of %d parts has an invalid structure", len(request.Insert.Parts))
+	}
+	// A retry that was read with the new columns can have found this block ID absent, and saved the rows under another.
+	if ticket.version < ticket.fenceVersion && len(request.Insert.Parts) > 0 {
+		return Reply{Outcome: Outdated, Code: errcode.TooManySimultaneousQueries, Message: "DDL changed the table during the insert"}
 	}
 	for _, part := range request.Insert.Parts {
 		// The rows carry the table version of the reservation, which must order them as the log does.

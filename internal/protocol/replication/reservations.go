@@ -33,6 +33,8 @@ type reservation struct {
 	verdicts []manifest.Verdict // Parallel to blocks.
 	// laterOperations holds the operations that were proposed after the reservation.
 	laterOperations []manifest.PartitionOperation
+	// version is the table's at the reservation, and fenceVersion the highest of the changes proposed since.
+	version, fenceVersion uint64
 }
 
 func newReservations() reservations {
@@ -44,9 +46,9 @@ func (r *reservation) isOutdated(partition string) bool {
 	return slices.ContainsFunc(r.laterOperations, func(o manifest.PartitionOperation) bool { return o.AffectsRows(partition) })
 }
 
-func (r *reservations) issueTicket(blocks []manifest.Block, verdicts []manifest.Verdict, now time.Duration) (sequence uint64) {
+func (r *reservations) issueTicket(blocks []manifest.Block, verdicts []manifest.Verdict, version uint64, now time.Duration) (sequence uint64) {
 	r.lastSequence++
-	r.open[r.lastSequence] = &reservation{deadline: now + ticketTimeout, blocks: blocks, verdicts: verdicts}
+	r.open[r.lastSequence] = &reservation{deadline: now + ticketTimeout, blocks: blocks, verdicts: verdicts, version: version}
 	return r.lastSequence
 }
 
@@ -89,6 +91,7 @@ func (r *reservations) addProposal(entry *manifest.Entry, clock manifest.InsertC
 	if entry.Change != nil {
 		for _, ticket := range r.open {
 			ticket.laterOperations = append(ticket.laterOperations, entry.Change.Operations...)
+			ticket.fenceVersion = max(ticket.fenceVersion, entry.Change.FenceVersion)
 		}
 	}
 }

@@ -32,7 +32,7 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	var result outcome
 	for identity := range i.listIdentities() {
 		result = i.commitIdentity(ctx, identity)
-		if !errors.Is(result.err, shard.ErrTokenConflict) {
+		if !errors.Is(result.err, shard.ErrTokenConflict) && !errors.Is(result.err, errBlockAbsent) {
 			break
 		}
 	}
@@ -53,13 +53,7 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 // commitIdentity saves the rows under one identity, with the definition that the shard expects.
 func (i *Insert) commitIdentity(ctx context.Context, identity identity) (result outcome) {
 	for {
-		if request := i.makeCommitRequest(ctx, identity); i.spill != nil {
-			result = i.commitSpilled(request)
-		} else {
-			i.admission.releaseCPU()
-			i.admission.dropEstimate()
-			result = i.service.commitBuffered(request)
-		}
+		result = i.submitRequest(i.makeCommitRequest(ctx, identity))
 		if !errcode.Is(result.err, shard.VersionPassed) {
 			return result
 		}
@@ -69,10 +63,43 @@ func (i *Insert) commitIdentity(ctx context.Context, identity identity) (result 
 	}
 }
 
+func (i *Insert) submitRequest(request *commitRequest) outcome {
+	i.admission.releaseCPU()
+	if request.isLookup {
+		if result := i.service.lookUpBlock(request); !errors.Is(result.err, errBlockPartial) {
+			return result
+		}
+	}
+	if i.spill != nil {
+		return i.commitSpilled(request)
+	}
+	i.admission.dropEstimate()
+	return i.service.commitBuffered(request)
+}
+
+var (
+	errBlockAbsent  = errors.New("the shard has no rows of the block ID")
+	errBlockPartial = errors.New("the shard lacks some partitions of the block ID")
+)
+
+// lookUpBlock writes nothing. Its outcome is a duplicate, errBlockAbsent, errBlockPartial or a refusal.
+func (s *Service) lookUpBlock(request *commitRequest) outcome {
+	result := s.config.Shards.Insert(request.ctx, shard.InsertRequest{
+		Table: request.table, Shard: request.shard, Blocks: []shard.Block{request.getBlock()},
+		Build: func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
+			if len(selections[0].SavedPartitions) > 0 {
+				return nil, nil, errBlockPartial
+			}
+			return nil, nil, errBlockAbsent
+		},
+	})[0]
+	return outcome{isDuplicate: result.Duplicate, err: result.Err}
+}
+
 func (i *Insert) makeCommitRequest(ctx context.Context, identity identity) *commitRequest {
 	return &commitRequest{
 		ctx: ctx, table: i.table, identity: identity, partitions: i.partitions,
-		shard:     cmp.Or(i.options.ShardID, selectShard(identity.blockID, i.table.ShardCount)),
+		shard:     cmp.Or(i.options.ShardID, selectShard(identity.routingID, i.table.ShardCount)),
 		sizeBytes: i.admission.bufferedBytes, lane: i.admission.lane, deadline: i.admission.deadline, priority: i.options.Priority,
 	}
 }

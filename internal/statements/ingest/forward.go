@@ -38,7 +38,7 @@ type forwardRequest struct {
 	Shard        int
 	BlockID      schema.BlockID
 	ContentHash  schema.ContentHash
-	Window       manifest.Window // If not zero, the identity is a first choice.
+	Window       manifest.Window
 	IsBulk       bool
 	Priority     int
 	Partitions   []forwardedPartition
@@ -53,7 +53,7 @@ type forwardedPartition struct {
 type forwardResponse struct {
 	IsDuplicate bool
 	IsConflict  bool // The error was shard.ErrTokenConflict.
-	// IsDeclined means that nothing was written, because the leader has another version of the table.
+	// IsDeclined means that nothing was written, and that the sender has to make its own attempt.
 	IsDeclined bool
 }
 
@@ -107,13 +107,17 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 }
 
 // canForward requires that the later of two attempts finds the rows of the other. A forward can arrive after any window,
-// which only a first choice withstands, and the local attempt must arrive within the window.
+// so it never starts a later generation, and the local attempt must arrive within the window.
 func (r *commitRequest) canForward() bool {
-	isWindowSafe := r.isFirstChoice && r.window.Count == 0 && r.window.Seconds > uint64(2*insertTimeout/time.Second)
+	isWindowSafe := r.window.Count == 0 && r.window.Seconds > uint64(2*insertTimeout/time.Second)
 	return r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && (r.window == manifest.Window{} || isWindowSafe)
 }
 
-var errForwardPending = errors.New("the leader has not answered")
+var (
+	errForwardPending = errors.New("the leader has not answered")
+	// errForwardAfterWindow declines a forward whose block ID has rows outside the window, which can be those of its sender.
+	errForwardAfterWindow = errors.New("the forwarded insert repeats one outside the deduplication window")
+)
 
 func (s *Service) startForward(ctx context.Context, leader string, request *commitRequest) <-chan forwardResult {
 	forwardedInserts.Inc()
@@ -216,7 +220,7 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 	}
 	request := &commitRequest{
 		ctx: ctx, table: table, shard: forward.Shard,
-		identity:  identity{forward.BlockID, forward.ContentHash, forward.Window, forward.Window != manifest.Window{}},
+		identity:  identity{blockID: forward.BlockID, contentHash: forward.ContentHash, window: forward.Window},
 		sizeBytes: int64(forward.SizeBytes), lane: &s.liveLane, priority: forward.Priority, isForwarded: true,
 		deadline: time.Now().Add(getPriorityDelay(forward.Priority)),
 	}
@@ -241,7 +245,7 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 			}
 		}
 	}
-	if errcode.Is(result.err, shard.VersionPassed) {
+	if errcode.Is(result.err, shard.VersionPassed) || errors.Is(result.err, errForwardAfterWindow) {
 		return &forwardResponse{IsDeclined: true}, nil
 	}
 	if errors.Is(result.err, shard.ErrTokenConflict) {

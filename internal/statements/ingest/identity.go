@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -19,9 +21,9 @@ type identity struct {
 	blockID     schema.BlockID
 	contentHash schema.ContentHash
 	window      manifest.Window // Zero for a permanent identity.
-	// isFirstChoice marks a block ID that different inserts without a token can share. Only the first of them takes it,
-	// also after the window, so that the retry of another one reaches the same alternative as its first attempt.
-	isFirstChoice bool
+	routingID   schema.BlockID  // Selects the shard. All identities of an insert have the same.
+	// isLookup marks the identity that an attempt had under another definition. It applies only if the shard has rows of it.
+	isLookup bool
 }
 
 // identityKind says what the block ID of an insert derives from.
@@ -48,15 +50,17 @@ func (i *Insert) selectIdentityKind() {
 
 // HashInput returns the reader from which to decode data, in a format whose bytes determine its values. The hash of
 // those bytes tells a retry from another insert if they differ only in fields that the table lacked at the first attempt.
-func (i *Insert) HashInput(data io.Reader) io.Reader {
+func (i *Insert) HashInput(data io.Reader, options *format.ReaderOptions) io.Reader {
 	if i.identityKind != contentIdentity || i.options.Columns != nil {
 		return data
 	}
 	i.inputHasher = xxh3.New()
+	// These options can change the values of an added column alone.
+	_, _ = fmt.Fprintf(i.inputHasher, "%d %t\n", options.DateOrder, options.SkipNestedObjects) // A hasher never fails.
 	return io.TeeReader(data, i.inputHasher)
 }
 
-// listIdentities returns the identities of the complete insert. It takes the first that no other insert has.
+// listIdentities returns the identities of the complete insert. The first that applies decides the outcome.
 func (i *Insert) listIdentities() iter.Seq[identity] {
 	switch {
 	case i.identityKind == tokenIdentity, i.options.FallbackToken != "" && i.values.volatile != nil:
@@ -66,36 +70,43 @@ func (i *Insert) listIdentities() iter.Seq[identity] {
 	}
 	var blockID schema.BlockID
 	_, _ = rand.Read(blockID[:]) // Documented never to fail.
-	return slices.Values([]identity{{blockID: blockID}})
+	return slices.Values([]identity{{blockID: blockID, routingID: blockID}})
 }
 
 // yieldTokenIdentities includes the hashes that an earlier attempt had if it skipped the fields that have become columns since.
 func (i *Insert) yieldTokenIdentities(yield func(identity) bool) {
 	blockID := makeTokenID(cmp.Or(i.options.Token, i.options.FallbackToken))
 	for _, endID := range append([]schema.ColumnID{0}, i.values.listAddedColumns()...) {
-		if !yield(identity{blockID: blockID, contentHash: i.values.sum(endID)}) {
+		if !yield(identity{blockID: blockID, routingID: blockID, contentHash: i.values.sum(endID)}) {
 			return
 		}
 	}
 }
 
-// listContentIdentities derives the block ID from the table's original columns, so that no ALTER changes it or its shard.
+// listContentIdentities identifies an insert by its values, or by its bytes if a field was skipped. That choice never depends
+// on other inserts. The table's original columns select the shard, so that no ALTER changes it.
 func (i *Insert) listContentIdentities() []identity {
-	originalHash, valueHash := i.values.sumWithDefaults(i.table.Deduplication.FirstAddedColumnID), i.values.sumWithDefaults(0)
-	hashes, alternativeHash := []schema.ContentHash{valueHash}, valueHash
-	if i.inputHasher != nil && (i.hasSkippedField || valueHash != originalHash) {
-		alternativeHash = combineHashes(originalHash, i.inputHasher.Sum128().Bytes())
-		hashes = append(hashes, alternativeHash)
-		if i.hasSkippedField {
-			slices.Reverse(hashes)
-		}
+	deduplication := &i.table.Deduplication
+	originalHash := i.values.sumWithDefaults(deduplication.FirstAddedColumnID)
+	makeContentIdentity := func(hash schema.ContentHash) identity {
+		return identity{blockID: makeContentID(hash), routingID: makeContentID(originalHash), contentHash: hash, window: i.window}
 	}
-	var identities []identity
-	for _, hash := range hashes {
-		identities = append(identities, identity{blockID: makeContentID(originalHash), contentHash: hash, window: i.window, isFirstChoice: true})
+	current := makeContentIdentity(i.values.sumWithDefaults(0))
+	if i.inputHasher == nil {
+		return []identity{current}
 	}
-	alternativeID := makeContentID(combineHashes(originalHash, alternativeHash))
-	return append(identities, identity{blockID: alternativeID, contentHash: alternativeHash, window: i.window})
+	previous := makeContentIdentity(combineHashes(originalHash, i.inputHasher.Sum128().Bytes()))
+	mayHavePrevious := deduplication.FirstAddedColumnID != 0 // A skipped field can have become a column.
+	if i.hasSkippedField {
+		// The field can have been a column, and a table from before FollowsEngine has inserts that only their values identify.
+		current, previous = previous, current
+		mayHavePrevious = len(deduplication.DroppedColumns) > 0 || !deduplication.FollowsEngine
+	}
+	if !mayHavePrevious {
+		return []identity{current}
+	}
+	previous.isLookup = true
+	return []identity{previous, current}
 }
 
 // Block IDs are stored, so these functions must never change. The prefixes keep a token from colliding with a content hash.

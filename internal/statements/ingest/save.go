@@ -103,8 +103,8 @@ func (r *commitRequest) acceptSelection(selection shard.Selection) error {
 	switch {
 	case r.wasSelected && selection.Generation != r.generation:
 		return errWindowPassed
-	case r.isFirstChoice && selection.Generation > 0:
-		return shard.ErrTokenConflict
+	case r.isForwarded && selection.Generation > 0:
+		return errForwardAfterWindow
 	}
 	r.wasSelected, r.generation = true, selection.Generation
 	return clientconn.Check(r.ctx)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,6 +88,24 @@ func TestAttemptAfterWindowDoesNotRepeatRows(t *testing.T) {
 	f.leader.saveBatch([]*commitRequest{request})
 	if request.String() != "saved" || partCount != 1 {
 		t.Errorf("%s (%v) with %d parts, expected saved with 1", request, request.err, partCount)
+	}
+}
+
+// The rows outside the window can be those of the sender's own attempt, so only the sender may write them again.
+func TestForwardDoesNotStartLaterGeneration(t *testing.T) {
+	f := newFixture(t, 0)
+	var leaderPartCount, followerPartCount atomic.Int32
+	for service, partCount := range map[*Service]*atomic.Int32{f.leader: &leaderPartCount, f.follower: &followerPartCount} {
+		service.config.Shards = scriptedShard{f.leaderClient, func(ctx context.Context, request shard.InsertRequest) shard.Outcome {
+			parts, _, err := request.Build(ctx, []shard.Selection{{Generation: 1}})
+			partCount.Add(int32(len(parts)))
+			return shard.Outcome{Err: err}
+		}}
+	}
+	_, err := insertText(t.Context(), f.follower, Options{Deduplicate: true}, "CSV", "1,1,a\n")
+	require.NoError(t, err)
+	if leaderPartCount.Load() != 0 || followerPartCount.Load() != 1 {
+		t.Errorf("the leader built %d parts and the sender %d, expected 0 and 1", leaderPartCount.Load(), followerPartCount.Load())
 	}
 }
 

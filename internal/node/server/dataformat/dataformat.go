@@ -25,7 +25,7 @@ func Load(insert *ingest.Insert, formatName string, data io.Reader, session *eng
 	options := makeReaderOptions(insert, s)
 	options.EvaluateExpression = newValueEvaluator(insert.Context(), session)
 	if !strings.EqualFold(formatName, "Values") { // It can have parameters and calls of now().
-		data = insert.HashInput(data)
+		data = insert.HashInput(data, &options)
 	}
 	reader, err := format.NewReader(formatName, data, options)
 	if err != nil {
