@@ -46,6 +46,13 @@ func (p *Program) CanFail() bool {
 	return false
 }
 
+// WithResources returns p with other resources for its evaluation.
+func (p *Program) WithResources(resources *Resources) *Program {
+	copied := *p
+	copied.resources = resources
+	return &copied
+}
+
 // Evaluate returns the first output. The caller keeps the result, which can alias block.
 func (p *Program) Evaluate(block *column.Block) (column.Vector, error) {
 	evaluator := p.NewEvaluator()

@@ -30,6 +30,8 @@ type Resources struct {
 	// NewReservation is called once for each compilation and each Evaluator, possibly concurrently. If it is nil, the
 	// limits outside a query apply.
 	NewReservation func() Reservation
+	// Charge, if not nil, gets each change in the memory use under those limits, and can refuse an increase.
+	Charge func(changeBytes int) error
 	// ChunkBytes bounds the intermediate values of the rows that are evaluated together. 0 means a default.
 	ChunkBytes int
 }
@@ -40,7 +42,7 @@ func (r *Resources) newBudget() (*graph.Budget, Reservation) {
 		r = &Resources{Context: context.Background()}
 	}
 	if r.NewReservation == nil {
-		reservation := &standaloneReservation{}
+		reservation := &standaloneReservation{charge: r.Charge}
 		budget := graph.NewBudget(r.Context, reservation, r.ChunkBytes)
 		budget.LimitWork(standaloneWorkBytes)
 		return budget, reservation
@@ -50,14 +52,28 @@ func (r *Resources) newBudget() (*graph.Budget, Reservation) {
 }
 
 type standaloneReservation struct {
-	rowCount int // Of the largest block.
+	rowCount     int // Of the largest block.
+	charge       func(changeBytes int) error
+	chargedBytes int
 }
 
 func (r *standaloneReservation) Reserve(sizeBytes int) error {
 	if limitBytes := standaloneLimitBytes + standaloneRowBytes*r.rowCount; sizeBytes > limitBytes {
 		return errcode.NewPermanent(errcode.MemoryLimitExceeded, "an expression would use %d bytes of memory, the limit is %d", sizeBytes, limitBytes)
 	}
-	return nil
+	if r.charge == nil || sizeBytes <= r.chargedBytes {
+		return nil
+	}
+	err := r.charge(sizeBytes - r.chargedBytes)
+	if err == nil {
+		r.chargedBytes = sizeBytes
+	}
+	return err
 }
 
-func (*standaloneReservation) Release() {}
+func (r *standaloneReservation) Release() {
+	if r.chargedBytes > 0 {
+		_ = r.charge(-r.chargedBytes) // Only an increase can fail.
+		r.chargedBytes = 0
+	}
+}

@@ -158,20 +158,20 @@ func (l *Layout) ListVolatileColumns() []int { return l.volatileColumns }
 
 // Complete returns a block with all columns of the table. supplied has one vector of the column's type for each
 // column, or nil where the default applies. missing is nil or parallel to supplied, and 1 for each row of a
-// supplied column that takes the default. reserve, if not nil, gets the size of each computed vector, and can refuse it.
-func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount int, reserve func(sizeBytes int) error) (*column.Block, error) {
+// supplied column that takes the default. resources can be nil. Each computed vector stays charged to them.
+func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount int, resources *expr.Resources) (*column.Block, error) {
 	block := &column.Block{RowCount: rowCount, Vectors: slices.Clone(supplied)}
 	for _, index := range l.defaultOrder {
 		var err error
 		if supplied[index] == nil {
-			block.Vectors[index], err = l.computeColumn(index, block)
+			block.Vectors[index], err = l.computeColumn(index, block, resources)
 		} else if missing != nil && slices.Contains(missing[index], 1) {
-			block.Vectors[index], err = l.fillRows(index, block, missing[index])
+			block.Vectors[index], err = l.fillRows(index, block, missing[index], resources)
 		} else {
 			continue
 		}
-		if err == nil && reserve != nil {
-			err = reserve(block.Vectors[index].SizeBytes())
+		if err == nil && resources != nil && resources.Charge != nil {
+			err = resources.Charge(block.Vectors[index].SizeBytes())
 		}
 		if err != nil {
 			return nil, err
@@ -180,11 +180,11 @@ func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount 
 	return block, nil
 }
 
-func (l *Layout) computeColumn(index int, block *column.Block) (column.Vector, error) {
+func (l *Layout) computeColumn(index int, block *column.Block, resources *expr.Resources) (column.Vector, error) {
 	if l.defaults[index] == nil {
 		return graph.NewDefaults(l.fields[index].Type, block.RowCount), nil
 	}
-	values, err := l.defaults[index].Evaluate(block)
+	values, err := l.defaults[index].WithResources(resources).Evaluate(block)
 	if err != nil {
 		return nil, fmt.Errorf("expression of column %s: %w", l.fields[index].Name, err)
 	}
@@ -192,13 +192,13 @@ func (l *Layout) computeColumn(index int, block *column.Block) (column.Vector, e
 }
 
 // fillRows evaluates the default for the missing rows only, because it can fail on the others.
-func (l *Layout) fillRows(index int, block *column.Block, missing []uint8) (column.Vector, error) {
+func (l *Layout) fillRows(index int, block *column.Block, missing []uint8, resources *expr.Resources) (column.Vector, error) {
 	rows := graph.SelectRows(nil, missing[:block.RowCount])
 	subset := &column.Block{RowCount: len(rows), Vectors: make([]column.Vector, len(block.Vectors))}
 	for _, input := range l.listInputs(index) {
 		subset.Vectors[input] = block.Vectors[input].Gather(rows)
 	}
-	defaults, err := l.computeColumn(index, subset)
+	defaults, err := l.computeColumn(index, subset, resources)
 	if err != nil {
 		return nil, err
 	}
@@ -242,5 +242,5 @@ func (l *Layout) ComputeDefault(id schema.ColumnID, inputs []column.Vector, rowC
 	for position, input := range l.listInputs(index) {
 		block.Vectors[input] = inputs[position]
 	}
-	return l.computeColumn(index, block)
+	return l.computeColumn(index, block, nil)
 }

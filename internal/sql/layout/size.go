@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
 // sampleRowCount is the number of rows on which EstimateDefaultBytes evaluates expressions.
@@ -29,7 +30,7 @@ func (l *Layout) GetMinimumRowBytes() int { return l.minimumRowBytes }
 
 // EstimateDefaultBytes returns the bytes for each row that Complete allocates with the same arguments. The strings
 // and arrays of an expression are measured on a sample of the rows.
-func (l *Layout) EstimateDefaultBytes(supplied []column.Vector, missing [][]uint8, rowCount int) (rowBytes int) {
+func (l *Layout) EstimateDefaultBytes(supplied []column.Vector, missing [][]uint8, rowCount int, resources *expr.Resources) (rowBytes int) {
 	var measured []int
 	for index, vector := range supplied {
 		switch {
@@ -56,7 +57,7 @@ func (l *Layout) EstimateDefaultBytes(supplied []column.Vector, missing [][]uint
 			missing[index] = column.GatherValues(nil, missing[index], rows)
 		}
 	}
-	sample, err := l.Complete(supplied, missing, sampleRowCount, nil)
+	sample, err := l.Complete(supplied, missing, sampleRowCount, resources)
 	if err != nil {
 		return rowBytes // Complete reports it.
 	}

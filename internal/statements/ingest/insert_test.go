@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -88,6 +90,35 @@ func TestConversionErrorNamesRowOfWholeInsert(t *testing.T) {
 	require.NoError(t, appendDays(1, 2, 3))
 	if err := appendDays(4, 256); !errcode.Is(err, errcode.CannotConvertType) || !strings.Contains(err.Error(), `row 5, column "day"`) {
 		t.Errorf("error %v, expected a conversion error in row 5", err)
+	}
+}
+
+func TestDefaultsUseMemoryAndContextOfInsert(t *testing.T) {
+	f, table := newFixture(t, 4<<20), *testTable
+	table.UUID, table.Columns = "expensive-default", slices.Clone(table.Columns)
+	table.Columns[3].Expression = "arraySum(arrayMap(x -> x * x, range(id)))"
+	appendRow := func(id uint64, isCanceled bool) error {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		insert, err := f.follower.Begin(ctx, &table, Options{})
+		require.NoError(t, err)
+		defer insert.Abort()
+		admission, err := f.follower.Admit(t.Context(), AdmissionRequest{SizeBytes: 1})
+		require.NoError(t, err)
+		require.NoError(t, insert.Attach(admission))
+		if isCanceled {
+			cancel()
+		}
+		return insert.Append(&format.Batch{
+			Fields: insert.Fields()[:1], Block: &column.Block{RowCount: 1, Vectors: []column.Vector{column.NewFixed(id)}},
+		})
+	}
+	require.NoError(t, appendRow(1000, false))
+	if err := appendRow(1000, true); !errors.Is(err, context.Canceled) {
+		t.Errorf("canceled insert: error %v, expected %v", err, context.Canceled)
+	}
+	if err := appendRow(3_000_000, false); err == nil || !strings.Contains(err.Error(), "limits.memory_mib") {
+		t.Errorf("intermediate values above the insert memory: error %v, expected one that names limits.memory_mib", err)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/sql/cast"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
 const (
@@ -51,7 +52,7 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 	if err != nil {
 		return err
 	}
-	defaultBytes := i.layout.EstimateDefaultBytes(supplied.vectors, supplied.missing, rowCount)
+	defaultBytes := i.estimateDefaultBytes(supplied, rowCount)
 	if chunkRows := i.getChunkRowCount(defaultBytes); rowCount > chunkRows {
 		return i.addChunks(batch, chunkRows)
 	}
@@ -65,17 +66,30 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 	return i.bufferBlock(block, batch)
 }
 
-// completeRows charges estimatedBytes before it computes the defaults, and any excess after each column.
+func (i *Insert) estimateDefaultBytes(supplied suppliedColumns, rowCount int) int {
+	previousBytes := i.admission.decodedBytes
+	rowBytes := i.layout.EstimateDefaultBytes(supplied.vectors, supplied.missing, rowCount, i.newResources(0))
+	_ = i.admission.ReserveDecoded(int(previousBytes - i.admission.decodedBytes)) // Returns the sample's memory. Only an increase can fail.
+	return rowBytes
+}
+
+// completeRows charges estimatedBytes before it computes the defaults, and any excess as they need it.
 func (i *Insert) completeRows(supplied suppliedColumns, rowCount, estimatedBytes int) (*column.Block, error) {
 	defer func(sizeBytes int64) { i.admission.decodedBytes = sizeBytes }(i.admission.decodedBytes) // bufferBlock charges the result.
 	if err := i.admission.ReserveDecoded(estimatedBytes); err != nil {
 		return nil, err
 	}
-	return i.layout.Complete(supplied.vectors, supplied.missing, rowCount, func(sizeBytes int) error {
-		coveredBytes := min(sizeBytes, estimatedBytes)
-		estimatedBytes -= coveredBytes
-		return i.admission.ReserveDecoded(sizeBytes - coveredBytes)
-	})
+	return i.layout.Complete(supplied.vectors, supplied.missing, rowCount, i.newResources(estimatedBytes))
+}
+
+// newResources ends the evaluation of defaults with the insert, and charges it for their memory beyond reservedBytes.
+func (i *Insert) newResources(reservedBytes int) *expr.Resources {
+	usedBytes := 0
+	return &expr.Resources{Context: i.ctx, Charge: func(changeBytes int) error {
+		previousBytes := max(usedBytes, reservedBytes)
+		usedBytes += changeBytes
+		return i.admission.ReserveDecoded(max(usedBytes, reservedBytes) - previousBytes)
+	}}
 }
 
 func (i *Insert) getChunkRowCount(rowBytes int) int {
