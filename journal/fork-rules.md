@@ -49,6 +49,15 @@ that takes a full read.
 **Deduplication windows.** A unique ID beside a separate index of recent content would double an insert that was saved on both branches. A chain of derived IDs needs one
 lookup for each repeat. Equal inserts therefore share an ID, and differ in a generation that the insert record stores.
 
+**Two forced generations of the catalog.** A generation was first the highest known one plus 1. Directed scenarios broke that three ways. Two branches that were forced
+independently took the same column ID, and one column's values were served as the other's. A returning node led, and logged its abandoned drop over 100 newer rows, because its
+version was higher. A branch that had been forced twice outranked a later decision. Requiring a confirmed catalog for a change of generation fixed the second case and not the third.
+Numbers from the clock fix all three, but alone they would let a clock decide a deletion. A table therefore lists the random IDs of its generations, and a shard takes no drop from a
+catalog that lacks the one it has logged. The clock only picks the branch that prevails.
+
+**Knowing that a drop has finished.** The docs first named `pending_operations` in `system.replicas`. It is 0 on a shard that has not heard of the drop, and a reload was lost that way.
+Only a confirmed catalog can answer, so `SYSTEM SYNC REPLICA ON CLUSTER` now confirms one and waits for each shard.
+
 ## Results
 
 The first eleven tests of `test/faults/evidence_test.go` fail on 7db1556. With 60,000 partitions and a lagging replica, 7db1556 was reported not to resume within 45 s, because

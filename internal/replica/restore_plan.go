@@ -96,7 +96,9 @@ func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, e
 	if err != nil {
 		return nil, errcode.New(errcode.KeeperException, "read the registry: %w", err)
 	}
-	decision := replication.Decide(replication.Evidence{Reports: reports, Names: h.names, Image: image, Command: r.command})
+	isStarted := false
+	r.runLocked(func() { isStarted = r.machine.IsStarted() })
+	decision := replication.Decide(replication.Evidence{Reports: reports, Names: h.names, Image: image, Command: r.command, IsStarted: isStarted})
 	report := r.describeDecision(decision)
 	report.DryRun = true
 	if decision.BlockingReason != "" {

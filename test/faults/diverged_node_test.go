@@ -32,7 +32,7 @@ func TestDivergedNodeLeavesTheLeadershipToOthers(t *testing.T) {
 	}
 }
 
-// Two generations that are forced without knowing of each other number their DDL alike.
+// Two generations are forced without knowing of each other.
 func TestDivergedLeaderLogsNoAbandonedDrop(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})

@@ -326,7 +326,7 @@ var mutations = []mutation{
 		"protocol/replication/insert.go", "request.TableVersion < g.manifest.FenceVersion || ", "",
 	}}},
 	{"no-insert-before-start", "empty-disk-before-start", adoptsLess, []edit{{
-		"protocol/replication/insert.go", " || !g.table.IsStarted", "",
+		"protocol/replication/insert.go", "!g.IsStarted()", "g.table == nil",
 	}}},
 
 	// Deduplication.

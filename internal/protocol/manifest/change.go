@@ -46,12 +46,12 @@ const maxChangeOperations = 1000
 
 // NeedsConfirmation reports whether the manifest takes table only from a confirmed catalog.
 func (m *Manifest) NeedsConfirmation(table *Table) bool {
-	return m.IsUncertain || table != nil && table.Version > m.Version && table.GenerationID != m.GenerationID
+	return m.IsUncertain || table != nil && table.Version > m.Version && table.GetGenerationID() != m.GenerationID
 }
 
 // IsAt reports whether table is the one that the manifest has logged last.
 func (m *Manifest) IsAt(table *Table) bool {
-	return table != nil && table.Version == m.Version && table.GenerationID == m.GenerationID
+	return table != nil && table.Version == m.Version && table.GetGenerationID() == m.GenerationID
 }
 
 // PlanChange returns the next change that brings the manifest to table, or nil. isConfirmed says that table was the
@@ -61,7 +61,8 @@ func (m *Manifest) PlanChange(table *Table, isConfirmed bool) *Change {
 		return nil
 	}
 	change := &Change{PreviousVersion: m.Version, Version: m.Version, Operations: table.ListOperationsAfter(m.Version)}
-	if m.NeedsInspection() {
+	// Rows that were saved in a generation from which table does not descend can be newer than any of its drops.
+	if m.NeedsInspection() || m.GenerationID != 0 && !slices.Contains(table.GenerationIDs, m.GenerationID) {
 		change.Operations = slices.DeleteFunc(slices.Clone(change.Operations), func(o PartitionOperation) bool { return o.AffectsRows(o.Partition) })
 	} else if len(change.Operations) > maxChangeOperations {
 		change.Operations = change.Operations[:maxChangeOperations]
@@ -71,7 +72,7 @@ func (m *Manifest) PlanChange(table *Table, isConfirmed bool) *Change {
 	change.IsConfirmed = m.IsUncertain
 	if table.Version > m.Version {
 		change.Version, change.FenceVersion, change.Definition = table.Version, table.FenceVersion, table.Definition
-		change.GenerationID = table.GenerationID
+		change.GenerationID = table.GetGenerationID()
 	}
 	return change
 }

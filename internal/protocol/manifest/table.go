@@ -22,9 +22,17 @@ type Table struct {
 	IsStarted bool
 	// IsTTLSuspended says that an operator has given up DDL, which may have removed the TTL.
 	IsTTLSuspended bool
-	// GenerationID is the random ID of the last forced generation of the catalog since the table's creation, or 0. Two
-	// generations that were forced without knowing of each other use the same versions for different DDL.
-	GenerationID uint64
+	// GenerationIDs holds the random ID of each generation of the catalog that was forced since the table's creation.
+	// Versions of two generations have no order unless one generation descends from the other.
+	GenerationIDs []uint64
+}
+
+// GetGenerationID returns the last of GenerationIDs, or 0.
+func (t *Table) GetGenerationID() uint64 {
+	if len(t.GenerationIDs) == 0 {
+		return 0
+	}
+	return t.GenerationIDs[len(t.GenerationIDs)-1]
 }
 
 // ErrCatalogDiverged means that two copies of the catalog are not prefixes of one history.

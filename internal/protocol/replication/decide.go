@@ -31,6 +31,7 @@ type Evidence struct {
 	Image         *registry.Image
 	Command       *RestoreCommand // Nil without an operator's command.
 	ManualRestore bool
+	IsStarted     bool // See manifest.Table.
 }
 
 // Decision says which history an epoch change adopts.
@@ -86,6 +87,9 @@ func Decide(evidence Evidence) Decision {
 		decision.Source, decision.Adopted = FromRegistry, evidence.Image.Head.Last.Position
 	case decision.Adopted.Index == 0 && replicas.hasFiles:
 		evidence.decideWithoutJournals(&decision, command, false, true)
+	case decision.Adopted.Index == 0 && evidence.IsStarted && replicas.verified.Len() < quorumSize && command.AssumeLost == 0:
+		decision.WaitingFor = cmp.Or(manifest.AllReplicas&^replicas.voters, manifest.AllReplicas)
+		decision.BlockingReason = decision.RegistryProblem + ", and no disk has the log that the catalog records as started: one is an old copy"
 	case decision.Adopted.Index == 0:
 		decision.Source = FromNothing
 	case evidence.ManualRestore && evidence.Command == nil:

@@ -63,3 +63,17 @@ func TestDecide(t *testing.T) {
 		}
 	}
 }
+
+func TestStartedGroupDoesNotStartEmpty(t *testing.T) {
+	unstarted := &Report{Process: 1, DiskID: 7, State: Unverified}
+	evidence := Evidence{Reports: [replicaCount]*Report{unstarted, unstarted, {Process: 1}}, Image: &registry.Image{Problem: registry.ErrMissing}}
+	for _, test := range []struct {
+		isStarted, isBlocked bool
+		assumedLost          manifest.ReplicaSet
+	}{{}, {isStarted: true, isBlocked: true}, {isStarted: true, assumedLost: 4}} {
+		evidence.IsStarted, evidence.Command = test.isStarted, &RestoreCommand{AssumeLost: test.assumedLost}
+		if reason := Decide(evidence).BlockingReason; (reason != "") != test.isBlocked {
+			t.Errorf("%+v: blocking reason %q", test, reason)
+		}
+	}
+}

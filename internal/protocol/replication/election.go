@@ -296,7 +296,8 @@ func (g *Group) finishPreVote() {
 func (g *Group) decide(reports [replicaCount]*Report) (decision Decision, mayProceed bool) {
 	c := g.candidacy
 	decision = Decide(Evidence{
-		Reports: reports, Names: g.config.Names, Image: c.image, Command: c.command,
+		IsStarted: g.IsStarted(),
+		Reports:   reports, Names: g.config.Names, Image: c.image, Command: c.command,
 		ManualRestore: g.config.ManualRestore,
 	})
 	if decision.BlockingReason != "" && decision.BlockingReason != g.election.blockingReason {

@@ -26,7 +26,7 @@ func (g *Group) getInsertRefusal() (Reply, bool) {
 		return g.refuseUnindexed(), true
 	case g.manifest.IsUncertain:
 		return g.refuseUncertain(), true
-	case g.table == nil || !g.table.IsStarted:
+	case !g.IsStarted():
 		return refuseTransiently(errcode.TableIsReadOnly, "the catalog has not recorded the creation of the table in this shard yet"), true
 	}
 	return Reply{}, false

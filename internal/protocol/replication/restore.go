@@ -74,11 +74,11 @@ func (g *Group) haveReplicasChecked() bool {
 	return true
 }
 
-// isRebuildPending reports whether this leader has derived the history from part files, and a replica can still have to
+// isRebuildPending reports whether the history was derived from part files, and a replica can still have to
 // salvage files that were left out of it. Those hold saved rows.
 func (g *Group) isRebuildPending() bool {
 	l := g.leadership
-	if g.manifest.RebuiltIn != l.epoch {
+	if g.manifest.RebuiltIn == 0 {
 		return false
 	}
 	for replica, follower := range l.followers {

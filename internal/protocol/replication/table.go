@@ -44,7 +44,7 @@ type tableState struct {
 
 // SetTable gives the replica the table of its node's copy of the catalog.
 func (g *Group) SetTable(table *manifest.Table) {
-	if g.table != nil && table.GenerationID != g.table.GenerationID {
+	if g.table != nil && table.GetGenerationID() != g.table.GetGenerationID() {
 		g.table = nil
 		if g.leadership != nil {
 			g.leadership.table.isConfirmed = false
@@ -54,6 +54,9 @@ func (g *Group) SetTable(table *manifest.Table) {
 		g.table = table
 	}
 }
+
+// IsStarted reports whether the node's catalog records that the group has logged a definition.
+func (g *Group) IsStarted() bool { return g.table != nil && g.table.IsStarted }
 
 // MarkNew states that this process has confirmed a catalog in which the group is not started. No earlier process can
 // then have acknowledged an insert, so the replica has forgotten none.
@@ -71,7 +74,7 @@ func (g *Group) HandleTableConfirmed(epoch manifest.Epoch, table *manifest.Table
 	if l == nil || l.epoch != epoch {
 		return
 	}
-	if err == nil && g.table != nil && table.GenerationID != g.table.GenerationID {
+	if err == nil && g.table != nil && table.GetGenerationID() != g.table.GetGenerationID() {
 		err = errors.New("the generation of the catalog changed during its confirmation")
 	}
 	l.table.confirmation.finish(g.clock.Elapsed, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
@@ -61,11 +62,18 @@ func (r *restorer) planForcedEntry(ctx context.Context, o consensus.Observation)
 		}
 	}
 	head := o.History.GetHead()
-	generation := max(head.Generation+1, o.Witness.GetBase().Generation+1, r.minimumGeneration)
+	generation := max(head.Generation+1, o.Witness.GetBase().Generation+1, r.minimumGeneration, getClockGeneration(time.Now()))
 	change.ForcedGenerationCount, change.GenerationID = generation-head.Generation, r.environment.generateID()
 	entry := r.newEntry(o.History, change)
 	entry.Generation, entry.Voters, entry.LegacyVersion = generation, voters, legacyVersion
 	return consensus.EncodeEntry(entry), nil
+}
+
+// getClockGeneration returns the seconds since 2026, so that the later of two generations that are forced without knowing
+// of each other prevails. The limit keeps table versions below 2^63. With a wrong clock the other one prevails, and
+// manifest.PlanChange keeps its drops from the rows of this one.
+func getClockGeneration(now time.Time) uint64 {
+	return uint64(min(max(now.Unix()-time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC).Unix(), 0), 1<<30))
 }
 
 const suspendedTTLWarning = "TTL is suspended for every table, until you run MODIFY TTL or REMOVE TTL on it"

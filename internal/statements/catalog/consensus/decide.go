@@ -225,7 +225,11 @@ func (o Observation) CheckDivergence() error {
 	}
 	if names != nil {
 		slices.Sort(names)
-		return fmt.Errorf("%w: another history is on %s", ErrDiverged, strings.Join(slices.Compact(names), ", "))
+		err := fmt.Errorf("%w: another history is on %s", ErrDiverged, strings.Join(slices.Compact(names), ", "))
+		if prevailing := o.FindPrevailingNode(); prevailing != o.Observer {
+			return fmt.Errorf("%w; that of %s prevails over that of %s", err, prevailing, o.Observer)
+		}
+		return err
 	}
 	if o.Witness.getState(o.History) == WitnessDiverged {
 		return o.newDivergedWitnessError()

@@ -18,6 +18,8 @@ const (
 	generationVersionCount  = 1 << 32
 	generationColumnIDCount = 1 << 20
 	columnIDOffsetCount     = 1 << 16
+	// maximumColumnRangeCount keeps column IDs within 32 bits, although a generation number follows the clock.
+	maximumColumnRangeCount = 16
 )
 
 // Change is the content of one catalog entry. Its fields apply in their order.
@@ -132,13 +134,14 @@ func (s *State) applyChange(change *Change) {
 		})
 	}
 	if count := change.ForcedGenerationCount; count > 0 {
+		rangeCount := (count-1)%maximumColumnRangeCount + 1
 		for _, definition := range s.ListStoredTables() {
 			s.updateTable(definition.UUID, func(table *Table) {
 				table.Definition.Version = table.getLastUsedVersion() + count*generationVersionCount
 				table.Definition.FenceVersion = table.Definition.Version
-				table.Definition.NextColumnID += schema.ColumnID(count*generationColumnIDCount + change.GenerationID%columnIDOffsetCount)
+				table.Definition.NextColumnID += schema.ColumnID(rangeCount*generationColumnIDCount + change.GenerationID%columnIDOffsetCount)
 				table.IsTTLSuspended = true
-				table.GenerationID = change.GenerationID
+				table.GenerationIDs = append(slices.Clip(table.GenerationIDs), change.GenerationID)
 			})
 		}
 	}

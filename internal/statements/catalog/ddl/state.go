@@ -43,8 +43,8 @@ type Table struct {
 	// ReservedVersion bounds the versions that a group can have logged under format 1. New versions are above it.
 	ReservedVersion uint64 `json:"reserved_version,omitempty"`
 	// IsTTLSuspended holds from a forced generation until MODIFY TTL or REMOVE TTL.
-	IsTTLSuspended bool   `json:"is_ttl_suspended,omitempty"`
-	GenerationID   uint64 `json:"generation_id,omitempty"` // See manifest.Table.
+	IsTTLSuspended bool     `json:"is_ttl_suspended,omitempty"`
+	GenerationIDs  []uint64 `json:"generation_ids,omitempty"` // See manifest.Table.
 }
 
 // HasGroup reports whether the table stores rows in shard.
@@ -58,7 +58,7 @@ func (t *Table) BuildGroupTable(shard int) *manifest.Table {
 	return &manifest.Table{
 		Version: t.Definition.Version, FenceVersion: t.Definition.FenceVersion, Definition: encodeJSON(t.Definition),
 		Operations: slices.Clip(t.Operations), OperationsAfter: t.OperationsAfter,
-		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationID: t.GenerationID,
+		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationIDs: t.GenerationIDs,
 	}
 }
 
