@@ -84,7 +84,8 @@ transfer of entries are modelled, and so is the sequence of steps in a round and
 | That history quarantined or deleted a returning file that it had never adopted. | 3 of 3,900 | `rebuild-salvages-unexplained`, `rebuild-salvages-covered` |
 | The first fix trusted what a replica had served under its old journal. | 1 of 30,000 | `rebuild-forgets-served-files` |
 | Such a file became the survivor of a void. | 1 of 30,000 | `rebuild-has-no-old-survivors` |
-| Its head was the position of the newest file. A journal that returned with that position never caught up. | 3 of 13,000 | `rebuild-has-own-position` |
+| It also made a replica quarantine an intact source of the same merge, which was then voided. | 1 of 75,000 | `rebuild-keeps-later-sources` |
+| The head of that history was the position of the newest file. A journal that returned with that position never caught up. | 3 of 13,000 | `rebuild-has-own-position` |
 | A journal from before it kept the block IDs of rows that it lacked. | Reading | `rebuild-ignores-old-records`, `rebuild-shares-no-records` |
 | It kept two attempts of one insert in different partitions. | Reading | `inspection-voids-moved` |
 | Another entry overtook a void, which then reported rows that it had not removed. | 6 of 1,300 | `void-waits-for-replacements` |

@@ -39,6 +39,9 @@ func (w *world) observeCommitted(v *catalogVersion) {
 			w.fail("the catalog has forked after entry %s without a forced generation", shared)
 		}
 		w.recordCoverage("catalog fork")
+		if v.history.GetHead().Generation == c.committed.history.GetHead().Generation { // Either branch can prevail.
+			c.loss.add(v.findSharedPrefix(c.committed), c.committed)
+		}
 	}
 	if compareHeads(v.history.GetHead(), c.committed.history.GetHead()) > 0 {
 		c.setCommitted(v)

@@ -65,6 +65,8 @@ func newOracle(g *group) *oracle {
 func (o *oracle) observeStart(n *node) {
 	if journal := &n.disk.journal; !journal.exists || journal.state.Recovering {
 		n.disk.state = emptyDisk
+	} else if n.disk.state == emptyDisk {
+		n.disk.state = oldDisk // It has not rejoined yet, but its journal no longer shows that.
 	}
 	n.processFacts = processFacts{diskID: n.disk.id, diskState: n.disk.state, applied: o.histories[historyKey{}]}
 	o.processes[n.id] = &n.processFacts

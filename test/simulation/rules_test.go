@@ -425,6 +425,9 @@ var mutations = []mutation{
 	{"rebuild-has-no-old-survivors", "dropped-file-returns-before-void", foreignSurvivor, []edit{{
 		"protocol/inventory/losses.go", "file.Epoch < state.RebuiltIn", "false",
 	}}},
+	{"rebuild-keeps-later-sources", "dropped-file-returns-beside-last-copy", "has quarantined", []edit{{
+		"protocol/inventory/reconcile.go", "sources[0].Epoch >= r.state.RebuiltIn", "true",
+	}}},
 	{"inspection-voids-repeated", "from-parts-after-reload", loggedTwice, []edit{{
 		"protocol/inventory/rebuild.go", " || i.Repeated[file.GetRange()]", "",
 	}}},

@@ -18,6 +18,7 @@ var rebuildScenarios = []scenario{
 	{name: "journal-returns-after-from-parts-and-merge", run: runJournalReturnsAfterFromPartsAndMerge},
 	{name: "served-file-returns-after-from-parts", run: runServedFileReturnsAfterFromParts},
 	{name: "dropped-file-returns-before-void", destroysRows: true, run: runDroppedFileReturnsBeforeVoid},
+	{name: "dropped-file-returns-beside-last-copy", destroysRows: true, run: runDroppedFileReturnsBesideLastCopy},
 	{name: "retry-during-indexing", adjustLimits: useFrequentCheckpoints, run: runRetryDuringIndexing},
 	{name: "indexed-file-spans-ttl-drop", run: runIndexedFileSpansTTLDrop},
 	{name: "void-splits-indexed-file", destroysRows: true, adjustLimits: useFrequentCheckpoints, run: runVoidSplitsIndexedFile},
@@ -161,6 +162,31 @@ func runDroppedFileReturnsBeforeVoid(s *script, r1, r2, r3 *node) {
 	destroyRows(lost.getKey(0, 0), r1, r2, r3)
 	s.returnFiles(r3, expired)
 	s.voidMissing()
+}
+
+// The file of an expired part takes the place of a lost source of a pending merge, beside the last copy of the other source.
+func runDroppedFileReturnsBesideLastCopy(s *script, r1, r2, r3 *node) {
+	lost := s.saveNew("1")
+	s.saveExpired("1")
+	s.saveNew("2")
+	s.waitForMerges(r1, r2, r3)
+	expired := r1.listPartFiles()[1]
+	s.call(s.planTTLDrop(r1))
+	s.waitForMerges(r1, r2, r3)
+	s.restoreFromParts(r1)
+	s.holdMatching(func(next step) bool { return next.kind == mergeStep })
+	kept := s.saveNew("1")
+	s.waitForSync(r1, r2, r3)
+	s.call(&replication.Request{Optimize: new("")}) // The leader may have planned the merge already.
+	s.saveNew("2")
+	s.waitForSync(r1, r2, r3)
+	destroyRows(lost.getKey(0, 0), r1, r2, r3)
+	destroyRows(kept.getKey(0, 0), r1, r2)
+	s.returnFiles(r3, expired)
+	s.voidMissing()
+	if r3.disk.quarantined != nil {
+		s.fail("r3 has quarantined %s", r3.disk.quarantined[0].name)
+	}
 }
 
 // The followers copy the manifest of a leader that has not read its block IDs yet. One of them then takes over.

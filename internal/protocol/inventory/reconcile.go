@@ -165,7 +165,10 @@ func (r *reconciliation) matchFilesToPart(part manifest.Part, files []File) bool
 		switch {
 		case rowCount >= part.RowCount:
 			for _, file := range sources {
-				r.quarantineUnexplained(file)
+				// Sources from before a history from part files come first, and explain the mismatch if there are any.
+				if file.Epoch < r.state.RebuiltIn || sources[0].Epoch >= r.state.RebuiltIn {
+					r.quarantineUnexplained(file)
+				}
 			}
 		case len(sources) == 1 && sources[0].Min == part.Min && sources[0].Max == part.Max && r.conditions.IsCaughtUp:
 			r.salvage(sources[0]) // An abandoned branch has merged the same range after a TTL drop. No fetch could complete it.
