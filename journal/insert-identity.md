@@ -56,7 +56,6 @@ generation of the first. An insert with such a window is not forwarded.
 with a token cost 28.4 to 30.7 ms of CPU before and 29.8 to 33.4 after in `serial`, and 6.1 to 6.7 against 5.2 to 6.6 in `1-table`.
 
 Not recognized: a retry that is encoded again without a dropped column, or an `INSERT ... SELECT` whose columns changed. With a token both
-get code 117. A definition keeps 64 dropped columns. Without a token, two more cases are stored twice:
+get code 117. A definition keeps 64 dropped columns. Without a token, one more case is stored twice:
 
-- The retry omits a `DEFAULT now()` column that was added since, because that value counts.
 - A skipped field becomes a column, the insert is sent again while its rows are absent, and a backup or a lost replica then returns them.
