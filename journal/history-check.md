@@ -304,6 +304,26 @@ An earlier run of 8702 failed because the check's operator did not restore its o
 The machine was suspended three times during the runs of df55f69, for 136 s in all. The check took the wall clock to follow the monotonic one, so it reported thousands
 of correct TTL drops as losses. Each operation now records the difference (b4eea35).
 
+### With the narrowed exceptions
+
+These had 4 writers and a memory file system. Two or three ran at a time on four cores of a loaded machine, so their insert rates are far below
+those above. A second fork counts as a disaster.
+
+| Commit | Seed | Shards | Minutes | Round | Disasters | Acknowledged inserts | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 74a776b, `manual` | 120101 | 2 | 7 | 12 s | 10 | 27,743 | No violation |
+| 74a776b | 120107 | 3 | 7 | 12 s | 9 | 30,110 | **Failed:** 6 retryable replies, all to repeats with `IF [NOT] EXISTS` |
+| 7d01c3a, `-disasters assumed` | 120110 | 1 | 5 | 2 s | 9 | 18,375 | No violation. Its first run **failed** by the operator's missing `--abandon-ddl`. |
+| 7d01c3a | 120202 | 2 | 8 | 5 s | 14 | 30,767 | No violation |
+| 7d01c3a, `manual` | 120206 | 1 | 8 | 10 s | 11 | 23,699 | No violation |
+| b9744f8 | 120303 | 3 | 10 | 10 s | 12 | 43,671 | No violation |
+| b9744f8 | 120308 | 1 | 10 | 10 s | 10 | 30,276 | No violation |
+| b9744f8 | 120312 | 2 | 9 | 30 s | 7 | 31,867 | No violation |
+| 09ddc48 | 120408 | 2 | 7 | 3 s | 12 | 27,292 | No violation |
+| 09ddc48 | 120415 | 1 | 7 | 3 s | 11 | 20,793 | No violation |
+
+Three earlier runs of 4 minutes at bfe56ee were stopped in their last step, which still lacked `--assume-lost`. One also showed the catalog's two positions.
+
 ### On separate machines
 
 Six storage machines, three coordinator machines and a client ran several clusters at once, for 10.5 minutes. Power loss dropped
