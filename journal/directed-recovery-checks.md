@@ -6,7 +6,7 @@ The evidence, fork, void and catalog rules had just been replaced. Random histor
 scenarios found. So new scenarios were derived from the code by a reader who had written none of it, and run on real processes on loopback.
 
 Each ran once, at 1aa6fa0, b9744f8 or ef8957c, unless it says otherwise. "Fixed" means that the same scenario passed on a later build, the last of which
-was 09ddc48. "Open" means that no build was seen to pass it. Faults were kills, pauses and changed directories; no network was partitioned and no clock changed.
+was eb12b1b. "Open" means that no build was seen to pass it. Faults were kills, pauses and changed directories; no network was partitioned and no clock changed.
 
 A *fork* below is: one replica lags, the holder goes down, the third disk is erased, the registry is wiped, and the operator runs `--assume-lost`.
 A *forced fork* is that in a cluster of one shard, with `--abandon-ddl`.
@@ -17,20 +17,20 @@ A *forced fork* is that in a cluster of one shard, with `--abandon-ddl`.
 | --- | --- | --- |
 | Two forced forks from one ancestor, with `ADD COLUMN` on each | Salvage served the values of `clicks` as `cost`. | Fixed |
 | The same, with a drop on the abandoned branch, whose node returns and leads | It logged the drop: 100 later rows became 0. | Fixed |
-| The same, with the drop on the surviving branch | 10 dropped rows returned. | Open; documented |
-| A branch that was forced twice is given up for one that was forced once, and returns | It prevailed, and its drop deleted 100 later rows. At 09ddc48 that waits for `--abandon-ddl`, whose dry run says that it keeps them. | Open |
+| The same, with the drop on the surviving branch | 10 dropped rows returned. | Fixed |
+| A branch that was forced twice is given up for one that was forced once, and returns | It prevailed, and its drop deleted 100 later rows. The first fix only postponed that to `--abandon-ddl`, whose dry run said that it kept them. | Fixed |
 | A drop is pending in a shard that cannot reach the others; reload when `pending_operations` is 0 | It was 0 on every node that was asked, and the reload was deleted. | Fixed: `SYSTEM SYNC REPLICA ON CLUSTER` waits |
 | The same with `DROP TABLE` and `CREATE TABLE` | An insert was acknowledged into the dropped table. | Fixed in the same way |
 | A diverged node has dropped a table that the others use | After 105 s it deleted the table's registry keys. | Fixed |
 | A diverged node, and a restart of the shard | It led 2 of 6 tables, which refused inserts. | Fixed |
 | A void, a resend, and `--from-parts` with the returned merged part | Sequential reads gave 10 of 4,000,010 rows until the salvage ended. | Fixed |
-| The same, with a restart during the salvage | The same | Open |
-| Inserts A and B have no token, and differ only in an added column. A expires or is voided, and B is resent. | B was doubled. | Open |
-| The same after a fork, or after `TRUNCATE` and before `ATTACH BACKUP` | B was doubled, and A was not loaded. | Open |
+| The same, with a restart during the salvage | The same | Fixed |
+| Inserts A and B have no token, and differ only in an added column. A expires or is voided, and B is resent. | B was doubled. | Fixed |
+| The same after a fork, or after `TRUNCATE` and before `ATTACH BACKUP` | B was doubled, and A was not loaded. | Fixed |
 | A restart with one replica down, directly after `status` reports a wipe, copy or snapshot restore as `HEALTHY` | It waited for the third replica. It did not 8 s after a wipe or copy, or 30 s after a snapshot restore. | Open |
 | Detached rows wait in `salvage/`, and that disk is replaced | `HEALTHY` before it, and the rows were lost. | Open |
-| One replica missed `CREATE TABLE`, one disk predates it, one is empty, and a wipe | The group started empty. The fault model excludes this, but the catalog records that the shard had started. | Open |
-| Two of three shards return with abandoned DDL | `status` named the prevailing nodes as the other history. | Open |
+| One replica missed `CREATE TABLE`, one disk predates it, one is empty, and a wipe | The group started empty. The fault model excludes this, but the catalog records that the shard had started. | Fixed |
+| Two of three shards return with abandoned DDL | `status` named the prevailing nodes as the other history. | It still does, but adds which history prevails. |
 | Equal inserts without a token on both branches, further apart than the window | One of two was kept. | Open |
 | A TTL drop, `REMOVE TTL`, and a fork | The expired rows returned for good. | Open |
 | Dry runs with detached parts, missed drops or corrupt files | "Would keep" was 0 for 20 rows, 80 for 40, and 30 for 20. | Open |
