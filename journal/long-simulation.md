@@ -91,6 +91,8 @@ transfer of entries are modelled, and so is the sequence of steps in a round and
 | Another entry overtook a void, which then reported rows that it had not removed. | 6 of 1,300 | `void-waits-for-replacements` |
 | Two TTL tombstones were joined across voided rows, and a returning copy was deleted. | Reading | `no-join-within-void` |
 | The same, because a void added its tombstones one at a time. | 1 of 6,500 | `void-adds-tombstones-together` |
+| A void kept an expired file that a lagging replica had listed. | 1 of 60,000 | `dropped-file-is-no-survivor` |
+| A history from part files was not uncertain after `--abandon-ddl` had given up the start of its group. | 1 of 60,000 | `Rebuild` sets the flag. No scenario has voters, so it has no mutation. |
 | A fork never committed if its followers had applied more than its leader. They took its manifest for an old one. | 1 of 1,300 | `Append.Abandoned`; `abandoned-branch-is-replaced` |
 | The replacement disk of a new group was never admitted, and was no voter after a restart. | 2 of 28,000 | `new-disk-of-new-group-rejoins`, `new-group-follows-again` |
 | After two forks, extraction took another attempt's rows for the logged ones. | 1 of 30,000 | `extraction-checks-attempts` |

@@ -104,7 +104,11 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 	var damaged manifest.ReplicaSet
 	for replica, n := range g.nodes {
 		// The disk of a replica on an abandoned branch can be unknown to the final history.
-		if n.disk.state != intactDisk || !g.oracle.final.contains(n.applied) {
+		journaled := n.applied
+		if g.oracle.flags.AssumeLost != 0 { // The branch may not have committed anything.
+			journaled = cmp.Or(g.oracle.positions[n.machine.GetVoteReport().Last], journaled)
+		}
+		if n.disk.state != intactDisk || !g.oracle.final.contains(journaled) {
 			damaged = damaged.With(replica)
 		}
 	}

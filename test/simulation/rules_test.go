@@ -383,6 +383,9 @@ var mutations = []mutation{
 	{"salvage-shorter-merge", "abandoned-merge-has-fewer-rows", notInSync, []edit{{
 		"protocol/inventory/reconcile.go", "case len(sources) == 1 &&", "case false &&",
 	}}},
+	{"dropped-file-is-no-survivor", "expired-file-is-listed-for-void", foreignSurvivor, []edit{{
+		"protocol/inventory/losses.go", "; isDropped {", "; isDropped && false {",
+	}}},
 	{"void-adds-tombstones-together", "copy-returns-between-ttl-drops", lacksSavedBlock, []edit{{
 		"protocol/manifest/apply.go", "partition.addTombstones(gaps...)", "for _, gap := range gaps {\npartition.addTombstones(gap)\n}",
 	}}},

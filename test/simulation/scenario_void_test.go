@@ -14,6 +14,7 @@ var voidScenarios = []scenario{
 	{name: "copy-returns-after-void-and-merge", run: runCopyReturnsAfterVoidAndMerge},
 	{name: "copy-returns-between-ttl-drops", run: runCopyReturnsBetweenTTLDrops},
 	{name: "concurrent-voids", destroysRows: true, run: runConcurrentVoids},
+	{name: "expired-file-is-listed-for-void", destroysRows: true, run: runExpiredFileIsListedForVoid},
 }
 
 // voidRows destroys every copy of lost, and gives it up.
@@ -156,4 +157,20 @@ func runConcurrentVoids(s *script, r1, r2, r3 *node) {
 	}
 	voids := s.holdMatching(func(next step) bool { return next.kind == requestStep && next.request.Void != nil })
 	s.waitFor("both voids are planned", func() bool { return len(voids.queued) == 2 })
+}
+
+// A replica that has not applied a TTL drop lists the expired file, which lies within a lost part.
+func runExpiredFileIsListedForVoid(s *script, r1, r2, r3 *node) {
+	lost := s.saveNew("1")
+	s.saveExpired("1")
+	s.saveNew("1")
+	s.waitForSync(r1, r2, r3)
+	listed := r3.listEvidence()[1:2]
+	s.call(s.planTTLDrop(r1))
+	s.mergeParts()
+	s.waitForMerges(r1, r2, r3)
+	destroyRows(lost.getKey(0, 0), r1, r2, r3)
+	s.call(&replication.Request{Verify: true})
+	s.runFor(deliveryTime)
+	s.call(&replication.Request{Void: inventory.PlanVoid(inventory.FindLosses(r1.machine.Manifest(), listed, nil))})
 }

@@ -24,6 +24,9 @@ func FindLosses(state *manifest.Manifest, files []File, staged []StagedFile) []L
 			loss := Loss{MissingPart: MissingPart{Partition: partition.ID, Part: part}, LostRowCount: part.RowCount}
 			var rowCount, attemptIDSum uint64
 			for _, file := range union.findFiles(state, loss.GetRange()) {
+				if _, isDropped := partition.FindTombstone(file.Min, file.Max); isDropped {
+					continue // Its replica has not applied the drop yet.
+				}
 				rowCount, attemptIDSum = rowCount+file.RowCount, attemptIDSum+file.AttemptIDSum
 				if file.Epoch < state.RebuiltIn {
 					continue // Nothing shows that the history has adopted it. The void hands it to salvage.
