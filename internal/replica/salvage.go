@@ -20,6 +20,8 @@ const (
 	salvageRetryDelay = 500 * time.Millisecond
 	// salvagePrefix gives the names in the salvage directory the form of those in the detached directory.
 	salvagePrefix = "abandoned_"
+	// reasonPending is the DetachedPart.Reason of the files in the salvage directory.
+	reasonPending = "salvage-pending"
 )
 
 // moveToSalvage durably moves the files of an abandoned branch.

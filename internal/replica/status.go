@@ -78,7 +78,7 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 		IsReadOnly: machine.Reason != "", Reason: machine.Reason, WaitingFor: replication.ListNames(h.names, machine.WaitingFor),
 		RegistryPath: etcdstore.GetGroupPrefix(h.config.Topology.ClusterName, g.id), RegistryError: machine.RegistryError,
 		Version: state.Version, LastIndex: machine.LastIndex, AppliedIndex: state.Index(), LeaderIndex: machine.LeaderIndex,
-		ActiveReplicaCount: machine.ActiveCount, SalvageCount: machine.SalvageCount,
+		ActiveReplicaCount: machine.ActiveCount, SalvageCount: machine.SalvageCount, DeferredSalvageCount: machine.DeferredSalvageCount,
 		FetchedBytes: g.fetchedBytes.Load(), InsertedRowCount: g.insertedRowCount.Load(),
 	}
 	if machine.Leader >= 0 {
@@ -173,7 +173,8 @@ func (h *Host) GetFileSize(path string) uint64 {
 	return uint64(info.Size())
 }
 
-// ListDetachedParts returns the parts of detached partitions, and the files that the replica has detached.
+// ListDetachedParts returns the parts of detached partitions, the files that the replica has detached, and those
+// that wait for salvage.
 func (h *Host) ListDetachedParts(tableUUID string) []DetachedPart {
 	g := h.findGroup(tableUUID)
 	if g == nil {
@@ -183,12 +184,17 @@ func (h *Host) ListDetachedParts(tableUUID string) []DetachedPart {
 	for _, info := range h.listParts(tableUUID, true) {
 		parts = append(parts, DetachedPart{Name: info.Name, PartitionID: info.PartitionID, Path: info.Path, SizeBytes: h.GetFileSize(info.Path)})
 	}
-	for _, name := range g.files.listDirectory(detachedDirectory) {
-		path := g.files.getPath(detachedDirectory, name)
-		reason, fileName, _ := strings.Cut(name, "_")
-		partitionID, _, _ := strings.Cut(fileName, "_")
-		partName, _, _ := strings.Cut(name, ".")
-		parts = append(parts, DetachedPart{Name: partName, PartitionID: partitionID, Reason: reason, Path: path, SizeBytes: h.GetFileSize(path)})
+	for _, directory := range []string{detachedDirectory, salvageDirectory} {
+		for _, name := range g.files.listDirectory(directory) {
+			path := g.files.getPath(directory, name)
+			reason, fileName, _ := strings.Cut(name, "_")
+			if directory == salvageDirectory {
+				reason = reasonPending
+			}
+			partitionID, _, _ := strings.Cut(fileName, "_")
+			partName, _, _ := strings.Cut(name, ".")
+			parts = append(parts, DetachedPart{Name: partName, PartitionID: partitionID, Reason: reason, Path: path, SizeBytes: h.GetFileSize(path)})
+		}
 	}
 	return parts
 }

@@ -167,9 +167,13 @@ func TestSalvageKeepsDetachedRowsUntilAttach(t *testing.T) {
 	f.startNodes(holder)
 	delete(f.expected, share{exclusive[0], 1})
 	f.verifyReplicas()
+	f.requireCommand("status", 2, holder.Name+": may have the only copy of detached rows, in 1 file", "ATTACH PARTITION")
+	holder.WaitForResult(t, "SELECT partition_id, reason FROM system.detached_parts WHERE bytes_on_disk > 0", "1\tsalvage-pending")
 	f.query(lagging, "ALTER TABLE "+table+" ATTACH PARTITION 1")
 	f.setExpected(exclusive, true)
 	f.verifyReplicas()
+	f.requireCommand("status --wait 1m", 0)
+	holder.WaitForResult(t, "SELECT count() FROM system.detached_parts", "0")
 }
 
 func TestSalvageDoesNotDoubleRowsThatADefaultHasMoved(t *testing.T) {

@@ -24,6 +24,8 @@ type Status struct {
 	ActiveCount   int
 	SalvageCount  int
 	RegistryError string
+	// DeferredSalvageCount is the number of files, besides SalvageCount, that wait for their partition to be attached.
+	DeferredSalvageCount int
 }
 
 // GetStatus returns the status. It is valid after TakeActions.
@@ -32,6 +34,7 @@ func (g *Group) GetStatus() Status {
 		State: g.getState(), IsCaughtUp: g.isCaughtUp(), Leader: -1, LastIndex: g.log.getLastIndex(), LeaderIndex: g.log.getLastIndex(),
 		ActiveCount: g.getReachable().Len(), SalvageCount: g.countSalvageFiles(), RegistryError: g.registry.lastError,
 	}
+	status.DeferredSalvageCount = g.salvage.pendingCount + g.salvage.deferredCount - status.SalvageCount
 	refusal, isRefused := g.getRefusal(true)
 	switch {
 	case g.leadership != nil:

@@ -317,6 +317,12 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 		if replica.MergeError != "" {
 			addProblem(Degraded, replica.Node, "a merge keeps failing: "+replica.MergeError, `See "A merge keeps failing" in docs/runbook.md.`)
 		}
+		if replica.DeferredSalvageCount > 0 {
+			addProblem(Degraded, replica.Node,
+				"may have the only copy of detached rows, in "+english.Plural(replica.DeferredSalvageCount, "file", "")+" in salvage/",
+				"Keep its disk. Run ATTACH PARTITION for each partition that its system.detached_parts lists as `salvage-pending`, "+
+					"which replicates the rows. You can detach it again once the cluster is healthy.")
+		}
 		if replica.SalvageError != "" {
 			addProblem(Degraded, replica.Node, "salvage has failed: "+replica.SalvageError, "It is tried again. If this lasts, remove the cause.")
 		} else if state := getReplicaState(replica); state != StateInSync {
