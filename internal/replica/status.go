@@ -12,6 +12,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -111,6 +112,24 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 		}
 	}
 	return status
+}
+
+// CheckStamps sets StampProblem in the statuses of leaders. A leader itself notices a wrong stamp only at a later check.
+func (h *Host) CheckStamps(ctx context.Context, statuses []shard.GroupStatus) error {
+	var leaders []*shard.GroupStatus
+	var groups []manifest.GroupID
+	for index := range statuses {
+		if status := &statuses[index]; status.IsLeader {
+			leaders, groups = append(leaders, status), append(groups, status.Group)
+		}
+	}
+	heads, err := h.registry.ReadHeads(ctx, groups)
+	for index, head := range heads {
+		if problem := registry.CheckHeadStamp(head); problem != nil {
+			leaders[index].StampProblem = problem.Error()
+		}
+	}
+	return err
 }
 
 // readRegistryDigest computes the digest from what the registry holds.

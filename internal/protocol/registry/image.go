@@ -79,6 +79,21 @@ func ReadImage(result Result) *Image {
 	return image
 }
 
+// CheckHeadStamp returns why stored, the value of HeadKey, is not the last that a leader wrote, or nil.
+func CheckHeadStamp(stored StampedValue) error {
+	if stored.Stamp.CreateRevision == 0 {
+		return ErrMissing
+	}
+	var head Head
+	if err := manifest.DecodeValue(stored.Value, &head); err != nil {
+		return fmt.Errorf("the registry's head is unreadable: %w", err)
+	}
+	if head.Stamp != stored.Stamp {
+		return ErrRestored
+	}
+	return nil
+}
+
 // checkFormats returns an error if any key has an unknown format, even one that damage hides from verify. It also
 // decodes the replica records. isComplete says that verify has succeeded, so that the log is not decoded twice.
 func (i *Image) checkFormats(keys []KeyValue, isComplete bool) error {

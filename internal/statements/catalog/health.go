@@ -14,6 +14,8 @@ type Health struct {
 	// Divergence is set if a node or the registry has another history.
 	Divergence   error
 	AbsentVoters []string
+	// WitnessDamage says why the witness needs a repair. It is empty if it needs none.
+	WitnessDamage string
 	// UnverifiedNodes are the nodes that can vote, and have not caught up since they started.
 	UnverifiedNodes []string
 	VerifiedCount   int
@@ -41,6 +43,9 @@ func (c *Catalog) CheckHealth(ctx context.Context) Health {
 	}
 	if len(o.Diverged) > 0 || decision.Witness == consensus.WitnessDiverged {
 		health.Divergence = o.CheckDivergence()
+	}
+	if decision.Witness == consensus.WitnessDamaged {
+		health.WitnessDamage = o.Witness.DescribeDamage()
 	}
 	for _, report := range o.Reports {
 		if report.Acceptor.IsVerified {

@@ -71,7 +71,7 @@ type Handler struct {
 // New returns a handler, and registers its peer method and its metrics.
 func New(config Config) *Handler {
 	h := &Handler{config: config, mux: http.NewServeMux(), startTime: time.Now()}
-	reportMethod.Handle(config.PeerServer, h.buildNodeReport)
+	reportMethod.Handle(config.PeerServer, h.handleReport)
 	prometheus.MustRegister(groupCollector{handler: h})
 
 	// Load balancers send no credentials, and these two reveal nothing.

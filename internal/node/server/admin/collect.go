@@ -18,6 +18,8 @@ import (
 const (
 	reportTimeout     = 2 * time.Second
 	reportConcurrency = 256
+	// stampTimeout leaves a node that cannot reach etcd the time to answer within reportTimeout.
+	stampTimeout = reportTimeout / 2
 	// maxRestoreCount is the number of recent restores that a status lists.
 	maxRestoreCount = 10
 )
@@ -32,13 +34,25 @@ type nodeReport struct {
 	Groups         []shard.GroupStatus
 	Restores       []shard.RestoreReport
 	DuplicateNodes []string // Those of its shard that run as more than one process.
+	StampError     string   // The result of Host.CheckStamps.
 	Error          string   // Set by the collecting node, instead of the other fields.
 	IsMismatched   bool     // Error is the node's refusal of the handshake.
 }
 
 var reportMethod = peer.NewMethod[struct{}, nodeReport]("admin.report")
 
-func (h *Handler) buildNodeReport(ctx context.Context, _ *struct{}) (*nodeReport, error) {
+func (h *Handler) handleReport(ctx context.Context, _ *struct{}) (*nodeReport, error) {
+	stampContext, cancel := context.WithTimeout(ctx, stampTimeout)
+	defer cancel()
+	report := h.buildNodeReport(ctx)
+	if err := h.config.Host.CheckStamps(stampContext, report.Groups); err != nil {
+		report.StampError = err.Error()
+	}
+	return report, nil
+}
+
+// buildNodeReport does not call etcd.
+func (h *Handler) buildNodeReport(ctx context.Context) *nodeReport {
 	report := &nodeReport{
 		Version:        version.GetBuild(),
 		StartTime:      h.startTime,
@@ -50,7 +64,7 @@ func (h *Handler) buildNodeReport(ctx context.Context, _ *struct{}) (*nodeReport
 	if usage, err := h.config.Host.GetDiskUsage(); err == nil {
 		report.DiskFreeBytes, report.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
 	}
-	return report, nil
+	return report
 }
 
 func keepNewestRestores(restores []shard.RestoreReport) []shard.RestoreReport {

@@ -80,12 +80,12 @@ func evaluateCluster(observed observation) *ClusterStatus {
 	return e.status
 }
 
-// addProblem lists a problem that many shards share once, so that it cannot hide the others.
 // namesUnknownFormat reports whether description, which can come from another node, has an error about data of a later release.
 func namesUnknownFormat(description string) bool {
 	return strings.Contains(description, manifest.ErrUnknownVersion.Error()) || strings.Contains(description, part.ErrUnsupportedVersion.Error())
 }
 
+// addProblem lists a problem that many shards share once, so that it cannot hide the others.
 func (e *evaluator) addProblem(problem Problem) {
 	if namesUnknownFormat(problem.Description) {
 		problem.Action = `Install the release that wrote the data: see "Unknown formats" in docs/upgrades.md.`
@@ -163,6 +163,9 @@ func (e *evaluator) evaluateNode(node topology.Node) {
 	replicas := e.topology.GetReplicas(node.Shard)
 	if slices.ContainsFunc(replicas[:], func(n topology.Node) bool { return slices.Contains(e.reports[n.Name].DuplicateNodes, node.Name) }) {
 		addProblem("runs as two processes, and does not count until one is known to be newer", "Stop the one on the replaced machine or disk.")
+	}
+	if report.StampError != "" && e.hasQuorum {
+		addProblem("cannot check the registries that it leads: "+report.StampError, "If this lasts, check its connections to the coordinators.")
 	}
 	if report.DiskFreeBytes < getMinimumFreeBytes(report.DiskTotalBytes) {
 		addProblem(fmt.Sprintf("disk is nearly full: %d MiB are free", report.DiskFreeBytes>>20), `See "Disk full" in docs/runbook.md.`)
@@ -299,6 +302,15 @@ func formatMountAdvice(replicas []shard.GroupStatus) string {
 		": a node on an empty or old directory needs only a restart on the right one. "
 }
 
+// formatRepairAdvice returns the action for a registry that accepts writes, but would be no evidence after a restart.
+func (e *evaluator) formatRepairAdvice() string {
+	const warning = "Stop no node until it is repaired: a restart could need all three nodes of a shard. "
+	if e.restoreMode == config.RestoreManual {
+		return warning + "Run `lodestone restore`."
+	}
+	return warning + "The repair is automatic, and `lodestone restore` starts it at once."
+}
+
 func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.GroupStatus) {
 	addProblem := func(health Health, nodeName, description, action string) {
 		location.Health, location.Node, location.Description, location.Action = health, nodeName, description, action
@@ -314,6 +326,9 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 		catchUpAction = "It catches up once a replica that has the parts is reachable."
 	}
 	for _, replica := range replicas {
+		if replica.StampProblem != "" {
+			addProblem(Degraded, "", replica.StampProblem, e.formatRepairAdvice())
+		}
 		if replica.MergeError != "" {
 			addProblem(Degraded, replica.Node, "a merge keeps failing: "+replica.MergeError, `See "A merge keeps failing" in docs/runbook.md.`)
 		}

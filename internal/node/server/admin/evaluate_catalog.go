@@ -20,6 +20,9 @@ func (e *evaluator) evaluateCatalog() {
 		problem.Action = "Check that each node has its own data directory and this cluster's registry. " + abandonAdvice
 	case health.WriteError == nil:
 		status.WritableShardCount = status.ShardCount
+		if health.WitnessDamage != "" {
+			problem.Health, problem.Description, problem.Action = Degraded, health.WitnessDamage, e.formatRepairAdvice()
+		}
 	case !e.hasQuorum: // The coordinators' problem explains it.
 	case health.ReadError != nil:
 		problem.Description, problem.WaitingFor = "unavailable: "+health.ReadError.Error(), health.AbsentVoters

@@ -86,6 +86,13 @@ func TestEvaluateCluster(t *testing.T) {
 		}, Critical, "can lack DDL s2r3 Start every node"},
 		"unverified voter": {func(o *observation) { o.catalog.UnverifiedNodes = []string{"s2r1"} }, Degraded, "s2r1 has not caught up"},
 		"suspended TTL":    {func(o *observation) { o.catalog.SuspendedTables = []string{"ads.events"} }, Degraded, "ads.events TTL is suspended"},
+		"damaged witness": {func(o *observation) {
+			o.catalog.WitnessDamage = "the registry is missing"
+		}, Degraded, "(catalog) the registry is missing  Stop no node"},
+		"wrong stamp": {func(o *observation) {
+			o.reports["s2r1"].Groups[0].StampProblem = "copied back"
+		}, Degraded, "ads.events, shard 2 copied back  Stop no node"},
+		"unread stamp": {func(o *observation) { o.reports["s2r1"].StampError = "timeout" }, Degraded, "s2r1 cannot check the registries"},
 		"parts lost": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsInSync, s.MissingPartCount, s.Delay = false, 1, time.Minute })
 		}, Critical, "no reachable replica holds every part"},

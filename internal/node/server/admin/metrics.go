@@ -65,7 +65,7 @@ func (c groupCollector) Collect(metrics chan<- prometheus.Metric) {
 			metrics <- metric
 		}
 	}
-	report, _ := c.handler.buildNodeReport(context.Background(), nil)
+	report := c.handler.buildNodeReport(context.Background())
 	sendGauge(buildDescription, 1, version.GetBuild(), c.handler.config.NodeName)
 	node, _ := c.handler.config.Topology.FindNode(c.handler.config.NodeName)
 	sendGauge(shardDescription, float64(node.Shard))
