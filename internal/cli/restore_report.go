@@ -33,6 +33,8 @@ type restoreSummary struct {
 	SalvageCount     int                  `json:"salvage_count"`
 	AbandonedDDL     []string             `json:"abandoned_ddl,omitempty"`
 	Groups           []admin.GroupRestore `json:"groups"`
+	// IsUpperBound says that the RowCount and PartCount of some group are upper bounds.
+	IsUpperBound bool `json:"is_upper_bound,omitempty"`
 
 	restoredCount int // The groups that were changed, and did not fail.
 }
@@ -58,6 +60,7 @@ func (s *restoreSummary) addGroup(group admin.GroupRestore) {
 		s.restoredCount++
 	}
 	s.AbandonedDDL = append(s.AbandonedDDL, report.AbandonedDDL...)
+	s.IsUpperBound = s.IsUpperBound || report.IsUpperBound
 	s.RowCount += report.RowCount
 	s.PartCount += report.PartCount
 	s.FetchedBytes += report.FetchedBytes
@@ -97,7 +100,7 @@ func (s *restoreSummary) printReport(w io.Writer) {
 	fmt.Fprintf(w, "Checked %s in %.1f s: %d intact, %d %s, %d %s.\n", formatQuantity(s.GroupCount, "registry"), s.Seconds,
 		s.GroupCount-s.restoredCount-s.FailedCount, s.restoredCount, s.selectText("restored", "would be restored"),
 		s.FailedCount, s.selectText("failed", "would fail"))
-	if kept := formatRowsInParts(s.RowCount, s.PartCount); s.DryRun {
+	if kept := formatKeptRows(s.RowCount, s.PartCount, s.IsUpperBound); s.DryRun {
 		fmt.Fprintf(w, "Would keep %s.\n", kept)
 	} else {
 		fmt.Fprintf(w, "Kept %s. Fetched %s. Registry transactions: %d.\n", kept, humanize.IBytes(s.FetchedBytes), s.TransactionCount)
@@ -116,6 +119,13 @@ func formatRowsInParts(rowCount uint64, partCount int) string {
 		return formatQuantity(rowCount, "row")
 	}
 	return formatQuantity(rowCount, "row") + " in " + formatQuantity(partCount, "part")
+}
+
+func formatKeptRows(rowCount uint64, partCount int, isUpperBound bool) string {
+	if isUpperBound {
+		return "at most " + formatRowsInParts(rowCount, partCount) + ", before salvage"
+	}
+	return formatRowsInParts(rowCount, partCount)
 }
 
 func (s *restoreSummary) formatLoss(rowCount uint64, partCount int) string {
@@ -174,7 +184,7 @@ func (s *restoreSummary) describeGroup(group admin.GroupRestore) (lines []string
 			if report.AdoptedPosition != "" {
 				source += ", at " + report.AdoptedPosition
 			}
-			source += "; " + formatRowsInParts(report.RowCount, report.PartCount)
+			source += "; " + formatKeptRows(report.RowCount, report.PartCount, report.IsUpperBound)
 			lines = append(lines, s.selectText("History: from "+source+"; fetched "+humanize.IBytes(report.FetchedBytes),
 				"History: would come from "+source))
 		}

@@ -27,6 +27,8 @@ func TestRestoreReportStatesLoss(t *testing.T) {
 			"INCOMPLETE", "would be current. The rows to be given up would be lost."},
 		"forced": {admin.GroupRestore{Report: &shard.RestoreReport{Republished: true}, IsLossUnknown: true},
 			"Missing: unknown. Given up: unknown.", "Would give up: unknown."},
+		"from parts": {admin.GroupRestore{Report: &shard.RestoreReport{RowCount: 80, PartCount: 7, IsUpperBound: true}, IsLossUnknown: true},
+			"80 rows in 7 parts", "Would keep at most 80 rows in 7 parts"},
 		"forced with a known part of the loss": {admin.GroupRestore{Report: &shard.RestoreReport{VoidedRowCount: 7}, IsLossUnknown: true},
 			"Given up: at least 7 rows.", "Would give up: at least 7 rows."},
 	} {

@@ -15,6 +15,11 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
+const (
+	unreadRowsWarning      = "a dry run reads only the names of the files, so it also counts rows that are dropped, detached, repeated or corrupt"
+	unreadChecksumsWarning = "a dry run verifies no checksum: --void-missing also gives up the rows of which it finds every copy corrupt"
+)
+
 // evidenceMethod answers with one replicaEvidence.
 var evidenceMethod = peer.NewStreamMethod[evidenceRequest]("replica.evidence")
 
@@ -121,11 +126,30 @@ func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, e
 		state = inventory.Rebuild(evidence.files, 0)
 	}
 	losses := inventory.FindLosses(state, evidence.files, evidence.staged)
-	report.PartCount, report.RowCount = state.CountParts()
+	if decision.Source != replication.FromParts { // File names do not say which rows precede a drop.
+		table, err := r.getPlannedTable(ctx, decision)
+		if err != nil {
+			report.Warnings = append(report.Warnings, "the counts can lack the effects of missed DDL: "+err.Error())
+		}
+		losses = applyMissedDDL(state, table, losses)
+	}
 	report.MissingParts, report.MissingRowCount = describeLosses(losses)
 	if r.options.VoidMissing {
 		report.VoidedParts, report.VoidedRowCount = report.MissingParts, report.MissingRowCount
-		report.RowCount -= min(report.VoidedRowCount, report.RowCount)
+		for len(losses) > 0 {
+			voids := inventory.PlanVoid(losses)
+			applyPlannedEntry(state, &manifest.Entry{Void: voids})
+			losses = losses[len(voids):]
+		}
+	}
+	report.PartCount, report.RowCount = state.CountParts()
+	// After adopting a checkpoint, the replicas read the block IDs from the parts, and can find them corrupt.
+	adoptsCheckpoint := decision.Source == replication.FromRegistry && reports[decision.Replica].Last.Compare(image.Base.Position) < 0
+	if decision.Source == replication.FromParts {
+		report.IsUpperBound, report.Warnings = true, append(report.Warnings, unreadRowsWarning)
+	}
+	if r.options.VoidMissing && (decision.Source == replication.FromParts || adoptsCheckpoint) {
+		report.IsUpperBound, report.Warnings = true, append(report.Warnings, unreadChecksumsWarning)
 	}
 	r.runLocked(func() {
 		if leader := r.machine.GetStatus().Leader; leader >= 0 {
@@ -134,6 +158,38 @@ func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, e
 	})
 	report.Duration = time.Since(r.startedAt)
 	return &shard.RestoreResponse{Report: &report}, nil
+}
+
+// getPlannedTable returns the table that the leader would log after decision. With an error it returns this node's copy.
+func (r *restoreRun) getPlannedTable(ctx context.Context, decision replication.Decision) (table *manifest.Table, err error) {
+	// With AbandonDDL the catalog need not be available before the restore.
+	if decision.Start.IsUncertain && !r.options.AbandonDDL {
+		table, err = r.host.confirmTable(ctx, r.id.Table)
+	}
+	if table == nil {
+		r.runLocked(func() { table = r.machine.GetTable() })
+	}
+	return table, err
+}
+
+// applyMissedDDL brings state to table, which can be nil, and returns those of losses that it has not dropped.
+func applyMissedDDL(state *manifest.Manifest, table *manifest.Table, losses []inventory.Loss) []inventory.Loss {
+	if table == nil {
+		return losses
+	}
+	for change := state.PlanChange(table, true); change != nil; change = state.PlanChange(table, true) {
+		applyPlannedEntry(state, &manifest.Entry{Change: change})
+	}
+	return slices.DeleteFunc(losses, func(loss inventory.Loss) bool {
+		start, end := state.EnsurePartition(loss.Partition).FindParts(loss.Min, loss.Max)
+		return start == end
+	})
+}
+
+// applyPlannedEntry applies entry to state, a private copy, as the next of its epoch.
+func applyPlannedEntry(state *manifest.Manifest, entry *manifest.Entry) {
+	entry.AssignPosition(state.Head, state.Head.Position.Epoch)
+	state.Apply(entry)
 }
 
 func describeLosses(losses []inventory.Loss) (partNames []string, rowCount uint64) {

@@ -277,7 +277,9 @@ func (f *fixture) runRestore(expectedCode int, arguments ...string) admin.GroupR
 	result := clustertest.RunCommand(f.t, append([]string{"restore", "--json", "--config", f.ConfigPath}, arguments...)...)
 	var summary struct{ Groups []admin.GroupRestore }
 	err := json.Unmarshal([]byte(result.Stdout), &summary)
-	index := slices.IndexFunc(summary.Groups, func(group admin.GroupRestore) bool { return group.Table == table && group.Report != nil })
+	index := slices.IndexFunc(summary.Groups, func(group admin.GroupRestore) bool {
+		return group.Table == table && group.Report != nil && (f.shardID == 0 || group.Shard == f.shardID)
+	})
 	if err != nil || index < 0 || result.ExitCode != expectedCode {
 		f.t.Fatalf("restore %q: exit code %d, expected %d and a report of %s:\n%s%s", arguments, result.ExitCode, expectedCode, table, result.Stdout, result.Stderr)
 	}

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/node/server/admin"
 )
 
 // rewriteKeys puts each key under prefix again, with its present value.
@@ -49,4 +51,52 @@ func TestHealthyClusterRestartsWithoutOneReplica(t *testing.T) {
 			f.verifyReplicas()
 		})
 	}
+}
+
+// restoreCounts holds the numbers of a restore report.
+type restoreCounts struct {
+	rowCount, voidedRowCount uint64
+	partCount                int
+}
+
+// requireRestoreCounts runs a dry run and then the restore, and requires that both report exactly expected.
+func (f *fixture) requireRestoreCounts(expected restoreCounts, dryRunExitCode int, arguments ...string) {
+	f.t.Helper()
+	for _, group := range []admin.GroupRestore{f.runDryRun(dryRunExitCode, arguments...), f.runRestore(0, arguments...)} {
+		report := group.Report
+		if actual := (restoreCounts{report.RowCount, report.VoidedRowCount, report.PartCount}); actual != expected || report.IsUpperBound {
+			f.t.Errorf("report %+v, expected exactly %+v", report, expected)
+		}
+	}
+}
+
+func TestDryRunAppliesMissedDDL(t *testing.T) {
+	t.Parallel()
+	f := startBesideHealthyShard(t)
+	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.insertBatches(holder, 1)
+	f.verifyReplicas()
+	droppedPath := f.listPartPaths(lagging, 1)[0]
+	lagging.Kill()
+	require.NoError(t, os.Remove(droppedPath)) // A dropped part does not count as missing.
+	f.dropPartition(holder, 1)
+	f.loseHolder(holder, erased, lagging)
+	f.requireRestoreCounts(restoreCounts{rowCount: rowsPerShare, partCount: 1}, 2, "--assume-lost", holder.Name)
+}
+
+func TestDryRunCountsVoidOfDetachedRows(t *testing.T) {
+	t.Parallel()
+	f := startBesideHealthyShard(t)
+	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.stopMerges()
+	f.insertBatches(holder, 1)
+	f.verifyReplicas()
+	lagging.Kill()
+	f.insertBatches(holder, 1)
+	f.query(holder, "ALTER TABLE "+table+" DETACH PARTITION 1")
+	holder.Kill()
+	require.NoError(t, erased.Erase())
+	f.startNodes(erased, lagging)
+	expected := restoreCounts{rowCount: rowsPerShare, voidedRowCount: partitionCount * rowsPerShare, partCount: 1}
+	f.requireRestoreCounts(expected, 3, "--assume-lost", holder.Name, "--void-missing")
 }

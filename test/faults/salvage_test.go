@@ -276,6 +276,9 @@ func TestFromPartsAdoptsEveryReplicasFiles(t *testing.T) {
 	f.requireRefusal(f.Nodes[0], "--from-parts")
 	planned := f.runDryRun(2, "--from-parts").Report
 	restored := f.runRestore(0, "--from-parts").Report
+	if !planned.IsUpperBound || restored.IsUpperBound {
+		t.Errorf("IsUpperBound is %t in the dry run and %t in the restore, expected true and false", planned.IsUpperBound, restored.IsUpperBound)
+	}
 	for _, warnings := range [][]string{planned.Warnings, restored.Warnings} {
 		require.Contains(t, strings.Join(warnings, "\n"), "never acknowledged")
 	}

@@ -206,6 +206,9 @@ func (g *Group) CloneJournaledManifest() *manifest.Manifest {
 	return state
 }
 
+// GetTable returns the newest table that the replica has from the catalog, or nil. It is read-only.
+func (g *Group) GetTable() *manifest.Table { return g.table }
+
 // Inventory returns the replica's files. It is read-only, and valid after TakeActions until the next event.
 func (g *Group) Inventory() *inventory.Inventory { return g.inventory }
 

@@ -135,6 +135,8 @@ type RestoreReport struct {
 	DetachedCount   int      `json:"detached_count"`
 	SalvageCount    int      `json:"salvage_count"`
 	RegistryDigest  string   `json:"registry_digest"`
+	// IsUpperBound says that a dry run may have counted more in PartCount and RowCount than the restore would adopt and keep.
+	IsUpperBound bool `json:"is_upper_bound,omitempty"`
 	// AbandonedDDL says what the catalog gives up, or may give up.
 	AbandonedDDL []string `json:"abandoned_ddl,omitempty"`
 }

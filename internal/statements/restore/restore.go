@@ -160,7 +160,7 @@ func (r *run) restoreGroup(ctx context.Context, name string, group manifest.Grou
 		return lost.Shard == group.Shard
 	})
 	// A registry that was rolled back can match the remaining replicas, so an assumed loss need not republish it.
-	isLossUnknown := report == nil || report.AdoptedFrom == "" || hasAssumedLoss || r.Options.FromParts && report.Republished
+	isLossUnknown := report == nil || report.AdoptedFrom == "" || hasAssumedLoss || report.IsUpperBound || r.Options.FromParts && report.Republished
 	return &Result{Table: name, Shard: group.Shard, Report: report, Err: err, IsLossUnknown: isLossUnknown}
 }
 
