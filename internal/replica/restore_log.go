@@ -63,7 +63,7 @@ func (g *group) recordEpoch(started *replication.EpochReport) {
 	g.tasks.start(func(context.Context) {
 		h.registry.Watch(watchContext, g.id, func() { g.enqueueEvent(g.machine.HandleRegistryChange) })
 	})
-	if decision.Source == replication.FromNothing || decision.Source == replication.FromRegistry && decision.Start.AssumedLost == 0 {
+	if (decision.Source == replication.FromNothing || decision.Source == replication.FromRegistry) && decision.Start.AssumedLost == 0 {
 		return
 	}
 	h.metrics.restores.Inc()

@@ -100,3 +100,15 @@ func TestDryRunCountsVoidOfDetachedRows(t *testing.T) {
 	expected := restoreCounts{rowCount: rowsPerShare, voidedRowCount: partitionCount * rowsPerShare, partCount: 1}
 	f.requireRestoreCounts(expected, 3, "--assume-lost", holder.Name, "--void-missing")
 }
+
+func TestForkToEmptyHistoryIsReported(t *testing.T) {
+	t.Parallel()
+	f := startBesideHealthyShard(t)
+	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.requireCommand("status --wait 1m", 0)
+	lagging.Kill()
+	f.query(holder, "CREATE TABLE later"+oneColumn)
+	f.query(holder, "INSERT INTO later SETTINGS insert_shard_id = 1 VALUES (7)")
+	f.loseHolder(holder, erased, lagging)
+	f.requireCommand("restore --table default.later --assume-lost "+holder.Name, 0, "from an empty history", holder.Name+" is assumed lost")
+}

@@ -277,7 +277,9 @@ func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.Grou
 		problem.Action = "Start a second node of the shard."
 	case strings.HasPrefix(reason, replication.JournalsLostReason):
 		problem.Action = "Run `lodestone restore --from-parts --dry-run` to see what the part files hold. Without `--dry-run`, saved " +
-			"rows that are in no part file are lost, and rows that were dropped or never acknowledged can return."
+			"rows that are in no part file are lost, and rows that were never acknowledged can appear."
+	case e.catalog.ReadError != nil:
+		problem.Action = "Follow the action for " + CatalogName + " first: a shard that has restarted takes no inserts without the catalog."
 	case e.restoreMode == config.RestoreManual:
 		problem.Action = "Run `lodestone restore`."
 	default:

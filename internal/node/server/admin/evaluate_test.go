@@ -72,7 +72,7 @@ func TestEvaluateCluster(t *testing.T) {
 		}, Critical, "shard 1 inserts are refused"},
 		"journals lost": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsLeader, s.Reason = false, replication.JournalsLostReason })
-		}, Critical, "saved rows that are in no part file are lost"},
+		}, Critical, "saved rows that are in no part file are lost, and rows that were never acknowledged can appear"},
 		"empty disks": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsLeader, s.State = false, replication.Recovering.String() })
 		}, Critical, "First check the mounts and `--data-dir` of s2r1, s2r2 and s2r3"},
@@ -123,5 +123,14 @@ func TestSharedProblemIsListedOnce(t *testing.T) {
 	}
 	if actual, expected := formatLocation(Problem{Shards: []int{1, 2, 3, 5, 7, 8}}), "shards 1-3, 5, 7-8"; actual != expected {
 		t.Fatalf("location %q, expected %q", actual, expected)
+	}
+}
+
+func TestShardThatWaitsForCatalogRefersToIt(t *testing.T) {
+	observed := observeHealthyCluster()
+	observed.catalog = catalog.Health{ReadError: consensus.ErrNoEvidence, WriteError: consensus.ErrNoEvidence}
+	changeSecondShard(&observed, func(s *shard.GroupStatus) { s.IsReadOnly = true })
+	if problems := evaluateCluster(observed).Problems; len(problems) != 2 || !strings.Contains(problems[1].Action, CatalogName) {
+		t.Fatalf("problems %+v, expected that of the catalog and one whose action names it", problems)
 	}
 }
