@@ -19,6 +19,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
@@ -26,7 +27,10 @@ import (
 var isExhaustive = flag.Bool("exhaustive", false, "recover each image under every loss, instead of under the losses in turn")
 
 // loss is what fails in addition to the crash.
-type loss struct{ disk, registry bool }
+type loss struct {
+	disk, registry bool
+	stamp          bool // The keys of the registry are copied back, so it is current but not untouched.
+}
 
 // A lost disk is that of the other holder, which leaves the crashed replica with the only copy.
 var losses = []loss{{disk: true, registry: true}, {}, {disk: true}, {disk: true, registry: true}, {registry: true}}
@@ -35,7 +39,7 @@ var losses = []loss{{disk: true, registry: true}, {}, {disk: true}, {disk: true,
 // stopped, the others hold the only two copies of each insert.
 type scenario struct {
 	limits replication.Limits
-	// hasEmptyDisk says that a further lost disk can leave one journal, which needs an operator.
+	// hasEmptyDisk says that a further lost disk can leave one journal, which needs an operator unless the registry is untouched.
 	hasEmptyDisk bool
 	run          func(r *recorder, roles []int)
 }
@@ -194,7 +198,7 @@ func runScenario(t *testing.T, selected scenario) {
 		} else if crashed.kind == lost {
 			selectedLosses = losses[:1] // A missing sync shows only when there is no other copy.
 		}
-		for _, selectedLoss := range selectedLosses {
+		for _, selectedLoss := range addStampLosses(selectedLosses) {
 			if slots <- struct{}{}; t.Failed() {
 				<-slots
 				break
@@ -205,7 +209,8 @@ func runScenario(t *testing.T, selected scenario) {
 				defer func() { <-slots }()
 				t.Run(fmt.Sprintf("%s %+v", crashed.name, selectedLoss), func(t *testing.T) {
 					recovered, otherHolder := r.startImage(t, crashed, selectedLoss, roles, clusterName)
-					if selected.hasEmptyDisk && selectedLoss.disk {
+					isRegistryDamaged := selectedLoss.registry || selectedLoss.stamp
+					if selected.hasEmptyDisk && selectedLoss.disk && isRegistryDamaged && recovered.Replicas[crashed.actor].GetStatus().IsRecovering() {
 						recovered.Restore(shard.RestoreOptions{AssumeLost: []string{otherHolder.Name}})
 					}
 					checkRecovery(t, recovered, crashed.client)
@@ -215,6 +220,39 @@ func runScenario(t *testing.T, selected scenario) {
 	}
 	recoveries.Wait()
 	t.Logf("%d operations, %d distinct images, %d recoveries", r.operationCount, len(r.images), recoveryCount)
+}
+
+// addStampLosses returns selected and, for each of them that keeps the registry, the same loss with a lost stamp.
+func addStampLosses(selected []loss) []loss {
+	extended := slices.Clone(selected)
+	for _, original := range selected {
+		if !original.registry {
+			extended = append(extended, loss{disk: original.disk, stamp: true})
+		}
+	}
+	return extended
+}
+
+// stampHead makes the copied registry of a cluster untouched, as if its leader had written the head there.
+func (r *recorder) stampHead(t *testing.T, clusterName string) {
+	store, err := etcdstore.New(r.etcd, clusterName, 1, nil)
+	require.NoError(t, err)
+	defer store.Close()
+	copied, err := store.ReadImage(t.Context(), shardtest.Group)
+	require.NoError(t, err)
+	if copied.Problem != nil { // The crash has interrupted a restore.
+		return
+	}
+	stored, err := store.ReadHeads(t.Context(), []manifest.GroupID{shardtest.Group})
+	require.NoError(t, err)
+	head := copied.Head
+	head.Stamp = stored[0].Stamp
+	head.Stamp.Version++
+	_, err = r.etcd.Put(t.Context(), etcdstore.GetGroupPrefix(clusterName, shardtest.Group)+registry.HeadKey, string(registry.PutHead(head).Value))
+	require.NoError(t, err)
+	if stamped, err := store.ReadImage(t.Context(), shardtest.Group); err != nil || !stamped.IsUntouched {
+		t.Fatalf("read the stamped registry: error %v, expected it to be untouched", err)
+	}
 }
 
 func (r *recorder) startImage(t *testing.T, crashed *image, selected loss, roles []int, clusterName string) (*shardtest.Shard, *shardtest.Replica) {
@@ -233,6 +271,9 @@ func (r *recorder) startImage(t *testing.T, crashed *image, selected loss, roles
 		for key, value := range crashed.registry {
 			_, err := r.etcd.Put(t.Context(), recovered.Prefix+key, value)
 			require.NoError(t, err)
+		}
+		if !selected.stamp {
+			r.stampHead(t, clusterName)
 		}
 	}
 	recovered.Start(roles...)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net"
 	"os/exec"
+	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,13 +44,29 @@ func (f *fixture) startClone(original *clustertest.Node, dataDirectory string) (
 	return clone, configPath
 }
 
+// startWithExits returns a fixture whose processes may exit, and a function that waits for the exit of a superseded one.
+func startWithExits(t *testing.T) (f *fixture, waitForExit func(original *clustertest.Node)) {
+	t.Helper()
+	exits := make(chan string, 8)
+	f = startFixture(t, localcluster.Options{OnExit: func(process *localcluster.Process, err error) {
+		exits <- fmt.Sprint(process.Name, ": ", err)
+	}})
+	return f, func(original *clustertest.Node) {
+		t.Helper()
+		select {
+		case exit := <-exits:
+			require.Contains(t, exit, original.Name+": exit status 3")
+			require.Contains(t, original.ReadLogTail(20), "a newer process of this node has started")
+		case <-time.After(time.Minute):
+			t.Fatal("the older process still runs")
+		}
+	}
+}
+
 // The leader is moved by copying its disk, its old process keeps running, and at first only one peer has the new address.
 func TestOlderProcessOfNodeExits(t *testing.T) {
 	t.Parallel()
-	exits := make(chan string, 8)
-	f := startFixture(t, localcluster.Options{OnExit: func(process *localcluster.Process, err error) {
-		exits <- fmt.Sprint(process.Name, ": ", err)
-	}})
+	f, waitForExit := startWithExits(t)
 	f.insertBatches(f.Nodes[0], 2)
 	nodes := f.listByRole()
 	original := nodes[0]
@@ -58,13 +76,7 @@ func TestOlderProcessOfNodeExits(t *testing.T) {
 	f.insertBatches(original, 1)
 
 	clone, clonePath := f.startClone(original, cloneDisk)
-	select {
-	case exit := <-exits:
-		require.Contains(t, exit, original.Name+": exit status 3")
-		require.Contains(t, original.ReadLogTail(20), "a newer process of this node has started")
-	case <-time.After(time.Minute):
-		t.Fatal("the older process still runs")
-	}
+	waitForExit(original)
 	for index, peer := range nodes[1:] {
 		peer.Kill()
 		peer.Command = append(peer.Command, "--config", clonePath)
@@ -76,6 +88,46 @@ func TestOlderProcessOfNodeExits(t *testing.T) {
 	f.verifyReplicas()
 	f.query(clone, "SYSTEM SYNC REPLICA "+table)
 	f.requireContent(clone, f.query(clone, contentQuery+replicaScope))
+}
+
+// The leader is paused while a clone runs whose address no peer has, and resumes with an insert and a read pending.
+func TestPausedOriginalResumesAfterClone(t *testing.T) {
+	t.Parallel()
+	f, waitForExit := startWithExits(t)
+	f.insertBatches(f.Nodes[0], 2)
+	f.verifyReplicas()
+	nodes := f.listByRole()
+	original := nodes[0]
+	require.NoError(t, original.Pause())
+	clone, _ := f.startClone(original, copyDirectory(t, original.DataDirectory))
+	f.waitForStatus(clone, "state", "unverified")
+	f.insertBatches(nodes[1], 2)
+	f.insertBatches(clone, 2)
+
+	savedRowCount, batch := len(f.expected)*rowsPerShare, f.allocateBatch()
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	var insertError error
+	requests.Go(func() { _, insertError = original.Execute(t, f.buildRequest(batch)) })
+	requests.Go(func() {
+		statement := fmt.Sprintf("SELECT count() FROM %s WHERE batch < %d SETTINGS select_sequential_consistency = 1", table, batch)
+		if result, err := original.Execute(t, client.Request{Query: statement}); err == nil && result.Text() != strconv.Itoa(savedRowCount) {
+			t.Errorf("the older process counts %s rows, expected %d or an error", result.Text(), savedRowCount)
+		}
+	})
+	f.insertBatches(nodes[2], 1)
+	require.NoError(t, original.Resume())
+	waitForExit(original)
+	requests.Wait()
+	isDuplicate, err := f.saveBatch(nodes[1], batch)
+	require.NoError(t, err)
+	if insertError == nil && !isDuplicate {
+		t.Errorf("the older process acknowledged batch %d, which the shard lacked", batch)
+	}
+	if state := f.readStatus(clone, "state, is_leader"); state != "unverified\t0" {
+		t.Errorf("state and is_leader of the clone: %q, expected unverified and 0", state)
+	}
+	f.verifyReplicas()
 }
 
 // The fixture fails the test if a process exits.

@@ -66,7 +66,8 @@ func TestBlockIDsReturnWithTheHoldersDisk(t *testing.T) {
 	f.startNodes(f.Nodes...)
 	lostRowCount := uint64(len(f.expected) * rowsPerShare)
 	if planned, actual := f.runRestore(3, "--dry-run").Report, f.runRestore(3).Report; planned.MissingRowCount != lostRowCount || actual.MissingRowCount != lostRowCount {
-		t.Errorf("%d rows are missing in the dry run and %d in the restore, expected %d", planned.MissingRowCount, actual.MissingRowCount, lostRowCount)
+		t.Errorf("%d rows are missing in the dry run and %d in the restore, expected %d; dry run: %+v",
+			planned.MissingRowCount, actual.MissingRowCount, lostRowCount, planned)
 	}
 	f.requireRefusal(lagging, "could be counted twice")
 

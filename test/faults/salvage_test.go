@@ -212,6 +212,39 @@ func TestOldDiskWithMatchingRollbackIsSalvaged(t *testing.T) {
 	f.retryBatches(f.Nodes[2], true, exclusive...)
 }
 
+// An old disk and equally old data directories of etcd cannot be told from a restart, so the shard forks without an operator.
+func TestOldDiskWithOldEtcdDirectoriesIsSalvaged(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	holder, rewound, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.insertBatches(holder, 2)
+	f.verifyReplicas()
+	f.KillAll()
+	oldCopies := map[string]string{rewound.DataDirectory: copyDirectory(t, rewound.DataDirectory)}
+	for _, member := range f.Coordinators {
+		oldCopies[member.DataDirectory] = copyDirectory(t, member.DataDirectory)
+	}
+	require.NoError(t, f.StartCoordinators(t.Context()))
+	f.startNodes(holder, rewound)
+	exclusive := f.insertBatches(holder, 3)
+	f.KillAll()
+	for dataDirectory, oldCopy := range oldCopies {
+		require.NoError(t, os.RemoveAll(dataDirectory))
+		require.NoError(t, os.Rename(oldCopy, dataDirectory))
+	}
+	require.NoError(t, f.StartCoordinators(t.Context()))
+	f.startNodes(rewound, lagging)
+	f.setExpected(exclusive, false)
+	f.insertBatches(lagging, 2)
+	f.retryBatches(lagging, false, exclusive[0])
+	f.verifyReplicas()
+
+	f.startNodes(holder)
+	f.setExpected(exclusive, true)
+	f.verifyReplicas()
+	f.retryBatches(lagging, true, exclusive...)
+}
+
 func TestVoidMissingGivesUpOnlyPartsWithoutHolder(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})
