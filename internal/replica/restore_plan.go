@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	evidencePollInterval = 500 * time.Millisecond
+
 	unreadRowsWarning      = "a dry run reads only the names of the files, so it also counts rows that are dropped, detached, repeated or corrupt"
 	unreadChecksumsWarning = "a dry run verifies no checksum: --void-missing also gives up the rows of which it finds every copy corrupt"
 )
@@ -92,18 +94,33 @@ func (r *restoreRun) collectEvidence(ctx context.Context, request evidenceReques
 	return joined
 }
 
+// waitForDecision gives a replica that is starting as long to answer as the restore itself would.
+func (r *restoreRun) waitForDecision(ctx context.Context) (replication.Evidence, replication.Decision, error) {
+	for {
+		reports := r.collectEvidence(ctx, evidenceRequest{}).reports
+		// The registry is read last, or the appends of a working leader would make it look stale.
+		image, err := r.host.registry.ReadImage(ctx, r.id)
+		if err != nil {
+			return replication.Evidence{}, replication.Decision{}, errcode.New(errcode.KeeperException, "read the registry: %w", err)
+		}
+		evidence := replication.Evidence{Reports: reports, Names: r.host.names, Image: image, Command: r.command}
+		r.runLocked(func() { evidence.IsStarted = r.machine.IsStarted() })
+		decision := replication.Decide(evidence)
+		needsReport := decision.WaitingFor != 0 && slices.Contains(reports[:], nil)
+		if !needsReport || time.Since(r.startedAt) > blockedTimeout || !wait.Sleep(ctx, evidencePollInterval) {
+			return evidence, decision, nil
+		}
+	}
+}
+
 // planRestore reports what replication.Decide and inventory.FindLosses would make a restore do, and changes nothing.
 func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, error) {
 	h := r.host
-	reports := r.collectEvidence(ctx, evidenceRequest{}).reports
-	// The registry is read last, or the appends of a working leader would make it look stale.
-	image, err := h.registry.ReadImage(ctx, r.id)
+	observed, decision, err := r.waitForDecision(ctx)
 	if err != nil {
-		return nil, errcode.New(errcode.KeeperException, "read the registry: %w", err)
+		return nil, err
 	}
-	isStarted := false
-	r.runLocked(func() { isStarted = r.machine.IsStarted() })
-	decision := replication.Decide(replication.Evidence{Reports: reports, Names: h.names, Image: image, Command: r.command, IsStarted: isStarted})
+	reports, image := observed.Reports, observed.Image
 	report := r.describeDecision(decision)
 	report.DryRun = true
 	if decision.BlockingReason != "" {

@@ -4,12 +4,15 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/node/server/admin"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
 // rewriteKeys puts each key under prefix again, with its present value.
@@ -111,4 +114,25 @@ func TestForkToEmptyHistoryIsReported(t *testing.T) {
 	f.query(holder, "INSERT INTO later SETTINGS insert_shard_id = 1 VALUES (7)")
 	f.loseHolder(holder, erased, lagging)
 	f.requireCommand("restore --table default.later --assume-lost "+holder.Name, 0, "from an empty history", holder.Name+" is assumed lost")
+}
+
+func TestDryRunWaitsForStartingReplica(t *testing.T) {
+	t.Parallel()
+	s := createShard(t)
+	s.Insert(0)
+	s.Stop(0, 1, 2)
+	s.WipeRegistry()
+	s.Start(0, 1)
+	result := make(chan error, 1)
+	go func() {
+		_, err := s.Client.Restore(t.Context(), shardtest.Group, shard.RestoreOptions{DryRun: true})
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		t.Fatalf("the dry run ended without the third replica: error %v", err)
+	case <-time.After(500 * time.Millisecond):
+	}
+	s.Start(2)
+	require.NoError(t, <-result)
 }
