@@ -31,7 +31,7 @@ linters:
       # test/architecture checks the imports among the packages of this module.
       rules:
         pure:
-          files: ["**/internal/protocol/**/*.go", "**/internal/statements/catalog/ddl/*.go", "**/internal/statements/catalog/consensus/*.go", "!$test"]
+          files: ["**/internal/protocol/**/*.go", "**/internal/statements/catalog/ddl/*.go", "**/internal/statements/catalog/consensus/*.go", "!$test", "!**/manifesttest/*.go"]
           deny:
             - { pkg: os$, desc: a pure package performs no I/O }
             - { pkg: math/rand, desc: the caller of a pure package supplies randomness }

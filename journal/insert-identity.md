@@ -32,7 +32,7 @@ deduplicating every `INSERT ... SELECT`, so that their stored hashes still match
 | Look up the hash under each earlier set of columns | Not built. Every insert into an altered table would call other shards. |
 | Derive a first block ID from the original columns, and take a second on a conflict | Built and removed. The ID depended on the order of arrival; see below. |
 | Hash the bytes whenever a field is skipped or belongs to an added column | Not built. It needs no lookup, but after one `ADD COLUMN` a retry in another format or key order would be doubled. |
-| Select the shard by the original columns, write under one ID, and look up one other | Chosen. Stored hashes match. An insert into an altered table makes one more reservation at its own shard, and releases it. That cost was not measured. |
+| Select the shard by the original columns, write under one ID, and look up one other | Chosen. Stored hashes match. An insert into an altered table makes up to two more reservations at its own shard, and releases them. That cost was not measured. |
 
 - A dropped column stays in the definition, and readers still decode its field for the hash. A value that does not parse is skipped.
 - With a token, a conflict is tried again without the added columns, newest first.
@@ -56,6 +56,8 @@ generation of the first. An insert with such a window is not forwarded.
 with a token cost 28.4 to 30.7 ms of CPU before and 29.8 to 33.4 after in `serial`, and 6.1 to 6.7 against 5.2 to 6.6 in `1-table`.
 
 Not recognized: a retry that is encoded again without a dropped column, or an `INSERT ... SELECT` whose columns changed. With a token both
-get code 117. A definition keeps 64 dropped columns. Without a token, one more case is stored twice:
+get code 117. A definition keeps 64 dropped columns.
 
-- A skipped field becomes a column, the insert is sent again while its rows are absent, and a backup or a lost replica then returns them.
+A lookup alone doubled one case: a skipped field becomes a column, the insert is sent again while its rows are absent, and a backup or a salvage then returns
+them under the old ID. The retry now records both IDs. The second takes the place of the content hash, which a derived ID makes redundant, so an insert record grows by
+one byte and not by 16. Always writing under the hash of the bytes would have been simpler, but an altered table would then miss a repeat in another format.

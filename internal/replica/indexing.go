@@ -37,7 +37,7 @@ func (g *group) indexFiles(ctx context.Context, request *replication.IndexReques
 		}
 		var writes []manifest.BlockWrite
 		for _, insert := range file.Inserts {
-			writes = append(writes, request.GetBlockWrite(request.Files[index], insert.Block))
+			writes = manifest.AppendBlockWrite(writes, request.GetBlockWrite(request.Files[index], insert.Block))
 		}
 		if err := g.addBlockWrites(writes); err != nil {
 			return nil, err

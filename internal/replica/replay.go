@@ -69,7 +69,8 @@ func readInserts(handle *part.File) (*replay.File, error) {
 
 func getBlock(insert part.Insert) manifest.Block {
 	return manifest.Block{ID: insert.BlockID, BlockIdentity: manifest.BlockIdentity{
-		ContentHash: insert.ContentHash, PartitionCount: insert.PartitionCount, PartitionSetHash: insert.PartitionSetHash, Generation: insert.Generation,
+		ContentHash: insert.ContentHash, PartitionCount: insert.PartitionCount, PartitionSetHash: insert.PartitionSetHash,
+		Generation: insert.Generation, HasAlias: insert.HasAlias,
 	}}
 }
 

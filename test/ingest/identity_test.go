@@ -197,6 +197,38 @@ func TestRetryInAlteredTableCountsOnce(t *testing.T) {
 	checkRowCount(t, nodes[0], "equal bytes with two date orders", len(inserts)+5)
 }
 
+func TestAttemptFromBeforeAddColumnReturnsAsDuplicate(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	replaceTable(t, node, "(a UInt32) PARTITION BY a ORDER BY a")
+	const insert = `INSERT INTO t FORMAT JSONEachRow {"a":1,"cost":7} {"a":2,"cost":8}`
+	const reencoded = "INSERT INTO t VALUES (1, 7), (2, 8)"
+	for _, statements := range [][]string{
+		{insert, "ALTER TABLE t FREEZE WITH NAME 'before'", "TRUNCATE TABLE t", "ALTER TABLE t ADD COLUMN cost UInt32", insert},
+		{"ALTER TABLE t FREEZE WITH NAME 'after'", "ALTER TABLE t ATTACH BACKUP 'before'"},
+		{"ALTER TABLE t DROP PARTITION 1", insert, reencoded, "ALTER TABLE t ATTACH BACKUP 'before'"},
+		{"TRUNCATE TABLE t", "ALTER TABLE t ATTACH BACKUP 'after'", "ALTER TABLE t ATTACH BACKUP 'before'", insert, reencoded},
+	} {
+		for _, statement := range statements {
+			node.Query(t, statement)
+		}
+		checkRowCount(t, node, fmt.Sprint(statements), 2)
+	}
+}
+
+func TestRetryAcrossDropOfMaterializedColumnCountsOnce(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	replaceTable(t, node, "(a UInt32, b UInt32 MATERIALIZED a + 1) ORDER BY a")
+	for _, command := range []string{"MODIFY COMMENT 'first'", "DROP COLUMN b"} {
+		node.Query(t, "ALTER TABLE t "+command)
+		for _, token := range []string{"", "token"} {
+			node.MustExecute(t, client.Request{Query: `INSERT INTO t FORMAT JSONEachRow {"a":1,"b":5}`, Token: token})
+		}
+		checkRowCount(t, node, command, 2)
+	}
+}
+
 func TestReloadOfDetachedRowsIsRefused(t *testing.T) {
 	t.Parallel()
 	nodes := clustertest.Start(t, localcluster.Options{}).Nodes

@@ -132,7 +132,7 @@ func (i *Insertion) IsUnknown() bool { return i.isUnknown }
 func (i *Insertion) GetResult(index int) Result {
 	offset := i.offsets[index]
 	result := i.results[offset]
-	switch isEqual := i.blocks[index].ContentHash == i.reserve.Blocks[offset].ContentHash; {
+	switch isEqual := i.blocks[index].HasContentOf(i.reserve.Blocks[offset].BlockIdentity); {
 	case i.reserved[offset] == index || isEqual && result.Kind == Conflict:
 	case isEqual && result.Kind == Duplicate && i.blocks[index].PartitionSetHash != i.reserve.Blocks[offset].PartitionSetHash:
 		result.Kind = Undecided

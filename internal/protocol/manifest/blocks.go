@@ -18,6 +18,14 @@ type BlockIdentity struct {
 	PartitionSetHash uint32 `cbor:"3,keyasint,omitempty"`
 	// Generation tells apart the inserts that have the same block ID, and are further apart than its Window.
 	Generation uint32 `cbor:"4,keyasint,omitempty"`
+	// HasAlias says that ContentHash is a second block ID of the insert: the one that it has under another table
+	// definition. Both derive from the content.
+	HasAlias bool `cbor:"5,keyasint,omitempty"`
+}
+
+// HasContentOf reports whether two inserts with one block ID have the same values.
+func (b BlockIdentity) HasContentOf(other BlockIdentity) bool {
+	return b.ContentHash == other.ContentHash || b.HasAlias || other.HasAlias
 }
 
 // hasMovedFrom reports whether a default such as now() has put the rows in other partitions than those of written.
@@ -63,21 +71,31 @@ func (w *BlockWrite) getRange(partition string) Range {
 	return Range{Partition: partition, Min: cmp.Or(w.MinIndex, w.Position.Index), Max: w.Position.Index}
 }
 
+// AppendBlockWrite appends write to writes, once for each of its block IDs.
+func AppendBlockWrite(writes []BlockWrite, write BlockWrite) []BlockWrite {
+	if !write.HasAlias {
+		return append(writes, write)
+	}
+	alias := write
+	alias.ID, alias.ContentHash = schema.BlockID(write.ContentHash), schema.ContentHash(write.ID)
+	return append(writes, write, alias)
+}
+
 // GetBlockWrites returns the records that the entry adds to the block ID index.
 func (e *Entry) GetBlockWrites(clock InsertClock) []BlockWrite {
 	if e.Insert == nil {
 		return nil
 	}
-	writes := make([]BlockWrite, len(e.Insert.Blocks))
-	for index, block := range e.Insert.Blocks {
+	writes := make([]BlockWrite, 0, len(e.Insert.Blocks))
+	for _, block := range e.Insert.Blocks {
 		partitions := make([]string, len(block.Parts))
 		for offset, partIndex := range block.Parts {
 			partitions[offset] = e.Insert.Parts[partIndex].Partition
 		}
-		writes[index] = BlockWrite{
+		writes = AppendBlockWrite(writes, BlockWrite{
 			ID: block.ID, BlockIdentity: block.BlockIdentity, Position: e.Position, Partitions: partitions,
 			Clock: clock, TicketSequence: e.Insert.TicketSequence,
-		}
+		})
 	}
 	return writes
 }
@@ -120,7 +138,7 @@ func (m *Manifest) Deduplicate(block Block, indexed, pending []BlockWrite) (Verd
 		if write.Generation != verdict.Generation {
 			continue
 		}
-		if write.ContentHash != block.ContentHash {
+		if !write.HasContentOf(block.BlockIdentity) {
 			return Verdict{Kind: ConflictBlock}, nil
 		}
 		written = write.BlockIdentity
@@ -224,7 +242,7 @@ func (m *Manifest) ListRepeatedParts(writes []BlockWrite) (repeated []Range) {
 			if start < end && slices.ContainsFunc(writes, func(later BlockWrite) bool {
 				isLater := cmp.Or(cmp.Compare(later.Position.Index, partition.Parts[start].Max), cmp.Compare(slices.Min(later.Partitions), id)) > 0
 				return isLater && later.Generation == write.Generation &&
-					(slices.Contains(later.Partitions, id) || later.hasMovedFrom(write.BlockIdentity) || later.ContentHash != write.ContentHash)
+					(slices.Contains(later.Partitions, id) || later.hasMovedFrom(write.BlockIdentity) || !later.HasContentOf(write.BlockIdentity))
 			}) {
 				repeated = append(repeated, Range{Partition: id, Min: partition.Parts[start].Min, Max: partition.Parts[start].Max})
 			}

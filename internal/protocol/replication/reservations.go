@@ -98,10 +98,7 @@ func (r *reservations) addProposal(entry *manifest.Entry, clock manifest.InsertC
 
 // removeProposal forgets an entry that was applied or withdrawn.
 func (r *reservations) removeProposal(entry *manifest.Entry) {
-	if entry.Insert == nil {
-		return
-	}
-	for _, block := range entry.Insert.Blocks {
+	for _, block := range entry.GetBlockWrites(manifest.InsertClock{}) {
 		r.pendingWrites[block.ID] = slices.DeleteFunc(r.pendingWrites[block.ID], func(w manifest.BlockWrite) bool { return w.Position == entry.Position })
 		if len(r.pendingWrites[block.ID]) == 0 {
 			delete(r.pendingWrites, block.ID)

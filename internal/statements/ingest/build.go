@@ -95,7 +95,7 @@ func (r *commitRequest) getBlock() shard.Block {
 		partitionIDs[index] = partition.id
 	}
 	return shard.Block{ID: r.blockID, Window: r.window, BlockIdentity: manifest.BlockIdentity{
-		ContentHash: r.contentHash, Generation: r.generation,
+		ContentHash: r.contentHash, HasAlias: r.hasAlias, Generation: r.generation,
 		PartitionCount: uint32(len(r.partitions)), PartitionSetHash: manifest.HashPartitionSet(partitionIDs),
 	}}
 }
@@ -103,7 +103,8 @@ func (r *commitRequest) getBlock() shard.Block {
 // makePartInsert draws a new attempt ID, so that the parts of two attempts are never confused.
 func makePartInsert(block shard.Block, selection shard.Selection, rowCount uint64) part.Insert {
 	return part.Insert{
-		BlockID: block.ID, ContentHash: block.ContentHash, PartitionCount: block.PartitionCount, PartitionSetHash: block.PartitionSetHash,
+		BlockID: block.ID, ContentHash: block.ContentHash, HasAlias: block.HasAlias,
+		PartitionCount: block.PartitionCount, PartitionSetHash: block.PartitionSetHash,
 		RowCount: rowCount, AttemptIDSum: max(rand.Uint64(), 1), Generation: selection.Generation, TableVersion: selection.TableVersion,
 	}
 }

@@ -1,6 +1,10 @@
 package part
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+)
 
 // insertsPerBlock is the size of the blocks in which the insert records follow the leading magic.
 const insertsPerBlock = 1024
@@ -10,7 +14,7 @@ func (f *footer) getInsertBytes() int64 {
 	if f.isVersion1 {
 		return 52
 	}
-	return 68
+	return 69
 }
 
 // measureInserts returns the size of the blocks that hold count inserts.
@@ -30,7 +34,7 @@ func appendInsert(buffer []byte, insert Insert) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.PartitionCount)
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.PartitionSetHash)
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.Generation)
-	return binary.LittleEndian.AppendUint64(buffer, insert.TableVersion)
+	return append(binary.LittleEndian.AppendUint64(buffer, insert.TableVersion), column.ToByte(insert.HasAlias))
 }
 
 func (f *footer) parseInsert(record []byte) Insert {
@@ -41,7 +45,7 @@ func (f *footer) parseInsert(record []byte) Insert {
 	}
 	if !f.isVersion1 {
 		insert.PartitionSetHash, insert.Generation = binary.LittleEndian.Uint32(record[52:]), binary.LittleEndian.Uint32(record[56:])
-		insert.TableVersion = binary.LittleEndian.Uint64(record[60:])
+		insert.TableVersion, insert.HasAlias = binary.LittleEndian.Uint64(record[60:]), record[68] != 0
 	}
 	return insert
 }

@@ -32,6 +32,9 @@ func recordAddedColumn(table *schema.Table) {
 
 // recordDroppedColumn keeps the first ID of each name and type, which is the one that content hashes use.
 func recordDroppedColumn(table *schema.Table, target schema.Column) {
+	if target.DefaultKind == schema.Materialized { // Inserts have skipped its field.
+		return
+	}
 	record := schema.Column{ID: target.ID, Name: target.Name, Type: target.Type}
 	dropped := slices.Clone(table.Deduplication.DroppedColumns)
 	if index := slices.IndexFunc(dropped, func(c schema.Column) bool { return c.Name == target.Name && c.Type.Equal(target.Type) }); index >= 0 {
