@@ -111,8 +111,8 @@ type Catalog struct {
 
 	// mutex guards these, and is never held during I/O.
 	mutex            sync.Mutex
-	installError     error // Why the disk or the host lags behind current.
-	divergedNodes    map[string]bool
+	installError     error               // Why the disk or the host lags behind current.
+	divergedNodes    map[string]int      // The calls to each that have failed in a row.
 	nextConfirmation *sharedConfirmation // It is also the only element of confirmations, until it starts.
 
 	confirmations chan *sharedConfirmation
@@ -144,7 +144,7 @@ func load(config Config, environment environment) (_ *Catalog, err error) {
 	}
 	c := &Catalog{
 		config: config, environment: environment, startTime: time.Now(), files: files{fs: config.FS, directory: config.Directory},
-		hasCaughtUp: make(chan struct{}), startedGroups: map[string]startedGroup{}, divergedNodes: map[string]bool{},
+		hasCaughtUp: make(chan struct{}), startedGroups: map[string]startedGroup{}, divergedNodes: map[string]int{},
 		confirmations: make(chan *sharedConfirmation, 1), sweepRequests: make(chan struct{}, 1), commitSlot: make(chan struct{}, 1),
 	}
 	c.node, _ = config.Topology.FindNode(config.NodeName)

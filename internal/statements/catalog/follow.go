@@ -40,7 +40,7 @@ func (c *Catalog) handleFetch(_ context.Context, request *fetchRequest) (*fetchR
 	local := c.current.Load()
 	response := &fetchResponse{Position: local.getPosition(), IsDiverged: local.history.Excludes(request.Position)}
 	if response.IsDiverged {
-		c.setDiverged(request.Node, true)
+		c.recordComparison(request.Node, consensus.ErrDiverged)
 		return response, nil
 	}
 	if request.WithLegacy && local.legacy != nil {
@@ -90,7 +90,7 @@ func (c *Catalog) fetch(ctx context.Context, nodeName string) error {
 			c.config.Logger.Error("this node cannot follow the catalog until it is upgraded", "error", err)
 		}
 		if err != nil || isLast {
-			c.setDiverged(nodeName, errors.Is(err, consensus.ErrDiverged))
+			c.recordComparison(nodeName, err)
 			return err
 		}
 	}
@@ -110,14 +110,24 @@ func (c *Catalog) fetchThrough(ctx context.Context, nodeName string, head consen
 	return nil
 }
 
-func (c *Catalog) setDiverged(nodeName string, isDiverged bool) {
+// stoppedFailureCount is how many calls in a row must fail before a diverged node counts as stopped.
+const stoppedFailureCount = 3
+
+// recordComparison takes the result of comparing another node's copy with this node's.
+func (c *Catalog) recordComparison(nodeName string, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !isDiverged {
+	failureCount, wasDiverged := c.divergedNodes[nodeName]
+	switch {
+	case errors.Is(err, consensus.ErrDiverged):
+		c.divergedNodes[nodeName] = 0
+		if !wasDiverged {
+			c.config.Logger.Error("the catalog of another node has diverged from this node's; DDL and TTL are blocked", "other_node", nodeName)
+		}
+	case err != nil && wasDiverged && failureCount+1 < stoppedFailureCount:
+		c.divergedNodes[nodeName]++
+	default:
 		delete(c.divergedNodes, nodeName)
-	} else if !c.divergedNodes[nodeName] {
-		c.divergedNodes[nodeName] = true
-		c.config.Logger.Error("the catalog of another node has diverged from this node's; DDL and TTL are blocked", "other_node", nodeName)
 	}
 }
 

@@ -106,7 +106,7 @@ func (c *Catalog) collectReports(ctx context.Context, nodes []topology.Node, has
 	for _, report := range reports {
 		if isDiverged[report.Node] || o.History.Excludes(report.Position) {
 			o.Diverged = append(o.Diverged, report)
-			c.setDiverged(report.Node, true)
+			c.recordComparison(report.Node, consensus.ErrDiverged)
 		} else {
 			o.Reports = append(o.Reports, report)
 		}
