@@ -13,7 +13,7 @@ export LODESTONE_TEST_NODE_DIRECTORY ?= $(CURDIR)/test
 export LODESTONE_CHDB_DIRECTORY ?= $(CURDIR)/test
 endif
 
-.PHONY: build check lint test race install-linter install-node-packages release clean
+.PHONY: build check lint test race test-mutations install-linter install-node-packages release clean
 
 build:
 	go build -buildvcs=auto -o bin/lodestone ./cmd/lodestone
@@ -29,6 +29,10 @@ test: build
 
 race:
 	CGO_ENABLED=1 go test -vet=off -race -short $(RACE_FLAGS) $(RACE_PACKAGES)
+
+# Removes each rule of the protocols in turn, and requires that the simulator notices.
+test-mutations:
+	go test -vet=off -timeout 0 ./test/simulation -run TestMutationsAreDetected -mutations -scenario-seeds 50
 
 install-linter:
 	golangci-lint version 2>/dev/null | grep -q ' $(GOLANGCI_LINT_VERSION) ' || \
