@@ -3,10 +3,10 @@
 **Problem.** Passing schedules say nothing about a rule whose removal they would not notice.
 
 **Choice.** Each mutation removes one rule through a build overlay, and names a scripted scenario and the violation that
-must end it, for every seed. `test/simulation/rules_test.go` and `catalog_rules_test.go` are that record. CI runs the
-scenarios without mutations, and checks that every mutation still matches the code.
+must end it, for every seed. `test/simulation/rules_test.go` and `catalog_rules_test.go` are that record. The tests run the
+scenarios without mutations, and check that every mutation still matches the code. CI also runs the mutations:
 
-    go test ./test/simulation -run TestMutationsAreDetected -v -parallel 10 -mutations -scenario-seeds 50
+    make test-mutations
 
 | Option | Mutations | Detected | Cost |
 | --- | ---: | --- | --- |

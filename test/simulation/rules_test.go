@@ -432,7 +432,7 @@ var mutations = []mutation{
 		"protocol/inventory/reconcile.go", "sources[0].Epoch >= r.state.RebuiltIn", "true",
 	}}},
 	{"inspection-voids-repeated", "from-parts-after-reload", loggedTwice, []edit{{
-		"protocol/inventory/rebuild.go", " || i.Repeated[file.GetRange()]", "",
+		"protocol/inventory/rebuild.go", " || i.Repeated[part]", "",
 	}}},
 	{"inspection-voids-moved", "from-parts-after-moved-reload", loggedTwice, []edit{{
 		"protocol/manifest/blocks.go", " || later.hasMovedFrom(write.BlockIdentity)", "",

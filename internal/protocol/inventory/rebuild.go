@@ -63,12 +63,20 @@ type Inspection struct {
 
 // PlanCorrections compares the files with the operations of table, which a replica can have missed. It returns one
 // entry's voids of dropped and repeated parts, which hands their files to salvage, and the ranges that are detached.
-func (i *Inspection) PlanCorrections(table *manifest.Table) (voids []manifest.Void, detached []manifest.Range) {
+func (i *Inspection) PlanCorrections(state *manifest.Manifest, table *manifest.Table) (voids []manifest.Void, detached []manifest.Range) {
 	for index, file := range i.Files {
+		// A void names an expected part, and this replica can have only its sources.
+		part := file.GetRange()
+		if partition := state.Partitions[file.Partition]; partition != nil {
+			if start, end := partition.FindParts(file.Min, file.Max); start < end {
+				part.Min, part.Max = partition.Parts[start].Min, partition.Parts[start].Max
+			}
+		}
 		visibility := table.GetVisibility(file.Partition, i.Versions[index])
 		switch last := len(detached) - 1; {
-		case visibility == manifest.Dropped || i.Repeated[file.GetRange()]:
-			voids = append(voids, manifest.Void{Range: file.GetRange()})
+		case len(voids) > 0 && voids[len(voids)-1].Range == part:
+		case visibility == manifest.Dropped || i.Repeated[part]:
+			voids = append(voids, manifest.Void{Range: part})
 		case visibility == manifest.Visible:
 		case last >= 0 && detached[last].Partition == file.Partition:
 			detached[last].Max = file.Max

@@ -111,7 +111,7 @@ func (g *Group) logTable() {
 	}
 	entry := &manifest.Entry{Change: change}
 	if g.manifest.NeedsInspection() {
-		entry.Void, change.Detached = g.indexing.inspection.PlanCorrections(g.table)
+		entry.Void, change.Detached = g.indexing.inspection.PlanCorrections(g.manifest, g.table)
 		if entry.Void != nil {
 			entry.Change = nil
 		}
