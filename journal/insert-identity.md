@@ -61,3 +61,9 @@ get code 117. A definition keeps 64 dropped columns.
 A lookup alone doubled one case: a skipped field becomes a column, the insert is sent again while its rows are absent, and a backup or a salvage then returns
 them under the old ID. The retry now records both IDs. The second takes the place of the content hash, which a derived ID makes redundant, so an insert record grows by
 one byte and not by 16. Always writing under the hash of the bytes would have been simpler, but an altered table would then miss a repeat in another format.
+
+
+The alias is omitted if the lookup finds an insert outside the window. With it, a restore from parts took the two for one.
+
+At first every pause between two inserts counted for at most 10 s of the window. A table with one insert a day then remembered each for a year, and lost
+the third row of the ledger. An entry now says how long its leader has been available, and that time counts in full.

@@ -62,11 +62,11 @@ func (g *group) startRegistryCheck() *registryCheck {
 	checker.latest = check
 	g.tasks.start(func(ctx context.Context) {
 		defer close(check.done)
-		ctx, cancel := context.WithTimeout(ctx, registryCheckTimeout)
-		defer cancel()
 		// The registry is read last, or the appends of a working leader would make it look stale.
 		var journaled manifest.Position
 		g.runLocked(func() { journaled = g.machine.GetVoteReport().Last })
+		ctx, cancel := context.WithTimeout(ctx, registryCheckTimeout)
+		defer cancel()
 		image, err := g.host.registry.ReadImage(ctx, g.id)
 		check.isValid = err == nil && image.Problem == nil && journaled.Compare(image.Head.Last.Position) <= 0
 		check.endTime = time.Now()

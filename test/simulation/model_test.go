@@ -170,7 +170,7 @@ func (o *oracle) applyEntry(previous *model, entry *manifest.Entry) *model {
 func (o *oracle) applyInsert(m *model, entry *manifest.Entry) {
 	const maxGapSeconds = 10
 	index := entry.Position.Index
-	m.clock.Seconds += uint64(max(0, min(entry.UnixTime-m.insertedAt, maxGapSeconds)))
+	m.clock.Seconds += uint64(max(0, min(entry.UnixTime-m.insertedAt, maxGapSeconds+entry.Insert.AvailableSeconds)))
 	m.clock.Count, m.insertedAt = m.clock.Count+uint64(len(entry.Insert.Blocks)), entry.UnixTime
 	for _, part := range entry.Insert.Parts {
 		added, partition := &modelPart{minIndex: index, maxIndex: index}, &m.partitions[getPartitionIndex(part.Partition)]

@@ -83,6 +83,8 @@ type Insert struct {
 	Blocks []InsertedBlock `cbor:"2,keyasint"`
 	// TicketSequence identifies, within the epoch of the entry, the attempt that staged the parts.
 	TicketSequence uint64 `cbor:"3,keyasint"`
+	// AvailableSeconds is how long the leader has been taking writes without interruption.
+	AvailableSeconds int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // NewPart describes a staged part.

@@ -1,6 +1,6 @@
 package manifest
 
-// maxGapSeconds is the most that the time between two inserts adds to an InsertClock.
+// maxGapSeconds is the most that an outage adds to an InsertClock.
 const maxGapSeconds = 10
 
 // InsertClock measures the age of an insert by the inserts after it. It stands still during an outage.
@@ -23,7 +23,7 @@ func (w Window) includes(writtenAt, now InsertClock) bool {
 }
 
 func (m *Manifest) advanceInsertClock(entry *Entry) {
-	m.InsertClock.Seconds += uint64(min(max(entry.UnixTime-m.InsertedAt, 0), maxGapSeconds))
+	m.InsertClock.Seconds += uint64(min(max(entry.UnixTime-m.InsertedAt, 0), maxGapSeconds+entry.Insert.AvailableSeconds))
 	m.InsertClock.Count += uint64(len(entry.Insert.Blocks))
 	m.InsertedAt = entry.UnixTime
 }

@@ -7,8 +7,8 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-func TestWindowCountsOnlyTimeWithInserts(t *testing.T) {
-	const day = 86400
+func TestWindowExcludesOutages(t *testing.T) {
+	const hour, day = 3600, 86400 // The leader is available during a gap of an hour, and not during one of a day.
 	for name, test := range map[string]struct {
 		window     manifest.Window
 		gapSeconds []int64 // Before each later insert.
@@ -18,6 +18,7 @@ func TestWindowCountsOnlyTimeWithInserts(t *testing.T) {
 		"within the time":    {manifest.Window{Seconds: 30}, []int64{10, 10, 10}, manifest.DuplicateBlock},
 		"after the time":     {manifest.Window{Seconds: 30}, []int64{10, 10, 10, 1}, manifest.NewBlock},
 		"after an outage":    {manifest.Window{Seconds: 30}, []int64{day, 0, 0, 1}, manifest.DuplicateBlock},
+		"after an idle hour": {manifest.Window{Seconds: 30}, []int64{hour}, manifest.NewBlock},
 		"after a clock step": {manifest.Window{Seconds: 30}, []int64{day, -day, 1}, manifest.DuplicateBlock},
 		"within the count":   {manifest.Window{Count: 3}, []int64{0, 0}, manifest.DuplicateBlock},
 		"after the count":    {manifest.Window{Count: 3}, []int64{0, 0, 0}, manifest.NewBlock},
@@ -28,6 +29,9 @@ func TestWindowCountsOnlyTimeWithInserts(t *testing.T) {
 			entry := &manifest.Entry{UnixTime: unixTime, Insert: &manifest.Insert{
 				Parts: []manifest.NewPart{{Partition: "a"}}, Blocks: []manifest.InsertedBlock{{ID: schema.BlockID{id}, Parts: []int{0}}},
 			}}
+			if gapSeconds == hour {
+				entry.Insert.AvailableSeconds = hour
+			}
 			entry.AssignPosition(state.Head, 1)
 			state.Apply(entry)
 			return entry.GetBlockWrites(state.InsertClock)

@@ -31,6 +31,7 @@ type leadership struct {
 	commitIndex    uint64
 	readIndexRound uint64
 	quorumAt       time.Duration // When two replicas were last known to acknowledge.
+	availableSince time.Duration // The start of the epoch, or the end of the last registry outage.
 
 	proposals    proposalState
 	reservations reservations
@@ -62,7 +63,7 @@ func (g *Group) becomeLeader(adopted *adoption) {
 	g.following.isConfirmed, g.following.verifiedAt = true, start.Position.Index
 	now := g.clock.Elapsed
 	l := &leadership{
-		tracker: tracker{start: start.Position}, epoch: c.epoch, quorumAt: now, inSyncSince: now,
+		tracker: tracker{start: start.Position}, epoch: c.epoch, quorumAt: now, availableSince: now, inSyncSince: now,
 		proposals: proposalState{tip: start.Head()}, reservations: newReservations(),
 		writer: registry.NewWriter(c.image, c.guard, adopted.layout, adopted.records), checks: checkSchedule{recordedAt: now},
 	}

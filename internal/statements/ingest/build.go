@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -95,7 +96,7 @@ func (r *commitRequest) getBlock() shard.Block {
 		partitionIDs[index] = partition.id
 	}
 	return shard.Block{ID: r.blockID, Window: r.window, BlockIdentity: manifest.BlockIdentity{
-		ContentHash: r.contentHash, HasAlias: r.hasAlias, Generation: r.generation,
+		ContentHash: cmp.Or(schema.ContentHash(r.aliasID), r.contentHash), HasAlias: r.aliasID != schema.BlockID{}, Generation: r.generation,
 		PartitionCount: uint32(len(r.partitions)), PartitionSetHash: manifest.HashPartitionSet(partitionIDs),
 	}}
 }

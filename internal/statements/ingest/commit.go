@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -31,6 +33,9 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	i.isHashComplete = true
 	var result outcome
 	for identity := range i.listIdentities() {
+		if errors.Is(result.err, errBlockExpired) {
+			identity.aliasID = schema.BlockID{} // It is the ID of another insert.
+		}
 		result = i.commitIdentity(ctx, identity)
 		if !errors.Is(result.err, shard.ErrTokenConflict) && !errors.Is(result.err, errBlockAbsent) {
 			break
@@ -79,6 +84,7 @@ func (i *Insert) submitRequest(request *commitRequest) outcome {
 
 var (
 	errBlockAbsent  = errors.New("the shard has no rows of the block ID")
+	errBlockExpired = fmt.Errorf("%w within the deduplication window", errBlockAbsent)
 	errBlockPartial = errors.New("the shard lacks some partitions of the block ID")
 )
 
@@ -89,6 +95,9 @@ func (s *Service) lookUpBlock(request *commitRequest) outcome {
 		Build: func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			if len(selections[0].SavedPartitions) > 0 {
 				return nil, nil, errBlockPartial
+			}
+			if selections[0].Generation > 0 {
+				return nil, nil, errBlockExpired
 			}
 			return nil, nil, errBlockAbsent
 		},

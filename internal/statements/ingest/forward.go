@@ -38,7 +38,7 @@ type forwardRequest struct {
 	Shard        int
 	BlockID      schema.BlockID
 	ContentHash  schema.ContentHash
-	HasAlias     bool
+	AliasID      schema.BlockID
 	Window       manifest.Window
 	IsBulk       bool
 	Priority     int
@@ -191,7 +191,7 @@ func encodeForward(request *commitRequest, rows *[]byte) *forwardRequest {
 	}
 	forward := &forwardRequest{
 		TableUUID: request.table.UUID, TableVersion: request.table.Version, Shard: request.shard,
-		BlockID: request.blockID, ContentHash: request.contentHash, HasAlias: request.hasAlias, Window: request.window,
+		BlockID: request.blockID, ContentHash: request.contentHash, AliasID: request.aliasID, Window: request.window,
 		IsBulk: request.lane.isBulk, Priority: request.priority,
 	}
 	*rows = slices.Grow((*rows)[:0], int(request.sizeBytes)+64*len(fields))
@@ -221,7 +221,7 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 	}
 	request := &commitRequest{
 		ctx: ctx, table: table, shard: forward.Shard,
-		identity:  identity{blockID: forward.BlockID, contentHash: forward.ContentHash, hasAlias: forward.HasAlias, window: forward.Window},
+		identity:  identity{blockID: forward.BlockID, contentHash: forward.ContentHash, aliasID: forward.AliasID, window: forward.Window},
 		sizeBytes: int64(forward.SizeBytes), lane: &s.liveLane, priority: forward.Priority, isForwarded: true,
 		deadline: time.Now().Add(getPriorityDelay(forward.Priority)),
 	}

@@ -20,7 +20,7 @@ import (
 type identity struct {
 	blockID     schema.BlockID
 	contentHash schema.ContentHash
-	hasAlias    bool            // See manifest.BlockIdentity.
+	aliasID     schema.BlockID  // Zero, or see manifest.BlockIdentity.HasAlias.
 	window      manifest.Window // Zero for a permanent identity.
 	routingID   schema.BlockID  // Selects the shard. All identities of an insert have the same.
 	// isLookup marks the identity that an attempt had under another definition. It applies only if the shard has rows of it.
@@ -112,7 +112,7 @@ func (i *Insert) listContentIdentities() []identity {
 	}
 	// The alias recognizes an earlier attempt that returns from a backup or a lost replica. It can cover only some
 	// partitions, so the ID itself is looked up first.
-	current.hasAlias, current.contentHash = true, schema.ContentHash(previous.blockID)
+	current.aliasID = previous.blockID
 	existing := current
 	existing.isLookup = true
 	return []identity{existing, previous, current}
