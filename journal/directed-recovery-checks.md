@@ -68,3 +68,20 @@ history still acted on it. Most needed a node to return after a *second* forced 
 
 Three guesses from the code were wrong: that salvage discards a file whose insert is partly detached, that an unrelated `ALTER` resumes a suspended TTL,
 and that an abandoned `STOP MERGES` cannot be undone.
+
+
+## A second, independent set
+
+103 further scenarios ran on 0c7b645 and a47ac2b. They tried no power loss, full disk, clock skew or partition from etcd.
+
+| Finding | Outcome |
+| --- | --- |
+| Salvage doubled a tokenless retry after `ADD COLUMN`, without a flag | Fixed by [an alias](insert-identity.md) |
+| That alias made `--from-parts` remove an equal insert from before the window | Fixed |
+| A retry across the drop of a `MATERIALIZED` column was doubled or refused | Fixed |
+| `--from-parts` never ended if the leader had the sources of a dropped, merged part | Fixed |
+| Repeats alone do not end a window; equal positional bytes are a duplicate after the columns were reordered | Kept |
+| A tokenless retry whose values an `ALTER` has changed is another insert | Kept, and documented |
+
+A 10-minute history check of 5f4f21e (3 shards, seed 3475353438) lost and doubled nothing, but had four results marked stale without a registry outage. The load average
+was 269, so the probable cause is that the replica's read of the registry exceeded its 2 s. That time included the wait for the group's mutex, and no longer does.

@@ -63,6 +63,9 @@ Only a confirmed catalog can answer, so `SYSTEM SYNC REPLICA ON CLUSTER` now con
 The first eleven tests of `test/faults/evidence_test.go` fail on 7db1556. With 60,000 partitions and a lagging replica, 7db1556 was reported not to resume within 45 s, because
 every vote sorted all gaps. Votes now carry none, and writes resumed after 1.2 s (one run, on a shared machine).
 
+`lodestone drill --reference --pin` ran alternately on an idle 32-core machine. Time to current was 29.9, 17.3 and 24.1 s for 7db1556, and 24.8, 20.1 and 18.8 s for 5f4f21e,
+at 2.88, 1.64 and 2.33 against 2.33, 1.89 and 1.76 CPU-seconds per million rows. Writes resumed after 0.07 to 0.14 s against 0.09 to 0.21 s. All ranges overlap.
+
 One wrong guess: at first every replica without a journal counted as an empty disk. A table that was created while one replica was down then needed an operator
 after a wipe and one further fault. A disk that has had a confirmed catalog without the table is merely behind, and now votes as `unverified`.
 
