@@ -2,9 +2,9 @@ package faults
 
 import (
 	"fmt"
-	"net"
 	"os/exec"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,29 +16,28 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
-func findFreePort(t *testing.T) int {
-	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().(*net.TCPAddr).Port
-}
-
 // startClone runs a second process of original on other ports, and returns it with the path of its cluster file.
 func (f *fixture) startClone(original *clustertest.Node, dataDirectory string) (clone *clustertest.Node, configPath string) {
 	f.t.Helper()
-	httpPort := findFreePort(f.t)
+	var httpPort, nativePort, peerPort int
+	require.NoError(f.t, f.ReservePorts(&httpPort, &nativePort, &peerPort))
 	configPath = f.writeConfig(func(changed *config.Config) {
 		for index := range changed.Nodes {
 			if node := &changed.Nodes[index]; node.Name == original.Name {
-				node.HTTPPort, node.NativePort, node.PeerPort = httpPort, findFreePort(f.t), findFreePort(f.t)
+				node.HTTPPort, node.NativePort, node.PeerPort = httpPort, nativePort, peerPort
 			}
 		}
 	})
 	command := exec.CommandContext(f.t.Context(), clustertest.GetBinary(f.t),
 		"server", "--config", configPath, "--name", original.Name, "--data-dir", dataDirectory)
+	var output strings.Builder
+	command.Stdout, command.Stderr = &output, &output
 	require.NoError(f.t, command.Start())
-	f.t.Cleanup(func() { _ = command.Wait() })
+	f.t.Cleanup(func() {
+		if err := command.Wait(); f.t.Failed() {
+			f.t.Logf("log of the clone of %s (%v):\n%s", original.Name, err, output.String())
+		}
+	})
 	clone = &clustertest.Node{Node: original.Node, Client: client.New(client.Options{Address: fmt.Sprint("127.0.0.1:", httpPort)})}
 	f.t.Cleanup(clone.Client.Close)
 	return clone, configPath

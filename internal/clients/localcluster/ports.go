@@ -74,6 +74,17 @@ func (c *Cluster) appendHosts(options Options) error {
 	return nil
 }
 
+// ReservePorts sets each of ports to a distinct free port, which no other launcher takes until c stops.
+func (c *Cluster) ReservePorts(ports ...*int) error {
+	allocator := portAllocator{cluster: c}
+	for _, port := range ports {
+		if err := allocator.allocatePort(port); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (a *portAllocator) allocatePort(port *int) error {
 	for range 100 * portBlockCount {
 		if !a.isContiguous && a.nextPort%portBlockSize == 0 {
