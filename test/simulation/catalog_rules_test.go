@@ -75,7 +75,7 @@ var catalogMutations = []mutation{
 	{"divergence-blocks-ttl", "holder-returns", "during a divergence", []edit{{catalogDirectory + "confirm.go", `result.Divergence != ""`, "result.Head.Index == 0"}}},
 	{"generation-skips-versions", "holder-returns", "reuse a version", []edit{{catalogChange, "count*generationVersionCount", "0"}}},
 	{"generation-skips-column-ids", "holder-returns", "reuse a column ID", []edit{{
-		catalogChange, "rangeCount*generationColumnIDCount + change.GenerationID%columnIDOffsetCount", "0",
+		catalogChange, "rangeCount*generationColumnIDCount + change.GenerationID%columnIDOffsetCount", "rangeCount * 0",
 	}}},
 	{"generation-suspends-ttl", "holder-returns", "expires rows without", []edit{{catalogChange, "table.IsTTLSuspended = true", ""}}},
 	{"diverged-copy-is-kept", "holder-returns", "was not kept", []edit{{

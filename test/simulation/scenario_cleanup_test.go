@@ -38,7 +38,7 @@ func runSlowCommit(s *script, _, _, _ *node) {
 	wait := s.startAttempt(s.createInsertInto("3"))
 	s.waitForStep(commits)
 	commits.stop()
-	s.execute("ALTER TABLE t ADD COLUMN c UInt8")
+	s.startAttempt(s.createInsertInto("2"))() // After a change of the columns, the leader would refuse the held commit.
 	s.runFor(deliveryTime)
 	commits.release()
 	wait()

@@ -170,18 +170,16 @@ func runStalledDiskOfCandidate(s *script, r1, r2, r3 *node) {
 	s.runFor(3 * time.Second) // The campaign of r1 has timed out, and r2 is slower to start its own.
 	secondCampaigns.release()
 	// The next candidate waits 2 s for the prepare message of r1. A second campaign of r1 would add 4 s.
-	if s.waitForAnyLeader(r2, r3); s.now-startedAt > 7*time.Second {
-		s.fail("the stalled replica has delayed the election by %v", s.now-startedAt)
-	}
+	s.waitFor("a replica with a working disk leads", func() bool {
+		if s.now-startedAt > 7*time.Second {
+			s.fail("the stalled replica has delayed the election by more than 7 s")
+		}
+		return r2.acceptsWrites() || r3.acceptsWrites()
+	})
 	thirdCampaigns.release()
 	syncs.release()
 }
 
 func (s *script) waitForAnyLeader(nodes ...*node) {
-	s.waitFor("a replica with a working disk leads", func() bool {
-		return slices.ContainsFunc(nodes, func(n *node) bool {
-			status := n.machine.GetStatus()
-			return status.IsLeader && status.Reason == ""
-		})
-	})
+	s.waitFor("a replica with a working disk leads", func() bool { return slices.ContainsFunc(nodes, (*node).acceptsWrites) })
 }

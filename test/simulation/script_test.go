@@ -90,11 +90,13 @@ func (s *script) waitFor(description string, isReached func() bool) {
 
 // waitForLeader waits until n accepts writes, and directs the clients to it.
 func (s *script) waitForLeader(n *node) {
-	s.waitFor(names[n.replica]+" accepts writes", func() bool {
-		status := n.machine.GetStatus()
-		return status.IsLeader && status.Reason == ""
-	})
+	s.waitFor(names[n.replica]+" accepts writes", n.acceptsWrites)
 	s.clients.leader = n.replica
+}
+
+func (n *node) acceptsWrites() bool {
+	status := n.machine.GetStatus()
+	return status.IsLeader && status.Reason == ""
 }
 
 // waitForSync waits until the nodes have logged every statement, and hold the same rows.

@@ -400,7 +400,8 @@ func runCatalogFilesLost(s script) {
 }
 
 func runHolderReturns(s script) {
-	holder, erased, lagging := s.missStatements(addColumnKind, dropPartitionKind)
+	// The lost statements use three versions, as many as the new history can use until the end of converge.
+	holder, erased, lagging := s.missStatements(addColumnKind, dropPartitionKind, dropPartitionKind)
 	s.damageDisk(erased, emptyDisk, 0)
 	s.wipeRegistry()
 	s.restartNodes(erased, lagging)
@@ -467,6 +468,7 @@ func runNewVoters(s script) {
 	}
 	s.addShards(time.Millisecond)
 	s.advanceClock(outageTime / 2)
+	s.wipeRegistry() // An old voter that reads the witness would learn from it that it lacks an entry.
 	first.process.startConfirmation()
 	s.advanceClock(statementTime)
 }
