@@ -188,7 +188,7 @@ var mutations = []mutation{
 		"protocol/replication/log.go", "g.inventory.SalvageInsert(entry)", "",
 	}}},
 	{"salvage-other-branch", "assumed-lost-replica-returns", lacksSavedBlock, []edit{{
-		"protocol/inventory/reconcile.go", "\t\t\tr.salvage(file)", "r.remove(file)",
+		"protocol/inventory/reconcile.go", "Position()) {\n\t\t\tr.salvage(file)", "Position()) {\nr.remove(file)",
 	}}},
 	{"salvage-voided-files", "holder-returns-after-void", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "case isDropped && tombstone.Voided:", "case tombstone.Max == 1<<63:"}}},
 	{"void-ends-waits", "void-during-replay", withoutRows, []edit{{"protocol/replication/journal.go", "g.failVoidedWaiters(entry.Void)", ""}}},
@@ -382,6 +382,9 @@ var mutations = []mutation{
 	}}},
 	{"salvage-shorter-merge", "abandoned-merge-has-fewer-rows", notInSync, []edit{{
 		"protocol/inventory/reconcile.go", "case len(sources) == 1 &&", "case false &&",
+	}}},
+	{"salvage-longer-merge", "last-copy-has-expired-rows", lacksSavedBlock, []edit{{
+		"protocol/inventory/reconcile.go", "&& r.spansTTLDrop(part) &&", "&& false &&",
 	}}},
 	{"dropped-file-is-no-survivor", "expired-file-is-listed-for-void", foreignSurvivor, []edit{{
 		"protocol/inventory/losses.go", "; isDropped {", "; isDropped && false {",

@@ -10,6 +10,7 @@ var voidScenarios = []scenario{
 	{name: "void-during-replay", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, true) }},
 	{name: "void-before-replay-commits", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, false) }},
 	{name: "last-copy-is-abandoned-merge", run: runLastCopyIsAbandonedMerge},
+	{name: "last-copy-has-expired-rows", run: runLastCopyHasExpiredRows},
 	{name: "void-of-pending-merge", destroysRows: true, run: runVoidOfPendingMerge},
 	{name: "copy-returns-after-void-and-merge", run: runCopyReturnsAfterVoidAndMerge},
 	{name: "copy-returns-between-ttl-drops", run: runCopyReturnsBetweenTTLDrops},
@@ -77,6 +78,34 @@ func runLastCopyIsAbandonedMerge(s *script, r1, r2, r3 *node) {
 	s.restartWithDisk(r2, newDisk())
 	s.wipeRegistry("")
 	s.assumeLost(r1, r2, r3)
+	voidBeforeExtraction(s, r1, r2, r3)
+}
+
+// Both branches of a fork merge the same range, but only the adopted one has let a part within it expire. The longer
+// file of r3 is then the only copy.
+func runLastCopyHasExpiredRows(s *script, r1, r2, r3 *node) {
+	first := s.saveNew("1")
+	s.saveExpired("1")
+	s.saveNew("1")
+	s.waitForMerges(r1, r2, r3)
+	s.saveNew("2") // Its entry records that r3 has those parts, so a merge can span them while r3 is down.
+	s.waitForSync(r1, r2, r3)
+	backup := r1.disk.copyAsOld()
+	s.mergeParts()
+	s.waitForMerges(r1, r2, r3)
+	s.stopWithDisk(r1, backup)
+	s.forkAt(r1, r2, r3)
+	s.call(s.planTTLDrop(r1))
+	s.mergeParts()
+	s.waitForMerges(r1, r2)
+	destroyRows(first.getKey(0, 0), r1, r2)
+	s.call(&replication.Request{Verify: true})
+	s.holdMatching(func(next step) bool { return next.kind == fetchStep })
+	voidBeforeExtraction(s, r1, r2, r3)
+}
+
+// voidBeforeExtraction starts r3, and voids what r1 and r2 lack after r3 has reconciled its files.
+func voidBeforeExtraction(s *script, r1, r2, r3 *node) {
 	s.holdSteps(fetchStep, r3)
 	r3.start()
 	s.waitFor("r3 is caught up", func() bool { return r3.machine.GetStatus().IsCaughtUp })

@@ -163,6 +163,11 @@ func (r *reconciliation) matchFilesToPart(part manifest.Part, files []File) bool
 	}
 	if rowCount != part.RowCount || attemptIDSum != part.AttemptIDSum {
 		switch {
+		case rowCount >= part.RowCount && r.spansTTLDrop(part) && r.conditions.IsCaughtUp:
+			// An abandoned branch has merged the expired rows too. The files can be the only copy of the other rows.
+			for _, file := range sources {
+				r.salvage(file)
+			}
 		case rowCount >= part.RowCount:
 			for _, file := range sources {
 				// Sources from before a history from part files come first, and explain the mismatch if there are any.
@@ -188,6 +193,13 @@ func (r *reconciliation) matchFilesToPart(part manifest.Part, files []File) bool
 		r.local.merges = append(r.local.merges, planMerge(part, sources))
 	}
 	return true
+}
+
+// spansTTLDrop reports whether the TTL had removed rows between the sources of part.
+func (r *reconciliation) spansTTLDrop(part manifest.Part) bool {
+	return slices.ContainsFunc(r.expected.Tombstones, func(t manifest.Tombstone) bool {
+		return !t.Voided && part.Min < t.Min && t.Max < part.Max
+	})
 }
 
 // SelectMaximal returns the files of one partition, sorted by compareFiles, that no earlier one overlaps.
