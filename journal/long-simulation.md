@@ -98,6 +98,8 @@ transfer of entries are modelled, and so is the sequence of steps in a round and
 | After two forks, extraction took another attempt's rows for the logged ones. | 1 of 30,000 | `extraction-checks-attempts` |
 | Both branches merged one range, one after a TTL drop. The replica with the shorter file never fetched the part. | 1 of 30,000 | `salvage-shorter-merge` |
 | The same with the TTL drop on the adopted branch. The longer file was quarantined, although it was the only copy. A history from a checkpoint had no block IDs for extraction, so a void lost the rows. | 1 of 200,000 | `salvage-longer-merge`. The replay also returns the expired rows, until the TTL removes them again. |
+| Frequent requests started every heartbeat and check, so an otherwise idle leader never reached its idle deadline. Without ticks it planned no merge and released no ticket, and the part limit blocked salvage. | 1 of 200,000 | The last tick bounds the deadline; `leader-ticks-during-requests` |
+| Voids separated 42 parts, at a limit of 40. No merge spans a void, so the partition refused inserts and salvage for ever. | 1 of 200,000 | `part-limit-excludes-separated-parts` |
 | One answer stood for two blocks with one ID. Two conflicting files made salvage fail for ever. | 1 of 3,900, and reading | `moved-block-decides-no-other`, `replay-batch-has-id-once` |
 
 The oracle was wrong about as often. It took a late answer for a claim about a later reload, a merge in flight for an idle write, and the

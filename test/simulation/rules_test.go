@@ -377,6 +377,12 @@ var mutations = []mutation{
 	{"no-merge-across-void", "copy-returns-after-void-and-merge", lacksSavedBlock, []edit{{
 		"protocol/mergeplan/runs.go", "if tombstone.Voided {", "if false {",
 	}}},
+	{"part-limit-excludes-separated-parts", "voids-separate-many-parts", "timed out while waiting until an insert is saved", []edit{{
+		"protocol/inventory/results.go", "fileCount--", "",
+	}}},
+	{"leader-ticks-during-requests", "continuous-requests", "parts are unmerged", []edit{{
+		"protocol/replication/idle.go", "l.tickedAt+heartbeatInterval, ", "",
+	}}},
 	{"extraction-checks-attempts", "abandoned-retry-beside-lost-source", foreignSurvivor, []edit{{
 		"protocol/inventory/extraction.go", "e.isForeign || ", "",
 	}}},

@@ -18,6 +18,7 @@ var progressScenarios = []scenario{
 	{name: "slow-syncs", run: runSlowSyncs},
 	{name: "slow-links", run: runSlowLinks},
 	{name: "stalled-disk-of-candidate", run: runStalledDiskOfCandidate},
+	{name: "continuous-requests", adjustLimits: useMergesByAge, run: runContinuousRequests},
 }
 
 func useSmallRetainedLog(limits *replication.Limits) {
@@ -178,6 +179,22 @@ func runStalledDiskOfCandidate(s *script, r1, r2, r3 *node) {
 	})
 	thirdCampaigns.release()
 	syncs.release()
+}
+
+// useMergesByAge makes two small parts eligible for a merge after about 5 s.
+func useMergesByAge(limits *replication.Limits) { limits.MergePolicy.AgeScale = 4 * time.Second }
+
+// Requests that log nothing arrive so often that one of them, and not a tick, starts each heartbeat and check.
+func runContinuousRequests(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	for deadline := s.now + 13*time.Second; s.now < deadline; s.runFor(200 * time.Microsecond) {
+		r1.submit(&replication.Request{}, ignoreReply)
+	}
+	if partCount := len(r1.machine.Manifest().Partitions["3"].Parts); partCount != 1 {
+		s.fail("%d parts are unmerged after two scans were due", partCount)
+	}
 }
 
 func (s *script) waitForAnyLeader(nodes ...*node) {

@@ -16,6 +16,7 @@ var voidScenarios = []scenario{
 	{name: "copy-returns-between-ttl-drops", run: runCopyReturnsBetweenTTLDrops},
 	{name: "concurrent-voids", destroysRows: true, run: runConcurrentVoids},
 	{name: "expired-file-is-listed-for-void", destroysRows: true, run: runExpiredFileIsListedForVoid},
+	{name: "voids-separate-many-parts", destroysRows: true, adjustLimits: useSmallPartLimit, run: runVoidsSeparateManyParts},
 }
 
 // voidRows destroys every copy of lost, and gives it up.
@@ -202,4 +203,30 @@ func runExpiredFileIsListedForVoid(s *script, r1, r2, r3 *node) {
 	s.call(&replication.Request{Verify: true})
 	s.runFor(deliveryTime)
 	s.call(&replication.Request{Void: inventory.PlanVoid(inventory.FindLosses(r1.machine.Manifest(), listed, nil))})
+}
+
+func useSmallPartLimit(limits *replication.Limits) { limits.MaxPartsInPartition = 5 }
+
+// MaxPartsInPartition parts remain, and a void lies between every two, so no merge can reduce their number.
+func runVoidsSeparateManyParts(s *script, r1, r2, r3 *node) {
+	s.execute("SYSTEM STOP MERGES t")
+	var lostInserts []*insert
+	for range s.limits.MaxPartsInPartition {
+		s.saveNew("3")
+		lostInserts = append(lostInserts, s.saveNew("3"), s.saveNew("3"))
+	}
+	s.waitForSync(r1, r2, r3)
+	for _, lost := range lostInserts {
+		destroyRows(lost.getKey(0, 0), r1, r2, r3)
+	}
+	s.voidMissing()
+	s.execute("SYSTEM START MERGES t")
+	for range s.limits.MaxPartsInPartition { // The last void also separates the first of these parts.
+		s.saveNew("3")
+	}
+	s.waitForSync(r1, r2, r3)
+	if s.startAttempt(s.createInsertInto("3"))() {
+		s.fail("an insert has exceeded MaxPartsInPartition")
+	}
+	s.mergeParts()
 }

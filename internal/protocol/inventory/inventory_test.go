@@ -131,7 +131,7 @@ func TestDetachedPartsAreNotCounted(t *testing.T) {
 	partition.DetachedThrough = 4
 	held := New([]File{GetFile(state, "a", partition.Parts[0]), GetFile(state, "a", partition.Parts[1])}, nil)
 	held.Reconcile(state, Conditions{IsCaughtUp: true})
-	if count := held.CountAttached(state, "a"); count != 1 {
+	if count := held.CountMergeable(state, "a"); count != 1 {
 		t.Fatalf("%d attached parts, expected 1", count)
 	}
 }

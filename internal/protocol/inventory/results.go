@@ -33,10 +33,29 @@ func (v *Inventory) GetServed(partition string) (files []File, version uint64) {
 	return nil, 0
 }
 
-// CountAttached returns the number of served files of a partition that are not detached.
-func (v *Inventory) CountAttached(state *manifest.Manifest, partition string) int {
-	served, _ := v.GetServed(partition)
-	return len(served) - sort.Search(len(served), func(index int) bool { return served[index].Max > state.Partitions[partition].DetachedThrough })
+// CountMergeable returns the number of served files of a partition, without those that are detached, or that a void
+// separates from the previous file. Merges cannot reduce the number of either.
+func (v *Inventory) CountMergeable(state *manifest.Manifest, partitionID string) int {
+	served, _ := v.GetServed(partitionID)
+	if len(served) == 0 {
+		return 0
+	}
+	findFirstAfter := func(blockNumber uint64) int {
+		return sort.Search(len(served), func(index int) bool { return served[index].Max > blockNumber })
+	}
+	partition := state.Partitions[partitionID]
+	runStart := findFirstAfter(partition.DetachedThrough)
+	fileCount := len(served) - runStart
+	for _, tombstone := range partition.Tombstones {
+		if !tombstone.Voided {
+			continue
+		}
+		if index := findFirstAfter(tombstone.Min); runStart < index && index < len(served) {
+			runStart = index
+			fileCount--
+		}
+	}
+	return fileCount
 }
 
 // ListPartitions returns the IDs of the partitions that have served files, in order. It is valid until the next Reconcile.

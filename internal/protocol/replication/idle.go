@@ -34,13 +34,14 @@ func (g *Group) GetIdleDeadline() time.Duration {
 }
 
 // getLeaderIdleDeadline returns the time of the next heartbeat or check. The leader's slower timers run in those ticks.
+// Any other event can also start a heartbeat or a check, and so postpone the next. tickedAt bounds the deadline then.
 func (g *Group) getLeaderIdleDeadline() time.Duration {
 	l := g.leadership
 	hasRequests := !l.proposals.isIdle() || len(l.proposals.reads)+len(l.merges.requests)+len(l.merges.changed) > 0
 	if hasRequests || l.handover != nil || g.getActive().Len() < replicaCount {
 		return 0
 	}
-	deadline := min(l.checks.verifyAt, l.checks.checkedAt+g.getCheckInterval())
+	deadline := min(l.tickedAt+heartbeatInterval, l.checks.verifyAt, l.checks.checkedAt+g.getCheckInterval())
 	for replica := range l.followers {
 		if replica != g.config.Replica {
 			deadline = min(deadline, l.followers[replica].appendSentAt+g.getAppendInterval(replica))

@@ -114,7 +114,7 @@ func (g *Group) checkParts(request *Commit, ticket *reservation) Reply {
 		if g.areMergesStopped(part.Partition) {
 			limit *= stoppedMergesFactor
 		}
-		if partCount := g.inventory.CountAttached(g.manifest, part.Partition); partCount >= limit {
+		if partCount := g.inventory.CountMergeable(g.manifest, part.Partition); partCount >= limit {
 			return refuse(errcode.TooManyParts, "partition %s has %d parts, and the limit is %d: merges are behind the inserts",
 				part.Partition, partCount, limit)
 		}

@@ -32,6 +32,7 @@ type leadership struct {
 	readIndexRound uint64
 	quorumAt       time.Duration // When two replicas were last known to acknowledge.
 	availableSince time.Duration // The start of the epoch, or the end of the last registry outage.
+	tickedAt       time.Duration
 
 	proposals    proposalState
 	reservations reservations
@@ -243,6 +244,7 @@ func (g *Group) recordQuorum() {
 
 func (g *Group) tickLeader() {
 	l, now := g.leadership, g.clock.Elapsed
+	l.tickedAt = now
 	if g.recordQuorum(); g.isSendingSnapshot() {
 		l.quorumAt = now
 	}
