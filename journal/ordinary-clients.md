@@ -39,8 +39,42 @@ The generators began the steady stage up to 5 s late, which shortened only that 
 No fault was injected, and neither run was verified. **Wrong guess: the small disks.** Run 2 had room and collapsed in the same way.
 
 The dashboard's latency rose from 2 to 15 s before the collapse. From then on each attempt reached its timeout and was repeated, while two new queries
-arrived each second. Without queries, none of three runs collapsed. The probable mechanism is that queries outrank merges and backfills on the slowest
-shard, whose growing part count makes them slower still; and that the extra bytes are merge sources, kept for a query or a lagging replica. No profile confirms either.
+arrived each second. Without queries, none of three runs collapsed.
+
+## Why it collapses
+
+Five further wipes ran on another set of such machines, each with new data directories. Every node's metrics were sampled each 5 s, and it took three
+CPU profiles of 6 s. Run 12, on 22e0072, collapsed again. There are two causes, and one amplifier.
+
+1. **Leader discovery floods a slow replica with TLS handshakes.** A request that takes over 400 ms starts a discovery round about every 50 ms. A round ends with the
+   first answer and leaves its call to the slow replica running, so the next one opens another connection, from each of 120 nodes. In run 12, one follower accepted
+   570 to 890 connections/s from the first seconds of the drain, where 1 to 20 is usual. Handshakes were 55% of its profile, and merges 4%. It stopped staging, and lacked
+   up to 1,299 parts. The slow replicas of runs 1 and 2 had accepted 144,000 and 115,000 connections, and most nodes about 6,000.
+2. **Nothing slows the inserts of a shard whose merges are behind.** The delay above 300 parts follows the merges of the receiving node, which is in another shard
+   39 times of 40. It also applies only to the bulk lane, and a balanced client has no busy connection: in run 2 the live lane saved 398,517 inserts, and the bulk lane 41,829.
+   Most of the backlog is therefore built at a priority above that of merges. The slowest shards took about 750,000 rows/s and merged 100,000 to 300,000, up to the limit of 5,000 parts.
+3. **Queries have no admission control.** On such a shard they pass the client's 15 s, and each retry runs on all 40 shards again. In run 14 one node had 178 running
+   statements. Queries were 78% of its profile, and merges 1.4%.
+
+**Wrong guess: merge sources fill the disk.** The two replicas with 14.9 GB had staged 16.3 and 15.2 GB, against at most 4.7 on healthy shards, and had merged the usual 3.2 GB.
+The excess matches the staged parts of refused inserts: code 252 is decided at the commit, after staging. Such files stay until every lower ticket is closed, which takes
+10 minutes if a release is lost. That last step is from the code; I did not list the files.
+
+| Run | Change to 22e0072 | Current, s | Most parts | Query p99, s | Live p99 in the drain, s | CPU-s per million rows |
+| --- | --- | --- | ---: | ---: | ---: | ---: |
+| 12 | None | Collapsed; stopped at about 135 s | 3,481 | | | |
+| 13 | Discovery rounds share the running call to a replica | 122.1 | 5,529 | 12.7 | 1.9 | 4.42 |
+| 14 | Also, the shard's leader limits the rate of the bulk lane above 300 parts | Collapsed near the end; stopped at about 160 s | 5,547 | | | |
+| 15 | Also that of the live lane above 1,000 | 127.0 | 2,208 | 4.5 | 8.3 | 4.52 |
+| 16 | As run 15 | About 150 | 1,724 | | | |
+
+Runs 13 and 15 verified 120 replicas. Run 16 finished, and each generator's `drill verify` passed, but I lost its reports before `drill report` had compared them.
+Its time is an estimate from the nodes' part counts.
+
+**Wrong guesses:** that the first change is enough, although it ended the handshakes; and that the backlog runs in the bulk lane, so the limit of
+run 14 did nothing. The limit of run 15 costs live latency, because live inserts into a slow shard wait in one queue with the backlog; 1,496 attempts got code 252.
+
+Not built: recognizing a balanced backfill, admission control for queries, and prompt removal of refused parts. The changes were not measured without queries or with `--routing shard`.
 
 ## The wipe with `--query-rate 0`
 
