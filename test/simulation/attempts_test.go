@@ -75,7 +75,7 @@ func (r *insertRun) commit(a *attempt) {
 		parts = append(parts, insertion.Part{NewPart: describePart(part.records), Blocks: part.blocks})
 	}
 	a.leader.submit(&replication.Request{Commit: r.decisions.CreateCommit(a.reservation, parts)}, func(reply replication.Reply) {
-		a.reply = reply
+		a.reply, r.clients.lastCommitAt = reply, r.now
 		r.decisions.HandleCommitReply(reply)
 		r.observe(a)
 		r.finishAttempt(reply)

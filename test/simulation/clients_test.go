@@ -14,6 +14,7 @@ type clients struct {
 	leader           int // The replica that last answered as the leader.
 	runningCount     int
 	abandonedTickets []manifest.Ticket
+	lastCommitAt     time.Duration // When the last commit of an insert or a replay was answered.
 }
 
 // callLeader sends request to the last known leader, or sometimes to any replica, such as a deposed one.

@@ -21,6 +21,8 @@ const (
 	flagDelay = 4 * time.Second
 	// idleTime is how long a converged group is watched for writes.
 	idleTime = 6 * time.Second
+	// leaderTransferWindow is how long after a commit the leader can start a transfer to the preferred leader.
+	leaderTransferWindow = time.Second
 )
 
 // converge plays an operator who does only what the documentation asks, and then checks the end state.
@@ -215,6 +217,12 @@ func (g *group) getLoggedHistory() *history {
 // checkIdleRestore checks that a restore of a healthy group completes, and that only merges and the release of tickets
 // write to the registry.
 func (w *world) checkIdleRestore() {
+	for _, g := range w.groups {
+		if remaining := g.clients.lastCommitAt + leaderTransferWindow - w.now; remaining > 0 {
+			w.runFor(remaining)
+			w.waitUntil(w.now+electionTime, (*group).findDivergence)
+		}
+	}
 	heads, writeCounts := map[*group]*history{}, map[*group]int{}
 	for _, g := range w.groups {
 		heads[g], writeCounts[g] = g.getLoggedHistory(), g.registry.writeCount
