@@ -342,7 +342,10 @@ var mutations = []mutation{
 	{"window-seconds", "equal-inserts-in-a-time-window", wrongGeneration, []edit{{
 		"protocol/manifest/window.go", "w.Seconds == 0 ||", "true ||",
 	}}},
-	{"window-ignores-pauses", "equal-inserts-in-a-time-window", wrongGeneration, []edit{{
+	{"window-counts-idle-time", "equal-inserts-in-a-time-window", wrongGeneration, []edit{{
+		"protocol/manifest/window.go", "+entry.Insert.AvailableSeconds", "",
+	}}},
+	{"window-excludes-outages", "retry-after-an-outage", wrongGeneration, []edit{{
 		"protocol/manifest/window.go", "maxGapSeconds = 10", "maxGapSeconds = 1000",
 	}}},
 	{"generation-is-logged", "equal-inserts-in-a-count-window", "is in the log twice|got generation", []edit{{

@@ -16,6 +16,7 @@ var insertScenarios = []scenario{
 	{name: "retry-in-other-partitions", run: runRetryInOtherPartitions},
 	{name: "equal-inserts-in-a-count-window", run: func(s *script, _, _, _ *node) { runEqualInserts(s, manifest.Window{Count: 2}) }},
 	{name: "equal-inserts-in-a-time-window", run: func(s *script, _, _, _ *node) { runEqualInserts(s, manifest.Window{Seconds: 15}) }},
+	{name: "retry-after-an-outage", run: runRetryAfterOutage},
 }
 
 // The rows are on r2 and r3, and the entry is on r1 and r2.
@@ -85,4 +86,18 @@ func runEqualInserts(s *script, window manifest.Window) {
 		s.runFor(20 * time.Second)
 		s.saveNew("2")
 	}
+}
+
+// The outage is longer than the window.
+func runRetryAfterOutage(s *script, r1, r2, r3 *node) {
+	repeated := s.createInsertInto("3")
+	repeated.window = manifest.Window{Seconds: 30}
+	s.save(repeated)
+	s.isolate(r1)
+	s.setLink(r2, r3, true)
+	s.runFor(time.Minute)
+	s.connectAll()
+	s.waitForAnyLeader(r1, r2, r3)
+	s.saveNew("2")
+	s.save(repeated)
 }
