@@ -47,6 +47,7 @@ type Client struct {
 
 	leaders          sync.Map // manifest.GroupID to node name.
 	discoveries      singleflight.Group
+	replicaQueries   singleflight.Group
 	pendingTransfers sync.Map // Node name to *pendingTransfers.
 }
 

@@ -40,13 +40,7 @@ func (c *Client) queryReplicas(group manifest.GroupID, excluded string) discover
 			continue
 		}
 		pendingCount++
-		go func() {
-			// The call runs to its end even if it is no longer needed, because cancelling closes its connection.
-			ctx, cancel := context.WithTimeout(context.Background(), discoveryTimeout)
-			defer cancel()
-			reply, _ := SubmitMethod.Call(ctx, c.peers, node.Name, &SubmitRequest{Table: group.Table})
-			answers <- answer{node.Name, reply}
-		}()
+		go func() { answers <- answer{node.Name, c.queryReplica(group, node.Name)} }()
 	}
 	var grace <-chan time.Time
 	for ; pendingCount > 0 && result.leader == ""; pendingCount-- {
@@ -63,6 +57,20 @@ func (c *Client) queryReplicas(group manifest.GroupID, excluded string) discover
 		}
 	}
 	return result
+}
+
+// queryReplica returns what one replica says about the leader of group, or nil if it does not answer.
+//
+// A round ends with the first answer that names a leader, so later rounds share the call that a slow replica still has.
+// Each further call would need a new connection, and the handshakes would keep that replica slow.
+func (c *Client) queryReplica(group manifest.GroupID, nodeName string) *replication.Reply {
+	reply, _, _ := c.replicaQueries.Do(group.Table+"/"+nodeName, func() (any, error) {
+		// The call runs to its end even if it is no longer needed, because cancelling closes its connection.
+		ctx, cancel := context.WithTimeout(context.Background(), discoveryTimeout)
+		defer cancel()
+		return SubmitMethod.Call(ctx, c.peers, nodeName, &SubmitRequest{Table: group.Table})
+	})
+	return reply.(*replication.Reply)
 }
 
 // queryLocalReplica returns the leader that this node's replica of group names at once, or "".
