@@ -14,9 +14,6 @@ func (h *Host) registerHandlers() {
 	linkMethod.Handle(server, h.handleLink)
 	shard.SubmitMethod.Handle(server, h.handleSubmit)
 	h.config.Shards.SetLocalReplica(h.node, h.handleSubmit)
-	shard.AdmitMethod.Handle(server, func(ctx context.Context, request *shard.AdmitRequest) (*struct{}, error) {
-		return nil, h.throttle.admitBatch(ctx, request)
-	})
 	shard.RestoreMethod.Handle(server, h.handleRestore)
 	shard.StatusMethod.Handle(server, func(ctx context.Context, request *shard.StatusRequest) (*[]shard.GroupStatus, error) {
 		statuses := h.GetStatus(ctx, *request)
@@ -47,8 +44,5 @@ func (h *Host) handleSubmit(ctx context.Context, request *shard.SubmitRequest) (
 		return &replication.Reply{Outcome: replication.Refused, Code: errcode.Get(err), Message: err.Error(), IsTransient: true}, nil
 	}
 	reply, err := g.submit(ctx, &request.Request)
-	if request.Request.Reserve != nil {
-		reply.UnmergedPartCount = h.merges.countUnmergedParts()
-	}
 	return &reply, err
 }

@@ -100,7 +100,6 @@ type Host struct {
 	links    links
 	budget   *diskBudget
 	merges   mergeScheduler
-	throttle *insertThrottle
 	restores restoreLog
 	// The slots have one element for each background sync of a received file.
 	stageSyncSlots, fetchSyncSlots chan struct{}
@@ -138,7 +137,6 @@ func Open(config Config) (*Host, error) {
 	if err := h.openStores(); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
-	h.throttle = newInsertThrottle(h.merges.countUnmergedParts)
 	h.registerHandlers()
 	h.startLinks()
 	h.startMergeWorkers()

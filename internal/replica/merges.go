@@ -38,9 +38,9 @@ type mergeScheduler struct {
 	partCounts sync.Map
 }
 
-// countUnmergedParts returns the most parts of any partition in which a small merge is running, or 0.
-func (m *mergeScheduler) countUnmergedParts() (partCount int) {
-	for _, count := range m.partCounts.Range {
+// CountUnmergedParts returns the most parts of any partition in which a small merge is running, or 0.
+func (h *Host) CountUnmergedParts() (partCount int) {
+	for _, count := range h.merges.partCounts.Range {
 		partCount = max(partCount, count.(int))
 	}
 	return partCount

@@ -89,8 +89,6 @@ type Reply struct {
 	Version   uint64 `cbor:"10,keyasint,omitempty"`
 	// Leader names the replica that a follower treats as the leader.
 	Leader string `cbor:"12,keyasint,omitempty"`
-	// UnmergedPartCount, which the host sets on a reservation, is the part count of the partition whose merges are furthest behind.
-	UnmergedPartCount int `cbor:"13,keyasint,omitempty"`
 }
 
 // Submit starts request. Exactly one Reply with id follows.

@@ -20,9 +20,6 @@ const (
 	MaxPartCount  = 2000
 )
 
-// admissionTimeout bounds the wait of an insert for the merges of the leader.
-const admissionTimeout = 8 * time.Second
-
 // VersionPassed is the error code for an insert that was planned before the table's FenceVersion, or, with
 // InsertRequest.IsVersionExact, before its version.
 const VersionPassed = replication.VersionPassed
@@ -52,8 +49,6 @@ type InsertRequest struct {
 	// IsVersionExact refuses the insert with the code VersionPassed if the group has logged DDL after
 	// Table.Version. It is for an attempt that can outlive the answer to its client.
 	IsVersionExact bool
-	// UnthrottledPartCount, if not 0, makes the insert wait for admission while the leader has more unmerged parts.
-	UnthrottledPartCount int
 	// Build returns one part for each partition of the selected rows. It is called again after a failover
 	// or a race. release, which can be nil, runs when the parts are no longer read, possibly after Insert returns.
 	Build func(ctx context.Context, selections []Selection) (parts []Part, release func(), err error)
@@ -156,12 +151,6 @@ func (i *insertRun) buildAndStage(ctx context.Context, reservation replication.R
 	if len(selections) == 0 {
 		return nil, refusal, nil
 	}
-	if i.UnthrottledPartCount > 0 && reservation.UnmergedPartCount > i.UnthrottledPartCount {
-		// Any other error is a failure of the leader, which the commit detects and follows.
-		if err := i.waitForAdmission(ctx); errcode.Is(err, errcode.TooManyParts) {
-			return nil, replication.Reply{Outcome: replication.Refused, Code: errcode.TooManyParts, Message: err.Error()}, nil
-		}
-	}
 	parts, release, err := i.Build(ctx, selections)
 	if err != nil {
 		return nil, refusal, err
@@ -178,22 +167,6 @@ func (i *insertRun) buildAndStage(ctx context.Context, reservation replication.R
 		}
 	}
 	return staged, refusal, nil
-}
-
-// waitForAdmission asks the leader to answer within half of the remaining time of ctx, so that the parts can still be saved.
-func (i *insertRun) waitForAdmission(ctx context.Context) error {
-	timeout := admissionTimeout
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(timeout, time.Until(deadline)/2)
-	}
-	// The leader's timeout comes first, because that of the call closes its connection.
-	ctx, cancel := context.WithTimeout(ctx, timeout+time.Second)
-	defer cancel()
-	leader, err := i.GetLeader(ctx, i.group)
-	if err == nil {
-		_, err = AdmitMethod.Call(ctx, i.peers, leader, &AdmitRequest{Timeout: timeout, UnthrottledPartCount: i.UnthrottledPartCount})
-	}
-	return err
 }
 
 func (p *Part) getSize() int64 {

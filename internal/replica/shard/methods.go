@@ -15,8 +15,6 @@ var (
 	SubmitMethod  = peer.NewMethod[SubmitRequest, replication.Reply]("group.submit")
 	StatusMethod  = peer.NewMethod[StatusRequest, []GroupStatus]("group.status")
 	RestoreMethod = peer.NewMethod[RestoreRequest, RestoreResponse]("group.restore")
-	// AdmitMethod returns when the leader's merges allow one more batch of inserts, or fails with TooManyParts.
-	AdmitMethod = peer.NewMethod[AdmitRequest, struct{}]("group.admit")
 	// StageMethod is followed by the bytes of each part. The handler returns once they are durable.
 	StageMethod = peer.NewStreamMethod[StageRequest]("group.stage")
 )
@@ -25,12 +23,6 @@ var (
 type SubmitRequest struct {
 	Table   string              `cbor:"1,keyasint"`
 	Request replication.Request `cbor:"2,keyasint"`
-}
-
-// AdmitRequest asks for the admission of one InsertRequest.
-type AdmitRequest struct {
-	Timeout              time.Duration `cbor:"1,keyasint"` // Bounds the wait behind other batches.
-	UnthrottledPartCount int           `cbor:"2,keyasint"`
 }
 
 // StageRequest announces the parts of one insert.

@@ -31,6 +31,12 @@ const (
 	maxSizeDeadlineDelay     = time.Second
 	deadlineDelayPerPriority = 500 * time.Millisecond
 	maxPriority              = 8
+
+	// A backfill waits for each part above undelayedPartCount, so that it settles at the rate of the merges,
+	// far below the part count at which all inserts are refused.
+	undelayedPartCount = 300
+	delayPerPart       = 2 * time.Millisecond
+	maxMergeDelay      = 2 * time.Second
 )
 
 // getCPUPriority returns the priority of the thread that builds the parts of an insert with the setting priority.
@@ -120,6 +126,15 @@ func (s *Service) Admit(ctx context.Context, request AdmissionRequest) (*Admissi
 	a.waitTime = time.Since(now)
 	a.estimateTimer = time.AfterFunc(estimateLifetime, a.dropEstimate)
 	return a, nil
+}
+
+// getMergeDelay returns how long the batch that starts with request waits for this node's merges. An insert
+// that can be forwarded does not wait, because its sender would then make a second attempt.
+func (s *Service) getMergeDelay(request *commitRequest) time.Duration {
+	if !request.lane.isBulk || request.isForwarded || request.sizeBytes <= maxForwardedBytes || s.config.CountUnmergedParts == nil {
+		return 0
+	}
+	return min(time.Duration(max(s.config.CountUnmergedParts()-undelayedPartCount, 0))*delayPerPart, maxMergeDelay)
 }
 
 func getPriorityDelay(priority int) time.Duration {

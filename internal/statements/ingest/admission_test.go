@@ -123,18 +123,23 @@ func TestOverloadDelaysAndThenRefuses(t *testing.T) {
 	})
 }
 
-func TestUnthrottledPartCountFollowsLaneAndSize(t *testing.T) {
+func TestOnlyBackfillWaitsForMerges(t *testing.T) {
 	s := &Service{bulkLane: lane{isBulk: true}}
+	backfill := commitRequest{lane: &s.bulkLane, sizeBytes: maxLiveInsertBytes}
 	for name, c := range map[string]struct {
-		request  commitRequest
-		expected int
+		request   commitRequest
+		partCount int
+		expected  time.Duration
 	}{
-		"backfill":           {commitRequest{lane: &s.bulkLane, sizeBytes: maxLiveInsertBytes}, bulkUnthrottledPartCount},
-		"live insert":        {commitRequest{lane: &s.liveLane, sizeBytes: maxLiveInsertBytes}, liveUnthrottledPartCount},
-		"forwardable insert": {commitRequest{lane: &s.bulkLane, sizeBytes: maxForwardedBytes}, 0},
+		"merges keep up":     {backfill, undelayedPartCount, 0},
+		"merges are behind":  {backfill, undelayedPartCount + 100, 100 * delayPerPart},
+		"delay is bounded":   {backfill, 5000, maxMergeDelay},
+		"live insert":        {commitRequest{lane: &s.liveLane, sizeBytes: maxLiveInsertBytes}, 5000, 0},
+		"forwardable insert": {commitRequest{lane: &s.bulkLane, sizeBytes: maxForwardedBytes}, 5000, 0},
 	} {
-		if actual := c.request.getUnthrottledPartCount(); actual != c.expected {
-			t.Errorf("%s: getUnthrottledPartCount returned %v, expected %v", name, actual, c.expected)
+		s.config.CountUnmergedParts = func() int { return c.partCount }
+		if delay := s.getMergeDelay(&c.request); delay != c.expected {
+			t.Errorf("%s: delay %v, expected %v", name, delay, c.expected)
 		}
 	}
 }

@@ -15,13 +15,6 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
-// Above these part counts, inserts slow down to the rate of the merges, long before they are refused. The live lane needs
-// one too: a backfill through a load balancer has no busy connection, and so mostly runs there.
-const (
-	bulkUnthrottledPartCount = 300
-	liveUnthrottledPartCount = 1000
-)
-
 // partBuilder is shard.InsertRequest.Build for the blocks of requests.
 type partBuilder func(ctx context.Context, requests []*commitRequest, selections []shard.Selection) ([]shard.Part, func(), error)
 
@@ -38,6 +31,7 @@ func (s *Service) saveBatch(requests []*commitRequest) {
 	// No client's disconnection may cancel the inserts of the others.
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	time.Sleep(min(s.getMergeDelay(first), timeout-minSaveTime))
 	build := func(ctx context.Context, requests []*commitRequest, selections []shard.Selection) (parts []shard.Part, release func(), err error) {
 		slotCount := getCPUSlotCount(first.priority)
 		if err := first.lane.cpu.acquire(ctx, first.deadline, slotCount); err != nil {
@@ -75,7 +69,6 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 	hasForward := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isForwarded })
 	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
 		Table: requests[0].table, Shard: requests[0].shard, Blocks: blocks, IsVersionExact: hasForward,
-		UnthrottledPartCount: requests[0].getUnthrottledPartCount(),
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			return build(ctx, requests, slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool {
 				exclusions[selection.Block] = requests[selection.Block].acceptSelection(selection)
@@ -102,18 +95,6 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 	if len(remaining) > 0 {
 		s.saveRequests(ctx, remaining, build)
 	}
-}
-
-// getUnthrottledPartCount returns shard.InsertRequest.UnthrottledPartCount for the batch that starts with r. An insert
-// that can be forwarded never waits, because its sender would then make a second attempt.
-func (r *commitRequest) getUnthrottledPartCount() int {
-	switch {
-	case r.isForwarded || r.sizeBytes <= maxForwardedBytes:
-		return 0
-	case r.lane.isBulk:
-		return bulkUnthrottledPartCount
-	}
-	return liveUnthrottledPartCount
 }
 
 // acceptSelection returns nil if the rows are to be written. It runs after the reservation: a DROP PARTITION that follows

@@ -86,6 +86,8 @@ type Config struct {
 	Shards     Shards
 	// FindTable returns this node's current definition of a table, or nil. It must not block.
 	FindTable func(uuid string) *schema.Table
+	// CountUnmergedParts, if not nil, returns the part count of the partition whose merges are furthest behind.
+	CountUnmergedParts func() int
 	// SpillDirectory holds the temporary files of large inserts. New empties it.
 	SpillDirectory string
 	// MemoryBytes is the size of the rows in flight above which inserts wait or spill.
