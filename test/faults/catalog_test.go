@@ -173,6 +173,8 @@ func TestAssumedLossNeedsSecondFlagForCatalog(t *testing.T) {
 
 	f.startDivergedNode(holder)
 	partPath := f.query(holder, "SELECT path FROM system.parts WHERE table = 'later'")
+	// DDL is blocked once the survivor has compared the two copies.
+	f.requireCommand("status --address "+survivor.Name, 3, "another history is on "+holder.Name)
 	f.requireRefusedDDL(survivor, "another history is on "+holder.Name)
 	f.requireRefusedDDL(holder, "has diverged")
 	f.requireCommand("restore --abandon-ddl --dry-run --address "+survivor.Name, 2, "ADD COLUMN cost", "CREATE TABLE default.later")
