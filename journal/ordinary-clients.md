@@ -74,6 +74,8 @@ Its time is an estimate from the nodes' part counts.
 **Wrong guesses:** that the first change is enough, although it ended the handshakes; and that the backlog runs in the bulk lane, so the limit of
 run 14 did nothing. The limit of run 15 costs live latency, because live inserts into a slow shard wait in one queue with the backlog; 1,496 attempts got code 252.
 
+The change of run 13 is f0c7898. That of run 15 is c74d57d, which d4fa53f reverts because of its live latency.
+
 Not built: recognizing a balanced backfill, admission control for queries, and prompt removal of refused parts. The changes were not measured without queries or with `--routing shard`.
 
 ## The wipe with `--query-rate 0`
