@@ -110,7 +110,7 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 		if g.oracle.flags.AssumeLost != 0 { // The branch may not have committed anything.
 			journaled = cmp.Or(g.oracle.positions[n.machine.GetVoteReport().Last], journaled)
 		}
-		if n.disk.state != intactDisk || !g.oracle.final.contains(journaled) {
+		if n.disk.state != intactDisk || !g.oracle.final.contains(journaled) || n.isDiskReplacedByFork() {
 			damaged = damaged.With(replica)
 		}
 	}
@@ -119,6 +119,17 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 		command.FromParts = !slices.ContainsFunc(g.nodes[:], func(n *node) bool { return n.machine.GetStatus().LastIndex > 0 })
 	}
 	return command
+}
+
+// isDiskReplacedByFork reports whether the history has forked, and its last epoch start names another disk for n.
+// The replica is then recovering until it rejoins, even after it has journaled the final history.
+func (n *node) isDiskReplacedByFork() bool {
+	for h := n.oracle.final; n.oracle.hasForked && h.entry != nil; h = h.parent {
+		if start := h.entry.EpochStart; start != nil {
+			return start.Disks.IsReplaced(n.replica, n.disk.id)
+		}
+	}
+	return false
 }
 
 // attachPartitions ends every detachment, so that deferred salvage completes.
