@@ -57,7 +57,7 @@ func (j *journalImage) apply(write *journalWrite) {
 
 func isSameWrite(a, b manifest.BlockWrite) bool {
 	return a.Position == b.Position && a.MinIndex == b.MinIndex && a.Clock == b.Clock && a.BlockIdentity == b.BlockIdentity &&
-		slices.Equal(a.Partitions, b.Partitions)
+		a.IndexedIn == b.IndexedIn && slices.Equal(a.Partitions, b.Partitions)
 }
 
 func (j *journalImage) load() *replication.Journal {

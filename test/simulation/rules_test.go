@@ -432,7 +432,10 @@ var mutations = []mutation{
 		"protocol/manifest/manifest.go", " || known.Epoch < m.RebuiltIn", "",
 	}}},
 	{"rebuild-ignores-old-records", "journal-returns-after-from-parts-and-merge", withoutRows, []edit{{
-		"protocol/manifest/blocks.go", "write.TicketSequence != 0 &&", "false &&",
+		"protocol/manifest/blocks.go", "w.TicketSequence != 0 &&", "false &&",
+	}}},
+	{"rebuild-ignores-old-file-records", "file-records-return-after-from-parts-and-merge", withoutRows, []edit{{
+		"protocol/manifest/blocks.go", "w.IndexedIn != 0 &&", "false &&",
 	}}},
 	{"rebuild-forgets-served-files", "served-file-returns-after-from-parts", lacksSavedBlock, []edit{{
 		"protocol/inventory/reconcile.go", " && r.state.RebuiltIn == local.rebuiltIn", "",

@@ -15,7 +15,8 @@ var rebuildScenarios = []scenario{
 	{name: "copy-returns-after-from-parts", run: func(s *script, r1, r2, r3 *node) { runCopyReturnsAfterFromParts(s, r1, r2, r3, false) }},
 	{name: "copy-returns-after-from-parts-and-merge", run: func(s *script, r1, r2, r3 *node) { runCopyReturnsAfterFromParts(s, r1, r2, r3, true) }},
 	{name: "journal-returns-after-from-parts", run: runJournalReturnsAfterFromParts},
-	{name: "journal-returns-after-from-parts-and-merge", run: runJournalReturnsAfterFromPartsAndMerge},
+	{name: "journal-returns-after-from-parts-and-merge", run: func(s *script, r1, r2, r3 *node) { runOldIndexReturns(s, r1, r2, r3, false) }},
+	{name: "file-records-return-after-from-parts-and-merge", run: func(s *script, r1, r2, r3 *node) { runOldIndexReturns(s, r1, r2, r3, true) }},
 	{name: "served-file-returns-after-from-parts", run: runServedFileReturnsAfterFromParts},
 	{name: "dropped-file-returns-before-void", destroysRows: true, run: runDroppedFileReturnsBeforeVoid},
 	{name: "dropped-file-returns-beside-last-copy", destroysRows: true, run: runDroppedFileReturnsBesideLastCopy},
@@ -120,11 +121,17 @@ func runJournalReturnsAfterFromParts(s *script, r1, r2, r3 *node) {
 	restoreWithoutThird(s, r1, r2, r3)
 }
 
-// r3 leads with the block IDs of its old journal, of which the derived history lacks one.
-func runJournalReturnsAfterFromPartsAndMerge(s *script, r1, r2, r3 *node) {
+// r3 leads with the block IDs of its old journal, of which the derived history lacks one. If isReadFromFiles is set,
+// r3 has read those IDs from its part files.
+func runOldIndexReturns(s *script, r1, r2, r3 *node, isReadFromFiles bool) {
 	kept, lost := s.saveNew("3"), s.saveNew("3")
 	s.saveNew("3")
 	s.waitForMerges(r1, r2, r3)
+	if isReadFromFiles {
+		s.restoreFromParts(r1)
+		s.saveNew("2")
+		s.waitForMerges(r1, r2, r3)
+	}
 	destroyRows(lost.getKey(0, 0), r1, r2, r3)
 	restoreWithoutThird(s, r1, r2, r3)
 	s.mergeParts()

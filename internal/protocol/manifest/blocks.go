@@ -65,6 +65,14 @@ type BlockWrite struct {
 	// MinIndex is set if the record was read from a part file. The entry is then anywhere from it to Position.
 	MinIndex uint64      `cbor:"14,keyasint,omitempty"`
 	Clock    InsertClock `cbor:"15,keyasint"`
+	// IndexedIn is the epoch in which the record was read from a part file. It is 0 for the record of an entry, and
+	// for one that was stored before this field existed.
+	IndexedIn Epoch `cbor:"16,keyasint,omitempty"`
+}
+
+// isOlderThan reports whether the record is known to have been created before epoch.
+func (w *BlockWrite) isOlderThan(epoch Epoch) bool {
+	return w.TicketSequence != 0 && w.Position.Epoch < epoch || w.IndexedIn != 0 && w.IndexedIn < epoch
 }
 
 func (w *BlockWrite) getRange(partition string) Range {
@@ -184,8 +192,7 @@ func (m *Manifest) listLiveWrites(indexed []BlockWrite) (live []BlockWrite) {
 	for _, write := range indexed {
 		write.Partitions = slices.DeleteFunc(slices.Clone(write.Partitions), func(id string) bool { return m.isRemoved(write.getRange(id)) })
 		// A history from part files can lack the rows of an older entry, so only the records from its files count.
-		isBeforeRebuild := write.TicketSequence != 0 && write.Position.Epoch < m.RebuiltIn
-		if m.Contains(write.Position) && !isBeforeRebuild && len(write.Partitions) > 0 {
+		if m.Contains(write.Position) && !write.isOlderThan(m.RebuiltIn) && len(write.Partitions) > 0 {
 			live = append(live, write)
 		}
 	}

@@ -61,6 +61,7 @@ type Snapshot struct {
 type IndexRequest struct {
 	Files []inventory.File
 	Clock manifest.InsertClock
+	Epoch manifest.Epoch // Becomes BlockWrite.IndexedIn.
 	// NeedsRepeated asks for Inspection.Repeated, which takes a scan of the whole index.
 	NeedsRepeated bool
 }
@@ -69,7 +70,7 @@ type IndexRequest struct {
 func (r *IndexRequest) GetBlockWrite(file inventory.File, block manifest.Block) manifest.BlockWrite {
 	return manifest.BlockWrite{
 		ID: block.ID, BlockIdentity: block.BlockIdentity, Partitions: []string{file.Partition},
-		MinIndex: file.Min, Position: file.Position(), Clock: r.Clock,
+		MinIndex: file.Min, Position: file.Position(), Clock: r.Clock, IndexedIn: r.Epoch,
 	}
 }
 

@@ -67,7 +67,9 @@ func (g *Group) startIndexing() {
 	if indexes.isEmpty() || !g.isCaughtUp() || g.countMissing(indexes) > 0 || !g.indexing.start(g.clock.Elapsed) {
 		return
 	}
-	request := &IndexRequest{Clock: g.manifest.InsertClock, NeedsRepeated: g.manifest.NeedsInspection()}
+	request := &IndexRequest{
+		Clock: g.manifest.InsertClock, Epoch: max(g.manifest.Head.Position.Epoch, g.manifest.RebuiltIn), NeedsRepeated: g.manifest.NeedsInspection(),
+	}
 	for _, id := range g.inventory.ListPartitions() {
 		served, _ := g.inventory.GetServed(id)
 		for _, file := range served {
