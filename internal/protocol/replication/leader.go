@@ -45,6 +45,13 @@ type leadership struct {
 	inSyncSince  time.Duration // Of the preferred leader.
 }
 
+// excludeFreeze restarts availableSince if the process has missed its ticks, as a frozen one does.
+func (l *leadership) excludeFreeze(now time.Duration) {
+	if now-l.tickedAt > quorumTimeout {
+		l.availableSince = now
+	}
+}
+
 // handover is a planned end of the epoch.
 type handover struct {
 	reason    string
@@ -244,6 +251,7 @@ func (g *Group) recordQuorum() {
 
 func (g *Group) tickLeader() {
 	l, now := g.leadership, g.clock.Elapsed
+	l.excludeFreeze(now)
 	l.tickedAt = now
 	if g.recordQuorum(); g.isSendingSnapshot() {
 		l.quorumAt = now

@@ -60,6 +60,7 @@ func (g *Group) propose(entry *manifest.Entry, w waiter) {
 	p := &l.proposals
 	entry.UnixTime, entry.Expire, entry.Progress = g.clock.Wall.Unix(), l.reservations.getFloor(), l.getProgress()
 	if entry.Insert != nil {
+		l.excludeFreeze(g.clock.Elapsed)
 		entry.Insert.AvailableSeconds = int64((g.clock.Elapsed - l.availableSince) / time.Second)
 	}
 	entry.AssignPosition(p.tip, l.epoch)
