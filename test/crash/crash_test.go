@@ -238,20 +238,31 @@ func (r *recorder) stampHead(t *testing.T, clusterName string) {
 	store, err := etcdstore.New(r.etcd, clusterName, 1, nil)
 	require.NoError(t, err)
 	defer store.Close()
-	copied, err := store.ReadImage(t.Context(), shardtest.Group)
-	require.NoError(t, err)
+	// The store makes one attempt with a short timeout, which its callers repeat.
+	readImage := func() (image *registry.Image) {
+		r.WaitUntil("the registry is read", func(ctx context.Context) (err error) {
+			image, err = store.ReadImage(ctx, shardtest.Group)
+			return err
+		})
+		return image
+	}
+	copied := readImage()
 	if copied.Problem != nil { // The crash has interrupted a restore.
 		return
 	}
-	stored, err := store.ReadHeads(t.Context(), []manifest.GroupID{shardtest.Group})
-	require.NoError(t, err)
 	head := copied.Head
-	head.Stamp = stored[0].Stamp
+	r.WaitUntil("the stamp is read", func(ctx context.Context) error {
+		stored, err := store.ReadHeads(ctx, []manifest.GroupID{shardtest.Group})
+		if err == nil {
+			head.Stamp = stored[0].Stamp
+		}
+		return err
+	})
 	head.Stamp.Version++
 	_, err = r.etcd.Put(t.Context(), etcdstore.GetGroupPrefix(clusterName, shardtest.Group)+registry.HeadKey, string(registry.PutHead(head).Value))
 	require.NoError(t, err)
-	if stamped, err := store.ReadImage(t.Context(), shardtest.Group); err != nil || !stamped.IsUntouched {
-		t.Fatalf("read the stamped registry: error %v, expected it to be untouched", err)
+	if !readImage().IsUntouched {
+		t.Fatal("the stamped registry is not untouched")
 	}
 }
 
