@@ -19,6 +19,7 @@ const (
 	lockFile         = "lock"
 	identityFile     = "identity.json"
 	restoresFile     = "restores.json"
+	scrubFile        = "scrub.json"
 	journalDirectory = "journal"
 	tablesDirectory  = "tables"
 	shadowDirectory  = "shadow"

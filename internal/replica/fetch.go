@@ -21,11 +21,14 @@ var fetchMethod = peer.NewStreamMethod[fetchRequest]("replica.fetch")
 type fetchRequest struct {
 	Table           string
 	RequestedRanges []inventory.RequestedRange
+	Suspended       []fileHeader // The downloads that a peer with the same bytes resumes.
 }
 
 type fileHeader struct {
 	File      inventory.File
 	SizeBytes uint64
+	Checksum  uint64 // Of the whole file. The replicas' copies of a merged part can differ.
+	Offset    uint64 // Of the first byte that follows.
 }
 
 // A fetch publishes its files in batches, so that a replica with a slow disk advances before the transfer ends.
@@ -80,7 +83,8 @@ func (g *group) runWhileReachable(ctx context.Context, replica int, transfer fun
 
 func (g *group) runFetch(ctx context.Context, fetch *inventory.Fetch) error {
 	h := g.host
-	stream, err := fetchMethod.Open(ctx, h.config.PeerClient, h.names[fetch.From], &fetchRequest{Table: g.id.Table, RequestedRanges: fetch.RequestedRanges})
+	request := &fetchRequest{Table: g.id.Table, RequestedRanges: fetch.RequestedRanges, Suspended: g.files.downloads.listHeaders()}
+	stream, err := fetchMethod.Open(ctx, h.config.PeerClient, h.names[fetch.From], request)
 	if err != nil {
 		return err
 	}
@@ -121,9 +125,6 @@ func (g *group) receiveFetchedBatch(ctx context.Context, stream *peer.Stream) (f
 		}
 	}
 	// The files that arrived whole are kept, so that a broken transfer is not repeated from its start.
-	for _, path := range r.paths[len(files):] {
-		g.files.logFailure("remove an incomplete part", g.files.fs.Remove(path))
-	}
 	if syncError := r.finish(nil); syncError != nil || len(files) == 0 {
 		return 0, cmp.Or(syncError, err)
 	}
@@ -134,13 +135,23 @@ func (g *group) receiveFetchedFile(r *receiver, stream *peer.Stream, header file
 	if parsed, isValid := inventory.ParseFileName(header.File.FileName()); !isValid || parsed != header.File {
 		return fmt.Errorf("file name %q is not valid", header.File.FileName())
 	}
-	reservation, err := g.host.budget.reserve(header.SizeBytes, false)
+	target, err := g.openDownload(header)
 	if err != nil {
 		return err
 	}
-	defer reservation.release()
 	expected := manifest.NewPart{RowCount: header.File.RowCount, AttemptIDSum: header.File.AttemptIDSum, SizeBytes: header.SizeBytes}
-	return r.receive(stream, g.files.createTemporaryPath(), expected, reservation)
+	target.header.Offset, err = r.copyVerified(target.file, stream, expected, header.Offset)
+	switch _, isInterrupted := errors.AsType[interruptedError](err); {
+	case isInterrupted && target.header.Offset > 0:
+		g.suspendDownload(target)
+	case err != nil:
+		g.files.discardDownload(target)
+	default:
+		target.reservation.release()
+		r.paths = append(r.paths, target.path)
+		r.scheduleSync(target.file)
+	}
+	return err
 }
 
 func (g *group) handleFetch(ctx context.Context, request *fetchRequest, stream *peer.Stream) error {
@@ -154,32 +165,47 @@ func (g *group) handleFetch(ctx context.Context, request *fetchRequest, stream *
 	})
 	defer g.files.unpin(files)
 	for index, handle := range handles {
-		// A corrupt part is found here, where it can be repaired, and its bytes are not sent.
-		if err := g.verifyFile(ctx, handle, nil); errors.Is(err, part.ErrCorrupt) {
-			continue
-		} else if err != nil {
-			return err
+		header, err := prepareFile(ctx, files[index], handle, request.Suspended)
+		isStarted := err == nil
+		if isStarted {
+			err = sendFile(stream, header, handle)
 		}
-		if err := g.sendFile(stream, files[index], handle.Path()); err != nil {
+		isCorrupt := errors.Is(err, part.ErrCorrupt)
+		if isCorrupt {
+			g.reportCorrupt(handle, err)
+		}
+		if err != nil && (isStarted || !isCorrupt) {
 			return err
 		}
 	}
 	return nil
 }
 
-func (g *group) sendFile(stream *peer.Stream, file inventory.File, path string) error {
-	source, err := g.files.fs.Open(path)
+// prepareFile returns the header with which file is sent. Before a first transfer it verifies the file, so that corruption
+// is found here, where it can be repaired. The receiver verifies a resumed file, and after a failure starts it anew.
+func prepareFile(ctx context.Context, file inventory.File, handle *part.File, suspended []fileHeader) (fileHeader, error) {
+	summary, err := handle.Summary()
 	if err != nil {
-		return err
+		return fileHeader{}, err
 	}
-	info, err := source.Stat()
-	if err == nil {
-		err = stream.Send(fileHeader{File: file, SizeBytes: uint64(info.Size())})
+	for _, header := range suspended {
+		if header.File == file && header.SizeBytes == summary.SizeBytes && header.Checksum == summary.Checksum {
+			return header, nil
+		}
 	}
-	if err == nil {
-		buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
-		defer copyBuffers.Put(buffer)
-		_, err = io.CopyBuffer(stream, io.NewSectionReader(source, 0, info.Size()), buffer[:])
+	return fileHeader{File: file, SizeBytes: summary.SizeBytes, Checksum: summary.Checksum}, handle.Verify(ctx, nil)
+}
+
+func sendFile(stream *peer.Stream, header fileHeader, handle *part.File) error {
+	buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
+	defer copyBuffers.Put(buffer)
+	err := stream.Send(header)
+	for offset := header.Offset; offset < header.SizeBytes && err == nil; offset += copyBufferBytes {
+		chunk := buffer[:min(header.SizeBytes-offset, copyBufferBytes)]
+		err = handle.ReadBytes(chunk, int64(offset))
+		if err == nil {
+			_, err = stream.Write(chunk)
+		}
 	}
-	return errors.Join(err, source.Close())
+	return err
 }

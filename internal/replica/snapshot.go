@@ -27,9 +27,10 @@ type snapshotRequest struct {
 }
 
 type snapshotMessage struct {
-	Chunk     []byte
-	Unindexed replication.IndexRange // With each chunk.
-	Writes    []manifest.BlockWrite
+	Chunk             []byte
+	Unindexed         replication.IndexRange // With each chunk, like UnassignedThrough.
+	UnassignedThrough uint64
+	Writes            []manifest.BlockWrite
 }
 
 // blockSender sends the records of a block ID index in batches.
@@ -60,12 +61,13 @@ func (g *group) receiveSnapshot(ctx context.Context, request replication.Snapsho
 	}
 	defer stream.Close()
 	var chunks [][]byte
-	var unindexed replication.IndexRange
+	snapshot := &replication.Snapshot{}
 	for err == nil {
 		var message snapshotMessage
 		err = stream.Receive(&message)
 		if message.Chunk != nil {
-			chunks, unindexed = append(chunks, message.Chunk), message.Unindexed
+			chunks = append(chunks, message.Chunk)
+			snapshot.Unindexed, snapshot.UnassignedThrough = message.Unindexed, message.UnassignedThrough
 		} else if err == nil {
 			err = g.addBlockWrites(message.Writes)
 		}
@@ -73,11 +75,11 @@ func (g *group) receiveSnapshot(ctx context.Context, request replication.Snapsho
 	if !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	state, err := manifest.Decode(chunks)
+	snapshot.Manifest, err = manifest.Decode(chunks)
 	if err != nil {
 		return nil, err
 	}
-	return &replication.Snapshot{Manifest: state, Unindexed: unindexed}, nil
+	return snapshot, nil
 }
 
 func (g *group) fetchSnapshot(ctx context.Context, request replication.SnapshotRequest) {
@@ -96,10 +98,11 @@ func (g *group) fetchSnapshot(ctx context.Context, request replication.SnapshotR
 func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stream *peer.Stream) error {
 	var chunks [][]byte
 	var knownIndex uint64
-	var unindexed replication.IndexRange
+	var message snapshotMessage
 	g.runLocked(func() {
 		if snapshot := g.machine.GetSnapshot(request.Request.Epoch); snapshot != nil {
-			chunks, unindexed = snapshot.Manifest.Encode(), snapshot.Unindexed
+			chunks = snapshot.Manifest.Encode()
+			message.Unindexed, message.UnassignedThrough = snapshot.Unindexed, snapshot.UnassignedThrough
 			knownIndex = snapshot.Manifest.GetSharedIndex(request.Request.Known)
 		}
 	})
@@ -107,8 +110,8 @@ func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stre
 	if chunks == nil {
 		return errDeposed
 	}
-	for _, chunk := range chunks {
-		if err := stream.Send(snapshotMessage{Chunk: chunk, Unindexed: unindexed}); err != nil {
+	for _, message.Chunk = range chunks {
+		if err := stream.Send(message); err != nil {
 			return err
 		}
 	}

@@ -190,6 +190,70 @@ func TestAssumedLossNeedsSecondFlagForCatalog(t *testing.T) {
 	}
 }
 
+// readCatalogWithoutLastEntry returns the catalog.log of node, as a crash during its last append would leave it.
+func readCatalogWithoutLastEntry(t *testing.T, node *clustertest.Node) []byte {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join(node.DataDirectory, "catalog.log"))
+	require.NoError(t, err)
+	return content[:len(content)-1]
+}
+
+// replaceCatalog leaves content as the only file of the catalog on the stopped node.
+func replaceCatalog(t *testing.T, node *clustertest.Node, content []byte) {
+	t.Helper()
+	require.NoError(t, os.MkdirAll(node.DataDirectory, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "catalog.log"), content, 0o600))
+	for _, name := range []string{"catalog.vote", "catalog.confirmed"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, name)))
+	}
+}
+
+func TestAbandonedStartOfTableGivesUpNoRow(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	holder := f.Nodes[0]
+	f.insertBatches(holder, 2)
+	f.verifyReplicas()
+	killNodes(f.Nodes...)
+	unstarted := readCatalogWithoutLastEntry(t, holder)
+	for _, node := range f.Nodes[1:] {
+		require.NoError(t, node.Erase())
+		replaceCatalog(t, node, unstarted)
+	}
+	f.wipeRegistry()
+	f.startNodes(f.Nodes[1:]...)
+	f.requireCommand("restore --abandon-ddl", 3, "after this one: CREATE TABLE "+table)
+	f.requireRefusal(f.Nodes[2], holder.Name)
+
+	f.startDivergedNode(holder)
+	f.requireCommand("status --address "+f.Nodes[2].Name, 3, "another history is on "+holder.Name)
+	f.runRestore(0, "--abandon-ddl", "--assume-lost", f.Nodes[1].Name)
+	f.requireOwnCatalog()
+}
+
+func TestAbandonedDetachIsReportedAndCanBeUndone(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	node := f.Nodes[0]
+	f.insertBatches(node, 1)
+	f.query(node, "ALTER TABLE "+table+" DETACH PARTITION 0")
+	killNodes(f.Nodes...)
+	attached := readCatalogWithoutLastEntry(t, node)
+	for _, stopped := range f.Nodes {
+		replaceCatalog(t, stopped, attached)
+	}
+	f.wipeRegistry()
+	f.startNodes(f.Nodes...)
+	const expectedWarning = "until you run ATTACH PARTITION"
+	f.requireCommand("restore --abandon-ddl --dry-run", 2, expectedWarning)
+	f.requireCommand("restore --abandon-ddl", 0, expectedWarning)
+	if count := f.queryNumber(node, countQuery); count != rowsPerShare {
+		t.Fatalf("%d rows, expected the %d of the attached partition", count, rowsPerShare)
+	}
+	f.query(node, "ALTER TABLE "+table+" ATTACH PARTITION 0")
+	f.verifyReplicas()
+}
+
 func TestAbandonedTTLRemovalDeletesNoRow(t *testing.T) {
 	t.Parallel()
 	const definition = " (at DateTime) ENGINE = MergeTree ORDER BY at TTL at + INTERVAL 1 DAY"

@@ -34,10 +34,14 @@ type scenario struct {
 	// destroysRows says that no copy of some saved row is left. Otherwise the group must end with them all.
 	destroysRows bool
 	run          func(s *script, r1, r2, r3 *node)
+	// runShards replaces run in a table with three shards.
+	runShards func(home, a, b *script)
+	addsShard bool // The table has only home, until the script adds a shard. a and b are nil.
 }
 
-var scenarios = slices.Concat(electionScenarios, evidenceScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios,
-	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios)
+var scenarios = slices.Concat(electionScenarios, slowDiskScenarios, evidenceScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios,
+	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios,
+	grantScenarios, pendingScenarios, auditScenarios, repairScenarios)
 
 // script holds the operations of a scenario.
 type script struct{ *group }
@@ -46,13 +50,23 @@ func TestScenarios(t *testing.T) {
 	for _, current := range scenarios {
 		t.Run(current.name, func(t *testing.T) {
 			for seed := *firstSeed; seed < *firstSeed+*scenarioSeedCount; seed++ {
-				w := newWorld(seed, profile{isScripted: true, loseRows: current.destroysRows})
-				if failure := catchViolation(func() { current.runIn(w) }); failure != "" {
+				w := newWorld(seed, current.getProfile())
+				if failure := w.catchViolation(func() { current.runIn(w) }); failure != "" {
 					t.Errorf("violation with -first-seed %d: %s", seed, failure)
 				}
 			}
 		})
 	}
+}
+
+func (c scenario) getProfile() profile {
+	p := profile{isScripted: true, loseRows: c.destroysRows, addsShard: c.addsShard}
+	if c.addsShard {
+		p.shardCounts = []int{2}
+	} else if c.runShards != nil {
+		p.shardCounts = []int{3}
+	}
+	return p
 }
 
 func (c scenario) runIn(w *world) {
@@ -62,20 +76,32 @@ func (c scenario) runIn(w *world) {
 	if c.adjustLimits != nil {
 		c.adjustLimits(&w.limits)
 	}
-	s := &script{w.groups[0]}
-	s.startNodes()
-	if c.isUnstarted {
-		s.holdMatching(func(next step) bool { return next.kind == requestStep && next.request.Read != nil })
-	} else {
-		s.waitForLeader(s.nodes[0])
+	var scripts [3]*script
+	for index, g := range w.groups {
+		scripts[index] = startScript(g, c.isUnstarted)
 	}
-	s.waitForSync(s.nodes[:]...)
-	c.run(s, s.nodes[0], s.nodes[1], s.nodes[2])
+	if s := scripts[0]; c.run != nil {
+		c.run(s, s.nodes[0], s.nodes[1], s.nodes[2])
+	} else {
+		c.runShards(s, scripts[1], scripts[2])
+	}
 	for len(w.holds) > 0 {
 		w.holds[0].release()
 	}
 	w.stopFaults()
 	w.converge()
+}
+
+func startScript(g *group, isUnstarted bool) *script {
+	s := &script{g}
+	s.startNodes()
+	if isUnstarted {
+		s.holdRequests(func(request *replication.Request) bool { return request.Read != nil })
+	} else {
+		s.waitForLeader(s.nodes[0])
+	}
+	s.waitForSync(s.nodes[:]...)
+	return s
 }
 
 // waitFor runs the world until isReached returns true.
@@ -116,7 +142,7 @@ func (s *script) waitForStep(h *hold) {
 }
 
 func (s *script) holdMatching(matches func(step) bool) *hold {
-	h := &hold{world: s.world, matches: matches}
+	h := &hold{world: s.world, matches: func(next step) bool { return next.shard == s.shard && matches(next) }}
 	s.holds = append(s.holds, h)
 	return h
 }
@@ -140,8 +166,12 @@ func (s *script) holdPublication(candidate *node) *hold {
 	})
 }
 
+func (s *script) holdRequests(matches func(*replication.Request) bool) *hold {
+	return s.holdMatching(func(next step) bool { return next.kind == requestStep && matches(next.request) })
+}
+
 func (s *script) holdCommits() *hold {
-	return s.holdMatching(func(next step) bool { return next.kind == requestStep && next.request.Commit != nil })
+	return s.holdRequests(func(request *replication.Request) bool { return request.Commit != nil })
 }
 
 // holdCampaigns makes follower forget its leader and stops its timers, so that it votes but does not campaign.

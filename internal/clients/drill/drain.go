@@ -59,10 +59,16 @@ func (l *load) runRecovery(ctx context.Context) error {
 		if err := l.drainBarrier.leaveAndWait(groupContext); err != nil {
 			return err
 		}
+		if l.allowsHandoff() {
+			if err := l.flushPending(groupContext); err != nil {
+				return err
+			}
+			l.reporter.addEvent(EventStep, "no insert of the backlog is pending")
+		}
 		close(backlogAcknowledged)
 		return nil
 	})
-	if options.Fault != "" {
+	if options.Fault.needsProcesses() {
 		group.Go(func() error { return l.shards[0].injectFault(groupContext) })
 	}
 	if err := group.Wait(); err != nil {
@@ -164,7 +170,13 @@ func (s *shardLoad) restore(ctx context.Context) error {
 	if !options.ManualRestore {
 		return s.restartStoppedNode(ctx)
 	}
-	tables := []string{options.getTable()}
+	if err := s.delayRestore(ctx); err != nil {
+		return err
+	}
+	var tables []string
+	for _, table := range options.listTables() {
+		tables = append(tables, table.getTable())
+	}
 	if options.SecondTable && options.Loss != LossWipe {
 		tables = append(tables, workload.Database+"."+options.getSecondTableName())
 	}
@@ -233,7 +245,7 @@ func (s *shardLoad) drainBacklog(ctx context.Context) error {
 	})
 	s.result.DrainSeconds, s.result.LongestStallSeconds = time.Since(s.clockStart).Seconds(), s.writer.resetLongestGap().Seconds()
 	s.result.RepeatedInserts, s.result.UnmarkedRepeats = repeatCount.Load(), unmarkedCount.Load()
-	if s.result.UnmarkedRepeats > 0 {
+	if s.result.UnmarkedRepeats > 0 && !s.load.allowsHandoff() {
 		s.load.reporter.addEvent(EventStep, "warning: in the share of shard %d, %d of %d repeats got no X-Lodestone-Duplicate",
 			s.Number, s.result.UnmarkedRepeats, s.result.RepeatedInserts)
 	}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 
 	"lodestone.example/lodestone.git/internal/config"
@@ -53,6 +54,9 @@ func (c *Cluster) appendHosts(options Options) error {
 	}
 	for _, port := range ports {
 		allocator.isUsed[*port] = true
+	}
+	if c.Nodes != nil { // The cluster is running, and holds its ports.
+		ports = slices.DeleteFunc(ports, func(port *int) bool { return *port != 0 })
 	}
 	for _, port := range ports {
 		if *port == 0 {

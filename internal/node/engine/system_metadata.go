@@ -18,6 +18,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/sql/settings"
+	"lodestone.example/lodestone.git/internal/sql/window"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/query"
 )
@@ -30,6 +31,8 @@ func (e *Engine) defineSystemTables() map[string]*query.VirtualTable {
 		"clusters":           e.defineClusters(),
 		"columns":            e.defineColumns(),
 		"databases":          e.defineDatabases(),
+		"shards":             e.defineShards(),
+		"pending_parts":      e.definePendingParts(),
 		"detached_parts":     e.defineDetachedParts(),
 		"disks":              e.defineDisks(),
 		"functions":          defineFunctions(),
@@ -169,7 +172,7 @@ func defineFunctions() *query.VirtualTable {
 		for _, function := range expr.ListFunctions() {
 			rows = append(rows, functionRow{FunctionInfo: function})
 		}
-		for _, name := range aggregate.ListNames() {
+		for _, name := range slices.Concat(aggregate.ListNames(), window.ListNames()) {
 			rows = append(rows, functionRow{FunctionInfo: expr.FunctionInfo{Name: name}, isAggregate: true})
 		}
 		return rows, nil
@@ -195,7 +198,7 @@ func (e *Engine) defineClusters() *query.VirtualTable {
 	}
 	getHost := func(n row) string { host, _ := splitAddress(n); return host }
 	return newVirtualTable(func(context.Context, query.VirtualRead) ([]row, error) {
-		return e.config.GetCurrentTopology().ListNodes(), nil
+		return e.config.Topology.ListNodes(), nil
 	},
 		stringColumn("cluster", constant[row](e.config.Topology.ClusterName)),
 		uint32Column("shard_num", func(n row) int { return n.Shard }),

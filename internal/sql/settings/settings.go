@@ -32,7 +32,8 @@ type Settings struct {
 	AsyncInsert              bool
 	AsyncInsertDeduplicate   bool
 	MaxPartitionsPerInsert   uint64
-	InsertShardID            int // From 1. 0 routes by block ID.
+	InsertShardID            int // From 1. 0 lets the node choose.
+	ForegroundInsert         bool
 	Priority                 int // 0 means none. Among other values, lower is more urgent.
 
 	// Queries. A limit of 0 means none, or the default of the server.

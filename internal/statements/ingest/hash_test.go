@@ -10,6 +10,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
 type hashedColumn struct {
@@ -138,7 +139,7 @@ func TestHashAndRoutingAreStable(t *testing.T) {
 	if !slices.Equal(actual, expected) {
 		t.Errorf("content hash, its block ID and the block ID of a token: %q, expected %q", actual, expected)
 	}
-	if shard := selectShard(tokenID, 40); shard != 8 {
+	if shard := (manifest.ShardLayout{HomeCount: 40}).GetHome(tokenID); shard != 8 {
 		t.Errorf("shard %d, expected 8", shard)
 	}
 }
