@@ -28,9 +28,7 @@ func startSystems(ctx context.Context, env environment, nodeCores int) (*systems
 		return nil, err
 	}
 	s := &systems{clickHouse: clickHouse}
-	err = s.startCluster(ctx, localcluster.Options{
-		Binary: env.binary, Directory: filepath.Join(env.directory, "lodestone"), NodeCores: nodeCores, BasePort: env.basePort,
-	})
+	err = s.startCluster(ctx, localcluster.Options{Binary: env.binary, Directory: filepath.Join(env.directory, "lodestone"), NodeCores: nodeCores})
 	if err != nil {
 		return nil, errors.Join(err, clickHouse.Close())
 	}

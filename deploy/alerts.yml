@@ -31,25 +31,6 @@ groups:
         annotations:
           summary: "No replica of shard {{ $labels.shard }} of {{ $labels.table }} holds every part"
           runbook: No replica has a part
-      - alert: LodestoneInsertsPending
-        expr: max by (table) (min by (table, shard) (lodestone_replica_pending_age_seconds)) > 60
-        labels: {severity: page}
-        annotations:
-          summary: "Acknowledged inserts into {{ $labels.table }} have not been visible for {{ $value | humanizeDuration }}"
-          runbook: Inserts stay pending
-      - alert: LodestonePlacementBlocked
-        expr: max by (table) (min by (table, shard) (lodestone_replica_placement_task)) == 1
-        for: 2m
-        labels: {severity: page}
-        annotations:
-          summary: "An audit or a repair of {{ $labels.table }} has not finished, so fresh reads fail"
-          runbook: Inserts stay pending
-      - alert: LodestoneTokenConflict
-        expr: lodestone_replica_conflict_files > 0
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $labels.instance }} has the only copy of acknowledged rows of {{ $labels.table }}, whose token was used with other values"
-          runbook: A token conflict
       - alert: LodestoneDiskNearlyFull
         expr: lodestone_disk_free_bytes / lodestone_disk_total_bytes < 0.1
         for: 5m

@@ -67,11 +67,3 @@ The alias is omitted if the lookup finds an insert outside the window. With it, 
 
 At first every pause between two inserts counted for at most 10 s of the window. A table with one insert a day then remembered each for a year, and lost
 the third row of the ledger. An entry now says how long its leader has been available, and that time counts in full.
-
-That counted a freeze too. After all processes were paused for 26 s under load, a leader could hear from a follower before its next tick, and
-keep its epoch. The next insert then ended a window of 20 s, and a retry doubled the rows of some tables. A gap between two ticks that exceeds the
-quorum timeout now restarts the count. Both the tick and the proposal check it, because either can run first (`tick-after-a-freeze`,
-`commit-after-a-freeze`). The simulator's oracle had missed this, because it takes the available time from the entry.
-
-Writing those scenarios showed a sibling. The count ran from the start of the epoch, so in an old epoch it did not bound a step of the wall clock, as
-after a suspended machine resumes. It now runs from the previous insert (`retry-after-a-clock-step`).

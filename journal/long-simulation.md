@@ -63,7 +63,6 @@ Reading that code showed one more hole, which no schedule had hit: a commit acce
 | --- | --- | --- | --- |
 | cc0f649 | 0 to 999,999 | | 0 |
 | df55f69 | 0 to 299,999 | 14,000 | 0 |
-| 69da9db | 73,000,000 to 73,099,999 | | 2: seeds 73089206 and 73093483, below |
 
 ## An oracle that is exact through forks
 
@@ -93,7 +92,6 @@ transfer of entries are modelled, and so is the sequence of steps in a round and
 | Two TTL tombstones were joined across voided rows, and a returning copy was deleted. | Reading | `no-join-within-void` |
 | The same, because a void added its tombstones one at a time. | 1 of 6,500 | `void-adds-tombstones-together` |
 | A void kept an expired file that a lagging replica had listed. | 1 of 60,000 | `dropped-file-is-no-survivor` |
-| A void kept an abandoned merge that lay within the lost part, although it held rows that had expired since. It understated the loss by those rows. | Reading | `partly-dropped-file-is-no-survivor`. A name cannot tell such a file from a proper source, so both go through salvage, and the count can be too high. |
 | A history from part files was not uncertain after `--abandon-ddl` had given up the start of its group. | 1 of 60,000 | `Rebuild` sets the flag. No scenario has voters, so it has no mutation. |
 | A fork never committed if its followers had applied more than its leader. They took its manifest for an old one. | 1 of 1,300 | `Append.Abandoned`; `abandoned-branch-is-replaced` |
 | The replacement disk of a new group was never admitted, and was no voter after a restart. | 2 of 28,000 | `new-disk-of-new-group-rejoins`, `new-group-follows-again` |
@@ -102,14 +100,10 @@ transfer of entries are modelled, and so is the sequence of steps in a round and
 | The same with the TTL drop on the adopted branch. The longer file was quarantined, although it was the only copy. A history from a checkpoint had no block IDs for extraction, so a void lost the rows. | 1 of 200,000 | `salvage-longer-merge`. The replay also returns the expired rows, until the TTL removes them again. |
 | Frequent requests started every heartbeat and check, so an otherwise idle leader never reached its idle deadline. Without ticks it planned no merge and released no ticket, and the part limit blocked salvage. | 1 of 200,000 | The last tick bounds the deadline; `leader-ticks-during-requests` |
 | Voids separated 42 parts, at a limit of 40. No merge spans a void, so the partition refused inserts and salvage for ever. | 1 of 200,000 | `part-limit-excludes-separated-parts` |
-| Indexing restarted the window of an old generation. An equal insert was taken for its repeat, after the window of a newer one had ended. | Seed 72007660 | `TestIndexingDoesNotRestartWindowOfEarlierGeneration` |
-| A crash undid one rename of an applied insert, and another of its parts was destroyed. After a fork, the staged part was deleted although it was the last copy. | Seed 73089206 | `TestIncompleteInsertIsSalvagedOnlyIfItWasApplied` |
 | One answer stood for two blocks with one ID. Two conflicting files made salvage fail for ever. | 1 of 3,900, and reading | `moved-block-decides-no-other`, `replay-batch-has-id-once` |
 
 The oracle was wrong about as often. It took a late answer for a claim about a later reload, a merge in flight for an idle write, and the
 unadmitted disk of a new group for an intact one. It also rejected the quarantine of a merged file that a void had split into survivors.
-In seed 72016826 it counted the staged files of a refused replay as copies of voided rows, after faults had destroyed all three real ones.
-In seed 73093483 it did not apply a given-up drop to rows that a retry had moved into the dropped partition.
 
 ### What the oracle accepts
 
@@ -119,10 +113,3 @@ In seed 73093483 it did not apply a given-up drop to rows that a retry had moved
 - Rows that DDL given up by `--abandon-ddl` has dropped, detached or attached can be in either state.
 - A staged file counts as a copy only beside its journal entry and the other parts of that entry.
 - A copy of etcd's data directories can also fork a group with two empty disks, and not only with an old one.
-
-## Open violations with placement
-
-200,000 schedules with seeds from 80,000,000 had two, on 85796ef:
-
-- 80127484: an idle group logs an entry, after a further election once the faults have ended. No row is affected.
-- 80149117: all journals are lost before the first epoch, and `--from-parts --void-missing` rebuilds an empty shard. The oracle rejects the rebuilt history although nothing was committed.

@@ -1,6 +1,6 @@
 # Placement: the rules, checked in a model before the code
 
-[The design that was built](placement.md) keeps these invariants, and replaces the barriers and the revocation.
+Nothing on this page is built yet.
 
 ## Problem
 

@@ -2,10 +2,7 @@ package cli
 
 import (
 	"fmt"
-	"os"
-	"os/signal"
 	"path/filepath"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +17,7 @@ func newClusterCommand() *cobra.Command {
 		Short: "Start every process of a cluster on loopback, and stay in the foreground",
 		Long: "Start every process of a cluster on loopback, and stay in the foreground.\n" +
 			"DIR/cluster.json appears when the cluster is ready. An existing DIR is reused.\n" +
-			"A process that dies is not restarted. SIGTERM or Ctrl-C stops all of them. SIGUSR1 adds a shard.",
+			"A process that dies is not restarted. SIGTERM or Ctrl-C stops all of them.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runCluster(command, options) },
 	}
@@ -62,9 +59,6 @@ func runCluster(command *cobra.Command, options localcluster.Options) error {
 	options.OnExit = func(process *localcluster.Process, err error) {
 		command.PrintErrf("%s exited (%v); its log is %s\n", process.Name, err, process.LogPath)
 	}
-	additions := make(chan os.Signal, 1)
-	signal.Notify(additions, syscall.SIGUSR1)
-	defer signal.Stop(additions)
 	cluster, err := localcluster.Start(command.Context(), options)
 	if err != nil {
 		return err
@@ -82,22 +76,6 @@ func runCluster(command *cobra.Command, options localcluster.Options) error {
   For commands  export %s=%s
 `, len(cluster.Nodes), formatQuantity(len(cluster.Coordinators), "coordinator"), scheme, first.HTTPAddress, first.NativeAddress,
 		filepath.Join(cluster.Directory, localcluster.DescriptionFileName), configVariable, cluster.ConfigPath)
-	fmt.Fprintf(command.OutOrStdout(), "  Add a shard   kill -USR1 %d\n", os.Getpid())
-	for {
-		select {
-		case <-additions:
-			addLocalShard(command, cluster)
-		case <-command.Context().Done():
-			return nil
-		}
-	}
-}
-
-func addLocalShard(command *cobra.Command, cluster *localcluster.Cluster) {
-	if err := cluster.AddShard(command.Context()); err != nil {
-		command.PrintErrf("lodestone: add a shard: %v\n", err)
-		return
-	}
-	fmt.Fprintf(command.OutOrStdout(), "Shard %d is ready. An existing table uses it after ALTER TABLE t MODIFY SHARD COUNT %[1]d.\n",
-		cluster.Nodes[len(cluster.Nodes)-1].Shard)
+	<-command.Context().Done()
+	return nil
 }

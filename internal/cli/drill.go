@@ -113,9 +113,6 @@ func (f *drillFlags) buildOptions(command *cobra.Command) (drill.Options, error)
 func registerTableFlags(set *pflag.FlagSet, options *drill.Options) {
 	set.StringVar(&options.Table, "table", options.Table, "name of the table in the database ads")
 	set.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the generated rows, the same in all phases; a local drill picks a random one")
-	set.IntVar(&options.TableCount, "tables", options.TableCount, "tables that share the backlog and the loss, the same in all phases")
-	set.IntVar(&options.LatePartitions, "late-partitions", options.LatePartitions,
-		"past partitions that get the backlog and the queries, the same in all phases; 0: today's partition")
 	set.DurationVar(&options.Timeout, "timeout", options.Timeout, "limit on the retries of a statement and on each wait")
 }
 
@@ -135,8 +132,6 @@ func registerLoadFlags(set *pflag.FlagSet, options *drill.Options) {
 	set.IntVar(&options.LagRows, "lag-rows", options.LagRows, "rows written to each shard while one replica is down")
 	set.IntVar(&options.BacklogRows, "backlog-rows", options.BacklogRows, "backlog for each shard")
 	set.IntVar(&options.BacklogBatchRows, "batch-rows", options.BacklogBatchRows, "rows in an insert of the backlog")
-	set.IntVar(&options.BatchPartitions, "batch-partitions", options.BatchPartitions, "late partitions in an insert of the backlog")
-	set.StringVar(&options.Format, "insert-format", options.Format, "format of the inserts: Native or JSONEachRow")
 	set.IntVar(&options.BacklogPriority, "backlog-priority", options.BacklogPriority, "the setting priority of the backlog's inserts; 0 sends none")
 	set.IntVar(&options.Connections, "connections", options.Connections, "connections that drain each shard's backlog")
 	set.IntVar(&options.PreparedMiB, "prepare-mib", options.PreparedMiB, "memory for backlog inserts that are encoded before the load starts; 69 MiB per million rows")
@@ -149,5 +144,5 @@ func registerLoadFlags(set *pflag.FlagSet, options *drill.Options) {
 
 func registerFaultFlags(set *pflag.FlagSet, options *drill.Options) {
 	set.StringVar((*string)(&options.Fault), "fault", "", fmt.Sprintf("fault in the drain or the restore: one of %v", drill.Faults))
-	set.DurationVar(&options.FaultDuration, "fault-duration", options.FaultDuration, "duration of the fault")
+	set.DurationVar(&options.FaultDuration, "fault-duration", options.FaultDuration, "time until the faulty processes restart or resume")
 }

@@ -29,7 +29,7 @@ func newDrillPhaseCommands() []*cobra.Command {
 		setUp,
 		newDrillInsertCommand("seed", "Insert the parts that exist before the drill", drill.Seed, registerSeedFlags),
 		newDrillInsertCommand("load", "Run the live load, the loss, the restore and the drain", drill.Load,
-			registerLoadFlags, registerFaultFlags, registerStartFlag),
+			registerLoadFlags, registerStartFlag),
 		damage, newDrillVerifyCommand(), newDrillReportCommand(),
 	}
 }

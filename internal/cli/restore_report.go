@@ -33,8 +33,6 @@ type restoreSummary struct {
 	SalvageCount     int                  `json:"salvage_count"`
 	AbandonedDDL     []string             `json:"abandoned_ddl,omitempty"`
 	Groups           []admin.GroupRestore `json:"groups"`
-	// PendingRowCount counts the rows of pending inserts, which are kept besides RowCount.
-	PendingRowCount uint64 `json:"pending_row_count,omitempty"`
 	// IsUpperBound says that the RowCount and PartCount of some group are upper bounds.
 	IsUpperBound bool `json:"is_upper_bound,omitempty"`
 
@@ -65,7 +63,6 @@ func (s *restoreSummary) addGroup(group admin.GroupRestore) {
 	s.IsUpperBound = s.IsUpperBound || report.IsUpperBound
 	s.RowCount += report.RowCount
 	s.PartCount += report.PartCount
-	s.PendingRowCount += report.PendingRowCount
 	s.FetchedBytes += report.FetchedBytes
 	s.TransactionCount += report.TransactionCount
 	s.MissingPartCount += len(report.MissingParts)
@@ -108,10 +105,6 @@ func (s *restoreSummary) printReport(w io.Writer) {
 	} else {
 		fmt.Fprintf(w, "Kept %s. Fetched %s. Registry transactions: %d.\n", kept, humanize.IBytes(s.FetchedBytes), s.TransactionCount)
 		fmt.Fprintf(w, "Parts detached: %d; being salvaged: %d.\n", s.DetachedCount, s.SalvageCount)
-	}
-	if s.PendingRowCount > 0 {
-		fmt.Fprintf(w, "%s %s of pending inserts, which are not deduplicated yet.\n",
-			s.selectText("Also kept", "Would also keep"), formatQuantity(s.PendingRowCount, "row"))
 	}
 	fmt.Fprintf(w, "Missing: %s. %s: %s.\n", s.formatLoss(s.MissingRowCount, s.MissingPartCount),
 		s.selectText("Given up", "Would give up"), s.formatLoss(s.VoidedRowCount, s.VoidedPartCount))

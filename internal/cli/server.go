@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"context"
+	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/node"
 )
 
@@ -18,7 +21,7 @@ func newServerCommand() *cobra.Command {
 		Short: "Run one storage node",
 		Long: "Run one storage node. With an empty data directory it copies its shard from the other replicas,\n" +
 			"so the same command replaces a dead machine.\n" +
-			"SIGTERM finishes the running statements and hands over leadership. SIGHUP reloads users, node addresses and appended shards.",
+			"SIGTERM finishes the running statements and hands over leadership. SIGHUP reloads users and node addresses.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := flags.loadConfig()
@@ -29,13 +32,32 @@ func newServerCommand() *cobra.Command {
 				cluster.Limits.FetchMiBPerSecond = int(fetchMiBPerSecond)
 			}
 			logger := flags.installLogger(cluster)
-			reloads := make(chan os.Signal, 1)
-			signal.Notify(reloads, syscall.SIGHUP)
 			return node.Run(command.Context(), node.Options{Cluster: cluster, Name: flags.name, DataDirectory: flags.dataDirectory,
-				Logger: logger, Reloads: reloads, LoadCluster: flags.loadConfig})
+				Logger: logger, Reloads: watchReloads(command.Context(), flags.path, logger)})
 		},
 	}
 	flags.registerFlags(command)
 	command.Flags().Uint16Var(&fetchMiBPerSecond, "fetch-mib-per-second", 0, "cap on the download of missing parts; overrides limits.fetch_mib_per_second")
 	return command
+}
+
+// watchReloads delivers the cluster file at path after each SIGHUP, if it is valid.
+func watchReloads(ctx context.Context, path string, logger *slog.Logger) <-chan *config.Config {
+	signals, reloads := make(chan os.Signal, 1), make(chan *config.Config)
+	signal.Notify(signals, syscall.SIGHUP)
+	go func() {
+		for range signals {
+			cluster, err := config.Load(path)
+			if err != nil {
+				logger.Error("kept the previous configuration", "error", err)
+				continue
+			}
+			select {
+			case reloads <- cluster:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return reloads
 }

@@ -102,27 +102,14 @@ func printStatus(output io.Writer, status *admin.ClusterStatus, listsAll bool) e
 		last := status.Restores[0]
 		fmt.Fprintf(w, "Last restore: %s, shard %d, %s (see system.restores).\n", sanitizeText(last.Table), last.Shard, humanize.Time(last.Report.Time))
 	}
-	for _, table := range status.Tables {
-		if len(table.ClosedShards) > 0 {
-			fmt.Fprintf(w, "Closed to new rows: %s, shards %v.\n", sanitizeText(table.Name), table.ClosedShards)
-		}
-	}
 	printProblems(w, status.Problems, listsAll)
-	fmt.Fprintln(w, "\nTABLE\tWRITABLE SHARDS\tREPLICAS IN SYNC\tROWS\tPARTS\tSIZE\tPENDING ROWS")
+	fmt.Fprintln(w, "\nTABLE\tWRITABLE SHARDS\tREPLICAS IN SYNC\tROWS\tPARTS\tSIZE")
 	for _, table := range status.Tables {
-		fmt.Fprintf(w, "%s\t%d of %d\t%d of %d\t%s\t%s\t%s\t%s\n", sanitizeText(table.Name), table.WritableShardCount, table.ShardCount,
-			table.InSyncReplicaCount, 3*table.ShardCount, formatCount(table.RowCount), formatCount(table.PartCount), humanize.IBytes(table.SizeBytes),
-			formatPending(table))
+		fmt.Fprintf(w, "%s\t%d of %d\t%d of %d\t%s\t%s\t%s\n", sanitizeText(table.Name), table.WritableShardCount, table.ShardCount,
+			table.InSyncReplicaCount, 3*table.ShardCount, formatCount(table.RowCount), formatCount(table.PartCount), humanize.IBytes(table.SizeBytes))
 	}
 	printShards(w, status.Shards, listsAll || len(status.Shards) <= maxListedCount/3)
 	return w.Flush()
-}
-
-func formatPending(table admin.TableStatus) string {
-	if table.PendingPartCount == 0 {
-		return "0"
-	}
-	return fmt.Sprintf("%s in %s, for %.0f s", formatCount(table.PendingRowCount), formatQuantity(table.PendingPartCount, "part"), table.PendingAgeSeconds)
 }
 
 func printProblems(w io.Writer, problems []admin.Problem, listsAll bool) {

@@ -63,7 +63,7 @@ type Config struct {
 
 // Limits bounds the resources of one storage node.
 type Limits struct {
-	MemoryMiB int `toml:"memory_mib,omitempty"` // 0 lets each node derive it from its machine.
+	MemoryMiB int `toml:"memory_mib"`
 	// FetchMiBPerSecond caps the download of parts that the node lacks. 0 means no cap.
 	FetchMiBPerSecond      int `toml:"fetch_mib_per_second"`
 	ShutdownTimeoutSeconds int `toml:"shutdown_timeout_seconds"`
@@ -93,7 +93,7 @@ func New(directory string) *Config {
 		ClusterName: "main",
 		Restore:     RestoreAuto,
 		LogLevel:    "info",
-		Limits:      Limits{ShutdownTimeoutSeconds: 30},
+		Limits:      Limits{MemoryMiB: 2048, ShutdownTimeoutSeconds: 30},
 		directory:   directory,
 	}
 }
@@ -194,7 +194,7 @@ func (c *Config) BuildTopology() *topology.Topology {
 			NativeAddress: JoinAddress(node.Host, node.NativePort),
 		}
 	}
-	return topology.New(c.ClusterName, c.ClusterID, shards)
+	return &topology.Topology{ClusterName: c.ClusterName, ClusterID: c.ClusterID, Shards: shards}
 }
 
 // FindNode returns the storage node with the given name.

@@ -233,16 +233,6 @@ func (c *columnBuilder) growCapacity(needsVector bool) {
 	}
 }
 
-// growStrings makes room for the next window in the large string vectors. append would grow them by a quarter at a time,
-// and so copy each byte five times.
-func (b *batchBuilder) growStrings() {
-	for index := 0; index < len(b.columns) && b.rowCapacity > 0; index++ {
-		if values := b.columns[index].strings; values != nil && len(values.Data) >= windowBytes {
-			values.Data = column.Grow(values.Data, windowBytes)
-		}
-	}
-}
-
 // rollBackRow removes the values of an unfinished row.
 func (b *batchBuilder) rollBackRow() {
 	if b.rowCapacity == 0 {

@@ -122,7 +122,6 @@ func (r *rowReader) decodeBatch() error {
 		if err := r.extendWindow(err); err != nil {
 			return err
 		}
-		builder.growStrings()
 	}
 	return nil
 }

@@ -8,11 +8,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lodestone.example/lodestone.git/internal/config"
@@ -20,7 +21,6 @@ import (
 	"lodestone.example/lodestone.git/internal/config/coordinator"
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/version"
@@ -34,9 +34,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
-	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/storage/part"
-	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 // handoverTimeout bounds the transfer of leadership, which cannot succeed when the whole shard stops.
@@ -48,9 +46,8 @@ type Options struct {
 	Name          string
 	DataDirectory string
 	Logger        *slog.Logger
-	// Reloads makes the node take the users, the addresses and the appended shards from LoadCluster.
-	Reloads     <-chan os.Signal
-	LoadCluster func() (*config.Config, error)
+	// Reloads delivers new versions of Cluster. Only their users and the nodes' addresses take effect.
+	Reloads <-chan *config.Config
 }
 
 // clientServer is the HTTP or the native interface.
@@ -61,16 +58,15 @@ type clientServer interface {
 
 type node struct {
 	Options
-	own           config.Node
-	descriptors   descriptorBudget
-	authenticator *auth.Authenticator
-	peerServer    *peer.Server
-	peerClient    *peer.Client
-	host          *replica.Host
-	admin         *admin.Handler
-	servers       map[int]clientServer // By port.
-	topology      *topology.Topology
-	reloadMutex   sync.Mutex // Serializes the updates of topology.
+	own             config.Node
+	descriptors     descriptorBudget
+	authenticator   *auth.Authenticator
+	peerServer      *peer.Server
+	peerClient      *peer.Client
+	host            *replica.Host
+	admin           *admin.Handler
+	servers         map[int]clientServer              // By port.
+	currentTopology atomic.Pointer[topology.Topology] // The nodes of the start, with the addresses of the last reload.
 	// failures receives the first error that ends the process.
 	failures chan error
 	// cleanups run in reverse order when Run returns.
@@ -105,8 +101,12 @@ func Run(ctx context.Context, options Options) (err error) {
 		"native", config.JoinAddress(n.own.Host, n.own.NativePort), "start_seconds", time.Since(startTime).Seconds())
 	for {
 		select {
-		case <-n.Reloads:
-			n.reloadConfiguration()
+		case cluster := <-n.Reloads:
+			n.authenticator.SetAccounts(cluster.Users)
+			nodes := n.currentTopology.Load().WithAddresses(cluster.BuildTopology())
+			n.currentTopology.Store(nodes)
+			n.peerClient.UpdateAddresses(nodes)
+			n.Logger.Info("reloaded the users and the node addresses", "user_count", len(cluster.Users))
 		case err := <-n.failures:
 			// The state in memory may be ahead of the disk, so the process ends as in a crash.
 			return err
@@ -119,15 +119,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 }
 
-func (n *node) startServices() error {
-	memoryMiB, err := resolveMemoryMiB(n.Cluster, n.Name)
-	if err != nil {
-		return err
-	}
-	n.Logger.Info("memory limit", "memory_mib", memoryMiB)
-	n.descriptors, err = divideDescriptors(memoryMiB)
+func (n *node) startServices() (err error) {
+	n.descriptors, err = divideDescriptors(n.Cluster.Limits.MemoryMiB)
 	if err == nil {
-		err = n.assembleServices(divideMemory(memoryMiB))
+		err = n.assembleServices()
 	}
 	if err == nil {
 		err = n.startListeners()
@@ -153,12 +148,12 @@ func (n *node) runCleanups() {
 	}
 }
 
-func (n *node) assembleServices(budget memoryBudget) error {
+func (n *node) assembleServices() error {
 	cluster, nodes := n.Cluster, n.Cluster.BuildTopology()
-	n.topology = nodes
+	n.currentTopology.Store(nodes)
+	budget := divideMemory(cluster.Limits.MemoryMiB)
 	budget.tuneCollector()
 	cores.AddSpareProcessors()
-	scheduler.Default.RegisterMetrics(prometheus.DefaultRegisterer)
 	memberTLS, err := cluster.LoadMemberTLS()
 	if err != nil {
 		return err
@@ -174,15 +169,11 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	n.addCleanup(n.peerClient.Close)
 	shards := shard.NewClient(nodes, n.peerClient)
 
-	filesystem, err := writecache.New(writecache.SystemFS, writecache.Options{CapacityBytes: budget.writeCacheBytes})
-	if err != nil {
-		return err
-	}
 	// This takes the lock on the data directory, so it precedes everything else that writes there.
 	n.host, err = replica.Open(replica.Config{
-		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: filesystem,
+		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: vfs.Default,
 		Etcd: etcd, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
-		PartCache:           part.NewCache(filesystem, part.CacheOptions{MaximumMemoryBytes: budget.partCacheBytes, MaximumOpenFiles: n.descriptors.openPartCount}),
+		PartCache:           part.NewCache(vfs.Default, part.CacheOptions{MaximumMemoryBytes: budget.partCacheBytes, MaximumOpenFiles: n.descriptors.openPartCount}),
 		MergeMemoryBytes:    budget.mergeBytes,
 		ManualRestore:       cluster.Restore == config.RestoreManual,
 		FetchBytesPerSecond: int64(cluster.Limits.FetchMiBPerSecond) << 20,
@@ -199,7 +190,7 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	})
 	tables, err := catalog.Open(catalog.Config{Topology: nodes, NodeName: n.Name, Directory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Host: n.host, Shards: shards, Logger: n.Logger,
-		Registry: n.host.GetRegistry(), ReloadTopology: n.reloadTopology, ManualRestore: cluster.Restore == config.RestoreManual})
+		Registry: n.host.GetRegistry(), ManualRestore: cluster.Restore == config.RestoreManual})
 	if err != nil {
 		return err
 	}
@@ -214,20 +205,16 @@ func (n *node) assembleServices(budget memoryBudget) error {
 	shards.SetTableFinder(findTable)
 	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
 		FindTable:      findTable,
-		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), MemoryBytes: budget.ingestBytes, GetLagBytes: shards.GetLagBytes})
+		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), MemoryBytes: budget.ingestBytes, CountUnmergedParts: n.host.CountUnmergedParts})
 	if err != nil {
 		return err
 	}
-	queryDisk, err := operator.OpenDisk(filepath.Join(n.DataDirectory, "tmp", "query"), n.host.GetSpareBytes)
-	if err != nil {
-		return err
-	}
-	n.host.SetSpaceReclaimer(queryDisk.ReclaimSpace)
 	statements := engine.New(engine.Config{Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts,
-		Logger: n.Logger, QueryMemoryLimitBytes: budget.queryBytes, QueryDisk: queryDisk})
+		Logger: n.Logger, GetCurrentTopology: n.currentTopology.Load, QueryMemoryLimitBytes: budget.queryBytes})
 	n.admin = admin.New(admin.Config{Topology: nodes, NodeName: n.Name, RestoreMode: cluster.Restore, Authenticator: n.authenticator,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Logger: n.Logger,
+		GetCurrentTopology: n.currentTopology.Load,
 		CheckCoordinators: func(ctx context.Context) []coordinator.MemberStatus {
 			return coordinator.ListMembers(ctx, cluster, etcd)
 		}})

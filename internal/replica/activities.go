@@ -85,9 +85,9 @@ func (a *activities) finishMerge(target inventory.File, err error) {
 	}
 }
 
-func (a *activities) forgetFailures(pending []*inventory.Merge) {
+func (a *activities) forgetFailures(pending []inventory.Merge) {
 	maps.DeleteFunc(a.mergeFailures, func(target inventory.File, _ failure) bool {
-		return !slices.ContainsFunc(pending, func(job *inventory.Merge) bool { return job.Target == target })
+		return !slices.ContainsFunc(pending, func(job inventory.Merge) bool { return job.Target == target })
 	})
 }
 
@@ -109,7 +109,7 @@ func (h *Host) ListTasks(tableUUID string) []Task {
 	return tasks
 }
 
-func (g *group) describeMerge(job *inventory.Merge) Task {
+func (g *group) describeMerge(job inventory.Merge) Task {
 	target, failed := job.Target, g.activities.mergeFailures[job.Target]
 	partition := g.machine.Manifest().Partitions[target.Partition]
 	index, _ := partition.FindParts(target.Min, target.Max)

@@ -34,11 +34,6 @@ func (h *Host) Freeze(ctx context.Context, tableUUID, partitionID, name string) 
 	if err != nil {
 		return err
 	}
-	if g := h.findGroup(tableUUID); g != nil {
-		if err := g.flushTable(ctx); err != nil {
-			return fmt.Errorf("the backup could lack inserts that are pending in another shard: %w", err)
-		}
-	}
 	snapshot, err := h.OpenSnapshot(ctx, tableUUID, part.ReadOptions{})
 	if err != nil {
 		return err

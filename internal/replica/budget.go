@@ -4,15 +4,14 @@ import (
 	"context"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
-	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
 const (
@@ -22,9 +21,10 @@ const (
 	journalReserveBytes = 128 << 20
 	mergeReserveBytes   = 384 << 20
 	reserveDivisor      = 10
-	// A disk is nearly full when inserts can use less than one in nearlyFullDivisor of its bytes.
-	nearlyFullDivisor = 20
-	loadInterval      = 100 * time.Millisecond
+
+	// slowInsert is the age at which a transfer of an insert shows that the disk or the CPU is contended.
+	slowInsert = 50 * time.Millisecond
+	yieldStep  = 2 * time.Millisecond
 
 	// bulkIngestThresholdBytes of inserts within bulkIngestWindow make a flood.
 	bulkIngestThresholdBytes = 16 << 20
@@ -34,6 +34,25 @@ const (
 	limiterBurstBytes   = 1 << 20
 )
 
+// priority orders a node's background work. Inserts and fetches are not delayed.
+type priority int
+
+// The value of a priority is how many times its own running time a task may wait for inserts. The bound
+// keeps anything from starving.
+const (
+	urgentMergePriority priority = 0
+	smallMergePriority  priority = 1
+	largeMergePriority  priority = 3
+	scrubPriority       priority = 10
+)
+
+// cpuPriorities ranks the same work on the CPU. A small merge has the priority of the backfill that causes it,
+// and an urgent one a higher priority, so that the backfill slows down before the parts multiply.
+var cpuPriorities = map[priority]cores.Priority{
+	urgentMergePriority: cores.UrgentPriority, smallMergePriority: cores.BulkPriority,
+	largeMergePriority: cores.BackgroundPriority, scrubPriority: cores.IdlePriority,
+}
+
 // diskBudget shares a node's disk space and bandwidth.
 type diskBudget struct {
 	fs           vfs.FS
@@ -41,12 +60,10 @@ type diskBudget struct {
 	nodeName     string
 	fetchLimiter *rate.Limiter
 	scrubLimiter *rate.Limiter
-	reclaimSpace atomic.Pointer[func()] // See Host.SetSpaceReclaimer.
 
 	mutex         sync.Mutex
 	reservedBytes uint64
-	load          replication.Load
-	measuredAt    time.Time
+	inserts       map[*time.Time]struct{} // When each transfer in progress began.
 	windowStart   time.Time
 	windowBytes   uint64
 	bulkIngestAt  time.Time
@@ -58,7 +75,7 @@ func newDiskBudget(config Config) *diskBudget {
 		fetchRate = rate.Limit(config.FetchBytesPerSecond)
 	}
 	return &diskBudget{
-		fs: config.FS, directory: config.DataDirectory, nodeName: config.NodeName,
+		fs: config.FS, directory: config.DataDirectory, nodeName: config.NodeName, inserts: map[*time.Time]struct{}{},
 		fetchLimiter: rate.NewLimiter(fetchRate, limiterBurstBytes), scrubLimiter: rate.NewLimiter(scrubBytesPerSecond, limiterBurstBytes),
 	}
 }
@@ -97,36 +114,8 @@ func (f reservedFile) Write(data []byte) (int, error) {
 	return writtenBytes, err
 }
 
-// SetSpaceReclaimer sets a function that deletes temporary files. It is called before a write is refused for lack of space.
-func (h *Host) SetSpaceReclaimer(reclaimSpace func()) { h.budget.reclaimSpace.Store(&reclaimSpace) }
-
-// GetSpareBytes returns how much can be written before the disk is nearly full, or 0 if that is unknown.
-func (h *Host) GetSpareBytes() int64 {
-	usage, err := h.GetDiskUsage()
-	if err != nil {
-		return 0
-	}
-	h.budget.mutex.Lock()
-	defer h.budget.mutex.Unlock()
-	return int64(usage.AvailBytes - min(usage.AvailBytes, getNearlyFullBytes(usage.TotalBytes)+h.budget.reservedBytes))
-}
-
-// getNearlyFullBytes returns the free space below which a disk of totalBytes is nearly full.
-func getNearlyFullBytes(totalBytes uint64) uint64 {
-	return GetReservedBytes(totalBytes) + totalBytes/nearlyFullDivisor
-}
-
-// reserve claims sizeBytes of free space, if necessary at the cost of temporary files. The caller must release the reservation.
+// reserve claims sizeBytes of free space. The caller must release the reservation.
 func (b *diskBudget) reserve(sizeBytes uint64, isInsert bool) (*spaceReservation, error) {
-	reservation, err := b.reserveFreeSpace(sizeBytes, isInsert)
-	if reclaimSpace := b.reclaimSpace.Load(); err != nil && reclaimSpace != nil {
-		(*reclaimSpace)()
-		return b.reserveFreeSpace(sizeBytes, isInsert)
-	}
-	return reservation, err
-}
-
-func (b *diskBudget) reserveFreeSpace(sizeBytes uint64, isInsert bool) (*spaceReservation, error) {
 	usage, err := b.fs.GetDiskUsage(b.directory)
 	if err != nil {
 		return nil, err
@@ -145,30 +134,22 @@ func (b *diskBudget) reserveFreeSpace(sizeBytes uint64, isInsert bool) (*spaceRe
 	return &spaceReservation{budget: b, remainingBytes: sizeBytes}, nil
 }
 
-// getLoad returns the load of the node. All groups share one measurement in each loadInterval.
-func (b *diskBudget) getLoad() replication.Load {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if time.Since(b.measuredAt) >= loadInterval {
-		usage, err := b.fs.GetDiskUsage(b.directory)
-		b.measuredAt, b.load = time.Now(), replication.Load{
-			MergeDelay:   scheduler.Default.GetBulkInterval(0),
-			IsNearlyFull: err == nil && usage.AvailBytes < getNearlyFullBytes(usage.TotalBytes),
-		}
-	}
-	return b.load
-}
-
-// recordInsert counts sizeBytes of staged parts towards isBulkIngestActive.
-func (b *diskBudget) recordInsert(sizeBytes uint64) {
+// beginInsert makes background work yield to an insert of sizeBytes until finish is called.
+func (b *diskBudget) beginInsert(sizeBytes uint64) (finish func()) {
 	start := time.Now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.inserts[&start] = struct{}{}
 	if start.Sub(b.windowStart) > bulkIngestWindow {
 		b.windowStart, b.windowBytes = start, 0
 	}
 	if b.windowBytes += sizeBytes; b.windowBytes > bulkIngestThresholdBytes {
 		b.bulkIngestAt = start
+	}
+	return func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		delete(b.inserts, &start)
 	}
 }
 
@@ -176,6 +157,35 @@ func (b *diskBudget) isBulkIngestActive() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return time.Since(b.bulkIngestAt) < 2*bulkIngestWindow
+}
+
+func (b *diskBudget) hasInsertOlderThan(age time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for start := range b.inserts {
+		if time.Since(*start) >= age {
+			return true
+		}
+	}
+	return false
+}
+
+// newThrottle returns the function that a background task calls between its steps. A small merge yields
+// to slow inserts, and everything else to any insert.
+func (b *diskBudget) newThrottle(ctx context.Context, level priority) func(bytes int) error {
+	var age time.Duration
+	if level == smallMergePriority {
+		age = slowInsert
+	}
+	resumedAt := time.Now()
+	return func(int) error {
+		deadline := time.Now().Add(time.Duration(level) * time.Since(resumedAt))
+		for b.hasInsertOlderThan(age) && time.Until(deadline) > yieldStep && wait.Sleep(ctx, yieldStep) {
+			continue
+		}
+		resumedAt = time.Now()
+		return ctx.Err()
+	}
 }
 
 // waitForBytes takes count bytes from limiter.

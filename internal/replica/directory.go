@@ -19,7 +19,6 @@ const (
 	lockFile         = "lock"
 	identityFile     = "identity.json"
 	restoresFile     = "restores.json"
-	scrubFile        = "scrub.json"
 	journalDirectory = "journal"
 	tablesDirectory  = "tables"
 	shadowDirectory  = "shadow"

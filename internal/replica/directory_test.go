@@ -9,7 +9,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
-	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 func openDirectoryWithIdentity(t *testing.T, content string) (*vfs.MemFS, error) {
@@ -17,10 +16,8 @@ func openDirectoryWithIdentity(t *testing.T, content string) (*vfs.MemFS, error)
 	filesystem := vfs.NewCrashableMem()
 	require.NoError(t, durable.CreateDirectory(filesystem, "/data"))
 	require.NoError(t, durable.WriteFile(filesystem, "/data/"+identityFile, []byte(content)))
-	cached, err := writecache.New(filesystem, writecache.Options{})
-	require.NoError(t, err)
-	config := Config{FS: cached, DataDirectory: "/data", Topology: topology.New("main", "", nil)}
-	_, _, err = openDataDirectory(config, topology.Node{Name: "s1r1", Shard: 1})
+	config := Config{FS: filesystem, DataDirectory: "/data", Topology: &topology.Topology{ClusterName: "main"}}
+	_, _, err := openDataDirectory(config, topology.Node{Name: "s1r1", Shard: 1})
 	return filesystem, err
 }
 

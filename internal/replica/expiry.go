@@ -32,7 +32,7 @@ func (c *expiryChecker) listExpiredFiles(
 		previousExpiries = nil
 	}
 	c.table, c.minimumExpiries = snapshot.Table, map[*part.File]int64{}
-	for _, partition := range listExpiryCandidates(snapshot, layout, nowSeconds) {
+	for _, partition := range snapshot.Partitions {
 		if !mayHaveExpiredRows(partition, layout, nowSeconds) {
 			continue
 		}
@@ -56,19 +56,6 @@ func (c *expiryChecker) listExpiredFiles(
 		}
 	}
 	return expired, err
-}
-
-// listExpiryCandidates returns the partitions of the groups that can have expired rows.
-func listExpiryCandidates(snapshot *part.Snapshot, layout TableLayout, nowSeconds int64) (partitions []*part.Partition) {
-	for _, group := range snapshot.ListGroups() {
-		mayBeExpired, _ := analyzeExpiry(layout, nowSeconds, func(id schema.ColumnID) (part.Ranges, error) {
-			return group.GetRanges(snapshot.Table.FindColumnByID(id)), nil
-		})
-		if mayBeExpired {
-			partitions = append(partitions, group.Partitions...)
-		}
-	}
-	return partitions
 }
 
 func mayHaveExpiredRows(partition *part.Partition, layout TableLayout, nowSeconds int64) bool {

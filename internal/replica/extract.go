@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -63,7 +62,7 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 	}
 	g.logger.Warn("extracting a missing part from a file of an abandoned branch", "part", target.PartName(), "path", path)
 	job := &inventory.Merge{Target: target, SizeBytes: g.host.GetFileSize(path) / max(rowCount/target.RowCount, 1)}
-	return g.runMerge(ctx, job, scheduler.Merge, []*part.File{handle}, merge.Options{
+	return g.runMerge(ctx, job, urgentMergePriority, []*part.File{handle}, merge.Options{
 		Table: table, Defaults: layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression,
 		KeepInsert: func(_ int, insert part.Insert) bool { return kept[insert] },
 	})

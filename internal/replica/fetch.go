@@ -21,14 +21,11 @@ var fetchMethod = peer.NewStreamMethod[fetchRequest]("replica.fetch")
 type fetchRequest struct {
 	Table           string
 	RequestedRanges []inventory.RequestedRange
-	Suspended       []fileHeader // The downloads that a peer with the same bytes resumes.
 }
 
 type fileHeader struct {
 	File      inventory.File
 	SizeBytes uint64
-	Checksum  uint64 // Of the whole file. The replicas' copies of a merged part can differ.
-	Offset    uint64 // Of the first byte that follows.
 }
 
 // A fetch publishes its files in batches, so that a replica with a slow disk advances before the transfer ends.
@@ -83,8 +80,7 @@ func (g *group) runWhileReachable(ctx context.Context, replica int, transfer fun
 
 func (g *group) runFetch(ctx context.Context, fetch *inventory.Fetch) error {
 	h := g.host
-	request := &fetchRequest{Table: g.id.Table, RequestedRanges: fetch.RequestedRanges, Suspended: g.files.downloads.listHeaders()}
-	stream, err := fetchMethod.Open(ctx, h.config.PeerClient, h.names[fetch.From], request)
+	stream, err := fetchMethod.Open(ctx, h.config.PeerClient, h.names[fetch.From], &fetchRequest{Table: g.id.Table, RequestedRanges: fetch.RequestedRanges})
 	if err != nil {
 		return err
 	}
@@ -125,6 +121,9 @@ func (g *group) receiveFetchedBatch(ctx context.Context, stream *peer.Stream) (f
 		}
 	}
 	// The files that arrived whole are kept, so that a broken transfer is not repeated from its start.
+	for _, path := range r.paths[len(files):] {
+		g.files.logFailure("remove an incomplete part", g.files.fs.Remove(path))
+	}
 	if syncError := r.finish(nil); syncError != nil || len(files) == 0 {
 		return 0, cmp.Or(syncError, err)
 	}
@@ -135,23 +134,13 @@ func (g *group) receiveFetchedFile(r *receiver, stream *peer.Stream, header file
 	if parsed, isValid := inventory.ParseFileName(header.File.FileName()); !isValid || parsed != header.File {
 		return fmt.Errorf("file name %q is not valid", header.File.FileName())
 	}
-	target, err := g.openDownload(header)
+	reservation, err := g.host.budget.reserve(header.SizeBytes, false)
 	if err != nil {
 		return err
 	}
+	defer reservation.release()
 	expected := manifest.NewPart{RowCount: header.File.RowCount, AttemptIDSum: header.File.AttemptIDSum, SizeBytes: header.SizeBytes}
-	target.header.Offset, err = r.copyVerified(target.file, stream, expected, header.Offset)
-	switch _, isInterrupted := errors.AsType[interruptedError](err); {
-	case isInterrupted && target.header.Offset > 0:
-		g.suspendDownload(target)
-	case err != nil:
-		g.files.discardDownload(target)
-	default:
-		target.reservation.release()
-		r.paths = append(r.paths, target.path)
-		r.scheduleSync(target.file)
-	}
-	return err
+	return r.receive(stream, g.files.createTemporaryPath(), expected, reservation)
 }
 
 func (g *group) handleFetch(ctx context.Context, request *fetchRequest, stream *peer.Stream) error {
@@ -165,47 +154,32 @@ func (g *group) handleFetch(ctx context.Context, request *fetchRequest, stream *
 	})
 	defer g.files.unpin(files)
 	for index, handle := range handles {
-		header, err := prepareFile(ctx, files[index], handle, request.Suspended)
-		isStarted := err == nil
-		if isStarted {
-			err = sendFile(stream, header, handle)
+		// A corrupt part is found here, where it can be repaired, and its bytes are not sent.
+		if err := g.verifyFile(ctx, handle, nil); errors.Is(err, part.ErrCorrupt) {
+			continue
+		} else if err != nil {
+			return err
 		}
-		isCorrupt := errors.Is(err, part.ErrCorrupt)
-		if isCorrupt {
-			g.reportCorrupt(handle, err)
-		}
-		if err != nil && (isStarted || !isCorrupt) {
+		if err := g.sendFile(stream, files[index], handle.Path()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// prepareFile returns the header with which file is sent. Before a first transfer it verifies the file, so that corruption
-// is found here, where it can be repaired. The receiver verifies a resumed file, and after a failure starts it anew.
-func prepareFile(ctx context.Context, file inventory.File, handle *part.File, suspended []fileHeader) (fileHeader, error) {
-	summary, err := handle.Summary()
+func (g *group) sendFile(stream *peer.Stream, file inventory.File, path string) error {
+	source, err := g.files.fs.Open(path)
 	if err != nil {
-		return fileHeader{}, err
+		return err
 	}
-	for _, header := range suspended {
-		if header.File == file && header.SizeBytes == summary.SizeBytes && header.Checksum == summary.Checksum {
-			return header, nil
-		}
+	info, err := source.Stat()
+	if err == nil {
+		err = stream.Send(fileHeader{File: file, SizeBytes: uint64(info.Size())})
 	}
-	return fileHeader{File: file, SizeBytes: summary.SizeBytes, Checksum: summary.Checksum}, handle.Verify(ctx, nil)
-}
-
-func sendFile(stream *peer.Stream, header fileHeader, handle *part.File) error {
-	buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
-	defer copyBuffers.Put(buffer)
-	err := stream.Send(header)
-	for offset := header.Offset; offset < header.SizeBytes && err == nil; offset += copyBufferBytes {
-		chunk := buffer[:min(header.SizeBytes-offset, copyBufferBytes)]
-		err = handle.ReadBytes(chunk, int64(offset))
-		if err == nil {
-			_, err = stream.Write(chunk)
-		}
+	if err == nil {
+		buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
+		defer copyBuffers.Put(buffer)
+		_, err = io.CopyBuffer(stream, io.NewSectionReader(source, 0, info.Size()), buffer[:])
 	}
-	return err
+	return errors.Join(err, source.Close())
 }

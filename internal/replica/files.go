@@ -18,7 +18,6 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/storage/part"
-	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 // The reasons for which a file is moved to the detached directory. Each is the prefix of the file's name there.
@@ -28,20 +27,17 @@ const (
 	reasonDropped    = "salvage-dropped"
 	reasonConflict   = "salvage-conflict"
 	reasonSchema     = "salvage-schema"
-	// ReasonPendingConflict marks a file with an acknowledged insert whose token the table has with other values.
-	ReasonPendingConflict = "pending-conflict"
 )
 
 // fileSet is a group's directories and open parts. It is safe for concurrent use.
 type fileSet struct {
-	fs        *writecache.FS
+	fs        vfs.FS
 	cache     *part.Cache
 	logger    *slog.Logger
 	directory string
 	fail      func(error)
 
 	temporaryCount atomic.Uint64
-	downloads      suspendedDownloads
 	fileReferences
 }
 
@@ -50,7 +46,7 @@ func openFileSet(h *Host, logger *slog.Logger, tableUUID string, disk *replicati
 	s := &fileSet{
 		fs: h.config.FS, cache: h.config.PartCache, logger: logger, directory: h.getPath(tablesDirectory, tableUUID), fail: h.fail,
 		fileReferences: fileReferences{
-			parts:   map[inventory.File]*referencedPart{},
+			parts: map[inventory.File]*referencedPart{}, partitions: map[string]*partitionVersion{},
 			retired: map[string]inventory.File{}, removalWakeup: make(chan struct{}, 1),
 		},
 	}
@@ -171,12 +167,12 @@ func (s *fileSet) listDirectory(name string) []string {
 }
 
 // createFile returns a new file for about sizeBytes, whose writes consume reservation.
-func (s *fileSet) createFile(path string, sizeBytes uint64, usage writecache.Usage, reservation *spaceReservation) (vfs.File, error) {
-	file, isCached, err := s.fs.CreateCached(path, sizeBytes, usage)
+func (s *fileSet) createFile(path string, sizeBytes uint64, reservation *spaceReservation) (vfs.File, error) {
+	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	if sizeBytes > writebackBytes && !isCached {
+	if sizeBytes > writebackBytes {
 		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes, NoSyncOnClose: true})
 	}
 	return reservedFile{File: file, reservation: reservation}, nil

@@ -39,8 +39,6 @@ type group struct {
 	tableName        atomic.Pointer[string] // Nil until a schema is logged.
 	// idleDeadline is the machine's, as a time.Duration since the start of the host.
 	idleDeadline atomic.Int64
-	// diskActionsStart is the same measure of when a leader began to wait for its disk, or 0.
-	diskActionsStart atomic.Int64
 
 	// mutex guards the state machine and everything below. It is released only after the actions of the
 	// delivered events have been performed, so a holder sees files and journal that match the machine.
@@ -61,10 +59,6 @@ type group struct {
 	activities     activities
 	salvageError   error // Of the last attempt.
 	isSalvaging    bool
-	wasLeader      bool  // After the previous events.
-	resolveError   error // Of the last round.
-	isResolving    bool
-	placement      placementRun
 	preloadedIndex uint64
 
 	registryChecker registryChecker // It has its own mutex.
@@ -94,7 +88,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		return nil, err
 	}
 	g.machine = replication.New(replication.Config{
-		Shard: h.node.Shard, Replica: h.node.Replica, Names: h.names, Process: h.process, DiskID: h.diskID,
+		Replica: h.node.Replica, Names: h.names, Process: h.process, DiskID: h.diskID,
 		PreferredLeader: g.id.GetPreferredLeader(),
 		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal, Random: rand.Uint64,
 	}, disk, h.readClock())
@@ -163,8 +157,7 @@ func (g *group) processEvents(events []func()) {
 }
 
 func (g *group) tick() {
-	g.machine.SetClusterGroupCount(len(*g.host.groups.Load()) * g.host.config.Topology.CountShards())
-	g.machine.SetLoad(g.host.budget.getLoad())
+	g.machine.SetClusterGroupCount(len(*g.host.groups.Load()) * len(g.host.config.Topology.Shards))
 	g.machine.Tick(g.host.links.getProcesses())
 }
 
@@ -174,7 +167,10 @@ func (g *group) executeActions(actions replication.Actions) error {
 	for _, event := range actions.Events {
 		g.logger.Info(event)
 	}
-	if err := g.performDiskActions(actions); err != nil {
+	if err := g.performFileActions(actions.Files); err != nil {
+		return err
+	}
+	if err := g.writeJournal(actions.Journal); err != nil {
 		return err
 	}
 	if request := actions.Registry; request != nil {
@@ -238,7 +234,6 @@ func (g *group) observeState() {
 	if status.IsInSync {
 		g.inSyncAt = time.Now()
 	}
-	g.wasLeader = status.IsLeader
 	g.loadTable(state)
 	if !status.IsLeader && g.stopWatch != nil {
 		g.stopWatch()
@@ -254,8 +249,6 @@ func (g *group) observeState() {
 	if table := g.machine.GetSalvageTable(); table != nil && !g.isSalvaging && g.table != nil {
 		g.startSalvage(table, status.SalvageCount)
 	}
-	g.startPlacementTask()
-	g.startResolver()
 }
 
 func (g *group) loadTable(state *manifest.Manifest) {

@@ -19,10 +19,6 @@ func (h *Host) registerHandlers() {
 		statuses := h.GetStatus(ctx, *request)
 		return &statuses, nil
 	})
-	shard.RegistryCheckMethod.Handle(server, func(ctx context.Context, tableUUID *string) (*bool, error) {
-		g := h.findGroup(*tableUUID)
-		return new(g != nil && g.isRegistryUnusable(ctx)), nil
-	})
 	handleGroupStream(h, shard.StageMethod, func(r *shard.StageRequest) string { return r.Table }, (*group).handleStage)
 	handleGroupStream(h, fetchMethod, func(r *fetchRequest) string { return r.Table }, (*group).handleFetch)
 	handleGroupStream(h, snapshotMethod, func(r *snapshotRequest) string { return r.Table }, (*group).handleSnapshot)

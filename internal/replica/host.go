@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -34,8 +35,8 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/journal"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
-	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 // TableLayout evaluates the expressions of a table.
@@ -53,7 +54,7 @@ type Config struct {
 	Topology      *topology.Topology
 	NodeName      string
 	DataDirectory string
-	FS            *writecache.FS // PartCache must read through it too.
+	FS            vfs.FS
 	Etcd          *clientv3.Client
 	PeerClient    *peer.Client
 	PeerServer    *peer.Server
@@ -130,7 +131,8 @@ func Open(config Config) (*Host, error) {
 	}
 	h.groups.Store(&map[string]*group{})
 	h.budget = newDiskBudget(config)
-	h.merges = newMergeScheduler(config.MergeMemoryBytes)
+	h.merges.wakeups = [laneCount]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}
+	h.merges.memory = merge.NewBudget(max(config.MergeMemoryBytes/2, mergeWorkerBytes))
 	h.links.initialize(node.Replica, h.process)
 	if err := h.openStores(); err != nil {
 		return nil, errors.Join(err, h.Close())
@@ -150,7 +152,7 @@ func (h *Host) openStores() (err error) {
 		return err
 	}
 	h.restores.load(h.config)
-	if h.registry, err = etcdstore.New(h.config.Etcd, h.config.Topology.ClusterName, h.config.Topology.CountShards(), h.config.Metrics); err != nil {
+	if h.registry, err = etcdstore.New(h.config.Etcd, h.config.Topology.ClusterName, len(h.config.Topology.Shards), h.config.Metrics); err != nil {
 		return err
 	}
 	h.journal, err = journal.Open(journal.Config{
@@ -216,7 +218,6 @@ func (h *Host) RemoveGroup(tableUUID string) error {
 	if g := h.findGroup(tableUUID); g != nil {
 		h.replaceGroups(func(groups map[string]*group) { delete(groups, tableUUID) })
 		g.stop()
-		h.config.Shards.ForgetTable(tableUUID)
 		g.runLocked(func() {
 			partCount, rowCount := g.machine.Manifest().CountParts()
 			g.logger.Info("deleting the replica of a dropped table", "parts", partCount, "rows", rowCount)

@@ -4,46 +4,46 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/cores"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
-	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
-	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
-// Merges run in lanes with separate workers, so that a long one never keeps fresh parts waiting.
+// Merges run in two lanes, so that a long one never keeps fresh parts waiting.
 const (
 	smallLane = iota
-	mediumLane
 	largeLane
 	laneCount
 )
 
 const (
-	// A merge that is not small is medium if its sources average at most freshPartBytes, as the combined inserts of a
-	// backfill do. It has the CPU share of a small one.
-	freshPartBytes  = 32 << 20
+	smallMergeBytes = 256 << 20
 	mergeRetryDelay = 2 * time.Second
 	maxMergeWorkers = 8
 	// mergeWorkerBytes is the memory of a merge of ordinary rows.
 	mergeWorkerBytes = 128 << 20
+	// Above urgentMergePartCount parts in a partition, a small merge no longer yields to inserts: every query
+	// and the page cache pay for the parts that wait.
+	urgentMergePartCount = 150
 )
 
 type mergeScheduler struct {
 	wakeups [laneCount]chan struct{}
 	memory  *merge.Budget
+	// partCounts maps each running small merge to the parts that its partition had when it started.
+	partCounts sync.Map
 }
 
-func newMergeScheduler(memoryBytes int64) mergeScheduler {
-	m := mergeScheduler{memory: merge.NewBudget(max(memoryBytes/2, mergeWorkerBytes))}
-	for lane := range m.wakeups {
-		m.wakeups[lane] = make(chan struct{}, 1)
+// CountUnmergedParts returns the most parts of any partition in which a small merge is running, or 0.
+func (h *Host) CountUnmergedParts() (partCount int) {
+	for _, count := range h.merges.partCounts.Range {
+		partCount = max(partCount, count.(int))
 	}
-	return m
+	return partCount
 }
 
 func (m *mergeScheduler) wake() {
@@ -53,18 +53,15 @@ func (m *mergeScheduler) wake() {
 }
 
 func getLane(job inventory.Merge) int {
-	switch {
-	case job.SizeBytes <= mergeplan.SmallMergeBytes:
+	if job.SizeBytes <= smallMergeBytes {
 		return smallLane
-	case job.SizeBytes <= uint64(len(job.Sources))*freshPartBytes:
-		return mediumLane
 	}
 	return largeLane
 }
 
 func (h *Host) startMergeWorkers() {
 	smallCount := min(cores.Count(), max(int(h.config.MergeMemoryBytes/mergeWorkerBytes), 2))
-	for lane, workerCount := range [laneCount]int{smallLane: smallCount, mediumLane: smallCount / 2, largeLane: smallCount / 2} {
+	for lane, workerCount := range [laneCount]int{smallLane: smallCount, largeLane: smallCount / 2} {
 		for range min(max(workerCount, 1), maxMergeWorkers) {
 			h.tasks.start(func(ctx context.Context) { h.runMergeWorker(ctx, lane) })
 		}
@@ -99,21 +96,25 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 		if job = g.selectMerge(lane); job != nil {
 			sources, running = g.files.pin(job.Sources), g.activities.beginMerge(job.Target)
 			options = merge.Options{Table: g.table, Defaults: g.layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression}
-			served := g.machine.Inventory().GetServed(job.Target.Partition)
+			served, _ := g.machine.Inventory().GetServed(job.Target.Partition)
 			partCount = len(served)
 		}
 	})
 	if job == nil {
 		return false
 	}
-	class := scheduler.Background
-	if lane != largeLane {
-		class = scheduler.Merge
-		defer scheduler.Default.ReportMergeBacklog(partCount)()
+	level := largeMergePriority
+	if lane == smallLane {
+		if level = smallMergePriority; partCount > urgentMergePartCount {
+			level = urgentMergePriority
+		}
+		g.host.merges.partCounts.Store(job, partCount)
+		defer g.host.merges.partCounts.Delete(job)
 	}
 	wake(g.host.merges.wakeups[lane])
+	options.Throttle = g.host.budget.newThrottle(g.tasks.ctx, level)
 	options.Progress = func(rows int) { running.doneRowCount.Add(uint64(rows)) }
-	err := g.tasks.run(ctx, func(ctx context.Context) error { return g.runMerge(ctx, job, class, sources, options) })
+	err := g.tasks.run(ctx, func(ctx context.Context) error { return g.runMerge(ctx, job, level, sources, options) })
 	if corruption, isCorrupt := errors.AsType[*part.CorruptionError](err); isCorrupt {
 		if index := slices.IndexFunc(sources, func(source *part.File) bool { return source.Path() == corruption.Path }); index >= 0 {
 			g.reportCorrupt(sources[index], err)
@@ -131,51 +132,40 @@ func (g *group) selectMerge(lane int) *inventory.Merge {
 	pending := g.machine.Inventory().ListMerges()
 	g.hasMerges.Store(len(pending) > 0)
 	g.activities.forgetFailures(pending)
-	if lane == largeLane {
-		pending = g.machine.Inventory().ListMergesAbove(mergeplan.SmallMergeBytes)
-	}
-	for _, job := range pending {
-		if g.table != nil && getLane(*job) == lane && g.activities.mayStartMerge(job.Target) {
-			return job
+	var best *inventory.Merge
+	for index, job := range pending {
+		if g.table != nil && getLane(job) == lane && g.activities.mayStartMerge(job.Target) && (best == nil || job.SizeBytes < best.SizeBytes) {
+			best = &pending[index]
 		}
 	}
-	return nil
+	return best
 }
 
 // runMerge publishes the merged part only when it is durable and has been read back whole, because its
 // sources are deleted next.
-func (g *group) runMerge(ctx context.Context, job *inventory.Merge, class scheduler.Class, sources []*part.File, options merge.Options) error {
+func (g *group) runMerge(ctx context.Context, job *inventory.Merge, level priority, sources []*part.File, options merge.Options) error {
 	reservation, err := g.host.budget.reserve(job.SizeBytes, false)
 	if err != nil {
 		return err
 	}
 	defer reservation.release()
 	path := g.files.createTemporaryPath()
-	isBulkIngestActive, usage := g.host.budget.isBulkIngestActive(), writecache.Uncached
-	if isBulkIngestActive {
-		usage = writecache.ReadLater
-	}
-	file, err := g.files.createFile(path, job.SizeBytes, usage, reservation)
+	file, err := g.files.createFile(path, job.SizeBytes, reservation)
 	if err != nil {
 		return err
 	}
-	task := scheduler.Default.NewTask(class, time.Now())
-	options.Throttle = func(int) error { return task.Yield(ctx) }
-	// In a flood, merged parts would fill the page cache with columns that nobody reads. If the write cache has no
-	// room, each segment therefore reuses the pages of the previous one. journal/page-cache.md has the measurements.
+	// In a flood, merged parts would fill the page cache with columns that nobody reads. Without them, each segment
+	// reuses the pages of the previous one. journal/page-cache.md has the measurements.
+	isBulkIngestActive := g.host.budget.isBulkIngestActive()
 	if options.ReadBack = file; isBulkIngestActive {
 		options.FinishSegment = func() error {
 			defer releasePages(file)
-			defer task.Suspend()()
 			return file.SyncData()
 		}
 	}
-	options.CreateScratchFile, options.Budget, options.Suspend = g.createScratchFile, g.host.merges.memory, task.Suspend
+	options.CreateScratchFile, options.Budget = g.createScratchFile, g.host.merges.memory
 	var summary part.Summary
-	err = task.Run(ctx, func() (err error) {
-		summary, err = merge.Run(ctx, file, sources, options)
-		return err
-	})
+	cores.Run(cpuPriorities[level], func() { summary, err = merge.Run(ctx, file, sources, options) })
 	if err == nil {
 		err = errors.Join(checkSummary(summary, job.Target.RowCount, job.Target.AttemptIDSum), file.Sync())
 	}
@@ -197,7 +187,7 @@ func (g *group) createScratchFile(sizeBytes uint64) (merge.ScratchFile, error) {
 		return merge.ScratchFile{}, err
 	}
 	path := g.files.createTemporaryPath()
-	output, err := g.files.createFile(path, sizeBytes, writecache.Uncached, reservation)
+	output, err := g.files.createFile(path, sizeBytes, reservation)
 	if err != nil {
 		reservation.release()
 		return merge.ScratchFile{}, err

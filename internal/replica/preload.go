@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
+	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -23,13 +23,11 @@ func (h *Host) runPreload(ctx context.Context) {
 	for wait.Sleep(ctx, preloadInterval) {
 		for _, g := range *h.groups.Load() {
 			if snapshot := g.openPreloadSnapshot(); snapshot != nil {
-				task := scheduler.Default.NewTask(scheduler.Background, time.Now())
-				_ = task.Run(ctx, func() error { // It fails only when ctx ends.
+				cores.Run(cores.BackgroundPriority, func() {
 					// Tables are usually partitioned by time, and most queries read the newest partitions.
-					for _, partitions := range slices.Backward(snapshot.ListGroups()) {
-						partitions.PreloadFooters(ctx, task.Yield)
+					for _, partition := range slices.Backward(snapshot.Partitions) {
+						partition.PreloadFooters(ctx)
 					}
-					return nil
 				})
 				snapshot.Release()
 			}
@@ -40,12 +38,15 @@ func (h *Host) runPreload(ctx context.Context) {
 // openPreloadSnapshot returns nil if the group is small, unchanged since the last call, or cannot be read.
 func (g *group) openPreloadSnapshot() (snapshot *part.Snapshot) {
 	g.runLocked(func() {
-		state := g.machine.Manifest()
+		state, partCount := g.machine.Manifest(), 0
 		if state.Index() == g.preloadedIndex {
 			return
 		}
+		for _, partition := range state.Partitions {
+			partCount += len(partition.Parts)
+		}
 		var err error
-		if totals, _ := g.machine.Inventory().GetTotals(); totals.FileCount >= minPreloadedPartCount {
+		if partCount >= minPreloadedPartCount {
 			snapshot, err = g.createSnapshot(manifest.Position{}, 0, true)
 		}
 		if err == nil {

@@ -3,14 +3,12 @@ package replica
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sort"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
-	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -92,30 +90,39 @@ func (g *group) createSnapshot(position manifest.Position, minimumVersion uint64
 		return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s is at schema version %d, and the query needs version %d",
 			g.host.node.Name, state.Version, max(minimumVersion, 1))
 	}
-	snapshot := &part.Snapshot{Table: g.table, Stale: isStale, IsDiskSlow: g.machine.IsDiskSlow(), ReportCorrupt: g.reportCorrupt}
-	// A replica that lags can have missed the addition of a second shard.
-	snapshot.ReadState = string(manifest.EncodeValue(state.GetReadState(g.id.Shard)))
-	s.invalidatePartitions(g.machine.Inventory().TakeChanged())
+	snapshot := &part.Snapshot{Table: g.table, Stale: isStale, ReportCorrupt: g.reportCorrupt}
 	var versions []*partitionVersion
-	versions, snapshot.Partitions = s.acquirePartitions(index, g.createPartition)
+	for _, id := range g.machine.Inventory().ListPartitions() {
+		if version := g.acquirePartition(state.Partitions[id], index); version != nil {
+			versions, snapshot.Partitions = append(versions, version), append(snapshot.Partitions, version.partition)
+		}
+	}
 	snapshot.Release = func() { s.releasePartitions(versions) }
-	snapshot.ReleasePartitions = func(start, end int) { s.releasePartitions(versions[start:end]) }
+	snapshot.ReleasePartition = func(index int) { s.releasePartitions(versions[index : index+1]) }
 	return snapshot, nil
 }
 
-// createPartition returns the only reference to the attached files of a partition up to index, or nil if there are none.
-// The caller holds the mutexes of the group and of its files.
-func (g *group) createPartition(id string, index uint64) *partitionVersion {
-	served, expected := g.machine.Inventory().GetServed(id), g.machine.Manifest().Partitions[id]
+// acquirePartition returns a reference to the attached files up to index, or nil if there are none. An unchanged
+// partition is reused, along with the statistics that queries have cached in it.
+func (g *group) acquirePartition(expected *manifest.Partition, index uint64) *partitionVersion {
+	served, inventoryVersion := g.machine.Inventory().GetServed(expected.ID)
 	start := sort.Search(len(served), func(position int) bool { return served[position].Min > expected.DetachedThrough })
 	end := sort.Search(len(served), func(position int) bool { return served[position].Max > index })
-	if start >= end || manifest.IsPendingPartition(id) {
+	if start >= end {
 		return nil
 	}
-	entries, handles := g.files.pinLocked(served[start:end])
-	version := &partitionVersion{partition: part.NewPartition(id, handles), parts: entries, maxIndex: served[end-1].Max, referenceCount: 1}
+	isWhole := end == len(served)
+	if isWhole {
+		if cached := g.files.acquireCachedPartition(expected.ID, inventoryVersion); cached != nil {
+			return cached
+		}
+	}
+	version := g.files.createPartition(expected.ID, served[start:end])
 	if g.layout != nil {
 		version.partition.DeriveBounds = g.layout.GetPartitionBounds
+	}
+	if isWhole {
+		g.files.cachePartition(version, inventoryVersion)
 	}
 	return version
 }
@@ -128,10 +135,6 @@ func (h *Host) Sync(ctx context.Context, tableUUID string) error {
 		return err
 	}
 	g.checkFiles(ctx)
-	// An insert that waits for an unavailable shard does not keep this replica from being in sync.
-	for isPending := true; isPending; {
-		isPending = errors.Is(g.flushTable(ctx), shard.ErrStillPending)
-	}
 	const leaderTimeout = 10 * time.Second
 	for confirmedAt := time.Now(); ; {
 		position, err := h.config.Shards.ReadPosition(ctx, g.id)
@@ -158,13 +161,6 @@ func (h *Host) Sync(ctx context.Context, tableUUID string) error {
 			return errcode.New(errcode.Unfinished, "replica %s is not in sync: %w", h.node.Name, cmp.Or(err, waitError))
 		}
 	}
-}
-
-func (g *group) flushTable(ctx context.Context) (err error) {
-	if table, _ := g.getTable(); table != nil {
-		_, err = g.host.config.Shards.Flush(ctx, table.UUID, table.ShardCount, part.ReadOptions{})
-	}
-	return err
 }
 
 // startAppliedSync makes the applied index durable, so that a stale read after a crash includes what is visible now.

@@ -72,11 +72,11 @@ func TestSnapshotRetainsOnlyItsOwnFiles(t *testing.T) {
 	s.Verify(shardtest.ListShares(0, 1, 2))
 	s.ApplyOperation(manifest.DropPartition, "")
 	// Repeated releases must not take the references of the other snapshot.
-	snapshots[0].ReleasePartitions(1, 2)
+	snapshots[0].ReleasePartition(1)
 	snapshots[0].Release()
 	snapshots[0].Release()
 	waitForPartFiles(s, r, snapshots[1].Partitions)
-	snapshots[1].ReleasePartitions(0, 1)
+	snapshots[1].ReleasePartition(0)
 	waitForPartFiles(s, r, snapshots[1].Partitions[1:])
 	if parts := r.Host.ListParts(shardtest.Table.UUID); len(parts) != 1 || parts[0].Active {
 		t.Errorf("parts %+v, expected the retained one as inactive", parts)

@@ -17,7 +17,6 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
-	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 const (
@@ -43,22 +42,16 @@ type receiver struct {
 	throttle func(bytes int) error
 }
 
-// receive copies one part of an insert from source to a new file at path.
+// receive copies one part from source to a new file at path.
 func (r *receiver) receive(source io.Reader, path string, expected manifest.NewPart, reservation *spaceReservation) error {
 	r.paths = append(r.paths, path)
-	file, err := r.files.createFile(path, expected.SizeBytes, writecache.ReadSoon, reservation)
+	file, err := r.files.createFile(path, expected.SizeBytes, reservation)
 	if err != nil {
 		return err
 	}
-	if _, err := r.copyVerified(file, source, expected, 0); err != nil {
+	if err := r.copyVerified(file, source, expected); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	r.scheduleSync(file)
-	return nil
-}
-
-// scheduleSync takes over a complete file.
-func (r *receiver) scheduleSync(file vfs.File) {
 	if previous := r.lastFile; previous != nil {
 		r.syncSlots <- struct{}{}
 		r.syncs.Go(func() error {
@@ -67,39 +60,38 @@ func (r *receiver) scheduleSync(file vfs.File) {
 		})
 	}
 	r.lastFile = file
+	return nil
 }
 
 func syncAndClose(file vfs.File) error { return errors.Join(file.Sync(), file.Close()) }
 
-// copyVerified appends the bytes of a part from offset to file, and returns the offset that it has reached.
-func (r *receiver) copyVerified(file vfs.File, source io.Reader, expected manifest.NewPart, offset uint64) (uint64, error) {
+func (r *receiver) copyVerified(file vfs.File, source io.Reader, expected manifest.NewPart) error {
 	buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
 	defer copyBuffers.Put(buffer)
-	var written io.ReaderAt = file
-	for offset < expected.SizeBytes {
-		chunk := buffer[:min(expected.SizeBytes-offset, copyBufferBytes)]
-		_, err := io.ReadFull(source, chunk)
-		if err == nil && r.throttle != nil {
-			err = r.throttle(len(chunk))
+	sizeBytes := int64(expected.SizeBytes)
+	for remaining := sizeBytes; remaining > 0; remaining -= copyBufferBytes {
+		chunk := buffer[:min(remaining, copyBufferBytes)]
+		if _, err := io.ReadFull(source, chunk); err != nil {
+			return err
 		}
-		if err != nil {
-			return offset, interruptedError{err}
+		if r.throttle != nil {
+			if err := r.throttle(len(chunk)); err != nil {
+				return err
+			}
+		}
+		if sizeBytes <= copyBufferBytes {
+			if err := verifyPart(bytes.NewReader(chunk), sizeBytes, expected.RowCount, expected.AttemptIDSum); err != nil {
+				return err
+			}
+			_, err := file.Write(chunk)
+			return err
 		}
 		if _, err := file.Write(chunk); err != nil {
-			return offset, err
+			return err
 		}
-		if uint64(len(chunk)) == expected.SizeBytes {
-			written = bytes.NewReader(chunk)
-		}
-		offset += uint64(len(chunk))
 	}
-	return offset, verifyPart(written, int64(expected.SizeBytes), expected.RowCount, expected.AttemptIDSum)
+	return verifyPart(file, sizeBytes, expected.RowCount, expected.AttemptIDSum)
 }
-
-// interruptedError is a failure of the source of a transfer, after which the written bytes are still valid.
-type interruptedError struct{ error }
-
-func (e interruptedError) Unwrap() error { return e.error }
 
 // finish waits until the files are durable. If that or the transfer has failed, it removes them.
 func (r *receiver) finish(transferError error) error {
@@ -152,7 +144,8 @@ func (g *group) handleStage(_ context.Context, request *shard.StageRequest, stre
 		return err
 	}
 	defer reservation.release()
-	g.host.budget.recordInsert(sizeBytes)
+	finishInsert := g.host.budget.beginInsert(sizeBytes)
+	defer finishInsert()
 	files := make([]inventory.StagedFile, len(request.Parts))
 	r := &receiver{files: g.files, syncSlots: g.host.stageSyncSlots}
 	for index := 0; index < len(files) && err == nil; index++ {

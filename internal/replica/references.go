@@ -2,9 +2,6 @@ package replica
 
 import (
 	"context"
-	"math"
-	"slices"
-	"strings"
 	"sync"
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -18,7 +15,7 @@ type fileReferences struct {
 	// It can be taken under the group's mutex, never the reverse.
 	mutex      sync.Mutex
 	parts      map[inventory.File]*referencedPart
-	partitions []partitionSlot // Sorted by ID.
+	partitions map[string]*partitionVersion // The latest version by partition ID, which has a reference for this map.
 	// retired has the names that wait for their deletion. The value is zero for a staged file.
 	retired       map[string]inventory.File
 	removalWakeup chan struct{}
@@ -33,16 +30,10 @@ type referencedPart struct {
 // partitionVersion is an immutable list of the files of one partition. Snapshots share it, so the cost of a snapshot
 // follows the partition count and not the file count.
 type partitionVersion struct {
-	partition      *part.Partition
-	maxIndex       uint64 // The last block number of the files.
-	parts          []*referencedPart
-	referenceCount int
-}
-
-// partitionSlot caches the latest version of a partition.
-type partitionSlot struct {
-	id      string
-	version *partitionVersion // It has a reference for the slot. Nil if the next snapshot has to create it.
+	partition        *part.Partition
+	inventoryVersion uint64
+	parts            []*referencedPart
+	referenceCount   int
 }
 
 func (s *fileSet) openPartLocked(file inventory.File) *referencedPart {
@@ -146,56 +137,40 @@ func (s *fileSet) unpin(files []inventory.File) {
 	}
 }
 
-func comparePartitionSlot(slot partitionSlot, id string) int { return strings.Compare(slot.id, id) }
-
-// invalidatePartitions gives each of the sorted ids a slot without a version.
-func (s *fileSet) invalidatePartitions(ids []string) {
+// acquireCachedPartition returns a reference to the cached version of a partition, or nil unless that has inventoryVersion.
+func (s *fileSet) acquireCachedPartition(partitionID string, inventoryVersion uint64) *partitionVersion {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if ids = slices.DeleteFunc(ids, s.evictPartitionLocked); len(ids) == 0 {
-		return
+	cached := s.partitions[partitionID]
+	if cached == nil || cached.inventoryVersion != inventoryVersion {
+		return nil
 	}
-	slots, remaining := make([]partitionSlot, 0, len(s.partitions)+len(ids)), s.partitions
-	for _, id := range ids {
-		index, _ := slices.BinarySearchFunc(remaining, id, comparePartitionSlot)
-		slots, remaining = append(append(slots, remaining[:index]...), partitionSlot{id: id}), remaining[index:]
-	}
-	s.partitions = append(slots, remaining...)
+	cached.referenceCount++
+	return cached
 }
 
-// acquirePartitions returns a reference to each partition that has files up to index. An unchanged partition is reused,
-// along with the statistics that queries have cached in it.
-func (s *fileSet) acquirePartitions(
-	index uint64, createVersion func(id string, index uint64) *partitionVersion,
-) ([]*partitionVersion, []*part.Partition) {
+// createPartition returns the only reference to a new version, which pins files.
+func (s *fileSet) createPartition(partitionID string, files []inventory.File) *partitionVersion {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	versions, partitions := make([]*partitionVersion, 0, len(s.partitions)), make([]*part.Partition, 0, len(s.partitions))
-	for position := range s.partitions {
-		slot := &s.partitions[position]
-		if slot.version == nil {
-			slot.version = createVersion(slot.id, math.MaxUint64)
-		}
-		version := slot.version
-		if version != nil && version.maxIndex <= index {
-			version.referenceCount++
-		} else if version = createVersion(slot.id, index); version == nil {
-			continue
-		}
-		versions, partitions = append(versions, version), append(partitions, version.partition)
-	}
-	s.partitions = slices.DeleteFunc(s.partitions, func(slot partitionSlot) bool { return slot.version == nil })
-	return versions, partitions
+	entries, handles := s.pinLocked(files)
+	return &partitionVersion{partition: part.NewPartition(partitionID, handles), parts: entries, referenceCount: 1}
 }
 
-// evictPartitionLocked releases the cached version of a partition, and reports whether it has a slot.
-func (s *fileSet) evictPartitionLocked(partitionID string) bool {
-	index, found := slices.BinarySearchFunc(s.partitions, partitionID, comparePartitionSlot)
-	if found && s.partitions[index].version != nil {
-		s.releasePartitionLocked(s.partitions[index].version)
-		s.partitions[index].version = nil
+func (s *fileSet) cachePartition(version *partitionVersion, inventoryVersion uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.evictPartitionLocked(version.partition.ID)
+	version.inventoryVersion = inventoryVersion
+	version.referenceCount++
+	s.partitions[version.partition.ID] = version
+}
+
+func (s *fileSet) evictPartitionLocked(partitionID string) {
+	if cached := s.partitions[partitionID]; cached != nil {
+		delete(s.partitions, partitionID)
+		s.releasePartitionLocked(cached)
 	}
-	return found
 }
 
 // releasePartitions releases the references in versions that are not nil, and sets them to nil.

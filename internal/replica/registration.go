@@ -27,7 +27,7 @@ var ErrSuperseded = errors.New("a newer process of this node has started")
 // bound its ports, so that a start that fails ends nothing. Nothing waits for the registration.
 func (h *Host) StartRegistration() {
 	keys := h.registry.GetIncarnationKeys(h.config.Topology.ClusterID, h.node.Shard)
-	interval := max(minRegistrationInterval, time.Duration(h.config.Topology.CountShards())*registrationIntervalPerShard)
+	interval := max(minRegistrationInterval, time.Duration(len(h.config.Topology.Shards))*registrationIntervalPerShard)
 	h.tasks.start(func(ctx context.Context) {
 		hasLoggedFormat := false
 		for failureCount := 0; ctx.Err() == nil; wait.Sleep(ctx, interval/2+rand.N(interval)) {

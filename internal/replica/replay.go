@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,12 +15,11 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-// replayer inserts the rows of part files under their original block IDs, so that those that the table has are skipped.
+// replayer inserts the rows of part files under their original block IDs, so that those that the group has are skipped.
 // Package replay makes its decisions.
 type replayer struct {
 	shards         *shard.Client
 	shard          int
-	proposedOwner  int
 	files          *fileSet
 	table          *schema.Table // Nil if the group has no schema yet.
 	mergeOptions   merge.Options
@@ -32,9 +30,9 @@ type replayer struct {
 // createReplayer runs under the mutex.
 func (g *group) createReplayer() *replayer {
 	return &replayer{
-		shards: g.host.config.Shards, shard: g.id.Shard, proposedOwner: g.id.Shard, files: g.files, table: g.table,
+		shards: g.host.config.Shards, shard: g.id.Shard, files: g.files, table: g.table,
 		mergeOptions: merge.Options{
-			Defaults: g.layout, CreateScratchFile: g.createScratchFile, Budget: g.host.merges.memory,
+			Table: g.table, Defaults: g.layout, Shard: g.id.Shard, CreateScratchFile: g.createScratchFile, Budget: g.host.merges.memory,
 		},
 		handles: map[*replay.File]*part.File{},
 	}
@@ -49,48 +47,12 @@ func (r *replayer) close() {
 // openFile verifies the part at path, and keeps it open until close.
 func (r *replayer) openFile(ctx context.Context, path string) (*replay.File, error) {
 	handle := r.files.cache.NewFile(path, 0)
-	file, err := r.readFile(ctx, handle)
-	r.handles[file] = handle
-	return file, err
-}
-
-func (r *replayer) readFile(ctx context.Context, handle *part.File) (*replay.File, error) {
 	file, err := readInserts(handle)
-	file.CompleteRoutingIDs(r.shard, manifest.GetShardLayout(r.table))
+	r.handles[file] = handle
 	if err == nil {
 		err = handle.Verify(ctx, nil)
 	}
 	return file, err
-}
-
-// planBatches groups the selected inserts of files, which have handles.
-func (r *replayer) planBatches(files []*replay.File, isSelected func(manifest.Block) bool) ([]replay.Batch, error) {
-	for _, file := range files {
-		if slices.ContainsFunc(file.Inserts, func(insert replay.Insert) bool { return isSelected(insert.Block) }) {
-			missingIDs, err := r.handles[file].ListMissingColumns(r.table)
-			if err != nil {
-				return nil, err
-			}
-			file.MissingColumnCount = len(missingIDs)
-		}
-	}
-	return replay.PlanSelectedBatches(files, isSelected), nil
-}
-
-// omitMissingColumns returns table without the columns that all of handles lack.
-func omitMissingColumns(table schema.Table, handles []*part.File) (*schema.Table, error) {
-	missingCounts := map[schema.ColumnID]int{}
-	for _, handle := range handles {
-		missingIDs, err := handle.ListMissingColumns(&table)
-		if err != nil {
-			return nil, err
-		}
-		for _, id := range missingIDs {
-			missingCounts[id]++
-		}
-	}
-	table.Columns = slices.DeleteFunc(slices.Clone(table.Columns), func(c schema.Column) bool { return missingCounts[c.ID] == len(handles) })
-	return &table, nil
 }
 
 func readInserts(handle *part.File) (*replay.File, error) {
@@ -108,23 +70,23 @@ func readInserts(handle *part.File) (*replay.File, error) {
 func getBlock(insert part.Insert) manifest.Block {
 	return manifest.Block{ID: insert.BlockID, BlockIdentity: manifest.BlockIdentity{
 		ContentHash: insert.ContentHash, PartitionCount: insert.PartitionCount, PartitionSetHash: insert.PartitionSetHash,
-		Generation: insert.Generation, HasAlias: insert.HasAlias, RoutingID: insert.RoutingID,
-		Handoff:      manifest.Handoff{AcceptedAt: insert.AcceptedAt, WindowSeconds: insert.WindowSeconds},
-		NextColumnID: insert.NextColumnID, OriginalHash: insert.OriginalHash,
+		Generation: insert.Generation, HasAlias: insert.HasAlias,
 	}}
 }
 
-// replayFiles returns the files that have an insert whose block ID the table has with other values.
+// replayFiles returns the files that have an insert whose block ID the group has with other values.
 func (r *replayer) replayFiles(ctx context.Context, files []*replay.File) (conflicting []*replay.File, err error) {
-	batches, err := r.planBatches(files, func(manifest.Block) bool { return true })
-	if err != nil {
-		return nil, err
-	}
-	for _, batch := range batches {
-		for index, outcome := range r.replayBatch(ctx, batch) {
+	for _, batch := range replay.PlanBatches(files) {
+		outcomes := r.shards.Insert(ctx, shard.InsertRequest{
+			Table: r.table, Shard: r.shard, Blocks: batch.Blocks, IsVersionExact: r.isVersionExact,
+			Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
+				return r.buildParts(ctx, batch.PlanParts(selections), selections[0].TableVersion)
+			},
+		})
+		for index, outcome := range outcomes {
 			if errors.Is(outcome.Err, shard.ErrTokenConflict) {
 				conflicting = append(conflicting, batch.Sources[index]...)
-			} else if outcome.Err != nil {
+			} else if outcome.Err != nil && !errors.Is(outcome.Err, shard.ErrDetached) {
 				return nil, outcome.Err
 			}
 		}
@@ -132,23 +94,7 @@ func (r *replayer) replayFiles(ctx context.Context, files []*replay.File) (confl
 	return conflicting, nil
 }
 
-// replayBatch returns one outcome for each block. Rows that exist in a detached partition count as saved.
-func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch) []shard.Outcome {
-	outcomes := r.shards.Insert(ctx, shard.InsertRequest{
-		Table: r.table, Shard: r.proposedOwner, Blocks: batch.Blocks, IsVersionExact: r.isVersionExact, SkipsFailedOwners: r.isVersionExact,
-		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
-			return r.buildParts(ctx, batch.PlanParts(selections), selections[0].Shard)
-		},
-	})
-	for index, outcome := range outcomes {
-		if errors.Is(outcome.Err, shard.ErrDetached) {
-			outcomes[index].Err = nil
-		}
-	}
-	return outcomes
-}
-
-func (r *replayer) buildParts(ctx context.Context, plans []*replay.Part, owner int) ([]shard.Part, func(), error) {
+func (r *replayer) buildParts(ctx context.Context, plans []*replay.Part, tableVersion uint64) ([]shard.Part, func(), error) {
 	var parts []shard.Part
 	var cleanups []func()
 	release := func() {
@@ -164,7 +110,7 @@ func (r *replayer) buildParts(ctx context.Context, plans []*replay.Part, owner i
 				r.files.logFailure("remove a replayed part", errors.Join(output.Close(), r.files.fs.Remove(path)))
 			})
 			var built shard.Part
-			built, err = r.buildPart(ctx, output, plan, owner)
+			built, err = r.buildPart(ctx, output, plan, tableVersion)
 			parts = append(parts, built)
 		}
 		if err != nil {
@@ -175,21 +121,13 @@ func (r *replayer) buildParts(ctx context.Context, plans []*replay.Part, owner i
 	return parts, release, nil
 }
 
-func (r *replayer) buildPart(ctx context.Context, output vfs.File, plan *replay.Part, owner int) (shard.Part, error) {
+func (r *replayer) buildPart(ctx context.Context, output vfs.File, plan *replay.Part, tableVersion uint64) (shard.Part, error) {
 	handles := make([]*part.File, len(plan.Sources))
 	for index, source := range plan.Sources {
 		handles[index] = r.handles[source]
 	}
-	table, err := omitMissingColumns(*r.table, handles)
-	if err != nil {
-		return shard.Part{}, err
-	}
 	options := r.mergeOptions
-	options.Table, options.Shard = table, owner
-	options.RewriteInsert = func(insert *part.Insert) {
-		record := plan.GetRecord(insert.BlockID)
-		insert.TableVersion, insert.Generation, insert.RoutingID = record.TableVersion, record.Block.Generation, record.Block.RoutingID
-	}
+	options.InsertVersion = tableVersion
 	options.KeepInsert = func(sourceIndex int, insert part.Insert) bool { return plan.TakeInsert(sourceIndex, getBlock(insert)) }
 	summary, err := merge.Run(ctx, output, handles, options)
 	return shard.Part{

@@ -188,7 +188,7 @@ func (r *restoreRun) createResponse(ctx context.Context, progress replication.Re
 			report = last.report
 			report.FetchedBytes = r.fetchedBytes.Load() - last.fetchedBytes
 		}
-		report.SetCounts(state)
+		report.PartCount, report.RowCount = state.CountParts()
 	})
 	report.Leader, report.Duration = r.host.node.Name, time.Since(r.startedAt)
 	report.VoidedParts, report.VoidedRowCount = describeLosses(r.voided)

@@ -70,7 +70,7 @@ func (g *group) recordEpoch(started *replication.EpochReport) {
 	report := g.describeDecision(decision)
 	report.Duration, report.Automatic = time.Duration(started.DurationMillis)*time.Millisecond, !started.IsCommanded
 	report.Leader, report.TransactionCount = h.node.Name, started.TransactionCount
-	report.SetCounts(g.machine.Manifest())
+	report.PartCount, report.RowCount = g.machine.Manifest().CountParts()
 	g.logger.Warn("restored the registry", "registry_problem", report.RegistryProblem,
 		"adopted_from", report.AdoptedFrom, "parts", report.PartCount, "rows", report.RowCount, "warnings", report.Warnings)
 	g.lastRestore = &epochRestore{report: report, fetchedBytes: g.fetchedBytes.Load()}

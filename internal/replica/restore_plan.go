@@ -159,7 +159,7 @@ func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, e
 			losses = losses[len(voids):]
 		}
 	}
-	report.SetCounts(state)
+	report.PartCount, report.RowCount = state.CountParts()
 	// After adopting a checkpoint, the replicas read the block IDs from the parts, and can find them corrupt.
 	adoptsCheckpoint := decision.Source == replication.FromRegistry && reports[decision.Replica].Last.Compare(image.Base.Position) < 0
 	if decision.Source == replication.FromParts {
@@ -211,11 +211,7 @@ func applyPlannedEntry(state *manifest.Manifest, entry *manifest.Entry) {
 
 func describeLosses(losses []inventory.Loss) (partNames []string, rowCount uint64) {
 	for _, loss := range losses {
-		name := loss.GetName(loss.Partition)
-		if manifest.IsPendingPartition(loss.Partition) {
-			name += " (" + pendingPartNote + ")"
-		}
-		partNames, rowCount = append(partNames, name), rowCount+loss.LostRowCount
+		partNames, rowCount = append(partNames, loss.GetName(loss.Partition)), rowCount+loss.LostRowCount
 	}
 	return partNames, rowCount
 }

@@ -32,7 +32,6 @@ func (h *Host) runRetention(ctx context.Context) {
 		for _, g := range *h.groups.Load() {
 			err := g.tasks.run(ctx, g.expireParts)
 			if isSweepDue {
-				g.startRelease(firstByte + 1)
 				err = errors.Join(err, g.tasks.run(ctx, func(ctx context.Context) error { return g.sweepBlockIndex(ctx, firstByte) }))
 			}
 			if err != nil && g.tasks.ctx.Err() == nil {
@@ -82,12 +81,13 @@ func (g *group) expireParts(ctx context.Context) error {
 func (g *group) sweepBlockIndex(ctx context.Context, firstByte byte) error {
 	return g.journal.ScanBlockPrefix(firstByte, func(writes []manifest.BlockWrite) (err error) {
 		g.runLocked(func() {
-			if !g.machine.IsObsolete(writes) {
+			state := g.machine.Manifest()
+			if !state.IsObsolete(writes) {
 				return
 			}
 			// The ID may have been written again since the scan began.
 			id := writes[0].ID
-			if writes, err = g.journal.FindBlockWrites(id); err == nil && g.machine.IsObsolete(writes) {
+			if writes, err = g.journal.FindBlockWrites(id); err == nil && state.IsObsolete(writes) {
 				err = g.journal.DeleteBlock(id)
 			}
 		})

@@ -27,10 +27,9 @@ type snapshotRequest struct {
 }
 
 type snapshotMessage struct {
-	Chunk             []byte
-	Unindexed         replication.IndexRange // With each chunk, like UnassignedThrough.
-	UnassignedThrough uint64
-	Writes            []manifest.BlockWrite
+	Chunk     []byte
+	Unindexed replication.IndexRange // With each chunk.
+	Writes    []manifest.BlockWrite
 }
 
 // blockSender sends the records of a block ID index in batches.
@@ -61,13 +60,12 @@ func (g *group) receiveSnapshot(ctx context.Context, request replication.Snapsho
 	}
 	defer stream.Close()
 	var chunks [][]byte
-	snapshot := &replication.Snapshot{}
+	var unindexed replication.IndexRange
 	for err == nil {
 		var message snapshotMessage
 		err = stream.Receive(&message)
 		if message.Chunk != nil {
-			chunks = append(chunks, message.Chunk)
-			snapshot.Unindexed, snapshot.UnassignedThrough = message.Unindexed, message.UnassignedThrough
+			chunks, unindexed = append(chunks, message.Chunk), message.Unindexed
 		} else if err == nil {
 			err = g.addBlockWrites(message.Writes)
 		}
@@ -75,11 +73,11 @@ func (g *group) receiveSnapshot(ctx context.Context, request replication.Snapsho
 	if !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	snapshot.Manifest, err = manifest.Decode(chunks)
+	state, err := manifest.Decode(chunks)
 	if err != nil {
 		return nil, err
 	}
-	return snapshot, nil
+	return &replication.Snapshot{Manifest: state, Unindexed: unindexed}, nil
 }
 
 func (g *group) fetchSnapshot(ctx context.Context, request replication.SnapshotRequest) {
@@ -98,11 +96,10 @@ func (g *group) fetchSnapshot(ctx context.Context, request replication.SnapshotR
 func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stream *peer.Stream) error {
 	var chunks [][]byte
 	var knownIndex uint64
-	var message snapshotMessage
+	var unindexed replication.IndexRange
 	g.runLocked(func() {
 		if snapshot := g.machine.GetSnapshot(request.Request.Epoch); snapshot != nil {
-			chunks = snapshot.Manifest.Encode()
-			message.Unindexed, message.UnassignedThrough = snapshot.Unindexed, snapshot.UnassignedThrough
+			chunks, unindexed = snapshot.Manifest.Encode(), snapshot.Unindexed
 			knownIndex = snapshot.Manifest.GetSharedIndex(request.Request.Known)
 		}
 	})
@@ -110,8 +107,8 @@ func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stre
 	if chunks == nil {
 		return errDeposed
 	}
-	for _, message.Chunk = range chunks {
-		if err := stream.Send(message); err != nil {
+	for _, chunk := range chunks {
+		if err := stream.Send(snapshotMessage{Chunk: chunk, Unindexed: unindexed}); err != nil {
 			return err
 		}
 	}

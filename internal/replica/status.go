@@ -22,9 +22,6 @@ import (
 // digestTimeout bounds the reads of the registry in one GetStatus.
 const digestTimeout = 3 * time.Second
 
-// pendingPartNote explains the name of a part of a pending partition.
-const pendingPartNote = "pending inserts"
-
 // PartInfo describes one part file.
 type PartInfo struct {
 	Name         string
@@ -36,7 +33,6 @@ type PartInfo struct {
 	RowCount     uint64
 	AttemptIDSum uint64
 	Active       bool
-	IsPending    bool // PartitionID is then the partition that the rows are for.
 	File         *part.File
 }
 
@@ -65,9 +61,6 @@ func (h *Host) GetStatus(ctx context.Context, request shard.StatusRequest) []sha
 		}
 		var status shard.GroupStatus
 		g.runLocked(func() { status = g.getStatus(request) })
-		if request.WithConflicts {
-			status.Placement.ConflictFileCount = g.files.countConflictFiles()
-		}
 		if request.WithRegistryDigest {
 			var err error
 			if status.RegistryDigest, err = g.readRegistryDigest(ctx); err != nil {
@@ -87,7 +80,7 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 		RegistryPath: etcdstore.GetGroupPrefix(h.config.Topology.ClusterName, g.id), RegistryError: machine.RegistryError,
 		Version: state.Version, LastIndex: machine.LastIndex, AppliedIndex: state.Index(), LeaderIndex: machine.LeaderIndex,
 		ActiveReplicaCount: machine.ActiveCount, SalvageCount: machine.SalvageCount, DeferredSalvageCount: machine.DeferredSalvageCount,
-		FetchedBytes: g.fetchedBytes.Load(), InsertedRowCount: g.insertedRowCount.Load(), Placement: g.getPlacementStatus(machine.PlacementTask),
+		FetchedBytes: g.fetchedBytes.Load(), InsertedRowCount: g.insertedRowCount.Load(),
 	}
 	if machine.Leader >= 0 {
 		status.Leader = h.names[machine.Leader]
@@ -98,9 +91,13 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 	if !machine.IsInSync {
 		status.Delay = time.Since(g.inSyncAt)
 	}
-	totals, maxFileCount := files.GetTotals()
-	status.PartCount, status.MaxPartsInPartition = totals.FileCount, maxFileCount
-	status.RowCount, status.SizeBytes = totals.RowCount, totals.SizeBytes
+	for id, partition := range state.Partitions {
+		served, _ := files.GetServed(id)
+		status.PartCount, status.MaxPartsInPartition = status.PartCount+len(served), max(status.MaxPartsInPartition, len(served))
+		for _, expected := range partition.GetAttachedParts() {
+			status.RowCount, status.SizeBytes = status.RowCount+expected.RowCount, status.SizeBytes+expected.SizeBytes
+		}
+	}
 	for missing := range files.IterateMissing {
 		status.MissingPartCount, status.MissingBytes = status.MissingPartCount+1, status.MissingBytes+missing.SizeBytes
 	}
@@ -113,23 +110,6 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 			status.MergeFailureCount += failed.count - 1
 			status.MergeError = fmt.Sprintf("partition ID %s: %s", job.Target.Partition, failed.message)
 		}
-	}
-	return status
-}
-
-var placementTaskNames = map[replication.PlacementTask]string{replication.AuditTask: shard.AuditTask, replication.RepairTask: shard.RepairTask}
-
-func (g *group) getPlacementStatus(task replication.PlacementTask) shard.PlacementStatus {
-	pending := g.machine.Manifest().CountPending()
-	status := shard.PlacementStatus{PendingPartCount: pending.PartCount, PendingRowCount: pending.RowCount, Task: placementTaskNames[task]}
-	if pending.PartCount > 0 {
-		status.PendingAge = time.Duration(max(time.Now().Unix()-pending.OldestUnixTime, 0)) * time.Second
-		if g.resolveError != nil {
-			status.PendingError = g.resolveError.Error()
-		}
-	}
-	if status.Task != "" && g.placement.lastError != nil {
-		status.TaskError = g.placement.lastError.Error()
 	}
 	return status
 }
@@ -165,16 +145,9 @@ func (g *group) readRegistryDigest(ctx context.Context) (string, error) {
 	return state.GetDigest().String(), nil
 }
 
-// ListParts returns the part files of a table, except those of detached partitions and pending inserts. The files that
-// only running queries retain are inactive.
-func (h *Host) ListParts(tableUUID string) []PartInfo {
-	return slices.DeleteFunc(h.listParts(tableUUID, false), func(info PartInfo) bool { return info.IsPending })
-}
-
-// ListPendingParts returns the part files of a table's pending inserts, except those of detached partitions.
-func (h *Host) ListPendingParts(tableUUID string) []PartInfo {
-	return slices.DeleteFunc(h.listParts(tableUUID, false), func(info PartInfo) bool { return !info.IsPending || !info.Active })
-}
+// ListParts returns the part files of a table, except those of detached partitions. The files that only running
+// queries retain are inactive.
+func (h *Host) ListParts(tableUUID string) []PartInfo { return h.listParts(tableUUID, false) }
 
 func (h *Host) listParts(tableUUID string, isDetached bool) []PartInfo {
 	g := h.findGroup(tableUUID)
@@ -200,13 +173,12 @@ func (h *Host) listParts(tableUUID string, isDetached bool) []PartInfo {
 	for index := range parts { // Inserts wait for the mutex, and formatting takes longer than the listing.
 		info := &parts[index]
 		info.Name = manifest.Part{Min: info.MinBlock, Max: info.MaxBlock, Level: info.Level}.GetName(info.PartitionID)
-		info.PartitionID, info.IsPending = manifest.GetTargetPartition(info.PartitionID), manifest.IsPendingPartition(info.PartitionID)
 	}
 	return parts
 }
 
 func (g *group) isServed(file inventory.File) bool {
-	served := g.machine.Inventory().GetServed(file.Partition)
+	served, _ := g.machine.Inventory().GetServed(file.Partition)
 	index, found := slices.BinarySearchFunc(served, file.Min, func(other inventory.File, minBlock uint64) int { return cmp.Compare(other.Min, minBlock) })
 	return found && served[index] == file
 }
@@ -238,7 +210,7 @@ func (h *Host) ListDetachedParts(tableUUID string) []DetachedPart {
 			if directory == salvageDirectory {
 				reason = reasonPending
 			}
-			partitionID, _, _ := strings.Cut(manifest.GetTargetPartition(fileName), "_")
+			partitionID, _, _ := strings.Cut(fileName, "_")
 			partName, _, _ := strings.Cut(name, ".")
 			parts = append(parts, DetachedPart{Name: partName, PartitionID: partitionID, Reason: reason, Path: path, SizeBytes: h.GetFileSize(path)})
 		}

@@ -37,7 +37,7 @@ func (h *Host) runTicks(ctx context.Context) {
 // getNextTickTime takes the phase from the wall clock and the shard. The replicas of a shard then send and receive
 // their heartbeats in one wakeup, and the shards reach etcd at different times. The result is monotonic.
 func (h *Host) getNextTickTime(now time.Time) time.Time {
-	phase := heartbeatInterval * time.Duration(h.node.Shard) / time.Duration(h.config.Topology.CountShards())
+	phase := heartbeatInterval * time.Duration(h.node.Shard) / time.Duration(len(h.config.Topology.Shards))
 	return now.Add(heartbeatInterval - (time.Duration(now.UnixNano())+phase)%heartbeatInterval)
 }
 
@@ -49,7 +49,6 @@ func (h *Host) tickGroups() {
 
 func (h *Host) tickActiveGroups(now time.Time) {
 	for _, g := range *h.groups.Load() {
-		g.reportBlockedLeader(now)
 		if now.Sub(h.startedAt) >= time.Duration(g.idleDeadline.Load()) {
 			g.enqueueEvent(g.tick)
 		}

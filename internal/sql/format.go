@@ -180,10 +180,6 @@ func (f *formatter) writeExpression(e Expression, minimum int) {
 		f.writeNames(node.Parts, ".")
 	case *Function:
 		f.writeCall(node)
-	case *WindowCall:
-		f.write(quoteFunctionName(&node.Function))
-		f.writeArguments(&node.Function)
-		f.writeOver(node, f.getSQLSpelling())
 	case *Lambda:
 		f.write("(")
 		f.writeNames(node.Parameters, ", ")
@@ -248,7 +244,6 @@ func (f *formatter) writeArguments(call *Function) {
 	} else {
 		f.writeElements("(", call.Arguments, ")")
 	}
-	f.writeIf(call.RespectNulls, " RESPECT NULLS")
 }
 
 // formatValue spells the value of a literal as ClickHouse does.
@@ -307,9 +302,6 @@ func (f *formatter) writeColumnName(e Expression) {
 		f.write(")")
 	case *Function:
 		f.writeCallName(node)
-	case *WindowCall:
-		f.writeCallName(&node.Function)
-		f.writeOver(node, windowSpelling{quoteName: func(name string) string { return name }, writeChild: f.writeColumnName})
 	default:
 		f.writeExpression(e, 0)
 	}

@@ -198,7 +198,7 @@ func (p *parser) parseAlter() *AlterTable {
 
 func (p *parser) parseAlterCommand() AlterCommand {
 	command := AlterCommand{Kind: acceptAny(p, AddColumn, DropColumn, CommentColumn, ModifyTTL, RemoveTTL, ModifyComment,
-		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup, ModifyShardCount, CloseShard, OpenShard)}
+		DropPartition, DetachPartition, AttachPartition, Freeze, Unfreeze, AttachBackup)}
 	switch command.Kind {
 	case AddColumn:
 		command.Conditional = p.accept("IF NOT EXISTS")
@@ -215,8 +215,6 @@ func (p *parser) parseAlterCommand() AlterCommand {
 	case ModifyTTL:
 		command.TTL = p.parseTTL()
 	case RemoveTTL:
-	case ModifyShardCount, CloseShard, OpenShard:
-		command.Shard = p.parsePositiveInteger()
 	case AttachBackup:
 		command.BackupName = p.parseString()
 	case ModifyComment:

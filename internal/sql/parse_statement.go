@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"fmt"
 	"regexp"
 	"strings"
 
@@ -9,7 +8,7 @@ import (
 )
 
 // unsupportedStatements are the first words of ClickHouse's other statements.
-var unsupportedStatements = newKeywordSet(`ATTACH BACKUP BEGIN COMMIT DETACH EXCHANGE GRANT MOVE RENAME REPLACE
+var unsupportedStatements = newKeywordSet(`ATTACH BACKUP BEGIN COMMIT DETACH EXCHANGE EXPLAIN GRANT MOVE RENAME REPLACE
 	RESTORE REVOKE ROLLBACK UNDROP WATCH`)
 
 func (p *parser) parseStatement() Statement {
@@ -46,8 +45,6 @@ func (p *parser) parseStatementBody() Statement {
 		return p.parseShow()
 	case p.accept("DESCRIBE") || p.accept("DESC"):
 		return p.parseDescribe()
-	case p.accept("EXPLAIN"):
-		return p.parseExplain()
 	case p.accept("EXISTS"):
 		return &Exists{Table: p.parseObjectName()}
 	case p.accept("USE"):
@@ -267,20 +264,6 @@ func (p *parser) parseDescribe() *Describe {
 		return &Describe{Source: &TableSource{Select: p.parseSelect()}}
 	}
 	return &Describe{Source: p.parseTableSource()}
-}
-
-func (p *parser) parseExplain() *Explain {
-	p.refuse("EXPLAIN ", "AST", "SYNTAX", "QUERY TREE", "PIPELINE", "ESTIMATE", "ANALYZE", "TABLE OVERRIDE")
-	p.accept("PLAN")
-	if p.token.isName() && p.peek().is("=") {
-		p.failUnsupported(fmt.Sprintf("the option %.100s of EXPLAIN", p.token.text))
-	}
-	if p.token.kind == tokenWord && !p.isAtSelect() {
-		p.failUnsupported("EXPLAIN of a statement other than SELECT")
-	}
-	statement := &Explain{Select: p.parseSelect()}
-	statement.Settings, statement.Select.Settings = statement.Select.Settings, nil
-	return statement
 }
 
 func (p *parser) parseKill() *KillQuery {

@@ -2,7 +2,6 @@ package sql
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -268,15 +267,6 @@ func (p *parser) parseString() string {
 		p.failExpected("a string")
 	}
 	return p.advance().text
-}
-
-func (p *parser) parsePositiveInteger() int {
-	value, err := strconv.Atoi(p.token.text)
-	if p.token.kind != tokenNumber || err != nil || value < 1 {
-		p.failExpected("a positive integer")
-	}
-	p.advance()
-	return value
 }
 
 // parseParameter parses {name:Type}. It returns an *Identifier for the type Identifier.

@@ -71,21 +71,18 @@ type AlterKind string
 
 // The ALTER TABLE operations, as spelled in SQL.
 const (
-	AddColumn        AlterKind = "ADD COLUMN"
-	DropColumn       AlterKind = "DROP COLUMN"
-	CommentColumn    AlterKind = "COMMENT COLUMN"
-	ModifyTTL        AlterKind = "MODIFY TTL"
-	RemoveTTL        AlterKind = "REMOVE TTL"
-	ModifyComment    AlterKind = "MODIFY COMMENT"
-	DropPartition    AlterKind = "DROP PARTITION"
-	DetachPartition  AlterKind = "DETACH PARTITION"
-	AttachPartition  AlterKind = "ATTACH PARTITION"
-	Freeze           AlterKind = "FREEZE"
-	Unfreeze         AlterKind = "UNFREEZE"
-	AttachBackup     AlterKind = "ATTACH BACKUP" // Loads a frozen copy. ClickHouse has neither this command nor the following.
-	ModifyShardCount AlterKind = "MODIFY SHARD COUNT"
-	CloseShard       AlterKind = "CLOSE SHARD"
-	OpenShard        AlterKind = "OPEN SHARD"
+	AddColumn       AlterKind = "ADD COLUMN"
+	DropColumn      AlterKind = "DROP COLUMN"
+	CommentColumn   AlterKind = "COMMENT COLUMN"
+	ModifyTTL       AlterKind = "MODIFY TTL"
+	RemoveTTL       AlterKind = "REMOVE TTL"
+	ModifyComment   AlterKind = "MODIFY COMMENT"
+	DropPartition   AlterKind = "DROP PARTITION"
+	DetachPartition AlterKind = "DETACH PARTITION"
+	AttachPartition AlterKind = "ATTACH PARTITION"
+	Freeze          AlterKind = "FREEZE"
+	Unfreeze        AlterKind = "UNFREEZE"
+	AttachBackup    AlterKind = "ATTACH BACKUP" // Loads a frozen copy. ClickHouse has no such command.
 )
 
 // AlterCommand is one operation of ALTER TABLE.
@@ -100,7 +97,6 @@ type AlterCommand struct {
 	Comment     string // ModifyComment.
 	Partition   Partition
 	BackupName  string // Freeze, Unfreeze and AttachBackup.
-	Shard       int    // The number for CloseShard and OpenShard, and the count for ModifyShardCount.
 }
 
 // AlterTable is ALTER TABLE.
@@ -180,12 +176,6 @@ type ShowCreate struct {
 type Describe struct {
 	Options
 	Source *TableSource
-}
-
-// Explain is EXPLAIN [PLAN] SELECT.
-type Explain struct {
-	Options
-	Select *Select
 }
 
 // Exists is EXISTS TABLE, or EXISTS DATABASE if Table.Name is empty.

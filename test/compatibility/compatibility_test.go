@@ -71,9 +71,7 @@ func requireResult(t *testing.T, cluster *clustertest.Cluster, query, expected s
 func requireDuplicates(t *testing.T, cluster *clustertest.Cluster, first, end int, expectedDuplicate bool) {
 	t.Helper()
 	for batch := first; batch < end; batch++ {
-		request := buildInsert(batch)
-		request.Settings = map[string]string{"distributed_foreground_insert": "1"} // A pending insert gets no verdict.
-		if result := cluster.Nodes[(batch+1)%len(cluster.Nodes)].MustExecuteWithRetries(t, request); result.Duplicate != expectedDuplicate {
+		if result := cluster.Nodes[(batch+1)%len(cluster.Nodes)].MustExecuteWithRetries(t, buildInsert(batch)); result.Duplicate != expectedDuplicate {
 			t.Fatalf("batch %d: duplicate %t, expected %t", batch, result.Duplicate, expectedDuplicate)
 		}
 	}
@@ -146,12 +144,4 @@ func verifyArchive(t *testing.T, path string) {
 	cluster.Nodes[0].Query(t, "OPTIMIZE TABLE "+table+" FINAL")
 	requireDuplicates(t, cluster, 0, batchCount+1, true)
 	requireRows(t, cluster, listExpectedRows(batchCount+1, mergedBatchCount))
-
-	// The stored tokens also count in a shard that is added later.
-	cluster.AddShard(t)
-	cluster.Nodes[0].Query(t, "ALTER TABLE "+table+" MODIFY SHARD COUNT 2")
-	cluster.Nodes[0].Query(t, "ALTER TABLE "+table+" CLOSE SHARD 1")
-	requireDuplicates(t, cluster, 0, batchCount+1, true)
-	requireDuplicates(t, cluster, batchCount+1, batchCount+2, false)
-	requireResult(t, cluster, "SELECT count() FROM "+table, fmt.Sprint(len(listExpectedRows(batchCount+2, mergedBatchCount))))
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
-	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -27,8 +26,7 @@ func buildBatch(tableName string, batch int, token string) client.Request {
 //   - archived: days 1 to 3 in backup b. Then day 1 was detached, and days 3 to 39 were dropped.
 //   - refused, refused_all: clauses that new DDL refuses, and keys whose functions have changed. Batches 0 to 3 have their
 //     number as the token, and batch 4 has none.
-func startUnfinishedArchive(t *testing.T) *clustertest.Cluster {
-	t.Helper()
+func TestUnfinishedOperationsComplete(t *testing.T) {
 	cluster := startCluster(t, 2)
 	loadArchive(t, cluster, filepath.Join("testdata", "unfinished", "version1.zip"))
 	for _, coordinator := range cluster.Coordinators {
@@ -36,39 +34,7 @@ func startUnfinishedArchive(t *testing.T) *clustertest.Cluster {
 	}
 	require.NoError(t, cluster.StartAll(t.Context()))
 	wipeAndRestore(t, cluster)
-	return cluster
-}
 
-// Format version 1 has no assignments, and stored each insert in its home.
-func TestStoredTokensCountOnceThroughAnyShard(t *testing.T) {
-	cluster := startUnfinishedArchive(t)
-	retryBatches := func(node *clustertest.Node, isForeground bool) {
-		for batch, token := range []string{"0", "1", "2", "3", ""} {
-			request := buildBatch("refused_all", batch, token)
-			request.Settings = map[string]string{"distributed_foreground_insert": fmt.Sprint(isForeground)}
-			if result := node.MustExecuteWithRetries(t, request); isForeground && !result.Duplicate {
-				t.Errorf("the retry of batch %d through %s is not a duplicate", batch, node.Name)
-			}
-		}
-	}
-	for shard := 1; shard <= 2; shard++ {
-		for _, node := range cluster.GetReplicas(shard) {
-			node.Kill()
-		}
-		retryBatches(cluster.Nodes[3*shard%len(cluster.Nodes)], false)
-		require.NoError(t, cluster.StartAll(t.Context()))
-	}
-	for _, node := range cluster.Nodes {
-		retryBatches(node, true)
-	}
-	count := client.Request{Query: "SELECT count(), uniqExact(value) FROM refused_all SETTINGS select_sequential_consistency = 1"}
-	if actual := cluster.Nodes[0].MustExecuteWithRetries(t, count).Text(); actual != "50\t50" {
-		t.Errorf("%s: %q, expected 50 twice", count.Query, actual)
-	}
-}
-
-func TestUnfinishedOperationsComplete(t *testing.T) {
-	cluster := startUnfinishedArchive(t)
 	node := cluster.Nodes[0]
 	node.WaitForResult(t, "SELECT batch, count() FROM forked GROUP BY batch ORDER BY batch", "0\t10\n1\t10\n3\t10")
 	requireResult(t, cluster, "SHOW TABLES", "archived\nforked\npending\nrefused\nrefused_all\nunstarted")

@@ -22,7 +22,6 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
-	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 var isExhaustive = flag.Bool("exhaustive", false, "recover each image under every loss, instead of under the losses in turn")
@@ -39,8 +38,7 @@ var losses = []loss{{disk: true, registry: true}, {}, {disk: true}, {disk: true,
 // scenario starts with three replicas in sync. It names them by role: roles[0] leads. With one replica
 // stopped, the others hold the only two copies of each insert.
 type scenario struct {
-	limits     replication.Limits
-	writeCache writecache.Options
+	limits replication.Limits
 	// hasEmptyDisk says that a further lost disk can leave one journal, which needs an operator unless the registry is untouched.
 	hasEmptyDisk bool
 	run          func(r *recorder, roles []int)
@@ -76,19 +74,6 @@ func TestCrashDuringMerge(t *testing.T) {
 		r.Stop(roles[2])
 		r.insert(0, 1)
 		r.record(roles[:2], func() {
-			r.Optimize()
-			r.waitForFileCount(roles[:2], 2)
-		})
-	}})
-}
-
-// The staged parts reach their files only with the sync, and the merge reads them from memory.
-func TestCrashWithPartsInTheWriteCache(t *testing.T) {
-	runScenario(t, scenario{writeCache: writecache.Options{CapacityBytes: 1 << 20, MinFileBytes: 1}, run: func(r *recorder, roles []int) {
-		r.Stop(roles[2])
-		r.insert(0)
-		r.record(roles[1:2], func() {
-			r.insert(1)
 			r.Optimize()
 			r.waitForFileCount(roles[:2], 2)
 		})
@@ -195,7 +180,6 @@ func runScenario(t *testing.T, selected scenario) {
 	r := &recorder{Shard: shardtest.New(t, etcd, getClusterName(0)), t: t, etcd: etcd, seen: map[xxh3.Uint128]bool{}}
 	r.client.saved = map[shardtest.Share]bool{}
 	r.Configure = func(_ int, config *replica.Config) { config.Limits = selected.limits }
-	r.WriteCache = selected.writeCache
 	r.Create()
 	leader := r.FindLeader()
 	roles := []int{leader, (leader + 1) % 3, (leader + 2) % 3}

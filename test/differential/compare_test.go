@@ -66,7 +66,7 @@ var unsupportedTypes = regexp.MustCompile(`Variant\(|Nullable\(Tuple`)
 var documentedDifferences = regexp.MustCompile(strings.Join([]string{
 	`indexOf\(\[[a-z_, ]*null_label.*\], ''\)`,
 	`if\(.* => line 2: "DateTime(64)?\(.*expected "DateTime`,
-	`(WHERE (toBool\()?length\(code\)|length\(code\) AS x(.* ORDER BY x| FROM t.*\)))`,
+	`(WHERE (toBool\()?length\(code\)|length\(code\) AS x.* ORDER BY x)`,
 }, "|"))
 
 // lowCardinalityResult matches the header of an expression. ClickHouse omits LowCardinality beside the few constant

@@ -1,11 +1,8 @@
 package faults
 
 import (
-	"strconv"
 	"strings"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/ClickHouse/clickhouse-go/v2"
 
@@ -79,38 +76,6 @@ func TestStaleReadIsTheDefaultOnlyWithoutValidRegistry(t *testing.T) {
 	f.requireUnconfirmedRead(lagging, fallbackSetting+"0")
 	f.requireUnconfirmedRead(lagging, fallbackSetting+"1, select_sequential_consistency = 1")
 	f.requireCount(lagging, "", 2, true)
-}
-
-func TestSlowRegistryIsNoOutage(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, localcluster.Options{Coordinators: 3})
-	survivor := f.Nodes[2]
-	f.insertBatches(survivor, 1)
-	f.verifyReplicas()
-	killNodes(f.Nodes[:2]...)
-
-	// The pause outlasts the timeout of a request, and ends before gRPC can have given up a new connection.
-	for _, member := range f.Coordinators {
-		require.NoError(t, member.Pause())
-	}
-	var resumption sync.WaitGroup
-	defer resumption.Wait()
-	resumption.Go(func() {
-		time.Sleep(5 * time.Second)
-		for _, member := range f.Coordinators {
-			if err := member.Resume(); err != nil {
-				t.Error(err)
-			}
-		}
-	})
-	f.requireUnconfirmedRead(survivor, "")
-	resumption.Wait()
-
-	for _, member := range f.Coordinators[1:] {
-		member.Kill()
-	}
-	survivor.WaitForResult(t, countQuery, strconv.Itoa(partitionCount*rowsPerShare))
-	f.requireCount(survivor, "", 1, true)
 }
 
 func TestReadWaitsForLeaderElection(t *testing.T) {

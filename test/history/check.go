@@ -37,7 +37,6 @@ const (
 	RestoreIsRepeatable  Promise = "a restore of an idle table gives the same registry digest and fetches nothing"
 	DefinitionsApply     Promise = "a query after a successful DDL statement shows its effect"
 	ClusterRecovers      Promise = "after the faults, every shard accepts inserts and every replica gets in sync"
-	NothingStaysPending  Promise = "after the faults, no insert stays pending"
 	ProcessesSurvive     Promise = "no process crashes"
 )
 
@@ -65,9 +64,6 @@ type checker struct {
 	history  *History
 	attempts [][]*Insert // For each batch.
 	shards   []int       // For each batch: the shard that was named or observed, or 0.
-	// canMove says for each batch whether it can change its owner. Its shard is then known only in finalShards.
-	canMove     []bool
-	finalShards []int
 	// earliestStarts has, for each batch, the start of the first attempt of it or of any later batch.
 	earliestStarts []time.Duration
 	// drops has the statements that can have taken effect.
@@ -76,7 +72,7 @@ type checker struct {
 	firstReads map[fragmentKey]*Read
 	// firstExpiredReads has the same among those that show that the TTL has dropped the fragment.
 	firstExpiredReads map[expiryKey]*Read
-	// survivorReads has the unmarked reads of a DataLossFault.Survivor's own data or of another shard, from the time at which inserts were at risk.
+	// survivorReads has the unmarked reads of a DataLossFault.Survivor's own data, from the time at which inserts were at risk.
 	survivorReads map[fragmentKey][]*Read
 	isReported    map[reportKey]bool
 	violations    []Violation
@@ -107,13 +103,12 @@ func Check(history *History) []Violation {
 }
 
 func (c *checker) indexWrites() {
+	for index, batch := range c.history.Batches {
+		c.shards[index] = batch.Shard
+	}
 	for index := range c.history.Inserts {
 		insert := &c.history.Inserts[index]
 		c.attempts[insert.Batch] = append(c.attempts[insert.Batch], insert)
-	}
-	c.canMove, c.finalShards = make([]bool, len(c.attempts)), make([]int, len(c.attempts))
-	for index, batch := range c.history.Batches {
-		c.shards[index], c.canMove[index] = batch.Shard, c.canChangeOwner(batch)
 	}
 	c.earliestStarts = make([]time.Duration, len(c.attempts))
 	earliest := endOfTime
@@ -161,7 +156,11 @@ func (c *checker) indexReads() {
 			if isFromSurvivor {
 				c.survivorReads[key] = append(c.survivorReads[key], read)
 			}
-			c.indexShard(read, key)
+			if shard := &c.shards[fragment.Batch]; *shard == 0 {
+				*shard = read.Shard
+			} else if read.Shard != 0 && read.Shard != *shard {
+				c.reportBatch(CountedOnce, fragment.Batch, "it belongs to shard %d; %s", *shard, describeRead(read))
+			}
 		}
 	}
 }
@@ -184,7 +183,7 @@ func (c *checker) checkRead(read *Read) {
 	}
 	if read.IsStale && read.IsSequential {
 		c.addViolation(SequentialIsFresh, "%s", describeRead(read))
-	} else if read.IsStale && !c.canBeStale(read) && !c.canLackOtherShard(read) {
+	} else if read.IsStale && !c.canBeStale(read) {
 		c.addViolation(StaleNeedsOutage, "%s", describeRead(read))
 	}
 	returned := make(map[fragmentKey]Fragment, len(read.Fragments))
@@ -277,7 +276,7 @@ func (c *checker) checkAbsentFragment(read *Read, sent Fragment, hasOtherFragmen
 	if hasOtherFragment && !canBeDropped(firstStart) && !c.canBePartial(read, sent) {
 		c.reportBatch(InsertIsAtomic, sent.Batch, "only partition %d is absent; %s", sent.Partition, describeRead(read))
 	}
-	if read.IsStale || c.history.Batches[sent.Batch].Defect == TokenConflict {
+	if read.IsStale {
 		return
 	}
 	for _, attempt := range c.attempts[sent.Batch] {
@@ -298,9 +297,8 @@ func (c *checker) checkAbsentFragment(read *Read, sent Fragment, hasOtherFragmen
 }
 
 func (c *checker) checkInsertReply(insert *Insert) {
-	defect := c.history.Batches[insert.Batch].Defect
-	hasDefect := defect != ""
-	if hasDefect && insert.Outcome == Succeeded && (defect != TokenConflict || !insert.CanBePending) {
+	hasDefect := c.history.Batches[insert.Batch].Defect != ""
+	if hasDefect && insert.Outcome == Succeeded {
 		c.reportBatch(BadDataIsRejected, insert.Batch, "it was acknowledged")
 	}
 	if !hasDefect || insert.Code != errcode.IncorrectData {

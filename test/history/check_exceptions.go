@@ -47,6 +47,10 @@ func (c *checker) canLackBackup(load Statement) bool {
 	})
 }
 
+func (c *checker) canBeInShard(batch uint32, shard int) bool {
+	return c.shards[batch] == 0 || c.shards[batch] == shard
+}
+
 // hasDataLossFault reports whether isMatch accepts a disaster of batch's shard whose command precedes end.
 func (c *checker) hasDataLossFault(end time.Duration, batch uint32, isMatch func(DataLossFault) bool) bool {
 	return slices.ContainsFunc(c.history.DataLossFaults, func(fault DataLossFault) bool {
@@ -71,19 +75,21 @@ func (c *checker) isFromSurvivor(read *Read) bool {
 }
 
 func isSurvivorRead(fault DataLossFault, read *Read) bool {
-	isIntact := fault.Kind == AssumeLost && read.Node == fault.Survivor || read.Shard != fault.Shard
-	return isIntact && read.Shard != 0 && read.Start > fault.Start && read.End < fault.DamageTime
+	return read.Node == fault.Survivor && read.Shard != 0 && read.Start > fault.Start && read.End < fault.DamageTime
 }
 
 // canHide reports whether, because of fault, read can lack what attempt wrote of fragment.
 func (c *checker) canHide(fault DataLossFault, read *Read, attempt *Insert, fragment Fragment) bool {
-	hasSurvived := slices.ContainsFunc(c.survivorReads[fragmentKey{fragment.Batch, fragment.Partition}], func(earlier *Read) bool {
-		return isSurvivorRead(fault, earlier) && earlier.Start > attempt.End
-	})
-	if hasSurvived || !fault.isAtRisk(attempt.Operation) || fault.HolderReturns && read.Start > fault.End {
+	switch {
+	case !fault.isAtRisk(attempt.Operation) || fault.HolderReturns && read.Start > fault.End:
 		return false
+	case fault.Kind == AssumeLost:
+		return !slices.ContainsFunc(c.survivorReads[fragmentKey{fragment.Batch, fragment.Partition}], func(earlier *Read) bool {
+			return isSurvivorRead(fault, earlier) && earlier.Start > attempt.End
+		})
+	default:
+		return fault.Kind == VoidMissing && fragment.Partition == fault.Partition && c.canBeVoided(fault, fragment)
 	}
-	return fault.Kind == AssumeLost || fault.Kind == VoidMissing && fragment.Partition == fault.Partition && c.canBeVoided(fault, fragment)
 }
 
 // canBeVoided reports whether a command of fault has named the partition of fragment as given up, or has yet to report.

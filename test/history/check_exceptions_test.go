@@ -81,8 +81,8 @@ func TestCheckLimitsEachException(t *testing.T) {
 		{"other partition voided", SavedIsPresent, func(e *example) { e.addLoss(lostParts) }},
 		{"voided and not reported", SavedIsPresent, func(e *example) { e.removeFirstFragment(); e.addLoss(DataLossFault{Kind: VoidMissing}) }},
 		{"voided rows not salvaged", SavedIsPresent, func(e *example) { e.removeFirstFragment(); e.addLoss(returningParts); e.addRead() }},
-		{"too few rows reported", ReportIsTrue, func(e *example) { e.addLoss(buildVoid(VoidMissing, 4, 4), 0) }},
-		{"intact rows reported", ReportIsTrue, func(e *example) { e.addLoss(lostParts, 0, 1) }},
+		{"too few rows reported", ReportIsTrue, func(e *example) { e.addLoss(buildVoid(VoidMissing, 4, 4), 0).Shard = 1 }},
+		{"intact rows reported", ReportIsTrue, func(e *example) { e.addLoss(lostParts, 0, 1).Shard = 1 }},
 		{"dry run counts too few rows", DryRunAgrees, func(e *example) { e.addIdleFault(buildVoid(VoidMissing, 4, 5)) }},
 		{"dry run counts too many rows", DryRunAgrees, func(e *example) { e.addIdleFault(buildVoid(VoidMissing, 6, 5)) }},
 		{"dry run adopts another history", DryRunAgrees, func(e *example) {
@@ -122,7 +122,7 @@ func TestCheckLimitsEachException(t *testing.T) {
 func TestCheckLetsNoFlagUndoDrop(t *testing.T) {
 	for _, fault := range []DataLossFault{lostHolder, returningHolder, lostJournals, lostParts, returningParts} {
 		requireViolations(t, []violationCase{{string(fault.Kind), DroppedIsAbsent, func(e *example) {
-			e.addDataLossFault(fault, func() { e.addInsert(Succeeded); e.addDrop(Succeeded) }, func() { e.addRead(0, 1).Shard = 1 })
+			e.addDataLossFault(fault, func() { e.addInsert(Succeeded); e.addDrop(Succeeded) }, func() { e.addRead(0, 1) })
 		}}})
 	}
 }
@@ -132,9 +132,9 @@ func TestCheckAcceptsDocumentedLoss(t *testing.T) {
 		"salvaged":                          func(e *example) { e.addLoss(returningHolder); e.addRead(0, 1) },
 		"lost with its holder":              func(e *example) { e.addLoss(lostHolder); e.addRead() },
 		"voided after an assumed loss":      func(e *example) { e.addLoss(buildVoid(AssumeLost, 5, 5), 0) },
-		"voided":                            func(e *example) { e.addLoss(lostParts, 0); e.addRead(0) },
+		"voided":                            func(e *example) { e.addLoss(lostParts, 0).Shard = 1; e.addRead(0) },
 		"voided and salvaged":               func(e *example) { e.addLoss(returningParts, 0); e.addRead(0, 1) },
-		"unknown insert voided":             func(e *example) { e.addInsertAtRisk(lostParts, Unknown, 0) },
+		"unknown insert voided":             func(e *example) { e.addInsertAtRisk(lostParts, Unknown, 0).Shard = 1 },
 		"unknown insert adopted in part":    func(e *example) { e.addInsertAtRisk(lostJournals, Unknown, 0) },
 		"refused insert adopted from parts": func(e *example) { e.addInsertAtRisk(lostJournals, Refused, 0, 1) },
 		"expiry undone by a fork":           func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addIdleFault(lostHolder); e.addRead(0, 1) },

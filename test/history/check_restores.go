@@ -29,11 +29,11 @@ func (r TableRestore) agreesWithDryRun() bool {
 	return actual.VoidedRowCount == planned.VoidedRowCount || canShrink && actual.VoidedRowCount < planned.VoidedRowCount
 }
 
-// checkVoidedRowCount compares the report with the first complete read of the table after it. The loss is known only
+// checkVoidedRowCount compares the report with the first complete read of the shard after it. The loss is known only
 // within bounds if inserts had an unknown outcome, or were repeated before that read.
 func (c *checker) checkVoidedRowCount(fault DataLossFault, restore TableRestore) {
 	index := slices.IndexFunc(c.history.Reads, func(read Read) bool {
-		return read.Start > restore.End && read.End < fault.End && read.Table == restore.Table && read.Shard == 0 &&
+		return read.Start > restore.End && read.End < fault.End && read.Table == restore.Table && read.Shard == fault.Shard &&
 			read.Outcome == Succeeded && !read.IsStale && read.FirstBatch == 0 && read.LastBatch == math.MaxUint32
 	})
 	if index < 0 {
@@ -54,11 +54,8 @@ func (c *checker) checkVoidedRowCount(fault DataLossFault, restore TableRestore)
 		for _, attempt := range c.attempts[id] {
 			// Every replica was in sync at fault.Start, which has settled the earlier attempts.
 			isAtRisk = isAtRisk || fault.isAtRisk(attempt.Operation) && attempt.End > fault.Start
-			wasSaved = wasSaved || attempt.Outcome == Succeeded && attempt.End < fault.DamageTime
+			wasSaved = wasSaved || attempt.Outcome == Succeeded && attempt.End < fault.DamageTime && c.shards[id] == fault.Shard
 			canBeRepeated = canBeRepeated || attempt.Outcome != Refused && attempt.End > fault.CommandTime && attempt.Start < read.End
-			// A second copy that is pending in another shard is stored after the void.
-			hasSecondCopy := len(c.attempts[id]) > 1 || attempt.End > fault.DamageTime || attempt.End-attempt.Start >= hedgeDelay
-			canBeRepeated = canBeRepeated || attempt.CanBePending && hasSecondCopy
 		}
 		isAbsent, rowCount := !isPresent[fragmentKey{batch.ID, fault.Partition}], uint64(batch.Fragments[index].RowCount)
 		if isAtRisk && isAbsent && wasSaved {

@@ -10,7 +10,8 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
-// definitionScript has statements on one table, each with the rows that the table has afterwards.
+// definitionScript has statements on one table, each with the rows that the table has afterwards. An
+// insert without a token goes to the shard that its values select.
 var definitionScript = []struct{ text, expectedRows string }{
 	{"CREATE TABLE %s (key UInt32) PARTITION BY key ORDER BY key", ""},
 	{"INSERT INTO %s (key) VALUES (1), (2)", "1 2"},

@@ -44,10 +44,7 @@ func (c *localCluster) runDataLossFault(ctx context.Context) error {
 	c.dataLossFaultCount++
 	shard := chooseItem(r.faultRandom, c.Nodes).Shard
 	if damaged := c.damagedNodes[shard]; damaged != nil { // Its journal can have a flipped bit.
-		erasure := r.createFault("erase disk")
-		erasure.recordStart(damaged.Name)
 		err := damaged.Erase()
-		erasure.recordEnd()
 		c.setFlippedJournal(damaged, false)
 		if err := errors.Join(err, damaged.Launch(), c.finishRound(ctx)); err != nil {
 			return err
@@ -74,10 +71,6 @@ func (c *localCluster) runScenario(ctx context.Context, selected scenario, shard
 		Partition: d.fault.random.Uint32N(permanentPartitionCount), Start: r.getTime(), DamageTime: endOfTime, CommandTime: endOfTime, End: endOfTime}
 	d.replace = appendRecord(&r.recorder, &r.history.DataLossFaults, d.record)
 	d.fault.recordStart(fmt.Sprint(d.replicas[0].Name, " ", d.replicas[1].Name, " ", d.replicas[2].Name))
-	// An earlier insert must not reach the shard later, where it would be at risk.
-	if err := r.flushTables(ctx, d.listTableNames()); err != nil {
-		return err
-	}
 	if err := selected.inject(d, ctx); err != nil {
 		return fmt.Errorf("%s: %w", selected.name, err)
 	}
@@ -85,17 +78,6 @@ func (c *localCluster) runScenario(ctx context.Context, selected scenario, shard
 		return fmt.Errorf("after %s: %w", selected.name, err)
 	}
 	return nil
-}
-
-func (d *activeDataLossFault) listTableNames() []string {
-	names := []string{d.script.table}
-	for _, source := range d.runner.tables {
-		names = append(names, source.name)
-	}
-	for _, filled := range d.runner.shortTables.filled {
-		names = append(names, filled.name)
-	}
-	return names
 }
 
 // recordTime sets a field of d.record to the current time, unless it is set.
@@ -141,10 +123,7 @@ func (d *activeDataLossFault) deleteRegistry(ctx context.Context) error {
 // readBatches reads every batch that the disaster can have affected. Check judges the replies.
 func (d *activeDataLossFault) readBatches(ctx context.Context) {
 	_ = d.runner.visitReplicas(d.targets[:1], func(target *node, source *table) error {
-		for _, shard := range []int{target.Shard, 0} {
-			d.runner.sendRead(ctx, target, Read{Table: source.name, FirstBatch: d.firstBatch, LastBatch: math.MaxUint32, Shard: shard})
-		}
-		return nil
+		return d.runner.sendRead(ctx, target, Read{Table: source.name, FirstBatch: d.firstBatch, LastBatch: math.MaxUint32, Shard: target.Shard}).getError()
 	})
 }
 

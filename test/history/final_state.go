@@ -45,11 +45,6 @@ func (r *runner) checkFinalState(ctx context.Context) {
 		r.addFailure(ClusterRecovers, "%v", err)
 	}
 	r.checkFinalRows(ctx)
-	if r.local != nil {
-		if err := r.local.checkNoPendingFiles(ctx); err != nil {
-			r.addFailure(NothingStaysPending, "%v", err)
-		}
-	}
 }
 
 // finishExpiry waits for the drop of the partitions whose rows have all expired, and then removes the TTL,

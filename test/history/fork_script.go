@@ -33,18 +33,13 @@ type forkScript struct {
 	isDetached [scriptPartitionCount]bool
 	// isAborted is set by DDL with an unknown outcome, which can take effect after any later statement.
 	isAborted bool
-	// isRouted omits insert_shard_id, and reads all shards.
-	isRouted bool
-	// lacksShard accepts DDL that stays pending in a shard.
-	lacksShard bool
 }
 
 type scriptPhase struct{ hasInserts, hasDefinitions, isAtRisk bool }
 
-// startForkScript creates the table, and runs the first phase.
+// startForkScript creates the table, whose rows go to the shard of target, and runs the first phase.
 func (r *runner) startForkScript(ctx context.Context, random *rand.Rand, target *node) (*forkScript, error) {
 	s := &forkScript{runner: r, random: random, table: fmt.Sprintf("%s.fork_%d", r.database, r.getTime().Milliseconds())}
-	s.isRouted = random.IntN(2) == 0
 	text := "CREATE TABLE IF NOT EXISTS " + s.table + " (id UInt32, key UInt32, extra UInt32) PARTITION BY key ORDER BY id"
 	if err := r.executeUntilSuccess(ctx, target, Statement{Kind: Definition, Table: s.table, Text: text}); err != nil {
 		return nil, err
@@ -58,12 +53,8 @@ func (s *forkScript) runSteps(ctx context.Context, target *node, phase scriptPha
 		partition := s.random.IntN(scriptPartitionCount)
 		if phase.hasInserts && (!phase.hasDefinitions || index == 0 || s.random.IntN(2) == 0) {
 			s.rows = append(s.rows, scriptRow{id: s.stepCount, partition: partition, extraValue: s.stepCount, isAtRisk: phase.isAtRisk})
-			shardID := target.Shard
-			if s.isRouted {
-				shardID = 0
-			}
 			err = s.runner.executeUntilSuccess(ctx, target, Statement{Kind: ScriptStep, Table: s.table, Text: fmt.Sprintf(
-				"INSERT INTO %s SETTINGS insert_shard_id = %d, insert_deduplication_token = '%d' VALUES (%[3]d, %d, %[3]d)", s.table, shardID, s.stepCount, partition)})
+				"INSERT INTO %s SETTINGS insert_shard_id = %d, insert_deduplication_token = '%d' VALUES (%[3]d, %d, %[3]d)", s.table, target.Shard, s.stepCount, partition)})
 		} else {
 			s.changeTable(ctx, target, partition)
 		}
@@ -121,8 +112,7 @@ func (s *forkScript) executeDefinition(ctx context.Context, target *node, text s
 	if s.isAborted {
 		return
 	}
-	err := s.runner.executeWhileRefused(ctx, target, Statement{Kind: ScriptStep, Table: s.table, Text: text, LacksShard: s.lacksShard})
-	if err != nil && (!s.lacksShard || !strings.Contains(err.Error(), pendingDefinitionText)) {
+	if err := s.runner.executeWhileRefused(ctx, target, Statement{Kind: ScriptStep, Table: s.table, Text: text}); err != nil {
 		s.isAborted = true
 		s.runner.logEvent("the rows of %s are not checked further: %v", s.table, err)
 	}
@@ -152,12 +142,9 @@ func (s *forkScript) checkRows(ctx context.Context, targets []*node, canLackRows
 	if s.isAborted {
 		return nil
 	}
-	text := "SELECT id, key, extra FROM " + s.table + " ORDER BY id SETTINGS select_sequential_consistency = 1"
-	if !s.isRouted {
-		text += ", read_scope = 'replica'"
-	}
 	for _, target := range targets {
-		output, err := s.runner.queryUntilSuccess(ctx, target, Statement{Kind: Maintenance, Table: s.table, Text: text})
+		output, err := s.runner.queryUntilSuccess(ctx, target, Statement{Kind: Maintenance, Table: s.table,
+			Text: "SELECT id, key, extra FROM " + s.table + " ORDER BY id SETTINGS read_scope = 'replica', select_sequential_consistency = 1"})
 		if err != nil {
 			return err
 		}

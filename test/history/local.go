@@ -143,7 +143,7 @@ func (c *localCluster) finishRound(ctx context.Context) error {
 	if err := c.runner.waitForRecovery(ctx); err != nil {
 		return err
 	}
-	c.runner.recordRecovery()
+	c.runner.endRegistryOutages()
 	c.runner.logEvent("recovered in %.1f s", time.Since(start).Seconds())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -26,19 +26,14 @@ func (c *localCluster) listFaults() []faultKind {
 	pause, resume := (*localcluster.Process).Pause, (*localcluster.Process).Resume
 	launch, wrapRegistryFault := (*localcluster.Process).Launch, c.runner.wrapRegistryFault
 	chooseAll := func(*rand.Rand) []*localcluster.Process { return c.listAllProcesses() }
-	pauseNodes := func(choose processChooser) faultInjector {
-		return func(ctx context.Context, fault *activeFault) error {
-			defer c.runner.beginRegistryOutage()() // A paused node's request to etcd times out.
-			return c.interruptProcesses(choose, pause, resume)(ctx, fault)
-		}
+	pauseNodes := func(ctx context.Context, fault *activeFault) error {
+		defer c.runner.beginRegistryOutage()() // A paused node's request to etcd times out.
+		return c.interruptProcesses(c.chooseNodes, pause, resume)(ctx, fault)
 	}
 	return []faultKind{
 		{"kill nodes", 4, c.interruptProcesses(c.chooseNodes, killProcess, launch)},
 		{"terminate nodes", 1, c.interruptProcesses(c.chooseNodes, (*localcluster.Process).Terminate, launch)},
-		{"pause nodes", 3, pauseNodes(c.chooseNodes)},
-		{"kill quorum", 1, c.interruptProcesses(c.chooseQuorum, killProcess, launch)},
-		{"pause quorum", 1, pauseNodes(c.chooseQuorum)},
-		{"isolate shard", 3, c.isolateShard},
+		{"pause nodes", 3, pauseNodes},
 		{"kill coordinators", 1, wrapRegistryFault(c.interruptProcesses(c.chooseCoordinators, killProcess, launch))},
 		{"kill all processes", 1, wrapRegistryFault(c.interruptProcesses(chooseAll, killProcess, launch))},
 		{"pause coordinators", 1, wrapRegistryFault(c.interruptProcesses(c.chooseCoordinators, pause, resume))},

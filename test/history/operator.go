@@ -65,7 +65,7 @@ func sumReports(groups []groupReport, table string, shard int) (result RestoreRe
 		}
 		result.VoidedRowCount += group.Report.VoidedRowCount
 		for _, name := range group.Report.VoidedParts {
-			partitionID, _, _ := strings.Cut(strings.TrimPrefix(name, pendingPrefix), "_")
+			partitionID, _, _ := strings.Cut(name, "_")
 			partition, parseError := strconv.ParseUint(partitionID, 10, 32)
 			result.VoidedPartitions, err = append(result.VoidedPartitions, uint32(partition)), errors.Join(err, parseError)
 		}

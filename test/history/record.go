@@ -98,8 +98,6 @@ type Batch struct {
 	Defect Defect `json:",omitempty"`
 	// SkipsDeduplication sets insert_deduplicate=0. Such a batch has no token and only one attempt.
 	SkipsDeduplication bool `json:",omitempty"`
-	// IsForeground sets distributed_foreground_insert=1.
-	IsForeground bool `json:",omitempty"`
 	// Column, if not empty, is an added column for which every row supplies a value other than the default.
 	Column string `json:",omitempty"`
 	// Query, if not empty, is the SELECT that supplies the rows.
@@ -117,8 +115,6 @@ type Insert struct {
 	Operation
 	Batch       uint32
 	IsDuplicate bool `json:",omitempty"`
-	// CanBePending says that the cluster has several shards, and that no setting forbids a handoff.
-	CanBePending bool `json:",omitempty"`
 }
 
 // Read is a query for the batches of Table with IDs from FirstBatch to LastBatch.
@@ -164,8 +160,6 @@ type Statement struct {
 	Partition uint32 `json:",omitempty"`
 	Column    string `json:",omitempty"`
 	Text      string
-	// LacksShard says that DDL cannot complete, so its wait for the shards is short.
-	LacksShard bool `json:",omitempty"`
 }
 
 // isDefinition reports whether the statement is DDL, which the catalog orders.
@@ -173,11 +167,9 @@ func (s Statement) isDefinition() bool {
 	return slices.Contains([]StatementKind{DropPartition, DropColumn, ScriptStep, Definition}, s.Kind) && !strings.HasPrefix(s.Text, "INSERT")
 }
 
-const pendingDefinitionText = "pending in shard"
-
 // isPending reports whether the reply says that the catalog has the statement, and that some shards have yet to log it.
 func (s Statement) isPending() bool {
-	return s.Code == errcode.Unfinished && strings.Contains(s.Message, pendingDefinitionText)
+	return s.Code == errcode.Unfinished && strings.Contains(s.Message, "pending in shard")
 }
 
 // Fault is an injected failure. End is 0 while it lasts.
@@ -237,7 +229,6 @@ type RestoreResult struct {
 // History is the record of a run.
 type History struct {
 	StartTime      time.Time
-	ShardCount     int
 	Batches        []Batch
 	Inserts        []Insert
 	Reads          []Read
@@ -246,8 +237,6 @@ type History struct {
 	DataLossFaults []DataLossFault
 	// RegistryOutages covers every time at which the registry can be damaged, or unreachable for a node.
 	RegistryOutages []Interval
-	// RecoveryTimes has the times at which no fault was active, and every replica was in sync.
-	RecoveryTimes []time.Duration
 	// Failures are the violations that need no analysis, such as a crash.
 	Failures []Violation
 }
@@ -263,7 +252,7 @@ func (h *History) Save(path string) error {
 	return errors.Join(encodeLines(encoder, "start_time", []time.Time{h.StartTime}), encodeLines(encoder, "fault", h.Faults),
 		encodeLines(encoder, "disaster", h.DataLossFaults), encodeLines(encoder, "failure", h.Failures), encodeLines(encoder, "statement", h.Statements),
 		encodeLines(encoder, "registry_outage", h.RegistryOutages), encodeLines(encoder, "batch", h.Batches), encodeLines(encoder, "insert", h.Inserts),
-		encodeLines(encoder, "recovery_time", h.RecoveryTimes), encodeLines(encoder, "read", h.Reads), compressor.Close(), file.Close())
+		encodeLines(encoder, "read", h.Reads), compressor.Close(), file.Close())
 }
 
 func encodeLines[T any](encoder *json.Encoder, key string, values []T) error {
@@ -308,17 +297,16 @@ func appendRecord[T any](r *recorder, list *[]T, value T) (replace func(T)) {
 	}
 }
 
-// beginRegistryOutage records an outage that lasts until the call of end or of recordRecovery.
+// beginRegistryOutage records an outage that lasts until the call of end or of endRegistryOutages.
 func (r *recorder) beginRegistryOutage() (end func()) {
 	start := r.getTime()
 	replace := appendRecord(r, &r.history.RegistryOutages, Interval{start, endOfTime})
 	return func() { replace(Interval{start, r.getTime()}) }
 }
 
-func (r *recorder) recordRecovery() {
+func (r *recorder) endRegistryOutages() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.history.RecoveryTimes = append(r.history.RecoveryTimes, r.getTime())
 	for index, outage := range r.history.RegistryOutages {
 		r.history.RegistryOutages[index].End = min(outage.End, r.getTime())
 	}

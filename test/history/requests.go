@@ -107,14 +107,10 @@ func (r *recorder) sendInsert(ctx context.Context, target *node, batch Batch, fo
 	if batch.SkipsDeduplication {
 		settings["insert_deduplicate"] = "0"
 	}
-	if batch.IsForeground {
-		settings["distributed_foreground_insert"] = "1"
-	}
 	if target.priority != 0 {
 		settings["priority"] = strconv.Itoa(target.priority)
 	}
 	insert := Insert{Operation: r.beginOperation(target.Name, format == nativeProtocol), Batch: batch.ID}
-	insert.CanBePending = r.history.ShardCount > 1 && batch.Shard == 0 && !batch.IsForeground
 	replace := appendRecord(r, &r.history.Inserts, insert)
 	var result client.Result
 	var err error
@@ -181,9 +177,7 @@ func (r *recorder) sendStatement(ctx context.Context, target *node, statement St
 	statement.Operation = r.beginOperation(target.Name, false)
 	replace := appendRecord(r, &r.history.Statements, statement)
 	settings := map[string]string{"receive_timeout": statementTimeoutSeconds}
-	if statement.LacksShard {
-		settings["distributed_ddl_task_timeout"] = "1"
-	} else if statement.Kind != ScriptStep { // A script ends at DDL that is pending, so its steps have the longer default.
+	if statement.Kind != ScriptStep { // A script ends at DDL that is pending, so its steps have the longer default.
 		settings["distributed_ddl_task_timeout"] = statementTimeoutSeconds
 	}
 	result, err := target.http.Execute(ctx, client.Request{Query: statement.Text, Settings: settings})

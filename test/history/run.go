@@ -106,7 +106,6 @@ func (r *runner) runCheck(ctx context.Context, cluster *config.Config, credentia
 		defer target.closeConnections()
 		r.nodes = append(r.nodes, target)
 	}
-	r.history.ShardCount = r.nodes[len(r.nodes)-1].Shard
 	if err := r.createTables(ctx); err != nil {
 		return nil, err
 	}

@@ -14,20 +14,14 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, test := range []struct {
-		name, restoreMode       string
-		shardCount              int
-		duration, roundDuration time.Duration
-		disasterFilter          string
-	}{
-		{"auto", config.RestoreAuto, 2, 20 * time.Second, 20 * time.Second, ""},
-		{"manual", config.RestoreManual, 1, 4 * time.Second, 20 * time.Second, ""},
-		{"handoff", config.RestoreAuto, 3, time.Second, time.Second, "shard without quorum"},
-	} {
-		t.Run(test.name, func(t *testing.T) {
+		restoreMode string
+		shardCount  int
+		duration    time.Duration
+	}{{config.RestoreAuto, 2, 20 * time.Second}, {config.RestoreManual, 1, 4 * time.Second}} {
+		t.Run(test.restoreMode, func(t *testing.T) {
 			report, err := RunLocal(t.Context(),
 				localcluster.Options{Binary: clustertest.GetBinary(t), Directory: t.TempDir(), Shards: test.shardCount, Restore: test.restoreMode, NodeCores: 2},
-				Options{Seed: 1, Duration: test.duration, RoundDuration: test.roundDuration, DisasterFilter: test.disasterFilter,
-					FaultInterval: 650 * time.Millisecond, WriterCount: 4, Log: func(line string) { t.Log(line) }})
+				Options{Seed: 1, Duration: test.duration, RoundDuration: 20 * time.Second, FaultInterval: 650 * time.Millisecond, WriterCount: 4, Log: func(line string) { t.Log(line) }})
 			require.NoError(t, err)
 			t.Log(report)
 			if len(report.Violations) > 0 {

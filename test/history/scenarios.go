@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -41,8 +42,6 @@ func listScenarios() []scenario {
 		{"parts voided without their holder", VoidMissing, true, (*activeDataLossFault).loseParts},
 		{"matching rollback", NoLoss, true, (*activeDataLossFault).rollBackDiskAndRegistry},
 		{"two disks unmounted and one assumed lost", AssumeLost, true, (*activeDataLossFault).unmountTwoDisks},
-		{"shard frozen", NoLoss, true, (*activeDataLossFault).freezeShard},
-		{"shard without quorum", NoLoss, true, (*activeDataLossFault).stopQuorum},
 	}
 }
 
@@ -50,11 +49,18 @@ func listScenarios() []scenario {
 // running. It kills those after they have saved inserts and DDL.
 func (d *activeDataLossFault) saveWithoutSurvivor(ctx context.Context, stopSurvivor func() error) error {
 	r := d.runner
+	names := []string{d.script.table}
+	for _, source := range r.tables {
+		names = append(names, source.name)
+	}
+	for _, filled := range r.shortTables.filled {
+		names = append(names, filled.name)
+	}
 	if d.abandonsDefinitions() {
 		r.definitionMutex.Lock()
 		defer r.definitionMutex.Unlock()
 	}
-	for _, name := range d.listTableNames() {
+	for _, name := range names {
 		if err := r.executeUntilSuccess(ctx, d.targets[0], Statement{Kind: Maintenance, Text: "SYSTEM SYNC REPLICA " + name}); err != nil {
 			return err
 		}
@@ -187,6 +193,29 @@ func (d *activeDataLossFault) saveRegistry(ctx context.Context) (rollBack func()
 	})
 }
 
+// stopShard requires that the other shards work without this one. With three shards, that includes a new table.
+func (d *activeDataLossFault) stopShard(ctx context.Context) error {
+	r := d.runner
+	d.killReplicas(ctx)
+	others := slices.DeleteFunc(slices.Clone(r.nodes), func(other *node) bool { return other.Shard == d.record.Shard })
+	destination := chooseItem(d.random, r.tables)
+	created := &table{name: d.script.table + "_created"}
+	if len(others) >= 2*len(d.replicas) {
+		destination = created
+		creation := Statement{Kind: Definition, Text: "CREATE TABLE " + created.name + " " + tableDefinition}
+		_ = r.executeWhileRefused(ctx, chooseItem(d.random, others), creation) // It stays pending in the stopped shard.
+	}
+	for _, other := range others {
+		if err := r.waitUntil(ctx, func() error { return r.sendProbe(ctx, other, destination).getError() }); err != nil {
+			r.addFailure(ShardsAreIndependent, "insert into %s without shard %d: %v", destination.name, d.record.Shard, err)
+			break
+		}
+	}
+	wait.Sleep(ctx, electionDuration)
+	return errors.Join(startNodes(ctx, d.replicas),
+		r.executeUntilSuccess(ctx, d.targets[0], Statement{Kind: Definition, Text: "DROP TABLE IF EXISTS " + created.name}))
+}
+
 // readLastBlocks returns, by table UUID, a block number that is at least that of every insert acknowledged before
 // the call. target has all rows up to it.
 func (r *runner) readLastBlocks(ctx context.Context, target *node) (map[string]uint64, error) {
@@ -250,7 +279,7 @@ func (d *activeDataLossFault) loseParts(ctx context.Context) error {
 		return err
 	}
 	err := r.visitReplicas(d.targets[:1], func(target *node, source *table) error { // These reads show the exact loss.
-		request := Read{Table: source.name, LastBatch: math.MaxUint32, IsSequential: true}
+		request := Read{Table: source.name, LastBatch: math.MaxUint32, Shard: target.Shard, IsSequential: true}
 		return r.waitUntil(ctx, func() error { return r.sendRead(ctx, target, request).getError() })
 	})
 	d.waitForClients(ctx)

@@ -45,7 +45,8 @@ func (w *writer) writeBatch(ctx context.Context) {
 	case choice < 10 && hasSaved:
 		// The token is known for as long as one of the saved batch's partitions exists.
 		if partition := saved.Fragments[0].Partition; saved.Token != "" && partition < permanentPartitionCount {
-			w.insertConflict(ctx, saved, partition)
+			conflict := Batch{Table: saved.Table, Token: saved.Token, Shard: saved.Shard, Defect: TokenConflict}
+			w.insertBatch(ctx, w.addBatch(conflict, []uint32{partition}, 3))
 		}
 	case choice == 10:
 		w.sendInsert(ctx, chooseItem(w.random, w.nodes), w.createBatch(Batch{Defect: MalformedRow}), chooseItem(w.random, textFormats))
@@ -71,15 +72,6 @@ func (w *writer) writeBatch(ctx context.Context) {
 		w.saveBatch(ctx, w.createCopy(saved))
 	default:
 		w.saveBatch(ctx, w.createBatch(Batch{}))
-	}
-}
-
-// insertConflict reuses the token of saved. It reads that first, because of two pending inserts either can be stored.
-func (w *writer) insertConflict(ctx context.Context, saved Batch, partition uint32) {
-	read := Read{Table: saved.Table, FirstBatch: saved.ID, LastBatch: saved.ID, IsSequential: true}
-	if w.sendRead(ctx, chooseItem(w.random, w.nodes), read).Outcome == Succeeded || saved.Shard != 0 || w.history.ShardCount == 1 {
-		conflict := Batch{Table: saved.Table, Token: saved.Token, Shard: saved.Shard, Defect: TokenConflict, IsForeground: w.random.IntN(2) == 0}
-		w.insertBatch(ctx, w.addBatch(conflict, []uint32{partition}, 3))
 	}
 }
 
@@ -124,7 +116,6 @@ func (w *writer) createBatch(batch Batch) Batch {
 	if w.random.IntN(3) == 0 {
 		batch.Shard = chooseItem(w.random, w.nodes).Shard
 	}
-	batch.IsForeground = w.random.IntN(10) == 0
 	partitions := make([]uint32, chooseItem(w.random, []int{1, 1, 1, 2, 5}))
 	for index := range partitions {
 		newest := target.newestPartition.Load()

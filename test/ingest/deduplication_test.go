@@ -28,10 +28,7 @@ func TestDeduplicationAcrossNodesAndFormats(t *testing.T) {
 				data := nodes[0].MustExecute(t, client.Request{Format: format, Query: fmt.Sprintf(`SELECT %s FROM (SELECT number AS id,
 					toString(number %% 5) AS kind, if(number %% 2 = 0, NULL, toFloat32(number / 4)) AS score, [kind] AS tags FROM numbers(%d)) ORDER BY id`,
 					columns, rowCount)}).Body
-				return client.Request{
-					Query: "INSERT INTO t (" + columns + ") FORMAT " + format, Data: data, Token: token,
-					Settings: map[string]string{"distributed_foreground_insert": "1"}, // A handoff reports no duplicate or conflict.
-				}
+				return client.Request{Query: "INSERT INTO t (" + columns + ") FORMAT " + format, Data: data, Token: token}
 			}
 			for index, format := range []string{"Native", "RowBinary", "CSVWithNames", "TSV", "JSONEachRow", "JSONCompactEachRow", "Values", "Parquet"} {
 				request := makeRequest([]string{"id, kind, score, tags", "tags, score, kind, id"}[index%2], format)

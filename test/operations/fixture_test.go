@@ -30,16 +30,15 @@ const (
 // fixture is a cluster with one table, and the batches that it must contain.
 type fixture struct {
 	*clustertest.Cluster
-	t           *testing.T
-	batchCount  int
-	isLost      func(batch int) bool
-	runbookNode string // The value of NODE.
+	t          *testing.T
+	batchCount int
+	isLost     func(batch int) bool
 }
 
 // startFixture returns a healthy cluster with four batches.
 func startFixture(t *testing.T, options localcluster.Options) *fixture {
 	t.Helper()
-	f := &fixture{Cluster: clustertest.Start(t, options), t: t, runbookNode: "s1r3", isLost: func(int) bool { return false }}
+	f := &fixture{Cluster: clustertest.Start(t, options), t: t, isLost: func(int) bool { return false }}
 	f.Nodes[0].Query(t, "CREATE DATABASE ads")
 	f.createTable(table)
 	f.insertBatches(4)
@@ -108,13 +107,6 @@ func requireExit(t *testing.T, result clustertest.CommandResult, expectedCode in
 		t.Fatalf("exit code %d, expected %d:\n%s%s", result.ExitCode, expectedCode, result.Stdout, result.Stderr)
 	}
 	require.Contains(t, result.Stdout+result.Stderr, expectedTexts...)
-}
-
-func requireEqual[T comparable](t *testing.T, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%v, expected %v", actual, expected)
-	}
 }
 
 // waitForStatus polls `lodestone status --json` until isExpected accepts its output.

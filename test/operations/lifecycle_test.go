@@ -151,12 +151,6 @@ func TestClusterUp(t *testing.T) {
 		requireExit(t, clustertest.RunCommand(t, "cluster", "up", "--dir", directory), 1, "in use by another cluster")
 		require.NoError(t, syscall.Kill(description.Nodes[1].PID, syscall.SIGKILL))
 		f.waitForHealth(admin.Degraded)
-		if signal == signals[len(signals)-1] {
-			require.NoError(t, launcher.Process.Signal(syscall.SIGUSR1))
-			f.Nodes[2].WaitForResult(t, "SELECT count() FROM system.clusters", "6")
-			f.alterTable("MODIFY SHARD COUNT 2")
-			f.Nodes[2].WaitForResult(t, shardStatesQuery, "['open','open']")
-		}
 		require.NoError(t, launcher.Process.Signal(signal))
 		if err := launcher.Wait(); signal == syscall.SIGTERM && err != nil {
 			t.Fatalf("exit after SIGTERM: %v", err)

@@ -98,8 +98,6 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 		require.NoError(f.t, holder.Start(f.t.Context()))
 		run("another history is on s1r3", "CREATE DATABASE abandoned", "HEALTHY")
 	},
-	"Inserts stay pending": runPendingScenario,
-	"A token conflict":     runConflictScenario,
 	"A merge keeps failing": func(f *fixture, run func(...string)) {
 		f.Nodes[0].Query(f.t, "SYSTEM STOP MERGES "+table)
 		f.insertBatches(2)
@@ -139,11 +137,6 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 		}
 		run("Warning:", "Kept 400 rows")
 	},
-	"Add shards": func(f *fixture, run func(...string)) {
-		f.AppendShard(f.t)
-		run("HEALTHY", "6 of 6 nodes")
-		run("events\t1\tclosed\nevents\t2\topen", "Closed to new rows: ads.events, shards [1]")
-	},
 	"Rolling restart": func(_ *fixture, run func(...string)) { run() },
 	"Backup and load": func(f *fixture, run func(...string)) {
 		run()
@@ -152,8 +145,6 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 		run("saved 400 rows")
 	},
 }
-
-var scenarioShardCounts = map[string]int{"Inserts stay pending": 2, "A token conflict": 2}
 
 // mergePartitions merges each partition into one part, and returns the even partition's file on node
 // once its sources are gone.
@@ -201,7 +192,6 @@ func TestRunbook(t *testing.T) {
 			if strings.Contains(section, "lodestone-coordinator@") {
 				options.Coordinators = 3
 			}
-			options.Shards = scenarioShardCounts[title]
 			f := startFixture(t, options)
 			blocks, workingDirectory := blockPattern.FindAllStringSubmatch(section, -1), t.TempDir()
 			scenario(f, func(expectedTexts ...string) {
@@ -223,10 +213,7 @@ func (f *fixture) runBlock(commands, workingDirectory string) string {
 	require.NoError(f.t, err)
 	defer listener.Close()
 	go f.serveSystemctl(listener)
-	// PART keeps its value between the blocks of a section, as in the operator's shell.
 	script := fmt.Sprintf(`lodestone() { "$BINARY" "$@"; }
-[ -f variables ] && . ./variables
-trap 'declare -p PART > variables 2> /dev/null' EXIT
 systemctl() { exec 3<>/dev/tcp/127.0.0.1/%d; echo "$*" >&3; read -r reply <&3; echo "$reply"; [ "$reply" = "<nil>" ]; }
 `, listener.Addr().(*net.TCPAddr).Port)
 	for index, line := range strings.Split(strings.TrimSpace(commands), "\n") {
@@ -244,7 +231,7 @@ systemctl() { exec 3<>/dev/tcp/127.0.0.1/%d; echo "$*" >&3; read -r reply <&3; e
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	credentials := f.Nodes[0].ClientOptions
 	command.Env = append(os.Environ(), "BINARY="+clustertest.GetBinary(f.t), "LODESTONE_CONFIG="+f.ConfigPath, "LODESTONE_USER="+credentials.User,
-		"LODESTONE_PASSWORD="+credentials.Password, "DATA="+f.Directory, "TABLE="+table, "NODE="+f.runbookNode)
+		"LODESTONE_PASSWORD="+credentials.Password, "DATA="+f.Directory, "TABLE="+table, "NODE=s1r3")
 	output, err := command.CombinedOutput()
 	if err != nil {
 		f.t.Fatalf("%v from:\n%s\n%s\n%s", err, commands, output, f.runCommand("status").Stdout)

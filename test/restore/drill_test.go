@@ -121,11 +121,9 @@ func checkFullReport(t *testing.T, report *drill.Report, shardCount int) {
 	if report.Verified.ReplicaCount != 3*shardCount || len(report.Shards) != shardCount {
 		t.Fatalf("%d verified replicas and %d shards, expected %d shards", report.Verified.ReplicaCount, len(report.Shards), shardCount)
 	}
-	// A failover or a handoff leaves a repeat without X-Lodestone-Duplicate.
-	expectsMarks := report.Options.Fault == "" && (shardCount == 1 || report.Options.Routing == drill.RoutingShard)
 	for _, shard := range report.Shards {
 		if shard.PartsBefore != 100 || shard.DrainedRows < 40_000 || shard.RepeatedInserts != 2 || shard.CPUSeconds == 0 ||
-			shard.RegistryTransactions == 0 || expectsMarks && shard.UnmarkedRepeats > 0 ||
+			shard.RegistryTransactions == 0 || report.Options.Fault == "" && shard.UnmarkedRepeats > 0 ||
 			report.Options.ManualRestore && shard.RefusingReplicas != 3 {
 			t.Errorf("implausible result: %+v", shard)
 		}
@@ -138,9 +136,8 @@ func checkFullReport(t *testing.T, report *drill.Report, shardCount int) {
 func TestLocalDrillPasses(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string][]string{
-		"manual rollback":                  {"--loss=rollback", "--coordinators=1"},
-		"automatic wipe":                   {"--restore=auto", "--coordinators=1", "--fault=kill-leader", "--fault-duration=200ms"},
-		"late JSON rows in several tables": {"--coordinators=1", "--late-partitions=2000", "--batch-partitions=8", "--tables=3", "--insert-format=JSONEachRow"},
+		"manual rollback": {"--loss=rollback", "--coordinators=1"},
+		"automatic wipe":  {"--restore=auto", "--coordinators=1", "--fault=kill-leader", "--fault-duration=200ms"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -154,7 +151,6 @@ func TestLocalDrillPassesWithFaultyShard(t *testing.T) {
 	t.Parallel()
 	for fault, flags := range map[drill.Fault][]string{
 		drill.AbsentHolder: nil,
-		drill.LateRestore:  nil,
 		drill.KillQuorum:   {"--routing=sticky"},
 		drill.SlowShard:    {"--routing=shard"},
 	} {
@@ -164,9 +160,8 @@ func TestLocalDrillPassesWithFaultyShard(t *testing.T) {
 				"--fault", string(fault), "--fault-duration=2s"}, smallLoadFlags, flags)
 			report := decodeReport(t, clustertest.RunCommand(t, arguments...))
 			checkFullReport(t, report, 2)
-			delaysRestore := fault == drill.AbsentHolder || fault == drill.LateRestore
-			if resumeSeconds := report.Shards[0].ResumeSeconds; delaysRestore && resumeSeconds < 2 {
-				t.Errorf("shard 1 resumed after %.2f s, expected it to wait for the fault of 2 s", resumeSeconds)
+			if resumeSeconds := report.Shards[0].ResumeSeconds; fault == drill.AbsentHolder && resumeSeconds < 2 {
+				t.Errorf("shard 1 resumed after %.2f s, expected it to wait 2 s for its holder", resumeSeconds)
 			}
 		})
 	}

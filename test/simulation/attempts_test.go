@@ -1,11 +1,9 @@
 package simulation
 
 import (
-	"slices"
 	"sync"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -17,9 +15,21 @@ type builtPart struct {
 	blocks  []int // Indexes of the blocks that have rows in it.
 }
 
+// insertRun performs the I/O of an insertion.Insertion, as shard.Client does.
+type insertRun struct {
+	*group
+	decisions  *insertion.Insertion
+	retryCount int
+	build      func([]insertion.Selection) []builtPart
+	// isCanceled, if not nil, reports that the process of the run has ended.
+	isCanceled func() bool
+	// observe gets each attempt whose commit was answered, and finish the last reply.
+	observe func(*attempt)
+	finish  func(replication.Reply)
+}
+
 // attempt is one reservation and its commit.
 type attempt struct {
-	hop              *hop
 	startedAt        time.Duration
 	completedVersion uint64 // The DDL that was complete at startedAt.
 	leader           *node
@@ -31,135 +41,54 @@ type attempt struct {
 
 func ignoreReply(replication.Reply) {}
 
-// getGeneration returns the generation in the verdict on the block of the run with the given index.
-func (a *attempt) getGeneration(index int) uint32 {
-	hasID := func(block manifest.Block) bool { return block.ID == a.hop.run.blocks[index].ID }
-	return a.reservation.Verdicts[slices.IndexFunc(a.hop.decisions.Reserve().Blocks, hasID)].Generation
-}
-
-// startAttempt can first get a grant under a ticket of its own, as shard.EarlyGrant does.
-func (h *hop) startAttempt() {
-	request := *h.decisions.Reserve()
-	routingID := request.Blocks[0].RoutingID
-	if !h.overlapsGrants || !request.Blocks[0].IsRouted() || !h.chance(0.5) {
-		h.reserve(&request, ignoreReply)
-		return
-	}
-	block := manifest.Block{ID: routingID, BlockIdentity: manifest.BlockIdentity{RoutingID: routingID}}
-	early := &replication.Reserve{TableVersion: request.TableVersion, Blocks: []manifest.Block{block}}
-	h.callLeader(&replication.Request{Reserve: early}, func(leader *node, first replication.Reply) {
-		first.Verdicts = make([]manifest.Verdict, len(first.Verdicts))
-		calls := h.decisions.PlanAssignments(first)
-		release := func(replication.Reply) { leader.submit(&replication.Request{Release: &first.Ticket}, ignoreReply) }
-		switch {
-		case first.Outcome != replication.Done:
-			h.reserve(&request, ignoreReply)
-		case calls == nil:
-			h.reserve(&request, release)
-		default:
-			h.groups[calls[0].Shard-1].callLeader(&calls[0].Request, func(_ *node, grant replication.Reply) {
-				request.Replaces = []manifest.Ticket{first.Ticket}
-				h.schedule(h.getStall(), func() {
-					h.reserve(&request, func(reservation replication.Reply) {
-						if release(reservation); reservation.HasReplaced {
-							h.recordCoverage("early grant")
-							h.decisions.HandleAssignment(reservation, calls[0], grant)
-							h.earlyHome = calls[0].Shard
-						}
-					})
-				})
-			})
-		}
-	})
-}
-
-func (h *hop) reserve(request *replication.Reserve, observe func(replication.Reply)) {
-	a := &attempt{hop: h, startedAt: h.now, completedVersion: h.oracle.completedVersion}
-	h.callLeader(&replication.Request{Reserve: request}, func(leader *node, reservation replication.Reply) {
-		h.earlyHome = 0
-		observe(reservation)
+func (r *insertRun) startAttempt() {
+	a := &attempt{startedAt: r.now, completedVersion: r.oracle.completedVersion}
+	r.callLeader(&replication.Request{Reserve: r.decisions.Reserve()}, func(leader *node, reservation replication.Reply) {
 		if reservation.Outcome != replication.Done {
-			h.finishAttempt(reservation)
+			r.finishAttempt(reservation)
 			return
 		}
 		a.leader, a.reservedAt, a.reservation = leader, leader.applied, reservation
-		h.prepareParts(a, func(isStaged bool) {
-			if isStaged && slices.Contains(h.isRedirected, false) && (h.run.isCanceled == nil || !h.run.isCanceled()) {
-				h.commit(a)
+		selections := r.decisions.Select(reservation)
+		if selections != nil {
+			a.parts = r.build(selections)
+		}
+		r.stage(a, func(isStaged bool) {
+			if isStaged && (r.isCanceled == nil || !r.isCanceled()) {
+				r.commit(a)
 				return
 			}
 			// Most writers that fail give their ticket back. One that dies does not.
-			if h.chance(0.98) || isStaged {
+			if r.chance(0.98) {
 				leader.submit(&replication.Request{Release: &reservation.Ticket}, ignoreReply)
 			} else {
-				h.clients.abandonedTickets = append(h.clients.abandonedTickets, reservation.Ticket)
+				r.clients.abandonedTickets = append(r.clients.abandonedTickets, reservation.Ticket)
 			}
-			h.finishAttempt(replication.Reply{Outcome: replication.Refused})
+			r.finishAttempt(replication.Reply{Outcome: replication.Refused})
 		})
 	})
 }
 
-// prepareParts asks the homes, and stages the rows afterwards or meanwhile.
-func (h *hop) prepareParts(a *attempt, finish func(isStaged bool)) {
-	calls := slices.DeleteFunc(h.decisions.PlanAssignments(a.reservation), func(call replication.Call) bool {
-		return call.Shard == h.earlyHome || h.run.isShardAvoided(call.Shard)
-	})
-	if !h.overlapsGrants {
-		h.requestGrants(a, calls, func() {
-			h.settleDisplaced(a, nil)
-			h.buildAndStage(a, h.decisions.Select(a.reservation), finish)
-		})
-		return
-	}
-	h.settleDisplaced(a, calls)
-	isStaged := false
-	finishStep := joinCalls(2, func() {
-		h.overlapsGrants = h.decisions.ListDisplaced(a.reservation) == nil
-		if !h.overlapsGrants {
-			h.recordCoverage("staged without a grant")
-			h.retryCount++
-		}
-		finish(isStaged && h.overlapsGrants)
-	})
-	h.buildAndStage(a, h.decisions.SelectUngranted(a.reservation), func(hasSucceeded bool) {
-		isStaged = hasSucceeded
-		finishStep()
-	})
-	h.requestGrants(a, calls, finishStep)
-}
-
-func (h *hop) buildAndStage(a *attempt, selections []insertion.Selection, finish func(isStaged bool)) {
-	for index := range selections {
-		selections[index].Block = h.blockIndexes[selections[index].Block]
-	}
-	if len(selections) > 0 {
-		a.parts = h.run.build(selections)
-		h.built = append(h.built, a.parts...)
-	}
-	h.stage(a, finish)
-}
-
-func (h *hop) commit(a *attempt) {
+func (r *insertRun) commit(a *attempt) {
 	var parts []insertion.Part
 	for _, part := range a.parts {
-		offsets := column.MapSlice(part.blocks, func(index int) int { return slices.Index(h.blockIndexes, index) })
-		parts = append(parts, insertion.Part{NewPart: describePart(part.records), Blocks: offsets})
+		parts = append(parts, insertion.Part{NewPart: describePart(part.records), Blocks: part.blocks})
 	}
-	a.leader.submit(&replication.Request{Commit: h.decisions.CreateCommit(a.reservation, parts)}, func(reply replication.Reply) {
-		a.reply, h.clients.lastCommitAt = reply, h.now
-		h.decisions.HandleCommitReply(reply)
-		h.run.observe(a)
-		h.finishAttempt(reply)
+	a.leader.submit(&replication.Request{Commit: r.decisions.CreateCommit(a.reservation, parts)}, func(reply replication.Reply) {
+		a.reply, r.clients.lastCommitAt = reply, r.now
+		r.decisions.HandleCommitReply(reply)
+		r.observe(a)
+		r.finishAttempt(reply)
 	})
 }
 
-func (h *hop) finishAttempt(reply replication.Reply) {
-	if reply.Outcome == replication.Done || h.retryCount == 0 || reply.Code == replication.VersionPassed || !slices.Contains(h.isRedirected, false) {
-		h.finish(reply)
+func (r *insertRun) finishAttempt(reply replication.Reply) {
+	if reply.Outcome == replication.Done || r.retryCount == 0 || reply.Code == replication.VersionPassed {
+		r.finish(reply)
 		return
 	}
-	h.retryCount--
-	h.schedule(h.randomDuration(100*time.Millisecond)+h.getStall(), h.startAttempt)
+	r.retryCount--
+	r.schedule(r.randomDuration(100*time.Millisecond), r.startAttempt)
 }
 
 // stage sends the parts to all replicas, and succeeds once two have them.
@@ -195,7 +124,7 @@ func (n *node) addStagedFile(ticket manifest.Ticket, records []insertRecord) {
 	staged := inventory.StagedFile{
 		Ticket: ticket, Partition: part.Partition, RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, BlockID: records[0].block.ID,
 	}
-	n.oracle.staged[stagedKey{ticket, part.Partition}] = records
+	n.oracle.contents[part.AttemptIDSum] = records
 	n.disk.createFile(staged.FileName(), records)
 	n.machine.AddStagedFile(staged)
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -11,9 +10,9 @@ import (
 )
 
 type clients struct {
+	inserts          []*insert
 	leader           int // The replica that last answered as the leader.
 	runningCount     int
-	isAvoided        bool // Inserts that can be handed off do not ask the shard. Only scenarios set it.
 	abandonedTickets []manifest.Ticket
 	lastCommitAt     time.Duration // When the last commit of an insert or a replay was answered.
 }
@@ -34,14 +33,10 @@ func (g *group) callLeader(request *replication.Request, respond func(*node, rep
 	})
 }
 
-func (w *world) createInsertInto(partitionIDs ...string) *insert {
-	number := uint16(len(w.inserts))
-	w.inserts = append(w.inserts, &insert{number: number, routingNumber: number, partitions: partitionIDs, expiresAt: neverExpires})
-	return w.inserts[number]
-}
-
-func (w *world) getHome(i *insert) int {
-	return w.catalog.committed.shards.GetHome(makeBlockID(i.routingNumber))
+func (g *group) createInsertInto(partitionIDs ...string) *insert {
+	created := &insert{number: uint16(len(g.clients.inserts)), partitions: partitionIDs, expiresAt: neverExpires}
+	g.clients.inserts = append(g.clients.inserts, created)
+	return created
 }
 
 func (g *group) createInsert() *insert {
@@ -50,15 +45,7 @@ func (g *group) createInsert() *insert {
 		created.partitions = append(created.partitions, partitions[index])
 	}
 	if g.chance(0.2) {
-		created.window = pick(g.random, manifest.Window{Count: 3}, manifest.Window{Seconds: 1}, manifest.Window{Seconds: 2}, manifest.Window{Seconds: 3, Count: 20})
-	}
-	switch earlier := g.pickInsert(); {
-	case g.chance(0.15):
-		created.namedShard, created.isVersion1 = g.shard, g.getHome(created) == g.shard && g.chance(0.8)
-	case g.chance(0.1):
-		created.routingNumber |= 1 << 15 // No block has this ID.
-	case g.chance(0.1) && earlier.namedShard == 0:
-		created.routingNumber = earlier.routingNumber
+		created.window = pick(g.random, manifest.Window{Count: 3}, manifest.Window{Seconds: 1}, manifest.Window{Seconds: 3, Count: 20})
 	}
 	// The TTL drops only whole parts, so the rows that expire are concentrated in one partition.
 	if slices.Contains(created.partitions, partitions[0]) && g.chance(0.9) {
@@ -67,85 +54,77 @@ func (g *group) createInsert() *insert {
 	return created
 }
 
-func (w *world) pickInsert() *insert {
-	count := len(w.inserts)
-	return w.inserts[count-1-w.random.IntN(min(count, pick(w.random, 3, count)))]
-}
-
 // sendInsert sends new inserts and retries. Several are combined into one entry, as a node does with concurrent ones.
 func (g *group) sendInsert() {
 	var combined []*insert
-	hasAliases, earlierCount := g.chance(0.3), len(g.inserts)
 	for range pick(g.random, 1, 1, 1, 2, 3) {
-		if len(g.inserts) == 0 || !g.chance(g.retryRate) {
+		earlier := g.clients.inserts
+		if len(earlier) == 0 || g.chance(0.6) {
 			combined = append(combined, g.createInsert())
 			continue
 		}
-		retry := *g.pickInsert()
-		if retry.namedShard != 0 && (retry.namedShard != g.shard || retry.isVersion1) {
-			continue
-		}
+		retry := *earlier[len(earlier)-1-g.random.IntN(min(len(earlier), pick(g.random, 3, len(earlier))))]
 		if retry.window == (manifest.Window{}) && g.chance(0.05) {
 			retry.content++
 		}
-		if retry.number%8 == 0 && !retry.isVersion1 { // Without a PartitionSetHash, a move can go unnoticed.
+		if retry.number%8 == 0 {
 			retry.shift = g.random.IntN(2)
 		}
-		retry.hasAlias = hasAliases && retry.window != manifest.Window{} && int(retry.number) < earlierCount
 		combined = append(combined, &retry)
 	}
-	if local := g.pickNode().disk.catalog; local != nil && combined != nil && g.shard <= local.shards.Count {
+	if local := g.pickNode().disk.catalog; local != nil {
 		g.startInserts(combined, local.version, g.random.IntN(2), ignoreReply)
 	}
 }
 
-// startInserts saves inserts, which were planned at tableVersion, and proposes g as their owner.
+// startInserts saves inserts, which were planned at tableVersion, as one entry.
 func (g *group) startInserts(inserts []*insert, tableVersion uint64, retryCount int, finish func(replication.Reply)) {
-	run := &insertRun{world: g.world, tableVersion: tableVersion, shards: g.getShards(tableVersion), retryCount: retryCount}
-	run.mayHandOff = !g.hasFaults || g.chance(0.8)
+	var blocks []manifest.Block
 	for _, i := range inserts {
-		run.blocks = append(run.blocks, i.getBlock())
+		blocks = append(blocks, i.getBlock())
 	}
-	run.build = func(selections []insertion.Selection) []builtPart { return g.buildParts(inserts, selections) }
-	run.observe = func(a *attempt) { a.hop.oracle.observeAttempt(inserts, a) }
-	run.observeRefusal = func(h *hop) { h.oracle.observeRefusal(h.built) }
+	run := &insertRun{group: g, decisions: insertion.New(blocks, tableVersion, false), retryCount: retryCount}
+	var built []builtPart
+	run.build = func(selections []insertion.Selection) []builtPart {
+		parts := g.buildParts(inserts, selections)
+		built = append(built, parts...)
+		return parts
+	}
+	run.observe = func(a *attempt) { g.oracle.observeAttempt(inserts, run.decisions, a) }
 	run.finish = func(reply replication.Reply) {
 		if reply.Code == replication.VersionPassed {
 			g.recordCoverage("fenced insert")
 		}
-		for _, i := range inserts {
-			if i.isVersion1 {
-				i.namedShard = 0
-			}
+		if reply.Outcome != replication.Done && !run.decisions.IsUnknown() {
+			g.oracle.observeRefusal(built)
 		}
 		g.clients.runningCount--
 		finish(reply)
 	}
 	g.clients.runningCount++
-	run.start(g)
+	run.startAttempt()
 }
 
 func (g *group) buildParts(inserts []*insert, selections []insertion.Selection) []builtPart {
-	parts := make([]builtPart, 2*partitionCount)
+	parts := make([]builtPart, partitionCount)
 	for _, selection := range selections {
 		i := inserts[selection.Block]
 		block := i.getBlock()
-		block.Window, block.Generation, block.Handoff = manifest.Window{}, selection.Generation, selection.Handoff
+		block.Window, block.Generation = manifest.Window{}, selection.Generation
 		for rowSet := range i.partitions {
 			partition := i.getPartition(rowSet)
 			if slices.Contains(selection.SavedPartitions, partition) {
 				continue
 			}
 			s := &share{
-				key: i.getKey(cmp.Or(uint32(block.Handoff.AcceptedAt), block.Generation), rowSet), insert: i, handoff: block.Handoff, partition: partition,
+				key: i.getKey(selection.Generation, rowSet), insert: i, block: block, partition: partition,
 				attemptID: g.random.Uint64(), rowCount: 1 + g.random.Uint64N(9), version: selection.TableVersion,
 			}
 			if g.profile.isScripted {
 				s.rowCount = 1
 			}
-			part := &parts[getPartitionIndex(selection.GetPartition(partition))]
-			part.records = append(part.records, insertRecord{s, &block, selection.TableVersion, selection.IsPending})
-			part.blocks = append(part.blocks, selection.Block)
+			part := &parts[getPartitionIndex(partition)]
+			part.records, part.blocks = append(part.records, insertRecord{s, selection.TableVersion}), append(part.blocks, selection.Block)
 			if len(part.records) > 1 {
 				g.recordCoverage("combined part")
 			}

@@ -37,7 +37,6 @@ func (w *world) converge() {
 		} else if w.isManual {
 			pick(w.random, g.nodes[:]...).commandRestore(replication.RestoreCommand{})
 		}
-		g.forceMissingGenerations()
 		if !isWritable[g] {
 			g.startInserts([]*insert{g.createInsert()}, w.catalog.committed.version, 2, func(reply replication.Reply) {
 				isWritable[g] = isWritable[g] || reply.Outcome == replication.Done
@@ -60,10 +59,11 @@ func (w *world) converge() {
 				return fmt.Sprintf("%s has not salvaged %s", names[n.replica], files[0].name)
 			}
 		}
-		return cmp.Or(g.findDivergence(), g.findPlacementWork())
+		return g.findDivergence()
 	})
-	w.checkRows()
-	w.checkFinalQuery()
+	for _, g := range w.groups {
+		g.oracle.checkRows()
+	}
 	w.checkIdleRestore()
 }
 
@@ -100,21 +100,6 @@ func (w *world) convergeCatalog() {
 	w.catalog.setCommitted(first.disk.catalog)
 }
 
-// forceMissingGenerations is `restore --abandon-ddl` for a group that has logged a higher version than the catalog has.
-// Only two generations that were forced without knowing of each other may cause that.
-func (g *group) forceMissingGenerations() {
-	committed := g.catalog.committed
-	count := committed.state.FindTableByUUID(tableUUID).CountMissingGenerations(g.oracle.final.model.version)
-	hasOtherGeneration := slices.ContainsFunc(slices.Collect(maps.Keys(g.catalog.versions)), func(head consensus.Head) bool {
-		return head.Generation > 0 && !committed.history.Contains(head)
-	})
-	if generation := committed.history.GetHead().Generation; count > 0 && generation > 0 && hasOtherGeneration {
-		task := g.nodes[0].newCatalogTask()
-		task.options.IsRestore, task.minimumGeneration = true, generation+count
-		task.abandonDDL(2 * maxAttemptCount)
-	}
-}
-
 // chooseFlags returns the flags that the faults so far can make necessary. A group that needs another does not converge.
 func (g *group) chooseFlags() replication.RestoreCommand {
 	command := replication.RestoreCommand{VoidMissing: g.diskFaultCount > 0}
@@ -129,11 +114,7 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 			damaged = damaged.With(replica)
 		}
 	}
-	// After a forced generation, a replica that has never had a journal cannot be told from one that has lost it.
-	isStartUncertain := g.oracle.final.getIndex() == 0 &&
-		slices.Contains(g.catalog.committed.state.FindTableByUUID(tableUUID).PossiblyStartedShards, g.shard)
-	if damaged.Len() >= 2 && (g.diskFaultCount > 0 || isStartUncertain) {
-		command.VoidMissing = true
+	if damaged.Len() >= 2 && g.diskFaultCount > 0 {
 		command.AssumeLost = damaged
 		command.FromParts = !slices.ContainsFunc(g.nodes[:], func(n *node) bool { return n.machine.GetStatus().LastIndex > 0 })
 	}

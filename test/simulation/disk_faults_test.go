@@ -37,15 +37,14 @@ func (d *disk) copyWithoutJournal() *disk {
 
 // isHeldElsewhere reports whether the other disks have the rows of files that the final history has.
 func (n *node) isHeldElsewhere(files ...namedFile) bool {
-	elsewhere, here := n.listRecoverableRows(n), map[rowKey][]insertRecord{}
+	elsewhere, isLost := n.listRecoverableRows(n), map[*share]bool{}
 	for _, file := range files {
 		for _, record := range file.records {
-			here[record.key] = append(here[record.key], record)
+			isLost[record.share] = !slices.Contains(elsewhere[record.key], record.share)
 		}
 	}
 	for s := range n.oracle.final.model.iterateShares {
-		isCopy := func(record insertRecord) bool { return record.share == s.share && record.isPending == s.isPending }
-		if slices.ContainsFunc(here[s.key], isCopy) && !slices.ContainsFunc(elsewhere[s.key], isCopy) {
+		if isLost[s.share] {
 			return false
 		}
 	}
@@ -107,30 +106,6 @@ func (n *node) forkWithout() {
 			n.scheduleFault(2*time.Second+n.getFaultDuration(), erased.returnSpareDisk)
 		}
 	})
-}
-
-// forkToSpareDisk continues the history of a spare disk of n with --assume-lost. That can be an abandoned branch.
-func (n *node) forkToSpareDisk() {
-	if len(n.spareDisks) == 0 {
-		n.backUpDisk()
-		return
-	}
-	spare, offset := n.spareDisks[len(n.spareDisks)-1-n.random.IntN(min(len(n.spareDisks), 2))], 1+n.random.IntN(2)
-	erased, absent := n.nodes[(n.replica+offset)%replicaCount], n.nodes[(n.replica+2*offset)%replicaCount]
-	n.log("%s continues from a spare disk, with an empty %s, and without %s", names[n.replica], names[erased.replica], names[absent.replica])
-	absent.stopFor(2*time.Second + n.getFaultDuration())
-	for index, replacement := range []*disk{spare.copyDurable(), newDisk()} {
-		replaced := []*node{n, erased}[index]
-		replaced.crash()
-		replaced.backUpDisk()
-		replaced.setDisk(replacement)
-		replaced.start()
-	}
-	n.wipeRegistry("")
-	n.commandRestore(replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(absent.replica)})
-	if n.chance(0.4) {
-		n.scheduleFault(2*time.Second+n.randomDuration(3*time.Second), n.forkToSpareDisk)
-	}
 }
 
 // loseJournals erases every journal, and in half of the cases the registry.

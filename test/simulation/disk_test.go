@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -58,7 +57,7 @@ func (j *journalImage) apply(write *journalWrite) {
 
 func isSameWrite(a, b manifest.BlockWrite) bool {
 	return a.Position == b.Position && a.MinIndex == b.MinIndex && a.Clock == b.Clock && a.BlockIdentity == b.BlockIdentity &&
-		a.IndexedIn == b.IndexedIn && a.Owner == b.Owner && slices.Equal(a.Partitions, b.Partitions)
+		a.IndexedIn == b.IndexedIn && slices.Equal(a.Partitions, b.Partitions)
 }
 
 func (j *journalImage) load() *replication.Journal {
@@ -136,19 +135,6 @@ func (d *disk) eraseJournal() {
 // FindBlockWrites implements replication.BlockIndex.
 func (d *disk) FindBlockWrites(id schema.BlockID) ([]manifest.BlockWrite, error) {
 	return d.journal.blocks[id], nil
-}
-
-// ScanBlockWritesFrom implements replication.BlockIndex.
-func (d *disk) ScanBlockWritesFrom(start schema.BlockID, visit func([]manifest.BlockWrite) error) error {
-	compare := func(a, b schema.BlockID) int { return bytes.Compare(a[:], b[:]) }
-	for _, id := range slices.SortedFunc(maps.Keys(d.journal.blocks), compare) {
-		if writes := d.journal.blocks[id]; len(writes) > 0 && compare(id, start) >= 0 {
-			if err := visit(writes); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func (d *disk) writeJournal(write *journalWrite) {

@@ -24,7 +24,6 @@ func (g *group) injectFault() {
 	n, p := pick(g.random, g.nodes[0], g.nodes[1], g.nodes[2], g.nodes[g.clients.leader]), g.profile
 	faults := []func(){
 		n.restart, n.pause, n.partition, n.partition, n.interruptAppend, n.cutRegistry, n.cutCatalog, n.jumpClock, n.commandRandomRestore,
-		func() { n.blockOnDisk(n.getFaultDuration()) },
 	}
 	for _, optional := range []struct {
 		isEnabled bool
@@ -33,8 +32,7 @@ func (g *group) injectFault() {
 		{p.wipe, g.deleteKeys}, {p.rollback, g.rollBack}, {p.silentRollback, g.rollBackSilently},
 		{p.emptyDisk, n.eraseDisk}, {p.oldDisk, n.returnSpareDisk}, {p.oldDisk, n.backUpDisk}, {p.corruptPart, n.losePart},
 		{p.assumeLost, n.forkWithout}, {p.assumeLost, n.commandRandomRestore}, {p.loseJournals, g.loseJournals},
-		{p.loseRows, n.loseRows}, {p.loseRows, n.returnLostFile}, {p.assumeLost && p.oldDisk && p.testsPlacement, n.forkToSpareDisk},
-		{p.testsPlacement, g.stopShard},
+		{p.loseRows, n.loseRows}, {p.loseRows, n.returnLostFile},
 	} {
 		if optional.isEnabled {
 			faults = append(faults, optional.inject, optional.inject)
@@ -61,14 +59,6 @@ func (n *node) stopFor(downtime time.Duration) {
 			n.start()
 		}
 	})
-}
-
-// stopShard takes the quorum of the shard, or all its replicas. Its next epoch is uncertain.
-func (g *group) stopShard() {
-	downtime := g.getFaultDuration()
-	for _, replica := range g.random.Perm(replicaCount)[g.random.IntN(2):] {
-		g.nodes[replica].stopFor(downtime)
-	}
 }
 
 func (n *node) pause() {

@@ -14,11 +14,9 @@ type history struct {
 	entry  *manifest.Entry // Nil in a root.
 	head   manifest.Head
 	// forkIndex is that of the last entry at which the fault model lets this log lack committed entries, or 0.
-	forkIndex uint64
-	// hiddenForkIndex is the last such index at which no replica could tell that.
-	hiddenForkIndex uint64
-	isBeforeStart   bool   // It was proposed before the catalog recorded the start of the group.
-	model           *model // Nil until a replica has applied the entry.
+	forkIndex     uint64
+	isBeforeStart bool   // It was proposed before the catalog recorded the start of the group.
+	model         *model // Nil until a replica has applied the entry.
 }
 
 func (h *history) String() string { return h.head.Position.String() }
@@ -54,15 +52,9 @@ func (h *history) hasVoidAround(blocks manifest.Range) bool {
 // loggedShare is a share within a history.
 type loggedShare struct {
 	*share
-	index      uint64
-	clock      manifest.InsertClock
-	unixTime   int64
-	generation uint32
-	isPending  bool
+	index uint64
+	clock manifest.InsertClock
 }
-
-// getLoggedKey returns the key with the generation that the history has given the share.
-func (s *loggedShare) getLoggedKey() rowKey { return s.insert.getKey(s.generation, int(s.key.rowSet)) }
 
 type modelPart struct {
 	minIndex, maxIndex uint64
@@ -77,7 +69,7 @@ type modelPartition struct {
 
 // model is the oracle's own state after a history. It is immutable, and uses no method of manifest.Manifest.
 type model struct {
-	partitions             [2 * partitionCount]modelPartition
+	partitions             [partitionCount]modelPartition
 	version                uint64
 	clock                  manifest.InsertClock
 	insertedAt             int64
@@ -96,10 +88,10 @@ func (m *model) iterateShares(yield func(*loggedShare) bool) {
 	}
 }
 
-// listShares returns the stored shares that have the block ID number.
+// listShares returns the shares that have the block ID number.
 func (m *model) listShares(number uint16) (shares []*loggedShare) {
 	for s := range m.iterateShares {
-		if s.key.number == number && !s.isPending {
+		if s.key.number == number {
 			shares = append(shares, s)
 		}
 	}
@@ -107,11 +99,7 @@ func (m *model) listShares(number uint16) (shares []*loggedShare) {
 }
 
 func (m *model) isDetached(s *loggedShare) bool {
-	index := getPartitionIndex(s.partition)
-	if s.isPending {
-		index += partitionCount
-	}
-	return s.index <= m.partitions[index].detachedThrough
+	return s.index <= m.partitions[getPartitionIndex(s.partition)].detachedThrough
 }
 
 // findParts returns the parts that make up r exactly. An entry for any other range has been overtaken, and has no effect.
@@ -134,10 +122,6 @@ func (p *modelPartition) replaceParts(start, end int, replacements ...*modelPart
 	return shares
 }
 
-func (r insertRecord) logAt(index uint64) loggedShare {
-	return loggedShare{share: r.share, index: index, generation: r.block.Generation, isPending: r.isPending}
-}
-
 // createRebuiltModel returns the model of a manifest that was derived from part files.
 func (o *oracle) createRebuiltModel(state *manifest.Manifest) *model {
 	m := &model{isUncertain: true, isRebuilt: true}
@@ -145,8 +129,8 @@ func (o *oracle) createRebuiltModel(state *manifest.Manifest) *model {
 		partition := &m.partitions[getPartitionIndex(id)]
 		for _, part := range expected.Parts {
 			adopted := &modelPart{minIndex: part.Min, maxIndex: part.Max}
-			for _, record := range o.contents[partKey{id, part.Max, part.AttemptIDSum}] {
-				adopted.shares = append(adopted.shares, record.logAt(part.Max))
+			for _, record := range o.contents[part.AttemptIDSum] {
+				adopted.shares = append(adopted.shares, loggedShare{share: record.share, index: part.Max})
 			}
 			partition.parts = append(partition.parts, adopted)
 		}
@@ -174,15 +158,8 @@ func (o *oracle) applyEntry(previous *model, entry *manifest.Entry) *model {
 	case entry.Change != nil:
 		o.applyChange(m, entry)
 	}
-	if entry.Placement != nil {
-		o.log("entry %s has the placement change %v", entry.Position, *entry.Placement)
-	}
-	for _, removed := range entry.Drop {
-		if manifest.IsPendingPartition(removed.Partition) {
-			o.applyRemoval(m, removed)
-		} else {
-			o.applyTTLDrop(m, removed)
-		}
+	for _, expired := range entry.Drop {
+		o.applyTTLDrop(m, expired)
 	}
 	for _, void := range entry.Void {
 		o.applyVoid(m, void)
@@ -198,11 +175,9 @@ func (o *oracle) applyInsert(m *model, entry *manifest.Entry) {
 	for _, part := range entry.Insert.Parts {
 		added, partition := &modelPart{minIndex: index, maxIndex: index}, &m.partitions[getPartitionIndex(part.Partition)]
 		partition.parts = append(slices.Clip(partition.parts), added)
-		for _, record := range o.getInsertedRecords(entry, part) {
-			logged := record.logAt(index)
-			logged.clock, logged.unixTime = m.clock, entry.UnixTime
-			added.shares = append(added.shares, logged)
-			o.log("entry %s has %s, pending: %t", entry.Position, record.share, record.isPending)
+		for _, record := range o.contents[part.AttemptIDSum] {
+			added.shares = append(added.shares, loggedShare{share: record.share, index: index, clock: m.clock})
+			o.log("entry %s has %s", entry.Position, record.share)
 			o.checkShare(m, &added.shares[len(added.shares)-1])
 		}
 	}
@@ -211,13 +186,9 @@ func (o *oracle) applyInsert(m *model, entry *manifest.Entry) {
 // checkShare checks that m has the rows of s once, and as visible as the statements have left them.
 func (o *oracle) checkShare(m *model, s *loggedShare) {
 	for _, other := range m.listShares(s.key.number) {
-		isRepeated := other.key == s.key || other.generation == s.generation && (other.key.rowSet == s.key.rowSet || other.key.content != s.key.content)
-		if other != s && isRepeated && !s.isPending {
+		if other != s && other.key.generation == s.key.generation && (other.key == s.key || other.key.content != s.key.content) {
 			o.fail("%s is in the log twice: at index %d, and as %s at index %d", s.share, s.index, other.share, other.index)
 		}
-	}
-	if named := s.insert.namedShard; named != 0 && named != o.shard && !s.insert.isVersion1 {
-		o.fail("%s has left shard %d, which its client named", s.share, named)
 	}
 	o.checkVisibility(m, s)
 }
@@ -239,9 +210,9 @@ func (o *oracle) applyChange(m *model, entry *manifest.Entry) {
 	if change.PreviousVersion != m.version || change.Version < m.version {
 		o.fail("the change from version %d to %d was logged at version %d", change.PreviousVersion, change.Version, m.version)
 	}
-	for index := range m.partitions {
+	for index, id := range partitions {
 		for _, operation := range change.Operations {
-			if operation.Partition == "" || operation.Partition == partitions[index%partitionCount] {
+			if operation.Partition == "" || operation.Partition == id {
 				o.applyOperation(&m.partitions[index], operation, entry.Position.Index)
 			}
 		}
@@ -278,15 +249,6 @@ func (o *oracle) applyOperation(partition *modelPartition, operation manifest.Pa
 	}
 }
 
-func (o *oracle) applyRemoval(m *model, resolved manifest.Range) {
-	partition, start, end := m.findParts(resolved)
-	for _, s := range partition.replaceParts(start, end) {
-		if !s.isResolved {
-			o.fail("the pending %s is removed before an owner has answered for it", s.share)
-		}
-	}
-}
-
 func (o *oracle) applyTTLDrop(m *model, expired manifest.Range) {
 	partition, start, end := m.findParts(expired)
 	if expired.Min <= partition.detachedThrough {
@@ -312,7 +274,7 @@ func (o *oracle) applyVoid(m *model, void manifest.Void) {
 	for offset, survivor := range void.Survivors {
 		o.recordCoverage("survivor")
 		kept := &modelPart{minIndex: survivor.Min, maxIndex: survivor.Max}
-		for _, record := range o.contents[partKey{void.Range.Partition, survivor.Max, survivor.AttemptIDSum}] {
+		for _, record := range o.contents[survivor.AttemptIDSum] {
 			index := slices.IndexFunc(lost, func(s loggedShare) bool { return s.share == record.share })
 			if index < 0 {
 				o.fail("the void of %v keeps %s, which the part does not have", void.Range, record.share)
@@ -322,8 +284,5 @@ func (o *oracle) applyVoid(m *model, void manifest.Void) {
 			lost = slices.Delete(lost, index, index+1)
 		}
 		partition.replaceParts(start+offset, start+offset, kept)
-	}
-	for _, s := range lost {
-		o.observeLoss(&s)
 	}
 }

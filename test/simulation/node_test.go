@@ -41,14 +41,12 @@ type process struct {
 	id             manifest.ProcessID
 	machine        *replication.Group
 	pausedUntil    time.Duration
-	blockedUntil   time.Duration
 	peers          [replicaCount]manifest.ProcessID
 	replies        map[uint64]func(replication.Reply)
 	isMerging      bool
 	finishMerge    func() // Of the last merge started. It has no effect once that has ended.
 	mergeStartedAt time.Duration
 	isSalvaging    bool
-	placementTasks
 	// firstConfirmed is the node's copy of the catalog after the first confirmation of this process.
 	firstConfirmed    *catalogVersion
 	isConfirming      bool
@@ -88,7 +86,7 @@ func (n *node) start() {
 	}
 	p := &process{id: manifest.ProcessID(n.random.Uint64() | 1), replies: map[uint64]func(replication.Reply){}}
 	p.machine = replication.New(replication.Config{
-		Shard: n.shard, Replica: n.replica, Names: names, Process: p.id, DiskID: n.disk.id, ManualRestore: n.isManual,
+		Replica: n.replica, Names: names, Process: p.id, DiskID: n.disk.id, ManualRestore: n.isManual,
 		Limits: n.limits, Blocks: n.disk, Random: n.random.Uint64,
 	}, disk, n.readClock())
 	n.process, p.acceptorID = p, uint64(p.id)
@@ -142,8 +140,8 @@ func (n *node) enqueueEvent(p *process, delay time.Duration, run func()) {
 func (n *node) deliver(p *process, run func()) {
 	switch {
 	case p == nil || n.process != p:
-	case max(p.pausedUntil, p.blockedUntil) > n.now:
-		n.enqueueEvent(p, max(p.pausedUntil, p.blockedUntil)-n.now+n.randomDuration(time.Millisecond), run)
+	case p.pausedUntil > n.now:
+		n.enqueueEvent(p, p.pausedUntil-n.now+n.randomDuration(time.Millisecond), run)
 	default:
 		p.machine.SetClock(n.readClock())
 		run()
@@ -201,7 +199,6 @@ func (n *node) performFileActions(p *process, actions inventory.Actions) {
 			n.enqueueEvent(p, 0, func() { p.machine.RemoveFile(activation.File) })
 			continue
 		}
-		n.oracle.observeFile(activation.File, d.files[name])
 		d.rename(name, activation.File.FileName())
 	}
 	for _, name := range actions.Salvage {
@@ -242,20 +239,17 @@ func (n *node) sendMessage(envelope replication.Envelope) {
 
 // submit delivers a client's request. A request that is lost or dies with its process has an unknown outcome.
 func (n *node) submit(request *replication.Request, respond func(replication.Reply)) {
-	n.scheduleStep(step{kind: requestStep, replica: n.replica, request: request}, n.getLatency(), func() { n.receiveRequest(request, respond) })
-}
-
-// receiveRequest is submit without the network's latency.
-func (n *node) receiveRequest(request *replication.Request, respond func(replication.Reply)) {
-	p := n.process
-	if p == nil {
-		respond(replication.Reply{Outcome: replication.Refused})
-		return
-	}
-	n.sequence++
-	id := n.sequence
-	p.replies[id] = respond
-	n.deliver(p, func() { p.machine.Submit(id, request) })
+	n.scheduleStep(step{kind: requestStep, replica: n.replica, request: request}, n.getLatency(), func() {
+		p := n.process
+		if p == nil {
+			respond(replication.Reply{Outcome: replication.Refused})
+			return
+		}
+		n.sequence++
+		id := n.sequence
+		p.replies[id] = respond
+		n.deliver(p, func() { p.machine.Submit(id, request) })
+	})
 }
 
 // isReachable reports whether a transfer from peer succeeds.

@@ -17,92 +17,66 @@ const reportLifetime = 10 * time.Second
 
 // listRecoverableFiles returns the files of n from which the protocol must recover rows.
 func (n *node) listRecoverableFiles() []namedFile {
-	// A pending part and the part that resolves it have the same sum.
-	type identity struct {
-		partition    string
-		attemptIDSum uint64
-	}
 	d := n.disk
-	files, stagedFiles := listFiles(d.salvage), map[identity]namedFile{}
+	files, stagedFiles := listFiles(d.salvage), map[uint64]namedFile{}
 	// A file whose removal only waits for a sync is no copy.
-	isKept := map[identity]bool{}
+	isKept := map[uint64]bool{}
 	if n.process != nil {
 		for _, file := range n.machine.Inventory().ListFiles() {
-			isKept[identity{file.Partition, file.AttemptIDSum}] = true
+			isKept[file.AttemptIDSum] = true
 		}
 		for _, staged := range n.machine.Inventory().ListStagedFiles() {
-			isKept[identity{staged.Partition, staged.AttemptIDSum}] = true
+			isKept[staged.AttemptIDSum] = true
 		}
 	}
-	isHeld := map[identity]bool{}
+	isHeld := map[uint64]bool{}
 	for name, records := range d.durableFiles {
-		part := describePart(records)
-		key := identity{part.Partition, part.AttemptIDSum}
-		isHeld[key] = n.process == nil || isKept[key]
-		if !isHeld[key] {
+		sum := describePart(records).AttemptIDSum
+		if isHeld[sum] = n.process == nil || isKept[sum]; !isHeld[sum] {
 			continue
 		}
 		if strings.HasSuffix(name, ".part") {
 			files = append(files, namedFile{name, records})
 		} else {
-			stagedFiles[key] = namedFile{name, records}
+			stagedFiles[sum] = namedFile{name, records}
 		}
 	}
 	// A staged file means something only beside its entry, and the other parts of that.
-	isAbsent := func(part manifest.NewPart) bool { return !isHeld[identity{part.Partition, part.AttemptIDSum}] }
 	for _, entry := range d.durableJournal.entries {
-		if entry.Insert != nil && !slices.ContainsFunc(entry.Insert.Parts, isAbsent) {
+		if entry.Insert != nil && !slices.ContainsFunc(entry.Insert.Parts, func(part manifest.NewPart) bool { return !isHeld[part.AttemptIDSum] }) {
 			for _, part := range entry.Insert.Parts {
-				if staged := stagedFiles[identity{part.Partition, part.AttemptIDSum}]; !n.oracle.isReplayAfterVoid(staged.name, entry) {
-					files = append(files, staged)
-				}
+				files = append(files, stagedFiles[part.AttemptIDSum])
 			}
 		}
 	}
 	return files
 }
 
-// isReplayAfterVoid reports whether a staged file has voided rows of entry under another ticket. Only its own entry could save it.
-func (o *oracle) isReplayAfterVoid(stagedName string, entry *manifest.Entry) bool {
-	staged, isStaged := inventory.ParseStagedFileName(stagedName)
-	return isStaged && staged.Ticket != manifest.Ticket{Epoch: entry.Position.Epoch, Sequence: entry.Insert.TicketSequence} &&
-		o.final.hasVoidAround(manifest.Range{Partition: staged.Partition, Min: entry.Position.Index, Max: entry.Position.Index})
-}
-
 // listRecoverableRows returns the rows of the disks other than that of excluded, which can be nil.
-func (g *group) listRecoverableRows(excluded *node) map[rowKey][]insertRecord {
-	rows := map[rowKey][]insertRecord{}
+func (g *group) listRecoverableRows(excluded *node) map[rowKey][]*share {
+	rows := map[rowKey][]*share{}
 	for _, n := range g.nodes {
 		if n == excluded {
 			continue
 		}
 		for _, file := range n.listRecoverableFiles() {
 			for _, record := range file.records {
-				rows[record.key] = append(rows[record.key], record)
+				rows[record.key] = append(rows[record.key], record.share)
 			}
 		}
 	}
 	return rows
 }
 
-// countCopies records which attempts of the rows with the given keys are still on a disk of any shard.
-func (w *world) countCopies(keys []rowKey) {
+// countCopies records which attempts of the rows with the given keys are still on a disk.
+func (o *oracle) countCopies(keys []rowKey) {
 	if keys == nil {
 		return
 	}
+	recoverable := o.listRecoverableRows(nil)
 	for _, key := range keys {
-		row := w.getRow(key)
-		row.remaining, row.damagedAt = nil, w.now
-	}
-	for _, g := range w.groups {
-		recoverable := g.listRecoverableRows(nil)
-		for _, key := range keys {
-			for _, record := range recoverable[key] {
-				if row := w.rows[key]; !record.isPending || !record.isResolved {
-					row.remaining = append(row.remaining, record.share)
-				}
-			}
-		}
+		row := o.getRow(key)
+		row.remaining, row.damagedAt = recoverable[key], o.now
 	}
 }
 
@@ -152,10 +126,10 @@ func (o *oracle) observeSalvaged(files []namedFile, startedAt time.Duration) {
 }
 
 // checkHolders checks that the same two replicas have journaled the commit of a, and hold shares.
-func (o *oracle) checkHolders(shares []*loggedShare, a *attempt) {
+func (o *oracle) checkHolders(shares []*share, a *attempt) {
 	holderCount := 0
 	for _, n := range o.nodes {
-		isMissing := func(s *loggedShare) bool { return !n.disk.hasDurableShare(s) }
+		isMissing := func(s *share) bool { return !n.disk.hasDurableShare(s) }
 		if holderCount < 2 && (n.mayHaveFalseReport(a.startedAt) ||
 			n.disk.durableJournal.contains(a.reply.Position) && !slices.ContainsFunc(shares, isMissing)) {
 			holderCount++
@@ -173,10 +147,9 @@ func (o *oracle) checkHolders(shares []*loggedShare, a *attempt) {
 	o.countCopies(damaged)
 }
 
-func (d *disk) hasDurableShare(s *loggedShare) bool {
+func (d *disk) hasDurableShare(s *share) bool {
 	for _, records := range d.durableFiles {
-		if records[0].partition == s.partition && records[0].isPending == s.isPending &&
-			slices.ContainsFunc(records, func(r insertRecord) bool { return r.share == s.share }) {
+		if records[0].partition == s.partition && slices.ContainsFunc(records, func(r insertRecord) bool { return r.share == s }) {
 			return true
 		}
 	}
@@ -184,17 +157,17 @@ func (d *disk) hasDurableShare(s *loggedShare) bool {
 }
 
 // isDestroyed reports whether faults have left no copy of row, other than those of attempts that were dropped.
-func (w *world) isDestroyed(row *rowFacts) bool {
-	return row.damagedAt != 0 && !slices.ContainsFunc(row.remaining, func(s *share) bool { return !w.isDropped(s) })
+func (o *oracle) isDestroyed(row *rowFacts) bool {
+	return row.damagedAt != 0 && !slices.ContainsFunc(row.remaining, func(s *share) bool { return !o.isDropped(s) })
 }
 
-func (w *world) isDropped(s *share) bool {
-	isDropped, _ := w.catalog.committed.getRowState(s, w.catalog.committed.version)
+func (o *oracle) isDropped(s *share) bool {
+	isDropped, _ := o.catalog.committed.getRowState(s, o.catalog.committed.version)
 	return isDropped
 }
 
 // mayDestroyRows reports whether the faults may take the last copy of a row. Otherwise they spare those of the final history.
-func (w *world) mayDestroyRows() bool {
-	p, hasForked := w.profile, slices.ContainsFunc(w.groups, func(g *group) bool { return g.oracle.hasForked })
-	return p.manyDisks || p.loseRows || p.loseJournals || hasForked && !p.isScripted
+func (o *oracle) mayDestroyRows() bool {
+	p := o.profile
+	return p.manyDisks || p.loseRows || p.loseJournals || o.hasForked && !p.isScripted
 }

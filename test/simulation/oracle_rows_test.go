@@ -20,23 +20,13 @@ type rowFacts struct {
 	damagedAt time.Duration
 	// isSuperseded says that its replay has found its block ID taken by other values, or by an attempt in other partitions.
 	isSuperseded bool
-	// detachedAs holds the detached attempts of which a replay was a duplicate.
-	detachedAs []*share
-	// answers holds those to clients and to replays since a fork or a void last took the row.
-	answers []answer
 }
 
-// answer is a share on which the reply to a commit has relied.
-type answer struct {
-	*share
-	time time.Duration
-}
-
-func (w *world) getRow(key rowKey) *rowFacts {
-	if w.rows[key] == nil {
-		w.rows[key] = &rowFacts{}
+func (o *oracle) getRow(key rowKey) *rowFacts {
+	if o.rows[key] == nil {
+		o.rows[key] = &rowFacts{}
 	}
-	return w.rows[key]
+	return o.rows[key]
 }
 
 func (o *oracle) observeRefusal(parts []builtPart) {
@@ -50,16 +40,16 @@ func (o *oracle) observeRefusal(parts []builtPart) {
 
 // checkRefusal allows what --from-parts announces: rows that were never acknowledged can appear.
 func (o *oracle) checkRefusal(s *share) {
-	if s.isLogged && s.isRefused && !slices.ContainsFunc(o.groups, func(g *group) bool { return g.oracle.flags.FromParts && g.diskFaultCount > 0 }) {
+	if s.isLogged && s.isRefused && !o.flags.FromParts {
 		o.fail("%s is logged, but its attempt was refused", s)
 	}
 }
 
 // observeAttempt checks the answer to a commit of a client.
-func (o *oracle) observeAttempt(inserts []*insert, a *attempt) {
-	reserve := a.hop.decisions.Reserve()
+func (o *oracle) observeAttempt(inserts []*insert, decisions *insertion.Insertion, a *attempt) {
+	reserve := decisions.Reserve()
 	o.log("insert %d of %d to %s: outcome %d at %s, verdicts %v %s",
-		inserts[a.hop.blockIndexes[0]].number, len(a.hop.blockIndexes), names[a.leader.replica], a.reply.Outcome, a.reply.Position, a.reservation.Verdicts, a.reply.Message)
+		inserts[0].number, len(inserts), names[a.leader.replica], a.reply.Outcome, a.reply.Position, a.reservation.Verdicts, a.reply.Message)
 	switch a.reply.Outcome {
 	case replication.Unknown:
 		o.recordCoverage("unknown")
@@ -76,8 +66,10 @@ func (o *oracle) observeAttempt(inserts []*insert, a *attempt) {
 	if reserve.TableVersion < fence && !o.catalog.loss.isAmbiguous(a.reservation.Version) {
 		o.fail("an insert that was planned at version %d was saved after the columns changed at version %d", reserve.TableVersion, fence)
 	}
-	for index, result := range a.hop.iterateResults {
-		o.checkResult(inserts[index], result, a.getGeneration(index), a)
+	for index, i := range inserts {
+		id := i.getBlock().ID
+		verdict := a.reservation.Verdicts[slices.IndexFunc(reserve.Blocks, func(block manifest.Block) bool { return block.ID == id })]
+		o.checkResult(i, decisions.GetResult(index), verdict.Generation, a)
 	}
 }
 
@@ -100,12 +92,10 @@ func (o *oracle) checkResult(i *insert, result insertion.Result, generation uint
 	shares, reservedShares := listConcurrentShares(i.number, a), a.reservedAt.model.listShares(i.number)
 	shares = slices.DeleteFunc(shares, func(s *loggedShare) bool { return s.index > a.reply.Position.Index })
 	isDetached := slices.ContainsFunc(reservedShares, func(s *loggedShare) bool {
-		return s.generation == generation && a.reservedAt.model.isDetached(s)
+		return s.key.generation == generation && a.reservedAt.model.isDetached(s)
 	})
 	switch {
-	case !isAnswer(result):
-	case result.Kind == insertion.Pending:
-		o.observePending(i, a)
+	case result.Kind == insertion.Undecided:
 	case result.Kind == insertion.Conflict:
 		o.checkConflict(i, shares, a)
 	case isDetached != (result.DetachedPartition != ""):
@@ -113,62 +103,39 @@ func (o *oracle) checkResult(i *insert, result insertion.Result, generation uint
 	case isDetached:
 		o.recordCoverage("detached duplicate")
 	default:
-		o.checkGeneration(i, manifest.Handoff{}, generation, shares, a)
-		o.observeSaved(i, generation, slices.DeleteFunc(shares, func(s *loggedShare) bool { return s.generation != generation }), a)
+		o.checkGeneration(i, generation, reservedShares, shares, a)
+		o.observeSaved(i, generation, slices.DeleteFunc(shares, func(s *loggedShare) bool { return s.key.generation != generation }), a)
 	}
 }
 
-// checkGeneration checks that an equal insert is a duplicate within its window, and a new insert after it.
-func (o *oracle) checkGeneration(i *insert, handoff manifest.Handoff, generation uint32, shares []*loggedShare, a *attempt) {
+// checkGeneration checks that an equal insert is a duplicate within its window, and a new insert after it. Reading
+// a block ID from a file starts its window again.
+func (o *oracle) checkGeneration(i *insert, generation uint32, reservedShares, shares []*loggedShare, a *attempt) {
 	isConcurrent := func(s *loggedShare) bool {
 		return a.reservedAt.getIndex() < s.index && s.index < a.reply.Position.Index
 	}
-	if i.window == (manifest.Window{}) || slices.ContainsFunc(shares, isConcurrent) {
+	if i.window == (manifest.Window{}) || reservedShares == nil || slices.ContainsFunc(shares, isConcurrent) {
 		return
 	}
-	var isRepeated, mayRepeat bool
-	var certain []uint32
-	var expired uint32 // The window of an earlier generation has ended too, even if salvage has logged it later.
-	for _, s := range a.reservedAt.model.listShares(i.number) {
-		isCertain, isPossible := a.reservedAt.model.isInWindow(s, i.window, handoff)
-		if s.generation == generation {
-			isRepeated, mayRepeat = true, mayRepeat || isPossible
-		}
-		if isCertain {
-			certain = append(certain, s.generation)
-		} else if handoff.AcceptedAt == 0 && s.handoff.AcceptedAt == 0 {
-			expired = max(expired, s.generation)
+	newest := slices.MaxFunc(reservedShares, func(a, b *loggedShare) int { return cmp.Compare(a.key.generation, b.key.generation) }).key.generation
+	now := a.reservedAt.model.clock
+	isInWindow := func(clock manifest.InsertClock) bool {
+		return (i.window.Seconds == 0 || now.Seconds <= clock.Seconds+i.window.Seconds) &&
+			(i.window.Count == 0 || now.Count < clock.Count+i.window.Count)
+	}
+	mustRepeat, mayRepeat := false, false
+	for _, s := range reservedShares {
+		if s.key.generation == newest {
+			mustRepeat, mayRepeat = mustRepeat || isInWindow(s.clock), mayRepeat || isInWindow(s.indexedAt)
 		}
 	}
 	switch {
-	case isRepeated && !mayRepeat:
-		o.fail("block %d got generation %d, which is outside the window %v", i.number, generation, i.window)
-	case isRepeated:
-	case certain != nil && slices.Max(certain) >= expired:
-		o.fail("block %d got generation %d, but generation %d is within the window %v", i.number, generation, slices.Max(certain), i.window)
-	case generation > 0:
+	case generation == newest && (mustRepeat || mayRepeat):
+	case generation > newest && !mustRepeat:
 		o.recordCoverage("new generation")
+	default:
+		o.fail("block %d got generation %d, but generation %d is within the window %v: %t", i.number, generation, newest, i.window, mustRepeat)
 	}
-}
-
-// isInWindow reports whether s makes an equal insert a duplicate, which was handed off unless handoff is zero. Reading a
-// block ID from a file starts its window again, and loses the time of its entry.
-func (m *model) isInWindow(s *loggedShare, window manifest.Window, handoff manifest.Handoff) (isCertain, isPossible bool) {
-	isRecent := func(clock manifest.InsertClock) bool {
-		return (window.Seconds == 0 || m.clock.Seconds <= clock.Seconds+window.Seconds) && (window.Count == 0 || m.clock.Count < clock.Count+window.Count)
-	}
-	seconds, isRecentlyIndexed := int64(window.Seconds), s.isIndexed && isRecent(s.indexedAt)
-	switch writtenAt := cmp.Or(s.handoff.AcceptedAt, s.unixTime); {
-	case handoff.AcceptedAt != 0:
-		isClose := max(handoff.AcceptedAt-writtenAt, writtenAt-handoff.AcceptedAt) <= seconds
-		if s.handoff.AcceptedAt != 0 {
-			return isClose, isClose
-		}
-		return isClose && !s.isIndexed, isClose || isRecentlyIndexed || writtenAt < handoff.AcceptedAt && isRecent(s.clock)
-	case s.handoff.AcceptedAt != 0:
-		return max(m.insertedAt, s.unixTime) <= writtenAt+seconds, m.insertedAt <= writtenAt+seconds
-	}
-	return isRecent(s.clock), isRecent(s.clock) || isRecentlyIndexed
 }
 
 func (o *oracle) observeSaved(i *insert, generation uint32, shares []*loggedShare, a *attempt) {
@@ -176,90 +143,42 @@ func (o *oracle) observeSaved(i *insert, generation uint32, shares []*loggedShar
 	if hasMoved(i, shares) {
 		o.recordCoverage("moved partitions")
 	}
-	var saved []*loggedShare
+	var live []*share
 	for rowSet := range i.partitions {
 		key := i.getKey(generation, rowSet)
-		index := slices.IndexFunc(shares, func(s *loggedShare) bool { return s.getLoggedKey() == key })
+		index := slices.IndexFunc(shares, func(s *loggedShare) bool { return s.key == key })
 		if index < 0 && hasMoved(i, shares) {
 			continue
 		}
 		if index < 0 {
 			o.fail("%s was acknowledged without its rows", key)
 		}
-		saved = append(saved, shares[index])
-	}
-	o.observeAcknowledged(saved...)
-	o.observeAnswer(saved, a)
-}
-
-func (o *oracle) observePending(i *insert, a *attempt) {
-	o.recordCoverage("handoff")
-	var pending []*loggedShare
-	for s := range o.positions[a.reply.Position].model.iterateShares {
-		if s.isPending && s.index == a.reply.Position.Index && s.insert == i {
-			pending = append(pending, s)
-		}
-	}
-	if len(pending) != len(i.partitions) {
-		o.fail("block %d was acknowledged without its rows: %d of %d row sets are pending", i.number, len(pending), len(i.partitions))
-	}
-	o.observeAcknowledged(pending...)
-	o.observeAnswer(pending, a)
-}
-
-func (o *oracle) observeAcknowledged(shares ...*loggedShare) {
-	for _, s := range shares {
-		row := o.getRow(s.key)
-		row.acknowledged = append(row.acknowledged, s.share)
-	}
-}
-
-// observeAnswer checks the holders of the shares on which the answer to a relies, unless they have been removed since.
-func (o *oracle) observeAnswer(shares []*loggedShare, a *attempt) {
-	var live []*loggedShare
-	for s := range o.final.model.iterateShares {
-		if slices.ContainsFunc(shares, func(answered *loggedShare) bool { return answered.share == s.share && *answered == *s }) {
-			row := o.getRow(s.key)
-			live, row.answers = append(live, s), append(row.answers, answer{s.share, o.now})
+		row := o.getRow(key)
+		row.acknowledged = append(row.acknowledged, shares[index].share)
+		if slices.ContainsFunc(o.final.model.listShares(i.number), func(s *loggedShare) bool { return *s == *shares[index] }) {
+			live = append(live, shares[index].share)
 		}
 	}
 	o.checkHolders(live, a)
 }
 
-// checkReplay checks the answer on which salvage or a resolver removes or sets aside its copy of replayed.
-func (o *oracle) checkReplay(replayed *share, result insertion.Result, generation uint32, a *attempt) {
-	shares, row := listConcurrentShares(replayed.key.number, a), o.getRow(replayed.key)
-	key := replayed.insert.getKey(generation, int(replayed.key.rowSet))
-	replayed.isResolved = true
-	if replayed.handoff != (manifest.Handoff{}) {
-		o.checkGeneration(replayed.insert, replayed.handoff, generation, shares, a)
-	}
-	switch index := slices.IndexFunc(shares, func(s *loggedShare) bool { return s.getLoggedKey() == key && s.index <= a.reply.Position.Index }); {
+// checkReplay checks the answer on which salvage removes or sets aside its copy of replayed.
+func (o *oracle) checkReplay(replayed *share, result insertion.Result, a *attempt) {
+	shares := listConcurrentShares(replayed.key.number, a)
+	switch index := slices.IndexFunc(shares, func(s *loggedShare) bool { return s.key == replayed.key }); {
 	case result.Kind == insertion.Conflict:
 		o.checkConflict(replayed.insert, shares, a)
-		row.isSuperseded = true
+		o.getRow(replayed.key).isSuperseded = true
+	case result.Kind == insertion.Undecided:
 	case index >= 0:
-		o.observeReplacement(replayed, shares[index], result)
-		o.observeAnswer(shares[index:index+1], a)
+		if row := o.getRow(replayed.key); shares[index].partition != replayed.partition {
+			row.movedTo = append(row.movedTo, shares[index].share)
+		}
 	case hasMoved(replayed.insert, shares):
 		o.recordCoverage("moved replay")
-		row.isSuperseded = true
+		o.getRow(replayed.key).isSuperseded = true
 	default:
 		o.fail("the replay of %s was acknowledged without its rows", replayed)
-	}
-}
-
-// observeReplacement records that stored stands for replayed from now on.
-func (o *oracle) observeReplacement(replayed *share, stored *loggedShare, result insertion.Result) {
-	switch row := o.getRow(replayed.key); {
-	case stored.key != replayed.key:
-		o.recordCoverage("pending duplicate within its window")
-		row.isSuperseded = true
-		o.observeAcknowledged(stored)
-	case stored.partition != replayed.partition:
-		row.movedTo = append(row.movedTo, stored.share)
-	case result.DetachedPartition != "":
-		row.detachedAs = append(row.detachedAs, stored.share)
 	}
 }
 
@@ -277,32 +196,30 @@ func (o *oracle) checkConflict(i *insert, shares []*loggedShare, a *attempt) {
 	}
 }
 
-// checkRows checks that the converged table has every acknowledged row that nothing was allowed to remove. The models and
-// checkPlacement have checked that no row is there twice, or after its drop.
-func (w *world) checkRows() {
-	isPresent := map[rowKey]bool{}
-	for _, g := range w.groups {
-		for _, n := range g.nodes {
-			g.oracle.checkRead(n)
-		}
-		for s := range g.nodes[0].applied.model.iterateShares {
-			isPresent[s.key] = isPresent[s.key] || !s.isPending
-		}
+// checkRows checks that the converged group has every acknowledged row that nothing was allowed to remove. The model has
+// checked that no row is there twice, or after its drop.
+func (o *oracle) checkRows() {
+	for _, n := range o.nodes {
+		o.checkRead(n)
+	}
+	final, isPresent := o.nodes[0].applied.model, map[rowKey]bool{}
+	for s := range final.iterateShares {
+		isPresent[s.key] = true
 	}
 	var missing []string
-	for key, row := range w.rows {
+	for key, row := range o.rows {
 		for _, s := range row.acknowledged {
 			switch {
-			case isPresent[key] || row.isExpired || w.isDropped(s) || slices.ContainsFunc(row.movedTo, w.isDropped):
-			case row.isSuperseded || w.catalog.isUndetermined(s) || slices.ContainsFunc(row.movedTo, w.catalog.isUndetermined):
-			case w.isDestroyed(row) && w.mayDestroyRows():
-				w.recordCoverage("row given up")
+			case isPresent[key] || row.isExpired || o.isDropped(s) || slices.ContainsFunc(row.movedTo, o.isDropped):
+			case row.isSuperseded || o.catalog.isUndetermined(s):
+			case o.isDestroyed(row) && o.mayDestroyRows():
+				o.recordCoverage("row given up")
 			default:
 				missing = append(missing, s.String())
 			}
 		}
 	}
 	if missing != nil {
-		w.fail("the table lacks the saved %s", slices.Min(missing))
+		o.fail("the group lacks the saved %s", slices.Min(missing))
 	}
 }

@@ -18,9 +18,8 @@ type oracle struct {
 	histories map[historyKey]*history
 	positions map[manifest.Position]*history // The entries that have been in the registry.
 	processes map[manifest.ProcessID]*processFacts
-	contents  map[partKey][]insertRecord // Of each part file that has existed.
-	staged    map[stagedKey][]insertRecord
-	placementFacts
+	contents  map[uint64][]insertRecord // Of each file that was built, by its attempt ID sum.
+	rows      map[rowKey]*rowFacts
 
 	// final is the applied history with the highest position, and acknowledged the highest that a client has learned.
 	final, acknowledged *history
@@ -34,24 +33,6 @@ type oracle struct {
 	hasRevivedLeader bool
 	// hasForgottenCreation says that a replica has lost its journal before the catalog recorded the start of the group.
 	hasForgottenCreation bool
-}
-
-type partKey struct {
-	partition              string
-	maxIndex, attemptIDSum uint64
-}
-
-type stagedKey struct {
-	ticket    manifest.Ticket
-	partition string
-}
-
-func (o *oracle) observeFile(file inventory.File, records []insertRecord) {
-	o.contents[partKey{file.Partition, file.Max, file.AttemptIDSum}] = records
-}
-
-func (o *oracle) getInsertedRecords(entry *manifest.Entry, part manifest.NewPart) []insertRecord {
-	return o.staged[stagedKey{manifest.Ticket{Epoch: entry.Position.Epoch, Sequence: entry.Insert.TicketSequence}, part.Partition}]
 }
 
 // historyKey omits the epoch, which an entry does not state of its predecessor.
@@ -77,8 +58,7 @@ func newOracle(g *group) *oracle {
 	root := &history{model: &model{}}
 	return &oracle{
 		group: g, histories: map[historyKey]*history{{}: root}, positions: map[manifest.Position]*history{}, final: root, acknowledged: root,
-		processes: map[manifest.ProcessID]*processFacts{}, contents: map[partKey][]insertRecord{}, staged: map[stagedKey][]insertRecord{},
-		placementFacts: placementFacts{isLostWithoutCut: map[rowKey]bool{}},
+		processes: map[manifest.ProcessID]*processFacts{}, contents: map[uint64][]insertRecord{}, rows: map[rowKey]*rowFacts{},
 	}
 }
 
@@ -143,36 +123,22 @@ func (o *oracle) createHistory(p *process, entry *manifest.Entry) *history {
 		o.histories[parentKey] = &history{head: manifest.Head{Position: manifest.Position{Index: index - 1}}}
 	}
 	parent := o.histories[parentKey]
-	h := &history{parent: parent, entry: entry, head: entry.Head(), forkIndex: parent.forkIndex, hiddenForkIndex: parent.hiddenForkIndex}
+	h := &history{parent: parent, entry: entry, head: entry.Head(), forkIndex: parent.forkIndex}
 	h.isBeforeStart = !o.catalog.committed.tables[o.shard-1].IsStarted
 	if entry.EpochStart != nil && o.mayLoseEntries(h, p.readDamage) {
 		h.forkIndex = index
-		if o.isForkHidden(h, p.readDamage) {
-			h.hiddenForkIndex = index
-		}
 	}
 	return h
 }
 
-// countReporters counts the replicas that took part in start, by the state of their disks.
-func (o *oracle) countReporters(start *history) (counts [oldDisk + 1]int) {
+// mayLoseEntries is the fault model. It reports whether the epoch that start begins may lack committed entries.
+func (o *oracle) mayLoseEntries(start *history, damage registryDamage) bool {
+	var counts [oldDisk + 1]int
 	for replica, id := range start.entry.EpochStart.Processes {
 		if reporter := o.processes[id]; reporter != nil {
 			counts[o.getReportedState(reporter, replica, start)]++
 		}
 	}
-	return counts
-}
-
-// isForkHidden reports whether a fork at start is outside the fault model, and looks like a harmless restart.
-func (o *oracle) isForkHidden(start *history, damage registryDamage) bool {
-	isFromParts := start.parent.entry == nil && start.parent.getIndex() > 0
-	return start.entry.EpochStart.AssumedLost == 0 && !isFromParts && (damage.isSilent || o.countReporters(start)[emptyDisk] == 0)
-}
-
-// mayLoseEntries is the fault model. It reports whether the epoch that start begins may lack committed entries.
-func (o *oracle) mayLoseEntries(start *history, damage registryDamage) bool {
-	counts := o.countReporters(start)
 	reportCount, assumedLost := counts[intactDisk]+counts[emptyDisk]+counts[oldDisk], start.entry.EpochStart.AssumedLost
 	switch {
 	case counts[intactDisk] >= 2 || damage == registryDamage{}:
@@ -216,7 +182,7 @@ func (o *oracle) observeLogged(logged []*history) {
 			continue
 		}
 		for _, part := range h.entry.Insert.Parts {
-			for _, record := range o.getInsertedRecords(h.entry, part) {
+			for _, record := range o.contents[part.AttemptIDSum] {
 				record.isLogged = true
 				o.checkRefusal(record.share)
 			}
@@ -242,7 +208,7 @@ func (o *oracle) observeEpoch(leader *node) {
 
 func (o *oracle) maySupersede(later, earlier *history) bool {
 	hasNoInsert := earlier.model.clock.Count == 0 && earlier.isBeforeStart
-	return later.maySupersede(earlier) || o.hasRevivedLeader || o.hasForgottenCreation && hasNoInsert
+	return later.maySupersede(earlier) || o.hasRevivedLeader || o.hasForgottenCreation && (hasNoInsert || o.catalog.loss.hasLostStart)
 }
 
 func (o *oracle) observeVerification(n *node) {
@@ -295,10 +261,8 @@ func (o *oracle) commitHistory(n *node, h *history) {
 			o.recordCoverage("repeated fork")
 		}
 		o.hasForked = true
-		o.observeFork(later, earlier)
 	}
 	o.final = later
-	o.checkPlacement(h, n.machine.Manifest())
 }
 
 func (o *oracle) computeModel(h *history) {
@@ -362,7 +326,7 @@ func (o *oracle) checkRead(n *node) {
 		servedCount, difference = servedCount+len(records), difference+describePart(records).AttemptIDSum
 	}
 	for s := range n.applied.model.iterateShares {
-		if s.index <= index && !s.isPending && !n.applied.model.isDetached(s) {
+		if s.index <= index && !n.applied.model.isDetached(s) {
 			expectedCount, difference = expectedCount+1, difference-s.attemptID
 		}
 	}

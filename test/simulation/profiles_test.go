@@ -6,9 +6,6 @@ type profile struct {
 	shardCounts []int // Nil means one shard.
 	hasVoters   bool  // The nodes are the voters of the catalog.
 	isScripted  bool
-	// testsPlacement stops whole shards, and leaves more time between faults, because an audit needs every shard.
-	testsPlacement bool
-	addsShard      bool // The table is created without the last shard.
 
 	// Faults of etcd. A rollback is a snapshot restore or keys that are copied back. A silent one is a copy of etcd's
 	// data directories, which no stamp reveals.
@@ -42,13 +39,5 @@ var profiles = []profile{
 	{
 		name: "several shards", shardCounts: []int{2, 2, 3}, hasVoters: true,
 		wipe: true, rollback: true, emptyDisk: true, manyDisks: true, assumeLost: true,
-	},
-	{name: "placement with whole shards down", shardCounts: []int{2, 3}, testsPlacement: true, addsShard: true, wipe: true, emptyDisk: true},
-	{name: "placement with forks", shardCounts: []int{2, 2, 3}, testsPlacement: true, oldDisk: true, manyDisks: true, assumeLost: true},
-	{name: "placement with lost rows and journals", shardCounts: []int{2, 2, 3}, testsPlacement: true, loseJournals: true, loseRows: true},
-	{
-		name: "placement with all faults", shardCounts: []int{2, 3, 3}, testsPlacement: true, addsShard: true,
-		wipe: true, rollback: true, silentRollback: true, emptyDisk: true, oldDisk: true, corruptPart: true,
-		manyDisks: true, assumeLost: true, loseJournals: true, loseRows: true,
 	},
 }

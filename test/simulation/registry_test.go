@@ -59,7 +59,7 @@ type registryServer struct {
 }
 
 func (w *world) listPrefixes() (prefixes []*registryServer) {
-	for _, g := range w.allGroups {
+	for _, g := range w.groups {
 		prefixes = append(prefixes, &g.registry)
 	}
 	return append(prefixes, &w.catalog.witness)

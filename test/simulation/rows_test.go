@@ -1,11 +1,11 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 )
@@ -15,15 +15,7 @@ const partitionCount = 4
 // Rows reach the last partition only by moving there on a retry.
 var partitions = [partitionCount]string{"1", "2", "3", "4"}
 
-// getPartitionIndex numbers the pending partitions after the others.
-func getPartitionIndex(id string) int { return int(id[len(id)-1]-'1') + (len(id)-1)*partitionCount }
-
-// firstByteCount is the number of distinct first bytes of block IDs. One release or sweep covers one of them.
-const firstByteCount = 2
-
-func makeBlockID(number uint16) schema.BlockID {
-	return schema.BlockID{0: byte(number % firstByteCount), 1: byte(number >> 8), 2: byte(number), 8: 1}
-}
+func getPartitionIndex(id string) int { return int(id[0] - '1') }
 
 const neverExpires = time.Duration(math.MaxInt64)
 
@@ -36,13 +28,6 @@ type insert struct {
 	// shift moves every row set to a later partition, as a default of now() does on a retry.
 	shift     int
 	expiresAt time.Duration // Since startTime.
-
-	routingNumber uint16 // The routing ID.
-	namedShard    int    // Unless it is 0, the attempt has no routing ID, and goes to this shard.
-	// isVersion1 says that the first attempts name the home, and that the later ones are routed.
-	isVersion1 bool
-	// hasAlias gives the attempt the block ID that it has after a change of columns, and makes number its alias.
-	hasAlias bool
 }
 
 func (i *insert) getPartition(rowSet int) string {
@@ -50,20 +35,13 @@ func (i *insert) getPartition(rowSet int) string {
 }
 
 func (i *insert) getBlock() manifest.Block {
-	block, partitionIDs := manifest.Block{ID: makeBlockID(i.number), Window: i.window}, make([]string, len(i.partitions))
+	block, partitionIDs := manifest.Block{Window: i.window}, make([]string, len(i.partitions))
 	for rowSet := range partitionIDs {
 		partitionIDs[rowSet] = i.getPartition(rowSet)
 	}
-	if i.namedShard == 0 {
-		block.RoutingID = makeBlockID(i.routingNumber)
-	}
+	binary.BigEndian.PutUint16(block.ID[:], i.number)
 	block.ContentHash[0], block.PartitionCount = i.content, uint32(len(partitionIDs))
-	if i.hasAlias {
-		block.ID, block.ContentHash, block.HasAlias = makeBlockID(i.number|1<<14), schema.ContentHash(block.ID), true
-	}
-	if block.IsRouted() || !i.isVersion1 {
-		block.PartitionSetHash = manifest.HashPartitionSet(partitionIDs)
-	}
+	block.PartitionSetHash = manifest.HashPartitionSet(partitionIDs)
 	return block
 }
 
@@ -72,8 +50,7 @@ func (i *insert) getKey(generation uint32, rowSet int) rowKey {
 }
 
 // rowKey names one row set of a client insert, whichever attempt wrote it to whichever partition. Equal inserts
-// that are further apart than their window differ in generation. One that was handed off gets its generation from each
-// shard that stores it, so its key has the time of its handoff instead.
+// that are further apart than their window differ in generation.
 type rowKey struct {
 	generation      uint32
 	number          uint16
@@ -88,7 +65,7 @@ func (k rowKey) String() string {
 type share struct {
 	key       rowKey
 	insert    *insert
-	handoff   manifest.Handoff
+	block     manifest.Block
 	partition string
 	attemptID uint64
 	rowCount  uint64
@@ -96,8 +73,6 @@ type share struct {
 	// The other fields are known only to the oracle.
 	version             uint64 // The table version of the client's reservation.
 	isLogged, isRefused bool
-	isResolved          bool // An owner has answered for it, so that its pending copies can be removed.
-	isIndexed           bool
 	indexedAt           manifest.InsertClock // The latest at which a replica has read its block ID from a file.
 }
 
@@ -106,23 +81,17 @@ func (s *share) String() string {
 }
 
 func (s *share) observeIndexing(clock manifest.InsertClock) {
-	s.isIndexed = true
 	s.indexedAt.Seconds, s.indexedAt.Count = max(s.indexedAt.Seconds, clock.Seconds), max(s.indexedAt.Count, clock.Count)
 }
 
 // insertRecord is a share within a file.
 type insertRecord struct {
 	*share
-	block        *manifest.Block
 	tableVersion uint64
-	isPending    bool
 }
 
 func describePart(records []insertRecord) manifest.NewPart {
 	part := manifest.NewPart{Partition: records[0].partition, SizeBytes: 1000}
-	if records[0].isPending {
-		part.Partition = manifest.GetPendingPartition(part.Partition)
-	}
 	for _, record := range records {
 		part.RowCount, part.AttemptIDSum = part.RowCount+record.rowCount, part.AttemptIDSum+record.attemptID
 	}
@@ -132,7 +101,7 @@ func describePart(records []insertRecord) manifest.NewPart {
 func (f namedFile) readInserts() *replay.File {
 	file := &replay.File{Name: f.name, Partition: f.records[0].partition}
 	for _, record := range f.records {
-		file.Inserts = append(file.Inserts, replay.Insert{Block: *record.block, RowCount: record.rowCount, TableVersion: record.tableVersion})
+		file.Inserts = append(file.Inserts, replay.Insert{Block: record.block, RowCount: record.rowCount, TableVersion: record.tableVersion})
 	}
 	return file
 }

@@ -38,7 +38,6 @@ const (
 	foreignSurvivor = "which the part does not have"
 	wrongVoid       = "the void at .* reports"
 	wrongGeneration = "got generation"
-	retryDoubled    = "has 2 copies of block .*, expected 1"
 	rowsRemoved     = "has 0 copies of block .*, expected 1"
 )
 
@@ -84,7 +83,7 @@ var mutations = []mutation{
 	{"deduplication", "retry", loggedTwice, []edit{{"protocol/manifest/blocks.go", "case len(saved) == 0:", "case true:"}}},
 	{"deduplication-at-commit", "concurrent-attempts", loggedTwice, []edit{{"protocol/replication/insert.go", "if !verdict.Equal(", "if false && !verdict.Equal("}}},
 	{"deduplication-in-flight", "concurrent-attempts", loggedTwice, []edit{{
-		"protocol/replication/insert.go", "g.leadership.reservations.pendingWrites[block.ID]", "[]manifest.BlockWrite{}",
+		"protocol/replication/insert.go", "g.leadership.reservations.pendingWrites[block.ID]", "nil",
 	}}},
 
 	// Cleanup of staged files and parts.
@@ -113,13 +112,6 @@ var mutations = []mutation{
 	}}},
 	{"seal-timeout-doubles", "slow-syncs", "working disk leads", []edit{{"protocol/replication/election.go", "maxPrepareDoublings = 2", "maxPrepareDoublings = 0"}}},
 	{"vote-timeout-doubles", "slow-links", "working disk leads", []edit{{"protocol/replication/election.go", "maxVoteDoublings = 3", "maxVoteDoublings = 0"}}},
-	{"takeover-skips-blocked-leader", "blocked-leader", "has replaced", []edit{{
-		"protocol/replication/slow_disk.go", "takeoverPeriod = time.Second", "takeoverPeriod = 0",
-	}}},
-	{"slow-disk-stays-follower", "blocked-leader", "leads again", []edit{{"protocol/replication/leader.go", " || p.report.IsDiskSlow", ""}}},
-	{"takeover-needs-fast-disks", "blocked-leader-and-slow-follower", "second disk is slow", []edit{{
-		"protocol/replication/slow_disk.go", " || g.IsDiskSlow() ||", " ||",
-	}}},
 	{"stalled-candidate-waits", "stalled-disk-of-candidate", "has delayed the election", []edit{{
 		"protocol/replication/election.go", "g.abandonCandidacy(blockedRetryDelay) // The disk", "g.abandonCandidacy(retryDelay) // The disk",
 	}}},
@@ -164,7 +156,7 @@ var mutations = []mutation{
 	{"ttl-spares-detached", "drop-of-detached-partition", rowsRemoved, []edit{{
 		"protocol/manifest/apply.go", "found && r.Min > partition.DetachedThrough", "found",
 	}}},
-	{"ttl-drops-whole-parts", "ttl-drop-after-merge", rowsRemoved, []edit{{
+	{"ttl-drops-whole-parts", "ttl-drop-after-merge", "quarantines", []edit{{
 		"protocol/manifest/apply.go", " && partition.Parts[start].Min == r.Min && partition.Parts[end-1].Max == r.Max", "",
 	}}},
 	{"ttl-schema-version", "ttl-drop-after-alter", notExpired, []edit{{
@@ -319,7 +311,7 @@ var mutations = []mutation{
 		"protocol/replication/insert.go", "case g.manifest.IsUncertain:", "case false:",
 	}}},
 	{"uncertain-refuses-reads", "fork-without-catalog", oldVersion, []edit{{
-		"protocol/replication/reads.go", "&& g.manifest.IsUncertain {", "&& false {",
+		"protocol/replication/proposals.go", "&& g.manifest.IsUncertain {", "&& false {",
 	}}},
 	{"uncertain-refuses-ttl", "fork-without-catalog", beforeCatalog, []edit{{
 		"protocol/replication/table.go", "case g.manifest.IsUncertain:", "case false:",
@@ -356,13 +348,6 @@ var mutations = []mutation{
 	{"window-excludes-outages", "retry-after-an-outage", wrongGeneration, []edit{{
 		"protocol/manifest/window.go", "maxGapSeconds = 10", "maxGapSeconds = 1000",
 	}}},
-	{"tick-excludes-freeze", "tick-after-a-freeze", retryDoubled, []edit{{"protocol/replication/leader.go", "l.excludeFreeze(now)", ""}}},
-	{"commit-excludes-freeze", "commit-after-a-freeze", retryDoubled, []edit{{
-		"protocol/replication/proposals.go", "l.excludeFreeze(g.clock.Elapsed)", "",
-	}}},
-	{"window-excludes-clock-steps", "retry-after-a-clock-step", retryDoubled, []edit{{
-		"protocol/replication/proposals.go", "l.availableSince = g.clock.Elapsed", "",
-	}}},
 	{"generation-is-logged", "equal-inserts-in-a-count-window", "is in the log twice|got generation", []edit{{
 		"protocol/insertion/insertion.go", "block.Generation = verdict.Generation", "",
 	}}},
@@ -383,7 +368,7 @@ var mutations = []mutation{
 	{"deferred-replay-resumes", "replay-of-detached-rows", "has not salvaged", []edit{{
 		"protocol/replication/files.go", "s.deferredVersion != g.manifest.Version", "false",
 	}}},
-	{"replay-batch-has-id-once", "replay-of-two-conflicts", notInSync, []edit{{"protocol/replay/replay.go", "hasID[id] = true", "hasID[id] = false"}}},
+	{"replay-batch-has-id-once", "replay-of-two-conflicts", notInSync, []edit{{"protocol/replay/replay.go", "hasID[id] = true", ""}}},
 
 	// Voids.
 	{"void-keeps-survivors", "void-of-pending-merge", wrongVoid, []edit{{
@@ -410,12 +395,9 @@ var mutations = []mutation{
 	{"salvage-longer-merge", "last-copy-has-expired-rows", lacksSavedBlock, []edit{{
 		"protocol/inventory/reconcile.go", "&& r.spansTTLDrop(part) &&", "&& false &&",
 	}}},
-	{"partly-dropped-file-is-no-survivor", "abandoned-merge-within-lost-part", foreignSurvivor, []edit{{
-		"protocol/inventory/losses.go", " || overlapsTombstone(partition, file)", "",
-	}}},
 	{"dropped-file-is-no-survivor", "expired-file-is-listed-for-void", foreignSurvivor, []edit{{
 		"protocol/inventory/losses.go", "; isDropped {", "; isDropped && false {",
-	}, {"protocol/inventory/losses.go", " || overlapsTombstone(partition, file)", ""}}},
+	}}},
 	{"void-adds-tombstones-together", "copy-returns-between-ttl-drops", lacksSavedBlock, []edit{{
 		"protocol/manifest/apply.go", "partition.addTombstones(gaps...)", "for _, gap := range gaps {\npartition.addTombstones(gap)\n}",
 	}}},

@@ -5,28 +5,33 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 const salvageRetryDelay = 200 * time.Millisecond
 
 // salvageRun performs the I/O of one attempt to empty the salvage directory.
 type salvageRun struct {
-	replayer
+	*node
+	owner                    *process
 	startedAt                time.Duration
 	table                    *manifest.Table
 	fileCount, deferredCount int
+	contents                 map[string][]insertRecord
+	files, conflicting       []*replay.File
 }
 
 func (n *node) startSalvage(p *process, table *manifest.Table) {
 	p.isSalvaging = true
 	r := &salvageRun{
-		replayer: n.createReplayer(maps.Clone(n.disk.salvage)), startedAt: n.now, table: table, fileCount: p.machine.GetStatus().SalvageCount,
+		node: n, owner: p, startedAt: n.now, table: table, fileCount: p.machine.GetStatus().SalvageCount, contents: maps.Clone(n.disk.salvage),
 	}
-	n.postStep(salvageStep, p, n.getLatency(), func() {
+	n.enqueueEvent(p, n.getLatency(), func() {
 		for _, stored := range listFiles(r.contents) {
-			switch file := r.readInserts(stored); file.GetVisibility(table) {
+			switch file := stored.readInserts(); file.GetVisibility(table) {
 			case manifest.Dropped:
 				r.quarantine(file, "dropped")
 			case manifest.Detached:
@@ -52,13 +57,53 @@ func (r *salvageRun) replayBatches(batches []replay.Batch) {
 		r.finishSalvage()
 		return
 	}
-	r.replayBatch(batches[0], r.group, func(isDone bool) {
+	batch := batches[0]
+	run := &insertRun{group: r.group, decisions: insertion.New(batch.Blocks, r.table.Version, true)}
+	run.isCanceled = func() bool { return r.process != r.owner }
+	run.build = func(selections []insertion.Selection) []builtPart {
+		return r.buildParts(batch.PlanParts(selections), selections[0].TableVersion)
+	}
+	run.observe = func(a *attempt) {
+		r.log("%s replays %v: outcome %d at %s %s", names[r.replica], a.reservation.Verdicts, a.reply.Outcome, a.reply.Position, a.reply.Message)
+		for index := 0; index < len(batch.Blocks) && a.reply.Outcome == replication.Done; index++ {
+			if run.decisions.GetResult(index).Kind == insertion.Conflict {
+				r.conflicting = append(r.conflicting, batch.Sources[index]...)
+			}
+			for _, source := range batch.Sources[index] {
+				records := r.contents[source.Name]
+				replayed := records[slices.IndexFunc(records, func(record insertRecord) bool { return record.block == batch.Blocks[index] })]
+				r.oracle.checkReplay(replayed.share, run.decisions.GetResult(index), a)
+			}
+		}
+	}
+	run.finish = func(reply replication.Reply) {
+		isDone := reply.Outcome == replication.Done
+		for index := range batch.Blocks {
+			isDone = isDone && run.decisions.GetResult(index).Kind != insertion.Undecided
+		}
 		if isDone {
-			r.replayBatches(batches[1:])
+			r.enqueueEvent(r.owner, r.getLatency(), func() { r.replayBatches(batches[1:]) })
 		} else {
 			r.enqueueEvent(r.owner, salvageRetryDelay, func() { r.isSalvaging = false })
 		}
-	})
+	}
+	run.startAttempt()
+}
+
+func (r *salvageRun) buildParts(plans []*replay.Part, tableVersion uint64) (parts []builtPart) {
+	for _, plan := range plans {
+		r.recordCoverage("replay")
+		part := builtPart{blocks: plan.Blocks}
+		for index, source := range plan.Sources {
+			for _, record := range r.contents[source.Name] {
+				if plan.TakeInsert(index, record.block) {
+					part.records = append(part.records, insertRecord{record.share, tableVersion})
+				}
+			}
+		}
+		parts = append(parts, part)
+	}
+	return parts
 }
 
 func (r *salvageRun) finishSalvage() {
@@ -70,9 +115,7 @@ func (r *salvageRun) finishSalvage() {
 		}
 		delete(r.disk.salvage, file.Name)
 	}
-	for _, g := range r.answeringGroups {
-		g.oracle.observeSalvaged(removed, r.startedAt)
-	}
+	r.oracle.observeSalvaged(removed, r.startedAt)
 	r.machine.FinishSalvage(r.fileCount, r.deferredCount, r.table.Version)
 	r.isSalvaging = false
 }

@@ -5,7 +5,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
-	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 var insertScenarios = []scenario{
@@ -18,10 +17,6 @@ var insertScenarios = []scenario{
 	{name: "equal-inserts-in-a-count-window", run: func(s *script, _, _, _ *node) { runEqualInserts(s, manifest.Window{Count: 2}) }},
 	{name: "equal-inserts-in-a-time-window", run: func(s *script, _, _, _ *node) { runEqualInserts(s, manifest.Window{Seconds: 15}) }},
 	{name: "retry-after-an-outage", run: runRetryAfterOutage},
-	{name: "tick-after-a-freeze", run: func(s *script, r1, _, _ *node) { runRetryAfterFreeze(s, r1, true) }},
-	{name: "commit-after-a-freeze", run: func(s *script, r1, _, _ *node) { runRetryAfterFreeze(s, r1, false) }},
-	{name: "retry-after-a-clock-step", run: runRetryAfterClockStep},
-	{name: "detached-rows-under-alias", run: runDetachedRowsUnderAlias},
 }
 
 // The rows are on r2 and r3, and the entry is on r1 and r2.
@@ -105,55 +100,4 @@ func runRetryAfterOutage(s *script, r1, r2, r3 *node) {
 	s.waitForAnyLeader(r1, r2, r3)
 	s.saveNew("2")
 	s.save(repeated)
-}
-
-// All processes are frozen for longer than the window, while another insert is staged. The leader keeps its epoch, and
-// handles either a tick or the commit of that insert first.
-func runRetryAfterFreeze(s *script, leader *node, ticksFirst bool) {
-	checkRetryAfter(s, func() {
-		commits, ticks := s.holdCommits(), s.holdMatching(func(next step) bool { return next.kind == tickStep })
-		s.startAttempt(s.createInsertInto("2"))
-		s.waitForStep(commits)
-		// Without ticks and requests, no process has an event.
-		s.runFor(time.Minute)
-		s.call(&replication.Request{Read: &replication.Read{}}) // Its acknowledgements renew the quorum.
-		first, second := commits, ticks
-		if ticksFirst {
-			first, second = ticks, commits
-		}
-		first.release()
-		s.runFor(deliveryTime)
-		second.release()
-		s.runFor(deliveryTime)
-	})
-}
-
-// The wall clock advances without the monotonic one, as it does while a machine is suspended.
-func runRetryAfterClockStep(s *script, r1, _, _ *node) {
-	s.runFor(time.Minute)
-	checkRetryAfter(s, func() {
-		r1.clockOffset += time.Hour
-		s.saveNew("2")
-	})
-}
-
-// checkRetryAfter checks that interrupt, which saves another insert, does not end a window of 30 s. The oracle cannot,
-// because it takes AvailableSeconds from the entries.
-func checkRetryAfter(s *script, interrupt func()) {
-	repeated := s.createInsertInto("3")
-	repeated.window = manifest.Window{Seconds: 30}
-	s.save(repeated)
-	interrupt()
-	s.checkCopies(s.save(repeated), "3", 1)
-}
-
-// A moved retry is a duplicate by the records of its own block ID. Only those of its alias name the detached partition.
-func runDetachedRowsUnderAlias(s *script, _, _, _ *node) {
-	aliased := *s.saveNew("1", "2")
-	s.execute("ALTER TABLE t DROP PARTITION 1")
-	s.execute("ALTER TABLE t DETACH PARTITION 2")
-	aliased.hasAlias = true
-	moved := *s.save(&aliased)
-	moved.shift = 1
-	s.save(&moved)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
-	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
@@ -16,7 +15,6 @@ var progressScenarios = []scenario{
 	{name: "snapshot-always-fails", adjustLimits: useFrequentCheckpoints, run: runSnapshotAlwaysFails},
 	{name: "report-of-snapshot-is-lost", adjustLimits: useFrequentCheckpoints, run: runReportOfSnapshotIsLost},
 	{name: "holders-return-before-fork-commits", run: runHoldersReturnBeforeForkCommits},
-	{name: "large-merges-are-pending", adjustLimits: useSmallMergesOfTwoParts, run: runLargeMergesArePending},
 	{name: "slow-syncs", run: runSlowSyncs},
 	{name: "slow-links", run: runSlowLinks},
 	{name: "stalled-disk-of-candidate", run: runStalledDiskOfCandidate},
@@ -186,21 +184,13 @@ func runStalledDiskOfCandidate(s *script, r1, r2, r3 *node) {
 // useMergesByAge makes two small parts eligible for a merge after about 5 s.
 func useMergesByAge(limits *replication.Limits) { limits.MergePolicy.AgeScale = 4 * time.Second }
 
-// A request that logs nothing arrives just before each tick, so it starts every heartbeat and check that is due.
+// Requests that log nothing arrive so often that one of them, and not a tick, starts each heartbeat and check.
 func runContinuousRequests(s *script, r1, r2, r3 *node) {
 	s.saveNew("3")
 	s.saveNew("3")
 	s.waitForSync(r1, r2, r3)
-	for deadline := s.now + 13*time.Second; s.now < deadline; s.runFor(0) {
-		ticks := s.holdSteps(tickStep, r1)
-		s.waitForStep(ticks)
-		// A leader needs every tick during a check, so the tick waits for one that the request has started.
-		for heldUntil := s.now + deliveryTime; s.now < heldUntil; s.runFor(time.Millisecond) {
-			if r1.receiveRequest(&replication.Request{}, ignoreReply); r1.machine.GetIdleDeadline() != 0 {
-				break
-			}
-		}
-		ticks.release()
+	for deadline := s.now + 13*time.Second; s.now < deadline; s.runFor(200 * time.Microsecond) {
+		r1.submit(&replication.Request{}, ignoreReply)
 	}
 	if partCount := len(r1.machine.Manifest().Partitions["3"].Parts); partCount != 1 {
 		s.fail("%d parts are unmerged after two scans were due", partCount)
@@ -209,23 +199,4 @@ func runContinuousRequests(s *script, r1, r2, r3 *node) {
 
 func (s *script) waitForAnyLeader(nodes ...*node) {
 	s.waitFor("a replica with a working disk leads", func() bool { return slices.ContainsFunc(nodes, (*node).acceptsWrites) })
-}
-
-func useSmallMergesOfTwoParts(limits *replication.Limits) {
-	limits.MergePolicy = mergeplan.Policy{MaximumWidth: 3, SmallMergeBytes: 2500, AgeScale: time.Second}
-}
-
-// The leader's disk finishes neither of two large merges. It still plans a small one in their partition.
-func runLargeMergesArePending(s *script, r1, r2, r3 *node) {
-	r1.isMerging = true
-	for index, partCount := range []int{3, 3, 2} {
-		s.execute("SYSTEM STOP MERGES t")
-		for range partCount {
-			s.saveNew("3")
-		}
-		s.waitForSync(r1, r2, r3)
-		s.execute("SYSTEM START MERGES t")
-		s.waitFor("the next merge is planned", func() bool { return len(r1.machine.Inventory().GetMerges("3")) > index })
-	}
-	r1.isMerging = false
 }

@@ -14,7 +14,6 @@ var salvageScenarios = []scenario{
 	{name: "replay-of-two-conflicts", run: runReplayOfTwoConflicts},
 	{name: "abandoned-merge-has-fewer-rows", run: runAbandonedMergeHasFewerRows},
 	{name: "abandoned-retry-beside-lost-source", destroysRows: true, run: runAbandonedRetryBesideLostSource},
-	{name: "sweep-during-snapshot-transfer", run: runSweepDuringSnapshotTransfer},
 }
 
 // holdCommitIndex keeps follower from learning that any further entry is committed, by losing the appends without entries.
@@ -163,22 +162,4 @@ func runAbandonedMergeHasFewerRows(s *script, r1, r2, r3 *node) {
 	s.forkAt(r3, r2, r1)
 	s.mergeParts()
 	s.waitForMerges(r3, r2)
-}
-
-// The TTL has dropped an insert only on the abandoned branch, which r3 still has when the adopted records arrive.
-func runSweepDuringSnapshotTransfer(s *script, r1, r2, r3 *node) {
-	i := s.saveExpired("1")
-	backup := s.backUp()
-	s.call(s.planTTLDrop(r1))
-	s.saveNew("3") // Makes the drop durable as applied.
-	s.forkTo(backup)
-	ends := s.holdSteps(snapshotEndStep, r3)
-	r3.start()
-	s.waitForStep(ends)
-	s.sweepIndexes()
-	ends.release()
-	s.waitForSync(r1, r2, r3)
-	r1.crash()
-	s.elect(r3, r2)
-	s.save(i)
 }

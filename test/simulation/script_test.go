@@ -34,14 +34,10 @@ type scenario struct {
 	// destroysRows says that no copy of some saved row is left. Otherwise the group must end with them all.
 	destroysRows bool
 	run          func(s *script, r1, r2, r3 *node)
-	// runShards replaces run in a table with three shards.
-	runShards func(home, a, b *script)
-	addsShard bool // The table has only home, until the script adds a shard. a and b are nil.
 }
 
-var scenarios = slices.Concat(electionScenarios, slowDiskScenarios, evidenceScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios,
-	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios,
-	grantScenarios, pendingScenarios, auditScenarios, repairScenarios)
+var scenarios = slices.Concat(electionScenarios, evidenceScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios,
+	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios)
 
 // script holds the operations of a scenario.
 type script struct{ *group }
@@ -50,23 +46,13 @@ func TestScenarios(t *testing.T) {
 	for _, current := range scenarios {
 		t.Run(current.name, func(t *testing.T) {
 			for seed := *firstSeed; seed < *firstSeed+*scenarioSeedCount; seed++ {
-				w := newWorld(seed, current.getProfile())
-				if failure := w.catchViolation(func() { current.runIn(w) }); failure != "" {
+				w := newWorld(seed, profile{isScripted: true, loseRows: current.destroysRows})
+				if failure := catchViolation(func() { current.runIn(w) }); failure != "" {
 					t.Errorf("violation with -first-seed %d: %s", seed, failure)
 				}
 			}
 		})
 	}
-}
-
-func (c scenario) getProfile() profile {
-	p := profile{isScripted: true, loseRows: c.destroysRows, addsShard: c.addsShard}
-	if c.addsShard {
-		p.shardCounts = []int{2}
-	} else if c.runShards != nil {
-		p.shardCounts = []int{3}
-	}
-	return p
 }
 
 func (c scenario) runIn(w *world) {
@@ -76,32 +62,20 @@ func (c scenario) runIn(w *world) {
 	if c.adjustLimits != nil {
 		c.adjustLimits(&w.limits)
 	}
-	var scripts [3]*script
-	for index, g := range w.groups {
-		scripts[index] = startScript(g, c.isUnstarted)
-	}
-	if s := scripts[0]; c.run != nil {
-		c.run(s, s.nodes[0], s.nodes[1], s.nodes[2])
+	s := &script{w.groups[0]}
+	s.startNodes()
+	if c.isUnstarted {
+		s.holdMatching(func(next step) bool { return next.kind == requestStep && next.request.Read != nil })
 	} else {
-		c.runShards(s, scripts[1], scripts[2])
+		s.waitForLeader(s.nodes[0])
 	}
+	s.waitForSync(s.nodes[:]...)
+	c.run(s, s.nodes[0], s.nodes[1], s.nodes[2])
 	for len(w.holds) > 0 {
 		w.holds[0].release()
 	}
 	w.stopFaults()
 	w.converge()
-}
-
-func startScript(g *group, isUnstarted bool) *script {
-	s := &script{g}
-	s.startNodes()
-	if isUnstarted {
-		s.holdRequests(func(request *replication.Request) bool { return request.Read != nil })
-	} else {
-		s.waitForLeader(s.nodes[0])
-	}
-	s.waitForSync(s.nodes[:]...)
-	return s
 }
 
 // waitFor runs the world until isReached returns true.
@@ -142,7 +116,7 @@ func (s *script) waitForStep(h *hold) {
 }
 
 func (s *script) holdMatching(matches func(step) bool) *hold {
-	h := &hold{world: s.world, matches: func(next step) bool { return next.shard == s.shard && matches(next) }}
+	h := &hold{world: s.world, matches: matches}
 	s.holds = append(s.holds, h)
 	return h
 }
@@ -166,12 +140,8 @@ func (s *script) holdPublication(candidate *node) *hold {
 	})
 }
 
-func (s *script) holdRequests(matches func(*replication.Request) bool) *hold {
-	return s.holdMatching(func(next step) bool { return next.kind == requestStep && matches(next.request) })
-}
-
 func (s *script) holdCommits() *hold {
-	return s.holdRequests(func(request *replication.Request) bool { return request.Commit != nil })
+	return s.holdMatching(func(next step) bool { return next.kind == requestStep && next.request.Commit != nil })
 }
 
 // holdCampaigns makes follower forget its leader and stops its timers, so that it votes but does not campaign.

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,7 +13,6 @@ import (
 var (
 	firstSeed     = flag.Uint64("first-seed", 0, "seed of the first schedule")
 	scheduleCount = flag.Uint64("schedules", 1500, "number of schedules")
-	profileFilter = flag.String("profile", "", "skip the schedules of profiles whose name lacks this text")
 	maxFailures   = flag.Int64("max-failures", 5, "stop after this many failed schedules")
 	isTraced      = flag.Bool("trace-schedule", false, "print the steps of the first schedule, and run no other")
 )
@@ -25,9 +23,7 @@ var requiredOccurrences = []string{
 	"read", "confirmed read", "merge", "fetch", "drop", "expired row", "trim", "late write", "cutting", "installing", "left",
 	"erased", "an old copy", "a replaced one", "lost part", "returned file", "source 0", "source 1", "source 2", "source 3",
 	"fork", "repeated fork", "replay", "deferred salvage", "dropped salvage", "extraction", "void", "survivor", "row given up", "indexed file",
-	"forced generation", "catalog fork", "adopted catalog", "replacing",
-	"redirect", "handoff", "resolution", "staged without a grant", "pending duplicate within its window", "audit", "repair", "release",
-	"added shard", "row in a second shard", "fresh query", "stale query", "snapshot below the floor",
+	"forced generation", "catalog fork", "adopted catalog",
 }
 
 func newSchedule(seed uint64) *world { return newWorld(seed, profiles[seed%uint64(len(profiles))]) }
@@ -49,9 +45,6 @@ func TestSchedules(t *testing.T) {
 		workers.Go(func() {
 			for offset := nextOffset.Add(1) - 1; offset < *scheduleCount && failureCount.Load() < *maxFailures; offset = nextOffset.Add(1) - 1 {
 				w := newSchedule(*firstSeed + offset)
-				if !strings.Contains(w.profile.name, *profileFilter) {
-					continue
-				}
 				if failure := w.run(); failure != "" {
 					failureCount.Add(1)
 					t.Errorf("violation with -first-seed %d (%s): %s", *firstSeed+offset, w.profile.name, failure)
@@ -67,7 +60,7 @@ func TestSchedules(t *testing.T) {
 	workers.Wait()
 	t.Logf("occurrences in %d schedules: %v", *scheduleCount, coverage)
 	for _, occurrence := range requiredOccurrences {
-		if coverage[occurrence] == 0 && *scheduleCount >= 1000 && *profileFilter == "" && !t.Failed() {
+		if coverage[occurrence] == 0 && *scheduleCount >= 1000 && !t.Failed() {
 			t.Errorf("no schedule reached %q", occurrence)
 		}
 	}

@@ -1,11 +1,9 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
@@ -61,8 +59,7 @@ type catalogVersion struct {
 	history     consensus.History
 	isCommitted bool
 	state       *ddl.State
-	version     uint64 // Of the table.
-	shards      manifest.ShardLayout
+	version     uint64            // Of the table.
 	tables      []*manifest.Table // By shard, from 0.
 	statements  []statement
 }
@@ -80,7 +77,7 @@ func planChange(state *ddl.State, text string, shardCount int) *ddl.Change {
 
 func (w *world) createTable() {
 	const text = "CREATE TABLE t (p UInt8, d DateTime) ENGINE = MergeTree PARTITION BY p ORDER BY p TTL d"
-	first := &catalogVersion{state: ddl.NewState(), tables: slices.Repeat([]*manifest.Table{{}}, len(w.allGroups))}
+	first := &catalogVersion{state: ddl.NewState(), tables: slices.Repeat([]*manifest.Table{{}}, len(w.groups))}
 	created := first.applyChange(planChange(first.state, text, len(w.groups)))
 	w.catalog = catalog{committed: created, versions: map[consensus.Head]*catalogVersion{}}
 	w.createProposal(created, 0, consensus.GetDefaultVoters(len(w.groups)))
@@ -96,7 +93,7 @@ func (v *catalogVersion) applyChange(change *ddl.Change) *catalogVersion {
 	next.state = ddl.NewState().Apply(next.changes...) // A state can have only one successor, and proposals compete.
 	for index := range v.tables {
 		table := next.state.FindTableByUUID(tableUUID).BuildGroupTable(index + 1)
-		next.tables, next.version, next.shards = append(next.tables, table), table.Version, table.Shards
+		next.tables, next.version = append(next.tables, table), table.Version
 	}
 	return next
 }
@@ -116,32 +113,10 @@ func (v *catalogVersion) planStatement(text string) *catalogVersion {
 
 // planStart returns the catalog that records the start of the group of shard, or nil if v does.
 func (v *catalogVersion) planStart(shard int) *catalogVersion {
-	if table := v.tables[shard-1]; table.IsStarted || table.IsJoining {
+	if v.tables[shard-1].IsStarted {
 		return nil
 	}
 	return v.applyChange(v.state.PlanStartedShards([]manifest.GroupID{{Table: tableUUID, Shard: shard}}))
-}
-
-// addShard commits a table version that has the last shard, and starts its nodes. The profile must have no voters.
-func (w *world) addShard() {
-	next := w.catalog.committed.planStatement(fmt.Sprint("ALTER TABLE t MODIFY SHARD COUNT ", len(w.allGroups)))
-	w.recordCoverage("added shard")
-	w.createProposal(next, 0, nil)
-	w.observeCommitted(next)
-	w.groups = w.allGroups
-	w.groups[len(w.groups)-1].startNodes()
-	w.completeAddition(next.state.FindTableByUUID(tableUUID).Definition)
-}
-
-// completeAddition opens the joining shard once every group has logged added.
-func (w *world) completeAddition(added *schema.Table) {
-	if !w.catalog.committed.tables[len(w.groups)-1].IsJoining {
-		return
-	}
-	w.schedule(tickInterval, func() { w.completeAddition(added) })
-	if !slices.ContainsFunc(w.groups, func(g *group) bool { return g.oracle.completedVersion < added.Version }) {
-		w.pickNode().commitCatalogChange(func(v *catalogVersion) *catalogVersion { return v.applyChange(v.state.PlanJoinedShards(added)) })
-	}
 }
 
 func (w *world) sendStatement() {
@@ -166,15 +141,6 @@ func (n *node) executeStatement(text string) {
 		}
 		return v.planStatement(text)
 	})
-}
-
-// getShards returns the shards of the table at version.
-func (w *world) getShards(version uint64) manifest.ShardLayout {
-	v := w.catalog.committed
-	for v.version > version {
-		v = v.parent
-	}
-	return v.shards
 }
 
 // hasTTL reports whether the table has a TTL at version.

@@ -26,15 +26,11 @@ const (
 	indexingEndStep
 	catalogStep
 	confirmationStep
-	replyStep // Of a call from another shard.
-	resolutionStep
-	salvageStep
 )
 
 // step describes an event that a scripted scenario can delay or lose.
 type step struct {
 	kind        stepKind
-	shard       int
 	replica     int // The replica at which it happens, or whose transaction it is.
 	message     replication.Message
 	request     *replication.Request
@@ -59,14 +55,13 @@ func (w *world) runStep(s step, run func()) {
 	run()
 }
 
-func (g *group) scheduleStep(s step, delay time.Duration, run func()) {
-	if !g.profile.isScripted {
-		g.schedule(delay, run)
+func (w *world) scheduleStep(s step, delay time.Duration, run func()) {
+	if !w.profile.isScripted {
+		w.schedule(delay, run)
 		return
 	}
 	held := s // Only this copy is allocated.
-	held.shard = g.shard
-	g.schedule(delay, func() { g.runStep(held, run) })
+	w.schedule(delay, func() { w.runStep(held, run) })
 }
 
 // postStep is post for an event that a hold can match.

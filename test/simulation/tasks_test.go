@@ -38,8 +38,6 @@ func (n *node) startTasks(p *process, actions replication.Actions) {
 	if table := p.machine.GetSalvageTable(); table != nil && !p.isSalvaging {
 		n.startSalvage(p, table)
 	}
-	n.startPlacementTask(p)
-	n.startResolver(p)
 }
 
 func (n *node) checkFiles() {
@@ -84,7 +82,7 @@ func (n *node) addFile(p *process, file inventory.File, records []insertRecord) 
 	}
 	name := file.FileName()
 	n.log("%s adds %s", names[n.replica], name)
-	n.oracle.observeFile(file, records)
+	n.oracle.contents[file.AttemptIDSum] = records
 	n.disk.createFile(name, records)
 	p.machine.AddFile(file)
 }
@@ -140,7 +138,7 @@ func (n *node) mergeFiles(p *process) {
 	var sources [][]insertRecord
 	var job inventory.Merge
 	if merges := p.machine.Inventory().ListMerges(); len(merges) > 0 {
-		job = *pick(n.random, merges...)
+		job = pick(n.random, merges...)
 		sources, _ = n.readFiles(job.Sources)
 	}
 	p.finishMerge = sync.OnceFunc(func() {
@@ -198,7 +196,7 @@ func (n *node) indexFiles(request *replication.IndexRequest, contents [][]insert
 	for index, records := range contents {
 		n.recordCoverage("indexed file")
 		for _, record := range records {
-			writes = manifest.AppendBlockWrite(writes, request.GetBlockWrite(request.Files[index], *record.block))
+			writes = append(writes, request.GetBlockWrite(request.Files[index], record.block))
 			record.observeIndexing(request.Clock)
 		}
 		inspection.Versions = append(inspection.Versions, namedFile{records: records}.readInserts().GetVersion())
@@ -217,9 +215,9 @@ func (n *node) indexFiles(request *replication.IndexRequest, contents [][]insert
 // listAttachedFiles returns the files of a snapshot at index.
 func (n *node) listAttachedFiles(index uint64) (files []inventory.File) {
 	for _, partition := range n.machine.Manifest().ListPartitions() {
-		served := n.machine.Inventory().GetServed(partition.ID)
+		served, _ := n.machine.Inventory().GetServed(partition.ID)
 		for _, file := range served {
-			if file.Min > partition.DetachedThrough && file.Max <= index && !manifest.IsPendingPartition(partition.ID) {
+			if file.Min > partition.DetachedThrough && file.Max <= index {
 				files = append(files, file)
 			}
 		}
@@ -262,7 +260,7 @@ func (n *node) expireParts() {
 func (n *node) sweepBlockIndex() {
 	write := &journalWrite{}
 	for id, records := range n.disk.journal.blocks {
-		if n.machine.IsObsolete(records) {
+		if n.machine.Manifest().IsObsolete(records) {
 			write.deletedBlocks = append(write.deletedBlocks, id)
 		}
 	}

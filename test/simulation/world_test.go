@@ -62,20 +62,13 @@ type world struct {
 	queue    eventQueue
 	holds    []*hold
 
-	groups    []*group // The shards of the table.
-	allGroups []*group // Also the one that is yet to be added.
-	catalog   catalog
-	etcd      etcd
-
-	inserts        []*insert
-	rows           map[rowKey]*rowFacts
-	sightings      map[rowKey][]sighting
-	stopProcedures []func() // Ends the coroutine of each audit, repair and release.
+	groups  []*group
+	catalog catalog
+	etcd    etcd
 
 	// The share of messages that are lost, and of operations that are slow. Both are 0 once the faults stop.
 	lossRate, slowRate float64
 	mergeDelay         time.Duration // The most that a merge takes beyond its latency.
-	retryRate          float64       // The share of inserts that repeat an earlier one.
 	hasFaults          bool
 	isIdle             bool // Nothing but timeouts is left to wait for.
 }
@@ -98,21 +91,16 @@ func newWorld(seed uint64, faults profile) *world {
 	random := rand.New(rand.NewPCG(seed, 1))
 	w := &world{
 		random: random, profile: faults, coverage: map[string]int{}, hasFaults: true, etcd: etcd{lineage: 1},
-		rows: map[rowKey]*rowFacts{}, sightings: map[rowKey][]sighting{},
 		isManual: random.IntN(4) == 0, lossRate: pick(random, 0, 0.01, 0.1), slowRate: pick(random, 0.002, 0.002, 0.02, 0.15),
 		mergeDelay: pick(random, time.Millisecond, time.Millisecond, 4*time.Second),
 		limits: replication.Limits{
 			MinCheckpointBytes: pick(random, 200, 2000, 1<<20), RetainedLogBytes: pick(random, 0, 500, 1<<20),
-			MaxBatchBytes: pick(random, 200, 1000, 1<<20), MaxPartsInPartition: pick(random, 40, 5000), PageKeyCount: pick(random, 3, 20, 0),
+			MaxBatchBytes: pick(random, 200, 1000, 1<<20), MaxPartsInPartition: pick(random, 40, 5000),
 			MergePolicy: mergeplan.Policy{MaximumWidth: 5, TargetPartCount: pick(random, 3, 8), AgeScale: time.Second},
 		},
 	}
 	if *isTraced {
 		w.trace = func(format string, arguments ...any) { fmt.Printf(format+"\n", arguments...) }
-	}
-	w.retryRate = 0.4
-	if faults.testsPlacement {
-		w.retryRate = pick(random, 0.5, 0.8, 0.95)
 	}
 	shardCount := 1
 	if faults.shardCounts != nil {
@@ -124,11 +112,7 @@ func newWorld(seed uint64, faults profile) *world {
 		for replica := range g.nodes {
 			g.nodes[replica] = &node{group: g, replica: replica, disk: newDisk()}
 		}
-		w.allGroups = append(w.allGroups, g)
-	}
-	w.groups = w.allGroups
-	if faults.addsShard {
-		w.groups = w.allGroups[:shardCount-1]
+		w.groups = append(w.groups, g)
 	}
 	w.createTable()
 	return w
@@ -208,11 +192,8 @@ func (g *group) fail(format string, arguments ...any) {
 }
 
 // catchViolation calls run, and returns its violation or the empty string.
-func (w *world) catchViolation(run func()) (failure violation) {
+func catchViolation(run func()) (failure violation) {
 	defer func() {
-		for _, stop := range w.stopProcedures {
-			stop()
-		}
 		switch cause := recover().(type) {
 		case nil:
 		case violation:
@@ -226,7 +207,7 @@ func (w *world) catchViolation(run func()) (failure violation) {
 }
 
 // run executes the schedule, and returns the first violation or the empty string.
-func (w *world) run() violation { return w.catchViolation(w.runSchedule) }
+func (w *world) run() violation { return catchViolation(w.runSchedule) }
 
 func (w *world) runSchedule() {
 	w.log("profile %q, manual %t, loss %g, slow %g, limits %+v", w.profile.name, w.isManual, w.lossRate, w.slowRate, w.limits)
@@ -240,18 +221,7 @@ func (w *world) runSchedule() {
 	repeatInAnyGroup((*group).sendInsert, 50*time.Millisecond, 200*time.Millisecond)
 	repeatInAnyGroup((*group).sendRead, 300*time.Millisecond)
 	repeatInAnyGroup((*group).runMaintenance, time.Second)
-	if w.profile.testsPlacement {
-		repeatInAnyGroup((*group).injectBurst, time.Second, 2*time.Second, 3*time.Second)
-	} else {
-		repeatInAnyGroup((*group).injectBurst, 300*time.Millisecond, 800*time.Millisecond, 2*time.Second)
-	}
-	if len(w.allGroups) > 1 {
-		repeatInAnyGroup((*group).releaseAssignments, 200*time.Millisecond, time.Second)
-		w.repeatDuringFaults(400*time.Millisecond, func() { w.startQuery(w.chance(0.3), func(*query) {}) })
-	}
-	if w.profile.addsShard {
-		w.scheduleFault(w.randomDuration(8*time.Second), w.addShard)
-	}
+	repeatInAnyGroup((*group).injectBurst, 300*time.Millisecond, 800*time.Millisecond, 2*time.Second)
 	w.repeatDuringFaults(pick(w.random, 500*time.Millisecond, 2*time.Second, 10*time.Second), w.sendStatement)
 	w.runFor(pick(w.random, 5*time.Second, 12*time.Second, 25*time.Second))
 	w.stopFaults()

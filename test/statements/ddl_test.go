@@ -222,7 +222,6 @@ func testInsertSelect(t *testing.T, cluster *clustertest.Cluster) {
 	node := cluster.Nodes[2]
 	node.Query(t, "CREATE TABLE numbers (n UInt32, text String, doubled MATERIALIZED n * 2) PARTITION BY n % 3 ORDER BY (text, -n)")
 	insert := client.Request{Query: "INSERT INTO numbers SELECT number, toString(number) FROM numbers(100000)", Token: "load"}
-	insert.Settings = map[string]string{"distributed_foreground_insert": "1"} // A handoff reports no duplicate or conflict.
 	if first, second := node.MustExecute(t, insert), cluster.Nodes[4].MustExecute(t, insert); first.Duplicate || !second.Duplicate {
 		t.Errorf("duplicate: %t and then %t", first.Duplicate, second.Duplicate)
 	}
@@ -230,8 +229,7 @@ func testInsertSelect(t *testing.T, cluster *clustertest.Cluster) {
 	if !node.MustExecute(t, insert).Duplicate {
 		t.Error("the same rows in another order are not a duplicate")
 	}
-	const shifted = "INSERT INTO numbers SETTINGS insert_deduplication_token = 'load', distributed_foreground_insert = 1 " +
-		"SELECT number, toString(99999 - number) FROM numbers(100000)"
+	const shifted = "INSERT INTO numbers SETTINGS insert_deduplication_token = 'load' SELECT number, toString(99999 - number) FROM numbers(100000)"
 	expectError(t, node, shifted, errcode.IncorrectData, "other values")
 	expectError(t, node, "INSERT INTO numbers SELECT 1", errcode.NumberOfColumnsDoesntMatch, "1 columns")
 	expectResult(t, node, "SELECT count(), sum(doubled), countIf(text = toString(n)) FROM default.numbers", "100000 9999900000 100000")

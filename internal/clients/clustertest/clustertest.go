@@ -125,7 +125,11 @@ func Start(t testing.TB, options localcluster.Options) *Cluster {
 	started, err := localcluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	cluster := &Cluster{Cluster: started}
-	cluster.connectNodes(t)
+	for _, node := range started.Nodes {
+		connection := client.New(node.ClientOptions)
+		t.Cleanup(connection.Close)
+		cluster.Nodes = append(cluster.Nodes, &Node{Node: node, Client: connection})
+	}
 	t.Cleanup(func() {
 		started.Abort()
 		if t.Failed() {
@@ -133,31 +137,6 @@ func Start(t testing.TB, options localcluster.Options) *Cluster {
 		}
 	})
 	return cluster
-}
-
-func (c *Cluster) connectNodes(t testing.TB) {
-	for _, node := range c.Cluster.Nodes[len(c.Nodes):] {
-		connection := client.New(node.ClientOptions)
-		t.Cleanup(connection.Close)
-		c.Nodes = append(c.Nodes, &Node{Node: node, Client: connection})
-	}
-}
-
-// AppendShard adds a shard to the cluster file and to Nodes. It starts no process.
-func (c *Cluster) AppendShard(t testing.TB) {
-	t.Helper()
-	require.NoError(t, c.Cluster.AppendShard())
-	c.connectNodes(t)
-}
-
-// AddShard appends a shard and starts its nodes. It sends the others no signal.
-func (c *Cluster) AddShard(t testing.TB) {
-	t.Helper()
-	nodeCount := len(c.Nodes)
-	c.AppendShard(t)
-	for _, node := range c.Nodes[nodeCount:] {
-		require.NoError(t, node.Start(t.Context()))
-	}
 }
 
 func (c *Cluster) printLogs(t testing.TB) {

@@ -3,7 +3,6 @@ package drill
 import (
 	"bytes"
 	"context"
-	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -17,8 +16,7 @@ type backlogBatch struct {
 	body []byte // Nil unless it was encoded in advance.
 }
 
-// planBacklog records the batches of the backlog in event time order, all in the partition of the live rows,
-// unless it is late.
+// planBacklog records the batches of the backlog in event time order, all in the partition of the live rows.
 func (s *shardLoad) planBacklog() error {
 	options := s.load.options
 	startTime := s.load.startTime.Add(-backlogDuration)
@@ -27,17 +25,12 @@ func (s *shardLoad) planBacklog() error {
 	}
 	s.backlog = make([]backlogBatch, countBatches(options.BacklogRows, options.BacklogBatchRows))
 	duration := backlogDuration / time.Duration(max(len(s.backlog), 1))
-	random := rand.New(rand.NewPCG(options.Seed, uint64(s.Number)))
 	for index := range s.backlog {
-		planned := insertion{
+		batch, err := s.writer.addBatch(insertion{
 			rowCount:  min(options.BacklogBatchRows, options.BacklogRows-index*options.BacklogBatchRows),
 			startTime: startTime.Add(time.Duration(index) * duration), duration: duration,
-			allowsAnyShard: options.allowsAnyShard(), tableIndex: random.IntN(options.TableCount),
-		}
-		if options.LatePartitions > 0 {
-			planned.startTime, planned.duration = s.load.chooseLatePeriod(random)
-		}
-		batch, err := s.writer.addBatch(planned)
+			allowsAnyShard: options.allowsAnyShard(),
+		})
 		if err != nil {
 			return err
 		}
@@ -57,7 +50,7 @@ func (l *load) encodeBacklog(ctx context.Context) error {
 	}
 	encoders := make([]*encoder, runtime.GOMAXPROCS(0))
 	for index := range encoders {
-		encoders[index] = newEncoder(options)
+		encoders[index] = newEncoder(options.Seed)
 	}
 	var sizeBytes, rowCount atomic.Int64
 	err := runClosedLoop(ctx, len(encoders), len(l.shards)*len(l.shards[0].backlog), func(ctx context.Context, worker, index int) error {

@@ -59,16 +59,10 @@ func (l *load) runRecovery(ctx context.Context) error {
 		if err := l.drainBarrier.leaveAndWait(groupContext); err != nil {
 			return err
 		}
-		if l.allowsHandoff() {
-			if err := l.flushPending(groupContext); err != nil {
-				return err
-			}
-			l.reporter.addEvent(EventStep, "no insert of the backlog is pending")
-		}
 		close(backlogAcknowledged)
 		return nil
 	})
-	if options.Fault.needsProcesses() {
+	if options.Fault != "" {
 		group.Go(func() error { return l.shards[0].injectFault(groupContext) })
 	}
 	if err := group.Wait(); err != nil {
@@ -170,13 +164,7 @@ func (s *shardLoad) restore(ctx context.Context) error {
 	if !options.ManualRestore {
 		return s.restartStoppedNode(ctx)
 	}
-	if err := s.delayRestore(ctx); err != nil {
-		return err
-	}
-	var tables []string
-	for _, table := range options.listTables() {
-		tables = append(tables, table.getTable())
-	}
+	tables := []string{options.getTable()}
 	if options.SecondTable && options.Loss != LossWipe {
 		tables = append(tables, workload.Database+"."+options.getSecondTableName())
 	}
@@ -245,7 +233,7 @@ func (s *shardLoad) drainBacklog(ctx context.Context) error {
 	})
 	s.result.DrainSeconds, s.result.LongestStallSeconds = time.Since(s.clockStart).Seconds(), s.writer.resetLongestGap().Seconds()
 	s.result.RepeatedInserts, s.result.UnmarkedRepeats = repeatCount.Load(), unmarkedCount.Load()
-	if s.result.UnmarkedRepeats > 0 && !s.load.allowsHandoff() {
+	if s.result.UnmarkedRepeats > 0 {
 		s.load.reporter.addEvent(EventStep, "warning: in the share of shard %d, %d of %d repeats got no X-Lodestone-Duplicate",
 			s.Number, s.result.UnmarkedRepeats, s.result.RepeatedInserts)
 	}

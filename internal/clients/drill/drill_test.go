@@ -131,7 +131,7 @@ lodestone_registry_transactions_total{operation="checkpoint"} 2
 }
 
 func BenchmarkEncode(b *testing.B) {
-	encoder, batch := newEncoder(DefaultOptions()), workload.Batch{RowCount: 10_000, StartTime: time.Now(), Duration: time.Second}
+	encoder, batch := newEncoder(1), workload.Batch{RowCount: 10_000, StartTime: time.Now(), Duration: time.Second}
 	b.ReportAllocs()
 	for b.Loop() {
 		batch.Number++

@@ -99,17 +99,6 @@ func (s *shardLoad) findProcess(index int) *localcluster.Process {
 	return s.load.target.Processes.FindNode(s.Nodes[index%len(s.Nodes)].Name).Process
 }
 
-// delayRestore is the fault LateRestore, if the shard has it.
-func (s *shardLoad) delayRestore(ctx context.Context) error {
-	options := s.load.options
-	if options.Fault != LateRestore || s.Number != 1 {
-		return nil
-	}
-	endTime := time.Now().Add(options.FaultDuration)
-	s.load.reporter.addInterval(EventFault, endTime, fmt.Sprintf("%s: shard 1, for %s", options.Fault, options.FaultDuration))
-	return sleepUntil(ctx, endTime)
-}
-
 // stopHolder begins the fault AbsentHolder, if the shard has it. It must precede the restore.
 func (s *shardLoad) stopHolder() {
 	if s.absentHolder != nil {

@@ -26,7 +26,6 @@ type Figures struct {
 	DrainQueryP99Milliseconds    float64 `json:"query_p99_drain_ms"`
 	LongestStallSeconds          float64 `json:"longest_insert_stall_seconds"`
 	PeakNodeMemoryBytes          int64   `json:"peak_node_memory_bytes"`
-	FreshAfterFaultSeconds       float64 `json:"fresh_after_fault_seconds"`
 	FaultRates
 }
 
@@ -36,7 +35,6 @@ func computeFigures(report *Report) Figures {
 		DrainInsertP99Milliseconds:  computeP99(report.Latencies[drainInsertLatency]),
 		SecondTableP99Milliseconds:  computeP99(report.Latencies[secondTableInsertLatency]),
 		DrainQueryP99Milliseconds:   computeP99(report.Latencies[drainQueryLatency]),
-		FreshAfterFaultSeconds:      computeFreshSeconds(report),
 		FaultRates:                  computeFaultRates(report),
 	}
 	cpuSeconds := report.Coordinators.CPUSeconds

@@ -88,7 +88,7 @@ func (l *load) degrade(ctx context.Context) error {
 func (s *shardLoad) readFirstLogKey(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.load.options.Timeout)
 	defer cancel()
-	prefix := strings.TrimSuffix(s.registryPaths[0], "/") + "/"
+	prefix := strings.TrimSuffix(s.registryPath, "/") + "/"
 	keys := registry.GetLogAfter(0)
 	response, err := s.load.target.Registry.Get(ctx, prefix+keys.Start,
 		clientv3.WithRange(prefix+keys.End), clientv3.WithKeysOnly(), clientv3.WithLimit(1))

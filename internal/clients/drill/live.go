@@ -51,9 +51,6 @@ func (l *load) startLiveLoad(ctx context.Context, group *errgroup.Group, stop <-
 	if options.isPrimary() && options.QueriesPerSecond > 0 {
 		startLoop(time.Duration(float64(time.Second)/options.QueriesPerSecond), 1, l.runDashboardQuery)
 	}
-	if options.isPrimary() && l.allowsHandoff() {
-		group.Go(func() error { return l.probeFreshness(ctx, stop) })
-	}
 	group.Go(func() error {
 		all.run(ctx, stop)
 		return nil
@@ -61,7 +58,7 @@ func (l *load) startLiveLoad(ctx context.Context, group *errgroup.Group, stop <-
 }
 
 // insertLive sends one live insert. A refusal during the outage is final, because the backlog stands for
-// those rows; Verify checks that they never appear. Another shard can also save the insert then.
+// those rows; Verify checks that they never appear.
 func (s *shardLoad) insertLive(ctx context.Context, index int, scheduledTime time.Time) error {
 	firstStage := s.getStage()
 	err := s.writer.insert(ctx, insertion{
@@ -88,9 +85,13 @@ func (l *load) insertIntoSecondTable(ctx context.Context, writer *writer, index 
 	return err
 }
 
-// runDashboardQuery sends a query through a different shard each time.
+// runDashboardQuery sends the traffic panel and the campaign report in turn, through a different shard each time.
 func (l *load) runDashboardQuery(ctx context.Context, index int, scheduledTime time.Time) error {
-	statement := l.buildDashboardQuery(index, scheduledTime)
+	table := l.options.getTable() + "_all"
+	statement := workload.BuildTrafficQuery(table, scheduledTime.Add(-backlogDuration), scheduledTime)
+	if index%2 == 1 {
+		statement = workload.BuildCampaignQuery(table, getDay(scheduledTime, 6))
+	}
 	policy := client.RetryPolicy{Timeout: l.options.Timeout, AttemptTimeout: l.options.AttemptTimeout}
 	isDraining := l.isClockRunning.Load()
 	_, err := l.shards[index%len(l.shards)].queryFrom(ctx, index/2, policy, statement)

@@ -51,9 +51,9 @@ type shardLoad struct {
 	stage  atomic.Int32
 	result ShardResult
 
-	backlog       []backlogBatch
-	registryPaths []string
-	firstLogKey   string // At the end of the steady stage.
+	backlog      []backlogBatch
+	registryPath string
+	firstLogKey  string // At the end of the steady stage.
 	// stoppedNode is the replica that the drill killed, or nil.
 	stoppedNode *Node
 	// absentHolder is the replica that the fault AbsentHolder stops, or nil.
@@ -162,9 +162,6 @@ func (l *load) abandonBarriers(ctx context.Context) {
 	_ = l.insertBarrier.leave(ctx)
 }
 
-// allowsHandoff reports whether an acknowledged insert can be pending.
-func (l *load) allowsHandoff() bool { return l.options.allowsAnyShard() && len(l.target.Shards) > 1 }
-
 func (l *load) runOnShards(ctx context.Context, action func(*shardLoad, context.Context) error) error {
 	return runForEach(ctx, l.shards, func(ctx context.Context, shard *shardLoad) error { return action(shard, ctx) })
 }
@@ -173,7 +170,7 @@ func (s *shardLoad) inspect(ctx context.Context) (err error) {
 	if s.result.PartsBefore, err = s.countParts(ctx, s.load.options); err != nil {
 		return err
 	}
-	s.registryPaths, err = s.listRegistryPaths(ctx, s.load.options)
+	s.registryPath, err = s.Nodes[0].readReplicaColumn(ctx, s.load.options, "registry_path")
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (l *load) damageDuringMerge(ctx context.Context) error {
 			return nil
 		}
 		s.clockStart = time.Now()
-		return wipePrefixes(ctx, l.target.Registry, s.registryPaths)
+		return wipePrefix(ctx, l.target.Registry, s.registryPath)
 	})
 	if err != nil {
 		return err
@@ -114,28 +114,14 @@ func (s *shardLoad) waitForMerge(ctx context.Context) {
 	}
 }
 
-// listRegistryPaths returns the key prefixes of the shard's groups, in the order of Options.listTables.
-func (s *Shard) listRegistryPaths(ctx context.Context, options Options) (paths []string, err error) {
-	for _, table := range options.listTables() {
-		path, err := s.query(ctx, options.Timeout, "SELECT registry_path "+selectTable("replicas", table))
-		if err != nil {
-			return nil, err
-		}
-		if path == "" {
-			return nil, fmt.Errorf("system.replicas has no registry_path for %s", table.getTable())
-		}
-		paths = append(paths, path)
+func wipePrefix(ctx context.Context, etcd *clientv3.Client, path string) error {
+	if path == "" {
+		return errors.New("wipe the registry: system.replicas has no registry_path")
 	}
-	return paths, nil
-}
-
-func wipePrefixes(ctx context.Context, etcd *clientv3.Client, paths []string) error {
-	return runForEach(ctx, paths, func(ctx context.Context, path string) error {
-		if _, err := etcd.Delete(ctx, strings.TrimSuffix(path, "/")+"/", clientv3.WithPrefix()); err != nil {
-			return fmt.Errorf("wipe the registry under %s: %w", path, err)
-		}
-		return nil
-	})
+	if _, err := etcd.Delete(ctx, strings.TrimSuffix(path, "/")+"/", clientv3.WithPrefix()); err != nil {
+		return fmt.Errorf("wipe the registry under %s: %w", path, err)
+	}
+	return nil
 }
 
 // Damage deletes the registry keys of the selected shards, at options.StartTime if that is set.
@@ -144,14 +130,14 @@ func Damage(ctx context.Context, target *Target, options Options) error {
 		return err
 	}
 	return runForEach(ctx, target.selectShards(options), func(ctx context.Context, shard *Shard) error {
-		paths, err := shard.listRegistryPaths(ctx, options)
+		path, err := shard.query(ctx, options.Timeout, "SELECT registry_path "+selectTable("replicas", options))
 		if err != nil {
 			return err
 		}
 		if err := sleepUntil(ctx, options.StartTime); err != nil {
 			return err
 		}
-		return wipePrefixes(ctx, target.Registry, paths)
+		return wipePrefix(ctx, target.Registry, path)
 	})
 }
 

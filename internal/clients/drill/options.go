@@ -29,7 +29,7 @@ const (
 	LossNone     Loss = "none"     // No damage: the drill measures only the drain.
 )
 
-// Fault is a failure in shard 1 or the etcd ensemble.
+// Fault is a process failure in shard 1 or the etcd ensemble.
 type Fault string
 
 // The faults. Each lasts for Options.FaultDuration, from the middle of the drain unless stated otherwise.
@@ -46,17 +46,13 @@ const (
 	// AbsentHolder lasts from the start of the clock. One replica with all rows is down and the lagging one has
 	// restarted, so the shard's restore cannot finish.
 	AbsentHolder Fault = "absent-holder"
-	// LateRestore lasts from the start of the clock. The shard gets its restore command only at the end.
-	LateRestore Fault = "late-restore"
 )
-
-func (f Fault) needsProcesses() bool { return f != "" && f != LateRestore }
 
 // MinorityFaults lists the faults that leave every quorum intact.
 var MinorityFaults = []Fault{KillLeader, FreezeLeader, KillReplica, FreezeReplica, KillCoordinator, FreezeCoordinator}
 
 // Faults lists every Fault.
-var Faults = slices.Concat(MinorityFaults, []Fault{KillQuorum, FreezeQuorum, SlowShard, AbsentHolder, LateRestore})
+var Faults = slices.Concat(MinorityFaults, []Fault{KillQuorum, FreezeQuorum, SlowShard, AbsentHolder})
 
 // Options sizes a drill. Part counts, row counts and rates are for each shard. Durations are nanoseconds in JSON.
 type Options struct {
@@ -66,13 +62,6 @@ type Options struct {
 	// and the queries, and samples the coordinators.
 	FirstShard int `json:"first_shard"`
 	LastShard  int `json:"last_shard"`
-
-	// TableCount tables share the inserts of the backlog and the loss. The first one has all other load.
-	TableCount int `json:"table_count"`
-	// LatePartitions, unless it is 0, scatters the backlog over so many past partitions, BatchPartitions in each insert.
-	LatePartitions  int    `json:"late_partitions"`
-	BatchPartitions int    `json:"batch_partitions"`
-	Format          string `json:"format"` // Of all inserts.
 
 	SeedParts    int `json:"seed_parts"`
 	SeedPartRows int `json:"seed_part_rows"`
@@ -123,7 +112,6 @@ type Options struct {
 func DefaultOptions() Options {
 	return Options{
 		Table: "events", Seed: 1, FirstShard: 1, LastShard: 1, Routing: RoutingBalanced,
-		TableCount: 1, BatchPartitions: 40, Format: FormatNative,
 		SeedParts: 2400, SeedPartRows: 100,
 		LiveRowsPerSecond: 10_000, LiveBatchRows: 1000, QueriesPerSecond: 2,
 		LagRows: 300_000, BacklogRows: 2_000_000, BacklogBatchRows: 10_000, Connections: 8, RetryFraction: 0.05,
@@ -157,18 +145,16 @@ func (o Options) validate(shardCount int, controlsProcesses bool) error {
 		return errors.New("counts, rates and the retry fraction must not be negative")
 	case !slices.Contains([]Loss{LossWipe, LossRollback, LossErase, LossExternal, LossNone}, o.Loss):
 		return fmt.Errorf("loss %q is not wipe, rollback, erase, external or none", o.Loss)
-	case !controlsProcesses && (o.Loss == LossRollback || o.Loss == LossErase || o.Fault.needsProcesses()):
-		return errors.New("a rollback, an erase and process faults need a local cluster; cause them yourself with loss external")
+	case !controlsProcesses && (o.Loss == LossRollback || o.Loss == LossErase || o.Fault != ""):
+		return errors.New("a rollback, an erase and faults need a local cluster; cause them yourself with loss external")
 	case o.Fault != "" && !slices.Contains(Faults, o.Fault):
 		return fmt.Errorf("fault %q is not one of %v", o.Fault, Faults)
 	case o.Fault == AbsentHolder && (o.Loss == LossNone || o.Loss == LossExternal):
 		return fmt.Errorf("fault %s needs a restore, but loss is %s", o.Fault, o.Loss)
-	case o.Fault == LateRestore && (o.Loss == LossNone || !o.ManualRestore):
-		return fmt.Errorf("fault %s needs a loss and manual restores", o.Fault)
 	case !slices.Contains([]Routing{RoutingBalanced, RoutingSticky, RoutingShard}, o.Routing):
 		return fmt.Errorf("routing %q is not balanced, sticky or shard", o.Routing)
 	}
-	return o.validateShape()
+	return nil
 }
 
 func (o Options) getTable() string { return workload.Database + "." + o.Table }

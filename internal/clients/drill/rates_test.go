@@ -33,13 +33,3 @@ func TestComputeFaultRates(t *testing.T) {
 		}
 	}
 }
-
-func TestFreshSecondsIgnoreReadsBeforeTheEndOfTheFault(t *testing.T) {
-	report := MergeReports(&Report{
-		Series:   []Sample{{UnixTime: 1, FreshReads: 2}, {UnixTime: 4, FreshReads: 1}, {UnixTime: 6}, {UnixTime: 7, FreshReads: 1}, {UnixTime: 8, FreshReads: 2}},
-		Timeline: []Event{{Kind: EventFault, Time: time.UnixMilli(2000), EndTime: time.UnixMilli(4500)}},
-	})
-	if actual := report.Figures.FreshAfterFaultSeconds; actual != 3.5 {
-		t.Errorf("reads are fresh %g s after the fault, expected 3.5", actual)
-	}
-}

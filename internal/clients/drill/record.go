@@ -23,12 +23,11 @@ const AnyShard = 0
 // RecordedBatch is one insert and its outcome.
 type RecordedBatch struct {
 	workload.Batch
-	TableIndex int     `json:"table_index,omitempty"` // Below Options.TableCount.
-	Shard      int     `json:"shard"`                 // The insert_shard_id, or AnyShard.
-	Outcome    Outcome `json:"outcome"`
+	Shard   int     `json:"shard"` // The insert_shard_id, or AnyShard.
+	Outcome Outcome `json:"outcome"`
 }
 
-// Record is a client's own history of its inserts.
+// Record is a client's own history of its inserts into one table.
 type Record struct {
 	Table   string          `json:"table"` // With the database.
 	Seed    uint64          `json:"seed"`

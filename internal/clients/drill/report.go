@@ -79,7 +79,6 @@ type Sample struct {
 	BacklogChangeRows int64   `json:"backlog_change_rows"`
 	BacklogRows       int64   `json:"backlog_rows"` // At the end of the second.
 	FailedAttempts    int     `json:"failed_attempts"`
-	FreshReads        int     `json:"fresh_reads"`       // Queries of all shards that cannot be stale.
 	CPUSeconds        float64 `json:"cpu_seconds"`       // Of all nodes and coordinators.
 	NodeMemoryBytes   int64   `json:"node_memory_bytes"` // The largest resident set.
 	RegistrySizeBytes int64   `json:"registry_size_bytes"`
@@ -171,7 +170,6 @@ func (s *Sample) add(other Sample) {
 	s.Rows += other.Rows
 	s.BacklogChangeRows += other.BacklogChangeRows
 	s.FailedAttempts += other.FailedAttempts
-	s.FreshReads += other.FreshReads
 	s.CPUSeconds += other.CPUSeconds
 	s.RegistryAppends += other.RegistryAppends
 	s.CoordinatorCPUSeconds += other.CoordinatorCPUSeconds

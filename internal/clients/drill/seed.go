@@ -13,7 +13,6 @@ const (
 	seedDayCount  = 80 // Days 1 to 80 hold the seed.
 	droppedDayAge = 83
 	lagDayAge     = 85
-	lateDayAge    = 87
 	dayDuration   = 24 * time.Hour
 )
 
@@ -34,11 +33,7 @@ func SetUp(ctx context.Context, target *Target, options Options) error {
 	if err := target.validate(options); err != nil {
 		return err
 	}
-	statements := []string{workload.CreateDatabase}
-	for _, table := range options.listTables() {
-		statements = append(statements, workload.BuildCreatePartitionedEvents(table.Table, options.buildPartitionKey(time.Now())))
-	}
-	statements = append(statements, workload.BuildCreateDistributed(options.Table))
+	statements := workload.ListSchemaStatements(options.Table)
 	for age := 1; age <= seedDayCount && options.SeedParts > 0; age++ {
 		statements = append(statements, buildMergeControl("STOP", options.getTable(), getDay(time.Now(), age)))
 	}

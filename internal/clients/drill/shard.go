@@ -106,12 +106,8 @@ func (n *Node) readReplicaColumn(ctx context.Context, options Options, name stri
 }
 
 func (n *Node) waitForSync(ctx context.Context, options Options) error {
-	const connectionCount = 8
-	tables := options.listTables()
-	return runClosedLoop(ctx, connectionCount, len(tables), func(ctx context.Context, _, index int) error {
-		_, err := n.query(ctx, options.Timeout, "SYSTEM SYNC REPLICA "+tables[index].getTable())
-		return err
-	})
+	_, err := n.query(ctx, options.Timeout, "SYSTEM SYNC REPLICA "+options.getTable())
+	return err
 }
 
 func (s *Shard) waitForSync(ctx context.Context, options Options) error {

@@ -101,7 +101,6 @@ func (r *Report) listFigureRows() []figureRow {
 		{"Second table's insert p99, from the restore", f.SecondTableP99Milliseconds, "%.0f ms", "1000 ms", ""},
 		{"Dashboard query p99, during the drain", f.DrainQueryP99Milliseconds, "%.0f ms", "3000 ms", "500 ms"},
 		{"Longest insert stall in the drain", f.LongestStallSeconds, "%.2f s", "2 s", "0.5 s"},
-		{"Reads are fresh, from the end of a fault", f.FreshAfterFaultSeconds, "%.1f s", "30 s", ""},
 		{"Peak memory of a node", float64(f.PeakNodeMemoryBytes) / 1e6, "%.0f MB", "2000 MB", ""},
 		{"Peak memory of a coordinator", float64(r.Coordinators.PeakMemoryBytes) / 1e6, "%.0f MB", "", ""},
 		{"etcd leader changes from the restore", float64(r.Coordinators.LeaderChanges), "%.0f", "", ""},

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/clients/workload"
 )
@@ -28,11 +29,6 @@ func Verify(ctx context.Context, target *Target, options Options, records ...*Re
 		}
 		combined.Batches = append(combined.Batches, record.Batches...)
 		combined.AddedColumns = append(combined.AddedColumns, record.AddedColumns...)
-	}
-	if len(target.Shards) > 1 {
-		if err := target.readFresh(ctx, options); err != nil {
-			return nil, err
-		}
 	}
 	reporter := newReporter(options)
 	reporter.addEvent(EventStep, "verifying every replica against %d recorded inserts", len(combined.Batches))
@@ -110,7 +106,7 @@ func (v *verifier) verifyReplica(ctx context.Context, node *Node, expected []Sen
 	if err := node.waitForSync(ctx, v.reporter.options); err != nil {
 		return nil, err
 	}
-	checksums, err := readChecksums(ctx, node, v.record, v.reporter)
+	checksums, err := readChecksums(ctx, node, v.record, v.reporter.options.Timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -150,28 +146,19 @@ func (v *verifier) computeChecksums(isSelected func(RecordedBatch) bool) []SentB
 }
 
 // readChecksums returns the checksum of each batch in the replica's own data, by batch number.
-func readChecksums(ctx context.Context, node *Node, record *Record, reporter *reporter) (map[uint64]workload.Checksum, error) {
-	tableIndexes := map[uint64]int{}
-	for _, batch := range record.Batches {
-		tableIndexes[batch.Number] = batch.TableIndex
+func readChecksums(ctx context.Context, node *Node, record *Record, timeout time.Duration) (map[uint64]workload.Checksum, error) {
+	text, err := node.query(ctx, timeout, workload.BuildChecksumQuery(record.Table, record.Seed)+replicaScope)
+	if err != nil {
+		return nil, err
 	}
 	checksums := map[uint64]workload.Checksum{}
-	for tableIndex, table := range reporter.options.listTables() {
-		text, err := node.query(ctx, table.Timeout, workload.BuildChecksumQuery(table.getTable(), record.Seed)+replicaScope)
-		if err != nil {
-			return nil, err
+	for line := range strings.Lines(text) {
+		var number uint64
+		var checksum workload.Checksum
+		if _, err := fmt.Sscan(line, &number, &checksum.RowCount, &checksum.Hash); err != nil {
+			return nil, fmt.Errorf("parse checksum row %q of %s: %w", line, node.Name, err)
 		}
-		for line := range strings.Lines(text) {
-			var number, rowCount, hash uint64
-			if _, err := fmt.Sscan(line, &number, &rowCount, &hash); err != nil {
-				return nil, fmt.Errorf("parse checksum row %q of %s: %w", line, node.Name, err)
-			}
-			if expectedIndex, isRecorded := tableIndexes[number]; isRecorded && expectedIndex != tableIndex {
-				reporter.addViolation("replica %s: batch %#x is in %s, expected %s",
-					node.Name, number, table.getTable(), formatTableName(record.Table, expectedIndex))
-			}
-			checksums[number] = workload.Checksum{RowCount: checksums[number].RowCount + rowCount, Hash: checksums[number].Hash + hash}
-		}
+		checksums[number] = checksum
 	}
 	return checksums, nil
 }

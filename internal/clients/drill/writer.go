@@ -14,16 +14,16 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
-// writer inserts one shard's share of the batches and records their outcomes.
+// writer inserts one shard's share of the batches into one table and records their outcomes.
 // It is safe for concurrent use.
 type writer struct {
-	shard      *Shard
-	balancer   *balancer
-	table      string
-	statements []string // By table index.
-	run        uint64
-	reporter   *reporter
-	encoders   sync.Pool
+	shard     *Shard
+	balancer  *balancer
+	table     string
+	statement string
+	run       uint64
+	reporter  *reporter
+	encoders  sync.Pool
 
 	mutex   sync.Mutex
 	batches []RecordedBatch // The index of a batch is the low bits of its number.
@@ -34,23 +34,18 @@ type writer struct {
 }
 
 func newWriter(shard *Shard, balancer *balancer, table string, run uint64, reporter *reporter) *writer {
-	statements := make([]string, max(reporter.options.TableCount, 1))
-	for index := range statements {
-		statements[index] = workload.BuildInsert(formatTableName(table, index), reporter.options.Format)
-	}
 	return &writer{
 		shard: shard, balancer: balancer, table: table, run: run, reporter: reporter,
-		statements: statements,
-		encoders:   sync.Pool{New: func() any { return newEncoder(reporter.options) }},
+		statement: workload.BuildInsert(table, "Native"),
+		encoders:  sync.Pool{New: func() any { return newEncoder(reporter.options.Seed) }},
 	}
 }
 
 // insertion describes one insert.
 type insertion struct {
-	rowCount   int
-	startTime  time.Time
-	duration   time.Duration
-	tableIndex int
+	rowCount  int
+	startTime time.Time
+	duration  time.Duration
 	// allowsAnyShard omits insert_shard_id, and leaves the choice of the node to Options.Routing.
 	allowsAnyShard bool
 	// nodeIndex selects the first replica to try, modulo the replica count. RoutingBalanced ignores it.
@@ -101,7 +96,7 @@ func (w *writer) insertOnce(ctx context.Context, node *Node, insertion insertion
 	}
 	ctx, cancel := context.WithTimeout(ctx, w.reporter.options.AttemptTimeout)
 	defer cancel()
-	_, err = node.Client.Execute(ctx, w.buildRequest(batch, newEncoder(w.reporter.options).encode(batch), insertion))
+	_, err = node.Client.Execute(ctx, w.buildRequest(batch, newEncoder(w.reporter.options.Seed).encode(batch), insertion))
 	if err == nil {
 		w.setOutcome(batch, Saved)
 	} else if isDefiniteRefusal(err) {
@@ -111,8 +106,8 @@ func (w *writer) insertOnce(ctx context.Context, node *Node, insertion insertion
 }
 
 // repeatSavedBatch sends a random saved batch again, as a client does that missed the acknowledgement,
-// and reports whether the response marked it as a duplicate. A node omits the mark after a handoff, and when its
-// own earlier attempt ended without an outcome, as in a failover. Verify checks that the rows count once in any case.
+// and reports whether the response marked it as a duplicate. A node omits the mark when its own earlier attempt
+// ended without an outcome, as in a failover. Verify checks that the rows count once in either case.
 // The batch is one that was sent with the same insertion.allowsAnyShard.
 func (w *writer) repeatSavedBatch(ctx context.Context, insertion insertion) (isMarked bool, err error) {
 	batch, found := w.chooseSavedBatch(w.getNamedShard(insertion))
@@ -180,13 +175,7 @@ func (w *writer) getNamedShard(insertion insertion) int {
 }
 
 func (w *writer) buildRequest(batch workload.Batch, body []byte, insertion insertion) client.Request {
-	w.mutex.Lock()
-	tableIndex := w.batches[batch.Number%(1<<batchIndexBits)].TableIndex
-	w.mutex.Unlock()
-	settings := map[string]string{}
-	if w.reporter.options.Format == FormatNative {
-		settings["decompress"] = "1"
-	}
+	settings := map[string]string{"decompress": "1"}
 	if !insertion.allowsAnyShard {
 		settings["insert_shard_id"] = strconv.Itoa(w.shard.Number)
 	}
@@ -194,7 +183,7 @@ func (w *writer) buildRequest(batch workload.Batch, body []byte, insertion inser
 		settings["priority"] = strconv.Itoa(insertion.priority)
 	}
 	return client.Request{
-		Query:    w.statements[tableIndex],
+		Query:    w.statement,
 		Settings: settings,
 		Token:    fmt.Sprintf("drill-%x-%d", batch.Number, batch.StartTime.Unix()),
 		Data:     body,
@@ -224,9 +213,7 @@ func (w *writer) addBatch(insertion insertion) (workload.Batch, error) {
 		Number:   buildBatchNumber(w.shard.Number, w.run, uint64(len(w.batches))),
 		RowCount: insertion.rowCount, StartTime: insertion.startTime.UTC(), Duration: insertion.duration,
 	}
-	w.batches = append(w.batches, RecordedBatch{
-		Batch: batch, TableIndex: insertion.tableIndex, Shard: w.getNamedShard(insertion), Outcome: Unknown,
-	})
+	w.batches = append(w.batches, RecordedBatch{Batch: batch, Shard: w.getNamedShard(insertion), Outcome: Unknown})
 	return batch, nil
 }
 

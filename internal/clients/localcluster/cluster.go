@@ -134,7 +134,6 @@ func (c *Cluster) writeConfig() (err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		c.Config = config.New(c.Directory)
 		c.Config.GenerateClusterID()
-		c.Config.Limits.MemoryMiB = 2048 // The machine is not dedicated to the nodes.
 		options.Shards, options.Coordinators = cmp.Or(options.Shards, 1), cmp.Or(options.Coordinators, 3)
 	} else if err != nil {
 		return err
@@ -172,7 +171,6 @@ func checkReuse(existing *config.Config, options Options) error {
 	return nil
 }
 
-// createProcesses adds the processes of the configuration that c lacks.
 func (c *Cluster) createProcesses() (err error) {
 	binary := c.options.Binary
 	if binary == "" {
@@ -184,14 +182,14 @@ func (c *Cluster) createProcesses() (err error) {
 	if err != nil {
 		return err
 	}
-	for _, member := range c.Config.BuildTopology().ListNodes()[len(c.Nodes):] {
+	for _, member := range c.Config.BuildTopology().ListNodes() {
 		clientOptions.Address = member.HTTPAddress
 		node := &Node{Process: c.newProcess(binary, "server", member.Name), Shard: member.Shard,
 			HTTPAddress: member.HTTPAddress, NativeAddress: member.NativeAddress, ClientOptions: clientOptions}
 		node.checkReady = func(ctx context.Context) error { return node.requestPath(ctx, "/health/ready") }
 		c.Nodes = append(c.Nodes, node)
 	}
-	for _, member := range c.Config.Coordinators[len(c.Coordinators):] {
+	for _, member := range c.Config.Coordinators {
 		process := c.newProcess(binary, "coordinator", member.Name)
 		endpoint := config.JoinAddress(member.Host, member.ClientPort)
 		process.checkReady = func(ctx context.Context) error { return coordinator.CheckMember(ctx, c.Config, member) }

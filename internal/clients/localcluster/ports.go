@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"slices"
 	"syscall"
 
 	"lodestone.example/lodestone.git/internal/config"
@@ -54,9 +53,6 @@ func (c *Cluster) appendHosts(options Options) error {
 	}
 	for _, port := range ports {
 		allocator.isUsed[*port] = true
-	}
-	if c.Nodes != nil { // The cluster is running, and holds its ports.
-		ports = slices.DeleteFunc(ports, func(port *int) bool { return *port != 0 })
 	}
 	for _, port := range ports {
 		if *port == 0 {

@@ -41,27 +41,17 @@ const EventColumns = `(
     is_invalid    UInt8 DEFAULT 0
 )`
 
-const (
-	// DailyPartitionKey is the partition key of an events table.
-	DailyPartitionKey = "toYYYYMMDD(event_time)"
-	sortKeyClause     = " ORDER BY (advertiser_id, campaign_id, event_time)"
-	// EventKeys declares the partition key and the sort key of an events table.
-	EventKeys = "PARTITION BY " + DailyPartitionKey + sortKeyClause
-)
+// EventKeys declares the partition key and the sort key of an events table.
+const EventKeys = "PARTITION BY toYYYYMMDD(event_time) ORDER BY (advertiser_id, campaign_id, event_time)"
 
 // BuildCreateEvents returns the statement that creates the events table ads.<name>. Rows expire after 90 days.
 func BuildCreateEvents(name string) string {
-	return BuildCreatePartitionedEvents(name, DailyPartitionKey)
-}
-
-// BuildCreatePartitionedEvents is BuildCreateEvents with the given partition key.
-func BuildCreatePartitionedEvents(name, partitionKey string) string {
 	return fmt.Sprintf(`CREATE TABLE IF NOT EXISTS ads.%[1]s ON CLUSTER '{cluster}'
 %[2]s
 ENGINE = ReplicatedMergeTree('/clickhouse/tables/{shard}/ads/%[1]s', '{replica}')
 %[3]s
 TTL event_time + INTERVAL 90 DAY
-SETTINGS index_granularity = 8192, ttl_only_drop_parts = 1`, name, EventColumns, "PARTITION BY "+partitionKey+sortKeyClause)
+SETTINGS index_granularity = 8192, ttl_only_drop_parts = 1`, name, EventColumns, EventKeys)
 }
 
 // BuildCreateDistributed returns the statement that creates ads.<name>_all as another name of ads.<name>.

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/simd"
 )
 
 // ErrOffsetOverflow is the panic value of an operation whose result has more string bytes or array elements than a
@@ -38,7 +37,10 @@ func appendOffsets(offsets, source []uint32) []uint32 {
 // appendShifted appends each of source plus shift.
 func appendShifted(values, source []uint32, shift uint32) []uint32 {
 	values = Grow(values, len(source))[:len(values)+len(source)]
-	simd.Add(values[len(values)-len(source):], source, shift)
+	added := values[len(values)-len(source):][:len(source)]
+	for index, value := range source {
+		added[index] = value + shift
+	}
 	return values
 }
 

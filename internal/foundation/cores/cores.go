@@ -1,4 +1,5 @@
-// Package cores separates the number of cores, which sizes every pool of CPU-bound workers, from GOMAXPROCS.
+// Package cores separates the number of cores, which sizes every pool of CPU-bound workers, from GOMAXPROCS,
+// and runs backfills, merges and the scrub on threads of lower priority.
 //
 // While all of its processors run goroutines, the Go scheduler polls the network and preempts only every
 // 10 ms. An insert takes about ten wakeups on its way, so during a flood it would wait for most of 100 ms.
@@ -8,7 +9,7 @@ package cores
 
 import "runtime"
 
-// spareProcessorCount covers the transfers and the replication that run beside the holders of the scheduler's slots.
+// spareProcessorCount covers the merges, queries and live inserts that run beside a flood on a small node.
 const spareProcessorCount = 6
 
 var count = runtime.GOMAXPROCS(0)

@@ -3,7 +3,6 @@
 package schema
 
 import (
-	"cmp"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -43,18 +42,11 @@ type Table struct {
 	Name     string `json:"name"`
 	// Version numbers the DDL operations on the table, from 1 for its creation. It only increases.
 	Version uint64 `json:"version"`
-	// FenceVersion is the version of the last change of the table's columns or shards, or of the names that resolve to it.
+	// FenceVersion is the version of the last change of the table's columns, or of the names that resolve to it.
 	// A shard refuses a request that was planned before it.
 	FenceVersion uint64 `json:"fence_version,omitempty"`
-	// ShardCount only increases. The table uses shards 1 to ShardCount.
-	ShardCount int `json:"shard_count"`
-	// HomeCount is the ShardCount at creation, or 0 if no shard has been added since.
-	HomeCount int `json:"home_count,omitempty"`
-	// ClosedShards holds, in order, the shards that are not chosen for new rows.
-	ClosedShards []int `json:"closed_shards,omitempty"`
-	// JoiningCount is the number of shards, from the last, that take no rows until every shard has logged their addition.
-	JoiningCount int `json:"joining_count,omitempty"`
-
+	// ShardCount is fixed at creation. The table uses shards 1 to ShardCount.
+	ShardCount   int        `json:"shard_count"`
 	Columns      []Column   `json:"columns"`
 	NextColumnID ColumnID   `json:"next_column_id"`
 	PartitionBy  []string   `json:"partition_by,omitempty"` // One expression for each element of the key.
@@ -71,17 +63,6 @@ type Table struct {
 
 // GetQualifiedName returns "database.table" without quotes, for messages and metrics.
 func (t *Table) GetQualifiedName() string { return t.Database + "." + t.Name }
-
-// GetHomeCount returns the ShardCount at creation.
-func (t *Table) GetHomeCount() int { return cmp.Or(t.HomeCount, t.ShardCount) }
-
-// CountJoinedShards returns the number of shards, from the first, that can have rows.
-func (t *Table) CountJoinedShards() int { return t.ShardCount - t.JoiningCount }
-
-// IsShardOpen reports whether shard can be chosen for new rows.
-func (t *Table) IsShardOpen(shard int) bool {
-	return 1 <= shard && shard <= t.CountJoinedShards() && !slices.Contains(t.ClosedShards, shard)
-}
 
 // FindColumn returns the visible column with the given name, or nil.
 func (t *Table) FindColumn(name string) *Column {

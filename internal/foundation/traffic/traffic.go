@@ -43,7 +43,6 @@ func (m *Meter) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	ShortenRetransmission(connection.(*net.TCPConn))
 	return countedConnection{connection, m.getCounter(address)}, nil
 }
 

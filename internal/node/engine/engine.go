@@ -20,7 +20,6 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 	"lodestone.example/lodestone.git/internal/statements/query"
-	"lodestone.example/lodestone.git/internal/statements/query/operator"
 )
 
 // Config holds the dependencies of an Engine.
@@ -35,9 +34,10 @@ type Config struct {
 	Shards        *shard.Client
 	Ingest        *ingest.Service
 	Logger        *slog.Logger
+	// GetCurrentTopology returns Topology with the addresses of the last reload.
+	GetCurrentTopology func() *topology.Topology
 	// QueryMemoryLimitBytes bounds the memory of all queries on this node. 0 means the default of package query.
 	QueryMemoryLimitBytes int64
-	QueryDisk             *operator.Disk // See query.Config.Disk.
 }
 
 // Engine executes statements on one node. It is safe for concurrent use.
@@ -57,7 +57,7 @@ func New(config Config) *Engine {
 	e.executor = query.New(query.Config{
 		Topology: config.Topology, NodeName: config.NodeName, PeerClient: config.PeerClient, PeerServer: config.PeerServer,
 		Tables: tableResolver{e}, OpenSnapshot: config.Host.OpenSnapshot, MemoryLimitBytes: config.QueryMemoryLimitBytes,
-		RunFragment: e.runFragment, Flush: config.Shards.Flush, Disk: config.QueryDisk,
+		RunFragment: e.runFragment,
 	})
 	killMethod.Handle(config.PeerServer, e.handleKill)
 	maintainMethod.Handle(config.PeerServer, e.handleMaintenance)
@@ -117,8 +117,6 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 		return x.showCreate(ctx, node)
 	case *sql.Describe:
 		return x.describe(ctx, node)
-	case *sql.Explain:
-		return x.explainQuery(ctx, node.Select)
 	case *sql.Exists:
 		return x.checkExistence(ctx, node)
 	case *sql.Use:

@@ -26,7 +26,7 @@ func authorizeText(t *testing.T, session *Session, text string) error {
 func TestEachStatementRequiresItsRole(t *testing.T) {
 	for requiredRole, statements := range map[auth.Role][]string{
 		auth.ReadOnly: {
-			"SELECT 1", "SHOW TABLES", "SHOW CREATE t", "DESCRIBE t", "EXPLAIN SELECT 1", "EXISTS t", "USE d", "SET max_threads = 1",
+			"SELECT 1", "SHOW TABLES", "SHOW CREATE t", "DESCRIBE t", "EXISTS t", "USE d", "SET max_threads = 1",
 			"KILL QUERY WHERE 1", "SYSTEM SYNC REPLICA t",
 		},
 		auth.ReadWrite: {"INSERT INTO t VALUES", "INSERT INTO t SELECT 1"},

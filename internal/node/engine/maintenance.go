@@ -18,7 +18,6 @@ type maintenanceRequest struct {
 	TableUUID   string
 	PartitionID string
 	BackupName  string
-	ShardCount  int // The number of shards that get the request, or 0 if only one node does.
 }
 
 var maintainMethod = peer.NewMethod[maintenanceRequest, struct{}]("engine.maintain")
@@ -26,17 +25,11 @@ var maintainMethod = peer.NewMethod[maintenanceRequest, struct{}]("engine.mainta
 // maintain runs request on this node, or on every node of table if onCluster is set.
 func (x *execution) maintain(ctx context.Context, table *schema.Table, onCluster bool, request maintenanceRequest) error {
 	request.TableUUID = table.UUID
-	if onCluster {
-		request.ShardCount = table.ShardCount
-	}
-	if err := x.config.Topology.CheckShardCount(x.node.Name, request.ShardCount); err != nil {
-		return err
-	}
 	nodes := slices.DeleteFunc(x.config.Topology.ListNodes(), func(node topology.Node) bool {
-		return node.Shard > table.ShardCount || !onCluster && node.Name != x.node.Name
+		return node.Shard > table.ShardCount || !onCluster && node != x.node
 	})
 	return runForEach(nodes, func(node topology.Node) string { return "node " + node.Name }, func(node topology.Node) (err error) {
-		if node.Name == x.node.Name {
+		if node == x.node {
 			_, err = x.handleMaintenance(ctx, &request)
 		} else {
 			_, err = maintainMethod.Call(ctx, x.config.PeerClient, node.Name, &request)
@@ -49,9 +42,6 @@ func (x *execution) maintain(ctx context.Context, table *schema.Table, onCluster
 }
 
 func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequest) (_ *struct{}, err error) {
-	if request.ShardCount != 0 && e.config.Catalog.GetState().HasGroup(request.TableUUID, request.ShardCount+1) {
-		return nil, errcode.New(errcode.MetadataMismatch, "the table now has more than %d shards; repeat the statement", request.ShardCount)
-	}
 	host := e.config.Host
 	switch request.Action {
 	case string(sql.SyncReplica):

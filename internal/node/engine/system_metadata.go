@@ -18,7 +18,6 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/sql/settings"
-	"lodestone.example/lodestone.git/internal/sql/window"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/query"
 )
@@ -31,8 +30,6 @@ func (e *Engine) defineSystemTables() map[string]*query.VirtualTable {
 		"clusters":           e.defineClusters(),
 		"columns":            e.defineColumns(),
 		"databases":          e.defineDatabases(),
-		"shards":             e.defineShards(),
-		"pending_parts":      e.definePendingParts(),
 		"detached_parts":     e.defineDetachedParts(),
 		"disks":              e.defineDisks(),
 		"functions":          defineFunctions(),
@@ -172,7 +169,7 @@ func defineFunctions() *query.VirtualTable {
 		for _, function := range expr.ListFunctions() {
 			rows = append(rows, functionRow{FunctionInfo: function})
 		}
-		for _, name := range slices.Concat(aggregate.ListNames(), window.ListNames()) {
+		for _, name := range aggregate.ListNames() {
 			rows = append(rows, functionRow{FunctionInfo: expr.FunctionInfo{Name: name}, isAggregate: true})
 		}
 		return rows, nil
@@ -198,7 +195,7 @@ func (e *Engine) defineClusters() *query.VirtualTable {
 	}
 	getHost := func(n row) string { host, _ := splitAddress(n); return host }
 	return newVirtualTable(func(context.Context, query.VirtualRead) ([]row, error) {
-		return e.config.Topology.ListNodes(), nil
+		return e.config.GetCurrentTopology().ListNodes(), nil
 	},
 		stringColumn("cluster", constant[row](e.config.Topology.ClusterName)),
 		uint32Column("shard_num", func(n row) int { return n.Shard }),

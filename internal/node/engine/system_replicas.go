@@ -20,7 +20,7 @@ type replicaRow = *tableItem[shard.GroupStatus]
 // listReplicas reads the registry only for a query that uses registry_digest.
 func (e *Engine) listReplicas(ctx context.Context, request query.VirtualRead) ([]replicaRow, error) {
 	tables := e.listLocalTables(request)
-	statusRequest := shard.StatusRequest{WithRegistryDigest: request.UsedColumns["registry_digest"], WithConflicts: request.UsedColumns["conflict_files"]}
+	statusRequest := shard.StatusRequest{WithRegistryDigest: request.UsedColumns["registry_digest"]}
 	if len(tables) == 1 {
 		statusRequest.Table = tables[0].UUID
 	}
@@ -81,13 +81,6 @@ func (e *Engine) defineReplicas() *query.VirtualTable {
 		uint32Column("active_replicas", func(r row) int { return r.item.ActiveReplicaCount }),
 		uint64Column("missing_bytes", func(r row) uint64 { return r.item.MissingBytes }),
 		uint64Column("fetched_bytes", func(r row) uint64 { return r.item.FetchedBytes }),
-		uint64Column("pending_parts", func(r row) int { return r.item.Placement.PendingPartCount }),
-		uint64Column("pending_rows", func(r row) uint64 { return r.item.Placement.PendingRowCount }),
-		uint64Column("pending_age", func(r row) time.Duration { return r.item.Placement.PendingAge / time.Second }),
-		stringColumn("pending_reason", func(r row) string { return r.item.Placement.PendingError }),
-		stringColumn("placement_task", func(r row) string { return r.item.Placement.Task }),
-		stringColumn("placement_exception", func(r row) string { return r.item.Placement.TaskError }),
-		uint64Column("conflict_files", func(r row) int { return r.item.Placement.ConflictFileCount }),
 	})...)
 }
 
@@ -123,7 +116,6 @@ func (e *Engine) defineRestores() *query.VirtualTable {
 		stringColumn("adopted_position", func(r row) string { return r.item.AdoptedPosition }),
 		uint64Column("parts", func(r row) int { return r.item.PartCount }),
 		uint64Column("rows", func(r row) uint64 { return r.item.RowCount }),
-		uint64Column("pending_rows", func(r row) uint64 { return r.item.PendingRowCount }),
 		uint64Column("registry_transactions", func(r row) int { return r.item.TransactionCount }),
 		uint64Column("fetched_bytes", func(r row) uint64 { return r.item.FetchedBytes }),
 		uint64Column("detached_parts", func(r row) int { return r.item.DetachedCount }),

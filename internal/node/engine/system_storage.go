@@ -132,18 +132,6 @@ func (e *Engine) newPartTotalColumn(name string, getValue func(replica.PartInfo)
 	}), e.hasGroup)
 }
 
-func (e *Engine) definePendingParts() *query.VirtualTable {
-	type row = *tableItem[replica.PartInfo]
-	return newItemTable(e, e.config.Host.ListPendingParts,
-		stringColumn("partition_id", func(r row) string { return r.item.PartitionID }),
-		stringColumn("name", func(r row) string { return r.item.Name }),
-		uint64Column("rows", func(r row) uint64 { return r.item.RowCount }),
-		uint64Column("bytes_on_disk", func(r row) uint64 { return e.config.Host.GetFileSize(r.item.Path) }),
-		timeColumn("modification_time", func(r row) time.Time { return getModificationTime(r.item.Path) }),
-		stringColumn("path", func(r row) string { return r.item.Path }),
-	)
-}
-
 func (e *Engine) defineDetachedParts() *query.VirtualTable {
 	type row = *tableItem[replica.DetachedPart]
 	return newItemTable(e, e.config.Host.ListDetachedParts,

@@ -3,8 +3,6 @@
 package insertion
 
 import (
-	"slices"
-
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -14,21 +12,9 @@ import (
 type Selection struct {
 	Block           int      // Index into the blocks of the Insertion.
 	SavedPartitions []string // Their rows are left out.
-	Shard           int
-	// IsPending puts the rows into the pending partitions: see GetPartition.
-	IsPending bool
-	// Handoff, Generation and TableVersion go into the block's insert records.
-	Handoff      manifest.Handoff
+	// Generation and TableVersion go into the block's insert records.
 	Generation   uint32
 	TableVersion uint64
-}
-
-// GetPartition returns the Part.Partition for the selected rows of a partition of the table.
-func (s *Selection) GetPartition(partitionID string) string {
-	if s.IsPending {
-		return manifest.GetPendingPartition(partitionID)
-	}
-	return partitionID
 }
 
 // Part is a built part.
@@ -46,8 +32,6 @@ const (
 	Duplicate            // The group had its rows before this insertion.
 	Conflict             // The group has other rows under its ID.
 	Undecided            // Another block of the insertion has its ID, and the answer for that one does not apply. A retry decides it.
-	Pending              // It is saved as a pending insert.
-	Displaced            // The shard may not store it, and has not.
 )
 
 // Result is the outcome of one block.
@@ -57,10 +41,8 @@ type Result struct {
 	DetachedPartition string
 }
 
-// Insertion saves blocks as one log entry. Each attempt is Reserve, PlanAssignments, HandleAssignment, Select,
-// CreateCommit and HandleCommitReply.
+// Insertion saves blocks as one log entry. Each attempt is Reserve, Select, CreateCommit and HandleCommitReply.
 type Insertion struct {
-	options Options
 	blocks  []manifest.Block
 	reserve replication.Reserve
 	// reserved holds the index of each block of reserve, and offsets maps each block to the one there that has its ID.
@@ -68,30 +50,16 @@ type Insertion struct {
 	results           []Result // Parallel to reserved, like mayBeWritten and isWritten.
 	isWritten         []bool   // By the last commit.
 	mayBeWritten      []bool   // By a commit whose outcome is unknown.
-	isExcluded        []bool
 	isUnknown         bool
-	grants            grants
 }
 
-// Options says where blocks are inserted.
-type Options struct {
-	Shard  int
-	Shards manifest.ShardLayout
-	// These are the fields of replication.Reserve.
-	PartitionIDs   []string
-	TableVersion   uint64
-	IsVersionExact bool
-}
-
-// New returns the insertion of blocks.
-func New(blocks []manifest.Block, options Options) *Insertion {
+// New returns the insertion of blocks, which were planned at tableVersion. See replication.Reserve.
+func New(blocks []manifest.Block, tableVersion uint64, isVersionExact bool) *Insertion {
 	type identity struct {
 		id         schema.BlockID
 		generation uint32
 	}
-	i := &Insertion{options: options, blocks: blocks, reserve: replication.Reserve{
-		TableVersion: options.TableVersion, IsVersionExact: options.IsVersionExact, PartitionIDs: options.PartitionIDs,
-	}}
+	i := &Insertion{blocks: blocks, reserve: replication.Reserve{TableVersion: tableVersion, IsVersionExact: isVersionExact}}
 	offsets := make(map[identity]int, len(blocks))
 	for index, block := range blocks {
 		key := identity{block.ID, block.Generation}
@@ -102,7 +70,6 @@ func New(blocks []manifest.Block, options Options) *Insertion {
 		i.offsets = append(i.offsets, offsets[key])
 	}
 	i.results, i.isWritten, i.mayBeWritten = make([]Result, len(offsets)), make([]bool, len(offsets)), make([]bool, len(offsets))
-	i.isExcluded = make([]bool, len(offsets))
 	return i
 }
 
@@ -110,30 +77,12 @@ func New(blocks []manifest.Block, options Options) *Insertion {
 func (i *Insertion) Reserve() *replication.Reserve { return &i.reserve }
 
 // Select returns the rows that the attempt with reservation has to build and stage.
-func (i *Insertion) Select(reservation replication.Reply) []Selection {
-	return slices.DeleteFunc(i.SelectUngranted(reservation), func(selection Selection) bool {
-		_, isDisplaced := i.findOwner(reservation, i.offsets[selection.Block])
-		return isDisplaced && !selection.IsPending
-	})
-}
-
-// SelectUngranted is the result of Select if every home grants its blocks. The attempt can stage those rows while it
-// waits for the homes, and must be given up if ListDisplaced then returns any block.
-func (i *Insertion) SelectUngranted(reservation replication.Reply) (selections []Selection) {
+func (i *Insertion) Select(reservation replication.Reply) (selections []Selection) {
 	for offset, verdict := range reservation.Verdicts {
-		block := &i.reserve.Blocks[offset]
-		selection := Selection{
-			Block: i.reserved[offset], SavedPartitions: verdict.SavedPartitions, Generation: verdict.Generation, TableVersion: reservation.Version,
-			Shard: i.options.Shard, IsPending: i.getGrants(reservation).isHandedOff[offset], Handoff: block.Handoff,
-		}
-		if selection.IsPending {
-			selection.SavedPartitions, selection.Generation = nil, block.Generation
-		}
-		if selection.IsPending && block.Window != (manifest.Window{}) {
-			selection.Handoff = block.Window.HandOff(reservation.UnixTime)
-		}
-		if (verdict.NeedsRows() || selection.IsPending) && !i.isExcluded[offset] {
-			selections = append(selections, selection)
+		if verdict.Kind == manifest.NewBlock || verdict.Kind == manifest.PartialBlock {
+			selections = append(selections, Selection{
+				Block: i.reserved[offset], SavedPartitions: verdict.SavedPartitions, Generation: verdict.Generation, TableVersion: reservation.Version,
+			})
 		}
 	}
 	return selections
@@ -141,8 +90,7 @@ func (i *Insertion) SelectUngranted(reservation replication.Reply) (selections [
 
 // CreateCommit returns the request that logs parts, which two replicas have staged.
 func (i *Insertion) CreateCommit(reservation replication.Reply, parts []Part) *replication.Commit {
-	grants := i.getGrants(reservation)
-	commit := &replication.Commit{Ticket: reservation.Ticket, Floor: grants.floor}
+	commit := &replication.Commit{Ticket: reservation.Ticket}
 	partIndexes := make([][]int, len(i.reserved))
 	for index, part := range parts {
 		commit.Insert.Parts = append(commit.Insert.Parts, part.NewPart)
@@ -154,20 +102,13 @@ func (i *Insertion) CreateCommit(reservation replication.Reply, parts []Part) *r
 		block := i.reserve.Blocks[offset]
 		block.Generation = verdict.Generation
 		i.results[offset], i.isWritten[offset] = Result{DetachedPartition: verdict.DetachedPartition}, partIndexes[offset] != nil
-		inserted := manifest.InsertedBlock{ID: block.ID, BlockIdentity: block.BlockIdentity, Parts: partIndexes[offset]}
-		switch _, isDisplaced := i.findOwner(reservation, offset); {
-		case i.isWritten[offset] && grants.isHandedOff[offset]:
-			i.results[offset], commit.Insert.Blocks = Result{Kind: Pending}, append(commit.Insert.Blocks, inserted)
-		case i.isWritten[offset] && isDisplaced:
-			panic("commit of a block without a grant")
+		switch {
 		case i.isWritten[offset]:
-			inserted.Grant = grants.assignments[block.RoutingID].position
-			commit.Insert.Blocks = append(commit.Insert.Blocks, inserted)
-		case i.isExcluded[offset], isDisplaced && !grants.isHandedOff[offset]:
-			i.results[offset] = Result{Kind: Displaced}
+			commit.Insert.Blocks = append(commit.Insert.Blocks,
+				manifest.InsertedBlock{ID: block.ID, BlockIdentity: block.BlockIdentity, Parts: partIndexes[offset]})
 		case verdict.Kind == manifest.ConflictBlock:
 			i.results[offset].Kind = Conflict
-		case verdict.Kind != manifest.NewBlock && !isDisplaced && !i.mayBeWritten[offset]: // A new block without a part has no rows.
+		case verdict.Kind != manifest.NewBlock && !i.mayBeWritten[offset]: // A new block without a part has no rows.
 			i.results[offset].Kind = Duplicate
 		}
 	}
@@ -193,8 +134,6 @@ func (i *Insertion) GetResult(index int) Result {
 	result := i.results[offset]
 	switch isEqual := i.blocks[index].HasContentOf(i.reserve.Blocks[offset].BlockIdentity); {
 	case i.reserved[offset] == index || isEqual && result.Kind == Conflict:
-	case result.Kind == Pending || result.Kind == Displaced:
-		result.Kind = Undecided
 	case isEqual && result.Kind == Duplicate && i.blocks[index].PartitionSetHash != i.reserve.Blocks[offset].PartitionSetHash:
 		result.Kind = Undecided
 	case isEqual:

@@ -35,7 +35,9 @@ func (v *Inventory) getGapSummary() *gapSummary {
 		if len(joined) <= maxGapPartitions {
 			summary.gaps, joined = append(summary.gaps, local.gaps...), append(joined, gap)
 		}
-		summary.completeIndex = min(summary.completeIndex, v.GetPartitionCompleteIndex(id))
+		if index := slices.IndexFunc(local.missing, func(part manifest.Part) bool { return part.Max > local.detachedThrough }); index >= 0 {
+			summary.completeIndex = min(summary.completeIndex, local.missing[index].Min-1)
+		}
 	}
 	if len(joined) > maxGapPartitions {
 		summary.gaps = []manifest.Range{all}
@@ -44,16 +46,6 @@ func (v *Inventory) getGapSummary() *gapSummary {
 	}
 	v.gapSummary = summary
 	return summary
-}
-
-// GetPartitionCompleteIndex returns the index before the first missing part of a partition that is not detached.
-func (v *Inventory) GetPartitionCompleteIndex(id string) uint64 {
-	if local := v.partitions[id]; local != nil {
-		if index := slices.IndexFunc(local.missing, func(part manifest.Part) bool { return part.Max > local.detachedThrough }); index >= 0 {
-			return local.missing[index].Min - 1
-		}
-	}
-	return math.MaxUint64
 }
 
 // ListGaps returns a bounded, read-only list of ranges that cover the missing parts. It can overstate them.

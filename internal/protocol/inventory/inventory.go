@@ -26,20 +26,15 @@ type Actions struct {
 
 // Inventory is the set of one replica's files for one group.
 type Inventory struct {
-	partitions            map[string]*partition
-	changed               ChangeSet    // Partitions that Reconcile has examined since TakeChanged.
-	dirty                 ChangeSet    // Partitions that Reconcile has to examine.
-	populated             partitionSet // Partitions with served files.
-	incomplete            partitionSet // Partitions with missing parts.
-	fragmented            partitionSet // Partitions with several expected parts.
-	staging               partitionSet // Partitions with staged files.
-	gapSummary            *gapSummary  // Nil if it has to be computed again.
-	merges                mergeQueue
-	totals                Totals
-	partitionsByFileCount map[int]int
-	// partitionsByTicket includes the partitions with a staged file of each ticket.
-	partitionsByTicket map[manifest.Ticket][]string
-	actions            Actions
+	partitions map[string]*partition
+	dirty      map[string]struct{} // Partitions that Reconcile has to examine.
+	populated  partitionSet        // Partitions with served files.
+	incomplete partitionSet        // Partitions with missing parts.
+	unmerged   partitionSet        // Partitions with merges to do.
+	staging    partitionSet        // Partitions with staged files.
+	gapSummary *gapSummary         // Nil if it has to be computed again.
+	version    uint64
+	actions    Actions
 }
 
 type partition struct {
@@ -54,13 +49,13 @@ type partition struct {
 	gaps            []manifest.Range // The missing parts, with neighbors joined.
 	merges          []Merge
 	orphans         []File // Files that match no expected part, but can hold rows of a missing one.
-	totals          Totals
+	version         uint64 // Changes whenever served can have changed.
 }
 
 // New returns an inventory of the given files. Reconcile must run before it is read.
 func New(files []File, staged []StagedFile) *Inventory {
 	inventory := &Inventory{
-		partitions: map[string]*partition{}, partitionsByFileCount: map[int]int{}, partitionsByTicket: map[manifest.Ticket][]string{},
+		partitions: map[string]*partition{}, dirty: map[string]struct{}{},
 	}
 	for _, file := range slices.SortedFunc(slices.Values(files), compareFiles) {
 		inventory.AddFile(file)
@@ -81,7 +76,11 @@ func (v *Inventory) ensurePartition(id string) *partition {
 }
 
 // Invalidate makes the next Reconcile examine the given partitions.
-func (v *Inventory) Invalidate(partitions ...string) { v.dirty.Add(partitions...) }
+func (v *Inventory) Invalidate(partitions ...string) {
+	for _, id := range partitions {
+		v.dirty[id] = struct{}{}
+	}
+}
 
 // InvalidateAll makes the next Reconcile examine every partition of state and of the inventory.
 func (v *Inventory) InvalidateAll(state *manifest.Manifest) {
@@ -91,24 +90,6 @@ func (v *Inventory) InvalidateAll(state *manifest.Manifest) {
 
 // InvalidateStaged makes the next Reconcile examine the partitions that have staged files.
 func (v *Inventory) InvalidateStaged() { v.Invalidate(v.staging.list()...) }
-
-// InvalidateExpired makes the next Reconcile examine the partitions that have a staged file whose ticket has expired in state.
-func (v *Inventory) InvalidateExpired(state *manifest.Manifest) {
-	for ticket, ids := range v.partitionsByTicket {
-		if !state.IsExpired(ticket) {
-			continue
-		}
-		ids = slices.DeleteFunc(ids, func(id string) bool {
-			local := v.partitions[id]
-			return local == nil || !slices.ContainsFunc(local.staged, func(staged StagedFile) bool { return staged.Ticket == ticket })
-		})
-		v.Invalidate(ids...)
-		v.partitionsByTicket[ticket] = ids
-		if len(ids) == 0 {
-			delete(v.partitionsByTicket, ticket)
-		}
-	}
-}
 
 // AddFile records a durable file.
 func (v *Inventory) AddFile(file File) {
@@ -135,7 +116,6 @@ func (v *Inventory) AddStagedFile(staged StagedFile) {
 	local := v.ensurePartition(staged.Partition)
 	if !slices.Contains(local.staged, staged) {
 		local.staged = append(local.staged, staged)
-		v.partitionsByTicket[staged.Ticket] = append(v.partitionsByTicket[staged.Ticket], staged.Partition)
 	}
 	v.staging.setMember(staged.Partition, true)
 	v.Invalidate(staged.Partition)
@@ -210,17 +190,14 @@ func (v *Inventory) activateFile(file File) bool {
 
 // SalvageInsert salvages the staged files of an insert entry that is cut from the journal. The insert
 // may have been acknowledged on a branch that was then abandoned. If it was not, its outcome is unknown,
-// so a replay is allowed. An insert of which a part is absent was not acknowledged by this replica, unless
-// another part has its final name: the entry was applied then, and a crash has undone some of the renames.
+// so a replay is allowed. An insert of which a part is absent was not acknowledged by this replica.
 func (v *Inventory) SalvageInsert(entry *manifest.Entry) {
-	held := slices.DeleteFunc(slices.Clone(entry.Insert.Parts), func(part manifest.NewPart) bool { return !v.Holds(entry.Position, part) })
-	wasApplied := slices.ContainsFunc(held, func(part manifest.NewPart) bool {
-		return v.partitions[part.Partition].hasFile(getInsertedFile(entry.Position, part))
-	})
-	if len(held) < len(entry.Insert.Parts) && !wasApplied {
-		return
+	for _, part := range entry.Insert.Parts {
+		if !v.Holds(entry.Position, part) {
+			return
+		}
 	}
-	for _, part := range held {
+	for _, part := range entry.Insert.Parts {
 		if staged, found := v.partitions[part.Partition].takeStaged(part.RowCount, part.AttemptIDSum); found {
 			v.actions.Salvage = append(v.actions.Salvage, staged.FileName())
 		}

@@ -65,7 +65,7 @@ func TestReconcile(t *testing.T) {
 		held := New(append(test.files, getInserted(5, 0), getInserted(4, 1)), nil)
 		held.InvalidateAll(state)
 		held.Reconcile(state, Conditions{IsCaughtUp: true})
-		served := held.GetServed("a")
+		served, _ := held.GetServed("a")
 		actions := held.TakeActions()
 		actual := counts{len(served) - 1, len(slices.Collect(held.IterateMissing)), len(held.ListMerges()), len(actions.Remove), len(actions.Quarantine), len(actions.Salvage)}
 		if actual != test.expected {
@@ -91,7 +91,7 @@ func TestLateStagedFileCompletesMergedPart(t *testing.T) {
 			return entries[2].GetBlockWrites(manifest.InsertClock{}), nil
 		},
 	})
-	if served := held.GetServed("a"); !slices.Equal(served, []File{first, second}) {
+	if served, _ := held.GetServed("a"); !slices.Equal(served, []File{first, second}) {
 		t.Errorf("served files %+v, expected the sources of part a_3_4", served)
 	}
 	if removed := held.TakeActions().Remove; !slices.Equal(removed, []string{refused.FileName()}) {
@@ -145,17 +145,5 @@ func TestRebuildCountsOverlappingFilesOnce(t *testing.T) {
 	state := Rebuild(files, 3)
 	if partCount, rowCount := state.CountParts(); partCount != 3 || rowCount != 5 || !state.Excludes(files[5].Position()) {
 		t.Fatalf("%d parts with %d rows and epochs %v, expected 3 parts with 5 rows, without index 6 of epoch 1", partCount, rowCount, state.Epochs)
-	}
-}
-
-func TestIncompleteInsertIsSalvagedOnlyIfItWasApplied(t *testing.T) {
-	parts := []manifest.NewPart{{Partition: "a", RowCount: 1}, {Partition: "b", RowCount: 2}, {Partition: "c", RowCount: 3}}
-	entry := &manifest.Entry{Position: manifest.Position{Epoch: 1, Index: 3}, Insert: &manifest.Insert{Parts: parts}}
-	for expectedCount, files := range [][]File{nil, {getInsertedFile(entry.Position, parts[0])}} {
-		local := New(files, []StagedFile{{Partition: "b", RowCount: 2}})
-		local.SalvageInsert(entry)
-		if salvaged := local.actions.Salvage; len(salvaged) != expectedCount {
-			t.Errorf("with the files %v: salvaged %q, expected %d staged files", files, salvaged, expectedCount)
-		}
 	}
 }

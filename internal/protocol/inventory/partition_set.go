@@ -1,16 +1,12 @@
 package inventory
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
-// partitionSet is a set of partition IDs that is listed in order.
+// partitionSet is a set of partition IDs that is listed in order much more often than it changes.
 type partitionSet struct {
-	members map[string]bool
-	sorted  []string // The members at the last call of list.
-	changed []string // The IDs that were added or removed since. It can have duplicates.
-	spare   []string // The buffer of the next value of sorted.
+	members  map[string]bool
+	sorted   []string // Unless isSorted, it is unordered, and also has duplicates and former members.
+	isSorted bool
 }
 
 func (s *partitionSet) setMember(id string, isMember bool) {
@@ -20,54 +16,22 @@ func (s *partitionSet) setMember(id string, isMember bool) {
 	case !isMember:
 		delete(s.members, id)
 	case s.members == nil:
-		s.members = map[string]bool{id: true}
+		s.members, s.sorted = map[string]bool{id: true}, []string{id}
 	default:
-		s.members[id] = true
+		s.members[id], s.sorted = true, append(s.sorted, id)
 	}
-	s.changed = append(s.changed, id)
-	if len(s.changed) > 2*len(s.members) {
+	s.isSorted = false
+	if len(s.sorted) > 2*len(s.members) {
 		s.list() // Bounds the memory of a set that is never listed.
 	}
 }
 
-// list returns the members in order. It compares only the changed IDs. The slice is valid until the next change.
+// list returns the members in order. The slice is valid until the next change.
 func (s *partitionSet) list() []string {
-	if len(s.changed) == 0 {
-		return s.sorted
+	if !s.isSorted {
+		s.sorted = slices.DeleteFunc(s.sorted, func(id string) bool { return !s.members[id] })
+		slices.Sort(s.sorted)
+		s.sorted, s.isSorted = slices.Compact(s.sorted), true
 	}
-	slices.Sort(s.changed)
-	result, remaining := s.spare[:0], s.sorted
-	for _, id := range slices.Compact(s.changed) {
-		index, wasMember := slices.BinarySearch(remaining, id)
-		result, remaining = append(result, remaining[:index]...), remaining[index:]
-		if wasMember {
-			remaining = remaining[1:]
-		}
-		if s.members[id] {
-			result = append(result, id)
-		}
-	}
-	s.sorted, s.spare, s.changed = append(result, remaining...), s.sorted, s.changed[:0]
 	return s.sorted
-}
-
-// ChangeSet collects partition IDs until they are taken. The zero value is empty.
-type ChangeSet map[string]struct{}
-
-// Add adds ids to the set.
-func (s *ChangeSet) Add(ids ...string) {
-	for _, id := range ids {
-		if *s == nil {
-			*s = ChangeSet{}
-		}
-		(*s)[id] = struct{}{}
-	}
-}
-
-// Take empties the set, and returns its IDs in order. It drops the map, whose iteration costs time in proportion
-// to the largest size that it has had.
-func (s *ChangeSet) Take() []string {
-	ids := slices.Sorted(maps.Keys(*s))
-	*s = nil
-	return ids
 }

@@ -17,7 +17,6 @@ func Rebuild(files []File, epoch manifest.Epoch) *manifest.Manifest {
 	state := manifest.New()
 	state.RebuiltIn = epoch
 	state.IsUncertain = true // Even if the replicas count as verified, because a forced catalog calls the group new.
-	state.Placement = manifest.Placement{NeedsAudit: true, UnclaimedFrom: 1}
 	// From the newest position down, keep the files whose indexes descend together with their epochs.
 	files = slices.SortedFunc(slices.Values(files), func(a, b File) int { return b.Position().Compare(a.Position()) })
 	// The head is a position that no journal has, so every replica installs this manifest, even one that returns later.

@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"maps"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -35,33 +36,31 @@ func (v *Inventory) Reconcile(state *manifest.Manifest, conditions Conditions) {
 	if len(v.dirty) == 0 {
 		return
 	}
-	for _, id := range v.dirty.Take() {
+	for _, id := range slices.Sorted(maps.Keys(v.dirty)) {
 		expected := state.Partitions[id]
 		if expected == nil {
 			expected = &manifest.Partition{ID: id}
 		}
 		local := v.ensurePartition(id)
-		previousMerges := local.merges
 		pass := reconciliation{Inventory: v, state: state, expected: expected, local: local, conditions: conditions}
 		if hasActivated := pass.run(); pass.expireStaged() || hasActivated {
 			pass.run() // A staged file arrived after its entry.
 		}
-		v.changed.Add(id)
-		v.merges.replace(previousMerges, local.merges)
-		v.updateTotals(local, expected)
+		v.version++
+		local.version = v.version
 		local.detachedThrough = expected.DetachedThrough
 		if v.incomplete.members[id] || len(local.missing) > 0 {
 			v.gapSummary = nil
 		}
 		v.populated.setMember(id, len(local.served) > 0)
 		v.incomplete.setMember(id, len(local.missing) > 0)
-		v.fragmented.setMember(id, len(expected.Parts) > 1)
+		v.unmerged.setMember(id, len(local.merges) > 0)
 		v.staging.setMember(id, len(local.staged) > 0)
 		if len(local.files)+len(local.staged)+len(local.missing) == 0 {
 			delete(v.partitions, id)
 		}
 	}
-	v.dirty = nil // An activation invalidates its partition, which the second run has examined.
+	clear(v.dirty)
 }
 
 // reconciliation is one pass over one partition.

@@ -24,21 +24,19 @@ type RequestedRange struct {
 	Held  []File
 }
 
-// GetServed returns the files that hold the expected rows of a partition, in order. The slice is valid until the next Reconcile.
-func (v *Inventory) GetServed(partition string) []File {
+// GetServed returns the files that hold the expected rows of a partition, in order, and a number that
+// changes whenever they do. The slice is valid until the next Reconcile.
+func (v *Inventory) GetServed(partition string) (files []File, version uint64) {
 	if local := v.partitions[partition]; local != nil {
-		return local.served
+		return local.served, local.version
 	}
-	return nil
+	return nil, 0
 }
-
-// TakeChanged returns the IDs of the partitions whose served or attached files can have changed since the last call, in order.
-func (v *Inventory) TakeChanged() []string { return v.changed.Take() }
 
 // CountMergeable returns the number of served files of a partition, without those that are detached, or that a void
 // separates from the previous file. Merges cannot reduce the number of either.
 func (v *Inventory) CountMergeable(state *manifest.Manifest, partitionID string) int {
-	served := v.GetServed(partitionID)
+	served, _ := v.GetServed(partitionID)
 	if len(served) == 0 {
 		return 0
 	}
@@ -72,6 +70,26 @@ func (v *Inventory) IterateMissing(yield func(MissingPart) bool) {
 			}
 		}
 	}
+}
+
+// ListMerges returns the merges that turn the served files into the expected parts.
+func (v *Inventory) ListMerges() []Merge {
+	var merges []Merge
+	for _, id := range v.unmerged.list() {
+		merges = append(merges, v.partitions[id].merges...)
+	}
+	return merges
+}
+
+// HasMerges reports whether any merge is pending.
+func (v *Inventory) HasMerges() bool { return len(v.unmerged.members) > 0 }
+
+// GetMerges returns the pending merges of one partition.
+func (v *Inventory) GetMerges(partition string) []Merge {
+	if local := v.partitions[partition]; local != nil {
+		return local.merges
+	}
+	return nil
 }
 
 // ListOrphans returns the files of a partition that match no expected part, but overlap a missing one.

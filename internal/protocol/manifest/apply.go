@@ -17,7 +17,6 @@ func (m *Manifest) Apply(entry *Entry) (changedPartitions []string) {
 	}
 	m.Head, m.Progress = entry.Head(), entry.Progress
 	m.TicketFloor = max(m.TicketFloor, entry.Expire)
-	m.applyPlacement(entry)
 	changedPartitions = m.applyVersion1(entry.version1)
 	return append(m.applyContent(entry), changedPartitions...)
 }
@@ -82,14 +81,8 @@ func (m *Manifest) applyMerge(r Range, unixTime int64) []string {
 
 func (m *Manifest) applyDrop(ranges []Range) (changed []string) {
 	for _, r := range ranges {
-		if partition, start, end, found := m.findExactParts(r); found && r.Min > partition.DetachedThrough {
-			// One tombstone for the range would also cover the voided rows between its parts, which salvage must keep.
-			tombstones := make([]Tombstone, end-start)
-			for offset, part := range partition.Parts[start:end] {
-				tombstones[offset] = Tombstone{Min: part.Min, Max: part.Max}
-			}
-			partition.Parts = slices.Delete(partition.Parts, start, end)
-			partition.addTombstones(tombstones...)
+		if partition, _, _, found := m.findExactParts(r); found && r.Min > partition.DetachedThrough {
+			partition.remove(Tombstone{Min: r.Min, Max: r.Max})
 			changed = append(changed, r.Partition)
 		}
 	}

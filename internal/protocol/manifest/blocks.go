@@ -2,7 +2,6 @@ package manifest
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -12,9 +11,9 @@ import (
 
 // BlockIdentity describes the client insert behind a block ID. Types that embed it use the keys from 10.
 type BlockIdentity struct {
-	ContentHash schema.ContentHash `cbor:"1,keyasint,omitzero"`
+	ContentHash schema.ContentHash `cbor:"1,keyasint"`
 	// PartitionCount is the number of partitions in which the insert has rows.
-	PartitionCount uint32 `cbor:"2,keyasint,omitempty"`
+	PartitionCount uint32 `cbor:"2,keyasint"`
 	// PartitionSetHash is the HashPartitionSet of those partitions, or 0 for an insert of format version 1.
 	PartitionSetHash uint32 `cbor:"3,keyasint,omitempty"`
 	// Generation tells apart the inserts that have the same block ID, and are further apart than its Window.
@@ -22,32 +21,12 @@ type BlockIdentity struct {
 	// HasAlias says that ContentHash is a second block ID of the insert: the one that it has under another table
 	// definition. Both derive from the content.
 	HasAlias bool `cbor:"5,keyasint,omitempty"`
-	// RoutingID selects the insert's home, which assigns it to one shard. It is zero if the client has named the shard.
-	RoutingID schema.BlockID `cbor:"6,keyasint,omitzero"`
-	// Handoff is set for an insert with a Window that is, or has been, pending.
-	Handoff Handoff `cbor:"7,keyasint,omitzero"`
-	// NextColumnID and OriginalHash are set for an insert with a token that has values for an added column. They are the
-	// table's NextColumnID, and the ShortenHash of the values of its original columns.
-	NextColumnID schema.ColumnID `cbor:"8,keyasint,omitempty"`
-	OriginalHash uint64          `cbor:"9,keyasint,omitempty"`
 }
 
-// IsRouted reports whether the insert has a routing ID.
-func (b BlockIdentity) IsRouted() bool { return b.RoutingID != schema.BlockID{} }
-
-// HasContentOf reports whether two inserts with one block ID have the same values. If a column was added between them,
-// the earlier one has skipped its field, so only the original columns are compared.
+// HasContentOf reports whether two inserts with one block ID have the same values.
 func (b BlockIdentity) HasContentOf(other BlockIdentity) bool {
-	return b.ContentHash == other.ContentHash || b.HasAlias || other.HasAlias ||
-		b.NextColumnID != other.NextColumnID && b.getOriginalHash() == other.getOriginalHash()
+	return b.ContentHash == other.ContentHash || b.HasAlias || other.HasAlias
 }
-
-func (b BlockIdentity) getOriginalHash() uint64 {
-	return cmp.Or(b.OriginalHash, ShortenHash(b.ContentHash))
-}
-
-// ShortenHash returns the first 64 bits of hash.
-func ShortenHash(hash schema.ContentHash) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
 
 // hasMovedFrom reports whether a default such as now() has put the rows in other partitions than those of written.
 // Keeping rows of both attempts could double some.
@@ -73,8 +52,7 @@ type Block struct {
 	Window Window `cbor:"11,keyasint,omitzero"`
 }
 
-// BlockWrite records that the entry at Position wrote rows of a block ID to Partitions. Without Partitions it
-// is an assignment, under a routing key.
+// BlockWrite records that the entry at Position wrote rows of a block ID to Partitions.
 //
 // The block ID index is a set of such records and only grows. Whether a record counts is decided against
 // the manifest, so a drop, a fork or an interrupted transfer needs no change to the index.
@@ -82,18 +60,14 @@ type BlockWrite struct {
 	BlockIdentity
 	ID             schema.BlockID `cbor:"10,keyasint,omitzero"`
 	Position       Position       `cbor:"11,keyasint"`
-	Partitions     []string       `cbor:"12,keyasint,omitempty"`
+	Partitions     []string       `cbor:"12,keyasint"`
 	TicketSequence uint64         `cbor:"13,keyasint,omitempty"` // 0 if the record was read from a part file.
 	// MinIndex is set if the record was read from a part file. The entry is then anywhere from it to Position.
 	MinIndex uint64      `cbor:"14,keyasint,omitempty"`
-	Clock    InsertClock `cbor:"15,keyasint,omitzero"`
+	Clock    InsertClock `cbor:"15,keyasint"`
 	// IndexedIn is the epoch in which the record was read from a part file. It is 0 for the record of an entry, and
 	// for one that was stored before this field existed.
 	IndexedIn Epoch `cbor:"16,keyasint,omitempty"`
-	// UnixTime and Grant are those of the entry and its block. They are zero if the record was read from a part file.
-	UnixTime int64    `cbor:"17,keyasint,omitempty"`
-	Grant    Position `cbor:"18,keyasint,omitzero"`
-	Owner    int      `cbor:"19,keyasint,omitempty"` // Of an assignment. 0 releases the routing ID.
 }
 
 // isOlderThan reports whether the record is known to have been created before epoch.
@@ -105,13 +79,8 @@ func (w *BlockWrite) getRange(partition string) Range {
 	return Range{Partition: partition, Min: cmp.Or(w.MinIndex, w.Position.Index), Max: w.Position.Index}
 }
 
-// AppendBlockWrite appends write to writes, once for each of its block IDs, and for a routing ID that differs.
+// AppendBlockWrite appends write to writes, once for each of its block IDs.
 func AppendBlockWrite(writes []BlockWrite, write BlockWrite) []BlockWrite {
-	if write.IsRouted() && write.RoutingID != write.ID {
-		routed := write
-		routed.ID = GetRoutingKey(write.RoutingID)
-		writes = append(writes, routed)
-	}
 	if !write.HasAlias {
 		return append(writes, write)
 	}
@@ -121,15 +90,11 @@ func AppendBlockWrite(writes []BlockWrite, write BlockWrite) []BlockWrite {
 }
 
 // GetBlockWrites returns the records that the entry adds to the block ID index.
-func (e *Entry) GetBlockWrites(clock InsertClock) (writes []BlockWrite) {
-	if e.Placement != nil {
-		for _, routingID := range e.Placement.Assigned {
-			writes = append(writes, BlockWrite{ID: GetRoutingKey(routingID), Position: e.Position, Owner: e.Placement.Owner})
-		}
-	}
+func (e *Entry) GetBlockWrites(clock InsertClock) []BlockWrite {
 	if e.Insert == nil {
-		return writes
+		return nil
 	}
+	writes := make([]BlockWrite, 0, len(e.Insert.Blocks))
 	for _, block := range e.Insert.Blocks {
 		partitions := make([]string, len(block.Parts))
 		for offset, partIndex := range block.Parts {
@@ -137,11 +102,8 @@ func (e *Entry) GetBlockWrites(clock InsertClock) (writes []BlockWrite) {
 		}
 		writes = AppendBlockWrite(writes, BlockWrite{
 			ID: block.ID, BlockIdentity: block.BlockIdentity, Position: e.Position, Partitions: partitions,
-			Clock: clock, TicketSequence: e.Insert.TicketSequence, UnixTime: e.UnixTime, Grant: block.Grant,
+			Clock: clock, TicketSequence: e.Insert.TicketSequence,
 		})
-		if e.Insert.Shard != 0 && block.IsRouted() && block.Grant.Index == 0 && !IsPendingPartition(partitions[0]) {
-			writes = append(writes, BlockWrite{ID: GetRoutingKey(block.RoutingID), Position: e.Position, Owner: e.Insert.Shard})
-		}
 	}
 	return writes
 }
@@ -155,7 +117,6 @@ const (
 	PartialBlock                      // The rows of some partitions were dropped, voided or not recovered.
 	DuplicateBlock                    // All rows exist.
 	ConflictBlock                     // The ID exists with other values.
-	ForeignBlock                      // Rows are needed, but this shard can take them only as a pending insert.
 )
 
 // Verdict is the result of deduplication for one block ID.
@@ -165,11 +126,7 @@ type Verdict struct {
 	Generation      uint32      `cbor:"3,keyasint,omitempty"` // Under which new rows are written.
 	// DetachedPartition, if not empty, has existing rows of the insert that reads do not see.
 	DetachedPartition string `cbor:"4,keyasint,omitempty"`
-	Owner             int    `cbor:"5,keyasint,omitempty"` // For ForeignBlock: the shard to which it is assigned, or 0 if that is not known.
 }
-
-// NeedsRows reports whether the shard asks for rows of the block.
-func (v Verdict) NeedsRows() bool { return v.Kind == NewBlock || v.Kind == PartialBlock }
 
 // Equal reports whether both verdicts ask for the same writes.
 func (v Verdict) Equal(other Verdict) bool {
@@ -180,8 +137,7 @@ func (v Verdict) Equal(other Verdict) bool {
 // Deduplicate classifies block. indexed holds the index's records for its ID, and pending those of entries after
 // m.Head. It also returns where the existing rows are.
 func (m *Manifest) Deduplicate(block Block, indexed, pending []BlockWrite) (Verdict, []Range) {
-	writes := append(m.ListLiveWrites(indexed), pending...)
-	writes = slices.DeleteFunc(writes, func(write BlockWrite) bool { return write.isPending() })
+	writes := append(m.listLiveWrites(indexed), pending...)
 	verdict := Verdict{Generation: m.chooseGeneration(block, writes)}
 	var existing []Range
 	var saved []string
@@ -214,12 +170,29 @@ func (m *Manifest) Deduplicate(block Block, indexed, pending []BlockWrite) (Verd
 	return verdict, existing
 }
 
-// ListLiveWrites returns the records of this history, without the partitions whose rows are dropped, voided or pending.
-func (m *Manifest) ListLiveWrites(indexed []BlockWrite) (live []BlockWrite) {
+// chooseGeneration returns the newest generation of writes if it is within the window of block, and otherwise the next.
+func (m *Manifest) chooseGeneration(block Block, writes []BlockWrite) (generation uint32) {
+	if block.Window == (Window{}) {
+		return block.Generation
+	}
+	if len(writes) == 0 {
+		return 0
+	}
+	newest := slices.MaxFunc(writes, func(a, b BlockWrite) int {
+		return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Clock.Count, b.Clock.Count))
+	})
+	if newest.Position.Index > m.Index() || block.Window.includes(newest.Clock, m.InsertClock) {
+		return newest.Generation
+	}
+	return newest.Generation + 1
+}
+
+// listLiveWrites returns the records of this history, without the partitions whose rows are dropped or voided.
+func (m *Manifest) listLiveWrites(indexed []BlockWrite) (live []BlockWrite) {
 	for _, write := range indexed {
 		write.Partitions = slices.DeleteFunc(slices.Clone(write.Partitions), func(id string) bool { return m.isRemoved(write.getRange(id)) })
 		// A history from part files can lack the rows of an older entry, so only the records from its files count.
-		if m.Contains(write.Position) && !write.isOlderThan(m.RebuiltIn) && len(write.Partitions) > 0 && !write.isPending() {
+		if m.Contains(write.Position) && !write.isOlderThan(m.RebuiltIn) && len(write.Partitions) > 0 {
 			live = append(live, write)
 		}
 	}
@@ -252,14 +225,7 @@ func (m *Manifest) FindAttempt(ticket Ticket, indexed []BlockWrite) (Position, b
 // IsObsolete reports whether every row of the given records has been dropped, so that the index can delete them.
 // The records of voided rows stay, because they identify a staged file that has those rows.
 func (m *Manifest) IsObsolete(writes []BlockWrite) bool {
-	// Until the floor covers the drop, the record tells the home that a grant of its ID must.
-	if p := &m.Placement; p.Shards.Count > 1 && p.Floor.Version < p.DropVersion || m.FindAssignment(writes, nil).Owner != 0 {
-		return false
-	}
 	for _, write := range writes {
-		if write.isAssignment() && !m.Contains(write.Position) {
-			return false
-		}
 		for _, partition := range write.Partitions {
 			if tombstone, found := m.findTombstone(partition, write.Position.Index); !found || tombstone.Voided || !m.Contains(write.Position) {
 				return false
@@ -275,7 +241,7 @@ func (m *Manifest) ListRepeatedParts(writes []BlockWrite) (repeated []Range) {
 	if len(writes) < 2 {
 		return nil
 	}
-	writes = slices.DeleteFunc(m.ListLiveWrites(writes), func(write BlockWrite) bool { return write.isRoutingCopy() })
+	writes = m.listLiveWrites(writes)
 	for _, write := range writes {
 		for _, id := range write.Partitions {
 			partition := cmp.Or(m.Partitions[id], &Partition{})

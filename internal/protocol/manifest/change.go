@@ -37,11 +37,8 @@ type Change struct {
 	// IsConfirmed says that Version was the catalog's newest at some time in the entry's epoch. It ends Summary.IsUncertain.
 	IsConfirmed bool `cbor:"6,keyasint,omitempty"`
 	// Detached lists the detached parts of a history from part files, to which the operations cannot be applied by position.
-	Detached     []Range     `cbor:"7,keyasint,omitempty"`
-	GenerationID uint64      `cbor:"8,keyasint,omitempty"` // Of Definition. See Table.
-	Shards       ShardLayout `cbor:"9,keyasint,omitzero"`
-	// IsRejoin marks the repeat of an abandoned addition of this shard. Meanwhile others can have stored its inserts again.
-	IsRejoin bool `cbor:"10,keyasint,omitempty"`
+	Detached     []Range `cbor:"7,keyasint,omitempty"`
+	GenerationID uint64  `cbor:"8,keyasint,omitempty"` // Of Definition. See Table.
 }
 
 // maxChangeOperations keeps a Change within one registry transaction.
@@ -73,10 +70,9 @@ func (m *Manifest) PlanChange(table *Table, isConfirmed bool) *Change {
 		return change
 	}
 	change.IsConfirmed = m.IsUncertain
-	change.Shards = table.Shards
 	if table.Version > m.Version {
 		change.Version, change.FenceVersion, change.Definition = table.Version, table.FenceVersion, table.Definition
-		change.GenerationID, change.IsRejoin = table.GetGenerationID(), table.IsJoining && m.InsertedAt != 0
+		change.GenerationID = table.GetGenerationID()
 	}
 	return change
 }
@@ -94,23 +90,11 @@ func (m *Manifest) applyChange(change *Change) (changed []string) {
 	if change.Definition != nil {
 		m.Definition, m.GenerationID = change.Definition, change.GenerationID
 	}
-	p := &m.Placement
-	if change.IsRejoin {
-		p.UnclaimedFrom = 1
-	}
-	if change.Shards.Count > p.Shards.Count {
-		// A single shard forgets the block IDs of dropped rows without a floor.
-		p.Shards, p.Floor.Version = change.Shards, max(p.Floor.Version, p.DropVersion)
-	}
 	for _, operation := range change.Operations {
-		if operation.Kind == DropPartition && p.Shards.Count > 0 {
-			p.DropVersion = operation.Version
-		}
 		changed = append(changed, m.applyOperation(operation.Kind, operation.Partition, m.Index())...)
 	}
 	for _, detached := range change.Detached {
-		m.EnsurePartition(detached.Partition).applyOperation(DetachPartition, detached.Max)
-		changed = append(changed, detached.Partition)
+		changed = append(changed, m.applyOperation(DetachPartition, detached.Partition, detached.Max)...)
 	}
 	return changed
 }
@@ -123,8 +107,6 @@ func (m *Manifest) applyOperation(operation Operation, partitionID string, index
 		if operation == StopMerges || operation == StartMerges {
 			m.MergesStopped = operation == StopMerges
 		}
-	} else if pendingID := GetPendingPartition(partitionID); m.Partitions[pendingID] != nil {
-		changed = append(changed, pendingID)
 	}
 	for _, id := range changed {
 		m.EnsurePartition(id).applyOperation(operation, index)

@@ -24,7 +24,6 @@ type chunk struct {
 	Epochs     []Position         `cbor:"2,keyasint,omitempty"`
 	Definition []byte             `cbor:"3,keyasint,omitempty"`
 	Partitions []partitionSection `cbor:"4,keyasint,omitempty"`
-	Placement  Placement          `cbor:"5,keyasint,omitzero"` // With Summary.
 }
 
 // partitionSection holds up to partsPerSection parts. Only a partition's first section has tombstones.
@@ -59,7 +58,7 @@ func (w *chunkWriter) flush() {
 
 // Encode returns the manifest as chunks. Equal manifests give equal chunks.
 func (m *Manifest) Encode() [][]byte {
-	writer := chunkWriter{chunks: [][]byte{EncodeValue(chunk{Summary: &m.Summary, Placement: m.Placement})}}
+	writer := chunkWriter{chunks: [][]byte{EncodeValue(chunk{Summary: &m.Summary})}}
 	for epochs := range slices.Chunk(m.Epochs, epochsPerChunk) {
 		writer.chunks = append(writer.chunks, EncodeValue(chunk{Epochs: epochs}))
 	}
@@ -98,7 +97,7 @@ func Decode(chunks [][]byte) (*Manifest, error) {
 			return nil, fmt.Errorf("%w: manifest chunk %d is out of order", ErrCorrupt, index)
 		}
 		if index == 0 {
-			m.Summary, m.Placement = *decoded.Summary, decoded.Placement
+			m.Summary = *decoded.Summary
 		}
 		m.Epochs = append(m.Epochs, decoded.Epochs...)
 		m.Definition = append(m.Definition, decoded.Definition...)

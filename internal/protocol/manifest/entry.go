@@ -26,8 +26,6 @@ type Entry struct {
 
 	// Expire states that no ticket of this epoch with a lower sequence will be logged after this entry.
 	Expire uint64 `cbor:"11,keyasint,omitempty"`
-	// Placement can accompany any content.
-	Placement *PlacementChange `cbor:"12,keyasint,omitempty"`
 
 	data     []byte
 	hash     Hash
@@ -49,11 +47,6 @@ type EpochStart struct {
 	Disks       Disks                            `cbor:"3,keyasint"`
 	// IsUncertain says that fewer than two verified replicas reported, so that the history can lack committed entries.
 	IsUncertain bool `cbor:"4,keyasint,omitempty"`
-	// IsFork says that, in addition, a replica was assumed lost, or both the registry and a journal were unusable.
-	IsFork bool `cbor:"5,keyasint,omitempty"`
-	// UnconfirmedFrom, unless it is 0, is the index of the first insert that an assumed loss adopts without knowing it to be
-	// committed. A lost epoch can have discarded it, which needs no cut, and another shard can have stored its rows since.
-	UnconfirmedFrom uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Disks holds the ID of the disk with which each replica was last admitted, or 0.
@@ -90,10 +83,8 @@ type Insert struct {
 	Blocks []InsertedBlock `cbor:"2,keyasint"`
 	// TicketSequence identifies, within the epoch of the entry, the attempt that staged the parts.
 	TicketSequence uint64 `cbor:"3,keyasint"`
-	// AvailableSeconds is how long the leader has been taking writes without interruption since the previous insert.
+	// AvailableSeconds is how long the leader has been taking writes without interruption.
 	AvailableSeconds int64 `cbor:"4,keyasint,omitempty"`
-	// Shard is set if the table has several. The entry then assigns the routed blocks without a grant to this shard, their home.
-	Shard int `cbor:"5,keyasint,omitempty"`
 }
 
 // NewPart describes a staged part.
@@ -110,8 +101,6 @@ type InsertedBlock struct {
 	ID schema.BlockID `cbor:"10,keyasint"`
 	// Parts holds indexes into Insert.Parts. They are fewer than PartitionCount if other partitions are saved already, or lost.
 	Parts []int `cbor:"11,keyasint"`
-	// Grant is the position at which another shard, the block's home, has assigned it to this one.
-	Grant Position `cbor:"12,keyasint,omitzero"`
 }
 
 // Range is an inclusive range of block numbers within one partition. In a summary of gaps, an empty Partition
@@ -210,7 +199,6 @@ func (i *Insert) IsValid() bool {
 
 // IsValidPartitionID reports whether id can be part of a file name.
 func IsValidPartitionID(id string) bool {
-	id = GetTargetPartition(id)
 	for _, character := range []byte(id) {
 		if (character < '0' || character > '9') && (character < 'a' || character > 'z') && character != '-' {
 			return false

@@ -76,7 +76,6 @@ type Manifest struct {
 	Epochs     []Position // The first position of each epoch in the history, ascending.
 	Definition []byte     // The JSON of the schema.Table. It is replaced, not modified.
 	Partitions map[string]*Partition
-	Placement  Placement
 }
 
 // Summary holds the fields of a Manifest that have a fixed size.
@@ -152,12 +151,9 @@ func (m *Manifest) ListPartitions() []*Partition {
 	return slices.SortedFunc(maps.Values(m.Partitions), func(a, b *Partition) int { return cmp.Compare(a.ID, b.ID) })
 }
 
-// CountParts returns the number of expected parts and their rows, without detached and pending ones.
+// CountParts returns the number of expected parts and their rows, without detached ones.
 func (m *Manifest) CountParts() (partCount int, rowCount uint64) {
-	for id, partition := range m.Partitions {
-		if IsPendingPartition(id) {
-			continue
-		}
+	for _, partition := range m.Partitions {
 		for _, part := range partition.GetAttachedParts() {
 			partCount++
 			rowCount += part.RowCount

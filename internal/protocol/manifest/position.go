@@ -62,9 +62,6 @@ type Position struct {
 	Index uint64
 }
 
-// IsZero reports whether p precedes every entry.
-func (p Position) IsZero() bool { return p == Position{} }
-
 // Compare orders positions by epoch, then index.
 func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Index, other.Index))

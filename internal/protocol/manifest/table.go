@@ -9,7 +9,7 @@ import (
 // logs the difference between it and the manifest.
 type Table struct {
 	Version uint64
-	// FenceVersion is the version of the last change of columns, shards or names. An insert that was planned before it is refused.
+	// FenceVersion is the version of the last change of columns or names. An insert that was planned before it is refused.
 	FenceVersion uint64
 	Definition   []byte // The JSON of the schema.Table at Version.
 	// Operations holds, by strictly ascending version, every drop, detach and attach after OperationsAfter, and the
@@ -20,14 +20,11 @@ type Table struct {
 	// IsStarted says that the catalog records that this shard's group has logged a definition. Until then the group
 	// takes no insert, so a replica without a journal cannot have forgotten one.
 	IsStarted bool
-	// IsJoining says that this shard is being added to the table.
-	IsJoining bool
 	// IsTTLSuspended says that an operator has given up DDL, which may have removed the TTL.
 	IsTTLSuspended bool
 	// GenerationIDs holds the random ID of each generation of the catalog that was forced since the table's creation.
 	// Versions of two generations have no order unless one generation descends from the other.
 	GenerationIDs []uint64
-	Shards        ShardLayout
 }
 
 // GetGenerationID returns the last of GenerationIDs, or 0.
@@ -50,7 +47,7 @@ type PartitionOperation struct {
 
 // AffectsRows reports whether the operation drops, detaches or attaches partition.
 func (o PartitionOperation) AffectsRows(partition string) bool {
-	return (o.Partition == "" || o.Partition == GetTargetPartition(partition)) && o.Kind != StopMerges && o.Kind != StartMerges
+	return (o.Partition == "" || o.Partition == partition) && o.Kind != StopMerges && o.Kind != StartMerges
 }
 
 // ListOperationsAfter returns the operations whose version is above version.

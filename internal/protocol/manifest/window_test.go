@@ -46,23 +46,3 @@ func TestWindowExcludesOutages(t *testing.T) {
 		}
 	}
 }
-
-func TestIndexingDoesNotRestartWindowOfEarlierGeneration(t *testing.T) {
-	state := manifest.New()
-	var writes []manifest.BlockWrite
-	for generation := range uint32(2) {
-		entry := &manifest.Entry{Insert: &manifest.Insert{
-			Parts:  []manifest.NewPart{{Partition: "a"}},
-			Blocks: []manifest.InsertedBlock{{BlockIdentity: manifest.BlockIdentity{Generation: generation}, Parts: []int{0}}},
-		}}
-		entry.AssignPosition(state.Head, 1)
-		state.Apply(entry)
-		writes = append(writes, entry.GetBlockWrites(state.InsertClock)...)
-	}
-	state.InsertClock.Seconds += 60
-	writes[0].Clock = state.InsertClock
-	verdict, _ := state.Deduplicate(manifest.Block{Window: manifest.Window{Seconds: 30}}, writes, nil)
-	if verdict.Kind != manifest.NewBlock || verdict.Generation != 2 {
-		t.Errorf("verdict %+v, expected a new block of generation 2", verdict)
-	}
-}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -16,8 +15,6 @@ const (
 	maxBatchShares = 2000
 	maxBatchFiles  = 1000
 	maxBatchRows   = 20_000_000
-	// A batch takes no further file above fullBatchRows, because a concurrent retry of any of its inserts repeats it whole.
-	fullBatchRows = 128_000
 )
 
 // Insert is one insert record of a File.
@@ -29,18 +26,9 @@ type Insert struct {
 
 // File is a part file. Its inserts were merged while they were visible, so DDL has treated them all alike.
 type File struct {
-	Name               string
-	Partition          string
-	Inserts            []Insert
-	MissingColumnCount int // The columns that were added to the table after the file was written.
-}
-
-// CompleteRoutingIDs gives its routing ID to each insert of a file of shard that was stored without one.
-func (f *File) CompleteRoutingIDs(shard int, shards manifest.ShardLayout) {
-	for index := range f.Inserts {
-		block := &f.Inserts[index].Block
-		block.RoutingID = shards.GetRoutingID(shard, block.ID, block.BlockIdentity)
-	}
+	Name      string
+	Partition string
+	Inserts   []Insert
 }
 
 // GetVersion returns the highest table version among the inserts.
@@ -68,20 +56,12 @@ type Batch struct {
 }
 
 // PlanBatches groups the inserts of files.
-func PlanBatches(files []*File) []Batch {
-	return PlanSelectedBatches(files, func(manifest.Block) bool { return true })
-}
-
-// PlanSelectedBatches groups the selected inserts of files.
-func PlanSelectedBatches(files []*File, isSelected func(manifest.Block) bool) (batches []Batch) {
+func PlanBatches(files []*File) (batches []Batch) {
 	var all Batch
 	var rowCounts []uint64
 	indexes := map[manifest.Block]int{}
 	for _, file := range files {
 		for _, insert := range file.Inserts {
-			if !isSelected(insert.Block) {
-				continue
-			}
 			index, isKnown := indexes[insert.Block]
 			if !isKnown {
 				index, indexes[insert.Block] = len(all.Blocks), len(all.Blocks)
@@ -102,41 +82,23 @@ func PlanSelectedBatches(files []*File, isSelected func(manifest.Block) bool) (b
 	return batches
 }
 
-// countFittingBlocks also ends a batch before a repeated ID, because one reservation decides each ID once, and
-// before a file with other columns, so that a replay computes no default, which could fail.
+// countFittingBlocks also ends a batch before a repeated ID, because one reservation decides each ID once.
 func countFittingBlocks(blocks []manifest.Block, sources [][]*File, rowCounts []uint64) int {
-	files, hasID := map[*File]bool{}, map[schema.BlockID]bool{}
+	files, hasID := map[*File]bool{}, map[manifest.Block]bool{}
 	var rowCount uint64
 	shareCount := 0
 	for count := range sources {
 		for _, file := range sources[count] {
-			if !files[file] && rowCount > fullBatchRows {
-				return count
-			}
 			files[file] = true
 		}
 		rowCount, shareCount = rowCount+rowCounts[count], shareCount+len(sources[count])
-		ids := []schema.BlockID{blocks[count].ID}
-		if blocks[count].HasAlias {
-			ids = append(ids, schema.BlockID(blocks[count].ContentHash))
-		}
-		isRepeated := slices.ContainsFunc(ids, func(id schema.BlockID) bool { return hasID[id] })
-		if isRepeated || count > 0 && (countMissingColumns(sources[count]) != countMissingColumns(sources[0]) ||
-			shareCount > maxBatchShares || len(files) > maxBatchFiles || rowCount > maxBatchRows) {
+		id := manifest.Block{ID: blocks[count].ID, BlockIdentity: manifest.BlockIdentity{Generation: blocks[count].Generation}}
+		if hasID[id] || count > 0 && (shareCount > maxBatchShares || len(files) > maxBatchFiles || rowCount > maxBatchRows) {
 			return count
 		}
-		for _, id := range ids {
-			hasID[id] = true
-		}
+		hasID[id] = true
 	}
 	return len(sources)
-}
-
-func countMissingColumns(files []*File) (columnCount int) {
-	for _, file := range files {
-		columnCount = max(columnCount, file.MissingColumnCount)
-	}
-	return columnCount
 }
 
 // Part is the content of one part to build.
@@ -146,7 +108,6 @@ type Part struct {
 	Sources   []*File
 	// unwritten maps each selected insert to the file that supplies it.
 	unwritten map[manifest.Block]*File
-	rewritten map[schema.BlockID]Insert
 }
 
 // PlanParts returns one part for each partition of the selected rows, in order.
@@ -158,13 +119,10 @@ func (b *Batch) PlanParts(selections []insertion.Selection) (parts []*Part) {
 				continue
 			}
 			if partitions[file.Partition] == nil {
-				partitions[file.Partition] = &Part{Partition: file.Partition, unwritten: map[manifest.Block]*File{}, rewritten: map[schema.BlockID]Insert{}}
+				partitions[file.Partition] = &Part{Partition: file.Partition, unwritten: map[manifest.Block]*File{}}
 			}
 			part := partitions[file.Partition]
-			block := b.Blocks[selection.Block]
-			part.Blocks, part.unwritten[omitRoutingID(block)] = append(part.Blocks, selection.Block), file
-			block.Generation = selection.Generation
-			part.rewritten[block.ID] = Insert{Block: block, TableVersion: selection.TableVersion}
+			part.Blocks, part.unwritten[b.Blocks[selection.Block]] = append(part.Blocks, selection.Block), file
 			if !slices.Contains(part.Sources, file) {
 				part.Sources = append(part.Sources, file)
 			}
@@ -179,18 +137,9 @@ func (b *Batch) PlanParts(selections []insertion.Selection) (parts []*Part) {
 // TakeInsert reports whether the part gets the rows of block from the source with the given index. It is true at most
 // once for a block.
 func (p *Part) TakeInsert(sourceIndex int, block manifest.Block) bool {
-	block = omitRoutingID(block)
 	isTaken := p.unwritten[block] == p.Sources[sourceIndex]
 	if isTaken {
 		delete(p.unwritten, block)
 	}
 	return isTaken
 }
-
-func omitRoutingID(block manifest.Block) manifest.Block {
-	block.RoutingID = schema.BlockID{}
-	return block
-}
-
-// GetRecord returns the block and the table version that the part's record of a taken insert has.
-func (p *Part) GetRecord(id schema.BlockID) Insert { return p.rewritten[id] }

@@ -53,9 +53,8 @@ type SnapshotRequest struct {
 
 // Snapshot answers a SnapshotRequest.
 type Snapshot struct {
-	Manifest          *manifest.Manifest
-	Unindexed         IndexRange // Of the sender, before its records were read.
-	UnassignedThrough uint64     // Of the sender.
+	Manifest  *manifest.Manifest
+	Unindexed IndexRange // Of the sender, before its records were read.
 }
 
 // IndexRequest asks to add the GetBlockWrite of each insert of the replica's Files to the block ID index.

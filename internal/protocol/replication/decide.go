@@ -97,7 +97,6 @@ func Decide(evidence Evidence) Decision {
 	}
 	start := &decision.Start
 	start.Processes, start.AssumedLost, start.IsUncertain = getProcesses(evidence.Reports), assumedLost, replicas.verified.Len() < quorumSize
-	start.IsFork = start.IsUncertain && (assumedLost != 0 || !isRegistryComplete && replicas.voters != manifest.AllReplicas)
 	for replica, report := range evidence.Reports {
 		if report != nil && (hasAllReports || replicas.voters.Has(replica)) {
 			start.Disks[replica] = report.DiskID

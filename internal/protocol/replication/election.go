@@ -218,13 +218,12 @@ func (g *Group) startPreVote() {
 func (g *Group) requestVotes() {
 	for replica, vote := range g.candidacy.votes {
 		if vote == nil {
-			g.send(replica, Message{PreVote: &PreVote{Round: g.candidacy.round, BlockedProcess: g.getBlockedProcess()}})
+			g.send(replica, Message{PreVote: &PreVote{Round: g.candidacy.round}})
 		}
 	}
 }
 
 func (g *Group) handlePreVote(message Message, preVote *PreVote) {
-	g.handleBlocked(preVote.BlockedProcess)
 	hasLeader := g.hasWorkingLeader() && g.hint.replica != message.From
 	if c := g.candidacy; c != nil {
 		if hasLeader = c.phase != voting || g.getRank(g.config.Replica) < g.getRank(message.From); !hasLeader {
@@ -250,7 +249,7 @@ func (g *Group) handleVote(from int, vote *Vote) {
 	}
 	c.votes[from] = &vote.Report
 	c.mergeCommand(vote.Command)
-	if g.getAwaitedVoters() == 0 {
+	if g.getReachable()&^getReporters(c.votes) == 0 {
 		g.finishPreVote()
 	}
 }

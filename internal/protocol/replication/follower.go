@@ -169,7 +169,6 @@ func (g *Group) createFollowerReport() Report {
 	report.Epoch, report.Match, report.IsRejected = f.start.Epoch, f.durableMatch, f.isRejected
 	report.ReadIndexRound, report.CheckRound = f.readIndexRound, f.checkRound
 	report.IsFetchingSnapshot = g.isFetchingSnapshot && !f.hasSnapshotFailed
-	report.IsDiskSlow = g.IsDiskSlow()
 	return report
 }
 
@@ -177,7 +176,7 @@ func (g *Group) describeJournal() Report {
 	return Report{
 		Process: g.config.Process, DiskID: g.config.DiskID, State: g.getState(),
 		Promised: g.state.Promised, Last: g.log.getLast().Position, Applied: g.manifest.Head.Position,
-		UnixTime: g.clock.Wall.Unix(), Load: g.load,
+		UnixTime: g.clock.Wall.Unix(),
 	}
 }
 
@@ -235,19 +234,13 @@ func (g *Group) requestSnapshot(f *following) {
 	}
 }
 
-// IsObsolete reports whether the index can delete the records of one block ID. During the transfer of a snapshot it
-// cannot: that history can have the rows which this one has dropped, and its records arrive before it.
-func (g *Group) IsObsolete(writes []manifest.BlockWrite) bool {
-	return !g.isFetchingSnapshot && g.manifest.IsObsolete(writes)
-}
-
 // GetSnapshot answers a SnapshotRequest, or returns nil unless this replica leads epoch. The result is read-only,
 // and valid until the next event.
 func (g *Group) GetSnapshot(epoch manifest.Epoch) *Snapshot {
 	if g.leadership == nil || g.leadership.epoch != epoch {
 		return nil
 	}
-	return &Snapshot{Manifest: g.manifest, Unindexed: g.state.Unindexed, UnassignedThrough: g.state.UnassignedThrough}
+	return &Snapshot{Manifest: g.manifest, Unindexed: g.state.Unindexed}
 }
 
 // HandleSnapshot ends Actions.FetchSnapshot. snapshot is nil if the transfer failed. The Group takes ownership.
@@ -264,7 +257,6 @@ func (g *Group) HandleSnapshot(request SnapshotRequest, snapshot *Snapshot) {
 	// Until the first entry of a fork is committed, the leader's manifest is a prefix of the abandoned branch.
 	if !g.contains(snapshot.Manifest.Head.Position) || f.abandoned.Index > 0 && g.manifest.Contains(f.abandoned) {
 		g.installSnapshot(snapshot.Manifest, snapshot.Unindexed)
-		g.state.UnassignedThrough = min(max(g.state.UnassignedThrough, snapshot.UnassignedThrough), snapshot.Manifest.Index())
 	}
 	g.recordMatch(snapshot.Manifest.Index())
 	f.isRejected, f.isReportDue = true, true // The leader resumes from the reported position.

@@ -8,7 +8,6 @@
 package replication
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -27,8 +26,6 @@ const (
 // BlockIndex reads the journal's block ID index. It reflects every JournalWrite returned so far.
 type BlockIndex interface {
 	FindBlockWrites(id schema.BlockID) ([]manifest.BlockWrite, error)
-	// ScanBlockWritesFrom visits the records of each block ID from start, in order, until visit fails.
-	ScanBlockWritesFrom(start schema.BlockID, visit func(writes []manifest.BlockWrite) error) error
 }
 
 // Limits holds the sizes that tests and the simulator reduce.
@@ -44,14 +41,7 @@ type Limits struct {
 	MergePolicy         mergeplan.Policy
 	// LeaderTransferDelay, if not 0, replaces leaderTransferDelay.
 	LeaderTransferDelay time.Duration
-	// PageKeyCount, if not 0, replaces defaultPageKeyCount.
-	PageKeyCount int
 }
-
-// defaultPageKeyCount bounds the keys of the block ID index that one List reads, and so the delay of other requests.
-const defaultPageKeyCount = 4096
-
-func (l *Limits) getPageKeyCount() int { return cmp.Or(l.PageKeyCount, defaultPageKeyCount) }
 
 // DefaultLimits are the limits of a server.
 var DefaultLimits = Limits{
@@ -60,7 +50,6 @@ var DefaultLimits = Limits{
 
 // Config identifies a replica and supplies its environment.
 type Config struct {
-	Shard           int
 	Replica         int
 	Names           [replicaCount]string
 	Process         manifest.ProcessID
@@ -114,9 +103,7 @@ type Group struct {
 	fetches    inventory.FetchPlanner
 	indexing   indexingState
 	salvage    salvageState
-	slowDisk   slowDiskState
 
-	load               Load
 	clusterGroupCount  int
 	isCheckingFiles    bool
 	isFetchingSnapshot bool
@@ -188,8 +175,6 @@ func (g *Group) Receive(message Message) {
 		g.handlePromise(message.From, message.Promise)
 	case message.Resign != nil:
 		g.handleResign(message.From, message.Resign)
-	case message.Blocked != nil:
-		g.handleBlocked(message.Process)
 	}
 }
 

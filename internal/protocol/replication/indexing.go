@@ -71,7 +71,7 @@ func (g *Group) startIndexing() {
 		Clock: g.manifest.InsertClock, Epoch: max(g.manifest.Head.Position.Epoch, g.manifest.RebuiltIn), NeedsRepeated: g.manifest.NeedsInspection(),
 	}
 	for _, id := range g.inventory.ListPartitions() {
-		served := g.inventory.GetServed(id)
+		served, _ := g.inventory.GetServed(id)
 		for _, file := range served {
 			if indexes.overlaps(file.GetRange()) {
 				request.Files = append(request.Files, file)

@@ -1,11 +1,7 @@
 package replication
 
 import (
-	"fmt"
-	"slices"
-
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -15,17 +11,7 @@ const stoppedMergesFactor = 20
 // deduplicateBlock deduplicates block against the applied entries and those in flight.
 func (g *Group) deduplicateBlock(block manifest.Block) (manifest.Verdict, []manifest.Range, error) {
 	indexed, err := g.findBlockWrites(block.ID)
-	proposed := g.leadership.reservations.pendingWrites[block.ID]
-	// A replay, and a node that could not reach the owner, have not looked up the ID that an earlier attempt had.
-	if aliasID := schema.BlockID(block.ContentHash); err == nil && block.HasAlias {
-		var aliased []manifest.BlockWrite
-		aliased, err = g.findBlockWrites(aliasID)
-		indexed, proposed = append(indexed, aliased...), slices.Concat(proposed, g.leadership.reservations.pendingWrites[aliasID])
-	}
-	verdict, existing := g.manifest.Deduplicate(block, indexed, proposed)
-	if err == nil {
-		verdict, err = g.checkOwnership(block, verdict)
-	}
+	verdict, existing := g.manifest.Deduplicate(block, indexed, g.leadership.reservations.pendingWrites[block.ID])
 	return verdict, existing, err
 }
 
@@ -65,10 +51,7 @@ func (g *Group) reserveTicket(request *Reserve) Reply {
 		}
 	}
 	sequence := l.reservations.issueTicket(request.Blocks, verdicts, version, g.clock.Elapsed)
-	return Reply{
-		Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: sequence}, Verdicts: verdicts, Version: version, UnixTime: g.clock.Wall.Unix(),
-		FullPartitions: g.findFullPartitions(request.PartitionIDs), HasReplaced: l.reservations.replaceTickets(request.Replaces, l.epoch),
-	}
+	return Reply{Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: sequence}, Verdicts: verdicts, Version: version}
 }
 
 func (g *Group) commitTicket(id uint64, request *Commit) {
@@ -89,12 +72,6 @@ func (g *Group) commitTicket(id uint64, request *Commit) {
 	entry := &manifest.Entry{}
 	if len(request.Insert.Parts) > 0 {
 		entry.Insert = &manifest.Insert{Parts: request.Insert.Parts, Blocks: request.Insert.Blocks, TicketSequence: request.Ticket.Sequence}
-		if g.isSharded() {
-			entry.Insert.Shard = g.config.Shard
-		}
-	}
-	if floor := request.Floor.Subtract(g.manifest.Placement.Floor); !floor.IsZero() {
-		entry.Placement = &manifest.PlacementChange{Floor: floor}
 	}
 	g.propose(entry, waiter{id: id, rows: existing})
 }
@@ -106,9 +83,6 @@ func (g *Group) checkCommit(request *Commit, ticket *reservation) (existing []ma
 	}
 	if refusal := g.checkParts(request, ticket); refusal.Outcome != Done {
 		return nil, refusal
-	}
-	if g.leadership.fences.excludes(request.Insert.ListGrants(g.manifest.Placement.Shards)) {
-		return nil, refuseFenced()
 	}
 	for index, block := range ticket.blocks {
 		verdict, rows, err := g.deduplicateBlock(block)
@@ -136,33 +110,16 @@ func (g *Group) checkParts(request *Commit, ticket *reservation) Reply {
 		if ticket.isOutdated(part.Partition) {
 			return Reply{Outcome: Outdated, Code: errcode.TooManySimultaneousQueries, Message: "DDL changed partition " + part.Partition + " during the insert"}
 		}
-		if message := g.describeFullPartition(part.Partition); message != "" {
-			return refuse(errcode.TooManyParts, "%s", message)
+		limit := g.config.Limits.MaxPartsInPartition
+		if g.areMergesStopped(part.Partition) {
+			limit *= stoppedMergesFactor
+		}
+		if partCount := g.inventory.CountMergeable(g.manifest, part.Partition); partCount >= limit {
+			return refuse(errcode.TooManyParts, "partition %s has %d parts, and the limit is %d: merges are behind the inserts",
+				part.Partition, partCount, limit)
 		}
 	}
 	return Reply{}
-}
-
-// describeFullPartition returns "" if partitionID can take another part.
-func (g *Group) describeFullPartition(partitionID string) string {
-	limit := g.config.Limits.MaxPartsInPartition
-	if g.areMergesStopped(partitionID) {
-		limit *= stoppedMergesFactor
-	}
-	if partCount := g.inventory.CountMergeable(g.manifest, partitionID); partCount >= limit {
-		return fmt.Sprintf("partition %s has %d parts, and the limit is %d: merges are behind the inserts", partitionID, partCount, limit)
-	}
-	return ""
-}
-
-// findFullPartitions returns Reply.FullPartitions.
-func (g *Group) findFullPartitions(partitionIDs []string) (full []FullPartition) {
-	for _, id := range partitionIDs {
-		if message := g.describeFullPartition(id); message != "" {
-			full = append(full, FullPartition{ID: id, Message: message})
-		}
-	}
-	return full
 }
 
 func (g *Group) releaseTicket(ticket manifest.Ticket) {

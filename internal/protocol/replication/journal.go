@@ -2,7 +2,6 @@ package replication
 
 import (
 	"slices"
-	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -20,8 +19,6 @@ type DurableState struct {
 	ReadFloor uint64 `cbor:"4,keyasint"`
 	// Unindexed holds the applied inserts whose records the block ID index can lack.
 	Unindexed IndexRange `cbor:"5,keyasint,omitzero"`
-	// UnassignedThrough is the index up to which the block ID index can lack assignments, which are in no part file.
-	UnassignedThrough uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Journal is the durable state of a replica as it is loaded.
@@ -62,9 +59,8 @@ type journalState struct {
 }
 
 type syncWaiter struct {
-	sequence    uint64
-	requestedAt time.Duration
-	resume      func()
+	sequence uint64
+	resume   func()
 }
 
 func (j *journalState) markEntriesAfter(index uint64) {
@@ -74,12 +70,11 @@ func (j *journalState) markEntriesAfter(index uint64) {
 // runAfterSync calls resume once the present state is durable.
 func (g *Group) runAfterSync(resume func()) {
 	g.journal.isDirty, g.journal.needsSync = true, true
-	g.journal.waiters = append(g.journal.waiters, syncWaiter{sequence: g.journal.sequence + 1, requestedAt: g.clock.Elapsed, resume: resume})
+	g.journal.waiters = append(g.journal.waiters, syncWaiter{sequence: g.journal.sequence + 1, resume: resume})
 }
 
 // HandleJournalSynced reports that the writes up to sequence are durable.
 func (g *Group) HandleJournalSynced(sequence uint64) {
-	g.recordSyncTime()
 	for len(g.journal.waiters) > 0 && g.journal.waiters[0].sequence <= sequence {
 		waiter := g.journal.waiters[0]
 		g.journal.waiters = g.journal.waiters[1:]
@@ -167,11 +162,7 @@ func (g *Group) applyThrough(index uint64) {
 }
 
 func (g *Group) applyEntry(entry *manifest.Entry) {
-	changedPartitions := g.manifest.Apply(entry)
-	g.inventory.Invalidate(changedPartitions...)
-	if g.leadership != nil {
-		g.leadership.pending.update(g.manifest, changedPartitions)
-	}
+	g.inventory.Invalidate(g.manifest.Apply(entry)...)
 	g.journal.appliedLogBytes += len(entry.Bytes())
 	switch {
 	case entry.Insert != nil:
@@ -179,7 +170,7 @@ func (g *Group) applyEntry(entry *manifest.Entry) {
 	case entry.EpochStart != nil:
 		g.inventory.InvalidateAll(g.manifest)
 	}
-	g.inventory.InvalidateExpired(g.manifest) // Any entry can raise the ticket floor.
+	g.inventory.InvalidateStaged() // Any entry can raise the ticket floor.
 }
 
 // installSnapshot replaces the history with snapshot, a committed state that the history does not contain.

@@ -2,8 +2,6 @@ package replication
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -33,21 +31,18 @@ type leadership struct {
 	commitIndex    uint64
 	readIndexRound uint64
 	quorumAt       time.Duration // When two replicas were last known to acknowledge.
-	availableSince time.Duration // The latest of the start of the epoch, the last insert, and the end of an outage or freeze.
+	availableSince time.Duration // The start of the epoch, or the end of the last registry outage.
 	tickedAt       time.Duration
 
-	proposals     proposalState
-	reservations  reservations
-	writer        *registry.Writer
-	checks        checkSchedule
-	table         tableState
-	fences        fences
-	pending       pendingPartitions
-	proposedFloor manifest.Floor // A release counts from its proposal, and so must its floor.
-	merges        mergeState
-	restore       restoreState
-	handover      *handover
-	inSyncSince   time.Duration // Of the preferred leader.
+	proposals    proposalState
+	reservations reservations
+	writer       *registry.Writer
+	checks       checkSchedule
+	table        tableState
+	merges       mergeState
+	restore      restoreState
+	handover     *handover
+	inSyncSince  time.Duration // Of the preferred leader.
 }
 
 // excludeFreeze restarts availableSince if the process has missed its ticks, as a frozen one does.
@@ -70,7 +65,6 @@ func (g *Group) becomeLeader(adopted *adoption) {
 	if adopted.snapshot != nil {
 		unindexed := IndexRange{After: adopted.snapshot.GetSharedIndex(g.manifest.Head.Position), Through: adopted.snapshot.Index()}
 		g.installSnapshot(adopted.snapshot, unindexed)
-		g.state.UnassignedThrough = adopted.snapshot.Index()
 	}
 	g.appendEntries(adopted.entries)
 	g.startFollowing(g.config.Replica, start.Position, *start.EpochStart)
@@ -83,8 +77,6 @@ func (g *Group) becomeLeader(adopted *adoption) {
 	}
 	l.checks.recordVerification(now, g.getCheckInterval(), l.writer.SizeBytes())
 	l.restore = restoreState{checkRound: 1, index: start.Position.Index}
-	l.fences, l.pending = fences{}, pendingPartitions{}
-	l.pending.update(g.manifest, slices.Collect(maps.Keys(g.manifest.Partitions)))
 	g.leadership = l
 	for replica := range l.followers {
 		progress := &l.followers[replica]
@@ -298,7 +290,7 @@ func (g *Group) planHandover() {
 	schedule := func(reason string, successor int) {
 		l.handover = &handover{reason: reason, successor: successor, deadline: now + handoverTimeout}
 	}
-	if p := &l.followers[preferred]; !g.getActive().Has(preferred) || p.known.Held < g.fetches.FetchableIndex() || p.report.IsDiskSlow {
+	if !g.getActive().Has(preferred) || l.followers[preferred].known.Held < g.fetches.FetchableIndex() {
 		l.inSyncSince = now
 	}
 	switch successor := g.chooseSuccessor(); {

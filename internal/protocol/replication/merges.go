@@ -1,10 +1,10 @@
 package replication
 
 import (
+	"maps"
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
 )
@@ -12,17 +12,16 @@ import (
 const (
 	// idleMergeInterval is how often unchanged partitions are examined, because age makes merges eligible.
 	idleMergeInterval = 5 * time.Second
-	// maxScannedPartitions bounds the unchanged partitions that one tick examines. Each pending merge counts as one, so the
-	// scan proceeds at the rate of the merges.
-	maxScannedPartitions = 256
+	// maxPendingMerges is how many merges of one partition the leader's own disk may be behind. Planning
+	// later lets each merge be wider.
+	maxPendingMerges = 2
 	// optimizeTimeout bounds the wait of OPTIMIZE for a replica that is reachable but behind.
 	optimizeTimeout = 3 * time.Second
 )
 
 type mergeState struct {
-	lastIndex uint64              // Of the last entry proposed that replaces parts: a merge, a TTL drop or a void.
-	changed   inventory.ChangeSet // Partitions to examine at the next tick.
-	unscanned []string            // The partitions that the scan from scannedAt has yet to examine.
+	lastIndex uint64          // Of the last entry proposed that replaces parts: a merge, a TTL drop or a void.
+	changed   map[string]bool // Partitions to examine at the next tick.
 	scannedAt time.Duration
 	requests  []optimizeRequest
 }
@@ -34,20 +33,27 @@ type optimizeRequest struct {
 	deadline  time.Duration
 }
 
+func (m *mergeState) markChanged(partition string) {
+	if m.changed == nil {
+		m.changed = map[string]bool{}
+	}
+	m.changed[partition] = true
+}
+
 func (m *mergeState) markApplied(entry *manifest.Entry) {
 	if entry.Merge != nil {
-		m.changed.Add(entry.Merge.Partition)
+		m.markChanged(entry.Merge.Partition)
 	}
 	if entry.Insert != nil {
 		for _, part := range entry.Insert.Parts {
-			m.changed.Add(part.Partition)
+			m.markChanged(part.Partition)
 		}
 	}
 }
 
 func (g *Group) areMergesStopped(partition string) bool {
 	state := g.manifest.Partitions[partition]
-	return g.manifest.MergesStopped || state != nil && state.MergesStopped || manifest.IsPendingPartition(partition)
+	return g.manifest.MergesStopped || state != nil && state.MergesStopped
 }
 
 func (g *Group) proposeReplacement(entry *manifest.Entry, w waiter) {
@@ -69,38 +75,20 @@ func (g *Group) planMerges() {
 		g.continueOptimize()
 		return
 	}
-	if now-m.scannedAt >= idleMergeInterval && len(m.unscanned) == 0 {
-		m.scannedAt, m.unscanned = now, slices.Clone(g.inventory.ListFragmented())
+	partitions := slices.Sorted(maps.Keys(m.changed))
+	if now-m.scannedAt >= idleMergeInterval {
+		m.scannedAt, partitions = now, slices.Sorted(maps.Keys(g.manifest.Partitions))
 	}
-	scanCount := min(len(m.unscanned), max(maxScannedPartitions-len(g.inventory.ListMerges()), 1))
-	m.changed.Add(m.unscanned[:scanCount]...)
-	m.unscanned = m.unscanned[scanCount:]
-	for _, id := range m.changed.Take() {
-		if policy, mayMerge := g.getMergePolicy(id); mayMerge {
-			g.planPartition(id, policy, false)
-		} else {
-			m.changed.Add(id)
+	for _, id := range partitions {
+		if len(g.inventory.GetMerges(id)) < maxPendingMerges {
+			delete(m.changed, id)
+			g.planPartition(id, false)
 		}
 	}
-}
-
-// getMergePolicy returns the limits of the next background merge in a partition, or false if it must wait.
-func (g *Group) getMergePolicy(id string) (mergeplan.Policy, bool) {
-	var pendingBytes []uint64
-	for _, merge := range g.inventory.GetMerges(id) {
-		pendingBytes = append(pendingBytes, merge.SizeBytes)
-	}
-	partitionBytes := uint64(0)
-	if partition := g.manifest.Partitions[id]; partition != nil {
-		for index := range partition.Parts {
-			partitionBytes += partition.Parts[index].SizeBytes
-		}
-	}
-	return g.config.Limits.MergePolicy.Restrict(partitionBytes, pendingBytes)
 }
 
 // planPartition proposes the best merge of each run of the partition, and reports whether there was any.
-func (g *Group) planPartition(id string, policy mergeplan.Policy, isForced bool) (hasProposed bool) {
+func (g *Group) planPartition(id string, isForced bool) (hasProposed bool) {
 	partition := g.manifest.Partitions[id]
 	// Before the inspection, a merge could join visible rows with dropped, detached or repeated ones.
 	if partition == nil || len(partition.Parts) < 2 || g.areMergesStopped(id) || g.manifest.NeedsInspection() {
@@ -115,9 +103,9 @@ func (g *Group) planPartition(id string, policy mergeplan.Policy, isForced bool)
 		candidates = candidates[:0]
 		for _, part := range run {
 			age := time.Duration(max(g.clock.Wall.Unix()-part.UnixTime, 0)) * time.Second
-			candidates = append(candidates, mergeplan.Candidate{SizeBytes: part.SizeBytes, RowCount: part.RowCount, Age: age})
+			candidates = append(candidates, mergeplan.Candidate{SizeBytes: part.SizeBytes, Age: age})
 		}
-		if start, end, found := selectMerge(candidates, policy); found {
+		if start, end, found := selectMerge(candidates, g.config.Limits.MergePolicy); found {
 			g.proposeReplacement(&manifest.Entry{Merge: &manifest.Range{Partition: id, Min: run[start].Min, Max: run[end-1].Max}}, waiter{})
 			hasProposed = true
 		}
@@ -173,12 +161,8 @@ func (g *Group) continueOptimize() {
 	}
 	l.merges.requests = l.merges.requests[1:]
 	hasProposed := false
-	partitions := []string{request.partition}
-	if request.partition == "" {
-		partitions = slices.Clone(g.inventory.ListFragmented())
-	}
-	for _, id := range partitions {
-		if g.planPartition(id, g.config.Limits.MergePolicy, true) {
+	for _, partition := range g.manifest.ListPartitions() {
+		if (request.partition == "" || request.partition == partition.ID) && g.planPartition(partition.ID, true) {
 			hasProposed = true
 		}
 	}
@@ -186,5 +170,5 @@ func (g *Group) continueOptimize() {
 		g.reply(request.id, Reply{Position: g.manifest.Head.Position})
 		return
 	}
-	l.proposals.waiters = append(l.proposals.waiters, waiter{id: request.id, index: l.merges.lastIndex, reply: Reply{HasEffect: true}, deadline: g.clock.Elapsed + waiterTimeout})
+	l.proposals.waiters = append(l.proposals.waiters, waiter{id: request.id, index: l.merges.lastIndex, hasEffect: true, deadline: g.clock.Elapsed + waiterTimeout})
 }

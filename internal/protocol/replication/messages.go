@@ -34,7 +34,6 @@ type Message struct {
 	Prepare *Prepare           `cbor:"7,keyasint,omitempty"`
 	Promise *Promise           `cbor:"8,keyasint,omitempty"`
 	Resign  *Resign            `cbor:"9,keyasint,omitempty"`
-	Blocked *Blocked           `cbor:"10,keyasint,omitempty"`
 }
 
 // Append carries entries that are in the registry, and the leader's state, to a follower.
@@ -74,7 +73,6 @@ type Report struct {
 	Gaps         []manifest.Range `cbor:"10,keyasint,omitzero"`
 	UnixTime     int64            `cbor:"11,keyasint,omitzero"`
 	SalvageCount int              `cbor:"12,keyasint,omitzero"`
-	Load         Load             `cbor:"20,keyasint,omitzero"`
 
 	// The answer to the appends of Epoch.
 	Epoch          manifest.Epoch `cbor:"13,keyasint,omitzero"`
@@ -84,14 +82,11 @@ type Report struct {
 	CheckRound     uint64         `cbor:"17,keyasint,omitzero"`
 	// IsFetchingSnapshot says that a transfer of the manifest is running, and that none has failed in Epoch.
 	IsFetchingSnapshot bool `cbor:"18,keyasint,omitzero"`
-	IsDiskSlow         bool `cbor:"19,keyasint,omitzero"`
 }
 
 // PreVote asks whether the receiver would take part in an epoch change. It changes no durable state.
 type PreVote struct {
 	Round uint64
-	// BlockedProcess, if not 0, repeats the Blocked message of that process, which this one can overtake.
-	BlockedProcess manifest.ProcessID
 }
 
 // Vote answers a PreVote.

@@ -15,6 +15,7 @@ const (
 	maxEntryBytes = 1<<20 + 64<<10
 	// waiterTimeout ends the wait for two holders. The outcome is then unknown.
 	waiterTimeout = 20 * time.Second
+	readTimeout   = time.Second
 )
 
 // proposalState holds a leader's entries from their proposal until their requests are answered.
@@ -25,17 +26,22 @@ type proposalState struct {
 	waiters    []waiter          // By index.
 	reads      []readWaiter
 	insertedAt time.Duration
-	// deferredUntil delays a queue that has only early grants.
-	deferredUntil time.Duration
 }
 
 // waiter is a request that is answered when the same two replicas have journaled index and hold rows.
 type waiter struct {
-	id       uint64 // 0 for an entry that the leader proposed by itself.
-	index    uint64
-	rows     []manifest.Range
-	reply    Reply // Without its position.
-	deadline time.Duration
+	id        uint64 // 0 for an entry that the leader proposed by itself.
+	index     uint64
+	rows      []manifest.Range
+	hasEffect bool
+	deadline  time.Duration
+}
+
+type readWaiter struct {
+	id             uint64
+	readIndexRound uint64
+	reply          Reply
+	deadline       time.Duration
 }
 
 func (p *proposalState) isIdle() bool { return len(p.queue)+len(p.waiters) == 0 }
@@ -56,14 +62,13 @@ func (g *Group) propose(entry *manifest.Entry, w waiter) {
 	if entry.Insert != nil {
 		l.excludeFreeze(g.clock.Elapsed)
 		entry.Insert.AvailableSeconds = int64((g.clock.Elapsed - l.availableSince) / time.Second)
-		l.availableSince = g.clock.Elapsed
 	}
 	entry.AssignPosition(p.tip, l.epoch)
 	if len(entry.Bytes()) > maxEntryBytes {
 		g.reply(w.id, refuse(errcode.BadArguments, "the log entry has %d bytes, above the limit of %d", len(entry.Bytes()), maxEntryBytes))
 		return
 	}
-	p.tip, p.queue, p.deferredUntil = entry.Head(), append(p.queue, entry), 0
+	p.tip, p.queue = entry.Head(), append(p.queue, entry)
 	w.index, w.deadline = entry.Position.Index, g.clock.Elapsed+waiterTimeout
 	l.reservations.addProposal(entry, g.manifest.InsertClock)
 	if entry.Insert != nil {
@@ -106,15 +111,43 @@ func (g *Group) replyToWaiters() {
 	l.proposals.waiters = slices.DeleteFunc(l.proposals.waiters, func(w waiter) bool {
 		isDone := w.index <= l.commitIndex && l.isHeldByQuorum(w.index, w.rows)
 		if isDone {
-			w.reply.Position = manifest.Position{Epoch: l.epoch, Index: w.index}
-			g.reply(w.id, w.reply)
+			g.reply(w.id, Reply{HasEffect: w.hasEffect, Position: manifest.Position{Epoch: l.epoch, Index: w.index}})
 		}
 		return isDone
 	})
 }
 
+// startRead answers with the present committed position once another replica confirms, after this moment,
+// that it has promised no later epoch. A later leader needs the promise of one of the two.
+func (g *Group) startRead(id uint64, read *Read) {
+	l := g.leadership
+	if !read.IsVersionOnly && g.manifest.IsUncertain {
+		g.reply(id, g.refuseUncertain())
+		return
+	}
+	if !read.IsVersionOnly && g.isRebuildPending() {
+		g.reply(id, refuseTransiently(errcode.TableIsReadOnly, "the shard is salvaging parts after a restore from parts"))
+		return
+	}
+	l.readIndexRound++
+	l.requestReports()
+	reply := Reply{Position: g.manifest.Head.Position, Version: g.manifest.Version}
+	l.proposals.reads = append(l.proposals.reads, readWaiter{id: id, readIndexRound: l.readIndexRound, reply: reply, deadline: g.clock.Elapsed + readTimeout})
+}
+
+func (g *Group) replyToReads() {
+	l := g.leadership
+	confirmedReadIndexRound := l.getConfirmedReadIndexRound(g.config.Replica)
+	for p := &l.proposals; len(p.reads) > 0 && p.reads[0].readIndexRound <= confirmedReadIndexRound; p.reads = p.reads[1:] {
+		g.reply(p.reads[0].id, p.reads[0].reply)
+	}
+}
+
 func (g *Group) expireRequests() {
 	p, now := &g.leadership.proposals, g.clock.Elapsed
+	for ; len(p.reads) > 0 && now >= p.reads[0].deadline; p.reads = p.reads[1:] {
+		g.reply(p.reads[0].id, refuse(errcode.TooFewLiveReplicas, "no second replica confirmed the leader's position"))
+	}
 	if g.isRegistryUnreachable() {
 		g.leadership.availableSince = now
 		reason := "the coordination service is unavailable: " + g.registry.lastError

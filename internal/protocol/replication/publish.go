@@ -74,9 +74,6 @@ func (g *Group) writeAdoption(adopted *adoption) {
 		Progress:   g.getInheritedProgress(adopted),
 		EpochStart: new(adopted.decision.Start),
 	}
-	if start.EpochStart.AssumedLost != 0 {
-		start.EpochStart.UnconfirmedFrom = findFirstInsert(slices.Concat(g.log.getAfter(g.manifest.Index()), adopted.entries))
-	}
 	start.AssignPosition(previous, c.epoch)
 	adopted.entries = append(slices.Clip(adopted.entries), start)
 	for unpublished = append(slices.Clip(unpublished), start); len(unpublished) > 0; {
@@ -85,16 +82,6 @@ func (g *Group) writeAdoption(adopted *adoption) {
 	}
 	adopted.layout.Head.Sequence, adopted.layout.Head.Stamp = 0, c.headStamp
 	g.uploadAdoption(adopted, puts)
-}
-
-// findFirstInsert returns the lowest index of an insert among entries, or 0.
-func findFirstInsert(entries []*manifest.Entry) (index uint64) {
-	for _, entry := range entries {
-		if entry.Insert != nil && (index == 0 || entry.Position.Index < index) {
-			index = entry.Position.Index
-		}
-	}
-	return index
 }
 
 // uploadAdoption writes puts in as few transactions as fit. The last one sets the head: a crash before it

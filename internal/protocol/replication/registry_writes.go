@@ -48,9 +48,7 @@ func (g *Group) writeRegistry() {
 	transaction := l.writer.Begin()
 	var batch []*manifest.Entry
 	if len(transaction.Deletes) == 0 {
-		if now >= l.proposals.deferredUntil {
-			batch = l.proposals.takeQueued(limits.MaxBatchBytes)
-		}
+		batch = l.proposals.takeQueued(limits.MaxBatchBytes)
 		l.writer.AddBatch(transaction, batch)
 		if transaction.SizeBytes() < limits.MaxBatchBytes/2 && l.isServing() {
 			l.writer.StartCheckpoint(g.manifest, limits.MinCheckpointBytes)

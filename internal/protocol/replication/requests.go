@@ -22,18 +22,6 @@ type Request struct {
 	Verify bool `cbor:"8,keyasint,omitempty"`
 	// Void gives up rows that no reachable replica holds.
 	Void []manifest.Void `cbor:"9,keyasint,omitempty"`
-
-	Assign *Assign `cbor:"10,keyasint,omitempty"`
-	Amend  *Amend  `cbor:"11,keyasint,omitempty"`
-	Revoke *Revoke `cbor:"12,keyasint,omitempty"`
-	Survey *Survey `cbor:"13,keyasint,omitempty"`
-	List   *List   `cbor:"14,keyasint,omitempty"`
-}
-
-// Call is a request to the leader of another shard of the same table.
-type Call struct {
-	Shard   int
-	Request Request
 }
 
 // Reserve asks which of Blocks have to be written, and for a ticket under which to stage them.
@@ -42,16 +30,6 @@ type Reserve struct {
 	Blocks       []manifest.Block `cbor:"2,keyasint,omitzero"`
 	// IsVersionExact refuses the request, with the code VersionPassed, in a group that is past TableVersion.
 	IsVersionExact bool `cbor:"3,keyasint,omitzero"`
-	// Replaces holds tickets for routing IDs of Blocks, under which nothing was staged. If all are still open, the reply
-	// has HasReplaced, and the grants that followed them hold for the new ticket.
-	Replaces []manifest.Ticket `cbor:"10,keyasint,omitempty"`
-	// PartitionIDs asks for Reply.FullPartitions.
-	PartitionIDs []string `cbor:"4,keyasint,omitzero"`
-}
-
-// FullPartition is one for which a Commit would get the code TooManyParts, so that no part should be staged.
-type FullPartition struct {
-	ID, Message string
 }
 
 // VersionPassed is the code that refuses an insert which was planned before the table's FenceVersion, or, with
@@ -64,24 +42,18 @@ const VersionPassed = errcode.MetadataMismatch
 type Commit struct {
 	Ticket manifest.Ticket `cbor:"1,keyasint,omitzero"`
 	Insert manifest.Insert `cbor:"2,keyasint,omitzero"`
-	Floor  manifest.Floor  `cbor:"3,keyasint,omitzero"` // Of the grants.
 }
 
-// Drop removes parts whose TTL has passed under the schema of Version, or pending parts that are resolved.
+// Drop removes parts whose TTL has passed under the schema of Version.
 type Drop struct {
 	Parts   []manifest.Range
 	Version uint64
-	Epoch   manifest.Epoch // Unless it is 0, the one in which the parts were chosen.
 }
 
 // Read asks for a position that includes every insert acknowledged so far.
 type Read struct {
 	// IsVersionOnly asks only for the logged table version, which an uncertain epoch can give too.
 	IsVersionOnly bool
-	// NeedsFlush delays the answer until the owners of the present pending inserts have stored them.
-	NeedsFlush bool
-	// FlushThrough is the Position of the refusal of an earlier attempt, so that later pending inserts do not delay this one.
-	FlushThrough manifest.Position
 }
 
 // Outcome is the result of a Request.
@@ -112,28 +84,18 @@ type Reply struct {
 	Ticket   manifest.Ticket    `cbor:"6,keyasint"`
 	Verdicts []manifest.Verdict `cbor:"7,keyasint,omitempty"`
 	Position manifest.Position  `cbor:"8,keyasint"`
-	// HasEffect says that Optimize, Void or Revoke logged an entry.
+	// HasEffect says that Optimize or Void logged an entry.
 	HasEffect bool   `cbor:"9,keyasint,omitempty"`
 	Version   uint64 `cbor:"10,keyasint,omitempty"`
 	// Leader names the replica that a follower treats as the leader.
-	Leader      string `cbor:"12,keyasint,omitempty"`
-	UnixTime    int64  `cbor:"13,keyasint,omitempty"` // Of a reservation.
-	Load        Load   `cbor:"18,keyasint,omitzero"`  // With Epoch.
-	HasReplaced bool   `cbor:"25,keyasint,omitempty"`
-
-	Owners         []int           `cbor:"14,keyasint,omitempty"` // See Assign.
-	Floor          manifest.Floor  `cbor:"15,keyasint,omitzero"`
-	State          *ShardState     `cbor:"16,keyasint,omitempty"`
-	Page           *Page           `cbor:"17,keyasint,omitempty"`
-	FullPartitions []FullPartition `cbor:"19,keyasint,omitempty"`
+	Leader string `cbor:"12,keyasint,omitempty"`
 }
 
 // Submit starts request. Exactly one Reply with id follows.
 func (g *Group) Submit(id uint64, request *Request) {
 	g.reconcile()
 	isWrite := request.Read == nil && request.Release == nil && (request.Reserve != nil || request.Commit != nil ||
-		request.Optimize != nil || request.Drop != nil || request.Void != nil || request.Verify ||
-		request.Assign != nil || request.Amend != nil || request.Revoke != nil)
+		request.Optimize != nil || request.Drop != nil || request.Void != nil || request.Verify)
 	if refusal, isRefused := g.getRefusal(isWrite); isRefused {
 		if request.Commit != nil {
 			g.releaseTicket(request.Commit.Ticket)
@@ -156,16 +118,6 @@ func (g *Group) Submit(id uint64, request *Request) {
 		g.startVerification(id)
 	case request.Void != nil:
 		g.proposeVoid(id, request.Void)
-	case request.Assign != nil:
-		g.assignOwner(id, request.Assign)
-	case request.Amend != nil:
-		g.amendPlacement(id, request.Amend)
-	case request.Revoke != nil:
-		g.revokeRows(id, request.Revoke)
-	case request.Survey != nil:
-		g.startSurvey(id, request.Survey)
-	case request.List != nil:
-		g.reply(id, g.listRoutingIDs(request.List))
 	default:
 		if request.Release != nil {
 			g.releaseTicket(*request.Release)
@@ -176,7 +128,7 @@ func (g *Group) Submit(id uint64, request *Request) {
 
 func (g *Group) reply(id uint64, reply Reply) {
 	if reply.ID = id; g.leadership != nil && g.leadership.isServing() && reply.Epoch == 0 {
-		reply.Epoch, reply.Load = g.leadership.epoch, g.getShardLoad()
+		reply.Epoch = g.leadership.epoch
 	}
 	g.actions.Replies = append(g.actions.Replies, reply)
 }

@@ -52,31 +52,6 @@ func (r *reservations) issueTicket(blocks []manifest.Block, verdicts []manifest.
 	return r.lastSequence
 }
 
-// selectReserved returns a set that has each of routingIDs for which a ticket is open.
-func (r *reservations) selectReserved(routingIDs []schema.BlockID) map[schema.BlockID]bool {
-	if len(routingIDs) == 0 {
-		return nil
-	}
-	reserved := map[schema.BlockID]bool{}
-	for _, ticket := range r.open {
-		for _, block := range ticket.blocks {
-			reserved[block.RoutingID] = true
-		}
-	}
-	return reserved
-}
-
-// replaceTickets closes tickets of epoch that have staged nothing, if all are open.
-func (r *reservations) replaceTickets(tickets []manifest.Ticket, epoch manifest.Epoch) bool {
-	if slices.ContainsFunc(tickets, func(t manifest.Ticket) bool { return t.Epoch != epoch || r.open[t.Sequence] == nil }) {
-		return false
-	}
-	for _, ticket := range tickets {
-		delete(r.open, ticket.Sequence)
-	}
-	return len(tickets) > 0
-}
-
 // releaseTicket closes a ticket that will not be logged.
 func (r *reservations) releaseTicket(sequence uint64) {
 	if r.open[sequence] != nil {

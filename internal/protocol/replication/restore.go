@@ -74,11 +74,11 @@ func (g *Group) haveReplicasChecked() bool {
 	return true
 }
 
-// isRebuildPending reports whether the history was derived from part files or has revoked some, and a replica can still have to
+// isRebuildPending reports whether the history was derived from part files, and a replica can still have to
 // salvage files that were left out of it. Those hold saved rows.
 func (g *Group) isRebuildPending() bool {
 	l := g.leadership
-	if g.manifest.RebuiltIn == 0 && !g.manifest.Placement.HasRevoked {
+	if g.manifest.RebuiltIn == 0 {
 		return false
 	}
 	for replica, follower := range l.followers {
@@ -165,5 +165,5 @@ func (g *Group) proposeVoid(id uint64, voids []manifest.Void) {
 			return
 		}
 	}
-	g.proposeReplacement(&manifest.Entry{Void: voids}, waiter{id: id, reply: Reply{HasEffect: true}})
+	g.proposeReplacement(&manifest.Entry{Void: voids}, waiter{id: id, hasEffect: true})
 }

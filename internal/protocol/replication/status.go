@@ -26,7 +26,6 @@ type Status struct {
 	RegistryError string
 	// DeferredSalvageCount is the number of files, besides SalvageCount, that wait for their partition to be attached.
 	DeferredSalvageCount int
-	PlacementTask        PlacementTask
 }
 
 // GetStatus returns the status. It is valid after TakeActions.
@@ -34,7 +33,6 @@ func (g *Group) GetStatus() Status {
 	status := Status{
 		State: g.getState(), IsCaughtUp: g.isCaughtUp(), Leader: -1, LastIndex: g.log.getLastIndex(), LeaderIndex: g.log.getLastIndex(),
 		ActiveCount: g.getReachable().Len(), SalvageCount: g.countSalvageFiles(), RegistryError: g.registry.lastError,
-		PlacementTask: g.findPlacementTask(),
 	}
 	status.DeferredSalvageCount = g.salvage.pendingCount + g.salvage.deferredCount - status.SalvageCount
 	refusal, isRefused := g.getRefusal(true)

@@ -132,8 +132,6 @@ func (g *Group) proposeDrop(id uint64, drop *Drop) {
 	switch {
 	case g.manifest.IsUncertain:
 		g.reply(id, g.refuseUncertain())
-	case drop.Epoch != 0 && drop.Epoch != g.leadership.epoch:
-		g.reply(id, refuseFenced())
 	case g.manifest.Version != drop.Version || g.isChangeInFlight():
 		g.reply(id, Reply{Outcome: Outdated, Code: errcode.TableIsReadOnly, Message: "the table has changed"})
 	default:

@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"path"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -78,9 +77,6 @@ type Store struct {
 	transactions, writtenBytes *prometheus.CounterVec
 	reads                      prometheus.Counter
 
-	// isUnreachable holds from a check that has found an outage until the next request that succeeds.
-	isUnreachable atomic.Bool
-
 	mutex sync.Mutex
 	// member is the one in use. The store moves on when it fails, so that a frozen member delays one
 	// request and not every n-th.
@@ -142,14 +138,16 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 			return registry.Result{}, err
 		}
 	}
+	single := request{prefix: GetGroupPrefix(s.cluster, group), transaction: transaction}
 	if transaction.ReadAll {
-		result, err := s.readGroup(ctx, group, attempt)
+		result, err := callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (registry.Result, error) {
+			return readAll(ctx, s.members[member], single.prefix)
+		})
 		if err == nil {
 			result.HeadStamp.Lineage, err = s.ReadLineage(ctx)
 		}
 		return result, err
 	}
-	single := request{prefix: GetGroupPrefix(s.cluster, group), transaction: transaction}
 	if attempt == 0 && isBatchable(transaction) {
 		return s.executeInBatch(ctx, single)
 	}
@@ -158,12 +156,6 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 		return registry.Result{}, err
 	}
 	return results[0], nil
-}
-
-func (s *Store) readGroup(ctx context.Context, group manifest.GroupID, attempt int) (registry.Result, error) {
-	return callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (registry.Result, error) {
-		return readAll(ctx, s.members[member], GetGroupPrefix(s.cluster, group))
-	})
 }
 
 // send makes one call to etcd, and returns a result for each of requests.
@@ -248,7 +240,6 @@ func (s *Store) recordAttempt(ctx context.Context, member int, latency time.Dura
 	if err == nil {
 		s.latency += (latency - s.latency) / 8
 		s.succeededAt = time.Now()
-		s.isUnreachable.Store(false)
 		return nil
 	}
 	if s.member == member && !errors.Is(ctx.Err(), context.Canceled) {
@@ -262,26 +253,10 @@ func (s *Store) recordAttempt(ctx context.Context, member int, latency time.Dura
 
 // ReadImage reads a group's registry, from any member that answers.
 func (s *Store) ReadImage(ctx context.Context, group manifest.GroupID) (*registry.Image, error) {
-	return s.readFromAnyMember(func(attempt int) (registry.Result, error) {
-		return s.Execute(ctx, group, &registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}, attempt)
-	})
-}
-
-// ReadImageWithoutLineage is ReadImage for a caller that ignores IsUntouched. It works while etcd refuses writes, which
-// the lineage needs after a wipe.
-func (s *Store) ReadImageWithoutLineage(ctx context.Context, group manifest.GroupID) (*registry.Image, error) {
-	return s.readFromAnyMember(func(attempt int) (registry.Result, error) {
-		s.reads.Inc()
-		return s.readGroup(ctx, group, attempt)
-	})
-}
-
-func (s *Store) readFromAnyMember(read func(attempt int) (registry.Result, error)) (*registry.Image, error) {
 	var err error
 	for attempt := range s.members {
 		var result registry.Result
-		result, err = read(attempt)
-		if err == nil {
+		if result, err = s.Execute(ctx, group, &registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}, attempt); err == nil {
 			return registry.ReadImage(result), nil
 		}
 	}

@@ -75,11 +75,6 @@ func (g *Group) ScanBlockWrites(visit func(writes []manifest.BlockWrite) error) 
 	return g.scanBlockRange(g.getKey(blockKind), g.getEnd(blockKind), visit)
 }
 
-// ScanBlockWritesFrom implements replication.BlockIndex.
-func (g *Group) ScanBlockWritesFrom(start schema.BlockID, visit func(writes []manifest.BlockWrite) error) error {
-	return g.scanBlockRange(g.getKey(blockKind, start[:]...), g.getEnd(blockKind), visit)
-}
-
 // ScanBlockPrefix is ScanBlockWrites for the block IDs that begin with firstByte.
 func (g *Group) ScanBlockPrefix(firstByte byte, visit func(writes []manifest.BlockWrite) error) error {
 	end := g.getEnd(blockKind)

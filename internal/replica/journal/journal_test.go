@@ -85,9 +85,7 @@ func TestVersion1JournalLoads(t *testing.T) {
 		t.Errorf("the journal ends at %s, expected %s", last, expected[len(expected)-1].Position)
 	}
 	writes, err := group.FindBlockWrites(schema.BlockID{4})
-	expectedWrites := expected[3].GetBlockWrites(manifest.InsertClock{})
-	expectedWrites[0].UnixTime = 0 // Version 1 did not store it.
-	if err != nil || !reflect.DeepEqual(writes, expectedWrites) {
+	if err != nil || !reflect.DeepEqual(writes, expected[3].GetBlockWrites(manifest.InsertClock{})) {
 		t.Errorf("block writes %+v and error %v, expected those of entry 4", writes, err)
 	}
 }

@@ -3,12 +3,12 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -20,8 +20,10 @@ const (
 	connectTimeout = 2 * time.Second
 	// suspicionDuration is how long a node stays suspected after a failure, unless a call succeeds.
 	suspicionDuration = 3 * time.Second
-	// A pooled connection is closed after between one and two sweep intervals without use.
-	idleSweepInterval = 15 * time.Second
+	// A connection is closed after between one and two sweep intervals without use.
+	idleSweepInterval      = 15 * time.Second
+	maxIdlePerNode         = 128
+	maxIdleConnectionCount = 4096
 )
 
 // ClientConfig configures a Client.
@@ -37,109 +39,155 @@ type Client struct {
 	config ClientConfig
 	ctx    context.Context
 	cancel context.CancelFunc
-	nodes  atomic.Pointer[map[string]*nodeState] // It is replaced under mutex, and only gains keys.
+	nodes  map[string]*nodeState // The keys are fixed.
 
-	mutex     sync.Mutex // Guards idleCount, and the address and pool of each node.
+	mutex     sync.Mutex // Guards the fields of nodeState and idleCount.
 	idleCount int
 }
 
 type nodeState struct {
-	name    string
 	address string
-	connectionPool
-	failureTime atomic.Pointer[time.Time] // nil after a success.
-
-	sessionMutex        sync.Mutex     // Guards the fields below. It is taken before the mutex of a session.
-	session             *session       // Can be nil.
-	sessionChange       *sessionChange // nil if no call has waited since the last change.
-	isConnectingSession bool
+	// idle is a stack, so that surplus connections stay unused at the bottom and expire.
+	idle []*connection
+	// unusedCount is the number of connections at the bottom of idle that were not used since the last sweep.
+	unusedCount int
+	failureTime time.Time
 }
 
 // NewClient returns a client that connects on demand.
 func NewClient(config ClientConfig) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	client := &Client{config: config, ctx: ctx, cancel: cancel}
-	client.nodes.Store(&map[string]*nodeState{})
-	client.UpdateNodes()
+	client := &Client{config: config, ctx: ctx, cancel: cancel, nodes: map[string]*nodeState{}}
+	for _, node := range config.Topology.ListNodes() {
+		client.nodes[node.Name] = &nodeState{address: node.PeerAddress}
+	}
 	go client.sweepIdleConnections()
 	return client
 }
 
-// Close closes the connections. Calls in progress continue, and new calls fail.
+// Close closes the pooled connections. Calls in progress continue, and new calls fail.
 func (c *Client) Close() {
 	c.cancel()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, node := range c.getNodes() {
+	for _, node := range c.nodes {
 		c.closeIdle(node, len(node.idle))
-		node.retireIdleSession(0)
 	}
 }
 
-func (c *Client) getNodes() map[string]*nodeState { return *c.nodes.Load() }
-
-// UpdateNodes follows an Update of the client's topology. New connections use its addresses.
-func (c *Client) UpdateNodes() {
+// UpdateAddresses makes new connections use the addresses in updated. It adds and removes no nodes.
+func (c *Client) UpdateAddresses(updated *topology.Topology) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	nodes := maps.Clone(c.getNodes())
-	for _, member := range c.config.Topology.ListNodes() {
-		if node := nodes[member.Name]; node == nil {
-			nodes[member.Name] = &nodeState{name: member.Name, address: member.PeerAddress}
-		} else if node.address != member.PeerAddress {
+	for _, member := range updated.ListNodes() {
+		if node, ok := c.nodes[member.Name]; ok && node.address != member.PeerAddress {
 			node.address = member.PeerAddress
 			c.closeIdle(node, len(node.idle))
-			node.retireIdleSession(0)
 		}
 	}
-	c.nodes.Store(&nodes)
 }
 
 // IsSuspected reports whether the last call to the node failed in transport or timed out, within the
 // last 3 s. It is a hint for ordering replicas: calls to a suspected node are still attempted.
 func (c *Client) IsSuspected(nodeName string) bool {
-	node, ok := c.getNodes()[nodeName]
+	node, ok := c.nodes[nodeName]
 	if !ok {
 		return true
 	}
-	failureTime := node.failureTime.Load()
-	return failureTime != nil && time.Since(*failureTime) < suspicionDuration
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !node.failureTime.IsZero() && time.Since(node.failureTime) < suspicionDuration
 }
 
-// findNode fails if a call to nodeName cannot start.
-func (c *Client) findNode(ctx context.Context, nodeName string) (*nodeState, error) {
-	node, ok := c.getNodes()[nodeName]
+// openStream leaves the request in the output buffer.
+func (c *Client) openStream(ctx context.Context, nodeName, methodName string, request any) (*Stream, error) {
+	acquired, err := c.acquireConnection(ctx, nodeName)
+	if err != nil {
+		return nil, newTransportError(ctx, nodeName, err, true)
+	}
+	var timeout time.Duration
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = max(time.Until(deadline), 1)
+	}
+	acquired.appendHeader(frameCall, 8+len(methodName))
+	acquired.output.Write(binary.LittleEndian.AppendUint64(acquired.output.AvailableBuffer(), uint64(timeout)))
+	acquired.output.WriteString(methodName)
+	if err := acquired.appendValue(frameMessage, request); err != nil {
+		acquired.discardOutput()
+		c.releaseConnection(nodeName, acquired)
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	stream := &Stream{ctx: ctx, connection: acquired, nodeName: nodeName, client: c}
+	stream.stopWatch = context.AfterFunc(ctx, func() { _ = acquired.transport.Close() })
+	return stream, nil
+}
+
+func (c *Client) acquireConnection(ctx context.Context, nodeName string) (*connection, error) {
+	node, ok := c.nodes[nodeName]
 	if !ok {
 		return nil, errors.New("the node is not in the configuration")
 	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	// The check finds connections to a process that has exited, before a request is sent into them.
+	for pooled := c.popIdle(node); pooled != nil; pooled = c.popIdle(node) {
+		if !pooled.transport.isClosed() {
+			return pooled, nil
+		}
+		_ = pooled.transport.Close()
+	}
+	// The attempt outlives ctx and fills the pool, so that calls with short timeouts make progress even
+	// when a handshake takes longer than each of them.
+	type attempt struct {
+		connection *connection
+		err        error
+	}
+	attempts := make(chan attempt)
+	go func() {
+		c.mutex.Lock()
+		address := node.address
+		c.mutex.Unlock()
+		connected, err := c.connectNode(nodeName, address)
+		if err != nil {
+			c.recordFailure(c.ctx, nodeName)
+		}
+		select {
+		case attempts <- attempt{connected, err}:
+		case <-ctx.Done():
+			if err == nil {
+				c.releaseConnection(nodeName, connected)
+			}
+		}
+	}()
+	select {
+	case result := <-attempts:
+		return result.connection, result.err
+	case <-ctx.Done():
+		c.recordFailure(ctx, nodeName)
+		return nil, ctx.Err()
+	}
+}
+
+func (c *Client) connectNode(nodeName, address string) (*connection, error) {
 	if c.ctx.Err() != nil {
 		return nil, errors.New("the peer client is closed")
 	}
-	return node, ctx.Err()
-}
-
-func (c *Client) connectNode(node *nodeState, isSession bool) (*connection, error) {
-	c.mutex.Lock()
-	address := node.address
-	c.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
 	defer cancel()
-	opened, err := c.openTransport(ctx, node.name, address)
+	opened, err := c.openTransport(ctx, nodeName, address)
 	if dialError, ok := errors.AsType[*net.OpError](err); ok {
 		err = dialError.Err // The outer text repeats the address.
 	}
 	if err == nil {
 		stopWatch := context.AfterFunc(ctx, func() { _ = opened.Close() })
 		connected := newConnection(opened)
-		message := newHello(c.config.Topology, c.getOwnName(), node.name)
-		message.IsSession = isSession
-		err = exchangeHello(connected, message)
+		err = exchangeHello(connected, newHello(c.config.Topology, c.getOwnName(), nodeName))
 		if stopWatch() && err == nil {
 			return connected, nil
 		}
 		_ = opened.Close()
 	}
-	c.recordFailure(c.ctx, node.name)
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("connect to %s: no response within %v", address, connectTimeout)
 	}
@@ -167,19 +215,57 @@ func (c *Client) openTransport(ctx context.Context, nodeName, address string) (t
 	return newSocketTransport(dialed, c.config.TLS, tls.Client), nil
 }
 
+func (c *Client) popIdle(node *nodeState) *connection {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	last := len(node.idle) - 1
+	if last < 0 {
+		return nil
+	}
+	pooled := node.idle[last]
+	node.idle = slices.Delete(node.idle, last, last+1)
+	node.unusedCount = min(node.unusedCount, last)
+	c.idleCount--
+	return pooled
+}
+
+// releaseConnection pools a connection on which the node has just answered.
+func (c *Client) releaseConnection(nodeName string, released *connection) {
+	node := c.nodes[nodeName]
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	node.failureTime = time.Time{}
+	if c.ctx.Err() != nil || len(node.idle) >= maxIdlePerNode || c.idleCount >= maxIdleConnectionCount {
+		_ = released.transport.Close()
+		return
+	}
+	node.idle = append(node.idle, released)
+	c.idleCount++
+}
+
 // recordFailure suspects the node, unless the caller cancelled ctx. After a failure of the connection
 // itself it empties the node's pool: if the machine rebooted, the other connections are dead as well.
 func (c *Client) recordFailure(ctx context.Context, nodeName string) {
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return
 	}
-	node := c.getNodes()[nodeName]
+	node := c.nodes[nodeName]
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	node.failureTime.Store(new(time.Now()))
+	node.failureTime = time.Now()
 	if ctx.Err() == nil {
 		c.closeIdle(node, len(node.idle))
 	}
+}
+
+// closeIdle closes the count connections that have been idle longest. The caller holds mutex.
+func (c *Client) closeIdle(node *nodeState, count int) {
+	for _, pooled := range node.idle[:count] {
+		_ = pooled.transport.Close()
+	}
+	node.idle = slices.Delete(node.idle, 0, count)
+	node.unusedCount = len(node.idle)
+	c.idleCount -= count
 }
 
 func (c *Client) sweepIdleConnections() {
@@ -198,8 +284,7 @@ func (c *Client) sweepIdleConnections() {
 func (c *Client) closeUnusedConnections() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, node := range c.getNodes() {
+	for _, node := range c.nodes {
 		c.closeIdle(node, node.unusedCount)
-		node.retireIdleSession(sessionIdleTimeout)
 	}
 }

@@ -24,7 +24,6 @@ type hello struct {
 	ClusterID   string
 	member             // The node that the client expects to have reached.
 	Sender      member // Zero if the client is no node.
-	IsSession   bool   // The connection is multiplexed.
 }
 
 // member is a node as one cluster file lists it.
@@ -67,7 +66,7 @@ func checkHello(actual hello, nodes *topology.Topology, ownName string) error {
 	case actual.member != expected.member:
 		return newOrderError(actual.member, expected.member)
 	// While shards are being added, this node's file can lack that of the sender.
-	case actual.Sender != expected.Sender && (expected.Sender.Shard != 0 || actual.Sender.Shard <= nodes.CountShards()):
+	case actual.Sender != expected.Sender && (expected.Sender.Shard != 0 || actual.Sender.Shard <= len(nodes.Shards)):
 		return newOrderError(actual.Sender, expected.Sender)
 	}
 	return nil
@@ -99,7 +98,7 @@ func (s *Server) acceptHello(c *connection, remoteAddress string) error {
 		}
 		return errors.Join(err, c.writeEnd(&failure{Message: err.Error()}))
 	}
-	c.version, c.isSession = min(actual.Version, maxProtocolVersion), actual.IsSession
+	c.version = min(actual.Version, maxProtocolVersion)
 	return c.writeHello(acceptance{Version: c.version})
 }
 

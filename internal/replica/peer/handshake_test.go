@@ -11,9 +11,9 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
-var testTopology = topology.New("main", "own", [][topology.ReplicaCount]topology.Node{
+var testTopology = &topology.Topology{ClusterName: "main", ClusterID: "own", Shards: [][topology.ReplicaCount]topology.Node{
 	{{Name: "s1r1", Shard: 1}, {Name: "s1r2", Shard: 1, Replica: 1}, {Name: "s1r3", Shard: 1, Replica: 2}},
-})
+}}
 
 func TestHandshake(t *testing.T) {
 	for name, test := range map[string]struct {

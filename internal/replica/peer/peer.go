@@ -1,11 +1,9 @@
 // Package peer is the node-to-node RPC layer.
 //
-// All calls of Method to one node share a session: one multiplexed connection, on which a cancellation is a
-// frame. A slow node therefore receives no further handshakes, and concurrent frames share a write.
-//
-// A call of StreamMethod has a pooled connection to itself, so a part transfer cannot delay a heartbeat or
-// a small call, flow control is TCP's, and bulk data passes between the socket and the caller's buffer
-// without a copy. Cancelling a stream closes its connection, which cancels the context of the handler.
+// A connection carries one call at a time and returns to a pool afterwards. There is no multiplexing,
+// so a part transfer cannot delay a heartbeat, flow control is TCP's, a small call costs one write and
+// one read on each side, and bulk data passes between the socket and the caller's buffer without a
+// copy. Cancelling a call closes its connection, which cancels the context of the handler.
 //
 // Messages are CBOR, so only exported fields travel. A call to the client's own node uses an in-memory
 // pipe with the same framing, and therefore has the same semantics as a remote call.
@@ -74,20 +72,25 @@ func NewMethod[Request, Response any](name string) Method[Request, Response] {
 // Handle registers handler. Calls run concurrently. The errcode and the text of a returned error reach
 // the caller, but its chain does not. A nil response arrives as a zero value.
 func (m Method[Request, Response]) Handle(server *Server, handler func(context.Context, *Request) (*Response, error)) {
-	server.registerHandler(m.name, methodHandler(func(ctx context.Context, encoded []byte) (any, error) {
-		request := new(Request)
-		if err := decoder.Unmarshal(encoded, request); err != nil {
-			return nil, errcode.New(errcode.NetworkError, "receive %T: %w", request, err)
+	StreamMethod[Request](m).Handle(server, func(ctx context.Context, request *Request, stream *Stream) error {
+		response, err := handler(ctx, request)
+		if err != nil {
+			return err
 		}
-		return handler(ctx, request)
-	}))
+		return stream.Send(response)
+	})
 }
 
 // Call runs the method on the named node, at most once. ctx bounds the whole call, and its deadline
 // becomes the deadline of the handler.
 func (m Method[Request, Response]) Call(ctx context.Context, client *Client, nodeName string, request *Request) (*Response, error) {
+	stream, err := client.openStream(ctx, nodeName, m.name, request)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
 	response := new(Response)
-	if err := client.callMethod(ctx, nodeName, m.name, request, response); err != nil {
+	if err := stream.Receive(response); err != nil {
 		return nil, err
 	}
 	return response, nil
@@ -104,13 +107,13 @@ func NewStreamMethod[Request any](name string) StreamMethod[Request] {
 // Handle registers handler. When it returns, its output is flushed and the caller's next read reports
 // the returned error, or io.EOF for nil. The handler must not use the stream after it has returned.
 func (m StreamMethod[Request]) Handle(server *Server, handler func(context.Context, *Request, *Stream) error) {
-	server.registerHandler(m.name, streamHandler(func(ctx context.Context, stream *Stream) error {
+	server.registerHandler(m.name, func(ctx context.Context, stream *Stream) error {
 		request := new(Request)
 		if err := stream.Receive(request); err != nil {
 			return err
 		}
 		return handler(ctx, request, stream)
-	}))
+	})
 }
 
 // Open sends request to the named node without waiting for the handler. ctx bounds the lifetime of the

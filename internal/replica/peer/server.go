@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -50,14 +51,14 @@ type Server struct {
 	ctx               context.Context
 	cancel            context.CancelFunc
 	handshakes        *clientconn.Limiter
-	handlers          sync.Map // Method name to streamHandler or methodHandler.
+	handlers          sync.Map // Method name to handlerFunc.
 	refusalLogLimiter *rate.Limiter
 
 	mutex      sync.Mutex // Orders goroutines.Go before goroutines.Wait.
 	goroutines sync.WaitGroup
 }
 
-type streamHandler func(context.Context, *Stream) error
+type handlerFunc func(context.Context, *Stream) error
 
 // NewServer returns a server without handlers or listeners.
 func NewServer(config ServerConfig) *Server {
@@ -70,10 +71,7 @@ func NewServer(config ServerConfig) *Server {
 		refusalLogLimiter: rate.NewLimiter(rate.Every(refusalLogInterval), 1)}
 }
 
-func (s *Server) registerHandler(methodName string, handler any) {
-	if len(methodName) > maxMethodNameBytes {
-		panic(fmt.Sprintf("peer method name %q is longer than %d bytes", methodName, maxMethodNameBytes))
-	}
+func (s *Server) registerHandler(methodName string, handler handlerFunc) {
 	if _, isDuplicate := s.handlers.LoadOrStore(methodName, handler); isDuplicate {
 		panic(fmt.Sprintf("peer method %q is registered twice", methodName))
 	}
@@ -138,18 +136,14 @@ func (s *Server) serveTransport(transport transport, remoteAddress string) {
 			s.config.Logger.Debug("refused peer connection", "address", remoteAddress, "error", err)
 			return
 		}
-		if c.isSession {
-			s.serveSession(ctx, cancel, c)
-		} else {
-			s.serveStreams(ctx, cancel, c, remoteAddress)
-		}
+		s.serveCalls(ctx, cancel, c, remoteAddress)
 	})
 	if !isStarted {
 		_ = transport.Close()
 	}
 }
 
-func (s *Server) serveStreams(ctx context.Context, cancel context.CancelFunc, c *connection, remoteAddress string) {
+func (s *Server) serveCalls(ctx context.Context, cancel context.CancelFunc, c *connection, remoteAddress string) {
 	connectTime := time.Now()
 	var callStart atomic.Int64 // The time from connectTime to the start of the running call, or 0.
 	var checkTimer atomic.Pointer[time.Timer]
@@ -177,7 +171,7 @@ func (s *Server) serveStreams(ctx context.Context, cancel context.CancelFunc, c 
 		callStart.Store(max(1, int64(time.Since(connectTime))))
 		checkTimer.Load().Reset(cancellationCheckInterval)
 		stream := &Stream{connection: c, nodeName: remoteAddress}
-		result := s.runStreamHandler(ctx, methodName, timeout, stream)
+		result := s.runHandler(ctx, methodName, timeout, stream)
 		callStart.Store(0)
 		checkTimer.Load().Stop()
 		stream.isClosed.Store(true)
@@ -196,37 +190,30 @@ func (s *Server) serveStreams(ctx context.Context, cancel context.CancelFunc, c 
 
 func readCall(c *connection) (methodName string, timeout time.Duration, err error) {
 	err = c.readPayload(maxControlBytes, func(payload []byte) error {
-		methodName, timeout, err = parseCall(payload)
-		return err
+		if len(payload) < 8 {
+			return fmt.Errorf("call frame of %d bytes, expected at least 8", len(payload))
+		}
+		timeout, methodName = time.Duration(binary.LittleEndian.Uint64(payload)), string(payload[8:])
+		return nil
 	})
 	return methodName, timeout, err
 }
 
-// newCallContext returns the context of a handler. A timeout of 0 means none.
-func newCallContext(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	if timeout > 0 {
-		return context.WithTimeout(ctx, timeout)
+func (s *Server) runHandler(ctx context.Context, methodName string, timeout time.Duration, stream *Stream) (result *failure) {
+	handler, ok := s.handlers.Load(methodName)
+	if !ok {
+		return &failure{Message: fmt.Sprintf("method %q has no handler", methodName), IsNotSent: true}
 	}
-	return context.WithCancel(ctx)
-}
-
-func (s *Server) runStreamHandler(ctx context.Context, methodName string, timeout time.Duration, stream *Stream) *failure {
-	ctx, cancel := newCallContext(ctx, timeout)
+	var cancel context.CancelFunc
+	if timeout > 0 {
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+	} else {
+		ctx, cancel = context.WithCancel(ctx)
+	}
 	defer cancel()
 	if timeout > 0 {
 		// A frozen caller does not close the connection, and the handler may be blocked on it.
 		defer context.AfterFunc(ctx, func() { _ = stream.connection.transport.Close() })()
-	}
-	stream.ctx = ctx
-	return runHandler(s, methodName, func(handler streamHandler) error { return handler(ctx, stream) })
-}
-
-// runHandler passes the handler of methodName to run, and converts its error or panic.
-func runHandler[Handler streamHandler | methodHandler](s *Server, methodName string, run func(Handler) error) (result *failure) {
-	registered, _ := s.handlers.Load(methodName)
-	handler, ok := registered.(Handler)
-	if !ok {
-		return &failure{Message: fmt.Sprintf("method %q has no handler", methodName), IsNotSent: true}
 	}
 	defer func() {
 		if value := recover(); value != nil {
@@ -234,7 +221,8 @@ func runHandler[Handler streamHandler | methodHandler](s *Server, methodName str
 			result = &failure{Code: errcode.LogicalError, Message: fmt.Sprintf("method %s on node %s: %v", methodName, s.config.NodeName, value)}
 		}
 	}()
-	if err := run(handler); err != nil {
+	stream.ctx = ctx
+	if err := handler.(handlerFunc)(ctx, stream); err != nil {
 		return &failure{Code: errcode.Get(err), Message: err.Error()}
 	}
 	return nil

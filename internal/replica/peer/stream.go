@@ -186,8 +186,10 @@ func (s *Stream) readFrame() error {
 		return s.checkTransport(err)
 	case result == nil:
 		return io.EOF
+	case result.IsNotSent:
+		return newTransportError(s.ctx, s.nodeName, errors.New(result.Message), true)
 	}
-	return result.toError(s.ctx, s.nodeName)
+	return errcode.New(result.Code, "%s", result.Message)
 }
 
 // checkTransport closes the connection if err is not nil, and returns err as a transport error.

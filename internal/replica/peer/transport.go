@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"lodestone.example/lodestone.git/internal/foundation/traffic"
 )
 
 // transport is a byte stream. Close may be called at any time and interrupts reads and writes.
@@ -36,7 +34,6 @@ type socketTransport struct {
 func newSocketTransport(socket net.Conn, tlsConfig *tls.Config, startTLS func(net.Conn, *tls.Config) *tls.Conn) *socketTransport {
 	created := &socketTransport{socket: socket.(*net.TCPConn), stream: socket}
 	_ = created.socket.SetKeepAliveConfig(keepAliveConfig)
-	traffic.ShortenRetransmission(created.socket)
 	if tlsConfig != nil {
 		created.batcher = &batchingSocket{Conn: socket}
 		created.stream = startTLS(created.batcher, tlsConfig)

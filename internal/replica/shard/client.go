@@ -49,7 +49,6 @@ type Client struct {
 	discoveries      singleflight.Group
 	replicaQueries   singleflight.Group
 	pendingTransfers sync.Map // Node name to *pendingTransfers.
-	health           sync.Map // Table UUID to *tableHealth.
 }
 
 // NewClient returns a client for the groups of nodes.
@@ -80,7 +79,7 @@ func (c *Client) callReplica(ctx context.Context, nodeName string, request *Subm
 
 // submit makes one attempt at request. Every failure is expressed as a reply.
 func (c *Client) submit(ctx context.Context, group manifest.GroupID, request replication.Request) replication.Reply {
-	leader, refusal := c.findLeader(ctx, group)
+	leader, refusal := c.findLeader(group)
 	if leader == "" {
 		return refusal
 	}
@@ -94,9 +93,7 @@ func (c *Client) submit(ctx context.Context, group manifest.GroupID, request rep
 			reply.Outcome, reply.Code = replication.Refused, errcode.TableIsReadOnly
 		}
 	}
-	if reply.Epoch != 0 {
-		c.getHealth(group.Table).recordLoad(group.Shard, reply.Load)
-	} else if reply.Outcome != replication.Done {
+	if reply.Outcome != replication.Done && reply.Epoch == 0 {
 		c.leaders.CompareAndDelete(group, leader)
 		reply.IsTransient = true // One replica's view does not settle it. The next discovery does.
 	}
@@ -114,21 +111,6 @@ func (c *Client) call(ctx context.Context, group manifest.GroupID, request repli
 			return reply, c.getError(group, reply)
 		}
 	}
-}
-
-// CallAll makes idempotent calls concurrently, each through a failover. Every failure is expressed as a reply.
-func (c *Client) CallAll(ctx context.Context, tableUUID string, calls []replication.Call) []replication.Reply {
-	ctx, cancel := context.WithTimeout(ctx, writeRetryWindow)
-	defer cancel()
-	replies := make([]replication.Reply, len(calls))
-	var running sync.WaitGroup
-	for index, call := range calls {
-		running.Go(func() {
-			replies[index], _ = c.call(ctx, manifest.GroupID{Table: tableUUID, Shard: call.Shard}, call.Request, readRetryWindow)
-		})
-	}
-	running.Wait()
-	return replies
 }
 
 // waitToRetry reports whether a request that failed with reply should be tried again, after a pause.

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -11,11 +10,6 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
-
-// preferredLeaderDelay is how long a discovery asks only the preferred leader.
-const preferredLeaderDelay = 100 * time.Millisecond
-
-var errLeaderFound = errors.New("a replica has named the leader")
 
 // discovery is what the replicas of a group say about their leader.
 type discovery struct {
@@ -32,7 +26,7 @@ func (c *Client) discover(group manifest.GroupID, excluded string) discovery {
 
 func (c *Client) queryReplicas(group manifest.GroupID, excluded string) discovery {
 	result := discovery{refusal: replication.Reply{Outcome: replication.Refused, Code: errcode.TooFewLiveReplicas, Message: "no replica answered"}}
-	if group.Shard < 1 || group.Shard > c.topology.CountShards() {
+	if group.Shard < 1 || group.Shard > len(c.topology.Shards) {
 		result.refusal.Message = "this node's configuration lacks the shard"
 		return result
 	}
@@ -40,23 +34,13 @@ func (c *Client) queryReplicas(group manifest.GroupID, excluded string) discover
 		node  string
 		reply *replication.Reply
 	}
-	firstAnswer, reportAnswer := context.WithCancelCause(context.Background())
-	defer reportAnswer(errLeaderFound)
 	answers, pendingCount := make(chan answer, topology.ReplicaCount), 0
 	for _, node := range c.topology.GetReplicas(group.Shard) {
 		if node.Name == excluded {
 			continue
 		}
 		pendingCount++
-		go func() {
-			// Any replica can name the leader, and the preferred one saves a connection, since it usually leads.
-			if excluded == "" && node.Replica != group.GetPreferredLeader() {
-				wait.Sleep(firstAnswer, preferredLeaderDelay)
-			}
-			if !errors.Is(context.Cause(firstAnswer), errLeaderFound) {
-				answers <- answer{node.Name, c.queryReplica(group, node.Name)}
-			}
-		}()
+		go func() { answers <- answer{node.Name, c.queryReplica(group, node.Name)} }()
 	}
 	var grace <-chan time.Time
 	for ; pendingCount > 0 && result.leader == ""; pendingCount-- {
@@ -64,9 +48,6 @@ func (c *Client) queryReplicas(group manifest.GroupID, excluded string) discover
 		case next := <-answers:
 			if next.reply != nil {
 				result.add(next.node, next.reply)
-			}
-			if result.leader == "" {
-				reportAnswer(nil)
 			}
 			if pendingCount == 2 && result.responder != "" {
 				grace = time.After(discoveryGrace)
@@ -81,8 +62,10 @@ func (c *Client) queryReplicas(group manifest.GroupID, excluded string) discover
 // queryReplica returns what one replica says about the leader of group, or nil if it does not answer.
 //
 // A round ends with the first answer that names a leader, so later rounds share the call that a slow replica still has.
+// Each further call would need a new connection, and the handshakes would keep that replica slow.
 func (c *Client) queryReplica(group manifest.GroupID, nodeName string) *replication.Reply {
 	reply, _, _ := c.replicaQueries.Do(group.Table+"/"+nodeName, func() (any, error) {
+		// The call runs to its end even if it is no longer needed, because cancelling closes its connection.
 		ctx, cancel := context.WithTimeout(context.Background(), discoveryTimeout)
 		defer cancel()
 		return SubmitMethod.Call(ctx, c.peers, nodeName, &SubmitRequest{Table: group.Table})
@@ -116,19 +99,13 @@ func (d *discovery) add(node string, reply *replication.Reply) {
 	d.refusal.IsTransient = isTransient
 }
 
-func (c *Client) findLeader(ctx context.Context, group manifest.GroupID) (string, replication.Reply) {
+func (c *Client) findLeader(group manifest.GroupID) (string, replication.Reply) {
 	if leader, found := c.leaders.Load(group); found {
 		return leader.(string), replication.Reply{}
 	}
 	result := discovery{leader: c.queryLocalReplica(group)}
 	if result.leader == "" {
-		discovered := make(chan discovery, 1)
-		go func() { discovered <- c.discover(group, "") }()
-		select {
-		case result = <-discovered:
-		case <-ctx.Done():
-			return "", replication.Reply{Outcome: replication.Refused, Code: errcode.TooFewLiveReplicas, Message: "no replica answered in time"}
-		}
+		result = c.discover(group, "")
 	}
 	if result.leader != "" {
 		c.leaders.Store(group, result.leader)
@@ -139,7 +116,7 @@ func (c *Client) findLeader(ctx context.Context, group manifest.GroupID) (string
 // GetLeader returns the node that was last known to lead group. It waits for a failover to end.
 func (c *Client) GetLeader(ctx context.Context, group manifest.GroupID) (string, error) {
 	for deadline := time.Now().Add(writeRetryWindow); ; {
-		leader, refusal := c.findLeader(ctx, group)
+		leader, refusal := c.findLeader(group)
 		if leader != "" {
 			return leader, nil
 		}

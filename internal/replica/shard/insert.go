@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -30,7 +32,7 @@ type Selection = insertion.Selection
 
 // Part is one built part: Data, or SizeBytes of File.
 type Part struct {
-	PartitionID  string // From Selection.GetPartition.
+	PartitionID  string
 	RowCount     uint64
 	AttemptIDSum uint64
 	Blocks       []int // Indexes into InsertRequest.Blocks of the blocks that have rows in the part.
@@ -41,32 +43,20 @@ type Part struct {
 
 // InsertRequest saves the rows of one or more client inserts as one log entry.
 type InsertRequest struct {
-	Table *schema.Table
-	// Shard stores the blocks without a routing ID, and is proposed as the owner of the others.
+	Table  *schema.Table
 	Shard  int
 	Blocks []Block
-	// PartitionIDs lists partitions of the rows. A part for one that has too many is refused before it is staged.
-	PartitionIDs []string
-	// CanHandOff, unless it is nil, lets another shard replace Shard. It says which blocks can become pending inserts.
-	CanHandOff []bool
-	// OverlapsGrants builds and stages the rows while their homes are asked. Build runs again if one has another owner.
-	OverlapsGrants bool
-	EarlyGrants    map[int]*EarlyGrant // By index into Blocks.
-	// SkipsFailedOwners refuses a block at once if Client.HasFailed holds for its owner.
-	SkipsFailedOwners bool
 	// IsVersionExact refuses the insert with the code VersionPassed if the group has logged DDL after
 	// Table.Version. It is for an attempt that can outlive the answer to its client.
 	IsVersionExact bool
 	// Build returns one part for each partition of the selected rows. It is called again after a failover
-	// or a race, and concurrently for other blocks in other shards.
-	// release, which can be nil, runs when the parts are no longer read, possibly after Insert returns.
+	// or a race. release, which can be nil, runs when the parts are no longer read, possibly after Insert returns.
 	Build func(ctx context.Context, selections []Selection) (parts []Part, release func(), err error)
 }
 
 // Outcome is the result for one block. Without Err, its rows are saved.
 type Outcome struct {
 	Duplicate bool
-	Pending   bool // The rows are not deduplicated yet.
 	Err       error
 }
 
@@ -78,8 +68,106 @@ var (
 	ErrDetached = errors.New("these rows are saved already, but detached")
 )
 
-// isAnswer reports whether err is the verdict of a commit, which also settles earlier attempts.
-func isAnswer(err error) bool { return errors.Is(err, ErrTokenConflict) || errors.Is(err, ErrDetached) }
+// insertRun is the state of one InsertRequest across its attempts.
+type insertRun struct {
+	*Client
+	InsertRequest
+	group     manifest.GroupID
+	decisions *insertion.Insertion
+}
+
+// Insert returns one outcome for each block. It retries through a failover.
+func (c *Client) Insert(ctx context.Context, request InsertRequest) []Outcome {
+	i := &insertRun{
+		Client: c, InsertRequest: request, group: manifest.GroupID{Table: request.Table.UUID, Shard: request.Shard},
+		decisions: insertion.New(request.Blocks, request.Table.Version, request.IsVersionExact),
+	}
+	err := i.run(ctx)
+	outcomes := slices.Repeat([]Outcome{{Err: err}}, len(request.Blocks))
+	for index := 0; index < len(outcomes) && err == nil; index++ {
+		outcomes[index] = getOutcome(i.decisions.GetResult(index))
+	}
+	return outcomes
+}
+
+func getOutcome(result insertion.Result) Outcome {
+	switch {
+	case result.Kind == insertion.Conflict:
+		return Outcome{Err: ErrTokenConflict}
+	case result.Kind == insertion.Undecided:
+		return Outcome{Err: errcode.New(errcode.TooManySimultaneousQueries, "a concurrent insert uses the same deduplication token")}
+	case result.DetachedPartition != "":
+		return Outcome{Err: errcode.New(errcode.BadArguments, "%w: run ATTACH PARTITION ID '%s', or use a new insert_deduplication_token to store them again",
+			ErrDetached, result.DetachedPartition)}
+	}
+	return Outcome{Duplicate: result.Kind == insertion.Duplicate}
+}
+
+func (i *insertRun) run(ctx context.Context) error {
+	var deadline time.Time
+	for {
+		reply, err := i.attempt(ctx)
+		if err == nil && reply.Outcome == replication.Done {
+			return nil
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(writeRetryWindow)
+		}
+		if err == nil && waitToRetry(ctx, reply, deadline) {
+			continue
+		}
+		if err != nil && !i.decisions.IsUnknown() {
+			return err
+		}
+		if err != nil {
+			reply.Message = err.Error()
+		}
+		if i.decisions.IsUnknown() {
+			// After an append may have succeeded, the outcome is never "refused".
+			reply.Outcome, reply.Code = replication.Unknown, errcode.UnknownStatusOfInsert
+		}
+		return i.getError(i.group, reply)
+	}
+}
+
+// attempt reserves the block IDs, builds and stages the rows that are not saved yet, and commits.
+func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
+	reservation := i.submit(ctx, i.group, replication.Request{Reserve: i.decisions.Reserve()})
+	if reservation.Outcome != replication.Done {
+		return reservation, nil
+	}
+	parts, reply, err := i.buildAndStage(ctx, reservation)
+	if err != nil || reply.Outcome != replication.Done {
+		go i.submit(context.WithoutCancel(ctx), i.group, replication.Request{Release: &reservation.Ticket})
+		return reply, err
+	}
+	reply = i.submit(ctx, i.group, replication.Request{Commit: i.decisions.CreateCommit(reservation, parts)})
+	i.decisions.HandleCommitReply(reply)
+	return reply, nil
+}
+
+func (i *insertRun) buildAndStage(ctx context.Context, reservation replication.Reply) (staged []insertion.Part, refusal replication.Reply, err error) {
+	selections := i.decisions.Select(reservation)
+	if len(selections) == 0 {
+		return nil, refusal, nil
+	}
+	parts, release, err := i.Build(ctx, selections)
+	if err != nil {
+		return nil, refusal, err
+	}
+	request := &StageRequest{Table: i.group.Table, Ticket: reservation.Ticket}
+	for _, part := range parts {
+		newPart := manifest.NewPart{Partition: part.PartitionID, RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, SizeBytes: uint64(part.getSize())}
+		request.Parts, request.BlockIDs = append(request.Parts, newPart), append(request.BlockIDs, i.Blocks[part.Blocks[0]].ID)
+		staged = append(staged, insertion.Part{NewPart: newPart, Blocks: part.Blocks})
+	}
+	if err := i.stage(ctx, i.Shard, request, parts, release); err != nil {
+		refusal = replication.Reply{
+			Outcome: replication.Refused, Code: errcode.TooFewLiveReplicas, Message: "fewer than two replicas stored the rows: " + err.Error(),
+		}
+	}
+	return staged, refusal, nil
+}
 
 func (p *Part) getSize() int64 {
 	if p.File != nil {

@@ -15,8 +15,6 @@ var (
 	SubmitMethod  = peer.NewMethod[SubmitRequest, replication.Reply]("group.submit")
 	StatusMethod  = peer.NewMethod[StatusRequest, []GroupStatus]("group.status")
 	RestoreMethod = peer.NewMethod[RestoreRequest, RestoreResponse]("group.restore")
-	// RegistryCheckMethod takes a table UUID, and reports whether the replica cannot read a valid registry of it.
-	RegistryCheckMethod = peer.NewMethod[string, bool]("group.registry_check")
 	// StageMethod is followed by the bytes of each part. The handler returns once they are durable.
 	StageMethod = peer.NewStreamMethod[StageRequest]("group.stage")
 )
@@ -40,7 +38,6 @@ type StageRequest struct {
 type StatusRequest struct {
 	Table              string // Empty means every group.
 	WithRegistryDigest bool   // Read the registry of each group.
-	WithConflicts      bool   // List the detached directory of each group.
 	MergePartition     string // If not empty, only the merges of this partition are described.
 }
 
@@ -83,26 +80,6 @@ type GroupStatus struct {
 	DeferredSalvageCount int `json:"deferred_salvage_count"`
 	// Delay is how long the replica has not been in sync.
 	Delay time.Duration `json:"delay_ns"`
-
-	Placement PlacementStatus `json:"placement"`
-}
-
-// The values of PlacementStatus.Task.
-const (
-	AuditTask  = "audit"
-	RepairTask = "repair"
-)
-
-// PlacementStatus describes the work of a group that needs other shards. Only the leader knows the errors.
-type PlacementStatus struct {
-	PendingPartCount int           `json:"pending_part_count"`
-	PendingRowCount  uint64        `json:"pending_row_count"`
-	PendingAge       time.Duration `json:"pending_age_ns"` // Of the oldest pending insert, in whole seconds.
-	PendingError     string        `json:"pending_error"`  // Of the last attempt to resolve them.
-	Task             string        `json:"task"`           // Empty if there is none.
-	TaskError        string        `json:"task_error"`     // Of the last attempt.
-	// ConflictFileCount is the number of this replica's detached files with rows whose token conflicts. It needs WithConflicts.
-	ConflictFileCount int `json:"conflict_file_count"`
 }
 
 // IsRecovering reports whether the replica is in the state replication.Recovering.
@@ -158,16 +135,8 @@ type RestoreReport struct {
 	DetachedCount   int      `json:"detached_count"`
 	SalvageCount    int      `json:"salvage_count"`
 	RegistryDigest  string   `json:"registry_digest"`
-	// PendingRowCount counts the rows of pending inserts, which are kept besides RowCount.
-	PendingRowCount uint64 `json:"pending_row_count,omitempty"`
 	// IsUpperBound says that a dry run may have counted more in PartCount and RowCount than the restore would adopt and keep.
 	IsUpperBound bool `json:"is_upper_bound,omitempty"`
 	// AbandonedDDL says what the catalog gives up, or may give up.
 	AbandonedDDL []string `json:"abandoned_ddl,omitempty"`
-}
-
-// SetCounts sets what the report says of the parts and rows that state has.
-func (r *RestoreReport) SetCounts(state *manifest.Manifest) {
-	r.PartCount, r.RowCount = state.CountParts()
-	r.PendingRowCount = state.CountPending().RowCount
 }

@@ -21,8 +21,11 @@ const (
 	minBytesPerSecond      = 5 << 20
 	timePerFile            = 5 * time.Millisecond
 
-	// progressTimeout is the time since its last completed transfer for which a replica counts as working.
-	progressTimeout = 500 * time.Millisecond
+	// An insert that is durable on two replicas waits up to backpressureDelay for the third, if that one
+	// is making progress and is more than backpressureBytes behind. Otherwise a replica that is slightly
+	// slower than the others would never be in sync under full load.
+	backpressureBytes = 4 << 20
+	backpressureDelay = 200 * time.Millisecond
 	// maxPendingBytes bounds the memory that a frozen replica holds up. It fetches what it has missed.
 	maxPendingBytes = 32 << 20
 )
@@ -41,10 +44,6 @@ func (c *Client) getPendingTransfers(nodeName string) *pendingTransfers {
 	return state.(*pendingTransfers)
 }
 
-func getTransferTime(sizeBytes int64, fileCount int) time.Duration {
-	return time.Duration(sizeBytes/(minBytesPerSecond/1000))*time.Millisecond + time.Duration(fileCount)*timePerFile
-}
-
 type stageResult struct {
 	replica int
 	err     error
@@ -56,7 +55,7 @@ func (c *Client) stage(ctx context.Context, shard int, request *StageRequest, pa
 	for _, part := range parts {
 		sizeBytes += part.getSize()
 	}
-	transferTime := getTransferTime(sizeBytes, len(parts))
+	transferTime := time.Duration(sizeBytes/(minBytesPerSecond/1000))*time.Millisecond + time.Duration(len(parts))*timePerFile
 	transferContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), stageTimeout+transferTime)
 	nodes := c.topology.GetReplicas(shard)
 	results := make(chan stageResult, topology.ReplicaCount)
@@ -101,33 +100,27 @@ func (c *Client) stage(ctx context.Context, shard int, request *StageRequest, pa
 	return nil
 }
 
-// trackPendingTransfer accounts for the third transfer until it ends.
+// trackPendingTransfer accounts for the third transfer until it ends, and applies the backpressure.
 func (c *Client) trackPendingTransfer(state *pendingTransfers, sizeBytes int64, results <-chan stageResult, timeout *time.Timer) {
-	state.pendingBytes.Add(sizeBytes)
+	isBehind := state.pendingBytes.Add(sizeBytes)-sizeBytes > backpressureBytes
+	done := make(chan struct{})
 	go func() {
 		<-results
 		timeout.Stop()
 		state.pendingBytes.Add(-sizeBytes)
+		close(done)
 	}()
-}
-
-func (p *pendingTransfers) isProgressing() bool {
-	return time.Since(time.Unix(0, p.succeededAt.Load())) < progressTimeout
-}
-
-// GetLagBytes returns the most bytes that a working replica of shard has yet to store of parts that two others have.
-func (c *Client) GetLagBytes(shard int) (lagBytes int64) {
-	for _, node := range c.topology.GetReplicas(shard) {
-		if state := c.getPendingTransfers(node.Name); state.isProgressing() {
-			lagBytes = max(lagBytes, state.pendingBytes.Load())
+	if isBehind && time.Since(time.Unix(0, state.succeededAt.Load())) < backpressureDelay {
+		select {
+		case <-done:
+		case <-time.After(backpressureDelay):
 		}
 	}
-	return lagBytes
 }
 
 func (c *Client) sendParts(ctx context.Context, nodeName string, request *StageRequest, parts []Part) error {
 	state := c.getPendingTransfers(nodeName)
-	if pendingBytes := state.pendingBytes.Load(); pendingBytes > maxPendingBytes && !state.isProgressing() {
+	if pendingBytes := state.pendingBytes.Load(); pendingBytes > maxPendingBytes && time.Since(time.Unix(0, state.succeededAt.Load())) > backpressureDelay {
 		return fmt.Errorf("%d bytes of earlier parts are pending, above maxPendingBytes (%d)", pendingBytes, maxPendingBytes)
 	}
 	stream, err := StageMethod.OpenBuffered(ctx, c.peers, nodeName, request)

@@ -68,7 +68,7 @@ func (s *Shard) TryInsert(ctx context.Context, batch int) shard.Outcome {
 		}
 		return parts, nil, nil
 	}
-	return s.Client.Insert(ctx, shard.InsertRequest{Table: Table, Shard: Group.Shard, Blocks: []shard.Block{block}, PartitionIDs: Partitions, Build: build})[0]
+	return s.Client.Insert(ctx, shard.InsertRequest{Table: Table, Shard: Group.Shard, Blocks: []shard.Block{block}, Build: build})[0]
 }
 
 // Insert saves each of batches, and returns how many of them were duplicates.

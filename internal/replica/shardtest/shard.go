@@ -31,7 +31,6 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/storage/part"
-	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 const (
@@ -76,8 +75,7 @@ func StartEtcdIn(t testing.TB, dataDirectory string) (client *clientv3.Client, s
 
 // Shard is three replicas of Table. Its methods fail the test unless they return an error.
 type Shard struct {
-	WriteCache writecache.Options // Applies to the replicas that start afterwards.
-	Replicas   [topology.ReplicaCount]*Replica
+	Replicas [topology.ReplicaCount]*Replica
 	// Client belongs to no replica, so it outlives their restarts.
 	Client *shard.Client
 	// Catalog holds the committed state of Table.
@@ -111,12 +109,12 @@ func New(t testing.TB, etcd *clientv3.Client, clusterName string) *Shard {
 	t.Helper()
 	s := &Shard{
 		t: t, etcd: etcd, Prefix: etcdstore.GetGroupPrefix(clusterName, Group),
-		topology: topology.New(clusterName, "", make([][topology.ReplicaCount]topology.Node, 1)),
+		topology: &topology.Topology{ClusterName: clusterName, Shards: make([][topology.ReplicaCount]topology.Node, 1)},
 	}
 	for index := range s.Replicas {
 		r := &Replica{Name: fmt.Sprint("s1r", index+1), Disk: NewDisk(), FatalErrors: make(chan error, 1), reservedPort: reservePort(t)}
 		s.Replicas[index] = r
-		s.topology.GetShards()[0][index] = topology.Node{Name: r.Name, Shard: 1, Replica: index, PeerAddress: r.reservedPort.listener.Addr().String()}
+		s.topology.Shards[0][index] = topology.Node{Name: r.Name, Shard: 1, Replica: index, PeerAddress: r.reservedPort.listener.Addr().String()}
 	}
 	peers := peer.NewClient(peer.ClientConfig{Topology: s.topology})
 	s.Client = shard.NewClient(s.topology, peers)
@@ -156,18 +154,16 @@ func (s *Shard) startReplicas(isNew bool, indexes ...int) {
 		logger := slog.New(slog.NewTextHandler(&s.log, nil)).With("node", r.Name)
 		r.server = peer.NewServer(peer.ServerConfig{Topology: s.topology, NodeName: r.Name, Logger: logger})
 		r.client = peer.NewClient(peer.ClientConfig{Topology: s.topology, LocalServer: r.server})
-		filesystem, err := writecache.New(r.Disk, s.WriteCache)
-		require.NoError(s.t, err)
 		config := replica.Config{
-			Topology: s.topology, NodeName: r.Name, DataDirectory: DataDirectory, FS: filesystem, Etcd: s.etcd, Logger: logger,
-			PeerClient: r.client, PeerServer: r.server, Shards: shard.NewClient(s.topology, r.client),
-			PartCache:    part.NewCache(filesystem, part.CacheOptions{}),
+			Topology: s.topology, NodeName: r.Name, DataDirectory: DataDirectory, FS: r.Disk, Etcd: s.etcd, Logger: logger,
+			PeerClient: r.client, PeerServer: r.server, Shards: shard.NewClient(s.topology, r.client), PartCache: part.NewCache(r.Disk, part.CacheOptions{}),
 			CompileTable: func(table *schema.Table) (replica.TableLayout, error) { return layout.Compile(table) },
 			OnFatalError: func(err error) { r.FatalErrors <- err },
 		}
 		if s.Configure != nil {
 			s.Configure(index, &config)
 		}
+		var err error
 		r.Host, err = replica.Open(config)
 		require.NoError(s.t, err)
 		r.Host.SetCatalog(func(context.Context, string) (*manifest.Table, error) { return s.Catalog.Load(), nil })

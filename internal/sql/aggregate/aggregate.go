@@ -54,10 +54,6 @@ type Function struct {
 	ResultType     *column.Type
 	StateType      *column.Type
 	NewAccumulator func() Accumulator
-	// IsSetSize says that the state is an array, any part of which is a state too, and that the result is the count of its distinct elements.
-	IsSetSize bool
-	// slideFrames, if not nil, replaces the accumulator for window frames that overlap much.
-	slideFrames frameEvaluator
 }
 
 // ResetAccumulator returns an accumulator without groups. It can reuse the memory of old, which is one of f or nil.
@@ -102,10 +98,7 @@ func buildDefinitions() map[string]definition {
 		return definition{minimumArguments: 2, maximumArguments: 2, resolve: resolve}
 	}
 	counter := func(resolve func(call) (*Function, error), maximumParameters int) definition {
-		return definition{
-			minimumArguments: 1, maximumArguments: unlimited, maximumParameters: maximumParameters,
-			resolve: withSlidingCount(resolve), neverNull: true,
-		}
+		return definition{minimumArguments: 1, maximumArguments: unlimited, maximumParameters: maximumParameters, resolve: resolve, neverNull: true}
 	}
 	collector := func(resolve func(call) (*Function, error), maximumParameters int) definition {
 		return definition{minimumArguments: 1, maximumArguments: 1, maximumParameters: maximumParameters, resolve: resolve}
@@ -140,7 +133,6 @@ func buildDefinitions() map[string]definition {
 		"groupUniqArray":  collector(resolveGroupUniqArray, 1),
 		"topK":            collector(resolveTopK, 2),
 		"sumWithOverflow": unary(resolveSumWithOverflow),
-		"windowFunnel":    {minimumArguments: 2, maximumArguments: 1 + maximumFunnelSteps, maximumParameters: unlimited, resolve: resolveFunnel},
 	}
 	for suffix, method := range quantileMethods {
 		result["quantile"+suffix] = collector(resolveQuantile(method, false), 1)
@@ -176,9 +168,7 @@ func findDefinition(name string) (definition, bool) {
 const maximumCombinators = 4
 
 // suffixes lists the combinators. Resolve refuses the last four by name.
-var suffixes = []string{
-	"If", "Distinct", "OrNull", "OrDefault", "Array", "Map", "MappedArrays", RespectNullsSuffix, "SimpleState", "State", "Merge", "ForEach",
-}
+var suffixes = []string{"If", "Distinct", "OrNull", "OrDefault", "Array", "SimpleState", "State", "Merge", "ForEach"}
 
 // splitName returns the name without its last combinator, and that combinator.
 func splitName(name string) (inner, suffix string) {
@@ -228,12 +218,6 @@ func Resolve(name string, parameters []float64, types []*column.Type) (*Function
 		return resolveOrEmpty(innerCall, suffix == "OrNull")
 	case "Array":
 		return resolveArray(innerCall)
-	case RespectNullsSuffix:
-		return resolveRespectNulls(innerCall)
-	case "Map":
-		return resolveMap(innerCall)
-	case "MappedArrays":
-		return resolveMappedArrays(innerCall)
 	}
 	return nil, errcode.New(errcode.NotImplemented, "the combinator -%s of aggregate function %s is not supported", suffix, name)
 }
@@ -250,7 +234,7 @@ func (d definition) resolveNullable(c call) (*Function, error) {
 	c.types = slices.Clone(c.types)
 	for index, t := range c.types {
 		isNullable, isNull = isNullable || t.Nullable, isNull || t.Kind == column.KindNothing
-		c.types[index] = RemoveLowCardinality(t.Base())
+		c.types[index] = removeLowCardinality(t.Base())
 	}
 	if isNull && !d.neverNull {
 		return newNullFunction(), nil
@@ -265,12 +249,11 @@ func (d definition) resolveNullable(c call) (*Function, error) {
 	return filterRows(function, false), nil
 }
 
-// RemoveLowCardinality returns t without LowCardinality at any level.
-func RemoveLowCardinality(t *column.Type) *column.Type {
+func removeLowCardinality(t *column.Type) *column.Type {
 	result := *t
 	result.LowCardinality, result.Elements = false, nil
 	for _, element := range t.Elements {
-		result.Elements = append(result.Elements, RemoveLowCardinality(element))
+		result.Elements = append(result.Elements, removeLowCardinality(element))
 	}
 	return &result
 }

@@ -2,7 +2,6 @@ package aggregate
 
 import (
 	"math"
-	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 )
@@ -36,11 +35,8 @@ func appendAsFloats[T column.Number](buffer []float64, vector column.Vector) []f
 }
 
 func appendConverted[From, To column.Number](buffer []To, values []From) []To {
-	start := len(buffer)
-	buffer = slices.Grow(buffer, len(values))[:start+len(values)]
-	added := buffer[start:][:len(values)]
-	for index, value := range values {
-		added[index] = To(value)
+	for _, value := range values {
+		buffer = append(buffer, To(value))
 	}
 	return buffer
 }

@@ -100,10 +100,6 @@ func resolveQuantile(method quantileMethod, isArray bool) func(call) (*Function,
 		}
 		if method.newSketches != nil {
 			function.StateType, function.NewAccumulator = column.String, func() Accumulator { return method.newSketches(options) }
-		} else {
-			function.slideFrames = func(frames []Frame, arguments []column.Vector, reserve Reserver) (column.Vector, error) {
-				return function.NewAccumulator().(quantileSlider).slideQuantiles(frames, arguments[0], reserve)
-			}
 		}
 		if isArray {
 			function.ResultType = column.ArrayOf(options.valueType)

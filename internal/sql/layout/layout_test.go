@@ -1,14 +1,12 @@
 package layout
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
-	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 )
@@ -83,27 +81,6 @@ func TestPartitionsHaveTheIDsOfTheirExpressions(t *testing.T) {
 		}
 		if id, err := compiled.GetPartitionID(expression); err != nil || id != c.expected[0].ID {
 			t.Errorf("%s: ID %q, error %v, expected %q", c.first, id, err, c.expected[0].ID)
-		}
-	}
-}
-
-// The bounds of many close times select shortcuts, which must not overlook one row between equal ends.
-func TestOneRowAmongCloseTimesGetsItsOwnPartition(t *testing.T) {
-	for _, c := range []struct {
-		key           string
-		otherTime     uint32
-		expectedCount int
-	}{
-		{"day", march2 + 1, 1}, {"day", march2 - 1, 2}, {"toYYYYMMDD(time)", march2 + 1, 1}, {"toYYYYMMDD(time)", march2 - 1, 2},
-		{"time % 2", march2 + 1, 2}, {"time % 2", march2, 1}, {"intDiv(1, 1 - time % 2)", march2, 1},
-	} {
-		times, unread := append(slices.Repeat([]uint32{march2}, 99), march2+2), column.NewStrings()
-		times[50] = c.otherTime
-		compiled := mustCompile(t, newTable(c.key))
-		block, err := compiled.Complete([]column.Vector{unread, nil, column.NewFixed(times...), unread, unread}, nil, len(times), nil)
-		require.NoError(t, err)
-		if partitions, err := compiled.SplitByPartition(block); err != nil || len(partitions) != c.expectedCount {
-			t.Errorf("%s with time %d: %d partitions, error %v, expected %d", c.key, c.otherTime, len(partitions), err, c.expectedCount)
 		}
 	}
 }

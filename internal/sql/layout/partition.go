@@ -11,7 +11,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/foundation/simd"
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/cast"
@@ -77,17 +76,11 @@ func (l *Layout) SplitByPartition(block *column.Block) ([]Partition, error) {
 	}
 	evaluator := l.evaluators.Get().(*expr.Evaluator)
 	defer l.evaluators.Put(evaluator)
-	types := l.partitionKey.Types()
-	if covering := l.enumerateKeyInput(block); covering != nil {
-		// A failure can be due to a value that no row has.
-		if keys, err := evaluator.Evaluate(covering); err == nil && !slices.ContainsFunc(keys, mayVary) {
-			return []Partition{describePartition(types, keys, 0)}, nil
-		}
-	}
 	keys, err := evaluator.Evaluate(block)
 	if err != nil {
 		return nil, err
 	}
+	types := l.partitionKey.Types()
 	if !slices.ContainsFunc(keys, mayVary) {
 		return []Partition{describePartition(types, keys, 0)}, nil
 	}
@@ -102,26 +95,6 @@ func (l *Layout) SplitByPartition(block *column.Block) ([]Partition, error) {
 		partitions[0].Rows = nil
 	}
 	return partitions, nil
-}
-
-// enumerateKeyInput returns a much shorter block with every value between the bounds of the key's only input, or nil. The
-// rows of an insert mostly lie within a few seconds.
-func (l *Layout) enumerateKeyInput(block *column.Block) *column.Block {
-	inputs := l.partitionKey.UsedInputs()
-	if len(inputs) != 1 {
-		return nil
-	}
-	times, ok := block.Vectors[inputs[0]].(*column.Fixed[uint32])
-	if !ok {
-		return nil
-	}
-	minimum, maximum := simd.FindBounds(times.Values)
-	if int(maximum-minimum) >= block.RowCount/4 {
-		return nil
-	}
-	covering := &column.Block{RowCount: int(maximum-minimum) + 1, Vectors: make([]column.Vector, len(block.Vectors))}
-	covering.Vectors[inputs[0]] = column.NewFixed(column.FillRange(nil, int(minimum), covering.RowCount)...)
-	return covering
 }
 
 // mayVary is false for a fixed-width vector of equal values, which equals itself shifted by one row.

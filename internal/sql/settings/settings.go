@@ -32,8 +32,7 @@ type Settings struct {
 	AsyncInsert              bool
 	AsyncInsertDeduplicate   bool
 	MaxPartitionsPerInsert   uint64
-	InsertShardID            int // From 1. 0 lets the node choose.
-	ForegroundInsert         bool
+	InsertShardID            int // From 1. 0 routes by block ID.
 	Priority                 int // 0 means none. Among other values, lower is more urgent.
 
 	// Queries. A limit of 0 means none, or the default of the server.

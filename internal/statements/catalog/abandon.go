@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/wait"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
@@ -20,40 +19,10 @@ func (r *restorer) addLoss(format string, arguments ...any) {
 	}
 }
 
-func (r *restorer) addWarning(text string) {
-	if !slices.Contains(r.report.Warnings, text) {
-		r.report.Warnings = append(r.report.Warnings, text)
-	}
-}
-
 func (r *restorer) needsForcedGeneration(o consensus.Observation) bool {
 	decision := consensus.Decide(o)
 	return errors.Is(decision.Err, consensus.ErrNoEvidence) || decision.Witness == consensus.WitnessDiverged ||
 		decision.Err == nil && decision.Undecided != nil && o.CheckWritable() != nil || o.History.GetHead().Generation < r.minimumGeneration
-}
-
-// compareWithGroups requests a further generation if a group has logged a higher version than the catalog has, in a
-// generation of which no node has a copy. A group without a leader is left to a later restore.
-func (r *restorer) compareWithGroups(ctx context.Context) error {
-	state := r.GetState()
-	var groups []manifest.GroupID
-	for _, definition := range state.ListStoredTables() {
-		groups = append(groups, listGroups(state, []string{definition.UUID})...)
-	}
-	readContext, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	generations := make([]uint64, len(groups))
-	errs := wait.RunAll(maximumConcurrentCalls, len(groups), func(index int) (err error) {
-		if loggedVersion, readError := r.config.Shards.ReadVersion(readContext, groups[index]); readError == nil {
-			generations[index], err = r.findRequiredGeneration(ctx, groups[index], loggedVersion)
-		}
-		return err
-	})
-	if required := slices.Max(append(generations, 0)); required > r.minimumGeneration {
-		r.minimumGeneration = required
-		return errRestoreContinues
-	}
-	return errors.Join(errs...)
 }
 
 // forceGeneration continues the newest history that the nodes of o have, whatever can have followed it.
@@ -80,7 +49,7 @@ func (r *restorer) forceGeneration(ctx context.Context, o consensus.Observation)
 }
 
 func (r *restorer) planForcedEntry(ctx context.Context, o consensus.Observation) (_ *consensus.Entry, err error) {
-	voters := consensus.GetDefaultVoters(r.config.Topology.CountShards()).ListAnswering(o.Reports)
+	voters := consensus.GetDefaultVoters(len(r.config.Topology.Shards)).ListAnswering(o.Reports)
 	if voters == nil {
 		r.report.WaitingFor = o.ListAbsentVoters()
 		return nil, fmt.Errorf("it needs two running nodes, which can be empty, in one of the first %d shards", consensus.MaximumVoterCount)
@@ -107,16 +76,12 @@ func getClockGeneration(now time.Time) uint64 {
 	return uint64(min(max(now.Unix()-time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC).Unix(), 0), 1<<30))
 }
 
-const (
-	suspendedTTLWarning = "TTL is suspended for every table, until you run MODIFY TTL or REMOVE TTL on it"
-	loggedDDLWarning    = "a shard that has already executed a given-up DROP, DETACH, ATTACH or STOP MERGES keeps its effect: " +
-		"rows stay detached there until you run ATTACH PARTITION"
-)
+const suspendedTTLWarning = "TTL is suspended for every table, until you run MODIFY TTL or REMOVE TTL on it"
 
 func (r *restorer) describeForcedGeneration(o consensus.Observation, proposal *consensus.Entry) {
 	decision, head := consensus.Decide(o), o.History.GetHead()
 	holders := strings.Join(append(o.ListAbsentVoters(), "a lost or replaced disk"), " or ")
-	const consequence = "A table that it created is not listed, an added column loses its values, and dropped or detached rows can return"
+	const consequence = "A table that it created is not listed, an added column loses its values, and dropped rows can return"
 	if head.Index > 0 {
 		r.addLoss("any statement that only %s has, after this one: %s. %s", holders, summarizeLastStatement(o.History), consequence)
 	} else {
@@ -128,8 +93,7 @@ func (r *restorer) describeForcedGeneration(o consensus.Observation, proposal *c
 	if decision.Undecided != nil {
 		r.addLoss("this statement, which may have taken effect: %s", summarizeEntry(decision.Undecided))
 	}
-	r.addWarning(loggedDDLWarning)
-	r.addWarning(suspendedTTLWarning)
+	r.report.Warnings = []string{suspendedTTLWarning}
 	r.report.Republished = true
 }
 
@@ -176,11 +140,10 @@ func (r *restorer) endDivergence(ctx context.Context, o consensus.Observation) e
 		for _, summary := range response.AbandonedDDL {
 			r.addLoss("on %s, and not in the history of %s: %s", reports[index].Node, request.Source, summary)
 		}
-		r.addWarning(loggedDDLWarning)
 		// Two histories of one generation have used the same table versions and column IDs.
 		if generation := reports[index].Position.Head.Generation; generation >= response.Head.Generation {
 			r.minimumGeneration = max(r.minimumGeneration, generation+1)
-			r.addWarning(suspendedTTLWarning)
+			r.report.Warnings = []string{suspendedTTLWarning}
 		}
 	}
 	return errors.Join(errs...)

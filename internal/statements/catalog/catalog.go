@@ -70,8 +70,6 @@ type Config struct {
 	Shards     Groups
 	Registry   Registry
 	Logger     *slog.Logger // Nil means slog.Default.
-	// ReloadTopology, if not nil, updates Topology from the cluster file.
-	ReloadTopology func() error
 	// ManualRestore leaves the repair of a damaged witness to Restore.
 	ManualRestore bool
 }

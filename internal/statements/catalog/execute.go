@@ -25,10 +25,7 @@ const unavailableTimeout = 8 * time.Second
 // Execute runs a statement that ddl.Plan accepts. It returns when every group of the table has logged the statement, and two
 // nodes of each of its shards have installed it. If a statement that fails can have an effect, its error is a permanent Unfinished.
 func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionDatabase string) error {
-	if err := c.prepareAddedShards(ctx, statement, sessionDatabase); err != nil {
-		return err
-	}
-	request := ddl.Request{Statement: statement, Database: sessionDatabase, ShardCount: c.config.Topology.CountShards()}
+	request := ddl.Request{Statement: statement, Database: sessionDatabase, ShardCount: len(c.config.Topology.Shards)}
 	var entry ddl.Entry
 	var planError error
 	checkClient := func() error { return cmp.Or(ctx.Err(), clientconn.Check(ctx)) }
@@ -88,14 +85,9 @@ func (c *Catalog) finishStatement(ctx context.Context, entry ddl.Entry) (pending
 	groups := listGroups(local.state, entry.Awaited)
 	pendingShards, cause = c.waitForGroups(ctx, local.state, groups)
 	<-published
-	if cause != nil {
+	switch {
+	case cause != nil:
 		return pendingShards, cause
-	}
-	switch hasJoining, err := c.joinShards(ctx, local.state, entry.Awaited); {
-	case err != nil:
-		return []int{entry.ShardCount}, fmt.Errorf("the catalog has not recorded that the added shards have joined: %w", err)
-	case hasJoining:
-		return c.finishStatement(ctx, entry)
 	case publishError == nil && local.state.PlanStartedShards(groups) != nil:
 		return c.publish(ctx, c.current.Load().history.GetHead(), entry.ShardCount)
 	}

@@ -175,7 +175,7 @@ func (c *Catalog) confirmOnce(ctx context.Context) error {
 
 func (c *Catalog) listShardPeers() (names []string) {
 	for _, node := range c.config.Topology.GetReplicas(c.node.Shard) {
-		if node.Name != c.node.Name {
+		if node != c.node {
 			names = append(names, node.Name)
 		}
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -49,11 +50,7 @@ func (c *Catalog) waitForGroups(ctx context.Context, state *ddl.State, groups []
 	var batchTimer <-chan time.Time
 	addFailure := func(err error, failed ...manifest.GroupID) {
 		for _, group := range failed {
-			pendingShards = append(pendingShards, group.Shard)
-		}
-		// The groups fail together when ctx ends, so the order of their errors is random.
-		if cause == nil || err.Error() < cause.Error() {
-			cause = err
+			pendingShards, cause = append(pendingShards, group.Shard), cmp.Or(cause, err)
 		}
 	}
 	recordBatch := func() {
@@ -90,48 +87,19 @@ func (c *Catalog) checkGroupVersion(ctx context.Context, group manifest.GroupID,
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	loggedVersion, err := c.config.Shards.ReadVersion(ctx, group)
-	if err != nil {
-		return err
-	}
-	if loggedVersion < version {
+	if err == nil && loggedVersion < version {
 		return fmt.Errorf("shard %d is still at version %d, expected %d", group.Shard, loggedVersion, version)
-	}
-	generation, err := c.findRequiredGeneration(ctx, group, loggedVersion)
-	if generation > 0 {
-		return fmt.Errorf("shard %d has logged version %d of an abandoned catalog: run `lodestone restore --abandon-ddl`", group.Shard, loggedVersion)
 	}
 	return err
 }
 
-// findRequiredGeneration returns the generation that must be forced before group can follow the catalog, or 0 if it can already.
-func (c *Catalog) findRequiredGeneration(ctx context.Context, group manifest.GroupID, loggedVersion uint64) (uint64, error) {
-	for isConfirmed := false; ; isConfirmed = true {
-		local := c.current.Load()
-		table := local.state.FindTableByUUID(group.Table)
-		if table == nil || table.CountMissingGenerations(loggedVersion) == 0 {
-			return 0, nil
-		}
-		if isConfirmed {
-			return local.history.GetHead().Generation + table.CountMissingGenerations(loggedVersion), nil
-		}
-		if _, err := c.confirm(ctx); err != nil {
-			return 0, err
-		}
-	}
-}
-
 func (c *Catalog) recordStartedGroups(ctx context.Context, groups []manifest.GroupID) error {
-	return c.commitProgress(ctx, func(state *ddl.State) *ddl.Change { return state.PlanStartedShards(groups) })
-}
-
-// commitProgress commits the change that plan returns, unless that is or becomes nil.
-func (c *Catalog) commitProgress(ctx context.Context, plan func(*ddl.State) *ddl.Change) error {
 	return c.retry(ctx, 200*time.Millisecond, func(ctx context.Context) error {
-		if plan(c.GetState()) == nil {
+		if c.GetState().PlanStartedShards(groups) == nil {
 			return nil
 		}
 		isProposed, err := c.commit(ctx, nil, func(state *ddl.State, _ confirmation) (*ddl.Change, error) {
-			return plan(state), nil
+			return state.PlanStartedShards(groups), nil
 		})
 		if err == nil && isProposed {
 			c.notifyNodes(c.ctx, c.current.Load().history.GetHead(), false)
@@ -147,7 +115,7 @@ func (c *Catalog) recordAbandonedStarts() {
 		var groups []manifest.GroupID
 		for _, table := range state.ListTables() {
 			for _, shardNumber := range table.UnstartedShards {
-				if uuid := table.Definition.UUID; earlier.FindTableByUUID(uuid) != nil && shardNumber <= c.config.Topology.CountShards() {
+				if uuid := table.Definition.UUID; earlier.FindTableByUUID(uuid) != nil && shardNumber <= len(c.config.Topology.Shards) {
 					groups = append(groups, manifest.GroupID{Table: uuid, Shard: shardNumber})
 				}
 			}
@@ -155,6 +123,5 @@ func (c *Catalog) recordAbandonedStarts() {
 		ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
 		_, _ = c.waitForGroups(ctx, state, groups) // The next iteration repeats what has failed.
 		cancel()
-		c.finishAbandonedAdditions(earlier, state)
 	}
 }

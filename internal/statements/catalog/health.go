@@ -33,7 +33,7 @@ func (c *Catalog) CheckHealth(ctx context.Context) Health {
 	decision := consensus.Decide(o)
 	health := Health{
 		ReadError: decision.Err, WriteError: o.CheckWritable(), AbsentVoters: o.ListAbsentVoters(),
-		VoterCount: len(consensus.GetDefaultVoters(o.Topology.CountShards())), InstallErrors: map[string]string{},
+		VoterCount: len(consensus.GetDefaultVoters(len(o.Topology.Shards))), InstallErrors: map[string]string{},
 	}
 	switch {
 	case decision.Err == nil && len(o.History) == 0:

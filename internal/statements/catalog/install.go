@@ -164,7 +164,7 @@ func (c *Catalog) getInstallError() error {
 // memory: on a full disk, DROP TABLE must still free space. followPeers repeats what failed.
 func (c *Catalog) applyEffects(local *localCopy) {
 	persistError := c.files.extendLog(local.history)
-	errs := []error{c.learnShards(local)}
+	var errs []error
 	for _, uuid := range c.config.Host.ListGroups() {
 		if local.state.IsDropped(uuid) {
 			errs = append(errs, c.config.Host.RemoveGroup(uuid))
@@ -212,14 +212,15 @@ type startedGroup struct {
 func (c *Catalog) startGroup(table *ddl.Table) error {
 	uuid, group := table.Definition.UUID, startedGroup{table: table}
 	if confirmed := c.firstConfirmed.Load(); confirmed != nil {
-		group.isNew = !confirmed.HasGroup(uuid, c.node.Shard) || confirmed.FindTableByUUID(uuid).IsGroupNew(c.node.Shard)
+		earlier := confirmed.FindTableByUUID(uuid)
+		group.isNew = earlier == nil || !earlier.IsStarted(c.node.Shard)
 	}
 	if c.startedGroups[uuid] == group {
 		return nil
 	}
 	options := replica.StartOptions{
 		Table: table.BuildGroupTable(c.node.Shard), IsNew: group.isNew,
-		HasMissedCreation: c.confirmedAtStart != nil && !c.confirmedAtStart.HasGroup(uuid, c.node.Shard),
+		HasMissedCreation: c.confirmedAtStart != nil && c.confirmedAtStart.FindTableByUUID(uuid) == nil,
 	}
 	if err := c.config.Host.StartGroup(uuid, options); err != nil {
 		return fmt.Errorf("start the group of table %s: %w", ddl.GetName(table.Definition), err)

@@ -106,7 +106,7 @@ func (c *Catalog) planFirstEntry(ctx context.Context, o consensus.Observation) (
 		return nil, errNotStarted
 	}
 	entry := c.newEntry(nil, change)
-	entry.Voters, entry.LegacyVersion = consensus.GetDefaultVoters(c.config.Topology.CountShards()), legacyVersion
+	entry.Voters, entry.LegacyVersion = consensus.GetDefaultVoters(len(c.config.Topology.Shards)), legacyVersion
 	return consensus.EncodeEntry(entry), nil
 }
 

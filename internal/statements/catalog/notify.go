@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
@@ -15,17 +14,10 @@ import (
 type notifyRequest struct {
 	Source string         `cbor:"1,keyasint"` // A node that has committed Head.
 	Head   consensus.Head `cbor:"2,keyasint"`
-	// ShardCount, unless it is 0, makes the node read its cluster file again. It answers BadArguments if that has fewer shards.
-	ShardCount int `cbor:"3,keyasint,omitempty"`
 }
 
 // handleNotify returns when this node has persisted the entry, and has started and removed groups to match it.
 func (c *Catalog) handleNotify(ctx context.Context, request *notifyRequest) (*struct{}, error) {
-	if request.ShardCount != 0 {
-		if err := c.reloadShards(request.ShardCount); err != nil {
-			return nil, errcode.New(errcode.BadArguments, "%v", err)
-		}
-	}
 	if err := c.fetchThrough(ctx, request.Source, request.Head); err != nil {
 		return nil, err
 	}
@@ -40,11 +32,8 @@ var errNotAnswered = errors.New("no answer yet")
 // notifyNodes makes every reachable node install head, and returns one error for each node. It does not wait
 // for a node that failed recently, unless waitForAll is set. Such a node receives the entry from its next poll.
 func (c *Catalog) notifyNodes(ctx context.Context, head consensus.Head, waitForAll bool) []error {
-	return c.sendNotifications(ctx, &notifyRequest{Source: c.node.Name, Head: head}, waitForAll)
-}
-
-func (c *Catalog) sendNotifications(ctx context.Context, request *notifyRequest, waitForAll bool) []error {
 	nodes := c.config.Topology.ListNodes()
+	request := &notifyRequest{Source: c.node.Name, Head: head}
 	notify := func(ctx context.Context, nodeName string) error {
 		ctx, cancel := context.WithTimeout(ctx, notifyTimeout)
 		defer cancel()
@@ -76,10 +65,7 @@ func (c *Catalog) publish(ctx context.Context, head consensus.Head, shardCount i
 	cause = c.retry(ctx, time.Second, func(attemptContext context.Context) (cause error) {
 		errs := c.notifyNodes(attemptContext, head, waitForAll)
 		var shards []int
-		for len(errs) < shardCount*topology.ReplicaCount {
-			errs = append(errs, topology.ErrMissingShards)
-		}
-		for index := range shardCount {
+		for index := range min(shardCount, len(c.config.Topology.Shards)) {
 			shardErrors := errs[index*topology.ReplicaCount:][:topology.ReplicaCount]
 			if failures := slices.DeleteFunc(shardErrors, func(err error) bool { return err == nil }); len(failures) > 1 {
 				shards, cause = append(shards, index+1), failures[0]

@@ -63,7 +63,7 @@ func (c *Catalog) gatherReports(ctx context.Context, count int, timeout time.Dur
 // listCandidates returns the nodes of the shards that can vote.
 func (c *Catalog) listCandidates() []topology.Node {
 	var nodes []topology.Node
-	for _, shardNumber := range consensus.GetDefaultVoters(c.config.Topology.CountShards()) {
+	for _, shardNumber := range consensus.GetDefaultVoters(len(c.config.Topology.Shards)) {
 		replicas := c.config.Topology.GetReplicas(shardNumber)
 		nodes = append(nodes, replicas[:]...)
 	}
@@ -86,7 +86,7 @@ func (c *Catalog) collectReports(ctx context.Context, nodes []topology.Node, has
 		isDiverged := func(report consensus.Report) bool { return earlier.Excludes(report.Position) }
 		return c.hasOwnReport(reports) && hasQuorum(earlier.GetVoters(), slices.DeleteFunc(slices.Clone(reports), isDiverged))
 	})
-	o := consensus.Observation{Topology: c.config.Topology.Clone(), Observer: c.node.Name}
+	o := consensus.Observation{Topology: c.config.Topology, Observer: c.node.Name}
 	o.IsManual = c.config.ManualRestore
 	if err := ctx.Err(); err != nil {
 		return o, err

@@ -104,9 +104,6 @@ func (r *restorer) attemptRestore(ctx context.Context) error {
 	if len(o.Diverged) > 0 {
 		return cmp.Or(err, o.CheckDivergence())
 	}
-	if err == nil && r.options.AbandonDDL {
-		return r.compareWithGroups(ctx)
-	}
 	return err
 }
 

@@ -166,14 +166,14 @@ func runSimulation(t *testing.T, seed uint64, size clusterSize, faults profile, 
 }
 
 func (c *simulatedCluster) setShardCount(shardCount int) {
-	c.topology = topology.New("", "", make([][topology.ReplicaCount]topology.Node, shardCount))
+	c.topology = &topology.Topology{Shards: make([][topology.ReplicaCount]topology.Node, shardCount)}
 	for _, n := range c.listMembers() {
-		c.topology.GetShards()[n.Shard-1][n.Replica] = n.Node
+		c.topology.Shards[n.Shard-1][n.Replica] = n.Node
 	}
 }
 
 func (c *simulatedCluster) listMembers() []*simulatedNode {
-	return c.nodes[:c.topology.CountShards()*topology.ReplicaCount]
+	return c.nodes[:len(c.topology.Shards)*topology.ReplicaCount]
 }
 
 func (c *simulatedCluster) startNodes() {

@@ -2,13 +2,12 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"io"
 	"sync"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 )
 
 const (
@@ -17,46 +16,38 @@ const (
 
 	// An insert first reserves an estimate of its decoded size. The estimate expires, so that a client
 	// that sends slowly is charged only for what it has sent.
-	estimateLifetime    = 2 * time.Second
-	expansionFactor     = 3 // Decoded bytes for each byte of LZ4 input.
-	unknownSizeBytes    = 512 << 10
-	readerOverheadBytes = 128 << 10
+	estimateLifetime     = 2 * time.Second
+	expansionFactor      = 3 // Decoded bytes for each byte of LZ4 input.
+	unknownSizeBytes     = 512 << 10
+	readerOverheadBytes  = 128 << 10
+	maxLiveInsertBytes   = 4 << 20 // As sent.
+	smallerThanBulkRatio = 0.7
+	busyConnectionRatio  = 0.8
+	// A new connection counts as busy while more than one in busyLaneDivisor bytes of the live lane is in use.
+	busyLaneDivisor = 4
 
 	// Larger and less urgent inserts get a later deadline. The delays are bounded, so nothing starves.
 	deadlineDelayPerByte     = 100 * time.Nanosecond
 	maxSizeDeadlineDelay     = time.Second
 	deadlineDelayPerPriority = 500 * time.Millisecond
 	maxPriority              = 8
+
+	// A backfill waits for each part above undelayedPartCount, so that it settles at the rate of the merges,
+	// far below the part count at which all inserts are refused.
+	undelayedPartCount = 300
+	delayPerPart       = 2 * time.Millisecond
+	maxMergeDelay      = 2 * time.Second
 )
 
-// lane holds the memory and the combining queues of one class of inserts. A flood in the bulk lane therefore never
-// queues in front of the live lane.
-type lane struct {
-	isBulk bool
-	memory limiter // Bytes. Above the capacity inserts wait or spill; above twice that they fail.
-	// maxQueueDelay bounds the wait of an insert for an earlier batch of its queue.
-	maxQueueDelay time.Duration
-	maxBatchBytes int64
-	// bytesPerRunningBatch is the queue size that justifies one more concurrent batch.
-	bytesPerRunningBatch int64
-}
-
-// getClass returns the class of an insert with the setting priority.
-func (l *lane) getClass(priority int) scheduler.Class {
+// getCPUPriority returns the priority of the thread that builds the parts of an insert with the setting priority.
+func (l *lane) getCPUPriority(priority int) cores.Priority {
 	switch {
 	case priority > 0:
-		return scheduler.Background
+		return cores.BackgroundPriority
 	case l.isBulk:
-		return scheduler.Bulk
+		return cores.BulkPriority
 	}
-	return scheduler.Live
-}
-
-// Connection records how a client connection has used the node. A server keeps one for each connection.
-// The zero value is ready for use. It is not safe for concurrent use.
-type Connection struct {
-	history       scheduler.Connection
-	lastSizeBytes int64
+	return cores.ForegroundPriority
 }
 
 // AdmissionRequest describes an insert whose data has not been read yet.
@@ -77,10 +68,8 @@ type Admission struct {
 	deadline   time.Time
 	priority   int
 
-	task             *scheduler.Task // Nil until acquireCPU needs it for the current lane and priority.
-	finishInFlow     func()          // Nil unless the classifier counts the insert.
-	isAttached       bool            // From then on, the goroutine holds a CPU slot except while it reads from the network.
-	hasCPUSlot       bool
+	isAttached       bool  // From then on, the goroutine holds CPU slots except while it reads from the network.
+	heldCPUSlots     int64 // In lane.cpu.
 	receivedBytes    int64
 	bufferedBytes    int64 // Decoded rows.
 	bufferedRowCount int64
@@ -112,13 +101,14 @@ func (s *Service) Admit(ctx context.Context, request AdmissionRequest) (*Admissi
 	if sizeBytes <= 0 {
 		sizeBytes = unknownSizeBytes
 	}
-	a := &Admission{ctx: ctx, service: s, connection: connection, startTime: now, priority: request.Priority, lane: &s.bulkLane}
-	if request.Priority == 0 {
-		var class scheduler.Class
-		class, a.finishInFlow = s.classifier.BeginInsert(&connection.history, sizeBytes)
-		if class == scheduler.Live {
-			a.lane = &s.liveLane
-		}
+	isBusy := connection.startInsert(now)
+	if connection.busyTime == 0 {
+		// A backfill can open a connection for each insert, or a thousand at once. It then fills the live lane.
+		isBusy = s.liveLane.memory.add(0) > s.liveLane.memory.capacity/busyLaneDivisor
+	}
+	a := &Admission{
+		ctx: ctx, service: s, connection: connection, startTime: now, priority: request.Priority,
+		lane: s.selectLane(isBusy, sizeBytes, request.Priority),
 	}
 	sizeBytes = min(sizeBytes, s.spillBytes/expansionFactor)
 	a.deadline = now.Add(min(time.Duration(sizeBytes)*deadlineDelayPerByte, maxSizeDeadlineDelay) + getPriorityDelay(a.priority))
@@ -127,7 +117,6 @@ func (s *Service) Admit(ctx context.Context, request AdmissionRequest) (*Admissi
 	waitContext, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
 	if err := a.lane.memory.acquire(waitContext, a.deadline, a.estimateBytes); err != nil {
-		a.leaveFlow()
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -139,11 +128,13 @@ func (s *Service) Admit(ctx context.Context, request AdmissionRequest) (*Admissi
 	return a, nil
 }
 
-func (a *Admission) leaveFlow() {
-	if a.finishInFlow != nil {
-		a.finishInFlow()
-		a.finishInFlow = nil
+// getMergeDelay returns how long the batch that starts with request waits for this node's merges. An insert
+// that can be forwarded does not wait, because its sender would then make a second attempt.
+func (s *Service) getMergeDelay(request *commitRequest) time.Duration {
+	if !request.lane.isBulk || request.isForwarded || request.sizeBytes <= maxForwardedBytes || s.config.CountUnmergedParts == nil {
+		return 0
 	}
+	return min(time.Duration(max(s.config.CountUnmergedParts()-undelayedPartCount, 0))*delayPerPart, maxMergeDelay)
 }
 
 func getPriorityDelay(priority int) time.Duration {
@@ -168,7 +159,7 @@ func (r *admittedReader) Read(buffer []byte) (int, error) {
 	if err := a.updateMemory(); err != nil {
 		return 0, err
 	}
-	if a.isAttached && (readErr == nil || errors.Is(readErr, io.EOF)) {
+	if a.isAttached {
 		if err := a.acquireCPU(); err != nil {
 			return 0, err
 		}
@@ -194,9 +185,8 @@ func (a *Admission) ReserveDecoded(sizeBytes int) error {
 // DiscardPending stops charging for the data that has been read, because it was decoded or skipped.
 func (a *Admission) DiscardPending() { a.pendingBytes, a.expandedBytes, a.decodedBytes = 0, 0, 0 }
 
-// Release returns the memory and the CPU slot. A second call does nothing.
+// Release returns the memory and the CPU slots. A second call does nothing.
 func (a *Admission) Release() {
-	a.leaveFlow()
 	a.releaseCPU()
 	a.estimateTimer.Stop()
 	a.mutex.Lock()
@@ -205,18 +195,24 @@ func (a *Admission) Release() {
 	a.adjustReservation()
 }
 
-// recordOutcome updates the metrics and the connection's history.
+// recordOutcome updates the metrics and the connection's history. After a failure the client backs off, and that pause
+// must not make a backfill look idle.
 func (a *Admission) recordOutcome(result outcome) {
-	insertDuration.WithLabelValues(a.lane.getClass(0).String(), result.String()).Observe(time.Since(a.startTime).Seconds())
-	a.connection.lastSizeBytes = a.receivedBytes
+	now, laneName := time.Now(), "live"
+	if a.lane.isBulk {
+		laneName = "bulk"
+	}
+	insertDuration.WithLabelValues(laneName, result.String()).Observe(now.Sub(a.startTime).Seconds())
+	if result.err == nil {
+		a.connection.lastEnd, a.connection.lastSizeBytes = now, a.receivedBytes
+	}
 }
 
 // setPriority applies a priority that was unknown at admission, because it is in the statement.
 func (a *Admission) setPriority(priority int) {
 	if priority != a.priority {
 		a.deadline = a.deadline.Add(getPriorityDelay(priority) - getPriorityDelay(a.priority))
-		a.releaseCPU()
-		a.priority, a.task = priority, nil
+		a.priority = priority
 	}
 	if priority > 0 {
 		a.moveToBulkLane()
@@ -231,7 +227,7 @@ func (a *Admission) moveToBulkLane() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.lane.memory.add(-a.reservedBytes)
-	a.lane, a.task = &a.service.bulkLane, nil
+	a.lane = &a.service.bulkLane
 	a.lane.memory.add(a.reservedBytes)
 }
 
@@ -245,7 +241,7 @@ func (a *Admission) getBufferCharge() int64 {
 func (a *Admission) updateMemory() error {
 	inputBytes := max(a.pendingBytes, a.expandedBytes)
 	usedBytes := readerOverheadBytes + a.getBufferCharge() + inputBytes + max(inputBytes, a.decodedBytes)
-	if usedBytes > readerOverheadBytes+scheduler.MaxLiveBytes*expansionFactor {
+	if usedBytes > readerOverheadBytes+maxLiveInsertBytes*expansionFactor {
 		a.moveToBulkLane()
 	}
 	a.mutex.Lock()
@@ -287,27 +283,41 @@ func (a *Admission) adjustReservation() int64 {
 	return a.lane.memory.add(changeBytes)
 }
 
-// acquireCPU takes a CPU slot. If the insert has one, it lets more urgent work run first.
 func (a *Admission) acquireCPU() error {
-	if a.hasCPUSlot {
-		return a.task.Yield(a.ctx)
+	if a.heldCPUSlots > 0 {
+		return nil
 	}
-	if a.task == nil {
-		a.task = a.service.scheduler.NewTask(a.lane.getClass(a.priority), a.deadline)
+	slotCount := getCPUSlotCount(a.priority)
+	if err := a.lane.cpu.acquire(a.ctx, a.deadline, slotCount); err != nil {
+		return err
 	}
-	err := a.task.Acquire(a.ctx)
-	a.hasCPUSlot = err == nil
-	return err
+	a.heldCPUSlots = slotCount
+	return nil
 }
 
 func (a *Admission) releaseCPU() {
-	if a.hasCPUSlot {
-		a.task.Release()
-		a.hasCPUSlot = false
+	if a.heldCPUSlots > 0 {
+		a.lane.cpu.add(-a.heldCPUSlots)
+		a.heldCPUSlots = 0
 	}
+}
+
+// yieldCPU takes a CPU slot as if the insert had just arrived, so that a long merge shares the cores.
+func (a *Admission) yieldCPU() error {
+	a.releaseCPU()
+	a.deadline = time.Now().Add(getPriorityDelay(a.priority))
+	return a.acquireCPU()
 }
 
 func refuseForOverload(format string, arguments ...any) error {
 	overloadRefusals.Inc()
 	return errcode.New(errcode.TooManySimultaneousQueries, "insert refused: "+format, arguments...)
+}
+
+// getCPUSlotCount makes an insert with a priority take two slots, so that such inserts use at most half the cores.
+func getCPUSlotCount(priority int) int64 {
+	if priority > 0 {
+		return 2
+	}
+	return 1
 }

@@ -11,15 +11,13 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 )
 
 func newAdmissionService(memoryBytes int64) *Service {
 	return &Service{
-		liveLane:   lane{memory: limiter{capacity: memoryBytes}},
-		bulkLane:   lane{isBulk: true, memory: limiter{capacity: memoryBytes}},
-		spillBytes: memoryBytes, scheduler: scheduler.New(1),
+		liveLane:   lane{memory: limiter{capacity: memoryBytes}, cpu: limiter{capacity: 1}},
+		bulkLane:   lane{isBulk: true, memory: limiter{capacity: memoryBytes}, cpu: limiter{capacity: 1}},
+		spillBytes: memoryBytes,
 	}
 }
 
@@ -46,6 +44,44 @@ func TestLimiterServesEarliestDeadlineFirst(t *testing.T) {
 		l.add(-5)
 		if actual := []int{<-order, <-order, <-order}; !slices.Equal(actual, []int{1, 2, 3}) {
 			t.Errorf("deadlines were served in the order %v", actual)
+		}
+	})
+}
+
+func TestLaneFollowsUseOfConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newAdmissionService(1 << 30)
+		// isBulkAfter sends 20 inserts that take 50 ms each, and reports the lane of the last.
+		isBulkAfter := func(request AdmissionRequest, pause time.Duration) (isBulk bool) {
+			request.Connection = &Connection{}
+			for range 20 {
+				admission, err := service.Admit(t.Context(), request)
+				require.NoError(t, err)
+				time.Sleep(50 * time.Millisecond)
+				admission.recordOutcome(outcome{})
+				admission.Release()
+				isBulk = admission.lane.isBulk
+				time.Sleep(pause)
+			}
+			return isBulk
+		}
+		for _, c := range []struct {
+			name           string
+			request        AdmissionRequest
+			pause          time.Duration
+			expectedIsBulk bool
+		}{
+			{"back to back", AdmissionRequest{SizeBytes: 1 << 20}, time.Millisecond, true},
+			{"with pauses", AdmissionRequest{SizeBytes: 1 << 20}, 50 * time.Millisecond, false},
+			{"large with pauses", AdmissionRequest{SizeBytes: 16 << 20}, time.Second, true},
+			{"with a priority", AdmissionRequest{SizeBytes: 100, Priority: 1}, time.Second, true},
+		} {
+			if actual := isBulkAfter(c.request, c.pause); actual != c.expectedIsBulk {
+				t.Errorf("%s: bulk lane %v, expected %v", c.name, actual, c.expectedIsBulk)
+			}
+		}
+		if service.selectLane(true, 1<<19, 0).isBulk {
+			t.Error("an insert of half the size of the backfill's is in the bulk lane")
 		}
 	})
 }
@@ -87,30 +123,24 @@ func TestOverloadDelaysAndThenRefuses(t *testing.T) {
 	})
 }
 
-func TestOnlyBackfillWaitsForMergesAndReplicas(t *testing.T) {
-	s := newAdmissionService(1 << 30)
-	s.config.Shards = &fakeShardClient{}
-	backfill := commitRequest{lane: &s.bulkLane, sizeBytes: 1 << 20}
+func TestOnlyBackfillWaitsForMerges(t *testing.T) {
+	s := &Service{bulkLane: lane{isBulk: true}}
+	backfill := commitRequest{lane: &s.bulkLane, sizeBytes: maxLiveInsertBytes}
 	for name, c := range map[string]struct {
 		request   commitRequest
 		partCount int
-		lagBytes  int64
 		expected  time.Duration
 	}{
-		"merges keep up":     {backfill, 300, 1 << 20, 0},
-		"merges are behind":  {backfill, 400, 0, 200 * time.Millisecond},
-		"replica is behind":  {backfill, 0, 1 << 30, 200 * time.Millisecond},
-		"delay is bounded":   {backfill, 5000, 0, time.Second},
-		"live insert":        {commitRequest{lane: &s.liveLane, sizeBytes: 1 << 20}, 5000, 1 << 30, 0},
-		"forwardable insert": {commitRequest{lane: &s.bulkLane, sizeBytes: maxForwardedBytes}, 5000, 0, forwardHedgeDelay / 2},
+		"merges keep up":     {backfill, undelayedPartCount, 0},
+		"merges are behind":  {backfill, undelayedPartCount + 100, 100 * delayPerPart},
+		"delay is bounded":   {backfill, 5000, maxMergeDelay},
+		"live insert":        {commitRequest{lane: &s.liveLane, sizeBytes: maxLiveInsertBytes}, 5000, 0},
+		"forwardable insert": {commitRequest{lane: &s.bulkLane, sizeBytes: maxForwardedBytes}, 5000, 0},
 	} {
-		finish := s.scheduler.ReportMergeBacklog(c.partCount)
-		s.config.GetLagBytes = func(int) int64 { return c.lagBytes }
-		c.request.table = &schema.Table{}
-		if delay := s.getBatchInterval(&c.request); delay != c.expected {
+		s.config.CountUnmergedParts = func() int { return c.partCount }
+		if delay := s.getMergeDelay(&c.request); delay != c.expected {
 			t.Errorf("%s: delay %v, expected %v", name, delay, c.expected)
 		}
-		finish()
 	}
 }
 

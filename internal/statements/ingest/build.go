@@ -31,11 +31,10 @@ func buildParts(requests []*commitRequest, selections []shard.Selection) ([]shar
 		request := requests[selection.Block]
 		block := request.getBlock()
 		for _, partition := range selectPartitions(request.partitions, selection) {
-			id := selection.GetPartition(partition.id)
-			source := sources[id]
+			source := sources[partition.id]
 			if source == nil {
-				source = &partSource{identity: makeIdentity(request.table, selection.Shard, partition), result: shard.Part{PartitionID: id}}
-				sources[id] = source
+				source = &partSource{identity: makeIdentity(request.table, request.shard, partition), result: shard.Part{PartitionID: partition.id}}
+				sources[partition.id] = source
 			}
 			insert := makePartInsert(block, selection, uint64(partition.countRows()))
 			source.identity.Inserts = append(source.identity.Inserts, insert)
@@ -99,7 +98,6 @@ func (r *commitRequest) getBlock() shard.Block {
 	return shard.Block{ID: r.blockID, Window: r.window, BlockIdentity: manifest.BlockIdentity{
 		ContentHash: cmp.Or(schema.ContentHash(r.aliasID), r.contentHash), HasAlias: r.aliasID != schema.BlockID{}, Generation: r.generation,
 		PartitionCount: uint32(len(r.partitions)), PartitionSetHash: manifest.HashPartitionSet(partitionIDs),
-		RoutingID: r.routingID, Handoff: r.handoff, NextColumnID: r.nextColumnID, OriginalHash: r.originalHash,
 	}}
 }
 
@@ -109,7 +107,5 @@ func makePartInsert(block shard.Block, selection shard.Selection, rowCount uint6
 		BlockID: block.ID, ContentHash: block.ContentHash, HasAlias: block.HasAlias,
 		PartitionCount: block.PartitionCount, PartitionSetHash: block.PartitionSetHash,
 		RowCount: rowCount, AttemptIDSum: max(rand.Uint64(), 1), Generation: selection.Generation, TableVersion: selection.TableVersion,
-		RoutingID: block.RoutingID, AcceptedAt: selection.Handoff.AcceptedAt, WindowSeconds: selection.Handoff.WindowSeconds,
-		NextColumnID: block.NextColumnID, OriginalHash: block.OriginalHash,
 	}
 }

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// refillPercent is below 100 because a load balancer sends some clients to other nodes, and batches vary in size.
-	refillPercent = 75
+	// maxBatchBytes keeps the build of a combined part within a few scheduler time slices.
+	maxBatchBytes = 12 << 20
+	// bytesPerRunningBatch is the queue size that justifies one more concurrent batch.
+	bytesPerRunningBatch = 4 << 20
 	// queueTimeout bounds the wait for the start of a batch.
 	queueTimeout = 5 * time.Second
 	// minSaveTime is the remaining time below which an insert joins no batch, which would get its deadline.
@@ -34,9 +36,7 @@ type commitRequest struct {
 	priority   int
 	// isForwarded marks a request from another node, which may have made its own attempt and answered the
 	// client since. A later DROP PARTITION forgets the block ID, so the request must not follow any DDL.
-	isForwarded  bool
-	isOwnerKnown bool // The home has been asked, so it will probably grant the block to shard.
-	earlyGrant   *shard.EarlyGrant
+	isForwarded bool
 	// generation is the one under which an attempt has written the rows, if wasSelected.
 	generation  uint32
 	wasSelected bool
@@ -78,31 +78,21 @@ type queueKey struct {
 	shard        int
 	lane         *lane
 	hasPriority  bool
-	isRouted     bool // Inserts that name their shard would keep a batch from moving to another.
 }
 
 type queue struct {
 	requests     []*commitRequest
 	sizeBytes    int64
 	runningCount int
-	startTime    time.Time   // Of the last batch.
-	timer        *time.Timer // Starts the next batch when it is due.
-	// Until refillDeadline, the queue expects the clients of the last batch to fill it to expectedBytes again.
-	expectedBytes  int64
-	refillDeadline time.Time
+	timer        *time.Timer // Starts a batch when the first request has waited for maxQueueDelay.
 }
 
 // combiner is a group commit. An insert that finds its queue idle starts at once. Inserts that arrive
 // while a batch runs wait and form the next batch, which has one part for each partition. The number of
 // parts, fsyncs and registry transactions therefore follows the commit latency, not the insert rate.
-//
-// The clients of a backfill send again as soon as they are answered. Its next batch waits for them, for at most as long as
-// the last one took, because a part of twice the size costs less to store and to merge than two.
 type combiner struct {
 	maxRunningCount int                    // For each queue.
 	saveBatch       func([]*commitRequest) // Sets the outcome of each request.
-	// getInterval returns how long a batch waits after its first request has arrived and the previous batch has started.
-	getInterval func(first *commitRequest) time.Duration
 
 	mutex  sync.Mutex
 	queues map[queueKey]*queue
@@ -111,7 +101,7 @@ type combiner struct {
 // submit saves request in some batch. Once that batch has started, submit waits for it even if the
 // context of request ends, because the batch reads the request's rows.
 func (c *combiner) submit(request *commitRequest) outcome {
-	key := queueKey{request.table.UUID, request.table.Version, request.shard, request.lane, request.priority > 0, request.routingID != schema.BlockID{}}
+	key := queueKey{request.table.UUID, request.table.Version, request.shard, request.lane, request.priority > 0}
 	maxWaitTime := min(queueTimeout, request.getRemainingTime()-minSaveTime)
 	if maxWaitTime <= 0 {
 		return outcome{err: refuseForOverload("less than %v of its timeout is left", minSaveTime)}
@@ -158,35 +148,17 @@ func (c *combiner) startBatches(key queueKey, q *queue) {
 		q.timer.Stop()
 	}
 	for len(q.requests) > 0 && q.runningCount < c.maxRunningCount {
-		if remainingDelay := c.getStartDelay(key.lane, q); remainingDelay > 0 {
+		remainingDelay := key.lane.maxQueueDelay - time.Since(q.requests[0].queueTime)
+		if remainingDelay > 0 && q.sizeBytes < min(maxBatchBytes, int64(q.runningCount)*bytesPerRunningBatch) {
 			c.startTimer(key, q, remainingDelay)
 			return
 		}
-		q.runningCount, q.startTime = q.runningCount+1, time.Now()
-		go c.runBatch(key, q, q.takeBatch(key.lane.maxBatchBytes))
+		q.runningCount++
+		go c.runBatch(key, q, q.takeBatch())
 	}
-	if q.runningCount > 0 || c.queues[key] != q {
-		return
-	}
-	if remainingTime := time.Until(q.refillDeadline); remainingTime > 0 {
-		c.startTimer(key, q, remainingTime)
-	} else {
+	if q.runningCount == 0 && c.queues[key] == q {
 		delete(c.queues, key)
 	}
-}
-
-// getStartDelay returns the time until the next batch of q is due, unless more requests arrive.
-func (c *combiner) getStartDelay(l *lane, q *queue) time.Duration {
-	waitTime := time.Since(q.requests[0].queueTime)
-	delay := c.getInterval(q.requests[0]) - min(waitTime, time.Since(q.startTime))
-	switch {
-	case q.sizeBytes >= l.maxBatchBytes:
-	case q.sizeBytes < int64(q.runningCount)*l.bytesPerRunningBatch:
-		return max(delay, l.maxQueueDelay-waitTime)
-	case q.sizeBytes < min(q.expectedBytes, l.bytesPerRunningBatch):
-		return max(delay, time.Until(q.refillDeadline))
-	}
-	return delay
 }
 
 func (c *combiner) startTimer(key queueKey, q *queue, delay time.Duration) {
@@ -202,12 +174,8 @@ func (c *combiner) startTimer(key queueKey, q *queue, delay time.Duration) {
 }
 
 func (c *combiner) runBatch(key queueKey, q *queue, batch []*commitRequest) {
-	startTime := time.Now()
 	c.saveBatch(batch)
 	c.mutex.Lock()
-	if key.lane.isBulk {
-		q.expectRefill(batch, min(time.Since(startTime), key.lane.maxQueueDelay))
-	}
 	q.runningCount--
 	c.startBatches(key, q)
 	c.mutex.Unlock()
@@ -216,16 +184,8 @@ func (c *combiner) runBatch(key queueKey, q *queue, batch []*commitRequest) {
 	}
 }
 
-// expectRefill makes the next batch wait up to timeout for most of the clients of finished.
-func (q *queue) expectRefill(finished []*commitRequest, timeout time.Duration) {
-	q.expectedBytes, q.refillDeadline = q.sizeBytes, time.Now().Add(timeout)
-	for _, request := range finished {
-		q.expectedBytes += request.sizeBytes * refillPercent / 100
-	}
-}
-
 // takeBatch removes the oldest requests that fit in one batch.
-func (q *queue) takeBatch(maxBatchBytes int64) (batch []*commitRequest) {
+func (q *queue) takeBatch() (batch []*commitRequest) {
 	var sizeBytes int64
 	var shareCount, partitionIDBytes int
 	partitionIDs := map[string]bool{}

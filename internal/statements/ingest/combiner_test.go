@@ -27,8 +27,7 @@ type combinerFixture struct {
 
 func newCombinerFixture(maxRunningCount int) *combinerFixture {
 	f := &combinerFixture{started: make(chan []byte, 16), finish: make(chan struct{}), outcomes: make(chan outcome, 16)}
-	f.lane.maxQueueDelay, f.lane.maxBatchBytes, f.lane.bytesPerRunningBatch = time.Second, maxLiveBatchBytes, liveBytesPerRunningBatch
-	f.getInterval = func(*commitRequest) time.Duration { return 0 }
+	f.lane.maxQueueDelay = time.Second
 	f.maxRunningCount, f.queues = maxRunningCount, map[queueKey]*queue{}
 	f.saveBatch = func(batch []*commitRequest) {
 		var ids []byte
@@ -85,66 +84,18 @@ func TestCombinerStartsMoreBatchesForSizeOrDelay(t *testing.T) {
 		defer close(f.finish)
 		f.submitInsert(t.Context(), 1, 100)
 		f.expectBatch(t, 1)
-		f.submitInsert(t.Context(), 2, f.lane.bytesPerRunningBatch)
+		f.submitInsert(t.Context(), 2, bytesPerRunningBatch)
 		f.expectBatch(t, 2)
 		f.submitInsert(t.Context(), 3, 100)
 		f.expectBatch(t)
 		time.Sleep(f.lane.maxQueueDelay)
 		f.expectBatch(t, 3)
 
-		f.submitInsert(t.Context(), 4, f.lane.maxBatchBytes)
+		f.submitInsert(t.Context(), 4, maxBatchBytes)
 		if actual := <-f.outcomes; !errcode.Is(actual.err, errcode.TooManySimultaneousQueries) {
 			t.Errorf("insert behind three stalled batches: %v, expected a refusal", actual.err)
 		}
 		f.expectBatch(t)
-	})
-}
-
-func TestBackfillBatchWaitsForClientsOfPreviousBatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const saveTime = 50 * time.Millisecond
-		f := newCombinerFixture(4)
-		f.lane.isBulk = true
-		defer close(f.finish)
-		finishBatch := func() {
-			time.Sleep(saveTime)
-			f.finish <- struct{}{}
-			f.expectBatch(t)
-		}
-		f.submitInsert(t.Context(), 1, 100)
-		f.expectBatch(t, 1)
-		f.submitInsert(t.Context(), 2, 100)
-		finishBatch()
-		f.submitInsert(t.Context(), 3, 100)
-		f.expectBatch(t, 2, 3)
-
-		finishBatch() // One of the two clients has left.
-		f.submitInsert(t.Context(), 4, 100)
-		f.expectBatch(t)
-		time.Sleep(saveTime)
-		f.expectBatch(t, 4)
-
-		finishBatch() // A single client never waits.
-		f.submitInsert(t.Context(), 5, 100)
-		f.expectBatch(t, 5)
-	})
-}
-
-func TestBackpressureSpacesAndEnlargesBatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const interval = 300 * time.Millisecond
-		f := newCombinerFixture(4)
-		f.getInterval = func(*commitRequest) time.Duration { return interval }
-		defer close(f.finish)
-		for id := range byte(4) {
-			f.submitInsert(t.Context(), id, f.lane.maxBatchBytes/2)
-		}
-		f.expectBatch(t)
-		time.Sleep(interval)
-		f.expectBatch(t, 0, 1)
-		f.expectBatch(t)
-		time.Sleep(interval)
-		f.expectBatch(t, 2, 3)
 	})
 }
 
@@ -179,7 +130,7 @@ func TestBatchOfInsertsWithManyPartitionsFitsOneEntry(t *testing.T) {
 		for range c.insertCount {
 			q.requests = append(q.requests, &commitRequest{partitions: partitions})
 		}
-		insert.Blocks = slices.Repeat([]manifest.InsertedBlock{{Parts: indexes}}, len(q.takeBatch(maxLiveBatchBytes)))
+		insert.Blocks = slices.Repeat([]manifest.InsertedBlock{{Parts: indexes}}, len(q.takeBatch()))
 		encoded, err := cbor.Marshal(insert)
 		if err != nil || len(encoded) > 1<<20 || len(insert.Blocks) < c.insertCount/2 {
 			t.Errorf("%+v: %d blocks in %d bytes (%v), expected at least half of them in at most 1 MiB", c, len(insert.Blocks), len(encoded), err)

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,20 +31,13 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout-i.admission.waitTime)
 	defer cancel()
 	i.isHashComplete = true
-	i.chooseShard()
 	var result outcome
-	for _, identity := range i.listIdentities() {
-		if errors.Is(result.err, errOwnerUnavailable) {
-			if identity.isLookup {
-				continue
-			}
-			identity.handoff = identity.window.HandOff(time.Now().Unix())
-		}
+	for identity := range i.listIdentities() {
 		if errors.Is(result.err, errBlockExpired) {
 			identity.aliasID = schema.BlockID{} // It is the ID of another insert.
 		}
 		result = i.commitIdentity(ctx, identity)
-		if !errors.Is(result.err, errBlockAbsent) {
+		if !errors.Is(result.err, shard.ErrTokenConflict) && !errors.Is(result.err, errBlockAbsent) {
 			break
 		}
 	}
@@ -64,14 +58,13 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 // commitIdentity saves the rows under one identity, with the definition that the shard expects.
 func (i *Insert) commitIdentity(ctx context.Context, identity identity) (result outcome) {
 	for {
-		result = i.submitUnlessClosed(i.makeCommitRequest(ctx, identity))
+		result = i.submitRequest(i.makeCommitRequest(ctx, identity))
 		if !errcode.Is(result.err, shard.VersionPassed) {
 			return result
 		}
 		if err := i.replan(ctx, result.err); err != nil {
 			return outcome{err: err}
 		}
-		i.chooseShard()
 	}
 }
 
@@ -90,20 +83,16 @@ func (i *Insert) submitRequest(request *commitRequest) outcome {
 }
 
 var (
-	errBlockAbsent      = errors.New("the shard has no rows of the block ID")
-	errBlockExpired     = fmt.Errorf("%w within the deduplication window", errBlockAbsent)
-	errOwnerUnavailable = fmt.Errorf("%w, and its owner is unavailable", errBlockAbsent)
-	errBlockPartial     = errors.New("the shard lacks some partitions of the block ID")
+	errBlockAbsent  = errors.New("the shard has no rows of the block ID")
+	errBlockExpired = fmt.Errorf("%w within the deduplication window", errBlockAbsent)
+	errBlockPartial = errors.New("the shard lacks some partitions of the block ID")
 )
 
 // lookUpBlock writes nothing. Its outcome is a duplicate, errBlockAbsent, errBlockPartial or a refusal.
 func (s *Service) lookUpBlock(request *commitRequest) outcome {
 	result := s.config.Shards.Insert(request.ctx, shard.InsertRequest{
-		Table: request.table, Shard: request.shard, Blocks: []shard.Block{request.getBlock()}, CanHandOff: []bool{request.canHandOff()},
+		Table: request.table, Shard: request.shard, Blocks: []shard.Block{request.getBlock()},
 		Build: func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
-			if selections[0].IsPending {
-				return nil, nil, errOwnerUnavailable
-			}
 			if len(selections[0].SavedPartitions) > 0 {
 				return nil, nil, errBlockPartial
 			}
@@ -117,13 +106,9 @@ func (s *Service) lookUpBlock(request *commitRequest) outcome {
 }
 
 func (i *Insert) makeCommitRequest(ctx context.Context, identity identity) *commitRequest {
-	if i.options.ShardID != 0 {
-		identity.routingID = schema.BlockID{}
-	}
-	identity.isForeground = identity.isForeground || i.options.IsForeground
 	return &commitRequest{
-		ctx: ctx, table: i.table, shard: i.shard, identity: identity, partitions: i.partitions,
+		ctx: ctx, table: i.table, identity: identity, partitions: i.partitions,
+		shard:     cmp.Or(i.options.ShardID, selectShard(identity.routingID, i.table.ShardCount)),
 		sizeBytes: i.admission.bufferedBytes, lane: i.admission.lane, deadline: i.admission.deadline, priority: i.options.Priority,
-		isOwnerKnown: i.hasAskedHome, earlyGrant: i.earlyGrant,
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -54,14 +53,6 @@ type fakeShardClient struct {
 	nodeName string
 	// intercept, if not nil, replaces Insert. save runs the original.
 	intercept func(save func() []shard.Outcome) []shard.Outcome
-}
-
-func (c *fakeShardClient) ChooseShard(*schema.Table) int { return 1 }
-
-func (c *fakeShardClient) GetMergeDelay(manifest.GroupID) time.Duration { return 0 }
-
-func (c *fakeShardClient) StartEarlyGrant(*schema.Table, int, schema.BlockID) *shard.EarlyGrant {
-	return nil
 }
 
 func (c *fakeShardClient) GetLeader(context.Context, manifest.GroupID) (string, error) {

@@ -26,8 +26,6 @@ const (
 	maxForwardedBytes = 256 << 10
 	// forwardHedgeDelay is the silence of the leader after which the receiving node also tries by itself.
 	forwardHedgeDelay = 300 * time.Millisecond
-	// forwardDiscoveryTimeout leaves the wait for a failover to the local attempt, which can use another shard instead.
-	forwardDiscoveryTimeout = 100 * time.Millisecond
 )
 
 // forwardMethod is followed by the Native blocks of each of the request's Partitions, in order, with all
@@ -41,11 +39,6 @@ type forwardRequest struct {
 	BlockID      schema.BlockID
 	ContentHash  schema.ContentHash
 	AliasID      schema.BlockID
-	RoutingID    schema.BlockID
-	Handoff      manifest.Handoff
-	IsForeground bool
-	NextColumnID schema.ColumnID
-	OriginalHash uint64
 	Window       manifest.Window
 	IsBulk       bool
 	Priority     int
@@ -85,10 +78,11 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 		return s.combiner.submit(request)
 	}
 	group := manifest.GroupID{Table: request.table.UUID, Shard: request.shard}
-	discoveryContext, cancel := context.WithTimeout(request.ctx, forwardDiscoveryTimeout)
-	defer cancel()
-	leader, err := s.config.Shards.GetLeader(discoveryContext, group)
-	if err != nil || leader == s.config.NodeName || s.config.PeerClient.IsSuspected(leader) {
+	leader, err := s.config.Shards.GetLeader(request.ctx, group)
+	if err != nil {
+		return outcome{err: err}
+	}
+	if leader == s.config.NodeName || s.config.PeerClient.IsSuspected(leader) {
 		return s.combiner.submit(request)
 	}
 	// The forward names the table version that was read before this check, so it cannot follow a later DROP PARTITION.
@@ -116,15 +110,9 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 // canForward requires that the later of two attempts finds the rows of the other. A forward can arrive after any window,
 // so it never starts a later generation, and the local attempt must arrive within the window.
 func (r *commitRequest) canForward() bool {
-	return r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && r.isWindowSafe()
+	isWindowSafe := r.window.Count == 0 && r.window.Seconds > uint64(2*insertTimeout/time.Second)
+	return r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && (r.window == manifest.Window{} || isWindowSafe)
 }
-
-// isWindowSafe reports whether all attempts of this node fall within the deduplication window.
-func (i *identity) isWindowSafe() bool {
-	return i.window == manifest.Window{} || i.window.Count == 0 && i.window.Seconds > uint64(2*insertTimeout/time.Second)
-}
-
-func (i *identity) canHandOff() bool { return i.isWindowSafe() && !i.isForeground }
 
 var (
 	errForwardPending = errors.New("the leader has not answered")
@@ -204,8 +192,6 @@ func encodeForward(request *commitRequest, rows *[]byte) *forwardRequest {
 	forward := &forwardRequest{
 		TableUUID: request.table.UUID, TableVersion: request.table.Version, Shard: request.shard,
 		BlockID: request.blockID, ContentHash: request.contentHash, AliasID: request.aliasID, Window: request.window,
-		RoutingID: request.routingID, Handoff: request.handoff, IsForeground: request.isForeground,
-		NextColumnID: request.nextColumnID, OriginalHash: request.originalHash,
 		IsBulk: request.lane.isBulk, Priority: request.priority,
 	}
 	*rows = slices.Grow((*rows)[:0], int(request.sizeBytes)+64*len(fields))
@@ -235,11 +221,7 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 	}
 	request := &commitRequest{
 		ctx: ctx, table: table, shard: forward.Shard,
-		identity: identity{
-			blockID: forward.BlockID, contentHash: forward.ContentHash, aliasID: forward.AliasID, window: forward.Window,
-			routingID: forward.RoutingID, handoff: forward.Handoff, isForeground: forward.IsForeground,
-			nextColumnID: forward.NextColumnID, originalHash: forward.OriginalHash,
-		},
+		identity:  identity{blockID: forward.BlockID, contentHash: forward.ContentHash, aliasID: forward.AliasID, window: forward.Window},
 		sizeBytes: int64(forward.SizeBytes), lane: &s.liveLane, priority: forward.Priority, isForwarded: true,
 		deadline: time.Now().Add(getPriorityDelay(forward.Priority)),
 	}

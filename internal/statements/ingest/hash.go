@@ -10,7 +10,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/foundation/simd"
 )
 
 // contentHasher computes the ContentHash of an insert, batch by batch.
@@ -205,7 +204,13 @@ func (h *contentHasher) addStrings(hasher *columnHasher, t *column.Type, vector 
 }
 
 func (h *contentHasher) writeLengths(hasher *columnHasher, offsets []uint32) {
-	simd.ComputeDeltas(h.lengths.Resize(len(offsets)-1), offsets, 0)
+	ends := offsets[1:]
+	lengths := slices.Grow(h.lengths.Values[:0], len(ends))[:len(ends)]
+	start := offsets[0]
+	for row, end := range ends {
+		lengths[row], start = end-start, end
+	}
+	h.lengths.Values = lengths
 	h.writeStream(hasher, h.lengths.Bytes())
 }
 
@@ -220,28 +225,16 @@ func hashValues(buffer []uint64, values *column.Strings) []uint64 {
 
 // normalizeNaNs returns vector, or a copy in which all NaNs have the same bits. Text cannot spell a NaN's payload.
 func normalizeNaNs[T float32 | float64](vector *column.Fixed[T]) *column.Fixed[T] {
-	if !mayHaveNaN(vector.Values) {
-		return vector
-	}
-	result := column.NewFixed(slices.Clone(vector.Values)...)
+	result := vector
 	for row, value := range vector.Values {
 		if value != value { // Only NaN differs from itself.
+			if result == vector {
+				result = column.NewFixed(slices.Clone(vector.Values)...)
+			}
 			result.Values[row] = T(math.NaN())
 		}
 	}
 	return result
-}
-
-// mayHaveNaN is true if any value is NaN, and also if sums reach infinities of both signs.
-func mayHaveNaN[T float32 | float64](values []T) bool {
-	var sum T
-	for ; len(values) >= 8; values = values[8:] {
-		sum += ((values[0] + values[1]) + (values[2] + values[3])) + ((values[4] + values[5]) + (values[6] + values[7]))
-	}
-	for _, value := range values {
-		sum += value
-	}
-	return math.IsNaN(float64(sum))
 }
 
 func listZeroRows(flags []uint8) []uint32 {

@@ -10,7 +10,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
 type hashedColumn struct {
@@ -139,7 +138,7 @@ func TestHashAndRoutingAreStable(t *testing.T) {
 	if !slices.Equal(actual, expected) {
 		t.Errorf("content hash, its block ID and the block ID of a token: %q, expected %q", actual, expected)
 	}
-	if shard := (manifest.ShardLayout{HomeCount: 40}).GetHome(tokenID); shard != 8 {
+	if shard := selectShard(tokenID, 40); shard != 8 {
 		t.Errorf("shard %d, expected 8", shard)
 	}
 }

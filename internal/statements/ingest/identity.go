@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -21,16 +22,9 @@ type identity struct {
 	contentHash schema.ContentHash
 	aliasID     schema.BlockID  // Zero, or see manifest.BlockIdentity.HasAlias.
 	window      manifest.Window // Zero for a permanent identity.
-	routingID   schema.BlockID  // Selects the home. All identities of an insert have the same.
-	// nextColumnID and originalHash are those of manifest.BlockIdentity.
-	nextColumnID schema.ColumnID
-	originalHash uint64
+	routingID   schema.BlockID  // Selects the shard. All identities of an insert have the same.
 	// isLookup marks the identity that an attempt had under another definition. It applies only if the shard has rows of it.
 	isLookup bool
-	// isForeground says that the insert cannot be handed off.
-	isForeground bool
-	// handoff is set if the lookups have failed. The owner then looks up aliasID.
-	handoff manifest.Handoff
 }
 
 // identityKind says what the block ID of an insert derives from.
@@ -68,30 +62,30 @@ func (i *Insert) HashInput(data io.Reader, options *format.ReaderOptions) io.Rea
 }
 
 // listIdentities returns the identities of the complete insert. The first that applies decides the outcome.
-func (i *Insert) listIdentities() []identity {
+func (i *Insert) listIdentities() iter.Seq[identity] {
 	switch {
 	case i.identityKind == tokenIdentity, i.options.FallbackToken != "" && i.values.volatile != nil:
-		return []identity{i.getTokenIdentity()}
+		return i.yieldTokenIdentities
 	case i.identityKind == contentIdentity:
-		return i.listContentIdentities()
+		return slices.Values(i.listContentIdentities())
 	}
-	blockID := drawRandomID(i.shard, i.table.GetHomeCount())
-	return []identity{{blockID: blockID, routingID: blockID}}
+	var blockID schema.BlockID
+	_, _ = rand.Read(blockID[:]) // Documented never to fail.
+	return slices.Values([]identity{{blockID: blockID, routingID: blockID}})
 }
 
-func (i *Insert) getTokenIdentity() identity {
+// yieldTokenIdentities includes the hashes that an earlier attempt had if it skipped the fields that have become columns since.
+func (i *Insert) yieldTokenIdentities(yield func(identity) bool) {
 	blockID := makeTokenID(cmp.Or(i.options.Token, i.options.FallbackToken))
-	result := identity{blockID: blockID, routingID: blockID, contentHash: i.values.sum(0)}
-	if firstAddedID := i.table.Deduplication.FirstAddedColumnID; firstAddedID != 0 {
-		if originalHash := i.values.sum(firstAddedID); originalHash != result.contentHash {
-			result.nextColumnID, result.originalHash = i.table.NextColumnID, manifest.ShortenHash(originalHash)
+	for _, endID := range append([]schema.ColumnID{0}, i.values.listAddedColumns()...) {
+		if !yield(identity{blockID: blockID, routingID: blockID, contentHash: i.values.sum(endID)}) {
+			return
 		}
 	}
-	return result
 }
 
 // listContentIdentities identifies an insert by its values, or by its bytes if a field was skipped. That choice never depends
-// on other inserts. The table's original columns select the home, so that no ALTER changes it.
+// on other inserts. The table's original columns select the shard, so that no ALTER changes it.
 func (i *Insert) listContentIdentities() []identity {
 	deduplication := &i.table.Deduplication
 	originalHash := i.values.sumWithDefaults(deduplication.FirstAddedColumnID)
@@ -114,7 +108,6 @@ func (i *Insert) listContentIdentities() []identity {
 	}
 	previous.isLookup = true
 	if i.hasSkippedField {
-		previous.isForeground, current.isForeground = true, true // Only this node can look up previous.
 		return []identity{previous, current}
 	}
 	// The alias recognizes an earlier attempt that returns from a backup or a lost replica. It can cover only some
@@ -137,12 +130,7 @@ func combineHashes(first, second schema.ContentHash) schema.ContentHash {
 	return xxh3.Hash128(slices.Concat(first[:], second[:])).Bytes()
 }
 
-// drawRandomID returns an ID whose home is shard, if that is a home, so that the insert needs no second shard.
-func drawRandomID(shard, homeCount int) (blockID schema.BlockID) {
-	_, _ = rand.Read(blockID[:]) // Documented never to fail.
-	if shard <= homeCount {
-		value := binary.LittleEndian.Uint64(blockID[:]) >> 1
-		binary.LittleEndian.PutUint64(blockID[:], value-value%uint64(homeCount)+uint64(shard-1))
-	}
-	return blockID
+// selectShard must never change: a retry has to reach the shard that remembers its block ID.
+func selectShard(blockID schema.BlockID, shardCount int) int {
+	return int(binary.LittleEndian.Uint64(blockID[:])%uint64(shardCount)) + 1
 }

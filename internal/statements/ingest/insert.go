@@ -13,7 +13,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
-	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 )
 
@@ -24,12 +23,10 @@ type Options struct {
 	// FallbackToken replaces an absent Token, unless the table identifies the insert by its supplied values.
 	FallbackToken string
 	Deduplicate   bool // The settings let the table identify an insert without a Token by its content.
-	ShardID       int  // From 1. 0 lets the node choose.
+	ShardID       int  // From 1. 0 routes by block ID.
 	Priority      int  // 0 is the most urgent.
 	// MaxPartitionCount, unless it is 0, lowers the limit on the partitions of the rows.
 	MaxPartitionCount uint64
-	// IsForeground forbids a pending insert.
-	IsForeground bool
 	// IsUnordered says that a retry can have the rows in another order. No batch may then omit a value.
 	IsUnordered bool
 	// ResolveAgain resolves the statement's table name in a confirmed catalog, after cause has suggested that it has changed.
@@ -54,9 +51,6 @@ type Insert struct {
 	fields        []column.Field
 	columnIndexes map[string]int // Index in table.Columns of each of fields.
 
-	shard          int               // The one that Commit proposes.
-	earlyGrant     *shard.EarlyGrant // It can be nil.
-	hasAskedHome   bool
 	identityKind   identityKind
 	window         manifest.Window
 	values         *valueHasher // Nil once the insert has ended.
@@ -159,7 +153,6 @@ func (i *Insert) RecordSkippedField() { i.hasSkippedField = true }
 func (i *Insert) Attach(admission *Admission) error {
 	i.admission, admission.isAttached = admission, true
 	admission.setPriority(i.options.Priority)
-	i.startEarlyGrant()
 	return admission.acquireCPU()
 }
 
@@ -205,8 +198,9 @@ func (i *Insert) Append(batch *format.Batch) error {
 		return err
 	}
 	err := i.addBatch(batch)
-	if err != nil || !i.admission.isAttached {
-		i.admission.releaseCPU()
+	i.admission.releaseCPU() // Lets an insert with an earlier deadline run between the batches of a long one.
+	if err == nil && i.admission.isAttached {
+		return i.admission.acquireCPU()
 	}
 	return err
 }
@@ -219,9 +213,6 @@ func (i *Insert) Abort() {
 	i.values.release()
 	i.values, i.partitions = nil, nil
 	i.releaseBatches()
-	if i.earlyGrant != nil {
-		i.earlyGrant.Release()
-	}
 	if i.spill != nil {
 		i.spill.release()
 	}

@@ -15,7 +15,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -161,36 +160,6 @@ func TestCombinedInsertsKeepTheirOutcomes(t *testing.T) {
 	}
 	if diff := cmp.Diff([][]uint64{{0}, {100}, {2, 3}}, f.readNumbers(1)); diff != "" {
 		t.Errorf("IDs of each part (-expected +actual):\n%s", diff)
-	}
-}
-
-func TestLargeBatchIsDividedOnlyIfItSpills(t *testing.T) {
-	const valueBytes = 1024
-	const rowCount = maxChunkBytes / valueBytes
-	wideType, err := column.ParseType(fmt.Sprintf("FixedString(%d)", valueBytes))
-	require.NoError(t, err)
-	f, table := newFixture(t, 1<<30), *testTable
-	table.Columns = append(slices.Clip(table.Columns), schema.Column{ID: 5, Name: "wide", Type: wideType})
-	appendBatch := func(expectsSpill bool) schema.ContentHash {
-		insert, err := f.follower.Begin(t.Context(), &table, Options{Deduplicate: true})
-		require.NoError(t, err)
-		defer insert.Abort()
-		require.NoError(t, insert.Append(&format.Batch{
-			Fields: []column.Field{{Name: "wide", Type: wideType}, {Name: "name", Type: lowCardinalityString}},
-			Block: &column.Block{RowCount: rowCount, Vectors: []column.Vector{
-				column.Repeat(column.NewStrings(strings.Repeat("x", valueBytes)), 0, rowCount),
-				&column.Dictionary{Codes: slices.Repeat([]uint32{1, 0}, rowCount/2), Values: column.NewStrings("a", "b")},
-			}},
-		}))
-		if rows := insert.partitions[0]; expectsSpill && len(rows.runs) < 2 || !expectsSpill && len(rows.blocks) != 1 {
-			t.Errorf("%d blocks and %d runs with spillBytes %d", len(rows.blocks), len(rows.runs), f.follower.spillBytes)
-		}
-		return insert.values.sum(0)
-	}
-	expectedHash := appendBatch(false)
-	f.follower.spillBytes = maxChunkBytes / 4
-	if actualHash := appendBatch(true); actualHash != expectedHash {
-		t.Errorf("the divided batch has the hash %x, expected %x", actualHash, expectedHash)
 	}
 }
 

@@ -45,7 +45,7 @@ type suppliedColumns struct {
 // so a batch whose complete rows would exceed the chunk size is divided, and the insert can spill between the chunks.
 func (i *Insert) addBatch(batch *format.Batch) error {
 	rowCount := batch.Block.RowCount
-	if chunkRows := i.getChunkRowCount(i.layout.GetMinimumRowBytes()); rowCount > chunkRows && !i.fitsUndivided(batch) {
+	if chunkRows := i.getChunkRowCount(i.layout.GetMinimumRowBytes()); rowCount > chunkRows {
 		return i.addChunks(batch, chunkRows)
 	}
 	supplied, err := i.convertBatch(batch)
@@ -64,26 +64,6 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 		i.hashBatch(batch, supplied, block)
 	}
 	return i.bufferBlock(block, batch)
-}
-
-// fitsUndivided reports whether converting and completing batch adds less memory than copying it into chunks would, and
-// the insert would not spill between those.
-func (i *Insert) fitsUndivided(batch *format.Batch) bool {
-	isReady := make([]bool, len(i.table.Columns))
-	for _, field := range batch.Fields {
-		if index, isColumn := i.columnIndexes[field.Name]; isColumn {
-			isReady[index] = field.Type.Equal(i.table.Columns[index].Type)
-		}
-	}
-	rowCount, addedBytes := batch.Block.RowCount, 0
-	for index, definition := range i.table.Columns {
-		if valueBytes, _ := column.MeasureDefault(definition.Type); !isReady[index] {
-			addedBytes += rowCount * valueBytes
-		}
-	}
-	// A conversion can expand a dictionary.
-	completeBytes := max(column.MeasureExpanded(batch.Block.Vectors...)+addedBytes, rowCount*sortBytesPerRow)
-	return completeBytes <= 2*batch.Block.SizeBytes() && i.admission.getBufferCharge()+int64(completeBytes) < i.getSpillBytes(false)
 }
 
 func (i *Insert) estimateDefaultBytes(supplied suppliedColumns, rowCount int) int {
@@ -116,7 +96,7 @@ func (i *Insert) getChunkRowCount(rowBytes int) int {
 	return max(int(min(maxChunkBytes, i.service.spillBytes))/max(rowBytes, sortBytesPerRow), 1)
 }
 
-// addChunks copies each chunk, because a slice would keep all of batch in memory, and each would have all of a large dictionary.
+// addChunks copies each chunk, because a slice would keep all of batch in memory, and each would have all of a dictionary.
 func (i *Insert) addChunks(batch *format.Batch, chunkRows int) error {
 	i.dividedBatchCount++
 	defer func() { i.dividedBatchCount--; i.discardInput() }()
@@ -124,18 +104,14 @@ func (i *Insert) addChunks(batch *format.Batch, chunkRows int) error {
 	for start := 0; start < batch.Block.RowCount; start += chunkRows {
 		end := min(start+chunkRows, batch.Block.RowCount)
 		chunk := &format.Batch{Fields: batch.Fields, Block: column.NewBlock(batch.Fields), Missing: slices.Clone(batch.Missing)}
-		for index, vector := range batch.Block.Vectors {
-			if dictionary, ok := vector.(*column.Dictionary); ok && dictionary.Values.SizeBytes() <= end-start {
-				chunk.Block.Vectors[index] = &column.Dictionary{Values: column.NewStrings()} // Plain strings would each be hashed twice.
-			}
-		}
 		chunk.Block.AppendRange(batch.Block, start, end)
 		for index, missing := range chunk.Missing {
 			if missing != nil {
 				chunk.Missing[index] = missing[start:end]
 			}
 		}
-		if err := i.admission.acquireCPU(); err != nil {
+		i.admission.releaseCPU()
+		if err := errors.Join(i.ctx.Err(), i.admission.acquireCPU()); err != nil {
 			return err
 		}
 		if err := i.addBatch(chunk); err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
+	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -30,13 +31,15 @@ func (s *Service) saveBatch(requests []*commitRequest) {
 	// No client's disconnection may cancel the inserts of the others.
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	build := func(ctx context.Context, requests []*commitRequest, selections []shard.Selection) ([]shard.Part, func(), error) {
-		task := s.scheduler.NewTask(first.lane.getClass(first.priority), first.deadline)
-		if task.Acquire(ctx) != nil {
+	time.Sleep(min(s.getMergeDelay(first), timeout-minSaveTime))
+	build := func(ctx context.Context, requests []*commitRequest, selections []shard.Selection) (parts []shard.Part, release func(), err error) {
+		slotCount := getCPUSlotCount(first.priority)
+		if err := first.lane.cpu.acquire(ctx, first.deadline, slotCount); err != nil {
 			return nil, nil, refuseForOverload("no CPU slot became free within %v", timeout.Round(time.Second))
 		}
-		defer task.Release()
-		return buildParts(requests, selections)
+		defer first.lane.cpu.add(-slotCount)
+		cores.Run(first.lane.getCPUPriority(first.priority), func() { parts, release, err = buildParts(requests, selections) })
+		return parts, release, err
 	}
 	// An entry has one verdict for each block ID, and a request must not get that of another which was left out.
 	hasBlockID := make(map[schema.BlockID]bool, len(requests))
@@ -58,22 +61,14 @@ func (s *Service) saveBatch(requests []*commitRequest) {
 
 // saveRequests sets the outcomes of requests, which have the same table and shard, and distinct block IDs.
 func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, build partBuilder) {
-	blocks, canHandOff := make([]shard.Block, len(requests)), make([]bool, len(requests))
-	var partitionIDs []string
-	earlyGrants := map[int]*shard.EarlyGrant{}
+	blocks := make([]shard.Block, len(requests))
 	for index, request := range requests {
-		blocks[index], canHandOff[index], earlyGrants[index] = request.getBlock(), request.canHandOff(), request.earlyGrant
-		for _, partition := range request.partitions {
-			partitionIDs = append(partitionIDs, partition.id)
-		}
+		blocks[index] = request.getBlock()
 	}
-	slices.Sort(partitionIDs)
 	exclusions := make([]error, len(requests)) // Why an attempt left out the rows of a request.
 	hasForward := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isForwarded })
-	hasUnknownOwner := slices.ContainsFunc(requests, func(request *commitRequest) bool { return !request.isOwnerKnown })
 	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
 		Table: requests[0].table, Shard: requests[0].shard, Blocks: blocks, IsVersionExact: hasForward,
-		CanHandOff: canHandOff, EarlyGrants: earlyGrants, OverlapsGrants: !requests[0].lane.isBulk || !hasUnknownOwner, PartitionIDs: slices.Compact(partitionIDs),
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			return build(ctx, requests, slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool {
 				exclusions[selection.Block] = requests[selection.Block].acceptSelection(selection)
@@ -92,7 +87,7 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 		case mayBeSaved && request.err != nil:
 			request.err = errcode.New(errcode.UnknownStatusOfInsert, "the insert may have been saved: %v", request.err)
 		case errors.Is(request.err, errWindowPassed):
-			request.window, request.handoff, remaining = manifest.Window{}, manifest.Handoff{}, append(remaining, request) // The next attempt names its generation.
+			request.window, remaining = manifest.Window{}, append(remaining, request) // The next attempt names its generation.
 		case hasForward && !request.isForwarded && errcode.Is(request.err, shard.VersionPassed):
 			remaining = append(remaining, request)
 		}
@@ -106,8 +101,6 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 // the client's retry on another node either precedes this check of the connection, or makes the commit fail.
 func (r *commitRequest) acceptSelection(selection shard.Selection) error {
 	switch {
-	case selection.IsPending: // Its owner chooses the generation.
-		return clientconn.Check(r.ctx)
 	case r.wasSelected && selection.Generation != r.generation:
 		return errWindowPassed
 	case r.isForwarded && selection.Generation > 0:

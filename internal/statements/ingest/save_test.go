@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,7 +17,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
@@ -29,7 +29,7 @@ func prepareRequest(ctx context.Context, f *fixture, options Options, row string
 	reader, err := format.NewReader("CSV", strings.NewReader(row), format.ReaderOptions{Fields: insert.Fields()})
 	require.NoError(f.t, err)
 	require.NoError(f.t, insert.AppendAll(reader))
-	identities := insert.listIdentities()
+	identities := slices.Collect(insert.listIdentities())
 	return insert.makeCommitRequest(ctx, identities[len(identities)-1])
 }
 
@@ -118,7 +118,7 @@ func TestWaitsOfInsertShareOneDeadline(t *testing.T) {
 	}}
 	synctest.Test(t, func(t *testing.T) {
 		start, memory := time.Now(), &f.leader.liveLane.memory
-		f.leader.scheduler = scheduler.New(1)
+		f.leader.typicalBusyBytes.Store(maxLiveInsertBytes)
 		memory.add(memory.capacity)
 		time.AfterFunc(admissionTimeout-time.Second, func() { memory.add(-memory.capacity) })
 		_, err := insertText(t.Context(), f.leader, Options{}, "CSV", "1,1,a\n")

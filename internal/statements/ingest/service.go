@@ -3,6 +3,7 @@
 // An insert passes through these stages, on the node that received it:
 //
 //	admission.go  waits for memory, and holds a CPU slot while it decodes
+//	lanes.go      separates live inserts from backfills
 //	rows.go       converts, completes and hashes each batch, and splits it by partition
 //	spill.go      writes sorted runs to disk if the rows do not fit in memory
 //	commit.go     tries the block IDs of identity.go within one deadline
@@ -15,8 +16,8 @@
 // Nothing leaves the node before the last row has been read, so a bad insert stores nothing. Combined
 // inserts keep their own block IDs and outcomes.
 //
-// Live inserts and backfills use separate lanes of memory and queues. Package scheduler tells them apart, and
-// divides the cores.
+// Live inserts and backfills use separate lanes of memory, CPU slots and queues. The lane follows from the
+// size of the insert, its priority and how busy its connection has been, so clients need no setting.
 package ingest
 
 import (
@@ -24,13 +25,13 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"lodestone.example/lodestone.git/internal/foundation/cores"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -46,15 +47,6 @@ const (
 
 	liveQueueDelay = 20 * time.Millisecond
 	bulkQueueDelay = 200 * time.Millisecond
-
-	// maxLiveBatchBytes keeps the build of a combined part within a few scheduler time slices.
-	maxLiveBatchBytes        = 12 << 20
-	liveBytesPerRunningBatch = 4 << 20
-	// A batch of a backfill takes up to one in bulkBatchDivisor bytes of the lane's memory, because large parts need fewer merges.
-	bulkBatchDivisor  = 4
-	maxBulkBatchBytes = 128 << 20
-	// Larger batches would leave the node idle while their clients wait (journal/placement.md).
-	bulkBytesPerRunningBatch = 6 << 20
 )
 
 var (
@@ -82,9 +74,6 @@ var (
 // Shards is the part of *shard.Client that a Service uses.
 type Shards interface {
 	Insert(ctx context.Context, request shard.InsertRequest) []shard.Outcome
-	ChooseShard(table *schema.Table) int
-	StartEarlyGrant(table *schema.Table, owner int, routingID schema.BlockID) *shard.EarlyGrant
-	GetMergeDelay(group manifest.GroupID) time.Duration
 	GetLeader(ctx context.Context, group manifest.GroupID) (nodeName string, err error)
 	ForgetLeader(group manifest.GroupID)
 }
@@ -97,8 +86,8 @@ type Config struct {
 	Shards     Shards
 	// FindTable returns this node's current definition of a table, or nil. It must not block.
 	FindTable func(uuid string) *schema.Table
-	// GetLagBytes, if not nil, returns how much of this node's saved parts the slowest working replica of a shard has yet to store.
-	GetLagBytes func(shard int) int64
+	// CountUnmergedParts, if not nil, returns the part count of the partition whose merges are furthest behind.
+	CountUnmergedParts func() int
 	// SpillDirectory holds the temporary files of large inserts. New empties it.
 	SpillDirectory string
 	// MemoryBytes is the size of the rows in flight above which inserts wait or spill.
@@ -111,9 +100,8 @@ type Service struct {
 	config             Config
 	liveLane, bulkLane lane
 	combiner           combiner
-	spillBytes         int64 // The most that one insert keeps in memory.
-	scheduler          *scheduler.Scheduler
-	classifier         scheduler.Classifier
+	spillBytes         int64        // The most that one insert keeps in memory.
+	typicalBusyBytes   atomic.Int64 // Moving average of the size of the inserts of busy connections.
 }
 
 // New returns a service. It starts no goroutine.
@@ -123,42 +111,13 @@ func New(config Config) (*Service, error) {
 	}
 	coreCount := int64(cores.Count())
 	memoryBytes := cmp.Or(config.MemoryBytes, min(max(coreCount*memoryBytesPerCore, minMemoryBytes), maxMemoryBytes))
-	bulkBatchBytes := min(memoryBytes/bulkBatchDivisor, maxBulkBatchBytes)
 	s := &Service{
-		config:    config,
-		scheduler: scheduler.Default,
-		liveLane: lane{
-			memory:        limiter{capacity: memoryBytes / 4},
-			maxQueueDelay: liveQueueDelay, maxBatchBytes: maxLiveBatchBytes, bytesPerRunningBatch: liveBytesPerRunningBatch,
-		},
-		bulkLane: lane{
-			isBulk: true, memory: limiter{capacity: memoryBytes},
-			maxQueueDelay: bulkQueueDelay, maxBatchBytes: bulkBatchBytes,
-			bytesPerRunningBatch: bulkBytesPerRunningBatch,
-		},
+		config:     config,
+		liveLane:   lane{memory: limiter{capacity: memoryBytes / 4}, cpu: limiter{capacity: coreCount}, maxQueueDelay: liveQueueDelay},
+		bulkLane:   lane{isBulk: true, memory: limiter{capacity: memoryBytes}, cpu: limiter{capacity: coreCount}, maxQueueDelay: bulkQueueDelay},
 		spillBytes: min(memoryBytes*3/4, maxBufferedBytes),
 	}
-	s.combiner = combiner{maxRunningCount: 2 * int(coreCount), saveBatch: s.saveBatch, getInterval: s.getBatchInterval, queues: map[queueKey]*queue{}}
+	s.combiner = combiner{maxRunningCount: 2 * int(coreCount), saveBatch: s.saveBatch, queues: map[queueKey]*queue{}}
 	forwardMethod.Handle(config.PeerServer, s.handleForward)
 	return s, nil
-}
-
-// getBatchInterval returns the backpressure on the batch that starts with request.
-func (s *Service) getBatchInterval(request *commitRequest) time.Duration {
-	if !request.lane.isBulk {
-		return 0
-	}
-	interval := max(s.getBulkInterval(request.shard), s.config.Shards.GetMergeDelay(manifest.GroupID{Table: request.table.UUID, Shard: request.shard}))
-	if request.sizeBytes <= maxForwardedBytes { // The sender of a forward would make a second attempt.
-		return min(interval, forwardHedgeDelay/2)
-	}
-	return interval
-}
-
-func (s *Service) getBulkInterval(shardNumber int) time.Duration {
-	var lagBytes int64
-	if s.config.GetLagBytes != nil {
-		lagBytes = s.config.GetLagBytes(shardNumber)
-	}
-	return s.scheduler.GetBulkInterval(lagBytes)
 }

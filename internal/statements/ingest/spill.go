@@ -148,7 +148,6 @@ func (i *Insert) mergePartitions(ctx context.Context, request *commitRequest, se
 	}
 	var parts []shard.Part
 	var offset int64
-	request.shard = selection.Shard
 	block := request.getBlock()
 	for _, partition := range selectPartitions(i.partitions, selection) {
 		var summary part.Summary
@@ -161,7 +160,7 @@ func (i *Insert) mergePartitions(ctx context.Context, request *commitRequest, se
 		}
 		sizeBytes := int64(summary.SizeBytes)
 		parts = append(parts, shard.Part{
-			PartitionID: selection.GetPartition(partition.id), RowCount: summary.RowCount, AttemptIDSum: summary.AttemptIDSum, Blocks: []int{0},
+			PartitionID: partition.id, RowCount: summary.RowCount, AttemptIDSum: summary.AttemptIDSum, Blocks: []int{0},
 			File: io.NewSectionReader(file, offset, sizeBytes), SizeBytes: sizeBytes,
 		})
 		offset += sizeBytes
@@ -204,7 +203,7 @@ func (i *Insert) mergeRuns(ctx context.Context, request *commitRequest, insert p
 	buffered := bufio.NewWriterSize(w, mergeWriteBufferBytes)
 	summary, err := merge.Run(ctx, buffered, sources, merge.Options{
 		Table: i.table, Defaults: i.layout, Shard: request.shard, SingleInsert: &insert,
-		Throttle: func(int) error { return i.admission.acquireCPU() },
+		Throttle: func(int) error { return i.admission.yieldCPU() },
 		CreateScratchFile: func(uint64) (merge.ScratchFile, error) {
 			path := i.spill.makePath()
 			output, err := os.Create(path)

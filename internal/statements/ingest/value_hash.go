@@ -126,6 +126,17 @@ func (h *valueHasher) sumWithDefaults(endID schema.ColumnID) schema.ContentHash 
 	return combineHashes(h.sum(endID), h.volatile.sum())
 }
 
+// listAddedColumns returns the columns from ADD COLUMN that have supplied values, the newest first.
+func (h *valueHasher) listAddedColumns() (ids []schema.ColumnID) {
+	firstID := h.deduplication.FirstAddedColumnID
+	for _, hasher := range slices.Backward(h.supplied.columns) {
+		if firstID != 0 && hasher.id >= firstID && hasher.rangeEnd > 0 && h.isCounted(hasher.id) {
+			ids = append(ids, hasher.id)
+		}
+	}
+	return ids
+}
+
 func (h *valueHasher) release() {
 	h.supplied.release()
 	if h.volatile != nil {

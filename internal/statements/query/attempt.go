@@ -9,13 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/format/nativeblock"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
-	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
 
 // attempt runs the fragment of a target on one replica.
@@ -26,7 +23,7 @@ type attempt struct {
 	cancel    context.CancelCauseFunc
 	startTime time.Time
 	memory    *operator.Memory // Released if the attempt fails.
-	local     *fragmentRun     // Nil for another node. This node's states and streamed rows are not encoded.
+	local     *fragmentRun     // Nil for another node. This node's result is used without encoding it.
 
 	mutex                             sync.Mutex // Guards the fields up to the blank line.
 	status                            fragmentStatus
@@ -34,15 +31,12 @@ type attempt struct {
 	isDelivering                      bool // It waits for a consumer, so the replica is not the cause of the delay.
 	hasWaited                         bool // isDelivering has been set, so its duration says nothing about the replica.
 
-	// unchecked is the state of the snapshot, until the floorCheck has accepted it.
-	unchecked *manifest.ReadState
-
 	// The held result is in one of these.
 	aggregation   *operator.Aggregation
+	blocks        []*column.Block
 	encodedBlocks []encodedBlock
 	heldBytes     int // Of encodedBlocks.
 	hasSlot       bool
-	file          *operator.TemporaryFile // For encodedBlocks. It is closed with memory.
 
 	// err is set when run returns. consumerError is set too if the cause is not the replica.
 	err, consumerError error
@@ -53,7 +47,6 @@ func (t *target) newAttempt(ctx context.Context, c candidate) *attempt {
 	a := &attempt{candidate: c, target: t, startTime: now, lastMessageTime: now, lastProgressTime: now}
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	a.memory = operator.NewMemory(t.environment.Memory, "", 0)
-	a.file = a.memory.NewTemporaryFile()
 	if c.nodeName == t.node.Name {
 		a.local = t.newFragmentRun(a.ctx, a.getFragment(), a.memory)
 		for name, data := range t.data {
@@ -81,9 +74,6 @@ func (a *attempt) run() {
 		case a.target.isStreamed:
 			return a.deliver(nil)
 		}
-		if err := a.checkFloor(); err != nil {
-			return err
-		}
 		return a.target.claim(a)
 	})
 	if a.err != nil {
@@ -97,11 +87,13 @@ func (a *attempt) readLocal() (err error) {
 		if a.target.isStreamed {
 			return a.deliver(block)
 		}
-		return operator.VisitChunks(block, a.target.fragment.BlockBytes, func(chunk *column.Block, sizeBytes int) error {
-			return a.holdBlock(sizeBytes, func() (encodedBlock, error) {
-				return encodedBlock{rowCount: chunk.RowCount, data: nativeblock.Append(nil, fields, chunk, nativeblock.Options{})}, nil
-			})
-		})
+		if err := a.memory.NewReservation().Reserve(column.MeasureExpanded(block.Vectors...)); err != nil {
+			return err
+		}
+		held := column.NewBlock(fields)
+		held.AppendRange(block, 0, block.RowCount)
+		a.blocks = append(a.blocks, held)
+		return nil
 	})
 	return err
 }
@@ -164,68 +156,40 @@ func (a *attempt) reserveLargeResult(extraBytes int) error {
 
 // dropHeldResult releases the result, its memory and its slot.
 func (a *attempt) dropHeldResult() {
-	a.aggregation, a.encodedBlocks = nil, nil
+	a.aggregation, a.blocks, a.encodedBlocks = nil, nil, nil
 	if a.memory.Release(); a.hasSlot {
 		<-a.target.largeResultSlots
 	}
 }
 
 func (a *attempt) receiveBlock(stream *peer.Stream, header blockHeader) error {
-	receive := func() (encodedBlock, error) { return receiveBlock(stream, header, a.recordActivity) }
 	if !a.target.isStreamed {
-		return a.holdBlock(header.SizeBytes, receive)
-	}
-	// The reservation passes from the encoded block to the decoded one.
-	return a.memory.RunReserved(header.SizeBytes, func() error {
-		encoded, err := receive()
-		if err != nil {
+		if err := a.reserveLargeResult(header.SizeBytes); err != nil {
 			return err
 		}
-		_, block, err := encoded.decode()
-		if err != nil {
-			return err
-		}
-		return a.deliver(block)
-	})
-}
-
-// holdBlock adds the result of load, of about sizeBytes, to the held result. It goes to disk if the memory has no room for
-// a result of this size in each slot.
-func (a *attempt) holdBlock(sizeBytes int, load func() (encodedBlock, error)) error {
-	if err := a.reserveLargeResult(sizeBytes); err != nil {
-		return err
 	}
 	reservation := a.memory.NewReservation()
-	if err := reservation.Reserve(sizeBytes); err != nil {
+	if err := reservation.Reserve(header.SizeBytes); err != nil {
 		return err
 	}
-	encoded, err := load()
+	encoded, err := receiveBlock(stream, header, a.recordActivity)
 	if err != nil {
 		return err
 	}
-	if a.hasSlot && a.memory.ShouldSpill(largeResultCount*a.heldBytes) {
-		defer reservation.Release()
-		a.setDelivering(true)
-		defer a.setDelivering(false)
-		extent, err := a.file.Append(encoded.data)
-		if err != nil {
-			a.consumerError = err
-			return err
-		}
-		encoded.data, encoded.spilled = nil, &extent
+	if !a.target.isStreamed {
+		a.encodedBlocks = append(a.encodedBlocks, encoded)
+		return nil
 	}
-	a.encodedBlocks = append(a.encodedBlocks, encoded)
-	return nil
+	defer reservation.Release() // It passes from the encoded block to the decoded one.
+	_, block, err := encoded.decode()
+	if err != nil {
+		return err
+	}
+	return a.deliver(block)
 }
 
 // start is called when the replica has opened its snapshot.
-func (a *attempt) start(status fragmentStatus) (err error) {
-	if status.ReadState != "" && a.target.targetCount > 1 && a.target.fragment.Source.Scope == plan.OneReplicaPerShard {
-		a.unchecked, err = a.target.floors.addOpened(status.ReadState)
-		if err != nil {
-			return err
-		}
-	}
+func (a *attempt) start(status fragmentStatus) error {
 	if status.IsStale && a.target.isStreamed {
 		if err := a.target.markStale(); err != nil {
 			return err
@@ -235,27 +199,7 @@ func (a *attempt) start(status fragmentStatus) (err error) {
 	return nil
 }
 
-// checkFloor precedes the first use of the attempt's rows.
-func (a *attempt) checkFloor() error {
-	state := a.unchecked
-	if state == nil {
-		return nil
-	}
-	a.unchecked = nil
-	a.setDelivering(true)
-	defer a.setDelivering(false)
-	select {
-	case <-a.target.allStarted:
-		return a.target.floors.accept(state)
-	case <-a.ctx.Done():
-		return a.ctx.Err()
-	}
-}
-
 func (a *attempt) deliver(block *column.Block) error {
-	if err := a.checkFloor(); err != nil {
-		return err
-	}
 	a.setDelivering(true)
 	defer a.setDelivering(false)
 	return a.target.deliverStreamed(a, block)
@@ -280,6 +224,11 @@ func (a *attempt) deliverHeldResult(ctx context.Context) error {
 	consume := t.mergeStates
 	if t.aggregation == nil {
 		consume = t.newConsumer()
+	}
+	for _, block := range a.blocks {
+		if err := consume(block); err != nil {
+			return err
+		}
 	}
 	for index, encoded := range a.encodedBlocks {
 		_, block, err := encoded.decode()
@@ -348,10 +297,7 @@ func (a *attempt) isStalled() bool {
 		return false
 	case !a.status.IsStarted:
 		return time.Since(a.lastProgressTime) >= t.timing.unresponsiveDelay
-	case a.hasWaited || len(t.running) > 1:
-	case a.status.IsDiskSlow && time.Since(a.startTime) >= t.timing.unresponsiveDelay:
-		return true
-	case median > 0 && time.Since(a.startTime) >= t.getStragglerDelay(median, a.status):
+	case median > 0 && !a.hasWaited && len(t.running) == 1 && time.Since(a.startTime) >= t.getStragglerDelay(median, a.status):
 		return true
 	}
 	return time.Since(a.lastProgressTime) >= t.timing.stallDelay

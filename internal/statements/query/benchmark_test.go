@@ -15,7 +15,7 @@ import (
 // addEventsTable registers the events table, without rows, and returns its UUID.
 func (c *testCluster) addEventsTable() string {
 	table := parttest.NewEventsTable()
-	table.UUID, table.ShardCount = "events/benchmark", c.network.Topology.CountShards()
+	table.UUID, table.ShardCount = "events/benchmark", len(c.network.Topology.Shards)
 	c.tables["events"] = table
 	return table.UUID
 }

@@ -9,8 +9,8 @@ import (
 
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
-	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
@@ -37,8 +37,6 @@ type distribution struct {
 	mergeSlots  chan struct{} // Bounds the goroutines that merge states.
 	// largeResultSlots bounds the attempts that hold more than largeResultBytes. The others wait to read on.
 	largeResultSlots chan struct{}
-
-	floors floorCheck
 
 	startTime time.Time
 	// allStarted is closed when every target has opened a snapshot, so that staleness is known.
@@ -95,9 +93,6 @@ func (d *distribution) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := d.flushTable(ctx); err != nil {
-		return err
-	}
 	// The coordinator holds a block of each target at once.
 	d.fragment.BlockBytes = int(min(max(d.environment.Memory.GetLimitBytes()/16/int64(len(targets)+1), minimumBlockBytes), maximumBlockBytes))
 	d.startTime, d.allStarted, d.targetCount = time.Now(), make(chan struct{}), int64(len(targets))
@@ -111,33 +106,14 @@ func (d *distribution) run(ctx context.Context) error {
 	})
 }
 
-// flushTable precedes every snapshot, because a pending insert can move to a shard that has been read already.
-func (d *distribution) flushTable(ctx context.Context) error {
-	f := d.fragment
-	if f.Source.Table == nil || d.config.Flush == nil {
-		return nil
-	}
-	f.IsFallback = true
-	options := f.getReadOptions()
-	readsAllShards := f.Source.Scope == plan.OneReplicaPerShard || f.Source.Scope == plan.AllReplicas
-	if !readsAllShards || f.Session.Settings.SkipUnavailableShards {
-		options.AllowStale = f.Session.Settings.GetStaleReads() != settings.StaleReadsNever
-	}
-	isStale, err := d.config.Flush(ctx, f.Source.Table.UUID, f.Source.Table.ShardCount, options)
-	if isStale {
-		return d.markStale()
-	}
-	return err
-}
-
 // listTargets returns the shards, or for clusterAllReplicas the nodes, that each contribute their rows once.
 func (d *distribution) listTargets() ([]*target, error) {
-	source, shards := d.fragment.Source, d.config.Topology.GetShards()
+	source, shards := d.fragment.Source, d.config.Topology.Shards
 	if table := source.Table; table != nil {
-		if err := d.config.Topology.CheckShardCount(d.node.Name, table.ShardCount); err != nil {
-			return nil, fmt.Errorf("cannot read table %s: %w", table.Name, err)
+		if table.ShardCount > len(shards) {
+			return nil, errcode.New(errcode.AllConnectionTriesFailed, "table %s has %d shards, but the configuration lists %d", table.Name, table.ShardCount, len(shards))
 		}
-		shards = d.config.Topology.GetShards()[:table.ShardCount]
+		shards = shards[:table.ShardCount]
 	}
 	var targets []*target
 	for index, replicas := range shards {

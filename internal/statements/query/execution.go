@@ -11,7 +11,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr"
@@ -41,8 +40,6 @@ type execution struct {
 	attempts sync.WaitGroup
 	// trackedMemory holds the hashes of streamed rows, which are kept for a failover.
 	trackedMemory *operator.Memory
-	// largeJoinSides lists the RightName of each join whose right side has exceeded the memory.
-	largeJoinSides []string
 
 	mutex                 sync.Mutex
 	isStale, isHeaderSent bool
@@ -68,9 +65,9 @@ func (e *Executor) newQueryMemory(s *session) *operator.Memory {
 }
 
 func (e *Executor) newEnvironment(ctx context.Context, s *session, memory *operator.Memory) *operator.Environment {
-	threadCount := cmp.Or(min(s.Settings.MaxThreads, 4*cores.Count()), cores.Count())
+	threadCount := cmp.Or(min(s.Settings.MaxThreads, 4*cores.Count()), cores.CountQueryThreads())
 	options := expr.Options{Now: s.Now, Database: s.Database, User: s.User, HostName: e.config.NodeName}
-	return operator.NewEnvironment(ctx, e.scheduler.NewTask(scheduler.ShortQuery, time.Now()), threadCount, memory, options)
+	return operator.NewEnvironment(ctx, threadCount, memory, options)
 }
 
 // release returns the memory of the statement once its last attempt has ended. It waits for that up to timeout, so
@@ -151,29 +148,32 @@ func (x *execution) GetExpressionOptions() expr.Options { return x.environment.O
 
 // buildPipeline returns the stream of pipeline. It runs the right side of each join.
 func (x *execution) buildPipeline(ctx context.Context, pipeline *plan.Pipeline) (operator.Stream, error) {
-	for index, step := range slices.Backward(pipeline.Steps) {
+	for _, step := range pipeline.Steps {
 		if step.Join == nil {
 			continue
 		}
-		if isInMemory, err := x.collectRightSide(ctx, step.Join); err != nil {
+		right, err := x.buildPipeline(ctx, step.Join.Right)
+		if err != nil {
 			return operator.Stream{}, err
-		} else if !isInMemory {
-			return x.buildLargeJoin(ctx, pipeline, index)
 		}
+		rows, err := x.environment.Collect(ctx, right)
+		if err != nil {
+			return operator.Stream{}, err
+		}
+		totals, err := right.FindTotals()
+		if err != nil {
+			return operator.Stream{}, err
+		}
+		x.AddData(step.Join.RightName, plan.Data{Kind: plan.JoinData, Fields: right.Fields, Block: rows, Totals: totals})
 	}
 	stream, steps, err := x.buildSource(ctx, pipeline)
+	if err == nil {
+		stream, err = x.environment.Apply(stream, steps)
+	}
 	if err != nil {
 		return operator.Stream{}, err
 	}
-	return x.applySteps(stream, steps, pipeline.Output)
-}
-
-func (x *execution) applySteps(input operator.Stream, steps []plan.Step, output []string) (operator.Stream, error) {
-	stream, err := x.environment.Apply(input, steps)
-	if err != nil {
-		return operator.Stream{}, err
-	}
-	return stream.Select(output), nil
+	return stream.Select(pipeline.Output), nil
 }
 
 // buildSource returns the source of pipeline after some of its steps, and the steps that remain.

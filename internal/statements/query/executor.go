@@ -16,7 +16,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -45,12 +44,8 @@ type Config struct {
 	Tables     Tables
 	// OpenSnapshot returns the parts of this node's shard.
 	OpenSnapshot func(ctx context.Context, tableUUID string, options part.ReadOptions) (*part.Snapshot, error)
-	// Flush is shard.Client.Flush. It can be nil if no insert is ever pending.
-	Flush func(ctx context.Context, tableUUID string, shardCount int, options part.ReadOptions) (isStale bool, err error)
 	// MemoryLimitBytes bounds the memory of all queries on this node. 0 means 384 MiB for each core.
 	MemoryLimitBytes int64
-	// Disk holds what exceeds the memory. If it is nil, such a query fails.
-	Disk *operator.Disk
 	// RunFragment wraps the work that this node does for a statement of another. It returns the result of
 	// run. A permanent error ends the statement, where another would move the fragment to the next replica.
 	RunFragment func(ctx context.Context, description Fragment, run func(context.Context) error) error
@@ -118,16 +113,12 @@ type Executor struct {
 	// unresponsiveSince maps the name of a node to the time at which it last failed to answer a query.
 	unresponsiveSince sync.Map
 	timing            timing
-	scheduler         *scheduler.Scheduler
-	scanCount         atomic.Int64 // The fragments that read a stored table.
 }
 
 // New returns an executor and registers its handlers with config.PeerServer.
 func New(config Config) *Executor {
 	limitBytes := cmp.Or(config.MemoryLimitBytes, int64(cores.Count())*defaultMemoryBytesPerCore)
 	e := &Executor{config: config, memory: operator.NewMemory(nil, "the queries of node "+config.NodeName, limitBytes), timing: defaultTiming}
-	e.memory.SetDisk(config.Disk)
-	e.scheduler = scheduler.Default
 	e.allTrackedMemory = operator.NewMemory(nil, "", limitBytes/trackedShare)
 	e.node, _ = config.Topology.FindNode(config.NodeName)
 	fragmentMethod.Handle(config.PeerServer, e.serveFragment)
@@ -153,15 +144,6 @@ func (e *Executor) Describe(ctx context.Context, request Request) (fields []colu
 		return nil
 	})
 	return fields, err
-}
-
-// Explain returns the plan of request as lines of text. It runs only its scalar and IN subqueries.
-func (e *Executor) Explain(ctx context.Context, request Request) (lines []string, err error) {
-	_, err = e.execute(ctx, request, func(_ context.Context, _ *execution, statement *plan.Statement) error {
-		lines = statement.Explain()
-		return nil
-	})
-	return lines, err
 }
 
 // GetMemoryUsage returns the bytes that the running queries of this node have reserved.

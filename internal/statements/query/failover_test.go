@@ -7,13 +7,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -121,19 +119,6 @@ func TestReplicaWithoutProgressIsReplaced(t *testing.T) {
 	fragmentMethod.Handle(c.network.Servers["s2r1"], func(ctx context.Context, _ *fragment, stream *peer.Stream) error {
 		err := errors.Join(stream.Send(report{Status: fragmentStatus{IsStarted: true}}), stream.Flush())
 		<-ctx.Done()
-		return err
-	})
-	c.checkItemQueries(false)
-}
-
-func TestReplicaWithSlowDiskIsReplacedDespiteProgress(t *testing.T) {
-	c := startItemCluster(t)
-	c.nodes["s1r1"].executor.timing.unresponsiveDelay = defaultTiming.unresponsiveDelay
-	c.network.RestartNode(t, "s2r1")
-	fragmentMethod.Handle(c.network.Servers["s2r1"], func(ctx context.Context, _ *fragment, stream *peer.Stream) (err error) {
-		for steps := uint64(0); err == nil && wait.Sleep(ctx, 10*time.Millisecond); steps++ {
-			err = errors.Join(stream.Send(report{Status: fragmentStatus{IsStarted: true, IsDiskSlow: true, Steps: steps}}), stream.Flush())
-		}
 		return err
 	})
 	c.checkItemQueries(false)
@@ -321,7 +306,7 @@ func TestShardRefusesQueryPlannedBeforeFence(t *testing.T) {
 	}
 	for _, text := range []string{"SELECT count() FROM items", "SELECT * FROM items"} {
 		_, _, err := c.nodes["s1r1"].runFormatted(text, "TSV")
-		checkError(t, err, errcode.MetadataMismatch, "its columns, shards or names changed")
+		checkError(t, err, errcode.MetadataMismatch, "its columns or names changed")
 	}
 }
 

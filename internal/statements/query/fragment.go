@@ -15,9 +15,6 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-// maximumScanCount bounds the fragments that hold a snapshot on one node, most of which wait for the scheduler.
-const maximumScanCount = 1000
-
 // fragment is the work of one replica: a source, and the steps that plan.Split gives to the shards.
 type fragment struct {
 	Session session
@@ -59,8 +56,7 @@ func splitAggregate(steps []plan.Step) ([]plan.Step, *plan.Aggregate) {
 // fragmentStatus is how far a replica is with a fragment.
 type fragmentStatus struct {
 	IsStarted           bool // The snapshot is open.
-	IsStale, IsDiskSlow bool
-	ReadState           string // See part.Snapshot.
+	IsStale             bool
 	ReadRows, ReadBytes uint64
 	RowsBeforeLimit     uint64
 	Steps               uint64 // Grows while the replica makes progress.
@@ -72,9 +68,8 @@ type fragmentRun struct {
 	fragment    *fragment
 	environment *operator.Environment
 
-	counters                                  scan.Counters
-	isStarted, isStale, isDiskSlow, isScanned atomic.Bool
-	readState                                 string // It is set before isStarted.
+	counters                      scan.Counters
+	isStarted, isStale, isScanned atomic.Bool
 }
 
 func (e *Executor) newFragmentRun(ctx context.Context, f *fragment, memory *operator.Memory) *fragmentRun {
@@ -85,18 +80,14 @@ func (e *Executor) newFragmentRun(ctx context.Context, f *fragment, memory *oper
 
 // getStatus is safe for concurrent use.
 func (r *fragmentRun) getStatus() fragmentStatus {
-	if r.isScanned.Load() || r.counters.ComputingCount.Load() > 0 || r.environment.Task.IsWaiting() {
+	if r.isScanned.Load() || r.counters.ComputingCount.Load() > 0 {
 		r.counters.Steps.Add(1) // Work that needs only the CPU is not stuck, and would take as long on another replica.
 	}
-	status := fragmentStatus{
-		IsStarted: r.isStarted.Load(), IsStale: r.isStale.Load(), IsDiskSlow: r.isDiskSlow.Load(),
+	return fragmentStatus{
+		IsStarted: r.isStarted.Load(), IsStale: r.isStale.Load(),
 		ReadRows: r.counters.ReadRows.Load(), ReadBytes: r.counters.ReadBytes.Load(), Steps: r.counters.Steps.Load(),
 		RowsBeforeLimit: r.environment.RowsBeforeLimit.Load(),
 	}
-	if status.IsStarted {
-		status.ReadState = r.readState
-	}
-	return status
 }
 
 // run calls onStart when the snapshot is open. It returns the aggregation if the fragment ends with one, and
@@ -109,10 +100,6 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 	if table := r.fragment.Source.Table; table == nil {
 		source, err = r.executor.openVirtualTable(&r.fragment.Session, r.fragment.Source, steps, &r.counters)
 	} else {
-		defer r.executor.scanCount.Add(-1)
-		if r.executor.scanCount.Add(1) > maximumScanCount {
-			return nil, errcode.New(errcode.TooManySimultaneousQueries, "%d queries are reading tables on this node already", maximumScanCount)
-		}
 		var snapshot *part.Snapshot
 		if snapshot, err = r.executor.config.OpenSnapshot(ctx, table.UUID, r.fragment.getReadOptions()); err != nil {
 			return nil, err
@@ -124,10 +111,6 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 			waitUntilDurable = snapshot.WaitUntilDurable
 		}
 		r.isStale.Store(snapshot.Stale)
-		r.isDiskSlow.Store(snapshot.IsDiskSlow)
-		if table.ShardCount > 1 {
-			r.readState = snapshot.ReadState
-		}
 		source, steps, err = r.openScan(snapshot, steps)
 	}
 	if err != nil {
@@ -150,7 +133,7 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 		return nil, err
 	}
 	if aggregate == nil {
-		return nil, r.environment.RunOutput(ctx, stream, func(block *column.Block) error {
+		return nil, stream.RunSerial(ctx, func(block *column.Block) error {
 			if err := waitUntilDurable(ctx); err != nil {
 				return err
 			}
@@ -170,7 +153,7 @@ func (r *fragmentRun) openScan(snapshot *part.Snapshot, steps []plan.Step) (oper
 	defer r.counters.ComputingCount.Add(-1)
 	if planned := r.fragment.Source.Table; planned.Version < snapshot.Table.FenceVersion {
 		return operator.Stream{}, nil, errcode.New(errcode.MetadataMismatch,
-			"the query was planned at version %d of table %s, and its columns, shards or names changed at version %d; retry the query",
+			"the query was planned at version %d of table %s, and its columns or names changed at version %d; retry the query",
 			planned.Version, planned.Name, snapshot.Table.FenceVersion)
 	}
 	request := scan.Request{Snapshot: snapshot, Columns: r.fragment.Source.Columns, Counters: &r.counters}
@@ -181,7 +164,6 @@ func (r *fragmentRun) openScan(snapshot *part.Snapshot, steps []plan.Step) (oper
 			request.Output = append(request.Output, source.Name)
 		}
 	}
-	request.LaterSteps = steps
 	stream, err := scan.NewStream(r.environment, request)
 	return stream, steps, err
 }

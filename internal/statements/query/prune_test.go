@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/require"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
@@ -59,13 +57,13 @@ func TestScanRetainsOnlyPartitionsThatItCanStillRead(t *testing.T) {
 	}
 	var events []string
 	snapshot := &part.Snapshot{
-		Table:             table,
-		Partitions:        c.buildPartitions(table, &column.Block{RowCount: 3, Vectors: []column.Vector{column.NewFixed[uint16](20001, 20002, 20003)}}, 1),
-		ReleasePartitions: func(index, _ int) { events = append(events, fmt.Sprint("release ", index)) },
+		Table:            table,
+		Partitions:       c.buildPartitions(table, &column.Block{RowCount: 3, Vectors: []column.Vector{column.NewFixed[uint16](20001, 20002, 20003)}}, 1),
+		ReleasePartition: func(index int) { events = append(events, fmt.Sprint("release ", index)) },
 	}
 	filter, err := sql.ParseExpression("day < '2024-10-07'")
 	require.NoError(t, err)
-	stream, err := scan.NewStream(&operator.Environment{Task: scheduler.New(1).NewTask(scheduler.ShortQuery, time.Now()), ThreadCount: 1}, scan.Request{
+	stream, err := scan.NewStream(&operator.Environment{ThreadCount: 1}, scan.Request{
 		Snapshot: snapshot, Filter: filter, Counters: &scan.Counters{}, Output: []string{"day"},
 		Columns: []plan.SourceColumn{{ID: 1, Field: column.Field{Name: "day", Type: column.Date}}},
 	})
@@ -90,42 +88,5 @@ func TestPruningIgnoresStoredValuesOfKeyExpression(t *testing.T) {
 	require.NoError(t, err)
 	if actual, _, err := c.nodes["s1r1"].runFormatted(fmt.Sprintf(query, "rehashed"), "TSV"); actual != expected || err != nil {
 		t.Errorf("sum %q, error %v; expected %q", actual, err, expected)
-	}
-}
-
-func TestPruningSkipsGroupsOfPartitions(t *testing.T) {
-	t.Parallel()
-	const partitionCount, firstDay = 3000, 19000
-	c := startCluster(t, 1)
-	// The bounds of the first key follow from the partition IDs. The second one needs the footers.
-	for _, key := range []string{"toYYYYMMDD(day)", "toUInt32(day) + 100000"} {
-		table := &schema.Table{
-			UUID: "visits/" + key, Name: "visits", Version: 1, ShardCount: 1, NextColumnID: 2,
-			PartitionBy: []string{key}, Columns: []schema.Column{{ID: 1, Name: "day", Type: column.Date}},
-		}
-		days := make([]uint16, partitionCount)
-		for index := range days {
-			days[index] = uint16(firstDay + index)
-		}
-		partitions := c.buildPartitions(table, &column.Block{RowCount: partitionCount, Vectors: []column.Vector{column.NewFixed(days...)}}, 1)
-		filter, err := sql.ParseExpression("day >= toDate(20000) AND day < toDate(20200)")
-		require.NoError(t, err)
-		// The snapshots share cached groups, while partitions within the filter disappear and return.
-		for _, removedCount := range []int{0, 1, 150, 0} {
-			counters, rowCount := &scan.Counters{}, 0
-			stream, err := scan.NewStream(&operator.Environment{Task: scheduler.New(1).NewTask(scheduler.ShortQuery, time.Now()), ThreadCount: 1}, scan.Request{
-				Snapshot: &part.Snapshot{Table: table, Partitions: slices.Concat(partitions[:1010], partitions[1010+removedCount:])},
-				Filter:   filter, Counters: counters, Output: []string{"day"},
-				Columns: []plan.SourceColumn{{ID: 1, Field: column.Field{Name: "day", Type: column.Date}}},
-			})
-			require.NoError(t, err)
-			require.NoError(t, stream.RunSerial(t.Context(), func(block *column.Block) error {
-				rowCount += block.RowCount
-				return nil
-			}))
-			if stepCount := counters.Steps.Load(); rowCount != 200-removedCount || stepCount >= partitionCount*2/3 {
-				t.Errorf("key %s: %d rows in %d steps, expected %d rows and far fewer steps than partitions", key, rowCount, stepCount, 200-removedCount)
-			}
-		}
 	}
 }

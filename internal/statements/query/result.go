@@ -75,7 +75,7 @@ func (w *resultWriter) writeStream(ctx context.Context, stream operator.Stream) 
 	if w.request.InterruptOutput != nil {
 		defer w.watchOutput(ctx)()
 	}
-	if err := w.execution.environment.RunOutput(ctx, stream, func(block *column.Block) error { return w.add(ctx, block) }); err != nil {
+	if err := stream.RunSerial(ctx, func(block *column.Block) error { return w.add(ctx, block) }); err != nil {
 		return err
 	}
 	totals, err := stream.FindTotals()

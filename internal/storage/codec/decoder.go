@@ -31,7 +31,6 @@ type Decoder struct {
 	literalRows      []uint32
 	sharedRows       []uint32
 	literalIndexes   []uint32
-	lengths          []uint32
 	codedStrings     column.Strings
 	decodedStrings   column.Strings
 	expander         *symbolExpander
@@ -77,14 +76,6 @@ func (d *Decoder) BeginColumn(dictionary *Dictionary) {
 	d.leaves = column.Resize(d.leaves, len(dictionary.leaves))
 	for index := range d.leaves {
 		d.leaves[index] = stringDecoder{dictionary: &dictionary.leaves[index], outputCodes: d.leaves[index].outputCodes[:0]}
-	}
-}
-
-// ExpectAllRows tells the decoder, after BeginColumn, that every row of the segment will be appended. It then copies
-// each dictionary at once, instead of finding the entries that each block uses.
-func (d *Decoder) ExpectAllRows() {
-	for index := range d.leaves {
-		d.leaves[index].usesAllShared = true
 	}
 }
 

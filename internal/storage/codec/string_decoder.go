@@ -3,10 +3,8 @@ package codec
 import (
 	"bytes"
 	"slices"
-	"sync"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
-	"lodestone.example/lodestone.git/internal/foundation/simd"
 )
 
 // Dictionary holds the strings that the blocks of one column of one segment share. It is immutable.
@@ -17,8 +15,6 @@ type Dictionary struct {
 type leafDictionary struct {
 	symbols *symbolTable // For the literals of the blocks. Can be nil.
 	shared  stringList
-	// getSharedLengths returns the result of shared.measureLengths.
-	getSharedLengths func() []uint32
 }
 
 // countLeaves returns the count of string vectors in a vector of type t.
@@ -41,17 +37,16 @@ func (d *Decoder) ParseDictionary(data []byte, t *column.Type) (*Dictionary, err
 			}
 			leaf.symbols = d.table
 		}
-		leaf.shared.parse(&d.integers, &cursor, leaf.symbols, maximumDictionaryEntries, 2*maximumDictionaryBytes, StringContent)
-		leaf.getSharedLengths = sync.OnceValue(func() []uint32 { return leaf.shared.measureLengths(nil) })
+		leaf.shared.parse(&d.integers, &cursor, leaf.symbols, maximumDictionaryEntries, 2*maximumDictionaryBytes)
 	}
 	return dictionary, cursor.Finish()
 }
 
-// SizeBytes returns the memory that the dictionary uses in addition to the data that it was parsed from, with its lengths.
+// SizeBytes returns the memory that the dictionary uses in addition to the data that it was parsed from.
 func (d *Dictionary) SizeBytes() int {
 	sizeBytes := 0
 	for _, leaf := range d.leaves {
-		sizeBytes += getSize[leafDictionary]() + 8*cap(leaf.shared.values.Offsets) + cap(leaf.shared.buffer) +
+		sizeBytes += getSize[leafDictionary]() + 4*cap(leaf.shared.values.Offsets) + cap(leaf.shared.buffer) +
 			convertBool(leaf.symbols != nil)*getSize[symbolTable]()
 	}
 	return sizeBytes
@@ -66,7 +61,6 @@ type stringDecoder struct {
 	// If hasAllShared is set, the output has the whole dictionary from firstSharedCode.
 	hasAllShared    bool
 	firstSharedCode uint32
-	usesAllShared   bool
 }
 
 // decodeStrings appends the strings as the codes of model, or decoded if model is nil.
@@ -85,13 +79,13 @@ func (d *Decoder) decodeStrings(cursor *Cursor, output *column.Dictionary, model
 		decodeIntegers(&d.integers, cursor, codes, 0)
 		blockCodes = codes
 	})
-	if !d.readLiterals(cursor, s.dictionary, blockCodes, StringContent) {
+	if !d.readLiterals(cursor, s.dictionary, blockCodes) {
 		return
 	}
 	codes, shared := output.Codes[start:], &s.dictionary.shared
 	sharedCount, literalCount := shared.values.Len(), d.literals.values.Len()
 	// Copying a small dictionary costs less than finding the entries that the rows use.
-	if !s.hasAllShared && (s.usesAllShared || sharedCount <= len(codes)/4) {
+	if !s.hasAllShared && sharedCount <= len(codes)/4 {
 		if s.hasAllShared = true; model != nil || shared.symbols != nil || !hasPrefix(output.Values, &shared.values) {
 			s.firstSharedCode = uint32(output.Values.Len())
 			d.appendSelectedStrings(output.Values, model, shared, Selection{End: sharedCount})
@@ -108,7 +102,7 @@ func (d *Decoder) decodeStrings(cursor *Cursor, output *column.Dictionary, model
 	case literalCount > 0:
 		numberLiterals(codes, uint32(sharedCount), s.firstSharedCode, firstLiteralCode)
 	case s.firstSharedCode != 0:
-		simd.Add(codes, codes, s.firstSharedCode)
+		addToCodes(codes, s.firstSharedCode)
 	}
 }
 
@@ -120,14 +114,14 @@ func hasPrefix(values, prefix *column.Strings) bool {
 }
 
 // readLiterals parses the list that follows the codes of a block into d.literals, and reports whether both are valid.
-func (d *Decoder) readLiterals(cursor *Cursor, dictionary *leafDictionary, codes []uint32, detail StringDetail) bool {
-	d.literals.parse(&d.integers, cursor, dictionary.symbols, len(codes), d.maximumBytes, detail)
+func (d *Decoder) readLiterals(cursor *Cursor, dictionary *leafDictionary, codes []uint32) bool {
+	d.literals.parse(&d.integers, cursor, dictionary.symbols, len(codes), d.maximumBytes)
 	sharedCount, literalCount := dictionary.shared.values.Len(), d.literals.values.Len()
 	switch {
 	case cursor.Err() != nil:
 	case !areAllBelow(codes, uint32(sharedCount+min(literalCount, 1))):
 		cursor.Fail("string code exceeds dictionary size %d", sharedCount)
-	case literalCount > 0 && simd.CountEqual(codes, uint32(sharedCount)) != literalCount:
+	case literalCount > 0 && countEqual(codes, uint32(sharedCount)) != literalCount:
 		cursor.Fail("the count of literal codes differs from the literal count %d", literalCount)
 	}
 	return cursor.Err() == nil
@@ -147,10 +141,20 @@ func (d *Decoder) DecodeCodes(output *column.Dictionary, dictionary *Dictionary,
 	cursor := NewCursor(block.Data)
 	d.maximumBytes, output.Codes = block.MaximumBytes, column.Resize(output.Codes, block.RowCount)
 	decodeIntegers(&d.integers, &cursor, output.Codes, 0)
-	if d.readLiterals(&cursor, &dictionary.leaves[0], output.Codes, StringContent) {
+	if d.readLiterals(&cursor, &dictionary.leaves[0], output.Codes) {
 		d.appendSelectedStrings(resetStrings(output.Values), nil, &d.literals, Selection{End: d.literals.values.Len()})
 	}
 	return cursor.Finish()
+}
+
+func addToCodes(codes []uint32, addend uint32) {
+	pairs := reinterpret[uint64](codes)
+	for index := range pairs {
+		pairs[index] += uint64(addend) * (1<<32 | 1)
+	}
+	if len(codes)%2 != 0 {
+		codes[len(codes)-1] += addend
+	}
 }
 
 // numberLiterals adds firstSharedCode to each shared code, and numbers the literals from nextLiteralCode.
@@ -166,10 +170,6 @@ func numberLiterals(codes []uint32, literalCode, firstSharedCode, nextLiteralCod
 
 // areAllBelow reports whether each code is less than limit, which is at most 2^31.
 func areAllBelow(codes []uint32, limit uint32) bool {
-	if simd.HasAVX512 && len(codes) > 0 {
-		_, maximum := simd.FindBounds(codes)
-		return maximum < limit
-	}
 	// The sum sets the sign bit of a lane whose code is too large. A carry comes only from such a lane.
 	const laneOnes, signBit = 1<<32 | 1, 1 << 31
 	stripes, bias, combined := reinterpret[stripe](codes), uint64(signBit-limit)*laneOnes, uint64(0)
@@ -186,12 +186,20 @@ func areAllBelow(codes []uint32, limit uint32) bool {
 	return combined&(signBit*laneOnes) == 0
 }
 
+func countEqual(codes []uint32, expected uint32) int {
+	count := 0
+	for _, code := range codes {
+		count += convertBool(code == expected)
+	}
+	return count
+}
+
 // selectLiterals returns the literals of the selected rows, in the order of those rows.
 func (d *Decoder) selectLiterals(blockCodes []uint32, literalCode uint32, selection Selection) Selection {
 	if selection.Rows == nil {
 		return Selection{
-			Start: simd.CountEqual(blockCodes[:selection.Start], literalCode),
-			End:   d.literals.values.Len() - simd.CountEqual(blockCodes[selection.End:], literalCode),
+			Start: countEqual(blockCodes[:selection.Start], literalCode),
+			End:   d.literals.values.Len() - countEqual(blockCodes[selection.End:], literalCode),
 		}
 	}
 	d.literalIndexes, d.literalRows = column.Resize(d.literalIndexes, len(blockCodes)), d.literalRows[:0]

@@ -8,7 +8,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
-	"lodestone.example/lodestone.git/internal/foundation/simd"
 )
 
 // The compression methods of a string list.
@@ -93,7 +92,7 @@ func (l *scatteredStrings) locate(values *column.Strings, rows []uint32) (sizeBy
 		starts[index], lengths[index] = offsets[row], offsets[row+1]-offsets[row]
 		sizeBytes += int(lengths[index])
 	}
-	if !simd.HasAVX512 && len(data) > cachedBytes && sizeBytes <= cachedBytes { // The assembly prefetches as it goes.
+	if len(data) > cachedBytes && sizeBytes <= cachedBytes {
 		sum := byte(0)
 		for index, start := range starts {
 			if length := lengths[index]; length > 0 {
@@ -107,9 +106,13 @@ func (l *scatteredStrings) locate(values *column.Strings, rows []uint32) (sizeBy
 
 // appendBytes appends the strings, which have sizeBytes bytes, to buffer.
 func (l *scatteredStrings) appendBytes(buffer []byte, sizeBytes int) []byte {
-	buffer, output := extendValues(buffer, sizeBytes+simd.CopyPadding)
-	simd.CopyStrings(output, l.data, l.starts, l.lengths, 0)
-	return buffer[:len(buffer)-simd.CopyPadding]
+	buffer, output := extendValues(buffer, sizeBytes+column.CopyPadding)
+	end, lengths := 0, l.lengths[:len(l.starts)]
+	for index, start := range l.starts {
+		column.CopyPadded(output[end:], l.data[start:], int(lengths[index]))
+		end += int(lengths[index])
+	}
+	return buffer[:len(buffer)-column.CopyPadding]
 }
 
 // stringList is a parsed list, in which any one string can be decoded.
@@ -119,8 +122,8 @@ type stringList struct {
 	buffer  []byte
 }
 
-// parse reads a list of at most maximumCount strings and maximumBytes bytes. Below StringContent, it serves only measureLengths.
-func (l *stringList) parse(coder *integerCoder, cursor *Cursor, symbols *symbolTable, maximumCount, maximumBytes int, detail StringDetail) {
+// parse reads a list of at most maximumCount strings and maximumBytes bytes.
+func (l *stringList) parse(coder *integerCoder, cursor *Cursor, symbols *symbolTable, maximumCount, maximumBytes int) {
 	count := cursor.ReadCount(maximumCount)
 	l.values.Offsets, l.values.Data, l.symbols = column.Resize(l.values.Offsets, count+1), nil, nil
 	l.values.Offsets[0] = 0
@@ -135,8 +138,6 @@ func (l *stringList) parse(coder *integerCoder, cursor *Cursor, symbols *symbolT
 	case cursor.Err() != nil || method == methodRaw:
 	case method == methodSymbols && symbols != nil:
 		l.symbols = symbols
-	case method == methodZstd && detail < StringContent:
-		return
 	case method == methodZstd:
 		// The decoder is faster with some spare capacity, and cannot exceed it.
 		var err error

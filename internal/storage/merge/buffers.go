@@ -11,10 +11,9 @@ import (
 // buffers is the memory of one merge, about 100 MB for a full segment.
 type buffers struct {
 	writer      part.Writer
-	order       []rowID // The rows that are ordered but not yet written.
+	order       []uint16 // The source of each row that is ordered but not yet written.
 	plan        part.SegmentPlan
-	tiles       tiling
-	streams     part.Streams
+	positions   []uint32
 	permutation []uint32
 	vectors     part.VectorCache
 	window      window
@@ -45,8 +44,6 @@ func acquireBuffers() *buffers {
 
 func releaseBuffers(b *buffers) {
 	b.writer.Release()
-	b.streams.Release()
-	b.window.keys = nil
 	idleBuffers.Lock()
 	defer idleBuffers.Unlock()
 	idleBuffers.stack = append(idleBuffers.stack, b)

@@ -2,17 +2,15 @@
 //
 // A merge is vertical. It first computes, from the key columns alone, which source supplies each row of the next
 // segment. It then writes that segment one column at a time: it decodes the column's rows from each source into
-// one vector, and the encoder gathers them in the merged order. So memory holds at most one column of one segment,
+// one vector, and the encoder gathers them in the merged order. So memory holds one column of one segment,
 // whatever the count and size of the sources, and no loop dispatches on a type or a source for each row.
-//
-// Both steps work on pieces that fit into the processor's cache: keys are sorted in batches, and numbers and strings
-// with few distinct values are decoded for one tile of the output at a time.
 //
 // Ordering needs the keys of one granule of every source. If those are too large together, groups of sources are
 // merged into scratch files first.
 package merge
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math"
@@ -20,7 +18,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/storage/codec"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -49,18 +46,9 @@ type Options struct {
 	CreateScratchFile func(sizeBytes uint64) (ScratchFile, error)
 	PassBytes         int     // The memory for the sources of one pass. 0 means defaultPassBytes.
 	Budget            *Budget // Optional.
-	// Suspend, if not nil, gives up the caller's CPU slot during a wait for Budget, whose holders need one to finish.
-	Suspend func() (resume func())
-	// RewriteInsert, if not nil, changes the record of each kept insert, once in each pass.
-	RewriteInsert func(*part.Insert)
+	// InsertVersion, if not 0, replaces the TableVersion of each kept insert.
+	InsertVersion uint64
 }
-
-// A source of up to preloadedFileBytes is read at once, because a system call for each of its columns would cost more than
-// decoding it. A merge holds up to preloadedTotalBytes of such sources.
-const (
-	preloadedFileBytes  = 128 << 10
-	preloadedTotalBytes = 8 << 20
-)
 
 // droppedInsert marks an insert that KeepInsert rejected.
 const droppedInsert = math.MaxUint32
@@ -88,23 +76,16 @@ type merger struct {
 	spans    []part.Span // For each source: its rows in the current segment.
 	reader   *part.Reader
 	keyWidth keyWidth
-	// hasNarrowRows is set if no granule or segment can reach its byte limit, so that rows need not be measured.
-	hasNarrowRows bool
 	*buffers
 	// The first measuredRows rows that no segment has planned yet were measured as measuredBytes in total.
 	measuredRows, measuredBytes int
 }
 
 // mergeSources is Run in one pass.
-func mergeSources(ctx context.Context, w io.Writer, p pass, options Options, b *buffers) (part.Summary, error) {
+func mergeSources(ctx context.Context, w io.Writer, sources []*part.File, options Options, b *buffers) (part.Summary, error) {
 	m := &merger{ctx: ctx, options: options, reader: part.NewReader(options.Table, options.Defaults), buffers: b}
-	m.keyWidth, m.hasNarrowRows = getKeyWidth(options.Table), p.largestRowBytes <= part.MaximumSegmentBytes/part.MaximumSegmentRows
-	defer func() {
-		for _, file := range p.sources {
-			file.Unload()
-		}
-	}()
-	identity, rowCount, err := m.openSources(p.sources)
+	m.keyWidth = getKeyWidth(options.Table)
+	identity, rowCount, err := m.openSources(sources)
 	if err != nil {
 		return part.Summary{}, err
 	}
@@ -148,7 +129,6 @@ func (m *merger) verifyWritten() error {
 }
 
 func (m *merger) openSources(files []*part.File) (identity part.Identity, rowCount uint64, err error) {
-	preloadedBytes := uint64(0)
 	for index, file := range files {
 		summary, err := file.Summary()
 		if err != nil {
@@ -163,17 +143,10 @@ func (m *merger) openSources(files []*part.File) (identity part.Identity, rowCou
 			return identity, 0, errcode.New(errcode.LogicalError, "part %s has partition ID %s, expected %s",
 				file.Path(), summary.PartitionID, identity.PartitionID)
 		}
-		if summary.SizeBytes <= min(preloadedFileBytes, preloadedTotalBytes-preloadedBytes) {
-			preloadedBytes += summary.SizeBytes
-			if err := file.Preload(); err != nil {
-				return identity, 0, err
-			}
-		}
 		missingColumns, err := file.ListMissingColumns(m.options.Table)
 		if err != nil {
 			return identity, 0, err
 		}
-		m.hasNarrowRows = m.hasNarrowRows && len(missingColumns) == 0
 		cursor := granuleCursor{file: file}
 		m.sources = append(m.sources, source{file: file, rowCount: summary.RowCount, missingColumns: missingColumns, lookahead: cursor, sizes: cursor})
 		m.spans, rowCount = append(m.spans, part.Span{File: file}), rowCount+summary.RowCount
@@ -197,9 +170,7 @@ func (m *merger) writeInserts(rowCount uint64) error {
 			}
 			s.insertIndexes = append(s.insertIndexes, keptCount)
 			keptCount++
-			if m.options.RewriteInsert != nil {
-				m.options.RewriteInsert(&insert)
-			}
+			insert.TableVersion = cmp.Or(m.options.InsertVersion, insert.TableVersion)
 			return m.writer.AddInsert(insert)
 		})
 		if err != nil {
@@ -215,19 +186,40 @@ func (m *merger) writeSegment(maximumRows int) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	m.computePermutations(m.order[:rowCount])
+	m.computePermutation(m.order[:rowCount])
 	if m.options.KeepInsert != nil {
 		if err := m.removeDroppedRows(); err != nil {
 			return 0, err
 		}
 	}
 	if len(m.permutation) > 0 {
-		if err := m.writer.WriteSegment(m.permutation, m.plan.Granules, m.openColumn); err != nil {
+		if err := m.writer.WriteSegment(m.permutation, m.plan.Granules, m.loadColumn); err != nil {
 			return 0, err
 		}
 	}
 	m.order = m.order[:copy(m.order, m.order[rowCount:])]
 	return rowCount, nil
+}
+
+// computePermutation advances spans, and sets the permutation of their concatenated rows.
+func (m *merger) computePermutation(order []uint16) {
+	m.positions = column.Resize(m.positions, len(m.sources))
+	positions, total := m.positions, uint32(0)
+	clear(positions)
+	for _, index := range order {
+		positions[index]++
+	}
+	for index, count := range positions {
+		span := &m.spans[index]
+		span.Start, span.End = span.End, span.End+uint64(count)
+		positions[index], total = total, total+count
+	}
+	permutation := column.Resize(m.permutation, len(order))
+	for row, index := range order {
+		permutation[row] = positions[index]
+		positions[index]++
+	}
+	m.permutation = permutation
 }
 
 // removeDroppedRows removes the rows of dropped inserts from the permutation and the granules.
@@ -280,19 +272,18 @@ func (m *merger) loadColumn(stored schema.Column) (vector column.Vector, err err
 func (m *merger) appendInsertIndexes(vector *column.Fixed[uint32], s *source, span part.Span) error {
 	start := vector.Len()
 	if len(s.insertIndexes) == 1 {
-		vector.Extend(int(span.End - span.Start))
-	} else if err := m.reader.AppendSpan(vector, part.InsertColumnID, span); err != nil {
+		vector.Values = column.AppendRepeated(vector.Values, s.insertIndexes[0], int(span.End-span.Start))
+		return nil
+	}
+	if err := m.reader.AppendSpan(vector, part.InsertColumnID, span); err != nil {
 		return err
 	}
-	return s.translateInserts(vector.Values[start:])
-}
-
-// translateInserts turns indexes into those of the output. Their content does not matter if s has one insert.
-func (s *source) translateInserts(indexes []uint32) error {
-	if len(s.insertIndexes) == 1 {
-		column.AppendRepeated(indexes[:0], s.insertIndexes[0], len(indexes))
-	} else if err := codec.TranslateCodes(indexes, s.insertIndexes); err != nil {
-		return part.NewCorruptionError(s.file.Path(), "insert indexes: %w", err)
+	indexes := vector.Values[start:]
+	for row, index := range indexes {
+		if int(index) >= len(s.insertIndexes) {
+			return part.NewCorruptionError(s.file.Path(), "insert index %d exceeds insert count %d", index, len(s.insertIndexes))
+		}
+		indexes[row] = s.insertIndexes[index]
 	}
 	return nil
 }

@@ -66,7 +66,6 @@ type pass struct {
 	// sourceBytes is the memory for the current sparse index of each source, and the keys of its current granule.
 	sourceBytes         int
 	largestGranuleBytes int
-	largestRowBytes     int // The largest average of a granule.
 	storedBytes         uint64
 }
 
@@ -94,7 +93,6 @@ func measureSource(ctx context.Context, file *part.File, width keyWidth) (pass, 
 		}
 		result.sourceBytes = max(result.sourceBytes, indexBytes+width.measureKeys(granule))
 		result.largestGranuleBytes = max(result.largestGranuleBytes, granule.SizeBytes)
-		result.largestRowBytes = max(result.largestRowBytes, granule.SizeBytes/granule.RowCount+1)
 	}
 	return result, err
 }
@@ -114,7 +112,6 @@ func planPasses(ctx context.Context, sources []*part.File, options Options) ([]p
 				last.sourceBytes += next.sourceBytes
 				last.storedBytes += next.storedBytes
 				last.largestGranuleBytes = max(last.largestGranuleBytes, next.largestGranuleBytes)
-				last.largestRowBytes = max(last.largestRowBytes, next.largestRowBytes)
 				continue
 			}
 		}
@@ -182,21 +179,14 @@ func (p pass) run(ctx context.Context, w io.Writer, options Options) (part.Summa
 	if neededBytes <= unreservedBytes {
 		b := acquireBuffers()
 		defer releaseBuffers(b)
-		return mergeSources(ctx, w, p, options, b)
+		return mergeSources(ctx, w, p.sources, options, b)
 	}
 	if budget := options.Budget; budget != nil {
 		neededBytes = min(neededBytes, budget.sizeBytes)
-		if err := budget.acquire(ctx, neededBytes, options.Suspend); err != nil {
+		if err := budget.available.Acquire(ctx, neededBytes); err != nil {
 			return part.Summary{}, err
 		}
 		defer budget.available.Release(neededBytes)
 	}
-	return mergeSources(ctx, w, p, options, acquireBuffers()) // The buffers must not outlive the reservation.
-}
-
-func (b *Budget) acquire(ctx context.Context, sizeBytes int64, suspend func() (resume func())) error {
-	if suspend != nil {
-		defer suspend()()
-	}
-	return b.available.Acquire(ctx, sizeBytes)
+	return mergeSources(ctx, w, p.sources, options, acquireBuffers()) // The buffers must not outlive the reservation.
 }

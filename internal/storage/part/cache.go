@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"errors"
-	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,59 +13,27 @@ import (
 type CacheOptions struct {
 	// MaximumOpenFiles is exceeded only by files that are being read at that moment. The default is 512.
 	MaximumOpenFiles int
-	// MaximumMemoryBytes bounds footers, segment indexes, string dictionaries and small blocks. The default is 192 MiB.
+	// MaximumMemoryBytes bounds footers, segment indexes and string dictionaries. The default is 192 MiB.
 	MaximumMemoryBytes int64
 }
 
-// Cache bounds a node's open part files and the memory of their metadata. It evicts the least recently used file,
-// and the oldest entry that was not used during its last pass through the queue.
-// Dictionaries are larger than indexes by orders of magnitude, so beyond an eighth of the memory they get only what indexes leave.
+// Cache bounds a node's open part files and the memory of their metadata. It evicts the least recently used.
 type Cache struct {
 	fs      vfs.FS
 	options CacheOptions
-	// isOutOfDescriptors says that the last file to be opened has evicted another.
-	isOutOfDescriptors atomic.Bool
 
-	mutex                 sync.Mutex // Guards the fields below, and the descriptor and entries of every File.
-	descriptors           list.List  // Of *descriptor, most recently used first.
-	indexes, dictionaries entryList  // Footers count as indexes, and small blocks as dictionaries.
-}
-
-// entryList is a queue of entries. It is linked through them, which halves the objects that the collector has to visit.
-type entryList struct {
-	oldest, newest *cacheEntry
-	sizeBytes      int64
-}
-
-func (l *entryList) push(entry *cacheEntry) {
-	entry.older, entry.newer = l.newest, nil
-	if l.newest != nil {
-		l.newest.newer = entry
-	} else {
-		l.oldest = entry
-	}
-	l.newest, l.sizeBytes = entry, l.sizeBytes+entry.sizeBytes
-}
-
-func (l *entryList) remove(entry *cacheEntry) {
-	if entry.older != nil {
-		entry.older.newer = entry.newer
-	} else {
-		l.oldest = entry.newer
-	}
-	if entry.newer != nil {
-		entry.newer.older = entry.older
-	} else {
-		l.newest = entry.older
-	}
-	l.sizeBytes -= entry.sizeBytes
+	mutex       sync.Mutex // Guards the fields below, and the descriptor and entries of every File.
+	descriptors list.List  // Of *descriptor, most recently used first.
+	entries     list.List  // Of *cacheEntry, most recently used first.
+	elements    map[cacheKey]*list.Element
+	memoryBytes int64
 }
 
 // NewCache returns an empty cache.
 func NewCache(fs vfs.FS, options CacheOptions) *Cache {
 	options.MaximumOpenFiles = cmp.Or(options.MaximumOpenFiles, 512)
 	options.MaximumMemoryBytes = cmp.Or(options.MaximumMemoryBytes, 192<<20)
-	return &Cache{fs: fs, options: options}
+	return &Cache{fs: fs, options: options, elements: map[cacheKey]*list.Element{}}
 }
 
 // NewFile returns the part at path. It performs no I/O. A rowCount other than 0 is checked against the footer.
@@ -86,7 +52,7 @@ func (c *Cache) Close() error {
 func (c *Cache) isHalfFull() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.indexes.sizeBytes >= c.options.MaximumMemoryBytes/2
+	return c.memoryBytes >= c.options.MaximumMemoryBytes/2
 }
 
 // descriptor is an open file.
@@ -116,7 +82,6 @@ func (c *Cache) acquireDescriptor(owner *File) (*descriptor, error) {
 	if owner.descriptor == nil { // Otherwise a concurrent call has opened it, and this descriptor serves one read.
 		owner.descriptor, open.element = open, c.descriptors.PushFront(open)
 	}
-	c.isOutOfDescriptors.Store(c.descriptors.Len() > c.options.MaximumOpenFiles)
 	unused := c.evictDescriptors(c.options.MaximumOpenFiles)
 	c.mutex.Unlock()
 	_ = closeDescriptors(unused...) // Closing a read-only file loses nothing.
@@ -165,34 +130,22 @@ type cacheKey struct {
 }
 
 type cacheEntry struct {
-	value        any
-	wasUsed      bool // Since it was pushed to list.
-	key          cacheKey
-	list         *entryList
-	older, newer *cacheEntry
-	sizeBytes    int64
+	key         cacheKey
+	value       any
+	sizeBytes   int64
+	indexInFile int // The position in key.file.entries.
 }
 
-// fileEntry repeats the offset of an entry, so that a search does not load the others.
-type fileEntry struct {
-	offset int64
-	*cacheEntry
-}
-
-func (key cacheKey) findEntry() (index int, found bool) {
-	return slices.BinarySearchFunc(key.file.entries, key.offset, func(entry fileEntry, offset int64) int { return cmp.Compare(entry.offset, offset) })
-}
-
-// loadCached returns the cached value of key, or adds the result of load to target. load returns a value and its size.
-func loadCached[T any](key cacheKey, target *entryList, load func() (T, int, error)) (T, error) {
-	const entryOverheadBytes = 120
+// loadCached returns the cached value of key, or caches the result of load, which returns a value and its size.
+func loadCached[T any](key cacheKey, load func() (T, int, error)) (T, error) {
+	const entryOverheadBytes = 160
 	c := key.file.cache
 	c.mutex.Lock()
-	if index, found := key.findEntry(); found {
-		entry := key.file.entries[index]
-		entry.wasUsed = true
+	if element := c.elements[key]; element != nil {
+		c.entries.MoveToFront(element)
+		value := element.Value.(*cacheEntry).value
 		c.mutex.Unlock()
-		return entry.value.(T), nil
+		return value.(T), nil
 	}
 	c.mutex.Unlock()
 	value, sizeBytes, err := load()
@@ -201,41 +154,35 @@ func loadCached[T any](key cacheKey, target *entryList, load func() (T, int, err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if index, found := key.findEntry(); !found {
-		entry := &cacheEntry{value: value, wasUsed: true, key: key, list: target, sizeBytes: int64(sizeBytes + entryOverheadBytes)}
-		key.file.entries = slices.Insert(key.file.entries, index, fileEntry{key.offset, entry})
-		target.push(entry)
+	if c.elements[key] == nil {
+		entry := &cacheEntry{key, value, int64(sizeBytes + entryOverheadBytes), len(key.file.entries)}
+		c.elements[key], key.file.entries = c.entries.PushFront(entry), append(key.file.entries, entry)
+		c.memoryBytes += entry.sizeBytes
 	}
-	for limitBytes := c.options.MaximumMemoryBytes; c.indexes.sizeBytes+c.dictionaries.sizeBytes > limitBytes; {
-		source := &c.indexes
-		if c.dictionaries.sizeBytes > limitBytes/8 {
-			source = &c.dictionaries
-		}
-		if oldest := source.oldest; oldest.wasUsed {
-			oldest.wasUsed = false
-			source.remove(oldest)
-			source.push(oldest)
-		} else {
-			oldest.evict()
-		}
+	for c.memoryBytes > c.options.MaximumMemoryBytes {
+		c.evictEntry(c.entries.Back().Value.(*cacheEntry))
 	}
 	return value, nil
 }
 
-func (e *cacheEntry) evict() {
-	e.list.remove(e)
-	index, _ := e.key.findEntry()
-	e.key.file.entries = slices.Delete(e.key.file.entries, index, index+1)
+func (c *Cache) evictEntry(entry *cacheEntry) {
+	c.entries.Remove(c.elements[entry.key])
+	delete(c.elements, entry.key)
+	c.memoryBytes -= entry.sizeBytes
+	file := entry.key.file
+	last := len(file.entries) - 1
+	moved := file.entries[last]
+	file.entries[entry.indexInFile], moved.indexInFile = moved, entry.indexInFile
+	file.entries[last], file.entries = nil, file.entries[:last]
 }
 
 // evictFile drops everything that is cached for file.
 func (c *Cache) evictFile(file *File) error {
 	var unused []*descriptor
 	c.mutex.Lock()
-	for _, entry := range file.entries {
-		entry.list.remove(entry.cacheEntry)
+	for len(file.entries) > 0 {
+		c.evictEntry(file.entries[0])
 	}
-	file.entries = nil
 	if file.descriptor != nil {
 		unused = c.evictDescriptor(nil, file.descriptor)
 	}

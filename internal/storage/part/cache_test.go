@@ -101,25 +101,6 @@ func TestPruningReadsOnlyTheFooterOnce(t *testing.T) {
 	}
 }
 
-func TestDictionariesDoNotEvictIndexes(t *testing.T) {
-	const fileCount, rowCount = 20, 5000
-	store, fs := newCountingStore(part.CacheOptions{MaximumMemoryBytes: 100_000})
-	table, files := parttest.NewEventsTable(), make([]*part.File, fileCount)
-	for number := range files {
-		block := parttest.GenerateEvents(number, rowCount)
-		files[number] = store.Build(t, parttest.NewIdentity(table, 1, rowCount), block)
-		parttest.CheckRows(t, table, files[number], parttest.SortBlock(table, block))
-	}
-	fs.readBytes.Store(0)
-	for _, file := range files {
-		_, err := file.LoadSegment(0)
-		require.NoError(t, err)
-	}
-	if readBytes := fs.readBytes.Load(); readBytes != 0 {
-		t.Errorf("read %d bytes of indexes after a scan, expected 0", readBytes)
-	}
-}
-
 func TestTransientErrorIsNeitherCorruptionNorCached(t *testing.T) {
 	table, block, data := buildSmallPart(t)
 	store := parttest.NewStore(part.CacheOptions{})
@@ -136,24 +117,5 @@ func TestTransientErrorIsNeitherCorruptionNorCached(t *testing.T) {
 			t.Errorf("operation %d: error %v, expected only the injected one", failedOperation, failures)
 		}
 		parttest.CheckRows(t, table, file, block)
-	}
-}
-
-func TestSmallPartsAreReadOnceWhenDescriptorsRunOut(t *testing.T) {
-	const fileCount, rowCount = 6, 20
-	store, fs := newCountingStore(part.CacheOptions{MaximumOpenFiles: 2})
-	table, files := parttest.NewEventsTable(), make([]*part.File, fileCount)
-	for number := range files {
-		files[number] = store.Build(t, parttest.NewIdentity(table, 1, rowCount), parttest.GenerateEvents(number, rowCount))
-	}
-	// The first pass reads two files before the descriptors run out.
-	for range 3 {
-		fs.readBytes.Store(0)
-		for number, file := range files {
-			parttest.CheckRows(t, table, file, parttest.SortBlock(table, parttest.GenerateEvents(number, rowCount)))
-		}
-	}
-	if readBytes := fs.readBytes.Load(); readBytes != 0 {
-		t.Errorf("the third pass read %d bytes, expected 0", readBytes)
 	}
 }

@@ -1,14 +1,11 @@
 package part
 
 import (
-	"bytes"
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/storage/writecache"
 )
 
 // File is one part on disk. It is safe for concurrent use. The bytes at its path must not change: a replacement
@@ -18,9 +15,8 @@ type File struct {
 	path     string
 	rowCount uint64
 
-	descriptor *descriptor                  // Guarded by cache.mutex.
-	entries    []fileEntry                  // Sorted by offset. Guarded by cache.mutex.
-	content    atomic.Pointer[bytes.Reader] // Set by Preload.
+	descriptor *descriptor   // Guarded by cache.mutex.
+	entries    []*cacheEntry // Guarded by cache.mutex.
 }
 
 // Path returns the path of the file.
@@ -32,29 +28,10 @@ func (f *File) RowCount() uint64 { return f.rowCount }
 // Close releases the file descriptor and the cached metadata. A later read opens the file again.
 func (f *File) Close() error { return f.cache.evictFile(f) }
 
-// Preload reads the whole file, and serves its blocks from memory until Unload.
-func (f *File) Preload() error {
-	summary, err := f.Summary()
-	if err != nil {
-		return err
-	}
-	data, err := f.getSource().readBytes(nil, extent{0, int64(summary.SizeBytes)})
-	if err == nil {
-		f.content.Store(bytes.NewReader(data))
-	}
-	return err
-}
-
-// Unload releases the memory of Preload.
-func (f *File) Unload() { f.content.Store(nil) }
-
 // fileReader reads a File through its cached descriptor.
 type fileReader File
 
 func (r *fileReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	if content := r.content.Load(); content != nil {
-		return content.ReadAt(buffer, offset)
-	}
 	open, err := r.cache.acquireDescriptor((*File)(r))
 	if err != nil {
 		return 0, err
@@ -66,7 +43,7 @@ func (r *fileReader) ReadAt(buffer []byte, offset int64) (int, error) {
 func (f *File) getSource() source { return source{(*fileReader)(f), f.path} }
 
 func (f *File) loadFooter() (*footer, error) {
-	return loadCached(cacheKey{f, 0}, &f.cache.indexes, func() (*footer, int, error) {
+	return loadCached(cacheKey{f, 0}, func() (*footer, int, error) {
 		open, err := f.cache.acquireDescriptor(f)
 		if err != nil {
 			return nil, 0, classifyError(f.path, err)
@@ -100,15 +77,9 @@ func (f *File) Summary() (Summary, error) {
 	return loaded.summary, nil
 }
 
-// ReadBytes fills buffer with the stored bytes from offset. It does not check them.
-func (f *File) ReadBytes(buffer []byte, offset int64) error {
-	_, err := f.getSource().readBytes(buffer, extent{offset, int64(len(buffer))})
-	return err
-}
-
 // Verify checks every checksum of the file that is now at the path, bypassing the cache. throttle can be nil.
 func (f *File) Verify(ctx context.Context, throttle func(bytes int) error) error {
-	file, err := f.cache.fs.Open(f.path, writecache.Bypass)
+	file, err := f.cache.fs.Open(f.path)
 	if err != nil {
 		return classifyError(f.path, err)
 	}
@@ -239,7 +210,7 @@ func (f *File) LoadSegment(index int) (*Segment, error) {
 }
 
 func (f *File) loadSegment(loaded *footer, index int) (*Segment, error) {
-	return loadCached(cacheKey{f, loaded.segments[index].indexExtent.offset}, &f.cache.indexes, func() (*Segment, int, error) {
+	return loadCached(cacheKey{f, loaded.segments[index].indexExtent.offset}, func() (*Segment, int, error) {
 		segment, err := f.getSource().readSegment(loaded, index)
 		if err != nil {
 			return nil, 0, err

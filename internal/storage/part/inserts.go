@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 )
 
 // insertsPerBlock is the size of the blocks in which the insert records follow the leading magic.
@@ -15,7 +14,7 @@ func (f *footer) getInsertBytes() int64 {
 	if f.isVersion1 {
 		return 52
 	}
-	return 109
+	return 69
 }
 
 // measureInserts returns the size of the blocks that hold count inserts.
@@ -35,11 +34,7 @@ func appendInsert(buffer []byte, insert Insert) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.PartitionCount)
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.PartitionSetHash)
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.Generation)
-	buffer = append(binary.LittleEndian.AppendUint64(buffer, insert.TableVersion), column.ToByte(insert.HasAlias))
-	buffer = binary.LittleEndian.AppendUint64(append(buffer, insert.RoutingID[:]...), uint64(insert.AcceptedAt))
-	buffer = binary.LittleEndian.AppendUint32(buffer, insert.WindowSeconds)
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(insert.NextColumnID))
-	return binary.LittleEndian.AppendUint64(buffer, insert.OriginalHash)
+	return append(binary.LittleEndian.AppendUint64(buffer, insert.TableVersion), column.ToByte(insert.HasAlias))
 }
 
 func (f *footer) parseInsert(record []byte) Insert {
@@ -51,9 +46,6 @@ func (f *footer) parseInsert(record []byte) Insert {
 	if !f.isVersion1 {
 		insert.PartitionSetHash, insert.Generation = binary.LittleEndian.Uint32(record[52:]), binary.LittleEndian.Uint32(record[56:])
 		insert.TableVersion, insert.HasAlias = binary.LittleEndian.Uint64(record[60:]), record[68] != 0
-		insert.RoutingID, insert.AcceptedAt = [16]byte(record[69:]), int64(binary.LittleEndian.Uint64(record[85:]))
-		insert.WindowSeconds = binary.LittleEndian.Uint32(record[93:])
-		insert.NextColumnID, insert.OriginalHash = schema.ColumnID(binary.LittleEndian.Uint32(record[97:])), binary.LittleEndian.Uint64(record[101:])
 	}
 	return insert
 }

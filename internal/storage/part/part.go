@@ -48,13 +48,6 @@ type Insert struct {
 	// TableVersion is the version at which the shard reserved the insert. A drop removes the rows exactly if its
 	// version is higher. Format version 1 has only that of the whole part.
 	TableVersion uint64
-	RoutingID    schema.BlockID // Zero if the client has named the shard, and in format version 1.
-	// AcceptedAt, in Unix seconds, and WindowSeconds are set for an insert with a deduplication window that has been pending.
-	AcceptedAt    int64
-	WindowSeconds uint32
-	// NextColumnID and OriginalHash identify the retry of an insert with a token across ADD COLUMN.
-	NextColumnID schema.ColumnID
-	OriginalHash uint64
 }
 
 // Identity says what a new part holds.

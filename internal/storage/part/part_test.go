@@ -17,7 +17,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/sortkey"
-	"lodestone.example/lodestone.git/internal/storage/codec"
 	"lodestone.example/lodestone.git/internal/storage/part"
 	"lodestone.example/lodestone.git/internal/storage/part/parttest"
 )
@@ -101,15 +100,6 @@ func checkCodes(t *testing.T, reader *part.Reader, segment *part.Segment, granul
 		}
 	}
 	vectortest.CheckEqual(t, "codes", actual, expected)
-	for detail, limit := range map[codec.StringDetail]int{codec.StringEmptiness: 1, codec.StringLength: math.MaxInt} {
-		placeholders, err := reader.ReadDetail(segment, granule, id, nil, detail)
-		require.NoError(t, err)
-		for row := range actual.Len() {
-			if length := len(placeholders.(column.StringVector).Get(row)); length != min(len(actual.Get(row)), limit) {
-				t.Fatalf("column %d, row %d, detail %d: length %d for a string of %d bytes", id, row, detail, length, len(actual.Get(row)))
-			}
-		}
-	}
 }
 
 // checkRange requires the flags to be exact, and bounds to be exact where they exist. Integers must have bounds.
@@ -295,8 +285,6 @@ func TestGoldenFile(t *testing.T) {
 	}
 	checkGoldenFile(t, "testdata/version1", identity, block)
 	identity.Inserts[0].TableVersion, identity.Inserts[0].Generation, identity.Inserts[0].PartitionSetHash = 7, 8, 9
-	identity.Inserts[0].RoutingID, identity.Inserts[0].AcceptedAt, identity.Inserts[0].WindowSeconds = [16]byte{10}, 11, 12
-	identity.Inserts[0].NextColumnID, identity.Inserts[0].OriginalHash = 13, 14
 	checkGoldenFile(t, "testdata/version2", identity, block)
 }
 

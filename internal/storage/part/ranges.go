@@ -30,14 +30,6 @@ func newUnknownRanges(count int) Ranges {
 	return Ranges{Flags: slices.Repeat([]RangeFlags{HasNull | HasValue}, count)}
 }
 
-// UnknownRange is one range that excludes no value.
-var UnknownRange = newUnknownRanges(1)
-
-// IsUnknown reports whether the ranges exclude no value of any row set.
-func (r Ranges) IsUnknown() bool {
-	return !slices.ContainsFunc(r.Flags, func(flags RangeFlags) bool { return flags != HasNull|HasValue })
-}
-
 // appendRange encodes the range of one block. Only a string bound has a length prefix.
 func appendRange(buffer []byte, t *column.Type, statistics codec.Statistics) []byte {
 	var flags RangeFlags

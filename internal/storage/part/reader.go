@@ -19,14 +19,9 @@ type Reader struct {
 
 	decoder          codec.Decoder
 	storedCodes      column.Dictionary // The result of ReadCodes.
+	blockBuffer      []byte
 	dictionaryBuffer []byte
-	blockReader
-}
-
-// blockReader is the buffer through which blocks are read.
-type blockReader struct {
-	blockBuffer []byte
-	readAhead   extent // While a span is read: the blocks that blockBuffer holds. Otherwise empty.
+	readAhead        extent // During AppendSpan: the blocks that blockBuffer holds. Otherwise empty.
 }
 
 // columnReader is a Reader's state for one column.
@@ -111,24 +106,6 @@ func (r *Reader) ReadRows(segment *Segment, granule int, id schema.ColumnID, row
 	return c.result, nil
 }
 
-// ReadDetail is like ReadRows, but the result for a string column that is not nullable agrees with the stored strings only in detail.
-func (r *Reader) ReadDetail(segment *Segment, granule int, id schema.ColumnID, rows []uint32, detail codec.StringDetail) (column.Vector, error) {
-	if detail == codec.StringContent {
-		return r.ReadRows(segment, granule, id, rows)
-	}
-	c, err := r.getStringColumn(segment, id)
-	if err != nil {
-		return nil, err
-	}
-	if c == nil {
-		return r.ReadRows(segment, granule, id, rows)
-	}
-	c.resultSegment = nil
-	return c.buffer, r.decodeBlock(segment, c.storedIndex, granule, func(block codec.Block) error {
-		return r.decoder.DecodePlaceholders(c.buffer.(*column.Dictionary), c.dictionary, block, rows, detail)
-	})
-}
-
 // prepareDictionary sets c.dictionary for segment.
 func (r *Reader) prepareDictionary(c *columnReader, segment *Segment) (err error) {
 	if c.dictionarySegment == segment {
@@ -196,7 +173,7 @@ func (r *Reader) loadDictionary(segment *Segment, storedIndex int) (*codec.Dicti
 	if location.sizeBytes == 0 {
 		return nil, nil
 	}
-	return loadCached(cacheKey{segment.file, location.offset}, &segment.file.cache.dictionaries, func() (*codec.Dictionary, int, error) {
+	return loadCached(cacheKey{segment.file, location.offset}, func() (*codec.Dictionary, int, error) {
 		var buffer []byte
 		dictionary, err := r.readDictionary(&buffer, segment, storedIndex)
 		if err != nil {
@@ -216,13 +193,9 @@ func (r *Reader) readDictionary(buffer *[]byte, segment *Segment, storedIndex in
 	if *buffer, err = segment.file.getSource().readBlock(*buffer, location, segment.salt); err != nil {
 		return nil, err
 	}
-	return r.parseDictionary(*buffer, segment, storedIndex)
-}
-
-func (r *Reader) parseDictionary(data []byte, segment *Segment, storedIndex int) (*codec.Dictionary, error) {
-	dictionary, err := r.decoder.ParseDictionary(data, segment.schema.columns[storedIndex].Type)
+	dictionary, err := r.decoder.ParseDictionary(*buffer, segment.schema.columns[storedIndex].Type)
 	if err != nil {
-		return nil, NewCorruptionError(segment.path, "dictionary at offset %d: %w", segment.locateBlock(storedIndex, dictionaryGranule).offset, err)
+		return nil, NewCorruptionError(segment.path, "dictionary at offset %d: %w", location.offset, err)
 	}
 	return dictionary, nil
 }
@@ -239,48 +212,23 @@ func (r *Reader) appendGranule(output column.Vector, c *columnReader, segment *S
 
 // decodeBlock reads and checks one block, and reports a failure of decode as corruption.
 func (r *Reader) decodeBlock(segment *Segment, storedIndex, granule int, decode func(codec.Block) error) error {
-	block, err := r.loadBlock(segment, storedIndex, granule)
-	if err != nil {
-		return err
-	}
-	if err := decode(block); err != nil {
-		return segment.newBlockError(storedIndex, granule, err)
-	}
-	return nil
-}
-
-func (s *Segment) newBlockError(storedIndex, granule int, cause error) error {
-	return NewCorruptionError(s.path, "block at offset %d: %w", s.locateBlock(storedIndex, granule).offset, cause)
-}
-
-// loadBlock reads and checks one block, which is valid until the next read.
-func (r *blockReader) loadBlock(segment *Segment, storedIndex, granule int) (block codec.Block, err error) {
 	location := segment.locateBlock(storedIndex, granule)
 	source, buffered := segment.file.getSource(), r.readAhead
-	block = codec.Block{RowCount: segment.GetRowCount(granule), MaximumBytes: segment.granules[granule].SizeBytes}
-	if buffered.sizeBytes == 0 && segment.shouldCacheBlock(location) {
-		block.Data, err = loadCached(cacheKey{segment.file, location.offset}, &segment.file.cache.dictionaries, func() ([]byte, int, error) {
-			data, err := source.readBlock(nil, location, segment.salt)
-			return data, cap(data), err
-		})
-		return block, err
-	}
+	var err error
 	if buffered.sizeBytes == 0 {
 		if r.blockBuffer, err = source.readBytes(r.blockBuffer, location); err != nil {
-			return block, err
+			return err
 		}
 		buffered = location
 	}
-	block.Data, err = source.checkBlock(r.blockBuffer[location.offset-buffered.offset:][:location.sizeBytes], location.offset, segment.salt)
-	return block, err
-}
-
-// shouldCacheBlock reports whether opening the file again would cost far more than the block: the node reads more parts
-// than it keeps open, and this one is small.
-func (s *Segment) shouldCacheBlock(location extent) bool {
-	const maximumCachedBlockBytes = 4 << 10
-	return len(s.granules) == 1 && location.sizeBytes > 0 && location.sizeBytes <= maximumCachedBlockBytes &&
-		s.file.cache.isOutOfDescriptors.Load() && s.file.content.Load() == nil
+	block := codec.Block{RowCount: segment.GetRowCount(granule), MaximumBytes: segment.granules[granule].SizeBytes}
+	if block.Data, err = source.checkBlock(r.blockBuffer[location.offset-buffered.offset:][:location.sizeBytes], location.offset, segment.salt); err != nil {
+		return err
+	}
+	if err := decode(block); err != nil {
+		return NewCorruptionError(segment.path, "block at offset %d: %w", location.offset, err)
+	}
+	return nil
 }
 
 // appendDefaults appends the selected rows of a column that the part lacks.

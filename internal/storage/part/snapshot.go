@@ -21,7 +21,6 @@ type Partition struct {
 	// loadMutex makes the queries that reach a restarted node together read each footer once.
 	loadMutex   sync.Mutex
 	isPreloaded atomic.Bool
-	group       atomic.Pointer[PartitionGroup] // The latest one that starts with this partition.
 }
 
 // NewPartition returns a partition that keeps files without a copy.
@@ -34,7 +33,7 @@ func (p *Partition) GetKeyBounds(id schema.ColumnID) (Ranges, error) {
 			return Ranges{Flags: []RangeFlags{HasValue | HasBounds}, Minimum: minimum, Maximum: maximum}, nil
 		}
 	}
-	return UnknownRange, nil
+	return newUnknownRanges(1), nil
 }
 
 // GetRanges returns one range that covers all files. It is cached. A file that cannot be read makes the range
@@ -51,12 +50,26 @@ func (p *Partition) GetRanges(id schema.ColumnID) Ranges {
 	var all rangeList
 	for _, file := range p.Files {
 		if file.appendSegmentRanges(&all, id) != nil {
-			return UnknownRange
+			return newUnknownRanges(1)
 		}
 	}
 	ranges := all.computeUnion()
 	p.rangesByColumn.Store(id, ranges)
 	return ranges
+}
+
+// PreloadFooters caches the footers of the files while the cache is less than half full. A second call does
+// nothing. A file that cannot be read is left to the query that needs it.
+func (p *Partition) PreloadFooters(ctx context.Context) {
+	if p.isPreloaded.Swap(true) {
+		return
+	}
+	for _, file := range p.Files {
+		if ctx.Err() != nil || file.cache.isHalfFull() {
+			return
+		}
+		_, _ = file.loadFooter()
+	}
 }
 
 // ReadOptions says which snapshot a query accepts.
@@ -69,16 +82,13 @@ type ReadOptions struct {
 
 // Snapshot is the active parts of one table on one replica. Its files exist until Release is called.
 type Snapshot struct {
-	Table      *schema.Table
-	Partitions []*Partition
-	Stale      bool
-	IsDiskSlow bool
-	// ReadState is an encoded manifest.ReadState.
-	ReadState     string
+	Table         *schema.Table
+	Partitions    []*Partition
+	Stale         bool
 	Release       func()
 	ReportCorrupt func(*File, error)
-	// ReleasePartitions, if not nil, releases the files of Partitions[start:end] before the others. It is idempotent.
-	ReleasePartitions func(start, end int)
+	// ReleasePartition, if not nil, releases the files of Partitions[index] before the others. It is idempotent.
+	ReleasePartition func(index int)
 	// WaitUntilDurable, if not nil, returns once no crash can make a later snapshot of this replica older.
 	// A query calls it before its first output, so that the fsync overlaps the scan.
 	WaitUntilDurable func(context.Context) error

@@ -50,6 +50,8 @@ type Config struct {
 	Catalog       *catalog.Catalog
 	Host          *replica.Host
 	Shards        *shard.Client
+	// GetCurrentTopology returns Topology with the addresses of the last reload.
+	GetCurrentTopology func() *topology.Topology
 	// CheckCoordinators reports on the coordination service, within a few seconds.
 	CheckCoordinators func(context.Context) []coordinator.MemberStatus
 	Logger            *slog.Logger

@@ -57,7 +57,7 @@ func (h *Handler) buildNodeReport(ctx context.Context) *nodeReport {
 		Version:        version.GetBuild(),
 		StartTime:      h.startTime,
 		IsDraining:     h.isDraining.Load(),
-		Groups:         h.config.Host.GetStatus(ctx, shard.StatusRequest{WithConflicts: true}),
+		Groups:         h.config.Host.GetStatus(ctx, shard.StatusRequest{}),
 		Restores:       keepNewestRestores(h.config.Host.ListRestores()),
 		DuplicateNodes: h.config.Host.ListDuplicateNodes(),
 	}
@@ -84,7 +84,7 @@ func (h *Handler) getStatus(ctx context.Context) *ClusterStatus {
 }
 
 func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
-	observed := observation{topology: h.config.Topology.Clone(), restoreMode: h.config.RestoreMode, reports: map[string]*nodeReport{}}
+	observed := observation{topology: h.config.GetCurrentTopology(), restoreMode: h.config.RestoreMode, reports: map[string]*nodeReport{}}
 	observed.tables = h.listTables()
 	startTime := time.Now()
 	var mutex sync.Mutex
@@ -98,7 +98,7 @@ func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
 		observed.catalog = h.config.Catalog.CheckHealth(ctx)
 		return nil
 	})
-	for _, node := range observed.topology.ListNodes() {
+	for _, node := range h.config.Topology.ListNodes() {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 			defer cancel()
@@ -123,17 +123,15 @@ const CatalogName = restore.CatalogName
 
 // tableIdentity is a stored table.
 type tableIdentity struct {
-	uuid, name   string
-	shardCount   int
-	closedShards []int
-	joiningCount int
+	uuid, name string
+	shardCount int
 }
 
 // listTables returns the tables that this node knows.
 func (h *Handler) listTables() []tableIdentity {
 	var tables []tableIdentity
 	for _, table := range h.config.Catalog.ListTables() {
-		tables = append(tables, tableIdentity{table.UUID, table.GetQualifiedName(), table.ShardCount, table.ClosedShards, table.JoiningCount})
+		tables = append(tables, tableIdentity{table.UUID, table.GetQualifiedName(), table.ShardCount})
 	}
 	return tables
 }

@@ -55,7 +55,7 @@ func evaluateCluster(observed observation) *ClusterStatus {
 	}}
 	e.evaluateCoordinators()
 	var restores []shard.RestoreReport
-	for shardIndex, replicas := range e.topology.GetShards() {
+	for shardIndex, replicas := range e.topology.Shards {
 		e.status.Shards = append(e.status.Shards, ShardStatus{Shard: shardIndex + 1, Health: Healthy})
 		for _, node := range replicas {
 			e.evaluateNode(node)
@@ -89,9 +89,6 @@ func namesUnknownFormat(description string) bool {
 func (e *evaluator) addProblem(problem Problem) {
 	if namesUnknownFormat(problem.Description) {
 		problem.Action = `Install the release that wrote the data: see "Unknown formats" in docs/upgrades.md.`
-	}
-	if strings.Contains(problem.Description, topology.ErrMissingShards.Error()) {
-		problem.Action = "Copy the newest cluster file to its machine. The node then reads it by itself."
 	}
 	e.status.Health.lowerTo(problem.Health)
 	for _, shardNumber := range problem.Shards {
@@ -213,7 +210,7 @@ func getReplicaState(group shard.GroupStatus) string {
 
 func (e *evaluator) evaluateTable(table tableIdentity) {
 	status := TableStatus{Name: table.name, ShardCount: table.shardCount}
-	for shardNumber := 1; shardNumber <= min(table.shardCount, e.topology.CountShards()); shardNumber++ {
+	for shardNumber := 1; shardNumber <= min(table.shardCount, len(e.topology.Shards)); shardNumber++ {
 		replicas := e.groups[manifest.GroupID{Table: table.uuid, Shard: shardNumber}]
 		var largest shard.GroupStatus
 		for _, replica := range replicas {
@@ -241,9 +238,6 @@ func (e *evaluator) evaluateTable(table tableIdentity) {
 			e.evaluateWritableGroup(location, replicas)
 		}
 	}
-	e.evaluateShardStates(table, &status)
-	e.evaluateAbandonedShards(table)
-	e.evaluatePlacement(table, &status)
 	e.status.Tables = append(e.status.Tables, status)
 }
 

@@ -22,7 +22,7 @@ func observeHealthyCluster() observation {
 	}
 	observed := observation{
 		topology: cluster.BuildTopology(), restoreMode: config.RestoreManual, reports: map[string]*nodeReport{},
-		tables:       []tableIdentity{{uuid: "uuid", name: "ads.events", shardCount: 2}},
+		tables:       []tableIdentity{{"uuid", "ads.events", 2}},
 		coordinators: []coordinator.MemberStatus{{Name: "c1", HasQuorum: true}, {Name: "c2", HasQuorum: true}},
 	}
 	for _, node := range observed.topology.ListNodes() {
@@ -132,14 +132,5 @@ func TestShardThatWaitsForCatalogRefersToIt(t *testing.T) {
 	changeSecondShard(&observed, func(s *shard.GroupStatus) { s.IsReadOnly = true })
 	if problems := evaluateCluster(observed).Problems; len(problems) != 2 || !strings.Contains(problems[1].Action, CatalogName) {
 		t.Fatalf("problems %+v, expected that of the catalog and one whose action names it", problems)
-	}
-}
-
-func TestRowsOfAbandonedShardAreCritical(t *testing.T) {
-	observed := observeHealthyCluster()
-	observed.tables[0].shardCount = 1
-	status := evaluateCluster(observed)
-	if status.Health != Critical || !strings.Contains(status.Problems[0].Action, "ads.events MODIFY SHARD COUNT 2") {
-		t.Errorf("%s with problems %+v, expected CRITICAL and the addition of shard 2", status.Health, status.Problems)
 	}
 }

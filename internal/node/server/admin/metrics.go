@@ -43,16 +43,6 @@ var (
 		newGroupGauge("pending_merges", "Logged merges that the replica has not finished.", func(s shard.GroupStatus) float64 { return float64(s.PendingMergeCount) }),
 		newGroupGauge("merge_failing", "1 if a pending merge has failed repeatedly.", func(s shard.GroupStatus) float64 { return convertFlag(s.MergeError != "") }),
 		newGroupGauge("salvage_pending", "Parts of a forked history that wait to be replayed.", func(s shard.GroupStatus) float64 { return float64(s.SalvageCount + s.DeferredSalvageCount) }),
-		newGroupGauge("pending_parts", "Parts of inserts that are acknowledged, but not visible yet.",
-			func(s shard.GroupStatus) float64 { return float64(s.Placement.PendingPartCount) }),
-		newGroupGauge("pending_rows", "Rows of inserts that are acknowledged, but not visible yet.",
-			func(s shard.GroupStatus) float64 { return float64(s.Placement.PendingRowCount) }),
-		newGroupGauge("pending_age_seconds", "Age of the oldest pending insert.",
-			func(s shard.GroupStatus) float64 { return s.Placement.PendingAge.Seconds() }),
-		newGroupGauge("placement_task", "1 if the shard has an audit or a repair of its block IDs to finish.",
-			func(s shard.GroupStatus) float64 { return convertFlag(s.Placement.Task != "") }),
-		newGroupGauge("conflict_files", "Detached files with acknowledged rows whose token was used with other values.",
-			func(s shard.GroupStatus) float64 { return float64(s.Placement.ConflictFileCount) }),
 	}
 	diskFreeDescription    = prometheus.NewDesc("lodestone_disk_free_bytes", "Free space on the file system of the data directory.", nil, nil)
 	diskTotalDescription   = prometheus.NewDesc("lodestone_disk_total_bytes", "Size of the file system of the data directory.", nil, nil)
@@ -79,7 +69,7 @@ func (c groupCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(buildDescription, 1, version.GetBuild(), c.handler.config.NodeName)
 	node, _ := c.handler.config.Topology.FindNode(c.handler.config.NodeName)
 	sendGauge(shardDescription, float64(node.Shard))
-	sendGauge(shardCountDescription, float64(c.handler.config.Topology.CountShards()))
+	sendGauge(shardCountDescription, float64(len(c.handler.config.Topology.Shards)))
 	sendGauge(diskFreeDescription, float64(report.DiskFreeBytes))
 	sendGauge(diskTotalDescription, float64(report.DiskTotalBytes))
 	for _, restore := range report.Restores {

@@ -70,13 +70,6 @@ type TableStatus struct {
 	PartCount          int    `json:"part_count"`
 	SizeBytes          uint64 `json:"size_bytes"`
 	MissingBytes       uint64 `json:"missing_bytes"` // What all replicas together have yet to fetch.
-	// No new rows go to the shards that an operator has closed, nor to those whose addition has not finished.
-	ClosedShards  []int `json:"closed_shards,omitempty"`
-	JoiningShards []int `json:"joining_shards,omitempty"`
-	// Pending inserts are acknowledged, but not visible yet. The counts above exclude them.
-	PendingPartCount  int     `json:"pending_part_count"`
-	PendingRowCount   uint64  `json:"pending_row_count"`
-	PendingAgeSeconds float64 `json:"pending_age_seconds"` // Of the oldest.
 }
 
 // ShardStatus is one shard, over all tables.

@@ -31,7 +31,7 @@ func StartWithTLS(t testing.TB, shardCount int, tlsConfig *tls.Config) *Network 
 	t.Helper()
 	network := &Network{
 		tlsConfig: tlsConfig,
-		Topology:  topology.New("main", "", make([][topology.ReplicaCount]topology.Node, shardCount)),
+		Topology:  &topology.Topology{ClusterName: "main", Shards: make([][topology.ReplicaCount]topology.Node, shardCount)},
 		Servers:   map[string]*peer.Server{},
 		Clients:   map[string]*peer.Client{},
 	}
@@ -39,7 +39,7 @@ func StartWithTLS(t testing.TB, shardCount int, tlsConfig *tls.Config) *Network 
 		for replica := range topology.ReplicaCount {
 			name := fmt.Sprintf("s%dr%d", shardIndex+1, replica+1)
 			address := network.startServer(t, name, "127.0.0.1:0")
-			network.Topology.GetShards()[shardIndex][replica] = topology.Node{Name: name, Shard: shardIndex + 1, Replica: replica, PeerAddress: address}
+			network.Topology.Shards[shardIndex][replica] = topology.Node{Name: name, Shard: shardIndex + 1, Replica: replica, PeerAddress: address}
 		}
 	}
 	for name := range network.Servers {

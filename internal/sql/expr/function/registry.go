@@ -99,7 +99,7 @@ func listDefinitions() []definition {
 		listCalendarFunctions(), listBucketFunctions(), listIntervalFunctions(), listTimeFunctions(), listRoundingFunctions(),
 		listMathFunctions(), listBitFunctions(), listHashFunctions(), listSearchFunctions(), listEnvironmentFunctions(),
 		listStringFunctions(), listEncodingFunctions(), listRegexpFunctions(), listURLFunctions(), listAddressFunctions(),
-		listArrayFunctions(), listArrayContentFunctions(), listMapFunctions(), listJSONFunctions(), listSimpleJSONFunctions(),
+		listArrayFunctions(), listArrayContentFunctions(), listMapFunctions(),
 	)
 }
 

@@ -114,14 +114,14 @@ func (o Observation) hasEvidence(shard int, witness WitnessState) bool {
 // checkFirstEvidence decides whether a history can begin, from the newest catalog of format 1 or else from nothing.
 func (o Observation) checkFirstEvidence(d Decision) error {
 	hasLegacyCopy, hasLegacyQuorum := false, false
-	for shard := 1; shard <= o.Topology.CountShards(); shard++ {
+	for shard := 1; shard <= len(o.Topology.Shards); shard++ {
 		t := countReports(o.Reports, shard)
 		if t.reportCount < shardQuorum {
 			return fmt.Errorf("%w: its first start needs two nodes of shard %d%s", ErrNoEvidence, shard, o.describeNodes())
 		}
 		hasLegacyCopy, hasLegacyQuorum = hasLegacyCopy || t.legacyCount > 0, hasLegacyQuorum || t.legacyCount >= shardQuorum
 	}
-	voters := GetDefaultVoters(o.Topology.CountShards())
+	voters := GetDefaultVoters(len(o.Topology.Shards))
 	complete := voters.filter(func(shard int) bool {
 		t := countReports(o.Reports, shard)
 		return t.reportCount == topology.ReplicaCount || max(t.legacyCount, t.caughtUpCount) >= shardQuorum
@@ -162,7 +162,7 @@ func (o Observation) FindReport(nodeName string) *Report {
 
 // ListAbsentVoters returns the nodes that could vote, and are not among Reports.
 func (o Observation) ListAbsentVoters() (names []string) {
-	for _, shard := range GetDefaultVoters(o.Topology.CountShards()) {
+	for _, shard := range GetDefaultVoters(len(o.Topology.Shards)) {
 		for _, node := range o.Topology.GetReplicas(shard) {
 			if o.FindReport(node.Name) == nil {
 				names = append(names, node.Name)
@@ -244,7 +244,7 @@ func (o Observation) newDivergedWitnessError() error {
 
 // PlanVoters returns the voters that the cluster file implies, if the history has others and they can take over. Otherwise it returns nil.
 func (o Observation) PlanVoters() Voters {
-	voters := GetDefaultVoters(o.Topology.CountShards())
+	voters := GetDefaultVoters(len(o.Topology.Shards))
 	// A node cannot reach the shards that its cluster file lacks.
 	hasOtherFile := slices.ContainsFunc(o.Reports, func(report Report) bool { return min(report.ShardCount, MaximumVoterCount) != len(voters) })
 	if hasOtherFile || slices.Equal(voters, o.History.GetVoters()) || !voters.HasVerifiedWriteQuorum(o.Reports) {

@@ -141,20 +141,10 @@ func (s *State) applyChange(change *Change) {
 				table.Definition.FenceVersion = table.Definition.Version
 				table.Definition.NextColumnID += schema.ColumnID(rangeCount*generationColumnIDCount + change.GenerationID%columnIDOffsetCount)
 				table.IsTTLSuspended = true
-				table.PossiblyStartedShards = table.UnstartedShards
 				table.GenerationIDs = append(slices.Clip(table.GenerationIDs), change.GenerationID)
 			})
 		}
 	}
-}
-
-// CountMissingGenerations returns by how much a forced entry must raise the generation for the table's version to pass
-// loggedVersion. In a catalog that was confirmed after a group logged it, that is 0 unless its DDL has been given up.
-func (t *Table) CountMissingGenerations(loggedVersion uint64) uint64 {
-	if loggedVersion <= t.getLastUsedVersion() {
-		return 0
-	}
-	return (loggedVersion-t.getLastUsedVersion())/generationVersionCount + 1
 }
 
 func (s *State) putTable(table *Table) {
@@ -168,11 +158,10 @@ func (s *State) updateTable(uuid string, update func(*Table)) {
 }
 
 // PlanStartedShards returns the change that records that groups have logged a definition, or nil if s records that of all.
-// It leaves joining shards to PlanJoinedShards.
 func (s *State) PlanStartedShards(groups []manifest.GroupID) *Change {
 	started := map[string][]int{}
 	for _, group := range groups {
-		if table := s.tablesByUUID[group.Table]; table != nil && !table.IsStarted(group.Shard) && group.Shard <= table.Definition.CountJoinedShards() {
+		if table := s.tablesByUUID[group.Table]; table != nil && !table.IsStarted(group.Shard) {
 			started[group.Table] = append(started[group.Table], group.Shard)
 		}
 	}

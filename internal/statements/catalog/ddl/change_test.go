@@ -97,7 +97,7 @@ func TestLegacyOperationsAreRecentOrPending(t *testing.T) {
 	c := &testCatalog{state: NewState().Apply(change)}
 	actual := c.state.FindTableByUUID("u").BuildGroupTable(2)
 	expected := &manifest.Table{
-		Version: 120, FenceVersion: 120, Definition: actual.Definition, OperationsAfter: 80, Shards: manifest.ShardLayout{Count: 2, HomeCount: 2},
+		Version: 120, FenceVersion: 120, Definition: actual.Definition, OperationsAfter: 80,
 		Operations: []manifest.PartitionOperation{
 			{Version: 90, Kind: manifest.DropPartition}, {Version: 100, Kind: manifest.DetachPartition}, {Version: 110, Kind: manifest.StopMerges},
 		},

@@ -1,10 +1,8 @@
 package ddl
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -260,11 +258,7 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 			p.addOperation(table, kind, partitionID)
 			continue
 		}
-		alter := alterDefinition
-		if command.Shard != 0 {
-			alter = p.alterShards
-		}
-		changed, err := alter(&definition, command)
+		changed, err := alterDefinition(&definition, command)
 		if err != nil {
 			return err
 		}
@@ -287,15 +281,13 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 	if !hasSameColumns {
 		definition.FenceVersion = definition.Version
 	}
-	return cmp.Or(completeShardChange(table, stored), validateTable(&definition))
+	return validateTable(&definition)
 }
 
 func (p *planner) describeCommand(altered *schema.Table, command sql.AlterCommand) {
 	argument := command.Column.Name
 	if command.Kind == sql.ModifyTTL {
 		argument = altered.TTL
-	} else if command.Shard != 0 {
-		argument = strconv.Itoa(command.Shard)
 	}
 	p.describeEffect("ALTER TABLE %s %s %s", GetName(altered), command.Kind, argument)
 }
@@ -303,7 +295,7 @@ func (p *planner) describeCommand(altered *schema.Table, command sql.AlterComman
 // GetPartitionID returns the ID of the partition that a statement names, or the empty string for all partitions.
 func GetPartitionID(table *schema.Table, partition sql.Partition) (string, error) {
 	if partition.Value == nil {
-		if partition.ID != "" && (!manifest.IsValidPartitionID(partition.ID) || manifest.IsPendingPartition(partition.ID)) {
+		if partition.ID != "" && !manifest.IsValidPartitionID(partition.ID) {
 			return "", errcode.New(errcode.BadArguments, "%.100q is not a partition ID; system.parts lists them as partition_id", partition.ID)
 		}
 		return partition.ID, nil

@@ -37,8 +37,6 @@ type Table struct {
 	Target *sql.TableName `json:"target,omitempty"`
 	// UnstartedShards lists the shards whose group is not known to have logged the creation of the table.
 	UnstartedShards []int `json:"unstarted_shards,omitempty"`
-	// PossiblyStartedShards were unstarted at the last forced generation, which can have given up the record of their start.
-	PossiblyStartedShards []int `json:"possibly_started_shards,omitempty"`
 	// Operations holds every partition operation after the version OperationsAfter, in order. A Change adds to them separately.
 	Operations      []manifest.PartitionOperation `json:"-"`
 	OperationsAfter uint64                        `json:"operations_after,omitempty"`
@@ -55,18 +53,12 @@ func (t *Table) HasGroup(shard int) bool { return shard <= t.Definition.ShardCou
 // IsStarted reports whether the group of shard is known to have logged a definition.
 func (t *Table) IsStarted(shard int) bool { return !slices.Contains(t.UnstartedShards, shard) }
 
-// IsGroupNew reports whether the group of shard is known to have taken no insert.
-func (t *Table) IsGroupNew(shard int) bool {
-	return !t.IsStarted(shard) && !slices.Contains(t.PossiblyStartedShards, shard)
-}
-
 // BuildGroupTable returns what the group of shard needs to know of the table.
 func (t *Table) BuildGroupTable(shard int) *manifest.Table {
 	return &manifest.Table{
 		Version: t.Definition.Version, FenceVersion: t.Definition.FenceVersion, Definition: encodeJSON(t.Definition),
 		Operations: slices.Clip(t.Operations), OperationsAfter: t.OperationsAfter,
 		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationIDs: t.GenerationIDs,
-		Shards: manifest.GetShardLayout(t.Definition), IsJoining: shard > t.Definition.CountJoinedShards(),
 	}
 }
 
@@ -110,12 +102,6 @@ func (s *State) FindTable(name sql.TableName) *Table { return s.tables[name] }
 
 // FindTableByUUID returns the table with the given UUID, or nil.
 func (s *State) FindTableByUUID(uuid string) *Table { return s.tablesByUUID[uuid] }
-
-// HasGroup reports whether the table with the given UUID exists, and stores rows in shard.
-func (s *State) HasGroup(uuid string, shard int) bool {
-	table := s.tablesByUUID[uuid]
-	return table != nil && table.HasGroup(shard)
-}
 
 // ListTables returns the stored and the Distributed tables, ordered by database and name.
 func (s *State) ListTables() []*Table {

@@ -42,7 +42,7 @@ func (e *Environment) applyJoin(input Stream, step *plan.Join) (Stream, error) {
 			return Stream{}, err
 		}
 	}
-	return Stream{Fields: fields, GetTotals: joinTotals(input, j.right), Run: func(ctx context.Context, newConsumer func() Consumer) error {
+	return Stream{Fields: fields, GetTotals: j.joinTotals(input), Run: func(ctx context.Context, newConsumer func() Consumer) error {
 		reservation := e.Memory.NewReservation()
 		defer reservation.Release()
 		var evaluators evaluatorList
@@ -77,18 +77,15 @@ func (j *hashJoin) buildTable(ctx context.Context, reservation *Reservation) err
 	j.rightRowBytes = max(column.MeasureLargestRow(j.right.Block.Vectors), measureDefaults(j.right.Fields))
 	keys := gatherByIndex(j.right.Block.Vectors, j.rightKeys)
 	for row, id := range slices.Backward(j.nextRows) {
-		if !hasNull(keys, row) {
+		hasNull := slices.ContainsFunc(keys, func(key column.Vector) bool {
+			nullable, ok := key.(*column.Nullable)
+			return ok && nullable.Nulls[row] != 0
+		})
+		if !hasNull {
 			j.nextRows[row], j.firstRows[id] = j.firstRows[id], uint32(row)
 		}
 	}
 	return nil
-}
-
-func hasNull(keys []column.Vector, row int) bool {
-	return slices.ContainsFunc(keys, func(key column.Vector) bool {
-		nullable, ok := key.(*column.Nullable)
-		return ok && nullable.Nulls[row] != 0
-	})
 }
 
 func newDefaultBlock(fields []column.Field, rowCount int) *column.Block {

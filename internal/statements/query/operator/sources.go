@@ -17,14 +17,14 @@ func (e *Environment) NewNumbers(numbers *plan.Numbers, fields []column.Field, c
 	}
 	return Stream{Fields: fields, Run: func(ctx context.Context, newConsumer func() Consumer) error {
 		var taken atomic.Uint64
-		return e.RunScheduled(ctx, workerCount, func(ctx context.Context, _ int) error {
+		return RunWorkers(ctx, workerCount, func(ctx context.Context, _ int) error {
 			consume, values := newConsumer(), make([]uint64, min(numbers.Count, BlockRows))
 			for start := taken.Add(BlockRows) - BlockRows; start < numbers.Count; start = taken.Add(BlockRows) - BlockRows {
 				values = values[:min(numbers.Count-start, BlockRows)]
 				for index := range values {
 					values[index] = numbers.Start + start + uint64(index)
 				}
-				if err := cmp.Or(e.Task.Yield(ctx), countRows(len(values))); err != nil {
+				if err := cmp.Or(ctx.Err(), countRows(len(values))); err != nil {
 					return err
 				}
 				if err := consume(&column.Block{RowCount: len(values), Vectors: []column.Vector{column.NewFixed(values...)}[:len(fields)]}); err != nil {

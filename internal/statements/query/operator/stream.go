@@ -17,8 +17,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/scheduler"
-	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
@@ -45,8 +43,6 @@ type Stream struct {
 
 // Environment is what the steps of one query share on one node.
 type Environment struct {
-	// Task has a CPU slot for each worker of a scan or of numbers, which also covers the steps that the worker calls.
-	Task        *scheduler.Task
 	ThreadCount int
 	Memory      *Memory
 	Options     expr.Options
@@ -56,22 +52,17 @@ type Environment struct {
 }
 
 // NewEnvironment returns an environment whose expressions count against memory and stop when ctx ends.
-func NewEnvironment(ctx context.Context, task *scheduler.Task, threadCount int, memory *Memory, options expr.Options) *Environment {
-	e := &Environment{Task: task, ThreadCount: threadCount, Memory: memory, Options: options}
+func NewEnvironment(ctx context.Context, threadCount int, memory *Memory, options expr.Options) *Environment {
+	e := &Environment{ThreadCount: threadCount, Memory: memory, Options: options}
 	e.Options.Resources = &expr.Resources{
 		Context: ctx, ChunkBytes: e.getChunkBytes(), NewReservation: func() expr.Reservation { return memory.NewReservation() },
 	}
 	return e
 }
 
-// newChild returns an environment without Data, whose memory can be released separately.
-func (e *Environment) newChild(ctx context.Context) *Environment {
-	return NewEnvironment(ctx, e.Task, e.ThreadCount, NewMemory(e.Memory, "", 0), e.Options)
-}
-
 // CheckSteps returns the columns that steps make of fields, and keeps nothing of their compilation.
 func (e *Environment) CheckSteps(ctx context.Context, fields []column.Field, steps []plan.Step) ([]column.Field, error) {
-	temporary := e.newChild(ctx)
+	temporary := NewEnvironment(ctx, e.ThreadCount, NewMemory(e.Memory, "", 0), e.Options)
 	defer temporary.Memory.Release()
 	temporary.Data = e.Data
 	output, err := temporary.Apply(Stream{Fields: fields}, steps)
@@ -123,14 +114,6 @@ func (e *Environment) applyStep(input Stream, step plan.Step) (Stream, error) {
 		return e.applyCompute(input, step.Compute)
 	case step.ArrayJoin != nil:
 		return applyWithTotals(input, func(rows Stream) Stream { return e.applyArrayJoin(rows, step) }), nil
-	case step.Expand != nil:
-		return e.applyExpand(input, step.Expand), nil
-	case step.Fallback != nil:
-		return e.applyFallback(input, step.Fallback), nil
-	case step.Window != nil:
-		return e.applyWindow(input, step.Window)
-	case step.Join != nil && step.Join.AsOf != nil:
-		return e.applyAsOfJoin(input, step.Join), nil
 	case step.Join != nil:
 		return e.applyJoin(input, step.Join)
 	case step.Aggregate != nil:
@@ -140,7 +123,7 @@ func (e *Environment) applyStep(input Stream, step plan.Step) (Stream, error) {
 		}
 		return aggregation.NewResultStream(func(ctx context.Context) error { return aggregation.AddRows(ctx, input) }), nil
 	case step.Distinct != nil:
-		return e.applyDistinct(input, step.Distinct, 0), nil
+		return e.applyDistinct(input, step.Distinct), nil
 	case step.Sort != nil:
 		return e.applySort(input, step.Sort), nil
 	case step.Fill != nil:
@@ -222,24 +205,6 @@ func (s Stream) RunSerial(ctx context.Context, consume Consumer) error {
 	return s.Run(ctx, func() Consumer { return serial })
 }
 
-// RunOutput is RunSerial for a consumer that can block, such as a client. A worker gives up its CPU slot for each call.
-func (e *Environment) RunOutput(ctx context.Context, input Stream, consume Consumer) error {
-	serial := serializeConsumer(consume)
-	return input.Run(ctx, func() Consumer {
-		return func(block *column.Block) error {
-			defer e.Task.Suspend()()
-			return serial(block)
-		}
-	})
-}
-
-// RunScheduled is RunWorkers with a CPU slot for each worker. work calls e.Task.Yield between its steps.
-func (e *Environment) RunScheduled(ctx context.Context, workerCount int, work func(ctx context.Context, worker int) error) error {
-	return RunWorkers(ctx, workerCount, func(ctx context.Context, worker int) error {
-		return e.Task.Run(ctx, func() error { return work(ctx, worker) })
-	})
-}
-
 // serializeConsumer returns a consumer that is safe for concurrent use. After an error it only repeats that error.
 func serializeConsumer(consume Consumer) Consumer {
 	var mutex sync.Mutex
@@ -301,7 +266,7 @@ func RunWorkers(ctx context.Context, workerCount int, work func(ctx context.Cont
 func CatchPanic(run func() error) (err error) {
 	defer func() {
 		value := recover()
-		if cause, _ := value.(error); errors.Is(cause, column.ErrOffsetOverflow) || errors.Is(cause, aggregate.ErrArrayLengths) {
+		if cause, _ := value.(error); errors.Is(cause, column.ErrOffsetOverflow) {
 			err = cause
 		} else if value != nil {
 			slog.Error("panic in a query", "panic", value, "stack", string(debug.Stack()))

@@ -11,23 +11,13 @@ import (
 
 // addAggregation adds GROUP BY, the aggregate functions and HAVING.
 func (s *selectAnalyzer) addAggregation(c *clauses) error {
-	calls := findCalls(isAggregateCall, append(c.listFinalExpressions(), c.having)...)
-	if err := s.resolveGrouping(c); err != nil {
-		return err
-	}
-	keys := s.grouping.keys
-	if calls == nil && keys == nil && s.grouping.sets == nil {
+	calls := findCalls(isAggregateCall, slices.Concat(listValues(c.selected), []sql.Expression{c.having}, c.orderBy, c.limitBy)...)
+	keys := s.listGroupingKeys(c)
+	if calls == nil && keys == nil {
 		if s.query.WithTotals {
 			return errcode.New(errcode.NotImplemented, "WITH TOTALS needs GROUP BY or an aggregate function")
 		}
 		return s.addHaving(c, &Aggregate{})
-	}
-	var linearSums []linearSum
-	// In a totals row every key has its default value, and its filter reads only the columns of the Aggregate step.
-	// A key has that value in a grouping set that lacks it, too.
-	if !s.query.WithTotals && s.grouping.sets == nil {
-		keys = s.removeDependentKeys(keys)
-		linearSums, calls = s.extractLinearSums(calls)
 	}
 	inputs := slices.Clone(keys)
 	for _, call := range calls {
@@ -47,26 +37,14 @@ func (s *selectAnalyzer) addAggregation(c *clauses) error {
 		}
 	}
 	for _, call := range calls {
-		resolved, err := s.describeCall(call)
+		resolved, err := s.resolveAggregateCall(call)
 		if err != nil {
 			return err
 		}
-		function, err := s.resolveAggregate(resolved)
-		if err != nil {
-			return err
-		}
-		resolved.Name = s.newName(call.Name+"()", function.ResultType)
 		step.Calls, results[call] = append(step.Calls, resolved), resolved.Name
 	}
-	if s.grouping.sets == nil {
-		s.pipeline.addStep(Step{Aggregate: step})
-	} else if err := s.addGroupingSets(c, step, results); err != nil {
-		return err
-	}
+	s.pipeline.addStep(Step{Aggregate: step})
 	s.computed, s.isAggregated = results, true
-	if err := s.addLinearSums(linearSums); err != nil {
-		return err
-	}
 	return s.addHaving(c, step)
 }
 
@@ -88,11 +66,8 @@ func (s *selectAnalyzer) listGroupingKeys(c *clauses) []sql.Expression {
 	}
 	for _, item := range c.selected {
 		sql.Walk(item.value, func(e sql.Expression) bool {
-			if windowCalls := findWindowCalls(e); windowCalls != nil {
-				return e != windowCalls[0]
-			}
-			calls := findCalls(func(call *sql.Function) bool { return isAggregateCall(call) || isGroupingCall(call) }, e)
-			if calls == nil && s.usesColumn(e) {
+			calls := findCalls(isAggregateCall, e)
+			if calls == nil && slices.ContainsFunc(listNames(e), func(name string) bool { return !s.constants[name] }) {
 				keys = append(keys, e)
 			}
 			return calls != nil && e != calls[0]
@@ -101,48 +76,25 @@ func (s *selectAnalyzer) listGroupingKeys(c *clauses) []sql.Expression {
 	return keys
 }
 
-func (a *analyzer) usesColumn(e sql.Expression) bool {
-	return slices.ContainsFunc(listNames(e), func(name string) bool { return !a.constants[name] })
-}
-
-// describeCall describes a call whose arguments are materialized. The result has no Name yet.
-func (s *selectAnalyzer) describeCall(call *sql.Function) (AggregateCall, error) {
-	resolved := AggregateCall{Function: call.Name, Arguments: s.getComputedNames(call.Arguments)}
-	for index, parameter := range call.Parameters {
-		evaluate := s.evaluateNumber
-		if aggregate.IsModeParameter(call.Name, index) {
-			evaluate = s.evaluateMode
-		}
-		number, err := evaluate(parameter, "a parameter of "+call.Name)
+// resolveAggregateCall describes a call whose arguments are materialized.
+func (s *selectAnalyzer) resolveAggregateCall(call *sql.Function) (AggregateCall, error) {
+	resolved := AggregateCall{Function: call.Name}
+	for _, parameter := range call.Parameters {
+		number, err := s.evaluateNumber(parameter, "a parameter of "+call.Name)
 		if err != nil {
 			return resolved, err
 		}
 		resolved.Parameters = append(resolved.Parameters, number)
 	}
-	return resolved, nil
-}
-
-func (a *analyzer) evaluateMode(e sql.Expression, clause string) (float64, error) {
-	constant, err := a.evaluateConstant(e, clause)
-	if err != nil {
-		return 0, err
+	var types []*column.Type
+	for _, argument := range call.Arguments {
+		resolved.Arguments, types = append(resolved.Arguments, s.computed[argument]), append(types, s.types[s.computed[argument]])
 	}
-	if !constant.Type.Kind.IsString() {
-		return 0, errcode.New(errcode.BadArguments, "%s has type %s, expected a string", clause, constant.Type)
+	function, err := aggregate.Resolve(call.Name, resolved.Parameters, types)
+	if err == nil {
+		resolved.Name = s.newName(call.Name+"()", function.ResultType)
 	}
-	return aggregate.ParseMode(string(constant.Value.(column.StringVector).Get(0)))
-}
-
-func (s *selectAnalyzer) getComputedNames(expressions []sql.Expression) []string {
-	return column.MapSlice(expressions, func(e sql.Expression) string { return s.computed[e] })
-}
-
-func (a *analyzer) getColumnTypes(names []string) []*column.Type {
-	return column.MapSlice(names, func(name string) *column.Type { return a.types[name] })
-}
-
-func (a *analyzer) resolveAggregate(call AggregateCall) (*aggregate.Function, error) {
-	return aggregate.Resolve(call.Function, call.Parameters, a.getColumnTypes(call.Arguments))
+	return resolved, err
 }
 
 func (s *selectAnalyzer) addHaving(c *clauses, step *Aggregate) error {

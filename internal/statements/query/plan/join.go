@@ -91,7 +91,7 @@ func (s *selectAnalyzer) addJoin(clause sql.Join) error {
 	if clause.Kind == sql.CrossJoin {
 		join.Kind = sql.InnerJoin
 	}
-	if join.Strictness != sql.JoinAll && join.KeepsRightRows() {
+	if join.Strictness != sql.JoinAll && join.Kind != sql.LeftJoin && (join.Kind != sql.InnerJoin || join.Strictness != sql.JoinAny) {
 		return errcode.New(errcode.NotImplemented, "%s %s JOIN is not supported", join.Kind, join.Strictness)
 	}
 	right, rightColumns, err := s.analyzeSource(clause.Source)
@@ -115,9 +115,6 @@ func (s *selectAnalyzer) addJoin(clause sql.Join) error {
 	}
 	if clause.On != nil {
 		err = s.analyzeJoinCondition(join, clause.On, leftCount)
-	}
-	if join.Strictness == sql.JoinAsOf && err == nil {
-		err = s.completeAsOfJoin(join)
 	}
 	s.columns = append(keys, s.columns...)
 	s.pipeline.addStep(Step{Join: join})
@@ -272,34 +269,23 @@ func (s *selectAnalyzer) analyzeJoinCondition(join *Join, condition sql.Expressi
 			others = append(others, operand)
 			continue
 		}
-		if err := s.addComputedJoinKey(join, left, right); err != nil {
+		leftNames, err := s.materialize([]sql.Expression{left}, "JOIN ON")
+		if err != nil {
 			return err
 		}
-	}
-	if join.Strictness == sql.JoinAsOf {
-		return s.addAsOfInequality(join, others, s.columns[leftCount:])
+		rightNames, err := s.addColumns(join.Right, right)
+		if err != nil {
+			return err
+		}
+		if err := s.addJoinKey(join, leftNames[0], rightNames[0]); err != nil {
+			return err
+		}
 	}
 	join.Condition = Expression{JoinConjunction(others)}
 	if join.Strictness == sql.JoinAny && join.Kind == sql.InnerJoin && others != nil {
 		return errcode.New(errcode.NotImplemented, "INNER ANY JOIN is supported only with equalities in ON")
 	}
 	return nil
-}
-
-// addComputedJoinKey is addJoinKey for a pair of resolved expressions.
-func (s *selectAnalyzer) addComputedJoinKey(join *Join, left, right sql.Expression) error {
-	leftNames, err := s.materialize([]sql.Expression{left}, "JOIN ON")
-	if err != nil {
-		return err
-	}
-	if name, isColumn := s.getColumnName(right); isColumn {
-		return s.addJoinKey(join, leftNames[0], name)
-	}
-	rightNames, err := s.addColumns(join.Right, right)
-	if err != nil {
-		return err
-	}
-	return s.addJoinKey(join, leftNames[0], rightNames[0])
 }
 
 // splitEquality returns the operands of e if e is an equality between the left side and rightColumns.

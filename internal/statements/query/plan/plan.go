@@ -90,10 +90,7 @@ type Step struct {
 	Compute   []NamedExpression // Adds columns.
 	ArrayJoin *ArrayJoin
 	Join      *Join
-	Expand    *Expand
 	Aggregate *Aggregate
-	Fallback  *Fallback
-	Window    *Window
 	Distinct  *Distinct
 	Sort      *Sort
 	Fill      *Fill
@@ -130,7 +127,6 @@ type Join struct {
 	Condition           Expression // Optional. It must also hold for a pair to match.
 	// CopyKeys gives the LeftKeys of an unmatched right row the values of its RightKeys, for USING.
 	CopyKeys bool
-	AsOf     *AsOf // Set for the strictness ASOF.
 }
 
 // NeedsAllRows reports whether the result for a row depends on the other rows of the left side.
@@ -216,7 +212,6 @@ const (
 	ConstantData DataKind = iota // A parameter or a scalar subquery: one column with one row.
 	SetData                      // The right side of IN.
 	JoinData                     // The right side of a join.
-	FallbackData                 // The rows of a Fallback. The columns that it lacks have default values.
 )
 
 // Statement is an analyzed SELECT.

@@ -7,7 +7,6 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
 	"lodestone.example/lodestone.git/internal/sql/expr"
-	"lodestone.example/lodestone.git/internal/sql/window"
 )
 
 // selectAnalyzer builds the pipeline of one SELECT without UNION ALL, clause by clause.
@@ -19,7 +18,6 @@ type selectAnalyzer struct {
 	computed map[sql.Expression]string
 	// isAggregated says that the columns of FROM are no longer available, except as keys in computed.
 	isAggregated bool
-	grouping     grouping // Set with isAggregated.
 }
 
 // clauses holds the resolved expressions of the clauses that follow WHERE.
@@ -27,13 +25,7 @@ type clauses struct {
 	selected                  []bound
 	groupBy, orderBy, limitBy []sql.Expression
 	orderItems                []sql.OrderItem // One for each of orderBy.
-	groupingSets              [][]sql.Expression
-	having, qualify           sql.Expression
-}
-
-// listFinalExpressions returns the expressions that are evaluated after HAVING.
-func (c *clauses) listFinalExpressions() []sql.Expression {
-	return slices.Concat(listValues(c.selected), []sql.Expression{c.qualify}, c.orderBy, c.limitBy)
+	having                    sql.Expression
 }
 
 func (a *analyzer) analyzeSelect(query *sql.Select, with *withScope) (relation, error) {
@@ -44,7 +36,7 @@ func (a *analyzer) analyzeSelect(query *sql.Select, with *withScope) (relation, 
 		binder: binder{analyzer: a, with: with, aliases: map[string]*alias{}},
 		query:  query, computed: map[sql.Expression]string{},
 	}
-	for _, addClause := range []func() error{s.registerWindows, s.registerAliases, s.addFrom, s.addWhere} {
+	for _, addClause := range []func() error{s.registerAliases, s.addFrom, s.addWhere} {
 		if err := addClause(); err != nil {
 			return relation{}, err
 		}
@@ -53,7 +45,7 @@ func (a *analyzer) analyzeSelect(query *sql.Select, with *withScope) (relation, 
 	if err != nil {
 		return relation{}, err
 	}
-	for _, addClause := range []func(*clauses) error{s.addAggregation, s.addWindows, s.addProjection, s.addOrderBy, s.addLimits} {
+	for _, addClause := range []func(*clauses) error{s.addAggregation, s.addProjection, s.addOrderBy, s.addLimits} {
 		if err := addClause(resolved); err != nil {
 			return relation{}, err
 		}
@@ -67,11 +59,7 @@ func (a *analyzer) analyzeSelect(query *sql.Select, with *withScope) (relation, 
 
 func (s *selectAnalyzer) registerAliases() error {
 	query := s.query
-	expressions := slices.Concat(query.Columns, query.GroupBy, slices.Concat(query.GroupingSets...))
-	expressions = append(expressions, query.Where, query.Having, query.Qualify)
-	for _, definition := range query.Windows {
-		expressions = append(expressions, &sql.WindowCall{Window: definition.Window})
-	}
+	expressions := slices.Concat(query.Columns, query.GroupBy, []sql.Expression{query.Where, query.Having})
 	for _, item := range query.OrderBy {
 		expressions = append(expressions, item.Expression)
 	}
@@ -139,18 +127,12 @@ func (s *selectAnalyzer) bindClauses() (*clauses, error) {
 	if c.groupBy, err = s.bindKeys(query.GroupBy, c.selected, "GROUP BY"); err != nil {
 		return nil, err
 	}
-	for _, set := range query.GroupingSets {
-		keys, err := s.bindKeys(set, c.selected, "GROUPING SETS")
+	if query.Having != nil {
+		having, err := s.bind(query.Having)
 		if err != nil {
 			return nil, err
 		}
-		c.groupingSets = append(c.groupingSets, keys)
-	}
-	if c.having, err = s.bindOptional(query.Having); err != nil {
-		return nil, err
-	}
-	if c.qualify, err = s.bindOptional(query.Qualify); err != nil {
-		return nil, err
+		c.having = having.value
 	}
 	for _, item := range query.OrderBy {
 		keys := listValues(c.selected)
@@ -165,15 +147,6 @@ func (s *selectAnalyzer) bindClauses() (*clauses, error) {
 		c.limitBy, err = s.bindKeys(query.LimitBy.Keys, c.selected, "LIMIT BY")
 	}
 	return c, err
-}
-
-// bindOptional returns the resolved value of e, or nil if e is nil.
-func (b *binder) bindOptional(e sql.Expression) (sql.Expression, error) {
-	if e == nil {
-		return nil, nil
-	}
-	result, err := b.bind(e)
-	return result.value, err
 }
 
 // bindKeys resolves keys, of which an integer is a position in selected. A negative one counts from the end.
@@ -246,8 +219,7 @@ func rejectCalls(e sql.Expression, clause string, matches func(*sql.Function) bo
 
 // rewrite returns e in terms of the columns at the end of the pipeline. It adds a step for each arrayJoin.
 func (s *selectAnalyzer) rewrite(e sql.Expression, clause string) (sql.Expression, error) {
-	windowCall, isWindowCall := e.(*sql.WindowCall)
-	if name, ok := s.computed[e]; ok && (s.isAggregated || isWindowCall || len(findCalls(isArrayJoinCall, e)) > 0) {
+	if name, ok := s.computed[e]; ok && (s.isAggregated || len(findCalls(isArrayJoinCall, e)) > 0) {
 		return sql.NewIdentifier(name), nil
 	}
 	if name, ok := s.getColumnName(e); ok && s.isAggregated {
@@ -257,12 +229,6 @@ func (s *selectAnalyzer) rewrite(e sql.Expression, clause string) (sql.Expressio
 	}
 	call, _ := e.(*sql.Function)
 	switch {
-	case isWindowCall:
-		return nil, errcode.New(errcode.IllegalAggregation, "window function %s is not allowed in %s", windowCall.Function.Name, clause)
-	case call != nil && isGroupingCall(call):
-		return s.rewriteGroupingCall(call, clause)
-	case call != nil && window.IsFunction(call.Name):
-		return nil, errcode.New(errcode.BadArguments, "window function %s needs an OVER clause", call.Name)
 	case call != nil && isAggregateCall(call):
 		return nil, rejectCalls(call, clause, isAggregateCall)
 	case call != nil && !isArrayJoinCall(call) && !expr.IsFunction(call.Name):

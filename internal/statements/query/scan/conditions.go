@@ -15,10 +15,8 @@ const maximumConditionCount = 63
 
 // condition is one operand of the AND of the filter.
 type condition struct {
-	expression sql.Expression
-	program    *expr.Program
-	inputs     []int        // Indexes of Request.Columns.
-	reads      []columnRead // For each of inputs.
+	program *expr.Program
+	inputs  []int // Indexes of Request.Columns.
 	// isSimple says that the condition cannot fail and reads no long strings, so it can be evaluated earlier
 	// than it is written.
 	isSimple bool
@@ -40,7 +38,7 @@ func (s *scanner) compileConditions(fields []column.Field, options expr.Options)
 		if err != nil {
 			return err
 		}
-		c := condition{expression: operand, program: program, inputs: program.UsedInputs(), isSimple: isComparison(operand, s.findColumn)}
+		c := condition{program: program, inputs: program.UsedInputs(), isSimple: isComparison(operand, s.findColumn)}
 		for _, index := range c.inputs {
 			t := fields[index].Type
 			c.isSimple = c.isSimple && (t.Kind != column.KindString || t.LowCardinality) && len(t.Elements) == 0

@@ -28,17 +28,12 @@ func (w *worker) prune(getRanges statistics, count int, undecided conditionSet) 
 		if undecided&(1<<index) == 0 || len(selected) == 0 {
 			continue
 		}
-		isUnknown := len(w.conditions[index].inputs) > 0
 		for _, input := range w.conditions[index].inputs {
 			ranges, err := getRanges(w.Columns[input].ID)
 			if err != nil {
 				return nil, err
 			}
 			w.ranges[input] = convertRanges(ranges)
-			isUnknown = isUnknown && ranges.IsUnknown()
-		}
-		if isUnknown {
-			continue
 		}
 		if w.analyzers[index] == nil {
 			w.analyzers[index] = w.conditions[index].program.NewRangeAnalyzer()

@@ -52,19 +52,17 @@ type Request struct {
 	Columns  []plan.SourceColumn
 	Filter   sql.Expression // Optional.
 	Output   []string       // Names among Columns.
-	// LaterSteps, which are optional, are the only consumer of Output. The scan then omits the content of strings that they only measure.
-	LaterSteps []plan.Step
-	Counters   *Counters
+	Counters *Counters
 }
 
 // scanner is the state that the workers of a scan share.
 type scanner struct {
 	Request
-	environment *operator.Environment
-	defaults    schema.Defaults
-	conditions  []condition
-	pruneOrder  []int // Indexes of conditions.
-	output      []columnRead
+	memory     *operator.Memory
+	defaults   schema.Defaults
+	conditions []condition
+	pruneOrder []int // Indexes of conditions.
+	output     []int // Indexes of Columns.
 
 	partitionKeyColumns []schema.ColumnID
 
@@ -75,7 +73,7 @@ type scanner struct {
 
 // NewStream returns the rows of request. The snapshot must stay valid until the stream has run.
 func NewStream(environment *operator.Environment, request Request) (operator.Stream, error) {
-	s := &scanner{Request: request, environment: environment}
+	s := &scanner{Request: request, memory: environment.Memory}
 	fields := make([]column.Field, len(request.Columns))
 	for index, source := range request.Columns {
 		if stored := request.Snapshot.Table.FindColumnByID(source.ID); stored == nil || !stored.Type.Equal(source.Type) {
@@ -94,9 +92,9 @@ func NewStream(environment *operator.Environment, request Request) (operator.Str
 	if err := s.compileConditions(fields, environment.Options); err != nil {
 		return operator.Stream{}, err
 	}
-	s.planReads()
 	stream := operator.Stream{}
 	for _, name := range request.Output {
+		s.output = append(s.output, s.findColumn(name))
 		stream.Fields = append(stream.Fields, fields[s.findColumn(name)])
 	}
 	stream.AcceptCutoff = func(cutoff *operator.Cutoff) {
@@ -130,11 +128,11 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 	s.tasks.initialize(tasks)
 	// A table of a few rows is read by one worker, which keeps its rows in order.
 	workerCount := int(min(uint64(threadCount), rowCount/part.MaximumGranuleRows+1))
-	return s.environment.RunScheduled(ctx, workerCount, func(ctx context.Context, _ int) error {
+	return operator.RunWorkers(ctx, workerCount, func(ctx context.Context, _ int) error {
 		defer context.AfterFunc(ctx, s.tasks.stop)()
 		w := s.newWorker(newConsumer)
 		defer w.release()
-		for next, ok := s.takeTask(ctx); ok; next, ok = s.takeTask(ctx) {
+		for next, ok := s.tasks.pop(); ok; next, ok = s.tasks.pop() {
 			w.subtasks = w.subtasks[:0]
 			if err := w.runTask(ctx, next); err != nil {
 				return s.reportCorruption(next.file, err)
@@ -144,19 +142,6 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 		}
 		return ctx.Err()
 	})
-}
-
-// takeTask returns the next task, or false when all are finished. It waits, without its CPU slot, while a running task can add more.
-func (s *scanner) takeTask(ctx context.Context) (task, bool) {
-	for s.environment.Task.Yield(ctx) == nil {
-		if next, ok, isOver := s.tasks.pop(); ok || isOver {
-			return next, ok
-		}
-		resume := s.environment.Task.Suspend()
-		s.tasks.waitForChange()
-		resume()
-	}
-	return task{}, false
 }
 
 // reportCorruption tells the replica if err says that file is corrupt, and returns err with a code.

@@ -37,25 +37,19 @@ func (s *taskStack) initialize(tasks []task) {
 	s.finish(tasks)
 }
 
-// pop returns the next task if there is one. isOver says that there will be no more.
-func (s *taskStack) pop() (next task, ok, isOver bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.tasks) == 0 || s.isStopped {
-		return task{}, false, s.runningCount == 0 || s.isStopped
-	}
-	next = s.tasks[len(s.tasks)-1]
-	s.tasks, s.runningCount = s.tasks[:len(s.tasks)-1], s.runningCount+1
-	return next, true, false
-}
-
-// waitForChange returns when there is a task, or there will be no more.
-func (s *taskStack) waitForChange() {
+// pop returns the next task, or false when all are finished. It waits while a running task can add more.
+func (s *taskStack) pop() (task, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.tasks) == 0 && s.runningCount > 0 && !s.isStopped {
 		s.changed.Wait()
 	}
+	if len(s.tasks) == 0 || s.isStopped {
+		return task{}, false
+	}
+	next := s.tasks[len(s.tasks)-1]
+	s.tasks, s.runningCount = s.tasks[:len(s.tasks)-1], s.runningCount+1
+	return next, true
 }
 
 // finish ends a task that pop returned, and adds subtasks so that the first of them runs next.

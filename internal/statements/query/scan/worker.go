@@ -9,7 +9,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
-	"lodestone.example/lodestone.git/internal/storage/codec"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -42,7 +41,7 @@ func (s *scanner) newWorker(newConsumer func() operator.Consumer) *worker {
 		scanner: s, newConsumer: newConsumer,
 		analyzers: make([]*expr.RangeAnalyzer, len(s.conditions)), evaluators: make([]*expr.Evaluator, len(s.conditions)),
 		ranges:  make([]expr.Range, len(s.Columns)),
-		granule: newGranuleReader(part.NewReader(s.Snapshot.Table, s.defaults), s.Columns, s.environment.Memory.NewReservation()),
+		granule: newGranuleReader(part.NewReader(s.Snapshot.Table, s.defaults), s.Columns, s.memory.NewReservation()),
 	}
 }
 
@@ -89,10 +88,6 @@ func (w *worker) splitFile(t task) error {
 	if err != nil {
 		return err
 	}
-	if segmentCount == 1 && len(t.partition.Files) == 1 { // It has the ranges of the partition.
-		t.segmentNumber = 1
-		return w.splitSegment(t)
-	}
 	selected, err := w.selectRanges(t.file.GetSegmentRanges, segmentCount, t.undecided)
 	for _, segment := range selected {
 		w.subtasks = append(w.subtasks, task{file: t.file, segmentNumber: segment.index + 1, undecided: segment.undecided})
@@ -105,12 +100,9 @@ func (w *worker) splitSegment(t task) error {
 	if err != nil {
 		return err
 	}
-	selected := []selectedRange{{undecided: t.undecided}}
-	if count := segment.GranuleCount(); count > 1 { // A single granule has the ranges of the segment.
-		selected, err = w.selectRanges(func(id schema.ColumnID) (part.Ranges, error) { return w.getGranuleRanges(segment, id) }, count, t.undecided)
-		if err != nil {
-			return err
-		}
+	selected, err := w.selectRanges(func(id schema.ColumnID) (part.Ranges, error) { return w.getGranuleRanges(segment, id) }, segment.GranuleCount(), t.undecided)
+	if err != nil {
+		return err
 	}
 	shared, err := w.evaluateShared(segment, selected)
 	for granules := range slices.Chunk(selected, taskGranuleCount) {
@@ -131,7 +123,7 @@ func (w *worker) emit(block *column.Block) error {
 func (w *worker) emitCount(ctx context.Context, rowCount uint64) error {
 	err := w.Counters.AddRows(rowCount, 0)
 	for ; rowCount > 0 && err == nil; rowCount -= min(rowCount, countBlockRows) {
-		err = cmp.Or(w.environment.Task.Yield(ctx), w.emit(&column.Block{RowCount: int(min(rowCount, countBlockRows))}))
+		err = cmp.Or(ctx.Err(), w.emit(&column.Block{RowCount: int(min(rowCount, countBlockRows))}))
 	}
 	return err
 }
@@ -152,7 +144,7 @@ func (w *worker) readGranules(ctx context.Context, t task) error {
 		if err := w.readGranule(granule.undecided, t.shared); err != nil {
 			return err
 		}
-		if err := cmp.Or(w.Counters.AddRows(uint64(t.segment.GetRowCount(granule.index)), w.granule.readBytes), w.environment.Task.Yield(ctx)); err != nil {
+		if err := cmp.Or(w.Counters.AddRows(uint64(t.segment.GetRowCount(granule.index)), w.granule.readBytes), ctx.Err()); err != nil {
 			return err
 		}
 	}
@@ -187,8 +179,8 @@ func (w *worker) readGranule(undecided conditionSet, shared *sharedVerdicts) err
 		return err
 	}
 	w.result.RowCount, w.result.Vectors = block.RowCount, w.result.Vectors[:0]
-	for _, read := range w.output {
-		w.result.Vectors = append(w.result.Vectors, block.Vectors[read.index])
+	for _, index := range w.output {
+		w.result.Vectors = append(w.result.Vectors, block.Vectors[index])
 	}
 	return w.emit(&w.result)
 }
@@ -198,7 +190,7 @@ func (w *worker) applyCutoff() error {
 	if bound == nil {
 		return nil
 	}
-	if err := w.granule.load([]columnRead{{w.cutoffColumn, codec.StringContent}}); err != nil {
+	if err := w.granule.load([]int{w.cutoffColumn}); err != nil {
 		return err
 	}
 	w.passed = bound.SelectRows(w.granule.block.Vectors[w.cutoffColumn], w.passed)
@@ -214,7 +206,7 @@ func (w *worker) getEvaluator(index int) *expr.Evaluator {
 }
 
 func (w *worker) applyCondition(index int) (err error) {
-	if err := w.granule.load(w.conditions[index].reads); err != nil {
+	if err := w.granule.load(w.conditions[index].inputs); err != nil {
 		return err
 	}
 	w.Counters.ComputingCount.Add(1)

@@ -98,17 +98,10 @@ function createRow(cells, numbers) {
     ...numbers.map((number) => createElement("td", { class: "number" }, number)));
 }
 
-const formatTableName = ({ name, closed_shards }) => (closed_shards ? `${name} (closed shards: ${closed_shards.join(", ")})` : name);
-
-function formatPending(table) {
-  if (table.pending_part_count === 0) return "0";
-  return `${formatCount(table.pending_row_count)} in ${formatQuantity(table.pending_part_count, "part")}, for ${table.pending_age_seconds} s`;
-}
-
 function renderTables({ tables, restores }) {
   getElement("tables").replaceChildren(...tables.map((table) => createRow(
-    [formatTableName(table), createProgress(table.writable_shard_count, table.shard_count, "critical"), createProgress(table.in_sync_replica_count, 3 * table.shard_count, "degraded")],
-    [formatBytes(table.missing_bytes), formatCount(table.row_count), formatCount(table.part_count), formatBytes(table.size_bytes), formatPending(table)])));
+    [table.name, createProgress(table.writable_shard_count, table.shard_count, "critical"), createProgress(table.in_sync_replica_count, 3 * table.shard_count, "degraded")],
+    [formatBytes(table.missing_bytes), formatCount(table.row_count), formatCount(table.part_count), formatBytes(table.size_bytes)])));
   getElement("restores").replaceChildren(...restores.map(({ table, shard, report }) => createRow(
     [new Date(report.time).toLocaleString(), table, shard, report.automatic ? "the cluster" : "an operator", report.registry_problem || "current"],
     [formatCount(report.row_count ?? 0), formatBytes(report.fetched_bytes ?? 0), report.missing_parts?.length ?? 0])));

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package traffic
-
-import "net"
-
-// ShortenRetransmission does nothing, because only Linux has the socket option.
-func ShortenRetransmission(*net.TCPConn) {}

@@ -1,3 +1,0 @@
-package replica
-
-var ContinueScrubPass = (*Host).continueScrubPass
