@@ -51,7 +51,11 @@ func writeArchive(t *testing.T, path string) {
 	node.Query(t, "ALTER TABLE "+table+" ADD COLUMN note String DEFAULT concat('row-', toString(id))")
 	insertBatches(firstAlteredBatch, batchCount)
 	requireRows(t, cluster, listExpectedRows(batchCount, 0))
+	saveArchive(t, cluster, path)
+}
 
+// saveArchive kills the nodes of cluster, and writes their data directories and an etcd snapshot to path.
+func saveArchive(t *testing.T, cluster *clustertest.Cluster, path string) {
 	directory := t.TempDir()
 	for _, node := range cluster.Nodes {
 		node.Kill()

@@ -44,6 +44,11 @@ func wipeAndRestore(t *testing.T, cluster *clustertest.Cluster) {
 	t.Helper()
 	_, err := cluster.WipeRegistry(t.Context(), "")
 	require.NoError(t, err)
+	runRestore(t, cluster)
+}
+
+func runRestore(t *testing.T, cluster *clustertest.Cluster) {
+	t.Helper()
 	if result := clustertest.RunCommand(t, "restore", "--config", cluster.ConfigPath); result.ExitCode != 0 {
 		t.Fatalf("restore: exit code %d, expected 0:\n%s%s", result.ExitCode, result.Stdout, result.Stderr)
 	}
@@ -100,12 +105,16 @@ func TestStoredDataOpens(t *testing.T) {
 	if *archiveName != "" {
 		t.Run("write", func(t *testing.T) { writeArchive(t, filepath.Join("testdata", *archiveName+".zip")) })
 	}
-	paths, err := filepath.Glob(filepath.Join("testdata", "*.zip"))
+	verifyArchives(t, "testdata", verifyArchive)
+}
+
+func verifyArchives(t *testing.T, directory string, verify func(t *testing.T, path string)) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*.zip"))
 	if err != nil || len(paths) == 0 {
-		t.Fatalf("%d archives in testdata, error %v; expected at least one", len(paths), err)
+		t.Fatalf("%d archives in %s, error %v; expected at least one", len(paths), directory, err)
 	}
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) { verifyArchive(t, path) })
+		t.Run(filepath.Base(path), func(t *testing.T) { verify(t, path) })
 	}
 }
 
