@@ -17,3 +17,5 @@ their time. [Performance](../docs/performance.md) has the current ones, and [the
 | Simulation | [A million schedules](long-simulation.md), [removed rules](simulator-mutations.md), [the catalog](catalog-simulation.md) |
 | Checks and reviews | [Fault and crash tests](fault-tests.md), [the history check](history-check.md), [directed checks of recovery](directed-recovery-checks.md), [contracts with dependencies](dependency-contracts.md), [the design review](design-review.md), [the first upgrade](first-upgrade.md) |
 | Measuring | [The baseline](baseline.md), [the load generator](load-generator.md), [the drill as an ordinary client](ordinary-clients.md), [the ingest benchmark](benchmark-method.md) |
+
+[`unreleased/`](unreleased) has the entries of commit 4651145: placement, spilling, more SQL and speed work, none of which is in the product.

@@ -1,0 +1,68 @@
+# Queries that the engine was not tuned to
+
+This entry describes commit 4651145. That work is not in the product.
+
+## Problem
+
+The 20 queries of `bench query` take 0.38x ClickHouse's time, but the engine was tuned to them. An outside set of web analytics
+queries took 1.7x its CPU time. The weak kinds were many aggregates over one column, string lengths, regular expressions, group keys
+that are functions of other keys, and many or long keys.
+
+## Method
+
+`bench wide` has its own table and 55 queries, written with those kinds in mind. The SHA-256 of the names put 27 in a tuning set and 28
+in a held-out set, which first ran after the last change below. The kinds were known, so only the queries were unseen.
+
+The table has 5 million rows, and each system got the same 3 cores of a shared machine with a load of about 70. One binary varied by up to
+40% between runs, and ClickHouse beside it varied with it. A change under 20% is not established.
+
+## Each change
+
+CPU milliseconds of the tuning queries that the change addresses, with the ratio to ClickHouse in the same run. Two figures are two runs.
+The first three changes were first measured in one build, and so were the last three. They address different queries.
+
+| Change | Query | Before | After |
+| --- | --- | --- | --- |
+| Keys that are functions of other keys are computed after grouping | `address_labels` | 1,986 (3.64) | 435 (1.06) |
+| `sum(x + c)` and the like follow from `sum(x)` and `count(x)` | `padded_widths` | 92 (2.32) | 13 (0.24) |
+| A backtracker before package `regexp` | `agent_versions` | 2,755 (3.06) | 2,041 (2.16) |
+| | `matching_articles` | 1,789 (2.59) | 932 (1.59) |
+| Placeholders for strings that are only measured | `referrer_length_by_channel` | 236, 245 (2.10, 1.94) | 90, 81 (0.78, 0.84) |
+| | `url_bytes_by_site` | 213, 197 (1.90, 1.89) | 168, 204 (1.58, 1.62) |
+| Their symbol lengths are summed with AVX-512 | `url_bytes_by_site` | 140, 154 (2.18, 1.81) | 105, 120 (0.88, 0.78) |
+| String lookups prefetch the slot, the offset and the bytes, also for dictionaries | `top_referrers` | 1,175, 1,152 (1.09, 1.15) | 499, 597 (0.79, 0.68) |
+| The backtracker skips a failed leading repetition, and searches for a literal prefix | `agent_versions` | 2,204 (2.07) | 737 (0.59) |
+| | `matching_articles` | 1,345 (1.96) | 954 (0.99) |
+| The cutoff of `ORDER BY ... LIMIT` compares strings directly | `first_tokens` | 172, 192 (3.76, 3.24) | 101 (0.99) |
+| Moments stay in registers; `min` and `max` use the vector loop | `activity_moments` | 78 (1.33) | 48 (0.50) |
+
+## Choices
+
+- **Linear sums** are rewritten only for integers, where the result is equal modulo 2^64, and only if two of them share a variable. For
+  one sum the rewrite would add a count to every group. Floats would round differently, and decimals can raise an overflow.
+- **The backtracker** has no record of visited states. It gives up after 16 steps for each byte, and package `regexp` repeats the search, so the
+  time stays linear. A search that ends has never revisited a state on its own path, so its match is the one that `regexp` finds.
+- **Placeholders** are strings with the right length and any content. A column of lengths would be cleaner, but would change the plan
+  that shards receive and the types that pruning sees. Storing the decoded lengths would save the sum, and cost space and insert time.
+
+## What failed
+
+- I expected the backtracker alone to fix extraction. `[A-Za-z]+/` was quadratic in each word until the leading repetition was skipped.
+- I expected summing symbol lengths to be much cheaper than decompression. In Go it was not.
+- **Prefetching integer keys**, as for strings: `address_prefixes` took 1.04 and 1.00 with it, and 0.87 and 0.92 without. Removed.
+- **Worker tables of at most 2^17 groups** instead of 2^19: `address_labels` went from 0.92 and 0.79 to 0.69 and 0.75, and
+  `longest_sessions` from 0.71 and 0.66 to 0.52 and 0.57. But 160,000 evenly used keys went from 368 and 336 ms to 563 and 455. Not adopted.
+
+## Result
+
+CPU time over ClickHouse's. The builds alternated on the held-out set. The later one also has spilling to disk, which was added at the same time.
+
+| | Before (02d81cf) | After |
+| --- | --- | --- |
+| Tuning set, geometric mean, one run | 0.94 | 0.60 |
+| Held-out set, geometric mean | 0.94, 0.97, 1.01 | 0.60, 0.63, 0.65 |
+| `first_directories`, the worst before | 15.7, 12.6, 13.4 | 1.50, 1.55, 1.69 |
+| `visitor_paths`, the worst after | 0.86, 1.03, 0.94 | 1.61, 1.74, 1.94 |
+
+`visitor_paths` has a group for almost every row, and became slower. Spilling is the probable cause; that was not isolated.
+This benchmark is kinder than the outside set, 1.0x against 1.7x before the changes, and the outside set was not run again.
