@@ -20,8 +20,7 @@ def insert_with_retry(client, table, rows, token):
         except DatabaseError as error:
             match = re.search(r"Code: (\d+)", str(error))
             code = int(match[1]) if match else 210  # No code means a network failure.
-            # After a dropped connection the driver repeats the request with an empty body, which gets code 62.
-            if code not in RETRYABLE_CODES and "empty query" not in str(error):
+            if code not in RETRYABLE_CODES:
                 raise
             print("retry", code, flush=True)
             time.sleep(delay_seconds)

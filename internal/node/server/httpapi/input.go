@@ -78,7 +78,7 @@ func (x *statement) admit() (err error) {
 	}
 	ctx := x.request.Context()
 	x.admission, err = x.config.Ingest.Admit(ctx, ingest.AdmissionRequest{
-		Connection: ctx.Value(connectionKey{}).(*ingest.Connection),
+		Connection: &getConnectionState(ctx).history,
 		SizeBytes:  x.request.ContentLength,
 		Priority:   cmp.Or(x.settings.Priority, x.session.Settings.Priority),
 	})

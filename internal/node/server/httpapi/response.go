@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"io"
@@ -20,6 +22,8 @@ const (
 	// waitBufferBytes replaces it with wait_end_of_query=1, and bounds http_response_buffer_size.
 	waitBufferBytes   = 64 << 20
 	retryAfterSeconds = "1"
+	// minSegmentBytes is the size below which buffered writes share a segment.
+	minSegmentBytes = 16 << 10
 )
 
 // response buffers the start of the output, and ends it with a status or an exception trailer.
@@ -27,7 +31,13 @@ type response struct {
 	writer      http.ResponseWriter
 	controller  *http.ResponseController
 	bufferLimit int
-	buffer      []byte
+	// segments holds bufferedBytes of output. Each ends where a call of Write did.
+	segments      [][]byte
+	bufferedBytes int
+	// lastByte is the byte that sendChunk holds back, or empty.
+	lastByte []byte
+	// needsChunks sends even a complete result with sendChunk, if it is larger than one read of clickhouse-connect.
+	needsChunks bool
 	// exceptionTag is set when the status has been sent.
 	exceptionTag string
 	// frames is not nil if the output is compressed. It writes to the response.
@@ -50,8 +60,8 @@ func (r *response) getOutput() io.Writer {
 
 func (r *response) Write(data []byte) (int, error) {
 	if r.exceptionTag == "" {
-		if len(r.buffer)+len(data) <= r.bufferLimit {
-			r.buffer = append(r.buffer, data...)
+		if r.bufferedBytes+len(data) <= r.bufferLimit {
+			r.appendSegment(data)
 			return len(data), nil
 		}
 		r.exceptionTag = strings.ToLower(rand.Text()[:httpwire.TagLength])
@@ -60,7 +70,16 @@ func (r *response) Write(data []byte) (int, error) {
 			return 0, err
 		}
 	}
-	return len(data), r.send(data)
+	return len(data), r.sendChunk(data)
+}
+
+func (r *response) appendSegment(data []byte) {
+	if last := len(r.segments) - 1; last >= 0 && len(r.segments[last]) < minSegmentBytes {
+		r.segments[last] = append(r.segments[last], data...)
+	} else {
+		r.segments = append(r.segments, bytes.Clone(data))
+	}
+	r.bufferedBytes += len(data)
 }
 
 func (r *response) setSummaryHeader(name string) {
@@ -85,14 +104,35 @@ func (r *response) sendBuffer() error {
 	if r.hasProgressHeader {
 		r.setSummaryHeader(httpwire.HeaderProgress)
 	}
-	buffer := r.buffer
-	r.buffer = nil
-	return r.send(buffer)
+	for index, segment := range r.segments {
+		r.segments[index] = nil
+		if err := r.sendChunk(segment); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendChunk sends data. With needsChunks, data ends at a Native block, and the HTTP chunk ends one byte earlier:
+// clickhouse-connect ignores a failed read, discards the incomplete chunk, and reports an error only if the rest ends inside a block.
+func (r *response) sendChunk(data []byte) error {
+	if !r.needsChunks || len(data) == 0 {
+		return r.send(data)
+	}
+	end := len(data) - 1
+	err := cmp.Or(r.send(r.lastByte), r.send(data[:end]), wrapWriteError(r.controller.Flush()))
+	r.lastByte = append(r.lastByte[:0], data[end])
+	return err
 }
 
 func (r *response) send(data []byte) error {
 	_ = r.controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // On a closed connection the write fails too.
-	if _, err := r.writer.Write(data); err != nil {
+	_, err := r.writer.Write(data)
+	return wrapWriteError(err)
+}
+
+func wrapWriteError(err error) error {
+	if err != nil {
 		return errcode.New(errcode.NetworkError, "write to the client: %w", err)
 	}
 	return nil
@@ -105,12 +145,16 @@ func (r *response) finish() error {
 			return err
 		}
 	}
-	if r.exceptionTag != "" {
-		return nil
+	if r.exceptionTag == "" {
+		r.exceptionTag = "-"
+		if r.needsChunks = r.needsChunks && r.bufferedBytes > bufferBytes; !r.needsChunks {
+			r.setHeader("Content-Length", strconv.Itoa(r.bufferedBytes))
+		}
+		if err := r.sendBuffer(); err != nil {
+			return err
+		}
 	}
-	r.setHeader("Content-Length", strconv.Itoa(len(r.buffer)))
-	r.exceptionTag = "-"
-	return r.sendBuffer()
+	return r.send(r.lastByte)
 }
 
 // fail ends the response with err. Failures to write are ignored: the client has gone.
@@ -123,6 +167,7 @@ func (r *response) fail(err error) {
 		if r.frames != nil {
 			_ = r.frames.Flush()
 		}
+		_ = r.send(r.lastByte)
 		_ = r.controller.Flush()
 		// Without the last chunk, even a client that ignores the trailer sees that the result is incomplete.
 		panic(http.ErrAbortHandler)

@@ -45,9 +45,20 @@ type Server struct {
 	config   Config
 	http     *http.Server
 	sessions sessionStore
+	uploads  uploadList
 }
 
 type connectionKey struct{}
+
+// connectionState outlasts the requests of one connection, which run one at a time.
+type connectionState struct {
+	history      ingest.Connection
+	requestCount int // Including the running request.
+}
+
+func getConnectionState(ctx context.Context) *connectionState {
+	return ctx.Value(connectionKey{}).(*connectionState)
+}
 
 // New returns a server without a listener.
 func New(config Config) *Server {
@@ -62,7 +73,7 @@ func New(config Config) *Server {
 		MaxHeaderBytes:    sql.MaximumLength,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(clientconn.NewContext(ctx, connection), connectionKey{}, &ingest.Connection{})
+			return context.WithValue(clientconn.NewContext(ctx, connection), connectionKey{}, &connectionState{})
 		},
 	}
 	return s
@@ -87,6 +98,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 func (s *Server) routeRequest(w http.ResponseWriter, r *http.Request) {
 	finishRequest := clientconn.BeginRequest(r.Context())
 	defer finishRequest()
+	getConnectionState(r.Context()).requestCount++
 	isRead := r.Method == http.MethodGet || r.Method == http.MethodHead
 	switch {
 	case r.URL.Path == "/ping" || r.URL.Path == "/" && isRead && r.URL.RawQuery == "":

@@ -44,6 +44,8 @@ type statement struct {
 	admission *ingest.Admission
 	data      io.Reader // The decompressed source. Nil until openData.
 	decoders  []io.Closer
+	// mayBeRemainder is set if the body can lack its start. See runStreamedUpload.
+	mayBeRemainder bool
 }
 
 func (s *Server) serveStatement(w http.ResponseWriter, r *http.Request) {
@@ -70,13 +72,20 @@ func (s *Server) serveStatement(w http.ResponseWriter, r *http.Request) {
 }
 
 func (x *statement) run() error {
-	defer x.releaseInput()
 	if err := x.openSession(); err != nil {
 		return err
 	}
 	if x.parameters.closesSession {
 		defer x.sessions.remove(x.sessionKey)
 	}
+	if x.isStreamOfClickHouseConnect() {
+		return x.runStreamedUpload()
+	}
+	return x.runStatement()
+}
+
+func (x *statement) runStatement() error {
+	defer x.releaseInput()
 	parsed, text, err := x.readStatement()
 	if err != nil {
 		return err
@@ -140,6 +149,9 @@ func (x *statement) runInsert(parsed *sql.Insert, dataPrefix string) error {
 	if parsed.Format == "" {
 		return errcode.New(errcode.SyntaxError, "INSERT needs VALUES, FORMAT or SELECT")
 	}
+	if err := x.checkDataStart(parsed.Format, dataPrefix); err != nil {
+		return err
+	}
 	if err := x.admit(); err != nil {
 		return err
 	}
@@ -197,6 +209,7 @@ func (x *statement) execute(parsed sql.Statement) error {
 	if err != nil {
 		return err
 	}
+	x.response.needsChunks = strings.EqualFold(formatName, "Native") && x.request.ProtoAtLeast(1, 1)
 	output := &resultWriter{Writer: writer, response: &x.response, formatName: formatName}
 	x.session.InterruptOutput = func() { _ = x.response.controller.SetWriteDeadline(time.Now()) } // It fails only if writes do.
 	x.session.OnStart = func(isStale bool) { x.recordResult(engine.Result{Stale: isStale}) }
