@@ -37,7 +37,12 @@ type Options struct {
 	Sets      map[string]Set
 	// Resources is nil outside a query, where fixed limits apply.
 	Resources *Resources
+	// ChecksOverflow makes each step that would wrap or saturate fail with ErrOverflow.
+	ChecksOverflow bool
 }
+
+// ErrOverflow is the error of Options.ChecksOverflow.
+var ErrOverflow = function.ErrOverflow
 
 // FunctionInfo describes one name of a scalar function.
 type FunctionInfo = function.Info
@@ -147,6 +152,7 @@ func newCompiler(inputs []column.Field, options Options) *compiler {
 		names:       make(map[string]*graph.Node, len(inputs)),
 		compiled:    map[sql.Expression]*graph.Node{},
 	}
+	c.builder.ChecksOverflow = options.ChecksOverflow
 	for _, input := range inputs {
 		c.inputs = append(c.inputs, graph.NewParameter(input.Type))
 	}

@@ -1,6 +1,8 @@
 package expr
 
 import (
+	"slices"
+
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
@@ -44,6 +46,13 @@ func (p *Program) CanFail() bool {
 		}
 	}
 	return false
+}
+
+// IsMonotonic reports whether each step preserves or reverses the order of its only variable operand.
+func (p *Program) IsMonotonic() bool {
+	return !slices.ContainsFunc(graph.Sort(p.outputs, nil), func(node *graph.Node) bool {
+		return node.Monotonicity == nil && (node.NewKernel != nil || node.CanFail)
+	})
 }
 
 // WithResources returns p with other resources for its evaluation.

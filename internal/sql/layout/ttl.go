@@ -1,25 +1,26 @@
 package layout
 
 import (
+	"errors"
 	"math"
 	"slices"
-	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/sortkey"
 	"lodestone.example/lodestone.git/internal/sql"
-	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
-// compiledTTL is the TTL of a table as a Unix time in seconds. As in ClickHouse, a row for which it is 0 never expires.
+// compiledTTL is the TTL of a table as a Unix time in seconds. A row never expires if that is 0, as in ClickHouse, or if any
+// step of its computation overflows.
 type compiledTTL struct {
-	// expressions holds the TTL as declared, with widened arithmetic, and its overflow guards, as Int64. A row expires when all have passed.
-	expressions []sql.Expression
-	programs    []*expr.Program // Parallel to expressions.
-	columnIDs   []schema.ColumnID
-	fields      []column.Field // The inputs of programs, parallel to columnIDs.
+	expression sql.Expression // Of type Int64.
+	program    *expr.Program  // Nil if it overflows for every row.
+	// checkedDefaults holds, by column index, the defaults that the TTL depends on and that can overflow. A nil one always does.
+	checkedDefaults map[int]*expr.Program
+	inputs          []int // The indexes of the columns that all these read.
 }
 
 func (l *Layout) compileTTL() error {
@@ -39,125 +40,142 @@ func (l *Layout) compileTTL() error {
 	case !program.IsDeterministic() || len(program.UsedInputs()) == 0:
 		return errcode.New(errcode.BadArguments, "the expression must be a deterministic function of columns")
 	}
-	l.ttl = &compiledTTL{columnIDs: l.listIDs(program.UsedInputs())}
-	for _, input := range program.UsedInputs() {
-		l.ttl.fields = append(l.ttl.fields, l.fields[input])
-	}
-	widened := l.widenArithmetic(declared)
-	for _, expression := range append(l.listOverflowGuards(widened), castToUnixTime(declared), castToUnixTime(widened)) {
-		program, err := expr.Compile(expression, l.ttl.fields, expr.Options{})
-		if err != nil {
-			return err
-		}
-		l.ttl.expressions, l.ttl.programs = append(l.ttl.expressions, expression), append(l.ttl.programs, program)
+	seconds := sql.NewCall("toInt64", sql.NewCall("toDateTime64", declared, &sql.Literal{Value: uint64(0)}))
+	l.ttl = &compiledTTL{expression: seconds, checkedDefaults: map[int]*expr.Program{}}
+	if l.ttl.program = l.compileChecked(seconds, column.Int64); l.ttl.program != nil {
+		l.ttl.inputs = slices.Clone(l.ttl.program.UsedInputs())
+		l.compileCheckedDefaults()
 	}
 	return nil
 }
 
-// castToSeconds converts a date or a time to DateTime64(0). zone is empty or the name of a time zone.
-func castToSeconds(value sql.Expression, zone ...sql.Expression) sql.Expression {
-	return sql.NewCall("toDateTime64", append([]sql.Expression{value, &sql.Literal{Value: uint64(0)}}, zone...)...)
+// compileChecked returns a program that fails with expr.ErrOverflow, or nil if a constant of expression overflows. Nothing
+// else can fail, because expression compiles without the checks.
+func (l *Layout) compileChecked(expression sql.Expression, t *column.Type) *expr.Program {
+	program, _ := expr.CompileAs(expression, t, l.fields, expr.Options{Database: l.table.Database, ChecksOverflow: true})
+	return program
 }
 
-func castToUnixTime(value sql.Expression) sql.Expression {
-	return sql.NewCall("toInt64", castToSeconds(value))
+// compileCheckedDefaults covers a TTL on a column such as `expiry DateTime DEFAULT time + INTERVAL 100 YEAR`, which stores a wrapped value.
+func (l *Layout) compileCheckedDefaults() {
+	sources := slices.Clone(l.ttl.inputs)
+	for _, index := range slices.Backward(l.defaultOrder) {
+		if l.defaults[index] == nil || !slices.Contains(sources, index) {
+			continue
+		}
+		sources = append(sources, l.listInputs(index)...)
+		expression, _ := sql.ParseExpression(l.table.Columns[index].Expression) // Compile has parsed it.
+		program := l.compileChecked(expression, l.fields[index].Type)
+		if program != nil && !program.CanFail() {
+			continue
+		}
+		l.ttl.checkedDefaults[index], l.ttl.inputs = program, slices.Concat(l.ttl.inputs, l.listInputs(index), []int{index})
+		if program != nil {
+			l.ttl.inputs = append(l.ttl.inputs, program.UsedInputs()...)
+		}
+	}
+	slices.Sort(l.ttl.inputs)
+	l.ttl.inputs = slices.Compact(l.ttl.inputs)
 }
 
-// listOverflowGuards covers the functions in e that have no wide result, such as toStartOfDay and CAST. Each guard is the
-// Unix time of an argument if a DateTime cannot hold it, and otherwise in the past.
-func (l *Layout) listOverflowGuards(e sql.Expression) (guards []sql.Expression) {
-	call, isCall := e.(*sql.Function)
-	if !isCall {
-		return nil
+// hasWrappedDefault reports whether a value of the column at index can be the result of a default that has overflowed. It
+// examines single rows, because the default can also fail for a row whose value the insert supplied.
+func (l *Layout) hasWrappedDefault(index int, rows *column.Block) bool {
+	checked, declared := l.ttl.checkedDefaults[index], l.defaults[index].NewEvaluator()
+	evaluateChecked := func(*column.Block) ([]column.Vector, error) { return nil, expr.ErrOverflow }
+	if checked != nil {
+		evaluateChecked = checked.NewEvaluator().Evaluate
 	}
-	times := slices.DeleteFunc(slices.Clone(call.Arguments), func(argument sql.Expression) bool { return !l.inferType(argument).Kind.IsTemporal() })
-	if len(times) != 1 { // Among several, as in if and least, a late one need not be the result.
-		return nil
+	if _, err := evaluateChecked(l.expandTTLInputs(rows)); err == nil {
+		return false
 	}
-	from, to := l.inferType(times[0]).Kind, l.inferType(call).Kind
-	if (to == column.KindDate || to == column.KindDateTime) && from != to && from != column.KindDateTime {
-		seconds := castToUnixTime(times[0])
-		isOutOfRange := sql.NewCall("greater", seconds, &sql.Literal{Value: uint64(math.MaxUint32)})
-		guards = append(guards, sql.NewCall("if", isOutOfRange, seconds, &sql.Literal{Value: int64(-1)}))
+	for rowIndex := range rows.RowCount {
+		row := l.expandTTLInputs(rows.Slice(rowIndex, rowIndex+1))
+		if _, err := evaluateChecked(row); !errors.Is(err, expr.ErrOverflow) {
+			continue
+		}
+		computed, err := declared.Evaluate(row)
+		if err == nil && (!l.defaults[index].IsDeterministic() || sortkey.Compare(l.fields[index].Type, computed[0], 0, row.Vectors[index], 0) == 0) {
+			return true
+		}
 	}
-	return append(guards, l.listOverflowGuards(times[0])...)
+	return false
 }
 
-// widenArithmetic makes the additions and conversions in e compute with Date32 and DateTime64. A DateTime wraps in 2106
-// and a Date in 2149, so that `time + INTERVAL 100 YEAR` would be in the past.
-func (l *Layout) widenArithmetic(e sql.Expression) sql.Expression {
-	widened, _ := sql.MapChildren(e, func(child sql.Expression) (sql.Expression, error) { return l.widenArithmetic(child), nil })
-	call, isCall := widened.(*sql.Function)
-	if !isCall {
-		return widened
+// expandTTLInputs returns the vectors of rows, which are parallel to GetTTLColumns, at their indexes in the table.
+func (l *Layout) expandTTLInputs(rows *column.Block) *column.Block {
+	block := &column.Block{RowCount: rows.RowCount, Vectors: make([]column.Vector, len(l.fields))}
+	for position, input := range l.ttl.inputs {
+		block.Vectors[input] = rows.Vectors[position]
 	}
-	index := slices.IndexFunc(call.Arguments, func(argument sql.Expression) bool { return l.inferType(argument).Kind.IsTemporal() })
-	switch name := strings.ToLower(call.Name); {
-	case index < 0:
-		return call
-	case name == "todate":
-		call.Name = "toDate32"
-	case name == "todatetime":
-		widened = castToSeconds(call.Arguments[0], call.Arguments[1:]...)
-	case name != "plus" && !strings.Contains(name, "add"):
-	case cast.IsDate(l.inferType(call.Arguments[index])):
-		call.Arguments[index] = sql.NewCall("toDate32", call.Arguments[index])
-	default:
-		call.Arguments[index] = castToSeconds(call.Arguments[index])
-	}
-	if l.inferType(widened).Kind == column.KindNothing { // The function has no form for the wide types.
-		return e
-	}
-	return widened
-}
-
-// inferType returns the type of e, or Nothing if e does not compile over the columns.
-func (l *Layout) inferType(e sql.Expression) *column.Type {
-	program, err := expr.Compile(e, l.fields, expr.Options{})
-	if err != nil {
-		return &column.Type{Kind: column.KindNothing}
-	}
-	return program.Type()
+	return block
 }
 
 // HasTTL reports whether parts of the table expire. The methods below require it.
 func (l *Layout) HasTTL() bool { return l.ttl != nil }
 
 // GetTTLColumns returns the columns that the TTL reads.
-func (l *Layout) GetTTLColumns() []schema.ColumnID { return l.ttl.columnIDs }
+func (l *Layout) GetTTLColumns() []schema.ColumnID { return l.listIDs(l.ttl.inputs) }
 
 // ComputeExpiry returns the Unix time at which the last of rows expires, or math.MaxInt64 if one never does.
 // The vectors of rows are parallel to GetTTLColumns.
 func (l *Layout) ComputeExpiry(rows *column.Block) (int64, error) {
-	expiry := int64(math.MinInt64)
-	for _, program := range l.ttl.programs {
-		times, err := program.Evaluate(rows)
-		if err != nil || slices.Contains(column.GetValues[int64](times), 0) {
-			return math.MaxInt64, err
-		}
-		expiry = max(expiry, slices.Max(column.GetValues[int64](times)))
+	if l.ttl.program == nil {
+		return math.MaxInt64, nil
 	}
-	return expiry, nil
+	times, err := l.ttl.program.Evaluate(l.expandTTLInputs(rows))
+	if errors.Is(err, expr.ErrOverflow) {
+		return math.MaxInt64, nil
+	}
+	if err != nil || slices.Contains(column.GetValues[int64](times), 0) {
+		return math.MaxInt64, err
+	}
+	for index := range l.ttl.checkedDefaults {
+		if l.hasWrappedDefault(index, rows) {
+			return math.MaxInt64, nil
+		}
+	}
+	return slices.Max(column.GetValues[int64](times)), nil
+}
+
+// IsExemptFromTTL reports whether a part that lacks missingColumns never expires. In format 1, the TTL did not apply to a
+// part that was older than one of its columns, and that stays so for the columns that were added then.
+func (l *Layout) IsExemptFromTTL(missingColumns []schema.ColumnID) bool {
+	return l.ttl.program == nil || slices.ContainsFunc(l.listIDs(l.ttl.program.UsedInputs()), func(id schema.ColumnID) bool {
+		return slices.Contains(missingColumns, id) && l.wasAddedInFormat1(id)
+	})
+}
+
+// wasAddedInFormat1 requires that some part lacks the column id. Only later formats record their ADD COLUMN.
+func (l *Layout) wasAddedInFormat1(id schema.ColumnID) bool {
+	recorded := l.table.Deduplication
+	return !recorded.FollowsEngine && (recorded.FirstAddedColumnID == 0 || id < recorded.FirstAddedColumnID)
 }
 
 // AnalyzeExpiry reports whether some rows can have expired at the Unix time nowSeconds, and whether all must have. minimums and
 // maximums are parallel to GetTTLColumns. Each has one row that bounds values without NULL, or is nil for an unknown range.
 func (l *Layout) AnalyzeExpiry(minimums, maximums []column.Vector, nowSeconds int64) (mayBeExpired, isExpired bool) {
-	ranges := make([]expr.Range, len(minimums))
-	for index := range ranges {
-		if minimums[index] != nil {
-			ranges[index] = expr.Range{Minimums: minimums[index], Maximums: maximums[index], HasNulls: []uint8{0}}
+	if l.ttl.program == nil {
+		return false, false
+	}
+	ranges := make([]expr.Range, len(l.fields))
+	for position, input := range l.ttl.inputs {
+		if minimums[position] != nil {
+			ranges[input] = expr.Range{Minimums: minimums[position], Maximums: maximums[position], HasNulls: []uint8{0}}
 		}
 	}
-	var condition sql.Expression
-	for _, expression := range l.ttl.expressions {
-		condition = sql.And(condition, sql.NewCall("lessOrEquals", expression, &sql.Literal{Value: nowSeconds}))
-		condition = sql.And(condition, sql.NewCall("notEquals", expression, &sql.Literal{Value: uint64(0)}))
-	}
-	program, err := expr.CompileFilter(condition, l.ttl.fields, expr.Options{})
+	condition := sql.And(sql.NewCall("lessOrEquals", l.ttl.expression, &sql.Literal{Value: nowSeconds}),
+		sql.NewCall("notEquals", l.ttl.expression, &sql.Literal{Value: uint64(0)}))
+	program, err := expr.CompileFilter(condition, l.fields, expr.Options{})
 	if err != nil {
 		return true, false
 	}
 	verdict := program.NewRangeAnalyzer().Analyze(ranges, 1)[0]
-	return verdict != expr.Never, verdict == expr.Always
+	// If monotonic steps overflow for neither bound, they overflow for no value between them.
+	hasExpired := func(bounds []column.Vector) bool {
+		expiry, _ := l.ComputeExpiry(&column.Block{RowCount: 1, Vectors: bounds}) // The evaluation of the rows reports an error.
+		return expiry <= nowSeconds
+	}
+	isDecided := verdict == expr.Always && l.ttl.program.IsMonotonic() && len(l.ttl.checkedDefaults) == 0 && !slices.Contains(minimums, nil)
+	return verdict != expr.Never, isDecided && hasExpired(minimums) && hasExpired(maximums)
 }

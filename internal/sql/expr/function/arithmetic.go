@@ -74,7 +74,7 @@ func (o arithmeticOperator) apply(b *Builder, t *column.Type, left, right *Node)
 	if left.IsConstant() && (o == addition || o == multiplication) {
 		left, right = right, left
 	}
-	operation := getKernels(t).newArithmetic(o)
+	operation := b.withRangeCheck(getKernels(t).newArithmetic(o), storage, o.estimateResult)
 	if right.IsConstant() {
 		operation.Monotonicity = o.getMonotonicity(storage, right.Constant)
 	}
@@ -152,7 +152,7 @@ func bindNegation(b *Builder, arguments []*Node) *Node {
 	case t.Kind.IsUnsigned():
 		t = cast.GetIntegerType(true, 2*cast.GetBitCount(t))
 	}
-	operation := getKernels(t).newNegation()
+	operation := b.withRangeCheck(getKernels(t).newNegation(), t, func(value, _ float64) float64 { return -value })
 	operation.Monotonicity = &graph.Monotonicity{IsDecreasing: true}
 	if limits, ok := cast.GetLimits(t); ok {
 		operation.Monotonicity.Domain = &cast.Limits{Minimum: limits.Maximum.Negate(), Maximum: limits.Maximum}

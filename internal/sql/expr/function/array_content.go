@@ -223,6 +223,8 @@ func (b *Builder) sumArray(array *Node) *Node {
 	widen := func(t *column.Type) *Node { return b.convert(array, column.ArrayOf(t)) }
 	switch element := array.Type.Elements[0]; {
 	case element.Nullable:
+	case element.Kind.IsInteger() && b.ChecksOverflow:
+		return b.convert(b.sumArray(widen(cast.Wide)), cast.GetIntegerType(element.Kind.IsSigned(), 64))
 	case element.Kind.IsUnsigned():
 		return reduceArrays(b, widen(column.UInt64), column.UInt64, sumNumbers[uint64])
 	case element.Kind.IsSigned():

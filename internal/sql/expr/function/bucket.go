@@ -28,9 +28,9 @@ func listBucketFunctions() []definition {
 		defineBucket("toStartOfTenMinutes", "minute", 10),
 		defineBucket("toStartOfFiveMinutes toStartOfFiveMinute", "minute", 5),
 		defineBucket("toStartOfMinute", "minute", 1),
-		defineDayFunction("toLastDayOfMonth", column.Date, increasing, func(days int64) int64 {
-			return clampDate(getMonthStart(getMonthNumber(days)+1) - 1)
-		}),
+		{"toLastDayOfMonth", 1, 2, 0, func(b *Builder, arguments []*Node) *Node {
+			return b.mapToDate(b.applyZone(arguments[0], arguments[1:]), func(days int64) int64 { return getMonthStart(getMonthNumber(days)+1) - 1 })
+		}},
 		{"toStartOfSecond", 1, 2, 0, func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(func(k column.Kind) bool { return k == column.KindDateTime64 }, arguments[0])
 			node := b.applyZone(arguments[0], arguments[1:])
@@ -66,8 +66,8 @@ func bindStartOfWeek(b *Builder, arguments []*Node) *Node {
 	if len(arguments) > 1 {
 		startsOnSunday -= b.requireInteger(arguments[1], "the mode", 0, 9) % 2
 	}
-	return b.mapDays(b.applyZone(arguments[0], arguments[min(2, len(arguments)):]), column.Date, increasing,
-		func(days int64) int64 { return clampDate(days - getWeekday(days+startsOnSunday)) })
+	return b.mapToDate(b.applyZone(arguments[0], arguments[min(2, len(arguments)):]),
+		func(days int64) int64 { return days - getWeekday(days+startsOnSunday) })
 }
 
 // truncateTime returns the start of the bucket of count units. The result is a Date or a DateTime, or with
@@ -83,7 +83,7 @@ func (b *Builder) truncateTime(node *Node, unit *timeUnit, count int64, zoneArgu
 		if isExtended {
 			return b.mapDays(node, column.Date32, increasing, func(days int64) int64 { return unit.truncateDays(days, count) })
 		}
-		return b.mapDays(node, column.Date, increasing, func(days int64) int64 { return clampDate(unit.truncateDays(days, count)) })
+		return b.mapToDate(node, func(days int64) int64 { return unit.truncateDays(days, count) })
 	case unit.days == 1:
 		return b.mapDays(node, t, increasing, func(days int64) int64 {
 			start := cast.GetDayStart(zone, floorToMultiple(days, count))

@@ -53,6 +53,8 @@ type Builder struct {
 	literals    map[any]*Node
 	// DependsOnEnvironment is set once a result depends on the time, the session or the node.
 	DependsOnEnvironment bool
+	// ChecksOverflow makes each step that would wrap or saturate fail with ErrOverflow.
+	ChecksOverflow bool
 }
 
 // NewBuilder returns a builder for one graph, whose nodes and constants budget holds.

@@ -119,7 +119,7 @@ func bindWeek(b *Builder, arguments []*Node) *Node {
 // bindMakeDate gives 1970-01-01 for a date outside the range of Date. A day past the end of its month carries over.
 func bindMakeDate(b *Builder, arguments []*Node) *Node {
 	b.requireKinds(column.Kind.IsInteger, arguments...)
-	return b.apply(column.Date, newFixedOperation(func(results []uint16, operands []column.Vector) {
+	operation := newFixedOperation(func(results []uint16, operands []column.Vector) {
 		years, months, days := column.GetValues[int64](operands[0]), column.GetValues[int64](operands[1]), column.GetValues[int64](operands[2])
 		for row, year := range years {
 			month, day := months[row], days[row]
@@ -129,7 +129,11 @@ func bindMakeDate(b *Builder, arguments []*Node) *Node {
 				}
 			}
 		}
-	}), b.convertAll(arguments, column.Int64)...)
+	})
+	operation = b.withOverflowTest(operation, func(operands []column.Vector, row int) bool {
+		return !floatRange{1970, 2148}.contains(getFloat(operands[0], row))
+	})
+	return b.apply(column.Date, operation, b.convertAll(arguments, column.Int64)...)
 }
 
 func floorModulo(value, divisor int64) int64 { return value - cast.FloorDivide(value, divisor)*divisor }

@@ -185,7 +185,7 @@ func (b *Builder) convertWithMode(node *Node, t *column.Type, mode cast.Mode) *N
 	if b.err != nil || node.Type.Equal(t) && node.Annotation == nil {
 		return node
 	}
-	return b.memoize(fmt.Sprint("convert ", t, mode), []*Node{node}, func() *Node {
+	return b.memoize(fmt.Sprint("convert ", t, mode, b.ChecksOverflow), []*Node{node}, func() *Node {
 		conversion, err := cast.Prepare(node.Type, t, mode)
 		if err != nil {
 			return b.fail(errcode.IllegalTypeOfArgument, "%w", err)
@@ -195,7 +195,8 @@ func (b *Builder) convertWithMode(node *Node, t *column.Type, mode cast.Mode) *N
 				return b.retype(b.addNulls(b.convert(b.unwrap(node), t.Base()), b.getNullMask(node)), t)
 			}
 		}
-		return b.apply(t, withEstimate(newConversionOperation(conversion), newConversionEstimate(node.Type, t)), node)
+		operation := b.withOverflowTest(newConversionOperation(conversion), b.newConversionTest(node.Type, t, mode))
+		return b.apply(t, withEstimate(operation, newConversionEstimate(node.Type, t)), node)
 	})
 }
 

@@ -26,7 +26,7 @@ func listHashFunctions() []definition {
 		return definition{name, 1, 1, 0, func(b *Builder, arguments []*Node) *Node {
 			value := b.toPlainNumber(arguments[0])
 			b.requireKinds(column.Kind.IsInteger, value)
-			return b.convert(b.apply(column.UInt64, mapValues(compute), b.convert(value, column.UInt64)), t)
+			return b.convertBits(b.apply(column.UInt64, mapValues(compute), b.convertBits(value, column.UInt64)), t)
 		}}
 	}
 	defineDigest := func(name string, length int, appendDigest func(buffer, value []byte) []byte) definition {

@@ -159,7 +159,7 @@ func (b *Builder) addCalendarInterval(node *Node, unit *timeUnit, count *Node) *
 	t := node.Type
 	zone, multiplier := cast.GetZone(t), cast.PowerOfTen(t.Scale)
 	minimum := int64(math.MinInt64)
-	if t.Kind == column.KindDate || t.Kind == column.KindDateTime {
+	if (t.Kind == column.KindDate || t.Kind == column.KindDateTime) && !b.ChecksOverflow {
 		minimum = 0
 	}
 	operation := mapPairs(func(value, count int64) int64 {
@@ -171,6 +171,9 @@ func (b *Builder) addCalendarInterval(node *Node, unit *timeUnit, count *Node) *
 		days := cast.FloorDivide(local, secondsPerDay)
 		shifted := zone.ToUnix(local + (unit.shiftDays(days, count)-days)*secondsPerDay)
 		return max(value+(shifted-seconds)*multiplier, minimum)
+	})
+	operation = b.withRangeCheck(operation, column.Int64, func(value, count float64) float64 {
+		return value + count*float64(unit.days+31*unit.months)*(secondsPerDay+secondsPerHour)*float64(multiplier)
 	})
 	// With these bounds no result overflows, whatever the scale.
 	const maximumShiftDays, maximumTicks = 50 * 366, 7_500_000_000e9

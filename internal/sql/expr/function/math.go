@@ -80,8 +80,13 @@ func listBitFunctions() []definition {
 			}
 			l, r := arguments[0].Type, arguments[1].Type
 			t := cast.GetIntegerType(l.Kind.IsSigned() || r.Kind.IsSigned(), max(cast.GetBitCount(l), cast.GetBitCount(r)))
-			left, right := b.convert(arguments[0], column.UInt64), b.convert(arguments[1], column.UInt64)
-			return b.convert(b.apply(column.UInt64, newOperation(l), left, right), t)
+			left, right := b.convertBits(arguments[0], column.UInt64), b.convertBits(arguments[1], column.UInt64)
+			operation := newOperation(l)
+			if name == "bitShiftLeft" {
+				operation = b.withRangeCheck(operation, l, func(value, count float64) float64 { return value * math.Exp2(count) })
+				return b.convert(b.apply(column.UInt64, operation, left, right), t)
+			}
+			return b.convertBits(b.apply(column.UInt64, operation, left, right), t)
 		}}
 	}
 	defineLogic := func(name string, compute func(left, right uint64) uint64) definition {
@@ -113,7 +118,7 @@ func listBitFunctions() []definition {
 			return value >> count
 		}),
 		{"bitNot", 1, 1, 0, func(b *Builder, arguments []*Node) *Node {
-			return b.convert(b.call("bitXor", arguments[0], b.NewLiteral(-1)), cast.GetStorageType(arguments[0].Type))
+			return b.convertBits(b.call("bitXor", arguments[0], b.NewLiteral(-1)), cast.GetStorageType(arguments[0].Type))
 		}},
 		{"bitCount", 1, 1, 0, func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(column.Kind.IsInteger, arguments...)
@@ -135,6 +140,6 @@ func (b *Builder) toWord(node *Node) *Node {
 	case storage.Kind == column.KindFloat64:
 		return b.apply(column.UInt64, mapValues(math.Float64bits), node)
 	default:
-		return b.convert(b.convert(b.retype(node, storage), cast.GetIntegerType(false, cast.GetBitCount(storage))), column.UInt64)
+		return b.convert(b.convertBits(b.retype(node, storage), cast.GetIntegerType(false, cast.GetBitCount(storage))), column.UInt64)
 	}
 }

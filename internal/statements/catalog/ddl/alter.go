@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"slices"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -57,6 +58,12 @@ func addColumn(table *schema.Table, command sql.AlterCommand) error {
 	case index < 0:
 		index = len(table.Columns)
 	}
+	// The longest dotted name takes precedence, so the column would replace a tuple field in a stored expression.
+	if name := command.Column.Name; strings.Contains(name, ".") && table.FindColumn(name) == nil {
+		if user := findColumnUser(table, schema.Column{Name: name}); user != "" {
+			return errcode.New(errcode.BadArguments, "cannot add column %q, because %s uses that name for a tuple field", name, user)
+		}
+	}
 	// Each replica computes the column for the existing rows, at every read until they are merged.
 	if command.Column.Default != nil {
 		clause := "ADD COLUMN " + sql.QuoteName(command.Column.Name) + " must give existing rows the same value on every replica"
@@ -109,7 +116,7 @@ func MentionsColumn(name string, expressions ...string) bool {
 	for _, text := range expressions {
 		expression, _ := sql.ParseExpression(text) // Only an absent, empty expression fails, and Walk skips nil.
 		sql.Walk(expression, func(node sql.Expression) bool {
-			if identifier, ok := node.(*sql.Identifier); ok && (sql.ColumnName(identifier) == name || identifier.Parts[0] == name) {
+			if identifier, ok := node.(*sql.Identifier); ok && hasNamePrefix(identifier, name) {
 				found = true
 			}
 			lambda, ok := node.(*sql.Lambda)
@@ -117,4 +124,14 @@ func MentionsColumn(name string, expressions ...string) bool {
 		})
 	}
 	return found
+}
+
+// hasNamePrefix reports whether some leading parts of identifier, joined by dots, are name.
+func hasNamePrefix(identifier *sql.Identifier, name string) bool {
+	for index := range identifier.Parts {
+		if strings.Join(identifier.Parts[:index+1], ".") == name {
+			return true
+		}
+	}
+	return false
 }
