@@ -9,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -33,6 +34,28 @@ func (g *group) performFileActions(actions inventory.Actions) error {
 	}
 	s.retireFiles(actions.Remove)
 	return nil
+}
+
+// discardDamagedStagedFiles waits until the replica has every expected row in other files. A damaged staged file is
+// usually a write that a crash has interrupted. It can also be what is left of a saved insert, so it is kept if the
+// history has given up rows, or lacks journaled, the last position of the journal at the start.
+func (g *group) discardDamagedStagedFiles(ctx context.Context, journaled manifest.Position) {
+	s, mayHaveLostRows := g.files, false
+	err := g.waitUntil(ctx, func() bool {
+		state := g.machine.Manifest()
+		mayHaveLostRows = state.VoidedAt != 0 || state.RebuiltIn != 0 || journaled.Index == 0 || !state.Contains(journaled)
+		return g.machine.GetStatus().IsInSync && len(g.machine.Inventory().ListGaps()) == 0 && (state.Contains(journaled) || state.Excludes(journaled))
+	})
+	if err != nil {
+		return
+	}
+	if !mayHaveLostRows {
+		s.retireFiles(s.damagedStagedNames)
+		return
+	}
+	for _, name := range s.damagedStagedNames {
+		s.logFailure("detach a part", s.detach(s.getPartPath(name), name, reasonBroken))
+	}
 }
 
 // publishFiles gives synced temporary files their names, makes those durable and adds them to the inventory.

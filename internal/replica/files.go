@@ -36,6 +36,8 @@ type fileSet struct {
 	logger    *slog.Logger
 	directory string
 	fail      func(error)
+	// damagedStagedNames lists the staged files that failed their verification at the start.
+	damagedStagedNames []string
 
 	temporaryCount atomic.Uint64
 	fileReferences
@@ -94,12 +96,19 @@ func (s *fileSet) recoverStagedFiles(files []inventory.StagedFile) (wholeFiles [
 	for index, staged := range files {
 		if isWhole[index] {
 			wholeFiles = append(wholeFiles, staged)
+		} else {
+			s.damagedStagedNames = append(s.damagedStagedNames, staged.FileName())
 		}
 	}
 	return wholeFiles, err
 }
 
-// recoverStaged makes a staged file durable, or removes it if a crash has left it incomplete.
+// isDamagedContent reports whether err is about the bytes of a part. A failed read says nothing about those.
+func isDamagedContent(err error) bool {
+	return errors.Is(err, part.ErrCorrupt) && !errors.Is(err, syscall.EIO)
+}
+
+// recoverStaged verifies a staged file, and makes it durable if it is whole.
 func (s *fileSet) recoverStaged(staged inventory.StagedFile) (isWhole bool, err error) {
 	path := s.getPartPath(staged.FileName())
 	file, err := s.fs.Open(path)
@@ -110,8 +119,9 @@ func (s *fileSet) recoverStaged(staged inventory.StagedFile) (isWhole bool, err 
 	if err == nil {
 		err = verifyPart(file, info.Size(), staged.RowCount, staged.AttemptIDSum)
 	}
-	if errors.Is(err, part.ErrCorrupt) {
-		return false, errors.Join(file.Close(), s.fs.Remove(path))
+	if isDamagedContent(err) {
+		s.logger.Warn("a staged part is incomplete or damaged", "path", path, "error", err)
+		return false, file.Close()
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return false, fmt.Errorf("recover %s: %w", path, err)

@@ -92,10 +92,14 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		PreferredLeader: g.id.GetPreferredLeader(),
 		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal, Random: rand.Uint64,
 	}, disk, h.readClock())
+	journaled := g.machine.GetVoteReport().Last
 	g.processEvents(nil)
 	g.enqueueEvent(g.tick)
 	g.tasks.start(g.run)
 	g.tasks.start(g.files.runRemovals)
+	if len(g.files.damagedStagedNames) > 0 {
+		g.tasks.start(func(ctx context.Context) { g.discardDamagedStagedFiles(ctx, journaled) })
+	}
 	return g, nil
 }
 

@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"lodestone.example/lodestone.git/internal/foundation/durable"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+)
+
+func TestStartKeepsStagedFileThatFailsVerification(t *testing.T) {
+	for _, readError := range []error{syscall.EIO, nil} {
+		memory, staged := vfs.NewMem(), inventory.StagedFile{Partition: "all", RowCount: 1}
+		s := &fileSet{logger: slog.New(slog.DiscardHandler), fs: errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt {
+				return readError
+			}
+			return nil
+		}))}
+		path := s.getPartPath(staged.FileName())
+		require.NoError(t, memory.MkdirAll(partsDirectory, durable.DirectoryMode))
+		require.NoError(t, durable.WriteFile(memory, path, make([]byte, 1000)))
+		if wholeFiles, err := s.recoverStagedFiles([]inventory.StagedFile{staged}); len(wholeFiles) > 0 || !errors.Is(err, readError) {
+			t.Errorf("whole files %v and error %v, expected no file and error %v", wholeFiles, err, readError)
+		}
+		if _, err := memory.Stat(path); err != nil {
+			t.Errorf("with read error %v, the staged file is gone: %v", readError, err)
+		}
+	}
+}
