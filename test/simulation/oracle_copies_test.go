@@ -45,11 +45,20 @@ func (n *node) listRecoverableFiles() []namedFile {
 	for _, entry := range d.durableJournal.entries {
 		if entry.Insert != nil && !slices.ContainsFunc(entry.Insert.Parts, func(part manifest.NewPart) bool { return !isHeld[part.AttemptIDSum] }) {
 			for _, part := range entry.Insert.Parts {
-				files = append(files, stagedFiles[part.AttemptIDSum])
+				if staged := stagedFiles[part.AttemptIDSum]; !n.oracle.isReplayAfterVoid(staged.name, entry) {
+					files = append(files, staged)
+				}
 			}
 		}
 	}
 	return files
+}
+
+// isReplayAfterVoid reports whether a staged file has voided rows of entry under another ticket. Only its own entry could save it.
+func (o *oracle) isReplayAfterVoid(stagedName string, entry *manifest.Entry) bool {
+	staged, isStaged := inventory.ParseStagedFileName(stagedName)
+	return isStaged && staged.Ticket != manifest.Ticket{Epoch: entry.Position.Epoch, Sequence: entry.Insert.TicketSequence} &&
+		o.final.hasVoidAround(manifest.Range{Partition: staged.Partition, Min: entry.Position.Index, Max: entry.Position.Index})
 }
 
 // listRecoverableRows returns the rows of the disks other than that of excluded, which can be nil.
