@@ -31,9 +31,8 @@ race:
 	CGO_ENABLED=1 go test -vet=off -race -short $(RACE_FLAGS) $(RACE_PACKAGES)
 
 # Removes each rule of the protocols in turn, and requires that the simulator notices with every seed.
-# The scenario of leader-ticks-during-requests detects it with only 43 of the 50 seeds.
 test-mutations:
-	go test -vet=off -timeout 0 ./test/simulation -run TestMutationsAreDetected -skip TestMutationsAreDetected/leader-ticks-during-requests -mutations -scenario-seeds 50
+	go test -vet=off -timeout 0 ./test/simulation -run TestMutationsAreDetected -mutations -scenario-seeds 50
 
 install-linter:
 	golangci-lint version 2>/dev/null | grep -q ' $(GOLANGCI_LINT_VERSION) ' || \

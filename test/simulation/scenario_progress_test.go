@@ -189,8 +189,17 @@ func runContinuousRequests(s *script, r1, r2, r3 *node) {
 	s.saveNew("3")
 	s.saveNew("3")
 	s.waitForSync(r1, r2, r3)
-	for deadline := s.now + 13*time.Second; s.now < deadline; s.runFor(200 * time.Microsecond) {
-		r1.submit(&replication.Request{}, ignoreReply)
+	for deadline := s.now + 13*time.Second; s.now < deadline; s.runFor(time.Microsecond) {
+		// Each timer event directly follows a request, and waits for a registry check that the request has started.
+		timers := s.holdSteps(tickStep, r1)
+		s.waitForStep(timers)
+		for checkDeadline := s.now + deliveryTime; len(timers.queued) > 0; s.runFor(200 * time.Microsecond) {
+			r1.submit(&replication.Request{}, func(replication.Reply) {
+				if r1.machine.GetIdleDeadline() != 0 || s.now > checkDeadline {
+					timers.release()
+				}
+			})
+		}
 	}
 	if partCount := len(r1.machine.Manifest().Partitions["3"].Parts); partCount != 1 {
 		s.fail("%d parts are unmerged after two scans were due", partCount)
