@@ -81,13 +81,12 @@ func (g *group) expireParts(ctx context.Context) error {
 func (g *group) sweepBlockIndex(ctx context.Context, firstByte byte) error {
 	return g.journal.ScanBlockPrefix(firstByte, func(writes []manifest.BlockWrite) (err error) {
 		g.runLocked(func() {
-			state := g.machine.Manifest()
-			if !state.IsObsolete(writes) {
+			if !g.machine.IsObsolete(writes) {
 				return
 			}
 			// The ID may have been written again since the scan began.
 			id := writes[0].ID
-			if writes, err = g.journal.FindBlockWrites(id); err == nil && state.IsObsolete(writes) {
+			if writes, err = g.journal.FindBlockWrites(id); err == nil && g.machine.IsObsolete(writes) {
 				err = g.journal.DeleteBlock(id)
 			}
 		})

@@ -144,6 +144,9 @@ var mutations = []mutation{
 	{"forget-only-dropped-ids", "drop-and-reload", loggedTwice, []edit{{
 		"protocol/manifest/blocks.go", "m.findTombstone(partition, write.Position.Index)", "m.findTombstone(min(partition, write.Partitions[0]), write.Position.Index)",
 	}}},
+	{"no-sweep-during-transfer", "sweep-during-snapshot-transfer", loggedTwice, []edit{{
+		"protocol/replication/follower.go", "return !g.isFetchingSnapshot && ", "return ",
+	}}},
 	{"no-commit-across-drop", "commit-after-drop", rowsReturned, []edit{{
 		"protocol/replication/insert.go", "if ticket.isOutdated(part.Partition) {", "if false {",
 	}}},
@@ -395,9 +398,13 @@ var mutations = []mutation{
 	{"salvage-longer-merge", "last-copy-has-expired-rows", lacksSavedBlock, []edit{{
 		"protocol/inventory/reconcile.go", "&& r.spansTTLDrop(part) &&", "&& false &&",
 	}}},
-	{"dropped-file-is-no-survivor", "expired-file-is-listed-for-void", foreignSurvivor, []edit{{
-		"protocol/inventory/losses.go", "; isDropped {", "; isDropped && false {",
+	{"partly-dropped-file-is-no-survivor", "abandoned-merge-within-lost-part", foreignSurvivor, []edit{{
+		"protocol/inventory/losses.go", " || overlapsTombstone(partition, file)", "",
 	}}},
+	{"dropped-file-is-no-survivor", "expired-file-is-listed-for-void", foreignSurvivor, []edit{
+		{"protocol/inventory/losses.go", "; isDropped {", "; isDropped && false {"},
+		{"protocol/inventory/losses.go", " || overlapsTombstone(partition, file)", ""},
+	}},
 	{"void-adds-tombstones-together", "copy-returns-between-ttl-drops", lacksSavedBlock, []edit{{
 		"protocol/manifest/apply.go", "partition.addTombstones(gaps...)", "for _, gap := range gaps {\npartition.addTombstones(gap)\n}",
 	}}},

@@ -11,6 +11,7 @@ var voidScenarios = []scenario{
 	{name: "void-before-replay-commits", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, false) }},
 	{name: "last-copy-is-abandoned-merge", run: runLastCopyIsAbandonedMerge},
 	{name: "last-copy-has-expired-rows", run: runLastCopyHasExpiredRows},
+	{name: "abandoned-merge-within-lost-part", destroysRows: true, run: runAbandonedMergeWithinLostPart},
 	{name: "void-of-pending-merge", destroysRows: true, run: runVoidOfPendingMerge},
 	{name: "copy-returns-after-void-and-merge", run: runCopyReturnsAfterVoidAndMerge},
 	{name: "copy-returns-between-ttl-drops", run: runCopyReturnsBetweenTTLDrops},
@@ -85,6 +86,36 @@ func runLastCopyIsAbandonedMerge(s *script, r1, r2, r3 *node) {
 // Both branches of a fork merge the same range, but only the adopted one has let a part within it expire. The longer
 // file of r3 is then the only copy.
 func runLastCopyHasExpiredRows(s *script, r1, r2, r3 *node) {
+	first := expireWithinAbandonedMerge(s, r1, r2, r3)
+	s.mergeParts()
+	s.waitForMerges(r1, r2)
+	destroyRows(first.getKey(0, 0), r1, r2)
+	s.call(&replication.Request{Verify: true})
+	s.holdMatching(func(next step) bool { return next.kind == fetchStep })
+	voidBeforeExtraction(s, r1, r2, r3)
+}
+
+// The lost part has two further inserts, so the file of the abandoned merge lies within it, and looks like one of its sources.
+func runAbandonedMergeWithinLostPart(s *script, r1, r2, r3 *node) {
+	first := expireWithinAbandonedMerge(s, r1, r2, r3)
+	abandoned := r3.listPartFiles()[0]
+	s.loseFiles(r3)
+	s.saveNew("1")
+	s.saveNew("1")
+	s.waitForSync(r1, r2, r3)
+	s.mergeParts()
+	s.waitForMerges(r1, r2, r3)
+	destroyRows(first.getKey(0, 0), r1, r2, r3)
+	s.returnFiles(r3, abandoned)
+	s.waitFor("r3 is caught up", func() bool { return r3.machine.GetStatus().IsCaughtUp })
+	s.voidMissing()
+	s.waitForSync(r1, r2, r3)
+	s.checkCopies(first, "1", 1)
+}
+
+// expireWithinAbandonedMerge leaves r3 down, with a merge of three inserts. The adopted branch lacks that merge, and
+// lets the second insert expire.
+func expireWithinAbandonedMerge(s *script, r1, r2, r3 *node) *insert {
 	first := s.saveNew("1")
 	s.saveExpired("1")
 	s.saveNew("1")
@@ -97,12 +128,7 @@ func runLastCopyHasExpiredRows(s *script, r1, r2, r3 *node) {
 	s.stopWithDisk(r1, backup)
 	s.forkAt(r1, r2, r3)
 	s.call(s.planTTLDrop(r1))
-	s.mergeParts()
-	s.waitForMerges(r1, r2)
-	destroyRows(first.getKey(0, 0), r1, r2)
-	s.call(&replication.Request{Verify: true})
-	s.holdMatching(func(next step) bool { return next.kind == fetchStep })
-	voidBeforeExtraction(s, r1, r2, r3)
+	return first
 }
 
 // voidBeforeExtraction starts r3, and voids what r1 and r2 lack after r3 has reconciled its files.

@@ -260,7 +260,7 @@ func (n *node) expireParts() {
 func (n *node) sweepBlockIndex() {
 	write := &journalWrite{}
 	for id, records := range n.disk.journal.blocks {
-		if n.machine.Manifest().IsObsolete(records) {
+		if n.machine.IsObsolete(records) {
 			write.deletedBlocks = append(write.deletedBlocks, id)
 		}
 	}

@@ -190,14 +190,17 @@ func (v *Inventory) activateFile(file File) bool {
 
 // SalvageInsert salvages the staged files of an insert entry that is cut from the journal. The insert
 // may have been acknowledged on a branch that was then abandoned. If it was not, its outcome is unknown,
-// so a replay is allowed. An insert of which a part is absent was not acknowledged by this replica.
+// so a replay is allowed. An insert of which a part is absent was not acknowledged by this replica, unless
+// another part has its final name: the entry was applied then, and a crash has undone some of the renames.
 func (v *Inventory) SalvageInsert(entry *manifest.Entry) {
-	for _, part := range entry.Insert.Parts {
-		if !v.Holds(entry.Position, part) {
-			return
-		}
+	held := slices.DeleteFunc(slices.Clone(entry.Insert.Parts), func(part manifest.NewPart) bool { return !v.Holds(entry.Position, part) })
+	wasApplied := slices.ContainsFunc(held, func(part manifest.NewPart) bool {
+		return v.partitions[part.Partition].hasFile(getInsertedFile(entry.Position, part))
+	})
+	if len(held) < len(entry.Insert.Parts) && !wasApplied {
+		return
 	}
-	for _, part := range entry.Insert.Parts {
+	for _, part := range held {
 		if staged, found := v.partitions[part.Partition].takeStaged(part.RowCount, part.AttemptIDSum); found {
 			v.actions.Salvage = append(v.actions.Salvage, staged.FileName())
 		}

@@ -147,3 +147,15 @@ func TestRebuildCountsOverlappingFilesOnce(t *testing.T) {
 		t.Fatalf("%d parts with %d rows and epochs %v, expected 3 parts with 5 rows, without index 6 of epoch 1", partCount, rowCount, state.Epochs)
 	}
 }
+
+func TestIncompleteInsertIsSalvagedOnlyIfItWasApplied(t *testing.T) {
+	parts := []manifest.NewPart{{Partition: "a", RowCount: 1}, {Partition: "b", RowCount: 2}, {Partition: "c", RowCount: 3}}
+	entry := &manifest.Entry{Position: manifest.Position{Epoch: 1, Index: 3}, Insert: &manifest.Insert{Parts: parts}}
+	for expectedCount, files := range [][]File{nil, {getInsertedFile(entry.Position, parts[0])}} {
+		local := New(files, []StagedFile{{Partition: "b", RowCount: 2}})
+		local.SalvageInsert(entry)
+		if salvaged := local.actions.Salvage; len(salvaged) != expectedCount {
+			t.Errorf("with the files %v: salvaged %q, expected %d staged files", files, salvaged, expectedCount)
+		}
+	}
+}

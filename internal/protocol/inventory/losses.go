@@ -28,8 +28,8 @@ func FindLosses(state *manifest.Manifest, files []File, staged []StagedFile) []L
 					continue // Its replica has not applied the drop yet.
 				}
 				rowCount, attemptIDSum = rowCount+file.RowCount, attemptIDSum+file.AttemptIDSum
-				if file.Epoch < state.RebuiltIn {
-					continue // Nothing shows that the history has adopted it. The void hands it to salvage.
+				if file.Epoch < state.RebuiltIn || overlapsTombstone(partition, file) {
+					continue // Nothing shows that the history expects all its rows. The void hands it to salvage.
 				}
 				loss.LostRowCount -= min(file.RowCount, loss.LostRowCount)
 				loss.Survivors = append(loss.Survivors, manifest.Part{
@@ -43,6 +43,12 @@ func FindLosses(state *manifest.Manifest, files []File, staged []StagedFile) []L
 		}
 	}
 	return losses
+}
+
+// overlapsTombstone reports whether the TTL has removed some of the block numbers of file. A merge that was abandoned
+// or voided can have included those rows, and the name of its file does not tell.
+func overlapsTombstone(partition *manifest.Partition, file File) bool {
+	return slices.ContainsFunc(partition.Tombstones, func(t manifest.Tombstone) bool { return t.Min <= file.Max && file.Min <= t.Max })
 }
 
 // maxVoidedRanges bounds the parts and survivors of one void entry.
