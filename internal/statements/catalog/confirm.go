@@ -15,6 +15,8 @@ const (
 	lookupTimeout = 3 * time.Second
 	// proposerTimeout is how long a node leaves an undecided entry to its proposer.
 	proposerTimeout = 250 * time.Millisecond
+	// voterHedgeDelay is how long a node that cannot vote waits for one voter before it also asks another.
+	voterHedgeDelay = 250 * time.Millisecond
 	// confirmationDelay lets the callers that one event has woken share a confirmation.
 	confirmationDelay = 100 * time.Microsecond
 )
@@ -132,17 +134,49 @@ func (c *Catalog) decideEntry(ctx context.Context, entry *consensus.Entry) error
 	return (&proposer{Catalog: c, observation: o}).run()
 }
 
-// confirmThroughVoter keeps the load on the voters independent of the size of the cluster.
-func (c *Catalog) confirmThroughVoter(ctx context.Context) (result confirmation, err error) {
-	err = c.callVoter(ctx, func(ctx context.Context, nodeName string) error {
-		response, err := c.environment.confirm(ctx, nodeName, &struct{}{})
-		if err != nil {
-			return err
+// confirmThroughVoter keeps the load on the voters independent of the size of the cluster. It asks a further voter after each
+// voterHedgeDelay without an answer, and afterwards uses the one that has answered.
+func (c *Catalog) confirmThroughVoter(ctx context.Context) (confirmation, error) {
+	type reply struct {
+		voterIndex int64
+		result     confirmation
+		err        error
+	}
+	candidates, nextIndex := c.listCandidates(), c.voterIndex.Load()
+	replies := make(chan reply, len(candidates))
+	for callCount := 1; ; callCount++ {
+		go func(index int64) {
+			result, err := c.requestConfirmation(candidates[index%int64(len(candidates))].Name)
+			replies <- reply{index, result, err}
+		}(nextIndex)
+		nextIndex += voterStep
+		var hedgeTimer <-chan time.Time
+		if callCount < len(candidates) {
+			hedgeTimer = time.After(voterHedgeDelay)
 		}
-		result = *response
-		return c.fetchThrough(ctx, nodeName, result.Head)
-	})
-	return result, err
+		select {
+		case first := <-replies:
+			if first.err == nil {
+				nextIndex = first.voterIndex
+			}
+			c.voterIndex.Store(nextIndex)
+			return first.result, first.err
+		case <-hedgeTimer:
+		case <-ctx.Done():
+			return confirmation{}, ctx.Err()
+		}
+	}
+}
+
+// requestConfirmation continues after another voter has answered, because cancelling a call closes its connection.
+func (c *Catalog) requestConfirmation(nodeName string) (confirmation, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
+	defer cancel()
+	response, err := c.environment.confirm(ctx, nodeName, &struct{}{})
+	if err != nil {
+		return confirmation{}, err
+	}
+	return *response, c.fetchThrough(ctx, nodeName, response.Head)
 }
 
 func (c *Catalog) handleConfirm(ctx context.Context, _ *struct{}) (*confirmation, error) {

@@ -35,6 +35,9 @@ func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionD
 		if entry.Change != nil && confirmed.Divergence != "" {
 			return nil, errors.New(confirmed.Divergence)
 		}
+		if entry.Change == nil && planError == nil {
+			return nil, errBarrierNeeded
+		}
 		return entry.Change, nil
 	})
 	switch {
@@ -53,9 +56,9 @@ func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionD
 }
 
 // WaitForDDL returns the tables that selectTables finds in a confirmed catalog, once each of their shards has finished
-// every statement that was committed before the call.
+// every statement that was proposed before the call and can take effect.
 func (c *Catalog) WaitForDDL(ctx context.Context, selectTables func(*ddl.State) ([]*schema.Table, error)) ([]*schema.Table, error) {
-	if _, err := c.confirmWithRetries(ctx); err != nil {
+	if _, err := c.commit(ctx, nil, func(*ddl.State, confirmation) (*ddl.Change, error) { return nil, errBarrierNeeded }); err != nil {
 		return nil, errcode.New(errcode.TableIsReadOnly, "the catalog is unavailable, so DDL can be pending: %w", err)
 	}
 	tables, err := selectTables(c.GetState())
@@ -127,8 +130,11 @@ func (c *Catalog) generateTableUUID(state *ddl.State) string {
 	}
 }
 
-// planFunction returns the change for a confirmed catalog, or nil. Its error is a reason to try again.
+// planFunction returns the change for a confirmed catalog, or nil. Its error is errBarrierNeeded, or a reason to try again.
 type planFunction func(*ddl.State, confirmation) (*ddl.Change, error)
+
+// errBarrierNeeded says that there is no change, provided that no earlier proposal can still be committed.
+var errBarrierNeeded = errors.New("an earlier statement can be undecided")
 
 // commit appends the change that plan returns, at most once. After an error, isProposed says whether that can still happen.
 func (c *Catalog) commit(ctx context.Context, checkClient func() error, plan planFunction) (isProposed bool, err error) {
@@ -159,6 +165,8 @@ type transaction struct {
 	plan        planFunction
 	// proposed can be committed by any round. The change is not planned again until another entry has taken its index.
 	proposed *consensus.Entry
+	// barrierHead is the first confirmed head that needed a barrier. No earlier proposal has a later parent.
+	barrierHead consensus.Head
 }
 
 func (t *transaction) attemptCommit(ctx context.Context) error {
@@ -170,6 +178,9 @@ func (t *transaction) attemptCommit(ctx context.Context) error {
 		}
 		local := t.current.Load()
 		change, err := t.plan(local.state, confirmed)
+		if errors.Is(err, errBarrierNeeded) {
+			return t.runBarrier(ctx, local.history.GetHead())
+		}
 		if change == nil || err != nil {
 			return err
 		}
@@ -194,4 +205,21 @@ func (t *transaction) attemptCommit(ctx context.Context) error {
 		return consensus.ErrConflict
 	}
 	return cmp.Or(err, consensus.ErrConflict)
+}
+
+// runBarrier returns nil once no proposal from before the transaction can follow the confirmed head. A confirmation does not show
+// that: a proposal can be in the witness alone, on its way there, or on a node that does not answer.
+func (t *transaction) runBarrier(ctx context.Context, head consensus.Head) error {
+	if t.barrierHead = cmp.Or(t.barrierHead, head); t.barrierHead != head {
+		return nil
+	}
+	o, err := t.observe(ctx, t.listCandidates(), consensus.Voters.HasVerifiedWriteQuorum)
+	if err == nil && o.History.GetHead() == head {
+		o.IsBarrier = true
+		err = (&proposer{Catalog: t.Catalog, observation: o}).run()
+	}
+	if t.current.Load().history.GetHead() != head {
+		return consensus.ErrConflict
+	}
+	return err
 }

@@ -137,6 +137,9 @@ func (c *Catalog) listDivergedNodes() []string {
 	return slices.Sorted(maps.Keys(c.divergedNodes))
 }
 
+// voterStep leads to a voter of the next shard. It has no common divisor with the number of candidates.
+const voterStep = 4
+
 // callVoter calls the voter that this node uses, and moves on to one in the next shard after a failure.
 func (c *Catalog) callVoter(ctx context.Context, request func(ctx context.Context, nodeName string) error) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -144,8 +147,7 @@ func (c *Catalog) callVoter(ctx context.Context, request func(ctx context.Contex
 	candidates, index := c.listCandidates(), c.voterIndex.Load()
 	err := request(ctx, candidates[index%int64(len(candidates))].Name)
 	if err != nil {
-		const step = 4 // It has no common divisor with the number of candidates.
-		c.voterIndex.CompareAndSwap(index, index+step)
+		c.voterIndex.CompareAndSwap(index, index+voterStep)
 	}
 	return err
 }

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
@@ -66,6 +68,9 @@ var scenarios = []struct {
 	{"new-voters", clusterSize{1, 3}, false, runNewVoters},
 	{"drop-without-last-shard", clusterSize{3, 3}, false, runDropWithoutLastShard},
 	{"creator-dies", clusterSize{3, 3}, false, runCreatorDies},
+	{"wait-during-registry-outage", clusterSize{1, 1}, false, runWaitDuringRegistryOutage},
+	{"wait-fences-late-proposal", clusterSize{1, 1}, false, runWaitFencesLateProposal},
+	{"paused-voters", clusterSize{6, 6}, false, runPausedVoters},
 	{"migration", clusterSize{2, 2}, false, runMigration},
 	{"migration-without-newest-copy", clusterSize{1, 1}, true, runMigrationWithoutNewestCopy},
 	{"migration-with-assumed-loss", clusterSize{1, 1}, false, runMigrationWithAssumedLoss},
@@ -531,4 +536,56 @@ func runMigrationWithAssumedLoss(s script) {
 		s.fail("the restore has not migrated the catalog before migrationTimeout")
 	}
 	s.restartNodes(s.nodes[2])
+}
+
+// runWaits returns the errors of WaitForDDL and of a statement that changes nothing.
+func (s script) runWaits(n *simulatedNode) (waitError, statementError error) {
+	catalog := n.process.catalog
+	s.runUnlocked(func() {
+		_, waitError = catalog.WaitForDDL(s.ctx, func(state *ddl.State) ([]*schema.Table, error) { return state.ListStoredTables(), nil })
+		statementError = catalog.Execute(s.ctx, &sql.CreateTable{Table: sql.TableName{Name: firstTable}, IfNotExists: true}, "")
+	})
+	return waitError, statementError
+}
+
+// The drop is in the witness alone, from which any voter commits it after the outage.
+func runWaitDuringRegistryOutage(s script) {
+	author, other, _ := s.start()
+	s.afterProposal = func(*simulatedNode) {
+		s.etcd.downUntil = time.Now().Add(2 * outageTime)
+		s.stopNodes(author)
+	}
+	s.execute(author, dropTableKind)
+	if waitError, statementError := s.runWaits(other); waitError == nil || statementError == nil {
+		s.fail("errors %v and %v while a drop is undecided, expected two", waitError, statementError)
+	}
+}
+
+// A write of the witness that is still on its way is conditional on the value that it has read.
+func runWaitFencesLateProposal(s script) {
+	first, _, _ := s.start()
+	previous := s.etcd.witness
+	if waitError, statementError := s.runWaits(first); waitError != nil || statementError != nil {
+		s.fail("errors %v and %v without a fault", waitError, statementError)
+	}
+	if etcd := s.etcd.clone(); etcd.replaceWitness(previous, previous.Value, 1) {
+		s.fail("a proposal from before the wait can still replace the witness")
+	}
+}
+
+func runPausedVoters(s script) {
+	s.start()
+	author := s.listReplicas(6)[0]
+	var paused []*simulatedNode
+	for step := range int64(4) { // The voters that author asks first.
+		paused = append(paused, s.nodes[(author.process.catalog.voterIndex.Load()+4*step)%15])
+	}
+	s.delayRequest = func(source, target *simulatedNode, _ any) time.Duration {
+		if slices.Contains(paused, source) || slices.Contains(paused, target) {
+			return outageTime
+		}
+		return 0
+	}
+	author.process.startStatement(dropPartitionKind, firstTable, outageTime).mustSucceed = true
+	s.advanceClock(outageTime)
 }

@@ -35,6 +35,8 @@ type Options struct {
 	IsRestore bool
 	// AssumedLost names nodes that count as empty disks beside a current witness.
 	AssumedLost []string
+	// IsBarrier asks for a round even without an entry. After it, no earlier proposal can be committed.
+	IsBarrier bool
 	// IsForced waives the evidence and the quorum of the present voters.
 	IsForced bool
 	// TrustedProcesses were running before the forced entry of the history was proposed, so they have lost nothing that follows it.

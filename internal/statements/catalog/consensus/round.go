@@ -103,11 +103,11 @@ func PlanRound(o Observation, ballot Ballot, proposal *Entry) (*Round, error) {
 	round.IsVerifying = d.Undecided == nil || !o.History.ChangesVoters(d.Undecided)
 	witnessError := o.CheckWitness()
 	repairs := len(o.History) > 0 && round.IsVerifying && (o.needsVerification() || d.Witness == WitnessDamaged && witnessError == nil)
-	if round.Entry == nil && !repairs {
+	if round.Entry == nil && !repairs && !o.IsBarrier {
 		return nil, nil
 	}
 	if err := cmp.Or(witnessError, o.checkQuorum(round)); err != nil {
-		if proposal != nil || !repairs {
+		if proposal != nil || !repairs || o.IsBarrier {
 			return nil, err
 		}
 		// A later round may not see this ballot, and may choose a lower one. So no vote can bear it.

@@ -9,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/sql"
 )
 
 const (
@@ -91,7 +92,7 @@ func (c *Change) RemovesRows() bool {
 func (s *State) Apply(changes ...*Change) *State {
 	next := &State{
 		Version: s.Version + uint64(len(changes)), databases: maps.Clone(s.databases), tables: maps.Clone(s.tables),
-		tablesByUUID: maps.Clone(s.tablesByUUID), tombstones: s.tombstones,
+		tablesByUUID: maps.Clone(s.tablesByUUID), tombstones: s.tombstones, lastDrop: s.lastDrop,
 	}
 	for _, change := range changes {
 		next.applyChange(change)
@@ -116,6 +117,7 @@ func (s *State) applyChange(change *Change) {
 	}
 	for _, uuid := range change.DroppedTables {
 		if table := s.tablesByUUID[uuid]; table != nil {
+			s.recordDrop(GetName(table.Definition))
 			delete(s.tables, GetName(table.Definition))
 			delete(s.tablesByUUID, uuid)
 		}
@@ -143,6 +145,19 @@ func (s *State) applyChange(change *Change) {
 				table.IsTTLSuspended = true
 				table.GenerationIDs = append(slices.Clip(table.GenerationIDs), change.GenerationID)
 			})
+		}
+	}
+}
+
+func (s *State) recordDrop(name sql.TableName) {
+	s.lastDrop = &tableDrop{name: name, previous: s.lastDrop}
+	if target, err := s.Resolve(name); err == nil {
+		s.lastDrop.shardCount, s.lastDrop.targetUUID = target.ShardCount, target.UUID
+		return
+	}
+	for drop := s.lastDrop.previous; drop != nil; drop = drop.previous { // The drop of the target can be pending too.
+		if drop.name == *s.tables[name].Target {
+			s.lastDrop.shardCount = max(s.lastDrop.shardCount, drop.shardCount)
 		}
 	}
 }

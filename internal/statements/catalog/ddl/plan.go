@@ -99,6 +99,7 @@ func (p *planner) dropDatabase(statement *sql.DropDatabase) error {
 	if statement.Name == DefaultDatabase || statement.Name == SystemDatabase {
 		return errcode.New(errcode.BadArguments, "the database %s cannot be dropped", statement.Name)
 	}
+	defer p.awaitDrops(sql.TableName{Database: statement.Name})
 	if err := p.state.CheckDatabase(statement.Name); err != nil {
 		return ignoreIf(statement.IfExists, err)
 	}
@@ -130,7 +131,24 @@ func (p *planner) dropTables(statement *sql.DropTable) error {
 		}
 	}
 	p.fenceTargets()
+	for _, name := range statement.Tables {
+		p.awaitDrops(Qualify(name, p.Database))
+	}
 	return nil
+}
+
+// awaitDrops makes the statement wait for the earlier drops of name, or of all tables of its database if it has no Name.
+// A shard in which one is pending still saves the inserts for that name in the former table.
+func (p *planner) awaitDrops(name sql.TableName) {
+	for drop := p.state.lastDrop; drop != nil; drop = drop.previous {
+		if drop.name.Database != name.Database || name.Name != "" && drop.name.Name != name.Name {
+			continue
+		}
+		p.entry.ShardCount = max(p.entry.ShardCount, drop.shardCount)
+		if target := p.state.FindTableByUUID(drop.targetUUID); target != nil {
+			p.awaitTable(target)
+		}
+	}
 }
 
 // dropTable replaces the table by its tombstone. The groups log nothing: each node removes its replica when it
@@ -163,7 +181,11 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 	if err := p.state.CheckDatabase(name.Database); err != nil {
 		return err
 	}
-	if existing := p.state.FindTable(name); existing != nil {
+	existing := p.state.FindTable(name)
+	if existing == nil || existing.Target != nil || len(existing.UnstartedShards) > 0 {
+		p.awaitDrops(name)
+	}
+	if existing != nil {
 		if len(existing.UnstartedShards) > 0 {
 			p.awaitTable(existing)
 		}
@@ -204,7 +226,9 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 }
 
 func (p *planner) awaitTable(table *Table) {
-	p.entry.Awaited = append(p.entry.Awaited, table.Definition.UUID)
+	if !slices.Contains(p.entry.Awaited, table.Definition.UUID) {
+		p.entry.Awaited = append(p.entry.Awaited, table.Definition.UUID)
+	}
 	p.entry.ShardCount = max(p.entry.ShardCount, table.Definition.ShardCount)
 }
 
@@ -311,6 +335,7 @@ func (p *planner) truncate(statement *sql.Truncate) error {
 	name := Qualify(statement.Table, p.Database)
 	stored, err := p.state.Resolve(name)
 	if err != nil {
+		p.awaitDrops(name)
 		return ignoreIf(statement.IfExists, err)
 	}
 	if GetName(stored) != name {

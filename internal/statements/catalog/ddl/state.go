@@ -79,6 +79,15 @@ type State struct {
 	tables       map[sql.TableName]*Table
 	tablesByUUID map[string]*Table
 	tombstones   tombstoneSet
+	lastDrop     *tableDrop
+}
+
+// tableDrop is an element of the immutable list of dropped tables, which starts with the latest.
+type tableDrop struct {
+	name       sql.TableName
+	shardCount int
+	targetUUID string // Of the stored table that name referred to, if any.
+	previous   *tableDrop
 }
 
 // NewState returns the catalog before its first change.
