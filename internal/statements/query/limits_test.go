@@ -84,6 +84,21 @@ func TestAggregationMemoryFollowsGroupsNotRows(t *testing.T) {
 	}
 }
 
+// A worker empties its table every 65,536 rows, so the remainder is what its last table holds. With several workers, scheduling decides that.
+func TestAggregationMemoryIsIndependentOfLastTable(t *testing.T) {
+	t.Parallel()
+	node := startCluster(t, 1).nodes["s1r1"]
+	var peaks []int64
+	for _, remainder := range []int{0, 500, 1728, 8192} {
+		_, statistics, err := node.runFormatted(fmt.Sprintf(`SELECT sum(n), sum(m) FROM (SELECT count() AS n, sum(number) AS m
+			FROM numbers(%d) GROUP BY cityHash64(number) %% 700000) SETTINGS max_threads = 1`, 8<<16+remainder), "TSV")
+		require.NoError(t, err)
+		if peaks = append(peaks, statistics.PeakMemoryBytes); statistics.PeakMemoryBytes > peaks[0]+1<<20 {
+			t.Errorf("%d more rows raise the peak from %d to %d bytes", remainder, peaks[0], statistics.PeakMemoryBytes)
+		}
+	}
+}
+
 // Every worker sees most of the 400,000 values, so a set or a table for each would exceed the limit.
 func TestMemoryDoesNotGrowWithThreads(t *testing.T) {
 	t.Parallel()

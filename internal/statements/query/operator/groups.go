@@ -20,6 +20,8 @@ type groupTable struct {
 	rawGroups hashtable.Assignment
 	moveCount int // The times that the groups have moved to partitions.
 	hasher    hashtable.Hasher
+	// The accumulators kept retainedBytes at the last reset, which is the capacity for retainedGroupCount groups.
+	retainedBytes, retainedGroupCount int
 }
 
 func (a *Aggregation) newGroupTable(keyTypes []*column.Type) *groupTable {
@@ -33,6 +35,7 @@ func (a *Aggregation) newGroupTable(keyTypes []*column.Type) *groupTable {
 
 // reset removes all groups.
 func (t *groupTable) reset(functions []*aggregate.Function) {
+	t.retainedGroupCount = max(t.retainedGroupCount, t.getGroupCount(), 1)
 	if t.rawKeys != nil {
 		t.rawKeys.Truncate(0)
 	} else {
@@ -43,6 +46,7 @@ func (t *groupTable) reset(functions []*aggregate.Function) {
 		t.accumulators[index] = function.ResetAccumulator(t.accumulators[index])
 		t.accumulators[index].Grow(t.getGroupCount())
 	}
+	t.retainedBytes = t.getStateBytes()
 }
 
 func (t *groupTable) getGroupCount() int {
@@ -81,6 +85,12 @@ func (t *groupTable) getStateBytes() int {
 		sizeBytes += accumulator.SizeBytes()
 	}
 	return sizeBytes
+}
+
+// getMeanStateBytes returns the size of the states of one group, of at least one. It omits the capacity that earlier groups left.
+func (t *groupTable) getMeanStateBytes() int {
+	groupCount := t.getGroupCount()
+	return (t.getStateBytes()-t.retainedBytes)/groupCount + t.retainedBytes/max(t.retainedGroupCount, groupCount)
 }
 
 func (t *groupTable) getSizeBytes() int {

@@ -36,7 +36,7 @@ func (a *Aggregation) moveToPartitions(table *groupTable) error {
 		return nil
 	}
 	var states *column.Block
-	groupBytes := table.getStateBytes() / len(ids)
+	groupBytes := table.getMeanStateBytes()
 	if groupBytes <= maximumCopiedStateBytes {
 		states = table.gatherStates(ids)
 		groupBytes = states.SizeBytes()/len(ids) + 1
