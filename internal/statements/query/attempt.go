@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
 
 // attempt runs the fragment of a target on one replica.
@@ -68,7 +69,7 @@ func (a *attempt) run() {
 		if a.local != nil {
 			read = a.readLocal
 		}
-		switch err := read(); {
+		switch err := read(a.target.listDeliveredHashes()); {
 		case err != nil:
 			return err
 		case a.target.isStreamed:
@@ -82,7 +83,15 @@ func (a *attempt) run() {
 	}
 }
 
-func (a *attempt) readLocal() (err error) {
+func newHashData(hashes []uint64) plan.Data {
+	block := &column.Block{RowCount: len(hashes), Vectors: []column.Vector{column.NewFixed(hashes...)}}
+	return plan.Data{Kind: plan.JoinData, Fields: []column.Field{{Name: "hash", Type: column.UInt64}}, Block: block}
+}
+
+func (a *attempt) readLocal(deliveredHashes []uint64) (err error) {
+	if len(deliveredHashes) > 0 {
+		a.local.environment.AddData(deliveredHashesName, newHashData(deliveredHashes))
+	}
 	a.aggregation, err = a.local.run(a.ctx, func() error { return a.start(a.pollStatus()) }, func(block *column.Block, fields []column.Field) error {
 		if a.target.isStreamed {
 			return a.deliver(block)
@@ -98,17 +107,21 @@ func (a *attempt) readLocal() (err error) {
 	return err
 }
 
-func (a *attempt) readRemote() error {
-	stream, err := fragmentMethod.Open(a.ctx, a.target.config.PeerClient, a.nodeName, a.getFragment())
+func (a *attempt) readRemote(deliveredHashes []uint64) error {
+	f := a.getFragment()
+	var encodedHashes []byte
+	if len(deliveredHashes) > 0 {
+		encodedHashes = f.appendData(nil, deliveredHashesName, newHashData(deliveredHashes))
+	}
+	stream, err := fragmentMethod.Open(a.ctx, a.target.config.PeerClient, a.nodeName, f)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = stream.Close() }()
-	for chunk := range slices.Chunk(a.target.encodedData, receiveChunkBytes) {
-		if _, err := stream.Write(chunk); err != nil {
+	for _, data := range [][]byte{a.target.encodedData, encodedHashes} {
+		if err := a.sendData(stream, data); err != nil {
 			return err
 		}
-		a.recordActivity()
 	}
 	for isStarted := false; ; {
 		var message report
@@ -135,6 +148,16 @@ func (a *attempt) readRemote() error {
 			}
 		}
 	}
+}
+
+func (a *attempt) sendData(stream *peer.Stream, data []byte) error {
+	for chunk := range slices.Chunk(data, receiveChunkBytes) {
+		if _, err := stream.Write(chunk); err != nil {
+			return err
+		}
+		a.recordActivity()
+	}
+	return nil
 }
 
 // reserveLargeResult waits for a slot when the held result becomes large. Otherwise hundreds of shards would all
@@ -280,6 +303,16 @@ func (a *attempt) getHeartbeatAge() time.Duration {
 		return 0
 	}
 	return time.Since(a.lastMessageTime)
+}
+
+// getProgressAge returns the time since the last progress of a replica that does not wait for the coordinator.
+func (a *attempt) getProgressAge() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isDelivering {
+		return 0
+	}
+	return time.Since(a.lastProgressTime)
 }
 
 // isStalled reports whether another replica should be tried alongside.

@@ -1,6 +1,9 @@
 package query
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -8,6 +11,8 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
+	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 const (
@@ -16,12 +21,15 @@ const (
 	// its memory limit, and those of all statements at most one in trackedShare bytes of the node's limit.
 	maximumTrackedBytes = 64 << 20
 	trackedShare        = 8
+	// deliveredHashesName is the name of the hashes among the data of a fragment. The planner generates no such name.
+	deliveredHashesName = "delivered hashes"
 )
 
 // deliveredRows lets a streamed result continue on another replica. Replicas hold the same rows in different
 // parts, so a position means nothing there. Instead it keeps a 64-bit hash of each delivered row. The next
-// attempt starts from the beginning, and as many rows with each hash are skipped as were delivered. If all of
-// them are found, the rows delivered in total are exactly those of that attempt's snapshot.
+// replica gets the hashes, and sends no row before it has found all of them in its snapshot (findDeliveredRows). It
+// then starts from the beginning, and as many rows with each hash are skipped as were delivered. The rows delivered
+// in total are therefore rows of that snapshot, wherever a LIMIT ends the result.
 //
 // When there is no memory for further hashes, it drops them all, and the result goes on without failover.
 type deliveredRows struct {
@@ -109,10 +117,52 @@ func (d *deliveredRows) release() {
 	}
 }
 
-// checkComplete is called after the last row of an attempt.
-func (d *deliveredRows) checkComplete() error {
-	if d.unseenCount > 0 {
-		return errcode.New(errcode.NetworkError, "it lacks rows that a failed replica has already delivered")
+// findDeliveredRows reports whether the result of the fragment on snapshot, without its LIMIT, has a row for each hash of
+// deliveredHashesName. It stops at the last of them.
+func (r *fragmentRun) findDeliveredRows(ctx context.Context, snapshot part.Snapshot) (bool, error) {
+	data, isContinuation := r.environment.Data[deliveredHashesName]
+	if !isContinuation {
+		return true, nil
 	}
-	return nil
+	environment := r.executor.newEnvironment(ctx, &r.fragment.Session, operator.NewMemory(r.environment.Memory, "", 0))
+	defer environment.Memory.Release()
+	for name, data := range r.environment.Data {
+		environment.AddData(name, data)
+	}
+	delivered := deliveredRows{hashes: [][]uint64{column.GetValues[uint64](data.Block.Vectors[0])}, hashCount: data.Block.RowCount}
+	r.counters.ComputingCount.Add(1)
+	err := cmp.Or(environment.Memory.NewReservation().Reserve((hashBytes+4)*delivered.hashCount), delivered.restart())
+	r.counters.ComputingCount.Add(-1)
+	if err != nil {
+		return false, err
+	}
+	snapshot.ReleasePartition = nil // The scan for the result needs the files too.
+	steps := slices.DeleteFunc(slices.Clone(r.fragment.Steps), func(step plan.Step) bool { return step.Limit != nil })
+	stream, steps, err := r.openScan(environment, &snapshot, steps)
+	if err == nil {
+		stream, err = r.applySteps(environment, stream, steps)
+	}
+	if err != nil {
+		return false, err
+	}
+	if stepCount := len(r.fragment.Steps); stepCount > 0 {
+		stream = stream.Select(r.fragment.Steps[stepCount-1].Output)
+	}
+	errAllFound := errors.New("all delivered rows are found")
+	err = stream.RunSerial(ctx, func(block *column.Block) error {
+		for _, hash := range delivered.hasher.HashRows(block.Vectors, block.RowCount) {
+			if delivered.trySkip(hash) && delivered.unseenCount == 0 {
+				return errAllFound
+			}
+		}
+		return nil
+	})
+	if !errors.Is(err, errAllFound) {
+		return false, err
+	}
+	// The statement is charged for one scan.
+	r.counters.ReadRows.Store(0)
+	r.counters.ReadBytes.Store(0)
+	r.foundRowCount.Store(int64(delivered.hashCount))
+	return true, nil
 }

@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
 )
@@ -32,9 +33,11 @@ type distribution struct {
 	// aggregation merges the states of the targets. It is nil if they return rows.
 	aggregation *operator.Aggregation
 	// isStreamed says that rows are passed on as they arrive. Otherwise a target's result is held until it is complete.
-	isStreamed  bool
-	newConsumer func() operator.Consumer
-	mergeSlots  chan struct{} // Bounds the goroutines that merge states.
+	isStreamed bool
+	// isRepeatable says that replicas with the same rows have the same result.
+	isRepeatable bool
+	newConsumer  func() operator.Consumer
+	mergeSlots   chan struct{} // Bounds the goroutines that merge states.
 	// largeResultSlots bounds the attempts that hold more than largeResultBytes. The others wait to read on.
 	largeResultSlots chan struct{}
 
@@ -63,7 +66,11 @@ func (x *execution) distribute(ctx context.Context, source plan.Source, steps []
 	if err != nil {
 		return operator.Stream{}, err
 	}
+	x.mutex.Lock()
+	x.unreadDistributions = append(x.unreadDistributions, d)
+	x.mutex.Unlock()
 	if aggregate == nil {
+		d.isRepeatable = source.Table != nil && plan.AreRepeatable(steps)
 		d.isStreamed = len(steps) == 0 || steps[len(steps)-1].Sort == nil
 		return operator.Stream{Fields: fields, Run: func(ctx context.Context, newConsumer func() operator.Consumer) error {
 			d.newConsumer = newConsumer
@@ -81,12 +88,45 @@ func (x *execution) distribute(ctx context.Context, source plan.Source, steps []
 	return d.aggregation.NewResultStream(d.run).Select(steps[len(steps)-1].Output), nil
 }
 
+// appendData lists data in f.Data, and appends its block to buffer.
+func (f *fragment) appendData(buffer []byte, name string, data plan.Data) []byte {
+	start := len(buffer)
+	buffer = nativeblock.Append(buffer, data.Fields, data.Block, nativeblock.Options{})
+	header := blockHeader{RowCount: data.Block.RowCount, SizeBytes: len(buffer) - start}
+	f.Data = append(slices.Clip(f.Data), dataHeader{Name: name, Kind: data.Kind, Block: header})
+	return buffer
+}
+
+// probeUnreadSources marks the result stale if a read that has not begun, in a later branch of a UNION, would do so now.
+func (x *execution) probeUnreadSources(ctx context.Context) error {
+	type sourceKey struct {
+		name  sql.TableName
+		scope plan.Scope
+	}
+	isProbed := map[sourceKey]bool{}
+	var probes []*distribution
+	x.mutex.Lock()
+	for _, d := range x.unreadDistributions {
+		key := sourceKey{d.fragment.getTableName(), d.fragment.Source.Scope}
+		if !isProbed[key] {
+			isProbed[key] = true
+			withoutRows := fragment{Session: x.session, Source: d.fragment.Source, Steps: []plan.Step{{Limit: &plan.Limit{}}}}
+			probes = append(probes, &distribution{execution: x, fragment: withoutRows, isStreamed: true})
+		}
+	}
+	x.mutex.Unlock()
+	return operator.RunWorkers(ctx, len(probes), func(ctx context.Context, index int) error {
+		_ = probes[index].run(ctx) // The read reports its own failure, unless a LIMIT makes it unnecessary.
+		return ctx.Err()
+	})
+}
+
 func (d *distribution) run(ctx context.Context) error {
+	d.mutex.Lock()
+	d.unreadDistributions = slices.DeleteFunc(d.unreadDistributions, func(other *distribution) bool { return other == d })
+	d.mutex.Unlock()
 	for name, data := range d.data {
-		start := len(d.encodedData)
-		d.encodedData = nativeblock.Append(d.encodedData, data.Fields, data.Block, nativeblock.Options{})
-		header := blockHeader{RowCount: data.Block.RowCount, SizeBytes: len(d.encodedData) - start}
-		d.fragment.Data = append(d.fragment.Data, dataHeader{Name: name, Kind: data.Kind, Block: header})
+		d.encodedData = d.fragment.appendData(d.encodedData, name, data)
 	}
 	d.largeResultSlots = make(chan struct{}, largeResultCount)
 	targets, err := d.listTargets()

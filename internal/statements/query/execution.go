@@ -44,6 +44,7 @@ type execution struct {
 	mutex                 sync.Mutex
 	isStale, isHeaderSent bool
 	tableNames            []string
+	unreadDistributions   []*distribution // They are built and have not begun to run.
 }
 
 // maximumSharedTextBytes is how much of the text of a statement the other nodes get, for system.processes.

@@ -60,6 +60,7 @@ type fragmentStatus struct {
 	ReadRows, ReadBytes uint64
 	RowsBeforeLimit     uint64
 	Steps               uint64 // Grows while the replica makes progress.
+	FoundRowCount       int64  // The rows of earlier attempts, once findDeliveredRows has found them all.
 }
 
 // fragmentRun runs a fragment on this node.
@@ -70,6 +71,8 @@ type fragmentRun struct {
 
 	counters                      scan.Counters
 	isStarted, isStale, isScanned atomic.Bool
+	isWaitingForDisk              atomic.Bool
+	foundRowCount                 atomic.Int64
 }
 
 func (e *Executor) newFragmentRun(ctx context.Context, f *fragment, memory *operator.Memory) *fragmentRun {
@@ -80,13 +83,13 @@ func (e *Executor) newFragmentRun(ctx context.Context, f *fragment, memory *oper
 
 // getStatus is safe for concurrent use.
 func (r *fragmentRun) getStatus() fragmentStatus {
-	if r.isScanned.Load() || r.counters.ComputingCount.Load() > 0 {
+	if !r.isWaitingForDisk.Load() && (r.isScanned.Load() || r.counters.ComputingCount.Load() > 0) {
 		r.counters.Steps.Add(1) // Work that needs only the CPU is not stuck, and would take as long on another replica.
 	}
 	return fragmentStatus{
 		IsStarted: r.isStarted.Load(), IsStale: r.isStale.Load(),
 		ReadRows: r.counters.ReadRows.Load(), ReadBytes: r.counters.ReadBytes.Load(), Steps: r.counters.Steps.Load(),
-		RowsBeforeLimit: r.environment.RowsBeforeLimit.Load(),
+		RowsBeforeLimit: r.environment.RowsBeforeLimit.Load(), FoundRowCount: r.foundRowCount.Load(),
 	}
 }
 
@@ -95,12 +98,12 @@ func (r *fragmentRun) getStatus() fragmentStatus {
 func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*column.Block, []column.Field) error) (*operator.Aggregation, error) {
 	steps, aggregate := splitAggregate(r.fragment.Steps)
 	var source operator.Stream
+	var snapshot *part.Snapshot
 	var err error
 	waitUntilDurable := func(context.Context) error { return nil }
 	if table := r.fragment.Source.Table; table == nil {
 		source, err = r.executor.openVirtualTable(&r.fragment.Session, r.fragment.Source, steps, &r.counters)
 	} else {
-		var snapshot *part.Snapshot
 		if snapshot, err = r.executor.config.OpenSnapshot(ctx, table.UUID, r.fragment.getReadOptions()); err != nil {
 			return nil, err
 		}
@@ -108,10 +111,14 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 			defer snapshot.Release()
 		}
 		if snapshot.WaitUntilDurable != nil {
-			waitUntilDurable = snapshot.WaitUntilDurable
+			waitUntilDurable = func(ctx context.Context) error {
+				r.isWaitingForDisk.Store(true)
+				defer r.isWaitingForDisk.Store(false)
+				return snapshot.WaitUntilDurable(ctx)
+			}
 		}
 		r.isStale.Store(snapshot.Stale)
-		source, steps, err = r.openScan(snapshot, steps)
+		source, steps, err = r.openScan(r.environment, snapshot, steps)
 	}
 	if err != nil {
 		return nil, err
@@ -120,15 +127,18 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 	if err := onStart(); err != nil {
 		return nil, err
 	}
+	if snapshot != nil {
+		if areFound, err := r.findDeliveredRows(ctx, *snapshot); !areFound {
+			return nil, err
+		}
+	}
 	runSource := source.Run
 	source.Run = func(scanContext context.Context, newConsumer func() operator.Consumer) error {
 		defer r.isScanned.Store(true)
 		// The wait counts as scanning, so that a replica with a stuck disk is replaced.
 		return cmp.Or(runSource(scanContext, newConsumer), waitUntilDurable(ctx))
 	}
-	r.counters.ComputingCount.Add(1)
-	stream, err := r.environment.Apply(source, steps)
-	r.counters.ComputingCount.Add(-1)
+	stream, err := r.applySteps(r.environment, source, steps)
 	if err != nil {
 		return nil, err
 	}
@@ -147,8 +157,14 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 	return aggregation, aggregation.AddRows(ctx, stream)
 }
 
+func (r *fragmentRun) applySteps(environment *operator.Environment, source operator.Stream, steps []plan.Step) (operator.Stream, error) {
+	r.counters.ComputingCount.Add(1)
+	defer r.counters.ComputingCount.Add(-1)
+	return environment.Apply(source, steps)
+}
+
 // openScan returns the scan of snapshot, which includes a leading filter of steps, and the other steps.
-func (r *fragmentRun) openScan(snapshot *part.Snapshot, steps []plan.Step) (operator.Stream, []plan.Step, error) {
+func (r *fragmentRun) openScan(environment *operator.Environment, snapshot *part.Snapshot, steps []plan.Step) (operator.Stream, []plan.Step, error) {
 	r.counters.ComputingCount.Add(1)
 	defer r.counters.ComputingCount.Add(-1)
 	if planned := r.fragment.Source.Table; planned.Version < snapshot.Table.FenceVersion {
@@ -164,6 +180,6 @@ func (r *fragmentRun) openScan(snapshot *part.Snapshot, steps []plan.Step) (oper
 			request.Output = append(request.Output, source.Name)
 		}
 	}
-	stream, err := scan.NewStream(r.environment, request)
+	stream, err := scan.NewStream(environment, request)
 	return stream, steps, err
 }

@@ -102,6 +102,11 @@ func (w *resultWriter) add(ctx context.Context, block *column.Block) error {
 		if w.buffer.SizeBytes() < bufferBytes && time.Since(w.lastFlush) < resultFlushInterval {
 			return nil
 		}
+		if !w.isHeaderSent {
+			if err := w.execution.probeUnreadSources(ctx); err != nil {
+				return err
+			}
+		}
 		return w.flush()
 	})
 }

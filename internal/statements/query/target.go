@@ -26,13 +26,17 @@ type timing struct {
 	unresponsiveDelay, stallDelay time.Duration
 	// heartbeatTimeout is when an attempt that sends nothing has failed.
 	heartbeatTimeout time.Duration
+	// fallbackDelay is how long a replica that answers without progress delays the fallback attempts.
+	fallbackDelay time.Duration
+	// progressTimeout is when a target fails if none of its attempts makes progress.
+	progressTimeout time.Duration
 	// suspicionPeriod is how long later queries avoid a node that was silent.
 	suspicionPeriod time.Duration
 }
 
 var defaultTiming = timing{
 	heartbeatInterval: 100 * time.Millisecond, unresponsiveDelay: 400 * time.Millisecond, stallDelay: time.Second,
-	heartbeatTimeout: 5 * time.Second, suspicionPeriod: 5 * time.Second,
+	heartbeatTimeout: 5 * time.Second, fallbackDelay: 5 * time.Second, progressTimeout: 30 * time.Second, suspicionPeriod: 5 * time.Second,
 }
 
 // stragglerFactor is how many times longer than the median shard, plus stallDelay, a replica may take.
@@ -65,7 +69,7 @@ type candidate struct {
 // It starts an attempt on the first candidate, and another whenever all running attempts have failed or
 // stalled. A stalled attempt keeps running. The first attempt that has something to deliver claims the target
 // and cancels the others. A held result is delivered only when it is complete, so a failure discards it whole.
-// A streamed result can move to another replica: the next attempt skips the rows that were delivered.
+// A streamed result can move to another replica, if that proves to have the delivered rows. See deliveredRows.
 type target struct {
 	*distribution
 	name       string
@@ -113,7 +117,9 @@ func (t *target) run(ctx context.Context) error {
 	ticker := time.NewTicker(t.timing.heartbeatInterval / 2)
 	defer ticker.Stop()
 	for {
-		if t.startIfNeeded(ctx); len(t.running) == 0 {
+		if t.startIfNeeded(ctx); len(t.running) == 0 || t.failStalledAttempts() {
+			cancel()
+			t.waitForDelivery()
 			if t.trySkip() {
 				return nil
 			}
@@ -137,6 +143,19 @@ func (t *target) run(ctx context.Context) error {
 	}
 }
 
+// failStalledAttempts records a failure of each running attempt if none has made progress for progressTimeout, and reports
+// whether it did. A virtual table reports no progress while it computes its rows.
+func (t *target) failStalledAttempts() bool {
+	timeout := t.timing.progressTimeout
+	if t.fragment.Source.Table == nil || slices.ContainsFunc(t.running, func(a *attempt) bool { return a.getProgressAge() < timeout }) {
+		return false
+	}
+	for _, a := range t.running {
+		t.failures = append(t.failures, errcode.New(errcode.AllConnectionTriesFailed, "%s: no progress for %v", a.nodeName, timeout))
+	}
+	return true
+}
+
 // waitForDelivery returns when no attempt is in a consumer. A cancelled attempt cannot enter one again.
 func (t *target) waitForDelivery() {
 	t.deliveryMutex.Lock()
@@ -153,7 +172,7 @@ func (t *target) startIfNeeded(ctx context.Context) {
 			return
 		}
 		if a.getHeartbeatAge() < t.timing.unresponsiveDelay {
-			isAnswering = true
+			isAnswering = isAnswering || a.getProgressAge() < t.timing.fallbackDelay
 		} else if a.pollStatus().IsStarted {
 			lostCount++
 		}
@@ -163,7 +182,7 @@ func (t *target) startIfNeeded(ctx context.Context) {
 	})
 	// Stale data is no substitute for a replica that is merely slow.
 	if index < 0 || t.candidates[index].isFallback && isAnswering && slices.ContainsFunc(t.running, func(a *attempt) bool { return !a.isFallback }) ||
-		!t.delivered.isResumable() || lostCount >= maximumLostReplicas {
+		!t.delivered.isResumable() || t.hasUnrepeatableRows() || lostCount >= maximumLostReplicas {
 		return
 	}
 	a := t.newAttempt(ctx, t.candidates[index])
@@ -273,7 +292,9 @@ func (t *target) describeFailure() error {
 	if code == errcode.CorruptedData {
 		code = errcode.NoReplicaHasPart // The replica is fetching the part again, so a retry can succeed.
 	}
-	if !t.delivered.isResumable() {
+	if t.hasUnrepeatableRows() {
+		causes = append(causes, "the result has begun, and its rows can differ between replicas")
+	} else if !t.delivered.isResumable() {
 		causes = append(causes, "the result is too large to continue on another replica")
 	}
 	if t.lostCount >= maximumLostReplicas {
@@ -298,6 +319,16 @@ func (t *target) claim(a *attempt) error {
 	return nil
 }
 
+// hasUnrepeatableRows reports whether rows have been delivered that cannot be recognized in the result of another replica.
+func (t *target) hasUnrepeatableRows() bool { return !t.isRepeatable && !t.delivered.isEmpty() }
+
+// listDeliveredHashes returns a copy of the hashes for a new attempt. Any later delivery of another attempt cancels that one.
+func (t *target) listDeliveredHashes() []uint64 {
+	t.deliveryMutex.Lock()
+	defer t.deliveryMutex.Unlock()
+	return slices.Concat(t.delivered.hashes...)
+}
+
 // deliverStreamed passes on the rows of block that no earlier attempt has delivered. A nil block ends the result.
 func (t *target) deliverStreamed(a *attempt, block *column.Block) error {
 	select {
@@ -306,6 +337,9 @@ func (t *target) deliverStreamed(a *attempt, block *column.Block) error {
 	}
 	t.deliveryMutex.Lock()
 	defer t.deliveryMutex.Unlock()
+	if t.owner != a && t.hasUnrepeatableRows() { // The first delivery began while a was started.
+		return errSuperseded
+	}
 	if err := t.claim(a); err != nil {
 		return err
 	}
@@ -313,13 +347,15 @@ func (t *target) deliverStreamed(a *attempt, block *column.Block) error {
 		if err := t.delivered.restart(); err != nil {
 			return err
 		}
+		if a.pollStatus().FoundRowCount != int64(t.delivered.hashCount) {
+			a.consumerError = errcode.New(errcode.NetworkError,
+				"cannot continue to read %s on node %s: it lacks rows that a failed replica has already delivered, or has not checked them", t.name, a.nodeName)
+			return a.consumerError
+		}
 		t.owner = a
 	}
 	if block == nil {
-		if err := t.delivered.checkComplete(); err != nil {
-			a.consumerError = fmt.Errorf("cannot continue to read %s on node %s: %w", t.name, a.nodeName, err)
-		}
-		return a.consumerError
+		return nil
 	}
 	if t.consumer == nil {
 		t.consumer = t.newConsumer()

@@ -52,3 +52,20 @@ func isSameOnEveryNode(e sql.Expression) bool {
 		return name == "hostName" || name == "displayName"
 	}, e) == nil
 }
+
+// AreRepeatable reports whether the expressions of steps have the same values for a row on every node and in every run.
+func AreRepeatable(steps []Step) bool {
+	var expressions []sql.Expression
+	for _, step := range steps {
+		if step.Filter != nil {
+			expressions = append(expressions, step.Filter.Expression)
+		}
+		if step.Join != nil {
+			expressions = append(expressions, step.Join.Condition.Expression)
+		}
+		for _, computed := range step.Compute {
+			expressions = append(expressions, computed.Expression.Expression)
+		}
+	}
+	return !slices.ContainsFunc(expressions, func(e sql.Expression) bool { return !isSameOnEveryNode(e) })
+}

@@ -132,10 +132,11 @@ func renameColumns(e sql.Expression, union *Source, branch *Pipeline) sql.Expres
 	return renamed
 }
 
-func isDeterministic(e sql.Expression) bool {
-	return findCalls(func(call *sql.Function) bool {
-		return strings.HasPrefix(strings.ToLower(call.Name), "rand") || strings.HasPrefix(call.Name, "generateUUID")
-	}, e) == nil
+func isDeterministic(e sql.Expression) bool { return findCalls(isRandomCall, e) == nil }
+
+func isRandomCall(call *sql.Function) bool {
+	name := getCanonicalName(call.Name)
+	return strings.HasPrefix(name, "rand") || strings.HasPrefix(name, "generateUUID")
 }
 
 func mergeFilters(steps []Step) []Step {
