@@ -119,6 +119,10 @@ func TestNewTableUsesAddedShard(t *testing.T) {
 	}
 	f.Nodes[5].WaitForResult(t, "SELECT count() FROM ads.later", "3200")
 	f.Nodes[5].WaitForResult(t, "SELECT DISTINCT table FROM system.parts WHERE active", "later")
+	for _, command := range []string{"FREEZE WITH NAME", "ATTACH BACKUP"} {
+		_, err := f.Nodes[5].Execute(t, client.Request{Query: "ALTER TABLE " + table + " " + command + " 'nightly'"})
+		require.Contains(t, fmt.Sprint(err), "node s2r3 belongs to shard 2")
+	}
 	f.waitForHealth(admin.Healthy)
 }
 

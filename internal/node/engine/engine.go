@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -47,6 +48,8 @@ type Engine struct {
 	executor     *query.Executor
 	systemTables map[string]*query.VirtualTable
 	processes    processList
+	// backupStatements maps each running backupStatement of this node to its context.
+	backupStatements sync.Map
 }
 
 // New returns an engine and registers its handlers with config.PeerServer.
@@ -61,6 +64,7 @@ func New(config Config) *Engine {
 	})
 	killMethod.Handle(config.PeerServer, e.handleKill)
 	maintainMethod.Handle(config.PeerServer, e.handleMaintenance)
+	checkBackupStatementMethod.Handle(config.PeerServer, e.handleCheckBackupStatement)
 	return e
 }
 

@@ -14,10 +14,14 @@ import (
 
 // maintenanceRequest is an operation on one node's replica of a table.
 type maintenanceRequest struct {
-	Action      string // A sql.SystemKind or a sql.AlterKind.
-	TableUUID   string
-	PartitionID string
-	BackupName  string
+	Action    string // A sql.SystemKind or a sql.AlterKind.
+	TableUUID string
+	// The other fields are those of a replica.BackupRequest.
+	TableVersion    uint64
+	PartitionID     string
+	BackupName      string
+	AllowsNewerRows bool
+	Statement       backupStatement
 }
 
 var maintainMethod = peer.NewMethod[maintenanceRequest, struct{}]("engine.maintain")
@@ -25,6 +29,10 @@ var maintainMethod = peer.NewMethod[maintenanceRequest, struct{}]("engine.mainta
 // maintain runs request on this node, or on every node of table if onCluster is set.
 func (x *execution) maintain(ctx context.Context, table *schema.Table, onCluster bool, request maintenanceRequest) error {
 	request.TableUUID = table.UUID
+	if shardCount := len(x.config.Topology.Shards); onCluster && shardCount < table.ShardCount {
+		return errcode.New(errcode.BadArguments, "the table has %d shards, and the cluster file of node %s only %d: restart it with the current file",
+			table.ShardCount, x.node.Name, shardCount)
+	}
 	nodes := slices.DeleteFunc(x.config.Topology.ListNodes(), func(node topology.Node) bool {
 		return node.Shard > table.ShardCount || !onCluster && node != x.node
 	})
@@ -49,11 +57,11 @@ func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequ
 	case string(sql.RestartReplica):
 		err = host.Restart(ctx, request.TableUUID)
 	case string(sql.Freeze):
-		err = host.Freeze(ctx, request.TableUUID, request.PartitionID, request.BackupName)
+		err = host.Freeze(ctx, e.createBackupRequest(request))
 	case string(sql.Unfreeze):
-		err = host.Unfreeze(request.TableUUID, request.PartitionID, request.BackupName)
+		err = host.Unfreeze(ctx, e.createBackupRequest(request))
 	case string(sql.AttachBackup):
-		err = host.AttachBackup(ctx, request.TableUUID, request.BackupName)
+		err = host.AttachBackup(ctx, e.createBackupRequest(request))
 	default:
 		err = errcode.New(errcode.NotImplemented, "node %s does not support the action %q", e.node.Name, request.Action)
 	}

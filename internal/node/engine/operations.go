@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -119,20 +118,4 @@ func (x *execution) checkTable(ctx context.Context, statement *sql.CheckTable) e
 		flagColumn("is_passed", func(r replica.CheckResult) bool { return r.Passed }),
 		stringColumn("message", func(r replica.CheckResult) string { return r.Message }),
 	)
-}
-
-// runBackupCommand runs FREEZE, UNFREEZE or ATTACH BACKUP.
-func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTable) error {
-	ctx, cancel := x.limitWait(ctx)
-	defer cancel()
-	command := statement.Commands[0]
-	table, partitionID, err := x.resolvePartition(ctx, statement.Table, command.Partition)
-	if err != nil {
-		return err
-	}
-	name := command.BackupName
-	if command.Kind == sql.Freeze && name == "" {
-		name = time.Now().UTC().Format("20060102T150405")
-	}
-	return x.maintain(ctx, table, statement.Cluster != "", maintenanceRequest{Action: string(command.Kind), PartitionID: partitionID, BackupName: name})
 }

@@ -77,6 +77,8 @@ var implementedDefinitions = map[string]definition{
 		"1 makes CHECK TABLE return one value instead of a row for each part."),
 	"distributed_ddl_task_timeout": define(secondsType, "25", func(s *Settings) *time.Duration { return &s.DistributedDDLTaskTimeout },
 		"The seconds that DDL waits to be final in every shard."),
+	"allow_non_empty_tables": define(boolType, "0", func(s *Settings) *bool { return &s.AllowNonEmptyTables },
+		"1 lets ATTACH BACKUP load a dropped partition beside the rows that were inserted after the drop."),
 	"receive_timeout": define(secondsType, "300", func(s *Settings) *time.Duration { return &s.ReceiveTimeout },
 		"The seconds that SYSTEM statements and OPTIMIZE wait for their result."),
 

@@ -1,0 +1,75 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+)
+
+// backupStatement identifies a running FREEZE, UNFREEZE or ATTACH BACKUP.
+type backupStatement struct {
+	NodeName string // The node that has its client.
+	ID       uint64
+}
+
+var checkBackupStatementMethod = peer.NewMethod[backupStatement, struct{}]("engine.checkBackupStatement")
+
+// runBackupCommand runs FREEZE, UNFREEZE or ATTACH BACKUP.
+func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTable) error {
+	ctx, cancel := x.limitWait(ctx)
+	defer cancel()
+	command := statement.Commands[0]
+	if command.Kind == sql.AttachBackup {
+		if _, err := x.config.Catalog.ConfirmAfterError(ctx, errors.New("its version of the table is current")); err != nil {
+			return err
+		}
+	}
+	table, partitionID, err := x.resolvePartition(ctx, statement.Table, command.Partition)
+	if err != nil {
+		return err
+	}
+	if statement.Cluster == "" && !x.hasGroup(table) {
+		return errcode.New(errcode.BadArguments, "table %s has shards 1 to %d, and node %s belongs to shard %d: use ON CLUSTER, or a node of the table",
+			ddl.GetName(table), table.ShardCount, x.node.Name, x.node.Shard)
+	}
+	request := maintenanceRequest{
+		Action: string(command.Kind), PartitionID: partitionID, BackupName: command.BackupName, AllowsNewerRows: x.settings.AllowNonEmptyTables,
+		TableVersion: table.Version, Statement: backupStatement{NodeName: x.node.Name, ID: rand.Uint64()},
+	}
+	if command.Kind == sql.Freeze && request.BackupName == "" {
+		request.BackupName = time.Now().UTC().Format("20060102T150405.000000")
+	}
+	x.backupStatements.Store(request.Statement, ctx)
+	defer x.backupStatements.Delete(request.Statement)
+	return x.maintain(ctx, table, statement.Cluster != "", request)
+}
+
+func (e *Engine) createBackupRequest(request *maintenanceRequest) replica.BackupRequest {
+	return replica.BackupRequest{
+		TableUUID: request.TableUUID, TableVersion: request.TableVersion, Name: request.BackupName, PartitionID: request.PartitionID,
+		AllowsNewerRows: request.AllowsNewerRows,
+		CheckStatement: func(ctx context.Context) error {
+			_, err := checkBackupStatementMethod.Call(ctx, e.config.PeerClient, request.Statement.NodeName, &request.Statement)
+			return err
+		},
+	}
+}
+
+// handleCheckBackupStatement succeeds only while the client of statement waits for it.
+func (e *Engine) handleCheckBackupStatement(_ context.Context, statement *backupStatement) (*struct{}, error) {
+	value, isRunning := e.backupStatements.Load(*statement)
+	if !isRunning {
+		return nil, errcode.New(errcode.QueryWasCancelled, "the statement has ended on node %s", e.node.Name)
+	}
+	ctx := value.(context.Context)
+	return &struct{}{}, cmp.Or(ctx.Err(), clientconn.Check(ctx))
+}

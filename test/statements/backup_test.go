@@ -1,0 +1,121 @@
+package statements
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+const (
+	freezeTable  = "ALTER TABLE t FREEZE WITH NAME 'nightly'"
+	attachBackup = "ALTER TABLE t ATTACH BACKUP 'nightly'"
+	selectAllIDs = "SELECT id FROM t ORDER BY id"
+)
+
+func runStatements(t *testing.T, node *clustertest.Node, statements ...string) {
+	t.Helper()
+	for _, statement := range statements {
+		node.MustExecuteWithRetries(t, client.Request{Query: statement})
+	}
+}
+
+func findPaths(t *testing.T, node *clustertest.Node, pattern string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, pattern))
+	if err != nil || paths == nil {
+		t.Fatalf("no path matches %s, error %v", pattern, err)
+	}
+	return paths
+}
+
+func TestBackupLoadsExactlyOrFails(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node := cluster.Nodes[0]
+	for name, run := range map[string]func(*testing.T, *clustertest.Node){
+		"incomplete copy": testIncompleteCopy, "mixed copies": testMixedCopies, "repaired part": testFreezeAfterRepair, "rewrite": testRewrittenPartition,
+		"late request": func(t *testing.T, node *clustertest.Node) { testLateBackupRequest(t, node, cluster.Nodes[2]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runStatements(t, node, "DROP TABLE IF EXISTS t", "CREATE TABLE IF NOT EXISTS t (day UInt8, id UInt32) PARTITION BY day ORDER BY id",
+				"INSERT INTO t VALUES (1, 1), (1, 2), (2, 3)")
+			require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "shadow")))
+			runStatements(t, node, freezeTable)
+			run(t, node)
+		})
+	}
+}
+
+func testIncompleteCopy(t *testing.T, node *clustertest.Node) {
+	runStatements(t, node, "TRUNCATE TABLE t")
+	require.NoError(t, os.Remove(findPaths(t, node, "shadow/nightly/*/1_*.part")[0]))
+	expectError(t, node, attachBackup, errcode.NoSuchDataPart, "lacks 1 of its 2 parts")
+	runStatements(t, node, "ALTER TABLE t UNFREEZE PARTITION 1 WITH NAME 'nightly'", attachBackup)
+	expectResult(t, node, selectAllIDs, "3")
+}
+
+func testMixedCopies(t *testing.T, node *clustertest.Node) {
+	directory, firstCopy := findPaths(t, node, "shadow/nightly")[0], filepath.Join(t.TempDir(), "nightly")
+	require.NoError(t, os.CopyFS(firstCopy, os.DirFS(directory)))
+	droppedPath := findPaths(t, node, "shadow/nightly/*/1_*.part")[0]
+	runStatements(t, node, "ALTER TABLE t DROP PARTITION 1", freezeTable, "TRUNCATE TABLE t")
+
+	nestedDirectory := filepath.Join(directory, "nightly")
+	require.NoError(t, os.CopyFS(nestedDirectory, os.DirFS(firstCopy)))
+	expectError(t, node, attachBackup, errcode.BadArguments, "a backup inside another")
+	require.NoError(t, errors.Join(os.Rename(findPaths(t, node, "shadow/nightly/nightly/*/1_*.part")[0], droppedPath), os.RemoveAll(nestedDirectory)))
+	expectError(t, node, attachBackup, errcode.BadArguments, "do not belong to this backup")
+	expectResult(t, node, selectAllIDs, "")
+}
+
+func testFreezeAfterRepair(t *testing.T, node *clustertest.Node) {
+	file, err := os.OpenFile(findPaths(t, node, "shadow/nightly/*/1_*.part")[0], os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("corrupt"), 90)
+	require.NoError(t, errors.Join(err, file.Close()))
+	runStatements(t, node, "CHECK TABLE t", "SYSTEM SYNC REPLICA t", freezeTable, "TRUNCATE TABLE t", attachBackup)
+	expectResult(t, node, selectAllIDs, "1, 2, 3")
+}
+
+func testRewrittenPartition(t *testing.T, node *clustertest.Node) {
+	const rewrite = "INSERT INTO t VALUES (1, 20)"
+	for _, statements := range [][]string{
+		{"ALTER TABLE t DROP PARTITION 1", rewrite, "ALTER TABLE t DROP PARTITION 2"},
+		{"TRUNCATE TABLE t", rewrite},
+		{"ALTER TABLE t DETACH PARTITION 1"},
+	} {
+		runStatements(t, node, statements...)
+		expectError(t, node, attachBackup, errcode.BadArguments, "Their IDs: '1'")
+	}
+	runStatements(t, node, "ALTER TABLE t ATTACH PARTITION 1")
+	expectResult(t, node, selectAllIDs, "20")
+
+	// Newer rows need no setting once the partition has all rows of the backup.
+	runStatements(t, node, attachBackup+" SETTINGS allow_non_empty_tables = 1", "ALTER TABLE t DROP PARTITION 2", attachBackup)
+	expectResult(t, node, selectAllIDs, "1, 2, 3, 20")
+}
+
+func testLateBackupRequest(t *testing.T, node, paused *clustertest.Node) {
+	for _, command := range []string{"ATTACH BACKUP", "FREEZE WITH NAME", "UNFREEZE WITH NAME"} {
+		runStatements(t, node, "ALTER TABLE t ON CLUSTER main FREEZE WITH NAME 'nightly'")
+		require.NoError(t, paused.Pause())
+		_, err := node.Execute(t, client.Request{Query: fmt.Sprintf("ALTER TABLE t ON CLUSTER main %s 'nightly' SETTINGS receive_timeout = 1", command)})
+		runStatements(t, node, "TRUNCATE TABLE t")
+		require.NoError(t, paused.Resume())
+		if err == nil {
+			t.Fatalf("%s succeeded without %s", command, paused.Name)
+		}
+		runStatements(t, node, "SYSTEM SYNC REPLICA ON CLUSTER main t")
+		expectResult(t, node, selectAllIDs, "")
+		runStatements(t, paused, attachBackup)
+		expectResult(t, node, selectAllIDs, "1, 2, 3")
+	}
+}
