@@ -31,7 +31,7 @@ const (
 	salvageDirectory   = "salvage"
 
 	minDirectoryVersion = 1
-	directoryVersion    = 2
+	directoryVersion    = 3
 )
 
 // identity binds a data directory to one replica.

@@ -24,6 +24,7 @@ func TestHandshake(t *testing.T) {
 		"next release":    {func(h *hello) { h.Version++ }, ""},
 		"added shard":     {func(h *hello) { h.Sender = member{NodeName: "s2r1", Shard: 2} }, ""},
 		"version 1":       {func(h *hello) { h.Version, h.MinVersion, h.ClusterID = 1, 0, "" }, "and the caller 1 to 1"},
+		"version 2":       {func(h *hello) { h.Version, h.MinVersion = 2, 2 }, "and the caller 2 to 2"},
 		"later release":   {func(h *hello) { h.Version, h.MinVersion = 99, 98 }, "and the caller 98 to 99"},
 		"other cluster":   {func(h *hello) { h.ClusterID = "other" }, `cluster_id "own", and the caller in "main" with cluster_id "other"`},
 		"moved sender":    {func(h *hello) { h.Sender.Replica = 2 }, `"s1r2" is replica 3 of shard 1 in the caller's`},
