@@ -63,10 +63,16 @@ func (d backupDirectory) writeList(parts, excluded []string) error {
 // listParts returns the names of the parts. It fails unless the directory holds exactly one complete backup.
 func (d backupDirectory) listParts() ([]string, error) {
 	parent := d.fs.PathDir(d.path)
-	nestedPath := d.fs.PathJoin(parent, d.fs.PathBase(parent), d.fs.PathBase(d.path))
-	if _, err := d.fs.Stat(nestedPath); err == nil {
-		return nil, errcode.New(errcode.BadArguments, "%s is a backup inside another, as `cp -r` to an existing directory creates it: "+
-			"put the one to load at %s, and move the other away", nestedPath, d.path)
+	siblings, err := d.fs.List(parent)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range siblings {
+		nestedPath := d.fs.PathJoin(parent, name, d.fs.PathBase(d.path))
+		if _, err := d.fs.Stat(nestedPath); err == nil {
+			return nil, errcode.New(errcode.BadArguments, "%s is a backup inside another, as `cp -r` to an existing directory creates it: "+
+				"put the one to load at %s, and move the other away", nestedPath, d.path)
+		}
 	}
 	list, names, err := d.readList()
 	if errors.Is(err, fs.ErrNotExist) {

@@ -30,9 +30,10 @@ const (
 // fixture is a cluster with one table, and the batches that it must contain.
 type fixture struct {
 	*clustertest.Cluster
-	t          *testing.T
-	batchCount int
-	isLost     func(batch int) bool
+	t           *testing.T
+	batchCount  int
+	repeatBlock func() // Runs the last block of runbook commands again.
+	isLost      func(batch int) bool
 }
 
 // startFixture returns a healthy cluster with four batches.

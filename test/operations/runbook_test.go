@@ -140,9 +140,12 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 	"Rolling restart": func(_ *fixture, run func(...string)) { run() },
 	"Backup and load": func(f *fixture, run func(...string)) {
 		run()
+		f.insertBatches(2)
+		f.repeatBlock()
 		f.Nodes[0].Query(f.t, "ALTER TABLE "+table+" DROP PARTITION ID '"+evenPartition+"'")
 		run()
-		run("saved 400 rows")
+		f.repeatBlock()
+		run("saved 600 rows")
 	},
 }
 
@@ -195,7 +198,9 @@ func TestRunbook(t *testing.T) {
 			f := startFixture(t, options)
 			blocks, workingDirectory := blockPattern.FindAllStringSubmatch(section, -1), t.TempDir()
 			scenario(f, func(expectedTexts ...string) {
-				require.Contains(t, f.runBlock(blocks[0][1], workingDirectory), expectedTexts...)
+				commands := blocks[0][1]
+				f.repeatBlock = func() { require.Contains(t, f.runBlock(commands, workingDirectory), expectedTexts...) }
+				f.repeatBlock()
 				blocks = blocks[1:]
 			})
 			if len(blocks) > 0 {
