@@ -13,7 +13,12 @@ export LODESTONE_TEST_NODE_DIRECTORY ?= $(CURDIR)/test
 export LODESTONE_CHDB_DIRECTORY ?= $(CURDIR)/test
 endif
 
-.PHONY: build check lint test race test-mutations install-linter install-node-packages release clean
+# The tests of clickhouse-connect skip themselves until `make install-python-packages` has run.
+ifneq ($(wildcard test/.python),)
+export LODESTONE_TEST_PYTHON ?= $(CURDIR)/test/.python/bin/python
+endif
+
+.PHONY: build check lint test race test-mutations install-linter install-node-packages install-python-packages release clean
 
 build:
 	go build -buildvcs=auto -o bin/lodestone ./cmd/lodestone
@@ -40,6 +45,9 @@ install-linter:
 
 install-node-packages:
 	npm install --prefix test --no-audit --no-fund --no-package-lock
+
+install-python-packages:
+	micromamba create -y -p "$(CURDIR)/test/.python" -c conda-forge python=3.13 clickhouse-connect=0.15.1
 
 # Static executables, without debug information.
 release:
