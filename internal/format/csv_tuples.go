@@ -1,6 +1,7 @@
 package format
 
 import (
+	"bytes"
 	"io"
 	"slices"
 	"strconv"
@@ -69,13 +70,29 @@ func (a *tupleAssembler) Read() (*Batch, error) {
 			continue
 		}
 		var missing []uint8
-		if index, ok := indexesByName[field.Name]; ok && flat.Missing != nil {
-			missing = flat.Missing[index]
+		if flat.Missing != nil {
+			missing = bytes.Repeat([]byte{1}, flat.Block.RowCount)
+			if unmarkSuppliedRows(missing, field, flat, indexesByName); !slices.Contains(missing, 1) {
+				missing = nil
+			}
 		}
 		batch.Fields, batch.Missing = append(batch.Fields, column.Field{Name: field.Name, Type: t}), append(batch.Missing, missing)
 		batch.Block.Vectors = append(batch.Block.Vectors, vector)
 	}
 	return batch, nil
+}
+
+// unmarkSuppliedRows clears missing for each row in which flat has a value for field, or for any field of that tuple.
+func unmarkSuppliedRows(missing []uint8, field column.Field, flat *Batch, indexesByName map[string]int) {
+	if index, ok := indexesByName[field.Name]; ok {
+		for row, isMissing := range resizeMask(flat.Missing[index], len(missing)) {
+			missing[row] &= isMissing
+		}
+	} else if isFlattened(field.Type) {
+		for _, element := range listTupleFields(field.Name+".", field.Type) {
+			unmarkSuppliedRows(missing, element, flat, indexesByName)
+		}
+	}
 }
 
 // assembleField returns defaults for the parts of field that flat lacks. isPresent is false if it lacks all.

@@ -17,7 +17,8 @@ const (
 // guessLayout selects the first tokenizer that finds a header, and returns that header. Failing that, it selects the first
 // that gives the first line a field for each column, and returns nil.
 func (d *delimitedDecoder) guessLayout(window []byte, start int, isFinal bool) (*line, error) {
-	if _, err := d.scanFilledLine(window, start); errors.Is(err, errIncomplete) && !isFinal {
+	declared, err := d.scanFilledLine(window, start)
+	if errors.Is(err, errIncomplete) && !isFinal {
 		return nil, err
 	}
 	candidates := []tokenizer{d.tokenizer}
@@ -35,7 +36,9 @@ func (d *delimitedDecoder) guessLayout(window []byte, start int, isFinal bool) (
 		}
 	}
 	for _, candidate := range candidates {
-		if first, err := candidate.scanFilledLine(window, start); err == nil && d.hasFieldForEachColumn(first) {
+		// A delimiter that separates nothing must not join the declared fields into the value of a single column.
+		first, err := candidate.scanFilledLine(window, start)
+		if err == nil && d.hasFieldForEachColumn(first) && (len(d.builder.options.Fields) > 1 || declared.filledCount <= 1) {
 			d.tokenizer = candidate
 			break
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/format/nativeblock"
@@ -111,19 +112,33 @@ func (d *delimitedDecoder) findOptionalHeader(window []byte, start int, isFinal 
 		return nil, rowErr
 	case rowErr != nil:
 		return d.guessLayout(window, start, isFinal)
-	case d.headerDetection == DetectNoHeader || !d.columns[0].baseType.Kind.IsString():
+	case d.headerDetection == DetectNoHeader:
 		return nil, nil
+	}
+	if d.skipsEmptyLines {
+		start = len(window) - len(bytes.TrimLeft(window[start:], "\r\n"))
 	}
 	first, err := d.scanLine(window, start)
 	if err != nil {
 		return nil, err
 	}
-	// CSV output quotes every string, so it never has a row of unquoted names.
+	// CSV output quotes everything but numbers and booleans, so it never has a row of other unquoted names.
 	isUnquotedCSV := d.dialect == dialectCSV && bytes.IndexByte(window[first.start:first.end], '"') < 0
-	if (d.headerDetection == DetectExactHeader || isUnquotedCSV) && d.hasAllColumnNames(first) {
+	startsWithString := d.columns[0].baseType.Kind.IsString()
+	if d.hasAllColumnNames(first) &&
+		(d.headerDetection == DetectExactHeader || isUnquotedCSV && (startsWithString || slices.ContainsFunc(first.cells, needsQuotes))) {
 		return &first, nil
 	}
+	if !startsWithString {
+		return nil, nil
+	}
 	return d.findHeaderBelowPaddedTitle(window, start), nil
+}
+
+// needsQuotes reports whether text is neither a number nor a boolean as CSV output spells them.
+func needsQuotes(text string) bool {
+	_, err := strconv.ParseFloat(text, 64)
+	return err != nil && text != "true" && text != "false"
 }
 
 // findRequiredHeader returns the first line that is not empty if it names a column.

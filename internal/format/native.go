@@ -66,27 +66,34 @@ func (r *nativeReader) readBlock() (*Batch, error) {
 // NewNativeBatch checks the names and the values of a block from nativeblock.Decode, and takes ownership
 // of it. precedingRowCount is the count of earlier rows of the insert, for error messages.
 func NewNativeBatch(fields []column.Field, block *column.Block, precedingRowCount int, options ReaderOptions) (*Batch, error) {
-	names := make([]string, len(fields))
-	for index, field := range fields {
-		names[index] = field.Name
+	batch, err := newTypedBatch("Native", fields, block, nil, precedingRowCount, options)
+	if err == nil {
+		batch.pooledFields, batch.pooledVectors = fields, block.Vectors
 	}
-	indexes, err := options.resolveHeader(names)
+	return batch, err
+}
+
+// newTypedBatch matches the columns of block with those of the insert. skippedNames are the columns of the input that block omits.
+func newTypedBatch(formatName string, fields []column.Field, block *column.Block, skippedNames []string, precedingRowCount int,
+	options ReaderOptions,
+) (*Batch, error) {
+	fields, vectors := options.newTargetIndex().expandTuples(fields, block.Vectors)
+	names := column.MapSlice(fields, func(field column.Field) string { return field.Name })
+	indexes, err := options.resolveHeader(append(names, skippedNames...))
 	if err != nil {
-		return nil, errcode.New(errcode.IncorrectData, "Native: %w", err)
+		return nil, errcode.New(errcode.IncorrectData, "%s: %w", formatName, err)
 	}
 	batch := &Batch{
-		Fields:        make([]column.Field, 0, len(fields)),
-		Block:         &column.Block{RowCount: block.RowCount, Vectors: make([]column.Vector, 0, len(fields))},
-		pooledFields:  fields,
-		pooledVectors: block.Vectors,
+		Fields: make([]column.Field, 0, len(fields)),
+		Block:  &column.Block{RowCount: block.RowCount, Vectors: make([]column.Vector, 0, len(fields))},
 	}
 	for position, index := range indexes {
 		if index != unknownField {
 			batch.Fields = append(batch.Fields, column.Field{Name: options.getField(index).Name, Type: fields[position].Type})
-			batch.Block.Vectors = append(batch.Block.Vectors, block.Vectors[position])
+			batch.Block.Vectors = append(batch.Block.Vectors, vectors[position])
 		}
 	}
-	if err := validateBatch("Native", batch, precedingRowCount); err != nil {
+	if err := validateBatch(formatName, batch, precedingRowCount); err != nil {
 		return nil, err
 	}
 	replaceNulls(batch, options)

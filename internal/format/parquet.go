@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
+	"lodestone.example/lodestone.git/internal/format/nativeblock"
 	"lodestone.example/lodestone.git/internal/format/parquetfile"
 	"lodestone.example/lodestone.git/internal/format/readerror"
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -17,8 +19,8 @@ type parquetReader struct {
 	options ReaderOptions
 
 	file          *parquetfile.File
-	columnIndexes []int // In the file, of the columns to read.
-	fieldIndexes  []int // In options.Fields, for each of columnIndexes.
+	columnIndexes []int    // In the file, of the columns to read.
+	skippedNames  []string // Of the other columns.
 	groupIndex    int
 	rowCount      int
 	err           error
@@ -42,12 +44,8 @@ func (r *parquetReader) Read() (*Batch, error) {
 		if err != nil {
 			r.err = readerror.Wrap(err, fmt.Sprintf("Parquet: row group at row %d", r.rowCount+1))
 		} else if block.RowCount > 0 {
-			for position, index := range r.fieldIndexes {
-				fields[position].Name = r.options.getField(index).Name
-			}
-			batch := &Batch{Fields: fields, Block: block}
-			if r.err = validateBatch("Parquet", batch, r.rowCount); r.err == nil {
-				replaceNulls(batch, r.options)
+			var batch *Batch
+			if batch, r.err = newTypedBatch("Parquet", fields, block, r.skippedNames, r.rowCount, r.options); r.err == nil {
 				r.groupIndex, r.rowCount = r.groupIndex+1, r.rowCount+block.RowCount
 				return batch, nil
 			}
@@ -70,13 +68,30 @@ func (r *parquetReader) openFile() (err error) {
 		return err
 	}
 	r.file.Reserve = r.options.Reserve
-	indexes, err := r.options.resolveHeader(r.file.ListColumnNames())
-	for position, index := range indexes {
-		if index != unknownField {
-			r.columnIndexes, r.fieldIndexes = append(r.columnIndexes, position), append(r.fieldIndexes, index)
+	return r.selectColumns()
+}
+
+func (r *parquetReader) selectColumns() (err error) {
+	names, index := r.file.ListColumnNames(), r.options.newTargetIndex()
+	for position := 0; position < len(names) && len(names) <= nativeblock.MaxColumnCount; position++ {
+		targets, isParent := index.findTargets(names[position], position)
+		if targets == nil || isParent && !r.file.IsGroup(position) {
+			r.skippedNames = append(r.skippedNames, names[position])
+			continue
+		}
+		r.columnIndexes = append(r.columnIndexes, position)
+		if slices.ContainsFunc(targets, func(target column.Field) bool { return hasTemporalType(target.Type) }) {
+			r.file.ReadTimesAsTimestamps(position)
 		}
 	}
+	if r.columnIndexes == nil {
+		_, err = r.options.resolveHeader(names)
+	}
 	return err
+}
+
+func hasTemporalType(t *column.Type) bool {
+	return t.Kind.IsTemporal() || slices.ContainsFunc(t.Elements, hasTemporalType)
 }
 
 type parquetEncoder struct {

@@ -102,7 +102,7 @@ func (r *rowReader) decodeBatch() error {
 		}
 	}
 	builder := &r.builder
-	for sizeBytes := 0; builder.rowCount < builder.maxRowCount && sizeBytes < maxBatchBytes; {
+	for sizeBytes := 0; builder.rowCount == 0 || builder.rowCount < builder.maxRowCount && sizeBytes < maxBatchBytes; {
 		err := errIncomplete
 		if r.position < len(r.buffer) {
 			if builder.rowCount == builder.rowCapacity {

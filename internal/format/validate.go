@@ -10,12 +10,20 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
+// ValidateVector checks that the values of vector are within the range of t, which the result of an expression need not be.
+// It returns the index of the first invalid row.
+func ValidateVector(vector column.Vector, t *column.Type) (row int, err error) {
+	if row, err = findInvalidValue(vector, t, nil); err != nil {
+		err = errcode.New(errcode.IncorrectData, "invalid value for %s: %w; to keep the value, cast it to a wider type, and give the column that type", t, err)
+	}
+	return row, err
+}
+
 // validateBatch checks the binary values that fit their vector but not their type.
 func validateBatch(formatName string, batch *Batch, precedingRowCount int) error {
 	for index, field := range batch.Fields {
-		if row, err := findInvalidValue(batch.Block.Vectors[index], field.Type, nil); err != nil {
-			return errcode.New(errcode.IncorrectData, "%s: row %d, column %s: invalid value for %s: %w",
-				formatName, precedingRowCount+row+1, field.Name, field.Type, err)
+		if row, err := ValidateVector(batch.Block.Vectors[index], field.Type); err != nil {
+			return errcode.New(errcode.IncorrectData, "%s: row %d, column %s: %w", formatName, precedingRowCount+row+1, field.Name, err)
 		}
 	}
 	return nil

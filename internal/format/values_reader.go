@@ -156,6 +156,9 @@ func (d *valuesDecoder) decodeExpression(index int, expression []byte) error {
 		return errors.Join(fmt.Errorf("the expression exceeds the limit of %d bytes", MaxExpressionBytes), err)
 	}
 	vector, err := evaluate(string(expression), c.field.Type)
+	if err == nil {
+		_, err = ValidateVector(vector, c.field.Type)
+	}
 	if err != nil {
 		return err
 	}

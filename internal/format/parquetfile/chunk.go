@@ -65,10 +65,7 @@ func (r *groupReader) readChunk(n *node) (*chunk, error) {
 	if err != nil {
 		return nil, err
 	}
-	start := metadata.DataPageOffset
-	if offset := metadata.DictionaryPageOffset; offset > 0 && (offset < start || start == 0) {
-		start = offset
-	}
+	start := r.group.Columns[n.leafIndex].getStartOffset()
 	if start < 0 || start > int64(len(r.data)) {
 		return nil, fmt.Errorf("the pages start at %d, outside the file", start)
 	}

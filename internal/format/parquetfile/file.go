@@ -125,9 +125,18 @@ type columnChunk struct {
 	MetaData struct {
 		Codec                format.CompressionCodec `thrift:"4,required"`
 		NumValues            int64                   `thrift:"5,required"`
+		TotalCompressedSize  int64                   `thrift:"7,optional"`
 		DataPageOffset       int64                   `thrift:"9,required"`
 		DictionaryPageOffset int64                   `thrift:"11,optional"`
 	} `thrift:"3,optional"`
+}
+
+func (c *columnChunk) getStartOffset() int64 {
+	start := c.MetaData.DataPageOffset
+	if offset := c.MetaData.DictionaryPageOffset; offset > 0 && (offset < start || start == 0) {
+		return offset
+	}
+	return start
 }
 
 // File is an opened Parquet file.
@@ -158,6 +167,9 @@ func Open(data []byte) (*File, error) {
 	if _, err := decodeThrift(data[footerStart:footerEnd], &file.metadata); err != nil {
 		return nil, fmt.Errorf("decode the footer: %w", err)
 	}
+	if file.hasPrecedingFile() {
+		return nil, errors.New("the data is several concatenated files; insert each file by itself")
+	}
 	parser := schemaParser{elements: file.metadata.Schema}
 	root, err := parser.parseNode(levels{}, 0)
 	if err != nil {
@@ -170,6 +182,27 @@ func Open(data []byte) (*File, error) {
 	}
 	file.columns = root.children
 	return file, nil
+}
+
+// hasPrecedingFile reports whether another file ends before the start of the one that the footer describes. The offsets of the
+// footer count from that start, which therefore lies within as many bytes as follow the last column chunk.
+func (f *File) hasPrecedingFile() bool {
+	end := int64(len(magic))
+	for _, group := range f.metadata.RowGroups {
+		for _, c := range group.Columns {
+			end = max(end, c.getStartOffset()+c.MetaData.TotalCompressedSize)
+		}
+	}
+	unreferencedBytes := max(int64(len(f.data))-end, 0)
+	return bytes.Contains(f.data[:int(unreferencedBytes)+len(magic)], []byte(magic+magic))
+}
+
+// IsGroup reports whether a top-level column is a structure, a list or a map.
+func (f *File) IsGroup(columnIndex int) bool { return f.columns[columnIndex].children != nil }
+
+// ReadTimesAsTimestamps makes each TIME within a top-level column a time of 1970-01-01. Otherwise it is an integer in the unit of the file.
+func (f *File) ReadTimesAsTimestamps(columnIndex int) {
+	f.columns[columnIndex].convertTimeAnnotations()
 }
 
 // ListColumnNames returns the names of the top-level columns.

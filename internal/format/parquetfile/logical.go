@@ -24,6 +24,10 @@ func (n *node) getLogicalType() format.LogicalTypeValue {
 		return &format.DecimalType{Scale: element.Scale.V, Precision: element.Precision.V}
 	case deprecated.Date:
 		return &format.DateType{}
+	case deprecated.TimeMillis:
+		return &format.TimeType{Unit: format.TimeUnit{Value: &format.MilliSeconds{}}}
+	case deprecated.TimeMicros:
+		return &format.TimeType{Unit: format.TimeUnit{Value: &format.MicroSeconds{}}}
 	case deprecated.TimestampMillis:
 		return &format.TimestampType{Unit: format.TimeUnit{Value: &format.MilliSeconds{}}}
 	case deprecated.TimestampMicros:
@@ -32,6 +36,16 @@ func (n *node) getLogicalType() format.LogicalTypeValue {
 		return &format.IntType{}
 	default:
 		return nil
+	}
+}
+
+// convertTimeAnnotations annotates each TIME at or below n as a TIMESTAMP of the same unit.
+func (n *node) convertTimeAnnotations() {
+	if logical, isTime := n.getLogicalType().(*format.TimeType); isTime {
+		n.element.LogicalType.Value = &format.TimestampType{Unit: logical.Unit}
+	}
+	for _, child := range n.children {
+		child.convertTimeAnnotations()
 	}
 }
 
@@ -59,6 +73,9 @@ func convertToLogical(n *node, values column.Vector) (*column.Type, column.Vecto
 			t = column.Date32
 		}
 	case *format.TimestampType:
+		if physicalType == format.Int32 && logical.Unit.Value != nil { // A TIME in milliseconds.
+			physicalType, values = format.Int64, column.NewFixed(column.MapSlice(column.GetValues[int32](values), func(ticks int32) int64 { return int64(ticks) })...)
+		}
 		if physicalType == format.Int64 && logical.Unit.Value != nil {
 			t = makeTimestampType(map[time.Duration]int{time.Millisecond: 3, time.Microsecond: 6, time.Nanosecond: 9}[logical.Unit.Value.Duration()])
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"strconv"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -53,7 +54,9 @@ func newTemporalParser(t *column.Type, options Options) Parser {
 		if options.NumberLiteral && t.Scale > 0 {
 			// An integer is a count of ticks, unless its length is that of a current Unix time in some unit.
 			ticks, err := parseInteger[int64](text, 1<<63, math.MaxInt64)
-			if err == nil && (ticks < 0 || len(text) < 10 || len(text)%3 != 1) {
+			// Ticks that resemble YYYYMMDDhhmmss, and would be after the year 2500, are ambiguous.
+			isAmbiguous := options.Lenient && len(text) >= max(compactTimeLength, t.Scale+11) && isCompactTime(text)
+			if err == nil && (ticks < 0 || len(text) < 10 || len(text)%3 != 1) && !isAmbiguous {
 				return ticks, nil
 			}
 		}
@@ -101,6 +104,14 @@ func parseDate(text []byte, options Options) (int64, error) {
 			return 0, errors.New("expected a date such as 2024-01-31")
 		}
 	}
+	if options.Lenient && options.NumberLiteral {
+		if days, err := strconv.ParseFloat(string(text), 64); err == nil && math.Abs(days) < 1e8 {
+			if days != math.Trunc(days) {
+				return 0, errors.New("expected a whole count of days")
+			}
+			return int64(days), nil
+		}
+	}
 	parsed, err := parseTimestamp(text, column.KindDate, options)
 	days, _ := divideFloor(parsed.seconds, secondsPerDay)
 	return days, err
@@ -140,12 +151,32 @@ func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, 
 	if options.Lenient && !options.NumberLiteral && digitCount < 9 && string(text) != "0" {
 		return timestamp{}, errors.New("the number is ambiguous: expected a date such as 2024-01-31 or a Unix time of at least 9 digits")
 	}
-	if options.Lenient && !options.NumberLiteral && len(text) == len("YYYYMMDDhhmm") && string(text[:2]) == "20" {
-		if _, isDate := parseCompactDate([]byte(string(text) + "00")); isDate {
-			return timestamp{}, errors.New("the number is ambiguous: it can be YYYYMMDDhhmm or milliseconds; write a time such as 2024-01-31 10:00")
-		}
+	// An unquoted number of 12 digits is an ordinary count of milliseconds.
+	if !options.Lenient && !options.CompactTimes || !isCompactTime(text) || options.NumberLiteral && digitCount < compactTimeLength {
+		return parseUnixTime(text, digitCount)
 	}
-	return parseUnixTime(text, digitCount)
+	scanner := dateScanner{text: text[digitCount:]}
+	seconds, isValid := parseCompactDate(text[:digitCount])
+	if nanoseconds := scanner.scanFraction(); isValid && len(scanner.text) == 0 && !options.NumberLiteral {
+		return timestamp{seconds: seconds, nanoseconds: nanoseconds}, nil
+	}
+	return timestamp{}, errors.New("the number is ambiguous: it resembles both YYYYMMDDhhmmss and a Unix time; write a time such as 2024-01-31 10:00")
+}
+
+const compactTimeLength = len("YYYYMMDDhhmmss")
+
+// isCompactTime reports whether the integer part of text is a valid YYYYMMDDhhmm, or has the length of YYYYMMDDhhmmss or
+// YYYYMMDDhhmmssfff, with a year from 1900 to 2199. As a Unix time, either of the latter is after the year 2500.
+func isCompactTime(text []byte) bool {
+	digits := viewString(text[:countDigits(text)])
+	if digits < "19" || digits >= "22" {
+		return false
+	}
+	if len(digits) == len("YYYYMMDDhhmm") {
+		_, isValid := parseCompactDate([]byte(digits + "00"))
+		return isValid
+	}
+	return len(digits) == compactTimeLength || len(digits) == compactTimeLength+3
 }
 
 // parseUnixTime takes the unit from digitCount, the length of the integer part: up to 11 digits are

@@ -25,6 +25,8 @@ const (
 	DefaultOnFailure
 	// BasicTimes reads the text of a time in textvalue.BasicSyntax, as toDateTimeOrNull does.
 	BasicTimes
+	// inserted adds to Lossless the rules of ConvertInserted. SQL functions lack them, because stored expressions call those.
+	inserted
 )
 
 // RowError is the failure to convert one row.
@@ -62,6 +64,12 @@ func Convert(vector column.Vector, from, to *column.Type) (column.Vector, error)
 // The result can alias vector.
 func Exact(vector column.Vector, from, to *column.Type) (column.Vector, error) {
 	return convertOnce(vector, from, to, Lossless)
+}
+
+// ConvertInserted is Exact for the values of an insert. It also refuses an integer that a float would round, and never reads the
+// digits of a date as a Unix time, or the reverse.
+func ConvertInserted(vector column.Vector, from, to *column.Type) (column.Vector, error) {
+	return convertOnce(vector, from, to, Lossless|inserted)
 }
 
 func convertOnce(vector column.Vector, from, to *column.Type, mode Mode) (column.Vector, error) {
@@ -196,6 +204,8 @@ func planValues(from, to *column.Type, mode Mode) (plan, bool) {
 		return planToEnum(from, to)
 	case to.Kind.IsTemporal():
 		return planToTemporal(from, to, mode)
+	case mode&inserted != 0 && to.Kind.IsFloat() && !from.Kind.IsFloat() && from.Scale == 0:
+		return planExactFloat(from, to), true
 	case isScaled(from) || isScaled(to):
 		return planDecimal(from, to, mode)
 	case to.Kind == column.KindIPv4 && !from.Kind.IsUnsigned() && mode&Lossless == 0:

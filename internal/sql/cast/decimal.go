@@ -19,6 +19,11 @@ func planDecimal(from, to *column.Type, mode Mode) (plan, bool) {
 	case to.Kind == column.KindBool:
 		toFloat := planDecimalToFloat(from, column.Float64)
 		return chain(toFloat, planNumber(column.Float64, to, mode)), true
+	case from.Kind.IsFloat() && to.Kind == column.KindDateTime64 && mode&inserted != 0:
+		seconds := column.DecimalOf(38, to.Scale)
+		parse, _ := planParse(column.String, seconds, 0)
+		narrow, ok := planDecimal(seconds, to, mode)
+		return chain(planStorage(from, column.Float64), planFloatText(GetBitCount(from)), parse, narrow), ok
 	case from.Kind.IsFloat() && mode&Lossless != 0:
 		// The shortest decimal text of a float is what its author meant: 0.29, not 0.28999999999999998.
 		parse, ok := planParse(column.String, to, mode)

@@ -37,6 +37,18 @@ func planNumber(from, to *column.Type, mode Mode) plan {
 	return planStorage(from, to).monotonicIn(target)
 }
 
+// planExactFloat converts integers, and marks those that the float type to would round.
+func planExactFloat(from, to *column.Type) plan {
+	return chain(planStorage(from, Wide), planChecked(func(value column.Int128) (float64, bool) {
+		result := value.Float64()
+		if to.Kind == column.KindFloat32 {
+			result = float64(float32(result))
+		}
+		restored, ok := truncateFloat(result)
+		return result, ok && restored == value
+	}), planStorage(column.Float64, to))
+}
+
 // planWrappingFloat converts Float64 to an Int64 whose low bits are those that ClickHouse computes on x86-64.
 // A value outside the range of the conversion instruction becomes the minimum of that range.
 func planWrappingFloat(to *column.Type) plan {

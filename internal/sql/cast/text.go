@@ -62,7 +62,7 @@ func (m Mode) GetTimeSyntax(to *column.Type) textvalue.TimeSyntax {
 	switch {
 	case m&BasicTimes != 0, IsDate(to) && m&DefaultOnFailure != 0:
 		return textvalue.BasicSyntax
-	case m == Lossless || IsDate(to) || !to.Kind.IsTemporal():
+	case m&^inserted == Lossless || IsDate(to) || !to.Kind.IsTemporal():
 		return textvalue.InputSyntax
 	case m&DefaultOnFailure != 0:
 		return textvalue.BestEffortSyntax
@@ -77,7 +77,7 @@ func planParse(from, to *column.Type, mode Mode) (plan, bool) {
 	if to.Kind == column.KindNothing {
 		return plan{}, false
 	}
-	parse := textvalue.NewParser(to, textvalue.Options{TimeSyntax: mode.GetTimeSyntax(to)})
+	parse := textvalue.NewParser(to, textvalue.Options{TimeSyntax: mode.GetTimeSyntax(to), CompactTimes: mode&inserted != 0})
 	checksFraction := mode&Lossless != 0 && to.Kind == column.KindDecimal
 	return planRows(to, true, func(result, source column.Vector, row int) bool {
 		text := getText(from, source, row)
