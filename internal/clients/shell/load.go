@@ -94,7 +94,7 @@ func (s *Shell) loadStream(ctx context.Context, request client.Request, name str
 			defer bar.Finish() //nolint:errcheck // It only clears the line.
 			request.Stream = io.TeeReader(request.Stream, bar)
 		}
-		result, err = s.options.Client.Execute(ctx, request)
+		result, err = s.executeAttempt(ctx, request)
 		return err
 	})
 	switch {
