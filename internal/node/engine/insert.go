@@ -82,8 +82,11 @@ func (x *execution) insertSelect(ctx context.Context, statement *sql.Insert) err
 	}
 	defer insert.Abort()
 	// Stale input would be saved permanently, and a client does not expect a warning header on an INSERT.
-	x.settings.SelectSequentialConsistency = true
-	if err := x.runQuery(ctx, statement.Select, &insertWriter{insert: insert}); err != nil {
+	// The executor applies the SETTINGS clause of the query last, so these follow it.
+	source := *statement.Select
+	source.Settings = append(slices.Clip(source.Settings),
+		sql.Setting{Name: "select_sequential_consistency", Value: "1"}, sql.Setting{Name: "skip_unavailable_shards", Value: "0"})
+	if err := x.runQuery(ctx, &source, &insertWriter{insert: insert}); err != nil {
 		return err
 	}
 	saved, err := insert.Commit(ctx)

@@ -2,8 +2,11 @@ package engine
 
 import (
 	"context"
+	"slices"
 
+	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql"
 )
@@ -11,12 +14,14 @@ import (
 type killRequest struct {
 	ProcessID string
 	Wait      bool
+	// RequiredUser, if not empty, limits the request to a process of that user.
+	RequiredUser string `cbor:",omitempty"`
 }
 
 var killMethod = peer.NewMethod[killRequest, struct{}]("engine.kill")
 
 func (e *Engine) handleKill(ctx context.Context, request *killRequest) (*struct{}, error) {
-	if p := e.processes.find(request.ProcessID); p != nil {
+	if p := e.processes.find(request.ProcessID); p != nil && (request.RequiredUser == "" || request.RequiredUser == p.user) {
 		p.isKilled.Store(true)
 		p.cancel()
 		if request.Wait {
@@ -50,8 +55,19 @@ func (t *killTargets) WriteBlock(block *column.Block) error {
 }
 
 func (x *execution) findKillTargets(ctx context.Context, statement *sql.KillQuery) (killTargets, error) {
+	columnNames := []string{"host_name", "process_id", "query_id", "user", "query"}
+	var hiddenName string
+	sql.Walk(statement.Where, func(e sql.Expression) bool {
+		if alias, isAlias := e.(*sql.Alias); isAlias && slices.Contains(columnNames, alias.Name) {
+			hiddenName = alias.Name
+		}
+		return true
+	})
+	if hiddenName != "" {
+		return nil, errcode.New(errcode.BadArguments, "the alias %s in the condition of KILL QUERY hides a column of system.processes", hiddenName)
+	}
 	isOther := sql.NewCall("notEquals", sql.NewIdentifier("process_id"), &sql.Literal{Value: x.process.id})
-	search := selectFromSystem("processes", sql.And(isOther, statement.Where), "host_name", "process_id", "query_id", "user", "query")
+	search := selectFromSystem("processes", sql.And(isOther, statement.Where), columnNames...)
 	if statement.Cluster != "" {
 		search.From = &sql.TableSource{Function: sql.NewCall("clusterAllReplicas",
 			&sql.Literal{Value: x.config.Topology.ClusterName}, sql.NewIdentifier("system", "processes"))}
@@ -73,6 +89,9 @@ func (x *execution) killQueries(ctx context.Context, statement *sql.KillQuery) e
 		}
 		for _, target := range targets {
 			request := &killRequest{ProcessID: target.processID, Wait: statement.Sync}
+			if x.session.User.Role < auth.Admin {
+				request.RequiredUser = x.session.User.Name
+			}
 			if _, err := killMethod.Call(ctx, x.config.PeerClient, target.hostName, request); err != nil {
 				return err
 			}
