@@ -2,16 +2,16 @@ package column
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"time"
-	_ "time/tzdata" // Time zones must not depend on the files of the host.
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/timezone"
 )
 
 // Limits on type names.
@@ -46,11 +46,28 @@ var unsupportedTypes = strings.Fields(`int128 int256 uint128 uint256 decimal256 
 var decimalPrecisions = map[string]int{"decimal32": 9, "decimal64": 18, "decimal128": 38}
 
 // ParseType parses a ClickHouse type name. It accepts the common SQL aliases, in any letter case.
-func ParseType(name string) (*Type, error) {
+func ParseType(name string) (*Type, error) { return parseTypeName(name, false) }
+
+// ParseStoredType is ParseType for a name from a file or a log, whose decoding must not depend on the host. It accepts any
+// time zone. Before it computes or formats values of the type, the caller checks ListTimeZones.
+func ParseStoredType(name string) (*Type, error) { return parseTypeName(name, true) }
+
+// ListTimeZones returns the names of the time zones in t.
+func (t *Type) ListTimeZones() (names []string) {
+	if t.TimeZone != "" {
+		names = []string{t.TimeZone}
+	}
+	for _, element := range t.Elements {
+		names = append(names, element.ListTimeZones()...)
+	}
+	return names
+}
+
+func parseTypeName(name string, acceptsAnyZone bool) (*Type, error) {
 	if len(name) > maximumTypeNameBytes {
 		return nil, errcode.New(errcode.BadArguments, "type name has %d bytes, the limit is %d", len(name), maximumTypeNameBytes)
 	}
-	parser := typeParser{text: name}
+	parser := typeParser{text: name, acceptsAnyZone: acceptsAnyZone}
 	t := parser.parseType(1)
 	if parser.skipSpace(); parser.offset < len(name) {
 		parser.failSyntax("the end of the type")
@@ -70,8 +87,23 @@ func (t *Type) UnmarshalText(text []byte) error {
 	return err
 }
 
+// UnmarshalJSON decodes a type in the stored definition of a table.
+func (t *Type) UnmarshalJSON(data []byte) error {
+	var name string
+	if err := json.Unmarshal(data, &name); err != nil {
+		return err
+	}
+	parsed, err := ParseStoredType(name)
+	if err == nil {
+		*t = *parsed
+	}
+	return err
+}
+
 // typeParser records its first error and then behaves as if the text had ended.
 type typeParser struct {
+	acceptsAnyZone bool
+
 	text   string
 	offset int
 	err    error
@@ -267,7 +299,7 @@ func (p *typeParser) parseDateTime(hasScale bool) *Type {
 		}
 		p.expect(',')
 	}
-	if t.TimeZone = p.readQuoted('\''); !isKnownTimeZone(t.TimeZone) {
+	if t.TimeZone = p.readQuoted('\''); !p.acceptsAnyZone && !isKnownTimeZone(t.TimeZone) {
 		p.fail(errcode.BadArguments, "unknown time zone %.100q", t.TimeZone)
 	}
 	p.expect(')')
@@ -284,7 +316,7 @@ func isKnownTimeZone(name string) bool {
 	if name == "Local" || strings.ContainsAny(name, `.'\`) || strings.Contains(name, "//") {
 		return false
 	}
-	if _, err := time.LoadLocation(name); err != nil {
+	if _, err := timezone.Load(name); err != nil {
 		return false
 	}
 	knownTimeZones.Store(name, struct{}{})

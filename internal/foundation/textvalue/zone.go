@@ -5,9 +5,9 @@ import (
 	"path"
 	"sync"
 	"time"
-	_ "time/tzdata" // Nodes must agree on offsets even where the system has no zone files.
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/timezone"
 )
 
 const (
@@ -44,7 +44,7 @@ func LoadZone(name string) (*Zone, error) {
 	if zone, ok := zonesByName.Load(name); ok {
 		return zone.(*Zone), nil
 	}
-	location, err := time.LoadLocation(name)
+	location, err := timezone.Load(name)
 	// Other paths to the same zone file would let the cache grow without bound.
 	if err != nil || name == "Local" || path.Clean(name) != name {
 		return nil, errcode.New(errcode.BadArguments, "unknown time zone %s", QuoteExcerpt([]byte(name)))

@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/query"
@@ -65,7 +66,11 @@ func (r tableResolver) FindVirtualTable(database, name string) *query.VirtualTab
 }
 
 func (r tableResolver) Resolve(ctx context.Context, database, name string) (*schema.Table, error) {
-	return r.engine.config.Catalog.Resolve(ctx, database, name)
+	table, err := r.engine.config.Catalog.Resolve(ctx, database, name)
+	if err == nil {
+		_, err = layout.Get(table) // The planner needs the time zones of the columns.
+	}
+	return table, err
 }
 
 // resolvePartition returns a stored table and the ID of one of its partitions, or the empty string for all.

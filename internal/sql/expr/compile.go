@@ -176,7 +176,7 @@ func (c *compiler) finish(outputs ...*graph.Node) (*Program, error) {
 	}
 	program := &Program{
 		inputs: c.inputs, outputs: outputs, isDeterministic: !c.builder.DependsOnEnvironment,
-		resources: c.options.Resources, reservation: c.reservation,
+		resources: c.options.Resources, reservation: c.reservation, dependsOnSession: c.builder.DependsOnSession, timeZones: c.builder.TimeZones,
 	}
 	for _, node := range graph.Sort(outputs, nil) {
 		if node.FoldError != nil {

@@ -14,6 +14,9 @@ type Program struct {
 	isDeterministic bool
 	resources       *Resources
 	reservation     Reservation
+
+	dependsOnSession bool
+	timeZones        []string
 }
 
 // Release returns the memory of the constants to the query before that ends. The caller evaluates p no more.
@@ -37,6 +40,12 @@ func (p *Program) UsedInputs() []int { return p.usedInputs }
 
 // IsDeterministic reports whether the results depend on the inputs alone.
 func (p *Program) IsDeterministic() bool { return p.isDeterministic }
+
+// DependsOnSession reports whether a result depends on the Database, the User or the HostName of the options.
+func (p *Program) DependsOnSession() bool { return p.dependsOnSession }
+
+// ListTimeZones returns the time zones that the expressions name.
+func (p *Program) ListTimeZones() []string { return p.timeZones }
 
 // CanFail reports whether the value of a row can cause an error, as a division by zero does.
 func (p *Program) CanFail() bool {

@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/sql/expr/graph"
@@ -28,7 +29,7 @@ type Layout struct {
 	minimumRowBytes int
 	volatileColumns []int
 	partitionKey    *expr.Program // Nil without PARTITION BY.
-	evaluators      sync.Pool     // Of partitionKey.
+	evaluators      *sync.Pool    // Of partitionKey.
 	calendarKey     calendarKey
 	ttl             *compiledTTL // Nil without a TTL.
 }
@@ -73,6 +74,9 @@ func haveEqualExpressions(a, b *schema.Table) bool {
 // Compile validates and compiles the expressions of table.
 func Compile(table *schema.Table) (*Layout, error) {
 	l := &Layout{table: table, fields: listFields(table), defaults: make([]*expr.Program, len(table.Columns))}
+	if err := checkTimeZones(table); err != nil {
+		return nil, err
+	}
 	for index, definition := range table.Columns {
 		l.zeroBytes = append(l.zeroBytes, measureZeroValue(definition.Type))
 		l.minimumRowBytes += l.zeroBytes[index]
@@ -80,7 +84,7 @@ func Compile(table *schema.Table) (*Layout, error) {
 			continue
 		}
 		var err error
-		if l.defaults[index], err = l.compileDefault(definition); err != nil {
+		if l.defaults[index], err = l.compileDefault(definition, expr.Options{}); err != nil {
 			return nil, fmt.Errorf("expression of column %s: %w", definition.Name, err)
 		}
 		if !l.defaults[index].IsDeterministic() {
@@ -99,6 +103,39 @@ func Compile(table *schema.Table) (*Layout, error) {
 	return l, nil
 }
 
+// checkTimeZones fails for a table that was created with a time zone of some host's files, if this host lacks it.
+func checkTimeZones(table *schema.Table) error {
+	for _, definition := range table.Columns {
+		for _, name := range definition.Type.ListTimeZones() {
+			if _, err := textvalue.LoadZone(name); err != nil {
+				return fmt.Errorf("column %s of table %s: %w; install its file on this host and restart the node, or drop the column",
+					definition.Name, table.GetQualifiedName(), err)
+			}
+		}
+	}
+	return nil
+}
+
+// WithSession returns l with the defaults of an insert that the node hostName has received from user.
+func (l *Layout) WithSession(user, hostName string) (_ *Layout, err error) {
+	dependsOnSession := func(program *expr.Program) bool { return program != nil && program.DependsOnSession() }
+	if !slices.ContainsFunc(l.defaults, dependsOnSession) {
+		return l, nil
+	}
+	bound := *l
+	bound.defaults = slices.Clone(l.defaults)
+	for index, program := range l.defaults {
+		if err == nil && dependsOnSession(program) {
+			bound.defaults[index], err = l.compileDefault(l.table.Columns[index], expr.Options{User: user, HostName: hostName})
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	bound.defaultOrder = nil // A condition on the session decides which columns a default reads.
+	return &bound, bound.orderDefaults()
+}
+
 func listFields(table *schema.Table) []column.Field {
 	fields := make([]column.Field, len(table.Columns))
 	for index, definition := range table.Columns {
@@ -107,12 +144,13 @@ func listFields(table *schema.Table) []column.Field {
 	return fields
 }
 
-func (l *Layout) compileDefault(definition schema.Column) (*expr.Program, error) {
+func (l *Layout) compileDefault(definition schema.Column, options expr.Options) (*expr.Program, error) {
 	expression, err := sql.ParseExpression(definition.Expression)
 	if err != nil {
 		return nil, err
 	}
-	program, err := expr.CompileAs(expression, definition.Type, l.fields, expr.Options{Database: l.table.Database})
+	options.Database = l.table.Database
+	program, err := expr.CompileAs(expression, definition.Type, l.fields, options)
 	if err == nil && definition.Hidden && !program.IsDeterministic() {
 		return nil, errcode.New(errcode.BadArguments, "a sort key must be deterministic")
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
+	"sync"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -54,7 +55,7 @@ func (l *Layout) compilePartitionKey() (err error) {
 	if len(expressions) == 1 {
 		l.calendarKey = l.findCalendarKey(expressions[0])
 	}
-	l.evaluators.New = func() any { return l.partitionKey.NewEvaluator() }
+	l.evaluators = &sync.Pool{New: func() any { return l.partitionKey.NewEvaluator() }}
 	return nil
 }
 
@@ -149,6 +150,9 @@ func (l *Layout) GetPartitionID(expression sql.Expression) (string, error) {
 	}
 	types, keys := l.partitionKey.Types(), make([]column.Vector, len(elements))
 	for index, element := range elements {
+		if program, err := expr.Compile(element, nil, expr.Options{}); err == nil && program.DependsOnSession() {
+			return "", errcode.New(errcode.BadArguments, "the partition %s depends on the session or the node; write its value", sql.FormatExpression(element))
+		}
 		constant, err := expr.EvaluateConstant(element, expr.Options{})
 		if err != nil {
 			return "", err

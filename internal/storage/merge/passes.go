@@ -173,13 +173,21 @@ func getScratchOptions(options Options, firstIndex int) Options {
 	return options
 }
 
-// run reserves the memory of the pass, and merges its sources.
-func (p pass) run(ctx context.Context, w io.Writer, options Options) (part.Summary, error) {
+// run reserves the memory of the pass, and merges its sources. Every replica runs a logged merge, again after each start, so
+// a panic must not end the process. A pass changes only its output and its buffers, and both are discarded after a failure.
+func (p pass) run(ctx context.Context, w io.Writer, options Options) (summary part.Summary, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = errcode.New(errcode.LogicalError, "the merge has panicked: %v", cause)
+		}
+	}()
 	neededBytes := int64(p.sourceBytes + granuleCopyCount*p.largestGranuleBytes)
 	if neededBytes <= unreservedBytes {
 		b := acquireBuffers()
-		defer releaseBuffers(b)
-		return mergeSources(ctx, w, p.sources, options, b)
+		if summary, err = mergeSources(ctx, w, p.sources, options, b); err == nil {
+			releaseBuffers(b)
+		}
+		return summary, err
 	}
 	if budget := options.Budget; budget != nil {
 		neededBytes = min(neededBytes, budget.sizeBytes)

@@ -68,7 +68,7 @@ func parseSchema(data []byte) (*storedSchema, error) {
 	}
 	for index := range cursor.ReadCount(cursor.Len()) {
 		id, name := schema.ColumnID(cursor.ReadCount(math.MaxUint32)), string(cursor.ReadPrefixed())
-		columnType, err := column.ParseType(string(cursor.ReadPrefixed()))
+		columnType, err := column.ParseStoredType(string(cursor.ReadPrefixed()))
 		if err != nil {
 			return nil, fmt.Errorf("%w: column %q: %w", ErrUnsupportedVersion, name, err)
 		}

@@ -11,6 +11,9 @@ import (
 
 // Reader decodes granules of any part of one table. It is not safe for concurrent use: each worker has one.
 type Reader struct {
+	// Reserve, if not nil, is called before the computed values of a column that a part lacks grow to sizeBytes.
+	Reserve func(sizeBytes int) error
+
 	table    *schema.Table
 	defaults schema.Defaults
 	columns  map[schema.ColumnID]*columnReader
@@ -233,15 +236,13 @@ func (r *Reader) decodeBlock(segment *Segment, storedIndex, granule int, decode 
 
 // appendDefaults appends the selected rows of a column that the part lacks.
 func (r *Reader) appendDefaults(output column.Vector, c *columnReader, segment *Segment, granule int, selection codec.Selection) error {
-	values, err := r.computeDefaults(c, segment, granule)
-	if err != nil {
-		return err
-	}
-	if selection.Rows != nil {
-		values, selection.Start, selection.End = values.Gather(selection.Rows), 0, len(selection.Rows)
-	}
-	output.AppendRange(values, selection.Start, selection.End)
-	return nil
+	return r.visitDefaults(c, segment, granule, selection, func(values column.Vector, sizeBytes int) error {
+		if err := r.reserveDefaults(c, output.SizeBytes()+sizeBytes); err != nil {
+			return err
+		}
+		output.AppendRange(values, 0, values.Len())
+		return nil
+	})
 }
 
 // MeasureDefaults returns the decoded size of one granule of a column that the part lacks.
@@ -250,18 +251,22 @@ func (r *Reader) MeasureDefaults(segment *Segment, granule int, id schema.Column
 	if err != nil {
 		return 0, err
 	}
-	if fixed, isFixed := c.buffer.(column.FixedWidth); isFixed {
-		return fixed.Width() * segment.GetRowCount(granule), nil
+	rowCount, totalBytes := segment.GetRowCount(granule), 0
+	if rowBytes, isFixedSize := column.MeasureDefault(c.Type); isFixedSize {
+		return rowBytes * rowCount, nil
 	}
-	values, err := r.computeDefaults(c, segment, granule)
-	if err != nil {
-		return 0, err
-	}
-	return measureValues(values, 0, values.Len()), nil
+	err = r.visitDefaults(c, segment, granule, codec.Selection{End: rowCount}, func(_ column.Vector, sizeBytes int) error {
+		totalBytes += sizeBytes
+		return nil
+	})
+	return totalBytes, err
 }
 
-func (r *Reader) computeDefaults(c *columnReader, segment *Segment, granule int) (column.Vector, error) {
-	rowCount := segment.GetRowCount(granule)
+func (r *Reader) computeDefaults(c *columnReader, segment *Segment, granule int, rows []uint32) (column.Vector, error) {
+	rowCount := len(rows)
+	if rowCount == segment.GetRowCount(granule) && column.IsSequence(rows) {
+		rows = nil
+	}
 	if r.defaults == nil || c.ID == InsertColumnID {
 		values := column.NewVector(c.Type)
 		column.AppendDefaults(values, c.Type, rowCount)
@@ -269,10 +274,11 @@ func (r *Reader) computeDefaults(c *columnReader, segment *Segment, granule int)
 	}
 	if r.inputs == nil {
 		r.inputs = NewReader(r.table, r.defaults)
+		r.inputs.Reserve = r.Reserve
 	}
 	var inputs []column.Vector
 	for _, id := range r.defaults.GetDependencies(c.ID) {
-		input, err := r.inputs.Read(segment, granule, id)
+		input, err := r.inputs.ReadRows(segment, granule, id, rows)
 		if err != nil {
 			return nil, err
 		}

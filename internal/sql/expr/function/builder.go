@@ -53,6 +53,10 @@ type Builder struct {
 	literals    map[any]*Node
 	// DependsOnEnvironment is set once a result depends on the time, the session or the node.
 	DependsOnEnvironment bool
+	// DependsOnSession is set once a result depends on the Database, the User or the HostName of the environment.
+	DependsOnSession bool
+	// TimeZones lists the time zones that arguments have named.
+	TimeZones []string
 	// ChecksOverflow makes each step that would wrap or saturate fail with ErrOverflow.
 	ChecksOverflow bool
 }

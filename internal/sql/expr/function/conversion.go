@@ -129,6 +129,7 @@ func (b *Builder) getZoneName(t *column.Type, optional []*Node) string {
 		b.fail(errcode.BadArguments, "%w", err)
 		return ""
 	}
+	b.TimeZones = append(b.TimeZones, name)
 	return name
 }
 
@@ -150,6 +151,7 @@ func bindCast(mode cast.Mode, isNullable bool) binder {
 		if err != nil {
 			return b.Fail(err)
 		}
+		b.TimeZones = append(b.TimeZones, parsed.ListTimeZones()...)
 		t := *parsed
 		if t.Nullable = t.Nullable || isNullable; t.Nullable && t.Kind >= column.KindArray {
 			return b.fail(errcode.IllegalTypeOfArgument, "%s cannot be Nullable", parsed)

@@ -13,20 +13,20 @@ import (
 )
 
 func listEnvironmentFunctions() []definition {
-	defineText := func(name string, get func(Environment) string) definition {
+	defineText := func(name string, dependsOnSession bool, get func(Environment) string) definition {
 		return definition{name, 0, 0, caseInsensitive, func(b *Builder, _ []*Node) *Node {
-			b.DependsOnEnvironment = true
+			b.DependsOnEnvironment, b.DependsOnSession = true, b.DependsOnSession || dependsOnSession
 			return b.NewLiteral(get(b.environment))
 		}}
 	}
 	const inspectsType = handlesNulls | handlesLowCardinality
 	return []definition{
-		defineText("version", func(Environment) string { return version.ClickHouse }),
-		defineText("timezone serverTimezone", func(Environment) string { return "UTC" }),
-		defineText("hostName", func(e Environment) string { return e.HostName }),
-		defineText("displayName", func(e Environment) string { return e.HostName }),
-		defineText("currentDatabase current_database database schema", func(e Environment) string { return cmp.Or(e.Database, "default") }),
-		defineText("currentUser current_user user", func(e Environment) string { return cmp.Or(e.User, "default") }),
+		defineText("version", false, func(Environment) string { return version.ClickHouse }),
+		defineText("timezone serverTimezone", false, func(Environment) string { return "UTC" }),
+		defineText("hostName", true, func(e Environment) string { return e.HostName }),
+		defineText("displayName", true, func(e Environment) string { return e.HostName }),
+		defineText("currentDatabase current_database database schema", true, func(e Environment) string { return cmp.Or(e.Database, "default") }),
+		defineText("currentUser current_user user", true, func(e Environment) string { return cmp.Or(e.User, "default") }),
 		{"revision", 0, 0, caseInsensitive, func(*Builder, []*Node) *Node { return newInteger(column.UInt32, version.ProtocolRevision) }},
 		{"now current_timestamp", 0, 1, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
 			return b.getTime(resolveDateTime, arguments)

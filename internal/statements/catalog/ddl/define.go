@@ -240,16 +240,18 @@ func defineSettings(table *schema.Table, assignments []sql.Setting) error {
 	return checkTableSettings(table.Settings)
 }
 
-// validateTable checks that every node can decode and compile table.
-func validateTable(table *schema.Table) error {
+// validateTable checks that every node can decode and compile table. previous is empty for a new table.
+func validateTable(table, previous *schema.Table) error {
 	if !slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return c.DefaultKind != schema.Materialized }) {
 		return errcode.New(errcode.BadArguments, "a table needs at least one column that is not MATERIALIZED")
 	}
 	if err := validateEncoding(table); err != nil {
 		return err
 	}
-	_, err := layout.Compile(table)
-	return err
+	if _, err := layout.Compile(table); err != nil {
+		return err
+	}
+	return requireEmbeddedZones(table, previous)
 }
 
 // validateEncoding checks that the stored form of table can be decoded.

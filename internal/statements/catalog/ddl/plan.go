@@ -212,7 +212,7 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 		return err
 	}
 	definition.UUID, definition.Database, definition.Name, definition.ShardCount = p.UUID, name.Database, name.Name, p.ShardCount
-	if err := validateTable(definition); err != nil {
+	if err := validateTable(definition, &schema.Table{}); err != nil {
 		return err
 	}
 	table := &Table{Definition: definition}
@@ -305,7 +305,7 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 	if !hasSameColumns {
 		definition.FenceVersion = definition.Version
 	}
-	return validateTable(&definition)
+	return validateTable(&definition, stored)
 }
 
 func (p *planner) describeCommand(altered *schema.Table, command sql.AlterCommand) {

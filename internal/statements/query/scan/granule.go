@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"slices"
+
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
@@ -78,4 +80,33 @@ func (g *granuleReader) keepRows(rows []uint32) {
 	}
 	g.isWhole, g.block.RowCount = false, len(rows)
 	clear(g.block.Vectors)
+}
+
+// visitChunks divides the current rows, so that a wide column which the part lacks is no larger than a stored one. It makes
+// each chunk the current rows, and calls visit.
+func (g *granuleReader) visitChunks(visit func() error) error {
+	chunkRows := g.block.RowCount
+	for _, source := range g.sources {
+		if !g.segment.HasColumn(source.ID) {
+			rowBytes, _ := column.MeasureDefault(source.Type)
+			chunkRows = min(chunkRows, part.MaximumGranuleBytes/max(rowBytes, 1)+1)
+		}
+	}
+	if chunkRows == g.block.RowCount {
+		return visit()
+	}
+	rows, totalBytes := slices.Clone(g.rows), g.readBytes
+	if g.isWhole {
+		rows = column.FillSequence(rows, g.block.RowCount)
+	}
+	for chunk := range slices.Chunk(rows, chunkRows) {
+		g.rows, g.isWhole, g.block.RowCount, g.readBytes = append(g.rows[:0], chunk...), false, len(chunk), 0
+		clear(g.block.Vectors)
+		if err := visit(); err != nil {
+			return err
+		}
+		totalBytes += g.readBytes
+	}
+	g.readBytes = totalBytes
+	return nil
 }

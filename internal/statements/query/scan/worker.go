@@ -37,12 +37,14 @@ type worker struct {
 }
 
 func (s *scanner) newWorker(newConsumer func() operator.Consumer) *worker {
-	return &worker{
+	w := &worker{
 		scanner: s, newConsumer: newConsumer,
 		analyzers: make([]*expr.RangeAnalyzer, len(s.conditions)), evaluators: make([]*expr.Evaluator, len(s.conditions)),
 		ranges:  make([]expr.Range, len(s.Columns)),
 		granule: newGranuleReader(part.NewReader(s.Snapshot.Table, s.defaults), s.Columns, s.memory.NewReservation()),
 	}
+	w.granule.reader.Reserve = func(sizeBytes int) error { return w.granule.reservation.Reserve(int(w.granule.readBytes) + sizeBytes) }
+	return w
 }
 
 // release returns the memory of the worker's buffers.
@@ -158,6 +160,11 @@ func (w *worker) readGranule(undecided conditionSet, shared *sharedVerdicts) err
 		}
 		undecided &^= 1 << shared.condition
 	}
+	return w.granule.visitChunks(func() error { return w.readRows(undecided) })
+}
+
+// readRows emits those of the current rows of the granule that satisfy the undecided conditions.
+func (w *worker) readRows(undecided conditionSet) error {
 	block, isCutOff := &w.granule.block, w.cutoff == nil
 	for index := 0; index <= len(w.conditions) && block.RowCount > 0; index++ {
 		var err error
