@@ -220,7 +220,8 @@ func (n *node) assembleServices() error {
 		}})
 	n.servers = map[int]clientServer{
 		n.own.HTTPPort: httpapi.New(httpapi.Config{NodeName: n.Name, Engine: statements, Ingest: inserts,
-			Authenticator: n.authenticator, Admin: n.admin, Logger: n.Logger}),
+			Authenticator: n.authenticator, Admin: n.admin, Logger: n.Logger,
+			HeaderMemoryBytes: budget.runtimeBytes / 64, SessionMemoryBytes: budget.runtimeBytes / 128}),
 		n.own.NativePort: native.New(native.Config{NodeName: n.Name, Engine: statements, Ingest: inserts,
 			Authenticator: n.authenticator, Logger: n.Logger}),
 	}

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"strings"
 	"sync"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -21,6 +22,7 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 	"lodestone.example/lodestone.git/internal/statements/query"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
 )
 
 // Config holds the dependencies of an Engine.
@@ -67,6 +69,9 @@ func New(config Config) *Engine {
 	checkBackupStatementMethod.Handle(config.PeerServer, e.handleCheckBackupStatement)
 	return e
 }
+
+// GetQueryMemory returns the memory of the node's queries, in which the servers reserve their buffers.
+func (e *Engine) GetQueryMemory() *operator.Memory { return e.executor.GetMemory() }
 
 // Result describes a finished statement.
 type Result struct {
@@ -127,11 +132,10 @@ func (x *execution) execute(ctx context.Context, statement sql.Statement) error 
 		if err := x.CheckDatabase(ctx, node.Database); err != nil {
 			return err
 		}
-		x.session.Database = node.Database
+		x.session.Database = strings.Clone(node.Database) // A substring would retain the statement.
 		return nil
 	case *sql.Set:
-		x.session.Settings = x.settings
-		return nil
+		return x.session.replaceSettings(x.settings)
 	case *sql.KillQuery:
 		return x.killQueries(ctx, node)
 	case *sql.System:

@@ -47,6 +47,18 @@ func (s *Session) GetSettings(statement sql.Statement) (settings.Settings, error
 	return result, nil
 }
 
+// maxSessionSettingBytes bounds the values that SET keeps in a session.
+const maxSessionSettingBytes = 64 << 10
+
+func (s *Session) replaceSettings(values settings.Settings) error {
+	if sizeBytes := values.MeasureChangedValues(); sizeBytes > maxSessionSettingBytes {
+		return errcode.New(errcode.BadArguments, "the settings of the session would have %d bytes, and the limit is %d; "+
+			"send a longer value with each statement", sizeBytes, maxSessionSettingBytes)
+	}
+	s.Settings = values
+	return nil
+}
+
 // authorize checks that the session may run statement, and returns its execution.
 func (e *Engine) authorize(session *Session, statement sql.Statement) (*execution, error) {
 	role, action := getRequiredRole(statement)

@@ -115,10 +115,21 @@ func (s *Settings) Set(name, value string) error {
 	if !ok {
 		return errcode.New(errcode.UnknownSetting, "setting %.100q is unknown or not supported; system.settings lists the accepted ones", name)
 	}
-	if err := definition.set(s, value); err != nil {
+	// value can be a substring of a statement, which a session must not retain.
+	if err := definition.set(s, strings.Clone(value)); err != nil {
 		return errcode.New(errcode.Get(err), "setting %s = %.100q: %w", name, value, err)
 	}
 	return nil
+}
+
+// MeasureChangedValues returns the total length of the values that are not defaults.
+func (s *Settings) MeasureChangedValues() (sizeBytes int) {
+	for _, definition := range definitions {
+		if definition.get != nil && definition.get(s) != definition.defaultValue {
+			sizeBytes += len(definition.get(s))
+		}
+	}
+	return sizeBytes
 }
 
 // AllowsDeduplication reports whether a table may recognize an insert without a token by its content.

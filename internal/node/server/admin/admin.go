@@ -21,6 +21,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/config/coordinator"
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/httpwire"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -35,6 +36,9 @@ const (
 	StatusPath  = "/api/status"
 	RestorePath = "/api/restore"
 )
+
+// writeTimeout bounds a response other than a restore's or a profile.
+const writeTimeout = 5 * time.Minute
 
 //go:embed page
 var pageFiles embed.FS
@@ -104,6 +108,11 @@ func (h *Handler) MarkDraining() { h.isDraining.Store(true) }
 func (h *Handler) addRoute(pattern string, role auth.Role, serve http.HandlerFunc) {
 	h.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		user, err := h.config.Authenticator.AuthenticateRequest(r)
+		writeDeadline := time.Now().Add(writeTimeout)
+		if err == nil && role == auth.Admin && user.Role == auth.Admin {
+			writeDeadline = time.Time{} // A restore or a profile can take any time.
+		}
+		_ = http.NewResponseController(w).SetWriteDeadline(writeDeadline) // On a closed connection the write fails too.
 		if err == nil {
 			err = user.RequireRole(role, pattern)
 		}
@@ -111,6 +120,7 @@ func (h *Handler) addRoute(pattern string, role auth.Role, serve http.HandlerFun
 			writeError(w, err)
 			return
 		}
+		defer clientconn.BeginRequest(r.Context())()
 		serve(w, r)
 	})
 }

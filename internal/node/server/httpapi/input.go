@@ -35,8 +35,9 @@ func (x *statement) readStatement() (parsed sql.Statement, text string, err erro
 	if err := x.openData(); err != nil {
 		return nil, "", err
 	}
+	source := &textReader{reader: x.data, memory: x.textMemory}
 	for _, prefixBytes := range []int{firstPrefixBytes, sql.MaximumLength + firstPrefixBytes} {
-		more, err := io.ReadAll(io.LimitReader(x.data, int64(prefixBytes)))
+		more, err := io.ReadAll(io.LimitReader(source, int64(prefixBytes)))
 		if err != nil {
 			return nil, "", err
 		}

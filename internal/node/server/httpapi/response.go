@@ -34,6 +34,7 @@ type response struct {
 	// segments holds bufferedBytes of output. Each ends where a call of Write did.
 	segments      [][]byte
 	bufferedBytes int
+	memory        bufferReservation // Of segments.
 	// lastByte is the byte that sendChunk holds back, or empty.
 	lastByte []byte
 	// needsChunks sends even a complete result with sendChunk, if it is larger than one read of clickhouse-connect.
@@ -61,6 +62,9 @@ func (r *response) getOutput() io.Writer {
 func (r *response) Write(data []byte) (int, error) {
 	if r.exceptionTag == "" {
 		if r.bufferedBytes+len(data) <= r.bufferLimit {
+			if err := r.memory.reserve(r.bufferedBytes + len(data)); err != nil {
+				return 0, err
+			}
 			r.appendSegment(data)
 			return len(data), nil
 		}
@@ -104,6 +108,7 @@ func (r *response) sendBuffer() error {
 	if r.hasProgressHeader {
 		r.setSummaryHeader(httpwire.HeaderProgress)
 	}
+	defer r.memory.release()
 	for index, segment := range r.segments {
 		r.segments[index] = nil
 		if err := r.sendChunk(segment); err != nil {

@@ -14,6 +14,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/node/engine"
@@ -23,6 +25,8 @@ import (
 
 const (
 	headerTimeout = 30 * time.Second
+	// anonymousTimeout bounds the arrival of a body before a login, and of one that is not a statement's.
+	anonymousTimeout = 10 * time.Second
 	// idleTimeout is above the keep-alive time of the clients, so that they close first.
 	idleTimeout = 2 * time.Minute
 	// readTimeout and writeTimeout bound one read or write, not the whole transfer.
@@ -38,13 +42,16 @@ type Config struct {
 	Authenticator *auth.Authenticator
 	Admin         http.Handler // Serves every path other than / and /ping, and authenticates by itself. Optional.
 	Logger        *slog.Logger
+	// HeaderMemoryBytes and SessionMemoryBytes bound the unusually large headers of all requests, and values of all sessions.
+	HeaderMemoryBytes, SessionMemoryBytes int64
 }
 
 // Server serves HTTP/1.1.
 type Server struct {
 	config   Config
 	http     *http.Server
-	sessions sessionStore
+	sessions *sessionStore
+	buffers  *bufferPool
 	uploads  uploadList
 }
 
@@ -62,7 +69,9 @@ func getConnectionState(ctx context.Context) *connectionState {
 
 // New returns a server without a listener.
 func New(config Config) *Server {
-	s := &Server{config: config}
+	s := &Server{
+		config: config, sessions: newSessionStore(config.SessionMemoryBytes), buffers: newBufferPool(config.Engine.GetQueryMemory().GetLimitBytes()),
+	}
 	var protocols http.Protocols
 	protocols.SetHTTP1(true) // An ingest.Connection serves one request at a time.
 	s.http = &http.Server{
@@ -72,6 +81,7 @@ func New(config Config) *Server {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    sql.MaximumLength,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+		ConnState:         updateHeaderState,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			return context.WithValue(clientconn.NewContext(ctx, connection), connectionKey{}, &connectionState{})
 		},
@@ -81,6 +91,7 @@ func New(config Config) *Server {
 
 // Serve accepts connections until Shutdown, and then returns nil. For TLS, pass a listener of crypto/tls.
 func (s *Server) Serve(listener net.Listener) error {
+	listener = &headerListener{listener, semaphore.NewWeighted(s.config.HeaderMemoryBytes), s.config.HeaderMemoryBytes}
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
@@ -96,8 +107,12 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 func (s *Server) routeRequest(w http.ResponseWriter, r *http.Request) {
-	finishRequest := clientconn.BeginRequest(r.Context())
-	defer finishRequest()
+	// The handlers extend these timeouts after a login. On a closed connection, reads and writes fail too.
+	controller := http.NewResponseController(w)
+	if r.ContentLength != 0 {
+		_ = controller.SetReadDeadline(time.Now().Add(anonymousTimeout))
+	}
+	_ = controller.SetWriteDeadline(time.Now().Add(2 * anonymousTimeout))
 	getConnectionState(r.Context()).requestCount++
 	isRead := r.Method == http.MethodGet || r.Method == http.MethodHead
 	switch {

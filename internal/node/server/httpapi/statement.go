@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -9,8 +10,10 @@ import (
 
 	"github.com/google/uuid"
 
+	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/format/compress"
+	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/httpwire"
@@ -19,6 +22,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
+	"lodestone.example/lodestone.git/internal/statements/query/operator"
 )
 
 const (
@@ -39,6 +43,9 @@ type statement struct {
 	session    engine.Session
 	sessionKey sessionKey
 	settings   settings.Settings // With the SETTINGS clause applied.
+	// finishSession starts the timeout of the session, after the response.
+	finishSession func()
+	textMemory    *operator.Reservation // Of a long statement in the body.
 
 	source    io.Reader // The body, through the admission if there is one.
 	admission *ingest.Admission
@@ -51,12 +58,25 @@ type statement struct {
 func (s *Server) serveStatement(w http.ResponseWriter, r *http.Request) {
 	start, controller := time.Now(), http.NewResponseController(w)
 	x := &statement{
-		Server: s, request: r,
+		Server: s, request: r, finishSession: func() {},
 		response: response{writer: w, controller: controller, bufferLimit: bufferBytes},
 		body:     bodyReader{request: r, controller: controller},
 	}
 	x.source = &x.body
-	err := x.run()
+	defer func() { x.finishSession() }()
+	memory := s.config.Engine.GetQueryMemory()
+	waitContext, cancelWait := context.WithCancel(r.Context())
+	defer cancelWait()
+	x.response.memory = bufferReservation{ctx: waitContext, cancelWait: cancelWait, pool: s.buffers, queryMemory: memory.NewReservation()}
+	defer x.response.memory.release()
+	x.textMemory = memory.NewReservation()
+	defer x.textMemory.Release()
+	user, err := s.config.Authenticator.AuthenticateRequest(r)
+	if err == nil {
+		defer clientconn.BeginRequest(r.Context())()                  // Until here, the connection limit can close the connection.
+		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // For 100 Continue. On a closed connection the write fails too.
+		err = x.run(user)
+	}
 	if err == nil {
 		x.response.summary.ElapsedNanos = uint64(time.Since(start))
 		err = x.response.finish()
@@ -71,8 +91,15 @@ func (s *Server) serveStatement(w http.ResponseWriter, r *http.Request) {
 	x.response.fail(err)
 }
 
-func (x *statement) run() error {
-	if err := x.openSession(); err != nil {
+func (x *statement) run(user auth.User) (err error) {
+	if x.parameters, err = parseParameters(x.request); err != nil {
+		return err
+	}
+	x.sessionKey = sessionKey{user.Name, x.parameters.sessionID}
+	if x.sessionKey.id != "" {
+		x.finishSession = x.sessions.beginRequest(x.sessionKey, x.parameters.sessionTimeout)
+	}
+	if err := x.openSession(user); err != nil {
 		return err
 	}
 	if x.parameters.closesSession {
@@ -107,16 +134,8 @@ func (x *statement) runStatement() error {
 	return x.execute(parsed)
 }
 
-func (x *statement) openSession() error {
-	user, err := x.config.Authenticator.AuthenticateRequest(x.request)
-	if err != nil {
-		return err
-	}
-	if x.parameters, err = parseParameters(x.request); err != nil {
-		return err
-	}
-	x.sessionKey = sessionKey{user.Name, x.parameters.sessionID}
-	state, isStored := x.sessions.load(x.sessionKey, x.parameters.sessionTimeout)
+func (x *statement) openSession(user auth.User) error {
+	state, isStored := x.sessions.load(x.sessionKey)
 	if x.parameters.checksSession && !isStored {
 		return errcode.New(errcode.SessionNotFound, "session %.100q has expired, or has run no SET or USE on this node", x.sessionKey.id)
 	}
@@ -187,19 +206,19 @@ func (x *statement) changeSession(parsed sql.Statement) error {
 	if x.sessionKey.id == "" {
 		return errcode.New(errcode.BadArguments, "SET and USE have no effect over HTTP without the URL parameter session_id")
 	}
-	state, _ := x.sessions.load(x.sessionKey, x.parameters.sessionTimeout)
+	state, _ := x.sessions.load(x.sessionKey)
 	x.session.Database, x.session.Settings = state.database, state.settings
 	if _, err := x.config.Engine.Execute(x.request.Context(), &x.session, parsed, nil); err != nil {
 		return err
 	}
-	return x.sessions.store(x.sessionKey, x.parameters.sessionTimeout, sessionState{x.session.Database, x.session.Settings})
+	return x.sessions.store(x.sessionKey, state, sessionState{x.session.Database, x.session.Settings})
 }
 
 func (x *statement) execute(parsed sql.Statement) error {
 	start := time.Now()
-	x.response.bufferLimit = int(min(max(x.settings.HTTPResponseBufferBytes, bufferBytes), waitBufferBytes))
+	x.response.bufferLimit = int(min(max(x.settings.HTTPResponseBufferBytes, bufferBytes), uint64(x.buffers.maxBufferBytes)))
 	if x.settings.WaitEndOfQuery {
-		x.response.bufferLimit = waitBufferBytes
+		x.response.bufferLimit = x.buffers.maxBufferBytes
 	}
 	if x.parameters.compress {
 		x.response.frames = compress.NewWriter(&x.response, dataformat.GetCompressionMethod(&x.settings))
@@ -211,7 +230,10 @@ func (x *statement) execute(parsed sql.Statement) error {
 	}
 	x.response.needsChunks = strings.EqualFold(formatName, "Native") && x.request.ProtoAtLeast(1, 1)
 	output := &resultWriter{Writer: writer, response: &x.response, formatName: formatName}
-	x.session.InterruptOutput = func() { _ = x.response.controller.SetWriteDeadline(time.Now()) } // It fails only if writes do.
+	x.session.InterruptOutput = func() {
+		x.response.memory.cancelWait()
+		_ = x.response.controller.SetWriteDeadline(time.Now()) // It fails only if writes do.
+	}
 	x.session.OnStart = func(isStale bool) { x.recordResult(engine.Result{Stale: isStale}) }
 	if x.settings.SendProgressInHTTPHeaders && x.request.ProtoAtLeast(1, 1) {
 		x.session.ProgressInterval = time.Duration(x.settings.HTTPProgressIntervalMilliseconds) * time.Millisecond

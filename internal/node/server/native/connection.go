@@ -46,7 +46,10 @@ type connection struct {
 	output   proto.Buffer
 	revision int
 	session  engine.Session
+	password string // Checked again for each statement, because a reload can change or remove the account.
 	history  ingest.Connection
+	// writeErr is the failure of a write, which can have ended inside a packet. The client would read any further packet as values.
+	writeErr error
 	// peekResult is not nil while a goroutine that waits for the next packet owns packets.
 	peekResult chan peekResult
 }
@@ -133,7 +136,7 @@ func (c *connection) runHandshake() error {
 			return err
 		}
 	}
-	c.revision = hello.revision
+	c.revision, c.password = hello.revision, hello.password
 	c.session = engine.Session{User: user, Database: hello.database, Settings: settings.Default(), ClientAddress: c.socket.RemoteAddr().String()}
 	(&proto.ServerHello{
 		Name: "Lodestone", DisplayName: c.server.config.NodeName, Timezone: "UTC", Revision: version.ProtocolRevision,
@@ -154,7 +157,7 @@ func (c *connection) runHandshake() error {
 // waitForPacket returns the type of the next packet between statements. A shutdown ends the wait.
 func (c *connection) waitForPacket() (byte, error) {
 	if c.peekResult == nil {
-		c.startPeek(func() {})
+		c.startPeek(func(error) {})
 	}
 	_ = c.socket.SetReadDeadline(time.Now().Add(idleTimeout)) // On a closed socket the read fails too.
 	select {
@@ -168,14 +171,16 @@ func (c *connection) waitForPacket() (byte, error) {
 
 // startPeek reads the type of the next packet on another goroutine. It calls cancel if the client cancels
 // its statement or goes away.
-func (c *connection) startPeek(cancel func()) {
+func (c *connection) startPeek(cancel context.CancelCauseFunc) {
 	results := make(chan peekResult, 1)
 	c.peekResult, c.input.timeout = results, 0
 	_ = c.socket.SetReadDeadline(time.Time{})
 	go func() {
 		packetType, err := c.packets.reader.ReadByte()
-		if err != nil || packetType == clientCancel {
-			cancel()
+		if err != nil { // The client can still be reading, and would take EndOfStream for the end of a complete result.
+			cancel(clientconn.ErrDisconnected)
+		} else if packetType == clientCancel {
+			cancel(errCancelled)
 		}
 		results <- peekResult{packetType, err}
 	}()
@@ -204,14 +209,14 @@ func (c *connection) closeWithError(err error) {
 }
 
 func (c *connection) flush() error {
-	if len(c.output.Buf) == 0 {
-		return nil
+	if len(c.output.Buf) == 0 || c.writeErr != nil {
+		return c.writeErr
 	}
 	_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // On a closed socket the write fails too.
 	_, err := c.socket.Write(c.output.Buf)
 	c.output.Reset()
 	if err != nil {
-		return protocolError{errcode.New(errcode.NetworkError, "write to the client: %w", err)}
+		c.writeErr = protocolError{errcode.New(errcode.NetworkError, "write to the client: %w", err)}
 	}
-	return nil
+	return c.writeErr
 }

@@ -54,6 +54,11 @@ func (c *connection) runQuery() error {
 	if err := s.skipEmptyData(); err != nil {
 		return err
 	}
+	user, err := c.server.config.Authenticator.Authenticate(c.ctx, c.session.User.Name, c.password)
+	if err != nil {
+		return protocolError{err}
+	}
+	c.session.User = user
 	if err := s.run(); errors.Is(err, errCancelled) {
 		proto.ServerCodeEndOfStream.Encode(&c.output)
 		return nil
@@ -136,7 +141,10 @@ func (s *statement) run() error {
 			return s.runInsert(&session, parsed)
 		}
 	case *sql.Set, *sql.Use:
-		return s.execute(&s.session, parsed) // The settings of this Query packet do not outlast it.
+		changed := s.session // Neither the settings of this Query packet nor the callbacks of execute outlast it.
+		err := s.execute(&changed, parsed)
+		s.session.Database, s.session.Settings = changed.Database, changed.Settings
+		return err
 	}
 	return s.execute(&session, parsed)
 }
@@ -148,7 +156,7 @@ func (s *statement) execute(session *engine.Session, parsed sql.Statement) error
 	s.releaseAdmission() // The parser has limited the text, and INSERT SELECT waits for an admission of its own.
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	defer cancel(nil)
-	s.startPeek(func() { cancel(errCancelled) })
+	s.startPeek(cancel)
 	session.InterruptOutput = func() { _ = s.socket.SetWriteDeadline(time.Now()) } // It fails only if writes do.
 	session.OnStart = func(isStale bool) {
 		if isStale {
