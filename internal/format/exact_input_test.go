@@ -27,6 +27,8 @@ func TestValuesAreReadAsWritten(t *testing.T) {
 		{"CSV", "enabled Bool, name String", "enabled,name\nfalse,a\n", "false,'a'"},
 		{"CSV", "y Bool, n Bool", "n,y\ntrue,false\n", "false,true"},
 		{"CSV", "a String, b String", "\r\nb,a\r\nx,y\r\n", "'y','x'"},
+		{"JSONCompact", "a UInt8, b UInt8", `{"columns":["b","a"],"index":[0],"data":[[9,3]]}`, "3,9"},
+		{"JSON", "rows UInt8", `{"status":"ok","data":[{"rows":7}],"rows":1}`, "7"},
 		{"CSV", "nan Float64", "nan\n1\n", "nan;1"},
 		{"CSV", "i UInt8, t Tuple(a UInt8, b Tuple(c String))", "1,,\n2,3,\n4,,\"\"\n", "1,?;2,(3,(''));4,(0,(''))"},
 	} {
@@ -43,6 +45,10 @@ func TestAmbiguousValuesAreRefused(t *testing.T) {
 		{"CSV", "t DateTime", "199912311000\n", "ambiguous"},
 		{"CSV", "t DateTime", "202401311000.0\n", "ambiguous"},
 		{"JSONEachRow", "t DateTime64(3)", `{"t":20240131100000}`, "ambiguous"},
+		{"JSONEachRow", "geo Tuple(Float64, Float64)", `{"geo":{"lat":52.5,"lon":13.4}}`, "row 1, column geo: unknown tuple field"},
+		{"JSON", "id UInt8", `{"id":1,"data":[{"id":7}]}`, "a document or a row"},
+		{"JSON", "id UInt8", `{"data":[],"id":1}`, "a document or a row"},
+		{"JSONCompact", "a UInt8, b UInt8", `{"data":[[9,3]],"columns":["b","a"]}`, `must precede "data"`},
 		{"JSONEachRow", "d Date", `{"d":19753.5}`, "whole count of days"},
 	} {
 		_, err := describeRows(c.format, []byte(c.input), makeCaseOptions(t, c.fields), windowBytes)

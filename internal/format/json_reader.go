@@ -2,10 +2,12 @@ package format
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
@@ -59,6 +61,7 @@ type jsonDecoder struct {
 	rowKind    jsonRowKind
 	header     headerKind
 	isDocument bool // The format is JSON or JSONCompact.
+	hasMeta    bool // The document has "meta" before "data", so it is not a row.
 	state      jsonState
 
 	columns         []*jsonColumn // For arrays, one for each element, nil for one to skip. For objects, one for each field.
@@ -138,6 +141,7 @@ func (d *jsonDecoder) unmarshalValue(text []byte, destination any) (rest []byte,
 func (d *jsonDecoder) decodeDocumentStart(text []byte) (rest []byte, names []string, err error) {
 	errFound := errors.New("found the data")
 	var meta []struct{ Name, Type string }
+	var ambiguityErr error
 	_, err = visitJSONList(text, '{', func(member []byte) (_ []byte, err error) {
 		var key []byte
 		if key, member, err = cutJSONKey(nil, member); err != nil {
@@ -154,29 +158,56 @@ func (d *jsonDecoder) decodeDocumentStart(text []byte) (rest []byte, names []str
 			if _, err := d.unmarshalValue(member, &meta); err != nil || len(meta) == 0 || meta[0].Name == "" || meta[0].Type == "" {
 				meta = nil
 			}
+		case d.isColumnList(key, member):
+			return d.unmarshalValue(member, &names)
 		}
+		ambiguityErr = cmp.Or(ambiguityErr, d.checkDocumentKey(key))
 		return d.skipValue(member, 0)
 	})
 	if !errors.Is(err, errFound) {
 		return text, nil, err
 	}
-	for _, description := range meta {
-		names = append(names, description.Name)
+	if d.hasMeta = len(meta) > 0; d.hasMeta {
+		names = column.MapSlice(meta, func(description struct{ Name, Type string }) string { return description.Name })
+	} else if ambiguityErr != nil {
+		return nil, nil, ambiguityErr
 	}
 	d.state = jsonInData
 	return rest, names, nil
+}
+
+// isColumnList reports whether a member of a document names the values of its rows, as pandas writes it.
+func (d *jsonDecoder) isColumnList(key, value []byte) bool {
+	return string(key) == "columns" && d.rowKind == jsonArrayRows && value[0] == '[' && bytes.HasPrefix(textvalue.SkipSpace(value[1:]), []byte(`"`))
+}
+
+// documentKeys are the members that ClickHouse writes beside "data".
+var documentKeys = []string{"meta", "rows", "rows_before_limit_at_least", "statistics", "totals", "extremes"}
+
+// checkDocumentKey refuses a key beside "data" with which the document is also valid as a row.
+func (d *jsonDecoder) checkDocumentKey(key []byte) error {
+	if index, _ := d.names.find(key, 0); index == unknownField || d.hasMeta || d.rowKind != jsonObjectRows || slices.Contains(documentKeys, string(key)) {
+		return nil
+	}
+	return fmt.Errorf(`the object has both "data" and the column %.64q, so it can be a document or a row; `+
+		`send rows as JSONEachRow, or remove that key from the document`, key)
 }
 
 // checkTrailingMeta consumes a "meta" that follows "data". It must list the columns in the order in which the rows were read.
 func (d *jsonDecoder) checkTrailingMeta(text []byte) ([]byte, error) {
 	var meta []struct{ Name string }
 	rest, err := d.unmarshalValue(text, &meta)
-	for position, description := range meta {
-		if index, _ := d.names.find([]byte(description.Name), position); index != position {
-			return nil, fmt.Errorf(`"meta" has column %.64q at position %d, unlike the insert, so it must precede "data"`, description.Name, position+1)
+	names := column.MapSlice(meta, func(description struct{ Name string }) string { return description.Name })
+	return rest, cmp.Or(err, d.checkTrailingNames("meta", names))
+}
+
+func (d *jsonDecoder) checkTrailingNames(key string, names []string) error {
+	for position, name := range names {
+		if index, _ := d.names.find([]byte(name), position); index != position {
+			return fmt.Errorf(`%q has column %.64q at position %d, unlike the insert, so it must precede "data"`, key, name, position+1)
 		}
 	}
-	return rest, err
+	return nil
 }
 
 func (d *jsonDecoder) checkEnd() error {
@@ -226,6 +257,14 @@ func (d *jsonDecoder) skipPunctuation(text []byte) (rest []byte, err error) {
 		}
 		if string(d.scratch) == "meta" && d.rowKind == jsonArrayRows && text[0] == '[' {
 			return d.checkTrailingMeta(text)
+		}
+		if d.isColumnList(d.scratch, text) {
+			var names []string
+			rest, err = d.unmarshalValue(text, &names)
+			return rest, cmp.Or(err, d.checkTrailingNames("columns", names))
+		}
+		if err := d.checkDocumentKey(d.scratch); err != nil {
+			return nil, err
 		}
 		return d.skipValue(text, 0)
 	case d.state == jsonAfterResult:

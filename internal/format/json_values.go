@@ -135,7 +135,7 @@ func (f *jsonParserFactory) newTupleParser(t *column.Type) jsonParser {
 			}
 			index, isExact := names.find(f.scratch, count)
 			switch count++; {
-			case index == unknownField && f.builder.options.SkipUnknownFields:
+			case index == unknownField && f.builder.options.SkipUnknownFields && t.FieldNames != nil:
 				return f.skipValue(text, 0)
 			case index == unknownField:
 				return nil, fmt.Errorf("unknown tuple field %s", textvalue.QuoteExcerpt(f.scratch))

@@ -43,7 +43,7 @@ type Options struct {
 	// NumberLiteral states that the text is an unquoted number of SQL or JSON. Such a number is a count of
 	// days for a Date, the value of an enum member, and never a date like 20240131.
 	NumberLiteral bool
-	// CompactTimes keeps a number that resembles YYYYMMDDhhmmss from being read as a Unix time. Lenient implies it.
+	// CompactTimes keeps a number that resembles YYYYMMDDhhmmss, or its start, from being read as a Unix time. Lenient implies it.
 	CompactTimes bool
 	DateOrder    DateOrder
 	TimeSyntax   TimeSyntax

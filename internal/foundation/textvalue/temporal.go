@@ -148,11 +148,12 @@ func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, 
 		scanner := dateScanner{text: text, order: options.DateOrder}
 		return scanner.scanTimestamp()
 	}
-	if options.Lenient && !options.NumberLiteral && digitCount < 9 && string(text) != "0" {
+	checksAmbiguity := options.Lenient || options.CompactTimes
+	if checksAmbiguity && !options.NumberLiteral && digitCount < 9 && string(text) != "0" {
 		return timestamp{}, errors.New("the number is ambiguous: expected a date such as 2024-01-31 or a Unix time of at least 9 digits")
 	}
 	// An unquoted number of 12 digits is an ordinary count of milliseconds.
-	if !options.Lenient && !options.CompactTimes || !isCompactTime(text) || options.NumberLiteral && digitCount < compactTimeLength {
+	if !checksAmbiguity || !isCompactTime(text) || options.NumberLiteral && digitCount < compactTimeLength {
 		return parseUnixTime(text, digitCount)
 	}
 	scanner := dateScanner{text: text[digitCount:]}
