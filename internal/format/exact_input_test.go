@@ -29,6 +29,7 @@ func TestValuesAreReadAsWritten(t *testing.T) {
 		{"CSV", "a String, b String", "\r\nb,a\r\nx,y\r\n", "'y','x'"},
 		{"JSONCompact", "a UInt8, b UInt8", `{"columns":["b","a"],"index":[0],"data":[[9,3]]}`, "3,9"},
 		{"JSON", "rows UInt8", `{"status":"ok","data":[{"rows":7}],"rows":1}`, "7"},
+		{"CSV", "t DateTime64(3)", "18991230000000.500\n", "'1899-12-30 00:00:00.500'"},
 		{"CSV", "nan Float64", "nan\n1\n", "nan;1"},
 		{"CSV", "i UInt8, t Tuple(a UInt8, b Tuple(c String))", "1,,\n2,3,\n4,,\"\"\n", "1,?;2,(3,(''));4,(0,(''))"},
 	} {
@@ -42,6 +43,8 @@ func TestAmbiguousValuesAreRefused(t *testing.T) {
 		{"TSV", "url String", "1\tx\n", "row 1, column url: expected 1 fields"},
 		{"CSV", "t DateTime64(3)", "20240231100000\n", "ambiguous"},
 		{"CSV", "t DateTime64(3)", "20240131100000123\n", "ambiguous"},
+		{"CSV", "t DateTime64(6)", "20240131100000123456\n", "ambiguous"},
+		{"Values", "s String", "(18446744073709551617)", "row 1, column s: the integer"},
 		{"CSV", "t DateTime", "199912311000\n", "ambiguous"},
 		{"CSV", "t DateTime", "202401311000.0\n", "ambiguous"},
 		{"JSONEachRow", "t DateTime64(3)", `{"t":20240131100000}`, "ambiguous"},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
@@ -152,6 +153,8 @@ func (d *valuesDecoder) decodeExpression(index int, expression []byte) error {
 		return err
 	case evaluate == nil:
 		return fmt.Errorf("expected a literal, found %s", quoteLine(expression))
+	case c.baseType.Kind.IsString() && isOversizedInteger(string(expression)):
+		return fmt.Errorf("the integer %s has more than 64 bits, so SQL would round it; quote it", quoteLine(expression))
 	case len(expression) > MaxExpressionBytes:
 		return errors.Join(fmt.Errorf("the expression exceeds the limit of %d bytes", MaxExpressionBytes), err)
 	}
@@ -171,6 +174,12 @@ func (d *valuesDecoder) decodeExpression(index int, expression []byte) error {
 	c.beginValue().AppendRange(vector, 0, 1)
 	c.commitValue()
 	return nil
+}
+
+func isOversizedInteger(text string) bool {
+	_, signedErr := strconv.ParseInt(text, 10, 64)
+	_, unsignedErr := strconv.ParseUint(text, 10, 64)
+	return errors.Is(signedErr, strconv.ErrRange) && unsignedErr != nil
 }
 
 // cutExpression consumes text up to a comma or a parenthesis outside brackets, quotes and comments.

@@ -207,3 +207,13 @@ func TestInterruptedNativeResultEndsWithError(t *testing.T) {
 		}
 	}
 }
+
+func TestBlocksAfterTrailingCommentAreNotIgnored(t *testing.T) {
+	t.Parallel()
+	node := startSmallNode(t)
+	node.Query(t, "CREATE TABLE t (id UInt64) ORDER BY id")
+	query := ch.Query{Body: "INSERT INTO t VALUES /* trace_id=1 */", Input: proto.Input{{Name: "id", Data: &proto.ColUInt64{1}}}}
+	if err := dialLowLevel(t, node).Do(t.Context(), query); getCode(err) != errcode.NoDataToInsert {
+		t.Errorf("error %v and %s rows, expected code 108", err, node.Query(t, "SELECT count() FROM t"))
+	}
+}

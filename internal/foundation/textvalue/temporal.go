@@ -152,22 +152,23 @@ func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, 
 	if checksAmbiguity && !options.NumberLiteral && digitCount < 9 && string(text) != "0" {
 		return timestamp{}, errors.New("the number is ambiguous: expected a date such as 2024-01-31 or a Unix time of at least 9 digits")
 	}
+	if seconds, isValid := parseCompactDate(text[:digitCount]); isValid && checksAmbiguity && !options.NumberLiteral {
+		scanner := dateScanner{text: text[digitCount:]}
+		if nanoseconds := scanner.scanFraction(); len(scanner.text) == 0 {
+			return timestamp{seconds: seconds, nanoseconds: nanoseconds}, nil
+		}
+	}
 	// An unquoted number of 12 digits is an ordinary count of milliseconds.
 	if !checksAmbiguity || !isCompactTime(text) || options.NumberLiteral && digitCount < compactTimeLength {
 		return parseUnixTime(text, digitCount)
-	}
-	scanner := dateScanner{text: text[digitCount:]}
-	seconds, isValid := parseCompactDate(text[:digitCount])
-	if nanoseconds := scanner.scanFraction(); isValid && len(scanner.text) == 0 && !options.NumberLiteral {
-		return timestamp{seconds: seconds, nanoseconds: nanoseconds}, nil
 	}
 	return timestamp{}, errors.New("the number is ambiguous: it resembles both YYYYMMDDhhmmss and a Unix time; write a time such as 2024-01-31 10:00")
 }
 
 const compactTimeLength = len("YYYYMMDDhhmmss")
 
-// isCompactTime reports whether the integer part of text is a valid YYYYMMDDhhmm, or has the length of YYYYMMDDhhmmss or
-// YYYYMMDDhhmmssfff, with a year from 1900 to 2199. As a Unix time, either of the latter is after the year 2500.
+// isCompactTime reports whether the integer part of text is a valid YYYYMMDDhhmm, or has the length of YYYYMMDDhhmmss
+// and 0, 3, 6 or 9 fractional digits, with a year from 1900 to 2199. As a Unix time, the latter is after the year 2500.
 func isCompactTime(text []byte) bool {
 	digits := viewString(text[:countDigits(text)])
 	if digits < "19" || digits >= "22" {
@@ -177,7 +178,7 @@ func isCompactTime(text []byte) bool {
 		_, isValid := parseCompactDate([]byte(digits + "00"))
 		return isValid
 	}
-	return len(digits) == compactTimeLength || len(digits) == compactTimeLength+3
+	return len(digits) >= compactTimeLength && (len(digits)-compactTimeLength)%3 == 0
 }
 
 // parseUnixTime takes the unit from digitCount, the length of the integer part: up to 11 digits are

@@ -202,7 +202,9 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) error
 		return err
 	}
 	defer insert.Abort()
-	if data := s.query.text[parsed.DataOffset:]; strings.Trim(data, " \t\r\n;") != "" {
+	data := s.query.text[parsed.DataOffset:]
+	hasInlineData := strings.Trim(data, " \t\r\n;") != ""
+	if hasInlineData {
 		insert.RetainInput()
 		if err = s.attachAdmission(insert, int64(len(data))); err == nil {
 			err = dataformat.Load(insert, parsed.Format, strings.NewReader(data), session, &s.settings)
@@ -215,6 +217,9 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) error
 		return err
 	}
 	result, err := insert.Commit(ctx)
+	if err == nil && hasInlineData && result.RowCount == 0 { // A client that has blocks to send would take success for their outcome.
+		return errcode.New(errcode.NoDataToInsert, "the text after VALUES or the format has no rows; to send blocks, end the statement before %.64q", data)
+	}
 	if s.progress = (proto.Progress{WroteRows: result.RowCount, WroteBytes: result.SizeBytes}); err == nil {
 		s.appendProfileEvents()
 	}
