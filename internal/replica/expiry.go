@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -42,7 +43,7 @@ func (c *expiryChecker) listExpiredFiles(
 				expiry := previousExpiries[file]
 				if expiry <= nowSeconds {
 					var readErr error
-					expiry, readErr = readExpiry(ctx, part.NewReader(snapshot.Table, layout), file, layout, nowSeconds)
+					expiry, readErr = readExpiry(ctx, snapshot.Table, file, layout, nowSeconds)
 					if readErr != nil {
 						err = cmp.Or(err, fmt.Errorf("evaluate the TTL of %s: %w", file.Path(), readErr))
 						continue
@@ -81,7 +82,11 @@ func analyzeExpiry(layout TableLayout, nowSeconds int64, getRanges func(schema.C
 }
 
 // readExpiry returns the expiry of the first granule of file that has not expired at nowSeconds, or nowSeconds if all have.
-func readExpiry(ctx context.Context, reader *part.Reader, file *part.File, layout TableLayout, nowSeconds int64) (int64, error) {
+func readExpiry(ctx context.Context, table *schema.Table, file *part.File, layout TableLayout, nowSeconds int64) (int64, error) {
+	if missingColumns, err := file.ListMissingColumns(table); err != nil || layout.IsExemptFromTTL(missingColumns) {
+		return math.MaxInt64, err
+	}
+	reader := part.NewReader(table, layout)
 	segmentCount, err := file.GetSegmentCount()
 	if err != nil {
 		return 0, err

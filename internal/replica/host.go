@@ -45,6 +45,7 @@ type TableLayout interface {
 	GetPartitionBounds(partitionID string, id schema.ColumnID) (minimum, maximum column.Vector, found bool)
 	HasTTL() bool
 	GetTTLColumns() []schema.ColumnID
+	IsExemptFromTTL(missingColumns []schema.ColumnID) bool
 	AnalyzeExpiry(minimums, maximums []column.Vector, nowSeconds int64) (mayBeExpired, isExpired bool)
 	ComputeExpiry(rows *column.Block) (int64, error)
 }

@@ -25,6 +25,8 @@ const (
 	DefaultOnFailure
 	// BasicTimes reads the text of a time in textvalue.BasicSyntax, as toDateTimeOrNull does.
 	BasicTimes
+	// Version1Text reads times and IPv4 addresses as the casts of format 1 did.
+	Version1Text
 	// inserted adds to Lossless the rules of ConvertInserted. SQL functions lack them, because stored expressions call those.
 	inserted
 )

@@ -60,6 +60,8 @@ func planToString(from, to *column.Type) (plan, bool) {
 // GetTimeSyntax returns the syntax in which the mode reads text as the type to.
 func (m Mode) GetTimeSyntax(to *column.Type) textvalue.TimeSyntax {
 	switch {
+	case m&Version1Text != 0:
+		return textvalue.InputSyntax
 	case m&BasicTimes != 0, IsDate(to) && m&DefaultOnFailure != 0:
 		return textvalue.BasicSyntax
 	case m&^inserted == Lossless || IsDate(to) || !to.Kind.IsTemporal():
@@ -81,6 +83,11 @@ func planParse(from, to *column.Type, mode Mode) (plan, bool) {
 	checksFraction := mode&Lossless != 0 && to.Kind == column.KindDecimal
 	return planRows(to, true, func(result, source column.Vector, row int) bool {
 		text := getText(from, source, row)
+		if mode&Version1Text != 0 && to.Kind == column.KindIPv4 {
+			if _, err := netip.ParseAddr(string(text)); err != nil { // It refuses leading zeros.
+				return false
+			}
+		}
 		if _, fraction, _ := bytes.Cut(text, []byte(".")); checksFraction && len(bytes.TrimRight(fraction, "0")) > to.Scale {
 			return false
 		}

@@ -39,6 +39,8 @@ type Options struct {
 	Resources *Resources
 	// ChecksOverflow makes each step that would wrap or saturate fail with ErrOverflow.
 	ChecksOverflow bool
+	// IsVersion1 gives functions the values that they had in format 1.
+	IsVersion1 bool
 }
 
 // ErrOverflow is the error of Options.ChecksOverflow.
@@ -152,7 +154,7 @@ func newCompiler(inputs []column.Field, options Options) *compiler {
 		names:       make(map[string]*graph.Node, len(inputs)),
 		compiled:    map[sql.Expression]*graph.Node{},
 	}
-	c.builder.ChecksOverflow = options.ChecksOverflow
+	c.builder.ChecksOverflow, c.builder.IsVersion1 = options.ChecksOverflow, options.IsVersion1
 	for _, input := range inputs {
 		c.inputs = append(c.inputs, graph.NewParameter(input.Type))
 	}

@@ -22,6 +22,8 @@ type Layout struct {
 	fields []column.Field // The inputs of every program: one for each of table.Columns.
 	// defaults is parallel to table.Columns, and nil for a column without an expression.
 	defaults []*expr.Program
+	// partDefaults is like defaults, for the parts that lack a column. Its functions are those of the release that added it.
+	partDefaults []*expr.Program
 	// defaultOrder lists every column after those that its default reads.
 	defaultOrder []int
 	// zeroBytes is parallel to table.Columns, and has the size of the default value of each type.
@@ -94,6 +96,9 @@ func Compile(table *schema.Table) (*Layout, error) {
 	if err := l.orderDefaults(); err != nil {
 		return nil, err
 	}
+	if err := l.compilePartDefaults(); err != nil {
+		return nil, err
+	}
 	if err := l.compilePartitionKey(); err != nil {
 		return nil, fmt.Errorf("PARTITION BY: %w", err)
 	}
@@ -157,6 +162,19 @@ func (l *Layout) compileDefault(definition schema.Column, options expr.Options) 
 	return program, err
 }
 
+func (l *Layout) compilePartDefaults() (err error) {
+	l.partDefaults = slices.Clone(l.defaults)
+	for index, definition := range l.table.Columns {
+		if definition.Expression == "" || !l.wasAddedInFormat1(definition.ID) {
+			continue
+		}
+		if l.partDefaults[index], err = l.compileDefault(definition, expr.Options{IsVersion1: true}); err != nil {
+			return fmt.Errorf("expression of column %s in format 1: %w", definition.Name, err)
+		}
+	}
+	return nil
+}
+
 func (l *Layout) orderDefaults() error {
 	isVisiting := make([]bool, len(l.defaults))
 	var visit func(index int) error
@@ -202,7 +220,7 @@ func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount 
 	for _, index := range l.defaultOrder {
 		var err error
 		if supplied[index] == nil {
-			block.Vectors[index], err = l.computeColumn(index, block, resources)
+			block.Vectors[index], err = l.computeColumn(l.defaults, index, block, resources)
 		} else if missing != nil && slices.Contains(missing[index], 1) {
 			block.Vectors[index], err = l.fillRows(index, block, missing[index], resources)
 		} else {
@@ -218,11 +236,11 @@ func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount 
 	return block, nil
 }
 
-func (l *Layout) computeColumn(index int, block *column.Block, resources *expr.Resources) (column.Vector, error) {
-	if l.defaults[index] == nil {
+func (l *Layout) computeColumn(programs []*expr.Program, index int, block *column.Block, resources *expr.Resources) (column.Vector, error) {
+	if programs[index] == nil {
 		return graph.NewDefaults(l.fields[index].Type, block.RowCount), nil
 	}
-	values, err := l.defaults[index].WithResources(resources).Evaluate(block)
+	values, err := programs[index].WithResources(resources).Evaluate(block)
 	if err != nil {
 		return nil, fmt.Errorf("expression of column %s: %w", l.fields[index].Name, err)
 	}
@@ -236,7 +254,7 @@ func (l *Layout) fillRows(index int, block *column.Block, missing []uint8, resou
 	for _, input := range l.listInputs(index) {
 		subset.Vectors[input] = block.Vectors[input].Gather(rows)
 	}
-	defaults, err := l.computeColumn(index, subset, resources)
+	defaults, err := l.computeColumn(l.defaults, index, subset, resources)
 	if err != nil {
 		return nil, err
 	}
@@ -264,8 +282,8 @@ func (l *Layout) listIDs(indexes []int) []schema.ColumnID {
 
 // GetDependencies implements schema.Defaults.
 func (l *Layout) GetDependencies(id schema.ColumnID) []schema.ColumnID {
-	if index := l.findColumn(id); index >= 0 {
-		return l.listIDs(l.listInputs(index))
+	if index := l.findColumn(id); index >= 0 && l.partDefaults[index] != nil {
+		return l.listIDs(l.partDefaults[index].UsedInputs())
 	}
 	return nil
 }
@@ -277,8 +295,8 @@ func (l *Layout) ComputeDefault(id schema.ColumnID, inputs []column.Vector, rowC
 		return nil, errcode.New(errcode.NoSuchColumnInTable, "table %s has no column with ID %d", l.table.Name, id)
 	}
 	block := &column.Block{RowCount: rowCount, Vectors: make([]column.Vector, len(l.fields))}
-	for position, input := range l.listInputs(index) {
-		block.Vectors[input] = inputs[position]
+	for position, inputID := range l.GetDependencies(id) {
+		block.Vectors[l.findColumn(inputID)] = inputs[position]
 	}
-	return l.computeColumn(index, block, nil)
+	return l.computeColumn(l.partDefaults, index, block, nil)
 }

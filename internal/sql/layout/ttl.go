@@ -146,7 +146,7 @@ func (l *Layout) IsExemptFromTTL(missingColumns []schema.ColumnID) bool {
 	})
 }
 
-// wasAddedInFormat1 requires that some part lacks the column id. Only later formats record their ADD COLUMN.
+// wasAddedInFormat1 reports whether the column id is older than format 2, which began to record ADD COLUMN.
 func (l *Layout) wasAddedInFormat1(id schema.ColumnID) bool {
 	recorded := l.table.Deduplication
 	return !recorded.FollowsEngine && (recorded.FirstAddedColumnID == 0 || id < recorded.FirstAddedColumnID)

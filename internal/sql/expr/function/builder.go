@@ -59,6 +59,8 @@ type Builder struct {
 	TimeZones []string
 	// ChecksOverflow makes each step that would wrap or saturate fail with ErrOverflow.
 	ChecksOverflow bool
+	// IsVersion1 gives functions the values that they had in format 1.
+	IsVersion1 bool
 }
 
 // NewBuilder returns a builder for one graph, whose nodes and constants budget holds.
@@ -100,7 +102,7 @@ func (b *Builder) Call(name string, arguments ...*Node) *Node {
 }
 
 func (b *Builder) call(name string, arguments ...*Node) *Node {
-	d := findDefinition(name)
+	d := b.findDefinition(name)
 	switch {
 	case b.err != nil:
 		return b.Fail(b.err)

@@ -221,7 +221,7 @@ func (b *Builder) getSeconds(node *Node, zoneName string) *Node {
 
 // getTicks returns the ticks of the DateTime64 type t as Int64. It rounds down, where a conversion rounds toward 1970.
 func (b *Builder) getTicks(node *Node, t *column.Type) *Node {
-	if node.Type.Scale > t.Scale {
+	if node.Type.Scale > t.Scale && !b.IsVersion1 {
 		return b.floorDivide(b.toInt64(node), cast.PowerOfTen(node.Type.Scale-t.Scale))
 	}
 	return b.toInt64(b.convert(node, t))

@@ -40,7 +40,7 @@ func listComparisonFunctions() []definition {
 }
 
 func bindNotDistinct(b *Builder, arguments []*Node) *Node {
-	if l, r := arguments[0].Type, arguments[1].Type; l.Kind == column.KindTuple && r.Kind == l.Kind && len(l.Elements) == len(r.Elements) {
+	if l, r := arguments[0].Type, arguments[1].Type; l.Kind == column.KindTuple && r.Kind == l.Kind && len(l.Elements) == len(r.Elements) && !b.IsVersion1 {
 		masks := b.listFields(arguments[0])
 		for index, field := range masks {
 			masks[index] = b.toMask(b.call("isNotDistinctFrom", field, b.getField(arguments[1], index)))
@@ -78,7 +78,7 @@ func (o ordering) bind(b *Builder, arguments []*Node) *Node {
 // parseOperand returns the constant that text spells, or nil if no value of t can be equal to it.
 func (b *Builder) parseOperand(text string, t *column.Type) *Node {
 	value := column.NewVector(t)
-	err := textvalue.NewParser(t, textvalue.Options{TimeSyntax: cast.Mode(0).GetTimeSyntax(t)})(value, []byte(text))
+	err := textvalue.NewParser(t, textvalue.Options{TimeSyntax: b.getVersionMode().GetTimeSyntax(t)})(value, []byte(text))
 	switch {
 	case err == nil && cast.IsDate(t) && len(text) > len("YYYY-MM-DD"):
 		return b.fail(errcode.TypeMismatch, "cannot compare %s with %q, which has a time of day", t, text)

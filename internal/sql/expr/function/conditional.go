@@ -109,7 +109,7 @@ func bindExtreme(comparison string) binder {
 		for _, argument := range arguments[1:] {
 			next := b.convert(argument, t)
 			keeps := b.combine(disjunction, b.toMask(b.call(comparison, result, next)), b.getNullMask(next))
-			if t.Kind.IsFloat() && (len(arguments) > 2 || t.Nullable) { // Of two plain numbers, ClickHouse takes a second NaN.
+			if t.Kind.IsFloat() && (len(arguments) > 2 || t.Nullable) && !b.IsVersion1 { // Of two plain numbers, ClickHouse takes a second NaN.
 				isSkipped := b.combine(conjunction, b.toMask(b.call("isNaN", next)), b.invert(b.getNullMask(result)))
 				keeps = b.combine(disjunction, keeps, isSkipped, b.toMask(b.call("equals", result, next)))
 			}

@@ -159,6 +159,9 @@ func bindCast(mode cast.Mode, isNullable bool) binder {
 		if hasTimeOfDay(t.Kind) && t.TimeZone == "" {
 			t.TimeZone = arguments[0].Type.TimeZone
 		}
+		if b.IsVersion1 {
+			return b.convertWithMode(arguments[0], &t, mode)
+		}
 		// In ClickHouse an accurate cast also drops the digits beyond a scale, and takes any number as a Bool.
 		if from := arguments[0].Type.Kind; t.Kind == column.KindDecimal || t.Kind == column.KindBool ||
 			from == column.KindDecimal || from == column.KindDateTime64 || from.IsTemporal() && t.Kind.IsTemporal() ||
@@ -188,7 +191,7 @@ func (b *Builder) convertWithMode(node *Node, t *column.Type, mode cast.Mode) *N
 		return node
 	}
 	return b.memoize(fmt.Sprint("convert ", t, mode, b.ChecksOverflow), []*Node{node}, func() *Node {
-		conversion, err := cast.Prepare(node.Type, t, mode)
+		conversion, err := cast.Prepare(node.Type, t, mode|b.getVersionMode())
 		if err != nil {
 			return b.fail(errcode.IllegalTypeOfArgument, "%w", err)
 		}

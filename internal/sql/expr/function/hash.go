@@ -57,6 +57,8 @@ func (h hashFamily) fold(b *Builder, result *Node, arguments []*Node) *Node {
 		switch {
 		case argument.Type.Kind == column.KindTuple:
 			result = h.fold(b, result, b.listFields(argument))
+		case hasElements(argument.Type.Kind) && result != nil && b.IsVersion1:
+			result = b.apply(column.UInt64, mapPairs(h.combine), result, h.foldElements(b, nil, argument))
 		case hasElements(argument.Type.Kind):
 			result = h.foldElements(b, result, argument)
 		case result == nil:

@@ -66,7 +66,7 @@ func bindExtractAll(b *Builder, arguments []*Node) *Node {
 	expression := b.requireRegexp(arguments[1])
 	group := min(expression.compiled.NumSubexp(), 1)
 	return b.splitStrings(arguments[0], func(parts *column.Strings, value []byte) {
-		for match := expression.findFirst(value); match != nil && match[1] > match[0]; match = expression.findFrom(value, match[1]) {
+		for match := expression.findFirst(value); match != nil && match[1] > match[0]; match = b.findNextMatch(expression, value, match[1]) {
 			parts.Append(getGroup(value, match, group))
 		}
 	})
@@ -79,7 +79,7 @@ func bindSplitByRegexp(b *Builder, arguments []*Node) *Node {
 	expression := b.requireRegexp(arguments[0])
 	return b.splitStrings(arguments[1], func(parts *column.Strings, value []byte) {
 		start := 0
-		for match := expression.findFirst(value); match != nil && match[1] > match[0]; match = expression.findFrom(value, start) {
+		for match := expression.findFirst(value); match != nil && match[1] > match[0]; match = b.findNextMatch(expression, value, start) {
 			parts.Append(value[start:match[0]])
 			start = match[1]
 		}

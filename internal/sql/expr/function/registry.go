@@ -89,6 +89,7 @@ func init() {
 			infos = append(infos, info)
 		}
 	}
+	registerVersion1()
 	slices.SortFunc(infos, func(a, b Info) int { return cmp.Compare(a.Name, b.Name) })
 }
 
