@@ -86,11 +86,18 @@ func (o *ReaderOptions) resolveHeader(names []string) ([]int, error) {
 	if knownCount == 0 {
 		return nil, fmt.Errorf("%w: the header starts with %.64q", errNoKnownColumn, names[:min(len(names), 3)])
 	}
+	o.noteColumnNames()
 	o.resolveDroppedFields(names, indexes)
 	if slices.Contains(indexes, unknownField) {
 		o.noteSkippedField()
 	}
 	return indexes, nil
+}
+
+func (o *ReaderOptions) noteColumnNames() {
+	if o.RecordColumnNames != nil {
+		o.RecordColumnNames()
+	}
 }
 
 func (o *ReaderOptions) noteSkippedField() {

@@ -36,6 +36,8 @@ type ReaderOptions struct {
 	SkipUnknownFields bool
 	// RecordSkippedField, if not nil, is called if the input has such a column.
 	RecordSkippedField func()
+	// RecordColumnNames, if not nil, is called if the input names its columns.
+	RecordColumnNames func()
 	// DroppedFields are former columns. Where SkipUnknownFields would skip one by its name, a batch has its values, which
 	// identify the insert. A value that its type cannot hold is skipped.
 	DroppedFields []column.Field

@@ -148,6 +148,7 @@ const (
 // findColumn returns nil for a key to skip, and for a parent.
 func (d *jsonDecoder) findColumn(key []byte, position int) (*jsonColumn, keyMatch, error) {
 	index, isExact := d.names.find(key, position)
+	d.builder.options.noteColumnNames()
 	d.hasKnownKey = d.hasKnownKey || index != unknownField
 	switch {
 	case isExact:

@@ -41,7 +41,7 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 		return err
 	}
 	defer r.close()
-	r.isVersionExact = true
+	r.isVersionExact, r.droppedFiles = true, map[*replay.File]bool{}
 	if r.table == nil || r.table.Version != request.TableVersion || table.Version != request.TableVersion {
 		return errLoadInterrupted
 	}
@@ -53,6 +53,7 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 		if summary, _ := r.handles[files[index]].Summary(); summary.Shard != g.id.Shard {
 			return errcode.New(errcode.BadArguments, "%s belongs to shard %d, and this node to shard %d", files[index].Name, summary.Shard, g.id.Shard)
 		}
+		r.droppedFiles[files[index]] = files[index].GetVisibility(table) == manifest.Dropped
 	}
 	if !request.AllowsNewerRows {
 		if err := checkNotRewritten(files, snapshot, table); err != nil {
@@ -65,8 +66,8 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 	case errcode.Is(err, shard.VersionPassed):
 		return errLoadInterrupted
 	case conflicting != nil:
-		return errcode.New(errcode.IncorrectData, "%s holds an insert whose token has since been used with other values; all other inserts were loaded",
-			conflicting[0].Name)
+		return errcode.New(errcode.IncorrectData, "%s holds an insert that a later one may have replaced: one with its token and other values or partitions, "+
+			"or an equal one without a token after its deduplication window; all other inserts were loaded", conflicting[0].Name)
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,6 +25,7 @@ type replayer struct {
 	table          *schema.Table // Nil if the group has no schema yet.
 	mergeOptions   merge.Options
 	isVersionExact bool
+	droppedFiles   map[*replay.File]bool // Those of a backup whose rows DDL has dropped.
 	handles        map[*replay.File]*part.File
 }
 
@@ -77,14 +79,18 @@ func getBlock(insert part.Insert) manifest.Block {
 // replayFiles returns the files that have an insert whose block ID the group has with other values.
 func (r *replayer) replayFiles(ctx context.Context, files []*replay.File) (conflicting []*replay.File, err error) {
 	for _, batch := range replay.PlanBatches(files) {
+		blocks := slices.Clone(batch.Blocks)
+		for index, sources := range batch.Sources {
+			blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
+		}
 		outcomes := r.shards.Insert(ctx, shard.InsertRequest{
-			Table: r.table, Shard: r.shard, Blocks: batch.Blocks, IsVersionExact: r.isVersionExact,
+			Table: r.table, Shard: r.shard, Blocks: blocks, IsVersionExact: r.isVersionExact,
 			Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 				return r.buildParts(ctx, batch.PlanParts(selections), selections[0].TableVersion)
 			},
 		})
 		for index, outcome := range outcomes {
-			if errors.Is(outcome.Err, shard.ErrTokenConflict) {
+			if errors.Is(outcome.Err, shard.ErrTokenConflict) || errors.Is(outcome.Err, shard.ErrMovedPartitions) {
 				conflicting = append(conflicting, batch.Sources[index]...)
 			} else if outcome.Err != nil && !errors.Is(outcome.Err, shard.ErrDetached) {
 				return nil, outcome.Err

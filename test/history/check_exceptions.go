@@ -13,8 +13,6 @@ import (
 const (
 	// clockTolerance covers the rounding of Operation.ClockStep. Rows expire only in runs on one machine.
 	clockTolerance = 2 * time.Millisecond
-	// After hedgeDelay a node repeats an insert by itself. The slower of the two can write expired rows again.
-	hedgeDelay = 300 * time.Millisecond
 	// After ticketLifetime the staged files of an attempt that was not committed are deleted.
 	ticketLifetime = 10 * time.Minute
 	// staleReadDelay is how long an outage can affect later reads: the timeout of a replica's check of the
@@ -172,7 +170,7 @@ func (c *checker) checkExpiredStaysAbsent() {
 func (c *checker) indexExpiredFragment(read *Read, fragment Fragment) {
 	key := c.getExpiryKey(read, fragment)
 	if first := c.firstExpiredReads[key]; (first == nil || read.End < first.End) && !slices.ContainsFunc(c.attempts[fragment.Batch], func(attempt *Insert) bool {
-		return attempt.Outcome != Refused && (attempt.getLatestEffect() > read.Start || attempt.End-attempt.Start >= hedgeDelay)
+		return attempt.Outcome != Refused && attempt.getLatestEffect() > read.Start
 	}) {
 		c.firstExpiredReads[key] = read
 	}

@@ -225,9 +225,18 @@ func (g *group) getLoggedHistory() *history {
 	return g.oracle.positions[g.readImage().Head.Last.Position]
 }
 
+// findOpenWindow describes the time window for whose end the leader still logs its clock.
+func (g *group) findOpenWindow() string {
+	if m := g.nodes[0].machine.Manifest(); m.WindowSeconds != 0 && m.InsertClock.Seconds <= m.WindowStartSeconds+m.WindowSeconds {
+		return fmt.Sprintf("the window of %d s has not ended", m.WindowSeconds)
+	}
+	return g.findDivergence()
+}
+
 // checkIdleRestore checks that a restore of a healthy group completes, and that only merges and the release of tickets
 // write to the registry.
 func (w *world) checkIdleRestore() {
+	w.waitUntil(w.now+time.Minute, (*group).findOpenWindow)
 	for _, g := range w.groups {
 		if remaining := g.clients.lastCommitAt + leaderTransferWindow - w.now; remaining > 0 {
 			w.runFor(remaining)

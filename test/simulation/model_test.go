@@ -72,7 +72,6 @@ type model struct {
 	partitions             [partitionCount]modelPartition
 	version                uint64
 	clock                  manifest.InsertClock
-	insertedAt             int64
 	isUncertain, isRebuilt bool
 }
 
@@ -141,6 +140,10 @@ func (o *oracle) createRebuiltModel(state *manifest.Manifest) *model {
 // applyEntry returns the model after entry, and checks that a group may commit entry in the state previous.
 func (o *oracle) applyEntry(previous *model, entry *manifest.Entry) *model {
 	m := new(*previous)
+	if entry.EpochStart == nil && entry.ClockSeconds < m.clock.Seconds {
+		o.fail("entry %s sets the clock back from %d s to %d s", entry.Position, m.clock.Seconds, entry.ClockSeconds)
+	}
+	m.clock.Seconds = max(m.clock.Seconds, entry.ClockSeconds)
 	if m.isUncertain && (entry.Insert != nil || entry.Drop != nil) {
 		o.fail("entry %s changes rows before the history has been compared with the catalog", entry.Position)
 	}
@@ -168,10 +171,8 @@ func (o *oracle) applyEntry(previous *model, entry *manifest.Entry) *model {
 }
 
 func (o *oracle) applyInsert(m *model, entry *manifest.Entry) {
-	const maxGapSeconds = 10
 	index := entry.Position.Index
-	m.clock.Seconds += uint64(max(0, min(entry.UnixTime-m.insertedAt, maxGapSeconds+entry.Insert.AvailableSeconds)))
-	m.clock.Count, m.insertedAt = m.clock.Count+uint64(len(entry.Insert.Blocks)), entry.UnixTime
+	m.clock.Count += uint64(len(entry.Insert.Blocks))
 	for _, part := range entry.Insert.Parts {
 		added, partition := &modelPart{minIndex: index, maxIndex: index}, &m.partitions[getPartitionIndex(part.Partition)]
 		partition.parts = append(slices.Clip(partition.parts), added)

@@ -98,6 +98,8 @@ func (o *oracle) checkResult(i *insert, result insertion.Result, generation uint
 	case result.Kind == insertion.Undecided:
 	case result.Kind == insertion.Conflict:
 		o.checkConflict(i, shares, a)
+	case result.Kind == insertion.Moved:
+		o.checkMoved(i, reservedShares)
 	case isDetached != (result.DetachedPartition != ""):
 		o.fail("the answer for block %d names the detached partition %q, but its rows are detached: %t", i.number, result.DetachedPartition, isDetached)
 	case isDetached:
@@ -119,6 +121,7 @@ func (o *oracle) checkGeneration(i *insert, generation uint32, reservedShares, s
 	}
 	newest := slices.MaxFunc(reservedShares, func(a, b *loggedShare) int { return cmp.Compare(a.key.generation, b.key.generation) }).key.generation
 	now := a.reservedAt.model.clock
+	now.Seconds = o.positions[a.reply.Position].model.clock.Seconds
 	isInWindow := func(clock manifest.InsertClock) bool {
 		return (i.window.Seconds == 0 || now.Seconds <= clock.Seconds+i.window.Seconds) &&
 			(i.window.Count == 0 || now.Count < clock.Count+i.window.Count)
@@ -147,9 +150,6 @@ func (o *oracle) observeSaved(i *insert, generation uint32, shares []*loggedShar
 	for rowSet := range i.partitions {
 		key := i.getKey(generation, rowSet)
 		index := slices.IndexFunc(shares, func(s *loggedShare) bool { return s.key == key })
-		if index < 0 && hasMoved(i, shares) {
-			continue
-		}
 		if index < 0 {
 			o.fail("%s was acknowledged without its rows", key)
 		}
@@ -186,6 +186,14 @@ func (o *oracle) checkReplay(replayed *share, result insertion.Result, a *attemp
 // be matched, so i does not restore those that were dropped or voided.
 func hasMoved(i *insert, shares []*loggedShare) bool {
 	return slices.ContainsFunc(shares, func(s *loggedShare) bool { return s.insert.shift != i.shift })
+}
+
+// checkMoved checks the refusal of an insert whose absent rows cannot be told.
+func (o *oracle) checkMoved(i *insert, shares []*loggedShare) {
+	o.recordCoverage("moved partitions")
+	if !hasMoved(i, shares) || len(shares) >= len(i.partitions) {
+		o.fail("block %d is refused as moved and incomplete, but the log has %d of its %d partitions", i.number, len(shares), len(i.partitions))
+	}
 }
 
 func (o *oracle) checkConflict(i *insert, shares []*loggedShare, a *attempt) {

@@ -38,6 +38,7 @@ const (
 	foreignSurvivor = "which the part does not have"
 	wrongVoid       = "the void at .* reports"
 	wrongGeneration = "got generation"
+	retryDoubled    = "has 2 copies of block .*, expected 1"
 	rowsRemoved     = "has 0 copies of block .*, expected 1"
 )
 
@@ -83,7 +84,7 @@ var mutations = []mutation{
 	{"deduplication", "retry", loggedTwice, []edit{{"protocol/manifest/blocks.go", "case len(saved) == 0:", "case true:"}}},
 	{"deduplication-at-commit", "concurrent-attempts", loggedTwice, []edit{{"protocol/replication/insert.go", "if !verdict.Equal(", "if false && !verdict.Equal("}}},
 	{"deduplication-in-flight", "concurrent-attempts", loggedTwice, []edit{{
-		"protocol/replication/insert.go", "g.leadership.reservations.pendingWrites[block.ID]", "nil",
+		"protocol/replication/insert.go", "g.leadership.reservations.pendingWrites[ids[index]]", "nil",
 	}}},
 
 	// Cleanup of staged files and parts.
@@ -334,10 +335,10 @@ var mutations = []mutation{
 
 	// Deduplication.
 	{"moved-partitions", "retry-in-other-partitions", loggedTwice, []edit{{
-		"protocol/manifest/blocks.go", " || block.hasMovedFrom(written)", "",
+		"protocol/manifest/blocks.go", "case block.hasMovedFrom(written):", "case false:",
 	}}},
 	{"moved-block-decides-no-other", "retry-in-other-partitions", withoutRows, []edit{{
-		"protocol/insertion/insertion.go", "case isEqual && result.Kind == Duplicate &&", "case false &&",
+		"protocol/insertion/insertion.go", "case isEqual && result.Kind == Moved:", "case false:",
 	}}},
 	{"window-count", "equal-inserts-in-a-count-window", wrongGeneration, []edit{{
 		"protocol/manifest/window.go", "< w.Count", "<= w.Count",
@@ -345,11 +346,17 @@ var mutations = []mutation{
 	{"window-seconds", "equal-inserts-in-a-time-window", wrongGeneration, []edit{{
 		"protocol/manifest/window.go", "w.Seconds == 0 ||", "true ||",
 	}}},
-	{"window-counts-idle-time", "equal-inserts-in-a-time-window", wrongGeneration, []edit{{
-		"protocol/manifest/window.go", "+entry.Insert.AvailableSeconds", "",
+	{"window-counts-idle-time", "equal-insert-after-idle-time", "has 1 copies of block .*, expected 2", []edit{{
+		"protocol/replication/window.go", "if isOpen &&", "if false && isOpen &&",
 	}}},
-	{"window-excludes-outages", "retry-after-an-outage", wrongGeneration, []edit{{
-		"protocol/manifest/window.go", "maxGapSeconds = 10", "maxGapSeconds = 1000",
+	{"window-excludes-outages", "retry-after-a-registry-outage", retryDoubled, []edit{{
+		"protocol/replication/window.go", "!isWriteRefused", "(true || isWriteRefused)",
+	}}},
+	{"window-excludes-catalog-outages", "retry-after-a-catalog-outage", retryDoubled, []edit{{
+		"protocol/replication/window.go", "!isInsertRefused", "(g.IsStarted() || !isInsertRefused)",
+	}}},
+	{"window-excludes-freezes", "retry-after-a-freeze", retryDoubled, []edit{{
+		"protocol/replication/window.go", " && step <= maxClockStep", "",
 	}}},
 	{"generation-is-logged", "equal-inserts-in-a-count-window", "is in the log twice|got generation", []edit{{
 		"protocol/insertion/insertion.go", "block.Generation = verdict.Generation", "",

@@ -66,7 +66,7 @@ func (r *salvageRun) replayBatches(batches []replay.Batch) {
 	run.observe = func(a *attempt) {
 		r.log("%s replays %v: outcome %d at %s %s", names[r.replica], a.reservation.Verdicts, a.reply.Outcome, a.reply.Position, a.reply.Message)
 		for index := 0; index < len(batch.Blocks) && a.reply.Outcome == replication.Done; index++ {
-			if run.decisions.GetResult(index).Kind == insertion.Conflict {
+			if kind := run.decisions.GetResult(index).Kind; kind == insertion.Conflict || kind == insertion.Moved {
 				r.conflicting = append(r.conflicting, batch.Sources[index]...)
 			}
 			for _, source := range batch.Sources[index] {

@@ -5,6 +5,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 var insertScenarios = []scenario{
@@ -17,6 +18,11 @@ var insertScenarios = []scenario{
 	{name: "equal-inserts-in-a-count-window", run: func(s *script, _, _, _ *node) { runEqualInserts(s, manifest.Window{Count: 2}) }},
 	{name: "equal-inserts-in-a-time-window", run: func(s *script, _, _, _ *node) { runEqualInserts(s, manifest.Window{Seconds: 15}) }},
 	{name: "retry-after-an-outage", run: runRetryAfterOutage},
+	{name: "retry-after-a-registry-outage", run: runRetryAfterRegistryOutage},
+	{name: "retry-after-a-catalog-outage", run: runRetryAfterCatalogOutage},
+	{name: "retry-after-a-freeze", run: runRetryAfterFreeze},
+	{name: "retry-after-a-clock-step", run: runRetryAfterClockStep},
+	{name: "equal-insert-after-idle-time", run: runEqualInsertAfterIdleTime},
 }
 
 // The rows are on r2 and r3, and the entry is on r1 and r2.
@@ -77,7 +83,7 @@ func runRetryInOtherPartitions(s *script, _, _, _ *node) {
 	s.runFor(deliveryTime)
 }
 
-// An insert without a token is repeated after each other insert. The pauses are longer than the window, but count for less.
+// An insert without a token is repeated after each other insert. The pauses are longer than the time window.
 func runEqualInserts(s *script, window manifest.Window) {
 	repeated := s.createInsertInto("3")
 	repeated.window = window
@@ -90,14 +96,81 @@ func runEqualInserts(s *script, window manifest.Window) {
 
 // The outage is longer than the window.
 func runRetryAfterOutage(s *script, r1, r2, r3 *node) {
-	repeated := s.createInsertInto("3")
-	repeated.window = manifest.Window{Seconds: 30}
-	s.save(repeated)
+	repeated := s.saveWithWindow(30)
 	s.isolate(r1)
 	s.setLink(r2, r3, true)
 	s.runFor(time.Minute)
 	s.connectAll()
 	s.waitForAnyLeader(r1, r2, r3)
 	s.saveNew("2")
-	s.save(repeated)
+	s.checkRepeat(repeated, 1)
+}
+
+// The shard refuses inserts for longer than the window, while its leader stays.
+func runRetryAfterRegistryOutage(s *script, r1, r2, r3 *node) {
+	repeated := s.saveWithWindow(30)
+	for replica := range replicaCount {
+		s.registry.downUntil[replica] = s.now + time.Minute
+	}
+	defer s.holdCampaigns(r2).stop()
+	defer s.holdCampaigns(r3).stop()
+	s.runFor(time.Minute)
+	s.waitForLeader(r1)
+	s.checkRepeat(repeated, 1)
+}
+
+// No other insert follows, and each of two leaders is idle for less than the window.
+func runEqualInsertAfterIdleTime(s *script, r1, r2, r3 *node) {
+	repeated := s.saveWithWindow(30)
+	s.runFor(20 * time.Second)
+	s.isolate(r1)
+	s.waitForAnyLeader(r2, r3)
+	s.runFor(20 * time.Second)
+	s.checkRepeat(repeated, 2)
+}
+
+func (s *script) saveWithWindow(seconds uint64) *insert {
+	created := s.createInsertInto("3")
+	created.window = manifest.Window{Seconds: seconds}
+	return s.save(created)
+}
+
+// All replicas restart, and the new leader waits for the catalog for longer than the window.
+func runRetryAfterCatalogOutage(s *script, r1, r2, r3 *node) {
+	repeated := s.saveWithWindow(30)
+	s.catalog.downUntil = s.now + time.Minute
+	for _, n := range s.nodes {
+		n.crash()
+	}
+	s.wipeRegistry("")
+	for _, n := range s.nodes {
+		n.start()
+	}
+	s.runFor(time.Minute)
+	s.waitForAnyLeader(r1, r2, r3)
+	s.checkRepeat(repeated, 1)
+}
+
+// All processes are frozen for longer than the window. The leader keeps its epoch.
+func runRetryAfterFreeze(s *script, _, _, _ *node) {
+	repeated := s.saveWithWindow(30)
+	ticks := s.holdMatching(func(next step) bool { return next.kind == tickStep })
+	s.runFor(time.Minute)
+	s.call(&replication.Request{Read: &replication.Read{}}) // Its acknowledgements renew the quorum.
+	ticks.release()
+	s.saveNew("2")
+	s.checkRepeat(repeated, 1)
+}
+
+// The wall clock advances without the monotonic one, as it does while a machine is suspended.
+func runRetryAfterClockStep(s *script, r1, _, _ *node) {
+	s.runFor(time.Minute)
+	repeated := s.saveWithWindow(30)
+	r1.clockOffset += time.Hour
+	s.saveNew("2")
+	s.checkRepeat(repeated, 1)
+}
+
+func (s *script) checkRepeat(repeated *insert, expectedCount int) {
+	s.checkCopies(s.save(repeated), "3", expectedCount)
 }

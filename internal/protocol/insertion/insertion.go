@@ -15,6 +15,13 @@ type Selection struct {
 	// Generation and TableVersion go into the block's insert records.
 	Generation   uint32
 	TableVersion uint64
+
+	// These are from the reservation and its verdict.
+	DetachedPartition string
+	ExpiredPartitions []string
+	IsFenceInWindow   bool
+	// MayBeWritten says that the outcome of an earlier commit with the block is unknown.
+	MayBeWritten bool
 }
 
 // Part is a built part.
@@ -32,6 +39,7 @@ const (
 	Duplicate            // The group had its rows before this insertion.
 	Conflict             // The group has other rows under its ID.
 	Undecided            // Another block of the insertion has its ID, and the answer for that one does not apply. A retry decides it.
+	Moved                // See manifest.MovedBlock.
 )
 
 // Result is the outcome of one block.
@@ -51,6 +59,7 @@ type Insertion struct {
 	isWritten         []bool   // By the last commit.
 	mayBeWritten      []bool   // By a commit whose outcome is unknown.
 	isUnknown         bool
+	reservedVersion   uint64 // The table version of the last commit.
 }
 
 // New returns the insertion of blocks, which were planned at tableVersion. See replication.Reserve.
@@ -74,7 +83,7 @@ func New(blocks []manifest.Block, tableVersion uint64, isVersionExact bool) *Ins
 }
 
 // Reserve returns the request that begins an attempt.
-func (i *Insertion) Reserve() *replication.Reserve { return &i.reserve }
+func (i *Insertion) Reserve() *replication.Reserve { return new(i.reserve) }
 
 // Select returns the rows that the attempt with reservation has to build and stage.
 func (i *Insertion) Select(reservation replication.Reply) (selections []Selection) {
@@ -82,6 +91,8 @@ func (i *Insertion) Select(reservation replication.Reply) (selections []Selectio
 		if verdict.Kind == manifest.NewBlock || verdict.Kind == manifest.PartialBlock {
 			selections = append(selections, Selection{
 				Block: i.reserved[offset], SavedPartitions: verdict.SavedPartitions, Generation: verdict.Generation, TableVersion: reservation.Version,
+				DetachedPartition: verdict.DetachedPartition, ExpiredPartitions: verdict.ExpiredPartitions, IsFenceInWindow: reservation.IsFenceInWindow,
+				MayBeWritten: i.mayBeWritten[offset],
 			})
 		}
 	}
@@ -91,6 +102,7 @@ func (i *Insertion) Select(reservation replication.Reply) (selections []Selectio
 // CreateCommit returns the request that logs parts, which two replicas have staged.
 func (i *Insertion) CreateCommit(reservation replication.Reply, parts []Part) *replication.Commit {
 	commit := &replication.Commit{Ticket: reservation.Ticket}
+	i.reservedVersion = reservation.Version
 	partIndexes := make([][]int, len(i.reserved))
 	for index, part := range parts {
 		commit.Insert.Parts = append(commit.Insert.Parts, part.NewPart)
@@ -105,9 +117,11 @@ func (i *Insertion) CreateCommit(reservation replication.Reply, parts []Part) *r
 		switch {
 		case i.isWritten[offset]:
 			commit.Insert.Blocks = append(commit.Insert.Blocks,
-				manifest.InsertedBlock{ID: block.ID, BlockIdentity: block.BlockIdentity, Parts: partIndexes[offset]})
+				manifest.InsertedBlock{ID: block.ID, BlockIdentity: block.BlockIdentity, Parts: partIndexes[offset], BlockOrigin: block.GetOrigin()})
 		case verdict.Kind == manifest.ConflictBlock:
 			i.results[offset].Kind = Conflict
+		case verdict.Kind == manifest.MovedBlock:
+			i.results[offset].Kind = Moved
 		case verdict.Kind != manifest.NewBlock && !i.mayBeWritten[offset]: // A new block without a part has no rows.
 			i.results[offset].Kind = Duplicate
 		}
@@ -122,6 +136,8 @@ func (i *Insertion) HandleCommitReply(reply replication.Reply) {
 		for offset, isWritten := range i.isWritten {
 			i.mayBeWritten[offset] = i.mayBeWritten[offset] || isWritten
 		}
+		// A drop forgets the block IDs, so an attempt after it would write the rows of this commit again.
+		i.reserve.TableVersion, i.reserve.IsVersionExact = i.reservedVersion, true
 	}
 }
 
@@ -134,7 +150,7 @@ func (i *Insertion) GetResult(index int) Result {
 	result := i.results[offset]
 	switch isEqual := i.blocks[index].HasContentOf(i.reserve.Blocks[offset].BlockIdentity); {
 	case i.reserved[offset] == index || isEqual && result.Kind == Conflict:
-	case isEqual && result.Kind == Duplicate && i.blocks[index].PartitionSetHash != i.reserve.Blocks[offset].PartitionSetHash:
+	case isEqual && result.Kind == Moved:
 		result.Kind = Undecided
 	case isEqual:
 		result.Kind = Duplicate

@@ -17,6 +17,7 @@ func (m *Manifest) Apply(entry *Entry) (changedPartitions []string) {
 	}
 	m.Head, m.Progress = entry.Head(), entry.Progress
 	m.TicketFloor = max(m.TicketFloor, entry.Expire)
+	m.advanceInsertClock(entry)
 	changedPartitions = m.applyVersion1(entry.version1)
 	return append(m.applyContent(entry), changedPartitions...)
 }
@@ -35,12 +36,11 @@ func (m *Manifest) applyContent(entry *Entry) (changedPartitions []string) {
 	case entry.Void != nil:
 		return m.applyVoid(entry.Void)
 	default:
-		return m.applyDrop(entry.Drop)
+		return m.applyDrop(entry)
 	}
 }
 
 func (m *Manifest) applyInsert(entry *Entry) []string {
-	m.advanceInsertClock(entry)
 	changed := make([]string, len(entry.Insert.Parts))
 	for index, part := range entry.Insert.Parts {
 		partition := m.EnsurePartition(part.Partition)
@@ -79,10 +79,11 @@ func (m *Manifest) applyMerge(r Range, unixTime int64) []string {
 	return []string{r.Partition}
 }
 
-func (m *Manifest) applyDrop(ranges []Range) (changed []string) {
-	for _, r := range ranges {
+// applyDrop marks no tombstone of an entry from before ClockSeconds, because another replica can have it in its snapshot.
+func (m *Manifest) applyDrop(entry *Entry) (changed []string) {
+	for _, r := range entry.Drop {
 		if partition, _, _, found := m.findExactParts(r); found && r.Min > partition.DetachedThrough {
-			partition.remove(Tombstone{Min: r.Min, Max: r.Max})
+			partition.remove(Tombstone{Min: r.Min, Max: r.Max, IsExpired: entry.ClockSeconds != 0})
 			changed = append(changed, r.Partition)
 		}
 	}
@@ -122,7 +123,7 @@ func (p *Partition) remove(tombstone Tombstone) {
 	p.addTombstones(tombstone)
 }
 
-// addTombstones records all that an entry has removed from p.Parts. Drop tombstones with nothing between them
+// addTombstones records all that an entry has removed from p.Parts. Drop tombstones of one kind with nothing between them
 // are joined, so that their number does not grow with the number of parts dropped.
 func (p *Partition) addTombstones(added ...Tombstone) {
 	if len(p.Parts) == 0 {
@@ -146,12 +147,12 @@ func (p *Partition) addTombstones(added ...Tombstone) {
 
 // canJoin reports whether neither a part nor voided rows lie between the tombstones. A void can span both.
 func (p *Partition) canJoin(previous, next Tombstone, voidedThrough uint64) bool {
-	if previous.Voided {
+	if previous.Voided || previous.IsExpired && !next.IsExpired && !next.Voided {
 		return false
 	}
 	if next.Max <= previous.Max {
 		return true
 	}
 	start, end := p.FindParts(previous.Min, next.Max)
-	return !next.Voided && start == end && voidedThrough <= previous.Max
+	return !next.Voided && previous.IsExpired == next.IsExpired && start == end && voidedThrough <= previous.Max
 }

@@ -18,14 +18,14 @@ type BlockIdentity struct {
 	PartitionSetHash uint32 `cbor:"3,keyasint,omitempty"`
 	// Generation tells apart the inserts that have the same block ID, and are further apart than its Window.
 	Generation uint32 `cbor:"4,keyasint,omitempty"`
-	// HasAlias says that ContentHash is a second block ID of the insert: the one that it has under another table
-	// definition. Both derive from the content.
+	// HasAlias says that ContentHash is a second block ID of the insert, by which it is known under other table
+	// definitions. Both derive from the content.
 	HasAlias bool `cbor:"5,keyasint,omitempty"`
 }
 
-// HasContentOf reports whether two inserts with one block ID have the same values.
+// HasContentOf reports whether two inserts with one block ID have the same values, or the same input.
 func (b BlockIdentity) HasContentOf(other BlockIdentity) bool {
-	return b.ContentHash == other.ContentHash || b.HasAlias || other.HasAlias
+	return b.ContentHash.HasValuesOf(other.ContentHash) || b.ContentHash.HasInputOf(other.ContentHash) || b.HasAlias || other.HasAlias
 }
 
 // hasMovedFrom reports whether a default such as now() has put the rows in other partitions than those of written.
@@ -50,6 +50,18 @@ type Block struct {
 	ID schema.BlockID `cbor:"10,keyasint"`
 	// Window, if not zero, lets deduplication choose the generation.
 	Window Window `cbor:"11,keyasint,omitzero"`
+	// IsPositional says that other columns can assign the input differently. Rows that only its alias finds are then a conflict.
+	IsPositional bool `cbor:"12,keyasint,omitempty"`
+	// IsReloaded marks dropped rows from a backup. They keep the window that they had, and an equal insert after it is a conflict.
+	IsReloaded bool `cbor:"13,keyasint,omitempty"`
+}
+
+// ListIDs returns the block ID, and the alias if there is one.
+func (b Block) ListIDs() []schema.BlockID {
+	if b.HasAlias {
+		return []schema.BlockID{b.ID, schema.BlockID(b.ContentHash)}
+	}
+	return []schema.BlockID{b.ID}
 }
 
 // BlockWrite records that the entry at Position wrote rows of a block ID to Partitions.
@@ -68,6 +80,7 @@ type BlockWrite struct {
 	// IndexedIn is the epoch in which the record was read from a part file. It is 0 for the record of an entry, and
 	// for one that was stored before this field existed.
 	IndexedIn Epoch `cbor:"16,keyasint,omitempty"`
+	BlockOrigin
 }
 
 // isOlderThan reports whether the record is known to have been created before epoch.
@@ -102,7 +115,7 @@ func (e *Entry) GetBlockWrites(clock InsertClock) []BlockWrite {
 		}
 		writes = AppendBlockWrite(writes, BlockWrite{
 			ID: block.ID, BlockIdentity: block.BlockIdentity, Position: e.Position, Partitions: partitions,
-			Clock: clock, TicketSequence: e.Insert.TicketSequence,
+			Clock: clock, TicketSequence: e.Insert.TicketSequence, BlockOrigin: block.BlockOrigin,
 		})
 	}
 	return writes
@@ -117,6 +130,7 @@ const (
 	PartialBlock                      // The rows of some partitions were dropped, voided or not recovered.
 	DuplicateBlock                    // All rows exist.
 	ConflictBlock                     // The ID exists with other values.
+	MovedBlock                        // Like PartialBlock, but the rows now fall into other partitions, so the absent ones are unknown.
 )
 
 // Verdict is the result of deduplication for one block ID.
@@ -126,30 +140,43 @@ type Verdict struct {
 	Generation      uint32      `cbor:"3,keyasint,omitempty"` // Under which new rows are written.
 	// DetachedPartition, if not empty, has existing rows of the insert that reads do not see.
 	DetachedPartition string `cbor:"4,keyasint,omitempty"`
+	// ExpiredPartitions are those absent partitions whose rows the TTL has dropped, sorted.
+	ExpiredPartitions []string `cbor:"5,keyasint,omitempty"`
 }
 
 // Equal reports whether both verdicts ask for the same writes.
 func (v Verdict) Equal(other Verdict) bool {
 	return v.Kind == other.Kind && v.Generation == other.Generation && v.DetachedPartition == other.DetachedPartition &&
-		slices.Equal(v.SavedPartitions, other.SavedPartitions)
+		slices.Equal(v.SavedPartitions, other.SavedPartitions) && slices.Equal(v.ExpiredPartitions, other.ExpiredPartitions)
 }
 
-// Deduplicate classifies block. indexed holds the index's records for its ID, and pending those of entries after
-// m.Head. It also returns where the existing rows are.
+// Deduplicate is DeduplicateAt for the clock of the last entry.
 func (m *Manifest) Deduplicate(block Block, indexed, pending []BlockWrite) (Verdict, []Range) {
-	writes := append(m.listLiveWrites(indexed), pending...)
-	verdict := Verdict{Generation: m.chooseGeneration(block, writes)}
+	return m.DeduplicateAt(m.InsertClock.Seconds, block, indexed, pending)
+}
+
+// DeduplicateAt classifies block at InsertClock.Seconds nowSeconds. indexed holds the index's records for its IDs and for
+// their aliases, and pending those of entries after m.Head. It also returns where the existing rows are.
+func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pending []BlockWrite) (Verdict, []Range) {
+	writes, now := append(m.listLiveWrites(indexed), pending...), m.getClock(nowSeconds)
+	for index, write := range writes {
+		if write.IsReloaded {
+			writes[index].Clock = m.findDroppedClock(write, indexed)
+		}
+	}
+	verdict := Verdict{Generation: m.chooseGeneration(block, writes, now)}
 	var existing []Range
 	var saved []string
 	var written BlockIdentity
+	hasOwnID := false
 	for _, write := range writes {
 		if write.Generation != verdict.Generation {
 			continue
 		}
-		if !write.HasContentOf(block.BlockIdentity) {
+		if !write.HasContentOf(block.BlockIdentity) || block.IsReloaded && !write.getWindow().includes(m.findDroppedClock(write, indexed), write.Clock) {
 			return Verdict{Kind: ConflictBlock}, nil
 		}
-		written = write.BlockIdentity
+		written, hasOwnID = write.BlockIdentity, hasOwnID || write.ID == block.ID
 		for _, id := range write.Partitions {
 			existing, saved = append(existing, write.getRange(id)), append(saved, id)
 			if partition := m.Partitions[id]; partition != nil && write.Position.Index <= partition.DetachedThrough {
@@ -162,29 +189,63 @@ func (m *Manifest) Deduplicate(block Block, indexed, pending []BlockWrite) (Verd
 	switch {
 	case len(saved) == 0:
 		verdict.Kind = NewBlock
-	case len(saved) >= int(written.PartitionCount) || block.hasMovedFrom(written):
+	case block.IsPositional && !hasOwnID:
+		return Verdict{Kind: ConflictBlock}, nil
+	case len(saved) >= int(written.PartitionCount):
 		verdict.Kind = DuplicateBlock
+	case block.IsPositional && !block.HasAlias && !written.HasAlias && !block.ContentHash.HasValuesOf(written.ContentHash):
+		return Verdict{Kind: ConflictBlock}, nil // The columns have changed, so these are not the absent rows.
+	case block.hasMovedFrom(written):
+		verdict.Kind = MovedBlock
 	default:
 		verdict.Kind, verdict.SavedPartitions = PartialBlock, saved
 	}
+	for _, write := range indexed {
+		isRepeated := block.Window == Window{} && write.Generation == block.Generation || block.Window != Window{} && block.Window.includes(write.Clock, now)
+		if isRepeated && write.HasContentOf(block.BlockIdentity) {
+			absent := slices.DeleteFunc(m.listExpiredPartitions(write, now), func(id string) bool { return slices.Contains(saved, id) })
+			verdict.ExpiredPartitions = append(verdict.ExpiredPartitions, absent...)
+		}
+	}
+	slices.Sort(verdict.ExpiredPartitions)
+	verdict.ExpiredPartitions = slices.Compact(verdict.ExpiredPartitions)
 	return verdict, existing
 }
 
-// chooseGeneration returns the newest generation of writes if it is within the window of block, and otherwise the next.
-func (m *Manifest) chooseGeneration(block Block, writes []BlockWrite) (generation uint32) {
+// chooseGeneration returns the newest generation of an ID of block if it is within its window, and otherwise an unused one.
+func (m *Manifest) chooseGeneration(block Block, writes []BlockWrite, now InsertClock) (generation uint32) {
 	if block.Window == (Window{}) {
 		return block.Generation
+	}
+	slices.SortFunc(writes, func(a, b BlockWrite) int {
+		return cmp.Or(cmp.Compare(b.Generation, a.Generation), cmp.Compare(b.Clock.Count, a.Clock.Count), cmp.Compare(b.Position.Index, a.Position.Index))
+	})
+	for _, id := range block.ListIDs() {
+		index := slices.IndexFunc(writes, func(write BlockWrite) bool { return write.ID == id })
+		if index >= 0 && (writes[index].Position.Index > m.Index() && !writes[index].IsReloaded || block.Window.includes(writes[index].Clock, now)) {
+			return writes[index].Generation
+		}
 	}
 	if len(writes) == 0 {
 		return 0
 	}
-	newest := slices.MaxFunc(writes, func(a, b BlockWrite) int {
-		return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Clock.Count, b.Clock.Count))
-	})
-	if newest.Position.Index > m.Index() || block.Window.includes(newest.Clock, m.InsertClock) {
-		return newest.Generation
+	return writes[0].Generation + 1
+}
+
+// expiredWindow is how long after an insert its retry is recognized although the TTL has dropped its rows.
+var expiredWindow = Window{Seconds: 24 * 60 * 60}
+
+// listExpiredPartitions returns the partitions in which the TTL has dropped the rows of write, within expiredWindow.
+func (m *Manifest) listExpiredPartitions(write BlockWrite, now InsertClock) (expired []string) {
+	if !m.Contains(write.Position) || write.isOlderThan(m.RebuiltIn) || !expiredWindow.includes(write.Clock, now) {
+		return nil
 	}
-	return newest.Generation + 1
+	for _, id := range write.Partitions {
+		if tombstone, _ := m.findTombstone(id, write.Position.Index); tombstone.IsExpired {
+			expired = append(expired, id)
+		}
+	}
+	return expired
 }
 
 // listLiveWrites returns the records of this history, without the partitions whose rows are dropped or voided.
@@ -223,9 +284,13 @@ func (m *Manifest) FindAttempt(ticket Ticket, indexed []BlockWrite) (Position, b
 }
 
 // IsObsolete reports whether every row of the given records has been dropped, so that the index can delete them.
-// The records of voided rows stay, because they identify a staged file that has those rows.
+// The records of voided rows stay, because they identify a staged file that has those rows. So do those within their own
+// window, or expiredWindow.
 func (m *Manifest) IsObsolete(writes []BlockWrite) bool {
 	for _, write := range writes {
+		if window := write.getWindow(); window != (Window{}) && window.includes(write.Clock, m.InsertClock) || m.listExpiredPartitions(write, m.InsertClock) != nil {
+			return false
+		}
 		for _, partition := range write.Partitions {
 			if tombstone, found := m.findTombstone(partition, write.Position.Index); !found || tombstone.Voided || !m.Contains(write.Position) {
 				return false

@@ -33,6 +33,8 @@ type partitionSection struct {
 	Tombstones      []Tombstone `cbor:"3,keyasint,omitempty"`
 	DetachedThrough uint64      `cbor:"4,keyasint,omitempty"`
 	MergesStopped   bool        `cbor:"5,keyasint,omitempty"`
+	// ExpiredTombstones holds the indexes of those Tombstones that have IsExpired.
+	ExpiredTombstones []uint `cbor:"6,keyasint,omitempty"`
 }
 
 // chunkWriter groups partition sections into chunks.
@@ -74,6 +76,11 @@ func (m *Manifest) Encode() [][]byte {
 			if start == 0 {
 				section.Tombstones = partition.Tombstones
 			}
+			for index, tombstone := range section.Tombstones {
+				if tombstone.IsExpired {
+					section.ExpiredTombstones = append(section.ExpiredTombstones, uint(index))
+				}
+			}
 			writer.current.Partitions = append(writer.current.Partitions, section)
 			writer.finishItem(partition.ID, len(section.PackedParts)+16*len(section.Tombstones))
 		}
@@ -104,6 +111,12 @@ func Decode(chunks [][]byte) (*Manifest, error) {
 		for _, section := range decoded.Partitions {
 			partition := m.EnsurePartition(section.ID)
 			partition.DetachedThrough, partition.MergesStopped = section.DetachedThrough, section.MergesStopped
+			for _, index := range section.ExpiredTombstones {
+				if index >= uint(len(section.Tombstones)) {
+					return nil, fmt.Errorf("%w: partition %q has no tombstone with index %d", ErrCorrupt, section.ID, index)
+				}
+				section.Tombstones[index].IsExpired = true
+			}
 			partition.Tombstones = append(partition.Tombstones, section.Tombstones...)
 			var isValid bool
 			if partition.Parts, isValid = unpackParts(partition.Parts, section.PackedParts); !isValid {

@@ -12,7 +12,7 @@ import (
 type Entry struct {
 	Position     Position `cbor:"1,keyasint"`
 	PreviousHash Hash     `cbor:"2,keyasint"`
-	UnixTime     int64    `cbor:"3,keyasint"` // The leader's clock. Merge selection and the InsertClock use it.
+	UnixTime     int64    `cbor:"3,keyasint"` // The leader's clock. Merge selection uses it.
 	// Progress is what the leader last knew of each replica. A later leader takes its merge barriers from it.
 	Progress [topology.ReplicaCount]Progress `cbor:"4,keyasint"`
 
@@ -26,6 +26,8 @@ type Entry struct {
 
 	// Expire states that no ticket of this epoch with a lower sequence will be logged after this entry.
 	Expire uint64 `cbor:"11,keyasint,omitempty"`
+	// ClockSeconds is InsertClock.Seconds at the proposal. It is 0 in an epoch start, and in an entry from before this field.
+	ClockSeconds uint64 `cbor:"13,keyasint,omitempty"`
 
 	data     []byte
 	hash     Hash
@@ -83,7 +85,7 @@ type Insert struct {
 	Blocks []InsertedBlock `cbor:"2,keyasint"`
 	// TicketSequence identifies, within the epoch of the entry, the attempt that staged the parts.
 	TicketSequence uint64 `cbor:"3,keyasint"`
-	// AvailableSeconds is how long the leader has been taking writes without interruption.
+	// AvailableSeconds, in an entry without ClockSeconds, is how long the leader had been taking writes without interruption.
 	AvailableSeconds int64 `cbor:"4,keyasint,omitempty"`
 }
 
@@ -101,6 +103,7 @@ type InsertedBlock struct {
 	ID schema.BlockID `cbor:"10,keyasint"`
 	// Parts holds indexes into Insert.Parts. They are fewer than PartitionCount if other partitions are saved already, or lost.
 	Parts []int `cbor:"11,keyasint"`
+	BlockOrigin
 }
 
 // Range is an inclusive range of block numbers within one partition. In a summary of gaps, an empty Partition

@@ -33,6 +33,8 @@ type Tombstone struct {
 	Min, Max uint64
 	// Voided marks rows that were declared lost, not dropped: a replica that has some salvages them.
 	Voided bool
+	// IsExpired marks rows that the TTL has dropped. See partitionSection.ExpiredTombstones.
+	IsExpired bool `cbor:"-"`
 }
 
 // Partition is the state of one partition.
@@ -58,11 +60,12 @@ func (p *Partition) GetAttachedParts() []Part {
 	return p.Parts[start:]
 }
 
-// FindTombstone returns a tombstone that contains [minBlock, maxBlock]. A drop takes precedence over a void.
+// FindTombstone returns a tombstone that contains [minBlock, maxBlock]. A drop takes precedence over a void,
+// and one by DDL over one by the TTL.
 func (p *Partition) FindTombstone(minBlock, maxBlock uint64) (result Tombstone, found bool) {
 	for _, tombstone := range p.Tombstones {
-		if tombstone.Min <= minBlock && maxBlock <= tombstone.Max {
-			if result, found = tombstone, true; !tombstone.Voided {
+		if tombstone.Min <= minBlock && maxBlock <= tombstone.Max && (!result.IsExpired || !tombstone.Voided) {
+			if result, found = tombstone, true; !tombstone.Voided && !tombstone.IsExpired {
 				break
 			}
 		}
@@ -98,6 +101,12 @@ type Summary struct {
 	InsertedAt   int64       `cbor:"14,keyasint,omitempty"` // The UnixTime of the last insert.
 	VoidedAt     uint64      `cbor:"15,keyasint,omitempty"` // The index of the last void.
 	GenerationID uint64      `cbor:"16,keyasint,omitempty"` // See Table.
+	// WindowSeconds and WindowStartSeconds are the length and the InsertClock of the time window that began last.
+	WindowSeconds      uint64 `cbor:"20,keyasint,omitempty"`
+	WindowStartSeconds uint64 `cbor:"21,keyasint,omitempty"`
+	// FenceSeconds and FenceCount are the InsertClock at which FenceVersion was logged.
+	FenceSeconds uint64 `cbor:"22,keyasint,omitempty"`
+	FenceCount   uint64 `cbor:"23,keyasint,omitempty"`
 }
 
 // New returns the manifest of an empty log.

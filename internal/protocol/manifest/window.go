@@ -1,9 +1,11 @@
 package manifest
 
-// maxGapSeconds is the most that an outage adds to an InsertClock.
+import "slices"
+
+// maxGapSeconds is the most that an outage adds to an InsertClock, in an entry without ClockSeconds.
 const maxGapSeconds = 10
 
-// InsertClock measures the age of an insert by the inserts after it. It stands still during an outage.
+// InsertClock measures the age of an insert by the inserts after it, and by the time in which the group could take one.
 type InsertClock struct {
 	_       struct{} `cbor:",toarray"`
 	Seconds uint64
@@ -22,8 +24,61 @@ func (w Window) includes(writtenAt, now InsertClock) bool {
 		(w.Count == 0 || now.Count-min(writtenAt.Count, now.Count) < w.Count)
 }
 
+// BlockOrigin says where the rows of a write came from. Salvage leaves it zero.
+type BlockOrigin struct {
+	// WindowSeconds and WindowCount are the Window of a client's insert.
+	WindowSeconds uint64 `cbor:"20,keyasint,omitempty"`
+	WindowCount   uint64 `cbor:"21,keyasint,omitempty"`
+	IsReloaded    bool   `cbor:"22,keyasint,omitempty"` // See Block.
+}
+
+// GetOrigin returns the origin of the rows that are written for b.
+func (b Block) GetOrigin() BlockOrigin {
+	return BlockOrigin{WindowSeconds: b.Window.Seconds, WindowCount: b.Window.Count, IsReloaded: b.IsReloaded}
+}
+
+func (o BlockOrigin) getWindow() Window {
+	return Window{Seconds: o.WindowSeconds, Count: o.WindowCount}
+}
+
+// findDroppedClock returns when a client last wrote rows of the insert of write that were then removed. It is zero without
+// such a record among indexed, which keeps each until its window has ended.
+func (m *Manifest) findDroppedClock(write BlockWrite, indexed []BlockWrite) (clock InsertClock) {
+	for _, other := range indexed {
+		isSameInsert := other.Generation == write.Generation && !other.IsReloaded && m.Contains(other.Position) && !other.isOlderThan(m.RebuiltIn)
+		isRemoved := slices.ContainsFunc(other.Partitions, func(id string) bool { return m.isRemoved(other.getRange(id)) })
+		if isSameInsert && isRemoved && other.Clock.Count >= clock.Count {
+			clock = other.Clock
+		}
+	}
+	return clock
+}
+
+// IsFenceInWindow reports whether an insert from before FenceVersion can be within window, at InsertClock.Seconds nowSeconds.
+func (m *Manifest) IsFenceInWindow(window Window, nowSeconds uint64) bool {
+	return (m.FenceCount > 0 || m.RebuiltIn != 0) && window.includes(InsertClock{Seconds: m.FenceSeconds, Count: m.FenceCount}, m.getClock(nowSeconds))
+}
+
+func (m *Manifest) getClock(nowSeconds uint64) InsertClock {
+	return InsertClock{Seconds: max(nowSeconds, m.InsertClock.Seconds), Count: m.InsertClock.Count}
+}
+
 func (m *Manifest) advanceInsertClock(entry *Entry) {
-	m.InsertClock.Seconds += uint64(min(max(entry.UnixTime-m.InsertedAt, 0), maxGapSeconds+entry.Insert.AvailableSeconds))
+	m.InsertClock = m.getClock(entry.ClockSeconds)
+	if entry.ClockSeconds != 0 && entry.Change != nil && entry.Change.FenceVersion > m.FenceVersion {
+		m.FenceSeconds, m.FenceCount = m.InsertClock.Seconds, m.InsertClock.Count
+	}
+	if entry.Insert == nil || entry.version1 != nil { // The records of version 1 have no clock, so their windows begin at 0.
+		return
+	}
+	if entry.ClockSeconds == 0 {
+		m.InsertClock.Seconds += uint64(min(max(entry.UnixTime-m.InsertedAt, 0), maxGapSeconds+entry.Insert.AvailableSeconds))
+	}
+	for _, block := range entry.Insert.Blocks {
+		if block.WindowSeconds != 0 {
+			m.WindowSeconds, m.WindowStartSeconds = block.WindowSeconds, m.InsertClock.Seconds
+		}
+	}
 	m.InsertClock.Count += uint64(len(entry.Insert.Blocks))
 	m.InsertedAt = entry.UnixTime
 }

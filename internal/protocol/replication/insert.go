@@ -1,7 +1,10 @@
 package replication
 
 import (
+	"slices"
+
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -10,9 +13,23 @@ const stoppedMergesFactor = 20
 
 // deduplicateBlock deduplicates block against the applied entries and those in flight.
 func (g *Group) deduplicateBlock(block manifest.Block) (manifest.Verdict, []manifest.Range, error) {
-	indexed, err := g.findBlockWrites(block.ID)
-	verdict, existing := g.manifest.Deduplicate(block, indexed, g.leadership.reservations.pendingWrites[block.ID])
-	return verdict, existing, err
+	var indexed, pending []manifest.BlockWrite
+	ids := block.ListIDs()
+	for index, ownIDCount := 0, len(ids); index < len(ids); index++ {
+		writes, err := g.findBlockWrites(ids[index])
+		if err != nil {
+			return manifest.Verdict{}, nil, err
+		}
+		indexed, pending = append(indexed, writes...), slices.Concat(pending, g.leadership.reservations.pendingWrites[ids[index]])
+		for _, write := range writes {
+			// An attempt that shares no ID with block can have written a dropped partition of the same insert.
+			if id := schema.BlockID(write.ContentHash); write.HasAlias && index < ownIDCount && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	verdict, existing := g.manifest.DeduplicateAt(g.advanceWindowClock(), block, indexed, pending)
+	return verdict, existing, nil
 }
 
 func refuseUnreadableIndex(err error) Reply {
@@ -51,7 +68,10 @@ func (g *Group) reserveTicket(request *Reserve) Reply {
 		}
 	}
 	sequence := l.reservations.issueTicket(request.Blocks, verdicts, version, g.clock.Elapsed)
-	return Reply{Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: sequence}, Verdicts: verdicts, Version: version}
+	isFenceInWindow := slices.ContainsFunc(request.Blocks, func(block manifest.Block) bool {
+		return g.manifest.IsFenceInWindow(block.Window, g.advanceWindowClock())
+	})
+	return Reply{Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: sequence}, Verdicts: verdicts, Version: version, IsFenceInWindow: isFenceInWindow}
 }
 
 func (g *Group) commitTicket(id uint64, request *Commit) {

@@ -31,9 +31,9 @@ type leadership struct {
 	commitIndex    uint64
 	readIndexRound uint64
 	quorumAt       time.Duration // When two replicas were last known to acknowledge.
-	availableSince time.Duration // The start of the epoch, or the end of the last registry outage.
 	tickedAt       time.Duration
 
+	windowClock  windowClock
 	proposals    proposalState
 	reservations reservations
 	writer       *registry.Writer
@@ -43,13 +43,6 @@ type leadership struct {
 	restore      restoreState
 	handover     *handover
 	inSyncSince  time.Duration // Of the preferred leader.
-}
-
-// excludeFreeze restarts availableSince if the process has missed its ticks, as a frozen one does.
-func (l *leadership) excludeFreeze(now time.Duration) {
-	if now-l.tickedAt > quorumTimeout {
-		l.availableSince = now
-	}
 }
 
 // handover is a planned end of the epoch.
@@ -71,7 +64,7 @@ func (g *Group) becomeLeader(adopted *adoption) {
 	g.following.isConfirmed, g.following.verifiedAt = true, start.Position.Index
 	now := g.clock.Elapsed
 	l := &leadership{
-		tracker: tracker{start: start.Position}, epoch: c.epoch, quorumAt: now, availableSince: now, inSyncSince: now,
+		tracker: tracker{start: start.Position}, epoch: c.epoch, quorumAt: now, windowClock: windowClock{advancedAt: now}, inSyncSince: now,
 		proposals: proposalState{tip: start.Head()}, reservations: newReservations(),
 		writer: registry.NewWriter(c.image, c.guard, adopted.layout, adopted.records), checks: checkSchedule{recordedAt: now},
 	}
@@ -251,7 +244,7 @@ func (g *Group) recordQuorum() {
 
 func (g *Group) tickLeader() {
 	l, now := g.leadership, g.clock.Elapsed
-	l.excludeFreeze(now)
+	g.advanceWindowClock()
 	l.tickedAt = now
 	if g.recordQuorum(); g.isSendingSnapshot() {
 		l.quorumAt = now
@@ -270,6 +263,7 @@ func (g *Group) tickLeader() {
 			g.propose(&manifest.Entry{}, waiter{})
 		}
 		g.planMerges()
+		g.logWindowClock(g.manifest.WindowSeconds / clockEntriesPerWindow)
 	}
 }
 
@@ -288,6 +282,7 @@ func (g *Group) isSendingSnapshot() bool {
 func (g *Group) planHandover() {
 	l, now, preferred := g.leadership, g.clock.Elapsed, g.config.PreferredLeader
 	schedule := func(reason string, successor int) {
+		g.logWindowClock(1)
 		l.handover = &handover{reason: reason, successor: successor, deadline: now + handoverTimeout}
 	}
 	if !g.getActive().Has(preferred) || l.followers[preferred].known.Held < g.fetches.FetchableIndex() {

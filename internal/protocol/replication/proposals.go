@@ -59,10 +59,7 @@ func (g *Group) propose(entry *manifest.Entry, w waiter) {
 	l := g.leadership
 	p := &l.proposals
 	entry.UnixTime, entry.Expire, entry.Progress = g.clock.Wall.Unix(), l.reservations.getFloor(), l.getProgress()
-	if entry.Insert != nil {
-		l.excludeFreeze(g.clock.Elapsed)
-		entry.Insert.AvailableSeconds = int64((g.clock.Elapsed - l.availableSince) / time.Second)
-	}
+	entry.ClockSeconds = g.advanceWindowClock()
 	entry.AssignPosition(p.tip, l.epoch)
 	if len(entry.Bytes()) > maxEntryBytes {
 		g.reply(w.id, refuse(errcode.BadArguments, "the log entry has %d bytes, above the limit of %d", len(entry.Bytes()), maxEntryBytes))
@@ -149,7 +146,6 @@ func (g *Group) expireRequests() {
 		g.reply(p.reads[0].id, refuse(errcode.TooFewLiveReplicas, "no second replica confirmed the leader's position"))
 	}
 	if g.isRegistryUnreachable() {
-		g.leadership.availableSince = now
 		reason := "the coordination service is unavailable: " + g.registry.lastError
 		g.discardQueued()
 		g.failWaiters(reason, false, func(w waiter) bool { return w.index > g.log.getLastIndex() })

@@ -89,6 +89,8 @@ type Reply struct {
 	Version   uint64 `cbor:"10,keyasint,omitempty"`
 	// Leader names the replica that a follower treats as the leader.
 	Leader string `cbor:"12,keyasint,omitempty"`
+	// IsFenceInWindow answers a Reserve. See manifest.Manifest.IsFenceInWindow.
+	IsFenceInWindow bool `cbor:"13,keyasint,omitempty"`
 }
 
 // Submit starts request. Exactly one Reply with id follows.

@@ -66,6 +66,9 @@ var (
 	ErrTokenConflict = errcode.New(errcode.IncorrectData, "insert_deduplication_token was already used for an insert with other values")
 	// ErrDetached says that the shard has the rows, but that reads do not see them.
 	ErrDetached = errors.New("these rows are saved already, but detached")
+	// ErrMovedPartitions says that the shard has some of the rows, and cannot tell which. Nothing was written.
+	ErrMovedPartitions = errcode.New(errcode.BadArguments, "an earlier attempt of this insert was saved and has lost some of its partitions, "+
+		"but a default such as now() puts the rows of this attempt in other partitions; send the absent rows with a new insert_deduplication_token")
 )
 
 // insertRun is the state of one InsertRequest across its attempts.
@@ -94,6 +97,8 @@ func getOutcome(result insertion.Result) Outcome {
 	switch {
 	case result.Kind == insertion.Conflict:
 		return Outcome{Err: ErrTokenConflict}
+	case result.Kind == insertion.Moved:
+		return Outcome{Err: ErrMovedPartitions}
 	case result.Kind == insertion.Undecided:
 		return Outcome{Err: errcode.New(errcode.TooManySimultaneousQueries, "a concurrent insert uses the same deduplication token")}
 	case result.DetachedPartition != "":

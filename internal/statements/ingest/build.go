@@ -66,20 +66,14 @@ func buildParts(requests []*commitRequest, selections []shard.Selection) ([]shar
 	return parts, release, nil
 }
 
-// selectPartitions returns the partitions that selection asks for. A repeat of an insert writes only those that
-// the shard lacks. Records of format version 1 do not let the leader tell that a default such as now() has moved its
-// rows, which would then be doubled.
+// selectPartitions returns the partitions that selection asks for. A repeat of an insert writes only those that the shard lacks.
 func selectPartitions(partitions []*partitionRows, selection shard.Selection) []*partitionRows {
-	if selection.SavedPartitions == nil {
+	if selection.SavedPartitions == nil && selection.ExpiredPartitions == nil {
 		return partitions
 	}
-	unsaved := slices.DeleteFunc(slices.Clone(partitions), func(partition *partitionRows) bool {
-		return slices.Contains(selection.SavedPartitions, partition.id)
+	return slices.DeleteFunc(slices.Clone(partitions), func(partition *partitionRows) bool {
+		return slices.Contains(selection.SavedPartitions, partition.id) || slices.Contains(selection.ExpiredPartitions, partition.id)
 	})
-	if len(unsaved)+len(selection.SavedPartitions) != len(partitions) {
-		return nil
-	}
-	return unsaved
 }
 
 func comparePartitionID(partition *partitionRows, id string) int {
@@ -95,7 +89,7 @@ func (r *commitRequest) getBlock() shard.Block {
 	for index, partition := range r.partitions {
 		partitionIDs[index] = partition.id
 	}
-	return shard.Block{ID: r.blockID, Window: r.window, BlockIdentity: manifest.BlockIdentity{
+	return shard.Block{ID: r.blockID, Window: r.window, IsPositional: r.isPositional, BlockIdentity: manifest.BlockIdentity{
 		ContentHash: cmp.Or(schema.ContentHash(r.aliasID), r.contentHash), HasAlias: r.aliasID != schema.BlockID{}, Generation: r.generation,
 		PartitionCount: uint32(len(r.partitions)), PartitionSetHash: manifest.HashPartitionSet(partitionIDs),
 	}}

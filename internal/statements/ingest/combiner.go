@@ -34,12 +34,11 @@ type commitRequest struct {
 	lane       *lane
 	deadline   time.Time
 	priority   int
-	// isForwarded marks a request from another node, which may have made its own attempt and answered the
-	// client since. A later DROP PARTITION forgets the block ID, so the request must not follow any DDL.
+	// isForwarded marks a forward, and the attempt that its sender makes beside it. The other of the two may have saved
+	// the rows. A later DROP PARTITION forgets the block ID, so the request must not follow any DDL.
 	isForwarded bool
-	// generation is the one under which an attempt has written the rows, if wasSelected.
-	generation  uint32
-	wasSelected bool
+	// generation is the one under which an attempt has written the rows.
+	generation uint32
 
 	queueTime time.Time
 	done      chan struct{} // Closed when the outcome is set.

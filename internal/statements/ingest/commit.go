@@ -33,13 +33,13 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	i.isHashComplete = true
 	var result outcome
 	for identity := range i.listIdentities() {
-		if errors.Is(result.err, errBlockExpired) {
-			identity.aliasID = schema.BlockID{} // It is the ID of another insert.
-		}
 		result = i.commitIdentity(ctx, identity)
 		if !errors.Is(result.err, shard.ErrTokenConflict) && !errors.Is(result.err, errBlockAbsent) {
 			break
 		}
+	}
+	if errors.Is(result.err, shard.ErrTokenConflict) && !i.hasTokenIdentity() {
+		result.err = errAmbiguousInput
 	}
 	if errcode.Is(result.err, errcode.TimeoutExceeded) {
 		result.err = refuseForOverload("it was not saved within %v", timeout.Round(time.Second))
@@ -75,6 +75,13 @@ func (i *Insert) submitRequest(request *commitRequest) outcome {
 			return result
 		}
 	}
+	if !request.isLookup && request.aliasID != (schema.BlockID{}) && i.mayHaveEarlierShard() {
+		earlierShard, err := i.service.findEarlierShard(request)
+		if err != nil {
+			return outcome{err: err}
+		}
+		request.shard = cmp.Or(earlierShard, request.shard)
+	}
 	if i.spill != nil {
 		return i.commitSpilled(request)
 	}
@@ -84,8 +91,11 @@ func (i *Insert) submitRequest(request *commitRequest) outcome {
 
 var (
 	errBlockAbsent  = errors.New("the shard has no rows of the block ID")
-	errBlockExpired = fmt.Errorf("%w within the deduplication window", errBlockAbsent)
+	errFencePassed  = fmt.Errorf("%w, and no insert within the window is older than the last change of the columns", errBlockAbsent)
 	errBlockPartial = errors.New("the shard lacks some partitions of the block ID")
+
+	errAmbiguousInput = errcode.New(errcode.IncorrectData, "the same input without column names was saved before the columns of the table changed, "+
+		"and now has other values; if this is a new insert and not a retry, list its columns or give it an insert_deduplication_token")
 )
 
 // lookUpBlock writes nothing. Its outcome is a duplicate, errBlockAbsent, errBlockPartial or a refusal.
@@ -93,11 +103,11 @@ func (s *Service) lookUpBlock(request *commitRequest) outcome {
 	result := s.config.Shards.Insert(request.ctx, shard.InsertRequest{
 		Table: request.table, Shard: request.shard, Blocks: []shard.Block{request.getBlock()},
 		Build: func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
-			if len(selections[0].SavedPartitions) > 0 {
+			if len(selections[0].SavedPartitions)+len(selections[0].ExpiredPartitions) > 0 {
 				return nil, nil, errBlockPartial
 			}
-			if selections[0].Generation > 0 {
-				return nil, nil, errBlockExpired
+			if !selections[0].IsFenceInWindow {
+				return nil, nil, errFencePassed
 			}
 			return nil, nil, errBlockAbsent
 		},

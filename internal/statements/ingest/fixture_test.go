@@ -79,7 +79,7 @@ func (s *fakeShard) save(ctx context.Context, nodeName string, request shard.Ins
 		switch hash, isKnown := s.blocks[block.ID]; {
 		case !isKnown:
 			selections = append(selections, shard.Selection{Block: index, SavedPartitions: s.savedPartitions})
-		case hash == block.ContentHash:
+		case block.HasContentOf(manifest.BlockIdentity{ContentHash: hash}):
 			outcomes[index].Duplicate = true
 		default:
 			outcomes[index].Err = shard.ErrTokenConflict

@@ -40,6 +40,7 @@ type forwardRequest struct {
 	ContentHash  schema.ContentHash
 	AliasID      schema.BlockID
 	Window       manifest.Window
+	IsPositional bool
 	IsBulk       bool
 	Priority     int
 	Partitions   []forwardedPartition
@@ -72,7 +73,7 @@ var (
 // commitBuffered saves an insert whose rows are in memory.
 //
 // A small insert goes to the leader's node. If that fails or takes too long, this node makes its own
-// attempt, which follows a failover. Both attempts have the same block ID, so at most one adds rows.
+// attempt, which follows a failover. Both attempts have the same block ID and table version, so at most one adds rows.
 func (s *Service) commitBuffered(request *commitRequest) outcome {
 	if !request.canForward() {
 		return s.combiner.submit(request)
@@ -100,9 +101,14 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 		return forwarded.outcome
 	}
 	s.config.Shards.ForgetLeader(group)
+	request.isForwarded = forwarded.isLost
 	local := s.combiner.submit(request)
 	if forwarded.err == errForwardPending && (local.err != nil || local.isDuplicate) { //nolint:errorlint // Never wrapped.
 		forwarded = waitForForward(results)
+	}
+	if !forwarded.isLost && !forwarded.isAnswered && errors.Is(local.err, errForwardAfterWindow) { // The leader has declined late.
+		request.isForwarded = false
+		return s.combiner.submit(request)
 	}
 	return reconcileAttempts(forwarded, local)
 }
@@ -174,6 +180,8 @@ func reconcileAttempts(forwarded forwardResult, local outcome) outcome {
 		// What the forward found can be the rows of the local attempt, unless that certainly wrote none.
 		isLocalRefused := local.err != nil && !errcode.Is(local.err, errcode.UnknownStatusOfInsert)
 		return outcome{isDuplicate: forwarded.isDuplicate && (isLocalRefused || local.isDuplicate)}
+	case !mayHaveSaved && errors.Is(local.err, errForwardAfterWindow):
+		return forwarded.outcome
 	case !mayHaveSaved || errors.Is(local.err, shard.ErrTokenConflict): // A conflict refuses both attempts.
 		return local
 	case local.err == nil:
@@ -192,7 +200,7 @@ func encodeForward(request *commitRequest, rows *[]byte) *forwardRequest {
 	forward := &forwardRequest{
 		TableUUID: request.table.UUID, TableVersion: request.table.Version, Shard: request.shard,
 		BlockID: request.blockID, ContentHash: request.contentHash, AliasID: request.aliasID, Window: request.window,
-		IsBulk: request.lane.isBulk, Priority: request.priority,
+		IsPositional: request.isPositional, IsBulk: request.lane.isBulk, Priority: request.priority,
 	}
 	*rows = slices.Grow((*rows)[:0], int(request.sizeBytes)+64*len(fields))
 	for _, partition := range request.partitions {
@@ -221,7 +229,9 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 	}
 	request := &commitRequest{
 		ctx: ctx, table: table, shard: forward.Shard,
-		identity:  identity{blockID: forward.BlockID, contentHash: forward.ContentHash, aliasID: forward.AliasID, window: forward.Window},
+		identity: identity{
+			blockID: forward.BlockID, contentHash: forward.ContentHash, aliasID: forward.AliasID, window: forward.Window, isPositional: forward.IsPositional,
+		},
 		sizeBytes: int64(forward.SizeBytes), lane: &s.liveLane, priority: forward.Priority, isForwarded: true,
 		deadline: time.Now().Add(getPriorityDelay(forward.Priority)),
 	}

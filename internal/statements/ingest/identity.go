@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/binary"
-	"fmt"
-	"io"
 	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
-	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -24,7 +21,8 @@ type identity struct {
 	window      manifest.Window // Zero for a permanent identity.
 	routingID   schema.BlockID  // Selects the shard. All identities of an insert have the same.
 	// isLookup marks the identity that an attempt had under another definition. It applies only if the shard has rows of it.
-	isLookup bool
+	isLookup     bool
+	isPositional bool // See manifest.Block.
 }
 
 // identityKind says what the block ID of an insert derives from.
@@ -49,22 +47,14 @@ func (i *Insert) selectIdentityKind() {
 	}
 }
 
-// HashInput returns the reader from which to decode data, in a format whose bytes determine its values. The hash of
-// those bytes tells a retry from another insert if they differ only in fields that the table lacked at the first attempt.
-func (i *Insert) HashInput(data io.Reader, options *format.ReaderOptions) io.Reader {
-	if i.identityKind != contentIdentity || i.options.Columns != nil {
-		return data
-	}
-	i.inputHasher = xxh3.New()
-	// These options can change the values of an added column alone.
-	_, _ = fmt.Fprintf(i.inputHasher, "%d %t\n", options.DateOrder, options.SkipNestedObjects) // A hasher never fails.
-	return io.TeeReader(data, i.inputHasher)
+func (i *Insert) hasTokenIdentity() bool {
+	return i.identityKind == tokenIdentity || i.options.FallbackToken != "" && i.values.volatile != nil
 }
 
 // listIdentities returns the identities of the complete insert. The first that applies decides the outcome.
 func (i *Insert) listIdentities() iter.Seq[identity] {
 	switch {
-	case i.identityKind == tokenIdentity, i.options.FallbackToken != "" && i.values.volatile != nil:
+	case i.hasTokenIdentity():
 		return i.yieldTokenIdentities
 	case i.identityKind == contentIdentity:
 		return slices.Values(i.listContentIdentities())
@@ -74,29 +64,44 @@ func (i *Insert) listIdentities() iter.Seq[identity] {
 	return slices.Values([]identity{{blockID: blockID, routingID: blockID}})
 }
 
-// yieldTokenIdentities includes the hashes that an earlier attempt had if it skipped the fields that have become columns since.
+// yieldTokenIdentities begins with the identity that matches an attempt with the same values or input. The others match only
+// a record that has no hash of its input, of an attempt that skipped the fields which have become columns since.
 func (i *Insert) yieldTokenIdentities(yield func(identity) bool) {
-	blockID := makeTokenID(cmp.Or(i.options.Token, i.options.FallbackToken))
-	for _, endID := range append([]schema.ColumnID{0}, i.values.listAddedColumns()...) {
-		if !yield(identity{blockID: blockID, routingID: blockID, contentHash: i.values.sum(endID)}) {
+	blockID, valueHash := makeTokenID(cmp.Or(i.options.Token, i.options.FallbackToken)), i.values.sum(0)
+	makeTokenIdentity := func(inputHash schema.ContentHash) identity {
+		return identity{blockID: blockID, routingID: blockID, contentHash: valueHash.JoinInputHash(inputHash), isPositional: i.canMisalignRetry()}
+	}
+	if !yield(makeTokenIdentity(i.input.computeHash())) || i.options.Columns != nil || !i.input.hasNames {
+		return
+	}
+	for _, endID := range i.values.listAddedColumns() {
+		if !yield(makeTokenIdentity(i.values.sum(endID))) {
 			return
 		}
 	}
 }
 
 // listContentIdentities identifies an insert by its values, or by its bytes if a field was skipped. That choice never depends
-// on other inserts. The table's original columns select the shard, so that no ALTER changes it.
+// on other inserts. The alias depends on no definition. The table's original columns select the shard.
 func (i *Insert) listContentIdentities() []identity {
 	deduplication := &i.table.Deduplication
 	originalHash := i.values.sumWithDefaults(deduplication.FirstAddedColumnID)
+	var aliasID schema.BlockID
+	if inputHash := i.input.computeHash(); inputHash != (schema.ContentHash{}) {
+		aliasID = makeContentID(i.values.addDefaultsHash(inputHash))
+	}
 	makeContentIdentity := func(hash schema.ContentHash) identity {
-		return identity{blockID: makeContentID(hash), routingID: makeContentID(originalHash), contentHash: hash, window: i.window}
+		return identity{
+			blockID: makeContentID(hash), aliasID: aliasID, routingID: makeContentID(originalHash), contentHash: hash,
+			window: i.window, isPositional: i.canMisalignRetry(),
+		}
 	}
 	current := makeContentIdentity(i.values.sumWithDefaults(0))
-	if i.inputHasher == nil {
+	if !i.input.canBeBlockID || !i.input.hasNames {
 		return []identity{current}
 	}
-	previous := makeContentIdentity(combineHashes(originalHash, i.inputHasher.Sum128().Bytes()))
+	// The lookups find the records that lack this alias, because they are older than it.
+	previous := makeContentIdentity(combineHashes(originalHash, i.input.hasher.Sum128().Bytes()))
 	mayHavePrevious := deduplication.FirstAddedColumnID != 0 // A skipped field can have become a column.
 	if i.hasSkippedField {
 		// The field can have been a column, and a table from before FollowsEngine has inserts that only their values identify.
@@ -107,15 +112,7 @@ func (i *Insert) listContentIdentities() []identity {
 		return []identity{current}
 	}
 	previous.isLookup = true
-	if i.hasSkippedField {
-		return []identity{previous, current}
-	}
-	// The alias recognizes an earlier attempt that returns from a backup or a lost replica. It can cover only some
-	// partitions, so the ID itself is looked up first.
-	current.aliasID = previous.blockID
-	existing := current
-	existing.isLookup = true
-	return []identity{existing, previous, current}
+	return []identity{previous, current}
 }
 
 // Block IDs are stored, so these functions must never change. The prefixes keep a token from colliding with a content hash.

@@ -6,8 +6,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -54,7 +52,7 @@ type Insert struct {
 	identityKind   identityKind
 	window         manifest.Window
 	values         *valueHasher // Nil once the insert has ended.
-	inputHasher    *xxh3.Hasher // Nil unless the identity can depend on the bytes of the input.
+	input          inputState
 	isHashComplete bool
 	// hasSkippedField and hasDroppedField say that the input has a field which the table never had, or no longer has.
 	hasSkippedField, hasDroppedField bool

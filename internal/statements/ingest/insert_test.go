@@ -136,9 +136,8 @@ func TestRepeatWhoseRowsMovedToOtherPartitionsWritesNothing(t *testing.T) {
 	f := newFixture(t, 0)
 	f.savedPartitions = []string{"1"}
 	_, err := insertText(t.Context(), f.leader, Options{}, "CSV", "2,2,b\n3,3,c\n")
-	require.NoError(t, err)
-	if len(f.parts) != 0 {
-		t.Errorf("%d parts were written, expected none", len(f.parts))
+	if !errcode.Is(err, errcode.BadArguments) || len(f.parts) != 0 {
+		t.Errorf("error %v with %d parts, expected a refusal with none", err, len(f.parts))
 	}
 }
 

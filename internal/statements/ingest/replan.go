@@ -57,6 +57,9 @@ func (i *Insert) replan(ctx context.Context, cause error) error {
 	if err != nil {
 		return err
 	}
+	for _, partition := range i.partitions {
+		partition.hasUnexpiredRun = partition.hasUnexpiredRun || partition.runs != nil && table.TTL != i.table.TTL
+	}
 	batches := i.takeBufferedRows(table)
 	i.table, i.layout = table, tableLayout // The merge of spilled runs computes the columns that they lack.
 	defer func(result Result) { i.result = result }(i.result)
@@ -79,14 +82,22 @@ func (i *Insert) hasSameMeaning(table *schema.Table) bool {
 		}
 		hasLostField = hasLostField || current == nil && slices.ContainsFunc(i.fields, func(f column.Field) bool { return f.Name == previous.Name })
 	}
-	if i.options.Columns != nil {
+	// A retry that was read under table can have been saved in another shard, without finding these rows.
+	if i.options.Columns != nil || hasLostField && i.canChangeShard() {
 		return !hasLostField
 	}
-	// After only additions or only drops, the values of a row without names can no longer be those of the new columns.
+	isUnframed := i.isPositional() && i.input.framing != exactFraming
+	remainingFields := slices.DeleteFunc(slices.Clone(i.fields), func(f column.Field) bool { return table.FindColumn(f.Name) == nil })
+	if hasLostField && isUnframed || slices.ContainsFunc(i.fields, func(f column.Field) bool {
+		return table.FindColumn(f.Name) == nil && format.CanShadowField(f.Name, remainingFields)
+	}) {
+		return false
+	}
+	// After only additions or only drops, a row with an exact number of values can no longer be one of the new columns.
 	i.hasDroppedField = i.hasDroppedField || hasLostField
 	return !slices.ContainsFunc(table.Columns, func(c schema.Column) bool {
 		return c.ID >= i.table.NextColumnID && c.DefaultKind != schema.Materialized &&
-			(i.hasSkippedField || i.hasDroppedField || format.CanShadowField(c.Name, i.fields))
+			(isUnframed || i.hasSkippedField || i.hasDroppedField || format.CanShadowField(c.Name, i.fields))
 	})
 }
 

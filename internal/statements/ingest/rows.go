@@ -26,6 +26,8 @@ type partitionRows struct {
 	id, text string
 	blocks   []*column.Block
 	runs     []run // The rows that precede blocks.
+	// hasUnexpiredRun says that the TTL does not cover all rows of runs.
+	hasUnexpiredRun bool
 }
 
 func (p *partitionRows) countRows() (rowCount int) {

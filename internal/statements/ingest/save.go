@@ -66,12 +66,14 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 		blocks[index] = request.getBlock()
 	}
 	exclusions := make([]error, len(requests)) // Why an attempt left out the rows of a request.
-	hasForward := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isForwarded })
+	mayBeWritten := make([]bool, len(requests))
+	hasForward := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isVersionExact() })
 	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
 		Table: requests[0].table, Shard: requests[0].shard, Blocks: blocks, IsVersionExact: hasForward,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			return build(ctx, requests, slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool {
 				exclusions[selection.Block] = requests[selection.Block].acceptSelection(selection)
+				mayBeWritten[selection.Block] = selection.MayBeWritten
 				return exclusions[selection.Block] != nil
 			}))
 		},
@@ -84,7 +86,9 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 			request.outcome = outcome{err: exclusions[index]}
 		}
 		switch {
-		case mayBeSaved && request.err != nil:
+		case errors.Is(request.err, errOnlyExpiredRows):
+			request.outcome = outcome{isDuplicate: !mayBeSaved && !mayBeWritten[index]}
+		case request.err != nil && (mayBeSaved || mayBeWritten[index] && outcomes[index].Err == nil && !errors.Is(request.err, errWindowPassed)):
 			request.err = errcode.New(errcode.UnknownStatusOfInsert, "the insert may have been saved: %v", request.err)
 		case errors.Is(request.err, errWindowPassed):
 			request.window, remaining = manifest.Window{}, append(remaining, request) // The next attempt names its generation.
@@ -97,15 +101,23 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 	}
 }
 
+// isVersionExact reports whether another attempt of the same client request may have saved the rows. A drop forgets their block ID.
+func (r *commitRequest) isVersionExact() bool {
+	return r.isForwarded || errors.Is(r.err, errWindowPassed)
+}
+
 // acceptSelection returns nil if the rows are to be written. It runs after the reservation: a DROP PARTITION that follows
 // the client's retry on another node either precedes this check of the connection, or makes the commit fail.
 func (r *commitRequest) acceptSelection(selection shard.Selection) error {
 	switch {
-	case r.wasSelected && selection.Generation != r.generation:
+	case selection.MayBeWritten && selection.Generation != r.generation:
 		return errWindowPassed
 	case r.isForwarded && selection.Generation > 0:
 		return errForwardAfterWindow
 	}
-	r.wasSelected, r.generation = true, selection.Generation
+	if err := r.checkRepeat(selection); err != nil {
+		return err
+	}
+	r.generation = selection.Generation
 	return clientconn.Check(r.ctx)
 }

@@ -78,7 +78,7 @@ func TestAttemptAfterWindowDoesNotRepeatRows(t *testing.T) {
 			return shard.Outcome{Duplicate: true}
 		}
 		for _, generation := range []uint32{4, 5} {
-			parts, _, err := request.Build(ctx, []shard.Selection{{Generation: generation}})
+			parts, _, err := request.Build(ctx, []shard.Selection{{Generation: generation, MayBeWritten: partCount > 0}})
 			require.NoError(t, err)
 			partCount += len(parts)
 		}

@@ -7,6 +7,7 @@
 //	rows.go       converts, completes and hashes each batch, and splits it by partition
 //	spill.go      writes sorted runs to disk if the rows do not fit in memory
 //	commit.go     tries the block IDs of identity.go within one deadline
+//	input.go      hashes the input, which earlier_shard.go looks up in other shards after a change of the columns
 //	forward.go    sends a small insert to the leader of its shard, where more of them meet
 //	combiner.go   groups the inserts that wait for the same shard
 //	save.go       calls shard.Client.Insert for a group, and leaves out the inserts of disconnected clients
@@ -25,6 +26,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -102,6 +104,7 @@ type Service struct {
 	combiner           combiner
 	spillBytes         int64        // The most that one insert keeps in memory.
 	typicalBusyBytes   atomic.Int64 // Moving average of the size of the inserts of busy connections.
+	passedFences       sync.Map     // manifest.GroupID to the windowFence that the group has passed.
 }
 
 // New returns a service. It starts no goroutine.

@@ -101,6 +101,7 @@ func (i *Insert) spillRuns(shouldFreeMemory bool) error {
 			return wrapSpillError(err)
 		}
 		spilledBytes.Add(float64(len(i.spill.buffer)))
+		partition.hasUnexpiredRun = !partition.isExpired(i.table)
 		partition.blocks, partition.runs = nil, append(partition.runs, run{path, rowCount})
 	}
 	if i.admission.bufferedBytes > i.service.spillBytes*3/4 || shouldFreeMemory {

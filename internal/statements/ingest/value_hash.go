@@ -120,10 +120,14 @@ func (h *valueHasher) sum(endID schema.ColumnID) schema.ContentHash {
 
 // sumWithDefaults is sum that also covers the volatile defaults.
 func (h *valueHasher) sumWithDefaults(endID schema.ColumnID) schema.ContentHash {
+	return h.addDefaultsHash(h.sum(endID))
+}
+
+func (h *valueHasher) addDefaultsHash(hash schema.ContentHash) schema.ContentHash {
 	if h.volatile == nil {
-		return h.sum(endID)
+		return hash
 	}
-	return combineHashes(h.sum(endID), h.volatile.sum())
+	return combineHashes(hash, h.volatile.sum())
 }
 
 // listAddedColumns returns the columns from ADD COLUMN that have supplied values, the newest first.

@@ -24,9 +24,7 @@ import (
 func Load(insert *ingest.Insert, formatName string, data io.Reader, session *engine.Session, s *settings.Settings) error {
 	options := makeReaderOptions(insert, s)
 	options.EvaluateExpression = newValueEvaluator(insert.Context(), session)
-	if !strings.EqualFold(formatName, "Values") { // It can have parameters and calls of now().
-		data = insert.HashInput(data, &options)
-	}
+	data = insert.HashInput(formatName, data, &options)
 	reader, err := format.NewReader(formatName, data, options)
 	if err != nil {
 		return err
@@ -41,6 +39,7 @@ func Load(insert *ingest.Insert, formatName string, data io.Reader, session *eng
 func AppendBlock(insert *ingest.Insert, fields []column.Field, block *column.Block, precedingRowCount int, s *settings.Settings) error {
 	batch, err := format.NewNativeBatch(fields, block, precedingRowCount, makeReaderOptions(insert, s))
 	if err == nil {
+		insert.HashBlock(fields, block)
 		err = insert.Append(batch)
 	}
 	return insert.ExplainInputError(err)
@@ -63,6 +62,7 @@ func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.Reade
 		Reserve:            insert.ReserveDecoded,
 		SkipUnknownFields:  s.InputFormatSkipUnknownFields,
 		RecordSkippedField: insert.RecordSkippedField,
+		RecordColumnNames:  insert.RecordColumnNames,
 		SkipFirstCSVLines:  s.InputFormatCSVSkipFirstLines,
 		SkipFirstTSVLines:  s.InputFormatTSVSkipFirstLines,
 		DateOrder:          dateOrders[s.DateTimeInputFormat],

@@ -1,0 +1,50 @@
+package replication
+
+import (
+	"time"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+const (
+	// maxClockStep exceeds the interval between the ticks of a leader whose process is not frozen.
+	maxClockStep = 2 * heartbeatInterval
+	// clockEntriesPerWindow bounds the entries that only log the clock, and the share of a window that a crash can add to it.
+	clockEntriesPerWindow = 60
+)
+
+// windowClock is a leader's manifest.InsertClock.Seconds. Each entry logs it, so the next leader continues it.
+type windowClock struct {
+	value      time.Duration
+	advancedAt time.Duration // The Clock.Elapsed of value.
+}
+
+// advanceWindowClock adds the time since its last call if a retry could be answered then, and returns the whole seconds.
+func (g *Group) advanceWindowClock() (seconds uint64) {
+	c := &g.leadership.windowClock
+	step := g.clock.Elapsed - c.advancedAt
+	c.value, c.advancedAt = max(c.value, time.Duration(max(g.manifest.InsertClock.Seconds, 1))*time.Second), g.clock.Elapsed
+	if step > 0 && step <= maxClockStep && g.canAnswerInserts() {
+		c.value += step
+	}
+	return uint64(c.value / time.Second)
+}
+
+func (g *Group) canAnswerInserts() bool {
+	_, isWriteRefused := g.getRefusal(true)
+	_, isInsertRefused := g.getInsertRefusal()
+	waiters := g.leadership.proposals.waiters
+	isStalled := len(waiters) > 0 && g.clock.Elapsed > waiters[0].deadline-waiterTimeout+heartbeatInterval
+	return !isWriteRefused && !isInsertRefused && !isStalled && g.table.Version <= g.manifest.Version
+}
+
+// logWindowClock proposes an empty entry if the log has an open time window, and lags the clock by minLagSeconds or its rest.
+func (g *Group) logWindowClock(minLagSeconds uint64) {
+	m, l, nowSeconds := g.manifest, g.leadership, g.advanceWindowClock()
+	loggedAge, lagSeconds := m.InsertClock.Seconds-m.WindowStartSeconds, nowSeconds-m.InsertClock.Seconds
+	isOpen := m.WindowSeconds != 0 && loggedAge <= m.WindowSeconds
+	isDue := lagSeconds >= max(minLagSeconds, 1) || loggedAge+lagSeconds > m.WindowSeconds
+	if isOpen && isDue && l.proposals.tip == m.Head && !g.isRegistryUnreachable() {
+		g.propose(&manifest.Entry{}, waiter{})
+	}
+}

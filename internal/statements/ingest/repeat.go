@@ -1,0 +1,58 @@
+package ingest
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/sql/layout"
+)
+
+// errOnlyExpiredRows marks a duplicate whose absent rows the TTL has dropped.
+var errOnlyExpiredRows = errors.New("the shard lacks only expired rows of the insert")
+
+// checkRepeat returns nil if the partitions that selection asks for may be written beside those of earlier attempts.
+func (r *commitRequest) checkRepeat(selection shard.Selection) error {
+	unsavedCount := len(selectPartitions(r.partitions, selection))
+	switch {
+	case selection.DetachedPartition != "":
+		return shard.ErrDetached
+	case unsavedCount+len(selection.SavedPartitions)+len(selection.ExpiredPartitions) != len(r.partitions):
+		return shard.ErrMovedPartitions // The leader cannot tell that for expired rows, or from a record of format version 1.
+	case selection.ExpiredPartitions == nil:
+		return nil
+	case selection.TableVersion > r.table.Version:
+		return errcode.New(shard.VersionPassed, "the TTL can have changed between table versions %d and %d", r.table.Version, selection.TableVersion)
+	}
+	for _, partition := range r.partitions {
+		if slices.Contains(selection.ExpiredPartitions, partition.id) && !partition.isExpired(r.table) {
+			return errcode.New(errcode.BadArguments, "these rows were saved already, and have expired under an earlier TTL of partition ID '%s': "+
+				"use a new insert_deduplication_token to store them again", partition.id)
+		}
+	}
+	if unsavedCount == 0 {
+		return errOnlyExpiredRows
+	}
+	return nil
+}
+
+// isExpired reports whether the TTL of table covers all rows, or reads a default such as now(), which differs in each attempt.
+func (p *partitionRows) isExpired(table *schema.Table) bool {
+	tableLayout, err := layout.Get(table)
+	if err != nil || !tableLayout.HasTTL() || p.hasUnexpiredRun {
+		return false
+	}
+	indexes := column.MapSlice(tableLayout.GetTTLColumns(), func(id schema.ColumnID) int {
+		return slices.IndexFunc(table.Columns, func(c schema.Column) bool { return c.ID == id })
+	})
+	isVolatile := slices.ContainsFunc(indexes, func(index int) bool { return slices.Contains(tableLayout.ListVolatileColumns(), index) })
+	return isVolatile || !slices.ContainsFunc(p.blocks, func(block *column.Block) bool {
+		vectors := column.MapSlice(indexes, func(index int) column.Vector { return block.Vectors[index] })
+		expiry, err := tableLayout.ComputeExpiry(&column.Block{RowCount: block.RowCount, Vectors: vectors})
+		return err != nil || expiry > time.Now().Unix()
+	})
+}
