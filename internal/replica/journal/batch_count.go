@@ -78,5 +78,5 @@ func (s *Store) commitAndSync(batch *pebble.Batch, err error) error {
 	if _, err := s.commit(batch, err); err != nil {
 		return err
 	}
-	return s.db.LogData(nil, pebble.Sync)
+	return s.syncBatches()
 }

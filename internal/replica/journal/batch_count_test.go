@@ -70,12 +70,17 @@ func readFileList(t *testing.T, filesystem vfs.FS) (path string, data []byte) {
 	t.Helper()
 	description, err := pebble.Peek(testDirectory, filesystem)
 	require.NoError(t, err)
-	file, err := filesystem.Open(description.ManifestFilename)
+	return description.ManifestFilename, readFile(t, filesystem, description.ManifestFilename)
+}
+
+func readFile(t *testing.T, filesystem vfs.FS, path string) []byte {
+	t.Helper()
+	file, err := filesystem.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
-	data, err = io.ReadAll(file)
+	data, err := io.ReadAll(file)
 	require.NoError(t, err)
-	return description.ManifestFilename, data
+	return data
 }
 
 // countBlocksWithFile opens a copy of original in which the file at path holds data.

@@ -50,6 +50,9 @@ type Store struct {
 	// lastBatch is the number of the last batch, and syncedBatch that of one that is known to be durable.
 	lastBatch, syncedBatch atomic.Uint64
 
+	syncMutex  sync.Mutex
+	syncRecord vfs.File // Guarded by syncMutex.
+
 	mutex       sync.Mutex
 	syncWaiters []func()
 	syncNeeded  chan struct{}
@@ -63,10 +66,10 @@ func Open(config Config) (*Store, error) {
 	if err := s.checkCompatibility(); err != nil {
 		return nil, fmt.Errorf("check the format of the journal in %s: %w", config.Directory, err)
 	}
-	markerPath := config.Directory + corruptMarker
+	markerPath, options := config.Directory+corruptMarker, s.getOptions()
 	err := errors.New("it was found corrupt while open")
 	if _, statError := config.FS.Stat(markerPath); statError != nil {
-		if err = s.openChecked(s.getOptions()); err != nil && !isDamage(err) {
+		if err = s.openChecked(options); err != nil && !isDamage(err) {
 			return nil, fmt.Errorf("open the journal in %s: %w", config.Directory, err)
 		}
 	}
@@ -76,7 +79,8 @@ func Open(config Config) (*Store, error) {
 		if err := ignoreNotExist(config.FS.Rename(config.Directory, corruptPath)); err != nil {
 			return nil, fmt.Errorf("move the corrupt journal: %w", err)
 		}
-		if s.db, err = pebble.Open(config.Directory, s.getOptions()); err != nil {
+		options = s.getOptions()
+		if s.db, err = pebble.Open(config.Directory, options); err != nil {
 			return nil, fmt.Errorf("create the journal in %s: %w", config.Directory, err)
 		}
 		// A marker that returned after a power loss would discard the new database too.
@@ -84,9 +88,13 @@ func Open(config Config) (*Store, error) {
 			return nil, errors.Join(err, s.db.Close())
 		}
 	}
-	// Opening has flushed the write-ahead log. Without a later batch, the loss of that flush would leave no gap.
-	if err := s.commitAndSync(s.db.NewBatch(), nil); err != nil {
+	// The files of options.FS report a stalled disk.
+	if s.syncRecord, err = options.FS.Create(s.getSyncRecordPath(), vfs.WriteCategoryUnspecified); err != nil {
 		return nil, errors.Join(err, s.db.Close())
+	}
+	// Opening has flushed the write-ahead log. Without a later batch, the loss of that flush would leave no gap.
+	if err := errors.Join(s.commitAndSync(s.db.NewBatch(), nil), durable.SyncDirectory(config.FS, config.Directory)); err != nil {
+		return nil, errors.Join(err, s.syncRecord.Close(), s.db.Close())
 	}
 	go s.runSyncs()
 	return s, nil
@@ -99,6 +107,9 @@ func (s *Store) openChecked(options *pebble.Options) error {
 		return err
 	}
 	lastBatch, err := readLastBatch(db)
+	if err == nil {
+		err = s.checkSyncRecord(lastBatch)
+	}
 	if err = errors.Join(err, scanRange(db, []byte{groupKind}, []byte{groupKind + 1}, func(_, _ []byte) error { return nil })); err != nil {
 		return errors.Join(err, db.Close())
 	}
@@ -150,12 +161,10 @@ func (s *Store) runSyncs() {
 		if len(waiters) == 0 {
 			continue
 		}
-		lastBatch := s.lastBatch.Load()
-		if err := s.db.LogData(nil, pebble.Sync); err != nil {
+		if err := s.syncBatches(); err != nil {
 			s.config.OnFatalError(fmt.Errorf("fsync the journal: %w", err))
 			return
 		}
-		s.syncedBatch.Store(lastBatch)
 		for _, notify := range waiters {
 			notify()
 		}
@@ -166,7 +175,7 @@ func (s *Store) runSyncs() {
 func (s *Store) Close() error {
 	close(s.syncNeeded)
 	<-s.syncDone
-	return s.db.Close()
+	return errors.Join(s.syncRecord.Close(), s.db.Close())
 }
 
 // scanRange visits the keys in [start, end). The arguments of visit are valid only during the call.
