@@ -54,7 +54,7 @@ func newRestoreSnapshotCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return coordinator.RestoreSnapshot(cluster, flags.name, arguments[0], flags.dataDirectory)
+			return coordinator.RestoreSnapshot(cluster, flags.name, arguments[0], flags.dataDirectory, coordinator.RestoreRevisionBump)
 		},
 	}
 	flags.registerFlags(command)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -77,7 +78,9 @@ func openFileSet(h *Host, logger *slog.Logger, tableUUID string, disk *replicati
 	var stagedError error
 	disk.Staged, stagedError = s.recoverStagedFiles(stagedFiles)
 	salvaged, listError := s.fs.List(s.getPath(salvageDirectory))
-	disk.SalvageCount = len(salvaged)
+	for _, name := range salvaged {
+		disk.SalvageNames = append(disk.SalvageNames, strings.TrimPrefix(name, salvagePrefix))
+	}
 	return s, errors.Join(err, stagedError, listError)
 }
 

@@ -25,9 +25,17 @@ var ErrSuperseded = errors.New("a newer process of this node has started")
 
 // StartRegistration keeps this process registered in etcd, which ends any earlier process of the node. The caller must have
 // bound its ports, so that a start that fails ends nothing. Nothing waits for the registration.
+// The node checks the lineage as often, which shows it a rollback of etcd even if its groups are idle.
 func (h *Host) StartRegistration() {
 	keys := h.registry.GetIncarnationKeys(h.config.Topology.ClusterID, h.node.Shard)
 	interval := max(minRegistrationInterval, time.Duration(len(h.config.Topology.Shards))*registrationIntervalPerShard)
+	h.tasks.start(func(ctx context.Context) {
+		for ; ctx.Err() == nil; wait.Sleep(ctx, interval/2+rand.N(interval)) {
+			if _, err := h.registry.ReadLineage(ctx); err != nil {
+				h.config.Logger.Debug("cannot check the lineage of etcd", "error", err)
+			}
+		}
+	})
 	h.tasks.start(func(ctx context.Context) {
 		hasLoggedFormat := false
 		for failureCount := 0; ctx.Err() == nil; wait.Sleep(ctx, interval/2+rand.N(interval)) {

@@ -208,10 +208,11 @@ func runScenario(t *testing.T, selected scenario) {
 			recoveries.Go(func() {
 				defer func() { <-slots }()
 				t.Run(fmt.Sprintf("%s %+v", crashed.name, selectedLoss), func(t *testing.T) {
-					recovered, otherHolder := r.startImage(t, crashed, selectedLoss, roles, clusterName)
-					isRegistryDamaged := selectedLoss.registry || selectedLoss.stamp
-					if selected.hasEmptyDisk && selectedLoss.disk && isRegistryDamaged && recovered.Replicas[crashed.actor].GetStatus().IsRecovering() {
+					recovered, otherHolder, isRegistryDamaged := r.startImage(t, crashed, selectedLoss, roles, clusterName)
+					if selectedLoss.disk && isRegistryDamaged {
 						recovered.Restore(shard.RestoreOptions{AssumeLost: []string{otherHolder.Name}})
+					} else if actor := recovered.Replicas[crashed.actor]; selected.hasEmptyDisk && isRegistryDamaged && actor.GetStatus().IsRecovering() {
+						recovered.Restore(shard.RestoreOptions{AssumeLost: []string{actor.Name}})
 					}
 					checkRecovery(t, recovered, crashed.client)
 				})
@@ -234,7 +235,8 @@ func addStampLosses(selected []loss) []loss {
 }
 
 // stampHead makes the copied registry of a cluster untouched, as if its leader had written the head there.
-func (r *recorder) stampHead(t *testing.T, clusterName string) {
+// It returns false if the registry is incomplete.
+func (r *recorder) stampHead(t *testing.T, clusterName string) bool {
 	store, err := etcdstore.New(r.etcd, clusterName, 1, nil)
 	require.NoError(t, err)
 	defer store.Close()
@@ -248,7 +250,7 @@ func (r *recorder) stampHead(t *testing.T, clusterName string) {
 	}
 	copied := readImage()
 	if copied.Problem != nil { // The crash has interrupted a restore.
-		return
+		return false
 	}
 	head := copied.Head
 	r.WaitUntil("the stamp is read", func(ctx context.Context) error {
@@ -264,10 +266,13 @@ func (r *recorder) stampHead(t *testing.T, clusterName string) {
 	if !readImage().IsUntouched {
 		t.Fatal("the stamped registry is not untouched")
 	}
+	return true
 }
 
-func (r *recorder) startImage(t *testing.T, crashed *image, selected loss, roles []int, clusterName string) (*shardtest.Shard, *shardtest.Replica) {
-	recovered := shardtest.New(t, r.etcd, clusterName)
+func (r *recorder) startImage(t *testing.T, crashed *image, selected loss, roles []int, clusterName string) (
+	recovered *shardtest.Shard, _ *shardtest.Replica, isRegistryDamaged bool,
+) {
+	recovered = shardtest.New(t, r.etcd, clusterName)
 	recovered.Configure = r.Configure
 	recovered.Catalog.Store(crashed.catalog)
 	otherHolder := roles[slices.IndexFunc(roles, func(index int) bool { return index != crashed.actor })]
@@ -283,12 +288,10 @@ func (r *recorder) startImage(t *testing.T, crashed *image, selected loss, roles
 			_, err := r.etcd.Put(t.Context(), recovered.Prefix+key, value)
 			require.NoError(t, err)
 		}
-		if !selected.stamp {
-			r.stampHead(t, clusterName)
-		}
 	}
+	isRegistryDamaged = selected.registry || selected.stamp || !r.stampHead(t, clusterName)
 	recovered.Start(roles...)
-	return recovered, recovered.Replicas[otherHolder]
+	return recovered, recovered.Replicas[otherHolder], isRegistryDamaged
 }
 
 func checkRecovery(t *testing.T, recovered *shardtest.Shard, client clientState) {

@@ -108,7 +108,7 @@ func TestCorruptJournalRecoversWithoutFetch(t *testing.T) {
 	t.Parallel()
 	f, batches := startWithUnmergedParts(t)
 	node, other := f.Nodes[0], f.Nodes[1]
-	// Pebble tells damage from a torn write only if it is early in a long write-ahead log, other than a database's first.
+	// Pebble itself tells damage from a torn write only if it is early in a long write-ahead log, other than a database's first.
 	require.NoError(t, node.Restart(t.Context()))
 	batches = append(batches, f.insertBatches(node, 20)...)
 	for _, letter := range []string{"a", "b"} { // These take the log past its first block of 32 KiB.
@@ -144,7 +144,7 @@ func TestCorruptJournalRecoversWithoutFetch(t *testing.T) {
 	}
 }
 
-// Undetected damage cuts the write-ahead log, so the journal is older than the part files, and names deleted ones.
+// The journal is an old copy, so it lacks the newest part files, and names deleted ones.
 func TestJournalWithoutItsEndCatchesUp(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})

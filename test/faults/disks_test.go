@@ -78,6 +78,9 @@ func TestEmptyOrOldDiskDoesNotOutvoteHolder(t *testing.T) {
 				}
 			}
 			f.startNodes(holder)
+			if name == "empty" {
+				f.acceptEmptyDisk(replaced)
+			}
 			f.verifyReplicas()
 			f.retryBatches(replaced, true, batches...)
 		})

@@ -318,6 +318,7 @@ func TestReplicaThatMissedTheCreationIsEvidence(t *testing.T) {
 	f.query(holder, "INSERT INTO later SETTINGS insert_shard_id = 1, insert_deduplication_token = 'a' VALUES (7)")
 	f.loseHolder(holder, erased, lagging)
 	f.startNodes(holder)
+	f.acceptEmptyDisk(erased) // The flag suffices only if lagging is a voter.
 	if actual := f.query(lagging, "SELECT x FROM later SETTINGS select_sequential_consistency = 1"); actual != "7" {
 		t.Fatalf("rows %q, expected 7", actual)
 	}

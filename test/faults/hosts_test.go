@@ -146,6 +146,7 @@ func TestFailedJournalWriteStopsReplica(t *testing.T) {
 			failing.Disk, s.Replicas[other].Disk = shardtest.WrapDisk(failing.Disk.CrashClone(vfs.CrashCloneCfg{})), shardtest.NewDisk()
 			s.WipeRegistry()
 			s.Start(0, 1, 2)
+			s.Restore(shard.RestoreOptions{AssumeLost: []string{s.Replicas[other].Name}})
 			if duplicateCount := s.Insert(0, 1); duplicateCount != 2 {
 				t.Fatalf("%d of two acknowledged batches were duplicates", duplicateCount)
 			}

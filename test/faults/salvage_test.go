@@ -72,6 +72,7 @@ func TestRestoreWaitsForOnlyHolder(t *testing.T) {
 		t.Fatalf("a restore that waits wrote %d keys", len(keys))
 	}
 	f.startNodes(holder)
+	f.acceptEmptyDisk(f.Nodes[1])
 	f.verifyReplicas()
 	f.retryBatches(f.Nodes[1], true, exclusive...)
 }

@@ -62,6 +62,8 @@ func (c *localCluster) runScenario(ctx context.Context, selected scenario, shard
 		d.replicas, d.targets = append(d.replicas, c.GetReplicas(shard)[replica]), append(d.targets, r.nodes[3*(shard-1)+replica])
 	}
 	d.operator = operator{c, d.fault.random, d.replicas[:2]}
+	defer func(previous []*localcluster.Node) { c.replacedNodes = previous }(c.replacedNodes)
+	c.replacedNodes = d.replicas[1:]
 	var err error
 	d.script, err = r.startForkScript(ctx, d.fault.random, d.targets[0])
 	if err != nil {

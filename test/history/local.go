@@ -36,6 +36,7 @@ type localCluster struct {
 	dataLossFaultCount uint64
 	scenarios          []scenario // They occur in turn.
 	sparesDisks        bool
+	replacedNodes      []*localcluster.Node // Those whose disks the running disaster can replace.
 }
 
 // RunLocal starts a cluster and checks it under every kind of fault. It keeps the cluster's directory.
@@ -117,7 +118,8 @@ func (c *localCluster) recordExit(process *localcluster.Process, err error) {
 	}
 }
 
-// startSupervisor restarts the processes that exit, as a service manager does, until stop is called.
+// startSupervisor restarts the processes that exit, as a service manager does, and calls acceptReplacedDisks,
+// until stop is called.
 func (c *localCluster) startSupervisor(ctx context.Context) (stop func()) {
 	supervisorCtx, stopSupervisor := context.WithCancel(ctx)
 	var supervisor sync.WaitGroup
@@ -128,6 +130,11 @@ func (c *localCluster) startSupervisor(ctx context.Context) (stop func()) {
 					c.runner.addFailure(ClusterRecovers, "%v", err)
 				}
 			}
+		}
+	})
+	supervisor.Go(func() {
+		for wait.Sleep(supervisorCtx, time.Second) {
+			c.acceptReplacedDisks(supervisorCtx)
 		}
 	})
 	return func() {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os/exec"
 	"slices"
@@ -109,6 +110,26 @@ func (o operator) repeatRestore(ctx context.Context, flags ...string) (last, all
 		return err
 	})
 	return last, all, err
+}
+
+// acceptReplacedDisks runs the command that status names for a shard that waits only because of one disk, provided that
+// a fault has damaged that disk. The other two are current, so it is not recorded, and excuses no missing row.
+func (c *localCluster) acceptReplacedDisks(ctx context.Context) {
+	c.mutex.Lock()
+	damaged := slices.AppendSeq(slices.Clone(c.replacedNodes), maps.Values(c.damagedNodes))
+	c.mutex.Unlock()
+	status, _ := readStatus(ctx, c.runner.nodes[0]) // The caller repeats the call.
+	for _, problem := range status.Problems {
+		for _, node := range damaged {
+			if strings.Contains(problem.Action, "`lodestone restore "+assumeLostFlag+" "+node.Name+"`") {
+				sender := operator{c, rand.New(rand.NewPCG(0, 0)), []*localcluster.Node{node}}
+				if _, err := sender.executeRestore(ctx, assumeLostFlag, node.Name); err != nil {
+					c.runner.logEvent("%v", err)
+				}
+				return
+			}
+		}
+	}
 }
 
 // restoreAfterDryRun waits until the dry run predicts success, runs the command, and records both reports.

@@ -115,20 +115,27 @@ func (r *runner) waitForReplicas(ctx context.Context) error {
 	})
 }
 
-// checkNodeState returns nil if the status says that target is in sync, which covers the catalog too.
-func (r *runner) checkNodeState(ctx context.Context, target *node) error {
+type clusterStatus struct {
+	Shards   []struct{ Nodes []struct{ State string } }
+	Problems []struct{ Location, Description, Action string }
+}
+
+func readStatus(ctx context.Context, target *node) (status clusterStatus, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := target.http.Send(ctx, http.MethodGet, "/api/status", nil, nil)
 	if err != nil {
-		return err
+		return status, err
 	}
 	defer response.Body.Close()
-	var status struct {
-		Shards   []struct{ Nodes []struct{ State string } }
-		Problems []struct{ Location, Description string }
-	}
-	if err := json.NewDecoder(response.Body).Decode(&status); err != nil {
+	err = json.NewDecoder(response.Body).Decode(&status)
+	return status, err
+}
+
+// checkNodeState returns nil if the status says that target is in sync, which covers the catalog too.
+func (r *runner) checkNodeState(ctx context.Context, target *node) error {
+	status, err := readStatus(ctx, target)
+	if err != nil {
 		return err
 	}
 	if state := status.Shards[target.Shard-1].Nodes[target.Replica].State; state != inSyncState {

@@ -104,7 +104,11 @@ func (w *world) convergeCatalog() {
 func (g *group) chooseFlags() replication.RestoreCommand {
 	command := replication.RestoreCommand{VoidMissing: g.diskFaultCount > 0}
 	var damaged manifest.ReplicaSet
+	verifiedCount := 0
 	for replica, n := range g.nodes {
+		if n.machine.GetStatus().State == replication.Verified {
+			verifiedCount++
+		}
 		// The disk of a replica on an abandoned branch can be unknown to the final history.
 		journaled := n.applied
 		if g.oracle.flags.AssumeLost != 0 { // The branch may not have committed anything.
@@ -114,7 +118,9 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 			damaged = damaged.With(replica)
 		}
 	}
-	if damaged.Len() >= 2 && g.diskFaultCount > 0 {
+	// Two verified replicas or an untouched registry make up for one damaged disk.
+	hasProof := verifiedCount >= 2 || g.registry.damage == registryDamage{}
+	if (damaged.Len() >= 2 || damaged != 0 && !hasProof) && g.diskFaultCount > 0 {
 		command.AssumeLost = damaged
 		command.FromParts = !slices.ContainsFunc(g.nodes[:], func(n *node) bool { return n.machine.GetStatus().LastIndex > 0 })
 	}

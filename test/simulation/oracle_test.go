@@ -65,8 +65,8 @@ func newOracle(g *group) *oracle {
 func (o *oracle) observeStart(n *node) {
 	if journal := &n.disk.journal; !journal.exists || journal.state.Recovering {
 		n.disk.state = emptyDisk
-	} else if n.disk.state == emptyDisk {
-		n.disk.state = oldDisk // It has not rejoined yet, but its journal no longer shows that.
+	} else if n.disk.state == emptyDisk && n.machine.GetStatus().LastIndex > 0 {
+		n.disk.state = intactDisk // It has durably journaled the epoch start that admits it.
 	}
 	n.processFacts = processFacts{diskID: n.disk.id, diskState: n.disk.state, applied: o.histories[historyKey{}]}
 	o.processes[n.id] = &n.processFacts
@@ -150,7 +150,7 @@ func (o *oracle) mayLoseEntries(start *history, damage registryDamage) bool {
 	case damage.isSilent:
 		return counts[oldDisk] > 0 || reportCount == replicaCount
 	}
-	return reportCount == replicaCount && counts[emptyDisk] <= 1
+	return reportCount == replicaCount && counts[emptyDisk] == 0 // Old copies alone look like a restart of the shard.
 }
 
 // getReportedState returns the state of the disk with which reporter took part in start. A disk that the adopted

@@ -118,6 +118,9 @@ func (g *group) readImage() *registry.Image {
 
 func (g *group) executeTransaction(transaction *registry.Transaction) registry.Result {
 	r := &g.registry
+	if transaction.RevokedLineage == g.etcd.lineage {
+		g.replaceLineage()
+	}
 	if transaction.ReadAll {
 		return g.readAll(r.keySpace)
 	}
@@ -238,6 +241,16 @@ func (w *world) restoreEtcd(backup etcdBackup, isSilent bool) {
 		prefix.keySpace = backup.prefixes[index]
 		prefix.damage = registryDamage{isVisible: prefix.damage.isVisible || !isSilent, isSilent: isSilent}
 		prefix.faultCount++
+	}
+}
+
+// replaceLineage makes a silent rollback visible in every prefix.
+func (w *world) replaceLineage() {
+	w.etcd.history = append(w.etcd.history, w.backUpEtcd())
+	w.etcd.lineage = w.random.Uint64() | 1
+	for _, prefix := range w.listPrefixes() {
+		prefix.damage.isSilent = false
+		prefix.markDamaged()
 	}
 }
 

@@ -219,14 +219,21 @@ var mutations = []mutation{
 	{"registry-needs-voters", "empty-disk-and-rollback", adoptsLess, []edit{{
 		"protocol/replication/decide.go", "(replicas.voters.Len() >=", "(replicas.all.Len() >=",
 	}}},
-	{"all-reports-and-two-voters-suffice", "restart-with-empty-disk-and-wipe", noLeader, []edit{{
-		"protocol/replication/decide.go", "(replicas.voters|assumedLost).Len()", "(replicas.verified|assumedLost).Len()",
+	{"three-voters-suffice", "restart-and-wipe", noLeader, []edit{{
+		"protocol/replication/decide.go", "case replicas.voters == manifest.AllReplicas:", "",
+	}}},
+	{"two-voters-need-flag", "old-disk-empty-disk-and-wipe", adoptsLess, []edit{{"protocol/replication/decide.go", "assumedLost != 0 && ", ""}}},
+	{"later-file-shows-old-journals", "old-journals-and-wipe", mustWait, []edit{{
+		"protocol/replication/decide.go", "if e.isUnlogged(report.NewestFile) {", "if false {",
+	}}},
+	{"rollback-revokes-lineage", "old-disk-after-detected-rollback", mustWait, []edit{{
+		"protocol/replication/election.go", "if isRolledBack(c.image, c.votes) {", "if false {",
 	}}},
 	{"voters-need-all-reports", "old-disk-and-wipe", adoptsLess, []edit{{
-		"protocol/replication/decide.go", "case hasAllReports && (", "case (",
+		"protocol/replication/decide.go", "replicas.voters == manifest.AllReplicas", "replicas.voters.Len() >= quorumSize",
 	}}},
 	{"empty-disk-is-no-evidence", "two-empty-disks-and-wipe", adoptsLess, []edit{{
-		"protocol/replication/decide.go", "(replicas.voters|assumedLost).Len()", "replicas.all.Len()",
+		"protocol/replication/decide.go", "replicas.voters == manifest.AllReplicas", "replicas.all == manifest.AllReplicas",
 	}}},
 	{"assumed-lost-is-a-voter", "two-empty-disks-and-wipe", noLeader, []edit{{
 		"protocol/replication/decide.go", "(replicas.voters|assumedLost).Len()", "replicas.voters.Len()",
@@ -459,6 +466,12 @@ var mutations = []mutation{
 	}}},
 	{"rebuild-keeps-later-sources", "dropped-file-returns-beside-last-copy", "has quarantined", []edit{{
 		"protocol/inventory/reconcile.go", "sources[0].Epoch >= r.state.RebuiltIn", "true",
+	}}},
+	{"rebuild-waits-for-older-files", "salvage-stalls-after-from-parts", "older file.*confirmed: true", []edit{{
+		"protocol/replication/restore.go", "follower.report.MinSalvageEpoch < g.manifest.RebuiltIn", "false",
+	}}},
+	{"rebuild-ignores-later-files", "salvage-stalls-after-from-parts", "later file.*confirmed: false", []edit{{
+		"protocol/replication/restore.go", "follower.report.MinSalvageEpoch < g.manifest.RebuiltIn", "true",
 	}}},
 	{"inspection-voids-repeated", "from-parts-after-reload", loggedTwice, []edit{{
 		"protocol/inventory/rebuild.go", " || i.Repeated[part]", "",

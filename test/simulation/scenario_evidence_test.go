@@ -18,6 +18,10 @@ var evidenceScenarios = []scenario{
 	{name: "failover-after-wipe", run: runFailoverAfterWipe},
 	{name: "restart-with-one-replica-down", run: runRestartWithOneReplicaDown},
 	{name: "restart-with-empty-disk-and-wipe", run: runRestartWithEmptyDiskAndWipe},
+	{name: "restart-and-wipe", run: runRestartAndWipe},
+	{name: "old-disk-empty-disk-and-wipe", run: runOldDiskEmptyDiskAndWipe},
+	{name: "old-journals-and-wipe", run: runOldJournalsAndWipe},
+	{name: "old-disk-after-detected-rollback", run: runOldDiskAfterDetectedRollback},
 	{name: "two-empty-disks", adjustLimits: useFrequentCheckpoints, run: runTwoEmptyDisks},
 	{name: "two-empty-disks-and-wipe", destroysRows: true, run: runTwoEmptyDisksAndWipe},
 	{name: "replaced-disk-returns", destroysRows: true, run: func(s *script, r1, r2, r3 *node) { runReplacedDiskReturns(s, r1, r2, r3, 1) }},
@@ -94,7 +98,57 @@ func runRestartWithEmptyDiskAndWipe(s *script, r1, r2, r3 *node) {
 	s.restartWithDisk(r2, newDisk())
 	s.wipeRegistry("")
 	r1.start()
+	s.checkNoLeader()
+}
+
+func runRestartAndWipe(s *script, r1, r2, r3 *node) {
+	saveWithoutThird(s, r1, r3)
+	r2.crash()
+	s.wipeRegistry("")
+	s.startNodes()
 	s.waitForAnyLeader(r1, r2, r3)
+}
+
+// The volume of r2, which has the only copy of an insert, is not mounted at first.
+func runOldDiskEmptyDiskAndWipe(s *script, r1, r2, r3 *node) {
+	backup := r1.disk.copyAsOld()
+	saveWithoutThird(s, r1, r3)
+	volume := r2.disk.copyDurable()
+	s.restartWithDisk(r1, backup)
+	s.restartWithDisk(r2, newDisk())
+	s.wipeRegistry("")
+	s.checkNoLeader()
+	s.restartWithDisk(r2, volume)
+	s.waitForAnyLeader(r1, r2, r3)
+}
+
+// Only a part file shows that the journals of both holders are old copies.
+func runOldJournalsAndWipe(s *script, r1, r2, r3 *node) {
+	backups := []*disk{r1.disk.copyAsOld(), r2.disk.copyAsOld()}
+	r3.crash()
+	s.saveNew("3")
+	s.waitForMerges(r1, r2)
+	for replica, backup := range backups {
+		file := s.nodes[replica].listPartFiles()[0]
+		backup.createFile(file.name, file.records)
+		s.restartWithDisk(s.nodes[replica], backup)
+	}
+	s.wipeRegistry("")
+	r3.start()
+	s.checkNoLeader()
+}
+
+// r1 sees a silent rollback, but cannot repair the registry without r2. That must not vouch for an old disk afterwards.
+func runOldDiskAfterDetectedRollback(s *script, r1, r2, r3 *node) {
+	diskBackup, etcdBackup := r2.disk.copyAsOld(), s.backUpEtcd()
+	saveWithoutThird(s, r1, r3)
+	s.stopWithDisk(r2, diskBackup)
+	s.restoreEtcd(etcdBackup, true)
+	r1.start()
+	s.checkNoLeader()
+	r1.crash()
+	r2.start()
+	s.checkNoLeader()
 }
 
 // The registry proves that r3 is behind its checkpoint. A retry must wait for the files that have its block ID.

@@ -20,6 +20,7 @@ var rebuildScenarios = []scenario{
 	{name: "served-file-returns-after-from-parts", run: runServedFileReturnsAfterFromParts},
 	{name: "dropped-file-returns-before-void", destroysRows: true, run: runDroppedFileReturnsBeforeVoid},
 	{name: "dropped-file-returns-beside-last-copy", destroysRows: true, run: runDroppedFileReturnsBesideLastCopy},
+	{name: "salvage-stalls-after-from-parts", run: runSalvageStallsAfterFromParts},
 	{name: "retry-during-indexing", adjustLimits: useFrequentCheckpoints, run: runRetryDuringIndexing},
 	{name: "indexed-file-spans-ttl-drop", run: runIndexedFileSpansTTLDrop},
 	{name: "void-splits-indexed-file", destroysRows: true, adjustLimits: useFrequentCheckpoints, run: runVoidSplitsIndexedFile},
@@ -101,6 +102,31 @@ func runCopyReturnsAfterFromParts(s *script, r1, r2, r3 *node, isMerged bool) {
 	}
 	s.waitForMerges(r1, r2, r3)
 	s.returnFiles(r3, s.lostFiles[0])
+}
+
+// Reads wait for the salvage of a file that the derived history has left out, but not for that of a later file.
+func runSalvageStallsAfterFromParts(s *script, r1, r2, r3 *node) {
+	checkRead := func(description string, expected bool) {
+		commits := s.holdCommits()
+		s.returnFiles(r3, s.lostFiles[len(s.lostFiles)-1])
+		s.waitForStep(commits)
+		s.runFor(electionTime)
+		if isConfirmed := s.call(&replication.Request{Read: &replication.Read{}}).Outcome == replication.Done; isConfirmed != expected {
+			s.fail("during the salvage of %s, a read is confirmed: %t", description, isConfirmed)
+		}
+		commits.release()
+		s.waitForMerges(r1, r2, r3)
+	}
+	s.saveNew("3")
+	older := s.saveNew("3")
+	s.waitForMerges(r1, r2, r3)
+	destroyRows(older.getKey(0, 0), r1, r2, r3)
+	s.restoreFromParts(r1)
+	checkRead("an older file", false)
+	later := s.saveNew("2")
+	s.waitForMerges(r1, r2, r3)
+	s.voidRows(later)
+	checkRead("a later file", true)
 }
 
 // restoreWithoutThird derives a history from the files of r1 and r2, while r3 is down with its journal.

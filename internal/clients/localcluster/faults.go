@@ -53,7 +53,7 @@ func (c *Cluster) SaveSnapshot(ctx context.Context, path string) error {
 // starts them again.
 func (c *Cluster) RestoreSnapshot(ctx context.Context, path string) error {
 	return c.rebuildCoordinators(ctx, func(member *Coordinator) error {
-		return coordinator.RestoreSnapshot(c.Config, member.Name, path, member.DataDirectory)
+		return coordinator.RestoreSnapshot(c.Config, member.Name, path, member.DataDirectory, 0) // Revisions move backwards.
 	})
 }
 

@@ -107,9 +107,12 @@ func checkHealth(ctx context.Context, client *clientv3.Client) error {
 	return err
 }
 
+// RestoreRevisionBump makes the nodes recognize a restore, unless etcd first logs as many entries without a write.
+const RestoreRevisionBump = 1_000_000_000
+
 // RestoreSnapshot creates the data directory of the named member from the snapshot at path, as
-// `etcdutl snapshot restore` does. The directory must be absent or empty. Revisions move backwards.
-func RestoreSnapshot(cluster *config.Config, name, path, dataDirectory string) error {
+// `etcdutl snapshot restore` does. The directory must be absent or empty. revisionBump is added to the revision.
+func RestoreSnapshot(cluster *config.Config, name, path, dataDirectory string, revisionBump uint64) error {
 	member, err := cluster.FindCoordinator(name)
 	if err != nil {
 		return err
@@ -121,6 +124,8 @@ func RestoreSnapshot(cluster *config.Config, name, path, dataDirectory string) e
 		PeerURLs:            []string{formatPeerURL(cluster, member)},
 		InitialCluster:      formatInitialCluster(cluster),
 		InitialClusterToken: cluster.ClusterName,
+		RevisionBump:        revisionBump,
+		MarkCompacted:       revisionBump > 0,
 	})
 	if err != nil {
 		return fmt.Errorf("restore snapshot %s into %s: %w", path, dataDirectory, err)

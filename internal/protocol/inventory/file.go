@@ -102,6 +102,17 @@ func ParseStagedFileName(name string) (StagedFile, bool) {
 	return staged, staged.FileName() == name
 }
 
+// ParseEpoch returns the epoch in the name of a part file or a staged file, or 0 for another name.
+func ParseEpoch(name string) manifest.Epoch {
+	if file, isPart := ParseFileName(name); isPart {
+		return file.Epoch
+	}
+	if staged, isStaged := ParseStagedFileName(name); isStaged {
+		return staged.Ticket.Epoch
+	}
+	return 0
+}
+
 // parseName splits name into a partition ID and one number for each of bases.
 func parseName(name, suffix string, bases ...int) (partition string, values []uint64, isValid bool) {
 	stem, hasSuffix := strings.CutSuffix(name, suffix)

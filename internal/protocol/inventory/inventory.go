@@ -241,3 +241,15 @@ func (v *Inventory) HasFiles() bool {
 	}
 	return false
 }
+
+// GetNewestPosition returns the highest position of a file other than a staged one, or zero.
+func (v *Inventory) GetNewestPosition() (newest manifest.Position) {
+	for _, local := range v.partitions {
+		for _, file := range local.files {
+			if file.Position().Compare(newest) > 0 {
+				newest = file.Position()
+			}
+		}
+	}
+	return newest
+}

@@ -101,6 +101,8 @@ type Transaction struct {
 	CountKeys bool // Return the number of the group's keys after the writes, and ModRevisions.
 	// CheckedRevision leaves the revisions up to it out of ModRevisions.
 	CheckedRevision int64
+	// RevokedLineage, for ReadAll, is replaced if it is still the lineage of etcd.
+	RevokedLineage uint64
 }
 
 // SizeBytes returns the size of the keys and values written.

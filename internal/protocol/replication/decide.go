@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -55,6 +56,7 @@ type reporters struct {
 	voters               manifest.ReplicaSet
 	verified             manifest.ReplicaSet
 	hasJournal, hasFiles bool
+	hasUnloggedFile      bool // See Evidence.isUnlogged.
 }
 
 // Decide chooses the history with the highest position among the reports and the registry, provided that
@@ -70,11 +72,13 @@ func Decide(evidence Evidence) Decision {
 	replicas := evidence.classifyReporters(decision.Start.Disks)
 	assumedLost := command.AssumeLost &^ replicas.voters
 	hasAllReports := replicas.all|assumedLost == manifest.AllReplicas && replicas.all.Len() >= quorumSize
-	isRegistryComplete := decision.RegistryProblem == "" && evidence.Image.IsUntouched
+	isRegistryComplete := decision.RegistryProblem == "" && evidence.Image.IsUntouched && !replicas.hasUnloggedFile
 	switch {
 	case replicas.verified.Len() >= quorumSize:
 	case isRegistryComplete && (replicas.voters.Len() >= quorumSize || hasAllReports):
-	case hasAllReports && ((replicas.voters|assumedLost).Len() >= quorumSize || !replicas.hasJournal):
+	// An empty or old disk can have been one of two holders, and nothing shows that the other one is not an old copy too.
+	case replicas.voters == manifest.AllReplicas:
+	case hasAllReports && (assumedLost != 0 && (replicas.voters|assumedLost).Len() >= quorumSize || !replicas.hasJournal):
 	default:
 		decision.WaitingFor = cmp.Or(manifest.AllReplicas&^replicas.all&^assumedLost, manifest.AllReplicas&^replicas.voters)
 		decision.BlockingReason = evidence.describeInsufficientReports(decision, replicas)
@@ -131,6 +135,9 @@ func (e *Evidence) classifyReporters(disks manifest.Disks) (replicas reporters) 
 			continue
 		}
 		isOldDisk := disks.IsReplaced(replica, report.DiskID) || report.Last.Compare(e.Image.Records[e.Names[replica]].Applied) < 0
+		if e.isUnlogged(report.NewestFile) {
+			isOldDisk, replicas.hasUnloggedFile = true, true
+		}
 		replicas.all = replicas.all.With(replica)
 		if report.State == Verified {
 			replicas.verified = replicas.verified.With(replica)
@@ -144,10 +151,31 @@ func (e *Evidence) classifyReporters(disks manifest.Disks) (replicas reporters) 
 	return replicas
 }
 
+// isUnlogged reports whether position is after every journal and the registry. Only a committed entry gives a part file
+// its position, so such a file proves that they are all old.
+func (e *Evidence) isUnlogged(position manifest.Position) bool {
+	return (e.Image.Problem != nil || position.Compare(e.Image.Head.Last.Position) > 0) &&
+		!slices.ContainsFunc(e.Reports[:], func(report *Report) bool { return report != nil && position.Compare(report.Last) <= 0 })
+}
+
+// isRolledBack reports whether votes, which precede the read of image, know of writes that it lacks although its stamp
+// matches. etcd then runs on old copies of its data directories.
+func isRolledBack(image *registry.Image, votes [replicaCount]*Report) bool {
+	head := image.Head.Last.Position
+	return image.IsUntouched && slices.ContainsFunc(votes[:], func(vote *Report) bool {
+		return vote != nil && (vote.Last.Compare(head) > 0 || vote.NewestFile.Compare(head) > 0 || vote.Promised > image.HighestEpoch)
+	})
+}
+
+// FormatDamagedDisks returns the part of a BlockingReason that names the replicas which answer, but are no voters.
+func FormatDamagedDisks(names []string) string {
+	return fmt.Sprintf(" (empty, replaced or old disk: %s)", strings.Join(names, ", "))
+}
+
 func (e *Evidence) describeInsufficientReports(decision Decision, replicas reporters) string {
 	reason := "the replicas that answered may lack saved inserts"
 	if others := replicas.all &^ replicas.voters; others != 0 {
-		reason += fmt.Sprintf(" (empty, replaced or old disk: %s)", strings.Join(ListNames(e.Names, others), ", "))
+		reason += FormatDamagedDisks(ListNames(e.Names, others))
 	}
 	switch {
 	case decision.RegistryProblem != "":

@@ -23,6 +23,8 @@ func TestDecide(t *testing.T) {
 	type reports = [replicaCount]*Report
 	verified, started, replaced := createReport(Verified, 5), createReport(Unverified, 5), createReport(Unverified, 4)
 	replaced.DiskID++
+	withLaterFile := createReport(Unverified, 5)
+	withLaterFile.NewestFile = manifest.Position{Epoch: 1, Index: 6}
 	empty, filesOnly := &Report{Process: 1, DiskID: 9}, &Report{Process: 1, DiskID: diskID, HasFiles: true}
 	untouched, restored, stale := createImage(5, true), createImage(5, false), createImage(3, false)
 	wiped, newer := &registry.Image{Problem: registry.ErrMissing}, &registry.Image{Problem: manifest.ErrUnknownVersion}
@@ -38,7 +40,13 @@ func TestDecide(t *testing.T) {
 		"restart without a replica":        {reports{started, started}, untouched, RestoreCommand{}, "registry, uncertain"},
 		"restart after a snapshot restore": {reports{verified, started}, restored, RestoreCommand{}, "restored from a snapshot"},
 		"full restart after a wipe":        {reports{started, started, started}, wiped, RestoreCommand{}, "journal, uncertain"},
-		"one empty disk and a wipe":        {reports{started, started, empty}, wiped, RestoreCommand{}, "journal, uncertain"},
+		"one empty disk and a wipe":        {reports{started, started, empty}, wiped, RestoreCommand{}, "old disk: r3"},
+		"verified replica can be behind":   {reports{verified, started, empty}, wiped, RestoreCommand{}, "old disk: r3"},
+		"one replaced disk and a rollback": {reports{started, replaced, started}, restored, RestoreCommand{}, "old disk: r2"},
+		"only empty disk assumed lost":     {reports{started, started, empty}, wiped, RestoreCommand{AssumeLost: 4}, "journal, uncertain"},
+		"file after every journal":         {reports{started, started, withLaterFile}, wiped, RestoreCommand{}, "old disk: r3"},
+		"file after the registry":          {reports{started, started, withLaterFile}, untouched, RestoreCommand{}, "old disk: r3"},
+		"file after only its own journal":  {reports{started, createReport(Unverified, 6), withLaterFile}, wiped, RestoreCommand{}, "journal, uncertain"},
 		"two empty disks":                  {reports{started, empty, empty}, untouched, RestoreCommand{}, "registry, uncertain"},
 		"two empty disks and a wipe":       {reports{verified, empty, empty}, wiped, RestoreCommand{}, "old disk: r2, r3"},
 		"two empty disks and a rollback":   {reports{started, empty, empty}, restored, RestoreCommand{}, "may lack saved inserts"},
@@ -66,11 +74,16 @@ func TestDecide(t *testing.T) {
 
 func TestStartedGroupDoesNotStartEmpty(t *testing.T) {
 	unstarted := &Report{Process: 1, DiskID: 7, State: Unverified}
-	evidence := Evidence{Reports: [replicaCount]*Report{unstarted, unstarted, {Process: 1}}, Image: &registry.Image{Problem: registry.ErrMissing}}
+	evidence := Evidence{Reports: [replicaCount]*Report{unstarted, unstarted}, Image: &registry.Image{Problem: registry.ErrMissing}}
 	for _, test := range []struct {
 		isStarted, isBlocked bool
+		thirdState           State
 		assumedLost          manifest.ReplicaSet
-	}{{}, {isStarted: true, isBlocked: true}, {isStarted: true, assumedLost: 4}} {
+	}{
+		{thirdState: Unverified}, {thirdState: Unverified, isStarted: true, isBlocked: true},
+		{isBlocked: true}, {isStarted: true, isBlocked: true}, {isStarted: true, assumedLost: 4},
+	} {
+		evidence.Reports[2] = &Report{Process: 1, State: test.thirdState}
 		evidence.IsStarted, evidence.Command = test.isStarted, &RestoreCommand{AssumeLost: test.assumedLost}
 		if reason := Decide(evidence).BlockingReason; (reason != "") != test.isBlocked {
 			t.Errorf("%+v: blocking reason %q", test, reason)

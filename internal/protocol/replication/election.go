@@ -283,9 +283,19 @@ func (g *Group) finishPreVote() {
 		return
 	}
 	c.phase = reading
-	g.execute(&registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}, func(result registry.Result, _ bool) {
+	g.readForCandidate(0)
+}
+
+// readForCandidate reads the registry and decides on the votes. A rollback affects every group, and the claim would
+// destroy its evidence, so the lineage is revoked first.
+func (g *Group) readForCandidate(revokedLineage uint64) {
+	c := g.candidacy
+	g.execute(&registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true, RevokedLineage: revokedLineage}, func(result registry.Result, _ bool) {
 		c.image = registry.ReadImage(result)
-		if decision, mayProceed := g.decide(c.votes); mayProceed {
+		if isRolledBack(c.image, c.votes) {
+			g.logEvent("revoking lineage %d: the data directories of etcd were rolled back", c.image.Head.Stamp.Lineage)
+			g.readForCandidate(c.image.Head.Stamp.Lineage)
+		} else if decision, mayProceed := g.decide(c.votes); mayProceed {
 			c.needsFiles = decision.Source == FromParts
 			g.claimEpoch()
 		}

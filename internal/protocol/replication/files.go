@@ -20,6 +20,18 @@ type salvageState struct {
 	// deferredCount files have rows that are detached at deferredVersion. They are pending again at any other version.
 	deferredCount   int
 	deferredVersion uint64
+	minEpoch        manifest.Epoch // Of the files since the directory was last empty.
+}
+
+// AddSalvageFiles reports files that have entered the salvage directory, by their former names.
+func (g *Group) AddSalvageFiles(names ...string) {
+	s := &g.salvage
+	for _, name := range names {
+		if epoch := inventory.ParseEpoch(name); epoch < s.minEpoch || s.pendingCount+s.deferredCount == 0 {
+			s.minEpoch = epoch
+		}
+		s.pendingCount++
+	}
 }
 
 func (g *Group) countSalvageFiles() int {

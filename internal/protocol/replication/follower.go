@@ -185,6 +185,7 @@ func (g *Group) completeReport(report Report) Report {
 	g.reconcile()
 	g.reportSequence++
 	report.Sequence, report.Gaps, report.SalvageCount = g.reportSequence, g.listGaps(), g.countSalvageFiles()
+	report.MinSalvageEpoch = g.salvage.minEpoch
 	return report
 }
 
@@ -192,6 +193,7 @@ func (g *Group) completeReport(report Report) Report {
 func (g *Group) GetVoteReport() Report {
 	report := g.describeJournal()
 	report.HasFiles, report.Disks = g.inventory.HasFiles(), g.manifest.Disks.Advance(g.log.getAfter(g.manifest.Index()))
+	report.NewestFile = g.inventory.GetNewestPosition()
 	return report
 }
 

@@ -73,7 +73,7 @@ type Disk struct {
 	Journal      *Journal // Nil if it is absent or corrupt.
 	Files        []inventory.File
 	Staged       []inventory.StagedFile
-	SalvageCount int
+	SalvageNames []string // The former names of the files in the salvage directory.
 	// HasMissedCreation says that this disk had a confirmed catalog before the table existed, and has not heard of the
 	// table since. Its journal is then empty because it is behind, and not because it was lost.
 	HasMissedCreation bool
@@ -117,8 +117,9 @@ type Group struct {
 func New(config Config, disk Disk, clock Clock) *Group {
 	g := &Group{
 		config: config, clock: clock, manifest: manifest.New(),
-		inventory: inventory.New(disk.Files, disk.Staged), salvage: salvageState{pendingCount: disk.SalvageCount},
+		inventory: inventory.New(disk.Files, disk.Staged),
 	}
+	g.AddSalvageFiles(disk.SalvageNames...)
 	g.peers[config.Replica] = config.Process
 	g.journal.blocks = map[schema.BlockID][]manifest.BlockWrite{}
 	g.election.thirdReportDeadline = clock.Elapsed + thirdReportTimeout

@@ -218,7 +218,7 @@ func (g *Group) reconcile() {
 		// After a crash the journal must still explain why these files are gone.
 		g.runAfterSync(func() { g.actions.Files.Remove = append(g.actions.Files.Remove, removals...) })
 	}
-	g.salvage.pendingCount += len(files.Salvage)
+	g.AddSalvageFiles(files.Salvage...)
 	pending := &g.actions.Files
 	pending.Activate = append(pending.Activate, files.Activate...)
 	pending.Salvage = append(pending.Salvage, files.Salvage...)

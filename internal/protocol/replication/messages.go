@@ -82,6 +82,11 @@ type Report struct {
 	CheckRound     uint64         `cbor:"17,keyasint,omitzero"`
 	// IsFetchingSnapshot says that a transfer of the manifest is running, and that none has failed in Epoch.
 	IsFetchingSnapshot bool `cbor:"18,keyasint,omitzero"`
+
+	// NewestFile is the highest position of a part file. It is set only for an epoch change.
+	NewestFile manifest.Position `cbor:"19,keyasint,omitzero"`
+	// MinSalvageEpoch is a lower bound of the epochs of the files that SalvageCount counts.
+	MinSalvageEpoch manifest.Epoch `cbor:"20,keyasint,omitzero"`
 }
 
 // PreVote asks whether the receiver would take part in an epoch change. It changes no durable state.

@@ -75,14 +75,15 @@ func (g *Group) haveReplicasChecked() bool {
 }
 
 // isRebuildPending reports whether the history was derived from part files, and a replica can still have to
-// salvage files that were left out of it. Those hold saved rows.
+// salvage files that were left out of it. Those hold saved rows, and are from earlier epochs.
 func (g *Group) isRebuildPending() bool {
 	l := g.leadership
 	if g.manifest.RebuiltIn == 0 {
 		return false
 	}
 	for replica, follower := range l.followers {
-		if g.isResponsive(replica) && (follower.report.SalvageCount > 0 || follower.report.Applied.Index < g.manifest.VoidedAt) {
+		hasOlderFiles := follower.report.SalvageCount > 0 && follower.report.MinSalvageEpoch < g.manifest.RebuiltIn
+		if g.isResponsive(replica) && (hasOlderFiles || follower.report.Applied.Index < g.manifest.VoidedAt) {
 			return true
 		}
 	}

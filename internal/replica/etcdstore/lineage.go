@@ -53,8 +53,9 @@ type lineageCheck struct {
 	err       error
 }
 
-// ReadLineage returns a random, nonzero number that changes when etcd is restored from a snapshot or the cluster's keys
-// are deleted. Restarts, elections, compaction, defragmentation and the replacement of a member keep it. The result comes
+// ReadLineage returns a random, nonzero number that changes when etcd is restored from a snapshot, a node
+// notices a rollback of its data directories, or the cluster's keys are deleted.
+// Restarts, elections, compaction, defragmentation and the replacement of a member keep it. The result comes
 // from a check that starts after the call. It is one attempt: after an error, the next call uses another member.
 func (s *Store) ReadLineage(ctx context.Context) (uint64, error) {
 	s.mutex.Lock()
@@ -87,7 +88,7 @@ func (s *Store) runLineageCheck(check, previous *lineageCheck) {
 	check.lineage, check.err = s.verifyLineage(ctx, check.attempt)
 }
 
-// verifyLineage returns the stored lineage, after replacing a record that is absent, damaged or from another Raft log.
+// verifyLineage returns the stored lineage, after replacing a record that is absent, damaged, revoked or from another Raft log.
 func (s *Store) verifyLineage(ctx context.Context, attempt int) (uint64, error) {
 	key := GetClusterPrefix(s.cluster) + lineageKey
 	for {
@@ -102,19 +103,24 @@ func (s *Store) verifyLineage(ctx context.Context, attempt int) (uint64, error) 
 		}
 		var record lineageRecord
 		decodeError, statusRevision := manifest.DecodeValue(stored.GetValue(), &record), status.GetHeader().GetRevision()
-		switch {
+		// Only a rollback lowers the revision, or brings back a lineage that was replaced.
+		if revision < s.lastRevision || record.Lineage != s.lastLineage {
+			s.revokedLineages.Store(s.lastLineage, nil)
+		}
+		switch _, isRevoked := s.revokedLineages.Load(record.Lineage); {
 		case statusRevision < stored.GetModRevision() || statusRevision > revision: // status precedes the record, or a restore.
-		case decodeError == nil && record.matches(status):
+		case decodeError == nil && record.matches(status) && !isRevoked:
+			s.lastLineage, s.lastRevision = record.Lineage, revision
 			return record.Lineage, nil
 		case errors.Is(decodeError, manifest.ErrUnknownVersion):
 			err = fmt.Errorf("etcd key %s: %w", key, decodeError)
 		case status.GetRaftIndex() >= minRaftIndex:
 			record = lineageRecord{Lineage: 1 + rand.Uint64N(math.MaxUint64), MinOffset: int64(status.GetRaftIndex()) - revision}
 			err = s.swapKey(ctx, key, stored, manifest.EncodeValue(record), attempt)
-		case decodeError == nil: // Padding would make the record match again, so it is erased first.
+		case decodeError == nil: // Entries without a write could make the record match again, so it is erased first.
 			err = s.swapKey(ctx, key, stored, nil, attempt)
 		default:
-			err = s.padRaftLog(ctx, key+"/absent", attempt)
+			err = s.padRaftLog(ctx, key+"/padding", attempt)
 		}
 		if err != nil {
 			return 0, err
@@ -129,12 +135,13 @@ func (s *Store) readStatus(ctx context.Context, attempt int) (*etcdserverpb.Stat
 	})
 }
 
-// padRaftLog appends entries to etcd's Raft log that change no key.
-func (s *Store) padRaftLog(ctx context.Context, absentKey string, attempt int) error {
+// padRaftLog appends entries to etcd's Raft log that write key. Each advances the revision too, so they
+// cannot hide a restore from another cluster on the same etcd.
+func (s *Store) padRaftLog(ctx context.Context, key string, attempt int) error {
 	count := max(minPaddingConcurrency, paddingConcurrency/s.shardCount)
 	_, err := callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (struct{}, error) {
 		return struct{}{}, cmp.Or(wait.RunAll(count, count, func(int) error {
-			_, err := s.members[member].Delete(ctx, absentKey)
+			_, err := s.members[member].Put(ctx, key, "")
 			return err
 		})...)
 	})

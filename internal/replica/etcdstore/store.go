@@ -87,6 +87,12 @@ type Store struct {
 	lastBatch *batch
 	// lastLineageCheck is the newest check, which can be waiting, in flight or done.
 	lastLineageCheck *lineageCheck
+
+	// revokedLineages has the keys of type uint64 that no check may return again.
+	revokedLineages sync.Map
+	// lastLineage was read at lastRevision. Only the running lineage check uses them.
+	lastLineage  uint64
+	lastRevision int64
 }
 
 // New returns a store for a cluster with shardCount shards. It does not wait for a connection.
@@ -139,6 +145,9 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 		}
 	}
 	single := request{prefix: GetGroupPrefix(s.cluster, group), transaction: transaction}
+	if transaction.RevokedLineage != 0 {
+		s.revokedLineages.Store(transaction.RevokedLineage, nil)
+	}
 	if transaction.ReadAll {
 		result, err := callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (registry.Result, error) {
 			return readAll(ctx, s.members[member], single.prefix)

@@ -270,6 +270,10 @@ func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.Grou
 	switch {
 	case len(replicas) == 0:
 		problem.Description, problem.Action = "unavailable: no replica answers for it", "Start the nodes of the shard."
+	case len(problem.WaitingFor) == 1 && strings.Contains(reason, replication.FormatDamagedDisks(problem.WaitingFor)):
+		problem.Action = fmt.Sprintf("Start %[1]s on its current disk. If that is gone, check that no other node of the shard runs on an old copy, "+
+			"and run `lodestone restore --assume-lost %[1]s`. It gives up saved rows only if one does: "+
+			`see "A shard waits for a replica" in docs/runbook.md.`, problem.WaitingFor[0])
 	case len(problem.WaitingFor) > 0:
 		problem.Action = "Start the replica that it waits for, on its own disk. If that is gone for good, `--assume-lost` gives up the saved " +
 			`rows that only it has: see "A shard waits for a replica" in docs/runbook.md.`
