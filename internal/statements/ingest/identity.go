@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -57,7 +58,7 @@ func (i *Insert) listIdentities() iter.Seq[identity] {
 	case i.hasTokenIdentity():
 		return i.yieldTokenIdentities
 	case i.identityKind == contentIdentity:
-		return slices.Values(i.listContentIdentities())
+		return slices.Values(i.addFallbackToken(i.listContentIdentities()))
 	}
 	var blockID schema.BlockID
 	_, _ = rand.Read(blockID[:]) // Documented never to fail.
@@ -113,6 +114,22 @@ func (i *Insert) listContentIdentities() []identity {
 	}
 	previous.isLookup = true
 	return []identity{previous, current}
+}
+
+// addFallbackToken makes the attempts with one FallbackToken count once, also after the window of their content. The token
+// replaces the alias. Its ID includes the input, because an alias matches any values.
+func (i *Insert) addFallbackToken(identities []identity) []identity {
+	if i.options.FallbackToken == "" {
+		return identities
+	}
+	current := &identities[len(identities)-1]
+	inputID := cmp.Or(current.aliasID, current.blockID)
+	current.aliasID = schema.BlockID(combineHashes(schema.ContentHash(makeTokenID(i.options.FallbackToken)), schema.ContentHash(inputID)))
+	// A permanent identity would match only the first generation of the content.
+	return slices.Insert(identities, 0, identity{
+		blockID: current.aliasID, contentHash: current.contentHash, routingID: current.routingID,
+		window: manifest.Window{Seconds: math.MaxUint32}, isLookup: true,
+	})
 }
 
 // Block IDs are stored, so these functions must never change. The prefixes keep a token from colliding with a content hash.

@@ -169,15 +169,19 @@ func (i *Insert) convertBatch(batch *format.Batch) (supplied suppliedColumns, er
 }
 
 func (i *Insert) convertVector(vector column.Vector, field column.Field, target *column.Type) (column.Vector, error) {
-	if field.Type.Equal(target) {
+	// A reader has checked its own values, but the result of a query, which is unordered, can exceed its type.
+	if field.Type.Equal(target) && !i.options.IsUnordered {
 		return vector, nil
 	}
-	converted, err := cast.Exact(vector, field.Type, target)
+	converted, err := cast.ConvertInserted(vector, field.Type, target)
 	if rowError, ok := errors.AsType[*cast.RowError](err); ok {
 		return nil, fmt.Errorf("row %d, column %q: %w", i.result.RowCount+uint64(rowError.Row)+1, field.Name, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("column %q: %w", field.Name, err)
+	}
+	if row, err := format.ValidateVector(converted, target); err != nil {
+		return nil, fmt.Errorf("row %d, column %q: %w", i.result.RowCount+uint64(row)+1, field.Name, err)
 	}
 	return converted, nil
 }
