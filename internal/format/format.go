@@ -100,6 +100,8 @@ type WriterOptions struct {
 	QuoteDenormals     bool // Write NaN and infinities as JSON strings instead of null.
 	QuoteDecimals      bool // In JSON.
 	TextStyle          textvalue.Style
+	// Reserve, if not nil, is called with the total memory of the rows that a format keeps between blocks, and can refuse it.
+	Reserve func(sizeBytes int) error
 }
 
 // Statistics describes a finished query. The JSON formats report it.

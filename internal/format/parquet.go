@@ -95,13 +95,17 @@ func hasTemporalType(t *column.Type) bool {
 }
 
 type parquetEncoder struct {
-	file *parquetfile.Writer
+	file    *parquetfile.Writer
+	reserve func(sizeBytes int) error
 }
 
-func newParquetEncoder(WriterOptions) encoder { return &parquetEncoder{} }
+func newParquetEncoder(options WriterOptions) encoder {
+	return &parquetEncoder{reserve: options.Reserve}
+}
 
 func (e *parquetEncoder) encodeHeader(output *writer, fields []column.Field) {
 	e.file = parquetfile.NewWriter(output, fields)
+	e.file.Reserve = e.reserve
 }
 
 func (e *parquetEncoder) encodeBlock(output *writer, block *column.Block) {

@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -77,11 +78,12 @@ type prettyEncoder struct {
 	rows      [][]string
 	sizeBytes int
 	widths    []int
+	reserve   func(sizeBytes int) error // Optional.
 }
 
 func definePrettyEncoder(isCompact bool) func(WriterOptions) encoder {
 	return func(options WriterOptions) encoder {
-		return &prettyEncoder{cellFormatter: cellFormatter{style: options.TextStyle}, isCompact: isCompact}
+		return &prettyEncoder{cellFormatter: cellFormatter{style: options.TextStyle}, isCompact: isCompact, reserve: options.Reserve}
 	}
 }
 
@@ -90,6 +92,11 @@ func (e *prettyEncoder) encodeBlock(output *writer, block *column.Block) {
 		cells := e.formatRow(block, row)
 		for _, cell := range cells {
 			e.sizeBytes += len(cell) + 16
+		}
+		if e.reserve != nil {
+			if output.err = cmp.Or(output.err, e.reserve(e.sizeBytes)); output.err != nil {
+				return
+			}
 		}
 		if e.rows = append(e.rows, cells); len(e.rows) == maxTableRows || e.sizeBytes >= maxTableBytes {
 			e.drawTable(output)

@@ -115,30 +115,20 @@ func TestSessionMemoryIsLimited(t *testing.T) {
 	require.NoError(t, setToken(100, 10))
 }
 
-func TestOutputBuffersCountAsQueryMemory(t *testing.T) {
+func TestResponseBuffersAreLimited(t *testing.T) {
 	t.Parallel()
-	const query = "SELECT concat(repeat('x', 1000), toString(cityHash64(number))) FROM numbers(%d) SETTINGS max_threads = 1, max_block_size = 1000"
-	for name, c := range map[string]struct {
-		parameters string
-		rowCount   int
-	}{
-		"response": {"wait_end_of_query=1", 40_000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			node := startSmallNode(t)
-			for range 6 { // No client reads its result.
-				response, err := node.Client.Send(t.Context(), http.MethodPost, "/?"+c.parameters, nil, strings.NewReader(fmt.Sprintf(query, c.rowCount)))
-				if errcode.Is(err, errcode.MemoryLimitExceeded) {
-					node.MustExecuteWithRetries(t, client.Request{Query: "SELECT 1"})
-					return
-				}
-				require.NoError(t, err)
-				defer response.Body.Close()
-			}
-			t.Error("all queries started, expected code 241 for one")
-		})
+	const query = "SELECT concat(repeat('x', 1000), toString(number)) FROM numbers(40000) SETTINGS max_threads = 1, max_block_size = 1000"
+	node := startSmallNode(t)
+	for index := range 6 { // No client reads its result.
+		response, err := node.Client.Send(t.Context(), http.MethodPost, "/?wait_end_of_query=1", nil, strings.NewReader(query))
+		if index > 0 && errcode.Is(err, errcode.MemoryLimitExceeded) {
+			node.MustExecuteWithRetries(t, client.Request{Query: "SELECT 1"})
+			return
+		}
+		require.NoError(t, err)
+		defer response.Body.Close()
 	}
+	t.Error("all queries succeeded, expected code 241 for one")
 }
 
 func TestNativeLoginFollowsReload(t *testing.T) {

@@ -18,11 +18,14 @@ import (
 // A row group ends at either size.
 const (
 	writtenRowGroupRows  = 1 << 17
-	writtenRowGroupBytes = 32 << 20
+	writtenRowGroupBytes = 8 << 20
 )
 
 // Writer writes a Parquet file. Each column chunk is one page of plain values, compressed with Zstandard.
 type Writer struct {
+	// Reserve, if not nil, is called with the total memory that the row group needs, and can refuse it.
+	Reserve func(sizeBytes int) error
+
 	destination  io.Writer
 	metadata     format.FileMetaData
 	shredRow     shredder
@@ -55,8 +58,8 @@ func (w *Writer) WriteBlock(block *column.Block) error {
 	row := &column.Tuple{Fields: block.Vectors}
 	for index := 0; index < block.RowCount && w.err == nil; index++ {
 		w.shredRow(row, index, levels{})
-		if w.pendingRows++; w.pendingRows%rowsPerSizeCheck == 0 && w.isRowGroupFull() {
-			if err := w.writeRowGroup(); err != nil {
+		if w.pendingRows++; w.pendingRows%rowsPerSizeCheck == 0 || index == block.RowCount-1 {
+			if err := w.writeRowGroupIfFull(); err != nil {
 				return err
 			}
 		}
@@ -64,12 +67,22 @@ func (w *Writer) WriteBlock(block *column.Block) error {
 	return w.err
 }
 
-func (w *Writer) isRowGroupFull() bool {
-	sizeBytes := 0
+func (w *Writer) writeRowGroupIfFull() error {
+	sizeBytes, largestBytes := 0, 0
 	for _, leaf := range w.leaves {
-		sizeBytes += len(leaf.values) + 2*len(leaf.definitions)
+		leafBytes := len(leaf.values) + 2*len(leaf.definitions)
+		sizeBytes, largestBytes = sizeBytes+leafBytes, max(largestBytes, leafBytes)
 	}
-	return w.pendingRows >= writtenRowGroupRows || sizeBytes >= writtenRowGroupBytes
+	if w.Reserve != nil {
+		// The leaves, one page, the footer, and three copies of compressed output like that of the previous row group.
+		if err := w.Reserve(sizeBytes + largestBytes + len(w.metadata.RowGroups)*len(w.leaves)*elementBytes + 3*cap(w.buffer)); err != nil {
+			return err
+		}
+	}
+	if w.pendingRows < writtenRowGroupRows && sizeBytes < writtenRowGroupBytes {
+		return nil
+	}
+	return w.writeRowGroup()
 }
 
 // Close writes the last row group and the footer. It does not close the destination.

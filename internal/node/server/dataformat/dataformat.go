@@ -120,8 +120,9 @@ func evaluateValue(ctx context.Context, text string, t *column.Type, session *en
 }
 
 // NewWriter returns a writer of the named format. nativeRevision is the client's protocol revision, or 0.
-func NewWriter(formatName string, w io.Writer, s *settings.Settings, nativeRevision int) (format.Writer, error) {
+func NewWriter(formatName string, w io.Writer, s *settings.Settings, nativeRevision int, reserve func(sizeBytes int) error) (format.Writer, error) {
 	return format.NewWriter(formatName, w, format.WriterOptions{
+		Reserve:            reserve,
 		NativeRevision:     nativeRevision,
 		CSVDelimiter:       s.FormatCSVDelimiter[0],
 		TextStyle:          textvalue.Style(s.DateTimeOutputFormat),

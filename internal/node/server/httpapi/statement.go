@@ -224,7 +224,9 @@ func (x *statement) execute(parsed sql.Statement) error {
 		x.response.frames = compress.NewWriter(&x.response, dataformat.GetCompressionMethod(&x.settings))
 	}
 	formatName := cmp.Or(parsed.GetOptions().Format, x.parameters.defaultFormat)
-	writer, err := dataformat.NewWriter(formatName, x.response.getOutput(), &x.settings, x.parameters.protocolRevision)
+	writerMemory := x.config.Engine.GetQueryMemory().NewReservation()
+	defer writerMemory.Release()
+	writer, err := dataformat.NewWriter(formatName, x.response.getOutput(), &x.settings, x.parameters.protocolRevision, writerMemory.Reserve)
 	if err != nil {
 		return err
 	}
