@@ -144,6 +144,9 @@ func (g *group) selectMerge(lane int) *inventory.Merge {
 // runMerge publishes the merged part only when it is durable and has been read back whole, because its
 // sources are deleted next.
 func (g *group) runMerge(ctx context.Context, job *inventory.Merge, level priority, sources []*part.File, options merge.Options) error {
+	if err := g.files.keepAbandonedColumns(options.Table, sources...); err != nil {
+		return err
+	}
 	reservation, err := g.host.budget.reserve(job.SizeBytes, false)
 	if err != nil {
 		return err

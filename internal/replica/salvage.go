@@ -78,7 +78,7 @@ func (r *replayer) salvageFiles(ctx context.Context, table *manifest.Table, name
 		case r.handles[file].CheckTable(r.table) != nil:
 			err = s.quarantineSalvage(path, reasonSchema)
 		default:
-			files = append(files, file)
+			files, err = append(files, file), s.keepAbandonedColumns(r.table, r.handles[file])
 		}
 		if err != nil {
 			return 0, err

@@ -182,12 +182,22 @@ func TestAssumedLossNeedsSecondFlagForCatalog(t *testing.T) {
 	require.NoError(t, holder.Restart(t.Context()))
 	f.setExpected(exclusive, true)
 	f.requireOwnCatalog()
-	f.requireCommand("status --wait 30s", 0, "3 of 3 nodes are in sync")
 	for _, pattern := range []string{partPath, filepath.Join(holder.DataDirectory, "catalog.log.abandoned-*")} {
 		if paths, err := filepath.Glob(pattern); err != nil || len(paths) != 1 {
 			t.Errorf("%s matches %q, error %v; expected one file", pattern, paths, err)
 		}
 	}
+
+	// The values of the table and of the column that were given up remain, and are reported until the operator removes them.
+	tableDirectory := filepath.Dir(filepath.Dir(partPath))
+	columnPaths := f.query(holder, "SELECT path FROM system.detached_parts WHERE reason = 'abandoned-column'")
+	f.requireCommand("status", 2, "whose DDL was given up", tableDirectory, "abandoned-column_*")
+	for path := range strings.SplitSeq(columnPaths, "\n") {
+		require.Contains(t, clustertest.RunCommand(t, "inspect", path).Stdout, "cost")
+		require.NoError(t, os.Remove(path))
+	}
+	require.NoError(t, os.RemoveAll(tableDirectory))
+	f.requireCommand("status --wait 30s", 0, "3 of 3 nodes are in sync")
 }
 
 func TestAbandonedTTLRemovalDeletesNoRow(t *testing.T) {

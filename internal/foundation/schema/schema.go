@@ -11,6 +11,12 @@ import (
 // ColumnID identifies a column within a table. IDs start at 1 and are never reused.
 type ColumnID uint32
 
+// ColumnIDRange is the IDs from Start to before End.
+type ColumnIDRange struct {
+	Start ColumnID `json:"start"`
+	End   ColumnID `json:"end"`
+}
+
 // DefaultKind says how a column gets a value that the insert does not supply.
 type DefaultKind string
 
@@ -58,6 +64,9 @@ type Table struct {
 	Settings   map[string]string `json:"settings,omitempty"`
 	Comment    string            `json:"comment,omitempty"`
 
+	// SkippedColumnIDs holds the ranges that forced generations have skipped. Only abandoned DDL has used them.
+	SkippedColumnIDs []ColumnIDRange `json:"skipped_column_ids,omitempty"`
+
 	Deduplication Deduplication `json:"deduplication,omitzero"`
 }
 
@@ -72,6 +81,11 @@ func (t *Table) FindColumn(name string) *Column {
 // FindColumnByID returns the column with the given ID, or nil.
 func (t *Table) FindColumnByID(id ColumnID) *Column {
 	return t.findColumn(func(c Column) bool { return c.ID == id })
+}
+
+// HasAssignedColumnID reports whether id is that of a column which the table has, or which its history has dropped.
+func (t *Table) HasAssignedColumnID(id ColumnID) bool {
+	return id < t.NextColumnID && !slices.ContainsFunc(t.SkippedColumnIDs, func(r ColumnIDRange) bool { return r.Start <= id && id < r.End })
 }
 
 func (t *Table) findColumn(matches func(Column) bool) *Column {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
@@ -23,6 +24,30 @@ func (r *restorer) needsForcedGeneration(o consensus.Observation) bool {
 	decision := consensus.Decide(o)
 	return errors.Is(decision.Err, consensus.ErrNoEvidence) || decision.Witness == consensus.WitnessDiverged ||
 		decision.Err == nil && decision.Undecided != nil && o.CheckWritable() != nil || o.History.GetHead().Generation < r.minimumGeneration
+}
+
+// compareWithGroups requests a further generation if a group has logged a higher version than the catalog has, in a
+// generation of which no node has a copy. A group without a leader is left to a later restore.
+func (r *restorer) compareWithGroups(ctx context.Context) error {
+	state := r.GetState()
+	var groups []manifest.GroupID
+	for _, definition := range state.ListStoredTables() {
+		groups = append(groups, listGroups(state, []string{definition.UUID})...)
+	}
+	readContext, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	generations := make([]uint64, len(groups))
+	errs := wait.RunAll(maximumConcurrentCalls, len(groups), func(index int) (err error) {
+		if loggedVersion, readError := r.config.Shards.ReadVersion(readContext, groups[index]); readError == nil {
+			generations[index], err = r.findRequiredGeneration(ctx, groups[index], loggedVersion)
+		}
+		return err
+	})
+	if required := slices.Max(append(generations, 0)); required > r.minimumGeneration {
+		r.minimumGeneration = required
+		return errRestoreContinues
+	}
+	return errors.Join(errs...)
 }
 
 // forceGeneration continues the newest history that the nodes of o have, whatever can have followed it.
@@ -81,7 +106,7 @@ const suspendedTTLWarning = "TTL is suspended for every table, until you run MOD
 func (r *restorer) describeForcedGeneration(o consensus.Observation, proposal *consensus.Entry) {
 	decision, head := consensus.Decide(o), o.History.GetHead()
 	holders := strings.Join(append(o.ListAbsentVoters(), "a lost or replaced disk"), " or ")
-	const consequence = "A table that it created is not listed, an added column loses its values, and dropped rows can return"
+	const consequence = "A table or a column that it created remains only in files, which `lodestone status` then names, and dropped rows can return"
 	if head.Index > 0 {
 		r.addLoss("any statement that only %s has, after this one: %s. %s", holders, summarizeLastStatement(o.History), consequence)
 	} else {

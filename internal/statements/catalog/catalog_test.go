@@ -20,6 +20,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
@@ -89,6 +90,33 @@ func TestOperationsAreStoredWithoutDefinitions(t *testing.T) {
 	if sizeBytes := len(history[len(history)-1].Data); sizeBytes > 4096 {
 		t.Errorf("the entry has %d bytes", sizeBytes)
 	}
+}
+
+func TestGroupAheadOfCatalogNeedsHigherGeneration(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.mustExecute("s1r1", createTable)
+	catalog := c.catalogs["s1r1"]
+	group := manifest.GroupID{Table: catalog.ListTables()[0].UUID, Shard: 1}
+	abandonDDL := func(isDryRun bool) []string {
+		report, err := catalog.Restore(t.Context(), shard.RestoreOptions{AbandonDDL: true, DryRun: isDryRun})
+		require.NoError(t, err)
+		return report.AbandonedDDL
+	}
+	if abandoned := abandonDDL(false); abandoned != nil {
+		t.Fatalf("a healthy catalog gives up %q", abandoned)
+	}
+	abandonedVersion := getClockGeneration(time.Now().Add(time.Hour))<<32 + 5
+	c.withLock(func() { c.getManifest(group).Version, c.getManifest(group).GenerationID = abandonedVersion, 1 })
+	require.Contains(t, fmt.Sprint(catalog.checkGroupVersion(t.Context(), group, 2)), "--abandon-ddl")
+	if abandonDDL(true) == nil || abandonDDL(false) == nil {
+		t.Fatal("the dry run or the restore forces no generation")
+	}
+	c.mustExecute("s1r1", "SYSTEM STOP MERGES")
+	c.withLock(func() {
+		if logged := c.getManifest(group); !logged.MergesStopped {
+			t.Errorf("the group has not logged the statement: version %d, expected more than %d", logged.Version, abandonedVersion)
+		}
+	})
 }
 
 func TestUnfinishedDropIsNotRetryable(t *testing.T) {

@@ -87,10 +87,34 @@ func (c *Catalog) checkGroupVersion(ctx context.Context, group manifest.GroupID,
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	loggedVersion, err := c.config.Shards.ReadVersion(ctx, group)
-	if err == nil && loggedVersion < version {
+	if err != nil {
+		return err
+	}
+	if loggedVersion < version {
 		return fmt.Errorf("shard %d is still at version %d, expected %d", group.Shard, loggedVersion, version)
 	}
+	generation, err := c.findRequiredGeneration(ctx, group, loggedVersion)
+	if generation > 0 {
+		return fmt.Errorf("shard %d has logged version %d of an abandoned catalog: run `lodestone restore --abandon-ddl`", group.Shard, loggedVersion)
+	}
 	return err
+}
+
+// findRequiredGeneration returns the generation that must be forced before group can follow the catalog, or 0 if it can already.
+func (c *Catalog) findRequiredGeneration(ctx context.Context, group manifest.GroupID, loggedVersion uint64) (uint64, error) {
+	for isConfirmed := false; ; isConfirmed = true {
+		local := c.current.Load()
+		table := local.state.FindTableByUUID(group.Table)
+		if table == nil || table.CountMissingGenerations(loggedVersion) == 0 {
+			return 0, nil
+		}
+		if isConfirmed {
+			return local.history.GetHead().Generation + table.CountMissingGenerations(loggedVersion), nil
+		}
+		if _, err := c.confirm(ctx); err != nil {
+			return 0, err
+		}
+	}
 }
 
 func (c *Catalog) recordStartedGroups(ctx context.Context, groups []manifest.GroupID) error {

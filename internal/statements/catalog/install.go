@@ -213,7 +213,7 @@ func (c *Catalog) startGroup(table *ddl.Table) error {
 	uuid, group := table.Definition.UUID, startedGroup{table: table}
 	if confirmed := c.firstConfirmed.Load(); confirmed != nil {
 		earlier := confirmed.FindTableByUUID(uuid)
-		group.isNew = earlier == nil || !earlier.IsStarted(c.node.Shard)
+		group.isNew = earlier == nil || earlier.IsGroupNew(c.node.Shard)
 	}
 	if c.startedGroups[uuid] == group {
 		return nil

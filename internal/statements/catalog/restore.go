@@ -104,6 +104,9 @@ func (r *restorer) attemptRestore(ctx context.Context) error {
 	if len(o.Diverged) > 0 {
 		return cmp.Or(err, o.CheckDivergence())
 	}
+	if err == nil && r.options.AbandonDDL {
+		return r.compareWithGroups(ctx)
+	}
 	return err
 }
 

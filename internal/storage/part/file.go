@@ -157,6 +157,17 @@ func (f *File) CheckTable(table *schema.Table) error {
 	return nil
 }
 
+// HasAbandonedColumn reports whether the part stores a column that table lacks, although no statement of its history has dropped it.
+func (f *File) HasAbandonedColumn(table *schema.Table) (bool, error) {
+	loaded, err := f.loadFooter()
+	if err != nil || loaded.summary.TableVersion > table.Version { // CheckTable covers a later version.
+		return false, err
+	}
+	return slices.ContainsFunc(loaded.schema.columns, func(stored schema.Column) bool {
+		return stored.ID != InsertColumnID && findColumnIndex(table, stored.ID) < 0 && !table.HasAssignedColumnID(stored.ID)
+	}), nil
+}
+
 func (f *File) appendSegmentRanges(list *rangeList, id schema.ColumnID) error {
 	loaded, err := f.loadFooter()
 	if err != nil {

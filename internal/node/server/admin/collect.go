@@ -34,6 +34,7 @@ type nodeReport struct {
 	Groups         []shard.GroupStatus
 	Restores       []shard.RestoreReport
 	DuplicateNodes []string // Those of its shard that run as more than one process.
+	AbandonedFiles []string // The result of Host.ListAbandonedFiles.
 	StampError     string   // The result of Host.CheckStamps.
 	Error          string   // Set by the collecting node, instead of the other fields.
 	IsMismatched   bool     // Error is the node's refusal of the handshake.
@@ -47,6 +48,12 @@ func (h *Handler) handleReport(ctx context.Context, _ *struct{}) (*nodeReport, e
 	report := h.buildNodeReport(ctx)
 	if err := h.config.Host.CheckStamps(stampContext, report.Groups); err != nil {
 		report.StampError = err.Error()
+	}
+	if catalog := h.config.Catalog; catalog.IsReady() {
+		report.AbandonedFiles = h.config.Host.ListAbandonedFiles(func(tableUUID string) bool {
+			state := catalog.GetState()
+			return state.FindTableByUUID(tableUUID) != nil || state.IsDropped(tableUUID)
+		})
 	}
 	return report, nil
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
@@ -53,6 +54,11 @@ func (e *evaluator) evaluateCatalogCopy(shardNumber int, node *NodeStatus) {
 	isUnverified := slices.Contains(e.catalog.UnverifiedNodes, node.Name)
 	if isUnverified {
 		node.lowerState(StateRecovering)
+	}
+	if report := e.reports[node.Name]; report != nil && report.AbandonedFiles != nil {
+		problem.Description = "has saved values of a table or a column whose DDL was given up: " + strings.Join(report.AbandonedFiles, ", ")
+		problem.Action = `No query returns them. Move the files out of the data directory once you have dealt with that; see "Catalog" in docs/runbook.md.`
+		e.addProblem(problem)
 	}
 	if text := e.catalog.InstallErrors[node.Name]; text != "" {
 		problem.Description, problem.Action = "cannot apply the catalog: "+text, "Repair its disk, or upgrade it if the format is unknown."

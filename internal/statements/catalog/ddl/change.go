@@ -108,9 +108,10 @@ func (s *State) applyChange(change *Change) {
 		delete(s.databases, name)
 	}
 	for _, table := range change.Tables {
-		updated := *table
+		updated := *table.clone()
 		if previous := s.tablesByUUID[table.Definition.UUID]; previous != nil {
-			updated.Operations = previous.Operations
+			updated.Operations, updated.PossiblyStartedShards = previous.Operations, previous.PossiblyStartedShards
+			updated.Definition.SkippedColumnIDs = previous.Definition.SkippedColumnIDs // The entries of format 2 lack them.
 			delete(s.tables, GetName(previous.Definition))
 		}
 		s.putTable(&updated)
@@ -141,7 +142,11 @@ func (s *State) applyChange(change *Change) {
 			s.updateTable(definition.UUID, func(table *Table) {
 				table.Definition.Version = table.getLastUsedVersion() + count*generationVersionCount
 				table.Definition.FenceVersion = table.Definition.Version
+				firstSkippedID := table.Definition.NextColumnID
 				table.Definition.NextColumnID += schema.ColumnID(rangeCount*generationColumnIDCount + change.GenerationID%columnIDOffsetCount)
+				skipped := schema.ColumnIDRange{Start: firstSkippedID, End: table.Definition.NextColumnID}
+				table.Definition.SkippedColumnIDs = append(slices.Clip(table.Definition.SkippedColumnIDs), skipped)
+				table.PossiblyStartedShards = table.UnstartedShards
 				table.IsTTLSuspended = true
 				table.GenerationIDs = append(slices.Clip(table.GenerationIDs), change.GenerationID)
 			})
@@ -160,6 +165,15 @@ func (s *State) recordDrop(name sql.TableName) {
 			s.lastDrop.shardCount = max(s.lastDrop.shardCount, drop.shardCount)
 		}
 	}
+}
+
+// CountMissingGenerations returns by how much a forced entry must raise the generation for the table's version to pass
+// loggedVersion. In a catalog that was confirmed after a group logged it, that is 0 unless its DDL has been given up.
+func (t *Table) CountMissingGenerations(loggedVersion uint64) uint64 {
+	if loggedVersion <= t.getLastUsedVersion() {
+		return 0
+	}
+	return (loggedVersion-t.getLastUsedVersion())/generationVersionCount + 1
 }
 
 func (s *State) putTable(table *Table) {

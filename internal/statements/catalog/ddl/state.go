@@ -37,6 +37,8 @@ type Table struct {
 	Target *sql.TableName `json:"target,omitempty"`
 	// UnstartedShards lists the shards whose group is not known to have logged the creation of the table.
 	UnstartedShards []int `json:"unstarted_shards,omitempty"`
+	// PossiblyStartedShards were unstarted at the last forced generation, which can have given up the record of their start.
+	PossiblyStartedShards []int `json:"-"`
 	// Operations holds every partition operation after the version OperationsAfter, in order. A Change adds to them separately.
 	Operations      []manifest.PartitionOperation `json:"-"`
 	OperationsAfter uint64                        `json:"operations_after,omitempty"`
@@ -52,6 +54,11 @@ func (t *Table) HasGroup(shard int) bool { return shard <= t.Definition.ShardCou
 
 // IsStarted reports whether the group of shard is known to have logged a definition.
 func (t *Table) IsStarted(shard int) bool { return !slices.Contains(t.UnstartedShards, shard) }
+
+// IsGroupNew reports whether the group of shard is known to have taken no insert.
+func (t *Table) IsGroupNew(shard int) bool {
+	return !t.IsStarted(shard) && !slices.Contains(t.PossiblyStartedShards, shard)
+}
 
 // BuildGroupTable returns what the group of shard needs to know of the table.
 func (t *Table) BuildGroupTable(shard int) *manifest.Table {
