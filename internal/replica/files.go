@@ -23,11 +23,14 @@ import (
 
 // The reasons for which a file is moved to the detached directory. Each is the prefix of the file's name there.
 const (
-	reasonBroken     = "broken"
-	reasonUnexpected = "unexpected"
-	reasonDropped    = "salvage-dropped"
-	reasonConflict   = "salvage-conflict"
-	reasonSchema     = "salvage-schema"
+	reasonBroken        = "broken"
+	reasonUnexpected    = "unexpected"
+	reasonDropped       = "salvage-dropped"
+	reasonConflict      = "salvage-conflict"
+	reasonSchema        = "salvage-schema"
+	reasonEqual         = "salvage-equal"
+	reasonUnsaved       = "salvage-unsaved"
+	reasonSalvageBroken = "salvage-broken"
 )
 
 // fileSet is a group's directories and open parts. It is safe for concurrent use.

@@ -46,20 +46,21 @@ type group struct {
 	machine *replication.Group
 	files   *fileSet
 	// changed is closed after the next events.
-	changed        chan struct{}
-	table          *schema.Table // Nil before the first schema is logged.
-	layout         TableLayout
-	definition     []byte // From which table was decoded.
-	replies        map[uint64]chan replication.Reply
-	lastRequestID  uint64
-	stopWatch      context.CancelFunc
-	inSyncAt       time.Time
-	commands       []*replication.RestoreCommand
-	lastRestore    *epochRestore
-	activities     activities
-	salvageError   error // Of the last attempt.
-	isSalvaging    bool
-	preloadedIndex uint64
+	changed           chan struct{}
+	table             *schema.Table // Nil before the first schema is logged.
+	layout            TableLayout
+	definition        []byte // From which table was decoded.
+	replies           map[uint64]chan replication.Reply
+	lastRequestID     uint64
+	stopWatch         context.CancelFunc
+	inSyncAt          time.Time
+	commands          []*replication.RestoreCommand
+	lastRestore       *epochRestore
+	activities        activities
+	salvageError      error // Of the last attempt.
+	isSalvaging       bool
+	stopSalvageCopies context.CancelFunc // Of the last salvage, or nil.
+	preloadedIndex    uint64
 
 	registryChecker registryChecker // It has its own mutex.
 	expiryChecker   expiryChecker   // Owned by runRetention.

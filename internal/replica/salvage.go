@@ -13,7 +13,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
-	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 const (
@@ -41,11 +40,21 @@ func (s *fileSet) moveToSalvage(names []string) error {
 
 // startSalvage begins one attempt to empty the salvage directory, in which fileCount files are pending. It runs under the mutex.
 func (g *group) startSalvage(table *manifest.Table, fileCount int) {
-	names, r := g.files.listDirectory(salvageDirectory), g.createReplayer()
+	if g.stopSalvageCopies != nil {
+		g.stopSalvageCopies()
+	}
+	names, err := g.files.fs.List(g.files.getPath(salvageDirectory))
+	slices.Sort(names)
+	r := g.createReplayer()
 	r.isVersionExact = true // The visibility of the files holds for this version only.
-	g.isSalvaging = true
+	copyContext, stopCopies := context.WithCancel(g.tasks.ctx)
+	g.isSalvaging, g.stopSalvageCopies = true, stopCopies
 	g.tasks.start(func(ctx context.Context) {
-		deferredCount, err := r.salvageFiles(ctx, table, names)
+		deferred := salvageCopyRequest{Table: g.id.Table, Version: table.Version}
+		if err == nil {
+			deferred.Names, err = g.salvageFiles(ctx, r, table, names)
+			err = errors.Join(err, g.copySalvageFiles(ctx, deferred))
+		}
 		if err != nil {
 			g.logger.Warn("salvage failed, and will be tried again", "error", err)
 			wait.Sleep(ctx, salvageRetryDelay)
@@ -53,50 +62,64 @@ func (g *group) startSalvage(table *manifest.Table, fileCount int) {
 		g.enqueueEvent(func() {
 			g.isSalvaging, g.salvageError = false, err
 			if err == nil {
-				g.machine.FinishSalvage(fileCount, deferredCount, table.Version)
+				g.machine.FinishSalvage(fileCount, len(deferred.Names), table.Version)
 			}
 		})
+		if err == nil {
+			g.repeatSalvageCopies(copyContext, deferred)
+		}
 	})
 }
 
-// salvageFiles replays or sets aside the given files, and returns how many remain because their rows are detached.
-func (r *replayer) salvageFiles(ctx context.Context, table *manifest.Table, names []string) (deferredCount int, err error) {
+// salvageFiles replays or sets aside the given files, and returns those that remain because their rows are detached.
+func (g *group) salvageFiles(ctx context.Context, r *replayer, table *manifest.Table, names []string) (deferredNames []string, err error) {
 	defer r.close()
 	s := r.files
 	var files []*replay.File
+	isUnsaved := map[*replay.File]bool{}
 	for _, name := range names {
 		path := s.getPath(salvageDirectory, name)
 		file, err := r.openFile(ctx, path)
 		switch {
-		case errors.Is(err, part.ErrCorrupt):
-			err = s.quarantineSalvage(path, reasonBroken)
+		case isDamagedContent(err):
+			err = s.quarantineSalvage(path, reasonSalvageBroken)
 		case err != nil:
 		case file.GetVisibility(table) == manifest.Dropped:
 			err = s.quarantineSalvage(path, reasonDropped)
 		case file.GetVisibility(table) == manifest.Detached:
-			deferredCount++
+			deferredNames = append(deferredNames, name)
 		case r.handles[file].CheckTable(r.table) != nil:
 			err = s.quarantineSalvage(path, reasonSchema)
 		default:
 			files, err = append(files, file), s.keepAbandonedColumns(r.table, r.handles[file])
+			g.runLocked(func() { isUnsaved[file] = !g.machine.MayHaveSaved(strings.TrimPrefix(name, salvagePrefix)) })
 		}
 		if err != nil {
-			return 0, err
+			return deferredNames, err
 		}
 	}
 	conflicting, err := r.replayFiles(ctx, files)
 	if err != nil {
-		return 0, err
+		return deferredNames, err
 	}
-	s.logger.Info("salvage is complete", "replayed_files", len(files), "files_of_detached_partitions", deferredCount)
+	hasEqualInsert, err := g.findEqualInserts(ctx, r, slices.DeleteFunc(slices.Clone(files), func(file *replay.File) bool { return isUnsaved[file] }))
+	if err != nil {
+		return deferredNames, err
+	}
+	s.logger.Info("salvage is complete", "replayed_files", len(files), "files_of_detached_partitions", len(deferredNames))
 	for _, file := range files {
-		if slices.Contains(conflicting, file) {
+		switch isConflicting := slices.Contains(conflicting, file); {
+		case isConflicting && isUnsaved[file]:
+			err = errors.Join(err, s.quarantineSalvage(file.Name, reasonUnsaved))
+		case isConflicting:
 			err = errors.Join(err, s.quarantineSalvage(file.Name, reasonConflict))
-		} else {
+		case hasEqualInsert[file]:
+			err = errors.Join(err, s.quarantineSalvage(file.Name, reasonEqual))
+		default:
 			err = errors.Join(err, s.fs.Remove(file.Name))
 		}
 	}
-	return deferredCount, errors.Join(err, durable.SyncDirectory(s.fs, s.getPath(salvageDirectory)))
+	return deferredNames, errors.Join(err, durable.SyncDirectory(s.fs, s.getPath(salvageDirectory)))
 }
 
 func (s *fileSet) quarantineSalvage(path, reason string) error {

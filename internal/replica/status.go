@@ -61,6 +61,7 @@ func (h *Host) GetStatus(ctx context.Context, request shard.StatusRequest) []sha
 		}
 		var status shard.GroupStatus
 		g.runLocked(func() { status = g.getStatus(request) })
+		status.UnresolvedSalvageCount = g.files.countUnresolvedFiles()
 		if request.WithRegistryDigest {
 			var err error
 			if status.RegistryDigest, err = g.readRegistryDigest(ctx); err != nil {

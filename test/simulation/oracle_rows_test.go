@@ -18,8 +18,9 @@ type rowFacts struct {
 	// remaining holds the copies that were left at damagedAt, when a fault last changed them. That is 0 if none has.
 	remaining []*share
 	damagedAt time.Duration
-	// isSuperseded says that its replay has found its block ID taken by other values, or by an attempt in other partitions.
-	isSuperseded bool
+	// isUndecidable says that its replay has found its block ID taken by other values, or by an incomplete attempt in
+	// other partitions. isSetAside says that salvage has then kept a file with it, for the operator.
+	isUndecidable, isSetAside bool
 }
 
 func (o *oracle) getRow(key rowKey) *rowFacts {
@@ -168,15 +169,15 @@ func (o *oracle) checkReplay(replayed *share, result insertion.Result, a *attemp
 	switch index := slices.IndexFunc(shares, func(s *loggedShare) bool { return s.key == replayed.key }); {
 	case result.Kind == insertion.Conflict:
 		o.checkConflict(replayed.insert, shares, a)
-		o.getRow(replayed.key).isSuperseded = true
+		o.getRow(replayed.key).isUndecidable = true
 	case result.Kind == insertion.Undecided:
 	case index >= 0:
 		if row := o.getRow(replayed.key); shares[index].partition != replayed.partition {
 			row.movedTo = append(row.movedTo, shares[index].share)
 		}
-	case hasMoved(replayed.insert, shares):
+	case result.Kind == insertion.Moved && hasMoved(replayed.insert, shares):
 		o.recordCoverage("moved replay")
-		o.getRow(replayed.key).isSuperseded = true
+		o.getRow(replayed.key).isUndecidable = true
 	default:
 		o.fail("the replay of %s was acknowledged without its rows", replayed)
 	}
@@ -219,7 +220,7 @@ func (o *oracle) checkRows() {
 		for _, s := range row.acknowledged {
 			switch {
 			case isPresent[key] || row.isExpired || o.isDropped(s) || slices.ContainsFunc(row.movedTo, o.isDropped):
-			case row.isSuperseded || o.catalog.isUndetermined(s):
+			case row.isSetAside || o.catalog.isUndetermined(s):
 			case o.isDestroyed(row) && o.mayDestroyRows():
 				o.recordCoverage("row given up")
 			default:

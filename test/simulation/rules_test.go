@@ -204,6 +204,9 @@ var mutations = []mutation{
 	{"retry-completes-replay", "replay-after-drop", withoutRows, []edit{{
 		"protocol/manifest/blocks.go", "len(saved) >= int(written.PartitionCount)", "true",
 	}}},
+	{"salvage-keeps-moved-rows", "replay-beside-incomplete-moved-retry", withoutRows, []edit{{
+		"protocol/manifest/blocks.go", "verdict.Kind = MovedBlock", "verdict.Kind = DuplicateBlock",
+	}}},
 	{"salvage-staged-after-rebuild", "from-parts-with-only-staged-files", lacksSavedBlock, []edit{{"protocol/inventory/rebuild.go", "state.RebuiltIn = epoch", ""}}},
 
 	// Evidence.

@@ -112,6 +112,10 @@ func (r *salvageRun) finishSalvage() {
 		removed = append(removed, namedFile{file.Name, r.contents[file.Name]})
 		if slices.Contains(r.conflicting, file) {
 			r.quarantine(file, "conflicting")
+			for _, record := range r.contents[file.Name] {
+				row := r.oracle.getRow(record.key)
+				row.isSetAside = row.isUndecidable
+			}
 		}
 		delete(r.disk.salvage, file.Name)
 	}

@@ -14,6 +14,7 @@ var salvageScenarios = []scenario{
 	{name: "replay-of-two-conflicts", run: runReplayOfTwoConflicts},
 	{name: "abandoned-merge-has-fewer-rows", run: runAbandonedMergeHasFewerRows},
 	{name: "abandoned-retry-beside-lost-source", destroysRows: true, run: runAbandonedRetryBesideLostSource},
+	{name: "replay-beside-incomplete-moved-retry", destroysRows: true, run: runReplayBesideIncompleteMovedRetry},
 	{name: "sweep-during-snapshot-transfer", run: runSweepDuringSnapshotTransfer},
 }
 
@@ -182,4 +183,15 @@ func runSweepDuringSnapshotTransfer(s *script, r1, r2, r3 *node) {
 	r3.crash()
 	s.elect(r1, r2)
 	s.save(expired)
+}
+
+// A retry on the adopted branch falls into other partitions, and loses one of them. r1 has the last copy of those rows.
+func runReplayBesideIncompleteMovedRetry(s *script, r1, r2, r3 *node) {
+	r3.crash()
+	moved := new(*s.saveNew("1", "3"))
+	moved.shift = 1
+	s.forkAt(r3, r2, r1)
+	s.save(moved)
+	s.waitForMerges(r3, r2)
+	s.voidRows(moved)
 }

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -71,3 +73,13 @@ func (g *Group) StartFetch() *inventory.Fetch {
 
 // FinishFetch ends fetch, whether or not it succeeded.
 func (g *Group) FinishFetch(fetch *inventory.Fetch) { g.fetches.Finish(fetch, g.clock.Elapsed) }
+
+// MayHaveSaved reports whether the insert in the salvaged file with the given former name can have been acknowledged.
+// It cannot if the log shows that every epoch since its ticket began with all committed entries.
+func (g *Group) MayHaveSaved(name string) bool {
+	staged, isStaged := inventory.ParseStagedFileName(name)
+	epoch := staged.Ticket.Epoch
+	return !isStaged || epoch < max(g.log.base.Position.Epoch, g.manifest.RebuiltIn) || slices.ContainsFunc(g.log.entries, func(entry *manifest.Entry) bool {
+		return entry.Position.Epoch > epoch && entry.EpochStart != nil && entry.EpochStart.IsUncertain
+	})
+}

@@ -113,3 +113,8 @@ func getSurvivorRange(void manifest.Void) IndexRange {
 	}
 	return IndexRange{After: void.Survivors[0].Min - 1, Through: void.Survivors[len(void.Survivors)-1].Max}
 }
+
+// IsIndexedThrough reports whether position is applied, and the block ID index has every insert up to it.
+func (g *Group) IsIndexedThrough(position manifest.Position) bool {
+	return g.manifest.Contains(position) && g.state.Unindexed.isEmpty()
+}

@@ -31,6 +31,12 @@ func (c *Client) ReadPosition(ctx context.Context, group manifest.GroupID) (mani
 	return reply.Position, err
 }
 
+// ReadCommittedPosition is ReadPosition for a salvage, for whose end that can wait.
+func (c *Client) ReadCommittedPosition(ctx context.Context, group manifest.GroupID) (manifest.Position, error) {
+	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{IsVersionOnly: true}}, readRetryWindow)
+	return reply.Position, err
+}
+
 // GetStatus returns the status of the groups of one node.
 func (c *Client) GetStatus(ctx context.Context, nodeName string, request StatusRequest) ([]GroupStatus, error) {
 	statuses, err := StatusMethod.Call(ctx, c.peers, nodeName, &request)

@@ -132,7 +132,7 @@ func TestHashAndRoutingAreStable(t *testing.T) {
 		{2, column.String, column.NewStrings("a", "", "bc"), nil},
 		{3, lowCardinalityString, column.NewStrings("x", "y", "x"), nil},
 	})
-	contentID, tokenID := makeContentID(hash), makeTokenID("token")
+	contentID, tokenID := schema.MakeContentID(hash), makeTokenID("token")
 	actual := []string{hex.EncodeToString(hash[:]), hex.EncodeToString(contentID[:]), hex.EncodeToString(tokenID[:])}
 	expected := []string{"a58d6c489f24814dbaa2af88f105295d", "63cc6bbc59efda6016eeeb9dedb9eb38", "2f7a6353b6a6bef33c8c95196a89110a"}
 	if !slices.Equal(actual, expected) {

@@ -89,11 +89,11 @@ func (i *Insert) listContentIdentities() []identity {
 	originalHash := i.values.sumWithDefaults(deduplication.FirstAddedColumnID)
 	var aliasID schema.BlockID
 	if inputHash := i.input.computeHash(); inputHash != (schema.ContentHash{}) {
-		aliasID = makeContentID(i.values.addDefaultsHash(inputHash))
+		aliasID = schema.MakeContentID(i.values.addDefaultsHash(inputHash))
 	}
 	makeContentIdentity := func(hash schema.ContentHash) identity {
 		return identity{
-			blockID: makeContentID(hash), aliasID: aliasID, routingID: makeContentID(originalHash), contentHash: hash,
+			blockID: schema.MakeContentID(hash), aliasID: aliasID, routingID: schema.MakeContentID(originalHash), contentHash: hash,
 			window: i.window, isPositional: i.canMisalignRetry(),
 		}
 	}
@@ -135,10 +135,6 @@ func (i *Insert) addFallbackToken(identities []identity) []identity {
 // Block IDs are stored, so these functions must never change. The prefixes keep a token from colliding with a content hash.
 
 func makeTokenID(token string) schema.BlockID { return xxh3.HashString128("token:" + token).Bytes() }
-
-func makeContentID(hash schema.ContentHash) schema.BlockID {
-	return xxh3.HashString128("content:" + string(hash[:])).Bytes()
-}
 
 func combineHashes(first, second schema.ContentHash) schema.ContentHash {
 	return xxh3.Hash128(slices.Concat(first[:], second[:])).Bytes()

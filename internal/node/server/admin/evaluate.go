@@ -340,9 +340,14 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 		}
 		if replica.DeferredSalvageCount > 0 {
 			addProblem(Degraded, replica.Node,
-				"may have the only copy of detached rows, in "+english.Plural(replica.DeferredSalvageCount, "file", "")+" in salvage/",
-				"Keep its disk. Run ATTACH PARTITION for each partition that its system.detached_parts lists as `salvage-pending`, "+
-					"which replicates the rows. You can detach it again once the cluster is healthy.")
+				"has detached rows that are not in the log, in "+english.Plural(replica.DeferredSalvageCount, "file", "")+" in salvage/",
+				"Run ATTACH PARTITION for each partition that its system.detached_parts lists as `salvage-pending`, "+
+					"which logs the rows. You can detach it again once the cluster is healthy.")
+		}
+		if replica.UnresolvedSalvageCount > 0 {
+			addProblem(Degraded, replica.Node,
+				"may have saved rows that the table lacks, in "+english.Plural(replica.UnresolvedSalvageCount, "file", "")+" in detached/",
+				`Keep its disk, and see "Salvage has set rows aside" in docs/runbook.md.`)
 		}
 		if replica.SalvageError != "" {
 			addProblem(Degraded, replica.Node, "salvage has failed: "+replica.SalvageError, "It is tried again. If this lasts, remove the cause.")

@@ -1,0 +1,29 @@
+package replication
+
+import (
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+func TestOnlyCertainEpochsProveThatInsertWasNotSaved(t *testing.T) {
+	g := New(Config{}, Disk{}, Clock{})
+	g.log.entries = []*manifest.Entry{
+		{Position: manifest.Position{Epoch: 2}, EpochStart: &manifest.EpochStart{IsUncertain: true}},
+		{Position: manifest.Position{Epoch: 3}, EpochStart: &manifest.EpochStart{}},
+	}
+	getStagedName := func(epoch manifest.Epoch) string {
+		return inventory.StagedFile{Partition: "all", Ticket: manifest.Ticket{Epoch: epoch}}.FileName()
+	}
+	partName := inventory.File{Partition: "all", Min: 1, Max: 1, Epoch: 2}.FileName()
+	for name, expected := range map[string]bool{getStagedName(1): true, getStagedName(2): false, partName: true} {
+		if actual := g.MayHaveSaved(name); actual != expected {
+			t.Errorf("MayHaveSaved(%s) is %t, expected %t", name, actual, expected)
+		}
+	}
+	g.log = entryLog{base: g.log.entries[1].Head()}
+	if !g.MayHaveSaved(getStagedName(2)) {
+		t.Error("a log that begins after the ticket's epoch counts as proof")
+	}
+}

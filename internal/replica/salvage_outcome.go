@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// equalRowsTimeout bounds the wait for the rows that a salvage is compared with.
+const equalRowsTimeout = 30 * time.Second
+
+// unresolvedReasons mark the files in the detached directory that can hold saved rows which the table lacks.
+var unresolvedReasons = []string{reasonConflict, reasonEqual, reasonSchema, reasonSalvageBroken}
+
+func (s *fileSet) countUnresolvedFiles() (fileCount int) {
+	for _, name := range s.listDirectory(detachedDirectory) {
+		if reason, _, _ := strings.Cut(name, "_"); slices.Contains(unresolvedReasons, reason) {
+			fileCount++
+		}
+	}
+	return fileCount
+}
+
+// equalInsert is an insert without a token in a replayed file.
+type equalInsert struct {
+	part.Insert
+	file *replay.File
+}
+
+type attemptKey struct {
+	partition string
+	attemptID uint64
+}
+
+// findEqualInserts returns those of the replayed files that have an insert without a token, of which the group has
+// another attempt. That can be a retry, or an equal insert on the other branch of a fork, and nothing tells which.
+func (g *group) findEqualInserts(ctx context.Context, r *replayer, files []*replay.File) (map[*replay.File]bool, error) {
+	var inserts []equalInsert
+	for _, file := range files {
+		if err := r.handles[file].ScanInserts(func(insert part.Insert) error {
+			if insert.HasAlias || insert.BlockID == schema.MakeContentID(insert.ContentHash) {
+				inserts = append(inserts, equalInsert{insert, file})
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	hasEqualInsert := map[*replay.File]bool{}
+	if inserts == nil {
+		return hasEqualInsert, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
+	defer cancel()
+	position, err := g.host.config.Shards.ReadCommittedPosition(ctx, g.id)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.waitUntil(ctx, func() bool { return g.machine.IsIndexedThrough(position) }); err != nil {
+		return nil, fmt.Errorf("wait for position %s: %w", position, err)
+	}
+	existing := make([][]manifest.Range, len(inserts))
+	for index := 0; index < len(inserts) && err == nil; index++ {
+		g.runLocked(func() { existing[index], err = g.findExistingRows(inserts[index]) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	hasAttempt, err := g.readAttemptIDs(ctx, slices.Concat(existing...))
+	if err != nil {
+		return nil, err
+	}
+	for index, insert := range inserts {
+		if existing[index] != nil && !hasAttempt[attemptKey{insert.file.Partition, insert.AttemptIDSum}] {
+			hasEqualInsert[insert.file] = true
+			g.logger.Warn("the shard has another insert with the values of a salvaged one", "path", insert.file.Name,
+				"block_id", fmt.Sprintf("%x", insert.BlockID[:]), "rows", insert.RowCount)
+		}
+	}
+	return hasEqualInsert, nil
+}
+
+// findExistingRows returns where the group has the block ID of insert, unless its rows have expired. It runs under the mutex.
+func (g *group) findExistingRows(insert equalInsert) ([]manifest.Range, error) {
+	block := getBlock(insert.Insert)
+	var indexed []manifest.BlockWrite
+	for _, id := range block.ListIDs() {
+		writes, err := g.journal.FindBlockWrites(id)
+		if err != nil {
+			return nil, err
+		}
+		indexed = append(indexed, writes...)
+	}
+	verdict, existing := g.machine.Manifest().Deduplicate(block, indexed, nil)
+	if slices.Contains(verdict.ExpiredPartitions, insert.file.Partition) {
+		return nil, nil
+	}
+	return existing, nil
+}
+
+// readAttemptIDs waits until the replica has the rows of ranges, and returns the attempt IDs in their files.
+func (g *group) readAttemptIDs(ctx context.Context, ranges []manifest.Range) (map[attemptKey]bool, error) {
+	hasAttempt, isRead := map[attemptKey]bool{}, map[inventory.File]bool{}
+	for _, rows := range ranges {
+		var files []inventory.File
+		var handles []*part.File
+		err := g.waitUntil(ctx, func() bool {
+			for missing := range g.machine.Inventory().IterateMissing {
+				if rows.Overlaps(missing.Partition, missing.Min, missing.Max) {
+					return false
+				}
+			}
+			served, _ := g.machine.Inventory().GetServed(rows.Partition)
+			for _, file := range served {
+				if rows.Overlaps(file.Partition, file.Min, file.Max) && !isRead[file] {
+					files, isRead[file] = append(files, file), true
+				}
+			}
+			handles = g.files.pin(files)
+			return true
+		})
+		for index := 0; index < len(handles) && err == nil; index++ {
+			err = handles[index].ScanInserts(func(insert part.Insert) error {
+				hasAttempt[attemptKey{rows.Partition, insert.AttemptIDSum}] = true
+				return nil
+			})
+		}
+		g.files.unpin(files)
+		if err != nil {
+			return nil, fmt.Errorf("read the inserts of partition %s: %w", rows.Partition, err)
+		}
+	}
+	return hasAttempt, nil
+}

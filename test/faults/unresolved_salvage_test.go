@@ -1,0 +1,31 @@
+package faults
+
+import (
+	"testing"
+)
+
+func TestSalvageKeepsAndReportsRowsThatItCannotDecide(t *testing.T) {
+	t.Parallel()
+	f := startBesideHealthyShard(t)
+	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.query(holder, "CREATE TABLE amounts (amount UInt32) ENGINE = ReplicatedMergeTree PARTITION BY amount ORDER BY amount")
+	const withoutToken = "INSERT INTO amounts SETTINGS insert_shard_id = 1 VALUES "
+	const withToken = "INSERT INTO amounts SETTINGS insert_shard_id = 1, insert_deduplication_token = "
+	lagging.Kill()
+	for _, insert := range []string{withoutToken + "(1)", withoutToken + "(2)", withToken + "'reused' VALUES (3)", withToken + "'retried' VALUES (4)"} {
+		f.query(holder, insert)
+	}
+	f.loseHolder(holder, erased, lagging)
+	f.runRestore(0, "--assume-lost", holder.Name)
+	for _, insert := range []string{withoutToken + "(1)", withToken + "'reused' VALUES (5)", withToken + "'retried' VALUES (4)"} {
+		f.query(lagging, insert)
+	}
+	f.startNodes(holder)
+	f.query(holder, "SYSTEM SYNC REPLICA amounts")
+	holder.WaitForResult(t, "SELECT amount FROM amounts ORDER BY amount", "1\n2\n4\n5")
+	const expectedFiles = "1\tsalvage-equal\n3\tsalvage-conflict"
+	if actual := f.query(holder, "SELECT partition_id, reason FROM system.detached_parts ORDER BY partition_id"); actual != expectedFiles {
+		t.Errorf("detached files %q, expected %q", actual, expectedFiles)
+	}
+	f.requireCommand("status", 2, holder.Name+": may have saved rows that the table lacks, in 2 files")
+}
