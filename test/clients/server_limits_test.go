@@ -207,3 +207,21 @@ func TestBlocksAfterTrailingCommentAreNotIgnored(t *testing.T) {
 		t.Errorf("error %v and %s rows, expected code 108", err, node.Query(t, "SELECT count() FROM t"))
 	}
 }
+
+// A proxy that pools its connections hides that the repeat of clickhouse-connect has a new one.
+func TestRepeatOfCutUploadIsRefusedOnUsedConnection(t *testing.T) {
+	t.Parallel()
+	const requests = "GET /ping HTTP/1.1\r\nHost: localhost\r\n\r\n" +
+		"POST /?query=INSERT+INTO+t+FORMAT+CSV&query_id=upload HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n" +
+		"User-Agent: clickhouse-connect/0.15.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n1\n\r\n"
+	node := startSmallNode(t)
+	node.Query(t, "CREATE TABLE t (id UInt64) ORDER BY id")
+	response, _ := sendRawRequest(t, node, requests+"cut\r\n")()
+	require.Contains(t, response, "the request body is malformed")
+	for _, expectsRefusal := range []bool{true, false} {
+		response, err := sendRawRequest(t, node, requests+"0\r\n\r\n")()
+		if err != nil || strings.Contains(response, "repeat the insert from the start") != expectsRefusal {
+			t.Errorf("response %q and error %v, expected a refusal: %t", response, err, expectsRefusal)
+		}
+	}
+}
