@@ -23,7 +23,7 @@ var catalogMutations = []mutation{
 	{"read-quorum-is-a-half", "two-shards-apart", "does not confirm", []edit{{catalogQuorum, ">= (len(v)+1)/2", "> len(v)/2"}}},
 	{"new-voters-need-both-quorums", "new-voters", isForkedOrOld, []edit{{catalogRound, "&& !o.IsForced {", "&& entry == nil {"}}},
 	{"non-voter-asks-a-voter", "non-voter", isForkedOrOld, []edit{{
-		catalogDirectory + "confirm.go", "result = *response", "_, result.Head = response, c.current.Load().history.GetHead()",
+		catalogDirectory + "confirm.go", "return *response, c.fetchThrough(", "response.Head = c.current.Load().history.GetHead(); return *response, c.fetchThrough(",
 	}}},
 
 	// Rounds.

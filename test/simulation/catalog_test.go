@@ -136,7 +136,7 @@ func (n *node) applyCatalog() {
 	if n.disk.catalog != nil {
 		n.machine.SetTable(n.disk.catalog.tables[n.shard-1])
 	}
-	if n.firstConfirmed != nil && !n.firstConfirmed.tables[n.shard-1].IsStarted {
+	if n.firstConfirmed != nil && n.firstConfirmed.state.FindTableByUUID(tableUUID).IsGroupNew(n.shard) {
 		n.oracle.observeNewGroup(n)
 		n.machine.MarkNew()
 	}

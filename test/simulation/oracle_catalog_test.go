@@ -10,7 +10,6 @@ type catalogLoss struct {
 	statements []statement // They were committed, and a group may or may not have logged them.
 	// The table versions in (firstVersion, lastVersion] exist on an abandoned branch. Both are 0 until a generation is forced.
 	firstVersion, lastVersion uint64
-	hasLostStart              bool
 }
 
 func (l *catalogLoss) isAmbiguous(version uint64) bool {
@@ -32,7 +31,6 @@ func (w *world) observeCommitted(v *catalogVersion) {
 	if v.changes[len(v.changes)-1].ForcedGenerationCount > 0 {
 		w.recordCoverage("forced generation")
 		c.loss.add(v.parent, v.parent)
-		c.loss.recordLostStart(v, c.committed) // Its nodes act on v even if c.committed has a higher generation.
 	}
 	if !v.contains(c.committed) {
 		shared := v.findSharedPrefix(c.committed).history.GetHead()
@@ -69,14 +67,6 @@ func (v *catalogVersion) findSharedPrefix(other *catalogVersion) *catalogVersion
 func (l *catalogLoss) add(shared, abandoned *catalogVersion) {
 	l.statements = append(l.statements, abandoned.statements[len(shared.statements):]...)
 	l.firstVersion, l.lastVersion = min(cmp.Or(l.firstVersion, shared.version), shared.version), max(l.lastVersion, abandoned.version)
-	l.recordLostStart(shared, abandoned)
-}
-
-// recordLostStart sets hasLostStart if a group is started in abandoned, but not in kept.
-func (l *catalogLoss) recordLostStart(kept, abandoned *catalogVersion) {
-	for index, table := range abandoned.tables {
-		l.hasLostStart = l.hasLostStart || table.IsStarted && !kept.tables[index].IsStarted
-	}
 }
 
 // isUndetermined reports whether the state of s depends on DDL that an operator has given up, or whose version an

@@ -208,7 +208,7 @@ func (o *oracle) observeEpoch(leader *node) {
 
 func (o *oracle) maySupersede(later, earlier *history) bool {
 	hasNoInsert := earlier.model.clock.Count == 0 && earlier.isBeforeStart
-	return later.maySupersede(earlier) || o.hasRevivedLeader || o.hasForgottenCreation && (hasNoInsert || o.catalog.loss.hasLostStart)
+	return later.maySupersede(earlier) || o.hasRevivedLeader || o.hasForgottenCreation && hasNoInsert
 }
 
 func (o *oracle) observeVerification(n *node) {
