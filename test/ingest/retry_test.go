@@ -283,3 +283,24 @@ func TestBackupKeepsWindowOfDroppedInsert(t *testing.T) {
 	checkRefusal(t, node, client.Request{Query: load, Settings: map[string]string{"allow_non_empty_tables": "1"}}, errcode.IncorrectData, "deduplication window")
 	checkRowCount(t, node, "an equal insert before the load", 2)
 }
+
+func TestOrderOfMapEntriesDoesNotChangeIdentity(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
+	replaceTable(t, nodes[0], "(id UInt8, labels Map(String, UInt8), nested Array(Tuple(Map(UInt8, Map(String, String))))) ORDER BY id")
+	for index, row := range []string{
+		"{'a':1,'b':2,'c':3}\t[({1:{'x':'1','y':'2'},2:{}})]",
+		"{'c':3,'a':1,'b':2}\t[({1:{'x':'1','y':'2'},2:{}})]",
+		"{'b':2,'c':3,'a':1}\t[({2:{},1:{'y':'2','x':'1'}})]",
+	} {
+		for _, token := range []string{"", "token"} {
+			nodes[index].Insert(t, "t", "TSV", token, []byte("1\t"+row+"\n2\t{}\t[]\n3\t"+row+"\n"))
+		}
+	}
+	checkRowCount(t, nodes[0], "three orders of the same entries", 6)
+	distinctMaps := []string{"{'a':1,'b':2}", "{'b':1,'a':2}", "{'a':1,'a':2}", "{'a':2,'a':1}"}
+	for _, labels := range distinctMaps {
+		nodes[0].Insert(t, "t", "TSV", "", []byte("1\t"+labels+"\t[]\n"))
+	}
+	checkRowCount(t, nodes[0], "distinct maps", 6+len(distinctMaps))
+}

@@ -54,9 +54,10 @@ func (m *Manifest) findDroppedClock(write BlockWrite, indexed []BlockWrite) (clo
 	return clock
 }
 
-// IsFenceInWindow reports whether an insert from before FenceVersion can be within window, at InsertClock.Seconds nowSeconds.
+// IsFenceInWindow reports whether an insert from before the last fence can be within window, at InsertClock.Seconds nowSeconds.
+// A fence is an entry after which the same input can have other block IDs: a new FenceVersion, or the first with ClockSeconds.
 func (m *Manifest) IsFenceInWindow(window Window, nowSeconds uint64) bool {
-	return (m.FenceCount > 0 || m.RebuiltIn != 0) && window.includes(InsertClock{Seconds: m.FenceSeconds, Count: m.FenceCount}, m.getClock(nowSeconds))
+	return !m.HasEntryClock || m.FenceSeconds != 0 && window.includes(InsertClock{Seconds: m.FenceSeconds, Count: m.FenceCount}, m.getClock(nowSeconds))
 }
 
 func (m *Manifest) getClock(nowSeconds uint64) InsertClock {
@@ -65,7 +66,9 @@ func (m *Manifest) getClock(nowSeconds uint64) InsertClock {
 
 func (m *Manifest) advanceInsertClock(entry *Entry) {
 	m.InsertClock = m.getClock(entry.ClockSeconds)
-	if entry.ClockSeconds != 0 && entry.Change != nil && entry.Change.FenceVersion > m.FenceVersion {
+	isFence := entry.ClockSeconds != 0 && (!m.HasEntryClock || entry.Change != nil && entry.Change.FenceVersion > m.FenceVersion)
+	m.HasEntryClock = m.HasEntryClock || isFence
+	if isFence && len(m.Partitions) > 0 {
 		m.FenceSeconds, m.FenceCount = m.InsertClock.Seconds, m.InsertClock.Count
 	}
 	if entry.Insert == nil || entry.version1 != nil { // The records of version 1 have no clock, so their windows begin at 0.

@@ -71,7 +71,11 @@ func (i *Insert) commitIdentity(ctx context.Context, identity identity) (result 
 func (i *Insert) submitRequest(request *commitRequest) outcome {
 	i.admission.releaseCPU()
 	if request.isLookup {
-		if result := i.service.lookUpBlock(request); !errors.Is(result.err, errBlockPartial) {
+		lookUp := i.service.lookUpBlock
+		if request.precedesFence {
+			lookUp = i.service.lookUpBeforeFence
+		}
+		if result := lookUp(request); !errors.Is(result.err, errBlockPartial) {
 			return result
 		}
 	}

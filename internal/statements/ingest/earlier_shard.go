@@ -50,22 +50,28 @@ func (i *Insert) mayHaveEarlierShard() bool {
 	return false
 }
 
-// findEarlierShard returns the shard, besides that of request, that has an attempt with its alias, or 0. It omits the
-// shards that have answered that every insert from before the last change of the columns has left the window.
+// lookUpBeforeFence is lookUpBlock for an attempt from before the shard's fence. It omits a shard that has answered that
+// every such insert has left the window.
+func (s *Service) lookUpBeforeFence(request *commitRequest) outcome {
+	group, fence := manifest.GroupID{Table: request.table.UUID, Shard: request.shard}, windowFence{request.table.FenceVersion, request.window}
+	if passedFence, _ := s.passedFences.Load(group); passedFence == fence {
+		return outcome{err: errFencePassed}
+	}
+	result := s.lookUpBlock(request)
+	if errors.Is(result.err, errFencePassed) {
+		s.passedFences.Store(group, fence)
+	}
+	return result
+}
+
+// findEarlierShard returns the shard, besides that of request, that has an attempt with its alias, or 0.
 func (s *Service) findEarlierShard(request *commitRequest) (shardNumber int, err error) {
-	fence := windowFence{request.table.FenceVersion, request.window}
 	lookupErrors := wait.RunAll(maxConcurrentLookups, request.table.ShardCount, func(index int) error {
-		group := manifest.GroupID{Table: request.table.UUID, Shard: index + 1}
-		if passedFence, _ := s.passedFences.Load(group); group.Shard == request.shard || passedFence == fence {
+		lookup := *request
+		if lookup.shard = index + 1; lookup.shard == request.shard {
 			return errBlockAbsent
 		}
-		lookup := *request
-		lookup.shard = group.Shard
-		err := s.lookUpBlock(&lookup).err
-		if errors.Is(err, errFencePassed) {
-			s.passedFences.Store(group, fence)
-		}
-		return err
+		return s.lookUpBeforeFence(&lookup).err
 	})
 	for index, lookupErr := range lookupErrors {
 		isCause := func(cause error) bool { return errors.Is(lookupErr, cause) }

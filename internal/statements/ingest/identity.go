@@ -22,8 +22,9 @@ type identity struct {
 	window      manifest.Window // Zero for a permanent identity.
 	routingID   schema.BlockID  // Selects the shard. All identities of an insert have the same.
 	// isLookup marks the identity that an attempt had under another definition. It applies only if the shard has rows of it.
-	isLookup     bool
-	isPositional bool // See manifest.Block.
+	isLookup      bool
+	isPositional  bool // See manifest.Block.
+	precedesFence bool // The lookup can find only an insert from before the shard's fence. See manifest.Manifest.IsFenceInWindow.
 }
 
 // identityKind says what the block ID of an insert derives from.
@@ -58,7 +59,7 @@ func (i *Insert) listIdentities() iter.Seq[identity] {
 	case i.hasTokenIdentity():
 		return i.yieldTokenIdentities
 	case i.identityKind == contentIdentity:
-		return slices.Values(i.addFallbackToken(i.listContentIdentities()))
+		return slices.Values(i.addFallbackToken(append(i.listUnsortedIdentities(), i.listContentIdentities(i.values)...)))
 	}
 	var blockID schema.BlockID
 	_, _ = rand.Read(blockID[:]) // Documented never to fail.
@@ -66,17 +67,24 @@ func (i *Insert) listIdentities() iter.Seq[identity] {
 }
 
 // yieldTokenIdentities begins with the identity that matches an attempt with the same values or input. The others match only
-// a record that has no hash of its input, of an attempt that skipped the fields which have become columns since.
+// a record that has no hash of its input, of an attempt with unsorted maps, or skipped fields that have become columns.
 func (i *Insert) yieldTokenIdentities(yield func(identity) bool) {
 	blockID, valueHash := makeTokenID(cmp.Or(i.options.Token, i.options.FallbackToken)), i.values.sum(0)
 	makeTokenIdentity := func(inputHash schema.ContentHash) identity {
 		return identity{blockID: blockID, routingID: blockID, contentHash: valueHash.JoinInputHash(inputHash), isPositional: i.canMisalignRetry()}
 	}
-	if !yield(makeTokenIdentity(i.input.computeHash())) || i.options.Columns != nil || !i.input.hasNames {
+	if !yield(makeTokenIdentity(i.input.computeHash())) {
 		return
 	}
-	for _, endID := range i.values.listAddedColumns() {
-		if !yield(makeTokenIdentity(i.values.sum(endID))) {
+	var endIDs []schema.ColumnID
+	if i.unsortedValues != nil {
+		endIDs = append(endIDs, 0)
+	}
+	if i.options.Columns == nil && i.input.hasNames {
+		endIDs = append(endIDs, i.values.listAddedColumns()...)
+	}
+	for _, endID := range endIDs {
+		if !yield(makeTokenIdentity(cmp.Or(i.unsortedValues, i.values).sum(endID))) {
 			return
 		}
 	}
@@ -84,12 +92,12 @@ func (i *Insert) yieldTokenIdentities(yield func(identity) bool) {
 
 // listContentIdentities identifies an insert by its values, or by its bytes if a field was skipped. That choice never depends
 // on other inserts. The alias depends on no definition. The table's original columns select the shard.
-func (i *Insert) listContentIdentities() []identity {
+func (i *Insert) listContentIdentities(values *valueHasher) []identity {
 	deduplication := &i.table.Deduplication
-	originalHash := i.values.sumWithDefaults(deduplication.FirstAddedColumnID)
+	originalHash := values.sumWithDefaults(deduplication.FirstAddedColumnID)
 	var aliasID schema.BlockID
 	if inputHash := i.input.computeHash(); inputHash != (schema.ContentHash{}) {
-		aliasID = schema.MakeContentID(i.values.addDefaultsHash(inputHash))
+		aliasID = schema.MakeContentID(values.addDefaultsHash(inputHash))
 	}
 	makeContentIdentity := func(hash schema.ContentHash) identity {
 		return identity{
@@ -97,7 +105,7 @@ func (i *Insert) listContentIdentities() []identity {
 			window: i.window, isPositional: i.canMisalignRetry(),
 		}
 	}
-	current := makeContentIdentity(i.values.sumWithDefaults(0))
+	current := makeContentIdentity(values.sumWithDefaults(0))
 	if !i.input.canBeBlockID || !i.input.hasNames {
 		return []identity{current}
 	}
@@ -112,8 +120,20 @@ func (i *Insert) listContentIdentities() []identity {
 	if !mayHavePrevious {
 		return []identity{current}
 	}
-	previous.isLookup = true
+	previous.isLookup, previous.precedesFence = true, true
 	return []identity{previous, current}
+}
+
+// listUnsortedIdentities returns the lookups of an attempt that was saved before maps were sorted.
+func (i *Insert) listUnsortedIdentities() []identity {
+	if i.unsortedValues == nil || i.unsortedValues.sum(0) == i.values.sum(0) {
+		return nil
+	}
+	identities := i.listContentIdentities(i.unsortedValues)
+	for index := range identities {
+		identities[index].isLookup, identities[index].precedesFence = true, true
+	}
+	return identities
 }
 
 // addFallbackToken makes the attempts with one FallbackToken count once, also after the window of their content. The token

@@ -54,6 +54,8 @@ type Insert struct {
 	values         *valueHasher // Nil once the insert has ended.
 	input          inputState
 	isHashComplete bool
+	// unsortedValues hashes maps in the order of the input, as older records did. It is nil for a table without one.
+	unsortedValues *valueHasher
 	// hasSkippedField and hasDroppedField say that the input has a field which the table never had, or no longer has.
 	hasSkippedField, hasDroppedField bool
 
@@ -83,11 +85,16 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 		return nil, err
 	}
 	insert.selectIdentityKind()
-	insert.values = &valueHasher{
-		deduplication: &table.Deduplication, allowsRounding: insert.identityKind == tokenIdentity, supplied: contentHashers.Get().(*contentHasher),
+	newHasher := func() *valueHasher {
+		return &valueHasher{
+			deduplication: &table.Deduplication, allowsRounding: insert.identityKind == tokenIdentity, supplied: contentHashers.Get().(*contentHasher),
+		}
 	}
+	insert.values = newHasher()
 	if options.IsUnordered {
 		insert.values.unordered = &unorderedHasher{}
+	} else if hasMapColumn(table.Columns) || hasMapColumn(table.Deduplication.DroppedColumns) {
+		insert.values.sortsMaps, insert.unsortedValues = true, newHasher()
 	}
 	return insert, nil
 }
@@ -209,6 +216,9 @@ func (i *Insert) Abort() {
 		return
 	}
 	i.values.release()
+	if i.unsortedValues != nil {
+		i.unsortedValues.release()
+	}
 	i.values, i.partitions = nil, nil
 	i.releaseBatches()
 	if i.spill != nil {

@@ -63,7 +63,10 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 		return err
 	}
 	if i.identityKind != randomIdentity && !i.isHashComplete {
-		i.hashBatch(batch, supplied, block)
+		i.hashBatch(i.values, batch, supplied, block)
+		if i.unsortedValues != nil {
+			i.hashBatch(i.unsortedValues, batch, supplied, block)
+		}
 	}
 	return i.bufferBlock(block, batch)
 }
@@ -188,18 +191,18 @@ func (i *Insert) convertVector(vector column.Vector, field column.Field, target 
 
 // hashBatch hashes the supplied values. As in ClickHouse, the defaults of the statement's own columns count too for an
 // insert without a token, and those of the columns that it does not list never count.
-func (i *Insert) hashBatch(batch *format.Batch, supplied suppliedColumns, block *column.Block) {
-	if i.values.unordered != nil {
-		i.values.unordered.addRows(i.table.Columns, supplied.vectors, block.RowCount)
+func (i *Insert) hashBatch(values *valueHasher, batch *format.Batch, supplied suppliedColumns, block *column.Block) {
+	if values.unordered != nil {
+		values.unordered.addRows(i.table.Columns, supplied.vectors, block.RowCount)
 		return
 	}
-	defer i.values.supplied.finishBatch(block.RowCount)
+	defer values.supplied.finishBatch(block.RowCount)
 	for fieldIndex, field := range batch.Fields {
 		if index, isColumn := i.columnIndexes[field.Name]; isColumn {
 			field.Type = i.table.Columns[index].Type
-			i.values.addColumn(&i.table.Columns[index], field, supplied.vectors[index], getMissing(batch, fieldIndex))
+			values.addColumn(&i.table.Columns[index], field, supplied.vectors[index], getMissing(batch, fieldIndex))
 		} else {
-			i.values.addColumn(nil, field, batch.Block.Vectors[fieldIndex], getMissing(batch, fieldIndex))
+			values.addColumn(nil, field, batch.Block.Vectors[fieldIndex], getMissing(batch, fieldIndex))
 		}
 	}
 	if i.identityKind != contentIdentity || !i.table.Deduplication.FollowsEngine {
@@ -209,9 +212,9 @@ func (i *Insert) hashBatch(batch *format.Batch, supplied suppliedColumns, block 
 		target := &i.table.Columns[index]
 		switch _, isListed := i.columnIndexes[target.Name]; {
 		case isListed && supplied.vectors[index] == nil:
-			i.values.addVolatileDefaults(target, block.Vectors[index], nil)
+			values.addVolatileDefaults(target, block.Vectors[index], nil)
 		case isListed && supplied.missing != nil && slices.Contains(supplied.missing[index], 1):
-			i.values.addVolatileDefaults(target, block.Vectors[index], supplied.missing[index])
+			values.addVolatileDefaults(target, block.Vectors[index], supplied.missing[index])
 		}
 	}
 }

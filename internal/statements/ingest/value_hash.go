@@ -16,6 +16,7 @@ type valueHasher struct {
 	// allowsRounding lets values count as those of a dropped column that holds them only approximately, such as a Float32.
 	// Without a token that could equate two inserts.
 	allowsRounding bool
+	sortsMaps      bool
 
 	supplied  *contentHasher
 	unordered *unorderedHasher // If not nil, it replaces supplied.
@@ -28,6 +29,9 @@ type valueHasher struct {
 
 // addColumn adds one field of the current batch. current is its column, or nil if that was dropped.
 func (h *valueHasher) addColumn(current *schema.Column, field column.Field, vector column.Vector, missing []uint8) {
+	if h.sortsMaps {
+		vector = sortMapEntries(vector, field.Type)
+	}
 	namesakes, isKnown := h.namesakes[field.Name]
 	if !isKnown {
 		namesakes = h.listNamesakes(field.Name, current)
