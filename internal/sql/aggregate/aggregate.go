@@ -6,6 +6,7 @@
 package aggregate
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -26,8 +27,8 @@ type Accumulator interface {
 	// MergeStates merges row i of states into group ids[i]. ids can repeat. An invalid state is an error with
 	// code CorruptedData, after which the states of all groups are unspecified.
 	MergeStates(ids []uint32, states column.Vector) error
-	// GatherResults returns a new vector with the results of the given groups.
-	GatherResults(ids []uint32, threadCount int) column.Vector
+	// GatherResults returns a new vector with the results of the given groups. They are arbitrary if ctx has ended.
+	GatherResults(ctx context.Context, ids []uint32, threadCount int) column.Vector
 	// SizeBytes returns the memory of the states. It is cheap enough to call for each block.
 	SizeBytes() int
 }

@@ -55,7 +55,7 @@ func aggregateInPieces(t *testing.T, function *Function, groupCount int, ids []u
 			Move(total, all, piece, all, 3)
 		}
 	}
-	return total.GatherResults(all, 3)
+	return total.GatherResults(t.Context(), all, 3)
 }
 
 func TestResultDoesNotDependOnHowRowsAreSplit(t *testing.T) {
@@ -90,7 +90,7 @@ func TestResultDoesNotDependOnHowRowsAreSplit(t *testing.T) {
 				}
 				whole := newAccumulator(function, groupCount)
 				whole.Add(assignRows(ids), rows.Vectors)
-				expected := whole.GatherResults(column.FillSequence(nil, groupCount), 1)
+				expected := whole.GatherResults(t.Context(), column.FillSequence(nil, groupCount), 1)
 				vectortest.CheckEqual(t, base+suffix+" of "+valueType.String(), aggregateInPieces(t, function, groupCount, ids, rows, 90), expected)
 			}
 		}

@@ -30,7 +30,7 @@ func BenchmarkApproximateFunctions(b *testing.B) {
 					for start := 0; start < rowCount; start += blockRows {
 						accumulator.Add(assignRows(ids[start:][:blockRows]), []column.Vector{column.NewFixed(values[start:][:blockRows]...)})
 					}
-					accumulator.GatherResults(allGroups, 1)
+					accumulator.GatherResults(b.Context(), allGroups, 1)
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount), "ns/row")
 				b.ReportMetric(float64(accumulator.SizeBytes()/groupCount), "B/group")

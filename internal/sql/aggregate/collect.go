@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 
@@ -103,7 +104,9 @@ func (a *arrayCollector) MergeStates(ids []uint32, states column.Vector) error {
 	return nil
 }
 
-func (a *arrayCollector) GatherResults(ids []uint32, _ int) column.Vector { return a.GatherStates(ids) }
+func (a *arrayCollector) GatherResults(_ context.Context, ids []uint32, _ int) column.Vector {
+	return a.GatherStates(ids)
+}
 
 func (a *arrayCollector) SizeBytes() int {
 	return a.members.getSizeBytes() + column.MeasureCapacity(a.values) + getCapacityBytes(a.rows)
@@ -115,10 +118,10 @@ type distinctValues struct {
 	table   *hashtable.Table // Maps (group, arguments...) to an entry.
 	members memberLists
 	counts  []uint64 // For each entry.
-	finish  func(d *distinctValues, ids []uint32, threadCount int) column.Vector
+	finish  func(ctx context.Context, d *distinctValues, ids []uint32, threadCount int) column.Vector
 }
 
-func newDistinctFunction(resultType *column.Type, types []*column.Type, finish func(*distinctValues, []uint32, int) column.Vector) *Function {
+func newDistinctFunction(resultType *column.Type, types []*column.Type, finish func(context.Context, *distinctValues, []uint32, int) column.Vector) *Function {
 	for index, t := range types {
 		types[index] = removeLowCardinality(t)
 	}
@@ -169,8 +172,8 @@ func (d *distinctValues) MergeStates(ids []uint32, states column.Vector) error {
 	return nil
 }
 
-func (d *distinctValues) GatherResults(ids []uint32, threadCount int) column.Vector {
-	return d.finish(d, ids, threadCount)
+func (d *distinctValues) GatherResults(ctx context.Context, ids []uint32, threadCount int) column.Vector {
+	return d.finish(ctx, d, ids, threadCount)
 }
 
 func (d *distinctValues) SizeBytes() int {
@@ -179,7 +182,7 @@ func (d *distinctValues) SizeBytes() int {
 
 func resolveGroupUniqArray(c call) (*Function, error) {
 	limit, err := c.parseLimit(0)
-	return newDistinctFunction(column.ArrayOf(c.types[0]), c.types, func(d *distinctValues, ids []uint32, _ int) column.Vector {
+	return newDistinctFunction(column.ArrayOf(c.types[0]), c.types, func(_ context.Context, d *distinctValues, ids []uint32, _ int) column.Vector {
 		entries, offsets := d.members.list(ids, limit)
 		return &column.Array{Offsets: offsets, Elements: d.gatherValues(entries)[0]}
 	}), err
@@ -188,7 +191,7 @@ func resolveGroupUniqArray(c call) (*Function, error) {
 // resolveTopK returns an exact topK. It ignores the second parameter, which tunes an approximation.
 func resolveTopK(c call) (*Function, error) {
 	limit, err := c.parseLimit(10)
-	return newDistinctFunction(column.ArrayOf(c.types[0]), c.types, func(d *distinctValues, ids []uint32, _ int) column.Vector {
+	return newDistinctFunction(column.ArrayOf(c.types[0]), c.types, func(_ context.Context, d *distinctValues, ids []uint32, _ int) column.Vector {
 		offsets := make([]uint32, 1, len(ids)+1)
 		var kept []uint32
 		for index := range ids {

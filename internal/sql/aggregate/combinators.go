@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -64,10 +65,10 @@ func (c *combination) moveStates(ids []uint32, source Accumulator, sourceIDs []u
 	}
 }
 
-func (c *combination) GatherResults(ids []uint32, threadCount int) column.Vector {
+func (c *combination) GatherResults(ctx context.Context, ids []uint32, threadCount int) column.Vector {
 	var results []column.Vector
 	for _, part := range c.parts {
-		results = append(results, part.GatherResults(ids, threadCount))
+		results = append(results, part.GatherResults(ctx, ids, threadCount))
 	}
 	return c.finish(results)
 }
@@ -254,13 +255,13 @@ func resolveDistinct(c call) (*Function, error) {
 	if err != nil {
 		return nil, err
 	}
-	tuples := newDistinctFunction(inner.ResultType, slices.Clone(c.types), func(d *distinctValues, ids []uint32, threadCount int) column.Vector {
+	tuples := newDistinctFunction(inner.ResultType, slices.Clone(c.types), func(ctx context.Context, d *distinctValues, ids []uint32, threadCount int) column.Vector {
 		entries, offsets := d.members.list(ids, 0)
 		groups := column.FillSequence(nil, len(ids))
 		accumulator := inner.NewAccumulator()
 		accumulator.Grow(len(ids))
 		accumulator.Add(assignElements(groups, &column.Array{Offsets: offsets}), d.gatherValues(entries))
-		return accumulator.GatherResults(groups, threadCount)
+		return accumulator.GatherResults(ctx, groups, threadCount)
 	})
 	return tuples, nil
 }

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -175,7 +176,7 @@ func (h *hyperLogLogs) decodeRegisters(data []byte) ([]uint8, error) {
 	return registers, nil
 }
 
-func (h *hyperLogLogs) GatherResults(ids []uint32, _ int) column.Vector {
+func (h *hyperLogLogs) GatherResults(_ context.Context, ids []uint32, _ int) column.Vector {
 	defer h.deduplicator.release()
 	counts := make([]uint64, len(ids))
 	for row, id := range ids {

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"context"
 	"math"
 	"slices"
 	"unsafe"
@@ -120,7 +121,7 @@ func (a *momentAccumulator) MergeStates(ids []uint32, states column.Vector) erro
 	return nil
 }
 
-func (a *momentAccumulator) GatherResults(ids []uint32, _ int) column.Vector {
+func (a *momentAccumulator) GatherResults(_ context.Context, ids []uint32, _ int) column.Vector {
 	results := make([]float64, len(ids))
 	for row, id := range ids {
 		results[row] = a.compute(&a.states[id])

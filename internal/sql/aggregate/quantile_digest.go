@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -201,7 +202,7 @@ func (d *digests) decode(sketch *digest, layout sketchLayout, payload []byte) er
 	return nil
 }
 
-func (d *digests) GatherResults(ids []uint32, _ int) column.Vector {
+func (d *digests) GatherResults(_ context.Context, ids []uint32, _ int) column.Vector {
 	var quantiles []float64
 	for _, id := range ids {
 		centroids := d.listCentroids(&d.groups[id])

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -185,17 +186,17 @@ func (s *samples[T]) reserveValues(id uint32, count int) {
 	}
 }
 
-func (s *samples[T]) GatherResults(ids []uint32, _ int) column.Vector {
+func (s *samples[T]) GatherResults(ctx context.Context, ids []uint32, _ int) column.Vector {
 	var exact []T
 	var interpolated []float64
 	const maximumSelections = 32 // One sort costs about as much.
 	isSorted := len(s.levels) > maximumSelections
 	for _, id := range ids {
 		if isSorted {
-			slices.Sort(s.values[id])
+			sortUntilCancelled(ctx, s.values[id])
 		}
 		for _, level := range s.levels {
-			low, value := s.findQuantile(s.values[id], level, isSorted)
+			low, value := s.findQuantile(ctx, s.values[id], level, isSorted)
 			exact, interpolated = append(exact, low), append(interpolated, value)
 		}
 	}
@@ -207,7 +208,7 @@ func (s *samples[T]) GatherResults(ids []uint32, _ int) column.Vector {
 }
 
 // findQuantile returns the value at or before the position of level, and the interpolated value. It reorders values.
-func (s *samples[T]) findQuantile(values []T, level float64, isSorted bool) (low T, interpolated float64) {
+func (s *samples[T]) findQuantile(ctx context.Context, values []T, level float64, isSorted bool) (low T, interpolated float64) {
 	if len(values) == 0 {
 		if s.valueType.Kind.IsFloat() && !s.isArray { // quantilesExact of no rows is zeros.
 			low = T(math.NaN())
@@ -218,7 +219,7 @@ func (s *samples[T]) findQuantile(values []T, level float64, isSorted bool) (low
 	rank := int(position)
 	if isSorted {
 		values = values[:min(rank+2, len(values))]
-	} else {
+	} else if ctx.Err() == nil {
 		selectRank(values, rank)
 	}
 	low = values[rank]
@@ -227,6 +228,20 @@ func (s *samples[T]) findQuantile(values []T, level float64, isSorted bool) (low
 	}
 	high := slices.Min(values[rank+1:])
 	return low, float64(low)*(float64(rank+1)-position) + float64(high)*(position-float64(rank))
+}
+
+// sortUntilCancelled sorts values in pieces, and returns early when ctx ends.
+func sortUntilCancelled[T column.Number](ctx context.Context, values []T) {
+	const maximumPieceLength = 1 << 20
+	switch middle := len(values) / 2; {
+	case ctx.Err() != nil:
+	case len(values) <= maximumPieceLength:
+		slices.Sort(values)
+	default:
+		selectRank(values, middle)
+		sortUntilCancelled(ctx, values[:middle])
+		sortUntilCancelled(ctx, values[middle:])
+	}
 }
 
 // selectRank reorders values so that none before index rank is greater than it, and none after it is less.

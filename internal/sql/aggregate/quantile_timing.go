@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -233,7 +234,7 @@ func decodeCounts(payload []byte, maximumKey, minimumSum, maximumSum uint64, add
 	return nil
 }
 
-func (t *timingSketches) GatherResults(ids []uint32, _ int) column.Vector {
+func (t *timingSketches) GatherResults(_ context.Context, ids []uint32, _ int) column.Vector {
 	var quantiles []float64
 	for _, id := range ids {
 		sketch := &t.groups[id]

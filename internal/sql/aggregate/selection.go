@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"bytes"
+	"context"
 	"math"
 	"unsafe"
 
@@ -126,7 +127,7 @@ func (e *extreme[T]) MergeStates(ids []uint32, states column.Vector) error {
 	return nil
 }
 
-func (e *extreme[T]) GatherResults(ids []uint32, _ int) column.Vector {
+func (e *extreme[T]) GatherResults(_ context.Context, ids []uint32, _ int) column.Vector {
 	results := gatherFixed(e.values, ids)
 	for row, id := range ids {
 		if e.isEmpty[id] != 0 {
@@ -258,7 +259,7 @@ func (s *selection) GatherStates(ids []uint32) column.Vector {
 	return &column.Tuple{Fields: append([]column.Vector{column.NewFixed(hasRow...)}, s.kept.Gather(rows).Vectors...)}
 }
 
-func (s *selection) GatherResults(ids []uint32, _ int) column.Vector {
+func (s *selection) GatherResults(_ context.Context, ids []uint32, _ int) column.Vector {
 	return s.kept.Vectors[0].Gather(column.GatherValues(nil, s.positions, ids))
 }
 

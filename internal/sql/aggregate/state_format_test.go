@@ -57,7 +57,7 @@ func TestStatesEqualGoldenFile(t *testing.T) {
 		state, decoded := sample.getState(), newAccumulator(sample.function, 1)
 		require.NoError(t, decoded.MergeStates([]uint32{0}, state))
 		vectortest.CheckEqual(t, sample.description, decoded.GatherStates([]uint32{0}), state)
-		result := appendFloats(nil, decoded.GatherResults([]uint32{0}, 1), 0)[0]
+		result := appendFloats(nil, decoded.GatherResults(t.Context(), []uint32{0}, 1), 0)[0]
 		lines = append(lines, fmt.Sprintf("%s\t%v\t%x\n", sample.description, result, column.AppendSerialized(nil, state, 0)))
 	}
 	expected, err := os.ReadFile("testdata/states_v1.tsv")
@@ -129,7 +129,7 @@ func FuzzSketchState(f *testing.F) {
 			accumulator := newAccumulator(function, 1)
 			if accumulator.MergeStates(ids, column.NewStrings(string(state))) == nil {
 				require.NoError(t, accumulator.MergeStates(ids, accumulator.GatherStates(ids)))
-				accumulator.GatherResults(ids, 1)
+				accumulator.GatherResults(t.Context(), ids, 1)
 			}
 		}
 	})

@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"math"
 	"unsafe"
@@ -30,7 +31,9 @@ func (t *totals[S]) reset() {
 
 func (t *totals[S]) GatherStates(ids []uint32) column.Vector { return gatherFixed(t.values, ids) }
 
-func (t *totals[S]) GatherResults(ids []uint32, _ int) column.Vector { return t.GatherStates(ids) }
+func (t *totals[S]) GatherResults(_ context.Context, ids []uint32, _ int) column.Vector {
+	return t.GatherStates(ids)
+}
 
 func (t *totals[S]) SizeBytes() int {
 	var value S

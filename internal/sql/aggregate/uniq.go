@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/bits"
@@ -128,7 +129,7 @@ func (s *hashSamples) MergeStates(ids []uint32, states column.Vector) error {
 	return nil
 }
 
-func (s *hashSamples) GatherResults(ids []uint32, _ int) column.Vector {
+func (s *hashSamples) GatherResults(_ context.Context, ids []uint32, _ int) column.Vector {
 	defer s.deduplicator.release()
 	counts := make([]uint64, len(ids))
 	for row, id := range ids {

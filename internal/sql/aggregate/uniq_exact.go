@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"context"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -224,7 +225,7 @@ func (d *deduplicator[T]) appendValues(values, added []T) []T {
 	return append(values, added...)
 }
 
-func (e *exactSets[T]) GatherResults(ids []uint32, threadCount int) column.Vector {
+func (e *exactSets[T]) GatherResults(_ context.Context, ids []uint32, threadCount int) column.Vector {
 	defer e.deduplicator.release()
 	counts := make([]uint64, len(ids))
 	for row, id := range ids {

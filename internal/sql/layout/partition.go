@@ -2,6 +2,7 @@ package layout
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
@@ -37,7 +38,7 @@ func (l *Layout) compilePartitionKey() (err error) {
 	}
 	expressions := make([]sql.Expression, len(l.table.PartitionBy))
 	for index, text := range l.table.PartitionBy {
-		if expressions[index], err = sql.ParseExpression(text); err != nil {
+		if expressions[index], err = sql.ParseFormattedExpression(text); err != nil {
 			return err
 		}
 	}
@@ -69,14 +70,24 @@ func (l *Layout) GetPartitionKeyColumns() []schema.ColumnID {
 
 // SplitByPartition returns the partitions of a complete block, in the order of their first rows.
 func (l *Layout) SplitByPartition(block *column.Block) ([]Partition, error) {
+	return l.SplitByPartitionContext(context.Background(), block)
+}
+
+// SplitByPartitionContext is SplitByPartition, but returns early with an error when ctx ends.
+func (l *Layout) SplitByPartitionContext(ctx context.Context, block *column.Block) ([]Partition, error) {
 	switch {
 	case block.RowCount == 0:
 		return nil, nil
 	case l.partitionKey == nil:
 		return []Partition{wholeTable}, nil
 	}
-	evaluator := l.evaluators.Get().(*expr.Evaluator)
-	defer l.evaluators.Put(evaluator)
+	var evaluator *expr.Evaluator
+	if len(l.calendarKey.columns) == 0 {
+		evaluator = l.partitionKey.WithResources(&expr.Resources{Context: ctx}).NewEvaluator()
+	} else { // It takes nanoseconds for a row.
+		evaluator = l.evaluators.Get().(*expr.Evaluator)
+		defer l.evaluators.Put(evaluator)
+	}
 	keys, err := evaluator.Evaluate(block)
 	if err != nil {
 		return nil, err

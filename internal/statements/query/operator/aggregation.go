@@ -247,6 +247,7 @@ func (a *Aggregation) finish(ctx context.Context) ([]*partition, error) {
 // emitPartitions passes the blocks that gather makes of the groups to consumers, and empties the partitions.
 func (a *Aggregation) emitPartitions(ctx context.Context, partitions []*partition, newConsumer func() Consumer, gather func(*groupTable, []uint32) *column.Block) error {
 	var nextIndex atomic.Int64
+	gatherContext := ctx
 	return RunWorkers(ctx, min(len(partitions), a.environment.ThreadCount), func(ctx context.Context, _ int) error {
 		consume := newConsumer()
 		var spare *groupTable
@@ -259,7 +260,13 @@ func (a *Aggregation) emitPartitions(ctx context.Context, partitions []*partitio
 				return err
 			}
 			table := p.table
-			err := table.visitGroups(func(ids []uint32) error { return cmp.Or(ctx.Err(), consume(gather(table, ids))) })
+			err := table.visitGroups(func(ids []uint32) error {
+				block := gather(table, ids)
+				if err := gatherContext.Err(); err != nil { // The results can be arbitrary then.
+					return err
+				}
+				return cmp.Or(ctx.Err(), consume(block))
+			})
 			if table.reservation.Release(); err != nil {
 				return err
 			}
@@ -295,7 +302,7 @@ func (a *Aggregation) NewResultStream(addInput func(ctx context.Context) error) 
 			return err
 		}
 		return a.emitPartitions(ctx, partitions, newConsumer, func(table *groupTable, ids []uint32) *column.Block {
-			return table.gatherResults(ids, a.environment.ThreadCount)
+			return table.gatherResults(ctx, ids, a.environment.ThreadCount)
 		})
 	}}
 	if a.step.WithTotals {
@@ -317,7 +324,7 @@ func (a *Aggregation) computeTotals(ctx context.Context, partitions []*partition
 			if a.totalsFilter != nil {
 				evaluator := a.totalsFilter.NewEvaluator()
 				defer evaluator.Release()
-				rows, err := evaluator.SelectRows(table.gatherResults(ids, a.environment.ThreadCount), nil)
+				rows, err := evaluator.SelectRows(table.gatherResults(ctx, ids, a.environment.ThreadCount), nil)
 				if err != nil {
 					return err
 				}
@@ -332,5 +339,5 @@ func (a *Aggregation) computeTotals(ctx context.Context, partitions []*partition
 		}
 	}
 	keys := newDefaultBlock(a.resultFields[:len(a.keyTypes)], 1)
-	return concatenateColumns(keys, totals.gatherResults([]uint32{0}, a.environment.ThreadCount)), nil
+	return concatenateColumns(keys, totals.gatherResults(ctx, []uint32{0}, a.environment.ThreadCount)), nil
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
 	"lodestone.example/lodestone.git/internal/sql/aggregate"
@@ -132,10 +133,10 @@ func (t *groupTable) gatherStates(ids []uint32) *column.Block {
 }
 
 // gatherResults returns the keys and the results of the given groups.
-func (t *groupTable) gatherResults(ids []uint32, threadCount int) *column.Block {
+func (t *groupTable) gatherResults(ctx context.Context, ids []uint32, threadCount int) *column.Block {
 	block := &column.Block{RowCount: len(ids), Vectors: t.gatherKeys(ids)}
 	for _, accumulator := range t.accumulators {
-		block.Vectors = append(block.Vectors, accumulator.GatherResults(ids, threadCount))
+		block.Vectors = append(block.Vectors, accumulator.GatherResults(ctx, ids, threadCount))
 	}
 	return block
 }
