@@ -157,6 +157,9 @@ type WithItem struct {
 
 // TableSource is one of a table, a subquery and a table function.
 type TableSource struct {
+	// IsUnionOperand says that the parser has nested Select to represent a UNION, so the enclosing WITH clause is its own.
+	IsUnionOperand bool
+
 	Table    TableName // Used if Select and Function are nil. It can name a WithItem.
 	Select   *Select
 	Function *Function // Such as numbers(10).

@@ -82,7 +82,7 @@ func newKeywordSet(keywords string) map[string]bool {
 
 // reservedWords cannot be an alias without AS or quotes, because they continue the statement.
 var reservedWords = newKeywordSet(`ALL AND ANTI ANY ARRAY AS ASOF BETWEEN CROSS DIV ELSE END EXCEPT FETCH FINAL FORMAT FROM
-	FULL GLOBAL GROUP HAVING ILIKE IN INNER INTERSECT INTO IS JOIN LEFT LIKE LIMIT MOD NATURAL NOT OFFSET ON OR ORDER
+	FULL GLOBAL GROUP HAVING ILIKE IN INNER INTERSECT INTO IS JOIN LEFT LIKE LIMIT MOD NATURAL NOT OFFSET ON ONLY OR ORDER
 	PASTE PREWHERE QUALIFY REGEXP RIGHT SAMPLE SELECT SEMI SETTINGS THEN UNION USING WHEN WHERE WINDOW WITH`)
 
 // nonOperands cannot start an expression, unless as the name of a function.
@@ -314,6 +314,10 @@ func (p *parser) parseBracketed() (result Expression) {
 		result = p.parseParenthesized()
 	}
 	if !p.token.is("::") || p.err != nil {
+		return result
+	}
+	containsCast := p.castOffset > first.start
+	if p.castOffset = p.token.start; containsCast { // No token is scanned again more than once.
 		return result
 	}
 	if literal, ok := result.(*Literal); ok {

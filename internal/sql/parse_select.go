@@ -12,8 +12,31 @@ func (p *parser) parseSelect() *Select {
 	return p.parseUnion(p.parseBranch())
 }
 
-// parseUnion parses the branches that follow first. As in ClickHouse, the settings of the last branch apply to all
-// branches, and those of another branch only to itself.
+// parseOutermostSelect parses the query of a statement. As in ClickHouse, the settings of its last branch apply to all
+// branches, unless that branch is a UNION too.
+func (p *parser) parseOutermostSelect() *Select {
+	query := p.parseSelect()
+	branches := query.UnionAll
+	if operand := query.getUnionOperand(); branches == nil && operand != nil {
+		branches = operand.UnionAll
+	}
+	if last := len(branches) - 1; last >= 0 {
+		if operand := branches[last].getUnionOperand(); operand != nil && operand.Settings != nil {
+			branches[last], query.Settings, operand.Settings = operand, operand.Settings, nil
+		}
+	}
+	return query
+}
+
+// getUnionOperand returns the query around which the parser has put s, or nil.
+func (s *Select) getUnionOperand() *Select {
+	if s.From == nil || !s.From.IsUnionOperand {
+		return nil
+	}
+	return s.From.Select
+}
+
+// parseUnion parses the branches that follow first. The settings of each apply only to itself.
 func (p *parser) parseUnion(first *Select) *Select {
 	result := first
 	for p.accept("UNION") {
@@ -25,19 +48,14 @@ func (p *parser) parseUnion(first *Select) *Select {
 			result = p.nestSelect(result)
 		}
 		branch := p.parseBranch()
-		if !p.token.is("UNION") {
-			result.Settings, branch.Settings = branch.Settings, nil
-		}
 		if branch.UnionAll != nil || branch.Settings != nil {
 			branch = selectAllFrom(branch)
 			p.addLevel()
 		}
 		result.UnionAll = append(result.UnionAll, branch)
 		if mode == "DISTINCT" {
-			inner := result
-			result = p.nestSelect(inner)
+			result = p.nestSelect(result)
 			result.Distinct = true
-			result.Settings, inner.Settings = inner.Settings, nil
 		}
 	}
 	p.refuse("", "INTERSECT", "EXCEPT")
@@ -53,7 +71,7 @@ func (p *parser) nestSelect(inner *Select) *Select {
 }
 
 func selectAllFrom(source *Select) *Select {
-	return &Select{Columns: []Expression{&Asterisk{}}, From: &TableSource{Select: source}}
+	return &Select{Columns: []Expression{&Asterisk{}}, From: &TableSource{Select: source, IsUnionOperand: true}}
 }
 
 func (p *parser) parseParenthesizedSelect() *Select {
@@ -181,7 +199,9 @@ func (p *parser) parseJoin(hasTable bool) (Join, bool) {
 func (p *parser) parseJoinKeywords() Join {
 	parseStrictness := func() JoinStrictness {
 		p.refuse("", "ASOF JOIN", "ASOF", "PASTE JOIN", "NATURAL")
-		p.accept("ALL")
+		if p.accept("ALL"); p.accept("ONLY") {
+			return JoinAnti
+		}
 		return acceptAny(p, JoinAny, JoinSemi, JoinAnti)
 	}
 	p.accept("GLOBAL")

@@ -24,7 +24,7 @@ func (p *parser) parseStatement() Statement {
 func (p *parser) parseStatementBody() Statement {
 	switch {
 	case p.isAtSelect() || p.token.is("("):
-		return p.parseSelect()
+		return p.parseOutermostSelect()
 	case p.accept("CREATE"):
 		return p.parseCreate()
 	case p.accept("DROP"):
@@ -117,7 +117,7 @@ func (p *parser) parseInsert() *Insert {
 			p.fail(errcode.SyntaxError, "Syntax error: SETTINGS must precede FORMAT in an INSERT, because data follows the format name")
 		}
 	case p.isAtSelect() || p.token.is("("):
-		insert.Select = p.parseSelect()
+		insert.Select = p.parseOutermostSelect()
 		insert.Settings = append(insert.Settings, insert.Select.Settings...)
 		var trailing Options
 		p.parseOptions(&trailing)
@@ -261,7 +261,7 @@ func (p *parser) parseDescribe() *Describe {
 	}
 	p.acceptKeywordBeforeName("TABLE")
 	if p.isAtSelect() {
-		return &Describe{Source: &TableSource{Select: p.parseSelect()}}
+		return &Describe{Source: &TableSource{Select: p.parseOutermostSelect()}}
 	}
 	return &Describe{Source: p.parseTableSource()}
 }

@@ -69,6 +69,7 @@ type parser struct {
 	err           error
 	cluster       string // The name after ON CLUSTER.
 	weight        int    // Bounded by maximumWeight.
+	castOffset    int    // Of the latest :: after a closing bracket.
 	depth         int    // The nesting of the node being parsed.
 	deepest       int    // The greatest depth of any node in the innermost expression being parsed.
 }

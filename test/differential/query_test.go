@@ -21,7 +21,12 @@ func forEachShardCount(t *testing.T, test func(t *testing.T, shardCount int, sta
 
 // TestQueries compares the values, names and types of generated queries. The table has several partitions, parts
 // and shards, and a sort key, so pruning and partial aggregation take part.
-func TestQueries(t *testing.T) {
+func TestQueries(t *testing.T) { compareQueries(t, "query") }
+
+// TestQueryPlans compares queries whose results depend on scopes, common types and the order of steps.
+func TestQueryPlans(t *testing.T) { compareQueries(t, "plan") }
+
+func compareQueries(t *testing.T, class string) {
 	const rowCount, insertRowCount = 240, 30
 	forEachShardCount(t, func(t *testing.T, shardCount int, startCluster func() *clustertest.Cluster) {
 		random := newRandom(shardCount)
@@ -37,7 +42,7 @@ func TestQueries(t *testing.T) {
 		g := newGrammar(random)
 		var outcomes tally
 		for range 400 * *caseFactor {
-			query := g.generate("query", 1+random.IntN(2))
+			query := g.generate(class, 1+random.IntN(2))
 			result, err := pick(random, cluster.Nodes).Execute(t, client.Request{Query: query, Format: resultFormat})
 			outcomes.compare(t, engine, query, string(result.Body), err)
 		}

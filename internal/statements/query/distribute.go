@@ -27,9 +27,8 @@ const (
 // distribution runs one fragment on every target and combines the results.
 type distribution struct {
 	*execution
-	fragment    fragment
-	data        map[string]plan.Data // The values of fragment.Data.
-	encodedData []byte
+	fragment fragment
+	data     map[string]plan.Data // The values of fragment.Data.
 	// aggregation merges the states of the targets. It is nil if they return rows.
 	aggregation *operator.Aggregation
 	// isStreamed says that rows are passed on as they arrive. Otherwise a target's result is held until it is complete.
@@ -125,8 +124,9 @@ func (d *distribution) run(ctx context.Context) error {
 	d.mutex.Lock()
 	d.unreadDistributions = slices.DeleteFunc(d.unreadDistributions, func(other *distribution) bool { return other == d })
 	d.mutex.Unlock()
+	var encodedData []byte
 	for name, data := range d.data {
-		d.encodedData = d.fragment.appendData(d.encodedData, name, data)
+		encodedData = d.fragment.appendData(encodedData, name, data)
 	}
 	d.largeResultSlots = make(chan struct{}, largeResultCount)
 	targets, err := d.listTargets()
@@ -137,6 +137,7 @@ func (d *distribution) run(ctx context.Context) error {
 	d.fragment.BlockBytes = int(min(max(d.environment.Memory.GetLimitBytes()/16/int64(len(targets)+1), minimumBlockBytes), maximumBlockBytes))
 	d.startTime, d.allStarted, d.targetCount = time.Now(), make(chan struct{}), int64(len(targets))
 	return operator.RunWorkers(ctx, len(targets), func(ctx context.Context, index int) error {
+		targets[index].encodedData = encodedData
 		err := targets[index].run(ctx)
 		d.finishedRows.Add(targets[index].readRows)
 		if d.finishedCount.Add(1) == (d.targetCount+1)/2 {

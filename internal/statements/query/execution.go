@@ -182,7 +182,7 @@ func (x *execution) buildSource(ctx context.Context, pipeline *plan.Pipeline) (o
 	source, fields := pipeline.Source, pipeline.Source.ListFields()
 	switch {
 	case source.Numbers != nil:
-		return x.environment.NewNumbers(source.Numbers, fields, func(rowCount int) error {
+		return x.environment.NewNumbers(source.Numbers, fields, pipeline.Steps, func(rowCount int) error {
 			return x.counters.AddRows(uint64(rowCount), 8*uint64(rowCount))
 		}), pipeline.Steps, nil
 	case source.Union != nil:

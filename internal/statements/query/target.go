@@ -72,12 +72,13 @@ type candidate struct {
 // A streamed result can move to another replica, if that proves to have the delivered rows. See deliveredRows.
 type target struct {
 	*distribution
-	name       string
-	candidates []candidate // Not yet tried, in order.
-	running    []*attempt
-	finished   chan *attempt
-	failures   []error
-	lostCount  int // The attempts whose node became unreachable after it had started.
+	name        string
+	encodedData []byte      // The blocks of fragment.Data. A distribution, which lasts as long as its statement, must not retain them.
+	candidates  []candidate // Not yet tried, in order.
+	running     []*attempt
+	finished    chan *attempt
+	failures    []error
+	lostCount   int // The attempts whose node became unreachable after it had started.
 	// readRows and readBytes are the greatest counts of any attempt, which the statement has been charged.
 	readRows, readBytes uint64
 	markStarted         func()

@@ -3,6 +3,7 @@ package function
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -58,16 +59,16 @@ func listEnvironmentFunctions() []definition {
 	}
 }
 
-// defineRandom ignores the argument, which exists to tell two calls apart.
+// defineRandom ignores the value of the argument, which tells two calls apart, and in a lambda the elements.
 func defineRandom[T column.Scalar](name string, t *column.Type, generate func() T) definition {
-	return definition{name, 0, 1, handlesNulls | dropsLowCardinality | caseInsensitive, func(b *Builder, _ []*Node) *Node {
+	return definition{name, 0, 1, handlesNulls | dropsLowCardinality | caseInsensitive, func(b *Builder, arguments []*Node) *Node {
 		operation := newFixedOperation(func(results []T, _ []column.Vector) {
 			for row := range results {
 				results[row] = generate()
 			}
 		})
 		operation.IsVolatile = true
-		return b.apply(t, operation)
+		return b.apply(t, operation, slices.DeleteFunc(arguments, (*Node).IsConstant)...)
 	}}
 }
 

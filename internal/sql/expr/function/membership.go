@@ -39,6 +39,9 @@ func bindIn(b *Builder, arguments []*Node) *Node {
 	if left.Type.Kind == column.KindTuple {
 		keys = b.listFields(left)
 	}
+	if set, ok := right.Annotation.(Set); ok {
+		b.padKeys(keys, set.Types)
+	}
 	var result *Node
 	if sets, ok := b.listSets(left, right); ok {
 		result = b.findInSets(keys, sets)
@@ -49,6 +52,19 @@ func bindIn(b *Builder, arguments []*Node) *Node {
 		return b.addNulls(result, b.getNullMask(left))
 	}
 	return result
+}
+
+// padKeys widens each FixedString of keys to the length of its column in a subquery, because equality ignores the padding.
+func (b *Builder) padKeys(keys []*Node, setTypes []*column.Type) {
+	if len(setTypes) == 1 && setTypes[0].Kind == column.KindTuple {
+		setTypes = setTypes[0].Elements
+	}
+	for index := range min(len(keys), len(setTypes)) {
+		from, to := keys[index].Type, setTypes[index].Base()
+		if from.Kind == column.KindFixedString && to.Kind == column.KindFixedString && from.Length < to.Length {
+			keys[index] = b.convert(keys[index], to.WithNullable(from.Nullable))
+		}
+	}
 }
 
 // getTupleDepth returns the number of tuples around the first scalar of t.

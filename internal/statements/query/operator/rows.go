@@ -106,7 +106,7 @@ func (e *Environment) applyCompute(input Stream, columns []plan.NamedExpression)
 	return output, nil
 }
 
-func applyLimit(input Stream, bounds plan.Limit) Stream {
+func applyLimit(input Stream, bounds plan.Limit, readsAllRows bool) Stream {
 	return Stream{Fields: input.Fields, GetTotals: input.GetTotals, Run: func(ctx context.Context, newConsumer func() Consumer) error {
 		if bounds.Count == 0 {
 			return nil
@@ -118,7 +118,7 @@ func applyLimit(input Stream, bounds plan.Limit) Stream {
 			if bounds.Offset, bounds.Count = bounds.Offset-start, bounds.Count-count; count == 0 {
 				return nil
 			}
-			if err := next(block.Slice(int(start), int(start+count))); err != nil || bounds.Count > 0 {
+			if err := next(block.Slice(int(start), int(start+count))); err != nil || bounds.Count > 0 || readsAllRows {
 				return err
 			}
 			return errComplete

@@ -131,7 +131,7 @@ func (e *Environment) applyStep(input Stream, step plan.Step) (Stream, error) {
 	case step.LimitBy != nil:
 		return e.applyLimitBy(input, step.LimitBy), nil
 	}
-	return applyLimit(input, *step.Limit), nil
+	return applyLimit(input, *step.Limit, step.ReadsAllRows), nil
 }
 
 func (e *Environment) countRows(input Stream) Stream {

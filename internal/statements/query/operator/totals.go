@@ -50,7 +50,7 @@ func applyWithTotals(input Stream, apply func(Stream) Stream) Stream {
 			return nil, err
 		}
 		source := Stream{Fields: input.Fields, Run: func(_ context.Context, newConsumer func() Consumer) error { return newConsumer()(totals) }}
-		err = applyLimit(apply(source), plan.Limit{Count: 1}).RunSerial(context.Background(), func(block *column.Block) error {
+		err = applyLimit(apply(source), plan.Limit{Count: 1}, false).RunSerial(context.Background(), func(block *column.Block) error {
 			first = expandBlock(block.Gather([]uint32{0}))
 			return nil
 		})

@@ -52,7 +52,9 @@ type analyzer struct {
 	types         map[string]*column.Type // Every name in use. The type of a set or a lambda parameter is nil.
 	constants     map[string]bool         // The names that are not columns.
 	nodes         nodeTable
-	reservation   expr.Reservation // Of nodeCount nodes.
+	parameters    map[string]bound // By name and type.
+	reservation   expr.Reservation // Of nodeCount nodes and extraBytes.
+	extraBytes    int
 	nodeCount     int
 	selectCount   int
 	joinCount     int
@@ -63,7 +65,7 @@ type analyzer struct {
 func Analyze(ctx context.Context, query *sql.Select, host Host, options Options) (*Statement, error) {
 	a := &analyzer{
 		ctx: ctx, host: host, options: options,
-		types: map[string]*column.Type{}, constants: map[string]bool{}, nodes: newNodeTable(),
+		types: map[string]*column.Type{}, constants: map[string]bool{}, nodes: newNodeTable(), parameters: map[string]bound{},
 		reservation: host.GetExpressionOptions().Resources.NewReservation(),
 	}
 	result, err := a.analyzeUnion(query, &withScope{settings: options.Settings})
@@ -71,7 +73,7 @@ func Analyze(ctx context.Context, query *sql.Select, host Host, options Options)
 		return nil, err
 	}
 	result.applyLimitSettings(options.Settings)
-	pipeline := optimizePipeline(result.pipeline)
+	pipeline := a.optimizePipeline(result.pipeline)
 	return &Statement{Pipeline: pipeline, Fields: a.getFields(result), HasLimit: markRowsBeforeLimit(pipeline)}, nil
 }
 
@@ -123,6 +125,13 @@ func (s *withScope) findSelect(name string) (*sql.Select, *withScope) {
 	return nil, nil
 }
 
+func (s *withScope) countItems() (count int) {
+	for ; s != nil; s = s.parent {
+		count += len(s.items)
+	}
+	return count
+}
+
 // newName reserves a unique name that resembles hint.
 func (a *analyzer) newName(hint string, t *column.Type) string {
 	name := hint
@@ -148,8 +157,7 @@ func (a *analyzer) addData(hint string, data Data) sql.Expression {
 	return a.nodes.getIdentifier(name)
 }
 
-// getTypes returns the types of resolved expressions.
-func (a *analyzer) getTypes(expressions ...sql.Expression) ([]*column.Type, error) {
+func (a *analyzer) compileExpressions(expressions []sql.Expression) (*expr.Program, error) {
 	if err := a.ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -159,7 +167,23 @@ func (a *analyzer) getTypes(expressions ...sql.Expression) ([]*column.Type, erro
 			inputs = append(inputs, column.Field{Name: name, Type: a.types[name]})
 		}
 	}
-	program, err := expr.CompileAll(expressions, inputs, a.host.GetExpressionOptions())
+	return expr.CompileAll(expressions, inputs, a.host.GetExpressionOptions())
+}
+
+// canFail reports whether the value of a row can make one of the resolved expressions fail. The step that evaluates an
+// invalid expression reports its error.
+func (a *analyzer) canFail(expressions ...sql.Expression) bool {
+	program, err := a.compileExpressions(expressions)
+	if err != nil {
+		return true
+	}
+	defer program.Release()
+	return program.CanFail()
+}
+
+// getTypes returns the types of resolved expressions.
+func (a *analyzer) getTypes(expressions ...sql.Expression) ([]*column.Type, error) {
+	program, err := a.compileExpressions(expressions)
 	if err != nil {
 		return nil, err
 	}
@@ -198,11 +222,39 @@ func (a *analyzer) convertColumn(pipeline *Pipeline, name string, t *column.Type
 	if a.types[name].Equal(t) {
 		return name, nil
 	}
-	names, err := a.addColumns(pipeline, newCast(sql.NewIdentifier(name), t))
+	var value sql.Expression = sql.NewIdentifier(name)
+	if a.types[name].Kind == column.KindUInt8 && t.Kind == column.KindBool { // Unlike CAST, if keeps a value above 1.
+		value = sql.NewCall("if", &sql.Literal{Value: false}, &sql.Literal{Value: false}, value)
+	}
+	names, err := a.addColumns(pipeline, newCast(value, t))
 	if err != nil {
 		return "", err
 	}
 	return names[0], nil
+}
+
+// findCommonType returns a type to which convertColumn converts each of types without changing a value.
+func findCommonType(types ...*column.Type) (*column.Type, error) {
+	common, err := cast.FindSupertype(types...)
+	if err == nil && common.Elements != nil {
+		for _, t := range types {
+			common = widenBooleans(common, t)
+		}
+	}
+	return common, err
+}
+
+// widenBooleans returns t with UInt8 for each Bool that is a UInt8 in source.
+func widenBooleans(t, source *column.Type) *column.Type {
+	widened := *t
+	if t.Kind == column.KindBool && source.Kind == column.KindUInt8 {
+		widened.Kind = column.KindUInt8
+	}
+	widened.Elements = slices.Clone(t.Elements)
+	for index, element := range source.Elements {
+		widened.Elements[index] = widenBooleans(t.Elements[index], element)
+	}
+	return &widened
 }
 
 func newCast(e sql.Expression, t *column.Type) sql.Expression {
@@ -210,8 +262,8 @@ func newCast(e sql.Expression, t *column.Type) sql.Expression {
 }
 
 // analyzeSubquery plans a SELECT that is nested in another, and so can have settings of its own.
-func (a *analyzer) analyzeSubquery(query *sql.Select, outer *withScope) (relation, error) {
-	scope := &withScope{parent: outer, settings: outer.settings, isSubquery: true}
+func (a *analyzer) analyzeSubquery(query *sql.Select, outer *withScope, isUnionOperand bool) (relation, error) {
+	scope := &withScope{parent: outer, settings: outer.settings, isSubquery: !isUnionOperand}
 	scope.settings.Limit, scope.settings.Offset = 0, 0
 	for _, setting := range query.Settings {
 		if err := scope.settings.Set(setting.Name, setting.Value); err != nil {
@@ -278,7 +330,7 @@ func (a *analyzer) unifyBranches(branches []*Pipeline, index int) (*column.Type,
 	for _, branch := range branches {
 		types = append(types, a.types[branch.Output[index]])
 	}
-	t, err := cast.FindSupertype(types...)
+	t, err := findCommonType(types...)
 	for _, branch := range branches {
 		if err == nil {
 			branch.Output[index], err = a.convertColumn(branch, branch.Output[index], t)

@@ -44,7 +44,8 @@ func (b *binder) hasQualifier(t *scopeTable, qualifier []string) bool {
 		return qualifier[0] == t.getQualifier() || qualifier[0] == t.name.Name &&
 			!slices.ContainsFunc(b.tables, func(other *scopeTable) bool { return other.getQualifier() == qualifier[0] })
 	}
-	return len(qualifier) == 2 && qualifier[0] == t.name.Database && qualifier[1] == t.name.Name
+	return len(qualifier) == 2 && qualifier[0] == t.name.Database && qualifier[1] == t.name.Name &&
+		(t.alias == "" || !slices.ContainsFunc(b.tables, func(other *scopeTable) bool { return other.alias == "" && other.name == t.name }))
 }
 
 func (t *scopeTable) getQualifier() string { return cmp.Or(t.alias, t.name.Name) }
@@ -59,10 +60,12 @@ type bound struct {
 // precedence over a column, except within its own definition.
 type binder struct {
 	*analyzer
-	with    *withScope
-	tables  []*scopeTable
-	columns []scopeColumn // An unqualified name refers to its first column.
-	aliases map[string]*alias
+	with       *withScope
+	tables     []*scopeTable
+	columns    []scopeColumn // An unqualified name refers to its first column.
+	aliases    map[string]*alias
+	subqueries map[subqueryKey]subqueryResult
+	hasFill    bool // ORDER BY has WITH FILL.
 	// activeAliases holds the aliases that are being resolved, innermost last.
 	activeAliases []*alias
 	// lambdaParameters holds the visible parameters, innermost last.
@@ -318,7 +321,7 @@ func (b *binder) bindArguments(call *sql.Function) ([]bound, error) {
 		right, err := b.bindSet(arguments[1])
 		return []bound{left, right}, err
 	case len(arguments) > 0 && !call.Distinct && (strings.EqualFold(call.Name, "count") || strings.EqualFold(call.Name, "countIf")):
-		if _, ok := arguments[0].(*sql.Asterisk); ok {
+		if asterisk, ok := arguments[0].(*sql.Asterisk); ok && len(asterisk.Qualifier) == 0 {
 			arguments = arguments[1:]
 		}
 	}

@@ -1,9 +1,11 @@
 package plan
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -19,18 +21,30 @@ func (a *analyzer) addConstant(hint string, t *column.Type, value column.Vector)
 }
 
 func (b *binder) bindParameter(parameter *sql.Parameter) (bound, error) {
+	// Every use of a parameter is the same constant, so that it can match a GROUP BY key.
+	name := sql.FormatExpression(parameter)
+	if result, ok := b.parameters[name]; ok {
+		return result, nil
+	}
+	t, err := column.ParseType(parameter.Type)
+	if err != nil {
+		return bound{}, err
+	}
+	text, valueCount := b.options.Parameters[parameter.Name], 1
+	if t.Elements != nil {
+		valueCount += strings.Count(text, ",")
+	}
+	// The literal can have twice the size of the value.
+	if err := b.reserveBytes(3 * (len(text) + valueCount*measureLargestDefault(t))); err != nil {
+		return bound{}, err
+	}
 	constant, err := EvaluateParameter(parameter, b.options.Parameters)
 	if err != nil {
 		return bound{}, err
 	}
-	t, value := constant.Type, constant.Value
-	// Every use of a parameter is the same constant, so that it can match a GROUP BY key.
-	name := sql.FormatExpression(parameter)
-	if !b.constants[name] {
-		b.addConstant(name, t, value)
-	}
-	literal := sql.NewIdentifier(string(textvalue.NewLiteralFormatter(t)(nil, value, 0)))
-	return bound{value: b.nodes.getIdentifier(name), label: sql.NewCall("_CAST", literal, &sql.Literal{Value: t.String()})}, nil
+	literal := sql.NewIdentifier(string(textvalue.NewLiteralFormatter(t)(nil, constant.Value, 0)))
+	b.parameters[name] = bound{value: b.addConstant(name, t, constant.Value), label: sql.NewCall("_CAST", literal, &sql.Literal{Value: t.String()})}
+	return b.parameters[name], nil
 }
 
 // EvaluateParameter returns the value of parameter, given the text of each query parameter.
@@ -64,13 +78,44 @@ func parseParameter(text string, t *column.Type) (column.Vector, error) {
 	return value, textvalue.NewParser(t, textvalue.Options{})(value, field)
 }
 
-// collectSubquery runs query, and reads at most rowLimit of its rows.
-func (b *binder) collectSubquery(query *sql.Select, rowLimit uint64) (data Data, label sql.Expression, err error) {
+// subqueryKey identifies a subquery and its use within one SELECT.
+type subqueryKey struct {
+	textHash [sha256.Size]byte
+	rowLimit uint64
+}
+
+type subqueryResult struct {
+	value       sql.Expression
+	nestedCount int // The subqueries inside it.
+}
+
+// bindSubquery returns the value that newValue makes of at most rowLimit rows of query. Equal subqueries of one SELECT
+// run once, so they have one value and can match a GROUP BY key.
+func (b *binder) bindSubquery(query *sql.Select, rowLimit uint64, newValue func(Data) (sql.Expression, error)) (bound, error) {
 	b.subqueryCount++
-	label = sql.NewIdentifier(fmt.Sprintf("_subquery_%d", b.subqueryCount))
-	result, err := b.analyzeSubquery(query, b.getSubqueryScope())
+	number := b.subqueryCount
+	key := subqueryKey{sha256.Sum256([]byte(sql.FormatExpression(&sql.Subquery{Select: query}))), rowLimit}
+	result, ok := b.subqueries[key]
+	if !ok {
+		data, err := b.collectSubquery(query, rowLimit)
+		if err == nil {
+			result.value, err = newValue(data)
+		}
+		if err != nil {
+			return bound{}, err
+		}
+		result.nestedCount = b.subqueryCount - number
+		b.subqueries[key] = result
+	}
+	b.subqueryCount = number + result.nestedCount
+	return bound{value: result.value, label: sql.NewIdentifier(fmt.Sprintf("_subquery_%d", number))}, nil
+}
+
+// collectSubquery runs query, and reads at most rowLimit of its rows.
+func (b *binder) collectSubquery(query *sql.Select, rowLimit uint64) (data Data, err error) {
+	result, err := b.analyzeSubquery(query, b.getSubqueryScope(), false)
 	if err != nil {
-		return Data{}, nil, err
+		return Data{}, err
 	}
 	if rowLimit != unlimitedRows {
 		result.pipeline.addStep(Step{Limit: &Limit{Count: rowLimit}})
@@ -78,8 +123,8 @@ func (b *binder) collectSubquery(query *sql.Select, rowLimit uint64) (data Data,
 		result.pipeline.addStep(Step{Distinct: &Distinct{Keys: result.pipeline.Output}})
 	}
 	data.Fields = b.getFields(result)
-	data.Block, err = b.host.Collect(b.ctx, optimizePipeline(result.pipeline))
-	return data, label, err
+	data.Block, err = b.host.Collect(b.ctx, b.optimizePipeline(result.pipeline))
+	return data, err
 }
 
 // getSubqueryScope returns the WITH items that a subquery sees: all but those that it is a part of.
@@ -101,10 +146,10 @@ func (b *binder) getSubqueryScope() *withScope {
 }
 
 func (b *binder) bindScalarSubquery(query *sql.Select) (bound, error) {
-	data, label, err := b.collectSubquery(query, 2)
-	if err != nil {
-		return bound{}, err
-	}
+	return b.bindSubquery(query, 2, b.addScalarResult)
+}
+
+func (b *binder) addScalarResult(data Data) (sql.Expression, error) {
 	t, value := data.Fields[0].Type, data.Block.Vectors[0]
 	if len(data.Fields) > 1 {
 		t, value = column.TupleOf(), &column.Tuple{Fields: data.Block.Vectors}
@@ -123,21 +168,22 @@ func (b *binder) bindScalarSubquery(query *sql.Select) (bound, error) {
 	}
 	switch {
 	case data.Block.RowCount > 1:
-		return bound{}, errcode.New(errcode.IncorrectResultOfScalarSubquery, "a scalar subquery returned more than one row")
+		return nil, errcode.New(errcode.IncorrectResultOfScalarSubquery, "a scalar subquery returned more than one row")
 	case data.Block.RowCount == 0 && !t.Nullable:
-		return bound{}, errcode.New(errcode.IncorrectResultOfScalarSubquery, "a scalar subquery of type %s, which cannot be NULL, returned no row", t)
+		return nil, errcode.New(errcode.IncorrectResultOfScalarSubquery, "a scalar subquery of type %s, which cannot be NULL, returned no row", t)
 	case data.Block.RowCount == 0:
+		if err := b.reserveBytes(measureLargestDefault(t)); err != nil {
+			return nil, err
+		}
 		column.AppendDefaults(value, t, 1)
 	}
-	return bound{value: b.addConstant("subquery", t, value), label: label}, nil
+	return b.addConstant("subquery", t, value), nil
 }
 
 func (b *binder) bindExists(query *sql.Select) (bound, error) {
-	data, label, err := b.collectSubquery(query, 1)
-	if err != nil {
-		return bound{}, err
-	}
-	return bound{value: b.nodes.getLiteral(&sql.Literal{Value: uint64(data.Block.RowCount)}), label: label}, nil
+	return b.bindSubquery(query, 1, func(data Data) (sql.Expression, error) {
+		return b.nodes.getLiteral(&sql.Literal{Value: uint64(data.Block.RowCount)}), nil
+	})
 }
 
 // bindSet resolves the right side of IN: a subquery, the name of a table, or an expression.
@@ -159,12 +205,10 @@ func (b *binder) bindSet(e sql.Expression) (bound, error) {
 	if query == nil {
 		return b.bind(e)
 	}
-	data, label, err := b.collectSubquery(query, unlimitedRows)
-	if err != nil {
-		return bound{}, err
-	}
-	data.Kind = SetData
-	return bound{value: b.addData("set", data), label: label}, nil
+	return b.bindSubquery(query, unlimitedRows, func(data Data) (sql.Expression, error) {
+		data.Kind = SetData
+		return b.addData("set", data), nil
+	})
 }
 
 // evaluateConstant returns the value of a resolved expression. clause names its place for errors.

@@ -29,15 +29,16 @@ func (b *binder) analyzeSource(source *sql.TableSource) (*Pipeline, []scopeColum
 	if query == nil {
 		return b.analyzeTable(table, ThisNode)
 	}
-	result, err := b.analyzeSubquery(query, scope)
+	result, err := b.analyzeSubquery(query, scope, source.IsUnionOperand)
 	if err != nil {
 		return nil, nil, err
 	}
 	columns := make([]scopeColumn, len(result.names))
 	for index, name := range result.names {
 		columns[index] = scopeColumn{table: table, name: name, column: result.pipeline.Output[index]}
-		// ARRAY JOIN replaces an array under one of its names only.
-		if first := slices.Index(result.pipeline.Output, columns[index].column); result.names[first] != name && b.types[columns[index].column].Elements != nil {
+		// ARRAY JOIN and WITH FILL change a column under one of its names only.
+		canChange := b.hasFill || b.types[columns[index].column].Elements != nil
+		if first := slices.Index(result.pipeline.Output, columns[index].column); result.names[first] != name && canChange {
 			copies, err := b.addColumns(result.pipeline, sql.NewIdentifier(columns[index].column))
 			if err != nil {
 				return nil, nil, err
@@ -73,6 +74,9 @@ func (b *binder) analyzeTable(table *scopeTable, scope Scope) (*Pipeline, []scop
 }
 
 func (b *binder) newSource(source Source, table *scopeTable, definitions []schema.Column) (*Pipeline, []scopeColumn, error) {
+	if err := b.reserveBytes(2 * nodeBytes * len(definitions)); err != nil {
+		return nil, nil, err
+	}
 	var columns []scopeColumn
 	for _, definition := range definitions {
 		if definition.Hidden {

@@ -67,13 +67,18 @@ func (s *selectAnalyzer) listGroupingKeys(c *clauses) []sql.Expression {
 	for _, item := range c.selected {
 		sql.Walk(item.value, func(e sql.Expression) bool {
 			calls := findCalls(isAggregateCall, e)
-			if calls == nil && slices.ContainsFunc(listNames(e), func(name string) bool { return !s.constants[name] }) {
+			if _, isLambda := e.(*sql.Lambda); calls == nil && !isLambda && s.canDifferBetweenRows(e) {
 				keys = append(keys, e)
 			}
 			return calls != nil && e != calls[0]
 		})
 	}
 	return keys
+}
+
+func (s *selectAnalyzer) canDifferBetweenRows(e sql.Expression) bool {
+	return slices.ContainsFunc(listNames(e), func(name string) bool { return !s.constants[name] }) ||
+		findCalls(isArrayJoinCall, e) != nil || !isSameOnEveryNode(e)
 }
 
 // resolveAggregateCall describes a call whose arguments are materialized.
@@ -106,8 +111,8 @@ func (s *selectAnalyzer) addHaving(c *clauses, step *Aggregate) error {
 		return err
 	}
 	filter := s.pipeline.Steps[stepCount].Filter
-	if filter == nil {
-		return errcode.New(errcode.NotImplemented, "arrayJoin is not supported in HAVING of a query WITH TOTALS")
+	if len(s.pipeline.Steps) > stepCount+1 {
+		return errcode.New(errcode.NotImplemented, "arrayJoin or a random function is not supported in HAVING of a query WITH TOTALS")
 	}
 	step.TotalsFilter = *filter
 	return nil

@@ -175,7 +175,7 @@ func (s *selectAnalyzer) makeOuterSidesNullable(join *Join, leftCount int) error
 
 // addJoinKey converts a pair of columns to a common type and makes them keys of join.
 func (s *selectAnalyzer) addJoinKey(join *Join, left, right string) error {
-	t, err := cast.FindSupertype(s.types[left], s.types[right])
+	t, err := findCommonType(s.types[left], s.types[right])
 	if err != nil {
 		return fmt.Errorf("keys of JOIN: %w", err)
 	}
@@ -198,7 +198,7 @@ func (s *selectAnalyzer) analyzeUsing(join *Join, names []string, leftCount int)
 			return nil, errcode.New(errcode.UnknownIdentifier, "column %s of USING is not on both sides of the JOIN", name)
 		}
 		left, right := &s.columns[leftIndex], &s.columns[leftCount+rightIndex]
-		t, err := cast.FindSupertype(s.types[left.column], s.types[right.column])
+		t, err := findCommonType(s.types[left.column], s.types[right.column])
 		if err != nil {
 			return nil, fmt.Errorf("column %s of USING: %w", name, err)
 		}
@@ -263,11 +263,18 @@ func (s *selectAnalyzer) analyzeJoinCondition(join *Join, condition sql.Expressi
 		return err
 	}
 	var others []sql.Expression
-	for _, operand := range SplitConjunction(resolved.value) {
+	operands := SplitConjunction(resolved.value)
+	for index, operand := range operands {
 		left, right := s.splitEquality(operand, s.columns[leftCount:])
 		if left == nil {
 			others = append(others, operand)
 			continue
+		}
+		if left, err = s.guardJoinKey(left, operands, index, s.columns[leftCount:]); err != nil {
+			return err
+		}
+		if right, err = s.guardJoinKey(right, operands, index, s.columns[leftCount:]); err != nil {
+			return err
 		}
 		leftNames, err := s.materialize([]sql.Expression{left}, "JOIN ON")
 		if err != nil {
@@ -288,6 +295,35 @@ func (s *selectAnalyzer) analyzeJoinCondition(join *Join, condition sql.Expressi
 	return nil
 }
 
+// guardJoinKey returns key, which is a side of operands[keyIndex]. If it can fail, the result is NULL in the rows that
+// the operands on that side alone reject.
+func (s *selectAnalyzer) guardJoinKey(key sql.Expression, operands []sql.Expression, keyIndex int, rightColumns []scopeColumn) (sql.Expression, error) {
+	if len(operands) == 1 || !s.canFail(key) {
+		return key, nil
+	}
+	isLeft, isRight := s.findUsedSides(key, rightColumns)
+	var guards []sql.Expression
+	for index, operand := range operands {
+		usesLeft, usesRight := s.findUsedSides(operand, rightColumns)
+		if usesLeft == isLeft && usesRight == isRight && isDeterministic(operand) && (index < keyIndex || !s.canFail(operand)) {
+			guards = append(guards, operand)
+		}
+	}
+	types, err := s.getTypes(key)
+	if err != nil || guards == nil || types[0].Elements != nil {
+		return key, err
+	}
+	return sql.NewCall("if", JoinConjunction(guards), key, &sql.Literal{}), s.addNodes(countNodes(JoinConjunction(guards)))
+}
+
+func (s *selectAnalyzer) findUsedSides(e sql.Expression, rightColumns []scopeColumn) (usesLeft, usesRight bool) {
+	for _, name := range listNames(e) {
+		isRight := slices.ContainsFunc(rightColumns, func(c scopeColumn) bool { return c.column == name })
+		usesLeft, usesRight = usesLeft || !isRight && !s.constants[name], usesRight || isRight
+	}
+	return usesLeft, usesRight
+}
+
 // splitEquality returns the operands of e if e is an equality between the left side and rightColumns.
 func (s *selectAnalyzer) splitEquality(e sql.Expression, rightColumns []scopeColumn) (left, right sql.Expression) {
 	call, ok := e.(*sql.Function)
@@ -295,11 +331,7 @@ func (s *selectAnalyzer) splitEquality(e sql.Expression, rightColumns []scopeCol
 		return nil, nil
 	}
 	for _, operand := range call.Arguments {
-		usesLeft, usesRight := false, false
-		for _, name := range listNames(operand) {
-			isRight := slices.ContainsFunc(rightColumns, func(c scopeColumn) bool { return c.column == name })
-			usesLeft, usesRight = usesLeft || !isRight && !s.constants[name], usesRight || isRight
-		}
+		usesLeft, usesRight := s.findUsedSides(operand, rightColumns)
 		if usesLeft && !usesRight {
 			left = operand
 		} else if usesRight && !usesLeft {

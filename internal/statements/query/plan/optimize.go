@@ -3,17 +3,18 @@ package plan
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
 // optimizePipeline moves filters toward the source and computed columns past limits, passes limits to sorts, removes
 // the columns that nothing uses and sets the Output of each step. It changes and returns pipeline.
-func optimizePipeline(pipeline *Pipeline) *Pipeline {
-	pushFilters(pipeline)
+func (a *analyzer) optimizePipeline(pipeline *Pipeline) *Pipeline {
+	a.pushFilters(pipeline)
 	deferColumns(pipeline)
 	pushLimits(pipeline.Steps)
-	pruneColumns(pipeline)
+	a.pruneColumns(pipeline)
 	if pipeline.Source.Table != nil {
 		replaceDistinct(pipeline.Steps)
 	}
@@ -52,7 +53,7 @@ func markRowsBeforeLimit(pipeline *Pipeline) bool {
 		if previous >= 0 && steps[previous].Sort != nil {
 			index = previous
 		}
-		steps[index].CountsRows = true
+		steps[index].CountsRows, steps[index].ReadsAllRows = true, endsWithGroups(steps[:index])
 		return true
 	}
 	hasLimit := false
@@ -62,9 +63,20 @@ func markRowsBeforeLimit(pipeline *Pipeline) bool {
 	return hasLimit
 }
 
+// endsWithGroups reports whether the result of steps has at most one row for each group of an aggregation.
+func endsWithGroups(steps []Step) bool {
+	for _, step := range slices.Backward(steps) {
+		if step.Aggregate != nil || step.Fill != nil || step.ArrayJoin != nil || step.Join != nil {
+			return step.Aggregate != nil
+		}
+	}
+	return false
+}
+
 // pushFilters splits each filter into the operands of its AND, and moves each as far up as it can go.
-func pushFilters(pipeline *Pipeline) {
+func (a *analyzer) pushFilters(pipeline *Pipeline) {
 	var steps []Step
+	conditionCount := 0
 	source := pipeline.Source
 	if source.Union != nil && !pipeline.canCopyFilters() {
 		source.Union = nil // The filters stay after the union.
@@ -74,12 +86,9 @@ func pushFilters(pipeline *Pipeline) {
 			steps = append(steps, step)
 			continue
 		}
-		conditions := SplitConjunction(step.Filter.Expression)
-		if len(conditions) > maximumMovedConditions {
-			conditions = []sql.Expression{step.Filter.Expression}
-		}
-		for _, condition := range conditions {
-			steps = insertCondition(&source, steps, condition)
+		for _, condition := range splitCondition(step.Filter.Expression) {
+			steps = a.insertCondition(&source, steps, condition, conditionCount)
+			conditionCount++
 		}
 	}
 	pipeline.Steps = mergeFilters(steps)
@@ -88,37 +97,90 @@ func pushFilters(pipeline *Pipeline) {
 // maximumMovedConditions bounds the operands of one AND that are moved separately.
 const maximumMovedConditions = 100
 
+func splitCondition(condition sql.Expression) []sql.Expression {
+	if operands := SplitConjunction(condition); len(operands) <= maximumMovedConditions {
+		return operands
+	}
+	return []sql.Expression{condition}
+}
+
 // insertCondition adds a filter after steps, or before as many of them as gives the same result. It can also go
-// to the right side of a join or to the branches of source.
-func insertCondition(source *Source, steps []Step, condition sql.Expression) []Step {
+// to the right side of a join or to the branches of source. earlierCount conditions have been inserted before. If this one
+// can fail, it gets only the rows that those accept.
+func (a *analyzer) insertCondition(source *Source, steps []Step, condition sql.Expression, earlierCount int) []Step {
 	position, names, filter := len(steps), listNames(condition), Step{Filter: &Expression{condition}}
-	if names == nil || !isDeterministic(condition) {
+	if names == nil || !isDeterministic(condition) || a.ctx.Err() != nil {
 		return append(steps, filter)
 	}
-	index := len(steps) - 1
+	needsGuards := sync.OnceValue(func() bool {
+		// As in ClickHouse, INNER ANY JOIN chooses among the rows that satisfy the conditions, so each has to precede it.
+		return !slices.ContainsFunc(steps, func(step Step) bool { return step.Join != nil && step.Join.isInnerAny() }) && a.canFail(condition)
+	})
+	index, hasPassedGuard := len(steps)-1, false
 	for ; index >= 0 && steps[index].commutesWithFilter(names); index-- {
 		// A condition passes another only to pass a further step, so the operands of an AND keep their order.
-		if steps[index].Filter == nil {
-			position = index
+		if hasPassedGuard = hasPassedGuard || steps[index].hasCondition(); steps[index].Filter != nil {
+			continue
 		}
+		if hasPassedGuard && needsGuards() {
+			return slices.Insert(steps, position, filter)
+		}
+		position = index
 	}
 	switch {
-	case index < 0 && source.Union != nil:
+	case index < 0:
+		if source.Union == nil || hasPassedGuard && needsGuards() {
+			break
+		}
 		for _, branch := range source.Union {
 			branch.addStep(Step{Filter: &Expression{renameColumns(condition, source, branch)}})
 		}
 		return steps
-	case index >= 0 && steps[index].Join != nil && steps[index].Join.acceptsRightFilter(names, (&Pipeline{Source: *source, Steps: steps[:index]}).listDefinedColumns()):
-		steps[index].Join.Right.addStep(filter)
+	case steps[index].Join != nil:
+		join := steps[index].Join
+		isGuarded := join.movedConditionCount < earlierCount || join.Condition.Expression != nil
+		if !join.acceptsRightFilter(names, (&Pipeline{Source: *source, Steps: steps[:index]}).listDefinedColumns()) || isGuarded && needsGuards() {
+			break
+		}
+		join.Right.addStep(filter)
+		join.movedConditionCount++
 		return steps
+	case steps[index].Compute != nil:
+		for _, step := range steps[index+1 : position] {
+			names = append(names, step.ListUsedNames()...)
+		}
+		if guarded := a.extractFallibleColumns(&steps[index], newNameSet(names)); guarded != nil {
+			return slices.Insert(steps, position, filter, Step{Compute: guarded})
+		}
 	}
 	return slices.Insert(steps, position, filter)
 }
 
+// extractFallibleColumns removes and returns the computed columns of step that are not in isUsed, if one of them can fail.
+func (a *analyzer) extractFallibleColumns(step *Step, isUsed map[string]bool) (extracted []NamedExpression) {
+	var kept []NamedExpression
+	var expressions []sql.Expression
+	for _, computed := range step.Compute {
+		if isUsed[computed.Name] {
+			kept = append(kept, computed)
+		} else {
+			extracted, expressions = append(extracted, computed), append(expressions, computed.Expression.Expression)
+		}
+	}
+	if extracted == nil || !a.canFail(expressions...) {
+		return nil
+	}
+	step.Compute = kept
+	return extracted
+}
+
+func (s *Step) hasCondition() bool {
+	return s.Filter != nil || s.Join != nil && (s.Join.movedConditionCount > 0 || s.Join.Condition.Expression != nil)
+}
+
 // acceptsRightFilter reports whether a filter on names can be applied to the right side instead of the result.
 func (j *Join) acceptsRightFilter(names, leftColumns []string) bool {
-	return j.Kind == sql.InnerJoin && j.Strictness == sql.JoinAll &&
-		!slices.ContainsFunc(names, func(name string) bool { return slices.Contains(leftColumns, name) })
+	return j.Kind == sql.InnerJoin && !slices.ContainsFunc(names, func(name string) bool { return slices.Contains(leftColumns, name) })
 }
 
 // renameColumns returns e with each column of union replaced by the corresponding one of branch.
@@ -164,7 +226,7 @@ func (s *Step) commutesWithFilter(names []string) bool {
 	case s.Filter != nil || s.Sort != nil:
 		return true
 	case s.Join != nil:
-		return !s.Join.NeedsAllRows() && !usesAny(s.Join.Right.listDefinedColumns())
+		return !s.Join.KeepsRightRows() && !usesAny(s.Join.Right.listDefinedColumns())
 	case s.Aggregate != nil: // As in ClickHouse, a filter on the keys also applies to the totals, unless there is a HAVING.
 		return len(s.Aggregate.Keys) > 0 && s.Aggregate.TotalsFilter.Expression == nil && !usesAny(s.listDefinedColumns())
 	}
@@ -251,7 +313,7 @@ func pushLimits(steps []Step) {
 	}
 }
 
-func pruneColumns(pipeline *Pipeline) {
+func (a *analyzer) pruneColumns(pipeline *Pipeline) {
 	isColumn := newNameSet(pipeline.listDefinedColumns())
 	var used []string
 	addUsed := func(names []string) {
@@ -274,11 +336,14 @@ func pruneColumns(pipeline *Pipeline) {
 		isDefined := func(name string) bool { return defined[name] }
 		if step.Join != nil {
 			step.Join.Right.Output = slices.DeleteFunc(slices.Clone(used), func(name string) bool { return !isDefined(name) })
-			optimizePipeline(step.Join.Right)
+			a.optimizePipeline(step.Join.Right)
 		}
 		used = slices.DeleteFunc(used, isDefined)
 	}
 	pipeline.Source.keepColumns(used)
+	for _, branch := range pipeline.Source.Union {
+		a.optimizePipeline(branch)
+	}
 }
 
 // removeUnusedColumns removes the definitions that Output lacks. It reports whether the step is still needed.
@@ -306,9 +371,6 @@ func (s *Source) keepColumns(names []string) {
 		for _, branch := range s.Union {
 			branch.Output = slices.Delete(slices.Clone(branch.Output), index, index+1)
 		}
-	}
-	for _, branch := range s.Union {
-		optimizePipeline(branch)
 	}
 }
 

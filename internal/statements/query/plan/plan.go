@@ -101,6 +101,8 @@ type Step struct {
 	Output []string
 	// CountsRows says that the input of the step is reported as rows_before_limit_at_least.
 	CountsRows bool
+	// ReadsAllRows says that a Limit does not stop its input, so that the count is exact.
+	ReadsAllRows bool `cbor:"-"`
 }
 
 // NamedExpression defines a column.
@@ -127,12 +129,16 @@ type Join struct {
 	Condition           Expression // Optional. It must also hold for a pair to match.
 	// CopyKeys gives the LeftKeys of an unmatched right row the values of its RightKeys, for USING.
 	CopyKeys bool
+
+	movedConditionCount int // The conditions of later filters that have moved to Right.
 }
 
 // NeedsAllRows reports whether the result for a row depends on the other rows of the left side.
 func (j *Join) NeedsAllRows() bool {
-	return j.KeepsRightRows() || j.Kind == sql.InnerJoin && j.Strictness == sql.JoinAny
+	return j.KeepsRightRows() || j.isInnerAny()
 }
+
+func (j *Join) isInnerAny() bool { return j.Kind == sql.InnerJoin && j.Strictness == sql.JoinAny }
 
 // KeepsRightRows reports whether unmatched rows of the right side are part of the result.
 func (j *Join) KeepsRightRows() bool { return j.Kind == sql.RightJoin || j.Kind == sql.FullJoin }

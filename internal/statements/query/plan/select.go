@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -33,8 +35,14 @@ func (a *analyzer) analyzeSelect(query *sql.Select, with *withScope) (relation, 
 		return relation{}, errcode.New(errcode.TooDeepAST, "with its WITH clauses expanded, the statement has more than %d SELECTs", maximumSelectCount)
 	}
 	s := &selectAnalyzer{
-		binder: binder{analyzer: a, with: with, aliases: map[string]*alias{}},
+		binder: binder{analyzer: a, with: with, aliases: map[string]*alias{}, subqueries: map[subqueryKey]subqueryResult{}},
 		query:  query, computed: map[sql.Expression]string{},
+	}
+	s.hasFill = slices.ContainsFunc(query.OrderBy, func(item sql.OrderItem) bool { return item.Fill != nil })
+	scopeBytes := nodeBytes * with.countItems() // Each level of nesting copies the visible WITH items.
+	defer func() { a.extraBytes -= scopeBytes }()
+	if err := a.reserveBytes(scopeBytes); err != nil {
+		return relation{}, err
 	}
 	for _, addClause := range []func() error{s.registerAliases, s.addFrom, s.addWhere} {
 		if err := addClause(); err != nil {
@@ -52,7 +60,11 @@ func (a *analyzer) analyzeSelect(query *sql.Select, with *withScope) (relation, 
 	}
 	result := relation{pipeline: s.pipeline}
 	for _, item := range resolved.selected {
-		result.names = append(result.names, sql.ColumnName(item.label))
+		name, err := a.formatLabel(item.label)
+		if err != nil {
+			return relation{}, err
+		}
+		result.names = append(result.names, name)
 	}
 	return result, nil
 }
@@ -95,6 +107,8 @@ func (s *selectAnalyzer) addFrom() (err error) {
 		for _, definition := range s.aliases {
 			definition.value = nil
 		}
+		// Each row of the result gets random values of its own.
+		maps.DeleteFunc(s.computed, func(e sql.Expression, _ string) bool { return !isDeterministic(e) })
 	}
 	return nil
 }
@@ -111,11 +125,21 @@ func (s *selectAnalyzer) addWhere() error {
 }
 
 func (s *selectAnalyzer) addFilter(condition sql.Expression, clause string) error {
-	condition, err := s.rewrite(condition, clause)
-	if err == nil {
-		s.pipeline.addStep(Step{Filter: &Expression{condition}})
+	operands := []sql.Expression{condition}
+	if s.computed[condition] == "" && !isDeterministic(condition) { // An operand guards the random columns of the later ones.
+		operands = splitCondition(condition)
 	}
-	return err
+	for _, operand := range operands {
+		if err := s.addRandomColumns([]sql.Expression{operand}, clause); err != nil {
+			return err
+		}
+		rewritten, err := s.rewrite(operand, clause)
+		if err != nil {
+			return err
+		}
+		s.pipeline.addStep(Step{Filter: &Expression{rewritten}})
+	}
+	return nil
 }
 
 func (s *selectAnalyzer) bindClauses() (*clauses, error) {
@@ -219,7 +243,7 @@ func rejectCalls(e sql.Expression, clause string, matches func(*sql.Function) bo
 
 // rewrite returns e in terms of the columns at the end of the pipeline. It adds a step for each arrayJoin.
 func (s *selectAnalyzer) rewrite(e sql.Expression, clause string) (sql.Expression, error) {
-	if name, ok := s.computed[e]; ok && (s.isAggregated || len(findCalls(isArrayJoinCall, e)) > 0) {
+	if name, ok := s.computed[e]; ok && (s.isAggregated || len(findCalls(isArrayJoinCall, e)) > 0 || !isDeterministic(e)) {
 		return sql.NewIdentifier(name), nil
 	}
 	if name, ok := s.getColumnName(e); ok && s.isAggregated {
@@ -253,13 +277,20 @@ func (s *selectAnalyzer) materialize(expressions []sql.Expression, clause string
 	if len(expressions) > maximumListLength {
 		return nil, errcode.New(errcode.TooDeepAST, "%s has %d expressions, the limit is %d", clause, len(expressions), maximumListLength)
 	}
+	if err := s.addRandomColumns(expressions, clause); err != nil {
+		return nil, err
+	}
+	return s.addMissingColumns(expressions, clause)
+}
+
+func (s *selectAnalyzer) addMissingColumns(expressions []sql.Expression, clause string) ([]string, error) {
 	var missing, rewritten []sql.Expression
 	for _, e := range expressions {
 		if _, ok := s.computed[e]; ok || slices.Contains(missing, e) {
 			continue
 		}
 		result, err := s.rewrite(e, clause)
-		if err != nil {
+		if err := cmp.Or(err, s.ctx.Err()); err != nil {
 			return nil, err
 		}
 		if name, ok := s.getColumnName(result); ok {

@@ -24,7 +24,7 @@ func (b *binder) addTableFilter(pipeline *Pipeline, table *scopeTable, columns [
 		// A subquery of the condition can read the same table, and must not recurse.
 		scope.settings.AdditionalTableFilters = sql.FormatSettingMap(slices.DeleteFunc(filters, namesTable))
 		filter := &selectAnalyzer{
-			binder: binder{analyzer: b.analyzer, with: scope, tables: []*scopeTable{table}, columns: columns, aliases: map[string]*alias{}},
+			binder: binder{analyzer: b.analyzer, with: scope, tables: []*scopeTable{table}, columns: columns, aliases: map[string]*alias{}, subqueries: map[subqueryKey]subqueryResult{}},
 			query:  &sql.Select{Where: condition}, pipeline: pipeline, computed: map[sql.Expression]string{},
 		}
 		err = filter.addWhere()

@@ -1,0 +1,48 @@
+package plan
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/sql"
+)
+
+// conditionalFunctions evaluate some of their arguments for some rows only.
+var conditionalFunctions = []string{"if", "multiIf", "caseWithExpression", "and", "or", "ifNull", "coalesce"}
+
+// addRandomColumns makes a column of each random value in expressions, so that all its uses in a row agree. For a value that
+// differs between the elements of an array, that is the call with the lambda, or the conditional function that guards it.
+func (s *selectAnalyzer) addRandomColumns(expressions []sql.Expression, clause string) error {
+	if findCalls(isRandomCall, expressions...) == nil {
+		return nil
+	}
+	for _, needsColumn := range []func(*sql.Function) bool{s.isRandomForRow, s.enclosesRandomElements} {
+		var missing []sql.Expression
+		for _, call := range findCalls(func(call *sql.Function) bool { return s.computed[call] != "" || needsColumn(call) }, expressions...) {
+			missing = append(missing, call)
+		}
+		if _, err := s.addMissingColumns(missing, clause); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *analyzer) isRandomForRow(call *sql.Function) bool {
+	return isRandomCall(call) && !a.isRandomForElement(call)
+}
+
+// isRandomForElement reports whether call is a random function of a lambda parameter.
+func (a *analyzer) isRandomForElement(call *sql.Function) bool {
+	return isRandomCall(call) && slices.ContainsFunc(listNames(call), func(name string) bool {
+		_, isColumnOrData := a.types[name]
+		return !isColumnOrData
+	})
+}
+
+func (a *analyzer) enclosesRandomElements(call *sql.Function) bool {
+	hasLambda := slices.ContainsFunc(call.Arguments, func(argument sql.Expression) bool {
+		_, ok := argument.(*sql.Lambda)
+		return ok
+	})
+	return (hasLambda || slices.Contains(conditionalFunctions, getCanonicalName(call.Name))) && findCalls(a.isRandomForElement, call) != nil
+}
