@@ -21,6 +21,7 @@ type BackupRequest struct {
 	AllowsNewerRows bool
 	// CheckStatement fails if the client of the statement no longer waits for it. It is called after the backup is locked
 	// and the table is read. A request that arrives after its statement has ended therefore has no effect.
+	// A load also calls it as it makes progress.
 	CheckStatement func(context.Context) error
 }
 
@@ -44,7 +45,7 @@ func (h *Host) runOnBackup(ctx context.Context, request BackupRequest, run func(
 
 // openBackupSnapshot returns a current snapshot from a time at which the statement of request was running.
 func (h *Host) openBackupSnapshot(ctx context.Context, request BackupRequest) (*part.Snapshot, error) {
-	snapshot, err := h.OpenSnapshot(ctx, request.TableUUID, part.ReadOptions{WaitForLeader: true, MinimumVersion: request.TableVersion})
+	snapshot, err := h.OpenSnapshot(ctx, request.TableUUID, part.ReadOptions{WaitForLeader: true, IncludeDetached: true, MinimumVersion: request.TableVersion})
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +56,7 @@ func (h *Host) openBackupSnapshot(ctx context.Context, request BackupRequest) (*
 	return snapshot, nil
 }
 
-// Freeze hard-links the active parts of the requested partitions into a backup, in place of those that it held for them.
+// Freeze hard-links the parts of the requested partitions, also detached ones, into a backup, in place of those that it held for them.
 func (h *Host) Freeze(ctx context.Context, request BackupRequest) error {
 	return h.runOnBackup(ctx, request, func(_ *group, directory backupDirectory) error {
 		snapshot, err := h.openBackupSnapshot(ctx, request)

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -12,6 +15,8 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
+
+const loadProgressInterval = 200 * time.Millisecond
 
 // AttachBackup inserts the parts of a backup into this node's shard, under their block IDs. It skips the inserts that
 // the shard has, so it can be repeated.
@@ -45,6 +50,12 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 	if r.table == nil || r.table.Version != request.TableVersion || table.Version != request.TableVersion {
 		return errLoadInterrupted
 	}
+	progressReports := rate.Sometimes{Interval: loadProgressInterval}
+	r.mergeOptions.Throttle = func(int) (err error) {
+		progressReports.Do(func() { err = request.CheckStatement(ctx) })
+		return err
+	}
+	r.mergeOptions.Progress = func(int) { _ = r.mergeOptions.Throttle(0) } // The end of the statement also cancels ctx.
 	files := make([]*replay.File, len(names))
 	for index, fileName := range names {
 		if files[index], err = r.openFile(ctx, directory.getPath(fileName)); err != nil {
@@ -107,7 +118,7 @@ func checkNotRewritten(files []*replay.File, snapshot *part.Snapshot, table *man
 		return nil
 	}
 	slices.Sort(rewritten)
-	return errcode.New(errcode.BadArguments, "%d partitions were dropped since the backup and have other rows now, or detached ones, so a load could double "+
+	return errcode.New(errcode.BadArguments, "%d partitions were dropped since the backup and have other rows now, so a load could double "+
 		"rewritten rows, and this node loaded nothing. Leave each out with UNFREEZE PARTITION ID, or add the backup's rows to the present ones with "+
 		"SETTINGS allow_non_empty_tables = 1. Their IDs: %.2000s", len(rewritten), strings.Join(rewritten, ", "))
 }

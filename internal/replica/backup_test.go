@@ -86,3 +86,32 @@ func TestLoadDoesNotUndoLaterDrop(t *testing.T) {
 		s.Verify(shardtest.ListShares())
 	}
 }
+
+func TestLoadReportsProgress(t *testing.T) {
+	s, host := startFrozenShard(t)
+	var checkCount int
+	s.WaitUntil("the backup is loaded", func(ctx context.Context) error {
+		checkCount = 0
+		return host.AttachBackup(ctx, createBackupRequest(s, func() error {
+			checkCount++
+			return nil
+		}))
+	})
+	if checkCount < 2 {
+		t.Fatalf("%d checks of the statement, expected one at the start and one during the verification", checkCount)
+	}
+}
+
+func TestLoadRespectsDiskReserve(t *testing.T) {
+	s, host := startFrozenShard(t)
+	s.ApplyOperation(manifest.DropPartition, "")
+	s.Replicas[0].Disk.SetFreeBytes(replica.GetReservedBytes(shardtest.CapacityBytes))
+	s.WaitUntil("the load ends", func(ctx context.Context) error {
+		if err := host.AttachBackup(ctx, createBackupRequest(s, acceptStatement)); !errcode.Is(err, errcode.TooFewLiveReplicas) {
+			return err
+		}
+		return nil
+	})
+	s.Replicas[0].Disk.SetFreeBytes(shardtest.CapacityBytes)
+	s.Verify(shardtest.ListShares())
+}

@@ -114,6 +114,21 @@ func (f reservedFile) Write(data []byte) (int, error) {
 	return writtenBytes, err
 }
 
+// budgetedFile is a file of unknown size whose writes fail once they would use the space that inserts may not.
+type budgetedFile struct {
+	vfs.File
+	budget *diskBudget
+}
+
+func (f budgetedFile) Write(data []byte) (int, error) {
+	reservation, err := f.budget.reserve(uint64(len(data)), true)
+	if err != nil {
+		return 0, err
+	}
+	defer reservation.release()
+	return f.File.Write(data)
+}
+
 // reserve claims sizeBytes of free space. The caller must release the reservation.
 func (b *diskBudget) reserve(sizeBytes uint64, isInsert bool) (*spaceReservation, error) {
 	usage, err := b.fs.GetDiskUsage(b.directory)

@@ -47,7 +47,7 @@ func (g *group) openPreloadSnapshot() (snapshot *part.Snapshot) {
 		}
 		var err error
 		if partCount >= minPreloadedPartCount {
-			snapshot, err = g.createSnapshot(manifest.Position{}, 0, true)
+			snapshot, err = g.createSnapshot(manifest.Position{}, part.ReadOptions{}, true)
 		}
 		if err == nil {
 			g.preloadedIndex = state.Index()

@@ -40,20 +40,20 @@ func (h *Host) OpenSnapshot(ctx context.Context, tableUUID string, options part.
 func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (snapshot *part.Snapshot, err error) {
 	for deadline := time.Now().Add(electionTimeout); ; {
 		if options.AllowStale || options.AllowStaleWithoutRegistry && g.isRegistryUnusable(ctx) {
-			g.runLocked(func() { snapshot, err = g.createSnapshot(manifest.Position{}, 0, true) })
+			g.runLocked(func() { snapshot, err = g.createSnapshot(manifest.Position{}, part.ReadOptions{}, true) })
 			return snapshot, err
 		}
 		if err != nil && time.Now().After(deadline) {
 			return nil, err
 		}
-		snapshot, err = g.waitForConfirmedSnapshot(ctx, options.MinimumVersion)
+		snapshot, err = g.waitForConfirmedSnapshot(ctx, options)
 		if !errcode.Is(err, errcode.AllReplicasAreStale) || !options.WaitForLeader || !wait.Sleep(ctx, syncRetryDelay) {
 			return snapshot, err
 		}
 	}
 }
 
-func (g *group) waitForConfirmedSnapshot(ctx context.Context, minimumVersion uint64) (snapshot *part.Snapshot, err error) {
+func (g *group) waitForConfirmedSnapshot(ctx context.Context, options part.ReadOptions) (snapshot *part.Snapshot, err error) {
 	h := g.host
 	confirmContext, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
@@ -64,7 +64,7 @@ func (g *group) waitForConfirmedSnapshot(ctx context.Context, minimumVersion uin
 	catchUpContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	waitError := g.waitUntil(catchUpContext, func() bool {
-		snapshot, err = g.createSnapshot(position, minimumVersion, false)
+		snapshot, err = g.createSnapshot(position, options, false)
 		return !errcode.Is(err, errcode.AllReplicasAreStale)
 	})
 	return snapshot, cmp.Or(err, waitError)
@@ -80,20 +80,20 @@ func (g *group) getReadableIndex(position manifest.Position) (uint64, error) {
 	return index, err
 }
 
-func (g *group) createSnapshot(position manifest.Position, minimumVersion uint64, isStale bool) (*part.Snapshot, error) {
+func (g *group) createSnapshot(position manifest.Position, options part.ReadOptions, isStale bool) (*part.Snapshot, error) {
 	index, err := g.getReadableIndex(position)
 	if err != nil {
 		return nil, err
 	}
 	state, s := g.machine.Manifest(), g.files
-	if g.table == nil || state.Version < minimumVersion {
+	if g.table == nil || state.Version < options.MinimumVersion {
 		return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s is at schema version %d, and the query needs version %d",
-			g.host.node.Name, state.Version, max(minimumVersion, 1))
+			g.host.node.Name, state.Version, max(options.MinimumVersion, 1))
 	}
 	snapshot := &part.Snapshot{Table: g.table, Stale: isStale, ReportCorrupt: g.reportCorrupt}
 	var versions []*partitionVersion
 	for _, id := range g.machine.Inventory().ListPartitions() {
-		if version := g.acquirePartition(state.Partitions[id], index); version != nil {
+		if version := g.acquirePartition(state.Partitions[id], index, options.IncludeDetached); version != nil {
 			versions, snapshot.Partitions = append(versions, version), append(snapshot.Partitions, version.partition)
 		}
 	}
@@ -102,16 +102,19 @@ func (g *group) createSnapshot(position manifest.Position, minimumVersion uint64
 	return snapshot, nil
 }
 
-// acquirePartition returns a reference to the attached files up to index, or nil if there are none. An unchanged
+// acquirePartition returns a reference to the files up to index, or nil if there are none. An unchanged
 // partition is reused, along with the statistics that queries have cached in it.
-func (g *group) acquirePartition(expected *manifest.Partition, index uint64) *partitionVersion {
+func (g *group) acquirePartition(expected *manifest.Partition, index uint64, includesDetached bool) *partitionVersion {
 	served, inventoryVersion := g.machine.Inventory().GetServed(expected.ID)
 	start := sort.Search(len(served), func(position int) bool { return served[position].Min > expected.DetachedThrough })
 	end := sort.Search(len(served), func(position int) bool { return served[position].Max > index })
+	isWhole := end == len(served)
+	if includesDetached && start > 0 {
+		start, isWhole = 0, false
+	}
 	if start >= end {
 		return nil
 	}
-	isWhole := end == len(served)
 	if isWhole {
 		if cached := g.files.acquireCachedPartition(expected.ID, inventoryVersion); cached != nil {
 			return cached

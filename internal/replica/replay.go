@@ -22,6 +22,7 @@ type replayer struct {
 	shards         *shard.Client
 	shard          int
 	files          *fileSet
+	budget         *diskBudget
 	table          *schema.Table // Nil if the group has no schema yet.
 	mergeOptions   merge.Options
 	isVersionExact bool
@@ -32,7 +33,7 @@ type replayer struct {
 // createReplayer runs under the mutex.
 func (g *group) createReplayer() *replayer {
 	return &replayer{
-		shards: g.host.config.Shards, shard: g.id.Shard, files: g.files, table: g.table,
+		shards: g.host.config.Shards, shard: g.id.Shard, files: g.files, budget: g.host.budget, table: g.table,
 		mergeOptions: merge.Options{
 			Table: g.table, Defaults: g.layout, Shard: g.id.Shard, CreateScratchFile: g.createScratchFile, Budget: g.host.merges.memory,
 		},
@@ -52,7 +53,7 @@ func (r *replayer) openFile(ctx context.Context, path string) (*replay.File, err
 	file, err := readInserts(handle)
 	r.handles[file] = handle
 	if err == nil {
-		err = handle.Verify(ctx, nil)
+		err = handle.Verify(ctx, r.mergeOptions.Throttle)
 	}
 	return file, err
 }
@@ -116,7 +117,7 @@ func (r *replayer) buildParts(ctx context.Context, plans []*replay.Part, tableVe
 				r.files.logFailure("remove a replayed part", errors.Join(output.Close(), r.files.fs.Remove(path)))
 			})
 			var built shard.Part
-			built, err = r.buildPart(ctx, output, plan, tableVersion)
+			built, err = r.buildPart(ctx, budgetedFile{File: output, budget: r.budget}, plan, tableVersion)
 			parts = append(parts, built)
 		}
 		if err != nil {

@@ -51,7 +51,7 @@ func (g *group) expireParts(ctx context.Context) error {
 		now, isLeader = g.machine.GetAgreedTime()
 		if isLeader && g.layout != nil && g.layout.HasTTL() && !g.machine.Manifest().MergesStopped {
 			layout = g.layout
-			snapshot, _ = g.createSnapshot(manifest.Position{}, 0, true) // A leader that lacks parts tries later.
+			snapshot, _ = g.createSnapshot(manifest.Position{}, part.ReadOptions{}, true) // A leader that lacks parts tries later.
 		}
 	})
 	if snapshot == nil {

@@ -42,7 +42,8 @@ func TestBackupLoadsExactlyOrFails(t *testing.T) {
 	node := cluster.Nodes[0]
 	for name, run := range map[string]func(*testing.T, *clustertest.Node){
 		"incomplete copy": testIncompleteCopy, "mixed copies": testMixedCopies, "repaired part": testFreezeAfterRepair, "rewrite": testRewrittenPartition,
-		"late request": func(t *testing.T, node *clustertest.Node) { testLateBackupRequest(t, node, cluster.Nodes[2]) },
+		"detached partition": testFreezeOfDetachedPartition,
+		"late request":       func(t *testing.T, node *clustertest.Node) { testLateBackupRequest(t, node, cluster.Nodes[2]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runStatements(t, node, "DROP TABLE IF EXISTS t", "CREATE TABLE IF NOT EXISTS t (day UInt8, id UInt32) PARTITION BY day ORDER BY id",
@@ -83,6 +84,13 @@ func testFreezeAfterRepair(t *testing.T, node *clustertest.Node) {
 	require.NoError(t, errors.Join(err, file.Close()))
 	runStatements(t, node, "CHECK TABLE t", "SYSTEM SYNC REPLICA t", freezeTable, "TRUNCATE TABLE t", attachBackup)
 	expectResult(t, node, selectAllIDs, "1, 2, 3")
+}
+
+func testFreezeOfDetachedPartition(t *testing.T, node *clustertest.Node) {
+	runStatements(t, node, "ALTER TABLE t DETACH PARTITION 1", "INSERT INTO t VALUES (1, 4)", freezeTable, attachBackup)
+	expectResult(t, node, selectAllIDs, "3, 4")
+	runStatements(t, node, "ALTER TABLE t ATTACH PARTITION 1", "TRUNCATE TABLE t", attachBackup)
+	expectResult(t, node, selectAllIDs, "1, 2, 3, 4")
 }
 
 func testRewrittenPartition(t *testing.T, node *clustertest.Node) {

@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
@@ -25,8 +26,12 @@ var checkBackupStatementMethod = peer.NewMethod[backupStatement, struct{}]("engi
 
 // runBackupCommand runs FREEZE, UNFREEZE or ATTACH BACKUP.
 func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTable) error {
-	ctx, cancel := x.limitWait(ctx)
-	defer cancel()
+	// A load can take hours, so receive_timeout bounds the time since the last check by any node.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := cmp.Or(x.settings.ReceiveTimeout, settings.Default().ReceiveTimeout)
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	command := statement.Commands[0]
 	if command.Kind == sql.AttachBackup {
 		if _, err := x.config.Catalog.ConfirmAfterError(ctx, errors.New("its version of the table is current")); err != nil {
@@ -48,7 +53,10 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 	if command.Kind == sql.Freeze && request.BackupName == "" {
 		request.BackupName = time.Now().UTC().Format("20060102T150405.000000")
 	}
-	x.backupStatements.Store(request.Statement, ctx)
+	x.backupStatements.Store(request.Statement, func() error {
+		timer.Reset(timeout)
+		return cmp.Or(ctx.Err(), clientconn.Check(ctx))
+	})
 	defer x.backupStatements.Delete(request.Statement)
 	return x.maintain(ctx, table, statement.Cluster != "", request)
 }
@@ -66,10 +74,9 @@ func (e *Engine) createBackupRequest(request *maintenanceRequest) replica.Backup
 
 // handleCheckBackupStatement succeeds only while the client of statement waits for it.
 func (e *Engine) handleCheckBackupStatement(_ context.Context, statement *backupStatement) (*struct{}, error) {
-	value, isRunning := e.backupStatements.Load(*statement)
+	check, isRunning := e.backupStatements.Load(*statement)
 	if !isRunning {
 		return nil, errcode.New(errcode.QueryWasCancelled, "the statement has ended on node %s", e.node.Name)
 	}
-	ctx := value.(context.Context)
-	return &struct{}{}, cmp.Or(ctx.Err(), clientconn.Check(ctx))
+	return &struct{}{}, check.(func() error)()
 }

@@ -50,7 +50,7 @@ type Engine struct {
 	executor     *query.Executor
 	systemTables map[string]*query.VirtualTable
 	processes    processList
-	// backupStatements maps each running backupStatement of this node to its context.
+	// backupStatements maps each running backupStatement of this node to the function that checks it.
 	backupStatements sync.Map
 }
 

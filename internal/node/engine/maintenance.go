@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -42,7 +43,7 @@ func (x *execution) maintain(ctx context.Context, table *schema.Table, onCluster
 		} else {
 			_, err = maintainMethod.Call(ctx, x.config.PeerClient, node.Name, &request)
 		}
-		if errors.Is(err, context.DeadlineExceeded) && !errcode.Get(err).IsRetryable() {
+		if err != nil && errors.Is(cmp.Or(context.Cause(ctx), err), context.DeadlineExceeded) && !errcode.Get(err).IsRetryable() {
 			return errcode.New(errcode.Unfinished, "%s has not finished within receive_timeout: %w", request.Action, err)
 		}
 		return err

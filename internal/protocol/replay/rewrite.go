@@ -8,10 +8,9 @@ import (
 )
 
 // MayBeRewritten takes a backup's files of one partition. It reports whether the partition was dropped since, still lacks
-// some of their inserts, and has other rows that may stand in their place. listActive returns the partition's visible inserts.
+// some of their inserts, and has other rows that may stand in their place. listActive returns the partition's present inserts.
 func MayBeRewritten(files []*File, table *manifest.Table, listActive func() ([]Insert, error)) (bool, error) {
-	index := slices.IndexFunc(files, func(file *File) bool { return file.GetVisibility(table) == manifest.Dropped })
-	if index < 0 {
+	if !slices.ContainsFunc(files, func(file *File) bool { return file.GetVisibility(table) == manifest.Dropped }) {
 		return false, nil
 	}
 	active, err := listActive()
@@ -19,18 +18,7 @@ func MayBeRewritten(files []*File, table *manifest.Table, listActive func() ([]I
 	for _, file := range files {
 		backedUp = append(backedUp, file.Inserts...)
 	}
-	hasOthers := !containsAll(backedUp, active) || isDetachedSince(table, files[index])
-	return hasOthers && !containsAll(active, backedUp), err
-}
-
-// isDetachedSince reports whether a detach of the partition of file has followed it, and no attach has followed that.
-func isDetachedSince(table *manifest.Table, file *File) (isDetached bool) {
-	for _, operation := range table.ListOperationsAfter(file.GetVersion()) {
-		if operation.AffectsRows(file.Partition) && operation.Kind != manifest.DropPartition {
-			isDetached = operation.Kind == manifest.DetachPartition
-		}
-	}
-	return isDetached
+	return !containsAll(backedUp, active) && !containsAll(active, backedUp), err
 }
 
 // containsAll reports whether inserts has an attempt of each of required.

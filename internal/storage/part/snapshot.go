@@ -77,6 +77,7 @@ type ReadOptions struct {
 	AllowStale                bool   // Accept local data whose freshness the leader has not confirmed.
 	AllowStaleWithoutRegistry bool   // Accept it only while a valid registry cannot be reached.
 	WaitForLeader             bool   // Wait for an election, instead of leaving the read to another replica.
+	IncludeDetached           bool   // Also return the parts of detached partitions.
 	MinimumVersion            uint64 // Lowest acceptable schema.Table.Version.
 }
 
