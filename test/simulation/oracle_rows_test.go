@@ -100,7 +100,7 @@ func (o *oracle) checkResult(i *insert, result insertion.Result, generation uint
 	case result.Kind == insertion.Conflict:
 		o.checkConflict(i, shares, a)
 	case result.Kind == insertion.Moved:
-		o.checkMoved(i, reservedShares)
+		o.checkMoved(i, generation, reservedShares, shares)
 	case isDetached != (result.DetachedPartition != ""):
 		o.fail("the answer for block %d names the detached partition %q, but its rows are detached: %t", i.number, result.DetachedPartition, isDetached)
 	case isDetached:
@@ -189,10 +189,15 @@ func hasMoved(i *insert, shares []*loggedShare) bool {
 	return slices.ContainsFunc(shares, func(s *loggedShare) bool { return s.insert.shift != i.shift })
 }
 
-// checkMoved checks the refusal of an insert whose absent rows cannot be told.
-func (o *oracle) checkMoved(i *insert, shares []*loggedShare) {
+// checkMoved checks the refusal of an insert whose absent rows cannot be told. The earlier attempt can have been in
+// flight at the reservation.
+func (o *oracle) checkMoved(i *insert, generation uint32, reservedShares, shares []*loggedShare) {
 	o.recordCoverage("moved partitions")
-	if !hasMoved(i, shares) || len(shares) >= len(i.partitions) {
+	isMovedAndIncomplete := func(shares []*loggedShare) bool {
+		shares = slices.DeleteFunc(slices.Clone(shares), func(s *loggedShare) bool { return s.key.generation != generation })
+		return hasMoved(i, shares) && len(shares) < len(i.partitions)
+	}
+	if !isMovedAndIncomplete(reservedShares) && !isMovedAndIncomplete(shares) {
 		o.fail("block %d is refused as moved and incomplete, but the log has %d of its %d partitions", i.number, len(shares), len(i.partitions))
 	}
 }
