@@ -32,6 +32,9 @@ func (g *group) performFileActions(actions inventory.Actions) error {
 		s.closeHandle(file.FileName())
 		s.logFailure("detach a part", s.detach(s.getPartPath(file.FileName()), file.FileName(), reasonUnexpected))
 	}
+	for _, name := range actions.Incomplete {
+		s.logFailure("detach a part", s.detach(s.getPartPath(name), name, reasonIncomplete))
+	}
 	s.retireFiles(actions.Remove)
 	return nil
 }

@@ -31,6 +31,7 @@ const (
 	reasonEqual         = "salvage-equal"
 	reasonUnsaved       = "salvage-unsaved"
 	reasonSalvageBroken = "salvage-broken"
+	reasonIncomplete    = "salvage-incomplete"
 )
 
 // fileSet is a group's directories and open parts. It is safe for concurrent use.

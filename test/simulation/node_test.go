@@ -214,6 +214,10 @@ func (n *node) performFileActions(p *process, actions inventory.Actions) {
 		d.quarantined = append(slices.Clip(d.quarantined), namedFile{file.FileName(), d.files[file.FileName()]})
 		d.rename(file.FileName(), "")
 	}
+	for _, name := range actions.Incomplete {
+		d.quarantined = append(slices.Clip(d.quarantined), namedFile{name, d.files[name]})
+		d.rename(name, "")
+	}
 	for _, name := range actions.Remove {
 		n.log("%s removes %s", names[n.replica], name)
 		d.rename(name, "")

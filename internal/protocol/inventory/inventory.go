@@ -21,6 +21,7 @@ type Actions struct {
 	Activate   []Activation
 	Salvage    []string // Names of files whose inserts the history may lack, for replay under their block IDs.
 	Quarantine []File   // Files that neither the manifest nor a tombstone explains.
+	Incomplete []string // Names of the staged files of inserts that the history lacks, and that are not whole here.
 	Remove     []string // Names of files whose rows are dropped, held by another file or never logged.
 }
 
@@ -190,19 +191,20 @@ func (v *Inventory) activateFile(file File) bool {
 
 // SalvageInsert salvages the staged files of an insert entry that is cut from the journal. The insert
 // may have been acknowledged on a branch that was then abandoned. If it was not, its outcome is unknown,
-// so a replay is allowed. An insert of which a part is absent was not acknowledged by this replica, unless
+// so a replay is allowed. An insert of which a part is absent must not appear, and is only kept, unless
 // another part has its final name: the entry was applied then, and a crash has undone some of the renames.
 func (v *Inventory) SalvageInsert(entry *manifest.Entry) {
 	held := slices.DeleteFunc(slices.Clone(entry.Insert.Parts), func(part manifest.NewPart) bool { return !v.Holds(entry.Position, part) })
 	wasApplied := slices.ContainsFunc(held, func(part manifest.NewPart) bool {
 		return v.partitions[part.Partition].hasFile(getInsertedFile(entry.Position, part))
 	})
+	destination := &v.actions.Salvage
 	if len(held) < len(entry.Insert.Parts) && !wasApplied {
-		return
+		destination = &v.actions.Incomplete
 	}
 	for _, part := range held {
 		if staged, found := v.partitions[part.Partition].takeStaged(part.RowCount, part.AttemptIDSum); found {
-			v.actions.Salvage = append(v.actions.Salvage, staged.FileName())
+			*destination = append(*destination, staged.FileName())
 		}
 	}
 }

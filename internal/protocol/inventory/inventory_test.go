@@ -154,8 +154,8 @@ func TestIncompleteInsertIsSalvagedOnlyIfItWasApplied(t *testing.T) {
 	for expectedCount, files := range [][]File{nil, {getInsertedFile(entry.Position, parts[0])}} {
 		local := New(files, []StagedFile{{Partition: "b", RowCount: 2}})
 		local.SalvageInsert(entry)
-		if salvaged := local.actions.Salvage; len(salvaged) != expectedCount {
-			t.Errorf("with the files %v: salvaged %q, expected %d staged files", files, salvaged, expectedCount)
+		if salvaged := local.actions.Salvage; len(salvaged) != expectedCount || len(local.actions.Incomplete) != 1-expectedCount {
+			t.Errorf("with the files %v: salvaged %q and kept %q, expected %d salvaged and the others kept", files, salvaged, local.actions.Incomplete, expectedCount)
 		}
 	}
 }

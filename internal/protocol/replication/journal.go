@@ -222,6 +222,7 @@ func (g *Group) reconcile() {
 	pending := &g.actions.Files
 	pending.Activate = append(pending.Activate, files.Activate...)
 	pending.Salvage = append(pending.Salvage, files.Salvage...)
+	pending.Incomplete = append(pending.Incomplete, files.Incomplete...)
 	pending.Quarantine = append(pending.Quarantine, files.Quarantine...)
 	if g.state.ReadFloor < g.inventory.GetCompleteIndex(g.manifest) && !g.state.Recovering {
 		g.state.ReadFloor = max(g.state.ReadFloor, g.inventory.GetReadableIndex(g.manifest))
