@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -20,13 +21,27 @@ var fetchMethod = peer.NewStreamMethod[fetchRequest]("replica.fetch")
 
 type fetchRequest struct {
 	Table           string
+	TableVersion    uint64 // The one that the requester has applied.
 	RequestedRanges []inventory.RequestedRange
+	Suspended       []fileHeader // The downloads that a peer with the same bytes resumes.
 }
 
+// fileHeader precedes the bytes of a file. The zero value only reports progress in the verification of the next one.
 type fileHeader struct {
 	File      inventory.File
 	SizeBytes uint64
+	Checksum  uint64 // Of the whole file. The replicas' copies of a merged part can differ.
+	Offset    uint64 // Of the first byte that follows.
 }
+
+const (
+	// progressInterval is how often the sender of a transfer reports reads from its disk that yield no output.
+	progressInterval = time.Second
+	// A fetch fails when the peer sends nothing for minIdleTimeout. Each consecutive failure adds as much, up to
+	// maxIdleTimeout, because the only source of a part can be slow.
+	minIdleTimeout = 5 * time.Second
+	maxIdleTimeout = 30 * time.Second
+)
 
 // A fetch publishes its files in batches, so that a replica with a slow disk advances before the transfer ends.
 const (
@@ -44,8 +59,9 @@ var (
 
 func (g *group) startFetch(fetch *inventory.Fetch) {
 	g.activities.fetches[fetch] = &activity{startedAt: time.Now()}
+	idleTimeout := min(time.Duration(1+g.activities.lastFetchError.count)*minIdleTimeout, maxIdleTimeout)
 	g.tasks.start(func(ctx context.Context) {
-		err := g.runWhileReachable(ctx, fetch.From, func(ctx context.Context) error { return g.runFetch(ctx, fetch) })
+		err := g.runFetch(ctx, fetch, idleTimeout)
 		if errors.Is(err, errNothingFetched) {
 			err = errors.Join(err, g.extractMissing(ctx, fetch.RequestedRanges))
 		}
@@ -78,13 +94,16 @@ func (g *group) runWhileReachable(ctx context.Context, replica int, transfer fun
 	return transfer(ctx)
 }
 
-func (g *group) runFetch(ctx context.Context, fetch *inventory.Fetch) error {
+func (g *group) runFetch(ctx context.Context, fetch *inventory.Fetch, idleTimeout time.Duration) error {
 	h := g.host
-	stream, err := fetchMethod.Open(ctx, h.config.PeerClient, h.names[fetch.From], &fetchRequest{Table: g.id.Table, RequestedRanges: fetch.RequestedRanges})
+	request := &fetchRequest{Table: g.id.Table, RequestedRanges: fetch.RequestedRanges, Suspended: g.downloads.listHeaders()}
+	g.runLocked(func() { request.TableVersion = g.machine.Manifest().Version })
+	stream, err := fetchMethod.Open(ctx, h.config.PeerClient, h.names[fetch.From], request)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
+	stream.SetIdleTimeout(idleTimeout)
 	fetchedCount := 0
 	for err == nil {
 		var count int
@@ -114,16 +133,13 @@ func (g *group) receiveFetchedBatch(ctx context.Context, stream *peer.Stream) (f
 		var header fileHeader
 		if err = stream.Receive(&header); errors.Is(err, io.EOF) {
 			err = errFetchEnded
-		} else if err == nil {
+		} else if err == nil && header != (fileHeader{}) {
 			if err = g.receiveFetchedFile(r, stream, header); err == nil {
 				files = append(files, header.File)
 			}
 		}
 	}
 	// The files that arrived whole are kept, so that a broken transfer is not repeated from its start.
-	for _, path := range r.paths[len(files):] {
-		g.files.logFailure("remove an incomplete part", g.files.fs.Remove(path))
-	}
 	if syncError := r.finish(nil); syncError != nil || len(files) == 0 {
 		return 0, cmp.Or(syncError, err)
 	}
@@ -134,52 +150,97 @@ func (g *group) receiveFetchedFile(r *receiver, stream *peer.Stream, header file
 	if parsed, isValid := inventory.ParseFileName(header.File.FileName()); !isValid || parsed != header.File {
 		return fmt.Errorf("file name %q is not valid", header.File.FileName())
 	}
-	reservation, err := g.host.budget.reserve(header.SizeBytes, false)
+	target, err := g.openDownload(header)
 	if err != nil {
 		return err
 	}
-	defer reservation.release()
 	expected := manifest.NewPart{RowCount: header.File.RowCount, AttemptIDSum: header.File.AttemptIDSum, SizeBytes: header.SizeBytes}
-	return r.receive(stream, g.files.createTemporaryPath(), expected, reservation)
+	target.header.Offset, err = r.copyVerified(target.file, stream, expected, header.Offset)
+	switch _, isInterrupted := errors.AsType[interruptedError](err); {
+	case isInterrupted && target.header.Offset > 0:
+		g.suspendDownload(target)
+	case err != nil:
+		g.files.discardDownload(target)
+	default:
+		target.reservation.release()
+		r.paths = append(r.paths, target.path)
+		r.scheduleSync(target.file)
+	}
+	return err
 }
 
 func (g *group) handleFetch(ctx context.Context, request *fetchRequest, stream *peer.Stream) error {
 	var files []inventory.File
 	var handles []*part.File
+	var fenceVersion uint64
 	g.runLocked(func() {
 		for _, requested := range request.RequestedRanges {
 			files = append(files, g.machine.Inventory().SelectFiles(g.machine.Manifest(), requested)...)
 		}
-		handles = g.files.pin(files)
+		handles, fenceVersion = g.files.pin(files), g.machine.Manifest().FenceVersion
 	})
 	defer g.files.unpin(files)
+	if request.TableVersion < fenceVersion { // A merge here can have omitted a column that the requester still reads.
+		return errcode.New(errcode.Unfinished, "the columns changed at table version %d, and the requester is at version %d", fenceVersion, request.TableVersion)
+	}
+	reportProgress := newProgressReporter(stream, fileHeader{})
 	for index, handle := range handles {
-		// A corrupt part is found here, where it can be repaired, and its bytes are not sent.
-		if err := g.verifyFile(ctx, handle, nil); errors.Is(err, part.ErrCorrupt) {
+		header, err := prepareFile(ctx, files[index], handle, request.Suspended, reportProgress)
+		if errors.Is(err, part.ErrCorrupt) {
+			g.reportCorrupt(handle, err)
 			continue
 		} else if err != nil {
 			return err
 		}
-		if err := g.sendFile(stream, files[index], handle.Path()); err != nil {
+		if err := g.sendFile(stream, header, handle.Path()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (g *group) sendFile(stream *peer.Stream, file inventory.File, path string) error {
+// newProgressReporter returns a function that sends and flushes message, at most once in each progressInterval.
+func newProgressReporter(stream *peer.Stream, message any) func() error {
+	reportedAt := time.Now()
+	return func() error {
+		if time.Since(reportedAt) < progressInterval {
+			return nil
+		}
+		reportedAt = time.Now()
+		return cmp.Or(stream.Send(message), stream.Flush())
+	}
+}
+
+// prepareFile returns the header with which file is sent. Before a first transfer it verifies the file, so that corruption
+// is found here, where it can be repaired. The receiver verifies a resumed file, and after a failure starts it again.
+func prepareFile(ctx context.Context, file inventory.File, handle *part.File, suspended []fileHeader, reportProgress func() error) (fileHeader, error) {
+	summary, err := handle.Summary()
+	if err != nil {
+		return fileHeader{}, err
+	}
+	for _, header := range suspended {
+		if header.File == file && header.SizeBytes == summary.SizeBytes && header.Checksum == summary.Checksum {
+			return header, nil
+		}
+	}
+	return fileHeader{File: file, Checksum: summary.Checksum}, handle.Verify(ctx, func(int) error { return reportProgress() })
+}
+
+// sendFile sends header with the size of the file at path, and then its bytes from header.Offset.
+func (g *group) sendFile(stream *peer.Stream, header fileHeader, path string) error {
 	source, err := g.files.fs.Open(path)
 	if err != nil {
 		return err
 	}
 	info, err := source.Stat()
 	if err == nil {
-		err = stream.Send(fileHeader{File: file, SizeBytes: uint64(info.Size())})
+		header.SizeBytes = uint64(info.Size())
+		err = stream.Send(header)
 	}
 	if err == nil {
 		buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
 		defer copyBuffers.Put(buffer)
-		_, err = io.CopyBuffer(stream, io.NewSectionReader(source, 0, info.Size()), buffer[:])
+		_, err = io.CopyBuffer(stream, io.NewSectionReader(source, int64(header.Offset), info.Size()-int64(header.Offset)), buffer[:])
 	}
 	return errors.Join(err, source.Close())
 }

@@ -8,8 +8,13 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // fetchedBatchCount gives more parts than a node has sync slots for inserts, and than one batch of a fetch has files.
@@ -107,5 +112,63 @@ func TestLargeAndSmallPartsAreFetchedIndependently(t *testing.T) {
 		})
 		unblock()
 		s.Verify(shardtest.ListShares(batches...))
+	}
+}
+
+func TestInterruptedFetchResumesOnlyFromTheSameBytes(t *testing.T) {
+	const batchCount, failedOffset = 250, 1 << 20 // A merge of batchCount batches is larger than failedOffset.
+	for _, hasSameBytes := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasSameBytes=", hasSameBytes), func(t *testing.T) {
+			t.Parallel()
+			s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+			var failingSources sync.Map // The path of a part to the replica that sent it first, and can never finish it.
+			s.Configure = func(index int, config *replica.Config) {
+				config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpFileReadAt && operation.Offset == failedOffset {
+						if source, _ := failingSources.LoadOrStore(operation.Path, index); source == index {
+							return errorfs.ErrInjected
+						}
+					}
+					return nil
+				}))
+				if !hasSameBytes && index == 1 {
+					config.MergeCompression = part.CompressionNone
+				}
+			}
+			s.Create()
+			s.ApplyOperation(manifest.StopMerges, "")
+			s.Stop(2)
+			batches := make([]int, batchCount)
+			for batch := range batches {
+				batches[batch] = batch
+			}
+			s.Insert(batches...)
+			s.ApplyOperation(manifest.StartMerges, "")
+			s.Optimize()
+			s.Sync()
+			s.Start(2)
+			s.Verify(shardtest.ListShares(batches...))
+
+			disk, directory := s.Replicas[2].Disk, shardtest.DataDirectory+"/tables/"+shardtest.Table.UUID
+			var expectedBytes uint64
+			for path := range failingSources.Range {
+				info, err := disk.Stat(path.(string))
+				require.NoError(t, err)
+				expectedBytes += uint64(info.Size())
+				if !hasSameBytes {
+					expectedBytes += failedOffset
+				}
+			}
+			if fetchedBytes := s.Replicas[2].GetStatus().FetchedBytes; fetchedBytes != expectedBytes {
+				t.Errorf("fetched %d bytes, expected %d", fetchedBytes, expectedBytes)
+			}
+			s.WaitUntil("no incomplete file remains", func(context.Context) error {
+				names, err := disk.List(directory + "/tmp")
+				if len(names) > 0 {
+					return fmt.Errorf("files %q", names)
+				}
+				return err
+			})
+		})
 	}
 }

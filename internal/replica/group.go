@@ -62,8 +62,9 @@ type group struct {
 	stopSalvageCopies context.CancelFunc // Of the last salvage, or nil.
 	preloadedIndex    uint64
 
-	registryChecker registryChecker // It has its own mutex.
-	expiryChecker   expiryChecker   // Owned by runRetention.
+	downloads       suspendedDownloads // It has its own mutex.
+	registryChecker registryChecker    // It has its own mutex.
+	expiryChecker   expiryChecker      // Owned by runRetention.
 }
 
 func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error) {

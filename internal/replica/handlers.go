@@ -27,6 +27,7 @@ func (h *Host) registerHandlers() {
 }
 
 // handleGroupStream registers a handler that uses a group's files or journal, so that the group's removal waits for it.
+// The removal interrupts the stream, and therefore waits for no peer.
 func handleGroupStream[Request any](h *Host, method peer.StreamMethod[Request], getTable func(*Request) string,
 	handle func(*group, context.Context, *Request, *peer.Stream) error,
 ) {
@@ -35,7 +36,10 @@ func handleGroupStream[Request any](h *Host, method peer.StreamMethod[Request], 
 		if err != nil {
 			return err
 		}
-		return g.tasks.run(ctx, func(ctx context.Context) error { return handle(g, ctx, request, stream) })
+		return g.tasks.run(ctx, func(ctx context.Context) error {
+			defer stream.InterruptOnCancel(g.tasks.ctx)()
+			return handle(g, ctx, request, stream)
+		})
 	})
 }
 

@@ -49,9 +49,15 @@ func (r *receiver) receive(source io.Reader, path string, expected manifest.NewP
 	if err != nil {
 		return err
 	}
-	if err := r.copyVerified(file, source, expected); err != nil {
+	if _, err := r.copyVerified(file, source, expected, 0); err != nil {
 		return errors.Join(err, file.Close())
 	}
+	r.scheduleSync(file)
+	return nil
+}
+
+// scheduleSync takes over a complete file.
+func (r *receiver) scheduleSync(file vfs.File) {
 	if previous := r.lastFile; previous != nil {
 		r.syncSlots <- struct{}{}
 		r.syncs.Go(func() error {
@@ -60,38 +66,39 @@ func (r *receiver) receive(source io.Reader, path string, expected manifest.NewP
 		})
 	}
 	r.lastFile = file
-	return nil
 }
 
 func syncAndClose(file vfs.File) error { return errors.Join(file.Sync(), file.Close()) }
 
-func (r *receiver) copyVerified(file vfs.File, source io.Reader, expected manifest.NewPart) error {
+// copyVerified appends the bytes of a part from offset to file, and returns the offset that it has reached.
+func (r *receiver) copyVerified(file vfs.File, source io.Reader, expected manifest.NewPart, offset uint64) (uint64, error) {
 	buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
 	defer copyBuffers.Put(buffer)
-	sizeBytes := int64(expected.SizeBytes)
-	for remaining := sizeBytes; remaining > 0; remaining -= copyBufferBytes {
-		chunk := buffer[:min(remaining, copyBufferBytes)]
-		if _, err := io.ReadFull(source, chunk); err != nil {
-			return err
+	var written io.ReaderAt = file
+	for offset < expected.SizeBytes {
+		chunk := buffer[:min(expected.SizeBytes-offset, copyBufferBytes)]
+		_, err := io.ReadFull(source, chunk)
+		if err == nil && r.throttle != nil {
+			err = r.throttle(len(chunk))
 		}
-		if r.throttle != nil {
-			if err := r.throttle(len(chunk)); err != nil {
-				return err
-			}
-		}
-		if sizeBytes <= copyBufferBytes {
-			if err := verifyPart(bytes.NewReader(chunk), sizeBytes, expected.RowCount, expected.AttemptIDSum); err != nil {
-				return err
-			}
-			_, err := file.Write(chunk)
-			return err
+		if err != nil {
+			return offset, interruptedError{err}
 		}
 		if _, err := file.Write(chunk); err != nil {
-			return err
+			return offset, err
 		}
+		if uint64(len(chunk)) == expected.SizeBytes {
+			written = bytes.NewReader(chunk)
+		}
+		offset += uint64(len(chunk))
 	}
-	return verifyPart(file, sizeBytes, expected.RowCount, expected.AttemptIDSum)
+	return offset, verifyPart(written, int64(expected.SizeBytes), expected.RowCount, expected.AttemptIDSum)
 }
+
+// interruptedError is a failure of the source of a transfer, after which the written bytes are still valid.
+type interruptedError struct{ error }
+
+func (e interruptedError) Unwrap() error { return e.error }
 
 // finish waits until the files are durable. If that or the transfer has failed, it removes them.
 func (r *receiver) finish(transferError error) error {

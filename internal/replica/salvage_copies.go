@@ -51,13 +51,15 @@ func (g *group) sendSalvageFiles(ctx context.Context, nodeName string, request s
 		return err
 	}
 	defer stream.Close()
+	stream.SetIdleTimeout(maxIdleTimeout)
 	var absentNames []string
 	if err := stream.Receive(&absentNames); err != nil {
 		return err
 	}
+	stream.SetIdleTimeout(0) // The receiver is silent while it verifies a file.
 	for _, name := range request.Names {
 		if _, isAbsent := slices.BinarySearch(absentNames, name); isAbsent {
-			if err := g.sendFile(stream, inventory.File{}, g.files.getPath(salvageDirectory, name)); err != nil {
+			if err := g.sendFile(stream, fileHeader{}, g.files.getPath(salvageDirectory, name)); err != nil {
 				return err
 			}
 		}

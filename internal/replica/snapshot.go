@@ -59,6 +59,7 @@ func (g *group) receiveSnapshot(ctx context.Context, request replication.Snapsho
 		return nil, err
 	}
 	defer stream.Close()
+	stream.SetIdleTimeout(maxIdleTimeout)
 	var chunks [][]byte
 	var unindexed replication.IndexRange
 	for err == nil {
@@ -115,7 +116,9 @@ func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stre
 	// The index is read after the manifest, so it has every record up to the manifest's position. A record
 	// that the sweep deletes in between belongs to a drop that the receiver journals before it votes.
 	sender, scannedCount := blockSender{stream: stream}, 0
-	err := g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) (err error) {
+	reportProgress := newProgressReporter(stream, snapshotMessage{})
+	err := g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) error {
+		err := reportProgress()
 		// The receiver discards the transfer of an earlier epoch, and starts the next one only after its end.
 		if scannedCount++; scannedCount%blockWritesPerMessage == 0 {
 			g.runLocked(func() {

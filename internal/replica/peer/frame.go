@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"sync"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -91,10 +92,29 @@ type connection struct {
 	unreadBytes int
 	// output holds frames that are not yet sent. It is nil when empty, so idle connections hold no buffer.
 	output *bytes.Buffer
+	// idleTimeout, if not 0, bounds each read from transport. Only the reading goroutine uses it.
+	idleTimeout time.Duration
 }
 
 func newConnection(transport transport) *connection {
-	return &connection{transport: transport, reader: bufio.NewReaderSize(transport, readBufferBytes)}
+	c := &connection{transport: transport}
+	c.reader = bufio.NewReaderSize((*timedReader)(c), readBufferBytes)
+	return c
+}
+
+// timedReader reads the transport of a connection, and closes it if a read outlasts idleTimeout.
+type timedReader connection
+
+func (r *timedReader) Read(buffer []byte) (int, error) {
+	if r.idleTimeout == 0 {
+		return r.transport.Read(buffer)
+	}
+	timer := time.AfterFunc(r.idleTimeout, func() { _ = r.transport.Close() })
+	count, err := r.transport.Read(buffer)
+	if !timer.Stop() {
+		return 0, fmt.Errorf("no byte has arrived for %s", r.idleTimeout)
+	}
+	return count, err
 }
 
 // readHeader skips the rest of the current frame and starts the next.

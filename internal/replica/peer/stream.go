@@ -37,6 +37,25 @@ type Stream struct {
 
 var errStreamClosed = errors.New("stream is closed")
 
+// SetIdleTimeout makes a later read of the caller's side fail when no byte arrives for timeout. 0 means no limit.
+func (s *Stream) SetIdleTimeout(timeout time.Duration) {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	s.connection.idleTimeout = timeout
+}
+
+// InterruptOnCancel closes a handler's connection when ctx ends, which interrupts its reads and writes. The handler
+// must call stop before it returns.
+func (s *Stream) InterruptOnCancel(ctx context.Context) (stop func()) {
+	closeTransport := func() { _ = s.connection.transport.Close() }
+	stopWatch := context.AfterFunc(ctx, closeTransport)
+	return func() {
+		if !stopWatch() {
+			closeTransport() // Otherwise the pending close could interrupt the next call.
+		}
+	}
+}
+
 // Send buffers one message.
 func (s *Stream) Send(message any) error {
 	return s.writeOutput(func(c *connection) error {
@@ -223,6 +242,7 @@ func (s *Stream) Close() error {
 	}
 	defer s.writeMutex.Unlock()
 	c.discardOutput()
+	c.idleTimeout = 0
 	switch {
 	case s.readError != nil:
 		s.client.releaseConnection(s.nodeName, c)
