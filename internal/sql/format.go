@@ -211,13 +211,17 @@ func (f *formatter) writeAsterisk(asterisk *Asterisk) {
 
 func (f *formatter) writeCall(call *Function) {
 	if operator := findOperator(call); operator != nil {
-		minimum := operator.precedence
+		precedence := operator.precedence
+		if operator.phrase == "<=>" { // The text has the same meaning for ParseExpression and ParseFormattedExpression.
+			precedence = precedenceComparison
+		}
+		minimum := precedence
 		if operator.isVariadic() {
 			minimum++
 		}
 		writeList(f, call.Arguments, " "+operator.phrase+" ", func(operand Expression) {
 			f.writeExpression(operand, minimum)
-			minimum = operator.precedence + 1
+			minimum = precedence + 1
 		})
 		return
 	}

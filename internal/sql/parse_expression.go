@@ -147,6 +147,9 @@ func (p *parser) acceptBinaryOperator(minimum int) *binaryOperator {
 	if p.token.is(",") || p.token.is(")") {
 		return nil
 	}
+	if !p.isFormatted && minimum <= precedenceComparison && p.accept("<=>") { // It binds more tightly than IS NOT DISTINCT FROM.
+		return &binaryOperator{"<=>", "isNotDistinctFrom", precedenceComparison}
+	}
 	for index := range binaryOperators {
 		if operator := &binaryOperators[index]; operator.precedence >= minimum && p.accept(operator.phrase) {
 			return operator

@@ -45,8 +45,9 @@ func ParseExpression(text string) (Expression, error) {
 }
 
 // ParseFormattedExpression is ParseExpression for the result of FormatExpression, which can exceed MaximumLength.
+// In the expressions that formats 1 and 2 stored, a <=> b = c means a <=> (b = c). Later ones have parentheses.
 func ParseFormattedExpression(text string) (Expression, error) {
-	p := &parser{text: text, maximumLength: len(text)}
+	p := &parser{text: text, maximumLength: len(text), isFormatted: true}
 	p.advance()
 	return p.parseWholeExpression()
 }
@@ -64,6 +65,7 @@ func (p *parser) parseWholeExpression() (Expression, error) {
 type parser struct {
 	text          string
 	maximumLength int
+	isFormatted   bool // See ParseFormattedExpression.
 	parameters    map[string]string
 	token         token // The next token to consume.
 	err           error

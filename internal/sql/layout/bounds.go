@@ -60,7 +60,7 @@ func (l *Layout) listSameDayColumns(keyInput int) []int {
 		if definition.DefaultKind != schema.Materialized || !definition.Type.Equal(column.Date) || len(l.listInputs(index)) != 1 {
 			continue
 		}
-		expression, _ := sql.ParseExpression(definition.Expression) // Compile has parsed it.
+		expression, _ := sql.ParseFormattedExpression(definition.Expression) // Compile has parsed it.
 		functionName, found := matchColumnCall(expression)
 		switch input := l.listInputs(index)[0]; {
 		case !found || functionName != "toDate":

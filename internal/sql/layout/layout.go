@@ -150,7 +150,7 @@ func listFields(table *schema.Table) []column.Field {
 }
 
 func (l *Layout) compileDefault(definition schema.Column, options expr.Options) (*expr.Program, error) {
-	expression, err := sql.ParseExpression(definition.Expression)
+	expression, err := sql.ParseFormattedExpression(definition.Expression)
 	if err != nil {
 		return nil, err
 	}

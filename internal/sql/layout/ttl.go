@@ -27,7 +27,7 @@ func (l *Layout) compileTTL() error {
 	if l.table.TTL == "" {
 		return nil
 	}
-	declared, err := sql.ParseExpression(l.table.TTL)
+	declared, err := sql.ParseFormattedExpression(l.table.TTL)
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (l *Layout) compileCheckedDefaults() {
 			continue
 		}
 		sources = append(sources, l.listInputs(index)...)
-		expression, _ := sql.ParseExpression(l.table.Columns[index].Expression) // Compile has parsed it.
+		expression, _ := sql.ParseFormattedExpression(l.table.Columns[index].Expression) // Compile has parsed it.
 		program := l.compileChecked(expression, l.fields[index].Type)
 		if program != nil && !program.CanFail() {
 			continue

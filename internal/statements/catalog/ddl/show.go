@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 )
@@ -25,7 +26,7 @@ func ListSortKey(table *schema.Table) []string {
 	elements := make([]string, len(table.SortKey))
 	for index, id := range table.SortKey {
 		if c := table.FindColumnByID(id); c.Hidden {
-			elements[index] = c.Expression
+			elements[index] = formatStored(c.Expression)
 		} else {
 			elements[index] = sql.QuoteName(c.Name)
 		}
@@ -68,10 +69,22 @@ func FormatCreateTable(table *schema.Table, oneLine bool) string {
 	return strings.Join(lines, separator)
 }
 
+// formatStored returns a stored expression as text that has the same meaning in a statement. See sql.ParseFormattedExpression.
+func formatStored(text string) string {
+	if !strings.Contains(text, "<=>") {
+		return text
+	}
+	expression, err := sql.ParseFormattedExpression(text)
+	if err != nil {
+		return text
+	}
+	return sql.FormatExpression(expression)
+}
+
 func formatColumn(c schema.Column) string {
 	text := sql.Backquote(c.Name) + " " + c.Type.String()
 	if c.DefaultKind != schema.NoDefault {
-		text += " " + string(c.DefaultKind) + " " + c.Expression
+		text += " " + string(c.DefaultKind) + " " + formatStored(c.Expression)
 	}
 	if c.Comment != "" {
 		text += " COMMENT " + sql.QuoteString(c.Comment)
@@ -112,8 +125,8 @@ func FormatEngine(table *schema.Table, separator string) string {
 	}
 	text := table.GetEngine()
 	for _, clause := range [][2]string{
-		{"PARTITION BY", FormatKey(table.PartitionBy)}, {"PRIMARY KEY", table.PrimaryKey}, {"ORDER BY", orderBy},
-		{"TTL", table.TTL}, {"SETTINGS", strings.Join(assignments, ", ")},
+		{"PARTITION BY", FormatKey(column.MapSlice(table.PartitionBy, formatStored))}, {"PRIMARY KEY", table.PrimaryKey}, {"ORDER BY", orderBy},
+		{"TTL", formatStored(table.TTL)}, {"SETTINGS", strings.Join(assignments, ", ")},
 	} {
 		if clause[1] != "" {
 			text += separator + clause[0] + " " + clause[1]

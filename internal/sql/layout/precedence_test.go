@@ -1,0 +1,37 @@
+package layout
+
+import (
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/sql"
+)
+
+func TestStoredNullSafeEqualityKeepsItsMeaning(t *testing.T) {
+	formatDeclared := func(text string) string {
+		expression, err := sql.ParseExpression(text)
+		require.NoError(t, err)
+		return sql.FormatExpression(expression)
+	}
+	for _, test := range []struct {
+		stored   string
+		expected uint8
+	}{
+		{"count <=> 1 = 0", 0},
+		{formatDeclared("count <=> 1 = 0"), 1},
+		{formatDeclared(formatDeclared("count <=> (1 = 0)")), 0},
+		{formatDeclared(formatDeclared("(count IS DISTINCT FROM 1) <=> 0")), 0},
+	} {
+		table := newTable(test.stored)
+		table.Columns[0].Expression = test.stored
+		compiled, counts := mustCompile(t, table), column.NewFixed[int8](2)
+		values, err := compiled.ComputeDefault(1, []column.Vector{counts}, 1)
+		require.NoError(t, err)
+		partitions, err := compiled.SplitByPartition(&column.Block{RowCount: 1, Vectors: []column.Vector{3: counts}})
+		require.NoError(t, err)
+		if actual := column.GetValues[uint8](values)[0]; actual != test.expected || partitions[0].ID != string('0'+rune(test.expected)) {
+			t.Errorf("%s: default %d, partition %s; expected %d", test.stored, actual, partitions[0].ID, test.expected)
+		}
+	}
+}
