@@ -220,7 +220,7 @@ func (i *Insert) hashBatch(values *valueHasher, batch *format.Batch, supplied su
 }
 
 func (i *Insert) bufferBlock(block *column.Block, batch *format.Batch) error {
-	partitions, err := i.layout.SplitByPartition(block)
+	partitions, err := i.layout.SplitByPartitionContext(i.ctx, block)
 	if err != nil {
 		return err
 	}
