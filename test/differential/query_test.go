@@ -24,14 +24,16 @@ func forEachShardCount(t *testing.T, test func(t *testing.T, shardCount int, sta
 func TestQueries(t *testing.T) { compareQueries(t, "query") }
 
 // TestQueryPlans compares queries whose results depend on scopes, common types and the order of steps.
-func TestQueryPlans(t *testing.T) { compareQueries(t, "plan") }
+func TestQueryPlans(t *testing.T) {
+	compareQueries(t, "plan", "SET optimize_arithmetic_operations_in_aggregate_functions = 1")
+}
 
-func compareQueries(t *testing.T, class string) {
+func compareQueries(t *testing.T, class string, referenceStatements ...string) {
 	const rowCount, insertRowCount = 240, 30
 	forEachShardCount(t, func(t *testing.T, shardCount int, startCluster func() *clustertest.Cluster) {
 		random := newRandom(shardCount)
 		rows := generateRows(random, rowCount)
-		engine := startReference(t, "CREATE TABLE t "+formatColumnList()+" ENGINE = Memory", formatInsert("t", rows))
+		engine := startReference(t, append([]string{"CREATE TABLE t " + formatColumnList() + " ENGINE = Memory", formatInsert("t", rows)}, referenceStatements...)...)
 		cluster := startCluster()
 		first := cluster.Nodes[0]
 		first.Query(t, "CREATE TABLE t "+formatColumnList()+" ENGINE = MergeTree PARTITION BY digit ORDER BY (small, utc, word)")

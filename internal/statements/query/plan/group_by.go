@@ -19,6 +19,10 @@ func (s *selectAnalyzer) addAggregation(c *clauses) error {
 		}
 		return s.addHaving(c, &Aggregate{})
 	}
+	calls, err := s.factorAggregates(calls)
+	if err != nil {
+		return err
+	}
 	inputs := slices.Clone(keys)
 	for _, call := range calls {
 		inputs = append(inputs, call.Arguments...)

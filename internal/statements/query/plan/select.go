@@ -20,6 +20,7 @@ type selectAnalyzer struct {
 	computed map[sql.Expression]string
 	// isAggregated says that the columns of FROM are no longer available, except as keys in computed.
 	isAggregated bool
+	factored     map[sql.Expression]sql.Expression // See factorAggregates.
 }
 
 // clauses holds the resolved expressions of the clauses that follow WHERE.
@@ -245,6 +246,9 @@ func rejectCalls(e sql.Expression, clause string, matches func(*sql.Function) bo
 func (s *selectAnalyzer) rewrite(e sql.Expression, clause string) (sql.Expression, error) {
 	if name, ok := s.computed[e]; ok && (s.isAggregated || len(findCalls(isArrayJoinCall, e)) > 0 || !isDeterministic(e)) {
 		return sql.NewIdentifier(name), nil
+	}
+	if replacement, ok := s.factored[e]; ok && s.isAggregated {
+		return s.rewrite(replacement, clause)
 	}
 	if name, ok := s.getColumnName(e); ok && s.isAggregated {
 		index := slices.IndexFunc(s.columns, func(c scopeColumn) bool { return c.column == name })

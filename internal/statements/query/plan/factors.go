@@ -1,0 +1,84 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/aggregate"
+	"lodestone.example/lodestone.git/internal/sql/cast"
+)
+
+// factorAggregates returns the calls to compute for calls. As in ClickHouse, sum(x / 1000) is sum(x) / 1000, so a Decimal
+// is truncated once and not in each row. It records each such replacement, with the type of its call, in s.factored.
+func (s *selectAnalyzer) factorAggregates(calls []*sql.Function) ([]*sql.Function, error) {
+	s.factored = map[sql.Expression]sql.Expression{}
+	var results []sql.Expression
+	for _, call := range calls {
+		result, err := s.factorAggregate(call)
+		if err != nil {
+			return nil, err
+		}
+		if results = append(results, result); result != sql.Expression(call) {
+			s.factored[call] = result
+		}
+	}
+	return findCalls(isAggregateCall, results...), nil
+}
+
+// factorAggregate returns call with its constant factors and divisors outside. It leaves those of floats and of a sum of
+// integers, because that sum can wrap.
+func (s *selectAnalyzer) factorAggregate(call *sql.Function) (sql.Expression, error) {
+	name := strings.ToLower(call.Name)
+	if name != "sum" && name != "avg" || len(call.Arguments) != 1 || call.Parameters != nil {
+		return call, nil
+	}
+	operator, variable, constant := s.splitConstantFactor(call.Arguments[0])
+	if operator == "" {
+		return call, nil
+	}
+	pair, err := s.rewrite(sql.NewCall("tuple", call.Arguments[0], variable), "the argument of an aggregate function")
+	if err != nil {
+		return nil, err
+	}
+	types, err := s.getTypes(sql.GetTupleElements(pair)...)
+	if err != nil {
+		return nil, err
+	}
+	switch argumentType, variableType := types[0], types[1]; {
+	case argumentType.Kind == column.KindDecimal && variableType.Kind == column.KindDecimal, argumentType.Kind.IsInteger() && name == "avg":
+	case argumentType.Kind == column.KindDecimal && operator == "divide" && (name == "avg" || argumentType.Precision == cast.Wide.Precision):
+		wide := column.DecimalOf(cast.Wide.Precision, argumentType.Scale).WithNullable(variableType.Nullable)
+		if variable, err = s.nodes.getCall(sql.NewCall("CAST", variable, s.nodes.getLiteral(&sql.Literal{Value: wide.String()}))); err != nil {
+			return nil, err
+		}
+	default:
+		return call, nil
+	}
+	function, err := aggregate.Resolve(name, nil, types[:1])
+	if err != nil {
+		return nil, err
+	}
+	inner, err := s.nodes.getCall(sql.NewCall(name, variable))
+	if err == nil {
+		inner, err = s.factorAggregate(inner.(*sql.Function))
+	}
+	return newCast(sql.NewCall(operator, inner, constant), function.ResultType), err
+}
+
+// splitConstantFactor matches variable / constant, variable * constant and constant * variable. Otherwise operator is empty.
+func (s *selectAnalyzer) splitConstantFactor(e sql.Expression) (operator string, variable, constant sql.Expression) {
+	call, ok := e.(*sql.Function)
+	if !ok || call.Name != "multiply" && call.Name != "divide" || len(call.Arguments) != 2 {
+		return "", nil, nil
+	}
+	isConstant := column.MapSlice(call.Arguments, func(operand sql.Expression) bool {
+		return !s.canDifferBetweenRows(operand) && findCalls(func(inner *sql.Function) bool { return inner.Name == "materialize" }, operand) == nil
+	})
+	index := slices.Index(isConstant, true)
+	if isConstant[0] == isConstant[1] || index == 0 && call.Name == "divide" {
+		return "", nil, nil
+	}
+	return call.Name, call.Arguments[1-index], call.Arguments[index]
+}
