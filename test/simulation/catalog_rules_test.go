@@ -39,7 +39,7 @@ var catalogMutations = []mutation{
 	}}},
 
 	// Evidence.
-	{"empty-disk-is-no-voter", "two-empty-disks", isForkedOrOld, []edit{{catalogDecide, "|| t.caughtUpCount >= shardQuorum && ", "|| "}}},
+	{"empty-disk-is-no-voter", "two-empty-disks", isForkedOrOld, []edit{{catalogDecide, "t.caughtUpCount == topology.ReplicaCount", "t.reportCount == topology.ReplicaCount"}}},
 	{"lost-log-is-an-empty-disk", "two-lost-logs", isNotRefused, []edit{{
 		catalogDirectory + "install.go", "!history.Contains(record.Vote.Base)", "false",
 	}}},

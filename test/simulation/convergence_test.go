@@ -78,18 +78,28 @@ func (w *world) convergeCatalog() {
 			return ""
 		}
 		problem := "the catalog does not answer"
+		var emptyNodes []string // Beside a damaged witness, an operator has to name them.
 		first.newCatalogTask().observe(false, func(o consensus.Observation) {
 			isBehind := func(report consensus.Report) bool {
 				return !report.Acceptor.IsVerified || report.Position.Head != o.History.GetHead()
 			}
 			problem = ""
+			for _, report := range o.Reports {
+				if !report.Acceptor.Record.HasCaughtUp && consensus.Decide(o).Witness == consensus.WitnessDamaged {
+					emptyNodes = append(emptyNodes, report.Node)
+				}
+			}
 			if err := cmp.Or(o.CheckWritable(), o.CheckDivergence()); err != nil {
 				problem = err.Error()
 			} else if consensus.Decide(o).Undecided != nil || len(o.Reports) < len(w.listNodes()) || slices.ContainsFunc(o.Reports, isBehind) {
 				problem = "a voter is behind"
 			}
 		})
-		if w.runFor(deliveryTime); problem != "" {
+		if w.runFor(deliveryTime); emptyNodes != nil && !w.profile.manyDisks && w.now-start > flagDelay {
+			task := first.newCatalogTask()
+			task.options.IsRestore, task.options.AssumedLost = true, emptyNodes
+			task.maintain(func() {})
+		} else if problem != "" {
 			first.restoreCatalog(0, w.profile.manyDisks && w.now-start > flagDelay)
 		}
 		return problem

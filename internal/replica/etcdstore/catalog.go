@@ -49,8 +49,8 @@ func (s *Store) ReplaceWitness(ctx context.Context, clusterID string, previous r
 	isPresent := previous.Stamp.CreateRevision != 0
 	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(key), "=", previous.Stamp.CreateRevision)}
 	if isPresent {
-		conditions = append(conditions,
-			clientv3.Compare(clientv3.Version(key), "=", previous.Stamp.Version), clientv3.Compare(clientv3.Value(key), "=", string(previous.Value)))
+		conditions = append(conditions, clientv3.Compare(clientv3.Version(key), "=", previous.Stamp.Version))
+		conditions = append(conditions, compareWitnessValue(key, previous.Value)...)
 	}
 	response, err := callMember(ctx, s, readBytes, 0, func(ctx context.Context, member int) (*clientv3.TxnResponse, error) {
 		return s.members[member].Txn(ctx).If(conditions...).Then(clientv3.OpPut(key, string(value))).Commit()
@@ -87,4 +87,16 @@ func (s *Store) ListTables(ctx context.Context) (tableUUIDs []string, err error)
 func (s *Store) DeleteTable(ctx context.Context, tableUUID string) error {
 	_, err := s.client.Delete(ctx, GetTablePrefix(s.cluster, tableUUID), clientv3.WithPrefix())
 	return err
+}
+
+// witnessPrefixBytes covers the unique ballot with which each value of the witness begins.
+const witnessPrefixBytes = 1024
+
+// compareWitnessValue compares only a prefix of a long value, because two whole values can exceed etcd's limit on a request.
+func compareWitnessValue(key string, value []byte) []clientv3.Cmp {
+	if len(value) <= witnessPrefixBytes {
+		return []clientv3.Cmp{clientv3.Compare(clientv3.Value(key), "=", string(value))}
+	}
+	prefix := string(value[:witnessPrefixBytes])
+	return []clientv3.Cmp{clientv3.Compare(clientv3.Value(key), ">", prefix), clientv3.Compare(clientv3.Value(key), "<", clientv3.GetPrefixRangeEnd(prefix))}
 }

@@ -60,6 +60,8 @@ var scenarios = []struct {
 		runOldDisk(s, func() { s.restoreSnapshot(s.snapshot, s.createRandom()) })
 	}},
 	{"old-disk-and-copied-key", clusterSize{1, 1}, false, func(s script) { runOldDisk(s, func() { s.copyWitnessBack(s.snapshot) }) }},
+	{"empty-and-old-disk-and-wipe", clusterSize{1, 1}, false, runEmptyAndOldDiskAndWipe},
+	{"empty-disk-and-wipe", clusterSize{1, 1}, false, runEmptyDiskAndWipe},
 	{"empty-disk", clusterSize{1, 1}, false, runEmptyDisk},
 	{"empty-directories", clusterSize{1, 1}, false, runEmptyDirectories},
 	{"catalog-files-lost", clusterSize{1, 1}, true, runCatalogFilesLost},
@@ -70,6 +72,7 @@ var scenarios = []struct {
 	{"creator-dies", clusterSize{3, 3}, false, runCreatorDies},
 	{"wait-during-registry-outage", clusterSize{1, 1}, false, runWaitDuringRegistryOutage},
 	{"wait-fences-late-proposal", clusterSize{1, 1}, false, runWaitFencesLateProposal},
+	{"every-node-waits", clusterSize{8, 8}, false, runEveryNodeWaits},
 	{"paused-voters", clusterSize{6, 6}, false, runPausedVoters},
 	{"migration", clusterSize{2, 2}, false, runMigration},
 	{"migration-without-newest-copy", clusterSize{1, 1}, true, runMigrationWithoutNewestCopy},
@@ -588,4 +591,45 @@ func runPausedVoters(s script) {
 	}
 	author.process.startStatement(dropPartitionKind, firstTable, outageTime).mustSucceed = true
 	s.advanceClock(outageTime)
+}
+
+func runEveryNodeWaits(s script) {
+	s.start()
+	for index, n := range s.nodes {
+		catalog := n.process.catalog
+		s.runAfter(time.Duration(index+1), func() {
+			err := catalog.Execute(s.ctx, &sql.CreateTable{Table: sql.TableName{Name: firstTable}, IfNotExists: true}, "")
+			defer s.lock()()
+			if err != nil {
+				s.fail("a statement that changes nothing has failed on %s: %v", n.Name, err)
+			}
+		})
+	}
+	s.advanceClock(outageTime)
+}
+
+// Of the two disks with a statement, one is not mounted, and the other is an old copy.
+func runEmptyAndOldDiskAndWipe(s script) {
+	holder, reverted, lagging := s.missStatements(addColumnKind)
+	disk := holder.disk
+	holder.disk = newSimulatedDisk()
+	s.damageDisk(reverted, oldDisk, 0)
+	s.wipeRegistry()
+	s.restartNodes(holder, reverted, lagging)
+	s.requireRefusal(lagging, "empty disk: s1r1")
+	s.stopNodes(holder)
+	holder.disk = disk
+	s.restartNodes(holder)
+	s.mustExecute(lagging, dropPartitionKind)
+}
+
+func runEmptyDiskAndWipe(s script) {
+	erased, second, third := s.start()
+	s.stopNodes(second, third)
+	s.damageDisk(erased, emptyDisk, 0)
+	s.wipeRegistry()
+	s.restartNodes(erased, second, third)
+	s.requireRefusal(second, "empty disk: s1r1")
+	s.restore(second, shard.RestoreOptions{AssumeLost: []string{erased.Name}})
+	s.mustExecute(erased, addColumnKind)
 }

@@ -366,6 +366,9 @@ func (c *simulatedCluster) converge() {
 	time.Sleep(maximumFaultDuration)
 	if c.profile.hasOperator {
 		c.runRestore(pick(c.createRandom(), members...), shard.RestoreOptions{AbandonDDL: true})
+	} else if names := c.listEmptyDisks(); names != nil && c.profile.damagesRegistry {
+		// All nodes run, so this has an effect only where an empty disk meets a damaged witness.
+		c.runRestore(members[0], shard.RestoreOptions{AssumeLost: names})
 	}
 	c.waitUntil(c.findDifference)
 	for index, kind := range []statementKind{createKind, dropPartitionKind, addColumnKind} {
@@ -384,6 +387,16 @@ func (c *simulatedCluster) converge() {
 	if c.failure == "" {
 		c.checkEndState()
 	}
+}
+
+func (c *simulatedCluster) listEmptyDisks() (names []string) {
+	defer c.lock()()
+	for _, n := range c.listMembers() {
+		if p := n.process; p != nil && p.catalog != nil && p.catalog.isCandidate() && !p.catalog.acceptor.Load().Record.HasCaughtUp {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }
 
 // waitUntil advances the clock until findProblem, which runs with the mutex, returns the empty string.

@@ -103,13 +103,20 @@ func (o Observation) checkEvidence(d Decision) error {
 // hasEvidence reports whether the observation shows every vote that two nodes of shard have stored.
 func (o Observation) hasEvidence(shard int, witness WitnessState) bool {
 	t := countReports(o.Reports, shard, o.TrustedProcesses...)
-	if witness != WitnessCurrent {
-		return t.verifiedCount >= shardQuorum || t.caughtUpCount >= shardQuorum && t.reportCount == topology.ReplicaCount
+	hasAssumedLoss := func(matches func(*Report) bool) bool {
+		return slices.ContainsFunc(o.AssumedLost, func(name string) bool {
+			node, _ := o.Topology.FindNode(name)
+			return node.Shard == shard && matches(o.FindReport(name))
+		})
 	}
-	hasAllReports := t.reportCount == topology.ReplicaCount || t.reportCount == shardQuorum && slices.ContainsFunc(o.AssumedLost, func(name string) bool {
-		node, _ := o.Topology.FindNode(name)
-		return node.Shard == shard && o.FindReport(name) == nil
-	})
+	if witness != WitnessCurrent {
+		// An empty disk can have been one of two holders, and nothing shows that the other one is not an old copy.
+		hasAllDisks := t.caughtUpCount == topology.ReplicaCount ||
+			t.caughtUpCount == shardQuorum && hasAssumedLoss(func(report *Report) bool { return report != nil && !report.Acceptor.Record.HasCaughtUp })
+		return t.verifiedCount >= shardQuorum || hasAllDisks
+	}
+	hasAllReports := t.reportCount == topology.ReplicaCount ||
+		t.reportCount == shardQuorum && hasAssumedLoss(func(report *Report) bool { return report == nil })
 	return t.caughtUpCount >= shardQuorum || hasAllReports
 }
 

@@ -14,7 +14,7 @@ const maximumWitnessEntryBytes = 1 << 20
 
 // witnessValue is the stored form of the witness.
 type witnessValue struct {
-	Ballot Ballot `cbor:"1,keyasint"`           // Of the round that wrote it.
+	Ballot Ballot `cbor:"1,keyasint"`           // Of the round that wrote it. It is first, so that a prefix identifies the value.
 	Vote   *Vote  `cbor:"2,keyasint,omitempty"` // Nil in a placeholder.
 	// Stamp is that of the key after the write, or zero if the round did not know that Vote is the newest.
 	Stamp registry.Stamp `cbor:"3,keyasint"`
