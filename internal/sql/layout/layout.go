@@ -34,6 +34,8 @@ type Layout struct {
 	evaluators      *sync.Pool    // Of partitionKey.
 	calendarKey     calendarKey
 	ttl             *compiledTTL // Nil without a TTL.
+	// withoutSession is the layout from which GetForSession has derived this one, or nil.
+	withoutSession *Layout
 }
 
 var _ schema.Defaults = (*Layout)(nil)
@@ -119,26 +121,6 @@ func checkTimeZones(table *schema.Table) error {
 		}
 	}
 	return nil
-}
-
-// WithSession returns l with the defaults of an insert that the node hostName has received from user.
-func (l *Layout) WithSession(user, hostName string) (_ *Layout, err error) {
-	dependsOnSession := func(program *expr.Program) bool { return program != nil && program.DependsOnSession() }
-	if !slices.ContainsFunc(l.defaults, dependsOnSession) {
-		return l, nil
-	}
-	bound := *l
-	bound.defaults = slices.Clone(l.defaults)
-	for index, program := range l.defaults {
-		if err == nil && dependsOnSession(program) {
-			bound.defaults[index], err = l.compileDefault(l.table.Columns[index], expr.Options{User: user, HostName: hostName})
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	bound.defaultOrder = nil // A condition on the session decides which columns a default reads.
-	return &bound, bound.orderDefaults()
 }
 
 func listFields(table *schema.Table) []column.Field {

@@ -23,6 +23,8 @@ type Options struct {
 	Deduplicate   bool // The settings let the table identify an insert without a Token by its content.
 	ShardID       int  // From 1. 0 routes by block ID.
 	Priority      int  // 0 is the most urgent.
+	// User is the result of currentUser() in a default.
+	User string
 	// MaxPartitionCount, unless it is 0, lowers the limit on the partitions of the rows.
 	MaxPartitionCount uint64
 	// IsUnordered says that a retry can have the rows in another order. No batch may then omit a value.
@@ -76,7 +78,7 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 		return nil, errcode.New(errcode.BadArguments, "insert_shard_id is %d, but table %s.%s has shards 1 to %d",
 			options.ShardID, table.Database, table.Name, table.ShardCount)
 	}
-	tableLayout, err := layout.Get(table)
+	tableLayout, err := layout.GetForSession(table, options.User, s.config.NodeName)
 	if err != nil {
 		return nil, err
 	}
@@ -98,6 +100,9 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 	}
 	return insert, nil
 }
+
+// GetHostName returns the result of hostName() in the insert.
+func (i *Insert) GetHostName() string { return i.service.config.NodeName }
 
 func (i *Insert) resolveColumns() error {
 	columns := i.table.Columns

@@ -53,7 +53,7 @@ func (i *Insert) replan(ctx context.Context, cause error) error {
 	if table.Version <= i.table.Version || !i.hasSameMeaning(table) {
 		return i.createOutdatedError()
 	}
-	tableLayout, err := layout.Get(table)
+	tableLayout, err := layout.GetForSession(table, i.options.User, i.GetHostName())
 	if err != nil {
 		return err
 	}

@@ -63,9 +63,13 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 		return err
 	}
 	if i.identityKind != randomIdentity && !i.isHashComplete {
-		i.hashBatch(i.values, batch, supplied, block)
+		hashed, err := i.layout.RemoveSession(block, supplied.vectors, supplied.missing) // A retry can reach another node.
+		if err != nil {
+			return err
+		}
+		i.hashBatch(i.values, batch, supplied, hashed)
 		if i.unsortedValues != nil {
-			i.hashBatch(i.unsortedValues, batch, supplied, block)
+			i.hashBatch(i.unsortedValues, batch, supplied, hashed)
 		}
 	}
 	return i.bufferBlock(block, batch)
