@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -26,23 +28,38 @@ func (g *group) startIndexing(request *replication.IndexRequest) {
 }
 
 func (g *group) indexFiles(ctx context.Context, request *replication.IndexRequest, handles []*part.File) (*inventory.Inspection, error) {
-	inspection := &inventory.Inspection{Files: request.Files, Repeated: map[manifest.Range]bool{}}
-	for index, handle := range handles {
-		file, err := readInserts(handle)
+	inspection := &inventory.Inspection{
+		Files: request.Files, Versions: make([]uint64, len(handles)), Repeated: map[manifest.Range]bool{}, ClockSeconds: request.Clock.Seconds,
+	}
+	indexes := make([]int, len(handles))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return request.Files[b].Position().Compare(request.Files[a].Position()) })
+	for _, index := range indexes {
+		var inserts []part.Insert
+		err := handles[index].ScanInserts(func(insert part.Insert) error {
+			inserts, inspection.Versions[index] = append(inserts, insert), max(inspection.Versions[index], insert.TableVersion)
+			if request.NeedsRepeated && index == indexes[0] { // A history from part files continues the clock of the newest.
+				inspection.ClockSeconds = max(inspection.ClockSeconds, insert.ClockSeconds)
+			}
+			return nil
+		})
 		if errors.Is(err, part.ErrCorrupt) {
-			g.reportCorrupt(handle, err)
+			g.reportCorrupt(handles[index], err)
 		}
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}
 		var writes []manifest.BlockWrite
-		for _, insert := range file.Inserts {
-			writes = manifest.AppendBlockWrite(writes, request.GetBlockWrite(request.Files[index], insert.Block))
+		for _, insert := range inserts {
+			write := request.GetBlockWrite(request.Files[index], getBlock(insert))
+			write.Clock.Seconds = min(cmp.Or(insert.ClockSeconds, inspection.ClockSeconds), inspection.ClockSeconds)
+			writes = manifest.AppendBlockWrite(writes, write)
 		}
 		if err := g.addBlockWrites(writes); err != nil {
 			return nil, err
 		}
-		inspection.Versions = append(inspection.Versions, file.GetVersion())
 	}
 	if !request.NeedsRepeated {
 		return inspection, nil

@@ -20,6 +20,7 @@ var insertScenarios = []scenario{
 	{name: "retry-after-an-outage", run: runRetryAfterOutage},
 	{name: "retry-after-a-registry-outage", run: runRetryAfterRegistryOutage},
 	{name: "retry-after-a-catalog-outage", run: runRetryAfterCatalogOutage},
+	{name: "retry-after-full-disks", run: runRetryAfterFullDisks},
 	{name: "retry-after-a-freeze", run: runRetryAfterFreeze},
 	{name: "retry-after-a-clock-step", run: runRetryAfterClockStep},
 	{name: "equal-insert-after-idle-time", run: runEqualInsertAfterIdleTime},
@@ -148,6 +149,18 @@ func runRetryAfterCatalogOutage(s *script, r1, r2, r3 *node) {
 	}
 	s.runFor(time.Minute)
 	s.waitForAnyLeader(r1, r2, r3)
+	s.checkRepeat(repeated, 1)
+}
+
+// No insert can be staged for longer than the window, although the leader has its quorum.
+func runRetryAfterFullDisks(s *script, _, _, _ *node) {
+	repeated := s.saveWithWindow(30)
+	for range 6 {
+		reservation := s.call(&replication.Request{Reserve: &replication.Reserve{TableVersion: s.catalog.committed.version}})
+		s.call(&replication.Request{Release: &reservation.Ticket, HasStagingFailed: true})
+		s.runFor(10 * time.Second)
+	}
+	s.saveNew("2")
 	s.checkRepeat(repeated, 1)
 }
 

@@ -12,9 +12,10 @@ import (
 type Selection struct {
 	Block           int      // Index into the blocks of the Insertion.
 	SavedPartitions []string // Their rows are left out.
-	// Generation and TableVersion go into the block's insert records.
+	// Generation, TableVersion and ClockSeconds go into the block's insert records.
 	Generation   uint32
 	TableVersion uint64
+	ClockSeconds uint64
 
 	// These are from the reservation and its verdict.
 	DetachedPartition string
@@ -92,7 +93,7 @@ func (i *Insertion) Select(reservation replication.Reply) (selections []Selectio
 			selections = append(selections, Selection{
 				Block: i.reserved[offset], SavedPartitions: verdict.SavedPartitions, Generation: verdict.Generation, TableVersion: reservation.Version,
 				DetachedPartition: verdict.DetachedPartition, ExpiredPartitions: verdict.ExpiredPartitions, IsFenceInWindow: reservation.IsFenceInWindow,
-				MayBeWritten: i.mayBeWritten[offset],
+				MayBeWritten: i.mayBeWritten[offset], ClockSeconds: reservation.ClockSeconds,
 			})
 		}
 	}

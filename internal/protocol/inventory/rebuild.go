@@ -59,6 +59,8 @@ type Inspection struct {
 	Versions []uint64
 	// Repeated holds the results of Manifest.ListRepeatedParts.
 	Repeated map[manifest.Range]bool
+	// ClockSeconds is the manifest.InsertClock.Seconds from which the history continues.
+	ClockSeconds uint64
 }
 
 // PlanCorrections compares the files with the operations of table, which a replica can have missed. It returns one

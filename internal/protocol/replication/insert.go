@@ -71,7 +71,10 @@ func (g *Group) reserveTicket(request *Reserve) Reply {
 	isFenceInWindow := slices.ContainsFunc(request.Blocks, func(block manifest.Block) bool {
 		return g.manifest.IsFenceInWindow(block.Window, g.advanceWindowClock())
 	})
-	return Reply{Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: sequence}, Verdicts: verdicts, Version: version, IsFenceInWindow: isFenceInWindow}
+	return Reply{
+		Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: sequence}, Verdicts: verdicts, Version: version,
+		IsFenceInWindow: isFenceInWindow, ClockSeconds: g.advanceWindowClock(),
+	}
 }
 
 func (g *Group) commitTicket(id uint64, request *Commit) {
@@ -82,6 +85,9 @@ func (g *Group) commitTicket(id uint64, request *Commit) {
 		return
 	}
 	existing, refusal := g.checkCommit(request, ticket)
+	if refusal.Code == errcode.TooManyParts {
+		g.pauseWindowClock(refusalPause)
+	}
 	if refusal.Outcome != Done {
 		g.releaseTicket(request.Ticket)
 		g.reply(id, refusal)
@@ -91,6 +97,7 @@ func (g *Group) commitTicket(id uint64, request *Commit) {
 	l.proposals.insertedAt = g.clock.Elapsed
 	entry := &manifest.Entry{}
 	if len(request.Insert.Parts) > 0 {
+		g.pauseWindowClock(0)
 		entry.Insert = &manifest.Insert{Parts: request.Insert.Parts, Blocks: request.Insert.Blocks, TicketSequence: request.Ticket.Sequence}
 	}
 	g.propose(entry, waiter{id: id, rows: existing})

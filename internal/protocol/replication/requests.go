@@ -8,7 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// Request is a call to a group's leader. At most one field is set. With none, it asks who leads.
+// Request is a call to a group's leader. At most one operation is set. With none, it asks who leads.
 type Request struct {
 	Reserve *Reserve `cbor:"1,keyasint,omitempty"`
 	Commit  *Commit  `cbor:"2,keyasint,omitempty"`
@@ -22,6 +22,8 @@ type Request struct {
 	Verify bool `cbor:"8,keyasint,omitempty"`
 	// Void gives up rows that no reachable replica holds.
 	Void []manifest.Void `cbor:"9,keyasint,omitempty"`
+	// HasStagingFailed accompanies Release if fewer than two replicas could store the rows.
+	HasStagingFailed bool `cbor:"20,keyasint,omitempty"`
 }
 
 // Reserve asks which of Blocks have to be written, and for a ticket under which to stage them.
@@ -90,7 +92,8 @@ type Reply struct {
 	// Leader names the replica that a follower treats as the leader.
 	Leader string `cbor:"12,keyasint,omitempty"`
 	// IsFenceInWindow answers a Reserve. See manifest.Manifest.IsFenceInWindow.
-	IsFenceInWindow bool `cbor:"13,keyasint,omitempty"`
+	IsFenceInWindow bool   `cbor:"13,keyasint,omitempty"`
+	ClockSeconds    uint64 `cbor:"20,keyasint,omitempty"` // The manifest.InsertClock.Seconds of a Reserve.
 }
 
 // Submit starts request. Exactly one Reply with id follows.
@@ -123,6 +126,9 @@ func (g *Group) Submit(id uint64, request *Request) {
 	default:
 		if request.Release != nil {
 			g.releaseTicket(*request.Release)
+		}
+		if request.HasStagingFailed {
+			g.pauseWindowClock(refusalPause)
 		}
 		g.reply(id, Reply{})
 	}

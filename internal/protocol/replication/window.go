@@ -9,14 +9,17 @@ import (
 const (
 	// maxClockStep exceeds the interval between the ticks of a leader whose process is not frozen.
 	maxClockStep = 2 * heartbeatInterval
+	// refusalPause is how long a shard counts as unavailable after it has refused to store rows, unless it stores others.
+	refusalPause = time.Minute
 	// clockEntriesPerWindow bounds the entries that only log the clock, and the share of a window that a crash can add to it.
 	clockEntriesPerWindow = 60
 )
 
 // windowClock is a leader's manifest.InsertClock.Seconds. Each entry logs it, so the next leader continues it.
 type windowClock struct {
-	value      time.Duration
-	advancedAt time.Duration // The Clock.Elapsed of value.
+	value       time.Duration
+	advancedAt  time.Duration // The Clock.Elapsed of value.
+	pausedUntil time.Duration
 }
 
 // advanceWindowClock adds the time since its last call if a retry could be answered then, and returns the whole seconds.
@@ -24,10 +27,18 @@ func (g *Group) advanceWindowClock() (seconds uint64) {
 	c := &g.leadership.windowClock
 	step := g.clock.Elapsed - c.advancedAt
 	c.value, c.advancedAt = max(c.value, time.Duration(max(g.manifest.InsertClock.Seconds, 1))*time.Second), g.clock.Elapsed
-	if step > 0 && step <= maxClockStep && g.canAnswerInserts() {
+	if inspection := g.indexing.inspection; inspection != nil && g.manifest.NeedsInspection() {
+		c.value = max(c.value, time.Duration(inspection.ClockSeconds)*time.Second)
+	}
+	if step > 0 && step <= maxClockStep && g.clock.Elapsed >= c.pausedUntil && g.canAnswerInserts() {
 		c.value += step
 	}
 	return uint64(c.value / time.Second)
+}
+
+func (g *Group) pauseWindowClock(duration time.Duration) {
+	g.advanceWindowClock()
+	g.leadership.windowClock.pausedUntil = g.clock.Elapsed + duration
 }
 
 func (g *Group) canAnswerInserts() bool {

@@ -143,7 +143,7 @@ func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
 	}
 	parts, reply, err := i.buildAndStage(ctx, reservation)
 	if err != nil || reply.Outcome != replication.Done {
-		go i.submit(context.WithoutCancel(ctx), i.group, replication.Request{Release: &reservation.Ticket})
+		go i.submit(context.WithoutCancel(ctx), i.group, replication.Request{Release: &reservation.Ticket, HasStagingFailed: err == nil})
 		return reply, err
 	}
 	reply = i.submit(ctx, i.group, replication.Request{Commit: i.decisions.CreateCommit(reservation, parts)})

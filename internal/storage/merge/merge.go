@@ -10,7 +10,6 @@
 package merge
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"math"
@@ -46,7 +45,8 @@ type Options struct {
 	CreateScratchFile func(sizeBytes uint64) (ScratchFile, error)
 	PassBytes         int     // The memory for the sources of one pass. 0 means defaultPassBytes.
 	Budget            *Budget // Optional.
-	// InsertVersion, if not 0, replaces the TableVersion of each kept insert.
+	// InsertVersion, if not 0, replaces the TableVersion of each kept insert, and clears its ClockSeconds, which
+	// can be from another history.
 	InsertVersion uint64
 }
 
@@ -170,7 +170,9 @@ func (m *merger) writeInserts(rowCount uint64) error {
 			}
 			s.insertIndexes = append(s.insertIndexes, keptCount)
 			keptCount++
-			insert.TableVersion = cmp.Or(m.options.InsertVersion, insert.TableVersion)
+			if m.options.InsertVersion != 0 {
+				insert.TableVersion, insert.ClockSeconds = m.options.InsertVersion, 0
+			}
 			return m.writer.AddInsert(insert)
 		})
 		if err != nil {

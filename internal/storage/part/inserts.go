@@ -14,7 +14,10 @@ func (f *footer) getInsertBytes() int64 {
 	if f.isVersion1 {
 		return 52
 	}
-	return 69
+	if f.isVersion2 {
+		return 69
+	}
+	return 77
 }
 
 // measureInserts returns the size of the blocks that hold count inserts.
@@ -34,7 +37,8 @@ func appendInsert(buffer []byte, insert Insert) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.PartitionCount)
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.PartitionSetHash)
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.Generation)
-	return append(binary.LittleEndian.AppendUint64(buffer, insert.TableVersion), column.ToByte(insert.HasAlias))
+	buffer = append(binary.LittleEndian.AppendUint64(buffer, insert.TableVersion), column.ToByte(insert.HasAlias))
+	return binary.LittleEndian.AppendUint64(buffer, insert.ClockSeconds)
 }
 
 func (f *footer) parseInsert(record []byte) Insert {
@@ -46,6 +50,9 @@ func (f *footer) parseInsert(record []byte) Insert {
 	if !f.isVersion1 {
 		insert.PartitionSetHash, insert.Generation = binary.LittleEndian.Uint32(record[52:]), binary.LittleEndian.Uint32(record[56:])
 		insert.TableVersion, insert.HasAlias = binary.LittleEndian.Uint64(record[60:]), record[68] != 0
+	}
+	if !f.isVersion1 && !f.isVersion2 {
+		insert.ClockSeconds = binary.LittleEndian.Uint64(record[69:])
 	}
 	return insert
 }

@@ -48,6 +48,8 @@ type Insert struct {
 	// TableVersion is the version at which the shard reserved the insert. A drop removes the rows exactly if its
 	// version is higher. Format version 1 has only that of the whole part.
 	TableVersion uint64
+	// ClockSeconds is the deduplication clock of the shard at that reservation. It is 0 before format version 3, and after a replay.
+	ClockSeconds uint64
 }
 
 // Identity says what a new part holds.

@@ -268,7 +268,7 @@ func newGoldenPart() (part.Identity, *column.Block) {
 }
 
 func readGolden(t testing.TB, path string, current []byte) []byte {
-	if *shouldUpdate && !strings.Contains(path, "version1") {
+	if *shouldUpdate && strings.Contains(path, "version3") {
 		require.NoError(t, os.WriteFile(path, current, 0o600))
 	}
 	data, err := os.ReadFile(path)
@@ -286,6 +286,8 @@ func TestGoldenFile(t *testing.T) {
 	checkGoldenFile(t, "testdata/version1", identity, block)
 	identity.Inserts[0].TableVersion, identity.Inserts[0].Generation, identity.Inserts[0].PartitionSetHash = 7, 8, 9
 	checkGoldenFile(t, "testdata/version2", identity, block)
+	identity.Inserts[0].ClockSeconds = 10
+	checkGoldenFile(t, "testdata/version3", identity, block)
 }
 
 func checkGoldenFile(t *testing.T, pathPrefix string, identity part.Identity, block *column.Block) {

@@ -173,6 +173,8 @@ func Describe(w io.Writer, r io.ReaderAt, size int64) error {
 	version := formatVersion
 	if f.isVersion1 {
 		version = 1
+	} else if f.isVersion2 {
+		version = 2
 	}
 	printLine("format version\t%d", version)
 	printLine("table\t%s.%s, UUID %s, version %d", f.schema.database, f.schema.table, summary.TableUUID, summary.TableVersion)

@@ -1,0 +1,46 @@
+package ingest_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+// The repeats of a second insert end its window, and so that of the first, before every journal is lost.
+func TestRestoreFromPartsDoesNotRestartWindow(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node := cluster.Nodes[0]
+	replaceTable(t, node, "(n UInt8) ORDER BY n SETTINGS replicated_deduplication_window_seconds = 3")
+	node.Query(t, "INSERT INTO t VALUES (1)")
+	node.Query(t, "INSERT INTO t VALUES (2)")
+	clustertest.WaitUntil(t, "the window passes", func() error {
+		if node.MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO t VALUES (2)"}); node.Query(t, "SELECT count() FROM t") != "3" {
+			return errors.New("the insert is a duplicate")
+		}
+		return nil
+	})
+	node.Query(t, "SYSTEM SYNC REPLICA ON CLUSTER main t")
+	for _, replica := range cluster.Nodes {
+		replica.Kill()
+		require.NoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "journal")))
+	}
+	_, err := cluster.WipeRegistry(t.Context(), "")
+	require.NoError(t, err)
+	require.NoError(t, cluster.StartAll(t.Context()))
+	clustertest.WaitUntil(t, "the restore succeeds", func() error {
+		if result := clustertest.RunCommand(t, "restore", "--config", cluster.ConfigPath, "--from-parts"); result.ExitCode != 0 {
+			return fmt.Errorf("%+v", result)
+		}
+		return nil
+	})
+	node.MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO t VALUES (1)"})
+	checkRowCount(t, node, "an equal insert after the restore", 4)
+}
