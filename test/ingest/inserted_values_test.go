@@ -71,3 +71,19 @@ func TestFallbackTokenOutlastsWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestFallbackTokenCoversVolatileValues(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes[0]
+	for _, engine := range []string{"MergeTree", "ReplicatedMergeTree"} {
+		node.Query(t, fmt.Sprintf("CREATE TABLE %s (n UInt8, id UUID) ENGINE = %[1]s ORDER BY n", engine))
+		for _, token := range []string{"a", "a", "a", "b"} {
+			node.MustExecuteWithRetries(t, client.Request{
+				Query: "INSERT INTO " + engine + " VALUES", Data: []byte("(1, generateUUIDv4())"), Settings: map[string]string{"insert_fallback_token": token},
+			})
+		}
+		if actual := node.Query(t, "SELECT count() FROM "+engine); actual != "2" {
+			t.Errorf("%s: %s rows, expected one for each of 2 tokens", engine, actual)
+		}
+	}
+}

@@ -29,6 +29,9 @@ type Set = function.Set
 
 // Options holds what an expression can refer to besides its inputs.
 type Options struct {
+	// OnNondeterministic, if not nil, is called by EvaluateConstant if another call can return another value.
+	OnNondeterministic func()
+
 	// Now is the result of now(). Zero means the time of each evaluation.
 	Now                      time.Time
 	Database, User, HostName string
@@ -96,6 +99,9 @@ func EvaluateConstant(expression sql.Expression, options Options) (Constant, err
 		return Constant{}, err
 	}
 	defer program.Release()
+	if options.OnNondeterministic != nil && !program.IsDeterministic() {
+		options.OnNondeterministic()
+	}
 	value, err := program.Evaluate(&column.Block{RowCount: 1})
 	return Constant{program.Type(), value}, err
 }

@@ -50,7 +50,7 @@ func (i *Insert) selectIdentityKind() {
 }
 
 func (i *Insert) hasTokenIdentity() bool {
-	return i.identityKind == tokenIdentity || i.options.FallbackToken != "" && i.values.volatile != nil
+	return i.identityKind == tokenIdentity || i.options.FallbackToken != "" && (i.values.volatile != nil || i.input.hasVolatileValue)
 }
 
 // listIdentities returns the identities of the complete insert. The first that applies decides the outcome.
@@ -73,7 +73,11 @@ func (i *Insert) yieldTokenIdentities(yield func(identity) bool) {
 	makeTokenIdentity := func(inputHash schema.ContentHash) identity {
 		return identity{blockID: blockID, routingID: blockID, contentHash: valueHash.JoinInputHash(inputHash), isPositional: i.canMisalignRetry()}
 	}
-	if !yield(makeTokenIdentity(i.input.computeHash())) {
+	inputHash := i.input.computeHash()
+	if i.options.Token == "" && i.input.hasVolatileValue { // A FallbackToken names the attempts of one request.
+		inputHash = i.input.computeTextHash()
+	}
+	if !yield(makeTokenIdentity(inputHash)) {
 		return
 	}
 	var endIDs []schema.ColumnID

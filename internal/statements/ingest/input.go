@@ -32,6 +32,9 @@ type inputState struct {
 	hasNames    bool
 	// hasExpression says that equal bytes can have other values, through a parameter or a call such as now().
 	hasExpression bool
+	// hasVolatileValue says that an expression can have another value in each attempt, even with equal parameters.
+	hasVolatileValue bool
+	parameters       map[string]string // Set with hasVolatileValue.
 	// canBeBlockID says that the bytes replace the values in the block ID if a field is skipped.
 	canBeBlockID bool
 }
@@ -77,6 +80,11 @@ func (i *Insert) HashBlock(fields []column.Field, block *column.Block) {
 // RecordColumnNames records that the input names its columns.
 func (i *Insert) RecordColumnNames() { i.input.hasNames = true }
 
+// RecordVolatileValue records that the input calls a function such as now(). parameters are those of the statement.
+func (i *Insert) RecordVolatileValue(parameters map[string]string) {
+	i.input.hasVolatileValue, i.input.parameters = true, parameters
+}
+
 // isPositional reports whether only the order of the table's columns assigns the values to them.
 func (i *Insert) isPositional() bool { return i.options.Columns == nil && !i.input.hasNames }
 
@@ -106,4 +114,9 @@ func (s *inputState) computeHash() schema.ContentHash {
 		return schema.ContentHash{}
 	}
 	return combineHashes(xxh3.HashString128("input:"+s.description).Bytes(), s.hasher.Sum128().Bytes())
+}
+
+// computeTextHash identifies input with hasVolatileValue by its text and parameters. The result is stored.
+func (s *inputState) computeTextHash() schema.ContentHash {
+	return combineHashes(xxh3.HashString128(fmt.Sprintf("text:%s %q", s.description, s.parameters)).Bytes(), s.hasher.Sum128().Bytes())
 }

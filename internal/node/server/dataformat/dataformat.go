@@ -3,7 +3,6 @@
 package dataformat
 
 import (
-	"context"
 	"io"
 	"strings"
 
@@ -23,7 +22,7 @@ import (
 // Load decodes all of data, which is in the named format, and appends it to insert, which has an admission.
 func Load(insert *ingest.Insert, formatName string, data io.Reader, session *engine.Session, s *settings.Settings) error {
 	options := makeReaderOptions(insert, s)
-	options.EvaluateExpression = newValueEvaluator(insert.Context(), session)
+	options.EvaluateExpression = newValueEvaluator(insert, session)
 	data = insert.HashInput(formatName, data, &options)
 	reader, err := format.NewReader(formatName, data, options)
 	if err != nil {
@@ -76,11 +75,11 @@ func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.Reade
 
 // newValueEvaluator returns evaluateValue for one insert. Admission counts the text of an insert, so the results of its
 // expressions are limited in proportion to that.
-func newValueEvaluator(ctx context.Context, session *engine.Session) func(string, *column.Type) (column.Vector, error) {
+func newValueEvaluator(insert *ingest.Insert, session *engine.Session) func(string, *column.Type) (column.Vector, error) {
 	const initialLimitBytes, maximumExpansion = 128 << 20, 64
 	limitBytes, resultBytes := initialLimitBytes, 0
 	return func(text string, t *column.Type) (column.Vector, error) {
-		value, err := evaluateValue(ctx, text, t, session)
+		value, err := evaluateValue(insert, text, t, session)
 		if err != nil {
 			return nil, err
 		}
@@ -93,13 +92,14 @@ func newValueEvaluator(ctx context.Context, session *engine.Session) func(string
 }
 
 // evaluateValue computes an expression in VALUES, which can refer to query parameters.
-func evaluateValue(ctx context.Context, text string, t *column.Type, session *engine.Session) (column.Vector, error) {
+func evaluateValue(insert *ingest.Insert, text string, t *column.Type, session *engine.Session) (column.Vector, error) {
 	expression, err := sql.ParseExpression(text)
 	if err != nil {
 		return nil, err
 	}
 	options := expr.Options{Database: session.Database, User: session.User.Name, Constants: map[string]expr.Constant{}}
-	options.Resources = &expr.Resources{Context: ctx}
+	options.Resources = &expr.Resources{Context: insert.Context()}
+	options.OnNondeterministic = func() { insert.RecordVolatileValue(session.Parameters) }
 	var bindParameters func(e sql.Expression) (sql.Expression, error)
 	bindParameters = func(e sql.Expression) (sql.Expression, error) {
 		parameter, ok := e.(*sql.Parameter)
