@@ -30,6 +30,7 @@ func (s *Shell) RunPrompt(ctx context.Context, historyPath string) error {
 	defer editor.Close()
 	editor.SetCtrlCAborts(true)
 	editor.SetMultiLineMode(true)
+	editor.SetWordCompleter(insertTab)
 	if file, err := os.Open(historyPath); err == nil {
 		_, _ = editor.ReadHistory(file) // A damaged history is replaced by the next statement.
 		_ = file.Close()
@@ -64,6 +65,12 @@ func (s *Shell) RunPrompt(ctx context.Context, historyPath string) error {
 			s.runAndReport(ctx, text)
 		}
 	}
+}
+
+// insertTab is the completion of any line, because the editor would otherwise discard a tab in pasted text.
+func insertTab(line string, runeIndex int) (head string, completions []string, tail string) {
+	runes := []rune(line)
+	return string(runes[:runeIndex]), []string{"\t"}, string(runes[runeIndex:])
 }
 
 func (s *Shell) runAndReport(ctx context.Context, text string) {

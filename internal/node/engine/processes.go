@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -47,6 +48,9 @@ func (e *Engine) runProcess(ctx context.Context, p *process, run func(context.Co
 	e.processes.add(p)
 	defer e.processes.remove(p)
 	err := run(ctx)
+	if p.isKilled.Load() && errcode.Is(err, errcode.TableIsReadOnly) && errors.Is(err, context.Canceled) {
+		err = context.Canceled // The kill ended a wait for the catalog, and a client would repeat the statement after that refusal.
+	}
 	var message string
 	switch {
 	case errcode.Is(err, errcode.QueryWasCancelled) && (p.isKilled.Load() || errcode.IsPermanent(err)): // p or one of its fragments.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -43,7 +44,11 @@ func (l *uploadList) remove(queryID string) (wasListed bool) {
 }
 
 func (x *statement) isStreamOfClickHouseConnect() bool {
-	return x.request.ContentLength < 0 && strings.Contains(x.request.UserAgent(), "clickhouse-connect/")
+	return x.request.ContentLength < 0 && isClickHouseConnect(x.request)
+}
+
+func isClickHouseConnect(request *http.Request) bool {
+	return strings.Contains(request.UserAgent(), "clickhouse-connect/")
 }
 
 // runStreamedUpload is runStatement for a streamed body of clickhouse-connect.

@@ -46,6 +46,8 @@ type response struct {
 	summary httpwire.Summary
 	// hasProgressHeader makes the final response repeat the summary as progress.
 	hasProgressHeader bool
+	// isRepeatedByDriver says that after status 503 the client's driver repeats any statement, and reports only the last outcome.
+	isRepeatedByDriver bool
 }
 
 // setHeader keeps the letter case of name, for scripts that match ClickHouse's spelling.
@@ -182,9 +184,12 @@ func (r *response) fail(err error) {
 	delete(header, httpwire.HeaderFormat)
 	r.setHeader("Content-Type", "text/plain; charset=UTF-8")
 	r.setHeader(httpwire.HeaderExceptionCode, strconv.Itoa(int(code)))
-	if errcode.IsRetryable(err) {
+	status := errcode.GetHTTPStatus(err)
+	if code == errcode.UnknownStatusOfInsert && r.isRepeatedByDriver {
+		status = http.StatusConflict // The repeat could double the rows, or report a refusal although they are saved.
+	} else if errcode.IsRetryable(err) {
 		r.setHeader("Retry-After", retryAfterSeconds)
 	}
-	r.writer.WriteHeader(errcode.GetHTTPStatus(err))
+	r.writer.WriteHeader(status)
 	_ = r.send([]byte(httpwire.FormatError(err)))
 }

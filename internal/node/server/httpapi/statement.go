@@ -120,6 +120,8 @@ func (x *statement) runStatement() error {
 	if x.settings, err = x.session.GetSettings(parsed); err != nil {
 		return err
 	}
+	// The driver sends that setting exactly with the calls that it repeats, apart from streamed reads.
+	x.response.isRepeatedByDriver = x.settings.WaitEndOfQuery && isClickHouseConnect(x.request)
 	x.response.hasProgressHeader = x.settings.SendProgressInHTTPHeaders
 	if insert, ok := parsed.(*sql.Insert); ok && insert.Select == nil {
 		x.session.QueryText = text[:insert.DataOffset]

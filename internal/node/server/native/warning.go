@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// logThreadID is not 0, for which Python's clickhouse-driver raises KeyError.
+	logThreadID = 1
 	// priorityWarning is the level Warning in the column priority of a Log packet.
 	priorityWarning = 4
 	staleWarning    = "The result is stale: it can lack saved inserts or a whole shard, and can include dropped rows."
@@ -27,7 +29,7 @@ func (c *connection) appendWarning(queryID, text string) {
 	now := time.Now()
 	block := &column.Block{RowCount: 1, Vectors: []column.Vector{
 		column.NewFixed(uint32(now.Unix())), column.NewFixed(uint32(now.Nanosecond() / 1000)),
-		column.NewStrings(""), column.NewStrings(queryID), column.NewFixed[uint64](0),
+		column.NewStrings(""), column.NewStrings(queryID), column.NewFixed[uint64](logThreadID),
 		column.NewFixed[int8](priorityWarning), column.NewStrings("Lodestone"), column.NewStrings(text),
 	}}
 	proto.ServerCodeLog.Encode(&c.output)
