@@ -97,7 +97,7 @@ func evaluateValue(insert *ingest.Insert, text string, t *column.Type, session *
 	if err != nil {
 		return nil, err
 	}
-	options := expr.Options{Database: session.Database, User: session.User.Name, Constants: map[string]expr.Constant{}}
+	options := expr.Options{Database: session.Database, User: session.User.Name, HostName: insert.GetHostName(), Constants: map[string]expr.Constant{}}
 	options.Resources = &expr.Resources{Context: insert.Context()}
 	options.OnNondeterministic = func() { insert.RecordVolatileValue(session.Parameters) }
 	var bindParameters func(e sql.Expression) (sql.Expression, error)
