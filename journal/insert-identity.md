@@ -1,5 +1,7 @@
 # The identity of an insert
 
+[WRONG-07](WRONG-07.md), [LOSS-11](LOSS-11.md) and [LOSS-12](LOSS-12.md) have since replaced the alias, the retry of a conflict and the clock.
+
 ## Problem
 
 Every insert without a token was identified by its values, forever: +500, -500, +500 summed to 0. The hash also covered only the

@@ -1,0 +1,23 @@
+# LOSS-25: a constructed hash collision is discarded (open)
+
+## Found
+
+An independent test built two inserts of 64 integers in which two values equal words of XXH3's public secret. The hash then covers only the sum of two other
+values, and the second insert was a duplicate.
+
+## Cause
+
+XXH3 is not cryptographic. It takes a user who may insert, and chosen values.
+
+## Attempt
+
+With SHA-256 for the streams, `BenchmarkContentHash` took 92 to 96 ns for each row instead of 4.9 to 5.1 with dictionaries, and 102 to 111 instead of 17 to 23
+with plain strings (three alternating runs). That is affordable, but stored hashes would no longer match.
+
+A client's retry can compute both hashes. A backup or a salvaged file cannot, because its rows are sorted and completed. An old file would then conflict with
+its own retry under a token, and be doubled without one. A fix has to store both hashes in every record and entry, and give colliding inserts separate
+generations. That was not built.
+
+## Test
+
+`TestExpectedFailuresOfInsertIdentity` shows the bug. Distinct tokens avoid it.

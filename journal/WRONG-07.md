@@ -1,0 +1,36 @@
+# WRONG-07: a retry with the same bytes was doubled after an ALTER
+
+## Found
+
+Independent tests of DDL, of the clients and of the documented limits dropped a nested JSON field, a CSV tuple, a wide `FixedString` or an empty last column.
+They also added a column before a RowBinary retry, or added one again with another type. With a token the retry got code 117.
+
+## Cause
+
+The identity depended on reading the bytes as the old definition had, and every reader had exceptions.
+
+## Fix
+
+Repairing each reader would have changed stored hashes, and left the last two cases. The hash of the bytes now identifies an insert beside that of its values.
+
+- With a token it is half of the content hash ([LOSS-11](LOSS-11.md)).
+- Without one it is a second block ID. The leader looks up both in one step.
+- The values select the shard. If an `ALTER` can have changed them, the node first asks the other shards for the second ID. It stops asking a shard once that
+  has answered that the window after the `ALTER` has passed.
+- Bytes without names whose positions can have changed get code 117 ([LOSS-12](LOSS-12.md)).
+
+## Cost
+
+An insert without a token has two index records. For one window after such an `ALTER`, and once after the start of a node, it makes a reservation in every
+shard, and needs them all. Neither cost was measured.
+
+## Left
+
+Without a token, a retry that is encoded again without a dropped column is stored again, and so is an `INSERT ... SELECT` whose columns changed. After the
+inserts `(1,7)` and `(1,8)` and the drop, `(1)` is the same request whether it repeats either or is new. A backup or a salvage does not ask other shards, so it
+can return rows that such a retry has saved elsewhere while they were absent.
+
+## Test
+
+`TestSameBytesCountOnceUnderOtherColumns` and `TestRetriesCountOnceAfterAnyOperations` fail on 9e569eb. `TestExpectedFailuresOfInsertIdentity` shows the retry
+that is encoded again.
