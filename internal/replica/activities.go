@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -71,6 +72,11 @@ func (a *activities) mayStartMerge(target inventory.File) bool {
 		}
 	}
 	return time.Since(a.mergeFailures[target].time) > mergeRetryDelay
+}
+
+// compareMerges orders merges by their last failure and then by size, so that retries cannot occupy every worker.
+func (a *activities) compareMerges(first, second inventory.Merge) int {
+	return cmp.Or(a.mergeFailures[first.Target].time.Compare(a.mergeFailures[second.Target].time), cmp.Compare(first.SizeBytes, second.SizeBytes))
 }
 
 func (a *activities) beginMerge(target inventory.File) *activity {

@@ -9,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -21,7 +22,6 @@ const (
 )
 
 const (
-	smallMergeBytes = 256 << 20
 	mergeRetryDelay = 2 * time.Second
 	maxMergeWorkers = 8
 	// mergeWorkerBytes is the memory of a merge of ordinary rows.
@@ -53,7 +53,7 @@ func (m *mergeScheduler) wake() {
 }
 
 func getLane(job inventory.Merge) int {
-	if job.SizeBytes <= smallMergeBytes {
+	if job.SizeBytes <= replication.SmallMergeBytes {
 		return smallLane
 	}
 	return largeLane
@@ -84,7 +84,7 @@ func (h *Host) runMergeWorker(ctx context.Context, lane int) {
 	}
 }
 
-// runNextMerge runs the smallest merge of lane that can start, and reports whether there was one. The
+// runNextMerge runs the first merge of lane that can start, and reports whether there was one. The
 // merge is chosen only now, so a replica that is behind skips the merges that a later one includes.
 func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 	var job *inventory.Merge
@@ -122,6 +122,7 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 	}
 	if err != nil && g.tasks.ctx.Err() == nil {
 		g.logger.Warn("a merge failed, and will be tried again", "part", job.Target.PartName(), "error", err)
+		g.enqueueEvent(func() { g.machine.HandleMergeFailed(job.Target) })
 	}
 	g.files.unpin(job.Sources)
 	g.runLocked(func() { g.activities.finishMerge(job.Target, err) })
@@ -134,7 +135,7 @@ func (g *group) selectMerge(lane int) *inventory.Merge {
 	g.activities.forgetFailures(pending)
 	var best *inventory.Merge
 	for index, job := range pending {
-		if g.table != nil && getLane(job) == lane && g.activities.mayStartMerge(job.Target) && (best == nil || job.SizeBytes < best.SizeBytes) {
+		if g.table != nil && getLane(job) == lane && g.activities.mayStartMerge(job.Target) && (best == nil || g.activities.compareMerges(job, *best) < 0) {
 			best = &pending[index]
 		}
 	}

@@ -81,7 +81,7 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 		RegistryPath: etcdstore.GetGroupPrefix(h.config.Topology.ClusterName, g.id), RegistryError: machine.RegistryError,
 		Version: state.Version, LastIndex: machine.LastIndex, AppliedIndex: state.Index(), LeaderIndex: machine.LeaderIndex,
 		ActiveReplicaCount: machine.ActiveCount, SalvageCount: machine.SalvageCount, DeferredSalvageCount: machine.DeferredSalvageCount,
-		FetchedBytes: g.fetchedBytes.Load(), InsertedRowCount: g.insertedRowCount.Load(),
+		FetchedBytes: g.fetchedBytes.Load(), InsertedRowCount: g.insertedRowCount.Load(), DiskError: machine.DiskError,
 	}
 	if machine.Leader >= 0 {
 		status.Leader = h.names[machine.Leader]

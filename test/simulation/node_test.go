@@ -29,9 +29,10 @@ type node struct {
 	// unnoticedLosses holds the destroyed files that the process still counts on.
 	unnoticedLosses []namedFile
 	// Only scenarios set these faults.
-	syncDelay      time.Duration
-	messageDelay   time.Duration
-	failsSnapshots bool
+	syncDelay       time.Duration
+	messageDelay    time.Duration
+	failsSnapshots  bool
+	failsIndexReads bool
 
 	*process // Nil while the node is down.
 }
@@ -87,7 +88,7 @@ func (n *node) start() {
 	p := &process{id: manifest.ProcessID(n.random.Uint64() | 1), replies: map[uint64]func(replication.Reply){}}
 	p.machine = replication.New(replication.Config{
 		Replica: n.replica, Names: names, Process: p.id, DiskID: n.disk.id, ManualRestore: n.isManual,
-		Limits: n.limits, Blocks: n.disk, Random: n.random.Uint64,
+		Limits: n.limits, Blocks: n, Random: n.random.Uint64,
 	}, disk, n.readClock())
 	n.process, p.acceptorID = p, uint64(p.id)
 	n.oracle.observeStart(n)

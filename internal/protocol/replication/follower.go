@@ -168,6 +168,7 @@ func (g *Group) createFollowerReport() Report {
 	f, report := g.following, g.completeReport(g.describeJournal())
 	report.Epoch, report.Match, report.IsRejected = f.start.Epoch, f.durableMatch, f.isRejected
 	report.ReadIndexRound, report.CheckRound = f.readIndexRound, f.checkRound
+	report.Impairment, report.Table = g.getRecentImpairment(), g.getTableProgress()
 	report.IsFetchingSnapshot = g.isFetchingSnapshot && !f.hasSnapshotFailed
 	return report
 }

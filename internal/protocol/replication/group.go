@@ -103,6 +103,10 @@ type Group struct {
 	fetches    inventory.FetchPlanner
 	indexing   indexingState
 	salvage    salvageState
+	impairment impairmentState
+	rejoin     rejoinState
+	// failedMerges holds the targets of the pending merges of which an attempt has failed.
+	failedMerges map[inventory.File]bool
 
 	clusterGroupCount  int
 	isCheckingFiles    bool
@@ -117,7 +121,7 @@ type Group struct {
 func New(config Config, disk Disk, clock Clock) *Group {
 	g := &Group{
 		config: config, clock: clock, manifest: manifest.New(),
-		inventory: inventory.New(disk.Files, disk.Staged),
+		inventory: inventory.New(disk.Files, disk.Staged), failedMerges: map[inventory.File]bool{},
 	}
 	g.AddSalvageFiles(disk.SalvageNames...)
 	g.peers[config.Replica] = config.Process
@@ -183,6 +187,7 @@ func (g *Group) Receive(message Message) {
 // The caller performs their Files and Journal before it delivers the next event.
 func (g *Group) TakeActions() Actions {
 	g.reconcile()
+	g.updateImpairment()
 	if g.leadership != nil {
 		g.flushLeader()
 	} else {

@@ -232,5 +232,6 @@ func (g *Group) reconcile() {
 // findBlockWrites returns the applied records about id.
 func (g *Group) findBlockWrites(id schema.BlockID) ([]manifest.BlockWrite, error) {
 	writes, err := g.config.Blocks.FindBlockWrites(id)
+	g.impairment.recordIndexRead(id, err, g.clock.Elapsed)
 	return append(slices.Clip(writes), g.journal.blocks[id]...), err
 }

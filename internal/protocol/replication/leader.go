@@ -33,16 +33,17 @@ type leadership struct {
 	quorumAt       time.Duration // When two replicas were last known to acknowledge.
 	tickedAt       time.Duration
 
-	windowClock  windowClock
-	proposals    proposalState
-	reservations reservations
-	writer       *registry.Writer
-	checks       checkSchedule
-	table        tableState
-	merges       mergeState
-	restore      restoreState
-	handover     *handover
-	inSyncSince  time.Duration // Of the preferred leader.
+	windowClock     windowClock
+	proposals       proposalState
+	reservations    reservations
+	writer          *registry.Writer
+	checks          checkSchedule
+	table           tableState
+	merges          mergeState
+	restore         restoreState
+	handover        *handover
+	inSyncSince     time.Duration // Of the preferred leader.
+	leastImpairedAt time.Duration // When no less impaired successor existed last.
 }
 
 // handover is a planned end of the epoch.
@@ -67,6 +68,7 @@ func (g *Group) becomeLeader(adopted *adoption) {
 		tracker: tracker{start: start.Position}, epoch: c.epoch, quorumAt: now, windowClock: windowClock{advancedAt: now}, inSyncSince: now,
 		proposals: proposalState{tip: start.Head()}, reservations: newReservations(),
 		writer: registry.NewWriter(c.image, c.guard, adopted.layout, adopted.records), checks: checkSchedule{recordedAt: now},
+		leastImpairedAt: now,
 	}
 	l.checks.recordVerification(now, g.getCheckInterval(), l.writer.SizeBytes())
 	l.restore = restoreState{checkRound: 1, index: start.Position.Index}
@@ -278,22 +280,31 @@ func (g *Group) isSendingSnapshot() bool {
 	return false
 }
 
-// planHandover ends the epoch to admit a recovering replica, to shut down, or to spread the leaders evenly.
+// planHandover ends the epoch to admit a recovering replica, to shut down, to replace an impaired leader, or to spread the leaders evenly.
 func (g *Group) planHandover() {
 	l, now, preferred := g.leadership, g.clock.Elapsed, g.config.PreferredLeader
 	schedule := func(reason string, successor int) {
 		g.logWindowClock(1)
 		l.handover = &handover{reason: reason, successor: successor, deadline: now + handoverTimeout}
 	}
-	if !g.getActive().Has(preferred) || l.followers[preferred].known.Held < g.fetches.FetchableIndex() {
+	if !g.getActive().Has(preferred) || l.followers[preferred].known.Held < g.fetches.FetchableIndex() ||
+		g.getImpairment(preferred) > g.getImpairment(g.config.Replica) {
 		l.inSyncSince = now
+	}
+	lessImpaired := g.findLessImpairedReplica()
+	if lessImpaired < 0 {
+		l.leastImpairedAt = now
 	}
 	switch successor := g.chooseSuccessor(); {
 	case g.election.isDraining:
 		schedule("the node is shutting down", successor)
 	case g.isRegistryUnreachable():
-	case g.needsRejoin():
+	case g.isRejoinDue():
+		g.recordRejoinAttempt()
 		schedule("a recovering replica needs to rejoin", g.config.Replica)
+	case lessImpaired >= 0 && now-l.leastImpairedAt > impairedHandoverDelay && now >= g.impairment.handoverNotBefore:
+		g.impairment.handoverNotBefore = now + impairmentLifetime
+		schedule(g.getImpairment(g.config.Replica).String(), lessImpaired)
 	case preferred != g.config.Replica && now-l.inSyncSince > cmp.Or(g.config.Limits.LeaderTransferDelay, leaderTransferDelay) &&
 		now-l.proposals.insertedAt < heartbeatInterval:
 		schedule("the preferred leader is in sync", preferred)

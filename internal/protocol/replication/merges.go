@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/mergeplan"
 )
@@ -12,8 +13,10 @@ import (
 const (
 	// idleMergeInterval is how often unchanged partitions are examined, because age makes merges eligible.
 	idleMergeInterval = 5 * time.Second
-	// maxPendingMerges is how many merges of one partition the leader's own disk may be behind. Planning
-	// later lets each merge be wider.
+	// SmallMergeBytes is the size of the largest small merge. Small merges never wait for large ones.
+	SmallMergeBytes = 256 << 20
+	// maxPendingMerges is how many small merges of one partition, and how many large ones, the leader's own disk
+	// may be behind. Planning later lets each merge be wider.
 	maxPendingMerges = 2
 	// optimizeTimeout bounds the wait of OPTIMIZE for a replica that is reachable but behind.
 	optimizeTimeout = 3 * time.Second
@@ -80,11 +83,34 @@ func (g *Group) planMerges() {
 		m.scannedAt, partitions = now, slices.Sorted(maps.Keys(g.manifest.Partitions))
 	}
 	for _, id := range partitions {
-		if len(g.inventory.GetMerges(id)) < maxPendingMerges {
+		if smallCount, _ := g.countPendingMerges(id); smallCount < maxPendingMerges {
 			delete(m.changed, id)
 			g.planPartition(id, false)
 		}
 	}
+}
+
+// HandleMergeFailed reports that an attempt at the merge into target has failed.
+func (g *Group) HandleMergeFailed(target inventory.File) { g.failedMerges[target] = true }
+
+func (g *Group) pruneFailedMerges() {
+	maps.DeleteFunc(g.failedMerges, func(target inventory.File, _ bool) bool {
+		return !slices.ContainsFunc(g.inventory.GetMerges(target.Partition), func(merge inventory.Merge) bool { return merge.Target == target })
+	})
+}
+
+// countPendingMerges omits the merges that have failed, because they may never end.
+func (g *Group) countPendingMerges(partition string) (smallCount, largeCount int) {
+	for _, merge := range g.inventory.GetMerges(partition) {
+		switch {
+		case g.failedMerges[merge.Target]:
+		case merge.SizeBytes > SmallMergeBytes:
+			largeCount++
+		default:
+			smallCount++
+		}
+	}
+	return smallCount, largeCount
 }
 
 // planPartition proposes the best merge of each run of the partition, and reports whether there was any.
@@ -94,9 +120,11 @@ func (g *Group) planPartition(id string, isForced bool) (hasProposed bool) {
 	if partition == nil || len(partition.Parts) < 2 || g.areMergesStopped(id) || g.manifest.NeedsInspection() {
 		return false
 	}
-	selectMerge := mergeplan.Select
+	selectMerge, policy := mergeplan.Select, g.config.Limits.MergePolicy
 	if isForced {
 		selectMerge = mergeplan.SelectForced
+	} else if _, largeCount := g.countPendingMerges(id); largeCount >= maxPendingMerges {
+		policy.MaximumSizeBytes = SmallMergeBytes
 	}
 	var candidates []mergeplan.Candidate
 	for _, run := range g.splitRuns(partition, isForced) {
@@ -105,7 +133,7 @@ func (g *Group) planPartition(id string, isForced bool) (hasProposed bool) {
 			age := time.Duration(max(g.clock.Wall.Unix()-part.UnixTime, 0)) * time.Second
 			candidates = append(candidates, mergeplan.Candidate{SizeBytes: part.SizeBytes, Age: age})
 		}
-		if start, end, found := selectMerge(candidates, g.config.Limits.MergePolicy); found {
+		if start, end, found := selectMerge(candidates, policy); found {
 			g.proposeReplacement(&manifest.Entry{Merge: &manifest.Range{Partition: id, Min: run[start].Min, Max: run[end-1].Max}}, waiter{})
 			hasProposed = true
 		}
@@ -171,4 +199,27 @@ func (g *Group) continueOptimize() {
 		return
 	}
 	l.proposals.waiters = append(l.proposals.waiters, waiter{id: request.id, index: l.merges.lastIndex, hasEffect: true, deadline: g.clock.Elapsed + waiterTimeout})
+}
+
+// joinMergeSources returns the ranges of files, with that of a pending merge in place of its sources if files has them
+// all. A drop applies only to whole expected parts, and the merge may never end.
+func (g *Group) joinMergeSources(files []manifest.Range) []manifest.Range {
+	isListed := map[manifest.Range]bool{}
+	for _, file := range files {
+		isListed[file] = true
+	}
+	var joined []manifest.Range
+	for _, merge := range g.inventory.ListMerges() {
+		// The target is only one step of a very wide merge, so the sources are found from the expected part.
+		partition := g.manifest.Partitions[merge.Target.Partition]
+		index, _ := partition.FindParts(merge.Target.Min, merge.Target.Max)
+		expected := manifest.Range{Partition: partition.ID, Min: partition.Parts[index].Min, Max: partition.Parts[index].Max}
+		served, _ := g.inventory.GetServed(partition.ID)
+		if !slices.ContainsFunc(served, func(file inventory.File) bool {
+			return expected.Overlaps(file.Partition, file.Min, file.Max) && !isListed[file.GetRange()]
+		}) {
+			joined = append(joined, expected)
+		}
+	}
+	return append(slices.DeleteFunc(slices.Clone(files), func(file manifest.Range) bool { return overlapsAny(joined, []manifest.Range{file}) }), joined...)
 }

@@ -87,6 +87,9 @@ type Report struct {
 	NewestFile manifest.Position `cbor:"19,keyasint,omitzero"`
 	// MinSalvageEpoch is a lower bound of the epochs of the files that SalvageCount counts.
 	MinSalvageEpoch manifest.Epoch `cbor:"20,keyasint,omitzero"`
+	// Impairment is the worst of the last impairmentLifetime.
+	Impairment Impairment    `cbor:"21,keyasint,omitzero"`
+	Table      TableProgress `cbor:"22,keyasint,omitzero"`
 }
 
 // PreVote asks whether the receiver would take part in an epoch change. It changes no durable state.

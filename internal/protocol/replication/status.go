@@ -26,6 +26,8 @@ type Status struct {
 	RegistryError string
 	// DeferredSalvageCount is the number of files, besides SalvageCount, that wait for their partition to be attached.
 	DeferredSalvageCount int
+	// DiskError says that the journal is stalled or unreadable. It is empty otherwise.
+	DiskError string
 }
 
 // GetStatus returns the status. It is valid after TakeActions.
@@ -33,6 +35,7 @@ func (g *Group) GetStatus() Status {
 	status := Status{
 		State: g.getState(), IsCaughtUp: g.isCaughtUp(), Leader: -1, LastIndex: g.log.getLastIndex(), LeaderIndex: g.log.getLastIndex(),
 		ActiveCount: g.getReachable().Len(), SalvageCount: g.countSalvageFiles(), RegistryError: g.registry.lastError,
+		DiskError: g.describeDiskFault(),
 	}
 	status.DeferredSalvageCount = g.salvage.pendingCount + g.salvage.deferredCount - status.SalvageCount
 	refusal, isRefused := g.getRefusal(true)

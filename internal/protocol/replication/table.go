@@ -135,6 +135,6 @@ func (g *Group) proposeDrop(id uint64, drop *Drop) {
 	case g.manifest.Version != drop.Version || g.isChangeInFlight():
 		g.reply(id, Reply{Outcome: Outdated, Code: errcode.TableIsReadOnly, Message: "the table has changed"})
 	default:
-		g.proposeReplacement(&manifest.Entry{Drop: drop.Parts}, waiter{id: id})
+		g.proposeReplacement(&manifest.Entry{Drop: g.joinMergeSources(drop.Parts)}, waiter{id: id})
 	}
 }

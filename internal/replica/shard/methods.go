@@ -58,6 +58,7 @@ type GroupStatus struct {
 	RegistryError  string `json:"registry_error"`
 	MergeError     string `json:"merge_error"`   // Of a pending merge that has failed repeatedly.
 	SalvageError   string `json:"salvage_error"` // Of the last attempt.
+	DiskError      string `json:"disk_error"`    // The journal is stalled or unreadable.
 	StampProblem   string `json:"stamp_problem"` // Set only by Host.CheckStamps.
 
 	Version             uint64 `json:"version"`

@@ -335,6 +335,9 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 		if replica.StampProblem != "" {
 			addProblem(Degraded, "", replica.StampProblem, e.formatRepairAdvice())
 		}
+		if replica.DiskError != "" {
+			addProblem(Degraded, replica.Node, replica.DiskError, `Check its disk. To replace it, see "Disk lost" in docs/runbook.md.`)
+		}
 		if replica.MergeError != "" {
 			addProblem(Degraded, replica.Node, "a merge keeps failing: "+replica.MergeError, `See "A merge keeps failing" in docs/runbook.md.`)
 		}

@@ -1,0 +1,261 @@
+package simulation
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+)
+
+// handoverScenarios give faults to replicas that keep sending heartbeats.
+var handoverScenarios = []scenario{
+	{name: "leader-cannot-store-parts", run: runLeaderCannotStoreParts},
+	{name: "leader-cannot-read-index", run: runLeaderCannotReadIndex},
+	{name: "leader-cannot-sync", run: runLeaderCannotSync},
+	{name: "leader-cannot-install-catalog", run: runLeaderCannotInstallCatalog},
+	{name: "leader-cannot-merge", run: runLeaderCannotMerge},
+	{name: "all-disks-slow", run: runAllDisksSlow},
+	{name: "disks-stall-in-turn", run: runDisksStallInTurn},
+	{name: "all-disks-full", run: runAllDisksFull},
+	{name: "all-indexes-unreadable", run: runAllIndexesUnreadable},
+	{name: "two-journals-stalled", run: runTwoJournalsStalled},
+	{name: "successor-never-campaigns", run: runSuccessorNeverCampaigns},
+	{name: "recovery-over-slow-link", run: runRecoveryOverSlowLink},
+	{name: "recovery-without-votes", run: runRecoveryWithoutVotes},
+}
+
+const (
+	impairmentFile = "protocol/replication/impairment.go"
+	tooManyEpochs  = "epochs have started"
+)
+
+var handoverMutations = []mutation{
+	{"missing-parts-impair", "leader-cannot-store-parts", noLeader, []edit{{impairmentFile, "case s.partTimer.hasExpired(now):", "case false:"}}},
+	{"index-error-impairs", "leader-cannot-read-index", noLeader, []edit{{impairmentFile, "case g.getIndexError() != nil:", "case false:"}}},
+	{"index-is-probed", "leader-cannot-read-index", "until the index error ends", []edit{{impairmentFile, "if s.indexError != nil &&", "if false &&"}}},
+	{"stall-impairs", "leader-cannot-sync", noLeader, []edit{{impairmentFile, "case s.syncTimer.hasExpired(now):", "case false:"}}},
+	{"old-catalog-impairs", "leader-cannot-install-catalog", noLeader, []edit{{impairmentFile, "max(impairment, outdatedTable)", "impairment"}}},
+	{"failed-merge-impairs", "leader-cannot-merge", noLeader, []edit{{impairmentFile, "case len(g.failedMerges) > 0:", "case false:"}}},
+	{"successor-is-less-impaired", "all-disks-full", tooManyEpochs, []edit{{
+		impairmentFile, "g.getImpairment(replica) < own &&", "own > unimpaired && replica != g.config.Replica &&",
+	}}},
+	{"impairment-outlasts-fault", "disks-stall-in-turn", tooManyEpochs, []edit{{impairmentFile, "= now + impairmentLifetime", "= now + 1"}}},
+	{"stalled-leader-needs-two", "two-journals-stalled", "has ended its epoch", []edit{{impairmentFile, "own == stalledJournal &&", "false &&"}}},
+	{"handovers-are-paced", "successor-never-campaigns", tooManyEpochs, []edit{{
+		"protocol/replication/leader.go", " && now >= g.impairment.handoverNotBefore", "",
+	}}},
+	{"impaired-is-not-preferred", "leader-cannot-read-index", tooManyEpochs, []edit{{
+		"protocol/replication/leader.go", "g.getImpairment(preferred) > g.getImpairment(g.config.Replica)", "false",
+	}}},
+	{"rejoin-awaits-vote", "recovery-over-slow-link", tooManyEpochs, []edit{{
+		"protocol/replication/rejoin.go", "g.election.voteDoublings = maxVoteDoublings", "",
+	}}},
+	{"rejoins-are-paced", "recovery-without-votes", tooManyEpochs, []edit{{
+		"protocol/replication/rejoin.go", "maxRejoinDoublings = 5", "maxRejoinDoublings = 0",
+	}}},
+}
+
+var errIndexUnreadable = errors.New("input/output error")
+
+// FindBlockWrites implements replication.BlockIndex.
+func (n *node) FindBlockWrites(id schema.BlockID) ([]manifest.BlockWrite, error) {
+	if n.failsIndexReads {
+		return nil, errIndexUnreadable
+	}
+	return n.disk.FindBlockWrites(id)
+}
+
+// countEpochs counts the epochs that have started, from any source.
+func (s *script) countEpochs() (epochCount int) {
+	for occurrence, count := range s.coverage {
+		if strings.HasPrefix(occurrence, "source ") {
+			epochCount += count
+		}
+	}
+	return epochCount
+}
+
+func (s *script) checkEpochCount(maxEpochCount int, run func()) {
+	initialCount := s.countEpochs()
+	run()
+	if epochCount := s.countEpochs() - initialCount; epochCount > maxEpochCount {
+		s.fail("%d epochs have started, expected at most %d", epochCount, maxEpochCount)
+	}
+}
+
+// runInsertsFor starts an insert at the present leader twice a second.
+func (s *script) runInsertsFor(duration time.Duration) {
+	for deadline := s.now + duration; s.now < deadline; s.runFor(500 * time.Millisecond) {
+		for _, n := range s.nodes {
+			if n.acceptsWrites() {
+				s.clients.leader = n.replica
+				s.startAttempt(s.createInsertInto("3"))
+			}
+		}
+	}
+}
+
+// holdPartWrites keeps n from staging, fetching and merging, as a full disk does.
+func (s *script) holdPartWrites(n *node) {
+	for _, kind := range []stepKind{stagingStep, fetchStep, mergeStep} {
+		s.holdSteps(kind, n)
+	}
+}
+
+// failPendingMerges reports a failed attempt at each merge that n has to do.
+func (n *node) failPendingMerges() {
+	for _, merge := range n.machine.Inventory().ListMerges() {
+		n.deliver(n.process, func() { n.machine.HandleMergeFailed(merge.Target) })
+	}
+}
+
+func (s *script) checkDiskError(n *node, expectedText string) {
+	if actual := n.machine.GetStatus().DiskError; !strings.Contains(actual, expectedText) {
+		s.fail("%s has DiskError %q, expected %q", names[n.replica], actual, expectedText)
+	}
+}
+
+func runLeaderCannotStoreParts(s *script, r1, r2, r3 *node) {
+	s.holdPartWrites(r1)
+	s.saveNew("3")
+	s.waitForAnyLeader(r2, r3)
+	s.checkEpochCount(0, func() { s.runInsertsFor(time.Minute) })
+}
+
+// r1 is the preferred leader, and stays in sync.
+func runLeaderCannotReadIndex(s *script, r1, r2, r3 *node) {
+	r1.failsIndexReads = true
+	s.runInsertsFor(time.Second)
+	s.waitForAnyLeader(r2, r3)
+	s.checkEpochCount(0, func() { s.runInsertsFor(80 * time.Second) })
+	s.checkDiskError(r1, errIndexUnreadable.Error())
+	r1.failsIndexReads = false
+	s.waitFor("the index error ends", func() bool { return r1.machine.GetStatus().DiskError == "" })
+	s.runInsertsFor(70 * time.Second)
+	s.waitForLeader(r1)
+}
+
+func runLeaderCannotSync(s *script, r1, r2, r3 *node) {
+	s.holdSteps(journalSyncStep, r1)
+	s.saveNew("3")
+	s.waitForAnyLeader(r2, r3)
+	s.checkDiskError(r1, "does not sync")
+}
+
+func runLeaderCannotInstallCatalog(s *script, r1, r2, r3 *node) {
+	s.holdSteps(catalogStep, r1)
+	r2.executeStatement("ALTER TABLE t DROP PARTITION 1")
+	s.waitForAnyLeader(r2, r3)
+	s.waitForSync(r2, r3)
+}
+
+func runLeaderCannotMerge(s *script, r1, r2, r3 *node) {
+	s.holdSteps(mergeStep, r1)
+	s.saveNew("3")
+	s.saveNew("3")
+	s.mergeParts()
+	r1.failPendingMerges()
+	s.waitForAnyLeader(r2, r3)
+}
+
+func runAllDisksSlow(s *script, _, _, _ *node) {
+	s.checkEpochCount(0, func() {
+		for _, delay := range []time.Duration{3 * time.Second, 6 * time.Second, 15 * time.Second} {
+			for _, n := range s.nodes {
+				n.syncDelay = delay - time.Duration(n.replica)*time.Second // The leader is the slowest.
+			}
+			s.runInsertsFor(20 * time.Second)
+			s.runFor(time.Minute)
+		}
+	})
+	for _, n := range s.nodes {
+		n.syncDelay = 0
+	}
+}
+
+// Each stall is long enough for a handover. Those end once every disk has stalled.
+func runDisksStallInTurn(s *script, _, _, _ *node) {
+	s.checkEpochCount(2, func() {
+		for round := range 12 {
+			syncs := s.holdSteps(journalSyncStep, s.nodes[round%replicaCount])
+			s.runInsertsFor(13 * time.Second)
+			syncs.release()
+		}
+	})
+}
+
+// Each replica lacks one insert that it cannot fetch.
+func runAllDisksFull(s *script, _, _, _ *node) {
+	for _, n := range s.nodes {
+		s.holdSteps(fetchStep, n)
+		staging := s.holdSteps(stagingStep, n)
+		s.saveNew("3")
+		s.waitForStep(staging)
+		staging.stop()
+	}
+	s.checkEpochCount(0, func() { s.runFor(3 * time.Minute) })
+}
+
+// A replica can need to lead before it finds its index unreadable. The preferred one then leads again.
+func runAllIndexesUnreadable(s *script, _, _, _ *node) {
+	for _, n := range s.nodes {
+		n.failsIndexReads = true
+	}
+	s.checkEpochCount(replicaCount, func() { s.runInsertsFor(3 * time.Minute) })
+	for _, n := range s.nodes {
+		n.failsIndexReads = false
+	}
+}
+
+// No election can succeed, but the present leader can confirm reads.
+func runTwoJournalsStalled(s *script, r1, r2, _ *node) {
+	s.holdSteps(journalSyncStep, r1)
+	s.holdSteps(journalSyncStep, r2)
+	s.runInsertsFor(time.Second)
+	if s.runFor(time.Minute); !r1.machine.GetStatus().IsLeader {
+		s.fail("r1 has ended its epoch, although no other can start")
+	}
+}
+
+func runSuccessorNeverCampaigns(s *script, r1, r2, r3 *node) {
+	s.holdPartWrites(r1)
+	s.saveNew("3")
+	campaigns := s.holdMatching(func(next step) bool {
+		return next.kind == messageStep && next.message.PreVote != nil && (next.message.From == r2.replica || next.message.From == r3.replica)
+	})
+	s.checkEpochCount(2, func() { s.runFor(time.Minute) })
+	campaigns.stop()
+}
+
+func (s *script) checkRejoin(recovering *node) {
+	s.saveNew("3")
+	s.checkEpochCount(2, func() {
+		s.restartWithDisk(recovering, newDisk())
+		s.runFor(time.Minute)
+	})
+	if state := recovering.machine.GetStatus().State; state != replication.Verified {
+		s.fail("%s is %s after a minute", names[recovering.replica], state)
+	}
+}
+
+func runRecoveryOverSlowLink(s *script, _, _, r3 *node) {
+	for _, delay := range []time.Duration{400 * time.Millisecond, 1500 * time.Millisecond, 0} {
+		r3.messageDelay = delay
+		s.checkRejoin(r3)
+	}
+}
+
+// r3 answers appends, but its votes are lost, so no epoch can admit it.
+func runRecoveryWithoutVotes(s *script, _, _, r3 *node) {
+	votes := s.holdMatching(func(next step) bool {
+		return next.kind == messageStep && next.message.From == r3.replica && next.message.Report == nil
+	})
+	s.saveNew("3")
+	s.restartWithDisk(r3, newDisk())
+	s.checkEpochCount(8, func() { s.runFor(2 * time.Minute) })
+	votes.stop()
+	s.runFor(time.Minute)
+}
