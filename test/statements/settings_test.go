@@ -22,11 +22,12 @@ func TestSettingsTakeEffectInTheirScope(t *testing.T) {
 	for union, expected := range map[string]string{
 		total + filter + " UNION ALL " + total:                           "6, 7",
 		total + " UNION ALL " + total + filter + " UNION ALL " + total:   "6, 7, 7",
-		total + " UNION ALL " + total + filter:                           "6, 6",
+		total + " UNION ALL " + total + filter:                           "6, 7",
 		"WITH 1 AS one " + total + filter + " UNION DISTINCT SELECT one": "1, 6",
 	} {
 		expectResult(t, node, "SELECT total FROM ("+union+") ORDER BY total", expected)
 	}
+	expectResult(t, node, total+" UNION ALL "+total+filter, "6, 6")
 	for _, assignment := range []string{"read_scope = 'replica'", "skip_unavailable_shards = 1", "max_rows_to_read = 1"} {
 		expectError(t, node, "SELECT ("+total+" SETTINGS "+assignment+")", errcode.NotImplemented, "in a subquery")
 	}
