@@ -27,6 +27,8 @@ const (
 	BasicTimes
 	// Version1Text reads times and IPv4 addresses as the casts of format 1 did.
 	Version1Text
+	// FloatSeconds makes Lossless take a float for a DateTime64 as seconds, where it would parse its text as a time.
+	FloatSeconds
 	// inserted adds to Lossless the rules of ConvertInserted. SQL functions lack them, because stored expressions call those.
 	inserted
 )

@@ -19,7 +19,7 @@ func planDecimal(from, to *column.Type, mode Mode) (plan, bool) {
 	case to.Kind == column.KindBool:
 		toFloat := planDecimalToFloat(from, column.Float64)
 		return chain(toFloat, planNumber(column.Float64, to, mode)), true
-	case from.Kind.IsFloat() && to.Kind == column.KindDateTime64 && mode&inserted != 0:
+	case from.Kind.IsFloat() && to.Kind == column.KindDateTime64 && mode&Lossless != 0 && mode&(inserted|FloatSeconds) != 0:
 		seconds := column.DecimalOf(38, to.Scale)
 		parse, _ := planParse(column.String, seconds, 0)
 		narrow, ok := planDecimal(seconds, to, mode)

@@ -146,3 +146,16 @@ func findDecimalSupertype(types []*column.Type) *column.Type {
 	}
 	return column.DecimalOf(GetStoragePrecision(column.DecimalOf(max(precision, required), scale)), scale)
 }
+
+// WidenBooleans returns t with UInt8 for each Bool that is a UInt8 in source.
+func WidenBooleans(t, source *column.Type) *column.Type {
+	widened := *t
+	if t.Kind == column.KindBool && source.Kind == column.KindUInt8 {
+		widened.Kind = column.KindUInt8
+	}
+	widened.Elements = slices.Clone(t.Elements)
+	for index := range min(len(t.Elements), len(source.Elements)) {
+		widened.Elements[index] = WidenBooleans(t.Elements[index], source.Elements[index])
+	}
+	return &widened
+}

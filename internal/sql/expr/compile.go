@@ -44,6 +44,8 @@ type Options struct {
 	ChecksOverflow bool
 	// IsVersion1 gives functions the values that they had in format 1.
 	IsVersion1 bool
+	// IsVersion2 omits the corrections of functions after format 2, which must not change saved rows or their keys.
+	IsVersion2 bool
 }
 
 // ErrOverflow is the error of Options.ChecksOverflow.
@@ -161,6 +163,7 @@ func newCompiler(inputs []column.Field, options Options) *compiler {
 		compiled:    map[sql.Expression]*graph.Node{},
 	}
 	c.builder.ChecksOverflow, c.builder.IsVersion1 = options.ChecksOverflow, options.IsVersion1
+	c.builder.IsVersion2 = options.IsVersion1 || options.IsVersion2
 	for _, input := range inputs {
 		c.inputs = append(c.inputs, graph.NewParameter(input.Type))
 	}

@@ -136,7 +136,7 @@ func (l *Layout) compileDefault(definition schema.Column, options expr.Options) 
 	if err != nil {
 		return nil, err
 	}
-	options.Database = l.table.Database
+	options.Database, options.IsVersion2 = l.table.Database, options.IsVersion2 || definition.Hidden
 	program, err := expr.CompileAs(expression, definition.Type, l.fields, options)
 	if err == nil && definition.Hidden && !program.IsDeterministic() {
 		return nil, errcode.New(errcode.BadArguments, "a sort key must be deterministic")
@@ -147,11 +147,12 @@ func (l *Layout) compileDefault(definition schema.Column, options expr.Options) 
 func (l *Layout) compilePartDefaults() (err error) {
 	l.partDefaults = slices.Clone(l.defaults)
 	for index, definition := range l.table.Columns {
-		if definition.Expression == "" || !l.wasAddedInFormat1(definition.ID) {
+		if definition.Expression == "" {
 			continue
 		}
-		if l.partDefaults[index], err = l.compileDefault(definition, expr.Options{IsVersion1: true}); err != nil {
-			return fmt.Errorf("expression of column %s in format 1: %w", definition.Name, err)
+		options := expr.Options{IsVersion1: l.wasAddedInFormat1(definition.ID), IsVersion2: true}
+		if l.partDefaults[index], err = l.compileDefault(definition, options); err != nil {
+			return fmt.Errorf("expression of column %s for older parts: %w", definition.Name, err)
 		}
 	}
 	return nil

@@ -42,7 +42,7 @@ func (l *Layout) compileTTL() error {
 	}
 	seconds := sql.NewCall("toInt64", sql.NewCall("toDateTime64", declared, &sql.Literal{Value: uint64(0)}))
 	l.ttl = &compiledTTL{expression: seconds, checkedDefaults: map[int]*expr.Program{}}
-	if l.ttl.program = l.compileChecked(seconds, column.Int64); l.ttl.program != nil {
+	if l.ttl.program = l.compileChecked(seconds, column.Int64, true); l.ttl.program != nil {
 		l.ttl.inputs = slices.Clone(l.ttl.program.UsedInputs())
 		l.compileCheckedDefaults()
 	}
@@ -51,8 +51,8 @@ func (l *Layout) compileTTL() error {
 
 // compileChecked returns a program that fails with expr.ErrOverflow, or nil if a constant of expression overflows. Nothing
 // else can fail, because expression compiles without the checks.
-func (l *Layout) compileChecked(expression sql.Expression, t *column.Type) *expr.Program {
-	program, _ := expr.CompileAs(expression, t, l.fields, expr.Options{Database: l.table.Database, ChecksOverflow: true})
+func (l *Layout) compileChecked(expression sql.Expression, t *column.Type, isVersion2 bool) *expr.Program {
+	program, _ := expr.CompileAs(expression, t, l.fields, expr.Options{Database: l.table.Database, ChecksOverflow: true, IsVersion2: isVersion2})
 	return program
 }
 
@@ -65,7 +65,7 @@ func (l *Layout) compileCheckedDefaults() {
 		}
 		sources = append(sources, l.listInputs(index)...)
 		expression, _ := sql.ParseFormattedExpression(l.table.Columns[index].Expression) // Compile has parsed it.
-		program := l.compileChecked(expression, l.fields[index].Type)
+		program := l.compileChecked(expression, l.fields[index].Type, false)
 		if program != nil && !program.CanFail() {
 			continue
 		}
@@ -166,7 +166,7 @@ func (l *Layout) AnalyzeExpiry(minimums, maximums []column.Vector, nowSeconds in
 	}
 	condition := sql.And(sql.NewCall("lessOrEquals", l.ttl.expression, &sql.Literal{Value: nowSeconds}),
 		sql.NewCall("notEquals", l.ttl.expression, &sql.Literal{Value: uint64(0)}))
-	program, err := expr.CompileFilter(condition, l.fields, expr.Options{})
+	program, err := expr.CompileFilter(condition, l.fields, expr.Options{IsVersion2: true})
 	if err != nil {
 		return true, false
 	}

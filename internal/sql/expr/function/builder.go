@@ -61,6 +61,8 @@ type Builder struct {
 	ChecksOverflow bool
 	// IsVersion1 gives functions the values that they had in format 1.
 	IsVersion1 bool
+	// IsVersion2 omits the corrections of functions after format 2, which must not change saved rows or their keys.
+	IsVersion2 bool
 }
 
 // NewBuilder returns a builder for one graph, whose nodes and constants budget holds.

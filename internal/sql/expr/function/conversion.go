@@ -183,6 +183,9 @@ func (b *Builder) convert(node *Node, t *column.Type) *Node {
 	if node.Type.Kind == column.KindUInt8 && t.Kind == column.KindBool {
 		return b.retype(b.convert(node, column.UInt8.WithNullable(t.Nullable)), t)
 	}
+	if b.err == nil && t.Elements != nil && !b.IsVersion2 {
+		return b.retype(b.convertWithMode(node, cast.WidenBooleans(t, node.Type), 0), t)
+	}
 	return b.convertWithMode(node, t, 0)
 }
 

@@ -40,7 +40,7 @@ func bindIn(b *Builder, arguments []*Node) *Node {
 		keys = b.listFields(left)
 	}
 	if set, ok := right.Annotation.(Set); ok {
-		b.padKeys(keys, set.Types)
+		b.widenKeys(keys, set.Types)
 	}
 	var result *Node
 	if sets, ok := b.listSets(left, right); ok {
@@ -54,17 +54,32 @@ func bindIn(b *Builder, arguments []*Node) *Node {
 	return result
 }
 
-// padKeys widens each FixedString of keys to the length of its column in a subquery, because equality ignores the padding.
-func (b *Builder) padKeys(keys []*Node, setTypes []*column.Type) {
+// widenKeys converts keys to types that lose nothing of the columns of a subquery.
+func (b *Builder) widenKeys(keys []*Node, setTypes []*column.Type) {
 	if len(setTypes) == 1 && setTypes[0].Kind == column.KindTuple {
 		setTypes = setTypes[0].Elements
 	}
 	for index := range min(len(keys), len(setTypes)) {
-		from, to := keys[index].Type, setTypes[index].Base()
-		if from.Kind == column.KindFixedString && to.Kind == column.KindFixedString && from.Length < to.Length {
-			keys[index] = b.convert(keys[index], to.WithNullable(from.Nullable))
-		}
+		keys[index] = b.convert(keys[index], widenKeyType(keys[index].Type, setTypes[index]))
 	}
+}
+
+// widenKeyType follows equality, which ignores the padding of a FixedString and takes a date as its midnight.
+func widenKeyType(key, member *column.Type) *column.Type {
+	switch {
+	case key.Kind == column.KindFixedString && member.Kind == key.Kind && key.Length < member.Length:
+		return member.Base().WithNullable(key.Nullable)
+	case cast.IsDate(key) && hasTimeOfDay(member.Kind):
+		return &column.Type{Kind: column.KindDateTime64, TimeZone: member.TimeZone, Nullable: key.Nullable}
+	case key.Elements == nil || member.Kind != key.Kind || len(member.Elements) != len(key.Elements):
+		return key
+	}
+	widened := *key
+	widened.Elements = make([]*column.Type, len(key.Elements))
+	for index, element := range key.Elements {
+		widened.Elements[index] = widenKeyType(element, member.Elements[index])
+	}
+	return &widened
 }
 
 // getTupleDepth returns the number of tuples around the first scalar of t.

@@ -139,5 +139,8 @@ func (b *Builder) getVersionMode() cast.Mode {
 	if b.IsVersion1 {
 		return cast.Version1Text
 	}
-	return 0
+	if b.IsVersion2 {
+		return 0
+	}
+	return cast.FloatSeconds
 }

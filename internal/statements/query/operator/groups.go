@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
 	"lodestone.example/lodestone.git/internal/sql/aggregate"

@@ -114,12 +114,15 @@ type withScope struct {
 
 // findSelect returns the common table expression called name, and the scope that it sees.
 func (s *withScope) findSelect(name string) (*sql.Select, *withScope) {
-	for ; s != nil; s = s.parent {
+	for owner := s; s != nil; s = s.parent {
 		for index, item := range s.items {
 			if item.Select != nil && item.Name == name {
 				others := slices.Delete(slices.Clone(s.items), index, index+1)
-				return item.Select, &withScope{parent: s.parent, items: others, settings: s.settings}
+				return item.Select, &withScope{parent: s.parent, items: others, settings: owner.settings}
 			}
+		}
+		if s.isSubquery { // A branch of a UNION shares the WITH clause, and applies its own settings to it.
+			owner = s.parent
 		}
 	}
 	return nil, nil
@@ -223,38 +226,14 @@ func (a *analyzer) convertColumn(pipeline *Pipeline, name string, t *column.Type
 		return name, nil
 	}
 	var value sql.Expression = sql.NewIdentifier(name)
-	if a.types[name].Kind == column.KindUInt8 && t.Kind == column.KindBool { // Unlike CAST, if keeps a value above 1.
-		value = sql.NewCall("if", &sql.Literal{Value: false}, &sql.Literal{Value: false}, value)
+	if !cast.WidenBooleans(t, a.types[name]).Equal(t) { // Unlike CAST, if keeps a UInt8 above 1.
+		value = sql.NewCall("if", &sql.Literal{Value: false}, newCast(value, t), value)
 	}
 	names, err := a.addColumns(pipeline, newCast(value, t))
 	if err != nil {
 		return "", err
 	}
 	return names[0], nil
-}
-
-// findCommonType returns a type to which convertColumn converts each of types without changing a value.
-func findCommonType(types ...*column.Type) (*column.Type, error) {
-	common, err := cast.FindSupertype(types...)
-	if err == nil && common.Elements != nil {
-		for _, t := range types {
-			common = widenBooleans(common, t)
-		}
-	}
-	return common, err
-}
-
-// widenBooleans returns t with UInt8 for each Bool that is a UInt8 in source.
-func widenBooleans(t, source *column.Type) *column.Type {
-	widened := *t
-	if t.Kind == column.KindBool && source.Kind == column.KindUInt8 {
-		widened.Kind = column.KindUInt8
-	}
-	widened.Elements = slices.Clone(t.Elements)
-	for index, element := range source.Elements {
-		widened.Elements[index] = widenBooleans(t.Elements[index], element)
-	}
-	return &widened
 }
 
 func newCast(e sql.Expression, t *column.Type) sql.Expression {
@@ -330,7 +309,7 @@ func (a *analyzer) unifyBranches(branches []*Pipeline, index int) (*column.Type,
 	for _, branch := range branches {
 		types = append(types, a.types[branch.Output[index]])
 	}
-	t, err := findCommonType(types...)
+	t, err := cast.FindSupertype(types...)
 	for _, branch := range branches {
 		if err == nil {
 			branch.Output[index], err = a.convertColumn(branch, branch.Output[index], t)

@@ -65,7 +65,8 @@ type binder struct {
 	columns    []scopeColumn // An unqualified name refers to its first column.
 	aliases    map[string]*alias
 	subqueries map[subqueryKey]subqueryResult
-	hasFill    bool // ORDER BY has WITH FILL.
+	// separatesCopies says that two names of one column in a subquery must be two columns, for WITH FILL or for rand(name).
+	separatesCopies bool
 	// activeAliases holds the aliases that are being resolved, innermost last.
 	activeAliases []*alias
 	// lambdaParameters holds the visible parameters, innermost last.

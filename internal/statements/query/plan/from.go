@@ -36,9 +36,9 @@ func (b *binder) analyzeSource(source *sql.TableSource) (*Pipeline, []scopeColum
 	columns := make([]scopeColumn, len(result.names))
 	for index, name := range result.names {
 		columns[index] = scopeColumn{table: table, name: name, column: result.pipeline.Output[index]}
-		// ARRAY JOIN and WITH FILL change a column under one of its names only.
-		canChange := b.hasFill || b.types[columns[index].column].Elements != nil
-		if first := slices.Index(result.pipeline.Output, columns[index].column); result.names[first] != name && canChange {
+		// ARRAY JOIN replaces an array under one of its names only.
+		needsCopy := b.separatesCopies || b.types[columns[index].column].Elements != nil
+		if first := slices.Index(result.pipeline.Output, columns[index].column); result.names[first] != name && needsCopy {
 			copies, err := b.addColumns(result.pipeline, sql.NewIdentifier(columns[index].column))
 			if err != nil {
 				return nil, nil, err

@@ -175,7 +175,7 @@ func (s *selectAnalyzer) makeOuterSidesNullable(join *Join, leftCount int) error
 
 // addJoinKey converts a pair of columns to a common type and makes them keys of join.
 func (s *selectAnalyzer) addJoinKey(join *Join, left, right string) error {
-	t, err := findCommonType(s.types[left], s.types[right])
+	t, err := cast.FindSupertype(s.types[left], s.types[right])
 	if err != nil {
 		return fmt.Errorf("keys of JOIN: %w", err)
 	}
@@ -198,7 +198,7 @@ func (s *selectAnalyzer) analyzeUsing(join *Join, names []string, leftCount int)
 			return nil, errcode.New(errcode.UnknownIdentifier, "column %s of USING is not on both sides of the JOIN", name)
 		}
 		left, right := &s.columns[leftIndex], &s.columns[leftCount+rightIndex]
-		t, err := findCommonType(s.types[left.column], s.types[right.column])
+		t, err := cast.FindSupertype(s.types[left.column], s.types[right.column])
 		if err != nil {
 			return nil, fmt.Errorf("column %s of USING: %w", name, err)
 		}

@@ -39,7 +39,6 @@ func (a *analyzer) analyzeSelect(query *sql.Select, with *withScope) (relation, 
 		binder: binder{analyzer: a, with: with, aliases: map[string]*alias{}, subqueries: map[subqueryKey]subqueryResult{}},
 		query:  query, computed: map[sql.Expression]string{},
 	}
-	s.hasFill = slices.ContainsFunc(query.OrderBy, func(item sql.OrderItem) bool { return item.Fill != nil })
 	scopeBytes := nodeBytes * with.countItems() // Each level of nesting copies the visible WITH items.
 	defer func() { a.extraBytes -= scopeBytes }()
 	if err := a.reserveBytes(scopeBytes); err != nil {
@@ -88,6 +87,7 @@ func (s *selectAnalyzer) registerAliases() error {
 		}
 	}
 	s.inheritAliases()
+	s.separatesCopies = findCalls(isRandomCall, expressions...) != nil || slices.ContainsFunc(query.OrderBy, func(item sql.OrderItem) bool { return item.Fill != nil })
 	return nil
 }
 

@@ -8,7 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
-func TestStoredNullSafeEqualityKeepsItsMeaning(t *testing.T) {
+func TestStoredExpressionsKeepValuesOfFormat2(t *testing.T) {
 	formatDeclared := func(text string) string {
 		expression, err := sql.ParseExpression(text)
 		require.NoError(t, err)
@@ -19,12 +19,14 @@ func TestStoredNullSafeEqualityKeepsItsMeaning(t *testing.T) {
 		expected uint8
 	}{
 		{"count <=> 1 = 0", 0},
+		{"isNull(accurateCastOrNull(toFloat64(count), 'DateTime64(1)'))", 1},
+		{"arraySum(arrayConcat([false], [toUInt8(count)]))", 1},
 		{formatDeclared("count <=> 1 = 0"), 1},
 		{formatDeclared(formatDeclared("count <=> (1 = 0)")), 0},
 		{formatDeclared(formatDeclared("(count IS DISTINCT FROM 1) <=> 0")), 0},
 	} {
 		table := newTable(test.stored)
-		table.Columns[0].Expression = test.stored
+		table.Columns[0].Expression, table.Deduplication.FirstAddedColumnID = test.stored, 1
 		compiled, counts := mustCompile(t, table), column.NewFixed[int8](2)
 		values, err := compiled.ComputeDefault(1, []column.Vector{counts}, 1)
 		require.NoError(t, err)
