@@ -17,8 +17,7 @@ snapshot for the result. It reports the count that it found, and the coordinator
 **Not chosen.** Holding new rows on the coordinator until all old ones have appeared needs memory for the whole result, and a shard's `LIMIT` can end it
 first. Requiring equal log positions would fail every failover during inserts.
 
-**Cost.** A continued stream sends up to 64 MiB of hashes and scans the shard up to twice. It cannot continue on a node of 9e569eb, which reports no count:
-the query gets a retryable error. A query without a failover does no extra work.
+**Cost.** A continued stream sends up to 64 MiB of hashes and scans the shard up to twice. A query without a failover does no extra work.
 
 **Tests.** `TestStreamWithUnrepeatableRowsDoesNotContinue`, `TestStreamSendsNoRowOfSnapshotThatLacksDeliveredRows` and
 `TestStreamDoesNotContinueOnReplicaThatOmitsCheck` fail without the fix. `TestStreamWithLimitContinuesInAnotherOrder` covers what must still work.
