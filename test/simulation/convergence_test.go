@@ -114,11 +114,9 @@ func (w *world) convergeCatalog() {
 func (g *group) chooseFlags() replication.RestoreCommand {
 	command := replication.RestoreCommand{VoidMissing: g.diskFaultCount > 0}
 	var damaged manifest.ReplicaSet
-	verifiedCount := 0
+	stateCounts := map[replication.State]int{}
 	for replica, n := range g.nodes {
-		if n.machine.GetStatus().State == replication.Verified {
-			verifiedCount++
-		}
+		stateCounts[n.machine.GetStatus().State]++
 		// The disk of a replica on an abandoned branch can be unknown to the final history.
 		journaled := n.applied
 		if g.oracle.flags.AssumeLost != 0 { // The branch may not have committed anything.
@@ -129,8 +127,10 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 		}
 	}
 	// Two verified replicas or an untouched registry make up for one damaged disk.
-	hasProof := verifiedCount >= 2 || g.registry.damage == registryDamage{}
-	if (damaged.Len() >= 2 || damaged != 0 && !hasProof) && g.diskFaultCount > 0 {
+	hasProof := stateCounts[replication.Verified] >= 2 || g.registry.damage == registryDamage{}
+	// A replica that has never joined its new table is recovering without any disk fault.
+	hasDamagedDisk := damaged != 0 && (g.diskFaultCount > 0 || stateCounts[replication.Recovering] > 0)
+	if damaged.Len() >= 2 && g.diskFaultCount > 0 || hasDamagedDisk && !hasProof {
 		command.AssumeLost = damaged
 		command.FromParts = !slices.ContainsFunc(g.nodes[:], func(n *node) bool { return n.machine.GetStatus().LastIndex > 0 })
 	}
@@ -258,6 +258,10 @@ func (w *world) checkIdleRestore() {
 			w.runFor(remaining)
 			w.waitUntil(w.now+electionTime, (*group).findDivergence)
 		}
+	}
+	// The last entry can have started a checkpoint.
+	for revision, deadline := int64(-1), w.now+time.Second; revision != w.etcd.revision && w.now < deadline; w.runFor(deliveryTime) {
+		revision = w.etcd.revision
 	}
 	heads, writeCounts := map[*group]*history{}, map[*group]int{}
 	for _, g := range w.groups {
