@@ -36,6 +36,8 @@ type ReaderOptions struct {
 	SkipUnknownFields bool
 	// RecordSkippedField, if not nil, is called if the input has such a column.
 	RecordSkippedField func()
+	// IsMaterialized, if not nil, names the columns that Native input must not have. Skipping them would change exported rows.
+	IsMaterialized func(name string) bool
 	// RecordColumnNames, if not nil, is called if the input names its columns.
 	RecordColumnNames func()
 	// DroppedFields are former columns. Where SkipUnknownFields would skip one by its name, a batch has its values, which

@@ -66,6 +66,12 @@ func (r *nativeReader) readBlock() (*Batch, error) {
 // NewNativeBatch checks the names and the values of a block from nativeblock.Decode, and takes ownership
 // of it. precedingRowCount is the count of earlier rows of the insert, for error messages.
 func NewNativeBatch(fields []column.Field, block *column.Block, precedingRowCount int, options ReaderOptions) (*Batch, error) {
+	for _, field := range fields {
+		if options.IsMaterialized != nil && options.IsMaterialized(field.Name) {
+			return nil, errcode.New(errcode.IllegalColumn, "Native: column %q is MATERIALIZED; "+
+				"set insert_allow_materialized_columns = 1 to store the values of the input, or list the other columns to compute new ones", field.Name)
+		}
+	}
 	batch, err := newTypedBatch("Native", fields, block, nil, precedingRowCount, options)
 	if err == nil {
 		batch.pooledFields, batch.pooledVectors = fields, block.Vectors

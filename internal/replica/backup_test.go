@@ -72,11 +72,14 @@ func TestEndedBackupStatementHasNoEffect(t *testing.T) {
 
 func TestLoadDoesNotUndoLaterDrop(t *testing.T) {
 	s, host := startFrozenShard(t)
-	dropAll := func() error {
-		s.ApplyOperation(manifest.DropPartition, "")
+	checkCount := 0
+	dropDuringVerification := func() error {
+		if checkCount++; checkCount == 2 {
+			s.ApplyOperation(manifest.DropPartition, "")
+		}
 		return nil
 	}
-	for _, request := range []replica.BackupRequest{createBackupRequest(s, dropAll), createBackupRequest(s, acceptStatement)} {
+	for _, request := range []replica.BackupRequest{createBackupRequest(s, dropDuringVerification), createBackupRequest(s, acceptStatement)} {
 		s.WaitUntil("the load ends", func(ctx context.Context) error {
 			if err := host.AttachBackup(ctx, request); !errcode.Is(err, errcode.Unfinished) {
 				return err

@@ -52,6 +52,7 @@ func TestUnfinishedOperationsComplete(t *testing.T) {
 		node.MustExecuteWithRetries(t, buildBatch("refused_all", batch, token))
 	}
 	node.Query(t, "OPTIMIZE TABLE refused FINAL")
+	node.Query(t, "CREATE TABLE copied AS refused")
 	for name, rowCount := range map[string]int{"pending": 40, "archived": 60, "unstarted": 1, "refused_all": 60} {
 		requireResult(t, cluster, "SELECT count(), uniqExact(value) FROM "+name, fmt.Sprintf("%d\t%[1]d", rowCount))
 	}

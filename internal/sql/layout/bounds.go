@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/sortkey"
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
 const (
@@ -53,7 +56,7 @@ func (l *Layout) findCalendarKey(key sql.Expression) calendarKey {
 }
 
 // listSameDayColumns returns keyInput and the columns that `date Date MATERIALIZED toDate(time)` relates to it.
-// Every stored row obeys that expression: no insert can supply the column, and no statement alters its expression.
+// Every stored row obeys that expression: checkSameDayColumns refuses any other value, and no statement alters its expression.
 func (l *Layout) listSameDayColumns(keyInput int) []int {
 	columns := []int{keyInput}
 	for index, definition := range l.table.Columns {
@@ -71,6 +74,28 @@ func (l *Layout) listSameDayColumns(keyInput int) []int {
 		}
 	}
 	return columns
+}
+
+// checkSameDayColumns fails if a supplied MATERIALIZED column of the calendar key differs from its expression in block.
+func (l *Layout) checkSameDayColumns(supplied []column.Vector, block *column.Block, resources *expr.Resources) error {
+	for _, index := range l.calendarKey.columns {
+		definition := l.table.Columns[index]
+		if supplied[index] == nil || definition.DefaultKind != schema.Materialized || !slices.ContainsFunc(l.listInputs(index), func(input int) bool {
+			return slices.Contains(l.calendarKey.columns, input)
+		}) {
+			continue
+		}
+		expected, err := l.computeColumn(l.defaults, index, block, resources)
+		if err != nil {
+			return err
+		}
+		for row := range block.RowCount {
+			if sortkey.Compare(definition.Type, expected, row, block.Vectors[index], row) != 0 {
+				return errcode.New(errcode.IncorrectData, "column %q has a value other than %s, which reads rely on to skip partitions", definition.Name, definition.Expression)
+			}
+		}
+	}
+	return nil
 }
 
 // GetPartitionBounds returns one range that contains the values of column id in a partition, derived from

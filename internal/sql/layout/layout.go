@@ -216,7 +216,7 @@ func (l *Layout) Complete(supplied []column.Vector, missing [][]uint8, rowCount 
 			return nil, err
 		}
 	}
-	return block, nil
+	return block, l.checkSameDayColumns(supplied, block, resources)
 }
 
 func (l *Layout) computeColumn(programs []*expr.Program, index int, block *column.Block, resources *expr.Resources) (column.Vector, error) {

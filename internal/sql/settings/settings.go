@@ -31,6 +31,7 @@ type Settings struct {
 	DeduplicateInsertSelect  string
 	AsyncInsert              bool
 	AsyncInsertDeduplicate   bool
+	InsertAllowsMaterialized bool
 	MaxPartitionsPerInsert   uint64
 	InsertShardID            int // From 1. 0 routes by block ID.
 	Priority                 int // 0 means none. Among other values, lower is more urgent.
@@ -48,6 +49,7 @@ type Settings struct {
 	MaxRowsToRead               uint64
 	Limit                       uint64
 	Offset                      uint64
+	AsteriskHasMaterialized     bool
 	JoinUseNulls                bool
 	AdditionalTableFilters      string // A map literal.
 	Readonly                    int    // 1 and 2 allow only reads. A session cannot lower it.

@@ -97,7 +97,7 @@ func (i *Insert) canMisalignRetry() bool {
 	}
 	var lastID schema.ColumnID
 	for _, c := range i.table.Columns {
-		if c.Hidden || c.DefaultKind == schema.Materialized {
+		if !i.canSupply(c) {
 			continue
 		}
 		if c.ID < lastID {

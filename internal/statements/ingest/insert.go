@@ -27,6 +27,8 @@ type Options struct {
 	User string
 	// MaxPartitionCount, unless it is 0, lowers the limit on the partitions of the rows.
 	MaxPartitionCount uint64
+	// AllowsMaterialized treats MATERIALIZED columns like those with a DEFAULT.
+	AllowsMaterialized bool
 	// IsUnordered says that a retry can have the rows in another order. No batch may then omit a value.
 	IsUnordered bool
 	// ResolveAgain resolves the statement's table name in a confirmed catalog, after cause has suggested that it has changed.
@@ -113,7 +115,7 @@ func (i *Insert) resolveColumns() error {
 	}
 	if i.options.Columns == nil {
 		for index := range columns {
-			if !columns[index].Hidden && columns[index].DefaultKind != schema.Materialized {
+			if i.canSupply(columns[index]) {
 				addField(index)
 			}
 		}
@@ -124,7 +126,7 @@ func (i *Insert) resolveColumns() error {
 		switch {
 		case index < 0:
 			return errcode.New(errcode.NoSuchColumnInTable, "table %s.%s has no column %q", i.table.Database, i.table.Name, name)
-		case columns[index].DefaultKind == schema.Materialized:
+		case !i.canSupply(columns[index]):
 			return errcode.New(errcode.IllegalColumn, "cannot insert into column %q, because it is MATERIALIZED", name)
 		case isRepeated:
 			return errcode.New(errcode.DuplicateColumn, "column %q is listed more than once", name)
@@ -132,6 +134,16 @@ func (i *Insert) resolveColumns() error {
 		addField(index)
 	}
 	return nil
+}
+
+func (i *Insert) canSupply(c schema.Column) bool {
+	return !c.Hidden && (c.DefaultKind != schema.Materialized || i.options.AllowsMaterialized)
+}
+
+// IsMaterialized reports whether the named column is left out of the insert only because it is MATERIALIZED.
+func (i *Insert) IsMaterialized(name string) bool {
+	c := i.table.FindColumn(name)
+	return c != nil && !c.Hidden && !i.canSupply(*c) && i.options.Columns == nil
 }
 
 // Fields returns the columns that the insert can supply, in the order of the statement.

@@ -96,7 +96,7 @@ func (i *Insert) hasSameMeaning(table *schema.Table) bool {
 	// After only additions or only drops, a row with an exact number of values can no longer be one of the new columns.
 	i.hasDroppedField = i.hasDroppedField || hasLostField
 	return !slices.ContainsFunc(table.Columns, func(c schema.Column) bool {
-		return c.ID >= i.table.NextColumnID && c.DefaultKind != schema.Materialized &&
+		return c.ID >= i.table.NextColumnID && i.canSupply(c) &&
 			(isUnframed || i.hasSkippedField || i.hasDroppedField || format.CanShadowField(c.Name, i.fields))
 	})
 }

@@ -61,6 +61,7 @@ func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.Reade
 		Reserve:            insert.ReserveDecoded,
 		SkipUnknownFields:  s.InputFormatSkipUnknownFields,
 		RecordSkippedField: insert.RecordSkippedField,
+		IsMaterialized:     insert.IsMaterialized,
 		RecordColumnNames:  insert.RecordColumnNames,
 		SkipFirstCSVLines:  s.InputFormatCSVSkipFirstLines,
 		SkipFirstTSVLines:  s.InputFormatTSVSkipFirstLines,

@@ -92,9 +92,10 @@ func formatColumn(c schema.Column) string {
 	return strings.TrimSuffix(text+" "+FormatCodec(c), " ")
 }
 
-// FormatCodec returns the CODEC clause of c, or the empty string.
+// FormatCodec returns the CODEC clause of c, or the empty string. It omits a codec that format version 1 stored without any
+// effect, and that CREATE TABLE refuses.
 func FormatCodec(c schema.Column) string {
-	if c.Codec == "" {
+	if c.Codec == "" || checkCodec(sql.ColumnDefinition{Codec: c.Codec}) != nil {
 		return ""
 	}
 	return "CODEC(" + c.Codec + ")"
@@ -118,6 +119,9 @@ func FormatEngine(table *schema.Table, separator string) string {
 	var assignments []string
 	for _, name := range slices.Sorted(maps.Keys(table.Settings)) {
 		value := table.Settings[name]
+		if checkTableSettings(map[string]string{name: value}) != nil {
+			continue // Format version 1 stored it without any effect, and CREATE TABLE refuses it.
+		}
 		if _, err := strconv.ParseUint(value, 10, 64); err != nil {
 			value = sql.QuoteString(value)
 		}

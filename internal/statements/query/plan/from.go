@@ -85,7 +85,8 @@ func (b *binder) newSource(source Source, table *scopeTable, definitions []schem
 		field := column.Field{Name: b.newName(definition.Name, definition.Type), Type: definition.Type}
 		source.Columns = append(source.Columns, SourceColumn{Field: field, TableName: definition.Name, ID: definition.ID})
 		columns = append(columns, scopeColumn{
-			table: table, name: definition.Name, column: field.Name, notInAsterisk: definition.DefaultKind == schema.Materialized,
+			table: table, name: definition.Name, column: field.Name,
+			notInAsterisk: definition.DefaultKind == schema.Materialized && !b.with.settings.AsteriskHasMaterialized,
 		})
 	}
 	pipeline := &Pipeline{Source: source}
