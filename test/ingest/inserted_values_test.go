@@ -19,6 +19,8 @@ func TestTypedValueIsStoredExactlyOrRefused(t *testing.T) {
 		{"Float64", typed + "Decimal128(0)\n9007199254740993", refused},
 		{"Array(Float32)", typed + "Array(Int32)\n[16777217]", refused},
 		{"Float64", typed + "Int64\n-9007199254740994", "-9007199254740994"},
+		{"Float64", "VALUES (9007199254740992 + 1)", refused},
+		{"DateTime64(3)", "VALUES (toFloat64(20240131))", "1970-08-23 06:15:31.000"},
 		{"Float32", typed + "Float64\n0.1", "0.1"},
 		{"DateTime64(3)", typed + "Float64\n20240131", "1970-08-23 06:15:31.000"},
 		{"DateTime64(3)", typed + "Float64\n1706695200.1239", "2024-01-31 10:00:00.123"},

@@ -134,7 +134,7 @@ func EvaluateAs(expression sql.Expression, t *column.Type, options Options) (col
 		}
 		constant.Type = truncated
 	}
-	return cast.Exact(constant.Value, constant.Type, t)
+	return cast.ConvertInserted(constant.Value, constant.Type, t)
 }
 
 // maximumResultTypeCount bounds a nested tuple, which can double with each subquery.
