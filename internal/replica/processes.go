@@ -19,12 +19,13 @@ const (
 //
 // Processes are ordered by causality, not by a counter or a clock, which a rollback or an old disk would rewind: a process
 // supersedes those whose random IDs it finds in etcd or gets from a peer. A process that has ended before another starts cannot
-// have learned that one's ID, so the only process of a node is never superseded.
+// have learned that one's ID, so the only process of a node is never superseded. Two running processes can list each other.
+// Each then knows both claims when it learns of the other's, so exactly one of them exits.
 type processTable struct {
 	ownReplica  int
 	own         etcdstore.Incarnation
 	streams     []*inboundStream // Those with a recent heartbeat.
-	superseded  []manifest.ProcessID
+	claims      []successionClaim
 	lastCounted [topology.ReplicaCount]manifest.ProcessID
 }
 
@@ -42,8 +43,26 @@ type processReport struct {
 	Replica     int                   `cbor:"1,keyasint"`
 	Incarnation etcdstore.Incarnation `cbor:"2,keyasint"`
 	// Predecessor is the process that the sender had counted as the replica before this one.
-	Predecessor  manifest.ProcessID `cbor:"3,keyasint,omitempty"`
-	IsSuperseded bool               `cbor:"4,keyasint,omitempty"`
+	Predecessor manifest.ProcessID `cbor:"3,keyasint,omitempty"`
+	Claims      []successionClaim  `cbor:"5,keyasint,omitempty"` // Against the process.
+}
+
+// successionClaim says that Successor lists Process as superseded.
+type successionClaim struct {
+	_                  struct{} `cbor:",toarray"`
+	Successor, Process manifest.ProcessID
+	IsCounted          bool // A peer has counted Successor after Process.
+}
+
+// overrules reports whether c cancels the opposite claim. The process that a peer has counted later has the newer journal.
+func (c successionClaim) overrules(other successionClaim) bool {
+	if c.Successor != other.Process || c.Process != other.Successor {
+		return false
+	}
+	if c.IsCounted != other.IsCounted {
+		return c.IsCounted
+	}
+	return c.Successor > other.Successor
 }
 
 // addProcesses returns a list with the last maxCount of processes and added, without repeats. It does not modify processes.
@@ -56,41 +75,64 @@ func addProcesses(processes []manifest.ProcessID, maxCount int, added ...manifes
 	return processes[max(0, len(processes)-maxCount):]
 }
 
-func (t *processTable) markSuperseded(processes ...manifest.ProcessID) {
-	t.superseded = addProcesses(t.superseded, maxSupersededCount, processes...)
+func (t *processTable) addClaim(claim successionClaim) {
+	if claim.Successor != claim.Process && !slices.Contains(t.claims, claim) {
+		t.claims = append(t.claims[max(0, len(t.claims)+1-maxSupersededCount):], claim)
+	}
+}
+
+func (t *processTable) markSuperseded(successor etcdstore.Incarnation) {
+	for _, process := range successor.Supersedes {
+		t.addClaim(successionClaim{Successor: successor.Process, Process: process, IsCounted: slices.Contains(successor.Predecessors, process)})
+	}
+}
+
+// listClaims returns the claims against process that it has not overruled.
+func (t *processTable) listClaims(process manifest.ProcessID) (claims []successionClaim) {
+	for _, claim := range t.claims {
+		if claim.Process == process && !slices.ContainsFunc(t.claims, func(other successionClaim) bool { return other.overrules(claim) }) {
+			claims = append(claims, claim)
+		}
+	}
+	return claims
 }
 
 func (t *processTable) isSuperseded(process manifest.ProcessID) bool {
-	return slices.Contains(t.superseded, process)
+	return t.listClaims(process) != nil
 }
 
 // supersedeProcesses makes this process the successor of others of its node, unless it has a successor itself.
-func (t *processTable) supersedeProcesses(processes ...manifest.ProcessID) {
-	if !t.isSuperseded(t.own.Process) {
-		t.own.Supersedes = addProcesses(t.own.Supersedes, maxSupersedesCount, processes...)
-		t.markSuperseded(processes...)
+// isCounted says that a peer has counted them before this one.
+func (t *processTable) supersedeProcesses(isCounted bool, processes ...manifest.ProcessID) {
+	if t.isSuperseded(t.own.Process) {
+		return
 	}
+	t.own.Supersedes = addProcesses(t.own.Supersedes, maxSupersedesCount, processes...)
+	if isCounted {
+		t.own.Predecessors = addProcesses(t.own.Predecessors, maxSupersedesCount, processes...)
+	}
+	t.markSuperseded(t.own)
 }
 
 // applyRegistration takes what etcd holds for replica.
 func (t *processTable) applyRegistration(replica int, registered etcdstore.Incarnation) {
-	t.markSuperseded(registered.Supersedes...)
+	t.markSuperseded(registered)
 	if replica == t.ownReplica && registered.Process != t.own.Process {
-		t.supersedeProcesses(append(slices.Clip(registered.Supersedes), registered.Process)...)
+		t.supersedeProcesses(false, append(slices.Clip(registered.Supersedes), registered.Process)...)
 	}
 }
 
 func (t *processTable) applyReports(source *inboundStream, reports []processReport) {
 	source.reports = reports
 	for _, report := range reports {
-		t.markSuperseded(report.Incarnation.Supersedes...)
-		if report.IsSuperseded {
-			t.markSuperseded(report.Incarnation.Process)
+		t.markSuperseded(report.Incarnation)
+		for _, claim := range report.Claims {
+			t.addClaim(claim)
 		}
 	}
 	for _, report := range reports {
 		if report.Incarnation.Process == t.own.Process {
-			t.supersedeProcesses(report.Predecessor)
+			t.supersedeProcesses(true, report.Predecessor)
 		}
 	}
 }
@@ -130,7 +172,7 @@ func (t *processTable) buildReports() []processReport {
 	for _, stream := range t.streams {
 		for _, report := range stream.reports {
 			if report.Incarnation.Process == stream.process {
-				report.Predecessor, report.IsSuperseded = stream.predecessor, t.isSuperseded(stream.process)
+				report.Predecessor, report.Claims = stream.predecessor, t.listClaims(stream.process)
 				reports = append(reports, report)
 			}
 		}

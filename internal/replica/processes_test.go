@@ -89,3 +89,26 @@ func TestOnlyProcessCountsAfterAnyRollback(t *testing.T) {
 		}
 	}
 }
+
+func TestProcessCountedLaterPrevailsOverRegistration(t *testing.T) {
+	first, _, older, newer := createProcessTables()
+	registered := newer.own
+	exchangeHeartbeats(first, older)
+	exchangeHeartbeats(first, newer)
+	older.applyRegistration(duplicatedReplica, registered)
+	first.applyRegistration(duplicatedReplica, older.own)
+	exchangeHeartbeats(older, first, newer)
+	requireOnlyOlderExits(t, older, newer)
+	requireCountedProcess(t, newer.own.Process, first)
+}
+
+func TestOneOfTwoMutualSuccessorsRemains(t *testing.T) {
+	first, _, remaining, exiting := createProcessTables()
+	remainingRegistration, exitingRegistration := remaining.own, exiting.own
+	remaining.applyRegistration(duplicatedReplica, exitingRegistration)
+	exiting.applyRegistration(duplicatedReplica, remainingRegistration)
+	remaining.applyRegistration(duplicatedReplica, exiting.own)
+	exchangeHeartbeats(remaining, first, exiting)
+	requireOnlyOlderExits(t, exiting, remaining)
+	requireCountedProcess(t, remaining.own.Process, first)
+}

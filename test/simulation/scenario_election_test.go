@@ -17,6 +17,7 @@ var electionScenarios = []scenario{
 	{name: "epoch-start-reaches-erased-replica", run: func(s *script, r1, r2, r3 *node) { runStaleCandidate(s, r1, r2, r3, false) }},
 	{name: "deposed-leader-reaches-old-disk", run: runDeposedLeaderReachesOldDisk},
 	{name: "forgotten-epoch-returns", run: runForgottenEpochReturns},
+	{name: "read-without-third-replica", run: runReadWithoutThirdReplica},
 	{name: "journals-behind-checkpoint", adjustLimits: useFrequentCheckpoints, run: runJournalsBehindCheckpoint},
 }
 

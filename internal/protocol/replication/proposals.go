@@ -16,16 +16,19 @@ const (
 	// waiterTimeout ends the wait for two holders. The outcome is then unknown.
 	waiterTimeout = 20 * time.Second
 	readTimeout   = time.Second
+	// readCheckDelay is how long a read waits for the second follower before the registry is asked instead.
+	readCheckDelay = 20 * time.Millisecond
 )
 
 // proposalState holds a leader's entries from their proposal until their requests are answered.
 type proposalState struct {
-	tip        manifest.Head     // Of the last entry proposed.
-	queue      []*manifest.Entry // Not sent to the registry yet.
-	sentIndex  uint64            // Entries above it are certain not to be in the registry.
-	waiters    []waiter          // By index.
-	reads      []readWaiter
-	insertedAt time.Duration
+	tip          manifest.Head     // Of the last entry proposed.
+	queue        []*manifest.Entry // Not sent to the registry yet.
+	sentIndex    uint64            // Entries above it are certain not to be in the registry.
+	waiters      []waiter          // By index.
+	reads        []readWaiter
+	checkedRound uint64 // The last read index round after whose start the registry has confirmed the leader.
+	insertedAt   time.Duration
 }
 
 // waiter is a request that is answered when the same two replicas have journaled index and hold rows.
@@ -114,8 +117,8 @@ func (g *Group) replyToWaiters() {
 	})
 }
 
-// startRead answers with the present committed position once another replica confirms, after this moment,
-// that it has promised no later epoch. A later leader needs the promise of one of the two.
+// startRead answers with the present committed position once it is confirmed, after this moment, that no later epoch
+// has started.
 func (g *Group) startRead(id uint64, read *Read) {
 	l := g.leadership
 	if !read.IsVersionOnly && g.manifest.IsUncertain {
@@ -126,15 +129,36 @@ func (g *Group) startRead(id uint64, read *Read) {
 		g.reply(id, refuseTransiently(errcode.TableIsReadOnly, "the shard is salvaging parts after a restore from parts"))
 		return
 	}
+	if g.isRegistryUnreachable() && !g.hasVerifiedFollowers() {
+		g.reply(id, refuse(errcode.TooFewLiveReplicas, "neither the third replica nor the coordination service can confirm the leader's position"))
+		return
+	}
 	l.readIndexRound++
 	l.requestReports()
 	reply := Reply{Position: g.manifest.Head.Position, Version: g.manifest.Version}
 	l.proposals.reads = append(l.proposals.reads, readWaiter{id: id, readIndexRound: l.readIndexRound, reply: reply, deadline: g.clock.Elapsed + readTimeout})
 }
 
+// hasVerifiedFollowers reports whether both followers can confirm a read.
+func (g *Group) hasVerifiedFollowers() bool {
+	for replica := range replicaCount {
+		if replica != g.config.Replica && (!g.isResponsive(replica) || g.leadership.followers[replica].report.State != Verified) {
+			return false
+		}
+	}
+	return true
+}
+
+// isReadCheckDue reports whether a read waits for the registry, in place of the second follower.
+func (g *Group) isReadCheckDue() bool {
+	p := &g.leadership.proposals
+	return len(p.reads) > 0 && p.checkedRound < g.leadership.readIndexRound &&
+		(!g.hasVerifiedFollowers() || g.clock.Elapsed >= p.reads[0].deadline-readTimeout+readCheckDelay)
+}
+
 func (g *Group) replyToReads() {
 	l := g.leadership
-	confirmedReadIndexRound := l.getConfirmedReadIndexRound(g.config.Replica)
+	confirmedReadIndexRound := l.getConfirmedReadIndexRound(g.config.Replica, l.proposals.checkedRound)
 	for p := &l.proposals; len(p.reads) > 0 && p.reads[0].readIndexRound <= confirmedReadIndexRound; p.reads = p.reads[1:] {
 		g.reply(p.reads[0].id, p.reads[0].reply)
 	}
@@ -143,7 +167,7 @@ func (g *Group) replyToReads() {
 func (g *Group) expireRequests() {
 	p, now := &g.leadership.proposals, g.clock.Elapsed
 	for ; len(p.reads) > 0 && now >= p.reads[0].deadline; p.reads = p.reads[1:] {
-		g.reply(p.reads[0].id, refuse(errcode.TooFewLiveReplicas, "no second replica confirmed the leader's position"))
+		g.reply(p.reads[0].id, refuse(errcode.TooFewLiveReplicas, "neither both followers, nor one and the coordination service, confirmed the leader's position"))
 	}
 	if g.isRegistryUnreachable() {
 		reason := "the coordination service is unavailable: " + g.registry.lastError

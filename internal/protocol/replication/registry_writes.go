@@ -62,9 +62,10 @@ func (g *Group) writeRegistry() {
 		transaction.CountKeys, transaction.CheckedRevision = true, g.registry.checkedRevision
 	}
 	l.writer.Finish(transaction)
-	if transaction.Purpose == registry.PurposeRead && !transaction.CountKeys {
+	if transaction.Purpose == registry.PurposeRead && !transaction.CountKeys && !g.isReadCheckDue() {
 		return
 	}
+	readIndexRound := l.readIndexRound
 	g.execute(transaction, func(result registry.Result, isAmbiguous bool) {
 		if !result.Succeeded {
 			if !isAmbiguous {
@@ -73,6 +74,7 @@ func (g *Group) writeRegistry() {
 			g.stepDown(registry.ErrGuardChanged.Error(), g.config.Replica)
 			return
 		}
+		l.proposals.checkedRound = readIndexRound
 		g.appendEntries(batch)
 		g.recordMatch(g.log.getLastIndex())
 		l.restore.recordedRound = l.restore.recordingRound

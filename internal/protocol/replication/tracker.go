@@ -70,14 +70,18 @@ func (t *tracker) isHeldByQuorum(index uint64, ranges []manifest.Range) bool {
 	return holderCount >= quorumSize
 }
 
-// getConfirmedReadIndexRound returns the last round that a verified replica other than leader has answered.
-func (t *tracker) getConfirmedReadIndexRound(leader int) (round uint64) {
+// getConfirmedReadIndexRound returns the last round that both followers have answered while verified, or one of them
+// and the registry, which has confirmed checkedRound. One follower alone is not enough: a second process of its node or
+// of the leader's can have started a later epoch with the third replica.
+func (t *tracker) getConfirmedReadIndexRound(leader int, checkedRound uint64) uint64 {
+	var rounds [replicaCount]uint64
 	for replica := range t.followers {
-		if report := &t.followers[replica].report; replica != leader && report.State == Verified && report.Epoch == t.start.Epoch {
-			round = max(round, report.ReadIndexRound)
+		if report := &t.followers[replica].report; report.State == Verified && report.Epoch == t.start.Epoch {
+			rounds[replica] = report.ReadIndexRound
 		}
 	}
-	return round
+	first, second := rounds[(leader+1)%replicaCount], rounds[(leader+2)%replicaCount]
+	return max(min(first, second), min(max(first, second), checkedRound))
 }
 
 func (t *tracker) getProgress() (progress [replicaCount]manifest.Progress) {

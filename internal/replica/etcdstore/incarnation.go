@@ -17,6 +17,8 @@ type Incarnation struct {
 	Process manifest.ProcessID `cbor:"1,keyasint"`
 	// Supersedes lists earlier processes of the node, oldest first.
 	Supersedes []manifest.ProcessID `cbor:"2,keyasint,omitempty"`
+	// Predecessors lists those of them that a peer had counted as the replica before this one.
+	Predecessors []manifest.ProcessID `cbor:"3,keyasint,omitempty"`
 }
 
 // Registration is an Incarnation as it was read. The zero value stands for an absent key.
