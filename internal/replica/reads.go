@@ -3,10 +3,12 @@ package replica
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"sort"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -40,7 +42,7 @@ func (h *Host) OpenSnapshot(ctx context.Context, tableUUID string, options part.
 func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (snapshot *part.Snapshot, err error) {
 	for deadline := time.Now().Add(electionTimeout); ; {
 		if options.AllowStale || options.AllowStaleWithoutRegistry && g.isRegistryUnusable(ctx) {
-			g.runLocked(func() { snapshot, err = g.createSnapshot(manifest.Position{}, part.ReadOptions{}, true) })
+			g.runLocked(func() { snapshot, err = g.createStaleSnapshot(options.MinimumVersion) })
 			return snapshot, err
 		}
 		if err != nil && time.Now().After(deadline) {
@@ -51,6 +53,23 @@ func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (
 			return snapshot, err
 		}
 	}
+}
+
+// createStaleSnapshot returns the local parts for a query that was planned at plannedVersion. If the group has not logged
+// the columns of that version yet, they come from the catalog, and an added one has its default.
+func (g *group) createStaleSnapshot(plannedVersion uint64) (*part.Snapshot, error) {
+	state, committed, table := g.machine.Manifest(), g.machine.GetTable(), g.table
+	if committed != nil && committed.GetGenerationID() == state.GenerationID && state.Version < committed.FenceVersion && committed.FenceVersion <= plannedVersion {
+		table = &schema.Table{}
+		if err := json.Unmarshal(committed.Definition, table); err != nil {
+			return nil, err
+		}
+	}
+	snapshot, err := g.createSnapshot(manifest.Position{}, part.ReadOptions{}, true)
+	if err == nil {
+		snapshot.Table = table
+	}
+	return snapshot, err
 }
 
 func (g *group) waitForConfirmedSnapshot(ctx context.Context, options part.ReadOptions) (snapshot *part.Snapshot, err error) {

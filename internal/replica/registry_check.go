@@ -2,30 +2,28 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
 
-const (
-	// registryCheckTimeout is the time after which etcd counts as unreachable for a read.
-	registryCheckTimeout = 2 * time.Second
-	// registryCheckLifetime is how long reads reuse a finished check, which bounds their load on etcd.
-	registryCheckLifetime = time.Second
-)
+// registryCheckLifetime is how long after its start a check applies to new reads, which bounds their load on etcd.
+const registryCheckLifetime = time.Second
 
-// registryCheck is one read of a group's registry. Its other fields are valid once done is closed.
+// registryCheck is one read of a group's registry.
 type registryCheck struct {
-	done    chan struct{}
-	endTime time.Time
-	isValid bool
+	expiresAt  time.Time
+	done       chan struct{}
+	isUnusable bool // Valid once done is closed.
 }
 
 func (c *registryCheck) isExpired() bool {
 	select {
 	case <-c.done:
-		return time.Since(c.endTime) >= registryCheckLifetime
+		return time.Now().After(c.expiresAt)
 	default:
 		return false
 	}
@@ -38,17 +36,23 @@ type registryChecker struct {
 	latest *registryCheck
 }
 
-// isRegistryUnusable reports whether the registry is missing, damaged, behind this replica's journal, or unreachable.
-// Concurrent callers share one request. The result is false if ctx ends first.
+// isRegistryUnusable reports whether the registry is known to be missing, damaged, restored, behind this replica's journal,
+// or unreachable. A timeout shows none of that. Concurrent callers share one check.
 func (g *group) isRegistryUnusable(ctx context.Context) bool {
-	check := g.startRegistryCheck()
-	select {
-	case <-check.done:
-		return !check.isValid && g.tasks.ctx.Err() == nil
-	case <-ctx.Done():
-	case <-g.tasks.ctx.Done():
+	for calledAt := time.Now(); ; {
+		check := g.startRegistryCheck()
+		select {
+		case <-check.done:
+			// A slow check can describe an outage that had ended before this call.
+			if !check.isUnusable || calledAt.Before(check.expiresAt) {
+				return check.isUnusable
+			}
+		case <-ctx.Done():
+			return false
+		case <-g.tasks.ctx.Done():
+			return false
+		}
 	}
-	return false
 }
 
 func (g *group) startRegistryCheck() *registryCheck {
@@ -58,18 +62,18 @@ func (g *group) startRegistryCheck() *registryCheck {
 	if checker.latest != nil && !checker.latest.isExpired() {
 		return checker.latest
 	}
-	check := &registryCheck{done: make(chan struct{})}
+	check := &registryCheck{expiresAt: time.Now().Add(registryCheckLifetime), done: make(chan struct{})}
 	checker.latest = check
 	g.tasks.start(func(ctx context.Context) {
 		defer close(check.done)
+		if err := g.host.registry.CheckReachability(ctx); err != nil {
+			check.isUnusable = errors.Is(err, etcdstore.ErrUnreachable)
+			return
+		}
 		// The registry is read last, or the appends of a working leader would make it look stale.
 		var journaled manifest.Position
 		g.runLocked(func() { journaled = g.machine.GetVoteReport().Last })
-		ctx, cancel := context.WithTimeout(ctx, registryCheckTimeout)
-		defer cancel()
-		image, err := g.host.registry.ReadImage(ctx, g.id)
-		check.isValid = err == nil && image.Problem == nil && journaled.Compare(image.Head.Last.Position) <= 0
-		check.endTime = time.Now()
+		check.isUnusable = g.host.registry.IsGroupInvalid(ctx, g.id, journaled)
 	})
 	return check
 }

@@ -37,6 +37,9 @@ func (m *Meter) getCounter(address string) *atomic.Int64 {
 	return counter.(*atomic.Int64)
 }
 
+// GetReceivedBytes returns the count of bytes that have arrived from address.
+func (m *Meter) GetReceivedBytes(address string) int64 { return m.getCounter(address).Load() }
+
 // Dial opens a TCP connection.
 func (m *Meter) Dial(ctx context.Context, address string) (net.Conn, error) {
 	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -76,6 +77,9 @@ type Store struct {
 
 	transactions, writtenBytes *prometheus.CounterVec
 	reads                      prometheus.Counter
+
+	// isUnreachable holds from a check that has found an outage until the next request that succeeds.
+	isUnreachable atomic.Bool
 
 	mutex sync.Mutex
 	// member is the one in use. The store moves on when it fails, so that a frozen member delays one
@@ -149,9 +153,7 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 		s.revokedLineages.Store(transaction.RevokedLineage, nil)
 	}
 	if transaction.ReadAll {
-		result, err := callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (registry.Result, error) {
-			return readAll(ctx, s.members[member], single.prefix)
-		})
+		result, err := s.readGroup(ctx, group, attempt)
 		if err == nil {
 			result.HeadStamp.Lineage, err = s.ReadLineage(ctx)
 		}
@@ -165,6 +167,12 @@ func (s *Store) Execute(ctx context.Context, group manifest.GroupID, transaction
 		return registry.Result{}, err
 	}
 	return results[0], nil
+}
+
+func (s *Store) readGroup(ctx context.Context, group manifest.GroupID, attempt int) (registry.Result, error) {
+	return callMember(ctx, s, readBytes, attempt, func(ctx context.Context, member int) (registry.Result, error) {
+		return readAll(ctx, s.members[member], GetGroupPrefix(s.cluster, group))
+	})
 }
 
 // send makes one call to etcd, and returns a result for each of requests.
@@ -249,6 +257,7 @@ func (s *Store) recordAttempt(ctx context.Context, member int, latency time.Dura
 	if err == nil {
 		s.latency += (latency - s.latency) / 8
 		s.succeededAt = time.Now()
+		s.isUnreachable.Store(false)
 		return nil
 	}
 	if s.member == member && !errors.Is(ctx.Err(), context.Canceled) {

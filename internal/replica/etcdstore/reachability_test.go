@@ -1,0 +1,53 @@
+package etcdstore_test
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+
+	"lodestone.example/lodestone.git/internal/replica/etcdstore"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
+)
+
+func TestOnlyLastingRefusalOrSilenceIsAnOutage(t *testing.T) {
+	t.Parallel()
+	var refusalCount atomic.Int64
+	var isSilent atomic.Bool
+	injectFault := func(
+		ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		if refusalCount.Add(-1) >= 0 {
+			return rpctypes.ErrGRPCNoLeader
+		}
+		if isSilent.Load() {
+			<-ctx.Done()
+		}
+		return invoke(ctx, method, request, reply, connection, options...)
+	}
+	store := openStore(t, connectWith(t, shardtest.StartEtcd(t), grpc.WithChainUnaryInterceptor(injectFault)))
+	for _, step := range []struct {
+		name         string
+		refusalCount int64
+		isSilent     bool
+		expected     error
+	}{
+		{"election", 3, false, nil},
+		{"silence", 0, true, etcdstore.ErrUnreachable},
+		{"end of the silence", 0, false, nil},
+		{"lost quorum", math.MaxInt, false, etcdstore.ErrUnreachable},
+		{"one refusal in a known outage", 1, false, etcdstore.ErrUnreachable},
+		{"recovery", 0, false, nil},
+		{"election after the recovery", 3, false, nil},
+	} {
+		refusalCount.Store(step.refusalCount)
+		isSilent.Store(step.isSilent)
+		if err := store.CheckReachability(t.Context()); !errors.Is(err, step.expected) {
+			t.Fatalf("%s: error %v, expected %v", step.name, err, step.expected)
+		}
+	}
+}
