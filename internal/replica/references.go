@@ -36,6 +36,11 @@ type partitionVersion struct {
 	referenceCount   int
 }
 
+// createHandle returns a handle whose reads fail unless path has the content of file. The zero file matches any.
+func (s *fileSet) createHandle(path string, file inventory.File) *part.File {
+	return s.cache.NewIdentifiedFile(path, file.RowCount, file.Partition, file.AttemptIDSum)
+}
+
 func (s *fileSet) openPartLocked(file inventory.File) *referencedPart {
 	entry := s.parts[file]
 	if entry == nil {
@@ -43,7 +48,7 @@ func (s *fileSet) openPartLocked(file inventory.File) *referencedPart {
 		s.parts[file] = entry
 	}
 	if entry.handle == nil {
-		entry.handle = s.cache.NewFile(s.getPartPath(file.FileName()), file.RowCount)
+		entry.handle = s.createHandle(s.getPartPath(file.FileName()), file)
 	}
 	return entry
 }
@@ -93,7 +98,7 @@ func (s *fileSet) closeHandleLocked(name string) {
 	if !isPart || entry == nil || entry.handle == nil {
 		return
 	}
-	s.logFailure("close a part", entry.handle.Close())
+	s.logFailure("close a part", entry.handle.Retire())
 	entry.handle = nil
 	if entry.referenceCount == 0 {
 		delete(s.parts, file)
@@ -105,7 +110,7 @@ func (s *fileSet) close() {
 	defer s.mutex.Unlock()
 	for _, entry := range s.parts {
 		if entry.handle != nil {
-			s.logFailure("close a part", entry.handle.Close())
+			s.logFailure("close a part", entry.handle.Retire())
 		}
 	}
 }
@@ -286,11 +291,13 @@ func (s *fileSet) moveRemovable(name string) (path string) {
 }
 
 // installFile renames temporaryPath to name in the parts directory. An existing file of that name has the same
-// rows, and queries may have it open, so it is kept instead.
+// rows, and is kept instead if queries can have it open. One without a handle can be corrupt, after a failed detach.
 func (s *fileSet) installFile(temporaryPath, name string) error {
 	s.mutex.Lock()
 	delete(s.retired, name)
-	if _, err := s.fs.Stat(s.getPartPath(name)); err == nil {
+	file, _ := inventory.ParseFileName(name)
+	hasHandle := s.parts[file] != nil && s.parts[file].handle != nil
+	if _, err := s.fs.Stat(s.getPartPath(name)); err == nil && hasHandle {
 		s.mutex.Unlock()
 		s.logFailure("remove a temporary file", s.fs.Remove(temporaryPath))
 		return nil

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -49,13 +51,25 @@ func (r *replayer) close() {
 
 // openFile verifies the part at path, and keeps it open until close.
 func (r *replayer) openFile(ctx context.Context, path string) (*replay.File, error) {
-	handle := r.files.cache.NewFile(path, 0)
+	handle := r.files.createHandle(path, parseSalvageName(r.files.fs.PathBase(path)))
 	file, err := readInserts(handle)
 	r.handles[file] = handle
 	if err == nil {
 		err = handle.Verify(ctx, r.mergeOptions.Throttle)
 	}
 	return file, err
+}
+
+// parseSalvageName returns what the name of a salvaged file says about its content, or zero for another name.
+func parseSalvageName(name string) inventory.File {
+	formerName, isSalvaged := strings.CutPrefix(name, salvagePrefix)
+	if file, isPart := inventory.ParseFileName(formerName); isPart && isSalvaged {
+		return file
+	}
+	if staged, isStaged := inventory.ParseStagedFileName(formerName); isStaged && isSalvaged {
+		return inventory.File{Partition: staged.Partition, RowCount: staged.RowCount, AttemptIDSum: staged.AttemptIDSum}
+	}
+	return inventory.File{}
 }
 
 func readInserts(handle *part.File) (*replay.File, error) {

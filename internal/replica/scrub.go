@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -31,7 +32,7 @@ type CheckResult struct {
 }
 
 // Check verifies every checksum of the parts of a partition, or of all if partitionID is empty. A part that
-// fails is detached and fetched again.
+// fails is detached and fetched again. A part that the replica lacks fails too.
 func (h *Host) Check(ctx context.Context, tableUUID, partitionID string) ([]CheckResult, error) {
 	g, err := h.getGroup(tableUUID)
 	if err != nil {
@@ -48,7 +49,29 @@ func (h *Host) Check(ctx context.Context, tableUUID, partitionID string) ([]Chec
 	if err != nil {
 		return nil, err
 	}
-	return results, g.postAndWait(ctx, func() {}) // The corrupt parts are out of use when it returns.
+	err = g.postAndWait(ctx, func() {}) // The corrupt parts are out of use when it returns.
+	g.runLocked(func() { results = g.appendMissingParts(results, partitionID) })
+	return results, err
+}
+
+func (g *group) appendMissingParts(results []CheckResult, partitionID string) []CheckResult {
+	status := g.machine.GetStatus()
+	if status.IsInSync { // It lacks only the parts that are in transit.
+		return results
+	}
+	hasFailed := map[string]bool{}
+	for _, result := range results {
+		hasFailed[result.PartName] = !result.Passed
+	}
+	for missing := range g.machine.Inventory().IterateMissing {
+		if name := missing.GetName(missing.Partition); !hasFailed[name] && (partitionID == "" || missing.Partition == partitionID) {
+			results = append(results, CheckResult{PartName: name, Message: "the replica lacks the part"})
+		}
+	}
+	if status.State == replication.Recovering {
+		results = append(results, CheckResult{Message: "the replica is recovering its journal, and can lack any part"})
+	}
+	return results
 }
 
 // verifyFiles verifies the served files one at a time, so that it keeps no merge source from being removed.

@@ -41,6 +41,11 @@ func (c *Cache) NewFile(path string, rowCount uint64) *File {
 	return &File{cache: c, path: path, rowCount: rowCount}
 }
 
+// NewIdentifiedFile is NewFile for a part whose partition and digest are known. A file with others is corrupt.
+func (c *Cache) NewIdentifiedFile(path string, rowCount uint64, partitionID string, attemptIDSum uint64) *File {
+	return &File{cache: c, path: path, rowCount: rowCount, partitionID: partitionID, attemptIDSum: attemptIDSum}
+}
+
 // Close closes the open files. A file that is being read is closed when that read ends.
 func (c *Cache) Close() error {
 	c.mutex.Lock()
@@ -79,7 +84,7 @@ func (c *Cache) acquireDescriptor(owner *File) (*descriptor, error) {
 	}
 	open := &descriptor{file: file, owner: owner, referenceCount: 1}
 	c.mutex.Lock()
-	if owner.descriptor == nil { // Otherwise a concurrent call has opened it, and this descriptor serves one read.
+	if owner.descriptor == nil && !owner.isRetired { // Otherwise this descriptor serves one read.
 		owner.descriptor, open.element = open, c.descriptors.PushFront(open)
 	}
 	unused := c.evictDescriptors(c.options.MaximumOpenFiles)

@@ -14,7 +14,11 @@ type File struct {
 	cache    *Cache
 	path     string
 	rowCount uint64
+	// partitionID and attemptIDSum are checked against the footer, unless partitionID is empty.
+	partitionID  string
+	attemptIDSum uint64
 
+	isRetired  bool          // Guarded by cache.mutex.
 	descriptor *descriptor   // Guarded by cache.mutex.
 	entries    []*cacheEntry // Guarded by cache.mutex.
 }
@@ -27,6 +31,14 @@ func (f *File) RowCount() uint64 { return f.rowCount }
 
 // Close releases the file descriptor and the cached metadata. A later read opens the file again.
 func (f *File) Close() error { return f.cache.evictFile(f) }
+
+// Retire is Close for a file that queries can still read. A later read leaves no file descriptor open.
+func (f *File) Retire() error {
+	f.cache.mutex.Lock()
+	f.isRetired = true
+	f.cache.mutex.Unlock()
+	return f.Close()
+}
 
 // fileReader reads a File through its cached descriptor.
 type fileReader File
@@ -57,13 +69,17 @@ func (f *File) loadFooter() (*footer, error) {
 		if err != nil {
 			return nil, 0, err
 		}
-		return loaded, loaded.measureMemory(), f.checkRowCount(loaded.summary)
+		return loaded, loaded.measureMemory(), f.checkIdentity(loaded.summary)
 	})
 }
 
-func (f *File) checkRowCount(summary Summary) error {
+func (f *File) checkIdentity(summary Summary) error {
 	if f.rowCount != 0 && f.rowCount != summary.RowCount {
 		return NewCorruptionError(f.path, "file has %d rows, expected %d", summary.RowCount, f.rowCount)
+	}
+	if f.partitionID != "" && (f.partitionID != summary.PartitionID || f.attemptIDSum != summary.AttemptIDSum) {
+		return NewCorruptionError(f.path, "file has partition ID %s and digest %x, expected %s and %x",
+			summary.PartitionID, summary.AttemptIDSum, f.partitionID, f.attemptIDSum)
 	}
 	return nil
 }
@@ -97,7 +113,7 @@ func (f *File) Verify(ctx context.Context, throttle func(bytes int) error) error
 	if err != nil {
 		return err
 	}
-	return f.checkRowCount(verified.summary)
+	return f.checkIdentity(verified.summary)
 }
 
 // ScanInserts calls visit for each insert whose rows the part holds, in order, until visit returns an error.
