@@ -78,7 +78,7 @@ func haveEqualExpressions(a, b *schema.Table) bool {
 // Compile validates and compiles the expressions of table.
 func Compile(table *schema.Table) (*Layout, error) {
 	l := &Layout{table: table, fields: listFields(table), defaults: make([]*expr.Program, len(table.Columns))}
-	if err := checkTimeZones(table); err != nil {
+	if err := CheckTimeZones(table); err != nil {
 		return nil, err
 	}
 	for index, definition := range table.Columns {
@@ -110,9 +110,12 @@ func Compile(table *schema.Table) (*Layout, error) {
 	return l, nil
 }
 
-// checkTimeZones fails for a table that was created with a time zone of some host's files, if this host lacks it.
-func checkTimeZones(table *schema.Table) error {
+// CheckTimeZones fails for a table that was created with a time zone of some host's files, if this host lacks it.
+func CheckTimeZones(table *schema.Table) error {
 	for _, definition := range table.Columns {
+		if definition.Type == nil { // DDL has not inferred it yet.
+			continue
+		}
 		for _, name := range definition.Type.ListTimeZones() {
 			if _, err := textvalue.LoadZone(name); err != nil {
 				return fmt.Errorf("column %s of table %s: %w; install its file on this host and restart the node, or drop the column",

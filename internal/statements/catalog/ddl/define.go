@@ -155,6 +155,9 @@ func inferColumnTypes(table *schema.Table) error {
 
 // compileOverColumns compiles expression over the visible columns that have a type. clause names it in errors.
 func compileOverColumns(table *schema.Table, expression sql.Expression, clause string) (*expr.Program, error) {
+	if err := layout.CheckTimeZones(table); err != nil {
+		return nil, err
+	}
 	var inputs []column.Field
 	for _, c := range table.Columns {
 		if c.Type != nil && !c.Hidden {

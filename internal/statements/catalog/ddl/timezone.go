@@ -24,7 +24,7 @@ func requireEmbeddedZones(table, previous *schema.Table) error {
 		if text == "" {
 			continue
 		}
-		expression, err := sql.ParseExpression(text)
+		expression, err := sql.ParseFormattedExpression(text)
 		if err != nil {
 			return err
 		}
