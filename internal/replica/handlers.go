@@ -14,6 +14,7 @@ func (h *Host) registerHandlers() {
 	linkMethod.Handle(server, h.handleLink)
 	shard.SubmitMethod.Handle(server, h.handleSubmit)
 	h.config.Shards.SetLocalReplica(h.node, h.handleSubmit)
+	h.config.Shards.HandleRelays(server)
 	shard.RestoreMethod.Handle(server, h.handleRestore)
 	shard.StatusMethod.Handle(server, func(ctx context.Context, request *shard.StatusRequest) (*[]shard.GroupStatus, error) {
 		statuses := h.GetStatus(ctx, *request)

@@ -77,8 +77,13 @@ func (l *links) initialize(ownReplica int, ownProcess manifest.ProcessID) {
 // updateProcesses follows a change of l.processes, and reports whether another process counts. The caller holds mutex.
 func (l *links) updateProcesses() (hasChanged bool) {
 	for replica := range l.peers {
-		if selected := l.processes.selectProcess(replica); selected != l.peers[replica].process {
-			l.peers[replica].process, hasChanged = selected, true
+		target, previous := &l.peers[replica], l.processes.lastCounted[replica]
+		if selected := l.processes.selectProcess(replica); selected != target.process {
+			target.process, hasChanged = selected, true
+		}
+		// The outbound stream can still lead to the previous process, which never closes it if it is frozen.
+		if previous != 0 && l.processes.lastCounted[replica] != previous && target.closeOutbound != nil && target.connectedAt.Before(target.lastHeartbeatAt) {
+			target.closeOutbound()
 		}
 	}
 	if reports := l.processes.buildReports(); !reflect.DeepEqual(reports, l.reports) {

@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -75,8 +77,9 @@ func (g *Group) planMerges() {
 	}
 	g.reconcile()
 	if len(m.requests) > 0 {
-		g.continueOptimize()
-		return
+		if g.continueOptimize(); g.isReplacementInFlight() {
+			return
+		}
 	}
 	partitions := slices.Sorted(maps.Keys(m.changed))
 	if now-m.scannedAt >= idleMergeInterval {
@@ -85,7 +88,7 @@ func (g *Group) planMerges() {
 	for _, id := range partitions {
 		if smallCount, _ := g.countPendingMerges(id); smallCount < maxPendingMerges {
 			delete(m.changed, id)
-			g.planPartition(id, false)
+			g.planPartition(id, 0)
 		}
 	}
 }
@@ -114,8 +117,9 @@ func (g *Group) countPendingMerges(partition string) (smallCount, largeCount int
 }
 
 // planPartition proposes the best merge of each run of the partition, and reports whether there was any.
-func (g *Group) planPartition(id string, isForced bool) (hasProposed bool) {
-	partition := g.manifest.Partitions[id]
+// forcedThrough, if not 0, forces merges of the rows up to that index, and allows no others.
+func (g *Group) planPartition(id string, forcedThrough uint64) (hasProposed bool) {
+	partition, isForced := g.manifest.Partitions[id], forcedThrough != 0
 	// Before the inspection, a merge could join visible rows with dropped, detached or repeated ones.
 	if partition == nil || len(partition.Parts) < 2 || g.areMergesStopped(id) || g.manifest.NeedsInspection() {
 		return false
@@ -130,6 +134,9 @@ func (g *Group) planPartition(id string, isForced bool) (hasProposed bool) {
 	for _, run := range g.splitRuns(partition, isForced) {
 		candidates = candidates[:0]
 		for _, part := range run {
+			if isForced && part.Min > forcedThrough {
+				break
+			}
 			age := time.Duration(max(g.clock.Wall.Unix()-part.UnixTime, 0)) * time.Second
 			candidates = append(candidates, mergeplan.Candidate{SizeBytes: part.SizeBytes, Age: age})
 		}
@@ -172,9 +179,10 @@ func (g *Group) splitRuns(partition *manifest.Partition, isForced bool) [][]mani
 	return mergeplan.SplitRuns(partition, barriers, excluded)
 }
 
-func (g *Group) startOptimize(id uint64, partition string) {
+func (g *Group) startOptimize(id uint64, partition string, index uint64) {
 	m := &g.leadership.merges
-	m.requests = append(m.requests, optimizeRequest{id: id, partition: partition, index: g.manifest.Index(), deadline: g.clock.Elapsed + optimizeTimeout})
+	index = min(cmp.Or(index, math.MaxUint64), g.manifest.Index())
+	m.requests = append(m.requests, optimizeRequest{id: id, partition: partition, index: index, deadline: g.clock.Elapsed + optimizeTimeout})
 	g.planMerges()
 }
 
@@ -189,13 +197,19 @@ func (g *Group) continueOptimize() {
 	}
 	l.merges.requests = l.merges.requests[1:]
 	hasProposed := false
+	var reply Reply
 	for _, partition := range g.manifest.ListPartitions() {
-		if (request.partition == "" || request.partition == partition.ID) && g.planPartition(partition.ID, true) {
+		switch {
+		case request.partition != "" && request.partition != partition.ID || len(getPartsThrough(partition, request.index)) < 2:
+		case g.planPartition(partition.ID, request.index):
 			hasProposed = true
+		case !reply.IsPending:
+			reply = g.explainUnmerged(partition, request.index)
 		}
 	}
 	if !hasProposed {
-		g.reply(request.id, Reply{Position: g.manifest.Head.Position})
+		reply.Position = g.manifest.Head.Position
+		g.reply(request.id, reply)
 		return
 	}
 	l.proposals.waiters = append(l.proposals.waiters, waiter{id: request.id, index: l.merges.lastIndex, hasEffect: true, deadline: g.clock.Elapsed + waiterTimeout})

@@ -15,7 +15,7 @@ type Request struct {
 	// Release cancels a ticket, so that its staged files can be removed.
 	Release *manifest.Ticket `cbor:"3,keyasint,omitempty"`
 	Read    *Read            `cbor:"5,keyasint,omitempty"`
-	// Optimize merges the parts of a partition, or of all if it is empty, as far as the barriers allow.
+	// Optimize logs one round of merges of a partition, or of all if it is empty. It is refused if several parts must remain.
 	Optimize *string `cbor:"6,keyasint,omitempty"`
 	Drop     *Drop   `cbor:"7,keyasint,omitempty"`
 	// Verify checks the whole registry, and makes each replica compare its inventory with its disk.
@@ -24,6 +24,8 @@ type Request struct {
 	Void []manifest.Void `cbor:"9,keyasint,omitempty"`
 	// HasStagingFailed accompanies Release if fewer than two replicas could store the rows.
 	HasStagingFailed bool `cbor:"20,keyasint,omitempty"`
+	// OptimizeThrough, if not 0, accompanies Optimize and limits it to the rows up to this index.
+	OptimizeThrough uint64 `cbor:"21,keyasint,omitempty"`
 }
 
 // Reserve asks which of Blocks have to be written, and for a ticket under which to stage them.
@@ -89,6 +91,8 @@ type Reply struct {
 	// HasEffect says that Optimize or Void logged an entry.
 	HasEffect bool   `cbor:"9,keyasint,omitempty"`
 	Version   uint64 `cbor:"10,keyasint,omitempty"`
+	// IsPending says that Optimize waits for a replica that is catching up, and has to be repeated.
+	IsPending bool `cbor:"21,keyasint,omitempty"`
 	// Leader names the replica that a follower treats as the leader.
 	Leader string `cbor:"12,keyasint,omitempty"`
 	// IsFenceInWindow answers a Reserve. See manifest.Manifest.IsFenceInWindow.
@@ -116,7 +120,7 @@ func (g *Group) Submit(id uint64, request *Request) {
 	case request.Read != nil:
 		g.startRead(id, request.Read)
 	case request.Optimize != nil:
-		g.startOptimize(id, *request.Optimize)
+		g.startOptimize(id, *request.Optimize, request.OptimizeThrough)
 	case request.Drop != nil:
 		g.proposeDrop(id, request.Drop)
 	case request.Verify:

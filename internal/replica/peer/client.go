@@ -45,8 +45,20 @@ type Client struct {
 	idleCount int
 }
 
-type nodeState struct {
+// endpoint is one address of a node. ctx ends when the node is given another.
+type endpoint struct {
 	address string
+	ctx     context.Context
+	cancel  context.CancelFunc
+}
+
+func newEndpoint(address string) *endpoint {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &endpoint{address: address, ctx: ctx, cancel: cancel}
+}
+
+type nodeState struct {
+	endpoint *endpoint
 	// idle is a stack, so that surplus connections stay unused at the bottom and expire.
 	idle []*connection
 	// unusedCount is the number of connections at the bottom of idle that were not used since the last sweep.
@@ -59,7 +71,7 @@ func NewClient(config ClientConfig) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{config: config, ctx: ctx, cancel: cancel, nodes: map[string]*nodeState{}}
 	for _, node := range config.Topology.ListNodes() {
-		client.nodes[node.Name] = &nodeState{address: node.PeerAddress}
+		client.nodes[node.Name] = &nodeState{endpoint: newEndpoint(node.PeerAddress)}
 	}
 	go client.sweepIdleConnections()
 	return client
@@ -75,13 +87,15 @@ func (c *Client) Close() {
 	}
 }
 
-// UpdateAddresses makes new connections use the addresses in updated. It adds and removes no nodes.
+// UpdateAddresses makes new connections use the addresses in updated, and ends the calls to a former address, where
+// a frozen process would hold them forever. It adds and removes no nodes.
 func (c *Client) UpdateAddresses(updated *topology.Topology) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, member := range updated.ListNodes() {
-		if node, ok := c.nodes[member.Name]; ok && node.address != member.PeerAddress {
-			node.address = member.PeerAddress
+		if node, ok := c.nodes[member.Name]; ok && node.endpoint.address != member.PeerAddress {
+			node.endpoint.cancel()
+			node.endpoint = newEndpoint(member.PeerAddress)
 			c.closeIdle(node, len(node.idle))
 		}
 	}
@@ -118,7 +132,12 @@ func (c *Client) openStream(ctx context.Context, nodeName, methodName string, re
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
 	stream := &Stream{ctx: ctx, connection: acquired, nodeName: nodeName, client: c}
-	stream.stopWatch = context.AfterFunc(ctx, func() { _ = acquired.transport.Close() })
+	closeTransport := func() { _ = acquired.transport.Close() }
+	stopCallWatch, stopAddressWatch := context.AfterFunc(ctx, closeTransport), context.AfterFunc(acquired.endpoint.ctx, closeTransport)
+	stream.stopWatch = func() bool {
+		isAddressCurrent := stopAddressWatch()
+		return stopCallWatch() && isAddressCurrent
+	}
 	return stream, nil
 }
 
@@ -146,11 +165,13 @@ func (c *Client) acquireConnection(ctx context.Context, nodeName string) (*conne
 	attempts := make(chan attempt)
 	go func() {
 		c.mutex.Lock()
-		address := node.address
+		target := node.endpoint
 		c.mutex.Unlock()
-		connected, err := c.connectNode(nodeName, address)
+		connected, err := c.connectNode(nodeName, target.address)
 		if err != nil {
 			c.recordFailure(c.ctx, nodeName)
+		} else {
+			connected.endpoint = target
 		}
 		select {
 		case attempts <- attempt{connected, err}:
@@ -235,7 +256,7 @@ func (c *Client) releaseConnection(nodeName string, released *connection) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	node.failureTime = time.Time{}
-	if c.ctx.Err() != nil || len(node.idle) >= maxIdlePerNode || c.idleCount >= maxIdleConnectionCount {
+	if c.ctx.Err() != nil || released.endpoint != node.endpoint || len(node.idle) >= maxIdlePerNode || c.idleCount >= maxIdleConnectionCount {
 		_ = released.transport.Close()
 		return
 	}

@@ -94,6 +94,8 @@ type connection struct {
 	output *bytes.Buffer
 	// idleTimeout, if not 0, bounds each read from transport. Only the reading goroutine uses it.
 	idleTimeout time.Duration
+	// endpoint is what a client has dialed. It is nil in a server.
+	endpoint *endpoint
 }
 
 func newConnection(transport transport) *connection {

@@ -46,6 +46,8 @@ type Client struct {
 	findTable atomic.Pointer[func(tableUUID string) *schema.Table]
 
 	leaders          sync.Map // manifest.GroupID to node name.
+	relays           sync.Map // The name of a leader that does not answer directly, to that of a replica that reaches it.
+	routeChecks      sync.Map // The names of the leaders whose relay is being checked.
 	discoveries      singleflight.Group
 	replicaQueries   singleflight.Group
 	pendingTransfers sync.Map // Node name to *pendingTransfers.
@@ -85,9 +87,11 @@ func (c *Client) submit(ctx context.Context, group manifest.GroupID, request rep
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	defer time.AfterFunc(suspectAfter, func() { c.watchLeader(ctx, cancel, group, leader) }).Stop()
-	reply, err := c.callReplica(ctx, leader, &SubmitRequest{Table: group.Table, Request: request})
+	relay, _ := c.relays.Load(leader)
+	defer time.AfterFunc(suspectAfter, func() { c.watchLeader(ctx, cancel, group, leader, relay) }).Stop()
+	reply, err := c.callLeader(ctx, leader, &SubmitRequest{Table: group.Table, Request: request})
 	if err != nil {
+		c.startRouteCheck(leader)
 		reply = &replication.Reply{Outcome: replication.Unknown, Code: errcode.UnknownStatusOfInsert, Message: err.Error(), IsTransient: true}
 		if errors.Is(err, peer.ErrNotSent) || request.Reserve != nil || request.Read != nil {
 			reply.Outcome, reply.Code = replication.Refused, errcode.TableIsReadOnly

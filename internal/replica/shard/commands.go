@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
+	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -46,45 +48,80 @@ func (c *Client) GetStatus(ctx context.Context, nodeName string, request StatusR
 	return *statuses, nil
 }
 
-// Optimize merges the parts of a partition, or of each partition if partitionID is empty, and waits until
-// the reachable replicas have done so.
+// Optimize merges the rows that a partition had at the call, or each partition if partitionID is empty, into one part.
+// It waits until the reachable replicas, and at least two, have done so. If several parts must remain, it merges what it
+// can and returns an error that says why.
 func (c *Client) Optimize(ctx context.Context, group manifest.GroupID, partitionID string) error {
-	// Each round joins up to 100 parts. The bound ends the statement while inserts continue.
-	const maxRounds = 4
-	var reply replication.Reply
-	for round := 0; round == 0 || reply.HasEffect && round < maxRounds; round++ {
-		var err error
-		if reply, err = c.call(ctx, group, replication.Request{Optimize: &partitionID}, writeRetryWindow); err != nil {
+	index, err := c.logForcedMerges(ctx, group, partitionID)
+	if index > 0 {
+		err = cmp.Or(c.waitForMergesOfShard(ctx, group, partitionID, index), err)
+	}
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return errcode.New(errcode.Unfinished, "OPTIMIZE has not finished within receive_timeout, and its merges continue: %w", err)
+	}
+	return err
+}
+
+// logForcedMerges returns an index that includes the merges that it has logged, also with an error. Later rounds
+// take no newer rows, so that they end while inserts continue.
+func (c *Client) logForcedMerges(ctx context.Context, group manifest.GroupID, partitionID string) (index uint64, err error) {
+	for request := (replication.Request{Optimize: &partitionID}); ; {
+		reply, err := c.call(ctx, group, request, writeRetryWindow)
+		if reply.Code == errcode.Unfinished && !reply.IsTransient {
+			err = errcode.NewPermanent(reply.Code, "%w", err)
+		}
+		if index = max(index, reply.Position.Index); err != nil || !reply.HasEffect && !reply.IsPending {
+			return index, err
+		}
+		if reply.IsPending && !wait.Sleep(ctx, pollInterval) {
+			return index, ctx.Err()
+		}
+		request.OptimizeThrough = cmp.Or(request.OptimizeThrough, index)
+	}
+}
+
+func (c *Client) waitForMergesOfShard(ctx context.Context, group manifest.GroupID, partitionID string, index uint64) error {
+	var absentNames []string
+	for _, node := range c.topology.GetReplicas(group.Shard) {
+		isMerged, err := c.waitForMerges(ctx, node.Name, group, partitionID, index)
+		if err != nil {
 			return err
+		}
+		if !isMerged {
+			absentNames = append(absentNames, node.Name)
 		}
 	}
-	for _, node := range c.topology.GetReplicas(group.Shard) {
-		if err := c.waitForMerges(ctx, node.Name, group, partitionID, reply.Position.Index); err != nil {
-			return err
-		}
+	if len(absentNames) > 1 {
+		return errcode.New(errcode.Unfinished, "the merges of %s are logged, but these replicas have not confirmed them: %s",
+			c.DescribeGroup(group), strings.Join(absentNames, ", "))
 	}
 	return nil
 }
 
 // waitForMerges returns once the node has done the merges of partitionID logged up to index, or is out of contact.
 // Only an attempt that fails during the call fails the call, because the cause of an earlier failure may be gone.
-func (c *Client) waitForMerges(ctx context.Context, nodeName string, group manifest.GroupID, partitionID string, index uint64) error {
-	for previousFailureCount := math.MaxInt; ; {
-		statusContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
+func (c *Client) waitForMerges(ctx context.Context, nodeName string, group manifest.GroupID, partitionID string, index uint64) (isMerged bool, err error) {
+	for previousFailureCount, hadLeaderAt := math.MaxInt, time.Now(); ; {
+		statusContext, cancel := context.WithTimeout(ctx, writeRetryWindow)
 		statuses, err := c.GetStatus(statusContext, nodeName, StatusRequest{Table: group.Table, MergePartition: partitionID})
 		cancel()
 		if err != nil || len(statuses) != 1 {
-			return ctx.Err()
+			return false, ctx.Err()
 		}
 		status := statuses[0]
+		if status.Leader != "" {
+			hadLeaderAt = time.Now()
+		}
 		switch {
-		case status.Leader == "" || status.AppliedIndex >= index && status.PendingMergeCount == 0:
-			return nil
+		case status.AppliedIndex >= index && status.PendingMergeCount == 0:
+			return true, nil
+		case time.Since(hadLeaderAt) > writeRetryWindow:
+			return false, nil
 		case status.MergeFailureCount > previousFailureCount:
-			return errcode.New(errcode.Unfinished, "a merge of %s has failed on %s, which will try it again: %s",
+			return false, errcode.New(errcode.Unfinished, "a merge of %s has failed on %s, which will try it again: %s",
 				c.DescribeGroup(group), nodeName, status.MergeError)
 		case !wait.Sleep(ctx, pollInterval/4):
-			return ctx.Err()
+			return false, ctx.Err()
 		}
 		previousFailureCount = status.MergeFailureCount
 	}

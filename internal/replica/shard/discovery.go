@@ -129,9 +129,14 @@ func (c *Client) GetLeader(ctx context.Context, group manifest.GroupID) (string,
 // ForgetLeader makes the next request ask the replicas who leads group.
 func (c *Client) ForgetLeader(group manifest.GroupID) { c.leaders.Delete(group) }
 
-// watchLeader cancels a slow call once the other replicas have stopped following its leader.
-func (c *Client) watchLeader(ctx context.Context, cancel context.CancelFunc, group manifest.GroupID, leader string) {
+// watchLeader cancels a slow call once the other replicas have stopped following its leader, or once the call's
+// relay, which is nil for a direct call, has been replaced by another.
+func (c *Client) watchLeader(ctx context.Context, cancel context.CancelFunc, group manifest.GroupID, leader string, relay any) {
 	for interval := suspectInterval; ctx.Err() == nil; interval += interval / 4 {
+		c.startRouteCheck(leader)
+		if current, hasRelay := c.relays.Load(leader); hasRelay && current != relay {
+			cancel()
+		}
 		if result := c.discover(group, leader); result.responder != "" && result.leader != leader {
 			cancel()
 		}

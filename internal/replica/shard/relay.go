@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+)
+
+// relayMethod makes the receiver call SubmitMethod on another replica, for a node that cannot reach that one.
+var relayMethod = peer.NewMethod[relayRequest, replication.Reply]("group.relay")
+
+type relayRequest struct {
+	NodeName string
+	Request  *SubmitRequest
+}
+
+// HandleRelays lets other nodes reach a leader through server. A request is relayed at most once.
+func (c *Client) HandleRelays(server *peer.Server) {
+	relayMethod.Handle(server, func(ctx context.Context, relayed *relayRequest) (*replication.Reply, error) {
+		return SubmitMethod.Call(ctx, c.peers, relayed.NodeName, relayed.Request)
+	})
+}
+
+// callLeader is callReplica, through the relay of leader if it has one.
+func (c *Client) callLeader(ctx context.Context, leader string, request *SubmitRequest) (*replication.Reply, error) {
+	relay, hasRelay := c.relays.Load(leader)
+	if !hasRelay {
+		return c.callReplica(ctx, leader, request)
+	}
+	c.startRouteCheck(leader)
+	return relayMethod.Call(ctx, c.peers, relay.(string), &relayRequest{NodeName: leader, Request: request})
+}
+
+// startRouteCheck updates the relay of leader in the background, with discoveryTimeout between two checks.
+func (c *Client) startRouteCheck(leader string) {
+	if _, isRunning := c.routeChecks.LoadOrStore(leader, true); isRunning {
+		return
+	}
+	go func() {
+		defer c.routeChecks.Delete(leader)
+		if relay := c.findRelay(leader); relay != "" {
+			c.relays.Store(leader, relay)
+		} else {
+			c.relays.Delete(leader)
+		}
+		time.Sleep(discoveryTimeout)
+	}()
+}
+
+// findRelay returns a replica through which leader answers, or "" if leader answers directly or not at all.
+func (c *Client) findRelay(leader string) string {
+	probe := &SubmitRequest{} // It names no table, so a busy group does not delay the answer.
+	if isAnswered(c, SubmitMethod, leader, probe) {
+		return ""
+	}
+	leaderNode, isKnown := c.topology.FindNode(leader)
+	if !isKnown {
+		return ""
+	}
+	for _, node := range c.topology.GetReplicas(leaderNode.Shard) {
+		// The second direct probe tells a broken link from a leader that was paused during the first.
+		if node.Name != leader && isAnswered(c, relayMethod, node.Name, &relayRequest{NodeName: leader, Request: probe}) &&
+			!isAnswered(c, SubmitMethod, leader, probe) {
+			return node.Name
+		}
+	}
+	return ""
+}
+
+func isAnswered[Request any](c *Client, method peer.Method[Request, replication.Reply], nodeName string, request *Request) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), discoveryTimeout)
+	defer cancel()
+	_, err := method.Call(ctx, c.peers, nodeName, request)
+	return err == nil
+}
