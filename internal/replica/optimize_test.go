@@ -81,7 +81,7 @@ func TestOptimizeNamesTheAbsentReplica(t *testing.T) {
 	absent := (s.FindLeader() + 1) % len(s.Replicas)
 	s.Stop(absent)
 	s.Insert(2, 3)
-	requireUnfinishedOptimize(t, s, "has caught up: "+s.Replicas[absent].Name, false)
+	requireUnfinishedOptimize(t, s, s.Replicas[absent].Name+" has caught up", false)
 	s.Start(absent)
 	s.Sync()
 	s.Optimize()

@@ -25,6 +25,7 @@ import (
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/node/server/admin"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 func TestMain(m *testing.M) {
@@ -196,6 +197,19 @@ func (f *fixture) dropPartition(node *clustertest.Node, partition int) {
 func (f *fixture) mergeParts(node *clustertest.Node) {
 	f.t.Helper()
 	f.query(node, "OPTIMIZE TABLE "+table+" FINAL")
+}
+
+// mergePartsWithout is mergeParts on either side of the position of absent, which is stopped.
+func (f *fixture) mergePartsWithout(node, absent *clustertest.Node) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, "the parts are merged", func() error {
+		_, err := node.Execute(f.t, client.Request{Query: "OPTIMIZE TABLE " + table + " FINAL"})
+		if err != nil && strings.Contains(err.Error(), replication.FormatLaggingReplica(absent.Name)) {
+			return nil
+		}
+		return err
+	})
+	f.query(node, "SYSTEM SYNC REPLICA "+table)
 }
 
 func (f *fixture) stopMerges() {

@@ -207,7 +207,7 @@ func TestRowsMergedOnAbandonedBranchReturn(t *testing.T) {
 			})
 			s.Stop(lagging)
 			s.Insert(4)
-			s.Optimize()
+			s.OptimizeWithout(lagging)
 			s.Stop(holder, erased)
 			s.Replicas[erased].Disk = shardtest.NewDisk()
 			s.Replicas[lagging].Disk.SetFreeBytes(shardtest.CapacityBytes)

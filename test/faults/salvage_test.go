@@ -31,7 +31,7 @@ func startWithAbsentHolder(t *testing.T, statements ...string) (f *fixture, hold
 		f.query(holder, statement)
 	}
 	exclusive = f.insertBatches(holder, 4)
-	f.mergeParts(holder)
+	f.mergePartsWithout(holder, lagging)
 	if mergedCount := f.queryNumber(holder, "SELECT count() FROM system.parts"+whereTable+" AND active AND rows >= 40"); mergedCount != partitionCount {
 		t.Fatalf("%d merged parts hold the new batches, expected %d", mergedCount, partitionCount)
 	}
@@ -105,7 +105,7 @@ func TestAssumedLostReplicaReturnsItsRowsOnce(t *testing.T) {
 	f.assumeLost(holder, exclusive)
 	f.insertBatches(f.Nodes[1], 3)
 	f.retryBatches(f.Nodes[2], false, exclusive[1], exclusive[4]) // One is merged on the holder, and one is not.
-	f.mergeParts(f.Nodes[2])
+	f.mergePartsWithout(f.Nodes[2], holder)
 	f.verifyReplicas()
 
 	f.startNodes(holder)
@@ -295,7 +295,7 @@ func TestFromPartsAdoptsEveryReplicasFiles(t *testing.T) {
 	batches := f.insertBatches(f.Nodes[0], 4)
 	f.verifyReplicas()
 	f.Nodes[2].Kill() // It keeps the sources of the next merge.
-	f.mergeParts(f.Nodes[0])
+	f.mergePartsWithout(f.Nodes[0], f.Nodes[2])
 	batches = append(batches, f.insertBatches(f.Nodes[0], 2)...)
 	f.stopMerges()
 	f.verifyReplicas()

@@ -33,7 +33,7 @@ func (g *Group) explainUnmerged(partition *manifest.Partition, index uint64) Rep
 		case isResponsive && progress.report.Impairment < missingParts:
 			return Reply{IsPending: true}
 		case isResponsive || progress.known.Journaled >= parts[0].Min:
-			return refuseTransiently(errcode.Unfinished, "%s %s: %s", result, LaggingReplicaReason, g.config.Names[replica])
+			return refuseTransiently(errcode.Unfinished, "%s %s", result, FormatLaggingReplica(g.config.Names[replica]))
 		}
 	}
 	if runs := mergeplan.SplitRuns(partition, nil, nil); len(runs) == 0 || runs[0][0].Min > parts[0].Min || len(runs[0]) < len(parts) {
@@ -42,5 +42,5 @@ func (g *Group) explainUnmerged(partition *manifest.Partition, index uint64) Rep
 	return refuse(errcode.Unfinished, "%s, because a merge of them would exceed the size limit of a part", result)
 }
 
-// LaggingReplicaReason is in the refusal of an Optimize that has merged all that a replica's position allows.
-const LaggingReplicaReason = "until this replica has caught up"
+// FormatLaggingReplica returns the end of the refusal of an Optimize that has merged all that a replica's position allows.
+func FormatLaggingReplica(name string) string { return "until " + name + " has caught up" }

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +26,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -250,6 +252,18 @@ func (s *Shard) waitForTable() {
 func (s *Shard) Optimize() {
 	s.t.Helper()
 	s.WaitUntil("the parts are merged", func(ctx context.Context) error { return s.Client.Optimize(ctx, Group, "") })
+}
+
+// OptimizeWithout is Optimize on either side of the position of the stopped replica with the given index.
+func (s *Shard) OptimizeWithout(index int) {
+	s.t.Helper()
+	s.WaitUntil("the parts are merged", func(ctx context.Context) error {
+		err := s.Client.Optimize(ctx, Group, "")
+		if err != nil && strings.HasSuffix(err.Error(), replication.FormatLaggingReplica(s.Replicas[index].Name)) {
+			return nil
+		}
+		return err
+	})
 }
 
 // Restore runs an operator's restore to its end.
