@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -18,7 +19,12 @@ func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.
 	for _, directory := range []string{salvageDirectory, detachedDirectory} {
 		for _, name := range g.files.listDirectory(directory) {
 			prefix, fileName, _ := strings.Cut(name, "_")
-			if source, isPart := inventory.ParseFileName(fileName); isPart && prefix != reasonBroken {
+			// A second file of one name has a timestamp.
+			switch source, isPart := inventory.ParseFileName(strings.TrimRight(fileName, ".0123456789")); {
+			case !isPart || prefix == reasonSalvageBroken:
+			case prefix == reasonBroken:
+				err = errors.Join(err, g.recoverBrokenFile(ctx, g.files.getPath(directory, name), source, requestedRanges))
+			default:
 				sources[g.files.getPath(directory, name)] = source
 			}
 		}
@@ -38,6 +44,32 @@ func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.
 		}
 	}
 	return err
+}
+
+// recoverBrokenFile moves a missing file back from path if it is intact, as it is after a transient read error.
+func (g *group) recoverBrokenFile(ctx context.Context, path string, file inventory.File, requestedRanges []inventory.RequestedRange) error {
+	isRequested := slices.ContainsFunc(requestedRanges, func(requested inventory.RequestedRange) bool {
+		return requested.Range.Overlaps(file.Partition, file.Min, file.Max)
+	})
+	if _, isDamaged := g.damagedPaths.Load(path); isDamaged || !isRequested {
+		return nil
+	}
+	source, err := g.files.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	info, err := source.Stat()
+	if err == nil {
+		err = verifyPart(source, info.Size(), file.RowCount, file.AttemptIDSum)
+	}
+	if isDamagedContent(err) {
+		g.damagedPaths.Store(path, nil)
+	}
+	if err := errors.Join(err, source.Close()); err != nil {
+		return fmt.Errorf("verify %s: %w", path, err)
+	}
+	g.logger.Warn("a detached part is intact, and is used again", "path", path)
+	return g.publishFiles(g.tasks.ctx, []string{path}, []inventory.File{file})
 }
 
 // runExtraction publishes, as one file, the inserts that extraction selects from the file at path.

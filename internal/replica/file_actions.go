@@ -35,6 +35,9 @@ func (g *group) performFileActions(actions inventory.Actions) error {
 	for _, name := range actions.Incomplete {
 		s.logFailure("detach a part", s.detach(s.getPartPath(name), name, reasonIncomplete))
 	}
+	for _, name := range actions.Unlogged {
+		s.logFailure("detach a part", s.detach(s.getPartPath(name), name, reasonUnlogged))
+	}
 	s.retireFiles(actions.Remove)
 	return nil
 }

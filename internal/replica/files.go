@@ -31,6 +31,8 @@ const (
 	reasonEqual         = "salvage-equal"
 	reasonUnsaved       = "salvage-unsaved"
 	reasonSalvageBroken = "salvage-broken"
+	reasonUnlogged      = "salvage-unlogged"
+	reasonUndated       = "salvage-undated"
 	reasonIncomplete    = "salvage-incomplete"
 )
 

@@ -63,6 +63,7 @@ type group struct {
 	preloadedIndex    uint64
 
 	downloads       suspendedDownloads // It has its own mutex.
+	damagedPaths    sync.Map           // Has the paths of the detached files whose content is known to be damaged.
 	registryChecker registryChecker    // It has its own mutex.
 	expiryChecker   expiryChecker      // Owned by runRetention.
 }

@@ -80,13 +80,13 @@ func (g *group) salvageFiles(ctx context.Context, r *replayer, table *manifest.T
 	for _, name := range names {
 		path := s.getPath(salvageDirectory, name)
 		file, err := r.openFile(ctx, path)
-		switch {
+		switch visibility, reason := g.judgeSalvagedFile(file, name, table); {
 		case isDamagedContent(err):
 			err = s.quarantineSalvage(path, reasonSalvageBroken)
 		case err != nil:
-		case file.GetVisibility(table) == manifest.Dropped:
-			err = s.quarantineSalvage(path, reasonDropped)
-		case file.GetVisibility(table) == manifest.Detached:
+		case visibility == manifest.Dropped:
+			err = s.quarantineSalvage(path, reason)
+		case visibility == manifest.Detached:
 			deferredNames = append(deferredNames, name)
 		case r.handles[file].CheckTable(r.table) != nil:
 			err = s.quarantineSalvage(path, reasonSchema)

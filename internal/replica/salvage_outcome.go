@@ -18,7 +18,7 @@ import (
 const equalRowsTimeout = 30 * time.Second
 
 // unresolvedReasons mark the files in the detached directory that can hold saved rows which the table lacks.
-var unresolvedReasons = []string{reasonConflict, reasonEqual, reasonSchema, reasonSalvageBroken}
+var unresolvedReasons = []string{reasonConflict, reasonEqual, reasonSchema, reasonSalvageBroken, reasonUnlogged, reasonUndated}
 
 func (s *fileSet) countUnresolvedFiles() (fileCount int) {
 	for _, name := range s.listDirectory(detachedDirectory) {
@@ -27,6 +27,33 @@ func (s *fileSet) countUnresolvedFiles() (fileCount int) {
 		}
 	}
 	return fileCount
+}
+
+// judgeSalvagedFile returns the visibility of the rows of file, and the reason for which dropped ones are set aside.
+// Format version 1 has discarded old operations. The manifest knows their effect on a file that it has voided.
+func (g *group) judgeSalvagedFile(file *replay.File, name string, table *manifest.Table) (visibility manifest.Visibility, reason string) {
+	if file.GetVersion() >= table.OperationsAfter {
+		return file.GetVisibility(table), reasonDropped
+	}
+	source, _ := inventory.ParseFileName(strings.TrimPrefix(name, salvagePrefix))
+	visibility, reason = manifest.Dropped, reasonUndated
+	g.runLocked(func() {
+		state := g.machine.Manifest()
+		partition := state.Partitions[source.Partition]
+		if partition == nil || source.Epoch < state.RebuiltIn || !state.Contains(source.Position()) {
+			return
+		}
+		switch tombstone, isRemoved := partition.FindTombstone(source.Min, source.Max); {
+		case !isRemoved:
+		case !tombstone.Voided:
+			reason = reasonDropped
+		case source.Max <= partition.DetachedThrough:
+			visibility = manifest.Detached
+		default:
+			visibility = manifest.Visible
+		}
+	})
+	return visibility, reason
 }
 
 // equalInsert is an insert without a token in a replayed file.

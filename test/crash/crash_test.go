@@ -209,12 +209,16 @@ func runScenario(t *testing.T, selected scenario) {
 				defer func() { <-slots }()
 				t.Run(fmt.Sprintf("%s %+v", crashed.name, selectedLoss), func(t *testing.T) {
 					recovered, otherHolder, isRegistryDamaged := r.startImage(t, crashed, selectedLoss, roles, clusterName)
+					var assumedLost []string
 					if selectedLoss.disk && isRegistryDamaged {
-						recovered.Restore(shard.RestoreOptions{AssumeLost: []string{otherHolder.Name}})
+						assumedLost = []string{otherHolder.Name}
 					} else if actor := recovered.Replicas[crashed.actor]; selected.hasEmptyDisk && isRegistryDamaged && actor.GetStatus().IsRecovering() {
-						recovered.Restore(shard.RestoreOptions{AssumeLost: []string{actor.Name}})
+						assumedLost = []string{actor.Name}
 					}
-					checkRecovery(t, recovered, crashed.client)
+					if assumedLost != nil {
+						recovered.Restore(shard.RestoreOptions{AssumeLost: assumedLost})
+					}
+					checkRecovery(t, recovered, crashed.client, assumedLost != nil)
 				})
 			})
 		}
@@ -294,7 +298,7 @@ func (r *recorder) startImage(t *testing.T, crashed *image, selected loss, roles
 	return recovered, recovered.Replicas[otherHolder], isRegistryDamaged
 }
 
-func checkRecovery(t *testing.T, recovered *shardtest.Shard, client clientState) {
+func checkRecovery(t *testing.T, recovered *shardtest.Shard, client clientState, isForced bool) {
 	recovered.Sync()
 	actual := recovered.ReadShares(recovered.Replicas[0])
 	withUncertain := maps.Clone(client.saved)
@@ -304,7 +308,9 @@ func checkRecovery(t *testing.T, recovered *shardtest.Shard, client clientState)
 	}
 	recovered.Verify(actual)
 	for _, member := range recovered.Replicas {
-		if detached := member.Host.ListDetachedParts(shardtest.Table.UUID); len(detached) > 0 {
+		// After an assumed loss, no entry proves that an interrupted insert was not saved, so its files are kept.
+		isUnexpected := func(file replica.DetachedPart) bool { return !isForced || file.Reason != "salvage-incomplete" }
+		if detached := member.Host.ListDetachedParts(shardtest.Table.UUID); slices.ContainsFunc(detached, isUnexpected) {
 			t.Errorf("%s has detached %+v", member.Name, detached)
 		}
 		names, err := member.Disk.List(shardtest.DataDirectory)

@@ -26,6 +26,42 @@ func getTablePath(elements ...string) string {
 	return path.Join(shardtest.DataDirectory, "tables", shardtest.Table.UUID, path.Join(elements...))
 }
 
+// injectReadErrors makes operations fail on the first replica, from its next start and while the result is set.
+func injectReadErrors(s *shardtest.Shard, kind errorfs.OpKind, pathText string) (isFailing *atomic.Bool) {
+	isFailing = &atomic.Bool{}
+	s.Configure = func(index int, config *replica.Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if index == 0 && isFailing.Load() && operation.Kind == kind && strings.Contains(operation.Path, pathText) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		config.PartCache = part.NewCache(config.FS, part.CacheOptions{})
+	}
+	return isFailing
+}
+
+func TestLastCopyReturnsAfterTransientReadError(t *testing.T) {
+	t.Parallel()
+	s := createShard(t)
+	s.Stop(2)
+	s.Insert(0)
+	s.Sync()
+	s.Stop(0, 1)
+	s.Replicas[1].Disk = shardtest.NewDisk()
+	isFailing := injectReadErrors(s, errorfs.OpFileReadAt, ".part")
+	isFailing.Store(true)
+	s.Start(0, 1, 2)
+	s.WaitUntil("the holder detaches a part", func(context.Context) error {
+		if len(s.Replicas[0].Host.ListDetachedParts(shardtest.Table.UUID)) == 0 {
+			return fs.ErrNotExist
+		}
+		return nil
+	})
+	isFailing.Store(false)
+	s.Verify(shardtest.ListShares(0))
+}
+
 func TestDamagedStagedFileStaysUntilReplicaIsInSync(t *testing.T) {
 	t.Parallel()
 	s := createShard(t)
@@ -59,16 +95,7 @@ func TestSalvageIsRepeatedAfterFailedRead(t *testing.T) {
 			partPath := r.Host.ListParts(shardtest.Table.UUID)[0].Path
 			s.Stop(0, 1, 2)
 			require.NoError(t, vfs.Copy(r.Disk, partPath, getTablePath("salvage", "abandoned_"+path.Base(partPath))))
-			var isFailing atomic.Bool
-			s.Configure = func(index int, config *replica.Config) {
-				config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-					if index == 0 && isFailing.Load() && operation.Kind == kind && strings.Contains(operation.Path, "/salvage") {
-						return syscall.EIO
-					}
-					return nil
-				}))
-				config.PartCache = part.NewCache(config.FS, part.CacheOptions{})
-			}
+			isFailing := injectReadErrors(s, kind, "/salvage")
 			s.Start(0)
 			isFailing.Store(true)
 			s.Start(1, 2)

@@ -2,6 +2,10 @@ package faults
 
 import (
 	"testing"
+
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
 func TestSalvageKeepsAndReportsRowsThatItCannotDecide(t *testing.T) {
@@ -28,4 +32,25 @@ func TestSalvageKeepsAndReportsRowsThatItCannotDecide(t *testing.T) {
 		t.Errorf("detached files %q, expected %q", actual, expectedFiles)
 	}
 	f.requireCommand("status", 2, holder.Name+": may have saved rows that the table lacks, in 2 files")
+}
+
+// The catalog of format version 1 has discarded the operations that followed the insert.
+func TestVoidedPartOlderThanKnownOperationsReturns(t *testing.T) {
+	t.Parallel()
+	s := createShard(t)
+	s.Insert(0)
+	table := *s.Catalog.Load()
+	table.OperationsAfter = table.Version + 1
+	s.Catalog.Store(&table)
+	s.SetComment("upgraded")
+	s.Sync()
+	s.Stop(2)
+	for _, r := range s.Replicas[:2] {
+		require.NoError(t, r.Disk.Remove(r.Host.ListParts(shardtest.Table.UUID)[0].Path))
+	}
+	if report := s.Restore(shard.RestoreOptions{VoidMissing: true}); report.PartCount != 1 {
+		t.Fatalf("report %+v, expected one remaining part", report)
+	}
+	s.Start(2)
+	s.Verify(shardtest.ListShares(0))
 }

@@ -215,7 +215,7 @@ func (n *node) performFileActions(p *process, actions inventory.Actions) {
 		d.quarantined = append(slices.Clip(d.quarantined), namedFile{file.FileName(), d.files[file.FileName()]})
 		d.rename(file.FileName(), "")
 	}
-	for _, name := range actions.Incomplete {
+	for _, name := range slices.Concat(actions.Incomplete, actions.Unlogged) {
 		d.quarantined = append(slices.Clip(d.quarantined), namedFile{name, d.files[name]})
 		d.rename(name, "")
 	}

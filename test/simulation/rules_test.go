@@ -88,7 +88,7 @@ var mutations = []mutation{
 	}}},
 
 	// Cleanup of staged files and parts.
-	{"staged-until-expired", "slow-commit", "no convergence: no insert succeeds|" + notInSync, []edit{{"protocol/inventory/reconcile.go", "!r.state.IsExpired(staged.Ticket) || ", ""}}},
+	{"staged-until-expired", "slow-commit", "no convergence: no insert succeeds|" + notInSync, []edit{{"protocol/inventory/reconcile.go", "!r.state.IsExpired(staged.Ticket)", "false"}}},
 	{"floor-below-open-tickets", "slow-commit", notInSync, []edit{{
 		"protocol/replication/reservations.go", "floor = min(floor, sequence)", "_ = sequence",
 	}}},
@@ -117,8 +117,8 @@ var mutations = []mutation{
 		"protocol/replication/election.go", "g.abandonCandidacy(blockedRetryDelay) // The disk", "g.abandonCandidacy(retryDelay) // The disk",
 	}}},
 	{"staged-unless-logged", "last-copy-is-staged", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "case isLogged &&", "case false && isLogged &&"}}},
-	{"staged-while-journaled", "entry-names-file-of-old-ticket", oneHolder, []edit{{
-		"protocol/inventory/reconcile.go", " || r.isNamedByUnappliedEntry(staged)", "",
+	{"staged-file-matches-ticket", "entry-names-file-of-old-ticket", oneHolder, []edit{{
+		"protocol/inventory/inventory.go", "staged.Ticket == ticket", "staged.Ticket.Epoch == ticket.Epoch",
 	}}},
 	{"remove-after-sync", "merge-entry-lost-with-two-disks", "cannot answer a read", []edit{{
 		"protocol/replication/journal.go",

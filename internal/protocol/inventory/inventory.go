@@ -21,21 +21,23 @@ type Actions struct {
 	Activate   []Activation
 	Salvage    []string // Names of files whose inserts the history may lack, for replay under their block IDs.
 	Quarantine []File   // Files that neither the manifest nor a tombstone explains.
-	Incomplete []string // Names of the staged files of inserts that the history lacks, and that are not whole here.
+	Incomplete []string // Names of staged files whose inserts the history may lack, and that this replica has not acknowledged whole.
+	Unlogged   []string // Like Incomplete, but this replica has lost the journal that could tell.
 	Remove     []string // Names of files whose rows are dropped, held by another file or never logged.
 }
 
 // Inventory is the set of one replica's files for one group.
 type Inventory struct {
-	partitions map[string]*partition
-	dirty      map[string]struct{} // Partitions that Reconcile has to examine.
-	populated  partitionSet        // Partitions with served files.
-	incomplete partitionSet        // Partitions with missing parts.
-	unmerged   partitionSet        // Partitions with merges to do.
-	staging    partitionSet        // Partitions with staged files.
-	gapSummary *gapSummary         // Nil if it has to be computed again.
-	version    uint64
-	actions    Actions
+	partitions    map[string]*partition
+	dirty         map[string]struct{} // Partitions that Reconcile has to examine.
+	populated     partitionSet        // Partitions with served files.
+	incomplete    partitionSet        // Partitions with missing parts.
+	unmerged      partitionSet        // Partitions with merges to do.
+	staging       partitionSet        // Partitions with staged files.
+	salvagedNames []string            // See SetSalvagedNames.
+	gapSummary    *gapSummary         // Nil if it has to be computed again.
+	version       uint64
+	actions       Actions
 }
 
 type partition struct {
@@ -122,13 +124,25 @@ func (v *Inventory) AddStagedFile(staged StagedFile) {
 	v.Invalidate(staged.Partition)
 }
 
-func (p *partition) findStaged(rowCount, attemptIDSum uint64) int {
-	return slices.IndexFunc(p.staged, func(s StagedFile) bool { return s.RowCount == rowCount && s.AttemptIDSum == attemptIDSum })
+// stagedFilter selects among the staged files with the same content. A replay keeps the attempt IDs, so the content
+// does not say which entry a file belongs to.
+type stagedFilter func(StagedFile) bool
+
+// matchTicket selects the files that were staged for the insert entry.
+func matchTicket(entry *manifest.Entry) stagedFilter {
+	ticket := manifest.Ticket{Epoch: entry.Position.Epoch, Sequence: entry.Insert.TicketSequence}
+	return func(staged StagedFile) bool { return staged.Ticket == ticket }
 }
 
-// takeStaged removes and returns the staged file with the given content.
-func (p *partition) takeStaged(rowCount, attemptIDSum uint64) (StagedFile, bool) {
-	index := p.findStaged(rowCount, attemptIDSum)
+func (p *partition) findStaged(file File, isSelected stagedFilter) int {
+	return slices.IndexFunc(p.staged, func(s StagedFile) bool {
+		return s.RowCount == file.RowCount && s.AttemptIDSum == file.AttemptIDSum && isSelected(s)
+	})
+}
+
+// takeStaged removes and returns the selected staged file with the content of file.
+func (p *partition) takeStaged(file File, isSelected stagedFilter) (StagedFile, bool) {
+	index := p.findStaged(file, isSelected)
 	if index < 0 {
 		return StagedFile{}, false
 	}
@@ -144,10 +158,10 @@ func getInsertedFile(position manifest.Position, part manifest.NewPart) File {
 	}
 }
 
-// Holds reports whether the replica has the rows of a part of the unapplied entry at position.
-func (v *Inventory) Holds(position manifest.Position, part manifest.NewPart) bool {
-	local := v.partitions[part.Partition]
-	return local != nil && (local.findStaged(part.RowCount, part.AttemptIDSum) >= 0 || local.hasFile(getInsertedFile(position, part)))
+// Holds reports whether the replica has the rows of a part of an unapplied entry.
+func (v *Inventory) Holds(entry *manifest.Entry, part manifest.NewPart) bool {
+	local, file := v.partitions[part.Partition], getInsertedFile(entry.Position, part)
+	return local != nil && (local.findStaged(file, matchTicket(entry)) >= 0 || local.hasFile(file))
 }
 
 func (p *partition) hasFile(file File) bool {
@@ -158,30 +172,30 @@ func (p *partition) hasFile(file File) bool {
 // Activate gives the staged files of an insert entry that has just been applied their final names.
 func (v *Inventory) Activate(entry *manifest.Entry) {
 	for _, part := range entry.Insert.Parts {
-		v.activateFile(getInsertedFile(entry.Position, part))
+		v.activateFile(getInsertedFile(entry.Position, part), matchTicket(entry))
 	}
 }
 
-// ActivateExpected gives its final name to each staged file that is an expected part of state.
-func (v *Inventory) ActivateExpected(state *manifest.Manifest) {
+// ActivateExpected gives its final name to each selected staged file that is an expected part of state.
+func (v *Inventory) ActivateExpected(state *manifest.Manifest, isSelected func(StagedFile) bool) {
 	for _, id := range v.staging.list() {
 		if expected := state.Partitions[id]; expected != nil {
 			for _, part := range expected.Parts {
 				if part.Min == part.Max {
-					v.activateFile(GetFile(state, id, part))
+					v.activateFile(GetFile(state, id, part), isSelected)
 				}
 			}
 		}
 	}
 }
 
-// activateFile renames the staged file that has the content of file, and reports whether it did.
-func (v *Inventory) activateFile(file File) bool {
+// activateFile renames the selected staged file that has the content of file, and reports whether it did.
+func (v *Inventory) activateFile(file File, isSelected stagedFilter) bool {
 	local := v.ensurePartition(file.Partition)
 	if local.hasFile(file) {
 		return false
 	}
-	staged, found := local.takeStaged(file.RowCount, file.AttemptIDSum)
+	staged, found := local.takeStaged(file, isSelected)
 	if found {
 		v.actions.Activate = append(v.actions.Activate, Activation{Staged: staged, File: file})
 		v.AddFile(file)
@@ -189,21 +203,28 @@ func (v *Inventory) activateFile(file File) bool {
 	return found
 }
 
+// SetSalvagedNames records the former names of the files that an earlier process has moved to the salvage directory.
+func (v *Inventory) SetSalvagedNames(names []string) { v.salvagedNames = names }
+
 // SalvageInsert salvages the staged files of an insert entry that is cut from the journal. The insert
 // may have been acknowledged on a branch that was then abandoned. If it was not, its outcome is unknown,
 // so a replay is allowed. An insert of which a part is absent must not appear, and is only kept, unless
-// another part has its final name: the entry was applied then, and a crash has undone some of the renames.
+// another part has its final name or is salvaged already: a crash has then interrupted the renames.
 func (v *Inventory) SalvageInsert(entry *manifest.Entry) {
-	held := slices.DeleteFunc(slices.Clone(entry.Insert.Parts), func(part manifest.NewPart) bool { return !v.Holds(entry.Position, part) })
-	wasApplied := slices.ContainsFunc(held, func(part manifest.NewPart) bool {
+	held := slices.DeleteFunc(slices.Clone(entry.Insert.Parts), func(part manifest.NewPart) bool { return !v.Holds(entry, part) })
+	wasRenamed := slices.ContainsFunc(v.salvagedNames, func(name string) bool {
+		file, _ := ParseFileName(name)
+		staged, _ := ParseStagedFileName(name)
+		return file.Position() == entry.Position || matchTicket(entry)(staged)
+	}) || slices.ContainsFunc(held, func(part manifest.NewPart) bool {
 		return v.partitions[part.Partition].hasFile(getInsertedFile(entry.Position, part))
 	})
 	destination := &v.actions.Salvage
-	if len(held) < len(entry.Insert.Parts) && !wasApplied {
+	if len(held) < len(entry.Insert.Parts) && !wasRenamed {
 		destination = &v.actions.Incomplete
 	}
 	for _, part := range held {
-		if staged, found := v.partitions[part.Partition].takeStaged(part.RowCount, part.AttemptIDSum); found {
+		if staged, found := v.partitions[part.Partition].takeStaged(getInsertedFile(entry.Position, part), matchTicket(entry)); found {
 			*destination = append(*destination, staged.FileName())
 		}
 	}

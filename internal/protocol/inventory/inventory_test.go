@@ -152,7 +152,7 @@ func TestIncompleteInsertIsSalvagedOnlyIfItWasApplied(t *testing.T) {
 	parts := []manifest.NewPart{{Partition: "a", RowCount: 1}, {Partition: "b", RowCount: 2}, {Partition: "c", RowCount: 3}}
 	entry := &manifest.Entry{Position: manifest.Position{Epoch: 1, Index: 3}, Insert: &manifest.Insert{Parts: parts}}
 	for expectedCount, files := range [][]File{nil, {getInsertedFile(entry.Position, parts[0])}} {
-		local := New(files, []StagedFile{{Partition: "b", RowCount: 2}})
+		local := New(files, []StagedFile{{Ticket: manifest.Ticket{Epoch: 1}, Partition: "b", RowCount: 2}})
 		local.SalvageInsert(entry)
 		if salvaged := local.actions.Salvage; len(salvaged) != expectedCount || len(local.actions.Incomplete) != 1-expectedCount {
 			t.Errorf("with the files %v: salvaged %q and kept %q, expected %d salvaged and the others kept", files, salvaged, local.actions.Incomplete, expectedCount)

@@ -23,8 +23,9 @@ type Conditions struct {
 	// IsCaughtUp says that the manifest is a leader's current one. Until then, a file that it does not
 	// explain may belong to a later entry.
 	IsCaughtUp bool
-	// Unapplied holds the journaled entries after the manifest. Their staged files are kept.
-	Unapplied []*manifest.Entry
+	// IsRecovering and RejoinedIn say that the replica has lost its journal of all epochs, or of those before RejoinedIn.
+	IsRecovering bool
+	RejoinedIn   manifest.Epoch
 	// IsIndexIncomplete says that the block ID index can lack logged inserts, so that it cannot explain a staged file.
 	IsIndexIncomplete bool
 	// FindBlockWrites returns the applied records about a block ID.
@@ -112,11 +113,23 @@ func (r *reconciliation) run() (hasActivated bool) {
 		local.files = slices.DeleteFunc(local.files, func(file File) bool { return r.discarded[file] })
 	}
 	for _, part := range local.missing {
-		if len(local.staged) > 0 && part.Min == part.Max && r.activateFile(GetFile(r.state, r.expected.ID, part)) {
+		if len(local.staged) > 0 && part.Min == part.Max && r.activateMissing(GetFile(r.state, r.expected.ID, part)) {
 			hasActivated = true
 		}
 	}
 	return hasActivated
+}
+
+// activateMissing supplies file from the staged file of its own entry, or from one that no later entry can name.
+func (r *reconciliation) activateMissing(file File) bool {
+	return r.activateFile(file, func(staged StagedFile) bool {
+		if r.state.IsExpired(staged.Ticket) {
+			return true
+		}
+		indexed, err := r.conditions.FindBlockWrites(staged.BlockID)
+		position, _ := r.state.FindAttempt(staged.Ticket, indexed)
+		return err == nil && position == file.Position()
+	})
 }
 
 // quarantineOrphans keeps only the orphans that overlap a missing part. A merge on an abandoned branch leaves such a
@@ -246,12 +259,13 @@ func (r *reconciliation) addMissing(part manifest.Part, isPreviousMissing bool) 
 // an insert that has since been merged or voided. expireStaged reports whether there was such a file.
 func (r *reconciliation) expireStaged() (hasActivated bool) {
 	r.local.staged = slices.DeleteFunc(r.local.staged, func(staged StagedFile) bool {
-		if !r.state.IsExpired(staged.Ticket) || r.isNamedByUnappliedEntry(staged) {
+		if !r.state.IsExpired(staged.Ticket) {
 			return false
 		}
 		indexed, err := r.conditions.FindBlockWrites(staged.BlockID)
 		position, isLogged := r.state.FindAttempt(staged.Ticket, indexed)
 		file := getInsertedFile(position, manifest.NewPart{Partition: staged.Partition, RowCount: staged.RowCount, AttemptIDSum: staged.AttemptIDSum})
+		mayBeAbandoned := !isLogged && staged.Ticket.Epoch < r.state.ForcedIn
 		switch {
 		case err != nil:
 			return false
@@ -263,20 +277,16 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 		case staged.Ticket.Epoch < r.state.RebuiltIn:
 			// The journals that could tell whether it was saved are lost.
 			r.actions.Salvage = append(r.actions.Salvage, staged.FileName())
+		case mayBeAbandoned && (r.conditions.IsRecovering || staged.Ticket.Epoch < r.conditions.RejoinedIn):
+			r.actions.Unlogged = append(r.actions.Unlogged, staged.FileName())
+		case mayBeAbandoned:
+			r.actions.Incomplete = append(r.actions.Incomplete, staged.FileName())
 		default:
 			r.actions.Remove = append(r.actions.Remove, staged.FileName())
 		}
 		return true
 	})
 	return hasActivated
-}
-
-func (r *reconciliation) isNamedByUnappliedEntry(staged StagedFile) bool {
-	return slices.ContainsFunc(r.conditions.Unapplied, func(entry *manifest.Entry) bool {
-		return entry.Insert != nil && slices.ContainsFunc(entry.Insert.Parts, func(part manifest.NewPart) bool {
-			return part.AttemptIDSum == staged.AttemptIDSum && part.Partition == staged.Partition
-		})
-	})
 }
 
 func (r *reconciliation) discard(file File) {

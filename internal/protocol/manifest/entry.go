@@ -49,6 +49,8 @@ type EpochStart struct {
 	Disks       Disks                            `cbor:"3,keyasint"`
 	// IsUncertain says that fewer than two verified replicas reported, so that the history can lack committed entries.
 	IsUncertain bool `cbor:"4,keyasint,omitempty"`
+	// IsForced accompanies AssumedLost, and sets Summary.ForcedIn. Entries of earlier releases lack it, and keep their effect.
+	IsForced bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Disks holds the ID of the disk with which each replica was last admitted, or 0.

@@ -91,6 +91,8 @@ type Summary struct {
 	MergesStopped bool   `cbor:"5,keyasint,omitempty"`
 	// RebuiltIn is the epoch that derived the history from part files, or 0.
 	RebuiltIn Epoch `cbor:"7,keyasint,omitempty"`
+	// ForcedIn is the last epoch that assumed a replica lost, or 0.
+	ForcedIn Epoch `cbor:"30,keyasint,omitempty"`
 	Version1State
 	FenceVersion uint64 `cbor:"10,keyasint,omitempty"` // See Table.
 	Disks        Disks  `cbor:"11,keyasint"`

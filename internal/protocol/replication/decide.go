@@ -101,6 +101,7 @@ func Decide(evidence Evidence) Decision {
 	}
 	start := &decision.Start
 	start.Processes, start.AssumedLost, start.IsUncertain = getProcesses(evidence.Reports), assumedLost, replicas.verified.Len() < quorumSize
+	start.IsForced = assumedLost != 0
 	for replica, report := range evidence.Reports {
 		if report != nil && (hasAllReports || replicas.voters.Has(replica)) {
 			start.Disks[replica] = report.DiskID

@@ -61,6 +61,9 @@ func TestDecide(t *testing.T) {
 		"from parts on empty disks":        {reports{empty, empty, empty}, untouched, RestoreCommand{FromParts: true}, "gives up all rows"},
 	} {
 		decision := Decide(Evidence{Reports: test.reports, Names: [...]string{"r1", "r2", "r3"}, Image: test.image, Command: &test.command})
+		if decision.Start.IsForced != (test.command.AssumeLost != 0) {
+			t.Errorf("%s: IsForced is %t", name, decision.Start.IsForced)
+		}
 		actual := decision.BlockingReason
 		if actual == "" {
 			actual = fmt.Sprintf("%s, %s", []string{"journal", "registry", "parts", "nothing"}[decision.Source],

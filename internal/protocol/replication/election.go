@@ -41,6 +41,7 @@ type electionState struct {
 	command             *RestoreCommand
 	isRestoreRequested  bool
 	isDraining          bool
+	resignedEpoch       manifest.Epoch // A late Append of this epoch names no leader.
 	// blockingReason and waitingFor say why the last campaign could not succeed.
 	blockingReason string
 	waitingFor     manifest.ReplicaSet
@@ -156,6 +157,9 @@ func (g *Group) handlePeerChange() {
 }
 
 func (g *Group) handleResign(from int, resign *Resign) {
+	if resign.Epoch != 0 {
+		g.election.resignedEpoch = resign.Epoch
+	}
 	if g.hint.process != 0 && g.hint.replica == from {
 		g.hint.process = 0
 		g.election.notBefore = max(g.election.notBefore, g.clock.Elapsed+rankDelay+g.getCampaignDelay(from))
@@ -297,7 +301,7 @@ func (g *Group) readForCandidate(revokedLineage uint64) {
 			g.readForCandidate(c.image.Head.Stamp.Lineage)
 		} else if decision, mayProceed := g.decide(c.votes); mayProceed {
 			c.needsFiles = decision.Source == FromParts
-			g.claimEpoch()
+			g.claimEpoch(decision)
 		}
 	})
 }
@@ -328,15 +332,9 @@ func (g *Group) decide(reports [replicaCount]*Report) (decision Decision, mayPro
 
 // claimEpoch fences the previous leader and picks one winner among concurrent candidates. The guard
 // includes the head, so the image stays valid for as long as the claim does.
-func (g *Group) claimEpoch() {
+func (g *Group) claimEpoch(decision Decision) {
 	c := g.candidacy
-	highest := max(c.image.HighestEpoch, g.state.Promised)
-	for _, vote := range c.votes {
-		if vote != nil {
-			highest = max(highest, vote.Promised, vote.Last.Epoch)
-		}
-	}
-	c.phase, c.epoch = claiming, manifest.NextEpoch(highest, g.clock.Wall, g.config.Replica, g.config.Random())
+	c.phase, c.epoch = claiming, g.chooseEpoch(decision)
 	c.guard = c.image.Guard
 	g.executeForCandidate(&registry.Transaction{Puts: registry.PlanClaim(c.image, c.epoch)}, func(result registry.Result) {
 		c.headStamp = registry.GetFirstStamp(c.image, result.Revision)

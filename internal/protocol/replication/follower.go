@@ -88,7 +88,9 @@ func (g *Group) handleAppend(message Message, request *Append) {
 	if g.following == nil || g.following.start != request.Start {
 		g.startFollowing(message.From, request.Start, request.Reported)
 	}
-	g.acceptLeader(message, true, request.IsRegistryUnreachable)
+	if epoch != g.election.resignedEpoch {
+		g.acceptLeader(message, true, request.IsRegistryUnreachable)
+	}
 	f := g.following
 	if !mayJournal {
 		f.isReportDue = true
@@ -135,7 +137,7 @@ func (g *Group) recordMatch(index uint64) {
 	}
 	f.match = index
 	if g.state.Recovering && index >= f.start.Index && f.reported.Admits(g.config.Replica, g.config.Process) {
-		g.state.Recovering, g.state.ReadFloor = false, f.start.Index-1
+		g.state.Recovering, g.state.ReadFloor, g.state.RejoinedIn = false, f.start.Index-1, f.start.Epoch
 		g.logEvent("left the recovering state in epoch %s", f.start.Epoch)
 	}
 	isRecovering := g.state.Recovering
@@ -206,7 +208,7 @@ func (g *Group) listGaps() []manifest.Range {
 			continue
 		}
 		for _, part := range entry.Insert.Parts {
-			if !g.inventory.Holds(entry.Position, part) {
+			if !g.inventory.Holds(entry, part) {
 				gaps = append(gaps, manifest.Range{Partition: part.Partition, Min: entry.Position.Index, Max: entry.Position.Index})
 			}
 		}

@@ -124,13 +124,14 @@ func New(config Config, disk Disk, clock Clock) *Group {
 		inventory: inventory.New(disk.Files, disk.Staged), failedMerges: map[inventory.File]bool{},
 	}
 	g.AddSalvageFiles(disk.SalvageNames...)
+	g.inventory.SetSalvagedNames(disk.SalvageNames)
 	g.peers[config.Replica] = config.Process
 	g.journal.blocks = map[schema.BlockID][]manifest.BlockWrite{}
 	g.election.thirdReportDeadline = clock.Elapsed + thirdReportTimeout
 	g.election.notBefore = clock.Elapsed + time.Duration(g.getRank(config.Replica))*2*rankDelay
 	if disk.Journal == nil {
 		g.state.Recovering = !disk.HasMissedCreation || len(disk.Files) > 0
-		g.journal.isDirty = true
+		g.journal.isDirty, g.journal.needsSync = true, !g.state.Recovering // The next process could not tell that again.
 		g.inventory.InvalidateAll(g.manifest)
 	} else {
 		g.replayJournal(disk.Journal)

@@ -19,6 +19,8 @@ type DurableState struct {
 	ReadFloor uint64 `cbor:"4,keyasint"`
 	// Unindexed holds the applied inserts whose records the block ID index can lack.
 	Unindexed IndexRange `cbor:"5,keyasint,omitzero"`
+	// RejoinedIn is the epoch in which the replica last left the recovering state.
+	RejoinedIn manifest.Epoch `cbor:"10,keyasint,omitempty"`
 }
 
 // Journal is the durable state of a replica as it is loaded.
@@ -134,7 +136,7 @@ func (g *Group) replayJournal(journal *Journal) {
 		g.log.base = manifest.Head{Position: manifest.Position{Epoch: g.manifest.GetEpoch(index), Index: index}, Hash: journal.Entries[0].PreviousHash}
 	}
 	g.journal.keepThrough = g.log.getLastIndex()
-	g.inventory.ActivateExpected(g.manifest)
+	g.inventory.ActivateExpected(g.manifest, func(staged inventory.StagedFile) bool { return g.manifest.IsExpired(staged.Ticket) })
 	for _, entry := range g.log.getAfter(g.manifest.Index())[:g.state.Applied-g.manifest.Index()] {
 		g.applyEntry(entry)
 	}
@@ -210,7 +212,7 @@ func (g *Group) reconcile() {
 		g.inventory.InvalidateAll(g.manifest)
 	}
 	g.inventory.Reconcile(g.manifest, inventory.Conditions{
-		IsCaughtUp: isCaughtUp, Unapplied: g.log.getAfter(g.manifest.Index()), FindBlockWrites: g.findBlockWrites,
+		IsCaughtUp: isCaughtUp, IsRecovering: g.state.Recovering, RejoinedIn: g.state.RejoinedIn, FindBlockWrites: g.findBlockWrites,
 		IsIndexIncomplete: !g.state.Unindexed.isEmpty(),
 	})
 	files := g.inventory.TakeActions()
@@ -223,6 +225,7 @@ func (g *Group) reconcile() {
 	pending.Activate = append(pending.Activate, files.Activate...)
 	pending.Salvage = append(pending.Salvage, files.Salvage...)
 	pending.Incomplete = append(pending.Incomplete, files.Incomplete...)
+	pending.Unlogged = append(pending.Unlogged, files.Unlogged...)
 	pending.Quarantine = append(pending.Quarantine, files.Quarantine...)
 	if g.state.ReadFloor < g.inventory.GetCompleteIndex(g.manifest) && !g.state.Recovering {
 		g.state.ReadFloor = max(g.state.ReadFloor, g.inventory.GetReadableIndex(g.manifest))

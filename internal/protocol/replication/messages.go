@@ -123,6 +123,7 @@ type Promise struct {
 type Resign struct {
 	// Successor is the replica that should campaign at once, or -1.
 	Successor int
+	Epoch     manifest.Epoch // The one that the sender has led, or 0.
 }
 
 // RestoreCommand is an operator's request to restore the group.

@@ -63,7 +63,8 @@ func (g *Group) IsStarted() bool { return g.table != nil && g.table.IsStarted }
 func (g *Group) MarkNew() {
 	if !g.isVerified && !g.inventory.HasFiles() && g.log.getLastIndex() == 0 {
 		g.isVerified, g.state.Recovering, g.journal.isDirty = true, false, true
-		g.following = nil // The next append shows whether the history has admitted another disk.
+		g.journal.needsSync = true // Otherwise a crash would leave what looks like an empty disk.
+		g.following = nil          // The next append shows whether the history has admitted another disk.
 		g.election.notBefore = min(g.election.notBefore, g.clock.Elapsed+time.Duration(g.getRank(g.config.Replica))*2*rankDelay)
 	}
 }

@@ -1,0 +1,18 @@
+# LOSS-18: an old disk, an empty disk and a wipe forked a shard without a flag
+
+**Found by** an independent test of the documented limits. Unmarked reads had 10 of 20 rows, and the cluster was `HEALTHY`.
+
+**Cause.** Without an untouched registry, three reports with two voters sufficed. The holders can be the empty disk and an old copy.
+
+**Fix.** That case needs three voters, or `--assume-lost`. `status` names the command. A part file after every journal and the registry is a further sign of an old disk, because
+only a committed entry gives a file its position. The oracle no longer accepts a fork beside an empty disk, nor counts a rejoined disk as an old one.
+
+**Cost.** With one empty, replaced or corrupt disk and a damaged registry, a shard waits for an operator unless both other replicas have kept running. A replica
+that never joined a new table looks the same, unless its catalog shows that it missed the creation. At least 8 of about 26,500 schedules ended in that wait.
+
+Tests that expected the automatic recovery now run the command, and require the same rows as before.
+
+**What no rule can fix.** Stop a shard, and copy two disks. In one run, wipe the registry and start the shard. In another, first let those two save an insert or DDL,
+and put the copies back. Every disk and key is then equal in both runs. The first must resume without an operator, so the second does too.
+
+**Tests.** `TestDecide`, `TestEmptyOrOldDiskDoesNotOutvoteHolder/empty`, and the mutations `two-voters-need-flag`, `three-voters-suffice` and `later-file-shows-old-journals`.
