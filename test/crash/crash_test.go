@@ -61,7 +61,7 @@ func TestCrashDuringFetch(t *testing.T) {
 		r.Sync()
 		r.Stop(roles[2])
 		r.insert(1, 2)
-		r.Optimize()
+		r.OptimizeWithout(roles[2])
 		r.record(roles[2:], func() { r.Start(roles[2]) })
 		if r.Replicas[roles[2]].GetStatus().FetchedBytes == 0 {
 			r.t.Fatal("the scenario fetched nothing")
