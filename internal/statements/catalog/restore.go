@@ -122,6 +122,9 @@ func (r *restorer) repairAndConfirm(ctx context.Context, o consensus.Observation
 	if err == nil {
 		_, err = r.confirm(ctx)
 	}
+	if err == nil { // The restore of a table fails on a node that does not know it yet.
+		r.notifyNodes(ctx, r.current.Load().history.GetHead(), false)
+	}
 	return err
 }
 

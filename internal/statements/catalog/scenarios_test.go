@@ -73,6 +73,7 @@ var scenarios = []struct {
 	{"wait-during-registry-outage", clusterSize{1, 1}, false, runWaitDuringRegistryOutage},
 	{"wait-fences-late-proposal", clusterSize{1, 1}, false, runWaitFencesLateProposal},
 	{"every-node-waits", clusterSize{8, 8}, false, runEveryNodeWaits},
+	{"restore-notifies-nodes", clusterSize{1, 1}, false, runRestoreNotifiesNodes},
 	{"paused-voters", clusterSize{6, 6}, false, runPausedVoters},
 	{"migration", clusterSize{2, 2}, false, runMigration},
 	{"migration-without-newest-copy", clusterSize{1, 1}, true, runMigrationWithoutNewestCopy},
@@ -632,4 +633,14 @@ func runEmptyDiskAndWipe(s script) {
 	s.requireRefusal(second, "empty disk: s1r1")
 	s.restore(second, shard.RestoreOptions{AssumeLost: []string{erased.Name}})
 	s.mustExecute(erased, addColumnKind)
+}
+
+func runRestoreNotifiesNodes(s script) {
+	first, _, lagging := s.start()
+	s.cutOff(statementTime, lagging)
+	s.mustExecute(first, createKind)
+	s.restore(first, shard.RestoreOptions{})
+	if tableCount := len(lagging.process.catalog.ListTables()); tableCount != 2 {
+		s.fail("%s has %d tables after the restore, expected 2", lagging.Name, tableCount)
+	}
 }
