@@ -365,6 +365,12 @@ var mutations = []mutation{
 	{"window-excludes-catalog-outages", "retry-after-a-catalog-outage", retryDoubled, []edit{{
 		"protocol/replication/window.go", "!isInsertRefused", "(g.IsStarted() || !isInsertRefused)",
 	}}},
+	{"window-excludes-full-disks", "retry-after-full-disks", retryDoubled, []edit{{
+		"protocol/replication/requests.go", "if request.HasStagingFailed {", "if false {",
+	}}},
+	{"window-ignores-wall-clock", "retry-after-a-clock-step", retryDoubled, []edit{{
+		"protocol/replication/window.go", "uint64(c.value / time.Second)", "max(uint64(g.clock.Wall.Unix()), g.manifest.InsertClock.Seconds)",
+	}}},
 	{"window-excludes-freezes", "retry-after-a-freeze", retryDoubled, []edit{{
 		"protocol/replication/window.go", " && step <= maxClockStep", "",
 	}}},
