@@ -22,6 +22,8 @@ var cleanupScenarios = []scenario{
 var dropScenarios = []scenario{
 	{name: "drop-and-reload", run: runDropAndReload},
 	{name: "commit-after-drop", run: runCommitAfterDrop},
+	{name: "drop-after-missing-insert", run: runDropAfterMissingInsert},
+	{name: "snapshot-with-drop-after-missing-insert", adjustLimits: useFrequentCheckpoints, run: runDropAfterMissingInsert},
 	{name: "drop-of-detached-partition", run: runDropOfDetachedPartition},
 	{name: "ttl-drop-after-merge", run: runTTLDropAfterMerge},
 	{name: "ttl-drop-after-alter", run: runTTLDropAfterAlter},

@@ -19,6 +19,9 @@ type DurableState struct {
 	ReadFloor uint64 `cbor:"4,keyasint"`
 	// Unindexed holds the applied inserts whose records the block ID index can lack.
 	Unindexed IndexRange `cbor:"5,keyasint,omitzero"`
+	// VisibilityChangedAt is the index of the last applied entry that can have dropped, voided, detached or attached
+	// rows. The served files up to a lower index are not the state at that index.
+	VisibilityChangedAt uint64 `cbor:"9,keyasint,omitempty"`
 	// RejoinedIn is the epoch in which the replica last left the recovering state.
 	RejoinedIn manifest.Epoch `cbor:"10,keyasint,omitempty"`
 }
@@ -166,6 +169,9 @@ func (g *Group) applyThrough(index uint64) {
 func (g *Group) applyEntry(entry *manifest.Entry) {
 	g.inventory.Invalidate(g.manifest.Apply(entry)...)
 	g.journal.appliedLogBytes += len(entry.Bytes())
+	if entry.ChangesVisibility() {
+		g.state.VisibilityChangedAt = entry.Position.Index
+	}
 	switch {
 	case entry.Insert != nil:
 		g.inventory.Activate(entry)
@@ -186,7 +192,9 @@ func (g *Group) installSnapshot(snapshot *manifest.Manifest, unindexed IndexRang
 		g.applyThrough(entry.Position.Index)
 	}
 	if !snapshot.Contains(g.manifest.Head.Position) {
-		g.state.ReadFloor = snapshot.Index()
+		g.state.ReadFloor, g.state.VisibilityChangedAt = snapshot.Index(), snapshot.Index()
+	} else if !snapshot.HasSameVisibility(g.manifest) {
+		g.state.VisibilityChangedAt = snapshot.Index()
 	}
 	g.cutLog(g.manifest.Index())
 	g.manifest, g.log = snapshot, entryLog{base: snapshot.Head}

@@ -75,8 +75,12 @@ func (g *Group) GetReadableIndex() (uint64, error) {
 		return 0, errcode.New(errcode.TableIsReadOnly, "replica %s is recovering its journal", name)
 	}
 	index := g.inventory.GetReadableIndex(g.manifest)
-	if index >= g.state.ReadFloor {
+	if index >= max(g.state.ReadFloor, g.state.VisibilityChangedAt) {
 		return index, nil
+	}
+	if index >= g.state.ReadFloor {
+		return 0, errcode.New(errcode.AllReplicasAreStale, "replica %s holds the rows up to index %d, and has dropped, detached or attached rows at index %d",
+			name, index, g.state.VisibilityChangedAt)
 	}
 	for part := range g.inventory.IterateMissing {
 		return 0, errcode.New(errcode.NoReplicaHasPart, "replica %s lacks part %s", name, part.GetName(part.Partition))
