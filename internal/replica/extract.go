@@ -39,7 +39,7 @@ func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.
 	for _, path := range slices.Sorted(maps.Keys(sources)) {
 		for _, requested := range requestedRanges {
 			if extraction, isPossible := inventory.NewExtraction(sources[path], requested); isPossible {
-				err = errors.Join(err, g.runExtraction(ctx, extraction, path, sources[path].RowCount))
+				err = errors.Join(err, g.runExtraction(ctx, extraction, path, sources[path]))
 			}
 		}
 	}
@@ -73,8 +73,8 @@ func (g *group) recoverBrokenFile(ctx context.Context, path string, file invento
 }
 
 // runExtraction publishes, as one file, the inserts that extraction selects from the file at path.
-func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extraction, path string, rowCount uint64) error {
-	handle := g.files.cache.NewFile(path, rowCount)
+func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extraction, path string, source inventory.File) error {
+	handle := g.files.createHandle(path, source)
 	defer func() { g.files.logFailure("close a part", handle.Close()) }()
 	kept := map[part.Insert]bool{}
 	err := handle.ScanInserts(func(insert part.Insert) error {
@@ -93,7 +93,7 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 		return err
 	}
 	g.logger.Warn("extracting a missing part from a file of an abandoned branch", "part", target.PartName(), "path", path)
-	job := &inventory.Merge{Target: target, SizeBytes: g.host.GetFileSize(path) / max(rowCount/target.RowCount, 1)}
+	job := &inventory.Merge{Target: target, SizeBytes: g.host.GetFileSize(path) / max(source.RowCount/target.RowCount, 1)}
 	return g.runMerge(ctx, job, urgentMergePriority, []*part.File{handle}, merge.Options{
 		Table: table, Defaults: layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression,
 		KeepInsert: func(_ int, insert part.Insert) bool { return kept[insert] },

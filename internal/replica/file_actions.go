@@ -66,6 +66,12 @@ func (g *group) discardDamagedStagedFiles(ctx context.Context, journaled manifes
 
 // publishFiles gives synced temporary files their names, makes those durable and adds them to the inventory.
 func (g *group) publishFiles(ctx context.Context, temporaryPaths []string, files []inventory.File) error {
+	// The files can lack a dropped column, so no crash may bring back the schema that has it.
+	var waitForSchemaSync func(context.Context) error
+	g.runLocked(func() { waitForSchemaSync = g.waitForSchemaSync })
+	if err := waitForSchemaSync(g.tasks.ctx); err != nil {
+		return err
+	}
 	s := g.files
 	var err error
 	for index, file := range files {

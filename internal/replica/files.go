@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -170,7 +171,8 @@ func (s *fileSet) detach(path, name, reason string) error {
 	if _, err := s.fs.Stat(target); err == nil {
 		target = fmt.Sprintf("%s.%d", target, time.Now().UnixNano())
 	}
-	err := s.fs.Rename(path, target)
+	// An operator can have deleted the directory together with its files.
+	err := cmp.Or(durable.CreateDirectory(s.fs, s.getPath(detachedDirectory)), s.fs.Rename(path, target))
 	if err == nil {
 		s.logger.Warn("a part file was detached", "reason", reason, "path", target)
 		err = durable.SyncDirectory(s.fs, s.getPath(detachedDirectory))

@@ -49,7 +49,8 @@ type group struct {
 	changed           chan struct{}
 	table             *schema.Table // Nil before the first schema is logged.
 	layout            TableLayout
-	definition        []byte // From which table was decoded.
+	definition        []byte                      // From which table was decoded.
+	waitForSchemaSync func(context.Context) error // Returns once definition survives a crash.
 	replies           map[uint64]chan replication.Reply
 	lastRequestID     uint64
 	stopWatch         context.CancelFunc
@@ -61,6 +62,7 @@ type group struct {
 	isSalvaging       bool
 	stopSalvageCopies context.CancelFunc // Of the last salvage, or nil.
 	preloadedIndex    uint64
+	blockSenders      []*blockSender // Those that follow the applied records.
 
 	downloads       suspendedDownloads // It has its own mutex.
 	damagedPaths    sync.Map           // Has the paths of the detached files whose content is known to be damaged.
@@ -78,7 +80,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		journal: groupJournal, tasks: newTaskGroup(h.tasks.ctx), wakeup: make(chan struct{}, 1),
 		replies: map[uint64]chan replication.Reply{}, inSyncAt: time.Now(), activities: newActivities(),
 	}
-	g.logger = g.newLogger()
+	g.logger, g.waitForSchemaSync = g.newLogger(), g.startAppliedSync()
 	disk := replication.Disk{HasMissedCreation: hasMissedCreation}
 	if disk.Journal, err = groupJournal.Load(); errors.Is(err, manifest.ErrCorrupt) {
 		g.logger.Error("the journal is corrupt, and is recovered from the other replicas", "error", err)
@@ -229,6 +231,7 @@ func (g *group) writeJournal(write *replication.JournalWrite) error {
 	if err := g.journal.Write(write); err != nil {
 		return fmt.Errorf("write the journal: %w", err)
 	}
+	g.queueBlockWrites(write.Blocks)
 	if write.NeedsSync {
 		g.host.journal.RequestSync(func() { g.enqueueEvent(func() { g.machine.HandleJournalSynced(write.Sequence) }) })
 	}
@@ -265,6 +268,7 @@ func (g *group) loadTable(state *manifest.Manifest) {
 		return
 	}
 	g.definition, g.table, g.layout = data, nil, nil
+	g.waitForSchemaSync = g.startAppliedSync()
 	if data == nil {
 		return
 	}

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -15,6 +17,7 @@ import (
 
 const (
 	blockWritesPerMessage = 4096
+	maxQueuedBlockWrites  = 64 * blockWritesPerMessage
 	snapshotRetryDelay    = 200 * time.Millisecond
 )
 
@@ -36,6 +39,15 @@ type snapshotMessage struct {
 type blockSender struct {
 	stream *peer.Stream
 	writes []manifest.BlockWrite
+	queued []manifest.BlockWrite // Applied during the transfer. Guarded by the group's mutex.
+}
+
+// queueBlockWrites passes applied records to the running transfers, and stops that for one that cannot keep up.
+func (g *group) queueBlockWrites(writes []manifest.BlockWrite) {
+	g.blockSenders = slices.DeleteFunc(g.blockSenders, func(sender *blockSender) bool { return len(sender.queued) > maxQueuedBlockWrites })
+	for _, sender := range g.blockSenders {
+		sender.queued = append(sender.queued, writes...)
+	}
 }
 
 func (s *blockSender) add(write manifest.BlockWrite) error {
@@ -94,48 +106,81 @@ func (g *group) fetchSnapshot(ctx context.Context, request replication.SnapshotR
 	g.enqueueEvent(func() { g.machine.HandleSnapshot(request, snapshot) })
 }
 
-func (g *group) handleSnapshot(_ context.Context, request *snapshotRequest, stream *peer.Stream) error {
-	var chunks [][]byte
+// snapshotTransfer is the leader's side of a snapshot. The scan of the index can outlast the retained log, so it also
+// sends the records that are applied meanwhile, and ends with the manifest of that time.
+type snapshotTransfer struct {
+	blockSender
+	group     *group
+	epoch     manifest.Epoch
+	chunks    [][]byte
+	unindexed replication.IndexRange
+	voidedAt  uint64
+}
+
+func (g *group) handleSnapshot(ctx context.Context, request *snapshotRequest, stream *peer.Stream) error {
+	t := &snapshotTransfer{blockSender: blockSender{stream: stream}, group: g, epoch: request.Request.Epoch}
 	var knownIndex uint64
-	var unindexed replication.IndexRange
-	g.runLocked(func() {
-		if snapshot := g.machine.GetSnapshot(request.Request.Epoch); snapshot != nil {
-			chunks, unindexed = snapshot.Manifest.Encode(), snapshot.Unindexed
-			knownIndex = snapshot.Manifest.GetSharedIndex(request.Request.Known)
-		}
-	})
-	errDeposed := errcode.New(errcode.TableIsReadOnly, "node %s no longer leads epoch %s", g.host.node.Name, request.Request.Epoch)
-	if chunks == nil {
-		return errDeposed
-	}
-	for _, chunk := range chunks {
-		if err := stream.Send(snapshotMessage{Chunk: chunk, Unindexed: unindexed}); err != nil {
-			return err
-		}
-	}
-	// The index is read after the manifest, so it has every record up to the manifest's position. A record
-	// that the sweep deletes in between belongs to a drop that the receiver journals before it votes.
-	sender, scannedCount := blockSender{stream: stream}, 0
-	reportProgress := newProgressReporter(stream, snapshotMessage{})
-	err := g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) error {
-		err := reportProgress()
-		// The receiver discards the transfer of an earlier epoch, and starts the next one only after its end.
-		if scannedCount++; scannedCount%blockWritesPerMessage == 0 {
-			g.runLocked(func() {
-				if g.machine.GetSnapshot(request.Request.Epoch) == nil {
-					err = errDeposed
-				}
-			})
-		}
-		for _, write := range writes {
-			if write.Position.Index > knownIndex {
-				err = errors.Join(err, sender.add(write))
-			}
-		}
-		return err
+	err := t.visitSnapshot(func(snapshot *replication.Snapshot) {
+		t.chunks, t.unindexed, t.voidedAt = snapshot.Manifest.Encode(), snapshot.Unindexed, snapshot.Manifest.VoidedAt
+		knownIndex, g.blockSenders = snapshot.Manifest.GetSharedIndex(request.Request.Known), append(g.blockSenders, &t.blockSender)
 	})
 	if err != nil {
 		return err
 	}
-	return sender.flush()
+	defer g.runLocked(func() {
+		g.blockSenders = slices.DeleteFunc(g.blockSenders, func(sender *blockSender) bool { return sender == &t.blockSender })
+	})
+	// The index is read after the manifest, so it has every record up to the manifest's position. A record
+	// that the sweep deletes in between belongs to a drop that the receiver journals before it votes.
+	scannedCount, reportProgress := 0, newProgressReporter(stream, snapshotMessage{})
+	err = g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) error {
+		err := reportProgress()
+		if scannedCount++; scannedCount%blockWritesPerMessage == 0 {
+			err = cmp.Or(err, ctx.Err(), t.sendQueued(false))
+		}
+		for _, write := range writes {
+			if write.Position.Index > knownIndex {
+				err = errors.Join(err, t.add(write))
+			}
+		}
+		return err
+	})
+	if err == nil {
+		err = cmp.Or(t.sendQueued(true), t.flush())
+	}
+	for index := 0; index < len(t.chunks) && err == nil; index++ {
+		err = stream.Send(snapshotMessage{Chunk: t.chunks[index], Unindexed: t.unindexed})
+	}
+	return err
+}
+
+// visitSnapshot calls visit under the group's mutex. It fails after the epoch, because the receiver then discards the
+// transfer, and starts the next one only after its end.
+func (t *snapshotTransfer) visitSnapshot(visit func(*replication.Snapshot)) (err error) {
+	t.group.runLocked(func() {
+		if snapshot := t.group.machine.GetSnapshot(t.epoch); snapshot != nil {
+			visit(snapshot)
+		} else {
+			err = errcode.New(errcode.TableIsReadOnly, "node %s no longer leads epoch %s", t.group.host.node.Name, t.epoch)
+		}
+	})
+	return err
+}
+
+// sendQueued sends the records that were applied since its last call. If isLast, it also takes the present manifest,
+// unless records are absent from the queue: it has overflowed, or the leader can have read some from part files.
+func (t *snapshotTransfer) sendQueued(isLast bool) error {
+	var queued []manifest.BlockWrite
+	err := t.visitSnapshot(func(snapshot *replication.Snapshot) {
+		queued, t.queued = t.queued, nil
+		hasAllRecords := slices.Contains(t.group.blockSenders, &t.blockSender) &&
+			t.unindexed.After >= t.unindexed.Through && snapshot.Manifest.VoidedAt == t.voidedAt
+		if isLast && hasAllRecords {
+			t.chunks = snapshot.Manifest.Encode()
+		}
+	})
+	for index := 0; index < len(queued) && err == nil; index++ {
+		err = t.add(queued[index])
+	}
+	return err
 }
