@@ -195,12 +195,14 @@ func (s *statement) appendProgress() {
 	increment.EncodeAware(&s.output, s.revision)
 }
 
-func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) error {
+func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err error) {
 	ctx := s.ctx
 	insert, err := s.server.config.Engine.BeginInsert(ctx, session, parsed)
 	if err != nil {
 		return err
 	}
+	acknowledger := &blockAcknowledger{statement: s}
+	defer func() { acknowledger.finishWrites(err) }() // It can wait for the client, so it follows Abort.
 	defer insert.Abort()
 	data := s.query.text[parsed.DataOffset:]
 	hasInlineData := strings.Trim(data, " \t\r\n;") != ""
@@ -211,12 +213,13 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) error
 		}
 		s.input.source = s.socket
 	} else {
-		err = s.receiveBlocks(insert)
+		err = s.receiveBlocks(insert, acknowledger)
 	}
 	if err != nil {
 		return err
 	}
 	result, err := insert.Commit(ctx)
+	acknowledger.finishWrites(err)
 	if err == nil && hasInlineData && result.RowCount == 0 { // A client that has blocks to send would take success for their outcome.
 		return errcode.New(errcode.NoDataToInsert, "the text after VALUES or the format has no rows; to send blocks, end the statement before %.64q", data)
 	}
@@ -269,7 +272,7 @@ func (s *statement) releaseAdmission() {
 }
 
 // receiveBlocks sends the header of an INSERT and appends the client's blocks.
-func (s *statement) receiveBlocks(insert *ingest.Insert) error {
+func (s *statement) receiveBlocks(insert *ingest.Insert, acknowledger *blockAcknowledger) error {
 	s.fields = insert.Fields()
 	appendTableColumns(&s.output, insert.Table().Columns)
 	s.appendBlock(proto.ServerCodeData, nil)
@@ -301,12 +304,7 @@ func (s *statement) receiveBlocks(insert *ingest.Insert) error {
 		} else {
 			s.admission.DiscardPending()
 		}
-		// A client that has sent more is not waiting, so its packets share a later write.
-		if s.appendProfileEvents(); s.packets.reader.Buffered() == 0 || len(s.output.Buf) >= flushBytes {
-			if err := s.flush(); err != nil {
-				return err
-			}
-		}
+		acknowledger.acknowledgeBlock()
 	}
 }
 
