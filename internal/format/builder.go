@@ -124,10 +124,38 @@ type batchBuilder struct {
 	rowCount    int
 	rowCapacity int // Zero between batches.
 	maxRowCount int
+	rowBytes    int // The memory of a row without its strings and array elements.
+
+	reservedBytes int // For the current batch.
+	// reserveErr is the first refusal of options.Reserve. It replaces the error of a parser, which describes it as bad input.
+	reserveErr error
+}
+
+func (b *batchBuilder) reserveBytes(sizeBytes int) error {
+	if b.reservedBytes += sizeBytes; b.reserveErr == nil {
+		b.reserveErr = b.options.reserveBytes(sizeBytes)
+	}
+	return b.reserveErr
+}
+
+func (o *ReaderOptions) reserveBytes(sizeBytes int) error {
+	if o.Reserve == nil {
+		return nil
+	}
+	return o.Reserve(sizeBytes)
+}
+
+// reserveDecodedValues reserves the strings and array elements of the batch, which can be several times as large as their input.
+func (b *batchBuilder) reserveDecodedValues() error {
+	sizeBytes := 0
+	for index := 0; index < len(b.columns) && b.rowCapacity > 0; index++ {
+		sizeBytes += b.columns[index].values.SizeBytes()
+	}
+	return b.reserveBytes(max(sizeBytes-b.reservedBytes, 0))
 }
 
 func (b *batchBuilder) getTextOptions() textvalue.Options {
-	return textvalue.Options{Lenient: true, DateOrder: b.options.DateOrder}
+	return textvalue.Options{Lenient: true, DateOrder: b.options.DateOrder, ReservePadding: b.reserveBytes}
 }
 
 // setFields is called before the first row.
@@ -138,7 +166,17 @@ func (b *batchBuilder) setFields(fields []column.Field) {
 		b.addColumn(field)
 		rowBytes += getDefaultSizeBytes(field.Type)
 	}
-	b.maxRowCount = min(max(maxBatchBytes/rowBytes, 1), maxBatchRows)
+	// A batch can get the default of a column that the input omits or declares with a narrower type.
+	b.rowBytes = max(measureDefaultRow(fields), measureDefaultRow(b.options.Fields))
+	b.maxRowCount = min(max(maxBatchBytes/max(rowBytes, b.rowBytes), 1), maxBatchRows)
+}
+
+func measureDefaultRow(fields []column.Field) (rowBytes int) {
+	for _, field := range fields {
+		sizeBytes, _ := column.MeasureDefault(field.Type)
+		rowBytes += sizeBytes
+	}
+	return rowBytes
 }
 
 // addColumn stays within the capacity of columns, so the other builders do not move.
@@ -169,6 +207,16 @@ func (b *batchBuilder) selectFields(names, typeNames []string) ([]*columnBuilder
 	}
 	if typeNames != nil && len(typeNames) != len(names) {
 		return nil, fmt.Errorf("the header has %d names and %d types", len(names), len(typeNames))
+	}
+	typeBytes := 0
+	for _, typeName := range typeNames {
+		typeBytes += len(typeName)
+	}
+	if typeBytes > nativeblock.MaxNameBytes {
+		return nil, fmt.Errorf("the types have %d bytes, above the limit of %d", typeBytes, nativeblock.MaxNameBytes)
+	}
+	if err := b.reserveBytes(typeBytes * nativeblock.TypeExpansionFactor); err != nil {
+		return nil, err
 	}
 	fields := make([]column.Field, 0, len(names))
 	for position, index := range indexes {
@@ -211,12 +259,17 @@ func (b *batchBuilder) selectAllFields() []*columnBuilder {
 }
 
 // growRowCapacity makes room for more rows. At the start of a batch it takes vectors from the pool.
-func (b *batchBuilder) growRowCapacity() {
-	isNewBatch := b.rowCapacity == 0
-	b.rowCapacity = min(max(4*b.rowCapacity, initialRowCapacity), b.maxRowCount)
+// It returns false if it has set reserveErr instead.
+func (b *batchBuilder) growRowCapacity() bool {
+	isNewBatch, rowCapacity := b.rowCapacity == 0, min(max(4*b.rowCapacity, initialRowCapacity), b.maxRowCount)
+	if b.reserveBytes((rowCapacity-b.rowCapacity)*b.rowBytes) != nil {
+		return false
+	}
+	b.rowCapacity = rowCapacity
 	for index := range b.columns {
 		b.columns[index].growCapacity(isNewBatch)
 	}
+	return true
 }
 
 func (c *columnBuilder) growCapacity(needsVector bool) {
@@ -265,7 +318,7 @@ func (b *batchBuilder) finishBatch() *Batch {
 		c.nulls, c.missing = nil, nil
 	}
 	batch.Block = &column.Block{RowCount: b.rowCount, Vectors: slices.Clone(batch.pooledVectors)}
-	b.rowCount, b.rowCapacity = 0, 0
+	b.rowCount, b.rowCapacity, b.reservedBytes = 0, 0, 0
 	return batch
 }
 

@@ -157,8 +157,8 @@ func (d *delimitedDecoder) findRequiredHeader(window []byte, start int, isFinal 
 
 // checkFirstRow returns the error of the first row of window, if it has one. It leaves the batch empty.
 func (d *delimitedDecoder) checkFirstRow(window []byte) (err error) {
-	if d.builder.rowCapacity == 0 {
-		d.builder.growRowCapacity()
+	if d.builder.rowCapacity == 0 && !d.builder.growRowCapacity() {
+		return d.builder.reserveErr
 	}
 	for d.builder.rowCount == 0 && err == nil {
 		if len(window) == 0 {

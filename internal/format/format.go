@@ -29,8 +29,7 @@ type ReaderOptions struct {
 	Fields []column.Field
 	// EvaluateExpression returns one row of type t for a value of VALUES that is not a literal.
 	EvaluateExpression func(text string, t *column.Type) (column.Vector, error)
-	// Reserve, if not nil, is called as a Native block or a Parquet row group grows, and can refuse it.
-	// The batches of the other formats are small.
+	// Reserve, if not nil, is called as a batch grows, and can refuse it.
 	Reserve func(sizeBytes int) error
 	// SkipUnknownFields ignores the input columns that Fields lacks.
 	SkipUnknownFields bool

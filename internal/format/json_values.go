@@ -29,7 +29,7 @@ func (f *jsonParserFactory) newElementParser(t *column.Type) jsonParser {
 			if !t.Nullable && f.builder.options.RejectNulls {
 				return nil, fmt.Errorf("the value is null, and %s is not nullable", t)
 			}
-			return text[len("null"):], textvalue.AppendDefault(destination, t)
+			return text[len("null"):], f.builder.getTextOptions().AppendDefault(destination, t)
 		}
 		if nullable, ok := destination.(*column.Nullable); ok {
 			nullable.Nulls, destination = append(nullable.Nulls, 0), nullable.Values
@@ -152,7 +152,7 @@ func (f *jsonParserFactory) newTupleParser(t *column.Type) jsonParser {
 			case !isSet && inexactValues[index] != nil:
 				_, err = parsers[index](fields[index], inexactValues[index])
 			case !isSet:
-				err = textvalue.AppendDefault(fields[index], t.Elements[index])
+				err = f.builder.getTextOptions().AppendDefault(fields[index], t.Elements[index])
 			case inexactValues[index] != nil && !f.builder.options.SkipUnknownFields:
 				err = errDuplicateKey
 			}

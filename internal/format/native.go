@@ -102,7 +102,9 @@ func newTypedBatch(formatName string, fields []column.Field, block *column.Block
 	if err := validateBatch(formatName, batch, precedingRowCount); err != nil {
 		return nil, err
 	}
-	replaceNulls(batch, options)
+	if err := replaceNulls(batch, options); err != nil {
+		return nil, err
+	}
 	return batch, nil
 }
 

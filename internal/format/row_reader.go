@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -75,7 +76,8 @@ func (r *rowReader) Read() (*Batch, error) {
 	if r.err != nil {
 		return nil, r.err
 	}
-	if r.err = r.decodeBatch(); r.err != nil && r.pooled != nil {
+	err := r.decodeBatch()
+	if r.err = cmp.Or(r.builder.reserveDecodedValues(), err); r.err != nil && r.pooled != nil {
 		windowPool.Put(r.pooled)
 		r.pooled, r.buffer = nil, nil
 	}
@@ -89,7 +91,10 @@ func (r *rowReader) Read() (*Batch, error) {
 			return nil, err
 		}
 	}
-	replaceNulls(batch, r.builder.options)
+	if err := replaceNulls(batch, r.builder.options); err != nil {
+		r.err = err
+		return nil, err
+	}
 	r.precedingRowCount += batch.Block.RowCount
 	return batch, nil
 }
@@ -102,11 +107,11 @@ func (r *rowReader) decodeBatch() error {
 		}
 	}
 	builder := &r.builder
-	for sizeBytes := 0; builder.rowCount == 0 || builder.rowCount < builder.maxRowCount && sizeBytes < maxBatchBytes; {
+	for sizeBytes := 0; builder.rowCount == 0 || builder.rowCount < builder.maxRowCount && sizeBytes+max(sizeBytes, builder.reservedBytes) < 2*maxBatchBytes; {
 		err := errIncomplete
 		if r.position < len(r.buffer) {
-			if builder.rowCount == builder.rowCapacity {
-				builder.growRowCapacity()
+			if builder.rowCount == builder.rowCapacity && !builder.growRowCapacity() {
+				return builder.reserveErr
 			}
 			var length int
 			if length, err = r.decoder.decodeRow(r.buffer[r.position:]); err == nil {
@@ -172,6 +177,9 @@ const byteOrderMark = "\xef\xbb\xbf"
 func (r *rowReader) extendWindow(cause error) error {
 	if !errors.Is(cause, errIncomplete) || r.isFinal {
 		return r.locateError(cause)
+	}
+	if err := r.builder.reserveDecodedValues(); err != nil {
+		return err
 	}
 	if r.position == 0 {
 		if len(r.buffer) >= MaxRowBytes {

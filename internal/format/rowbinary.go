@@ -108,11 +108,11 @@ func (d *rowBinaryDecoder) decodeRow(window []byte) (int, error) {
 
 func (d *rowBinaryDecoder) decodeField(c *columnBuilder, input []byte) (rest []byte, err error) {
 	if c.batch == nil {
-		if c.values == nil {
+		if c.values == nil || d.builder.rowCount == 0 { // The reservation of its memory ends with each batch.
 			c.values = column.NewVector(c.field.Type)
 		}
 		c.values.Truncate(0)
-		return decodeBinaryValue(c.values, c.field.Type, input)
+		return d.decodeBinaryValue(c.values, c.field.Type, input)
 	}
 	var isSet bool
 	if d.hasDefaultFlags {
@@ -130,7 +130,7 @@ func (d *rowBinaryDecoder) decodeField(c *columnBuilder, input []byte) (rest []b
 	if c.fixed != nil && len(input) >= c.width {
 		return input[copy(c.slots[d.builder.rowCount*c.width:], input[:c.width]):], nil
 	}
-	return decodeBinaryValue(c.beginValue(), c.baseType, input)
+	return d.decodeBinaryValue(c.beginValue(), c.baseType, input)
 }
 
 func cutFlag(input []byte) (isSet bool, rest []byte, err error) {
@@ -172,7 +172,7 @@ func cutBytes(input []byte, length int) (value, rest []byte, err error) {
 }
 
 // decodeBinaryValue appends one value. t is used only for its kind, length and elements, unless it is NULL.
-func decodeBinaryValue(destination column.Vector, t *column.Type, input []byte) (rest []byte, err error) {
+func (d *rowBinaryDecoder) decodeBinaryValue(destination column.Vector, t *column.Type, input []byte) (rest []byte, err error) {
 	var value []byte
 	switch v := destination.(type) {
 	case *column.Nullable:
@@ -180,10 +180,10 @@ func decodeBinaryValue(destination column.Vector, t *column.Type, input []byte) 
 		if isNull, input, err = cutFlag(input); err != nil {
 			return nil, err
 		} else if isNull {
-			return input, textvalue.AppendDefault(v, t)
+			return input, d.builder.getTextOptions().AppendDefault(v, t)
 		}
 		v.Nulls = append(v.Nulls, 0)
-		return decodeBinaryValue(v.Values, t, input)
+		return d.decodeBinaryValue(v.Values, t, input)
 	case *column.Strings:
 		if width := nativeblock.GetStringWidth(t); width > 0 {
 			value, input, err = cutBytes(input, width)
@@ -199,12 +199,12 @@ func decodeBinaryValue(destination column.Vector, t *column.Type, input []byte) 
 			elementType = t.Elements[0]
 		}
 		for ; elementCount > 0 && err == nil; elementCount-- {
-			input, err = decodeBinaryValue(v.Elements, elementType, input)
+			input, err = d.decodeBinaryValue(v.Elements, elementType, input)
 		}
 		v.FinishValue()
 	case *column.Tuple:
 		for index := 0; index < len(v.Fields) && err == nil; index++ {
-			input, err = decodeBinaryValue(v.Fields[index], t.Elements[index], input)
+			input, err = d.decodeBinaryValue(v.Fields[index], t.Elements[index], input)
 		}
 	case column.FixedWidth:
 		value, input, err = cutBytes(input, v.Width())

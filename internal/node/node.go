@@ -204,7 +204,7 @@ func (n *node) assembleServices() error {
 	}
 	shards.SetTableFinder(findTable)
 	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
-		FindTable:      findTable,
+		FindTable: findTable, ApplyDiskReserve: n.host.ApplyDiskReserve,
 		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), MemoryBytes: budget.ingestBytes, CountUnmergedParts: n.host.CountUnmergedParts})
 	if err != nil {
 		return err

@@ -120,6 +120,11 @@ type budgetedFile struct {
 	budget *diskBudget
 }
 
+// ApplyDiskReserve returns file with writes that fail once they would use the space that inserts may not.
+func (h *Host) ApplyDiskReserve(file vfs.File) vfs.File {
+	return budgetedFile{File: file, budget: h.budget}
+}
+
 func (f budgetedFile) Write(data []byte) (int, error) {
 	reservation, err := f.budget.reserve(uint64(len(data)), true)
 	if err != nil {

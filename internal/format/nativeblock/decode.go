@@ -19,6 +19,8 @@ const (
 	MaxColumnCount = 10_000
 	// MaxNameBytes limits the name of a column and of a type.
 	MaxNameBytes = 1 << 20
+	// TypeExpansionFactor estimates the memory of a parsed type and its empty vector for each byte of its name.
+	TypeExpansionFactor = 16
 )
 
 // Memory may grow ahead of the input by growthBytes, or by growthFactor times the values that have arrived. So a
@@ -240,6 +242,9 @@ func (d *decoder) decodeField(options Options) (field column.Field, err error) {
 	}
 	field.Name = string(name)
 	if name, err = d.readName(); err != nil {
+		return field, err
+	}
+	if err := d.reserve(uint64(len(name)), TypeExpansionFactor); err != nil {
 		return field, err
 	}
 	if field.Type, err = ParseType(name); err != nil || options.Revision < revisionWithSerializationByte {

@@ -26,7 +26,7 @@ func newLiteralParser(t *column.Type, options Options, acceptsJSON bool) Literal
 		parseValue := newLiteralParser(t.Base(), options, acceptsJSON)
 		return func(destination column.Vector, text []byte) ([]byte, error) {
 			if rest, ok := CutKeyword(text, "null"); ok {
-				return rest, AppendDefault(destination, t)
+				return rest, options.AppendDefault(destination, t)
 			}
 			nullable := destination.(*column.Nullable)
 			nullable.Nulls = append(nullable.Nulls, 0)

@@ -47,6 +47,15 @@ type Options struct {
 	CompactTimes bool
 	DateOrder    DateOrder
 	TimeSyntax   TimeSyntax
+	// ReservePadding, if not nil, can refuse the bytes of a default or of padding, which the text does not bound.
+	ReservePadding func(sizeBytes int) error
+}
+
+func (o Options) reservePadding(sizeBytes int) error {
+	if o.ReservePadding == nil {
+		return nil
+	}
+	return o.ReservePadding(sizeBytes)
 }
 
 // Parser appends the value that text spells to destination, a vector from column.NewVector. It does not
@@ -59,7 +68,7 @@ func NewParser(t *column.Type, options Options) Parser {
 		parseValue := NewParser(t.Base(), options)
 		return func(destination column.Vector, text []byte) error {
 			if string(text) == `\N` {
-				return AppendDefault(destination, t)
+				return options.AppendDefault(destination, t)
 			}
 			nullable := destination.(*column.Nullable)
 			if err := parseValue(nullable.Values, text); err != nil {
@@ -123,7 +132,7 @@ func newBaseParser(t *column.Type, options Options) Parser {
 		return parseString
 	case column.KindFixedString:
 		return func(destination column.Vector, text []byte) error {
-			return appendFixedString(destination.(*column.Strings), text, t.Length)
+			return options.appendFixedString(destination.(*column.Strings), text, t.Length)
 		}
 	case column.KindUUID:
 		return newFixedParser(parseUUID)
@@ -164,21 +173,28 @@ const maxPaddedBytes = 256 << 20
 var errTooMuchPadding = fmt.Errorf("with padding and defaults, the values exceed the limit of %d bytes", maxPaddedBytes)
 
 // AppendDefault appends NULL or the default value of t. It fails if destination is too large.
-func AppendDefault(destination column.Vector, t *column.Type) error {
+func (o Options) AppendDefault(destination column.Vector, t *column.Type) error {
 	if t.Kind != column.KindArray && t.Kind != column.KindMap && destination.SizeBytes() > maxPaddedBytes {
 		return errTooMuchPadding
+	}
+	sizeBytes, _ := column.MeasureDefault(t)
+	if err := o.reservePadding(sizeBytes); err != nil {
+		return err
 	}
 	column.AppendDefaults(destination, t, 1)
 	return nil
 }
 
 // appendFixedString appends value, padded with zero bytes to length. A longer value is an error.
-func appendFixedString(destination *column.Strings, value []byte, length int) error {
+func (o Options) appendFixedString(destination *column.Strings, value []byte, length int) error {
 	if len(value) > length {
 		return fmt.Errorf("the value has %d bytes, expected at most %d", len(value), length)
 	}
 	if len(destination.Data) > maxPaddedBytes {
 		return errTooMuchPadding
+	}
+	if err := o.reservePadding(length - len(value)); err != nil {
+		return err
 	}
 	destination.Data = append(append(destination.Data, value...), make([]byte, length-len(value))...)
 	destination.FinishValue()

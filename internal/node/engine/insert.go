@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -113,9 +112,7 @@ func (w *insertWriter) WriteHeader(fields []column.Field) error {
 }
 
 func (w *insertWriter) WriteBlock(block *column.Block) error {
-	batch := &format.Batch{Fields: w.fields, Block: column.NewBlock(w.fields)}
-	batch.Block.AppendRange(block, 0, block.RowCount)
-	return w.insert.ExplainInputError(w.insert.Append(batch))
+	return w.insert.ExplainInputError(w.insert.AppendCopy(w.fields, block))
 }
 
 func (w *insertWriter) WriteTotals(*column.Block) error { return nil }

@@ -83,7 +83,8 @@ type Admission struct {
 	estimateTimer *time.Timer
 	estimateBytes int64
 	usedBytes     int64
-	reservedBytes int64 // In lane.memory.
+	reservedBytes int64
+	memory        *limiter // Holds reservedBytes. It is lane.memory, or that of the bulk lane for a slow upload.
 }
 
 // Admit waits until the node has memory for another insert, or fails with TooManySimultaneousQueries.
@@ -104,7 +105,7 @@ func (s *Service) Admit(ctx context.Context, request AdmissionRequest) (*Admissi
 	isBusy := connection.startInsert(now)
 	if connection.busyTime == 0 {
 		// A backfill can open a connection for each insert, or a thousand at once. It then fills the live lane.
-		isBusy = s.liveLane.memory.add(0) > s.liveLane.memory.capacity/busyLaneDivisor
+		isBusy = s.isLiveLaneBusy()
 	}
 	a := &Admission{
 		ctx: ctx, service: s, connection: connection, startTime: now, priority: request.Priority,
@@ -113,19 +114,28 @@ func (s *Service) Admit(ctx context.Context, request AdmissionRequest) (*Admissi
 	sizeBytes = min(sizeBytes, s.spillBytes/expansionFactor)
 	a.deadline = now.Add(min(time.Duration(sizeBytes)*deadlineDelayPerByte, maxSizeDeadlineDelay) + getPriorityDelay(a.priority))
 	a.estimateBytes = readerOverheadBytes + sizeBytes*expansionFactor
+	a.memory = &a.lane.memory
+	// Slow uploads can hold the memory of the bulk lane for minutes, and a busy connection's small insert must not wait for them.
+	if sizeBytes <= unknownSizeBytes && a.priority == 0 && !a.memory.hasCapacityFor(a.estimateBytes) && !s.isLiveLaneBusy() {
+		a.memory = &s.liveLane.memory
+	}
 
 	waitContext, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
-	if err := a.lane.memory.acquire(waitContext, a.deadline, a.estimateBytes); err != nil {
+	if err := a.memory.acquire(waitContext, a.deadline, a.estimateBytes); err != nil {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		return nil, refuseForOverload("other inserts held the %d MiB of insert memory for %v", a.lane.memory.capacity>>20, admissionTimeout)
+		return nil, refuseForOverload("other inserts held the %d MiB of insert memory for %v", a.memory.capacity>>20, admissionTimeout)
 	}
 	a.reservedBytes, a.usedBytes = a.estimateBytes, readerOverheadBytes
 	a.waitTime = time.Since(now)
-	a.estimateTimer = time.AfterFunc(estimateLifetime, a.dropEstimate)
+	a.estimateTimer = time.AfterFunc(estimateLifetime, a.handleSlowUpload)
 	return a, nil
+}
+
+func (s *Service) isLiveLaneBusy() bool {
+	return s.liveLane.memory.add(0) > s.liveLane.memory.capacity/busyLaneDivisor
 }
 
 // getMergeDelay returns how long the batch that starts with request waits for this node's merges. An insert
@@ -220,15 +230,33 @@ func (a *Admission) setPriority(priority int) {
 }
 
 func (a *Admission) moveToBulkLane() {
-	if a.lane.isBulk {
-		return
+	if !a.lane.isBulk {
+		a.releaseCPU()
+		a.lane = &a.service.bulkLane
 	}
-	a.releaseCPU()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.lane.memory.add(-a.reservedBytes)
-	a.lane = &a.service.bulkLane
-	a.lane.memory.add(a.reservedBytes)
+	a.moveReservationToBulkLane()
+}
+
+// moveReservationToBulkLane requires the mutex.
+func (a *Admission) moveReservationToBulkLane() {
+	if bulkMemory := &a.service.bulkLane.memory; a.memory != bulkMemory {
+		a.memory.add(-a.reservedBytes)
+		a.memory = bulkMemory
+		a.memory.add(a.reservedBytes)
+	}
+}
+
+// handleSlowUpload frees the live lane's memory of an insert whose data has not ended within estimateLifetime, unless that
+// would bring the bulk lane near the size at which its inserts fail.
+func (a *Admission) handleSlowUpload() {
+	a.dropEstimate()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if bulkMemory := &a.service.bulkLane.memory; bulkMemory.add(0)+a.reservedBytes <= bulkMemory.capacity*3/2 {
+		a.moveReservationToBulkLane()
+	}
 }
 
 // getBufferCharge returns the memory that the buffered rows count as.
@@ -249,14 +277,14 @@ func (a *Admission) updateMemory() error {
 	isGrowing := usedBytes > a.reservedBytes
 	a.usedBytes = usedBytes
 	totalBytes := a.adjustReservation()
-	a.hasExceededCapacity = a.hasExceededCapacity || isGrowing && totalBytes > a.lane.memory.capacity
-	if isGrowing && totalBytes > 2*a.lane.memory.capacity {
-		if usedBytes-a.bufferedBytes > 2*a.lane.memory.capacity {
+	a.hasExceededCapacity = a.hasExceededCapacity || isGrowing && totalBytes > a.memory.capacity
+	if isGrowing && totalBytes > 2*a.memory.capacity {
+		if usedBytes-a.bufferedBytes > 2*a.memory.capacity {
 			return errcode.New(errcode.IncorrectData,
-				"one block or Parquet file has more than %d MiB, or needs more than %d MiB to decode; split it, or raise limits.memory_mib",
-				a.lane.memory.capacity>>20, 2*a.lane.memory.capacity>>20)
+				"one row, block or Parquet file has more than %d MiB, or needs more than %d MiB to decode; split it, or raise limits.memory_mib",
+				a.memory.capacity>>20, 2*a.memory.capacity>>20)
 		}
-		return refuseForOverload("inserts in progress hold more than %d MiB", 2*a.lane.memory.capacity>>20)
+		return refuseForOverload("inserts in progress hold more than %d MiB", 2*a.memory.capacity>>20)
 	}
 	return nil
 }
@@ -280,7 +308,7 @@ func (a *Admission) dropEstimate() {
 func (a *Admission) adjustReservation() int64 {
 	changeBytes := max(a.estimateBytes, a.usedBytes) - a.reservedBytes
 	a.reservedBytes += changeBytes
-	return a.lane.memory.add(changeBytes)
+	return a.memory.add(changeBytes)
 }
 
 func (a *Admission) acquireCPU() error {

@@ -27,10 +27,11 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	if i.result.RowCount == 0 {
 		return Result{}, nil
 	}
-	timeout := insertTimeout + time.Duration(max(i.result.SizeBytes, i.result.RowCount*sortBytesPerRow))*insertTimeoutPerByte
+	timeout := insertTimeout + time.Duration(max(i.totalChargedBytes, i.result.RowCount*sortBytesPerRow))*insertTimeoutPerByte
 	ctx, cancel := context.WithTimeout(ctx, timeout-i.admission.waitTime)
 	defer cancel()
 	i.isHashComplete = true
+	i.admission.estimateTimer.Stop()
 	var result outcome
 	for identity := range i.listIdentities() {
 		result = i.commitIdentity(ctx, identity)

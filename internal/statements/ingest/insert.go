@@ -68,6 +68,8 @@ type Insert struct {
 	batches    []*format.Batch // Those whose vectors the partitions refer to.
 	spill      *spill          // Nil while all rows are in memory.
 	result     Result
+	// totalChargedBytes is the expanded size of all rows, including the spilled ones.
+	totalChargedBytes uint64
 
 	isInputRetained   bool
 	dividedBatchCount int // The batches whose chunks are being added.
@@ -203,18 +205,44 @@ func (i *Insert) AppendAll(reader format.Reader) error {
 	}
 }
 
+func (i *Insert) admitOnce(sizeBytes int) (err error) {
+	if i.admission == nil {
+		i.admission, err = i.service.Admit(i.ctx, AdmissionRequest{SizeBytes: int64(sizeBytes), Priority: i.options.Priority})
+	}
+	return err
+}
+
+// AppendCopy is Append for a block that the caller keeps. A copy expands dictionaries, so it is made in chunks, and reserved first.
+func (i *Insert) AppendCopy(fields []column.Field, block *column.Block) error {
+	if block.RowCount == 0 {
+		return nil
+	}
+	sizeBytes := column.MeasureExpanded(block.Vectors...)
+	if middle := block.RowCount / 2; block.RowCount > i.getChunkRowCount(sizeBytes/block.RowCount) {
+		if err := i.AppendCopy(fields, block.Slice(0, middle)); err != nil {
+			return err
+		}
+		return i.AppendCopy(fields, block.Slice(middle, block.RowCount))
+	}
+	if err := i.admitOnce(sizeBytes); err != nil {
+		return err
+	}
+	if err := i.admission.ReserveDecoded(sizeBytes); err != nil {
+		return err
+	}
+	batch := &format.Batch{Fields: fields, Block: column.NewBlock(fields)}
+	batch.Block.AppendRange(block, 0, block.RowCount)
+	return i.Append(batch)
+}
+
 // Append converts the rows of batch to the types of the table and buffers them. It takes over batch and
 // its vectors. After an error the caller must call Abort.
 func (i *Insert) Append(batch *format.Batch) error {
 	if batch.Block.RowCount == 0 {
 		return nil
 	}
-	if i.admission == nil {
-		admission, err := i.service.Admit(i.ctx, AdmissionRequest{SizeBytes: int64(batch.Block.SizeBytes()), Priority: i.options.Priority})
-		if err != nil {
-			return err
-		}
-		i.admission = admission
+	if err := i.admitOnce(batch.Block.SizeBytes()); err != nil {
+		return err
 	}
 	if err := i.admission.acquireCPU(); err != nil {
 		return err

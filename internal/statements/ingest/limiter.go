@@ -67,6 +67,13 @@ func (l *limiter) add(amount int64) int64 {
 	return l.used
 }
 
+// hasCapacityFor reports whether amount is available, and nothing waits.
+func (l *limiter) hasCapacityFor(amount int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.waiters) == 0 && l.isAvailable(amount)
+}
+
 func (l *limiter) isAvailable(amount int64) bool { return l.used == 0 || l.used+amount <= l.capacity }
 
 func (l *limiter) grantWaiters() {

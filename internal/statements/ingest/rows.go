@@ -19,6 +19,8 @@ const (
 	maxChunkBytes = 32 << 20
 	// sortBytesPerRow is the memory that sorting takes. A smaller row is charged this much.
 	sortBytesPerRow = 32
+	// vectorOverheadBytes is the memory of a buffered vector besides its values. It dominates in blocks of a few rows.
+	vectorOverheadBytes = 96
 )
 
 // partitionRows holds an insert's rows of one partition. Each block has all columns of the table.
@@ -47,8 +49,14 @@ type suppliedColumns struct {
 // so a batch whose complete rows would exceed the chunk size is divided, and the insert can spill between the chunks.
 func (i *Insert) addBatch(batch *format.Batch) error {
 	rowCount := batch.Block.RowCount
-	if chunkRows := i.getChunkRowCount(i.layout.GetMinimumRowBytes()); rowCount > chunkRows {
+	convertedBytes := i.estimateConvertedBytes(batch)
+	if chunkRows := i.getChunkRowCount(max(i.layout.GetMinimumRowBytes(), convertedBytes/rowCount)); rowCount > chunkRows {
 		return i.addChunks(batch, chunkRows)
+	}
+	// bufferBlock charges the result, so the next chunk of a divided batch starts from the same charge.
+	defer func(sizeBytes int64) { i.admission.decodedBytes = min(i.admission.decodedBytes, sizeBytes) }(i.admission.decodedBytes)
+	if err := i.admission.ReserveDecoded(convertedBytes); err != nil {
+		return err
 	}
 	supplied, err := i.convertBatch(batch)
 	if err != nil {
@@ -73,6 +81,22 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 		}
 	}
 	return i.bufferBlock(block, batch)
+}
+
+// estimateConvertedBytes covers the conversions of batch to the table's types, and to those of dropped columns for its hash.
+func (i *Insert) estimateConvertedBytes(batch *format.Batch) (sizeBytes int) {
+	for fieldIndex, field := range batch.Fields {
+		vector := batch.Block.Vectors[fieldIndex]
+		if index, isColumn := i.columnIndexes[field.Name]; isColumn {
+			sizeBytes += cast.EstimateResultBytes(vector, field.Type, i.table.Columns[index].Type)
+		}
+		for index := range i.table.Deduplication.DroppedColumns {
+			if dropped := &i.table.Deduplication.DroppedColumns[index]; dropped.Name == field.Name {
+				sizeBytes += cast.EstimateResultBytes(vector, field.Type, dropped.Type)
+			}
+		}
+	}
+	return sizeBytes
 }
 
 func (i *Insert) estimateDefaultBytes(supplied suppliedColumns, rowCount int) int {
@@ -228,6 +252,7 @@ func (i *Insert) bufferBlock(block *column.Block, batch *format.Batch) error {
 	if err != nil {
 		return err
 	}
+	chargedBytes := 0
 	for _, partition := range partitions {
 		index, found := slices.BinarySearchFunc(i.partitions, partition.ID, comparePartitionID)
 		if !found {
@@ -243,17 +268,19 @@ func (i *Insert) bufferBlock(block *column.Block, batch *format.Batch) error {
 		if partition.Rows != nil {
 			rows = block.Gather(partition.Rows)
 		}
+		chargedBytes += i.compactAndMeasure(rows)
 		i.partitions[index].blocks = append(i.partitions[index].blocks, rows)
 	}
-	if len(partitions) == 1 { // Otherwise the rows were copied, and keeping the batch would double their memory.
+	// Keeping the batch for its buffers would exceed the charge if the rows were copied, or if much of it was converted or skipped.
+	if len(partitions) == 1 && max(int(i.admission.decodedBytes), batch.Block.SizeBytes()) <= chargedBytes*3/2 {
 		i.batches = append(i.batches, batch)
 	}
-	sizeBytes := block.SizeBytes()
 	i.result.RowCount += uint64(block.RowCount)
-	i.result.SizeBytes += uint64(sizeBytes)
+	i.result.SizeBytes += uint64(block.SizeBytes())
+	i.totalChargedBytes += uint64(chargedBytes)
 
 	admission := i.admission
-	admission.bufferedBytes += int64(sizeBytes)
+	admission.bufferedBytes += int64(chargedBytes)
 	admission.bufferedRowCount += int64(block.RowCount)
 	i.discardInput()
 	err = admission.updateMemory()
@@ -266,4 +293,26 @@ func (i *Insert) bufferBlock(block *column.Block, batch *format.Batch) error {
 		err = admission.updateMemory()
 	}
 	return err
+}
+
+// compactAndMeasure returns the size of rows with its dictionaries expanded, as a build or a forward can need them. It copies a
+// vector that uses little of its dictionary, which the rows of every other partition would otherwise count again.
+func (i *Insert) compactAndMeasure(rows *column.Block) (sizeBytes int) {
+	for index, vector := range rows.Vectors {
+		t, expandedBytes := i.table.Columns[index].Type, column.MeasureExpanded(vector)
+		if vector.SizeBytes() > 2*expandedBytes {
+			rows.Vectors[index] = column.NewVector(t)
+			rows.Vectors[index].AppendRange(vector, 0, rows.RowCount)
+		}
+		sizeBytes += max(expandedBytes, rows.Vectors[index].SizeBytes()) + vectorOverheadBytes*countVectors(t)
+	}
+	return sizeBytes
+}
+
+func countVectors(t *column.Type) int {
+	count := 1 + int(column.ToByte(t.Nullable))
+	for _, element := range t.Elements {
+		count += countVectors(element)
+	}
+	return count
 }

@@ -30,6 +30,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -92,6 +93,8 @@ type Config struct {
 	CountUnmergedParts func() int
 	// SpillDirectory holds the temporary files of large inserts. New empties it.
 	SpillDirectory string
+	// ApplyDiskReserve, if not nil, wraps each of those files, so that its writes fail before the disk is full.
+	ApplyDiskReserve func(vfs.File) vfs.File
 	// MemoryBytes is the size of the rows in flight above which inserts wait or spill.
 	// 0 means 128 MiB for each core, at least 256 MiB and at most 4 GiB.
 	MemoryBytes int64

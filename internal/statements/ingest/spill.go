@@ -52,6 +52,28 @@ func (s *spill) release() {
 	}
 }
 
+func (s *Service) createSpillFile(path string) (vfs.File, error) {
+	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil || s.config.ApplyDiskReserve == nil {
+		return file, err
+	}
+	return s.config.ApplyDiskReserve(file), nil
+}
+
+// writeRun writes the spill's buffer to path. It holds no CPU slot while it waits for the disk.
+func (i *Insert) writeRun(path string) error {
+	i.admission.releaseCPU()
+	file, err := i.service.createSpillFile(path)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(i.spill.buffer)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return i.admission.acquireCPU()
+}
+
 // wrapSpillError makes a failure of the temporary files retryable, since a full disk can get space again.
 func wrapSpillError(err error) error {
 	if errcode.Is(err, errcode.StdException) || errors.Is(err, part.ErrCorrupt) {
@@ -97,7 +119,7 @@ func (i *Insert) spillRuns(shouldFreeMemory bool) error {
 			return err
 		}
 		path := i.spill.makePath()
-		if err := os.WriteFile(path, i.spill.buffer, 0o600); err != nil {
+		if err := i.writeRun(path); err != nil {
 			return wrapSpillError(err)
 		}
 		spilledBytes.Add(float64(len(i.spill.buffer)))
@@ -137,14 +159,15 @@ func (i *Insert) commitSpilled(request *commitRequest) outcome {
 // failover makes the shard client ask again.
 func (i *Insert) mergePartitions(ctx context.Context, request *commitRequest, selection shard.Selection) ([]shard.Part, func(), error) {
 	defer i.admission.releaseCPU()
-	file, err := os.Create(i.spill.makePath())
+	path := i.spill.makePath()
+	file, err := i.service.createSpillFile(path)
 	if err != nil {
 		return nil, nil, err
 	}
 	directory := i.spill
 	directory.referenceCount.Add(1)
 	release := func() {
-		_, _ = file.Close(), os.Remove(file.Name()) // The directory is removed in any case.
+		_, _ = file.Close(), os.Remove(path) // The directory is removed in any case.
 		directory.release()
 	}
 	var parts []shard.Part
@@ -178,7 +201,8 @@ func (i *Insert) reduceRuns(ctx context.Context, request *commitRequest, partiti
 		}
 		width := min(maxMergeWidth, len(partition.runs)-maxMergeWidth+1, len(partition.runs)-start)
 		sources := partition.runs[start : start+width]
-		file, err := os.Create(i.spill.makePath())
+		path := i.spill.makePath()
+		file, err := i.service.createSpillFile(path)
 		if err != nil {
 			return err
 		}
@@ -189,7 +213,7 @@ func (i *Insert) reduceRuns(ctx context.Context, request *commitRequest, partiti
 		for _, source := range sources {
 			_ = os.Remove(source.path) // The directory is removed in any case.
 		}
-		partition.runs = slices.Replace(partition.runs, start, start+width, run{file.Name(), summary.RowCount})
+		partition.runs = slices.Replace(partition.runs, start, start+width, run{path, summary.RowCount})
 	}
 	return nil
 }
@@ -207,7 +231,7 @@ func (i *Insert) mergeRuns(ctx context.Context, request *commitRequest, insert p
 		Throttle: func(int) error { return i.admission.yieldCPU() },
 		CreateScratchFile: func(uint64) (merge.ScratchFile, error) {
 			path := i.spill.makePath()
-			output, err := os.Create(path)
+			output, err := i.service.createSpillFile(path)
 			handle := cache.NewFile(path, 0)
 			remove := func() { _, _ = handle.Close(), os.Remove(path) } // The directory is removed in any case.
 			return merge.ScratchFile{Output: output, Part: handle, Remove: remove}, err

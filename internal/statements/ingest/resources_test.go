@@ -1,0 +1,192 @@
+package ingest
+
+import (
+	"io"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone.git/internal/format"
+	"lodestone.example/lodestone.git/internal/format/nativeblock"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+const (
+	smallMemoryBytes = 4 << 20
+	// maxTestHeapBytes is far above what an insert may hold with smallMemoryBytes, and far below the expanded inputs.
+	maxTestHeapBytes = 48 << 20
+)
+
+// loadInput decodes data as a server does, and returns the uncommitted insert.
+func loadInput(t *testing.T, service *Service, formatName, data string) (*Insert, error) {
+	t.Helper()
+	insert, err := service.Begin(t.Context(), testTable, Options{Priority: 1})
+	require.NoError(t, err)
+	t.Cleanup(insert.Abort)
+	admission, err := service.Admit(t.Context(), AdmissionRequest{SizeBytes: 1})
+	require.NoError(t, err)
+	require.NoError(t, insert.Attach(admission))
+	reader, err := format.NewReader(formatName, admission.NewReader(strings.NewReader(data)),
+		format.ReaderOptions{Fields: insert.Fields(), Reserve: insert.ReserveDecoded, SkipUnknownFields: true})
+	require.NoError(t, err)
+	return insert, insert.AppendAll(reader)
+}
+
+// encodeNames returns a Native block with only the column name.
+func encodeNames(t *testing.T, typeName string, vector column.Vector) string {
+	t.Helper()
+	fieldType, err := column.ParseType(typeName)
+	require.NoError(t, err)
+	block := &column.Block{RowCount: vector.Len(), Vectors: []column.Vector{vector}}
+	return string(nativeblock.Append(nil, []column.Field{{Name: "name", Type: fieldType}}, block, nativeblock.Options{}))
+}
+
+func repeatValue(valueBytes, rowCount int) *column.Dictionary {
+	return &column.Dictionary{Codes: make([]uint32, rowCount), Values: column.NewStrings(strings.Repeat("a", valueBytes))}
+}
+
+func readMemoryStatistics() (statistics runtime.MemStats) {
+	runtime.GC()
+	runtime.GC() // The second empties the pools.
+	runtime.ReadMemStats(&statistics)
+	return statistics
+}
+
+func TestExpandedRowIsRefusedBeforeItIsAllocated(t *testing.T) {
+	const wideType = "Nullable(FixedString(1000000))"
+	skippedColumns := []byte{101}
+	for _, text := range slices.Concat([]string{"day"}, slices.Repeat([]string{"unknown"}, 100), []string{"UInt8"}, slices.Repeat([]string{wideType}, 100)) {
+		skippedColumns = nativeblock.AppendString(skippedColumns, []byte(text))
+	}
+	enumArray := &column.Array{Offsets: []uint32{0, 1000}, Elements: column.NewFixed(make([]int8, 1000)...)}
+	for name, c := range map[string]struct{ formatName, data string }{
+		"skipped NULL columns": {"RowBinaryWithNamesAndTypes", string(skippedColumns) + strings.Repeat("\x01", 101)},
+		"NULL elements":        {"TSVWithNamesAndTypes", "name\nArray(" + wideType + ")\n[" + strings.Repeat("NULL,", 100) + "]\n"},
+		"padded elements":      {"TSVWithNamesAndTypes", "name\nArray(" + wideType + ")\n[" + strings.Repeat("'',", 100) + "]\n"},
+		"names of an enum":     {"Native", encodeNames(t, "Array(Enum8('"+strings.Repeat("a", 100_000)+"' = 0))", enumArray)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			service, before := newFixture(t, smallMemoryBytes).follower, readMemoryStatistics()
+			_, err := loadInput(t, service, c.formatName, c.data)
+			if !errcode.Is(err, errcode.IncorrectData) || !strings.Contains(err.Error(), "limits.memory_mib") {
+				t.Errorf("error %v, expected one that names limits.memory_mib", err)
+			}
+			if allocatedBytes := readMemoryStatistics().TotalAlloc - before.TotalAlloc; allocatedBytes > maxTestHeapBytes {
+				t.Errorf("%d bytes were allocated, expected at most %d", allocatedBytes, maxTestHeapBytes)
+			}
+		})
+	}
+}
+
+func TestExpandedRowsAreSavedInBoundedMemory(t *testing.T) {
+	longValueAndNulls := &column.Nullable{Nulls: []uint8{0, 0}, Values: column.NewStrings(strings.Repeat("a", 100_000), "b")}
+	longValueAndNulls.AppendZeros(998)
+	for name, c := range map[string]struct {
+		formatName, data string
+		rowCount         uint64
+		expectsSpill     bool
+	}{
+		"wide NULL rows":   {"TSVWithNamesAndTypes", "name\nNullable(FixedString(9000000))\n" + strings.Repeat("\\N\n", 12), 12, false},
+		"NULLs of a block": {"Native", encodeNames(t, "Nullable(String)", longValueAndNulls), 1000, false},
+		"one-row blocks":   {"Native", strings.Repeat(encodeNames(t, "String", column.NewStrings("a")), 30_000), 30_000, true},
+		"names of an enum": {"Native", encodeNames(t, "Enum8('"+strings.Repeat("a", 100_000)+"' = 0)", column.NewFixed(make([]int8, 200)...)), 200, true},
+		"dictionaries after a plain block": {
+			"Native", encodeNames(t, "String", column.NewStrings("a")) + strings.Repeat(encodeNames(t, "LowCardinality(String)", repeatValue(1000, 1000)), 10),
+			10_001, true,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			service, before := newFixture(t, 3*smallMemoryBytes).follower, readMemoryStatistics()
+			insert, err := loadInput(t, service, c.formatName, c.data)
+			require.NoError(t, err)
+			if heapBytes := readMemoryStatistics().HeapAlloc; heapBytes > before.HeapAlloc+maxTestHeapBytes {
+				t.Errorf("the insert holds %d bytes, expected at most %d", heapBytes-before.HeapAlloc, maxTestHeapBytes)
+			}
+			if hasSpilled := insert.spill != nil; hasSpilled != c.expectsSpill {
+				t.Errorf("the insert has spilled: %v, expected %v", hasSpilled, c.expectsSpill)
+			}
+			if result, err := insert.Commit(t.Context()); err != nil || result.RowCount != c.rowCount {
+				t.Errorf("%d rows were saved with error %v, expected %d", result.RowCount, err, c.rowCount)
+			}
+		})
+	}
+}
+
+func TestLackOfMemoryInsideValueIsRetryable(t *testing.T) {
+	service := newFixture(t, smallMemoryBytes).follower
+	otherBytes := 2*service.bulkLane.memory.capacity - 512<<10
+	insert, err := loadInput(t, service, "TSV", "")
+	require.NoError(t, err)
+	service.bulkLane.memory.add(otherBytes)
+	defer service.bulkLane.memory.add(-otherBytes)
+	reader, err := format.NewReader("TSVWithNamesAndTypes", strings.NewReader("name\nArray(FixedString(2000000))\n['']\n"),
+		format.ReaderOptions{Fields: insert.Fields(), Reserve: insert.ReserveDecoded})
+	require.NoError(t, err)
+	if _, err := reader.Read(); !errcode.Is(err, errcode.TooManySimultaneousQueries) {
+		t.Errorf("error %v, expected a retryable refusal", err)
+	}
+}
+
+func TestSlowUploadsDoNotDelaySmallInserts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newAdmissionService(16 << 20)
+		for range 2 { // Together they hold the capacity of a lane, and then send nothing.
+			upload, err := service.Admit(t.Context(), AdmissionRequest{Connection: &Connection{busyTime: 1, idleTime: time.Second}})
+			require.NoError(t, err)
+			defer upload.Release()
+			_, err = io.Copy(io.Discard, upload.NewReader(strings.NewReader(strings.Repeat("x", 4<<20))))
+			require.NoError(t, err)
+		}
+		time.Sleep(2 * estimateLifetime)
+		for _, connection := range []*Connection{{busyTime: 1, idleTime: time.Second}, {busyTime: time.Second}} {
+			admission, err := service.Admit(t.Context(), AdmissionRequest{Connection: connection, SizeBytes: 100})
+			require.NoError(t, err)
+			if admission.Release(); admission.waitTime != 0 {
+				t.Errorf("connection %+v waited for %v", connection, admission.waitTime)
+			}
+		}
+	})
+}
+
+func TestResultOfQueryIsReservedBeforeItIsCopied(t *testing.T) {
+	service, fields := newFixture(t, smallMemoryBytes).follower, []column.Field{{Name: "name", Type: column.String}}
+	insert, err := service.Begin(t.Context(), testTable, Options{Priority: 1})
+	require.NoError(t, err)
+	defer insert.Abort()
+	require.NoError(t, insert.AppendCopy(fields, &column.Block{RowCount: 100, Vectors: []column.Vector{repeatValue(100_000, 100)}}))
+	err = insert.AppendCopy(fields, &column.Block{RowCount: 1, Vectors: []column.Vector{repeatValue(10_000_000, 1)}})
+	if !errcode.Is(err, errcode.IncorrectData) || insert.result.RowCount != 100 {
+		t.Errorf("%d rows and error %v, expected 100 rows and the refusal of the large one", insert.result.RowCount, err)
+	}
+}
+
+// fullDiskFile refuses every write, as a disk at its reserve does.
+type fullDiskFile struct{ vfs.File }
+
+func (fullDiskFile) Write([]byte) (int, error) {
+	return 0, errcode.New(errcode.TooFewLiveReplicas, "the disk is full")
+}
+
+func TestSpillFilesRespectDiskReserve(t *testing.T) {
+	service := newFixture(t, smallMemoryBytes).follower
+	data := strings.Repeat(encodeNames(t, "String", repeatValue(1000, 100)), 50)
+	spilled, err := loadInput(t, service, "Native", data)
+	require.NoError(t, err)
+	service.config.ApplyDiskReserve = func(file vfs.File) vfs.File { return fullDiskFile{file} }
+	_, _, err = spilled.mergePartitions(t.Context(), spilled.makeCommitRequest(t.Context(), identity{}), shard.Selection{})
+	if !errcode.Is(err, errcode.TooFewLiveReplicas) {
+		t.Errorf("merge of the runs: error %v, expected the refusal of the disk", err)
+	}
+	spilled.Abort()
+	if _, err := loadInput(t, service, "Native", data); !errcode.Is(err, errcode.TooFewLiveReplicas) {
+		t.Errorf("write of a run: error %v, expected the refusal of the disk", err)
+	}
+}
