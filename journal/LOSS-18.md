@@ -17,3 +17,4 @@ Tests that expected the automatic recovery now run the command, and require the 
 and put the copies back. Every disk and key is then equal in both runs. The first must resume without an operator, so the second does too.
 
 **Tests.** `TestDecide`, `TestEmptyOrOldDiskDoesNotOutvoteHolder/empty`, and the mutations `two-voters-need-flag`, `three-voters-suffice` and `later-file-shows-old-journals`.
+`TestExpectedFailureTwoOldDisksAndWipeForkWithoutFlag` shows what remains.

@@ -12,3 +12,4 @@ In the last case the journals and the registry had the only record of the detach
 data of every table with daily drops. A fix has to copy each shard's detached ranges to the catalog during the upgrade; that was not attempted.
 
 **Test.** `TestVoidedPartOlderThanKnownOperationsReturns`.
+`TestExpectedFailureFromPartsUndoesDiscardedDetach` shows the open case.

@@ -10,3 +10,5 @@ A synced mark beside the parts before each acknowledgement would decide it, at t
 parts that hold them. A retry completes the insert.
 
 **Two old disks and a wipe undo a drop.** The state equals a restart after a wipe: see [LOSS-18](LOSS-18.md).
+
+**Tests.** `TestExpectedFailureFromPartsStoresRefusedInsert`, `TestExpectedFailureVoidLeavesPartialInsert`, `TestExpectedFailureTwoOldDisksAndWipeForkWithoutFlag`.

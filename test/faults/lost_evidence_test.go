@@ -1,0 +1,98 @@
+package faults
+
+import (
+	"maps"
+	"os"
+	"syscall"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
+)
+
+// These tests are expected failures. Each requires the wrong result of its known issue, so that a fix also removes the issue.
+
+func TestExpectedFailureTwoOldDisksAndWipeForkWithoutFlag(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	f.insertBatches(f.Nodes[0], 1)
+	f.verifyReplicas()
+	oldRows := maps.Clone(f.expected)
+	killNodes(f.Nodes...)
+	oldCopies := []string{copyDirectory(t, f.Nodes[0].DataDirectory), copyDirectory(t, f.Nodes[1].DataDirectory)}
+	f.startNodes(f.Nodes[:2]...)
+	f.dropPartition(f.Nodes[0], 1)
+	f.insertBatches(f.Nodes[0], 1)
+	killNodes(f.Nodes[:2]...)
+	for index, oldCopy := range oldCopies {
+		replaceDisk(t, f.Nodes[index], oldCopy)
+	}
+	f.wipeRegistry()
+	f.startNodes(f.Nodes...)
+	f.expected = oldRows // The drop is undone, and the second batch is lost.
+	f.verifyReplicas()
+}
+
+func TestExpectedFailureVoidLeavesPartialInsert(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	batches := f.insertBatches(f.Nodes[0], 1)
+	f.verifyReplicas()
+	for _, node := range f.Nodes {
+		require.NoError(t, os.Remove(f.listPartPaths(node, 1)[0]))
+	}
+	f.runRestore(0, "--void-missing")
+	delete(f.expected, share{batches[0], 1})
+	f.verifyReplicas()
+}
+
+// restoreFromParts starts the stopped replicas without their journals and the registry.
+func restoreFromParts(t *testing.T, s *shardtest.Shard) {
+	t.Helper()
+	for _, r := range s.Replicas {
+		r.Disk.SetInterceptor(nil)
+		require.NoError(t, r.Disk.RemoveAll(shardtest.DataDirectory+"/journal"))
+	}
+	s.WipeRegistry()
+	s.Start(0, 1, 2)
+	s.Restore(shard.RestoreOptions{FromParts: true})
+}
+
+func TestExpectedFailureFromPartsStoresRefusedInsert(t *testing.T) {
+	t.Parallel()
+	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+	s.Configure = func(_ int, config *replica.Config) {
+		config.Limits = replication.DefaultLimits
+		config.Limits.MaxPartsInPartition = 1
+	}
+	s.Create()
+	s.Insert(0)
+	s.Sync()
+	for _, r := range s.Replicas {
+		failOperations(r.Disk, "rename", "/tmp/", syscall.EIO) // The staged files stay, as after a crash.
+	}
+	requireRefusedInsert(t, s, 1, "the limit is 1")
+	s.Stop(0, 1, 2)
+	s.Configure = nil
+	restoreFromParts(t, s)
+	s.Verify(shardtest.ListShares(0, 1))
+}
+
+func TestExpectedFailureFromPartsUndoesDiscardedDetach(t *testing.T) {
+	t.Parallel()
+	s := createShard(t)
+	s.Insert(0)
+	s.ApplyOperation(manifest.DetachPartition, "1")
+	s.Verify(map[shardtest.Share]bool{{Batch: 0, Partition: "0"}: true})
+	s.Stop(0, 1, 2)
+	upgraded := *s.Catalog.Load()
+	upgraded.Operations, upgraded.OperationsAfter = nil, upgraded.Version
+	s.Catalog.Store(&upgraded)
+	restoreFromParts(t, s)
+	s.Verify(shardtest.ListShares(0))
+}
