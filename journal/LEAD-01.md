@@ -15,6 +15,7 @@ Three further seeds select other schedules here, so they were not reproduced. Th
 
 - 73093483: the oracle did not apply a given-up drop to rows that a retry had moved.
 - 80127484: an idle group logged an entry after a late election.
-- 80149117: the oracle rejected `--from-parts --void-missing` of a shard that had never committed anything.
+- 80149117: the oracle rejected `--from-parts --void-missing` of a shard that had never committed anything. Seed 5025884 showed
+  the same here, and the oracle now accepts any successor of the empty history.
 
 All other faults there need placement, pending inserts or `MODIFY SHARD COUNT`, which the product lacks.

@@ -115,7 +115,8 @@ func (s *fileSet) recoverStagedFiles(files []inventory.StagedFile) (wholeFiles [
 
 // isDamagedContent reports whether err is about the bytes of a part. A failed read says nothing about those.
 func isDamagedContent(err error) bool {
-	return errors.Is(err, part.ErrCorrupt) && !errors.Is(err, syscall.EIO)
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return errors.Is(err, part.ErrCorrupt) && !isSystemError
 }
 
 // recoverStaged verifies a staged file, and makes it durable if it is whole.

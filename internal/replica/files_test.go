@@ -15,7 +15,7 @@ import (
 )
 
 func TestStartKeepsStagedFileThatFailsVerification(t *testing.T) {
-	for _, readError := range []error{syscall.EIO, nil} {
+	for _, readError := range []error{syscall.EIO, syscall.EBADMSG, nil} {
 		memory, staged := vfs.NewMem(), inventory.StagedFile{Partition: "all", RowCount: 1}
 		s := &fileSet{logger: slog.New(slog.DiscardHandler), fs: errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileReadAt {
