@@ -191,9 +191,10 @@ func (h *Host) handleLink(_ context.Context, request *linkRequest, stream *peer.
 	defer h.changeProcesses(func(table *processTable) {
 		table.streams = slices.DeleteFunc(table.streams, func(other *inboundStream) bool { return other == source })
 	})
+	renewSource := func() { h.links.renewStream(source) } // On a slow link, one frame can outlast heartbeatTimeout.
 	for {
 		var frame linkFrame
-		if err := stream.Receive(&frame); err != nil {
+		if err := stream.ReceiveWithProgress(&frame, renewSource); err != nil {
 			return err
 		}
 		if !h.recordHeartbeat(source, frame.Processes) {

@@ -325,8 +325,9 @@ func (o *oracle) checkRead(n *node) {
 	for _, records := range contents {
 		servedCount, difference = servedCount+len(records), difference+describePart(records).AttemptIDSum
 	}
-	for s := range n.applied.model.iterateShares {
-		if s.index <= index && !n.applied.model.isDetached(s) {
+	expected := n.applied.getAncestor(index).model
+	for s := range expected.iterateShares {
+		if s.index <= index && !expected.isDetached(s) {
 			expectedCount, difference = expectedCount+1, difference-s.attemptID
 		}
 	}

@@ -17,6 +17,7 @@ var progressScenarios = []scenario{
 	{name: "holders-return-before-fork-commits", run: runHoldersReturnBeforeForkCommits},
 	{name: "slow-syncs", run: runSlowSyncs},
 	{name: "slow-links", run: runSlowLinks},
+	{name: "slow-file-lists", run: runSlowFileLists},
 	{name: "stalled-disk-of-candidate", run: runStalledDiskOfCandidate},
 	{name: "continuous-requests", adjustLimits: useMergesByAge, run: runContinuousRequests},
 }
@@ -158,6 +159,31 @@ func runSlowLinks(s *script, r1, r2, r3 *node) {
 	for _, n := range s.nodes {
 		n.messageDelay = 0
 	}
+}
+
+// The file lists of a restore from parts outlast the interval at which the candidate asks for them.
+func runSlowFileLists(s *script, r1, r2, r3 *node) {
+	s.execute("SYSTEM STOP MERGES t")
+	for range 200 {
+		s.saveNew("1", "2", "3")
+	}
+	s.waitForSync(r1, r2, r3)
+	s.eraseJournals()
+	s.wipeRegistry("")
+	promises := s.holdMessages(r2, r1, func(message replication.Message) bool { return message.Promise != nil })
+	s.holdCampaigns(r2)
+	s.holdCampaigns(r3)
+	s.setCommand(&replication.RestoreCommand{FromParts: true}, r1)
+	s.waitForStep(promises)
+	epoch := r1.machine.GetVoteReport().Promised
+	if s.runFor(2500 * time.Millisecond); len(promises.queued) > 5 {
+		s.fail("r2 has sent %d lists of 600 files in 2.5 s", len(promises.queued))
+	}
+	promises.release()
+	if s.waitForLeader(r1); r1.machine.GetSnapshot(epoch) == nil {
+		s.fail("r1 has abandoned the campaign before the lists arrived")
+	}
+	s.setCommand(nil, r1)
 }
 
 // The preferred replica answers every message, but its journal never syncs.

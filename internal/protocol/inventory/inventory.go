@@ -265,6 +265,14 @@ func (v *Inventory) HasFiles() bool {
 	return false
 }
 
+// CountFiles returns the number of files other than staged ones.
+func (v *Inventory) CountFiles() (fileCount int) {
+	for _, local := range v.partitions {
+		fileCount += len(local.files)
+	}
+	return fileCount
+}
+
 // GetNewestPosition returns the highest position of a file other than a staged one, or zero.
 func (v *Inventory) GetNewestPosition() (newest manifest.Position) {
 	for _, local := range v.partitions {

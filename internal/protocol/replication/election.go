@@ -23,6 +23,8 @@ const (
 	// it doubles with every campaign that ends for it, up to maxPrepareDoublings times.
 	prepareTimeout      = 2 * time.Second
 	maxPrepareDoublings = 2
+	// fileNameTimeout is the time that a Promise may take for each file that it lists. It allows for about 0.5 Mbit/s.
+	fileNameTimeout = time.Millisecond
 	// thirdReportTimeout is how long after its start a process waits for a third report.
 	thirdReportTimeout = time.Second
 	retryDelay         = 50 * time.Millisecond
@@ -42,6 +44,9 @@ type electionState struct {
 	isRestoreRequested  bool
 	isDraining          bool
 	resignedEpoch       manifest.Epoch // A late Append of this epoch names no leader.
+	// The file list that was promised in listedEpoch can be in transit until listDeadline, and is not repeated meanwhile.
+	listedEpoch  manifest.Epoch
+	listDeadline time.Duration
 	// blockingReason and waitingFor say why the last campaign could not succeed.
 	blockingReason string
 	waitingFor     manifest.ReplicaSet
@@ -339,6 +344,11 @@ func (g *Group) claimEpoch(decision Decision) {
 	g.executeForCandidate(&registry.Transaction{Puts: registry.PlanClaim(c.image, c.epoch)}, func(result registry.Result) {
 		c.headStamp = registry.GetFirstStamp(c.image, result.Revision)
 		c.phase, c.deadline = preparing, g.clock.Elapsed+prepareTimeout<<g.election.prepareDoublings
+		for _, vote := range c.votes {
+			if vote != nil && c.needsFiles {
+				c.deadline += time.Duration(vote.FileCount) * fileNameTimeout
+			}
+		}
 		g.hint.process = 0
 		g.prepare(c.epoch, c.needsFiles, func(promise *Promise) { g.handlePromise(g.config.Replica, promise) })
 		c.nextPrepareAt = c.deadline // The other replicas are asked once this promise is durable.
@@ -369,7 +379,8 @@ func (g *Group) handlePrepare(message Message, prepare *Prepare) {
 	if prepare.Epoch < g.state.Promised || g.following != nil && g.following.start.Epoch >= prepare.Epoch {
 		return
 	}
-	if prepare.Processes[g.config.Replica] == g.config.Process {
+	isListInTransit := prepare.Epoch == g.election.listedEpoch && g.clock.Elapsed < g.election.listDeadline
+	if prepare.Processes[g.config.Replica] == g.config.Process && !isListInTransit {
 		g.prepare(prepare.Epoch, prepare.NeedsFiles, func(promise *Promise) { g.send(message.From, Message{Promise: promise}) })
 	}
 	if g.leadership == nil {
@@ -383,6 +394,7 @@ func (g *Group) prepare(epoch manifest.Epoch, needsFiles bool, deliver func(*Pro
 	promise := &Promise{Epoch: epoch, Report: g.completeReport(g.GetVoteReport())}
 	if needsFiles {
 		promise.Files = g.inventory.ListFiles()
+		g.election.listedEpoch, g.election.listDeadline = epoch, g.clock.Elapsed+time.Duration(len(promise.Files))*fileNameTimeout
 	}
 	g.runAfterSync(func() { deliver(promise) })
 }

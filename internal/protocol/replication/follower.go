@@ -196,7 +196,7 @@ func (g *Group) completeReport(report Report) Report {
 func (g *Group) GetVoteReport() Report {
 	report := g.describeJournal()
 	report.HasFiles, report.Disks = g.inventory.HasFiles(), g.manifest.Disks.Advance(g.log.getAfter(g.manifest.Index()))
-	report.NewestFile = g.inventory.GetNewestPosition()
+	report.NewestFile, report.FileCount = g.inventory.GetNewestPosition(), g.inventory.CountFiles()
 	return report
 }
 

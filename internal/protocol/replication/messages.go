@@ -85,6 +85,7 @@ type Report struct {
 
 	// NewestFile is the highest position of a part file. It is set only for an epoch change.
 	NewestFile manifest.Position `cbor:"19,keyasint,omitzero"`
+	FileCount  int               `cbor:"30,keyasint,omitzero"` // Set with NewestFile.
 	// MinSalvageEpoch is a lower bound of the epochs of the files that SalvageCount counts.
 	MinSalvageEpoch manifest.Epoch `cbor:"20,keyasint,omitzero"`
 	// Impairment is the worst of the last impairmentLifetime.

@@ -94,6 +94,7 @@ type connection struct {
 	output *bytes.Buffer
 	// idleTimeout, if not 0, bounds each read from transport. Only the reading goroutine uses it.
 	idleTimeout time.Duration
+	onRead      func() // If not nil, the reading goroutine calls it after each read from transport.
 	// endpoint is what a client has dialed. It is nil in a server.
 	endpoint *endpoint
 }
@@ -108,6 +109,9 @@ func newConnection(transport transport) *connection {
 type timedReader connection
 
 func (r *timedReader) Read(buffer []byte) (int, error) {
+	if r.onRead != nil {
+		defer r.onRead()
+	}
 	if r.idleTimeout == 0 {
 		return r.transport.Read(buffer)
 	}

@@ -44,6 +44,13 @@ func (s *Stream) SetIdleTimeout(timeout time.Duration) {
 	s.connection.idleTimeout = timeout
 }
 
+// ReceiveWithProgress is a handler's Receive for a long message. It calls onRead after each read from the connection.
+func (s *Stream) ReceiveWithProgress(message any, onRead func()) error {
+	s.connection.onRead = onRead
+	defer func() { s.connection.onRead = nil }()
+	return s.Receive(message)
+}
+
 // InterruptOnCancel closes a handler's connection when ctx ends, which interrupts its reads and writes. The handler
 // must call stop before it returns.
 func (s *Stream) InterruptOnCancel(ctx context.Context) (stop func()) {
