@@ -23,6 +23,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/query/operator"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
+	"lodestone.example/lodestone.git/internal/statements/query/scan"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -113,6 +114,7 @@ type Executor struct {
 	// unresponsiveSince maps the name of a node to the time at which it last failed to answer a query.
 	unresponsiveSince sync.Map
 	timing            timing
+	scanSlots         *scan.Slots
 }
 
 // New returns an executor and registers its handlers with config.PeerServer.
@@ -120,6 +122,7 @@ func New(config Config) *Executor {
 	limitBytes := cmp.Or(config.MemoryLimitBytes, int64(cores.Count())*defaultMemoryBytesPerCore)
 	e := &Executor{config: config, memory: operator.NewMemory(nil, "the queries of node "+config.NodeName, limitBytes), timing: defaultTiming}
 	e.allTrackedMemory = operator.NewMemory(nil, "", limitBytes/trackedShare)
+	e.scanSlots = scan.NewSlots(cores.Count())
 	e.node, _ = config.Topology.FindNode(config.NodeName)
 	fragmentMethod.Handle(config.PeerServer, e.serveFragment)
 	return e

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -53,6 +54,9 @@ type Request struct {
 	Filter   sql.Expression // Optional.
 	Output   []string       // Names among Columns.
 	Counters *Counters
+	Slots    *Slots // Optional.
+	// IsStreamed says that the consumer can wait for a client or a peer, and so must run without a slot.
+	IsStreamed bool
 }
 
 // scanner is the state that the workers of a scan share.
@@ -128,11 +132,22 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 	s.tasks.initialize(tasks)
 	// A table of a few rows is read by one worker, which keeps its rows in order.
 	workerCount := int(min(uint64(threadCount), rowCount/part.MaximumGranuleRows+1))
+	share := &slotShare{deadline: time.Now()}
 	return operator.RunWorkers(ctx, workerCount, func(ctx context.Context, _ int) error {
 		defer context.AfterFunc(ctx, s.tasks.stop)()
 		w := s.newWorker(newConsumer)
 		defer w.release()
-		for next, ok := s.tasks.pop(); ok; next, ok = s.tasks.pop() {
+		if s.Slots != nil && rowCount >= part.MaximumGranuleRows { // A smaller scan costs about as much as its request.
+			w.slot = s.Slots.newHolder(share)
+		}
+		for {
+			if err := w.waitForSlot(ctx); err != nil {
+				return err
+			}
+			next, ok := s.tasks.pop()
+			if !ok {
+				return ctx.Err()
+			}
 			w.subtasks = w.subtasks[:0]
 			if err := w.runTask(ctx, next); err != nil {
 				return s.reportCorruption(next.file, err)
@@ -140,7 +155,6 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 			s.Counters.Steps.Add(1)
 			s.finishTask(next, w.subtasks)
 		}
-		return ctx.Err()
 	})
 }
 

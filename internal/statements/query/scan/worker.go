@@ -25,6 +25,7 @@ type worker struct {
 	newConsumer func() operator.Consumer
 	consumer    operator.Consumer // Nil until the first block, so that an idle worker allocates no state downstream.
 	subtasks    []task
+	slot        *slotHolder // Nil if the scan needs none.
 
 	analyzers  []*expr.RangeAnalyzer // For each condition. Nil until used, like evaluators.
 	evaluators []*expr.Evaluator
@@ -47,14 +48,22 @@ func (s *scanner) newWorker(newConsumer func() operator.Consumer) *worker {
 	return w
 }
 
-// release returns the memory of the worker's buffers.
+// release returns the memory of the worker's buffers, and its slot.
 func (w *worker) release() {
+	w.slot.releaseSlot()
 	w.granule.reservation.Release()
 	for _, evaluator := range w.evaluators {
 		if evaluator != nil {
 			evaluator.Release()
 		}
 	}
+}
+
+// waitForSlot counts as computing, because a second attempt on another replica would add to the overload.
+func (w *worker) waitForSlot(ctx context.Context) error {
+	w.Counters.ComputingCount.Add(1)
+	defer w.Counters.ComputingCount.Add(-1)
+	return w.slot.acquireSlot(ctx)
 }
 
 func (w *worker) runTask(ctx context.Context, t task) error {
@@ -116,6 +125,9 @@ func (w *worker) splitSegment(t task) error {
 func (w *worker) emit(block *column.Block) error {
 	w.Counters.ComputingCount.Add(1)
 	defer w.Counters.ComputingCount.Add(-1)
+	if w.IsStreamed {
+		w.slot.releaseSlot()
+	}
 	if w.consumer == nil {
 		w.consumer = w.newConsumer()
 	}
@@ -141,6 +153,11 @@ func (w *worker) readGranules(ctx context.Context, t task) error {
 	for _, granule := range t.granules {
 		if w.cutoff != nil && w.isBeyondCutoff(keyRanges, granule.index) {
 			continue
+		}
+		if w.IsStreamed {
+			if err := w.waitForSlot(ctx); err != nil {
+				return err
+			}
 		}
 		w.granule.begin(t.segment, granule.index)
 		if err := w.readGranule(granule.undecided, t.shared); err != nil {

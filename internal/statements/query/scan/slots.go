@@ -1,0 +1,132 @@
+package scan
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+const (
+	// slotLease is the time after which a worker loses its slot, so that one that waits for a disk or a lock blocks no other.
+	slotLease = 100 * time.Millisecond
+	// scansPerSlot is how many scans can share a slot before new ones wait. If any number could, then under overload every
+	// query would exceed the timeout of its client, and none would finish.
+	scansPerSlot = 8
+	// startTimeout bounds the wait of a scan for its first slot.
+	startTimeout = 5 * time.Second
+)
+
+// Slots limits the scan workers that run on a node at once, so that queries leave CPU time to heartbeats, inserts and merges.
+// It is safe for concurrent use.
+type Slots struct {
+	mutex     sync.Mutex
+	freeCount int
+	waiters   []*slotHolder // Sorted by deadline.
+}
+
+// NewSlots returns count slots.
+func NewSlots(count int) *Slots { return &Slots{freeCount: count} }
+
+// grantWaiters requires the mutex.
+func (s *Slots) grantWaiters() {
+	for ; s.freeCount > 0 && len(s.waiters) > 0; s.freeCount-- {
+		h := s.waiters[0]
+		s.waiters, h.grantedAt = slices.Delete(s.waiters, 0, 1), time.Now()
+		h.share.isStarted.Store(true)
+		h.granted <- struct{}{}
+	}
+}
+
+// slotShare is the use that one scan has made of the slots.
+type slotShare struct {
+	// deadline orders the waiters. It starts with the scan, and advances by scansPerSlot times the time for which the scan
+	// holds slots, but never past the present. Slots.mutex guards it.
+	deadline  time.Time
+	isStarted atomic.Bool
+}
+
+// slotHolder holds at most one slot for one worker. Its methods do nothing if it is nil.
+type slotHolder struct {
+	slots   *Slots
+	share   *slotShare
+	granted chan struct{}
+	lease   *time.Timer
+
+	// Slots.mutex guards these. grantedAt is zero without a slot.
+	deadline, grantedAt time.Time
+}
+
+func (s *Slots) newHolder(share *slotShare) *slotHolder {
+	h := &slotHolder{slots: s, share: share, granted: make(chan struct{}, 1)}
+	h.lease = time.AfterFunc(slotLease, h.releaseSlot)
+	return h
+}
+
+// returnSlot requires Slots.mutex.
+func (h *slotHolder) returnSlot() {
+	if h.grantedAt.IsZero() {
+		return
+	}
+	h.share.deadline = h.share.deadline.Add(min(scansPerSlot*time.Since(h.grantedAt), time.Since(h.share.deadline)))
+	h.grantedAt = time.Time{}
+	h.slots.freeCount++
+}
+
+func (h *slotHolder) releaseSlot() {
+	if h == nil {
+		return
+	}
+	h.slots.mutex.Lock()
+	defer h.slots.mutex.Unlock()
+	h.returnSlot()
+	h.slots.grantWaiters()
+}
+
+// acquireSlot starts a new lease. A held slot first goes to any waiter with an earlier deadline.
+func (h *slotHolder) acquireSlot(ctx context.Context) error {
+	if h == nil {
+		return nil
+	}
+	s := h.slots
+	h.lease.Stop()
+	s.mutex.Lock()
+	h.returnSlot()
+	h.deadline = h.share.deadline
+	index := sort.Search(len(s.waiters), func(index int) bool { return s.waiters[index].deadline.After(h.deadline) })
+	s.waiters = slices.Insert(s.waiters, index, h)
+	s.grantWaiters()
+	s.mutex.Unlock()
+	if err := h.waitForGrant(ctx); err != nil {
+		s.mutex.Lock()
+		s.waiters = slices.DeleteFunc(s.waiters, func(waiter *slotHolder) bool { return waiter == h })
+		s.mutex.Unlock()
+		h.releaseSlot()
+		return err
+	}
+	h.lease.Reset(slotLease)
+	return nil
+}
+
+func (h *slotHolder) waitForGrant(ctx context.Context) error {
+	var timeout <-chan time.Time
+	if !h.share.isStarted.Load() {
+		timeout = time.After(startTimeout)
+	}
+	for {
+		select {
+		case <-h.granted:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timeout:
+			if !h.share.isStarted.Load() {
+				return errcode.New(errcode.TooManySimultaneousQueries, "query refused: earlier queries used every core of the node for %v", startTimeout)
+			}
+		}
+	}
+}
