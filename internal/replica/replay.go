@@ -95,11 +95,15 @@ func getBlock(insert part.Insert) manifest.Block {
 func (r *replayer) replayFiles(ctx context.Context, files []*replay.File) (conflicting []*replay.File, err error) {
 	for _, batch := range replay.PlanBatches(files) {
 		blocks := slices.Clone(batch.Blocks)
+		var partitionIDs []string
 		for index, sources := range batch.Sources {
+			for _, source := range sources {
+				partitionIDs = append(partitionIDs, source.Partition)
+			}
 			blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
 		}
 		outcomes := r.shards.Insert(ctx, shard.InsertRequest{
-			Table: r.table, Shard: r.shard, Blocks: blocks, IsVersionExact: r.isVersionExact,
+			Table: r.table, Shard: r.shard, Blocks: blocks, IsVersionExact: r.isVersionExact, PartitionIDs: partitionIDs,
 			Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 				return r.buildParts(ctx, batch.PlanParts(selections), selections[0].TableVersion)
 			},

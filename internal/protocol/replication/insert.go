@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -67,13 +68,22 @@ func (g *Group) reserveTicket(request *Reserve) Reply {
 			return refuseUnreadableIndex(err)
 		}
 	}
+	var delay time.Duration
+	if slices.ContainsFunc(verdicts, func(v manifest.Verdict) bool { return v.Kind == manifest.NewBlock || v.Kind == manifest.PartialBlock }) {
+		var refusal Reply
+		if delay, refusal = g.admitParts(request); refusal.Outcome != Done {
+			g.pauseWindowClock(refusalPause)
+			return refusal
+		}
+	}
 	sequence := l.reservations.issueTicket(request.Blocks, verdicts, version, g.clock.Elapsed)
+	l.reservations.open[sequence].admittedPartitions = request.Partitions
 	isFenceInWindow := slices.ContainsFunc(request.Blocks, func(block manifest.Block) bool {
 		return g.manifest.IsFenceInWindow(block.Window, g.advanceWindowClock())
 	})
 	return Reply{
 		Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: sequence}, Verdicts: verdicts, Version: version,
-		IsFenceInWindow: isFenceInWindow, ClockSeconds: g.advanceWindowClock(),
+		IsFenceInWindow: isFenceInWindow, ClockSeconds: g.advanceWindowClock(), Delay: delay,
 	}
 }
 
@@ -137,13 +147,11 @@ func (g *Group) checkParts(request *Commit, ticket *reservation) Reply {
 		if ticket.isOutdated(part.Partition) {
 			return Reply{Outcome: Outdated, Code: errcode.TooManySimultaneousQueries, Message: "DDL changed partition " + part.Partition + " during the insert"}
 		}
-		limit := g.config.Limits.MaxPartsInPartition
-		if g.areMergesStopped(part.Partition) {
-			limit *= stoppedMergesFactor
+		if _, isAdmitted := slices.BinarySearch(ticket.admittedPartitions, part.Partition); isAdmitted {
+			continue
 		}
-		if partCount := g.inventory.CountMergeable(g.manifest, part.Partition); partCount >= limit {
-			return refuse(errcode.TooManyParts, "partition %s has %d parts, and the limit is %d: merges are behind the inserts",
-				part.Partition, partCount, limit)
+		if _, refusal := g.checkPartCount(part.Partition); refusal.Outcome != Done {
+			return refusal
 		}
 	}
 	return Reply{}

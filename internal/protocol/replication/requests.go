@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -26,6 +27,8 @@ type Request struct {
 	HasStagingFailed bool `cbor:"20,keyasint,omitempty"`
 	// OptimizeThrough, if not 0, accompanies Optimize and limits it to the rows up to this index.
 	OptimizeThrough uint64 `cbor:"21,keyasint,omitempty"`
+	// Renew restarts the timeout of a ticket whose parts are still being built or staged.
+	Renew *manifest.Ticket `cbor:"30,keyasint,omitempty"`
 }
 
 // Reserve asks which of Blocks have to be written, and for a ticket under which to stage them.
@@ -34,6 +37,10 @@ type Reserve struct {
 	Blocks       []manifest.Block `cbor:"2,keyasint,omitzero"`
 	// IsVersionExact refuses the request, with the code VersionPassed, in a group that is past TableVersion.
 	IsVersionExact bool `cbor:"3,keyasint,omitzero"`
+	// Partitions, which are sorted, are checked against the part limit now instead of at the commit, when their parts are staged.
+	Partitions []string `cbor:"4,keyasint,omitzero"`
+	// IsThrottled asks for a Reply.Delay while the merges of one of Partitions are behind.
+	IsThrottled bool `cbor:"5,keyasint,omitzero"`
 }
 
 // VersionPassed is the code that refuses an insert which was planned before the table's FenceVersion, or, with
@@ -98,11 +105,16 @@ type Reply struct {
 	// IsFenceInWindow answers a Reserve. See manifest.Manifest.IsFenceInWindow.
 	IsFenceInWindow bool   `cbor:"13,keyasint,omitempty"`
 	ClockSeconds    uint64 `cbor:"20,keyasint,omitempty"` // The manifest.InsertClock.Seconds of a Reserve.
+	// Delay is the time for which the writer of a Reserve waits before it builds its parts.
+	Delay time.Duration `cbor:"30,keyasint,omitempty"`
 }
 
 // Submit starts request. Exactly one Reply with id follows.
 func (g *Group) Submit(id uint64, request *Request) {
 	g.reconcile()
+	if l := g.leadership; request.Renew != nil && l != nil && request.Renew.Epoch == l.epoch {
+		l.reservations.renewTicket(request.Renew.Sequence, g.clock.Elapsed)
+	}
 	isWrite := request.Read == nil && request.Release == nil && (request.Reserve != nil || request.Commit != nil ||
 		request.Optimize != nil || request.Drop != nil || request.Void != nil || request.Verify)
 	if refusal, isRefused := g.getRefusal(isWrite); isRefused {

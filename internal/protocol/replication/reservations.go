@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// ticketTimeout bounds the time from a reservation to its commit. The ticket is then released by a log entry.
-	ticketTimeout = 10 * time.Minute
+	// ticketTimeout bounds the time from a reservation or its renewal to its commit. The ticket is then released by a log
+	// entry. Until then it keeps the staged files of every later ticket that was refused.
+	ticketTimeout = time.Minute
+	// TicketRenewalInterval is how often a writer sends Request.Renew.
+	TicketRenewalInterval = 5 * time.Second
 	// expireInterval paces the entries that only release tickets.
 	expireInterval = time.Second
 )
@@ -24,6 +27,7 @@ type reservations struct {
 	abandonedBelow uint64 // A ticket below it may have left staged files.
 	loggedFloor    uint64
 	expiredAt      time.Duration
+	throttledUntil time.Duration // When the next throttled insert may start.
 }
 
 // reservation is a ticket that can still be committed.
@@ -31,6 +35,8 @@ type reservation struct {
 	deadline time.Duration
 	blocks   []manifest.Block
 	verdicts []manifest.Verdict // Parallel to blocks.
+	// admittedPartitions, which are sorted, were below the part limit at the reservation.
+	admittedPartitions []string
 	// laterOperations holds the operations that were proposed after the reservation.
 	laterOperations []manifest.PartitionOperation
 	// version is the table's at the reservation, and fenceVersion the highest of the changes proposed since.
@@ -50,6 +56,12 @@ func (r *reservations) issueTicket(blocks []manifest.Block, verdicts []manifest.
 	r.lastSequence++
 	r.open[r.lastSequence] = &reservation{deadline: now + ticketTimeout, blocks: blocks, verdicts: verdicts, version: version}
 	return r.lastSequence
+}
+
+func (r *reservations) renewTicket(sequence uint64, now time.Duration) {
+	if ticket := r.open[sequence]; ticket != nil {
+		ticket.deadline = now + ticketTimeout
+	}
 }
 
 // releaseTicket closes a ticket that will not be logged.

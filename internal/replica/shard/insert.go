@@ -9,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -49,6 +50,10 @@ type InsertRequest struct {
 	// IsVersionExact refuses the insert with the code VersionPassed if the group has logged DDL after
 	// Table.Version. It is for an attempt that can outlive the answer to its client.
 	IsVersionExact bool
+	// PartitionIDs, which can repeat, are those of the rows. The leader refuses one that has too many parts before Build is called.
+	PartitionIDs []string
+	// IsThrottled makes the insert wait while the merges of one of PartitionIDs are behind.
+	IsThrottled bool
 	// Build returns one part for each partition of the selected rows. It is called again after a failover
 	// or a race. release, which can be nil, runs when the parts are no longer read, possibly after Insert returns.
 	Build func(ctx context.Context, selections []Selection) (parts []Part, release func(), err error)
@@ -137,7 +142,9 @@ func (i *insertRun) run(ctx context.Context) error {
 
 // attempt reserves the block IDs, builds and stages the rows that are not saved yet, and commits.
 func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
-	reservation := i.submit(ctx, i.group, replication.Request{Reserve: i.decisions.Reserve()})
+	reserve := i.decisions.Reserve()
+	reserve.Partitions, reserve.IsThrottled = slices.Compact(slices.Sorted(slices.Values(i.PartitionIDs))), i.IsThrottled
+	reservation := i.submit(ctx, i.group, replication.Request{Reserve: reserve})
 	if reservation.Outcome != replication.Done {
 		return reservation, nil
 	}
@@ -156,6 +163,10 @@ func (i *insertRun) buildAndStage(ctx context.Context, reservation replication.R
 	if len(selections) == 0 {
 		return nil, refusal, nil
 	}
+	defer i.startRenewals(ctx, reservation.Ticket)()
+	if reservation.Delay > 0 && !wait.Sleep(ctx, reservation.Delay) {
+		return nil, refusal, ctx.Err()
+	}
 	parts, release, err := i.Build(ctx, selections)
 	if err != nil {
 		return nil, refusal, err
@@ -172,6 +183,20 @@ func (i *insertRun) buildAndStage(ctx context.Context, reservation replication.R
 		}
 	}
 	return staged, refusal, nil
+}
+
+// startRenewals keeps ticket valid until stop is called. A failed renewal needs no handling, because the commit checks the ticket.
+func (i *insertRun) startRenewals(ctx context.Context, ticket manifest.Ticket) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(replication.TicketRenewalInterval, func() {
+		for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, replication.TicketRenewalInterval) {
+			i.submit(context.WithoutCancel(ctx), i.group, replication.Request{Renew: &ticket})
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 func (p *Part) getSize() int64 {

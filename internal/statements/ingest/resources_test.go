@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"io"
 	"runtime"
 	"slices"
@@ -188,5 +189,31 @@ func TestSpillFilesRespectDiskReserve(t *testing.T) {
 	spilled.Abort()
 	if _, err := loadInput(t, service, "Native", data); !errcode.Is(err, errcode.TooFewLiveReplicas) {
 		t.Errorf("write of a run: error %v, expected the refusal of the disk", err)
+	}
+}
+
+// recordingShards keeps the last request.
+type recordingShards struct {
+	Shards
+	request shard.InsertRequest
+}
+
+func (s *recordingShards) Insert(ctx context.Context, request shard.InsertRequest) []shard.Outcome {
+	s.request = request
+	return s.Shards.Insert(ctx, request)
+}
+
+func TestOnlyLargeInsertIsThrottled(t *testing.T) {
+	service := newFixture(t, smallMemoryBytes).leader
+	shards := &recordingShards{Shards: service.config.Shards}
+	service.config.Shards = shards
+	for blockCount, expectedIsThrottled := range map[int]bool{1: false, 5: true, 50: true} {
+		insert, err := loadInput(t, service, "Native", strings.Repeat(encodeNames(t, "String", repeatValue(1000, 100)), blockCount))
+		require.NoError(t, err)
+		_, err = insert.Commit(t.Context())
+		require.NoError(t, err)
+		if r := shards.request; r.IsThrottled != expectedIsThrottled || !slices.Equal(r.PartitionIDs, []string{"0"}) {
+			t.Errorf("%d blocks: IsThrottled is %v for partitions %q, expected %v for partition 0", blockCount, r.IsThrottled, r.PartitionIDs, expectedIsThrottled)
+		}
 	}
 }

@@ -62,14 +62,21 @@ func (s *Service) saveBatch(requests []*commitRequest) {
 // saveRequests sets the outcomes of requests, which have the same table and shard, and distinct block IDs.
 func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, build partBuilder) {
 	blocks := make([]shard.Block, len(requests))
+	var partitionIDs []string
+	isThrottled := false // An insert that can be forwarded does not wait, because its sender would then make a second attempt.
 	for index, request := range requests {
 		blocks[index] = request.getBlock()
+		for _, partition := range request.partitions {
+			partitionIDs = append(partitionIDs, partition.id)
+			isThrottled = isThrottled || partition.runs != nil
+		}
+		isThrottled = isThrottled || !request.isForwarded && request.sizeBytes > maxForwardedBytes
 	}
 	exclusions := make([]error, len(requests)) // Why an attempt left out the rows of a request.
 	mayBeWritten := make([]bool, len(requests))
 	hasForward := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isVersionExact() })
 	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
-		Table: requests[0].table, Shard: requests[0].shard, Blocks: blocks, IsVersionExact: hasForward,
+		Table: requests[0].table, Shard: requests[0].shard, Blocks: blocks, IsVersionExact: hasForward, PartitionIDs: partitionIDs, IsThrottled: isThrottled,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			return build(ctx, requests, slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool {
 				exclusions[selection.Block] = requests[selection.Block].acceptSelection(selection)

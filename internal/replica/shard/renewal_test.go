@@ -1,0 +1,50 @@
+package shard_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/peer/peertest"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
+)
+
+func TestWriterWaitsForDelayAndRenewsTicket(t *testing.T) {
+	t.Parallel()
+	const delay = 200 * time.Millisecond
+	network, ticket, errRenewed := peertest.Start(t, 1), manifest.Ticket{Epoch: 1, Sequence: 7}, errors.New("renewed")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	buildContext, endBuild := context.WithCancelCause(ctx)
+	defer endBuild(nil)
+	for _, server := range network.Servers {
+		shard.SubmitMethod.Handle(server, func(_ context.Context, call *shard.SubmitRequest) (*replication.Reply, error) {
+			if reserve := call.Request.Reserve; reserve != nil && (!reserve.IsThrottled || !slices.Equal(reserve.Partitions, []string{"1", "2"})) {
+				t.Errorf("reservation %+v, expected a throttled one with sorted, distinct partitions", reserve)
+			}
+			if renewed := call.Request.Renew; renewed != nil && *renewed == ticket {
+				endBuild(errRenewed)
+			}
+			return &replication.Reply{Epoch: ticket.Epoch, Ticket: ticket, Verdicts: []manifest.Verdict{{Kind: manifest.NewBlock}}, Delay: delay}, nil
+		})
+	}
+	start := time.Now()
+	outcomes := shard.NewClient(network.Topology, network.Clients["s1r1"]).Insert(ctx, shard.InsertRequest{
+		Table: shardtest.Table, Shard: 1, Blocks: []shard.Block{{}}, PartitionIDs: []string{"2", "1", "2"}, IsThrottled: true,
+		Build: func(context.Context, []shard.Selection) ([]shard.Part, func(), error) {
+			if elapsed := time.Since(start); elapsed < delay {
+				t.Errorf("the build started after %v, expected at least %v", elapsed, delay)
+			}
+			<-buildContext.Done()
+			return nil, nil, context.Cause(buildContext)
+		},
+	})
+	if !errors.Is(outcomes[0].Err, errRenewed) {
+		t.Errorf("the build ended with %v, expected a renewal of its ticket", outcomes[0].Err)
+	}
+}

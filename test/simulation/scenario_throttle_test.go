@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+)
+
+var throttleScenarios = []scenario{
+	{name: "merges-are-behind", adjustLimits: useSmallPartLimit, run: runMergesAreBehind},
+	{name: "only-renewed-ticket-lasts", run: runOnlyRenewedTicketLasts},
+}
+
+// reserveNewBlock reserves a block ID that no insert has.
+func (s *script) reserveNewBlock(partition string, isThrottled bool) replication.Reply {
+	return s.call(&replication.Request{Reserve: &replication.Reserve{
+		TableVersion: s.nodes[s.clients.leader].machine.Manifest().Version,
+		Blocks:       []manifest.Block{{ID: schema.BlockID{0xff, 0xff, 0xff, 0xff}, BlockIdentity: manifest.BlockIdentity{PartitionCount: 1}}},
+		Partitions:   []string{partition}, IsThrottled: isThrottled,
+	}})
+}
+
+// The leader delays and then refuses reservations, so that nothing is staged for a refused insert.
+func runMergesAreBehind(s *script, r1, r2, r3 *node) {
+	s.holdSteps(mergeStep, r1)
+	for range 3 {
+		s.saveNew("3")
+	}
+	s.waitForSync(r2, r3)
+	first, second, third := s.reserveNewBlock("3", true), s.reserveNewBlock("3", true), s.reserveNewBlock("3", true)
+	if first.Outcome != replication.Done || first.Delay != 0 || second.Delay < time.Second || third.Code != errcode.TooManyParts {
+		s.fail("replies %+v, %+v and %+v, expected a ticket, a delay and a refusal", first, second, third)
+	}
+	for _, reply := range []replication.Reply{s.reserveNewBlock("3", false), s.reserveNewBlock("2", true)} {
+		if reply.Outcome != replication.Done || reply.Delay != 0 {
+			s.fail("a small insert, or one into another partition, got %+v", reply)
+		}
+	}
+	s.saveNew("3")
+	s.saveNew("3")
+	s.waitForSync(r2, r3)
+	if reply := s.reserveNewBlock("3", false); reply.Code != errcode.TooManyParts {
+		s.fail("a reservation at MaxPartsInPartition got %+v", reply)
+	}
+}
+
+func runOnlyRenewedTicketLasts(s *script, r1, _, _ *node) {
+	abandoned, renewed := s.reserveNewBlock("3", false).Ticket, s.reserveNewBlock("3", false).Ticket
+	for start := s.now; s.now < start+11*time.Minute; {
+		s.runFor(replication.TicketRenewalInterval)
+		s.call(&replication.Request{Renew: &renewed})
+		if s.now > start+2*time.Minute && r1.machine.Manifest().TicketFloor <= abandoned.Sequence {
+			s.fail("the abandoned ticket still keeps staged files after %v", s.now-start)
+		}
+	}
+	if reply := s.call(&replication.Request{Commit: &replication.Commit{Ticket: renewed}}); reply.Outcome != replication.Done {
+		s.fail("the commit of the renewed ticket got %+v", reply)
+	}
+}
