@@ -196,8 +196,10 @@ func TestStoredDefinitionWithRefusedClausesIsAlterable(t *testing.T) {
 	if err := c.execute(t, "ALTER TABLE t ADD COLUMN b UInt8"); err != nil {
 		t.Fatal(err)
 	}
-	c.checkDefinition(t, "t",
-		"CREATE TABLE default.t (`a` String CODEC(AES_128_GCM_SIV), `b` UInt8) ENGINE = MergeTree ORDER BY a SETTINGS storage_policy = 'cold'")
+	if altered := c.state.ListStoredTables()[0]; altered.Columns[0].Codec != "AES_128_GCM_SIV" || altered.Settings["storage_policy"] != "cold" {
+		t.Errorf("ALTER changed the stored clauses: %+v", altered)
+	}
+	c.checkDefinition(t, "t", "CREATE TABLE default.t (`a` String, `b` UInt8) ENGINE = MergeTree ORDER BY a")
 }
 
 func TestDropLeavesOnlyTombstones(t *testing.T) {
