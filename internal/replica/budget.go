@@ -30,6 +30,11 @@ const (
 	bulkIngestThresholdBytes = 16 << 20
 	bulkIngestWindow         = 2 * time.Second
 
+	// maxStageCount bounds the transfers of inserts in progress. On a stalled disk each occupies a thread, and Go ends a
+	// process at 10,000 threads.
+	maxStageCount    = 256
+	stageWaitTimeout = 5 * time.Second
+
 	scrubBytesPerSecond = 8 << 20
 	limiterBurstBytes   = 1 << 20
 )
@@ -60,6 +65,7 @@ type diskBudget struct {
 	nodeName     string
 	fetchLimiter *rate.Limiter
 	scrubLimiter *rate.Limiter
+	stageSlots   chan struct{} // Has an element for each transfer of an insert.
 
 	mutex         sync.Mutex
 	reservedBytes uint64
@@ -76,6 +82,7 @@ func newDiskBudget(config Config) *diskBudget {
 	}
 	return &diskBudget{
 		fs: config.FS, directory: config.DataDirectory, nodeName: config.NodeName, inserts: map[*time.Time]struct{}{},
+		stageSlots:   make(chan struct{}, maxStageCount),
 		fetchLimiter: rate.NewLimiter(fetchRate, limiterBurstBytes), scrubLimiter: rate.NewLimiter(scrubBytesPerSecond, limiterBurstBytes),
 	}
 }
@@ -152,6 +159,18 @@ func (b *diskBudget) reserve(sizeBytes uint64, isInsert bool) (*spaceReservation
 	}
 	b.reservedBytes += sizeBytes
 	return &spaceReservation{budget: b, remainingBytes: sizeBytes}, nil
+}
+
+// acquireStageSlot waits until fewer than maxStageCount inserts use the disk.
+func (b *diskBudget) acquireStageSlot(ctx context.Context) (release func(), err error) {
+	select {
+	case b.stageSlots <- struct{}{}:
+		return func() { <-b.stageSlots }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(stageWaitTimeout):
+		return nil, errcode.New(errcode.TooFewLiveReplicas, "%d inserts have occupied the disk of node %s for %v", maxStageCount, b.nodeName, stageWaitTimeout)
+	}
 }
 
 // beginInsert makes background work yield to an insert of sizeBytes until finish is called.

@@ -138,7 +138,7 @@ func checkSummary(summary part.Summary, rowCount, attemptIDSum uint64) error {
 
 // handleStage makes the parts of an insert durable. They are written under their staged names at once: a
 // start verifies the staged files, which saves a rename here.
-func (g *group) handleStage(_ context.Context, request *shard.StageRequest, stream *peer.Stream) error {
+func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, stream *peer.Stream) error {
 	var sizeBytes uint64
 	for _, newPart := range request.Parts {
 		sizeBytes += newPart.SizeBytes
@@ -146,6 +146,11 @@ func (g *group) handleStage(_ context.Context, request *shard.StageRequest, stre
 	if insert := (manifest.Insert{Parts: request.Parts}); !insert.IsValid() || len(request.BlockIDs) != len(request.Parts) {
 		return errcode.New(errcode.BadArguments, "the %d parts to stage need distinct, valid partition IDs and one block ID each", len(request.Parts))
 	}
+	releaseSlot, err := g.host.budget.acquireStageSlot(ctx)
+	if err != nil {
+		return err
+	}
+	defer releaseSlot()
 	reservation, err := g.host.budget.reserve(sizeBytes, true)
 	if err != nil {
 		return err

@@ -134,6 +134,13 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 	workerCount := int(min(uint64(threadCount), rowCount/part.MaximumGranuleRows+1))
 	share := &slotShare{deadline: time.Now()}
 	return operator.RunWorkers(ctx, workerCount, func(ctx context.Context, _ int) error {
+		if s.Slots != nil {
+			finish, err := s.Slots.registerWorker(ctx)
+			if err != nil {
+				return err
+			}
+			defer finish()
+		}
 		defer context.AfterFunc(ctx, s.tasks.stop)()
 		w := s.newWorker(newConsumer)
 		defer w.release()

@@ -19,11 +19,16 @@ const (
 	scansPerSlot = 8
 	// startTimeout bounds the wait of a scan for its first slot.
 	startTimeout = 5 * time.Second
+	// maxAbandonedWorkers bounds the workers that outlive their query. On a stalled disk each occupies a thread, and Go ends a
+	// process at 10,000 threads.
+	maxAbandonedWorkers = 512
 )
 
 // Slots limits the scan workers that run on a node at once, so that queries leave CPU time to heartbeats, inserts and merges.
 // It is safe for concurrent use.
 type Slots struct {
+	abandonedCount atomic.Int64
+
 	mutex     sync.Mutex
 	freeCount int
 	waiters   []*slotHolder // Sorted by deadline.
@@ -31,6 +36,19 @@ type Slots struct {
 
 // NewSlots returns count slots.
 func NewSlots(count int) *Slots { return &Slots{freeCount: count} }
+
+// registerWorker counts a worker as abandoned from the end of ctx until finish is called.
+func (s *Slots) registerWorker(ctx context.Context) (finish func(), err error) {
+	if count := s.abandonedCount.Load(); count >= maxAbandonedWorkers {
+		return nil, errcode.New(errcode.TooManySimultaneousQueries, "query refused: %d threads of cancelled queries still wait for the disk", count)
+	}
+	stop := context.AfterFunc(ctx, func() { s.abandonedCount.Add(1) })
+	return func() {
+		if !stop() {
+			s.abandonedCount.Add(-1)
+		}
+	}, nil
+}
 
 // grantWaiters requires the mutex.
 func (s *Slots) grantWaiters() {

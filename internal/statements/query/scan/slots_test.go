@@ -77,3 +77,25 @@ func TestShortScanPassesLongAndBlockedOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestAbandonedWorkersAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slots := NewSlots(1)
+		ctx, cancel := context.WithCancel(t.Context())
+		var finishLast func()
+		for range maxAbandonedWorkers {
+			var err error
+			finishLast, err = slots.registerWorker(ctx)
+			require.NoError(t, err)
+		}
+		cancel()
+		synctest.Wait()
+		if _, err := slots.registerWorker(t.Context()); !errcode.Is(err, errcode.TooManySimultaneousQueries) {
+			t.Errorf("error %v, expected a refusal", err)
+		}
+		finishLast()
+		finish, err := slots.registerWorker(t.Context())
+		require.NoError(t, err)
+		finish()
+	})
+}
