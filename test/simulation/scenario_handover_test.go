@@ -24,6 +24,7 @@ var handoverScenarios = []scenario{
 	{name: "two-journals-stalled", run: runTwoJournalsStalled},
 	{name: "successor-never-campaigns", run: runSuccessorNeverCampaigns},
 	{name: "recovery-over-slow-link", run: runRecoveryOverSlowLink},
+	{name: "recovery-on-slow-disk", run: runRecoveryOnSlowDisk},
 	{name: "recovery-without-votes", run: runRecoveryWithoutVotes},
 }
 
@@ -52,6 +53,9 @@ var handoverMutations = []mutation{
 	}}},
 	{"rejoin-awaits-vote", "recovery-over-slow-link", tooManyEpochs, []edit{{
 		"protocol/replication/rejoin.go", "g.election.voteDoublings = maxVoteDoublings", "",
+	}}},
+	{"recovering-promises-at-once", "recovery-on-slow-disk", tooManyEpochs, []edit{{
+		"protocol/replication/election.go", "g.isDurablyRecovering() &&", "false &&",
 	}}},
 	{"rejoins-are-paced", "recovery-without-votes", tooManyEpochs, []edit{{
 		"protocol/replication/rejoin.go", "maxRejoinDoublings = 5", "maxRejoinDoublings = 0",
@@ -246,6 +250,12 @@ func runRecoveryOverSlowLink(s *script, _, _, r3 *node) {
 		r3.messageDelay = delay
 		s.checkRejoin(r3)
 	}
+}
+
+func runRecoveryOnSlowDisk(s *script, _, _, r3 *node) {
+	r3.syncDelay = 10 * time.Second
+	s.checkRejoin(r3)
+	r3.syncDelay = 0
 }
 
 // r3 answers appends, but its votes are lost, so no epoch can admit it.

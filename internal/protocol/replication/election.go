@@ -396,6 +396,13 @@ func (g *Group) prepare(epoch manifest.Epoch, needsFiles bool, deliver func(*Pro
 		promise.Files = g.inventory.ListFiles()
 		g.election.listedEpoch, g.election.listDeadline = epoch, g.clock.Elapsed+time.Duration(len(promise.Files))*fileNameTimeout
 	}
+	// A recovering replica is no evidence, and the epoch admits only this process, whose first acknowledgement follows a
+	// sync of the promise. The group therefore need not wait for its disk, unless it is the candidate or supplies the history.
+	if g.isDurablyRecovering() && (g.candidacy == nil || g.candidacy.epoch != epoch) && !needsFiles {
+		g.runAfterSync(func() {})
+		deliver(promise)
+		return
+	}
 	g.runAfterSync(func() { deliver(promise) })
 }
 

@@ -65,6 +65,8 @@ func (g *Group) startFollowing(leader int, position manifest.Position, start man
 	g.following = &following{leader: leader, start: position, reported: start, needsFullReconciliation: true}
 	if !g.state.Recovering && start.Disks.IsReplaced(g.config.Replica, g.config.DiskID) {
 		g.state.Recovering, g.journal.isDirty = true, true
+		g.unsyncedRecoveryCount++
+		g.runAfterSync(func() { g.unsyncedRecoveryCount-- })
 		g.logEvent("disk %d has been replaced by disk %d, and must rejoin", g.config.DiskID, start.Disks[g.config.Replica])
 	}
 }

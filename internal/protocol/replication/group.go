@@ -108,9 +108,11 @@ type Group struct {
 	// failedMerges holds the targets of the pending merges of which an attempt has failed.
 	failedMerges map[inventory.File]bool
 
-	clusterGroupCount  int
-	isCheckingFiles    bool
-	isFetchingSnapshot bool
+	// unsyncedRecoveryCount counts the transitions to the recovering state that are not durable yet.
+	unsyncedRecoveryCount int
+	clusterGroupCount     int
+	isCheckingFiles       bool
+	isFetchingSnapshot    bool
 	// formatError is set once a leader has sent an entry that this release cannot read. No later one is journaled.
 	formatError    error
 	reportSequence uint64

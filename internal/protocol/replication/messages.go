@@ -113,7 +113,7 @@ type Prepare struct {
 	NeedsFiles bool
 }
 
-// Promise answers a Prepare once the promise is durable.
+// Promise answers a Prepare once the promise is durable. A recovering replica answers at once.
 type Promise struct {
 	Epoch  manifest.Epoch
 	Report Report

@@ -32,3 +32,6 @@ func (g *Group) recordRejoinAttempt() {
 	r.notBefore, r.doublings = g.clock.Elapsed+rejoinRetryDelay<<r.doublings, min(r.doublings+1, maxRejoinDoublings)
 	g.election.voteDoublings = maxVoteDoublings
 }
+
+// isDurablyRecovering reports whether the replica is recovering, and would be so after a crash too.
+func (g *Group) isDurablyRecovering() bool { return g.state.Recovering && g.unsyncedRecoveryCount == 0 }
