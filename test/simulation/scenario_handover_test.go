@@ -28,40 +28,6 @@ var handoverScenarios = []scenario{
 	{name: "recovery-without-votes", run: runRecoveryWithoutVotes},
 }
 
-const (
-	impairmentFile = "protocol/replication/impairment.go"
-	tooManyEpochs  = "epochs have started"
-)
-
-var handoverMutations = []mutation{
-	{"missing-parts-impair", "leader-cannot-store-parts", noLeader, []edit{{impairmentFile, "case s.partTimer.hasExpired(now):", "case false:"}}},
-	{"index-error-impairs", "leader-cannot-read-index", noLeader, []edit{{impairmentFile, "case g.getIndexError() != nil:", "case false:"}}},
-	{"index-is-probed", "leader-cannot-read-index", "until the index error ends", []edit{{impairmentFile, "if s.indexError != nil &&", "if false &&"}}},
-	{"stall-impairs", "leader-cannot-sync", noLeader, []edit{{impairmentFile, "case s.syncTimer.hasExpired(now):", "case false:"}}},
-	{"old-catalog-impairs", "leader-cannot-install-catalog", noLeader, []edit{{impairmentFile, "max(impairment, outdatedTable)", "impairment"}}},
-	{"failed-merge-impairs", "leader-cannot-merge", noLeader, []edit{{impairmentFile, "case len(g.failedMerges) > 0:", "case false:"}}},
-	{"successor-is-less-impaired", "all-disks-full", tooManyEpochs, []edit{{
-		impairmentFile, "g.getImpairment(replica) < own &&", "own > unimpaired && replica != g.config.Replica &&",
-	}}},
-	{"impairment-outlasts-fault", "disks-stall-in-turn", tooManyEpochs, []edit{{impairmentFile, "= now + impairmentLifetime", "= now + 1"}}},
-	{"stalled-leader-needs-two", "two-journals-stalled", "has ended its epoch", []edit{{impairmentFile, "own == stalledJournal &&", "false &&"}}},
-	{"handovers-are-paced", "successor-never-campaigns", tooManyEpochs, []edit{{
-		"protocol/replication/leader.go", " && now >= g.impairment.handoverNotBefore", "",
-	}}},
-	{"impaired-is-not-preferred", "leader-cannot-read-index", tooManyEpochs, []edit{{
-		"protocol/replication/leader.go", "g.getImpairment(preferred) > g.getImpairment(g.config.Replica)", "false",
-	}}},
-	{"rejoin-awaits-vote", "recovery-over-slow-link", tooManyEpochs, []edit{{
-		"protocol/replication/rejoin.go", "g.election.voteDoublings = maxVoteDoublings", "",
-	}}},
-	{"recovering-promises-at-once", "recovery-on-slow-disk", tooManyEpochs, []edit{{
-		"protocol/replication/election.go", "g.isDurablyRecovering() &&", "false &&",
-	}}},
-	{"rejoins-are-paced", "recovery-without-votes", tooManyEpochs, []edit{{
-		"protocol/replication/rejoin.go", "maxRejoinDoublings = 5", "maxRejoinDoublings = 0",
-	}}},
-}
-
 var errIndexUnreadable = errors.New("input/output error")
 
 // FindBlockWrites implements replication.BlockIndex.

@@ -13,18 +13,6 @@ var mergeScenarios = []scenario{
 	{name: "sources-of-pending-merge-expire", run: runSourcesOfPendingMergeExpire},
 }
 
-const mergesFile = "protocol/replication/merges.go"
-
-var mergeMutations = []mutation{
-	{"failed-merges-do-not-count", "two-merges-fail", "2 pending merges, expected 3", []edit{{mergesFile, "case g.failedMerges[merge.Target]:", ""}}},
-	{"large-merges-count-apart", "two-large-merges-run", "2 pending merges, expected 3", []edit{{mergesFile, "merge.SizeBytes > SmallMergeBytes", "false"}}},
-	{"large-merges-are-bounded", "two-large-merges-run", "3 pending merges, expected 2", []edit{{mergesFile, "policy.MaximumSizeBytes = SmallMergeBytes", ""}}},
-	{"drop-joins-sources", "sources-of-pending-merge-expire", "has 1 copies .* expected 0", []edit{{
-		"protocol/replication/table.go", "g.joinMergeSources(drop.Parts)", "drop.Parts",
-	}}},
-	{"drop-needs-every-source", "sources-of-pending-merge-expire", notExpired, []edit{{mergesFile, "!isListed[file.GetRange()]", "false"}}},
-}
-
 func useMergesOfPairs(limits *replication.Limits) {
 	limits.MergePolicy.MaximumWidth, limits.MergePolicy.AgeScale = 2, time.Millisecond
 }

@@ -1,0 +1,47 @@
+package simulation
+
+const (
+	impairmentFile = "protocol/replication/impairment.go"
+	tooManyEpochs  = "epochs have started"
+)
+
+var handoverMutations = []mutation{
+	{"missing-parts-impair", "leader-cannot-store-parts", noLeader, []edit{{impairmentFile, "case s.partTimer.hasExpired(now):", "case false:"}}},
+	{"index-error-impairs", "leader-cannot-read-index", noLeader, []edit{{impairmentFile, "case g.getIndexError() != nil:", "case false:"}}},
+	{"index-is-probed", "leader-cannot-read-index", "until the index error ends", []edit{{impairmentFile, "if s.indexError != nil &&", "if false &&"}}},
+	{"stall-impairs", "leader-cannot-sync", noLeader, []edit{{impairmentFile, "case s.syncTimer.hasExpired(now):", "case false:"}}},
+	{"old-catalog-impairs", "leader-cannot-install-catalog", noLeader, []edit{{impairmentFile, "max(impairment, outdatedTable)", "impairment"}}},
+	{"failed-merge-impairs", "leader-cannot-merge", noLeader, []edit{{impairmentFile, "case len(g.failedMerges) > 0:", "case false:"}}},
+	{"successor-is-less-impaired", "all-disks-full", tooManyEpochs, []edit{{
+		impairmentFile, "g.getImpairment(replica) < own &&", "own > unimpaired && replica != g.config.Replica &&",
+	}}},
+	{"impairment-outlasts-fault", "disks-stall-in-turn", tooManyEpochs, []edit{{impairmentFile, "= now + impairmentLifetime", "= now + 1"}}},
+	{"stalled-leader-needs-two", "two-journals-stalled", "has ended its epoch", []edit{{impairmentFile, "own == stalledJournal &&", "false &&"}}},
+	{"handovers-are-paced", "successor-never-campaigns", tooManyEpochs, []edit{{
+		"protocol/replication/leader.go", " && now >= g.impairment.handoverNotBefore", "",
+	}}},
+	{"impaired-is-not-preferred", "leader-cannot-read-index", tooManyEpochs, []edit{{
+		"protocol/replication/leader.go", "g.getImpairment(preferred) > g.getImpairment(g.config.Replica)", "false",
+	}}},
+	{"rejoin-awaits-vote", "recovery-over-slow-link", tooManyEpochs, []edit{{
+		"protocol/replication/rejoin.go", "g.election.voteDoublings = maxVoteDoublings", "",
+	}}},
+	{"recovering-promises-at-once", "recovery-on-slow-disk", tooManyEpochs, []edit{{
+		"protocol/replication/election.go", "g.isDurablyRecovering() &&", "false &&",
+	}}},
+	{"rejoins-are-paced", "recovery-without-votes", tooManyEpochs, []edit{{
+		"protocol/replication/rejoin.go", "maxRejoinDoublings = 5", "maxRejoinDoublings = 0",
+	}}},
+}
+
+const mergesFile = "protocol/replication/merges.go"
+
+var mergeMutations = []mutation{
+	{"failed-merges-do-not-count", "two-merges-fail", "2 pending merges, expected 3", []edit{{mergesFile, "case g.failedMerges[merge.Target]:", ""}}},
+	{"large-merges-count-apart", "two-large-merges-run", "2 pending merges, expected 3", []edit{{mergesFile, "merge.SizeBytes > SmallMergeBytes", "false"}}},
+	{"large-merges-are-bounded", "two-large-merges-run", "3 pending merges, expected 2", []edit{{mergesFile, "policy.MaximumSizeBytes = SmallMergeBytes", ""}}},
+	{"drop-joins-sources", "sources-of-pending-merge-expire", "has 1 copies .* expected 0", []edit{{
+		"protocol/replication/table.go", "g.joinMergeSources(drop.Parts)", "drop.Parts",
+	}}},
+	{"drop-needs-every-source", "sources-of-pending-merge-expire", notExpired, []edit{{mergesFile, "!isListed[file.GetRange()]", "false"}}},
+}
