@@ -160,6 +160,9 @@ func (d *valuesDecoder) decodeExpression(index int, expression []byte) error {
 	}
 	vector, err := evaluate(string(expression), c.field.Type)
 	if err == nil {
+		err = d.builder.reserveBytes(column.MeasureExpanded(vector))
+	}
+	if err == nil {
 		_, err = ValidateVector(vector, c.field.Type)
 	}
 	if err != nil {

@@ -52,3 +52,16 @@ func TestOverloadAnswersRetryAfterAndSparesLiveInserts(t *testing.T) {
 	}
 	node.WaitForResult(t, "SELECT count(), sum(number) FROM numbers", "7000002\t3")
 }
+
+func TestExpressionsOfValuesUseInsertMemory(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{Configure: func(c *config.Config) { c.Limits.MemoryMiB = 256 }}).Nodes[0]
+	node.Query(t, "CREATE TABLE padded (id UInt64, items Array(Nullable(FixedString(1000000)))) ENGINE = MergeTree ORDER BY id")
+	for _, values := range []string{"(arraySum(range(25000000)), [])", "(1, arrayMap(x -> toString(x), range(100)))"} {
+		_, err := node.Execute(t, client.Request{Query: "INSERT INTO padded VALUES " + values})
+		if err == nil || !strings.Contains(err.Error(), "limits.memory_mib") {
+			t.Errorf("%s: error %v, expected one that names limits.memory_mib", values, err)
+		}
+	}
+	node.Query(t, "INSERT INTO padded VALUES (arraySum(range(25)), arrayMap(x -> toString(x), range(2)))")
+}

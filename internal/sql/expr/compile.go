@@ -134,6 +134,11 @@ func EvaluateAs(expression sql.Expression, t *column.Type, options Options) (col
 		}
 		constant.Type = truncated
 	}
+	_, reservation := options.Resources.newBudget()
+	defer reservation.Release()
+	if err := reservation.Reserve(cast.EstimateResultBytes(constant.Value, constant.Type, t)); err != nil {
+		return nil, err
+	}
 	return cast.ConvertInserted(constant.Value, constant.Type, t)
 }
 

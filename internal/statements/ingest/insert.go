@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -71,6 +72,8 @@ type Insert struct {
 	// totalChargedBytes is the expanded size of all rows, including the spilled ones.
 	totalChargedBytes uint64
 
+	// evaluationRefusal is a lack of memory in EvaluateValue, which the reader reports as bad input.
+	evaluationRefusal error
 	isInputRetained   bool
 	dividedBatchCount int // The batches whose chunks are being added.
 }
@@ -180,9 +183,6 @@ func (i *Insert) Attach(admission *Admission) error {
 	return admission.acquireCPU()
 }
 
-// Context returns the context of the statement.
-func (i *Insert) Context() context.Context { return i.ctx }
-
 // ReserveDecoded is Admission.ReserveDecoded of the attached admission.
 func (i *Insert) ReserveDecoded(sizeBytes int) error { return i.admission.ReserveDecoded(sizeBytes) }
 
@@ -197,7 +197,7 @@ func (i *Insert) AppendAll(reader format.Reader) error {
 			return nil
 		}
 		if err != nil {
-			return err
+			return cmp.Or(i.evaluationRefusal, err)
 		}
 		if err := i.Append(batch); err != nil {
 			return err

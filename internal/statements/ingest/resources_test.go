@@ -18,6 +18,8 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
 const (
@@ -215,5 +217,24 @@ func TestOnlyLargeInsertIsThrottled(t *testing.T) {
 		if r := shards.request; r.IsThrottled != expectedIsThrottled || !slices.Equal(r.PartitionIDs, []string{"0"}) {
 			t.Errorf("%d blocks: IsThrottled is %v for partitions %q, expected %v for partition 0", blockCount, r.IsThrottled, r.PartitionIDs, expectedIsThrottled)
 		}
+	}
+}
+
+func TestLackOfMemoryInsideExpressionIsRetryable(t *testing.T) {
+	service := newFixture(t, smallMemoryBytes).follower
+	insert, err := loadInput(t, service, "TSV", "")
+	require.NoError(t, err)
+	service.bulkLane.memory.add(2 * smallMemoryBytes)
+	defer service.bulkLane.memory.add(-2 * smallMemoryBytes)
+	reader, err := format.NewReader("Values", strings.NewReader("(arraySum(range(500000)))"), format.ReaderOptions{
+		Fields: insert.Fields()[:1], EvaluateExpression: func(text string, valueType *column.Type) (column.Vector, error) {
+			expression, err := sql.ParseExpression(text)
+			require.NoError(t, err)
+			return insert.EvaluateValue(expression, valueType, expr.Options{})
+		},
+	})
+	require.NoError(t, err)
+	if err := insert.AppendAll(reader); !errcode.Is(err, errcode.TooManySimultaneousQueries) {
+		t.Errorf("error %v, expected a retryable refusal", err)
 	}
 }

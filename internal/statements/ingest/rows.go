@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 )
@@ -113,6 +114,17 @@ func (i *Insert) completeRows(supplied suppliedColumns, rowCount, estimatedBytes
 		return nil, err
 	}
 	return i.layout.Complete(supplied.vectors, supplied.missing, rowCount, i.newResources(estimatedBytes))
+}
+
+// EvaluateValue is expr.EvaluateAs for an expression of the input. The attached admission is charged for its intermediate values.
+func (i *Insert) EvaluateValue(expression sql.Expression, t *column.Type, options expr.Options) (column.Vector, error) {
+	previousBytes := i.admission.decodedBytes
+	options.Resources = i.newResources(0)
+	value, err := expr.EvaluateAs(expression, t, options)
+	if i.admission.decodedBytes = previousBytes; errcode.Is(err, errcode.TooManySimultaneousQueries) {
+		i.evaluationRefusal = err
+	}
+	return value, err
 }
 
 // newResources ends the evaluation of defaults with the insert, and charges it for their memory beyond reservedBytes.

@@ -99,7 +99,6 @@ func evaluateValue(insert *ingest.Insert, text string, t *column.Type, session *
 		return nil, err
 	}
 	options := expr.Options{Database: session.Database, User: session.User.Name, HostName: insert.GetHostName(), Constants: map[string]expr.Constant{}}
-	options.Resources = &expr.Resources{Context: insert.Context()}
 	options.OnNondeterministic = func() { insert.RecordVolatileValue(session.Parameters) }
 	var bindParameters func(e sql.Expression) (sql.Expression, error)
 	bindParameters = func(e sql.Expression) (sql.Expression, error) {
@@ -117,7 +116,7 @@ func evaluateValue(insert *ingest.Insert, text string, t *column.Type, session *
 			return nil, err
 		}
 	}
-	return expr.EvaluateAs(expression, t, options)
+	return insert.EvaluateValue(expression, t, options)
 }
 
 // NewWriter returns a writer of the named format. nativeRevision is the client's protocol revision, or 0.
