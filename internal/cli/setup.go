@@ -12,6 +12,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/config/auth"
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
@@ -84,7 +85,7 @@ func (f *initFlags) generateCluster() (path string, err error) {
 		member.ClientPort, member.PeerPort = config.DefaultCoordinatorClientPort+offset, config.DefaultCoordinatorPeerPort+offset
 		offsets[member.Host] += portStride
 	}
-	if err := os.MkdirAll(f.directory, 0o700); err != nil {
+	if err := durable.CreateLocalDirectory(f.directory, 0o700); err != nil {
 		return "", err
 	}
 	if err = errors.Join(cluster.GenerateCertificates(), cluster.GenerateUsers()); err == nil {

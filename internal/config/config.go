@@ -17,6 +17,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"lodestone.example/lodestone.git/internal/config/auth"
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
@@ -154,7 +155,7 @@ func (c *Config) Save() (string, error) {
 		return "", err
 	}
 	path := c.ResolvePath(FileName)
-	return path, os.WriteFile(path, data, 0o600)
+	return path, durable.WriteLocalFile(path, data, 0o600)
 }
 
 // ResolvePath returns the path of a file that the configuration names.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/config/auth"
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 )
 
 // AuthorityKeyFileName holds the key of a generated certificate authority. No process reads it.
@@ -125,7 +126,8 @@ func (c *Config) RenewCertificate() error {
 }
 
 func (c *Config) writeKeyPair(pair auth.KeyPair, certificateFile, keyFile string) error {
-	return errors.Join(os.WriteFile(c.ResolvePath(certificateFile), pair.Certificate, 0o644), os.WriteFile(c.ResolvePath(keyFile), pair.Key, 0o600))
+	return errors.Join(durable.WriteLocalFile(c.ResolvePath(certificateFile), pair.Certificate, 0o644),
+		durable.WriteLocalFile(c.ResolvePath(keyFile), pair.Key, 0o600))
 }
 
 // The users that GenerateUsers creates.
@@ -146,7 +148,7 @@ func (c *Config) GenerateUsers() error {
 			return err
 		}
 		c.Users[index].PasswordHash = hash
-		if err := os.WriteFile(c.GetPasswordPath(c.Users[index].Name), []byte(password), 0o600); err != nil {
+		if err := durable.WriteLocalFile(c.GetPasswordPath(c.Users[index].Name), []byte(password), 0o600); err != nil {
 			return err
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/config/coordinator"
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
@@ -102,7 +103,7 @@ func (c *Cluster) prepareDirectory() (err error) {
 	if c.Directory, err = filepath.Abs(c.options.Directory); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Join(c.Directory, "logs"), 0o755); err != nil {
+	if err := durable.CreateLocalDirectory(filepath.Join(c.Directory, "logs"), 0o755); err != nil {
 		return err
 	}
 	lock, err := os.Open(c.Directory)

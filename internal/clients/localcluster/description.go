@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 )
 
 // DescriptionFileName lists the processes of a ready cluster. It is absent at other times.
@@ -41,12 +43,7 @@ func (c *Cluster) writeDescription() error {
 	if err != nil {
 		return err
 	}
-	// The rename keeps a script that polls for the file from reading half of it.
-	path := filepath.Join(c.Directory, DescriptionFileName)
-	if err := os.WriteFile(path+".tmp", append(data, '\n'), 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+	return durable.WriteLocalFile(filepath.Join(c.Directory, DescriptionFileName), append(data, '\n'), 0o644)
 }
 
 func (c *Cluster) removeDescription() { _ = os.Remove(filepath.Join(c.Directory, DescriptionFileName)) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/etcdutl/v3/snapshot"
 	"go.uber.org/zap"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/backoff"
 
 	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/traffic"
 )
 
@@ -70,7 +72,7 @@ func SaveSnapshot(ctx context.Context, cluster *config.Config, path string) erro
 	if err != nil {
 		return fmt.Errorf("save snapshot %s from %s: %w", path, settings.Endpoints[0], err)
 	}
-	return nil
+	return durable.SyncParent(vfs.Default, path)
 }
 
 // CheckMember is checkHealth through one member.
@@ -130,5 +132,5 @@ func RestoreSnapshot(cluster *config.Config, name, path, dataDirectory string, r
 	if err != nil {
 		return fmt.Errorf("restore snapshot %s into %s: %w", path, dataDirectory, err)
 	}
-	return nil
+	return syncDirectories(dataDirectory)
 }

@@ -4,6 +4,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -32,25 +33,22 @@ const (
 	quotaBytes          = 8 << 30
 	// stopTimeout bounds the leadership transfer, which cannot succeed when the whole ensemble stops.
 	stopTimeout = time.Second
+	// maxJoinAttemptCount allows for other replacements: etcd refuses to join if the membership has just changed.
+	maxJoinAttemptCount = 5
 )
 
 // Run serves as the named member until ctx ends. A member with an empty dataDirectory replaces its
-// former self if the rest of the ensemble is running, and otherwise takes part in founding a new one.
+// former self in an existing ensemble, or founds a new one with a majority of empty members. It waits until it knows which.
 func Run(ctx context.Context, cluster *config.Config, name, dataDirectory string, logger *slog.Logger) error {
 	member, err := cluster.FindCoordinator(name)
 	if err != nil {
 		return err
 	}
-	settings, err := buildSettings(cluster, member, dataDirectory)
-	if err != nil {
-		return err
-	}
-	if err := rejoinEnsemble(ctx, cluster, member, settings, logger); err != nil {
-		return fmt.Errorf("rejoin the ensemble with the empty directory %s: %w", dataDirectory, err)
-	}
-	server, err := embed.StartEtcd(settings)
-	if err != nil {
-		return fmt.Errorf("start coordinator %s: %w", name, err)
+	server, err := startServer(ctx, cluster, member, dataDirectory, logger)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("start coordinator %s in %s: %w", name, dataDirectory, err)
 	}
 	defer stopServer(server)
 	maintenanceTimer := time.NewTimer(getMaintenanceDelay())
@@ -60,7 +58,7 @@ func Run(ctx context.Context, cluster *config.Config, name, dataDirectory string
 		select {
 		case <-ready:
 			ready = nil
-			logger.Info("coordinator is ready", "endpoint", settings.AdvertiseClientUrls[0].String())
+			logger.Info("coordinator is ready", "endpoint", formatClientURL(cluster, member))
 		case <-server.Server.LeaderChangedNotify():
 			logger.Info("etcd has a new leader", "is_own", server.Server.Leader() == server.Server.MemberID())
 		case <-maintenanceTimer.C:
@@ -74,6 +72,44 @@ func Run(ctx context.Context, cluster *config.Config, name, dataDirectory string
 			return nil
 		}
 	}
+}
+
+func startServer(ctx context.Context, cluster *config.Config, member config.Coordinator, dataDirectory string, logger *slog.Logger) (*embed.Etcd, error) {
+	for attempt := 1; ; attempt++ {
+		settings, err := buildSettings(cluster, member, dataDirectory)
+		if err != nil {
+			return nil, err
+		}
+		if err := prepareMember(ctx, cluster, member, settings, logger); err != nil {
+			return nil, err
+		}
+		server, err := embed.StartEtcd(settings)
+		if err == nil || settings.IsNewCluster() || attempt == maxJoinAttemptCount {
+			return server, err
+		}
+		logger.Warn("joining the ensemble has failed", "attempt", attempt, "error", err)
+	}
+}
+
+// prepareMember holds the peer port while it runs, so that a second process cannot change the directory of a running one.
+func prepareMember(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, logger *slog.Logger) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenPeerUrls[0].Host)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if err := errors.Join(recoverDirectory(settings.Dir, logger), syncDirectories(settings.Dir)); err != nil || hasLog(settings.Dir) {
+		return err
+	}
+	server, err := serveEmptyState(listener, settings)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	if err := rejoinEnsemble(ctx, cluster, member, settings, logger); err != nil {
+		return err
+	}
+	return renameOrphanedDatabase(settings.Dir)
 }
 
 // stopServer skips etcd's own shutdown of the listeners, which waits 6 s for the clients' open watches.
@@ -99,7 +135,7 @@ func buildSettings(cluster *config.Config, member config.Coordinator, dataDirect
 	settings.InitialClusterToken = cluster.ClusterName
 	settings.AdvertiseClientUrls = []url.URL{*buildURL(cluster, config.JoinAddress(member.Host, member.ClientPort))}
 	settings.AdvertisePeerUrls = []url.URL{*buildURL(cluster, config.JoinAddress(member.Host, member.PeerPort))}
-	for port, urls := range map[int]*[]url.URL{member.ClientPort: &settings.ListenClientUrls, member.PeerPort: &settings.ListenPeerUrls} {
+	for urls, port := range map[*[]url.URL]int{&settings.ListenClientUrls: member.ClientPort, &settings.ListenPeerUrls: member.PeerPort} {
 		// etcd binds only to IP addresses.
 		address, err := net.ResolveTCPAddr("tcp", cluster.GetListenAddress(member.Host, port))
 		if err != nil {

@@ -2,19 +2,15 @@ package coordinator
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
-	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
@@ -24,108 +20,110 @@ const (
 	// startOffset separates founding members that are launched together. etcd binds its peer port, asks
 	// each other member for its list, and only then serves, so simultaneous starts wait for each other
 	// for 1 s a member (journal/coordinator-start.md).
-	startOffset       = 75 * time.Millisecond
-	memberListTimeout = time.Second
-	// rejoinTimeout exceeds the 5 s for which etcd requires stable members before it changes the membership.
-	rejoinTimeout       = 30 * time.Second
-	rejoinRetryInterval = 200 * time.Millisecond
-	maxMemberListBytes  = 1 << 20
+	startOffset = 75 * time.Millisecond
+	// rejoinTimeout bounds one attempt, because a proposal that was forwarded to a dead leader gets no response.
+	rejoinTimeout         = 10 * time.Second
+	rejoinRetryInterval   = 200 * time.Millisecond
+	peerPollInterval      = 50 * time.Millisecond
+	rejoinWarningInterval = 3 * time.Second
 )
 
-// memberRecord is an entry of the list that etcd serves at /members on its peer port.
-type memberRecord struct {
-	ID         uint64   `json:"id"`
-	Name       string   `json:"name"` // Empty for a member that was added and has not started.
-	PeerURLs   []string `json:"peerURLs"`
-	ClientURLs []string `json:"clientURLs"` // Empty until the member has started.
-}
-
-// rejoinEnsemble prepares a member that has lost its directory. Raft forbids it to vote again under its
-// old identity, so it removes that member and adds itself as a new one. Every step can be repeated.
+// rejoinEnsemble waits until a member without a log can start, and changes settings for that. Raft forbids a member that has
+// lost its directory to vote under its old identity, and silent peers prove nothing. So it founds an ensemble only with a
+// majority that has no history, and otherwise replaces its former self. Every step can be repeated.
 func rejoinEnsemble(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, logger *slog.Logger) error {
-	if wal.Exist(filepath.Join(settings.Dir, "member", "wal")) {
-		return nil
-	}
-	time.Sleep(time.Duration(slices.Index(cluster.Coordinators, member)) * startOffset)
-	records, err := fetchMembers(ctx, cluster, member)
-	if err != nil || len(records) == 0 {
+	tlsConfig, err := cluster.LoadMemberTLS()
+	if err != nil {
 		return err
 	}
-	peerURL := formatPeerURL(cluster, member)
-	var own memberRecord
-	for _, record := range records {
-		if record.Name == member.Name || slices.Contains(record.PeerURLs, peerURL) {
-			own = record
+	client := &http.Client{Timeout: peerRequestTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+	var peerURLs []string
+	for _, other := range cluster.Coordinators {
+		if other != member {
+			peerURLs = append(peerURLs, formatPeerURL(cluster, other))
 		}
 	}
-	if own.Name != "" && len(own.ClientURLs) == 0 {
-		return nil // A founding member that starts after the others.
+	fetchPeers := func() []*peerState { return fetchPeerStates(ctx, client, peerURLs) }
+	for warningTime := time.Now(); ; {
+		peers, interval := fetchPeers(), peerPollInterval
+		switch {
+		case slices.ContainsFunc(peers, func(peer *peerState) bool { return !peer.allowsFounding(member.Name) }):
+			if err = replaceMember(ctx, cluster, member, settings, fetchPeers); err == nil {
+				logger.Warn("the data directory is empty; joining the running ensemble as a new member")
+				return nil
+			}
+			interval = rejoinRetryInterval
+		case len(peers)+1 > len(cluster.Coordinators)/2:
+			wait.Sleep(ctx, time.Duration(slices.Index(cluster.Coordinators, member))*startOffset)
+			return ctx.Err()
+		default:
+			err = fmt.Errorf("%d of %d other coordinators answer", len(peers), len(peerURLs))
+		}
+		if !wait.Sleep(ctx, interval) {
+			return ctx.Err()
+		}
+		if time.Since(warningTime) > rejoinWarningInterval {
+			warningTime = time.Now()
+			logger.Warn("the data directory is empty; waiting for a majority of the coordinators", "error", err,
+				"action", `Start the others. If a majority have lost their disks, see "Ensemble lost" in docs/runbook.md.`)
+		}
 	}
-	settings.ClusterState = embed.ClusterStateFlagExisting
-	if own.ID != 0 && own.Name == "" {
-		return nil
-	}
-	logger.Warn("the data directory is empty; joining the running ensemble as a new member")
+}
+
+// replaceMember removes the former identity of member, adds a new one, and makes settings join with it.
+func replaceMember(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, fetchPeers func() []*peerState) error {
+	ctx, cancel := context.WithTimeout(ctx, rejoinTimeout)
+	defer cancel()
 	client, err := Connect(cluster)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	if own.ID != 0 {
-		err := retryChange(ctx, rpctypes.ErrMemberNotFound, func(ctx context.Context) error {
-			_, err := client.MemberRemove(ctx, own.ID)
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("remove the former member: %w", err)
+	if err := checkHealth(ctx, client); err != nil {
+		return fmt.Errorf("the ensemble has no quorum: %w", err)
+	}
+	list, err := client.MemberList(ctx) // Linearizable, unlike the list of a peer.
+	if err != nil {
+		return fmt.Errorf("list the members: %w", err)
+	}
+	peerURL := formatPeerURL(cluster, member)
+	for _, former := range list.Members {
+		if former.Name == member.Name || slices.Contains(former.PeerURLs, peerURL) {
+			if _, err := client.MemberRemove(ctx, former.ID); err != nil {
+				return fmt.Errorf("remove the former member: %w", err)
+			}
 		}
 	}
-	return retryChange(ctx, rpctypes.ErrPeerURLExist, func(ctx context.Context) error {
-		_, err := client.MemberAdd(ctx, []string{peerURL})
-		return err
-	})
-}
-
-// retryChange repeats change until it succeeds, or returns alreadyApplied.
-func retryChange(ctx context.Context, alreadyApplied error, change func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, rejoinTimeout)
-	defer cancel()
-	for {
-		err := change(ctx)
-		if err == nil || errors.Is(err, alreadyApplied) {
+	added, err := client.MemberAdd(ctx, []string{peerURL})
+	if err != nil {
+		return fmt.Errorf("add the new member: %w", err)
+	}
+	// etcd takes its ID from the list of any peer, so none may still list the former one.
+	isOutdated := func(peer *peerState) bool {
+		return !slices.ContainsFunc(peer.members, func(record memberRecord) bool { return record.ID == added.Member.ID })
+	}
+	for wait.Sleep(ctx, peerPollInterval) {
+		peers := slices.DeleteFunc(fetchPeers(), func(peer *peerState) bool { return peer.revision == 0 })
+		if len(peers) > 0 && !slices.ContainsFunc(peers, isOutdated) {
+			settings.ClusterState = embed.ClusterStateFlagExisting
+			settings.InitialCluster = formatExistingCluster(peers[0].members, added.Member.ID, member.Name)
 			return nil
 		}
-		if !wait.Sleep(ctx, rejoinRetryInterval) {
-			return fmt.Errorf("%w; this needs a majority of the ensemble, so without one erase and restart every coordinator", err)
-		}
 	}
+	return fmt.Errorf("wait until every peer lists member %x: %w", added.Member.ID, ctx.Err())
 }
 
-// fetchMembers returns the list of the first other member that answers, or nil if none does.
-func fetchMembers(ctx context.Context, cluster *config.Config, own config.Coordinator) ([]memberRecord, error) {
-	tlsConfig, err := cluster.LoadMemberTLS()
-	if err != nil {
-		return nil, err
-	}
-	client := &http.Client{Timeout: memberListTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
-	for _, other := range cluster.Coordinators {
-		if other.Name == own.Name {
-			continue
+// formatExistingCluster lists the present members, which lack one of the cluster file while that is being replaced too.
+func formatExistingCluster(members []memberRecord, ownID uint64, ownName string) string {
+	var entries []string
+	for _, record := range members {
+		name := strconv.FormatUint(record.ID, 16)
+		if record.ID == ownID {
+			name = ownName
 		}
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, formatPeerURL(cluster, other)+"/members", nil)
-		if err != nil {
-			return nil, err
-		}
-		response, err := client.Do(request)
-		if err != nil {
-			continue
-		}
-		var records []memberRecord
-		err = json.NewDecoder(io.LimitReader(response.Body, maxMemberListBytes)).Decode(&records)
-		_ = response.Body.Close()
-		if err == nil && len(records) > 0 {
-			return records, nil
+		for _, peerURL := range record.PeerURLs {
+			entries = append(entries, name+"="+peerURL)
 		}
 	}
-	return nil, nil
+	return strings.Join(entries, ",")
 }

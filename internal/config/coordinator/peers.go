@@ -1,0 +1,106 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+)
+
+const (
+	peerRequestTimeout   = time.Second
+	maxPeerResponseBytes = 1 << 20
+	initialRevision      = 1 // That of an etcd without any write.
+)
+
+var errEmptyPeer = errors.New("the peer has an empty data directory")
+
+// memberRecord is an entry of the list that etcd serves at /members on its peer port.
+type memberRecord struct {
+	ID         uint64   `json:"id"`
+	Name       string   `json:"name"` // Empty for a member that was added and has not started.
+	PeerURLs   []string `json:"peerURLs"`
+	ClientURLs []string `json:"clientURLs"` // Empty until the member has started.
+}
+
+// peerState is the response of another member. It is the zero value for one with an empty directory.
+type peerState struct {
+	members  []memberRecord
+	revision int64
+}
+
+// allowsFounding reports whether the member called name can start with an empty log under its founding ID. It must
+// not have voted, and the peer must have no keys: those of a restored snapshot are in no log entry.
+func (p *peerState) allowsFounding(name string) bool {
+	return p.revision == 0 || p.revision == initialRevision &&
+		slices.ContainsFunc(p.members, func(record memberRecord) bool { return record.Name == name && len(record.ClientURLs) == 0 })
+}
+
+// serveEmptyState answers /members on the peer port with 204, which fetchPeerJSON maps to errEmptyPeer.
+func serveEmptyState(listener net.Listener, settings *embed.Config) (io.Closer, error) {
+	if !settings.PeerTLSInfo.Empty() {
+		tlsConfig, err := settings.PeerTLSInfo.ServerConfig()
+		if err != nil {
+			return nil, err
+		}
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	routes := http.NewServeMux()
+	routes.HandleFunc("/members", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) })
+	server := &http.Server{Handler: routes, ReadTimeout: peerRequestTimeout, ErrorLog: log.New(io.Discard, "", 0)}
+	go func() { _ = server.Serve(listener) }() // It ends with Close.
+	return server, nil
+}
+
+// fetchPeerStates returns the states of those of peerURLs that answer.
+func fetchPeerStates(ctx context.Context, client *http.Client, peerURLs []string) []*peerState {
+	states := make([]*peerState, len(peerURLs))
+	wait.RunAll(len(peerURLs), len(peerURLs), func(index int) error {
+		var members []memberRecord
+		var hash etcdserverpb.HashKVResponse
+		err := fetchPeerJSON(ctx, client, peerURLs[index]+"/members", &members)
+		if err == nil {
+			// A peer that has compacted initialRevision, or hashes for too long, has later revisions.
+			hash.Header = &etcdserverpb.ResponseHeader{Revision: initialRevision + 1}
+			_ = fetchPeerJSON(ctx, client, peerURLs[index]+etcdserver.PeerHashKVPath, &hash)
+		}
+		if err == nil || errors.Is(err, errEmptyPeer) {
+			states[index] = &peerState{members: members, revision: hash.GetHeader().GetRevision()}
+		}
+		return err
+	})
+	return slices.DeleteFunc(states, func(state *peerState) bool { return state == nil })
+}
+
+func fetchPeerJSON(ctx context.Context, client *http.Client, url string, result any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, strings.NewReader(fmt.Sprintf(`{"revision":%d}`, initialRevision)))
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+		return json.NewDecoder(io.LimitReader(response.Body, maxPeerResponseBytes)).Decode(result)
+	case http.StatusNoContent:
+		return errEmptyPeer
+	}
+	return fmt.Errorf("GET %s: %s", url, response.Status)
+}
