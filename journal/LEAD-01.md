@@ -6,7 +6,7 @@ The journal of commit 4651145 describes them. These are the ones that concern 9e
 | --- | --- | --- | --- |
 | A void kept an abandoned merge within the lost part, with rows that had expired since. | Reading | A file that overlaps a tombstone is no survivor, and is salvaged. The reported loss can be too high. | Mutation `partly-dropped-file-is-no-survivor` |
 | A crash undid one rename of an applied insert, and another of its parts was destroyed. After a fork, the staged part was deleted. | Seed 73089206 | It is salvaged if another part has its final name. | `TestIncompleteInsertIsSalvagedOnlyIfItWasApplied` |
-| The sweep of a replica on an abandoned branch deleted a block ID that a snapshot transfer had just brought. A retry counted twice. | 1 of 2,000 schedules | No sweep during a transfer | Mutation `no-sweep-during-transfer` |
+| The sweep of a replica on an abandoned branch deleted a block ID that a snapshot transfer had just brought. A retry counted twice. | 1 of 2,000 schedules | No sweep during a transfer | `TestNoBlockIDIsObsoleteDuringSnapshotTransfer`. A scenario showed the doubled row with 50 of 50 seeds, until the IDs of expired rows were kept for a day. |
 | The oracle counted a refused replay as a copy. | Seed 72016826 | [LOSS-17](LOSS-17.md) | |
 
 Indexing that restarted the window of an old generation (seed 72007660) is no bug of 9e569eb, which looks only at the newest generation.

@@ -207,6 +207,9 @@ func (o *oracle) observeEpoch(leader *node) {
 }
 
 func (o *oracle) maySupersede(later, earlier *history) bool {
+	if earlier.getIndex() == 0 {
+		return true // Not even a history from part files can lack an entry of the empty one.
+	}
 	hasNoInsert := earlier.model.clock.Count == 0 && earlier.isBeforeStart
 	return later.maySupersede(earlier) || o.hasRevivedLeader || o.hasForgottenCreation && hasNoInsert
 }

@@ -145,9 +145,6 @@ var mutations = []mutation{
 	{"forget-only-dropped-ids", "drop-and-reload", loggedTwice, []edit{{
 		"protocol/manifest/blocks.go", "m.findTombstone(partition, write.Position.Index)", "m.findTombstone(min(partition, write.Partitions[0]), write.Position.Index)",
 	}}},
-	{"no-sweep-during-transfer", "sweep-during-snapshot-transfer", loggedTwice, []edit{{
-		"protocol/replication/follower.go", "return !g.isFetchingSnapshot && ", "return ",
-	}}},
 	{"no-commit-across-drop", "commit-after-drop", rowsReturned, []edit{{
 		"protocol/replication/insert.go", "if ticket.isOutdated(part.Partition) {", "if false {",
 	}}},

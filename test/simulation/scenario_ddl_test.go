@@ -101,5 +101,5 @@ func runDiskReplacedBeforeStart(s *script, r1, r2, r3 *node) {
 	s.waitForSync(r1, r2, r3)
 	s.holds = nil
 	s.waitForLeader(r1)
-	runRestartWithEmptyDiskAndWipe(s, r1, r2, r3)
+	runRestartAndWipe(s, r1, r2, r3)
 }

@@ -176,7 +176,7 @@ func runTwoEmptyDisksAndWipe(s *script, r1, r2, r3 *node) {
 	s.assumeLost(r3, r2, r1)
 }
 
-// r2 changes between two disks swapCount times. The one that is not in use then returns beside an empty disk and a wipe.
+// r2 changes between two disks swapCount times. The one that is not in use then returns beside an old disk and a wipe.
 func runReplacedDiskReturns(s *script, r1, r2, r3 *node, swapCount int) {
 	spare := newDisk()
 	for range swapCount {
@@ -185,8 +185,9 @@ func runReplacedDiskReturns(s *script, r1, r2, r3 *node, swapCount int) {
 		s.waitForSync(r1, r2, r3)
 		spare = replaced
 	}
+	backup := r1.disk.copyAsOld()
 	saveWithoutThird(s, r1, r3)
-	s.restartWithDisk(r1, newDisk())
+	s.restartWithDisk(r1, backup)
 	s.restartWithDisk(r2, spare)
 	s.wipeRegistry("")
 	s.checkNoLeader()

@@ -14,8 +14,7 @@ var salvageScenarios = []scenario{
 	{name: "replay-of-two-conflicts", run: runReplayOfTwoConflicts},
 	{name: "abandoned-merge-has-fewer-rows", run: runAbandonedMergeHasFewerRows},
 	{name: "abandoned-retry-beside-lost-source", destroysRows: true, run: runAbandonedRetryBesideLostSource},
-	{name: "replay-beside-incomplete-moved-retry", destroysRows: true, run: runReplayBesideIncompleteMovedRetry},
-	{name: "sweep-during-snapshot-transfer", run: runSweepDuringSnapshotTransfer},
+	{name: "replay-beside-incomplete-moved-retry", run: runReplayBesideIncompleteMovedRetry},
 }
 
 // holdCommitIndex keeps follower from learning that any further entry is committed, by losing the appends without entries.
@@ -166,25 +165,6 @@ func runAbandonedMergeHasFewerRows(s *script, r1, r2, r3 *node) {
 	s.waitForMerges(r3, r2)
 }
 
-// The TTL has dropped an insert only on the abandoned branch, which r1 still has when the adopted records arrive.
-func runSweepDuringSnapshotTransfer(s *script, r1, r2, r3 *node) {
-	expired := s.saveExpired("1")
-	s.waitForMerges(r1, r2, r3)
-	r3.crash()
-	s.call(s.planTTLDrop(r1))
-	s.saveNew("3") // Makes the drop durable as applied.
-	s.forkAt(r3, r2, r1)
-	ends := s.holdSteps(snapshotEndStep, r1)
-	r1.start()
-	s.waitForStep(ends)
-	r1.deliver(r1.process, r1.sweepBlockIndex)
-	ends.release()
-	s.waitForSync(r3, r1, r2)
-	r3.crash()
-	s.elect(r1, r2)
-	s.save(expired)
-}
-
 // A retry on the adopted branch falls into other partitions, and loses one of them. r1 has the last copy of those rows.
 func runReplayBesideIncompleteMovedRetry(s *script, r1, r2, r3 *node) {
 	r3.crash()
@@ -193,5 +173,6 @@ func runReplayBesideIncompleteMovedRetry(s *script, r1, r2, r3 *node) {
 	s.forkAt(r3, r2, r1)
 	s.save(moved)
 	s.waitForMerges(r3, r2)
-	s.voidRows(moved)
+	destroyRows(moved.getKey(0, 0), r2, r3)
+	s.voidMissing()
 }
