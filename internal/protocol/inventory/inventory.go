@@ -177,12 +177,13 @@ func (v *Inventory) Activate(entry *manifest.Entry) {
 }
 
 // ActivateExpected gives its final name to each selected staged file that is an expected part of state.
-func (v *Inventory) ActivateExpected(state *manifest.Manifest, isSelected func(StagedFile) bool) {
+func (v *Inventory) ActivateExpected(state *manifest.Manifest, isSelected func(*manifest.Manifest, StagedFile, File) bool) {
 	for _, id := range v.staging.list() {
 		if expected := state.Partitions[id]; expected != nil {
 			for _, part := range expected.Parts {
 				if part.Min == part.Max {
-					v.activateFile(GetFile(state, id, part), isSelected)
+					file := GetFile(state, id, part)
+					v.activateFile(file, func(staged StagedFile) bool { return isSelected(state, staged, file) })
 				}
 			}
 		}

@@ -17,7 +17,7 @@ type Loss struct {
 // every reachable replica, listed after state was taken.
 func FindLosses(state *manifest.Manifest, files []File, staged []StagedFile) []Loss {
 	union := New(files, staged)
-	union.ActivateExpected(state, func(StagedFile) bool { return true })
+	union.ActivateExpected(state, func(*manifest.Manifest, StagedFile, File) bool { return true })
 	var losses []Loss
 	for _, partition := range state.ListPartitions() {
 		for _, part := range partition.Parts {

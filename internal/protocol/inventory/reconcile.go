@@ -120,16 +120,23 @@ func (r *reconciliation) run() (hasActivated bool) {
 	return hasActivated
 }
 
-// activateMissing supplies file from the staged file of its own entry, or from one that no later entry can name.
 func (r *reconciliation) activateMissing(file File) bool {
-	return r.activateFile(file, func(staged StagedFile) bool {
-		if r.state.IsExpired(staged.Ticket) {
-			return true
+	return r.activateFile(file, func(staged StagedFile) bool { return r.conditions.CanSupply(r.state, staged, file) })
+}
+
+// CanSupply reports whether staged can be the file of an expected part with the same content. The block ID index knows the
+// ticket of that part, unless it was read from files. Any ticket of its epoch that no later entry can name then suffices.
+func (c Conditions) CanSupply(state *manifest.Manifest, staged StagedFile, file File) bool {
+	indexed, err := c.FindBlockWrites(staged.BlockID)
+	if err != nil || staged.Ticket.Epoch != file.Epoch {
+		return false
+	}
+	for _, write := range indexed {
+		if write.Position == file.Position() && write.TicketSequence != 0 {
+			return write.TicketSequence == staged.Ticket.Sequence
 		}
-		indexed, err := r.conditions.FindBlockWrites(staged.BlockID)
-		position, _ := r.state.FindAttempt(staged.Ticket, indexed)
-		return err == nil && position == file.Position()
-	})
+	}
+	return state.IsExpired(staged.Ticket)
 }
 
 // quarantineOrphans keeps only the orphans that overlap a missing part. A merge on an abandoned branch leaves such a

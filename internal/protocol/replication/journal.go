@@ -139,7 +139,7 @@ func (g *Group) replayJournal(journal *Journal) {
 		g.log.base = manifest.Head{Position: manifest.Position{Epoch: g.manifest.GetEpoch(index), Index: index}, Hash: journal.Entries[0].PreviousHash}
 	}
 	g.journal.keepThrough = g.log.getLastIndex()
-	g.inventory.ActivateExpected(g.manifest, func(staged inventory.StagedFile) bool { return g.manifest.IsExpired(staged.Ticket) })
+	g.inventory.ActivateExpected(g.manifest, inventory.Conditions{FindBlockWrites: g.findBlockWrites}.CanSupply)
 	for _, entry := range g.log.getAfter(g.manifest.Index())[:g.state.Applied-g.manifest.Index()] {
 		g.applyEntry(entry)
 	}

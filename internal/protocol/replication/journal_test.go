@@ -99,3 +99,30 @@ func TestEmptyJournalOfIntactDiskIsSynced(t *testing.T) {
 		}
 	}
 }
+
+func TestNoBlockIDIsObsoleteDuringSnapshotTransfer(t *testing.T) {
+	insert, _ := createStagedInsert(1, "a")
+	drop := &manifest.Change{Version: 1, Operations: []manifest.PartitionOperation{{Version: 1, Kind: manifest.DropPartition, Partition: "a"}}}
+	entries := chainEntries(manifest.Head{}, 1, insert, &manifest.Entry{Change: drop})
+	g := New(Config{}, Disk{Journal: &Journal{State: DurableState{Applied: 2}, Snapshot: manifest.New(), Entries: entries}}, Clock{})
+	writes := []manifest.BlockWrite{{Position: insert.Position, Partitions: []string{"a"}}}
+	if !g.IsObsolete(writes) {
+		t.Error("the record of dropped rows is not obsolete")
+	}
+	if g.requestSnapshot(&following{}); g.IsObsolete(writes) {
+		t.Error("the record is obsolete during a transfer, whose history can have its rows")
+	}
+}
+
+// The earlier attempt has the same rows, but can have the table version from before a drop.
+func TestStagedFileOfEarlierAttemptIsNotServed(t *testing.T) {
+	_, staged := createStagedInsert(1, "a")
+	repeat, _ := createStagedInsert(2, "a")
+	repeat.Insert.Blocks, repeat.Expire = []manifest.InsertedBlock{{Parts: []int{0}}}, 3
+	journal := &Journal{Snapshot: manifest.New(), Entries: chainEntries(manifest.Head{}, 1, repeat)}
+	g := New(Config{Blocks: emptyBlockIndex{}}, Disk{Journal: journal, Staged: staged}, Clock{})
+	g.applyThrough(1)
+	if activations := g.TakeActions().Files.Activate; len(activations) > 0 {
+		t.Errorf("activations %+v, expected none", activations)
+	}
+}
