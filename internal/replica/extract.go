@@ -54,18 +54,11 @@ func (g *group) recoverBrokenFile(ctx context.Context, path string, file invento
 	if _, isDamaged := g.damagedPaths.Load(path); isDamaged || !isRequested {
 		return nil
 	}
-	source, err := g.files.fs.Open(path)
-	if err != nil {
-		return err
-	}
-	info, err := source.Stat()
-	if err == nil {
-		err = verifyPart(source, info.Size(), file.RowCount, file.AttemptIDSum)
-	}
+	err := g.files.createHandle(path, file).Verify(ctx, nil)
 	if isDamagedContent(err) {
 		g.damagedPaths.Store(path, nil)
 	}
-	if err := errors.Join(err, source.Close()); err != nil {
+	if err != nil {
 		return fmt.Errorf("verify %s: %w", path, err)
 	}
 	g.logger.Warn("a detached part is intact, and is used again", "path", path)
