@@ -18,7 +18,10 @@ groups:
           summary: "Fewer than two nodes answer in {{ $value }} of the shards"
           runbook: First look
       - alert: LodestoneShardReadOnly
-        expr: min by (table, shard) (lodestone_replica_read_only) == 1
+        expr: >-
+          min by (table, shard) (lodestone_replica_read_only) == 1
+          or max by (table, shard) (lodestone_replica_can_log_inserts) == 0
+          or sum by (table, shard) (lodestone_replica_can_store_inserts) < 2
         for: 30s
         labels: {severity: page}
         annotations:
@@ -45,6 +48,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           runbook: Disk lost
+      - alert: LodestoneDiskRefusesInserts
+        expr: min by (instance) (lodestone_replica_can_store_inserts) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot store inserts"
+          runbook: Disk full
+      - alert: LodestoneClusterFilesDiffer
+        expr: lodestone_cluster_shards < scalar(max(lodestone_cluster_shards))
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The cluster file of {{ $labels.instance }} lacks a shard"
+          runbook: Rolling restart
       - alert: LodestoneReplicaBehind
         expr: lodestone_replica_in_sync == 0
         for: 15m

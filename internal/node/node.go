@@ -212,11 +212,12 @@ func (n *node) assembleServices() error {
 	statements := engine.New(engine.Config{Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Ingest: inserts,
 		Logger: n.Logger, GetCurrentTopology: n.currentTopology.Load, QueryMemoryLimitBytes: budget.queryBytes})
+	var monitor coordinator.Monitor
 	n.admin = admin.New(admin.Config{Topology: nodes, NodeName: n.Name, RestoreMode: cluster.Restore, Authenticator: n.authenticator,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Catalog: tables, Host: n.host, Shards: shards, Logger: n.Logger,
 		GetCurrentTopology: n.currentTopology.Load,
 		CheckCoordinators: func(ctx context.Context) []coordinator.MemberStatus {
-			return coordinator.ListMembers(ctx, cluster, etcd)
+			return monitor.ListMembers(ctx, cluster, etcd)
 		}})
 	n.servers = map[int]clientServer{
 		n.own.HTTPPort: httpapi.New(httpapi.Config{NodeName: n.Name, Engine: statements, Ingest: inserts,

@@ -78,6 +78,8 @@ func openFileSet(h *Host, logger *slog.Logger, tableUUID string, disk *replicati
 			disk.Files = append(disk.Files, file)
 		} else if staged, isStaged := inventory.ParseStagedFileName(name); isStaged {
 			stagedFiles = append(stagedFiles, staged)
+		} else if name == probeFile {
+			s.logFailure("remove an interrupted probe", s.fs.Remove(s.getPartPath(name)))
 		} else {
 			err = errors.Join(err, s.detach(s.getPartPath(name), name, reasonUnexpected))
 		}

@@ -36,6 +36,7 @@ type group struct {
 	fetchedBytes     atomic.Uint64
 	insertedRowCount atomic.Uint64
 	hasMerges        atomic.Bool
+	stageFailure     atomic.Pointer[stageFailure]
 	tableName        atomic.Pointer[string] // Nil until a schema is logged.
 	// idleDeadline is the machine's, as a time.Duration since the start of the host.
 	idleDeadline atomic.Int64

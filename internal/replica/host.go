@@ -107,6 +107,8 @@ type Host struct {
 	// The slots have one element for each background sync of a received file.
 	stageSyncSlots, fetchSyncSlots chan struct{}
 
+	storageProbe storageProbe
+
 	tasks     *taskGroup
 	hasFailed atomic.Bool
 	catalog   atomic.Pointer[ConfirmTable]

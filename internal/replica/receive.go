@@ -153,6 +153,7 @@ func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, st
 	defer releaseSlot()
 	reservation, err := g.host.budget.reserve(sizeBytes, true)
 	if err != nil {
+		g.recordStageResult(sizeBytes, err)
 		return err
 	}
 	defer reservation.release()
@@ -170,6 +171,7 @@ func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, st
 	if err = r.finish(err); err == nil {
 		err = r.finish(g.files.syncParts())
 	}
+	g.recordStageResult(sizeBytes, err)
 	if err != nil {
 		return fmt.Errorf("stage %d bytes: %w", sizeBytes, err)
 	}

@@ -82,6 +82,7 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 		Version: state.Version, LastIndex: machine.LastIndex, AppliedIndex: state.Index(), LeaderIndex: machine.LeaderIndex,
 		ActiveReplicaCount: machine.ActiveCount, SalvageCount: machine.SalvageCount, DeferredSalvageCount: machine.DeferredSalvageCount,
 		FetchedBytes: g.fetchedBytes.Load(), InsertedRowCount: g.insertedRowCount.Load(), DiskError: machine.DiskError,
+		PartLimitError: g.machine.DescribePartLimit(),
 	}
 	if machine.Leader >= 0 {
 		status.Leader = h.names[machine.Leader]
@@ -95,6 +96,11 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 	for id, partition := range state.Partitions {
 		served, _ := files.GetServed(id)
 		status.PartCount, status.MaxPartsInPartition = status.PartCount+len(served), max(status.MaxPartsInPartition, len(served))
+		for _, file := range served {
+			if file.Max > partition.DetachedThrough {
+				status.HeldRowCount += file.RowCount
+			}
+		}
 		for _, expected := range partition.GetAttachedParts() {
 			status.RowCount, status.SizeBytes = status.RowCount+expected.RowCount, status.SizeBytes+expected.SizeBytes
 		}

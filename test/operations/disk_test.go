@@ -56,7 +56,7 @@ func (f *fixture) fillDisks() {
 			f.t.Fatalf("insert after %d rows: error %v, expected a full disk", start, err)
 		}
 	}
-	requireExit(f.t, f.runCommand("status"), 2, "disk is nearly full")
+	requireExit(f.t, f.runCommand("status"), 3, "inserts are refused", "disk is nearly full")
 }
 
 // Another program takes the last byte of one node's disk, including the journal's reserve.

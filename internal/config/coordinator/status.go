@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"lodestone.example/lodestone.git/internal/config"
@@ -20,13 +21,18 @@ type MemberStatus struct {
 	HasQuorum bool   `json:"has_quorum"` // It answers, and knows a leader.
 	SizeBytes int64  `json:"size_bytes"`
 	Error     string `json:"error,omitempty"` // Includes alarms, such as NOSPACE.
-	// IsDivergent says that the member lacks revisions that another member has served.
+	// IsDivergent says that the member lacks revisions that another member has served, or has other keys at one revision.
 	IsDivergent bool `json:"is_divergent,omitempty"`
+	// HasAlarm says that the ensemble refuses writes, because of NOSPACE or CORRUPT.
+	HasAlarm bool `json:"has_alarm,omitempty"`
 }
 
+// Monitor checks the members of an ensemble. Its zero value is ready for use.
+type Monitor struct{ comparison hashComparison }
+
 // ListMembers asks each endpoint of client, which Connect made from cluster, for its status.
-func ListMembers(ctx context.Context, cluster *config.Config, client *clientv3.Client) []MemberStatus {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+func (m *Monitor) ListMembers(ctx context.Context, cluster *config.Config, client *clientv3.Client) []MemberStatus {
+	statusContext, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	endpoints := client.Endpoints()
 	members := make([]MemberStatus, len(endpoints))
@@ -37,18 +43,26 @@ func ListMembers(ctx context.Context, cluster *config.Config, client *clientv3.C
 			member.Name = cluster.Coordinators[index].Name
 		}
 		group.Go(func() {
-			status, err := client.Status(ctx, endpoint)
+			status, err := client.Status(statusContext, endpoint)
 			if err != nil {
 				member.Error = fmt.Sprintf("no status from %s: %v", endpoint, err)
 				return
 			}
 			member.HasQuorum, member.SizeBytes, member.Error = status.Leader != 0, status.DbSize, strings.Join(status.Errors, "; ")
+			member.HasAlarm = strings.Contains(member.Error, etcdserverpb.AlarmType_NOSPACE.String()) ||
+				strings.Contains(member.Error, etcdserverpb.AlarmType_CORRUPT.String())
 		})
 	}
 	group.Wait()
-	markDivergentMembers(members, func(index int) int64 {
+	// A member that is down has used up statusContext.
+	ctx, cancelComparison := context.WithTimeout(ctx, statusTimeout)
+	defer cancelComparison()
+	revision := markDivergentMembers(members, func(index int) int64 {
 		// The key need not exist. It is under the cluster's prefix, which an etcd user of the cluster may read.
 		return readRevision(ctx, client, endpoints[index], "/lodestone/"+cluster.ClusterName+"/")
 	})
+	if len(cluster.Coordinators) > 1 { // An existing etcd also has the keys of other applications.
+		m.comparison.markMembers(ctx, client, members, revision)
+	}
 	return members
 }

@@ -16,6 +16,7 @@ type leaderHint struct {
 	expiresAt             time.Duration
 	isLeader              bool
 	isRegistryUnreachable bool
+	isUnindexed           bool
 }
 
 // following is this replica's progress under the leader of one epoch.
@@ -92,6 +93,7 @@ func (g *Group) handleAppend(message Message, request *Append) {
 	}
 	if epoch != g.election.resignedEpoch {
 		g.acceptLeader(message, true, request.IsRegistryUnreachable)
+		g.hint.isUnindexed = request.IsUnindexed
 	}
 	f := g.following
 	if !mayJournal {

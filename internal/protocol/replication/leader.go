@@ -208,6 +208,7 @@ func (g *Group) sendAppend(replica int) {
 		Start: l.start, Reported: g.following.reported, Previous: g.log.getHead(progress.next - 1).Position,
 		Entries: manifest.EncodeEntries(entries), Last: g.log.getLastIndex(), CommitIndex: l.commitIndex, ReadIndexRound: l.readIndexRound,
 		CheckRound: l.restore.checkRound, NeedsReport: needsReport, NeedsSnapshot: progress.needsSnapshot, IsRegistryUnreachable: g.isRegistryUnreachable(),
+		IsUnindexed: !g.state.Unindexed.isEmpty(),
 	}
 	if progress.isConfirmed {
 		request.Confirmed = progress.report.Process

@@ -55,6 +55,8 @@ type Append struct {
 	IsRegistryUnreachable bool   `cbor:"12,keyasint,omitzero"` // The leader cannot reach the registry, so another replica may take over.
 	// Abandoned, if not zero, is a position that the follower has applied and the log lacks.
 	Abandoned manifest.Position `cbor:"13,keyasint,omitzero"`
+	// IsUnindexed says that the leader refuses inserts until it has read block IDs. Only the status uses it.
+	IsUnindexed bool `cbor:"14,keyasint,omitzero"`
 }
 
 // Report is a replica's state.

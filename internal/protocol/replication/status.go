@@ -50,6 +50,8 @@ func (g *Group) GetStatus() Status {
 		refusal = refuse(errcode.TableIsReadOnly, "the leader cannot reach the coordination service")
 		if !isRefused && g.manifest.IsUncertain {
 			refusal, isRefused = g.refuseUncertain(), true
+		} else if !isRefused && g.hint.isUnindexed {
+			refusal, isRefused = refuse(errcode.TableIsReadOnly, "the leader has not read the block IDs of every part"), true
 		}
 	default:
 		status.WaitingFor = g.election.waitingFor
@@ -65,6 +67,17 @@ func (g *Group) GetStatus() Status {
 			len(clipGaps(g.inventory.ListGaps(), max(g.fetches.FetchableIndex(), f.start.Index))) == 0
 	}
 	return status
+}
+
+// DescribePartLimit returns a leader's refusal of inserts into a partition that is at its part limit, or "".
+func (g *Group) DescribePartLimit() (message string) {
+	if g.leadership != nil {
+		for partition := range g.manifest.Partitions {
+			_, refusal := g.checkPartCount(partition)
+			message = max(message, refusal.Message) // The same one in any map order.
+		}
+	}
+	return message
 }
 
 // GetReadableIndex returns the index of the snapshot that the served files form, up to which a read

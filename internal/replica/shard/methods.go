@@ -60,6 +60,9 @@ type GroupStatus struct {
 	SalvageError   string `json:"salvage_error"` // Of the last attempt.
 	DiskError      string `json:"disk_error"`    // The journal is stalled or unreadable.
 	StampProblem   string `json:"stamp_problem"` // Set only by Host.CheckStamps.
+	StorageError   string `json:"storage_error"` // Why it cannot store an insert. Set only by Host.CheckStorage.
+	// PartLimitError is the refusal of a leader for a partition that has too many parts.
+	PartLimitError string `json:"part_limit_error"`
 
 	Version             uint64 `json:"version"`
 	LastIndex           uint64 `json:"last_index"`
@@ -73,7 +76,8 @@ type GroupStatus struct {
 	MergeFailureCount   int    `json:"merge_failure_count"` // The failed retries of the pending merges.
 	SalvageCount        int    `json:"salvage_count"`
 	RowCount            uint64 `json:"row_count"`
-	SizeBytes           uint64 `json:"size_bytes"` // Of the expected parts as they were inserted.
+	HeldRowCount        uint64 `json:"held_row_count"` // Those of RowCount that are in its active parts.
+	SizeBytes           uint64 `json:"size_bytes"`     // Of the expected parts as they were inserted.
 	MissingBytes        uint64 `json:"missing_bytes"`
 	FetchedBytes        uint64 `json:"fetched_bytes"` // Since the process started.
 	InsertedRowCount    uint64 `json:"inserted_row_count"`

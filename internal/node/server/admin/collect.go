@@ -29,6 +29,7 @@ type nodeReport struct {
 	Version        string
 	StartTime      time.Time
 	IsDraining     bool
+	ShardCount     int // In its cluster file.
 	DiskFreeBytes  uint64
 	DiskTotalBytes uint64
 	Groups         []shard.GroupStatus
@@ -64,10 +65,12 @@ func (h *Handler) buildNodeReport(ctx context.Context) *nodeReport {
 		Version:        version.GetBuild(),
 		StartTime:      h.startTime,
 		IsDraining:     h.isDraining.Load(),
+		ShardCount:     len(h.config.Topology.Shards),
 		Groups:         h.config.Host.GetStatus(ctx, shard.StatusRequest{}),
 		Restores:       keepNewestRestores(h.config.Host.ListRestores()),
 		DuplicateNodes: h.config.Host.ListDuplicateNodes(),
 	}
+	h.config.Host.CheckStorage(report.Groups)
 	if usage, err := h.config.Host.GetDiskUsage(); err == nil {
 		report.DiskFreeBytes, report.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
 	}

@@ -14,7 +14,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
-	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -59,6 +58,7 @@ func evaluateCluster(observed observation) *ClusterStatus {
 		e.status.Shards = append(e.status.Shards, ShardStatus{Shard: shardIndex + 1, Health: Healthy})
 		for _, node := range replicas {
 			e.evaluateNode(node)
+			e.evaluateClusterFile(node)
 			restores = append(restores, e.reports[node.Name].Restores...)
 		}
 	}
@@ -134,7 +134,11 @@ func (e *evaluator) evaluateCoordinators() {
 			e.addProblem(Problem{Health: Critical, Node: member.Name, Description: "coordinator holds other data than its peers",
 				Action: `Replace the whole ensemble: see "Ensemble lost" in docs/runbook.md.`})
 		}
-		if member.Error != "" {
+		if member.HasAlarm {
+			e.hasQuorum = false
+			e.addProblem(Problem{Health: Critical, Node: member.Name, Description: "the coordination service refuses inserts and DDL: " + member.Error,
+				Action: `Coordinators clear NOSPACE by themselves once they have compacted. If the alarm lasts, see "Ensemble lost" in docs/runbook.md.`})
+		} else if member.Error != "" {
 			e.addProblem(Problem{Health: Degraded, Node: member.Name, Description: "coordinator fails: " + member.Error,
 				Action: "Start it. With an empty data directory it rejoins by itself."})
 		}
@@ -226,30 +230,16 @@ func (e *evaluator) evaluateTable(table tableIdentity) {
 		status.PartCount += largest.PartCount
 		status.SizeBytes += largest.SizeBytes
 		location := Problem{Table: table.name, Shards: []int{shardNumber}}
-		switch {
-		case !e.hasQuorum || !slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool { return r.IsLeader && !r.IsReadOnly }):
+		if !e.hasQuorum || !slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool { return r.IsLeader && !r.IsReadOnly }) {
 			e.evaluateReadOnlyGroup(location, replicas)
-		case e.lacksDiskSpace(replicas):
-			location.Health, location.Description = Critical, "inserts are refused: fewer than two replicas have disk space"
-			location.Action = `See "Disk full" in docs/runbook.md.`
-			e.addProblem(location)
-		default:
-			status.WritableShardCount++
-			e.evaluateWritableGroup(location, replicas)
+			continue
 		}
+		if e.evaluateInserts(location, replicas) {
+			status.WritableShardCount++
+		}
+		e.evaluateWritableGroup(location, replicas)
 	}
 	e.status.Tables = append(e.status.Tables, status)
-}
-
-// lacksDiskSpace reports whether full disks leave fewer than two of replicas to store an insert.
-func (e *evaluator) lacksDiskSpace(replicas []shard.GroupStatus) bool {
-	fullCount := 0
-	for _, status := range replicas {
-		if report := e.reports[status.Node]; report.DiskFreeBytes < replica.GetReservedBytes(report.DiskTotalBytes) {
-			fullCount++
-		}
-	}
-	return fullCount > 0 && len(replicas)-fullCount < 2
 }
 
 func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.GroupStatus) {
@@ -337,6 +327,9 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 		}
 		if replica.DiskError != "" {
 			addProblem(Degraded, replica.Node, replica.DiskError, `Check its disk. To replace it, see "Disk lost" in docs/runbook.md.`)
+		}
+		if replica.StorageError != "" {
+			addProblem(Degraded, replica.Node, "cannot store inserts: "+replica.StorageError, storageAdvice)
 		}
 		if replica.MergeError != "" {
 			addProblem(Degraded, replica.Node, "a merge keeps failing: "+replica.MergeError, `See "A merge keeps failing" in docs/runbook.md.`)

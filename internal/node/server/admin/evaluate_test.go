@@ -68,8 +68,17 @@ func TestEvaluateCluster(t *testing.T) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsReadOnly, s.Reason = true, "the registry is missing" })
 		}, Critical, "ads.events, shard 2 read-only: the registry is missing  Run `lodestone restore`"},
 		"two disks full": {func(o *observation) {
-			o.reports["s1r1"].DiskFreeBytes, o.reports["s1r3"].DiskFreeBytes = 100<<20, 100<<20
+			o.reports["s1r1"].Groups[0].StorageError, o.reports["s1r3"].Groups[0].StorageError = "full", "full"
 		}, Critical, "shard 1 inserts are refused"},
+		"one disk full and one node down": {func(o *observation) {
+			o.reports["s1r1"].Groups[0].StorageError, o.reports["s1r3"] = "full", &nodeReport{Error: "refused"}
+		}, Critical, "cannot be stored on s1r1"},
+		"part limit": {func(o *observation) {
+			o.reports["s1r1"].Groups[0].PartLimitError = "too many parts"
+		}, Critical, "inserts are refused: too many parts"},
+		"impaired leader": {func(o *observation) {
+			o.reports["s1r1"].Groups[0].DiskError = "it cannot read its block IDs"
+		}, Critical, "inserts are refused: s1r1 leads, and it cannot read"},
 		"journals lost": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsLeader, s.Reason = false, replication.JournalsLostReason })
 		}, Critical, "saved rows that are in no part file are lost, and rows that were never acknowledged can appear"},

@@ -29,14 +29,16 @@ func convertFlag(flag bool) float64 {
 }
 
 var (
-	readOnlyGauge = newGroupGauge("read_only", "1 if the replica refuses inserts.", func(s shard.GroupStatus) float64 { return convertFlag(s.IsReadOnly) })
+	readOnlyGauge = newGroupGauge("read_only", "1 if the replica refuses inserts.", func(s shard.GroupStatus) float64 { return convertFlag(refusesInserts(s)) })
 	groupGauges   = []groupGauge{
 		readOnlyGauge,
+		newGroupGauge("can_log_inserts", "1 if the replica leads its group and refuses no partition.", func(s shard.GroupStatus) float64 { return convertFlag(canLogInserts(s)) }),
+		newGroupGauge("can_store_inserts", "1 if the disk of the replica takes new parts.", func(s shard.GroupStatus) float64 { return convertFlag(canStoreInserts(s)) }),
 		newGroupGauge("leader", "1 if the replica leads its group.", func(s shard.GroupStatus) float64 { return convertFlag(s.IsLeader) }),
 		newGroupGauge("in_sync", "1 if the replica is verified, current and holds every part.", func(s shard.GroupStatus) float64 { return convertFlag(getReplicaState(s) == StateInSync) }),
 		newGroupGauge("delay_seconds", "How long the replica has not been in sync.", func(s shard.GroupStatus) float64 { return s.Delay.Seconds() }),
-		newGroupGauge("rows", "Rows in active parts.", func(s shard.GroupStatus) float64 { return float64(s.RowCount) }),
-		newGroupGauge("size_bytes", "Size of the active parts.", func(s shard.GroupStatus) float64 { return float64(s.SizeBytes) }),
+		newGroupGauge("rows", "Rows in active parts.", func(s shard.GroupStatus) float64 { return float64(s.HeldRowCount) }),
+		newGroupGauge("size_bytes", "Size of the active parts.", func(s shard.GroupStatus) float64 { return float64(s.SizeBytes - min(s.SizeBytes, s.MissingBytes)) }),
 		newGroupGauge("parts", "Active parts.", func(s shard.GroupStatus) float64 { return float64(s.PartCount) }),
 		newGroupGauge("max_parts_in_partition", "Active parts in the partition that has the most.", func(s shard.GroupStatus) float64 { return float64(s.MaxPartsInPartition) }),
 		newGroupGauge("missing_parts", "Expected parts that the replica lacks.", func(s shard.GroupStatus) float64 { return float64(s.MissingPartCount) }),

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
+
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+const (
+	probeFile      = "write-probe"
+	probeFileBytes = 4 << 10
+	// probeWaitTimeout bounds the delay of a status, which then has the result of the previous probe.
+	probeWaitTimeout = 300 * time.Millisecond
+	// maxProbedInsertBytes keeps the refusal of one very large insert from marking a disk as full.
+	maxProbedInsertBytes = 64 << 20
+)
+
+// stageFailure is an insert of sizeBytes that this node's disk has refused.
+type stageFailure struct {
+	sizeBytes uint64
+	cause     error
+}
+
+// storageProbe tests whether the disk takes new files. At most one test runs, because a stalled disk blocks its thread.
+type storageProbe struct {
+	runs      singleflight.Group
+	startedAt atomic.Pointer[time.Time] // Of the write in progress, or nil.
+	lastError atomic.Pointer[error]
+}
+
+// recordStageResult keeps a failure of the disk until an insert or a probe succeeds. It ignores those of the sender.
+func (g *group) recordStageResult(sizeBytes uint64, err error) {
+	if _, isInterrupted := errors.AsType[interruptedError](err); err == nil {
+		g.stageFailure.Store(nil)
+	} else if !isInterrupted && !isDamagedContent(err) {
+		g.stageFailure.Store(&stageFailure{sizeBytes: sizeBytes, cause: err})
+	}
+}
+
+// CheckStorage sets StorageError in the statuses of the replicas that cannot store an insert.
+func (h *Host) CheckStorage(statuses []shard.GroupStatus) {
+	select {
+	case <-h.storageProbe.runs.DoChan("", func() (any, error) { return nil, h.probeStorage() }):
+	case <-time.After(probeWaitTimeout):
+	}
+	var nodeError error
+	if startedAt := h.storageProbe.startedAt.Load(); h.IsDiskStalled() || startedAt != nil && time.Since(*startedAt) > stageWaitTimeout {
+		nodeError = fmt.Errorf("a write to the disk has taken over %v", stageWaitTimeout)
+	} else if lastError := h.storageProbe.lastError.Load(); lastError != nil {
+		nodeError = *lastError
+	}
+	for index := range statuses {
+		err := nodeError
+		if g := h.findGroup(statuses[index].Group.Table); g != nil {
+			if failure := g.stageFailure.Load(); failure != nil {
+				err = cmp.Or(err, failure.cause)
+			}
+		}
+		if err != nil {
+			statuses[index].StorageError = err.Error()
+		}
+	}
+}
+
+// probeStorage tests the data directory, and the part directory of each group whose last insert has failed.
+func (h *Host) probeStorage() error {
+	err := h.probeDirectory(h.config.DataDirectory, probeFileBytes, vfs.File.Close)
+	h.storageProbe.lastError.Store(&err)
+	for _, table := range h.ListGroups() {
+		g := h.findGroup(table)
+		if g == nil {
+			continue
+		}
+		failure, directory := g.stageFailure.Load(), h.getPath(tablesDirectory, table, partsDirectory)
+		if failure != nil && h.probeDirectory(directory, min(failure.sizeBytes, maxProbedInsertBytes), syncAndClose) == nil {
+			g.stageFailure.CompareAndSwap(failure, nil)
+		}
+	}
+	return err
+}
+
+// probeDirectory reserves sizeBytes as an insert does, and writes and removes a small file.
+func (h *Host) probeDirectory(directory string, sizeBytes uint64, closeFile func(vfs.File) error) error {
+	h.storageProbe.startedAt.Store(new(time.Now()))
+	defer h.storageProbe.startedAt.Store(nil)
+	reservation, err := h.budget.reserve(sizeBytes, true)
+	if err != nil {
+		return err
+	}
+	reservation.release()
+	path := h.config.FS.PathJoin(directory, probeFile)
+	file, err := h.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(make([]byte, probeFileBytes))
+	return cmp.Or(err, closeFile(file), h.config.FS.Remove(path))
+}
