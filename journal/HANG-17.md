@@ -12,6 +12,3 @@ statements in a row could exceed the limit in the same way.
 **Cost and limits.** None found.
 
 **Tests.** `TestLargeWitnessIsReplacedOnlyIfItMatches`, on a real etcd. It fails on 9e569eb.
-
-**A related race.** `TestUnfinishedOperationsComplete` failed once under load: a restore just after the migration reached a node that had not started a table
-yet. The restore of the catalog now notifies the nodes before it returns. The scenario `restore-notifies-nodes` fails without that.

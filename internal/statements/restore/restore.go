@@ -30,6 +30,9 @@ const (
 	// and waits for at most optionalCatalogWait after its own groups.
 	optionalCatalogTimeout = 30 * time.Second
 	optionalCatalogWait    = time.Second
+	// Together these outlast the polls by which a node learns of DDL whose notification it has missed.
+	catalogPollInterval = 200 * time.Millisecond
+	maxAttemptCount     = 50
 )
 
 // Cluster is a node's access to the cluster.
@@ -67,7 +70,7 @@ type run struct {
 }
 
 // Restore restores the groups concurrently, and passes each result to report, one call at a time. A call without a
-// result announces a higher groupCount. An error means that request is invalid, and that report has not been called.
+// result announces another groupCount. An error means that request is invalid, and that report has not been called.
 func (c Cluster) Restore(ctx context.Context, request Request, report func(groupCount int, result *Result)) error {
 	options := request.Options
 	for _, name := range options.AssumeLost {
@@ -148,13 +151,41 @@ func (r *run) restoreTables(ctx context.Context, tables []*schema.Table) {
 	}
 	r.reportProgress(len(groups), nil)
 	wait.RunAll(groupConcurrency, len(groups), func(index int) error {
-		r.reportProgress(0, r.restoreGroup(ctx, names[index], groups[index]))
+		if result := r.restoreGroup(ctx, names[index], groups[index]); result.Err != nil && r.isDropped(groups[index]) {
+			r.reportProgress(-1, nil)
+		} else {
+			r.reportProgress(0, result)
+		}
 		return nil
 	})
 }
 
+func (r *run) isDropped(group manifest.GroupID) bool {
+	return r.Catalog.GetState().IsDropped(group.Table)
+}
+
+// requestRestore ends when the table is dropped. It repeats a request that a node has refused without a report, because the
+// nodes receive the creation and the drop of a table at different times.
+func (r *run) requestRestore(ctx context.Context, group manifest.GroupID) (*shard.RestoreReport, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for wait.Sleep(ctx, catalogPollInterval) {
+			if r.isDropped(group) {
+				cancel()
+			}
+		}
+	}()
+	for attemptCount := 1; ; attemptCount++ {
+		report, err := r.Shards.Restore(ctx, group, r.Options)
+		if report != nil || !errcode.Is(err, errcode.TableIsReadOnly) || attemptCount == maxAttemptCount || !wait.Sleep(ctx, catalogPollInterval) {
+			return report, err
+		}
+	}
+}
+
 func (r *run) restoreGroup(ctx context.Context, name string, group manifest.GroupID) *Result {
-	report, err := r.Shards.Restore(ctx, group, r.Options)
+	report, err := r.requestRestore(ctx, group)
 	hasAssumedLoss := slices.ContainsFunc(r.Options.AssumeLost, func(lostName string) bool {
 		lost, _ := r.Topology.FindNode(lostName)
 		return lost.Shard == group.Shard

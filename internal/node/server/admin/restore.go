@@ -28,7 +28,7 @@ type RestoreRequest struct {
 
 // RestoreEvent is one line of the response. Exactly the last line has IsLast set.
 type RestoreEvent struct {
-	GroupCount int           `json:"group_count"` // It grows if restoring the catalog reveals more tables.
+	GroupCount int           `json:"group_count"` // It changes if restoring the catalog reveals more tables, or one is dropped.
 	Group      *GroupRestore `json:"group,omitempty"`
 	IsLast     bool          `json:"is_last,omitempty"`
 }
