@@ -4,7 +4,8 @@
 
 **Cause.** `FREEZE` used the snapshot of a query, which omits detached parts.
 
-**Fix.** A backup includes them. A load skips inserts that are still detached, so they do not count twice.
+**Fix.** A backup includes them. A load skips inserts that are still detached, so they do not count twice. At first it returned all others, which doubled
+a rewritten partition: see [WRONG-38](WRONG-38.md).
 
 **Cost.** A backup grows by the detached rows.
 

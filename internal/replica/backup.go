@@ -23,6 +23,8 @@ type BackupRequest struct {
 	// and the table is read. A request that arrives after its statement has ended therefore has no effect.
 	// A load also calls it as it makes progress.
 	CheckStatement func(context.Context) error
+	// SelectWrittenInOtherShards returns the union of Host.SelectWrittenPartitions for the other shards.
+	SelectWrittenInOtherShards func(ctx context.Context, partitionIDs []string) ([]string, error)
 }
 
 // runOnBackup calls run while no other statement uses the backup.
@@ -43,9 +45,13 @@ func (h *Host) runOnBackup(ctx context.Context, request BackupRequest, run func(
 	return run(g, directory)
 }
 
+func getBackupReadOptions(tableVersion uint64) part.ReadOptions {
+	return part.ReadOptions{WaitForLeader: true, IncludeDetached: true, MinimumVersion: tableVersion}
+}
+
 // openBackupSnapshot returns a current snapshot from a time at which the statement of request was running.
 func (h *Host) openBackupSnapshot(ctx context.Context, request BackupRequest) (*part.Snapshot, error) {
-	snapshot, err := h.OpenSnapshot(ctx, request.TableUUID, part.ReadOptions{WaitForLeader: true, IncludeDetached: true, MinimumVersion: request.TableVersion})
+	snapshot, err := h.OpenSnapshot(ctx, request.TableUUID, getBackupReadOptions(request.TableVersion))
 	if err != nil {
 		return nil, err
 	}
@@ -64,15 +70,17 @@ func (h *Host) Freeze(ctx context.Context, request BackupRequest) error {
 			return err
 		}
 		defer snapshot.Release()
-		var paths []string
+		var paths, detachedNames []string
 		for _, partition := range snapshot.Partitions {
 			if request.PartitionID == "" || partition.ID == request.PartitionID {
-				for _, file := range partition.Files {
-					paths = append(paths, file.Path())
+				for index, file := range partition.Files {
+					if paths = append(paths, file.Path()); index < partition.DetachedCount {
+						detachedNames = append(detachedNames, directory.fs.PathBase(file.Path()))
+					}
 				}
 			}
 		}
-		return directory.storeParts(request.PartitionID, paths)
+		return directory.storeParts(request.PartitionID, paths, detachedNames)
 	})
 }
 

@@ -28,6 +28,8 @@ const (
 type backupList struct {
 	FormatVersion int      `json:"format_version"`
 	Parts         []string `json:"parts"`
+	// Detached names those of Parts that were detached when they were frozen, sorted.
+	Detached []string `json:"detached,omitempty"`
 	// Excluded names the files that an interrupted change can leave beside Parts.
 	Excluded []string `json:"excluded,omitempty"`
 }
@@ -56,12 +58,12 @@ func (d backupDirectory) readList() (list backupList, names []string, err error)
 	return list, names, err
 }
 
-func (d backupDirectory) writeList(parts, excluded []string) error {
-	return writeJSON(d.fs, d.getPath(backupListFile), backupList{FormatVersion: backupListVersion, Parts: parts, Excluded: excluded})
+func (d backupDirectory) writeList(parts, detached, excluded []string) error {
+	return writeJSON(d.fs, d.getPath(backupListFile), backupList{FormatVersion: backupListVersion, Parts: parts, Detached: detached, Excluded: excluded})
 }
 
-// listParts returns the names of the parts. It fails unless the directory holds exactly one complete backup.
-func (d backupDirectory) listParts() ([]string, error) {
+// readCompleteList fails unless the directory holds exactly one complete backup.
+func (d backupDirectory) readCompleteList() (*backupList, error) {
 	parent := d.fs.PathDir(d.path)
 	siblings, err := d.fs.List(parent)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -89,12 +91,12 @@ func (d backupDirectory) listParts() ([]string, error) {
 		return nil, errcode.New(errcode.BadArguments, "%d files, such as %s, do not belong to this backup: move them away, or remove %s to load every file",
 			len(unlisted), d.getPath(unlisted[0]), backupListFile)
 	}
-	return list.Parts, nil
+	return &list, nil
 }
 
 // replaceParts makes links to sourcePaths the parts of a partition, or of all if partitionID is empty. After an error
 // or a crash the backup has either its earlier parts or the new ones.
-func (d backupDirectory) replaceParts(partitionID string, sourcePaths []string) error {
+func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedNames []string) error {
 	list, names, err := d.readList()
 	if err != nil {
 		return err
@@ -109,7 +111,7 @@ func (d backupDirectory) replaceParts(partitionID string, sourcePaths []string) 
 	}
 	// The files that this change can leave: those that it removes, and those that it adds.
 	affected := append(subtractNames(names, slices.DeleteFunc(subtractNames(names, list.Excluded), isReplaced)), parts...)
-	if err := d.writeList(list.Parts, subtractNames(affected, list.Parts)); err != nil {
+	if err := d.writeList(list.Parts, list.Detached, subtractNames(affected, list.Parts)); err != nil {
 		return err
 	}
 	for _, path := range sourcePaths {
@@ -120,8 +122,10 @@ func (d backupDirectory) replaceParts(partitionID string, sourcePaths []string) 
 	if err := durable.SyncDirectory(d.fs, d.path); err != nil {
 		return err
 	}
+	detached := slices.Concat(slices.DeleteFunc(list.Detached, isReplaced), detachedNames)
+	slices.Sort(detached)
 	obsolete := subtractNames(affected, parts)
-	if err := d.writeList(parts, obsolete); err != nil || len(obsolete) == 0 {
+	if err := d.writeList(parts, detached, obsolete); err != nil || len(obsolete) == 0 {
 		return err
 	}
 	for _, name := range obsolete {
@@ -130,7 +134,7 @@ func (d backupDirectory) replaceParts(partitionID string, sourcePaths []string) 
 	if err := errors.Join(err, durable.SyncDirectory(d.fs, d.path)); err != nil {
 		return err
 	}
-	return d.writeList(parts, nil)
+	return d.writeList(parts, detached, nil)
 }
 
 // linkPart replaces a file of the same name, because that can be a corrupt copy which the replica has repaired since.
@@ -148,15 +152,15 @@ func (d backupDirectory) linkPart(sourcePath string) error {
 }
 
 // storeParts is replaceParts, and creates the directory if necessary. A new directory gets its name once it is complete.
-func (d backupDirectory) storeParts(partitionID string, sourcePaths []string) error {
+func (d backupDirectory) storeParts(partitionID string, sourcePaths, detachedNames []string) error {
 	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
-		return d.replaceParts(partitionID, sourcePaths)
+		return d.replaceParts(partitionID, sourcePaths, detachedNames)
 	}
 	incomplete := backupDirectory{d.fs, d.path + incompleteSuffix}
 	if err := errors.Join(d.fs.RemoveAll(incomplete.path), durable.CreateDirectory(d.fs, incomplete.path)); err != nil {
 		return err
 	}
-	if err := incomplete.replaceParts(partitionID, sourcePaths); err != nil {
+	if err := incomplete.replaceParts(partitionID, sourcePaths, detachedNames); err != nil {
 		return errors.Join(err, d.fs.RemoveAll(incomplete.path))
 	}
 	if err := d.fs.Rename(incomplete.path, d.path); err != nil {
@@ -175,7 +179,7 @@ func (d backupDirectory) removeParts(partitionID string) error {
 		return nil
 	}
 	if partitionID != "" {
-		return d.replaceParts(partitionID, nil)
+		return d.replaceParts(partitionID, nil, nil)
 	}
 	if err := errors.Join(d.fs.Rename(d.path, incompletePath), durable.SyncParent(d.fs, d.path)); err != nil {
 		return err

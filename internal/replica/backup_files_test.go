@@ -32,16 +32,20 @@ func TestInterruptedChangeLeavesWholeBackup(t *testing.T) {
 		before, after []int // Nil means no backup.
 		change        func(backupDirectory) error
 	}{
-		{"first", nil, []int{0, 1, 2}, func(d backupDirectory) error { return d.storeParts("", paths[:3]) }},
-		{"repeated", []int{0, 1, 3}, []int{1, 2, 3, 4}, func(d backupDirectory) error { return d.storeParts("", paths[1:]) }},
-		{"partition", []int{0, 1, 3}, []int{1, 2, 3}, func(d backupDirectory) error { return d.storeParts("1", paths[1:3]) }},
+		{"first", nil, []int{0, 1, 2}, func(d backupDirectory) error { return d.storeParts("", paths[:3], nil) }},
+		{"repeated", []int{0, 1, 3}, []int{1, 2, 3, 4}, func(d backupDirectory) error { return d.storeParts("", paths[1:], nil) }},
+		{"partition", []int{0, 1, 3}, []int{1, 2, 3}, func(d backupDirectory) error { return d.storeParts("1", paths[1:3], nil) }},
 		{"removed partition", []int{0, 1, 3}, []int{3}, func(d backupDirectory) error { return d.removeParts("1") }},
 		{"removed", []int{0, 1, 3}, nil, func(d backupDirectory) error { return d.removeParts("") }},
 	} {
 		const path = "/shadow/nightly/table"
 		requireParts := func(description string, filesystem vfs.FS, alternatives ...[]int) {
 			t.Helper()
-			actual, err := backupDirectory{filesystem, path}.listParts()
+			var actual []string
+			list, err := backupDirectory{filesystem, path}.readCompleteList()
+			if err == nil {
+				actual = list.Parts
+			}
 			if _, statError := filesystem.Stat(path); statError != nil && errcode.Is(err, errcode.NoSuchDataPart) {
 				err = nil
 			}
@@ -57,7 +61,7 @@ func TestInterruptedChangeLeavesWholeBackup(t *testing.T) {
 				require.NoError(t, durable.WriteFile(memory, path, nil))
 			}
 			if test.before != nil {
-				require.NoError(t, backupDirectory{memory, path}.storeParts("", selectItems(paths, test.before)))
+				require.NoError(t, backupDirectory{memory, path}.storeParts("", selectItems(paths, test.before), nil))
 			}
 			remainingCount = allowedCount
 			err := test.change(backupDirectory{errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {

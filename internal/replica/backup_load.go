@@ -4,16 +4,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/shard"
-	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 const loadProgressInterval = 200 * time.Millisecond
@@ -27,7 +26,7 @@ func (h *Host) AttachBackup(ctx context.Context, request BackupRequest) error {
 }
 
 func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory backupDirectory) error {
-	names, err := directory.listParts()
+	list, err := directory.readCompleteList()
 	if err != nil {
 		return err
 	}
@@ -56,20 +55,23 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 		return err
 	}
 	r.mergeOptions.Progress = func(int) { _ = r.mergeOptions.Throttle(0) } // The end of the statement also cancels ctx.
-	files := make([]*replay.File, len(names))
-	for index, fileName := range names {
+	files, wasDetached := make([]*replay.File, len(list.Parts)), map[*replay.File]bool{}
+	for index, fileName := range list.Parts {
 		if files[index], err = r.openFile(ctx, directory.getPath(fileName)); err != nil {
 			return fmt.Errorf("load %s: %w", files[index].Name, err)
 		}
 		if summary, _ := r.handles[files[index]].Summary(); summary.Shard != g.id.Shard {
 			return errcode.New(errcode.BadArguments, "%s belongs to shard %d, and this node to shard %d", files[index].Name, summary.Shard, g.id.Shard)
 		}
-		r.droppedFiles[files[index]] = files[index].GetVisibility(table) == manifest.Dropped
+		r.droppedFiles[files[index]] = files[index].GetVisibility(table) == manifest.Dropped || g.hasDropped(fileName)
+		_, wasDetached[files[index]] = slices.BinarySearch(list.Detached, fileName)
 	}
+	var withheldIDs []string
 	if !request.AllowsNewerRows {
-		if err := checkNotRewritten(files, snapshot, table); err != nil {
+		if withheldIDs, err = checkNotRewritten(ctx, request, snapshot, files, r.droppedFiles, wasDetached); err != nil {
 			return err
 		}
+		files = slices.DeleteFunc(files, func(file *replay.File) bool { return wasDetached[file] })
 	}
 	snapshot.Release()
 	conflicting, err := r.replayFiles(ctx, files)
@@ -79,46 +81,24 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 	case conflicting != nil:
 		return errcode.New(errcode.IncorrectData, "%s holds an insert that a later one may have replaced: one with its token and other values or partitions, "+
 			"or an equal one without a token after its deduplication window; all other inserts were loaded", conflicting[0].Name)
+	case err == nil && withheldIDs != nil:
+		return errcode.New(errcode.BadArguments, "the backup also has rows that were detached at its FREEZE, and that the table lacks; all others were loaded. "+
+			"Add them as visible rows with SETTINGS allow_non_empty_tables = 1. Their partition IDs: %s", formatPartitionIDs(withheldIDs))
 	}
 	return err
 }
 
+// hasDropped reports whether DDL or the TTL has dropped the part that had fileName.
+func (g *group) hasDropped(fileName string) (isDropped bool) {
+	file, _ := inventory.ParseFileName(fileName)
+	g.runLocked(func() {
+		if partition := g.machine.Manifest().Partitions[file.Partition]; partition != nil {
+			tombstone, found := partition.FindTombstone(file.Min, file.Max)
+			isDropped = found && !tombstone.Voided
+		}
+	})
+	return isDropped
+}
+
 var errLoadInterrupted = errcode.New(errcode.Unfinished, "DDL changed the table during the load, so the backup is not loaded completely; "+
 	"a repeat loads the rest, and also any of its rows that the DDL dropped")
-
-// checkNotRewritten fails if files would return dropped rows to a partition that has received others since, which may replace them.
-func checkNotRewritten(files []*replay.File, snapshot *part.Snapshot, table *manifest.Table) error {
-	backedUp, active := map[string][]*replay.File{}, map[string][]*part.File{}
-	for _, file := range files {
-		backedUp[file.Partition] = append(backedUp[file.Partition], file)
-	}
-	for _, partition := range snapshot.Partitions {
-		active[partition.ID] = partition.Files
-	}
-	var rewritten []string
-	for id, files := range backedUp {
-		isRewritten, err := replay.MayBeRewritten(files, table, func() (inserts []replay.Insert, err error) {
-			for _, handle := range active[id] {
-				file, err := readInserts(handle)
-				if err != nil {
-					return nil, err
-				}
-				inserts = append(inserts, file.Inserts...)
-			}
-			return inserts, nil
-		})
-		if err != nil {
-			return err
-		}
-		if isRewritten {
-			rewritten = append(rewritten, "'"+id+"'")
-		}
-	}
-	if rewritten == nil {
-		return nil
-	}
-	slices.Sort(rewritten)
-	return errcode.New(errcode.BadArguments, "%d partitions were dropped since the backup and have other rows now, so a load could double "+
-		"rewritten rows, and this node loaded nothing. Leave each out with UNFREEZE PARTITION ID, or add the backup's rows to the present ones with "+
-		"SETTINGS allow_non_empty_tables = 1. Their IDs: %.2000s", len(rewritten), strings.Join(rewritten, ", "))
-}

@@ -15,7 +15,8 @@ import (
 func createBackupRequest(s *shardtest.Shard, checkStatement func() error) replica.BackupRequest {
 	return replica.BackupRequest{
 		TableUUID: shardtest.Table.UUID, TableVersion: s.Catalog.Load().Version, Name: "nightly",
-		CheckStatement: func(context.Context) error { return checkStatement() },
+		CheckStatement:             func(context.Context) error { return checkStatement() },
+		SelectWrittenInOtherShards: func(context.Context, []string) ([]string, error) { return nil, nil },
 	}
 }
 

@@ -127,9 +127,9 @@ func (g *group) acquirePartition(expected *manifest.Partition, index uint64, inc
 	served, inventoryVersion := g.machine.Inventory().GetServed(expected.ID)
 	start := sort.Search(len(served), func(position int) bool { return served[position].Min > expected.DetachedThrough })
 	end := sort.Search(len(served), func(position int) bool { return served[position].Max > index })
-	isWhole := end == len(served)
+	isWhole, detachedCount := end == len(served), 0
 	if includesDetached && start > 0 {
-		start, isWhole = 0, false
+		start, isWhole, detachedCount = 0, false, start
 	}
 	if start >= end {
 		return nil
@@ -140,6 +140,7 @@ func (g *group) acquirePartition(expected *manifest.Partition, index uint64, inc
 		}
 	}
 	version := g.files.createPartition(expected.ID, served[start:end])
+	version.partition.DetachedCount = detachedCount
 	if g.layout != nil {
 		version.partition.DeriveBounds = g.layout.GetPartitionBounds
 	}

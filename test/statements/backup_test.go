@@ -42,8 +42,8 @@ func TestBackupLoadsExactlyOrFails(t *testing.T) {
 	node := cluster.Nodes[0]
 	for name, run := range map[string]func(*testing.T, *clustertest.Node){
 		"incomplete copy": testIncompleteCopy, "mixed copies": testMixedCopies, "repaired part": testFreezeAfterRepair, "rewrite": testRewrittenPartition,
-		"detached partition": testFreezeOfDetachedPartition,
-		"late request":       func(t *testing.T, node *clustertest.Node) { testLateBackupRequest(t, node, cluster.Nodes[2]) },
+		"detached partition": testFreezeOfDetachedPartition, "reused token": testRewriteWithReusedToken, "expiry": testRewriteAfterExpiry,
+		"late request": func(t *testing.T, node *clustertest.Node) { testLateBackupRequest(t, node, cluster.Nodes[2]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runStatements(t, node, "DROP TABLE IF EXISTS t", "CREATE TABLE IF NOT EXISTS t (day UInt8, id UInt32) PARTITION BY day ORDER BY id",
@@ -89,8 +89,49 @@ func testFreezeAfterRepair(t *testing.T, node *clustertest.Node) {
 func testFreezeOfDetachedPartition(t *testing.T, node *clustertest.Node) {
 	runStatements(t, node, "ALTER TABLE t DETACH PARTITION 1", "INSERT INTO t VALUES (1, 4)", freezeTable, attachBackup)
 	expectResult(t, node, selectAllIDs, "3, 4")
-	runStatements(t, node, "ALTER TABLE t ATTACH PARTITION 1", "TRUNCATE TABLE t", attachBackup)
+	runStatements(t, node, "ALTER TABLE t ATTACH PARTITION 1", "TRUNCATE TABLE t")
+	expectError(t, node, attachBackup, errcode.BadArguments, "detached at its FREEZE")
+	expectResult(t, node, selectAllIDs, "3, 4")
+	runStatements(t, node, attachBackup+" SETTINGS allow_non_empty_tables = 1", attachBackup)
 	expectResult(t, node, selectAllIDs, "1, 2, 3, 4")
+}
+
+func testRewriteWithReusedToken(t *testing.T, node *clustertest.Node) {
+	const insert = "INSERT INTO t SETTINGS insert_deduplication_token = 'reused' VALUES "
+	runStatements(t, node, insert+"(1, 4)", freezeTable, "ALTER TABLE t DROP PARTITION 1", insert+"(1, 20)")
+	expectError(t, node, attachBackup, errcode.BadArguments, "Their IDs: '1'")
+	expectResult(t, node, selectAllIDs, "3, 20")
+}
+
+func testRewriteAfterExpiry(t *testing.T, node *clustertest.Node) {
+	runStatements(t, node, "ALTER TABLE t MODIFY TTL toDate('2020-01-01') + day")
+	node.WaitForResult(t, selectAllIDs, "")
+	runStatements(t, node, "ALTER TABLE t REMOVE TTL", "INSERT INTO t VALUES (1, 20)")
+	expectError(t, node, attachBackup, errcode.BadArguments, "Their IDs: '1'")
+	expectResult(t, node, selectAllIDs, "20")
+}
+
+func TestLoadOfExpiredInsertKeepsItsWindow(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runStatements(t, node, "CREATE TABLE t (id UInt32) ORDER BY id SETTINGS replicated_deduplication_window = 2",
+		"INSERT INTO t VALUES (1)", freezeTable, "INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (3)", "ALTER TABLE t MODIFY TTL toDate('2020-01-01') + id")
+	node.WaitForResult(t, selectAllIDs, "")
+	runStatements(t, node, "ALTER TABLE t REMOVE TTL", attachBackup, "INSERT INTO t VALUES (1)")
+	expectResult(t, node, selectAllIDs, "1, 1")
+}
+
+func TestLoadDetectsRewriteInOtherShard(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
+	runStatements(t, nodes[0], "CREATE TABLE t (id UInt32) ORDER BY id", "INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1)",
+		"INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (2)", "ALTER TABLE t ON CLUSTER main FREEZE WITH NAME 'nightly'", "TRUNCATE TABLE t", attachBackup)
+	runStatements(t, nodes[3], attachBackup) // The loaded rows of shard 1 are no rewrite.
+	expectResult(t, nodes[0], selectAllIDs, "1, 2")
+	runStatements(t, nodes[0], "TRUNCATE TABLE t", "INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (10), (20)")
+	expectError(t, nodes[3], attachBackup, errcode.BadArguments, "Their IDs: 'all'")
+	expectError(t, nodes[0], "ALTER TABLE t ON CLUSTER main ATTACH BACKUP 'nightly'", errcode.BadArguments, "Their IDs: 'all'")
+	expectResult(t, nodes[0], selectAllIDs, "10, 20")
 }
 
 func testRewrittenPartition(t *testing.T, node *clustertest.Node) {

@@ -22,7 +22,14 @@ type backupStatement struct {
 	ID       uint64
 }
 
-var checkBackupStatementMethod = peer.NewMethod[backupStatement, struct{}]("engine.checkBackupStatement")
+// backupCheck asks whether Statement is running, and which of PartitionIDs have client rows outside Shard.
+type backupCheck struct {
+	Statement    backupStatement
+	Shard        int
+	PartitionIDs []string
+}
+
+var checkBackupStatementMethod = peer.NewMethod[backupCheck, []string]("engine.checkBackupStatement")
 
 // runBackupCommand runs FREEZE, UNFREEZE or ATTACH BACKUP.
 func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTable) error {
@@ -53,30 +60,42 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 	if command.Kind == sql.Freeze && request.BackupName == "" {
 		request.BackupName = time.Now().UTC().Format("20060102T150405.000000")
 	}
-	x.backupStatements.Store(request.Statement, func() error {
+	written := writtenPartitions{engine: x.Engine, table: table, shards: map[string][]int{}}
+	x.backupStatements.Store(request.Statement, func(check *backupCheck) ([]string, error) {
 		timer.Reset(timeout)
-		return cmp.Or(ctx.Err(), clientconn.Check(ctx))
+		ids, err := written.selectOutsideShard(ctx, check.Shard, check.PartitionIDs)
+		return ids, cmp.Or(err, ctx.Err(), clientconn.Check(ctx))
 	})
 	defer x.backupStatements.Delete(request.Statement)
 	return x.maintain(ctx, table, statement.Cluster != "", request)
 }
 
 func (e *Engine) createBackupRequest(request *maintenanceRequest) replica.BackupRequest {
+	sendCheck := func(ctx context.Context, partitionIDs []string) ([]string, error) {
+		check := backupCheck{Statement: request.Statement, Shard: e.node.Shard, PartitionIDs: partitionIDs}
+		ids, err := checkBackupStatementMethod.Call(ctx, e.config.PeerClient, request.Statement.NodeName, &check)
+		if err != nil {
+			return nil, err
+		}
+		return *ids, nil
+	}
 	return replica.BackupRequest{
 		TableUUID: request.TableUUID, TableVersion: request.TableVersion, Name: request.BackupName, PartitionID: request.PartitionID,
 		AllowsNewerRows: request.AllowsNewerRows,
 		CheckStatement: func(ctx context.Context) error {
-			_, err := checkBackupStatementMethod.Call(ctx, e.config.PeerClient, request.Statement.NodeName, &request.Statement)
+			_, err := sendCheck(ctx, nil)
 			return err
 		},
+		SelectWrittenInOtherShards: sendCheck,
 	}
 }
 
-// handleCheckBackupStatement succeeds only while the client of statement waits for it.
-func (e *Engine) handleCheckBackupStatement(_ context.Context, statement *backupStatement) (*struct{}, error) {
-	check, isRunning := e.backupStatements.Load(*statement)
+// handleCheckBackupStatement succeeds only while the client of the statement waits for it.
+func (e *Engine) handleCheckBackupStatement(_ context.Context, check *backupCheck) (*[]string, error) {
+	answerCheck, isRunning := e.backupStatements.Load(check.Statement)
 	if !isRunning {
 		return nil, errcode.New(errcode.QueryWasCancelled, "the statement has ended on node %s", e.node.Name)
 	}
-	return &struct{}{}, check.(func() error)()
+	ids, err := answerCheck.(func(*backupCheck) ([]string, error))(check)
+	return &ids, err
 }

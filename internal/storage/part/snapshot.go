@@ -13,6 +13,8 @@ import (
 type Partition struct {
 	ID    string
 	Files []*File
+	// DetachedCount is the number of leading Files that are detached. It is 0 without ReadOptions.IncludeDetached.
+	DetachedCount int
 	// DeriveBounds, if not nil, can find a range that contains the values of a column, none of them NULL.
 	// It is wider than their extremes.
 	DeriveBounds func(partitionID string, id schema.ColumnID) (minimum, maximum column.Vector, found bool)

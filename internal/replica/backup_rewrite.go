@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// checkNotRewritten fails if files would return dropped rows to a partition that has received others since, in any shard,
+// because those may replace them. withheldIDs are the partitions that lack rows of the files in wasDetached.
+func checkNotRewritten(ctx context.Context, request BackupRequest, snapshot *part.Snapshot, files []*replay.File,
+	isDropped, wasDetached map[*replay.File]bool,
+) (withheldIDs []string, err error) {
+	backedUp, handles := map[string][]*replay.File{}, map[string][]*part.File{}
+	for _, file := range files {
+		backedUp[file.Partition] = append(backedUp[file.Partition], file)
+	}
+	for _, partition := range snapshot.Partitions {
+		handles[partition.ID] = partition.Files
+	}
+	var lackingIDs, rewrittenIDs []string
+	for id, files := range backedUp {
+		if !slices.ContainsFunc(files, func(file *replay.File) bool { return isDropped[file] || wasDetached[file] }) {
+			continue
+		}
+		present := make([]*replay.File, len(handles[id]))
+		for index, handle := range handles[id] {
+			if present[index], err = readInserts(handle); err != nil {
+				return nil, err
+			}
+		}
+		lacksRows := func(isSelected func(*replay.File) bool) bool {
+			return !replay.ContainsInserts(present, slices.DeleteFunc(slices.Clone(files), func(file *replay.File) bool { return !isSelected(file) }))
+		}
+		if lacksRows(func(file *replay.File) bool { return wasDetached[file] }) {
+			withheldIDs = append(withheldIDs, id)
+		}
+		switch {
+		case !lacksRows(func(file *replay.File) bool { return isDropped[file] && !wasDetached[file] }):
+		case replay.ContainsInserts(files, present):
+			lackingIDs = append(lackingIDs, id)
+		default:
+			rewrittenIDs = append(rewrittenIDs, id)
+		}
+	}
+	if lackingIDs != nil {
+		ids, err := request.SelectWrittenInOtherShards(ctx, lackingIDs)
+		if err != nil {
+			return nil, fmt.Errorf("without allow_non_empty_tables = 1, every shard must show that the dropped partitions were not rewritten: %w", err)
+		}
+		rewrittenIDs = append(rewrittenIDs, ids...)
+	}
+	if len(rewrittenIDs) == 0 {
+		return withheldIDs, nil
+	}
+	return nil, errcode.New(errcode.BadArguments, "%d partitions were dropped since the backup and have other rows now, so a load could double "+
+		"rewritten rows, and this node loaded nothing. Leave each out with UNFREEZE PARTITION ID, or add the backup's rows to the present ones with "+
+		"SETTINGS allow_non_empty_tables = 1. Their IDs: %s", len(rewrittenIDs), formatPartitionIDs(rewrittenIDs))
+}
+
+func formatPartitionIDs(ids []string) string {
+	return fmt.Sprintf("'%.2000s'", strings.Join(slices.Sorted(slices.Values(ids)), "', '"))
+}
+
+// SelectWrittenPartitions returns those of partitionIDs in which this node's shard has rows that no backup has returned.
+func (h *Host) SelectWrittenPartitions(ctx context.Context, tableUUID string, tableVersion uint64, partitionIDs []string) (writtenIDs []string, err error) {
+	g, err := h.getGroup(tableUUID)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := h.OpenSnapshot(ctx, tableUUID, getBackupReadOptions(tableVersion))
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Release()
+	errWritten, sortedIDs := errors.New("a client has written the insert"), slices.Sorted(slices.Values(partitionIDs))
+	err = g.tasks.run(ctx, func(ctx context.Context) error {
+		checkInsert := func(insert part.Insert) error {
+			writes, err := g.journal.FindBlockWrites(insert.BlockID)
+			writes = slices.DeleteFunc(writes, func(write manifest.BlockWrite) bool { return write.Generation != insert.Generation })
+			if err == nil && (len(writes) == 0 || !slices.MaxFunc(writes, compareWriteIndexes).IsReloaded) {
+				return errWritten
+			}
+			return errors.Join(err, ctx.Err())
+		}
+		for _, partition := range snapshot.Partitions {
+			_, isUndecided := slices.BinarySearch(sortedIDs, partition.ID)
+			for index := len(partition.Files) - 1; isUndecided && index >= 0; index-- {
+				if err := partition.Files[index].ScanInserts(checkInsert); errors.Is(err, errWritten) {
+					writtenIDs, isUndecided = append(writtenIDs, partition.ID), false
+				} else if err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	return writtenIDs, err
+}
+
+func compareWriteIndexes(a, b manifest.BlockWrite) int {
+	return cmp.Compare(a.Position.Index, b.Position.Index)
+}
