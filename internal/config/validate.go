@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"net/url"
 	"regexp"
+	"strconv"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/config/auth"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -115,6 +118,9 @@ func (v *validator) checkCoordinators(c *Config) {
 	count := len(c.Coordinators)
 	if len(c.EtcdEndpoints) > 0 {
 		v.checkCondition(count == 0, "etcd_endpoints", "cannot be combined with coordinators")
+		for index, endpoint := range c.EtcdEndpoints {
+			v.checkEndpoint(fmt.Sprintf("etcd_endpoints[%d]", index), endpoint)
+		}
 		return
 	}
 	v.checkCondition(count >= 1 && count <= MaxCoordinatorCount, "coordinators", "%d entries, expected 1 to %d, or etcd_endpoints", count, MaxCoordinatorCount)
@@ -124,6 +130,26 @@ func (v *validator) checkCoordinators(c *Config) {
 		v.checkPort(key+".client_port", coordinator.Host, &coordinator.ClientPort, DefaultCoordinatorClientPort)
 		v.checkPort(key+".peer_port", coordinator.Host, &coordinator.PeerPort, DefaultCoordinatorPeerPort)
 	}
+}
+
+// checkEndpoint accepts the forms of etcd's client: a URL, host:port, or the path of a Unix socket.
+func (v *validator) checkEndpoint(key, endpoint string) {
+	if strings.HasPrefix(endpoint, "unix:") || strings.HasPrefix(endpoint, "unixs:") {
+		return
+	}
+	text := endpoint
+	if !strings.Contains(text, "://") {
+		text = "https://" + text
+	}
+	address, err := url.Parse(text)
+	if err != nil {
+		address = &url.URL{}
+	}
+	port, err := strconv.ParseUint(address.Port(), 10, 16)
+	isValid := err == nil && port != 0 && (address.Scheme == "http" || address.Scheme == "https")
+	v.checkCondition(isValid, key, "value %q, expected http://HOST:PORT or https://HOST:PORT with a port from 1 to 65535", endpoint)
+	host := address.Hostname()
+	v.checkHost(key, &host)
 }
 
 func (v *validator) checkCredentials(c *Config) {

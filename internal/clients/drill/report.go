@@ -163,7 +163,21 @@ func MergeReports(reports ...*Report) *Report {
 		result.Options.LastShard = max(result.Options.LastShard, report.Options.LastShard)
 	}
 	result.Violations = append(result.Violations, inventory.listViolations()...)
+	if shards := listUnverifiedShards(reports); len(shards) > 0 && result.Verified.ReplicaCount > 0 {
+		result.AddViolation(fmt.Sprintf("no verify report covers shards %v", shards))
+	}
 	return merged.finish()
+}
+
+// listUnverifiedShards returns the shards that one of reports has used, and that none has verified.
+func listUnverifiedShards(reports []*Report) []int {
+	isVerified := map[int]bool{}
+	for _, report := range reports {
+		for shard := max(report.Options.FirstShard, 1); shard <= report.Options.LastShard; shard++ {
+			isVerified[shard] = isVerified[shard] || report.Verified.ReplicaCount > 0
+		}
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(isVerified)), func(shard int) bool { return isVerified[shard] })
 }
 
 func (s *Sample) add(other Sample) {

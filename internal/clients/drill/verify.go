@@ -15,7 +15,7 @@ import (
 )
 
 // Verify compares every replica of the selected shards with records, which together must hold those shards'
-// share of all inserts. A difference is a violation in the report; an error means that the check did not run.
+// share of all inserts. A difference, or a shard that cannot be read, is a violation; an error means that the check did not run.
 // Unless all shards are selected, the batches that named no shard remain in Report.Unmatched.
 func Verify(ctx context.Context, target *Target, options Options, records ...*Record) (*Report, error) {
 	if err := target.validate(options); err != nil {
@@ -43,10 +43,14 @@ func Verify(ctx context.Context, target *Target, options Options, records ...*Re
 	var mutex sync.Mutex
 	err := runForEach(ctx, shards, func(ctx context.Context, shard *Shard) error {
 		stored, err := v.verifyShard(ctx, shard)
+		if err != nil {
+			reporter.addViolation("the verification of shard %d did not finish: %v", shard.Number, err)
+			return ctx.Err()
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		inventory.add(Inventory{VerifiedShards: []int{shard.Number}, Stored: stored})
-		return err
+		return nil
 	})
 	if err != nil {
 		return nil, err

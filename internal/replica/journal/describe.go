@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +20,15 @@ func Describe(fs vfs.FS, directory string, output io.Writer) error {
 	s := &Store{config: Config{FS: fs, Directory: directory, Logger: slog.New(slog.DiscardHandler), OnFatalError: func(err error) { panic(err) }}}
 	options := s.getOptions()
 	options.ReadOnly, options.EventListener.DataCorruption = true, func(pebble.DataCorruptionInfo) {}
+	if err := s.checkCompatibility(); err != nil {
+		return fmt.Errorf("check the format of the journal in %s: %w", directory, err)
+	}
 	if err := s.openChecked(options); err != nil {
+		// A node would replace it. A directory without any file of a journal is a wrong argument instead.
+		names, _ := fs.List(directory)
+		if isDamage(err) && slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "marker.") }) {
+			err = fmt.Errorf("%w: %w", manifest.ErrCorrupt, err)
+		}
 		return fmt.Errorf("open the journal in %s: %w", directory, err)
 	}
 	tables, err := s.ListGroups()

@@ -127,7 +127,7 @@ func ignoreNotExist(err error) error {
 
 func (s *Store) getOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS: orderedFS{s.config.FS}, Logger: pebbleLogger{s}, CacheSize: cacheBytes, MemTableSize: memTableBytes, Merger: merger,
+		FS: orderedFS{s.config.FS, pebbleLogger{s}}, Logger: pebbleLogger{s}, CacheSize: cacheBytes, MemTableSize: memTableBytes, Merger: merger,
 		// This format can tell a torn end of the write-ahead log from damage before it.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		EventListener: &pebble.EventListener{
