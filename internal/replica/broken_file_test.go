@@ -17,7 +17,7 @@ func TestBrokenFileOfAnotherPartitionStaysDetached(t *testing.T) {
 	require.NoError(t, err)
 	file := inventory.File{Partition: summary.PartitionID + "0", Min: 1, Max: 1, RowCount: summary.RowCount, AttemptIDSum: summary.AttemptIDSum}
 	g := &group{files: &fileSet{fs: store.FS, cache: store.Cache}}
-	if err := g.recoverBrokenFile(t.Context(), handle.Path(), file, []inventory.RequestedRange{{Range: file.GetRange()}}); !errors.Is(err, part.ErrCorrupt) {
+	if err := g.recoverBrokenFile(t.Context(), handle.Path(), file, []inventory.RequestedRange{{Range: file.GetRange()}}, nil); !errors.Is(err, part.ErrCorrupt) {
 		t.Fatalf("error %v, expected corruption", err)
 	}
 }

@@ -14,7 +14,8 @@ import (
 )
 
 // extractMissing takes rows that a peer could not supply from this replica's files that match no expected part.
-func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.RequestedRange) (err error) {
+// If planned is not nil, it changes nothing, and appends the files that it would publish.
+func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.RequestedRange, planned *[]inventory.File) (err error) {
 	sources := map[string]inventory.File{}
 	for _, directory := range []string{salvageDirectory, detachedDirectory} {
 		for _, name := range g.files.listDirectory(directory) {
@@ -23,7 +24,7 @@ func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.
 			switch source, isPart := inventory.ParseFileName(strings.TrimRight(fileName, ".0123456789")); {
 			case !isPart || prefix == reasonSalvageBroken:
 			case prefix == reasonBroken:
-				err = errors.Join(err, g.recoverBrokenFile(ctx, g.files.getPath(directory, name), source, requestedRanges))
+				err = errors.Join(err, g.recoverBrokenFile(ctx, g.files.getPath(directory, name), source, requestedRanges, planned))
 			default:
 				sources[g.files.getPath(directory, name)] = source
 			}
@@ -39,7 +40,7 @@ func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.
 	for _, path := range slices.Sorted(maps.Keys(sources)) {
 		for _, requested := range requestedRanges {
 			if extraction, isPossible := inventory.NewExtraction(sources[path], requested); isPossible {
-				err = errors.Join(err, g.runExtraction(ctx, extraction, path, sources[path]))
+				err = errors.Join(err, g.runExtraction(ctx, extraction, path, sources[path], planned))
 			}
 		}
 	}
@@ -47,7 +48,7 @@ func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.
 }
 
 // recoverBrokenFile moves a missing file back from path if it is intact, as it is after a transient read error.
-func (g *group) recoverBrokenFile(ctx context.Context, path string, file inventory.File, requestedRanges []inventory.RequestedRange) error {
+func (g *group) recoverBrokenFile(ctx context.Context, path string, file inventory.File, requestedRanges []inventory.RequestedRange, planned *[]inventory.File) error {
 	isRequested := slices.ContainsFunc(requestedRanges, func(requested inventory.RequestedRange) bool {
 		return requested.Range.Overlaps(file.Partition, file.Min, file.Max)
 	})
@@ -61,12 +62,16 @@ func (g *group) recoverBrokenFile(ctx context.Context, path string, file invento
 	if err != nil {
 		return fmt.Errorf("verify %s: %w", path, err)
 	}
+	if planned != nil {
+		*planned = append(*planned, file)
+		return nil
+	}
 	g.logger.Warn("a detached part is intact, and is used again", "path", path)
 	return g.publishFiles(g.tasks.ctx, []string{path}, []inventory.File{file})
 }
 
 // runExtraction publishes, as one file, the inserts that extraction selects from the file at path.
-func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extraction, path string, source inventory.File) error {
+func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extraction, path string, source inventory.File, planned *[]inventory.File) error {
 	handle := g.files.createHandle(path, source)
 	defer func() { g.files.logFailure("close a part", handle.Close()) }()
 	kept := map[part.Insert]bool{}
@@ -83,6 +88,12 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 		return err
 	}
 	if err := handle.CheckTable(table); err != nil {
+		return err
+	}
+	if planned != nil {
+		if err = handle.Verify(ctx, func(int) error { return nil }); err == nil {
+			*planned = append(*planned, target)
+		}
 		return err
 	}
 	g.logger.Warn("extracting a missing part from a file of an abandoned branch", "part", target.PartName(), "path", path)

@@ -63,7 +63,7 @@ func (g *group) startFetch(fetch *inventory.Fetch) {
 	g.tasks.start(func(ctx context.Context) {
 		err := g.runFetch(ctx, fetch, idleTimeout)
 		if errors.Is(err, errNothingFetched) {
-			err = errors.Join(err, g.extractMissing(ctx, fetch.RequestedRanges))
+			err = errors.Join(err, g.extractMissing(ctx, fetch.RequestedRanges, nil))
 		}
 		if err != nil {
 			err = fmt.Errorf("fetch from %s: %w", g.host.names[fetch.From], err)

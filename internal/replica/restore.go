@@ -120,7 +120,7 @@ func (r *restoreRun) waitForReconciliation(ctx context.Context) (*shard.RestoreR
 		case isReconciled && !progress.IsRebuildPending:
 			return r.createResponse(ctx, progress, 0, ""), nil
 		case progress.IsRecorded && len(progress.Missing) > 0 && time.Since(comparedAt) > missingTimeout:
-			if losses := r.findLosses(ctx, progress.Unreachable); losses != nil {
+			if losses := r.findLosses(ctx, progress.Unreachable); len(losses) > 0 {
 				return r.resolveLosses(ctx, progress, losses)
 			}
 			comparedAt = time.Now()
@@ -145,7 +145,9 @@ func (r *restoreRun) findLosses(ctx context.Context, unreachable manifest.Replic
 			return nil
 		}
 	}
-	return inventory.FindLosses(state, evidence.files, evidence.staged)
+	losses := inventory.FindLosses(state, evidence.files, evidence.staged)
+	r.runLocked(func() { state = r.machine.Manifest().Clone() }) // The TTL can have dropped parts meanwhile.
+	return keepExpectedLosses(state, losses)
 }
 
 // resolveLosses reports losses, or, with the operator's flag, gives some up and returns nil.

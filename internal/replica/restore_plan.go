@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -30,6 +31,8 @@ type evidenceRequest struct {
 	WithFiles bool
 	// ExtractsMissing first takes the replica's missing rows from its files that match no expected part.
 	ExtractsMissing bool
+	// PlannedRanges adds the files that an extraction of these ranges would yield, without creating them.
+	PlannedRanges []inventory.RequestedRange
 }
 
 type replicaEvidence struct {
@@ -53,7 +56,7 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 				missing = append(missing, g.machine.Inventory().GetRequestedRange(g.machine.Manifest(), part))
 			}
 		})
-		g.files.logFailure("extract missing rows", g.extractMissing(ctx, missing))
+		g.files.logFailure("extract missing rows", g.extractMissing(ctx, missing, nil))
 	}
 	var evidence replicaEvidence
 	g.runLocked(func() {
@@ -69,6 +72,9 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 			})
 		}
 	})
+	if len(request.PlannedRanges) > 0 {
+		g.files.logFailure("plan the extraction of missing rows", g.extractMissing(ctx, request.PlannedRanges, &evidence.Files))
+	}
 	return stream.Send(evidence)
 }
 
@@ -126,23 +132,13 @@ func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, e
 	if decision.BlockingReason != "" {
 		return &shard.RestoreResponse{Report: &report, Code: errcode.TableIsReadOnly, Message: decision.BlockingReason}, nil
 	}
-	state := manifest.New()
-	switch {
-	case decision.Source == replication.FromRegistry:
-		state, err = image.GetManifest()
-	case decision.Source == replication.FromJournal && decision.Replica != h.node.Replica:
+	if decision.Source == replication.FromJournal && decision.Replica != h.node.Replica {
 		return &shard.RestoreResponse{Redirect: h.names[decision.Replica]}, nil
-	case decision.Source == replication.FromJournal:
-		r.runLocked(func() { state = r.machine.CloneJournaledManifest() })
 	}
+	state, losses, err := r.planLosses(ctx, decision, image)
 	if err != nil {
 		return nil, err
 	}
-	evidence := r.collectEvidence(ctx, evidenceRequest{WithFiles: true})
-	if decision.Source == replication.FromParts {
-		state = inventory.Rebuild(evidence.files, 0)
-	}
-	losses := inventory.FindLosses(state, evidence.files, evidence.staged)
 	if decision.Source != replication.FromParts { // File names do not say which rows precede a drop.
 		table, err := r.getPlannedTable(ctx, decision)
 		if err != nil {
@@ -177,6 +173,57 @@ func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, e
 	return &shard.RestoreResponse{Report: &report}, nil
 }
 
+// planLosses returns the manifest that decision adopts, and the losses that would remain after the extractions.
+func (r *restoreRun) planLosses(ctx context.Context, decision replication.Decision, image *registry.Image) (*manifest.Manifest, []inventory.Loss, error) {
+	state, err := r.getAdoptedManifest(decision, image)
+	if err != nil {
+		return nil, nil, err
+	}
+	evidence := r.collectEvidence(ctx, evidenceRequest{WithFiles: true})
+	if decision.Source == replication.FromParts {
+		state = inventory.Rebuild(evidence.files, 0)
+	}
+	losses := inventory.FindLosses(state, evidence.files, evidence.staged)
+	if decision.Source == replication.FromParts || len(losses) == 0 {
+		return state, losses, nil
+	}
+	// One extraction can complete a part only together with the result of another.
+	for previousCount := -1; len(losses) > 0 && len(evidence.files) > previousCount; {
+		previousCount = len(evidence.files)
+		var request evidenceRequest
+		union := inventory.New(evidence.files, nil)
+		for _, loss := range losses {
+			request.PlannedRanges = append(request.PlannedRanges, union.GetRequestedRange(state, loss.MissingPart))
+		}
+		for _, file := range r.collectEvidence(ctx, request).files {
+			if !slices.Contains(evidence.files, file) {
+				evidence.files = append(evidence.files, file)
+			}
+		}
+		losses = inventory.FindLosses(state, evidence.files, evidence.staged)
+	}
+	// The replicas can have applied later entries, such as a drop by the TTL, before they listed their files.
+	if image, err = r.host.registry.ReadImage(ctx, r.id); err != nil {
+		return nil, nil, errcode.New(errcode.KeeperException, "read the registry again: %w", err)
+	}
+	current, err := r.getAdoptedManifest(decision, image)
+	if err != nil {
+		return nil, nil, err
+	}
+	return state, keepExpectedLosses(current, losses), nil
+}
+
+func (r *restoreRun) getAdoptedManifest(decision replication.Decision, image *registry.Image) (*manifest.Manifest, error) {
+	if decision.Source == replication.FromRegistry {
+		return image.GetManifest()
+	}
+	state := manifest.New()
+	if decision.Source == replication.FromJournal {
+		r.runLocked(func() { state = r.machine.CloneJournaledManifest() })
+	}
+	return state, nil
+}
+
 // getPlannedTable returns the table that the leader would log after decision. With an error it returns this node's copy.
 func (r *restoreRun) getPlannedTable(ctx context.Context, decision replication.Decision) (table *manifest.Table, err error) {
 	// With AbandonDDL the catalog need not be available before the restore.
@@ -197,6 +244,11 @@ func applyMissedDDL(state *manifest.Manifest, table *manifest.Table, losses []in
 	for change := state.PlanChange(table, true); change != nil; change = state.PlanChange(table, true) {
 		applyPlannedEntry(state, &manifest.Entry{Change: change})
 	}
+	return keepExpectedLosses(state, losses)
+}
+
+// keepExpectedLosses returns those of losses that have rows in state, which is a private copy.
+func keepExpectedLosses(state *manifest.Manifest, losses []inventory.Loss) []inventory.Loss {
 	return slices.DeleteFunc(losses, func(loss inventory.Loss) bool {
 		start, end := state.EnsurePartition(loss.Partition).FindParts(loss.Min, loss.Max)
 		return start == end

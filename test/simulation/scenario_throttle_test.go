@@ -44,6 +44,8 @@ func runMergesAreBehind(s *script, r1, r2, r3 *node) {
 	s.waitForSync(r2, r3)
 	if reply := s.reserveNewBlock("3", false); reply.Code != errcode.TooManyParts {
 		s.fail("a reservation at MaxPartsInPartition got %+v", reply)
+	} else if actual := r1.machine.DescribePartLimit(); actual != reply.Message {
+		s.fail("the status has the refusal %q, expected %q", actual, reply.Message)
 	}
 }
 

@@ -35,7 +35,13 @@ func (e *Extraction) AddInsert(state *manifest.Manifest, indexed []manifest.Bloc
 			continue
 		}
 		partition := state.Partitions[rows.Partition]
-		start, _ := partition.FindParts(index, index)
+		if partition == nil {
+			continue
+		}
+		start, end := partition.FindParts(index, index)
+		if start == end {
+			continue // The part has been removed since it was requested.
+		}
 		e.expected = partition.Parts[start]
 		e.isForeign = !slices.ContainsFunc(state.Epochs, func(first manifest.Position) bool { return first.Epoch == e.source.Epoch })
 		target := &e.target

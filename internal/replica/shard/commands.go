@@ -19,6 +19,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// maxRestoreFailures bounds the replicas that a restore tries after the one that ran it has died.
 	maxRestoreFailures = 10
+	// replicaStartTimeout is how long a restore waits for a node that answers, and has yet to start its replica.
+	replicaStartTimeout = 5 * time.Second
 )
 
 // ReadVersion returns the table version that group has logged.
@@ -140,6 +142,8 @@ func (c *Client) Restore(ctx context.Context, group manifest.GroupID, options Re
 		}
 		response, err := RestoreMethod.Call(ctx, c.peers, target, &RestoreRequest{Table: group.Table, Options: options, Elapsed: time.Since(start)})
 		switch {
+		case errcode.Is(err, errcode.TableIsReadOnly) && time.Since(start) < replicaStartTimeout && wait.Sleep(ctx, pollInterval):
+			target = ""
 		case err != nil:
 			if failureCount++; !errors.Is(err, peer.ErrTransport) || failureCount > maxRestoreFailures || !wait.Sleep(ctx, pollInterval) {
 				return nil, err
