@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -220,12 +221,31 @@ func TestRetryDoesNotReturnExpiredRows(t *testing.T) {
 	checkRowCount(t, nodes[0], "a reload after DROP PARTITION", 6)
 }
 
-// After any sequence of DDL, backups and restarts, a retry of every request leaves each row once.
+func TestReloadOfExpiredRowsWithVolatileDefaultIsRefused(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Options{}).Nodes
+	replaceTable(t, nodes[0], "(n UInt8, time DateTime DEFAULT now()) ORDER BY n TTL time")
+	var requests []client.Request
+	for _, query := range []string{"INSERT INTO t VALUES (1, '2025-01-01 00:00:00')", "INSERT INTO t (n) VALUES (2)"} {
+		for _, token := range []string{"", query} {
+			requests = append(requests, client.Request{Query: query, Token: token})
+			nodes[0].MustExecuteWithRetries(t, requests[len(requests)-1])
+		}
+	}
+	nodes[0].WaitForResult(t, "SELECT count() FROM t", "0")
+	nodes[0].Query(t, "ALTER TABLE t MODIFY TTL time + INTERVAL 50 YEAR")
+	for index := range len(requests) * len(nodes) {
+		checkRefusal(t, nodes[index%len(nodes)], requests[index%len(requests)], errcode.BadArguments, "have expired")
+	}
+	checkRowCount(t, nodes[0], "refused reloads", 0)
+}
+
+// After any sequence of DDL, backups, outages and restarts, a retry of every request leaves each row once.
 func TestRetriesCountOnceAfterAnyOperations(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
 	nodes, random := cluster.Nodes, rand.New(rand.NewPCG(1, 0))
-	replaceTable(t, nodes[0], "(id UInt32, day UInt8, b UInt32, size Tuple(w UInt16, h UInt16)) PARTITION BY day ORDER BY id")
+	replaceTable(t, nodes[0], "(id UInt32, day UInt8, b UInt32, size Tuple(w UInt16, h UInt16), time DateTime MATERIALIZED now()) PARTITION BY day ORDER BY id")
 	types := map[string][]string{"b": {"UInt32", "String", "Nullable(Int64)"}, "c": {"String", "UInt64"}, "size": {"Tuple(w UInt16, h UInt16)"}}
 	isColumn := map[string]bool{"b": true, "size": true}
 	formats := []string{"JSONEachRow", "CSVWithNames", "TSVWithNamesAndTypes", "RowBinaryWithNamesAndTypes", "Native", "Parquet"}
@@ -266,7 +286,60 @@ func TestRetriesCountOnceAfterAnyOperations(t *testing.T) {
 		if actual := nodes[0].Query(t, "SELECT count(), uniqExact(id, day) FROM t"); actual != expected {
 			t.Fatalf("step %d with columns %v: the counts of all and of distinct rows are %q, expected %q", step, isColumn, actual, expected)
 		}
+		if step%len(formats) == len(formats)-1 {
+			toggleColumn()
+			checkRetriesDuringOutage(t, cluster, requests)
+		}
 	}
+	nodes[0].Query(t, "ALTER TABLE t MODIFY TTL time")
+	nodes[0].WaitForResult(t, "SELECT count() FROM t", "0")
+	nodes[0].Query(t, "ALTER TABLE t MODIFY TTL time + INTERVAL 1 YEAR")
+	for _, request := range requests {
+		checkRefusal(t, nodes[random.IntN(len(nodes))], request, errcode.BadArguments, "have expired")
+	}
+}
+
+// checkRetriesDuringOutage requires that shard 1 recognizes its inserts while shard 2 is down. The column id is an index into requests.
+func checkRetriesDuringOutage(t *testing.T, cluster *clustertest.Cluster, requests []client.Request) {
+	t.Helper()
+	var retries []client.Request
+	for _, id := range listShardIDs(t, cluster.Nodes[0], "t") {
+		index, err := strconv.Atoi(id)
+		require.NoError(t, err)
+		retries = append(retries, requests[index])
+	}
+	stoppedNodes := cluster.Nodes[3:5]
+	for _, node := range stoppedNodes {
+		node.Kill()
+	}
+	checkDuplicates(t, cluster.Nodes[1], retries)
+	require.NoError(t, cluster.StartAll(t.Context()))
+	for _, node := range stoppedNodes {
+		node.MustExecuteWithRetries(t, client.Request{Query: "SYSTEM SYNC REPLICA t"})
+	}
+}
+
+func TestRetryAcrossLoadOfLaterGenerationCountsOnce(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	replaceTable(t, node, "(n UInt8) ORDER BY n SETTINGS replicated_deduplication_window = 3")
+	const insert = "INSERT INTO t VALUES (7)"
+	insertOtherRows := func(firstToken, endToken int) {
+		for token := firstToken; token < endToken; token++ {
+			node.Insert(t, "t", "CSV", fmt.Sprint(token), []byte("1\n"))
+		}
+	}
+	for generation := range 2 {
+		node.Query(t, insert)
+		insertOtherRows(3*generation, 3*generation+3)
+	}
+	node.Query(t, "ALTER TABLE t FREEZE WITH NAME 'b'")
+	node.Query(t, "TRUNCATE TABLE t")
+	insertOtherRows(0, 6) // The load skips these, so that it does not end the window of the next insert.
+	node.Query(t, insert)
+	load := client.Request{Query: "ALTER TABLE t ATTACH BACKUP 'b' SETTINGS allow_non_empty_tables = 1"}
+	checkRefusal(t, node, load, errcode.IncorrectData, "deduplication window")
+	checkDuplicates(t, node, []client.Request{{Query: insert}})
 }
 
 func TestBackupKeepsWindowOfDroppedInsert(t *testing.T) {

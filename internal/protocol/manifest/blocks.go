@@ -221,8 +221,11 @@ func (m *Manifest) chooseGeneration(block Block, writes []BlockWrite, now Insert
 		return cmp.Or(cmp.Compare(b.Generation, a.Generation), cmp.Compare(b.Clock.Count, a.Clock.Count), cmp.Compare(b.Position.Index, a.Position.Index))
 	})
 	for _, id := range block.ListIDs() {
-		index := slices.IndexFunc(writes, func(write BlockWrite) bool { return write.ID == id })
-		if index >= 0 && (writes[index].Position.Index > m.Index() && !writes[index].IsReloaded || block.Window.includes(writes[index].Clock, now)) {
+		// A drop frees the generations, so a reloaded one can be older than a lower one.
+		index := slices.IndexFunc(writes, func(write BlockWrite) bool {
+			return write.ID == id && (!write.IsReloaded || block.Window.includes(write.Clock, now))
+		})
+		if index >= 0 && (writes[index].Position.Index > m.Index() || block.Window.includes(writes[index].Clock, now)) {
 			return writes[index].Generation
 		}
 	}

@@ -122,13 +122,7 @@ func (c *Catalog) recordStartedGroups(ctx context.Context, groups []manifest.Gro
 		if c.GetState().PlanStartedShards(groups) == nil {
 			return nil
 		}
-		isProposed, err := c.commit(ctx, nil, func(state *ddl.State, _ confirmation) (*ddl.Change, error) {
-			return state.PlanStartedShards(groups), nil
-		})
-		if err == nil && isProposed {
-			c.notifyNodes(c.ctx, c.current.Load().history.GetHead(), false)
-		}
-		return err
+		return c.commitAndNotify(ctx, func(state *ddl.State) *ddl.Change { return state.PlanStartedShards(groups) })
 	})
 }
 

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -33,9 +31,11 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	i.isHashComplete = true
 	i.admission.estimateTimer.Stop()
 	var result outcome
+	var lookups []identity
 	for identity := range i.listIdentities() {
-		result = i.commitIdentity(ctx, identity)
-		if !errors.Is(result.err, shard.ErrTokenConflict) && !errors.Is(result.err, errBlockAbsent) {
+		if identity.isLookup {
+			lookups = append(lookups, identity)
+		} else if result = i.commitIdentity(ctx, identity, lookups); !errors.Is(result.err, shard.ErrTokenConflict) {
 			break
 		}
 	}
@@ -56,10 +56,10 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	return i.result, nil
 }
 
-// commitIdentity saves the rows under one identity, with the definition that the shard expects.
-func (i *Insert) commitIdentity(ctx context.Context, identity identity) (result outcome) {
+// commitIdentity saves the rows under identity, or the one of lookups that has some, with the definition that the shard expects.
+func (i *Insert) commitIdentity(ctx context.Context, identity identity, lookups []identity) (result outcome) {
 	for {
-		result = i.submitRequest(i.makeCommitRequest(ctx, identity))
+		result = i.submitRequest(i.makeCommitRequest(ctx, identity), lookups)
 		if !errcode.Is(result.err, shard.VersionPassed) {
 			return result
 		}
@@ -69,23 +69,13 @@ func (i *Insert) commitIdentity(ctx context.Context, identity identity) (result 
 	}
 }
 
-func (i *Insert) submitRequest(request *commitRequest) outcome {
+func (i *Insert) submitRequest(request *commitRequest, lookups []identity) outcome {
 	i.admission.releaseCPU()
-	if request.isLookup {
-		lookUp := i.service.lookUpBlock
-		if request.precedesFence {
-			lookUp = i.service.lookUpBeforeFence
-		}
-		if result := lookUp(request); !errors.Is(result.err, errBlockPartial) {
-			return result
-		}
-	}
-	if !request.isLookup && request.aliasID != (schema.BlockID{}) && i.mayHaveEarlierShard() {
-		earlierShard, err := i.service.findEarlierShard(request)
-		if err != nil {
-			return outcome{err: err}
-		}
-		request.shard = cmp.Or(earlierShard, request.shard)
+	switch earlier, result := i.service.findEarlierAttempt(request.ctx, i.listLookups(request, lookups)); {
+	case errors.Is(result.err, errBlockPartial):
+		request = earlier
+	case !errors.Is(result.err, errBlockAbsent):
+		return result
 	}
 	if i.spill != nil {
 		return i.commitSpilled(request)
@@ -96,23 +86,22 @@ func (i *Insert) submitRequest(request *commitRequest) outcome {
 
 var (
 	errBlockAbsent  = errors.New("the shard has no rows of the block ID")
-	errFencePassed  = fmt.Errorf("%w, and no insert within the window is older than the last change of the columns", errBlockAbsent)
 	errBlockPartial = errors.New("the shard lacks some partitions of the block ID")
 
 	errAmbiguousInput = errcode.New(errcode.IncorrectData, "the same input without column names was saved before the columns of the table changed, "+
 		"and now has other values; if this is a new insert and not a retry, list its columns or give it an insert_deduplication_token")
 )
 
-// lookUpBlock writes nothing. Its outcome is a duplicate, errBlockAbsent, errBlockPartial or a refusal.
-func (s *Service) lookUpBlock(request *commitRequest) outcome {
-	result := s.config.Shards.Insert(request.ctx, shard.InsertRequest{
+// lookUpBlock writes nothing. Its outcome is a duplicate, errBlockAbsent, errBlockPartial or a refusal. It updates passedFences.
+func (s *Service) lookUpBlock(ctx context.Context, request *commitRequest) outcome {
+	result := s.config.Shards.Insert(ctx, shard.InsertRequest{
 		Table: request.table, Shard: request.shard, Blocks: []shard.Block{request.getBlock()},
 		Build: func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			if len(selections[0].SavedPartitions)+len(selections[0].ExpiredPartitions) > 0 {
 				return nil, nil, errBlockPartial
 			}
 			if !selections[0].IsFenceInWindow {
-				return nil, nil, errFencePassed
+				s.passedFences.Store(request.getFence())
 			}
 			return nil, nil, errBlockAbsent
 		},

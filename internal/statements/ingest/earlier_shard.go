@@ -1,18 +1,21 @@
 package ingest
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"sync"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
-const maxConcurrentLookups = 32
+// lookupCancelDelay is how long other lookups continue after one has found rows. A canceled one leaves its ticket open.
+const lookupCancelDelay = time.Second
 
 // windowFence names the last change of a table's columns, and the window that must pass after it.
 type windowFence struct {
@@ -50,37 +53,69 @@ func (i *Insert) mayHaveEarlierShard() bool {
 	return false
 }
 
-// lookUpBeforeFence is lookUpBlock for an attempt from before the shard's fence. It omits a shard that has answered that
-// every such insert has left the window.
-func (s *Service) lookUpBeforeFence(request *commitRequest) outcome {
-	group, fence := manifest.GroupID{Table: request.table.UUID, Shard: request.shard}, windowFence{request.table.FenceVersion, request.window}
-	if passedFence, _ := s.passedFences.Load(group); passedFence == fence {
-		return outcome{err: errFencePassed}
-	}
-	result := s.lookUpBlock(request)
-	if errors.Is(result.err, errFencePassed) {
-		s.passedFences.Store(group, fence)
-	}
-	return result
+func (r *commitRequest) getFence() (manifest.GroupID, windowFence) {
+	return manifest.GroupID{Table: r.table.UUID, Shard: r.shard}, windowFence{r.table.FenceVersion, r.window}
 }
 
-// findEarlierShard returns the shard, besides that of request, that has an attempt with its alias, or 0.
-func (s *Service) findEarlierShard(request *commitRequest) (shardNumber int, err error) {
-	lookupErrors := wait.RunAll(maxConcurrentLookups, request.table.ShardCount, func(index int) error {
-		lookup := *request
-		if lookup.shard = index + 1; lookup.shard == request.shard {
-			return errBlockAbsent
-		}
-		return s.lookUpBeforeFence(&lookup).err
-	})
-	for index, lookupErr := range lookupErrors {
-		isCause := func(cause error) bool { return errors.Is(lookupErr, cause) }
-		if slices.ContainsFunc([]error{nil, errBlockPartial, shard.ErrTokenConflict, shard.ErrDetached, shard.ErrMovedPartitions}, isCause) {
-			return index + 1, nil
-		}
-		if !isCause(errBlockAbsent) {
-			err = lookupErr
+// hasPassedFence reports whether every insert from before the fence is known to have left the window in the shard of request.
+func (s *Service) hasPassedFence(request *commitRequest) bool {
+	group, fence := request.getFence()
+	passedFence, _ := s.passedFences.Load(group)
+	return passedFence == fence || s.isFenceRecorded(request.table)
+}
+
+// listLookups returns the requests that can find an earlier attempt which request itself would miss.
+func (i *Insert) listLookups(request *commitRequest, identities []identity) (lookups []*commitRequest) {
+	for _, identity := range identities {
+		lookups = append(lookups, i.makeCommitRequest(request.ctx, identity))
+	}
+	if request.aliasID != (schema.BlockID{}) && i.mayHaveEarlierShard() {
+		for index := range request.table.ShardCount {
+			lookup := *request
+			if lookup.shard, lookup.precedesFence = index+1, true; lookup.shard != request.shard {
+				lookups = append(lookups, &lookup)
+			}
 		}
 	}
-	return 0, err
+	lookups = slices.DeleteFunc(lookups, func(lookup *commitRequest) bool { return lookup.precedesFence && i.service.hasPassedFence(lookup) })
+	if slices.ContainsFunc(lookups, func(lookup *commitRequest) bool { return lookup.shard != request.shard }) {
+		lookups = append(lookups, request) // The failure of another shard must not hide a duplicate in this one.
+	}
+	return lookups
+}
+
+// findEarlierAttempt returns the first of lookups that finds rows, and its outcome. Otherwise the outcome is a failure or errBlockAbsent.
+// No lookup depends on another, because the window of a healthy shard passes during the outage of any other.
+func (s *Service) findEarlierAttempt(ctx context.Context, lookups []*commitRequest) (*commitRequest, outcome) {
+	result := outcome{err: errBlockAbsent}
+	if len(lookups) == 0 {
+		return nil, result
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes, hasRows := make([]outcome, len(lookups)), make([]bool, len(lookups))
+	var running sync.WaitGroup
+	for index, lookup := range lookups {
+		running.Go(func() {
+			outcomes[index] = s.lookUpBlock(ctx, lookup)
+			isCause := func(cause error) bool { return errors.Is(outcomes[index].err, cause) }
+			if lookup.isLookup && isCause(shard.ErrTokenConflict) { // The alias has found rows of another identity, which decides.
+				outcomes[index].err = errBlockAbsent
+			}
+			if slices.ContainsFunc([]error{nil, errBlockPartial, shard.ErrTokenConflict, shard.ErrDetached, shard.ErrMovedPartitions}, isCause) {
+				hasRows[index] = true
+				time.AfterFunc(lookupCancelDelay, cancel)
+			}
+		})
+	}
+	running.Wait()
+	for index, lookup := range lookups {
+		if hasRows[index] {
+			return lookup, outcomes[index]
+		}
+		if !errors.Is(outcomes[index].err, errBlockAbsent) {
+			result = outcomes[index]
+		}
+	}
+	return nil, result
 }

@@ -130,7 +130,7 @@ func (i *Insert) listContentIdentities(values *valueHasher) []identity {
 
 // listUnsortedIdentities returns the lookups of an attempt that was saved before maps were sorted.
 func (i *Insert) listUnsortedIdentities() []identity {
-	if i.unsortedValues == nil || i.unsortedValues.sum(0) == i.values.sum(0) {
+	if i.unsortedValues == nil || i.service.getPassedFenceVersion(i.table) != 0 || i.unsortedValues.sum(0) == i.values.sum(0) {
 		return nil
 	}
 	identities := i.listContentIdentities(i.unsortedValues)

@@ -30,8 +30,8 @@ func (r *commitRequest) checkRepeat(selection shard.Selection) error {
 	}
 	for _, partition := range r.partitions {
 		if slices.Contains(selection.ExpiredPartitions, partition.id) && !partition.isExpired(r.table) {
-			return errcode.New(errcode.BadArguments, "these rows were saved already, and have expired under an earlier TTL of partition ID '%s': "+
-				"use a new insert_deduplication_token to store them again", partition.id)
+			return errcode.New(errcode.BadArguments, "these rows were saved already, and have expired in partition ID '%s', "+
+				"but the TTL does not cover them as they would be stored now: use a new insert_deduplication_token to store them again", partition.id)
 		}
 	}
 	if unsavedCount == 0 {
@@ -40,7 +40,7 @@ func (r *commitRequest) checkRepeat(selection shard.Selection) error {
 	return nil
 }
 
-// isExpired reports whether the TTL of table covers all rows, or reads a default such as now(), which differs in each attempt.
+// isExpired reports whether the TTL of table covers all rows, with the defaults of this attempt.
 func (p *partitionRows) isExpired(table *schema.Table) bool {
 	tableLayout, err := layout.Get(table)
 	if err != nil || !tableLayout.HasTTL() || p.hasUnexpiredRun {
@@ -49,8 +49,7 @@ func (p *partitionRows) isExpired(table *schema.Table) bool {
 	indexes := column.MapSlice(tableLayout.GetTTLColumns(), func(id schema.ColumnID) int {
 		return slices.IndexFunc(table.Columns, func(c schema.Column) bool { return c.ID == id })
 	})
-	isVolatile := slices.ContainsFunc(indexes, func(index int) bool { return slices.Contains(tableLayout.ListVolatileColumns(), index) })
-	return isVolatile || !slices.ContainsFunc(p.blocks, func(block *column.Block) bool {
+	return !slices.ContainsFunc(p.blocks, func(block *column.Block) bool {
 		vectors := column.MapSlice(indexes, func(index int) column.Vector { return block.Vectors[index] })
 		expiry, err := tableLayout.ComputeExpiry(&column.Block{RowCount: block.RowCount, Vectors: vectors})
 		return err != nil || expiry > time.Now().Unix()

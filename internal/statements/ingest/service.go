@@ -8,6 +8,7 @@
 //	spill.go      writes sorted runs to disk if the rows do not fit in memory
 //	commit.go     tries the block IDs of identity.go within one deadline
 //	input.go      hashes the input, which earlier_shard.go looks up in other shards after a change of the columns
+//	fence.go      finds out when those lookups can end
 //	forward.go    sends a small insert to the leader of its shard, where more of them meet
 //	combiner.go   groups the inserts that wait for the same shard
 //	save.go       calls shard.Client.Insert for a group, and leaves out the inserts of disconnected clients
@@ -89,6 +90,8 @@ type Config struct {
 	Shards     Shards
 	// FindTable returns this node's current definition of a table, or nil. It must not block.
 	FindTable func(uuid string) *schema.Table
+	// GetPassedFenceVersion, if not nil, returns ddl.Table.PassedFenceVersion from this node's catalog. It must not block.
+	GetPassedFenceVersion func(uuid string) uint64
 	// CountUnmergedParts, if not nil, returns the part count of the partition whose merges are furthest behind.
 	CountUnmergedParts func() int
 	// SpillDirectory holds the temporary files of large inserts. New empties it.

@@ -44,3 +44,15 @@ func recordDroppedColumn(table *schema.Table, target schema.Column) {
 	dropped = append(dropped, record)
 	table.Deduplication.DroppedColumns = dropped[max(len(dropped)-maximumDroppedColumnCount, 0):]
 }
+
+// PlanPassedFence returns the change that records that all shards have passed the fence of definition. It returns nil if
+// s records that, or has another fence.
+func (s *State) PlanPassedFence(definition *schema.Table) *Change {
+	table, version := s.tablesByUUID[definition.UUID], max(definition.FenceVersion, 1)
+	if table == nil || table.Definition.FenceVersion != definition.FenceVersion || table.PassedFenceVersion >= version {
+		return nil
+	}
+	table = table.clone()
+	table.PassedFenceVersion = version
+	return &Change{Summary: "(the deduplication window after a change of a table has ended)", Tables: []*Table{table}}
+}

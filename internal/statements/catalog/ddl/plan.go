@@ -215,7 +215,7 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 	if err := validateTable(definition, &schema.Table{}); err != nil {
 		return err
 	}
-	table := &Table{Definition: definition}
+	table := &Table{Definition: definition, PassedFenceVersion: 1}
 	for shard := 1; shard <= p.ShardCount; shard++ {
 		table.UnstartedShards = append(table.UnstartedShards, shard)
 	}

@@ -47,6 +47,8 @@ type Table struct {
 	// IsTTLSuspended holds from a forced generation until MODIFY TTL or REMOVE TTL.
 	IsTTLSuspended bool     `json:"is_ttl_suspended,omitempty"`
 	GenerationIDs  []uint64 `json:"generation_ids,omitempty"` // See manifest.Table.
+	// PassedFenceVersion is a version whose fence all shards have passed, or 0. See manifest.Manifest.IsFenceInWindow.
+	PassedFenceVersion uint64 `json:"passed_fence_version,omitempty"`
 }
 
 // HasGroup reports whether the table stores rows in shard.

@@ -1,0 +1,30 @@
+package catalog
+
+import (
+	"context"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+)
+
+// GetPassedFenceVersion returns ddl.Table.PassedFenceVersion, or 0 for an unknown table.
+func (c *Catalog) GetPassedFenceVersion(tableUUID string) uint64 {
+	if table := c.GetState().FindTableByUUID(tableUUID); table != nil {
+		return table.PassedFenceVersion
+	}
+	return 0
+}
+
+// RecordPassedFence records that all shards have passed the fence of definition.
+func (c *Catalog) RecordPassedFence(ctx context.Context, definition *schema.Table) error {
+	return c.commitAndNotify(ctx, func(state *ddl.State) *ddl.Change { return state.PlanPassedFence(definition) })
+}
+
+// commitAndNotify commits a change that no client has sent. plan returns nil if there is none.
+func (c *Catalog) commitAndNotify(ctx context.Context, plan func(*ddl.State) *ddl.Change) error {
+	isProposed, err := c.commit(ctx, nil, func(state *ddl.State, _ confirmation) (*ddl.Change, error) { return plan(state), nil })
+	if err == nil && isProposed {
+		c.notifyNodes(c.ctx, c.current.Load().history.GetHead(), false)
+	}
+	return err
+}
