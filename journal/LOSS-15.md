@@ -15,7 +15,7 @@ lose rows on 9e569eb in the test. A redirect does not help: urllib3 rewinds only
 
 **Limit.** The remainder is byte for byte a valid upload, so it passes if it arrives on a used connection at a node that did not see the first attempt. That
 takes an HTTP proxy with a pool, or another thread that returns a connection at that instant. A generator whose chunks are separately compressed also has a
-valid remainder. A format with names is safe in these cases.
+valid remainder. [LOSS-36](LOSS-36.md) covers formats with names.
 
 **Cost.** A complete stream without a header is also refused when it opens a connection: after 2 idle minutes, when the driver renews its pool after 10, or on a
 further thread. It is then sent twice, and a program without a retry loop gets an exception. Behind a proxy that streams and never reuses a connection, it is

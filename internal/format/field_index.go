@@ -88,6 +88,9 @@ func (o *ReaderOptions) resolveHeader(names []string) ([]int, error) {
 	}
 	o.noteColumnNames()
 	o.resolveDroppedFields(names, indexes)
+	if o.StrictHeader && (len(names) == 1 || slices.Contains(indexes, unknownField)) {
+		return nil, errors.New("the header can be the end of a row, because it has a single name or one that is not a column of the insert")
+	}
 	if slices.Contains(indexes, unknownField) {
 		o.noteSkippedField()
 	}

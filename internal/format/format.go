@@ -33,6 +33,8 @@ type ReaderOptions struct {
 	Reserve func(sizeBytes int) error
 	// SkipUnknownFields ignores the input columns that Fields lacks.
 	SkipUnknownFields bool
+	// StrictHeader refuses a header that can be the end of a row: one with a single name, or with a name to skip.
+	StrictHeader bool
 	// RecordSkippedField, if not nil, is called if the input has such a column.
 	RecordSkippedField func()
 	// IsMaterialized, if not nil, names the columns that Native input must not have. Skipping them would change exported rows.

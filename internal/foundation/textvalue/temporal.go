@@ -181,6 +181,15 @@ func isCompactTime(text []byte) bool {
 	return len(digits) >= compactTimeLength && (len(digits)-compactTimeLength)%3 == 0
 }
 
+// IsAmbiguousUnixTime reports whether the integer part of the number text can also be YYYYMMDD or YYYYMMDDhhmmss, or has the
+// length of milliseconds and is also valid as seconds.
+func IsAmbiguousUnixTime(text []byte) bool {
+	const lastSecond = "253402300799" // Of the year 9999.
+	digits := text[:countDigits(text)]
+	_, isDate := parseCompactDate(digits)
+	return isDate || isCompactTime(text) || len(digits) == len(lastSecond) && string(digits) <= lastSecond
+}
+
 // parseUnixTime takes the unit from digitCount, the length of the integer part: up to 11 digits are
 // seconds, and each further three select milliseconds, microseconds and nanoseconds.
 func parseUnixTime(text []byte, digitCount int) (timestamp, error) {

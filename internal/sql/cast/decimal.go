@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 func isScaled(t *column.Type) bool {
@@ -19,7 +20,13 @@ func planDecimal(from, to *column.Type, mode Mode) (plan, bool) {
 	case to.Kind == column.KindBool:
 		toFloat := planDecimalToFloat(from, column.Float64)
 		return chain(toFloat, planNumber(column.Float64, to, mode)), true
-	case from.Kind.IsFloat() && to.Kind == column.KindDateTime64 && mode&Lossless != 0 && mode&(inserted|FloatSeconds) != 0:
+	case from.Kind.IsFloat() && to.Kind == column.KindDateTime64 && mode&inserted != 0:
+		parse := textvalue.NewParser(to, textvalue.Options{TimeSyntax: textvalue.InputSyntax})
+		return chain(planStorage(from, column.Float64), planFloatText(GetBitCount(from)), planRows(to, true, func(result, source column.Vector, row int) bool {
+			text := getText(column.String, source, row)
+			return !textvalue.IsAmbiguousUnixTime(text) && parse(result, text) == nil
+		})), true
+	case from.Kind.IsFloat() && to.Kind == column.KindDateTime64 && mode&Lossless != 0 && mode&FloatSeconds != 0:
 		seconds := column.DecimalOf(38, to.Scale)
 		parse, _ := planParse(column.String, seconds, 0)
 		narrow, ok := planDecimal(seconds, to, mode)

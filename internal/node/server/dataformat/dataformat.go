@@ -20,8 +20,14 @@ import (
 )
 
 // Load decodes all of data, which is in the named format, and appends it to insert, which has an admission.
-func Load(insert *ingest.Insert, formatName string, data io.Reader, session *engine.Session, s *settings.Settings) error {
+// With needsStrictHeader, data must have a header that satisfies format.ReaderOptions.StrictHeader.
+func Load(insert *ingest.Insert, formatName string, data io.Reader, needsStrictHeader bool, session *engine.Session, s *settings.Settings) error {
 	options := makeReaderOptions(insert, s)
+	lacksHeader := needsStrictHeader
+	options.StrictHeader, options.RecordColumnNames = needsStrictHeader, func() {
+		lacksHeader = false
+		insert.RecordColumnNames()
+	}
 	options.EvaluateExpression = newValueEvaluator(insert, session)
 	data = insert.HashInput(formatName, data, &options)
 	reader, err := format.NewReader(formatName, data, options)
@@ -31,7 +37,10 @@ func Load(insert *ingest.Insert, formatName string, data io.Reader, session *eng
 	if strings.EqualFold(formatName, "Parquet") {
 		insert.RetainInput()
 	}
-	return insert.ExplainInputError(insert.AppendAll(reader))
+	if err = insert.AppendAll(reader); err == nil && lacksHeader {
+		return errcode.New(errcode.IncorrectData, "%s: the input has no header", formatName)
+	}
+	return insert.ExplainInputError(err)
 }
 
 // AppendBlock checks a block that nativeblock decoded, and appends it to insert.

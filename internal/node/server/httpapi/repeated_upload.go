@@ -68,8 +68,9 @@ func (x *statement) runStreamedUpload() error {
 	}
 	// The connection must stay open, however long the body is: the retry on it is known to be complete.
 	_, _ = io.Copy(io.Discard, &x.body)
-	return errcode.New(errcode.NetworkError, "nothing was saved, so repeat the insert from the start of its data: this request can be "+
-		"the automatic repeat of clickhouse-connect after a connection reset, which omits that start: %s", err.Error())
+	return errcode.New(errcode.NetworkError, "the outcome of the insert is unknown, so repeat the insert from the start of its data, with the "+
+		"same insert_deduplication_token: this request can be the automatic repeat of clickhouse-connect after a connection reset, "+
+		"which omits that start, and the first attempt can have saved all rows: %s", err.Error())
 }
 
 // checkDataStart refuses a possible remainder, unless its decoder would detect that the start of the data is missing.
@@ -78,8 +79,9 @@ func (x *statement) checkDataStart(formatName, dataPrefix string) error {
 		return nil
 	}
 	if name := strings.ToLower(formatName); dataPrefix == "" && (name == "parquet" || strings.Contains(name, "withnames")) {
+		x.needsStrictHeader = name != "parquet"
 		return nil
 	}
 	return errcode.New(errcode.IncorrectData, "%.64s has no header, so a stream of it cannot be the first request of a connection; "+
-		"bytes, compressed data and formats with names always can", formatName)
+		"bytes, compressed data and Parquet always can", formatName)
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -127,9 +128,15 @@ func (r *response) sendChunk(data []byte) error {
 		return r.send(data)
 	}
 	end := len(data) - 1
-	err := cmp.Or(r.send(r.lastByte), r.send(data[:end]), wrapWriteError(r.controller.Flush()))
+	start := min(end, bufferBytes) // This bounds the copy. The last block of data begins far before that offset.
+	err := cmp.Or(r.sendAndFlush(slices.Concat(r.lastByte, data[:start])), r.sendAndFlush(data[start:end]))
 	r.lastByte = append(r.lastByte[:0], data[end])
 	return err
+}
+
+// sendAndFlush sends data as exactly one HTTP chunk. net/http splits a write only if its buffer holds an earlier one.
+func (r *response) sendAndFlush(data []byte) error {
+	return cmp.Or(r.send(data), wrapWriteError(r.controller.Flush()))
 }
 
 func (r *response) send(data []byte) error {

@@ -53,6 +53,8 @@ type statement struct {
 	decoders  []io.Closer
 	// mayBeRemainder is set if the body can lack its start. See runStreamedUpload.
 	mayBeRemainder bool
+	// needsStrictHeader is set if only its header shows that such a body has its start.
+	needsStrictHeader bool
 }
 
 func (s *Server) serveStatement(w http.ResponseWriter, r *http.Request) {
@@ -187,7 +189,7 @@ func (x *statement) runInsert(parsed *sql.Insert, dataPrefix string) error {
 		data = io.MultiReader(strings.NewReader(dataPrefix), data)
 	}
 	content := &contentReader{reader: data}
-	if err := dataformat.Load(insert, parsed.Format, content, &x.session, &x.settings); err != nil {
+	if err := dataformat.Load(insert, parsed.Format, content, x.needsStrictHeader, &x.session, &x.settings); err != nil {
 		return err
 	}
 	x.closeDecoders()

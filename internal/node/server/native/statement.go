@@ -209,7 +209,7 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err 
 	if hasInlineData {
 		insert.RetainInput()
 		if err = s.attachAdmission(insert, int64(len(data))); err == nil {
-			err = dataformat.Load(insert, parsed.Format, strings.NewReader(data), session, &s.settings)
+			err = dataformat.Load(insert, parsed.Format, strings.NewReader(data), false, session, &s.settings)
 		}
 		s.input.source = s.socket
 	} else {
