@@ -83,6 +83,9 @@ type StartOptions struct {
 	// IsNew says that this process has confirmed a catalog without the table, or in which this shard is not started.
 	IsNew             bool
 	HasMissedCreation bool // See replication.Disk.
+	// HasMissedStart says that this process began with a confirmed catalog in which this shard of the table is not started.
+	// If the journal database has survived without the group, a crash has preceded the group's first write.
+	HasMissedStart bool
 }
 
 // Host is the set of groups on one node. It is safe for concurrent use.
@@ -194,7 +197,8 @@ func (h *Host) StartGroup(tableUUID string, options StartOptions) error {
 	g := h.findGroup(tableUUID)
 	if g == nil {
 		var err error
-		if g, err = openGroup(h, tableUUID, options.HasMissedCreation); err != nil {
+		hasMissedCreation := options.IsNew || options.HasMissedCreation || options.HasMissedStart && !h.journal.IsNew()
+		if g, err = openGroup(h, tableUUID, hasMissedCreation); err != nil {
 			return fmt.Errorf("start the replica of table %s: %w", h.config.Shards.GetTableName(tableUUID), err)
 		}
 		h.replaceGroups(func(groups map[string]*group) { groups[tableUUID] = g })

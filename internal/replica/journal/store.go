@@ -42,6 +42,7 @@ type Config struct {
 type Store struct {
 	config Config
 	db     *pebble.DB
+	isNew  bool
 	// stalledAt is the time of Pebble's last report of a slow operation, or nil.
 	stalledAt atomic.Pointer[time.Time]
 
@@ -88,6 +89,7 @@ func Open(config Config) (*Store, error) {
 			return nil, errors.Join(err, s.db.Close())
 		}
 	}
+	s.isNew = s.lastBatch.Load() == 0
 	// The files of options.FS report a stalled disk.
 	if s.syncRecord, err = options.FS.Create(s.getSyncRecordPath(), vfs.WriteCategoryUnspecified); err != nil {
 		return nil, errors.Join(err, s.db.Close())
@@ -99,6 +101,9 @@ func Open(config Config) (*Store, error) {
 	go s.runSyncs()
 	return s, nil
 }
+
+// IsNew reports whether Open found no numbered batch of an earlier process: the database was absent, corrupt or of format 1.
+func (s *Store) IsNew() bool { return s.isNew }
 
 // openChecked opens the database and reads everything except the block ID index.
 func (s *Store) openChecked(options *pebble.Options) error {

@@ -99,7 +99,8 @@ type Replica struct {
 	Disk *Disk         // It can be replaced while the replica is stopped.
 	Host *replica.Host // Nil while the replica is stopped.
 	// FatalErrors receives the error with which the replica asks its process to stop.
-	FatalErrors chan error
+	FatalErrors    chan error
+	HasMissedStart bool // See replica.StartOptions.
 
 	reservedPort *reservedPort
 	server       *peer.Server
@@ -169,7 +170,8 @@ func (s *Shard) startReplicas(isNew bool, indexes ...int) {
 		r.Host, err = replica.Open(config)
 		require.NoError(s.t, err)
 		r.Host.SetCatalog(func(context.Context, string) (*manifest.Table, error) { return s.Catalog.Load(), nil })
-		require.NoError(s.t, r.Host.StartGroup(Table.UUID, replica.StartOptions{Table: s.Catalog.Load(), IsNew: isNew}))
+		options := replica.StartOptions{Table: s.Catalog.Load(), IsNew: isNew, HasMissedStart: r.HasMissedStart}
+		require.NoError(s.t, r.Host.StartGroup(Table.UUID, options))
 		r.server.Serve(r.reservedPort.listen())
 	}
 }

@@ -218,9 +218,10 @@ func (c *Catalog) startGroup(table *ddl.Table) error {
 	if c.startedGroups[uuid] == group {
 		return nil
 	}
-	options := replica.StartOptions{
-		Table: table.BuildGroupTable(c.node.Shard), IsNew: group.isNew,
-		HasMissedCreation: c.confirmedAtStart != nil && c.confirmedAtStart.FindTableByUUID(uuid) == nil,
+	options := replica.StartOptions{Table: table.BuildGroupTable(c.node.Shard), IsNew: group.isNew}
+	if c.confirmedAtStart != nil {
+		earlier := c.confirmedAtStart.FindTableByUUID(uuid)
+		options.HasMissedCreation, options.HasMissedStart = earlier == nil, earlier != nil && earlier.IsGroupNew(c.node.Shard)
 	}
 	if err := c.config.Host.StartGroup(uuid, options); err != nil {
 		return fmt.Errorf("start the group of table %s: %w", ddl.GetName(table.Definition), err)
