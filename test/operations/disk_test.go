@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,6 +18,9 @@ import (
 
 const smallDiskBytes = 96 << 20
 
+// permissionErrorPattern matches EPERM, EACCES, and the ENOSPC with which user.max_user_namespaces forbids a namespace.
+var permissionErrorPattern = regexp.MustCompile(`(?i)operation not permitted|permission denied|must be superuser|unshare failed: no space left`)
+
 // buildMountCommand returns a command that mounts a small tmpfs over directory, copies its files there, and runs the
 // arguments that follow. The mount is in a private namespace, so it ends with the process.
 func buildMountCommand(directory string) []string {
@@ -24,11 +28,16 @@ func buildMountCommand(directory string) []string {
 	return []string{"unshare", "--map-root-user", "--mount", "sh", "-c", script, directory}
 }
 
-// moveToSmallDisks restarts each node on a small file system. It returns an error if that cannot be mounted.
+// moveToSmallDisks restarts each node on a small file system. It returns an error only if the user lacks the permission to mount that.
 func (f *fixture) moveToSmallDisks() error {
 	f.t.Helper()
 	probe := append(buildMountCommand(f.t.TempDir()), "true")
-	if output, err := exec.CommandContext(f.t.Context(), probe[0], probe[1:]...).CombinedOutput(); err != nil {
+	command := exec.CommandContext(f.t.Context(), probe[0], probe[1:]...)
+	command.Env = append(os.Environ(), "LC_ALL=C")
+	if output, err := command.CombinedOutput(); err != nil {
+		if !permissionErrorPattern.Match(output) {
+			f.t.Fatalf("mount a tmpfs: %v: %s", err, output)
+		}
 		return fmt.Errorf("%w: %s", err, output)
 	}
 	for _, node := range f.Nodes {
