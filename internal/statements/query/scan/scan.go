@@ -14,7 +14,6 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -132,7 +131,7 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 	s.tasks.initialize(tasks)
 	// A table of a few rows is read by one worker, which keeps its rows in order.
 	workerCount := int(min(uint64(threadCount), rowCount/part.MaximumGranuleRows+1))
-	share := &slotShare{deadline: time.Now()}
+	share := &slotShare{}
 	return operator.RunWorkers(ctx, workerCount, func(ctx context.Context, _ int) error {
 		if s.Slots != nil {
 			finish, err := s.Slots.registerWorker(ctx)

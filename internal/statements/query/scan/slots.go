@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,9 +13,11 @@ import (
 const (
 	// slotLease is the time after which a worker loses its slot, so that one that waits for a disk or a lock blocks no other.
 	slotLease = 100 * time.Millisecond
-	// scansPerSlot is how many scans can share a slot before new ones wait. If any number could, then under overload every
-	// query would exceed the timeout of its client, and none would finish.
-	scansPerSlot = 8
+	// No scan starts while maxShortScans started ones wait for a slot. If any number could, then under overload every query
+	// would exceed the timeout of its client, and none would finish.
+	maxShortScans = 4
+	// A scan that has held slots for longScanDuration no longer counts, so that long queries slow the others but refuse none.
+	longScanDuration = 5 * time.Second
 	// startTimeout bounds the wait of a scan for its first slot.
 	startTimeout = 5 * time.Second
 	// maxAbandonedWorkers bounds the workers that outlive their query. On a stalled disk each occupies a thread, and Go ends a
@@ -31,7 +32,7 @@ type Slots struct {
 
 	mutex     sync.Mutex
 	freeCount int
-	waiters   []*slotHolder // Sorted by deadline.
+	waiters   []*slotHolder // In the order of arrival.
 }
 
 // NewSlots returns count slots.
@@ -53,19 +54,34 @@ func (s *Slots) registerWorker(ctx context.Context) (finish func(), err error) {
 // grantWaiters requires the mutex.
 func (s *Slots) grantWaiters() {
 	for ; s.freeCount > 0 && len(s.waiters) > 0; s.freeCount-- {
-		h := s.waiters[0]
-		s.waiters, h.grantedAt = slices.Delete(s.waiters, 0, 1), time.Now()
+		index := 0
+		if !s.waiters[0].share.isStarted.Load() && !s.canStartScan() {
+			index = slices.IndexFunc(s.waiters, func(h *slotHolder) bool { return h.share.isStarted.Load() })
+		}
+		h := s.waiters[index]
+		s.waiters, h.grantedAt = slices.Delete(s.waiters, index, index+1), time.Now()
 		h.share.isStarted.Store(true)
 		h.granted <- struct{}{}
 	}
 }
 
-// slotShare is the use that one scan has made of the slots.
+// canStartScan requires the mutex.
+func (s *Slots) canStartScan() bool {
+	shortScans := make([]*slotShare, 0, maxShortScans)
+	for _, h := range s.waiters {
+		if h.share.isStarted.Load() && h.share.heldDuration < longScanDuration && !slices.Contains(shortScans, h.share) {
+			if shortScans = append(shortScans, h.share); len(shortScans) == maxShortScans {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// slotShare is the use that the workers of one scan have made of the slots.
 type slotShare struct {
-	// deadline orders the waiters. It starts with the scan, and advances by scansPerSlot times the time for which the scan
-	// holds slots, but never past the present. Slots.mutex guards it.
-	deadline  time.Time
-	isStarted atomic.Bool
+	heldDuration time.Duration // Slots.mutex guards it.
+	isStarted    atomic.Bool
 }
 
 // slotHolder holds at most one slot for one worker. Its methods do nothing if it is nil.
@@ -75,8 +91,7 @@ type slotHolder struct {
 	granted chan struct{}
 	lease   *time.Timer
 
-	// Slots.mutex guards these. grantedAt is zero without a slot.
-	deadline, grantedAt time.Time
+	grantedAt time.Time // Zero without a slot. Slots.mutex guards it.
 }
 
 func (s *Slots) newHolder(share *slotShare) *slotHolder {
@@ -90,7 +105,7 @@ func (h *slotHolder) returnSlot() {
 	if h.grantedAt.IsZero() {
 		return
 	}
-	h.share.deadline = h.share.deadline.Add(min(scansPerSlot*time.Since(h.grantedAt), time.Since(h.share.deadline)))
+	h.share.heldDuration += time.Since(h.grantedAt)
 	h.grantedAt = time.Time{}
 	h.slots.freeCount++
 }
@@ -105,7 +120,7 @@ func (h *slotHolder) releaseSlot() {
 	h.slots.grantWaiters()
 }
 
-// acquireSlot starts a new lease. A held slot first goes to any waiter with an earlier deadline.
+// acquireSlot starts a new lease. A held slot first goes to any waiter.
 func (h *slotHolder) acquireSlot(ctx context.Context) error {
 	if h == nil {
 		return nil
@@ -114,9 +129,7 @@ func (h *slotHolder) acquireSlot(ctx context.Context) error {
 	h.lease.Stop()
 	s.mutex.Lock()
 	h.returnSlot()
-	h.deadline = h.share.deadline
-	index := sort.Search(len(s.waiters), func(index int) bool { return s.waiters[index].deadline.After(h.deadline) })
-	s.waiters = slices.Insert(s.waiters, index, h)
+	s.waiters = append(s.waiters, h)
 	s.grantWaiters()
 	s.mutex.Unlock()
 	if err := h.waitForGrant(ctx); err != nil {

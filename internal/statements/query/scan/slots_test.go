@@ -17,7 +17,7 @@ const taskDuration = 10 * time.Millisecond
 
 // runTasks uses a slot as a scan of taskCount tasks does.
 func runTasks(ctx context.Context, slots *Slots, taskCount int) error {
-	holder := slots.newHolder(&slotShare{deadline: time.Now()})
+	holder := slots.newHolder(&slotShare{})
 	defer holder.releaseSlot()
 	for range taskCount {
 		if err := holder.acquireSlot(ctx); err != nil {
@@ -28,10 +28,10 @@ func runTasks(ctx context.Context, slots *Slots, taskCount int) error {
 	return nil
 }
 
-// Scans of 200 ms arrive at four times the rate that the slot can serve.
+// Scans of 2 s arrive at four times the rate that the slot can serve.
 func TestOverloadFinishesSomeScansAndRefusesOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const scanCount, taskCount = 1200, 20
+		const scanCount, taskCount = 200, 200
 		slots := NewSlots(1)
 		var finishedCount atomic.Int32
 		var scans sync.WaitGroup
@@ -56,19 +56,20 @@ func TestOverloadFinishesSomeScansAndRefusesOthers(t *testing.T) {
 func TestShortScanPassesLongAndBlockedOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slots := NewSlots(1)
-		require.NoError(t, slots.newHolder(&slotShare{deadline: time.Now()}).acquireSlot(t.Context())) // It never releases its slot.
+		const longScanCount = 2 * maxShortScans
+		require.NoError(t, slots.newHolder(&slotShare{}).acquireSlot(t.Context())) // It never releases its slot.
 		ctx, cancel := context.WithCancel(t.Context())
 		var scans sync.WaitGroup
-		for range scansPerSlot - 1 {
+		for range longScanCount {
 			scans.Go(func() {
 				if err := runTasks(ctx, slots, 1e6); !errors.Is(err, context.Canceled) {
 					t.Errorf("a long scan ended with error %v, expected %v", err, context.Canceled)
 				}
 			})
+			time.Sleep(time.Minute)
 		}
-		time.Sleep(time.Minute)
 		start := time.Now()
-		if err := runTasks(ctx, slots, 1); err != nil || time.Since(start) > 2*scansPerSlot*taskDuration {
+		if err := runTasks(ctx, slots, 1); err != nil || time.Since(start) > 2*longScanCount*taskDuration {
 			t.Errorf("the short scan ended after %v with error %v", time.Since(start), err)
 		}
 		cancel()
