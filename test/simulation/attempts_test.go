@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -52,6 +53,11 @@ func (r *insertRun) startAttempt() {
 		selections := r.decisions.Select(reservation)
 		if selections != nil {
 			a.parts = r.build(selections)
+		}
+		for _, part := range a.parts {
+			for _, record := range part.records {
+				record.ticketEpoch = cmp.Or(record.ticketEpoch, reservation.Ticket.Epoch) // A replay keeps it.
+			}
 		}
 		r.stage(a, func(isStaged bool) {
 			if isStaged && (r.isCanceled == nil || !r.isCanceled()) {

@@ -39,9 +39,9 @@ func (o *oracle) observeRefusal(parts []builtPart) {
 	}
 }
 
-// checkRefusal allows what --from-parts announces: rows that were never acknowledged can appear.
+// checkRefusal allows what --from-parts announces: rows that were staged before it, and never acknowledged, can appear.
 func (o *oracle) checkRefusal(s *share) {
-	if s.isLogged && s.isRefused && !o.flags.FromParts {
+	if s.isLogged && s.isRefused && s.ticketEpoch >= o.rebuiltEpoch {
 		o.fail("%s is logged, but its attempt was refused", s)
 	}
 }
@@ -62,7 +62,7 @@ func (o *oracle) observeAttempt(inserts []*insert, decisions *insertion.Insertio
 	if committed := o.positions[a.reply.Position]; committed.isLaterThan(o.acknowledged) {
 		o.acknowledged = committed
 	}
-	o.checkVersion("a saved insert", a.reservation.Version, a.completedVersion)
+	o.checkVersion("a saved insert", a.reservedAt, a.reservation.Version, a.completedVersion)
 	fence := o.catalog.committed.findLast(changesColumns, a.reservation.Version)
 	if reserve.TableVersion < fence && !o.catalog.loss.isAmbiguous(a.reservation.Version) {
 		o.fail("an insert that was planned at version %d was saved after the columns changed at version %d", reserve.TableVersion, fence)

@@ -29,8 +29,12 @@ type oracle struct {
 
 	flags     replication.RestoreCommand // The union of the operator's commands.
 	hasForked bool
-	// hasRevivedLeader says that a silent rollback has let a deposed leader vouch for an old disk.
-	hasRevivedLeader bool
+	// rebuiltEpoch is the highest epoch that has proposed a history from part files.
+	rebuiltEpoch manifest.Epoch
+	// revivedHistories holds the log of each deposed leader that a silent rollback has let vouch for an old disk.
+	revivedHistories []*history
+	// hasJoined says of each replica that its durable journal has been that of a voter.
+	hasJoined [replicaCount]bool
 	// hasForgottenCreation says that a replica has lost its journal before the catalog recorded the start of the group.
 	hasForgottenCreation bool
 }
@@ -64,6 +68,9 @@ func newOracle(g *group) *oracle {
 
 func (o *oracle) observeStart(n *node) {
 	if journal := &n.disk.journal; !journal.exists || journal.state.Recovering {
+		if n.generation == 0 && o.hasJoined[n.replica] {
+			o.fail("%s has joined the group, but starts as recovering without a disk fault", names[n.replica])
+		}
 		n.disk.state = emptyDisk
 	} else if n.disk.state == emptyDisk && n.machine.GetStatus().LastIndex > 0 {
 		n.disk.state = intactDisk // It has durably journaled the epoch start that admits it.
@@ -85,8 +92,21 @@ func (o *oracle) observeFullRead(p *process) {
 	if !p.readDamage.isSilent || !p.machine.GetStatus().IsLeader {
 		return
 	}
-	o.hasRevivedLeader = o.hasRevivedLeader || slices.ContainsFunc(o.nodes[:], func(n *node) bool {
-		return n.disk.state == oldDisk && n.highestPromised > p.machine.GetVoteReport().Promised
+	report := p.machine.GetVoteReport()
+	if slices.ContainsFunc(o.nodes[:], func(n *node) bool { return n.disk.state == oldDisk && n.highestPromised > report.Promised }) {
+		o.recordCoverage("revived leader")
+		o.revivedHistories = append(o.revivedHistories, o.positions[report.Last])
+	}
+}
+
+// isForkOfRevivedLeader reports whether the last entry that h shares with other is in the epoch of a revived leader.
+func (o *oracle) isForkOfRevivedLeader(h, other *history) bool {
+	return slices.ContainsFunc(o.revivedHistories, func(revived *history) bool {
+		shared := h
+		for shared != nil && !other.contains(shared) {
+			shared = shared.parent
+		}
+		return shared != nil && shared.head.Position.Epoch == revived.head.Position.Epoch
 	})
 }
 
@@ -124,6 +144,9 @@ func (o *oracle) createHistory(p *process, entry *manifest.Entry) *history {
 	}
 	parent := o.histories[parentKey]
 	h := &history{parent: parent, entry: entry, head: entry.Head(), forkIndex: parent.forkIndex}
+	if parent.entry == nil && parent.getIndex() > 0 {
+		o.rebuiltEpoch = max(o.rebuiltEpoch, entry.Position.Epoch)
+	}
 	h.isBeforeStart = !o.catalog.committed.tables[o.shard-1].IsStarted
 	if entry.EpochStart != nil && o.mayLoseEntries(h, p.readDamage) {
 		h.forkIndex = index
@@ -210,8 +233,8 @@ func (o *oracle) maySupersede(later, earlier *history) bool {
 	if earlier.getIndex() == 0 {
 		return true // Not even a history from part files can lack an entry of the empty one.
 	}
-	hasNoInsert := earlier.model.clock.Count == 0 && earlier.isBeforeStart
-	return later.maySupersede(earlier) || o.hasRevivedLeader || o.hasForgottenCreation && hasNoInsert
+	hasNoInsert := earlier.model.clock.Count == 0 && !earlier.model.isRebuilt && earlier.isBeforeStart
+	return later.maySupersede(earlier) || o.isForkOfRevivedLeader(later, earlier) || o.hasForgottenCreation && hasNoInsert
 }
 
 func (o *oracle) observeVerification(n *node) {
@@ -232,6 +255,9 @@ func (o *oracle) observeVerification(n *node) {
 func (o *oracle) observeApplied(n *node) {
 	if !n.isVerified || n.disk.state != intactDisk {
 		o.observeVerification(n)
+	}
+	if journal := &n.disk.durableJournal; journal.exists && !journal.state.Recovering {
+		o.hasJoined[n.replica] = true
 	}
 	state := n.machine.Manifest()
 	if state.Head.Hash == n.applied.head.Hash && state.Index() == n.applied.getIndex() {
@@ -299,16 +325,22 @@ func (o *oracle) checkConfirmedRead(confirmed, acknowledged *history, completedV
 		o.fail("a confirmed read is at %s, but %s was acknowledged before it", confirmed, acknowledged)
 	}
 	if m := confirmed.model; m.clock.Count > 0 || m.isRebuilt { // A group that has never had rows is right at any version.
-		o.checkVersion("a confirmed read", m.version, completedVersion)
+		o.checkVersion("a confirmed read", confirmed, m.version, completedVersion)
 	}
 }
 
-func (o *oracle) checkVersion(subject string, version, completedVersion uint64) {
+func (o *oracle) checkVersion(subject string, h *history, version, completedVersion uint64) {
 	// Nodes that a forced generation has left behind can still confirm their own branch of the catalog.
 	isAbandoned := version <= o.catalog.loss.lastVersion && o.catalog.loss.firstVersion < completedVersion
-	if version < completedVersion && !o.hasRevivedLeader && !isAbandoned {
-		o.fail("%s is at table version %d, but version %d was complete before it", subject, version, completedVersion)
+	if version >= completedVersion || isAbandoned {
+		return
 	}
+	for _, other := range o.positions {
+		if other.model != nil && other.model.version == completedVersion && o.isForkOfRevivedLeader(h, other) {
+			return
+		}
+	}
+	o.fail("%s is at table version %d, but version %d was complete before it", subject, version, completedVersion)
 }
 
 // checkRead checks that the snapshot of n, stale or not, has exactly the visible rows of its history up to its index.
@@ -323,19 +355,22 @@ func (o *oracle) checkRead(n *node) {
 	}
 	o.recordCoverage("read")
 	// Attempt IDs are random, so equal sums mean equal sets.
-	var servedCount, expectedCount int
-	var difference uint64
+	var servedCount int
+	var servedSum uint64
 	for _, records := range contents {
-		servedCount, difference = servedCount+len(records), difference+describePart(records).AttemptIDSum
+		servedCount, servedSum = servedCount+len(records), servedSum+describePart(records).AttemptIDSum
 	}
-	expected := n.applied.getAncestor(index).model
-	for s := range expected.iterateShares {
-		if s.index <= index && !expected.isDetached(s) {
-			expectedCount, difference = expectedCount+1, difference-s.attemptID
+	// The first model excludes a mixed state, and the second any rows whose removal n has applied.
+	for _, expected := range slices.Compact([]*model{n.applied.getAncestor(index).model, n.applied.model}) {
+		expectedCount, expectedSum := 0, uint64(0)
+		for s := range expected.iterateShares {
+			if s.index <= index && !expected.isDetached(s) {
+				expectedCount, expectedSum = expectedCount+1, expectedSum+s.attemptID
+			}
 		}
-	}
-	if difference != 0 {
-		o.fail("%s serves other rows than its history %s has at index %d: %d row sets, expected %d",
-			names[n.replica], n.applied, index, servedCount, expectedCount)
+		if servedSum != expectedSum {
+			o.fail("%s serves other rows than its history %s has at index %d: %d row sets, expected %d",
+				names[n.replica], n.applied, index, servedCount, expectedCount)
+		}
 	}
 }

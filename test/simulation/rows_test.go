@@ -71,7 +71,8 @@ type share struct {
 	rowCount  uint64
 
 	// The other fields are known only to the oracle.
-	version             uint64 // The table version of the client's reservation.
+	version             uint64         // The table version of the client's reservation.
+	ticketEpoch         manifest.Epoch // The epoch of the client's reservation.
 	isLogged, isRefused bool
 	indexedAt           manifest.InsertClock // The latest at which a replica has read its block ID from a file.
 }
