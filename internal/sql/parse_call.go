@@ -47,8 +47,10 @@ func (p *parser) parseCall(keyword string) *Function {
 	}
 	if p.accept("FILTER (") {
 		p.expect("WHERE")
-		if isOnlyAsterisk(call.Arguments) {
-			call.Arguments = nil
+		if len(call.Arguments) == 1 && !call.Distinct && strings.EqualFold(name, "count") {
+			if _, isAsterisk := call.Arguments[0].(*Asterisk); isAsterisk { // Before FILTER, ClickHouse drops a qualified one too.
+				call.Arguments = nil
+			}
 		}
 		call.Name += "If"
 		call.Arguments = append(call.Arguments, p.parseExpression())

@@ -191,15 +191,31 @@ func resolveGroupUniqArray(c call) (*Function, error) {
 // resolveTopK returns an exact topK. It ignores the second parameter, which tunes an approximation.
 func resolveTopK(c call) (*Function, error) {
 	limit, err := c.parseLimit(10)
-	return newDistinctFunction(column.ArrayOf(c.types[0]), c.types, func(_ context.Context, d *distinctValues, ids []uint32, _ int) column.Vector {
+	return newDistinctFunction(column.ArrayOf(c.types[0]), c.types, func(ctx context.Context, d *distinctValues, ids []uint32, _ int) column.Vector {
 		offsets := make([]uint32, 1, len(ids)+1)
 		var kept []uint32
+		compareCounts := d.newCountComparison(ctx)
 		for index := range ids {
 			entries, _ := d.members.list(ids[index:index+1], 0)
-			slices.SortStableFunc(entries, func(a, b uint32) int { return cmp.Compare(d.counts[b], d.counts[a]) })
+			slices.SortStableFunc(entries, compareCounts)
 			kept = append(kept, entries[:min(limit, len(entries))]...)
 			offsets = append(offsets, column.ToOffset(len(kept)))
 		}
 		return &column.Array{Offsets: offsets, Elements: d.gatherValues(kept)[0]}
 	}), err
+}
+
+// newCountComparison orders entries by descending count. After ctx has ended all are equal, so a stable sort moves no more of them.
+func (d *distinctValues) newCountComparison(ctx context.Context) func(a, b uint32) int {
+	const checkInterval = 1 << 16
+	callCount, isCancelled := 0, false
+	return func(a, b uint32) int {
+		if callCount%checkInterval == 0 {
+			isCancelled = ctx.Err() != nil
+		}
+		if callCount++; isCancelled {
+			return 0
+		}
+		return cmp.Compare(d.counts[b], d.counts[a])
+	}
 }

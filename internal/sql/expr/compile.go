@@ -142,6 +142,9 @@ func EvaluateAs(expression sql.Expression, t *column.Type, options Options) (col
 	return cast.ConvertInserted(constant.Value, constant.Type, t)
 }
 
+// AcceptFailedRows names the planner's function that is 1 where its argument, a condition, is true or fails.
+const AcceptFailedRows = "#acceptFailedRows"
+
 // maximumResultTypeCount bounds a nested tuple, which can double with each subquery.
 const maximumResultTypeCount = 1 << 14
 
@@ -233,6 +236,9 @@ func (c *compiler) build(expression sql.Expression) *graph.Node {
 	case *sql.Lambda:
 		return function.NewAnnotated(&function.Lambda{ParameterCount: len(e.Parameters), Build: c.bindLambda(e)})
 	case *sql.Function:
+		if e.Name == AcceptFailedRows && len(e.Arguments) == 1 {
+			return c.builder.AcceptFailedRows(c.compile(e.Arguments[0]))
+		}
 		if e.Parameters == nil && !e.Distinct {
 			return c.builder.Call(e.Name, c.compileList(e.Arguments)...)
 		}

@@ -26,6 +26,9 @@ func TestPlansBeyondClickHouse(t *testing.T) {
 		"SELECT count() FROM t WHERE n > 0 AND arrayAll(x -> rand(x) % n < 9, [1])":                                    "3",
 		"SELECT sum(v) FROM (SELECT toNullable(true) AS v UNION ALL SELECT toNullable(code) FROM t)":                   "7",
 		"SELECT count() FROM (SELECT toNullable(true) AS code) AS a JOIN t USING code":                                 "1",
+		"SELECT sum(toDecimal128(n * 100, 18) / toDecimal128(-700, 18)) FROM t":                                        "-0.857142857142857142",
+		"SELECT sum(toDecimal128(n * 50, 18) / toDecimal128(7, 18)) FROM t":                                            "42.857142857142857142",
+		"SELECT a.n FROM t AS a ANY JOIN t AS b USING code WHERE b.is_positive AND intDiv(1, a.n) = 1":                 "1",
 		"SELECT uniqExact(rand64()) FROM t ARRAY JOIN [rand64(), 1] AS x":                                              "8",
 		"SELECT count() FROM system.numbers WHERE 0 SETTINGS max_rows_to_read = 1000000":                               "0",
 	} {

@@ -31,6 +31,10 @@ func (o arithmeticOperator) bindDecimal(b *Builder, left, right *Node) *Node {
 		return b.fail(errcode.ArgumentOutOfBound, "the scale %d exceeds the precision %d of the result", max(scale, leftScale), precision)
 	}
 	t := column.DecimalOf(precision, scale)
+	if o == division && precision == cast.Wide.Precision && leftScale > l.Scale {
+		left, right = b.convert(left, column.DecimalOf(precision, l.Scale)), b.convert(right, column.DecimalOf(precision, rightScale))
+		return b.apply(t, mapPairsOrFail(newScaledDivision(leftScale-l.Scale)), left, right)
+	}
 	left, right = b.convert(left, column.DecimalOf(precision, leftScale)), b.convert(right, column.DecimalOf(precision, rightScale))
 	switch precision {
 	case 9:
@@ -39,6 +43,28 @@ func (o arithmeticOperator) bindDecimal(b *Builder, left, right *Node) *Node {
 		return b.apply(t, newDecimalOperation[int64](o, math.MinInt64), left, right)
 	}
 	return b.apply(t, mapPairsOrFail(o.computeWide), left, right)
+}
+
+// newScaledDivision returns the function left * 10^digitCount / right. If that product overflows, it uses long division.
+func newScaledDivision(digitCount int) func(left, right column.Int128) (column.Int128, error) {
+	multiplier, ten := column.PowerOfTen128(digitCount), column.NewInt128(10)
+	return func(left, right column.Int128) (column.Int128, error) {
+		if product, ok := left.MulChecked(multiplier); ok || right.IsZero() {
+			return division.computeWide(product, right)
+		}
+		quotient, remainder := left.QuoRem(right)
+		quotient, ok := quotient.MulChecked(multiplier)
+		var fraction, digit column.Int128
+		for index := 0; index < digitCount && ok; index++ {
+			remainder, ok = remainder.MulChecked(ten)
+			digit, remainder = remainder.QuoRem(right)
+			fraction = fraction.Mul(ten).Add(digit)
+		}
+		if !ok {
+			return quotient, errDecimalOverflow
+		}
+		return addition.computeWide(quotient, fraction)
+	}
 }
 
 func newDecimalOperation[T int32 | int64](operator arithmeticOperator, minimum T) graph.Operation {

@@ -205,3 +205,12 @@ func invertBytes(results, values []uint8) {
 		results[row] = value ^ 1
 	}
 }
+
+// AcceptFailedRows returns the mask of the rows in which condition is true or fails.
+func (b *Builder) AcceptFailedRows(condition *Node) *Node {
+	mask := b.toMask(condition)
+	if b.err != nil {
+		return mask
+	}
+	return graph.AcceptFailedRows(b.budget, mask)
+}

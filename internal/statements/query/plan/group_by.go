@@ -82,7 +82,13 @@ func (s *selectAnalyzer) listGroupingKeys(c *clauses) []sql.Expression {
 
 func (s *selectAnalyzer) canDifferBetweenRows(e sql.Expression) bool {
 	return slices.ContainsFunc(listNames(e), func(name string) bool { return !s.constants[name] }) ||
-		findCalls(isArrayJoinCall, e) != nil || !isSameOnEveryNode(e)
+		findCalls(isArrayJoinCall, e) != nil || !isDeterministic(e) || !isSameOnEveryNode(e) && s.pipeline.readsSeveralNodes()
+}
+
+func (p *Pipeline) readsSeveralNodes() bool {
+	source := &p.Source
+	return source.Scope == AllReplicas || source.Scope == OneReplicaPerShard && (source.Table == nil || source.Table.ShardCount > 1) ||
+		slices.ContainsFunc(source.Union, (*Pipeline).readsSeveralNodes)
 }
 
 // resolveAggregateCall describes a call whose arguments are materialized.
@@ -114,10 +120,10 @@ func (s *selectAnalyzer) addHaving(c *clauses, step *Aggregate) error {
 	if err := s.addFilter(c.having, "HAVING"); err != nil || !step.WithTotals {
 		return err
 	}
-	filter := s.pipeline.Steps[stepCount].Filter
-	if len(s.pipeline.Steps) > stepCount+1 {
+	added := mergeFilters(s.pipeline.Steps[stepCount:])
+	if len(added) > 1 {
 		return errcode.New(errcode.NotImplemented, "arrayJoin or a random function is not supported in HAVING of a query WITH TOTALS")
 	}
-	step.TotalsFilter = *filter
+	step.TotalsFilter = *added[0].Filter
 	return nil
 }

@@ -296,7 +296,7 @@ func (s *selectAnalyzer) analyzeJoinCondition(join *Join, condition sql.Expressi
 }
 
 // guardJoinKey returns key, which is a side of operands[keyIndex]. If it can fail, the result is NULL in the rows that
-// the operands on that side alone reject.
+// the operands on that side alone reject. A type without NULL has its default there, and the join rejects those matches.
 func (s *selectAnalyzer) guardJoinKey(key sql.Expression, operands []sql.Expression, keyIndex int, rightColumns []scopeColumn) (sql.Expression, error) {
 	if len(operands) == 1 || !s.canFail(key) {
 		return key, nil
@@ -310,10 +310,16 @@ func (s *selectAnalyzer) guardJoinKey(key sql.Expression, operands []sql.Express
 		}
 	}
 	types, err := s.getTypes(key)
-	if err != nil || guards == nil || types[0].Elements != nil {
+	if err != nil || guards == nil {
 		return key, err
 	}
-	return sql.NewCall("if", JoinConjunction(guards), key, &sql.Literal{}), s.addNodes(countNodes(JoinConjunction(guards)))
+	var placeholder sql.Expression = &sql.Literal{}
+	if t := types[0]; t.Elements != nil {
+		value := column.NewVector(t)
+		column.AppendDefaults(value, t, 1)
+		placeholder = s.addConstant("default", t, value)
+	}
+	return sql.NewCall("if", JoinConjunction(guards), key, placeholder), s.addNodes(countNodes(JoinConjunction(guards)))
 }
 
 func (s *selectAnalyzer) findUsedSides(e sql.Expression, rightColumns []scopeColumn) (usesLeft, usesRight bool) {

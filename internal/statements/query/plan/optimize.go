@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
 // optimizePipeline moves filters toward the source and computed columns past limits, passes limits to sorts, removes
@@ -112,10 +113,7 @@ func (a *analyzer) insertCondition(source *Source, steps []Step, condition sql.E
 	if names == nil || !isDeterministic(condition) || a.ctx.Err() != nil {
 		return append(steps, filter)
 	}
-	needsGuards := sync.OnceValue(func() bool {
-		// As in ClickHouse, INNER ANY JOIN chooses among the rows that satisfy the conditions, so each has to precede it.
-		return !slices.ContainsFunc(steps, func(step Step) bool { return step.Join != nil && step.Join.isInnerAny() }) && a.canFail(condition)
-	})
+	needsGuards := sync.OnceValue(func() bool { return a.canFail(condition) })
 	index, hasPassedGuard := len(steps)-1, false
 	for ; index >= 0 && steps[index].commutesWithFilter(names); index-- {
 		// A condition passes another only to pass a further step, so the operands of an AND keep their order.
@@ -123,14 +121,17 @@ func (a *analyzer) insertCondition(source *Source, steps []Step, condition sql.E
 			continue
 		}
 		if hasPassedGuard && needsGuards() {
-			return slices.Insert(steps, position, filter)
+			return a.insertGuardedCondition(source, steps, position, condition, earlierCount)
 		}
 		position = index
 	}
 	switch {
 	case index < 0:
-		if source.Union == nil || hasPassedGuard && needsGuards() {
+		if source.Union == nil {
 			break
+		}
+		if hasPassedGuard && needsGuards() {
+			return a.insertGuardedCondition(source, steps, position, condition, earlierCount)
 		}
 		for _, branch := range source.Union {
 			branch.addStep(Step{Filter: &Expression{renameColumns(condition, source, branch)}})
@@ -139,8 +140,11 @@ func (a *analyzer) insertCondition(source *Source, steps []Step, condition sql.E
 	case steps[index].Join != nil:
 		join := steps[index].Join
 		isGuarded := join.movedConditionCount < earlierCount || join.Condition.Expression != nil
-		if !join.acceptsRightFilter(names, (&Pipeline{Source: *source, Steps: steps[:index]}).listDefinedColumns()) || isGuarded && needsGuards() {
+		if !join.acceptsRightFilter(names, (&Pipeline{Source: *source, Steps: steps[:index]}).listDefinedColumns()) {
 			break
+		}
+		if isGuarded && needsGuards() {
+			return a.insertGuardedCondition(source, steps, position, condition, earlierCount)
 		}
 		join.Right.addStep(filter)
 		join.movedConditionCount++
@@ -154,6 +158,31 @@ func (a *analyzer) insertCondition(source *Source, steps []Step, condition sql.E
 		}
 	}
 	return slices.Insert(steps, position, filter)
+}
+
+// insertGuardedCondition adds a filter at position, where its guards keep it. If an earlier step needs the condition too, a copy
+// that accepts the rows for which it fails moves further.
+func (a *analyzer) insertGuardedCondition(source *Source, steps []Step, position int, condition sql.Expression, earlierCount int) []Step {
+	earlier := steps[:position]
+	if copied := sql.NewCall(expr.AcceptFailedRows, condition); a.needsEarlyFilters(&Pipeline{Source: *source, Steps: earlier}) && !a.canFail(copied) {
+		earlier = a.insertCondition(source, slices.Clone(earlier), copied, earlierCount)
+	}
+	return slices.Concat(earlier, []Step{{Filter: &Expression{condition}}}, steps[position:])
+}
+
+// needsEarlyFilters reports whether the rows that a later filter rejects can change the outcome of pipeline: a computed column
+// can fail for them, and INNER ANY JOIN can choose them.
+func (a *analyzer) needsEarlyFilters(pipeline *Pipeline) bool {
+	var expressions []sql.Expression
+	for _, step := range pipeline.Steps {
+		if step.Join != nil && (step.Join.isInnerAny() || a.needsEarlyFilters(step.Join.Right)) {
+			return true
+		}
+		for _, computed := range step.Compute {
+			expressions = append(expressions, computed.Expression.Expression)
+		}
+	}
+	return expressions != nil && a.canFail(expressions...) || slices.ContainsFunc(pipeline.Source.Union, a.needsEarlyFilters)
 }
 
 // extractFallibleColumns removes and returns the computed columns of step that are not in isUsed, if one of them can fail.

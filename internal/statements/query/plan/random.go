@@ -18,6 +18,9 @@ func (s *selectAnalyzer) addRandomColumns(expressions []sql.Expression, clause s
 	for _, needsColumn := range []func(*sql.Function) bool{s.isRandomForRow, s.enclosesRandomElements} {
 		var missing []sql.Expression
 		for _, call := range findCalls(func(call *sql.Function) bool { return s.computed[call] != "" || needsColumn(call) }, expressions...) {
+			if err := s.omitFallibleArgument(call, clause); err != nil {
+				return err
+			}
 			missing = append(missing, call)
 		}
 		if _, err := s.addMissingColumns(missing, clause); err != nil {
@@ -25,6 +28,26 @@ func (s *selectAnalyzer) addRandomColumns(expressions []sql.Expression, clause s
 		}
 	}
 	return nil
+}
+
+// omitFallibleArgument computes a random call without its argument if that can fail, because the column precedes the conditional
+// functions that guard the call. The argument only distinguishes calls, as a separate step does.
+func (s *selectAnalyzer) omitFallibleArgument(call *sql.Function, clause string) error {
+	if s.computed[call] != "" || !isRandomCall(call) {
+		return nil
+	}
+	rewritten, err := s.rewrite(call, clause)
+	if err != nil || !s.canFail(rewritten) {
+		return err
+	}
+	if _, err := s.getTypes(rewritten); err != nil {
+		return err
+	}
+	names, err := s.addColumns(s.pipeline, sql.NewCall(call.Name))
+	if err == nil {
+		s.computed[call] = names[0]
+	}
+	return err
 }
 
 func (a *analyzer) isRandomForRow(call *sql.Function) bool {
