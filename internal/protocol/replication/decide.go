@@ -84,6 +84,7 @@ func Decide(evidence Evidence) Decision {
 		decision.BlockingReason = evidence.describeInsufficientReports(decision, replicas)
 		return decision
 	}
+	isLogMissing := decision.Adopted.Index == 0 && evidence.IsStarted && replicas.verified.Len() < quorumSize
 	switch {
 	case !replicas.hasJournal:
 		evidence.decideWithoutJournals(&decision, command, isRegistryComplete, replicas.hasFiles)
@@ -91,9 +92,11 @@ func Decide(evidence Evidence) Decision {
 		decision.Source, decision.Adopted = FromRegistry, evidence.Image.Head.Last.Position
 	case decision.Adopted.Index == 0 && replicas.hasFiles:
 		evidence.decideWithoutJournals(&decision, command, false, true)
-	case decision.Adopted.Index == 0 && evidence.IsStarted && replicas.verified.Len() < quorumSize && command.AssumeLost == 0:
+	case isLogMissing && command.AssumeLost == 0:
 		decision.WaitingFor = cmp.Or(manifest.AllReplicas&^replicas.voters, manifest.AllReplicas)
 		decision.BlockingReason = decision.RegistryProblem + ", and no disk has the log that the catalog records as started: one is an old copy"
+	case isLogMissing: // The flag gives up that log even if it names only voters.
+		decision.Source, assumedLost = FromNothing, cmp.Or(assumedLost, command.AssumeLost)
 	case decision.Adopted.Index == 0:
 		decision.Source = FromNothing
 	case evidence.ManualRestore && evidence.Command == nil:

@@ -85,11 +85,16 @@ func TestStartedGroupDoesNotStartEmpty(t *testing.T) {
 	}{
 		{thirdState: Unverified}, {thirdState: Unverified, isStarted: true, isBlocked: true},
 		{isBlocked: true}, {isStarted: true, isBlocked: true}, {isStarted: true, assumedLost: 4},
+		{thirdState: Unverified, isStarted: true, assumedLost: 4},
 	} {
 		evidence.Reports[2] = &Report{Process: 1, State: test.thirdState}
 		evidence.IsStarted, evidence.Command = test.isStarted, &RestoreCommand{AssumeLost: test.assumedLost}
-		if reason := Decide(evidence).BlockingReason; (reason != "") != test.isBlocked {
+		decision := Decide(evidence)
+		if reason := decision.BlockingReason; (reason != "") != test.isBlocked {
 			t.Errorf("%+v: blocking reason %q", test, reason)
+		}
+		if start := decision.Start; start.AssumedLost != test.assumedLost || start.IsForced != (test.assumedLost != 0) {
+			t.Errorf("%+v: the epoch start %+v does not record the assumed loss", test, start)
 		}
 	}
 }
