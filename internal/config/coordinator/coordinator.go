@@ -83,7 +83,7 @@ func startServer(ctx context.Context, cluster *config.Config, member config.Coor
 		if err := prepareMember(ctx, cluster, member, settings, logger); err != nil {
 			return nil, err
 		}
-		server, err := embed.StartEtcd(settings)
+		server, err := startEtcd(ctx, settings, logger)
 		if err == nil || settings.IsNewCluster() || attempt == maxJoinAttemptCount {
 			return server, err
 		}
@@ -93,7 +93,7 @@ func startServer(ctx context.Context, cluster *config.Config, member config.Coor
 
 // prepareMember holds the peer port while it runs, so that a second process cannot change the directory of a running one.
 func prepareMember(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, logger *slog.Logger) error {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenPeerUrls[0].Host)
+	listener, err := openPeerListener(settings, logger)
 	if err != nil {
 		return err
 	}
@@ -101,11 +101,8 @@ func prepareMember(ctx context.Context, cluster *config.Config, member config.Co
 	if err := errors.Join(recoverDirectory(settings.Dir, logger), syncDirectories(settings.Dir)); err != nil || hasLog(settings.Dir) {
 		return err
 	}
-	server, err := serveEmptyState(listener, settings)
-	if err != nil {
-		return err
-	}
-	defer server.Close()
+	stopServing := serveEmptyState(listener)
+	defer stopServing()
 	if err := rejoinEnsemble(ctx, cluster, member, settings, logger); err != nil {
 		return err
 	}

@@ -40,6 +40,7 @@ func runMember(t *testing.T, directory string, use func(context.Context, *etcdse
 	case <-server.Server.ReadyNotify():
 		use(ctx, server.Server)
 	case <-ctx.Done():
+		server.Server.HardStop() // Close would wait for it to be ready.
 		t.Fatal("the member is not ready")
 	}
 }

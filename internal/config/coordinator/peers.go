@@ -2,12 +2,10 @@ package coordinator
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"log"
 	"net"
 	"net/http"
 	"slices"
@@ -15,7 +13,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"lodestone.example/lodestone.git/internal/foundation/wait"
@@ -51,19 +48,16 @@ func (p *peerState) allowsFounding(name string) bool {
 }
 
 // serveEmptyState answers /members on the peer port with 204, which fetchPeerJSON maps to errEmptyPeer.
-func serveEmptyState(listener net.Listener, settings *embed.Config) (io.Closer, error) {
-	if !settings.PeerTLSInfo.Empty() {
-		tlsConfig, err := settings.PeerTLSInfo.ServerConfig()
-		if err != nil {
-			return nil, err
-		}
-		listener = tls.NewListener(listener, tlsConfig)
-	}
+// stop returns once the port is free.
+func serveEmptyState(listener net.Listener) (stop func()) {
 	routes := http.NewServeMux()
 	routes.HandleFunc("/members", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) })
-	server := &http.Server{Handler: routes, ReadTimeout: peerRequestTimeout, ErrorLog: log.New(io.Discard, "", 0)}
-	go func() { _ = server.Serve(listener) }() // It ends with Close.
-	return server, nil
+	server := &http.Server{Handler: routes, ReadTimeout: peerRequestTimeout}
+	stopped := startHTTPServer(server, listener)
+	return func() {
+		_ = server.Close()
+		<-stopped
+	}
 }
 
 // fetchPeerStates returns the states of those of peerURLs that answer.
