@@ -1,4 +1,4 @@
-# WRONG-20: expired rows returned (open after a forced restore)
+# WRONG-20: expired rows returned (open after a restore from parts)
 
 ## Found
 
@@ -17,16 +17,30 @@ It succeeds if the present TTL covers their rows.
 Otherwise it gets code 36. A plain duplicate was not chosen: a user who corrects a TTL and loads the file again would get success without rows. `DROP PARTITION`
 forgets the IDs, and a backup still loads.
 
+`MODIFY TTL` and `REMOVE TTL` end by recording each shard's TTL tombstones in the catalog, with the epochs that identify their branch. A history that has missed
+that version drops the parts within them when it logs it, before it takes an insert or confirms a read. Salvage sets such files aside. A drop under the present
+TTL needs no record, because that TTL repeats it.
+
+Two other ways were rejected without being built, because each can lose rows:
+
+- Applying the old TTL at the time of `REMOVE TTL` would delete rows that were never dropped, and that the statement was meant to keep.
+- The returning disk could report its tombstones. Until then a reload or `ATTACH BACKUP` succeeds as a duplicate of the visible rows, which would then be deleted.
+
 ## Cost
 
-A new field in the manifest. A large insert evaluates the TTL when it spills.
+New fields in the manifest, its log and the catalog. A change of the TTL adds a catalog entry for each shard with expired rows.
+A large insert evaluates the TTL when it spills.
 
 ## Left
 
-A forced restore can adopt a replica that missed the drop, and salvage can replay rows that have expired. No fix was built. Applying the old TTL at the time of
-`REMOVE TTL` would delete rows that were never dropped, and that the statement was meant to keep. The returning disk could report its tombstones, but the rows
-are visible until then, and can have been merged with others.
+After a forced restore, rows that an earlier TTL dropped still return in these cases. Each keeps rows rather than guess.
+
+- The history is derived from part files, which can mix branches, so a position does not identify its rows.
+- The statement that changed the TTL did not succeed, or ran under an earlier release. If the shard was down then, no survivor knows what it had dropped.
+- The record has only the newest 1,000 tombstones and epochs, and none from before a restore from parts.
+- The adopted replica has the rows in a detached partition, or merged with others; or a salvaged file was only staged.
 
 ## Test
 
-`TestRetryDoesNotReturnExpiredRows` fails on 9e569eb. `TestExpectedFailureAssumedLossUndoesExpiry` shows what is left.
+`TestRetryDoesNotReturnExpiredRows` fails on 9e569eb. `TestAssumedLossKeepsExpiredRowsDropped` and `TestSalvageOmitsExpiredRows` fail without the record.
+`TestChangeRepeatsOnlyDropsOfSharedRows` covers the rows that must stay. `TestExpectedFailureRestoreFromPartsUndoesExpiry` shows what is left.

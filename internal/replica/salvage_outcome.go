@@ -32,10 +32,13 @@ func (s *fileSet) countUnresolvedFiles() (fileCount int) {
 // judgeSalvagedFile returns the visibility of the rows of file, and the reason for which dropped ones are set aside.
 // Format version 1 has discarded old operations. The manifest knows their effect on a file that it has voided.
 func (g *group) judgeSalvagedFile(file *replay.File, name string, table *manifest.Table) (visibility manifest.Visibility, reason string) {
+	source, _ := inventory.ParseFileName(strings.TrimPrefix(name, salvagePrefix))
+	if table.ExpiredRows.Contains(source.GetRange(), source.Epoch) {
+		return manifest.Dropped, reasonDropped
+	}
 	if file.GetVersion() >= table.OperationsAfter {
 		return file.GetVisibility(table), reasonDropped
 	}
-	source, _ := inventory.ParseFileName(strings.TrimPrefix(name, salvagePrefix))
 	visibility, reason = manifest.Dropped, reasonUndated
 	g.runLocked(func() {
 		state := g.machine.Manifest()

@@ -1,29 +1,89 @@
 package faults
 
 import (
+	"os"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
-// This case is expected to fail. It requires the wrong row count, so that a fix also removes the known issue.
-func TestExpectedFailureAssumedLossUndoesExpiry(t *testing.T) {
-	t.Parallel()
-	const countQuery = "SELECT count() FROM expiring SETTINGS select_sequential_consistency = 1"
-	f := startFixture(t, localcluster.Options{Shards: 2})
-	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
-	f.query(holder, "CREATE TABLE expiring (expiry DateTime) ORDER BY expiry")
-	f.query(holder, "INSERT INTO expiring SETTINGS insert_shard_id = 1 VALUES ('2001-01-01 00:00:00')")
+const expiringQuery = "SELECT id FROM expiring ORDER BY id SETTINGS select_sequential_consistency = 1"
+
+// expireWithoutReplica inserts the IDs 1 and 2 into shard 1, kills lagging, lets ID 1 expire, and removes the TTL.
+func (f *fixture) expireWithoutReplica(node, lagging *clustertest.Node) {
+	f.t.Helper()
+	f.query(node, "INSERT INTO expiring SETTINGS insert_shard_id = 1 VALUES (1, '2001-01-01 00:00:00'), (2, '2100-01-01 00:00:00')")
 	f.query(lagging, "SYSTEM SYNC REPLICA expiring")
 	lagging.Kill()
-	f.query(holder, "ALTER TABLE expiring MODIFY TTL expiry")
-	holder.WaitForResult(t, countQuery, "0")
-	f.query(holder, "ALTER TABLE expiring REMOVE TTL")
+	f.query(node, "ALTER TABLE expiring MODIFY TTL expiry")
+	node.WaitForResult(f.t, expiringQuery, "2")
+	f.query(node, "ALTER TABLE expiring REMOVE TTL")
+	f.query(node, "ALTER TABLE expiring ADD COLUMN later UInt8")
+}
+
+func startExpiryFixture(t *testing.T, shardCount int) *fixture {
+	t.Helper()
+	f := startFixture(t, localcluster.Options{Shards: shardCount})
+	f.query(f.Nodes[0], "DROP TABLE events")
+	f.query(f.Nodes[0], "CREATE TABLE expiring (id UInt8, expiry DateTime) PARTITION BY id ORDER BY id")
+	for _, node := range f.Nodes {
+		f.query(node, "SYSTEM SYNC REPLICA expiring")
+	}
+	return f
+}
+
+func (f *fixture) checkExpiringIDs(node *clustertest.Node, expected string) {
+	f.t.Helper()
+	f.query(node, "SYSTEM SYNC REPLICA expiring")
+	if actual := f.query(node, expiringQuery); actual != expected {
+		f.t.Errorf("%s has the IDs %q, expected %q", node.Name, actual, expected)
+	}
+}
+
+func TestAssumedLossKeepsExpiredRowsDropped(t *testing.T) {
+	t.Parallel()
+	f := startExpiryFixture(t, 2)
+	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.expireWithoutReplica(holder, lagging)
 	f.loseHolder(holder, erased, lagging)
 	f.requireCommand("restore --assume-lost "+holder.Name+" --address "+erased.HTTPAddress, 0)
+	f.checkExpiringIDs(lagging, "2")
 	f.startNodes(holder)
-	f.query(holder, "SYSTEM SYNC REPLICA expiring")
-	if actual := f.query(holder, countQuery); actual != "1" {
-		t.Errorf("%s rows, expected the 1 of the known issue; 0 are correct", actual)
+	f.checkExpiringIDs(holder, "2")
+}
+
+// The adopted replica has missed the insert, and the returning one its expiry.
+func TestSalvageOmitsExpiredRows(t *testing.T) {
+	t.Parallel()
+	f := startExpiryFixture(t, 2)
+	holder, erased, adopted := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	adopted.Kill()
+	oldDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(adopted.DataDirectory)))
+	f.startNodes(adopted)
+	f.query(adopted, "SYSTEM SYNC REPLICA expiring")
+	f.expireWithoutReplica(erased, holder)
+	require.NoError(t, adopted.Erase())
+	require.NoError(t, os.CopyFS(adopted.DataDirectory, os.DirFS(oldDirectory)))
+	f.loseHolder(holder, erased, adopted)
+	f.requireCommand("restore --assume-lost "+holder.Name+" --address "+erased.HTTPAddress, 0)
+	f.startNodes(holder)
+	holder.WaitForResult(t, "SELECT count() FROM expiring WHERE id = 2", "1")
+	holder.WaitForResult(t, "SELECT count() FROM system.detached_parts WHERE reason = 'salvage-pending'", "0")
+	f.checkExpiringIDs(holder, "2")
+}
+
+// This case is expected to fail. It requires the wrong rows, so that a fix also removes the known issue. Only ID 2 is correct.
+func TestExpectedFailureRestoreFromPartsUndoesExpiry(t *testing.T) {
+	t.Parallel()
+	f := startExpiryFixture(t, 1)
+	f.expireWithoutReplica(f.Nodes[0], f.Nodes[2])
+	for _, node := range f.Nodes {
+		node.Kill()
 	}
+	f.startWithoutJournals()
+	f.requireCommand("restore --from-parts", 0)
+	f.checkExpiringIDs(f.Nodes[0], "1\n2")
 }

@@ -39,7 +39,8 @@ func (m *Manifest) applyContent(entry *Entry) (changedPartitions []string) {
 	case entry.Void != nil:
 		return m.applyVoid(entry.Void)
 	default:
-		return m.applyDrop(entry)
+		// An entry from before ClockSeconds marks no tombstone, because another replica can have it in its snapshot.
+		return m.applyDrop(entry.Drop, entry.ClockSeconds != 0)
 	}
 }
 
@@ -82,11 +83,10 @@ func (m *Manifest) applyMerge(r Range, unixTime int64) []string {
 	return []string{r.Partition}
 }
 
-// applyDrop marks no tombstone of an entry from before ClockSeconds, because another replica can have it in its snapshot.
-func (m *Manifest) applyDrop(entry *Entry) (changed []string) {
-	for _, r := range entry.Drop {
+func (m *Manifest) applyDrop(ranges []Range, isExpired bool) (changed []string) {
+	for _, r := range ranges {
 		if partition, _, _, found := m.findExactParts(r); found && r.Min > partition.DetachedThrough {
-			partition.remove(Tombstone{Min: r.Min, Max: r.Max, IsExpired: entry.ClockSeconds != 0})
+			partition.remove(Tombstone{Min: r.Min, Max: r.Max, IsExpired: isExpired})
 			changed = append(changed, r.Partition)
 		}
 	}

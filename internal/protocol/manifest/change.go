@@ -39,6 +39,8 @@ type Change struct {
 	// Detached lists the detached parts of a history from part files, to which the operations cannot be applied by position.
 	Detached     []Range `cbor:"7,keyasint,omitempty"`
 	GenerationID uint64  `cbor:"8,keyasint,omitempty"` // Of Definition. See Table.
+	// Expired lists parts that the TTL has dropped in entries which this history lacks. They are dropped before Operations.
+	Expired []Range `cbor:"9,keyasint,omitempty"`
 }
 
 // maxChangeOperations keeps a Change within one registry transaction.
@@ -61,6 +63,7 @@ func (m *Manifest) PlanChange(table *Table, isConfirmed bool) *Change {
 		return nil
 	}
 	change := &Change{PreviousVersion: m.Version, Version: m.Version, Operations: table.ListOperationsAfter(m.Version)}
+	change.Expired = m.listMissedDrops(table.ExpiredRows)
 	// Rows that were saved in a generation from which table does not descend can be newer than any of its drops.
 	if m.NeedsInspection() || m.GenerationID != 0 && !slices.Contains(table.GenerationIDs, m.GenerationID) {
 		change.Operations = slices.DeleteFunc(slices.Clone(change.Operations), func(o PartitionOperation) bool { return o.AffectsRows(o.Partition) })
@@ -90,6 +93,7 @@ func (m *Manifest) applyChange(change *Change) (changed []string) {
 	if change.Definition != nil {
 		m.Definition, m.GenerationID = change.Definition, change.GenerationID
 	}
+	changed = m.applyDrop(change.Expired, true)
 	for _, operation := range change.Operations {
 		changed = append(changed, m.applyOperation(operation.Kind, operation.Partition, m.Index())...)
 	}

@@ -25,6 +25,7 @@ type Table struct {
 	// GenerationIDs holds the random ID of each generation of the catalog that was forced since the table's creation.
 	// Versions of two generations have no order unless one generation descends from the other.
 	GenerationIDs []uint64
+	ExpiredRows   *ExpiredRows // Of this shard's group at the last change of the TTL, or nil.
 }
 
 // GetGenerationID returns the last of GenerationIDs, or 0.

@@ -136,6 +136,9 @@ func (g *Group) startRead(id uint64, read *Read) {
 	l.readIndexRound++
 	l.requestReports()
 	reply := Reply{Position: g.manifest.Head.Position, Version: g.manifest.Version}
+	if read.ListsExpiredRows {
+		reply.ExpiredRows = g.manifest.GetExpiredRows()
+	}
 	l.proposals.reads = append(l.proposals.reads, readWaiter{id: id, readIndexRound: l.readIndexRound, reply: reply, deadline: g.clock.Elapsed + readTimeout})
 }
 

@@ -64,7 +64,8 @@ type Drop struct {
 // Read asks for a position that includes every insert acknowledged so far.
 type Read struct {
 	// IsVersionOnly asks only for the logged table version, which an uncertain epoch can give too.
-	IsVersionOnly bool
+	IsVersionOnly    bool
+	ListsExpiredRows bool `cbor:",omitempty"` // Asks for Reply.ExpiredRows.
 }
 
 // Outcome is the result of a Request.
@@ -103,8 +104,9 @@ type Reply struct {
 	// Leader names the replica that a follower treats as the leader.
 	Leader string `cbor:"12,keyasint,omitempty"`
 	// IsFenceInWindow answers a Reserve. See manifest.Manifest.IsFenceInWindow.
-	IsFenceInWindow bool   `cbor:"13,keyasint,omitempty"`
-	ClockSeconds    uint64 `cbor:"20,keyasint,omitempty"` // The manifest.InsertClock.Seconds of a Reserve.
+	IsFenceInWindow bool                  `cbor:"13,keyasint,omitempty"`
+	ClockSeconds    uint64                `cbor:"20,keyasint,omitempty"` // The manifest.InsertClock.Seconds of a Reserve.
+	ExpiredRows     *manifest.ExpiredRows `cbor:"40,keyasint,omitempty"` // See Read.
 	// Delay is the time for which the writer of a Reserve waits before it builds its parts.
 	Delay time.Duration `cbor:"30,keyasint,omitempty"`
 }

@@ -48,6 +48,7 @@ type Host interface {
 // Groups reaches the leader of any group. *shard.Client implements it.
 type Groups interface {
 	ReadVersion(ctx context.Context, group manifest.GroupID) (uint64, error)
+	ReadExpiredRows(ctx context.Context, group manifest.GroupID) (*manifest.ExpiredRows, error)
 }
 
 // Registry reaches etcd. *etcdstore.Store implements it.

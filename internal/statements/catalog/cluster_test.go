@@ -123,6 +123,12 @@ func (c *testCluster) getManifest(group manifest.GroupID) *manifest.Manifest {
 	return c.manifests[group]
 }
 
+func (c *testCluster) ReadExpiredRows(_ context.Context, group manifest.GroupID) (*manifest.ExpiredRows, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getManifest(group).GetExpiredRows(), nil
+}
+
 // ReadVersion lets the group log the table of its first replica, as a leader does.
 func (c *testCluster) ReadVersion(_ context.Context, group manifest.GroupID) (uint64, error) {
 	c.mutex.Lock()

@@ -269,3 +269,8 @@ func (p *simulatedProcess) ReadVersion(ctx context.Context, id manifest.GroupID)
 		return version, nil
 	})
 }
+
+// ReadExpiredRows returns nil, because the simulated groups have no rows.
+func (p *simulatedProcess) ReadExpiredRows(context.Context, manifest.GroupID) (*manifest.ExpiredRows, error) {
+	return nil, nil
+}

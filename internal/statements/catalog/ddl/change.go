@@ -33,6 +33,7 @@ type Change struct {
 	DroppedTables []string                                 `json:"dropped_tables,omitempty"`
 	Operations    map[string][]manifest.PartitionOperation `json:"operations,omitempty"`
 	StartedShards map[string][]int                         `json:"started_shards,omitempty"`
+	ExpiredRows   *GroupExpiredRows                        `json:"expired_rows,omitempty"`
 	// ForcedGenerationCount is by how much the entry raises the generation.
 	ForcedGenerationCount uint64 `json:"forced_generation_count,omitempty"`
 	// GenerationID is random. It distinguishes two histories that were forced without knowing of each other, and offsets their column IDs.
@@ -111,6 +112,7 @@ func (s *State) applyChange(change *Change) {
 		updated := *table.clone()
 		if previous := s.tablesByUUID[table.Definition.UUID]; previous != nil {
 			updated.Operations, updated.PossiblyStartedShards = previous.Operations, previous.PossiblyStartedShards
+			updated.ExpiredRows = previous.ExpiredRows
 			updated.Definition.SkippedColumnIDs = previous.Definition.SkippedColumnIDs // The entries of format 2 lack them.
 			delete(s.tables, GetName(previous.Definition))
 		}
@@ -135,6 +137,9 @@ func (s *State) applyChange(change *Change) {
 			isStarted := func(shard int) bool { return slices.Contains(shards, shard) }
 			table.UnstartedShards = slices.DeleteFunc(slices.Clone(table.UnstartedShards), isStarted)
 		})
+	}
+	if record := change.ExpiredRows; record != nil {
+		s.updateTable(record.TableUUID, func(table *Table) { table.setExpiredRows(record) })
 	}
 	if count := change.ForcedGenerationCount; count > 0 {
 		rangeCount := (count-1)%maximumColumnRangeCount + 1

@@ -47,6 +47,8 @@ type Table struct {
 	// IsTTLSuspended holds from a forced generation until MODIFY TTL or REMOVE TTL.
 	IsTTLSuspended bool     `json:"is_ttl_suspended,omitempty"`
 	GenerationIDs  []uint64 `json:"generation_ids,omitempty"` // See manifest.Table.
+	// ExpiredRows holds the records by shard. A Change replaces them separately.
+	ExpiredRows map[int]*manifest.ExpiredRows `json:"-"`
 	// PassedFenceVersion is a version whose fence all shards have passed, or 0. See manifest.Manifest.IsFenceInWindow.
 	PassedFenceVersion uint64 `json:"passed_fence_version,omitempty"`
 }
@@ -67,7 +69,7 @@ func (t *Table) BuildGroupTable(shard int) *manifest.Table {
 	return &manifest.Table{
 		Version: t.Definition.Version, FenceVersion: t.Definition.FenceVersion, Definition: encodeJSON(t.Definition),
 		Operations: slices.Clip(t.Operations), OperationsAfter: t.OperationsAfter,
-		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationIDs: t.GenerationIDs,
+		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationIDs: t.GenerationIDs, ExpiredRows: t.ExpiredRows[shard],
 	}
 }
 
