@@ -254,9 +254,9 @@ func TestCatalogIsWritableWithoutFirstShard(t *testing.T) {
 	f.query(node, "CREATE DATABASE other")
 	_, err := node.Execute(t, client.Request{Query: "CREATE TABLE other.later" + oneColumn + " SETTINGS distributed_ddl_task_timeout = 3"})
 	require.Contains(t, fmt.Sprint(err), "is in the catalog")
-	f.query(node, "INSERT INTO other.later SETTINGS insert_shard_id = 2 VALUES (2)")
+	f.query(node, "INSERT INTO other.later SETTINGS insert_shard_id = 2, insert_deduplication_token = '2' VALUES (2)")
 	f.startNodes(f.Nodes[:3]...)
-	f.query(node, "INSERT INTO other.later SETTINGS insert_shard_id = 1 VALUES (1)")
+	f.query(node, "INSERT INTO other.later SETTINGS insert_shard_id = 1, insert_deduplication_token = '1' VALUES (1)")
 	f.Nodes[0].WaitForResult(t, "SELECT sum(x) FROM other.later", "3")
 }
 
