@@ -12,7 +12,7 @@
 A search of the whole Parquet file for the boundary would refuse valid values that contain it. Always reading standard input would hang a command that inherits
 an idle pipe, so the command waits 250 ms before the statements, and without a limit only after an insert that had no rows.
 
-**Limit.** Beside inline rows, a producer that starts later than that is not noticed.
+**Limit.** Beside inline rows, a producer that starts later than that is not noticed: `TestExpectedFailureOfLateInputBesideInlineRows`.
 
 **Cost.** Those 250 ms with an idle pipe. An inline insert within `while read` needs `< /dev/null`. A struct is decoded whole, also its unused fields. An insert
 whose struct was skipped before the upgrade has other values after it.

@@ -13,4 +13,5 @@ stream would have made the driver's default call fail on each new connection.
 **Limit.** A remainder whose first line consists only of two or more column names is a valid file. On a used connection, at a node that did not see the first attempt,
 nothing marks a request as a possible remainder. Parquet and gzip files are safe there.
 
-**Tests.** `TestRowOfPossibleRemainderIsNoHeader` fails without the fix. `TestExpectedFailureOfRemainderOnUsedConnection` shows the limit.
+**Tests.** `TestRowOfPossibleRemainderIsNoHeader` fails without the fix. `TestExpectedFailureOfRemainderOnUsedConnection` and
+`TestExpectedFailureOfRemainderWithRowOfColumnNames` show the limits.

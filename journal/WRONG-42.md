@@ -10,3 +10,4 @@ refuted it: the driver also accepts data that ends within the first bytes of a b
 **Cost.** A copy of up to 1 MiB for each write of a chunked Native result; not timed.
 
 **Test.** `TestOnlyLastChunkEndsBetweenBlocks` reads the chunks of a real server, and fails without the fix.
+`TestExpectedFailureOfResultCutBetweenBlocksByProxy` shows that a proxy with chunks of its own can still hide a cut.

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -36,12 +37,39 @@ func (x *targetIndex) findTargets(name string, expectedIndex int) (targets []col
 }
 
 // hasTupleFields reports whether field is a tuple, or an array of those at any depth.
-func hasTupleFields(field column.Field) bool {
-	t := field.Type
+func hasTupleFields(field column.Field) bool { return isFlattened(unwrapArrays(field.Type)) }
+
+func unwrapArrays(t *column.Type) *column.Type {
 	for t.Kind == column.KindArray {
 		t = t.Elements[0]
 	}
-	return isFlattened(t)
+	return t
+}
+
+// checkMaps refuses a map "a" if the insert has columns such as "a.b" instead of "a". Skipping it would give them defaults.
+func (o *ReaderOptions) checkMaps(fields []column.Field) error {
+	x := targetIndex{current: fieldIndex{fields: o.Fields}}
+	for index, field := range fields {
+		if unwrapArrays(field.Type).Kind != column.KindMap {
+			continue
+		}
+		if targets, isParent := x.findTargets(field.Name, index); isParent {
+			for _, target := range targets {
+				if !slices.ContainsFunc(fields, func(other column.Field) bool { return other.Name == target.Name }) {
+					return fmt.Errorf("the map %.64q cannot fill column %s; send a structure, or a column for each key", field.Name, target.Name)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkSkippedName refuses an unknown name that x has. x indexes the result of flattenTuples.
+func (x *fieldIndex) checkSkippedName(name []byte) error {
+	if index, _ := x.find(name, 0); index != unknownField {
+		return fmt.Errorf("%.64q is a field of a Tuple column; send the whole tuple, or use CSVWithNames", name)
+	}
+	return nil
 }
 
 // expandTuples replaces each tuple "a" by its fields if the insert has columns such as "a.b" instead of "a".

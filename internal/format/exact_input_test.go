@@ -109,3 +109,25 @@ func TestParquetTimeKeepsItsUnit(t *testing.T) {
 	checkRows(t, readCase{"Parquet", "a DateTime64(3), b DateTime64(6)", file.String(), "'1970-01-01 10:20:30.000','1970-01-01 10:20:30.000000'"})
 	checkRows(t, readCase{"Parquet", "a Int64, b Int64, text String", file.String(), "37230000,37230000000,'PAR1PAR1'"})
 }
+
+func TestValuesOfColumnsAreNotSkipped(t *testing.T) {
+	cases := []readCase{
+		{"JSONCompact", "id UInt8, cost UInt8", `{"columns":["id","cots"],"data":[[1,5]]}`, `the unknown name "cots"`},
+		{"JSONEachRow", "id UInt8, tags__k Array(String)", `{"id":1,"tags":[ {"k":"a"}]}`, `"tags" is an array of objects`},
+	}
+	for _, name := range []string{"Parquet", "Native"} {
+		input := string(convertValues(t, name, "id UInt8, geo Map(String, String)", "(1, {'country':'PT'})"))
+		cases = append(cases, readCase{name, "id UInt8, geo__country String", input, "cannot fill column geo.country"})
+	}
+	for _, name := range []string{"Parquet", "Native", "JSONEachRow", "TSVWithNames", "RowBinaryWithNamesAndTypes"} {
+		input := string(convertValues(t, name, "id UInt8, geo__country String", "(1, 'PT')"))
+		cases = append(cases, readCase{name, "id UInt8, geo Tuple(country String)", input, `"geo.country" is a field of a Tuple column`})
+		checkRows(t, readCase{name, "id UInt8, geo Tuple(zone String)", input, "1,?"})
+	}
+	for _, c := range cases {
+		_, err := describeRows(c.format, []byte(c.input), makeCaseOptions(t, c.fields), windowBytes)
+		checkRejected(t, c.format, err, c.expected)
+	}
+	checkRows(t, readCase{"TSVWithNames", "geo Tuple(zone UInt8)", "geo.zone\tgeo\n7\t(7)\n", "(7)"})
+	checkRows(t, readCase{"JSONCompact", "id UInt8", `{"columns":["note","id"],"data":[[5,1]]}`, "1"})
+}

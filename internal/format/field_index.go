@@ -91,10 +91,26 @@ func (o *ReaderOptions) resolveHeader(names []string) ([]int, error) {
 	if o.StrictHeader && (len(names) == 1 || slices.Contains(indexes, unknownField)) {
 		return nil, errors.New("the header can be the end of a row, because it has a single name or one that is not a column of the insert")
 	}
-	if slices.Contains(indexes, unknownField) {
-		o.noteSkippedField()
+	if !slices.Contains(indexes, unknownField) {
+		return indexes, nil
 	}
-	return indexes, nil
+	o.noteSkippedField()
+	var omitted fieldIndex
+	for index, position := range positions {
+		if position == 0 && isFlattened(o.Fields[index].Type) {
+			omitted.fields = flattenTuples(omitted.fields, o.Fields[index:index+1])
+		}
+	}
+	return indexes, omitted.checkSkippedNames(names, indexes)
+}
+
+func (x *fieldIndex) checkSkippedNames(names []string, indexes []int) (err error) {
+	for position := 0; position < len(names) && err == nil; position++ {
+		if indexes[position] == unknownField {
+			err = x.checkSkippedName([]byte(names[position]))
+		}
+	}
+	return err
 }
 
 func (o *ReaderOptions) noteColumnNames() {

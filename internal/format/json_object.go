@@ -1,6 +1,7 @@
 package format
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -171,6 +172,13 @@ func (d *jsonDecoder) skipUnknownKey(key []byte) error {
 	if !d.builder.options.SkipUnknownFields {
 		return fmt.Errorf("unknown column %s", textvalue.QuoteExcerpt(key))
 	}
+	if d.tupleFields == nil {
+		tuples := slices.DeleteFunc(slices.Clone(d.names.fields), func(field column.Field) bool { return !isFlattened(field.Type) })
+		d.tupleFields = &fieldIndex{fields: flattenTuples(nil, tuples)}
+	}
+	if err := d.tupleFields.checkSkippedName(key); err != nil {
+		return err
+	}
 	d.builder.options.noteSkippedField()
 	if d.unknownKey == "" {
 		d.unknownKey = textvalue.QuoteExcerpt(key)
@@ -185,6 +193,10 @@ func (d *jsonDecoder) decodeNestedObject(prefix string, text []byte) ([]byte, er
 			if err := d.skipUnknownKey([]byte(strings.TrimSuffix(prefix, "."))); err != nil {
 				return nil, err
 			}
+		}
+		if text[0] == '[' && bytes.HasPrefix(textvalue.SkipSpace(text[1:]), []byte("{")) {
+			return nil, fmt.Errorf("%.64q is an array of objects; send an array for each column whose name starts with %.64q, "+
+				"or set input_format_import_nested_json = 0 to skip it", strings.TrimSuffix(prefix, "."), prefix)
 		}
 		return d.skipValue(text, 0)
 	}

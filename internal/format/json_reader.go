@@ -67,6 +67,7 @@ type jsonDecoder struct {
 	columns         []*jsonColumn // For arrays, one for each element, nil for one to skip. For objects, one for each field.
 	names           fieldIndex
 	droppedNames    fieldIndex
+	tupleFields     *fieldIndex // Of the Tuple columns. Nil until a key is unknown.
 	predictions     []predictedKey
 	deferredMembers []deferredMember // Of the current row.
 	attempt         int              // Counts calls of decodeObject.
@@ -159,7 +160,8 @@ func (d *jsonDecoder) decodeDocumentStart(text []byte) (rest []byte, names []str
 				meta = nil
 			}
 		case d.isColumnList(key, member):
-			return d.unmarshalValue(member, &names)
+			member, err = d.unmarshalValue(member, &names)
+			return member, cmp.Or(err, d.checkColumnList(names))
 		}
 		ambiguityErr = cmp.Or(ambiguityErr, d.checkDocumentKey(key))
 		return d.skipValue(member, 0)
@@ -179,6 +181,18 @@ func (d *jsonDecoder) decodeDocumentStart(text []byte) (rest []byte, names []str
 // isColumnList reports whether a member of a document names the values of its rows, as pandas writes it.
 func (d *jsonDecoder) isColumnList(key, value []byte) bool {
 	return string(key) == "columns" && d.rowKind == jsonArrayRows && value[0] == '[' && bytes.HasPrefix(textvalue.SkipSpace(value[1:]), []byte(`"`))
+}
+
+// checkColumnList refuses an unknown name in a list with as many names as the insert has columns. ClickHouse ignores the list,
+// and would store that value by its position.
+func (d *jsonDecoder) checkColumnList(names []string) error {
+	for position := 0; position < len(names) && len(names) == len(d.names.fields); position++ {
+		if index, _ := d.names.find([]byte(names[position]), position); index == unknownField {
+			return fmt.Errorf(`"columns" has the unknown name %.64q at the position of column %s; correct it, or list the columns to load in the INSERT`,
+				names[position], d.names.fields[position].Name)
+		}
+	}
+	return nil
 }
 
 // documentKeys are the members that ClickHouse writes beside "data".

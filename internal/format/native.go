@@ -2,6 +2,7 @@ package format
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"sync"
@@ -86,7 +87,7 @@ func newTypedBatch(formatName string, fields []column.Field, block *column.Block
 	fields, vectors := options.newTargetIndex().expandTuples(fields, block.Vectors)
 	names := column.MapSlice(fields, func(field column.Field) string { return field.Name })
 	indexes, err := options.resolveHeader(append(names, skippedNames...))
-	if err != nil {
+	if err := cmp.Or(options.checkMaps(fields), err); err != nil {
 		return nil, errcode.New(errcode.IncorrectData, "%s: %w", formatName, err)
 	}
 	batch := &Batch{

@@ -69,3 +69,19 @@ func TestLoadEndsWhenNodeDoesNotAnswer(t *testing.T) {
 		t.Errorf("error %v, expected code 210", err)
 	}
 }
+
+// The producer starts after the command has ended. errUnreadInput is correct.
+func TestExpectedFailureOfLateInputBesideInlineRows(t *testing.T) {
+	input, producer := io.Pipe()
+	defer producer.Close()
+	shell := startShell(t, input, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("X-ClickHouse-Summary", `{"written_rows":"1"}`)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	err := shell.RunScript(ctx, "INSERT INTO t VALUES (1)")
+	go func() { _, _ = io.WriteString(producer, "(2)") }() // Close ends the write.
+	if lateErr := shell.waitForInputProbe(ctx, nil); err != nil || !errors.Is(lateErr, errUnreadInput) {
+		t.Errorf("error %v, and then %v; expected the success of the known issue, and then unread input", err, lateErr)
+	}
+}

@@ -120,3 +120,6 @@ func (s *inputState) computeHash() schema.ContentHash {
 func (s *inputState) computeTextHash() schema.ContentHash {
 	return combineHashes(xxh3.HashString128(fmt.Sprintf("text:%s %q", s.description, s.parameters)).Bytes(), s.hasher.Sum128().Bytes())
 }
+
+// RecognizesRepeats reports whether a token or the values identify the insert.
+func (i *Insert) RecognizesRepeats() bool { return i.identityKind != randomIdentity }

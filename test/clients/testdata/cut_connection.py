@@ -16,6 +16,8 @@ def read_results(client, statement):
             if method.strip() == "stream":
                 with client.query_column_block_stream(statement) as stream:
                     print(sum(len(block[0]) for block in stream), flush=True)
+            elif method.strip() == "command":
+                print(client.command(statement).written_rows, flush=True)
             else:
                 print(client.query(statement, column_oriented=True).row_count, flush=True)
         except Exception:

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/google/uuid"
+
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
@@ -84,4 +86,18 @@ func (x *statement) checkDataStart(formatName, dataPrefix string) error {
 	}
 	return errcode.New(errcode.IncorrectData, "%.64s has no header, so a stream of it cannot be the first request of a connection; "+
 		"bytes, compressed data and Parquet always can", formatName)
+}
+
+// checkRepeatedInsert precedes the commit of an insert that no token or value identifies. It refuses the repeat of a whole
+// request by clickhouse-connect, which generates a UUID for each call, if this node can have saved the first attempt.
+func (x *statement) checkRepeatedInsert() error {
+	if !isClickHouseConnect(x.request) || x.isStreamOfClickHouseConnect() || uuid.Validate(x.parameters.queryID) != nil {
+		return nil
+	}
+	if x.unidentifiedInserts.remove(x.session.QueryID) && getConnectionState(x.request.Context()).requestCount == 1 {
+		return errcode.New(errcode.UnknownStatusOfInsert, "an earlier attempt with query_id %s can have saved the rows, so the automatic repeat "+
+			"of clickhouse-connect after a connection reset is refused; an insert_deduplication_token makes repeats safe", x.session.QueryID)
+	}
+	x.unidentifiedInserts.add(x.session.QueryID)
+	return nil
 }

@@ -53,6 +53,8 @@ type Server struct {
 	sessions *sessionStore
 	buffers  *bufferPool
 	uploads  uploadList
+	// unidentifiedInserts holds the query IDs for checkRepeatedInsert.
+	unidentifiedInserts uploadList
 }
 
 type connectionKey struct{}

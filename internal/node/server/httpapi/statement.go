@@ -134,6 +134,12 @@ func (x *statement) runStatement() error {
 	switch parsed.(type) {
 	case *sql.Set, *sql.Use:
 		return x.changeSession(parsed)
+	case *sql.Insert:
+		if x.settings.InsertDeduplicationToken == "" && x.settings.InsertFallbackToken == "" {
+			if err := x.checkRepeatedInsert(); err != nil {
+				return err
+			}
+		}
 	}
 	return x.execute(parsed)
 }
@@ -193,6 +199,11 @@ func (x *statement) runInsert(parsed *sql.Insert, dataPrefix string) error {
 		return err
 	}
 	x.closeDecoders()
+	if !insert.RecognizesRepeats() {
+		if err := x.checkRepeatedInsert(); err != nil {
+			return err
+		}
+	}
 	result, err := insert.Commit(ctx)
 	if err != nil {
 		return err
