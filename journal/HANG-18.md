@@ -10,3 +10,13 @@
 needed would also have made progress, but a corrupt backup would then load in part.
 
 **Test.** `TestLoadReportsProgress`.
+
+## The ticket
+
+**Cause.** A ticket expired 10 minutes after its reservation. A longer build was refused at its commit, and so was each repeat.
+
+**Fix.** The writer renews its ticket every 5 s while it builds and stages. The timeout could therefore fall to 1 minute.
+
+**Cost.** One request to the leader every 5 s of a build. A writer that is frozen or cut off for a minute builds again.
+
+**Tests.** `TestWriterWaitsForDelayAndRenewsTicket`, and the scenario `only-renewed-ticket-lasts`.
