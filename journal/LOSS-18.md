@@ -9,7 +9,7 @@ only a committed entry gives a file its position. The oracle no longer accepts a
 
 **Cost.** With one empty, replaced or corrupt disk and a damaged registry, a shard waits for an operator unless both other replicas have kept running. A replica
 that never joined a new table looks the same, unless its catalog shows that it missed the creation. At least 8 of about 26,500 schedules ended in that wait.
-The first journal write of a new table is now synced, which narrows that case (`TestEmptyJournalOfIntactDiskIsSynced`).
+The first journal write of a new table is now synced, which narrows that case (`TestEmptyJournalOfIntactDiskIsSynced`), as does [TEST-04](TEST-04.md#faults-of-the-product).
 
 Tests that expected the automatic recovery now run the command, and require the same rows as before.
 

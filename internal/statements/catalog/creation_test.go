@@ -14,7 +14,7 @@ func TestOnlyUnstartedGroupHasMissedItsStart(t *testing.T) {
 	go func() { result <- c.execute(ctx, "s2r3", "CREATE TABLE unstarted (a UInt8) ORDER BY a") }()
 	waitUntil(t, "s2r3 has both tables", func() bool { return len(c.catalogs["s2r3"].ListTables()) == 2 })
 	cancel()
-	<-result
+	t.Log("the interrupted CREATE TABLE returned", <-result)
 	c.crashNode("s2r3")
 	tables := c.startNode("s2r3").ListTables()
 	if len(tables) != 2 {
