@@ -39,6 +39,8 @@ type ReaderOptions struct {
 	RecordSkippedField func()
 	// IsMaterialized, if not nil, names the columns that Native input must not have. Skipping them would change exported rows.
 	IsMaterialized func(name string) bool
+	// DefersRangeCheck, if not nil, selects the fields of binary input whose Decimal and Date32 values the caller checks.
+	DefersRangeCheck func(column.Field) bool
 	// RecordColumnNames, if not nil, is called if the input names its columns.
 	RecordColumnNames func()
 	// DroppedFields are former columns. Where SkipUnknownFields would skip one by its name, a batch has its values, which

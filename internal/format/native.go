@@ -100,7 +100,7 @@ func newTypedBatch(formatName string, fields []column.Field, block *column.Block
 			batch.Block.Vectors = append(batch.Block.Vectors, vectors[position])
 		}
 	}
-	if err := validateBatch(formatName, batch, precedingRowCount); err != nil {
+	if err := validateBatch(formatName, batch, precedingRowCount, options.DefersRangeCheck); err != nil {
 		return nil, err
 	}
 	if err := replaceNulls(batch, options); err != nil {

@@ -86,7 +86,7 @@ func (r *rowReader) Read() (*Batch, error) {
 	}
 	batch := r.builder.finishBatch()
 	if !r.isText {
-		if err := validateBatch(r.formatName, batch, r.precedingRowCount); err != nil {
+		if err := validateBatch(r.formatName, batch, r.precedingRowCount, r.builder.options.DefersRangeCheck); err != nil {
 			r.err = err
 			return nil, err
 		}

@@ -13,16 +13,22 @@ import (
 // ValidateVector checks that the values of vector are within the range of t, which the result of an expression need not be.
 // It returns the index of the first invalid row.
 func ValidateVector(vector column.Vector, t *column.Type) (row int, err error) {
-	if row, err = findInvalidValue(vector, t, nil); err != nil {
+	return ValidateValues(vector, t, false)
+}
+
+// ValidateValues is ValidateVector. With skipsRanges it accepts every Decimal and Date32, which keep their meaning outside
+// the range of the type, unlike an enum or a Bool.
+func ValidateValues(vector column.Vector, t *column.Type, skipsRanges bool) (row int, err error) {
+	if row, err = findInvalidValue(vector, t, nil, skipsRanges); err != nil {
 		err = errcode.New(errcode.IncorrectData, "invalid value for %s: %w; to keep the value, cast it to a wider type, and give the column that type", t, err)
 	}
 	return row, err
 }
 
 // validateBatch checks the binary values that fit their vector but not their type.
-func validateBatch(formatName string, batch *Batch, precedingRowCount int) error {
+func validateBatch(formatName string, batch *Batch, precedingRowCount int, defersRangeCheck func(column.Field) bool) error {
 	for index, field := range batch.Fields {
-		if row, err := ValidateVector(batch.Block.Vectors[index], field.Type); err != nil {
+		if row, err := ValidateValues(batch.Block.Vectors[index], field.Type, defersRangeCheck != nil && defersRangeCheck(field)); err != nil {
 			return errcode.New(errcode.IncorrectData, "%s: row %d, column %s: %w", formatName, precedingRowCount+row+1, field.Name, err)
 		}
 	}
@@ -30,17 +36,20 @@ func validateBatch(formatName string, batch *Batch, precedingRowCount int) error
 }
 
 // findInvalidValue ignores the rows that nulls marks. nulls can be nil.
-func findInvalidValue(vector column.Vector, t *column.Type, nulls []uint8) (row int, err error) {
+func findInvalidValue(vector column.Vector, t *column.Type, nulls []uint8, skipsRanges bool) (row int, err error) {
+	if skipsRanges && (t.Kind == column.KindDecimal || t.Kind == column.KindDate32) {
+		return 0, nil
+	}
 	switch v := vector.(type) {
 	case *column.Nullable:
-		return findInvalidValue(v.Values, t, v.Nulls)
+		return findInvalidValue(v.Values, t, v.Nulls, skipsRanges)
 	case *column.Array:
-		if row, err = findInvalidValue(v.Elements, t.ElementType(), nil); err != nil {
+		if row, err = findInvalidValue(v.Elements, t.ElementType(), nil, skipsRanges); err != nil {
 			row, _ = slices.BinarySearch(v.Offsets[1:], uint32(row+1))
 		}
 	case *column.Tuple:
 		for index := 0; index < len(v.Fields) && err == nil; index++ {
-			row, err = findInvalidValue(v.Fields[index], t.Elements[index], nulls)
+			row, err = findInvalidValue(v.Fields[index], t.Elements[index], nulls, skipsRanges)
 		}
 	case *column.Fixed[uint8]:
 		if t.Kind == column.KindBool {

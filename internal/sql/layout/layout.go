@@ -286,3 +286,8 @@ func (l *Layout) ComputeDefault(id schema.ColumnID, inputs []column.Vector, rowC
 	}
 	return l.computeColumn(l.partDefaults, index, block, nil)
 }
+
+// ComputePartDefault is ComputeDefault for the column with the given index, and a block with all columns of the table.
+func (l *Layout) ComputePartDefault(index int, block *column.Block, resources *expr.Resources) (column.Vector, error) {
+	return l.computeColumn(l.partDefaults, index, block, resources)
+}

@@ -113,7 +113,12 @@ func (i *Insert) completeRows(supplied suppliedColumns, rowCount, estimatedBytes
 	if err := i.admission.ReserveDecoded(estimatedBytes); err != nil {
 		return nil, err
 	}
-	return i.layout.Complete(supplied.vectors, supplied.missing, rowCount, i.newResources(estimatedBytes))
+	resources := i.newResources(estimatedBytes)
+	block, err := i.layout.Complete(supplied.vectors, supplied.missing, rowCount, resources)
+	for index := 0; index < len(i.table.Columns) && err == nil; index++ {
+		err = i.checkRange(index, supplied, block, resources)
+	}
+	return block, err
 }
 
 // EvaluateValue is expr.EvaluateAs for an expression of the input. The attached admission is charged for its intermediate values.
@@ -223,7 +228,7 @@ func (i *Insert) convertVector(vector column.Vector, field column.Field, target 
 	if err != nil {
 		return nil, fmt.Errorf("column %q: %w", field.Name, err)
 	}
-	if row, err := format.ValidateVector(converted, target); err != nil {
+	if row, err := format.ValidateValues(converted, target, i.DefersRangeCheck(field)); err != nil {
 		return nil, fmt.Errorf("row %d, column %q: %w", i.result.RowCount+uint64(row)+1, field.Name, err)
 	}
 	return converted, nil

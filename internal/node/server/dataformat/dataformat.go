@@ -71,6 +71,7 @@ func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.Reade
 		SkipUnknownFields:  s.InputFormatSkipUnknownFields,
 		RecordSkippedField: insert.RecordSkippedField,
 		IsMaterialized:     insert.IsMaterialized,
+		DefersRangeCheck:   insert.DefersRangeCheck,
 		RecordColumnNames:  insert.RecordColumnNames,
 		SkipFirstCSVLines:  s.InputFormatCSVSkipFirstLines,
 		SkipFirstTSVLines:  s.InputFormatTSVSkipFirstLines,

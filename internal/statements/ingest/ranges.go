@@ -1,0 +1,60 @@
+package ingest
+
+import (
+	"fmt"
+
+	"lodestone.example/lodestone.git/internal/format"
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/sortkey"
+	"lodestone.example/lodestone.git/internal/sql/expr"
+)
+
+// DefersRangeCheck reports whether field can be the copy of a column that holds values outside its type. A part that is older
+// than a column computes such values unchecked, because an error would block its reads and merges.
+func (i *Insert) DefersRangeCheck(field column.Field) bool {
+	target := i.table.FindColumn(field.Name)
+	return target != nil && target.Type.Equal(field.Type) && (target.Expression != "" || i.options.AllowsMaterialized)
+}
+
+// checkRange refuses the values outside the type of the column with the given index, if it has an expression. It accepts a
+// supplied one as a copy if the expression has that result, or with AllowsMaterialized.
+func (i *Insert) checkRange(index int, supplied suppliedColumns, block *column.Block, resources *expr.Resources) error {
+	target, values := &i.table.Columns[index], block.Vectors[index]
+	if target.Expression == "" || target.Hidden {
+		return nil
+	}
+	firstRow, rangeError := format.ValidateVector(values, target.Type)
+	if rangeError == nil {
+		return nil
+	}
+	checkRow := func(row uint32) error {
+		if _, err := format.ValidateVector(values.Gather([]uint32{row}), target.Type); err != nil {
+			return fmt.Errorf("row %d, column %q: %w", i.result.RowCount+uint64(row)+1, target.Name, err)
+		}
+		return nil
+	}
+	var suppliedRows []uint32
+	for row := uint32(firstRow); int(row) < block.RowCount; row++ {
+		switch err := checkRow(row); {
+		case err == nil:
+		case supplied.vectors[index] == nil || supplied.missing != nil && supplied.missing[index] != nil && supplied.missing[index][row] == 1:
+			return fmt.Errorf("result of %s: %w", target.Expression, err)
+		case !i.options.AllowsMaterialized:
+			suppliedRows = append(suppliedRows, row)
+		}
+	}
+	if suppliedRows == nil {
+		return nil
+	}
+	computed, err := i.layout.ComputePartDefault(index, block.Gather(suppliedRows), resources)
+	if err != nil {
+		return fmt.Errorf("row %d, column %q: the value is outside %s, and its comparison with the default failed: %w",
+			i.result.RowCount+uint64(firstRow)+1, target.Name, target.Type, err)
+	}
+	for position, row := range suppliedRows {
+		if sortkey.Compare(target.Type, computed, position, values, int(row)) != 0 {
+			return checkRow(row)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,17 @@
+# LOSS-38: a default stored a value outside its type, and the export was refused
+
+**Found by** an independent test of the fix of [LOSS-10](LOSS-10.md). `total Decimal(9, 2) DEFAULT cost * 2` stored 12000000, and the table's export failed to load with code 117.
+
+**Cause.** Only supplied values were checked. Arithmetic keeps the type, so nothing converted the result. `Date32`, and both types within arrays, tuples and maps, behaved alike.
+
+**Fix.** An insert checks the results of `DEFAULT` and `MATERIALIZED`. A part that is older than its column still computes them unchecked: an error would block its
+reads and merges, and any other value would be wrong. So a copy must accept them. A `Decimal` or `Date32` that arrives with the column's own type is stored unchanged if the
+column's expression has that result for the row. With `insert_allow_materialized_columns`, which the runbook's load has, every such value is.
+That covers random defaults, and the results of queries that 9e569eb stored.
+
+Refusing the `ADD COLUMN` was rejected on paper: it needs a scan of every shard with inserts stopped, and does nothing for existing tables.
+
+**Cost.** One more pass over each column with an expression; not timed. An insert whose default overflows is refused, also if it repeats one from before the column or the upgrade.
+Text formats still refuse such values, so their export needs `Native`.
+
+**Test.** `TestComputedValueOutsideItsTypeIsRefusedOrExported`.
