@@ -10,7 +10,7 @@ request protected its connection from the connection limit.
 starts with read and write deadlines, and protects its connection only after a login. A lower `MaxHeaderBytes` would refuse long parameters in URLs, and a count
 below TLS cannot tell headers from a body.
 
-The 600 connections of the report now peak at 104 MiB, and a request without its body ends after 10 s.
+The 600 connections of that test now peak at 104 MiB, and a request without its body ends after 10 s.
 
 **Cost.** Clients without a login can use up the shared budget, and requests with long URLs then get code 202. Failed TLS handshakes are no longer logged on
 this port. The ports of the coordinators were not examined.
