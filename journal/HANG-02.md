@@ -12,7 +12,7 @@ follower has been strictly less impaired for 5 s. The preferred replica gets the
 Ending the process on a failed read was rejected: the node still serves as a follower. A plain timeout of the impairment was rejected for the index, which followers
 rarely read, so that three bad disks would take turns. The failed read is repeated every 5 s instead.
 
-After the fix, the healthy replicas of both full-disk scripts have as many parts as in their controls: 1,243 and 1,249.
+After the fix, the healthy replicas of both full-disk reproductions have as many parts as in their controls: 1,243 and 1,249.
 
 **Cost.** The handover takes 5 to 10 s, and its election waits another 2 s for a stalled replica. A leader that fetches one large part for over 10 s hands over too.
 A stalled leader stays if it lacks two better followers, because no election could succeed and it still confirms reads. A stall shows only once the group writes.
