@@ -1,6 +1,6 @@
 # HANG-18: a large ATTACH BACKUP never loaded anything
 
-**Found by** an independent test of the operator's tools, which delayed the reads of a small backup. It was LEAD-13.
+**Found by** an independent test of the operator's tools, which delayed the reads of a small backup. A reading of the code had suggested it (LEAD-13).
 
 ## The timeout
 
