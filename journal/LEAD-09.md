@@ -1,6 +1,6 @@
 # LEAD-09: a stalled disk occupied ever more threads
 
-**Found by** trying the lead on real processes, with strace delaying one node's `fsync` or `pread64` for 30 s.
+**Found by** testing a suspected fault on real processes, with strace delaying one node's `fsync` or `pread64` for 30 s.
 
 **Cause.** Each staged insert and each cancelled query left a thread in a system call. Go ends a process at 10,000 threads.
 
@@ -13,5 +13,5 @@
 
 **Tests.** `TestStalledDiskOccupiesBoundedThreads` and `TestAbandonedWorkersAreBounded`.
 
-The lead's other cases ended no node of 2,048 MiB, in one run each. Twelve concurrent nested `arrayMap` queries peaked at 1,245 MiB, and the merge of 15 MiB keys at 1,922.
+Three other suspected cases ended no node of 2,048 MiB, in one run each. Twelve concurrent nested `arrayMap` queries peaked at 1,245 MiB, and the merge of 15 MiB keys at 1,922.
 One row of 455 to 1,300 MB from `INSERT ... SELECT` got code 241, at 1,602.
