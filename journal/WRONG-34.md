@@ -1,6 +1,6 @@
 # WRONG-34: three results of lost evidence (open)
 
-**Found by** an independent test of the documented leads. None is fixed.
+**Found by** an independent test of the documented limits. None is fixed.
 
 **`--from-parts` can store a refused insert, also in part.** It salvages every staged file. A power loss just after an acknowledgement leaves a saved insert as staged files only,
 and a commit that is refused leaves the same files. Only the journals and the registry tell them apart, and both are lost. Setting all staged files aside would trade refused rows for saved ones.
