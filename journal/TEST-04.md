@@ -1,6 +1,6 @@
 # TEST-04: checks that excused faults of the product
 
-**Found by** a reading of the history up to 9e569eb. A reviewer who wrote none of those changes then judged them, and every change to an existing test from
+**Found by** a reading of the history up to 9e569eb. An independent review then judged them, and every change to an existing test from
 9e569eb to 8270f69. A verdict comes from reading unless it names a run.
 
 ## Exceptions of the oracle that were never reset
