@@ -52,7 +52,7 @@ under a rollback, and under most combinations.
 | An epoch counter was forgotten, and a later epoch ranked below it. | Wipe, empty disk | The counter is at least the wall clock. |
 
 The third was searched for with 1.2 million schedules. One case remains after the fixes: an old disk together with a rollback that
-matches it. The history then forks, which is why [salvage](../docs/protocol.md#salvage) exists.
+matches it. The history then forks, which is why [salvage](../docs/protocol.md#one-fork) exists.
 
 The model had no merges, drops, salvage or log trimming. `test/simulation` has replaced it: it runs the production code, and
 [has a scenario for each of these rules](simulator-mutations.md).
