@@ -87,7 +87,7 @@ version waited before the scan, whereas the fsync now overlaps it.
 
 - **A refused link was never opened again.** A replica refused the link of a second process by ending its stream, but the sender never reads,
   and the server discards input after a handler has returned. If the refused process was the rightful one, it stayed unheard until its
-  restart. `TestSecondProcessOfReplicaNeverWrites` hung once under load. The stream now stays open, and the test waits until the peers
+  restart. The predecessor of `TestOlderProcessOfNodeExits` hung once under load. The stream now stays open, and the test waits until the peers
   hear the clone, which it had only assumed.
 - `TestRestoreKilledAtEachStepConverges` failed under load because a second write of `claim` took the kill that was meant for the
   publication. It now repeats that kill point, and keeps its assertions.
