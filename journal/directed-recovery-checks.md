@@ -57,7 +57,7 @@ A *forced fork* is that in a cluster of one shard, with `--abandon-ddl`.
 The changes since 7db1556 in `test/faults`, `test/crash` and `test/restore` were read at 1aa6fa0. They follow the new rules and still compare exact rows.
 They had lost this coverage. Later tests restore all of it but the salvage of one shard without a forced generation:
 
-- `TestOlderProcessOfNodeExits` has no paused original that resumes, and no insert through the clone, as `TestSecondProcessOfReplicaNeverWrites` had.
+- `TestOlderProcessOfNodeExits` has no paused original that resumes, and no insert through the clone, as the test that it replaced in 356502a had.
 - `TestCrashDuringRecoveryOfEmptyDisk` assumes a loss for every image with a lost disk, so it cannot notice a needless wait.
 - The salvage tests of one shard now run only across a forced generation, and `forkByOldDisk` no longer forks without an operator.
 
