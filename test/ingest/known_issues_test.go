@@ -23,6 +23,17 @@ func TestExpectedFailuresOfInsertIdentity(t *testing.T) {
 		correctCount, wrongCount string
 	}{
 		"constructed hash collision": {[]string{formatCollision(100, 900), formatCollision(400, 600)}, "128", "64"},
+		"retry with an unknown field and other bytes": {
+			[]string{`INSERT INTO t FORMAT JSONEachRow {"a":1,"unknown":2}`, `INSERT INTO t FORMAT JSONEachRow {"unknown":2,"a":1}`}, "1", "2",
+		},
+		"same bytes under another insert_fallback_token": {
+			[]string{
+				"ALTER TABLE t ADD COLUMN `geo.city` String",
+				`INSERT INTO t SETTINGS insert_fallback_token = '1' FORMAT JSONEachRow {"a":1,"geo":{"city":"Oslo"}}`,
+				"ALTER TABLE t DROP COLUMN `geo.city`",
+				`INSERT INTO t SETTINGS insert_fallback_token = '2' FORMAT JSONEachRow {"a":1,"geo":{"city":"Oslo"}}`,
+			}, "1", "2",
+		},
 		"retry without the value of a dropped column": {
 			[]string{"INSERT INTO t VALUES (1, 7)", "ALTER TABLE t DROP COLUMN b", "INSERT INTO t VALUES (1)"}, "1", "2",
 		},

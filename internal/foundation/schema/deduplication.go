@@ -30,6 +30,8 @@ type Deduplication struct {
 	FirstAddedColumnID ColumnID `json:"first_added_column_id,omitempty"`
 	// DroppedColumns has the ID, name and type of dropped columns, in the order of the drops. A retry can still supply them.
 	DroppedColumns []Column `json:"dropped_columns,omitempty"`
+	// HasDroppedSessionDefault says that a dropped column had a default such as currentUser(), whose value selected shards.
+	HasDroppedSessionDefault bool `json:"has_dropped_session_default,omitempty"`
 }
 
 // GetEngine returns the engine whose behavior the table has, with the declared arguments.

@@ -194,7 +194,7 @@ func (c *compiler) finish(outputs ...*graph.Node) (*Program, error) {
 		}
 	}
 	program := &Program{
-		inputs: c.inputs, outputs: outputs, isDeterministic: !c.builder.DependsOnEnvironment,
+		inputs: c.inputs, outputs: outputs, isDeterministic: !c.builder.DependsOnEnvironment, isRepeatable: !c.builder.DependsOnTime,
 		resources: c.options.Resources, reservation: c.reservation, dependsOnSession: c.builder.DependsOnSession, timeZones: c.builder.TimeZones,
 	}
 	for _, node := range graph.Sort(outputs, nil) {
@@ -202,6 +202,7 @@ func (c *compiler) finish(outputs ...*graph.Node) (*Program, error) {
 			return nil, node.FoldError
 		}
 		program.isDeterministic = program.isDeterministic && !node.IsVolatile
+		program.isRepeatable = program.isRepeatable && !node.IsVolatile
 		if node.Operands == nil && node.NewKernel == nil && !node.IsConstant() {
 			program.usedInputs = append(program.usedInputs, slices.Index(c.inputs, node))
 		}

@@ -16,6 +16,7 @@ type Program struct {
 	reservation     Reservation
 
 	dependsOnSession bool
+	isRepeatable     bool
 	timeZones        []string
 }
 
@@ -40,6 +41,9 @@ func (p *Program) UsedInputs() []int { return p.usedInputs }
 
 // IsDeterministic reports whether the results depend on the inputs alone.
 func (p *Program) IsDeterministic() bool { return p.isDeterministic }
+
+// IsRepeatable reports whether the results depend on neither the time nor a random value.
+func (p *Program) IsRepeatable() bool { return p.isRepeatable }
 
 // DependsOnSession reports whether a result depends on the Database, the User or the HostName of the options.
 func (p *Program) DependsOnSession() bool { return p.dependsOnSession }

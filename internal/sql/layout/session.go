@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -48,4 +49,10 @@ func (l *Layout) RemoveSession(block *column.Block, supplied []column.Vector, mi
 		}
 	}
 	return l.withoutSession.Complete(vectors, recomputed, block.RowCount, nil)
+}
+
+// IsConstantWithoutSession reports whether RemoveSession gives the default of the column at index the same value in every insert.
+func (l *Layout) IsConstantWithoutSession(index int) bool {
+	program := cmp.Or(l.withoutSession, l).defaults[index]
+	return program.IsRepeatable() && len(program.UsedInputs()) == 0
 }

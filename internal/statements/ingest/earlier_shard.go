@@ -38,7 +38,7 @@ func (i *Insert) mayHaveEarlierShard() bool {
 	hasDropped, hasAdded := len(droppedColumns) > 0, firstAddedID != 0
 	isUnframed := i.isPositional() && i.input.framing != exactFraming
 	if hasDropped {
-		return hasAdded || isUnframed || i.hasSkippedField ||
+		return hasAdded || isUnframed || i.hasSkippedField || i.convertsDroppedField || table.Deduplication.HasDroppedSessionDefault ||
 			slices.ContainsFunc(droppedColumns, func(c schema.Column) bool { return format.CanShadowField(c.Name, i.fields) })
 	}
 	for _, added := range table.Columns {

@@ -101,7 +101,10 @@ func (i *Insert) listContentIdentities(values *valueHasher) []identity {
 	originalHash := values.sumWithDefaults(deduplication.FirstAddedColumnID)
 	var aliasID schema.BlockID
 	if inputHash := i.input.computeHash(); inputHash != (schema.ContentHash{}) {
-		aliasID = schema.MakeContentID(values.addDefaultsHash(inputHash))
+		if values.hasVaryingDefault {
+			inputHash = values.addDefaultsHash(inputHash)
+		}
+		aliasID = schema.MakeContentID(inputHash)
 	}
 	makeContentIdentity := func(hash schema.ContentHash) identity {
 		return identity{

@@ -63,6 +63,8 @@ type Insert struct {
 	unsortedValues *valueHasher
 	// hasSkippedField and hasDroppedField say that the input has a field which the table never had, or no longer has.
 	hasSkippedField, hasDroppedField bool
+	// convertsDroppedField says that a field has another type than its dropped column. Its hash can then differ from that before the drop.
+	convertsDroppedField bool
 
 	admission  *Admission
 	partitions []*partitionRows

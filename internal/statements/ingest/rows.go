@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr"
@@ -199,6 +200,9 @@ func (i *Insert) convertBatch(batch *format.Batch) (supplied suppliedColumns, er
 		switch {
 		case !isColumn && slices.ContainsFunc(i.ListDroppedFields(), func(dropped column.Field) bool { return dropped.Name == field.Name }):
 			i.hasDroppedField = true
+			i.convertsDroppedField = i.convertsDroppedField || slices.ContainsFunc(i.table.Deduplication.DroppedColumns, func(dropped schema.Column) bool {
+				return dropped.Name == field.Name && !dropped.Type.Equal(field.Type)
+			})
 			continue
 		case !isColumn:
 			return supplied, errcode.New(errcode.NoSuchColumnInTable, "the data has column %q, which is not a column of this INSERT into %s.%s",
@@ -260,7 +264,10 @@ func (i *Insert) hashBatch(values *valueHasher, batch *format.Batch, supplied su
 			values.addVolatileDefaults(target, block.Vectors[index], nil)
 		case isListed && supplied.missing != nil && slices.Contains(supplied.missing[index], 1):
 			values.addVolatileDefaults(target, block.Vectors[index], supplied.missing[index])
+		default:
+			continue
 		}
+		values.hasVaryingDefault = values.hasVaryingDefault || !i.layout.IsConstantWithoutSession(index)
 	}
 }
 

@@ -21,6 +21,8 @@ type valueHasher struct {
 	supplied  *contentHasher
 	unordered *unorderedHasher // If not nil, it replaces supplied.
 	volatile  *contentHasher   // Of the defaults that count. Nil while there is none.
+	// hasVaryingDefault says that volatile can differ between two inserts with the same input.
+	hasVaryingDefault bool
 	// namesakes lists, for the name of each dropped column in the input, the columns that hold its values so far.
 	namesakes map[string][]schema.Column
 	// excludedIDs are the columns in supplied that may not count.
@@ -29,7 +31,7 @@ type valueHasher struct {
 
 // addColumn adds one field of the current batch. current is its column, or nil if that was dropped.
 func (h *valueHasher) addColumn(current *schema.Column, field column.Field, vector column.Vector, missing []uint8) {
-	if h.sortsMaps {
+	if h.sortsMaps && current != nil {
 		vector = sortMapEntries(vector, field.Type)
 	}
 	namesakes, isKnown := h.namesakes[field.Name]
@@ -47,6 +49,9 @@ func (h *valueHasher) addColumn(current *schema.Column, field column.Field, vect
 		converted, err := cast.Exact(vector, field.Type, target.Type)
 		if err != nil || current != nil && !h.allowsRounding && !isReversible(vector, converted, field.Type, target.Type) {
 			return true
+		}
+		if h.sortsMaps && current == nil { // As before the drop, when the conversion preceded the hash.
+			converted = sortMapEntries(converted, target.Type)
 		}
 		h.supplied.addValues(target.ID, target.Type, converted, missing)
 		return false

@@ -74,7 +74,7 @@ func defineRandom[T column.Scalar](name string, t *column.Type, generate func() 
 
 // getTime returns the current time in the type that resolve finds from the optional arguments.
 func (b *Builder) getTime(resolve targetResolver, arguments []*Node) *Node {
-	b.DependsOnEnvironment = true
+	b.DependsOnEnvironment, b.DependsOnTime = true, true
 	nanoseconds := b.memoize("clock", nil, func() *Node {
 		t := &column.Type{Kind: column.KindDateTime64, Scale: 9}
 		if !b.environment.Now.IsZero() {

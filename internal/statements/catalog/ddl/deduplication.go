@@ -6,6 +6,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql/layout"
 )
 
 // maximumDroppedColumnCount bounds the growth of a definition.
@@ -55,4 +56,17 @@ func (s *State) PlanPassedFence(definition *schema.Table) *Change {
 	table = table.clone()
 	table.PassedFenceVersion = version
 	return &Change{Summary: "(the deduplication window after a change of a table has ended)", Tables: []*Table{table}}
+}
+
+// recordDroppedDefaults sets HasDroppedSessionDefault of altered, from the columns of previous that it lacks.
+func recordDroppedDefaults(altered, previous *schema.Table) {
+	previousLayout, err := layout.Get(previous)
+	if err != nil { // Such a definition takes no insert.
+		return
+	}
+	for _, index := range previousLayout.ListVolatileColumns() {
+		if altered.FindColumnByID(previous.Columns[index].ID) == nil && previousLayout.IsConstantWithoutSession(index) {
+			altered.Deduplication.HasDroppedSessionDefault = true
+		}
+	}
 }

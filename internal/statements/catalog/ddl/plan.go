@@ -304,6 +304,7 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 	p.putTable(table)
 	if !hasSameColumns {
 		definition.FenceVersion = definition.Version
+		recordDroppedDefaults(&definition, stored)
 	}
 	return validateTable(&definition, stored)
 }
