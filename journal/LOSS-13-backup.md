@@ -12,15 +12,25 @@ Loaded rows got the present clock, and a drop restarts the generations of a bloc
 ## Fix
 
 Rows that DDL had dropped are loaded with a mark, and keep the clock of their dropped record. The index keeps that record until its window ends, so a missing
-one means an ended window. If an equal insert was saved after that window, the load stores all other inserts and fails with code 117.
+one means an ended window.
 
-Loading that row under an unused generation was not built. The later insert can be a reload from the source, and generations that depend on swept records differ
-between replicas, which would double a retry across a fork.
+The first fix failed with code 117 if an equal insert was saved after that window, and the row could not return. Now the check for rewritten partitions compares
+inserts without a token by their attempt IDs, so that load is refused before it writes. With `allow_non_empty_tables` the rows are loaded under a generation that
+derives from their record: the top bit, 16 bits of the attempt ID and 15 of the old generation. Repeated and concurrent loads thus deduplicate against each other.
+If a default such as `now()` put the equal insert into other partitions, a load without the setting still stores the other inserts and fails with code 117.
 
-## Cost
+The next unused generation was rejected on paper: it depends on swept records, so a repeated load would not find its rows. So was one generation for a whole
+insert, because attempt IDs differ between partitions and a backup can have any subset of them.
 
-Entries and index records hold the window of each insert without a token. The refused row can be loaded only after the later one is dropped.
+## Cost and limits
 
-## Test
+Entries and index records hold the window of each insert without a token. If a client has sent a dropped insert again within its window, the load now needs the setting too,
+and then adds nothing.
+
+The index has no attempt IDs. By reading, a load with the setting therefore still skips its insert if the equal one came from another backup, or was itself dropped
+in some partition or sent again after a drop. Two renumbered equal inserts with one old generation collide with a probability of 1 in 65,536.
+
+## Tests
 
 `TestBackupKeepsWindowOfDroppedInsert` fails on 9e569eb. `TestDroppedRecordOutlivesItsWindow` fails without the retention.
+`TestBackupLoadsOnceBesideEqualInsert` and `TestRenumberedRowsAreFoundAfterDropOfEqualInsert` fail with the first fix alone.

@@ -45,7 +45,7 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 		return err
 	}
 	defer r.close()
-	r.isVersionExact, r.droppedFiles = true, map[*replay.File]bool{}
+	r.isVersionExact, r.droppedFiles, r.allowsNewerRows = true, map[*replay.File]bool{}, request.AllowsNewerRows
 	if r.table == nil || r.table.Version != request.TableVersion || table.Version != request.TableVersion {
 		return errLoadInterrupted
 	}
@@ -80,7 +80,8 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 		return errLoadInterrupted
 	case conflicting != nil:
 		return errcode.New(errcode.IncorrectData, "%s holds an insert that a later one may have replaced: one with its token and other values or partitions, "+
-			"or an equal one without a token after its deduplication window; all other inserts were loaded", conflicting[0].Name)
+			"or an equal one without a token after its deduplication window, which allow_non_empty_tables = 1 loads; all other inserts were loaded",
+			conflicting[0].Name)
 	case err == nil && withheldIDs != nil:
 		return errcode.New(errcode.BadArguments, "the backup also has rows that were detached at its FREEZE, and that the table lacks; all others were loaded. "+
 			"Add them as visible rows with SETTINGS allow_non_empty_tables = 1. Their partition IDs: %s", formatPartitionIDs(withheldIDs))

@@ -21,15 +21,16 @@ import (
 // replayer inserts the rows of part files under their original block IDs, so that those that the group has are skipped.
 // Package replay makes its decisions.
 type replayer struct {
-	shards         *shard.Client
-	shard          int
-	files          *fileSet
-	budget         *diskBudget
-	table          *schema.Table // Nil if the group has no schema yet.
-	mergeOptions   merge.Options
-	isVersionExact bool
-	droppedFiles   map[*replay.File]bool // Those of a backup whose rows DDL has dropped.
-	handles        map[*replay.File]*part.File
+	shards          *shard.Client
+	shard           int
+	files           *fileSet
+	budget          *diskBudget
+	table           *schema.Table // Nil if the group has no schema yet.
+	mergeOptions    merge.Options
+	isVersionExact  bool
+	droppedFiles    map[*replay.File]bool // Those of a backup whose rows DDL has dropped.
+	allowsNewerRows bool                  // See BackupRequest.
+	handles         map[*replay.File]*part.File
 }
 
 // createReplayer runs under the mutex.
@@ -79,7 +80,7 @@ func readInserts(handle *part.File) (*replay.File, error) {
 		return file, err
 	}
 	return file, handle.ScanInserts(func(insert part.Insert) error {
-		file.Inserts = append(file.Inserts, replay.Insert{Block: getBlock(insert), RowCount: insert.RowCount, TableVersion: insert.TableVersion})
+		file.Inserts = append(file.Inserts, replay.Insert{Block: getBlock(insert), RowCount: insert.RowCount, TableVersion: insert.TableVersion, AttemptID: insert.AttemptIDSum})
 		return nil
 	})
 }
@@ -93,30 +94,57 @@ func getBlock(insert part.Insert) manifest.Block {
 
 // replayFiles returns the files that have an insert whose block ID the group has with other values.
 func (r *replayer) replayFiles(ctx context.Context, files []*replay.File) (conflicting []*replay.File, err error) {
+	isConflicting := map[*replay.File]bool{}
 	for _, batch := range replay.PlanBatches(files) {
-		blocks := slices.Clone(batch.Blocks)
-		var partitionIDs []string
-		for index, sources := range batch.Sources {
-			for _, source := range sources {
-				partitionIDs = append(partitionIDs, source.Partition)
-			}
-			blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
+		if err := r.replayBatch(ctx, batch, isConflicting); err != nil {
+			return nil, err
 		}
-		outcomes := r.shards.Insert(ctx, shard.InsertRequest{
-			Table: r.table, Shard: r.shard, Blocks: blocks, IsVersionExact: r.isVersionExact, PartitionIDs: partitionIDs,
-			Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
-				return r.buildParts(ctx, batch.PlanParts(selections), selections[0].TableVersion)
-			},
-		})
-		for index, outcome := range outcomes {
-			if errors.Is(outcome.Err, shard.ErrTokenConflict) || errors.Is(outcome.Err, shard.ErrMovedPartitions) {
-				conflicting = append(conflicting, batch.Sources[index]...)
-			} else if outcome.Err != nil && !errors.Is(outcome.Err, shard.ErrDetached) {
-				return nil, outcome.Err
-			}
+	}
+	for _, file := range files {
+		if isConflicting[file] {
+			conflicting = append(conflicting, file)
 		}
 	}
 	return conflicting, nil
+}
+
+// replayBatch adds the files with a conflict to isConflicting.
+func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConflicting map[*replay.File]bool) error {
+	blocks := slices.Clone(batch.Blocks)
+	var partitionIDs []string
+	for index, sources := range batch.Sources {
+		for _, source := range sources {
+			partitionIDs = append(partitionIDs, source.Partition)
+		}
+		blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
+	}
+	outcomes := r.shards.Insert(ctx, shard.InsertRequest{
+		Table: r.table, Shard: r.shard, Blocks: blocks, IsVersionExact: r.isVersionExact, PartitionIDs: partitionIDs,
+		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
+			plans := batch.PlanParts(selections)
+			if batch.IsRenumbered && plans != nil && !r.allowsNewerRows {
+				return nil, nil, shard.ErrTokenConflict
+			}
+			return r.buildParts(ctx, plans, selections[0].TableVersion)
+		},
+	})
+	var equalIndexes []int // Of the blocks whose generation a later equal insert has.
+	for index, outcome := range outcomes {
+		switch isConflict := errors.Is(outcome.Err, shard.ErrTokenConflict); {
+		case isConflict && blocks[index].IsReloaded && blocks[index].HasContentID() && !batch.IsRenumbered:
+			equalIndexes = append(equalIndexes, index)
+		case isConflict || errors.Is(outcome.Err, shard.ErrMovedPartitions):
+			for _, file := range batch.Sources[index] {
+				isConflicting[file] = true
+			}
+		case outcome.Err != nil && !errors.Is(outcome.Err, shard.ErrDetached):
+			return outcome.Err
+		}
+	}
+	if equalIndexes == nil {
+		return nil
+	}
+	return r.replayBatch(ctx, batch.RenumberBlocks(equalIndexes), isConflicting)
 }
 
 func (r *replayer) buildParts(ctx context.Context, plans []*replay.Part, tableVersion uint64) ([]shard.Part, func(), error) {
@@ -153,7 +181,11 @@ func (r *replayer) buildPart(ctx context.Context, output vfs.File, plan *replay.
 	}
 	options := r.mergeOptions
 	options.InsertVersion = tableVersion
-	options.KeepInsert = func(sourceIndex int, insert part.Insert) bool { return plan.TakeInsert(sourceIndex, getBlock(insert)) }
+	options.GetGeneration = func(insert part.Insert) uint32 { return plan.GetGeneration(insert.Generation, insert.AttemptIDSum) }
+	options.KeepInsert = func(sourceIndex int, insert part.Insert) bool {
+		insert.Generation = options.GetGeneration(insert)
+		return plan.TakeInsert(sourceIndex, getBlock(insert))
+	}
 	summary, err := merge.Run(ctx, output, handles, options)
 	return shard.Part{
 		PartitionID: summary.PartitionID, RowCount: summary.RowCount, AttemptIDSum: summary.AttemptIDSum, Blocks: plan.Blocks,

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
@@ -76,7 +75,7 @@ func (g *group) findEqualInserts(ctx context.Context, r *replayer, files []*repl
 	var inserts []equalInsert
 	for _, file := range files {
 		if err := r.handles[file].ScanInserts(func(insert part.Insert) error {
-			if insert.HasAlias || insert.BlockID == schema.MakeContentID(insert.ContentHash) {
+			if getBlock(insert).HasContentID() {
 				inserts = append(inserts, equalInsert{insert, file})
 			}
 			return nil

@@ -337,9 +337,9 @@ func TestRetryAcrossLoadOfLaterGenerationCountsOnce(t *testing.T) {
 	node.Query(t, "TRUNCATE TABLE t")
 	insertOtherRows(0, 6) // The load skips these, so that it does not end the window of the next insert.
 	node.Query(t, insert)
-	load := client.Request{Query: "ALTER TABLE t ATTACH BACKUP 'b' SETTINGS allow_non_empty_tables = 1"}
-	checkRefusal(t, node, load, errcode.IncorrectData, "deduplication window")
+	node.Query(t, "ALTER TABLE t ATTACH BACKUP 'b' SETTINGS allow_non_empty_tables = 1")
 	checkDuplicates(t, node, []client.Request{{Query: insert}})
+	checkRowCount(t, node, "a retry after the load", 9)
 }
 
 func TestBackupKeepsWindowOfDroppedInsert(t *testing.T) {
@@ -353,8 +353,10 @@ func TestBackupKeepsWindowOfDroppedInsert(t *testing.T) {
 	checkRowCount(t, node, "an equal insert after the load", 3)
 	node.Query(t, "TRUNCATE TABLE t")
 	node.Query(t, insert)
-	checkRefusal(t, node, client.Request{Query: load, Settings: map[string]string{"allow_non_empty_tables": "1"}}, errcode.IncorrectData, "deduplication window")
-	checkRowCount(t, node, "an equal insert before the load", 2)
+	checkRefusal(t, node, client.Request{Query: load}, errcode.BadArguments, "allow_non_empty_tables")
+	checkRowCount(t, node, "a refused load", 1)
+	node.Query(t, load+" SETTINGS allow_non_empty_tables = 1")
+	checkRowCount(t, node, "an equal insert before the load", 3)
 }
 
 func TestOrderOfMapEntriesDoesNotChangeIdentity(t *testing.T) {

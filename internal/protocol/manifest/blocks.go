@@ -164,6 +164,8 @@ func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pendin
 			writes[index].Clock = m.findDroppedClock(write, indexed)
 		}
 	}
+	// Renumbered rows are older than all others, and their generation has no successor.
+	writes = slices.DeleteFunc(writes, func(write BlockWrite) bool { return write.isRenumbered() && !block.Window.includes(InsertClock{}, now) })
 	verdict := Verdict{Generation: m.chooseGeneration(block, writes, now)}
 	var existing []Range
 	var saved []string
@@ -187,6 +189,8 @@ func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pendin
 	slices.Sort(saved)
 	saved = slices.Compact(saved)
 	switch {
+	case len(saved) == 0 && hasRenumberedCopy(block, writes):
+		return Verdict{Kind: ConflictBlock}, nil
 	case len(saved) == 0:
 		verdict.Kind = NewBlock
 	case block.IsPositional && !hasOwnID:

@@ -22,6 +22,7 @@ type Insert struct {
 	Block        manifest.Block
 	RowCount     uint64
 	TableVersion uint64
+	AttemptID    uint64
 }
 
 // File is a part file. Its inserts were merged while they were visible, so DDL has treated them all alike.
@@ -53,6 +54,28 @@ type Batch struct {
 	Blocks []manifest.Block
 	// Sources holds, for each block, one file for each of its partitions.
 	Sources [][]*File
+	// IsRenumbered says that the generations of Blocks are the manifest.RenumberGeneration of those in Sources.
+	IsRenumbered bool
+	attemptIDs   [][]uint64 // Parallel to Sources.
+}
+
+// RenumberBlocks returns a batch with every share of the blocks that have the given indexes. Each share has an attempt ID, and
+// so a generation, of its own: a load can have any subset of the partitions.
+func (b *Batch) RenumberBlocks(blockIndexes []int) Batch {
+	renumbered, indexes := Batch{IsRenumbered: true}, map[manifest.Block]int{}
+	for _, blockIndex := range blockIndexes {
+		for offset, file := range b.Sources[blockIndex] {
+			block := b.Blocks[blockIndex]
+			block.Generation = manifest.RenumberGeneration(block.Generation, b.attemptIDs[blockIndex][offset])
+			index, isKnown := indexes[block]
+			if !isKnown {
+				index, indexes[block] = len(renumbered.Blocks), len(renumbered.Blocks)
+				renumbered.Blocks, renumbered.Sources = append(renumbered.Blocks, block), append(renumbered.Sources, nil)
+			}
+			renumbered.Sources[index] = append(renumbered.Sources[index], file)
+		}
+	}
+	return renumbered
 }
 
 // PlanBatches groups the inserts of files.
@@ -66,18 +89,19 @@ func PlanBatches(files []*File) (batches []Batch) {
 			if !isKnown {
 				index, indexes[insert.Block] = len(all.Blocks), len(all.Blocks)
 				all.Blocks, all.Sources, rowCounts = append(all.Blocks, insert.Block), append(all.Sources, nil), append(rowCounts, 0)
+				all.attemptIDs = append(all.attemptIDs, nil)
 			}
 			// A merged part and its source can both be here, and so can two attempts.
 			hasPartition := slices.ContainsFunc(all.Sources[index], func(other *File) bool { return other.Partition == file.Partition })
 			if !hasPartition && len(all.Sources[index]) < int(insert.Block.PartitionCount) {
-				all.Sources[index] = append(all.Sources[index], file)
+				all.Sources[index], all.attemptIDs[index] = append(all.Sources[index], file), append(all.attemptIDs[index], insert.AttemptID)
 				rowCounts[index] += insert.RowCount
 			}
 		}
 	}
 	for start := 0; start < len(all.Blocks); {
 		end := start + countFittingBlocks(all.Blocks[start:], all.Sources[start:], rowCounts[start:])
-		batches, start = append(batches, Batch{Blocks: all.Blocks[start:end], Sources: all.Sources[start:end]}), end
+		batches, start = append(batches, Batch{Blocks: all.Blocks[start:end], Sources: all.Sources[start:end], attemptIDs: all.attemptIDs[start:end]}), end
 	}
 	return batches
 }
@@ -107,7 +131,16 @@ type Part struct {
 	Blocks    []int // Indexes into Batch.Blocks.
 	Sources   []*File
 	// unwritten maps each selected insert to the file that supplies it.
-	unwritten map[manifest.Block]*File
+	unwritten    map[manifest.Block]*File
+	isRenumbered bool
+}
+
+// GetGeneration returns the generation that an insert record of a source has in the part.
+func (p *Part) GetGeneration(generation uint32, attemptID uint64) uint32 {
+	if p.isRenumbered {
+		return manifest.RenumberGeneration(generation, attemptID)
+	}
+	return generation
 }
 
 // PlanParts returns one part for each partition of the selected rows, in order.
@@ -119,7 +152,7 @@ func (b *Batch) PlanParts(selections []insertion.Selection) (parts []*Part) {
 				continue
 			}
 			if partitions[file.Partition] == nil {
-				partitions[file.Partition] = &Part{Partition: file.Partition, unwritten: map[manifest.Block]*File{}}
+				partitions[file.Partition] = &Part{Partition: file.Partition, unwritten: map[manifest.Block]*File{}, isRenumbered: b.IsRenumbered}
 			}
 			part := partitions[file.Partition]
 			part.Blocks, part.unwritten[b.Blocks[selection.Block]] = append(part.Blocks, selection.Block), file

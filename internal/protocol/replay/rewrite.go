@@ -7,24 +7,34 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// ContainsInserts reports whether files have an attempt of each insert of required.
-func ContainsInserts(files, required []*File) bool {
-	type key struct {
-		id         schema.BlockID
-		generation uint32
+// insertKey identifies an insert within one partition.
+type insertKey struct {
+	id        schema.BlockID
+	attemptID uint64
+}
+
+// getKey includes the attempt ID of an insert without a token, because a drop frees its generation for a distinct insert.
+func (i Insert) getKey(id schema.BlockID) insertKey {
+	if i.Block.HasContentID() {
+		return insertKey{id, i.AttemptID}
 	}
-	identities := map[key]manifest.BlockIdentity{}
+	return insertKey{id: id}
+}
+
+// ContainsInserts reports whether files have each insert of required. For one with a token, any attempt counts.
+func ContainsInserts(files, required []*File) bool {
+	identities := map[insertKey]manifest.BlockIdentity{}
 	for _, file := range files {
 		for _, insert := range file.Inserts {
 			for _, id := range insert.Block.ListIDs() {
-				identities[key{id, insert.Block.Generation}] = insert.Block.BlockIdentity
+				identities[insert.getKey(id)] = insert.Block.BlockIdentity
 			}
 		}
 	}
 	for _, file := range required {
 		for _, insert := range file.Inserts {
 			if !slices.ContainsFunc(insert.Block.ListIDs(), func(id schema.BlockID) bool {
-				identity, found := identities[key{id, insert.Block.Generation}]
+				identity, found := identities[insert.getKey(id)]
 				return found && identity.HasContentOf(insert.Block.BlockIdentity)
 			}) {
 				return false

@@ -48,6 +48,8 @@ type Options struct {
 	// InsertVersion, if not 0, replaces the TableVersion of each kept insert, and clears its ClockSeconds, which
 	// can be from another history.
 	InsertVersion uint64
+	// GetGeneration, if not nil, replaces the Generation of each kept insert. Every pass applies it, so it must be idempotent.
+	GetGeneration func(part.Insert) uint32
 }
 
 // droppedInsert marks an insert that KeepInsert rejected.
@@ -170,6 +172,9 @@ func (m *merger) writeInserts(rowCount uint64) error {
 			}
 			s.insertIndexes = append(s.insertIndexes, keptCount)
 			keptCount++
+			if m.options.GetGeneration != nil {
+				insert.Generation = m.options.GetGeneration(insert)
+			}
 			if m.options.InsertVersion != 0 {
 				insert.TableVersion, insert.ClockSeconds = m.options.InsertVersion, 0
 			}
