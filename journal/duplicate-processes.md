@@ -29,6 +29,8 @@ to remain the replica.
 
 ## What remains
 
+[WRONG-33](WRONG-33.md) has since fixed the first and the last of these.
+
 - The older process and one peer can confirm old reads while both are cut off from the newer process, the other peer and etcd.
   If one of the two reaches etcd, that ends at its next check: within 1.5 s up to ten shards, and 0.15 s for each shard above that.
 - "Newer" is the order in which the processes learn of each other. If etcd has lost the older one's key and no peer has counted both, the older
