@@ -25,4 +25,4 @@ bring the original loss back.
 ## Remaining
 
 A totals row, or a padded title without a header, is a valid row and is stored. A TSV export whose first value starts with a UTF-8
-byte order mark reloads without the mark.
+byte order mark now escapes it; only `TSVRaw` reloads without the mark.
