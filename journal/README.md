@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one decision: the problem, the options with their measurements, the failures and the choice. Figures are those of
+Each file records one [bug](#bugs), or one decision: the problem, the options with their measurements, the failures and the choice. Figures are those of
 their time. [Performance](../docs/performance.md) has the current ones, and [the protocol](../docs/protocol.md) the current rules.
 
 | Topic | Decisions |
@@ -19,3 +19,174 @@ their time. [Performance](../docs/performance.md) has the current ones, and [the
 | Measuring | [The baseline](baseline.md), [the load generator](load-generator.md), [the drill as an ordinary client](ordinary-clients.md), [the ingest benchmark](benchmark-method.md) |
 
 [`unreleased/`](unreleased) has the entries of commit 4651145: placement, spilling, more SQL and speed work, none of which is in the product.
+
+## Bugs
+
+Each file says how a bug was found, its cause, its fix, what that costs, and its test. The [known issues](../README.md#known-issues) list what is open.
+A class is that of the first report. A bug with several causes can have several files.
+
+### Lost or changed rows
+
+- [LOSS-01](LOSS-01.md): A node that missed an ALTER saved other values than were sent
+- [LOSS-02](LOSS-02.md): A distant TTL wrapped, and deleted rows
+- [LOSS-03](LOSS-03.md): ADD COLUMN rebound a tuple field
+- [LOSS-04](LOSS-04.md): SYNC REPLICA succeeded while a drop was undecided
+- [LOSS-05](LOSS-05.md): One failed read deleted the staged file of a saved insert
+- [LOSS-06](LOSS-06.md): The upgrade expired rows that were older than the TTL's column
+- [LOSS-07](LOSS-07.md): The upgrade changed the values of an added column
+- [LOSS-08](LOSS-08.md): Overlapping FREEZE statements deleted each other's files
+- [LOSS-09](LOSS-09.md): Backups that succeeded without their rows
+- [LOSS-10](LOSS-10.md): An export changed values, or could not be loaded
+- [LOSS-11](LOSS-11.md): A repeated token discarded a value in an added column
+- [LOSS-12](LOSS-12.md): An equal insert was discarded after its window, or after the columns were reordered
+- [LOSS-13-backup](LOSS-13-backup.md): ATTACH BACKUP took distinct equal inserts for one
+- [LOSS-13b](LOSS-13b.md): Salvage deleted an insert without a token that the other branch also had
+- [LOSS-14-repeat](LOSS-14-repeat.md): Part of an insert counted as all of it
+- [LOSS-14b](LOSS-14b.md): Salvage deleted the last copy of rows whose retry had moved
+- [LOSS-15](LOSS-15.md): After a connection reset, clickhouse-connect saved only the end of a file
+- [LOSS-16](LOSS-16.md): Loads succeeded without their data
+- [LOSS-17](LOSS-17.md): A schedule lacked a saved block
+- [LOSS-18](LOSS-18.md): An old disk, an empty disk and a wipe forked a shard without a flag
+- [LOSS-19](LOSS-19.md): Other clients of etcd hid a snapshot restore
+- [LOSS-20](LOSS-20.md): A rollback of etcd's directories forked a shard although another had seen it
+- [LOSS-21](LOSS-21.md): A flipped bit in the newest write-ahead log removed synced entries
+- [LOSS-22](LOSS-22.md): --abandon-ddl destroyed values, and let a shard start empty
+- [LOSS-23](LOSS-23.md): Salvage hid saved rows, and left detached ones on one disk
+- [LOSS-24](LOSS-24.md): JSON and typed strings were stored with other values
+- [LOSS-25](LOSS-25.md): A constructed hash collision is discarded (open)
+- [LOSS-26](LOSS-26.md): A restart deleted the rows of an acknowledged ATTACH BACKUP
+- [LOSS-27](LOSS-27.md): A crash between the renames into salvage/ split an insert
+- [LOSS-28](LOSS-28.md): A transient EIO set the intact last copy aside for ever
+- [LOSS-29](LOSS-29.md): A replica without its journal deleted a saved staged file after --assume-lost
+- [LOSS-30](LOSS-30.md): A restore from parts restarted every deduplication window
+- [LOSS-31](LOSS-31.md): Parts of 7db1556 that precede 32 partition operations
+- [LOSS-32](LOSS-32.md): FREEZE removed a detached partition from its backup
+- [LOSS-33](LOSS-33.md): A load that overlapped a drop kept an outdated table version
+- [LOSS-34](LOSS-34.md): A reload after a corrected TTL succeeded and stored nothing
+- [LOSS-35](LOSS-35.md): A load after a mistaken TTL confused equal inserts
+- [LOSS-36](LOSS-36.md): A row of a repeated upload was taken for its header
+- [LOSS-37](LOSS-37.md): Loads skipped the values of a column, and client.command doubled rows
+- [LOSS-38](LOSS-38.md): A default stored a value outside its type, and the export was refused
+
+### Doubled rows and wrong answers
+
+- [WRONG-01](WRONG-01.md): A failover under LIMIT repeated and omitted rows
+- [WRONG-02](WRONG-02.md): clickhouse-connect took a cut result for a complete one
+- [WRONG-03](WRONG-03.md): A node's second attempt brought rows back after a drop
+- [WRONG-04](WRONG-04.md): A backup statement ran after its timeout
+- [WRONG-05](WRONG-05.md): An insert that got HTTP 400 had stored rows
+- [WRONG-06](WRONG-06.md): The wait for the catalog used up the deduplication window
+- [WRONG-07](WRONG-07.md): A retry with the same bytes was doubled after an ALTER
+- [WRONG-08](WRONG-08.md): The upgrade from 7db1556 ended the deduplication window
+- [WRONG-09](WRONG-09.md): One run of lodestone sql stored its standard input twice
+- [WRONG-10](WRONG-10.md): ATTACH BACKUP doubled a rewritten partition
+- [WRONG-11](WRONG-11.md): DROP TABLE IF EXISTS hid a pending drop
+- [WRONG-12](WRONG-12.md): An HTTP session expired during its own request
+- [WRONG-13](WRONG-13.md): A trailing SETTINGS clause let INSERT SELECT save a partial result
+- [WRONG-14](WRONG-14.md): Inserted values changed silently
+- [WRONG-15](WRONG-15.md): Defaults and VALUES lacked their node and user
+- [WRONG-16](WRONG-16.md): Four wrong answers of joins
+- [WRONG-17](WRONG-17.md): Four wrong answers of GROUP BY, UNION, LIMIT and WITH FILL
+- [WRONG-18](WRONG-18.md): One call of rand() had several values in a row
+- [WRONG-19](WRONG-19.md): IN with another type, <=>, and small differences of functions
+- [WRONG-20](WRONG-20.md): Expired rows returned (open after a restore from parts)
+- [WRONG-21](WRONG-21.md): A stale read showed a state that the shard never had
+- [WRONG-22](WRONG-22.md): A file with another part's content was served
+- [WRONG-23](WRONG-23.md): A retry with map entries in another order was doubled
+- [WRONG-24](WRONG-24.md): An interrupted write corrupted a native result
+- [WRONG-25](WRONG-25.md): SETTINGS in a nested UNION, and ONLY JOIN
+- [WRONG-26](WRONG-26.md): A native retry was doubled after ADD COLUMN, and any retry after 65 dropped columns
+- [WRONG-27](WRONG-27.md): sum(cost / 1000) was 0
+- [WRONG-28](WRONG-28.md): lodestone sql doubled piped VALUES with now()
+- [WRONG-29](WRONG-29.md): The prompt removed tabs, and a half-closed native connection got a truncated success
+- [WRONG-30](WRONG-30.md): An epoch from a fast clock defeated a later forced restore
+- [WRONG-31](WRONG-31.md): A clock step on the leader doubled a retry
+- [WRONG-32](WRONG-32.md): An outage with code 285 used up the deduplication window
+- [WRONG-33](WRONG-33.md): Two processes of a node confirmed an old read, or both exited
+- [WRONG-34](WRONG-34.md): Three results of lost evidence (open)
+- [WRONG-35](WRONG-35.md): clickhouse-connect reported a refusal for saved rows
+- [WRONG-36](WRONG-36.md): A power loss undid the removals of FREEZE and UNFREEZE
+- [WRONG-37](WRONG-37.md): An outage of another shard doubled a retry without a token
+- [WRONG-38](WRONG-38.md): Four more ways in which ATTACH BACKUP doubled a rewritten partition
+- [WRONG-39](WRONG-39.md): ATTACH BACKUP between an insert and its retry doubled it
+- [WRONG-40](WRONG-40.md): A float for a DateTime64 was refused or stored as another time
+- [WRONG-41](WRONG-41.md): Code 210 said "nothing was saved" for saved rows
+- [WRONG-42](WRONG-42.md): clickhouse-connect took a cut result of small blocks for a complete one
+- [WRONG-43](WRONG-43.md): An ANY JOIN in a right subquery depended on the order of AND
+- [WRONG-44](WRONG-44.md): Two fixes of the planner changed right answers
+- [WRONG-45](WRONG-45.md): Five more retries without a token were doubled (two are open)
+
+### Crashes and failed guards
+
+- [CRASH-01](CRASH-01.md): A client without a login exhausted the memory of a node
+- [CRASH-01-coordinators](CRASH-01-coordinators.md): Clients without a certificate could exhaust the memory of a coordinator
+- [CRASH-02](CRASH-02.md): A wide added column crashed every replica
+- [CRASH-03](CRASH-03.md): A time zone of the host blocked DDL or every start
+- [CRASH-04](CRASH-04.md): Temporary files filled the disk and ended the node
+- [CRASH-05](CRASH-05.md): Small inserts expanded past the memory limit
+- [CRASH-06](CRASH-06.md): Response buffers had no budget
+- [CRASH-07-planner](CRASH-07-planner.md): Planning took memory beyond every limit
+- [CRASH-07-sessions](CRASH-07-sessions.md): HTTP sessions held gigabytes
+- [CRASH-08](CRASH-08.md): A power loss after a Raft snapshot left a coordinator with other data
+- [CRASH-09](CRASH-09.md): A replaced coordinator crashed at every start, or exited
+- [CRASH-10](CRASH-10.md): A power loss emptied the cluster file, keys and passwords
+- [CRASH-11](CRASH-11.md): A read-only user killed an admin's statement
+- [CRASH-12](CRASH-12.md): 16 MiB of skipped lines panicked in an insert
+
+### Work that stopped
+
+- [HANG-02](HANG-02.md): A leader with a stalled, full or unreadable disk stayed the leader
+- [HANG-03](HANG-03.md): Three kinds of read failed while the registry was missing or stale
+- [HANG-03-union](HANG-03-union.md): A UNION failed while the registry of a later table was missing
+- [HANG-04](HANG-04.md): A stalled disk hung streamed queries
+- [HANG-05](HANG-05.md): Two large or failing merges stopped all merges of their partition
+- [HANG-06](HANG-06.md): A fetch waited for a stalled disk, or restarted at byte 0
+- [HANG-07](HANG-07.md): A native insert of many blocks deadlocked
+- [HANG-08](HANG-08.md): DROP TABLE waited for a fetch
+- [HANG-09](HANG-09.md): Slow uploads blocked live inserts
+- [HANG-10](HANG-10.md): A node that was cut off from one leader refused that shard's inserts
+- [HANG-11](HANG-11.md): The replacement of a frozen node never caught up
+- [HANG-12](HANG-12.md): Statements that did not stop
+- [HANG-13](HANG-13.md): lodestone sql waited for a frozen node without end
+- [HANG-14](HANG-14.md): A node outside the voting shards refused DDL
+- [HANG-15](HANG-15.md): After --from-parts, one failing salvage stopped all reads
+- [HANG-16](HANG-16.md): A slow recovering replica caused repeated elections
+- [HANG-17](HANG-17.md): An interrupted migration of a large catalog blocked the cluster
+- [HANG-18](HANG-18.md): A large ATTACH BACKUP never loaded anything
+- [HANG-19](HANG-19.md): A stale read raised KeyError in clickhouse-driver
+- [HANG-20](HANG-20.md): Long after DROP COLUMN, one dead shard blocked inserts into the others
+- [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
+
+### Other broken promises
+
+- [OTHER-01](OTHER-01.md): The status, a metric and an alert missed refused inserts
+- [OTHER-02](OTHER-02.md): Four commands had wrong exit codes
+- [OTHER-03-dry-run](OTHER-03-dry-run.md): A dry run reported losses that the restore did not have
+- [OTHER-03b](OTHER-03b.md): A restore failed for a table that a node had dropped, or did not have yet
+- [OTHER-04](OTHER-04.md): A slow registry allowed stale reads
+- [OTHER-05](OTHER-05.md): OPTIMIZE succeeded and left many parts
+- [OTHER-06](OTHER-06.md): AND did not guard its operand, and a subquery was no group key
+- [OTHER-07](OTHER-07.md): A dropped table kept files open
+- [OTHER-08](OTHER-08.md): The documents contradicted each other and the code
+- [OTHER-09](OTHER-09.md): An old disk fetches rows that it has (open)
+- [OTHER-10](OTHER-10.md): No statement releases the backup of a dropped table
+- [OTHER-11](OTHER-11.md): The sources of a failing merge never expired
+- [OTHER-12](OTHER-12.md): Guards did not protect five kinds of expression
+- [OTHER-13](OTHER-13.md): A sum of Decimal128 quotients got code 407
+- [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
+
+### Faulty checks
+
+- [TEST-01](TEST-01.md): The peak memory of GROUP BY depended on scheduling
+- [TEST-03](TEST-03.md): One mutation was skipped
+- [TEST-04](TEST-04.md): Checks that excused faults of the product
+- [TEST-05-clickhouse-connect](TEST-05-clickhouse-connect.md): CI did not run the driver
+
+### Suspected faults
+
+- [LEAD-01](LEAD-01.md): Faults that were found after 9e569eb
+- [LEAD-08-login](LEAD-08-login.md): An open native connection kept a revoked login
+- [LEAD-09](LEAD-09.md): A stalled disk occupied ever more threads
+- [LEAD-10](LEAD-10.md): Recovery steps that restarted without end
+- [LEAD-14](LEAD-14.md): A drill fetched 2.62 times the bytes that were lacked
+- [LEAD-19-pebble](LEAD-19-pebble.md): Pebble panicked when its disk failed at the open
