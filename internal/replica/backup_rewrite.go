@@ -16,7 +16,7 @@ import (
 
 // checkNotRewritten fails if files would return dropped rows to a partition that has received others since, in any shard,
 // because those may replace them. withheldIDs are the partitions that lack rows of the files in wasDetached.
-func checkNotRewritten(ctx context.Context, request BackupRequest, snapshot *part.Snapshot, files []*replay.File,
+func (r *replayer) checkNotRewritten(ctx context.Context, request BackupRequest, snapshot *part.Snapshot, files []*replay.File,
 	isDropped, wasDetached map[*replay.File]bool,
 ) (withheldIDs []string, err error) {
 	backedUp, handles := map[string][]*replay.File{}, map[string][]*part.File{}
@@ -33,22 +33,31 @@ func checkNotRewritten(ctx context.Context, request BackupRequest, snapshot *par
 		}
 		present := make([]*replay.File, len(handles[id]))
 		for index, handle := range handles[id] {
-			if present[index], err = readInserts(handle); err != nil {
+			if present[index], err = r.describeFile(ctx, handle); err != nil {
 				return nil, err
 			}
 		}
+		containsInserts := func(files, required []*replay.File) (isContained bool) {
+			if err == nil {
+				isContained, err = replay.ContainsInserts(files, required)
+			}
+			return isContained
+		}
 		lacksRows := func(isSelected func(*replay.File) bool) bool {
-			return !replay.ContainsInserts(present, slices.DeleteFunc(slices.Clone(files), func(file *replay.File) bool { return !isSelected(file) }))
+			return !containsInserts(present, slices.DeleteFunc(slices.Clone(files), func(file *replay.File) bool { return !isSelected(file) }))
 		}
 		if lacksRows(func(file *replay.File) bool { return wasDetached[file] }) {
 			withheldIDs = append(withheldIDs, id)
 		}
 		switch {
 		case !lacksRows(func(file *replay.File) bool { return isDropped[file] && !wasDetached[file] }):
-		case replay.ContainsInserts(files, present):
+		case containsInserts(files, present):
 			lackingIDs = append(lackingIDs, id)
 		default:
 			rewrittenIDs = append(rewrittenIDs, id)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	if lackingIDs != nil {

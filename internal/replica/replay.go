@@ -18,6 +18,9 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
+// progressRecordCount is how many insert records a scan reads between two reports of progress.
+const progressRecordCount = 1 << 16
+
 // replayer inserts the rows of part files under their original block IDs, so that those that the group has are skipped.
 // Package replay makes its decisions.
 type replayer struct {
@@ -53,8 +56,14 @@ func (r *replayer) close() {
 // openFile verifies the part at path, and keeps it open until close.
 func (r *replayer) openFile(ctx context.Context, path string) (*replay.File, error) {
 	handle := r.files.createHandle(path, parseSalvageName(r.files.fs.PathBase(path)))
-	file, err := readInserts(handle)
+	file, err := r.describeFile(ctx, handle)
 	r.handles[file] = handle
+	if err == nil {
+		err = file.ScanInserts(func(insert replay.Insert) error {
+			file.ScannedVersion = max(file.ScannedVersion, insert.TableVersion)
+			return nil
+		})
+	}
 	if err == nil {
 		err = handle.Verify(ctx, r.mergeOptions.Throttle)
 	}
@@ -73,16 +82,27 @@ func parseSalvageName(name string) inventory.File {
 	return inventory.File{}
 }
 
-func readInserts(handle *part.File) (*replay.File, error) {
+// describeFile returns a file that reads its insert records from handle at each scan.
+func (r *replayer) describeFile(ctx context.Context, handle *part.File) (*replay.File, error) {
 	summary, err := handle.Summary()
-	file := &replay.File{Name: handle.Path(), Partition: summary.PartitionID}
-	if err != nil {
-		return file, err
+	return &replay.File{Name: handle.Path(), Partition: summary.PartitionID, ScanInserts: func(visit func(replay.Insert) error) error {
+		recordCount := 0
+		return handle.ScanInserts(func(insert part.Insert) error {
+			if recordCount++; recordCount%progressRecordCount == 1 {
+				if err := r.reportProgress(ctx); err != nil {
+					return err
+				}
+			}
+			return visit(replay.Insert{Block: getBlock(insert), RowCount: insert.RowCount, TableVersion: insert.TableVersion, AttemptID: insert.AttemptIDSum})
+		})
+	}}, err
+}
+
+func (r *replayer) reportProgress(ctx context.Context) error {
+	if err := ctx.Err(); err != nil || r.mergeOptions.Throttle == nil {
+		return err
 	}
-	return file, handle.ScanInserts(func(insert part.Insert) error {
-		file.Inserts = append(file.Inserts, replay.Insert{Block: getBlock(insert), RowCount: insert.RowCount, TableVersion: insert.TableVersion, AttemptID: insert.AttemptIDSum})
-		return nil
-	})
+	return r.mergeOptions.Throttle(0)
 }
 
 func getBlock(insert part.Insert) manifest.Block {
@@ -95,10 +115,8 @@ func getBlock(insert part.Insert) manifest.Block {
 // replayFiles returns the files that have an insert whose block ID the group has with other values.
 func (r *replayer) replayFiles(ctx context.Context, files []*replay.File) (conflicting []*replay.File, err error) {
 	isConflicting := map[*replay.File]bool{}
-	for _, batch := range replay.PlanBatches(files) {
-		if err := r.replayBatch(ctx, batch, isConflicting); err != nil {
-			return nil, err
-		}
+	if err := replay.ScanBatches(files, func(batch replay.Batch) error { return r.replayBatch(ctx, batch, isConflicting) }); err != nil {
+		return nil, err
 	}
 	for _, file := range files {
 		if isConflicting[file] {

@@ -102,7 +102,7 @@ func (g *group) salvageFiles(ctx context.Context, r *replayer, table *manifest.T
 	if err != nil {
 		return deferredNames, err
 	}
-	hasEqualInsert, err := g.findEqualInserts(ctx, r, slices.DeleteFunc(slices.Clone(files), func(file *replay.File) bool { return isUnsaved[file] }))
+	hasEqualInsert, err := g.findEqualInserts(ctx, slices.DeleteFunc(slices.Clone(files), func(file *replay.File) bool { return isUnsaved[file] }))
 	if err != nil {
 		return deferredNames, err
 	}

@@ -60,7 +60,7 @@ func (g *group) judgeSalvagedFile(file *replay.File, name string, table *manifes
 
 // equalInsert is an insert without a token in a replayed file.
 type equalInsert struct {
-	part.Insert
+	replay.Insert
 	file *replay.File
 }
 
@@ -71,55 +71,57 @@ type attemptKey struct {
 
 // findEqualInserts returns those of the replayed files that have an insert without a token, of which the group has
 // another attempt. That can be a retry, or an equal insert on the other branch of a fork, and nothing tells which.
-func (g *group) findEqualInserts(ctx context.Context, r *replayer, files []*replay.File) (map[*replay.File]bool, error) {
+func (g *group) findEqualInserts(ctx context.Context, files []*replay.File) (map[*replay.File]bool, error) {
 	var inserts []equalInsert
-	for _, file := range files {
-		if err := r.handles[file].ScanInserts(func(insert part.Insert) error {
-			if getBlock(insert).HasContentID() {
-				inserts = append(inserts, equalInsert{insert, file})
-			}
-			return nil
-		}); err != nil {
-			return nil, err
-		}
-	}
 	hasEqualInsert := map[*replay.File]bool{}
-	if inserts == nil {
-		return hasEqualInsert, nil
+	return hasEqualInsert, replay.ScanChunks(files, func(file *replay.File, insert replay.Insert) {
+		if insert.Block.HasContentID() {
+			inserts = append(inserts, equalInsert{insert, file})
+		}
+	}, func() error {
+		defer func() { inserts = inserts[:0] }()
+		return g.markEqualInserts(ctx, inserts, hasEqualInsert)
+	})
+}
+
+// markEqualInserts is findEqualInserts for one chunk of inserts.
+func (g *group) markEqualInserts(ctx context.Context, inserts []equalInsert, hasEqualInsert map[*replay.File]bool) error {
+	if len(inserts) == 0 {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
 	defer cancel()
 	position, err := g.host.config.Shards.ReadCommittedPosition(ctx, g.id)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := g.waitUntil(ctx, func() bool { return g.machine.IsIndexedThrough(position) }); err != nil {
-		return nil, fmt.Errorf("wait for position %s: %w", position, err)
+		return fmt.Errorf("wait for position %s: %w", position, err)
 	}
 	existing := make([][]manifest.Range, len(inserts))
 	for index := 0; index < len(inserts) && err == nil; index++ {
 		g.runLocked(func() { existing[index], err = g.findExistingRows(inserts[index]) })
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	hasAttempt, err := g.readAttemptIDs(ctx, slices.Concat(existing...))
+	hasAttempt, err := g.readAttemptIDs(ctx, inserts, slices.Concat(existing...))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for index, insert := range inserts {
-		if existing[index] != nil && !hasAttempt[attemptKey{insert.file.Partition, insert.AttemptIDSum}] {
+		if existing[index] != nil && !hasAttempt[attemptKey{insert.file.Partition, insert.AttemptID}] {
 			hasEqualInsert[insert.file] = true
 			g.logger.Warn("the shard has another insert with the values of a salvaged one", "path", insert.file.Name,
-				"block_id", fmt.Sprintf("%x", insert.BlockID[:]), "rows", insert.RowCount)
+				"block_id", fmt.Sprintf("%x", insert.Block.ID[:]), "rows", insert.RowCount)
 		}
 	}
-	return hasEqualInsert, nil
+	return nil
 }
 
 // findExistingRows returns where the group has the block ID of insert, unless its rows have expired. It runs under the mutex.
 func (g *group) findExistingRows(insert equalInsert) ([]manifest.Range, error) {
-	block := getBlock(insert.Insert)
+	block := insert.Block
 	var indexed []manifest.BlockWrite
 	for _, id := range block.ListIDs() {
 		writes, err := g.journal.FindBlockWrites(id)
@@ -135,9 +137,12 @@ func (g *group) findExistingRows(insert equalInsert) ([]manifest.Range, error) {
 	return existing, nil
 }
 
-// readAttemptIDs waits until the replica has the rows of ranges, and returns the attempt IDs in their files.
-func (g *group) readAttemptIDs(ctx context.Context, ranges []manifest.Range) (map[attemptKey]bool, error) {
+// readAttemptIDs waits until the replica has the rows of ranges, and returns which attempts of inserts their files have.
+func (g *group) readAttemptIDs(ctx context.Context, inserts []equalInsert, ranges []manifest.Range) (map[attemptKey]bool, error) {
 	hasAttempt, isRead := map[attemptKey]bool{}, map[inventory.File]bool{}
+	for _, insert := range inserts {
+		hasAttempt[attemptKey{insert.file.Partition, insert.AttemptID}] = false
+	}
 	for _, rows := range ranges {
 		var files []inventory.File
 		var handles []*part.File
@@ -158,7 +163,10 @@ func (g *group) readAttemptIDs(ctx context.Context, ranges []manifest.Range) (ma
 		})
 		for index := 0; index < len(handles) && err == nil; index++ {
 			err = handles[index].ScanInserts(func(insert part.Insert) error {
-				hasAttempt[attemptKey{rows.Partition, insert.AttemptIDSum}] = true
+				key := attemptKey{rows.Partition, insert.AttemptIDSum}
+				if _, isRequested := hasAttempt[key]; isRequested {
+					hasAttempt[key] = true
+				}
 				return nil
 			})
 		}

@@ -29,7 +29,10 @@ type Insert struct {
 type File struct {
 	Name      string
 	Partition string
-	Inserts   []Insert
+	Inserts   []Insert // The records that are in memory.
+	// ScanInserts visits all records, always in the same order. ScannedVersion is their highest table version.
+	ScanInserts    func(visit func(Insert) error) error
+	ScannedVersion uint64
 }
 
 // GetVersion returns the highest table version among the inserts.
@@ -37,7 +40,7 @@ func (f *File) GetVersion() (version uint64) {
 	for _, insert := range f.Inserts {
 		version = max(version, insert.TableVersion)
 	}
-	return version
+	return max(version, f.ScannedVersion)
 }
 
 // GetVisibility says what salvage does with the file. It replays visible rows, keeps detached ones until the table

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"errors"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -22,24 +23,35 @@ func (i Insert) getKey(id schema.BlockID) insertKey {
 }
 
 // ContainsInserts reports whether files have each insert of required. For one with a token, any attempt counts.
-func ContainsInserts(files, required []*File) bool {
-	identities := map[insertKey]manifest.BlockIdentity{}
-	for _, file := range files {
-		for _, insert := range file.Inserts {
+func ContainsInserts(files, required []*File) (bool, error) {
+	errAbsent := errors.New("an insert is absent")
+	var identities []manifest.BlockIdentity
+	indexes := map[insertKey][]int{}
+	err := ScanChunks(required, func(_ *File, insert Insert) {
+		for _, id := range insert.Block.ListIDs() {
+			key := insert.getKey(id)
+			indexes[key] = append(indexes[key], len(identities))
+		}
+		identities = append(identities, insert.Block.BlockIdentity)
+	}, func() error {
+		isFound := make([]bool, len(identities))
+		err := scanRecords(files, func(_ *File, insert Insert) error {
 			for _, id := range insert.Block.ListIDs() {
-				identities[insert.getKey(id)] = insert.Block.BlockIdentity
+				for _, index := range indexes[insert.getKey(id)] {
+					isFound[index] = isFound[index] || insert.Block.HasContentOf(identities[index])
+				}
 			}
+			return nil
+		})
+		if err == nil && slices.Contains(isFound, false) {
+			return errAbsent
 		}
+		identities = identities[:0]
+		clear(indexes)
+		return err
+	})
+	if errors.Is(err, errAbsent) {
+		return false, nil
 	}
-	for _, file := range required {
-		for _, insert := range file.Inserts {
-			if !slices.ContainsFunc(insert.Block.ListIDs(), func(id schema.BlockID) bool {
-				identity, found := identities[insert.getKey(id)]
-				return found && identity.HasContentOf(insert.Block.BlockIdentity)
-			}) {
-				return false
-			}
-		}
-	}
-	return true
+	return err == nil, err
 }
