@@ -141,6 +141,7 @@ func (s *Shard) Create() {
 	s.t.Helper()
 	s.advanceTable(func(*manifest.Table, *schema.Table) {})
 	s.startReplicas(true, 0, 1, 2)
+	s.waitForTable() // A leader confirms reads before it has logged the schema.
 	s.Sync()
 }
 
