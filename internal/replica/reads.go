@@ -21,7 +21,11 @@ const (
 	// electionTimeout is how long a read that no other replica can take waits for a leader. It exceeds
 	// registryCheckLifetime, so the read also notices a registry that was lost just before it.
 	electionTimeout = 2 * time.Second
-	syncRetryDelay  = 100 * time.Millisecond
+	// slowElectionTimeout replaces electionTimeout if only a slow registry can be the obstacle.
+	slowElectionTimeout = 20 * time.Second
+	// delayedRegistryTimeout is the part of it after which a read accepts registryDelayed as the cause.
+	delayedRegistryTimeout = 8 * time.Second
+	syncRetryDelay         = 100 * time.Millisecond
 )
 
 // OpenSnapshot returns the parts of this node's shard of a table, at one position. Unless options allow a
@@ -40,12 +44,21 @@ func (h *Host) OpenSnapshot(ctx context.Context, tableUUID string, options part.
 }
 
 func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (snapshot *part.Snapshot, err error) {
-	for deadline := time.Now().Add(electionTimeout); ; {
-		if options.AllowStale || options.AllowStaleWithoutRegistry && g.isRegistryUnusable(ctx) {
+	for startedAt := time.Now(); ; {
+		timeout, minimumFault := electionTimeout, registryUnusable
+		if err != nil {
+			minimumFault = registryFull
+		}
+		if err != nil && options.AllowStaleWithoutRegistry && g.isAwaitingSlowRegistry() {
+			if timeout = slowElectionTimeout; time.Since(startedAt) > delayedRegistryTimeout {
+				minimumFault = registryDelayed
+			}
+		}
+		if options.AllowStale || options.AllowStaleWithoutRegistry && g.hasRegistryFault(ctx, minimumFault) {
 			g.runLocked(func() { snapshot, err = g.createStaleSnapshot(options.MinimumVersion) })
 			return snapshot, err
 		}
-		if err != nil && time.Now().After(deadline) {
+		if err != nil && time.Since(startedAt) > timeout {
 			return nil, err
 		}
 		snapshot, err = g.waitForConfirmedSnapshot(ctx, options)
@@ -53,6 +66,13 @@ func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (
 			return snapshot, err
 		}
 	}
+}
+
+// isAwaitingSlowRegistry reports whether enough replicas are up for a read, while requests to the registry are slow.
+func (g *group) isAwaitingSlowRegistry() bool {
+	var hasQuorum bool
+	g.runLocked(func() { hasQuorum = g.machine.GetStatus().ActiveCount > 1 })
+	return hasQuorum && g.host.registry.IsSlow()
 }
 
 // createStaleSnapshot returns the local parts for a query that was planned at plannedVersion. If the group has not logged
@@ -76,14 +96,17 @@ func (g *group) waitForConfirmedSnapshot(ctx context.Context, options part.ReadO
 	h := g.host
 	confirmContext, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
-	position, err := h.config.Shards.ReadPosition(confirmContext, g.id)
+	reply, err := h.config.Shards.SubmitRead(confirmContext, g.id)
+	if reply.NeedsRegistryCheck && options.WaitForLeader {
+		err = g.confirmPosition(ctx, reply.Position)
+	}
 	if err != nil {
 		return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s cannot confirm that it is current: %w", h.node.Name, err)
 	}
 	catchUpContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	waitError := g.waitUntil(catchUpContext, func() bool {
-		snapshot, err = g.createSnapshot(position, options, false)
+		snapshot, err = g.createSnapshot(reply.Position, options, false)
 		return !errcode.Is(err, errcode.AllReplicasAreStale)
 	})
 	return snapshot, cmp.Or(err, waitError)

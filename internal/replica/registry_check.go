@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -13,11 +14,21 @@ import (
 // registryCheckLifetime is how long after its start a check applies to new reads, which bounds their load on etcd.
 const registryCheckLifetime = time.Second
 
+// registryFault is a state of the registry that a slow node or link cannot imitate. A higher value is worse.
+type registryFault uint8
+
+const (
+	noRegistryFault  registryFault = iota
+	registryDelayed                // etcd itself delays reads, and can be too slow for an election.
+	registryFull                   // etcd can confirm a leader, but not elect one.
+	registryUnusable               // Missing, damaged, restored, behind this replica's journal, or unreachable.
+)
+
 // registryCheck is one read of a group's registry.
 type registryCheck struct {
-	expiresAt  time.Time
-	done       chan struct{}
-	isUnusable bool // Valid once done is closed.
+	expiresAt time.Time
+	done      chan struct{}
+	fault     registryFault // Valid once done is closed.
 }
 
 func (c *registryCheck) isExpired() bool {
@@ -36,16 +47,16 @@ type registryChecker struct {
 	latest *registryCheck
 }
 
-// isRegistryUnusable reports whether the registry is known to be missing, damaged, restored, behind this replica's journal,
-// or unreachable. A timeout shows none of that. Concurrent callers share one check.
-func (g *group) isRegistryUnusable(ctx context.Context) bool {
+// hasRegistryFault reports whether the registry is known to have minimumFault or a worse one. A timeout shows none.
+// Concurrent callers share one check.
+func (g *group) hasRegistryFault(ctx context.Context, minimumFault registryFault) bool {
 	for calledAt := time.Now(); ; {
 		check := g.startRegistryCheck()
 		select {
 		case <-check.done:
 			// A slow check can describe an outage that had ended before this call.
-			if !check.isUnusable || calledAt.Before(check.expiresAt) {
-				return check.isUnusable
+			if hasFault := check.fault >= minimumFault; !hasFault || calledAt.Before(check.expiresAt) {
+				return hasFault
 			}
 		case <-ctx.Done():
 			return false
@@ -66,14 +77,41 @@ func (g *group) startRegistryCheck() *registryCheck {
 	checker.latest = check
 	g.tasks.start(func(ctx context.Context) {
 		defer close(check.done)
-		if err := g.host.registry.CheckReachability(ctx); err != nil {
-			check.isUnusable = errors.Is(err, etcdstore.ErrUnreachable)
-			return
-		}
-		// The registry is read last, or the appends of a working leader would make it look stale.
-		var journaled manifest.Position
-		g.runLocked(func() { journaled = g.machine.GetVoteReport().Last })
-		check.isUnusable = g.host.registry.IsGroupInvalid(ctx, g.id, journaled)
+		check.fault = g.findRegistryFault(ctx)
 	})
 	return check
+}
+
+func (g *group) findRegistryFault(ctx context.Context) registryFault {
+	store := g.host.registry
+	delayedReadCount := store.CountDelayedReads()
+	if err := store.CheckReachability(ctx); errors.Is(err, etcdstore.ErrUnreachable) {
+		return registryUnusable
+	} else if err != nil {
+		return noRegistryFault
+	}
+	// The registry is read last, or the appends of a working leader would make it look stale.
+	var journaled manifest.Position
+	g.runLocked(func() { journaled = g.machine.GetVoteReport().Last })
+	switch {
+	case store.IsGroupInvalid(ctx, g.id, journaled):
+		return registryUnusable
+	case store.HasSpaceAlarm(ctx):
+		return registryFull
+	case store.CountDelayedReads() > delayedReadCount:
+		return registryDelayed
+	}
+	return noRegistryFault
+}
+
+// confirmPosition completes the confirmation of a reply with NeedsRegistryCheck.
+func (g *group) confirmPosition(ctx context.Context, position manifest.Position) error {
+	guard, err := g.host.registry.ReadGuard(ctx, g.id)
+	if err != nil {
+		return err
+	}
+	if !guard.ConfirmsPosition(position) {
+		return fmt.Errorf("the registry does not confirm the leader's position %s", position)
+	}
+	return nil
 }

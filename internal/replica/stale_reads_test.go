@@ -11,15 +11,14 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/foundation/traffic"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 	"lodestone.example/lodestone.git/internal/replica/journal"
@@ -44,20 +43,16 @@ func TestSlowRegistryAllowsNoStaleRead(t *testing.T) {
 		ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 	) error {
 		err := invoke(ctx, method, request, reply, connection, options...)
+		if status.Code(err) == codes.InvalidArgument && isSlow.Load() { // A slow link also delays a rejection.
+			wait.Sleep(t.Context(), 6*time.Second)
+		}
 		for count := 0; count < 60 && err == nil && isSlow.Load() && strings.HasSuffix(method, "/Range"); count++ {
 			wait.Sleep(ctx, 100*time.Millisecond)
 			err = invoke(ctx, method, request, reply, connection, options...)
 		}
 		return err
 	}
-	meter := &traffic.Meter{}
-	etcd, err := clientv3.New(clientv3.Config{
-		Endpoints: shardtest.StartEtcd(t).Endpoints(), Logger: zap.NewNop(), Context: traffic.NewContext(context.Background(), meter),
-		DialOptions: []grpc.DialOption{grpc.WithContextDialer(meter.Dial), grpc.WithChainUnaryInterceptor(delayCall)},
-	})
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = etcd.Close() })
-	s := shardtest.New(t, etcd, "main")
+	s := shardtest.New(t, connectWithInterceptor(t, shardtest.StartEtcd(t), delayCall), "main")
 	s.Create()
 	s.Stop(0, 1)
 	isSlow.Store(true)

@@ -94,6 +94,14 @@ func CheckHeadStamp(stored StampedValue) error {
 	return nil
 }
 
+// ConfirmsPosition reports whether the registry contains position, and no other epoch has claimed it since.
+func (g Guard) ConfirmsPosition(position manifest.Position) bool {
+	var claimed manifest.Epoch
+	var head Head
+	return manifest.DecodeValue(g.Claim, &claimed) == nil && manifest.DecodeValue(g.Head, &head) == nil &&
+		claimed == position.Epoch && head.Last.Position.Epoch == position.Epoch && head.Last.Position.Index >= position.Index
+}
+
 // checkFormats returns an error if any key has an unknown format, even one that damage hides from verify. It also
 // decodes the replica records. isComplete says that verify has succeeded, so that the log is not decoded twice.
 func (i *Image) checkFormats(keys []KeyValue, isComplete bool) error {

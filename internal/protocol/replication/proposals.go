@@ -129,10 +129,6 @@ func (g *Group) startRead(id uint64, read *Read) {
 		g.reply(id, refuseTransiently(errcode.TableIsReadOnly, "the shard is salvaging parts after a restore from parts"))
 		return
 	}
-	if g.isRegistryUnreachable() && !g.hasVerifiedFollowers() {
-		g.reply(id, refuse(errcode.TooFewLiveReplicas, "neither the third replica nor the coordination service can confirm the leader's position"))
-		return
-	}
 	l.readIndexRound++
 	l.requestReports()
 	reply := Reply{Position: g.manifest.Head.Position, Version: g.manifest.Version}
@@ -165,12 +161,32 @@ func (g *Group) replyToReads() {
 	for p := &l.proposals; len(p.reads) > 0 && p.reads[0].readIndexRound <= confirmedReadIndexRound; p.reads = p.reads[1:] {
 		g.reply(p.reads[0].id, p.reads[0].reply)
 	}
+	if g.isRegistryUnreachable() && !g.hasVerifiedFollowers() {
+		for p := &l.proposals; len(p.reads) > 0 && g.isConfirmedByFollower(p.reads[0]); p.reads = p.reads[1:] {
+			g.refuseRead(p.reads[0])
+		}
+	}
+}
+
+// isConfirmedByFollower reports whether read lacks at most the confirmation of the registry.
+func (g *Group) isConfirmedByFollower(read readWaiter) bool {
+	return read.readIndexRound <= g.leadership.getConfirmedReadIndexRound(g.config.Replica, read.readIndexRound)
+}
+
+// refuseRead ends an unconfirmed read. The leader's check of the registry queues behind its writes, so the caller's
+// own check can still succeed.
+func (g *Group) refuseRead(read readWaiter) {
+	refusal := refuse(errcode.TooFewLiveReplicas, "neither both followers, nor one and the coordination service, confirmed the leader's position")
+	if g.isConfirmedByFollower(read) {
+		refusal.Position, refusal.NeedsRegistryCheck = read.reply.Position, true
+	}
+	g.reply(read.id, refusal)
 }
 
 func (g *Group) expireRequests() {
 	p, now := &g.leadership.proposals, g.clock.Elapsed
 	for ; len(p.reads) > 0 && now >= p.reads[0].deadline; p.reads = p.reads[1:] {
-		g.reply(p.reads[0].id, refuse(errcode.TooFewLiveReplicas, "neither both followers, nor one and the coordination service, confirmed the leader's position"))
+		g.refuseRead(p.reads[0])
 	}
 	if g.isRegistryUnreachable() {
 		reason := "the coordination service is unavailable: " + g.registry.lastError

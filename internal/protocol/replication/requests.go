@@ -109,6 +109,9 @@ type Reply struct {
 	ExpiredRows     *manifest.ExpiredRows `cbor:"40,keyasint,omitempty"` // See Read.
 	// Delay is the time for which the writer of a Reserve waits before it builds its parts.
 	Delay time.Duration `cbor:"30,keyasint,omitempty"`
+	// NeedsRegistryCheck accompanies the refusal of a Read that one follower has confirmed. Position is valid if a
+	// later read of the registry passes registry.Guard.ConfirmsPosition.
+	NeedsRegistryCheck bool `cbor:"57,keyasint,omitempty"`
 }
 
 // Submit starts request. Exactly one Reply with id follows.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
@@ -22,11 +24,15 @@ const (
 	maxSilentTicks  = 50
 	// maxSilentTicksInOutage replaces maxSilentTicks once an outage is known. One refusal suffices then.
 	maxSilentTicksInOutage = 10
+	// firstProbeTick is when a check begins to measure its pending read in round trips, at most one for each tick.
+	firstProbeTick = 5
+	// delayedReadProbes is the number of probes that must overtake a read to show that the member delays it.
+	delayedReadProbes = 3
 	// maxReachabilityTicks ends a check without a conclusion. It outlasts two of etcd's own request timeouts.
 	maxReachabilityTicks = 200
 )
 
-// ErrUnreachable means that every member refuses reads or connections, or sends no byte.
+// ErrUnreachable means that every member refuses reads or connections, sends no byte, or answers probes but no read.
 var ErrUnreachable = errors.New("etcd is unreachable")
 
 // CheckReachability returns nil once a member has served a linearizable read, or ErrUnreachable. Any other error is
@@ -52,11 +58,26 @@ func (s *Store) CheckReachability(ctx context.Context) (err error) {
 	return err
 }
 
+// CountDelayedReads returns how many reads of CheckReachability a member has delayed while it answered probes.
+func (s *Store) CountDelayedReads() uint64 { return s.delayedReadCount.Load() }
+
 func (s *Store) checkMember(ctx context.Context, member, refusedTickLimit, silentTickLimit int) error {
-	pending, previousBytes := s.startLinearizableRead(ctx, member), s.meter.GetReceivedBytes(s.addresses[member])
+	key := GetClusterPrefix(s.cluster)
+	pending, previousBytes := s.startLinearizableRead(ctx, member, key), s.meter.GetReceivedBytes(s.addresses[member])
 	firstRefusalTick, lastByteTick := maxReachabilityTicks, 0
-	for tick := 0; tick < maxReachabilityTicks; {
+	var pendingProbe <-chan error
+	for tick, probeCount := 0, 0; tick < maxReachabilityTicks; {
 		select {
+		case err := <-pendingProbe:
+			// A slow link or node delays the probes too, so only a stalled member lets this many overtake a read.
+			if pendingProbe = nil; errors.Is(rpctypes.Error(err), rpctypes.ErrEmptyKey) {
+				if probeCount++; probeCount == delayedReadProbes {
+					s.delayedReadCount.Add(1)
+				}
+			}
+			if firstProbeTick+probeCount >= silentTickLimit {
+				return ErrUnreachable
+			}
 		case err := <-pending:
 			if err == nil || ctx.Err() != nil {
 				return ctx.Err()
@@ -73,21 +94,37 @@ func (s *Store) checkMember(ctx context.Context, member, refusedTickLimit, silen
 				return ErrUnreachable
 			}
 			if pending == nil {
-				pending = s.startLinearizableRead(ctx, member)
+				pending = s.startLinearizableRead(ctx, member, key)
+			}
+			if pendingProbe == nil && tick >= firstProbeTick {
+				pendingProbe = s.startLinearizableRead(ctx, member, "") // etcd rejects an empty key before it uses Raft or its disk.
 			}
 		}
 	}
 	return fmt.Errorf("etcd at %s: %w", s.addresses[member], context.DeadlineExceeded)
 }
 
-func (s *Store) startLinearizableRead(ctx context.Context, member int) <-chan error {
+func (s *Store) startLinearizableRead(ctx context.Context, member int, key string) <-chan error {
 	result := make(chan error, 1)
 	go func() {
 		_, err := etcdserverpb.NewKVClient(singleAttemptConnection{s.connections[member]}).
-			Range(clientv3.WithRequireLeader(ctx), &etcdserverpb.RangeRequest{Key: []byte(GetClusterPrefix(s.cluster))}, grpc.WaitForReady(false))
+			Range(clientv3.WithRequireLeader(ctx), &etcdserverpb.RangeRequest{Key: []byte(key)}, grpc.WaitForReady(false))
 		result <- err
 	}()
 	return result
+}
+
+// HasSpaceAlarm reports whether etcd is known to refuse writes because of its NOSPACE alarm.
+func (s *Store) HasSpaceAlarm(ctx context.Context) bool {
+	status, err := s.readStatus(ctx, maxAttempt)
+	return err == nil && strings.Contains(strings.Join(status.GetErrors(), " "), etcdserverpb.AlarmType_NOSPACE.String())
+}
+
+// ReadGuard makes one attempt, with the longest timeout, at a linearizable read of the claim and the head of group.
+func (s *Store) ReadGuard(ctx context.Context, group manifest.GroupID) (registry.Guard, error) {
+	// The empty guard holds only if both keys are absent. Otherwise the result has their values.
+	result, err := s.Execute(ctx, group, &registry.Transaction{Purpose: registry.PurposeRead}, maxAttempt)
+	return result.Actual, err
 }
 
 // IsGroupInvalid reports whether the registry of group is known to be missing, damaged, behind journaled, or restored.

@@ -34,6 +34,8 @@ const (
 	minTimeout    = 250 * time.Millisecond
 	maxTimeout    = 5 * time.Second
 	latencyFactor = 5
+	// maxAttempt is an attempt number that gets maxTimeout.
+	maxAttempt = 100
 	// probeTimeout, plus the recent latency, bounds a read that a member answers from its own state.
 	probeTimeout = 50 * time.Millisecond
 	// probeAfterIdle makes a follower probe before it campaigns. Its member can have died long ago, and the
@@ -79,7 +81,8 @@ type Store struct {
 	reads                      prometheus.Counter
 
 	// isUnreachable holds from a check that has found an outage until the next request that succeeds.
-	isUnreachable atomic.Bool
+	isUnreachable    atomic.Bool
+	delayedReadCount atomic.Uint64
 
 	mutex sync.Mutex
 	// member is the one in use. The store moves on when it fails, so that a frozen member delays one
@@ -87,6 +90,7 @@ type Store struct {
 	member      int
 	latency     time.Duration // A moving average.
 	succeededAt time.Time
+	delayedAt   time.Time // When an attempt last took minTimeout or more.
 	// lastBatch is the newest batch of appends, which can be open, in flight or done.
 	lastBatch *batch
 	// lastLineageCheck is the newest check, which can be waiting, in flight or done.
@@ -197,6 +201,10 @@ func callMember[T any](ctx context.Context, s *Store, sizeBytes, attempt int, ca
 	if err != nil && callContext.Err() != nil {
 		err = context.Cause(callContext)
 	}
+	// A member reports its status without a quorum or a working disk.
+	if _, isStatus := any(response).(*etcdserverpb.StatusResponse); err == nil && !isStatus {
+		s.isUnreachable.Store(false)
+	}
 	return response, s.recordAttempt(ctx, member, min(time.Since(start), timeout), err)
 }
 
@@ -211,6 +219,13 @@ func (s *Store) waitForShare(ctx context.Context, sizeBytes int) error {
 	}
 	wait.Sleep(ctx, start+rand.N(end-start+1))
 	return ctx.Err()
+}
+
+// IsSlow reports whether a recent request was slow. The cause can be etcd, the network or this node.
+func (s *Store) IsSlow() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.delayedAt) < maxTimeout
 }
 
 func (s *Store) isMemberUnconfirmed() bool {
@@ -247,17 +262,19 @@ func (s *Store) chooseMember(ctx context.Context, sizeBytes, attempt int) (membe
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	timeout = max(minTimeout, latencyFactor*s.latency) + time.Duration(sizeBytes)*time.Second/timeoutBytesPerSecond
-	return s.member, min(timeout+timeout*time.Duration(min(attempt, 100))/2, maxTimeout)
+	return s.member, min(timeout+timeout*time.Duration(min(attempt, maxAttempt))/2, maxTimeout)
 }
 
 // recordAttempt updates the latency or leaves the member that has failed. It returns err with its context.
 func (s *Store) recordAttempt(ctx context.Context, member int, latency time.Duration, err error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if latency >= minTimeout {
+		s.delayedAt = time.Now()
+	}
 	if err == nil {
 		s.latency += (latency - s.latency) / 8
 		s.succeededAt = time.Now()
-		s.isUnreachable.Store(false)
 		return nil
 	}
 	if s.member == member && !errors.Is(ctx.Err(), context.Canceled) {

@@ -37,8 +37,13 @@ func (c *Client) ReadExpiredRows(ctx context.Context, group manifest.GroupID) (*
 
 // ReadPosition returns a position of group that includes every insert acknowledged before the call.
 func (c *Client) ReadPosition(ctx context.Context, group manifest.GroupID) (manifest.Position, error) {
-	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{}}, readRetryWindow)
+	reply, err := c.SubmitRead(ctx, group)
 	return reply.Position, err
+}
+
+// SubmitRead is ReadPosition with the leader's whole reply, which it also returns for a refusal.
+func (c *Client) SubmitRead(ctx context.Context, group manifest.GroupID) (replication.Reply, error) {
+	return c.call(ctx, group, replication.Request{Read: &replication.Read{}}, readRetryWindow)
 }
 
 // ReadCommittedPosition is ReadPosition for a salvage, for whose end that can wait.
