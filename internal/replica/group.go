@@ -168,6 +168,7 @@ func (g *group) processEvents(events []func()) {
 
 func (g *group) tick() {
 	g.machine.SetClusterGroupCount(len(*g.host.groups.Load()) * len(g.host.config.Topology.Shards))
+	g.machine.SetPartsUnreadable(g.host.config.PartCache.CheckReads() != nil)
 	g.machine.Tick(g.host.links.getProcesses())
 }
 

@@ -87,6 +87,9 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 	if machine.Leader >= 0 {
 		status.Leader = h.names[machine.Leader]
 	}
+	if err := h.config.PartCache.CheckReads(); err != nil {
+		status.PartReadError = err.Error()
+	}
 	if g.salvageError != nil {
 		status.SalvageError = g.salvageError.Error()
 	}

@@ -31,6 +31,7 @@ type Impairment uint8
 const (
 	unimpaired Impairment = iota
 	failedMerge
+	unreadableParts
 	missingParts
 	outdatedTable // Only a leader can tell, by comparing the reports.
 	unreadableIndex
@@ -39,8 +40,8 @@ const (
 
 func (i Impairment) String() string {
 	return [...]string{
-		"it is not impaired", "one of its merges fails", "it has not stored the parts that it lacks", "its copy of the catalog is behind",
-		"it cannot read its block IDs", "its journal does not sync",
+		"it is not impaired", "one of its merges fails", "it cannot read its parts", "it has not stored the parts that it lacks",
+		"its copy of the catalog is behind", "it cannot read its block IDs", "its journal does not sync",
 	}[min(i, stalledJournal)]
 }
 
@@ -84,6 +85,7 @@ type impairmentState struct {
 	reportedUntil        [stalledJournal + 1]time.Duration
 	syncTimer, partTimer progressTimer
 	handoverNotBefore    time.Duration
+	hasUnreadableParts   bool
 
 	indexError    error // Of the last read of unreadableID.
 	unreadableID  schema.BlockID
@@ -94,6 +96,11 @@ func (s *impairmentState) recordIndexRead(id schema.BlockID, err error, now time
 	if err != nil || id == s.unreadableID {
 		s.unreadableID, s.indexError, s.indexProbedAt = id, err, now
 	}
+}
+
+// SetPartsUnreadable states whether the node's reads of parts fail or hang.
+func (g *Group) SetPartsUnreadable(areUnreadable bool) {
+	g.impairment.hasUnreadableParts = areUnreadable
 }
 
 func (g *Group) updateImpairment() {
@@ -118,6 +125,8 @@ func (g *Group) updateImpairment() {
 		s.current = unreadableIndex
 	case s.partTimer.hasExpired(now):
 		s.current = missingParts
+	case s.hasUnreadableParts:
+		s.current = unreadableParts
 	case len(g.failedMerges) > 0:
 		s.current = failedMerge
 	default:

@@ -56,11 +56,12 @@ type GroupStatus struct {
 	RegistryPath   string `json:"registry_path"`
 	RegistryDigest string `json:"registry_digest"` // Empty if not requested, or if the registry is not complete.
 	RegistryError  string `json:"registry_error"`
-	MergeError     string `json:"merge_error"`   // Of a pending merge that has failed repeatedly.
-	SalvageError   string `json:"salvage_error"` // Of the last attempt.
-	DiskError      string `json:"disk_error"`    // The journal is stalled or unreadable.
-	StampProblem   string `json:"stamp_problem"` // Set only by Host.CheckStamps.
-	StorageError   string `json:"storage_error"` // Why it cannot store an insert. Set only by Host.CheckStorage.
+	MergeError     string `json:"merge_error"`     // Of a pending merge that has failed repeatedly.
+	SalvageError   string `json:"salvage_error"`   // Of the last attempt.
+	DiskError      string `json:"disk_error"`      // The journal is stalled or unreadable.
+	StampProblem   string `json:"stamp_problem"`   // Set only by Host.CheckStamps.
+	StorageError   string `json:"storage_error"`   // Why it cannot store an insert. Set only by Host.CheckStorage.
+	PartReadError  string `json:"part_read_error"` // A read of a part of any table hangs, or has failed recently.
 	// PartLimitError is the refusal of a leader for a partition that has too many parts.
 	PartLimitError string `json:"part_limit_error"`
 

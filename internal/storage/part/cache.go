@@ -21,6 +21,7 @@ type CacheOptions struct {
 type Cache struct {
 	fs      vfs.FS
 	options CacheOptions
+	monitor readMonitor
 
 	mutex       sync.Mutex // Guards the fields below, and the descriptor and entries of every File.
 	descriptors list.List  // Of *descriptor, most recently used first.
@@ -78,7 +79,7 @@ func (c *Cache) acquireDescriptor(owner *File) (*descriptor, error) {
 		return open, nil
 	}
 	c.mutex.Unlock()
-	file, err := c.fs.Open(owner.path)
+	file, err := c.openFile(owner.path)
 	if err != nil {
 		return nil, err
 	}

@@ -95,7 +95,7 @@ func (f *File) Summary() (Summary, error) {
 
 // Verify checks every checksum of the file that is now at the path, bypassing the cache. throttle can be nil.
 func (f *File) Verify(ctx context.Context, throttle func(bytes int) error) error {
-	file, err := f.cache.fs.Open(f.path)
+	file, err := f.cache.openFile(f.path)
 	if err != nil {
 		return classifyError(f.path, err)
 	}

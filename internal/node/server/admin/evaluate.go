@@ -325,8 +325,12 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 		if replica.StampProblem != "" {
 			addProblem(Degraded, "", replica.StampProblem, e.formatRepairAdvice())
 		}
+		const diskAdvice = `Check its disk. To replace it, see "Disk lost" in docs/runbook.md.`
 		if replica.DiskError != "" {
-			addProblem(Degraded, replica.Node, replica.DiskError, `Check its disk. To replace it, see "Disk lost" in docs/runbook.md.`)
+			addProblem(Degraded, replica.Node, replica.DiskError, diskAdvice)
+		}
+		if replica.PartReadError != "" {
+			addProblem(Degraded, replica.Node, "cannot read parts: "+replica.PartReadError, diskAdvice)
 		}
 		if replica.StorageError != "" {
 			addProblem(Degraded, replica.Node, "cannot store inserts: "+replica.StorageError, storageAdvice)
