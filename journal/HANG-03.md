@@ -13,3 +13,4 @@ applied a schema. A registry that is not untouched allows stale reads.
 unreadable until etcd returns. A lagging replica alone still cannot see a rollback of etcd's data directories.
 
 **Tests.** `TestStaleReadHasPendingColumn`, `TestAppliedSchemaBecomesDurableWithoutRead` and `TestReplicaBehindRestoredRegistryAnswersStale` fail without the fix.
+The two remainders are expected failures in `internal/replica/refused_reads_test.go`.
