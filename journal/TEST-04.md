@@ -48,7 +48,7 @@ The full-disk tests skipped on any failure of the mount. They now fail unless th
 
 ## Faults of the product
 
-**A replica that crashed before its first journal write looked like an empty disk.** Its catalog already listed the table, so after a wipe and a restart the shard needed
+**A replica that crashed before its first journal write looked like an empty disk** (HANG-22). Its catalog already listed the table, so after a wipe and a restart the shard needed
 `--assume-lost`. It is now a voter if its journal database has survived, and its confirmed catalog has the shard as unstarted.
 `TestCrashBeforeFirstJournalWriteNeedsNoFlagAfterWipe` fails without the fix, and `TestLostJournalOfNewTableIsNoEvidence` without its condition.
 The flag is still needed if the disk never had a confirmed catalog, or if that first sync stalls until the catalog records the start. The simulator of groups does not model this evidence.
