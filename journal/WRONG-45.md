@@ -16,6 +16,7 @@ another shard. The hash of the bytes included every default that is not determin
 - The maps of a dropped column are sorted after the conversion.
 - The hash of the bytes omits the defaults if none depends on the time, a random value or another column. The definition records the drop of such a
   column, because its value had a part in selecting the shard.
+- A sibling: that hash now covers `insert_allow_materialized_columns`. The same bytes with it were a duplicate, which discarded the value.
 
 ## Cost
 
@@ -28,8 +29,10 @@ An insert record has two block IDs, and each of these would need a third. That c
 - Two runs of `lodestone sql` with the same standard input, around an `ALTER` that changes its values. The second ID identifies the attempts of one run.
 - Input with an unknown field that is encoded again, such as with another order of keys. Its values cannot identify it, because two events can differ in that field alone.
 
-From reading the code: a block of the native protocol usually has no hash of its bytes, so the typed string can still be doubled there.
+From reading the code: a block of the native protocol usually has no hash of its bytes, so the typed string can still be doubled there. No record of
+9e569eb has that hash either, so its retry across both the upgrade and such an `ALTER` is doubled as it was before.
 
 ## Test
 
 `TestTypedRetryCountsOnceAfterDropColumn` fails in each of its three cases without the fix. `TestExpectedFailuresOfInsertIdentity` shows the unknown field and the two runs.
+`TestRepeatDoesNotDiscardValueOfMaterializedColumn` fails without the fix of the sibling.

@@ -59,7 +59,7 @@ func (i *Insert) HashInput(formatName string, data io.Reader, options *format.Re
 	}
 	input.hasher, input.canBeBlockID = xxh3.New(), i.options.Columns == nil
 	input.description = fmt.Sprintf("%s %q %d %d %d %d %d", name, i.options.Columns,
-		options.CSVDelimiter, options.SkipFirstCSVLines, options.SkipFirstTSVLines, options.CSVHeaderDetection, options.TSVHeaderDetection)
+		options.CSVDelimiter, options.SkipFirstCSVLines, options.SkipFirstTSVLines, options.CSVHeaderDetection, options.TSVHeaderDetection) + i.describeSuppliedKinds()
 	// These options can change the values of an added column alone.
 	_, _ = fmt.Fprintf(input.hasher, "%d %t\n", options.DateOrder, options.SkipNestedObjects) // A hasher never fails.
 	return io.TeeReader(data, input.hasher)
@@ -72,9 +72,17 @@ func (i *Insert) HashBlock(fields []column.Field, block *column.Block) {
 		return
 	}
 	if i.input.hasher == nil {
-		i.input.hasher = xxh3.New()
+		i.input.hasher, i.input.description = xxh3.New(), i.describeSuppliedKinds()
 	}
 	_, _ = i.input.hasher.Write(nativeblock.Append(nil, fields, block, nativeblock.Options{})) // A hasher never fails.
+}
+
+// describeSuppliedKinds returns the part of inputState.description that says whether the field of a MATERIALIZED column is stored.
+func (i *Insert) describeSuppliedKinds() string {
+	if i.options.AllowsMaterialized {
+		return " materialized"
+	}
+	return ""
 }
 
 // RecordColumnNames records that the input names its columns.
