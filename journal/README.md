@@ -135,6 +135,7 @@ A class is that of the first report. A bug with several causes can have several 
 
 ### Work that stopped
 
+- [HANG-01](HANG-01.md): A drain beside dashboards collapsed
 - [HANG-02](HANG-02.md): A leader with a stalled, full or unreadable disk stayed the leader
 - [HANG-03](HANG-03.md): Three kinds of read failed while the registry was missing or stale
 - [HANG-03-union](HANG-03-union.md): A UNION failed while the registry of a later table was missing
@@ -155,6 +156,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-18](HANG-18.md): A large ATTACH BACKUP never loaded anything
 - [HANG-19](HANG-19.md): A stale read raised KeyError in clickhouse-driver
 - [HANG-20](HANG-20.md): Long after DROP COLUMN, one dead shard blocked inserts into the others
+- [HANG-21](HANG-21.md): With a replica down, a full, slow or stalled etcd failed reads
+- [HANG-23](HANG-23.md): A leader that could not read its parts stayed the leader
 - [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
 
 ### Other broken promises
