@@ -48,10 +48,14 @@ The full-disk tests skipped on any failure of the mount. They now fail unless th
 
 ## Faults of the product
 
-**A replica that crashed before its first journal write looked like an empty disk** (HANG-22). Its catalog already listed the table, so after a wipe and a restart the shard needed
-`--assume-lost`. It is now a voter if its journal database has survived, and its confirmed catalog has the shard as unstarted.
-`TestCrashBeforeFirstJournalWriteNeedsNoFlagAfterWipe` fails without the fix, and `TestLostJournalOfNewTableIsNoEvidence` without its condition.
-The flag is still needed if the disk never had a confirmed catalog, or if that first sync stalls until the catalog records the start. The simulator of groups does not model this evidence.
+**A replica that crashed before its first journal write looked like an empty disk:** [HANG-22](HANG-22.md).
 
 **An assumed loss was not recorded** (seed 920029373). All three disks were copies from before the start. `--assume-lost` ended the wait, but named only voters, so the
 empty history began without a warning, and in an epoch that was not forced. The epoch start now names those replicas. `TestStartedGroupDoesNotStartEmpty` fails without the fix.
+
+## 200,000 schedules
+
+On a364b81, with the narrowed oracle, the seeds from 920,000,000 had one violation, which is **open**. Seed 920153594 ends with "no insert succeeds".
+A shard that has never started loses a disk, and a forced generation then removes the proof that it is empty ([LOSS-22](LOSS-22.md)). It waits for `--assume-lost`, as documented, and has no row.
+The simulated operator withholds the flag, because `chooseFlags` takes a registry that was never written for an untouched one. The seed passes if it does not.
+That would widen the operator's use of the flag, needs a review of its own, and was not committed.

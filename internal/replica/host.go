@@ -202,6 +202,9 @@ func (h *Host) StartGroup(tableUUID string, options StartOptions) error {
 			return fmt.Errorf("start the replica of table %s: %w", h.config.Shards.GetTableName(tableUUID), err)
 		}
 		h.replaceGroups(func(groups map[string]*group) { groups[tableUUID] = g })
+		if hasMissedCreation && options.Table != nil && options.Table.IsStarted {
+			h.waitForJournalSync() // The caller then stores a catalog from which the next process could not tell that.
+		}
 	}
 	g.enqueueEvent(func() {
 		if options.Table != nil {
@@ -212,6 +215,13 @@ func (h *Host) StartGroup(tableUUID string, options StartOptions) error {
 		}
 	})
 	return nil
+}
+
+// waitForJournalSync returns once all writes of the journal so far are durable, or the host has failed.
+func (h *Host) waitForJournalSync() {
+	ctx, cancel := context.WithCancel(h.tasks.ctx)
+	h.journal.RequestSync(cancel)
+	<-ctx.Done()
 }
 
 func (h *Host) replaceGroups(change func(map[string]*group)) {

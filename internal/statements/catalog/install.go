@@ -163,6 +163,7 @@ func (c *Catalog) getInstallError() error {
 // applyEffects persists local, and starts and removes groups to match it. A failure does not hold back the copy in
 // memory: on a full disk, DROP TABLE must still free space. followPeers repeats what failed.
 func (c *Catalog) applyEffects(local *localCopy) {
+	c.startMissedGroups(local.state)
 	persistError := c.files.extendLog(local.history)
 	var errs []error
 	for _, uuid := range c.config.Host.ListGroups() {
@@ -189,6 +190,19 @@ func (c *Catalog) applyEffects(local *localCopy) {
 		c.config.Logger.Error("cannot apply the catalog to this node", "head", local.history.GetHead().String(), "error", err)
 	}
 	c.installError = err
+}
+
+// startMissedGroups starts the groups that have started elsewhere before this node heard of their tables. That precedes
+// the storing of next, after which a disk without their journals would look like one that has lost them.
+func (c *Catalog) startMissedGroups(next *ddl.State) {
+	if c.confirmedAtStart == nil && c.firstConfirmed.Load() == nil {
+		return
+	}
+	for _, table := range next.ListTables() {
+		if table.HasGroup(c.node.Shard) && table.IsStarted(c.node.Shard) && c.GetState().FindTableByUUID(table.Definition.UUID) == nil {
+			_ = c.startGroup(table) // applyEffects repeats a start that has failed, and reports its error.
+		}
+	}
 }
 
 // removeLegacyCatalog completes a migration once its result is durable. Each process does so once, in case the last one crashed.
