@@ -27,8 +27,9 @@ insert, because attempt IDs differ between partitions and a backup can have any 
 Entries and index records hold the window of each insert without a token. If a client has sent a dropped insert again within its window, the load now needs the setting too,
 and then adds nothing.
 
-The index has no attempt IDs. By reading, a load with the setting therefore still skips its insert if the equal one came from another backup, or was itself dropped
-in some partition or sent again after a drop. Two renumbered equal inserts with one old generation collide with a probability of 1 in 65,536.
+The index has no attempt IDs. A load with the setting therefore still skips its insert if the equal one came from another backup, or was itself dropped
+in some partition or sent again after a drop. `TestExpectedFailureEqualInsertsOfTwoBackupsLoadAsOne` shows the first; the others are from reading. Loading every
+other attempt was rejected, because it doubles a retry within the window. Two renumbered equal inserts with one old generation collide with a probability of 1 in 65,536.
 
 ## Tests
 

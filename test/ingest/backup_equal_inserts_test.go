@@ -64,3 +64,20 @@ func TestRenumberedRowsAreFoundAfterDropOfEqualInsert(t *testing.T) {
 		checkRowCount(t, node, load+settings, 1)
 	}
 }
+
+// Both inserts have generation 0, and the block ID index has no attempt IDs by which the second load could tell them apart.
+func TestExpectedFailureEqualInsertsOfTwoBackupsLoadAsOne(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	replaceTable(t, node, "(n UInt8) ORDER BY n SETTINGS replicated_deduplication_window = 1")
+	names := []string{"'first'", "'second'"}
+	for _, name := range names {
+		for _, statement := range []string{"INSERT INTO t VALUES (7)", "ALTER TABLE t FREEZE WITH NAME " + name, "INSERT INTO t VALUES (1)", "TRUNCATE TABLE t"} {
+			node.Query(t, statement)
+		}
+	}
+	for _, name := range names {
+		node.Query(t, "ALTER TABLE t ATTACH BACKUP "+name+allowNewerRows)
+	}
+	checkRowCount(t, node, "the known omission, after whose fix this test must require 2 rows", 1)
+}
