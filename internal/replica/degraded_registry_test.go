@@ -2,7 +2,9 @@ package replica_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -179,4 +181,46 @@ func TestRegistryTooSlowForElectionAllowsStaleRead(t *testing.T) {
 	isSlow.Store(true)
 	s.Start(0, 1)
 	waitForRead(s, 0, true)
+}
+
+func TestCandidateConfirmsReadWhileItsClaimFails(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	claims := make(chan string) // The value of each attempt at a claim, if the test is waiting for one.
+	s := shardtest.New(t, connectWithFault(t, shardtest.StartEtcd(t), func(_ context.Context, request any) error {
+		transaction, isTransaction := request.(*etcdserverpb.TxnRequest)
+		if !isFull.Load() || !isTransaction {
+			return nil
+		}
+		for _, operation := range transaction.Success {
+			if put := operation.GetRequestPut(); path.Base(string(put.GetKey())) == registry.ClaimKey {
+				select {
+				case claims <- string(put.Value):
+				default:
+				}
+			}
+		}
+		return rpctypes.ErrGRPCNoSpace
+	}), "main")
+	receiveClaim := func() string {
+		select {
+		case claim := <-claims:
+			return claim
+		case <-time.After(shardtest.Timeout / 4):
+			return ""
+		}
+	}
+	s.Create()
+	s.WaitUntil("a read is confirmed between two attempts at one claim", func(ctx context.Context) error {
+		isFull.Store(false)
+		s.Sync()
+		isFull.Store(true)
+		s.TryInsert(ctx, 0) // The followers campaign only once a write of the leader fails.
+		claim := receiveClaim()
+		_, err := s.Client.ReadPosition(ctx, shardtest.Group)
+		if err == nil && (claim == "" || receiveClaim() != claim) {
+			return errors.New("no candidacy has outlasted the read")
+		}
+		return err
+	})
 }

@@ -78,6 +78,10 @@ func (g *Group) handleAppend(message Message, request *Append) {
 	if epoch < g.state.Promised || isSuperseded {
 		report := g.completeReport(g.describeJournal())
 		report.Epoch = epoch
+		// A candidate promises its epoch only once its claim has succeeded. Until then it has acknowledged nothing later.
+		if f := g.following; f != nil && f.start == request.Start && f.isConfirmed && epoch == g.state.Promised {
+			report.ReadIndexRound = request.ReadIndexRound
+		}
 		g.send(message.From, Message{Report: &report})
 		return
 	}
