@@ -15,17 +15,17 @@ Rows that DDL had dropped are loaded with a mark, and keep the clock of their dr
 one means an ended window.
 
 The first fix failed with code 117 if an equal insert was saved after that window, and the row could not return. Now the check for rewritten partitions compares
-inserts without a token by their attempt IDs, so that load is refused before it writes. With `allow_non_empty_tables` the rows are loaded under a generation that
+inserts without a token by their attempt IDs and windows, so that load is refused before it writes. With `allow_non_empty_tables` the rows are loaded under a generation that
 derives from their record: the top bit, 16 bits of the attempt ID and 15 of the old generation. Repeated and concurrent loads thus deduplicate against each other.
 If a default such as `now()` put the equal insert into other partitions, a load without the setting still stores the other inserts and fails with code 117.
 
+Comparing only attempt IDs refused the load beside a retry within the window, which two existing tests showed.
 The next unused generation was rejected on paper: it depends on swept records, so a repeated load would not find its rows. So was one generation for a whole
 insert, because attempt IDs differ between partitions and a backup can have any subset of them.
 
 ## Cost and limits
 
-Entries and index records hold the window of each insert without a token. If a client has sent a dropped insert again within its window, the load now needs the setting too,
-and then adds nothing.
+Entries and index records hold the window of each insert without a token.
 
 The index has no attempt IDs. A load with the setting therefore still skips its insert if the equal one came from another backup, or was itself dropped
 in some partition or sent again after a drop. `TestExpectedFailureEqualInsertsOfTwoBackupsLoadAsOne` shows the first; the others are from reading. Loading every

@@ -17,7 +17,7 @@ import (
 // checkNotRewritten fails if files would return dropped rows to a partition that has received others since, in any shard,
 // because those may replace them. withheldIDs are the partitions that lack rows of the files in wasDetached.
 func (r *replayer) checkNotRewritten(ctx context.Context, request BackupRequest, snapshot *part.Snapshot, files []*replay.File,
-	isDropped, wasDetached map[*replay.File]bool,
+	isDropped, wasDetached map[*replay.File]bool, isRetried func(manifest.Block) (bool, error),
 ) (withheldIDs []string, err error) {
 	backedUp, handles := map[string][]*replay.File{}, map[string][]*part.File{}
 	for _, file := range files {
@@ -39,7 +39,7 @@ func (r *replayer) checkNotRewritten(ctx context.Context, request BackupRequest,
 		}
 		containsInserts := func(files, required []*replay.File) (isContained bool) {
 			if err == nil {
-				isContained, err = replay.ContainsInserts(files, required)
+				isContained, err = replay.ContainsInserts(files, required, isRetried)
 			}
 			return isContained
 		}
@@ -73,6 +73,14 @@ func (r *replayer) checkNotRewritten(ctx context.Context, request BackupRequest,
 	return nil, errcode.New(errcode.BadArguments, "%d partitions were dropped since the backup and have other rows now, so a load could double "+
 		"rewritten rows, and this node loaded nothing. Leave each out with UNFREEZE PARTITION ID, or add the backup's rows to the present ones with "+
 		"SETTINGS allow_non_empty_tables = 1. Their IDs: %s", len(rewrittenIDs), formatPartitionIDs(rewrittenIDs))
+}
+
+// isRetried reports whether the rows that the group has under the generation of block were sent within the window of its dropped ones.
+func (g *group) isRetried(block manifest.Block) (isRetried bool, err error) {
+	block.IsReloaded = true
+	var existing []manifest.Range
+	g.runLocked(func() { _, existing, err = g.deduplicateLocally(block) })
+	return existing != nil, err
 }
 
 func formatPartitionIDs(ids []string) string {

@@ -121,20 +121,25 @@ func (g *group) markEqualInserts(ctx context.Context, inserts []equalInsert, has
 
 // findExistingRows returns where the group has the block ID of insert, unless its rows have expired. It runs under the mutex.
 func (g *group) findExistingRows(insert equalInsert) ([]manifest.Range, error) {
-	block := insert.Block
+	verdict, existing, err := g.deduplicateLocally(insert.Block)
+	if err != nil || slices.Contains(verdict.ExpiredPartitions, insert.file.Partition) {
+		return nil, err
+	}
+	return existing, nil
+}
+
+// deduplicateLocally classifies block with this replica's index. It runs under the mutex.
+func (g *group) deduplicateLocally(block manifest.Block) (manifest.Verdict, []manifest.Range, error) {
 	var indexed []manifest.BlockWrite
 	for _, id := range block.ListIDs() {
 		writes, err := g.journal.FindBlockWrites(id)
 		if err != nil {
-			return nil, err
+			return manifest.Verdict{}, nil, err
 		}
 		indexed = append(indexed, writes...)
 	}
 	verdict, existing := g.machine.Manifest().Deduplicate(block, indexed, nil)
-	if slices.Contains(verdict.ExpiredPartitions, insert.file.Partition) {
-		return nil, nil
-	}
-	return existing, nil
+	return verdict, existing, nil
 }
 
 // readAttemptIDs waits until the replica has the rows of ranges, and returns which attempts of inserts their files have.

@@ -47,7 +47,7 @@ func TestEachInsertIsWholeInOneBatch(t *testing.T) {
 func TestComparisonCoversEveryChunk(t *testing.T) {
 	const insertCount = replay.MaxChunkRecords + 1
 	for bounds, expected := range map[[2]int]bool{{0, insertCount}: true, {1, insertCount}: false, {0, insertCount - 1}: false} {
-		actual, err := replay.ContainsInserts([]*replay.File{generateFile("a", bounds[0], bounds[1])}, []*replay.File{generateFile("a", 0, insertCount)})
+		actual, err := replay.ContainsInserts([]*replay.File{generateFile("a", bounds[0], bounds[1])}, []*replay.File{generateFile("a", 0, insertCount)}, nil)
 		if actual != expected || err != nil {
 			t.Errorf("inserts %v: result %t, error %v; expected %t", bounds, actual, err, expected)
 		}
@@ -93,6 +93,6 @@ func TestMemoryDoesNotGrowWithInsertCount(t *testing.T) {
 		return nil
 	}}}
 	require.NoError(t, replay.ScanBatches(files, func(replay.Batch) error { return nil }))
-	_, err := replay.ContainsInserts(files, files)
+	_, err := replay.ContainsInserts(files, files, nil)
 	require.NoError(t, err)
 }
