@@ -174,7 +174,7 @@ func (r *fragmentRun) openScan(environment *operator.Environment, snapshot *part
 			planned.Version, planned.Name, snapshot.Table.FenceVersion)
 	}
 	request := scan.Request{Snapshot: snapshot, Columns: r.fragment.Source.Columns, Counters: &r.counters, Slots: r.executor.scanSlots}
-	request.IsStreamed = !slices.ContainsFunc(steps, func(step plan.Step) bool { return step.Aggregate != nil || step.Sort != nil })
+	request.IsStreamed = !slices.ContainsFunc(r.fragment.Steps, func(step plan.Step) bool { return step.Aggregate != nil || step.Sort != nil })
 	if len(steps) > 0 && steps[0].Filter != nil {
 		request.Filter, request.Output, steps = steps[0].Filter.Expression, steps[0].Output, steps[1:]
 	} else {

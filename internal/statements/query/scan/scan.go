@@ -147,12 +147,12 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 			w.slot = s.Slots.newHolder(share)
 		}
 		for {
-			if err := w.waitForSlot(ctx); err != nil {
-				return err
-			}
-			next, ok := s.tasks.pop()
+			next, ok := s.tasks.pop(w.slot.releaseSlot)
 			if !ok {
 				return ctx.Err()
+			}
+			if err := w.waitForSlot(ctx); err != nil {
+				return err
 			}
 			w.subtasks = w.subtasks[:0]
 			if err := w.runTask(ctx, next); err != nil {

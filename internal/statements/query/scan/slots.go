@@ -13,12 +13,18 @@ import (
 const (
 	// slotLease is the time after which a worker loses its slot, so that one that waits for a disk or a lock blocks no other.
 	slotLease = 100 * time.Millisecond
-	// No scan starts while maxShortScans started ones wait for a slot. If any number could, then under overload every query
+	// timeSlice is how long a worker can hold a slot in total before it queues again. It equals that of Go's scheduler.
+	timeSlice = 10 * time.Millisecond
+	// A scan needs admission once it has held slots for admissionThreshold, so that a lookup never waits for the end of another scan.
+	admissionThreshold = 50 * time.Millisecond
+	// No scan starts while maxUnadmittedScans started ones without admission wait. That bounds the work that refusals discard.
+	maxUnadmittedScans = 16
+	// No scan is admitted while maxShortScans admitted ones wait for a slot. If any number could, then under overload every query
 	// would exceed the timeout of its client, and none would finish.
 	maxShortScans = 4
 	// A scan that has held slots for longScanDuration no longer counts, so that long queries slow the others but refuse none.
 	longScanDuration = 5 * time.Second
-	// startTimeout bounds the wait of a scan for its first slot.
+	// startTimeout bounds each wait of a scan that can still be refused.
 	startTimeout = 5 * time.Second
 	// maxAbandonedWorkers bounds the workers that outlive their query. On a stalled disk each occupies a thread, and Go ends a
 	// process at 10,000 threads.
@@ -31,7 +37,7 @@ type Slots struct {
 	abandonedCount atomic.Int64
 
 	mutex     sync.Mutex
-	freeCount int
+	freeCount int           // Negative while workers that resumed their time slice exceed the slots.
 	waiters   []*slotHolder // In the order of arrival.
 }
 
@@ -54,35 +60,45 @@ func (s *Slots) registerWorker(ctx context.Context) (finish func(), err error) {
 // grantWaiters requires the mutex.
 func (s *Slots) grantWaiters() {
 	for ; s.freeCount > 0 && len(s.waiters) > 0; s.freeCount-- {
-		index := 0
-		if !s.waiters[0].share.isStarted.Load() && !s.canStartScan() {
-			index = slices.IndexFunc(s.waiters, func(h *slotHolder) bool { return h.share.isStarted.Load() })
-		}
+		canStart := !s.hasWaitingScans(maxUnadmittedScans, func(share *slotShare) bool { return share.isStarted && !share.isAdmitted.Load() })
+		canAdmit := !s.hasWaitingScans(maxShortScans, func(share *slotShare) bool { return share.isAdmitted.Load() && share.heldDuration < longScanDuration })
+		// Some waiter matches, because only waiters at a later stage make canStart or canAdmit false.
+		index := slices.IndexFunc(s.waiters, func(h *slotHolder) bool {
+			if h.share.heldDuration < admissionThreshold {
+				return canStart || h.share.isStarted
+			}
+			return canAdmit || h.share.isAdmitted.Load()
+		})
 		h := s.waiters[index]
-		s.waiters, h.grantedAt = slices.Delete(s.waiters, index, index+1), time.Now()
-		h.share.isStarted.Store(true)
+		s.waiters, h.grantedAt, h.remainingDuration = slices.Delete(s.waiters, index, index+1), time.Now(), timeSlice
+		h.share.isStarted = true
+		h.share.isAdmitted.Store(h.share.heldDuration >= admissionThreshold)
 		h.granted <- struct{}{}
 	}
 }
 
-// canStartScan requires the mutex.
-func (s *Slots) canStartScan() bool {
-	shortScans := make([]*slotShare, 0, maxShortScans)
+// hasWaitingScans reports whether at least scanCount scans that satisfy isCounted wait. It requires the mutex.
+func (s *Slots) hasWaitingScans(scanCount int, isCounted func(*slotShare) bool) bool {
+	shares := make([]*slotShare, 0, max(maxUnadmittedScans, maxShortScans))
 	for _, h := range s.waiters {
-		if h.share.isStarted.Load() && h.share.heldDuration < longScanDuration && !slices.Contains(shortScans, h.share) {
-			if shortScans = append(shortScans, h.share); len(shortScans) == maxShortScans {
-				return false
+		if isCounted(h.share) && !slices.Contains(shares, h.share) {
+			if shares = append(shares, h.share); len(shares) == scanCount {
+				return true
 			}
 		}
 	}
-	return true
+	return false
 }
 
 // slotShare is the use that the workers of one scan have made of the slots.
 type slotShare struct {
-	heldDuration time.Duration // Slots.mutex guards it.
-	isStarted    atomic.Bool
+	heldDuration    time.Duration // Slots.mutex guards it and isStarted.
+	isStarted       bool
+	isAdmitted      atomic.Bool
+	hasStreamedRows atomic.Bool
 }
+
+func (s *slotShare) canBeRefused() bool { return !s.isAdmitted.Load() && !s.hasStreamedRows.Load() }
 
 // slotHolder holds at most one slot for one worker. Its methods do nothing if it is nil.
 type slotHolder struct {
@@ -91,7 +107,8 @@ type slotHolder struct {
 	granted chan struct{}
 	lease   *time.Timer
 
-	grantedAt time.Time // Zero without a slot. Slots.mutex guards it.
+	grantedAt         time.Time     // Zero without a slot. Slots.mutex guards it and remainingDuration.
+	remainingDuration time.Duration // Of the time slice, not counting the time since grantedAt.
 }
 
 func (s *Slots) newHolder(share *slotShare) *slotHolder {
@@ -105,7 +122,9 @@ func (h *slotHolder) returnSlot() {
 	if h.grantedAt.IsZero() {
 		return
 	}
-	h.share.heldDuration += time.Since(h.grantedAt)
+	heldDuration := time.Since(h.grantedAt)
+	h.share.heldDuration += heldDuration
+	h.remainingDuration -= heldDuration
 	h.grantedAt = time.Time{}
 	h.slots.freeCount++
 }
@@ -120,9 +139,26 @@ func (h *slotHolder) releaseSlot() {
 	h.slots.grantWaiters()
 }
 
-// acquireSlot starts a new lease. A held slot first goes to any waiter.
+// resumeTimeSlice keeps or retakes the slot, unless the time slice is over. It does not wait for a free slot: a worker that
+// releases its slot after each small block would otherwise wait for the time slice of another worker each time.
+func (h *slotHolder) resumeTimeSlice() bool {
+	h.slots.mutex.Lock()
+	defer h.slots.mutex.Unlock()
+	if !h.grantedAt.IsZero() {
+		return time.Since(h.grantedAt) < h.remainingDuration
+	}
+	if h.remainingDuration <= 0 {
+		return false
+	}
+	h.slots.freeCount--
+	h.grantedAt = time.Now()
+	h.lease.Reset(slotLease)
+	return true
+}
+
+// acquireSlot returns when h holds a slot. After its time slice, h queues behind the other waiters.
 func (h *slotHolder) acquireSlot(ctx context.Context) error {
-	if h == nil {
+	if h == nil || h.resumeTimeSlice() {
 		return nil
 	}
 	s := h.slots
@@ -145,7 +181,7 @@ func (h *slotHolder) acquireSlot(ctx context.Context) error {
 
 func (h *slotHolder) waitForGrant(ctx context.Context) error {
 	var timeout <-chan time.Time
-	if !h.share.isStarted.Load() {
+	if h.share.canBeRefused() {
 		timeout = time.After(startTimeout)
 	}
 	for {
@@ -155,7 +191,7 @@ func (h *slotHolder) waitForGrant(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-timeout:
-			if !h.share.isStarted.Load() {
+			if h.share.canBeRefused() {
 				return errcode.New(errcode.TooManySimultaneousQueries, "query refused: earlier queries used every core of the node for %v", startTimeout)
 			}
 		}

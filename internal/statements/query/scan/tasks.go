@@ -37,11 +37,13 @@ func (s *taskStack) initialize(tasks []task) {
 	s.finish(tasks)
 }
 
-// pop returns the next task, or false when all are finished. It waits while a running task can add more.
-func (s *taskStack) pop() (task, bool) {
+// pop returns the next task, or false when all are finished. It waits while a running task can add more, and calls
+// beforeWait first.
+func (s *taskStack) pop(beforeWait func()) (task, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.tasks) == 0 && s.runningCount > 0 && !s.isStopped {
+		beforeWait()
 		s.changed.Wait()
 	}
 	if len(s.tasks) == 0 || s.isStopped {

@@ -125,7 +125,8 @@ func (w *worker) splitSegment(t task) error {
 func (w *worker) emit(block *column.Block) error {
 	w.Counters.ComputingCount.Add(1)
 	defer w.Counters.ComputingCount.Add(-1)
-	if w.IsStreamed {
+	if w.IsStreamed && w.slot != nil {
+		w.slot.share.hasStreamedRows.Store(true)
 		w.slot.releaseSlot()
 	}
 	if w.consumer == nil {
@@ -154,10 +155,8 @@ func (w *worker) readGranules(ctx context.Context, t task) error {
 		if w.cutoff != nil && w.isBeyondCutoff(keyRanges, granule.index) {
 			continue
 		}
-		if w.IsStreamed {
-			if err := w.waitForSlot(ctx); err != nil {
-				return err
-			}
+		if err := w.waitForSlot(ctx); err != nil {
+			return err
 		}
 		w.granule.begin(t.segment, granule.index)
 		if err := w.readGranule(granule.undecided, t.shared); err != nil {
