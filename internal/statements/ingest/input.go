@@ -59,9 +59,9 @@ func (i *Insert) HashInput(formatName string, data io.Reader, options *format.Re
 	}
 	input.hasher, input.canBeBlockID = xxh3.New(), i.options.Columns == nil
 	input.description = fmt.Sprintf("%s %q %d %d %d %d %d", name, i.options.Columns,
-		options.CSVDelimiter, options.SkipFirstCSVLines, options.SkipFirstTSVLines, options.CSVHeaderDetection, options.TSVHeaderDetection) + i.describeSuppliedKinds()
+		options.CSVDelimiter, options.SkipFirstCSVLines, options.SkipFirstTSVLines, options.CSVHeaderDetection, options.TSVHeaderDetection)
 	// These options can change the values of an added column alone.
-	_, _ = fmt.Fprintf(input.hasher, "%d %t\n", options.DateOrder, options.SkipNestedObjects) // A hasher never fails.
+	_, _ = fmt.Fprintf(input.hasher, "%d %t%s\n", options.DateOrder, options.SkipNestedObjects, i.describeSuppliedKinds()) // A hasher never fails.
 	return io.TeeReader(data, input.hasher)
 }
 
@@ -77,7 +77,7 @@ func (i *Insert) HashBlock(fields []column.Field, block *column.Block) {
 	_, _ = i.input.hasher.Write(nativeblock.Append(nil, fields, block, nativeblock.Options{})) // A hasher never fails.
 }
 
-// describeSuppliedKinds returns the part of inputState.description that says whether the field of a MATERIALIZED column is stored.
+// describeSuppliedKinds returns the part of the hashed text that says whether the field of a MATERIALIZED column is stored.
 func (i *Insert) describeSuppliedKinds() string {
 	if i.options.AllowsMaterialized {
 		return " materialized"
