@@ -64,10 +64,21 @@ func (o *ReaderOptions) checkMaps(fields []column.Field) error {
 	return nil
 }
 
-// checkSkippedName refuses an unknown name that x has. x indexes the result of flattenTuples.
+// appendTupleFields appends to result the fields of the tuples in fields, at any depth of tuples and arrays.
+func appendTupleFields(result, fields []column.Field) []column.Field {
+	for _, field := range fields {
+		if hasTupleFields(field) {
+			children := listTupleFields(field.Name+".", unwrapArrays(field.Type))
+			result = appendTupleFields(append(result, children...), children)
+		}
+	}
+	return result
+}
+
+// checkSkippedName refuses an unknown name that x has. x indexes the result of appendTupleFields.
 func (x *fieldIndex) checkSkippedName(name []byte) error {
 	if index, _ := x.find(name, 0); index != unknownField {
-		return fmt.Errorf("%.64q is a field of a Tuple column; send the whole tuple, or use CSVWithNames", name)
+		return fmt.Errorf("%.64q is a field of a Tuple column or of an array of tuples; send the whole column", name)
 	}
 	return nil
 }

@@ -97,8 +97,8 @@ func (o *ReaderOptions) resolveHeader(names []string) ([]int, error) {
 	o.noteSkippedField()
 	var omitted fieldIndex
 	for index, position := range positions {
-		if position == 0 && isFlattened(o.Fields[index].Type) {
-			omitted.fields = flattenTuples(omitted.fields, o.Fields[index:index+1])
+		if position == 0 {
+			omitted.fields = appendTupleFields(omitted.fields, o.Fields[index:index+1])
 		}
 	}
 	return indexes, omitted.checkSkippedNames(names, indexes)

@@ -173,8 +173,7 @@ func (d *jsonDecoder) skipUnknownKey(key []byte) error {
 		return fmt.Errorf("unknown column %s", textvalue.QuoteExcerpt(key))
 	}
 	if d.tupleFields == nil {
-		tuples := slices.DeleteFunc(slices.Clone(d.names.fields), func(field column.Field) bool { return !isFlattened(field.Type) })
-		d.tupleFields = &fieldIndex{fields: flattenTuples(nil, tuples)}
+		d.tupleFields = &fieldIndex{fields: appendTupleFields(nil, d.names.fields)}
 	}
 	if err := d.tupleFields.checkSkippedName(key); err != nil {
 		return err
