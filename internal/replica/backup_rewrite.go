@@ -100,9 +100,11 @@ func (h *Host) SelectWrittenPartitions(ctx context.Context, tableUUID string, ta
 	defer snapshot.Release()
 	errWritten, sortedIDs := errors.New("a client has written the insert"), slices.Sorted(slices.Values(partitionIDs))
 	err = g.tasks.run(ctx, func(ctx context.Context) error {
-		checkInsert := func(insert part.Insert) error {
+		checkInsert := func(insert part.Insert, partitionID string) error {
 			writes, err := g.journal.FindBlockWrites(insert.BlockID)
-			writes = slices.DeleteFunc(writes, func(write manifest.BlockWrite) bool { return write.Generation != insert.Generation })
+			writes = slices.DeleteFunc(writes, func(write manifest.BlockWrite) bool {
+				return write.Generation != insert.Generation || !slices.Contains(write.Partitions, partitionID)
+			})
 			if err == nil && (len(writes) == 0 || !slices.MaxFunc(writes, compareWriteIndexes).IsReloaded) {
 				return errWritten
 			}
@@ -111,7 +113,8 @@ func (h *Host) SelectWrittenPartitions(ctx context.Context, tableUUID string, ta
 		for _, partition := range snapshot.Partitions {
 			_, isUndecided := slices.BinarySearch(sortedIDs, partition.ID)
 			for index := len(partition.Files) - 1; isUndecided && index >= 0; index-- {
-				if err := partition.Files[index].ScanInserts(checkInsert); errors.Is(err, errWritten) {
+				err := partition.Files[index].ScanInserts(func(insert part.Insert) error { return checkInsert(insert, partition.ID) })
+				if errors.Is(err, errWritten) {
 					writtenIDs, isUndecided = append(writtenIDs, partition.ID), false
 				} else if err != nil {
 					return err

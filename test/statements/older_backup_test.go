@@ -1,0 +1,36 @@
+package statements
+
+import (
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+// reloadRewrite freezes ID 1 in shard 1, and replaces it by ID 10 in shard 2, in one insert with ID 20 of another partition.
+// It then drops partition and loads it from a newer backup. It returns the node that has the older backup.
+func reloadRewrite(t *testing.T, partition string) *clustertest.Node {
+	t.Helper()
+	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
+	runStatements(t, nodes[0], "CREATE TABLE t (day UInt8, id UInt32) PARTITION BY day ORDER BY id",
+		"INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1, 1)", freezeTable, "ALTER TABLE t DROP PARTITION 1",
+		"INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (1, 10), (2, 20)", "SYSTEM SYNC REPLICA ON CLUSTER main t")
+	runStatements(t, nodes[3], freezeTable, "ALTER TABLE t DROP PARTITION "+partition, attachBackup, "SYSTEM SYNC REPLICA ON CLUSTER main t")
+	return nodes[0]
+}
+
+func TestLoadDetectsRewriteAfterLoadOfOtherPartition(t *testing.T) {
+	t.Parallel()
+	node := reloadRewrite(t, "2")
+	expectError(t, node, attachBackup, errcode.BadArguments, "Their IDs: '1'")
+	expectResult(t, node, selectAllIDs, "10, 20")
+}
+
+// This case requires the wrong rows, so that a fix also removes the known issue. The correct result is code 36, without ID 1.
+func TestExpectedFailureOlderBackupDoublesReloadedRewrite(t *testing.T) {
+	t.Parallel()
+	node := reloadRewrite(t, "1")
+	runStatements(t, node, attachBackup)
+	expectResult(t, node, selectAllIDs, "1, 10, 20")
+}
