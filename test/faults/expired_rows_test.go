@@ -54,9 +54,24 @@ func TestAssumedLossKeepsExpiredRowsDropped(t *testing.T) {
 	f.checkExpiringIDs(holder, "2")
 }
 
-// The adopted replica has missed the insert, and the returning one its expiry.
 func TestSalvageOmitsExpiredRows(t *testing.T) {
 	t.Parallel()
+	checkSalvageOmitsExpiredRows(t, func(*fixture, *clustertest.Node) {})
+}
+
+func TestSalvageOmitsExpiredRowsAfterSecondTTLChange(t *testing.T) {
+	t.Parallel()
+	checkSalvageOmitsExpiredRows(t, func(f *fixture, node *clustertest.Node) {
+		f.query(node, "INSERT INTO expiring (id, expiry) SETTINGS insert_shard_id = 1 VALUES (3, '2001-01-01 00:00:00')")
+		f.query(node, "ALTER TABLE expiring MODIFY TTL expiry")
+		node.WaitForResult(t, expiringQuery, "")
+		f.query(node, "ALTER TABLE expiring REMOVE TTL")
+	})
+}
+
+// The adopted replica has missed the insert, and the returning one its expiry.
+func checkSalvageOmitsExpiredRows(t *testing.T, runBeforeSalvage func(*fixture, *clustertest.Node)) {
+	t.Helper()
 	f := startExpiryFixture(t, 2)
 	holder, erased, adopted := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 	adopted.Kill()
@@ -69,6 +84,7 @@ func TestSalvageOmitsExpiredRows(t *testing.T) {
 	require.NoError(t, os.CopyFS(adopted.DataDirectory, os.DirFS(oldDirectory)))
 	f.loseHolder(holder, erased, adopted)
 	f.requireCommand("restore --assume-lost "+holder.Name+" --address "+erased.HTTPAddress, 0)
+	runBeforeSalvage(f, erased)
 	f.startNodes(holder)
 	holder.WaitForResult(t, "SELECT count() FROM expiring WHERE id = 2", "1")
 	holder.WaitForResult(t, "SELECT count() FROM system.detached_parts WHERE reason = 'salvage-pending'", "0")

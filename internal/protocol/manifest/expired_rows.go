@@ -14,6 +14,8 @@ type ExpiredRows struct {
 	Version uint64     `cbor:"1,keyasint" json:"version"`
 	Epochs  []Position `cbor:"2,keyasint" json:"epochs"` // A suffix of Manifest.Epochs. It identifies the branch of Ranges.
 	Ranges  []Range    `cbor:"3,keyasint" json:"ranges"`
+	// Previous is the group's preceding record in the catalog, or nil. It can describe a branch that a forced restore has abandoned.
+	Previous *ExpiredRows `cbor:"-" json:"-"`
 }
 
 // GetExpiredRows returns the newest tombstones of the TTL, or nil if there is none.
@@ -35,10 +37,10 @@ func (m *Manifest) GetExpiredRows() *ExpiredRows {
 	return &ExpiredRows{Version: m.Version, Epochs: epochs[max(len(epochs)-maxExpiredRowsLength, 0):], Ranges: ranges[:min(len(ranges), maxExpiredRowsLength)]}
 }
 
-// Contains reports whether e, which can be nil, has all of rows. epoch is that of the entry at rows.Max.
+// Contains reports whether e, which can be nil, or a preceding record has all of rows. epoch is that of the entry at rows.Max.
 func (e *ExpiredRows) Contains(rows Range, epoch Epoch) bool {
-	return e != nil && e.hasPosition(epoch, rows.Max) &&
-		slices.ContainsFunc(e.Ranges, func(r Range) bool { return r.Partition == rows.Partition && r.Min <= rows.Min && rows.Max <= r.Max })
+	containsRows := func(r Range) bool { return r.Partition == rows.Partition && r.Min <= rows.Min && rows.Max <= r.Max }
+	return e != nil && (e.hasPosition(epoch, rows.Max) && slices.ContainsFunc(e.Ranges, containsRows) || e.Previous.Contains(rows, epoch))
 }
 
 // hasPosition reports whether the entry at index, and so every earlier one, is on the branch of e.

@@ -25,5 +25,7 @@ func (s *State) PlanExpiredRows(group manifest.GroupID, rows *manifest.ExpiredRo
 func (t *Table) setExpiredRows(record *GroupExpiredRows) {
 	rowsByShard := map[int]*manifest.ExpiredRows{}
 	maps.Copy(rowsByShard, t.ExpiredRows)
-	rowsByShard[record.Shard], t.ExpiredRows = record.Rows, rowsByShard
+	rows := *record.Rows
+	rows.Previous = t.ExpiredRows[record.Shard]
+	rowsByShard[record.Shard], t.ExpiredRows = &rows, rowsByShard
 }
