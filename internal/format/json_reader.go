@@ -184,10 +184,11 @@ func (d *jsonDecoder) isColumnList(key, value []byte) bool {
 }
 
 // checkColumnList refuses an unknown name in a list with as many names as the insert has columns. ClickHouse ignores the list,
-// and would store that value by its position.
+// and would store that value by its position. The name of a dropped column passes, because a retry has it.
 func (d *jsonDecoder) checkColumnList(names []string) error {
 	for position := 0; position < len(names) && len(names) == len(d.names.fields); position++ {
-		if index, _ := d.names.find([]byte(names[position]), position); index == unknownField {
+		droppedIndex, _ := d.droppedNames.find([]byte(names[position]), 0)
+		if index, _ := d.names.find([]byte(names[position]), position); index == unknownField && droppedIndex == unknownField {
 			return fmt.Errorf(`"columns" has the unknown name %.64q at the position of column %s; correct it, or list the columns to load in the INSERT`,
 				names[position], d.names.fields[position].Name)
 		}

@@ -51,8 +51,18 @@ func (l *Layout) RemoveSession(block *column.Block, supplied []column.Vector, mi
 	return l.withoutSession.Complete(vectors, recomputed, block.RowCount, nil)
 }
 
-// IsConstantWithoutSession reports whether RemoveSession gives the default of the column at index the same value in every insert.
+// IsConstantWithoutSession reports whether RemoveSession gives the default of the column at index the same values in every insert
+// of the same rows.
 func (l *Layout) IsConstantWithoutSession(index int) bool {
-	program := cmp.Or(l.withoutSession, l).defaults[index]
-	return program.IsRepeatable() && len(program.UsedInputs()) == 0
+	l = cmp.Or(l.withoutSession, l)
+	canVary := make([]bool, len(l.defaults))
+	hasVaryingInput := func(program *expr.Program) bool {
+		return slices.ContainsFunc(program.UsedInputs(), func(inputIndex int) bool { return canVary[inputIndex] })
+	}
+	for _, columnIndex := range l.defaultOrder {
+		if program := l.defaults[columnIndex]; program != nil {
+			canVary[columnIndex] = !program.IsDeterministic() || hasVaryingInput(program)
+		}
+	}
+	return l.defaults[index].IsRepeatable() && !hasVaryingInput(l.defaults[index])
 }
