@@ -1,16 +1,21 @@
 package replica_test
 
 import (
+	"context"
+	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/replica/journal"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
-func TestCrashBeforeFirstJournalWriteNeedsNoFlagAfterWipe(t *testing.T) {
-	t.Parallel()
+// wipeAfterCrashInCreation returns a stopped shard with batch 0 and no registry. Its third journal database lacks the group.
+func wipeAfterCrashInCreation(t *testing.T) *shardtest.Shard {
+	t.Helper()
 	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
 	s.Create()
 	s.Stop(2)
@@ -21,11 +26,18 @@ func TestCrashBeforeFirstJournalWriteNeedsNoFlagAfterWipe(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, group.Delete())
 	require.NoError(t, store.Close())
-	crashed.HasMissedStart = true
 
 	s.Insert(0)
 	s.Stop(0, 1)
 	s.WipeRegistry()
+	return s
+}
+
+func TestCrashBeforeFirstJournalWriteNeedsNoFlagAfterWipe(t *testing.T) {
+	t.Parallel()
+	s := wipeAfterCrashInCreation(t)
+	crashed := s.Replicas[2]
+	crashed.HasMissedStart = true
 	s.Start(2)
 	if crashed.GetStatus().IsRecovering() {
 		t.Fatal("the replica is recovering, although its journal database is intact")
@@ -47,4 +59,23 @@ func TestLostJournalOfNewTableIsNoEvidence(t *testing.T) {
 	if status := damaged.GetStatus(); !status.IsRecovering() {
 		t.Fatalf("state %s, expected recovering", status.State)
 	}
+}
+
+// The node has no confirmed catalog in which the shard is unstarted. All disks are intact, so it is correct to need no flag.
+func TestExpectedFailureCrashBeforeFirstConfirmedCatalogNeedsFlag(t *testing.T) {
+	t.Parallel()
+	s := wipeAfterCrashInCreation(t)
+	s.Start(0, 1, 2)
+	s.WaitUntil("the shard waits for an operator", func(context.Context) error {
+		var reasons []string
+		for _, r := range s.Replicas {
+			reasons = append(reasons, r.GetStatus().Reason)
+		}
+		if !strings.Contains(fmt.Sprint(reasons), "may lack saved inserts (empty, replaced or old disk: s1r3)") {
+			return fmt.Errorf("reasons %q", reasons)
+		}
+		return nil
+	})
+	s.Restore(shard.RestoreOptions{AssumeLost: []string{s.Replicas[2].Name}})
+	s.Verify(shardtest.ListShares(0))
 }

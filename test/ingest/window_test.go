@@ -27,7 +27,15 @@ func TestRestoreFromPartsDoesNotRestartWindow(t *testing.T) {
 		}
 		return nil
 	})
-	node.Query(t, "SYSTEM SYNC REPLICA ON CLUSTER main t")
+	restoreFromParts(t, cluster)
+	node.MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO t VALUES (1)"})
+	checkRowCount(t, node, "an equal insert after the restore", 4)
+}
+
+// restoreFromParts restarts the nodes of cluster without their journals and the registry, and restores table t.
+func restoreFromParts(t *testing.T, cluster *clustertest.Cluster) {
+	t.Helper()
+	cluster.Nodes[0].Query(t, "SYSTEM SYNC REPLICA ON CLUSTER main t")
 	for _, replica := range cluster.Nodes {
 		replica.Kill()
 		require.NoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "journal")))
@@ -41,6 +49,4 @@ func TestRestoreFromPartsDoesNotRestartWindow(t *testing.T) {
 		}
 		return nil
 	})
-	node.MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO t VALUES (1)"})
-	checkRowCount(t, node, "an equal insert after the restore", 4)
 }

@@ -1,0 +1,93 @@
+package ingest_test
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+// These tests are expected failures. Each requires the wrong result of its known issue, so that a fix also removes the issue.
+
+func runStatements(t *testing.T, node *clustertest.Node, statements ...string) {
+	t.Helper()
+	for _, statement := range statements {
+		node.MustExecuteWithRetries(t, client.Request{Query: statement})
+	}
+}
+
+func checkWrongRowCount(t *testing.T, node *clustertest.Node, correctCount, wrongCount int) {
+	t.Helper()
+	checkRowCount(t, node, fmt.Sprintf("the known issue, whose correct row count is %d", correctCount), wrongCount)
+}
+
+func TestExpectedFailuresOfAttachBackup(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	const insert, truncate = "INSERT INTO t VALUES (7), (8)", "TRUNCATE TABLE t"
+	equalInsertAfterWindow := []string{"INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)", truncate, insert}
+	for _, c := range []struct {
+		name                                   string
+		statements                             []string // They run between the backup of insert and its load.
+		initialCount, correctCount, wrongCount int
+	}{
+		{"equal_insert_partly_dropped", append(equalInsertAfterWindow, "ALTER TABLE t DROP PARTITION 8"), 1, 3, 2},
+		{"equal_insert_sent_again", append(equalInsertAfterWindow, truncate, insert), 2, 4, 2},
+		{"erased_partition", []string{"ALTER TABLE t DROP PARTITION 8"}, 1, 1, 2},
+		{"correction_in_other_partition", []string{"ALTER TABLE t DROP PARTITION 8", "INSERT INTO t VALUES (9)"}, 2, 2, 3},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			replaceTable(t, node, "(n UInt8) PARTITION BY n ORDER BY n SETTINGS replicated_deduplication_window = 2")
+			runStatements(t, node, insert, "ALTER TABLE t FREEZE WITH NAME '"+c.name+"'")
+			runStatements(t, node, c.statements...)
+			checkRowCount(t, node, "before the load", c.initialCount)
+			load := "ALTER TABLE t ATTACH BACKUP '" + c.name + "'"
+			if strings.HasPrefix(c.name, "equal_insert") {
+				load += allowNewerRows
+			}
+			runStatements(t, node, load)
+			checkWrongRowCount(t, node, c.correctCount, c.wrongCount)
+		})
+	}
+}
+
+func TestExpectedFailureFromPartsRestartsWindowOfInsertCount(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node := cluster.Nodes[0]
+	replaceTable(t, node, "(n UInt8) ORDER BY n SETTINGS replicated_deduplication_window = 1")
+	runStatements(t, node, "INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)")
+	checkRowCount(t, node, "one insert ends the window", 3)
+	restoreFromParts(t, cluster)
+	runStatements(t, node, "INSERT INTO t VALUES (1)", "SYSTEM SYNC REPLICA t")
+	checkWrongRowCount(t, node, 4, 3)
+}
+
+func TestExpectedFailureNoStatementReleasesBackupOfDroppedTable(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	for range 2 {
+		replaceTable(t, node, "(n UInt8) ORDER BY n")
+		runStatements(t, node, "INSERT INTO t VALUES (1)", "ALTER TABLE t FREEZE WITH NAME 'b'")
+	}
+	node.Query(t, "ALTER TABLE t UNFREEZE WITH NAME 'b'")
+	checkRefusal(t, node, client.Request{Query: "SYSTEM UNFREEZE WITH NAME 'b'"}, errcode.NotImplemented, "UNFREEZE")
+	var partPaths []string
+	require.NoError(t, fs.WalkDir(os.DirFS(node.DataDirectory), "shadow", func(path string, _ fs.DirEntry, err error) error {
+		if filepath.Ext(path) == ".part" {
+			partPaths = append(partPaths, path)
+		}
+		return err
+	}))
+	if len(partPaths) != 1 {
+		t.Errorf("frozen parts %q, expected only that of the dropped table", partPaths)
+	}
+}
