@@ -45,3 +45,4 @@ latency includes retries. This collapse comes from the queries: no partition was
 
 **Tests.** `TestOverloadFinishesSomeScansAndRefusesOthers`, `TestShortScanPassesLongAndBlockedOnes`, `TestOnlyLargeScanWaitsForSlot`, `TestOnlyLargeInsertIsThrottled`,
 `TestWriterWaitsForDelayAndRenewsTicket`, and the scenarios `merges-are-behind` and `only-renewed-ticket-lasts`.
+`TestExpectedFailureLongBuildKeepsLaterTicketOpen` shows the ticket that keeps such files.

@@ -14,3 +14,4 @@ result stale by the ordinary rules. Running all branches at once would do so too
 any stream that must move to stale data: the header cannot be changed.
 
 **Test.** `TestUnionIsMarkedStaleForLaterBranch` fails without the fix.
+`TestStreamDoesNotContinueOnStaleReplica` covers the refusal after the header.

@@ -11,3 +11,4 @@ Beside two merges of 150 million rows, the partition now peaks at 288 parts.
 still wait for a large one; separate budgets would double their peak memory.
 
 **Tests.** The scenarios `two-merges-fail` and `two-large-merges-run` with their mutations, and `TestFailedMergesRunAfterTheOthers`.
+`TestExpectedFailureSmallMergeOfWideRowWaitsForOtherMerge` shows the wait for the budget.

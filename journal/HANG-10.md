@@ -12,3 +12,4 @@ another node can be cut off from the next leader.
 still refuses its inserts, and only `status` at that node shows the other two as unreachable.
 
 **Test.** `TestUnreachableLeaderIsCalledThroughFollower`.
+`TestExpectedFailureNodeThatReachesOneReplicaRefusesInsert` shows the refusal that remains.

@@ -31,3 +31,4 @@ down. Only that shard knows whether it is a retry. A window that is only a count
 ## Test
 
 `TestInsertNeedsNoOtherShardAfterWindowOfAlter`. Without the fix it times out in its wait for the record.
+`TestExpectedFailureOtherShardBlocksInsertAfterDropColumn` shows what is left.

@@ -13,3 +13,4 @@ still counts as empty. The simulator of groups does not model this evidence, so 
 
 **Tests.** `TestCrashBeforeFirstJournalWriteNeedsNoFlagAfterWipe` and `TestMissedGroupStartsBeforeCatalogIsStored` fail without the fix, and `TestLostJournalOfNewTableIsNoEvidence`
 without the condition on the database. No test covers a power loss before that sync.
+`TestExpectedFailureCrashBeforeFirstConfirmedCatalogNeedsFlag` shows the wait for a replica that starts without the evidence of a confirmed catalog.

@@ -13,3 +13,4 @@ A healthy replica then had 28 and 51 parts in the two cases, and the expired par
 A replica whose reads all fail with `EIO` still detaches and fetches parts repeatedly: 120 and 135 files in 70 s.
 
 **Tests.** `TestLeaderThatCannotReadPartsHandsOverAndReportsIt` fails without the impairment. `TestReadMonitorReportsOnlyRecentErrorsAndStalls` covers the detection.
+`TestExpectedFailureUnreadableReplicaDetachesPartsRepeatedly` shows the repeated fetches.

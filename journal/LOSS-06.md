@@ -13,3 +13,4 @@ record `ADD COLUMN` in the definition.
 is dropped.
 
 **Tests.** `TestTTLKeepsPartsOlderThanColumnOfFormat1`, which fails on 9e569eb.
+`TestExpectedFailureMergeExpiresRowsOlderThanColumnOfFormat1` shows the expiry after a merge.

@@ -27,3 +27,4 @@ true retry would otherwise be refused.
 ## Test
 
 `TestTokenConflictsInAddedColumn` fails on 9e569eb.
+`TestExpectedFailureStoredTokenDiscardsValueOfAddedColumn` shows the record of an earlier build.

@@ -28,7 +28,7 @@ insert, because attempt IDs differ between partitions and a backup can have any 
 Entries and index records hold the window of each insert without a token.
 
 The index has no attempt IDs. A load with the setting therefore still skips its insert if the equal one came from another backup, or was itself dropped
-in some partition or sent again after a drop. `TestExpectedFailureEqualInsertsOfTwoBackupsLoadAsOne` shows the first; the others are from reading. Loading every
+in some partition or sent again after a drop. `TestExpectedFailureEqualInsertsOfTwoBackupsLoadAsOne` shows the first, and `TestExpectedFailuresOfAttachBackup` the others. Loading every
 other attempt was rejected, because it doubles a retry within the window. Two renumbered equal inserts with one old generation collide with a probability of 1 in 65,536.
 
 ## Tests

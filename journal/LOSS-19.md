@@ -14,3 +14,4 @@ IDs are then those of an etcd that was only restarted and got the same requests.
 **Cost.** About 1,000 revisions of one key in a new or restored etcd. All members must be restored by the same build.
 
 **Tests.** `TestOtherClustersDoNotHideSnapshotRestore`, `TestOtherClientsDoNotHideRestoreSnapshotCommand`.
+`TestExpectedFailureOtherClientsHideRestoreWithoutRevisionBump` shows what remains.

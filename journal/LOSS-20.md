@@ -16,3 +16,4 @@ otherwise every restart beside a replaced disk would need an operator, because o
 **Cost.** Two more small reads of etcd for each node, every second or every (shards / 10) s. After a rollback, every group starts a new epoch.
 
 **Tests.** `TestIdleShardRevealsRollbackOfEtcdDirectory`, `TestRevokedLineageIsReplacedOnce`, and the mutation `rollback-revokes-lineage`.
+`TestExpectedFailureUnnoticedEtcdRollbackLosesRows` shows both cases that remain.

@@ -22,3 +22,4 @@ those that count inserts. The idle time after the newest insert is forgotten.
 ## Test
 
 `TestRestoreFromPartsDoesNotRestartWindow` fails without the change.
+`TestExpectedFailureFromPartsRestartsWindowOfInsertCount` shows the window that counts inserts.

@@ -15,3 +15,4 @@ nothing marks a request as a possible remainder. Parquet and gzip files are safe
 
 **Tests.** `TestRowOfPossibleRemainderIsNoHeader` fails without the fix. `TestExpectedFailureOfRemainderOnUsedConnection` and
 `TestExpectedFailureOfRemainderWithRowOfColumnNames` show the limits.
+`TestExpectedFailureOfCompleteStreamOnNewConnection` shows the refusal of a complete file.

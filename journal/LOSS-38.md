@@ -15,3 +15,4 @@ Refusing the `ADD COLUMN` was rejected on paper: it needs a scan of every shard 
 Text formats still refuse such values, so their export needs `Native`.
 
 **Test.** `TestComputedValueOutsideItsTypeIsRefusedOrExported`.
+`TestExpectedFailureTextExportOfDefaultOutsideItsTypeIsRefused` shows the text export.

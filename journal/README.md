@@ -132,6 +132,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-10](CRASH-10.md): A power loss emptied the cluster file, keys and passwords
 - [CRASH-11](CRASH-11.md): A read-only user killed an admin's statement
 - [CRASH-12](CRASH-12.md): 16 MiB of skipped lines panicked in an insert
+- [CRASH-13](CRASH-13.md): ATTACH BACKUP kept every insert record in memory
 
 ### Work that stopped
 
@@ -157,6 +158,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-19](HANG-19.md): A stale read raised KeyError in clickhouse-driver
 - [HANG-20](HANG-20.md): Long after DROP COLUMN, one dead shard blocked inserts into the others
 - [HANG-21](HANG-21.md): With a replica down, a full, slow or stalled etcd failed reads
+- [HANG-22](HANG-22.md): After a crash during CREATE TABLE, a wipe with three intact disks needed a flag
 - [HANG-23](HANG-23.md): A leader that could not read its parts stayed the leader
 - [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
 

@@ -34,3 +34,4 @@ can return rows that such a retry has saved elsewhere while they were absent.
 
 `TestSameBytesCountOnceUnderOtherColumns` and `TestRetriesCountOnceAfterAnyOperations` fail on 9e569eb. `TestExpectedFailuresOfInsertIdentity` shows the retry
 that is encoded again.
+`TestExpectedFailuresOfRetryAfterDropColumn` shows the backup, with 12 rows for 8. The salvage is from reading.

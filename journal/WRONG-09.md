@@ -12,3 +12,4 @@ equals an old one.
 only as on 9e569eb. The lookup asks one shard, so it can miss if the window passes and a dropped column also changes the shard.
 
 **Test.** `TestFallbackTokenOutlastsWindow`.
+`TestExpectedFailuresOfRetryAfterDropColumn` shows the lookup that misses.

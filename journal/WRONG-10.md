@@ -15,3 +15,4 @@ was rewritten whole. Comparing rows or sort keys misses a correction of every ro
 **Cost.** Recovery from a drop under live inserts takes a second statement. The load reads the insert records of the affected partitions, and needs a readable replica.
 
 **Test.** `TestBackupLoadsExactlyOrFails/rewrite`.
+`TestExpectedFailuresOfAttachBackup` shows both limits.

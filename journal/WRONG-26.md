@@ -21,3 +21,4 @@ depends on the 64 remembered columns.
 ## Test
 
 `TestNativeRetryWithSkippedColumnCountsOnce` and `TestSameBytesCountOnceUnderOtherColumns` fail on 9e569eb.
+`TestExpectedFailuresOfRetryAfterDropColumn` shows the native retry after 65 drops.

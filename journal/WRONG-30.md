@@ -14,3 +14,4 @@ The live branch is then salvaged.
 **Cost.** None measured.
 
 **Test.** `TestOneWrongClockDoesNotChooseEpoch`.
+`TestExpectedFailureFastClocksReverseForcedRestore` shows the two fast clocks.

@@ -36,3 +36,4 @@ From reading the code: a block of the native protocol usually has no hash of its
 
 `TestTypedRetryCountsOnceAfterDropColumn` fails in each of its three cases without the fix. `TestExpectedFailuresOfInsertIdentity` shows the unknown field and the two runs.
 `TestRepeatDoesNotDiscardValueOfMaterializedColumn` fails without the fix of the sibling.
+`TestExpectedFailureRetryAcrossUpgradeAndAlterIsDoubled` shows the record of 9e569eb, and `TestExpectedFailuresOfRetryAfterDropColumn` the native block.
