@@ -1,9 +1,12 @@
 package merge_test
 
 import (
+	"context"
+	"errors"
 	"io"
+	"sync"
 	"testing"
-	"testing/synctest"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/require"
@@ -12,32 +15,30 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part/parttest"
 )
 
-// A blocked merge stands for a large one. It is correct that the merge of one wide row finishes beside it.
+// The inner merges run during a write of the outer one, which stands for a large merge. It is correct that both finish.
 func TestExpectedFailureSmallMergeOfWideRowWaitsForOtherMerge(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, parttest.NewTable([]*column.Type{column.UInt32, column.String}, 1))
-		for _, sizeBytes := range []int{part.MaximumSegmentBytes / 7, part.MaximumSegmentBytes / 7, 1} {
-			values := column.NewStrings()
-			values.Append(make([]byte, sizeBytes))
-			f.addPart(&column.Block{RowCount: 1, Vectors: []column.Vector{column.NewFixed[uint32](1), values}})
-		}
-		budget, released, results := merge.NewBudget(part.MaximumSegmentBytes), make(chan struct{}), make(chan error, len(f.files))
-		for index, expectedFinishedCount := range []int{0, 0, 1} {
-			options := merge.Options{Table: f.table, Budget: budget}
-			if index == 0 {
-				options.Throttle = func(int) error { <-released; return nil }
-			}
-			go func() {
-				_, err := merge.Run(t.Context(), io.Discard, f.files[index:index+1], options)
-				results <- err
-			}()
-			if synctest.Wait(); len(results) != expectedFinishedCount {
-				t.Errorf("%d merges have finished after the start of merge %d, expected %d", len(results), index, expectedFinishedCount)
-			}
-		}
-		close(released)
-		for range f.files {
-			require.NoError(t, <-results)
-		}
-	})
+	f := newFixture(t, parttest.NewTable([]*column.Type{column.UInt32, column.String}, 1))
+	for _, sizeBytes := range []int{1, part.MaximumSegmentBytes / 7} {
+		values := column.NewStrings()
+		values.Append(make([]byte, sizeBytes))
+		f.addPart(&column.Block{RowCount: 1, Vectors: []column.Vector{column.NewFixed[uint32](1), values}})
+	}
+	narrow, wide, budget := f.files[:1], f.files[1:], merge.NewBudget(part.MaximumSegmentBytes)
+	runMerge := func(ctx context.Context, sources []*part.File, beforeWrite func()) error {
+		_, err := merge.Run(ctx, io.Discard, sources, merge.Options{Table: f.table, Budget: budget, Throttle: func(int) error {
+			beforeWrite()
+			return nil
+		}})
+		return err
+	}
+	var wideErr error
+	require.NoError(t, runMerge(t.Context(), wide, sync.OnceFunc(func() {
+		require.NoError(t, runMerge(t.Context(), narrow, func() {}))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second) // The outer merge holds the budget, so any timeout expires.
+		defer cancel()
+		wideErr = runMerge(ctx, wide, func() { t.Error("the wide merge writes, expected the wait of the known issue") })
+	})))
+	if !errors.Is(wideErr, context.DeadlineExceeded) {
+		t.Errorf("the wide merge returned %v, expected the timeout of the known issue", wideErr)
+	}
 }
