@@ -23,3 +23,16 @@ func TestExpectedFailureTextExportOfDefaultOutsideItsTypeIsRefused(t *testing.T)
 		expectError(t, node, load+node.Query(t, "SELECT * FROM "+table+" WHERE cost > 1"), errcode.IncorrectData, "total")
 	}
 }
+
+// It is correct to refuse a default that an existing row cannot convert. The test requires the failing reads of the known issue.
+func TestExpectedFailureAddedDefaultFailsForOlderRow(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runStatements(t, node, "CREATE TABLE t (n UInt8) PARTITION BY n ORDER BY n", "INSERT INTO t VALUES (1), (2)",
+		"ALTER TABLE t ADD COLUMN x Enum8('a' = 1) DEFAULT n")
+	expectResult(t, node, "SELECT x FROM t WHERE n = 1", "a")
+	expectResult(t, node, "SELECT sum(n) FROM t", "3")
+	for _, query := range []string{"SELECT x FROM t", "SELECT * FROM t FORMAT Native"} {
+		expectError(t, node, query, errcode.CannotConvertType, `column x: cannot convert the value "2"`)
+	}
+}
