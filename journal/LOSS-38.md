@@ -16,3 +16,6 @@ Text formats still refuse such values, so their export needs `Native`.
 
 **Test.** `TestComputedValueOutsideItsTypeIsRefusedOrExported`.
 `TestExpectedFailureTextExportOfDefaultOutsideItsTypeIsRefused` shows the text export.
+
+**Open sibling.** Without that scan, `ADD COLUMN x Enum8('a' = 1) DEFAULT n` is also accepted beside a row whose `n` is 2. Reads of `x` and exports then fail:
+`TestExpectedFailureAddedDefaultFailsForOlderRow`.

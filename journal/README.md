@@ -67,6 +67,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-36](LOSS-36.md): A row of a repeated upload was taken for its header
 - [LOSS-37](LOSS-37.md): Loads skipped the values of a column, and client.command doubled rows
 - [LOSS-38](LOSS-38.md): A default stored a value outside its type, and the export was refused
+- [LOSS-41](LOSS-41.md): --assume-lost began an empty history without recording the loss
 
 ### Doubled rows and wrong answers
 
@@ -183,6 +184,7 @@ A class is that of the first report. A bug with several causes can have several 
 ### Faulty checks
 
 - [TEST-01](TEST-01.md): The peak memory of GROUP BY depended on scheduling
+- [TEST-02](TEST-02.md): Tests that failed now and then
 - [TEST-03](TEST-03.md): One mutation was skipped
 - [TEST-04](TEST-04.md): Checks that excused faults of the product
 - [TEST-05-clickhouse-connect](TEST-05-clickhouse-connect.md): CI did not run the driver

@@ -50,12 +50,11 @@ The full-disk tests skipped on any failure of the mount. They now fail unless th
 
 **A replica that crashed before its first journal write looked like an empty disk:** [HANG-22](HANG-22.md).
 
-**An assumed loss was not recorded** (seed 920029373). All three disks were copies from before the start. `--assume-lost` ended the wait, but named only voters, so the
-empty history began without a warning, and in an epoch that was not forced. The epoch start now names those replicas. `TestStartedGroupDoesNotStartEmpty` fails without the fix.
+**An assumed loss was not recorded:** [LOSS-41](LOSS-41.md).
 
 ## 200,000 schedules
 
-On a364b81, with the narrowed oracle, the seeds from 920,000,000 had one violation, which is **open**. Seed 920153594 ends with "no insert succeeds".
+On a364b81, with the narrowed oracle, the seeds from 920,000,000 had one violation. Seed 920153594 ends with "no insert succeeds".
 A shard that has never started loses a disk, and a forced generation then removes the proof that it is empty ([LOSS-22](LOSS-22.md)). It waits for `--assume-lost`, as documented, and has no row.
-The simulated operator withholds the flag, because `chooseFlags` takes a registry that was never written for an untouched one. The seed passes if it does not.
-That would widen the operator's use of the flag, needs a review of its own, and was not committed.
+The simulated operator withheld the flag, because `chooseFlags` took a registry that was never written for an untouched one. The seed passes if it does not.
+Commit edc5252 makes that change, which widens the operator's use of the flag.
