@@ -18,7 +18,7 @@ Otherwise it gets code 36. A plain duplicate was not chosen: a user who corrects
 forgets the IDs, and a backup still loads.
 
 `MODIFY TTL` and `REMOVE TTL` end by recording each shard's TTL tombstones in the catalog, with the epochs that identify their branch. A history that has missed
-that version drops the parts within them when it logs it, before it takes an insert or confirms a read. Salvage sets such files aside. A drop under the present
+that version voids the parts within them when it logs it, before it takes an insert or confirms a read. Salvage sets such files aside and [reports them](LOSS-42.md). A drop under the present
 TTL needs no record, because that TTL repeats it.
 
 Two other ways were rejected without being built, because each can lose rows:

@@ -27,6 +27,7 @@ const (
 	reasonBroken        = "broken"
 	reasonUnexpected    = "unexpected"
 	reasonDropped       = "salvage-dropped"
+	reasonExpired       = "salvage-expired"
 	reasonConflict      = "salvage-conflict"
 	reasonSchema        = "salvage-schema"
 	reasonEqual         = "salvage-equal"

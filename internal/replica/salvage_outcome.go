@@ -17,7 +17,7 @@ import (
 const equalRowsTimeout = 30 * time.Second
 
 // unresolvedReasons mark the files in the detached directory that can hold saved rows which the table lacks.
-var unresolvedReasons = []string{reasonConflict, reasonEqual, reasonSchema, reasonSalvageBroken, reasonUnlogged, reasonUndated}
+var unresolvedReasons = []string{reasonConflict, reasonEqual, reasonSchema, reasonSalvageBroken, reasonUnlogged, reasonUndated, reasonExpired}
 
 func (s *fileSet) countUnresolvedFiles() (fileCount int) {
 	for _, name := range s.listDirectory(detachedDirectory) {
@@ -32,10 +32,11 @@ func (s *fileSet) countUnresolvedFiles() (fileCount int) {
 // Format version 1 has discarded old operations. The manifest knows their effect on a file that it has voided.
 func (g *group) judgeSalvagedFile(file *replay.File, name string, table *manifest.Table) (visibility manifest.Visibility, reason string) {
 	source, _ := inventory.ParseFileName(strings.TrimPrefix(name, salvagePrefix))
-	if table.ExpiredRows.Contains(source.GetRange(), source.Epoch) {
-		return manifest.Dropped, reasonDropped
+	hasAllOperations := file.GetVersion() >= table.OperationsAfter
+	if table.ExpiredRows.Contains(source.GetRange(), source.Epoch) && (!hasAllOperations || file.GetVisibility(table) != manifest.Dropped) {
+		return manifest.Dropped, reasonExpired // A backup or a repeat can have returned the rows in entries that are lost.
 	}
-	if file.GetVersion() >= table.OperationsAfter {
+	if hasAllOperations {
 		return file.GetVisibility(table), reasonDropped
 	}
 	visibility, reason = manifest.Dropped, reasonUndated

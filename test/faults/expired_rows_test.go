@@ -54,6 +54,28 @@ func TestAssumedLossKeepsExpiredRowsDropped(t *testing.T) {
 	f.checkExpiringIDs(holder, "2")
 }
 
+// Only the lost replicas know that a backup has returned ID 1, so the survivor has the last copy of that row.
+func TestAssumedLossKeepsAndReportsFileOfExpiredRows(t *testing.T) {
+	t.Parallel()
+	f := startExpiryFixture(t, 2)
+	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	const insert = "INSERT INTO expiring SETTINGS insert_shard_id = 1, insert_deduplication_token = 'a' VALUES (1, '2001-01-01 00:00:00')"
+	f.query(holder, insert)
+	f.query(lagging, "SYSTEM SYNC REPLICA expiring")
+	f.query(holder, "ALTER TABLE expiring FREEZE WITH NAME 'nightly'")
+	lagging.Kill()
+	f.query(holder, "ALTER TABLE expiring MODIFY TTL expiry")
+	holder.WaitForResult(t, expiringQuery, "")
+	f.query(holder, "ALTER TABLE expiring REMOVE TTL")
+	f.query(holder, "ALTER TABLE expiring ATTACH BACKUP 'nightly'")
+	f.loseHolder(holder, erased, lagging)
+	f.requireCommand("restore --assume-lost "+holder.Name+" --address "+erased.HTTPAddress, 0)
+	lagging.WaitForResult(t, "SELECT DISTINCT partition_id, reason FROM system.detached_parts", "1\tsalvage-expired")
+	f.requireCommand("status --address "+lagging.HTTPAddress, 2, "may have saved rows that the table lacks")
+	f.query(lagging, insert)
+	f.checkExpiringIDs(lagging, "1")
+}
+
 func TestSalvageOmitsExpiredRows(t *testing.T) {
 	t.Parallel()
 	checkSalvageOmitsExpiredRows(t, func(*fixture, *clustertest.Node) {})

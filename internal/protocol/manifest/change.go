@@ -39,7 +39,8 @@ type Change struct {
 	// Detached lists the detached parts of a history from part files, to which the operations cannot be applied by position.
 	Detached     []Range `cbor:"7,keyasint,omitempty"`
 	GenerationID uint64  `cbor:"8,keyasint,omitempty"` // Of Definition. See Table.
-	// Expired lists parts that the TTL has dropped in entries which this history lacks. They are dropped before Operations.
+	// Expired lists parts that the TTL has dropped in entries which this history lacks. Those entries can also have
+	// returned the rows, so the parts are voided, and salvage keeps their files. That precedes Operations.
 	Expired []Range `cbor:"9,keyasint,omitempty"`
 }
 
@@ -93,7 +94,9 @@ func (m *Manifest) applyChange(change *Change) (changed []string) {
 	if change.Definition != nil {
 		m.Definition, m.GenerationID = change.Definition, change.GenerationID
 	}
-	changed = m.applyDrop(change.Expired, true)
+	for _, expired := range change.Expired {
+		changed = append(changed, m.applyVoid([]Void{{Range: expired}})...)
+	}
 	for _, operation := range change.Operations {
 		changed = append(changed, m.applyOperation(operation.Kind, operation.Partition, m.Index())...)
 	}
