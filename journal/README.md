@@ -67,7 +67,10 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-36](LOSS-36.md): A row of a repeated upload was taken for its header
 - [LOSS-37](LOSS-37.md): Loads skipped the values of a column, and client.command doubled rows
 - [LOSS-38](LOSS-38.md): A default stored a value outside its type, and the export was refused
+- [LOSS-39](LOSS-39.md): The value of an added MATERIALIZED column was discarded as a duplicate
+- [LOSS-40](LOSS-40.md): Loads skipped an inner tuple, and the fields of an array of tuples
 - [LOSS-41](LOSS-41.md): --assume-lost began an empty history without recording the loss
+- [LOSS-42](LOSS-42.md): --assume-lost deleted the last copy of rows that a backup had returned
 
 ### Doubled rows and wrong answers
 
@@ -116,6 +119,9 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-43](WRONG-43.md): An ANY JOIN in a right subquery depended on the order of AND
 - [WRONG-44](WRONG-44.md): Two fixes of the planner changed right answers
 - [WRONG-45](WRONG-45.md): Five more retries without a token were doubled (two are open)
+- [WRONG-46](WRONG-46.md): An older backup doubled a partition after the load of a newer one (one case is open)
+- [WRONG-47](WRONG-47.md): A second change of the TTL let salvage return expired rows
+- [WRONG-48](WRONG-48.md): A retry was doubled after the drop of a session default that reads a column
 
 ### Crashes and failed guards
 
@@ -179,6 +185,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-11](OTHER-11.md): The sources of a failing merge never expired
 - [OTHER-12](OTHER-12.md): Guards did not protect five kinds of expression
 - [OTHER-13](OTHER-13.md): A sum of Decimal128 quotients got code 407
+- [OTHER-14](OTHER-14.md): The retry of saved split JSON was refused after a column was replaced
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks
