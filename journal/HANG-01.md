@@ -36,6 +36,7 @@ latency includes retries. This collapse comes from the queries: no partition was
 
 ## Cost
 
+- The first slots caused [HANG-24](HANG-24.md) and [HANG-25](HANG-25.md), and missed aggregations ([HANG-26](HANG-26.md)). Those entries have the current rules.
 - With `--backlog-rows 15000000 --batch-rows 2500 --query-rate 4`, the throttle held the slow shard at 1,013 parts. The drain took 50 s against 44 on 9e569eb, and the
   dashboard p99 was 1.7 s against 0.6. That is one run each, with the first ordering of scans.
 - 200 dashboard clients on one node get 469 and 532 answers, against 561 and 614. The slowest insert beside them takes 0.1 s, against 7.2 and 4.2.
