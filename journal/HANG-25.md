@@ -28,6 +28,9 @@ A node bound to 2 CPUs, one run of each build. Other jobs used the same CPUs (lo
 | `IN` subquery | 134 | 188 | | | | |
 | `GROUP BY` | 9 | 13 | | | | |
 
+A second run gave 522, 186, 191, 185 and 12 queries a second, against 789, 470, 245, 300 and 15. A query used 0 to 30% more CPU time, and the join 66%.
+The node obtained 1.3 to 1.6 of its contended CPUs, against 1.8 to 2.0. An idle machine was not measured.
+
 Unbound, the range lookup ran 650 times a second against 655. Under overload a scan can wait 5 s twice on one replica, and a refusal can discard 50 ms of work.
 
 HANG-01 stays fixed. Its drain was current after 40 s, with a live insert p99 of 1.4 s. 200 dashboard clients got 539 answers, and the slowest insert took 0.08 s.
