@@ -74,13 +74,18 @@ func NewNativeBatch(fields []column.Field, block *column.Block, precedingRowCoun
 		}
 	}
 	batch, err := newTypedBatch("Native", fields, block, nil, precedingRowCount, options)
-	if err == nil {
-		batch.pooledFields, batch.pooledVectors = fields, block.Vectors
+	if err != nil {
+		return nil, err
 	}
-	return batch, err
+	if err := replaceNulls(batch, options); err != nil {
+		return nil, err
+	}
+	batch.pooledFields, batch.pooledVectors = fields, block.Vectors
+	return batch, nil
 }
 
 // newTypedBatch matches the columns of block with those of the insert. skippedNames are the columns of the input that block omits.
+// The caller must apply replaceNulls to the result.
 func newTypedBatch(formatName string, fields []column.Field, block *column.Block, skippedNames []string, precedingRowCount int,
 	options ReaderOptions,
 ) (*Batch, error) {
@@ -101,9 +106,6 @@ func newTypedBatch(formatName string, fields []column.Field, block *column.Block
 		}
 	}
 	if err := validateBatch(formatName, batch, precedingRowCount, options.DefersRangeCheck); err != nil {
-		return nil, err
-	}
-	if err := replaceNulls(batch, options); err != nil {
 		return nil, err
 	}
 	return batch, nil

@@ -13,7 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
-// parquetReader returns one batch for each row group.
+// parquetReader returns one batch for each row group, or several if its NULLs expand to more than maxBatchBytes.
 type parquetReader struct {
 	source  io.Reader
 	options ReaderOptions
@@ -22,6 +22,7 @@ type parquetReader struct {
 	columnIndexes []int    // In the file, of the columns to read.
 	skippedNames  []string // Of the other columns.
 	groupIndex    int
+	splitter      batchSplitter // Has the remaining rows of the previous row group.
 	rowCount      int
 	err           error
 }
@@ -36,7 +37,7 @@ func (r *parquetReader) Read() (*Batch, error) {
 			r.err = readerror.Wrap(r.err, "Parquet")
 		}
 	}
-	for ; r.err == nil; r.groupIndex++ {
+	for ; r.err == nil && r.splitter.source == nil; r.groupIndex++ {
 		if r.groupIndex == r.file.RowGroupCount() {
 			return nil, io.EOF
 		}
@@ -46,12 +47,18 @@ func (r *parquetReader) Read() (*Batch, error) {
 		} else if block.RowCount > 0 {
 			var batch *Batch
 			if batch, r.err = newTypedBatch("Parquet", fields, block, r.skippedNames, r.rowCount, r.options); r.err == nil {
-				r.groupIndex, r.rowCount = r.groupIndex+1, r.rowCount+block.RowCount
-				return batch, nil
+				r.splitter, r.rowCount = newBatchSplitter(batch, r.options), r.rowCount+block.RowCount
 			}
 		}
 	}
-	return nil, r.err
+	if r.err != nil {
+		return nil, r.err
+	}
+	var batch *Batch
+	if batch, r.err = r.splitter.readBatch(); r.err != nil {
+		return nil, r.err
+	}
+	return batch, nil
 }
 
 func (r *parquetReader) openFile() (err error) {

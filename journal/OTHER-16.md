@@ -1,0 +1,20 @@
+# OTHER-16: a small Parquet file with NULL columns was refused
+
+**Found by** an independent test of the fix of [CRASH-05](CRASH-05.md). One million rows in one row group, with 8 columns of NULLs for `FixedString(64)`
+or 40 for `UUID`, got code 117. 9e569eb loaded the first file at a peak of 1,652 MiB.
+
+**Cause.** `fillNulls` reserved and built the replacements of a whole row group before the insert could divide it.
+
+**Fix.** If the replacements exceed 16 MiB, the reader returns the row group in batches of about 4 MiB, and replaces the NULLs of each. That also covers columns with
+a few values. Each batch reserves the row group again, and has the types of the undivided one. The first file now loads at a peak of 589 MiB.
+
+**Cost.** One more copy of such a row group, batch by batch. The row group is not charged between two batches, as during a spill.
+
+**Test.** `TestParquetNullsAreReplacedInBoundedMemory` fails without the fix.
+
+## Open: a row group is decoded whole
+
+With the default memory limit, one million rows of 35 nullable 64-bit columns still get code 117, as on 9e569eb. That refusal comes from `ReadRowGroup`, before any
+NULL is replaced. A fix needs column readers that stop and resume at a row, and was not attempted. `TestExpectedFailureLargeRowGroupIsRefused` shows it.
+
+A Native block is not divided either, so the replacements of its NULLs count toward the limit of one block.
