@@ -129,7 +129,7 @@ type budgetedFile struct {
 
 // ApplyDiskReserve returns file with writes that fail once they would use the space that inserts may not.
 func (h *Host) ApplyDiskReserve(file vfs.File) vfs.File {
-	return budgetedFile{File: file, budget: h.budget}
+	return spillFile{File: budgetedFile{File: file, budget: h.budget}, probe: &h.storageProbe}
 }
 
 func (f budgetedFile) Write(data []byte) (int, error) {

@@ -33,12 +33,29 @@ type storageProbe struct {
 	runs      singleflight.Group
 	startedAt atomic.Pointer[time.Time] // Of the write in progress, or nil.
 	lastError atomic.Pointer[error]
+	// spillError is the last failed write to a temporary file of an insert, until an insert or a probe succeeds.
+	spillError atomic.Pointer[error]
+}
+
+// spillFile is a temporary file of an insert. It records a failed write in probe.
+type spillFile struct {
+	vfs.File
+	probe *storageProbe
+}
+
+func (f spillFile) Write(data []byte) (int, error) {
+	writtenBytes, err := f.File.Write(data)
+	if err != nil {
+		f.probe.spillError.Store(&err)
+	}
+	return writtenBytes, err
 }
 
 // recordStageResult keeps a failure of the disk until an insert or a probe succeeds. It ignores those of the sender.
 func (g *group) recordStageResult(sizeBytes uint64, err error) {
 	if _, isInterrupted := errors.AsType[interruptedError](err); err == nil {
 		g.stageFailure.Store(nil)
+		g.host.storageProbe.spillError.Store(nil)
 	} else if !isInterrupted && !isDamagedContent(err) {
 		g.stageFailure.Store(&stageFailure{sizeBytes: sizeBytes, cause: err})
 	}
@@ -55,6 +72,9 @@ func (h *Host) CheckStorage(statuses []shard.GroupStatus) {
 		nodeError = fmt.Errorf("a write to the disk has taken over %v", stageWaitTimeout)
 	} else if lastError := h.storageProbe.lastError.Load(); lastError != nil {
 		nodeError = *lastError
+	}
+	if spillError := h.storageProbe.spillError.Load(); spillError != nil {
+		nodeError = cmp.Or(nodeError, *spillError)
 	}
 	for index := range statuses {
 		err := nodeError
@@ -73,6 +93,11 @@ func (h *Host) CheckStorage(statuses []shard.GroupStatus) {
 func (h *Host) probeStorage() error {
 	err := h.probeDirectory(h.config.DataDirectory, probeFileBytes, vfs.File.Close)
 	h.storageProbe.lastError.Store(&err)
+	// An insert ends at its first failed write, so its size is unknown and counts as the maximum.
+	spillError := h.storageProbe.spillError.Load()
+	if spillError != nil && h.probeDirectory(h.config.DataDirectory, maxProbedInsertBytes, vfs.File.Close) == nil {
+		h.storageProbe.spillError.CompareAndSwap(spillError, nil)
+	}
 	for _, table := range h.ListGroups() {
 		g := h.findGroup(table)
 		if g == nil {
