@@ -167,6 +167,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-21](HANG-21.md): With a replica down, a full, slow or stalled etcd failed reads
 - [HANG-22](HANG-22.md): After a crash during CREATE TABLE, a wipe with three intact disks needed a flag
 - [HANG-23](HANG-23.md): A leader that could not read its parts stayed the leader
+- [HANG-27](HANG-27.md): A coordinator's late first start does not complete a quorum (open)
 - [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
 
 ### Other broken promises
@@ -186,6 +187,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-12](OTHER-12.md): Guards did not protect five kinds of expression
 - [OTHER-13](OTHER-13.md): A sum of Decimal128 quotients got code 407
 - [OTHER-14](OTHER-14.md): The retry of saved split JSON was refused after a column was replaced
+- [OTHER-15](OTHER-15.md): The status missed inserts that were refused for their temporary files
+- [OTHER-16](OTHER-16.md): A small Parquet file with NULL columns was refused
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks

@@ -26,6 +26,12 @@ func startEnsemble(t *testing.T, options localcluster.Options) *clustertest.Clus
 	for _, node := range cluster.Nodes {
 		node.Kill()
 	}
+	writeEnsembleKey(t, cluster)
+	return cluster
+}
+
+func writeEnsembleKey(t *testing.T, cluster *clustertest.Cluster) {
+	t.Helper()
 	registry, err := cluster.ConnectRegistry()
 	require.NoError(t, err)
 	defer registry.Close()
@@ -33,7 +39,6 @@ func startEnsemble(t *testing.T, options localcluster.Options) *clustertest.Clus
 		_, err := registry.Put(t.Context(), ensembleTestKey, "value")
 		return err
 	})
-	return cluster
 }
 
 func requireKeyOnEveryMember(t *testing.T, cluster *clustertest.Cluster) {
