@@ -71,6 +71,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-40](LOSS-40.md): Loads skipped an inner tuple, and the fields of an array of tuples
 - [LOSS-41](LOSS-41.md): --assume-lost began an empty history without recording the loss
 - [LOSS-42](LOSS-42.md): --assume-lost deleted the last copy of rows that a backup had returned
+- [LOSS-43](LOSS-43.md): A dotted key inside the object of a tuple was skipped
 
 ### Doubled rows and wrong answers
 
@@ -189,6 +190,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-14](OTHER-14.md): The retry of saved split JSON was refused after a column was replaced
 - [OTHER-15](OTHER-15.md): The status missed inserts that were refused for their temporary files
 - [OTHER-16](OTHER-16.md): A small Parquet file with NULL columns was refused
+- [OTHER-17](OTHER-17.md): A retry is refused after ADD COLUMN of a tuple (open)
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks

@@ -112,6 +112,7 @@ func (f *jsonParserFactory) newMapParser(t *column.Type) jsonParser {
 func (f *jsonParserFactory) newTupleParser(t *column.Type) jsonParser {
 	parsers := column.MapSlice(t.Elements, f.newElementParser)
 	names := fieldIndex{fields: listTupleFields("", t)}
+	innerNames := fieldIndex{fields: appendTupleFields(nil, names.fields)}
 	// inexactValues holds the value of a key that only resembles the name of a field. An exact name takes precedence.
 	inexactValues := make([][]byte, len(parsers))
 	return func(destination column.Vector, text []byte) (rest []byte, err error) {
@@ -136,6 +137,9 @@ func (f *jsonParserFactory) newTupleParser(t *column.Type) jsonParser {
 			index, isExact := names.find(f.scratch, count)
 			switch count++; {
 			case index == unknownField && f.builder.options.SkipUnknownFields && t.FieldNames != nil:
+				if err := innerNames.checkSkippedName(f.scratch); err != nil {
+					return nil, err
+				}
 				return f.skipValue(text, 0)
 			case index == unknownField:
 				return nil, fmt.Errorf("unknown tuple field %s", textvalue.QuoteExcerpt(f.scratch))

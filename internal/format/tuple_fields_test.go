@@ -19,6 +19,7 @@ func TestNestedTupleFieldsAreNotSkipped(t *testing.T) {
 	for _, c := range []readCase{
 		{"CSVWithNames", "id UInt8, geo Array(Tuple(zone UInt8))", "id,geo.zone\n1,[7]\n", `"geo.zone" is a field of a Tuple column`},
 		{"CSVWithNames", "id UInt8, geo Tuple(address Tuple(zone UInt8))", "id,geo.address\n1,(7)\n", `"geo.address" is a field of a Tuple column`},
+		{"JSONEachRow", "geo Tuple(address Tuple(zone UInt8))", `{"geo":{"address.zone":7}}`, `"address.zone" is a field of a Tuple column`},
 	} {
 		_, err := describeRows(c.format, []byte(c.input), makeCaseOptions(t, c.fields), windowBytes)
 		checkRejected(t, c.input, err, c.expected)

@@ -5,8 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // These cases are expected to fail. Each requires its wrong row count, so that a fix also removes its known issue.
@@ -46,4 +48,16 @@ func TestExpectedFailuresOfInsertIdentity(t *testing.T) {
 			t.Errorf("%s: %s rows, expected the %s of the known issue; %s are correct", name, actual, c.wrongCount, c.correctCount)
 		}
 	}
+}
+
+// The retry should succeed as a duplicate.
+func TestExpectedFailureRetryIsRefusedAfterAddedTuple(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	replaceTable(t, node, "(a UInt32) ORDER BY a")
+	insert := client.Request{Query: `INSERT INTO t FORMAT JSONEachRow {"a":1,"geo.country":"DE"}`, Token: "first"}
+	node.MustExecuteWithRetries(t, insert)
+	node.Query(t, "ALTER TABLE t ADD COLUMN geo Tuple(country String)")
+	checkRefusal(t, node, insert, errcode.IncorrectData, "is a field of a Tuple column")
+	checkRowCount(t, node, "a refused retry", 1)
 }
