@@ -209,3 +209,4 @@ A class is that of the first report. A bug with several causes can have several 
 - [LEAD-10](LEAD-10.md): Recovery steps that restarted without end
 - [LEAD-14](LEAD-14.md): A drill fetched 2.62 times the bytes that were lacked
 - [LEAD-19-pebble](LEAD-19-pebble.md): Pebble panicked when its disk failed at the open
+- [LEAD-20](LEAD-20.md): Three of 200,000 schedules fail after force flags (open)
