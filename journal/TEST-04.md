@@ -57,4 +57,4 @@ The full-disk tests skipped on any failure of the mount. They now fail unless th
 On a364b81, with the narrowed oracle, the seeds from 920,000,000 had one violation. Seed 920153594 ends with "no insert succeeds".
 A shard that has never started loses a disk, and a forced generation then removes the proof that it is empty ([LOSS-22](LOSS-22.md)). It waits for `--assume-lost`, as documented, and has no row.
 The simulated operator withheld the flag, because `chooseFlags` took a registry that was never written for an untouched one. The seed passes if it does not.
-Commit edc5252 makes that change, which widens the operator's use of the flag.
+Commit edc5252 makes that change, which widens the operator's use of the flag. An independent check agreed, and had it limited to a missing registry.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -127,7 +128,7 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 		}
 	}
 	// Two verified replicas or an untouched registry make up for one damaged disk. One that was never written proves nothing.
-	hasProof := stateCounts[replication.Verified] >= 2 || g.registry.damage == registryDamage{} && g.readImage().Problem == nil
+	hasProof := stateCounts[replication.Verified] >= 2 || g.registry.damage == registryDamage{} && !errors.Is(g.readImage().Problem, registry.ErrMissing)
 	// A replica that has never joined its new table is recovering without any disk fault.
 	hasDamagedDisk := damaged != 0 && (g.diskFaultCount > 0 || stateCounts[replication.Recovering] > 0)
 	if damaged.Len() >= 2 && g.diskFaultCount > 0 || hasDamagedDisk && !hasProof {
