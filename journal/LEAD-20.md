@@ -1,13 +1,13 @@
-# LEAD-20: three of 200,000 schedules fail after force flags (open)
+# LEAD-20: three of 200,000 schedules failed after force flags
 
-**Found by** the simulator, with the seeds from 930,000,000 on a5a85e3. None is traced to its cause or reproduced on real processes, so each can be a fault of the product or of the oracle.
+**Found by** the simulator, with the seeds from 930,000,000 on a5a85e3. They were traced on 46cb31c.
 
-| Seed | Violation |
-| --- | --- |
-| 930139389 | A void keeps a survivor with an insert that the voided part did not have. |
-| 930166556 | After two lost journals, a wipe and `--assume-lost` of the third replica, an epoch starts from the empty history. The oracle requires the first two entries of an earlier `--from-parts`. |
-| 930045026 | `--void-missing` never ends the wait for the block IDs of a missing part, while one replica has a file in salvage. No insert succeeds. |
+| Seed | Violation | Cause |
+| --- | --- | --- |
+| 930139389 | A void keeps a survivor with an insert that the voided part did not have. | [WRONG-49](WRONG-49.md) |
+| 930045026 | `--void-missing` never ends the wait for the block IDs of a missing part. | [HANG-28](HANG-28.md) |
+| 930166556 | An epoch starts from the empty history, after an earlier `--from-parts`. | The oracle |
 
-`go test ./test/simulation -run 'TestSchedules$' -v -trace-schedule -first-seed SEED` prints the steps.
-
-**Test.** `TestExpectedFailureOfSchedules`.
+In the third, the catalog never recorded the start of the group, so no insert was ever accepted. `--from-parts --void-missing` had derived a history from no file at all.
+Two empty disks then started the group as new, which it was. The oracle allows that for a history without an insert or adopted files, but took
+every derived history for one with adopted files. It now checks whether a file was adopted.

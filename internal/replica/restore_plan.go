@@ -62,7 +62,7 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 	g.runLocked(func() {
 		evidence.Report = g.machine.GetVoteReport()
 		if request.WithFiles {
-			evidence.Files, evidence.Staged = g.machine.Inventory().ListFiles(), g.machine.Inventory().ListStagedFiles()
+			evidence.Files, evidence.Staged = g.machine.Inventory().ListFiles(), g.machine.Inventory().ListPendingStagedFiles(g.machine.Manifest())
 			// The inventory does not know of a deleted file until a restore checks it, which a dry run must not do.
 			names := g.files.listDirectory(partsDirectory)
 			evidence.Files = slices.DeleteFunc(evidence.Files, func(file inventory.File) bool {

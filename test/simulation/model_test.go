@@ -73,6 +73,7 @@ type model struct {
 	version                uint64
 	clock                  manifest.InsertClock
 	isUncertain, isRebuilt bool
+	hasAdoptedParts        bool // The history was derived from at least one part file.
 }
 
 func (m *model) iterateShares(yield func(*loggedShare) bool) {
@@ -131,7 +132,7 @@ func (o *oracle) createRebuiltModel(state *manifest.Manifest) *model {
 			for _, record := range o.contents[part.AttemptIDSum] {
 				adopted.shares = append(adopted.shares, loggedShare{share: record.share, index: part.Max})
 			}
-			partition.parts = append(partition.parts, adopted)
+			partition.parts, m.hasAdoptedParts = append(partition.parts, adopted), true
 		}
 	}
 	return m

@@ -85,7 +85,8 @@ func (r *restoreRun) findLosses(unreachable manifest.ReplicaSet) {
 	for _, source := range r.nodes {
 		r.schedule(r.getLatency(), func() {
 			if source.isRunning() && r.isReachable(source) {
-				files, staged = append(files, source.listEvidence()...), append(staged, source.machine.Inventory().ListStagedFiles()...)
+				files = append(files, source.listEvidence()...)
+				staged = append(staged, source.machine.Inventory().ListPendingStagedFiles(source.machine.Manifest())...)
 			} else if !unreachable.Has(source.replica) {
 				return
 			}

@@ -233,7 +233,7 @@ func (o *oracle) maySupersede(later, earlier *history) bool {
 	if earlier.getIndex() == 0 {
 		return true // Not even a history from part files can lack an entry of the empty one.
 	}
-	hasNoInsert := earlier.model.clock.Count == 0 && !earlier.model.isRebuilt && earlier.isBeforeStart
+	hasNoInsert := earlier.model.clock.Count == 0 && !earlier.model.hasAdoptedParts && earlier.isBeforeStart
 	return later.maySupersede(earlier) || o.isForkOfRevivedLeader(later, earlier) || o.hasForgottenCreation && hasNoInsert
 }
 

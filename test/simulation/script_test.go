@@ -37,7 +37,8 @@ type scenario struct {
 }
 
 var scenarios = slices.Concat(electionScenarios, evidenceScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios,
-	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios, handoverScenarios, mergeScenarios, throttleScenarios)
+	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios, handoverScenarios, mergeScenarios, throttleScenarios,
+	forcedScenarios)
 
 // script holds the operations of a scenario.
 type script struct{ *group }

@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -16,6 +17,9 @@ type Extraction struct {
 	expected       manifest.Part // The missing part.
 	// isForeign says that the history lacks the epoch of source, which can then hold other attempts under the same block IDs.
 	isForeign bool
+	// isInexact says that an insert is known only by the range of a file that extends beyond source. Source can then
+	// hold another attempt, such as one that was voided and repeated.
+	isInexact bool
 }
 
 // NewExtraction returns an extraction without inserts, or false if source can hold no rows of requested.
@@ -28,30 +32,31 @@ func NewExtraction(source File, requested RequestedRange) (*Extraction, bool) {
 // indexed holds the records about its block ID.
 func (e *Extraction) AddInsert(state *manifest.Manifest, indexed []manifest.BlockWrite, identity manifest.BlockIdentity, rowCount, attemptIDSum uint64) bool {
 	_, existing := state.Deduplicate(manifest.Block{BlockIdentity: identity}, indexed, nil)
-	for _, rows := range existing {
-		// An epoch after that of the source has logged another attempt under the same block ID.
-		index, epoch := rows.Min, state.GetEpoch(rows.Min)
-		if epoch > e.source.Epoch || !rows.Overlaps(e.source.Partition, e.source.Min, e.source.Max) || !e.requested.Range.Overlaps(rows.Partition, index, index) {
-			continue
-		}
-		partition := state.Partitions[rows.Partition]
-		if partition == nil {
-			continue
-		}
-		start, end := partition.FindParts(index, index)
-		if start == end {
-			continue // The part has been removed since it was requested.
-		}
-		e.expected = partition.Parts[start]
-		e.isForeign = !slices.ContainsFunc(state.Epochs, func(first manifest.Position) bool { return first.Epoch == e.source.Epoch })
-		target := &e.target
-		target.RowCount, target.AttemptIDSum, target.Min = target.RowCount+rowCount, target.AttemptIDSum+attemptIDSum, min(target.Min, rows.Min)
-		if index > target.Max {
-			target.Max, target.Epoch = index, epoch
-		}
-		return true
+	existing = slices.DeleteFunc(existing, func(rows manifest.Range) bool { return rows.Partition != e.source.Partition })
+	if len(existing) == 0 {
+		return false
 	}
-	return false
+	rows := slices.MinFunc(existing, func(a, b manifest.Range) int { return cmp.Compare(a.Max-a.Min, b.Max-b.Min) })
+	// An epoch after that of the source has logged another attempt under the same block ID.
+	index, epoch := rows.Min, state.GetEpoch(rows.Min)
+	if epoch > e.source.Epoch || !rows.Overlaps(e.source.Partition, e.source.Min, e.source.Max) || !e.requested.Range.Overlaps(rows.Partition, index, index) {
+		return false
+	}
+	partition := state.Partitions[rows.Partition]
+	start, _ := partition.FindParts(index, index) // Existing rows lie within one part.
+	e.expected = partition.Parts[start]
+	e.isForeign = !slices.ContainsFunc(state.Epochs, func(first manifest.Position) bool { return first.Epoch == e.source.Epoch })
+	if lastEpoch := state.GetEpoch(rows.Max); e.source.Min <= rows.Min && rows.Max <= e.source.Max && lastEpoch <= e.source.Epoch {
+		index, epoch = rows.Max, lastEpoch
+	} else {
+		e.isInexact = true
+	}
+	target := &e.target
+	target.RowCount, target.AttemptIDSum, target.Min = target.RowCount+rowCount, target.AttemptIDSum+attemptIDSum, min(target.Min, rows.Min)
+	if index > target.Max {
+		target.Max, target.Epoch = index, epoch
+	}
+	return true
 }
 
 // GetTarget returns the file that the selected inserts form, or false if it would add nothing to the replica.
@@ -66,7 +71,7 @@ func (e *Extraction) GetTarget() (File, bool) {
 			sum += held.AttemptIDSum
 		}
 	}
-	mustComplete := e.isForeign || target.GetRange() == e.requested.Range
+	mustComplete := e.isForeign || e.isInexact || target.GetRange() == e.requested.Range
 	return target, target.Max != 0 && !e.requested.isHeld(target) && (!mustComplete || sum == e.expected.AttemptIDSum)
 }
 

@@ -13,11 +13,19 @@ type Loss struct {
 	Survivors    []manifest.Part // The sources of its merge that exist.
 }
 
+// ListPendingStagedFiles returns the staged files that an entry after state, the replica's own manifest, can name.
+// Reconcile has activated all others that can supply a part.
+func (v *Inventory) ListPendingStagedFiles(state *manifest.Manifest) []StagedFile {
+	return slices.DeleteFunc(v.ListStagedFiles(), func(staged StagedFile) bool { return state.IsExpired(staged.Ticket) })
+}
+
 // FindLosses returns the expected parts of state whose rows files and staged do not all hold. They are the files of
 // every reachable replica, listed after state was taken.
 func FindLosses(state *manifest.Manifest, files []File, staged []StagedFile) []Loss {
 	union := New(files, staged)
-	union.ActivateExpected(state, func(*manifest.Manifest, StagedFile, File) bool { return true })
+	union.ActivateExpected(state, func(_ *manifest.Manifest, source StagedFile, file File) bool {
+		return source.Ticket.Epoch == file.Epoch
+	})
 	var losses []Loss
 	for _, partition := range state.ListPartitions() {
 		for _, part := range partition.Parts {
