@@ -9,11 +9,17 @@
 - A candidate does so before it decides or claims, if a vote has a later entry, part file or promise than a registry whose stamp matches.
 - Each node reads the lineage as often as its registration, and replaces it if the revision has fallen or an earlier lineage is back. That covers idle shards.
 
-**What remains.** The shard decides before any node has seen the rollback, and no reachable replica is ahead. With an old disk, the state equals a restart with one
-replica down. With two empty disks, it equals their replacement beside an intact etcd. Those disks are visible, so the shard could wait. We kept the untouched registry as proof:
-otherwise every restart beside a replaced disk would need an operator, because one empty and one old disk lose the same rows.
+- Two empty disks can have been both holders, so they need proof that no rollback has gone unnoticed. Each stamp now names etcd's Raft term, which the restart for a rollback raises.
+  With that term unchanged, a group or the catalog recovers alone. Otherwise it waits for a disk, or for `--assume-lost`.
+
+**What no rule can fix.** Stop everything, and copy etcd's directories and the second disk. In one run, start etcd and the second and third replica. In another, first let the first
+and second save an insert, and put the copies back. Every byte that the running processes can read is equal in both runs. The first is a restart with one node down, which must resume.
+An empty disk on the first replica adds nothing: the same two votes decide whenever it answers late.
+A snapshot of etcd's memory, such as one of its virtual machines, also keeps the term.
 
 **Cost.** Two more small reads of etcd for each node, every second or every (shards / 10) s. After a rollback, every group starts a new epoch.
+A shard with two empty disks needs an operator if etcd has restarted or elected a leader since the shard's last write, or since its leader last read all its keys.
 
-**Tests.** `TestIdleShardRevealsRollbackOfEtcdDirectory`, `TestRevokedLineageIsReplacedOnce`, and the mutation `rollback-revokes-lineage`.
-`TestExpectedFailureUnnoticedEtcdRollbackLosesRows` shows both cases that remain.
+**Tests.** `TestIdleShardRevealsRollbackOfEtcdDirectory`, `TestRevokedLineageIsReplacedOnce`, `TestTwoEmptyDisksWaitAfterEtcdRollback`, `TestTwoEmptyDisksNeedFlagAfterEtcdRestart`,
+and the mutations `rollback-revokes-lineage` and `two-empty-disks-need-raft-term`. The oracle no longer accepts a fork beside two empty disks.
+`TestExpectedFailureUnnoticedEtcdRollbackLosesRows` shows what remains.

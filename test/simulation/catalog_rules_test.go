@@ -51,10 +51,10 @@ var catalogMutations = []mutation{
 	}}},
 	{"assumed-loss-beside-witness", "empty-disk", isNotAvailable, []edit{{catalogDirectory + "restore.go", "r.options.AssumeLost", "nil"}}},
 	{"witness-names-lineage", "old-disk-and-snapshot", isForkedOrOld, []edit{{
-		catalogWitness, "w.value.Stamp == w.Stored.Stamp", "w.value.Stamp.Version == w.Stored.Stamp.Version",
+		catalogWitness, "w.value.Stamp.Matches(w.Stored.Stamp)", "w.value.Stamp.Version == w.Stored.Stamp.Version",
 	}}},
 	{"witness-names-version", "old-disk-and-copied-key", isForkedOrOld, []edit{{
-		catalogWitness, "w.value.Stamp == w.Stored.Stamp", "w.value.Stamp.Lineage == w.Stored.Stamp.Lineage",
+		catalogWitness, "w.value.Stamp.Matches(w.Stored.Stamp)", "w.value.Stamp.Lineage == w.Stored.Stamp.Lineage",
 	}}},
 	{"witness-holds-a-vote", "old-disk", isForkedOrOld, []edit{{catalogDecide, "countVote(*o.Witness.value.Vote)", ""}}},
 	{"witness-ahead-blocks", "two-old-disks", isNotRefused, []edit{{catalogDecide, "d.Witness == WitnessAhead", "false"}}},

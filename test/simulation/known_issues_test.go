@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,43 +8,19 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
-// runReturnAfterForcedRestore makes r2 return from an abandoned branch, whose election had clocks that were ahead by clockOffset.
-// reversalText is the end of the violation for an adoption of that branch.
-func runReturnAfterForcedRestore(clockOffset time.Duration) (failure violation, reversalText string) {
+// The earlier forced restore has the higher epoch, so an election adopts its branch. It is correct to keep the later one.
+func TestExpectedFailureFastClockOrdersTwoForcedRestores(t *testing.T) {
+	var expectedText string
 	run := func(s *script, r1, r2, r3 *node) {
-		r3.crash()
-		commonHistory := s.oracle.final
-		r1.clockOffset, r2.clockOffset = clockOffset, clockOffset
+		abandonHigherEpoch(s, r1, r2, r3, true)
 		r1.crash()
-		r1.start()
-		s.elect(r1, r2)
-		s.saveNew("3")
-		s.waitForSync(r1, r2)
-		r2.crash()
-		abandonedHistory := s.oracle.final
-		r1.clockOffset, r2.clockOffset = 0, 0
-		s.restartWithDisk(r1, newDisk())
-		s.wipeRegistry("")
-		s.oracle.final = commonHistory // Otherwise the oracle stops at the low epoch of the forced restore, before its effect.
-		r3.start()
-		s.assumeLost(r3, r1, r2)
-		s.saveNew("3")
-		reversalText = fmt.Sprintf("adopts position %s, but %s is final", abandonedHistory, s.oracle.final)
-		r2.start()
-		s.runFor(electionTime)
+		r3.crash()
+		s.startNodes()
+		expectedText = adoptsLess + " " + r2.machine.GetVoteReport().Last.String()
 	}
-	failure = catchViolation(func() { scenario{run: run}.runIn(newWorld(1, profile{isScripted: true})) })
-	return failure, reversalText
-}
-
-// The returning replica has the higher epoch, so an election adopts its branch. It is correct to keep the forced one.
-func TestExpectedFailureFastClocksReverseForcedRestore(t *testing.T) {
-	if failure, _ := runReturnAfterForcedRestore(0); failure != "" {
-		t.Fatalf("violation with synchronized clocks: %s", failure)
-	}
-	failure, reversalText := runReturnAfterForcedRestore(24 * time.Hour)
-	if reversalText == "" || !strings.HasSuffix(string(failure), reversalText) {
-		t.Errorf("violation %q, expected the %q of the known issue", failure, reversalText)
+	failure := catchViolation(func() { scenario{run: run}.runIn(newWorld(1, profile{isScripted: true})) })
+	if expectedText == "" || !strings.Contains(string(failure), expectedText) {
+		t.Errorf("violation %q, expected the %q of the known issue", failure, expectedText)
 	}
 }
 

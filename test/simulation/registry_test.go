@@ -24,6 +24,7 @@ var errTimeout = errors.New("timeout")
 type etcd struct {
 	lineage  uint64
 	revision int64
+	raftTerm uint64       // A restore raises it, and it never falls, so that only the lineage shows a snapshot restore.
 	history  []etcdBackup // The state before each write.
 }
 
@@ -88,7 +89,7 @@ func (s keySpace) listKeys() (keys []registry.KeyValue) {
 }
 
 func (w *world) getStamp(stored storedKey) registry.Stamp {
-	return registry.Stamp{Lineage: w.etcd.lineage, CreateRevision: stored.createRevision, Version: stored.version}
+	return registry.Stamp{Lineage: w.etcd.lineage, CreateRevision: stored.createRevision, Version: stored.version, RaftTerm: w.etcd.raftTerm}
 }
 
 func (w *world) writeKeys(prefix *registryServer, puts []registry.KeyValue, deletes []registry.KeyRange) {
@@ -234,6 +235,7 @@ func (w *world) restoreEtcd(backup etcdBackup, isSilent bool) {
 	w.log("etcd is rolled back from revision %d to %d, silently: %t", w.etcd.revision, backup.revision, isSilent)
 	w.etcd.history = append(w.etcd.history, w.backUpEtcd())
 	w.etcd.lineage, w.etcd.revision = backup.lineage, backup.revision
+	w.etcd.raftTerm++
 	if !isSilent {
 		w.etcd.lineage = w.random.Uint64() | 1
 	}

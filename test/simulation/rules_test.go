@@ -227,7 +227,7 @@ var mutations = []mutation{
 		"protocol/replication/decide.go", "if e.isUnlogged(report.NewestFile) {", "if false {",
 	}}},
 	{"rollback-revokes-lineage", "old-disk-after-detected-rollback", mustWait, []edit{{
-		"protocol/replication/election.go", "if isRolledBack(c.image, c.votes) {", "if false {",
+		"protocol/replication/election.go", "if isRolledBack(", "if false && isRolledBack(",
 	}}},
 	{"voters-need-all-reports", "old-disk-and-wipe", adoptsLess, []edit{{
 		"protocol/replication/decide.go", "replicas.voters == manifest.AllReplicas", "replicas.voters.Len() >= quorumSize",
@@ -281,13 +281,13 @@ var mutations = []mutation{
 		"protocol/replication/decide.go", " && evidence.Image.IsUntouched", "",
 	}}},
 	{"stamp-lineage", "old-disk-and-snapshot-restore", adoptsLess, []edit{{
-		"protocol/registry/image.go", "\t\timage.IsUntouched = image.Head.Stamp ==", "stamp := image.Head.Stamp\nstamp.Lineage = image.headStamp.Lineage\nimage.IsUntouched = stamp ==",
+		"protocol/registry/image.go", "\t\timage.IsUntouched = image.Head.Stamp.", "stamp := image.Head.Stamp\nstamp.Lineage = image.headStamp.Lineage\nimage.IsUntouched = stamp.",
 	}}},
 	{"stamp-version", "old-disk-and-copied-keys", adoptsLess, []edit{{
-		"protocol/registry/image.go", "\t\timage.IsUntouched = image.Head.Stamp ==", "stamp := image.Head.Stamp\nstamp.Version = image.headStamp.Version\nimage.IsUntouched = stamp ==",
+		"protocol/registry/image.go", "\t\timage.IsUntouched = image.Head.Stamp.", "stamp := image.Head.Stamp\nstamp.Version = image.headStamp.Version\nimage.IsUntouched = stamp.",
 	}}},
 	{"stamp-creation", "old-disk-and-recreated-keys", adoptsLess, []edit{{
-		"protocol/registry/image.go", "\t\timage.IsUntouched = image.Head.Stamp ==", "stamp := image.Head.Stamp\nstamp.CreateRevision = image.headStamp.CreateRevision\nimage.IsUntouched = stamp ==",
+		"protocol/registry/image.go", "\t\timage.IsUntouched = image.Head.Stamp.", "stamp := image.Head.Stamp\nstamp.CreateRevision = image.headStamp.CreateRevision\nimage.IsUntouched = stamp.",
 	}}},
 	{"leader-checks-stamp", "deposed-leader-and-snapshot-restore", appliesOther, []edit{{
 		"protocol/registry/writer.go", "case !image.IsUntouched:", "case false:",

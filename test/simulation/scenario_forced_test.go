@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"time"
+
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
@@ -9,9 +11,19 @@ import (
 var forcedScenarios = []scenario{
 	{name: "voided-attempt-returns-beside-lost-retry", destroysRows: true, adjustLimits: useFrequentCheckpoints, run: runVoidedAttemptReturns},
 	{name: "earlier-staged-file-beside-lost-part", destroysRows: true, run: runEarlierStagedFileBesideLostPart},
+	{name: "two-empty-disks-and-silent-rollback", run: runTwoEmptyDisksAndSilentRollback},
+	{name: "higher-epoch-returns", run: func(s *script, r1, r2, r3 *node) { abandonHigherEpoch(s, r1, r2, r3, false) }},
+	{name: "higher-forced-epoch-returns", run: func(s *script, r1, r2, r3 *node) { abandonHigherEpoch(s, r1, r2, r3, true) }},
+	{name: "higher-epoch-returns-after-restart", run: func(s *script, r1, r2, r3 *node) { runHigherEpochAndRestart(s, r1, r2, r3, false) }},
+	{name: "higher-epoch-returns-after-wipe", run: func(s *script, r1, r2, r3 *node) { runHigherEpochAndRestart(s, r1, r2, r3, true) }},
 }
 
 var forcedMutations = []mutation{
+	{"two-empty-disks-need-raft-term", "two-empty-disks-and-silent-rollback", adoptsLess, []edit{{
+		"protocol/replication/decide.go", " && !evidence.Image.MayBeRolledBack", "",
+	}}},
+	{"forced-epoch-prevails", "higher-epoch-returns-after-restart", adoptsLess, []edit{{"protocol/replication/decide.go", "(lacksForcedEpoch || ", "("}}},
+	{"verified-replicas-prevail", "higher-forced-epoch-returns", adoptsLess, []edit{{"protocol/replication/decide.go", "verifiedCount++", ""}}},
 	{"extraction-needs-exact-position", "voided-attempt-returns-beside-lost-retry", foreignSurvivor, []edit{{
 		"protocol/inventory/extraction.go", "e.isInexact || ", "",
 	}}},
@@ -82,4 +94,56 @@ func runEarlierStagedFileBesideLostPart(s *script, r1, r2, r3 *node) {
 	s.voidMissing()
 	s.runFor(electionTime)
 	s.checkCopies(lost, "3", 1)
+}
+
+// The volumes of both holders are not mounted at first.
+func runTwoEmptyDisksAndSilentRollback(s *script, r1, r2, r3 *node) {
+	backup := s.backUpEtcd()
+	saveWithoutThird(s, r1, r3)
+	volumes := []*disk{r1.disk.copyDurable(), r2.disk.copyDurable()}
+	s.restartWithDisk(r1, newDisk())
+	s.restartWithDisk(r2, newDisk())
+	s.restoreEtcd(backup, true)
+	s.checkNoLeader()
+	s.restartWithDisk(r1, volumes[0])
+	s.restartWithDisk(r2, volumes[1])
+}
+
+// abandonHigherEpoch leaves r2 down on a branch whose last election had clocks that were a day ahead, and was forced if
+// isForced is set. r3 and an empty r1 have continued without it, under correct clocks.
+func abandonHigherEpoch(s *script, r1, r2, r3 *node, isForced bool) {
+	r3.crash()
+	commonHistory := s.oracle.final
+	r1.clockOffset, r2.clockOffset = 24*time.Hour, 24*time.Hour
+	if isForced {
+		r2.crash()
+		s.forkAt(r2, r1, r3)
+	} else {
+		r1.crash()
+		r1.start()
+		s.elect(r1, r2)
+	}
+	s.saveNew("3")
+	s.waitForMerges(r1, r2)
+	r2.crash()
+	r1.clockOffset, r2.clockOffset = 0, 0
+	// The oracle orders histories by position. From here on it must protect the branch with the lower epoch.
+	s.oracle.final, s.oracle.acknowledged = commonHistory, commonHistory
+	s.forkAt(r3, r1, r2)
+	s.saveNew("3")
+	s.waitForMerges(r3, r1)
+}
+
+// All replicas restart. If isWiped is set, the abandoned journal is no third voter.
+func runHigherEpochAndRestart(s *script, r1, r2, r3 *node, isWiped bool) {
+	abandonHigherEpoch(s, r1, r2, r3, false)
+	r1.crash()
+	r3.crash()
+	s.startNodes()
+	if isWiped {
+		s.wipeRegistry("")
+		s.checkNoLeader()
+	} else {
+		s.waitForAnyLeader(r1, r2, r3)
+	}
 }

@@ -44,6 +44,8 @@ type Image struct {
 	// IsUntouched says that the head is the last that a leader wrote: etcd was not restored from a snapshot since,
 	// and the key was not copied back. Only such a registry is certain to have every committed entry.
 	IsUntouched bool
+	// MayBeRolledBack says that etcd has had an election since about that write, as it has after a rollback of its data directories.
+	MayBeRolledBack bool
 }
 
 var (
@@ -74,7 +76,8 @@ func ReadImage(result Result) *Image {
 		image.Problem = fmt.Errorf("the registry is damaged: %w", err)
 	default:
 		image.Disks = image.Disks.Advance(image.Entries)
-		image.IsUntouched = image.Head.Stamp == image.headStamp && image.headStamp.Lineage != 0
+		image.IsUntouched = image.Head.Stamp.Matches(image.headStamp) && image.headStamp.Lineage != 0
+		image.MayBeRolledBack = image.Head.Stamp != image.headStamp
 	}
 	return image
 }
@@ -88,7 +91,7 @@ func CheckHeadStamp(stored StampedValue) error {
 	if err := manifest.DecodeValue(stored.Value, &head); err != nil {
 		return fmt.Errorf("the registry's head is unreadable: %w", err)
 	}
-	if head.Stamp != stored.Stamp {
+	if !head.Stamp.Matches(stored.Stamp) {
 		return ErrRestored
 	}
 	return nil

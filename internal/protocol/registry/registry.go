@@ -39,6 +39,15 @@ type Stamp struct {
 	Lineage        uint64 `cbor:"1,keyasint"`
 	CreateRevision int64  `cbor:"2,keyasint"` // 0 if the key is absent.
 	Version        int64  `cbor:"3,keyasint"` // The number of writes since CreateRevision.
+	// RaftTerm is the service's term at the read, or, in a stored value, one from before its write. A rollback of the data
+	// directories needs a restart, which raises the term. Equal stamps therefore exclude that too.
+	RaftTerm uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// Matches reports whether s, which a value names, is the actual stamp of its key but for later elections of the service.
+func (s Stamp) Matches(actual Stamp) bool {
+	s.RaftTerm = max(s.RaftTerm, actual.RaftTerm)
+	return s == actual
 }
 
 // StampedValue is a stored value with the stamp of its key. It is zero for an absent key.

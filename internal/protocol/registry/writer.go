@@ -149,6 +149,7 @@ func (w *Writer) Verify(image *Image, replicaNames []string) error {
 	case !image.IsUntouched:
 		return ErrRestored
 	}
+	w.layout.Head.Stamp.RaftTerm = image.headStamp.RaftTerm
 	w.records, w.upload = image.SelectRecords(replicaNames), nil
 	w.findGarbage(image)
 	return nil

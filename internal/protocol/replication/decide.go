@@ -63,6 +63,7 @@ type reporters struct {
 // they are certain to include every committed entry, or an operator has accepted that they do not. Histories
 // are chosen, never united. It is the whole rule: a campaign and a dry run add nothing to it.
 func Decide(evidence Evidence) Decision {
+	evidence.Reports = maskAbandonedJournal(evidence.Image, evidence.Reports)
 	decision := evidence.findNewestHistory()
 	if errors.Is(evidence.Image.Problem, manifest.ErrUnknownVersion) {
 		decision.BlockingReason = decision.RegistryProblem
@@ -75,7 +76,7 @@ func Decide(evidence Evidence) Decision {
 	isRegistryComplete := decision.RegistryProblem == "" && evidence.Image.IsUntouched && !replicas.hasUnloggedFile
 	switch {
 	case replicas.verified.Len() >= quorumSize:
-	case isRegistryComplete && (replicas.voters.Len() >= quorumSize || hasAllReports):
+	case isRegistryComplete && (replicas.voters.Len() >= quorumSize || hasAllReports && !evidence.Image.MayBeRolledBack):
 	// An empty or old disk can have been one of two holders, and nothing shows that the other one is not an old copy too.
 	case replicas.voters == manifest.AllReplicas:
 	case hasAllReports && (assumedLost != 0 && (replicas.voters|assumedLost).Len() >= quorumSize || !replicas.hasJournal):
@@ -111,6 +112,33 @@ func Decide(evidence Evidence) Decision {
 		}
 	}
 	return decision
+}
+
+// maskAbandonedJournal returns reports, in which a replica has an empty disk if it is ahead of all others and of the registry,
+// but lacks a forced epoch that another has applied. Fast clocks have then given the abandoned branch the higher epoch.
+func maskAbandonedJournal(image *registry.Image, reports [replicaCount]*Report) [replicaCount]*Report {
+	for replica, report := range reports {
+		if report == nil || image.IsUntouched && report.Last.Compare(image.Head.Last.Position) <= 0 {
+			continue
+		}
+		isAhead, lacksForcedEpoch, verifiedCount := true, false, 0
+		for index, other := range reports {
+			if other == nil || index == replica {
+				continue
+			}
+			isAhead = isAhead && report.Last.Epoch > other.Last.Epoch
+			lacksForcedEpoch = lacksForcedEpoch || other.ForcedIn > report.ForcedIn && other.Applied.Epoch >= other.ForcedIn
+			if other.State == Verified && other.ForcedIn != report.ForcedIn {
+				verifiedCount++
+			}
+		}
+		// Two verified replicas have every committed entry, even if the third has a higher forced epoch.
+		if isAhead && (lacksForcedEpoch || verifiedCount == quorumSize) {
+			reports[replica] = &Report{Process: report.Process, DiskID: report.DiskID, HasFiles: report.HasFiles}
+			break
+		}
+	}
+	return reports
 }
 
 // findNewestHistory compares the positions of the reports and the registry.
@@ -186,6 +214,8 @@ func (e *Evidence) describeInsufficientReports(decision Decision, replicas repor
 		return decision.RegistryProblem + ", and " + reason
 	case !e.Image.IsUntouched:
 		return registry.ErrRestored.Error() + ", and " + reason
+	case e.Image.MayBeRolledBack && replicas.all == manifest.AllReplicas:
+		return "the registry can be old, because etcd has restarted or changed its leader since the last write, and " + reason
 	}
 	return reason
 }

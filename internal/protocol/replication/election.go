@@ -301,7 +301,7 @@ func (g *Group) readForCandidate(revokedLineage uint64) {
 	c := g.candidacy
 	g.execute(&registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true, RevokedLineage: revokedLineage}, func(result registry.Result, _ bool) {
 		c.image = registry.ReadImage(result)
-		if isRolledBack(c.image, c.votes) {
+		if isRolledBack(c.image, maskAbandonedJournal(c.image, c.votes)) {
 			g.logEvent("revoking lineage %d: the data directories of etcd were rolled back", c.image.Head.Stamp.Lineage)
 			g.readForCandidate(c.image.Head.Stamp.Lineage)
 		} else if decision, mayProceed := g.decide(c.votes); mayProceed {

@@ -205,6 +205,12 @@ func (g *Group) GetVoteReport() Report {
 	report := g.describeJournal()
 	report.HasFiles, report.Disks = g.inventory.HasFiles(), g.manifest.Disks.Advance(g.log.getAfter(g.manifest.Index()))
 	report.NewestFile, report.FileCount = g.inventory.GetNewestPosition(), g.inventory.CountFiles()
+	report.ForcedIn = max(g.manifest.ForcedIn, g.manifest.RebuiltIn)
+	for _, entry := range g.log.getAfter(g.manifest.Index()) {
+		if entry.EpochStart != nil && entry.EpochStart.IsForced {
+			report.ForcedIn = entry.Position.Epoch
+		}
+	}
 	return report
 }
 

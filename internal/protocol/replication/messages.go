@@ -88,6 +88,8 @@ type Report struct {
 	// NewestFile is the highest position of a part file. It is set only for an epoch change.
 	NewestFile manifest.Position `cbor:"19,keyasint,omitzero"`
 	FileCount  int               `cbor:"30,keyasint,omitzero"` // Set with NewestFile.
+	// ForcedIn, set with NewestFile, is the last epoch in the journal that assumed a replica lost or adopted part files, or 0.
+	ForcedIn manifest.Epoch `cbor:"41,keyasint,omitzero"`
 	// MinSalvageEpoch is a lower bound of the epochs of the files that SalvageCount counts.
 	MinSalvageEpoch manifest.Epoch `cbor:"20,keyasint,omitzero"`
 	// Impairment is the worst of the last impairmentLifetime.

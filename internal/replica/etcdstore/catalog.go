@@ -31,13 +31,13 @@ func (s *Store) readStampedValue(ctx context.Context, key string, attempt int) (
 	if attempt > 0 || s.isMemberUnconfirmed() {
 		s.skipUnresponsiveMembers(ctx)
 	}
-	stored, _, err := s.readKey(ctx, key, attempt)
+	stored, header, err := s.readKey(ctx, key, attempt)
 	if stored == nil || err != nil {
 		return registry.StampedValue{}, err
 	}
 	// The lineage is read last, so a restore between the two reads cannot make an old value match.
 	lineage, err := s.ReadLineage(ctx)
-	stamp := registry.Stamp{Lineage: lineage, CreateRevision: stored.CreateRevision, Version: stored.Version}
+	stamp := registry.Stamp{Lineage: lineage, CreateRevision: stored.CreateRevision, Version: stored.Version, RaftTerm: header.GetRaftTerm()}
 	return registry.StampedValue{Value: stored.Value, Stamp: stamp}, err
 }
 

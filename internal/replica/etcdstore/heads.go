@@ -32,6 +32,7 @@ func (s *Store) ReadHeads(ctx context.Context, groups []manifest.GroupID) ([]reg
 			var head registry.StampedValue
 			for _, stored := range result.GetResponseRange().GetKvs() {
 				head.Value, head.Stamp = stored.Value, registry.Stamp{CreateRevision: stored.CreateRevision, Version: stored.Version}
+				head.Stamp.RaftTerm = response.Header.GetRaftTerm()
 			}
 			heads = append(heads, head)
 		}

@@ -40,30 +40,26 @@ func requireLostBatch(s *shardtest.Shard, replicaIndexes ...int) {
 	s.Verify(shardtest.ListShares(0, 2))
 }
 
+// createRolledBackShard returns a stopped shard whose etcd runs on a copy of its data directory from before batch 1.
+func createRolledBackShard(t *testing.T) (*shardtest.Shard, *shardtest.Disk) {
+	t.Helper()
+	dataDirectory, oldDirectory := t.TempDir(), t.TempDir()
+	etcd, stopEtcd := shardtest.StartEtcdIn(t, dataDirectory)
+	s, oldDisk := createStoppedShard(t, &etcd)
+	stopEtcd()
+	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(dataDirectory)))
+	etcd, stopEtcd = shardtest.StartEtcdIn(t, dataDirectory)
+	saveWithoutThirdReplica(s)
+	stopEtcd()
+	etcd, _ = shardtest.StartEtcdIn(t, oldDirectory)
+	return s, oldDisk
+}
+
 func TestExpectedFailureUnnoticedEtcdRollbackLosesRows(t *testing.T) {
 	t.Parallel()
-	for name, hasEmptyDisks := range map[string]bool{"old disk": false, "two empty disks": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			dataDirectory, oldDirectory := t.TempDir(), t.TempDir()
-			etcd, stopEtcd := shardtest.StartEtcdIn(t, dataDirectory)
-			s, oldDisk := createStoppedShard(t, &etcd)
-			stopEtcd()
-			require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(dataDirectory)))
-			etcd, stopEtcd = shardtest.StartEtcdIn(t, dataDirectory)
-			saveWithoutThirdReplica(s)
-			stopEtcd()
-
-			etcd, _ = shardtest.StartEtcdIn(t, oldDirectory)
-			if hasEmptyDisks {
-				s.Replicas[0].Disk, s.Replicas[1].Disk = shardtest.NewDisk(), shardtest.NewDisk()
-				requireLostBatch(s, 0, 1, 2)
-			} else {
-				s.Replicas[1].Disk = oldDisk
-				requireLostBatch(s, 1, 2)
-			}
-		})
-	}
+	s, oldDisk := createRolledBackShard(t)
+	s.Replicas[1].Disk = oldDisk
+	requireLostBatch(s, 1, 2)
 }
 
 func TestExpectedFailureOtherClientsHideRestoreWithoutRevisionBump(t *testing.T) {

@@ -96,11 +96,12 @@ func (s *Store) verifyLineage(ctx context.Context, attempt int) (uint64, error) 
 		if err != nil {
 			return 0, err
 		}
-		// revision includes every entry up to the index of status, so their difference is a lower bound.
-		stored, revision, err := s.readKey(ctx, key, attempt)
+		stored, header, err := s.readKey(ctx, key, attempt)
 		if err != nil {
 			return 0, err
 		}
+		// revision includes every entry up to the index of status, so their difference is a lower bound.
+		revision := header.GetRevision()
 		var record lineageRecord
 		decodeError, statusRevision := manifest.DecodeValue(stored.GetValue(), &record), status.GetHeader().GetRevision()
 		// Only a rollback lowers the revision, or brings back a lineage that was replaced.

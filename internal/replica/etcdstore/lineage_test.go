@@ -128,7 +128,9 @@ func TestLineageSurvivesMaintenance(t *testing.T) {
 func TestFullReadReturnsStampOfHead(t *testing.T) {
 	t.Parallel()
 	etcd := shardtest.StartEtcd(t)
-	store, expected := openStore(t, etcd), registry.Stamp{Lineage: readLineage(t, etcd)}
+	status, err := etcd.Status(t.Context(), etcd.Endpoints()[0])
+	require.NoError(t, err)
+	store, expected := openStore(t, etcd), registry.Stamp{Lineage: readLineage(t, etcd), RaftTerm: status.RaftTerm}
 	for range 3 {
 		result, err := store.Execute(t.Context(), testGroup, &registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}, lateAttempt)
 		if err != nil || result.HeadStamp != expected {

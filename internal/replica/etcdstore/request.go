@@ -112,5 +112,6 @@ func readAll(ctx context.Context, kv clientv3.KV, prefix string) (registry.Resul
 			result.HeadStamp = registry.Stamp{CreateRevision: stored.CreateRevision, Version: stored.Version}
 		}
 	}
+	result.HeadStamp.RaftTerm = response.Header.GetRaftTerm()
 	return result, nil
 }

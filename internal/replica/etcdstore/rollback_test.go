@@ -1,11 +1,15 @@
 package etcdstore_test
 
 import (
+	"context"
+	"fmt"
+	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
@@ -43,4 +47,28 @@ func TestOtherClustersDoNotHideSnapshotRestore(t *testing.T) {
 	if offset, lineage := readOffset(), readLineage(t, restored); offset > maxOffset || lineage == previous {
 		t.Fatalf("offset %d and lineage %d, expected at most %d and another lineage than %d", offset, lineage, maxOffset, previous)
 	}
+}
+
+func TestTwoEmptyDisksWaitAfterEtcdRollback(t *testing.T) {
+	t.Parallel()
+	s, _ := createRolledBackShard(t)
+	defer s.Stop(0, 1, 2) // Before the cleanup of the last etcd.
+	holderDisk := s.Replicas[0].Disk
+	s.Replicas[0].Disk, s.Replicas[1].Disk = shardtest.NewDisk(), shardtest.NewDisk()
+	s.Start(0, 1, 2)
+	s.WaitUntil("the shard waits for an operator", func(context.Context) error {
+		reasons := fmt.Sprintln(s.Replicas[0].GetStatus().Reason, s.Replicas[1].GetStatus().Reason, s.Replicas[2].GetStatus().Reason)
+		if !strings.Contains(reasons, "etcd has restarted") {
+			return fmt.Errorf("reasons %q", reasons)
+		}
+		return nil
+	})
+	s.Restore(shard.RestoreOptions{AssumeLost: []string{s.Replicas[0].Name}})
+	s.Insert(2)
+	s.Verify(shardtest.ListShares(0, 2))
+	s.Stop(0)
+	s.Replicas[0].Disk = holderDisk
+	s.Start(0)
+	s.Sync()
+	s.Verify(shardtest.ListShares(0, 1, 2))
 }

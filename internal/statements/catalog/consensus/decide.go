@@ -109,13 +109,15 @@ func (o Observation) hasEvidence(shard int, witness WitnessState) bool {
 			return node.Shard == shard && matches(o.FindReport(name))
 		})
 	}
+	isEmpty := func(report *Report) bool { return report != nil && !report.Acceptor.Record.HasCaughtUp }
 	if witness != WitnessCurrent {
 		// An empty disk can have been one of two holders, and nothing shows that the other one is not an old copy.
 		hasAllDisks := t.caughtUpCount == topology.ReplicaCount ||
-			t.caughtUpCount == shardQuorum && hasAssumedLoss(func(report *Report) bool { return report != nil && !report.Acceptor.Record.HasCaughtUp })
+			t.caughtUpCount == shardQuorum && hasAssumedLoss(isEmpty)
 		return t.verifiedCount >= shardQuorum || hasAllDisks
 	}
-	hasAllReports := t.reportCount == topology.ReplicaCount ||
+	// Two empty disks can have been both holders, so the witness must also exclude a rollback of etcd's data directories.
+	hasAllReports := t.reportCount == topology.ReplicaCount && (o.Witness.value.Stamp == o.Witness.Stored.Stamp || hasAssumedLoss(isEmpty)) ||
 		t.reportCount == shardQuorum && hasAssumedLoss(func(report *Report) bool { return report == nil })
 	return t.caughtUpCount >= shardQuorum || hasAllReports
 }

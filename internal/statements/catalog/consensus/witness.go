@@ -110,7 +110,7 @@ func (w Witness) getState(history History) WitnessState {
 		return WitnessDamaged
 	}
 	head, base := history.GetHead(), w.GetBase()
-	isUntouched := w.value.Stamp == w.Stored.Stamp
+	isUntouched := w.value.Stamp.Matches(w.Stored.Stamp)
 	isLater := cmp.Or(cmp.Compare(base.Generation, head.Generation), cmp.Compare(base.Index, head.Index)) > 0
 	switch {
 	case isLater && (head.Index == 0 || base.Origin == head.Origin):
