@@ -1,4 +1,4 @@
-# WRONG-20: expired rows returned (open after a restore from parts)
+# WRONG-20: expired rows returned (open without a record of the expiry)
 
 ## Found
 
@@ -21,6 +21,9 @@ forgets the IDs, and a backup still loads.
 that version voids the parts within them when it logs it, before it takes an insert or confirms a read. Salvage sets such files aside and [reports them](LOSS-42.md). A drop under the present
 TTL needs no record, because that TTL repeats it.
 
+`--from-parts` can mix branches, so it judges each file by the range and epoch in its own name, as salvage does. That also answers the lead that salvage applies the record
+without a version check: after such a restore the table served expired rows, a repeat or a load could succeed as their duplicate, and a later salvage would set them aside.
+
 Two other ways were rejected without being built, because each can lose rows:
 
 - Applying the old TTL at the time of `REMOVE TTL` would delete rows that were never dropped, and that the statement was meant to keep.
@@ -35,7 +38,7 @@ A large insert evaluates the TTL when it spills.
 
 After a forced restore, rows that an earlier TTL dropped still return in these cases. Each keeps rows rather than guess.
 
-- The history is derived from part files, which can mix branches, so a position does not identify its rows.
+- A backup was [loaded into their partition](LOSS-42.md) afterwards, or `--abandon-ddl` has discarded the record.
 - The statement that changed the TTL did not succeed, or ran under an earlier release. If the shard was down then, no survivor knows what it had dropped.
 - The record has only the newest 1,000 tombstones and epochs, and none from before a restore from parts.
 - The adopted replica has the rows in a detached partition, or merged with others; or a salvaged file was only staged.
@@ -43,4 +46,5 @@ After a forced restore, rows that an earlier TTL dropped still return in these c
 ## Test
 
 `TestRetryDoesNotReturnExpiredRows` fails on 9e569eb. `TestAssumedLossKeepsExpiredRowsDropped` and `TestSalvageOmitsExpiredRows` fail without the record.
-`TestChangeRepeatsOnlyDropsOfSharedRows` covers the rows that must stay. `TestExpectedFailureRestoreFromPartsUndoesExpiry` shows what is left.
+`TestChangeRepeatsOnlyDropsOfSharedRows` covers the rows that must stay. `TestRestoreFromPartsKeepsExpiredRowsDropped` fails on 46cb31c.
+`TestExpectedFailureLoadOfBackupUndoesOtherExpiry` shows what is left.

@@ -5,6 +5,7 @@ import (
 	"regexp"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -25,6 +26,8 @@ type BackupRequest struct {
 	CheckStatement func(context.Context) error
 	// SelectWrittenInOtherShards returns the union of Host.SelectWrittenPartitions for the other shards.
 	SelectWrittenInOtherShards func(ctx context.Context, partitionIDs []string) ([]string, error)
+	// RecordLoad follows a load into partitionIDs. See catalog.Catalog.RecordReloadedRows.
+	RecordLoad func(ctx context.Context, group manifest.GroupID, partitionIDs []string) error
 }
 
 // runOnBackup calls run while no other statement uses the backup.

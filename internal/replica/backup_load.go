@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -75,6 +76,9 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 	}
 	snapshot.Release()
 	conflicting, err := r.replayFiles(ctx, files)
+	if err == nil {
+		err = request.RecordLoad(ctx, g.id, slices.Compact(column.MapSlice(files, func(file *replay.File) string { return file.Partition })))
+	}
 	switch {
 	case errcode.Is(err, shard.VersionPassed):
 		return errLoadInterrupted

@@ -17,6 +17,7 @@ func createBackupRequest(s *shardtest.Shard, checkStatement func() error) replic
 		TableUUID: shardtest.Table.UUID, TableVersion: s.Catalog.Load().Version, Name: "nightly",
 		CheckStatement:             func(context.Context) error { return checkStatement() },
 		SelectWrittenInOtherShards: func(context.Context, []string) ([]string, error) { return nil, nil },
+		RecordLoad:                 func(context.Context, manifest.GroupID, []string) error { return nil },
 	}
 }
 

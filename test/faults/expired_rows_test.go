@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -54,26 +55,31 @@ func TestAssumedLossKeepsExpiredRowsDropped(t *testing.T) {
 	f.checkExpiringIDs(holder, "2")
 }
 
-// Only the lost replicas know that a backup has returned ID 1, so the survivor has the last copy of that row.
-func TestAssumedLossKeepsAndReportsFileOfExpiredRows(t *testing.T) {
+// The survivor has the last copy of IDs 1 and 3. Both have expired, and a backup has returned only ID 1.
+func TestAssumedLossKeepsExpiredRowsThatBackupReturned(t *testing.T) {
 	t.Parallel()
 	f := startExpiryFixture(t, 2)
 	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
-	const insert = "INSERT INTO expiring SETTINGS insert_shard_id = 1, insert_deduplication_token = 'a' VALUES (1, '2001-01-01 00:00:00')"
-	f.query(holder, insert)
-	f.query(lagging, "SYSTEM SYNC REPLICA expiring")
+	const insertFormat = "INSERT INTO expiring SETTINGS insert_shard_id = 1, insert_deduplication_token = '%d' VALUES (%[1]d, '2001-01-01 00:00:00')"
+	f.query(holder, fmt.Sprintf(insertFormat, 1))
 	f.query(holder, "ALTER TABLE expiring FREEZE WITH NAME 'nightly'")
+	f.query(holder, fmt.Sprintf(insertFormat, 3))
+	f.query(lagging, "SYSTEM SYNC REPLICA expiring")
 	lagging.Kill()
 	f.query(holder, "ALTER TABLE expiring MODIFY TTL expiry")
 	holder.WaitForResult(t, expiringQuery, "")
 	f.query(holder, "ALTER TABLE expiring REMOVE TTL")
 	f.query(holder, "ALTER TABLE expiring ATTACH BACKUP 'nightly'")
+	f.query(holder, "ALTER TABLE expiring MODIFY TTL expiry + INTERVAL 90 YEAR") // This records the same tombstones again.
 	f.loseHolder(holder, erased, lagging)
 	f.requireCommand("restore --assume-lost "+holder.Name+" --address "+erased.HTTPAddress, 0)
-	lagging.WaitForResult(t, "SELECT DISTINCT partition_id, reason FROM system.detached_parts", "1\tsalvage-expired")
-	f.requireCommand("status --address "+lagging.HTTPAddress, 2, "may have saved rows that the table lacks")
-	f.query(lagging, insert)
 	f.checkExpiringIDs(lagging, "1")
+	lagging.WaitForResult(t, "SELECT DISTINCT partition_id, reason FROM system.detached_parts", "3\tsalvage-expired")
+	f.requireCommand("status --address "+lagging.HTTPAddress, 2, "may have saved rows that the table lacks")
+	f.startNodes(holder)
+	f.checkExpiringIDs(holder, "1")
+	f.query(lagging, fmt.Sprintf(insertFormat, 3))
+	f.checkExpiringIDs(lagging, "1\n3")
 }
 
 func TestSalvageOmitsExpiredRows(t *testing.T) {
@@ -113,15 +119,31 @@ func checkSalvageOmitsExpiredRows(t *testing.T, runBeforeSalvage func(*fixture, 
 	f.checkExpiringIDs(holder, "2")
 }
 
-// This case is expected to fail. It requires the wrong rows, so that a fix also removes the known issue. Only ID 2 is correct.
-func TestExpectedFailureRestoreFromPartsUndoesExpiry(t *testing.T) {
+func TestRestoreFromPartsKeepsExpiredRowsDropped(t *testing.T) {
 	t.Parallel()
 	f := startExpiryFixture(t, 1)
 	f.expireWithoutReplica(f.Nodes[0], f.Nodes[2])
-	for _, node := range f.Nodes {
-		node.Kill()
-	}
+	killNodes(f.Nodes...)
 	f.startWithoutJournals()
 	f.requireCommand("restore --from-parts", 0)
-	f.checkExpiringIDs(f.Nodes[0], "1\n2")
+	for _, node := range f.Nodes {
+		f.checkExpiringIDs(node, "2")
+	}
+	f.Nodes[2].WaitForResult(t, "SELECT DISTINCT partition_id, reason FROM system.detached_parts", "1\tsalvage-expired")
+}
+
+// This case is expected to fail. It requires the wrong rows, so that a fix also removes the known issue. The backup has only one of the two rows.
+func TestExpectedFailureLoadOfBackupUndoesOtherExpiry(t *testing.T) {
+	t.Parallel()
+	f := startExpiryFixture(t, 1)
+	node := f.Nodes[0]
+	f.query(node, "INSERT INTO expiring VALUES (1, '2000-01-01 00:00:00')")
+	f.query(node, "ALTER TABLE expiring FREEZE WITH NAME 'nightly'")
+	f.expireWithoutReplica(node, f.Nodes[2])
+	f.query(node, "ALTER TABLE expiring ATTACH BACKUP 'nightly'")
+	f.checkExpiringIDs(node, "1\n2")
+	killNodes(f.Nodes...)
+	f.startWithoutJournals()
+	f.requireCommand("restore --from-parts", 0)
+	f.checkExpiringIDs(node, "1\n1\n2")
 }

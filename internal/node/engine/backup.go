@@ -86,7 +86,7 @@ func (e *Engine) createBackupRequest(request *maintenanceRequest) replica.Backup
 			_, err := sendCheck(ctx, nil)
 			return err
 		},
-		SelectWrittenInOtherShards: sendCheck,
+		SelectWrittenInOtherShards: sendCheck, RecordLoad: e.config.Catalog.RecordReloadedRows,
 	}
 }
 

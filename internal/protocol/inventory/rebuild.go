@@ -64,7 +64,7 @@ type Inspection struct {
 }
 
 // PlanCorrections compares the files with the operations of table, which a replica can have missed. It returns one
-// entry's voids of dropped and repeated parts, which hands their files to salvage, and the ranges that are detached.
+// entry's voids of dropped, expired and repeated parts, which hands their files to salvage, and the ranges that are detached.
 func (i *Inspection) PlanCorrections(state *manifest.Manifest, table *manifest.Table) (voids []manifest.Void, detached []manifest.Range) {
 	for index, file := range i.Files {
 		// A void names an expected part, and this replica can have only its sources.
@@ -77,7 +77,7 @@ func (i *Inspection) PlanCorrections(state *manifest.Manifest, table *manifest.T
 		visibility := table.GetVisibility(file.Partition, i.Versions[index])
 		switch last := len(detached) - 1; {
 		case len(voids) > 0 && voids[len(voids)-1].Range == part:
-		case visibility == manifest.Dropped || i.Repeated[part]:
+		case visibility == manifest.Dropped || i.Repeated[part] || table.ExpiredRows.Contains(file.GetRange(), file.Epoch):
 			voids = append(voids, manifest.Void{Range: part})
 		case visibility == manifest.Visible:
 		case last >= 0 && detached[last].Partition == file.Partition:

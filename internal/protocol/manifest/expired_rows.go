@@ -66,3 +66,29 @@ func (m *Manifest) listMissedDrops(expired *ExpiredRows) (drops []Range) {
 	}
 	return drops
 }
+
+// FindMaxIndex returns an upper bound of the block numbers that had expired in partition at e, which can be nil, or at a preceding record.
+func (e *ExpiredRows) FindMaxIndex(partition string) (maxIndex uint64) {
+	for ; e != nil; e = e.Previous {
+		for offset, r := range e.Ranges {
+			if r.Partition == partition || offset == maxExpiredRowsLength-1 { // The omitted ranges are older than the last one.
+				maxIndex = max(maxIndex, r.Max)
+			}
+		}
+	}
+	return maxIndex
+}
+
+// ExcludeRows returns a copy of e, which can be nil, and of its preceding records, without the block numbers up to maxIndexes[partition].
+func (e *ExpiredRows) ExcludeRows(maxIndexes map[string]uint64) *ExpiredRows {
+	if e == nil {
+		return nil
+	}
+	remaining := &ExpiredRows{Version: e.Version, Epochs: e.Epochs, Previous: e.Previous.ExcludeRows(maxIndexes)}
+	for _, r := range e.Ranges {
+		if r.Min = max(r.Min, maxIndexes[r.Partition]+1); r.Min <= r.Max {
+			remaining.Ranges = append(remaining.Ranges, r)
+		}
+	}
+	return remaining
+}

@@ -51,3 +51,18 @@ func TestChangeRepeatsOnlyDropsOfSharedRows(t *testing.T) {
 		}
 	}
 }
+
+func TestReloadExcludesOnlyRowsThatHadExpired(t *testing.T) {
+	epochs := []manifest.Position{{Epoch: 1, Index: 1}}
+	atLoad := &manifest.ExpiredRows{Epochs: epochs, Ranges: []manifest.Range{{Partition: "a", Min: 2, Max: 3}}}
+	later := &manifest.ExpiredRows{Epochs: epochs, Previous: atLoad, Ranges: []manifest.Range{{Partition: "a", Min: 2, Max: 9}, {Partition: "b", Min: 2, Max: 3}}}
+	remaining := later.ExcludeRows(map[string]uint64{"a": atLoad.FindMaxIndex("a"), "b": atLoad.FindMaxIndex("b")})
+	for rows, isExpected := range map[manifest.Range]bool{
+		{Partition: "a", Min: 3, Max: 3}: false, {Partition: "a", Min: 3, Max: 9}: false,
+		{Partition: "a", Min: 4, Max: 9}: true, {Partition: "b", Min: 2, Max: 3}: true,
+	} {
+		if remaining.Contains(rows, 1) != isExpected {
+			t.Errorf("Contains(%+v) is %t, expected %t", rows, !isExpected, isExpected)
+		}
+	}
+}

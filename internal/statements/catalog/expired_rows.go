@@ -8,6 +8,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
@@ -38,6 +39,26 @@ func (c *Catalog) recordExpiredRows(ctx context.Context, tableUUIDs []string) er
 	if err != nil {
 		return errcode.NewPermanent(errcode.Unfinished, "the TTL has changed, but the catalog has not recorded the expired rows, "+
 			"which a forced restore could therefore return; repeat MODIFY TTL or REMOVE TTL: %w", err)
+	}
+	c.notifyNodes(c.ctx, c.current.Load().history.GetHead(), false)
+	return nil
+}
+
+// RecordReloadedRows follows a load of a backup into partitionIDs of group. A forced restore then keeps the rows that had expired
+// there, because their files can be the last copy of the loaded rows.
+func (c *Catalog) RecordReloadedRows(ctx context.Context, group manifest.GroupID, partitionIDs []string) error {
+	rows, err := c.config.Shards.ReadExpiredRows(ctx, group)
+	if err == nil {
+		if c.GetState().PlanReloadedRows(group, partitionIDs, rows) == nil {
+			return nil
+		}
+		_, err = c.commit(ctx, nil, func(state *ddl.State, _ confirmation) (*ddl.Change, error) {
+			return state.PlanReloadedRows(group, partitionIDs, rows), nil
+		})
+	}
+	if err != nil {
+		return errcode.New(errcode.Unfinished, "the catalog has not recorded the load, "+
+			"so a forced restore could treat its rows as expired; repeat ATTACH BACKUP: %w", err)
 	}
 	c.notifyNodes(c.ctx, c.current.Load().history.GetHead(), false)
 	return nil

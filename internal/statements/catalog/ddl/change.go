@@ -34,6 +34,7 @@ type Change struct {
 	Operations    map[string][]manifest.PartitionOperation `json:"operations,omitempty"`
 	StartedShards map[string][]int                         `json:"started_shards,omitempty"`
 	ExpiredRows   *GroupExpiredRows                        `json:"expired_rows,omitempty"`
+	ReloadedRows  *GroupReloadedRows                       `json:"reloaded_rows,omitempty"`
 	// ForcedGenerationCount is by how much the entry raises the generation.
 	ForcedGenerationCount uint64 `json:"forced_generation_count,omitempty"`
 	// GenerationID is random. It distinguishes two histories that were forced without knowing of each other, and offsets their column IDs.
@@ -112,7 +113,7 @@ func (s *State) applyChange(change *Change) {
 		updated := *table.clone()
 		if previous := s.tablesByUUID[table.Definition.UUID]; previous != nil {
 			updated.Operations, updated.PossiblyStartedShards = previous.Operations, previous.PossiblyStartedShards
-			updated.ExpiredRows = previous.ExpiredRows
+			updated.ExpiredRows, updated.ReloadedRows = previous.ExpiredRows, previous.ReloadedRows
 			updated.Definition.SkippedColumnIDs = previous.Definition.SkippedColumnIDs // The entries of format 2 lack them.
 			delete(s.tables, GetName(previous.Definition))
 		}
@@ -141,6 +142,9 @@ func (s *State) applyChange(change *Change) {
 	if record := change.ExpiredRows; record != nil {
 		s.updateTable(record.TableUUID, func(table *Table) { table.setExpiredRows(record) })
 	}
+	if record := change.ReloadedRows; record != nil {
+		s.updateTable(record.TableUUID, func(table *Table) { table.addReloadedRows(record) })
+	}
 	if count := change.ForcedGenerationCount; count > 0 {
 		rangeCount := (count-1)%maximumColumnRangeCount + 1
 		for _, definition := range s.ListStoredTables() {
@@ -153,6 +157,7 @@ func (s *State) applyChange(change *Change) {
 				table.Definition.SkippedColumnIDs = append(slices.Clip(table.Definition.SkippedColumnIDs), skipped)
 				table.PossiblyStartedShards = table.UnstartedShards
 				table.IsTTLSuspended = true
+				table.ExpiredRows = nil // The entries that were given up can have recorded a load of those rows.
 				table.GenerationIDs = append(slices.Clip(table.GenerationIDs), change.GenerationID)
 			})
 		}

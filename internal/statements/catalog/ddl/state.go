@@ -49,6 +49,8 @@ type Table struct {
 	GenerationIDs  []uint64 `json:"generation_ids,omitempty"` // See manifest.Table.
 	// ExpiredRows holds the records by shard. A Change replaces them separately.
 	ExpiredRows map[int]*manifest.ExpiredRows `json:"-"`
+	// ReloadedRows holds, by shard and partition ID, the block number up to which a backup can have returned expired rows.
+	ReloadedRows map[int]map[string]uint64 `json:"-"`
 	// PassedFenceVersion is a version whose fence all shards have passed, or 0. See manifest.Manifest.IsFenceInWindow.
 	PassedFenceVersion uint64 `json:"passed_fence_version,omitempty"`
 }
@@ -69,7 +71,8 @@ func (t *Table) BuildGroupTable(shard int) *manifest.Table {
 	return &manifest.Table{
 		Version: t.Definition.Version, FenceVersion: t.Definition.FenceVersion, Definition: encodeJSON(t.Definition),
 		Operations: slices.Clip(t.Operations), OperationsAfter: t.OperationsAfter,
-		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationIDs: t.GenerationIDs, ExpiredRows: t.ExpiredRows[shard],
+		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationIDs: t.GenerationIDs,
+		ExpiredRows: t.ExpiredRows[shard].ExcludeRows(t.ReloadedRows[shard]),
 	}
 }
 
