@@ -55,6 +55,9 @@ func (g *group) discardDamagedStagedFiles(ctx context.Context, journaled manifes
 	if err != nil {
 		return
 	}
+	for _, path := range s.incompleteTickets {
+		s.logFailure("remove a staging marker", s.fs.Remove(path))
+	}
 	if !mayHaveLostRows {
 		s.retireFiles(s.damagedStagedNames)
 		return

@@ -18,6 +18,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -47,6 +48,8 @@ type fileSet struct {
 	fail      func(error)
 	// damagedStagedNames lists the staged files that failed their verification at the start.
 	damagedStagedNames []string
+	// incompleteTickets has the path of each stagingMarker whose ticket lacked a whole file at the start.
+	incompleteTickets map[manifest.Ticket]string
 
 	temporaryCount atomic.Uint64
 	fileReferences
@@ -74,11 +77,14 @@ func openFileSet(h *Host, logger *slog.Logger, tableUUID string, disk *replicati
 		return nil, err
 	}
 	var stagedFiles []inventory.StagedFile
+	var markers []stagingMarker
 	for _, name := range names {
 		if file, isPart := inventory.ParseFileName(name); isPart {
 			disk.Files = append(disk.Files, file)
 		} else if staged, isStaged := inventory.ParseStagedFileName(name); isStaged {
 			stagedFiles = append(stagedFiles, staged)
+		} else if marker, isMarker := parseStagingMarker(name); isMarker {
+			markers = append(markers, marker)
 		} else if name == probeFile {
 			s.logFailure("remove an interrupted probe", s.fs.Remove(s.getPartPath(name)))
 		} else {
@@ -87,6 +93,7 @@ func openFileSet(h *Host, logger *slog.Logger, tableUUID string, disk *replicati
 	}
 	var stagedError error
 	disk.Staged, stagedError = s.recoverStagedFiles(stagedFiles)
+	err = errors.Join(err, s.recoverStagingMarkers(markers, disk.Staged))
 	salvaged, listError := s.fs.List(s.getPath(salvageDirectory))
 	for _, name := range salvaged {
 		disk.SalvageNames = append(disk.SalvageNames, strings.TrimPrefix(name, salvagePrefix))

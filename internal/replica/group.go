@@ -103,7 +103,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	g.enqueueEvent(g.tick)
 	g.tasks.start(g.run)
 	g.tasks.start(g.files.runRemovals)
-	if len(g.files.damagedStagedNames) > 0 {
+	if len(g.files.damagedStagedNames)+len(g.files.incompleteTickets) > 0 {
 		g.tasks.start(func(ctx context.Context) { g.discardDamagedStagedFiles(ctx, journaled) })
 	}
 	return g, nil

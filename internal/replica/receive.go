@@ -11,8 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -143,8 +141,9 @@ func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, st
 	for _, newPart := range request.Parts {
 		sizeBytes += newPart.SizeBytes
 	}
-	if insert := (manifest.Insert{Parts: request.Parts}); !insert.IsValid() || len(request.BlockIDs) != len(request.Parts) {
-		return errcode.New(errcode.BadArguments, "the %d parts to stage need distinct, valid partition IDs and one block ID each", len(request.Parts))
+	files, err := listStagedFiles(request)
+	if err != nil {
+		return err
 	}
 	releaseSlot, err := g.host.budget.acquireStageSlot(ctx)
 	if err != nil {
@@ -159,16 +158,14 @@ func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, st
 	defer reservation.release()
 	finishInsert := g.host.budget.beginInsert(sizeBytes)
 	defer finishInsert()
-	files := make([]inventory.StagedFile, len(request.Parts))
 	r := &receiver{files: g.files, syncSlots: g.host.stageSyncSlots}
-	for index := 0; index < len(files) && err == nil; index++ {
-		newPart := request.Parts[index]
-		files[index] = inventory.StagedFile{
-			Ticket: request.Ticket, Partition: newPart.Partition, RowCount: newPart.RowCount, AttemptIDSum: newPart.AttemptIDSum, BlockID: request.BlockIDs[index],
+	err = g.files.runWithStagingMarker(request, func() (err error) {
+		for index := 0; index < len(files) && err == nil; index++ {
+			err = r.receive(stream, g.files.getPartPath(files[index].FileName()), request.Parts[index], reservation)
 		}
-		err = r.receive(stream, g.files.getPartPath(files[index].FileName()), newPart, reservation)
-	}
-	if err = r.finish(err); err == nil {
+		return r.finish(err)
+	})
+	if err == nil {
 		err = r.finish(g.files.syncParts())
 	}
 	g.recordStageResult(sizeBytes, err)

@@ -11,6 +11,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 )
@@ -80,10 +81,13 @@ func (g *group) salvageFiles(ctx context.Context, r *replayer, table *manifest.T
 	for _, name := range names {
 		path := s.getPath(salvageDirectory, name)
 		file, err := r.openFile(ctx, path)
+		staged, _ := inventory.ParseStagedFileName(strings.TrimPrefix(name, salvagePrefix))
 		switch visibility, reason := g.judgeSalvagedFile(file, name, table); {
 		case isDamagedContent(err):
 			err = s.quarantineSalvage(path, reasonSalvageBroken)
 		case err != nil:
+		case s.incompleteTickets[staged.Ticket] != "":
+			err = s.quarantineSalvage(path, reasonIncomplete)
 		case visibility == manifest.Dropped:
 			err = s.quarantineSalvage(path, reason)
 		case visibility == manifest.Detached:

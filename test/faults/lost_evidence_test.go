@@ -3,14 +3,11 @@ package faults
 import (
 	"maps"
 	"os"
-	"syscall"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
-	"lodestone.example/lodestone.git/internal/protocol/replication"
-	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
@@ -63,24 +60,9 @@ func restoreFromParts(t *testing.T, s *shardtest.Shard) {
 	s.Restore(shard.RestoreOptions{FromParts: true})
 }
 
-func TestExpectedFailureFromPartsStoresRefusedInsert(t *testing.T) {
+func TestExpectedFailureFromPartsStoresRefusedInsertThatWasNotUnstaged(t *testing.T) {
 	t.Parallel()
-	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
-	s.Configure = func(_ int, config *replica.Config) {
-		config.Limits = replication.DefaultLimits
-		config.Limits.MaxPartsInPartition = 1
-	}
-	s.Create()
-	s.Insert(0)
-	s.Sync()
-	for _, r := range s.Replicas {
-		failOperations(r.Disk, "rename", "/tmp/", syscall.EIO) // The staged files stay, as after a crash.
-	}
-	requireRefusedInsert(t, s, 1, "the limit is 1")
-	s.Stop(0, 1, 2)
-	s.Configure = nil
-	restoreFromParts(t, s)
-	s.Verify(shardtest.ListShares(0, 1))
+	restoreAfterRefusedInsert(t, "rename", "remove").Verify(shardtest.ListShares(0, 1))
 }
 
 func TestExpectedFailureFromPartsUndoesDiscardedDetach(t *testing.T) {

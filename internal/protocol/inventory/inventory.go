@@ -124,6 +124,15 @@ func (v *Inventory) AddStagedFile(staged StagedFile) {
 	v.Invalidate(staged.Partition)
 }
 
+// RemoveStagedFiles forgets those of files that the inventory has.
+func (v *Inventory) RemoveStagedFiles(files []StagedFile) {
+	for _, staged := range files {
+		local := v.ensurePartition(staged.Partition)
+		local.staged = slices.DeleteFunc(local.staged, func(other StagedFile) bool { return other == staged })
+		v.Invalidate(staged.Partition)
+	}
+}
+
 // stagedFilter selects among the staged files with the same content. A replay keeps the attempt IDs, so the content
 // does not say which entry a file belongs to.
 type stagedFilter func(StagedFile) bool

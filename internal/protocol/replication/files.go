@@ -10,6 +10,9 @@ import (
 // AddStagedFile reports a staged file that is durable.
 func (g *Group) AddStagedFile(staged inventory.StagedFile) { g.inventory.AddStagedFile(staged) }
 
+// RemoveStagedFiles reports that files, which no entry names, are about to be deleted.
+func (g *Group) RemoveStagedFiles(files []inventory.StagedFile) { g.inventory.RemoveStagedFiles(files) }
+
 // AddFile reports a merged or fetched file that is durable and verified.
 func (g *Group) AddFile(file inventory.File) { g.inventory.AddFile(file) }
 

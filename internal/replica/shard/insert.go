@@ -82,6 +82,7 @@ type insertRun struct {
 	InsertRequest
 	group     manifest.GroupID
 	decisions *insertion.Insertion
+	staged    []*stagedAttempt
 }
 
 // Insert returns one outcome for each block. It retries through a failover.
@@ -91,6 +92,9 @@ func (c *Client) Insert(ctx context.Context, request InsertRequest) []Outcome {
 		decisions: insertion.New(request.Blocks, request.Table.Version, request.IsVersionExact),
 	}
 	err := i.run(ctx)
+	if err != nil && i.staged != nil && !i.decisions.IsUnknown() {
+		c.unstage(ctx, request.Shard, i.staged)
+	}
 	outcomes := slices.Repeat([]Outcome{{Err: err}}, len(request.Blocks))
 	for index := 0; index < len(outcomes) && err == nil; index++ {
 		outcomes[index] = getOutcome(i.decisions.GetResult(index))
@@ -177,7 +181,9 @@ func (i *insertRun) buildAndStage(ctx context.Context, reservation replication.R
 		request.Parts, request.BlockIDs = append(request.Parts, newPart), append(request.BlockIDs, i.Blocks[part.Blocks[0]].ID)
 		staged = append(staged, insertion.Part{NewPart: newPart, Blocks: part.Blocks})
 	}
-	if err := i.stage(ctx, i.Shard, request, parts, release); err != nil {
+	attempt := &stagedAttempt{request: request}
+	i.staged = append(i.staged, attempt)
+	if err := i.stage(ctx, i.Shard, attempt, parts, release); err != nil {
 		refusal = replication.Reply{
 			Outcome: replication.Refused, Code: errcode.TooFewLiveReplicas, Message: "fewer than two replicas stored the rows: " + err.Error(),
 		}

@@ -17,6 +17,8 @@ var (
 	RestoreMethod = peer.NewMethod[RestoreRequest, RestoreResponse]("group.restore")
 	// StageMethod is followed by the bytes of each part. The handler returns once they are durable.
 	StageMethod = peer.NewStreamMethod[StageRequest]("group.stage")
+	// UnstageMethod durably deletes the files of a StageMethod call whose ticket was not, and will not be, logged.
+	UnstageMethod = peer.NewStreamMethod[StageRequest]("group.unstage")
 )
 
 // SubmitRequest is a request to the receiver's replica of Table.

@@ -7,11 +7,13 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
 const (
@@ -28,6 +30,9 @@ const (
 	backpressureDelay = 200 * time.Millisecond
 	// maxPendingBytes bounds the memory that a frozen replica holds up. It fetches what it has missed.
 	maxPendingBytes = 32 << 20
+
+	// unstageTimeout is how long a refusal waits for the deletion of its staged files.
+	unstageTimeout = 2 * time.Second
 )
 
 // pendingTransfers tracks the transfers to one node that continue after their quorum was reached.
@@ -49,8 +54,14 @@ type stageResult struct {
 	err     error
 }
 
+// stagedAttempt is the staging of one ticket.
+type stagedAttempt struct {
+	request   *StageRequest
+	transfers [topology.ReplicaCount]sync.WaitGroup
+}
+
 // stage sends parts to all replicas of shard, and returns when two have made them durable.
-func (c *Client) stage(ctx context.Context, shard int, request *StageRequest, parts []Part, release func()) error {
+func (c *Client) stage(ctx context.Context, shard int, attempt *stagedAttempt, parts []Part, release func()) error {
 	var sizeBytes int64
 	for _, part := range parts {
 		sizeBytes += part.getSize()
@@ -62,7 +73,8 @@ func (c *Client) stage(ctx context.Context, shard int, request *StageRequest, pa
 	var runningCount atomic.Int32
 	runningCount.Store(topology.ReplicaCount)
 	transfer := func(replica int) {
-		results <- stageResult{replica, c.sendParts(transferContext, nodes[replica].Name, request, parts)}
+		results <- stageResult{replica, c.sendParts(transferContext, nodes[replica].Name, attempt.request, parts)}
+		attempt.transfers[replica].Done()
 		if runningCount.Add(-1) == 0 {
 			cancel()
 			if release != nil {
@@ -71,6 +83,7 @@ func (c *Client) stage(ctx context.Context, shard int, request *StageRequest, pa
 		}
 	}
 	for replica := range nodes {
+		attempt.transfers[replica].Add(1)
 		cores.Go(func() { transfer(replica) })
 	}
 	var failures []string
@@ -85,7 +98,7 @@ func (c *Client) stage(ctx context.Context, shard int, request *StageRequest, pa
 			}
 			failures = append(failures, fmt.Sprintf("%s: %v", nodes[result.replica].Name, result.err))
 			if len(failures) == 2 {
-				cancel()
+				time.AfterFunc(unstageTimeout/2, cancel) // The handler of a canceled transfer could write after the deletion.
 				return errors.New(strings.Join(failures, "; "))
 			}
 		case <-ctx.Done():
@@ -143,4 +156,36 @@ func (c *Client) sendParts(ctx context.Context, nodeName string, request *StageR
 	}
 	state.succeededAt.Store(time.Now().UnixNano())
 	return nil
+}
+
+// unstage deletes the files of attempts, none of which was logged, so that a history from part files does not replay them.
+// A replica that does not answer deletes them once an entry has closed their tickets.
+func (c *Client) unstage(ctx context.Context, shard int, attempts []*stagedAttempt) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unstageTimeout)
+	defer cancel()
+	go func() {
+		defer cancel()
+		nodes := c.topology.GetReplicas(shard)
+		wait.RunAll(len(nodes), len(nodes), func(replica int) error {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stageTimeout)
+			defer cancel()
+			for _, attempt := range attempts {
+				attempt.transfers[replica].Wait()
+				if err := c.sendUnstageRequest(ctx, nodes[replica].Name, attempt.request); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}()
+	<-ctx.Done()
+}
+
+func (c *Client) sendUnstageRequest(ctx context.Context, nodeName string, request *StageRequest) error {
+	stream, err := UnstageMethod.Open(ctx, c.peers, nodeName, request)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	return stream.Wait()
 }

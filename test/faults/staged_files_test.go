@@ -1,0 +1,66 @@
+package faults
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
+)
+
+// restoreAfterRefusedInsert saves batch 0, has the commit of batch 1 refused while the given operations fail on the files
+// of the table, and restores the shard from its part files.
+func restoreAfterRefusedInsert(t *testing.T, failingOperations ...string) *shardtest.Shard {
+	t.Helper()
+	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+	s.Configure = func(_ int, config *replica.Config) {
+		config.Limits = replication.DefaultLimits
+		config.Limits.MaxPartsInPartition = 1
+	}
+	s.Create()
+	s.Insert(0)
+	s.Sync()
+	failTableOperations(s, func(operation shardtest.Operation) bool { return slices.Contains(failingOperations, operation.Name) })
+	requireRefusedInsert(t, s, 1, "the limit is 1")
+	s.Stop(0, 1, 2)
+	s.Configure = nil
+	restoreFromParts(t, s)
+	return s
+}
+
+func failTableOperations(s *shardtest.Shard, isSelected func(shardtest.Operation) bool) {
+	for _, r := range s.Replicas {
+		r.Disk.SetInterceptor(func(operation shardtest.Operation, perform func() error) error {
+			if strings.Contains(operation.Path, shardtest.Table.UUID) && isSelected(operation) {
+				return syscall.EIO
+			}
+			return perform()
+		})
+	}
+}
+
+// The failing rename keeps the entry that closes the ticket from deleting the files, as a crash before that entry would.
+func TestRestoreFromPartsOmitsRefusedInsert(t *testing.T) {
+	t.Parallel()
+	restoreAfterRefusedInsert(t, "rename").Verify(shardtest.ListShares(0))
+}
+
+// Each replica writes the first of two files and then nothing more, as after a crash.
+func TestRestoreFromPartsOmitsPartlyStagedInsert(t *testing.T) {
+	t.Parallel()
+	s := createShard(t)
+	s.Insert(0)
+	s.Sync()
+	failTableOperations(s, func(operation shardtest.Operation) bool {
+		return operation.Name == "remove" || operation.Name == "create" && strings.Contains(operation.Path, "/parts/1_")
+	})
+	requireRefusedInsert(t, s, 1, "fewer than two replicas")
+	s.Stop(0, 1, 2)
+	restoreFromParts(t, s)
+	s.Verify(shardtest.ListShares(0))
+	s.Insert(1)
+	s.Verify(shardtest.ListShares(0, 1))
+}
