@@ -56,16 +56,21 @@ func (c *checker) hasDataLossFault(end time.Duration, batch uint32, isMatch func
 	})
 }
 
-// canAdoptStagedFiles reports whether fault can have adopted files that attempt staged and did not commit.
-func canAdoptStagedFiles(fault DataLossFault, attempt *Insert) bool {
-	canBeStaged := attempt.Outcome == Unknown || attempt.Code == errcode.TableIsReadOnly || attempt.Code == errcode.TooFewLiveReplicas
-	return fault.Kind == FromParts && canBeStaged && attempt.Start < fault.DamageTime && attempt.Start+requestTimeout+ticketLifetime > fault.Start
+// canAdoptStagedFiles reports whether fault can have adopted files of attempt, which was refused. A replica keeps those
+// only if a fault during the attempt has prevented their deletion.
+func (c *checker) canAdoptStagedFiles(fault DataLossFault, attempt *Insert) bool {
+	canBeStaged := attempt.Code == errcode.TableIsReadOnly || attempt.Code == errcode.TooFewLiveReplicas
+	overlapsAttempt := func(other Fault) bool {
+		return other.Start < attempt.End && (other.End == 0 || other.End > attempt.Start)
+	}
+	return fault.Kind == FromParts && canBeStaged && attempt.Start < fault.DamageTime && attempt.Start+requestTimeout+ticketLifetime > fault.Start &&
+		(attempt.End > fault.Start || slices.ContainsFunc(c.history.Faults, overlapsAttempt))
 }
 
 // canHaveWritten reports whether rows of attempt can be visible before end.
 func (c *checker) canHaveWritten(attempt *Insert, end time.Duration) bool {
 	return attempt.Outcome != Refused ||
-		c.hasDataLossFault(end, attempt.Batch, func(fault DataLossFault) bool { return canAdoptStagedFiles(fault, attempt) })
+		c.hasDataLossFault(end, attempt.Batch, func(fault DataLossFault) bool { return c.canAdoptStagedFiles(fault, attempt) })
 }
 
 func (c *checker) isFromSurvivor(read *Read) bool {
@@ -110,14 +115,13 @@ func (c *checker) canLackReturned(read, first *Read, fragment Fragment) bool {
 	})
 }
 
-// canBePartial reports whether read can have other partitions of a batch without fragment. That takes a void, or
-// staged files of a batch that was not saved. AssumeLost by itself hides whole inserts.
+// canBePartial reports whether read can have other partitions of a batch without fragment. That takes a void.
+// AssumeLost by itself hides whole inserts.
 func (c *checker) canBePartial(read *Read, fragment Fragment) bool {
 	attempts := c.attempts[fragment.Batch]
 	return c.hasDataLossFault(read.End, fragment.Batch, func(fault DataLossFault) bool {
-		wasSaved := slices.ContainsFunc(attempts, func(attempt *Insert) bool { return attempt.Outcome == Succeeded && attempt.End < fault.DamageTime })
 		return slices.ContainsFunc(attempts, func(attempt *Insert) bool {
-			return c.canHide(fault, read, attempt, fragment) && c.canBeVoided(fault, fragment) || !wasSaved && canAdoptStagedFiles(fault, attempt)
+			return c.canHide(fault, read, attempt, fragment) && c.canBeVoided(fault, fragment)
 		})
 	})
 }

@@ -93,10 +93,13 @@ func TestCheckLimitsEachException(t *testing.T) {
 		{"refused insert adopted with an untouched registry", RefusedIsAbsent, func(e *example) { e.addInsertAtRisk(harmlessFault, Refused, 0, 1) }},
 		{"refused insert adopted after its ticket closed", RefusedIsAbsent, func(e *example) {
 			e.addInsert(Refused)
+			e.Faults = append(e.Faults, Fault{})
 			e.now += 2 * ticketLifetime
 			e.addIdleFault(lostJournals)
 			e.addRead(0, 1)
 		}},
+		{"refused insert adopted without a fault", RefusedIsAbsent, func(e *example) { e.addInsert(Refused); e.addIdleFault(lostJournals); e.addRead(0, 1) }},
+		{"unknown insert adopted in part", InsertIsAtomic, func(e *example) { e.addInsertAtRisk(lostJournals, Unknown, 0) }},
 		{"saved insert adopted in part", InsertIsAtomic, func(e *example) {
 			e.addDataLossFault(lostJournals, func() { e.addInsert(Refused); e.addInsert(Succeeded) }, func() { e.addStaleRead(0) })
 		}},
@@ -135,7 +138,6 @@ func TestCheckAcceptsDocumentedLoss(t *testing.T) {
 		"voided":                            func(e *example) { e.addLoss(lostParts, 0).Shard = 1; e.addRead(0) },
 		"voided and salvaged":               func(e *example) { e.addLoss(returningParts, 0); e.addRead(0, 1) },
 		"unknown insert voided":             func(e *example) { e.addInsertAtRisk(lostParts, Unknown, 0).Shard = 1 },
-		"unknown insert adopted in part":    func(e *example) { e.addInsertAtRisk(lostJournals, Unknown, 0) },
 		"refused insert adopted from parts": func(e *example) { e.addInsertAtRisk(lostJournals, Refused, 0, 1) },
 		"expiry undone by a fork":           func(e *example) { e.addExpiringInsert(0); e.addRead(0); e.addIdleFault(lostHolder); e.addRead(0, 1) },
 		"check of the registry reused":      func(e *example) { e.addStaleRead(); e.now += time.Second; e.addRead().IsStale = true },
