@@ -11,6 +11,12 @@ A history check had planned 27,027 rows and voided 23,470, of the same 33 parts.
 
 A restore right after a start also failed with "has not started its replica". It now repeats that refusal for 5 s.
 
-**Cost.** A dry run with losses reads the detached files that overlap them. It extracts by each replica's own block IDs, so it can still count too many rows if the only holder is behind.
+The first fix extracted by each replica's own manifest and block IDs, and so counted too many rows if the only holder was behind. It now uses the adopted manifest, and the newest journal's block IDs.
 
-**Tests.** `TestDryRunCountsRowsOfDetachedFiles`, `TestDryRunOmitsPartThatExpiresMeanwhile` and `TestRestoreWaitsForStartingReplica`.
+A restore whose leader changed before its end said "0 restored", without the warning of `--from-parts` or the rows voided so far, because only the last leader
+reported. That now asks the replicas for the republication, and a redirect carries the voids. No test covers the latter.
+
+**Cost.** A dry run with losses reads the detached files that overlap them. It sends the manifest to each replica, and one that is behind makes a call for each block ID that it lacks.
+Each report asks the three replicas. One that has died since it restored the registry has that report only in its `system.restores`.
+
+**Tests.** `TestDryRunCountsRowsOfHolderWithoutJournal`, `TestRestoreReportSurvivesLeaderChange`, `TestDryRunCountsRowsOfDetachedFiles`, `TestDryRunOmitsPartThatExpiresMeanwhile` and `TestRestoreWaitsForStartingReplica`.

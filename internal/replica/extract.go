@@ -2,20 +2,62 @@ package replica
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
+// blockWritesMethod answers with the records of the receiver's block ID index.
+var blockWritesMethod = peer.NewStreamMethod[blockWritesRequest]("replica.blockWrites")
+
+type blockWritesRequest struct {
+	Table string
+	ID    schema.BlockID
+}
+
+// extractionPlan is the dry run of the extractions of one replica, which can be behind the history that the restore would adopt.
+type extractionPlan struct {
+	state     *manifest.Manifest // Of that history.
+	indexNode string             // The replica with the newest journal.
+	files     []inventory.File
+}
+
+func (g *group) handleBlockWrites(_ context.Context, request *blockWritesRequest, stream *peer.Stream) error {
+	writes, err := g.journal.FindBlockWrites(request.ID)
+	if err != nil {
+		return err
+	}
+	return stream.Send(writes)
+}
+
+// findExtractionWrites returns the records of id. For planned, it fetches those that a restore would first send to this replica.
+func (g *group) findExtractionWrites(ctx context.Context, id schema.BlockID, planned *extractionPlan) ([]manifest.BlockWrite, error) {
+	writes, err := g.journal.FindBlockWrites(id)
+	if err != nil || len(writes) > 0 || planned == nil {
+		return writes, err
+	}
+	stream, err := blockWritesMethod.Open(ctx, g.host.config.PeerClient, planned.indexNode, &blockWritesRequest{Table: g.id.Table, ID: id})
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	err = stream.Receive(&writes)
+	return writes, err
+}
+
 // extractMissing takes rows that a peer could not supply from this replica's files that match no expected part.
 // If planned is not nil, it changes nothing, and appends the files that it would publish.
-func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.RequestedRange, planned *[]inventory.File) (err error) {
+func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.RequestedRange, planned *extractionPlan) (err error) {
 	sources := map[string]inventory.File{}
 	for _, directory := range []string{salvageDirectory, detachedDirectory} {
 		for _, name := range g.files.listDirectory(directory) {
@@ -48,7 +90,7 @@ func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.
 }
 
 // recoverBrokenFile moves a missing file back from path if it is intact, as it is after a transient read error.
-func (g *group) recoverBrokenFile(ctx context.Context, path string, file inventory.File, requestedRanges []inventory.RequestedRange, planned *[]inventory.File) error {
+func (g *group) recoverBrokenFile(ctx context.Context, path string, file inventory.File, requestedRanges []inventory.RequestedRange, planned *extractionPlan) error {
 	isRequested := slices.ContainsFunc(requestedRanges, func(requested inventory.RequestedRange) bool {
 		return requested.Range.Overlaps(file.Partition, file.Min, file.Max)
 	})
@@ -63,7 +105,7 @@ func (g *group) recoverBrokenFile(ctx context.Context, path string, file invento
 		return fmt.Errorf("verify %s: %w", path, err)
 	}
 	if planned != nil {
-		*planned = append(*planned, file)
+		planned.files = append(planned.files, file)
 		return nil
 	}
 	g.logger.Warn("a detached part is intact, and is used again", "path", path)
@@ -71,19 +113,27 @@ func (g *group) recoverBrokenFile(ctx context.Context, path string, file invento
 }
 
 // runExtraction publishes, as one file, the inserts that extraction selects from the file at path.
-func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extraction, path string, source inventory.File, planned *[]inventory.File) error {
+func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extraction, path string, source inventory.File, planned *extractionPlan) error {
 	handle := g.files.createHandle(path, source)
 	defer func() { g.files.logFailure("close a part", handle.Close()) }()
 	kept := map[part.Insert]bool{}
 	err := handle.ScanInserts(func(insert part.Insert) error {
-		writes, err := g.journal.FindBlockWrites(insert.BlockID)
+		writes, err := g.findExtractionWrites(ctx, insert.BlockID, planned)
 		g.runLocked(func() {
-			kept[insert] = extraction.AddInsert(g.machine.Manifest(), writes, getBlock(insert).BlockIdentity, insert.RowCount, insert.AttemptIDSum)
+			state := g.machine.Manifest()
+			if planned != nil {
+				state = planned.state
+			}
+			kept[insert] = extraction.AddInsert(state, writes, getBlock(insert).BlockIdentity, insert.RowCount, insert.AttemptIDSum)
 		})
 		return err
 	})
 	target, isUseful := extraction.GetTarget()
 	table, layout := g.getTable()
+	if planned != nil && err == nil {
+		table = &schema.Table{}
+		err = json.Unmarshal(planned.state.Definition, table)
+	}
 	if err != nil || !isUseful || table == nil {
 		return err
 	}
@@ -92,7 +142,7 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 	}
 	if planned != nil {
 		if err = handle.Verify(ctx, func(int) error { return nil }); err == nil {
-			*planned = append(*planned, target)
+			planned.files = append(planned.files, target)
 		}
 		return err
 	}

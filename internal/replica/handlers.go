@@ -25,6 +25,7 @@ func (h *Host) registerHandlers() {
 	handleGroupStream(h, fetchMethod, func(r *fetchRequest) string { return r.Table }, (*group).handleFetch)
 	handleGroupStream(h, salvageCopyMethod, func(r *salvageCopyRequest) string { return r.Table }, (*group).handleSalvageCopy)
 	handleGroupStream(h, snapshotMethod, func(r *snapshotRequest) string { return r.Table }, (*group).handleSnapshot)
+	handleGroupStream(h, blockWritesMethod, func(r *blockWritesRequest) string { return r.Table }, (*group).handleBlockWrites)
 	handleGroupStream(h, evidenceMethod, func(r *evidenceRequest) string { return r.Table }, (*group).handleEvidence)
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -44,7 +45,7 @@ func (h *Host) handleRestore(ctx context.Context, request *shard.RestoreRequest)
 		return nil, err
 	}
 	r := &restoreRun{
-		group: g, options: request.Options, startedAt: time.Now().Add(-request.Elapsed),
+		group: g, options: request.Options, startedAt: time.Now().Add(-request.Elapsed), voided: request.Voided,
 		command: &replication.RestoreCommand{FromParts: request.Options.FromParts, VoidMissing: request.Options.VoidMissing},
 	}
 	for replica, name := range h.names {
@@ -88,7 +89,7 @@ func (r *restoreRun) run(ctx context.Context) (*shard.RestoreResponse, error) {
 			return nil, ctx.Err()
 		}
 		if reply.Leader != "" {
-			return &shard.RestoreResponse{Redirect: reply.Leader}, nil
+			return &shard.RestoreResponse{Redirect: reply.Leader, Voided: r.voided}, nil
 		}
 		if reply.Outcome == replication.Done || reply.IsTransient && time.Since(r.startedAt) < stallTimeout {
 			unblockedAt = time.Now()
@@ -164,6 +165,9 @@ func (r *restoreRun) resolveLosses(ctx context.Context, progress replication.Res
 	voids := inventory.PlanVoid(losses)
 	reply, err := r.submit(ctx, &replication.Request{Void: voids})
 	if reply.HasEffect || reply.Outcome == replication.Unknown {
+		r.voided = slices.DeleteFunc(r.voided, func(earlier inventory.Loss) bool { // Its void had an unknown outcome.
+			return slices.ContainsFunc(voids, func(void manifest.Void) bool { return void.Range == earlier.GetRange() })
+		})
 		r.voided = append(r.voided, losses[:len(voids)]...)
 	}
 	return nil, err
@@ -183,12 +187,15 @@ func summarizeParts(parts []inventory.MissingPart) string {
 
 func (r *restoreRun) createResponse(ctx context.Context, progress replication.RestoreProgress, code errcode.Code, message string) *shard.RestoreResponse {
 	var report shard.RestoreReport
+	// The replica that has republished the registry need not be the leader any more.
+	evidenceContext, cancel := context.WithTimeout(ctx, blockedTimeout)
+	defer cancel()
+	firstRestore := r.collectEvidence(evidenceContext, evidenceRequest{RestoreAge: time.Since(r.startedAt)}).firstRestore
 	r.runLocked(func() {
 		state := r.machine.Manifest()
 		report = r.describeDecision(replication.Decision{Source: replication.FromRegistry, Adopted: state.Head.Position})
-		if last := r.lastRestore; last != nil && last.report.Time.After(r.startedAt) {
-			report = last.report
-			report.FetchedBytes = r.fetchedBytes.Load() - last.fetchedBytes
+		if restore := cmp.Or(firstRestore, r.findRestoreSince(r.startedAt)); restore != nil {
+			report = *restore
 		}
 		report.PartCount, report.RowCount = state.CountParts()
 	})

@@ -19,6 +19,17 @@ type epochRestore struct {
 	fetchedBytes uint64
 }
 
+// findRestoreSince returns the report of the last republication, or nil if that precedes start. It runs under the mutex.
+func (g *group) findRestoreSince(start time.Time) *shard.RestoreReport {
+	last := g.lastRestore
+	if last == nil || !last.report.Time.After(start) {
+		return nil
+	}
+	report := last.report
+	report.FetchedBytes = g.fetchedBytes.Load() - last.fetchedBytes
+	return &report
+}
+
 // restoreLog keeps the reports of the restores that this node has led.
 type restoreLog struct {
 	mutex   sync.Mutex

@@ -33,19 +33,26 @@ type evidenceRequest struct {
 	ExtractsMissing bool
 	// PlannedRanges adds the files that an extraction of these ranges would yield, without creating them.
 	PlannedRanges []inventory.RequestedRange
+	// PlannedManifest and IndexNode accompany PlannedRanges. See extractionPlan.
+	PlannedManifest [][]byte
+	IndexNode       string
+	// RestoreAge, if not 0, asks for the replica's last republication of the registry, unless that is older.
+	RestoreAge time.Duration
 }
 
 type replicaEvidence struct {
-	Report replication.Report
-	Files  []inventory.File
-	Staged []inventory.StagedFile
+	Report  replication.Report
+	Files   []inventory.File
+	Staged  []inventory.StagedFile
+	Restore *shard.RestoreReport
 }
 
 // shardEvidence joins the answers of the replicas.
 type shardEvidence struct {
-	reports [topology.ReplicaCount]*replication.Report // Nil for a replica that did not answer.
-	files   []inventory.File
-	staged  []inventory.StagedFile
+	reports      [topology.ReplicaCount]*replication.Report // Nil for a replica that did not answer.
+	files        []inventory.File
+	staged       []inventory.StagedFile
+	firstRestore *shard.RestoreReport
 }
 
 func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, stream *peer.Stream) error {
@@ -60,7 +67,7 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 	}
 	var evidence replicaEvidence
 	g.runLocked(func() {
-		evidence.Report = g.machine.GetVoteReport()
+		evidence.Report, evidence.Restore = g.machine.GetVoteReport(), g.findRestoreSince(time.Now().Add(-request.RestoreAge))
 		if request.WithFiles {
 			evidence.Files, evidence.Staged = g.machine.Inventory().ListFiles(), g.machine.Inventory().ListPendingStagedFiles(g.machine.Manifest())
 			// The inventory does not know of a deleted file until a restore checks it, which a dry run must not do.
@@ -73,7 +80,13 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 		}
 	})
 	if len(request.PlannedRanges) > 0 {
-		g.files.logFailure("plan the extraction of missing rows", g.extractMissing(ctx, request.PlannedRanges, &evidence.Files))
+		state, err := manifest.Decode(request.PlannedManifest)
+		if err != nil {
+			return err
+		}
+		planned := &extractionPlan{state: state, indexNode: request.IndexNode}
+		g.files.logFailure("plan the extraction of missing rows", g.extractMissing(ctx, request.PlannedRanges, planned))
+		evidence.Files = append(evidence.Files, planned.files...)
 	}
 	return stream.Send(evidence)
 }
@@ -94,6 +107,9 @@ func (r *restoreRun) collectEvidence(ctx context.Context, request evidenceReques
 	for replica, answer := range answers {
 		if errs[replica] == nil {
 			joined.reports[replica] = &answer.Report
+			if restore := answer.Restore; restore != nil && (joined.firstRestore == nil || restore.Time.Before(joined.firstRestore.Time)) {
+				joined.firstRestore = restore
+			}
 			joined.files, joined.staged = append(joined.files, answer.Files...), append(joined.staged, answer.Staged...)
 		}
 	}
@@ -190,7 +206,7 @@ func (r *restoreRun) planLosses(ctx context.Context, decision replication.Decisi
 	// One extraction can complete a part only together with the result of another.
 	for previousCount := -1; len(losses) > 0 && len(evidence.files) > previousCount; {
 		previousCount = len(evidence.files)
-		var request evidenceRequest
+		request := evidenceRequest{PlannedManifest: state.Encode(), IndexNode: r.host.names[decision.Replica]}
 		union := inventory.New(evidence.files, nil)
 		for _, loss := range losses {
 			request.PlannedRanges = append(request.PlannedRanges, union.GetRequestedRange(state, loss.MissingPart))

@@ -107,3 +107,57 @@ func TestDryRunOmitsPartThatExpiresMeanwhile(t *testing.T) {
 	resumeListing()
 	require.NoError(t, <-results)
 }
+
+func TestDryRunCountsRowsOfHolderWithoutJournal(t *testing.T) {
+	t.Parallel()
+	s, _ := startWithPeerClient(t, func(config *replica.Config) { config.ManualRestore = true })
+	lost, holder := findFirstPart(s.Replicas[0]), s.Replicas[0].Disk
+	s.Stop(0, 1, 2)
+	require.NoError(t, holder.Rename(lost.Path, path.Join(lost.Path, "../../detached", "unexpected_"+path.Base(lost.Path))))
+	require.NoError(t, holder.RemoveAll(shardtest.DataDirectory+"/journal"))
+	for _, r := range s.Replicas[1:] {
+		require.NoError(t, r.Disk.Remove(lost.Path))
+	}
+	s.WipeRegistry()
+	s.Start(0, 1, 2)
+	for _, isDryRun := range []bool{true, false} {
+		report := s.Restore(shard.RestoreOptions{DryRun: isDryRun, VoidMissing: true, AssumeLost: []string{s.Replicas[0].Name}})
+		if report.VoidedRowCount != 0 {
+			t.Errorf("DryRun %t: %d rows are given up, expected 0", isDryRun, report.VoidedRowCount)
+		}
+	}
+	s.Verify(shardtest.ListShares(0))
+}
+
+// The restore cannot finish before a leader has confirmed the catalog, which answers only after the handover.
+func TestRestoreReportSurvivesLeaderChange(t *testing.T) {
+	t.Parallel()
+	s, _ := startWithPeerClient(t, func(*replica.Config) {})
+	s.Stop(0, 1, 2)
+	blocking, resumeCatalog := context.WithCancel(t.Context())
+	defer resumeCatalog()
+	for _, r := range s.Replicas {
+		require.NoError(t, r.Disk.RemoveAll(shardtest.DataDirectory+"/journal"))
+	}
+	s.WipeRegistry()
+	s.Start(0, 1, 2)
+	for _, r := range s.Replicas {
+		r.Host.SetCatalog(func(context.Context, string) (*manifest.Table, error) {
+			<-blocking.Done()
+			return s.Catalog.Load(), nil
+		})
+	}
+	var report *shard.RestoreReport
+	results := make(chan error, 1)
+	go func() {
+		var err error
+		report, err = s.Client.Restore(t.Context(), shardtest.Group, shard.RestoreOptions{FromParts: true})
+		results <- err
+	}()
+	s.Replicas[s.FindLeader()].Host.Drain(t.Context())
+	resumeCatalog()
+	require.NoError(t, <-results)
+	if !report.Republished || report.AdoptedFrom != "the part files" {
+		t.Errorf("report %+v, expected a republication from the part files", report)
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -144,6 +145,7 @@ func (c *Client) waitForMerges(ctx context.Context, nodeName string, group manif
 // replicas have reconciled. A report can accompany an error.
 func (c *Client) Restore(ctx context.Context, group manifest.GroupID, options RestoreOptions) (*RestoreReport, error) {
 	start, target := time.Now(), ""
+	var voided []inventory.Loss
 	for failureCount := 0; ; {
 		if target == "" {
 			result := c.discover(group, "")
@@ -151,7 +153,7 @@ func (c *Client) Restore(ctx context.Context, group manifest.GroupID, options Re
 				return nil, c.getError(group, result.refusal)
 			}
 		}
-		response, err := RestoreMethod.Call(ctx, c.peers, target, &RestoreRequest{Table: group.Table, Options: options, Elapsed: time.Since(start)})
+		response, err := RestoreMethod.Call(ctx, c.peers, target, &RestoreRequest{Table: group.Table, Options: options, Elapsed: time.Since(start), Voided: voided})
 		switch {
 		case errcode.Is(err, errcode.TableIsReadOnly) && time.Since(start) < replicaStartTimeout && wait.Sleep(ctx, pollInterval):
 			target = ""
@@ -161,7 +163,7 @@ func (c *Client) Restore(ctx context.Context, group manifest.GroupID, options Re
 			}
 			target = ""
 		case response.Redirect != "":
-			target = response.Redirect
+			target, voided = response.Redirect, response.Voided
 		case response.Code != 0:
 			return response.Report, errcode.New(response.Code, "the restore of %s is not complete: %s", c.DescribeGroup(group), response.Message)
 		default:

@@ -5,6 +5,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -108,7 +109,8 @@ type RestoreOptions struct {
 type RestoreRequest struct {
 	Table   string
 	Options RestoreOptions
-	Elapsed time.Duration // Since the command began.
+	Elapsed time.Duration    // Since the command began.
+	Voided  []inventory.Loss // From the last redirect.
 }
 
 // RestoreResponse has a report, or names the replica to ask instead. With Code, the restore is not complete.
@@ -117,6 +119,7 @@ type RestoreResponse struct {
 	Report   *RestoreReport
 	Code     errcode.Code
 	Message  string
+	Voided   []inventory.Loss // With Redirect: what the command has given up so far.
 }
 
 // RestoreReport says what a restore of one group found and did.
