@@ -9,8 +9,12 @@
 **Fix.** A stale snapshot takes the columns from the catalog if the query was planned with them, within one generation of the catalog. A replica syncs its journal when it has
 applied a schema. A registry that is not untouched allows stale reads.
 
-**Cost.** One journal sync for each DDL statement on each replica, which the statement does not wait for. A power loss on all three replicas before that sync still leaves a new table
-unreadable until etcd returns. A lagging replica alone still cannot see a rollback of etcd's data directories.
+After a power loss before that sync, a replica that has journaled the first definition answers a stale read as empty, with the catalog's columns.
 
-**Tests.** `TestStaleReadHasPendingColumn`, `TestAppliedSchemaBecomesDurableWithoutRead` and `TestReplicaBehindRestoredRegistryAnswersStale` fail without the fix.
-The two remainders are expected failures in `internal/replica/refused_reads_test.go`.
+**Cost.** One journal sync for each DDL statement on each replica, which the statement does not wait for.
+
+**What no rule can fix.** A lagging replica alone cannot see a rollback of etcd's data directories to its own position. Its disk and every key are those of a
+replica that has restarted alone beside an intact etcd, which must refuse the read. It answers if the query allows stale replicas.
+
+**Tests.** `TestStaleReadHasPendingColumn`, `TestAppliedSchemaBecomesDurableWithoutRead`, `TestReplicaBehindRestoredRegistryAnswersStale` and
+`TestPowerLossAfterCreateAllowsStaleReadWithoutEtcd` fail without the fix. `TestExpectedFailureLaggingReplicaRefusesReadAfterEtcdRollback` shows what remains.

@@ -14,7 +14,7 @@ That only removes evidence, so the usual rules decide on the rest, or wait. The 
 
 **What no rule can fix.** Two forced restores do not know of each other, the earlier one had a fast clock, and a replica of the later one has restarted. The disks are then those
 of a run in which the restore with the higher epoch really came last, and etcd was wiped or its data directories were rolled back. That run must keep the higher epoch.
-The other branch is salvaged. The same happens before any replica has applied the forced epoch, when that branch has no row yet.
+If that branch has replaced a disk, the shard first waits for `--assume-lost`. The other branch is salvaged. The same happens before any replica has applied the forced epoch, when that branch has no row yet.
 
 **Cost.** After a wipe and a restart, such a replica is no third voter, so the shard waits for `--assume-lost`.
 

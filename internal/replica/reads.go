@@ -79,6 +79,14 @@ func (g *group) isAwaitingSlowRegistry() bool {
 // the columns of that version yet, they come from the catalog, and an added one has its default.
 func (g *group) createStaleSnapshot(plannedVersion uint64) (*part.Snapshot, error) {
 	state, committed, table := g.machine.Manifest(), g.machine.GetTable(), g.table
+	// A power loss can undo the application of the first definition. The catalog's record of the start shows that it is committed.
+	if state.Version == 0 && state.RebuiltIn == 0 && g.machine.IsStarted() && committed.FenceVersion <= plannedVersion && g.machine.CloneJournaledManifest().Version > 0 {
+		if _, err := g.machine.GetReadableIndex(); err != nil {
+			return nil, err
+		}
+		snapshot := &part.Snapshot{Table: &schema.Table{}, Stale: true, ReportCorrupt: g.reportCorrupt, Release: func() {}}
+		return snapshot, json.Unmarshal(committed.Definition, snapshot.Table)
+	}
 	if committed != nil && committed.GetGenerationID() == state.GenerationID && state.Version < committed.FenceVersion && committed.FenceVersion <= plannedVersion {
 		table = &schema.Table{}
 		if err := json.Unmarshal(committed.Definition, table); err != nil {

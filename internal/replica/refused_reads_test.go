@@ -17,8 +17,6 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
-// These tests are expected failures. Each requires the refusal of a read that should be answered and marked stale.
-
 func requireRefusedRead(t *testing.T, r *shardtest.Replica, expectedText string) {
 	t.Helper()
 	err := checkRead(t.Context(), r, true)
@@ -28,6 +26,7 @@ func requireRefusedRead(t *testing.T, r *shardtest.Replica, expectedText string)
 	require.Contains(t, err.Error(), expectedText)
 }
 
+// The read should be answered and marked stale.
 func TestExpectedFailureLaggingReplicaRefusesReadAfterEtcdRollback(t *testing.T) {
 	t.Parallel()
 	dataDirectory, oldDirectory := t.TempDir(), t.TempDir()
@@ -72,7 +71,7 @@ func recordCrashStates(disk *shardtest.Disk) (listStates func() []*shardtest.Dis
 	}
 }
 
-func TestExpectedFailurePowerLossAfterCreateRefusesReadWithoutEtcd(t *testing.T) {
+func TestPowerLossAfterCreateAllowsStaleReadWithoutEtcd(t *testing.T) {
 	t.Parallel()
 	var isDown atomic.Bool
 	s := shardtest.New(t, connectWithFault(t, shardtest.StartEtcd(t), func(context.Context, any) error {
@@ -100,16 +99,15 @@ func TestExpectedFailurePowerLossAfterCreateRefusesReadWithoutEtcd(t *testing.T)
 		}
 	}
 	s.Start(0, 1, 2)
-	refusalCount := 0
-	for _, r := range s.Replicas {
-		if !r.GetStatus().IsRecovering() { // The schema is committed without the slowest replica.
-			requireRefusedRead(t, r, "is at schema version 0")
-			refusalCount++
+	// The schema is committed without the slowest replica.
+	s.WaitUntil("a replica answers a stale read", func(ctx context.Context) (err error) {
+		for _, r := range s.Replicas {
+			if err = checkRead(ctx, r, true); err == nil {
+				break
+			}
 		}
-	}
-	if refusalCount < 2 {
-		t.Fatalf("%d replicas have a journal, expected at least 2", refusalCount)
-	}
+		return err
+	})
 	isDown.Store(false)
 	waitForRead(s, 0, false)
 }

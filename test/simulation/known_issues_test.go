@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -10,18 +9,18 @@ import (
 
 // The earlier forced restore has the higher epoch, so an election adopts its branch. It is correct to keep the later one.
 func TestExpectedFailureFastClockOrdersTwoForcedRestores(t *testing.T) {
-	var expectedText string
-	run := func(s *script, r1, r2, r3 *node) {
+	runKnownIssue(t, func(s *script, r1, r2, r3 *node) {
 		abandonHigherEpoch(s, r1, r2, r3, true)
+		laterPosition := r3.machine.Manifest().Head.Position
 		r1.crash()
 		r3.crash()
 		s.startNodes()
-		expectedText = adoptsLess + " " + r2.machine.GetVoteReport().Last.String()
-	}
-	failure := catchViolation(func() { scenario{run: run}.runIn(newWorld(1, profile{isScripted: true})) })
-	if expectedText == "" || !strings.Contains(string(failure), expectedText) {
-		t.Errorf("violation %q, expected the %q of the known issue", failure, expectedText)
-	}
+		s.checkNoLeader() // That branch has another disk for r1.
+		s.assumeLost(r2, r3, r1)
+		if r2.machine.Manifest().Contains(laterPosition) {
+			s.fail("the history has %s, expected the reversal of the known issue", laterPosition)
+		}
+	})
 }
 
 func runKnownIssue(t *testing.T, run func(s *script, r1, r2, r3 *node)) {

@@ -70,3 +70,24 @@ func TestMissedGroupStartsBeforeCatalogIsStored(t *testing.T) {
 		t.Errorf("the log has grown from %d to %d bytes before the group has a journal", expected, actual)
 	}
 }
+
+func TestCaughtUpDiskWithoutConfirmationHasMissedCreation(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.mustExecute("s1r3", createTable)
+	waitUntil(t, "s1r3 is verified", func() bool { return c.catalogs["s1r3"].acceptor.Load().IsVerified })
+	c.mustExecute("s1r3", "CREATE DATABASE last")
+	c.crashNode("s1r3")
+	require.NoError(t, c.disks["s1r3"].Remove("/"+confirmedFile))
+	c.mustExecute("s1r1", "CREATE TABLE missed (a UInt8) ORDER BY a")
+	c.startNode("s1r3")
+	for _, table := range c.catalogs["s1r1"].ListTables() {
+		var options replica.StartOptions
+		waitUntil(t, "the group starts", func() (isStarted bool) {
+			options, isStarted = c.getStartOptions("s1r3", table.UUID)
+			return isStarted
+		})
+		if options.HasMissedCreation != (table.Name == "missed") {
+			t.Errorf("table %s: started with %+v", table.Name, options)
+		}
+	}
+}

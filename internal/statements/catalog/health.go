@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
@@ -14,6 +15,8 @@ type Health struct {
 	// Divergence is set if a node or the registry has another history.
 	Divergence   error
 	AbsentVoters []string
+	// RequiredCommand is set if --assume-lost alone ends ReadError.
+	RequiredCommand string
 	// WitnessDamage says why the witness needs a repair. It is empty if it needs none.
 	WitnessDamage string
 	// UnverifiedNodes are the nodes that can vote, and have not caught up since they started.
@@ -33,7 +36,7 @@ func (c *Catalog) CheckHealth(ctx context.Context) Health {
 	decision := consensus.Decide(o)
 	health := Health{
 		ReadError: decision.Err, WriteError: o.CheckWritable(), AbsentVoters: o.ListAbsentVoters(),
-		VoterCount: len(consensus.GetDefaultVoters(len(o.Topology.Shards))), InstallErrors: map[string]string{},
+		VoterCount: len(consensus.GetDefaultVoters(len(o.Topology.Shards))), InstallErrors: map[string]string{}, RequiredCommand: formatRequiredCommand(o),
 	}
 	switch {
 	case decision.Err == nil && len(o.History) == 0:
@@ -63,4 +66,12 @@ func (c *Catalog) CheckHealth(ctx context.Context) Health {
 		}
 	}
 	return health
+}
+
+// formatRequiredCommand returns the restore that supplies the missing evidence of o without --abandon-ddl, or "".
+func formatRequiredCommand(o consensus.Observation) string {
+	if names := o.FindRequiredLosses(); names != nil {
+		return "`lodestone restore --assume-lost " + strings.Join(names, " --assume-lost ") + "`"
+	}
+	return ""
 }

@@ -94,7 +94,9 @@ func (c *Catalog) loadFiles() error {
 	if !history.Contains(record.Vote.Base) {
 		record = consensus.Record{Promised: record.Promised}
 	}
-	if confirmedHead.Index > 0 && history.Contains(confirmedHead) {
+	// A verified process had every entry from before its start too, unless the last one is only in its vote.
+	hasCaughtUp := record.HasCaughtUp && len(history) > 0 && (len(record.Vote.Entry) == 0 || record.Vote.Base != history.GetHead())
+	if hasCaughtUp || confirmedHead.Index > 0 && history.Contains(confirmedHead) {
 		c.confirmedAtStart = local.state
 	}
 	c.current.Store(local)

@@ -34,6 +34,8 @@ func (c *Catalog) Restore(ctx context.Context, options shard.RestoreOptions) (*s
 		c.config.Host.SaveRestore(r.report)
 	}
 	switch {
+	case errors.Is(err, consensus.ErrNoEvidence) && r.requiredCommand != "":
+		err = errcode.New(errcode.TableIsReadOnly, "%w. If the former disks are gone for good, run %s", err, r.requiredCommand)
 	case errors.Is(err, consensus.ErrNoEvidence) || errors.Is(err, consensus.ErrDiverged):
 		err = errcode.New(errcode.TableIsReadOnly, "%w. `lodestone restore --abandon-ddl --dry-run` states what it would cost to go on", err)
 	case err != nil:
@@ -52,6 +54,7 @@ type restorer struct {
 	// forcedHead is the entry that this restore has forced, and trustedProcesses were running before it did.
 	forcedHead       consensus.Head
 	trustedProcesses []uint64
+	requiredCommand  string // Of the last attempt. See formatRequiredCommand.
 }
 
 // runStep repeats attemptRestore for at most restoreTimeout, which does not interrupt an attempt.
@@ -85,7 +88,7 @@ func (r *restorer) attemptRestore(ctx context.Context) error {
 	}
 	decision := consensus.Decide(o)
 	describeWitness(&r.report, o)
-	r.report.WaitingFor = nil
+	r.report.WaitingFor, r.requiredCommand = nil, formatRequiredCommand(o)
 	if r.options.AbandonDDL && r.needsForcedGeneration(o) {
 		return r.forceGeneration(ctx, o)
 	}

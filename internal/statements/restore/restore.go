@@ -103,6 +103,12 @@ func (c Cluster) Restore(ctx context.Context, request Request, report func(group
 	if tables, err := request.SelectTables(c.Catalog.GetState()); err == nil {
 		r.restoreTables(ctx, tables)
 	}
+	// A group that had no leader before can have logged a version that the catalog must pass.
+	if options.AbandonDDL && !options.DryRun && catalogResult.Err == nil {
+		if result := r.restoreCatalog(ctx); result.Err != nil || result.IsLossUnknown {
+			r.reportProgress(1, result)
+		}
+	}
 	return nil
 }
 

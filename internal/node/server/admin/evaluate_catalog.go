@@ -27,7 +27,11 @@ func (e *evaluator) evaluateCatalog() {
 	case !e.hasQuorum: // The coordinators' problem explains it.
 	case health.ReadError != nil:
 		problem.Description, problem.WaitingFor = "unavailable: "+health.ReadError.Error(), health.AbsentVoters
-		problem.Action = "Start every node, on its own data directory. If disks are gone for good, " + abandonAdvice
+		advice := abandonAdvice
+		if health.RequiredCommand != "" {
+			advice = "run " + health.RequiredCommand + ". It gives up DDL only if etcd or another node runs on an old copy."
+		}
+		problem.Action = "Start every node, on its own data directory. If disks are gone for good, " + advice
 	case errors.Is(health.WriteError, consensus.ErrRestoreNeeded):
 		problem.Description, problem.Action = "read-only: "+health.WriteError.Error(), "Run `lodestone restore`."
 	default:

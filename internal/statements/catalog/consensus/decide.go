@@ -122,6 +122,27 @@ func (o Observation) hasEvidence(shard int, witness WitnessState) bool {
 	return t.caughtUpCount >= shardQuorum || hasAllReports
 }
 
+// FindRequiredLosses returns a minimal list of nodes whose assumed loss supplies the missing evidence, or nil if none does.
+// It prefers empty disks to absent nodes.
+func (o Observation) FindRequiredLosses() []string {
+	names := o.ListAbsentVoters()
+	for _, report := range o.Reports {
+		if !report.Acceptor.Record.HasCaughtUp && report.Shard <= MaximumVoterCount {
+			names = append(names, report.Node)
+		}
+	}
+	if o.AssumedLost = names; Decide(o).Err != nil {
+		return nil
+	}
+	var required []string
+	for index, name := range names {
+		if o.AssumedLost = slices.Concat(required, names[index+1:]); Decide(o).Err != nil {
+			required = append(required, name)
+		}
+	}
+	return required
+}
+
 // checkFirstEvidence decides whether a history can begin, from the newest catalog of format 1 or else from nothing.
 func (o Observation) checkFirstEvidence(d Decision) error {
 	hasLegacyCopy, hasLegacyQuorum := false, false

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
@@ -38,4 +39,26 @@ func TestTwoEmptyDisksNeedFlagAfterEtcdRestart(t *testing.T) {
 	}
 	o.AssumedLost = []string{"0"}
 	require.NoError(t, Decide(o).Err)
+}
+
+func TestFindRequiredLosses(t *testing.T) {
+	for name, test := range map[string]struct {
+		emptyCount, absentCount int
+		isWitnessCurrent        bool
+		expected                []string
+	}{
+		"intact disks and a wipe":    {0, 0, false, nil},
+		"empty disk and a wipe":      {1, 0, false, []string{"0"}},
+		"two empty disks and a wipe": {2, 0, false, nil},
+		"two empty disks":            {2, 0, true, []string{"1"}},
+		"absent node and empty disk": {2, 1, true, []string{"0"}},
+	} {
+		o := observeRestartedShard(test.emptyCount)
+		if o.Reports = o.Reports[test.absentCount:]; test.isWitnessCurrent {
+			writeWitness(&o, 1)
+		}
+		if actual := o.FindRequiredLosses(); !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: nodes %q, expected %q", name, actual, test.expected)
+		}
+	}
 }
