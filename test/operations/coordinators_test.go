@@ -44,9 +44,14 @@ func writeEnsembleKey(t *testing.T, cluster *clustertest.Cluster) {
 func requireKeyOnEveryMember(t *testing.T, cluster *clustertest.Cluster) {
 	t.Helper()
 	require.NoError(t, cluster.StartCoordinators(t.Context()))
+	requireKeyOnMembers(t, cluster.Coordinators)
+}
+
+func requireKeyOnMembers(t *testing.T, members []*localcluster.Coordinator) {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
 	defer cancel()
-	for _, member := range cluster.Coordinators {
+	for _, member := range members {
 		registry, err := clientv3.New(clientv3.Config{Endpoints: []string{member.Endpoint}, Logger: zap.NewNop()})
 		require.NoError(t, err)
 		clustertest.WaitUntil(t, member.Name+" answers", func() error {

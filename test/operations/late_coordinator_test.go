@@ -2,32 +2,62 @@ package operations
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
-// The third member has never voted in this ensemble, so it is correct to form a quorum with the first.
-func TestExpectedFailureLateCoordinatorDoesNotCompleteQuorum(t *testing.T) {
-	t.Parallel()
+// startTwoFounders returns three members in the order of their peer addresses. The first two have founded the ensemble and
+// hold ensembleTestKey. The third has never started.
+func startTwoFounders(t *testing.T) (*clustertest.Cluster, []*localcluster.Coordinator) {
+	t.Helper()
 	cluster := startEnsemble(t, localcluster.Options{Coordinators: 3})
-	members := cluster.Coordinators
+	addresses := map[string]string{}
+	for _, member := range cluster.Config.Coordinators {
+		addresses[member.Name] = config.JoinAddress(member.Host, member.PeerPort)
+	}
+	members := slices.SortedFunc(slices.Values(cluster.Coordinators), func(a, b *localcluster.Coordinator) int {
+		return strings.Compare(addresses[a.Name], addresses[b.Name])
+	})
 	for _, member := range members {
 		require.NoError(t, member.Erase())
 	}
 	require.NoError(t, errors.Join(members[0].Launch(), members[1].Start(t.Context())))
 	writeEnsembleKey(t, cluster)
-	members[1].Kill()
+	requireKeyOnMembers(t, members[:2])
+	return cluster, members
+}
 
-	launchWithoutMajority(t, members[2])
-	clustertest.WaitUntil(t, "the third member reports the missing quorum", func() error {
-		if line := members[2].ReadLogTail(1); !strings.Contains(line, "the ensemble has no quorum") {
+func launchWithoutQuorum(t *testing.T, member *localcluster.Coordinator) {
+	t.Helper()
+	launchWithoutMajority(t, member)
+	clustertest.WaitUntil(t, member.Name+" reports the missing quorum", func() error {
+		if line := member.ReadLogTail(1); !strings.Contains(line, "the ensemble has no quorum") {
 			return errors.New(line)
 		}
 		return nil
 	})
+}
+
+func TestLateCoordinatorCompletesQuorum(t *testing.T) {
+	t.Parallel()
+	cluster, members := startTwoFounders(t)
+	members[1].Kill()
+	require.NoError(t, members[2].Launch())
+	requireKeyOnMembers(t, members[2:])
 	requireKeyOnEveryMember(t, cluster) // Restarts the second member.
+}
+
+// The third member has never voted in this ensemble, so it is correct to form a quorum with the second.
+func TestExpectedFailureLateCoordinatorDoesNotCompleteQuorum(t *testing.T) {
+	t.Parallel()
+	cluster, members := startTwoFounders(t)
+	members[0].Kill()
+	launchWithoutQuorum(t, members[2])
+	requireKeyOnEveryMember(t, cluster) // Restarts the first member.
 }

@@ -34,8 +34,9 @@ type memberRecord struct {
 	ClientURLs []string `json:"clientURLs"` // Empty until the member has started.
 }
 
-// peerState is the response of another member. It is the zero value for one with an empty directory.
+// peerState is the response of another member. One with an empty directory has only peerURL.
 type peerState struct {
+	peerURL  string
 	members  []memberRecord
 	revision int64
 }
@@ -43,8 +44,31 @@ type peerState struct {
 // allowsFounding reports whether the member called name can start with an empty log under its founding ID. It must
 // not have voted, and the peer must have no keys: those of a restored snapshot are in no log entry.
 func (p *peerState) allowsFounding(name string) bool {
-	return p.revision == 0 || p.revision == initialRevision &&
-		slices.ContainsFunc(p.members, func(record memberRecord) bool { return record.Name == name && len(record.ClientURLs) == 0 })
+	return p.revision == 0 || p.revision == initialRevision && p.findUnstartedID(name) != 0
+}
+
+// findUnstartedID returns the founding ID of the member called name if the peer lists it as never started, and otherwise 0.
+func (p *peerState) findUnstartedID(name string) uint64 {
+	for _, record := range p.members {
+		if record.Name == name && len(record.ClientURLs) == 0 {
+			return record.ID
+		}
+	}
+	return 0
+}
+
+// findWitness returns the peer with the lowest of peerURLs if it has keys, and no peer knows of a start of the member called name.
+// It is always the same peer, because any other can have been down since before that start.
+func findWitness(peers []*peerState, peerURLs []string, name string) (witness *peerState) {
+	for _, peer := range peers {
+		if peer.revision != 0 && peer.findUnstartedID(name) == 0 {
+			return nil
+		}
+		if peer.peerURL == slices.Min(peerURLs) && peer.revision > initialRevision {
+			witness = peer
+		}
+	}
+	return witness
 }
 
 // serveEmptyState answers /members on the peer port with 204, which fetchPeerJSON maps to errEmptyPeer.
@@ -73,7 +97,7 @@ func fetchPeerStates(ctx context.Context, client *http.Client, peerURLs []string
 			_ = fetchPeerJSON(ctx, client, peerURLs[index]+etcdserver.PeerHashKVPath, &hash)
 		}
 		if err == nil || errors.Is(err, errEmptyPeer) {
-			states[index] = &peerState{members: members, revision: hash.GetHeader().GetRevision()}
+			states[index] = &peerState{peerURL: peerURLs[index], members: members, revision: hash.GetHeader().GetRevision()}
 		}
 		return err
 	})

@@ -30,7 +30,8 @@ const (
 
 // rejoinEnsemble waits until a member without a log can start, and changes settings for that. Raft forbids a member that has
 // lost its directory to vote under its old identity, and silent peers prove nothing. So it founds an ensemble only with a
-// majority that has no history, and otherwise replaces its former self. Every step can be repeated.
+// majority that has no history, and joins under its founding ID only if findWitness shows that ID to be unused. Otherwise it
+// replaces its former self. Every step can be repeated.
 func rejoinEnsemble(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, logger *slog.Logger) error {
 	tlsConfig, err := cluster.LoadMemberTLS()
 	if err != nil {
@@ -46,14 +47,21 @@ func rejoinEnsemble(ctx context.Context, cluster *config.Config, member config.C
 	fetchPeers := func() []*peerState { return fetchPeerStates(ctx, client, peerURLs) }
 	for warningTime := time.Now(); ; {
 		peers, interval := fetchPeers(), peerPollInterval
+		witness, hasMajority := findWitness(peers, peerURLs, member.Name), len(peers)+1 > len(cluster.Coordinators)/2
 		switch {
+		case witness != nil && hasMajority:
+			// Unlike a founder, it starts without log entries, so the leader of a restored ensemble sends it the snapshot.
+			settings.ClusterState = embed.ClusterStateFlagExisting
+			settings.InitialCluster = formatExistingCluster(witness.members, witness.findUnstartedID(member.Name), member.Name)
+			logger.Info("joining the running ensemble for the first time")
+			return nil
 		case slices.ContainsFunc(peers, func(peer *peerState) bool { return !peer.allowsFounding(member.Name) }):
 			if err = replaceMember(ctx, cluster, member, settings, fetchPeers); err == nil {
 				logger.Warn("the data directory is empty; joining the running ensemble as a new member")
 				return nil
 			}
 			interval = rejoinRetryInterval
-		case len(peers)+1 > len(cluster.Coordinators)/2:
+		case hasMajority:
 			wait.Sleep(ctx, time.Duration(slices.Index(cluster.Coordinators, member))*startOffset)
 			return ctx.Err()
 		default:
