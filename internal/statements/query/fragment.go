@@ -182,6 +182,9 @@ func (r *fragmentRun) openScan(environment *operator.Environment, snapshot *part
 			request.Output = append(request.Output, source.Name)
 		}
 	}
+	for request.IsStreamed && len(steps) > 0 && steps[0].Distinct == nil && steps[0].Limit == nil { // Those two take a shared lock.
+		request.Steps, steps = append(request.Steps, steps[0]), steps[1:]
+	}
 	stream, err := scan.NewStream(environment, request)
 	return stream, steps, err
 }

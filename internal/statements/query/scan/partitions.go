@@ -30,7 +30,7 @@ func (s *scanner) selectPartitions(ctx context.Context, threadCount int) ([]*par
 	selected := make([]*partitionScan, len(partitions))
 	workerCount := min(threadCount, len(partitions), fileCount/filesPerWorker+1)
 	err := operator.RunWorkers(ctx, workerCount, func(ctx context.Context, workerIndex int) error {
-		w := s.newWorker(nil)
+		w := s.newWorker(ctx, nil)
 		for index := workerIndex; index < len(partitions) && ctx.Err() == nil; index += workerCount {
 			ranges, err := w.pruneByPartitionKey(partitions[index])
 			if err != nil {

@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -56,6 +57,8 @@ type Request struct {
 	Slots    *Slots // Optional.
 	// IsStreamed says that the consumer can wait for a client or a peer, and so must run without a slot.
 	IsStreamed bool
+	// Steps, which must be row-local, are applied to the rows of a streamed scan before its worker releases the slot.
+	Steps []plan.Step
 }
 
 // scanner is the state that the workers of a scan share.
@@ -72,6 +75,9 @@ type scanner struct {
 	cutoff       *operator.Cutoff // Nil unless ORDER BY ... LIMIT sorts by one of Columns first.
 	cutoffColumn int
 	tasks        taskStack
+
+	startMutex     sync.Mutex
+	startingWorker *worker // The one that creates its consumer. It holds startMutex.
 }
 
 // NewStream returns the rows of request. The snapshot must stay valid until the stream has run.
@@ -108,7 +114,33 @@ func NewStream(environment *operator.Environment, request Request) (operator.Str
 	stream.Run = func(ctx context.Context, newConsumer func() operator.Consumer) error {
 		return s.run(ctx, environment.ThreadCount, newConsumer)
 	}
+	if s.IsStreamed {
+		return s.applyStreamedSteps(environment, stream)
+	}
 	return stream, nil
+}
+
+// applyStreamedSteps returns the result of Steps on source. A worker holds no slot while it is in a consumer of that result.
+func (s *scanner) applyStreamedSteps(environment *operator.Environment, source operator.Stream) (operator.Stream, error) {
+	stream, err := environment.Apply(source, s.Steps)
+	runSteps := stream.Run
+	stream.Run = func(ctx context.Context, newConsumer func() operator.Consumer) error {
+		return runSteps(ctx, func() operator.Consumer {
+			slot, ctx, consume := s.startingWorker.slot, s.startingWorker.ctx, newConsumer()
+			if slot == nil {
+				return consume
+			}
+			return func(block *column.Block) error {
+				slot.share.hasStreamedRows.Store(true)
+				slot.releaseSlot()
+				if err := consume(block); err != nil {
+					return err
+				}
+				return slot.acquireSlot(ctx) // A step can make more blocks from the same input.
+			}
+		})
+	}
+	return stream, err
 }
 
 func (s *scanner) findColumn(name string) int {
@@ -141,7 +173,7 @@ func (s *scanner) run(ctx context.Context, threadCount int, newConsumer func() o
 			defer finish()
 		}
 		defer context.AfterFunc(ctx, s.tasks.stop)()
-		w := s.newWorker(newConsumer)
+		w := s.newWorker(ctx, newConsumer)
 		defer w.release()
 		if s.Slots != nil && rowCount >= part.MaximumGranuleRows { // A smaller scan costs about as much as its request.
 			w.slot = s.Slots.newHolder(share)

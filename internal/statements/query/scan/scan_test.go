@@ -18,19 +18,23 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part/parttest"
 )
 
-// measureStreamedScan returns the duration of a scan by four workers. In a synctest bubble only waits take time.
-func measureStreamedScan(t *testing.T, slots *Slots, partCount, partRowCount int) time.Duration {
+func newStreamedRequest(t *testing.T, slots *Slots, partCount, partRowCount int) Request {
 	table, store := parttest.NewTable([]*column.Type{column.UInt32}, 1), parttest.NewStore(part.CacheOptions{})
 	rows := &column.Block{RowCount: partRowCount, Vectors: []column.Vector{column.NewFixed(column.FillSequence(nil, partRowCount)...)}}
 	var files []*part.File
 	for range partCount {
 		files = append(files, store.Build(t, parttest.NewIdentity(table, 1, partRowCount), rows))
 	}
-	stream, err := NewStream(operator.NewEnvironment(t.Context(), 4, operator.NewMemory(nil, "", 0), expr.Options{}), Request{
+	return Request{
 		Snapshot: &part.Snapshot{Table: table, Partitions: []*part.Partition{part.NewPartition("all", files)}},
 		Columns:  []plan.SourceColumn{{Field: column.Field{Name: "c1", Type: column.UInt32}, ID: 1}},
 		Output:   []string{"c1"}, Counters: &Counters{}, Slots: slots, IsStreamed: true,
-	})
+	}
+}
+
+// measureStreamedScan returns the duration of a scan by four workers. In a synctest bubble only waits take time.
+func measureStreamedScan(t *testing.T, slots *Slots, partCount, partRowCount int) time.Duration {
+	stream, err := NewStream(operator.NewEnvironment(t.Context(), 4, operator.NewMemory(nil, "", 0), expr.Options{}), newStreamedRequest(t, slots, partCount, partRowCount))
 	require.NoError(t, err)
 	var rowCount atomic.Int64
 	start := time.Now()

@@ -22,6 +22,7 @@ const (
 // worker is the state of one goroutine of a scan.
 type worker struct {
 	*scanner
+	ctx         context.Context // Ends when another worker fails or reaches a LIMIT.
 	newConsumer func() operator.Consumer
 	consumer    operator.Consumer // Nil until the first block, so that an idle worker allocates no state downstream.
 	subtasks    []task
@@ -37,9 +38,9 @@ type worker struct {
 	result       column.Block
 }
 
-func (s *scanner) newWorker(newConsumer func() operator.Consumer) *worker {
+func (s *scanner) newWorker(ctx context.Context, newConsumer func() operator.Consumer) *worker {
 	w := &worker{
-		scanner: s, newConsumer: newConsumer,
+		scanner: s, ctx: ctx, newConsumer: newConsumer,
 		analyzers: make([]*expr.RangeAnalyzer, len(s.conditions)), evaluators: make([]*expr.Evaluator, len(s.conditions)),
 		ranges:  make([]expr.Range, len(s.Columns)),
 		granule: newGranuleReader(part.NewReader(s.Snapshot.Table, s.defaults), s.Columns, s.memory.NewReservation()),
@@ -125,14 +126,17 @@ func (w *worker) splitSegment(t task) error {
 func (w *worker) emit(block *column.Block) error {
 	w.Counters.ComputingCount.Add(1)
 	defer w.Counters.ComputingCount.Add(-1)
-	if w.IsStreamed && w.slot != nil {
-		w.slot.share.hasStreamedRows.Store(true)
-		w.slot.releaseSlot()
-	}
 	if w.consumer == nil {
-		w.consumer = w.newConsumer()
+		w.createConsumer()
 	}
 	return w.consumer(block)
+}
+
+func (w *worker) createConsumer() {
+	w.startMutex.Lock()
+	defer w.startMutex.Unlock()
+	w.startingWorker = w
+	w.consumer = w.newConsumer()
 }
 
 func (w *worker) emitCount(ctx context.Context, rowCount uint64) error {
