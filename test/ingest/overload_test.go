@@ -65,3 +65,14 @@ func TestExpressionsOfValuesUseInsertMemory(t *testing.T) {
 	}
 	node.Query(t, "INSERT INTO padded VALUES (arraySum(range(25)), arrayMap(x -> toString(x), range(2)))")
 }
+
+func TestPartitionKeyUsesInsertMemory(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{Configure: func(c *config.Config) { c.Limits.MemoryMiB = 256 }}).Nodes[0]
+	node.Query(t, "CREATE TABLE keyed (id UInt64) ENGINE = MergeTree PARTITION BY arraySum(range(id)) % 2 ORDER BY id")
+	_, err := node.Execute(t, client.Request{Query: "INSERT INTO keyed VALUES (12000000)"})
+	if err == nil || !strings.Contains(err.Error(), "limits.memory_mib") {
+		t.Errorf("error %v, expected one that names limits.memory_mib", err)
+	}
+	node.Query(t, "INSERT INTO keyed SELECT number % 1000 FROM numbers(100000)") // Its 400 MB of arrays are evaluated in chunks.
+}

@@ -2,7 +2,6 @@ package layout
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
@@ -70,11 +69,11 @@ func (l *Layout) GetPartitionKeyColumns() []schema.ColumnID {
 
 // SplitByPartition returns the partitions of a complete block, in the order of their first rows.
 func (l *Layout) SplitByPartition(block *column.Block) ([]Partition, error) {
-	return l.SplitByPartitionContext(context.Background(), block)
+	return l.SplitByPartitionWithResources(block, nil)
 }
 
-// SplitByPartitionContext is SplitByPartition, but returns early with an error when ctx ends.
-func (l *Layout) SplitByPartitionContext(ctx context.Context, block *column.Block) ([]Partition, error) {
+// SplitByPartitionWithResources is SplitByPartition within the context and the memory of resources, which can be nil.
+func (l *Layout) SplitByPartitionWithResources(block *column.Block, resources *expr.Resources) ([]Partition, error) {
 	switch {
 	case block.RowCount == 0:
 		return nil, nil
@@ -83,7 +82,8 @@ func (l *Layout) SplitByPartitionContext(ctx context.Context, block *column.Bloc
 	}
 	var evaluator *expr.Evaluator
 	if len(l.calendarKey.columns) == 0 {
-		evaluator = l.partitionKey.WithResources(&expr.Resources{Context: ctx}).NewEvaluator()
+		evaluator = l.partitionKey.WithResources(resources).NewEvaluator()
+		defer evaluator.Release()
 	} else { // It takes nanoseconds for a row.
 		evaluator = l.evaluators.Get().(*expr.Evaluator)
 		defer l.evaluators.Put(evaluator)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 )
 
 func TestPartitionKeyObservesCancellation(t *testing.T) {
@@ -13,7 +14,7 @@ func TestPartitionKeyObservesCancellation(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	block := &column.Block{RowCount: 2, Vectors: []column.Vector{3: column.NewFixed[int8](1, 2)}}
-	if partitions, err := compiled.SplitByPartitionContext(ctx, block); !errors.Is(err, context.Canceled) {
+	if partitions, err := compiled.SplitByPartitionWithResources(block, &expr.Resources{Context: ctx}); !errors.Is(err, context.Canceled) {
 		t.Errorf("partitions %v, error %v; expected context.Canceled", partitions, err)
 	}
 }

@@ -272,7 +272,7 @@ func (i *Insert) hashBatch(values *valueHasher, batch *format.Batch, supplied su
 }
 
 func (i *Insert) bufferBlock(block *column.Block, batch *format.Batch) error {
-	partitions, err := i.layout.SplitByPartitionContext(i.ctx, block)
+	partitions, err := i.layout.SplitByPartitionWithResources(block, i.newResources(0))
 	if err != nil {
 		return err
 	}
