@@ -46,8 +46,8 @@ type Client struct {
 	findTable atomic.Pointer[func(tableUUID string) *schema.Table]
 
 	leaders          sync.Map // manifest.GroupID to node name.
-	relays           sync.Map // The name of a leader that does not answer directly, to that of a replica that reaches it.
-	routeChecks      sync.Map // The names of the leaders whose relay is being checked.
+	relays           sync.Map // The name of a replica that does not answer directly, to that of another that reaches it.
+	routeChecks      sync.Map // The names of the replicas whose relay is being checked.
 	discoveries      singleflight.Group
 	replicaQueries   singleflight.Group
 	pendingTransfers sync.Map // Node name to *pendingTransfers.

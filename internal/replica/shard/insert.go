@@ -184,6 +184,9 @@ func (i *insertRun) buildAndStage(ctx context.Context, reservation replication.R
 	attempt := &stagedAttempt{request: request}
 	i.staged = append(i.staged, attempt)
 	if err := i.stage(ctx, i.Shard, attempt, parts, release); err != nil {
+		for _, node := range i.topology.GetReplicas(i.Shard) {
+			i.startRouteCheck(node.Name)
+		}
 		refusal = replication.Reply{
 			Outcome: replication.Refused, Code: errcode.TooFewLiveReplicas, Message: "fewer than two replicas stored the rows: " + err.Error(),
 		}

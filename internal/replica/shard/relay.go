@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"io"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -16,11 +17,42 @@ type relayRequest struct {
 	Request  *SubmitRequest
 }
 
-// HandleRelays lets other nodes reach a leader through server. A request is relayed at most once.
+// stageRelayMethod is the same for StageMethod.
+var stageRelayMethod = peer.NewStreamMethod[stageRelayRequest]("group.relay_stage")
+
+type stageRelayRequest struct {
+	NodeName string
+	Request  *StageRequest
+}
+
+// HandleRelays lets other nodes reach a replica through server. A request is relayed at most once.
 func (c *Client) HandleRelays(server *peer.Server) {
 	relayMethod.Handle(server, func(ctx context.Context, relayed *relayRequest) (*replication.Reply, error) {
 		return SubmitMethod.Call(ctx, c.peers, relayed.NodeName, relayed.Request)
 	})
+	stageRelayMethod.Handle(server, func(ctx context.Context, relayed *stageRelayRequest, source *peer.Stream) error {
+		target, err := StageMethod.OpenBuffered(ctx, c.peers, relayed.NodeName, relayed.Request)
+		if err != nil {
+			return err
+		}
+		defer target.Close()
+		for _, part := range relayed.Request.Parts {
+			if _, err := io.CopyN(target, source, int64(part.SizeBytes)); err != nil {
+				return err
+			}
+		}
+		return target.Wait()
+	})
+}
+
+// openStageStream opens StageMethod, through the relay of nodeName if it has one.
+func (c *Client) openStageStream(ctx context.Context, nodeName string, request *StageRequest) (*peer.Stream, error) {
+	relay, hasRelay := c.relays.Load(nodeName)
+	if !hasRelay {
+		return StageMethod.OpenBuffered(ctx, c.peers, nodeName, request)
+	}
+	c.startRouteCheck(nodeName)
+	return stageRelayMethod.OpenBuffered(ctx, c.peers, relay.(string), &stageRelayRequest{NodeName: nodeName, Request: request})
 }
 
 // callLeader is callReplica, through the relay of leader if it has one.

@@ -136,7 +136,7 @@ func (c *Client) sendParts(ctx context.Context, nodeName string, request *StageR
 	if pendingBytes := state.pendingBytes.Load(); pendingBytes > maxPendingBytes && time.Since(time.Unix(0, state.succeededAt.Load())) > backpressureDelay {
 		return fmt.Errorf("%d bytes of earlier parts are pending, above maxPendingBytes (%d)", pendingBytes, maxPendingBytes)
 	}
-	stream, err := StageMethod.OpenBuffered(ctx, c.peers, nodeName, request)
+	stream, err := c.openStageStream(ctx, nodeName, request)
 	if err != nil {
 		return err
 	}
