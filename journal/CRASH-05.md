@@ -1,6 +1,6 @@
 # CRASH-05: small inserts expanded past the memory limit
 
-**Found by** independent tests of the core and of the limits: six inputs, from 1.2 KB, took a node of 2 GiB past 4 GiB, and one made it panic. The last five rows
+**Found by** independent tests of the core and of the limits: six inputs, from 1.2 KB, took a node of 2 GiB past 4 GiB, and one made it panic. The last six rows
 below are from reading the rest of the insert path.
 
 **Cause.** An insert was charged for its input or its compact values, and not for what they become.
@@ -16,13 +16,14 @@ below are from reading the rest of the insert path.
 | The rows of each partition counted the whole dictionary in their build | A vector that uses little of its dictionary is copied. |
 | `INSERT ... SELECT` copied each block before any charge | `AppendCopy` divides and reserves it. |
 | Expressions in `VALUES`, and their conversion | They are charged to the insert. |
+| The intermediate values of a partition key | They are charged to the insert. |
 | Parsed types | They count 16 times their name. A header may have 1 MiB of them. |
 
 A parser describes every error as bad input, so the refusal is kept apart. Otherwise a lack of memory would have become a permanent error, and a loader would discard valid rows.
 
 **Cost.** Inserts of long `LowCardinality` values spill earlier, and fewer are forwarded. A row above a quarter of `limits.memory_mib` is refused. The time was not measured.
 
-**Not charged.** The intermediate values of a partition key, up to 256 MiB for each core, and the arrays of one row of at most 64 MiB until that row ends.
+**Not charged.** The arrays of one row of at most 64 MiB until that row ends.
 
 **Tests.** `TestExpandedRowIsRefusedBeforeItIsAllocated`, `TestExpandedRowsAreSavedInBoundedMemory`, `TestResultOfQueryIsReservedBeforeItIsCopied`,
-`TestExpressionsOfValuesUseInsertMemory`, `TestLackOfMemoryInsideValueIsRetryable` and `TestLackOfMemoryInsideExpressionIsRetryable`.
+`TestExpressionsOfValuesUseInsertMemory`, `TestPartitionKeyUsesInsertMemory`, `TestLackOfMemoryInsideValueIsRetryable` and `TestLackOfMemoryInsideExpressionIsRetryable`.

@@ -10,9 +10,9 @@ that goes to a dead leader gets no response.
 in attempts of 10 s without a limit, from a linearizable member list. It starts once every peer that answers lists the new ID. The present members, not the cluster
 file, are its initial cluster, so two of five can be replaced together.
 
-A peer with keys counts as history even if it lists the member as never started. A restored snapshot has such a list, and its Raft index equals that of a founder's log.
+Except for [one witness](HANG-27.md), a peer with keys counts as history even if it lists the member as never started. A restored snapshot has such a list, and its Raft index equals that of a founder's log.
 
-**Cost.** A founder that starts after the first write joins as a replacement, which needs a quorum without it and can take 5 s. A majority of empty members
+**Cost.** A founder that starts after the first write, while its witness is down, joins as a replacement, which needs a quorum without it and can take 5 s. A majority of empty members
 still founds an ensemble while an old member is down, so "Ensemble lost" must erase all of them.
 
 **Tests.** `TestEmptyCoordinatorStartsBeforeItsPeers`, `TestWaitingCoordinatorStopsAndFoundsWithMajority`, `TestEtcdLeaderAndFollowerAreReplacedTogether` and

@@ -8,8 +8,10 @@
 requests until the leader answers directly again. The rows are staged on the two reachable replicas, and the leader fetches them. A handover would not do:
 another node can be cut off from the next leader.
 
-**Cost.** On a link that drops packets, the first request waits for two probes of 1 s. Relayed requests take one more hop. A node that reaches only one replica of a shard
-still refuses its inserts, and only `status` at that node shows the other two as unreachable.
+A node that reached only one replica still could not stage two copies. After a failed staging it now probes all three replicas in the same way, and sends the parts through
+the one that answers. With dropped packets and only a follower reachable, an insert with retries was saved after 2.8 s.
 
-**Test.** `TestUnreachableLeaderIsCalledThroughFollower`.
-`TestExpectedFailureNodeThatReachesOneReplicaRefusesInsert` shows the refusal that remains.
+**Cost.** On a link that drops packets, the first request waits for two probes of 1 s. Relayed requests and parts take one more hop. A node that reaches only one replica
+refuses inserts with a retryable error until its probes end.
+
+**Tests.** `TestUnreachableLeaderIsCalledThroughFollower` and `TestNodeThatReachesOneReplicaSavesInsert`.

@@ -9,8 +9,17 @@ released their slots before they aggregated.
 
 **Cost.** Aggregations no longer use the spare processors. [HANG-25](HANG-25.md) has the figures.
 
-**Still open.** A query with neither aggregation nor sorting runs the steps after its filter without a slot. With the same expression in `SELECT DISTINCT`,
-an insert took 8 s and one got code 242 (one run, with the slice of 2 ms). Those steps can wait for a shared lock or the client, so holding the slot
-needs a release at each such wait. That was not attempted.
+**Streamed queries** released their slot after the filter, because a later step can wait for a shared lock or the client. With the same expression in `SELECT DISTINCT`,
+an insert took 8 s and one got code 242. A worker now keeps its slot through expressions and joins. It releases it before `DISTINCT`, `LIMIT` or the output, and retakes it afterwards.
+Those steps thus no longer use the spare processors: most of the 200 clients with the expression reached their limit of 15 s.
 
-**Test.** `TestAggregationKeepsSlot`.
+| 200 clients on 2 cores, one run each | Slowest insert, s |
+| --- | --- |
+| `SELECT DISTINCT` of the expression | 0.04 |
+| `SELECT` of the expression | 0.03 |
+| `SELECT DISTINCT` of a million different strings | 0.93 |
+| An export of a million floats as text | 4.7 |
+
+Every insert was saved. The last two work mostly outside the slots, in the key tables and in the encoding of the result. The README lists that as a limit.
+
+**Tests.** `TestAggregationKeepsSlot`, `TestDistinctKeepsSlot` and `TestStreamedScanHoldsSlotInStepsButNotInConsumer`.

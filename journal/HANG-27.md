@@ -1,21 +1,19 @@
-# HANG-27: a coordinator's late first start does not complete a quorum (open)
+# HANG-27: a coordinator's late first start did not complete a quorum (partly open)
 
 **Found by** an independent test of the fix of [CRASH-09](CRASH-09.md). Two of three coordinators found an ensemble and take a write. One stops before the third
-has joined. Two then run, but have no quorum after 30 s. 9e569eb had one in 0.2 s.
+has joined. Two then ran, but had no quorum after 30 s. 9e569eb had one in 0.2 s.
 
-**Cause.** After any write, `allowsFounding` forbids the founding ID. The member must join by `replaceMember`, which needs a quorum without it.
+**Cause.** After any write, `allowsFounding` forbade the founding ID. The member had to join by `replaceMember`, which needs a quorum without it.
 
-**Considered, by reading only.** The founding ID could be allowed whenever the peers that answer list the member as never started. That is unsafe in two cases:
+**Fix.** Each member has one witness: the peer whose URL sorts first. It joins under its founding ID if a majority answers, the witness has keys, and every answering peer
+with a log lists it as never started. It starts without log entries, so a restored ensemble sends it the snapshot. The script has a quorum after 7.0 s.
+Beside two running founders, the third joins in 0.1 s instead of 4.7, and the ensemble no longer shrinks to two members meanwhile.
 
-- A member votes before its client URLs are published, and a lagging peer can lack that entry. After the loss of its disk, the member could vote twice in a term,
-  or elect a peer that lacks committed writes.
-- A restored snapshot has such a list too, and its keys are in no log entry. The member would serve other data than its peers.
+**Still open, because no safe rule covers both founders.** Let A and B be the founders, and suppose that an empty C may join either one alone. B stops, C joins A, and they commit
+writes. Then C loses its disk, A stops and B starts. B and C are in the same states as if C had never run, so they form a quorum without those writes.
+At most one founder can therefore suffice. If that one has stopped, C waits. Start it, or follow [Ensemble lost](../docs/runbook.md#ensemble-lost) if its disk is lost.
 
-The product is therefore unchanged.
+**Cost.** The witness learns of the start from the member's first log entry, not before its first vote. The sequence above is thus still possible if the witness stops during
+that first start, and returns only after the member has lost its disk and while the other peer is down. That is from reading, and was not reproduced.
 
-**A fix needs** durable evidence that an ID has never voted, such as a record on a majority before its first vote, read from enough peers to intersect that majority.
-It also needs a marker that distinguishes a restored ensemble from a founded one.
-
-**Remedy.** Start the stopped member, and the third joins. If its disk is lost, follow [Ensemble lost](../docs/runbook.md#ensemble-lost).
-
-**Test.** `TestExpectedFailureLateCoordinatorDoesNotCompleteQuorum` requires the wait, and then the recovery once the stopped member starts.
+**Tests.** `TestLateCoordinatorCompletesQuorum`. `TestExpectedFailureLateCoordinatorDoesNotCompleteQuorum` stops the witness, and requires the wait and the later recovery.

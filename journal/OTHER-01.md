@@ -15,7 +15,7 @@ a partition at its part limit, or a dead shard that its node's cluster file lack
 - Coordinators are compared by `HashKV` at one revision.
 
 **Cost.** One small file for each status or scrape. A hash reads the whole registry, so a node repeats it only after 50 times its duration. A shard that has refused an insert of up to
-64 MiB is critical until another one is saved or that space is free, although a smaller one would fit. A node that reaches only one replica of another shard shows that only in its own status.
+64 MiB is critical until another one is saved or that space is free, although a smaller one would fit. A node that reaches only one replica of another shard [relays its inserts](HANG-10.md), and shows the broken links only in its own status.
 
 **Tests.** `TestStatusFollowsDisksThatRefuseParts`, `TestStatusFollowsEtcdAlarm` and `TestGaugesFollowLeaderWithoutBlockIDs` compare a real insert with the status and the alert's gauges.
 `TestClusterFileWithoutShardIsReported` also covers `ON CLUSTER`. `TestCoordinatorWithOtherValueIsDivergent`. The runbook's "Disk full" test had expected exit code 2, against the runbook.

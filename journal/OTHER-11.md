@@ -9,3 +9,5 @@
 **Cost.** None. An expired source still waits for the other sources, as its rows would in the merged part.
 
 **Test.** The scenario `sources-of-pending-merge-expire`, with one mutation that drops too little and one that drops too much.
+
+The README lists the common expiry, and that the sources count toward the part limit, as a limit: they are files that every query reads.
