@@ -18,3 +18,10 @@ func TestWideAddedColumnIsReadWithinMemoryLimit(t *testing.T) {
 	expectResult(t, node, "SELECT count(), sum(id) FROM t WHERE kind = '1' AND toUInt64(padded) % 5 = 1"+limit, "500 2495500")
 	expectError(t, node, "SELECT max(long) FROM t"+limit, errcode.MemoryLimitExceeded, "memory")
 }
+
+func TestAddedColumnWithUnevenSizesIsRead(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{Shards: 1}).Nodes[0]
+	runStatements(t, node, "CREATE TABLE IF NOT EXISTS t (id UInt64) ORDER BY id", "INSERT INTO t SETTINGS insert_deduplication_token = 'a' SELECT * FROM numbers(8192)",
+		"ALTER TABLE t ADD COLUMN IF NOT EXISTS long String DEFAULT repeat('xxxxxxxxxx', if(id < 16, 0, 3500)), ADD COLUMN IF NOT EXISTS size UInt64 DEFAULT length(long)")
+	expectResult(t, node, "SELECT countIf(size = 35000) FROM t", "8176")
+}

@@ -1,6 +1,8 @@
 package part
 
 import (
+	"slices"
+
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -21,9 +23,21 @@ func (s *Segment) HasColumn(id schema.ColumnID) bool {
 	return isStored
 }
 
-// visitDefaults computes the selected rows of a column that the part lacks, in chunks of about MaximumGranuleBytes.
+// visitDefaults computes the selected rows of a column that the part lacks, in chunks. The values of a chunk
+// and its computed inputs have about MaximumGranuleBytes together.
 func (r *Reader) visitDefaults(c *columnReader, segment *Segment, granule int, selection codec.Selection, visit func(values column.Vector, sizeBytes int) error) error {
-	rowBytes, isFixedSize := column.MeasureDefault(c.Type)
+	if r.inputs == nil {
+		r.inputs = NewReader(r.table, nil)
+	}
+	computed, err := r.appendComputedColumns(nil, segment, c.ID)
+	if err != nil {
+		return err
+	}
+	rowBytes, isFixedSize := 0, true
+	for _, target := range computed {
+		valueBytes, isValueFixedSize := column.MeasureDefault(target.Type)
+		rowBytes, isFixedSize = rowBytes+valueBytes, isFixedSize && isValueFixedSize
+	}
 	chunkRows := max(MaximumGranuleBytes/max(rowBytes, 1), 1)
 	if !isFixedSize {
 		chunkRows = min(chunkRows, firstChunkRows)
@@ -34,17 +48,76 @@ func (r *Reader) visitDefaults(c *columnReader, segment *Segment, granule int, s
 	}
 	for len(rows) > 0 {
 		chunk := rows[:min(chunkRows, len(rows))]
-		values, err := r.computeDefaults(c, segment, granule, chunk)
+		values, computedBytes, err := r.computeDefaults(computed, segment, granule, chunk)
+		if errcode.Is(err, errcode.MemoryLimitExceeded) && len(chunk) > 1 { // These rows are larger than the earlier ones.
+			chunkRows = min(len(chunk)/2, firstChunkRows)
+			continue
+		}
 		if err != nil {
 			return err
 		}
-		sizeBytes := measureValues(values, 0, len(chunk))
-		if err := visit(values, sizeBytes); err != nil {
+		if err := visit(values, measureValues(values, 0, len(chunk))); err != nil {
 			return err
 		}
-		rows, chunkRows = rows[len(chunk):], max(MaximumGranuleBytes/(sizeBytes/len(chunk)+1), 1)
+		rows, chunkRows = rows[len(chunk):], max(MaximumGranuleBytes/(computedBytes/len(chunk)+1), 1)
 	}
 	return nil
+}
+
+func (r *Reader) hasDefaultExpression(id schema.ColumnID) bool {
+	return r.defaults != nil && id != InsertColumnID
+}
+
+// appendComputedColumns appends id and its direct and indirect inputs if the part lacks them, each once and after its own inputs.
+func (r *Reader) appendComputedColumns(computed []*columnReader, segment *Segment, id schema.ColumnID) ([]*columnReader, error) {
+	c, err := r.inputs.getColumn(segment, id)
+	if err != nil || c.storedIndex >= 0 || slices.Contains(computed, c) {
+		return computed, err
+	}
+	if r.hasDefaultExpression(id) {
+		for _, inputID := range r.defaults.GetDependencies(id) {
+			if computed, err = r.appendComputedColumns(computed, segment, inputID); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return append(computed, c), nil
+}
+
+// computeDefaults returns the rows of the last column of computed, and the size of those of all its columns.
+func (r *Reader) computeDefaults(computed []*columnReader, segment *Segment, granule int, rows []uint32) (values column.Vector, computedBytes int, err error) {
+	rowCount := len(rows)
+	if rowCount == segment.GetRowCount(granule) && column.IsSequence(rows) {
+		rows = nil
+	}
+	if c := computed[0]; !r.hasDefaultExpression(c.ID) {
+		values = column.NewVector(c.Type)
+		column.AppendDefaults(values, c.Type, rowCount)
+		return values, measureValues(values, 0, rowCount), nil
+	}
+	vectors := map[schema.ColumnID]column.Vector{}
+	for _, c := range computed {
+		var inputs []column.Vector
+		for _, id := range r.defaults.GetDependencies(c.ID) {
+			if vectors[id] == nil {
+				if vectors[id], err = r.inputs.ReadRows(segment, granule, id, rows); err != nil {
+					return nil, 0, err
+				}
+			}
+			inputs = append(inputs, vectors[id])
+		}
+		if values, err = r.defaults.ComputeDefault(c.ID, inputs, rowCount); err == nil {
+			err = checkVector(c.Column, c.buffer, values, rowCount)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		vectors[c.ID], computedBytes = values, computedBytes+measureValues(values, 0, rowCount)
+		if err := r.reserveDefaults(c, computedBytes); err != nil {
+			return nil, 0, err
+		}
+	}
+	return values, computedBytes, nil
 }
 
 // granuleRows holds 0, 1, 2 and so on. It is read-only.

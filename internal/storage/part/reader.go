@@ -261,32 +261,3 @@ func (r *Reader) MeasureDefaults(segment *Segment, granule int, id schema.Column
 	})
 	return totalBytes, err
 }
-
-func (r *Reader) computeDefaults(c *columnReader, segment *Segment, granule int, rows []uint32) (column.Vector, error) {
-	rowCount := len(rows)
-	if rowCount == segment.GetRowCount(granule) && column.IsSequence(rows) {
-		rows = nil
-	}
-	if r.defaults == nil || c.ID == InsertColumnID {
-		values := column.NewVector(c.Type)
-		column.AppendDefaults(values, c.Type, rowCount)
-		return values, nil
-	}
-	if r.inputs == nil {
-		r.inputs = NewReader(r.table, r.defaults)
-		r.inputs.Reserve = r.Reserve
-	}
-	var inputs []column.Vector
-	for _, id := range r.defaults.GetDependencies(c.ID) {
-		input, err := r.inputs.ReadRows(segment, granule, id, rows)
-		if err != nil {
-			return nil, err
-		}
-		inputs = append(inputs, input)
-	}
-	values, err := r.defaults.ComputeDefault(c.ID, inputs, rowCount)
-	if err != nil {
-		return nil, err
-	}
-	return values, checkVector(c.Column, c.buffer, values, rowCount)
-}
