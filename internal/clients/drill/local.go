@@ -23,7 +23,7 @@ func RunLocal(ctx context.Context, clusterOptions localcluster.Options, options 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	clusterOptions.OnExit = func(process *localcluster.Process, err error) {
-		cancel(fmt.Errorf("%s exited by itself: %w\n%s", process.Name, err, process.ReadLogTail(30)))
+		cancel(fmt.Errorf("%s exited by itself: %w\n%s", process.Name, err, process.ReadExitCause(30)))
 	}
 	reporter.addEvent(EventStep, "starting %d storage nodes and %d coordinators in %s",
 		3*options.LastShard, clusterOptions.Coordinators, clusterOptions.Directory)

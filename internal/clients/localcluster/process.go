@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -42,6 +44,7 @@ type execution struct {
 	process    *os.Process
 	isStopping atomic.Bool
 	exited     chan struct{}
+	logOffset  int64 // The size of the log before this run.
 	exitError  error // Set before exited is closed.
 }
 
@@ -105,6 +108,10 @@ func (p *Process) Launch() error {
 		return err
 	}
 	defer logFile.Close()
+	logOffset, err := logFile.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
 	command := exec.Command(p.Command[0], p.Command[1:]...)
 	command.Env = append(os.Environ(), p.Environment...)
 	command.Stdout, command.Stderr = logFile, logFile
@@ -117,7 +124,7 @@ func (p *Process) Launch() error {
 			started <- fmt.Errorf("start %s: %w", p.Name, err)
 			return
 		}
-		run := &execution{process: command.Process, exited: make(chan struct{})}
+		run := &execution{process: command.Process, logOffset: logOffset, exited: make(chan struct{})}
 		p.current.Store(run)
 		started <- nil
 		run.exitError = command.Wait()
@@ -137,7 +144,7 @@ func (p *Process) waitUntil(ctx context.Context, check func(context.Context) err
 		}
 		select {
 		case <-p.current.Load().exited:
-			return fmt.Errorf("%s exited during its start; the end of %s:\n%s", p.Name, p.LogPath, p.ReadLogTail(logTailLineCount))
+			return fmt.Errorf("%s exited during its start; from %s:\n%s", p.Name, p.LogPath, p.ReadExitCause(logTailLineCount))
 		case <-ctx.Done():
 			return fmt.Errorf("%s is not ready: %w", p.Name, errors.Join(ctx.Err(), err))
 		case <-time.After(readyPollInterval):
@@ -223,6 +230,24 @@ func (p *Process) sendSignal(signal syscall.Signal) error {
 func (p *Process) Erase() error {
 	p.Kill()
 	return os.RemoveAll(p.DataDirectory)
+}
+
+// crashPattern matches the first line of the Go runtime's report of a crash. The stacks follow it.
+var crashPattern = regexp.MustCompile(`(?m)^(panic|fatal error|runtime|SIG[A-Z]+): `)
+
+// ReadExitCause returns the first lineCount lines of the latest run's crash report, or else the last ones of the log.
+func (p *Process) ReadExitCause(lineCount int) string {
+	data, err := os.ReadFile(p.LogPath)
+	if err != nil {
+		return err.Error()
+	}
+	output := string(data[min(p.current.Load().logOffset, int64(len(data))):])
+	match := crashPattern.FindStringIndex(output)
+	if match == nil {
+		return p.ReadLogTail(lineCount)
+	}
+	lines := strings.Split(output[match[0]:], "\n")
+	return strings.Join(lines[:min(lineCount, len(lines))], "\n")
 }
 
 // ReadLogTail returns the last lineCount lines of the log.
