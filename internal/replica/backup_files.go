@@ -15,6 +15,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 const (
@@ -58,6 +59,36 @@ func (d backupDirectory) readList() (list backupList, names []string, err error)
 	return list, names, err
 }
 
+// checkListIsPresent fails for a directory without backupListFile, unless it has parts and none of them is from a release that writes the file.
+func (d backupDirectory) checkListIsPresent(list backupList) (err error) {
+	if list.FormatVersion != 0 {
+		return nil
+	}
+	predatesLists := len(list.Parts) > 0
+	for _, name := range list.Parts {
+		if predatesLists, err = d.isVersion1Or2(name); !predatesLists {
+			break
+		}
+	}
+	if err != nil || predatesLists {
+		return err
+	}
+	return errcode.New(errcode.NoSuchDataPart, "%s lacks %s, as an interrupted copy does: copy the backup again", d.path, backupListFile)
+}
+
+func (d backupDirectory) isVersion1Or2(name string) (bool, error) {
+	file, err := d.fs.Open(d.getPath(name))
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return false, err
+	}
+	return part.IsVersion1Or2(file, d.getPath(name), info.Size())
+}
+
 func (d backupDirectory) writeList(parts, detached, excluded []string) error {
 	return writeJSON(d.fs, d.getPath(backupListFile), backupList{FormatVersion: backupListVersion, Parts: parts, Detached: detached, Excluded: excluded})
 }
@@ -81,6 +112,9 @@ func (d backupDirectory) readCompleteList() (*backupList, error) {
 		return nil, errcode.New(errcode.NoSuchDataPart,
 			"there is no backup %q of this table; a backup loads only into the table, by UUID, from which it was taken: %w", d.fs.PathBase(parent), err)
 	}
+	if err == nil {
+		err = d.checkListIsPresent(list)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -88,8 +122,7 @@ func (d backupDirectory) readCompleteList() (*backupList, error) {
 		return nil, errcode.New(errcode.NoSuchDataPart, "the backup lacks %d of its %d parts, such as %s", len(missing), len(list.Parts), d.getPath(missing[0]))
 	}
 	if unlisted := subtractNames(names, slices.Concat(list.Parts, list.Excluded)); len(unlisted) > 0 {
-		return nil, errcode.New(errcode.BadArguments, "%d files, such as %s, do not belong to this backup: move them away, or remove %s to load every file",
-			len(unlisted), d.getPath(unlisted[0]), backupListFile)
+		return nil, errcode.New(errcode.BadArguments, "%d files, such as %s, do not belong to this backup: move them away", len(unlisted), d.getPath(unlisted[0]))
 	}
 	return &list, nil
 }
@@ -98,6 +131,9 @@ func (d backupDirectory) readCompleteList() (*backupList, error) {
 // or a crash the backup has either its earlier parts or the new ones.
 func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedNames []string) error {
 	list, names, err := d.readList()
+	if err == nil && partitionID != "" {
+		err = d.checkListIsPresent(list)
+	}
 	if err != nil {
 		return err
 	}
@@ -160,7 +196,7 @@ func (d backupDirectory) storeParts(partitionID string, sourcePaths, detachedNam
 	if err := errors.Join(d.fs.RemoveAll(incomplete.path), durable.CreateDirectory(d.fs, incomplete.path)); err != nil {
 		return err
 	}
-	if err := incomplete.replaceParts(partitionID, sourcePaths, detachedNames); err != nil {
+	if err := incomplete.replaceParts("", sourcePaths, detachedNames); err != nil {
 		return errors.Join(err, d.fs.RemoveAll(incomplete.path))
 	}
 	if err := d.fs.Rename(incomplete.path, d.path); err != nil {

@@ -43,7 +43,8 @@ func TestBackupLoadsExactlyOrFails(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, *clustertest.Node){
 		"incomplete copy": testIncompleteCopy, "mixed copies": testMixedCopies, "repaired part": testFreezeAfterRepair, "rewrite": testRewrittenPartition,
 		"detached partition": testFreezeOfDetachedPartition, "reused token": testRewriteWithReusedToken, "expiry": testRewriteAfterExpiry,
-		"late request": func(t *testing.T, node *clustertest.Node) { testLateBackupRequest(t, node, cluster.Nodes[2]) },
+		"copy without list": testCopyWithoutList,
+		"late request":      func(t *testing.T, node *clustertest.Node) { testLateBackupRequest(t, node, cluster.Nodes[2]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runStatements(t, node, "DROP TABLE IF EXISTS t", "CREATE TABLE IF NOT EXISTS t (day UInt8, id UInt32) PARTITION BY day ORDER BY id",
@@ -61,6 +62,18 @@ func testIncompleteCopy(t *testing.T, node *clustertest.Node) {
 	expectError(t, node, attachBackup, errcode.NoSuchDataPart, "lacks 1 of its 2 parts")
 	runStatements(t, node, "ALTER TABLE t UNFREEZE PARTITION 1 WITH NAME 'nightly'", attachBackup)
 	expectResult(t, node, selectAllIDs, "3")
+}
+
+func testCopyWithoutList(t *testing.T, node *clustertest.Node) {
+	for _, pattern := range []string{"backup.json", "1_*.part", "2_*.part"} {
+		require.NoError(t, os.Remove(findPaths(t, node, "shadow/nightly/*/"+pattern)[0]))
+		// A change of one partition would write a list of the remaining files.
+		for _, statement := range []string{attachBackup, "ALTER TABLE t UNFREEZE PARTITION 1 WITH NAME 'nightly'", "ALTER TABLE t FREEZE PARTITION 1 WITH NAME 'nightly'"} {
+			expectError(t, node, statement, errcode.NoSuchDataPart, "lacks backup.json")
+		}
+	}
+	runStatements(t, node, freezeTable, "TRUNCATE TABLE t", attachBackup)
+	expectResult(t, node, selectAllIDs, "1, 2, 3")
 }
 
 func testMixedCopies(t *testing.T, node *clustertest.Node) {
