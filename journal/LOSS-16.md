@@ -9,13 +9,14 @@
 | Rows piped to `lodestone sql -q` whose INSERT ends with a header, a comment or rows | Any inline text replaced standard input | Refused |
 | Native blocks after `INSERT ... VALUES /* comment */`, for which ch-go reported success | The comment counted as inline data | Inline text without rows gets code 108 |
 
-A search of the whole Parquet file for the boundary would refuse valid values that contain it. Always reading standard input would hang a command that inherits
-an idle pipe, so the command waits 250 ms before the statements, and without a limit only after an insert that had no rows.
+A search of the whole Parquet file for the boundary would refuse valid values that contain it. `lodestone sql` waits for the first byte or the end of standard input before it
+runs statements whose inserts all have inline text, and says so after a second.
 
-**Limit.** Beside inline rows, a producer that starts later than that is not noticed: `TestExpectedFailureOfLateInputBesideInlineRows`.
+**Failed attempt.** The first fix waited 250 ms, so that an inherited idle pipe would not block the command. A producer that started later was ignored. No timeout can be right: until
+its first byte, a slow producer is the same as an idle pipe.
 
-**Cost.** Those 250 ms with an idle pipe. An inline insert within `while read` needs `< /dev/null`. A struct is decoded whole, also its unused fields. An insert
+**Cost.** An inline insert that inherits an open, idle pipe, as under `ssh` without `-n`, waits until that is closed. An inline insert within `while read` needs `< /dev/null`. A struct is decoded whole, also its unused fields. An insert
 whose struct was skipped before the upgrade has other values after it.
 
 **Tests.** `TestTuplesFillDottedColumns`, `TestConcatenatedParquetFilesAreRefused`, `TestPipedDataBesideInlineDataIsRefused`,
-`TestOnlyInsertWithoutRowsWaitsForSlowInput` and `TestBlocksAfterTrailingCommentAreNotIgnored`.
+`TestInlineInsertWaitsForLateInput` and `TestBlocksAfterTrailingCommentAreNotIgnored`.

@@ -36,10 +36,8 @@ type Options struct {
 
 // Shell runs statements one at a time.
 type Shell struct {
-	options                   Options
-	inputTimeout, pingTimeout time.Duration
-	// inputProbe is not nil if no statement reads Options.Input. It yields errUnreadInput, or closes at the end of an empty input.
-	inputProbe <-chan error
+	options     Options
+	pingTimeout time.Duration
 }
 
 // New returns a shell.
@@ -47,7 +45,7 @@ func New(options Options) *Shell {
 	settings := map[string]string{}
 	maps.Copy(settings, options.Settings)
 	options.Settings = settings
-	return &Shell{options: options, inputTimeout: defaultInputTimeout, pingTimeout: defaultPingTimeout}
+	return &Shell{options: options, pingTimeout: defaultPingTimeout}
 }
 
 // infilePattern matches INSERT INTO table [(columns)] FROM INFILE 'path' [FORMAT name], which only a client can run.
@@ -97,11 +95,6 @@ func (s *Shell) runStatement(ctx context.Context, text string) (client.Result, e
 		return result, err
 	}
 	switch statement := statement.(type) {
-	case *sql.Insert:
-		// The inline data was only a header or a comment, so the rows can still come from a slow producer.
-		if statement.Select == nil && s.inputProbe != nil && result.Summary().WrittenRows == 0 {
-			return result, s.waitForInputProbe(ctx, nil)
-		}
 	case *sql.Set:
 		for _, setting := range statement.Settings {
 			s.options.Settings[setting.Name] = setting.Value

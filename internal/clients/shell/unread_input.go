@@ -11,8 +11,8 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
-// defaultInputTimeout bounds the wait for standard input beside inline rows. A command can inherit a pipe that stays open and empty.
-const defaultInputTimeout = 250 * time.Millisecond
+// inputMessageDelay is the time after which a wait for standard input is reported. It does not affect the outcome.
+const inputMessageDelay = time.Second
 
 var errUnreadInput = errors.New("standard input has data, but the INSERT has text after its format or VALUES; " +
 	"put all data on standard input, or redirect that from /dev/null")
@@ -26,6 +26,7 @@ func (s *Shell) classifyInsert(text string) (isInsert, hasInlineData bool) {
 }
 
 // checkInputIsUsed refuses statements whose inserts all have inline data, if standard input has data too.
+// An idle pipe cannot be told from a slow producer, so it waits for the first byte or the end of the input.
 func (s *Shell) checkInputIsUsed(ctx context.Context, statements []string) error {
 	if s.options.Input == nil {
 		return nil
@@ -42,24 +43,21 @@ func (s *Shell) checkInputIsUsed(ctx context.Context, statements []string) error
 		return nil
 	}
 	result := make(chan error, 1)
-	s.inputProbe = result
 	go func() {
-		defer close(result)
-		if _, err := io.ReadFull(s.options.Input, make([]byte, 1)); err == nil {
-			result <- errUnreadInput
-		}
+		_, err := io.ReadFull(s.options.Input, make([]byte, 1))
+		result <- err
 	}()
-	return s.waitForInputProbe(ctx, time.After(s.inputTimeout))
-}
-
-// waitForInputProbe returns errUnreadInput if standard input has data before timeout, which can be nil.
-func (s *Shell) waitForInputProbe(ctx context.Context, timeout <-chan time.Time) error {
-	select {
-	case err := <-s.inputProbe:
-		return err
-	case <-timeout:
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("wait for standard input: %w", ctx.Err())
+	for messageTimer := time.After(inputMessageDelay); ; {
+		select {
+		case err := <-result:
+			if err == nil {
+				return errUnreadInput
+			}
+			return nil // The input has ended, or is not readable, as under nohup.
+		case <-messageTimer:
+			s.printMessage("Waiting for the end of standard input before the INSERT. If it has no rows, redirect it from /dev/null.")
+		case <-ctx.Done():
+			return fmt.Errorf("wait for standard input: %w", ctx.Err())
+		}
 	}
 }

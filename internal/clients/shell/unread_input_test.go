@@ -1,18 +1,19 @@
 package shell
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/httpwire"
 )
 
 func startShell(t *testing.T, input io.Reader, serve http.HandlerFunc) *Shell {
@@ -38,24 +39,8 @@ func TestPipedDataBesideInlineDataIsRefused(t *testing.T) {
 				t.Errorf("%q sent a request, expected none", c.script)
 			}
 		})
-		shell.inputTimeout = time.Hour
 		if err := shell.RunScript(t.Context(), c.script); !errors.Is(err, c.expected) {
 			t.Errorf("%q with input %q: error %v, expected %v", c.script, c.input, err, c.expected)
-		}
-	}
-}
-
-func TestOnlyInsertWithoutRowsWaitsForSlowInput(t *testing.T) {
-	for writtenRows, expected := range map[string]error{"0": errUnreadInput, "1": nil} {
-		input, producer := io.Pipe()
-		err := startShell(t, input, func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set(httpwire.HeaderSummary, `{"written_rows":"`+writtenRows+`"}`)
-			if expected != nil {
-				go func() { _, _ = io.WriteString(producer, "1") }()
-			}
-		}).RunScript(t.Context(), "INSERT INTO t FORMAT CSV\nid\n")
-		if err := errors.Join(err, producer.Close()); !errors.Is(err, expected) {
-			t.Errorf("%s inline rows: error %v, expected %v", writtenRows, err, expected)
 		}
 	}
 }
@@ -70,18 +55,36 @@ func TestLoadEndsWhenNodeDoesNotAnswer(t *testing.T) {
 	}
 }
 
-// The producer starts after the command has ended. errUnreadInput is correct.
-func TestExpectedFailureOfLateInputBesideInlineRows(t *testing.T) {
-	input, producer := io.Pipe()
-	defer producer.Close()
-	shell := startShell(t, input, func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("X-ClickHouse-Summary", `{"written_rows":"1"}`)
-	})
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	err := shell.RunScript(ctx, "INSERT INTO t VALUES (1)")
-	go func() { _, _ = io.WriteString(producer, "(2)") }() // Close ends the write.
-	if lateErr := shell.waitForInputProbe(ctx, nil); err != nil || !errors.Is(lateErr, errUnreadInput) {
-		t.Errorf("error %v, and then %v; expected the success of the known issue, and then unread input", err, lateErr)
+// The producer acts only after the shell has reported its wait.
+func TestInlineInsertWaitsForLateInput(t *testing.T) {
+	for _, c := range []struct {
+		script, input string
+		expected      error
+	}{
+		{"INSERT INTO t VALUES (1)", "(2)", errUnreadInput},
+		{"INSERT INTO t FORMAT CSV\nid\n", "1", errUnreadInput},
+		{"INSERT INTO t VALUES (1)", "", nil},
+	} {
+		t.Run(c.input, func(t *testing.T) {
+			t.Parallel()
+			input, producer := io.Pipe()
+			messages, messageWriter := io.Pipe()
+			defer messageWriter.Close()
+			var requestCount atomic.Int32
+			shell := startShell(t, input, func(w http.ResponseWriter, _ *http.Request) {
+				requestCount.Add(1)
+				w.Header().Set("X-ClickHouse-Summary", `{"written_rows":"1"}`)
+			})
+			shell.options.Messages = messageWriter
+			go func() {
+				defer producer.Close()
+				_, _ = bufio.NewReader(messages).ReadString('\n')
+				_, _ = io.Copy(producer, strings.NewReader(c.input)) // input.Close ends the write.
+			}()
+			defer input.Close()
+			if err := shell.RunScript(t.Context(), c.script); !errors.Is(err, c.expected) || (requestCount.Load() == 1) != (c.expected == nil) {
+				t.Errorf("error %v after %d requests, expected %v, and a request only without an error", err, requestCount.Load(), c.expected)
+			}
+		})
 	}
 }
