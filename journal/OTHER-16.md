@@ -12,9 +12,14 @@ a few values. Each batch reserves the row group again, and has the types of the 
 
 **Test.** `TestParquetNullsAreReplacedInBoundedMemory` fails without the fix.
 
-## Open: a row group is decoded whole
+## A row group was decoded whole
 
-With the default memory limit, one million rows of 35 nullable 64-bit columns still get code 117, as on 9e569eb. That refusal comes from `ReadRowGroup`, before any
-NULL is replaced. A fix needs column readers that stop and resume at a row, and was not attempted. `TestExpectedFailureLargeRowGroupIsRefused` shows it.
+With the default memory limit, one million rows of 35 nullable 64-bit columns got code 117, as on 9e569eb. That is pyarrow's default size of a row group.
+
+**Fix.** A row group of more than an estimated 16 MiB is decoded in ranges of about 4 MiB and at most 8,192 rows. Each column keeps only its dictionary and its current page.
+
+**Cost.** One more copy of the values, and the strings of a dictionary are expanded.
+
+**Tests.** `TestRowGroupAboveMemoryLimitIsSaved` and `TestLargeRowGroupIsReadInRanges`.
 
 A Native block is not divided either, so the replacements of its NULLs count toward the limit of one block.

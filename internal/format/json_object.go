@@ -1,10 +1,10 @@
 package format
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -193,11 +193,7 @@ func (d *jsonDecoder) decodeNestedObject(prefix string, text []byte) ([]byte, er
 				return nil, err
 			}
 		}
-		if text[0] == '[' && bytes.HasPrefix(textvalue.SkipSpace(text[1:]), []byte("{")) {
-			return nil, fmt.Errorf("%.64q is an array of objects; send an array for each column whose name starts with %.64q, "+
-				"or set input_format_import_nested_json = 0 to skip it", strings.TrimSuffix(prefix, "."), prefix)
-		}
-		return d.skipValue(text, 0)
+		return d.skipValueWithoutObjects(prefix, text)
 	}
 	return visitJSONList(text, '{', func(text []byte) (rest []byte, err error) {
 		if d.scratch, text, err = cutJSONKey(append(d.scratch[:0], prefix...), text); err != nil {
@@ -212,3 +208,16 @@ func (d *jsonDecoder) decodeNestedObject(prefix string, text []byte) ([]byte, er
 		return d.decodeMember(c, match == inexactKey, text)
 	})
 }
+
+// skipValueWithoutObjects refuses an array with an object at any depth, which can have values for the columns that start with prefix.
+func (d *jsonDecoder) skipValueWithoutObjects(prefix string, text []byte) ([]byte, error) {
+	rest, err := d.skipValue(text, 0)
+	if err == nil && objectStartPattern.Match(text[:len(text)-len(rest)]) {
+		return nil, fmt.Errorf("%.64q is an array of objects; send an array for each column whose name starts with %.64q, "+
+			"or set input_format_import_nested_json = 0 to skip it", strings.TrimSuffix(prefix, "."), prefix)
+	}
+	return rest, err
+}
+
+// objectStartPattern matches JSON that has an opening brace outside its strings.
+var objectStartPattern = regexp.MustCompile(`^([^"{]|"([^"\\]|\\.)*")*\{`)

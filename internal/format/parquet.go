@@ -13,15 +13,14 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
-// parquetReader returns one batch for each row group, or several if its NULLs expand to more than maxBatchBytes.
+// parquetReader returns one batch for each result of ReadRows, or several if its NULLs expand to more than maxBatchBytes.
 type parquetReader struct {
 	source  io.Reader
 	options ReaderOptions
 
 	file          *parquetfile.File
-	columnIndexes []int    // In the file, of the columns to read.
-	skippedNames  []string // Of the other columns.
-	groupIndex    int
+	columnIndexes []int         // In the file, of the columns to read.
+	skippedNames  []string      // Of the other columns.
 	splitter      batchSplitter // Has the remaining rows of the previous row group.
 	rowCount      int
 	err           error
@@ -37,16 +36,16 @@ func (r *parquetReader) Read() (*Batch, error) {
 			r.err = readerror.Wrap(r.err, "Parquet")
 		}
 	}
-	for ; r.err == nil && r.splitter.source == nil; r.groupIndex++ {
-		if r.groupIndex == r.file.RowGroupCount() {
-			return nil, io.EOF
-		}
-		fields, block, err := r.file.ReadRowGroup(r.groupIndex, r.columnIndexes)
-		if err != nil {
+	if r.err == nil && r.splitter.source == nil {
+		switch fields, block, err := r.file.ReadRows(r.columnIndexes); {
+		case err == io.EOF: //nolint:errorlint // A wrapped io.EOF is a truncated page.
+			r.err = err
+		case err != nil:
 			r.err = readerror.Wrap(err, fmt.Sprintf("Parquet: row group at row %d", r.rowCount+1))
-		} else if block.RowCount > 0 {
+		default:
 			var batch *Batch
 			if batch, r.err = newTypedBatch("Parquet", fields, block, r.skippedNames, r.rowCount, r.options); r.err == nil {
+				replaceNestedNulls(batch, r.options)
 				r.splitter, r.rowCount = newBatchSplitter(batch, r.options), r.rowCount+block.RowCount
 			}
 		}

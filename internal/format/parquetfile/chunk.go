@@ -32,7 +32,8 @@ type chunk struct {
 }
 
 const (
-	int96Bytes = 12
+	int96Bytes    = 12
+	bytesPerLevel = 2 + 4 + 1 // Both levels, a code and a NULL mark.
 	// maxFixedLengthBytes limits the values of FIXED_LEN_BYTE_ARRAY.
 	maxFixedLengthBytes = 1 << 16
 )
@@ -59,41 +60,41 @@ func newChunk(n *node, budget *budget) (*chunk, error) {
 	return c, nil
 }
 
-func (r *groupReader) readChunk(n *node) (*chunk, error) {
-	metadata := &r.group.Columns[n.leafIndex].MetaData
-	c, err := newChunk(n, &r.budget)
-	if err != nil {
-		return nil, err
+// openCursor returns the cursor of the leaf n, which the first call creates.
+func (r *groupReader) openCursor(n *node) (cursor *chunkCursor, err error) {
+	if cursor = &r.cursors[n.leafIndex]; cursor.page != nil {
+		return cursor, nil
 	}
 	start := r.group.Columns[n.leafIndex].getStartOffset()
 	if start < 0 || start > int64(len(r.data)) {
 		return nil, fmt.Errorf("the pages start at %d, outside the file", start)
 	}
-	data := r.data[start:]
-	for remainingCount := metadata.NumValues; remainingCount > 0; {
-		var header format.PageHeader
-		rest, err := decodeThrift(data, &header)
-		if err != nil {
-			return nil, fmt.Errorf("decode a page header: %w", err)
-		}
-		// Chunks can overlap, so the bytes that are read count too.
-		if err := r.budget.reserve(int64(len(data)-len(rest)), 16); err != nil {
-			return nil, err
-		}
-		var page []byte
-		if page, data, err = cutBytes(rest, int(header.CompressedPageSize)); err != nil {
-			return nil, err
-		}
-		if header.CRC != 0 && uint32(header.CRC) != crc32.ChecksumIEEE(page) {
-			return nil, errors.New("the checksum of a page does not match")
-		}
-		count, err := r.decodePage(c, &header, page, metadata.Codec)
-		if err != nil {
-			return nil, err
-		}
-		remainingCount -= int64(count)
+	cursor.data, cursor.remainingCount = r.data[start:], r.group.Columns[n.leafIndex].MetaData.NumValues
+	cursor.page, err = newChunk(n, &r.budget)
+	return cursor, err
+}
+
+// decodeNextPage appends a page to cursor.page.
+func (r *groupReader) decodeNextPage(cursor *chunkCursor) error {
+	var header format.PageHeader
+	rest, err := decodeThrift(cursor.data, &header)
+	if err != nil {
+		return fmt.Errorf("decode a page header: %w", err)
 	}
-	return c, nil
+	// Chunks can overlap, so the bytes that are read count too.
+	if err := r.budget.reserve(int64(len(cursor.data)-len(rest)), 16); err != nil {
+		return err
+	}
+	var page []byte
+	if page, cursor.data, err = cutBytes(rest, int(header.CompressedPageSize)); err != nil {
+		return err
+	}
+	if header.CRC != 0 && uint32(header.CRC) != crc32.ChecksumIEEE(page) {
+		return errors.New("the checksum of a page does not match")
+	}
+	cursor.levelCount, err = r.decodePage(cursor.page, &header, page, r.group.Columns[cursor.page.node.leafIndex].MetaData.Codec)
+	cursor.remainingCount -= int64(cursor.levelCount)
+	return err
 }
 
 func cutBytes(data []byte, length int) (value, rest []byte, err error) {
@@ -195,7 +196,6 @@ func (r *groupReader) decompressPage(page []byte, sizeBytes int, codec format.Co
 }
 
 func (c *chunk) decodeDataPage(levelData [2][]byte, data []byte, encoding format.Encoding, count int) (err error) {
-	const bytesPerLevel = 2 + 4 + 1 // Both levels, a code and a NULL mark.
 	if err := c.budget.reserve(int64(count), bytesPerLevel); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -21,7 +22,7 @@ import (
 const (
 	// MaxFileBytes limits a file. The metadata is at the end, so a reader holds all of it in memory.
 	MaxFileBytes = 512 << 20
-	// MaxRowGroupBytes limits the decoded size of a row group.
+	// MaxRowGroupBytes limits the decoded size of a row group, or of one range of its rows.
 	MaxRowGroupBytes = 1 << 30
 
 	magic = "PAR1"
@@ -123,11 +124,12 @@ type rowGroup struct {
 
 type columnChunk struct {
 	MetaData struct {
-		Codec                format.CompressionCodec `thrift:"4,required"`
-		NumValues            int64                   `thrift:"5,required"`
-		TotalCompressedSize  int64                   `thrift:"7,optional"`
-		DataPageOffset       int64                   `thrift:"9,required"`
-		DictionaryPageOffset int64                   `thrift:"11,optional"`
+		Codec                 format.CompressionCodec `thrift:"4,required"`
+		NumValues             int64                   `thrift:"5,required"`
+		TotalUncompressedSize int64                   `thrift:"6,optional"`
+		TotalCompressedSize   int64                   `thrift:"7,optional"`
+		DataPageOffset        int64                   `thrift:"9,required"`
+		DictionaryPageOffset  int64                   `thrift:"11,optional"`
 	} `thrift:"3,optional"`
 }
 
@@ -141,12 +143,14 @@ func (c *columnChunk) getStartOffset() int64 {
 
 // File is an opened Parquet file.
 type File struct {
-	// Reserve, if not nil, can refuse each allocation of ReadRowGroup.
+	// Reserve, if not nil, can refuse each allocation of ReadRows.
 	Reserve func(sizeBytes int) error
 
-	data     []byte
-	metadata footer
-	columns  []*node
+	data           []byte
+	metadata       footer
+	columns        []*node
+	reader         groupReader // Of the current row group.
+	nextGroupIndex int
 }
 
 // Open parses the metadata of data, which must not change while the file is in use.
@@ -214,16 +218,31 @@ func (f *File) ListColumnNames() []string {
 	return names
 }
 
-// RowGroupCount returns the count of row groups.
-func (f *File) RowGroupCount() int { return len(f.metadata.RowGroups) }
-
-// ReadRowGroup decodes the top-level columns with the given indexes. A type is nullable only if the row group
-// has a NULL there. A NULL list is empty, and a NULL structure has NULL fields.
-func (f *File) ReadRowGroup(groupIndex int, columnIndexes []int) ([]column.Field, *column.Block, error) {
-	reader := groupReader{data: f.data, group: &f.metadata.RowGroups[groupIndex], budget: budget{MaxRowGroupBytes, f.Reserve}}
+// ReadRows decodes the next row group, or the next range of a large one, and returns io.EOF after the last. columnIndexes selects
+// top-level columns, and must be the same in each call. A type is nullable only if these rows have a NULL there.
+// A NULL list is empty, and a NULL structure has NULL fields.
+func (f *File) ReadRows(columnIndexes []int) ([]column.Field, *column.Block, error) {
+	reader := &f.reader
+	for ; reader.remainingRowCount == 0; f.nextGroupIndex++ {
+		if f.nextGroupIndex == len(f.metadata.RowGroups) {
+			return nil, nil, io.EOF
+		}
+		group := &f.metadata.RowGroups[f.nextGroupIndex]
+		*reader = groupReader{
+			data: f.data, group: group, cursors: make([]chunkCursor, len(group.Columns)),
+			rangeRowCount: group.computeRangeRowCount(), remainingRowCount: group.NumRows,
+		}
+	}
 	var fields []column.Field
-	block := &column.Block{RowCount: int(reader.group.NumRows)}
-	for index := 0; index < len(columnIndexes) && block.RowCount != 0; index++ {
+	block := &column.Block{RowCount: int(min(reader.rangeRowCount, reader.remainingRowCount))}
+	reader.remainingRowCount -= int64(block.RowCount)
+	reader.budget = budget{MaxRowGroupBytes, f.Reserve}
+	defer func() {
+		if reader.scratch = nil; reader.remainingRowCount == 0 {
+			reader.cursors = nil
+		}
+	}()
+	for index := range columnIndexes {
 		n := f.columns[columnIndexes[index]]
 		result, err := reader.readNode(n, levels{})
 		if err == nil && result.vector.Len() != block.RowCount {

@@ -67,7 +67,10 @@ type groupReader struct {
 	data    []byte
 	group   *rowGroup
 	budget  budget
-	scratch []byte // The decompressed page.
+	scratch []byte        // The decompressed page.
+	cursors []chunkCursor // By leafIndex.
+	// remainingRowCount counts the rows after the current range.
+	rangeRowCount, remainingRowCount int64
 }
 
 // assembled is a decoded node.

@@ -59,8 +59,8 @@ func makeSampleRow(index int) (sampleRow, string) {
 		row.Items = []sampleItem{{1, []string{}}, {2, []string{"a", "b"}}}
 		nestedText = fmt.Sprintf("[1,%d] [(1,[]),(2,['a','b'])] {'k':7}", index)
 	}
-	return row, fmt.Sprintf("%d %d %s %s %s %s %v %v %d 1970-01-01 00:00:00.%03d %s",
-		row.ID, row.Count, row.Country, row.URL, row.Title, codeText, row.Score, row.IsValid, index, index, nestedText)
+	return row, fmt.Sprintf("%d %d %s %s %s %s %v %v %d 1970-01-01 00:00:%02d.%03d %s",
+		row.ID, row.Count, row.Country, row.URL, row.Title, codeText, row.Score, row.IsValid, index, index/1000, index%1000, nestedText)
 }
 
 func writeSample(t testing.TB, rowCount int, options ...parquet.WriterOption) (data []byte, rows []sampleRow, texts []string) {
@@ -84,14 +84,15 @@ func visitRowGroups(data []byte, visit func(fields []column.Field, block *column
 	for index := range indexes {
 		indexes[index] = index
 	}
-	for groupIndex := range file.RowGroupCount() {
-		fields, block, err := file.ReadRowGroup(groupIndex, indexes)
-		if err != nil {
+	for {
+		fields, block, err := file.ReadRows(indexes)
+		if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncated page.
+			return nil
+		} else if err != nil {
 			return err
 		}
 		visit(fields, block)
 	}
-	return nil
 }
 
 func formatRow(fields []column.Field, block *column.Block, row int) string {

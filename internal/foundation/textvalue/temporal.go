@@ -187,6 +187,9 @@ func IsAmbiguousUnixTime(text []byte) bool {
 	const lastSecond = "253402300799" // Of the year 9999.
 	digits := text[:countDigits(text)]
 	_, isDate := parseCompactDate(digits)
+	if date := viewString(digits); len(date) == len("YYYYMMDD") {
+		return isDate && (date >= "18" && date < "23" || date >= "9999") // The year 9999 commonly stands for no end.
+	}
 	return isDate || isCompactTime(text) || len(digits) == len(lastSecond) && string(digits) <= lastSecond
 }
 

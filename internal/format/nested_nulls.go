@@ -1,0 +1,49 @@
+package format
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+)
+
+// replaceNestedNulls gives the default of its type to each NULL field or element of a Parquet batch whose target is not nullable.
+func replaceNestedNulls(batch *Batch, options ReaderOptions) {
+	targets := fieldIndex{fields: slices.Concat(options.Fields, options.DroppedFields)}
+	for position, field := range batch.Fields {
+		if !options.RejectNulls && len(field.Type.Elements) > 0 {
+			index, _ := targets.find([]byte(field.Name), position)
+			batch.Fields[position].Type, batch.Block.Vectors[position] = removeNullFlags(field.Type, batch.Block.Vectors[position], targets.fields[index].Type)
+		}
+	}
+}
+
+// removeNullFlags relies on the zero or empty value that parquetfile stores for a NULL. It keeps the flags unless that value
+// converts to the default of target, so that the conversion refuses the row.
+func removeNullFlags(t *column.Type, vector column.Vector, target *column.Type) (*column.Type, column.Vector) {
+	result := *t
+	switch v := vector.(type) {
+	case *column.Nullable:
+		if !target.Nullable && (t.Kind == column.KindString && target.Kind.IsString() || !t.Kind.IsString() && !target.Kind.IsString() && !target.Kind.IsEnum()) {
+			return t.WithNullable(false), v.Values
+		}
+	case *column.Array:
+		if t.Kind == target.Kind {
+			elementType, elements := removeNullFlags(t.ElementType(), v.Elements, target.ElementType())
+			if result.Elements, v.Elements = []*column.Type{elementType}, elements; t.Kind == column.KindMap {
+				result.Elements = elementType.Elements
+			}
+		}
+	case *column.Tuple:
+		result.Elements = slices.Clone(t.Elements)
+		for index := range t.Elements {
+			targetIndex := index
+			if t.FieldNames != nil && target.FieldNames != nil {
+				targetIndex = slices.Index(target.FieldNames, t.FieldNames[index])
+			}
+			if targetIndex >= 0 && targetIndex < len(target.Elements) {
+				result.Elements[index], v.Fields[index] = removeNullFlags(t.Elements[index], v.Fields[index], target.Elements[targetIndex])
+			}
+		}
+	}
+	return &result, vector
+}
