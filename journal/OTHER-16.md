@@ -18,7 +18,8 @@ With the default memory limit, one million rows of 35 nullable 64-bit columns go
 
 **Fix.** A row group of more than an estimated 16 MiB is decoded in ranges of about 4 MiB and at most 8,192 rows. Each column keeps only its dictionary and its current page.
 
-**Cost.** One more copy of the values, and the strings of a dictionary are expanded.
+**Cost.** One more copy of the values, and the strings of a dictionary are expanded. One million rows of 8 `LowCardinality` columns load in 0.39 to 0.44 s instead of 0.13 to 0.14 s,
+and of 8 integers in 0.36 to 0.41 s instead of 0.28 to 0.39 s (three runs each, not alternated). The 35 columns load in 2.0 to 3.4 s.
 
 **Tests.** `TestRowGroupAboveMemoryLimitIsSaved` and `TestLargeRowGroupIsReadInRanges`.
 
