@@ -108,7 +108,7 @@ func (r *replayer) reportProgress(ctx context.Context) error {
 func getBlock(insert part.Insert) manifest.Block {
 	return manifest.Block{ID: insert.BlockID, BlockIdentity: manifest.BlockIdentity{
 		ContentHash: insert.ContentHash, PartitionCount: insert.PartitionCount, PartitionSetHash: insert.PartitionSetHash,
-		Generation: insert.Generation, HasAlias: insert.HasAlias,
+		Generation: insert.Generation, HasAlias: insert.HasAlias, Keys: insert.Keys,
 	}}
 }
 
@@ -126,6 +126,16 @@ func (r *replayer) replayFiles(ctx context.Context, files []*replay.File) (confl
 	return conflicting, nil
 }
 
+func (r *replayer) getOriginRule() manifest.OriginRule {
+	switch {
+	case r.allowsNewerRows:
+		return manifest.KeepBothOrigins
+	case r.droppedFiles != nil: // The files are a backup.
+		return manifest.RefuseOtherOrigin
+	}
+	return manifest.IgnoreOrigin
+}
+
 // replayBatch adds the files with a conflict to isConflicting.
 func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConflicting map[*replay.File]bool) error {
 	blocks := slices.Clone(batch.Blocks)
@@ -135,6 +145,7 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 			partitionIDs = append(partitionIDs, source.Partition)
 		}
 		blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
+		blocks[index].OriginRule = r.getOriginRule()
 	}
 	outcomes := r.shards.Insert(ctx, shard.InsertRequest{
 		Table: r.table, Shard: r.shard, Blocks: blocks, IsVersionExact: r.isVersionExact, PartitionIDs: partitionIDs,
@@ -146,10 +157,10 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 			return r.buildParts(ctx, plans, selections[0].TableVersion)
 		},
 	})
-	var equalIndexes []int // Of the blocks whose generation a later equal insert has.
+	var equalIndexes []int // Of the blocks without an origin whose generation a later equal insert has.
 	for index, outcome := range outcomes {
 		switch isConflict := errors.Is(outcome.Err, shard.ErrTokenConflict); {
-		case isConflict && blocks[index].IsReloaded && blocks[index].HasContentID() && !batch.IsRenumbered:
+		case isConflict && blocks[index].IsReloaded && blocks[index].Keys.OriginID == 0 && blocks[index].HasContentID() && !batch.IsRenumbered:
 			equalIndexes = append(equalIndexes, index)
 		case isConflict || errors.Is(outcome.Err, shard.ErrMovedPartitions):
 			for _, file := range batch.Sources[index] {
@@ -199,9 +210,13 @@ func (r *replayer) buildPart(ctx context.Context, output vfs.File, plan *replay.
 	}
 	options := r.mergeOptions
 	options.InsertVersion = tableVersion
-	options.GetGeneration = func(insert part.Insert) uint32 { return plan.GetGeneration(insert.Generation, insert.AttemptIDSum) }
+	options.GetGeneration = func(insert part.Insert) uint32 {
+		return plan.GetGeneration(insert.Generation, insert.AttemptIDSum, insert.Keys.OriginID)
+	}
 	options.KeepInsert = func(sourceIndex int, insert part.Insert) bool {
-		insert.Generation = options.GetGeneration(insert)
+		if insert.Keys.OriginID == 0 {
+			insert.Generation = options.GetGeneration(insert)
+		}
 		return plan.TakeInsert(sourceIndex, getBlock(insert))
 	}
 	summary, err := merge.Run(ctx, output, handles, options)

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -32,15 +31,12 @@ func checkWrongRowCount(t *testing.T, node *clustertest.Node, correctCount, wron
 func TestExpectedFailuresOfAttachBackup(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	const insert, truncate = "INSERT INTO t VALUES (7), (8)", "TRUNCATE TABLE t"
-	equalInsertAfterWindow := []string{"INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)", truncate, insert}
+	const insert = "INSERT INTO t VALUES (7), (8)"
 	for _, c := range []struct {
 		name                                   string
 		statements                             []string // They run between the backup of insert and its load.
 		initialCount, correctCount, wrongCount int
 	}{
-		{"equal_insert_partly_dropped", append(equalInsertAfterWindow, "ALTER TABLE t DROP PARTITION 8"), 1, 3, 2},
-		{"equal_insert_sent_again", append(equalInsertAfterWindow, truncate, insert), 2, 4, 2},
 		{"erased_partition", []string{"ALTER TABLE t DROP PARTITION 8"}, 1, 1, 2},
 		{"correction_in_other_partition", []string{"ALTER TABLE t DROP PARTITION 8", "INSERT INTO t VALUES (9)"}, 2, 2, 3},
 	} {
@@ -49,11 +45,7 @@ func TestExpectedFailuresOfAttachBackup(t *testing.T) {
 			runStatements(t, node, insert, "ALTER TABLE t FREEZE WITH NAME '"+c.name+"'")
 			runStatements(t, node, c.statements...)
 			checkRowCount(t, node, "before the load", c.initialCount)
-			load := "ALTER TABLE t ATTACH BACKUP '" + c.name + "'"
-			if strings.HasPrefix(c.name, "equal_insert") {
-				load += allowNewerRows
-			}
-			runStatements(t, node, load)
+			runStatements(t, node, "ALTER TABLE t ATTACH BACKUP '"+c.name+"'")
 			checkWrongRowCount(t, node, c.correctCount, c.wrongCount)
 		})
 	}

@@ -25,8 +25,8 @@ func insertNativeBlock(t *testing.T, node *clustertest.Node, input proto.Input) 
 	})
 }
 
-// Each case requires the wrong row count of its known issue. The values alone select the shard, so that count is constant.
-func TestExpectedFailuresOfRetryAfterDropColumn(t *testing.T) {
+// The values alone select the shard, so the same retries select another shard in every run.
+func TestRetryCountsOnceAfterDropColumn(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes[0]
 	const rowCount, nestedTable, dropNested = 8, "(id UInt8, `geo.city` String) ORDER BY id", "ALTER TABLE t DROP COLUMN `geo.city`"
@@ -44,7 +44,8 @@ func TestExpectedFailuresOfRetryAfterDropColumn(t *testing.T) {
 		insertNestedRows(t, nil)
 		checkRowCount(t, node, "before the load", rowCount)
 		runStatements(t, node, "SYSTEM SYNC REPLICA ON CLUSTER main t", "ALTER TABLE t ON CLUSTER main ATTACH BACKUP 'b'"+allowNewerRows)
-		checkWrongRowCount(t, node, rowCount, 12)
+		insertNestedRows(t, nil)
+		checkRowCount(t, node, "the load and another retry", rowCount)
 	})
 	t.Run("insert_fallback_token after the window", func(t *testing.T) {
 		replaceTable(t, node, nestedTable+" SETTINGS replicated_deduplication_window = 1")
@@ -55,7 +56,7 @@ func TestExpectedFailuresOfRetryAfterDropColumn(t *testing.T) {
 		checkRowCount(t, node, "a retry before the drop", rowCount+2)
 		node.Query(t, dropNested)
 		insertNestedRows(t, settings)
-		checkWrongRowCount(t, node, rowCount+2, 14)
+		checkRowCount(t, node, "a retry after the drop", rowCount+2)
 	})
 	t.Run("native string for a time", func(t *testing.T) {
 		replaceTable(t, node, "(id UInt8, x DateTime64(3)) ORDER BY id")
@@ -71,7 +72,7 @@ func TestExpectedFailuresOfRetryAfterDropColumn(t *testing.T) {
 		checkRowCount(t, node, "a retry before the drop", rowCount)
 		node.Query(t, "ALTER TABLE t DROP COLUMN x")
 		insertRows()
-		checkWrongRowCount(t, node, rowCount, 16)
+		checkRowCount(t, node, "a retry after the drop", rowCount)
 	})
 	t.Run("native after 65 drops", func(t *testing.T) {
 		var columns, drops []string
@@ -88,7 +89,7 @@ func TestExpectedFailuresOfRetryAfterDropColumn(t *testing.T) {
 		checkRowCount(t, node, "a retry after 64 drops", 1)
 		node.Query(t, "ALTER TABLE t "+drops[64])
 		insertNativeBlock(t, node, input)
-		checkWrongRowCount(t, node, 1, 2)
+		checkRowCount(t, node, "a retry after 65 drops", 1)
 	})
 }
 

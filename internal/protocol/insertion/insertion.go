@@ -12,8 +12,9 @@ import (
 type Selection struct {
 	Block           int      // Index into the blocks of the Insertion.
 	SavedPartitions []string // Their rows are left out.
-	// Generation, TableVersion and ClockSeconds go into the block's insert records.
+	// Generation, OriginID, TableVersion and ClockSeconds go into the block's insert records.
 	Generation   uint32
+	OriginID     uint64
 	TableVersion uint64
 	ClockSeconds uint64
 
@@ -93,7 +94,7 @@ func (i *Insertion) Select(reservation replication.Reply) (selections []Selectio
 			selections = append(selections, Selection{
 				Block: i.reserved[offset], SavedPartitions: verdict.SavedPartitions, Generation: verdict.Generation, TableVersion: reservation.Version,
 				DetachedPartition: verdict.DetachedPartition, ExpiredPartitions: verdict.ExpiredPartitions, IsFenceInWindow: reservation.IsFenceInWindow,
-				MayBeWritten: i.mayBeWritten[offset], ClockSeconds: reservation.ClockSeconds,
+				MayBeWritten: i.mayBeWritten[offset], OriginID: verdict.OriginID, ClockSeconds: reservation.ClockSeconds,
 			})
 		}
 	}
@@ -113,7 +114,7 @@ func (i *Insertion) CreateCommit(reservation replication.Reply, parts []Part) *r
 	}
 	for offset, verdict := range reservation.Verdicts {
 		block := i.reserve.Blocks[offset]
-		block.Generation = verdict.Generation
+		block.Generation, block.Keys.OriginID = verdict.Generation, verdict.OriginID
 		i.results[offset], i.isWritten[offset] = Result{DetachedPartition: verdict.DetachedPartition}, partIndexes[offset] != nil
 		switch {
 		case i.isWritten[offset]:

@@ -20,12 +20,14 @@ type BlockIdentity struct {
 	Generation uint32 `cbor:"4,keyasint,omitempty"`
 	// HasAlias says that ContentHash is a second block ID of the insert, by which it is known under other table
 	// definitions. Both derive from the content.
-	HasAlias bool `cbor:"5,keyasint,omitempty"`
+	HasAlias bool              `cbor:"5,keyasint,omitempty"`
+	Keys     schema.InsertKeys `cbor:"6,keyasint,omitzero"`
 }
 
 // HasContentOf reports whether two inserts with one block ID have the same values, or the same input.
 func (b BlockIdentity) HasContentOf(other BlockIdentity) bool {
-	return b.ContentHash.HasValuesOf(other.ContentHash) || b.ContentHash.HasInputOf(other.ContentHash) || b.HasAlias || other.HasAlias
+	hasEqualHash := b.ContentHash.HasValuesOf(other.ContentHash) || b.ContentHash.HasInputOf(other.ContentHash) || b.HasAlias || other.HasAlias
+	return hasEqualHash && !b.Keys.HasOtherDigests(other.Keys)
 }
 
 // hasMovedFrom reports whether a default such as now() has put the rows in other partitions than those of written.
@@ -53,15 +55,22 @@ type Block struct {
 	// IsPositional says that other columns can assign the input differently. Rows that only its alias finds are then a conflict.
 	IsPositional bool `cbor:"12,keyasint,omitempty"`
 	// IsReloaded marks dropped rows from a backup. They keep the window that they had, and an equal insert after it is a conflict.
-	IsReloaded bool `cbor:"13,keyasint,omitempty"`
+	IsReloaded bool       `cbor:"13,keyasint,omitempty"`
+	OriginRule OriginRule `cbor:"18,keyasint,omitempty"`
+	// ExtendsFence marks rows that are written where only a lookup from before the fence finds them. See Manifest.IsFenceInWindow.
+	ExtendsFence bool `cbor:"19,keyasint,omitempty"`
 }
 
-// ListIDs returns the block ID, and the alias if there is one.
+// ListIDs returns the block ID, and the alias and the request ID if there are any.
 func (b Block) ListIDs() []schema.BlockID {
+	ids := []schema.BlockID{b.ID}
 	if b.HasAlias {
-		return []schema.BlockID{b.ID, schema.BlockID(b.ContentHash)}
+		ids = append(ids, schema.BlockID(b.ContentHash))
 	}
-	return []schema.BlockID{b.ID}
+	if b.Keys.RequestID != (schema.BlockID{}) {
+		ids = append(ids, b.Keys.RequestID)
+	}
+	return ids
 }
 
 // BlockWrite records that the entry at Position wrote rows of a block ID to Partitions.
@@ -92,13 +101,17 @@ func (w *BlockWrite) getRange(partition string) Range {
 	return Range{Partition: partition, Min: cmp.Or(w.MinIndex, w.Position.Index), Max: w.Position.Index}
 }
 
-// AppendBlockWrite appends write to writes, once for each of its block IDs.
+// AppendBlockWrite appends write to writes, once for each of its block IDs. Each record names the other IDs.
 func AppendBlockWrite(writes []BlockWrite, write BlockWrite) []BlockWrite {
 	if !write.HasAlias {
 		return append(writes, write)
 	}
 	alias := write
 	alias.ID, alias.ContentHash = schema.BlockID(write.ContentHash), schema.ContentHash(write.ID)
+	if request := write; write.Keys.RequestID != (schema.BlockID{}) {
+		request.ID, request.Keys.RequestID = write.Keys.RequestID, write.ID
+		writes = append(writes, request)
+	}
 	return append(writes, write, alias)
 }
 
@@ -142,11 +155,12 @@ type Verdict struct {
 	DetachedPartition string `cbor:"4,keyasint,omitempty"`
 	// ExpiredPartitions are those absent partitions whose rows the TTL has dropped, sorted.
 	ExpiredPartitions []string `cbor:"5,keyasint,omitempty"`
+	OriginID          uint64   `cbor:"9,keyasint,omitempty"` // With which new rows are written.
 }
 
 // Equal reports whether both verdicts ask for the same writes.
 func (v Verdict) Equal(other Verdict) bool {
-	return v.Kind == other.Kind && v.Generation == other.Generation && v.DetachedPartition == other.DetachedPartition &&
+	return v.Kind == other.Kind && v.Generation == other.Generation && v.OriginID == other.OriginID && v.DetachedPartition == other.DetachedPartition &&
 		slices.Equal(v.SavedPartitions, other.SavedPartitions) && slices.Equal(v.ExpiredPartitions, other.ExpiredPartitions)
 }
 
@@ -164,18 +178,22 @@ func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pendin
 			writes[index].Clock = m.findDroppedClock(write, indexed)
 		}
 	}
-	// Renumbered rows are older than all others, and their generation has no successor.
-	writes = slices.DeleteFunc(writes, func(write BlockWrite) bool { return write.isRenumbered() && !block.Window.includes(InsertClock{}, now) })
-	verdict := Verdict{Generation: m.chooseGeneration(block, writes, now)}
+	// Renumbered rows without an origin count as older than all others.
+	writes = slices.DeleteFunc(writes, func(write BlockWrite) bool {
+		return write.isRenumbered() && write.Keys.OriginID == 0 && !block.Window.includes(InsertClock{}, now)
+	})
+	verdict := Verdict{Generation: m.chooseGeneration(block, writes, now), OriginID: block.Keys.OriginID}
+	hasWindow := block.Window != Window{}
+	hasOwnOrigin := !hasWindow && slices.ContainsFunc(writes, block.isOriginOf)
 	var existing []Range
 	var saved []string
 	var written BlockIdentity
 	hasOwnID := false
 	for _, write := range writes {
-		if write.Generation != verdict.Generation {
+		if write.Generation != verdict.Generation && (hasWindow || !block.isOriginOf(write)) {
 			continue
 		}
-		if !write.HasContentOf(block.BlockIdentity) || block.IsReloaded && !write.getWindow().includes(m.findDroppedClock(write, indexed), write.Clock) {
+		if !hasOwnOrigin && (!block.matchesWrite(write) || m.isOtherInsert(block, write, indexed)) {
 			return Verdict{Kind: ConflictBlock}, nil
 		}
 		written, hasOwnID = write.BlockIdentity, hasOwnID || write.ID == block.ID
@@ -188,6 +206,11 @@ func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pendin
 	}
 	slices.Sort(saved)
 	saved = slices.Compact(saved)
+	if hasWindow && len(saved) == 0 {
+		verdict.OriginID = m.chooseOriginID(block, indexed, writes, now)
+	} else if hasWindow {
+		verdict.OriginID = written.Keys.OriginID
+	}
 	switch {
 	case len(saved) == 0 && hasRenumberedCopy(block, writes):
 		return Verdict{Kind: ConflictBlock}, nil
@@ -219,7 +242,7 @@ func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pendin
 // chooseGeneration returns the newest generation of an ID of block if it is within its window, and otherwise an unused one.
 func (m *Manifest) chooseGeneration(block Block, writes []BlockWrite, now InsertClock) (generation uint32) {
 	if block.Window == (Window{}) {
-		return block.Generation
+		return chooseReplayedGeneration(block, writes)
 	}
 	slices.SortFunc(writes, func(a, b BlockWrite) int {
 		return cmp.Or(cmp.Compare(b.Generation, a.Generation), cmp.Compare(b.Clock.Count, a.Clock.Count), cmp.Compare(b.Position.Index, a.Position.Index))
@@ -227,16 +250,19 @@ func (m *Manifest) chooseGeneration(block Block, writes []BlockWrite, now Insert
 	for _, id := range block.ListIDs() {
 		// A drop frees the generations, so a reloaded one can be older than a lower one.
 		index := slices.IndexFunc(writes, func(write BlockWrite) bool {
-			return write.ID == id && (!write.IsReloaded || block.Window.includes(write.Clock, now))
+			isOrdered := !write.IsReloaded && !write.isRenumbered()
+			return write.ID == id && block.matchesWrite(write) && (isOrdered || block.Window.includes(write.Clock, now))
 		})
 		if index >= 0 && (writes[index].Position.Index > m.Index() || block.Window.includes(writes[index].Clock, now)) {
 			return writes[index].Generation
 		}
 	}
-	if len(writes) == 0 {
-		return 0
+	for _, write := range writes {
+		if !write.isRenumbered() { // A renumbered generation has no successor.
+			return write.Generation + 1
+		}
 	}
-	return writes[0].Generation + 1
+	return 0
 }
 
 // expiredWindow is how long after an insert its retry is recognized although the TTL has dropped its rows.
@@ -320,7 +346,7 @@ func (m *Manifest) ListRepeatedParts(writes []BlockWrite) (repeated []Range) {
 			start, end := partition.FindParts(write.Position.Index, write.Position.Index)
 			if start < end && slices.ContainsFunc(writes, func(later BlockWrite) bool {
 				isLater := cmp.Or(cmp.Compare(later.Position.Index, partition.Parts[start].Max), cmp.Compare(slices.Min(later.Partitions), id)) > 0
-				return isLater && later.Generation == write.Generation &&
+				return isLater && (later.Generation == write.Generation || later.Keys.HasOriginOf(write.Keys)) &&
 					(slices.Contains(later.Partitions, id) || later.hasMovedFrom(write.BlockIdentity) || !later.HasContentOf(write.BlockIdentity))
 			}) {
 				repeated = append(repeated, Range{Partition: id, Min: partition.Parts[start].Min, Max: partition.Parts[start].Max})

@@ -7,7 +7,8 @@ import (
 )
 
 // A drop frees the generations of a block ID, so a later equal insert can take that of rows in a backup. A load renumbers
-// those rows. Their generation then has renumberedBit, 16 bits of their attempt ID, and the low bits of the original generation.
+// those rows. Their generation then has renumberedBit and 31 bits of their origin ID. Rows without one take
+// 16 bits of their attempt ID, and the low bits of the original generation.
 const (
 	renumberedBit          = 1 << 31
 	originalGenerationMask = 1<<15 - 1
@@ -21,11 +22,13 @@ func RenumberGeneration(generation uint32, attemptID uint64) uint32 {
 func (b BlockIdentity) isRenumbered() bool { return b.Generation&renumberedBit != 0 }
 
 // HasContentID reports whether the insert has no token, so that a distinct one can have its block ID.
-func (b Block) HasContentID() bool { return b.HasAlias || b.ID == schema.MakeContentID(b.ContentHash) }
+func (b Block) HasContentID() bool {
+	return b.Keys.OriginID != 0 || b.HasAlias || b.ID == schema.MakeContentID(b.ContentHash)
+}
 
 // hasRenumberedCopy reports whether one of writes can hold the rows of a reloaded block under another generation.
 func hasRenumberedCopy(block Block, writes []BlockWrite) bool {
-	return block.IsReloaded && !block.isRenumbered() && slices.ContainsFunc(writes, func(write BlockWrite) bool {
-		return write.isRenumbered() && (write.Generation^block.Generation)&originalGenerationMask == 0
+	return block.IsReloaded && block.Keys.OriginID == 0 && !block.isRenumbered() && slices.ContainsFunc(writes, func(write BlockWrite) bool {
+		return write.isRenumbered() && write.Keys.OriginID == 0 && (write.Generation^block.Generation)&originalGenerationMask == 0
 	})
 }

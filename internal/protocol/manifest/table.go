@@ -69,7 +69,11 @@ const (
 // GetVisibility returns the visibility, at t.Version, of a row that was saved in partition at insertVersion. It
 // depends on no log position, so it is the same on every branch of a forked history.
 func (t *Table) GetVisibility(partition string, insertVersion uint64) Visibility {
-	visibility := Visible
+	visibility, _ := t.applyOperationsToRow(partition, insertVersion)
+	return visibility
+}
+
+func (t *Table) applyOperationsToRow(partition string, insertVersion uint64) (visibility Visibility, dropVersion uint64) {
 	for _, operation := range t.ListOperationsAfter(insertVersion) {
 		switch {
 		case !operation.AffectsRows(partition):
@@ -78,8 +82,8 @@ func (t *Table) GetVisibility(partition string, insertVersion uint64) Visibility
 		case operation.Kind == AttachPartition:
 			visibility = Visible
 		case visibility == Visible:
-			return Dropped
+			return Dropped, operation.Version
 		}
 	}
-	return visibility
+	return visibility, 0
 }

@@ -1,7 +1,5 @@
 package manifest
 
-import "slices"
-
 // maxGapSeconds is the most that an outage adds to an InsertClock, in an entry without ClockSeconds.
 const maxGapSeconds = 10
 
@@ -30,11 +28,12 @@ type BlockOrigin struct {
 	WindowSeconds uint64 `cbor:"20,keyasint,omitempty"`
 	WindowCount   uint64 `cbor:"21,keyasint,omitempty"`
 	IsReloaded    bool   `cbor:"22,keyasint,omitempty"` // See Block.
+	ExtendsFence  bool   `cbor:"29,keyasint,omitempty"` // See Block.
 }
 
 // GetOrigin returns the origin of the rows that are written for b.
 func (b Block) GetOrigin() BlockOrigin {
-	return BlockOrigin{WindowSeconds: b.Window.Seconds, WindowCount: b.Window.Count, IsReloaded: b.IsReloaded}
+	return BlockOrigin{WindowSeconds: b.Window.Seconds, WindowCount: b.Window.Count, IsReloaded: b.IsReloaded, ExtendsFence: b.ExtendsFence}
 }
 
 func (o BlockOrigin) getWindow() Window {
@@ -45,9 +44,8 @@ func (o BlockOrigin) getWindow() Window {
 // such a record among indexed, which keeps each until its window has ended.
 func (m *Manifest) findDroppedClock(write BlockWrite, indexed []BlockWrite) (clock InsertClock) {
 	for _, other := range indexed {
-		isSameInsert := other.Generation == write.Generation && !other.IsReloaded && m.Contains(other.Position) && !other.isOlderThan(m.RebuiltIn)
-		isRemoved := slices.ContainsFunc(other.Partitions, func(id string) bool { return m.isRemoved(other.getRange(id)) })
-		if isSameInsert && isRemoved && other.Clock.Count >= clock.Count {
+		isSameInsert := other.Keys.OriginID == write.Keys.OriginID && (write.Keys.OriginID != 0 || other.Generation == write.Generation)
+		if isSameInsert && m.isRemovedAttempt(other) && other.Clock.Count >= clock.Count {
 			clock = other.Clock
 		}
 	}
@@ -78,6 +76,9 @@ func (m *Manifest) advanceInsertClock(entry *Entry) {
 		m.InsertClock.Seconds += uint64(min(max(entry.UnixTime-m.InsertedAt, 0), maxGapSeconds+entry.Insert.AvailableSeconds))
 	}
 	for _, block := range entry.Insert.Blocks {
+		if block.ExtendsFence {
+			m.FenceSeconds, m.FenceCount = m.InsertClock.Seconds, m.InsertClock.Count+uint64(len(entry.Insert.Blocks))
+		}
 		if block.WindowSeconds != 0 {
 			m.WindowSeconds, m.WindowStartSeconds = block.WindowSeconds, m.InsertClock.Seconds
 		}

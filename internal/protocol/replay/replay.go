@@ -136,10 +136,14 @@ type Part struct {
 	// unwritten maps each selected insert to the file that supplies it.
 	unwritten    map[manifest.Block]*File
 	isRenumbered bool
+	generations  map[uint64]uint32 // Those that the leader has chosen, by origin ID.
 }
 
 // GetGeneration returns the generation that an insert record of a source has in the part.
-func (p *Part) GetGeneration(generation uint32, attemptID uint64) uint32 {
+func (p *Part) GetGeneration(generation uint32, attemptID, originID uint64) uint32 {
+	if originID != 0 {
+		return p.generations[originID]
+	}
 	if p.isRenumbered {
 		return manifest.RenumberGeneration(generation, attemptID)
 	}
@@ -155,10 +159,13 @@ func (b *Batch) PlanParts(selections []insertion.Selection) (parts []*Part) {
 				continue
 			}
 			if partitions[file.Partition] == nil {
-				partitions[file.Partition] = &Part{Partition: file.Partition, unwritten: map[manifest.Block]*File{}, isRenumbered: b.IsRenumbered}
+				partitions[file.Partition] = &Part{
+					Partition: file.Partition, unwritten: map[manifest.Block]*File{}, isRenumbered: b.IsRenumbered, generations: map[uint64]uint32{},
+				}
 			}
 			part := partitions[file.Partition]
 			part.Blocks, part.unwritten[b.Blocks[selection.Block]] = append(part.Blocks, selection.Block), file
+			part.generations[selection.OriginID] = selection.Generation
 			if !slices.Contains(part.Sources, file) {
 				part.Sources = append(part.Sources, file)
 			}

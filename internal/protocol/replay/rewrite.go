@@ -7,7 +7,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// insertKey has either the attempt ID or the generation of an insert.
+// insertKey has the attempt ID or the generation of an insert, or its origin ID without a block ID.
 type insertKey struct {
 	id        schema.BlockID
 	number    uint64
@@ -15,6 +15,9 @@ type insertKey struct {
 }
 
 func (i Insert) listKeys() (keys []insertKey) {
+	if originID := i.Block.Keys.OriginID; originID != 0 {
+		return []insertKey{{number: originID, isAttempt: true}}
+	}
 	for _, id := range i.Block.ListIDs() {
 		keys = append(keys, insertKey{id, uint64(i.Block.Generation), false})
 	}

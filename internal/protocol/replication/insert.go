@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -24,8 +23,10 @@ func (g *Group) deduplicateBlock(block manifest.Block) (manifest.Verdict, []mani
 		indexed, pending = append(indexed, writes...), slices.Concat(pending, g.leadership.reservations.pendingWrites[ids[index]])
 		for _, write := range writes {
 			// An attempt that shares no ID with block can have written a dropped partition of the same insert.
-			if id := schema.BlockID(write.ContentHash); write.HasAlias && index < ownIDCount && !slices.Contains(ids, id) {
-				ids = append(ids, id)
+			for _, id := range (manifest.Block{ID: write.ID, BlockIdentity: write.BlockIdentity}).ListIDs() {
+				if index < ownIDCount && !slices.Contains(ids, id) {
+					ids = append(ids, id)
+				}
 			}
 		}
 	}

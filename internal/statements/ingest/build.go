@@ -89,16 +89,17 @@ func (r *commitRequest) getBlock() shard.Block {
 	for index, partition := range r.partitions {
 		partitionIDs[index] = partition.id
 	}
-	return shard.Block{ID: r.blockID, Window: r.window, IsPositional: r.isPositional, BlockIdentity: manifest.BlockIdentity{
+	return shard.Block{ID: r.blockID, Window: r.window, IsPositional: r.isPositional, ExtendsFence: r.precedesFence, BlockIdentity: manifest.BlockIdentity{
 		ContentHash: cmp.Or(schema.ContentHash(r.aliasID), r.contentHash), HasAlias: r.aliasID != schema.BlockID{}, Generation: r.generation,
-		PartitionCount: uint32(len(r.partitions)), PartitionSetHash: manifest.HashPartitionSet(partitionIDs),
+		PartitionCount: uint32(len(r.partitions)), PartitionSetHash: manifest.HashPartitionSet(partitionIDs), Keys: r.keys,
 	}}
 }
 
 // makePartInsert draws a new attempt ID, so that the parts of two attempts are never confused.
 func makePartInsert(block shard.Block, selection shard.Selection, rowCount uint64) part.Insert {
+	block.Keys.OriginID = selection.OriginID
 	return part.Insert{
-		BlockID: block.ID, ContentHash: block.ContentHash, HasAlias: block.HasAlias,
+		BlockID: block.ID, ContentHash: block.ContentHash, HasAlias: block.HasAlias, Keys: block.Keys,
 		PartitionCount: block.PartitionCount, PartitionSetHash: block.PartitionSetHash,
 		RowCount: rowCount, AttemptIDSum: max(rand.Uint64(), 1), Generation: selection.Generation, TableVersion: selection.TableVersion,
 		ClockSeconds: selection.ClockSeconds,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -22,6 +23,9 @@ const (
 // Nothing is saved once the client connection of ctx has closed.
 func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	defer i.Abort()
+	if i.input.deferredError != nil {
+		return i.settleInputError(ctx)
+	}
 	if i.result.RowCount == 0 {
 		return Result{}, nil
 	}
@@ -76,6 +80,8 @@ func (i *Insert) submitRequest(request *commitRequest, lookups []identity) outco
 		request = earlier
 	case !errors.Is(result.err, errBlockAbsent):
 		return result
+	case earlier != nil: // Only in that shard can a backup of the dropped rows find their retry.
+		request = earlier
 	}
 	if i.spill != nil {
 		return i.commitSpilled(request)
@@ -86,6 +92,7 @@ func (i *Insert) submitRequest(request *commitRequest, lookups []identity) outco
 
 var (
 	errBlockAbsent  = errors.New("the shard has no rows of the block ID")
+	errBlockDropped = fmt.Errorf("%w, but had some within the window", errBlockAbsent)
 	errBlockPartial = errors.New("the shard lacks some partitions of the block ID")
 
 	errAmbiguousInput = errcode.New(errcode.IncorrectData, "the same input without column names was saved before the columns of the table changed, "+
@@ -102,6 +109,9 @@ func (s *Service) lookUpBlock(ctx context.Context, request *commitRequest) outco
 			}
 			if !selections[0].IsFenceInWindow {
 				s.passedFences.Store(request.getFence())
+			}
+			if selections[0].OriginID != request.keys.OriginID {
+				return nil, nil, errBlockDropped
 			}
 			return nil, nil, errBlockAbsent
 		},

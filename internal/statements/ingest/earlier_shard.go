@@ -67,13 +67,17 @@ func (s *Service) hasPassedFence(request *commitRequest) bool {
 // listLookups returns the requests that can find an earlier attempt which request itself would miss.
 func (i *Insert) listLookups(request *commitRequest, identities []identity) (lookups []*commitRequest) {
 	for _, identity := range identities {
-		lookups = append(lookups, i.makeCommitRequest(request.ctx, identity))
+		lookup := i.makeCommitRequest(request.ctx, identity)
+		if identity.isRequest && i.mayRepeatRequest() && i.mayHaveEarlierShard() {
+			lookups = append(lookups, i.copyToShards(lookup)...)
+		} else {
+			lookups = append(lookups, lookup)
+		}
 	}
 	if request.aliasID != (schema.BlockID{}) && i.mayHaveEarlierShard() {
-		for index := range request.table.ShardCount {
-			lookup := *request
-			if lookup.shard, lookup.precedesFence = index+1, true; lookup.shard != request.shard {
-				lookups = append(lookups, &lookup)
+		for _, lookup := range i.copyToShards(request) {
+			if lookup.precedesFence = true; lookup.shard != request.shard {
+				lookups = append(lookups, lookup)
 			}
 		}
 	}
@@ -84,7 +88,19 @@ func (i *Insert) listLookups(request *commitRequest, identities []identity) (loo
 	return lookups
 }
 
-// findEarlierAttempt returns the first of lookups that finds rows, and its outcome. Otherwise the outcome is a failure or errBlockAbsent.
+// copyToShards returns a copy of request for each shard that an attempt of the insert can have selected.
+func (i *Insert) copyToShards(request *commitRequest) (copies []*commitRequest) {
+	for index := range request.table.ShardCount {
+		lookup := *request
+		if lookup.shard = index + 1; i.options.ShardID == 0 || i.options.ShardID == lookup.shard {
+			copies = append(copies, &lookup)
+		}
+	}
+	return copies
+}
+
+// findEarlierAttempt returns the first of lookups that finds rows, and its outcome. Otherwise the outcome is a failure, or
+// errBlockAbsent with the lookup that has found a dropped attempt, if any.
 // No lookup depends on another, because the window of a healthy shard passes during the outage of any other.
 func (s *Service) findEarlierAttempt(ctx context.Context, lookups []*commitRequest) (*commitRequest, outcome) {
 	result := outcome{err: errBlockAbsent}
@@ -109,7 +125,11 @@ func (s *Service) findEarlierAttempt(ctx context.Context, lookups []*commitReque
 		})
 	}
 	running.Wait()
+	var dropped *commitRequest
 	for index, lookup := range lookups {
+		if errors.Is(outcomes[index].err, errBlockDropped) && !lookup.isLookup {
+			dropped = lookup
+		}
 		if hasRows[index] {
 			return lookup, outcomes[index]
 		}
@@ -117,5 +137,5 @@ func (s *Service) findEarlierAttempt(ctx context.Context, lookups []*commitReque
 			result = outcomes[index]
 		}
 	}
-	return nil, result
+	return dropped, result
 }

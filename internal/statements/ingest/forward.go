@@ -33,18 +33,20 @@ const (
 var forwardMethod = peer.NewStreamMethod[forwardRequest]("ingest.forward")
 
 type forwardRequest struct {
-	TableUUID    string
-	TableVersion uint64
-	Shard        int
-	BlockID      schema.BlockID
-	ContentHash  schema.ContentHash
-	AliasID      schema.BlockID
-	Window       manifest.Window
-	IsPositional bool
-	IsBulk       bool
-	Priority     int
-	Partitions   []forwardedPartition
-	SizeBytes    int
+	TableUUID     string
+	TableVersion  uint64
+	Shard         int
+	BlockID       schema.BlockID
+	ContentHash   schema.ContentHash
+	AliasID       schema.BlockID
+	Window        manifest.Window
+	Keys          schema.InsertKeys
+	IsPositional  bool
+	PrecedesFence bool
+	IsBulk        bool
+	Priority      int
+	Partitions    []forwardedPartition
+	SizeBytes     int
 }
 
 type forwardedPartition struct {
@@ -200,6 +202,7 @@ func encodeForward(request *commitRequest, rows *[]byte) *forwardRequest {
 	forward := &forwardRequest{
 		TableUUID: request.table.UUID, TableVersion: request.table.Version, Shard: request.shard,
 		BlockID: request.blockID, ContentHash: request.contentHash, AliasID: request.aliasID, Window: request.window,
+		Keys: request.keys, PrecedesFence: request.precedesFence,
 		IsPositional: request.isPositional, IsBulk: request.lane.isBulk, Priority: request.priority,
 	}
 	*rows = slices.Grow((*rows)[:0], int(request.sizeBytes)+64*len(fields))
@@ -231,6 +234,7 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 		ctx: ctx, table: table, shard: forward.Shard,
 		identity: identity{
 			blockID: forward.BlockID, contentHash: forward.ContentHash, aliasID: forward.AliasID, window: forward.Window, isPositional: forward.IsPositional,
+			keys: forward.Keys, precedesFence: forward.PrecedesFence,
 		},
 		sizeBytes: int64(forward.SizeBytes), lane: &s.liveLane, priority: forward.Priority, isForwarded: true,
 		deadline: time.Now().Add(getPriorityDelay(forward.Priority)),

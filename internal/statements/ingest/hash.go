@@ -32,17 +32,19 @@ type contentHasher struct {
 	columns  []columnHasher
 	rowCount uint64
 
-	freeStreams []*xxh3.Hasher
+	freeStreams []*streamHasher
 	lengths     column.Fixed[uint32]
 	hashes      column.Fixed[uint64]
 	valueHashes []uint64
+
+	valueKeys, rowKeys []byte // The buffers of digestStrings.
 }
 
 type columnHasher struct {
 	id      schema.ColumnID
-	streams []*xxh3.Hasher
+	streams []*streamHasher
 	// ranges holds the finished ranges of supplied rows. It is nil until a row is omitted between two others.
-	ranges               *xxh3.Hasher
+	ranges               *streamHasher
 	rangeStart, rangeEnd uint64 // The last range of supplied rows.
 	nextStream           int    // Position of the walk over the column's type.
 }
@@ -89,6 +91,10 @@ func (h *contentHasher) sum() schema.ContentHash {
 
 // sumColumns is sum as if only the included columns had been supplied.
 func (h *contentHasher) sumColumns(isIncluded func(schema.ColumnID) bool) schema.ContentHash {
+	return xxh3.Hash128(h.summarizeColumns(isIncluded, appendStreamHash)).Bytes()
+}
+
+func (h *contentHasher) summarizeColumns(isIncluded func(schema.ColumnID) bool, appendStream func([]byte, *streamHasher) []byte) []byte {
 	summary := make([]byte, 0, 8+64*len(h.columns))
 	summary = binary.LittleEndian.AppendUint64(summary, h.rowCount)
 	for _, hasher := range h.columns {
@@ -98,12 +104,12 @@ func (h *contentHasher) sumColumns(isIncluded func(schema.ColumnID) bool) schema
 		summary = binary.LittleEndian.AppendUint32(summary, uint32(hasher.id))
 		summary = binary.LittleEndian.AppendUint64(summary, hasher.rangeStart)
 		summary = binary.LittleEndian.AppendUint64(summary, hasher.rangeEnd)
-		summary = appendStreamHash(summary, hasher.ranges)
+		summary = appendStream(summary, hasher.ranges)
 		for _, stream := range hasher.streams {
-			summary = appendStreamHash(summary, stream)
+			summary = appendStream(summary, stream)
 		}
 	}
-	return xxh3.Hash128(summary).Bytes()
+	return summary
 }
 
 // release resets the hasher and returns it to its pool.
@@ -115,10 +121,10 @@ func (h *contentHasher) release() {
 	contentHashers.Put(h)
 }
 
-func appendStreamHash(summary []byte, stream *xxh3.Hasher) []byte {
+func appendStreamHash(summary []byte, stream *streamHasher) []byte {
 	var hash [16]byte
 	if stream != nil {
-		hash = stream.Sum128().Bytes()
+		hash = stream.fast.Sum128().Bytes()
 	}
 	return append(summary, hash[:]...)
 }
@@ -134,7 +140,7 @@ func (h *contentHasher) addRange(hasher *columnHasher, start, end uint64) {
 		hasher.rangeEnd = end
 	default:
 		if hasher.ranges == nil {
-			hasher.ranges = xxh3.New()
+			hasher.ranges = newStreamHasher()
 		}
 		var bounds [16]byte
 		binary.LittleEndian.PutUint64(bounds[:], hasher.rangeStart)
@@ -146,18 +152,23 @@ func (h *contentHasher) addRange(hasher *columnHasher, start, end uint64) {
 
 // writeStream appends data to the next stream of the column.
 func (h *contentHasher) writeStream(hasher *columnHasher, data []byte) {
+	_, _ = h.takeNextStream(hasher).Write(data) // A hash cannot fail.
+}
+
+func (h *contentHasher) takeNextStream(hasher *columnHasher) *streamHasher {
 	if hasher.nextStream == len(hasher.streams) {
-		var stream *xxh3.Hasher
+		var stream *streamHasher
 		if last := len(h.freeStreams) - 1; last >= 0 {
 			stream, h.freeStreams = h.freeStreams[last], h.freeStreams[:last]
-			stream.Reset()
+			stream.fast.Reset()
+			stream.secure.Reset()
 		} else {
-			stream = xxh3.New()
+			stream = newStreamHasher()
 		}
 		hasher.streams = append(hasher.streams, stream)
 	}
-	_, _ = hasher.streams[hasher.nextStream].Write(data) // A hash cannot fail.
 	hasher.nextStream++
+	return hasher.streams[hasher.nextStream-1]
 }
 
 func (h *contentHasher) addVector(hasher *columnHasher, t *column.Type, vector column.Vector) {
@@ -200,7 +211,9 @@ func (h *contentHasher) addStrings(hasher *columnHasher, t *column.Type, vector 
 	} else {
 		h.hashes.Values = hashValues(h.hashes.Values, vector.(*column.Strings))
 	}
-	h.writeStream(hasher, h.hashes.Bytes())
+	stream := h.takeNextStream(hasher)
+	_, _ = stream.fast.Write(h.hashes.Bytes()) // A hash cannot fail.
+	h.digestStrings(stream.secure, vector)
 }
 
 func (h *contentHasher) writeLengths(hasher *columnHasher, offsets []uint32) {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	mathrand "math/rand/v2"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -21,10 +22,12 @@ type identity struct {
 	aliasID     schema.BlockID  // Zero, or see manifest.BlockIdentity.HasAlias.
 	window      manifest.Window // Zero for a permanent identity.
 	routingID   schema.BlockID  // Selects the shard. All identities of an insert have the same.
+	keys        schema.InsertKeys
 	// isLookup marks the identity that an attempt had under another definition. It applies only if the shard has rows of it.
 	isLookup      bool
 	isPositional  bool // See manifest.Block.
 	precedesFence bool // The lookup can find only an insert from before the shard's fence. See manifest.Manifest.IsFenceInWindow.
+	isRequest     bool // The lookup is that of a FallbackToken.
 }
 
 // identityKind says what the block ID of an insert derives from.
@@ -49,6 +52,13 @@ func (i *Insert) selectIdentityKind() {
 	}
 }
 
+func (i *Insert) getToken() string { return cmp.Or(i.options.Token, i.options.FallbackToken) }
+
+// mayRepeatRequest reports whether an earlier attempt can have had the FallbackToken.
+func (i *Insert) mayRepeatRequest() bool {
+	return i.options.FallbackToken != "" && !i.options.IsFallbackTokenUnused
+}
+
 func (i *Insert) hasTokenIdentity() bool {
 	return i.identityKind == tokenIdentity || i.options.FallbackToken != "" && (i.values.volatile != nil || i.input.hasVolatileValue)
 }
@@ -69,13 +79,14 @@ func (i *Insert) listIdentities() iter.Seq[identity] {
 // yieldTokenIdentities begins with the identity that matches an attempt with the same values or input. The others match only
 // a record that has no hash of its input, of an attempt with unsorted maps, or skipped fields that have become columns.
 func (i *Insert) yieldTokenIdentities(yield func(identity) bool) {
-	blockID, valueHash := makeTokenID(cmp.Or(i.options.Token, i.options.FallbackToken)), i.values.sum(0)
-	makeTokenIdentity := func(inputHash schema.ContentHash) identity {
-		return identity{blockID: blockID, routingID: blockID, contentHash: valueHash.JoinInputHash(inputHash), isPositional: i.canMisalignRetry()}
-	}
+	blockID, valueHash := makeTokenID(i.getToken()), i.values.sum(0)
 	inputHash := i.input.computeHash()
 	if i.options.Token == "" && i.input.hasVolatileValue { // A FallbackToken names the attempts of one request.
 		inputHash = i.input.computeTextHash()
+	}
+	keys := i.computeKeys(i.getToken(), inputHash)
+	makeTokenIdentity := func(inputHash schema.ContentHash) identity {
+		return identity{blockID: blockID, routingID: blockID, contentHash: valueHash.JoinInputHash(inputHash), keys: keys, isPositional: i.canMisalignRetry()}
 	}
 	if !yield(makeTokenIdentity(inputHash)) {
 		return
@@ -106,10 +117,12 @@ func (i *Insert) listContentIdentities(values *valueHasher) []identity {
 		}
 		aliasID = schema.MakeContentID(inputHash)
 	}
+	keys := i.computeKeys("", i.input.computeHash())
+	keys.OriginID = max(mathrand.Uint64(), 1)
 	makeContentIdentity := func(hash schema.ContentHash) identity {
 		return identity{
 			blockID: schema.MakeContentID(hash), aliasID: aliasID, routingID: schema.MakeContentID(originalHash), contentHash: hash,
-			window: i.window, isPositional: i.canMisalignRetry(),
+			window: i.window, keys: keys, isPositional: i.canMisalignRetry(),
 		}
 	}
 	current := makeContentIdentity(values.sumWithDefaults(0))
@@ -117,7 +130,7 @@ func (i *Insert) listContentIdentities(values *valueHasher) []identity {
 		return []identity{current}
 	}
 	// The lookups find the records that lack this alias, because they are older than it.
-	previous := makeContentIdentity(combineHashes(originalHash, i.input.hasher.Sum128().Bytes()))
+	previous := makeContentIdentity(combineHashes(originalHash, i.input.hasher.fast.Sum128().Bytes()))
 	mayHavePrevious := deduplication.FirstAddedColumnID != 0 // A skipped field can have become a column.
 	if i.hasSkippedField {
 		// The field can have been a column, and a table from before FollowsEngine has inserts that only their values identify.
@@ -143,20 +156,29 @@ func (i *Insert) listUnsortedIdentities() []identity {
 	return identities
 }
 
-// addFallbackToken makes the attempts with one FallbackToken count once, also after the window of their content. The token
-// replaces the alias. Its ID includes the input, because an alias matches any values.
+// addFallbackToken makes the attempts with one FallbackToken count once, also after the window of their content.
 func (i *Insert) addFallbackToken(identities []identity) []identity {
 	if i.options.FallbackToken == "" {
 		return identities
 	}
 	current := &identities[len(identities)-1]
-	inputID := cmp.Or(current.aliasID, current.blockID)
-	current.aliasID = schema.BlockID(combineHashes(schema.ContentHash(makeTokenID(i.options.FallbackToken)), schema.ContentHash(inputID)))
-	// A permanent identity would match only the first generation of the content.
-	return slices.Insert(identities, 0, identity{
-		blockID: current.aliasID, contentHash: current.contentHash, routingID: current.routingID,
-		window: manifest.Window{Seconds: math.MaxUint32}, isLookup: true,
-	})
+	lookup := i.makeRequestLookup(*current)
+	if current.aliasID == (schema.BlockID{}) {
+		current.aliasID = lookup.blockID
+	} else {
+		current.keys.RequestID = lookup.blockID
+	}
+	return slices.Insert(identities, 0, lookup)
+}
+
+// makeRequestLookup returns the lookup of the attempts with the FallbackToken and the input of content. A token never hides other rows.
+func (i *Insert) makeRequestLookup(content identity) identity {
+	inputID := cmp.Or(content.aliasID, content.blockID)
+	return identity{
+		blockID:     schema.BlockID(combineHashes(schema.ContentHash(makeTokenID(i.options.FallbackToken)), schema.ContentHash(inputID))),
+		contentHash: content.contentHash, routingID: content.routingID, keys: content.keys, isLookup: true, isRequest: true,
+		window: manifest.Window{Seconds: math.MaxUint32}, // A permanent identity would match only the first generation of the content.
+	}
 }
 
 // Block IDs are stored, so these functions must never change. The prefixes keep a token from colliding with a content hash.

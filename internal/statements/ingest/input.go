@@ -25,7 +25,7 @@ const (
 
 // inputState describes the input of an insert as the client sent it.
 type inputState struct {
-	hasher *xxh3.Hasher // Of the bytes. Nil if they are not hashed.
+	hasher *streamHasher // Of the bytes. Nil if they are not hashed.
 	// description has everything else that decides the values, besides the table.
 	description string
 	framing     rowFraming
@@ -36,7 +36,8 @@ type inputState struct {
 	hasVolatileValue bool
 	parameters       map[string]string // Set with hasVolatileValue.
 	// canBeBlockID says that the bytes replace the values in the block ID if a field is skipped.
-	canBeBlockID bool
+	canBeBlockID  bool
+	deferredError error // See DeferInputError.
 }
 
 // HashInput returns the reader from which to decode data with options, which it modifies. The hash of the bytes identifies
@@ -57,7 +58,7 @@ func (i *Insert) HashInput(formatName string, data io.Reader, options *format.Re
 		input.hasExpression = true
 		return evaluateExpression(text, t)
 	}
-	input.hasher, input.canBeBlockID = xxh3.New(), i.options.Columns == nil
+	input.hasher, input.canBeBlockID = newStreamHasher(), i.options.Columns == nil
 	input.description = fmt.Sprintf("%s %q %d %d %d %d %d", name, i.options.Columns,
 		options.CSVDelimiter, options.SkipFirstCSVLines, options.SkipFirstTSVLines, options.CSVHeaderDetection, options.TSVHeaderDetection)
 	// These options can change the values of an added column alone.
@@ -65,14 +66,13 @@ func (i *Insert) HashInput(formatName string, data io.Reader, options *format.Re
 	return io.TeeReader(data, input.hasher)
 }
 
-// HashBlock is HashInput for a block of the native protocol. Its names and types make its values independent of the
-// table, so it is hashed only if a field is skipped, or can have been skipped by an earlier attempt.
+// HashBlock is HashInput for a block of the native protocol.
 func (i *Insert) HashBlock(fields []column.Field, block *column.Block) {
-	if i.identityKind == randomIdentity || i.options.Columns != nil || !i.hasSkippedField && i.table.Deduplication.FirstAddedColumnID == 0 {
+	if i.identityKind == randomIdentity || i.options.Columns != nil {
 		return
 	}
 	if i.input.hasher == nil {
-		i.input.hasher, i.input.description = xxh3.New(), i.describeSuppliedKinds()
+		i.input.hasher, i.input.description = newStreamHasher(), i.describeSuppliedKinds()
 	}
 	_, _ = i.input.hasher.Write(nativeblock.Append(nil, fields, block, nativeblock.Options{})) // A hasher never fails.
 }
@@ -121,12 +121,12 @@ func (s *inputState) computeHash() schema.ContentHash {
 	if s.hasher == nil || s.hasExpression {
 		return schema.ContentHash{}
 	}
-	return combineHashes(xxh3.HashString128("input:"+s.description).Bytes(), s.hasher.Sum128().Bytes())
+	return combineHashes(xxh3.HashString128("input:"+s.description).Bytes(), s.hasher.fast.Sum128().Bytes())
 }
 
 // computeTextHash identifies input with hasVolatileValue by its text and parameters. The result is stored.
 func (s *inputState) computeTextHash() schema.ContentHash {
-	return combineHashes(xxh3.HashString128(fmt.Sprintf("text:%s %q", s.description, s.parameters)).Bytes(), s.hasher.Sum128().Bytes())
+	return combineHashes(xxh3.HashString128(fmt.Sprintf("text:%s %q", s.description, s.parameters)).Bytes(), s.hasher.fast.Sum128().Bytes())
 }
 
 // RecognizesRepeats reports whether a token or the values identify the insert.

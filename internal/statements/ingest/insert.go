@@ -24,6 +24,8 @@ type Options struct {
 	Deduplicate   bool // The settings let the table identify an insert without a Token by its content.
 	ShardID       int  // From 1. 0 routes by block ID.
 	Priority      int  // 0 is the most urgent.
+	// IsFallbackTokenUnused says that no earlier attempt with the FallbackToken can have been saved.
+	IsFallbackTokenUnused bool
 	// User is the result of currentUser() in a default.
 	User string
 	// MaxPartitionCount, unless it is 0, lowers the limit on the partitions of the rows.

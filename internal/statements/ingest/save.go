@@ -125,6 +125,6 @@ func (r *commitRequest) acceptSelection(selection shard.Selection) error {
 	if err := r.checkRepeat(selection); err != nil {
 		return err
 	}
-	r.generation = selection.Generation
+	r.generation, r.keys.OriginID = selection.Generation, selection.OriginID
 	return clientconn.Check(r.ctx)
 }

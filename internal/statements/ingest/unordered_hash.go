@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
@@ -13,8 +14,9 @@ import (
 // the rows. It is slower than contentHasher, and serves the result of a query, whose order changes with merges,
 // replicas and threads. Block IDs derived from this hash are stored: a change to it makes old inserts look new.
 type unorderedHasher struct {
-	high, low uint64
-	rowBytes  []byte
+	high, low  uint64
+	digestSums [sha256.Size / 8]uint64 // Of the words of each row's SHA-256.
+	rowBytes   []byte
 }
 
 // addRows adds a batch. supplied is parallel to columns, and nil for those without values.
@@ -28,6 +30,10 @@ func (h *unorderedHasher) addRows(columns []schema.Column, supplied []column.Vec
 		}
 		hash := xxh3.Hash128(h.rowBytes)
 		h.high, h.low = h.high+hash.Hi, h.low+hash.Lo
+		digest := sha256.Sum256(h.rowBytes)
+		for index := range h.digestSums {
+			h.digestSums[index] += binary.LittleEndian.Uint64(digest[8*index:])
+		}
 	}
 }
 

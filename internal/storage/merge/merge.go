@@ -176,6 +176,9 @@ func (m *merger) writeInserts(rowCount uint64) error {
 				insert.Generation = m.options.GetGeneration(insert)
 			}
 			if m.options.InsertVersion != 0 {
+				if insert.TableVersion != m.options.InsertVersion { // An earlier pass can have replaced it.
+					insert.SourceVersion = insert.TableVersion
+				}
 				insert.TableVersion, insert.ClockSeconds = m.options.InsertVersion, 0
 			}
 			return m.writer.AddInsert(insert)

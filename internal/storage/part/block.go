@@ -15,7 +15,7 @@ import (
 
 const (
 	magic         = "LODEPART"
-	formatVersion = 3
+	formatVersion = 4
 	checksumBytes = 8
 	trailerBytes  = 4 + len(magic) // The size of the footer block, and the magic.
 	oddMultiplier = 0x9e3779b97f4a7c15

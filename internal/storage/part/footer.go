@@ -99,6 +99,7 @@ type segmentEntry struct {
 type footer struct {
 	isVersion1  bool
 	isVersion2  bool
+	isVersion3  bool
 	summary     Summary
 	compression Compression
 	schema      *storedSchema
@@ -151,7 +152,7 @@ func appendFooter(buffer []byte, f *footer, schemaData []byte, ranges [][]byte) 
 
 // parseFooter parses the payload of the footer block that starts at offset.
 func parseFooter(cursor *codec.Cursor, offset int64, version uint64) (*footer, error) {
-	f := &footer{isVersion1: version == 1, isVersion2: version == 2, compression: Compression(cursor.ReadUint8())}
+	f := &footer{isVersion1: version == 1, isVersion2: version == 2, isVersion3: version == 3, compression: Compression(cursor.ReadUint8())}
 	f.summary = Summary{
 		TableUUID: string(cursor.ReadPrefixed()), PartitionID: string(cursor.ReadPrefixed()),
 		Partition: string(cursor.ReadPrefixed()), TableVersion: cursor.ReadUvarint(), Shard: cursor.ReadCount(math.MaxInt32),

@@ -17,7 +17,10 @@ func (f *footer) getInsertBytes() int64 {
 	if f.isVersion2 {
 		return 69
 	}
-	return 77
+	if f.isVersion3 {
+		return 77
+	}
+	return 141
 }
 
 // measureInserts returns the size of the blocks that hold count inserts.
@@ -38,7 +41,10 @@ func appendInsert(buffer []byte, insert Insert) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.PartitionSetHash)
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.Generation)
 	buffer = append(binary.LittleEndian.AppendUint64(buffer, insert.TableVersion), column.ToByte(insert.HasAlias))
-	return binary.LittleEndian.AppendUint64(buffer, insert.ClockSeconds)
+	buffer = binary.LittleEndian.AppendUint64(buffer, insert.ClockSeconds)
+	buffer = append(append(buffer, insert.Keys.ValueDigest[:]...), insert.Keys.InputDigest[:]...)
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, insert.Keys.RequestID[:]...), insert.Keys.OriginID)
+	return binary.LittleEndian.AppendUint64(buffer, insert.SourceVersion)
 }
 
 func (f *footer) parseInsert(record []byte) Insert {
@@ -53,6 +59,11 @@ func (f *footer) parseInsert(record []byte) Insert {
 	}
 	if !f.isVersion1 && !f.isVersion2 {
 		insert.ClockSeconds = binary.LittleEndian.Uint64(record[69:])
+	}
+	if !f.isVersion1 && !f.isVersion2 && !f.isVersion3 {
+		insert.Keys.ValueDigest, insert.Keys.InputDigest = [16]byte(record[77:]), [16]byte(record[93:])
+		insert.Keys.RequestID, insert.Keys.OriginID = [16]byte(record[109:]), binary.LittleEndian.Uint64(record[125:])
+		insert.SourceVersion = binary.LittleEndian.Uint64(record[133:])
 	}
 	return insert
 }

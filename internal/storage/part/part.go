@@ -50,6 +50,9 @@ type Insert struct {
 	TableVersion uint64
 	// ClockSeconds is the deduplication clock of the shard at that reservation. It is 0 before format version 3, and after a replay.
 	ClockSeconds uint64
+	Keys         schema.InsertKeys
+	// SourceVersion is the TableVersion that the last replay has replaced, or 0.
+	SourceVersion uint64
 }
 
 // Identity says what a new part holds.

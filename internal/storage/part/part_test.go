@@ -268,7 +268,7 @@ func newGoldenPart() (part.Identity, *column.Block) {
 }
 
 func readGolden(t testing.TB, path string, current []byte) []byte {
-	if *shouldUpdate && strings.Contains(path, "version3") {
+	if *shouldUpdate && strings.Contains(path, "version4") {
 		require.NoError(t, os.WriteFile(path, current, 0o600))
 	}
 	data, err := os.ReadFile(path)
@@ -288,6 +288,9 @@ func TestGoldenFile(t *testing.T) {
 	checkGoldenFile(t, "testdata/version2", identity, block)
 	identity.Inserts[0].ClockSeconds = 10
 	checkGoldenFile(t, "testdata/version3", identity, block)
+	identity.Inserts[0].Keys = schema.InsertKeys{ValueDigest: schema.Digest{11}, InputDigest: schema.Digest{12}, RequestID: schema.BlockID{13}, OriginID: 14}
+	identity.Inserts[0].SourceVersion = 15
+	checkGoldenFile(t, "testdata/version4", identity, block)
 }
 
 func checkGoldenFile(t *testing.T, pathPrefix string, identity part.Identity, block *column.Block) {

@@ -171,10 +171,13 @@ func Describe(w io.Writer, r io.ReaderAt, size int64) error {
 		keyNames[position] = f.schema.columns[index].Name
 	}
 	version := formatVersion
-	if f.isVersion1 {
+	switch {
+	case f.isVersion1:
 		version = 1
-	} else if f.isVersion2 {
+	case f.isVersion2:
 		version = 2
+	case f.isVersion3:
+		version = 3
 	}
 	printLine("format version\t%d", version)
 	printLine("table\t%s.%s, UUID %s, version %d", f.schema.database, f.schema.table, summary.TableUUID, summary.TableVersion)

@@ -40,14 +40,17 @@ func Load(insert *ingest.Insert, formatName string, data io.Reader, needsStrictH
 	if err = insert.AppendAll(reader); err == nil && lacksHeader {
 		return errcode.New(errcode.IncorrectData, "%s: the input has no header", formatName)
 	}
-	return insert.ExplainInputError(err)
+	if err = insert.ExplainInputError(err); lacksHeader {
+		return err
+	}
+	return insert.DeferInputError(err, data)
 }
 
 // AppendBlock checks a block that nativeblock decoded, and appends it to insert.
 func AppendBlock(insert *ingest.Insert, fields []column.Field, block *column.Block, precedingRowCount int, s *settings.Settings) error {
 	batch, err := format.NewNativeBatch(fields, block, precedingRowCount, makeReaderOptions(insert, s))
+	insert.HashBlock(fields, block)
 	if err == nil {
-		insert.HashBlock(fields, block)
 		err = insert.Append(batch)
 	}
 	return insert.ExplainInputError(err)

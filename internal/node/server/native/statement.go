@@ -220,7 +220,7 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err 
 	}
 	result, err := insert.Commit(ctx)
 	acknowledger.finishWrites(err)
-	if err == nil && hasInlineData && result.RowCount == 0 { // A client that has blocks to send would take success for their outcome.
+	if err == nil && hasInlineData && result == (ingest.Result{}) { // A client that has blocks to send would take success for their outcome.
 		return errcode.New(errcode.NoDataToInsert, "the text after VALUES or the format has no rows; to send blocks, end the statement before %.64q", data)
 	}
 	if s.progress = (proto.Progress{WroteRows: result.RowCount, WroteBytes: result.SizeBytes}); err == nil {
@@ -295,13 +295,14 @@ func (s *statement) receiveBlocks(insert *ingest.Insert, acknowledger *blockAckn
 			return err
 		}
 		if len(fields) == 0 {
-			return appendErr
+			return insert.DeferInputError(appendErr, strings.NewReader(""))
 		}
 		// After bad data the remaining blocks are discarded, so that the connection stays usable.
 		if appendErr == nil {
 			appendErr = dataformat.AppendBlock(insert, fields, block, rowCount, &s.settings)
 			rowCount += block.RowCount
 		} else {
+			insert.HashBlock(fields, block)
 			s.admission.DiscardPending()
 		}
 		acknowledger.acknowledgeBlock()

@@ -1,0 +1,27 @@
+package schema
+
+// Digest is the first half of a SHA-256 hash. Zero means unknown.
+type Digest [16]byte
+
+// InsertKeys identifies an insert where its block ID does not. All are zero in a record from before part format version 4.
+type InsertKeys struct {
+	// ValueDigest and InputDigest confirm a match of block IDs and content hashes, whose collisions can be constructed.
+	ValueDigest Digest `cbor:"1,keyasint,omitzero"`
+	InputDigest Digest `cbor:"2,keyasint,omitzero"`
+	// RequestID is one more block ID, which only the attempts with one insert_fallback_token share.
+	RequestID BlockID `cbor:"3,keyasint,omitzero"`
+	// OriginID is random, and tells apart equal inserts without a token. A retry within the window inherits it, even
+	// after a drop, and a replay keeps it.
+	OriginID uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// HasOtherDigests reports whether the digests prove that two inserts have neither the same values nor the same input.
+func (k InsertKeys) HasOtherDigests(other InsertKeys) bool {
+	hasSameInput := k.InputDigest == other.InputDigest && k.InputDigest != Digest{}
+	return k.ValueDigest != Digest{} && other.ValueDigest != Digest{} && k.ValueDigest != other.ValueDigest && !hasSameInput
+}
+
+// HasOriginOf reports whether both are known to be keys of one insert.
+func (k InsertKeys) HasOriginOf(other InsertKeys) bool {
+	return k.OriginID != 0 && k.OriginID == other.OriginID
+}

@@ -1,0 +1,66 @@
+package manifest
+
+import "slices"
+
+// OriginRule says what a replayed block does if an equal insert with another schema.InsertKeys.OriginID has its generation.
+type OriginRule uint8
+
+// The origin rules.
+const (
+	IgnoreOrigin      OriginRule = iota // The block is a duplicate: a retry on the other branch of a fork has inherited no origin.
+	RefuseOtherOrigin                   // The block is a conflict.
+	KeepBothOrigins                     // The block is renumbered.
+)
+
+// chooseReplayedGeneration returns the generation under which writes have rows of block, or under which it is to be written.
+func chooseReplayedGeneration(block Block, writes []BlockWrite) uint32 {
+	if index := slices.IndexFunc(writes, block.isOriginOf); index >= 0 {
+		return writes[index].Generation
+	}
+	isTaken := slices.ContainsFunc(writes, func(write BlockWrite) bool { return write.Generation == block.Generation })
+	if isTaken && block.OriginRule == KeepBothOrigins && block.Keys.OriginID != 0 {
+		return renumberedBit | uint32(block.Keys.OriginID)
+	}
+	return block.Generation
+}
+
+func (b Block) isOriginOf(write BlockWrite) bool { return b.Keys.HasOriginOf(write.Keys) }
+
+// matchesWrite reports whether write, which was found through an ID of b or of another such write, can belong to the insert of b.
+func (b Block) matchesWrite(write BlockWrite) bool {
+	return write.HasContentOf(b.BlockIdentity) || b.HasContentID() && !slices.Contains(b.ListIDs(), write.ID)
+}
+
+// isOtherInsert reports whether write, which has the generation of a block from a backup, belongs to a distinct equal insert.
+func (m *Manifest) isOtherInsert(block Block, write BlockWrite, indexed []BlockWrite) bool {
+	if write.Keys.OriginID != block.Keys.OriginID {
+		return block.OriginRule != IgnoreOrigin
+	}
+	return block.IsReloaded && !write.getWindow().includes(m.findDroppedClock(write, indexed), write.Clock)
+}
+
+// chooseOriginID returns the origin of a new block: that of the newest attempt within its window whose rows are all removed, or its own.
+func (m *Manifest) chooseOriginID(block Block, indexed, live []BlockWrite, now InsertClock) uint64 {
+	originID, newestIndex := block.Keys.OriginID, uint64(0)
+	for _, write := range indexed {
+		isAttempt := m.isRemovedAttempt(write) && block.Window.includes(write.Clock, now) &&
+			block.matchesWrite(write) && (!block.IsPositional || write.ID == block.ID)
+		isLive := func(other BlockWrite) bool { return other.Keys.HasOriginOf(write.Keys) }
+		if isAttempt && write.Position.Index > newestIndex && !slices.ContainsFunc(live, isLive) {
+			originID, newestIndex = write.Keys.OriginID, write.Position.Index
+		}
+	}
+	return originID
+}
+
+// isRemovedAttempt reports whether write is a client's, in this history, and has lost rows.
+func (m *Manifest) isRemovedAttempt(write BlockWrite) bool {
+	return !write.IsReloaded && m.Contains(write.Position) && !write.isOlderThan(m.RebuiltIn) &&
+		slices.ContainsFunc(write.Partitions, func(id string) bool { return m.isRemoved(write.getRange(id)) })
+}
+
+// GetDropVersion returns the version of the operation that dropped a row which was saved in partition at insertVersion, or 0.
+func (t *Table) GetDropVersion(partition string, insertVersion uint64) uint64 {
+	_, dropVersion := t.applyOperationsToRow(partition, insertVersion)
+	return dropVersion
+}
