@@ -27,8 +27,9 @@ insert, because attempt IDs differ between partitions and a backup can have any 
 
 Entries and index records hold the window of each insert without a token.
 
-The index has no attempt IDs. A load with the setting therefore still skips its insert if the equal one came from another backup, or was itself dropped
-in some partition or sent again after a drop. `TestExpectedFailureEqualInsertsOfTwoBackupsLoadAsOne` shows the first, and `TestExpectedFailuresOfAttachBackup` the others. Loading every
+That still skipped an insert whose equal came from another backup, was partly dropped or was sent again. Each insert without a token now has a random origin ID,
+which a retry within the window inherits, and a load skips only its own origin (`TestEqualInsertsOfTwoBackupsBothLoad`, `TestBackupsReturnExactlyTheirEqualInserts`).
+Two records from before part format version 4 keep the former rule. Loading every
 other attempt was rejected, because it doubles a retry within the window. Two renumbered equal inserts with one old generation collide with a probability of 1 in 65,536.
 
 ## Tests

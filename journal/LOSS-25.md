@@ -1,4 +1,4 @@
-# LOSS-25: a constructed hash collision is discarded (open)
+# LOSS-25: a constructed hash collision is discarded
 
 ## Found
 
@@ -16,8 +16,15 @@ with plain strings (three alternating runs). That is affordable, but stored hash
 
 A client's retry can compute both hashes. A backup or a salvaged file cannot, because its rows are sorted and completed. An old file would then conflict with
 its own retry under a token, and be doubled without one. A fix has to store both hashes in every record and entry, and give colliding inserts separate
-generations. That was not built.
+generations.
+
+## Fix
+
+Records also have SHA-256 digests of the values and of the input, and one must confirm a match. A collision takes the next generation, or gets code 117
+under a token. Older records match by XXH3 alone. The digest of `INSERT ... SELECT` is a sum over its rows, which is weaker than SHA-256.
+
+An insert record grows from 77 to 141 bytes. Values and input are hashed once more, also with a token. The cost for a whole insert was not measured.
 
 ## Test
 
-`TestExpectedFailuresOfInsertIdentity` shows the bug. Distinct tokens avoid it.
+`TestConstructedHashCollisionIsNoDuplicate`.

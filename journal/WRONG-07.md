@@ -27,11 +27,11 @@ shard, and needs them all. Neither cost was measured.
 ## Left
 
 Without a token, a retry that is encoded again without a dropped column is stored again, and so is an `INSERT ... SELECT` whose columns changed. After the
-inserts `(1,7)` and `(1,8)` and the drop, `(1)` is the same request whether it repeats either or is new. A backup or a salvage does not ask other shards, so it
+inserts `(1,7)` and `(1,8)` and the drop, `(1)` is the same request whether it repeats either or is new. A salvage does not ask other shards, so it
 can return rows that such a retry has saved elsewhere while they were absent.
 
 ## Test
 
 `TestSameBytesCountOnceUnderOtherColumns` and `TestRetriesCountOnceAfterAnyOperations` fail on 9e569eb. `TestExpectedFailuresOfInsertIdentity` shows the retry
 that is encoded again.
-`TestExpectedFailuresOfRetryAfterDropColumn` shows the backup, with 12 rows for 8. The salvage is from reading.
+`TestRetryCountsOnceAfterDropColumn` covers a backup: the retry of dropped rows is written in their shard, where the load finds it. The salvage is from reading.

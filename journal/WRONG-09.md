@@ -4,12 +4,11 @@
 
 **Cause.** A table with a window identified the insert by its content alone, and ignored `insert_fallback_token`.
 
-**Fix.** The insert keeps its content as the block ID, and gets a hash of the token and the input as its alias. Each attempt first looks that up without regard
+**Fix.** The insert keeps its content as the block ID, and gets a hash of the token and the input as a third ID. Each attempt first looks that up without regard
 to the window. A plain token would store input that the user sends again within the window. An unlimited window for retries would discard a new insert that
 equals an old one.
 
-**Cost.** One more request to the leader. The alias is no longer the hash of the input alone, so a second run across `ADD COLUMN` or `DROP COLUMN` is recognized
-only as on 9e569eb. The lookup asks one shard, so it can miss if the window passes and a dropped column also changes the shard.
+**Cost.** One more request to the leader. If a change of the columns can have changed the shard, a retry asks every shard. `lodestone sql` exempts its first attempt by `insert_is_first_attempt`.
 
 **Test.** `TestFallbackTokenOutlastsWindow`.
-`TestExpectedFailuresOfRetryAfterDropColumn` shows the lookup that misses.
+`TestRetryCountsOnceAfterDropColumn` covers the other shard.

@@ -10,15 +10,14 @@ Blocks of the native protocol had no hash of their bytes. A definition remembers
 
 ## Fix
 
-A native block is encoded again and hashed if a field is skipped, or the table has an added column. The hash of the bytes needs no dropped column
+A native block is encoded again and hashed. The hash of the bytes needs no dropped column
 ([WRONG-07](WRONG-07.md)).
 
 ## Cost
 
-One more copy of each such block, unless the statement lists its columns. It was not measured. A native insert into a table that never had `ADD COLUMN` still
-depends on the 64 remembered columns.
+One more copy of each such block, unless the statement lists its columns. It was not measured.
 
 ## Test
 
 `TestNativeRetryWithSkippedColumnCountsOnce` and `TestSameBytesCountOnceUnderOtherColumns` fail on 9e569eb.
-`TestExpectedFailuresOfRetryAfterDropColumn` shows the native retry after 65 drops.
+`TestRetryCountsOnceAfterDropColumn` covers the native retry after 65 drops.

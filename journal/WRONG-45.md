@@ -1,4 +1,4 @@
-# WRONG-45: five more retries without a token were doubled (two are open)
+# WRONG-45: five more retries without a token were doubled (one is open)
 
 ## Found
 
@@ -24,16 +24,15 @@ An insert with such a field, or after the drop of such a default, needs every sh
 
 ## Left
 
-An insert record has two block IDs, and each of these would need a third. That change of the part format was not built.
+Two runs of `lodestone sql` around an `ALTER` now count once, by a third block ID (`TestSameBytesCountOnceUnderAnotherFallbackToken`). No fix was tried for this case:
 
-- Two runs of `lodestone sql` with the same standard input, around an `ALTER` that changes its values. The second ID identifies the attempts of one run.
 - Input with an unknown field that is encoded again, such as with another order of keys. Its values cannot identify it, because two events can differ in that field alone.
 
-From reading the code: a block of the native protocol usually has no hash of its bytes, so the typed string can still be doubled there. No record of
-9e569eb has that hash either, so its retry across both the upgrade and such an `ALTER` is doubled as it was before.
+No record of
+9e569eb has a hash of its bytes, so its retry across both the upgrade and such an `ALTER` is doubled as it was before.
 
 ## Test
 
-`TestTypedRetryCountsOnceAfterDropColumn` fails in each of its three cases without the fix. `TestExpectedFailuresOfInsertIdentity` shows the unknown field and the two runs.
+`TestTypedRetryCountsOnceAfterDropColumn` fails in each of its three cases without the fix. `TestExpectedFailuresOfInsertIdentity` shows the unknown field.
 `TestRepeatDoesNotDiscardValueOfMaterializedColumn` fails without the fix of the sibling.
-`TestExpectedFailureRetryAcrossUpgradeAndAlterIsDoubled` shows the record of 9e569eb, and `TestExpectedFailuresOfRetryAfterDropColumn` the native block.
+`TestExpectedFailureRetryAcrossUpgradeAndAlterIsDoubled` shows the record of 9e569eb, and `TestRetryCountsOnceAfterDropColumn` covers the native block.

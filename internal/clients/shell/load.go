@@ -79,6 +79,7 @@ func (s *Shell) loadStream(ctx context.Context, request client.Request, name str
 	var lastCode errcode.Code
 	policy := client.RetryPolicy{InitialDelay: 200 * time.Millisecond, MaxDelay: 5 * time.Second, Timeout: s.options.RetryTimeout}
 	policy.OnError = func(err error) {
+		delete(request.Settings, "insert_is_first_attempt")
 		code := errcode.Get(err)
 		hadUnknownOutcome = hadUnknownOutcome || code == errcode.UnknownStatusOfInsert || code == errcode.NetworkError
 		if code != lastCode {
@@ -127,6 +128,7 @@ func setToken(request *client.Request, name string, data *io.SectionReader) erro
 	case effective.InsertDeduplicationToken != "":
 	case name == standardInputName || !effective.AllowsDeduplication(effective.AsyncInsert):
 		request.Settings["insert_fallback_token"] = rand.Text()
+		request.Settings["insert_is_first_attempt"] = "1"
 	default:
 		hasher := xxh3.New()
 		if _, err := io.Copy(hasher, data); err != nil {

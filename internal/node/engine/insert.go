@@ -25,6 +25,7 @@ func (x *execution) beginInsert(ctx context.Context, statement *sql.Insert) (ins
 		Columns: statement.Columns, Token: x.settings.InsertDeduplicationToken, FallbackToken: x.settings.InsertFallbackToken,
 		ShardID: x.settings.InsertShardID, Priority: x.settings.Priority, IsUnordered: statement.Select != nil,
 		MaxPartitionCount: x.settings.MaxPartitionsPerInsert, AllowsMaterialized: x.settings.InsertAllowsMaterialized, User: x.session.User.Name,
+		IsFallbackTokenUnused: x.settings.InsertIsFirstAttempt,
 		ResolveAgain: func(ctx context.Context, cause error) (*schema.Table, error) {
 			state, err := x.config.Catalog.ConfirmAfterError(ctx, cause)
 			if err != nil {

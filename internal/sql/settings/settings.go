@@ -26,6 +26,7 @@ type Settings struct {
 	// Inserts.
 	InsertDeduplicationToken string
 	InsertDeduplicate        bool
+	InsertIsFirstAttempt     bool
 	InsertFallbackToken      string
 	DeduplicateInsert        string
 	DeduplicateInsertSelect  string
