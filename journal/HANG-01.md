@@ -47,3 +47,8 @@ latency includes retries. This collapse comes from the queries: no partition was
 **Tests.** `TestOverloadFinishesSomeScansAndRefusesOthers`, `TestShortScanPassesLongAndBlockedOnes`, `TestOnlyLargeScanWaitsForSlot`, `TestOnlyLargeInsertIsThrottled`,
 `TestWriterWaitsForDelayAndRenewsTicket`, and the scenarios `merges-are-behind` and `only-renewed-ticket-lasts`.
 `TestExpectedFailureLongBuildKeepsLaterTicketOpen` shows the ticket that keeps such files.
+
+## Repeat after streamed queries kept their slots
+
+The same drill passed three times of three, in 69, 62 and 65 s in total, with every row verified on all six replicas. Its most disk use was 2,278, 2,404 and 2,400 MB.
+The live insert p99 was 0.8, 0.7 and 1.3 s, and the dashboard p99 42, 37 and 36 s.

@@ -20,3 +20,7 @@ needed would also have made progress, but a corrupt backup would then load in pa
 **Cost.** One request to the leader every 5 s of a build. A writer that is frozen or cut off for a minute builds again.
 
 **Tests.** `TestWriterWaitsForDelayAndRenewsTicket`, and the scenario `only-renewed-ticket-lasts`.
+
+## A restore of a dropped table
+
+The same reading suggested a wait of 30 s. On real processes, a restore that waited for a shard without a quorum ended within 0.1 s of `DROP TABLE` (one run).

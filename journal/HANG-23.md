@@ -14,3 +14,5 @@ A replica whose reads all fail with `EIO` still detaches and fetches parts repea
 
 **Tests.** `TestLeaderThatCannotReadPartsHandsOverAndReportsIt` fails without the impairment. `TestReadMonitorReportsOnlyRecentErrorsAndStalls` covers the detection.
 `TestExpectedFailureUnreadableReplicaDetachesPartsRepeatedly` shows the repeated fetches.
+
+**Failed attempt.** While reads failed, each fetched file was read back from the disk before its use. A follower still detached 129 files in 70 s, and a healthy replica had 134 parts (one run).

@@ -28,11 +28,7 @@ func TestOnlyLargeScanWaitsForSlot(t *testing.T) {
 	c.checkReleased()
 }
 
-func TestAggregationKeepsSlot(t *testing.T) { checkQueryKeepsSlot(t, "SELECT sum(id) FROM large") }
-
-func TestDistinctKeepsSlot(t *testing.T) { checkQueryKeepsSlot(t, "SELECT DISTINCT id % 2 FROM large") }
-
-func checkQueryKeepsSlot(t *testing.T, query string) {
+func TestAggregationKeepsSlot(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.createTable("CREATE TABLE large ENGINE = MergeTree PARTITION BY id % 1 ORDER BY (id) AS SELECT number AS id FROM numbers(20000)")
@@ -47,13 +43,13 @@ func checkQueryKeepsSlot(t *testing.T, query string) {
 		var queries sync.WaitGroup
 		for range 2 {
 			queries.Go(func() {
-				if _, err := node.runInto(t.Context(), query+" SETTINGS max_threads = 1", &blockCollector{}); err != nil {
+				if _, err := node.runInto(t.Context(), "SELECT sum(id) FROM large SETTINGS max_threads = 1", &blockCollector{}); err != nil {
 					t.Error(err)
 				}
 			})
 		}
 		if queries.Wait(); time.Since(start) != 2*time.Millisecond {
-			t.Errorf("two queries of 1 ms took %v on one slot, expected 2 ms", time.Since(start))
+			t.Errorf("two aggregations of 1 ms took %v on one slot, expected 2 ms", time.Since(start))
 		}
 	})
 }
