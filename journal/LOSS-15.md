@@ -22,3 +22,10 @@ further thread. It is then sent twice, and a program without a retry loop gets a
 always refused.
 
 **Tests.** `TestResetUploadOfClickHouseConnectSavesAllRows` runs the driver. `TestRepeatOfCutUploadIsRefusedOnUsedConnection` imitates the proxy.
+
+## Why the server cannot tell
+
+Let a file consist of A and then B. In one history, the driver writes A into a connection that is reset before any node reads it, and repeats the request with B. In another,
+the application inserts a file that is only B. `_raw_request` sends a repeat with the same URL and headers, and the `query_id` is random, so the cluster receives the same bytes in both.
+The first must fail and the second should succeed. Every rule therefore saves some remainder or refuses some complete stream. A redirect yields B again in both.
+On a new connection Lodestone refuses. Closing the limits above and in [LOSS-36](LOSS-36.md) would refuse every uncompressed text file of `insert_file`.

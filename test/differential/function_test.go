@@ -46,6 +46,15 @@ var undefinedCalls = regexp.MustCompile(strings.Join([]string{
 	`^accurateCast.*('IPv4'|\.\d+\)*, '.*Date)`,
 }, "|"))
 
+// refusedCalls matches the errors of calls that ClickHouse can accept. docs/functions.md lists them.
+var refusedCalls = regexp.MustCompile(strings.Join([]string{
+	`an interval, a lambda or a set cannot be the result`,
+	`must be a constant`,
+	`cannot compile the regular expression|unknown time zone|cannot parse ".*" as `,
+	`from String to DateTime64|"\." from String to Decimal|"(nan|-?inf)" from Float\d+ to Int64`,
+	`cannot convert Enum.* to Date|right side of IN: cannot convert`,
+}, "|"))
+
 // mutateArguments returns a copy of arguments with one of them replaced, or else new arguments.
 func (g *grammar) mutateArguments(arguments []string) []string {
 	if len(arguments) > 0 && g.random.IntN(4) > 0 {
@@ -65,7 +74,8 @@ func TestFunctions(t *testing.T) {
 	random := newRandom(0)
 	engine, table, g := startReference(t), newMemoryTable(t, generateRows(random, 1)), newGrammar(random)
 	table.fields, table.block.Vectors = nil, nil
-	var outcomes tally
+	var outcomes, failures tally
+	undefinedCount := 0
 	for _, function := range expr.ListFunctions() {
 		if function.AliasOf != "" || environmentFunctions.MatchString(function.Name) {
 			continue
@@ -82,7 +92,16 @@ func TestFunctions(t *testing.T) {
 				isTried[text] = true
 				// A NULL literal makes any other argument valid.
 				actual, err := table.evaluate(t, text, 0, 1)
-				if err == nil && !strings.Contains(actual, "\nNullable(Nothing)") && !undefinedCalls.MatchString(text) {
+				switch {
+				case err != nil:
+					// Most candidates have the wrong count or types of arguments.
+					if !strings.Contains(err.Error(), "argument") && !refusedCalls.MatchString(err.Error()) {
+						failures.compare(t, engine, "SELECT "+text+" AS result SETTINGS max_memory_usage = 1000000000", "", err)
+					}
+				case strings.Contains(actual, "\nNullable(Nothing)"):
+				case undefinedCalls.MatchString(text):
+					undefinedCount++
+				default:
 					outcomes.compare(t, engine, "SELECT "+text+" AS result", actual, nil)
 					arguments, callCount = candidate, callCount+1
 				}
@@ -90,4 +109,8 @@ func TestFunctions(t *testing.T) {
 		})
 	}
 	outcomes.check(t)
+	t.Logf("%d undefined calls; failed calls: %+v", undefinedCount, failures)
+	if undefinedCount > outcomes.equalCount/20 {
+		t.Errorf("undefinedCalls excluded %d calls, expected at most 5%% of the %d equal ones", undefinedCount, outcomes.equalCount)
+	}
 }
