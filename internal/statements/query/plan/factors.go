@@ -27,15 +27,16 @@ func (s *selectAnalyzer) factorAggregates(calls []*sql.Function) ([]*sql.Functio
 	return findCalls(isAggregateCall, results...), nil
 }
 
-// factorAggregate returns call with its constant factors and divisors outside. It leaves those of floats and of a sum of
-// integers, because that sum can wrap.
+// factorAggregate returns call with its constant factors and divisors outside, and the constant terms of an avg of decimals.
+// It leaves those of a sum of integers, because that sum can wrap, and those of floats unless their operand has its own.
 func (s *selectAnalyzer) factorAggregate(call *sql.Function) (sql.Expression, error) {
 	name := strings.ToLower(call.Name)
 	if name != "sum" && name != "avg" || len(call.Arguments) != 1 || call.Parameters != nil {
 		return call, nil
 	}
 	operator, variable, constant := s.splitConstantFactor(call.Arguments[0])
-	if operator == "" {
+	isTerm := operator == "plus" || operator == "minus"
+	if operator == "" || isTerm && name == "sum" {
 		return call, nil
 	}
 	pair, err := s.rewrite(sql.NewCall("tuple", call.Arguments[0], variable), "the argument of an aggregate function")
@@ -47,7 +48,8 @@ func (s *selectAnalyzer) factorAggregate(call *sql.Function) (sql.Expression, er
 		return nil, err
 	}
 	switch argumentType, variableType := types[0], types[1]; {
-	case argumentType.Kind == column.KindDecimal && variableType.Kind == column.KindDecimal, argumentType.Kind.IsInteger() && name == "avg":
+	case argumentType.Kind == column.KindDecimal && variableType.Kind == column.KindDecimal, argumentType.Kind.IsInteger() && name == "avg" && !isTerm:
+	case argumentType.Kind.IsFloat() && (variableType.Kind == column.KindDecimal || variableType.Kind.IsFloat()):
 	case argumentType.Kind == column.KindDecimal && operator == "divide" && (name == "avg" || argumentType.Precision == cast.Wide.Precision):
 		wide := column.DecimalOf(cast.Wide.Precision, argumentType.Scale).WithNullable(variableType.Nullable)
 		if variable, err = s.nodes.getCall(sql.NewCall("CAST", variable, s.nodes.getLiteral(&sql.Literal{Value: wide.String()}))); err != nil {
@@ -61,16 +63,24 @@ func (s *selectAnalyzer) factorAggregate(call *sql.Function) (sql.Expression, er
 		return nil, err
 	}
 	inner, err := s.nodes.getCall(sql.NewCall(name, variable))
-	if err == nil {
-		inner, err = s.factorAggregate(inner.(*sql.Function))
+	if err != nil {
+		return nil, err
 	}
-	return newCast(sql.NewCall(operator, inner, constant), function.ResultType), err
+	factored, err := s.factorAggregate(inner.(*sql.Function))
+	if err != nil || factored == inner && types[0].Kind.IsFloat() {
+		return call, err
+	}
+	operands := []sql.Expression{factored, constant}
+	if operator == "minus" && call.Arguments[0].(*sql.Function).Arguments[0] == constant {
+		slices.Reverse(operands)
+	}
+	return newCast(sql.NewCall(operator, operands...), function.ResultType), nil
 }
 
-// splitConstantFactor matches variable / constant, variable * constant and constant * variable. Otherwise operator is empty.
+// splitConstantFactor matches variable / constant, and a product, sum or difference of the two in either order. Otherwise operator is empty.
 func (s *selectAnalyzer) splitConstantFactor(e sql.Expression) (operator string, variable, constant sql.Expression) {
 	call, ok := e.(*sql.Function)
-	if !ok || call.Name != "multiply" && call.Name != "divide" || len(call.Arguments) != 2 {
+	if !ok || !slices.Contains([]string{"multiply", "divide", "plus", "minus"}, call.Name) || len(call.Arguments) != 2 {
 		return "", nil, nil
 	}
 	isConstant := column.MapSlice(call.Arguments, func(operand sql.Expression) bool {
