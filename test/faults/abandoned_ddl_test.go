@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -57,4 +59,43 @@ func TestOneRestorePassesGenerationOfLeaderlessShard(t *testing.T) {
 	f.startNodes(f.Nodes...)
 	f.requireCommand("restore --abandon-ddl --assume-lost "+holder.Name, 0, "TTL is suspended")
 	f.insertBatches(f.Nodes[2], 1)
+}
+
+// These are the steps of "Recovering abandoned values" in docs/catalog.md.
+func TestAbandonedValuesAreReadableInTemporaryCluster(t *testing.T) {
+	t.Parallel()
+	f, holder, exclusive := startWithAbsentHolder(t,
+		"ALTER TABLE "+table+" ADD COLUMN cost UInt32", "INSERT INTO "+table+" VALUES (1000000, 99, 0, 77)",
+		"CREATE TABLE later"+oneColumn, "INSERT INTO later VALUES (5)")
+	f.requireCommand("restore --abandon-ddl --assume-lost "+holder.Name, 0)
+	f.adoptOnHolder(holder)
+	holder.WaitForResult(t, fmt.Sprintf("SELECT uniqExact(batch) FROM %s WHERE batch >= %d", table, exclusive[0]), fmt.Sprint(len(exclusive)+1))
+	holder.Kill()
+
+	temporary := &fixture{Cluster: clustertest.Start(t, localcluster.Options{NodeCores: 2}), t: t}
+	temporary.KillAll()
+	for _, member := range temporary.Coordinators {
+		require.NoError(t, member.Erase())
+	}
+	for _, node := range temporary.Nodes {
+		require.NoError(t, node.Erase())
+	}
+	command := exec.CommandContext(t.Context(), "bash", "-eu", "-c", readRecoveryCommands(t))
+	command.Env = append(os.Environ(), "SOURCE="+holder.DataDirectory, "TARGET="+temporary.Nodes[0].DataDirectory)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("copy the files: %v\n%s", err, output)
+	}
+	require.NoError(t, temporary.StartAll(t.Context()))
+	temporary.requireCommand("restore --abandon-ddl --from-parts --void-missing", 0)
+	temporary.Nodes[0].WaitForResult(t, "SELECT sum(cost) FROM "+table, "77")
+	temporary.Nodes[0].WaitForResult(t, "SELECT x FROM later", "5")
+}
+
+func readRecoveryCommands(t *testing.T) string {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join(clustertest.GetModuleDirectory(t), "docs", "catalog.md"))
+	require.NoError(t, err)
+	_, commands, _ := strings.Cut(string(text), "```sh\n")
+	commands, _, _ = strings.Cut(commands, "```")
+	return commands
 }

@@ -324,7 +324,7 @@ func (t *catalogTask) abandonDDL(attemptCount int) {
 		case head.Index == 0 || voters == nil:
 		case errors.Is(decision.Err, consensus.ErrNoEvidence) || decision.Witness == consensus.WitnessDiverged ||
 			decision.Undecided != nil && o.CheckWritable() != nil || head.Generation < t.minimumGeneration:
-			count := max(head.Generation+1, o.Witness.GetBase().Generation+1, t.minimumGeneration, t.getClockGeneration()) - head.Generation
+			count := max(head.Generation+1, o.Witness.GetBase().Generation+1, t.minimumGeneration) - head.Generation
 			forced := t.catalog.versions[head].applyChange(&ddl.Change{Summary: "forced", ForcedGenerationCount: count})
 			proposal := t.createProposal(forced, count, voters)
 			o.IsForced = true
@@ -341,15 +341,6 @@ func (t *catalogTask) abandonDDL(attemptCount int) {
 			t.runRound(o, nil, func() {})
 		}
 	})
-}
-
-// getClockGeneration returns the lower bound that package catalog takes from the clock for a forced generation. It is 0
-// while faults are injected, because safety must not depend on clocks.
-func (w *world) getClockGeneration() uint64 {
-	if w.hasFaults || w.profile.isScripted {
-		return 0
-	}
-	return uint64(w.now / time.Second)
 }
 
 func (t *catalogTask) endDivergence(o consensus.Observation, finish func()) {
