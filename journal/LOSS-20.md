@@ -22,4 +22,5 @@ A shard with two empty disks needs an operator if etcd has restarted or elected 
 
 **Tests.** `TestIdleShardRevealsRollbackOfEtcdDirectory`, `TestRevokedLineageIsReplacedOnce`, `TestTwoEmptyDisksWaitAfterEtcdRollback`, `TestTwoEmptyDisksNeedFlagAfterEtcdRestart`,
 and the mutations `rollback-revokes-lineage` and `two-empty-disks-need-raft-term`. The oracle no longer accepts a fork beside two empty disks.
+It still does after `--from-parts` with no journal left, which adopts the rolled-back registry (seeds 941007551 and 941007671).
 `TestExpectedFailureUnnoticedEtcdRollbackLosesRows` shows what remains.

@@ -26,3 +26,9 @@ with a wiped registry and an empty disk in most voting shards.
 
 **Tests.** `TestAssumedLossNeedsSecondFlagForCatalog` and the scenarios `empty-and-old-disk-and-wipe` and `empty-disk-and-wipe` fail on 9e569eb.
 `TestForcedGenerationProvesNoDropAndNoEmptyGroup` covers the state.
+
+**Returning the values.** The runbook only said to load them from their source. A temporary cluster on the kept catalog and files now reads them
+(`TestAbandonedValuesAreReadableInTemporaryCluster`, with one shard). A first attempt also copied the live parts, whose replayed rows made the kept ones duplicates.
+If no copy of the abandoned catalog remains, only the source has them.
+
+**Advice.** `status` and `restore` named `--abandon-ddl` where `--assume-lost` sufficed. They now name that command (`TestEmptyDiskAndWipeGetNoAdviceToAbandonDDL`).

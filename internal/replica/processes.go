@@ -13,6 +13,8 @@ const (
 	// maxSupersedesCount bounds the list of one incarnation, and maxSupersededCount what a node remembers of its shard.
 	maxSupersedesCount = 16
 	maxSupersededCount = 1024
+	// maxCountedCount bounds the processes of one replica that a peer passes on.
+	maxCountedCount = 64
 )
 
 // processTable decides which process counts as each replica of the shard. It performs no I/O.
@@ -27,6 +29,8 @@ type processTable struct {
 	streams     []*inboundStream // Those with a recent heartbeat.
 	claims      []successionClaim
 	lastCounted [topology.ReplicaCount]manifest.ProcessID
+	// counted holds the processes that this node has counted as each peer. For ownReplica, it holds those that a peer had counted before this one.
+	counted [topology.ReplicaCount][]manifest.ProcessID
 }
 
 // inboundStream is one link from a process of another replica.
@@ -34,6 +38,7 @@ type inboundStream struct {
 	replica         int
 	process         manifest.ProcessID
 	predecessor     manifest.ProcessID
+	countedBefore   []manifest.ProcessID
 	lastHeartbeatAt time.Time
 	reports         []processReport // The last that it has sent.
 }
@@ -45,6 +50,8 @@ type processReport struct {
 	// Predecessor is the process that the sender had counted as the replica before this one.
 	Predecessor manifest.ProcessID `cbor:"3,keyasint,omitempty"`
 	Claims      []successionClaim  `cbor:"5,keyasint,omitempty"` // Against the process.
+	// CountedBefore holds Predecessor, and the processes that the sender had counted before that.
+	CountedBefore []manifest.ProcessID `cbor:"6,keyasint,omitempty"`
 }
 
 // successionClaim says that Successor lists Process as superseded.
@@ -78,6 +85,11 @@ func addProcesses(processes []manifest.ProcessID, maxCount int, added ...manifes
 func (t *processTable) addClaim(claim successionClaim) {
 	if claim.Successor != claim.Process && !slices.Contains(t.claims, claim) {
 		t.claims = append(t.claims[max(0, len(t.claims)+1-maxSupersededCount):], claim)
+		// A frozen process that no list names any more supersedes what it finds in etcd when it resumes.
+		if claim.Process == t.own.Process && slices.Contains(t.counted[t.ownReplica], claim.Successor) {
+			t.addClaim(successionClaim{Successor: t.own.Process, Process: claim.Successor, IsCounted: true})
+			t.supersedeProcesses(true, claim.Successor)
+		}
 	}
 }
 
@@ -133,6 +145,7 @@ func (t *processTable) applyReports(source *inboundStream, reports []processRepo
 	for _, report := range reports {
 		if report.Incarnation.Process == t.own.Process {
 			t.supersedeProcesses(true, report.Predecessor)
+			t.counted[t.ownReplica] = addProcesses(t.counted[t.ownReplica], maxSupersededCount, report.CountedBefore...)
 		}
 	}
 }
@@ -160,6 +173,7 @@ func (t *processTable) selectProcess(replica int) (selected manifest.ProcessID) 
 			selected = stream.process
 			if t.lastCounted[replica] != selected {
 				stream.predecessor, t.lastCounted[replica] = t.lastCounted[replica], selected
+				stream.countedBefore, t.counted[replica] = t.counted[replica], addProcesses(t.counted[replica], maxCountedCount, selected)
 			}
 		}
 	}
@@ -172,7 +186,7 @@ func (t *processTable) buildReports() []processReport {
 	for _, stream := range t.streams {
 		for _, report := range stream.reports {
 			if report.Incarnation.Process == stream.process {
-				report.Predecessor, report.Claims = stream.predecessor, t.listClaims(stream.process)
+				report.Predecessor, report.CountedBefore, report.Claims = stream.predecessor, stream.countedBefore, t.listClaims(stream.process)
 				reports = append(reports, report)
 			}
 		}

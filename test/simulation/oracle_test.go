@@ -171,7 +171,7 @@ func (o *oracle) mayLoseEntries(start *history, damage registryDamage) bool {
 	case start.parent.entry == nil && start.parent.getIndex() > 0: // The history was derived from part files.
 		return reportCount == replicaCount
 	case damage.isSilent:
-		return counts[oldDisk] > 0 && counts[emptyDisk] < 2
+		return counts[oldDisk] > 0 && counts[emptyDisk] < 2 || o.flags.FromParts && reportCount == replicaCount && counts[intactDisk] == 0
 	}
 	return reportCount == replicaCount && counts[emptyDisk] == 0 // Old copies alone look like a restart of the shard.
 }

@@ -233,7 +233,8 @@ func (e *Evidence) decideWithoutJournals(decision *Decision, command *RestoreCom
 		decision.BlockingReason = fmt.Sprintf("%s and no replica has a part file, while %s: check that the data directories are mounted; "+
 			"`lodestone restore --from-parts --void-missing` gives up all rows of the shard", JournalsLostReason, listed)
 	case !command.FromParts && isRegistryComplete:
-		decision.BlockingReason = fmt.Sprintf("%s, and %s: `lodestone restore --from-parts` adopts it, and gives up nothing", JournalsLostReason, listed)
+		decision.BlockingReason = fmt.Sprintf("%s, and %s: `lodestone restore --from-parts` adopts it, and gives up nothing "+
+			"unless etcd runs on old copies of its data directories", JournalsLostReason, listed)
 	case !command.FromParts:
 		decision.BlockingReason = JournalsLostReason + ": `lodestone restore --from-parts` adopts the part files; " +
 			"it cannot tell whether any are missing, and rows that were never acknowledged can appear"

@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/etcdstore"
+)
+
+// etcd has lost its record of the frozen process, which has the highest ID.
+func TestFrozenProcessDoesNotEndRestartedReplacement(t *testing.T) {
+	const frozenID = 100
+	peerTable := &processTable{ownReplica: 1, own: etcdstore.Incarnation{Process: 1}}
+	frozen := &processTable{own: etcdstore.Incarnation{Process: frozenID}}
+	var replacement *processTable
+	for restartCount := range manifest.ProcessID(maxSupersedesCount + 3) {
+		replacement = &processTable{own: etcdstore.Incarnation{Process: frozenID - restartCount}}
+		peerTable.streams = []*inboundStream{{process: replacement.own.Process}}
+		peerTable.applyReports(peerTable.streams[0], replacement.buildReports())
+		peerTable.selectProcess(0)
+		replacement.applyReports(&inboundStream{replica: 1, process: 1}, peerTable.buildReports())
+	}
+	frozen.applyRegistration(0, replacement.own)
+	replacement.applyRegistration(0, frozen.own)
+	peerTable.applyRegistration(0, frozen.own)
+	for name, table := range map[string]*processTable{"frozen": frozen, "replacement": replacement, "peer": peerTable} {
+		table.applyRegistration(0, replacement.own)
+		if table.isSuperseded(replacement.own.Process) || !table.isSuperseded(frozenID) {
+			t.Errorf("%s: claims %v, expected that only process %d is superseded", name, table.claims, frozenID)
+		}
+	}
+}
