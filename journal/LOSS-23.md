@@ -6,7 +6,8 @@ detached partition waited on one disk, whose loss left half of an insert.
 **Cause.** Nothing reported the files that salvage had set aside. A partition is detached up to a block number, so no entry can add detached rows to it.
 
 **Fix.** `status` is `DEGRADED` while `detached/` has a file that can hold saved rows which the table lacks. A conflicting insert is not replayed under another ID,
-because the other one can be its corrected repeat.
+because the other one can be its corrected repeat. A client that corrects an insert and one that reuses a token for other rows send the same requests,
+and no disk records which was meant. A replay doubles the rows of the first. The test also runs the runbook's steps, which return exactly the absent rows.
 
 Files of detached partitions are copied to the peers' `salvage/`. A salvage is complete only when one peer has them, and they are offered again every 5 s, which reaches an absent or
 replaced disk. After the attach, each replica offers its copy, and the block IDs make the rows count once.

@@ -7,8 +7,9 @@
 **Fix.** The manifest records the last epoch with an assumed loss, and older staged files without an entry are kept. If the replica has lost its journal since the ticket, the file
 becomes `salvage-unlogged`, and `status` reports it. An operator can have it replayed.
 
-It is not replayed automatically. A refused insert leaves the same file, and so does one that was staged in part.
+It is not replayed automatically. An insert that was refused while this replica was unreachable leaves the same file, and only the lost journals told them apart.
+One case could be decided and is not: another file of the same insert has its final name.
 
 **Cost.** Two stored fields, and an operator's decision.
 
-**Test.** `TestUnloggedStagedFileIsKeptAfterAssumedLoss`.
+**Test.** `TestUnloggedStagedFileIsKeptAfterAssumedLoss`. `TestRunbookReplaysUnloggedFiles` returns the rows on real processes.

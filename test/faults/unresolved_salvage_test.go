@@ -1,9 +1,15 @@
 package faults
 
 import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
@@ -32,6 +38,52 @@ func TestSalvageKeepsAndReportsRowsThatItCannotDecide(t *testing.T) {
 		t.Errorf("detached files %q, expected %q", actual, expectedFiles)
 	}
 	f.requireCommand("status", 2, holder.Name+": may have saved rows that the table lacks, in 2 files")
+	// The steps of the runbook.
+	f.query(holder, withToken+"'second' VALUES (1)")
+	f.query(holder, withToken+"'absent' VALUES (3)")
+	for path := range strings.SplitSeq(f.query(holder, "SELECT path FROM system.detached_parts"), "\n") {
+		require.NoError(t, os.Remove(path))
+	}
+	holder.WaitForResult(t, "SELECT amount FROM amounts ORDER BY amount", "1\n1\n2\n3\n4\n5")
+	f.requireCommand("status --wait 1m", 0)
+}
+
+// The holder has acknowledged an insert, lost the renames of its staged files, and then its journal.
+func TestRunbookReplaysUnloggedFiles(t *testing.T) {
+	t.Parallel()
+	f := startBesideHealthyShard(t)
+	holder, lost, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	lagging.Kill()
+	f.insertBatches(holder, 1)
+	f.query(holder, "SYSTEM SYNC REPLICA events")
+	var paths []string
+	for partition := range partitionCount {
+		paths = append(paths, f.listPartPaths(holder, partition)...)
+	}
+	killNodes(holder, lost)
+	for _, path := range paths {
+		file, _ := inventory.ParseFileName(filepath.Base(path))
+		staged := inventory.StagedFile{
+			Ticket: manifest.Ticket{Epoch: file.Epoch, Sequence: 1}, Partition: file.Partition, RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum,
+		}
+		require.NoError(t, os.Rename(path, filepath.Join(filepath.Dir(path), staged.FileName())))
+	}
+	require.NoError(t, os.RemoveAll(filepath.Join(holder.DataDirectory, "journal")))
+	require.NoError(t, lost.Erase())
+	f.wipeRegistry()
+	f.startNodes(holder, lagging)
+	f.runRestore(0, "--assume-lost", lost.Name)
+	holder.WaitForResult(t, "SELECT count() FROM system.detached_parts WHERE reason = 'salvage-unlogged'", strconv.Itoa(partitionCount))
+	detachedPaths := f.query(holder, "SELECT path FROM system.detached_parts")
+	f.startNodes(lost)
+	f.query(lost, "SYSTEM SYNC REPLICA events")
+	holder.Kill()
+	for path := range strings.SplitSeq(detachedPaths, "\n") {
+		require.NoError(t, os.Rename(path, strings.Replace(path, "detached/salvage-unlogged", "salvage/abandoned", 1)))
+	}
+	f.startNodes(holder)
+	f.query(holder, "SYSTEM SYNC REPLICA events")
+	f.verifyReplicas()
 }
 
 // The catalog of format version 1 has discarded the operations that followed the insert.
