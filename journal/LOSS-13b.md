@@ -7,7 +7,7 @@
 **Fix.** A second insert and a resend of the first leave the same data, so neither replaying nor deleting is safe. After the replay, salvage reads the attempt IDs
 of the existing rows. If they are another attempt's, the file is kept as `salvage-equal`, and `status` is `DEGRADED` until an operator removes it.
 
-An ordinary failover after a wipe also cuts entries, whose clients retry. If the retained log shows only certain epochs since the ticket, such an insert was never
+An ordinary failover after a wipe also cuts entries, whose clients retry. If the retained log shows that a certain epoch followed that of the ticket, such an insert was never
 acknowledged, and is not reported.
 
 **Cost.** An operator must decide, also where it was a resend. Salvage waits for the existing rows, and reads their insert records.

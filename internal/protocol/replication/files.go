@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"slices"
-
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -78,11 +76,19 @@ func (g *Group) StartFetch() *inventory.Fetch {
 func (g *Group) FinishFetch(fetch *inventory.Fetch) { g.fetches.Finish(fetch, g.clock.Elapsed) }
 
 // MayHaveSaved reports whether the insert in the salvaged file with the given former name can have been acknowledged.
-// It cannot if the log shows that every epoch since its ticket began with all committed entries.
+// A ticket commits only in its own epoch. So it cannot if the log has that epoch, and its successor began with all
+// committed entries. Later epochs do not matter.
 func (g *Group) MayHaveSaved(name string) bool {
 	staged, isStaged := inventory.ParseStagedFileName(name)
-	epoch := staged.Ticket.Epoch
-	return !isStaged || epoch < max(g.log.base.Position.Epoch, g.manifest.RebuiltIn) || slices.ContainsFunc(g.log.entries, func(entry *manifest.Entry) bool {
-		return entry.Position.Epoch > epoch && entry.EpochStart != nil && entry.EpochStart.IsUncertain
-	})
+	if !isStaged || staged.Ticket.Epoch < g.manifest.RebuiltIn {
+		return true
+	}
+	previousEpoch := g.log.base.Position.Epoch
+	for _, entry := range g.log.entries {
+		if previousEpoch == staged.Ticket.Epoch && entry.EpochStart != nil && entry.Position.Epoch > previousEpoch {
+			return entry.EpochStart.IsUncertain
+		}
+		previousEpoch = entry.Position.Epoch
+	}
+	return previousEpoch != staged.Ticket.Epoch
 }

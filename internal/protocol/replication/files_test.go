@@ -27,3 +27,19 @@ func TestOnlyCertainEpochsProveThatInsertWasNotSaved(t *testing.T) {
 		t.Error("a log that begins after the ticket's epoch counts as proof")
 	}
 }
+
+func TestOnlySuccessorOfTicketEpochDecidesWhetherInsertWasSaved(t *testing.T) {
+	g := New(Config{}, Disk{}, Clock{})
+	for _, epoch := range []manifest.Epoch{1, 2, 3, 5} {
+		g.log.entries = append(g.log.entries, &manifest.Entry{
+			Position: manifest.Position{Epoch: epoch}, EpochStart: &manifest.EpochStart{IsUncertain: epoch == 3},
+		})
+	}
+	// Epochs 4 and 6 belong to another branch.
+	for epoch, expected := range map[manifest.Epoch]bool{1: false, 2: true, 3: false, 4: true, 5: false, 6: true} {
+		name := inventory.StagedFile{Partition: "all", Ticket: manifest.Ticket{Epoch: epoch}}.FileName()
+		if actual := g.MayHaveSaved(name); actual != expected {
+			t.Errorf("MayHaveSaved(%s) is %t, expected %t", name, actual, expected)
+		}
+	}
+}
