@@ -105,5 +105,5 @@ func (g *group) hasDropped(fileName string) (isDropped bool) {
 	return isDropped
 }
 
-var errLoadInterrupted = errcode.New(errcode.Unfinished, "DDL changed the table during the load, so the backup is not loaded completely; "+
+var errLoadInterrupted = errcode.NewPermanent(errcode.Unfinished, "DDL changed the table during the load, so the backup is not loaded completely; "+
 	"a repeat loads the rest, and also any of its rows that the DDL dropped")

@@ -83,8 +83,12 @@ func TestLoadDoesNotUndoLaterDrop(t *testing.T) {
 	}
 	for _, request := range []replica.BackupRequest{createBackupRequest(s, dropDuringVerification), createBackupRequest(s, acceptStatement)} {
 		s.WaitUntil("the load ends", func(ctx context.Context) error {
-			if err := host.AttachBackup(ctx, request); !errcode.Is(err, errcode.Unfinished) {
+			err := host.AttachBackup(ctx, request)
+			if !errcode.Is(err, errcode.Unfinished) {
 				return err
+			}
+			if errcode.IsRetryable(err) {
+				t.Errorf("error %v is retryable, but a retry would undo the drop", err)
 			}
 			return nil
 		})

@@ -3,8 +3,10 @@ package engine
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -21,13 +23,15 @@ func runForEach[T any](targets []T, getName func(T) string, run func(T) error) e
 	if cmp.Or(errs...) == nil {
 		return nil
 	}
-	var names []string
+	// A client must not retry if the error of any target forbids that.
+	firstIndex := max(slices.IndexFunc(errs, errcode.IsPermanent), slices.IndexFunc(errs, func(err error) bool { return err != nil }))
+	names := []string{getName(targets[firstIndex])}
 	for index, err := range errs {
-		if err != nil {
+		if err != nil && index != firstIndex {
 			names = append(names, getName(targets[index]))
 		}
 	}
-	return summarizeFailures(names, cmp.Or(errs...))
+	return summarizeFailures(names, errs[firstIndex])
 }
 
 // summarizeFailures takes the names of the targets that failed, and the error of the first.

@@ -42,9 +42,10 @@ const (
 
 // failure is an error in transit.
 type failure struct {
-	Code      errcode.Code
-	Message   string
-	IsNotSent bool // No handler ran.
+	Code        errcode.Code
+	Message     string
+	IsNotSent   bool // No handler ran.
+	IsPermanent bool
 }
 
 var (

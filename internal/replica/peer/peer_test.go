@@ -106,6 +106,17 @@ func TestHandlerErrorKeepsCodeButNotChain(t *testing.T) {
 	})
 }
 
+func TestHandlerErrorStaysPermanent(t *testing.T) {
+	runOnEachTransport(t, func(t *testing.T, server *peer.Server, client *peer.Client, nodeName string) {
+		echoMethod.Handle(server, func(context.Context, *message) (*message, error) {
+			return nil, errcode.NewPermanent(errcode.Unfinished, "do not repeat it")
+		})
+		if _, err := echoMethod.Call(t.Context(), client, nodeName, &message{}); !errcode.Is(err, errcode.Unfinished) || errcode.IsRetryable(err) {
+			t.Fatalf("error %v, expected a permanent Unfinished", err)
+		}
+	})
+}
+
 func TestHandlerPanicBecomesError(t *testing.T) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	runOnEachTransport(t, func(t *testing.T, server *peer.Server, client *peer.Client, nodeName string) {

@@ -223,7 +223,7 @@ func (s *Server) runHandler(ctx context.Context, methodName string, timeout time
 	}()
 	stream.ctx = ctx
 	if err := handler.(handlerFunc)(ctx, stream); err != nil {
-		return &failure{Code: errcode.Get(err), Message: err.Error()}
+		return &failure{Code: errcode.Get(err), Message: err.Error(), IsPermanent: errcode.IsPermanent(err)}
 	}
 	return nil
 }

@@ -214,6 +214,8 @@ func (s *Stream) readFrame() error {
 		return io.EOF
 	case result.IsNotSent:
 		return newTransportError(s.ctx, s.nodeName, errors.New(result.Message), true)
+	case result.IsPermanent:
+		return errcode.NewPermanent(result.Code, "%s", result.Message)
 	}
 	return errcode.New(result.Code, "%s", result.Message)
 }
