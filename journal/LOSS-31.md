@@ -9,7 +9,11 @@
 | `--from-parts` adopts rows whose detach was discarded. | They are visible. | **Still open.** |
 
 In the last case the journals and the registry had the only record of the detach, and the files equal those of an attached partition. Hiding all such rows would hide the old
-data of every table with daily drops. A fix has to copy each shard's detached ranges to the catalog during the upgrade; that was not attempted.
+data of every table with daily drops.
+
+If the journals and the registry are lost before the upgraded shard first runs, no fix is possible. Take two histories that differ only in whether one discarded
+operation detached partition 1 or partition 2. Their files and catalogs are equal, and their correct results differ.
+For a later loss, a fix has to copy each shard's detached ranges to the catalog during the upgrade; that was not attempted.
 
 **Test.** `TestVoidedPartOlderThanKnownOperationsReturns`.
 `TestExpectedFailureFromPartsUndoesDiscardedDetach` shows the open case.

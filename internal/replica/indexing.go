@@ -1,11 +1,10 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -27,34 +26,61 @@ func (g *group) startIndexing(request *replication.IndexRequest) {
 	})
 }
 
-func (g *group) indexFiles(ctx context.Context, request *replication.IndexRequest, handles []*part.File) (*inventory.Inspection, error) {
+func getTiming(insert part.Insert) inventory.InsertTiming {
+	return inventory.InsertTiming{ReservedIndex: insert.ReservedIndex, ClockSeconds: insert.ClockSeconds, PartitionCount: insert.PartitionCount}
+}
+
+func (g *group) readInserts(ctx context.Context, handle *part.File) (inserts []part.Insert, err error) {
+	err = handle.ScanInserts(func(insert part.Insert) error {
+		inserts = append(inserts, insert)
+		return nil
+	})
+	if errors.Is(err, part.ErrCorrupt) {
+		g.reportCorrupt(handle, err)
+	}
+	return inserts, errors.Join(err, ctx.Err())
+}
+
+func (g *group) inspectFiles(ctx context.Context, request *replication.IndexRequest, handles []*part.File) (*inventory.Inspection, *inventory.InsertOrder, error) {
 	inspection := &inventory.Inspection{
 		Files: request.Files, Versions: make([]uint64, len(handles)), Repeated: map[manifest.Range]bool{}, ClockSeconds: request.Clock.Seconds,
 	}
-	indexes := make([]int, len(handles))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	slices.SortFunc(indexes, func(a, b int) int { return request.Files[b].Position().Compare(request.Files[a].Position()) })
-	for _, index := range indexes {
-		var inserts []part.Insert
-		err := handles[index].ScanInserts(func(insert part.Insert) error {
-			inserts, inspection.Versions[index] = append(inserts, insert), max(inspection.Versions[index], insert.TableVersion)
-			if request.NeedsRepeated && index == indexes[0] { // A history from part files continues the clock of the newest.
-				inspection.ClockSeconds = max(inspection.ClockSeconds, insert.ClockSeconds)
-			}
-			return nil
-		})
-		if errors.Is(err, part.ErrCorrupt) {
-			g.reportCorrupt(handles[index], err)
+	order := &inventory.InsertOrder{}
+	var clockPosition manifest.Position // A history from part files continues the clock of the newest that has one.
+	for index, file := range request.Files {
+		inserts, err := g.readInserts(ctx, handles[index])
+		if err != nil {
+			return nil, nil, err
 		}
-		if err := errors.Join(err, ctx.Err()); err != nil {
+		var clockSeconds uint64
+		for _, insert := range inserts {
+			inspection.Versions[index], clockSeconds = max(inspection.Versions[index], insert.TableVersion), max(clockSeconds, insert.ClockSeconds)
+			order.Add(file, getTiming(insert))
+		}
+		if request.NeedsRepeated && clockSeconds != 0 && file.Position().Compare(clockPosition) > 0 {
+			inspection.ClockSeconds, clockPosition = max(request.Clock.Seconds, clockSeconds), file.Position()
+		}
+	}
+	order.AccumulateCounts()
+	return inspection, order, nil
+}
+
+func (g *group) indexFiles(ctx context.Context, request *replication.IndexRequest, handles []*part.File) (*inventory.Inspection, error) {
+	inspection, order, err := g.inspectFiles(ctx, request, handles)
+	if err != nil {
+		return nil, err
+	}
+	now := manifest.InsertClock{Seconds: inspection.ClockSeconds, Count: request.Clock.Count}
+	for index, file := range request.Files {
+		inserts, err := g.readInserts(ctx, handles[index])
+		if err != nil {
 			return nil, err
 		}
+		clocks := order.ComputeClocks(file, column.MapSlice(inserts, getTiming), now)
 		var writes []manifest.BlockWrite
-		for _, insert := range inserts {
-			write := request.GetBlockWrite(request.Files[index], getBlock(insert))
-			write.Clock.Seconds = min(cmp.Or(insert.ClockSeconds, inspection.ClockSeconds), inspection.ClockSeconds)
+		for offset, insert := range inserts {
+			write := request.GetBlockWrite(file, getBlock(insert))
+			write.Clock = clocks[offset]
 			writes = manifest.AppendBlockWrite(writes, write)
 		}
 		if err := g.addBlockWrites(writes); err != nil {

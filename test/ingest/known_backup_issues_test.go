@@ -51,18 +51,6 @@ func TestExpectedFailuresOfAttachBackup(t *testing.T) {
 	}
 }
 
-func TestExpectedFailureFromPartsRestartsWindowOfInsertCount(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{})
-	node := cluster.Nodes[0]
-	replaceTable(t, node, "(n UInt8) ORDER BY n SETTINGS replicated_deduplication_window = 1")
-	runStatements(t, node, "INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)")
-	checkRowCount(t, node, "one insert ends the window", 3)
-	restoreFromParts(t, cluster)
-	runStatements(t, node, "INSERT INTO t VALUES (1)", "SYSTEM SYNC REPLICA t")
-	checkWrongRowCount(t, node, 4, 3)
-}
-
 func TestExpectedFailureNoStatementReleasesBackupOfDroppedTable(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]

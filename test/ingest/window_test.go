@@ -50,3 +50,32 @@ func restoreFromParts(t *testing.T, cluster *clustertest.Cluster) {
 		return nil
 	})
 }
+
+// Both merged parts span all inserts, so their names do not order them.
+func TestRestoreFromPartsKeepsWindowOfInsertCount(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node := cluster.Nodes[0]
+	replaceTable(t, node, "(n UInt8) PARTITION BY n % 2 ORDER BY n SETTINGS replicated_deduplication_window = 3")
+	for _, rows := range []string{"(10), (11)", "(1)", "(2)", "(4)", "(12), (13)"} {
+		runStatements(t, node, "INSERT INTO t VALUES "+rows)
+	}
+	runStatements(t, node, "OPTIMIZE TABLE t FINAL")
+	restoreFromParts(t, cluster)
+	runStatements(t, node, "INSERT INTO t VALUES (2)", "SYSTEM SYNC REPLICA t")
+	checkRowCount(t, node, "a retry after two other inserts", 7)
+	runStatements(t, node, "INSERT INTO t VALUES (1)", "SYSTEM SYNC REPLICA t")
+	checkRowCount(t, node, "an equal insert after three others", 8)
+}
+
+func TestRestoreFromPartsKeepsWindowOfOneInsert(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node := cluster.Nodes[0]
+	replaceTable(t, node, "(n UInt8) ORDER BY n SETTINGS replicated_deduplication_window = 1")
+	runStatements(t, node, "INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)")
+	checkRowCount(t, node, "one insert ends the window", 3)
+	restoreFromParts(t, cluster)
+	runStatements(t, node, "INSERT INTO t VALUES (1)", "SYSTEM SYNC REPLICA t")
+	checkRowCount(t, node, "an equal insert after the restore", 4)
+}

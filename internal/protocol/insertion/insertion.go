@@ -12,11 +12,12 @@ import (
 type Selection struct {
 	Block           int      // Index into the blocks of the Insertion.
 	SavedPartitions []string // Their rows are left out.
-	// Generation, OriginID, TableVersion and ClockSeconds go into the block's insert records.
-	Generation   uint32
-	OriginID     uint64
-	TableVersion uint64
-	ClockSeconds uint64
+	// Generation, OriginID, TableVersion, ClockSeconds and ReservedIndex go into the block's insert records.
+	Generation    uint32
+	OriginID      uint64
+	TableVersion  uint64
+	ClockSeconds  uint64
+	ReservedIndex uint64
 
 	// These are from the reservation and its verdict.
 	DetachedPartition string
@@ -94,7 +95,7 @@ func (i *Insertion) Select(reservation replication.Reply) (selections []Selectio
 			selections = append(selections, Selection{
 				Block: i.reserved[offset], SavedPartitions: verdict.SavedPartitions, Generation: verdict.Generation, TableVersion: reservation.Version,
 				DetachedPartition: verdict.DetachedPartition, ExpiredPartitions: verdict.ExpiredPartitions, IsFenceInWindow: reservation.IsFenceInWindow,
-				MayBeWritten: i.mayBeWritten[offset], OriginID: verdict.OriginID, ClockSeconds: reservation.ClockSeconds,
+				MayBeWritten: i.mayBeWritten[offset], OriginID: verdict.OriginID, ClockSeconds: reservation.ClockSeconds, ReservedIndex: reservation.ReservedIndex,
 			})
 		}
 	}

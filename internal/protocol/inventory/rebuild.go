@@ -46,6 +46,7 @@ func Rebuild(files []File, epoch manifest.Epoch) *manifest.Manifest {
 				Min: file.Min, Max: file.Max, Level: file.Level,
 				RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum, SizeBytes: file.RowCount * estimatedRowBytes,
 			})
+			state.InsertClock.Count += file.RowCount // An upper bound of its inserts, which InsertOrder counts backward.
 		}
 	}
 	state.Head.Hash = state.GetDigest()

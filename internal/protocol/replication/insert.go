@@ -84,7 +84,7 @@ func (g *Group) reserveTicket(request *Reserve) Reply {
 	})
 	return Reply{
 		Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: sequence}, Verdicts: verdicts, Version: version,
-		IsFenceInWindow: isFenceInWindow, ClockSeconds: g.advanceWindowClock(), Delay: delay,
+		IsFenceInWindow: isFenceInWindow, ClockSeconds: g.advanceWindowClock(), ReservedIndex: g.manifest.Index(), Delay: delay,
 	}
 }
 

@@ -107,6 +107,8 @@ type Reply struct {
 	IsFenceInWindow bool                  `cbor:"13,keyasint,omitempty"`
 	ClockSeconds    uint64                `cbor:"20,keyasint,omitempty"` // The manifest.InsertClock.Seconds of a Reserve.
 	ExpiredRows     *manifest.ExpiredRows `cbor:"40,keyasint,omitempty"` // See Read.
+	// ReservedIndex is the last applied index at a Reserve.
+	ReservedIndex uint64 `cbor:"41,keyasint,omitempty"`
 	// Delay is the time for which the writer of a Reserve waits before it builds its parts.
 	Delay time.Duration `cbor:"30,keyasint,omitempty"`
 	// NeedsRegistryCheck accompanies the refusal of a Read that one follower has confirmed. Position is valid if a

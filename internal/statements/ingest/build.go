@@ -102,6 +102,6 @@ func makePartInsert(block shard.Block, selection shard.Selection, rowCount uint6
 		BlockID: block.ID, ContentHash: block.ContentHash, HasAlias: block.HasAlias, Keys: block.Keys,
 		PartitionCount: block.PartitionCount, PartitionSetHash: block.PartitionSetHash,
 		RowCount: rowCount, AttemptIDSum: max(rand.Uint64(), 1), Generation: selection.Generation, TableVersion: selection.TableVersion,
-		ClockSeconds: selection.ClockSeconds,
+		ClockSeconds: selection.ClockSeconds, ReservedIndex: selection.ReservedIndex,
 	}
 }

@@ -45,7 +45,7 @@ type Options struct {
 	CreateScratchFile func(sizeBytes uint64) (ScratchFile, error)
 	PassBytes         int     // The memory for the sources of one pass. 0 means defaultPassBytes.
 	Budget            *Budget // Optional.
-	// InsertVersion, if not 0, replaces the TableVersion of each kept insert, and clears its ClockSeconds, which
+	// InsertVersion, if not 0, replaces the TableVersion of each kept insert, and clears its ClockSeconds and ReservedIndex, which
 	// can be from another history.
 	InsertVersion uint64
 	// GetGeneration, if not nil, replaces the Generation of each kept insert. Every pass applies it, so it must be idempotent.
@@ -179,7 +179,7 @@ func (m *merger) writeInserts(rowCount uint64) error {
 				if insert.TableVersion != m.options.InsertVersion { // An earlier pass can have replaced it.
 					insert.SourceVersion = insert.TableVersion
 				}
-				insert.TableVersion, insert.ClockSeconds = m.options.InsertVersion, 0
+				insert.TableVersion, insert.ClockSeconds, insert.ReservedIndex = m.options.InsertVersion, 0, 0
 			}
 			return m.writer.AddInsert(insert)
 		})

@@ -9,6 +9,13 @@ import (
 // insertsPerBlock is the size of the blocks in which the insert records follow the leading magic.
 const insertsPerBlock = 1024
 
+// The flags of an insert record.
+const (
+	aliasFlag = 1 << iota
+	// reservedIndexFlag says that the last field is ReservedIndex instead of SourceVersion. Only a replay sets the latter.
+	reservedIndexFlag
+)
+
 // getInsertBytes returns the size of one insert record.
 func (f *footer) getInsertBytes() int64 {
 	if f.isVersion1 {
@@ -34,17 +41,21 @@ func (f *footer) locateInserts(first int64) extent {
 }
 
 func appendInsert(buffer []byte, insert Insert) []byte {
+	flags, lastField := column.ToByte(insert.HasAlias), insert.SourceVersion
+	if lastField == 0 && insert.ReservedIndex != 0 {
+		flags, lastField = flags|reservedIndexFlag, insert.ReservedIndex
+	}
 	buffer = append(append(buffer, insert.BlockID[:]...), insert.ContentHash[:]...)
 	buffer = binary.LittleEndian.AppendUint64(buffer, insert.RowCount)
 	buffer = binary.LittleEndian.AppendUint64(buffer, insert.AttemptIDSum)
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.PartitionCount)
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.PartitionSetHash)
 	buffer = binary.LittleEndian.AppendUint32(buffer, insert.Generation)
-	buffer = append(binary.LittleEndian.AppendUint64(buffer, insert.TableVersion), column.ToByte(insert.HasAlias))
+	buffer = append(binary.LittleEndian.AppendUint64(buffer, insert.TableVersion), flags)
 	buffer = binary.LittleEndian.AppendUint64(buffer, insert.ClockSeconds)
 	buffer = append(append(buffer, insert.Keys.ValueDigest[:]...), insert.Keys.InputDigest[:]...)
 	buffer = binary.LittleEndian.AppendUint64(append(buffer, insert.Keys.RequestID[:]...), insert.Keys.OriginID)
-	return binary.LittleEndian.AppendUint64(buffer, insert.SourceVersion)
+	return binary.LittleEndian.AppendUint64(buffer, lastField)
 }
 
 func (f *footer) parseInsert(record []byte) Insert {
@@ -55,7 +66,7 @@ func (f *footer) parseInsert(record []byte) Insert {
 	}
 	if !f.isVersion1 {
 		insert.PartitionSetHash, insert.Generation = binary.LittleEndian.Uint32(record[52:]), binary.LittleEndian.Uint32(record[56:])
-		insert.TableVersion, insert.HasAlias = binary.LittleEndian.Uint64(record[60:]), record[68] != 0
+		insert.TableVersion, insert.HasAlias = binary.LittleEndian.Uint64(record[60:]), record[68]&aliasFlag != 0
 	}
 	if !f.isVersion1 && !f.isVersion2 {
 		insert.ClockSeconds = binary.LittleEndian.Uint64(record[69:])
@@ -63,7 +74,11 @@ func (f *footer) parseInsert(record []byte) Insert {
 	if !f.isVersion1 && !f.isVersion2 && !f.isVersion3 {
 		insert.Keys.ValueDigest, insert.Keys.InputDigest = [16]byte(record[77:]), [16]byte(record[93:])
 		insert.Keys.RequestID, insert.Keys.OriginID = [16]byte(record[109:]), binary.LittleEndian.Uint64(record[125:])
-		insert.SourceVersion = binary.LittleEndian.Uint64(record[133:])
+		if lastField := binary.LittleEndian.Uint64(record[133:]); record[68]&reservedIndexFlag != 0 {
+			insert.ReservedIndex = lastField
+		} else {
+			insert.SourceVersion = lastField
+		}
 	}
 	return insert
 }

@@ -53,6 +53,8 @@ type Insert struct {
 	Keys         schema.InsertKeys
 	// SourceVersion is the TableVersion that the last replay has replaced, or 0.
 	SourceVersion uint64
+	// ReservedIndex is the last applied index at the reservation. It is 0 before format version 4, and after a replay.
+	ReservedIndex uint64
 }
 
 // Identity says what a new part holds.
