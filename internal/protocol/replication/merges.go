@@ -121,7 +121,8 @@ func (g *Group) countPendingMerges(partition string) (smallCount, largeCount int
 func (g *Group) planPartition(id string, forcedThrough uint64) (hasProposed bool) {
 	partition, isForced := g.manifest.Partitions[id], forcedThrough != 0
 	// Before the inspection, a merge could join visible rows with dropped, detached or repeated ones.
-	if partition == nil || len(partition.Parts) < 2 || g.areMergesStopped(id) || g.manifest.NeedsInspection() {
+	// In an uncertain history, it could join them with expired ones, which Change.Expired removes only as whole parts.
+	if partition == nil || len(partition.Parts) < 2 || g.areMergesStopped(id) || g.manifest.NeedsInspection() || g.manifest.IsUncertain {
 		return false
 	}
 	selectMerge, policy := mergeplan.Select, g.config.Limits.MergePolicy

@@ -26,6 +26,9 @@ func (g *Group) explainUnmerged(partition *manifest.Partition, index uint64) Rep
 	if g.manifest.NeedsInspection() {
 		return refuseTransiently(errcode.Unfinished, "%s, because a restore from parts has not finished", result)
 	}
+	if g.manifest.IsUncertain {
+		return g.refuseUncertain()
+	}
 	for replica, progress := range g.leadership.followers {
 		isResponsive := g.isResponsive(replica)
 		switch {
