@@ -115,7 +115,8 @@ func (i *Insertion) CreateCommit(reservation replication.Reply, parts []Part) *r
 	}
 	for offset, verdict := range reservation.Verdicts {
 		block := i.reserve.Blocks[offset]
-		block.Generation, block.Keys.OriginID = verdict.Generation, verdict.OriginID
+		block.Generation = verdict.Generation
+		block.Keys.OriginID = verdict.OriginID
 		i.results[offset], i.isWritten[offset] = Result{DetachedPartition: verdict.DetachedPartition}, partIndexes[offset] != nil
 		switch {
 		case i.isWritten[offset]:
