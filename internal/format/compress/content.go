@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/andybalholm/brotli"
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zlib"
 	"github.com/klauspost/compress/zstd"
@@ -15,6 +14,9 @@ import (
 	"lodestone.example/lodestone.git/internal/format/readerror"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
+
+// maxPooledWindowBytes bounds the buffer that a body inherits from an earlier one without a reservation.
+const maxPooledWindowBytes = 2 << 20
 
 var (
 	gzipReaderPool = sync.Pool{New: func() any { return new(gzip.Reader) }}
@@ -26,17 +28,24 @@ type contentReader struct {
 	source   *bufio.Reader
 	decoder  io.Reader // Nil after Close.
 	limit    sizeLimit
+	window   windowReservation
 }
 
 // NewContentReader decodes a body with the HTTP Content-Encoding gzip, deflate, zstd, lz4, br or identity.
 // Reading a compressed body fails after maxBytes decompressed bytes; zero means no limit. An empty body is
 // empty in every encoding. Close recycles the decoder and does not close source.
 func NewContentReader(encoding string, source io.Reader, maxBytes int64) (io.ReadCloser, error) {
+	return NewReservingContentReader(encoding, source, maxBytes, func(int64) error { return nil })
+}
+
+// NewReservingContentReader is NewContentReader with reserve, which can refuse each new total size of the decoder's buffers.
+func NewReservingContentReader(encoding string, source io.Reader, maxBytes int64, reserve func(totalBytes int64) error) (io.ReadCloser, error) {
 	encoding = strings.ToLower(strings.TrimSpace(encoding))
 	if encoding == "" || encoding == "identity" {
 		return io.NopCloser(source), nil
 	}
 	r := &contentReader{encoding: encoding, source: sourcePool.Get().(*bufio.Reader), limit: sizeLimit{maxBytes: maxBytes}}
+	r.window.reserve = reserve
 	r.source.Reset(source)
 	if err := r.openDecoder(); err != nil {
 		return nil, readerror.Wrap(err, "Content-Encoding")
@@ -57,15 +66,15 @@ func (r *contentReader) openDecoder() (err error) {
 		r.decoder, err = decoder, decoder.Reset(r.source)
 	case "zstd":
 		decoder := zstdDecoderPool.Get().(*zstd.Decoder)
-		r.decoder, err = decoder, decoder.Reset(r.source)
+		r.decoder, err = decoder, decoder.Reset(&zstdFrames{source: r.source, window: &r.window})
 	case "deflate":
 		streams := &zlibStreams{source: r.source}
 		r.decoder = streams
 		streams.current, err = zlib.NewReader(r.source)
 	case "lz4":
-		r.decoder = lz4.NewReader(r.source)
+		r.decoder, err = lz4.NewReader(r.source), r.window.growTo(getLZ4BufferBytes(r.source))
 	case "br":
-		r.decoder = brotli.NewReader(r.source)
+		r.decoder = &brotliStreams{source: r.source, window: &r.window}
 	default:
 		err = errcode.New(errcode.BadArguments, "%.32q is not supported: expected gzip, deflate, zstd, lz4 or br", r.encoding)
 	}
@@ -96,6 +105,9 @@ func (r *contentReader) Read(destination []byte) (int, error) {
 	if limitErr := r.limit.add(length); limitErr != nil {
 		length, err = 0, limitErr
 	}
+	if err == nil && r.encoding == "lz4" { // A later frame can have larger blocks than the first.
+		err = r.window.growTo(min(r.limit.totalBytes, maxLZ4BufferBytes))
+	}
 	if err != nil && err != io.EOF { //nolint:errorlint // io.EOF is never wrapped.
 		err = readerror.Wrap(err, "decompress the "+r.encoding+" body")
 	}
@@ -109,7 +121,7 @@ func (r *contentReader) Close() error {
 	case *gzip.Reader:
 		gzipReaderPool.Put(decoder)
 	case *zstd.Decoder:
-		if decoder.Reset(nil) == nil {
+		if decoder.Reset(nil) == nil && r.window.sizeBytes <= maxPooledWindowBytes {
 			zstdDecoderPool.Put(decoder)
 		}
 	}

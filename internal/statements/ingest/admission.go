@@ -78,6 +78,7 @@ type Admission struct {
 	// pendingBytes were received, and expandedBytes decompressed, since the last batch was decoded.
 	pendingBytes, expandedBytes int64
 	decodedBytes                int64 // Of the batch that is being decoded, with dictionaries expanded.
+	windowBytes                 int64 // Of the decompressor.
 
 	mutex         sync.Mutex // The expiry of the estimate runs on another goroutine.
 	estimateTimer *time.Timer
@@ -272,6 +273,7 @@ func (a *Admission) updateMemory() error {
 	if usedBytes > readerOverheadBytes+maxLiveInsertBytes*expansionFactor {
 		a.moveToBulkLane()
 	}
+	usedBytes += a.windowBytes
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	isGrowing := usedBytes > a.reservedBytes

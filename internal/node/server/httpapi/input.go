@@ -106,7 +106,7 @@ func (x *statement) openData() error {
 	if err := x.admit(); err != nil {
 		return err
 	}
-	content, err := compress.NewContentReader(encoding, x, maxDecompressedBytes)
+	content, err := compress.NewReservingContentReader(encoding, x, maxDecompressedBytes, x.admission.ReserveWindow)
 	if err != nil {
 		return err
 	}
@@ -122,6 +122,9 @@ func (x *statement) openData() error {
 func (x *statement) closeDecoders() {
 	for _, decoder := range slices.Backward(x.decoders) {
 		_ = decoder.Close() // It only recycles buffers.
+	}
+	if x.decoders != nil {
+		_ = x.admission.ReserveWindow(0) // The input has ended, so there is nothing to refuse.
 	}
 	x.decoders = nil
 }
