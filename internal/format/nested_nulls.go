@@ -23,7 +23,8 @@ func removeNullFlags(t *column.Type, vector column.Vector, target *column.Type) 
 	result := *t
 	switch v := vector.(type) {
 	case *column.Nullable:
-		if !target.Nullable && (t.Kind == column.KindString && target.Kind.IsString() || !t.Kind.IsString() && !target.Kind.IsString() && !target.Kind.IsEnum()) {
+		isLocalMidnight := (t.Kind == column.KindDate || t.Kind == column.KindDate32) && (target.Kind == column.KindDateTime || target.Kind == column.KindDateTime64)
+		if !target.Nullable && !isLocalMidnight && (t.Kind == column.KindString && target.Kind.IsString() || !t.Kind.IsString() && !target.Kind.IsString() && !target.Kind.IsEnum()) {
 			return t.WithNullable(false), v.Values
 		}
 	case *column.Array:

@@ -13,3 +13,9 @@ func TestNestedParquetNullsBecomeDefaults(t *testing.T) {
 		checkRows(t, readCase{"Parquet", c.target, string(convertValues(t, "Parquet", c.source, c.rows)), c.expected})
 	}
 }
+
+// Day 0 would become local midnight, which is not the default of a DateTime.
+func TestNestedParquetNullDateIsNoTime(t *testing.T) {
+	data := convertValues(t, "Parquet", "contract Tuple(expiry Nullable(Date32))", "((NULL))")
+	checkRows(t, readCase{"Parquet", "contract Tuple(expiry DateTime('America/New_York'))", string(data), "(NULL)"})
+}

@@ -31,7 +31,7 @@ const (
 	salvageDirectory   = "salvage"
 
 	minDirectoryVersion = 1
-	directoryVersion    = 3
+	directoryVersion    = 4
 )
 
 // identity binds a data directory to one replica.

@@ -58,9 +58,3 @@ func (m *Manifest) isRemovedAttempt(write BlockWrite) bool {
 	return !write.IsReloaded && m.Contains(write.Position) && !write.isOlderThan(m.RebuiltIn) &&
 		slices.ContainsFunc(write.Partitions, func(id string) bool { return m.isRemoved(write.getRange(id)) })
 }
-
-// GetDropVersion returns the version of the operation that dropped a row which was saved in partition at insertVersion, or 0.
-func (t *Table) GetDropVersion(partition string, insertVersion uint64) uint64 {
-	_, dropVersion := t.applyOperationsToRow(partition, insertVersion)
-	return dropVersion
-}
