@@ -28,3 +28,5 @@ An insert record grows from 77 to 141 bytes. Values and input are hashed once mo
 ## Test
 
 `TestConstructedHashCollisionIsNoDuplicate`.
+
+On a loaded machine, `BenchmarkContentHash` then took 152 to 243 ns for each row with dictionaries, and 214 to 380 with plain strings.

@@ -53,7 +53,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-22](LOSS-22.md): --abandon-ddl destroyed values, and let a shard start empty
 - [LOSS-23](LOSS-23.md): Salvage hid saved rows, and left detached ones on one disk
 - [LOSS-24](LOSS-24.md): JSON and typed strings were stored with other values
-- [LOSS-25](LOSS-25.md): A constructed hash collision is discarded (open)
+- [LOSS-25](LOSS-25.md): A constructed hash collision is discarded
 - [LOSS-26](LOSS-26.md): A restart deleted the rows of an acknowledged ATTACH BACKUP
 - [LOSS-27](LOSS-27.md): A crash between the renames into salvage/ split an insert
 - [LOSS-28](LOSS-28.md): A transient EIO set the intact last copy aside for ever
@@ -72,6 +72,9 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-41](LOSS-41.md): --assume-lost began an empty history without recording the loss
 - [LOSS-42](LOSS-42.md): --assume-lost deleted the last copy of rows that a backup had returned
 - [LOSS-43](LOSS-43.md): A dotted key inside the object of a tuple was skipped
+- [LOSS-45](LOSS-45.md): A JSON array that started with null was skipped with its objects
+- [LOSS-46](LOSS-46.md): An interrupted copy of a backup loaded as a complete one
+- [LOSS-47](LOSS-47.md): A nested NULL date became local midnight
 
 ### Doubled rows and wrong answers
 
@@ -108,7 +111,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-31](WRONG-31.md): A clock step on the leader doubled a retry
 - [WRONG-32](WRONG-32.md): An outage with code 285 used up the deduplication window
 - [WRONG-33](WRONG-33.md): Two processes of a node confirmed an old read, or both exited
-- [WRONG-34](WRONG-34.md): Three results of lost evidence (open)
+- [WRONG-34](WRONG-34.md): Three results of lost evidence (partly open)
 - [WRONG-35](WRONG-35.md): clickhouse-connect reported a refusal for saved rows
 - [WRONG-36](WRONG-36.md): A power loss undid the removals of FREEZE and UNFREEZE
 - [WRONG-37](WRONG-37.md): An outage of another shard doubled a retry without a token
@@ -123,6 +126,17 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-46](WRONG-46.md): An older backup doubled a partition after the load of a newer one (one case is open)
 - [WRONG-47](WRONG-47.md): A second change of the TTL let salvage return expired rows
 - [WRONG-48](WRONG-48.md): A retry was doubled after the drop of a session default that reads a column
+- [WRONG-49](WRONG-49.md): An extraction took a voided attempt for its retry
+- [WRONG-50](WRONG-50.md): Floats were refused for resembling a date in any year
+- [WRONG-51](WRONG-51.md): clickhouse-connect takes a response that is cut in its headers for an empty result
+- [WRONG-52](WRONG-52.md): Full disks end the window of a large insert (open)
+- [WRONG-53](WRONG-53.md): An outage of the source ends the window of INSERT ... SELECT (open)
+- [WRONG-54](WRONG-54.md): A query reads one table at two positions (open)
+- [WRONG-55](WRONG-55.md): sum(cost / 1000 * 1.19) was 0
+- [WRONG-56](WRONG-56.md): An automatic retry of a load undid a drop
+- [WRONG-57](WRONG-57.md): A forced load doubles a retry after an assumed loss (open)
+- [WRONG-58](WRONG-58.md): The hash of an omitted default depends on the batches (open)
+- [WRONG-59](WRONG-59.md): A partial retry loses its content ID (open)
 
 ### Crashes and failed guards
 
@@ -141,6 +155,10 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-11](CRASH-11.md): A read-only user killed an admin's statement
 - [CRASH-12](CRASH-12.md): 16 MiB of skipped lines panicked in an insert
 - [CRASH-13](CRASH-13.md): ATTACH BACKUP kept every insert record in memory
+- [CRASH-14](CRASH-14.md): A frozen process resumed, and its replacement exited
+- [CRASH-15](CRASH-15.md): The inputs of an added default had no bound
+- [CRASH-16](CRASH-16.md): The windows of decompressors were outside the memory limit
+- [CRASH-17](CRASH-17.md): Very long rows of arrays exceed the memory limit (open)
 
 ### Work that stopped
 
@@ -168,7 +186,12 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-21](HANG-21.md): With a replica down, a full, slow or stalled etcd failed reads
 - [HANG-22](HANG-22.md): After a crash during CREATE TABLE, a wipe with three intact disks needed a flag
 - [HANG-23](HANG-23.md): A leader that could not read its parts stayed the leader
-- [HANG-27](HANG-27.md): A coordinator's late first start does not complete a quorum (open)
+- [HANG-24](HANG-24.md): Concurrent key lookups stalled an idle node
+- [HANG-25](HANG-25.md): A long query delayed a short one over many parts by seconds
+- [HANG-26](HANG-26.md): Aggregations ran outside the scan limit
+- [HANG-27](HANG-27.md): A coordinator's late first start did not complete a quorum (partly open)
+- [HANG-28](HANG-28.md): A staged file that could supply no part kept --void-missing from ending
+- [HANG-29](HANG-29.md): A restore does not use the relay (open)
 - [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
 
 ### Other broken promises
@@ -190,7 +213,12 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-14](OTHER-14.md): The retry of saved split JSON was refused after a column was replaced
 - [OTHER-15](OTHER-15.md): The status missed inserts that were refused for their temporary files
 - [OTHER-16](OTHER-16.md): A small Parquet file with NULL columns was refused
-- [OTHER-17](OTHER-17.md): A retry is refused after ADD COLUMN of a tuple (open)
+- [OTHER-17](OTHER-17.md): A retry is refused after ADD COLUMN of a tuple
+- [OTHER-18](OTHER-18.md): A Parquet file with a NULL structure was refused
+- [OTHER-19](OTHER-19.md): The drill omitted the cause of a crash
+- [OTHER-20](OTHER-20.md): An ordinary retry left a `salvage-equal` file
+- [OTHER-21](OTHER-21.md): Concatenated brotli streams were refused
+- [OTHER-22](OTHER-22.md): A load of expired rows needs the catalog (open)
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks
@@ -207,6 +235,9 @@ A class is that of the first report. A bug with several causes can have several 
 - [LEAD-08-login](LEAD-08-login.md): An open native connection kept a revoked login
 - [LEAD-09](LEAD-09.md): A stalled disk occupied ever more threads
 - [LEAD-10](LEAD-10.md): Recovery steps that restarted without end
+- [LEAD-12](LEAD-12.md): A backlog over many partitions merges slowly, but ends
 - [LEAD-14](LEAD-14.md): A drill fetched 2.62 times the bytes that were lacked
+- [LEAD-16](LEAD-16.md): The history check missed a broken build
 - [LEAD-19-pebble](LEAD-19-pebble.md): Pebble panicked when its disk failed at the open
-- [LEAD-20](LEAD-20.md): Three of 200,000 schedules fail after force flags (open)
+- [LEAD-20](LEAD-20.md): Three of 200,000 schedules failed after force flags
+- [LEAD-21](LEAD-21.md): A merge could include expired rows after a forced restore

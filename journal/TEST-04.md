@@ -21,7 +21,7 @@ The full-disk tests skipped on any failure of the mount. They now fail unless th
 | Forced generations get a correct clock once the faults stop. | It is gone. `--abandon-ddl` passed the logged version only of shards that had a leader, and now compares again after it has restored them (`TestOneRestorePassesGenerationOfLeaderlessShard`). A shard that is down meanwhile needs the command again: passing its version gives up DDL. The simulator does not model that comparison. |
 | The simulated operator gives up more disks. | Fair: the flag excuses no row that has a copy. It does not measure how often a shard needs the flag. |
 | A mutation was skipped, and packages left the race run. | Both are back. Tests on real processes are still not raced. |
-| `undefinedCalls` of the differential tests | **Doubtful, unchanged.** Its matches are not counted, and `TestFunctions` compares no call that Lodestone refuses. |
+| `undefinedCalls` of the differential tests | **Doubtful.** Its matches are now counted and limited to 5%, but not narrowed. Most refused calls are compared. |
 | A test waits until a divergence is known. | Fair: no voter can act on a copy that it has not seen. The invariant now says so. |
 | Refused inserts can appear after `--from-parts`. | **Excuses an open bug**, which `TestExpectedFailureFromPartsStoresRefusedInsert` shows. |
 | The corrupt-log test damages what Pebble detects. | Fair, now that [LOSS-21](LOSS-21.md) covers the silent cut. |

@@ -20,3 +20,6 @@ If that branch has replaced a disk, the shard first waits for `--assume-lost`. T
 
 **Tests.** `TestOneWrongClockDoesNotChooseEpoch`, the four scenarios `higher-…-returns…`, and the mutations `forced-epoch-prevails` and `verified-replicas-prevail`.
 `TestExpectedFailureFastClockOrdersTwoForcedRestores` shows what remains. Random schedules still do not combine wrong clocks with lost journals.
+
+**Removed again.** The rule that two verified replicas prevail over a higher forced epoch: no scenario failed without it, so it was untested.
+The mutation `clock-epoch` now removes this fix too, because either rule protects its scenario. No scenario needs the clock alone.

@@ -67,7 +67,8 @@ var mutations = []mutation{
 	{"confirmed-leader", "deposed-leader-reaches-old-disk", appliesOther, []edit{{
 		"protocol/replication/follower.go", "isConfirmed := request.Confirmed == g.config.Process", "isConfirmed := true",
 	}}},
-	{"clock-epoch", "forgotten-epoch-returns", adoptsLess, []edit{{"protocol/manifest/position.go", "wallClock.UnixMilli()", "0"}}},
+	// Either of the two rules protects this scenario.
+	{"clock-epoch", "forgotten-epoch-returns", adoptsLess, []edit{{"protocol/manifest/position.go", "wallClock.UnixMilli()", "0"}, ignoreForcedEpoch}},
 
 	// Inserts.
 	{"same-two", "rows-and-entry-on-different-replicas", oneHolder, []edit{{

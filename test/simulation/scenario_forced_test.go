@@ -18,12 +18,13 @@ var forcedScenarios = []scenario{
 	{name: "higher-epoch-returns-after-wipe", run: func(s *script, r1, r2, r3 *node) { runHigherEpochAndRestart(s, r1, r2, r3, true) }},
 }
 
+var ignoreForcedEpoch = edit{"protocol/replication/decide.go", "if isAhead && ", "if false && isAhead && "}
+
 var forcedMutations = []mutation{
 	{"two-empty-disks-need-raft-term", "two-empty-disks-and-silent-rollback", adoptsLess, []edit{{
 		"protocol/replication/decide.go", " && !evidence.Image.MayBeRolledBack", "",
 	}}},
-	{"forced-epoch-prevails", "higher-epoch-returns-after-restart", adoptsLess, []edit{{"protocol/replication/decide.go", "(lacksForcedEpoch || ", "("}}},
-	{"verified-replicas-prevail", "higher-forced-epoch-returns", adoptsLess, []edit{{"protocol/replication/decide.go", "verifiedCount++", ""}}},
+	{"forced-epoch-prevails", "higher-epoch-returns-after-restart", adoptsLess + "|until a replica with a working disk leads", []edit{ignoreForcedEpoch}},
 	{"extraction-needs-exact-position", "voided-attempt-returns-beside-lost-retry", foreignSurvivor, []edit{{
 		"protocol/inventory/extraction.go", "e.isInexact || ", "",
 	}}},
