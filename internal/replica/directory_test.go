@@ -26,14 +26,14 @@ func TestDirectoryOfVersion1IsUpgradedDurably(t *testing.T) {
 	require.NoError(t, err)
 	var actual identity
 	require.NoError(t, readJSON(filesystem.CrashClone(vfs.CrashCloneCfg{}), "/data/"+identityFile, &actual))
-	if expected := (identity{FormatVersion: 3, Cluster: "main", Shard: 1, Node: "s1r1", DiskID: 7}); actual != expected {
+	if expected := (identity{FormatVersion: 4, Cluster: "main", Shard: 1, Node: "s1r1", DiskID: 7}); actual != expected {
 		t.Fatalf("identity after a crash: %#v, expected %#v", actual, expected)
 	}
 }
 
 func TestDirectoryOfUnknownFormatIsRefused(t *testing.T) {
 	for content, expected := range map[string]string{
-		`{"shard":["of another type"],"zone":"a","format_version":4}`:              "has format version 4",
+		`{"shard":["of another type"],"zone":"a","format_version":5}`:              "has format version 5",
 		`{"format_version":2,"cluster":"main","shard":1,"node":"s1r1","zone":"a"}`: `unknown field "zone"`,
 	} {
 		filesystem, err := openDirectoryWithIdentity(t, content)

@@ -490,7 +490,7 @@ var mutations = []mutation{
 		"protocol/inventory/rebuild.go", "visibility == manifest.Dropped || ", "",
 	}}},
 	{"no-merge-before-inspection", "from-parts-after-drop", rowsReturned, []edit{{
-		"protocol/replication/merges.go", " || g.manifest.NeedsInspection()", "",
+		"protocol/replication/merges.go", " || g.manifest.NeedsInspection() || g.manifest.IsUncertain", "",
 	}}},
 	{"inspection-detaches", "from-parts-after-detach", notDetached, []edit{{
 		"protocol/replication/table.go", "entry.Void, change.Detached =", "entry.Void, _ =",

@@ -65,7 +65,7 @@ func (z *zstdFrames) Read(destination []byte) (int, error) {
 func (z *zstdFrames) peekFrameHeader() error {
 	const maxHeaderBytes = 18
 	data, err := z.source.Peek(maxHeaderBytes)
-	if len(data) == 0 || err != nil && err != io.EOF { //nolint:errorlint // io.EOF is never wrapped.
+	if len(data) == 0 || err != nil && err != io.EOF {
 		return err
 	}
 	if err := z.header.Decode(data); err != nil {
