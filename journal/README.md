@@ -75,6 +75,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-45](LOSS-45.md): A JSON array that started with null was skipped with its objects
 - [LOSS-46](LOSS-46.md): An interrupted copy of a backup loaded as a complete one
 - [LOSS-47](LOSS-47.md): A nested NULL date became local midnight
+- [LOSS-48](LOSS-48.md): A read error of standard input counted as its end
 
 ### Doubled rows and wrong answers
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"syscall"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/sql"
@@ -50,10 +51,13 @@ func (s *Shell) checkInputIsUsed(ctx context.Context, statements []string) error
 	for messageTimer := time.After(inputMessageDelay); ; {
 		select {
 		case err := <-result:
-			if err == nil {
+			switch {
+			case err == nil:
 				return errUnreadInput
+			case errors.Is(err, io.EOF), errors.Is(err, syscall.EBADF): // nohup opens standard input for writing only.
+				return nil
 			}
-			return nil // The input has ended, or is not readable, as under nohup.
+			return fmt.Errorf("read standard input: %w", err)
 		case <-messageTimer:
 			s.printMessage("Waiting for the end of standard input before the INSERT. If it has no rows, redirect it from /dev/null.")
 		case <-ctx.Done():

@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -86,5 +89,16 @@ func TestInlineInsertWaitsForLateInput(t *testing.T) {
 				t.Errorf("error %v after %d requests, expected %v, and a request only without an error", err, requestCount.Load(), c.expected)
 			}
 		})
+	}
+}
+
+func TestInlineInsertFailsWithReadErrorOfInput(t *testing.T) {
+	for readErr, expected := range map[error]error{syscall.EIO: syscall.EIO, syscall.ECONNRESET: syscall.ECONNRESET, syscall.EBADF: nil} {
+		var requestCount atomic.Int32
+		input := iotest.ErrReader(&fs.PathError{Op: "read", Path: "/dev/stdin", Err: readErr})
+		shell := startShell(t, input, func(http.ResponseWriter, *http.Request) { requestCount.Add(1) })
+		if err := shell.RunScript(t.Context(), "INSERT INTO t VALUES (1)"); !errors.Is(err, expected) || (requestCount.Load() == 1) != (expected == nil) {
+			t.Errorf("read error %v: error %v after %d requests, expected %v, and a request only without an error", readErr, err, requestCount.Load(), expected)
+		}
 	}
 }
