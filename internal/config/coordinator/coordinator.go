@@ -44,13 +44,14 @@ func Run(ctx context.Context, cluster *config.Config, name, dataDirectory string
 	if err != nil {
 		return err
 	}
-	server, err := startServer(ctx, cluster, member, dataDirectory, logger)
+	gate := newRequestGate()
+	server, err := startServer(ctx, cluster, member, dataDirectory, gate, logger)
 	if errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("start coordinator %s in %s: %w", name, dataDirectory, err)
 	}
-	defer stopServer(server)
+	defer stopServer(server, gate)
 	maintenanceTimer := time.NewTimer(getMaintenanceDelay())
 	defer maintenanceTimer.Stop()
 	ready := server.Server.ReadyNotify()
@@ -74,12 +75,13 @@ func Run(ctx context.Context, cluster *config.Config, name, dataDirectory string
 	}
 }
 
-func startServer(ctx context.Context, cluster *config.Config, member config.Coordinator, dataDirectory string, logger *slog.Logger) (*embed.Etcd, error) {
+func startServer(ctx context.Context, cluster *config.Config, member config.Coordinator, dataDirectory string, gate *requestGate, logger *slog.Logger) (*embed.Etcd, error) {
 	for attempt := 1; ; attempt++ {
 		settings, err := buildSettings(cluster, member, dataDirectory)
 		if err != nil {
 			return nil, err
 		}
+		settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions, gate.getServerOptions()...)
 		if err := prepareMember(ctx, cluster, member, settings, logger); err != nil {
 			return nil, err
 		}
@@ -111,7 +113,7 @@ func prepareMember(ctx context.Context, cluster *config.Config, member config.Co
 
 // stopServer skips etcd's own shutdown of the listeners, which waits 6 s for the clients' open watches.
 // The process exits after Run.
-func stopServer(server *embed.Etcd) {
+func stopServer(server *embed.Etcd, gate *requestGate) {
 	transferred := make(chan struct{})
 	go func() {
 		defer close(transferred)
@@ -121,6 +123,7 @@ func stopServer(server *embed.Etcd) {
 	case <-transferred:
 	case <-time.After(stopTimeout):
 	}
+	gate.closeAndWait()
 	server.Server.HardStop()
 }
 
