@@ -213,8 +213,18 @@ func (p *Process) Restart(ctx context.Context) error {
 	return p.Start(ctx)
 }
 
-// Pause freezes the process with SIGSTOP.
-func (p *Process) Pause() error { return p.sendSignal(syscall.SIGSTOP) }
+// Pause freezes the process with SIGSTOP. On Linux it waits until all threads have stopped, because the signal is asynchronous.
+func (p *Process) Pause() error {
+	if err := p.sendSignal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(terminateTimeout); isStopPending(p.current.Load().process.Pid); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%s did not stop within %v of SIGSTOP", p.Name, terminateTimeout)
+		}
+	}
+	return nil
+}
 
 // Resume continues a paused process.
 func (p *Process) Resume() error { return p.sendSignal(syscall.SIGCONT) }

@@ -36,3 +36,10 @@ func listAllowedCPUs() (cpus []int, err error) {
 	}
 	return cpus, err
 }
+
+// isStopPending reports whether the child pid has neither stopped nor exited.
+func isStopPending(pid int) bool {
+	var info unix.Siginfo
+	err := unix.Waitid(unix.P_PID, pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil)
+	return err == nil && info.Signo == 0
+}

@@ -12,3 +12,5 @@ import (
 func startChild(command *exec.Cmd, _ []int) error { return command.Start() }
 
 func listAllowedCPUs() ([]int, error) { return nil, errors.New("CPU pinning needs Linux") }
+
+func isStopPending(int) bool { return false }

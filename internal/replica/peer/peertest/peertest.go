@@ -5,8 +5,11 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"runtime"
+	"syscall"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 )
@@ -38,7 +41,7 @@ func StartWithTLS(t testing.TB, shardCount int, tlsConfig *tls.Config) *Network 
 	for shardIndex := range shardCount {
 		for replica := range topology.ReplicaCount {
 			name := fmt.Sprintf("s%dr%d", shardIndex+1, replica+1)
-			address := network.startServer(t, name, "127.0.0.1:0")
+			address := network.startServer(t, name, reserveAddress(t))
 			network.Topology.Shards[shardIndex][replica] = topology.Node{Name: name, Shard: shardIndex + 1, Replica: replica, PeerAddress: address}
 		}
 	}
@@ -56,6 +59,24 @@ func (n *Network) RestartNode(t testing.TB, name string) {
 	node, _ := n.Topology.FindNode(name)
 	n.startServer(t, name, node.PeerAddress)
 	n.startClient(t, name)
+}
+
+// reserveAddress keeps a port bound, without listening, until the test ends. Linux then lets a server listen on it,
+// but does not give it to another socket while that server is stopped.
+func reserveAddress(t testing.TB) string {
+	t.Helper()
+	if runtime.GOOS != "linux" {
+		return "127.0.0.1:0"
+	}
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = syscall.Close(socket) })
+	syscall.CloseOnExec(socket)
+	require.NoError(t, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
+	require.NoError(t, syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	address, err := syscall.Getsockname(socket)
+	require.NoError(t, err)
+	return fmt.Sprintf("127.0.0.1:%d", address.(*syscall.SockaddrInet4).Port)
 }
 
 func (n *Network) startServer(t testing.TB, name, address string) string {
