@@ -29,10 +29,22 @@ Entries and index records hold the window of each insert without a token.
 
 That still skipped an insert whose equal came from another backup, was partly dropped or was sent again. Each insert without a token now has a random origin ID,
 which a retry within the window inherits, and a load skips only its own origin (`TestEqualInsertsOfTwoBackupsBothLoad`, `TestBackupsReturnExactlyTheirEqualInserts`).
-Two records from before part format version 4 keep the former rule. Loading every
-other attempt was rejected, because it doubles a retry within the window. Two renumbered equal inserts with one old generation collide with a probability of 1 in 65,536.
+Loading every other attempt was rejected, because it doubles a retry within the window. Two renumbered equal inserts with one old generation collide with a probability of 1 in 65,536.
+
+## Records without an origin ID
+
+Two equal inserts from before part format version 4 still loaded as one, with success. Those releases stored no window, and their index deletes the record of
+dropped rows, so "insert, `FREEZE`, `TRUNCATE`, the same insert" leaves the same state for a retry and for a distinct insert. No load can be right for both.
+
+After its replay, a load now looks for the attempt ID of each such record in the table, as salvage does. If the table has only another attempt, it fails with code 117,
+also with `allow_non_empty_tables`. Attempt IDs alone would refuse two retries that the index can prove, so those are exempt: one that completed a partly
+dropped insert, and one that this release saved within the window of the frozen record.
+
+The check reads the insert records of a backup once more, and for such records also those of the table's parts. A retry that an earlier release saved after a
+drop of the whole insert gets code 117 although the table is complete.
 
 ## Tests
 
 `TestBackupKeepsWindowOfDroppedInsert` fails on 9e569eb. `TestDroppedRecordOutlivesItsWindow` fails without the retention.
 `TestBackupLoadsOnceBesideEqualInsert` and `TestRenumberedRowsAreFoundAfterDropOfEqualInsert` fail with the first fix alone.
+`TestStoredBackups` loads backups that 7db1556 and 9e569eb wrote. Its `equal_inserts` fails on ae6e74a, and `retries` has the exempt cases.

@@ -68,6 +68,7 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 		_, wasDetached[files[index]] = slices.BinarySearch(list.Detached, fileName)
 	}
 	var withheldIDs []string
+	allFiles := slices.Clone(files)
 	if !request.AllowsNewerRows {
 		if withheldIDs, err = r.checkNotRewritten(ctx, request, snapshot, files, r.droppedFiles, wasDetached, g.isRetried); err != nil {
 			return err
@@ -78,6 +79,9 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 	conflicting, err := r.replayFiles(ctx, files)
 	if err == nil {
 		err = request.RecordLoad(ctx, g.id, slices.Compact(column.MapSlice(files, func(file *replay.File) string { return file.Partition })))
+	}
+	if err == nil && conflicting == nil {
+		err = g.checkSkippedInserts(ctx, allFiles)
 	}
 	switch {
 	case errcode.Is(err, shard.VersionPassed):

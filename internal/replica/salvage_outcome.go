@@ -73,20 +73,28 @@ type attemptKey struct {
 // findEqualInserts returns those of the replayed files that have an insert without a token, of which the group has
 // another attempt. That can be a retry, or an equal insert on the other branch of a fork, and nothing tells which.
 func (g *group) findEqualInserts(ctx context.Context, files []*replay.File) (map[*replay.File]bool, error) {
+	return g.findOtherAttempts(ctx, files, manifest.Block.HasContentID, g.findExistingRows)
+}
+
+// rowFinder returns the rows that must have the attempt ID of an insert, or nil. It runs under the mutex.
+type rowFinder func(equalInsert) ([]manifest.Range, error)
+
+// findOtherAttempts returns those of files that have a selected insert for which findRows returns only rows of other attempts.
+func (g *group) findOtherAttempts(ctx context.Context, files []*replay.File, isSelected func(manifest.Block) bool, findRows rowFinder) (map[*replay.File]bool, error) {
 	var inserts []equalInsert
 	hasEqualInsert := map[*replay.File]bool{}
 	return hasEqualInsert, replay.ScanChunks(files, func(file *replay.File, insert replay.Insert) {
-		if insert.Block.HasContentID() {
+		if isSelected(insert.Block) {
 			inserts = append(inserts, equalInsert{insert, file})
 		}
 	}, func() error {
 		defer func() { inserts = inserts[:0] }()
-		return g.markEqualInserts(ctx, inserts, hasEqualInsert)
+		return g.markEqualInserts(ctx, inserts, findRows, hasEqualInsert)
 	})
 }
 
-// markEqualInserts is findEqualInserts for one chunk of inserts.
-func (g *group) markEqualInserts(ctx context.Context, inserts []equalInsert, hasEqualInsert map[*replay.File]bool) error {
+// markEqualInserts is findOtherAttempts for one chunk of inserts.
+func (g *group) markEqualInserts(ctx context.Context, inserts []equalInsert, findRows rowFinder, hasEqualInsert map[*replay.File]bool) error {
 	if len(inserts) == 0 {
 		return nil
 	}
@@ -101,7 +109,7 @@ func (g *group) markEqualInserts(ctx context.Context, inserts []equalInsert, has
 	}
 	existing := make([][]manifest.Range, len(inserts))
 	for index := 0; index < len(inserts) && err == nil; index++ {
-		g.runLocked(func() { existing[index], err = g.findExistingRows(inserts[index]) })
+		g.runLocked(func() { existing[index], err = findRows(inserts[index]) })
 	}
 	if err != nil {
 		return err
@@ -113,7 +121,7 @@ func (g *group) markEqualInserts(ctx context.Context, inserts []equalInsert, has
 	for index, insert := range inserts {
 		if existing[index] != nil && !hasAttempt[attemptKey{insert.file.Partition, insert.AttemptID}] {
 			hasEqualInsert[insert.file] = true
-			g.logger.Warn("the shard has another insert with the values of a salvaged one", "path", insert.file.Name,
+			g.logger.Warn("the shard has another insert with the values of a replayed one", "path", insert.file.Name,
 				"block_id", fmt.Sprintf("%x", insert.Block.ID[:]), "rows", insert.RowCount)
 		}
 	}
@@ -131,16 +139,24 @@ func (g *group) findExistingRows(insert equalInsert) ([]manifest.Range, error) {
 
 // deduplicateLocally classifies block with this replica's index. It runs under the mutex.
 func (g *group) deduplicateLocally(block manifest.Block) (manifest.Verdict, []manifest.Range, error) {
-	var indexed []manifest.BlockWrite
-	for _, id := range block.ListIDs() {
-		writes, err := g.journal.FindBlockWrites(id)
-		if err != nil {
-			return manifest.Verdict{}, nil, err
-		}
-		indexed = append(indexed, writes...)
+	indexed, err := g.findBlockWrites(block)
+	if err != nil {
+		return manifest.Verdict{}, nil, err
 	}
 	verdict, existing := g.machine.Manifest().Deduplicate(block, indexed, nil)
 	return verdict, existing, nil
+}
+
+// findBlockWrites returns the records of this replica's index for the IDs of block.
+func (g *group) findBlockWrites(block manifest.Block) (indexed []manifest.BlockWrite, err error) {
+	for _, id := range block.ListIDs() {
+		writes, err := g.journal.FindBlockWrites(id)
+		if err != nil {
+			return nil, err
+		}
+		indexed = append(indexed, writes...)
+	}
+	return indexed, nil
 }
 
 // readAttemptIDs waits until the replica has the rows of ranges, and returns which attempts of inserts their files have.

@@ -1,0 +1,106 @@
+package compatibility
+
+import (
+	"flag"
+	"path/filepath"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+var backupsArchiveName = flag.String("write-backups-archive", "", "write testdata/backups/`NAME`.zip; never replace the archive of a release")
+
+const (
+	tokenlessValues = " SETTINGS insert_shard_id = 1 VALUES (7), (8)"
+	allowNewerRows  = " SETTINGS allow_non_empty_tables = 1"
+)
+
+func runStatements(t *testing.T, node *clustertest.Node, statements ...string) {
+	t.Helper()
+	for _, statement := range statements {
+		node.MustExecuteWithRetries(t, client.Request{Query: statement})
+	}
+}
+
+// writeBackupsArchive freezes tokenlessValues as backup first of three tables. Shard 2 stays empty. The same values follow
+// a TRUNCATE of table replaced, where they are backup second, and a drop of one partition of table completed.
+func writeBackupsArchive(t *testing.T, path string) {
+	cluster := startCluster(t, 2)
+	node := cluster.Nodes[0]
+	insertAndFreeze := func(tableName, backupName string) {
+		runStatements(t, node, "INSERT INTO "+tableName+tokenlessValues, "SYSTEM SYNC REPLICA ON CLUSTER main "+tableName,
+			"ALTER TABLE "+tableName+" ON CLUSTER main FREEZE WITH NAME '"+backupName+"'")
+	}
+	for _, name := range []string{"replaced", "completed", "unchanged"} {
+		runStatements(t, node, "CREATE TABLE "+name+" (n UInt8) ENGINE = ReplicatedMergeTree PARTITION BY n ORDER BY n")
+		insertAndFreeze(name, "first")
+	}
+	runStatements(t, node, "TRUNCATE TABLE replaced", "ALTER TABLE completed DROP PARTITION 8")
+	insertAndFreeze("replaced", "second")
+	insertAndFreeze("completed", "second")
+	saveArchive(t, cluster, path)
+}
+
+func TestStoredBackups(t *testing.T) {
+	directory := filepath.Join("testdata", "backups")
+	if *backupsArchiveName != "" {
+		t.Run("write", func(t *testing.T) { writeBackupsArchive(t, filepath.Join(directory, *backupsArchiveName+".zip")) })
+	}
+	verifyArchives(t, directory, func(t *testing.T, path string) {
+		node := startBackupsArchive(t, path)
+		t.Run("equal inserts", func(t *testing.T) { testStoredEqualInserts(t, node) })
+		t.Run("retries", func(t *testing.T) { testStoredRetries(t, node) })
+	})
+}
+
+func startBackupsArchive(t *testing.T, path string) *clustertest.Node {
+	t.Helper()
+	cluster := startCluster(t, 2)
+	require.NoError(t, cluster.RestoreSnapshot(t.Context(), loadArchive(t, cluster, path)))
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Start(t.Context()))
+	}
+	runRestore(t, cluster)
+	return cluster.Nodes[0]
+}
+
+func requireValues(t *testing.T, node *clustertest.Node, tableName, expected string) {
+	t.Helper()
+	query := "SELECT groupArray(n) FROM (SELECT n FROM " + tableName + " ORDER BY n) SETTINGS select_sequential_consistency = 1"
+	if actual := string(node.MustExecuteWithRetries(t, client.Request{Query: query}).Body); actual != expected+"\n" {
+		t.Fatalf("table %s has %q, expected %s", tableName, actual, expected)
+	}
+}
+
+func requireRefusal(t *testing.T, node *clustertest.Node, statement string, expectedCode errcode.Code, expectedText string) {
+	t.Helper()
+	_, err := node.ExecuteWithRetries(t, client.Request{Query: statement})
+	if !errcode.Is(err, expectedCode) {
+		t.Fatalf("%s: error %v, expected code %d", statement, err, expectedCode)
+	}
+	require.Contains(t, err.Error(), expectedText)
+}
+
+func testStoredEqualInserts(t *testing.T, node *clustertest.Node) {
+	const load = "ALTER TABLE replaced ATTACH BACKUP "
+	for _, names := range []struct{ present, other string }{{"'second'", "'first'"}, {"'first'", "'second'"}} {
+		for _, settings := range []string{"", allowNewerRows} {
+			runStatements(t, node, load+names.present+settings)
+			requireRefusal(t, node, load+names.other+settings, errcode.IncorrectData, "the table has an equal one")
+			requireValues(t, node, "replaced", "[7,8]")
+		}
+		runStatements(t, node, "TRUNCATE TABLE replaced")
+	}
+}
+
+func testStoredRetries(t *testing.T, node *clustertest.Node) {
+	runStatements(t, node, "TRUNCATE TABLE unchanged", "INSERT INTO unchanged"+tokenlessValues)
+	for _, name := range []string{"completed", "unchanged"} {
+		load := "ALTER TABLE " + name + " ATTACH BACKUP 'first'"
+		runStatements(t, node, load, load+allowNewerRows)
+		requireValues(t, node, name, "[7,8]")
+	}
+}
