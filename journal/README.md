@@ -138,6 +138,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-57](WRONG-57.md): A forced load doubles a retry after an assumed loss (open)
 - [WRONG-58](WRONG-58.md): The hash of an omitted default depends on the batches (open)
 - [WRONG-59](WRONG-59.md): A partial retry loses its content ID (open)
+- [WRONG-64](WRONG-64.md): A Parquet TIME became a bare number in a string column
 
 ### Crashes and failed guards
 

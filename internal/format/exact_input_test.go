@@ -108,6 +108,7 @@ func TestParquetTimeKeepsItsUnit(t *testing.T) {
 	require.NoError(t, parquet.Write(&file, []row{{37_230_000, 37_230_000_000, "PAR1PAR1"}}))
 	checkRows(t, readCase{"Parquet", "a DateTime64(3), b DateTime64(6)", file.String(), "'1970-01-01 10:20:30.000','1970-01-01 10:20:30.000000'"})
 	checkRows(t, readCase{"Parquet", "a Int64, b Int64, text String", file.String(), "37230000,37230000000,'PAR1PAR1'"})
+	checkRows(t, readCase{"Parquet", "a String, b Nullable(String)", file.String(), "'1970-01-01 10:20:30.000','1970-01-01 10:20:30.000000'"})
 }
 
 func TestValuesOfColumnsAreNotSkipped(t *testing.T) {

@@ -86,7 +86,7 @@ func (r *parquetReader) selectColumns() (err error) {
 			continue
 		}
 		r.columnIndexes = append(r.columnIndexes, position)
-		if slices.ContainsFunc(targets, func(target column.Field) bool { return hasTemporalType(target.Type) }) {
+		if slices.ContainsFunc(targets, func(target column.Field) bool { return hasTemporalType(target.Type) || hasOnlyStrings(target.Type) }) {
 			r.file.ReadTimesAsTimestamps(position)
 		}
 	}
@@ -98,6 +98,10 @@ func (r *parquetReader) selectColumns() (err error) {
 
 func hasTemporalType(t *column.Type) bool {
 	return t.Kind.IsTemporal() || slices.ContainsFunc(t.Elements, hasTemporalType)
+}
+
+func hasOnlyStrings(t *column.Type) bool {
+	return t.Kind.IsString() || t.Elements != nil && !slices.ContainsFunc(t.Elements, func(element *column.Type) bool { return !hasOnlyStrings(element) })
 }
 
 type parquetEncoder struct {
