@@ -1,7 +1,11 @@
-# HANG-29: a restore does not use the relay (open)
+# HANG-29: a restore did not use the relay
 
-**Found by** an independent test. A node that is cut off from one shard's leader [relays its inserts](HANG-10.md), but `SYSTEM RESTORE REPLICA ON CLUSTER` fails there.
+**Found by** an independent test. A node that is cut off from one shard's leader [relays its inserts](HANG-10.md), but `SYSTEM RESTORE REPLICA ON CLUSTER` failed there.
 
-**Cause.** `shard.Client.Restore` follows the redirect, and calls the leader directly. No fix has been attempted.
+**Cause.** `shard.Client.Restore` followed the redirect, and called the leader directly. So did the deletion of a refused insert's staged files, which `--from-parts` could then store.
 
-**Remedy.** Run the restore on another node.
+**Fix.** A restore probes the route to its target first, and goes through a follower if only that gets an answer. The deletion uses the relay of the staging, and then the direct link.
+
+**Cost.** One more round trip for each restored group, and two probes of 1 s on a link that drops packets. The peer protocol has version 5.
+
+**Tests.** `TestRestoreReachesLeaderThroughFollower` and `TestUnstageUsesRelayOfStaging`.

@@ -194,7 +194,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-26](HANG-26.md): Aggregations ran outside the scan limit
 - [HANG-27](HANG-27.md): A coordinator's late first start did not complete a quorum (partly open)
 - [HANG-28](HANG-28.md): A staged file that could supply no part kept --void-missing from ending
-- [HANG-29](HANG-29.md): A restore does not use the relay (open)
+- [HANG-29](HANG-29.md): A restore did not use the relay
 - [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
 
 ### Other broken promises

@@ -153,7 +153,7 @@ func (c *Client) Restore(ctx context.Context, group manifest.GroupID, options Re
 				return nil, c.getError(group, result.refusal)
 			}
 		}
-		response, err := RestoreMethod.Call(ctx, c.peers, target, &RestoreRequest{Table: group.Table, Options: options, Elapsed: time.Since(start), Voided: voided})
+		response, err := c.callRestore(ctx, target, &RestoreRequest{Table: group.Table, Options: options, Elapsed: time.Since(start), Voided: voided})
 		switch {
 		case errcode.Is(err, errcode.TableIsReadOnly) && time.Since(start) < replicaStartTimeout && wait.Sleep(ctx, pollInterval):
 			target = ""

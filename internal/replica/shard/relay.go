@@ -25,6 +25,17 @@ type stageRelayRequest struct {
 	Request  *StageRequest
 }
 
+// unstageRelayMethod is the same for UnstageMethod.
+var unstageRelayMethod = peer.NewStreamMethod[stageRelayRequest]("group.relay_unstage")
+
+// restoreRelayMethod is the same for RestoreMethod.
+var restoreRelayMethod = peer.NewMethod[restoreRelayRequest, RestoreResponse]("group.relay_restore")
+
+type restoreRelayRequest struct {
+	NodeName string
+	Request  *RestoreRequest
+}
+
 // HandleRelays lets other nodes reach a replica through server. A request is relayed at most once.
 func (c *Client) HandleRelays(server *peer.Server) {
 	relayMethod.Handle(server, func(ctx context.Context, relayed *relayRequest) (*replication.Reply, error) {
@@ -43,6 +54,29 @@ func (c *Client) HandleRelays(server *peer.Server) {
 		}
 		return target.Wait()
 	})
+	unstageRelayMethod.Handle(server, func(ctx context.Context, relayed *stageRelayRequest, _ *peer.Stream) error {
+		return waitForStream(UnstageMethod.Open(ctx, c.peers, relayed.NodeName, relayed.Request))
+	})
+	restoreRelayMethod.Handle(server, func(ctx context.Context, relayed *restoreRelayRequest) (*RestoreResponse, error) {
+		return RestoreMethod.Call(ctx, c.peers, relayed.NodeName, relayed.Request)
+	})
+}
+
+// waitForStream returns the outcome of a stream that has no data, or err if it was not opened.
+func waitForStream(stream *peer.Stream, err error) error {
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	return stream.Wait()
+}
+
+// callRestore probes the route first, because a restore has no duration after which its link can be suspected.
+func (c *Client) callRestore(ctx context.Context, nodeName string, request *RestoreRequest) (*RestoreResponse, error) {
+	if relay := c.findRelay(nodeName); relay != "" {
+		return restoreRelayMethod.Call(ctx, c.peers, relay, &restoreRelayRequest{NodeName: nodeName, Request: request})
+	}
+	return RestoreMethod.Call(ctx, c.peers, nodeName, request)
 }
 
 // openStageStream opens StageMethod, through the relay of nodeName if it has one.

@@ -182,10 +182,10 @@ func (c *Client) unstage(ctx context.Context, shard int, attempts []*stagedAttem
 }
 
 func (c *Client) sendUnstageRequest(ctx context.Context, nodeName string, request *StageRequest) error {
-	stream, err := UnstageMethod.Open(ctx, c.peers, nodeName, request)
-	if err != nil {
-		return err
+	if relay, hasRelay := c.relays.Load(nodeName); hasRelay {
+		if waitForStream(unstageRelayMethod.Open(ctx, c.peers, relay.(string), &stageRelayRequest{NodeName: nodeName, Request: request})) == nil {
+			return nil
+		}
 	}
-	defer stream.Close()
-	return stream.Wait()
+	return waitForStream(UnstageMethod.Open(ctx, c.peers, nodeName, request))
 }

@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/peer/peertest"
+)
+
+const unreachableLeader = "s1r1"
+
+// startWithUnreachableLeader returns a client whose connections to unreachableLeader are refused.
+func startWithUnreachableLeader(t *testing.T) (*peertest.Network, *Client) {
+	network := peertest.Start(t, 2)
+	for nodeName, server := range network.Servers {
+		SubmitMethod.Handle(server, func(context.Context, *SubmitRequest) (*replication.Reply, error) {
+			return &replication.Reply{Outcome: replication.Refused, Leader: unreachableLeader}, nil
+		})
+		NewClient(network.Topology, network.Clients[nodeName]).HandleRelays(server)
+	}
+	network.Servers["s2r1"].Close()
+	nodes := *network.Topology
+	nodes.Shards = [][topology.ReplicaCount]topology.Node{nodes.Shards[0], nodes.Shards[1]}
+	nodes.Shards[0][0].PeerAddress = nodes.Shards[1][0].PeerAddress
+	peers := peer.NewClient(peer.ClientConfig{Topology: &nodes})
+	t.Cleanup(peers.Close)
+	return network, NewClient(&nodes, peers)
+}
+
+func TestRestoreReachesLeaderThroughFollower(t *testing.T) {
+	network, client := startWithUnreachableLeader(t)
+	for nodeName, server := range network.Servers {
+		response := &RestoreResponse{Redirect: unreachableLeader}
+		if nodeName == unreachableLeader {
+			response = &RestoreResponse{Report: &RestoreReport{WaitingFor: []string{nodeName}}}
+		}
+		RestoreMethod.Handle(server, func(context.Context, *RestoreRequest) (*RestoreResponse, error) { return response, nil })
+	}
+	report, err := client.Restore(t.Context(), manifest.GroupID{Table: "table", Shard: 1}, RestoreOptions{})
+	require.NoError(t, err)
+	require.Contains(t, report.WaitingFor[0], unreachableLeader)
+}
+
+func TestUnstageUsesRelayOfStaging(t *testing.T) {
+	network, client := startWithUnreachableLeader(t)
+	var requestCount atomic.Int32
+	UnstageMethod.Handle(network.Servers[unreachableLeader], func(context.Context, *StageRequest, *peer.Stream) error {
+		requestCount.Add(1)
+		return nil
+	})
+	client.relays.Store(unreachableLeader, "s1r2")
+	if err := client.sendUnstageRequest(t.Context(), unreachableLeader, &StageRequest{}); err != nil || requestCount.Load() != 1 {
+		t.Errorf("error %v after %d requests, expected none after 1", err, requestCount.Load())
+	}
+}
