@@ -11,3 +11,5 @@
 In the third, the catalog never recorded the start of the group, so no insert was ever accepted. `--from-parts --void-missing` had derived a history from no file at all.
 Two empty disks then started the group as new, which it was. The oracle allows that for a history without an insert or adopted files, but took
 every derived history for one with adopted files. It now checks whether a file was adopted.
+
+**Test.** `TestRegressionSchedules` requires the three seeds to pass. A change of the protocol or the simulator can alter their schedules, so the two bugs also have scenarios.

@@ -9,7 +9,7 @@ and `--from-parts` never finished.
 that is more than a minute ahead anyway. Every claim exceeds the epochs of the voters' files.
 
 That left two fast clocks on the abandoned branch, and one during a forced restore that the survivors had missed. Each vote now names the last forced epoch of its journal.
-A replica that is ahead of all others counts as an empty disk if it lacks a forced epoch that another has applied.
+A replica that is ahead of all others counts as an empty disk if it lacks a forced epoch that another has applied, or if two `verified` replicas have another one.
 That only removes evidence, so the usual rules decide on the rest, or wait. The next epoch exceeds the abandoned one, and salvage returns its rows.
 
 **What no rule can fix.** Two forced restores do not know of each other, the earlier one had a fast clock, and a replica of the later one has restarted. The disks are then those
@@ -18,8 +18,7 @@ If that branch has replaced a disk, the shard first waits for `--assume-lost`. T
 
 **Cost.** After a wipe and a restart, such a replica is no third voter, so the shard waits for `--assume-lost`.
 
-**Tests.** `TestOneWrongClockDoesNotChooseEpoch`, the four scenarios `higher-…-returns…`, and the mutation `forced-epoch-prevails`.
+**Tests.** `TestOneWrongClockDoesNotChooseEpoch`, the scenarios `higher-…-returns…`, and the mutations `forced-epoch-prevails` and `verified-replicas-prevail`.
 `TestExpectedFailureFastClockOrdersTwoForcedRestores` shows what remains. Random schedules still do not combine wrong clocks with lost journals.
 
-**Removed again.** The rule that two verified replicas prevail over a higher forced epoch: no scenario failed without it, so it was untested.
-The mutation `clock-epoch` now removes this fix too, because either rule protects its scenario. No scenario needs the clock alone.
+bc49d84 removed the rule of two `verified` replicas as untested. [TEST-06](TEST-06.md) restored it.

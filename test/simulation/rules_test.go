@@ -67,8 +67,7 @@ var mutations = []mutation{
 	{"confirmed-leader", "deposed-leader-reaches-old-disk", appliesOther, []edit{{
 		"protocol/replication/follower.go", "isConfirmed := request.Confirmed == g.config.Process", "isConfirmed := true",
 	}}},
-	// Either of the two rules protects this scenario.
-	{"clock-epoch", "forgotten-epoch-returns", adoptsLess, []edit{{"protocol/manifest/position.go", "wallClock.UnixMilli()", "0"}, ignoreForcedEpoch}},
+	{"clock-epoch", "epoch-returns-after-old-disks", adoptsLess, []edit{{"protocol/manifest/position.go", "wallClock.UnixMilli()", "0"}}},
 
 	// Inserts.
 	{"same-two", "rows-and-entry-on-different-replicas", oneHolder, []edit{{
@@ -489,8 +488,8 @@ var mutations = []mutation{
 	{"inspection-voids-dropped", "from-parts-after-drop", rowsReturned, []edit{{
 		"protocol/inventory/rebuild.go", "visibility == manifest.Dropped || ", "",
 	}}},
-	{"no-merge-before-inspection", "from-parts-after-drop", rowsReturned, []edit{{
-		"protocol/replication/merges.go", " || g.manifest.NeedsInspection() || g.manifest.IsUncertain", "",
+	{"no-merge-before-inspection", "from-parts-of-format-1-after-drop", rowsReturned, []edit{{
+		"protocol/replication/merges.go", " || g.manifest.NeedsInspection()", "",
 	}}},
 	{"inspection-detaches", "from-parts-after-detach", notDetached, []edit{{
 		"protocol/replication/table.go", "entry.Void, change.Detached =", "entry.Void, _ =",

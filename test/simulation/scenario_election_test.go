@@ -17,6 +17,7 @@ var electionScenarios = []scenario{
 	{name: "epoch-start-reaches-erased-replica", run: func(s *script, r1, r2, r3 *node) { runStaleCandidate(s, r1, r2, r3, false) }},
 	{name: "deposed-leader-reaches-old-disk", run: runDeposedLeaderReachesOldDisk},
 	{name: "forgotten-epoch-returns", run: runForgottenEpochReturns},
+	{name: "epoch-returns-after-old-disks", run: runEpochReturnsAfterOldDisks},
 	{name: "read-without-third-replica", run: runReadWithoutThirdReplica},
 	{name: "journals-behind-checkpoint", adjustLimits: useFrequentCheckpoints, run: runJournalsBehindCheckpoint},
 }
@@ -176,26 +177,46 @@ func runDeposedLeaderReachesOldDisk(s *script, r1, r2, r3 *node) {
 	s.runFor(deliveryTime)
 }
 
-// Two disks and the registry forget an epoch of r2 that r1 has never seen. A copy of the disk of r2 brings it back.
-func runForgottenEpochReturns(s *script, r1, r2, r3 *node) {
+// eraseEpoch starts an epoch of r2 that r1 never sees. It then wipes the registry, and gives r2 and r3 secondDisk and
+// thirdDisk. It returns a copy of the disk of r2 that has the epoch.
+func eraseEpoch(s *script, r1, r2, r3 *node, secondDisk, thirdDisk *disk) *disk {
 	s.isolate(r1)
 	s.holdCampaigns(r3)
 	appends := s.holdMessages(r2, r3, func(message replication.Message) bool { return message.Append != nil })
 	s.waitForStep(appends)
 	s.runFor(deliveryTime)
 	backup := r2.disk.copyAsOld()
-	s.stopWithDisk(r2, newDisk())
-	s.stopWithDisk(r3, newDisk())
+	s.stopWithDisk(r2, secondDisk)
+	s.stopWithDisk(r3, thirdDisk)
 	s.holds = nil
 	s.wipeRegistry("")
 	s.waitFor("r1 steps down", func() bool { return !r1.machine.GetStatus().IsLeader })
 	s.connectAll()
 	r2.start()
 	r3.start()
+	return backup
+}
+
+// No epoch is forced, so only the clock puts that of r1 after the erased one.
+func runEpochReturnsAfterOldDisks(s *script, r1, r2, r3 *node) {
+	backup := eraseEpoch(s, r1, r2, r3, r2.disk.copyAsOld(), r3.disk.copyAsOld())
+	campaigns := s.holdCampaigns(r3)
+	s.elect(r1, r2)
+	campaigns.release()
+	restoreDiskAfterInsert(s, r2, backup)
+}
+
+// Two disks and the registry forget an epoch of r2 that r1 has never seen. A copy of the disk of r2 brings it back.
+func runForgottenEpochReturns(s *script, r1, r2, r3 *node) {
+	backup := eraseEpoch(s, r1, r2, r3, newDisk(), newDisk())
 	s.assumeLost(r1, r2, r3)
-	s.waitForSync(r1, r2, r3)
+	restoreDiskAfterInsert(s, r2, backup)
+}
+
+func restoreDiskAfterInsert(s *script, n *node, backup *disk) {
+	s.waitForSync(s.nodes[:]...)
 	s.saveNew("3")
-	s.restartWithDisk(r2, backup)
+	s.restartWithDisk(n, backup)
 	s.runFor(electionTime)
 }
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -16,15 +17,16 @@ var forcedScenarios = []scenario{
 	{name: "higher-forced-epoch-returns", run: func(s *script, r1, r2, r3 *node) { abandonHigherEpoch(s, r1, r2, r3, true) }},
 	{name: "higher-epoch-returns-after-restart", run: func(s *script, r1, r2, r3 *node) { runHigherEpochAndRestart(s, r1, r2, r3, false) }},
 	{name: "higher-epoch-returns-after-wipe", run: func(s *script, r1, r2, r3 *node) { runHigherEpochAndRestart(s, r1, r2, r3, true) }},
+	{name: "higher-epoch-returns-to-same-disks", run: runHigherEpochReturnsToSameDisks},
+	{name: "higher-forced-epoch-returns-after-merge", run: runHigherForcedEpochReturnsAfterMerge},
 }
-
-var ignoreForcedEpoch = edit{"protocol/replication/decide.go", "if isAhead && ", "if false && isAhead && "}
 
 var forcedMutations = []mutation{
 	{"two-empty-disks-need-raft-term", "two-empty-disks-and-silent-rollback", adoptsLess, []edit{{
 		"protocol/replication/decide.go", " && !evidence.Image.MayBeRolledBack", "",
 	}}},
-	{"forced-epoch-prevails", "higher-epoch-returns-after-restart", adoptsLess + "|until a replica with a working disk leads", []edit{ignoreForcedEpoch}},
+	{"forced-epoch-prevails", "higher-epoch-returns-to-same-disks", adoptsLess, []edit{{"protocol/replication/decide.go", "(lacksForcedEpoch || ", "("}}},
+	{"verified-replicas-prevail", "higher-forced-epoch-returns-after-merge", rowsRemoved, []edit{{"protocol/replication/decide.go", "verifiedCount++", ""}}},
 	{"extraction-needs-exact-position", "voided-attempt-returns-beside-lost-retry", foreignSurvivor, []edit{{
 		"protocol/inventory/extraction.go", "e.isInexact || ", "",
 	}}},
@@ -110,9 +112,9 @@ func runTwoEmptyDisksAndSilentRollback(s *script, r1, r2, r3 *node) {
 	s.restartWithDisk(r2, volumes[1])
 }
 
-// abandonHigherEpoch leaves r2 down on a branch whose last election had clocks that were a day ahead, and was forced if
-// isForced is set. r3 and an empty r1 have continued without it, under correct clocks.
-func abandonHigherEpoch(s *script, r1, r2, r3 *node, isForced bool) {
+// createHigherEpoch leaves r2 down on a branch that r3 lacks. Its last election had clocks that were a day ahead, and was
+// forced if isForced is set.
+func createHigherEpoch(s *script, r1, r2, r3 *node, isForced bool) {
 	r3.crash()
 	commonHistory := s.oracle.final
 	r1.clockOffset, r2.clockOffset = 24*time.Hour, 24*time.Hour
@@ -130,6 +132,11 @@ func abandonHigherEpoch(s *script, r1, r2, r3 *node, isForced bool) {
 	r1.clockOffset, r2.clockOffset = 0, 0
 	// The oracle orders histories by position. From here on it must protect the branch with the lower epoch.
 	s.oracle.final, s.oracle.acknowledged = commonHistory, commonHistory
+}
+
+// abandonHigherEpoch lets r3 and an empty r1 continue without the branch of createHigherEpoch, under correct clocks.
+func abandonHigherEpoch(s *script, r1, r2, r3 *node, isForced bool) {
+	createHigherEpoch(s, r1, r2, r3, isForced)
 	s.forkAt(r3, r1, r2)
 	s.saveNew("3")
 	s.waitForMerges(r3, r1)
@@ -147,4 +154,40 @@ func runHigherEpochAndRestart(s *script, r1, r2, r3 *node, isWiped bool) {
 	} else {
 		s.waitForAnyLeader(r1, r2, r3)
 	}
+}
+
+// r1 has lost its journal and its files but not its disk ID, so both branches admit all three disks. No replica is verified when r2 returns.
+func runHigherEpochReturnsToSameDisks(s *script, r1, r2, r3 *node) {
+	createHigherEpoch(s, r1, r2, r3, false)
+	erased := newDisk()
+	erased.id = r1.disk.id
+	s.restartWithDisk(r1, erased)
+	s.wipeRegistry("")
+	r3.start()
+	s.assumeLost(r3, r1, r2)
+	s.saveNew("3")
+	s.waitForMerges(r3, r1)
+	r1.crash()
+	r3.crash()
+	s.startNodes()
+	s.waitForAnyLeader(r1, r2, r3)
+}
+
+// The live branch has merged an insert with one from before the fork, when r2 returns with a higher forced epoch.
+func runHigherForcedEpochReturnsAfterMerge(s *script, r1, r2, r3 *node) {
+	s.saveNew("2")
+	s.waitForMerges(r1, r2, r3)
+	abandonHigherEpoch(s, r1, r2, r3, true)
+	saved := s.saveNew("2")
+	s.mergeParts()
+	s.waitForMerges(r3, r1)
+	s.holdCommits() // A saved row must be readable without salvage.
+	r2.start()
+	s.runFor(electionTime)
+	s.waitForAnyLeader(r1, r2, r3)
+	s.clients.leader = slices.IndexFunc(s.nodes[:], (*node).acceptsWrites)
+	s.waitFor("a read is confirmed", func() bool {
+		return s.call(&replication.Request{Read: &replication.Read{}}).Outcome == replication.Done
+	})
+	s.checkCopies(saved, "2", 1)
 }

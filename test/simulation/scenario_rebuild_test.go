@@ -10,8 +10,9 @@ var rebuildScenarios = []scenario{
 	{name: "from-parts-after-reload", run: func(s *script, r1, r2, r3 *node) { runFromPartsAfterReload(s, r1, r2, r3, 0) }},
 	{name: "from-parts-after-moved-reload", run: func(s *script, r1, r2, r3 *node) { runFromPartsAfterReload(s, r1, r2, r3, 1) }},
 	{name: "from-parts-with-only-staged-files", run: runFromPartsWithOnlyStagedFiles},
-	{name: "from-parts-after-drop", run: func(s *script, r1, _, r3 *node) { runFromPartsAfterStatement(s, r1, r3, "DROP") }},
-	{name: "from-parts-after-detach", run: func(s *script, r1, _, r3 *node) { runFromPartsAfterStatement(s, r1, r3, "DETACH") }},
+	{name: "from-parts-after-drop", run: func(s *script, r1, _, r3 *node) { runFromPartsAfterStatement(s, r1, r3, "DROP", confirmationStep) }},
+	{name: "from-parts-after-detach", run: func(s *script, r1, _, r3 *node) { runFromPartsAfterStatement(s, r1, r3, "DETACH", confirmationStep) }},
+	{name: "from-parts-of-format-1-after-drop", run: runFromPartsOfFormat1AfterDrop},
 	{name: "copy-returns-after-from-parts", run: func(s *script, r1, r2, r3 *node) { runCopyReturnsAfterFromParts(s, r1, r2, r3, false) }},
 	{name: "copy-returns-after-from-parts-and-merge", run: func(s *script, r1, r2, r3 *node) { runCopyReturnsAfterFromParts(s, r1, r2, r3, true) }},
 	{name: "journal-returns-after-from-parts", run: runJournalReturnsAfterFromParts},
@@ -74,7 +75,7 @@ func runFromPartsAfterReload(s *script, r1, r2, r3 *node, shift int) {
 }
 
 // r3 has missed a statement, and still has the part that it has removed from reads. OPTIMIZE precedes the inspection.
-func runFromPartsAfterStatement(s *script, r1, r3 *node, verb string) {
+func runFromPartsAfterStatement(s *script, r1, r3 *node, verb string, heldStep stepKind) {
 	s.saveNew("1")
 	s.waitForMerges(s.nodes[:]...)
 	r3.crash()
@@ -83,10 +84,19 @@ func runFromPartsAfterStatement(s *script, r1, r3 *node, verb string) {
 	s.waitForMerges(r1)
 	s.eraseJournals()
 	s.wipeRegistry("")
-	s.holdSteps(confirmationStep, r1)
+	s.holdSteps(heldStep, r1)
 	r1.commandRestore(replication.RestoreCommand{FromParts: true})
 	s.runFor(electionTime)
 	s.call(&replication.Request{Optimize: new("")})
+}
+
+// Format 1 has no IsUncertain, so only NeedsInspection marks a history that it has derived from part files. This build
+// sets both, so the script clears IsUncertain for one OPTIMIZE.
+func runFromPartsOfFormat1AfterDrop(s *script, r1, _, r3 *node) {
+	runFromPartsAfterStatement(s, r1, r3, "DROP", indexingStep)
+	r1.machine.Manifest().IsUncertain = false
+	s.call(&replication.Request{Optimize: new("")})
+	r1.machine.Manifest().IsUncertain = true
 }
 
 // A part is absent when the history is derived, and returns later. If isMerged is set, a merge has spanned its place by then.

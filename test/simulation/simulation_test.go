@@ -66,6 +66,15 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
+// These seeds have shown a violation (journal/LEAD-20.md).
+func TestRegressionSchedules(t *testing.T) {
+	for _, seed := range []uint64{930045026, 930139389, 930166556} {
+		if failure := newSchedule(seed).run(); failure != "" {
+			t.Errorf("violation with -first-seed %d: %s", seed, failure)
+		}
+	}
+}
+
 func TestScheduleIsDeterministic(t *testing.T) {
 	for seed := range uint64(2 * len(profiles)) {
 		first, second := newSchedule(seed), newSchedule(seed)

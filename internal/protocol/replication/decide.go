@@ -121,15 +121,19 @@ func maskAbandonedJournal(image *registry.Image, reports [replicaCount]*Report) 
 		if report == nil || image.IsUntouched && report.Last.Compare(image.Head.Last.Position) <= 0 {
 			continue
 		}
-		isAhead, lacksForcedEpoch := true, false
+		isAhead, lacksForcedEpoch, verifiedCount := true, false, 0
 		for index, other := range reports {
 			if other == nil || index == replica {
 				continue
 			}
 			isAhead = isAhead && report.Last.Epoch > other.Last.Epoch
 			lacksForcedEpoch = lacksForcedEpoch || other.ForcedIn > report.ForcedIn && other.Applied.Epoch >= other.ForcedIn
+			if other.State == Verified && other.ForcedIn != report.ForcedIn {
+				verifiedCount++
+			}
 		}
-		if isAhead && lacksForcedEpoch {
+		// Two verified replicas have every committed entry, even if the third has a higher forced epoch.
+		if isAhead && (lacksForcedEpoch || verifiedCount == quorumSize) {
 			reports[replica] = &Report{Process: report.Process, DiskID: report.DiskID, HasFiles: report.HasFiles}
 			break
 		}
