@@ -11,7 +11,7 @@ attempt stayed until an entry closed its ticket, and no entry is logged while th
 files of a ticket. If a start finds the marker and too few files, salvage sets those aside as `salvage-incomplete`.
 
 **Cost.** A refusal after the staging takes one more call and directory sync on each replica, and waits up to 2 s for a silent one. An insert into several
-partitions creates and deletes an empty file, without a further sync. The marker therefore survives a power loss only where a directory's changes become durable in order.
+partitions creates and deletes an empty file. [LOSS-49](LOSS-49.md) added its syncs.
 
 **Left.** A replica that cannot be reached at the refusal keeps its files until a ticket is closed. If every journal and the registry are lost first, they are replayed.
 Its disk equals that of a third replica which staged a saved insert and then stopped, and that is the last copy once the other two disks are erased.

@@ -55,9 +55,7 @@ func (g *group) discardDamagedStagedFiles(ctx context.Context, journaled manifes
 	if err != nil {
 		return
 	}
-	for _, path := range s.incompleteTickets {
-		s.logFailure("remove a staging marker", s.fs.Remove(path))
-	}
+	defer s.removeStagingMarkers(ctx)
 	if !mayHaveLostRows {
 		s.retireFiles(s.damagedStagedNames)
 		return

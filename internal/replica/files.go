@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -50,6 +51,7 @@ type fileSet struct {
 	damagedStagedNames []string
 	// incompleteTickets has the path of each stagingMarker whose ticket lacked a whole file at the start.
 	incompleteTickets map[manifest.Ticket]string
+	ticketLocks       sync.Map // See lockTicket.
 
 	temporaryCount atomic.Uint64
 	fileReferences
@@ -91,14 +93,15 @@ func openFileSet(h *Host, logger *slog.Logger, tableUUID string, disk *replicati
 			err = errors.Join(err, s.detach(s.getPartPath(name), name, reasonUnexpected))
 		}
 	}
-	var stagedError error
+	var stagedError, ticketError error
 	disk.Staged, stagedError = s.recoverStagedFiles(stagedFiles)
 	err = errors.Join(err, s.recoverStagingMarkers(markers, disk.Staged))
+	disk.IncompleteTickets, ticketError = s.listIncompleteTickets(disk.Staged)
 	salvaged, listError := s.fs.List(s.getPath(salvageDirectory))
 	for _, name := range salvaged {
 		disk.SalvageNames = append(disk.SalvageNames, strings.TrimPrefix(name, salvagePrefix))
 	}
-	return s, errors.Join(err, stagedError, listError)
+	return s, errors.Join(err, stagedError, ticketError, listError)
 }
 
 // recoverStagedFiles returns those of files that are whole. A replica that was behind can have thousands.

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"log/slog"
+	"os"
 	"syscall"
 	"testing"
 
@@ -31,6 +32,19 @@ func TestStartKeepsStagedFileThatFailsVerification(t *testing.T) {
 		}
 		if _, err := memory.Stat(path); err != nil {
 			t.Errorf("with read error %v, the staged file is gone: %v", readError, err)
+		}
+	}
+}
+
+func TestStagedFileFromBeforeMarkersMayBeIncomplete(t *testing.T) {
+	for version, expectedCount := range map[string]int{"1": 1, "2": 1, "4": 0} {
+		s, staged := &fileSet{fs: vfs.NewMem()}, inventory.StagedFile{Partition: "all"}
+		content, err := os.ReadFile("../storage/part/testdata/version" + version + ".part")
+		require.NoError(t, err)
+		require.NoError(t, s.fs.MkdirAll(partsDirectory, durable.DirectoryMode))
+		require.NoError(t, durable.WriteFile(s.fs, s.getPartPath(staged.FileName()), content))
+		if tickets, err := s.listIncompleteTickets([]inventory.StagedFile{staged}); err != nil || len(tickets) != expectedCount {
+			t.Errorf("part format %s: tickets %v and error %v, expected %d tickets", version, tickets, err, expectedCount)
 		}
 	}
 }

@@ -158,6 +158,7 @@ func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, st
 	defer reservation.release()
 	finishInsert := g.host.budget.beginInsert(sizeBytes)
 	defer finishInsert()
+	defer g.files.lockTicket(request.Ticket)()
 	r := &receiver{files: g.files, syncSlots: g.host.stageSyncSlots}
 	err = g.files.runWithStagingMarker(request, func() (err error) {
 		for index := 0; index < len(files) && err == nil; index++ {
@@ -165,11 +166,9 @@ func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, st
 		}
 		return r.finish(err)
 	})
-	if err == nil {
-		err = r.finish(g.files.syncParts())
-	}
 	g.recordStageResult(sizeBytes, err)
 	if err != nil {
+		g.files.logFailure("remove the files of a failed transfer", g.files.removeStagedFiles(request, files))
 		return fmt.Errorf("stage %d bytes: %w", sizeBytes, err)
 	}
 	g.host.metrics.stagedBytes.Add(float64(sizeBytes))

@@ -5,10 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -18,7 +24,10 @@ import (
 // A history from part files replays staged files, because they can hold saved rows. This file excludes those that cannot:
 // the files of a refused attempt, and those that a crash has left without the rest of their ticket.
 
-const stagingMarkerFormat = "%x_%d.%d.staging"
+const (
+	stagingMarkerFormat = "%x_%d.%d.staging"
+	markerCheckInterval = time.Second
+)
 
 // stagingMarker is an empty file that exists while the fileCount staged files of ticket are written or deleted.
 type stagingMarker struct {
@@ -35,21 +44,50 @@ func parseStagingMarker(name string) (marker stagingMarker, isMarker bool) {
 	return marker, err == nil && marker.formatName() == name
 }
 
-// runWithStagingMarker calls changeFiles, which writes or deletes all files of request.
+// runWithStagingMarker calls changeFiles, which writes or deletes all files of request, and makes that durable. A power loss can
+// keep any subset of a directory's unsynced changes, so a sync follows each step. After a failure the marker remains.
 func (s *fileSet) runWithStagingMarker(request *shard.StageRequest, changeFiles func() error) error {
-	if len(request.Parts) < 2 {
-		return changeFiles()
+	steps := []func() error{changeFiles}
+	if len(request.Parts) > 1 {
+		path := s.getPartPath(stagingMarker{request.Ticket, len(request.Parts)}.formatName())
+		steps = []func() error{func() error { return s.ensureStagingMarker(path) }, changeFiles, func() error { return s.fs.Remove(path) }}
 	}
-	path := s.getPartPath(stagingMarker{request.Ticket, len(request.Parts)}.formatName())
+	for _, runStep := range steps {
+		if err := runStep(); err != nil {
+			return err
+		}
+		if err := s.syncParts(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ensureStagingMarker keeps an existing file at path, which vfs.FS.Create would unlink first.
+func (s *fileSet) ensureStagingMarker(path string) error {
+	if _, err := s.fs.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err = file.Close(); err == nil {
-		err = changeFiles()
+	return file.Close()
+}
+
+// lockTicket serializes the handlers of one ticket, which share its marker. That of a canceled transfer can outlive its caller.
+func (s *fileSet) lockTicket(ticket manifest.Ticket) (unlock func()) {
+	unlocked := make(chan struct{})
+	for {
+		previous, isLocked := s.ticketLocks.LoadOrStore(ticket, unlocked)
+		if !isLocked {
+			return func() {
+				s.ticketLocks.Delete(ticket)
+				close(unlocked)
+			}
+		}
+		<-previous.(chan struct{})
 	}
-	s.logFailure("remove a staging marker", s.fs.Remove(path))
-	return err
 }
 
 // recoverStagingMarkers takes the markers and the whole staged files that an earlier process has left. It durably removes the
@@ -68,6 +106,56 @@ func (s *fileSet) recoverStagingMarkers(markers []stagingMarker, files []invento
 		}
 	}
 	return err
+}
+
+// removeStagingMarkers removes the marker of each of incompleteTickets once no staged or salvaged file has that ticket.
+func (s *fileSet) removeStagingMarkers(ctx context.Context) {
+	for remaining := maps.Clone(s.incompleteTickets); ; {
+		usedTickets, err := s.findDurableTickets()
+		s.logFailure("list the staged files", err)
+		for ticket, path := range remaining {
+			if err == nil && !usedTickets[ticket] {
+				s.logFailure("remove a staging marker", s.fs.Remove(path))
+				delete(remaining, ticket)
+			}
+		}
+		if len(remaining) == 0 || !wait.Sleep(ctx, markerCheckInterval) {
+			return
+		}
+	}
+}
+
+// findDurableTickets returns the tickets of the staged and salvaged files. A power loss cannot bring back a file of another.
+func (s *fileSet) findDurableTickets() (map[manifest.Ticket]bool, error) {
+	tickets := map[manifest.Ticket]bool{}
+	for _, directory := range []string{partsDirectory, salvageDirectory} { // In the order in which files move.
+		names, err := s.fs.List(s.getPath(directory))
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			if staged, isStaged := inventory.ParseStagedFileName(strings.TrimPrefix(name, salvagePrefix)); isStaged {
+				tickets[staged.Ticket] = true
+			}
+		}
+	}
+	return tickets, errors.Join(s.syncParts(), durable.SyncDirectory(s.fs, s.getPath(salvageDirectory)))
+}
+
+// listIncompleteTickets returns the tickets of which this replica may never have had all files: those with a marker, and those
+// of files whose format is older than the markers.
+func (s *fileSet) listIncompleteTickets(files []inventory.StagedFile) ([]manifest.Ticket, error) {
+	tickets := slices.Collect(maps.Keys(s.incompleteTickets))
+	for _, staged := range files {
+		precedesMarkers, err := backupDirectory{s.fs, s.getPath(partsDirectory)}.isVersion1Or2(staged.FileName())
+		if err != nil {
+			return nil, err
+		}
+		if precedesMarkers {
+			tickets = append(tickets, staged.Ticket)
+		}
+	}
+	return tickets, nil
 }
 
 // listStagedFiles validates request, and returns its files.
@@ -98,8 +186,13 @@ func (g *group) handleUnstage(ctx context.Context, request *shard.StageRequest, 
 	if err := g.postAndWait(ctx, func() { g.machine.RemoveStagedFiles(files) }); err != nil {
 		return err
 	}
-	s := g.files
-	err = s.runWithStagingMarker(request, func() (err error) {
+	defer g.files.lockTicket(request.Ticket)()
+	return g.files.removeStagedFiles(request, files)
+}
+
+// removeStagedFiles durably deletes those of files that exist, and then the marker of request.
+func (s *fileSet) removeStagedFiles(request *shard.StageRequest, files []inventory.StagedFile) error {
+	return s.runWithStagingMarker(request, func() (err error) {
 		for _, staged := range files {
 			if removeError := s.fs.Remove(s.getPartPath(staged.FileName())); !errors.Is(removeError, fs.ErrNotExist) {
 				err = errors.Join(err, removeError)
@@ -107,5 +200,4 @@ func (g *group) handleUnstage(ctx context.Context, request *shard.StageRequest, 
 		}
 		return err
 	})
-	return errors.Join(err, s.syncParts())
 }

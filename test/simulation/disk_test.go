@@ -102,6 +102,7 @@ type disk struct {
 	unsyncedWrites          []*journalWrite
 	files, durableFiles     map[string][]insertRecord
 	unsyncedRenames         []rename
+	markedTickets           []manifest.Ticket // Those whose staging marker has remained.
 	salvage                 map[string][]insertRecord
 	quarantined             []namedFile
 	catalog                 *catalogVersion // Nil if the node has no copy.
@@ -183,7 +184,7 @@ func (d *disk) createFile(name string, records []insertRecord) {
 // copyDurable returns the disk as a power loss that keeps nothing unsynced would leave it.
 func (d *disk) copyDurable() *disk {
 	return &disk{
-		id: d.id, state: d.state, catalog: d.catalog, vote: d.vote, hasLostVotes: d.hasLostVotes,
+		id: d.id, state: d.state, catalog: d.catalog, vote: d.vote, hasLostVotes: d.hasLostVotes, markedTickets: slices.Clip(d.markedTickets),
 		journal: d.durableJournal.clone(), durableJournal: d.durableJournal.clone(),
 		files: maps.Clone(d.durableFiles), durableFiles: maps.Clone(d.durableFiles), salvage: maps.Clone(d.salvage), quarantined: d.quarantined,
 	}

@@ -71,7 +71,7 @@ func (g *group) startNodes() {
 
 func (n *node) start() {
 	n.log("%s starts", names[n.replica])
-	disk := replication.Disk{Journal: n.disk.journal.load(), SalvageNames: slices.Collect(maps.Keys(n.disk.salvage))}
+	disk := replication.Disk{Journal: n.disk.journal.load(), SalvageNames: slices.Collect(maps.Keys(n.disk.salvage)), IncompleteTickets: n.disk.markedTickets}
 	n.disk.syncDirectory()
 	for _, name := range slices.Sorted(maps.Keys(n.disk.files)) {
 		if file, isPart := inventory.ParseFileName(name); isPart {

@@ -7,6 +7,7 @@ import (
 var salvageScenarios = []scenario{
 	{name: "assumed-lost-replica-returns", run: runAssumedLostReplicaReturns},
 	{name: "last-copy-is-staged", adjustLimits: useFrequentCheckpoints, run: runLastCopyIsStaged},
+	{name: "staged-sibling-of-lost-part", destroysRows: true, run: runStagedSiblingOfLostPart},
 	{name: "replay-after-drop", run: runReplayAfterDrop},
 	{name: "replay-after-ttl-drop", run: runReplayAfterTTLDrop},
 	{name: "drop-during-replay", run: runDropDuringReplay},
@@ -37,6 +38,24 @@ func runAssumedLostReplicaReturns(s *script, r1, r2, r3 *node) {
 	s.wipeRegistry("")
 	r3.start()
 	s.assumeLost(r3, r1, r2)
+}
+
+// r2 has the only copy of a saved insert, as two staged files, and loses one of them.
+func runStagedSiblingOfLostPart(s *script, r1, r2, r3 *node) {
+	r3.crash()
+	appends := holdCommitIndex(s, r1, r2)
+	saved := s.saveNew("1", "3")
+	lostName := r2.machine.Inventory().ListStagedFiles()[0].FileName()
+	r2.crash()
+	s.restartWithDisk(r1, newDisk())
+	r2.destroyFile(namedFile{lostName, r2.disk.files[lostName]})
+	appends.stop()
+	s.wipeRegistry("")
+	r3.start()
+	s.assumeLost(r3, r1, r2)
+	r2.start()
+	s.waitForSync(r3, r1, r2)
+	s.checkCopies(saved, "3", 1)
 }
 
 // abandonInsert makes r2 lead a history without an insert that r1, which is isolated, has journaled.

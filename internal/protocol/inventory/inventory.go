@@ -38,6 +38,8 @@ type Inventory struct {
 	gapSummary    *gapSummary         // Nil if it has to be computed again.
 	version       uint64
 	actions       Actions
+
+	incompleteTickets []manifest.Ticket // See AddIncompleteTickets.
 }
 
 type partition struct {
@@ -137,9 +139,13 @@ func (v *Inventory) RemoveStagedFiles(files []StagedFile) {
 // does not say which entry a file belongs to.
 type stagedFilter func(StagedFile) bool
 
+func getTicket(entry *manifest.Entry) manifest.Ticket {
+	return manifest.Ticket{Epoch: entry.Position.Epoch, Sequence: entry.Insert.TicketSequence}
+}
+
 // matchTicket selects the files that were staged for the insert entry.
 func matchTicket(entry *manifest.Entry) stagedFilter {
-	ticket := manifest.Ticket{Epoch: entry.Position.Epoch, Sequence: entry.Insert.TicketSequence}
+	ticket := getTicket(entry)
 	return func(staged StagedFile) bool { return staged.Ticket == ticket }
 }
 
@@ -216,9 +222,14 @@ func (v *Inventory) activateFile(file File, isSelected stagedFilter) bool {
 // SetSalvagedNames records the former names of the files that an earlier process has moved to the salvage directory.
 func (v *Inventory) SetSalvagedNames(names []string) { v.salvagedNames = names }
 
+// AddIncompleteTickets records the tickets of which this replica may have staged only some files.
+func (v *Inventory) AddIncompleteTickets(tickets ...manifest.Ticket) {
+	v.incompleteTickets = append(v.incompleteTickets, tickets...)
+}
+
 // SalvageInsert salvages the staged files of an insert entry that is cut from the journal. The insert
 // may have been acknowledged on a branch that was then abandoned. If it was not, its outcome is unknown,
-// so a replay is allowed. An insert of which a part is absent must not appear, and is only kept, unless
+// so a replay is allowed. An insert that was staged only in part must not appear, and is only kept, unless
 // another part has its final name or is salvaged already: a crash has then interrupted the renames.
 func (v *Inventory) SalvageInsert(entry *manifest.Entry) {
 	held := slices.DeleteFunc(slices.Clone(entry.Insert.Parts), func(part manifest.NewPart) bool { return !v.Holds(entry, part) })
@@ -230,7 +241,7 @@ func (v *Inventory) SalvageInsert(entry *manifest.Entry) {
 		return v.partitions[part.Partition].hasFile(getInsertedFile(entry.Position, part))
 	})
 	destination := &v.actions.Salvage
-	if len(held) < len(entry.Insert.Parts) && !wasRenamed {
+	if len(held) < len(entry.Insert.Parts) && !wasRenamed && slices.Contains(v.incompleteTickets, getTicket(entry)) {
 		destination = &v.actions.Incomplete
 	}
 	for _, part := range held {

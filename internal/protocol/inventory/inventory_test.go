@@ -153,6 +153,7 @@ func TestIncompleteInsertIsSalvagedOnlyIfItWasApplied(t *testing.T) {
 	entry := &manifest.Entry{Position: manifest.Position{Epoch: 1, Index: 3}, Insert: &manifest.Insert{Parts: parts}}
 	for expectedCount, files := range [][]File{nil, {getInsertedFile(entry.Position, parts[0])}} {
 		local := New(files, []StagedFile{{Ticket: manifest.Ticket{Epoch: 1}, Partition: "b", RowCount: 2}})
+		local.AddIncompleteTickets(manifest.Ticket{Epoch: 1})
 		local.SalvageInsert(entry)
 		if salvaged := local.actions.Salvage; len(salvaged) != expectedCount || len(local.actions.Incomplete) != 1-expectedCount {
 			t.Errorf("with the files %v: salvaged %q and kept %q, expected %d salvaged and the others kept", files, salvaged, local.actions.Incomplete, expectedCount)

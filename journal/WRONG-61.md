@@ -1,0 +1,13 @@
+# WRONG-61: the staging marker was removed before its files
+
+**Found by** a check of the fix of [WRONG-34](WRONG-34.md). A transfer of two parts failed after the first, and so did the deletion of that one.
+`--from-parts` then stored one partition of the refused insert.
+
+**Cause.** The marker was removed whatever the result. A replica that found a marker at its start also removed it once it was in sync, although the files could remain.
+
+**Fix.** After a failure the marker stays until the deletion of all files is durable. One from an earlier process stays until no staged or salvaged file has its ticket.
+The transfer and the deletion of one ticket no longer overlap.
+
+**Cost.** While such a marker remains, its replica lists two directories each second.
+
+**Test.** Both cases of `TestStagingMarkerOutlastsItsFiles` fail without the fix.
