@@ -77,6 +77,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-47](LOSS-47.md): A nested NULL date became local midnight
 - [LOSS-48](LOSS-48.md): A read error of standard input counted as its end
 - [LOSS-49](LOSS-49.md): The staged files of a saved insert counted as an incomplete transfer
+- [LOSS-50](LOSS-50.md): Equal inserts of two users counted as one despite DEFAULT currentUser()
+- [LOSS-51](LOSS-51.md): An omitted default that derived from now() was outside the hash
 
 ### Doubled rows and wrong answers
 
@@ -137,7 +139,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-55](WRONG-55.md): sum(cost / 1000 * 1.19) was 0
 - [WRONG-56](WRONG-56.md): An automatic retry of a load undid a drop
 - [WRONG-57](WRONG-57.md): A forced load doubles a retry after an assumed loss (open)
-- [WRONG-58](WRONG-58.md): The hash of an omitted default depends on the batches (open)
+- [WRONG-58](WRONG-58.md): The hash of an omitted default depended on the batches
 - [WRONG-59](WRONG-59.md): A partial retry loses its content ID (open)
 - [WRONG-61](WRONG-61.md): The staging marker was removed before its files
 - [WRONG-64](WRONG-64.md): A Parquet TIME became a bare number in a string column

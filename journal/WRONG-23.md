@@ -16,7 +16,7 @@ token it is tried after a conflict. Without one it is looked up in its shard, un
 ## Cost
 
 A table with a map hashes its values twice, and sorts each map. That was not measured. `INSERT ... SELECT` keeps the order of its query. A backup from before
-the upgrade does not match an insert with unsorted maps that was sent again after it.
+the upgrade matches a retry after it since [LOSS-50](LOSS-50.md).
 
 ## Test
 

@@ -43,6 +43,8 @@ type ReaderOptions struct {
 	DefersRangeCheck func(column.Field) bool
 	// RecordColumnNames, if not nil, is called if the input names its columns.
 	RecordColumnNames func()
+	// RecordLegacyBatch, if not nil, gets the rows at which the reader of data format 2 began a batch, in ascending order. It can omit row 0, and repeat one.
+	RecordLegacyBatch func(startRow int)
 	// DroppedFields are former columns. Where SkipUnknownFields would skip one by its name, a batch has its values, which
 	// identify the insert. A value that its type cannot hold is skipped.
 	DroppedFields []column.Field

@@ -47,6 +47,7 @@ func (r *parquetReader) Read() (*Batch, error) {
 			if batch, r.err = newTypedBatch("Parquet", fields, block, r.skippedNames, r.rowCount, r.options); r.err == nil {
 				replaceNestedNulls(batch, r.options)
 				r.splitter, r.rowCount = newBatchSplitter(batch, r.options), r.rowCount+block.RowCount
+				r.options.noteLegacyBatch(r.rowCount - r.file.CountReadGroupRows())
 			}
 		}
 	}

@@ -116,6 +116,7 @@ func (r *rowReader) decodeBatch() error {
 			var length int
 			if length, err = r.decoder.decodeRow(r.buffer[r.position:]); err == nil {
 				r.position, sizeBytes = r.position+length, sizeBytes+length
+				builder.legacyBatch.addInput(length, r.precedingRowCount+builder.rowCount, &builder.options)
 				continue
 			}
 			builder.rollBackRow()

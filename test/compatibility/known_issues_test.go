@@ -16,13 +16,19 @@ import (
 
 func startUpgradedCluster(t *testing.T) *clustertest.Cluster {
 	t.Helper()
-	cluster := startCluster(t, 1)
-	require.NoError(t, cluster.RestoreSnapshot(t.Context(), loadArchive(t, cluster, "testdata/version2.zip")))
+	cluster := startArchive(t, 1, "testdata/version2.zip")
+	syncReplicas(t, cluster)
+	return cluster
+}
+
+func startArchive(t *testing.T, shardCount int, path string) *clustertest.Cluster {
+	t.Helper()
+	cluster := startCluster(t, shardCount)
+	require.NoError(t, cluster.RestoreSnapshot(t.Context(), loadArchive(t, cluster, path)))
 	for _, node := range cluster.Nodes {
 		require.NoError(t, node.Start(t.Context()))
 	}
 	runRestore(t, cluster)
-	syncReplicas(t, cluster)
 	return cluster
 }
 

@@ -75,3 +75,12 @@ func (n *Node) WaitForResult(t testing.TB, query, expected string) {
 		return err
 	})
 }
+
+// ConnectAs returns n with a client of the named user. It requires a cluster without accounts, which accepts any name.
+func (n *Node) ConnectAs(t testing.TB, user string) *Node {
+	options := n.ClientOptions
+	options.User = user
+	connection := client.New(options)
+	t.Cleanup(connection.Close)
+	return &Node{Node: n.Node, Client: connection}
+}

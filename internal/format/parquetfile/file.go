@@ -255,3 +255,8 @@ func (f *File) ReadRows(columnIndexes []int) ([]column.Field, *column.Block, err
 	}
 	return fields, block, nil
 }
+
+// CountReadGroupRows returns how many rows of the current row group ReadRows has returned. It requires a successful call of that.
+func (f *File) CountReadGroupRows() int {
+	return int(f.reader.group.NumRows - f.reader.remainingRowCount)
+}

@@ -16,6 +16,7 @@ type Program struct {
 	reservation     Reservation
 
 	dependsOnSession bool
+	dependsOnUser    bool
 	isRepeatable     bool
 	timeZones        []string
 }
@@ -47,6 +48,9 @@ func (p *Program) IsRepeatable() bool { return p.isRepeatable }
 
 // DependsOnSession reports whether a result depends on the Database, the User or the HostName of the options.
 func (p *Program) DependsOnSession() bool { return p.dependsOnSession }
+
+// DependsOnUser reports whether a result depends on the User of the options.
+func (p *Program) DependsOnUser() bool { return p.dependsOnUser }
 
 // ListTimeZones returns the time zones that the expressions name.
 func (p *Program) ListTimeZones() []string { return p.timeZones }

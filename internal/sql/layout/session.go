@@ -40,8 +40,8 @@ func (l *Layout) RemoveSession(block *column.Block, supplied []column.Vector, mi
 		return block, nil
 	}
 	vectors, recomputed := slices.Clone(block.Vectors), make([][]uint8, len(supplied))
-	for index, program := range l.defaults {
-		if !dependsOnSession(program) {
+	for index, isAffected := range l.markDependents(dependsOnSession, func(int) bool { return false }) {
+		if !isAffected {
 			continue
 		}
 		if vectors[index] = supplied[index]; missing != nil {
@@ -55,14 +55,46 @@ func (l *Layout) RemoveSession(block *column.Block, supplied []column.Vector, mi
 // of the same rows.
 func (l *Layout) IsConstantWithoutSession(index int) bool {
 	l = cmp.Or(l.withoutSession, l)
-	canVary := make([]bool, len(l.defaults))
-	hasVaryingInput := func(program *expr.Program) bool {
-		return slices.ContainsFunc(program.UsedInputs(), func(inputIndex int) bool { return canVary[inputIndex] })
-	}
-	for _, columnIndex := range l.defaultOrder {
-		if program := l.defaults[columnIndex]; program != nil {
-			canVary[columnIndex] = !program.IsDeterministic() || hasVaryingInput(program)
+	canVary := l.markDependents(func(program *expr.Program) bool { return !program.IsDeterministic() }, func(int) bool { return false })
+	return l.defaults[index].IsRepeatable() && !l.hasMarkedInput(index, canVary)
+}
+
+// ListUserColumns returns the indexes of the columns whose expression calls currentUser().
+func (l *Layout) ListUserColumns() (indexes []int) {
+	for index, program := range cmp.Or(l.withoutSession, l).defaults {
+		if program != nil && program.DependsOnUser() {
+			indexes = append(indexes, index)
 		}
 	}
-	return l.defaults[index].IsRepeatable() && !hasVaryingInput(l.defaults[index])
+	return indexes
+}
+
+// ListDerivedColumns returns the indexes of the listed columns whose expression is deterministic, but reads the time or a
+// random value through columns that are not listed.
+func (l *Layout) ListDerivedColumns(isListed func(index int) bool) (indexes []int) {
+	if l.volatileColumns == nil {
+		return nil
+	}
+	l = cmp.Or(l.withoutSession, l)
+	canVary := l.markDependents(func(program *expr.Program) bool { return !program.IsRepeatable() }, isListed)
+	for index, program := range l.defaults {
+		if l.hasMarkedInput(index, canVary) && program.IsDeterministic() && isListed(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// markDependents marks each column whose expression satisfies isSource or reads a marked column, unless it is excluded.
+func (l *Layout) markDependents(isSource func(*expr.Program) bool, isExcluded func(index int) bool) []bool {
+	isMarked := make([]bool, len(l.defaults))
+	for _, index := range l.defaultOrder {
+		program := l.defaults[index]
+		isMarked[index] = program != nil && !isExcluded(index) && (isSource(program) || l.hasMarkedInput(index, isMarked))
+	}
+	return isMarked
+}
+
+func (l *Layout) hasMarkedInput(index int, isMarked []bool) bool {
+	return slices.ContainsFunc(l.listInputs(index), func(inputIndex int) bool { return isMarked[inputIndex] })
 }

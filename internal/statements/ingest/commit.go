@@ -110,7 +110,8 @@ func (s *Service) lookUpBlock(ctx context.Context, request *commitRequest) outco
 			if !selections[0].IsFenceInWindow {
 				s.passedFences.Store(request.getFence())
 			}
-			if selections[0].OriginID != request.keys.OriginID {
+			originID := selections[0].OriginID // It is 0 if the dropped attempt is from before the upgrade.
+			if originID != request.keys.OriginID && (!request.isLookup || request.isLegacy && originID == 0) {
 				return nil, nil, errBlockDropped
 			}
 			return nil, nil, errBlockAbsent

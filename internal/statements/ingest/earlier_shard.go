@@ -68,7 +68,8 @@ func (s *Service) hasPassedFence(request *commitRequest) bool {
 func (i *Insert) listLookups(request *commitRequest, identities []identity) (lookups []*commitRequest) {
 	for _, identity := range identities {
 		lookup := i.makeCommitRequest(request.ctx, identity)
-		if identity.isRequest && i.mayRepeatRequest() && i.mayHaveEarlierShard() {
+		lookup.isLookup = !identity.hasEarlierScope // Its conflicts and dropped rows count like those of request.
+		if (identity.hasEarlierScope || identity.isRequest && i.mayRepeatRequest()) && i.mayHaveEarlierShard() {
 			lookups = append(lookups, i.copyToShards(lookup)...)
 		} else {
 			lookups = append(lookups, lookup)
@@ -127,7 +128,7 @@ func (s *Service) findEarlierAttempt(ctx context.Context, lookups []*commitReque
 	running.Wait()
 	var dropped *commitRequest
 	for index, lookup := range lookups {
-		if errors.Is(outcomes[index].err, errBlockDropped) && !lookup.isLookup {
+		if errors.Is(outcomes[index].err, errBlockDropped) {
 			dropped = lookup
 		}
 		if hasRows[index] {

@@ -39,7 +39,7 @@ func (s *Service) WatchFences(ctx context.Context, listTables func() []*schema.T
 
 // canNeedOtherShards reports whether any insert into table can have a lookup outside its own shard.
 func (s *Service) canNeedOtherShards(table *schema.Table) bool {
-	hasOtherIdentities := hasChangedColumns(table) || hasMapColumn(table.Columns)
+	hasOtherIdentities := hasChangedColumns(table) || hasMapColumn(table.Columns) || hasVolatileDefault(table)
 	return table.ShardCount > 1 && hasOtherIdentities && !s.isFenceRecorded(table)
 }
 

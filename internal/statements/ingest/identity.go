@@ -24,10 +24,21 @@ type identity struct {
 	routingID   schema.BlockID  // Selects the shard. All identities of an insert have the same.
 	keys        schema.InsertKeys
 	// isLookup marks the identity that an attempt had under another definition. It applies only if the shard has rows of it.
-	isLookup      bool
-	isPositional  bool // See manifest.Block.
-	precedesFence bool // The lookup can find only an insert from before the shard's fence. See manifest.Manifest.IsFenceInWindow.
-	isRequest     bool // The lookup is that of a FallbackToken.
+	isLookup        bool
+	isPositional    bool // See manifest.Block.
+	precedesFence   bool // The lookup can find only an insert from before the shard's fence. See manifest.Manifest.IsFenceInWindow.
+	isRequest       bool // The lookup is that of a FallbackToken.
+	isLegacy        bool // The lookup is one of listLegacyLookups.
+	hasEarlierScope bool // The lookup has a scope from before an ALTER, and so an alias of its own.
+}
+
+// addID gives the identity a further block ID, unless it has three.
+func (content *identity) addID(blockID schema.BlockID) {
+	if content.aliasID == (schema.BlockID{}) {
+		content.aliasID = blockID
+	} else {
+		content.keys.RequestID = cmp.Or(content.keys.RequestID, blockID)
+	}
 }
 
 // identityKind says what the block ID of an insert derives from.
@@ -69,7 +80,7 @@ func (i *Insert) listIdentities() iter.Seq[identity] {
 	case i.hasTokenIdentity():
 		return i.yieldTokenIdentities
 	case i.identityKind == contentIdentity:
-		return slices.Values(i.addFallbackToken(append(i.listUnsortedIdentities(), i.listContentIdentities(i.values)...)))
+		return slices.Values(i.listTokenlessIdentities())
 	}
 	var blockID schema.BlockID
 	_, _ = rand.Read(blockID[:]) // Documented never to fail.
@@ -96,7 +107,7 @@ func (i *Insert) yieldTokenIdentities(yield func(identity) bool) {
 		endIDs = append(endIDs, 0)
 	}
 	if i.options.Columns == nil && i.input.hasNames {
-		endIDs = append(endIDs, i.values.listAddedColumns()...)
+		endIDs = append(endIDs, i.values.listAddedColumns(i.values.supplied)...)
 	}
 	for _, endID := range endIDs {
 		if !yield(makeTokenIdentity(cmp.Or(i.unsortedValues, i.values).sum(endID))) {
@@ -144,35 +155,37 @@ func (i *Insert) listContentIdentities(values *valueHasher) []identity {
 	return []identity{previous, current}
 }
 
-// listUnsortedIdentities returns the lookups of an attempt that was saved before maps were sorted.
-func (i *Insert) listUnsortedIdentities() []identity {
-	if i.unsortedValues == nil || i.service.getPassedFenceVersion(i.table) != 0 || i.unsortedValues.sum(0) == i.values.sum(0) {
-		return nil
+// listTokenlessIdentities returns the lookups of an insert that its content identifies, and then its own identity.
+func (i *Insert) listTokenlessIdentities() (identities []identity) {
+	contents, scopes := i.listContentIdentities(i.values), i.listScopes()
+	content := contents[len(contents)-1]
+	current := content.applyScope(scopes[0])
+	var requestID schema.BlockID
+	if i.options.FallbackToken != "" { // Its attempts count once, also after the window of their content.
+		request := i.makeRequestLookup(content, scopes[0])
+		identities, requestID = append(identities, request), request.blockID
 	}
-	identities := i.listContentIdentities(i.unsortedValues)
-	for index := range identities {
-		identities[index].isLookup, identities[index].precedesFence = true, true
+	current.addID(requestID)
+	identities = append(identities, i.listLegacyLookups(contents, current, scopes[0])...)
+	for _, previous := range contents[:len(contents)-1] {
+		previous = previous.applyScope(scopes[0])
+		previous.addID(current.blockID)
+		identities = append(identities, previous)
 	}
-	return identities
-}
-
-// addFallbackToken makes the attempts with one FallbackToken count once, also after the window of their content.
-func (i *Insert) addFallbackToken(identities []identity) []identity {
-	if i.options.FallbackToken == "" {
-		return identities
+	for _, scope := range scopes[1:] {
+		earlier := content.applyScope(scope)
+		earlier.isLookup, earlier.precedesFence, earlier.hasEarlierScope = true, true, true
+		earlier.addID(requestID)
+		identities = append(identities, earlier)
 	}
-	current := &identities[len(identities)-1]
-	lookup := i.makeRequestLookup(*current)
-	if current.aliasID == (schema.BlockID{}) {
-		current.aliasID = lookup.blockID
-	} else {
-		current.keys.RequestID = lookup.blockID
-	}
-	return slices.Insert(identities, 0, lookup)
+	return append(identities, current)
 }
 
 // makeRequestLookup returns the lookup of the attempts with the FallbackToken and the input of content. A token never hides other rows.
-func (i *Insert) makeRequestLookup(content identity) identity {
+func (i *Insert) makeRequestLookup(content identity, scope string) identity {
+	if scope != "" || hasChangedColumns(i.table) { // The digests of another attempt can have another scope.
+		content.keys.ValueDigest, content.keys.InputDigest = schema.Digest{}, schema.Digest{}
+	}
 	inputID := cmp.Or(content.aliasID, content.blockID)
 	return identity{
 		blockID:     schema.BlockID(combineHashes(schema.ContentHash(makeTokenID(i.options.FallbackToken)), schema.ContentHash(inputID))),

@@ -63,10 +63,13 @@ type Insert struct {
 	isHashComplete bool
 	// unsortedValues hashes maps in the order of the input, as older records did. It is nil for a table without one.
 	unsortedValues *valueHasher
+	legacyBatches  legacyBatches
 	// hasSkippedField and hasDroppedField say that the input has a field which the table never had, or no longer has.
 	hasSkippedField, hasDroppedField bool
 	// convertsDroppedField says that a field has another type than its dropped column. Its hash can then differ from that before the drop.
 	convertsDroppedField bool
+	// hasUserDefault says that a row takes a default that calls currentUser().
+	hasUserDefault bool
 
 	admission  *Admission
 	partitions []*partitionRows

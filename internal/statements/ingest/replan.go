@@ -57,6 +57,9 @@ func (i *Insert) replan(ctx context.Context, cause error) error {
 	if err != nil {
 		return err
 	}
+	if i.canChangeScope(table, tableLayout) {
+		return i.createOutdatedError()
+	}
 	for _, partition := range i.partitions {
 		partition.hasUnexpiredRun = partition.hasUnexpiredRun || partition.runs != nil && table.TTL != i.table.TTL
 	}

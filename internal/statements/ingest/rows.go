@@ -47,6 +47,17 @@ type suppliedColumns struct {
 	missing [][]uint8
 }
 
+func (s suppliedColumns) hasOmittedValue(index int) bool {
+	return s.vectors[index] == nil || slices.Contains(s.getMissing(index), 1)
+}
+
+func (s suppliedColumns) getMissing(index int) []uint8 {
+	if s.missing == nil {
+		return nil
+	}
+	return s.missing[index]
+}
+
 // addBatch converts, completes, hashes and buffers the rows of batch. A few bytes of input can become a row of megabytes,
 // so a batch whose complete rows would exceed the chunk size is divided, and the insert can spill between the chunks.
 func (i *Insert) addBatch(batch *format.Batch) error {
@@ -77,6 +88,7 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 		if err != nil {
 			return err
 		}
+		i.hasUserDefault = i.hasUserDefault || slices.ContainsFunc(i.layout.ListUserColumns(), supplied.hasOmittedValue)
 		i.hashBatch(i.values, batch, supplied, hashed)
 		if i.unsortedValues != nil {
 			i.hashBatch(i.unsortedValues, batch, supplied, hashed)
@@ -257,17 +269,21 @@ func (i *Insert) hashBatch(values *valueHasher, batch *format.Batch, supplied su
 	if i.identityKind != contentIdentity || !i.table.Deduplication.FollowsEngine {
 		return
 	}
+	isListed := func(index int) bool {
+		_, isListed := i.columnIndexes[i.table.Columns[index].Name]
+		return isListed
+	}
 	for _, index := range i.layout.ListVolatileColumns() {
-		target := &i.table.Columns[index]
-		switch _, isListed := i.columnIndexes[target.Name]; {
-		case isListed && supplied.vectors[index] == nil:
-			values.addVolatileDefaults(target, block.Vectors[index], nil)
-		case isListed && supplied.missing != nil && slices.Contains(supplied.missing[index], 1):
-			values.addVolatileDefaults(target, block.Vectors[index], supplied.missing[index])
-		default:
-			continue
+		if isListed(index) && supplied.hasOmittedValue(index) {
+			values.volatile = values.addDefaults(values.volatile, &i.table.Columns[index], block.Vectors[index], supplied.getMissing(index))
+			i.legacyBatches.recordDefaults(values.supplied.rowCount, block.RowCount, supplied.getMissing(index))
+			values.hasVaryingDefault = values.hasVaryingDefault || !i.layout.IsConstantWithoutSession(index)
 		}
-		values.hasVaryingDefault = values.hasVaryingDefault || !i.layout.IsConstantWithoutSession(index)
+	}
+	for _, index := range i.layout.ListDerivedColumns(isListed) {
+		if supplied.hasOmittedValue(index) {
+			values.derived = values.addDefaults(values.derived, &i.table.Columns[index], block.Vectors[index], supplied.getMissing(index))
+		}
 	}
 }
 

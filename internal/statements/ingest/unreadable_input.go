@@ -69,10 +69,13 @@ func (i *Insert) listInputLookups(ctx context.Context) (lookups []*commitRequest
 	if i.identityKind != contentIdentity {
 		return lookups
 	}
-	alias := identity{blockID: schema.MakeContentID(inputHash), window: i.window, keys: computeInputKeys("")}
-	lookups = append(lookups, i.copyToShards(i.makeCommitRequest(ctx, alias))...)
+	alias := identity{blockID: schema.MakeContentID(inputHash), keys: computeInputKeys("")}
+	for _, scope := range i.listInputScopes() {
+		scoped := identity{aliasID: alias.blockID, keys: alias.keys}.applyScope(scope)
+		lookups = append(lookups, i.copyToShards(i.makeCommitRequest(ctx, identity{blockID: scoped.aliasID, window: i.window, keys: scoped.keys}))...)
+	}
 	if i.mayRepeatRequest() {
-		lookups = append(lookups, i.copyToShards(i.makeCommitRequest(ctx, i.makeRequestLookup(alias)))...)
+		lookups = append(lookups, i.copyToShards(i.makeCommitRequest(ctx, i.makeRequestLookup(alias, "")))...)
 	}
 	return lookups
 }

@@ -21,6 +21,7 @@ type valueHasher struct {
 	supplied  *contentHasher
 	unordered *unorderedHasher // If not nil, it replaces supplied.
 	volatile  *contentHasher   // Of the defaults that count. Nil while there is none.
+	derived   *contentHasher   // Of the omitted values of layout.ListDerivedColumns. Nil while there is none.
 	// hasVaryingDefault says that volatile can differ between two inserts with the same input.
 	hasVaryingDefault bool
 	// namesakes lists, for the name of each dropped column in the input, the columns that hold its values so far.
@@ -97,14 +98,25 @@ func isReversible(original, converted column.Vector, from, to *column.Type) bool
 	return true
 }
 
-// addVolatileDefaults adds the values that a default such as now() gave to the current batch. missing is 1 for those
-// rows, or nil if they are all rows.
-func (h *valueHasher) addVolatileDefaults(target *schema.Column, vector column.Vector, missing []uint8) {
-	if h.volatile == nil {
-		h.volatile = contentHashers.Get().(*contentHasher)
+// addDefaults adds the values that a default such as now() gave to the current batch to hasher, or to a new one if that is nil,
+// and returns it. missing is 1 for those rows, or nil if they are all rows.
+func (h *valueHasher) addDefaults(hasher *contentHasher, target *schema.Column, vector column.Vector, missing []uint8) *contentHasher {
+	if hasher == nil {
+		hasher = contentHashers.Get().(*contentHasher)
 	}
-	h.volatile.rowCount = h.supplied.rowCount
-	h.volatile.addColumn(target.ID, target.Type, vector, column.MapSlice(missing, func(flag uint8) uint8 { return 1 - flag }))
+	hasher.rowCount = h.supplied.rowCount
+	hasher.addColumn(target.ID, target.Type, vector, column.MapSlice(missing, func(flag uint8) uint8 { return 1 - flag }))
+	hasher.rowCount = 0 // The sum covers it, and must not depend on the batches.
+	return hasher
+}
+
+// summarizeDerivedDefaults covers the columns with an ID below endID, or all if that is 0. It returns nil if there is none.
+func (h *valueHasher) summarizeDerivedDefaults(endID schema.ColumnID) []byte {
+	isIncluded := func(id schema.ColumnID) bool { return endID == 0 || id < endID }
+	if h.derived == nil || !isIncluded(h.derived.columns[0].id) {
+		return nil
+	}
+	return h.derived.summarizeColumns(isIncluded, appendStreamDigest)
 }
 
 func (h *valueHasher) isCounted(id schema.ColumnID) bool {
@@ -139,11 +151,11 @@ func (h *valueHasher) addDefaultsHash(hash schema.ContentHash) schema.ContentHas
 	return combineHashes(hash, h.volatile.sum())
 }
 
-// listAddedColumns returns the columns from ADD COLUMN that have supplied values, the newest first.
-func (h *valueHasher) listAddedColumns() (ids []schema.ColumnID) {
+// listAddedColumns returns the columns from ADD COLUMN that have values in source, the newest first.
+func (h *valueHasher) listAddedColumns(source *contentHasher) (ids []schema.ColumnID) {
 	firstID := h.deduplication.FirstAddedColumnID
-	for _, hasher := range slices.Backward(h.supplied.columns) {
-		if firstID != 0 && hasher.id >= firstID && hasher.rangeEnd > 0 && h.isCounted(hasher.id) {
+	for _, hasher := range slices.Backward(source.columns) {
+		if firstID != 0 && hasher.id >= firstID && hasher.rangeEnd > 0 && (source != h.supplied || h.isCounted(hasher.id)) {
 			ids = append(ids, hasher.id)
 		}
 	}
@@ -151,8 +163,9 @@ func (h *valueHasher) listAddedColumns() (ids []schema.ColumnID) {
 }
 
 func (h *valueHasher) release() {
-	h.supplied.release()
-	if h.volatile != nil {
-		h.volatile.release()
+	for _, hasher := range []*contentHasher{h.supplied, h.volatile, h.derived} {
+		if hasher != nil {
+			hasher.release()
+		}
 	}
 }

@@ -76,6 +76,7 @@ func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.Reade
 		IsMaterialized:     insert.IsMaterialized,
 		DefersRangeCheck:   insert.DefersRangeCheck,
 		RecordColumnNames:  insert.RecordColumnNames,
+		RecordLegacyBatch:  insert.RecordLegacyBatch,
 		SkipFirstCSVLines:  s.InputFormatCSVSkipFirstLines,
 		SkipFirstTSVLines:  s.InputFormatTSVSkipFirstLines,
 		DateOrder:          dateOrders[s.DateTimeInputFormat],

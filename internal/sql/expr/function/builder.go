@@ -55,6 +55,8 @@ type Builder struct {
 	DependsOnEnvironment bool
 	// DependsOnSession is set once a result depends on the Database, the User or the HostName of the environment.
 	DependsOnSession bool
+	// DependsOnUser is set once a result depends on the User of the environment.
+	DependsOnUser bool
 	// DependsOnTime is set once a result depends on the current time.
 	DependsOnTime bool
 	// TimeZones lists the time zones that arguments have named.

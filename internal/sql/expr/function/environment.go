@@ -27,7 +27,10 @@ func listEnvironmentFunctions() []definition {
 		defineText("hostName", true, func(e Environment) string { return e.HostName }),
 		defineText("displayName", true, func(e Environment) string { return e.HostName }),
 		defineText("currentDatabase current_database database schema", true, func(e Environment) string { return cmp.Or(e.Database, "default") }),
-		defineText("currentUser current_user user", true, func(e Environment) string { return cmp.Or(e.User, "default") }),
+		{"currentUser current_user user", 0, 0, caseInsensitive, func(b *Builder, _ []*Node) *Node {
+			b.DependsOnEnvironment, b.DependsOnSession, b.DependsOnUser = true, true, true
+			return b.NewLiteral(cmp.Or(b.environment.User, "default"))
+		}},
 		{"revision", 0, 0, caseInsensitive, func(*Builder, []*Node) *Node { return newInteger(column.UInt32, version.ProtocolRevision) }},
 		{"now current_timestamp", 0, 1, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
 			return b.getTime(resolveDateTime, arguments)

@@ -65,7 +65,8 @@ func recordDroppedDefaults(altered, previous *schema.Table) {
 		return
 	}
 	for _, index := range previousLayout.ListVolatileColumns() {
-		if altered.FindColumnByID(previous.Columns[index].ID) == nil && previousLayout.IsConstantWithoutSession(index) {
+		isSessionDefault := previousLayout.IsConstantWithoutSession(index) || slices.Contains(previousLayout.ListUserColumns(), index)
+		if altered.FindColumnByID(previous.Columns[index].ID) == nil && isSessionDefault {
 			altered.Deduplication.HasDroppedSessionDefault = true
 		}
 	}

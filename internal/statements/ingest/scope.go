@@ -1,0 +1,73 @@
+package ingest
+
+import (
+	"fmt"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql/layout"
+)
+
+// The scope of an insert without a token holds what decides its defaults besides the input: the user, if a row takes a default
+// that depends on it, and the values of layout.ListDerivedColumns. Inserts with different scopes have different block IDs and
+// digests, but select the same shard. Most inserts have the empty scope. Scopes enter stored hashes, so they must never change.
+
+func (i *Insert) formatUserScope() string { return fmt.Sprintf("user:%q", i.options.User) }
+
+// computeScope covers the derived columns with an ID below endID, or all if that is 0.
+func (i *Insert) computeScope(includesUser bool, endID schema.ColumnID) (scope string) {
+	if includesUser {
+		scope = i.formatUserScope()
+	}
+	return scope + string(i.values.summarizeDerivedDefaults(endID))
+}
+
+// listScopes returns the scope of the insert, and then those that an attempt can have had before an ALTER.
+func (i *Insert) listScopes() (scopes []string) {
+	endIDs := []schema.ColumnID{0}
+	if i.values.derived != nil {
+		endIDs = append(endIDs, i.values.listAddedColumns(i.values.derived)...)
+	}
+	for _, endID := range endIDs {
+		for _, includesUser := range []bool{i.hasUserDefault, i.hasUserDefault || i.table.Deduplication.HasDroppedSessionDefault} {
+			if scope := i.computeScope(includesUser, endID); !slices.Contains(scopes, scope) {
+				scopes = append(scopes, scope)
+			}
+		}
+	}
+	return scopes
+}
+
+// listInputScopes is listScopes for an input that could not be read, whose defaults are unknown.
+func (i *Insert) listInputScopes() []string {
+	if i.layout.ListUserColumns() == nil && !i.table.Deduplication.HasDroppedSessionDefault {
+		return []string{""}
+	}
+	return []string{"", i.formatUserScope()}
+}
+
+// canChangeScope reports whether a retry that is read under the later definition table can have another scope.
+func (i *Insert) canChangeScope(table *schema.Table, tableLayout *layout.Layout) bool {
+	if i.identityKind != contentIdentity || table.FenceVersion <= i.table.Version {
+		return false
+	}
+	isListed := func(index int) bool { return i.options.Columns == nil && i.canSupply(table.Columns[index]) }
+	return i.computeScope(i.hasUserDefault, 0) != "" || tableLayout.ListDerivedColumns(isListed) != nil
+}
+
+// applyScope returns the identity that the same content has in scope.
+func (content identity) applyScope(scope string) identity {
+	if scope == "" {
+		return content
+	}
+	hashInScope := func(hash [16]byte) [16]byte {
+		if hash == [16]byte{} {
+			return hash
+		}
+		return computeDigest(scope, hash[:])
+	}
+	content.contentHash, content.aliasID = hashInScope(content.contentHash), hashInScope(content.aliasID)
+	content.keys.ValueDigest, content.keys.InputDigest = hashInScope(content.keys.ValueDigest), hashInScope(content.keys.InputDigest)
+	content.blockID = schema.MakeContentID(content.contentHash)
+	return content
+}

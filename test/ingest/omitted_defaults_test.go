@@ -1,0 +1,113 @@
+package ingest_test
+
+import (
+	"fmt"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+)
+
+// makeNumberedInserts returns one request for each of enough numbers to select both of two shards.
+func makeNumberedInserts(template string) []client.Request {
+	requests := make([]client.Request, 6)
+	for id := range requests {
+		requests[id].Query = fmt.Sprintf(template, id)
+	}
+	return requests
+}
+
+func checkNewInserts(t *testing.T, node *clustertest.Node, requests []client.Request) {
+	t.Helper()
+	for _, request := range requests {
+		if node.MustExecuteWithRetries(t, request).Duplicate {
+			t.Fatalf("%s is a duplicate, expected a new insert", request.Query)
+		}
+	}
+}
+
+func TestEqualInsertsOfTwoUsersKeepTheirDefaults(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
+	for name, c := range map[string]struct{ definition, insert string }{
+		"omitted":      {"DEFAULT currentUser()", `FORMAT JSONEachRow {"id":%d} {"id":9,"author":"x"}`},
+		"unlisted":     {"DEFAULT concat(currentUser(), hostName())", "(id) VALUES (%d)"},
+		"materialized": {"MATERIALIZED concat(currentUser(), toString(rand64()))", "VALUES (%d)"},
+		"selected":     {"DEFAULT currentUser()", "(id) SELECT %d AS id ORDER BY ALL"},
+		"positional":   {"DEFAULT currentUser()", "FORMAT CSV\n,%d"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			replaceTable(t, nodes[0], "(author String "+c.definition+", id UInt8) ORDER BY id")
+			requests := makeNumberedInserts("INSERT INTO t " + c.insert)
+			for _, user := range []string{"first", "default", "second"} {
+				checkNewInserts(t, nodes[0].ConnectAs(t, user), requests)
+				checkDuplicates(t, nodes[4].ConnectAs(t, user), requests)
+			}
+			nodes[0].Query(t, "ALTER TABLE t DROP COLUMN author")
+			checkDuplicates(t, nodes[0].ConnectAs(t, "second"), requests)
+		})
+	}
+	replaceTable(t, nodes[0], "(id UInt8, author String DEFAULT currentUser(), host String DEFAULT hostName()) ORDER BY id")
+	requests := makeNumberedInserts(`INSERT INTO t FORMAT JSONEachRow {"id":%d,"author":"supplied"}`)
+	checkNewInserts(t, nodes[0].ConnectAs(t, "first"), requests)
+	checkDuplicates(t, nodes[4].ConnectAs(t, "second"), requests)
+}
+
+func TestOmittedDefaultCountsIfItDerivesFromUnlistedColumn(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
+	const row = ` FORMAT JSONEachRow {"id":%d}`
+	for name, c := range map[string]struct {
+		columns, insert string
+		isRetry         bool
+	}{
+		"time":           {"s DateTime64(9) MATERIALIZED now64(9), d String DEFAULT toString(s)", row, false},
+		"indirect":       {"s UInt64 DEFAULT rand64(), m UInt64 DEFAULT s, d UInt64 DEFAULT m", "(id, d)" + row + `{"d":1}`, false},
+		"equal value":    {"s DateTime64(9) MATERIALIZED now64(9), d UInt8 DEFAULT toYear(s) > 2000", row, true},
+		"unlisted":       {"s UInt64 DEFAULT rand64(), d UInt64 DEFAULT s", "(id)" + row, true},
+		"fallback token": {"s UInt64 MATERIALIZED rand64(), d UInt64 DEFAULT s", "SETTINGS insert_fallback_token = 'a'" + row, true},
+		"host":           {"h String MATERIALIZED hostName(), d String DEFAULT concat(h, version())", row, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			replaceTable(t, nodes[0], "(id UInt8, "+c.columns+") ORDER BY id")
+			requests := makeNumberedInserts("INSERT INTO t " + c.insert)
+			checkNewInserts(t, nodes[0], requests)
+			if c.isRetry {
+				checkDuplicates(t, nodes[4], requests)
+			} else {
+				checkNewInserts(t, nodes[4], requests)
+			}
+		})
+	}
+	replaceTable(t, nodes[0], "(id UInt8, s UInt64 MATERIALIZED rand64()) ORDER BY id")
+	requests := makeNumberedInserts("INSERT INTO t" + row)
+	checkNewInserts(t, nodes[0], requests)
+	nodes[0].Query(t, "ALTER TABLE t ADD COLUMN d UInt64 DEFAULT s")
+	checkDuplicates(t, nodes[0], requests)
+}
+
+func TestHashOfOmittedDefaultDoesNotDependOnBatches(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	replaceTable(t, node, "(id UInt8, zone String DEFAULT timezone()) ORDER BY id")
+	for _, blocks := range [][]string{{"1, 2, 3"}, {"1", "2, 3"}, {"1, 2", "3"}} {
+		var data []byte
+		for _, ids := range blocks {
+			data = append(data, node.MustExecuteWithRetries(t, client.Request{Query: "SELECT arrayJoin([" + ids + "]) AS id", Format: "Native"}).Body...)
+		}
+		node.Insert(t, "t", "Native", "", data)
+		checkRowCount(t, node, blocks, 3)
+	}
+}
+
+func TestExpectedFailureRetryAfterDropOfVaryingDefaultIsDoubled(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	const insert = `INSERT INTO t FORMAT JSONEachRow {"id":1}`
+	for _, expression := range []string{"now()", "s"} {
+		replaceTable(t, node, "(id UInt8, s DateTime MATERIALIZED now(), d DateTime DEFAULT "+expression+") ORDER BY id")
+		runStatements(t, node, insert, "ALTER TABLE t DROP COLUMN d", insert)
+		checkWrongRowCount(t, node, 1, 2)
+	}
+}
