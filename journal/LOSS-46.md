@@ -4,10 +4,19 @@
 
 **Cause.** The copy ended before `backup.json`, and a directory without that file counted as a backup of an earlier release.
 
-**Fix.** Such a directory must have parts, and all must have format version 1 or 2. A `FREEZE` or `UNFREEZE` of one partition is refused too, because it would write a list of the remaining files.
+**First fix.** Such a directory must have parts, and all must have format version 1 or 2. A `FREEZE` or `UNFREEZE` of one partition is refused too, because it would write a list of the remaining files.
 The runbook renames its copy once it is complete.
 
-**Cost and limit.** The empty directory that 9e569eb froze for an empty table is now refused. Parts of an earlier release do not show whether their backup had a list,
-and a backup of that release must load without one. So only the runbook's rename protects a copy that has no newer part.
+That refused the empty directory which 9e569eb froze for an empty shard ([OTHER-23](OTHER-23.md)). It also still accepted the interrupted copy of a new backup
+if the copied parts were all from before the upgrade, because a part does not show whether its backup had a list.
 
-**Test.** `TestBackupLoadsExactlyOrFails/copy_without_list`, which fails on 46cb31c.
+**Second fix.** `FREEZE` names the directory `<table UUID>.listed`, and such a directory needs its list. A copy can write files in any order, but creates their
+directory first, so no marker file could do the same. A `FREEZE` into an earlier backup renames it once it has a list. A table with both directories under one name is refused.
+
+**Cost.** Scripts that name a table's directory need the suffix.
+
+**What no fix can detect.** An earlier release's backup has no list. Its copy without one partition has the same files as that release's `FREEZE PARTITION` of the others,
+and an empty copy equals its backup of an empty shard. Both of those must load. Only the runbook's rename protects such a copy.
+
+**Tests.** `TestBackupLoadsExactlyOrFails/copy_without_list` fails on 46cb31c, and `TestInterruptedCopyOfStoredPartsIsRefused` on ae6e74a.
+`TestExpectedFailureIncompleteCopyOfStoredBackupLoads` shows the open case.

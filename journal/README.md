@@ -226,6 +226,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-20](OTHER-20.md): An ordinary retry left a `salvage-equal` file
 - [OTHER-21](OTHER-21.md): Concatenated brotli streams were refused
 - [OTHER-22](OTHER-22.md): A load of expired rows needs the catalog (open)
+- [OTHER-23](OTHER-23.md): An earlier release's backup of an empty shard was refused
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks

@@ -2,8 +2,10 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"regexp"
 
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -39,7 +41,7 @@ func (h *Host) runOnBackup(ctx context.Context, request BackupRequest, run func(
 	if err != nil {
 		return err
 	}
-	directory := backupDirectory{fs: h.config.FS, path: h.getPath(shadowDirectory, request.Name, request.TableUUID)}
+	directory := backupDirectory{fs: h.config.FS, path: h.getPath(shadowDirectory, request.Name, request.TableUUID+listedSuffix)}
 	unlock, err := h.backupLocks.lock(ctx, directory.path)
 	if err != nil {
 		return err
@@ -83,7 +85,14 @@ func (h *Host) Freeze(ctx context.Context, request BackupRequest) error {
 				}
 			}
 		}
-		return directory.storeParts(request.PartitionID, paths, detachedNames)
+		resolved, err := directory.resolveDirectory()
+		if err != nil {
+			return err
+		}
+		if err := resolved.storeParts(request.PartitionID, paths, detachedNames); err != nil || resolved.path == directory.path {
+			return err
+		}
+		return errors.Join(directory.fs.Rename(resolved.path, directory.path), durable.SyncParent(directory.fs, directory.path))
 	})
 }
 
@@ -93,6 +102,13 @@ func (h *Host) Unfreeze(ctx context.Context, request BackupRequest) error {
 		if err := request.CheckStatement(ctx); err != nil {
 			return err
 		}
-		return directory.removeParts(request.PartitionID)
+		if request.PartitionID == "" {
+			return errors.Join(directory.getLegacyDirectory().removeParts(""), directory.removeParts(""))
+		}
+		resolved, err := directory.resolveDirectory()
+		if err != nil {
+			return err
+		}
+		return resolved.removeParts(request.PartitionID)
 	})
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	backupListVersion = 1
 	// incompleteSuffix marks a backup directory, or a file in one, that is being written or removed.
 	incompleteSuffix = ".tmp"
+	// listedSuffix marks a backup directory that must have backupListFile. A copy gets that name before any of its files.
+	listedSuffix = ".listed"
 )
 
 // backupList is the content of backupListFile. Its atomic replacement switches a backup from one set of parts to another.
@@ -43,6 +46,25 @@ type backupDirectory struct {
 
 func (d backupDirectory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
 
+// getLegacyDirectory returns the directory that earlier releases used for the backup.
+func (d backupDirectory) getLegacyDirectory() backupDirectory {
+	return backupDirectory{d.fs, strings.TrimSuffix(d.path, listedSuffix)}
+}
+
+// resolveDirectory returns the legacy directory if that exists, and otherwise d. It fails if both exist.
+func (d backupDirectory) resolveDirectory() (backupDirectory, error) {
+	legacy := d.getLegacyDirectory()
+	if _, err := d.fs.Stat(legacy.path); errors.Is(err, fs.ErrNotExist) {
+		return d, nil
+	} else if err != nil {
+		return d, err
+	}
+	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
+		return d, cmp.Or[error](err, errcode.New(errcode.BadArguments, "%s and %s are two backups of one table: move one away", legacy.path, d.path))
+	}
+	return legacy, nil
+}
+
 // readList also returns the names of the other files, sorted. A backup of format version 1 or 2 has no list, and consists of those files.
 func (d backupDirectory) readList() (list backupList, names []string, err error) {
 	if names, err = d.fs.List(d.path); err != nil {
@@ -59,16 +81,14 @@ func (d backupDirectory) readList() (list backupList, names []string, err error)
 	return list, names, err
 }
 
-// checkListIsPresent fails for a directory without backupListFile, unless it has parts and none of them is from a release that writes the file.
+// checkListIsPresent fails for a directory without backupListFile, unless neither its name nor any of its parts is from a release that writes the file.
 func (d backupDirectory) checkListIsPresent(list backupList) (err error) {
 	if list.FormatVersion != 0 {
 		return nil
 	}
-	predatesLists := len(list.Parts) > 0
-	for _, name := range list.Parts {
-		if predatesLists, err = d.isVersion1Or2(name); !predatesLists {
-			break
-		}
+	predatesLists := !strings.HasSuffix(d.path, listedSuffix)
+	for index := 0; predatesLists && index < len(list.Parts); index++ {
+		predatesLists, err = d.isVersion1Or2(list.Parts[index])
 	}
 	if err != nil || predatesLists {
 		return err
@@ -101,10 +121,12 @@ func (d backupDirectory) readCompleteList() (*backupList, error) {
 		return nil, err
 	}
 	for _, name := range siblings {
-		nestedPath := d.fs.PathJoin(parent, name, d.fs.PathBase(d.path))
-		if _, err := d.fs.Stat(nestedPath); err == nil {
-			return nil, errcode.New(errcode.BadArguments, "%s is a backup inside another, as `cp -r` to an existing directory creates it: "+
-				"put the one to load at %s, and move the other away", nestedPath, d.path)
+		for _, path := range []string{d.getLegacyDirectory().path, d.getLegacyDirectory().path + listedSuffix} {
+			nestedPath := d.fs.PathJoin(parent, name, d.fs.PathBase(path))
+			if _, err := d.fs.Stat(nestedPath); err == nil {
+				return nil, errcode.New(errcode.BadArguments, "%s is a backup inside another, as `cp -r` to an existing directory creates it: "+
+					"put the one to load into %s, and move the other away", nestedPath, parent)
+			}
 		}
 	}
 	list, names, err := d.readList()

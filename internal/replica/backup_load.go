@@ -27,6 +27,10 @@ func (h *Host) AttachBackup(ctx context.Context, request BackupRequest) error {
 }
 
 func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory backupDirectory) error {
+	directory, err := directory.resolveDirectory()
+	if err != nil {
+		return err
+	}
 	list, err := directory.readCompleteList()
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"flag"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -53,6 +54,7 @@ func TestStoredBackups(t *testing.T) {
 		node := startBackupsArchive(t, path)
 		t.Run("equal inserts", func(t *testing.T) { testStoredEqualInserts(t, node) })
 		t.Run("retries", func(t *testing.T) { testStoredRetries(t, node) })
+		t.Run("empty shard", func(t *testing.T) { testStoredEmptyShard(t, node) })
 	})
 }
 
@@ -103,4 +105,51 @@ func testStoredRetries(t *testing.T, node *clustertest.Node) {
 		runStatements(t, node, load, load+allowNewerRows)
 		requireValues(t, node, name, "[7,8]")
 	}
+}
+
+func testStoredEmptyShard(t *testing.T, node *clustertest.Node) {
+	const load = "ALTER TABLE unchanged ON CLUSTER main ATTACH BACKUP 'first'"
+	runStatements(t, node, "TRUNCATE TABLE unchanged", load, load)
+	requireValues(t, node, "unchanged", "[7,8]")
+}
+
+// findBackupPath returns the only path that matches pattern, which follows the UUID of table unchanged in a backup.
+func findBackupPath(t *testing.T, node *clustertest.Node, backupName, pattern string) string {
+	t.Helper()
+	pattern = node.Query(t, "SELECT uuid FROM system.tables WHERE name = 'unchanged'") + pattern
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "shadow", backupName, pattern))
+	if err != nil || len(paths) != 1 {
+		t.Fatalf("%q match %s, error %v; expected one path", paths, pattern, err)
+	}
+	return paths[0]
+}
+
+// The parts have format version 2, so they do not show that their backup had a list.
+func TestInterruptedCopyOfStoredPartsIsRefused(t *testing.T) {
+	node := startBackupsArchive(t, "testdata/backups/version2.zip")
+	legacyPath, legacyCopy := findBackupPath(t, node, "first", ""), t.TempDir()
+	require.NoError(t, os.CopyFS(legacyCopy, os.DirFS(legacyPath)))
+	for _, name := range []string{"new", "first"} {
+		freeze, load := "ALTER TABLE unchanged FREEZE WITH NAME '"+name+"'", "ALTER TABLE unchanged ATTACH BACKUP '"+name+"'"
+		runStatements(t, node, freeze, load)
+		for _, pattern := range []string{"*/backup.json", "*/7_*.part", "*/8_*.part"} {
+			require.NoError(t, os.Remove(findBackupPath(t, node, name, pattern)))
+			requireRefusal(t, node, load, errcode.NoSuchDataPart, "lacks backup.json")
+		}
+		runStatements(t, node, freeze, load)
+	}
+
+	const load = "ALTER TABLE unchanged ATTACH BACKUP 'first'"
+	require.NoError(t, os.CopyFS(legacyPath, os.DirFS(legacyCopy)))
+	requireRefusal(t, node, load, errcode.BadArguments, "two backups of one table")
+	runStatements(t, node, "ALTER TABLE unchanged UNFREEZE WITH NAME 'first'")
+	requireRefusal(t, node, load, errcode.NoSuchDataPart, "there is no backup")
+}
+
+// This case requires the wrong rows. The correct result is code 232, but FREEZE PARTITION 7 of that release left the same files.
+func TestExpectedFailureIncompleteCopyOfStoredBackupLoads(t *testing.T) {
+	node := startBackupsArchive(t, "testdata/backups/version2.zip")
+	require.NoError(t, os.Remove(findBackupPath(t, node, "first", "/8_*.part")))
+	runStatements(t, node, "TRUNCATE TABLE unchanged", "ALTER TABLE unchanged ATTACH BACKUP 'first'")
+	requireValues(t, node, "unchanged", "[7]")
 }
