@@ -21,10 +21,10 @@ Comparing the version of the first attempt with that of the column was not built
 A conflict is detected with 64 bits instead of 128. The body is hashed once more, which was not measured. A retry with a field that became a column needs the
 same bytes, or gets code 117.
 
-A record that an earlier build wrote has no hash of its bytes. Input with names and without a column list still matches it without the added columns, because a
-true retry would otherwise be refused.
+A record that an earlier build wrote has no hash of its bytes. Input that matched it without the added columns was at first still a duplicate, which discarded
+their values. It now gets code 117 with a message of its own. So does a true retry whose skipped field has become a column, because nothing tells the two apart.
 
 ## Test
 
 `TestTokenConflictsInAddedColumn` fails on 9e569eb.
-`TestExpectedFailureStoredTokenDiscardsValueOfAddedColumn` shows the record of an earlier build.
+`TestStoredTokenRefusesValueOfAddedColumn` covers the record of an earlier build, and fails on ae6e74a.

@@ -1,14 +1,12 @@
 package compatibility
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -30,26 +28,6 @@ func startArchive(t *testing.T, shardCount int, path string) *clustertest.Cluste
 	}
 	runRestore(t, cluster)
 	return cluster
-}
-
-func TestExpectedFailureStoredTokenDiscardsValueOfAddedColumn(t *testing.T) {
-	node := startUpgradedCluster(t).Nodes[0]
-	original := buildInsert(firstAlteredBatch - 1)
-	header := strings.ReplaceAll(suppliedColumns, ", ", "\t") + "\tnote\n"
-	changed := client.Request{
-		Query: "INSERT INTO " + table + " FORMAT TabSeparatedWithNames", Token: original.Token,
-		Data: append([]byte(header), bytes.ReplaceAll(original.Data, []byte("\n"), []byte("\tchanged\n"))...),
-	}
-	node.MustExecuteWithRetries(t, changed) // Code 117 is correct.
-	if actual := node.Query(t, "SELECT count() FROM "+table+" WHERE note = 'changed'"); actual != "0" {
-		t.Errorf("%s rows have the value, expected the 0 of the known issue", actual)
-	}
-
-	original.Token, changed.Token = "new", "new"
-	node.MustExecuteWithRetries(t, original)
-	if _, err := node.ExecuteWithRetries(t, changed); !errcode.Is(err, errcode.IncorrectData) {
-		t.Errorf("a token of this build: error %v, expected code %d", err, errcode.IncorrectData)
-	}
 }
 
 // The stored record covers only values, so it is also that of its batch in Native, with a string for the column time.

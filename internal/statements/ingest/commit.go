@@ -63,7 +63,11 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 // commitIdentity saves the rows under identity, or the one of lookups that has some, with the definition that the shard expects.
 func (i *Insert) commitIdentity(ctx context.Context, identity identity, lookups []identity) (result outcome) {
 	for {
-		result = i.submitRequest(i.makeCommitRequest(ctx, identity), lookups)
+		if request := i.makeCommitRequest(ctx, identity); identity.omitsAddedColumns {
+			result = outcome{err: i.service.explainTokenConflict(request)}
+		} else {
+			result = i.submitRequest(request, lookups)
+		}
 		if !errcode.Is(result.err, shard.VersionPassed) {
 			return result
 		}
@@ -97,7 +101,20 @@ var (
 
 	errAmbiguousInput = errcode.New(errcode.IncorrectData, "the same input without column names was saved before the columns of the table changed, "+
 		"and now has other values; if this is a new insert and not a retry, list its columns or give it an insert_deduplication_token")
+	errAmbiguousToken = errcode.New(errcode.IncorrectData, "insert_deduplication_token was used before the upgrade for these rows without their values of "+
+		"added columns, and those values are not stored; if this is a retry, do not send it under a new token, because its other values are saved")
 )
+
+// explainTokenConflict returns the error for a conflicting token. request has omitsAddedColumns.
+func (s *Service) explainTokenConflict(request *commitRequest) error {
+	switch found, result := s.findEarlierAttempt(request.ctx, []*commitRequest{request}); {
+	case errors.Is(result.err, errBlockAbsent), errors.Is(result.err, shard.ErrTokenConflict):
+		return shard.ErrTokenConflict
+	case found == nil:
+		return result.err
+	}
+	return errAmbiguousToken
+}
 
 // lookUpBlock writes nothing. Its outcome is a duplicate, errBlockAbsent, errBlockPartial or a refusal. It updates passedFences.
 func (s *Service) lookUpBlock(ctx context.Context, request *commitRequest) outcome {

@@ -30,6 +30,8 @@ type identity struct {
 	isRequest       bool // The lookup is that of a FallbackToken.
 	isLegacy        bool // The lookup is one of listLegacyLookups.
 	hasEarlierScope bool // The lookup has a scope from before an ALTER, and so an alias of its own.
+	// omitsAddedColumns marks a token identity whose match proves nothing about those columns. Nothing is written under it.
+	omitsAddedColumns bool
 }
 
 // addID gives the identity a further block ID, unless it has three.
@@ -110,7 +112,8 @@ func (i *Insert) yieldTokenIdentities(yield func(identity) bool) {
 		endIDs = append(endIDs, i.values.listAddedColumns(i.values.supplied)...)
 	}
 	for _, endID := range endIDs {
-		if !yield(makeTokenIdentity(cmp.Or(i.unsortedValues, i.values).sum(endID))) {
+		older := makeTokenIdentity(cmp.Or(i.unsortedValues, i.values).sum(endID))
+		if older.omitsAddedColumns = endID != 0; !yield(older) {
 			return
 		}
 	}
