@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -81,6 +82,9 @@ func (i *Insert) submitRequest(request *commitRequest, lookups []identity) outco
 	i.admission.releaseCPU()
 	switch earlier, result := i.service.findEarlierAttempt(request.ctx, i.listLookups(request, lookups)); {
 	case errors.Is(result.err, errBlockPartial):
+		if earlier.isRequest {
+			earlier.addContentIDs(request)
+		}
 		request = earlier
 	case !errors.Is(result.err, errBlockAbsent):
 		return result
@@ -92,6 +96,16 @@ func (i *Insert) submitRequest(request *commitRequest, lookups []identity) outco
 	}
 	i.admission.dropEstimate()
 	return i.service.commitBuffered(request)
+}
+
+// addContentIDs makes the lookup of a FallbackToken write its absent partitions under the IDs of content too. Its generation
+// and origin replace its unlimited window, in which those IDs would match every equal insert.
+func (r *commitRequest) addContentIDs(content *commitRequest) {
+	if content.aliasID != r.blockID {
+		r.addID(content.aliasID)
+	}
+	r.addID(content.blockID)
+	r.window, r.precedesFence = manifest.Window{}, r.shard != content.shard
 }
 
 var (
@@ -116,12 +130,16 @@ func (s *Service) explainTokenConflict(request *commitRequest) error {
 	return errAmbiguousToken
 }
 
-// lookUpBlock writes nothing. Its outcome is a duplicate, errBlockAbsent, errBlockPartial or a refusal. It updates passedFences.
+// lookUpBlock writes nothing. Its outcome is a duplicate, errBlockAbsent, errBlockPartial or a refusal. It updates passedFences,
+// and gives the lookup of a FallbackToken the generation and the origin of a partial insert.
 func (s *Service) lookUpBlock(ctx context.Context, request *commitRequest) outcome {
 	result := s.config.Shards.Insert(ctx, shard.InsertRequest{
 		Table: request.table, Shard: request.shard, Blocks: []shard.Block{request.getBlock()},
 		Build: func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			if len(selections[0].SavedPartitions)+len(selections[0].ExpiredPartitions) > 0 {
+				if request.isRequest {
+					request.generation, request.keys.OriginID = selections[0].Generation, selections[0].OriginID
+				}
 				return nil, nil, errBlockPartial
 			}
 			if !selections[0].IsFenceInWindow {

@@ -119,7 +119,7 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 // so it never starts a later generation, and the local attempt must arrive within the window.
 func (r *commitRequest) canForward() bool {
 	isWindowSafe := r.window.Count == 0 && r.window.Seconds > uint64(2*insertTimeout/time.Second)
-	return r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && (r.window == manifest.Window{} || isWindowSafe)
+	return r.generation == 0 && r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && (r.window == manifest.Window{} || isWindowSafe)
 }
 
 var (
