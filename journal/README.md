@@ -141,6 +141,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-57](WRONG-57.md): A forced load doubles a retry after an assumed loss (open)
 - [WRONG-58](WRONG-58.md): The hash of an omitted default depended on the batches
 - [WRONG-59](WRONG-59.md): A partial retry lost its content ID
+- [WRONG-60](WRONG-60.md): A token in the SETTINGS of a subquery was ignored
 - [WRONG-61](WRONG-61.md): The staging marker was removed before its files
 - [WRONG-64](WRONG-64.md): A Parquet TIME became a bare number in a string column
 

@@ -259,7 +259,7 @@ func (a *analyzer) analyzeSubquery(query *sql.Select, outer *withScope, isUnionO
 	return result, err
 }
 
-// findChangedStatementSetting names a setting that differs in inner, although all reads of a statement share one value of it.
+// findChangedStatementSetting names a setting that differs in inner, although a statement has only one value of it.
 func findChangedStatementSetting(outer, inner *settings.Settings) string {
 	switch {
 	case inner.GetStaleReads() != outer.GetStaleReads():
@@ -270,6 +270,18 @@ func findChangedStatementSetting(outer, inner *settings.Settings) string {
 		return "skip_unavailable_shards"
 	case inner.MaxRowsToRead != outer.MaxRowsToRead:
 		return "max_rows_to_read"
+	case inner.InsertDeduplicationToken != outer.InsertDeduplicationToken:
+		return "insert_deduplication_token"
+	case inner.InsertFallbackToken != outer.InsertFallbackToken:
+		return "insert_fallback_token"
+	case inner.InsertShardID != outer.InsertShardID:
+		return "insert_shard_id"
+	case inner.InsertDeduplicate != outer.InsertDeduplicate:
+		return "insert_deduplicate"
+	case inner.DeduplicateInsert != outer.DeduplicateInsert:
+		return "deduplicate_insert"
+	case inner.DeduplicateInsertSelect != outer.DeduplicateInsertSelect:
+		return "deduplicate_insert_select"
 	}
 	return ""
 }
