@@ -138,7 +138,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-54](WRONG-54.md): A query reads one table at two positions (open)
 - [WRONG-55](WRONG-55.md): sum(cost / 1000 * 1.19) was 0
 - [WRONG-56](WRONG-56.md): An automatic retry of a load undid a drop
-- [WRONG-57](WRONG-57.md): A forced load doubles a retry after an assumed loss (open)
+- [WRONG-57](WRONG-57.md): A forced load doubled a retry after an assumed loss
 - [WRONG-58](WRONG-58.md): The hash of an omitted default depended on the batches
 - [WRONG-59](WRONG-59.md): A partial retry lost its content ID
 - [WRONG-60](WRONG-60.md): A token in the SETTINGS of a subquery was ignored

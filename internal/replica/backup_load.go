@@ -51,6 +51,7 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 	}
 	defer r.close()
 	r.isVersionExact, r.droppedFiles, r.allowsNewerRows = true, map[*replay.File]bool{}, request.AllowsNewerRows
+	r.unindexedFiles = map[*replay.File]bool{}
 	if r.table == nil || r.table.Version != request.TableVersion || table.Version != request.TableVersion {
 		return errLoadInterrupted
 	}
@@ -69,6 +70,7 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 			return errcode.New(errcode.BadArguments, "%s belongs to shard %d, and this node to shard %d", files[index].Name, summary.Shard, g.id.Shard)
 		}
 		r.droppedFiles[files[index]] = files[index].GetVisibility(table) == manifest.Dropped || g.hasDropped(fileName)
+		r.unindexedFiles[files[index]] = !g.hasIndexed(fileName)
 		_, wasDetached[files[index]] = slices.BinarySearch(list.Detached, fileName)
 	}
 	var withheldIDs []string
@@ -90,6 +92,10 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 	switch {
 	case errcode.Is(err, shard.VersionPassed):
 		return errLoadInterrupted
+	case conflicting != nil && r.unindexedFiles[conflicting[0]]:
+		return errcode.New(errcode.IncorrectData, "%s holds an insert from before a forced restore that a client may have sent again: the table has one with "+
+			"its token and other values or partitions, or an equal one without a token; all other inserts were loaded. If the two are distinct, "+
+			"insert those rows again with a new token", conflicting[0].Name)
 	case conflicting != nil:
 		return errcode.New(errcode.IncorrectData, "%s holds an insert that a later one may have replaced: one with its token and other values or partitions, "+
 			"or an equal one without a token after its deduplication window, which allow_non_empty_tables = 1 loads; all other inserts were loaded",
@@ -111,6 +117,13 @@ func (g *group) hasDropped(fileName string) (isDropped bool) {
 		}
 	})
 	return isDropped
+}
+
+// hasIndexed reports whether the group's deduplication has known the inserts of the part that had fileName.
+func (g *group) hasIndexed(fileName string) (isIndexed bool) {
+	file, _ := inventory.ParseFileName(fileName)
+	g.runLocked(func() { isIndexed = g.machine.Manifest().HasIndexedHistory(file.Position()) })
+	return isIndexed
 }
 
 var errLoadInterrupted = errcode.NewPermanent(errcode.Unfinished, "DDL changed the table during the load, so the backup is not loaded completely; "+

@@ -32,6 +32,7 @@ type replayer struct {
 	mergeOptions    merge.Options
 	isVersionExact  bool
 	droppedFiles    map[*replay.File]bool // Those of a backup whose rows DDL has dropped.
+	unindexedFiles  map[*replay.File]bool // Those of a backup whose rows a forced restore can have lost.
 	allowsNewerRows bool                  // See BackupRequest.
 	handles         map[*replay.File]*part.File
 }
@@ -126,8 +127,10 @@ func (r *replayer) replayFiles(ctx context.Context, files []*replay.File) (confl
 	return conflicting, nil
 }
 
-func (r *replayer) getOriginRule() manifest.OriginRule {
+func (r *replayer) getOriginRule(sources []*replay.File) manifest.OriginRule {
 	switch {
+	case slices.ContainsFunc(sources, func(file *replay.File) bool { return r.unindexedFiles[file] }):
+		return manifest.RefuseUnknownRetry
 	case r.allowsNewerRows:
 		return manifest.KeepBothOrigins
 	case r.droppedFiles != nil: // The files are a backup.
@@ -145,13 +148,14 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 			partitionIDs = append(partitionIDs, source.Partition)
 		}
 		blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
-		blocks[index].OriginRule = r.getOriginRule()
+		blocks[index].OriginRule = r.getOriginRule(sources)
 	}
 	outcomes := r.shards.Insert(ctx, shard.InsertRequest{
 		Table: r.table, Shard: r.shard, Blocks: blocks, IsVersionExact: r.isVersionExact, PartitionIDs: partitionIDs,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			plans := batch.PlanParts(selections)
-			if batch.IsRenumbered && plans != nil && !r.allowsNewerRows {
+			isRefused := func(plan *replay.Part) bool { return r.getOriginRule(plan.Sources) != manifest.KeepBothOrigins }
+			if batch.IsRenumbered && slices.ContainsFunc(plans, isRefused) {
 				return nil, nil, shard.ErrTokenConflict
 			}
 			return r.buildParts(ctx, plans, selections[0].TableVersion)

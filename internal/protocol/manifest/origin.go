@@ -10,6 +10,9 @@ const (
 	IgnoreOrigin      OriginRule = iota // The block is a duplicate: a retry on the other branch of a fork has inherited no origin.
 	RefuseOtherOrigin                   // The block is a conflict.
 	KeepBothOrigins                     // The block is renumbered.
+	// RefuseUnknownRetry is RefuseOtherOrigin for a block that a forced restore can have lost, so that its retry has another origin.
+	// If a drop has freed the generations since, every equal insert of a client is a conflict.
+	RefuseUnknownRetry
 )
 
 // chooseReplayedGeneration returns the generation under which writes have rows of block, or under which it is to be written.
@@ -20,6 +23,10 @@ func chooseReplayedGeneration(block Block, writes []BlockWrite) uint32 {
 	isTaken := slices.ContainsFunc(writes, func(write BlockWrite) bool { return write.Generation == block.Generation })
 	if isTaken && block.OriginRule == KeepBothOrigins && block.Keys.OriginID != 0 {
 		return renumberedBit | uint32(block.Keys.OriginID)
+	}
+	clientIndex := slices.IndexFunc(writes, func(write BlockWrite) bool { return write.getWindow() != Window{} })
+	if !isTaken && block.OriginRule == RefuseUnknownRetry && block.IsReloaded && clientIndex >= 0 {
+		return writes[clientIndex].Generation
 	}
 	return block.Generation
 }
