@@ -79,6 +79,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-49](LOSS-49.md): The staged files of a saved insert counted as an incomplete transfer
 - [LOSS-50](LOSS-50.md): Equal inserts of two users counted as one despite DEFAULT currentUser()
 - [LOSS-51](LOSS-51.md): An omitted default that derived from now() was outside the hash
+- [LOSS-53](LOSS-53.md): The TTL deleted a row whose default overflowed for its session
 
 ### Doubled rows and wrong answers
 
@@ -143,6 +144,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-59](WRONG-59.md): A partial retry lost its content ID
 - [WRONG-60](WRONG-60.md): A token in the SETTINGS of a subquery was ignored
 - [WRONG-61](WRONG-61.md): The staging marker was removed before its files
+- [WRONG-63](WRONG-63.md): A new column was computed with the functions of 9e569eb
 - [WRONG-64](WRONG-64.md): A Parquet TIME became a bare number in a string column
 
 ### Crashes and failed guards

@@ -27,6 +27,9 @@ const (
 	Materialized DefaultKind = "MATERIALIZED"
 )
 
+// CurrentFunctionVersion increases with each release that corrects the value of a function.
+const CurrentFunctionVersion = 3
+
 // Column is one stored column.
 type Column struct {
 	ID          ColumnID     `json:"id"`
@@ -39,6 +42,9 @@ type Column struct {
 	Hidden  bool   `json:"hidden,omitempty"`
 	Comment string `json:"comment,omitempty"`
 	Codec   string `json:"codec,omitempty"` // As declared. The encoder chooses its own encodings.
+	// FunctionVersion is CurrentFunctionVersion at the time of ADD COLUMN, or 0 for the releases of formats 1 and 2.
+	// It selects the functions that compute the column for older parts.
+	FunctionVersion int `json:"function_version,omitempty"`
 }
 
 // Table is the definition of a table at one version. It is immutable and shared by pointer.

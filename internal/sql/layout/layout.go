@@ -36,6 +36,8 @@ type Layout struct {
 	ttl             *compiledTTL // Nil without a TTL.
 	// withoutSession is the layout from which GetForSession has derived this one, or nil.
 	withoutSession *Layout
+	// checkedSessionDefaults is like compiledTTL.checkedDefaults, for the defaults that GetForSession has compiled.
+	checkedSessionDefaults map[int]*expr.Program
 }
 
 var _ schema.Defaults = (*Layout)(nil)
@@ -71,7 +73,7 @@ func Get(table *schema.Table) (*Layout, error) {
 func haveEqualExpressions(a, b *schema.Table) bool {
 	return a == b || a.TTL == b.TTL && slices.Equal(a.PartitionBy, b.PartitionBy) &&
 		slices.EqualFunc(a.Columns, b.Columns, func(a, b schema.Column) bool {
-			return a.ID == b.ID && a.Name == b.Name && a.Expression == b.Expression && a.Type.Equal(b.Type)
+			return a.ID == b.ID && a.Name == b.Name && a.Expression == b.Expression && a.FunctionVersion == b.FunctionVersion && a.Type.Equal(b.Type)
 		})
 }
 
@@ -150,7 +152,7 @@ func (l *Layout) compileDefault(definition schema.Column, options expr.Options) 
 func (l *Layout) compilePartDefaults() (err error) {
 	l.partDefaults = slices.Clone(l.defaults)
 	for index, definition := range l.table.Columns {
-		if definition.Expression == "" {
+		if definition.Expression == "" || definition.FunctionVersion == schema.CurrentFunctionVersion {
 			continue
 		}
 		options := expr.Options{IsVersion1: l.wasAddedInFormat1(definition.ID), IsVersion2: true}
@@ -227,6 +229,9 @@ func (l *Layout) computeColumn(programs []*expr.Program, index int, block *colum
 		return graph.NewDefaults(l.fields[index].Type, block.RowCount), nil
 	}
 	values, err := programs[index].WithResources(resources).Evaluate(block)
+	if err == nil {
+		err = l.checkSessionOverflow(index, block, resources)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("expression of column %s: %w", l.fields[index].Name, err)
 	}

@@ -20,17 +20,34 @@ func GetForSession(table *schema.Table, user, hostName string) (*Layout, error) 
 		return l, err
 	}
 	bound := *l
-	bound.withoutSession, bound.defaults = l, slices.Clone(l.defaults)
+	bound.withoutSession, bound.defaults, bound.checkedSessionDefaults = l, slices.Clone(l.defaults), map[int]*expr.Program{}
+	options := expr.Options{User: user, HostName: hostName}
 	for index, program := range l.defaults {
 		if !dependsOnSession(program) {
 			continue
 		}
-		if bound.defaults[index], err = l.compileDefault(table.Columns[index], expr.Options{User: user, HostName: hostName}); err != nil {
+		if bound.defaults[index], err = l.compileDefault(table.Columns[index], options); err != nil {
 			return nil, err
+		}
+		if l.fields[index].Type.Kind.IsTemporal() || l.ttl != nil && slices.Contains(l.ttl.sources, index) {
+			bound.checkedSessionDefaults[index] = l.compileCheckedDefault(index, options)
 		}
 	}
 	bound.defaultOrder = nil // A condition on the session decides which columns a default reads.
 	return &bound, bound.orderDefaults()
+}
+
+// checkSessionOverflow refuses a wrapped default that a TTL can read. The TTL cannot recognize it, because rows do not store their session.
+func (l *Layout) checkSessionOverflow(index int, block *column.Block, resources *expr.Resources) error {
+	checked, isChecked := l.checkedSessionDefaults[index]
+	switch {
+	case !isChecked || block.RowCount == 0:
+		return nil
+	case checked == nil:
+		return expr.ErrOverflow
+	}
+	_, err := checked.WithResources(resources).Evaluate(block)
+	return err
 }
 
 // RemoveSession takes the result of Complete for supplied and missing, and returns it with the values that its defaults have

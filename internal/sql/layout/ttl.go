@@ -21,6 +21,9 @@ type compiledTTL struct {
 	// checkedDefaults holds, by column index, the defaults that the TTL depends on and that can overflow. A nil one always does.
 	checkedDefaults map[int]*expr.Program
 	inputs          []int // The indexes of the columns that all these read.
+	sources         []int // The indexes of the columns that the TTL reads, also through defaults.
+	// fillValue is nil, or has the constant that a merge stores for rows that are older than the only input.
+	fillValue column.Vector
 }
 
 func (l *Layout) compileTTL() error {
@@ -42,18 +45,59 @@ func (l *Layout) compileTTL() error {
 	}
 	seconds := sql.NewCall("toInt64", sql.NewCall("toDateTime64", declared, &sql.Literal{Value: uint64(0)}))
 	l.ttl = &compiledTTL{expression: seconds, checkedDefaults: map[int]*expr.Program{}}
-	if l.ttl.program = l.compileChecked(seconds, column.Int64, true); l.ttl.program != nil {
+	if l.ttl.program = l.compileChecked(seconds, column.Int64, expr.Options{IsVersion2: true}); l.ttl.program != nil {
 		l.ttl.inputs = slices.Clone(l.ttl.program.UsedInputs())
 		l.compileCheckedDefaults()
+		l.ttl.fillValue = l.computeFillValue()
 	}
 	return nil
 }
 
 // compileChecked returns a program that fails with expr.ErrOverflow, or nil if a constant of expression overflows. Nothing
 // else can fail, because expression compiles without the checks.
-func (l *Layout) compileChecked(expression sql.Expression, t *column.Type, isVersion2 bool) *expr.Program {
-	program, _ := expr.CompileAs(expression, t, l.fields, expr.Options{Database: l.table.Database, ChecksOverflow: true, IsVersion2: isVersion2})
+func (l *Layout) compileChecked(expression sql.Expression, t *column.Type, options expr.Options) *expr.Program {
+	options.Database, options.ChecksOverflow = l.table.Database, true
+	program, _ := expr.CompileAs(expression, t, l.fields, options)
 	return program
+}
+
+func (l *Layout) compileCheckedDefault(index int, options expr.Options) *expr.Program {
+	expression, _ := sql.ParseFormattedExpression(l.table.Columns[index].Expression) // Compile has parsed it.
+	return l.compileChecked(expression, l.fields[index].Type, options)
+}
+
+// computeFillValue returns nil unless the TTL reads one date or time that format 1 can have added with a constant default.
+// Format 1 did not record that, but the columns up to the last one of a key are as old as the table.
+func (l *Layout) computeFillValue() column.Vector {
+	originalIDs := append([]schema.ColumnID{1}, l.table.SortKey...)
+	if l.partitionKey != nil {
+		originalIDs = append(originalIDs, l.listIDs(l.partitionKey.UsedInputs())...)
+	}
+	if len(l.ttl.inputs) != 1 {
+		return nil
+	}
+	input := l.table.Columns[l.ttl.inputs[0]]
+	if !input.Type.Kind.IsTemporal() || input.Type.Nullable || input.ID <= slices.Max(originalIDs) ||
+		!l.wasAddedInFormat1(input.ID) || l.GetDependencies(input.ID) != nil || slices.Contains(l.volatileColumns, l.ttl.inputs[0]) {
+		return nil
+	}
+	value, _ := l.ComputeDefault(input.ID, nil, 1) // No merge can store a default that fails.
+	return value
+}
+
+// compareWithFillValue requires compiledTTL.fillValue.
+func (l *Layout) compareWithFillValue(values column.Vector, rowIndex int) int {
+	return sortkey.Compare(l.fields[l.ttl.inputs[0]].Type, values, rowIndex, l.ttl.fillValue, 0)
+}
+
+// hasFillValue reports whether one of rows can be older than the column of the TTL. See IsExemptFromTTL.
+func (l *Layout) hasFillValue(rows *column.Block) bool {
+	for rowIndex := 0; l.ttl.fillValue != nil && rowIndex < rows.RowCount; rowIndex++ {
+		if l.compareWithFillValue(rows.Vectors[0], rowIndex) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // compileCheckedDefaults covers a TTL on a column such as `expiry DateTime DEFAULT time + INTERVAL 100 YEAR`, which stores a wrapped value.
@@ -64,8 +108,7 @@ func (l *Layout) compileCheckedDefaults() {
 			continue
 		}
 		sources = append(sources, l.listInputs(index)...)
-		expression, _ := sql.ParseFormattedExpression(l.table.Columns[index].Expression) // Compile has parsed it.
-		program := l.compileChecked(expression, l.fields[index].Type, false)
+		program := l.compileCheckedDefault(index, expr.Options{})
 		if program != nil && !program.CanFail() {
 			continue
 		}
@@ -75,7 +118,7 @@ func (l *Layout) compileCheckedDefaults() {
 		}
 	}
 	slices.Sort(l.ttl.inputs)
-	l.ttl.inputs = slices.Compact(l.ttl.inputs)
+	l.ttl.inputs, l.ttl.sources = slices.Compact(l.ttl.inputs), sources
 }
 
 // hasWrappedDefault reports whether a value of the column at index can be the result of a default that has overflowed. It
@@ -120,7 +163,7 @@ func (l *Layout) GetTTLColumns() []schema.ColumnID { return l.listIDs(l.ttl.inpu
 // ComputeExpiry returns the Unix time at which the last of rows expires, or math.MaxInt64 if one never does.
 // The vectors of rows are parallel to GetTTLColumns.
 func (l *Layout) ComputeExpiry(rows *column.Block) (int64, error) {
-	if l.ttl.program == nil {
+	if l.ttl.program == nil || l.hasFillValue(rows) {
 		return math.MaxInt64, nil
 	}
 	times, err := l.ttl.program.Evaluate(l.expandTTLInputs(rows))
@@ -177,5 +220,8 @@ func (l *Layout) AnalyzeExpiry(minimums, maximums []column.Vector, nowSeconds in
 		return expiry <= nowSeconds
 	}
 	isDecided := verdict == expr.Always && l.ttl.program.IsMonotonic() && len(l.ttl.checkedDefaults) == 0 && !slices.Contains(minimums, nil)
+	if isDecided && l.ttl.fillValue != nil {
+		isDecided = l.compareWithFillValue(minimums[0], 0) > 0 || l.compareWithFillValue(maximums[0], 0) < 0
+	}
 	return verdict != expr.Never, isDecided && hasExpired(minimums) && hasExpired(maximums)
 }

@@ -40,7 +40,7 @@ func TestRowsExpireWithTheirLatestTTL(t *testing.T) {
 		{"toDateTime64(time, 9) + INTERVAL 400 YEAR", march2, never, false},
 	} {
 		table := newTable()
-		table.TTL = testCase.ttl
+		table.TTL, table.Deduplication.FollowsEngine = testCase.ttl, true
 		compiled, times := mustCompile(t, table), column.NewFixed(testCase.earliestTime, march2)
 		expiry, err := compiled.ComputeExpiry(&column.Block{RowCount: 2, Vectors: []column.Vector{times}})
 		if expiry != testCase.expectedExpiry || err != nil {

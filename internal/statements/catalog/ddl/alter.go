@@ -75,6 +75,9 @@ func addColumn(table *schema.Table, command sql.AlterCommand) error {
 	if err := insertColumn(table, index, command.Column); err != nil {
 		return err
 	}
+	if command.Column.Default != nil {
+		table.Columns[index].FunctionVersion = schema.CurrentFunctionVersion
+	}
 	return inferColumnTypes(table)
 }
 
