@@ -55,7 +55,7 @@ func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (
 			}
 		}
 		if options.AllowStale || options.AllowStaleWithoutRegistry && g.hasRegistryFault(ctx, minimumFault) {
-			g.runLocked(func() { snapshot, err = g.createStaleSnapshot(options.MinimumVersion) })
+			g.runLocked(func() { snapshot, err = g.createStaleSnapshot(options.MinimumVersion, options.MaximumIndex) })
 			return snapshot, err
 		}
 		if err != nil && time.Since(startedAt) > timeout {
@@ -77,7 +77,7 @@ func (g *group) isAwaitingSlowRegistry() bool {
 
 // createStaleSnapshot returns the local parts for a query that was planned at plannedVersion. If the group has not logged
 // the columns of that version yet, they come from the catalog, and an added one has its default.
-func (g *group) createStaleSnapshot(plannedVersion uint64) (*part.Snapshot, error) {
+func (g *group) createStaleSnapshot(plannedVersion, maximumIndex uint64) (*part.Snapshot, error) {
 	state, committed, table := g.machine.Manifest(), g.machine.GetTable(), g.table
 	// A power loss can undo the application of the first definition. The catalog's record of the start shows that it is committed.
 	if state.Version == 0 && state.RebuiltIn == 0 && g.machine.IsStarted() && committed.FenceVersion <= plannedVersion && g.machine.CloneJournaledManifest().Version > 0 {
@@ -93,7 +93,7 @@ func (g *group) createStaleSnapshot(plannedVersion uint64) (*part.Snapshot, erro
 			return nil, err
 		}
 	}
-	snapshot, err := g.createSnapshot(manifest.Position{}, part.ReadOptions{}, true)
+	snapshot, err := g.createSnapshot(manifest.Position{}, part.ReadOptions{MaximumIndex: maximumIndex}, true)
 	if err == nil {
 		snapshot.Table = table
 	}
@@ -140,11 +140,13 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 		return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s is at schema version %d, and the query needs version %d",
 			g.host.node.Name, state.Version, max(options.MinimumVersion, 1))
 	}
-	snapshot := &part.Snapshot{Table: g.table, Stale: isStale, ReportCorrupt: g.reportCorrupt}
+	index = min(index, cmp.Or(options.MaximumIndex, index))
+	snapshot := &part.Snapshot{Table: g.table, Index: index, Stale: isStale, ReportCorrupt: g.reportCorrupt}
 	var versions []*partitionVersion
 	for _, id := range g.machine.Inventory().ListPartitions() {
 		if version := g.acquirePartition(state.Partitions[id], index, options.IncludeDetached); version != nil {
 			versions, snapshot.Partitions = append(versions, version), append(snapshot.Partitions, version.partition)
+			snapshot.RowDigest += version.rowDigest
 		}
 	}
 	snapshot.Release = func() { s.releasePartitions(versions) }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -32,6 +34,7 @@ type referencedPart struct {
 type partitionVersion struct {
 	partition        *part.Partition
 	inventoryVersion uint64
+	rowDigest        uint64 // Its term of part.Snapshot.RowDigest.
 	parts            []*referencedPart
 	referenceCount   int
 }
@@ -159,7 +162,18 @@ func (s *fileSet) createPartition(partitionID string, files []inventory.File) *p
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entries, handles := s.pinLocked(files)
-	return &partitionVersion{partition: part.NewPartition(partitionID, handles), parts: entries, referenceCount: 1}
+	return &partitionVersion{partition: part.NewPartition(partitionID, handles), rowDigest: computeRowDigest(files), parts: entries, referenceCount: 1}
+}
+
+// computeRowDigest hashes the identity that a merge of files would have. files is sorted, not empty, and of one partition.
+func computeRowDigest(files []inventory.File) uint64 {
+	merged := files[len(files)-1]
+	merged.Min, merged.Level = files[0].Min, 0
+	for _, file := range files[:len(files)-1] {
+		merged.RowCount += file.RowCount
+		merged.AttemptIDSum += file.AttemptIDSum
+	}
+	return xxh3.HashString(merged.FileName())
 }
 
 func (s *fileSet) cachePartition(version *partitionVersion, inventoryVersion uint64) {

@@ -25,6 +25,8 @@ type attempt struct {
 	startTime time.Time
 	memory    *operator.Memory // Released if the attempt fails.
 	local     *fragmentRun     // Nil for another node. This node's result is used without encoding it.
+	lease     *lease           // Nil unless the statement can read the table again.
+	ownsLease bool             // No pinnedState has lease, so a failure releases it.
 
 	mutex                             sync.Mutex // Guards the fields up to the blank line.
 	status                            fragmentStatus
@@ -59,12 +61,15 @@ func (t *target) newAttempt(ctx context.Context, c candidate) *attempt {
 
 func (a *attempt) getFragment() *fragment {
 	f := a.target.fragment
-	f.IsFallback = a.isFallback
+	f.IsFallback, f.ExpectedState = a.isFallback, a.target.pin.state
 	return &f
 }
 
 func (a *attempt) run() {
 	a.err = operator.CatchPanic(func() error {
+		if err := a.prepareLease(); err != nil {
+			return err
+		}
 		read := a.readRemote
 		if a.local != nil {
 			read = a.readLocal
@@ -79,7 +84,9 @@ func (a *attempt) run() {
 	})
 	if a.err != nil {
 		a.err = cmp.Or(context.Cause(a.ctx), a.err)
-		a.dropHeldResult()
+		if a.dropHeldResult(); a.ownsLease {
+			a.lease.release()
+		}
 	}
 }
 
@@ -89,6 +96,7 @@ func newHashData(hashes []uint64) plan.Data {
 }
 
 func (a *attempt) readLocal(deliveredHashes []uint64) (err error) {
+	a.local.fragment.LeaseID = a.lease.getID()
 	if len(deliveredHashes) > 0 {
 		a.local.environment.AddData(deliveredHashesName, newHashData(deliveredHashes))
 	}
@@ -109,6 +117,7 @@ func (a *attempt) readLocal(deliveredHashes []uint64) (err error) {
 
 func (a *attempt) readRemote(deliveredHashes []uint64) error {
 	f := a.getFragment()
+	f.LeaseID = a.lease.getID()
 	var encodedHashes []byte
 	if len(deliveredHashes) > 0 {
 		encodedHashes = f.appendData(nil, deliveredHashesName, newHashData(deliveredHashes))
@@ -234,6 +243,7 @@ func (a *attempt) deliverHeldResult(ctx context.Context) error {
 	if t.isStreamed {
 		return nil
 	}
+	a.pinSnapshot()
 	status := a.pollStatus()
 	if t.environment.RowsBeforeLimit.Add(status.RowsBeforeLimit); status.IsStale {
 		if err := t.markStale(); err != nil {

@@ -29,6 +29,8 @@ type distribution struct {
 	*execution
 	fragment fragment
 	data     map[string]plan.Data // The values of fragment.Data.
+	// sharedReads is nil if no other read of the statement has to see the same state.
+	sharedReads *tableReads
 	// aggregation merges the states of the targets. It is nil if they return rows.
 	aggregation *operator.Aggregation
 	// isStreamed says that rows are passed on as they arrive. Otherwise a target's result is held until it is complete.
@@ -67,6 +69,9 @@ func (x *execution) distribute(ctx context.Context, source plan.Source, steps []
 	}
 	x.mutex.Lock()
 	x.unreadDistributions = append(x.unreadDistributions, d)
+	if source.Table != nil {
+		d.sharedReads = x.findSharedReads(source.Table.UUID)
+	}
 	x.mutex.Unlock()
 	if aggregate == nil {
 		d.isRepeatable = source.Table != nil && plan.AreRepeatable(steps)

@@ -40,11 +40,17 @@ type execution struct {
 	attempts sync.WaitGroup
 	// trackedMemory holds the hashes of streamed rows, which are kept for a failover.
 	trackedMemory *operator.Memory
+	// leaseContext is the lifetime of the statement's leases.
+	leaseContext  context.Context
+	releaseLeases context.CancelFunc
 
 	mutex                 sync.Mutex
 	isStale, isHeaderSent bool
 	tableNames            []string
 	unreadDistributions   []*distribution // They are built and have not begun to run.
+	readsByUUID           map[string]*tableReads
+	isPlanned             bool // The reference counts in readsByUUID are final.
+	tablesByName          map[sql.TableName]*schema.Table
 }
 
 // maximumSharedTextBytes is how much of the text of a statement the other nodes get, for system.processes.
@@ -56,6 +62,8 @@ func (e *Executor) newExecution(ctx context.Context, request Request) *execution
 		Now: time.Now().Round(0), QueryID: request.QueryID, QueryText: request.QueryText[:min(len(request.QueryText), maximumSharedTextBytes)],
 	}
 	x := &execution{Executor: e, session: s, environment: e.newEnvironment(ctx, &s, e.newQueryMemory(&s))}
+	x.leaseContext, x.releaseLeases = context.WithCancel(ctx)
+	x.readsByUUID, x.tablesByName = map[string]*tableReads{}, map[sql.TableName]*schema.Table{}
 	x.counters.MaximumRows = s.Settings.MaxRowsToRead
 	x.trackedMemory = operator.NewMemory(x.environment.Memory, "", min(maximumTrackedBytes, 1+x.environment.Memory.GetLimitBytes()/trackedShare))
 	return x
@@ -74,6 +82,7 @@ func (e *Executor) newEnvironment(ctx context.Context, s *session, memory *opera
 // release returns the memory of the statement once its last attempt has ended. It waits for that up to timeout, so
 // that the client's next statement does not compete with this one.
 func (x *execution) release(timeout time.Duration) {
+	x.releaseLeases()
 	released := make(chan struct{})
 	go func() {
 		x.attempts.Wait()
@@ -122,14 +131,29 @@ func (x *execution) FindVirtualFields(name sql.TableName) []column.Field {
 	return nil
 }
 
-// ResolveTable implements plan.Host.
+// ResolveTable implements plan.Host. All references to a table get one definition, also during concurrent DDL.
 func (x *execution) ResolveTable(ctx context.Context, name sql.TableName) (*schema.Table, error) {
 	x.mutex.Lock()
 	if !slices.Contains(x.tableNames, name.String()) {
 		x.tableNames = append(x.tableNames, name.String())
 	}
+	table := x.tablesByName[name]
 	x.mutex.Unlock()
-	return x.config.Tables.Resolve(ctx, name.Database, name.Name)
+	if table == nil {
+		var err error
+		if table, err = x.config.Tables.Resolve(ctx, name.Database, name.Name); err != nil {
+			return nil, err
+		}
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	reads := x.readsByUUID[table.UUID]
+	if reads == nil {
+		reads = &tableReads{definition: table, pins: map[string]pinnedState{}}
+	}
+	reads.referenceCount++
+	x.readsByUUID[table.UUID], x.tablesByName[name] = reads, table
+	return reads.definition, nil
 }
 
 // Collect implements plan.Host.

@@ -5,6 +5,7 @@
 // shard. The replica scans its snapshot (package scan), runs the steps (package operator) and returns
 // aggregate states, its top rows, or a stream of rows. The coordinator combines them and runs the remaining
 // steps. A replica that fails or stalls is replaced by another, without losing or repeating a row.
+// All references of a statement to one table see one state of each shard: see tableReads.
 package query
 
 import (
@@ -115,6 +116,7 @@ type Executor struct {
 	unresponsiveSince sync.Map
 	timing            timing
 	scanSlots         *scan.Slots
+	leases            leaseTable
 }
 
 // New returns an executor and registers its handlers with config.PeerServer.
@@ -124,6 +126,8 @@ func New(config Config) *Executor {
 	e.allTrackedMemory = operator.NewMemory(nil, "", limitBytes/trackedShare)
 	e.scanSlots = scan.NewSlots(cores.Count())
 	e.node, _ = config.Topology.FindNode(config.NodeName)
+	e.leases.entries = map[string]*leaseEntry{}
+	leaseMethod.Handle(config.PeerServer, e.serveLease)
 	fragmentMethod.Handle(config.PeerServer, e.serveFragment)
 	return e
 }
@@ -175,6 +179,7 @@ func (e *Executor) execute(ctx context.Context, request Request, use func(contex
 		if err != nil {
 			return err
 		}
+		x.finishPlanning()
 		hasLimit = statement.HasLimit
 		return use(ctx, x, statement)
 	})

@@ -25,6 +25,10 @@ type fragment struct {
 	// allow that, and otherwise waits for a leader.
 	IsFallback bool
 	BlockBytes int // The size above which the replica divides a block of its result.
+	// LeaseID, if not empty, names the lease that retains the snapshot for later fragments.
+	LeaseID string
+	// ExpectedState, if not nil, is what an earlier fragment of the statement has read. No other state is accepted.
+	ExpectedState *snapshotState
 	// Data describes the values that Steps refer to. On the network, their blocks follow the fragment.
 	Data []dataHeader
 }
@@ -38,12 +42,16 @@ func (f *fragment) getTableName() sql.TableName {
 
 func (f *fragment) getReadOptions() part.ReadOptions {
 	staleReads := f.Session.Settings.GetStaleReads()
-	return part.ReadOptions{
+	options := part.ReadOptions{
 		MinimumVersion:            f.Source.Table.Version,
 		WaitForLeader:             f.IsFallback,
 		AllowStale:                f.IsFallback && staleReads == settings.StaleReadsAlways,
 		AllowStaleWithoutRegistry: f.IsFallback && staleReads == settings.StaleReadsWithoutRegistry,
 	}
+	if f.ExpectedState != nil { // A match needs no confirmation. The fallback lets a replica that is behind catch up.
+		options.MaximumIndex, options.AllowStale = f.ExpectedState.Index, !f.IsFallback
+	}
+	return options
 }
 
 // splitAggregate returns the steps before a final aggregation, and that aggregation or nil.
@@ -58,6 +66,7 @@ func splitAggregate(steps []plan.Step) ([]plan.Step, *plan.Aggregate) {
 type fragmentStatus struct {
 	IsStarted           bool // The snapshot is open.
 	IsStale             bool
+	State               snapshotState // Valid if IsStarted.
 	ReadRows, ReadBytes uint64
 	RowsBeforeLimit     uint64
 	Steps               uint64 // Grows while the replica makes progress.
@@ -74,6 +83,7 @@ type fragmentRun struct {
 	isStarted, isStale, isScanned atomic.Bool
 	isWaitingForDisk              atomic.Bool
 	foundRowCount                 atomic.Int64
+	state                         atomic.Pointer[snapshotState]
 }
 
 func (e *Executor) newFragmentRun(ctx context.Context, f *fragment, memory *operator.Memory) *fragmentRun {
@@ -87,11 +97,15 @@ func (r *fragmentRun) getStatus() fragmentStatus {
 	if !r.isWaitingForDisk.Load() && (r.isScanned.Load() || r.counters.ComputingCount.Load() > 0) {
 		r.counters.Steps.Add(1) // Work that needs only the CPU is not stuck, and would take as long on another replica.
 	}
-	return fragmentStatus{
+	status := fragmentStatus{
 		IsStarted: r.isStarted.Load(), IsStale: r.isStale.Load(),
 		ReadRows: r.counters.ReadRows.Load(), ReadBytes: r.counters.ReadBytes.Load(), Steps: r.counters.Steps.Load(),
 		RowsBeforeLimit: r.environment.RowsBeforeLimit.Load(), FoundRowCount: r.foundRowCount.Load(),
 	}
+	if state := r.state.Load(); state != nil {
+		status.State = *state
+	}
+	return status
 }
 
 // run calls onStart when the snapshot is open. It returns the aggregation if the fragment ends with one, and
@@ -102,10 +116,10 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 	var snapshot *part.Snapshot
 	var err error
 	waitUntilDurable := func(context.Context) error { return nil }
-	if table := r.fragment.Source.Table; table == nil {
+	if r.fragment.Source.Table == nil {
 		source, err = r.executor.openVirtualTable(&r.fragment.Session, r.fragment.Source, steps, &r.counters)
 	} else {
-		if snapshot, err = r.executor.config.OpenSnapshot(ctx, table.UUID, r.fragment.getReadOptions()); err != nil {
+		if snapshot, err = r.openSnapshot(ctx); err != nil {
 			return nil, err
 		}
 		if snapshot.Release != nil {
@@ -118,7 +132,9 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 				return snapshot.WaitUntilDurable(ctx)
 			}
 		}
-		r.isStale.Store(snapshot.Stale)
+		if err := r.recordState(snapshot); err != nil {
+			return nil, err
+		}
 		source, steps, err = r.openScan(r.environment, snapshot, steps)
 	}
 	if err != nil {

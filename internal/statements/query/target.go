@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,11 +33,14 @@ type timing struct {
 	progressTimeout time.Duration
 	// suspicionPeriod is how long later queries avoid a node that was silent.
 	suspicionPeriod time.Duration
+	// leaseTimeout is when a replica ends a lease that the coordinator has not renewed.
+	leaseTimeout time.Duration
 }
 
 var defaultTiming = timing{
 	heartbeatInterval: 100 * time.Millisecond, unresponsiveDelay: 400 * time.Millisecond, stallDelay: time.Second,
 	heartbeatTimeout: 5 * time.Second, fallbackDelay: 5 * time.Second, progressTimeout: 30 * time.Second, suspicionPeriod: 5 * time.Second,
+	leaseTimeout: 30 * time.Second,
 }
 
 // stragglerFactor is how many times longer than the median shard, plus stallDelay, a replica may take.
@@ -75,6 +79,7 @@ type target struct {
 	name        string
 	encodedData []byte      // The blocks of fragment.Data. A distribution, which lasts as long as its statement, must not retain them.
 	candidates  []candidate // Not yet tried, in order.
+	pin         pinnedState // Of the earlier reads of the statement. It is not modified.
 	running     []*attempt
 	finished    chan *attempt
 	failures    []error
@@ -95,6 +100,7 @@ type target struct {
 func (d *distribution) newTarget(name string, nodeNames ...string) *target {
 	t := &target{distribution: d, name: name}
 	t.delivered.reservations = [...]*operator.Reservation{d.trackedMemory.NewReservation(), d.allTrackedMemory.NewReservation()}
+	nodeNames = t.loadPin(nodeNames)
 	for _, isFallback := range []bool{false, true} {
 		for _, nodeName := range nodeNames {
 			if !isFallback || d.fragment.Source.Table != nil {
@@ -267,13 +273,14 @@ func isReplicaFailure(err error) bool {
 }
 
 // trySkip omits a target without further candidates from the result, if the settings allow that and the result can
-// still be marked stale. At least one target must answer.
+// still be marked stale. At least one target must answer, and so must one that an earlier reference to the table has read.
 func (t *target) trySkip() bool {
 	options := &t.session.Settings
-	isForbidden := t.fragment.Source.Table != nil && options.GetStaleReads() == settings.StaleReadsNever
+	isForbidden := t.fragment.Source.Table != nil && options.GetStaleReads() == settings.StaleReadsNever || t.pin.state != nil
 	if !options.SkipUnavailableShards || isForbidden || !t.delivered.isEmpty() || t.skippedCount.Add(1) == t.targetCount || t.markStale() != nil {
 		return false
 	}
+	t.storePin(pinnedState{skipCause: cmp.Or(t.pin.skipCause, t.describeFailure())})
 	t.markStarted()
 	return true
 }
@@ -354,6 +361,7 @@ func (t *target) deliverStreamed(a *attempt, block *column.Block) error {
 			return a.consumerError
 		}
 		t.owner = a
+		a.pinSnapshot()
 	}
 	if block == nil {
 		return nil

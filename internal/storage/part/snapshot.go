@@ -81,6 +81,9 @@ type ReadOptions struct {
 	WaitForLeader             bool   // Wait for an election, instead of leaving the read to another replica.
 	IncludeDetached           bool   // Also return the parts of detached partitions.
 	MinimumVersion            uint64 // Lowest acceptable schema.Table.Version.
+	// MaximumIndex, if not 0, omits each file with rows of a later log entry. A merged file can also have earlier rows,
+	// so the caller must check Snapshot.RowDigest.
+	MaximumIndex uint64
 }
 
 // Snapshot is the active parts of one table on one replica. Its files exist until Release is called.
@@ -90,6 +93,9 @@ type Snapshot struct {
 	Stale         bool
 	Release       func()
 	ReportCorrupt func(*File, error)
+	// Index is the log index up to which the snapshot has files. RowDigest is equal for snapshots of a shard that have the same
+	// inserts, however their replicas have merged them.
+	Index, RowDigest uint64
 	// ReleasePartition, if not nil, releases the files of Partitions[index] before the others. It is idempotent.
 	ReleasePartition func(index int)
 	// WaitUntilDurable, if not nil, returns once no crash can make a later snapshot of this replica older.
