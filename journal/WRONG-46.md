@@ -6,11 +6,17 @@ which was frozen too. After a drop of either day and a load of the newer backup,
 | Second drop | Cause | Now |
 | --- | --- | --- |
 | Day 2 | The newest record of the insert decided whether a backup had returned its rows, whatever its partitions. | Only the records of the partition count, so the load gets code 36. |
-| Day 1 | Rows that a backup has returned to another shard never count as a rewrite, so that one backup can load shard by shard. | Open |
+| Day 1 | Rows that a backup has returned to another shard never counted as a rewrite, so that one backup could load shard by shard. | They count if a drop separates the two backups, so the load gets code 36. |
 
-**What a fix needs.** The other shard must know whether its returned rows were first inserted before or after the drop of the rows to load. A load gives them the
-present table version, and the index can have deleted their first record. The original version would have to be stored with each insert, in the index and in part
-files, so that it also survives the next `FREEZE`. That change of the formats was not built. A backup's name does not identify it, because a copy can have any name.
-Counting all returned rows, or those of a partition with two drops, would refuse ordinary loads from their second shard on.
+**Fix of the second case.** A load gives rows the present table version, but part format version 4 also keeps the version that they had in their backup. The other shards
+now report those versions. The load is refused if DDL dropped the older of the two sets of rows at or before the version of the newer, in either order of the loads.
+That is never so for rows of one `FREEZE`. A backup's name does not identify it, because a copy can have any name. Counting all returned rows, or those of a partition with two
+drops, would refuse ordinary loads from their second shard on.
 
-**Tests.** `TestLoadDetectsRewriteAfterLoadOfOtherPartition` fails without the fix. `TestExpectedFailureOlderBackupDoublesReloadedRewrite` shows the open case.
+**Cost.** Two peer messages have versions beside their partition IDs.
+
+**Open.** If the TTL removed the older rows, the table has no operation between the two versions, and a tombstone has no version. Taking every expiry for such a drop would refuse
+the ordinary load after a mistaken TTL whenever the shards' rows differ in version. A fix needs the table version in each tombstone, which changes the checkpoint format, and was not built.
+
+**Tests.** `TestLoadDetectsRewriteAfterLoadOfOtherPartition` and `TestLoadDetectsReloadedRewrite` fail without their fixes.
+`TestExpectedFailureExpiredBackupDoublesReloadedRewrite` shows the open case.

@@ -27,7 +27,7 @@ type BackupRequest struct {
 	// A load also calls it as it makes progress.
 	CheckStatement func(context.Context) error
 	// SelectWrittenInOtherShards returns the union of Host.SelectWrittenPartitions for the other shards.
-	SelectWrittenInOtherShards func(ctx context.Context, partitionIDs []string) ([]string, error)
+	SelectWrittenInOtherShards func(ctx context.Context, partitionIDs []string) ([]PartitionWrite, error)
 	// RecordLoad follows a load into partitionIDs. See catalog.Catalog.RecordReloadedRows.
 	RecordLoad func(ctx context.Context, group manifest.GroupID, partitionIDs []string) error
 }

@@ -76,7 +76,7 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 	var withheldIDs []string
 	allFiles := slices.Clone(files)
 	if !request.AllowsNewerRows {
-		if withheldIDs, err = r.checkNotRewritten(ctx, request, snapshot, files, r.droppedFiles, wasDetached, g.isRetried); err != nil {
+		if withheldIDs, err = r.checkNotRewritten(ctx, request, table, snapshot, files, r.droppedFiles, wasDetached, g.isRetried); err != nil {
 			return err
 		}
 		files = slices.DeleteFunc(files, func(file *replay.File) bool { return wasDetached[file] })

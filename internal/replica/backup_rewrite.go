@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -16,7 +17,7 @@ import (
 
 // checkNotRewritten fails if files would return dropped rows to a partition that has received others since, in any shard,
 // because those may replace them. withheldIDs are the partitions that lack rows of the files in wasDetached.
-func (r *replayer) checkNotRewritten(ctx context.Context, request BackupRequest, snapshot *part.Snapshot, files []*replay.File,
+func (r *replayer) checkNotRewritten(ctx context.Context, request BackupRequest, table *manifest.Table, snapshot *part.Snapshot, files []*replay.File,
 	isDropped, wasDetached map[*replay.File]bool, isRetried func(manifest.Block) (bool, error),
 ) (withheldIDs []string, err error) {
 	backedUp, handles := map[string][]*replay.File{}, map[string][]*part.File{}
@@ -61,11 +62,19 @@ func (r *replayer) checkNotRewritten(ctx context.Context, request BackupRequest,
 		}
 	}
 	if lackingIDs != nil {
-		ids, err := request.SelectWrittenInOtherShards(ctx, lackingIDs)
+		writes, err := request.SelectWrittenInOtherShards(ctx, lackingIDs)
 		if err != nil {
 			return nil, fmt.Errorf("without allow_non_empty_tables = 1, every shard must show that the dropped partitions were not rewritten: %w", err)
 		}
-		rewrittenIDs = append(rewrittenIDs, ids...)
+		for _, write := range writes {
+			if write.SourceVersion == 0 || slices.ContainsFunc(backedUp[write.PartitionID], func(file *replay.File) bool {
+				return !wasDetached[file] && table.HasDropBetween(file.Partition, file.GetVersion(), write.SourceVersion)
+			}) {
+				rewrittenIDs = append(rewrittenIDs, write.PartitionID)
+			}
+		}
+		slices.Sort(rewrittenIDs)
+		rewrittenIDs = slices.Compact(rewrittenIDs)
 	}
 	if len(rewrittenIDs) == 0 {
 		return withheldIDs, nil
@@ -87,8 +96,15 @@ func formatPartitionIDs(ids []string) string {
 	return fmt.Sprintf("'%.2000s'", strings.Join(slices.Sorted(slices.Values(ids)), "', '"))
 }
 
-// SelectWrittenPartitions returns those of partitionIDs in which this node's shard has rows that no backup has returned.
-func (h *Host) SelectWrittenPartitions(ctx context.Context, tableUUID string, tableVersion uint64, partitionIDs []string) (writtenIDs []string, err error) {
+// PartitionWrite describes rows that a shard has in a partition.
+type PartitionWrite struct {
+	PartitionID string
+	// SourceVersion is the table version that the rows had in the backup which returned them, or 0 if a client has written them.
+	SourceVersion uint64
+}
+
+// SelectWrittenPartitions describes the rows of this node's shard in each of partitionIDs, up to the first that a client has written.
+func (h *Host) SelectWrittenPartitions(ctx context.Context, tableUUID string, tableVersion uint64, partitionIDs []string) ([]PartitionWrite, error) {
 	g, err := h.getGroup(tableUUID)
 	if err != nil {
 		return nil, err
@@ -99,6 +115,7 @@ func (h *Host) SelectWrittenPartitions(ctx context.Context, tableUUID string, ta
 	}
 	defer snapshot.Release()
 	errWritten, sortedIDs := errors.New("a client has written the insert"), slices.Sorted(slices.Values(partitionIDs))
+	isWritten := map[PartitionWrite]bool{}
 	err = g.tasks.run(ctx, func(ctx context.Context) error {
 		checkInsert := func(insert part.Insert, partitionID string) error {
 			writes, err := g.journal.FindBlockWrites(insert.BlockID)
@@ -108,6 +125,9 @@ func (h *Host) SelectWrittenPartitions(ctx context.Context, tableUUID string, ta
 			if err == nil && (len(writes) == 0 || !slices.MaxFunc(writes, compareWriteIndexes).IsReloaded) {
 				return errWritten
 			}
+			if insert.SourceVersion != 0 {
+				isWritten[PartitionWrite{partitionID, insert.SourceVersion}] = true
+			}
 			return errors.Join(err, ctx.Err())
 		}
 		for _, partition := range snapshot.Partitions {
@@ -115,7 +135,7 @@ func (h *Host) SelectWrittenPartitions(ctx context.Context, tableUUID string, ta
 			for index := len(partition.Files) - 1; isUndecided && index >= 0; index-- {
 				err := partition.Files[index].ScanInserts(func(insert part.Insert) error { return checkInsert(insert, partition.ID) })
 				if errors.Is(err, errWritten) {
-					writtenIDs, isUndecided = append(writtenIDs, partition.ID), false
+					isWritten[PartitionWrite{PartitionID: partition.ID}], isUndecided = true, false
 				} else if err != nil {
 					return err
 				}
@@ -123,7 +143,7 @@ func (h *Host) SelectWrittenPartitions(ctx context.Context, tableUUID string, ta
 		}
 		return nil
 	})
-	return writtenIDs, err
+	return slices.Collect(maps.Keys(isWritten)), err
 }
 
 func compareWriteIndexes(a, b manifest.BlockWrite) int {

@@ -16,7 +16,7 @@ func createBackupRequest(s *shardtest.Shard, checkStatement func() error) replic
 	return replica.BackupRequest{
 		TableUUID: shardtest.Table.UUID, TableVersion: s.Catalog.Load().Version, Name: "nightly",
 		CheckStatement:             func(context.Context) error { return checkStatement() },
-		SelectWrittenInOtherShards: func(context.Context, []string) ([]string, error) { return nil, nil },
+		SelectWrittenInOtherShards: func(context.Context, []string) ([]replica.PartitionWrite, error) { return nil, nil },
 		RecordLoad:                 func(context.Context, manifest.GroupID, []string) error { return nil },
 	}
 }

@@ -9,28 +9,50 @@ import (
 )
 
 // reloadRewrite freezes ID 1 in shard 1, and replaces it by ID 10 in shard 2, in one insert with ID 20 of another partition.
-// It then drops partition and loads it from a newer backup. It returns the node that has the older backup.
-func reloadRewrite(t *testing.T, partition string) *clustertest.Node {
+// It then drops partition and loads it from a newer backup. Node 0 has the older backup, and node 3 the newer.
+func reloadRewrite(t *testing.T, partition string) []*clustertest.Node {
 	t.Helper()
 	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
 	runStatements(t, nodes[0], "CREATE TABLE t (day UInt8, id UInt32) PARTITION BY day ORDER BY id",
 		"INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1, 1)", freezeTable, "ALTER TABLE t DROP PARTITION 1",
 		"INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (1, 10), (2, 20)", "SYSTEM SYNC REPLICA ON CLUSTER main t")
 	runStatements(t, nodes[3], freezeTable, "ALTER TABLE t DROP PARTITION "+partition, attachBackup, "SYSTEM SYNC REPLICA ON CLUSTER main t")
-	return nodes[0]
+	return nodes
 }
 
 func TestLoadDetectsRewriteAfterLoadOfOtherPartition(t *testing.T) {
 	t.Parallel()
-	node := reloadRewrite(t, "2")
+	node := reloadRewrite(t, "2")[0]
 	expectError(t, node, attachBackup, errcode.BadArguments, "Their IDs: '1'")
 	expectResult(t, node, selectAllIDs, "10, 20")
 }
 
-// This case requires the wrong rows, so that a fix also removes the known issue. The correct result is code 36, without ID 1.
-func TestExpectedFailureOlderBackupDoublesReloadedRewrite(t *testing.T) {
+func TestLoadDetectsReloadedRewrite(t *testing.T) {
 	t.Parallel()
-	node := reloadRewrite(t, "1")
-	runStatements(t, node, attachBackup)
-	expectResult(t, node, selectAllIDs, "1, 10, 20")
+	nodes := reloadRewrite(t, "1")
+	expectError(t, nodes[0], attachBackup, errcode.BadArguments, "Their IDs: '1'")
+	expectResult(t, nodes[0], selectAllIDs, "10, 20")
+
+	runStatements(t, nodes[0], "ALTER TABLE t DROP PARTITION 1", attachBackup)
+	expectError(t, nodes[3], attachBackup, errcode.BadArguments, "Their IDs: '1'")
+	expectResult(t, nodes[0], selectAllIDs, "1, 20")
+
+	// The backups of both shards then have rows of different loads, with a drop of another partition between them.
+	runStatements(t, nodes[3], "ALTER TABLE t DROP PARTITION 2", attachBackup+" SETTINGS allow_non_empty_tables = 1",
+		"ALTER TABLE t ON CLUSTER main FREEZE WITH NAME 'nightly'", "TRUNCATE TABLE t", attachBackup)
+	runStatements(t, nodes[0], attachBackup)
+	expectResult(t, nodes[0], selectAllIDs, "1, 10, 20")
+}
+
+// This case requires the wrong rows, so that a fix also removes the known issue. The correct result is code 36, without ID 1.
+func TestExpectedFailureExpiredBackupDoublesReloadedRewrite(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
+	runStatements(t, nodes[0], "CREATE TABLE t (day UInt8, id UInt32) PARTITION BY day ORDER BY id",
+		"INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1, 1)", freezeTable, "ALTER TABLE t MODIFY TTL toDate('2020-01-01') + day")
+	nodes[0].WaitForResult(t, selectAllIDs, "")
+	runStatements(t, nodes[3], "ALTER TABLE t REMOVE TTL", "INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (1, 10)",
+		freezeTable, "ALTER TABLE t DROP PARTITION 1", attachBackup)
+	runStatements(t, nodes[0], attachBackup)
+	expectResult(t, nodes[0], selectAllIDs, "1, 10")
 }

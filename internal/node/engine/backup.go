@@ -22,14 +22,14 @@ type backupStatement struct {
 	ID       uint64
 }
 
-// backupCheck asks whether Statement is running, and which of PartitionIDs have client rows outside Shard.
+// backupCheck asks whether Statement is running, and which rows PartitionIDs have outside Shard.
 type backupCheck struct {
 	Statement    backupStatement
 	Shard        int
 	PartitionIDs []string
 }
 
-var checkBackupStatementMethod = peer.NewMethod[backupCheck, []string]("engine.checkBackupStatement")
+var checkBackupStatementMethod = peer.NewMethod[backupCheck, []replica.PartitionWrite]("engine.checkBackupStatement")
 
 // runBackupCommand runs FREEZE, UNFREEZE or ATTACH BACKUP.
 func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTable) error {
@@ -60,24 +60,24 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 	if command.Kind == sql.Freeze && request.BackupName == "" {
 		request.BackupName = time.Now().UTC().Format("20060102T150405.000000")
 	}
-	written := writtenPartitions{engine: x.Engine, table: table, shards: map[string][]int{}}
-	x.backupStatements.Store(request.Statement, func(check *backupCheck) ([]string, error) {
+	written := writtenPartitions{engine: x.Engine, table: table, shards: map[string][]shardWrite{}}
+	x.backupStatements.Store(request.Statement, func(check *backupCheck) ([]replica.PartitionWrite, error) {
 		timer.Reset(timeout)
-		ids, err := written.selectOutsideShard(ctx, check.Shard, check.PartitionIDs)
-		return ids, cmp.Or(err, ctx.Err(), clientconn.Check(ctx))
+		writes, err := written.selectOutsideShard(ctx, check.Shard, check.PartitionIDs)
+		return writes, cmp.Or(err, ctx.Err(), clientconn.Check(ctx))
 	})
 	defer x.backupStatements.Delete(request.Statement)
 	return x.maintain(ctx, table, statement.Cluster != "", request)
 }
 
 func (e *Engine) createBackupRequest(request *maintenanceRequest) replica.BackupRequest {
-	sendCheck := func(ctx context.Context, partitionIDs []string) ([]string, error) {
+	sendCheck := func(ctx context.Context, partitionIDs []string) ([]replica.PartitionWrite, error) {
 		check := backupCheck{Statement: request.Statement, Shard: e.node.Shard, PartitionIDs: partitionIDs}
-		ids, err := checkBackupStatementMethod.Call(ctx, e.config.PeerClient, request.Statement.NodeName, &check)
+		writes, err := checkBackupStatementMethod.Call(ctx, e.config.PeerClient, request.Statement.NodeName, &check)
 		if err != nil {
 			return nil, err
 		}
-		return *ids, nil
+		return *writes, nil
 	}
 	return replica.BackupRequest{
 		TableUUID: request.TableUUID, TableVersion: request.TableVersion, Name: request.BackupName, PartitionID: request.PartitionID,
@@ -91,11 +91,11 @@ func (e *Engine) createBackupRequest(request *maintenanceRequest) replica.Backup
 }
 
 // handleCheckBackupStatement succeeds only while the client of the statement waits for it.
-func (e *Engine) handleCheckBackupStatement(_ context.Context, check *backupCheck) (*[]string, error) {
+func (e *Engine) handleCheckBackupStatement(_ context.Context, check *backupCheck) (*[]replica.PartitionWrite, error) {
 	answerCheck, isRunning := e.backupStatements.Load(check.Statement)
 	if !isRunning {
 		return nil, errcode.New(errcode.QueryWasCancelled, "the statement has ended on node %s", e.node.Name)
 	}
-	ids, err := answerCheck.(func(*backupCheck) ([]string, error))(check)
-	return &ids, err
+	writes, err := answerCheck.(func(*backupCheck) ([]replica.PartitionWrite, error))(check)
+	return &writes, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 )
 
@@ -17,25 +18,30 @@ type writtenRequest struct {
 	PartitionIDs []string
 }
 
-var selectWrittenMethod = peer.NewMethod[writtenRequest, []string]("engine.selectWrittenPartitions")
+var selectWrittenMethod = peer.NewMethod[writtenRequest, []replica.PartitionWrite]("engine.selectWrittenPartitions")
 
-func (e *Engine) handleSelectWritten(ctx context.Context, request *writtenRequest) (*[]string, error) {
-	ids, err := e.config.Host.SelectWrittenPartitions(ctx, request.TableUUID, request.TableVersion, request.PartitionIDs)
-	return &ids, err
+func (e *Engine) handleSelectWritten(ctx context.Context, request *writtenRequest) (*[]replica.PartitionWrite, error) {
+	writes, err := e.config.Host.SelectWrittenPartitions(ctx, request.TableUUID, request.TableVersion, request.PartitionIDs)
+	return &writes, err
 }
 
-// writtenPartitions tells the nodes of one ATTACH BACKUP which shards have rows of clients in a partition. It asks the
+// writtenPartitions tells the nodes of one ATTACH BACKUP which rows the shards have in a partition. It asks the
 // shards once for each partition.
 type writtenPartitions struct {
 	engine *Engine
 	table  *schema.Table
 
 	mutex  sync.Mutex
-	shards map[string][]int // By partition ID.
+	shards map[string][]shardWrite // By partition ID.
 }
 
-// selectOutsideShard returns those of partitionIDs that are written in a shard other than shard.
-func (w *writtenPartitions) selectOutsideShard(ctx context.Context, shard int, partitionIDs []string) ([]string, error) {
+type shardWrite struct {
+	replica.PartitionWrite
+	shard int
+}
+
+// selectOutsideShard describes the rows of partitionIDs in the shards other than shard.
+func (w *writtenPartitions) selectOutsideShard(ctx context.Context, shard int, partitionIDs []string) ([]replica.PartitionWrite, error) {
 	if len(partitionIDs) == 0 || w.table.ShardCount == 1 {
 		return nil, nil
 	}
@@ -43,33 +49,39 @@ func (w *writtenPartitions) selectOutsideShard(ctx context.Context, shard int, p
 	defer w.mutex.Unlock()
 	unknownIDs := slices.DeleteFunc(slices.Clone(partitionIDs), func(id string) bool { return w.shards[id] != nil })
 	if len(unknownIDs) > 0 {
-		idsByShard := make([][]string, w.table.ShardCount+1)
+		writesByShard := make([][]replica.PartitionWrite, w.table.ShardCount+1)
 		if err := runForEach(listGroups(w.table), tableShard.String, func(group tableShard) (err error) {
-			idsByShard[group.shard], err = w.selectInShard(ctx, group.shard, unknownIDs)
+			writesByShard[group.shard], err = w.selectInShard(ctx, group.shard, unknownIDs)
 			return err
 		}); err != nil {
 			return nil, err
 		}
 		for _, id := range unknownIDs {
-			w.shards[id] = []int{}
+			w.shards[id] = []shardWrite{}
 		}
-		for writtenShard, ids := range idsByShard {
-			for _, id := range ids {
-				w.shards[id] = append(w.shards[id], writtenShard)
+		for writtenShard, writes := range writesByShard {
+			for _, write := range writes {
+				w.shards[write.PartitionID] = append(w.shards[write.PartitionID], shardWrite{write, writtenShard})
 			}
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(partitionIDs), func(id string) bool {
-		return !slices.ContainsFunc(w.shards[id], func(writtenShard int) bool { return writtenShard != shard })
-	}), nil
+	var writes []replica.PartitionWrite
+	for _, id := range partitionIDs {
+		for _, write := range w.shards[id] {
+			if write.shard != shard {
+				writes = append(writes, write.PartitionWrite)
+			}
+		}
+	}
+	return writes, nil
 }
 
 // selectInShard returns the first answer of a replica of shard.
-func (w *writtenPartitions) selectInShard(ctx context.Context, shard int, partitionIDs []string) ([]string, error) {
+func (w *writtenPartitions) selectInShard(ctx context.Context, shard int, partitionIDs []string) ([]replica.PartitionWrite, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replicas := w.engine.config.Topology.GetReplicas(shard)
-	answers := make([]*[]string, len(replicas))
+	answers := make([]*[]replica.PartitionWrite, len(replicas))
 	errs := wait.RunAll(len(replicas), len(replicas), func(index int) (err error) {
 		request := writtenRequest{TableUUID: w.table.UUID, TableVersion: w.table.Version, PartitionIDs: partitionIDs}
 		if answers[index], err = selectWrittenMethod.Call(ctx, w.engine.config.PeerClient, replicas[index].Name, &request); err == nil {

@@ -32,3 +32,9 @@ func (m *Manifest) ListAmbiguousRows(block Block, frozen Range, epoch Epoch, ind
 	}
 	return rows
 }
+
+// HasDropBetween reports whether DDL had dropped the rows that partition received at the lower of two versions by the higher one.
+func (t *Table) HasDropBetween(partition string, firstVersion, secondVersion uint64) bool {
+	visibility, dropVersion := t.applyOperationsToRow(partition, min(firstVersion, secondVersion))
+	return visibility == Dropped && dropVersion <= max(firstVersion, secondVersion)
+}
