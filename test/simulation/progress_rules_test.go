@@ -23,6 +23,15 @@ var handoverMutations = []mutation{
 	{"impaired-is-not-preferred", "leader-cannot-read-index", tooManyEpochs, []edit{{
 		"protocol/replication/leader.go", "g.getImpairment(preferred) > g.getImpairment(g.config.Replica)", "false",
 	}}},
+	{"outage-starts-backoff", "two-candidates-without-etcd", "r3 is starved", []edit{{
+		"protocol/replication/election.go", "now + campaignBackoffDuration", "0",
+	}}},
+	{"stall-starts-backoff", "stalled-candidate-and-candidate-without-etcd", "r3 is starved", []edit{{
+		"protocol/replication/election.go", "g.clock.Elapsed + campaignBackoffDuration", "0",
+	}}},
+	{"refused-candidate-backs-off", "stalled-leader-and-successor-without-etcd", "r3 is starved", []edit{{
+		"protocol/replication/election.go", "g.clock.Elapsed < g.election.backoffUntil", "false",
+	}}},
 	{"rejoin-awaits-vote", "recovery-over-slow-link", tooManyEpochs, []edit{{
 		"protocol/replication/rejoin.go", "g.election.voteDoublings = maxVoteDoublings", "",
 	}}},

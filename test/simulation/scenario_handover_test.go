@@ -23,6 +23,9 @@ var handoverScenarios = []scenario{
 	{name: "all-indexes-unreadable", run: runAllIndexesUnreadable},
 	{name: "two-journals-stalled", run: runTwoJournalsStalled},
 	{name: "successor-never-campaigns", run: runSuccessorNeverCampaigns},
+	{name: "stalled-leader-and-successor-without-etcd", run: repeatElection(runStalledLeaderAndSuccessorWithoutEtcd)},
+	{name: "stalled-candidate-and-candidate-without-etcd", run: repeatElection(runStalledCandidateAndCandidateWithoutEtcd)},
+	{name: "two-candidates-without-etcd", run: repeatElection(runTwoCandidatesWithoutEtcd)},
 	{name: "recovery-over-slow-link", run: runRecoveryOverSlowLink},
 	{name: "recovery-on-slow-disk", run: runRecoveryOnSlowDisk},
 	{name: "recovery-without-votes", run: runRecoveryWithoutVotes},
@@ -198,6 +201,56 @@ func runSuccessorNeverCampaigns(s *script, r1, r2, r3 *node) {
 	})
 	s.checkEpochCount(2, func() { s.runFor(time.Minute) })
 	campaigns.stop()
+}
+
+// checkElectionWithoutEtcd waits until former ends its epoch, and then disconnects the nodes in disconnected from etcd.
+// healthy must lead after about one failed campaign of each other replica.
+func (s *script) checkElectionWithoutEtcd(former, healthy *node, disconnected ...*node) {
+	s.waitFor("the epoch ends", func() bool { return !former.machine.GetStatus().IsLeader })
+	const timeout = 9 * time.Second
+	for _, n := range disconnected {
+		s.registry.downUntil[n.replica] = s.now + timeout
+	}
+	if s.runFor(timeout); !healthy.acceptsWrites() {
+		s.fail("%s is starved: it accepts no writes after %s", names[healthy.replica], timeout)
+	}
+}
+
+// repeatElection repeats run, each time with r1 as the leader, because a starved replica can win one election by chance.
+func repeatElection(run func(s *script, r1, r2, r3 *node)) func(s *script, r1, r2, r3 *node) {
+	return func(s *script, r1, r2, r3 *node) {
+		for range 8 {
+			run(s, r1, r2, r3)
+			for len(s.holds) > 0 {
+				s.holds[0].release()
+			}
+			s.runFor(70 * time.Second) // The impairment of r1 expires, and then the delay of the transfer to it.
+			// If another replica wins that election, the transfer is repeated after 30 s.
+			for deadline := s.now + 3*time.Minute; s.now < deadline && !r1.acceptsWrites(); {
+				s.runInsertsFor(time.Second)
+			}
+			s.waitForLeader(r1)
+			s.waitForSync(r1, r2, r3)
+		}
+	}
+}
+
+// r3 has the worst rank, and only it can win.
+func runStalledLeaderAndSuccessorWithoutEtcd(s *script, r1, r2, r3 *node) {
+	s.holdSteps(journalSyncStep, r1)
+	s.saveNew("3")
+	s.checkElectionWithoutEtcd(r1, r3, r2)
+}
+
+func runStalledCandidateAndCandidateWithoutEtcd(s *script, r1, r2, r3 *node) {
+	s.holdSteps(journalSyncStep, r1)
+	s.forceCampaign(r1)
+	s.checkElectionWithoutEtcd(r1, r3, r2)
+}
+
+func runTwoCandidatesWithoutEtcd(s *script, r1, r2, r3 *node) {
+	s.forceCampaign(r1)
+	s.checkElectionWithoutEtcd(r1, r3, r1, r2)
 }
 
 func (s *script) checkRejoin(recovering *node) {

@@ -32,6 +32,9 @@ const (
 	blockedRetryDelay = 2 * time.Second
 	// campaignOutageTimeout ends a campaign that cannot reach the registry.
 	campaignOutageTimeout = 2 * time.Second
+	// campaignBackoffDuration is how long a replica backs off after its own disk or its access to the registry has
+	// ended a campaign. It outlasts the longest such campaign of another replica.
+	campaignBackoffDuration = 15 * time.Second
 )
 
 type electionState struct {
@@ -44,6 +47,9 @@ type electionState struct {
 	isRestoreRequested  bool
 	isDraining          bool
 	resignedEpoch       manifest.Epoch // A late Append of this epoch names no leader.
+	// Before backoffUntil, a refused pre-vote is repeated after blockedRetryDelay. Each one postpones the campaign of the
+	// replica that grants it, so two replicas that cannot win would otherwise alternate and starve the third.
+	backoffUntil time.Duration
 	// The file list that was promised in listedEpoch can be in transit until listDeadline, and is not repeated meanwhile.
 	listedEpoch  manifest.Epoch
 	listDeadline time.Duration
@@ -188,6 +194,7 @@ func (g *Group) tickElection() {
 		}
 	case g.getRegistryOutage() > campaignOutageTimeout:
 		g.election.blockingReason = "the coordination service is unavailable: " + g.registry.lastError
+		g.election.backoffUntil = now + campaignBackoffDuration
 		g.abandonCandidacy(voteTimeout)
 	case c.phase == voting && now >= c.deadline:
 		g.election.voteDoublings = min(g.election.voteDoublings+1, maxVoteDoublings)
@@ -253,7 +260,11 @@ func (g *Group) handleVote(from int, vote *Vote) {
 		return
 	}
 	if vote.HasLeader {
-		g.abandonCandidacy(retryDelay)
+		delay := retryDelay
+		if g.clock.Elapsed < g.election.backoffUntil {
+			delay = blockedRetryDelay
+		}
+		g.abandonCandidacy(delay)
 		return
 	}
 	c.votes[from] = &vote.Report
@@ -423,6 +434,7 @@ func (g *Group) handlePromise(from int, promise *Promise) {
 func (g *Group) finishPrepare() {
 	c := g.candidacy
 	if c.reports[g.config.Replica] == nil {
+		g.election.backoffUntil = g.clock.Elapsed + campaignBackoffDuration
 		g.abandonCandidacy(blockedRetryDelay) // The disk is slow or stalled, so the other replicas campaign first.
 	} else if decision, mayProceed := g.decide(c.reports); mayProceed && decision.Source == FromParts && !c.needsFiles {
 		g.abandonCandidacy(0) // The promises lack the file lists.
