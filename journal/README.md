@@ -203,6 +203,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-28](HANG-28.md): A staged file that could supply no part kept --void-missing from ending
 - [HANG-29](HANG-29.md): A restore did not use the relay
 - [HANG-30](HANG-30.md): Two replicas that could not win an election starved the third
+- [HANG-31](HANG-31.md): A leader with a stalled disk resigned although no follower could be elected
 - [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
 
 ### Other broken promises

@@ -16,7 +16,16 @@ var handoverMutations = []mutation{
 		impairmentFile, "g.getImpairment(replica) < own &&", "own > unimpaired && replica != g.config.Replica &&",
 	}}},
 	{"impairment-outlasts-fault", "disks-stall-in-turn", tooManyEpochs, []edit{{impairmentFile, "= now + impairmentLifetime", "= now + 1"}}},
-	{"stalled-leader-needs-two", "two-journals-stalled", "has ended its epoch", []edit{{impairmentFile, "own == stalledJournal &&", "false &&"}}},
+	{"stalled-leader-needs-two", "two-journals-stalled", "has ended its epoch", []edit{{impairmentFile, "len(candidates) < quorumSize", "false"}}},
+	{"stalled-leader-needs-link", "stalled-leader-and-partitioned-followers", "has ended its epoch", []edit{{
+		impairmentFile, "l.followers[replica].report.Unreachable != 0", "false",
+	}}},
+	{"stalled-leader-needs-probe", "stalled-leader-and-followers-without-etcd", "has ended its epoch", []edit{{
+		impairmentFile, "!l.followers[replica].report.HasRegistryAccess", "false",
+	}}},
+	{"stalled-leader-ignores-preference", "stalled-leader-and-partitioned-preferred-replica", "has ended its epoch", []edit{{
+		"protocol/replication/leader.go", "stalledJournal && lessImpaired < 0", "stalledJournal && false",
+	}}},
 	{"handovers-are-paced", "successor-never-campaigns", tooManyEpochs, []edit{{
 		"protocol/replication/leader.go", " && now >= g.impairment.handoverNotBefore", "",
 	}}},

@@ -22,6 +22,9 @@ var handoverScenarios = []scenario{
 	{name: "all-disks-full", run: runAllDisksFull},
 	{name: "all-indexes-unreadable", run: runAllIndexesUnreadable},
 	{name: "two-journals-stalled", run: runTwoJournalsStalled},
+	{name: "stalled-leader-and-partitioned-followers", run: runStalledLeaderAndPartitionedFollowers},
+	{name: "stalled-leader-and-partitioned-preferred-replica", run: runStalledLeaderAndPartitionedPreferredReplica},
+	{name: "stalled-leader-and-followers-without-etcd", run: runStalledLeaderAndFollowersWithoutEtcd},
 	{name: "successor-never-campaigns", run: runSuccessorNeverCampaigns},
 	{name: "stalled-leader-and-successor-without-etcd", run: repeatElection(runStalledLeaderAndSuccessorWithoutEtcd)},
 	{name: "stalled-candidate-and-candidate-without-etcd", run: repeatElection(runStalledCandidateAndCandidateWithoutEtcd)},
@@ -191,6 +194,40 @@ func runTwoJournalsStalled(s *script, r1, r2, _ *node) {
 	if s.runFor(time.Minute); !r1.machine.GetStatus().IsLeader {
 		s.fail("r1 has ended its epoch, although no other can start")
 	}
+}
+
+// checkStalledLeaderStays stalls the journal of leader, which must keep its epoch and save inserts on the followers.
+func (s *script) checkStalledLeaderStays(leader *node) {
+	s.holdSteps(journalSyncStep, leader)
+	if s.runInsertsFor(45 * time.Second); !leader.acceptsWrites() {
+		s.fail("%s has ended its epoch, although no other can start", names[leader.replica])
+	}
+	s.saveNew("3")
+}
+
+// The link is cut in one direction. The handover follows its repair.
+func runStalledLeaderAndPartitionedFollowers(s *script, r1, r2, r3 *node) {
+	s.isCut[r2.replica][r3.replica] = true
+	s.checkStalledLeaderStays(r1)
+	s.connectAll()
+	s.waitForAnyLeader(r2, r3)
+}
+
+// The preferred replica r1 is in sync, but cannot get the promise of r3.
+func runStalledLeaderAndPartitionedPreferredReplica(s *script, r1, r2, r3 *node) {
+	s.isolate(r1)
+	s.elect(r2, r3)
+	s.connect(r1, r2)
+	s.waitForSync(r1, r2, r3)
+	s.checkStalledLeaderStays(r2)
+}
+
+func runStalledLeaderAndFollowersWithoutEtcd(s *script, r1, r2, r3 *node) {
+	s.registry.downUntil[r2.replica], s.registry.downUntil[r3.replica] = s.now+time.Hour, s.now+time.Hour
+	s.checkStalledLeaderStays(r1)
+	s.registry.downUntil[r3.replica] = 0
+	s.waitForLeader(r3)
+	s.registry.downUntil[r2.replica] = 0
 }
 
 func runSuccessorNeverCampaigns(s *script, r1, r2, r3 *node) {

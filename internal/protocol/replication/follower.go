@@ -112,6 +112,9 @@ func (g *Group) handleAppend(message Message, request *Append) {
 	f.readIndexRound = max(f.readIndexRound, request.ReadIndexRound)
 	f.leaderLast, f.commitIndex = max(f.leaderLast, request.Last), max(f.commitIndex, request.CommitIndex)
 	f.requestedCheckRound = max(f.requestedCheckRound, request.CheckRound)
+	if request.NeedsRegistryProbe {
+		g.probeRegistry(f)
+	}
 	entries, err := manifest.DecodeEntries(request.Entries)
 	if errors.Is(err, manifest.ErrUnknownVersion) && g.formatError == nil {
 		g.formatError = err
@@ -179,6 +182,8 @@ func (g *Group) createFollowerReport() Report {
 	report.Epoch, report.Match, report.IsRejected = f.start.Epoch, f.durableMatch, f.isRejected
 	report.ReadIndexRound, report.CheckRound = f.readIndexRound, f.checkRound
 	report.Impairment, report.Table = g.getRecentImpairment(), g.getTableProgress()
+	report.Unreachable = manifest.AllReplicas &^ g.getReachable()
+	report.HasRegistryAccess = g.clock.Elapsed < g.impairment.registryAccessUntil
 	report.IsFetchingSnapshot = g.isFetchingSnapshot && !f.hasSnapshotFailed
 	return report
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
 
 // A leader deduplicates with its own index, logs the DDL of its own catalog, and plans merges and the TTL from its own
@@ -23,6 +24,8 @@ const (
 	impairedHandoverDelay = 5 * time.Second
 	// indexProbeInterval paces the repetition of a failed read of the block ID index.
 	indexProbeInterval = 5 * time.Second
+	// registryProbeLifetime is how long a follower reports a successful probe of the registry. It probes again after half of it.
+	registryProbeLifetime = 5 * time.Second
 )
 
 // Impairment is a fault that keeps a running replica from part of a leader's work. A higher value stops more of it.
@@ -85,6 +88,7 @@ type impairmentState struct {
 	reportedUntil        [stalledJournal + 1]time.Duration
 	syncTimer, partTimer progressTimer
 	handoverNotBefore    time.Duration
+	registryAccessUntil  time.Duration
 	hasUnreadableParts   bool
 
 	indexError    error // Of the last read of unreadableID.
@@ -178,6 +182,26 @@ func (g *Group) getImpairment(replica int) Impairment {
 	return impairment
 }
 
+// probeRegistry reads the guard, to tell the leader of f whether this replica could claim an epoch.
+func (g *Group) probeRegistry(f *following) {
+	if g.operation != nil || g.candidacy != nil || g.clock.Elapsed < g.impairment.registryAccessUntil-registryProbeLifetime/2 {
+		return
+	}
+	g.execute(&registry.Transaction{Purpose: registry.PurposeRead}, func(registry.Result, bool) {
+		g.impairment.registryAccessUntil, f.isReportDue = g.clock.Elapsed+registryProbeLifetime, true
+	})
+}
+
+// selectElectableFollowers returns those of candidates that can win without the leader's promise. That needs both
+// followers, a link between them, and the winner's access to the registry.
+func (l *leadership) selectElectableFollowers(candidates []int) []int {
+	isPartitioned := slices.ContainsFunc(candidates, func(replica int) bool { return l.followers[replica].report.Unreachable != 0 })
+	if len(candidates) < quorumSize || isPartitioned {
+		return nil
+	}
+	return slices.DeleteFunc(candidates, func(replica int) bool { return !l.followers[replica].report.HasRegistryAccess })
+}
+
 // findLessImpairedReplica returns the best follower that is less impaired than the leader and can be elected, or -1.
 func (g *Group) findLessImpairedReplica() int {
 	l, own := g.leadership, g.getImpairment(g.config.Replica)
@@ -187,8 +211,11 @@ func (g *Group) findLessImpairedReplica() int {
 			candidates = append(candidates, replica)
 		}
 	}
-	// A stalled journal cannot store a promise, so the election needs both followers. This epoch still confirms reads.
-	if len(candidates) == 0 || own == stalledJournal && len(candidates) < quorumSize {
+	// A stalled journal cannot store a promise. This epoch still confirms reads, and saves inserts on two followers.
+	if own == stalledJournal {
+		candidates = l.selectElectableFollowers(candidates)
+	}
+	if len(candidates) == 0 {
 		return -1
 	}
 	return slices.MinFunc(candidates, func(a, b int) int {

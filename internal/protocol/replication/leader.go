@@ -208,7 +208,7 @@ func (g *Group) sendAppend(replica int) {
 		Start: l.start, Reported: g.following.reported, Previous: g.log.getHead(progress.next - 1).Position,
 		Entries: manifest.EncodeEntries(entries), Last: g.log.getLastIndex(), CommitIndex: l.commitIndex, ReadIndexRound: l.readIndexRound,
 		CheckRound: l.restore.checkRound, NeedsReport: needsReport, NeedsSnapshot: progress.needsSnapshot, IsRegistryUnreachable: g.isRegistryUnreachable(),
-		IsUnindexed: !g.state.Unindexed.isEmpty(),
+		IsUnindexed: !g.state.Unindexed.isEmpty(), NeedsRegistryProbe: g.impairment.current == stalledJournal,
 	}
 	if progress.isConfirmed {
 		request.Confirmed = progress.report.Process
@@ -300,6 +300,7 @@ func (g *Group) planHandover() {
 	case g.election.isDraining:
 		schedule("the node is shutting down", successor)
 	case g.isRegistryUnreachable():
+	case g.impairment.current == stalledJournal && lessImpaired < 0: // No election could succeed.
 	case g.isRejoinDue():
 		g.recordRejoinAttempt()
 		schedule("a recovering replica needs to rejoin", g.config.Replica)

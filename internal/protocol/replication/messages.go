@@ -57,6 +57,8 @@ type Append struct {
 	Abandoned manifest.Position `cbor:"13,keyasint,omitzero"`
 	// IsUnindexed says that the leader refuses inserts until it has read block IDs. Only the status uses it.
 	IsUnindexed bool `cbor:"14,keyasint,omitzero"`
+	// NeedsRegistryProbe asks for Report.HasRegistryAccess, because the leader's journal is stalled.
+	NeedsRegistryProbe bool `cbor:"15,keyasint,omitzero"`
 }
 
 // Report is a replica's state.
@@ -95,6 +97,10 @@ type Report struct {
 	// Impairment is the worst of the last impairmentLifetime.
 	Impairment Impairment    `cbor:"21,keyasint,omitzero"`
 	Table      TableProgress `cbor:"22,keyasint,omitzero"`
+	// Unreachable holds the replicas whose heartbeats the node does not receive.
+	Unreachable manifest.ReplicaSet `cbor:"23,keyasint,omitzero"`
+	// HasRegistryAccess says that a probe has succeeded within registryProbeLifetime.
+	HasRegistryAccess bool `cbor:"24,keyasint,omitzero"`
 }
 
 // PreVote asks whether the receiver would take part in an epoch change. It changes no durable state.
