@@ -80,6 +80,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-50](LOSS-50.md): Equal inserts of two users counted as one despite DEFAULT currentUser()
 - [LOSS-51](LOSS-51.md): An omitted default that derived from now() was outside the hash
 - [LOSS-53](LOSS-53.md): The TTL deleted a row whose default overflowed for its session
+- [LOSS-54](LOSS-54.md): Inserts that differed in a skipped field counted as one
 
 ### Doubled rows and wrong answers
 
@@ -127,7 +128,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-42](WRONG-42.md): clickhouse-connect took a cut result of small blocks for a complete one
 - [WRONG-43](WRONG-43.md): An ANY JOIN in a right subquery depended on the order of AND
 - [WRONG-44](WRONG-44.md): Two fixes of the planner changed right answers
-- [WRONG-45](WRONG-45.md): Five more retries without a token were doubled (two are open)
+- [WRONG-45](WRONG-45.md): Five more retries without a token were doubled (one is open for binary formats)
 - [WRONG-46](WRONG-46.md): An older backup doubled a partition after the load of a newer one (one case is open)
 - [WRONG-47](WRONG-47.md): A second change of the TTL let salvage return expired rows
 - [WRONG-48](WRONG-48.md): A retry was doubled after the drop of a session default that reads a column

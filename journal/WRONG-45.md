@@ -1,4 +1,4 @@
-# WRONG-45: five more retries without a token were doubled (one is open)
+# WRONG-45: five more retries without a token were doubled (one is open for binary formats)
 
 ## Found
 
@@ -22,17 +22,28 @@ another shard. The hash of the bytes included every default that is not determin
 
 An insert with such a field, or after the drop of such a default, needs every shard for one window. The definition has a new field.
 
+## Unknown fields
+
+Input with an unknown field was identified by its bytes, because two events can differ in that field alone. Another order of keys doubled its retry.
+The readers of JSON, CSV and TSV now report the skipped values in a canonical encoding, and the block ID covers that instead. For one window after the upgrade,
+the old ID is looked up in the same shard (`TestStoredIdentitiesMatchRetriesAndBackups`).
+
+Twelve inserts of 500,000 JSON rows with two unknown fields took 233 to 306 ms each on ae6e74a, and 373 to 620 ms now, in alternate runs on a busy machine.
+Without unknown fields they took 98 to 201 and 109 to 319 ms. An insert with a token does not encode them.
+
 ## Left
 
-Two runs of `lodestone sql` around an `ALTER` now count once, by a third block ID (`TestSameBytesCountOnceUnderAnotherFallbackToken`). No fix was tried for this case:
+Two runs of `lodestone sql` around an `ALTER` now count once, by a third block ID (`TestSameBytesCountOnceUnderAnotherFallbackToken`).
 
-- Input with an unknown field that is encoded again, such as with another order of keys. Its values cannot identify it, because two events can differ in that field alone.
+Native, Parquet and RowBinary input with an unknown field is still identified by its bytes. The Parquet reader does not decode such a column, so that its type can be
+one that Lodestone lacks. No fix was tried for the other two.
 
 No record of
 9e569eb has a hash of its bytes, so its retry across both the upgrade and such an `ALTER` is doubled as it was before.
 
 ## Test
 
-`TestTypedRetryCountsOnceAfterDropColumn` fails in each of its three cases without the fix. `TestExpectedFailuresOfInsertIdentity` shows the unknown field.
+`TestTypedRetryCountsOnceAfterDropColumn` fails in each of its three cases without the fix. `TestValuesOfSkippedFieldsIdentifyInsert` fails on ae6e74a, and
+`TestExpectedFailuresOfInsertIdentity` shows the binary format.
 `TestRepeatDoesNotDiscardValueOfMaterializedColumn` fails without the fix of the sibling.
 `TestExpectedFailureRetryAcrossUpgradeAndAlterIsDoubled` shows the record of 9e569eb, and `TestRetryCountsOnceAfterDropColumn` covers the native block.

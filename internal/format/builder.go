@@ -125,7 +125,9 @@ type batchBuilder struct {
 	rowCapacity int // Zero between batches.
 	maxRowCount int
 	legacyBatch legacyBatchCounter
-	rowBytes    int // The memory of a row without its strings and array elements.
+	skipped     skippedValues // Of the current row.
+	headerNames []string      // Nil without a header.
+	rowBytes    int           // The memory of a row without its strings and array elements.
 
 	reservedBytes int // For the current batch.
 	// reserveErr is the first refusal of options.Reserve. It replaces the error of a parser, which describes it as bad input.
@@ -162,6 +164,7 @@ func (b *batchBuilder) getTextOptions() textvalue.Options {
 // setFields is called before the first row.
 func (b *batchBuilder) setFields(fields []column.Field) {
 	b.fields, b.columns, b.rowCapacity = fields, make([]columnBuilder, 0, len(fields)+len(b.options.DroppedFields)), 0
+	b.headerNames = nil
 	rowBytes := 1
 	for _, field := range fields {
 		b.addColumn(field)
@@ -240,6 +243,7 @@ func (b *batchBuilder) selectFields(names, typeNames []string) ([]*columnBuilder
 		fields = append(fields, field)
 	}
 	b.setFields(fields)
+	b.headerNames = names
 	columns, remaining := make([]*columnBuilder, len(names)), b.columns
 	for position, index := range indexes {
 		if index != unknownField {
@@ -290,6 +294,7 @@ func (c *columnBuilder) growCapacity(needsVector bool) {
 
 // rollBackRow removes the values of an unfinished row.
 func (b *batchBuilder) rollBackRow() {
+	b.skipped.discardRow()
 	if b.rowCapacity == 0 {
 		return
 	}

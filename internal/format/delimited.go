@@ -178,9 +178,11 @@ func (d *delimitedDecoder) decodeRow(window []byte) (int, error) {
 		if end := position + length; length < 0 || end >= len(window) ||
 			window[end] != d.delimiter && window[end] != '\n' && (window[end] != '\r' || end+1 == len(window) || window[end+1] != '\n') {
 			var err error
-			length, err = d.decodeField(c, window[position:])
-			if err != nil && c.discardValue(err) {
-				length, err = d.decodeField(nil, window[position:])
+			if c != nil {
+				length, err = d.decodeField(c, window[position:])
+			}
+			if c == nil || err != nil && c.discardValue(err) {
+				length, err = d.skipField(index, window[position:])
 			}
 			if err != nil {
 				return 0, c.describeError(err)
@@ -240,7 +242,7 @@ func (d *delimitedDecoder) scanField(c *columnBuilder, text []byte, row int) (le
 // decodeField sets a value in any spelling, and returns the index of the delimiter or line end after it.
 func (d *delimitedDecoder) decodeField(c *columnBuilder, text []byte) (int, error) {
 	field, end, err := d.scanCell(text)
-	if err != nil || c == nil {
+	if err != nil {
 		return end, err
 	}
 	kind, value := c.baseType.Kind, field.text

@@ -37,6 +37,8 @@ type ReaderOptions struct {
 	StrictHeader bool
 	// RecordSkippedField, if not nil, is called if the input has such a column.
 	RecordSkippedField func()
+	// RecordSkippedValues, if not nil, gets a canonical encoding of what each row of JSON, or of delimited text with a header, has skipped.
+	RecordSkippedValues func(encoded []byte)
 	// IsMaterialized, if not nil, names the columns that Native input must not have. Skipping them would change exported rows.
 	IsMaterialized func(name string) bool
 	// DefersRangeCheck, if not nil, selects the fields of binary input whose Decimal and Date32 values the caller checks.

@@ -19,7 +19,7 @@ func (d *jsonDecoder) decodeObject(text []byte) (rest []byte, err error) {
 		if position < len(d.predictions) {
 			prediction := &d.predictions[position]
 			if length := len(prediction.prefix); length > 0 && len(text) > length && text[length] > ' ' && startsWithKey(text, prediction.prefix) {
-				if text, err = d.decodeMember(prediction.column, prediction.isInexact, text[length:]); err != nil {
+				if text, err = d.decodeMember(prediction.column, prediction.name, prediction.isInexact, text[length:]); err != nil {
 					return nil, err
 				}
 				continue
@@ -53,26 +53,29 @@ func startsWithKey(text, prefix []byte) bool {
 	return string(text[:len(prefix)]) == string(prefix)
 }
 
-func (d *jsonDecoder) decodeMember(c *jsonColumn, isInexact bool, text []byte) ([]byte, error) {
+// decodeMember uses name only if c is nil.
+func (d *jsonDecoder) decodeMember(c *jsonColumn, name []byte, isInexact bool, text []byte) ([]byte, error) {
 	if isInexact {
 		return d.deferMember(c, text)
 	}
-	if c != nil {
-		if c.lastAttempt == d.attempt {
-			if c.isDropped {
-				d.builder.options.noteSkippedField()
-				return d.skipValue(text, 0)
-			}
-			return nil, c.describeError(errDuplicateKey)
+	if c == nil {
+		return d.skipMember(name, text)
+	}
+	if c.lastAttempt == d.attempt {
+		if c.isDropped {
+			d.builder.options.noteSkippedField()
+			d.hasUnnamedSkip = true
+			return d.skipValue(text, 0)
 		}
-		c.lastAttempt = d.attempt
-		d.setCount++
-		// An unsigned integer is the commonest value, so it skips the dispatch.
-		if c.scanKind == scanInteger {
-			if value, length := textvalue.ScanDigits(text); length > 0 && length < len(text) && text[length] == ',' && value <= c.maxPositive {
-				c.store(d.builder.rowCount, value)
-				return text[length:], nil
-			}
+		return nil, c.describeError(errDuplicateKey)
+	}
+	c.lastAttempt = d.attempt
+	d.setCount++
+	// An unsigned integer is the commonest value, so it skips the dispatch.
+	if c.scanKind == scanInteger {
+		if value, length := textvalue.ScanDigits(text); length > 0 && length < len(text) && text[length] == ',' && value <= c.maxPositive {
+			c.store(d.builder.rowCount, value)
+			return text[length:], nil
 		}
 	}
 	return d.decodeValue(c, text)
@@ -97,9 +100,10 @@ func (d *jsonDecoder) decodeDeferredMembers() error {
 			return d.deferredMembers[index].column.describeError(errDuplicateKey)
 		}
 		d.builder.options.noteSkippedField()
+		d.hasUnnamedSkip = true
 	}
 	for _, member := range slices.DeleteFunc(d.deferredMembers, isShadowed) {
-		if _, err := d.decodeMember(member.column, false, member.text); err != nil {
+		if _, err := d.decodeMember(member.column, nil, false, member.text); err != nil {
 			return err
 		}
 	}
@@ -131,9 +135,10 @@ func (d *jsonDecoder) decodeUnpredictedMember(start []byte, position int) (rest 
 		return d.decodeNestedObject(string(d.scratch)+".", text)
 	case position < maxPredictedKeys && len(prefix) <= maxPredictedKeyBytes:
 		d.predictions = append(d.predictions, make([]predictedKey, max(position+1-len(d.predictions), 0))...)
-		d.predictions[position] = predictedKey{append(d.predictions[position].prefix[:0], prefix...), c, match == inexactKey}
+		previous := d.predictions[position]
+		d.predictions[position] = predictedKey{append(previous.prefix[:0], prefix...), append(previous.name[:0], d.memberName...), c, match == inexactKey}
 	}
-	return d.decodeMember(c, match == inexactKey, text)
+	return d.decodeMember(c, d.memberName, match == inexactKey, text)
 }
 
 // keyMatch says how a key relates to the columns.
@@ -149,6 +154,7 @@ const (
 // findColumn returns nil for a key to skip, and for a parent.
 func (d *jsonDecoder) findColumn(key []byte, position int) (*jsonColumn, keyMatch, error) {
 	index, isExact := d.names.find(key, position)
+	d.memberName = append(d.memberName[:0], key...)
 	d.builder.options.noteColumnNames()
 	d.hasKnownKey = d.hasKnownKey || index != unknownField
 	switch {
@@ -205,12 +211,13 @@ func (d *jsonDecoder) decodeNestedObject(prefix string, text []byte) ([]byte, er
 		} else if match == parentKey {
 			return d.decodeNestedObject(string(d.scratch)+".", text)
 		}
-		return d.decodeMember(c, match == inexactKey, text)
+		return d.decodeMember(c, d.memberName, match == inexactKey, text)
 	})
 }
 
 // skipValueWithoutObjects refuses an array with an object at any depth, which can have values for the columns that start with prefix.
 func (d *jsonDecoder) skipValueWithoutObjects(prefix string, text []byte) ([]byte, error) {
+	d.hasUnnamedSkip = d.hasUnnamedSkip || !isJSONNull(text)
 	rest, err := d.skipValue(text, 0)
 	if err == nil && objectStartPattern.Match(text[:len(text)-len(rest)]) {
 		return nil, fmt.Errorf("%.64q is an array of objects; send an array for each column whose name starts with %.64q, "+

@@ -45,6 +45,7 @@ type jsonColumn struct {
 // producer repeat them, so one comparison replaces tokenizing and looking up the key.
 type predictedKey struct {
 	prefix    []byte
+	name      []byte
 	column    *jsonColumn // Nil for a value to skip.
 	isInexact bool        // The key only resembles the name of the column.
 }
@@ -73,6 +74,7 @@ type jsonDecoder struct {
 	attempt         int              // Counts calls of decodeObject.
 	setCount        int              // Of columns with a value in the current row.
 	hasKnownKey     bool
+	memberName      []byte // Of the member that findColumn has resolved last.
 	unknownKey      string // The first one, while no key is known.
 }
 
@@ -238,6 +240,7 @@ func (d *jsonDecoder) checkEnd() error {
 func (d *jsonDecoder) decodeRow(window []byte) (int, error) {
 	var rest []byte
 	var err error
+	d.hasUnnamedSkip = false
 	switch first := window[0]; {
 	case first != byte(d.rowKind) || d.state >= jsonAfterData:
 		rest, err = d.skipPunctuation(window)
@@ -245,6 +248,9 @@ func (d *jsonDecoder) decodeRow(window []byte) (int, error) {
 		rest, err = d.decodeObject(window)
 	default:
 		rest, err = d.decodeArray(window)
+	}
+	if d.hasUnnamedSkip && err == nil && d.builder.options.RecordSkippedValues != nil {
+		_, err = d.builder.skipped.appendJSONValue(window, 0)
 	}
 	if len(rest) > 0 && rest[0] == '\n' {
 		rest = rest[1:]
@@ -294,11 +300,8 @@ func (d *jsonDecoder) skipPunctuation(text []byte) (rest []byte, err error) {
 	return text[1:], nil
 }
 
-// decodeValue sets the value that starts text, which is not empty. c is nil for a value to skip.
+// decodeValue sets the value that starts text, which is not empty.
 func (d *jsonDecoder) decodeValue(c *jsonColumn, text []byte) (rest []byte, err error) {
-	if c == nil {
-		return d.skipValue(text, 0)
-	}
 	var length int
 	switch {
 	case text[0] != '"':
@@ -326,6 +329,7 @@ func (d *jsonDecoder) decodeValue(c *jsonColumn, text []byte) (rest []byte, err 
 	}
 	if err != nil {
 		if c.discardValue(err) {
+			d.hasUnnamedSkip = true
 			return d.skipValue(text, 0)
 		}
 		return nil, c.describeError(err)
@@ -338,6 +342,9 @@ func (d *jsonDecoder) decodeArray(text []byte) ([]byte, error) {
 	rest, err := visitJSONList(text, '[', func(text []byte) ([]byte, error) {
 		if count++; count > len(d.columns) {
 			return nil, fmt.Errorf("the row has more than %d values", len(d.columns))
+		}
+		if d.columns[count-1] == nil {
+			return d.skipMember([]byte(d.builder.headerNames[count-1]), text)
 		}
 		return d.decodeValue(d.columns[count-1], text)
 	})

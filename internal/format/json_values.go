@@ -17,6 +17,8 @@ type jsonParser func(destination column.Vector, text []byte) (rest []byte, err e
 type jsonParserFactory struct {
 	jsonSkipper
 	builder *batchBuilder
+	// hasUnnamedSkip says that the current row has a skipped value that its key does not locate. The whole row is then recorded.
+	hasUnnamedSkip bool
 }
 
 func isJSONNull(text []byte) bool { return bytes.HasPrefix(text, []byte("null")) }
@@ -140,6 +142,7 @@ func (f *jsonParserFactory) newTupleParser(t *column.Type) jsonParser {
 				if err := innerNames.checkSkippedName(f.scratch); err != nil {
 					return nil, err
 				}
+				f.hasUnnamedSkip = true
 				return f.skipValue(text, 0)
 			case index == unknownField:
 				return nil, fmt.Errorf("unknown tuple field %s", textvalue.QuoteExcerpt(f.scratch))
@@ -159,6 +162,8 @@ func (f *jsonParserFactory) newTupleParser(t *column.Type) jsonParser {
 				err = f.builder.getTextOptions().AppendDefault(fields[index], t.Elements[index])
 			case inexactValues[index] != nil && !f.builder.options.SkipUnknownFields:
 				err = errDuplicateKey
+			case inexactValues[index] != nil:
+				f.hasUnnamedSkip = true
 			}
 		}
 		return rest, err

@@ -117,6 +117,9 @@ func (r *rowReader) decodeBatch() error {
 			if length, err = r.decoder.decodeRow(r.buffer[r.position:]); err == nil {
 				r.position, sizeBytes = r.position+length, sizeBytes+length
 				builder.legacyBatch.addInput(length, r.precedingRowCount+builder.rowCount, &builder.options)
+				if len(builder.skipped.data) > 0 {
+					builder.options.RecordSkippedValues(builder.skipped.finishRow(r.precedingRowCount + builder.rowCount))
+				}
 				continue
 			}
 			builder.rollBackRow()

@@ -15,8 +15,11 @@ func TestExpectedFailuresOfInsertIdentity(t *testing.T) {
 		statements               []string
 		correctCount, wrongCount string
 	}{
-		"retry with an unknown field and other bytes": {
-			[]string{`INSERT INTO t FORMAT JSONEachRow {"a":1,"unknown":2}`, `INSERT INTO t FORMAT JSONEachRow {"unknown":2,"a":1}`}, "1", "2",
+		"retry of a binary format with an unknown field and other bytes": {
+			[]string{
+				"INSERT INTO t FORMAT RowBinaryWithNamesAndTypes\n\x02\x01a\x01u\x05UInt8\x05UInt8\x01\x02",
+				"INSERT INTO t FORMAT RowBinaryWithNamesAndTypes\n\x02\x01u\x01a\x05UInt8\x05UInt8\x02\x01",
+			}, "1", "2",
 		},
 		"retry without the value of a dropped column": {
 			[]string{"INSERT INTO t VALUES (1, 7)", "ALTER TABLE t DROP COLUMN b", "INSERT INTO t VALUES (1)"}, "1", "2",

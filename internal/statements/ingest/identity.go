@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/binary"
+	"hash"
 	"iter"
 	"math"
 	mathrand "math/rand/v2"
@@ -119,9 +120,9 @@ func (i *Insert) yieldTokenIdentities(yield func(identity) bool) {
 	}
 }
 
-// listContentIdentities identifies an insert by its values, or by its bytes if a field was skipped. That choice never depends
-// on other inserts. The alias depends on no definition. The table's original columns select the shard.
-func (i *Insert) listContentIdentities(values *valueHasher) []identity {
+// listContentIdentities identifies an insert by its values and skippedValues, or by its bytes if a field was skipped and that is nil.
+// That choice never depends on other inserts. The alias depends on no definition. The table's original columns select the shard.
+func (i *Insert) listContentIdentities(values *valueHasher, skippedValues hash.Hash) []identity {
 	deduplication := &i.table.Deduplication
 	originalHash := values.sumWithDefaults(deduplication.FirstAddedColumnID)
 	var aliasID schema.BlockID
@@ -139,6 +140,10 @@ func (i *Insert) listContentIdentities(values *valueHasher) []identity {
 			window: i.window, keys: keys, isPositional: i.canMisalignRetry(),
 		}
 	}
+	if skippedValues != nil {
+		keys.ValueDigest = computeDigest("", skippedValues.Sum(keys.ValueDigest[:]))
+		return []identity{makeContentIdentity(combineHashes(values.sumWithDefaults(0), schema.ContentHash(skippedValues.Sum(nil))))}
+	}
 	current := makeContentIdentity(values.sumWithDefaults(0))
 	if !i.input.canBeBlockID || !i.input.hasNames {
 		return []identity{current}
@@ -149,6 +154,8 @@ func (i *Insert) listContentIdentities(values *valueHasher) []identity {
 	if i.hasSkippedField {
 		// The field can have been a column, and a table from before FollowsEngine has inserts that only their values identify.
 		current, previous = previous, current
+		digest := computeDigest("", i.input.hasher.secure.Sum(keys.ValueDigest[:])) // An insert without the field must not match.
+		current.keys.ValueDigest, previous.keys.ValueDigest = digest, digest
 		mayHavePrevious = len(deduplication.DroppedColumns) > 0 || !deduplication.FollowsEngine
 	}
 	if !mayHavePrevious {
@@ -160,7 +167,7 @@ func (i *Insert) listContentIdentities(values *valueHasher) []identity {
 
 // listTokenlessIdentities returns the lookups of an insert that its content identifies, and then its own identity.
 func (i *Insert) listTokenlessIdentities() (identities []identity) {
-	contents, scopes := i.listContentIdentities(i.values), i.listScopes()
+	contents, scopes := i.listContentIdentities(i.values, i.input.skippedValues), i.listScopes()
 	content := contents[len(contents)-1]
 	current := content.applyScope(scopes[0])
 	var requestID schema.BlockID

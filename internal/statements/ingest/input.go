@@ -1,7 +1,9 @@
 package ingest
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"hash"
 	"io"
 	"slices"
 	"strings"
@@ -35,9 +37,10 @@ type inputState struct {
 	// hasVolatileValue says that an expression can have another value in each attempt, even with equal parameters.
 	hasVolatileValue bool
 	parameters       map[string]string // Set with hasVolatileValue.
-	// canBeBlockID says that the bytes replace the values in the block ID if a field is skipped.
+	// canBeBlockID says that the bytes replace the values in the block ID if a field is skipped without skippedValues.
 	canBeBlockID  bool
-	deferredError error // See DeferInputError.
+	skippedValues hash.Hash // Of the results of format.ReaderOptions.RecordSkippedValues. Nil while there is none.
+	deferredError error     // See DeferInputError.
 }
 
 // HashInput returns the reader from which to decode data with options, which it modifies. The hash of the bytes identifies
@@ -53,6 +56,9 @@ func (i *Insert) HashInput(formatName string, data io.Reader, options *format.Re
 	if i.identityKind == randomIdentity {
 		return data
 	}
+	if i.identityKind == contentIdentity {
+		options.RecordSkippedValues = input.addSkippedValues
+	}
 	evaluateExpression := options.EvaluateExpression
 	options.EvaluateExpression = func(text string, t *column.Type) (column.Vector, error) {
 		input.hasExpression = true
@@ -64,6 +70,13 @@ func (i *Insert) HashInput(formatName string, data io.Reader, options *format.Re
 	// These options can change the values of an added column alone.
 	_, _ = fmt.Fprintf(input.hasher, "%d %t%s\n", options.DateOrder, options.SkipNestedObjects, i.describeSuppliedKinds()) // A hasher never fails.
 	return io.TeeReader(data, input.hasher)
+}
+
+func (s *inputState) addSkippedValues(encoded []byte) {
+	if s.skippedValues == nil {
+		s.skippedValues = sha256.New()
+	}
+	s.skippedValues.Write(encoded)
 }
 
 // HashBlock is HashInput for a block of the native protocol.

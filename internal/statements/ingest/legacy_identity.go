@@ -47,8 +47,8 @@ func hasVolatileDefault(table *schema.Table) bool {
 	return err == nil && tableLayout.ListVolatileColumns() != nil
 }
 
-// listLegacyLookups returns the lookups of an attempt from before the upgrade, which had unsorted maps, legacyBatches and no
-// scope. contents is the result of listContentIdentities. The lookups have the digests of current, so that among the
+// listLegacyLookups returns the lookups of an attempt from before the upgrade, which had unsorted maps, legacyBatches, and neither
+// a scope nor skippedValues. contents is the result of listContentIdentities. The lookups have the digests of current, so that among the
 // records with digests they match only its attempts.
 func (i *Insert) listLegacyLookups(contents []identity, current identity, scope string) (lookups []identity) {
 	if i.service.getPassedFenceVersion(i.table) != 0 {
@@ -59,7 +59,7 @@ func (i *Insert) listLegacyLookups(contents []identity, current identity, scope 
 		if values.volatile != nil {
 			values.volatile = &contentHasher{columns: values.volatile.columns, rowCount: startRow}
 		}
-		for _, legacy := range i.listContentIdentities(&values) {
+		for _, legacy := range i.listContentIdentities(&values, nil) {
 			hasSameID := func(other identity) bool { return other.blockID == legacy.blockID }
 			if scope == "" && slices.ContainsFunc(contents, hasSameID) {
 				continue

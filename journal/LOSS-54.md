@@ -1,0 +1,16 @@
+# LOSS-54: inserts that differed in a skipped field counted as one
+
+**Found by** a search for siblings of [LOSS-50](LOSS-50.md). A field that the table lacks tells two inserts without a token apart. It did not in three cases:
+
+- It was inside the JSON object of a tuple.
+- The statement had a column list.
+- Within one window after `DROP COLUMN`, the insert followed an equal one without the field.
+
+**Cause.** The tuple parser did not report the field, and a column list disabled the ID of the bytes. The lookup after a drop used the values alone.
+
+**Fix.** The skipped values enter the block ID and the digest of the values ([WRONG-45](WRONG-45.md)). For a binary format that digest covers the bytes.
+
+**Limit.** In a binary format, a column list still selects the values that count, as in ClickHouse. Identifying such input by its bytes would double retries that count once now.
+Until its window ends, a record of 9e569eb matches what it matched there.
+
+**Test.** `TestValuesOfSkippedFieldsIdentifyInsert` fails in all three cases on ae6e74a.
