@@ -72,6 +72,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-41](LOSS-41.md): --assume-lost began an empty history without recording the loss
 - [LOSS-42](LOSS-42.md): --assume-lost deleted the last copy of rows that a backup had returned
 - [LOSS-43](LOSS-43.md): A dotted key inside the object of a tuple was skipped
+- [LOSS-44](LOSS-44.md): Refusals of one insert stopped the deduplication clock of all
 - [LOSS-45](LOSS-45.md): A JSON array that started with null was skipped with its objects
 - [LOSS-46](LOSS-46.md): An interrupted copy of a backup loaded as a complete one
 - [LOSS-47](LOSS-47.md): A nested NULL date became local midnight
@@ -135,8 +136,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-49](WRONG-49.md): An extraction took a voided attempt for its retry
 - [WRONG-50](WRONG-50.md): Floats were refused for resembling a date in any year
 - [WRONG-51](WRONG-51.md): clickhouse-connect takes a response that is cut in its headers for an empty result
-- [WRONG-52](WRONG-52.md): Full disks end the window of a large insert (open)
-- [WRONG-53](WRONG-53.md): An outage of the source ends the window of INSERT ... SELECT (open)
+- [WRONG-52](WRONG-52.md): Full disks ended the window of a large insert
+- [WRONG-53](WRONG-53.md): An outage of the source ended the window of INSERT ... SELECT
 - [WRONG-54](WRONG-54.md): A query read one table at two positions
 - [WRONG-55](WRONG-55.md): sum(cost / 1000 * 1.19) was 0
 - [WRONG-56](WRONG-56.md): An automatic retry of a load undid a drop

@@ -11,7 +11,7 @@ Staging fails on the writing node, so the leader counted itself as available.
 ## Fix
 
 The release of a ticket says that staging failed. That, or a refusal for too many parts, stops the clock until the next insert is logged, for at most a minute.
-Without that bound, one failure would stop the clock of an idle shard forever.
+Without that bound, one failure would stop the clock of an idle shard forever. [LOSS-44](LOSS-44.md) narrowed the rule to disks that take no file.
 
 ## Cost
 

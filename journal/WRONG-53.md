@@ -1,9 +1,17 @@
-# WRONG-53: an outage of the source ends the window of INSERT ... SELECT (open)
+# WRONG-53: an outage of the source ends the window of INSERT ... SELECT
 
 **Found by** an independent test of the core. A shard that `INSERT ... SELECT` reads is down for a whole window. The next retry without a token is doubled.
 
 **Cause.** As in [WRONG-52](WRONG-52.md).
 
-No fix was attempted.
+**Fix.** Without its source a retry has no rows to look up. The node instead logs a hash of the query and its parameters in each shard that the insert can reach.
+Refusals that are at most a window apart form one period, which ends a window after the last. If it began within the window of saved rows, the same query with equal rows
+gets code 117 during the rest of the period: it is a retry or a new insert, and nothing tells which. Other statements and other rows are not affected.
 
-**Test.** None.
+Stopping the clock was not chosen, because a client that keeps failing would make the shard discard the new, equal inserts of all others.
+
+**Cost.** The error of the query waits for that report, for at most 5 s. A failing statement adds an entry for each sixtieth of the window, and at most one a second.
+A shard keeps 256 periods, and further statements share one, so any `INSERT ... SELECT` with equal rows can then get code 117.
+The periods are part of the log, so `--from-parts` forgets them.
+
+**Tests.** `TestOutageOfSourceDoesNotDoubleInsertSelect` fails without the fix, and also restarts the target shard. `TestRefusalsMakeOnlyTheirOwnRetryAmbiguous` has the boundaries.

@@ -22,6 +22,7 @@ func (h *Host) registerHandlers() {
 	})
 	handleGroupStream(h, shard.StageMethod, func(r *shard.StageRequest) string { return r.Table }, (*group).handleStage)
 	handleGroupStream(h, shard.UnstageMethod, func(r *shard.StageRequest) string { return r.Table }, (*group).handleUnstage)
+	handleGroupStream(h, shard.ProbeMethod, func(table *string) string { return *table }, (*group).handleProbe)
 	handleGroupStream(h, fetchMethod, func(r *fetchRequest) string { return r.Table }, (*group).handleFetch)
 	handleGroupStream(h, salvageCopyMethod, func(r *salvageCopyRequest) string { return r.Table }, (*group).handleSalvageCopy)
 	handleGroupStream(h, snapshotMethod, func(r *snapshotRequest) string { return r.Table }, (*group).handleSnapshot)

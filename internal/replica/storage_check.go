@@ -2,14 +2,17 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/singleflight"
 
+	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -31,6 +34,7 @@ type stageFailure struct {
 // storageProbe tests whether the disk takes new files. At most one test runs, because a stalled disk blocks its thread.
 type storageProbe struct {
 	runs      singleflight.Group
+	mutex     sync.Mutex                // Held during a write.
 	startedAt atomic.Pointer[time.Time] // Of the write in progress, or nil.
 	lastError atomic.Pointer[error]
 	// spillError is the last failed write to a temporary file of an insert, until an insert or a probe succeeds.
@@ -111,8 +115,22 @@ func (h *Host) probeStorage() error {
 	return err
 }
 
+// handleProbe tests the part directory of the group.
+func (g *group) handleProbe(ctx context.Context, table *string, _ *peer.Stream) error {
+	select {
+	case result := <-g.host.storageProbe.runs.DoChan(*table, func() (any, error) {
+		return nil, g.host.probeDirectory(g.files.getPath(partsDirectory), probeFileBytes, syncAndClose)
+	}):
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // probeDirectory reserves sizeBytes as an insert does, and writes and removes a small file.
 func (h *Host) probeDirectory(directory string, sizeBytes uint64, closeFile func(vfs.File) error) error {
+	h.storageProbe.mutex.Lock()
+	defer h.storageProbe.mutex.Unlock()
 	h.storageProbe.startedAt.Store(new(time.Now()))
 	defer h.storageProbe.startedAt.Store(nil)
 	reservation, err := h.budget.reserve(sizeBytes, true)

@@ -11,6 +11,7 @@ import (
 
 var throttleScenarios = []scenario{
 	{name: "merges-are-behind", adjustLimits: useSmallPartLimit, run: runMergesAreBehind},
+	{name: "equal-insert-beside-full-partition", adjustLimits: useSmallPartLimit, run: runEqualInsertBesideFullPartition},
 	{name: "only-renewed-ticket-lasts", run: runOnlyRenewedTicketLasts},
 }
 
@@ -47,6 +48,23 @@ func runMergesAreBehind(s *script, r1, r2, r3 *node) {
 	} else if actual := r1.machine.DescribePartLimit(); actual != reply.Message {
 		s.fail("the status has the refusal %q, expected %q", actual, reply.Message)
 	}
+}
+
+// Another client is refused for longer than the window, while the partition of the repeated insert takes rows.
+func runEqualInsertBesideFullPartition(s *script, r1, r2, r3 *node) {
+	s.holdSteps(mergeStep, r1)
+	for range 5 {
+		s.saveNew("2")
+	}
+	s.waitForSync(r2, r3)
+	repeated := s.saveWithWindow(10)
+	for range 3 {
+		if reply := s.reserveNewBlock("2", false); reply.Code != errcode.TooManyParts {
+			s.fail("a reservation at MaxPartsInPartition got %+v", reply)
+		}
+		s.runFor(5 * time.Second)
+	}
+	s.checkRepeat(repeated, 2)
 }
 
 func runOnlyRenewedTicketLasts(s *script, r1, _, _ *node) {

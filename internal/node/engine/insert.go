@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -33,6 +34,11 @@ func (x *execution) beginInsert(ctx context.Context, statement *sql.Insert) (ins
 			}
 			return state.Resolve(x.qualify(statement.Table))
 		},
+	}
+	if statement.Select != nil {
+		source := *statement.Select
+		source.Settings = nil
+		options.SourceQuery = fmt.Sprintf("%s %q", sql.FormatSelect(&source), x.session.Parameters)
 	}
 	err = x.retryWithNewerCatalog(ctx, func() (bool, error) {
 		table, err := x.resolve(ctx, statement.Table)
@@ -87,6 +93,7 @@ func (x *execution) insertSelect(ctx context.Context, statement *sql.Insert) err
 	source.Settings = append(slices.Clip(source.Settings),
 		sql.Setting{Name: "select_sequential_consistency", Value: "1"}, sql.Setting{Name: "skip_unavailable_shards", Value: "0"})
 	if err := x.runQuery(ctx, &source, &insertWriter{insert: insert}); err != nil {
+		insert.ReportSourceFailure(ctx, err)
 		return err
 	}
 	saved, err := insert.Commit(ctx)

@@ -43,6 +43,7 @@ const (
 	Conflict             // The group has other rows under its ID.
 	Undecided            // Another block of the insertion has its ID, and the answer for that one does not apply. A retry decides it.
 	Moved                // See manifest.MovedBlock.
+	Ambiguous            // See manifest.AmbiguousBlock.
 )
 
 // Result is the outcome of one block.
@@ -126,6 +127,8 @@ func (i *Insertion) CreateCommit(reservation replication.Reply, parts []Part) *r
 			i.results[offset].Kind = Conflict
 		case verdict.Kind == manifest.MovedBlock:
 			i.results[offset].Kind = Moved
+		case verdict.Kind == manifest.AmbiguousBlock:
+			i.results[offset].Kind = Ambiguous
 		case verdict.Kind != manifest.NewBlock && !i.mayBeWritten[offset]: // A new block without a part has no rows.
 			i.results[offset].Kind = Duplicate
 		}
@@ -154,6 +157,8 @@ func (i *Insertion) GetResult(index int) Result {
 	result := i.results[offset]
 	switch isEqual := i.blocks[index].HasContentOf(i.reserve.Blocks[offset].BlockIdentity); {
 	case i.reserved[offset] == index || isEqual && result.Kind == Conflict:
+	case result.Kind == Ambiguous: // The blocks can differ in StatementID.
+		result.Kind = Undecided
 	case isEqual && result.Kind == Moved:
 		result.Kind = Undecided
 	case isEqual:

@@ -36,6 +36,9 @@ func (m *Manifest) applyContent(entry *Entry) (changedPartitions []string) {
 		return m.applyMerge(*entry.Merge, entry.UnixTime)
 	case entry.Change != nil:
 		return m.applyChange(entry.Change)
+	case entry.Refusal != nil:
+		m.addRefusal(*entry.Refusal)
+		return nil
 	case entry.Void != nil:
 		return m.applyVoid(entry.Void)
 	default:

@@ -59,6 +59,8 @@ type Block struct {
 	OriginRule OriginRule `cbor:"18,keyasint,omitempty"`
 	// ExtendsFence marks rows that are written where only a lookup from before the fence finds them. See Manifest.IsFenceInWindow.
 	ExtendsFence bool `cbor:"19,keyasint,omitempty"`
+	// StatementID, if not zero, identifies the attempts that fail before their rows are known. See RefusalPeriod.
+	StatementID schema.BlockID `cbor:"25,keyasint,omitzero"`
 }
 
 // ListIDs returns the block ID, and the alias and the request ID if there are any.
@@ -144,6 +146,7 @@ const (
 	DuplicateBlock                    // All rows exist.
 	ConflictBlock                     // The ID exists with other values.
 	MovedBlock                        // Like PartialBlock, but the rows now fall into other partitions, so the absent ones are unknown.
+	AmbiguousBlock                    // Like NewBlock, but the insert can be a retry. See RefusalPeriod.
 )
 
 // Verdict is the result of deduplication for one block ID.
@@ -214,6 +217,8 @@ func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pendin
 	switch {
 	case len(saved) == 0 && hasRenumberedCopy(block, writes):
 		return Verdict{Kind: ConflictBlock}, nil
+	case len(saved) == 0 && m.mayContinueRetries(block, indexed, writes, now):
+		return Verdict{Kind: AmbiguousBlock}, nil
 	case len(saved) == 0:
 		verdict.Kind = NewBlock
 	case block.IsPositional && !hasOwnID:

@@ -28,6 +28,8 @@ type Entry struct {
 	Expire uint64 `cbor:"11,keyasint,omitempty"`
 	// ClockSeconds is InsertClock.Seconds at the proposal. It is 0 in an epoch start, and in an entry from before this field.
 	ClockSeconds uint64 `cbor:"13,keyasint,omitempty"`
+	// Refusal is added to Summary.Refusals.
+	Refusal *RefusalPeriod `cbor:"14,keyasint,omitempty"`
 
 	data     []byte
 	hash     Hash

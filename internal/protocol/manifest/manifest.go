@@ -81,7 +81,7 @@ type Manifest struct {
 	Partitions map[string]*Partition
 }
 
-// Summary holds the fields of a Manifest that have a fixed size.
+// Summary holds the fields of a Manifest that have a bounded size.
 type Summary struct {
 	Head     Head                            `cbor:"1,keyasint"`
 	Version  uint64                          `cbor:"2,keyasint"` // Of the last Change.
@@ -110,6 +110,8 @@ type Summary struct {
 	FenceSeconds  uint64 `cbor:"22,keyasint,omitempty"`
 	FenceCount    uint64 `cbor:"23,keyasint,omitempty"`
 	HasEntryClock bool   `cbor:"24,keyasint,omitempty"` // An entry has had ClockSeconds.
+	// Refusals is replaced, not modified.
+	Refusals []RefusalPeriod `cbor:"25,keyasint,omitempty"`
 }
 
 // New returns the manifest of an empty log.

@@ -73,7 +73,6 @@ func (g *Group) reserveTicket(request *Reserve) Reply {
 	if slices.ContainsFunc(verdicts, func(v manifest.Verdict) bool { return v.Kind == manifest.NewBlock || v.Kind == manifest.PartialBlock }) {
 		var refusal Reply
 		if delay, refusal = g.admitParts(request); refusal.Outcome != Done {
-			g.pauseWindowClock(refusalPause)
 			return refusal
 		}
 	}
@@ -96,9 +95,6 @@ func (g *Group) commitTicket(id uint64, request *Commit) {
 		return
 	}
 	existing, refusal := g.checkCommit(request, ticket)
-	if refusal.Code == errcode.TooManyParts {
-		g.pauseWindowClock(refusalPause)
-	}
 	if refusal.Outcome != Done {
 		g.releaseTicket(request.Ticket)
 		g.reply(id, refusal)

@@ -23,12 +23,14 @@ type Request struct {
 	Verify bool `cbor:"8,keyasint,omitempty"`
 	// Void gives up rows that no reachable replica holds.
 	Void []manifest.Void `cbor:"9,keyasint,omitempty"`
-	// HasStagingFailed accompanies Release if fewer than two replicas could store the rows.
+	// HasStagingFailed accompanies Release if fewer than two replicas could store the rows, or any others.
 	HasStagingFailed bool `cbor:"20,keyasint,omitempty"`
 	// OptimizeThrough, if not 0, accompanies Optimize and limits it to the rows up to this index.
 	OptimizeThrough uint64 `cbor:"21,keyasint,omitempty"`
 	// Renew restarts the timeout of a ticket whose parts are still being built or staged.
 	Renew *manifest.Ticket `cbor:"30,keyasint,omitempty"`
+	// Refusal logs a manifest.RefusalPeriod.
+	Refusal *Refusal `cbor:"35,keyasint,omitempty"`
 }
 
 // Reserve asks which of Blocks have to be written, and for a ticket under which to stage them.
@@ -123,7 +125,7 @@ func (g *Group) Submit(id uint64, request *Request) {
 		l.reservations.renewTicket(request.Renew.Sequence, g.clock.Elapsed)
 	}
 	isWrite := request.Read == nil && request.Release == nil && (request.Reserve != nil || request.Commit != nil ||
-		request.Optimize != nil || request.Drop != nil || request.Void != nil || request.Verify)
+		request.Optimize != nil || request.Drop != nil || request.Void != nil || request.Verify || request.Refusal != nil)
 	if refusal, isRefused := g.getRefusal(isWrite); isRefused {
 		if request.Commit != nil {
 			g.releaseTicket(request.Commit.Ticket)
@@ -144,6 +146,8 @@ func (g *Group) Submit(id uint64, request *Request) {
 		g.proposeDrop(id, request.Drop)
 	case request.Verify:
 		g.startVerification(id)
+	case request.Refusal != nil:
+		g.logRefusal(id, request.Refusal)
 	case request.Void != nil:
 		g.proposeVoid(id, request.Void)
 	default:

@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -58,4 +60,25 @@ func (g *Group) logWindowClock(minLagSeconds uint64) {
 	if isOpen && isDue && l.proposals.tip == m.Head && !g.isRegistryUnreachable() {
 		g.propose(&manifest.Entry{}, waiter{})
 	}
+}
+
+// Refusal reports a failed attempt that can be the retry of an insert without a token.
+type Refusal struct {
+	ID            schema.BlockID `cbor:"1,keyasint"` // See manifest.RefusalPeriod.
+	WindowSeconds uint32         `cbor:"2,keyasint"`
+}
+
+// logRefusal answers once the log has a period of refusal.ID that lasts for another window.
+func (g *Group) logRefusal(id uint64, refusal *Refusal) {
+	nowSeconds, windowSeconds := g.advanceWindowClock(), uint64(refusal.WindowSeconds)
+	period := manifest.RefusalPeriod{ID: refusal.ID, StartSeconds: nowSeconds, EndSeconds: nowSeconds + windowSeconds}
+	coversPeriod := func(logged manifest.RefusalPeriod) bool {
+		return logged.ID == period.ID && logged.EndSeconds >= period.EndSeconds
+	}
+	if slices.ContainsFunc(g.manifest.Refusals, coversPeriod) {
+		g.reply(id, Reply{})
+		return
+	}
+	period.EndSeconds += windowSeconds / clockEntriesPerWindow
+	g.propose(&manifest.Entry{Refusal: &period}, waiter{id: id})
 }

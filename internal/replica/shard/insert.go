@@ -108,6 +108,8 @@ func getOutcome(result insertion.Result) Outcome {
 		return Outcome{Err: ErrTokenConflict}
 	case result.Kind == insertion.Moved:
 		return Outcome{Err: ErrMovedPartitions}
+	case result.Kind == insertion.Ambiguous:
+		return Outcome{Err: errAmbiguousRetry}
 	case result.Kind == insertion.Undecided:
 		return Outcome{Err: errcode.New(errcode.TooManySimultaneousQueries, "a concurrent insert uses the same deduplication token")}
 	case result.DetachedPartition != "":
@@ -154,7 +156,7 @@ func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
 	}
 	parts, reply, err := i.buildAndStage(ctx, reservation)
 	if err != nil || reply.Outcome != replication.Done {
-		go i.submit(context.WithoutCancel(ctx), i.group, replication.Request{Release: &reservation.Ticket, HasStagingFailed: err == nil})
+		go i.releaseTicket(context.WithoutCancel(ctx), i.group, reservation.Ticket, err == nil)
 		return reply, err
 	}
 	reply = i.submit(ctx, i.group, replication.Request{Commit: i.decisions.CreateCommit(reservation, parts)})

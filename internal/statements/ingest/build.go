@@ -92,7 +92,7 @@ func (r *commitRequest) getBlock() shard.Block {
 	return shard.Block{ID: r.blockID, Window: r.window, IsPositional: r.isPositional, ExtendsFence: r.precedesFence, BlockIdentity: manifest.BlockIdentity{
 		ContentHash: cmp.Or(schema.ContentHash(r.aliasID), r.contentHash), HasAlias: r.aliasID != schema.BlockID{}, Generation: r.generation,
 		PartitionCount: uint32(len(r.partitions)), PartitionSetHash: manifest.HashPartitionSet(partitionIDs), Keys: r.keys,
-	}}
+	}, StatementID: r.statementID}
 }
 
 // makePartInsert draws a new attempt ID, so that the parts of two attempts are never confused.

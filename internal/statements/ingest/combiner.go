@@ -38,7 +38,8 @@ type commitRequest struct {
 	// the rows. A later DROP PARTITION forgets the block ID, so the request must not follow any DDL.
 	isForwarded bool
 	// generation is the one under which an attempt has written the rows.
-	generation uint32
+	generation  uint32
+	statementID schema.BlockID // See manifest.Block.
 
 	queueTime time.Time
 	done      chan struct{} // Closed when the outcome is set.

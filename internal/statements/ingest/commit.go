@@ -92,10 +92,10 @@ func (i *Insert) submitRequest(request *commitRequest, lookups []identity) outco
 		request = earlier
 	}
 	if i.spill != nil {
-		return i.commitSpilled(request)
+		return i.settleRefusal(request, i.commitSpilled(request))
 	}
 	i.admission.dropEstimate()
-	return i.service.commitBuffered(request)
+	return i.settleRefusal(request, i.service.commitBuffered(request))
 }
 
 // addContentIDs makes the lookup of a FallbackToken write its absent partitions under the IDs of content too. Its generation
@@ -157,7 +157,7 @@ func (s *Service) lookUpBlock(ctx context.Context, request *commitRequest) outco
 
 func (i *Insert) makeCommitRequest(ctx context.Context, identity identity) *commitRequest {
 	return &commitRequest{
-		ctx: ctx, table: i.table, identity: identity, partitions: i.partitions,
+		ctx: ctx, table: i.table, identity: identity, partitions: i.partitions, statementID: i.getStatementID(),
 		shard:     cmp.Or(i.options.ShardID, selectShard(identity.routingID, i.table.ShardCount)),
 		sizeBytes: i.admission.bufferedBytes, lane: i.admission.lane, deadline: i.admission.deadline, priority: i.options.Priority,
 	}

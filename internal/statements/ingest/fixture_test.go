@@ -61,6 +61,9 @@ func (c *fakeShardClient) GetLeader(context.Context, manifest.GroupID) (string, 
 
 func (c *fakeShardClient) ForgetLeader(manifest.GroupID) {}
 
+func (c *fakeShardClient) ReportRefusal(context.Context, manifest.GroupID, schema.BlockID, manifest.Window) {
+}
+
 func (c *fakeShardClient) Insert(ctx context.Context, request shard.InsertRequest) []shard.Outcome {
 	save := func() []shard.Outcome { return c.save(ctx, c.nodeName, request) }
 	if c.intercept != nil {

@@ -34,6 +34,8 @@ type Options struct {
 	AllowsMaterialized bool
 	// IsUnordered says that a retry can have the rows in another order. No batch may then omit a value.
 	IsUnordered bool
+	// SourceQuery is the query of INSERT ... SELECT with its parameters, or empty.
+	SourceQuery string
 	// ResolveAgain resolves the statement's table name in a confirmed catalog, after cause has suggested that it has changed.
 	ResolveAgain func(ctx context.Context, cause error) (*schema.Table, error)
 }

@@ -74,10 +74,12 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 	}
 	exclusions := make([]error, len(requests)) // Why an attempt left out the rows of a request.
 	mayBeWritten := make([]bool, len(requests))
+	var lastSelections []shard.Selection
 	hasForward := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isVersionExact() })
 	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
 		Table: requests[0].table, Shard: requests[0].shard, Blocks: blocks, IsVersionExact: hasForward, PartitionIDs: partitionIDs, IsThrottled: isThrottled,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
+			lastSelections = selections
 			return build(ctx, requests, slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool {
 				exclusions[selection.Block] = requests[selection.Block].acceptSelection(selection)
 				mayBeWritten[selection.Block] = selection.MayBeWritten
@@ -99,6 +101,9 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 			request.err = errcode.New(errcode.UnknownStatusOfInsert, "the insert may have been saved: %v", request.err)
 		case errors.Is(request.err, errWindowPassed):
 			request.window, remaining = manifest.Window{}, append(remaining, request) // The next attempt names its generation.
+		case errcode.Is(request.err, errcode.TooFewLiveReplicas) && len(lastSelections) > 0 &&
+			!slices.ContainsFunc(lastSelections, func(selection shard.Selection) bool { return selection.Block == index }):
+			remaining = append(remaining, request) // A duplicate does not depend on the staging of the other requests.
 		case hasForward && !request.isForwarded && errcode.Is(request.err, shard.VersionPassed):
 			remaining = append(remaining, request)
 		}

@@ -13,6 +13,7 @@
 //	combiner.go   groups the inserts that wait for the same shard
 //	save.go       calls shard.Client.Insert for a group, and leaves out the inserts of disconnected clients
 //	build.go      builds one part for each partition of a group
+//	refusal.go    keeps a refusal from ending the deduplication window of a retry
 //	replan.go     moves the rows to a newer definition if the shard refuses the one that they were read with
 //
 // Nothing leaves the node before the last row has been read, so a bad insert stores nothing. Combined
@@ -80,6 +81,7 @@ type Shards interface {
 	Insert(ctx context.Context, request shard.InsertRequest) []shard.Outcome
 	GetLeader(ctx context.Context, group manifest.GroupID) (nodeName string, err error)
 	ForgetLeader(group manifest.GroupID)
+	ReportRefusal(ctx context.Context, group manifest.GroupID, id schema.BlockID, window manifest.Window)
 }
 
 // Config configures a Service.

@@ -33,6 +33,8 @@ type spill struct {
 	buffer    []byte // Reused from run to run.
 	// referenceCount counts the insert, and each merged result that a replica is still receiving.
 	referenceCount atomic.Int32
+	// writeError says that rows were discarded because a run could not be written. The insert can then succeed only as a duplicate.
+	writeError error
 }
 
 // run is a part file with some of an insert's rows of one partition.
@@ -93,19 +95,46 @@ func (i *Insert) getSpillBytes(isOverCapacity bool) int64 {
 	return i.service.spillBytes
 }
 
-// spillRuns writes the buffered rows of each partition as a sorted run. The caller holds a CPU slot.
+// spillRuns frees the buffered rows. The caller holds a CPU slot.
 func (i *Insert) spillRuns(shouldFreeMemory bool) error {
 	if i.spill == nil {
-		parent := i.service.config.SpillDirectory
-		if err := os.MkdirAll(parent, 0o750); err != nil {
-			return wrapSpillError(err)
+		i.spill = &spill{}
+		i.spill.referenceCount.Store(1)
+	}
+	if i.spill.writeError == nil {
+		i.spill.writeError = i.writeRuns()
+	}
+	if err := i.spill.writeError; err != nil {
+		if i.window.Seconds == 0 || !errcode.IsRetryable(err) {
+			return err
 		}
-		directory, err := os.MkdirTemp(parent, "insert-")
+		// A retry has to be answered within its window, and only the rest of the input identifies it.
+		for _, partition := range i.partitions {
+			partition.blocks = nil
+		}
+		if err := i.admission.acquireCPU(); err != nil {
+			return err
+		}
+	}
+	if i.admission.bufferedBytes > i.service.spillBytes*3/4 || shouldFreeMemory {
+		i.spill.buffer = nil // Later runs are smaller, or the memory is needed.
+	}
+	i.releaseBatches()
+	i.admission.bufferedBytes, i.admission.bufferedRowCount = 0, 0
+	return nil
+}
+
+// writeRuns writes the buffered rows of each partition as a sorted run.
+func (i *Insert) writeRuns() error {
+	if i.spill.directory == "" {
+		parent := i.service.config.SpillDirectory
+		err := os.MkdirAll(parent, 0o750)
+		if err == nil {
+			i.spill.directory, err = os.MkdirTemp(parent, "insert-")
+		}
 		if err != nil {
 			return wrapSpillError(err)
 		}
-		i.spill = &spill{directory: directory}
-		i.spill.referenceCount.Store(1)
 	}
 	for _, partition := range i.partitions {
 		if len(partition.blocks) == 0 {
@@ -126,11 +155,6 @@ func (i *Insert) spillRuns(shouldFreeMemory bool) error {
 		partition.hasUnexpiredRun = !partition.isExpired(i.table)
 		partition.blocks, partition.runs = nil, append(partition.runs, run{path, rowCount})
 	}
-	if i.admission.bufferedBytes > i.service.spillBytes*3/4 || shouldFreeMemory {
-		i.spill.buffer = nil // Later runs are smaller, or the memory is needed.
-	}
-	i.releaseBatches()
-	i.admission.bufferedBytes, i.admission.bufferedRowCount = 0, 0
 	return nil
 }
 
@@ -143,6 +167,9 @@ func (i *Insert) commitSpilled(request *commitRequest) outcome {
 		return outcome{err: err}
 	}
 	i.admission.releaseCPU()
+	if i.spill.writeError != nil {
+		return outcome{err: i.spill.writeError}
+	}
 	i.admission.reserveForMerge(i.service.spillBytes / 2)
 	build := func(ctx context.Context, _ []*commitRequest, selections []shard.Selection) ([]shard.Part, func(), error) {
 		if len(selections) == 0 {

@@ -1,0 +1,17 @@
+# LOSS-44: refusals of one insert stopped the deduplication clock of all
+
+**Found by** the simulator, with seed 941007346: a window of 3 s had not ended after a minute. A new, equal insert would have been discarded.
+
+**Cause.** [WRONG-32](WRONG-32.md) stopped the clock for a minute after each refusal with code 252, although other partitions took rows. So did a failed staging, even if
+the insert was only too large, or its client had left. One client that kept failing could stop the clock of an otherwise idle shard without end.
+
+**Fix.** Code 252 does not stop the clock. After a failed staging the writer asks each replica to sync a small file, and the clock stops only if two cannot.
+
+The pause had also protected a retry that was refused together with the inserts that it was combined with. Such a retry is now looked up alone, and succeeds.
+One that has to write a dropped partition again is still refused, and logs the refusal as in [WRONG-53](WRONG-53.md).
+
+**Cost.** A refusal with code 252 takes a second reservation if the insert has a time window. A failed staging takes a write of 4 KiB on each replica, and up to 1 s more until
+the clock stops. Once the disks have recovered, the clock still waits for the next stored insert, or a minute.
+
+**Tests.** The scenario `equal-insert-beside-full-partition`, `TestFailuresOfOneInsertDoNotStopWindowClock`, `TestPartLimitDoesNotEndWindowOfRetry` and
+`TestDuplicateSucceedsBesideFailedStaging` fail without the fix. `TestFailingDisksStopWindowClock` checks that an outage still stops the clock.

@@ -1,0 +1,67 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"testing"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
+)
+
+// readWindowClock returns the deduplication clock, from a reservation that it abandons.
+func readWindowClock(s *shardtest.Shard) (seconds uint64) {
+	s.WaitUntil("a reservation succeeds", func(ctx context.Context) error {
+		outcomes := s.Client.Insert(ctx, shard.InsertRequest{
+			Table: shardtest.Table, Shard: shardtest.Group.Shard, Blocks: []shard.Block{{}},
+			Build: func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
+				seconds = selections[0].ClockSeconds
+				return nil, nil, errors.ErrUnsupported
+			},
+		})
+		if seconds == 0 {
+			return outcomes[0].Err
+		}
+		return nil
+	})
+	return seconds
+}
+
+// The disks take other files than those of the refused insert, as they do if it is too large.
+func TestFailuresOfOneInsertDoNotStopWindowClock(t *testing.T) {
+	t.Parallel()
+	s := createShard(t)
+	s.Insert(0)
+	s.Sync()
+	failTableOperations(s, func(operation shardtest.Operation) bool {
+		return operation.Name == "write" && path.Ext(operation.Path) == ".staged"
+	})
+	expectedSeconds := readWindowClock(s) + 2
+	s.WaitUntil("the clock advances", func(context.Context) error {
+		requireRefusedInsert(t, s, 1, "")
+		if seconds := readWindowClock(s); seconds < expectedSeconds {
+			return fmt.Errorf("the clock is at %d s, expected %d s", seconds, expectedSeconds)
+		}
+		return nil
+	})
+}
+
+func TestFailingDisksStopWindowClock(t *testing.T) {
+	t.Parallel()
+	s := createShard(t)
+	s.Insert(0)
+	s.Sync()
+	failTableOperations(s, func(operation shardtest.Operation) bool { return operation.Name == "write" })
+	s.WaitUntil("the clock stops", func(context.Context) error {
+		requireRefusedInsert(t, s, 1, "")
+		startSeconds := readWindowClock(s)
+		time.Sleep(2 * time.Second)
+		if seconds := readWindowClock(s); seconds != startSeconds {
+			return fmt.Errorf("the clock has advanced from %d s to %d s", startSeconds, seconds)
+		}
+		return nil
+	})
+}

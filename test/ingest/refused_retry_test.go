@@ -1,0 +1,73 @@
+package ingest_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+func TestLargeRetryNeedsNoTemporaryFiles(t *testing.T) {
+	t.Parallel()
+	const rowCount = 4000
+	node := clustertest.Start(t, localcluster.Options{Configure: func(c *config.Config) { c.Limits.MemoryMiB = 256 }}).Nodes[0]
+	replaceTable(t, node, "(n UInt8, text String) PARTITION BY n ORDER BY n")
+	makeRequest := func(lastValue int) client.Request {
+		rows := strings.Repeat("1,"+strings.Repeat("x", 10_000)+"\n", rowCount-1)
+		return client.Request{Query: "INSERT INTO t FORMAT CSV", Data: fmt.Appendf(nil, "%s%d,x\n", rows, lastValue)}
+	}
+	node.MustExecuteWithRetries(t, makeRequest(2))
+	spillDirectory := filepath.Join(node.DataDirectory, "tmp", "ingest")
+	require.NoError(t, os.Rename(spillDirectory, spillDirectory+".moved"))
+	require.NoError(t, os.WriteFile(spillDirectory, nil, 0o600))
+	checkDuplicates(t, node, []client.Request{makeRequest(2)})
+	if _, err := node.Execute(t, makeRequest(3)); !client.IsRetryable(err) {
+		t.Errorf("a new insert: error %v, expected a retryable one", err)
+	}
+	checkRowCount(t, node, "without temporary files", rowCount)
+	require.NoError(t, os.Remove(spillDirectory))
+	node.MustExecuteWithRetries(t, makeRequest(3))
+	checkRowCount(t, node, "with temporary files", 2*rowCount)
+}
+
+func TestOutageOfSourceDoesNotDoubleInsertSelect(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
+	node := cluster.Nodes[0]
+	replaceTable(t, node, "(n UInt8) ORDER BY n SETTINGS replicated_deduplication_window_seconds = 15")
+	const (
+		insertSelect = "INSERT INTO t SETTINGS insert_shard_id = 1 SELECT n FROM source ORDER BY ALL"
+		otherInsert  = "INSERT INTO t SETTINGS insert_shard_id = 1 SELECT 2 ORDER BY ALL"
+	)
+	runStatements(t, node, "CREATE TABLE source (n UInt8) ORDER BY n", "INSERT INTO source SETTINGS insert_shard_id = 2 VALUES (1)", insertSelect, otherInsert)
+	for _, source := range cluster.Nodes[3:] {
+		source.Kill()
+	}
+	clustertest.WaitUntil(t, "the other insert is stored again", func() error {
+		if _, err := node.Execute(t, client.Request{Query: insertSelect}); !client.IsRetryable(err) {
+			t.Fatalf("error %v, expected a retryable one", err)
+		}
+		if node.MustExecuteWithRetries(t, client.Request{Query: otherInsert}).Duplicate {
+			return errors.New("the insert is a duplicate")
+		}
+		return nil
+	})
+	for _, target := range cluster.Nodes[:3] {
+		target.Kill()
+	}
+	require.NoError(t, cluster.StartAll(t.Context()))
+	checkRefusal(t, node, client.Request{Query: insertSelect}, errcode.IncorrectData, "saved already")
+	runStatements(t, node, "SYSTEM SYNC REPLICA t")
+	checkRowCount(t, node, "after the retry", 3)
+	node.MustExecuteWithRetries(t, client.Request{Query: insertSelect, Token: "new"})
+	checkRowCount(t, node, "after an insert with a token", 4)
+}
