@@ -30,3 +30,8 @@ An insert record grows from 77 to 141 bytes. Values and input are hashed once mo
 `TestConstructedHashCollisionIsNoDuplicate`.
 
 On a loaded machine, `BenchmarkContentHash` then took 152 to 243 ns for each row with dictionaries, and 214 to 380 with plain strings.
+
+## Left
+
+An older record has no digest, and none can be computed from its sorted and completed rows. A colliding insert and a retry therefore look the same to it, and refusing both
+would refuse every retry across the upgrade. `TestExpectedFailureCollisionMatchesRecordWithoutDigests` shows that. No collision of the summed digest was constructed.

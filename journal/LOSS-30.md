@@ -21,9 +21,13 @@ that certainly followed each one. A record without a clock takes that of the nex
 
 8 bytes for each insert record. The index shares the field that only a replay sets. Indexing reads the records twice.
 A retry must not be doubled, so a window is still longer where the files lack the evidence: dropped inserts and those reserved at the same index are not counted,
-older and replayed records are ordered only by the range of their file, and the idle time after the newest insert is forgotten. No test shows these cases.
+older and replayed records are ordered only by the range of their file, and the idle time after the newest insert is forgotten.
+
+The files cannot settle these cases. Inserts that were dropped leave the same files as none, and so does idle time. An equal insert is new in one history and a retry in the other.
+Code 117 for both would refuse ordinary retries after every such restore, so it was not built.
 
 ## Test
 
 `TestRestoreFromPartsDoesNotRestartWindow` fails without the clock. `TestRestoreFromPartsKeepsWindowOfInsertCount`,
 `TestRestoreFromPartsKeepsWindowOfOneInsert` and `TestInsertOrderCountsEachLaterInsertOnce` cover the window that counts inserts.
+`TestExpectedFailureFromPartsReopensWindowAfterDrop` shows what is left.

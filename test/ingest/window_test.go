@@ -79,3 +79,25 @@ func TestRestoreFromPartsKeepsWindowOfOneInsert(t *testing.T) {
 	runStatements(t, node, "INSERT INTO t VALUES (1)", "SYSTEM SYNC REPLICA t")
 	checkRowCount(t, node, "an equal insert after the restore", 4)
 }
+
+// The two inserts that have ended the window leave no file.
+func TestExpectedFailureFromPartsReopensWindowAfterDrop(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node := cluster.Nodes[0]
+	replaceTable(t, node, "(n UInt8) PARTITION BY n % 2 ORDER BY n SETTINGS replicated_deduplication_window = 2")
+	runStatements(t, node, "INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (4)", "ALTER TABLE t DROP PARTITION 0")
+	for _, replica := range cluster.Nodes {
+		runStatements(t, replica, "SYSTEM SYNC REPLICA t")
+		clustertest.WaitUntil(t, "the dropped parts are deleted", func() error {
+			paths, err := filepath.Glob(filepath.Join(replica.DataDirectory, "tables", "*", "parts", "0_*"))
+			if len(paths) > 0 {
+				return fmt.Errorf("%v remain", paths)
+			}
+			return err
+		})
+	}
+	restoreFromParts(t, cluster)
+	runStatements(t, node, "INSERT INTO t VALUES (1)", "SYSTEM SYNC REPLICA t")
+	checkWrongRowCount(t, node, 2, 1)
+}
