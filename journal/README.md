@@ -80,6 +80,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-49](LOSS-49.md): The staged files of a saved insert counted as an incomplete transfer
 - [LOSS-50](LOSS-50.md): Equal inserts of two users counted as one despite DEFAULT currentUser()
 - [LOSS-51](LOSS-51.md): An omitted default that derived from now() was outside the hash
+- [LOSS-52](LOSS-52.md): A backup omitted the detached parts that its replica lacked
 - [LOSS-53](LOSS-53.md): The TTL deleted a row whose default overflowed for its session
 - [LOSS-54](LOSS-54.md): Inserts that differed in a skipped field counted as one
 

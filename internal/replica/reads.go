@@ -130,8 +130,21 @@ func (g *group) getReadableIndex(position manifest.Position) (uint64, error) {
 	return index, err
 }
 
+// checkDetachedParts fails if the replica lacks a part up to readableIndex. Only a detached part can be missing there.
+func (g *group) checkDetachedParts(readableIndex uint64) error {
+	for missing := range g.machine.Inventory().IterateMissing {
+		if missing.Min <= readableIndex {
+			return errcode.New(errcode.AllReplicasAreStale, "replica %s lacks detached part %s", g.host.node.Name, missing.GetName(missing.Partition))
+		}
+	}
+	return nil
+}
+
 func (g *group) createSnapshot(position manifest.Position, options part.ReadOptions, isStale bool) (*part.Snapshot, error) {
 	index, err := g.getReadableIndex(position)
+	if err == nil && options.IncludeDetached {
+		err = g.checkDetachedParts(index)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -206,7 +219,9 @@ func (h *Host) Sync(ctx context.Context, tableUUID string) error {
 		waitError := g.waitUntil(waitContext, func() bool {
 			status := g.machine.GetStatus()
 			wasSalvaging = wasSalvaging || status.SalvageCount > 0
-			_, err = g.getReadableIndex(position)
+			if _, err = g.getReadableIndex(position); err == nil {
+				err = g.checkDetachedParts(position.Index)
+			}
 			return err == nil && status.IsInSync
 		})
 		cancel()
