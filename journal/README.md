@@ -147,6 +147,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-59](WRONG-59.md): A partial retry lost its content ID
 - [WRONG-60](WRONG-60.md): A token in the SETTINGS of a subquery was ignored
 - [WRONG-61](WRONG-61.md): The staging marker was removed before its files
+- [WRONG-62](WRONG-62.md): A conversion to a common type kept the time zone of its source
 - [WRONG-63](WRONG-63.md): A new column was computed with the functions of 9e569eb
 - [WRONG-64](WRONG-64.md): A Parquet TIME became a bare number in a string column
 

@@ -47,7 +47,10 @@ func (b *Builder) findSupertype(nodes ...*Node) *column.Type {
 	return b.fail(errcode.NoCommonType, "%w", err).Type
 }
 
-func bindMultiIf(b *Builder, arguments []*Node) *Node {
+func bindMultiIf(b *Builder, arguments []*Node) *Node { return b.bindBranches(arguments, true) }
+
+// bindBranches binds the arguments of multiIf. With keepsBranchZone, a branch that the only condition always selects keeps its time zone.
+func (b *Builder) bindBranches(arguments []*Node, keepsBranchZone bool) *Node {
 	if len(arguments)%2 == 0 {
 		return b.fail(errcode.NumberOfArgumentsDoesntMatch, "%d arguments, expected an odd number", len(arguments))
 	}
@@ -57,7 +60,7 @@ func bindMultiIf(b *Builder, arguments []*Node) *Node {
 		branches = append(branches, arguments[index])
 	}
 	t := b.findSupertype(append(branches, arguments[last])...)
-	if value, isConstant := peekMask(arguments[0]); isConstant && last == 2 {
+	if value, isConstant := peekMask(arguments[0]); isConstant && last == 2 && keepsBranchZone {
 		// ClickHouse replaces the call with a branch that is not constant, if its type differs at most in the time zone.
 		branch := arguments[2-column.ToByte(value)]
 		if own := branch.Type; !branch.IsConstant() && hasTimeOfDay(t.Kind) && own.Kind == t.Kind && own.Scale == t.Scale && own.Nullable == t.Nullable {
@@ -75,7 +78,7 @@ func bindCase(b *Builder, arguments []*Node) *Node {
 	for index := 1; index+1 < len(arguments); index += 2 {
 		arguments[index] = b.call("isNotDistinctFrom", arguments[0], arguments[index])
 	}
-	return bindMultiIf(b, arguments[1:])
+	return b.bindBranches(arguments[1:], b.IsVersion2)
 }
 
 func bindCoalesce(b *Builder, arguments []*Node) *Node {
@@ -90,7 +93,7 @@ func bindCoalesce(b *Builder, arguments []*Node) *Node {
 	for _, argument := range arguments[:len(arguments)-1] {
 		branches = append(branches, b.invert(b.getNullMask(argument)), b.unwrap(argument))
 	}
-	return bindMultiIf(b, append(branches, arguments[len(arguments)-1]))
+	return b.bindBranches(append(branches, arguments[len(arguments)-1]), b.IsVersion2)
 }
 
 // bindExtreme returns the binder of greatest or least, which skip NULLs.

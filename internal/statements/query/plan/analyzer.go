@@ -229,6 +229,10 @@ func (a *analyzer) convertColumn(pipeline *Pipeline, name string, t *column.Type
 	if !cast.WidenBooleans(t, a.types[name]).Equal(t) { // Unlike CAST, if keeps a UInt8 above 1.
 		value = sql.NewCall("if", &sql.Literal{Value: false}, newCast(value, t), value)
 	}
+	if t.TimeZone == "" && a.types[name].TimeZone != "" { // CAST would keep that zone. CASE takes the one of its first branch.
+		zero := &sql.Literal{Value: uint64(0)}
+		value = sql.NewCall("caseWithExpression", zero, &sql.Literal{Value: uint64(1)}, newCast(zero, t), value)
+	}
 	names, err := a.addColumns(pipeline, newCast(value, t))
 	if err != nil {
 		return "", err
