@@ -13,3 +13,17 @@
 **Cost.** The failed attempt of such a chunk can allocate up to the limit of one expression.
 
 **Tests.** `TestInputsOfDefaultAreComputedOnceAndInChunks` and `TestAddedColumnWithUnevenSizesIsRead`. Both fail on 46cb31c.
+
+## A default with over 320 MiB in one granule
+
+A read still got code 241 for such a column. The scan divided a granule only by the fixed sizes of types, so it collected all chunks of a string or an array in one vector.
+
+**Fix.** The reader stops a scan's vector at 4 MiB, and reports how many rows it had computed. The scan continues in batches of half as many. It keeps the
+results of the conditions that it has applied.
+
+**Failed attempt.** The first version repeated the whole batch. That passed the tests, but drew a condition on `rand()` again for large rows, which would bias a sample.
+
+**Cost.** The values of the stopped vector are computed twice.
+
+**Tests.** `TestAddedColumnWithLargeGranulesIsRead` fails without the fix. `TestWideAddedColumnIsReadWithinMemoryLimit` expected code 241 for a string under a limit of 24 MiB.
+It now expects the result there, and code 241 under 2 MiB.

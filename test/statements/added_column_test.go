@@ -16,7 +16,20 @@ func TestWideAddedColumnIsReadWithinMemoryLimit(t *testing.T) {
 	const limit = " SETTINGS max_memory_usage = '24Mi', max_threads = 1"
 	expectResult(t, node, "SELECT count(), countIf(toUInt64(padded) = id) FROM t"+limit, "10000 10000")
 	expectResult(t, node, "SELECT count(), sum(id) FROM t WHERE kind = '1' AND toUInt64(padded) % 5 = 1"+limit, "500 2495500")
-	expectError(t, node, "SELECT max(long) FROM t"+limit, errcode.MemoryLimitExceeded, "memory")
+	expectResult(t, node, "SELECT length(max(long)) FROM t"+limit, "8000")
+	expectError(t, node, "SELECT max(long) FROM t SETTINGS max_memory_usage = '2Mi', max_threads = 1", errcode.MemoryLimitExceeded, "memory")
+}
+
+func TestAddedColumnWithLargeGranulesIsRead(t *testing.T) {
+	node := clustertest.Start(t, localcluster.Options{Shards: 1}).Nodes[0]
+	// The granule has 391 MiB of long. The rows from 100 to 199 have 23 MiB of uneven, and the others none.
+	runStatements(t, node, "CREATE TABLE IF NOT EXISTS t (id UInt64) ORDER BY id", "INSERT INTO t SETTINGS insert_deduplication_token = 'a' SELECT * FROM numbers(8192)",
+		"ALTER TABLE t ADD COLUMN IF NOT EXISTS long String DEFAULT repeat(toString(1000000000 + id), 5000)",
+		"ALTER TABLE t ADD COLUMN IF NOT EXISTS uneven Array(UInt64) DEFAULT range(id, id + if(intDiv(id, 100) = 1, 30000, 0))")
+	expectResult(t, node, "SELECT count(), uniqExact(id), countIf(toUInt64(substring(long, 49997)) = id) FROM t SETTINGS max_memory_usage = '64Mi'", "8192 8192 8192")
+	expectResult(t, node, "SELECT count(), sum(id), sum(uneven[1]) FROM t", "8192 33550336 14950")
+	expectResult(t, node, "SELECT count(), sum(id), countIf(endsWith(long, toString(id))) FROM t WHERE id % 2 = 1 AND uneven[2] = id + 1", "50 7500 50")
+	expectResult(t, node, "SELECT id, uneven[1] FROM t ORDER BY uneven DESC LIMIT 2", "199 199, 198 198")
 }
 
 func TestAddedColumnWithUnevenSizesIsRead(t *testing.T) {

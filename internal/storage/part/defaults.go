@@ -1,6 +1,7 @@
 package part
 
 import (
+	"fmt"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -16,6 +17,15 @@ const (
 	// maximumDefaultBytes bounds the vector that collects the chunks.
 	maximumDefaultBytes = 4 * MaximumSegmentBytes
 )
+
+// BatchSizeError asks the caller of a Reader to repeat a read with fewer rows.
+type BatchSizeError struct {
+	RowCount int // How many of the requested rows were computed: at least 1, and not all.
+}
+
+func (e *BatchSizeError) Error() string {
+	return fmt.Sprintf("the default values of more than %d rows exceed MaximumBatchBytes", e.RowCount)
+}
 
 // HasColumn reports whether the part stores the column id.
 func (s *Segment) HasColumn(id schema.ColumnID) bool {

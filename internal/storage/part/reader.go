@@ -13,6 +13,8 @@ import (
 type Reader struct {
 	// Reserve, if not nil, is called before the computed values of a column that a part lacks grow to sizeBytes.
 	Reserve func(sizeBytes int) error
+	// MaximumBatchBytes, if not 0, is the size above which the read of such a column stops with a *BatchSizeError.
+	MaximumBatchBytes int
 
 	table    *schema.Table
 	defaults schema.Defaults
@@ -236,7 +238,12 @@ func (r *Reader) decodeBlock(segment *Segment, storedIndex, granule int, decode 
 
 // appendDefaults appends the selected rows of a column that the part lacks.
 func (r *Reader) appendDefaults(output column.Vector, c *columnReader, segment *Segment, granule int, selection codec.Selection) error {
+	rowCount := 0
 	return r.visitDefaults(c, segment, granule, selection, func(values column.Vector, sizeBytes int) error {
+		if r.MaximumBatchBytes > 0 && rowCount > 0 && output.SizeBytes()+sizeBytes > r.MaximumBatchBytes {
+			return &BatchSizeError{RowCount: rowCount}
+		}
+		rowCount += values.Len()
 		if err := r.reserveDefaults(c, output.SizeBytes()+sizeBytes); err != nil {
 			return err
 		}

@@ -9,6 +9,9 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
+// maximumBatchBytes bounds the values of one column that the part lacks. It is several of the chunks in which they are computed.
+const maximumBatchBytes = 4 * part.MaximumGranuleBytes
+
 // granuleReader decodes the columns of one granule on demand, for a shrinking set of its rows.
 type granuleReader struct {
 	reader      *part.Reader
@@ -28,6 +31,7 @@ type granuleReader struct {
 }
 
 func newGranuleReader(reader *part.Reader, sources []plan.SourceColumn, reservation *operator.Reservation) granuleReader {
+	reader.MaximumBatchBytes = maximumBatchBytes
 	return granuleReader{
 		reader: reader, sources: sources, reservation: reservation, block: column.Block{Vectors: make([]column.Vector, len(sources))},
 		whole: make([]column.Vector, len(sources)), buffers: make([]column.Vector, len(sources)),
@@ -83,9 +87,8 @@ func (g *granuleReader) keepRows(rows []uint32) {
 }
 
 // visitChunks divides the current rows, so that a wide column which the part lacks is no larger than a stored one. It makes
-// each chunk the current rows, and calls visit.
-func (g *granuleReader) visitChunks(visit func() error) error {
-	chunkRows := g.block.RowCount
+// each chunk the current rows, and calls visit. A chunk has at most chunkRows, which does not exceed the current row count.
+func (g *granuleReader) visitChunks(chunkRows int, visit func() error) error {
 	for _, source := range g.sources {
 		if !g.segment.HasColumn(source.ID) {
 			rowBytes, _ := column.MeasureDefault(source.Type)

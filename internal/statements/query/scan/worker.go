@@ -3,6 +3,7 @@ package scan
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -180,11 +181,24 @@ func (w *worker) readGranule(undecided conditionSet, shared *sharedVerdicts) err
 		}
 		undecided &^= 1 << shared.condition
 	}
-	return w.granule.visitChunks(func() error { return w.readRows(undecided) })
+	return w.readChunks(undecided, w.granule.block.RowCount)
 }
 
-// readRows emits those of the current rows of the granule that satisfy the undecided conditions.
-func (w *worker) readRows(undecided conditionSet) error {
+// readChunks calls readRows for at most chunkRows at a time, and for fewer if their computed defaults prove too large.
+func (w *worker) readChunks(undecided conditionSet, chunkRows int) error {
+	return w.granule.visitChunks(chunkRows, func() error {
+		remaining := undecided // A random condition must not filter a row twice.
+		err := w.readRows(&remaining)
+		if tooLarge, ok := errors.AsType[*part.BatchSizeError](err); ok {
+			return w.readChunks(remaining, (tooLarge.RowCount+1)/2)
+		}
+		return err
+	})
+}
+
+// readRows emits those of the current rows of the granule that satisfy the undecided conditions. It removes each
+// condition that it has applied from undecided.
+func (w *worker) readRows(undecided *conditionSet) error {
 	block, isCutOff := &w.granule.block, w.cutoff == nil
 	for index := 0; index <= len(w.conditions) && block.RowCount > 0; index++ {
 		var err error
@@ -192,8 +206,10 @@ func (w *worker) readRows(undecided conditionSet) error {
 		if !isCutOff && (index == len(w.conditions) || !w.conditions[index].isSimple) {
 			isCutOff, err = true, w.applyCutoff()
 		}
-		if err == nil && undecided&(1<<index) != 0 && block.RowCount > 0 {
-			err = w.applyCondition(index)
+		if err == nil && *undecided&(1<<index) != 0 && block.RowCount > 0 {
+			if err = w.applyCondition(index); err == nil {
+				*undecided &^= 1 << index
+			}
 		}
 		if err != nil {
 			return err
