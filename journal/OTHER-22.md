@@ -4,6 +4,7 @@
 
 **Cause.** The fix of LOSS-42 records the load in the catalog.
 
-No fix was attempted.
+**Why it stays.** The record must outlive the two disks that have the load, so the shard's log cannot hold it. A load that succeeded before the catalog had the record,
+as with a commit in the background, would bring back [LOSS-42](LOSS-42.md) for that interval. A refusal before the load would only withhold the rows. Neither was built.
 
-**Test.** None.
+**Test.** `TestExpectedFailureLoadOfExpiredRowsNeedsCatalog` requires the error, and that the rows count once before and after the repeat.
