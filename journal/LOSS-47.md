@@ -4,6 +4,6 @@
 
 **Cause.** The NULL became day 0 before its conversion.
 
-**Fix.** That conversion refuses a nested NULL again, with code 70. So does that of a fixed-size binary.
+**Fix.** That conversion keeps the NULL, as does that of a fixed-size binary. It was at first refused with code 70, and now becomes [the default of its target](OTHER-18.md).
 
 **Test.** `TestNestedParquetNullDateIsNoTime` fails without the fix.

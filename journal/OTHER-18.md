@@ -6,6 +6,7 @@
 
 **Fix.** A NULL field or element becomes the default of its type. As with a NULL list, the `DEFAULT` of the column is not used.
 
-**Limit.** It is still refused for an enum, and where the conversion is between text and another type: the zero of the file's type is not the default there.
+The first fix only removed the NULL flags. It had to refuse an enum, a conversion between text and another type, and [a date for a time](LOSS-47.md), where the zero of the file's type
+is not the default. There the conversion now supplies the default itself.
 
-**Test.** `TestNestedParquetNullsBecomeDefaults` fails without the fix.
+**Tests.** `TestNestedParquetNullsBecomeDefaults` fails without the first fix, and `TestConvertedParquetNullsBecomeDefaults` without the second.

@@ -86,6 +86,8 @@ type Batch struct {
 	Block  *column.Block
 	// Missing is nil, or has an element for each field: nil, or 1 for each row that omits the value.
 	Missing [][]uint8
+	// NullsAreDefaults says that a NULL field or element stands for the default of its target type, unless that is nullable.
+	NullsAreDefaults bool
 
 	// The vectors from vectorpool, and their types. They are apart from Block, which the owner may change.
 	pooledFields  []column.Field

@@ -18,7 +18,7 @@ func replaceNestedNulls(batch *Batch, options ReaderOptions) {
 }
 
 // removeNullFlags relies on the zero or empty value that parquetfile stores for a NULL. It keeps the flags unless that value
-// converts to the default of target, so that the conversion refuses the row.
+// converts to the default of target, and leaves them to the conversion: see Batch.NullsAreDefaults.
 func removeNullFlags(t *column.Type, vector column.Vector, target *column.Type) (*column.Type, column.Vector) {
 	result := *t
 	switch v := vector.(type) {

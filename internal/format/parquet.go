@@ -58,6 +58,7 @@ func (r *parquetReader) Read() (*Batch, error) {
 	if batch, r.err = r.splitter.readBatch(); r.err != nil {
 		return nil, r.err
 	}
+	batch.NullsAreDefaults = !r.options.RejectNulls
 	return batch, nil
 }
 

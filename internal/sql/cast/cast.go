@@ -31,6 +31,8 @@ const (
 	FloatSeconds
 	// inserted adds to Lossless the rules of ConvertInserted. SQL functions lack them, because stored expressions call those.
 	inserted
+	// nullsAreDefaults gives a NULL the default of a target that is not nullable.
+	nullsAreDefaults
 )
 
 // RowError is the failure to convert one row.
@@ -74,6 +76,11 @@ func Exact(vector column.Vector, from, to *column.Type) (column.Vector, error) {
 // digits of a date as a Unix time, or the reverse.
 func ConvertInserted(vector column.Vector, from, to *column.Type) (column.Vector, error) {
 	return convertOnce(vector, from, to, Lossless|inserted)
+}
+
+// ConvertInsertedWithDefaults is ConvertInserted, but gives a NULL the default of a target that is not nullable, at any depth.
+func ConvertInsertedWithDefaults(vector column.Vector, from, to *column.Type) (column.Vector, error) {
+	return convertOnce(vector, from, to, Lossless|inserted|nullsAreDefaults)
 }
 
 func convertOnce(vector column.Vector, from, to *column.Type, mode Mode) (column.Vector, error) {

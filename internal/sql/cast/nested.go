@@ -18,7 +18,7 @@ func planNullable(from, to *column.Type, mode Mode) (plan, bool) {
 		return values, true
 	}
 	newStep := func() step {
-		c := &nullableConverter{convert: values.instantiate(), to: to, replacesFailures: mode&DefaultOnFailure != 0}
+		c := &nullableConverter{convert: values.instantiate(), to: to, replacesFailures: mode&DefaultOnFailure != 0, replacesNulls: mode&nullsAreDefaults != 0}
 		return c.run
 	}
 	return plan{newStep: newStep, canFail: mode&DefaultOnFailure == 0 && (values.canFail || from.Nullable && !to.Nullable)}, true
@@ -29,6 +29,7 @@ type nullableConverter struct {
 	convert          step
 	to               *column.Type
 	replacesFailures bool
+	replacesNulls    bool
 	marks            []uint8
 }
 
@@ -42,7 +43,7 @@ func (c *nullableConverter) run(source column.Vector, failed []uint8) column.Vec
 	if !c.replacesFailures && failed != nil {
 		for row, mark := range c.marks {
 			if nulls != nil && nulls[row] != 0 {
-				mark = column.ToByte(!c.to.Nullable)
+				mark = column.ToByte(!c.to.Nullable && !c.replacesNulls)
 			}
 			failed[row] |= mark
 		}
@@ -53,7 +54,7 @@ func (c *nullableConverter) run(source column.Vector, failed []uint8) column.Vec
 	if c.to.Nullable {
 		return &column.Nullable{Nulls: c.marks, Values: values}
 	}
-	if !c.replacesFailures || bytes.IndexByte(c.marks, 1) < 0 {
+	if !c.replacesFailures && !c.replacesNulls || bytes.IndexByte(c.marks, 1) < 0 {
 		return values
 	}
 	result := column.NewVector(c.to)

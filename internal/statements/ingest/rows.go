@@ -166,7 +166,7 @@ func (i *Insert) addChunks(batch *format.Batch, chunkRows int) error {
 	defer batch.Release()
 	for start := 0; start < batch.Block.RowCount; start += chunkRows {
 		end := min(start+chunkRows, batch.Block.RowCount)
-		chunk := &format.Batch{Fields: batch.Fields, Block: column.NewBlock(batch.Fields), Missing: slices.Clone(batch.Missing)}
+		chunk := &format.Batch{Fields: batch.Fields, Block: column.NewBlock(batch.Fields), Missing: slices.Clone(batch.Missing), NullsAreDefaults: batch.NullsAreDefaults}
 		chunk.Block.AppendRange(batch.Block, start, end)
 		for index, missing := range chunk.Missing {
 			if missing != nil {
@@ -224,7 +224,7 @@ func (i *Insert) convertBatch(batch *format.Batch) (supplied suppliedColumns, er
 		case supplied.missing != nil:
 			supplied.missing[index] = batch.Missing[fieldIndex]
 		}
-		supplied.vectors[index], err = i.convertVector(batch.Block.Vectors[fieldIndex], field, i.table.Columns[index].Type)
+		supplied.vectors[index], err = i.convertVector(batch.Block.Vectors[fieldIndex], field, i.table.Columns[index].Type, batch.NullsAreDefaults)
 		if err != nil {
 			return supplied, err
 		}
@@ -232,12 +232,16 @@ func (i *Insert) convertBatch(batch *format.Batch) (supplied suppliedColumns, er
 	return supplied, nil
 }
 
-func (i *Insert) convertVector(vector column.Vector, field column.Field, target *column.Type) (column.Vector, error) {
+func (i *Insert) convertVector(vector column.Vector, field column.Field, target *column.Type, nullsAreDefaults bool) (column.Vector, error) {
 	// A reader has checked its own values, but the result of a query, which is unordered, can exceed its type.
 	if field.Type.Equal(target) && !i.options.IsUnordered {
 		return vector, nil
 	}
-	converted, err := cast.ConvertInserted(vector, field.Type, target)
+	convert := cast.ConvertInserted
+	if nullsAreDefaults {
+		convert = cast.ConvertInsertedWithDefaults
+	}
+	converted, err := convert(vector, field.Type, target)
 	if rowError, ok := errors.AsType[*cast.RowError](err); ok {
 		return nil, fmt.Errorf("row %d, column %q: %w", i.result.RowCount+uint64(rowError.Row)+1, field.Name, err)
 	}
