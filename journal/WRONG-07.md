@@ -24,14 +24,22 @@ Repairing each reader would have changed stored hashes, and left the last two ca
 An insert without a token has two index records. For one window after such an `ALTER`, and once after the start of a node, it makes a reservation in every
 shard, and needs them all. Neither cost was measured.
 
+## Salvage
+
+A salvage returned rows that such a retry had saved in another shard while they were absent. For an insert without a token from before a change of the columns,
+it now asks the other shards for the second ID. It leaves out one that they have, and keeps its file as `salvage-equal`, because the other can be a distinct insert.
+Such a salvage waits for every shard.
+
 ## Left
 
 Without a token, a retry that is encoded again without a dropped column is stored again, and so is an `INSERT ... SELECT` whose columns changed. After the
-inserts `(1,7)` and `(1,8)` and the drop, `(1)` is the same request whether it repeats either or is new. A salvage does not ask other shards, so it
-can return rows that such a retry has saved elsewhere while they were absent.
+inserts `(1,7)` and `(1,8)` and the drop, `(1)` is the same request whether it repeats either or is new.
+
+By reading, a retry that runs during the salvage of its rows can still be doubled. Each asks the other shard before it writes, and no transaction spans two shards.
 
 ## Test
 
 `TestSameBytesCountOnceUnderOtherColumns` and `TestRetriesCountOnceAfterAnyOperations` fail on 9e569eb. `TestExpectedFailuresOfInsertIdentity` shows the retry
 that is encoded again.
-`TestRetryCountsOnceAfterDropColumn` covers a backup: the retry of dropped rows is written in their shard, where the load finds it. The salvage is from reading.
+`TestRetryCountsOnceAfterDropColumn` covers a backup: the retry of dropped rows is written in their shard, where the load finds it.
+`TestSalvageDoesNotDoubleRetryInOtherShard` fails on ae6e74a, with 27 rows for 24.

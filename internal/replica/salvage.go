@@ -102,6 +102,10 @@ func (g *group) salvageFiles(ctx context.Context, r *replayer, table *manifest.T
 			return deferredNames, err
 		}
 	}
+	hasExcludedInsert, err := g.excludeRetriedInserts(ctx, r.table, files)
+	if err != nil {
+		return deferredNames, err
+	}
 	conflicting, err := r.replayFiles(ctx, files)
 	if err != nil {
 		return deferredNames, err
@@ -117,7 +121,7 @@ func (g *group) salvageFiles(ctx context.Context, r *replayer, table *manifest.T
 			err = errors.Join(err, s.quarantineSalvage(file.Name, reasonUnsaved))
 		case isConflicting:
 			err = errors.Join(err, s.quarantineSalvage(file.Name, reasonConflict))
-		case hasEqualInsert[file]:
+		case hasEqualInsert[file], hasExcludedInsert[file] && !isUnsaved[file]:
 			err = errors.Join(err, s.quarantineSalvage(file.Name, reasonEqual))
 		default:
 			err = errors.Join(err, s.fs.Remove(file.Name))

@@ -1,0 +1,35 @@
+package faults
+
+import (
+	"fmt"
+	"testing"
+)
+
+// The omitted default has a part in selecting the shard, so its drop sends some retries to the other.
+func TestSalvageDoesNotDoubleRetryInOtherShard(t *testing.T) {
+	t.Parallel()
+	const insertCount, retryCount = 24, 16
+	f := startBesideHealthyShard(t)
+	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.query(holder, "CREATE TABLE amounts (id UInt8, zone String DEFAULT timezone()) ORDER BY id")
+	formatInsert := func(id int) string { return fmt.Sprintf(`INSERT INTO amounts FORMAT JSONEachRow {"id":%d}`, id) }
+	lagging.Kill()
+	for id := range insertCount {
+		f.query(holder, formatInsert(id))
+	}
+	f.query(holder, "OPTIMIZE TABLE amounts FINAL") // One file then has inserts with and without a retry.
+	f.loseHolder(holder, erased, lagging)
+	f.runRestore(0, "--assume-lost", holder.Name)
+	f.query(lagging, "ALTER TABLE amounts DROP COLUMN zone")
+	for id := range retryCount {
+		f.query(lagging, formatInsert(id*insertCount/retryCount))
+	}
+	f.startNodes(holder)
+	f.query(holder, "SYSTEM SYNC REPLICA amounts")
+	if actual, expected := f.query(holder, "SELECT count(), uniqExact(id) FROM amounts"), fmt.Sprintf("%d\t%[1]d", insertCount); actual != expected {
+		t.Errorf("row count and distinct IDs %q, expected %q", actual, expected)
+	}
+	if actual := f.query(holder, "SELECT DISTINCT reason FROM system.detached_parts"); actual != "salvage-equal" {
+		t.Errorf("reasons of the detached files %q, expected salvage-equal", actual)
+	}
+}
