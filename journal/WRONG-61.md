@@ -6,8 +6,8 @@
 **Cause.** The marker was removed whatever the result. A replica that found a marker at its start also removed it once it was in sync, although the files could remain.
 
 **Fix.** After a failure the marker stays until the deletion of all files is durable. One from an earlier process stays until no staged or salvaged file has its ticket.
-The transfer and the deletion of one ticket no longer overlap.
+The transfer and the deletion of one ticket no longer overlap. The files of an expired ticket are deleted under a marker too, unless the disk has no space for one.
 
 **Cost.** While such a marker remains, its replica lists two directories each second.
 
-**Test.** Both cases of `TestStagingMarkerOutlastsItsFiles` fail without the fix.
+**Test.** Both cases of `TestStagingMarkerOutlastsItsFiles` fail without the fix. So does `TestPartlyDeletedTicketIsIncomplete`.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -46,5 +48,27 @@ func TestStagedFileFromBeforeMarkersMayBeIncomplete(t *testing.T) {
 		if tickets, err := s.listIncompleteTickets([]inventory.StagedFile{staged}); err != nil || len(tickets) != expectedCount {
 			t.Errorf("part format %s: tickets %v and error %v, expected %d tickets", version, tickets, err, expectedCount)
 		}
+	}
+}
+
+func TestPartlyDeletedTicketIsIncomplete(t *testing.T) {
+	files := []inventory.StagedFile{{Partition: "deleted", RowCount: 1}, {Partition: "remaining", RowCount: 1}}
+	memory := vfs.NewMem()
+	s := &fileSet{logger: slog.New(slog.DiscardHandler), fs: errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, "remaining") {
+			return syscall.EIO
+		}
+		return nil
+	}))}
+	s.retired = map[string]inventory.File{}
+	require.NoError(t, errors.Join(memory.MkdirAll(partsDirectory, durable.DirectoryMode), memory.MkdirAll(temporaryDirectory, durable.DirectoryMode)))
+	for _, staged := range files {
+		require.NoError(t, durable.WriteFile(memory, s.getPartPath(staged.FileName()), nil))
+		s.retireFiles([]string{staged.FileName()})
+	}
+	s.removeRetiredFiles(t.Context())
+	names := s.listDirectory(partsDirectory)
+	if expected := []string{stagingMarker{fileCount: 2}.formatName(), files[1].FileName()}; !slices.Equal(names, expected) {
+		t.Errorf("the directory has %q, expected %q", names, expected)
 	}
 }

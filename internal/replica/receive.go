@@ -160,7 +160,7 @@ func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, st
 	defer finishInsert()
 	defer g.files.lockTicket(request.Ticket)()
 	r := &receiver{files: g.files, syncSlots: g.host.stageSyncSlots}
-	err = g.files.runWithStagingMarker(request, func() (err error) {
+	err = g.files.runWithStagingMarker(stagingMarker{request.Ticket, len(files)}, func() (err error) {
 		for index := 0; index < len(files) && err == nil; index++ {
 			err = r.receive(stream, g.files.getPartPath(files[index].FileName()), request.Parts[index], reservation)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -267,14 +268,29 @@ func (s *fileSet) runRemovals(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for _, name := range s.listRemovable() {
-			if ctx.Err() != nil {
-				return
-			}
-			if path := s.moveRemovable(name); path != "" {
-				s.logFailure("remove a part", s.fs.Remove(path))
-			}
+		s.removeRetiredFiles(ctx)
+	}
+}
+
+func (s *fileSet) removeRetiredFiles(ctx context.Context) {
+	stagedNames := map[manifest.Ticket][]string{}
+	for _, name := range s.listRemovable() {
+		if staged, isStaged := inventory.ParseStagedFileName(name); isStaged {
+			stagedNames[staged.Ticket] = append(stagedNames[staged.Ticket], name)
+		} else if ctx.Err() == nil {
+			s.removeRetiredFile(name)
 		}
+	}
+	for ticket, names := range stagedNames {
+		if ctx.Err() == nil {
+			s.removeRetiredTicket(ticket, names)
+		}
+	}
+}
+
+func (s *fileSet) removeRetiredFile(name string) {
+	if path := s.moveRemovable(name); path != "" {
+		s.logFailure("remove a part", s.fs.Remove(path))
 	}
 }
 

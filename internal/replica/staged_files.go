@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,12 +45,12 @@ func parseStagingMarker(name string) (marker stagingMarker, isMarker bool) {
 	return marker, err == nil && marker.formatName() == name
 }
 
-// runWithStagingMarker calls changeFiles, which writes or deletes all files of request, and makes that durable. A power loss can
+// runWithStagingMarker calls changeFiles, which writes or deletes all files of marker, and makes that durable. A power loss can
 // keep any subset of a directory's unsynced changes, so a sync follows each step. After a failure the marker remains.
-func (s *fileSet) runWithStagingMarker(request *shard.StageRequest, changeFiles func() error) error {
+func (s *fileSet) runWithStagingMarker(marker stagingMarker, changeFiles func() error) error {
 	steps := []func() error{changeFiles}
-	if len(request.Parts) > 1 {
-		path := s.getPartPath(stagingMarker{request.Ticket, len(request.Parts)}.formatName())
+	if marker.fileCount > 1 {
+		path := s.getPartPath(marker.formatName())
 		steps = []func() error{func() error { return s.ensureStagingMarker(path) }, changeFiles, func() error { return s.fs.Remove(path) }}
 	}
 	for _, runStep := range steps {
@@ -192,7 +193,7 @@ func (g *group) handleUnstage(ctx context.Context, request *shard.StageRequest, 
 
 // removeStagedFiles durably deletes those of files that exist, and then the marker of request.
 func (s *fileSet) removeStagedFiles(request *shard.StageRequest, files []inventory.StagedFile) error {
-	return s.runWithStagingMarker(request, func() (err error) {
+	return s.runWithStagingMarker(stagingMarker{request.Ticket, len(files)}, func() (err error) {
 		for _, staged := range files {
 			if removeError := s.fs.Remove(s.getPartPath(staged.FileName())); !errors.Is(removeError, fs.ErrNotExist) {
 				err = errors.Join(err, removeError)
@@ -200,4 +201,23 @@ func (s *fileSet) removeStagedFiles(request *shard.StageRequest, files []invento
 		}
 		return err
 	})
+}
+
+// removeRetiredTicket deletes the named staged files of ticket.
+func (s *fileSet) removeRetiredTicket(ticket manifest.Ticket, names []string) {
+	defer s.lockTicket(ticket)()
+	removeFiles := func() (err error) {
+		for _, name := range names {
+			s.removeRetiredFile(name)
+			if _, statError := s.fs.Stat(s.getPartPath(name)); !errors.Is(statError, fs.ErrNotExist) {
+				err = fmt.Errorf("file %s remains", name)
+			}
+		}
+		return err
+	}
+	err := s.runWithStagingMarker(stagingMarker{ticket, len(names)}, removeFiles)
+	if errors.Is(err, syscall.ENOSPC) { // Only the deletion can free the space for a marker.
+		err = removeFiles()
+	}
+	s.logFailure("remove staged files", err)
 }
