@@ -150,6 +150,9 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-62](WRONG-62.md): A conversion to a common type kept the time zone of its source
 - [WRONG-63](WRONG-63.md): A new column was computed with the functions of 9e569eb
 - [WRONG-64](WRONG-64.md): A Parquet TIME became a bare number in a string column
+- [WRONG-66](WRONG-66.md): An empty setting removed the token of a file
+- [WRONG-67](WRONG-67.md): The shell replaced the user's fallback token
+- [WRONG-68](WRONG-68.md): The indentation after FORMAT became a row
 
 ### Crashes and failed guards
 

@@ -127,9 +127,12 @@ func setToken(request *client.Request, name string, data *io.SectionReader) erro
 	switch {
 	case effective.InsertDeduplicationToken != "":
 	case name == standardInputName || !effective.AllowsDeduplication(effective.AsyncInsert):
-		request.Settings["insert_fallback_token"] = rand.Text()
-		request.Settings["insert_is_first_attempt"] = "1"
+		if effective.InsertFallbackToken == "" {
+			request.Settings["insert_fallback_token"] = rand.Text()
+			request.Settings["insert_is_first_attempt"] = "1"
+		}
 	default:
+		delete(request.Settings, "insert_deduplication_token") // An empty one would replace request.Token.
 		hasher := xxh3.New()
 		if _, err := io.Copy(hasher, data); err != nil {
 			return err

@@ -84,7 +84,7 @@ func (s *Shell) runStatement(ctx context.Context, text string) (client.Result, e
 	switch statement := statement.(type) {
 	case *sql.Insert:
 		if statement.Select == nil && strings.TrimSpace(text[statement.DataOffset:]) == "" && s.options.Input != nil {
-			return client.Result{}, s.loadInput(ctx, text)
+			return client.Result{}, s.loadInput(ctx, text[:statement.DataOffset])
 		}
 	case *sql.Set, *sql.Use:
 		// The server checks the statement in a session that ends at once.

@@ -25,7 +25,9 @@ func (x *statement) readStatement() (parsed sql.Statement, text string, err erro
 	}
 	if text != "" {
 		if parsed, _, _ = x.parseText(text); hasData(parsed) {
-			if data := text[parsed.(*sql.Insert).DataOffset:]; data != "" && !strings.HasSuffix(data, "\n") {
+			if data := text[parsed.(*sql.Insert).DataOffset:]; strings.TrimSpace(data) == "" {
+				text = strings.TrimSuffix(text, data) // The indentation that ends a multi-line string is no row.
+			} else if !strings.HasSuffix(data, "\n") {
 				text += "\n"
 			}
 			return parsed, text, nil
