@@ -23,7 +23,7 @@ A parser describes every error as bad input, so the refusal is kept apart. Other
 
 **Cost.** Inserts of long `LowCardinality` values spill earlier, and fewer are forwarded. A row above a quarter of `limits.memory_mib` is refused. The time was not measured.
 
-**Not charged.** The arrays of one row of at most 64 MiB until that row ends.
+[CRASH-17](CRASH-17.md) covers the arrays of an unfinished row.
 
 **Tests.** `TestExpandedRowIsRefusedBeforeItIsAllocated`, `TestExpandedRowsAreSavedInBoundedMemory`, `TestResultOfQueryIsReservedBeforeItIsCopied`,
 `TestExpressionsOfValuesUseInsertMemory`, `TestPartitionKeyUsesInsertMemory`, `TestLackOfMemoryInsideValueIsRetryable` and `TestLackOfMemoryInsideExpressionIsRetryable`.

@@ -1,9 +1,13 @@
-# CRASH-17: very long rows of arrays exceed the memory limit (open)
+# CRASH-17: very long rows of arrays exceeded the memory limit
 
 **Found by** an independent test of the clients. 16 concurrent CSV rows of 20 MB with decimal arrays took a node of 2,048 MiB to 3,973.
 
-**Cause.** Probably, the arrays of a row are charged only at its end.
+**Cause.** The arrays of a row were charged only at its end.
 
-No fix was attempted.
+**Fix.** The text and JSON parsers reserve the size of the batch after every 4,096 elements. With 16 threads, the peak of that case fell from 2,658 to 1,824 MiB (one run each).
 
-**Test.** None.
+**Failed attempt.** With only that change, all 16 inserts were refused, because each refused one stayed charged while the others grew. A refusal now releases the charge of its batch.
+
+**Cost.** 10 of those 16 inserts succeeded at the first attempt, and 14 before. The others get the retryable code 202.
+
+**Tests.** `TestElementsAreReservedBeforeTheirRowEnds` and `TestRefusedBatchDoesNotFailOtherInsert`.

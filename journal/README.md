@@ -174,7 +174,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-14](CRASH-14.md): A frozen process resumed, and its replacement exited
 - [CRASH-15](CRASH-15.md): The inputs of an added default had no bound
 - [CRASH-16](CRASH-16.md): The windows of decompressors were outside the memory limit
-- [CRASH-17](CRASH-17.md): Very long rows of arrays exceed the memory limit (open)
+- [CRASH-17](CRASH-17.md): Very long rows of arrays exceeded the memory limit
 - [CRASH-18](CRASH-18.md): A request made a stopping coordinator panic
 
 ### Work that stopped

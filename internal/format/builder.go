@@ -152,13 +152,27 @@ func (o *ReaderOptions) reserveBytes(sizeBytes int) error {
 func (b *batchBuilder) reserveDecodedValues() error {
 	sizeBytes := 0
 	for index := 0; index < len(b.columns) && b.rowCapacity > 0; index++ {
-		sizeBytes += b.columns[index].values.SizeBytes()
+		sizeBytes += measureUnfinishedVector(b.columns[index].values)
 	}
 	return b.reserveBytes(max(sizeBytes-b.reservedBytes, 0))
 }
 
+// measureUnfinishedVector is Vector.SizeBytes with the elements of an array that has not ended.
+func measureUnfinishedVector(vector column.Vector) (sizeBytes int) {
+	switch vector := vector.(type) {
+	case *column.Array:
+		return 4*vector.Len() + measureUnfinishedVector(vector.Elements)
+	case *column.Tuple:
+		for _, field := range vector.Fields {
+			sizeBytes += measureUnfinishedVector(field)
+		}
+		return sizeBytes
+	}
+	return vector.SizeBytes()
+}
+
 func (b *batchBuilder) getTextOptions() textvalue.Options {
-	return textvalue.Options{Lenient: true, DateOrder: b.options.DateOrder, ReservePadding: b.reserveBytes}
+	return textvalue.Options{Lenient: true, DateOrder: b.options.DateOrder, ReservePadding: b.reserveBytes, ReserveElements: b.reserveDecodedValues}
 }
 
 // setFields is called before the first row.

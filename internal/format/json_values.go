@@ -83,8 +83,12 @@ func (f *jsonParserFactory) newUnquotedParser(t *column.Type) jsonParser {
 	}
 }
 
+func (f *jsonParserFactory) newReservingParser(t *column.Type) textvalue.LiteralParser {
+	return f.builder.getTextOptions().WrapElementParser(textvalue.LiteralParser(f.newElementParser(t)))
+}
+
 func (f *jsonParserFactory) newArrayParser(t *column.Type) jsonParser {
-	parseElement := f.newElementParser(t.Elements[0])
+	parseElement := f.newReservingParser(t.Elements[0])
 	return func(destination column.Vector, text []byte) ([]byte, error) {
 		array := destination.(*column.Array)
 		defer array.FinishValue()
@@ -93,7 +97,7 @@ func (f *jsonParserFactory) newArrayParser(t *column.Type) jsonParser {
 }
 
 func (f *jsonParserFactory) newMapParser(t *column.Type) jsonParser {
-	parseKey, parseValue := textvalue.NewParser(t.Elements[0], f.builder.getTextOptions()), f.newElementParser(t.Elements[1])
+	parseKey, parseValue := textvalue.NewParser(t.Elements[0], f.builder.getTextOptions()), f.newReservingParser(t.Elements[1])
 	return func(destination column.Vector, text []byte) ([]byte, error) {
 		array := destination.(*column.Array)
 		defer array.FinishValue()

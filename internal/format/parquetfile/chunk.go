@@ -183,7 +183,7 @@ func (r *groupReader) decompressPage(page []byte, sizeBytes int, codec format.Co
 		return output, compress.DecompressBlock(output, page, compress.LZ4)
 	case format.Gzip, format.Brotli:
 		encoding := map[format.CompressionCodec]string{format.Gzip: "gzip", format.Brotli: "br"}[codec]
-		reader, err := compress.NewContentReader(encoding, bytes.NewReader(page), 0)
+		reader, err := compress.NewReservingContentReader(encoding, bytes.NewReader(page), 0, r.budget.reserveWindow)
 		if err != nil {
 			return nil, err
 		}

@@ -36,6 +36,13 @@ var errMalformed = errors.New("the page is truncated or malformed")
 type budget struct {
 	remainingBytes int64
 	onReserve      func(sizeBytes int) error // Optional.
+	windowBytes    int64                     // The largest window of a decompressor. One page is decoded at a time.
+}
+
+func (b *budget) reserveWindow(sizeBytes int64) error {
+	addedBytes := max(sizeBytes-b.windowBytes, 0)
+	b.windowBytes += addedBytes
+	return b.reserve(addedBytes, 1)
 }
 
 func (b *budget) reserve(count int64, width int) error {
@@ -236,7 +243,7 @@ func (f *File) ReadRows(columnIndexes []int) ([]column.Field, *column.Block, err
 	var fields []column.Field
 	block := &column.Block{RowCount: int(min(reader.rangeRowCount, reader.remainingRowCount))}
 	reader.remainingRowCount -= int64(block.RowCount)
-	reader.budget = budget{MaxRowGroupBytes, f.Reserve}
+	reader.budget = budget{remainingBytes: MaxRowGroupBytes, onReserve: f.Reserve}
 	defer func() {
 		if reader.scratch = nil; reader.remainingRowCount == 0 {
 			reader.cursors = nil

@@ -33,9 +33,9 @@ func newLiteralParser(t *column.Type, options Options, acceptsJSON bool) Literal
 			return parseValue(nullable.Values, text)
 		}
 	case t.Kind == column.KindArray:
-		return newListParser('[', ']', newLiteralParser(t.Elements[0], options, acceptsJSON))
+		return newListParser('[', ']', options.WrapElementParser(newLiteralParser(t.Elements[0], options, acceptsJSON)))
 	case t.Kind == column.KindMap:
-		return newListParser('{', '}', newFieldsParser(t, ':', options, acceptsJSON))
+		return newListParser('{', '}', options.WrapElementParser(newFieldsParser(t, ':', options, acceptsJSON)))
 	case t.Kind == column.KindTuple:
 		parseFields := newFieldsParser(t, ',', options, acceptsJSON)
 		return func(destination column.Vector, text []byte) (rest []byte, err error) {
@@ -64,6 +64,23 @@ func newContainerParser(t *column.Type, options Options) Parser {
 			destination.Truncate(rowCount)
 		}
 		return err
+	}
+}
+
+const elementsPerReservation = 4096
+
+// WrapElementParser adds the calls of ReserveElements to parseElement.
+func (o Options) WrapElementParser(parseElement LiteralParser) LiteralParser {
+	if o.ReserveElements == nil {
+		return parseElement
+	}
+	elementCount := 0
+	return func(destination column.Vector, text []byte) ([]byte, error) {
+		rest, err := parseElement(destination, text)
+		if elementCount++; err == nil && elementCount%elementsPerReservation == 0 {
+			err = o.ReserveElements()
+		}
+		return rest, err
 	}
 }
 

@@ -49,6 +49,8 @@ type Options struct {
 	TimeSyntax   TimeSyntax
 	// ReservePadding, if not nil, can refuse the bytes of a default or of padding, which the text does not bound.
 	ReservePadding func(sizeBytes int) error
+	// ReserveElements, if not nil, is called after every elementsPerReservation elements of arrays or maps, and can refuse them.
+	ReserveElements func() error
 }
 
 func (o Options) reservePadding(sizeBytes int) error {

@@ -190,7 +190,12 @@ func (a *Admission) ReserveDecoded(sizeBytes int) error {
 	if a.decodedBytes += int64(sizeBytes); a.decodedBytes>>20 == previousMiB {
 		return nil
 	}
-	return a.updateMemory()
+	err := a.updateMemory()
+	if err != nil { // The batch is abandoned, and must not make the other inserts fail too.
+		a.decodedBytes = 0
+		_ = a.updateMemory() // A smaller charge cannot fail.
+	}
+	return err
 }
 
 // DiscardPending stops charging for the data that has been read, because it was decoded or skipped.

@@ -238,3 +238,20 @@ func TestLackOfMemoryInsideExpressionIsRetryable(t *testing.T) {
 		t.Errorf("error %v, expected a retryable refusal", err)
 	}
 }
+
+func TestRefusedBatchDoesNotFailOtherInsert(t *testing.T) {
+	service := newAdmissionService(64 << 20)
+	var admissions [2]*Admission
+	for index := range admissions {
+		var err error
+		admissions[index], err = service.Admit(t.Context(), AdmissionRequest{SizeBytes: 100})
+		require.NoError(t, err)
+		defer admissions[index].Release()
+	}
+	halfBytes := int(service.bulkLane.memory.capacity)
+	require.NoError(t, admissions[0].ReserveDecoded(halfBytes))
+	if err := admissions[1].ReserveDecoded(halfBytes); !errcode.Is(err, errcode.TooManySimultaneousQueries) {
+		t.Fatalf("error %v, expected a retryable refusal", err)
+	}
+	require.NoError(t, admissions[0].ReserveDecoded(halfBytes/2))
+}
