@@ -113,3 +113,12 @@ unadmitted disk of a new group for an intact one. It also rejected the quarantin
 - Rows that DDL given up by `--abandon-ddl` has dropped, detached or attached can be in either state.
 - A staged file counts as a copy only beside its journal entry and the other parts of that entry.
 - A copy of etcd's data directories can also fork a group with two empty disks, and not only with an old one.
+
+## 20,000 schedules on efb3204
+
+Two of the seeds from 960,000,000 end with `no convergence: no insert succeeds`, as they do on ae6e74a. Their traces point to the simulated operator. No fix was tried, so neither cause is confirmed.
+
+| Seed | Trace |
+| --- | --- |
+| 960005023 | A second forced generation gets a lower table version than a leaderless shard has logged. The simulator lacks the second comparison of `--abandon-ddl` ([TEST-04](TEST-04.md)). |
+| 960011804 | After two forced restores the shard waits for r3, and says so. The simulated operator assumes r1 and r2 lost. |
