@@ -64,7 +64,7 @@ func (g *Group) GetStatus() Status {
 	} else if f := g.following; f != nil && status.Leader >= 0 {
 		status.LeaderIndex = max(status.LeaderIndex, f.leaderLast)
 		status.IsInSync = status.State == Verified && g.isCaughtUp() && status.SalvageCount == 0 && !g.manifest.IsUncertain &&
-			len(clipGaps(g.inventory.ListGaps(), max(g.fetches.FetchableIndex(), f.start.Index))) == 0
+			len(clipGaps(g.inventory.ListGaps(), max(g.fetches.FetchableIndex(), f.start.Index, f.verifiedAt))) == 0
 	}
 	return status
 }
