@@ -10,6 +10,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
@@ -340,6 +341,21 @@ func (t *catalogTask) abandonDDL(attemptCount int) {
 		default:
 			t.runRound(o, nil, func() {})
 		}
+	})
+}
+
+// compareWithGroup forces a further generation if the node's group has logged a version above that of the confirmed catalog.
+func (t *catalogTask) compareWithGroup() {
+	t.submit(&replication.Request{Read: &replication.Read{IsVersionOnly: true}}, func(reply replication.Reply) {
+		t.confirm(maxAttemptCount, func(_ bool, err error) {
+			if reply.Outcome != replication.Done || err != nil {
+				return
+			}
+			if count := t.disk.catalog.state.FindTableByUUID(tableUUID).CountMissingGenerations(reply.Version); count > 0 {
+				t.options.IsRestore, t.minimumGeneration = true, t.getHistory().GetHead().Generation+count
+				t.abandonDDL(2 * maxAttemptCount)
+			}
+		})
 	})
 }
 

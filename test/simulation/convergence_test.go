@@ -38,6 +38,9 @@ func (w *world) converge() {
 		} else if w.isManual {
 			pick(w.random, g.nodes[:]...).commandRestore(replication.RestoreCommand{})
 		}
+		if w.now-start > flagDelay {
+			g.passAbandonedVersion()
+		}
 		if !isWritable[g] {
 			g.startInserts([]*insert{g.createInsert()}, w.catalog.committed.version, 2, func(reply replication.Reply) {
 				isWritable[g] = isWritable[g] || reply.Outcome == replication.Done
@@ -111,11 +114,20 @@ func (w *world) convergeCatalog() {
 	w.catalog.setCommitted(first.disk.catalog)
 }
 
+// passAbandonedVersion ends `restore --abandon-ddl` for a group that had no leader when the generation was forced. Only a
+// version that an abandoned branch of the catalog has used can need that.
+func (g *group) passAbandonedVersion() {
+	leader := g.nodes[g.clients.leader]
+	if version := leader.machine.Manifest().Version; version > g.catalog.committed.version && g.catalog.loss.isAmbiguous(version) {
+		leader.newCatalogTask().compareWithGroup()
+	}
+}
+
 // chooseFlags returns the flags that the faults so far can make necessary. A group that needs another does not converge.
 func (g *group) chooseFlags() replication.RestoreCommand {
 	command := replication.RestoreCommand{VoidMissing: g.diskFaultCount > 0}
 	var damaged manifest.ReplicaSet
-	stateCounts := map[replication.State]int{}
+	stateCounts, prevailing := map[replication.State]int{}, g.getPrevailingHistory()
 	for replica, n := range g.nodes {
 		stateCounts[n.machine.GetStatus().State]++
 		// The disk of a replica on an abandoned branch can be unknown to the final history.
@@ -123,7 +135,7 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 		if g.oracle.flags.AssumeLost != 0 { // The branch may not have committed anything.
 			journaled = cmp.Or(g.oracle.positions[n.machine.GetVoteReport().Last], journaled)
 		}
-		if n.disk.state != intactDisk || !g.oracle.final.contains(journaled) || n.isDiskReplacedByFork() {
+		if n.disk.state != intactDisk || !prevailing.contains(journaled) || n.isDiskReplacedByFork(prevailing) {
 			damaged = damaged.With(replica)
 		}
 	}
@@ -138,10 +150,26 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 	return command
 }
 
-// isDiskReplacedByFork reports whether the history has forked, and its last epoch start names another disk for n.
-// The replica is then recovering until it rejoins, even after it has journaled the final history.
-func (n *node) isDiskReplacedByFork() bool {
-	for h := n.oracle.final; n.oracle.hasForked && h.entry != nil; h = h.parent {
+// getPrevailingHistory returns the final history, unless the newest journal has a fork of it that no replica has applied yet.
+// An election judges the disks by that journal.
+func (g *group) getPrevailingHistory() *history {
+	newest := g.oracle.final
+	for _, n := range g.nodes {
+		if journaled := g.oracle.positions[n.machine.GetVoteReport().Last]; journaled != nil && journaled.isLaterThan(newest) {
+			newest = journaled
+		}
+	}
+	if newest.model != nil || newest.contains(g.oracle.final) {
+		return g.oracle.final
+	}
+	return newest
+}
+
+// isDiskReplacedByFork reports whether the history has forked, and the last epoch start of prevailing names another disk for n.
+// The replica is then recovering until it rejoins, even after it has journaled that history.
+func (n *node) isDiskReplacedByFork(prevailing *history) bool {
+	hasForked := n.oracle.hasForked || prevailing != n.oracle.final
+	for h := prevailing; hasForked && h.entry != nil; h = h.parent {
 		if start := h.entry.EpochStart; start != nil {
 			return start.Disks.IsReplaced(n.replica, n.disk.id)
 		}

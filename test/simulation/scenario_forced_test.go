@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
 
 // forcedScenarios combine several force flags, or one with wrong clocks.
@@ -19,6 +21,8 @@ var forcedScenarios = []scenario{
 	{name: "higher-epoch-returns-after-wipe", run: func(s *script, r1, r2, r3 *node) { runHigherEpochAndRestart(s, r1, r2, r3, true) }},
 	{name: "higher-epoch-returns-to-same-disks", run: runHigherEpochReturnsToSameDisks},
 	{name: "higher-forced-epoch-returns-after-merge", run: runHigherForcedEpochReturnsAfterMerge},
+	{name: "wipe-before-fork-is-applied", run: runWipeBeforeForkIsApplied},
+	{name: "leaderless-group-has-higher-generation", hasVoters: true, run: runLeaderlessGroupHasHigherGeneration},
 }
 
 var forcedMutations = []mutation{
@@ -190,4 +194,69 @@ func runHigherForcedEpochReturnsAfterMerge(s *script, r1, r2, r3 *node) {
 		return s.call(&replication.Request{Read: &replication.Read{}}).Outcome == replication.Done
 	})
 	s.checkCopies(saved, "2", 1)
+}
+
+// r2 and an empty r1 journal a forced epoch, which ends before either applies it. Its history lacks the present disk of r3,
+// so the group waits until the operator names r3 again. Salvage then returns the rows of r3.
+func runWipeBeforeForkIsApplied(s *script, r1, r2, r3 *node) {
+	r2.crash()
+	r1.crash()
+	s.forkAt(r1, r3, r2)
+	s.saveNew("3")
+	s.waitForMerges(r1, r3)
+	r3.crash()
+	s.restartWithDisk(r1, newDisk())
+	s.wipeRegistry("")
+	reports := s.holdMessages(r1, r2, func(message replication.Message) bool {
+		return message.Report != nil && message.Report.State != replication.Recovering
+	})
+	r2.start()
+	expectedLost := manifest.ReplicaSet(0).With(r3.replica)
+	s.setCommand(&replication.RestoreCommand{AssumeLost: expectedLost}, r2)
+	s.waitForStep(reports)
+	r2.crash()
+	s.runFor(deliveryTime)
+	reports.stop()
+	s.wipeRegistry("")
+	s.startNodes()
+	s.checkNoLeader()
+	if waitingFor := r1.machine.GetStatus().WaitingFor; waitingFor != expectedLost {
+		s.fail("r1 waits for %v, expected only r3", replication.ListNames(names, waitingFor))
+	}
+}
+
+// forceGeneration runs --abandon-ddl at n until its catalog has at least the given generation.
+func (s *script) forceGeneration(n *node, generation uint64) {
+	s.waitFor("a generation is forced", func() bool {
+		task := n.newCatalogTask()
+		task.options.IsRestore, task.minimumGeneration = true, generation
+		task.abandonDDL(2 * maxAttemptCount)
+		s.runFor(time.Second)
+		return n.getHistory().GetHead().Generation >= generation
+	})
+}
+
+// loseForcedGeneration lets the group log the given generation, and then leaves no record of it but the journal of r1.
+// The group has no leader afterwards.
+func loseForcedGeneration(s *script, r1, r2, r3 *node, generation uint64) {
+	oldCopy := r1.disk.catalog
+	s.forceGeneration(r1, generation)
+	s.saveNew("3")
+	s.waitForMerges(r1, r2, r3)
+	r1.crash()
+	r1.disk.catalog, r1.disk.vote = oldCopy, consensus.Record{}
+	s.stopWithDisk(r2, newDisk())
+	s.stopWithDisk(r3, newDisk())
+	s.wipeEtcd()
+	s.startNodes()
+}
+
+// The first generation had a fast clock, so the second has a lower number. The group refuses inserts until a third passes it.
+func runLeaderlessGroupHasHigherGeneration(s *script, r1, r2, r3 *node) {
+	loseForcedGeneration(s, r1, r2, r3, 5)
+	s.forceGeneration(r1, 1)
+	s.assumeLost(r1, r2, r3)
+	if s.startAttemptAt(r1.disk.catalog.version, s.createInsertInto("3"))() {
+		s.fail("an insert at table version %d is saved, expected a refusal", r1.disk.catalog.version)
+	}
 }

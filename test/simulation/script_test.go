@@ -31,6 +31,8 @@ type scenario struct {
 	adjustLimits func(*replication.Limits)
 	// isUnstarted keeps the catalog from recording the start of the group.
 	isUnstarted bool
+	// hasVoters makes the nodes the voters of the catalog, and lets the operator use --abandon-ddl.
+	hasVoters bool
 	// destroysRows says that no copy of some saved row is left. Otherwise the group must end with them all.
 	destroysRows bool
 	run          func(s *script, r1, r2, r3 *node)
@@ -47,7 +49,7 @@ func TestScenarios(t *testing.T) {
 	for _, current := range scenarios {
 		t.Run(current.name, func(t *testing.T) {
 			for seed := *firstSeed; seed < *firstSeed+*scenarioSeedCount; seed++ {
-				w := newWorld(seed, profile{isScripted: true, loseRows: current.destroysRows})
+				w := newWorld(seed, profile{isScripted: true, loseRows: current.destroysRows, hasVoters: current.hasVoters, manyDisks: current.hasVoters})
 				if failure := catchViolation(func() { current.runIn(w) }); failure != "" {
 					t.Errorf("violation with -first-seed %d: %s", seed, failure)
 				}
