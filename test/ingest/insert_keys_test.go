@@ -121,3 +121,24 @@ func TestBackupsReturnExactlyTheirEqualInserts(t *testing.T) {
 		}
 	}
 }
+
+func TestTokenConflictsAlthoughDroppedTypeEquatesValues(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	makeRequest := func(token, formatName, value string) client.Request {
+		return client.Request{Query: "INSERT INTO t (x) FORMAT " + formatName, Data: []byte(value), Token: token}
+	}
+	for _, c := range []struct{ droppedType, addedType, first, second string }{
+		{"Float32", "Decimal(18, 6)", "1000000.01", "1000000.02"},
+		{"Float64", "UInt64", "9007199254740992", "9007199254740993"},
+		{"UInt32", "String", "007", "7"},
+	} {
+		replaceTable(t, node, "(id UInt8, x "+c.droppedType+") ORDER BY id")
+		earlier, later := makeRequest("earlier", "CSV", c.first), makeRequest("later", "CSV", c.first)
+		node.MustExecuteWithRetries(t, earlier)
+		node.Query(t, "ALTER TABLE t DROP COLUMN x, ADD COLUMN x "+c.addedType)
+		node.MustExecuteWithRetries(t, later)
+		checkRefusal(t, node, makeRequest("later", "CSV", c.second), errcode.IncorrectData, "other values")
+		checkDuplicates(t, node, []client.Request{earlier, later, makeRequest("later", "TSV", c.first)})
+	}
+}

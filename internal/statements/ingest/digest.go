@@ -81,10 +81,10 @@ func (i *Insert) computeKeys(token string, inputHash schema.ContentHash) schema.
 	return keys
 }
 
-// summarizeDigests covers the same values as sum(0).
+// summarizeDigests covers the same values as sum(0), but never rounds them.
 func (h *valueHasher) summarizeDigests() []byte {
 	if h.unordered != nil {
 		return column.NewFixed(h.unordered.digestSums[:]...).Bytes()
 	}
-	return h.supplied.summarizeColumns(h.isCounted, appendStreamDigest)
+	return h.supplied.summarizeColumns(func(id schema.ColumnID) bool { return h.isCountedWithout(id, h.roundedIDs) }, appendStreamDigest)
 }

@@ -2,9 +2,12 @@ package ingest
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
@@ -25,6 +28,26 @@ func TestExpectedFailureCollisionMatchesRecordWithoutDigests(t *testing.T) {
 	}
 	stored.Keys = schema.InsertKeys{} // As in a record from before part format 4.
 	if stored.ID != colliding.ID || !stored.HasContentOf(colliding.BlockIdentity) {
+		t.Error("the insert does not match the record without digests, expected the match of the known issue")
+	}
+}
+
+func TestExpectedFailureRoundedValueMatchesTokenWithoutDigests(t *testing.T) {
+	f, table := newFixture(t, 0), *testTable
+	table.Columns, table.PartitionBy = []schema.Column{{ID: 2, Name: "x", Type: column.UInt64}}, nil
+	table.Deduplication.DroppedColumns = []schema.Column{{ID: 1, Name: "x", Type: column.Float64}}
+	makeBlock := func(value uint64) shard.Block {
+		insert, err := f.leader.Begin(t.Context(), &table, Options{Token: "token"})
+		require.NoError(t, err)
+		defer insert.Abort()
+		require.NoError(t, insert.AppendCopy(insert.Fields(), &column.Block{RowCount: 1, Vectors: []column.Vector{column.NewFixed(value)}}))
+		return insert.makeCommitRequest(t.Context(), slices.Collect(insert.listIdentities())[0]).getBlock()
+	}
+	stored, other := makeBlock(1<<53), makeBlock(1<<53+1)
+	if stored.HasContentOf(other.BlockIdentity) {
+		t.Error("the insert matches a record with other digests")
+	}
+	if stored.Keys = (schema.InsertKeys{}); !stored.HasContentOf(other.BlockIdentity) {
 		t.Error("the insert does not match the record without digests, expected the match of the known issue")
 	}
 }

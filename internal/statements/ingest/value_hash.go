@@ -14,7 +14,7 @@ import (
 type valueHasher struct {
 	deduplication *schema.Deduplication
 	// allowsRounding lets values count as those of a dropped column that holds them only approximately, such as a Float32.
-	// Without a token that could equate two inserts.
+	// Without a token that could equate two inserts. With one, the digest tells them apart.
 	allowsRounding bool
 	sortsMaps      bool
 
@@ -28,6 +28,8 @@ type valueHasher struct {
 	namesakes map[string][]schema.Column
 	// excludedIDs are the columns in supplied that may not count.
 	excludedIDs []schema.ColumnID
+	// roundedIDs are the namesakes that hold some value only approximately.
+	roundedIDs []schema.ColumnID
 }
 
 // addColumn adds one field of the current batch. current is its column, or nil if that was dropped.
@@ -48,8 +50,14 @@ func (h *valueHasher) addColumn(current *schema.Column, field column.Field, vect
 	}
 	h.namesakes[field.Name] = slices.DeleteFunc(namesakes, func(target schema.Column) bool {
 		converted, err := cast.Exact(vector, field.Type, target.Type)
-		if err != nil || current != nil && !h.allowsRounding && !isReversible(vector, converted, field.Type, target.Type) {
+		if err != nil {
 			return true
+		}
+		if current != nil && !slices.Contains(h.roundedIDs, target.ID) && !isReversible(vector, converted, field.Type, target.Type) {
+			if !h.allowsRounding {
+				return true
+			}
+			h.roundedIDs = append(h.roundedIDs, target.ID)
 		}
 		if h.sortsMaps && current == nil { // As before the drop, when the conversion preceded the hash.
 			converted = sortMapEntries(converted, target.Type)
@@ -119,12 +127,16 @@ func (h *valueHasher) summarizeDerivedDefaults(endID schema.ColumnID) []byte {
 	return h.derived.summarizeColumns(isIncluded, appendStreamDigest)
 }
 
-func (h *valueHasher) isCounted(id schema.ColumnID) bool {
+func (h *valueHasher) isCounted(id schema.ColumnID) bool { return h.isCountedWithout(id, nil) }
+
+// isCountedWithout reports whether the column counts if the namesakes with ignoredIDs cannot.
+func (h *valueHasher) isCountedWithout(id schema.ColumnID, ignoredIDs []schema.ColumnID) bool {
 	if !slices.Contains(h.excludedIDs, id) {
 		return true
 	}
 	for _, namesakes := range h.namesakes {
-		if len(namesakes) > 0 && namesakes[0].ID == id {
+		index := slices.IndexFunc(namesakes, func(c schema.Column) bool { return !slices.Contains(ignoredIDs, c.ID) })
+		if index >= 0 && namesakes[index].ID == id {
 			return true
 		}
 	}
