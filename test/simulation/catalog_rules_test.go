@@ -73,7 +73,9 @@ var catalogMutations = []mutation{
 	// Forced generations and divergence.
 	{"divergence-blocks-ddl", "holder-returns", isNotRefused, []edit{{catalogDirectory + "execute.go", `confirmed.Divergence != ""`, "false"}}},
 	{"divergence-blocks-ttl", "holder-returns", "during a divergence", []edit{{catalogDirectory + "confirm.go", `result.Divergence != ""`, "result.Head.Index == 0"}}},
-	{"generation-skips-versions", "holder-returns", "reuse a version|has logged version .* of an abandoned catalog", []edit{{catalogChange, "count*generationVersionCount", "0"}}},
+	{"generation-skips-versions", "holder-returns", "reuse a version|has logged version .* of an abandoned catalog", []edit{{
+		catalogChange, "count*generationVersionCount + change.VersionOffset", "0",
+	}}},
 	{"generation-skips-column-ids", "holder-returns", "reuse a column ID", []edit{{
 		catalogChange, "rangeCount*generationColumnIDCount + change.GenerationID%columnIDOffsetCount", "rangeCount * 0",
 	}}},

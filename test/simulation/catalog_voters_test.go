@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -326,8 +327,9 @@ func (t *catalogTask) abandonDDL(attemptCount int) {
 		case errors.Is(decision.Err, consensus.ErrNoEvidence) || decision.Witness == consensus.WitnessDiverged ||
 			decision.Undecided != nil && o.CheckWritable() != nil || head.Generation < t.minimumGeneration:
 			count := max(head.Generation+1, o.Witness.GetBase().Generation+1, t.minimumGeneration) - head.Generation
-			forced := t.catalog.versions[head].applyChange(&ddl.Change{Summary: "forced", ForcedGenerationCount: count})
-			proposal := t.createProposal(forced, count, voters)
+			change := &ddl.Change{Summary: "forced"}
+			change.ForceGeneration(count, rand.NewPCG(t.sequence, 1).Uint64()) // A draw from t.random would alter the pinned schedules.
+			proposal := t.createProposal(t.catalog.versions[head].applyChange(change), count, voters)
 			o.IsForced = true
 			t.runRound(o, proposal, func() {
 				t.options.TrustedProcesses = nil

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"regexp"
 	"testing"
 	"time"
 
@@ -21,6 +22,20 @@ func TestExpectedFailureFastClockOrdersTwoForcedRestores(t *testing.T) {
 			s.fail("the history has %s, expected the reversal of the known issue", laterPosition)
 		}
 	})
+}
+
+// The group cannot tell whether the drop is older than its rows, and skips it. It is correct to remove these rows.
+func TestExpectedFailureGroupOfOtherGenerationSkipsPendingDrop(t *testing.T) {
+	current := scenario{run: func(s *script, r1, r2, r3 *node) {
+		loseForcedGeneration(s, r1, r2, r3, 1)
+		s.forceGeneration(r1, 2)
+		r1.executeStatement("ALTER TABLE t DROP PARTITION 3")
+		s.checkNoLeader()
+	}}
+	failure := catchViolation(func() { current.runIn(newWorld(1, profile{isScripted: true, hasVoters: true, manyDisks: true})) })
+	if !regexp.MustCompile("the dropped block 0 .* in partition 3 .* is back").MatchString(string(failure)) {
+		t.Errorf("violation %q, expected the remaining rows of the known issue", failure)
+	}
 }
 
 func runKnownIssue(t *testing.T, run func(s *script, r1, r2, r3 *node)) {

@@ -23,6 +23,7 @@ var forcedScenarios = []scenario{
 	{name: "higher-forced-epoch-returns-after-merge", run: runHigherForcedEpochReturnsAfterMerge},
 	{name: "wipe-before-fork-is-applied", run: runWipeBeforeForkIsApplied},
 	{name: "leaderless-group-has-higher-generation", hasVoters: true, run: runLeaderlessGroupHasHigherGeneration},
+	{name: "generation-number-is-forced-twice", hasVoters: true, run: runGenerationNumberIsForcedTwice},
 }
 
 var forcedMutations = []mutation{
@@ -31,6 +32,7 @@ var forcedMutations = []mutation{
 	}}},
 	{"forced-epoch-prevails", "higher-epoch-returns-to-same-disks", adoptsLess, []edit{{"protocol/replication/decide.go", "(lacksForcedEpoch || ", "("}}},
 	{"verified-replicas-prevail", "higher-forced-epoch-returns-after-merge", rowsRemoved, []edit{{"protocol/replication/decide.go", "verifiedCount++", ""}}},
+	{"generation-offsets-versions", "generation-number-is-forced-twice", "the dropped .* is back", []edit{{catalogChange, " + change.VersionOffset", ""}}},
 	{"extraction-needs-exact-position", "voided-attempt-returns-beside-lost-retry", foreignSurvivor, []edit{{
 		"protocol/inventory/extraction.go", "e.isInexact || ", "",
 	}}},
@@ -259,4 +261,17 @@ func runLeaderlessGroupHasHigherGeneration(s *script, r1, r2, r3 *node) {
 	if s.startAttemptAt(r1.disk.catalog.version, s.createInsertInto("3"))() {
 		s.fail("an insert at table version %d is saved, expected a refusal", r1.disk.catalog.version)
 	}
+}
+
+// Two generations with one number continue the same history. The group has logged the first, and must apply a drop of the second.
+func runGenerationNumberIsForcedTwice(s *script, r1, r2, r3 *node) {
+	dropped := s.saveNew("2")
+	loseForcedGeneration(s, r1, r2, r3, 1)
+	s.forceGeneration(r1, 1)
+	s.assumeLost(r1, r2, r3)
+	r1.newCatalogTask().compareWithGroup()
+	s.runFor(electionTime)
+	s.execute("ALTER TABLE t DROP PARTITION 2")
+	s.waitForSync(r1, r2, r3)
+	s.checkCopies(dropped, "2", 0)
 }

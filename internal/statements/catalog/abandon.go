@@ -88,7 +88,7 @@ func (r *restorer) planForcedEntry(ctx context.Context, o consensus.Observation)
 	}
 	head := o.History.GetHead()
 	generation := max(head.Generation+1, o.Witness.GetBase().Generation+1, r.minimumGeneration, getClockGeneration(time.Now()))
-	change.ForcedGenerationCount, change.GenerationID = generation-head.Generation, r.environment.generateID()
+	change.ForceGeneration(generation-head.Generation, r.environment.generateID())
 	entry := r.newEntry(o.History, change)
 	entry.Generation, entry.Voters, entry.LegacyVersion = generation, voters, legacyVersion
 	return consensus.EncodeEntry(entry), nil

@@ -19,6 +19,8 @@ const (
 	generationVersionCount  = 1 << 32
 	generationColumnIDCount = 1 << 20
 	columnIDOffsetCount     = 1 << 16
+	// versionOffsetCount is far below generationVersionCount, so that a higher generation has the higher versions.
+	versionOffsetCount = 1 << 24
 	// maximumColumnRangeCount keeps column IDs within 32 bits, although a generation number follows the clock.
 	maximumColumnRangeCount = 16
 )
@@ -39,6 +41,13 @@ type Change struct {
 	ForcedGenerationCount uint64 `json:"forced_generation_count,omitempty"`
 	// GenerationID is random. It distinguishes two histories that were forced without knowing of each other, and offsets their column IDs.
 	GenerationID uint64 `json:"generation_id,omitempty"`
+	// VersionOffset keeps two such histories with one generation number from using the same table versions. Entries of earlier releases have none.
+	VersionOffset uint64 `json:"version_offset,omitempty"`
+}
+
+// ForceGeneration makes c raise the generation by count. generationID must be random.
+func (c *Change) ForceGeneration(count, generationID uint64) {
+	c.ForcedGenerationCount, c.GenerationID, c.VersionOffset = count, generationID, generationID%versionOffsetCount
 }
 
 // Encode returns the stored form of c.
@@ -149,7 +158,7 @@ func (s *State) applyChange(change *Change) {
 		rangeCount := (count-1)%maximumColumnRangeCount + 1
 		for _, definition := range s.ListStoredTables() {
 			s.updateTable(definition.UUID, func(table *Table) {
-				table.Definition.Version = table.getLastUsedVersion() + count*generationVersionCount
+				table.Definition.Version = table.getLastUsedVersion() + count*generationVersionCount + change.VersionOffset
 				table.Definition.FenceVersion = table.Definition.Version
 				firstSkippedID := table.Definition.NextColumnID
 				table.Definition.NextColumnID += schema.ColumnID(rangeCount*generationColumnIDCount + change.GenerationID%columnIDOffsetCount)
