@@ -83,6 +83,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-52](LOSS-52.md): A backup omitted the detached parts that its replica lacked
 - [LOSS-53](LOSS-53.md): The TTL deleted a row whose default overflowed for its session
 - [LOSS-54](LOSS-54.md): Inserts that differed in a skipped field counted as one
+- [LOSS-55](LOSS-55.md): A retry with the same partitions but other rows in them doubled and lost rows
 - [LOSS-56](LOSS-56.md): A repeated token discarded a value that only a dropped type equated
 
 ### Doubled rows and wrong answers

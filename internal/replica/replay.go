@@ -109,7 +109,7 @@ func (r *replayer) reportProgress(ctx context.Context) error {
 func getBlock(insert part.Insert) manifest.Block {
 	return manifest.Block{ID: insert.BlockID, BlockIdentity: manifest.BlockIdentity{
 		ContentHash: insert.ContentHash, PartitionCount: insert.PartitionCount, PartitionSetHash: insert.PartitionSetHash,
-		Generation: insert.Generation, HasAlias: insert.HasAlias, Keys: insert.Keys,
+		Generation: insert.Generation, HasAlias: insert.HasAlias, HasAssignmentHash: insert.HasAssignmentHash, Keys: insert.Keys,
 	}}
 }
 

@@ -20,9 +20,10 @@ type Selection struct {
 	ReservedIndex uint64
 
 	// These are from the reservation and its verdict.
-	DetachedPartition string
-	ExpiredPartitions []string
-	IsFenceInWindow   bool
+	DetachedPartition   string
+	ExpiredPartitions   []string
+	HasMovedExpiredRows bool
+	IsFenceInWindow     bool
 	// MayBeWritten says that the outcome of an earlier commit with the block is unknown.
 	MayBeWritten bool
 }
@@ -97,6 +98,7 @@ func (i *Insertion) Select(reservation replication.Reply) (selections []Selectio
 				Block: i.reserved[offset], SavedPartitions: verdict.SavedPartitions, Generation: verdict.Generation, TableVersion: reservation.Version,
 				DetachedPartition: verdict.DetachedPartition, ExpiredPartitions: verdict.ExpiredPartitions, IsFenceInWindow: reservation.IsFenceInWindow,
 				MayBeWritten: i.mayBeWritten[offset], OriginID: verdict.OriginID, ClockSeconds: reservation.ClockSeconds, ReservedIndex: reservation.ReservedIndex,
+				HasMovedExpiredRows: verdict.HasMovedExpiredRows,
 			})
 		}
 	}

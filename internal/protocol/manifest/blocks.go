@@ -22,6 +22,9 @@ type BlockIdentity struct {
 	// definitions. Both derive from the content.
 	HasAlias bool              `cbor:"5,keyasint,omitempty"`
 	Keys     schema.InsertKeys `cbor:"6,keyasint,omitzero"`
+	// HasAssignmentHash says that PartitionSetHash instead covers which row is in which partition, because another attempt can
+	// distribute the rows differently over the same partitions.
+	HasAssignmentHash bool `cbor:"7,keyasint,omitempty"`
 }
 
 // HasContentOf reports whether two inserts with one block ID have the same values, or the same input.
@@ -30,10 +33,10 @@ func (b BlockIdentity) HasContentOf(other BlockIdentity) bool {
 	return hasEqualHash && !b.Keys.HasOtherDigests(other.Keys)
 }
 
-// hasMovedFrom reports whether a default such as now() has put the rows in other partitions than those of written.
+// hasMovedFrom reports whether a default such as now() can have put a row in another partition than written has it in.
 // Keeping rows of both attempts could double some.
 func (b BlockIdentity) hasMovedFrom(written BlockIdentity) bool {
-	return written.PartitionCount != b.PartitionCount ||
+	return written.PartitionCount != b.PartitionCount || written.HasAssignmentHash != b.HasAssignmentHash ||
 		written.PartitionSetHash != b.PartitionSetHash && written.PartitionSetHash != 0 && b.PartitionSetHash != 0
 }
 
@@ -159,12 +162,15 @@ type Verdict struct {
 	// ExpiredPartitions are those absent partitions whose rows the TTL has dropped, sorted.
 	ExpiredPartitions []string `cbor:"5,keyasint,omitempty"`
 	OriginID          uint64   `cbor:"9,keyasint,omitempty"` // With which new rows are written.
+	// HasMovedExpiredRows says that the block can have the rows of ExpiredPartitions in other partitions.
+	HasMovedExpiredRows bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Equal reports whether both verdicts ask for the same writes.
 func (v Verdict) Equal(other Verdict) bool {
 	return v.Kind == other.Kind && v.Generation == other.Generation && v.OriginID == other.OriginID && v.DetachedPartition == other.DetachedPartition &&
-		slices.Equal(v.SavedPartitions, other.SavedPartitions) && slices.Equal(v.ExpiredPartitions, other.ExpiredPartitions)
+		slices.Equal(v.SavedPartitions, other.SavedPartitions) && slices.Equal(v.ExpiredPartitions, other.ExpiredPartitions) &&
+		v.HasMovedExpiredRows == other.HasMovedExpiredRows
 }
 
 // Deduplicate is DeduplicateAt for the clock of the last entry.
@@ -237,6 +243,7 @@ func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pendin
 		if isRepeated && write.HasContentOf(block.BlockIdentity) {
 			absent := slices.DeleteFunc(m.listExpiredPartitions(write, now), func(id string) bool { return slices.Contains(saved, id) })
 			verdict.ExpiredPartitions = append(verdict.ExpiredPartitions, absent...)
+			verdict.HasMovedExpiredRows = verdict.HasMovedExpiredRows || len(absent) > 0 && block.hasMovedFrom(write.BlockIdentity)
 		}
 	}
 	slices.Sort(verdict.ExpiredPartitions)

@@ -2,6 +2,7 @@ package layout
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
@@ -65,6 +66,17 @@ func (l *Layout) GetPartitionKeyColumns() []schema.ColumnID {
 		return nil
 	}
 	return l.listIDs(l.partitionKey.UsedInputs())
+}
+
+// CanPartitionKeyVary reports whether two inserts of the same values can put a row in different partitions. isOmitted is
+// parallel to the table's columns, and true for those whose default some row takes.
+func (l *Layout) CanPartitionKeyVary(isOmitted []bool) bool {
+	if l.partitionKey == nil {
+		return false
+	}
+	canVary := cmp.Or(l.withoutSession, l).markDependents(
+		func(program *expr.Program) bool { return !program.IsDeterministic() }, func(index int) bool { return !isOmitted[index] })
+	return slices.ContainsFunc(l.partitionKey.UsedInputs(), func(index int) bool { return canVary[index] })
 }
 
 // SplitByPartition returns the partitions of a complete block, in the order of their first rows.

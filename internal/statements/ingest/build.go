@@ -91,7 +91,8 @@ func (r *commitRequest) getBlock() shard.Block {
 	}
 	return shard.Block{ID: r.blockID, Window: r.window, IsPositional: r.isPositional, ExtendsFence: r.precedesFence, BlockIdentity: manifest.BlockIdentity{
 		ContentHash: cmp.Or(schema.ContentHash(r.aliasID), r.contentHash), HasAlias: r.aliasID != schema.BlockID{}, Generation: r.generation,
-		PartitionCount: uint32(len(r.partitions)), PartitionSetHash: manifest.HashPartitionSet(partitionIDs), Keys: r.keys,
+		PartitionCount: uint32(len(r.partitions)), PartitionSetHash: cmp.Or(r.assignmentHash, manifest.HashPartitionSet(partitionIDs)),
+		HasAssignmentHash: r.assignmentHash != 0, Keys: r.keys,
 	}, StatementID: r.statementID}
 }
 
@@ -100,7 +101,7 @@ func makePartInsert(block shard.Block, selection shard.Selection, rowCount uint6
 	block.Keys.OriginID = selection.OriginID
 	return part.Insert{
 		BlockID: block.ID, ContentHash: block.ContentHash, HasAlias: block.HasAlias, Keys: block.Keys,
-		PartitionCount: block.PartitionCount, PartitionSetHash: block.PartitionSetHash,
+		PartitionCount: block.PartitionCount, PartitionSetHash: block.PartitionSetHash, HasAssignmentHash: block.HasAssignmentHash,
 		RowCount: rowCount, AttemptIDSum: max(rand.Uint64(), 1), Generation: selection.Generation, TableVersion: selection.TableVersion,
 		ClockSeconds: selection.ClockSeconds, ReservedIndex: selection.ReservedIndex,
 	}

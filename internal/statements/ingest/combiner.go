@@ -40,6 +40,8 @@ type commitRequest struct {
 	// generation is the one under which an attempt has written the rows.
 	generation  uint32
 	statementID schema.BlockID // See manifest.Block.
+	// assignmentHash is the result of Insert.computeAssignmentHash.
+	assignmentHash uint32
 
 	queueTime time.Time
 	done      chan struct{} // Closed when the outcome is set.

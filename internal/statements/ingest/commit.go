@@ -157,7 +157,7 @@ func (s *Service) lookUpBlock(ctx context.Context, request *commitRequest) outco
 
 func (i *Insert) makeCommitRequest(ctx context.Context, identity identity) *commitRequest {
 	return &commitRequest{
-		ctx: ctx, table: i.table, identity: identity, partitions: i.partitions, statementID: i.getStatementID(),
+		ctx: ctx, table: i.table, identity: identity, partitions: i.partitions, statementID: i.getStatementID(), assignmentHash: i.computeAssignmentHash(),
 		shard:     cmp.Or(i.options.ShardID, selectShard(identity.routingID, i.table.ShardCount)),
 		sizeBytes: i.admission.bufferedBytes, lane: i.admission.lane, deadline: i.admission.deadline, priority: i.options.Priority,
 	}

@@ -47,6 +47,8 @@ type forwardRequest struct {
 	Priority      int
 	Partitions    []forwardedPartition
 	SizeBytes     int
+
+	AssignmentHash uint32
 }
 
 type forwardedPartition struct {
@@ -202,7 +204,7 @@ func encodeForward(request *commitRequest, rows *[]byte) *forwardRequest {
 	forward := &forwardRequest{
 		TableUUID: request.table.UUID, TableVersion: request.table.Version, Shard: request.shard,
 		BlockID: request.blockID, ContentHash: request.contentHash, AliasID: request.aliasID, Window: request.window,
-		Keys: request.keys, PrecedesFence: request.precedesFence,
+		Keys: request.keys, PrecedesFence: request.precedesFence, AssignmentHash: request.assignmentHash,
 		IsPositional: request.isPositional, IsBulk: request.lane.isBulk, Priority: request.priority,
 	}
 	*rows = slices.Grow((*rows)[:0], int(request.sizeBytes)+64*len(fields))
@@ -231,7 +233,7 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 		return &forwardResponse{IsDeclined: true}, nil
 	}
 	request := &commitRequest{
-		ctx: ctx, table: table, shard: forward.Shard,
+		ctx: ctx, table: table, shard: forward.Shard, assignmentHash: forward.AssignmentHash,
 		identity: identity{
 			blockID: forward.BlockID, contentHash: forward.ContentHash, aliasID: forward.AliasID, window: forward.Window, isPositional: forward.IsPositional,
 			keys: forward.Keys, precedesFence: forward.PrecedesFence,

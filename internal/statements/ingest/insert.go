@@ -75,6 +75,7 @@ type Insert struct {
 
 	admission  *Admission
 	partitions []*partitionRows
+	assignment partitionAssignment
 	batches    []*format.Batch // Those whose vectors the partitions refer to.
 	spill      *spill          // Nil while all rows are in memory.
 	result     Result

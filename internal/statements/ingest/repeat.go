@@ -23,6 +23,8 @@ func (r *commitRequest) checkRepeat(selection shard.Selection) error {
 		return shard.ErrDetached
 	case unsavedCount+len(selection.SavedPartitions)+len(selection.ExpiredPartitions) != len(r.partitions):
 		return shard.ErrMovedPartitions // The leader cannot tell that for expired rows, or from a record of format version 1.
+	case unsavedCount > 0 && selection.HasMovedExpiredRows:
+		return shard.ErrMovedPartitions
 	case selection.ExpiredPartitions == nil:
 		return nil
 	case selection.TableVersion > r.table.Version:

@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/sql/layout"
 )
 
 const (
@@ -83,7 +84,12 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 	if err != nil {
 		return err
 	}
+	partitions, err := i.layout.SplitByPartitionWithResources(block, i.newResources(0))
+	if err != nil {
+		return err
+	}
 	if i.identityKind != randomIdentity && !i.isHashComplete {
+		i.recordAssignment(partitions, supplied, rowCount)
 		hashed, err := i.layout.RemoveSession(block, supplied.vectors, supplied.missing) // A retry can reach another node.
 		if err != nil {
 			return err
@@ -94,7 +100,7 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 			i.hashBatch(i.unsortedValues, batch, supplied, hashed)
 		}
 	}
-	return i.bufferBlock(block, batch)
+	return i.bufferBlock(block, partitions, batch)
 }
 
 // estimateConvertedBytes covers the conversions of batch to the table's types, and to those of dropped columns for its hash.
@@ -291,11 +297,7 @@ func (i *Insert) hashBatch(values *valueHasher, batch *format.Batch, supplied su
 	}
 }
 
-func (i *Insert) bufferBlock(block *column.Block, batch *format.Batch) error {
-	partitions, err := i.layout.SplitByPartitionWithResources(block, i.newResources(0))
-	if err != nil {
-		return err
-	}
+func (i *Insert) bufferBlock(block *column.Block, partitions []layout.Partition, batch *format.Batch) error {
 	chargedBytes := 0
 	for _, partition := range partitions {
 		index, found := slices.BinarySearchFunc(i.partitions, partition.ID, comparePartitionID)
@@ -327,7 +329,7 @@ func (i *Insert) bufferBlock(block *column.Block, batch *format.Batch) error {
 	admission.bufferedBytes += int64(chargedBytes)
 	admission.bufferedRowCount += int64(block.RowCount)
 	i.discardInput()
-	err = admission.updateMemory()
+	err := admission.updateMemory()
 	isOverCapacity := admission.hasExceededCapacity
 	admission.hasExceededCapacity = false
 	if admission.getBufferCharge() >= i.getSpillBytes(isOverCapacity) {

@@ -14,6 +14,7 @@ const (
 	aliasFlag = 1 << iota
 	// reservedIndexFlag says that the last field is ReservedIndex instead of SourceVersion. Only a replay sets the latter.
 	reservedIndexFlag
+	assignmentHashFlag
 )
 
 // getInsertBytes returns the size of one insert record.
@@ -42,6 +43,9 @@ func (f *footer) locateInserts(first int64) extent {
 
 func appendInsert(buffer []byte, insert Insert) []byte {
 	flags, lastField := column.ToByte(insert.HasAlias), insert.SourceVersion
+	if insert.HasAssignmentHash {
+		flags |= assignmentHashFlag
+	}
 	if lastField == 0 && insert.ReservedIndex != 0 {
 		flags, lastField = flags|reservedIndexFlag, insert.ReservedIndex
 	}
@@ -74,6 +78,7 @@ func (f *footer) parseInsert(record []byte) Insert {
 	if !f.isVersion1 && !f.isVersion2 && !f.isVersion3 {
 		insert.Keys.ValueDigest, insert.Keys.InputDigest = [16]byte(record[77:]), [16]byte(record[93:])
 		insert.Keys.RequestID, insert.Keys.OriginID = [16]byte(record[109:]), binary.LittleEndian.Uint64(record[125:])
+		insert.HasAssignmentHash = record[68]&assignmentHashFlag != 0
 		if lastField := binary.LittleEndian.Uint64(record[133:]); record[68]&reservedIndexFlag != 0 {
 			insert.ReservedIndex = lastField
 		} else {

@@ -45,6 +45,8 @@ type Insert struct {
 	PartitionSetHash uint32 // Of those partitions. 0 in format version 1.
 	Generation       uint32 // Tells apart equal inserts that are further apart than the deduplication window.
 	HasAlias         bool   // ContentHash is a second block ID.
+	// HasAssignmentHash says that PartitionSetHash covers which row is in which partition.
+	HasAssignmentHash bool
 	// TableVersion is the version at which the shard reserved the insert. A drop removes the rows exactly if its
 	// version is higher. Format version 1 has only that of the whole part.
 	TableVersion uint64

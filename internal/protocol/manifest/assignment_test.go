@@ -1,0 +1,46 @@
+package manifest_test
+
+import (
+	"slices"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/manifest/manifesttest"
+)
+
+// replayReassignedRows returns the rows after the replay of an attempt with row 1 in partition a and row 2 in partition b.
+// Its retry had them reversed, and has lost partition b.
+func replayReassignedRows(replayed, retry manifest.BlockIdentity) []int {
+	entries := manifesttest.CreateEntries()
+	replayed.PartitionCount, retry.PartitionCount = 2, 2
+	writes := entries[3].GetBlockWrites(manifest.InsertClock{})
+	replayed.ContentHash, retry.ContentHash = writes[0].ContentHash, writes[0].ContentHash
+	writes[0].BlockIdentity, writes[0].Partitions = retry, []string{"a"}
+	verdict, _ := manifesttest.ApplyEntries(entries).Deduplicate(manifest.Block{BlockIdentity: replayed}, writes, nil)
+	rows := []int{2}
+	for index, partition := range []string{"a", "b"} {
+		if verdict.Kind != manifest.MovedBlock && !slices.Contains(verdict.SavedPartitions, partition) {
+			rows = append(rows, index+1)
+		}
+	}
+	return rows
+}
+
+func TestAssignmentHashMatchesNoOlderRecord(t *testing.T) {
+	current := manifest.BlockIdentity{PartitionSetHash: 7, HasAssignmentHash: true}
+	for _, older := range []manifest.BlockIdentity{{}, {PartitionSetHash: 7}} {
+		for _, rows := range [][]int{replayReassignedRows(current, older), replayReassignedRows(older, current)} {
+			if !slices.Equal(rows, []int{2}) {
+				t.Errorf("PartitionSetHash %d: rows %v, expected only that of the retry", older.PartitionSetHash, rows)
+			}
+		}
+	}
+}
+
+// LOSS-55: records from before the upgrade do not say which row is in which partition.
+func TestExpectedFailureStoredAttemptCompletesReassignedStoredRetry(t *testing.T) {
+	stored := manifest.BlockIdentity{PartitionSetHash: manifest.HashPartitionSet([]string{"a", "b"})}
+	if rows := replayReassignedRows(stored, stored); !slices.Equal(rows, []int{2, 2}) {
+		t.Errorf("rows %v, expected row 2 twice", rows)
+	}
+}

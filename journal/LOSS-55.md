@@ -1,0 +1,28 @@
+# LOSS-55: a retry with the same partitions but other rows in them doubled and lost rows
+
+**Found by** an independent test of inserts. Under `PARTITION BY cityHash64(event_id) % 4` with a random default, it dropped a partition and repeated the
+insert with its token. 1,000 rows became 1,018, with 819 distinct IDs. One row with `now()` beside rows with supplied times does the same.
+
+**Cause.** [LOSS-14](LOSS-14-repeat.md) compared only the set of partition IDs. A retry after `--void-missing`, salvage, `ATTACH BACKUP` and `--from-parts` share that comparison.
+A retry whose rows had partly expired, and were otherwise dropped, compared even less.
+
+**Fix.** If an insert has several partitions, and its key depends on a nondeterministic default that some row takes, the stored hash covers which row is in which
+partition, and a flag says so. That also holds for a call such as `rand()` in `VALUES` under `insert_fallback_token`. A row is identified by its index, or by its
+supplied values in `INSERT ... SELECT`. Only an attempt with the same hash completes the insert. Any other gets code 36, or is a conflict in a replay.
+A repeat of a complete insert is still a duplicate.
+
+Two other ways were rejected without being built:
+
+- Refusing every completion under such a key would refuse the backup of the same attempt, and a retry with `now()` on the same day.
+- Hashing the assignment of every insert would refuse the completion of all inserts from before the upgrade.
+
+**Cost.** A flag in the insert record and the log, and two fields in peer protocol 5. `INSERT ... SELECT` under such a key hashes its rows twice.
+Under such a key, a retry no longer completes an attempt from before the upgrade, and a reassigned retry of a partly expired insert gets code 36.
+The hash has 32 bits, like that of the set.
+
+**Left.** If both attempts are from before the upgrade, a replay or `--from-parts` still combines them. Their records are equal whether or not rows have moved,
+and a part stores neither the index of a row nor which of its values are defaults. A refusal would also cover every retry that supplied its key.
+
+**Tests.** `TestIncompleteRepeatWithReassignedRowsIsRefused`, `TestOnlyEqualAssignmentCompletesInsert`, `TestBackupDoesNotCompleteReassignedRetry` and
+`TestReassignedRetryDoesNotReturnExpiredRows` fail without the fix. `TestAssignmentHashDependsOnRowsAndNotOnBatches` and `TestAssignmentHashMatchesNoOlderRecord` cover the hash.
+`TestExpectedFailureStoredAttemptCompletesReassignedStoredRetry` shows what is left.
