@@ -8,9 +8,10 @@
 
 **Cause.** The tuple parser did not report the field, and a column list disabled the ID of the bytes. The lookup after a drop used the values alone.
 
-**Fix.** The skipped values enter the block ID and the digest of the values ([WRONG-45](WRONG-45.md)). For a binary format that digest covers the bytes.
+**Fix.** The skipped values enter the block ID and the digest of the values ([WRONG-45](WRONG-45.md)). That holds for the binary formats too, and for the native protocol, which ignored every skipped column.
 
-**Limit.** In a binary format, a column list still selects the values that count, as in ClickHouse. Identifying such input by its bytes would double retries that count once now.
+**Limit.** In a Parquet file with a skipped column that cannot be decoded, a column list still selects the values that count, as in ClickHouse. Identifying such input by its bytes would double retries that count once now.
 Until its window ends, a record of 9e569eb matches what it matched there.
 
 **Test.** `TestValuesOfSkippedFieldsIdentifyInsert` fails in all three cases on ae6e74a.
+`TestValuesOfSkippedBinaryColumnsIdentifyInsert` covers the binary formats, and `TestExpectedFailuresOfUndecodableParquetColumn` the limit.

@@ -1,4 +1,4 @@
-# WRONG-45: five more retries without a token were doubled (one is open for binary formats)
+# WRONG-45: five more retries without a token were doubled
 
 ## Found
 
@@ -31,12 +31,18 @@ the old ID is looked up in the same shard (`TestStoredIdentitiesMatchRetriesAndB
 Twelve inserts of 500,000 JSON rows with two unknown fields took 233 to 306 ms each on ae6e74a, and 373 to 620 ms now, in alternate runs on a busy machine.
 Without unknown fields they took 98 to 201 and 109 to 319 ms. An insert with a token does not encode them.
 
+## Binary formats
+
+Native, RowBinary and Parquet report their skipped columns, and each is hashed by its name. The first version kept the width of integers, and failed its test because
+the Parquet reader widens them. Parquet now decodes those columns, range by range, so a file can need more memory than before. Twelve inserts of 500,000 Parquet rows
+with one stored and two skipped columns took 52 to 108 ms each on ae6e74a, and 189 to 254 ms now, in alternate runs on a busy machine. An insert with a token does not decode them.
+
 ## Left
 
 Two runs of `lodestone sql` around an `ALTER` now count once, by a third block ID (`TestSameBytesCountOnceUnderAnotherFallbackToken`).
 
-Native, Parquet and RowBinary input with an unknown field is still identified by its bytes. The Parquet reader does not decode such a column, so that its type can be
-one that Lodestone lacks. No fix was tried for the other two.
+A Parquet file keeps the earlier rule if a skipped column cannot be decoded: a `FLOAT16`, a decimal of over 38 digits, or a damaged page. No vector holds such values, and refusing
+the file would break loads that work. So does Native input with over 4 MiB of hash state, which is about 16,000 skipped names.
 
 No record of
 9e569eb has a hash of its bytes, so its retry across both the upgrade and such an `ALTER` is doubled as it was before.
@@ -44,6 +50,6 @@ No record of
 ## Test
 
 `TestTypedRetryCountsOnceAfterDropColumn` fails in each of its three cases without the fix. `TestValuesOfSkippedFieldsIdentifyInsert` fails on ae6e74a, and
-`TestExpectedFailuresOfInsertIdentity` shows the binary format.
+`TestValuesOfSkippedBinaryColumnsIdentifyInsert` without the fix of the binary formats. `TestExpectedFailuresOfUndecodableParquetColumn` shows what that leaves.
 `TestRepeatDoesNotDiscardValueOfMaterializedColumn` fails without the fix of the sibling.
 `TestExpectedFailureRetryAcrossUpgradeAndAlterIsDoubled` shows the record of 9e569eb, and `TestRetryCountsOnceAfterDropColumn` covers the native block.

@@ -23,6 +23,14 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
+// SkippedColumnRecorder receives the values that a reader of binary input leaves out of its batches.
+type SkippedColumnRecorder interface {
+	// RecordColumn takes the values from row firstRow of the input on. It does not retain vector.
+	RecordColumn(field column.Field, vector column.Vector, firstRow int) error
+	// RecordUndecodableColumn says that some of the values remain unknown.
+	RecordUndecodableColumn()
+}
+
 // ReaderOptions configures a Reader.
 type ReaderOptions struct {
 	// Fields are the columns of the insert, in the order that formats without names use.
@@ -39,6 +47,8 @@ type ReaderOptions struct {
 	RecordSkippedField func()
 	// RecordSkippedValues, if not nil, gets a canonical encoding of what each row of JSON, or of delimited text with a header, has skipped.
 	RecordSkippedValues func(encoded []byte)
+	// SkippedColumns, if not nil, gets the columns that binary input has skipped.
+	SkippedColumns SkippedColumnRecorder
 	// IsMaterialized, if not nil, names the columns that Native input must not have. Skipping them would change exported rows.
 	IsMaterialized func(name string) bool
 	// DefersRangeCheck, if not nil, selects the fields of binary input whose Decimal and Date32 values the caller checks.

@@ -104,6 +104,10 @@ func newTypedBatch(formatName string, fields []column.Field, block *column.Block
 		if index != unknownField {
 			batch.Fields = append(batch.Fields, column.Field{Name: options.getField(index).Name, Type: fields[position].Type})
 			batch.Block.Vectors = append(batch.Block.Vectors, vectors[position])
+		} else if position < len(fields) && options.SkippedColumns != nil {
+			if err := options.SkippedColumns.RecordColumn(fields[position], vectors[position], precedingRowCount); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if err := validateBatch(formatName, batch, precedingRowCount, options.DefersRangeCheck); err != nil {

@@ -24,6 +24,10 @@ type parquetReader struct {
 	splitter      batchSplitter // Has the remaining rows of the previous row group.
 	rowCount      int
 	err           error
+
+	// skippedFile reads the columns with skippedIndexes in the same ranges as file. It is nil if their values are not needed.
+	skippedFile    *parquetfile.File
+	skippedIndexes []int
 }
 
 func newParquetReader(source io.Reader, options ReaderOptions) Reader {
@@ -35,6 +39,9 @@ func (r *parquetReader) Read() (*Batch, error) {
 		if r.err = r.openFile(); r.err != nil && r.err != io.EOF { //nolint:errorlint // io.EOF is never wrapped.
 			r.err = readerror.Wrap(r.err, "Parquet")
 		}
+	}
+	if r.err == nil && r.splitter.source == nil && r.skippedFile != nil {
+		r.err = r.recordSkippedRows()
 	}
 	if r.err == nil && r.splitter.source == nil {
 		switch fields, block, err := r.file.ReadRows(r.columnIndexes); {
@@ -84,7 +91,7 @@ func (r *parquetReader) selectColumns() (err error) {
 	for position := 0; position < len(names) && len(names) <= nativeblock.MaxColumnCount; position++ {
 		targets, isParent := index.findTargets(names[position], position)
 		if targets == nil || isParent && !r.file.IsGroup(position) {
-			r.skippedNames = append(r.skippedNames, names[position])
+			r.skippedNames, r.skippedIndexes = append(r.skippedNames, names[position]), append(r.skippedIndexes, position)
 			continue
 		}
 		r.columnIndexes = append(r.columnIndexes, position)
@@ -95,7 +102,31 @@ func (r *parquetReader) selectColumns() (err error) {
 	if r.columnIndexes == nil {
 		_, err = r.options.resolveHeader(names)
 	}
+	if r.skippedIndexes != nil && r.options.SkippedColumns != nil {
+		r.skippedFile = new(*r.file)
+	}
 	return err
+}
+
+// recordSkippedRows passes the next range of the skipped columns to ReaderOptions.SkippedColumns. It fails only for a lack of
+// memory, because such a column can have a type that no vector holds.
+func (r *parquetReader) recordSkippedRows() (refusal error) {
+	reservedBytes := 0
+	r.skippedFile.Reserve = func(sizeBytes int) error {
+		if reservedBytes += sizeBytes; refusal == nil && r.options.Reserve != nil {
+			refusal = r.options.Reserve(sizeBytes)
+		}
+		return refusal
+	}
+	fields, block, err := r.skippedFile.ReadRows(r.skippedIndexes)
+	for index := 0; index < len(fields) && refusal == nil; index++ {
+		refusal = r.options.SkippedColumns.RecordColumn(fields[index], block.Vectors[index], r.rowCount)
+	}
+	if r.skippedFile.Reserve(-reservedBytes) == nil && err != nil && err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncated page.
+		r.options.SkippedColumns.RecordUndecodableColumn()
+		r.skippedFile = nil
+	}
+	return refusal
 }
 
 func hasTemporalType(t *column.Type) bool {

@@ -16,6 +16,8 @@ type rowBinaryDecoder struct {
 	header          headerKind
 	hasDefaultFlags bool
 	columns         []rowBinaryColumn
+	skippedColumns  []*columnBuilder // Those for ReaderOptions.SkippedColumns.
+	rowCount        int              // Of all batches.
 }
 
 type rowBinaryColumn struct {
@@ -34,6 +36,7 @@ func defineRowBinaryReader(header headerKind, hasDefaultFlags bool) func(io.Read
 
 func (d *rowBinaryDecoder) decodeHeader(window []byte, _ bool) (length int, err error) {
 	var columns []*columnBuilder
+	d.skippedColumns = nil
 	if d.header == noHeader {
 		columns = d.builder.selectAllFields()
 	} else if columns, length, err = d.decodeNames(window); err != nil {
@@ -76,6 +79,9 @@ func (d *rowBinaryDecoder) decodeNames(window []byte) ([]*columnBuilder, int, er
 		field := column.Field{Name: rows[0][index]}
 		field.Type, err = nativeblock.ParseType([]byte(rows[1][index]))
 		columns[index] = &columnBuilder{field: field}
+		if d.builder.options.SkippedColumns != nil {
+			d.skippedColumns = append(d.skippedColumns, columns[index])
+		}
 	}
 	return columns, len(window) - len(rest), err
 }
@@ -102,6 +108,13 @@ func (d *rowBinaryDecoder) decodeRow(window []byte) (int, error) {
 			return 0, c.describeError(err)
 		}
 	}
+	for _, c := range d.skippedColumns {
+		if err := d.builder.options.SkippedColumns.RecordColumn(c.field, c.values, d.rowCount); err != nil {
+			d.builder.reserveErr = err
+			return 0, err
+		}
+	}
+	d.rowCount++
 	d.builder.rowCount++
 	return len(window) - len(input), nil
 }

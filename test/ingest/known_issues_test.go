@@ -15,12 +15,6 @@ func TestExpectedFailuresOfInsertIdentity(t *testing.T) {
 		statements               []string
 		correctCount, wrongCount string
 	}{
-		"retry of a binary format with an unknown field and other bytes": {
-			[]string{
-				"INSERT INTO t FORMAT RowBinaryWithNamesAndTypes\n\x02\x01a\x01u\x05UInt8\x05UInt8\x01\x02",
-				"INSERT INTO t FORMAT RowBinaryWithNamesAndTypes\n\x02\x01u\x01a\x05UInt8\x05UInt8\x02\x01",
-			}, "1", "2",
-		},
 		"retry without the value of a dropped column": {
 			[]string{"INSERT INTO t VALUES (1, 7)", "ALTER TABLE t DROP COLUMN b", "INSERT INTO t VALUES (1)"}, "1", "2",
 		},

@@ -1,12 +1,17 @@
 package ingest_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
+
+	"github.com/ClickHouse/ch-go/proto"
+	"github.com/parquet-go/parquet-go"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 func TestValuesOfSkippedFieldsIdentifyInsert(t *testing.T) {
@@ -66,4 +71,94 @@ func TestValuesOfSkippedFieldsIdentifyInsert(t *testing.T) {
 			[]string{json + `{"a":1,"u":1,"dropped":1,"dropped":"` + value + `"}`})
 	}
 	checkInserts(inserts)
+}
+
+// encodeRowGroups returns a Parquet file.
+func encodeRowGroups[Row any](t *testing.T, groups ...[]Row) []byte {
+	t.Helper()
+	var file bytes.Buffer
+	writer := parquet.NewGenericWriter[Row](&file)
+	for _, group := range groups {
+		_, err := writer.Write(group)
+		require.NoError(t, err)
+		require.NoError(t, writer.Flush())
+	}
+	require.NoError(t, writer.Close())
+	return file.Bytes()
+}
+
+func TestValuesOfSkippedBinaryColumnsIdentifyInsert(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes[0]
+	replaceTable(t, node, "(a UInt8) ORDER BY a")
+	checkInsert := func(description, clause string, data []byte, expectedDuplicate bool) {
+		if result := node.MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO t " + clause, Data: data}); result.Duplicate != expectedDuplicate {
+			t.Errorf("%s of %s: duplicate %t, expected %t", clause, description, result.Duplicate, expectedDuplicate)
+		}
+	}
+	// Each element is one insert in several encodings.
+	for insertIndex, encodings := range [][]string{
+		{"1 AS a"},
+		{"1 AS a, 2 AS u, 3 AS v", "3 AS v, toNullable(2) AS u, 1 AS a"},
+		{"1 AS a, 3 AS u, 2 AS v"},
+		{"1 AS a, 255 AS u"},
+		{"1 AS a, -1 AS u"},
+		{"1 AS a, -1 AS v"},
+		{"1 AS a, if(number = 0, NULL, 0) AS u"},
+		{"1 AS a, if(number = 1, NULL, 0) AS u"},
+		{"1 AS a, repeat('x', 300) AS u", "1 AS a, toLowCardinality(repeat('x', 300)) AS u"},
+		{"1 AS a, repeat('y', 300) AS u"},
+		{"1 AS a, [['x'], ['y']] AS u"},
+		{"1 AS a, [['x', 'y']] AS u"},
+		{"1 AS a, map('x', 1, 'y', 2) AS u", "1 AS a, map('y', 2, 'x', 1) AS u"},
+		{"1 AS a, map('x', 2, 'y', 1) AS u"},
+	} {
+		isRepeat := false
+		for _, columns := range encodings {
+			for formatIndex, formatName := range []string{"Native", "RowBinaryWithNamesAndTypes", "Parquet"} {
+				data := node.MustExecuteWithRetries(t, client.Request{Query: "SELECT " + columns + " FROM numbers(2)", Format: formatName}).Body
+				checkInsert(columns, []string{"(a)", ""}[(insertIndex+formatIndex)%2]+" FORMAT "+formatName, data, isRepeat)
+				isRepeat = true
+			}
+		}
+	}
+	type row struct {
+		A int32   `parquet:"a"`
+		U *string `parquet:"u,dict"`
+	}
+	rows := []row{{A: 2}, {A: 2, U: new(strings.Repeat("x", 300))}}
+	checkInsert("one row group", "FORMAT Parquet", encodeRowGroups(t, rows), false)
+	checkInsert("two row groups", "FORMAT Parquet", encodeRowGroups(t, rows[:1], rows[1:]), true)
+	for index, formatName := range []string{"Native", "RowBinaryWithNamesAndTypes", "Parquet"} {
+		const query = "SELECT 1 AS a, number, toString(number) AS u FROM numbers(70000) ORDER BY number"
+		checkInsert("several batches", "FORMAT "+formatName, node.MustExecuteWithRetries(t, client.Request{Query: query, Format: formatName}).Body, index > 0)
+	}
+
+	replaceTable(t, node, "(a UInt8) ORDER BY a")
+	for _, value := range []uint8{1, 2, 1} {
+		insertNativeBlock(t, node, proto.Input{{Name: "a", Data: proto.ColUInt8{1}}, {Name: "u", Data: proto.ColUInt8{value}}})
+	}
+	checkRowCount(t, node, "the native protocol", 2)
+}
+
+func TestExpectedFailuresOfUndecodableParquetColumn(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	type row struct {
+		A int32    `parquet:"a"`
+		U [32]byte `parquet:"u,decimal(0:76)"`
+	}
+	rows := []row{{A: 1, U: [32]byte{1}}, {A: 1, U: [32]byte{2}}}
+	replaceTable(t, node, "(a UInt8) ORDER BY a")
+	for range 2 {
+		node.Insert(t, "t", "Parquet", "", encodeRowGroups(t, rows))
+	}
+	checkRowCount(t, node, "the same bytes", 2)
+	node.Insert(t, "t", "Parquet", "", encodeRowGroups(t, rows[:1], rows[1:]))
+	checkWrongRowCount(t, node, 2, 4)
+
+	replaceTable(t, node, "(a UInt8) ORDER BY a")
+	node.Insert(t, "t (a)", "Parquet", "", encodeRowGroups(t, rows[:1]))
+	node.Insert(t, "t (a)", "Parquet", "", encodeRowGroups(t, rows[1:]))
+	checkWrongRowCount(t, node, 2, 1)
 }

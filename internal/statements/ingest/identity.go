@@ -167,7 +167,7 @@ func (i *Insert) listContentIdentities(values *valueHasher, skippedValues hash.H
 
 // listTokenlessIdentities returns the lookups of an insert that its content identifies, and then its own identity.
 func (i *Insert) listTokenlessIdentities() (identities []identity) {
-	contents, scopes := i.listContentIdentities(i.values, i.input.skippedValues), i.listScopes()
+	contents, scopes := i.listContentIdentities(i.values, cmp.Or(i.input.skippedValues, i.input.skippedColumns.computeHash())), i.listScopes()
 	content := contents[len(contents)-1]
 	current := content.applyScope(scopes[0])
 	var requestID schema.BlockID

@@ -38,9 +38,10 @@ type inputState struct {
 	hasVolatileValue bool
 	parameters       map[string]string // Set with hasVolatileValue.
 	// canBeBlockID says that the bytes replace the values in the block ID if a field is skipped without skippedValues.
-	canBeBlockID  bool
-	skippedValues hash.Hash // Of the results of format.ReaderOptions.RecordSkippedValues. Nil while there is none.
-	deferredError error     // See DeferInputError.
+	canBeBlockID   bool
+	skippedValues  hash.Hash           // Of the results of format.ReaderOptions.RecordSkippedValues. Nil while there is none.
+	skippedColumns skippedColumnHasher // Replaces skippedValues for binary input.
+	deferredError  error               // See DeferInputError.
 }
 
 // HashInput returns the reader from which to decode data with options, which it modifies. The hash of the bytes identifies

@@ -73,6 +73,7 @@ func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.Reade
 		Reserve:            insert.ReserveDecoded,
 		SkipUnknownFields:  s.InputFormatSkipUnknownFields,
 		RecordSkippedField: insert.RecordSkippedField,
+		SkippedColumns:     insert.GetSkippedColumnRecorder(),
 		IsMaterialized:     insert.IsMaterialized,
 		DefersRangeCheck:   insert.DefersRangeCheck,
 		RecordColumnNames:  insert.RecordColumnNames,
