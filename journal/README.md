@@ -243,6 +243,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-22](OTHER-22.md): A load of expired rows needs the catalog (open)
 - [OTHER-23](OTHER-23.md): An earlier release's backup of an empty shard was refused
 - [OTHER-24](OTHER-24.md): A restarted follower was in sync before it had fetched anything
+- [OTHER-25](OTHER-25.md): `status` advised force flags, and omitted the mismatch behind them
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks

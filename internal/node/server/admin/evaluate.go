@@ -75,9 +75,19 @@ func evaluateCluster(observed observation) *ClusterStatus {
 	for index, problem := range e.status.Problems {
 		e.status.Problems[index].Location = formatLocation(problem)
 	}
-	slices.SortStableFunc(e.status.Problems, func(a, b Problem) int { return cmp.Compare(a.Health, b.Health) }) // critical < degraded
+	slices.SortStableFunc(e.status.Problems, func(a, b Problem) int { return cmp.Compare(getSortKey(a), getSortKey(b)) })
 	e.status.Summary = e.summarizeCluster()
 	return e.status
+}
+
+const mismatchAction = `Give all nodes the same ones: see "Mismatches" in docs/upgrades.md.`
+
+// getSortKey orders critical problems before degraded ones. A mismatch precedes both, because the problems that it causes advise force flags.
+func getSortKey(problem Problem) Health {
+	if problem.Action == mismatchAction {
+		return ""
+	}
+	return problem.Health
 }
 
 // namesUnknownFormat reports whether description, which can come from another node, has an error about data of a later release.
@@ -156,7 +166,7 @@ func (e *evaluator) evaluateNode(node topology.Node) {
 		status.State = StateUnreachable
 		cause := strings.TrimPrefix(report.Error, "node "+node.Name+": ")
 		if report.IsMismatched {
-			addProblem("has another version or cluster file: "+cause, `Give all nodes the same ones: see "Mismatches" in docs/upgrades.md.`)
+			addProblem("has another version or cluster file: "+cause, mismatchAction)
 		} else {
 			addProblem("unreachable: "+cause, `Start it. If its disk is lost, see "Disk lost" in docs/runbook.md.`)
 		}

@@ -45,6 +45,13 @@ func TestEvaluateCluster(t *testing.T) {
 		health   Health
 		expected string // In the location, description, awaited replicas or action of the first problem.
 	}{
+		"mismatch before its effect": {func(o *observation) {
+			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsLeader = false })
+			replicas := o.topology.GetReplicas(2)
+			for _, node := range replicas[:2] {
+				o.reports[node.Name] = &nodeReport{Error: "protocol version 1", IsMismatched: true}
+			}
+		}, Critical, "s2r1 has another version or cluster file"},
 		"healthy": {func(*observation) {}, Healthy, ""},
 		"parts in transit": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.MissingPartCount = 1 })
