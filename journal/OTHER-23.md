@@ -4,8 +4,8 @@
 
 **Cause.** That backup is an empty directory, and so was a copy of a new backup that was interrupted before its first file.
 
-**Fix.** New backups have [another directory name](LOSS-46.md), so an empty directory with the earlier name loads again.
+**Fix.** An empty directory loads again if an earlier release can have frozen the table. The definition of a new table [rules that out](LOSS-46.md).
 
-**Cost.** An earlier release's backup whose copy was interrupted before its first file also loads, as it did on 9e569eb.
+**Cost.** For an earlier release's table, a copy that was interrupted before its first file also loads, as it did on 9e569eb.
 
 **Test.** `TestStoredBackups/*/empty_shard` fails on ae6e74a, with backups that 7db1556 and 9e569eb wrote.

@@ -2,10 +2,8 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"regexp"
 
-	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -41,7 +39,7 @@ func (h *Host) runOnBackup(ctx context.Context, request BackupRequest, run func(
 	if err != nil {
 		return err
 	}
-	directory := backupDirectory{fs: h.config.FS, path: h.getPath(shadowDirectory, request.Name, request.TableUUID+listedSuffix)}
+	directory := backupDirectory{fs: h.config.FS, path: h.getPath(shadowDirectory, request.Name, request.TableUUID)}
 	unlock, err := h.backupLocks.lock(ctx, directory.path)
 	if err != nil {
 		return err
@@ -75,6 +73,11 @@ func (h *Host) Freeze(ctx context.Context, request BackupRequest) error {
 			return err
 		}
 		defer snapshot.Release()
+		if request.PartitionID != "" {
+			if err := directory.checkRequiredList(snapshot.Table); err != nil {
+				return err
+			}
+		}
 		var paths, detachedNames []string
 		for _, partition := range snapshot.Partitions {
 			if request.PartitionID == "" || partition.ID == request.PartitionID {
@@ -85,30 +88,22 @@ func (h *Host) Freeze(ctx context.Context, request BackupRequest) error {
 				}
 			}
 		}
-		resolved, err := directory.resolveDirectory()
-		if err != nil {
-			return err
-		}
-		if err := resolved.storeParts(request.PartitionID, paths, detachedNames); err != nil || resolved.path == directory.path {
-			return err
-		}
-		return errors.Join(directory.fs.Rename(resolved.path, directory.path), durable.SyncParent(directory.fs, directory.path))
+		return directory.storeParts(request.PartitionID, paths, detachedNames)
 	})
 }
 
 // Unfreeze removes the requested partitions from a backup.
 func (h *Host) Unfreeze(ctx context.Context, request BackupRequest) error {
-	return h.runOnBackup(ctx, request, func(_ *group, directory backupDirectory) error {
+	return h.runOnBackup(ctx, request, func(g *group, directory backupDirectory) error {
 		if err := request.CheckStatement(ctx); err != nil {
 			return err
 		}
-		if request.PartitionID == "" {
-			return errors.Join(directory.getLegacyDirectory().removeParts(""), directory.removeParts(""))
+		if request.PartitionID != "" {
+			table, _ := g.getTable()
+			if err := directory.checkRequiredList(table); err != nil {
+				return err
+			}
 		}
-		resolved, err := directory.resolveDirectory()
-		if err != nil {
-			return err
-		}
-		return resolved.removeParts(request.PartitionID)
+		return directory.removeParts(request.PartitionID)
 	})
 }

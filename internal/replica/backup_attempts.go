@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 )
@@ -32,6 +31,6 @@ func (g *group) findAmbiguousRows(insert equalInsert) ([]manifest.Range, error) 
 	if err != nil {
 		return nil, err
 	}
-	source, _ := inventory.ParseFileName(g.files.fs.PathBase(insert.file.Name))
+	source, _ := parseBackupFileName(g.files.fs.PathBase(insert.file.Name))
 	return g.machine.Manifest().ListAmbiguousRows(insert.Block, source.GetRange(), source.Epoch, indexed), nil
 }

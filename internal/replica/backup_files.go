@@ -15,6 +15,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -24,8 +25,9 @@ const (
 	backupListVersion = 1
 	// incompleteSuffix marks a backup directory, or a file in one, that is being written or removed.
 	incompleteSuffix = ".tmp"
-	// listedSuffix marks a backup directory that must have backupListFile. A copy gets that name before any of its files.
-	listedSuffix = ".listed"
+	// listedPartSuffix replaces partSuffix for a part of format version 1 or 2, whose content does not show that its backup has a list.
+	listedPartSuffix = ".frozen" + partSuffix
+	partSuffix       = ".part"
 )
 
 // backupList is the content of backupListFile. Its atomic replacement switches a backup from one set of parts to another.
@@ -46,25 +48,6 @@ type backupDirectory struct {
 
 func (d backupDirectory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
 
-// getLegacyDirectory returns the directory that earlier releases used for the backup.
-func (d backupDirectory) getLegacyDirectory() backupDirectory {
-	return backupDirectory{d.fs, strings.TrimSuffix(d.path, listedSuffix)}
-}
-
-// resolveDirectory returns the legacy directory if that exists, and otherwise d. It fails if both exist.
-func (d backupDirectory) resolveDirectory() (backupDirectory, error) {
-	legacy := d.getLegacyDirectory()
-	if _, err := d.fs.Stat(legacy.path); errors.Is(err, fs.ErrNotExist) {
-		return d, nil
-	} else if err != nil {
-		return d, err
-	}
-	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
-		return d, cmp.Or[error](err, errcode.New(errcode.BadArguments, "%s and %s are two backups of one table: move one away", legacy.path, d.path))
-	}
-	return legacy, nil
-}
-
 // readList also returns the names of the other files, sorted. A backup of format version 1 or 2 has no list, and consists of those files.
 func (d backupDirectory) readList() (list backupList, names []string, err error) {
 	if names, err = d.fs.List(d.path); err != nil {
@@ -81,23 +64,60 @@ func (d backupDirectory) readList() (list backupList, names []string, err error)
 	return list, names, err
 }
 
-// checkListIsPresent fails for a directory without backupListFile, unless neither its name nor any of its parts is from a release that writes the file.
-func (d backupDirectory) checkListIsPresent(list backupList) (err error) {
+// checkListIsPresent fails for a directory without backupListFile, if the name or the format of a part is from a release that writes the file.
+func (d backupDirectory) checkListIsPresent(list backupList) error {
 	if list.FormatVersion != 0 {
 		return nil
 	}
-	predatesLists := !strings.HasSuffix(d.path, listedSuffix)
-	for index := 0; predatesLists && index < len(list.Parts); index++ {
-		predatesLists, err = d.isVersion1Or2(list.Parts[index])
+	for _, name := range list.Parts {
+		if strings.HasSuffix(name, listedPartSuffix) {
+			return d.createMissingListError()
+		}
+		if predatesLists, err := d.isVersion1Or2(d.getPath(name)); err != nil || !predatesLists {
+			return cmp.Or(err, d.createMissingListError())
+		}
 	}
-	if err != nil || predatesLists {
-		return err
+	return nil
+}
+
+// checkRequiredList fails for a directory without backupListFile, even an empty one, unless table is known to predate such files.
+func (d backupDirectory) checkRequiredList(table *schema.Table) error {
+	if table != nil && !table.RequiresBackupList {
+		return nil
 	}
+	list, _, err := d.readList()
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err == nil && list.FormatVersion == 0:
+		return d.createMissingListError()
+	}
+	return err
+}
+
+func (d backupDirectory) createMissingListError() error {
 	return errcode.New(errcode.NoSuchDataPart, "%s lacks %s, as an interrupted copy does: copy the backup again", d.path, backupListFile)
 }
 
-func (d backupDirectory) isVersion1Or2(name string) (bool, error) {
-	file, err := d.fs.Open(d.getPath(name))
+// chooseLinkName returns the name in a backup of the part at sourcePath. A corrupt part keeps its name, because no load accepts it.
+func (d backupDirectory) chooseLinkName(sourcePath string) (string, error) {
+	name := d.fs.PathBase(sourcePath)
+	predatesLists, err := d.isVersion1Or2(sourcePath)
+	if err != nil && !errors.Is(err, part.ErrCorrupt) {
+		return "", fmt.Errorf("freeze part %s: %w", name, err)
+	}
+	if predatesLists {
+		name = strings.TrimSuffix(name, partSuffix) + listedPartSuffix
+	}
+	return name, nil
+}
+
+func parseBackupFileName(name string) (inventory.File, bool) {
+	return inventory.ParseFileName(strings.Replace(name, listedPartSuffix, partSuffix, 1))
+}
+
+func (d backupDirectory) isVersion1Or2(path string) (bool, error) {
+	file, err := d.fs.Open(path)
 	if err != nil {
 		return false, err
 	}
@@ -106,7 +126,7 @@ func (d backupDirectory) isVersion1Or2(name string) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return part.IsVersion1Or2(file, d.getPath(name), info.Size())
+	return part.IsVersion1Or2(file, path, info.Size())
 }
 
 func (d backupDirectory) writeList(parts, detached, excluded []string) error {
@@ -121,12 +141,10 @@ func (d backupDirectory) readCompleteList() (*backupList, error) {
 		return nil, err
 	}
 	for _, name := range siblings {
-		for _, path := range []string{d.getLegacyDirectory().path, d.getLegacyDirectory().path + listedSuffix} {
-			nestedPath := d.fs.PathJoin(parent, name, d.fs.PathBase(path))
-			if _, err := d.fs.Stat(nestedPath); err == nil {
-				return nil, errcode.New(errcode.BadArguments, "%s is a backup inside another, as `cp -r` to an existing directory creates it: "+
-					"put the one to load into %s, and move the other away", nestedPath, parent)
-			}
+		nestedPath := d.fs.PathJoin(parent, name, d.fs.PathBase(d.path))
+		if _, err := d.fs.Stat(nestedPath); err == nil {
+			return nil, errcode.New(errcode.BadArguments, "%s is a backup inside another, as `cp -r` to an existing directory creates it: "+
+				"put the one to load at %s, and move the other away", nestedPath, d.path)
 		}
 	}
 	list, names, err := d.readList()
@@ -160,12 +178,17 @@ func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedN
 		return err
 	}
 	isReplaced := func(name string) bool {
-		file, isPart := inventory.ParseFileName(name)
+		file, isPart := parseBackupFileName(name)
 		return isPart && (partitionID == "" || file.Partition == partitionID)
 	}
 	parts := slices.DeleteFunc(slices.Clone(list.Parts), isReplaced)
+	linkNames := map[string]string{} // By the name of the source.
 	for _, path := range sourcePaths {
-		parts = append(parts, d.fs.PathBase(path))
+		name, err := d.chooseLinkName(path)
+		if err != nil {
+			return err
+		}
+		parts, linkNames[d.fs.PathBase(path)] = append(parts, name), name
 	}
 	// The files that this change can leave: those that it removes, and those that it adds.
 	affected := append(subtractNames(names, slices.DeleteFunc(subtractNames(names, list.Excluded), isReplaced)), parts...)
@@ -173,14 +196,17 @@ func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedN
 		return err
 	}
 	for _, path := range sourcePaths {
-		if err := d.linkPart(path); err != nil {
+		if err := d.linkPart(path, linkNames[d.fs.PathBase(path)]); err != nil {
 			return fmt.Errorf("freeze part %s: %w", d.fs.PathBase(path), err)
 		}
 	}
 	if err := durable.SyncDirectory(d.fs, d.path); err != nil {
 		return err
 	}
-	detached := slices.Concat(slices.DeleteFunc(list.Detached, isReplaced), detachedNames)
+	detached := slices.DeleteFunc(list.Detached, isReplaced)
+	for _, name := range detachedNames {
+		detached = append(detached, linkNames[name])
+	}
 	slices.Sort(detached)
 	obsolete := subtractNames(affected, parts)
 	if err := d.writeList(parts, detached, obsolete); err != nil || len(obsolete) == 0 {
@@ -196,8 +222,8 @@ func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedN
 }
 
 // linkPart replaces a file of the same name, because that can be a corrupt copy which the replica has repaired since.
-func (d backupDirectory) linkPart(sourcePath string) error {
-	path, temporaryPath := d.getPath(d.fs.PathBase(sourcePath)), d.getPath("link"+incompleteSuffix)
+func (d backupDirectory) linkPart(sourcePath, name string) error {
+	path, temporaryPath := d.getPath(name), d.getPath("link"+incompleteSuffix)
 	err := d.fs.Link(sourcePath, path)
 	if !errors.Is(err, fs.ErrExist) {
 		return err

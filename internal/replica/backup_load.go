@@ -10,7 +10,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -27,10 +26,6 @@ func (h *Host) AttachBackup(ctx context.Context, request BackupRequest) error {
 }
 
 func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory backupDirectory) error {
-	directory, err := directory.resolveDirectory()
-	if err != nil {
-		return err
-	}
 	list, err := directory.readCompleteList()
 	if err != nil {
 		return err
@@ -40,6 +35,9 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 		return err
 	}
 	defer snapshot.Release()
+	if err := directory.checkRequiredList(snapshot.Table); err != nil {
+		return err
+	}
 	var r *replayer
 	var table *manifest.Table
 	err = g.waitUntil(ctx, func() bool {
@@ -109,7 +107,7 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 
 // hasDropped reports whether DDL or the TTL has dropped the part that had fileName.
 func (g *group) hasDropped(fileName string) (isDropped bool) {
-	file, _ := inventory.ParseFileName(fileName)
+	file, _ := parseBackupFileName(fileName)
 	g.runLocked(func() {
 		if partition := g.machine.Manifest().Partitions[file.Partition]; partition != nil {
 			tombstone, found := partition.FindTombstone(file.Min, file.Max)
@@ -121,7 +119,7 @@ func (g *group) hasDropped(fileName string) (isDropped bool) {
 
 // hasIndexed reports whether the group's deduplication has known the inserts of the part that had fileName.
 func (g *group) hasIndexed(fileName string) (isIndexed bool) {
-	file, _ := inventory.ParseFileName(fileName)
+	file, _ := parseBackupFileName(fileName)
 	g.runLocked(func() { isIndexed = g.machine.Manifest().HasIndexedHistory(file.Position()) })
 	return isIndexed
 }

@@ -74,6 +74,8 @@ type Table struct {
 	SkippedColumnIDs []ColumnIDRange `json:"skipped_column_ids,omitempty"`
 
 	Deduplication Deduplication `json:"deduplication,omitzero"`
+	// RequiresBackupList is false if a release whose backups have no list of their parts can have frozen the table.
+	RequiresBackupList bool `json:"requires_backup_list,omitempty"`
 }
 
 // GetQualifiedName returns "database.table" without quotes, for messages and metrics.
