@@ -172,7 +172,10 @@ func measureUnfinishedVector(vector column.Vector) (sizeBytes int) {
 }
 
 func (b *batchBuilder) getTextOptions() textvalue.Options {
-	return textvalue.Options{Lenient: true, DateOrder: b.options.DateOrder, ReservePadding: b.reserveBytes, ReserveElements: b.reserveDecodedValues}
+	return textvalue.Options{
+		Lenient: true, ChecksUnixUnit: true, DateOrder: b.options.DateOrder,
+		ReservePadding: b.reserveBytes, ReserveElements: b.reserveDecodedValues,
+	}
 }
 
 // setFields is called before the first row.

@@ -45,8 +45,10 @@ type Options struct {
 	NumberLiteral bool
 	// CompactTimes keeps a number that resembles YYYYMMDDhhmmss, or its start, from being read as a Unix time. Lenient implies it.
 	CompactTimes bool
-	DateOrder    DateOrder
-	TimeSyntax   TimeSyntax
+	// ChecksUnixUnit refuses a Unix time whose unit is ambiguous. In BasicSyntax, it reads an integer that is too large for seconds as ticks.
+	ChecksUnixUnit bool
+	DateOrder      DateOrder
+	TimeSyntax     TimeSyntax
 	// ReservePadding, if not nil, can refuse the bytes of a default or of padding, which the text does not bound.
 	ReservePadding func(sizeBytes int) error
 	// ReserveElements, if not nil, is called after every elementsPerReservation elements of arrays or maps, and can refuse them.

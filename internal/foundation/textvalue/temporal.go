@@ -64,6 +64,9 @@ func newTemporalParser(t *column.Type, options Options) Parser {
 		if err != nil {
 			return 0, err
 		}
+		if options.ChecksUnixUnit && options.TimeSyntax != BasicSyntax && parsed.hasOffset && hasAmbiguousUnit(text, t) {
+			return 0, errAmbiguousUnit
+		}
 		if options.Lenient && parsed.seconds == zeroTimeSeconds && t.Kind == column.KindDateTime {
 			return 0, nil
 		}
@@ -149,7 +152,7 @@ func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, 
 		return scanner.scanTimestamp()
 	}
 	checksAmbiguity := options.Lenient || options.CompactTimes
-	if checksAmbiguity && !options.NumberLiteral && digitCount < 9 && string(text) != "0" {
+	if checksAmbiguity && !options.NumberLiteral && digitCount < 9 && !isUnixTimeZero(text) {
 		return timestamp{}, errors.New("the number is ambiguous: expected a date such as 2024-01-31 or a Unix time of at least 9 digits")
 	}
 	if seconds, isValid := parseCompactDate(text[:digitCount]); isValid && checksAmbiguity && !options.NumberLiteral {
@@ -184,7 +187,6 @@ func isCompactTime(text []byte) bool {
 // IsAmbiguousUnixTime reports whether the integer part of the number text can also be YYYYMMDD or YYYYMMDDhhmmss, or has the
 // length of milliseconds and is also valid as seconds.
 func IsAmbiguousUnixTime(text []byte) bool {
-	const lastSecond = "253402300799" // Of the year 9999.
 	digits := text[:countDigits(text)]
 	_, isDate := parseCompactDate(digits)
 	if date := viewString(digits); len(date) == len("YYYYMMDD") {

@@ -15,7 +15,7 @@ import (
 )
 
 // Mode is a set of flags. The zero Mode is SQL CAST, which wraps integers and truncates fractions.
-type Mode uint8
+type Mode uint16
 
 // The flags.
 const (
@@ -29,6 +29,8 @@ const (
 	Version1Text
 	// FloatSeconds makes Lossless take a float for a DateTime64 as seconds, where it would parse its text as a time.
 	FloatSeconds
+	// Version3 adds the other corrections after format 2, which stored expressions omit.
+	Version3
 	// inserted adds to Lossless the rules of ConvertInserted. SQL functions lack them, because stored expressions call those.
 	inserted
 	// nullsAreDefaults gives a NULL the default of a target that is not nullable.

@@ -64,12 +64,17 @@ func (m Mode) GetTimeSyntax(to *column.Type) textvalue.TimeSyntax {
 		return textvalue.InputSyntax
 	case m&BasicTimes != 0, IsDate(to) && m&DefaultOnFailure != 0:
 		return textvalue.BasicSyntax
-	case m&^inserted == Lossless || IsDate(to) || !to.Kind.IsTemporal():
+	case m&^(inserted|Version3) == Lossless || IsDate(to) || !to.Kind.IsTemporal():
 		return textvalue.InputSyntax
 	case m&DefaultOnFailure != 0:
 		return textvalue.BestEffortSyntax
 	}
 	return textvalue.CastSyntax
+}
+
+// GetTextOptions returns the options with which the mode reads text as the type to.
+func (m Mode) GetTextOptions(to *column.Type) textvalue.Options {
+	return textvalue.Options{TimeSyntax: m.GetTimeSyntax(to), CompactTimes: m&inserted != 0, ChecksUnixUnit: m&(inserted|Version3) != 0}
 }
 
 func planParse(from, to *column.Type, mode Mode) (plan, bool) {
@@ -79,7 +84,7 @@ func planParse(from, to *column.Type, mode Mode) (plan, bool) {
 	if to.Kind == column.KindNothing {
 		return plan{}, false
 	}
-	parse := textvalue.NewParser(to, textvalue.Options{TimeSyntax: mode.GetTimeSyntax(to), CompactTimes: mode&inserted != 0})
+	parse := textvalue.NewParser(to, mode.GetTextOptions(to))
 	checksFraction := mode&Lossless != 0 && to.Kind == column.KindDecimal
 	return planRows(to, true, func(result, source column.Vector, row int) bool {
 		text := getText(from, source, row)

@@ -143,6 +143,10 @@ func (l *Layout) compileDefault(definition schema.Column, options expr.Options) 
 	}
 	options.Database, options.IsVersion2 = l.table.Database, options.IsVersion2 || definition.Hidden
 	program, err := expr.CompileAs(expression, definition.Type, l.fields, options)
+	if err != nil && !options.IsVersion2 { // A corrected function can refuse a constant of a stored definition.
+		options.IsVersion2 = true
+		program, err = expr.CompileAs(expression, definition.Type, l.fields, options)
+	}
 	if err == nil && definition.Hidden && !program.IsDeterministic() {
 		return nil, errcode.New(errcode.BadArguments, "a sort key must be deterministic")
 	}

@@ -21,6 +21,8 @@ func TestStoredExpressionsKeepValuesOfFormat2(t *testing.T) {
 		{"count <=> 1 = 0", 0},
 		{"isNull(accurateCastOrNull(toFloat64(count), 'DateTime64(1)'))", 1},
 		{"arraySum(arrayConcat([false], [toUInt8(count)]))", 1},
+		{"toYear(toDateTime64(concat(toString(count), '3072000000'), 3)) = 2701", 1},
+		{"toYear(transform(count, [2], [toDateTime64('63072000000', 3)], toDateTime64(0, 3))) = 3968", 1},
 		{formatDeclared("count <=> 1 = 0"), 1},
 		{formatDeclared(formatDeclared("count <=> (1 = 0)")), 0},
 		{formatDeclared(formatDeclared("(count IS DISTINCT FROM 1) <=> 0")), 0},

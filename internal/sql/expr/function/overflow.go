@@ -87,7 +87,7 @@ func (b *Builder) newConversionTest(from, to *column.Type, mode cast.Mode) overf
 	if !b.ChecksOverflow {
 		return nil
 	}
-	overflows := newValueTest(from, to, mode)
+	overflows := newValueTest(from, to, mode|b.getVersionMode()&cast.Version3)
 	if overflows == nil {
 		return nil
 	}
@@ -130,7 +130,7 @@ func newTextTest(to *column.Type, mode cast.Mode) valueTest {
 	if to.Nullable {
 		mode |= cast.DefaultOnFailure
 	}
-	parse := textvalue.NewParser(to.Base(), textvalue.Options{TimeSyntax: mode.GetTimeSyntax(to)})
+	parse := textvalue.NewParser(to.Base(), mode.GetTextOptions(to))
 	return func(source column.Vector, row int) bool {
 		text := bytes.TrimRight(source.(column.StringVector).Get(row), "\x00")
 		return errors.Is(parse(column.NewVector(to.Base()), text), textvalue.ErrOutOfRange)

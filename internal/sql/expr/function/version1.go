@@ -142,5 +142,5 @@ func (b *Builder) getVersionMode() cast.Mode {
 	if b.IsVersion2 {
 		return 0
 	}
-	return cast.FloatSeconds
+	return cast.FloatSeconds | cast.Version3
 }
