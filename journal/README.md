@@ -156,6 +156,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-67](WRONG-67.md): The shell replaced the user's fallback token
 - [WRONG-68](WRONG-68.md): The indentation after FORMAT became a row
 - [WRONG-69](WRONG-69.md): A Unix time was read in the wrong unit
+- [WRONG-70](WRONG-70.md): An exported Unix time was loaded as a date
 - [WRONG-82](WRONG-82.md): A drop succeeded without effect after two forced generations
 
 ### Crashes and failed guards

@@ -48,3 +48,15 @@ func TestUnixTimeWithAmbiguousUnitIsRefused(t *testing.T) {
 	expectError(t, node, "SELECT toDateTime64('63072000000', 3)", errcode.CannotParseText, "63072000000")
 	expectResult(t, node, "SELECT toDateTime64('157766400000', 3)", "1975-01-01 00:00:00.000")
 }
+
+func TestUnixTimestampExportIsNotReadAsDate(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	const row = "SELECT toDateTime(20240131), toDateTime64('1970-08-23 06:15:31.250', 3), [toDateTime(20240131)], toDateTime64(0, 3)"
+	for _, name := range []string{"CSV", "TSV", "JSONCompactEachRow", "Values"} {
+		runStatements(t, node, "CREATE TABLE t"+name+" (a DateTime, b DateTime64(3), c Array(DateTime), d DateTime64(3)) ORDER BY a",
+			"INSERT INTO t"+name+" FORMAT "+name+"\n"+node.Query(t, row+" SETTINGS date_time_output_format = 'unix_timestamp' FORMAT "+name))
+		expectResult(t, node, "SELECT (a, b, c, d) = ("+row+") FROM t"+name, "1")
+	}
+	expectResult(t, node, "SELECT toDateTime(20240132), toDateTime(5) SETTINGS date_time_output_format = 'unix_timestamp'", "20240132 5")
+}

@@ -201,7 +201,12 @@ func (s Style) newTimeAppender(t *column.Type) func(buffer []byte, ticks int64) 
 			if ticks < 0 {
 				buffer, magnitude = append(buffer, '-'), -magnitude
 			}
-			if buffer = strconv.AppendUint(buffer, magnitude/powersOfTen[t.Scale], 10); t.Scale > 0 {
+			start, seconds := len(buffer), magnitude/powersOfTen[t.Scale]
+			buffer = strconv.AppendUint(buffer, seconds, 10)
+			if _, isDate := parseCompactDate(buffer[start:]); isDate && ticks > 0 && seconds < 1e8 {
+				buffer = appendPadded(buffer[:start], seconds, 10) // A parser would read the 8 digits as YYYYMMDD.
+			}
+			if t.Scale > 0 {
 				buffer = appendPadded(append(buffer, '.'), magnitude, t.Scale)
 			}
 			return buffer
