@@ -75,7 +75,11 @@ func parseParameter(text string, t *column.Type) (column.Vector, error) {
 	if len(t.Elements) == 0 {
 		field = textvalue.AppendUnescaped(nil, field)
 	}
-	return value, textvalue.NewParser(t, textvalue.Options{})(value, field)
+	destination := value
+	if nullable, ok := value.(*column.Nullable); ok { // The parser of a nullable type would take the unescaped \N for NULL.
+		nullable.Nulls, destination = append(nullable.Nulls, 0), nullable.Values
+	}
+	return value, textvalue.NewParser(t.WithNullable(false), textvalue.Options{})(destination, field)
 }
 
 // subqueryKey identifies a subquery and its use within one SELECT.
