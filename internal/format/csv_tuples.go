@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
 // isFlattened reports whether CSV has a column for each field of t.
@@ -41,6 +42,16 @@ func flattenTuples(result, fields []column.Field) []column.Field {
 type tupleAssembler struct {
 	flatReader Reader
 	fields     []column.Field
+	nameCounts map[string]int // Of the columns and their tuple fields at any depth, by flattened name.
+}
+
+// countFlattenedNames adds the names of fields, and those of the fields of their tuples, to nameCounts.
+func countFlattenedNames(nameCounts map[string]int, fields []column.Field) {
+	for _, field := range fields {
+		if nameCounts[field.Name]++; isFlattened(field.Type) {
+			countFlattenedNames(nameCounts, listTupleFields(field.Name+".", field.Type))
+		}
+	}
 }
 
 func defineCSVReader(header headerKind) func(io.Reader, ReaderOptions) Reader {
@@ -48,9 +59,10 @@ func defineCSVReader(header headerKind) func(io.Reader, ReaderOptions) Reader {
 		if !slices.ContainsFunc(options.Fields, func(field column.Field) bool { return isFlattened(field.Type) }) {
 			return newDelimitedReader(dialectCSV, header, source, options, nil)
 		}
-		fields := options.Fields
+		fields, nameCounts := options.Fields, map[string]int{}
+		countFlattenedNames(nameCounts, fields)
 		options.Fields = flattenTuples(nil, fields)
-		return &tupleAssembler{newDelimitedReader(dialectCSV, header, source, options, fields), slices.Concat(fields, options.DroppedFields)}
+		return &tupleAssembler{newDelimitedReader(dialectCSV, header, source, options, fields), slices.Concat(fields, options.DroppedFields), nameCounts}
 	}
 }
 
@@ -61,6 +73,9 @@ func (a *tupleAssembler) Read() (*Batch, error) {
 	}
 	indexesByName := make(map[string]int, len(flat.Fields))
 	for index, field := range flat.Fields {
+		if a.nameCounts[field.Name] > 1 {
+			return nil, errcode.New(errcode.IncorrectData, "CSV: row 1, column %s: several columns or tuple fields have that name in CSV; use another format, such as TSV", field.Name)
+		}
 		indexesByName[field.Name] = index
 	}
 	batch := &Batch{Block: &column.Block{RowCount: flat.Block.RowCount}, pooledFields: flat.pooledFields, pooledVectors: flat.pooledVectors}

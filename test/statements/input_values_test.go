@@ -60,3 +60,14 @@ func TestUnixTimestampExportIsNotReadAsDate(t *testing.T) {
 	}
 	expectResult(t, node, "SELECT toDateTime(20240132), toDateTime(5) SETTINGS date_time_output_format = 'unix_timestamp'", "20240132 5")
 }
+
+func TestCSVRefusesEqualFlattenedNames(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	for index, columns := range []string{"a Tuple(b UInt8), `a.b` UInt8", "x Tuple(`a.b` UInt8, a Tuple(b UInt8))"} {
+		name := fmt.Sprint("t", index)
+		runStatements(t, node, "CREATE TABLE "+name+" (id UInt8, "+columns+") ORDER BY id", "INSERT INTO "+name+" FORMAT CSVWithNames\nid\n7")
+		expectError(t, node, "INSERT INTO "+name+" FORMAT CSV\n1,2,3", errcode.IncorrectData, "a.b: several columns")
+		expectResult(t, node, "SELECT id FROM "+name, "7")
+	}
+}
