@@ -37,7 +37,8 @@ func (d *valuesDecoder) decodeHeader([]byte, bool) (int, error) {
 func (d *valuesDecoder) checkEnd() error { return nil }
 
 // skipComments consumes white space and SQL comments. rest is empty only if text holds nothing else.
-func skipComments(text []byte) (rest []byte, err error) {
+// As in ClickHouse, comments nest within a value, but not between rows.
+func skipComments(text []byte, isInValue bool) (rest []byte, err error) {
 	for {
 		if text = textvalue.SkipSpace(text); len(text) == 0 || text[0] != '-' && text[0] != '/' {
 			return text, nil
@@ -46,6 +47,9 @@ func skipComments(text []byte) (rest []byte, err error) {
 		switch {
 		case bytes.HasPrefix(text, []byte("--")):
 			_, text, isClosed = bytes.Cut(text, []byte("\n"))
+		case isInValue && bytes.HasPrefix(text, []byte("/*")):
+			length := textvalue.MeasureBlockComment(text)
+			text, isClosed = text[max(length, 0):], length >= 0
 		case bytes.HasPrefix(text, []byte("/*")):
 			_, text, isClosed = bytes.Cut(text[2:], []byte("*/"))
 		case isClosed:
@@ -58,7 +62,7 @@ func skipComments(text []byte) (rest []byte, err error) {
 }
 
 func (d *valuesDecoder) decodeRow(window []byte) (int, error) {
-	text, err := skipComments(window)
+	text, err := skipComments(window, false)
 	switch {
 	case err != nil || len(text) < len(window):
 		return len(window) - len(text), err
@@ -113,7 +117,7 @@ func (d *valuesDecoder) decodeValue(index int, text []byte) (rest []byte, err er
 	if length > 0 && startsWithValueEnd(text[length:]) {
 		return text[length:], nil
 	}
-	if text, err = skipComments(text); err != nil {
+	if text, err = skipComments(text, true); err != nil {
 		return nil, err
 	}
 	expression, rest, err := cutExpression(text)
@@ -190,7 +194,7 @@ func isOversizedInteger(text string) bool {
 func cutExpression(text []byte) (expression, rest []byte, err error) {
 	depth, length := 0, 0
 	for rest = text; ; length = len(text) - len(rest) {
-		if rest, err = skipComments(rest); err != nil || len(rest) == 0 {
+		if rest, err = skipComments(rest, true); err != nil || len(rest) == 0 {
 			return nil, nil, errIncomplete
 		}
 		tokenLength := 1

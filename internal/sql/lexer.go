@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 )
 
 type tokenKind uint8
@@ -97,7 +99,7 @@ func skipSpaceAndComments(text string, offset int) (int, bool) {
 			strings.HasPrefix(rest, "# ") || strings.HasPrefix(rest, "#!"):
 			offset = skipWhile(text, offset, func(c byte) bool { return c != '\n' })
 		case strings.HasPrefix(rest, "/*"):
-			length := measureBlockComment(rest)
+			length := textvalue.MeasureBlockComment(rest)
 			if length < 0 {
 				return offset, false
 			}
@@ -107,25 +109,6 @@ func skipSpaceAndComments(text string, offset int) (int, bool) {
 		}
 	}
 	return offset, true
-}
-
-// measureBlockComment returns the length of the comment at the start of text, or -1. Comments nest.
-func measureBlockComment(text string) int {
-	depth := 0
-	for offset := 0; offset+1 < len(text); offset++ {
-		switch text[offset : offset+2] {
-		case "/*":
-			depth++
-			offset++
-		case "*/":
-			depth--
-			offset++
-			if depth == 0 {
-				return offset + 1
-			}
-		}
-	}
-	return -1
 }
 
 // scanNumber scans a number. A tuple index, as in t.1.2, has no fraction.

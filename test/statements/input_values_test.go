@@ -71,3 +71,11 @@ func TestCSVRefusesEqualFlattenedNames(t *testing.T) {
 		expectResult(t, node, "SELECT id FROM "+name, "7")
 	}
 }
+
+func TestCommentsNestWithinValues(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runStatements(t, node, "CREATE TABLE t (x UInt8) ORDER BY x", "INSERT INTO t VALUES (1 /* a /* b */ ), (2 -- */ )\n, (3\n)",
+		"INSERT INTO t VALUES (/* a /* b */ 9 -- */ 4 +\n 1), /* logs/*.csv */ (6 /* a /* b */ + 2 */)")
+	expectResult(t, node, "SELECT arraySort(groupArray(x)) FROM t", "[1,3,5,6]")
+}

@@ -190,3 +190,22 @@ func expectByte(text []byte, expected byte) ([]byte, error) {
 	}
 	return text[1:], nil
 }
+
+// MeasureBlockComment returns the length of the comment at the start of text, or -1. Comments nest.
+func MeasureBlockComment[T string | []byte](text T) int {
+	depth := 0
+	for offset := 0; offset+1 < len(text); offset++ {
+		switch string(text[offset : offset+2]) {
+		case "/*":
+			depth++
+			offset++
+		case "*/":
+			depth--
+			offset++
+			if depth == 0 {
+				return offset + 1
+			}
+		}
+	}
+	return -1
+}
