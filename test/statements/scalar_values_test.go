@@ -20,3 +20,23 @@ func TestEscapedNullParameterIsText(t *testing.T) {
 		}
 	}
 }
+
+func TestDateOutsideDateTimeSaturates(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runStatements(t, node, "CREATE TABLE t (day Date, time DateTime('Europe/Berlin')) PARTITION BY day ORDER BY day",
+		"INSERT INTO t VALUES (0, 100), (2, 100), (65535, 100)")
+	for query, expected := range map[string]string{
+		"SELECT toDateTime(day, 'Europe/Berlin') AS x FROM t":                   "[82800,169200,1367249504]",
+		"SELECT CAST(day AS DateTime('America/Los_Angeles')) AS x FROM t":       "[28800,201600,1367281904]",
+		"SELECT greatest(day, time) AS x FROM t":                                "[82800,169200,4294854000]",
+		"SELECT if(time > 0, day, time) AS x FROM t":                            "[82800,169200,4294854000]",
+		"SELECT coalesce(toNullable(day), time) AS x FROM t":                    "[82800,169200,4294854000]",
+		"SELECT arrayConcat([day], [time])[1] AS x FROM t":                      "[82800,169200,4294854000]",
+		"SELECT day AS x FROM t UNION DISTINCT SELECT time FROM t":              "[100,82800,169200,4294854000]",
+		"SELECT day AS x FROM t WHERE toDateTime(day, 'Europe/Berlin') < 90000": "[0]",
+		"SELECT day AS x FROM t WHERE if(1, day, time) > 4000000000":            "[65535]",
+	} {
+		expectResult(t, node, "SELECT arraySort(groupArray(toUInt32(x))) FROM ("+query+")", expected)
+	}
+}

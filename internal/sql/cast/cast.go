@@ -31,6 +31,8 @@ const (
 	FloatSeconds
 	// Version3 adds the other corrections after format 2, which stored expressions omit.
 	Version3
+	// SaturatesDates gives a Date after the range of DateTime the last whole day of that range, instead of wrapping.
+	SaturatesDates
 	// inserted adds to Lossless the rules of ConvertInserted. SQL functions lack them, because stored expressions call those.
 	inserted
 	// nullsAreDefaults gives a NULL the default of a target that is not nullable.

@@ -16,6 +16,19 @@ const (
 	maximumSeconds = 253402300799
 )
 
+// lastDayOfDateTime is the last day whose start a DateTime holds in every time zone.
+const lastDayOfDateTime = math.MaxUint32/SecondsPerDay - 1
+
+// ConvertsDateToDateTime reports whether a Date in from, at any depth, is a DateTime in its supertype to.
+func ConvertsDateToDateTime(from, to *column.Type) bool {
+	for index := range min(len(from.Elements), len(to.Elements)) {
+		if ConvertsDateToDateTime(from.Elements[index], to.Elements[index]) {
+			return true
+		}
+	}
+	return from.Kind == column.KindDate && to.Kind == column.KindDateTime
+}
+
 // IsDate reports whether t counts days.
 func IsDate(t *column.Type) bool { return t.Kind == column.KindDate || t.Kind == column.KindDate32 }
 
@@ -122,7 +135,18 @@ func planDateToTime(from, to *column.Type, mode Mode) plan {
 	zone := GetZone(to)
 	toSeconds := chain(planStorage(from, column.Int64), planMap(func(days int64) int64 { return GetDayStart(zone, days) }))
 	if to.Kind == column.KindDateTime {
-		domain := NewLimits(int64(column.ToByte(zone.GetOffset(0) > 0)), math.MaxUint32/SecondsPerDay-1)
+		domain := NewLimits(int64(column.ToByte(zone.GetOffset(0) > 0)), lastDayOfDateTime)
+		if from.Kind == column.KindDate && mode&(Version3|Lossless) == Version3 {
+			toSeconds = planMap(func(days uint16) int64 {
+				if mode&SaturatesDates != 0 {
+					days = min(days, lastDayOfDateTime)
+				}
+				if start := GetDayStart(zone, int64(days)); start >= 0 {
+					return start
+				}
+				return GetDayStart(zone, 1) // East of UTC, this is the first midnight that a DateTime holds.
+			})
+		}
 		return chain(toSeconds, planNarrowing(to, mode)).monotonicIn(domain)
 	}
 	limits, _ := GetLimits(to)

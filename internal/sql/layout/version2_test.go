@@ -23,6 +23,8 @@ func TestStoredExpressionsKeepValuesOfFormat2(t *testing.T) {
 		{"arraySum(arrayConcat([false], [toUInt8(count)]))", 1},
 		{"toYear(toDateTime64(concat(toString(count), '3072000000'), 3)) = 2701", 1},
 		{"toYear(transform(count, [2], [toDateTime64('63072000000', 3)], toDateTime64(0, 3))) = 3968", 1},
+		{"toYear(toDateTime(toDate(count - 2), 'Europe/Berlin')) = 2106", 1},
+		{"toYear(greatest(toDate(65533 + count), toDateTime(0))) = 2013", 1},
 		{formatDeclared("count <=> 1 = 0"), 1},
 		{formatDeclared(formatDeclared("count <=> (1 = 0)")), 0},
 		{formatDeclared(formatDeclared("(count IS DISTINCT FROM 1) <=> 0")), 0},

@@ -59,7 +59,7 @@ func listArrayFunctions() []definition {
 func isArray(k column.Kind) bool { return k == column.KindArray }
 
 func (b *Builder) convertAll(nodes []*Node, t *column.Type) []*Node {
-	return column.MapSlice(nodes, func(node *Node) *Node { return b.convert(node, t) })
+	return column.MapSlice(nodes, func(node *Node) *Node { return b.convertToSupertype(node, t) })
 }
 
 func bindArray(b *Builder, arguments []*Node) *Node {

@@ -108,9 +108,9 @@ func bindExtreme(comparison string) binder {
 		if t.Kind == column.KindBool && len(arguments) == 2 && !t.Nullable {
 			t = column.UInt8
 		}
-		result := b.convert(arguments[0], t)
+		result := b.convertToSupertype(arguments[0], t)
 		for _, argument := range arguments[1:] {
-			next := b.convert(argument, t)
+			next := b.convertToSupertype(argument, t)
 			keeps := b.combine(disjunction, b.toMask(b.call(comparison, result, next)), b.getNullMask(next))
 			if t.Kind.IsFloat() && (len(arguments) > 2 || t.Nullable) && !b.IsVersion1 { // Of two plain numbers, ClickHouse takes a second NaN.
 				isSkipped := b.combine(conjunction, b.toMask(b.call("isNaN", next)), b.invert(b.getNullMask(result)))

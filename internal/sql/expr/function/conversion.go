@@ -179,14 +179,24 @@ func (b *Builder) Convert(node *Node, t *column.Type) *Node {
 }
 
 // convert is an implicit conversion. Unlike CAST, it keeps the value of a UInt8 that becomes a Bool.
-func (b *Builder) convert(node *Node, t *column.Type) *Node {
+func (b *Builder) convert(node *Node, t *column.Type) *Node { return b.convertImplicitly(node, t, 0) }
+
+// convertToSupertype is convert to a common type. As in ClickHouse, a late Date saturates, although it wraps in toDateTime.
+func (b *Builder) convertToSupertype(node *Node, t *column.Type) *Node {
+	if !b.IsVersion2 && cast.ConvertsDateToDateTime(node.Type, t) {
+		return b.convertImplicitly(node, t, cast.SaturatesDates)
+	}
+	return b.convert(node, t)
+}
+
+func (b *Builder) convertImplicitly(node *Node, t *column.Type, mode cast.Mode) *Node {
 	if node.Type.Kind == column.KindUInt8 && t.Kind == column.KindBool {
 		return b.retype(b.convert(node, column.UInt8.WithNullable(t.Nullable)), t)
 	}
 	if b.err == nil && t.Elements != nil && !b.IsVersion2 {
-		return b.retype(b.convertWithMode(node, cast.WidenBooleans(t, node.Type), 0), t)
+		return b.retype(b.convertWithMode(node, cast.WidenBooleans(t, node.Type), mode), t)
 	}
-	return b.convertWithMode(node, t, 0)
+	return b.convertWithMode(node, t, mode)
 }
 
 func (b *Builder) convertWithMode(node *Node, t *column.Type, mode cast.Mode) *Node {

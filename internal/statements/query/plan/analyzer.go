@@ -226,7 +226,8 @@ func (a *analyzer) convertColumn(pipeline *Pipeline, name string, t *column.Type
 		return name, nil
 	}
 	var value sql.Expression = sql.NewIdentifier(name)
-	if !cast.WidenBooleans(t, a.types[name]).Equal(t) { // Unlike CAST, if keeps a UInt8 above 1.
+	// Unlike CAST, if keeps a UInt8 above 1, and saturates a Date.
+	if !cast.WidenBooleans(t, a.types[name]).Equal(t) || cast.ConvertsDateToDateTime(a.types[name], t) {
 		value = sql.NewCall("if", &sql.Literal{Value: false}, newCast(value, t), value)
 	}
 	if t.TimeZone == "" && a.types[name].TimeZone != "" { // CAST would keep that zone. CASE takes the one of its first branch.

@@ -1,0 +1,13 @@
+# WRONG-75: a Date outside the range of DateTime wrapped
+
+**Found by** an independent test of the queries and formats, against ClickHouse 26.7. After an unmatched `LEFT JOIN`, `greatest(date, time)` in Berlin was 2106-02-07.
+`least(toDate('2149-06-06'), time)` was a day of 2013.
+
+**Cause.** The start of the day was narrowed to 32 bits. East of UTC, that of 1970-01-01 is negative.
+
+**Fix.** As in ClickHouse, that day becomes the next midnight in every cast. A day after 2106-02-06 saturates in a conversion to a common type, and still wraps in
+`toDateTime` and `CAST`, as ClickHouse's does. So does a `Date32`. `toUnixTimestamp` of 1970-01-01 east of UTC is that next midnight too, and 0 in ClickHouse.
+
+**Cost.** Keys, TTLs and the defaults of older parts still wrap, because saved rows depend on them.
+
+**Tests.** `TestDateOutsideDateTimeSaturates`; `TestStoredExpressionsKeepValuesOfFormat2` for saved rows.
