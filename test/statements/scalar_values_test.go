@@ -40,3 +40,20 @@ func TestDateOutsideDateTimeSaturates(t *testing.T) {
 		expectResult(t, node, "SELECT arraySort(groupArray(toUInt32(x))) FROM ("+query+")", expected)
 	}
 }
+
+func TestLargeUnixTimeOrNullCountsTicks(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	for call, expected := range map[string]string{
+		"OrNull('1706695200123', 3)":       "2024-01-31 10:00:00.123",
+		"OrZero('1706695200123', 3)":       "2024-01-31 10:00:00.123",
+		"OrNull('1706695200123', 6)":       "1970-01-20 18:04:55.200123",
+		"OrNull('1706695200123456789', 9)": "2024-01-31 10:00:00.123456789",
+		"OrNull('1706695200', 3)":          "2024-01-31 10:00:00.000",
+		"OrNull('253402300799', 3)":        "9999-12-31 23:59:59.000",
+		"OrNull('253402300800', 3)":        "1978-01-11 21:31:40.800",
+		"OrNull('9223372036854775808', 9)": `\N`,
+	} {
+		expectResult(t, node, "SELECT toDateTime64"+call, expected)
+	}
+}

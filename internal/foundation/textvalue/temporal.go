@@ -35,6 +35,9 @@ func (t timestamp) toTicks(zone *Zone, scale int) (int64, error) {
 // zeroTimeSeconds is 0001-01-01 00:00:00, which Go and .NET write for a time that is not set.
 const zeroTimeSeconds = -62135596800
 
+// endOfYear9999 is the first Unix time after the calendar.
+const endOfYear9999 = 253402300800
+
 func newTemporalParser(t *column.Type, options Options) Parser {
 	zone, err := LoadZone(t.TimeZone)
 	if err != nil {
@@ -57,6 +60,11 @@ func newTemporalParser(t *column.Type, options Options) Parser {
 			// Ticks that resemble YYYYMMDDhhmmss, and would be after the year 2500, are ambiguous.
 			isAmbiguous := options.Lenient && len(text) >= max(compactTimeLength, t.Scale+11) && isCompactTime(text)
 			if err == nil && (ticks < 0 || len(text) < 10 || len(text)%3 != 1) && !isAmbiguous {
+				return ticks, nil
+			}
+		}
+		if options.ChecksUnixUnit && options.TimeSyntax == BasicSyntax && t.Scale > 0 && countDigits(text) == len(text) {
+			if ticks, err := parseInteger[int64](text, 0, math.MaxInt64); err == nil && ticks >= endOfYear9999 && ticks/int64(powersOfTen[t.Scale]) < endOfYear9999 {
 				return ticks, nil
 			}
 		}
@@ -198,7 +206,6 @@ func IsAmbiguousUnixTime(text []byte) bool {
 // parseUnixTime takes the unit from digitCount, the length of the integer part: up to 11 digits are
 // seconds, and each further three select milliseconds, microseconds and nanoseconds.
 func parseUnixTime(text []byte, digitCount int) (timestamp, error) {
-	const endOfYear9999 = 253402300800
 	number, err := parseScaled(text, 9-min(max(digitCount-9, 0)/3*3, 9))
 	if err != nil || number.magnitude.High >= 1e9 {
 		return timestamp{}, ErrOutOfRange

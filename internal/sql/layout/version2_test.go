@@ -25,6 +25,7 @@ func TestStoredExpressionsKeepValuesOfFormat2(t *testing.T) {
 		{"toYear(transform(count, [2], [toDateTime64('63072000000', 3)], toDateTime64(0, 3))) = 3968", 1},
 		{"toYear(toDateTime(toDate(count - 2), 'Europe/Berlin')) = 2106", 1},
 		{"toYear(greatest(toDate(65533 + count), toDateTime(0))) = 2013", 1},
+		{"isNull(toDateTime64OrNull(concat('170669520012', toString(count)), 3))", 1},
 		{formatDeclared("count <=> 1 = 0"), 1},
 		{formatDeclared(formatDeclared("count <=> (1 = 0)")), 0},
 		{formatDeclared(formatDeclared("(count IS DISTINCT FROM 1) <=> 0")), 0},
