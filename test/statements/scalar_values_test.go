@@ -57,3 +57,24 @@ func TestLargeUnixTimeOrNullCountsTicks(t *testing.T) {
 		expectResult(t, node, "SELECT toDateTime64"+call, expected)
 	}
 }
+
+func TestInIgnoresMembersOutsideTypeOfKey(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	const keys = "WITH materialize(toDate('2079-06-07')) AS day, materialize(CAST('a' AS Enum8('a' = 1))) AS member SELECT "
+	for condition, expected := range map[string]string{
+		"day IN (SELECT toDate32('1900-01-01'))":               "0",
+		"(day, 1) IN (SELECT toDate32('1900-01-01'), 1)":       "0",
+		"day IN (toDate32('1900-01-01'))":                      "0",
+		"day IN (toDateTime64('1900-01-01 00:00:00', 3))":      "0",
+		"day IN (SELECT toDate32('2079-06-07'))":               "1",
+		"day IN (toDateTime64('2079-06-07 10:00:00', 3))":      "1",
+		"member IN (SELECT '1')":                               "0",
+		"[member] IN (SELECT ['1'])":                           "0",
+		"member IN (SELECT 'a')":                               "1",
+		"toNullable(member) IN (SELECT toFixedString('a', 2))": "1",
+		"member IN ('1')":                                      "1",
+	} {
+		expectResult(t, node, keys+condition, expected)
+	}
+}

@@ -26,6 +26,7 @@ func TestStoredExpressionsKeepValuesOfFormat2(t *testing.T) {
 		{"toYear(toDateTime(toDate(count - 2), 'Europe/Berlin')) = 2106", 1},
 		{"toYear(greatest(toDate(65533 + count), toDateTime(0))) = 2013", 1},
 		{"isNull(toDateTime64OrNull(concat('170669520012', toString(count)), 3))", 1},
+		{"toDate(65533 + count) IN (toDate32('1969-12-31'))", 1},
 		{formatDeclared("count <=> 1 = 0"), 1},
 		{formatDeclared(formatDeclared("count <=> (1 = 0)")), 0},
 		{formatDeclared(formatDeclared("(count IS DISTINCT FROM 1) <=> 0")), 0},

@@ -64,11 +64,13 @@ func (b *Builder) widenKeys(keys []*Node, setTypes []*column.Type) {
 	}
 }
 
-// widenKeyType follows equality, which ignores the padding of a FixedString and takes a date as its midnight.
+// widenKeyType follows equality, which ignores the padding of a FixedString, takes a date as its midnight, and an enum as its name.
 func widenKeyType(key, member *column.Type) *column.Type {
 	switch {
 	case key.Kind == column.KindFixedString && member.Kind == key.Kind && key.Length < member.Length:
 		return member.Base().WithNullable(key.Nullable)
+	case key.Kind.IsEnum() && member.Kind.IsString():
+		return column.String.WithNullable(key.Nullable)
 	case cast.IsDate(key) && hasTimeOfDay(member.Kind):
 		return &column.Type{Kind: column.KindDateTime64, TimeZone: member.TimeZone, Nullable: key.Nullable}
 	case key.Elements == nil || member.Kind != key.Kind || len(member.Elements) != len(key.Elements):
@@ -144,7 +146,7 @@ func (b *Builder) findInSets(keys []*Node, sets []Set) *Node {
 	chunkRows := max(setChunkBytes/memberBytes, 1)
 	for _, set := range sets {
 		for start := 0; start == 0 || start < set.Block.RowCount; start += chunkRows {
-			members, err := convertSet(Set{set.Types, set.Block.Slice(start, min(start+chunkRows, set.Block.RowCount))}, types)
+			members, err := b.convertSet(Set{set.Types, set.Block.Slice(start, min(start+chunkRows, set.Block.RowCount))}, types)
 			if err != nil {
 				return b.Fail(err)
 			}
@@ -215,7 +217,7 @@ func prepareDenseLookup(members column.Vector) func() graph.Kernel {
 }
 
 // convertSet converts the rows of set to types, and drops those that no key can be equal to.
-func convertSet(set Set, types []*column.Type) (*column.Block, error) {
+func (b *Builder) convertSet(set Set, types []*column.Type) (*column.Block, error) {
 	if len(set.Types) == 1 && set.Types[0].Kind == column.KindNothing {
 		return column.NewBlock(column.MapSlice(types, func(t *column.Type) column.Field { return column.Field{Type: t} })), nil
 	}
@@ -228,7 +230,7 @@ func convertSet(set Set, types []*column.Type) (*column.Block, error) {
 	isKept := slices.Repeat([]uint8{1}, set.Block.RowCount)
 	result := &column.Block{}
 	for index, t := range types {
-		members, err := convertMembers(set.Block.Vectors[index], set.Types[index], t)
+		members, err := b.convertMembers(set.Block.Vectors[index], set.Types[index], t)
 		if err != nil {
 			return nil, errcode.New(errcode.TypeMismatch, "right side of IN: %w", err)
 		}
@@ -241,10 +243,16 @@ func convertSet(set Set, types []*column.Type) (*column.Block, error) {
 }
 
 // convertMembers converts values to t. A value that t cannot hold becomes NULL.
-func convertMembers(values column.Vector, from, t *column.Type) (*column.Nullable, error) {
+func (b *Builder) convertMembers(values column.Vector, from, t *column.Type) (*column.Nullable, error) {
 	mode := cast.Lossless | cast.DefaultOnFailure
 	switch {
-	case from.Kind.IsTemporal() && cast.IsDate(t):
+	case from.Kind == column.KindDateTime64 && t.Kind == column.KindDate && !b.IsVersion2:
+		days, err := b.convertMembers(values, from, column.Date32)
+		if err != nil {
+			return nil, err
+		}
+		values, from = days, column.Date32.WithNullable(true)
+	case from.Kind.IsTemporal() && cast.IsDate(t) && (from.Kind != column.KindDate32 || b.IsVersion2):
 		mode = cast.DefaultOnFailure
 	case from.Kind.IsString() && !t.Kind.IsEnum() && !t.Kind.IsString():
 		mode = cast.Lossless // Malformed text is an error.
