@@ -78,3 +78,20 @@ func TestInIgnoresMembersOutsideTypeOfKey(t *testing.T) {
 		expectResult(t, node, keys+condition, expected)
 	}
 }
+
+func TestOtherFieldDecidesEqualityOfTupleWithNull(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	for condition, expected := range map[string]string{
+		"(number, 2) = (100, NULL)":                   "0",
+		"(number, 2) = (NULL, 3)":                     "0",
+		"(number, 2) != (100, NULL)":                  "1",
+		"NOT ((number, NULL) = (100, 2))":             "1",
+		"(number, 2) = (0, NULL)":                     `\N`,
+		"(number, 2) < (100, NULL)":                   `\N`,
+		"(1, 2) = (100, NULL)":                        `\N`,
+		"toTypeName((number, number) = (NULL, NULL))": "Nullable(UInt8)",
+	} {
+		expectResult(t, node, "SELECT "+condition+" FROM numbers(1)", expected)
+	}
+}

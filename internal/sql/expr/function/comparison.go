@@ -188,13 +188,21 @@ func (o ordering) compareTuples(b *Builder, left, right *Node) *Node {
 	if len(left.Type.Elements) != len(right.Type.Elements) {
 		return b.refuseTypes(left, right)
 	}
+	// In ClickHouse, a literal NULL decides an ordering, and any comparison of two constants.
+	isDecidedByNull := o != equal && o != notEqual || left.IsConstant() && right.IsConstant() || b.IsVersion2
 	var result *Node
 	for index := range slices.Backward(left.Type.Elements) {
 		l, r := b.getField(left, index), b.getField(right, index)
-		compare := func(accepted ordering) *Node { return b.call(namesByOrdering[accepted], l, r) }
+		hasNull := isNullLiteral(l) || isNullLiteral(r)
+		compare := func(accepted ordering) *Node {
+			if hasNull {
+				return newDefault(column.UInt8.WithNullable(true))
+			}
+			return b.call(namesByOrdering[accepted], l, r)
+		}
 		switch {
-		case isNullLiteral(l) || isNullLiteral(r):
-			return newDefault(column.UInt8.WithNullable(true))
+		case hasNull && isDecidedByNull:
+			return compare(o)
 		case result == nil:
 			result = compare(o)
 		case o == equal:
