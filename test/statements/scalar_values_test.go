@@ -95,3 +95,23 @@ func TestOtherFieldDecidesEqualityOfTupleWithNull(t *testing.T) {
 		expectResult(t, node, "SELECT "+condition+" FROM numbers(1)", expected)
 	}
 }
+
+func TestIfKeepsPaddingOfFixedString(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	for expression, expected := range map[string]string{
+		"if(number = 0, padded, 'b')":                       "610000",
+		"if(0, 'b', padded)":                                "610000",
+		"if(number = 1, padded, toFixedString('b', 2))":     "6200",
+		"if(number = 0, toLowCardinality(padded), 'b')":     "610000",
+		"if(number = 0, (padded, 1), ('b', 1)).1":           "610000",
+		"ifNull(toNullable(padded), 'b')":                   "610000",
+		"if(1, (padded, 1), ('b', 1)).1":                    "61",
+		"if(number = 0, [padded], ['b'])[1]":                "61",
+		"multiIf(number = 0, padded, number = 5, 'c', 'b')": "61",
+		"CASE number WHEN 0 THEN padded ELSE 'b' END":       "61",
+		"transform(number, [5], ['b'], padded)":             "61",
+	} {
+		expectResult(t, node, "WITH toFixedString(materialize('a'), 3) AS padded SELECT hex("+expression+") FROM numbers(1)", expected)
+	}
+}

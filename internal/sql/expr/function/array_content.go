@@ -270,5 +270,9 @@ func bindTransform(b *Builder, arguments []*Node) *Node {
 		return b.fail(errcode.BadArguments, "expected two constant arrays of equal length")
 	}
 	index := b.call("indexOf", from, value)
-	return b.call("if", index, b.call("arrayElement", to, index), append(arguments, value)[3])
+	operands := []*Node{index, b.call("arrayElement", to, index), append(arguments, value)[3]}
+	if branches := operands[1:]; !slices.Equal(b.preservePadding(operands), operands) {
+		copy(branches, b.convertAll(branches, b.findSupertype(branches...))) // Unlike if, transform removes the padding of a FixedString.
+	}
+	return b.call("if", operands...)
 }

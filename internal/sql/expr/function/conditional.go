@@ -47,7 +47,39 @@ func (b *Builder) findSupertype(nodes ...*Node) *column.Type {
 	return b.fail(errcode.NoCommonType, "%w", err).Type
 }
 
-func bindMultiIf(b *Builder, arguments []*Node) *Node { return b.bindBranches(arguments, true) }
+func bindMultiIf(b *Builder, arguments []*Node) *Node {
+	return b.bindBranches(b.preservePadding(arguments), true)
+}
+
+// preservePadding retypes the FixedString branches of a single condition whose result is a String. ClickHouse's if keeps their
+// padding, which a conversion removes. It does so for the fields of tuples too, unless the condition is constant.
+func (b *Builder) preservePadding(arguments []*Node) []*Node {
+	if b.IsVersion2 || len(arguments) != 3 || arguments[0].IsConstant() && arguments[1].Type.Kind == column.KindTuple {
+		return arguments
+	}
+	result := slices.Clone(arguments)
+	for index := 1; index <= 2; index++ {
+		if t := getPaddedBranchType(arguments[index].Type, arguments[3-index].Type); !t.Equal(arguments[index].Type) {
+			result[index] = b.retype(arguments[index], t)
+		}
+	}
+	return result
+}
+
+// getPaddedBranchType returns t with String for each FixedString that is another string type in other.
+func getPaddedBranchType(t, other *column.Type) *column.Type {
+	result := *t
+	switch {
+	case t.Kind == column.KindFixedString && other.Kind.IsString() && t.Length != other.Length:
+		result.Kind, result.Length = column.KindString, 0
+	case t.Kind == column.KindTuple && other.Kind == t.Kind && len(other.Elements) == len(t.Elements):
+		result.Elements = make([]*column.Type, len(t.Elements))
+		for index, element := range t.Elements {
+			result.Elements[index] = getPaddedBranchType(element, other.Elements[index])
+		}
+	}
+	return &result
+}
 
 // bindBranches binds the arguments of multiIf. With keepsBranchZone, a branch that the only condition always selects keeps its time zone.
 func (b *Builder) bindBranches(arguments []*Node, keepsBranchZone bool) *Node {
@@ -93,7 +125,7 @@ func bindCoalesce(b *Builder, arguments []*Node) *Node {
 	for _, argument := range arguments[:len(arguments)-1] {
 		branches = append(branches, b.invert(b.getNullMask(argument)), b.unwrap(argument))
 	}
-	return b.bindBranches(append(branches, arguments[len(arguments)-1]), b.IsVersion2)
+	return b.bindBranches(b.preservePadding(append(branches, arguments[len(arguments)-1])), b.IsVersion2)
 }
 
 // bindExtreme returns the binder of greatest or least, which skip NULLs.
