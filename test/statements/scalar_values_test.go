@@ -115,3 +115,16 @@ func TestIfKeepsPaddingOfFixedString(t *testing.T) {
 		expectResult(t, node, "WITH toFixedString(materialize('a'), 3) AS padded SELECT hex("+expression+") FROM numbers(1)", expected)
 	}
 }
+
+func TestFillOfDecimalUsesWrittenDigits(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	for clause, expected := range map[string]string{
+		"WITH FILL STEP 0.29":                   "[0,0.29,0.58,0.87,1]",
+		"DESC WITH FILL STEP -0.29":             "[1,0.71,0.42,0.13,0]",
+		"WITH FILL FROM 0.57 TO 1.15 STEP 0.57": "[0,0.57,1,1.14]",
+		"WITH FILL TO 3":                        "[0,1,2]",
+	} {
+		expectResult(t, node, "SELECT groupArray(x) FROM (SELECT toDecimal64(number, 2) AS x FROM numbers(2) ORDER BY x "+clause+")", expected)
+	}
+}

@@ -84,7 +84,15 @@ func newFillBound(e sql.Expression, t *column.Type) Expression {
 	if t.Kind.IsInteger() {
 		return Expression{sql.NewCall("accurateCast", e, &sql.Literal{Value: t.String()})}
 	}
-	return Expression{newCast(e, t)}
+	return Expression{newCast(preserveDecimalDigits(e, t), t)}
+}
+
+// preserveDecimalDigits converts the constant e through its text if t is a Decimal, because CAST truncates the float 0.29 to 0.28.
+func preserveDecimalDigits(e sql.Expression, t *column.Type) sql.Expression {
+	if t.Kind != column.KindDecimal {
+		return e
+	}
+	return newCast(sql.NewCall("toString", e), column.DecimalOf(cast.Wide.Precision, t.Scale))
 }
 
 // resolveFillStep sets fill.Next for a key of type t, and checks the direction of step.
@@ -94,7 +102,7 @@ func (s *selectAnalyzer) resolveFillStep(fill *Fill, step sql.Expression, t *col
 		count = interval.Arguments[0]
 	} else if t.Kind == column.KindDecimal || t.Kind == column.KindDateTime64 { // The step can have a fraction.
 		decimal := column.DecimalOf(cast.Wide.Precision, t.Scale)
-		key, step = newCast(key, decimal), newCast(step, decimal)
+		key, step = newCast(key, decimal), newCast(preserveDecimalDigits(step, t), decimal)
 		count = step
 	}
 	fill.Next = Expression{newCast(sql.NewCall("plus", key, step), t)}
