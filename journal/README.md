@@ -157,6 +157,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-68](WRONG-68.md): The indentation after FORMAT became a row
 - [WRONG-69](WRONG-69.md): A Unix time was read in the wrong unit
 - [WRONG-70](WRONG-70.md): An exported Unix time was loaded as a date
+- [WRONG-71](WRONG-71.md): A Parquet map exchanged its keys and values
 - [WRONG-72](WRONG-72.md): An escaped \N in a parameter became NULL
 - [WRONG-73](WRONG-73.md): Two tuple fields with one flattened name got the same CSV value
 - [WRONG-74](WRONG-74.md): Comments did not nest within VALUES

@@ -37,14 +37,21 @@ func removeNullFlags(t *column.Type, vector column.Vector, target *column.Type) 
 	case *column.Tuple:
 		result.Elements = slices.Clone(t.Elements)
 		for index := range t.Elements {
-			targetIndex := index
-			if t.FieldNames != nil && target.FieldNames != nil {
-				targetIndex = slices.Index(target.FieldNames, t.FieldNames[index])
-			}
-			if targetIndex >= 0 && targetIndex < len(target.Elements) {
-				result.Elements[index], v.Fields[index] = removeNullFlags(t.Elements[index], v.Fields[index], target.Elements[targetIndex])
+			if targetElement := findTargetField(t, index, target); targetElement != nil {
+				result.Elements[index], v.Fields[index] = removeNullFlags(t.Elements[index], v.Fields[index], targetElement)
 			}
 		}
 	}
 	return &result, vector
+}
+
+// findTargetField returns the type in target to which the field of tuple with the given index converts, or nil.
+func findTargetField(tuple *column.Type, index int, target *column.Type) *column.Type {
+	if tuple.FieldNames != nil && target.FieldNames != nil {
+		index = slices.Index(target.FieldNames, tuple.FieldNames[index])
+	}
+	if index < 0 || index >= len(target.Elements) {
+		return nil
+	}
+	return target.Elements[index]
 }

@@ -52,6 +52,9 @@ func (r *parquetReader) Read() (*Batch, error) {
 		default:
 			var batch *Batch
 			if batch, r.err = newTypedBatch("Parquet", fields, block, r.skippedNames, r.rowCount, r.options); r.err == nil {
+				r.err = matchMapEntries(batch, r.options)
+			}
+			if r.err == nil {
 				replaceNestedNulls(batch, r.options)
 				r.splitter, r.rowCount = newBatchSplitter(batch, r.options), r.rowCount+block.RowCount
 				r.options.noteLegacyBatch(r.rowCount - r.file.CountReadGroupRows())

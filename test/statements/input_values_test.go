@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -78,4 +79,30 @@ func TestCommentsNestWithinValues(t *testing.T) {
 	runStatements(t, node, "CREATE TABLE t (x UInt8) ORDER BY x", "INSERT INTO t VALUES (1 /* a /* b */ ), (2 -- */ )\n, (3\n)",
 		"INSERT INTO t VALUES (/* a /* b */ 9 -- */ 4 +\n 1), /* logs/*.csv */ (6 /* a /* b */ + 2 */)")
 	expectResult(t, node, "SELECT arraySort(groupArray(x)) FROM t", "[1,3,5,6]")
+}
+
+func TestParquetMapEntriesMatchByName(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	const reversed = "Array(Tuple(value String, key String))"
+	for index, test := range []struct{ value, columnType, expected string }{
+		{"map('k', 'v')", reversed, "[('v','k')]"},
+		{"map('k', CAST(NULL AS Nullable(UInt8)))", "Array(Tuple(value UInt8, key String))", "[(0,'k')]"},
+		{"map(1, [map('k', 'v')])", "Map(UInt8, Array(" + reversed + "))", "{1:[[('v','k')]]}"},
+		{"CAST((1, map('k', 'v')) AS Tuple(a UInt8, b Map(String, String)))", "Tuple(b " + reversed + ", a UInt8)", "([('v','k')],1)"},
+		{"map('k', 'v')", "Array(Tuple(key String, value String))", "[('k','v')]"},
+		{"map('k', 'v')", "Array(Tuple(name String, text String))", "[('k','v')]"},
+		{"CAST([('k', 'v')] AS Array(Tuple(key String, value String)))", "Map(String, String)", "{'k':'v'}"},
+		{"map('k', 'v')", "Array(Tuple(Value String, Key String))", ""},
+		{"CAST([('v', 'k')] AS " + reversed + ")", "Map(String, String)", ""},
+	} {
+		name := fmt.Sprint("t", index)
+		runStatements(t, node, "CREATE TABLE "+name+" (x "+test.columnType+") ORDER BY tuple()")
+		export := node.MustExecuteWithRetries(t, client.Request{Query: "SELECT " + test.value + " AS x FORMAT Parquet"}).Body
+		_, err := node.Execute(t, client.Request{Query: "INSERT INTO " + name + " FORMAT Parquet", Data: export})
+		if isRefused := errcode.Is(err, errcode.IncorrectData) || errcode.Is(err, errcode.CannotConvertType); isRefused != (test.expected == "") {
+			t.Errorf("%s into %s: error %v, expected the rows %q", test.value, test.columnType, err, test.expected)
+		}
+		expectResult(t, node, "SELECT x FROM "+name, test.expected)
+	}
 }
