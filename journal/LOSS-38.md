@@ -12,10 +12,12 @@ That covers random defaults, and the results of queries that 9e569eb stored.
 Refusing the `ADD COLUMN` was rejected on paper: it needs a scan of every shard with inserts stopped, and does nothing for existing tables.
 
 **Cost.** One more pass over each column with an expression; not timed. An insert whose default overflows is refused, also if it repeats one from before the column or the upgrade.
-Text formats still refuse such values, so their export needs `Native`.
+
+**Text formats** follow the same rule for a column with an expression: their parsers accept what the vector holds, and the insert checks the range. The error then
+names the row and the column, but not the line. A date as text needs a year of four digits. A dropped column keeps such a value too, because it identifies a retry.
 
 **Test.** `TestComputedValueOutsideItsTypeIsRefusedOrExported`.
-`TestExpectedFailureTextExportOfDefaultOutsideItsTypeIsRefused` shows the text export.
+`TestTextExportOfDefaultOutsideItsTypeLoads` and `TestRetryOfTextOutsideTypeOfDroppedColumnIsDuplicate` cover text.
 
 **Open sibling.** Without that scan, `ADD COLUMN x Enum8('a' = 1) DEFAULT n` is also accepted beside a row whose `n` is 2. Reads of `x` and exports then fail:
 `TestExpectedFailureAddedDefaultFailsForOlderRow`.

@@ -64,10 +64,17 @@ func (c *columnBuilder) commitValue() {
 	}
 }
 
+// getTextOptions also skips the ranges of a dropped field, whose value identifies the retry of an insert that stored it.
+func (c *columnBuilder) getTextOptions() textvalue.Options {
+	options, defersCheck := c.batch.getTextOptions(), c.batch.options.DefersTextRangeCheck
+	options.SkipsRanges = c.isDropped || defersCheck != nil && defersCheck(c.field)
+	return options
+}
+
 // parseText sets the current row from the plain spelling of a value.
 func (c *columnBuilder) parseText(text []byte) error {
 	if c.parse == nil {
-		c.parse = textvalue.NewParser(c.baseType, c.batch.getTextOptions())
+		c.parse = textvalue.NewParser(c.baseType, c.getTextOptions())
 	}
 	err := c.parse(c.beginValue(), text)
 	c.commitValue()

@@ -62,6 +62,12 @@ func defineCSVReader(header headerKind) func(io.Reader, ReaderOptions) Reader {
 		fields, nameCounts := options.Fields, map[string]int{}
 		countFlattenedNames(nameCounts, fields)
 		options.Fields = flattenTuples(nil, fields)
+		if defersCheck := options.DefersTextRangeCheck; defersCheck != nil {
+			deferred := flattenTuples(nil, slices.DeleteFunc(slices.Clone(fields), func(field column.Field) bool { return !defersCheck(field) }))
+			options.DefersTextRangeCheck = func(field column.Field) bool {
+				return slices.ContainsFunc(deferred, func(other column.Field) bool { return other.Name == field.Name && other.Type.Equal(field.Type) })
+			}
+		}
 		return &tupleAssembler{newDelimitedReader(dialectCSV, header, source, options, fields), slices.Concat(fields, options.DroppedFields), nameCounts}
 	}
 }

@@ -53,6 +53,8 @@ type ReaderOptions struct {
 	IsMaterialized func(name string) bool
 	// DefersRangeCheck, if not nil, selects the fields of binary input whose Decimal and Date32 values the caller checks.
 	DefersRangeCheck func(column.Field) bool
+	// DefersTextRangeCheck is DefersRangeCheck for text input.
+	DefersTextRangeCheck func(column.Field) bool
 	// RecordColumnNames, if not nil, is called if the input names its columns.
 	RecordColumnNames func()
 	// RecordLegacyBatch, if not nil, gets the rows at which the reader of data format 2 began a batch, in ascending order. It can omit row 0, and repeat one.

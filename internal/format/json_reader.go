@@ -322,6 +322,7 @@ func (d *jsonDecoder) decodeValue(c *jsonColumn, text []byte) (rest []byte, err 
 		rest, err = text[len("null"):], c.setNull()
 	} else {
 		if c.parseJSON == nil {
+			d.textOptions = c.getTextOptions()
 			c.parseJSON = d.newParser(c.baseType)
 		}
 		rest, err = c.parseJSON(c.beginValue(), text)

@@ -17,6 +17,8 @@ type jsonParser func(destination column.Vector, text []byte) (rest []byte, err e
 type jsonParserFactory struct {
 	jsonSkipper
 	builder *batchBuilder
+	// textOptions are those of the column whose parser is being created.
+	textOptions textvalue.Options
 	// hasUnnamedSkip says that the current row has a skipped value that its key does not locate. The whole row is then recorded.
 	hasUnnamedSkip bool
 }
@@ -42,7 +44,7 @@ func (f *jsonParserFactory) newElementParser(t *column.Type) jsonParser {
 
 // newParser returns a parser for t, which is not nullable. Every type accepts its text in a JSON string.
 func (f *jsonParserFactory) newParser(t *column.Type) jsonParser {
-	parseString := textvalue.NewParser(t, f.builder.getTextOptions())
+	parseString := textvalue.NewParser(t, f.textOptions)
 	readsEmptyAsZero := t.Kind.IsInteger() && t.Kind != column.KindBool || t.Kind == column.KindDecimal // As in ClickHouse.
 	var parseOther jsonParser
 	switch t.Kind {
@@ -71,7 +73,7 @@ func (f *jsonParserFactory) newParser(t *column.Type) jsonParser {
 
 // newUnquotedParser parses numbers and booleans. A string column takes the text of any JSON value.
 func (f *jsonParserFactory) newUnquotedParser(t *column.Type) jsonParser {
-	options := f.builder.getTextOptions()
+	options := f.textOptions
 	options.NumberLiteral = true
 	parse := textvalue.NewParser(t, options)
 	return func(destination column.Vector, text []byte) ([]byte, error) {
@@ -97,7 +99,7 @@ func (f *jsonParserFactory) newArrayParser(t *column.Type) jsonParser {
 }
 
 func (f *jsonParserFactory) newMapParser(t *column.Type) jsonParser {
-	parseKey, parseValue := textvalue.NewParser(t.Elements[0], f.builder.getTextOptions()), f.newReservingParser(t.Elements[1])
+	parseKey, parseValue := textvalue.NewParser(t.Elements[0], f.textOptions), f.newReservingParser(t.Elements[1])
 	return func(destination column.Vector, text []byte) ([]byte, error) {
 		array := destination.(*column.Array)
 		defer array.FinishValue()

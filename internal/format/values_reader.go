@@ -139,7 +139,7 @@ func (d *valuesDecoder) decodeExpression(index int, expression []byte) error {
 		return nil
 	}
 	if d.parsers[index] == nil {
-		d.parsers[index] = textvalue.NewLiteralParser(c.baseType, d.builder.getTextOptions())
+		d.parsers[index] = textvalue.NewLiteralParser(c.baseType, c.getTextOptions())
 	}
 	rest, err := d.parsers[index](c.beginValue(), expression)
 	if err == nil && len(rest) == 0 {

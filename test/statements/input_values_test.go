@@ -106,3 +106,38 @@ func TestParquetMapEntriesMatchByName(t *testing.T) {
 		expectResult(t, node, "SELECT x FROM "+name, test.expected)
 	}
 }
+
+func TestTextExportOfDefaultOutsideItsTypeLoads(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runStatements(t, node, "CREATE TABLE source (cost Decimal(9, 2)) ORDER BY cost", "INSERT INTO source VALUES (1), (6000000)",
+		`ALTER TABLE source ADD COLUMN total Decimal(9, 2) DEFAULT cost * 2, ADD COLUMN refund Nullable(Decimal(18, 11)) DEFAULT toDecimal64(cost, 11) * -2,
+			ADD COLUMN wide Decimal(38, 31) DEFAULT toDecimal128(cost, 31) * 2, ADD COLUMN totals Array(Decimal(9, 2)) DEFAULT [cost * 2],
+			ADD COLUMN pair Tuple(String, Decimal(9, 2)) DEFAULT ('a', cost * 2), ADD COLUMN entries Map(String, Decimal(9, 2)) DEFAULT map('a', cost * 2),
+			ADD COLUMN day Date32 DEFAULT toDate32('2299-01-01') + intDiv(toInt32(cost), 1000)`)
+	expected := node.Query(t, "SELECT * FROM source ORDER BY cost")
+	for _, name := range []string{"TSV", "CSV", "CSVWithNames", "TSVWithNamesAndTypes", "JSONEachRow", "JSONCompact", "Values"} {
+		runStatements(t, node, "CREATE TABLE t"+name+" AS source", "INSERT INTO t"+name+" FORMAT "+name+"\n"+node.Query(t, "SELECT * FROM source FORMAT "+name))
+		if actual := node.Query(t, "SELECT * FROM t"+name+" ORDER BY cost"); actual != expected {
+			t.Errorf("rows from %s: %s, expected %s", name, actual, expected)
+		}
+	}
+	// These are not the results of the defaults. The last three equal them after a wrap to the width of the type.
+	for _, test := range [][2]string{
+		{"total", "12000001"}, {"day", "2400-01-01"}, {"totals", "[12000001]"},
+		{"total", "54949672.96"}, {"refund", "172467440.73709551616"}, {"wide", "46028236.6920938463463374607431768211456"},
+	} {
+		row := node.Query(t, "SELECT * EXCEPT ("+test[0]+"), '"+test[1]+"' AS "+test[0]+" FROM source WHERE cost > 1 FORMAT TSVWithNames")
+		expectError(t, node, "INSERT INTO source FORMAT TSVWithNames\n"+row, errcode.IncorrectData, test[0])
+	}
+	expectError(t, node, "INSERT INTO source (cost) SETTINGS insert_allow_materialized_columns = 1 FORMAT CSV\n12000000", errcode.IncorrectData, "cost")
+}
+
+func TestRetryOfTextOutsideTypeOfDroppedColumnIsDuplicate(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	const insert = "INSERT INTO t FORMAT CSVWithNames\nid,cost,total\n1,6000000,12000000"
+	runStatements(t, node, "CREATE TABLE t (id UInt8, cost Decimal(9, 2), total Decimal(9, 2) DEFAULT cost * 2) ENGINE = ReplicatedMergeTree ORDER BY id",
+		insert, "ALTER TABLE t DROP COLUMN total", insert)
+	expectResult(t, node, "SELECT count() FROM t", "1")
+}

@@ -12,20 +12,34 @@ const maxDecimalDigits = 38
 
 // scaledNumber is a decimal number multiplied by a power of ten.
 type scaledNumber struct {
-	magnitude   column.Int128
-	digitCount  int // Of magnitude, without leading zeros.
-	isNegative  bool
-	isTruncated bool // A nonzero digit was dropped.
+	magnitude     column.Int128
+	digitCount    int // Of magnitude, without leading zeros.
+	isNegative    bool
+	isTruncated   bool // A nonzero digit was dropped.
+	hasOverflowed bool // The magnitude is above 2^127, and can have wrapped.
 }
 
 func (n *scaledNumber) appendDigit(digit byte) {
 	if n.digitCount == 0 && digit == 0 {
 		return
 	}
+	n.hasOverflowed = n.hasOverflowed || n.magnitude.High > 1<<63/10
 	high, low := bits.Mul64(n.magnitude.Low, 10)
 	low, carry := bits.Add64(low, uint64(digit), 0)
 	n.magnitude = column.Int128{Low: low, High: n.magnitude.High*10 + high + carry}
 	n.digitCount++
+}
+
+// fitsInBits reports whether a signed integer of 32, 64 or 128 bits holds n.
+func (n *scaledNumber) fitsInBits(bitCount int) bool {
+	largest := n.magnitude
+	if n.isNegative && !largest.IsZero() {
+		largest = largest.Sub(column.NewInt128(1))
+	}
+	if bitCount == 128 {
+		return !n.hasOverflowed && !largest.IsNegative()
+	}
+	return !n.hasOverflowed && largest.High == 0 && bits.Len64(largest.Low) < bitCount
 }
 
 // parseScaled returns the integer part of text times 10^scale. text can have an exponent.
@@ -63,7 +77,7 @@ func parseScaled(text []byte, scale int) (scaledNumber, error) {
 	for ; remainingDigits > 0; remainingDigits-- {
 		number.appendDigit(0)
 	}
-	if number.digitCount > maxDecimalDigits {
+	if number.digitCount > maxDecimalDigits && !number.fitsInBits(128) {
 		return number, ErrOutOfRange
 	}
 	return number, nil
@@ -109,7 +123,7 @@ func newDecimalParser(t *column.Type, options Options) Parser {
 		if err != nil {
 			return err
 		}
-		if number.digitCount > t.Precision {
+		if number.digitCount > t.Precision && (!options.SkipsRanges || !number.fitsInBits(8*destination.(column.FixedWidth).Width())) {
 			return ErrOutOfRange
 		}
 		value := number.magnitude

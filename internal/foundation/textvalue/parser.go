@@ -47,8 +47,10 @@ type Options struct {
 	CompactTimes bool
 	// ChecksUnixUnit refuses a Unix time whose unit is ambiguous. In BasicSyntax, it reads an integer that is too large for seconds as ticks.
 	ChecksUnixUnit bool
-	DateOrder      DateOrder
-	TimeSyntax     TimeSyntax
+	// SkipsRanges accepts every Decimal and Date32 that the vector holds. The caller checks the range of the type.
+	SkipsRanges bool
+	DateOrder   DateOrder
+	TimeSyntax  TimeSyntax
 	// ReservePadding, if not nil, can refuse the bytes of a default or of padding, which the text does not bound.
 	ReservePadding func(sizeBytes int) error
 	// ReserveElements, if not nil, is called after every elementsPerReservation elements of arrays or maps, and can refuse them.

@@ -84,6 +84,9 @@ func newTemporalParser(t *column.Type, options Options) Parser {
 	case column.KindDate:
 		return newRangeParser[uint16](parseDays, 0, math.MaxUint16)
 	case column.KindDate32:
+		if options.SkipsRanges {
+			return newRangeParser[int32](parseDays, math.MinInt32, math.MaxInt32)
+		}
 		return newRangeParser[int32](parseDays, MinDate32, MaxDate32)
 	case column.KindDateTime:
 		return newRangeParser[uint32](parseTicks, 0, math.MaxUint32)

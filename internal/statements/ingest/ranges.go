@@ -16,6 +16,11 @@ func (i *Insert) DefersRangeCheck(field column.Field) bool {
 	return target != nil && target.Type.Equal(field.Type) && (target.Expression != "" || i.options.AllowsMaterialized)
 }
 
+// DefersTextRangeCheck is DefersRangeCheck for text, which is no evidence of a copy unless the column has an expression.
+func (i *Insert) DefersTextRangeCheck(field column.Field) bool {
+	return i.DefersRangeCheck(field) && i.table.FindColumn(field.Name).Expression != ""
+}
+
 // checkRange refuses the values outside the type of the column with the given index, if it has an expression. It accepts a
 // supplied one as a copy if the expression has that result, or with AllowsMaterialized.
 func (i *Insert) checkRange(index int, supplied suppliedColumns, block *column.Block, resources *expr.Resources) error {
