@@ -16,8 +16,8 @@ func ValidateVector(vector column.Vector, t *column.Type) (row int, err error) {
 	return ValidateValues(vector, t, false)
 }
 
-// ValidateValues is ValidateVector. With skipsRanges it accepts every Decimal and Date32, which keep their meaning outside
-// the range of the type, unlike an enum or a Bool.
+// ValidateValues is ValidateVector. With skipsRanges it accepts every Decimal, Date32 and Bool, which keep their meaning outside
+// the range of the type, unlike an enum.
 func ValidateValues(vector column.Vector, t *column.Type, skipsRanges bool) (row int, err error) {
 	if row, err = findInvalidValue(vector, t, nil, skipsRanges); err != nil {
 		err = errcode.New(errcode.IncorrectData, "invalid value for %s: %w; to keep the value, cast it to a wider type, and give the column that type", t, err)
@@ -37,7 +37,7 @@ func validateBatch(formatName string, batch *Batch, precedingRowCount int, defer
 
 // findInvalidValue ignores the rows that nulls marks. nulls can be nil.
 func findInvalidValue(vector column.Vector, t *column.Type, nulls []uint8, skipsRanges bool) (row int, err error) {
-	if skipsRanges && (t.Kind == column.KindDecimal || t.Kind == column.KindDate32) {
+	if skipsRanges && (t.Kind == column.KindDecimal || t.Kind == column.KindDate32 || t.Kind == column.KindBool) {
 		return 0, nil
 	}
 	switch v := vector.(type) {

@@ -66,3 +66,14 @@ func TestComputedValueOutsideItsTypeIsRefusedOrExported(t *testing.T) {
 	expectResult(t, node, "SELECT max(total) FROM loaded0", "14000000")
 	expectError(t, node, "INSERT INTO loaded0 SELECT cost, cost * 3 FROM source0", errcode.IncorrectData, `column "total"`)
 }
+
+func TestComputedBoolAboveOneIsStoredAndExported(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runStatements(t, node, "CREATE TABLE t (n UInt8) ORDER BY n", "INSERT INTO t VALUES (0), (3)",
+		"ALTER TABLE t ADD COLUMN flag Bool DEFAULT if(n = 1, true, n), ADD COLUMN flags Array(Bool) DEFAULT [false, n]",
+		"INSERT INTO t (n) VALUES (4)", "CREATE TABLE loaded AS t")
+	node.Insert(t, "loaded", "Native", "export", node.MustExecuteWithRetries(t, client.Request{Query: "SELECT * FROM t FORMAT Native"}).Body)
+	expectResult(t, node, "SELECT count(), countIf(flag), countIf(flags[2]) FROM loaded", "3 2 2")
+	expectError(t, node, "INSERT INTO loaded (n, flag) FORMAT RowBinary\n\x05\x06", errcode.IncorrectData, "flag")
+}

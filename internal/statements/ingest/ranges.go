@@ -43,7 +43,9 @@ func (i *Insert) checkRange(index int, supplied suppliedColumns, block *column.B
 		switch err := checkRow(row); {
 		case err == nil:
 		case supplied.vectors[index] == nil || supplied.missing != nil && supplied.missing[index] != nil && supplied.missing[index][row] == 1:
-			return fmt.Errorf("result of %s: %w", target.Expression, err)
+			if _, widenedErr := format.ValidateVector(values.Gather([]uint32{row}), replaceBooleans(target.Type)); widenedErr != nil {
+				return fmt.Errorf("result of %s: %w", target.Expression, err)
+			}
 		case !i.options.AllowsMaterialized:
 			suppliedRows = append(suppliedRows, row)
 		}
@@ -62,4 +64,16 @@ func (i *Insert) checkRange(index int, supplied suppliedColumns, block *column.B
 		}
 	}
 	return nil
+}
+
+// replaceBooleans returns t with UInt8 for each Bool. An expression such as if(c, true, n) keeps the byte of n, which means true.
+func replaceBooleans(t *column.Type) *column.Type {
+	replaced := *t
+	if t.Kind == column.KindBool {
+		replaced.Kind = column.KindUInt8
+	}
+	if t.Elements != nil {
+		replaced.Elements = column.MapSlice(t.Elements, replaceBooleans)
+	}
+	return &replaced
 }
