@@ -35,7 +35,7 @@ Such a salvage waits for every shard.
 Without a token, a retry that is encoded again without a dropped column is stored again, and so is an `INSERT ... SELECT` whose columns changed. After the
 inserts `(1,7)` and `(1,8)` and the drop, `(1)` is the same request whether it repeats either or is new.
 
-By reading, a retry that runs during the salvage of its rows can still be doubled. Each asks the other shard before it writes, and no transaction spans two shards.
+A retry that runs during the salvage of its rows can still be doubled. Each asks the other shard before it writes, and no transaction spans two shards.
 
 ## Test
 
@@ -43,3 +43,4 @@ By reading, a retry that runs during the salvage of its rows can still be double
 that is encoded again.
 `TestRetryCountsOnceAfterDropColumn` covers a backup: the retry of dropped rows is written in their shard, where the load finds it.
 `TestSalvageDoesNotDoubleRetryInOtherShard` fails on ae6e74a, with 27 rows for 24.
+`TestExpectedFailureRetryDuringSalvageIsDoubled` shows the race, by pausing a third shard that both have to ask.

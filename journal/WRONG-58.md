@@ -12,3 +12,4 @@
 caused the division, the same batches. A retry of several batches matches a record of ae6e74a, which was not released, only in that window.
 
 **Tests.** `TestHashOfOmittedDefaultDoesNotDependOnBatches` fails on ae6e74a, and so does `TestStoredIdentitiesMatchRetriesAndBackups`, for Parquet and for TSV.
+`TestExpectedFailureLargeRetryAcrossUpgradeAndLowerMemoryLimitIsDoubled` shows the limit. No record has the memory limit of the node that wrote it.

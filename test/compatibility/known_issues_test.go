@@ -7,6 +7,8 @@ import (
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -21,7 +23,11 @@ func startUpgradedCluster(t *testing.T) *clustertest.Cluster {
 
 func startArchive(t *testing.T, shardCount int, path string) *clustertest.Cluster {
 	t.Helper()
-	cluster := startCluster(t, shardCount)
+	return restoreArchive(t, startCluster(t, shardCount), path)
+}
+
+func restoreArchive(t *testing.T, cluster *clustertest.Cluster, path string) *clustertest.Cluster {
+	t.Helper()
 	require.NoError(t, cluster.RestoreSnapshot(t.Context(), loadArchive(t, cluster, path)))
 	for _, node := range cluster.Nodes {
 		require.NoError(t, node.Start(t.Context()))
@@ -55,4 +61,23 @@ func TestExpectedFailureRetryAcrossUpgradeAndAlterIsDoubled(t *testing.T) {
 	node.Query(t, "ALTER TABLE "+table+" DROP COLUMN time")
 	insertBatch(newBatch, rowsPerBatch)
 	insertBatch(storedBatch, 2*rowsPerBatch)
+}
+
+// The archive was written with more memory, so its last batch began at another row.
+func TestExpectedFailureLargeRetryAcrossUpgradeAndLowerMemoryLimitIsDoubled(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2, Restore: config.RestoreManual, NodeCores: 2, Configure: func(cluster *config.Config) {
+		cluster.ClusterID, cluster.Limits.MemoryMiB = "compatibility", 320
+	}})
+	node := restoreArchive(t, cluster, "testdata/identities/version2.zip").Nodes[0]
+	inserts := listIdentityTables(t)[0].inserts
+	if !node.MustExecuteWithRetries(t, inserts[0]).Duplicate {
+		t.Error("the retry of a small insert was stored")
+	}
+	const largeRowCount = 1_100_000
+	for range 2 {
+		node.MustExecuteWithRetries(t, inserts[len(inserts)-1])
+		if actual := node.Query(t, "SELECT count() FROM batches WHERE day = 0"); actual != fmt.Sprint(2*largeRowCount) {
+			t.Errorf("%s rows, expected the %d of the known issue; %d are correct", actual, 2*largeRowCount, largeRowCount)
+		}
+	}
 }
