@@ -167,6 +167,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-78](WRONG-78.md): The equality of a tuple with a literal NULL was always NULL
 - [WRONG-79](WRONG-79.md): A conditional removed the padding of a FixedString
 - [WRONG-80](WRONG-80.md): WITH FILL truncated the step of a Decimal
+- [WRONG-81](WRONG-81.md): A retry with the same fallback token was doubled
 - [WRONG-82](WRONG-82.md): A drop succeeded without effect after two forced generations
 
 ### Crashes and failed guards

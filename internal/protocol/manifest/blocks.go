@@ -64,6 +64,27 @@ type Block struct {
 	ExtendsFence bool `cbor:"19,keyasint,omitempty"`
 	// StatementID, if not zero, identifies the attempts that fail before their rows are known. See RefusalPeriod.
 	StatementID schema.BlockID `cbor:"25,keyasint,omitzero"`
+	// TokenID, if not zero, limits a lookup to the inserts of which an attempt had that insert_fallback_token.
+	TokenID schema.BlockID `cbor:"30,keyasint,omitzero"`
+}
+
+// MakeRequestID returns the block ID of the attempts with one insert_fallback_token and one input. The result is stored.
+func MakeRequestID(tokenID, inputID schema.BlockID) schema.BlockID {
+	return xxh3.Hash128(slices.Concat(tokenID[:], inputID[:])).Bytes()
+}
+
+// selectTokenWrites returns the records of the inserts that b.TokenID selects. An attempt without a hash of its input
+// has the request ID as its alias.
+func (b Block) selectTokenWrites(indexed, pending []BlockWrite) (selectedIndexed, selectedPending []BlockWrite) {
+	hasToken := map[uint64]bool{} // By origin.
+	for _, write := range slices.Concat(indexed, pending) {
+		aliasID := schema.BlockID(write.ContentHash)
+		if write.ID == b.ID && (write.Keys.RequestID == MakeRequestID(b.TokenID, aliasID) || aliasID == MakeRequestID(b.TokenID, b.ID)) {
+			hasToken[write.Keys.OriginID] = true
+		}
+	}
+	lacksToken := func(write BlockWrite) bool { return !hasToken[write.Keys.OriginID] }
+	return slices.DeleteFunc(slices.Clone(indexed), lacksToken), slices.DeleteFunc(slices.Clone(pending), lacksToken)
 }
 
 // ListIDs returns the block ID, and the alias and the request ID if there are any.
@@ -181,6 +202,9 @@ func (m *Manifest) Deduplicate(block Block, indexed, pending []BlockWrite) (Verd
 // DeduplicateAt classifies block at InsertClock.Seconds nowSeconds. indexed holds the index's records for its IDs and for
 // their aliases, and pending those of entries after m.Head. It also returns where the existing rows are.
 func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pending []BlockWrite) (Verdict, []Range) {
+	if block.TokenID != (schema.BlockID{}) {
+		indexed, pending = block.selectTokenWrites(indexed, pending)
+	}
 	writes, now := append(m.listLiveWrites(indexed), pending...), m.getClock(nowSeconds)
 	for index, write := range writes {
 		if write.IsReloaded {

@@ -93,7 +93,7 @@ func (r *commitRequest) getBlock() shard.Block {
 		ContentHash: cmp.Or(schema.ContentHash(r.aliasID), r.contentHash), HasAlias: r.aliasID != schema.BlockID{}, Generation: r.generation,
 		PartitionCount: uint32(len(r.partitions)), PartitionSetHash: cmp.Or(r.assignmentHash, manifest.HashPartitionSet(partitionIDs)),
 		HasAssignmentHash: r.assignmentHash != 0, Keys: r.keys,
-	}, StatementID: r.statementID}
+	}, StatementID: r.statementID, TokenID: r.tokenID}
 }
 
 // makePartInsert draws a new attempt ID, so that the parts of two attempts are never confused.

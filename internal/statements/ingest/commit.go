@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
@@ -86,6 +87,8 @@ func (i *Insert) submitRequest(request *commitRequest, lookups []identity) outco
 			earlier.addContentIDs(request)
 		}
 		request = earlier
+	case errors.Is(result.err, shard.ErrTokenConflict) && earlier.isEarlierToken:
+		return outcome{err: errFallbackTokenConflict}
 	case !errors.Is(result.err, errBlockAbsent):
 		return result
 	case earlier != nil: // Only in that shard can a backup of the dropped rows find their retry.
@@ -101,6 +104,9 @@ func (i *Insert) submitRequest(request *commitRequest, lookups []identity) outco
 // addContentIDs makes the lookup of a FallbackToken write its absent partitions under the IDs of content too. Its generation
 // and origin replace its unlimited window, in which those IDs would match every equal insert.
 func (r *commitRequest) addContentIDs(content *commitRequest) {
+	if r.tokenID != (schema.BlockID{}) {
+		r.blockID, r.tokenID = cmp.Or(content.keys.RequestID, content.aliasID), schema.BlockID{}
+	}
 	if content.aliasID != r.blockID {
 		r.addID(content.aliasID)
 	}
@@ -112,6 +118,8 @@ var (
 	errBlockAbsent  = errors.New("the shard has no rows of the block ID")
 	errBlockDropped = fmt.Errorf("%w, but had some within the window", errBlockAbsent)
 	errBlockPartial = errors.New("the shard lacks some partitions of the block ID")
+
+	errFallbackTokenConflict = errcode.New(errcode.IncorrectData, "insert_fallback_token was used for other values before a column of the table was dropped")
 
 	errAmbiguousInput = errcode.New(errcode.IncorrectData, "the same input without column names was saved before the columns of the table changed, "+
 		"and now has other values; if this is a new insert and not a retry, list its columns or give it an insert_deduplication_token")

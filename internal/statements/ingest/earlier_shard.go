@@ -68,8 +68,9 @@ func (s *Service) hasPassedFence(request *commitRequest) bool {
 func (i *Insert) listLookups(request *commitRequest, identities []identity) (lookups []*commitRequest) {
 	for _, identity := range identities {
 		lookup := i.makeCommitRequest(request.ctx, identity)
-		lookup.isLookup = !identity.hasEarlierScope // Its conflicts and dropped rows count like those of request.
-		if (identity.hasEarlierScope || identity.isRequest && i.mayRepeatRequest()) && i.mayHaveEarlierShard() {
+		lookup.isLookup = !identity.hasEarlierScope && !identity.isEarlierToken // Its conflicts and dropped rows count like those of request.
+		findsRequestByInput := identity.isRequest && identity.tokenID == schema.BlockID{} && i.mayRepeatRequest()
+		if (identity.hasEarlierScope || findsRequestByInput) && i.mayHaveEarlierShard() {
 			lookups = append(lookups, i.copyToShards(lookup)...)
 		} else {
 			lookups = append(lookups, lookup)

@@ -24,11 +24,13 @@ type identity struct {
 	window      manifest.Window // Zero for a permanent identity.
 	routingID   schema.BlockID  // Selects the shard. All identities of an insert have the same.
 	keys        schema.InsertKeys
+	tokenID     schema.BlockID // See manifest.Block.
 	// isLookup marks the identity that an attempt had under another definition. It applies only if the shard has rows of it.
 	isLookup        bool
 	isPositional    bool // See manifest.Block.
 	precedesFence   bool // The lookup can find only an insert from before the shard's fence. See manifest.Manifest.IsFenceInWindow.
 	isRequest       bool // The lookup is that of a FallbackToken.
+	isEarlierToken  bool // The lookup is one of listEarlierTokenLookups.
 	isLegacy        bool // The lookup is one of listLegacyLookups.
 	hasEarlierScope bool // The lookup has a scope from before an ALTER, and so an alias of its own.
 	// omitsAddedColumns marks a token identity whose match proves nothing about those columns. Nothing is written under it.
@@ -174,7 +176,12 @@ func (i *Insert) listTokenlessIdentities() (identities []identity) {
 	if i.options.FallbackToken != "" { // Its attempts count once, also after the window of their content.
 		request := i.makeRequestLookup(content, scopes[0])
 		identities, requestID = append(identities, request), request.blockID
+		if i.mayRepeatRequest() && scopes[0] == "" { // An attempt can have had the same values in other bytes.
+			request.blockID, request.keys, request.tokenID = content.blockID, content.keys, makeTokenID(i.options.FallbackToken)
+			identities = append(identities, request)
+		}
 	}
+	identities = append(identities, i.listEarlierTokenLookups()...)
 	current.addID(requestID)
 	identities = append(identities, i.listLegacyLookups(contents, current, scopes[0])...)
 	for _, previous := range contents[:len(contents)-1] {
@@ -191,6 +198,18 @@ func (i *Insert) listTokenlessIdentities() (identities []identity) {
 	return append(identities, current)
 }
 
+// listEarlierTokenLookups returns the lookups of an attempt that the FallbackToken identified, because it omitted a volatile default that was dropped since.
+func (i *Insert) listEarlierTokenLookups() []identity {
+	if !i.mayRepeatRequest() || len(i.table.Deduplication.DroppedColumns) == 0 {
+		return nil
+	}
+	for lookup := range i.yieldTokenIdentities {
+		lookup.isLookup, lookup.isEarlierToken = true, true
+		return []identity{lookup} // It conflicts with each record that only a later identity matches.
+	}
+	return nil
+}
+
 // makeRequestLookup returns the lookup of the attempts with the FallbackToken and the input of content. A token never hides other rows.
 func (i *Insert) makeRequestLookup(content identity, scope string) identity {
 	if scope != "" || hasChangedColumns(i.table) { // The digests of another attempt can have another scope.
@@ -198,7 +217,7 @@ func (i *Insert) makeRequestLookup(content identity, scope string) identity {
 	}
 	inputID := cmp.Or(content.aliasID, content.blockID)
 	return identity{
-		blockID:     schema.BlockID(combineHashes(schema.ContentHash(makeTokenID(i.options.FallbackToken)), schema.ContentHash(inputID))),
+		blockID:     manifest.MakeRequestID(makeTokenID(i.options.FallbackToken), inputID),
 		contentHash: content.contentHash, routingID: content.routingID, keys: content.keys, isLookup: true, isRequest: true,
 		window: manifest.Window{Seconds: math.MaxUint32}, // A permanent identity would match only the first generation of the content.
 	}

@@ -1,0 +1,18 @@
+# WRONG-81: a retry with the same fallback token was doubled
+
+**Found by** an independent test of the core. A row with an `insert_fallback_token` omitted a `DEFAULT now()` column, which was dropped before the retry. In a second case the
+retry had another format, and came after the deduplication window.
+
+**Cause.** With such a default the token is the block ID. Without it the content is, and the retry never asked for the token's ID. The ID that outlives the window covers the token and the bytes.
+
+**Fix.** In a table with a dropped column, the token's ID is looked up. Other values under it get code 117. A second lookup has the ID of the values and no window.
+The leader limits it to the inserts whose request ID derives from the token. Nothing stored has changed.
+
+**Rejected.** A request ID of the token alone would be shared by inserts with other rows. By reading, one could inherit the origin of another after a drop, and a backup would skip its rows.
+
+**Cost.** Up to two more reservations, unless `insert_is_first_attempt` is set. One can be in another shard. They were not measured. The reservation has a new field.
+
+**Left.** An insert with a scope ([LOSS-50](LOSS-50.md)) stores only a scoped hash of its bytes, from which the leader cannot derive the request ID. After the window its retry needs the same bytes.
+If all rows were dropped as well as the column, no lookup finds the token, so the retry is written under its content. A forced load of an older backup does not recognize it.
+
+**Tests.** `TestFallbackTokenCountsOnceAfterDropOfVolatileDefault` and `TestFallbackTokenCountsOnceInAnotherFormatAfterWindow` fail without the fix. `TestExpectedFailuresOfFallbackToken` shows what is left.

@@ -1,0 +1,64 @@
+package ingest_test
+
+import (
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+func TestFallbackTokenCountsOnceAfterDropOfVolatileDefault(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes[0]
+	replaceTable(t, node, "(id UInt8, day UInt8, r UInt64 DEFAULT rand64()) PARTITION BY day ORDER BY id")
+	requests := makeNumberedInserts(`INSERT INTO t SETTINGS insert_fallback_token = '%d' FORMAT JSONEachRow {"id":%[1]d} {"day":1}`)
+	checkNewInserts(t, node, requests)
+	node.Query(t, "ALTER TABLE t DROP COLUMN r")
+	checkDuplicates(t, node, requests)
+	node.Query(t, "ALTER TABLE t DROP PARTITION 1")
+	checkNewInserts(t, node, requests)
+	checkDuplicates(t, node, requests)
+	checkRefusal(t, node, client.Request{Query: requests[0].Query + `{"id":99}`}, errcode.IncorrectData, "other values")
+	checkRowCount(t, node, "the retries", 2*len(requests))
+}
+
+func formatFallbackInsert(token, formatName string) string {
+	return "INSERT INTO t SETTINGS insert_fallback_token = '" + token + "' FORMAT " + formatName + "\n1\n2\n"
+}
+
+func TestFallbackTokenCountsOnceInAnotherFormatAfterWindow(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	const expressions = "INSERT INTO t SETTINGS insert_fallback_token = 'a' VALUES (1), (1 + 1)"
+	for _, first := range []string{formatFallbackInsert("a", "CSV"), expressions} {
+		replaceTable(t, node, "(id UInt8) PARTITION BY id ORDER BY id SETTINGS replicated_deduplication_window = 1")
+		retry := formatFallbackInsert("a", "TSV")
+		runStatements(t, node, first, "INSERT INTO t VALUES (3)", retry)
+		checkRowCount(t, node, "a retry", 3)
+		runStatements(t, node, formatFallbackInsert("b", "TSV"))
+		checkRowCount(t, node, "another token", 5)
+		runStatements(t, node, "INSERT INTO t VALUES (4)", "ALTER TABLE t DROP PARTITION 2", retry, "INSERT INTO t VALUES (5)", first, retry, expressions)
+		checkRowCount(t, node, "retries after a drop", 6)
+		runStatements(t, node, formatFallbackInsert("b", "CSV"), retry+"6\n")
+		checkRowCount(t, node, "a retry of the other token, and other rows", 10)
+	}
+}
+
+func TestExpectedFailuresOfFallbackToken(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	replaceTable(t, node, "(id UInt8, author String MATERIALIZED currentUser()) ORDER BY id SETTINGS replicated_deduplication_window = 1")
+	runStatements(t, node, formatFallbackInsert("a", "CSV"), "INSERT INTO t VALUES (3)", formatFallbackInsert("a", "CSV"))
+	checkRowCount(t, node, "the same bytes", 3)
+	runStatements(t, node, formatFallbackInsert("a", "TSV"))
+	checkWrongRowCount(t, node, 3, 5)
+
+	const insert = `INSERT INTO t SETTINGS insert_fallback_token = 'a' FORMAT JSONEachRow {"id":1}`
+	replaceTable(t, node, "(id UInt8, r UInt64 DEFAULT rand64()) ORDER BY id")
+	runStatements(t, node, insert, "SYSTEM SYNC REPLICA t", "ALTER TABLE t FREEZE WITH NAME 'b'", "TRUNCATE TABLE t", "ALTER TABLE t DROP COLUMN r", insert)
+	checkRowCount(t, node, "the retry of dropped rows", 1)
+	runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'b'"+allowNewerRows)
+	checkWrongRowCount(t, node, 1, 2)
+}
