@@ -85,6 +85,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-54](LOSS-54.md): Inserts that differed in a skipped field counted as one
 - [LOSS-55](LOSS-55.md): A retry with the same partitions but other rows in them doubled and lost rows
 - [LOSS-56](LOSS-56.md): A repeated token discarded a value that only a dropped type equated
+- [LOSS-57](LOSS-57.md): The return of voided rows restarted their deduplication window
 
 ### Doubled rows and wrong answers
 

@@ -43,8 +43,13 @@ func restoreFromParts(t *testing.T, cluster *clustertest.Cluster) {
 	_, err := cluster.WipeRegistry(t.Context(), "")
 	require.NoError(t, err)
 	require.NoError(t, cluster.StartAll(t.Context()))
+	waitForRestore(t, cluster, "--from-parts")
+}
+
+func waitForRestore(t *testing.T, cluster *clustertest.Cluster, flag string) {
+	t.Helper()
 	clustertest.WaitUntil(t, "the restore succeeds", func() error {
-		if result := clustertest.RunCommand(t, "restore", "--config", cluster.ConfigPath, "--from-parts"); result.ExitCode != 0 {
+		if result := clustertest.RunCommand(t, "restore", "--config", cluster.ConfigPath, flag); result.ExitCode != 0 {
 			return fmt.Errorf("%+v", result)
 		}
 		return nil

@@ -95,6 +95,10 @@ func (g *Group) commitTicket(id uint64, request *Commit) {
 		return
 	}
 	existing, refusal := g.checkCommit(request, ticket)
+	blocks, err := g.markVoidedBlocks(request.Insert.Blocks)
+	if err != nil {
+		refusal = refuseUnreadableIndex(err)
+	}
 	if refusal.Outcome != Done {
 		g.releaseTicket(request.Ticket)
 		g.reply(id, refusal)
@@ -105,9 +109,26 @@ func (g *Group) commitTicket(id uint64, request *Commit) {
 	entry := &manifest.Entry{}
 	if len(request.Insert.Parts) > 0 {
 		g.pauseWindowClock(0)
-		entry.Insert = &manifest.Insert{Parts: request.Insert.Parts, Blocks: request.Insert.Blocks, TicketSequence: request.Ticket.Sequence}
+		entry.Insert = &manifest.Insert{Parts: request.Insert.Parts, Blocks: blocks, TicketSequence: request.Ticket.Sequence}
 	}
 	g.propose(entry, waiter{id: id, rows: existing})
+}
+
+// markVoidedBlocks returns blocks with IsReloaded set for each that replays voided rows of an insert without a token.
+func (g *Group) markVoidedBlocks(blocks []manifest.InsertedBlock) ([]manifest.InsertedBlock, error) {
+	blocks = slices.Clone(blocks)
+	for index, block := range blocks {
+		hasWindow := block.WindowSeconds != 0 || block.WindowCount != 0
+		if hasWindow || block.IsReloaded || !(manifest.Block{ID: block.ID, BlockIdentity: block.BlockIdentity}).HasContentID() {
+			continue
+		}
+		indexed, err := g.findBlockWrites(block.ID)
+		if err != nil {
+			return nil, err
+		}
+		blocks[index].IsReloaded = g.manifest.IsVoidedInsert(block.BlockIdentity, indexed)
+	}
+	return blocks, nil
 }
 
 // checkCommit repeats the deduplication. It returns where the rows are that request takes as saved already.

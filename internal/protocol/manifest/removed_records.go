@@ -1,0 +1,22 @@
+package manifest
+
+import "slices"
+
+// The record of removed rows keeps the clock and the origin of their insert, for a retry and for a replay of those rows.
+
+// IsVoidedInsert reports whether a void has removed rows of the insert of block. indexed holds the records for its ID.
+func (m *Manifest) IsVoidedInsert(block BlockIdentity, indexed []BlockWrite) bool {
+	return slices.ContainsFunc(indexed, func(write BlockWrite) bool {
+		return block.isSameInsert(write.BlockIdentity) && m.isRemovedAttempt(write) && slices.ContainsFunc(write.Partitions, func(id string) bool {
+			rows, partition := write.getRange(id), m.Partitions[id]
+			return partition != nil && slices.ContainsFunc(partition.Tombstones, func(tombstone Tombstone) bool {
+				return tombstone.Voided && tombstone.Min <= rows.Max && rows.Min <= tombstone.Max
+			})
+		})
+	})
+}
+
+// isSameInsert reports whether two identities with one block ID belong to attempts or replays of one insert.
+func (b BlockIdentity) isSameInsert(other BlockIdentity) bool {
+	return other.Keys.OriginID == b.Keys.OriginID && (b.Keys.OriginID != 0 || other.Generation == b.Generation)
+}

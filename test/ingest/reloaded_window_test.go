@@ -1,0 +1,75 @@
+package ingest_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+// Both inserts into partition 1 are voided. Only the second is still within its window.
+func TestReturnOfVoidedRowsKeepsTheirWindow(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"backup", "salvage"} {
+		t.Run(source, func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.Start(t, localcluster.Options{})
+			node := cluster.Nodes[0]
+			replaceTable(t, node, "(n UInt8) PARTITION BY n % 2 ORDER BY n SETTINGS replicated_deduplication_window = 3")
+			for _, value := range []int{1, 2, 4, 6, 3} {
+				runStatements(t, node, fmt.Sprintf("INSERT INTO t VALUES (%d)", value))
+			}
+			runStatements(t, node, "OPTIMIZE TABLE t FINAL", "ALTER TABLE t FREEZE WITH NAME 'nightly'")
+			path, content := voidMergedPartition(t, cluster)
+			checkRowCount(t, node, "after the void", 3)
+			if source == "backup" {
+				runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'nightly'")
+			} else {
+				node.Kill()
+				require.NoError(t, os.WriteFile(path, content, 0o600))
+				require.NoError(t, cluster.StartAll(t.Context()))
+			}
+			clustertest.WaitUntil(t, "the rows return", func() error {
+				if rowCount := node.Query(t, "SELECT count() FROM t"); rowCount != "5" {
+					return fmt.Errorf("the table has %s rows", rowCount)
+				}
+				return nil
+			})
+			runStatements(t, node, "INSERT INTO t VALUES (3)", "SYSTEM SYNC REPLICA t")
+			checkRowCount(t, node, "a retry within the window", 5)
+			runStatements(t, node, "INSERT INTO t VALUES (1)", "SYSTEM SYNC REPLICA t")
+			checkRowCount(t, node, "an equal insert after the window", 6)
+		})
+	}
+}
+
+// voidMergedPartition deletes and voids the only part of partition 1 of table t. It returns the file of the first node.
+func voidMergedPartition(t *testing.T, cluster *clustertest.Cluster) (path string, content []byte) {
+	t.Helper()
+	var paths []string
+	for _, replica := range cluster.Nodes {
+		runStatements(t, replica, "SYSTEM SYNC REPLICA t")
+		clustertest.WaitUntil(t, "only the merged part remains", func() error {
+			matches, err := filepath.Glob(filepath.Join(replica.DataDirectory, "tables", "*", "parts", "1_*"))
+			if len(matches) != 1 {
+				return fmt.Errorf("partition 1 has the files %v", matches)
+			}
+			paths = append(paths, matches[0])
+			return err
+		})
+	}
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	for index, replica := range cluster.Nodes {
+		replica.Kill()
+		require.NoError(t, os.Remove(paths[index]))
+	}
+	require.NoError(t, cluster.StartAll(t.Context()))
+	waitForRestore(t, cluster, "--void-missing")
+	runStatements(t, cluster.Nodes[0], "SYSTEM SYNC REPLICA t")
+	return paths[0], content
+}
