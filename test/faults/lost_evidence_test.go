@@ -7,7 +7,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/require"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
@@ -67,14 +66,5 @@ func TestExpectedFailureFromPartsStoresRefusedInsertThatWasNotUnstaged(t *testin
 
 func TestExpectedFailureFromPartsUndoesDiscardedDetach(t *testing.T) {
 	t.Parallel()
-	s := createShard(t)
-	s.Insert(0)
-	s.ApplyOperation(manifest.DetachPartition, "1")
-	s.Verify(map[shardtest.Share]bool{{Batch: 0, Partition: "0"}: true})
-	s.Stop(0, 1, 2)
-	upgraded := *s.Catalog.Load()
-	upgraded.Operations, upgraded.OperationsAfter = nil, upgraded.Version
-	s.Catalog.Store(&upgraded)
-	restoreFromParts(t, s)
-	s.Verify(shardtest.ListShares(0))
+	restoreAfterDiscardedDetach(t, false).Verify(shardtest.ListShares(0))
 }

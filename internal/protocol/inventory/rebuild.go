@@ -75,7 +75,7 @@ func (i *Inspection) PlanCorrections(state *manifest.Manifest, table *manifest.T
 				part.Min, part.Max = partition.Parts[start].Min, partition.Parts[start].Max
 			}
 		}
-		visibility := table.GetVisibility(file.Partition, i.Versions[index])
+		visibility := table.GetPartVisibility(file.GetRange(), file.Epoch, i.Versions[index])
 		switch last := len(detached) - 1; {
 		case len(voids) > 0 && voids[len(voids)-1].Range == part:
 		case visibility == manifest.Dropped || i.Repeated[part] || table.ExpiredRows.Contains(file.GetRange(), file.Epoch):

@@ -26,6 +26,8 @@ type Table struct {
 	// Versions of two generations have no order unless one generation descends from the other.
 	GenerationIDs []uint64
 	ExpiredRows   *ExpiredRows // Of this shard's group at the last change of the TTL, or nil.
+	// DetachedRows is of this shard's group at a version from OperationsAfter, or nil.
+	DetachedRows *DetachedRows
 }
 
 // GetGenerationID returns the last of GenerationIDs, or 0.

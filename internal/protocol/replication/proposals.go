@@ -132,6 +132,9 @@ func (g *Group) startRead(id uint64, read *Read) {
 	l.readIndexRound++
 	l.requestReports()
 	reply := Reply{Position: g.manifest.Head.Position, Version: g.manifest.Version}
+	if read.ListsDetachedRows {
+		reply.DetachedRows = g.manifest.GetDetachedRows()
+	}
 	if read.ListsExpiredRows {
 		reply.ExpiredRows = g.manifest.GetExpiredRows()
 	}

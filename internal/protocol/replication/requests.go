@@ -68,6 +68,8 @@ type Read struct {
 	// IsVersionOnly asks only for the logged table version, which an uncertain epoch can give too.
 	IsVersionOnly    bool
 	ListsExpiredRows bool `cbor:",omitempty"` // Asks for Reply.ExpiredRows.
+	// ListsDetachedRows asks for Reply.DetachedRows.
+	ListsDetachedRows bool `cbor:",omitempty"`
 }
 
 // Outcome is the result of a Request.
@@ -109,6 +111,8 @@ type Reply struct {
 	IsFenceInWindow bool                  `cbor:"13,keyasint,omitempty"`
 	ClockSeconds    uint64                `cbor:"20,keyasint,omitempty"` // The manifest.InsertClock.Seconds of a Reserve.
 	ExpiredRows     *manifest.ExpiredRows `cbor:"40,keyasint,omitempty"` // See Read.
+	// DetachedRows answers Read.ListsDetachedRows.
+	DetachedRows *manifest.DetachedRows `cbor:"45,keyasint,omitempty"`
 	// ReservedIndex is the last applied index at a Reserve.
 	ReservedIndex uint64 `cbor:"41,keyasint,omitempty"`
 	// Delay is the time for which the writer of a Reserve waits before it builds its parts.

@@ -30,6 +30,12 @@ func (c *Client) ReadVersion(ctx context.Context, group manifest.GroupID) (uint6
 	return reply.Version, err
 }
 
+// ReadDetachedRows returns manifest.Manifest.GetDetachedRows of group.
+func (c *Client) ReadDetachedRows(ctx context.Context, group manifest.GroupID) (*manifest.DetachedRows, error) {
+	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{IsVersionOnly: true, ListsDetachedRows: true}}, readRetryWindow)
+	return reply.DetachedRows, err
+}
+
 // ReadExpiredRows returns manifest.Manifest.GetExpiredRows of group.
 func (c *Client) ReadExpiredRows(ctx context.Context, group manifest.GroupID) (*manifest.ExpiredRows, error) {
 	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{IsVersionOnly: true, ListsExpiredRows: true}}, readRetryWindow)

@@ -49,6 +49,7 @@ type Host interface {
 type Groups interface {
 	ReadVersion(ctx context.Context, group manifest.GroupID) (uint64, error)
 	ReadExpiredRows(ctx context.Context, group manifest.GroupID) (*manifest.ExpiredRows, error)
+	ReadDetachedRows(ctx context.Context, group manifest.GroupID) (*manifest.DetachedRows, error)
 }
 
 // Registry reaches etcd. *etcdstore.Store implements it.

@@ -129,6 +129,12 @@ func (c *testCluster) ReadExpiredRows(_ context.Context, group manifest.GroupID)
 	return c.getManifest(group).GetExpiredRows(), nil
 }
 
+func (c *testCluster) ReadDetachedRows(_ context.Context, group manifest.GroupID) (*manifest.DetachedRows, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getManifest(group).GetDetachedRows(), nil
+}
+
 // ReadVersion lets the group log the table of its first replica, as a leader does.
 func (c *testCluster) ReadVersion(_ context.Context, group manifest.GroupID) (uint64, error) {
 	c.mutex.Lock()

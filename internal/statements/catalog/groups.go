@@ -127,7 +127,9 @@ func (c *Catalog) recordStartedGroups(ctx context.Context, groups []manifest.Gro
 }
 
 // recordAbandonedStarts records the groups that start after their statement has ended, or after its node has died.
+// It also records the detached rows of the groups that start after the upgrade from format 1.
 func (c *Catalog) recordAbandonedStarts() {
+	isCheckedForDetachedRows := map[manifest.GroupID]bool{}
 	for earlier := c.GetState(); c.sleepWithJitter(c.ctx, takeoverDelay); earlier = c.GetState() {
 		state := c.GetState()
 		var groups []manifest.GroupID
@@ -141,5 +143,6 @@ func (c *Catalog) recordAbandonedStarts() {
 		ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
 		_, _ = c.waitForGroups(ctx, state, groups) // The next iteration repeats what has failed.
 		cancel()
+		c.recordDetachedRows(state, isCheckedForDetachedRows)
 	}
 }

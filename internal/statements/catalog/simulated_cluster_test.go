@@ -270,6 +270,12 @@ func (p *simulatedProcess) ReadVersion(ctx context.Context, id manifest.GroupID)
 	})
 }
 
+// ReadDetachedRows returns no ranges, because the simulated groups have no rows.
+func (p *simulatedProcess) ReadDetachedRows(ctx context.Context, group manifest.GroupID) (*manifest.DetachedRows, error) {
+	version, err := p.ReadVersion(ctx, group)
+	return &manifest.DetachedRows{Version: version}, err
+}
+
 // ReadExpiredRows returns nil, because the simulated groups have no rows.
 func (p *simulatedProcess) ReadExpiredRows(context.Context, manifest.GroupID) (*manifest.ExpiredRows, error) {
 	return nil, nil

@@ -37,6 +37,7 @@ type Change struct {
 	StartedShards map[string][]int                         `json:"started_shards,omitempty"`
 	ExpiredRows   *GroupExpiredRows                        `json:"expired_rows,omitempty"`
 	ReloadedRows  *GroupReloadedRows                       `json:"reloaded_rows,omitempty"`
+	DetachedRows  *GroupDetachedRows                       `json:"detached_rows,omitempty"`
 	// ForcedGenerationCount is by how much the entry raises the generation.
 	ForcedGenerationCount uint64 `json:"forced_generation_count,omitempty"`
 	// GenerationID is random. It distinguishes two histories that were forced without knowing of each other, and offsets their column IDs.
@@ -122,7 +123,7 @@ func (s *State) applyChange(change *Change) {
 		updated := *table.clone()
 		if previous := s.tablesByUUID[table.Definition.UUID]; previous != nil {
 			updated.Operations, updated.PossiblyStartedShards = previous.Operations, previous.PossiblyStartedShards
-			updated.ExpiredRows, updated.ReloadedRows = previous.ExpiredRows, previous.ReloadedRows
+			updated.ExpiredRows, updated.ReloadedRows, updated.DetachedRows = previous.ExpiredRows, previous.ReloadedRows, previous.DetachedRows
 			updated.Definition.SkippedColumnIDs = previous.Definition.SkippedColumnIDs // The entries of format 2 lack them.
 			delete(s.tables, GetName(previous.Definition))
 		}
@@ -153,6 +154,9 @@ func (s *State) applyChange(change *Change) {
 	}
 	if record := change.ReloadedRows; record != nil {
 		s.updateTable(record.TableUUID, func(table *Table) { table.addReloadedRows(record) })
+	}
+	if record := change.DetachedRows; record != nil {
+		s.updateTable(record.TableUUID, func(table *Table) { table.setDetachedRows(record) })
 	}
 	if count := change.ForcedGenerationCount; count > 0 {
 		rangeCount := (count-1)%maximumColumnRangeCount + 1

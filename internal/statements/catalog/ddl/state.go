@@ -51,6 +51,8 @@ type Table struct {
 	ExpiredRows map[int]*manifest.ExpiredRows `json:"-"`
 	// ReloadedRows holds, by shard and partition ID, the block number up to which a backup can have returned expired rows.
 	ReloadedRows map[int]map[string]uint64 `json:"-"`
+	// DetachedRows holds the records by shard. Only a table with OperationsAfter has any. A Change adds them separately.
+	DetachedRows map[int]*manifest.DetachedRows `json:"-"`
 	// PassedFenceVersion is a version whose fence all shards have passed, or 0. See manifest.Manifest.IsFenceInWindow.
 	PassedFenceVersion uint64 `json:"passed_fence_version,omitempty"`
 }
@@ -72,7 +74,7 @@ func (t *Table) BuildGroupTable(shard int) *manifest.Table {
 		Version: t.Definition.Version, FenceVersion: t.Definition.FenceVersion, Definition: encodeJSON(t.Definition),
 		Operations: slices.Clip(t.Operations), OperationsAfter: t.OperationsAfter,
 		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationIDs: t.GenerationIDs,
-		ExpiredRows: t.ExpiredRows[shard].ExcludeRows(t.ReloadedRows[shard]),
+		ExpiredRows: t.ExpiredRows[shard].ExcludeRows(t.ReloadedRows[shard]), DetachedRows: t.DetachedRows[shard],
 	}
 }
 
