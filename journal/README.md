@@ -170,6 +170,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-80](WRONG-80.md): WITH FILL truncated the step of a Decimal
 - [WRONG-81](WRONG-81.md): A retry with the same fallback token was doubled
 - [WRONG-82](WRONG-82.md): A drop succeeded without effect after two forced generations
+- [WRONG-83](WRONG-83.md): A partial retry that nearly full disks refused was doubled
 
 ### Crashes and failed guards
 

@@ -3,6 +3,8 @@ package ingest
 import (
 	"context"
 	"errors"
+	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -10,24 +12,52 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 )
+
+// overloadLookupTimeout bounds the lookup of an insert that has waited for too long, possibly for its whole timeout.
+const overloadLookupTimeout = 2 * time.Second
 
 // settleRefusal returns the outcome of request, given the result of its write. A duplicate needs no part and no temporary file,
 // so it must not fail for those, or for an insert that it was combined with, while its window passes.
 func (i *Insert) settleRefusal(request *commitRequest, result outcome) outcome {
 	code := errcode.Get(result.err)
 	lacksStorage := code == errcode.TooManyParts || i.spill != nil && (code == errcode.TooFewLiveReplicas || code == errcode.TooManySimultaneousQueries)
-	if !lacksStorage || request.window.Seconds == 0 {
+	hasTimedOut := code == errcode.TimeoutExceeded || i.spill == nil && code == errcode.TooManySimultaneousQueries
+	if !lacksStorage && !hasTimedOut || request.window.Seconds == 0 {
 		return result
 	}
-	lookup := i.service.lookUpBlock(request.ctx, request)
+	ctx := request.ctx
+	if hasTimedOut {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), overloadLookupTimeout)
+		defer cancel()
+	}
+	lookup := i.service.lookUpBlock(ctx, request)
 	if lookup.err == nil {
 		return lookup
 	}
 	if errors.Is(lookup.err, errBlockPartial) {
-		i.service.config.Shards.ReportRefusal(request.ctx, manifest.GroupID{Table: i.table.UUID, Shard: request.shard}, request.blockID, i.window)
+		i.service.reportRefusedBlock(request)
 	}
 	return result
+}
+
+// reportFailedStaging reports each partial retry among selections whose rows the replicas could not store. It needs no
+// lookup, which would delay the same error code of a shard without a quorum.
+func (s *Service) reportFailedStaging(requests []*commitRequest, selections []shard.Selection) {
+	var reports sync.WaitGroup
+	for _, selection := range selections {
+		request := requests[selection.Block]
+		if len(selection.SavedPartitions) > 0 && request.window.Seconds != 0 && errcode.Is(request.err, errcode.TooFewLiveReplicas) {
+			reports.Go(func() { s.reportRefusedBlock(request) })
+		}
+	}
+	reports.Wait()
+}
+
+func (s *Service) reportRefusedBlock(request *commitRequest) {
+	s.config.Shards.ReportRefusal(request.ctx, manifest.GroupID{Table: request.table.UUID, Shard: request.shard}, request.blockID, request.window)
 }
 
 // getStatementID returns manifest.Block.StatementID. The result is stored for one window.

@@ -3,9 +3,13 @@ package ingest
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -74,5 +78,29 @@ func TestDuplicateSucceedsBesideFailedStaging(t *testing.T) {
 	f.leader.saveBatch([]*commitRequest{retry, other})
 	if !retry.isDuplicate || !errcode.Is(other.err, errcode.TooFewLiveReplicas) {
 		t.Errorf("outcomes %v and %v, expected a duplicate and a refusal", retry.outcome, other.outcome)
+	}
+}
+
+func TestRefusalOfBufferedPartialRetryIsReported(t *testing.T) {
+	for code, timeout := range map[errcode.Code]time.Duration{errcode.TooFewLiveReplicas: insertTimeout, errcode.TooManySimultaneousQueries: 0} {
+		for expectedReportCount, selection := range []shard.Selection{{}, {SavedPartitions: []string{"1"}}} {
+			f := newFixture(t, 0)
+			shards := &refusingShard{
+				Shards: f.leaderClient, refusal: errcode.New(errcode.TooFewLiveReplicas, "the disks are full"),
+				selectRows: func([]shard.Block) []shard.Selection { return []shard.Selection{selection} },
+			}
+			f.leader.config.Shards = shards
+			insert, err := f.leader.Begin(t.Context(), testTable, Options{Deduplicate: true})
+			require.NoError(t, err)
+			reader, err := format.NewReader("CSV", strings.NewReader("1,1,a\n2,2,a\n"), format.ReaderOptions{Fields: insert.Fields()})
+			require.NoError(t, err)
+			require.NoError(t, insert.AppendAll(reader))
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			_, err = insert.Commit(ctx)
+			cancel()
+			if !errcode.Is(err, code) || len(shards.reportedIDs) != expectedReportCount {
+				t.Errorf("error %v and %d reports, expected code %d and %d reports", err, len(shards.reportedIDs), code, expectedReportCount)
+			}
+		}
 	}
 }

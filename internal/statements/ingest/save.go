@@ -108,6 +108,7 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 			remaining = append(remaining, request)
 		}
 	}
+	s.reportFailedStaging(requests, lastSelections)
 	if len(remaining) > 0 {
 		s.saveRequests(ctx, remaining, build)
 	}
