@@ -194,6 +194,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-16](CRASH-16.md): The windows of decompressors were outside the memory limit
 - [CRASH-17](CRASH-17.md): Very long rows of arrays exceeded the memory limit
 - [CRASH-18](CRASH-18.md): A request made a stopping coordinator panic
+- [CRASH-20](CRASH-20.md): A node with a staged file did not start
 
 ### Work that stopped
 

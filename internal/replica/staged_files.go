@@ -148,7 +148,7 @@ func (s *fileSet) findDurableTickets() (map[manifest.Ticket]bool, error) {
 func (s *fileSet) listIncompleteTickets(files []inventory.StagedFile) ([]manifest.Ticket, error) {
 	tickets := slices.Collect(maps.Keys(s.incompleteTickets))
 	for _, staged := range files {
-		precedesMarkers, err := backupDirectory{s.fs, s.getPath(partsDirectory)}.isVersion1Or2(staged.FileName())
+		precedesMarkers, err := backupDirectory{s.fs, s.getPath(partsDirectory)}.isVersion1Or2(s.getPartPath(staged.FileName()))
 		if err != nil {
 			return nil, err
 		}
