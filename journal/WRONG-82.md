@@ -14,11 +14,16 @@ The offset is a new field, `version_offset`, so stored entries keep their versio
 
 Changing the generation at an equal version was not built. It misses a shard that is one version ahead, which would take the next statement for logged.
 
-**Cost.** Earlier builds refuse a catalog with such an entry as an unknown format.
+**A second way, with correct clocks.** With distinct IDs, seeds 950048593 and 950064268 failed. The drop or detach was committed while the shard had no leader, and so before it had
+changed over. The client was told that it would finish later, and the shard skipped it. Such a statement on a table with a forced generation is now refused with code 242,
+unless every shard confirms within 5 s that it has logged that generation.
 
-**What remains.** A shard that has logged the lost generation skips a drop, detach or attach that is committed before it changes over, as while it has no leader.
-Its log and the catalog are then those of a run in which it saved its rows after that statement, beside nodes that still had the lost generation.
-Applying the drop would lose those rows, so it keeps them. `TestExpectedFailureGroupOfOtherGenerationSkipsPendingDrop` shows that. The oracle has no exception for it.
+**Cost.** A table that existed at an `--abandon-ddl` keeps that check. While one of its shards is down, a drop, detach or attach is refused instead of pending, and delays other DDL on its node by those 5 s.
+Earlier builds refuse a catalog with `version_offset` as an unknown format.
 
-**Tests.** `TestDropTakesEffectAfterGenerationNumberIsForcedTwice`, the scenario `generation-number-is-forced-twice`, and the mutation `generation-offsets-versions`.
-The simulator's generations now have distinct IDs. The mutation `generation-skips-versions` removes the offset too, so that it still removes the whole skip.
+**What remains.** A later fork of the shard can adopt a journal that is still in the lost generation. It then skips the drops, detaches and attaches of the second.
+Its log and the catalog are those of a run in which the second generation was forced first, with a fast clock, and the rows were saved after the drop.
+Applying the drop would lose those rows, so no rule is right for both. `TestExpectedFailureForkToLostGenerationUndoesDrop` shows that. The oracle has no exception for it.
+
+**Tests.** `TestDropTakesEffectAfterGenerationNumberIsForcedTwice` and `TestDropIsRefusedUntilGroupHasLoggedForcedGeneration`; the mutations `generation-offsets-versions` and `drop-needs-logged-generation`,
+with their scenarios; and both seeds in `TestRegressionSchedules`. The mutation `generation-skips-versions` removes the offset too, so that it still removes the whole skip.

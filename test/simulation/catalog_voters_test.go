@@ -285,7 +285,26 @@ func (t *catalogTask) commit(plan func(*catalogVersion) *catalogVersion) {
 			return
 		}
 		if next := plan(t.disk.catalog); next != nil && (!hasDivergence || next.version == next.parent.version) {
-			t.observe(false, func(o consensus.Observation) { t.runRound(o, t.createProposal(next, 0, nil), func() {}) })
+			var groups []*group
+			if next.parent.state.ListTablesNeedingGeneration(next.changes[len(next.changes)-1]) != nil {
+				groups = t.groups
+			}
+			checkLoggedGeneration(next.parent, groups, func() {
+				t.observe(false, func(o consensus.Observation) { t.runRound(o, t.createProposal(next, 0, nil), func() {}) })
+			})
+		}
+	})
+}
+
+// checkLoggedGeneration calls proceed if each of groups confirms that it has logged the generation of v.
+func checkLoggedGeneration(v *catalogVersion, groups []*group, proceed func()) {
+	if len(groups) == 0 {
+		proceed()
+		return
+	}
+	groups[0].callLeader(&replication.Request{Read: &replication.Read{IsVersionOnly: true}}, func(_ *node, reply replication.Reply) {
+		if reply.Outcome == replication.Done && v.tables[0].FenceVersion <= reply.Version && reply.Version <= v.version {
+			checkLoggedGeneration(v, groups[1:], proceed)
 		}
 	})
 }

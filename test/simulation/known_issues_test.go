@@ -24,13 +24,20 @@ func TestExpectedFailureFastClockOrdersTwoForcedRestores(t *testing.T) {
 	})
 }
 
-// The group cannot tell whether the drop is older than its rows, and skips it. It is correct to remove these rows.
-func TestExpectedFailureGroupOfOtherGenerationSkipsPendingDrop(t *testing.T) {
+// A fork returns to a journal of a lost generation, and cannot tell whether the drop is older than its rows. It is correct to remove them.
+func TestExpectedFailureForkToLostGenerationUndoesDrop(t *testing.T) {
 	current := scenario{run: func(s *script, r1, r2, r3 *node) {
 		loseForcedGeneration(s, r1, r2, r3, 1)
 		s.forceGeneration(r1, 2)
-		r1.executeStatement("ALTER TABLE t DROP PARTITION 3")
-		s.checkNoLeader()
+		oldCopy := r1.disk.copyAsOld()
+		s.assumeLost(r1, r2, r3)
+		s.waitForSync(r1, r2, r3)
+		s.executeWithVoters(r1, "ALTER TABLE t DROP PARTITION 3")
+		s.waitForSync(r1, r2, r3)
+		s.stopWithDisk(r1, oldCopy)
+		s.stopWithDisk(r2, r2.disk.copyWithoutJournal())
+		s.stopWithDisk(r3, r3.disk.copyWithoutJournal())
+		s.wipeRegistry("")
 	}}
 	failure := catchViolation(func() { current.runIn(newWorld(1, profile{isScripted: true, hasVoters: true, manyDisks: true})) })
 	if !regexp.MustCompile("the dropped block 0 .* in partition 3 .* is back").MatchString(string(failure)) {

@@ -24,6 +24,7 @@ var forcedScenarios = []scenario{
 	{name: "wipe-before-fork-is-applied", run: runWipeBeforeForkIsApplied},
 	{name: "leaderless-group-has-higher-generation", hasVoters: true, run: runLeaderlessGroupHasHigherGeneration},
 	{name: "generation-number-is-forced-twice", hasVoters: true, run: runGenerationNumberIsForcedTwice},
+	{name: "drop-while-group-has-lost-generation", hasVoters: true, run: runDropWhileGroupHasLostGeneration},
 }
 
 var forcedMutations = []mutation{
@@ -33,6 +34,9 @@ var forcedMutations = []mutation{
 	{"forced-epoch-prevails", "higher-epoch-returns-to-same-disks", adoptsLess, []edit{{"protocol/replication/decide.go", "(lacksForcedEpoch || ", "("}}},
 	{"verified-replicas-prevail", "higher-forced-epoch-returns-after-merge", rowsRemoved, []edit{{"protocol/replication/decide.go", "verifiedCount++", ""}}},
 	{"generation-offsets-versions", "generation-number-is-forced-twice", "the dropped .* is back", []edit{{catalogChange, " + change.VersionOffset", ""}}},
+	{"drop-needs-logged-generation", "drop-while-group-has-lost-generation", "the dropped .* is back", []edit{{
+		catalogDirectory + "ddl/generation.go", "len(table.GenerationIDs) > 0", "false",
+	}}},
 	{"extraction-needs-exact-position", "voided-attempt-returns-beside-lost-retry", foreignSurvivor, []edit{{
 		"protocol/inventory/extraction.go", "e.isInexact || ", "",
 	}}},
@@ -238,6 +242,13 @@ func (s *script) forceGeneration(n *node, generation uint64) {
 	})
 }
 
+// executeWithVoters waits until the voters have committed the statement that n proposes.
+func (s *script) executeWithVoters(n *node, text string) {
+	previousVersion := n.disk.catalog.version
+	n.executeStatement(text)
+	s.waitFor(text, func() bool { return n.disk.catalog.version > previousVersion })
+}
+
 // loseForcedGeneration lets the group log the given generation, and then leaves no record of it but the journal of r1.
 // The group has no leader afterwards.
 func loseForcedGeneration(s *script, r1, r2, r3 *node, generation uint64) {
@@ -271,7 +282,15 @@ func runGenerationNumberIsForcedTwice(s *script, r1, r2, r3 *node) {
 	s.assumeLost(r1, r2, r3)
 	r1.newCatalogTask().compareWithGroup()
 	s.runFor(electionTime)
-	s.execute("ALTER TABLE t DROP PARTITION 2")
+	s.executeWithVoters(r1, "ALTER TABLE t DROP PARTITION 2")
 	s.waitForSync(r1, r2, r3)
 	s.checkCopies(dropped, "2", 0)
+}
+
+// The group would skip a drop that is committed before it has logged the second generation, so that drop must be refused.
+func runDropWhileGroupHasLostGeneration(s *script, r1, r2, r3 *node) {
+	loseForcedGeneration(s, r1, r2, r3, 1)
+	s.forceGeneration(r1, 2)
+	r1.executeStatement("ALTER TABLE t DROP PARTITION 3")
+	s.checkNoLeader()
 }

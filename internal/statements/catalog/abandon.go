@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
@@ -48,6 +49,25 @@ func (r *restorer) compareWithGroups(ctx context.Context) error {
 		return errRestoreContinues
 	}
 	return errors.Join(errs...)
+}
+
+// checkLoggedGeneration refuses change unless every group that could otherwise skip it has logged the generation of state.
+func (c *Catalog) checkLoggedGeneration(ctx context.Context, state *ddl.State, change *ddl.Change) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	groups := listGroups(state, state.ListTablesNeedingGeneration(change))
+	errs := wait.RunAll(maximumConcurrentCalls, len(groups), func(index int) error {
+		// A forced entry sets FenceVersion.
+		fenceVersion := state.FindTableByUUID(groups[index].Table).Definition.FenceVersion
+		return c.retry(ctx, 200*time.Millisecond, func(ctx context.Context) error { return c.checkGroupVersion(ctx, groups[index], fenceVersion) })
+	})
+	for index, err := range errs {
+		if err != nil {
+			return errcode.New(errcode.TableIsReadOnly, "the statement was not executed, because shard %d has not confirmed that it follows "+
+				"the catalog since `restore --abandon-ddl`: %w", groups[index].Shard, err)
+		}
+	}
+	return nil
 }
 
 // forceGeneration continues the newest history that the nodes of o have, whatever can have followed it.

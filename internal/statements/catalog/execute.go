@@ -38,6 +38,11 @@ func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionD
 		if entry.Change == nil && planError == nil {
 			return nil, errBarrierNeeded
 		}
+		if entry.Change != nil {
+			if planError = c.checkLoggedGeneration(ctx, state, entry.Change); planError != nil {
+				entry.Change = nil
+			}
+		}
 		return entry.Change, nil
 	})
 	switch {
