@@ -20,6 +20,8 @@ type compiledTTL struct {
 	program    *expr.Program  // Nil if it overflows for every row.
 	// checkedDefaults holds, by column index, the defaults that the TTL depends on and that can overflow. A nil one always does.
 	checkedDefaults map[int]*expr.Program
+	// earlierDefaults has the same keys, and those defaults with the functions of formats 1 and 2, which wrapped to other values.
+	earlierDefaults map[int][]*expr.Program
 	inputs          []int // The indexes of the columns that all these read.
 	sources         []int // The indexes of the columns that the TTL reads, also through defaults.
 	// fillValue is nil, or has the constant that a merge stores for rows that are older than the only input.
@@ -44,7 +46,7 @@ func (l *Layout) compileTTL() error {
 		return errcode.New(errcode.BadArguments, "the expression must be a deterministic function of columns")
 	}
 	seconds := sql.NewCall("toInt64", sql.NewCall("toDateTime64", declared, &sql.Literal{Value: uint64(0)}))
-	l.ttl = &compiledTTL{expression: seconds, checkedDefaults: map[int]*expr.Program{}}
+	l.ttl = &compiledTTL{expression: seconds, checkedDefaults: map[int]*expr.Program{}, earlierDefaults: map[int][]*expr.Program{}}
 	if l.ttl.program = l.compileChecked(seconds, column.Int64, expr.Options{IsVersion2: true}); l.ttl.program != nil {
 		l.ttl.inputs = slices.Clone(l.ttl.program.UsedInputs())
 		l.compileCheckedDefaults()
@@ -116,6 +118,11 @@ func (l *Layout) compileCheckedDefaults() {
 		if program != nil {
 			l.ttl.inputs = append(l.ttl.inputs, program.UsedInputs()...)
 		}
+		for _, options := range []expr.Options{{IsVersion1: true}, {IsVersion2: true}} {
+			if earlier, err := l.compileDefault(l.table.Columns[index], options); err == nil { // Otherwise that format has stored no value.
+				l.ttl.earlierDefaults[index], l.ttl.inputs = append(l.ttl.earlierDefaults[index], earlier), append(l.ttl.inputs, earlier.UsedInputs()...)
+			}
+		}
 	}
 	slices.Sort(l.ttl.inputs)
 	l.ttl.inputs, l.ttl.sources = slices.Compact(l.ttl.inputs), sources
@@ -124,7 +131,8 @@ func (l *Layout) compileCheckedDefaults() {
 // hasWrappedDefault reports whether a value of the column at index can be the result of a default that has overflowed. It
 // examines single rows, because the default can also fail for a row whose value the insert supplied.
 func (l *Layout) hasWrappedDefault(index int, rows *column.Block) bool {
-	checked, declared := l.ttl.checkedDefaults[index], l.defaults[index].NewEvaluator()
+	checked := l.ttl.checkedDefaults[index]
+	evaluators := append(column.MapSlice(l.ttl.earlierDefaults[index], (*expr.Program).NewEvaluator), l.defaults[index].NewEvaluator())
 	evaluateChecked := func(*column.Block) ([]column.Vector, error) { return nil, expr.ErrOverflow }
 	if checked != nil {
 		evaluateChecked = checked.NewEvaluator().Evaluate
@@ -137,9 +145,11 @@ func (l *Layout) hasWrappedDefault(index int, rows *column.Block) bool {
 		if _, err := evaluateChecked(row); !errors.Is(err, expr.ErrOverflow) {
 			continue
 		}
-		computed, err := declared.Evaluate(row)
-		if err == nil && (!l.defaults[index].IsDeterministic() || sortkey.Compare(l.fields[index].Type, computed[0], 0, row.Vectors[index], 0) == 0) {
-			return true
+		for _, declared := range evaluators {
+			computed, err := declared.Evaluate(row)
+			if err == nil && (!l.defaults[index].IsDeterministic() || sortkey.Compare(l.fields[index].Type, computed[0], 0, row.Vectors[index], 0) == 0) {
+				return true
+			}
 		}
 	}
 	return false

@@ -1,10 +1,12 @@
 package layout
 
 import (
+	"math"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
@@ -42,6 +44,20 @@ func TestStoredExpressionsKeepValuesOfFormat2(t *testing.T) {
 		require.NoError(t, err)
 		if actual := column.GetValues[uint8](values)[0]; actual != test.expected || partitions[0].ID != string('0'+rune(test.expected)) {
 			t.Errorf("%s: default %d, partition %s; expected %d", test.stored, actual, partitions[0].ID, test.expected)
+		}
+	}
+}
+
+func TestTTLKeepsDefaultThatFormat2Wrapped(t *testing.T) {
+	compiled := mustCompile(t, &schema.Table{TTL: "expiry", Deduplication: schema.Deduplication{FollowsEngine: true}, Columns: []schema.Column{
+		{ID: 1, Name: "at", Type: column.DateTime}, {ID: 2, Name: "last_day", Type: column.Date},
+		{ID: 3, Name: "expiry", Type: column.DateTime, Expression: "if(last_day > toDate(at), last_day, at)"},
+	}})
+	for day, expected := range map[uint16]int64{math.MaxUint16: math.MaxInt64, 1: 86400} {
+		inputs := []column.Vector{column.NewFixed[uint32](1), column.NewFixed(day)}
+		stored := column.NewFixed(uint32(day) * 86400)
+		if actual, err := compiled.ComputeExpiry(&column.Block{RowCount: 1, Vectors: append(inputs, stored)}); actual != expected || err != nil {
+			t.Errorf("day %d: expiry %d and error %v, expected %d", day, actual, err, expected)
 		}
 	}
 }
