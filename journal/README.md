@@ -196,6 +196,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-17](CRASH-17.md): Very long rows of arrays exceeded the memory limit
 - [CRASH-18](CRASH-18.md): A request made a stopping coordinator panic
 - [CRASH-20](CRASH-20.md): A node with a staged file did not start
+- [CRASH-21](CRASH-21.md): A candidate that counted as empty cut its applied entries
 
 ### Work that stopped
 

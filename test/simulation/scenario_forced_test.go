@@ -21,6 +21,8 @@ var forcedScenarios = []scenario{
 	{name: "higher-epoch-returns-after-wipe", run: func(s *script, r1, r2, r3 *node) { runHigherEpochAndRestart(s, r1, r2, r3, true) }},
 	{name: "higher-epoch-returns-to-same-disks", run: runHigherEpochReturnsToSameDisks},
 	{name: "higher-forced-epoch-returns-after-merge", run: runHigherForcedEpochReturnsAfterMerge},
+	{name: "masked-candidate-is-ahead-of-registry", isUnstarted: true, run: runMaskedCandidateIsAheadOfRegistry},
+	{name: "forced-journal-beside-two-new-disks", isUnstarted: true, run: runForcedJournalBesideTwoNewDisks},
 	{name: "wipe-before-fork-is-applied", run: runWipeBeforeForkIsApplied},
 	{name: "leaderless-group-has-higher-generation", hasVoters: true, run: runLeaderlessGroupHasHigherGeneration},
 	{name: "generation-number-is-forced-twice", hasVoters: true, run: runGenerationNumberIsForcedTwice},
@@ -36,6 +38,12 @@ var forcedMutations = []mutation{
 	{"generation-offsets-versions", "generation-number-is-forced-twice", "the dropped .* is back", []edit{{catalogChange, " + change.VersionOffset", ""}}},
 	{"drop-needs-logged-generation", "drop-while-group-has-lost-generation", "the dropped .* is back", []edit{{
 		catalogDirectory + "ddl/generation.go", "len(table.GenerationIDs) > 0", "false",
+	}}},
+	{"candidate-cuts-no-applied-entry", "masked-candidate-is-ahead-of-registry", "panic", []edit{{
+		"protocol/replication/publish.go", " && g.manifest.Index() <= image.Head.Last.Position.Index", "",
+	}}},
+	{"only-journal-is-not-masked", "forced-journal-beside-two-new-disks", "of the only journal", []edit{{
+		"protocol/replication/decide.go", "hasOtherJournal || other.Last.Index > 0", "true",
 	}}},
 	{"extraction-needs-exact-position", "voided-attempt-returns-beside-lost-retry", foreignSurvivor, []edit{{
 		"protocol/inventory/extraction.go", "e.isInexact || ", "",
@@ -293,4 +301,60 @@ func runDropWhileGroupHasLostGeneration(s *script, r1, r2, r3 *node) {
 	s.forceGeneration(r1, 2)
 	r1.executeStatement("ALTER TABLE t DROP PARTITION 3")
 	s.checkNoLeader()
+}
+
+// forkUnstartedGroup lets r2 and an empty r1 apply a forced epoch, while r3 is cut off.
+func forkUnstartedGroup(s *script, r1, r2, r3 *node) {
+	s.isolate(r3)
+	r2.crash()
+	s.restartWithDisk(r1, newDisk())
+	s.wipeRegistry("")
+	r2.start()
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r3.replica)}, r2)
+	s.waitForSync(r2, r1)
+	s.setCommand(nil, r2)
+}
+
+// applyNextEpoch wipes the registry, and waits until n has applied a new epoch. That makes its previous applied index durable.
+func (s *script) applyNextEpoch(n *node) {
+	previousEpoch := n.machine.Manifest().Head.Position.Epoch
+	s.wipeRegistry("")
+	s.waitFor("another epoch is applied", func() bool { return n.machine.Manifest().Head.Position.Epoch > previousEpoch })
+}
+
+// r2 counts as empty, because two verified replicas lack its forced epoch. The registry is rolled back to before its last
+// applied entry, so r2 cannot append to it, although it campaigns first.
+func runMaskedCandidateIsAheadOfRegistry(s *script, r1, r2, r3 *node) {
+	forkUnstartedGroup(s, r1, r2, r3)
+	backup := s.backUpEtcd()
+	s.applyNextEpoch(r2)
+	s.applyNextEpoch(r2)
+	r2.crash()
+	s.runFor(deliveryTime) // A late Append would make the new disk of r1 recovering.
+	s.restartWithDisk(r1, newDisk())
+	s.restoreEtcd(backup, false)
+	campaigns := []*hold{s.holdCampaigns(r1), s.holdCampaigns(r3)}
+	s.connectAll()
+	r2.start()
+	s.runFor(electionTime)
+	for _, held := range campaigns {
+		held.release()
+	}
+	s.waitForSync(r1, r2, r3)
+}
+
+// Only r2 has a journal. The others are verified because the group has not started.
+func runForcedJournalBesideTwoNewDisks(s *script, r1, r2, r3 *node) {
+	forkUnstartedGroup(s, r1, r2, r3)
+	expectedPosition := r2.machine.Manifest().Head.Position
+	r2.crash()
+	s.restartWithDisk(r1, newDisk())
+	s.restartWithDisk(r3, newDisk())
+	s.wipeRegistry("")
+	s.connectAll()
+	r2.start()
+	s.waitForSync(r1, r2, r3)
+	if !r1.machine.Manifest().Contains(expectedPosition) {
+		s.fail("the history lacks %s of the only journal", expectedPosition)
+	}
 }

@@ -121,19 +121,21 @@ func maskAbandonedJournal(image *registry.Image, reports [replicaCount]*Report) 
 		if report == nil || image.IsUntouched && report.Last.Compare(image.Head.Last.Position) <= 0 {
 			continue
 		}
-		isAhead, lacksForcedEpoch, verifiedCount := true, false, 0
+		isAhead, hasOtherJournal, lacksForcedEpoch, verifiedCount := true, false, false, 0
 		for index, other := range reports {
 			if other == nil || index == replica {
 				continue
 			}
 			isAhead = isAhead && report.Last.Epoch > other.Last.Epoch
+			hasOtherJournal = hasOtherJournal || other.Last.Index > 0
 			lacksForcedEpoch = lacksForcedEpoch || other.ForcedIn > report.ForcedIn && other.Applied.Epoch >= other.ForcedIn
 			if other.State == Verified && other.ForcedIn != report.ForcedIn {
 				verifiedCount++
 			}
 		}
 		// Two verified replicas have every committed entry, even if the third has a higher forced epoch.
-		if isAhead && (lacksForcedEpoch || verifiedCount == quorumSize) {
+		// Those of a new group can be verified without any entry, and then have no branch to keep.
+		if isAhead && hasOtherJournal && (lacksForcedEpoch || verifiedCount == quorumSize) {
 			reports[replica] = &Report{Process: report.Process, DiskID: report.DiskID, HasFiles: report.HasFiles}
 			break
 		}

@@ -21,9 +21,10 @@ type adoption struct {
 	records  map[string]registry.ReplicaRecord
 }
 
+// connectsToRegistry reports whether the replica can adopt the registry's history without undoing an applied entry.
 func (g *Group) connectsToRegistry(image *registry.Image) bool {
 	_, connects := g.findNewEntries(image.Base.Position, image.Entries)
-	return connects
+	return connects && g.manifest.Index() <= image.Head.Last.Position.Index
 }
 
 // publish writes whatever the registry lacks of the adopted history, and then appends epoch start.
