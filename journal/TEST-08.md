@@ -27,4 +27,4 @@ Passing that version without the flag was not built. The same state arises if th
 
 ## Tests
 
-The scenarios `wipe-before-fork-is-applied` and `leaderless-group-has-higher-generation`, and both seeds in `TestRegressionSchedules`. All four fail without the changes. No check of the oracle has changed.
+The scenarios `wipe-before-fork-is-applied` and `leaderless-group-has-higher-generation`, and both seeds in `TestRegressionSchedules`. All four failed without the changes. The fix of [WRONG-82](WRONG-82.md) has since altered schedule 960005023, so only the scenario reaches its fault. No check of the oracle has changed.

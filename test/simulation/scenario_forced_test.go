@@ -23,6 +23,7 @@ var forcedScenarios = []scenario{
 	{name: "higher-forced-epoch-returns-after-merge", run: runHigherForcedEpochReturnsAfterMerge},
 	{name: "masked-candidate-is-ahead-of-registry", isUnstarted: true, run: runMaskedCandidateIsAheadOfRegistry},
 	{name: "forced-journal-beside-two-new-disks", isUnstarted: true, run: runForcedJournalBesideTwoNewDisks},
+	{name: "forced-journal-without-inserts-returns", isUnstarted: true, run: runForcedJournalWithoutInsertsReturns},
 	{name: "wipe-before-fork-is-applied", run: runWipeBeforeForkIsApplied},
 	{name: "leaderless-group-has-higher-generation", hasVoters: true, run: runLeaderlessGroupHasHigherGeneration},
 	{name: "generation-number-is-forced-twice", hasVoters: true, run: runGenerationNumberIsForcedTwice},
@@ -44,6 +45,9 @@ var forcedMutations = []mutation{
 	}}},
 	{"only-journal-is-not-masked", "forced-journal-beside-two-new-disks", "of the only journal", []edit{{
 		"protocol/replication/decide.go", "hasOtherJournal || other.Last.Index > 0", "true",
+	}}},
+	{"forced-epoch-needs-rows", "forced-journal-without-inserts-returns", "timed out", []edit{{
+		"protocol/replication/decide.go", "other.HasInserts || other.HasFiles", "true",
 	}}},
 	{"extraction-needs-exact-position", "voided-attempt-returns-beside-lost-retry", foreignSurvivor, []edit{{
 		"protocol/inventory/extraction.go", "e.isInexact || ", "",
@@ -357,4 +361,23 @@ func runForcedJournalBesideTwoNewDisks(s *script, r1, r2, r3 *node) {
 	if !r1.machine.Manifest().Contains(expectedPosition) {
 		s.fail("the history lacks %s of the only journal", expectedPosition)
 	}
+}
+
+// r1 and r3 begin the group again on new disks. r2 returns with the earlier forced epoch, when r1 alone has the newest one.
+func runForcedJournalWithoutInsertsReturns(s *script, r1, r2, r3 *node) {
+	forkUnstartedGroup(s, r1, r2, r3)
+	s.applyNextEpoch(r2)
+	r2.crash()
+	s.runFor(deliveryTime)
+	s.restartWithDisk(r1, newDisk())
+	s.restartWithDisk(r3, newDisk())
+	s.wipeRegistry("")
+	s.connectAll()
+	s.waitForSync(r1, r3)
+	oldCopy := r3.disk.copyAsOld()
+	s.applyNextEpoch(r1)
+	s.restartWithDisk(r3, oldCopy)
+	s.wipeRegistry("")
+	r2.start()
+	s.waitForSync(r1, r2, r3)
 }

@@ -128,7 +128,9 @@ func maskAbandonedJournal(image *registry.Image, reports [replicaCount]*Report) 
 			}
 			isAhead = isAhead && report.Last.Epoch > other.Last.Epoch
 			hasOtherJournal = hasOtherJournal || other.Last.Index > 0
-			lacksForcedEpoch = lacksForcedEpoch || other.ForcedIn > report.ForcedIn && other.Applied.Epoch >= other.ForcedIn
+			// A group that has not started can begin again without a flag, and so leave a forced epoch without rows behind.
+			mayHaveRows := other.HasInserts || other.HasFiles
+			lacksForcedEpoch = lacksForcedEpoch || mayHaveRows && other.ForcedIn > report.ForcedIn && other.Applied.Epoch >= other.ForcedIn
 			if other.State == Verified && other.ForcedIn != report.ForcedIn {
 				verifiedCount++
 			}

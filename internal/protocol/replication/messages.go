@@ -92,6 +92,8 @@ type Report struct {
 	FileCount  int               `cbor:"30,keyasint,omitzero"` // Set with NewestFile.
 	// ForcedIn, set with NewestFile, is the last epoch in the journal that assumed a replica lost or adopted part files, or 0.
 	ForcedIn manifest.Epoch `cbor:"41,keyasint,omitzero"`
+	// HasInserts, set with ForcedIn, says that the history of the journal has had an insert.
+	HasInserts bool `cbor:"42,keyasint,omitzero"`
 	// MinSalvageEpoch is a lower bound of the epochs of the files that SalvageCount counts.
 	MinSalvageEpoch manifest.Epoch `cbor:"20,keyasint,omitzero"`
 	// Impairment is the worst of the last impairmentLifetime.
