@@ -97,3 +97,22 @@ func runRetriesDuringSalvage(t *testing.T) (isDoubled bool) {
 	}
 	return copyCount == 2
 }
+
+func TestExpectedFailureSalvageDoublesRetryAfterDropOfVaryingDefault(t *testing.T) {
+	t.Parallel()
+	f := startBesideHealthyShard(t)
+	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.query(holder, "CREATE TABLE amounts (id UInt8, v UInt8 DEFAULT toYear(now()) > 2000) ORDER BY id")
+	const insert = `INSERT INTO amounts SETTINGS insert_shard_id = 1 FORMAT JSONEachRow {"id":1}`
+	lagging.Kill()
+	f.query(holder, insert)
+	f.loseHolder(holder, erased, lagging)
+	f.runRestore(0, "--assume-lost", holder.Name)
+	f.query(lagging, "ALTER TABLE amounts DROP COLUMN v")
+	f.query(lagging, insert)
+	f.startNodes(holder)
+	f.query(holder, "SYSTEM SYNC REPLICA amounts")
+	if rowCount := f.queryNumber(holder, "SELECT count() FROM amounts"); rowCount != 2 {
+		t.Errorf("%d rows, expected the 2 of the known issue; 1 is correct", rowCount)
+	}
+}

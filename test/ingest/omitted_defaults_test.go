@@ -101,13 +101,50 @@ func TestHashOfOmittedDefaultDoesNotDependOnBatches(t *testing.T) {
 	}
 }
 
-func TestExpectedFailureRetryAfterDropOfVaryingDefaultIsDoubled(t *testing.T) {
+// Each default reads the time, but has the same value in every attempt.
+func TestRetryCountsOnceAfterDropOfVaryingDefault(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
+	node, other := nodes[0].ConnectAs(t, "loader"), nodes[4].ConnectAs(t, "loader")
+	const source, derived, volatile = "s DateTime64(9) MATERIALIZED now64(9), ", "d UInt8 DEFAULT id + (toYear(s) > 2000)", "v UInt8 DEFAULT id + (toYear(now()) > 2000)"
+	for name, c := range map[string]struct {
+		columns  string
+		commands []string
+	}{
+		"derived":  {source + derived, []string{"DROP COLUMN d", "DROP COLUMN s"}},
+		"volatile": {volatile, []string{"DROP COLUMN v, ADD COLUMN v String"}},
+		"several": {
+			source + derived + ", " + volatile + ", author String DEFAULT currentUser()",
+			[]string{"ADD COLUMN e String DEFAULT toString(s)", "DROP COLUMN author", "DROP COLUMN d", "DROP COLUMN v, DROP COLUMN e"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			replaceTable(t, node, "(id UInt8, day UInt8, "+c.columns+") PARTITION BY day ORDER BY id")
+			requests := makeNumberedInserts(`INSERT INTO t FORMAT JSONEachRow {"id":%d} {"day":1,"d":7,"v":8}`)
+			checkNewInserts(t, node, requests)
+			for _, command := range c.commands {
+				node.Query(t, "ALTER TABLE t "+command)
+				checkDuplicates(t, other, requests)
+			}
+			node.Query(t, "ALTER TABLE t DROP PARTITION 1")
+			requests = append(requests, makeNumberedInserts(`INSERT INTO t FORMAT JSONEachRow {"id":%d} {"day":1,"d":7,"v":"text"}`)...)
+			checkNewInserts(t, other, requests)
+			checkDuplicates(t, node, requests)
+			checkRowCount(t, node, "the retries", 2*len(requests))
+		})
+	}
+}
+
+// A drop does not change the outcome.
+func TestExpectedFailureRetryWithOtherValueOfDefaultIsDoubled(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
 	const insert = `INSERT INTO t FORMAT JSONEachRow {"id":1}`
-	for _, expression := range []string{"now()", "s"} {
-		replaceTable(t, node, "(id UInt8, s DateTime MATERIALIZED now(), d DateTime DEFAULT "+expression+") ORDER BY id")
-		runStatements(t, node, insert, "ALTER TABLE t DROP COLUMN d", insert)
+	for _, expression := range []string{"now64(9)", "s"} {
+		replaceTable(t, node, "(id UInt8, s DateTime64(9) MATERIALIZED now64(9), d DateTime64(9) DEFAULT "+expression+") ORDER BY id")
+		runStatements(t, node, insert, insert)
 		checkWrongRowCount(t, node, 1, 2)
+		runStatements(t, node, "ALTER TABLE t DROP COLUMN d", insert, insert)
+		checkWrongRowCount(t, node, 1, 3)
 	}
 }

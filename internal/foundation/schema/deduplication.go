@@ -32,6 +32,9 @@ type Deduplication struct {
 	DroppedColumns []Column `json:"dropped_columns,omitempty"`
 	// HasDroppedSessionDefault says that a dropped column had a default such as currentUser(), whose value selected shards.
 	HasDroppedSessionDefault bool `json:"has_dropped_session_default,omitempty"`
+	// EarlierColumns has one element for each ALTER that dropped a default such as now(), or one that derives from it: all columns
+	// with such a default before that ALTER, and the columns that they read.
+	EarlierColumns [][]Column `json:"earlier_columns,omitempty"`
 }
 
 // GetEngine returns the engine whose behavior the table has, with the declared arguments.

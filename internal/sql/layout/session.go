@@ -72,7 +72,7 @@ func (l *Layout) RemoveSession(block *column.Block, supplied []column.Vector, mi
 // of the same rows.
 func (l *Layout) IsConstantWithoutSession(index int) bool {
 	l = cmp.Or(l.withoutSession, l)
-	canVary := l.markDependents(func(program *expr.Program) bool { return !program.IsDeterministic() }, func(int) bool { return false })
+	canVary := l.MarkVaryingColumns()
 	return l.defaults[index].IsRepeatable() && !l.hasMarkedInput(index, canVary)
 }
 
@@ -114,4 +114,9 @@ func (l *Layout) markDependents(isSource func(*expr.Program) bool, isExcluded fu
 
 func (l *Layout) hasMarkedInput(index int, isMarked []bool) bool {
 	return slices.ContainsFunc(l.listInputs(index), func(inputIndex int) bool { return isMarked[inputIndex] })
+}
+
+// MarkVaryingColumns returns, for each column, whether its expression is not deterministic or reads such a column.
+func (l *Layout) MarkVaryingColumns() []bool {
+	return l.markDependents(func(program *expr.Program) bool { return !program.IsDeterministic() }, func(int) bool { return false })
 }

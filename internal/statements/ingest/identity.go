@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -32,7 +33,7 @@ type identity struct {
 	isRequest       bool // The lookup is that of a FallbackToken.
 	isEarlierToken  bool // The lookup is one of listEarlierTokenLookups.
 	isLegacy        bool // The lookup is one of listLegacyLookups.
-	hasEarlierScope bool // The lookup has a scope from before an ALTER, and so an alias of its own.
+	hasEarlierScope bool // The lookup has a scope or defaults from before an ALTER, and so an alias of its own.
 	// omitsAddedColumns marks a token identity whose match proves nothing about those columns. Nothing is written under it.
 	omitsAddedColumns bool
 }
@@ -167,9 +168,13 @@ func (i *Insert) listContentIdentities(values *valueHasher, skippedValues hash.H
 	return []identity{previous, current}
 }
 
+func (s *inputState) getSkippedValues() hash.Hash {
+	return cmp.Or(s.skippedValues, s.skippedColumns.computeHash())
+}
+
 // listTokenlessIdentities returns the lookups of an insert that its content identifies, and then its own identity.
 func (i *Insert) listTokenlessIdentities() (identities []identity) {
-	contents, scopes := i.listContentIdentities(i.values, cmp.Or(i.input.skippedValues, i.input.skippedColumns.computeHash())), i.listScopes()
+	contents, scopes := i.listContentIdentities(i.values, i.input.getSkippedValues()), i.listScopes(i.values, i.hasUserDefault)
 	content := contents[len(contents)-1]
 	current := content.applyScope(scopes[0])
 	var requestID schema.BlockID
@@ -189,8 +194,11 @@ func (i *Insert) listTokenlessIdentities() (identities []identity) {
 		previous.addID(current.blockID)
 		identities = append(identities, previous)
 	}
-	for _, scope := range scopes[1:] {
-		earlier := content.applyScope(scope)
+	for _, earlier := range append(column.MapSlice(scopes[1:], content.applyScope), i.listEarlierContents()...) {
+		isRepeated := func(other identity) bool { return other.hasEarlierScope && other.blockID == earlier.blockID }
+		if earlier.blockID == current.blockID || slices.ContainsFunc(identities, isRepeated) {
+			continue
+		}
 		earlier.isLookup, earlier.precedesFence, earlier.hasEarlierScope = true, true, true
 		earlier.addID(requestID)
 		identities = append(identities, earlier)

@@ -64,8 +64,9 @@ type Insert struct {
 	input          inputState
 	isHashComplete bool
 	// unsortedValues hashes maps in the order of the input, as older records did. It is nil for a table without one.
-	unsortedValues *valueHasher
-	legacyBatches  legacyBatches
+	unsortedValues  *valueHasher
+	legacyBatches   legacyBatches
+	earlierDefaults []*earlierDefaults
 	// hasSkippedField and hasDroppedField say that the input has a field which the table never had, or no longer has.
 	hasSkippedField, hasDroppedField bool
 	// convertsDroppedField says that a field has another type than its dropped column. Its hash can then differ from that before the drop.
@@ -115,6 +116,7 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 	} else if hasMapColumn(table.Columns) || hasMapColumn(table.Deduplication.DroppedColumns) {
 		insert.values.sortsMaps, insert.unsortedValues = true, newHasher()
 	}
+	insert.prepareEarlierDefaults()
 	return insert, nil
 }
 

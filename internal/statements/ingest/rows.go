@@ -76,8 +76,8 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 	if err != nil {
 		return err
 	}
-	defaultBytes := i.estimateDefaultBytes(supplied, rowCount)
-	if chunkRows := i.getChunkRowCount(defaultBytes); rowCount > chunkRows {
+	defaultBytes := i.estimateDefaultBytes(i.layout, supplied, rowCount)
+	if chunkRows := i.getChunkRowCount(max(defaultBytes, i.estimateEarlierRowBytes(batch))); rowCount > chunkRows {
 		return i.addChunks(batch, chunkRows)
 	}
 	block, err := i.completeRows(supplied, rowCount, rowCount*defaultBytes)
@@ -92,6 +92,9 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 		i.recordAssignment(partitions, supplied, rowCount)
 		hashed, err := i.layout.RemoveSession(block, supplied.vectors, supplied.missing) // A retry can reach another node.
 		if err != nil {
+			return err
+		}
+		if err := i.hashEarlierDefaults(batch); err != nil {
 			return err
 		}
 		i.hasUserDefault = i.hasUserDefault || slices.ContainsFunc(i.layout.ListUserColumns(), supplied.hasOmittedValue)
@@ -119,9 +122,9 @@ func (i *Insert) estimateConvertedBytes(batch *format.Batch) (sizeBytes int) {
 	return sizeBytes
 }
 
-func (i *Insert) estimateDefaultBytes(supplied suppliedColumns, rowCount int) int {
+func (i *Insert) estimateDefaultBytes(tableLayout *layout.Layout, supplied suppliedColumns, rowCount int) int {
 	previousBytes := i.admission.decodedBytes
-	rowBytes := i.layout.EstimateDefaultBytes(supplied.vectors, supplied.missing, rowCount, i.newResources(0))
+	rowBytes := tableLayout.EstimateDefaultBytes(supplied.vectors, supplied.missing, rowCount, i.newResources(0))
 	_ = i.admission.ReserveDecoded(int(previousBytes - i.admission.decodedBytes)) // Returns the sample's memory. Only an increase can fail.
 	return rowBytes
 }
@@ -283,16 +286,23 @@ func (i *Insert) hashBatch(values *valueHasher, batch *format.Batch, supplied su
 		_, isListed := i.columnIndexes[i.table.Columns[index].Name]
 		return isListed
 	}
-	for _, index := range i.layout.ListVolatileColumns() {
+	values.addOmittedValues(i.table.Columns, i.layout, isListed, supplied, block, &i.legacyBatches)
+}
+
+// addOmittedValues adds the defaults of the current batch that count. tableLayout has completed block, which has columns.
+func (h *valueHasher) addOmittedValues(columns []schema.Column, tableLayout *layout.Layout, isListed func(index int) bool,
+	supplied suppliedColumns, block *column.Block, batches *legacyBatches,
+) {
+	for _, index := range tableLayout.ListVolatileColumns() {
 		if isListed(index) && supplied.hasOmittedValue(index) {
-			values.volatile = values.addDefaults(values.volatile, &i.table.Columns[index], block.Vectors[index], supplied.getMissing(index))
-			i.legacyBatches.recordDefaults(values.supplied.rowCount, block.RowCount, supplied.getMissing(index))
-			values.hasVaryingDefault = values.hasVaryingDefault || !i.layout.IsConstantWithoutSession(index)
+			h.volatile = h.addDefaults(h.volatile, &columns[index], block.Vectors[index], supplied.getMissing(index))
+			batches.recordDefaults(h.supplied.rowCount, block.RowCount, supplied.getMissing(index))
+			h.hasVaryingDefault = h.hasVaryingDefault || !tableLayout.IsConstantWithoutSession(index)
 		}
 	}
-	for _, index := range i.layout.ListDerivedColumns(isListed) {
+	for _, index := range tableLayout.ListDerivedColumns(isListed) {
 		if supplied.hasOmittedValue(index) {
-			values.derived = values.addDefaults(values.derived, &i.table.Columns[index], block.Vectors[index], supplied.getMissing(index))
+			h.derived = h.addDefaults(h.derived, &columns[index], block.Vectors[index], supplied.getMissing(index))
 		}
 	}
 }

@@ -15,22 +15,22 @@ import (
 func (i *Insert) formatUserScope() string { return fmt.Sprintf("user:%q", i.options.User) }
 
 // computeScope covers the derived columns with an ID below endID, or all if that is 0.
-func (i *Insert) computeScope(includesUser bool, endID schema.ColumnID) (scope string) {
+func (i *Insert) computeScope(values *valueHasher, includesUser bool, endID schema.ColumnID) (scope string) {
 	if includesUser {
 		scope = i.formatUserScope()
 	}
-	return scope + string(i.values.summarizeDerivedDefaults(endID))
+	return scope + string(values.summarizeDerivedDefaults(endID))
 }
 
 // listScopes returns the scope of the insert, and then those that an attempt can have had before an ALTER.
-func (i *Insert) listScopes() (scopes []string) {
+func (i *Insert) listScopes(values *valueHasher, hasUserDefault bool) (scopes []string) {
 	endIDs := []schema.ColumnID{0}
-	if i.values.derived != nil {
-		endIDs = append(endIDs, i.values.listAddedColumns(i.values.derived)...)
+	if values.derived != nil {
+		endIDs = append(endIDs, values.listAddedColumns(values.derived)...)
 	}
 	for _, endID := range endIDs {
-		for _, includesUser := range []bool{i.hasUserDefault, i.hasUserDefault || i.table.Deduplication.HasDroppedSessionDefault} {
-			if scope := i.computeScope(includesUser, endID); !slices.Contains(scopes, scope) {
+		for _, includesUser := range []bool{hasUserDefault, hasUserDefault || i.table.Deduplication.HasDroppedSessionDefault} {
+			if scope := i.computeScope(values, includesUser, endID); !slices.Contains(scopes, scope) {
 				scopes = append(scopes, scope)
 			}
 		}
@@ -46,13 +46,17 @@ func (i *Insert) listInputScopes() []string {
 	return []string{"", i.formatUserScope()}
 }
 
-// canChangeScope reports whether a retry that is read under the later definition table can have another scope.
+// canChangeScope reports whether a retry that is read under the later definition table can have another scope, or other volatile defaults.
 func (i *Insert) canChangeScope(table *schema.Table, tableLayout *layout.Layout) bool {
 	if i.identityKind != contentIdentity || table.FenceVersion <= i.table.Version {
 		return false
 	}
 	isListed := func(index int) bool { return i.options.Columns == nil && i.canSupply(table.Columns[index]) }
-	return i.computeScope(i.hasUserDefault, 0) != "" || tableLayout.ListDerivedColumns(isListed) != nil
+	isDropped := func(hasher columnHasher) bool { return table.FindColumnByID(hasher.id) == nil }
+	if i.values.volatile != nil && slices.ContainsFunc(i.values.volatile.columns, isDropped) {
+		return true
+	}
+	return i.computeScope(i.values, i.hasUserDefault, 0) != "" || tableLayout.ListDerivedColumns(isListed) != nil
 }
 
 // applyScope returns the identity that the same content has in scope.

@@ -9,8 +9,8 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/layout"
 )
 
-// maximumDroppedColumnCount bounds the growth of a definition.
-const maximumDroppedColumnCount = 64
+// These limits bound the growth of a definition.
+const maximumDroppedColumnCount, maximumEarlierDefinitionCount = 64, 16
 
 // defineDeduplication validates the deduplication settings of a new table, and makes its engine select among them.
 func defineDeduplication(table *schema.Table) error {
@@ -58,7 +58,7 @@ func (s *State) PlanPassedFence(definition *schema.Table) *Change {
 	return &Change{Summary: "(the deduplication window after a change of a table has ended)", Tables: []*Table{table}}
 }
 
-// recordDroppedDefaults sets HasDroppedSessionDefault of altered, from the columns of previous that it lacks.
+// recordDroppedDefaults sets HasDroppedSessionDefault and EarlierColumns of altered, from the columns of previous that it lacks.
 func recordDroppedDefaults(altered, previous *schema.Table) {
 	previousLayout, err := layout.Get(previous)
 	if err != nil { // Such a definition takes no insert.
@@ -70,4 +70,28 @@ func recordDroppedDefaults(altered, previous *schema.Table) {
 			altered.Deduplication.HasDroppedSessionDefault = true
 		}
 	}
+	var columns []schema.Column
+	for index, canVary := range previousLayout.MarkVaryingColumns() {
+		if canVary {
+			columns = append(columns, previous.Columns[index])
+		}
+	}
+	if previous.Deduplication.FollowsEngine && slices.ContainsFunc(columns, func(c schema.Column) bool { return altered.FindColumnByID(c.ID) == nil }) {
+		earlier := append(slices.Clip(previous.Deduplication.EarlierColumns), appendInputColumns(columns, previous))
+		altered.Deduplication.EarlierColumns = earlier[max(len(earlier)-maximumEarlierDefinitionCount, 0):]
+	}
+}
+
+// appendInputColumns appends each column of table that an expression of the result reads.
+func appendInputColumns(columns []schema.Column, table *schema.Table) []schema.Column {
+	for index := 0; index < len(columns); index++ {
+		columns[index].Comment = ""
+		for _, input := range table.Columns {
+			isIncluded := func(c schema.Column) bool { return c.ID == input.ID }
+			if expression := columns[index].Expression; expression != "" && MentionsColumn(input.Name, expression) && !slices.ContainsFunc(columns, isIncluded) {
+				columns = append(columns, input)
+			}
+		}
+	}
+	return columns
 }
