@@ -30,15 +30,18 @@ func TestBackupLoadsOnceBesideEqualInsert(t *testing.T) {
 		{load + "'first'" + allowNewerRows, 8},
 		{load + "'first'" + allowNewerRows, 8},
 		{load + "'first'", 8},
-		{insert, 10},
-		{insert, 10},
-		{"ALTER TABLE t ON CLUSTER default FREEZE WITH NAME 'second'", 10},
+		{insert, 8}, // A retry of the newest insert.
+		{"INSERT INTO t VALUES (3)", 9},
+		{insert, 11},
+		{insert, 11},
+		{"ALTER TABLE t ON CLUSTER default FREEZE WITH NAME 'second'", 11},
 		{"TRUNCATE TABLE t", 0},
-		{load + "'second'", 10},
+		{load + "'second'", 11},
+		{"INSERT INTO t VALUES (4)", 12},
 		{"TRUNCATE TABLE t", 0},
 		{insert, 2},
-		{load + "'second'" + allowNewerRows, 12},
-		{load + "'first'" + allowNewerRows, 12},
+		{load + "'second'" + allowNewerRows, 13},
+		{load + "'first'" + allowNewerRows, 13},
 	} {
 		node.Query(t, step.statement)
 		checkRowCount(t, node, step.statement, step.expectedRowCount)

@@ -247,7 +247,7 @@ func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pendin
 	switch {
 	case len(saved) == 0 && hasRenumberedCopy(block, writes):
 		return Verdict{Kind: ConflictBlock}, nil
-	case len(saved) == 0 && m.mayContinueRetries(block, indexed, writes, now):
+	case len(saved) == 0 && (m.mayContinueRetries(block, indexed, writes, now) || m.mayRepeatReloadedRows(block, indexed, writes, now)):
 		return Verdict{Kind: AmbiguousBlock}, nil
 	case len(saved) == 0:
 		verdict.Kind = NewBlock

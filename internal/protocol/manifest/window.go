@@ -1,5 +1,7 @@
 package manifest
 
+import "slices"
+
 // maxGapSeconds is the most that an outage adds to an InsertClock, in an entry without ClockSeconds.
 const maxGapSeconds = 10
 
@@ -29,11 +31,19 @@ type BlockOrigin struct {
 	WindowCount   uint64 `cbor:"21,keyasint,omitempty"`
 	IsReloaded    bool   `cbor:"22,keyasint,omitempty"` // See Block.
 	ExtendsFence  bool   `cbor:"29,keyasint,omitempty"` // See Block.
+	// IsUncounted keeps reloaded rows out of InsertClock.Count, which has counted their insert before. Older entries lack it.
+	IsUncounted bool `cbor:"41,keyasint,omitempty"`
+	// HasUnknownAge marks reloaded rows whose first record, and so their window, a forced restore can have lost.
+	HasUnknownAge bool `cbor:"42,keyasint,omitempty"`
 }
 
 // GetOrigin returns the origin of the rows that are written for b.
 func (b Block) GetOrigin() BlockOrigin {
-	return BlockOrigin{WindowSeconds: b.Window.Seconds, WindowCount: b.Window.Count, IsReloaded: b.IsReloaded, ExtendsFence: b.ExtendsFence}
+	return BlockOrigin{
+		WindowSeconds: b.Window.Seconds, WindowCount: b.Window.Count, IsReloaded: b.IsReloaded, ExtendsFence: b.ExtendsFence,
+		IsUncounted:   b.IsReloaded || b.OriginRule == RefuseOtherOrigin || b.OriginRule == KeepBothOrigins,
+		HasUnknownAge: b.IsReloaded && b.OriginRule == RefuseUnknownRetry,
+	}
 }
 
 func (o BlockOrigin) getWindow() Window {
@@ -50,6 +60,17 @@ func (m *Manifest) findDroppedClock(write BlockWrite, indexed []BlockWrite) (clo
 		}
 	}
 	return clock
+}
+
+// mayRepeatReloadedRows reports whether block can be within the window of rows among live that are only known to be older than their load.
+func (m *Manifest) mayRepeatReloadedRows(block Block, indexed, live []BlockWrite, now InsertClock) bool {
+	return block.Window != Window{} && slices.ContainsFunc(live, func(write BlockWrite) bool {
+		if !write.HasUnknownAge || !block.matchesWrite(write) || m.findDroppedClock(write, indexed) != (InsertClock{}) {
+			return false
+		}
+		loadIndex := slices.IndexFunc(indexed, func(other BlockWrite) bool { return other.Position == write.Position })
+		return loadIndex < 0 || block.Window.includes(indexed[loadIndex].Clock, now)
+	})
 }
 
 // IsFenceInWindow reports whether an insert from before the last fence can be within window, at InsertClock.Seconds nowSeconds.
@@ -76,13 +97,17 @@ func (m *Manifest) advanceInsertClock(entry *Entry) {
 		m.InsertClock.Seconds += uint64(min(max(entry.UnixTime-m.InsertedAt, 0), maxGapSeconds+entry.Insert.AvailableSeconds))
 	}
 	for _, block := range entry.Insert.Blocks {
+		if !block.IsUncounted {
+			m.InsertClock.Count++
+		}
+	}
+	for _, block := range entry.Insert.Blocks {
 		if block.ExtendsFence {
-			m.FenceSeconds, m.FenceCount = m.InsertClock.Seconds, m.InsertClock.Count+uint64(len(entry.Insert.Blocks))
+			m.FenceSeconds, m.FenceCount = m.InsertClock.Seconds, m.InsertClock.Count
 		}
 		if block.WindowSeconds != 0 {
 			m.WindowSeconds, m.WindowStartSeconds = block.WindowSeconds, m.InsertClock.Seconds
 		}
 	}
-	m.InsertClock.Count += uint64(len(entry.Insert.Blocks))
 	m.InsertedAt = entry.UnixTime
 }

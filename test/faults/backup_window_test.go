@@ -1,0 +1,60 @@
+package faults
+
+import (
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+const (
+	insertExpiring = "INSERT INTO expiring VALUES "
+	freezeExpiring = "ALTER TABLE expiring FREEZE WITH NAME 'nightly'"
+	loadExpiring   = "ALTER TABLE expiring ATTACH BACKUP 'nightly'"
+)
+
+// startCountWindowFixture runs statements on a table whose deduplication window is two inserts.
+func startCountWindowFixture(t *testing.T, statements ...string) *fixture {
+	t.Helper()
+	f := startExpiryFixture(t, 1)
+	f.runStatements("DROP TABLE expiring", "CREATE TABLE expiring (id UInt8) PARTITION BY id ORDER BY id SETTINGS replicated_deduplication_window = 2")
+	f.runStatements(append(statements, "SYSTEM SYNC REPLICA ON CLUSTER main expiring")...)
+	return f
+}
+
+func (f *fixture) runStatements(statements ...string) {
+	f.t.Helper()
+	for _, statement := range statements {
+		f.query(f.Nodes[0], statement)
+	}
+}
+
+func TestLoadAndRetryAfterRestoreFromPartsStoreOneCopy(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ accepted, refused string }{
+		"retry first": {insertExpiring + "(1)", loadExpiring + " SETTINGS allow_non_empty_tables = 1"},
+		"load first":  {loadExpiring, insertExpiring + "(1)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startCountWindowFixture(t, insertExpiring+"(2)", insertExpiring+"(3)", insertExpiring+"(1)", freezeExpiring, "ALTER TABLE expiring DROP PARTITION 1")
+			killNodes(f.Nodes...)
+			f.startWithoutJournals()
+			f.requireCommand("restore --from-parts", 0)
+			f.runStatements(c.accepted)
+			if _, err := f.Nodes[0].ExecuteWithRetries(t, client.Request{Query: c.refused}); !errcode.Is(err, errcode.IncorrectData) {
+				t.Errorf("%s: error %v, expected code %d", c.refused, err, errcode.IncorrectData)
+			}
+			f.checkExpiringIDs(f.Nodes[0], "1\n2\n3")
+			f.runStatements(insertExpiring+"(4)", insertExpiring+"(5)", insertExpiring+"(1)")
+			f.checkExpiringIDs(f.Nodes[0], "1\n1\n2\n3\n4\n5")
+		})
+	}
+}
+
+func TestLoadDoesNotAdvanceCountWindow(t *testing.T) {
+	t.Parallel()
+	f := startCountWindowFixture(t, insertExpiring+"(2)", insertExpiring+"(3)", freezeExpiring, "TRUNCATE TABLE expiring",
+		insertExpiring+"(1)", loadExpiring, insertExpiring+"(1)", insertExpiring+"(3)", insertExpiring+"(2)")
+	f.checkExpiringIDs(f.Nodes[0], "1\n2\n2\n3")
+}
