@@ -13,10 +13,15 @@ now report those versions. The load is refused if DDL dropped the older of the t
 That is never so for rows of one `FREEZE`. A backup's name does not identify it, because a copy can have any name. Counting all returned rows, or those of a partition with two
 drops, would refuse ordinary loads from their second shard on.
 
-**Cost.** Two peer messages have versions beside their partition IDs.
+**Fix if the TTL removed the older rows.** No operation separates the two versions then. But at each change of the TTL, the catalog records which block numbers have expired.
+Rows of that version or a later one cannot be from the same `FREEZE`, so they count as a rewrite. A load stores the version in its block records, which covers the other order.
+Taking every expiry for a drop would refuse the ordinary load after a mistaken TTL whenever the shards' rows differ in version.
 
-**Open.** If the TTL removed the older rows, the table has no operation between the two versions, and a tombstone has no version. Taking every expiry for such a drop would refuse
-the ordinary load after a mistaken TTL whenever the shards' rows differ in version. A fix needs the table version in each tombstone, which changes the checkpoint format, and was not built.
+**Cost.** Two peer messages have versions beside their partition IDs, and the block of an expired insert has one more field.
 
-**Tests.** `TestLoadDetectsRewriteAfterLoadOfOtherPartition` and `TestLoadDetectsReloadedRewrite` fail without their fixes.
+**Open.** The rewrite can precede the next change of the TTL, if the TTL reads a column in which it differs. That record is then too late. A version in each tombstone would not
+close the case either: without DDL, the older rows, their expiry and the rewrite all have one table version, and shards share no other order. The case also stays open for rows
+that the catalog [has not recorded](WRONG-20.md).
+
+**Tests.** `TestLoadDetectsRewriteAfterLoadOfOtherPartition`, `TestLoadDetectsReloadedRewrite` and `TestLoadDetectsReloadedRewriteOfExpiredRows` fail without their fixes.
 `TestExpectedFailureExpiredBackupDoublesReloadedRewrite` shows the open case.

@@ -26,6 +26,8 @@ type BackupRequest struct {
 	CheckStatement func(context.Context) error
 	// SelectWrittenInOtherShards returns the union of Host.SelectWrittenPartitions for the other shards.
 	SelectWrittenInOtherShards func(ctx context.Context, partitionIDs []string) ([]PartitionWrite, error)
+	// GetExpiredRows returns the catalog's records for a group, with the rows that a backup has returned since.
+	GetExpiredRows func(manifest.GroupID) *manifest.ExpiredRows
 	// RecordLoad follows a load into partitionIDs. See catalog.Catalog.RecordReloadedRows.
 	RecordLoad func(ctx context.Context, group manifest.GroupID, partitionIDs []string) error
 }

@@ -49,7 +49,7 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 	}
 	defer r.close()
 	r.isVersionExact, r.droppedFiles, r.allowsNewerRows = true, map[*replay.File]bool{}, request.AllowsNewerRows
-	r.unindexedFiles = map[*replay.File]bool{}
+	r.unindexedFiles, r.expiredVersions = map[*replay.File]bool{}, map[*replay.File]uint64{}
 	if r.table == nil || r.table.Version != request.TableVersion || table.Version != request.TableVersion {
 		return errLoadInterrupted
 	}
@@ -69,6 +69,8 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 		}
 		r.droppedFiles[files[index]] = files[index].GetVisibility(table) == manifest.Dropped || g.hasDropped(fileName)
 		r.unindexedFiles[files[index]] = !g.hasIndexed(fileName)
+		source, _ := parseBackupFileName(fileName)
+		r.expiredVersions[files[index]] = request.GetExpiredRows(g.id).FindVersion(source.GetRange(), source.Epoch)
 		_, wasDetached[files[index]] = slices.BinarySearch(list.Detached, fileName)
 	}
 	var withheldIDs []string

@@ -68,7 +68,8 @@ func (r *replayer) checkNotRewritten(ctx context.Context, request BackupRequest,
 		}
 		for _, write := range writes {
 			if write.SourceVersion == 0 || slices.ContainsFunc(backedUp[write.PartitionID], func(file *replay.File) bool {
-				return !wasDetached[file] && table.HasDropBetween(file.Partition, file.GetVersion(), write.SourceVersion)
+				hasExpiryBetween := followsExpiry(write.SourceVersion, r.expiredVersions[file]) || followsExpiry(file.GetVersion(), write.ExpiredVersion)
+				return !wasDetached[file] && (hasExpiryBetween || table.HasDropBetween(file.Partition, file.GetVersion(), write.SourceVersion))
 			}) {
 				rewrittenIDs = append(rewrittenIDs, write.PartitionID)
 			}
@@ -82,6 +83,11 @@ func (r *replayer) checkNotRewritten(ctx context.Context, request BackupRequest,
 	return nil, errcode.New(errcode.BadArguments, "%d partitions were dropped since the backup and have other rows now, so a load could double "+
 		"rewritten rows, and this node loaded nothing. Leave each out with UNFREEZE PARTITION ID, or add the backup's rows to the present ones with "+
 		"SETTINGS allow_non_empty_tables = 1. Their IDs: %s", len(rewrittenIDs), formatPartitionIDs(rewrittenIDs))
+}
+
+// followsExpiry reports whether rows of insertVersion were written after others had expired. See manifest.Block.ExpiredVersion.
+func followsExpiry(insertVersion, expiredVersion uint64) bool {
+	return expiredVersion != 0 && expiredVersion <= insertVersion
 }
 
 // isRetried reports whether the rows that the group has under the generation of block were sent within the window of its dropped ones.
@@ -101,6 +107,8 @@ type PartitionWrite struct {
 	PartitionID string
 	// SourceVersion is the table version that the rows had in the backup which returned them, or 0 if a client has written them.
 	SourceVersion uint64
+	// ExpiredVersion is the manifest.Block.ExpiredVersion of that load.
+	ExpiredVersion uint64
 }
 
 // SelectWrittenPartitions describes the rows of this node's shard in each of partitionIDs, up to the first that a client has written.
@@ -125,8 +133,8 @@ func (h *Host) SelectWrittenPartitions(ctx context.Context, tableUUID string, ta
 			if err == nil && (len(writes) == 0 || !slices.MaxFunc(writes, compareWriteIndexes).IsReloaded) {
 				return errWritten
 			}
-			if insert.SourceVersion != 0 {
-				isWritten[PartitionWrite{partitionID, insert.SourceVersion}] = true
+			if err == nil && insert.SourceVersion != 0 {
+				isWritten[PartitionWrite{partitionID, insert.SourceVersion, slices.MaxFunc(writes, compareWriteIndexes).ExpiredVersion}] = true
 			}
 			return errors.Join(err, ctx.Err())
 		}

@@ -17,6 +17,7 @@ func createBackupRequest(s *shardtest.Shard, checkStatement func() error) replic
 		TableUUID: shardtest.Table.UUID, TableVersion: s.Catalog.Load().Version, Name: "nightly",
 		CheckStatement:             func(context.Context) error { return checkStatement() },
 		SelectWrittenInOtherShards: func(context.Context, []string) ([]replica.PartitionWrite, error) { return nil, nil },
+		GetExpiredRows:             func(manifest.GroupID) *manifest.ExpiredRows { return nil },
 		RecordLoad:                 func(context.Context, manifest.GroupID, []string) error { return nil },
 	}
 }

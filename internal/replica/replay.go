@@ -35,6 +35,7 @@ type replayer struct {
 	unindexedFiles  map[*replay.File]bool // Those of a backup whose rows a forced restore can have lost.
 	allowsNewerRows bool                  // See BackupRequest.
 	handles         map[*replay.File]*part.File
+	expiredVersions map[*replay.File]uint64 // See manifest.Block.ExpiredVersion.
 }
 
 // createReplayer runs under the mutex.
@@ -146,6 +147,7 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 	for index, sources := range batch.Sources {
 		for _, source := range sources {
 			partitionIDs = append(partitionIDs, source.Partition)
+			blocks[index].ExpiredVersion = max(blocks[index].ExpiredVersion, r.expiredVersions[source])
 		}
 		blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
 		blocks[index].OriginRule = r.getOriginRule(sources)

@@ -44,15 +44,45 @@ func TestLoadDetectsReloadedRewrite(t *testing.T) {
 	expectResult(t, nodes[0], selectAllIDs, "1, 10, 20")
 }
 
+// reloadExpiredRewrite freezes ID 1 in shard 1, lets it expire, and runs statements, which write ID 10 and remove the TTL.
+// It then drops ID 10 and loads it from a newer backup. Node 0 has the older backup, and node 3 the newer.
+func reloadExpiredRewrite(t *testing.T, statements ...string) []*clustertest.Node {
+	t.Helper()
+	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
+	runStatements(t, nodes[0], "CREATE TABLE t (day UInt8, id UInt32, expiry Date) PARTITION BY day ORDER BY id",
+		"INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1, 1, '2001-01-01')", freezeTable, "ALTER TABLE t MODIFY TTL expiry")
+	nodes[0].WaitForResult(t, selectAllIDs, "")
+	runStatements(t, nodes[3], append(statements, freezeTable, "ALTER TABLE t DROP PARTITION 1", attachBackup)...)
+	return nodes
+}
+
+const insertUnexpiredRewrite = "INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (1, 10, '2100-01-01')"
+
+func TestLoadDetectsReloadedRewriteOfExpiredRows(t *testing.T) {
+	t.Parallel()
+	nodes := reloadExpiredRewrite(t, "ALTER TABLE t REMOVE TTL", insertUnexpiredRewrite)
+	for range 2 { // The second iteration follows a load of the expired rows.
+		expectError(t, nodes[0], attachBackup, errcode.BadArguments, "Their IDs: '1'")
+		expectResult(t, nodes[0], selectAllIDs, "10")
+		runStatements(t, nodes[0], "ALTER TABLE t DROP PARTITION 1", attachBackup)
+		expectError(t, nodes[3], attachBackup, errcode.BadArguments, "Their IDs: '1'")
+		expectResult(t, nodes[0], selectAllIDs, "1")
+		runStatements(t, nodes[3], "ALTER TABLE t DROP PARTITION 1", attachBackup)
+	}
+
+	// One backup loads shard by shard after a mistaken TTL, although its rows differ in table version.
+	runStatements(t, nodes[0], "ALTER TABLE t ADD COLUMN later UInt8", attachBackup+" SETTINGS allow_non_empty_tables = 1",
+		"ALTER TABLE t ON CLUSTER main FREEZE WITH NAME 'nightly'", "ALTER TABLE t MODIFY TTL toDate('2020-01-01') + day")
+	nodes[0].WaitForResult(t, selectAllIDs, "")
+	runStatements(t, nodes[3], "ALTER TABLE t REMOVE TTL", attachBackup)
+	runStatements(t, nodes[0], attachBackup)
+	expectResult(t, nodes[0], selectAllIDs, "1, 10")
+}
+
 // This case requires the wrong rows, so that a fix also removes the known issue. The correct result is code 36, without ID 1.
 func TestExpectedFailureExpiredBackupDoublesReloadedRewrite(t *testing.T) {
 	t.Parallel()
-	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
-	runStatements(t, nodes[0], "CREATE TABLE t (day UInt8, id UInt32) PARTITION BY day ORDER BY id",
-		"INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1, 1)", freezeTable, "ALTER TABLE t MODIFY TTL toDate('2020-01-01') + day")
-	nodes[0].WaitForResult(t, selectAllIDs, "")
-	runStatements(t, nodes[3], "ALTER TABLE t REMOVE TTL", "INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (1, 10)",
-		freezeTable, "ALTER TABLE t DROP PARTITION 1", attachBackup)
-	runStatements(t, nodes[0], attachBackup)
-	expectResult(t, nodes[0], selectAllIDs, "1, 10")
+	node := reloadExpiredRewrite(t, insertUnexpiredRewrite, "ALTER TABLE t REMOVE TTL")[0]
+	runStatements(t, node, attachBackup)
+	expectResult(t, node, selectAllIDs, "1, 10")
 }

@@ -9,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -87,6 +88,12 @@ func (e *Engine) createBackupRequest(request *maintenanceRequest) replica.Backup
 			return err
 		},
 		SelectWrittenInOtherShards: sendCheck, RecordLoad: e.config.Catalog.RecordReloadedRows,
+		GetExpiredRows: func(group manifest.GroupID) *manifest.ExpiredRows {
+			if table := e.config.Catalog.GetState().FindTableByUUID(group.Table); table != nil {
+				return table.ExpiredRows[group.Shard]
+			}
+			return nil
+		},
 	}
 }
 

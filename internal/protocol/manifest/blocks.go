@@ -64,6 +64,8 @@ type Block struct {
 	ExtendsFence bool `cbor:"19,keyasint,omitempty"`
 	// StatementID, if not zero, identifies the attempts that fail before their rows are known. See RefusalPeriod.
 	StatementID schema.BlockID `cbor:"25,keyasint,omitzero"`
+	// ExpiredVersion, if not 0, is a table version by which the TTL had dropped the rows of a reloaded block.
+	ExpiredVersion uint64 `cbor:"43,keyasint,omitempty"`
 	// TokenID, if not zero, limits a lookup to the inserts of which an attempt had that insert_fallback_token.
 	TokenID schema.BlockID `cbor:"30,keyasint,omitzero"`
 }

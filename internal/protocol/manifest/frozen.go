@@ -38,3 +38,15 @@ func (t *Table) HasDropBetween(partition string, firstVersion, secondVersion uin
 	visibility, dropVersion := t.applyOperationsToRow(partition, min(firstVersion, secondVersion))
 	return visibility == Dropped && dropVersion <= max(firstVersion, secondVersion)
 }
+
+// FindVersion returns the Version of the earliest record up to e, which can be nil, that has some of rows, or 0.
+// epoch is that of the entry at rows.Max.
+func (e *ExpiredRows) FindVersion(rows Range, epoch Epoch) (version uint64) {
+	overlapsRows := func(r Range) bool { return rows.Overlaps(r.Partition, r.Min, r.Max) }
+	for ; e != nil; e = e.Previous {
+		if e.hasPosition(epoch, rows.Max) && slices.ContainsFunc(e.Ranges, overlapsRows) {
+			version = e.Version
+		}
+	}
+	return version
+}

@@ -35,6 +35,8 @@ type BlockOrigin struct {
 	IsUncounted bool `cbor:"41,keyasint,omitempty"`
 	// HasUnknownAge marks reloaded rows whose first record, and so their window, a forced restore can have lost.
 	HasUnknownAge bool `cbor:"42,keyasint,omitempty"`
+	// ExpiredVersion is that of the Block.
+	ExpiredVersion uint64 `cbor:"43,keyasint,omitempty"`
 }
 
 // GetOrigin returns the origin of the rows that are written for b.
@@ -42,7 +44,7 @@ func (b Block) GetOrigin() BlockOrigin {
 	return BlockOrigin{
 		WindowSeconds: b.Window.Seconds, WindowCount: b.Window.Count, IsReloaded: b.IsReloaded, ExtendsFence: b.ExtendsFence,
 		IsUncounted:   b.IsReloaded || b.OriginRule == RefuseOtherOrigin || b.OriginRule == KeepBothOrigins,
-		HasUnknownAge: b.IsReloaded && b.OriginRule == RefuseUnknownRetry,
+		HasUnknownAge: b.IsReloaded && b.OriginRule == RefuseUnknownRetry, ExpiredVersion: b.ExpiredVersion,
 	}
 }
 
