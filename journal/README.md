@@ -174,6 +174,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-83](WRONG-83.md): A partial retry that nearly full disks refused was doubled
 - [WRONG-87](WRONG-87.md): The load of a backup used up the count window of live inserts
 - [WRONG-88](WRONG-88.md): After --from-parts, the retry of a reloaded insert was doubled
+- [WRONG-85](WRONG-85.md): The sweep deleted dropped records within their window
 
 ### Crashes and failed guards
 

@@ -81,15 +81,25 @@ func (g *group) expireParts(ctx context.Context) error {
 func (g *group) sweepBlockIndex(ctx context.Context, firstByte byte) error {
 	return g.journal.ScanBlockPrefix(firstByte, func(writes []manifest.BlockWrite) (err error) {
 		g.runLocked(func() {
-			if !g.machine.IsObsolete(writes) {
+			if !g.canDeleteRecords(writes) {
 				return
 			}
 			// The ID may have been written again since the scan began.
 			id := writes[0].ID
-			if writes, err = g.journal.FindBlockWrites(id); err == nil && g.machine.IsObsolete(writes) {
+			if writes, err = g.journal.FindBlockWrites(id); err == nil && g.canDeleteRecords(writes) {
 				err = g.journal.DeleteBlock(id)
 			}
 		})
 		return errors.Join(err, ctx.Err())
 	})
+}
+
+// canDeleteRecords runs under the mutex. The record of an earlier release, a replay or a part file stores no window,
+// so that of the table applies.
+func (g *group) canDeleteRecords(writes []manifest.BlockWrite) bool {
+	if g.table == nil || !g.machine.IsObsolete(writes) {
+		return false
+	}
+	seconds, insertCount := g.table.GetDeduplicationWindow()
+	return !g.machine.Manifest().HasInsertInWindow(manifest.Window{Seconds: seconds, Count: insertCount}, writes)
 }

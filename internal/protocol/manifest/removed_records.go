@@ -20,3 +20,10 @@ func (m *Manifest) IsVoidedInsert(block BlockIdentity, indexed []BlockWrite) boo
 func (b BlockIdentity) isSameInsert(other BlockIdentity) bool {
 	return other.Keys.OriginID == b.Keys.OriginID && (b.Keys.OriginID != 0 || other.Generation == b.Generation)
 }
+
+// HasInsertInWindow reports whether one of writes is of an insert without a token that is within window.
+func (m *Manifest) HasInsertInWindow(window Window, writes []BlockWrite) bool {
+	return window != Window{} && slices.ContainsFunc(writes, func(write BlockWrite) bool {
+		return Block{ID: write.ID, BlockIdentity: write.BlockIdentity}.HasContentID() && window.includes(write.Clock, m.InsertClock)
+	})
+}
