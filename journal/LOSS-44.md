@@ -15,3 +15,6 @@ the clock stops. Once the disks have recovered, the clock still waits for the ne
 
 **Tests.** The scenario `equal-insert-beside-full-partition`, `TestFailuresOfOneInsertDoNotStopWindowClock`, `TestPartLimitDoesNotEndWindowOfRetry` and
 `TestDuplicateSucceedsBesideFailedStaging` fail without the fix. `TestFailingDisksStopWindowClock` checks that an outage still stops the clock.
+
+**What remains.** The wait after a recovery lengthens a window, so it can discard a new, equal insert: `TestExpectedFailureWindowClockStaysStoppedAfterDisksRecover`.
+The leader learns of a recovery only from a write. Periodic probes would shorten the wait but not remove it, and were not tried. Counting the time between two failures would double a retry.

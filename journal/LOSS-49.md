@@ -14,3 +14,6 @@ now fails the transfer. If a staged file of an insert with an unknown outcome is
 
 **Tests.** The scenario `staged-sibling-of-lost-part` and `TestStagingMarkerIsSyncedInOrderWithItsFiles` fail without the fix.
 `TestStagedFileFromBeforeMarkersMayBeIncomplete` covers the older formats.
+
+**What remains.** Without a journal, the remaining files of a saved insert look like those of an unacknowledged one, and omitting them would lose saved rows.
+`TestExpectedFailureDestroyedStagedFileLeavesPartialInsert` shows the partial insert.

@@ -172,9 +172,10 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-81](WRONG-81.md): A retry with the same fallback token was doubled
 - [WRONG-82](WRONG-82.md): A drop succeeded without effect after two forced generations
 - [WRONG-83](WRONG-83.md): A partial retry that nearly full disks refused was doubled
+- [WRONG-85](WRONG-85.md): The sweep deleted dropped records within their window
+- [WRONG-86](WRONG-86.md): A retry that admission refuses for a whole window is doubled
 - [WRONG-87](WRONG-87.md): The load of a backup used up the count window of live inserts
 - [WRONG-88](WRONG-88.md): After --from-parts, the retry of a reloaded insert was doubled
-- [WRONG-85](WRONG-85.md): The sweep deleted dropped records within their window
 
 ### Crashes and failed guards
 

@@ -15,3 +15,6 @@ A shard keeps 256 periods, and further statements share one, so any `INSERT ... 
 The periods are part of the log, so `--from-parts` forgets them.
 
 **Tests.** `TestOutageOfSourceDoesNotDoubleInsertSelect` fails without the fix, and also restarts the target shard. `TestRefusalsMakeOnlyTheirOwnRetryAmbiguous` has the boundaries.
+
+**What remains.** A refusal writes no part file, so after `--from-parts` a history with refusals equals one without them, in which the equal insert is new.
+A retry is then doubled: `TestExpectedFailureFromPartsForgetsRefusedRetries`. [WRONG-86](WRONG-86.md) has the refusals that are never logged.

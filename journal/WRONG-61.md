@@ -11,3 +11,6 @@ The transfer and the deletion of one ticket no longer overlap. The files of an e
 **Cost.** While such a marker remains, its replica lists two directories each second.
 
 **Test.** Both cases of `TestStagingMarkerOutlastsItsFiles` fail without the fix. So does `TestPartlyDeletedTicketIsIncomplete`.
+
+**What remains.** On a full disk only the deletion frees the space for a marker. If it is interrupted, the other files look like those of [LOSS-49](LOSS-49.md),
+and `--from-parts` stores them. `TestExpectedFailureFullDiskLeavesPartOfTicketWithoutMarker` shows those files.

@@ -51,12 +51,17 @@ func TestStagedFileFromBeforeMarkersMayBeIncomplete(t *testing.T) {
 	}
 }
 
-func TestPartlyDeletedTicketIsIncomplete(t *testing.T) {
+// deleteTicketPartly deletes two staged files, and fails for the second. markerError is the result of creating a file.
+func deleteTicketPartly(t *testing.T, markerError error) (names []string, remainingName string) {
+	t.Helper()
 	files := []inventory.StagedFile{{Partition: "deleted", RowCount: 1}, {Partition: "remaining", RowCount: 1}}
 	memory := vfs.NewMem()
 	s := &fileSet{logger: slog.New(slog.DiscardHandler), fs: errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, "remaining") {
 			return syscall.EIO
+		}
+		if operation.Kind == errorfs.OpCreate {
+			return markerError
 		}
 		return nil
 	}))}
@@ -67,8 +72,18 @@ func TestPartlyDeletedTicketIsIncomplete(t *testing.T) {
 		s.retireFiles([]string{staged.FileName()})
 	}
 	s.removeRetiredFiles(t.Context())
-	names := s.listDirectory(partsDirectory)
-	if expected := []string{stagingMarker{fileCount: 2}.formatName(), files[1].FileName()}; !slices.Equal(names, expected) {
+	return s.listDirectory(partsDirectory), files[1].FileName()
+}
+
+func TestExpectedFailureFullDiskLeavesPartOfTicketWithoutMarker(t *testing.T) {
+	if names, remainingName := deleteTicketPartly(t, syscall.ENOSPC); !slices.Equal(names, []string{remainingName}) {
+		t.Errorf("the directory has %q, expected only %q", names, remainingName)
+	}
+}
+
+func TestPartlyDeletedTicketIsIncomplete(t *testing.T) {
+	names, remainingName := deleteTicketPartly(t, nil)
+	if expected := []string{stagingMarker{fileCount: 2}.formatName(), remainingName}; !slices.Equal(names, expected) {
 		t.Errorf("the directory has %q, expected %q", names, expected)
 	}
 }

@@ -20,6 +20,13 @@ import (
 // of the table, and restores the shard from its part files.
 func restoreAfterRefusedInsert(t *testing.T, failingOperations ...string) *shardtest.Shard {
 	t.Helper()
+	s := stopAfterRefusedInsert(t, failingOperations...)
+	restoreFromParts(t, s)
+	return s
+}
+
+func stopAfterRefusedInsert(t *testing.T, failingOperations ...string) *shardtest.Shard {
+	t.Helper()
 	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
 	s.Configure = func(_ int, config *replica.Config) {
 		config.Limits = replication.DefaultLimits
@@ -34,7 +41,6 @@ func restoreAfterRefusedInsert(t *testing.T, failingOperations ...string) *shard
 	requireRefusedInsert(t, s, 1, "the limit is 1")
 	s.Stop(0, 1, 2)
 	s.Configure = nil
-	restoreFromParts(t, s)
 	return s
 }
 

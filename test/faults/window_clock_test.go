@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,17 +52,36 @@ func TestFailuresOfOneInsertDoNotStopWindowClock(t *testing.T) {
 
 func TestFailingDisksStopWindowClock(t *testing.T) {
 	t.Parallel()
+	waitForStoppedClock(t, false)
+}
+
+func TestExpectedFailureWindowClockStaysStoppedAfterDisksRecover(t *testing.T) {
+	t.Parallel()
+	waitForStoppedClock(t, true)
+}
+
+func waitForStoppedClock(t *testing.T, recoversDisks bool) {
+	t.Helper()
 	s := createShard(t)
 	s.Insert(0)
 	s.Sync()
-	failTableOperations(s, func(operation shardtest.Operation) bool { return operation.Name == "write" })
-	s.WaitUntil("the clock stops", func(context.Context) error {
-		requireRefusedInsert(t, s, 1, "")
+	var isFailing atomic.Bool
+	failTableOperations(s, func(operation shardtest.Operation) bool { return operation.Name == "write" && isFailing.Load() })
+	checkClockIsStopped := func() error {
 		startSeconds := readWindowClock(s)
 		time.Sleep(2 * time.Second)
 		if seconds := readWindowClock(s); seconds != startSeconds {
 			return fmt.Errorf("the clock has advanced from %d s to %d s", startSeconds, seconds)
 		}
 		return nil
+	}
+	s.WaitUntil("the clock stops", func(context.Context) error {
+		isFailing.Store(true)
+		requireRefusedInsert(t, s, 1, "")
+		if err := checkClockIsStopped(); err != nil || !recoversDisks {
+			return err
+		}
+		isFailing.Store(false)
+		return checkClockIsStopped()
 	})
 }

@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -39,13 +40,14 @@ func TestLargeRetryNeedsNoTemporaryFiles(t *testing.T) {
 	checkRowCount(t, node, "with temporary files", 2*rowCount)
 }
 
-func TestOutageOfSourceDoesNotDoubleInsertSelect(t *testing.T) {
-	t.Parallel()
+// passWindowWithoutSource saves insertSelect, and retries it for a window in which the shard of its source is down. Table t then has 3 rows.
+func passWindowWithoutSource(t *testing.T) (*clustertest.Cluster, string) {
+	t.Helper()
 	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
 	node := cluster.Nodes[0]
 	replaceTable(t, node, "(n UInt8) ORDER BY n SETTINGS replicated_deduplication_window_seconds = 15")
 	const (
-		insertSelect = "INSERT INTO t SETTINGS insert_shard_id = 1 SELECT n FROM source ORDER BY ALL"
+		insertSelect = "INSERT INTO t SETTINGS insert_shard_id = 1 SELECT n FROM source WHERE n = 1 ORDER BY ALL"
 		otherInsert  = "INSERT INTO t SETTINGS insert_shard_id = 1 SELECT 2 ORDER BY ALL"
 	)
 	runStatements(t, node, "CREATE TABLE source (n UInt8) ORDER BY n", "INSERT INTO source SETTINGS insert_shard_id = 2 VALUES (1)", insertSelect, otherInsert)
@@ -61,6 +63,24 @@ func TestOutageOfSourceDoesNotDoubleInsertSelect(t *testing.T) {
 		}
 		return nil
 	})
+	return cluster, insertSelect
+}
+
+func TestExpectedFailureFromPartsForgetsRefusedRetries(t *testing.T) {
+	t.Parallel()
+	cluster, insertSelect := passWindowWithoutSource(t)
+	require.NoError(t, cluster.StartAll(t.Context()))
+	// --from-parts refuses a shard without parts.
+	runStatements(t, cluster.Nodes[0], "INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (3)", "INSERT INTO source SETTINGS insert_shard_id = 1 VALUES (3)")
+	restoreFromParts(t, cluster)
+	runStatements(t, cluster.Nodes[0], insertSelect, "SYSTEM SYNC REPLICA ON CLUSTER main t")
+	checkWrongRowCount(t, cluster.Nodes[0], 4, 5)
+}
+
+func TestOutageOfSourceDoesNotDoubleInsertSelect(t *testing.T) {
+	t.Parallel()
+	cluster, insertSelect := passWindowWithoutSource(t)
+	node := cluster.Nodes[0]
 	for _, target := range cluster.Nodes[:3] {
 		target.Kill()
 	}
@@ -70,4 +90,31 @@ func TestOutageOfSourceDoesNotDoubleInsertSelect(t *testing.T) {
 	checkRowCount(t, node, "after the retry", 3)
 	node.MustExecuteWithRetries(t, client.Request{Query: insertSelect, Token: "new"})
 	checkRowCount(t, node, "after an insert with a token", 4)
+}
+
+// An unfinished row holds the insert memory of one node. The retry waits there for longer than its window.
+func TestExpectedFailureRetryAfterRefusedAdmissionIsDoubled(t *testing.T) {
+	t.Parallel()
+	const heldBytes = 28 << 20
+	nodes := clustertest.Start(t, localcluster.Options{Configure: func(c *config.Config) { c.Limits.MemoryMiB = 256 }}).Nodes
+	replaceTable(t, nodes[0], "(text String) ORDER BY text SETTINGS replicated_deduplication_window_seconds = 2")
+	upload, err := net.Dial("tcp", nodes[0].HTTPAddress)
+	require.NoError(t, err)
+	defer upload.Close()
+	_, err = fmt.Fprintf(upload, "POST /?priority=1&query=INSERT+INTO+t+FORMAT+TSV HTTP/1.1\r\nHost: %s\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n",
+		nodes[0].HTTPAddress, heldBytes, strings.Repeat("x", heldBytes))
+	require.NoError(t, err)
+	const insert, otherInsert = "INSERT INTO t SETTINGS priority = 1 VALUES ('retried')", "INSERT INTO t VALUES ('other')"
+	runStatements(t, nodes[1], insert, otherInsert)
+	if _, err := nodes[0].Execute(t, client.Request{Query: insert}); !errcode.Is(err, errcode.TooManySimultaneousQueries) {
+		t.Fatalf("error %v, expected code %d", err, errcode.TooManySimultaneousQueries)
+	}
+	clustertest.WaitUntil(t, "the other insert is stored again", func() error {
+		if nodes[1].MustExecuteWithRetries(t, client.Request{Query: otherInsert}).Duplicate {
+			return errors.New("the insert is a duplicate")
+		}
+		return nil
+	})
+	runStatements(t, nodes[1], insert, "SYSTEM SYNC REPLICA t")
+	checkWrongRowCount(t, nodes[1], 3, 4)
 }
