@@ -8,6 +8,9 @@ After `ATTACH BACKUP`, a new, equal insert was discarded as a duplicate. The sal
 **Fix.** The leader marks each replayed insert that has a voided record, so that it keeps the clock of that record. Treating a voided file as a dropped one
 was not chosen: a load would then refuse every partition that has newer rows, and salvage would remain wrong.
 
+The first version of the fix hid such rows from the check for rewritten partitions in other shards, so an older backup loaded beside them.
+They now count as a client's there. As in [WRONG-87](WRONG-87.md), their salvage does not advance the insert count.
+
 **Cost.** One more read of the block ID index for each replayed insert without a token.
 
-**Test.** Both cases of `TestReturnOfVoidedRowsKeepsTheirWindow` fail without the fix.
+**Test.** Both cases of `TestReturnOfVoidedRowsKeepsTheirWindow` fail without the fix. `TestLoadDetectsRewriteThatReturnedAfterVoid` fails with its first version.

@@ -6,7 +6,7 @@ and its retry, which was doubled.
 **Cause.** The insert clock counted every block of an entry, also those that it had counted when a client first sent them.
 
 **Fix.** A load marks its blocks as uncounted. The mark is a new field, so that stored entries give the clock that they gave before.
-Salvage still counts, and so does the load of rows that an abandoned branch or a `--from-parts` has lost.
+Salvage still counts unless the rows were voided ([LOSS-57](LOSS-57.md)), and so does the load of rows that an abandoned branch or a `--from-parts` has lost.
 
 **Cost.** One optional field for each block of an entry.
 

@@ -130,7 +130,11 @@ func (h *Host) SelectWrittenPartitions(ctx context.Context, tableUUID string, ta
 			writes = slices.DeleteFunc(writes, func(write manifest.BlockWrite) bool {
 				return write.Generation != insert.Generation || !slices.Contains(write.Partitions, partitionID)
 			})
-			if err == nil && (len(writes) == 0 || !slices.MaxFunc(writes, compareWriteIndexes).IsReloaded) {
+			isVoided := false // Rows that return from a void at their own table version are still those of a client.
+			if insert.SourceVersion == 0 {
+				g.runLocked(func() { isVoided = g.machine.Manifest().IsVoidedInsert(getBlock(insert).BlockIdentity, writes) })
+			}
+			if err == nil && (len(writes) == 0 || isVoided || !slices.MaxFunc(writes, compareWriteIndexes).IsReloaded) {
 				return errWritten
 			}
 			if err == nil && insert.SourceVersion != 0 {

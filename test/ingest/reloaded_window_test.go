@@ -6,8 +6,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -19,7 +21,7 @@ func TestReturnOfVoidedRowsKeepsTheirWindow(t *testing.T) {
 			t.Parallel()
 			cluster := clustertest.Start(t, localcluster.Options{})
 			node := cluster.Nodes[0]
-			replaceTable(t, node, "(n UInt8) PARTITION BY n % 2 ORDER BY n SETTINGS replicated_deduplication_window = 3")
+			replaceTable(t, node, "(n UInt8) PARTITION BY n % 2 ORDER BY n SETTINGS replicated_deduplication_window = 2")
 			for _, value := range []int{1, 2, 4, 6, 3} {
 				runStatements(t, node, fmt.Sprintf("INSERT INTO t VALUES (%d)", value))
 			}
@@ -47,11 +49,25 @@ func TestReturnOfVoidedRowsKeepsTheirWindow(t *testing.T) {
 	}
 }
 
-// voidMergedPartition deletes and voids the only part of partition 1 of table t. It returns the file of the first node.
+func TestLoadDetectsRewriteThatReturnedAfterVoid(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
+	newer, older := cluster.Nodes[0], cluster.Nodes[3]
+	const freeze, load = "ALTER TABLE t FREEZE WITH NAME 'nightly'", "ALTER TABLE t ATTACH BACKUP 'nightly'"
+	replaceTable(t, older, "(n UInt8) PARTITION BY n % 2 ORDER BY n")
+	runStatements(t, older, "INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (1)", freeze, "ALTER TABLE t DROP PARTITION 1")
+	runStatements(t, newer, "INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (3)", freeze)
+	voidMergedPartition(t, cluster)
+	runStatements(t, newer, load, "SYSTEM SYNC REPLICA ON CLUSTER main t")
+	checkRefusal(t, older, client.Request{Query: load}, errcode.BadArguments, "Their IDs: '1'")
+	checkRowCount(t, older, "after the refused load", 1)
+}
+
+// voidMergedPartition deletes and voids the only part of partition 1 of table t in shard 1. It returns the file of the first node.
 func voidMergedPartition(t *testing.T, cluster *clustertest.Cluster) (path string, content []byte) {
 	t.Helper()
 	var paths []string
-	for _, replica := range cluster.Nodes {
+	for _, replica := range cluster.Nodes[:3] {
 		runStatements(t, replica, "SYSTEM SYNC REPLICA t")
 		clustertest.WaitUntil(t, "only the merged part remains", func() error {
 			matches, err := filepath.Glob(filepath.Join(replica.DataDirectory, "tables", "*", "parts", "1_*"))
@@ -64,7 +80,7 @@ func voidMergedPartition(t *testing.T, cluster *clustertest.Cluster) (path strin
 	}
 	content, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
-	for index, replica := range cluster.Nodes {
+	for index, replica := range cluster.Nodes[:3] {
 		replica.Kill()
 		require.NoError(t, os.Remove(paths[index]))
 	}

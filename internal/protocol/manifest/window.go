@@ -56,8 +56,7 @@ func (o BlockOrigin) getWindow() Window {
 // such a record among indexed, which keeps each until its window has ended.
 func (m *Manifest) findDroppedClock(write BlockWrite, indexed []BlockWrite) (clock InsertClock) {
 	for _, other := range indexed {
-		isSameInsert := other.Keys.OriginID == write.Keys.OriginID && (write.Keys.OriginID != 0 || other.Generation == write.Generation)
-		if isSameInsert && m.isRemovedAttempt(other) && other.Clock.Count >= clock.Count {
+		if write.isSameInsert(other.BlockIdentity) && m.isRemovedAttempt(other) && other.Clock.Count >= clock.Count {
 			clock = other.Clock
 		}
 	}

@@ -114,7 +114,7 @@ func (g *Group) commitTicket(id uint64, request *Commit) {
 	g.propose(entry, waiter{id: id, rows: existing})
 }
 
-// markVoidedBlocks returns blocks with IsReloaded set for each that replays voided rows of an insert without a token.
+// markVoidedBlocks returns blocks with IsReloaded and IsUncounted set for each that replays voided rows of an insert without a token.
 func (g *Group) markVoidedBlocks(blocks []manifest.InsertedBlock) ([]manifest.InsertedBlock, error) {
 	blocks = slices.Clone(blocks)
 	for index, block := range blocks {
@@ -126,7 +126,9 @@ func (g *Group) markVoidedBlocks(blocks []manifest.InsertedBlock) ([]manifest.In
 		if err != nil {
 			return nil, err
 		}
-		blocks[index].IsReloaded = g.manifest.IsVoidedInsert(block.BlockIdentity, indexed)
+		if g.manifest.IsVoidedInsert(block.BlockIdentity, indexed) {
+			blocks[index].IsReloaded, blocks[index].IsUncounted = true, true
+		}
 	}
 	return blocks, nil
 }
