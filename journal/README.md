@@ -86,6 +86,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-55](LOSS-55.md): A retry with the same partitions but other rows in them doubled and lost rows
 - [LOSS-56](LOSS-56.md): A repeated token discarded a value that only a dropped type equated
 - [LOSS-57](LOSS-57.md): The return of voided rows restarted their deduplication window
+- [LOSS-58](LOSS-58.md): A backup's file with the content of another part loaded without an error
 - [LOSS-59](LOSS-59.md): The TTL no longer recognized a default that 9e569eb had wrapped
 
 ### Doubled rows and wrong answers

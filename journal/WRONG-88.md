@@ -8,6 +8,13 @@ within the window stored two copies, in either order.
 **Fix.** [WRONG-57](WRONG-57.md) covers a load after the retry. For the other order, a load marks dropped rows from before a forced restore as of unknown age.
 They are older than the load, so for one window after it an equal insert without a token gets code 117. Restarting the window would discard a new insert instead.
 
-**Cost.** A distinct equal insert needs a token during that window. A block of an entry has one more optional field.
+The record is also lost without a flag, if two journals are lost and the third replica adopts the registry's checkpoint. So a load that finds no record gets code 117
+beside an equal insert, unless the clock in its part shows that the time window had ended before that insert.
+
+**Cost.** A distinct equal insert needs a token during that window. A block has two more optional fields. A record that the sweep has deleted looks like a lost one.
+So the load also refuses a distinct equal insert after a sweep, if only the count had ended the window or the part has no clock.
+
+**Limit.** A load after an adopted checkpoint does not mark its rows, so by the code a retry that follows it is still stored again. That order was not run.
 
 **Test.** `TestLoadAndRetryAfterRestoreFromPartsStoreOneCopy` has both orders. Its case `load first` fails without this fix.
+So does `TestReloadedBlockWithoutRecordConflictsWithPossibleRetry`.

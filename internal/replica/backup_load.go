@@ -98,7 +98,7 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 			"insert those rows again with a new token", conflicting[0].Name)
 	case conflicting != nil:
 		return errcode.New(errcode.IncorrectData, "%s holds an insert that a later one may have replaced: one with its token and other values or partitions, "+
-			"or an equal one without a token after its deduplication window, which allow_non_empty_tables = 1 loads; all other inserts were loaded",
+			"or an equal one without a token, beside which allow_non_empty_tables = 1 loads it unless that can be its retry; all other inserts were loaded",
 			conflicting[0].Name)
 	case err == nil && withheldIDs != nil:
 		return errcode.New(errcode.BadArguments, "the backup also has rows that were detached at its FREEZE, and that the table lacks; all others were loaded. "+

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -36,6 +38,7 @@ type replayer struct {
 	allowsNewerRows bool                  // See BackupRequest.
 	handles         map[*replay.File]*part.File
 	expiredVersions map[*replay.File]uint64 // See manifest.Block.ExpiredVersion.
+	sourceSeconds   map[*part.File]uint32   // See manifest.Block.SourceSeconds.
 }
 
 // createReplayer runs under the mutex.
@@ -45,7 +48,7 @@ func (g *group) createReplayer() *replayer {
 		mergeOptions: merge.Options{
 			Table: g.table, Defaults: g.layout, Shard: g.id.Shard, CreateScratchFile: g.createScratchFile, Budget: g.host.merges.memory,
 		},
-		handles: map[*replay.File]*part.File{},
+		handles: map[*replay.File]*part.File{}, sourceSeconds: map[*part.File]uint32{},
 	}
 }
 
@@ -57,7 +60,11 @@ func (r *replayer) close() {
 
 // openFile verifies the part at path, and keeps it open until close.
 func (r *replayer) openFile(ctx context.Context, path string) (*replay.File, error) {
-	handle := r.files.createHandle(path, parseSalvageName(r.files.fs.PathBase(path)))
+	expected, isBackupPart := parseBackupFileName(r.files.fs.PathBase(path))
+	if !isBackupPart {
+		expected = parseSalvageName(r.files.fs.PathBase(path))
+	}
+	handle := r.files.createHandle(path, expected)
 	file, err := r.describeFile(ctx, handle)
 	r.handles[file] = handle
 	if err == nil {
@@ -95,6 +102,7 @@ func (r *replayer) describeFile(ctx context.Context, handle *part.File) (*replay
 					return err
 				}
 			}
+			r.sourceSeconds[handle] = max(r.sourceSeconds[handle], cmp.Or(uint32(insert.ClockSeconds), math.MaxUint32))
 			return visit(replay.Insert{Block: getBlock(insert), RowCount: insert.RowCount, TableVersion: insert.TableVersion, AttemptID: insert.AttemptIDSum})
 		})
 	}}, err
@@ -148,6 +156,7 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 		for _, source := range sources {
 			partitionIDs = append(partitionIDs, source.Partition)
 			blocks[index].ExpiredVersion = max(blocks[index].ExpiredVersion, r.expiredVersions[source])
+			blocks[index].SourceSeconds = max(blocks[index].SourceSeconds, r.sourceSeconds[r.handles[source]])
 		}
 		blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
 		blocks[index].OriginRule = r.getOriginRule(sources)

@@ -1,11 +1,15 @@
 package statements
 
 import (
+	"fmt"
+	"os"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 // reloadRewrite freezes ID 1 in shard 1, and replaces it by ID 10 in shard 2, in one insert with ID 20 of another partition.
@@ -85,4 +89,17 @@ func TestExpectedFailureExpiredBackupDoublesReloadedRewrite(t *testing.T) {
 	node := reloadExpiredRewrite(t, insertUnexpiredRewrite, "ALTER TABLE t REMOVE TTL")[0]
 	runStatements(t, node, attachBackup)
 	expectResult(t, node, selectAllIDs, "1, 10")
+}
+
+func TestLoadRefusesFileWithContentOfOtherPart(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runStatements(t, node, "CREATE TABLE t (id UInt32) PARTITION BY id ORDER BY id", "INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1), (2)",
+		freezeTable, "TRUNCATE TABLE t")
+	paths := findPaths(t, node, "shadow/nightly/*/*.part")
+	require.NoError(t, os.Remove(paths[0]))
+	require.NoError(t, os.Link(paths[1], paths[0]))
+	_, err := node.Execute(t, client.Request{Query: attachBackup})
+	require.Contains(t, fmt.Sprint(err), paths[0])
+	expectResult(t, node, selectAllIDs, "")
 }

@@ -64,6 +64,8 @@ type Block struct {
 	ExtendsFence bool `cbor:"19,keyasint,omitempty"`
 	// StatementID, if not zero, identifies the attempts that fail before their rows are known. See RefusalPeriod.
 	StatementID schema.BlockID `cbor:"25,keyasint,omitzero"`
+	// SourceSeconds, if not 0, is an upper bound of the InsertClock.Seconds at which a client sent a replayed block.
+	SourceSeconds uint32 `cbor:"44,keyasint,omitempty"`
 	// ExpiredVersion, if not 0, is a table version by which the TTL had dropped the rows of a reloaded block.
 	ExpiredVersion uint64 `cbor:"43,keyasint,omitempty"`
 	// TokenID, if not zero, limits a lookup to the inserts of which an attempt had that insert_fallback_token.
@@ -217,6 +219,9 @@ func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pendin
 	writes = slices.DeleteFunc(writes, func(write BlockWrite) bool {
 		return write.isRenumbered() && write.Keys.OriginID == 0 && !block.Window.includes(InsertClock{}, now)
 	})
+	if m.mayHaveUnknownRetry(block, indexed, writes) {
+		block.OriginRule = RefuseUnknownRetry
+	}
 	verdict := Verdict{Generation: m.chooseGeneration(block, writes, now), OriginID: block.Keys.OriginID}
 	hasWindow := block.Window != Window{}
 	hasOwnOrigin := !hasWindow && slices.ContainsFunc(writes, block.isOriginOf)

@@ -31,6 +31,16 @@ func chooseReplayedGeneration(block Block, writes []BlockWrite) uint32 {
 	return block.Generation
 }
 
+// mayHaveUnknownRetry reports whether indexed lacks the dropped attempt of a reloaded block, as it does after a loss of journals,
+// and live has an insert of a client that can be within its window. That insert could not inherit the origin.
+func (m *Manifest) mayHaveUnknownRetry(block Block, indexed, live []BlockWrite) bool {
+	isDroppedAttempt := func(write BlockWrite) bool { return block.isOriginOf(write) && m.isRemovedAttempt(write) }
+	return block.IsReloaded && block.Keys.OriginID != 0 && !slices.ContainsFunc(indexed, isDroppedAttempt) && slices.ContainsFunc(live, func(write BlockWrite) bool {
+		window, sourceClock := write.getWindow(), InsertClock{Seconds: uint64(block.SourceSeconds), Count: write.Clock.Count}
+		return window != Window{} && (block.SourceSeconds == 0 || window.includes(sourceClock, write.Clock))
+	})
+}
+
 func (b Block) isOriginOf(write BlockWrite) bool { return b.Keys.HasOriginOf(write.Keys) }
 
 // matchesWrite reports whether write, which was found through an ID of b or of another such write, can belong to the insert of b.
