@@ -176,7 +176,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-85](WRONG-85.md): The sweep deleted dropped records within their window
 - [WRONG-86](WRONG-86.md): A retry that admission refuses for a whole window is doubled
 - [WRONG-87](WRONG-87.md): The load of a backup used up the count window of live inserts
-- [WRONG-88](WRONG-88.md): After --from-parts, the retry of a reloaded insert was doubled
+- [WRONG-88](WRONG-88.md): After --from-parts, the retry of a reloaded insert was doubled (one case is open)
 
 ### Crashes and failed guards
 

@@ -1,4 +1,4 @@
-# WRONG-88: after --from-parts, the retry of a reloaded insert was doubled
+# WRONG-88: after --from-parts, the retry of a reloaded insert was doubled (one case is open)
 
 **Found by** independent tests of the core and of the operator's tools. An insert without a token was frozen and dropped. After `--from-parts`, a load and a retry
 within the window stored two copies, in either order.
@@ -14,7 +14,8 @@ beside an equal insert, unless the clock in its part shows that the time window 
 **Cost.** A distinct equal insert needs a token during that window. A block has two more optional fields. A record that the sweep has deleted looks like a lost one.
 So the load also refuses a distinct equal insert after a sweep, if only the count had ended the window or the part has no clock.
 
-**Limit.** A load after an adopted checkpoint does not mark its rows, so by the code a retry that follows it is still stored again. That order was not run.
+**Open.** A load after an adopted checkpoint does not mark its rows, so a retry that follows it is stored again: `TestExpectedFailureRetryAfterLoadWithoutRecordIsNew`.
+Marking every load without a record would refuse equal inserts after each load of swept rows. Storing the part's clock in the load's record could narrow that, and was not tried.
 
 **Test.** `TestLoadAndRetryAfterRestoreFromPartsStoreOneCopy` has both orders. Its case `load first` fails without this fix.
 So does `TestReloadedBlockWithoutRecordConflictsWithPossibleRetry`.

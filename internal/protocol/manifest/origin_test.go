@@ -50,3 +50,16 @@ func TestReloadedBlockWithoutRecordConflictsWithPossibleRetry(t *testing.T) {
 		}
 	}
 }
+
+// This case requires the wrong verdict. The load does not show whether the record of the dropped attempt was lost or had become obsolete.
+func TestExpectedFailureRetryAfterLoadWithoutRecordIsNew(t *testing.T) {
+	state, load := manifest.New(), createTokenlessEntry(1)
+	applyAtSeconds(state, 100, createTokenlessEntry(1))
+	applyAtSeconds(state, 101, truncateEntry)
+	load.Insert.Blocks[0].BlockOrigin = manifest.Block{IsReloaded: true, OriginRule: manifest.RefuseOtherOrigin, SourceSeconds: 100}.GetOrigin()
+	writes := applyAtSeconds(state, 102, load)
+	retry := manifest.Block{BlockIdentity: createTokenlessEntry(2).Insert.Blocks[0].BlockIdentity, Window: manifest.Window{Seconds: 30}}
+	if verdict, _ := state.Deduplicate(retry, writes, nil); verdict.Kind != manifest.NewBlock {
+		t.Errorf("verdict %+v, expected a new block", verdict)
+	}
+}
