@@ -20,6 +20,11 @@ Two other ways were rejected without being built:
 Under such a key, a retry no longer completes an attempt from before the upgrade, and a reassigned retry of a partly expired insert gets code 36.
 The hash has 32 bits, like that of the set.
 
+**A sibling** came from the corrections of functions, such as [WRONG-79](WRONG-79.md), and was found by an independent test of them. A deterministic default had other values after
+the upgrade, and a partial retry turned 1,000 rows into 980. An insert now also computes the defaults behind its partition key with the functions of formats 1 and 2. If a value
+differs, it sets the flag, so it completes no attempt from before the upgrade. That costs two more evaluations of those defaults, which were not timed.
+Keeping the old functions for them was rejected, because new rows would get wrapped dates. `TestCorrectionsKeepStoredInsertsExact` fails without this.
+
 **Left.** If both attempts are from before the upgrade, a replay or `--from-parts` still combines them. Their records are equal whether or not rows have moved,
 and a part stores neither the index of a row nor which of its values are defaults. A refusal would also cover every retry that supplied its key.
 

@@ -34,6 +34,8 @@ type Layout struct {
 	evaluators      *sync.Pool    // Of partitionKey.
 	calendarKey     calendarKey
 	ttl             *compiledTTL // Nil without a TTL.
+	// earlierKeyDefaults holds, by column index, the compileEarlierDefaults of the deterministic defaults that partitionKey depends on.
+	earlierKeyDefaults map[int][]*expr.Program
 	// withoutSession is the layout from which GetForSession has derived this one, or nil.
 	withoutSession *Layout
 	// checkedSessionDefaults is like compiledTTL.checkedDefaults, for the defaults that GetForSession has compiled.
@@ -153,6 +155,16 @@ func (l *Layout) compileDefault(definition schema.Column, options expr.Options) 
 	return program, err
 }
 
+// compileEarlierDefaults returns the default of the column at index with the functions of formats 1 and 2.
+func (l *Layout) compileEarlierDefaults(index int) (programs []*expr.Program) {
+	for _, options := range []expr.Options{{IsVersion1: true}, {IsVersion2: true}} {
+		if program, err := l.compileDefault(l.table.Columns[index], options); err == nil { // Otherwise that format has stored no value.
+			programs = append(programs, program)
+		}
+	}
+	return programs
+}
+
 func (l *Layout) compilePartDefaults() (err error) {
 	l.partDefaults = slices.Clone(l.defaults)
 	for index, definition := range l.table.Columns {
@@ -245,11 +257,7 @@ func (l *Layout) computeColumn(programs []*expr.Program, index int, block *colum
 // fillRows evaluates the default for the missing rows only, because it can fail on the others.
 func (l *Layout) fillRows(index int, block *column.Block, missing []uint8, resources *expr.Resources) (column.Vector, error) {
 	rows := graph.SelectRows(nil, missing[:block.RowCount])
-	subset := &column.Block{RowCount: len(rows), Vectors: make([]column.Vector, len(block.Vectors))}
-	for _, input := range l.listInputs(index) {
-		subset.Vectors[input] = block.Vectors[input].Gather(rows)
-	}
-	defaults, err := l.computeColumn(l.defaults, index, subset, resources)
+	defaults, err := l.computeColumn(l.defaults, index, gatherColumns(block, l.listInputs(index), rows), resources)
 	if err != nil {
 		return nil, err
 	}
@@ -261,6 +269,15 @@ func (l *Layout) fillRows(index int, block *column.Block, missing []uint8, resou
 	}
 	result.AppendRange(block.Vectors[index], start, block.RowCount)
 	return result, nil
+}
+
+// gatherColumns is block.Gather for the vectors with the given indexes. The others are nil.
+func gatherColumns(block *column.Block, indexes []int, rows []uint32) *column.Block {
+	subset := &column.Block{RowCount: len(rows), Vectors: make([]column.Vector, len(block.Vectors))}
+	for _, index := range indexes {
+		subset.Vectors[index] = block.Vectors[index].Gather(rows)
+	}
+	return subset
 }
 
 func (l *Layout) findColumn(id schema.ColumnID) int {

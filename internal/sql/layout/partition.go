@@ -57,6 +57,7 @@ func (l *Layout) compilePartitionKey() (err error) {
 		l.calendarKey = l.findCalendarKey(expressions[0])
 	}
 	l.evaluators = &sync.Pool{New: func() any { return l.partitionKey.NewEvaluator() }}
+	l.compileEarlierKeyDefaults()
 	return nil
 }
 

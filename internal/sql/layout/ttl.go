@@ -118,10 +118,9 @@ func (l *Layout) compileCheckedDefaults() {
 		if program != nil {
 			l.ttl.inputs = append(l.ttl.inputs, program.UsedInputs()...)
 		}
-		for _, options := range []expr.Options{{IsVersion1: true}, {IsVersion2: true}} {
-			if earlier, err := l.compileDefault(l.table.Columns[index], options); err == nil { // Otherwise that format has stored no value.
-				l.ttl.earlierDefaults[index], l.ttl.inputs = append(l.ttl.earlierDefaults[index], earlier), append(l.ttl.inputs, earlier.UsedInputs()...)
-			}
+		l.ttl.earlierDefaults[index] = l.compileEarlierDefaults(index)
+		for _, earlier := range l.ttl.earlierDefaults[index] {
+			l.ttl.inputs = append(l.ttl.inputs, earlier.UsedInputs()...)
 		}
 	}
 	slices.Sort(l.ttl.inputs)

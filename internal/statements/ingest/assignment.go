@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 )
 
@@ -16,6 +17,8 @@ type partitionAssignment struct {
 	isOmitted  []bool                      // Parallel to the table's columns: some row takes the default.
 	// readsVolatileDefault says that the partition key depends on such a default, and that it is not deterministic.
 	readsVolatileDefault bool
+	// readsCorrectedDefault says that layout.HasCorrectedKeyDefault holds for some row.
+	readsCorrectedDefault bool
 }
 
 // recordAssignment adds the rowCount rows that follow the buffered ones.
@@ -37,6 +40,15 @@ func (i *Insert) recordAssignment(partitions []layout.Partition, supplied suppli
 			i.hashUnorderedRows(partition, supplied.vectors, rowCount)
 		}
 	}
+}
+
+func (i *Insert) detectCorrectedDefault(block *column.Block, supplied suppliedColumns) error {
+	if i.assignment.readsCorrectedDefault {
+		return nil
+	}
+	return i.runWithResources(func(resources *expr.Resources) {
+		i.assignment.readsCorrectedDefault = i.layout.HasCorrectedKeyDefault(block, supplied.vectors, supplied.missing, resources)
+	})
 }
 
 // hashOrderedRows identifies the rows of partition by their indexes in the insert. Its block has rowCount rows from firstRow.
@@ -86,10 +98,10 @@ func (i *Insert) hashUnorderedRows(partition layout.Partition, supplied []column
 // computeAssignmentHash returns 0 if all attempts with the insert's set of partitions have the same rows in each.
 func (i *Insert) computeAssignmentHash() uint32 {
 	canValuesVary := i.options.Token == "" && i.options.FallbackToken != "" && i.input.hasVolatileValue // Only the text identifies them.
-	if len(i.partitions) < 2 || !i.assignment.readsVolatileDefault && !canValuesVary {
+	if len(i.partitions) < 2 || !i.assignment.readsVolatileDefault && !i.assignment.readsCorrectedDefault && !canValuesVary {
 		return 0
 	}
-	sum := i.assignment.orderedSum
+	sum := i.assignment.orderedSum // With readsCorrectedDefault alone, any nonzero result tells the releases apart.
 	for id, hasher := range i.assignment.unordered {
 		rowHash := hasher.sum()
 		sum += xxh3.Hash(append(rowHash[:], id...))

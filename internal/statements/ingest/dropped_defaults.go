@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -40,17 +39,11 @@ func (i *Insert) prepareEarlierDefaults() {
 }
 
 // hashEarlierDefaults must precede the hashBatch of batch. It fails only for a lack of memory or time.
-func (i *Insert) hashEarlierDefaults(batch *format.Batch) (refusal error) {
+func (i *Insert) hashEarlierDefaults(batch *format.Batch) error {
 	for _, earlier := range i.earlierDefaults {
-		previousBytes, resources := i.admission.decodedBytes, i.newResources(0)
-		charge := resources.Charge
-		resources.Charge = func(changeBytes int) error {
-			refusal = cmp.Or(refusal, charge(changeBytes))
-			return refusal
-		}
-		earlier.isRefused = earlier.isRefused || i.addEarlierBatch(earlier, batch, resources) != nil
-		i.admission.decodedBytes = min(i.admission.decodedBytes, previousBytes)
-		if err := cmp.Or(refusal, i.ctx.Err()); err != nil {
+		if err := i.runWithResources(func(resources *expr.Resources) {
+			earlier.isRefused = earlier.isRefused || i.addEarlierBatch(earlier, batch, resources) != nil
+		}); err != nil {
 			return err
 		}
 	}

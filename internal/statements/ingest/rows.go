@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -90,6 +91,9 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 	}
 	if i.identityKind != randomIdentity && !i.isHashComplete {
 		i.recordAssignment(partitions, supplied, rowCount)
+		if err := i.detectCorrectedDefault(block, supplied); err != nil {
+			return err
+		}
 		hashed, err := i.layout.RemoveSession(block, supplied.vectors, supplied.missing) // A retry can reach another node.
 		if err != nil {
 			return err
@@ -162,6 +166,19 @@ func (i *Insert) newResources(reservedBytes int) *expr.Resources {
 		usedBytes += changeBytes
 		return i.admission.ReserveDecoded(max(usedBytes, reservedBytes) - previousBytes)
 	}}
+}
+
+// runWithResources calls evaluate, which keeps no values and ignores the errors of expressions. It returns a lack of memory or time.
+func (i *Insert) runWithResources(evaluate func(*expr.Resources)) (refusal error) {
+	previousBytes, resources := i.admission.decodedBytes, i.newResources(0)
+	charge := resources.Charge
+	resources.Charge = func(changeBytes int) error {
+		refusal = cmp.Or(refusal, charge(changeBytes))
+		return refusal
+	}
+	evaluate(resources)
+	i.admission.decodedBytes = min(i.admission.decodedBytes, previousBytes)
+	return cmp.Or(refusal, i.ctx.Err())
 }
 
 func (i *Insert) getChunkRowCount(rowBytes int) int {

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"bytes"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -93,17 +92,7 @@ func (h *valueHasher) listNamesakes(name string, current *schema.Column) (namesa
 // isReversible reports whether converted, of type to, converts back to the values of original, of type from.
 func isReversible(original, converted column.Vector, from, to *column.Type) bool {
 	restored, err := cast.Exact(converted, to, from)
-	if err != nil || restored == original {
-		return err == nil
-	}
-	var expected, actual []byte
-	for row := range original.Len() {
-		expected, actual = column.AppendSerialized(expected[:0], original, row), column.AppendSerialized(actual[:0], restored, row)
-		if !bytes.Equal(expected, actual) {
-			return false
-		}
-	}
-	return true
+	return err == nil && (restored == original || column.HaveEqualBytes(original, restored))
 }
 
 // addDefaults adds the values that a default such as now() gave to the current batch to hasher, or to a new one if that is nil,
