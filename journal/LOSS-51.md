@@ -11,6 +11,10 @@
 columns and their inputs, for the last 16 `ALTER` statements that dropped one. For one window, an insert computes their defaults too, and looks up the ID that it would have had.
 The first version converted the placeholders of omitted values, and so missed a column that was added again with another type.
 
+**A second regression**, from an independent test of the fix: overlapping attempts with one fallback token were both stored. Their lookups found nothing, and at the commit
+their digests differed. The digest of the input no longer covers the derived values (`TestOverlappingFallbackAttemptsWithDerivedDefaultCountOnce`).
+Making the token the block ID was rejected, because a retry would then miss an attempt from before the upgrade or before `ADD COLUMN`.
+
 **Cost.** The column now behaves like `DEFAULT now()`: a retry without a token is a new insert if the value has changed. The lookups after a drop can need other shards, and were not measured.
 An insert gets code 242 if a column whose nondeterministic default it takes is dropped while it runs. No test covers that race.
 

@@ -1,6 +1,9 @@
 package ingest_test
 
 import (
+	"fmt"
+	"slices"
+	"sync"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -22,6 +25,30 @@ func TestFallbackTokenCountsOnceAfterDropOfVolatileDefault(t *testing.T) {
 	checkDuplicates(t, node, requests)
 	checkRefusal(t, node, client.Request{Query: requests[0].Query + `{"id":99}`}, errcode.IncorrectData, "other values")
 	checkRowCount(t, node, "the retries", 2*len(requests))
+}
+
+func TestOverlappingFallbackAttemptsWithDerivedDefaultCountOnce(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Options{}).Nodes
+	const insertCount = 10
+	for _, input := range []string{`FORMAT JSONEachRow {"id":%[1]d}`, "VALUES (%[1]d + 1, NULL)"} {
+		replaceTable(t, nodes[0], "(id UInt8, s UInt64 MATERIALIZED rand64(), d UInt64 DEFAULT s, author String MATERIALIZED currentUser()) ORDER BY id")
+		for id := range insertCount {
+			request := client.Request{Query: fmt.Sprintf("INSERT INTO t SETTINGS insert_fallback_token = '%d' "+input, id)}
+			var attempts sync.WaitGroup
+			for _, node := range slices.Repeat(nodes, 2) {
+				attempts.Go(func() {
+					if _, err := node.ExecuteWithRetries(t, request); err != nil {
+						t.Errorf("%s: %v", request.Query, err)
+					}
+				})
+			}
+			attempts.Wait()
+		}
+		checkRowCount(t, nodes[0], input, insertCount)
+		runStatements(t, nodes[0], fmt.Sprintf("INSERT INTO t SETTINGS insert_fallback_token = 'other' "+input, 0), fmt.Sprintf("INSERT INTO t "+input, 0))
+		checkRowCount(t, nodes[0], "another token, and none", insertCount+2)
+	}
 }
 
 func formatFallbackInsert(token, formatName string) string {

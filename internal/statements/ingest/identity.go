@@ -176,12 +176,15 @@ func (s *inputState) getSkippedValues() hash.Hash {
 func (i *Insert) listTokenlessIdentities() (identities []identity) {
 	contents, scopes := i.listContentIdentities(i.values, i.input.getSkippedValues()), i.listScopes(i.values, i.hasUserDefault)
 	content := contents[len(contents)-1]
+	if i.options.FallbackToken != "" && i.values.derived != nil { // Without a hash of the input, the supplied values confirm another attempt.
+		content.keys.InputDigest = cmp.Or(content.keys.InputDigest, computeDigest(i.options.FallbackToken, content.keys.ValueDigest[:]))
+	}
 	current := content.applyScope(scopes[0])
 	var requestID schema.BlockID
 	if i.options.FallbackToken != "" { // Its attempts count once, also after the window of their content.
 		request := i.makeRequestLookup(content, scopes[0])
 		identities, requestID = append(identities, request), request.blockID
-		if i.mayRepeatRequest() && scopes[0] == "" { // An attempt can have had the same values in other bytes.
+		if i.mayRepeatRequest() && scopes[0].isEmpty() { // An attempt can have had the same values in other bytes.
 			request.blockID, request.keys, request.tokenID = content.blockID, content.keys, makeTokenID(i.options.FallbackToken)
 			identities = append(identities, request)
 		}
@@ -219,8 +222,8 @@ func (i *Insert) listEarlierTokenLookups() []identity {
 }
 
 // makeRequestLookup returns the lookup of the attempts with the FallbackToken and the input of content. A token never hides other rows.
-func (i *Insert) makeRequestLookup(content identity, scope string) identity {
-	if scope != "" || hasChangedColumns(i.table) { // The digests of another attempt can have another scope.
+func (i *Insert) makeRequestLookup(content identity, scope insertScope) identity {
+	if !scope.isEmpty() || hasChangedColumns(i.table) { // The digests of another attempt can have another scope.
 		content.keys.ValueDigest, content.keys.InputDigest = schema.Digest{}, schema.Digest{}
 	}
 	inputID := cmp.Or(content.aliasID, content.blockID)

@@ -50,7 +50,7 @@ func hasVolatileDefault(table *schema.Table) bool {
 // listLegacyLookups returns the lookups of an attempt from before the upgrade, which had unsorted maps, legacyBatches, and neither
 // a scope nor skippedValues. contents is the result of listContentIdentities. The lookups have the digests of current, so that among the
 // records with digests they match only its attempts.
-func (i *Insert) listLegacyLookups(contents []identity, current identity, scope string) (lookups []identity) {
+func (i *Insert) listLegacyLookups(contents []identity, current identity, scope insertScope) (lookups []identity) {
 	if i.service.getPassedFenceVersion(i.table) != 0 {
 		return nil
 	}
@@ -61,7 +61,7 @@ func (i *Insert) listLegacyLookups(contents []identity, current identity, scope 
 		}
 		for _, legacy := range i.listContentIdentities(&values, nil) {
 			hasSameID := func(other identity) bool { return other.blockID == legacy.blockID }
-			if scope == "" && slices.ContainsFunc(contents, hasSameID) {
+			if scope.isEmpty() && slices.ContainsFunc(contents, hasSameID) {
 				continue
 			}
 			lookup := current

@@ -10,20 +10,24 @@ import (
 
 // The scope of an insert without a token holds what decides its defaults besides the input: the user, if a row takes a default
 // that depends on it, and the values of layout.ListDerivedColumns. Inserts with different scopes have different block IDs and
-// digests, but select the same shard. Most inserts have the empty scope. Scopes enter stored hashes, so they must never change.
+// value digests, but select the same shard. Most inserts have the empty scope. Scopes enter stored hashes, so they must never change.
+type insertScope struct{ user, derivedDefaults string }
+
+func (s insertScope) isEmpty() bool { return s == insertScope{} }
 
 func (i *Insert) formatUserScope() string { return fmt.Sprintf("user:%q", i.options.User) }
 
 // computeScope covers the derived columns with an ID below endID, or all if that is 0.
-func (i *Insert) computeScope(values *valueHasher, includesUser bool, endID schema.ColumnID) (scope string) {
+func (i *Insert) computeScope(values *valueHasher, includesUser bool, endID schema.ColumnID) (scope insertScope) {
 	if includesUser {
-		scope = i.formatUserScope()
+		scope.user = i.formatUserScope()
 	}
-	return scope + string(values.summarizeDerivedDefaults(endID))
+	scope.derivedDefaults = string(values.summarizeDerivedDefaults(endID))
+	return scope
 }
 
 // listScopes returns the scope of the insert, and then those that an attempt can have had before an ALTER.
-func (i *Insert) listScopes(values *valueHasher, hasUserDefault bool) (scopes []string) {
+func (i *Insert) listScopes(values *valueHasher, hasUserDefault bool) (scopes []insertScope) {
 	endIDs := []schema.ColumnID{0}
 	if values.derived != nil {
 		endIDs = append(endIDs, values.listAddedColumns(values.derived)...)
@@ -39,11 +43,11 @@ func (i *Insert) listScopes(values *valueHasher, hasUserDefault bool) (scopes []
 }
 
 // listInputScopes is listScopes for an input that could not be read, whose defaults are unknown.
-func (i *Insert) listInputScopes() []string {
+func (i *Insert) listInputScopes() []insertScope {
 	if i.layout.ListUserColumns() == nil && !i.table.Deduplication.HasDroppedSessionDefault {
-		return []string{""}
+		return []insertScope{{}}
 	}
-	return []string{"", i.formatUserScope()}
+	return []insertScope{{}, {user: i.formatUserScope()}}
 }
 
 // canChangeScope reports whether a retry that is read under the later definition table can have another scope, or other volatile defaults.
@@ -56,22 +60,25 @@ func (i *Insert) canChangeScope(table *schema.Table, tableLayout *layout.Layout)
 	if i.values.volatile != nil && slices.ContainsFunc(i.values.volatile.columns, isDropped) {
 		return true
 	}
-	return i.computeScope(i.values, i.hasUserDefault, 0) != "" || tableLayout.ListDerivedColumns(isListed) != nil
+	return !i.computeScope(i.values, i.hasUserDefault, 0).isEmpty() || tableLayout.ListDerivedColumns(isListed) != nil
 }
 
 // applyScope returns the identity that the same content has in scope.
-func (content identity) applyScope(scope string) identity {
-	if scope == "" {
+func (content identity) applyScope(scope insertScope) identity {
+	if scope.isEmpty() {
 		return content
 	}
-	hashInScope := func(hash [16]byte) [16]byte {
-		if hash == [16]byte{} {
-			return hash
-		}
-		return computeDigest(scope, hash[:])
-	}
-	content.contentHash, content.aliasID = hashInScope(content.contentHash), hashInScope(content.aliasID)
-	content.keys.ValueDigest, content.keys.InputDigest = hashInScope(content.keys.ValueDigest), hashInScope(content.keys.InputDigest)
+	text := scope.user + scope.derivedDefaults
+	content.contentHash, content.aliasID = hashInScope(text, content.contentHash), hashInScope(text, content.aliasID)
+	// Attempts with other derived defaults share the ID of their FallbackToken, and the digest of their input confirms that match.
+	content.keys.ValueDigest, content.keys.InputDigest = hashInScope(text, content.keys.ValueDigest), hashInScope(scope.user, content.keys.InputDigest)
 	content.blockID = schema.MakeContentID(content.contentHash)
 	return content
+}
+
+func hashInScope(scopeText string, hash [16]byte) [16]byte {
+	if scopeText == "" || hash == [16]byte{} {
+		return hash
+	}
+	return computeDigest(scopeText, hash[:])
 }

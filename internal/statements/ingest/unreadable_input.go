@@ -75,7 +75,7 @@ func (i *Insert) listInputLookups(ctx context.Context) (lookups []*commitRequest
 		lookups = append(lookups, i.copyToShards(i.makeCommitRequest(ctx, identity{blockID: scoped.aliasID, window: i.window, keys: scoped.keys}))...)
 	}
 	if i.mayRepeatRequest() {
-		lookups = append(lookups, i.copyToShards(i.makeCommitRequest(ctx, i.makeRequestLookup(alias, "")))...)
+		lookups = append(lookups, i.copyToShards(i.makeCommitRequest(ctx, i.makeRequestLookup(alias, insertScope{})))...)
 	}
 	return lookups
 }
