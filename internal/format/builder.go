@@ -67,6 +67,10 @@ func (c *columnBuilder) commitValue() {
 // getTextOptions also skips the ranges of a dropped field, whose value identifies the retry of an insert that stored it.
 func (c *columnBuilder) getTextOptions() textvalue.Options {
 	options, defersCheck := c.batch.getTextOptions(), c.batch.options.DefersTextRangeCheck
+	if isLegacy := c.batch.options.IsLegacyDroppedField; c.isDropped && isLegacy != nil && isLegacy(c.field.Name) {
+		options.ChecksUnixUnit = false
+		return options
+	}
 	options.SkipsRanges = c.isDropped || defersCheck != nil && defersCheck(c.field)
 	return options
 }

@@ -62,6 +62,8 @@ type ReaderOptions struct {
 	// DroppedFields are former columns. Where SkipUnknownFields would skip one by its name, a batch has its values, which
 	// identify the insert. A value that its type cannot hold is skipped.
 	DroppedFields []column.Field
+	// IsLegacyDroppedField, if not nil, selects those of DroppedFields that accept and skip the same text as in data format 2.
+	IsLegacyDroppedField func(name string) bool
 	// RejectNulls makes NULL in a column that is not nullable an error instead of the default.
 	RejectNulls bool
 	// CSVDelimiter is the separator to try first. Zero means a comma.

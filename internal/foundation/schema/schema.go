@@ -43,7 +43,7 @@ type Column struct {
 	Comment string `json:"comment,omitempty"`
 	Codec   string `json:"codec,omitempty"` // As declared. The encoder chooses its own encodings.
 	// FunctionVersion is CurrentFunctionVersion at the time of ADD COLUMN, or 0 for the releases of formats 1 and 2.
-	// It selects the functions that compute the column for older parts.
+	// It selects the functions that compute the column for older parts. In Deduplication.DroppedColumns it is that of DROP COLUMN.
 	FunctionVersion int `json:"function_version,omitempty"`
 }
 

@@ -46,6 +46,7 @@ type Options struct {
 	// CompactTimes keeps a number that resembles YYYYMMDDhhmmss, or its start, from being read as a Unix time. Lenient implies it.
 	CompactTimes bool
 	// ChecksUnixUnit refuses a Unix time whose unit is ambiguous. In BasicSyntax, it reads an integer that is too large for seconds as ticks.
+	// It accepts 0.000, which is the same time in every unit.
 	ChecksUnixUnit bool
 	// SkipsRanges accepts every Decimal and Date32 that the vector holds. The caller checks the range of the type.
 	SkipsRanges bool

@@ -163,7 +163,7 @@ func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, 
 		return scanner.scanTimestamp()
 	}
 	checksAmbiguity := options.Lenient || options.CompactTimes
-	if checksAmbiguity && !options.NumberLiteral && digitCount < 9 && !isUnixTimeZero(text) {
+	if checksAmbiguity && !options.NumberLiteral && digitCount < 9 && !isUnixTimeZero(text, options.ChecksUnixUnit) {
 		return timestamp{}, errors.New("the number is ambiguous: expected a date such as 2024-01-31 or a Unix time of at least 9 digits")
 	}
 	if seconds, isValid := parseCompactDate(text[:digitCount]); isValid && checksAmbiguity && !options.NumberLiteral {

@@ -38,7 +38,7 @@ func hasAmbiguousUnit(text []byte, t *column.Type) bool {
 	return false
 }
 
-// isUnixTimeZero reports whether text is 0, with or without a fraction.
-func isUnixTimeZero(text []byte) bool {
-	return string(text) == "0" || string(bytes.TrimRight(text, "0")) == "0."
+// isUnixTimeZero reports whether text is 0. With allowsFraction, 0.000 is too.
+func isUnixTimeZero(text []byte, allowsFraction bool) bool {
+	return string(text) == "0" || allowsFraction && string(bytes.TrimRight(text, "0")) == "0."
 }

@@ -42,6 +42,17 @@ func (b *legacyBatches) listStartRows(chunkRowCount int) []uint64 {
 	return slices.Compact([]uint64{b.defaultRow - batchOffset%uint64(chunkRowCount), b.hashedStartRow})
 }
 
+// IsLegacyDroppedField reports whether an earlier release has dropped the named one of ListDroppedFields. Its stored hashes depend on
+// which values that release could parse.
+func (i *Insert) IsLegacyDroppedField(name string) bool {
+	for _, dropped := range slices.Backward(i.table.Deduplication.DroppedColumns) {
+		if dropped.Name == name {
+			return dropped.FunctionVersion == 0
+		}
+	}
+	return false
+}
+
 func hasVolatileDefault(table *schema.Table) bool {
 	tableLayout, err := layout.Get(table)
 	return err == nil && tableLayout.ListVolatileColumns() != nil

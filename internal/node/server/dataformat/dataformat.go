@@ -70,6 +70,7 @@ func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.Reade
 	return format.ReaderOptions{
 		Fields:               insert.Fields(),
 		DroppedFields:        insert.ListDroppedFields(),
+		IsLegacyDroppedField: insert.IsLegacyDroppedField,
 		Reserve:              insert.ReserveDecoded,
 		SkipUnknownFields:    s.InputFormatSkipUnknownFields,
 		RecordSkippedField:   insert.RecordSkippedField,
