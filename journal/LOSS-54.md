@@ -13,5 +13,10 @@
 **Limit.** In a Parquet file with a skipped column that cannot be decoded, a column list still selects the values that count, as in ClickHouse. Identifying such input by its bytes would double retries that count once now.
 Until its window ends, a record of 9e569eb matches what it matched there.
 
+**Regressions**, from an independent test of the fix:
+
+- The name of a skipped column was hashed for each row. Four requests with a name of 2 MiB blocked a node's inserts for over 30 s.
+  A name of 64 bytes or more is now replaced by its hash, once for a header (`TestLongSkippedNameIsNotEncodedForEachRow`).
+
 **Test.** `TestValuesOfSkippedFieldsIdentifyInsert` fails in all three cases on ae6e74a.
 `TestValuesOfSkippedBinaryColumnsIdentifyInsert` covers the binary formats, and `TestExpectedFailuresOfUndecodableParquetColumn` the limit.

@@ -137,7 +137,7 @@ type batchBuilder struct {
 	maxRowCount int
 	legacyBatch legacyBatchCounter
 	skipped     skippedValues // Of the current row.
-	headerNames []string      // Nil without a header.
+	headerNames [][]byte      // The shortenName of each name. Nil without a header.
 	rowBytes    int           // The memory of a row without its strings and array elements.
 
 	reservedBytes int // For the current batch.
@@ -271,7 +271,7 @@ func (b *batchBuilder) selectFields(names, typeNames []string) ([]*columnBuilder
 		fields = append(fields, field)
 	}
 	b.setFields(fields)
-	b.headerNames = names
+	b.headerNames = column.MapSlice(names, func(name string) []byte { return shortenName([]byte(name)) })
 	columns, remaining := make([]*columnBuilder, len(names)), b.columns
 	for position, index := range indexes {
 		if index != unknownField {

@@ -59,7 +59,7 @@ func (d *jsonDecoder) decodeMember(c *jsonColumn, name []byte, isInexact bool, t
 		return d.deferMember(c, text)
 	}
 	if c == nil {
-		return d.skipMember(name, text)
+		return d.skipMember(shortenName(name), text)
 	}
 	if c.lastAttempt == d.attempt {
 		if c.isDropped {

@@ -345,7 +345,7 @@ func (d *jsonDecoder) decodeArray(text []byte) ([]byte, error) {
 			return nil, fmt.Errorf("the row has more than %d values", len(d.columns))
 		}
 		if d.columns[count-1] == nil {
-			return d.skipMember([]byte(d.builder.headerNames[count-1]), text)
+			return d.skipMember(d.builder.headerNames[count-1], text)
 		}
 		return d.decodeValue(d.columns[count-1], text)
 	})

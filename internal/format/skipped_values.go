@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"crypto/sha512"
 	"encoding/binary"
 	"slices"
 
@@ -26,6 +27,15 @@ type encodedMember struct{ start, nameEnd, end int }
 
 func (s *skippedValues) appendText(tag byte, text []byte) {
 	s.data = append(binary.AppendUvarint(append(s.data, tag), uint64(len(text))), text...)
+}
+
+// shortenName replaces a long name of a row's field by its hash. Each row repeats the names of a header, whose length its own does not bound.
+func shortenName(name []byte) []byte {
+	if len(name) < sha512.Size {
+		return name
+	}
+	sum := sha512.Sum512(name)
+	return sum[:]
 }
 
 func (s *skippedValues) beginMember(name []byte) encodedMember {
@@ -99,7 +109,7 @@ func (s *skippedValues) finishRow(rowNumber int) []byte {
 	return s.data
 }
 
-// skipMember consumes and records the value that starts text.
+// skipMember consumes and records the value that starts text. name is a result of shortenName.
 func (d *jsonDecoder) skipMember(name, text []byte) ([]byte, error) {
 	rest, err := d.skipValue(text, 0)
 	if err == nil && d.builder.options.RecordSkippedValues != nil {
@@ -115,7 +125,7 @@ func (d *delimitedDecoder) skipField(position int, text []byte) (int, error) {
 		return end, err
 	}
 	s := &d.builder.skipped
-	defer s.finishMember(s.beginMember([]byte(d.builder.headerNames[position])))
+	defer s.finishMember(s.beginMember(d.builder.headerNames[position]))
 	switch {
 	case !field.isQuoted && (string(field.text) == `\N` || len(field.text) == 0 && d.dialect == dialectCSV):
 		s.appendText(literalTag, field.text)
