@@ -17,6 +17,8 @@ Until its window ends, a record of 9e569eb matches what it matched there.
 
 - The name of a skipped column was hashed for each row. Four requests with a name of 2 MiB blocked a node's inserts for over 30 s.
   A name of 64 bytes or more is now replaced by its hash, once for a header (`TestLongSkippedNameIsNotEncodedForEachRow`).
+- A skipped number, boolean or NULL had another encoding in JSON than in CSV and TSV, which doubled a retry in the other format. They now have the same.
+  An unquoted empty CSV field still differs from an empty string, as it does in a `String` column. Equating them would discard an insert that differs only there.
 
 **Test.** `TestValuesOfSkippedFieldsIdentifyInsert` fails in all three cases on ae6e74a.
 `TestValuesOfSkippedBinaryColumnsIdentifyInsert` covers the binary formats, and `TestExpectedFailuresOfUndecodableParquetColumn` the limit.

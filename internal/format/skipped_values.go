@@ -80,7 +80,11 @@ func (s *skippedValues) appendJSONValue(text []byte, depth int) (rest []byte, er
 		s.appendText(stringTag, s.scratch)
 	case opening != '[' && opening != '{' || depth == maxCanonicalDepth:
 		rest, err = new(jsonSkipper).skipValue(text, 0)
-		s.appendText(literalTag, text[:len(text)-len(rest)])
+		tag := byte(stringTag) // Delimited text does not tell a number or a boolean from a string.
+		if opening == 'n' || opening == '[' || opening == '{' {
+			tag = literalTag
+		}
+		s.appendText(tag, text[:len(text)-len(rest)])
 	default:
 		firstIndex := len(s.members)
 		s.data = append(s.data, opening)
@@ -127,8 +131,10 @@ func (d *delimitedDecoder) skipField(position int, text []byte) (int, error) {
 	s := &d.builder.skipped
 	defer s.finishMember(s.beginMember(d.builder.headerNames[position]))
 	switch {
-	case !field.isQuoted && (string(field.text) == `\N` || len(field.text) == 0 && d.dialect == dialectCSV):
-		s.appendText(literalTag, field.text)
+	case !field.isQuoted && string(field.text) == `\N`:
+		s.appendText(literalTag, []byte("null"))
+	case !field.isQuoted && len(field.text) == 0 && d.dialect == dialectCSV: // An omitted value differs from an empty string.
+		s.appendText(literalTag, nil)
 	case d.dialect == dialectEscaped:
 		s.scratch = textvalue.AppendUnescaped(s.scratch[:0], field.text)
 		s.appendText(stringTag, s.scratch)

@@ -47,6 +47,8 @@ func TestValuesOfSkippedFieldsIdentifyInsert(t *testing.T) {
 		{"(a) " + json + `{"a":1,"u":4}`, "(a) " + json + `{"u":4,"a":1}`},
 		{csv + "a,u,v\n1,x,y\n", csv + "v,a,u\r\n\"y\",1,x\r\n", tsv + "u\tv\ta\nx\t\\x79\t1\n", json + `{"a":1,"u":"x","v":"y"}`},
 		{csv + "a,u,v\n1,y,x\n"},
+		{json + `{"a":1,"u":-2.5,"v":true,"w":null}`, csv + "a,u,v,w\n1,-2.5,true,\\N\n", tsv + "a\tu\tv\tw\n1\t-2.5\ttrue\t\\N\n"},
+		{json + `{"a":1,"u":-2.5,"v":true,"w":"null"}`},
 		{csv + "a,u,v\n1,xy,\n"},
 		{csv + "a,u\n" + strings.Repeat("1,xyz\n", longRowCount), json + strings.Repeat(`{"u":"xyz","a":1}`, longRowCount)},
 	}
