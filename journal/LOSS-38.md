@@ -15,6 +15,7 @@ Refusing the `ADD COLUMN` was rejected on paper: it needs a scan of every shard 
 
 **Text formats** follow the same rule for a column with an expression: their parsers accept what the vector holds, and the insert checks the range. The error then
 names the row and the column, but not the line. A date as text needs a year of four digits. A dropped column keeps such a value too, because it identifies a retry.
+`insert_allow_materialized_columns` does not waive that check for text. At first it did, and an independent test stored 12345.5 in a `Decimal(5, 2) DEFAULT 0`.
 
 **A regression**, from an independent test of that change: 9e569eb skipped such a value of a dropped column, so the same bytes had another hash after the upgrade, and counted twice.
 [WRONG-69](WRONG-69.md) did the same to `0.000` and to a Unix time of ambiguous unit. `DROP COLUMN` now records its function version, and a column that an earlier release

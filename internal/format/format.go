@@ -146,6 +146,11 @@ type Writer interface {
 	ContentType() string
 }
 
+// IsText reports whether the named format is not binary.
+func IsText(name string) bool {
+	return definitionsByName[strings.ToLower(name)].contentType != contentTypeBinary
+}
+
 // NewReader returns a reader of the named format. It performs no I/O. An empty source has no batches.
 func NewReader(name string, source io.Reader, options ReaderOptions) (Reader, error) {
 	definition := definitionsByName[strings.ToLower(name)]

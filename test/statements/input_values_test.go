@@ -129,6 +129,7 @@ func TestTextExportOfDefaultOutsideItsTypeLoads(t *testing.T) {
 	} {
 		row := node.Query(t, "SELECT * EXCEPT ("+test[0]+"), '"+test[1]+"' AS "+test[0]+" FROM source WHERE cost > 1 FORMAT TSVWithNames")
 		expectError(t, node, "INSERT INTO source FORMAT TSVWithNames\n"+row, errcode.IncorrectData, test[0])
+		expectError(t, node, "INSERT INTO source SETTINGS insert_allow_materialized_columns = 1 FORMAT TSVWithNames\n"+row, errcode.IncorrectData, test[0])
 	}
 	expectError(t, node, "INSERT INTO source (cost) SETTINGS insert_allow_materialized_columns = 1 FORMAT CSV\n12000000", errcode.IncorrectData, "cost")
 }

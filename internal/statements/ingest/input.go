@@ -32,6 +32,7 @@ type inputState struct {
 	description string
 	framing     rowFraming
 	hasNames    bool
+	isText      bool
 	// hasExpression says that equal bytes can have other values, through a parameter or a call such as now().
 	hasExpression bool
 	// hasVolatileValue says that an expression can have another value in each attempt, even with equal parameters.
@@ -48,6 +49,7 @@ type inputState struct {
 // a retry whose values a change of the columns has changed.
 func (i *Insert) HashInput(formatName string, data io.Reader, options *format.ReaderOptions) io.Reader {
 	input, name := &i.input, strings.ToLower(formatName)
+	input.isText = format.IsText(name)
 	switch {
 	case strings.HasPrefix(name, "rowbinary"):
 		input.framing = noFraming

@@ -22,7 +22,7 @@ func (i *Insert) DefersTextRangeCheck(field column.Field) bool {
 }
 
 // checkRange refuses the values outside the type of the column with the given index, if it has an expression. It accepts a
-// supplied one as a copy if the expression has that result, or with AllowsMaterialized.
+// supplied one as a copy if the expression has that result, or with AllowsMaterialized unless the input is text.
 func (i *Insert) checkRange(index int, supplied suppliedColumns, block *column.Block, resources *expr.Resources) error {
 	target, values := &i.table.Columns[index], block.Vectors[index]
 	if target.Expression == "" || target.Hidden {
@@ -46,7 +46,7 @@ func (i *Insert) checkRange(index int, supplied suppliedColumns, block *column.B
 			if _, widenedErr := format.ValidateVector(values.Gather([]uint32{row}), replaceBooleans(target.Type)); widenedErr != nil {
 				return fmt.Errorf("result of %s: %w", target.Expression, err)
 			}
-		case !i.options.AllowsMaterialized:
+		case !i.options.AllowsMaterialized || i.input.isText:
 			suppliedRows = append(suppliedRows, row)
 		}
 	}
