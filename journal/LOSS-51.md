@@ -16,7 +16,7 @@ their digests differed. The digest of the input no longer covers the derived val
 Making the token the block ID was rejected, because a retry would then miss an attempt from before the upgrade or before `ADD COLUMN`.
 
 **Cost.** The column now behaves like `DEFAULT now()`: a retry without a token is a new insert if the value has changed. The lookups after a drop can need other shards, and were not measured.
-An insert gets code 242 if a column whose nondeterministic default it takes is dropped while it runs. No test covers that race.
+An insert gets code 242 if a column whose nondeterministic default it takes is dropped while it runs (`TestInsertIsRefusedIfItsVaryingDefaultIsDroppedMeanwhile`).
 
 **Why a changed value cannot be told.** A client sends `{"id":1}` at 10:00:00 and at 10:00:05. In one history it lost the first response, and in the other it reports two events. The cluster
 receives the same bytes at the same times. A duplicate loses a row of the second history, and an error refuses every client that sends equal events. A drop in between does not tell them apart.

@@ -1,12 +1,19 @@
 package ingest_test
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"testing"
+
+	"github.com/ClickHouse/ch-go"
+	"github.com/ClickHouse/ch-go/proto"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 // makeNumberedInserts returns one request for each of enough numbers to select both of two shards.
@@ -132,6 +139,38 @@ func TestRetryCountsOnceAfterDropOfVaryingDefault(t *testing.T) {
 			checkDuplicates(t, node, requests)
 			checkRowCount(t, node, "the retries", 2*len(requests))
 		})
+	}
+}
+
+// A retry that is read after the drop has another block ID, and can be saved before the first attempt.
+func TestInsertIsRefusedIfItsVaryingDefaultIsDroppedMeanwhile(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	for expression, expectsRefusal := range map[string]bool{"rand64()": true, "s": true, "7": false} {
+		replaceTable(t, node, "(id UInt8, s UInt64 MATERIALIZED rand64(), d UInt64 DEFAULT "+expression+") ORDER BY id")
+		session, err := ch.Connect(t.Context(), dialNode(t, node, node.NativeAddress), ch.Options{})
+		require.NoError(t, err)
+		ids := proto.ColUInt8{1}
+		err = session.Do(t.Context(), ch.Query{
+			Body: "INSERT INTO t VALUES", Input: proto.Input{{Name: "id", Data: &ids}},
+			OnInput: func(context.Context) error { // The node has sent the columns of the insert.
+				ids.Reset()
+				if _, err := node.Execute(t, client.Request{Query: "ALTER TABLE t DROP COLUMN d"}); err != nil {
+					return err
+				}
+				return io.EOF
+			},
+		})
+		if expectsRefusal {
+			if !ch.IsErr(err, proto.Error(errcode.TableIsReadOnly)) {
+				t.Fatalf("DEFAULT %s: error %v, expected code %d", expression, err, errcode.TableIsReadOnly)
+			}
+			checkRowCount(t, node, expression, 0)
+		} else {
+			require.NoError(t, err)
+		}
+		runStatements(t, node, `INSERT INTO t FORMAT JSONEachRow {"id":1}`)
+		checkRowCount(t, node, expression, 1)
 	}
 }
 
