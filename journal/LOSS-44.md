@@ -16,5 +16,10 @@ the clock stops. Once the disks have recovered, the clock still waits for the ne
 **Tests.** The scenario `equal-insert-beside-full-partition`, `TestFailuresOfOneInsertDoNotStopWindowClock`, `TestPartLimitDoesNotEndWindowOfRetry` and
 `TestDuplicateSucceedsBesideFailedStaging` fail without the fix. `TestFailingDisksStopWindowClock` checks that an outage still stops the clock.
 
+**A partitioned writer.** An independent test of link faults cut a node of another shard off from both followers for 2 s. One insert got code 285, and 32 s after the first insert
+a new, equal one was discarded, with a window of 5 s. The writer had counted its own transport errors as failed disks. To ignore those would miss a dead replica beside a full one,
+so the leader now repeats the probes, and stops the clock only if they fail there too. That takes another 4 KiB on each replica, and up to 1 s more.
+`TestPartitionedWriterDoesNotStopWindowClock` fails without it.
+
 **What remains.** The wait after a recovery lengthens a window, so it can discard a new, equal insert: `TestExpectedFailureWindowClockStaysStoppedAfterDisksRecover`.
 The leader learns of a recovery only from a write. Periodic probes would shorten the wait but not remove it, and were not tried. Counting the time between two failures would double a retry.

@@ -52,6 +52,6 @@ func (h *Host) handleSubmit(ctx context.Context, request *shard.SubmitRequest) (
 	if err != nil {
 		return &replication.Reply{Outcome: replication.Refused, Code: errcode.Get(err), Message: err.Error(), IsTransient: true}, nil
 	}
-	reply, err := g.submit(ctx, &request.Request)
+	reply, err := g.submit(ctx, h.config.Shards.ConfirmStagingFailure(ctx, g.id, &request.Request))
 	return &reply, err
 }

@@ -9,6 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
@@ -43,6 +47,29 @@ func TestFailuresOfOneInsertDoNotStopWindowClock(t *testing.T) {
 	expectedSeconds := readWindowClock(s) + 2
 	s.WaitUntil("the clock advances", func(context.Context) error {
 		requireRefusedInsert(t, s, 1, "")
+		if seconds := readWindowClock(s); seconds < expectedSeconds {
+			return fmt.Errorf("the clock is at %d s, expected %d s", seconds, expectedSeconds)
+		}
+		return nil
+	})
+}
+
+// The request is that of a node without links to two replicas.
+func TestPartitionedWriterDoesNotStopWindowClock(t *testing.T) {
+	t.Parallel()
+	s := createShard(t)
+	var peers *peer.Client
+	s.Configure = func(_ int, config *replica.Config) { peers = config.PeerClient }
+	s.Stop(2)
+	s.Start(2)
+	s.Insert(0)
+	s.Sync()
+	request := &shard.SubmitRequest{Table: shardtest.Group.Table, Request: replication.Request{Release: &manifest.Ticket{}, HasStagingFailed: true}}
+	expectedSeconds := readWindowClock(s) + 2
+	s.WaitUntil("the clock advances", func(ctx context.Context) error {
+		if _, err := shard.SubmitMethod.Call(ctx, peers, s.Replicas[s.FindLeader()].Name, request); err != nil {
+			return err
+		}
 		if seconds := readWindowClock(s); seconds < expectedSeconds {
 			return fmt.Errorf("the clock is at %d s, expected %d s", seconds, expectedSeconds)
 		}

@@ -52,3 +52,12 @@ func (c *Client) canStoreRows(ctx context.Context, group manifest.GroupID) bool 
 	})
 	return len(slices.DeleteFunc(results, func(err error) bool { return err == nil })) < 2
 }
+
+// ConfirmStagingFailure returns request, without HasStagingFailed if two replicas store a file for this node.
+// The leader calls it, because the sender cannot tell failed replicas from a failure of its own links.
+func (c *Client) ConfirmStagingFailure(ctx context.Context, group manifest.GroupID, request *replication.Request) *replication.Request {
+	if !request.HasStagingFailed || !c.canStoreRows(ctx, group) {
+		return request
+	}
+	return &replication.Request{Release: request.Release}
+}
