@@ -26,6 +26,10 @@ var handoverMutations = []mutation{
 	{"stalled-leader-ignores-preference", "stalled-leader-and-partitioned-preferred-replica", "has ended its epoch", []edit{{
 		"protocol/replication/leader.go", "stalledJournal && lessImpaired < 0", "stalledJournal && false",
 	}}},
+	{"stalled-leader-without-quorum-resigns", "stalled-leader-with-one-link", noLeader, []edit{{impairmentFile, " && !g.isBlockingFollowers()", ""}}},
+	{"stalled-leader-needs-third-replica", "stalled-leader-and-isolated-follower", "has ended its epoch", []edit{{
+		impairmentFile, " && g.leadership.followers[connected].report.Unreachable == 0", "",
+	}}},
 	{"handovers-are-paced", "successor-never-campaigns", tooManyEpochs, []edit{{
 		"protocol/replication/leader.go", " && now >= g.impairment.handoverNotBefore", "",
 	}}},

@@ -25,6 +25,8 @@ var handoverScenarios = []scenario{
 	{name: "stalled-leader-and-partitioned-followers", run: runStalledLeaderAndPartitionedFollowers},
 	{name: "stalled-leader-and-partitioned-preferred-replica", run: runStalledLeaderAndPartitionedPreferredReplica},
 	{name: "stalled-leader-and-followers-without-etcd", run: runStalledLeaderAndFollowersWithoutEtcd},
+	{name: "stalled-leader-with-one-link", run: runStalledLeaderWithOneLink},
+	{name: "stalled-leader-and-isolated-follower", run: runStalledLeaderAndIsolatedFollower},
 	{name: "successor-never-campaigns", run: runSuccessorNeverCampaigns},
 	{name: "stalled-leader-and-successor-without-etcd", run: repeatElection(runStalledLeaderAndSuccessorWithoutEtcd)},
 	{name: "stalled-candidate-and-candidate-without-etcd", run: repeatElection(runStalledCandidateAndCandidateWithoutEtcd)},
@@ -72,6 +74,14 @@ func (s *script) runInsertsFor(duration time.Duration) {
 			}
 		}
 	}
+}
+
+// runInsertsUntilLeader waits for the transfer to preferred. If another replica wins, it is repeated after 30 s.
+func (s *script) runInsertsUntilLeader(preferred *node) {
+	for deadline := s.now + 3*time.Minute; s.now < deadline && !preferred.acceptsWrites(); {
+		s.runInsertsFor(time.Second)
+	}
+	s.waitForLeader(preferred)
 }
 
 // holdPartWrites keeps n from staging, fetching and merging, as a full disk does.
@@ -186,13 +196,17 @@ func runAllIndexesUnreadable(s *script, _, _, _ *node) {
 	}
 }
 
-// No election can succeed, but the present leader can confirm reads.
 func runTwoJournalsStalled(s *script, r1, r2, _ *node) {
-	s.holdSteps(journalSyncStep, r1)
 	s.holdSteps(journalSyncStep, r2)
+	s.checkStalledLeaderKeepsEpoch(r1)
+}
+
+// checkStalledLeaderKeepsEpoch stalls the journal of leader. No election or commit can succeed, but it can confirm reads.
+func (s *script) checkStalledLeaderKeepsEpoch(leader *node) {
+	s.holdSteps(journalSyncStep, leader)
 	s.runInsertsFor(time.Second)
-	if s.runFor(time.Minute); !r1.machine.GetStatus().IsLeader {
-		s.fail("r1 has ended its epoch, although no other can start")
+	if s.runFor(time.Minute); !leader.machine.GetStatus().IsLeader {
+		s.fail("%s has ended its epoch, although no other can start", names[leader.replica])
 	}
 }
 
@@ -230,6 +244,21 @@ func runStalledLeaderAndFollowersWithoutEtcd(s *script, r1, r2, r3 *node) {
 	s.registry.downUntil[r2.replica] = 0
 }
 
+// r1 can commit nothing, and has no report of r3.
+func runStalledLeaderWithOneLink(s *script, r1, r2, r3 *node) {
+	s.holdSteps(journalSyncStep, r1)
+	s.setLink(r1, r3, true)
+	s.runInsertsFor(time.Second)
+	s.waitForAnyLeader(r2, r3)
+	s.checkEpochCount(0, func() { s.runInsertsFor(time.Minute) })
+	s.saveNew("3")
+}
+
+func runStalledLeaderAndIsolatedFollower(s *script, r1, _, r3 *node) {
+	s.isolate(r3)
+	s.checkStalledLeaderKeepsEpoch(r1)
+}
+
 func runSuccessorNeverCampaigns(s *script, r1, r2, r3 *node) {
 	s.holdPartWrites(r1)
 	s.saveNew("3")
@@ -262,11 +291,7 @@ func repeatElection(run func(s *script, r1, r2, r3 *node)) func(s *script, r1, r
 				s.holds[0].release()
 			}
 			s.runFor(70 * time.Second) // The impairment of r1 expires, and then the delay of the transfer to it.
-			// If another replica wins that election, the transfer is repeated after 30 s.
-			for deadline := s.now + 3*time.Minute; s.now < deadline && !r1.acceptsWrites(); {
-				s.runInsertsFor(time.Second)
-			}
-			s.waitForLeader(r1)
+			s.runInsertsUntilLeader(r1)
 			s.waitForSync(r1, r2, r3)
 		}
 	}

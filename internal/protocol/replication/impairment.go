@@ -202,6 +202,17 @@ func (l *leadership) selectElectableFollowers(candidates []int) []int {
 	return slices.DeleteFunc(candidates, func(replica int) bool { return !l.followers[replica].report.HasRegistryAccess })
 }
 
+// isBlockingFollowers reports whether only one follower answers the stalled leader, and that one reaches the other.
+// The leader then commits nothing, and its follower refuses the pre-votes of the other. The follower's access to
+// the registry is no condition, because that of the other replica is unknown and would suffice.
+func (g *Group) isBlockingFollowers() bool {
+	connected, other := (g.config.Replica+1)%replicaCount, (g.config.Replica+2)%replicaCount
+	if !g.isResponsive(connected) {
+		connected, other = other, connected
+	}
+	return g.isResponsive(connected) && !g.isResponsive(other) && g.leadership.followers[connected].report.Unreachable == 0
+}
+
 // findLessImpairedReplica returns the best follower that is less impaired than the leader and can be elected, or -1.
 func (g *Group) findLessImpairedReplica() int {
 	l, own := g.leadership, g.getImpairment(g.config.Replica)
@@ -212,7 +223,7 @@ func (g *Group) findLessImpairedReplica() int {
 		}
 	}
 	// A stalled journal cannot store a promise. This epoch still confirms reads, and saves inserts on two followers.
-	if own == stalledJournal {
+	if own == stalledJournal && !g.isBlockingFollowers() {
 		candidates = l.selectElectableFollowers(candidates)
 	}
 	if len(candidates) == 0 {

@@ -242,6 +242,9 @@ func (e *evaluator) evaluateTable(table tableIdentity) {
 		location := Problem{Table: table.name, Shards: []int{shardNumber}}
 		if !e.hasQuorum || !slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool { return r.IsLeader && !r.IsReadOnly }) {
 			e.evaluateReadOnlyGroup(location, replicas)
+			for _, replica := range replicas {
+				e.evaluateDisk(location, replica)
+			}
 			continue
 		}
 		if e.evaluateInserts(location, replicas) {
@@ -286,6 +289,8 @@ func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.Grou
 		problem.Action = "Follow the action for " + CatalogName + " first: a shard that has restarted takes no inserts without the catalog."
 	case e.restoreMode == config.RestoreManual:
 		problem.Action = "Run `lodestone restore`."
+	case slices.ContainsFunc(replicas, func(r shard.GroupStatus) bool { return r.DiskError != "" }):
+		problem.Action = "Check the disks that are reported, and the network: it needs two replicas with working disks that reach each other and the coordinators."
 	default:
 		problem.Action = "It recovers by itself. If this lasts, `lodestone restore` reports the cause."
 	}
@@ -317,6 +322,23 @@ func (e *evaluator) formatRepairAdvice() string {
 	return warning + "The repair is automatic, and `lodestone restore` starts it at once."
 }
 
+func (e *evaluator) evaluateDisk(location Problem, replica shard.GroupStatus) {
+	addProblem := func(description, action string) {
+		location.Health, location.Node, location.Description, location.Action = Degraded, replica.Node, description, action
+		e.addProblem(location)
+	}
+	const diskAdvice = `Check its disk. To replace it, see "Disk lost" in docs/runbook.md.`
+	if replica.DiskError != "" {
+		addProblem(replica.DiskError, diskAdvice)
+	}
+	if replica.PartReadError != "" {
+		addProblem("cannot read parts: "+replica.PartReadError, diskAdvice)
+	}
+	if replica.StorageError != "" {
+		addProblem("cannot store inserts: "+replica.StorageError, storageAdvice)
+	}
+}
+
 func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.GroupStatus) {
 	addProblem := func(health Health, nodeName, description, action string) {
 		location.Health, location.Node, location.Description, location.Action = health, nodeName, description, action
@@ -335,16 +357,7 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 		if replica.StampProblem != "" {
 			addProblem(Degraded, "", replica.StampProblem, e.formatRepairAdvice())
 		}
-		const diskAdvice = `Check its disk. To replace it, see "Disk lost" in docs/runbook.md.`
-		if replica.DiskError != "" {
-			addProblem(Degraded, replica.Node, replica.DiskError, diskAdvice)
-		}
-		if replica.PartReadError != "" {
-			addProblem(Degraded, replica.Node, "cannot read parts: "+replica.PartReadError, diskAdvice)
-		}
-		if replica.StorageError != "" {
-			addProblem(Degraded, replica.Node, "cannot store inserts: "+replica.StorageError, storageAdvice)
-		}
+		e.evaluateDisk(location, replica)
 		if replica.MergeError != "" {
 			addProblem(Degraded, replica.Node, "a merge keeps failing: "+replica.MergeError, `See "A merge keeps failing" in docs/runbook.md.`)
 		}

@@ -129,6 +129,20 @@ func TestEvaluateCluster(t *testing.T) {
 	}
 }
 
+func TestReadOnlyGroupReportsDiskError(t *testing.T) {
+	const diskError = "its journal does not sync"
+	for _, isLeader := range []bool{true, false} {
+		observed := observeHealthyCluster()
+		observed.restoreMode = config.RestoreAuto
+		stalled := &observed.reports["s1r1"].Groups[0]
+		stalled.IsLeader, stalled.IsReadOnly, stalled.DiskError = isLeader, true, diskError
+		problems := evaluateCluster(observed).Problems
+		if len(problems) != 2 || !strings.Contains(problems[0].Action, "Check the disks") || problems[1].Node != "s1r1" || problems[1].Description != diskError {
+			t.Errorf("problems with IsLeader %t: %+v, expected an action for the disks, and %q at s1r1", isLeader, problems, diskError)
+		}
+	}
+}
+
 func TestSharedProblemIsListedOnce(t *testing.T) {
 	observed := observeHealthyCluster()
 	for _, report := range observed.reports {
