@@ -239,6 +239,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-31](HANG-31.md): A leader with a stalled disk resigned although no follower could be elected
 - [HANG-32](HANG-32.md): A forced epoch without rows masked the current replica
 - [HANG-33](HANG-33.md): A stalled leader without a link to one follower blocked two healthy replicas
+- [HANG-34](HANG-34.md): A preferred replica without etcd interrupted its shard every 30 s
 - [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
 
 ### Other broken promises

@@ -45,6 +45,9 @@ var handoverMutations = []mutation{
 	{"refused-candidate-backs-off", "stalled-leader-and-successor-without-etcd", "r3 is starved", []edit{{
 		"protocol/replication/election.go", "g.clock.Elapsed < g.election.backoffUntil", "false",
 	}}},
+	{"transfer-needs-probe", "preferred-replica-without-etcd", tooManyEpochs, []edit{{
+		"protocol/replication/leader.go", " && l.followers[preferred].report.HasRegistryAccess", "",
+	}}},
 	{"rejoin-awaits-vote", "recovery-over-slow-link", tooManyEpochs, []edit{{
 		"protocol/replication/rejoin.go", "g.election.voteDoublings = maxVoteDoublings", "",
 	}}},

@@ -31,6 +31,7 @@ var handoverScenarios = []scenario{
 	{name: "stalled-leader-and-successor-without-etcd", run: repeatElection(runStalledLeaderAndSuccessorWithoutEtcd)},
 	{name: "stalled-candidate-and-candidate-without-etcd", run: repeatElection(runStalledCandidateAndCandidateWithoutEtcd)},
 	{name: "two-candidates-without-etcd", run: repeatElection(runTwoCandidatesWithoutEtcd)},
+	{name: "preferred-replica-without-etcd", run: runPreferredReplicaWithoutEtcd},
 	{name: "recovery-over-slow-link", run: runRecoveryOverSlowLink},
 	{name: "recovery-on-slow-disk", run: runRecoveryOnSlowDisk},
 	{name: "recovery-without-votes", run: runRecoveryWithoutVotes},
@@ -313,6 +314,14 @@ func runStalledCandidateAndCandidateWithoutEtcd(s *script, r1, r2, r3 *node) {
 func runTwoCandidatesWithoutEtcd(s *script, r1, r2, r3 *node) {
 	s.forceCampaign(r1)
 	s.checkElectionWithoutEtcd(r1, r3, r1, r2)
+}
+
+func runPreferredReplicaWithoutEtcd(s *script, r1, r2, r3 *node) {
+	s.registry.downUntil[r1.replica] = s.now + time.Hour
+	s.waitForAnyLeader(r2, r3)
+	s.checkEpochCount(0, func() { s.runInsertsFor(time.Minute) })
+	s.registry.downUntil[r1.replica] = 0
+	s.runInsertsUntilLeader(r1)
 }
 
 func (s *script) checkRejoin(recovering *node) {

@@ -208,7 +208,7 @@ func (g *Group) sendAppend(replica int) {
 		Start: l.start, Reported: g.following.reported, Previous: g.log.getHead(progress.next - 1).Position,
 		Entries: manifest.EncodeEntries(entries), Last: g.log.getLastIndex(), CommitIndex: l.commitIndex, ReadIndexRound: l.readIndexRound,
 		CheckRound: l.restore.checkRound, NeedsReport: needsReport, NeedsSnapshot: progress.needsSnapshot, IsRegistryUnreachable: g.isRegistryUnreachable(),
-		IsUnindexed: !g.state.Unindexed.isEmpty(), NeedsRegistryProbe: g.impairment.current == stalledJournal,
+		IsUnindexed: !g.state.Unindexed.isEmpty(), NeedsRegistryProbe: g.impairment.current == stalledJournal || g.isTransferDue(replica),
 	}
 	if progress.isConfirmed {
 		request.Confirmed = progress.report.Process
@@ -307,10 +307,16 @@ func (g *Group) planHandover() {
 	case lessImpaired >= 0 && now-l.leastImpairedAt > impairedHandoverDelay && now >= g.impairment.handoverNotBefore:
 		g.impairment.handoverNotBefore = now + impairmentLifetime
 		schedule(g.getImpairment(g.config.Replica).String(), lessImpaired)
-	case preferred != g.config.Replica && now-l.inSyncSince > cmp.Or(g.config.Limits.LeaderTransferDelay, leaderTransferDelay) &&
-		now-l.proposals.insertedAt < heartbeatInterval:
+	case g.isTransferDue(preferred) && l.followers[preferred].report.HasRegistryAccess:
 		schedule("the preferred leader is in sync", preferred)
 	}
+}
+
+// isTransferDue reports whether replica is the preferred leader, and should take over if it reaches the registry.
+func (g *Group) isTransferDue(replica int) bool {
+	l, now := g.leadership, g.clock.Elapsed
+	return replica == g.config.PreferredLeader && replica != g.config.Replica &&
+		now-l.inSyncSince > cmp.Or(g.config.Limits.LeaderTransferDelay, leaderTransferDelay) && now-l.proposals.insertedAt < heartbeatInterval
 }
 
 func (g *Group) chooseSuccessor() int {

@@ -57,7 +57,7 @@ type Append struct {
 	Abandoned manifest.Position `cbor:"13,keyasint,omitzero"`
 	// IsUnindexed says that the leader refuses inserts until it has read block IDs. Only the status uses it.
 	IsUnindexed bool `cbor:"14,keyasint,omitzero"`
-	// NeedsRegistryProbe asks for Report.HasRegistryAccess, because the leader's journal is stalled.
+	// NeedsRegistryProbe asks for Report.HasRegistryAccess, because the leader is stalled or the follower is due to take over.
 	NeedsRegistryProbe bool `cbor:"15,keyasint,omitzero"`
 }
 
