@@ -48,6 +48,9 @@ var handoverMutations = []mutation{
 	{"transfer-needs-probe", "preferred-replica-without-etcd", tooManyEpochs, []edit{{
 		"protocol/replication/leader.go", " && l.followers[preferred].report.HasRegistryAccess", "",
 	}}},
+	{"pre-vote-needs-heartbeats", "candidate-receives-no-votes", "no replica accepts writes|pre-votes to r2", []edit{{
+		"protocol/replication/election.go", " && g.peers[replica] != 0", "",
+	}}},
 	{"rejoin-awaits-vote", "recovery-over-slow-link", tooManyEpochs, []edit{{
 		"protocol/replication/rejoin.go", "g.election.voteDoublings = maxVoteDoublings", "",
 	}}},

@@ -32,6 +32,7 @@ var handoverScenarios = []scenario{
 	{name: "stalled-candidate-and-candidate-without-etcd", run: repeatElection(runStalledCandidateAndCandidateWithoutEtcd)},
 	{name: "two-candidates-without-etcd", run: repeatElection(runTwoCandidatesWithoutEtcd)},
 	{name: "preferred-replica-without-etcd", run: runPreferredReplicaWithoutEtcd},
+	{name: "candidate-receives-no-votes", run: runCandidateReceivesNoVotes},
 	{name: "recovery-over-slow-link", run: runRecoveryOverSlowLink},
 	{name: "recovery-on-slow-disk", run: runRecoveryOnSlowDisk},
 	{name: "recovery-without-votes", run: runRecoveryWithoutVotes},
@@ -314,6 +315,17 @@ func runStalledCandidateAndCandidateWithoutEtcd(s *script, r1, r2, r3 *node) {
 func runTwoCandidatesWithoutEtcd(s *script, r1, r2, r3 *node) {
 	s.forceCampaign(r1)
 	s.checkElectionWithoutEtcd(r1, r3, r1, r2)
+}
+
+// Only r2 can win. r1 campaigns because it receives from r3, but can send only to r2, whose votes are lost.
+func runCandidateReceivesNoVotes(s *script, r1, r2, r3 *node) {
+	faults := stallCombination{leader: r3.replica, stalled: r1.replica, withoutEtcd: manifest.ReplicaSet(0).With(r3.replica)}
+	faults.isCut[r1.replica][r3.replica], faults.isCut[r2.replica][r1.replica] = true, true
+	faults.runFaults(s, r1, r2, r3)
+	preVotes := s.holdMessages(r1, r2, func(message replication.Message) bool { return message.PreVote != nil })
+	if s.runFor(electionTime); len(preVotes.queued) > 0 {
+		s.fail("r1 has sent %d pre-votes to r2, expected 0", len(preVotes.queued))
+	}
 }
 
 func runPreferredReplicaWithoutEtcd(s *script, r1, r2, r3 *node) {

@@ -231,9 +231,10 @@ func (g *Group) startPreVote() {
 	g.requestVotes()
 }
 
+// requestVotes omits a replica whose vote cannot arrive, because each request would still postpone its campaign.
 func (g *Group) requestVotes() {
 	for replica, vote := range g.candidacy.votes {
-		if vote == nil {
+		if vote == nil && g.peers[replica] != 0 {
 			g.send(replica, Message{PreVote: &PreVote{Round: g.candidacy.round}})
 		}
 	}
