@@ -4,7 +4,7 @@
 
 **Cause.** A load, a salvage and the check for rewritten partitions read the insert records of all files before they used one.
 
-**Fix.** They hold about 50,000 records at a time. For each such chunk, a scan of all files finds the other partitions of its inserts, and omits the inserts of earlier chunks.
+**Fix.** They hold about [36,000](TEST-09.md) records at a time. For each such chunk, a scan of all files finds the other partitions of its inserts, and omits the inserts of earlier chunks.
 Each insert is thus still one log entry, in the same order.
 
 Dividing the inserts by a hash of their block IDs was rejected on paper: every batch would read many more source files, and write many more parts.

@@ -284,6 +284,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-06](TEST-06.md): Three mutations were loosened, and a needed election rule was removed
 - [TEST-07](TEST-07.md): Two races in the test harness
 - [TEST-08](TEST-08.md): The simulated operator did not finish two restores
+- [TEST-09](TEST-09.md): Larger insert records exceeded the memory bound of a load
 
 ### Suspected faults
 
