@@ -13,6 +13,8 @@ The first version converted the placeholders of omitted values, and so missed a 
 
 **A second regression**, from an independent test of the fix: overlapping attempts with one fallback token were both stored. Their lookups found nothing, and at the commit
 their digests differed. The digest of the input no longer covers the derived values (`TestOverlappingFallbackAttemptsWithDerivedDefaultCountOnce`).
+That test still failed in 2 of 20 runs, because a batch kept only requests with the same first block ID out of one entry. It now compares all their IDs
+(`TestRequestsThatShareAnyIDGetSeparateEntries`).
 Making the token the block ID was rejected, because a retry would then miss an attempt from before the upgrade or before `ADD COLUMN`.
 
 **Cost.** The column now behaves like `DEFAULT now()`: a retry without a token is a new insert if the value has changed. The lookups after a drop can need other shards, and were not measured.

@@ -45,10 +45,14 @@ func (s *Service) saveBatch(requests []*commitRequest) {
 	hasBlockID := make(map[schema.BlockID]bool, len(requests))
 	var distinct, repeated []*commitRequest
 	for _, request := range requests {
-		if hasBlockID[request.blockID] {
+		ids := request.getBlock().ListIDs() // Two attempts can share only an alias or a request ID.
+		if slices.ContainsFunc(ids, func(id schema.BlockID) bool { return hasBlockID[id] }) {
 			repeated = append(repeated, request)
-		} else {
-			hasBlockID[request.blockID], distinct = true, append(distinct, request)
+			continue
+		}
+		distinct = append(distinct, request)
+		for _, id := range ids {
+			hasBlockID[id] = true
 		}
 	}
 	s.saveRequests(ctx, distinct, build)

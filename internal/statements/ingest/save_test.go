@@ -17,6 +17,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
@@ -126,4 +127,20 @@ func TestWaitsOfInsertShareOneDeadline(t *testing.T) {
 			t.Errorf("error %v after %v, expected a retryable one after %v", err, elapsed, insertTimeout)
 		}
 	})
+}
+
+// The leader does not compare the blocks of one entry with each other.
+func TestRequestsThatShareAnyIDGetSeparateEntries(t *testing.T) {
+	f := newFixture(t, 1<<30)
+	makeRequest := func(ids [3]byte) *commitRequest {
+		return &commitRequest{ctx: t.Context(), table: testTable, shard: 1, lane: &f.leader.liveLane, identity: identity{
+			blockID: schema.BlockID{ids[0]}, aliasID: schema.BlockID{ids[1]}, keys: schema.InsertKeys{RequestID: schema.BlockID{ids[2]}},
+		}}
+	}
+	for ids, expectedCount := range map[[3]byte]int{{4, 5, 6}: 1, {1, 5, 6}: 2, {4, 2, 6}: 2, {4, 5, 3}: 2, {3, 5, 6}: 2} {
+		f.nodeNames = nil
+		if f.leader.saveBatch([]*commitRequest{makeRequest([3]byte{1, 2, 3}), makeRequest(ids)}); len(f.nodeNames) != expectedCount {
+			t.Errorf("IDs %v: %d entries, expected %d", ids, len(f.nodeNames), expectedCount)
+		}
+	}
 }
