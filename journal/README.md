@@ -241,6 +241,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-33](HANG-33.md): A stalled leader without a link to one follower blocked two healthy replicas
 - [HANG-34](HANG-34.md): A preferred replica without etcd interrupted its shard every 30 s
 - [HANG-35](HANG-35.md): A candidate that received no votes starved the only replica that could win
+- [HANG-36](HANG-36.md): A restore failed on a follower without a link to its leader
 - [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
 
 ### Other broken promises

@@ -18,6 +18,8 @@ import (
 
 const (
 	restorePollInterval = 20 * time.Millisecond
+	// leaderDiscoveryInterval exceeds the time for which a follower still names a leader that has failed.
+	leaderDiscoveryInterval = 2 * time.Second
 	// blockedTimeout is how long a restore command waits for a replica or for etcd before it reports the blocking reason.
 	blockedTimeout = 5 * time.Second
 	// missingTimeout paces the comparison of the replicas' files while a part has no holder.
@@ -75,7 +77,7 @@ func (r *restoreRun) withdrawCommand() {
 
 // run waits for a leader, which the pending command can produce, and finishes the restore there.
 func (r *restoreRun) run(ctx context.Context) (*shard.RestoreResponse, error) {
-	for unblockedAt := time.Now(); ; {
+	for unblockedAt, discoveredAt := time.Now(), time.Now(); ; {
 		reply, err := r.submit(ctx, &replication.Request{Verify: true})
 		if err != nil {
 			return nil, err
@@ -87,6 +89,13 @@ func (r *restoreRun) run(ctx context.Context) (*shard.RestoreResponse, error) {
 		}
 		if !wait.Sleep(ctx, restorePollInterval) {
 			return nil, ctx.Err()
+		}
+		if reply.Leader == "" && reply.Outcome != replication.Done && time.Since(discoveredAt) > leaderDiscoveryInterval {
+			// The others can have a leader to which this replica has no link.
+			if leader := r.host.config.Shards.DiscoverLeader(r.id, r.host.node.Name); leader != r.host.node.Name {
+				reply.Leader = leader
+			}
+			discoveredAt = time.Now()
 		}
 		if reply.Leader != "" {
 			return &shard.RestoreResponse{Redirect: reply.Leader, Voided: r.voided}, nil

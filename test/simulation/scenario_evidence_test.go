@@ -27,6 +27,7 @@ var evidenceScenarios = []scenario{
 	{name: "replaced-disk-returns", destroysRows: true, run: func(s *script, r1, r2, r3 *node) { runReplacedDiskReturns(s, r1, r2, r3, 1) }},
 	{name: "replaced-disks-alternate", destroysRows: true, run: func(s *script, r1, r2, r3 *node) { runReplacedDiskReturns(s, r1, r2, r3, 2) }},
 	{name: "manual-restore", run: runManualRestore},
+	{name: "restore-request-without-link-to-leader", run: runRestoreRequestWithoutLinkToLeader},
 	{name: "journals-lost", run: runJournalsLost},
 	{name: "only-journal-is-new", run: runOnlyJournalIsNew},
 	{name: "volumes-not-mounted", run: runVolumesNotMounted},
@@ -203,6 +204,20 @@ func runManualRestore(s *script, r1, _, _ *node) {
 	s.checkNoLeader()
 	r1.commandRestore(replication.RestoreCommand{})
 	s.waitForAnyLeader(s.nodes[:]...)
+}
+
+// r3 learns only from the votes of r2 that its request is fulfilled. It must not authorize the repair of a later wipe.
+func runRestoreRequestWithoutLinkToLeader(s *script, r1, r2, r3 *node) {
+	runManualRestore(s, r1, r2, r3)
+	s.waitForLeader(r1)
+	s.waitForSync(r1, r2, r3)
+	s.setLink(r1, r3, true)
+	s.runFor(electionTime)
+	r3.commandRestore(replication.RestoreCommand{})
+	s.runFor(commandLifetime + electionTime)
+	s.wipeRegistry("")
+	s.forceCampaign(r1)
+	s.checkNoLeader()
 }
 
 // The operator's flag is needed although the registry is intact, and then adopts it.

@@ -252,13 +252,18 @@ func (g *Group) handlePreVote(message Message, preVote *PreVote) {
 	} else if !hasLeader && (g.hint.process == 0 || g.hint.replica == message.From) {
 		g.hint = leaderHint{process: message.Process, replica: message.From, expiresAt: g.clock.Elapsed + 2*voteTimeout}
 	}
-	g.send(message.From, Message{Vote: &Vote{Round: preVote.Round, HasLeader: hasLeader, Report: g.GetVoteReport(), Command: g.election.getCommand()}})
+	vote := &Vote{Round: preVote.Round, HasLeader: hasLeader, Report: g.GetVoteReport(), Command: g.election.getCommand()}
+	vote.IsLeaderElected = hasLeader && g.candidacy == nil && (g.leadership != nil || g.hint.isLeader)
+	g.send(message.From, Message{Vote: vote})
 }
 
 func (g *Group) handleVote(from int, vote *Vote) {
 	c := g.candidacy
 	if c == nil || c.phase != voting || c.round != vote.Round {
 		return
+	}
+	if vote.IsLeaderElected { // This replica can lack a link to that leader.
+		g.election.isRestoreRequested = false
 	}
 	if vote.HasLeader {
 		delay := retryDelay

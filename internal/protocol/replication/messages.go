@@ -116,6 +116,8 @@ type Vote struct {
 	HasLeader bool // The replica has a working leader or candidate other than the sender.
 	Report    Report
 	Command   *RestoreCommand // An operator's command that is pending at the replica.
+	// IsLeaderElected is whether HasLeader refers to a leader, and not to a candidate.
+	IsLeaderElected bool
 }
 
 // Prepare asks for the promise of a claimed epoch. A candidate repeats it until it leads.

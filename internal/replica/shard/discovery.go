@@ -14,7 +14,7 @@ import (
 // discovery is what the replicas of a group say about their leader.
 type discovery struct {
 	leader    string
-	responder string            // Any replica that answered.
+	responder string            // A replica that answered: the one that named leader, if any did.
 	refusal   replication.Reply // Why there is no leader.
 }
 
@@ -93,7 +93,7 @@ func (d *discovery) add(node string, reply *replication.Reply) {
 		d.leader = node
 	}
 	isTransient := reply.IsTransient || d.responder != "" && d.refusal.IsTransient
-	if d.responder == "" || !reply.IsTransient {
+	if d.responder == "" || d.leader != "" || !reply.IsTransient {
 		d.responder, d.refusal = node, *reply
 	}
 	d.refusal.IsTransient = isTransient
@@ -124,6 +124,11 @@ func (c *Client) GetLeader(ctx context.Context, group manifest.GroupID) (string,
 			return "", c.getError(group, refusal)
 		}
 	}
+}
+
+// DiscoverLeader returns the leader that a replica of group other than excluded names now, or "".
+func (c *Client) DiscoverLeader(group manifest.GroupID, excluded string) string {
+	return c.discover(group, excluded).leader
 }
 
 // ForgetLeader makes the next request ask the replicas who leads group.

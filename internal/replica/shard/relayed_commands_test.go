@@ -59,3 +59,12 @@ func TestUnstageUsesRelayOfStaging(t *testing.T) {
 		t.Errorf("error %v after %d requests, expected none after 1", err, requestCount.Load())
 	}
 }
+
+func TestDiscoveryPrefersResponderThatNamesLeader(t *testing.T) {
+	var result discovery
+	result.add("s1r2", &replication.Reply{Outcome: replication.Refused, IsTransient: true})
+	result.add("s1r3", &replication.Reply{Outcome: replication.Refused, IsTransient: true, Leader: unreachableLeader})
+	if result.responder != "s1r3" {
+		t.Errorf("responder is %s, expected s1r3", result.responder)
+	}
+}
