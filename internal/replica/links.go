@@ -258,3 +258,9 @@ func (l *links) expire(now, resumedAt time.Time) (hasChanged bool, nextExpiry ti
 	}
 	return hasChanged, nextExpiry
 }
+
+// HasLinkTo reports whether nodeName is a reachable replica of this node's shard.
+func (h *Host) HasLinkTo(nodeName string) bool {
+	node, isKnown := h.config.Topology.FindNode(nodeName)
+	return isKnown && node.Shard == h.node.Shard && h.links.getProcesses()[node.Replica] != 0
+}

@@ -3,13 +3,15 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/version"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/restore"
@@ -39,9 +41,22 @@ type nodeReport struct {
 	StampError     string   // The result of Host.CheckStamps.
 	Error          string   // Set by the collecting node, instead of the other fields.
 	IsMismatched   bool     // Error is the node's refusal of the handshake.
+	LinkError      string   // Set by the collecting node if the report has arrived only through a relay.
 }
 
 var reportMethod = peer.NewMethod[struct{}, nodeReport]("admin.report")
+
+// reportRelayMethod makes the receiver call reportMethod on the named replica of its shard.
+var reportRelayMethod = peer.NewMethod[string, nodeReport]("admin.relay_report")
+
+func handleReportRelays(server *peer.Server, peers *peer.Client, hasLinkTo func(nodeName string) bool) {
+	reportRelayMethod.Handle(server, func(ctx context.Context, nodeName *string) (*nodeReport, error) {
+		if !hasLinkTo(*nodeName) { // A frozen node would cost a second reportTimeout.
+			return nil, fmt.Errorf("the relay has no link to %s", *nodeName)
+		}
+		return reportMethod.Call(ctx, peers, *nodeName, nil)
+	})
+}
 
 func (h *Handler) handleReport(ctx context.Context, _ *struct{}) (*nodeReport, error) {
 	stampContext, cancel := context.WithTimeout(ctx, stampTimeout)
@@ -94,12 +109,10 @@ func (h *Handler) getStatus(ctx context.Context) *ClusterStatus {
 }
 
 func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
-	observed := observation{topology: h.config.GetCurrentTopology(), restoreMode: h.config.RestoreMode, reports: map[string]*nodeReport{}}
+	observed := observation{topology: h.config.GetCurrentTopology(), restoreMode: h.config.RestoreMode}
 	observed.tables = h.listTables()
 	startTime := time.Now()
-	var mutex sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(reportConcurrency)
 	group.Go(func() error {
 		observed.coordinators = h.config.CheckCoordinators(ctx)
 		return nil
@@ -108,24 +121,49 @@ func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
 		observed.catalog = h.config.Catalog.CheckHealth(ctx)
 		return nil
 	})
-	for _, node := range h.config.Topology.ListNodes() {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-			defer cancel()
-			report, err := reportMethod.Call(ctx, h.config.PeerClient, node.Name, nil)
-			if err != nil {
-				report = &nodeReport{Error: err.Error(), IsMismatched: errors.Is(err, peer.ErrRefused)}
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			observed.reports[node.Name] = report
-			return nil
-		})
-	}
+	observed.reports = collectReports(ctx, h.config.PeerClient, h.config.Topology, h.config.NodeName)
 	_ = group.Wait() // A failure is part of the status.
 	status := evaluateCluster(observed)
 	status.Time, status.Node = startTime, h.config.NodeName
 	return status
+}
+
+// collectReports returns a report for each node of cluster, by name. peers is the client of the node collectorName.
+func collectReports(ctx context.Context, peers *peer.Client, cluster *topology.Topology, collectorName string) map[string]*nodeReport {
+	nodes, reports := cluster.ListNodes(), map[string]*nodeReport{}
+	for _, node := range nodes {
+		reports[node.Name] = &nodeReport{}
+	}
+	errs := wait.RunAll(reportConcurrency, len(nodes), func(index int) error {
+		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+		defer cancel()
+		report, err := reportMethod.Call(ctx, peers, nodes[index].Name, nil)
+		if err != nil {
+			report = &nodeReport{Error: err.Error(), IsMismatched: errors.Is(err, peer.ErrRefused)}
+		}
+		*reports[nodes[index].Name] = *report
+		return err
+	})
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	wait.RunAll(reportConcurrency, len(nodes), func(index int) error {
+		node := nodes[index]
+		if errs[index] == nil || reports[node.Name].IsMismatched {
+			return nil
+		}
+		for relayIndex, relay := range nodes {
+			if relay.Shard != node.Shard || errs[relayIndex] != nil || relay.Name == collectorName {
+				continue
+			}
+			if report, err := reportRelayMethod.Call(ctx, peers, relay.Name, &node.Name); err == nil {
+				report.LinkError = fmt.Sprintf("the link from %s to %s fails, but %s reaches it: %v", collectorName, node.Name, relay.Name, errs[index])
+				*reports[node.Name] = *report
+				break
+			}
+		}
+		return nil
+	})
+	return reports
 }
 
 // CatalogName stands for the catalog wherever a table is named.

@@ -174,6 +174,9 @@ func (e *evaluator) evaluateNode(node topology.Node) {
 		status.State = StateDraining
 		addProblem("is shutting down", "Start it again when it has stopped.")
 	}
+	if report.LinkError != "" {
+		addProblem(report.LinkError, "Check the network between the two nodes.")
+	}
 	replicas := e.topology.GetReplicas(node.Shard)
 	if slices.ContainsFunc(replicas[:], func(n topology.Node) bool { return slices.Contains(e.reports[n.Name].DuplicateNodes, node.Name) }) {
 		addProblem("runs as two processes, and does not count until one is known to be newer", "Stop the one on the replaced machine or disk.")

@@ -1,0 +1,35 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/peer/peertest"
+)
+
+func TestStatusWithoutLinkToLeader(t *testing.T) {
+	for expectedHealth, hasRelayLink := range map[Health]bool{Degraded: true, Critical: false} {
+		network, observed := peertest.Start(t, 3), observeHealthyCluster()
+		for nodeName, report := range observed.reports {
+			reportMethod.Handle(network.Servers[nodeName], func(context.Context, *struct{}) (*nodeReport, error) { return report, nil })
+			handleReportRelays(network.Servers[nodeName], network.Clients[nodeName], func(string) bool { return hasRelayLink })
+		}
+		network.Servers["s3r1"].Close() // The third shard only supplies an address that refuses connections.
+		cluster := *network.Topology
+		cluster.Shards = slices.Clone(cluster.Shards)
+		cluster.Shards[0][0].PeerAddress = cluster.Shards[2][0].PeerAddress
+		peers := peer.NewClient(peer.ClientConfig{Topology: &cluster})
+		t.Cleanup(peers.Close)
+		observed.reports = collectReports(t.Context(), peers, observed.topology, "s2r1")
+		status := evaluateCluster(observed)
+		if status.Health != expectedHealth {
+			t.Fatalf("health is %s with problems %+v, expected %s", status.Health, status.Problems, expectedHealth)
+		}
+		if hasRelayLink {
+			require.Contains(t, status.Problems[0].Description, "the link from s2r1 to s1r1 fails")
+		}
+	}
+}
