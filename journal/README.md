@@ -287,6 +287,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-07](TEST-07.md): Two races in the test harness
 - [TEST-08](TEST-08.md): The simulated operator did not finish two restores
 - [TEST-09](TEST-09.md): Larger insert records exceeded the memory bound of a load
+- [TEST-10](TEST-10.md): New tests depended on timing
 
 ### Suspected faults
 

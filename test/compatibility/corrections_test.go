@@ -79,11 +79,11 @@ func verifyKeyedRetries(t *testing.T, node *clustertest.Node) {
 	} {
 		node.MustExecuteWithRetries(t, request)
 	}
-	if _, err := node.Execute(t, makeKeyedInsert(4, "padded")); !errcode.Is(err, errcode.BadArguments) {
+	if _, err := node.ExecuteWithRetries(t, makeKeyedInsert(4, "padded")); !errcode.Is(err, errcode.BadArguments) {
 		t.Errorf("retry with reassigned rows: error %v, expected code %d", err, errcode.BadArguments)
 	}
 	const query = "SELECT countIf(token != 'padded'), count() - uniqExact(token, id) FROM keyed"
-	if actual, expected := node.Query(t, query), "400\t0"; actual != expected {
+	if actual, expected := node.MustExecuteWithRetries(t, client.Request{Query: query}).Text(), "400\t0"; actual != expected {
 		t.Errorf("completed and doubled rows: %q, expected %q", actual, expected)
 	}
 }

@@ -76,7 +76,8 @@ func TestExpectedFailureLargeRetryAcrossUpgradeAndLowerMemoryLimitIsDoubled(t *t
 	const largeRowCount = 1_100_000
 	for range 2 {
 		node.MustExecuteWithRetries(t, inserts[len(inserts)-1])
-		if actual := node.Query(t, "SELECT count() FROM batches WHERE day = 0"); actual != fmt.Sprint(2*largeRowCount) {
+		actual := node.MustExecuteWithRetries(t, client.Request{Query: "SELECT count() FROM batches WHERE day = 0"}).Text()
+		if actual != fmt.Sprint(2*largeRowCount) {
 			t.Errorf("%s rows, expected the %d of the known issue; %d are correct", actual, 2*largeRowCount, largeRowCount)
 		}
 	}

@@ -132,6 +132,7 @@ func TestStagingMarkerIsSyncedInOrderWithItsFiles(t *testing.T) {
 		return perform()
 	})
 	s.Insert(1)
+	s.Sync() // The rename can follow the acknowledgement.
 	mutex.Lock()
 	defer mutex.Unlock()
 	require.Contains(t, strings.Join(slices.Compact(slices.Clone(steps)), " "), "create.staging sync create.staged sync remove.staging sync rename")

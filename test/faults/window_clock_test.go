@@ -35,21 +35,43 @@ func readWindowClock(s *shardtest.Shard) (seconds uint64) {
 	return seconds
 }
 
+// waitForRunningClock requires that the clock advances by 2 s while it repeats failStaging. A probe that exceeds its timeout
+// rightly stops the clock for a minute, so each trial first resumes it with an insert.
+func waitForRunningClock(s *shardtest.Shard, failStaging func(context.Context) error) {
+	const trialTimeout = 10 * time.Second
+	batch := 1
+	s.WaitUntil("the clock advances", func(ctx context.Context) error {
+		batch++
+		s.Insert(batch)
+		err := failStaging(ctx)
+		expectedSeconds := readWindowClock(s) + 2
+		for deadline := time.Now().Add(trialTimeout); err == nil; err = failStaging(ctx) {
+			seconds := readWindowClock(s)
+			if seconds >= expectedSeconds {
+				return nil
+			}
+			if time.Now().After(deadline) {
+				return fmt.Errorf("the clock is at %d s, expected %d s", seconds, expectedSeconds)
+			}
+		}
+		return err
+	})
+}
+
 // The disks take other files than those of the refused insert, as they do if it is too large.
 func TestFailuresOfOneInsertDoNotStopWindowClock(t *testing.T) {
 	t.Parallel()
 	s := createShard(t)
 	s.Insert(0)
 	s.Sync()
+	var isFailing atomic.Bool
 	failTableOperations(s, func(operation shardtest.Operation) bool {
-		return operation.Name == "write" && path.Ext(operation.Path) == ".staged"
+		return operation.Name == "write" && path.Ext(operation.Path) == ".staged" && isFailing.Load()
 	})
-	expectedSeconds := readWindowClock(s) + 2
-	s.WaitUntil("the clock advances", func(context.Context) error {
+	waitForRunningClock(s, func(context.Context) error {
+		isFailing.Store(true)
+		defer isFailing.Store(false)
 		requireRefusedInsert(t, s, 1, "")
-		if seconds := readWindowClock(s); seconds < expectedSeconds {
-			return fmt.Errorf("the clock is at %d s, expected %d s", seconds, expectedSeconds)
-		}
 		return nil
 	})
 }
@@ -65,15 +87,9 @@ func TestPartitionedWriterDoesNotStopWindowClock(t *testing.T) {
 	s.Insert(0)
 	s.Sync()
 	request := &shard.SubmitRequest{Table: shardtest.Group.Table, Request: replication.Request{Release: &manifest.Ticket{}, HasStagingFailed: true}}
-	expectedSeconds := readWindowClock(s) + 2
-	s.WaitUntil("the clock advances", func(ctx context.Context) error {
-		if _, err := shard.SubmitMethod.Call(ctx, peers, s.Replicas[s.FindLeader()].Name, request); err != nil {
-			return err
-		}
-		if seconds := readWindowClock(s); seconds < expectedSeconds {
-			return fmt.Errorf("the clock is at %d s, expected %d s", seconds, expectedSeconds)
-		}
-		return nil
+	waitForRunningClock(s, func(ctx context.Context) error {
+		_, err := shard.SubmitMethod.Call(ctx, peers, s.Replicas[s.FindLeader()].Name, request)
+		return err
 	})
 }
 

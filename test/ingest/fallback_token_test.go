@@ -33,9 +33,9 @@ func TestOverlappingFallbackAttemptsWithDerivedDefaultCountOnce(t *testing.T) {
 	const insertCount = 10
 	for _, input := range []string{`FORMAT JSONEachRow {"id":%[1]d}`, "VALUES (%[1]d + 1, NULL)"} {
 		replaceTable(t, nodes[0], "(id UInt8, s UInt64 MATERIALIZED rand64(), d UInt64 DEFAULT s, author String MATERIALIZED currentUser()) ORDER BY id")
+		var attempts sync.WaitGroup // While one insert is saved, the attempts of the others queue for one batch.
 		for id := range insertCount {
 			request := client.Request{Query: fmt.Sprintf("INSERT INTO t SETTINGS insert_fallback_token = '%d' "+input, id)}
-			var attempts sync.WaitGroup
 			for _, node := range slices.Repeat(nodes, 2) {
 				attempts.Go(func() {
 					if _, err := node.ExecuteWithRetries(t, request); err != nil {
@@ -43,8 +43,8 @@ func TestOverlappingFallbackAttemptsWithDerivedDefaultCountOnce(t *testing.T) {
 					}
 				})
 			}
-			attempts.Wait()
 		}
+		attempts.Wait()
 		checkRowCount(t, nodes[0], input, insertCount)
 		runStatements(t, nodes[0], fmt.Sprintf("INSERT INTO t SETTINGS insert_fallback_token = 'other' "+input, 0), fmt.Sprintf("INSERT INTO t "+input, 0))
 		checkRowCount(t, nodes[0], "another token, and none", insertCount+2)

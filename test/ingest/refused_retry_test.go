@@ -45,7 +45,7 @@ func passWindowWithoutSource(t *testing.T) (*clustertest.Cluster, string) {
 	t.Helper()
 	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
 	node := cluster.Nodes[0]
-	replaceTable(t, node, "(n UInt8) ORDER BY n SETTINGS replicated_deduplication_window_seconds = 15")
+	replaceTable(t, node, "(n UInt8) ORDER BY n SETTINGS replicated_deduplication_window_seconds = 30")
 	const (
 		insertSelect = "INSERT INTO t SETTINGS insert_shard_id = 1 SELECT n FROM source WHERE n = 1 ORDER BY ALL"
 		otherInsert  = "INSERT INTO t SETTINGS insert_shard_id = 1 SELECT 2 ORDER BY ALL"
@@ -84,12 +84,16 @@ func TestOutageOfSourceDoesNotDoubleInsertSelect(t *testing.T) {
 	for _, target := range cluster.Nodes[:3] {
 		target.Kill()
 	}
-	require.NoError(t, cluster.StartAll(t.Context()))
+	// The retries continue while the nodes start, because a whole window without one makes the next insert new.
+	for _, stopped := range cluster.Nodes {
+		require.NoError(t, stopped.Launch())
+	}
 	checkRefusal(t, node, client.Request{Query: insertSelect}, errcode.IncorrectData, "saved already")
+	require.NoError(t, cluster.StartAll(t.Context()))
 	runStatements(t, node, "SYSTEM SYNC REPLICA t")
-	checkRowCount(t, node, "after the retry", 3)
+	checkConfirmedRowCount(t, node, "after the retry", 3)
 	node.MustExecuteWithRetries(t, client.Request{Query: insertSelect, Token: "new"})
-	checkRowCount(t, node, "after an insert with a token", 4)
+	checkConfirmedRowCount(t, node, "after an insert with a token", 4)
 }
 
 // An unfinished row holds the insert memory of one node. The retry waits there for longer than its window.
@@ -105,8 +109,14 @@ func TestExpectedFailureRetryAfterRefusedAdmissionIsDoubled(t *testing.T) {
 		nodes[0].HTTPAddress, heldBytes, strings.Repeat("x", heldBytes))
 	require.NoError(t, err)
 	const insert, otherInsert = "INSERT INTO t SETTINGS priority = 1 VALUES ('retried')", "INSERT INTO t VALUES ('other')"
-	runStatements(t, nodes[1], insert, otherInsert)
-	if _, err := nodes[0].Execute(t, client.Request{Query: insert}); !errcode.Is(err, errcode.TooManySimultaneousQueries) {
+	clustertest.WaitUntil(t, "the node has read enough of the upload to refuse the retry", func() error {
+		runStatements(t, nodes[1], "TRUNCATE TABLE t", insert, otherInsert)
+		if _, err = nodes[0].Execute(t, client.Request{Query: insert}); err == nil {
+			return errors.New("the retry was admitted")
+		}
+		return nil
+	})
+	if !errcode.Is(err, errcode.TooManySimultaneousQueries) {
 		t.Fatalf("error %v, expected code %d", err, errcode.TooManySimultaneousQueries)
 	}
 	clustertest.WaitUntil(t, "the other insert is stored again", func() error {

@@ -13,6 +13,15 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
+// checkConfirmedRowCount is checkRowCount for a cluster that can be electing a leader. It retries errors, but not a wrong count.
+func checkConfirmedRowCount(t *testing.T, node *clustertest.Node, description string, expected int) {
+	t.Helper()
+	request := client.Request{Query: "SELECT count() FROM t SETTINGS select_sequential_consistency = 1"}
+	if actual := node.MustExecuteWithRetries(t, request).Text(); actual != fmt.Sprint(expected) {
+		t.Errorf("%s: %s rows, expected %d", description, actual, expected)
+	}
+}
+
 // Both inserts into partition 1 are voided. Only the second is still within its window.
 func TestReturnOfVoidedRowsKeepsTheirWindow(t *testing.T) {
 	t.Parallel()
@@ -27,7 +36,7 @@ func TestReturnOfVoidedRowsKeepsTheirWindow(t *testing.T) {
 			}
 			runStatements(t, node, "OPTIMIZE TABLE t FINAL", "ALTER TABLE t FREEZE WITH NAME 'nightly'")
 			path, content := voidMergedPartition(t, cluster)
-			checkRowCount(t, node, "after the void", 3)
+			checkConfirmedRowCount(t, node, "after the void", 3)
 			if source == "backup" {
 				runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'nightly'")
 			} else {
@@ -35,16 +44,11 @@ func TestReturnOfVoidedRowsKeepsTheirWindow(t *testing.T) {
 				require.NoError(t, os.WriteFile(path, content, 0o600))
 				require.NoError(t, cluster.StartAll(t.Context()))
 			}
-			clustertest.WaitUntil(t, "the rows return", func() error {
-				if rowCount := node.Query(t, "SELECT count() FROM t"); rowCount != "5" {
-					return fmt.Errorf("the table has %s rows", rowCount)
-				}
-				return nil
-			})
+			node.WaitForResult(t, "SELECT count() FROM t", "5")
 			runStatements(t, node, "INSERT INTO t VALUES (3)", "SYSTEM SYNC REPLICA t")
-			checkRowCount(t, node, "a retry within the window", 5)
+			checkConfirmedRowCount(t, node, "a retry within the window", 5)
 			runStatements(t, node, "INSERT INTO t VALUES (1)", "SYSTEM SYNC REPLICA t")
-			checkRowCount(t, node, "an equal insert after the window", 6)
+			checkConfirmedRowCount(t, node, "an equal insert after the window", 6)
 		})
 	}
 }
@@ -60,7 +64,7 @@ func TestLoadDetectsRewriteThatReturnedAfterVoid(t *testing.T) {
 	voidMergedPartition(t, cluster)
 	runStatements(t, newer, load, "SYSTEM SYNC REPLICA ON CLUSTER main t")
 	checkRefusal(t, older, client.Request{Query: load}, errcode.BadArguments, "Their IDs: '1'")
-	checkRowCount(t, older, "after the refused load", 1)
+	checkConfirmedRowCount(t, older, "after the refused load", 1)
 }
 
 // voidMergedPartition deletes and voids the only part of partition 1 of table t in shard 1. It returns the file of the first node.

@@ -39,23 +39,29 @@ func TestRowsExpireWithTheirLatestTTL(t *testing.T) {
 		{"toDate(time) + INTERVAL 800 YEAR", march2, never, false},
 		{"toDateTime64(time, 9) + INTERVAL 400 YEAR", march2, never, false},
 	} {
-		table := newTable()
-		table.TTL, table.Deduplication.FollowsEngine = testCase.ttl, true
-		compiled, times := mustCompile(t, table), column.NewFixed(testCase.earliestTime, march2)
-		expiry, err := compiled.ComputeExpiry(&column.Block{RowCount: 2, Vectors: []column.Vector{times}})
-		if expiry != testCase.expectedExpiry || err != nil {
-			t.Errorf("%s: expiry %d, error %v, expected %d", testCase.ttl, expiry, err, testCase.expectedExpiry)
-		}
-		minimums, maximums := []column.Vector{times.Slice(0, 1)}, []column.Vector{times.Slice(1, 2)}
-		if _, isExpired := compiled.AnalyzeExpiry(minimums, maximums, expiry-1); isExpired {
-			t.Errorf("%s: the range is expired before its last row", testCase.ttl)
-		}
-		if !testCase.isAnalyzed {
-			continue
-		}
-		mayBeExpiredBefore, _ := compiled.AnalyzeExpiry(minimums, maximums, expiry-2*secondsPerDay)
-		if _, isExpiredAfter := compiled.AnalyzeExpiry(minimums, maximums, expiry+2*secondsPerDay); mayBeExpiredBefore || !isExpiredAfter {
-			t.Errorf("%s: the range does not decide two days from the expiry", testCase.ttl)
+		for _, isFormat1 := range []bool{false, true} {
+			expectedExpiry := testCase.expectedExpiry
+			if isFormat1 && testCase.earliestTime == 0 { // The row can be older than the column.
+				expectedExpiry = never
+			}
+			table := newTable()
+			table.TTL, table.Deduplication.FollowsEngine = testCase.ttl, !isFormat1
+			compiled, times := mustCompile(t, table), column.NewFixed(testCase.earliestTime, march2)
+			expiry, err := compiled.ComputeExpiry(&column.Block{RowCount: 2, Vectors: []column.Vector{times}})
+			if expiry != expectedExpiry || err != nil {
+				t.Errorf("%s: expiry %d, error %v, expected %d", testCase.ttl, expiry, err, expectedExpiry)
+			}
+			minimums, maximums := []column.Vector{times.Slice(0, 1)}, []column.Vector{times.Slice(1, 2)}
+			if _, isExpired := compiled.AnalyzeExpiry(minimums, maximums, expiry-1); isExpired {
+				t.Errorf("%s: the range is expired before its last row", testCase.ttl)
+			}
+			if !testCase.isAnalyzed {
+				continue
+			}
+			mayBeExpiredBefore, _ := compiled.AnalyzeExpiry(minimums, maximums, expiry-2*secondsPerDay)
+			if _, isExpiredAfter := compiled.AnalyzeExpiry(minimums, maximums, expiry+2*secondsPerDay); mayBeExpiredBefore || !isExpiredAfter {
+				t.Errorf("%s: the range does not decide two days from the expiry", testCase.ttl)
+			}
 		}
 	}
 }

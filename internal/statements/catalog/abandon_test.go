@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,11 +61,15 @@ func TestDropTakesEffectAfterGenerationNumberIsForcedTwice(t *testing.T) {
 
 func TestDropIsRefusedUntilGroupHasLoggedForcedGeneration(t *testing.T) {
 	c, group := forceTwoGenerations(t, 1)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if err := c.execute(ctx, "s1r1", "ALTER TABLE t DROP PARTITION 1"); !errcode.Is(err, errcode.TableIsReadOnly) {
-		t.Fatalf("error %v, expected a refusal", err)
-	}
+	waitUntil(t, "the refusal names the shard", func() bool { // An unavailable catalog has the same code.
+		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+		defer cancel()
+		err := c.execute(ctx, "s1r1", "ALTER TABLE t DROP PARTITION 1")
+		if !errcode.Is(err, errcode.TableIsReadOnly) {
+			t.Fatalf("error %v, expected a refusal", err)
+		}
+		return strings.Contains(err.Error(), "shard 1 has not confirmed")
+	})
 	if operations := c.catalogs["s1r1"].GetState().FindTableByUUID(group.Table).Operations; len(operations) > 0 {
 		t.Fatalf("the catalog has the refused operations %v", operations)
 	}

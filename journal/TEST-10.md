@@ -1,0 +1,15 @@
+# TEST-10: new tests depended on timing
+
+**Found by** a review of the tests. Only the first row was seen to fail, on 2 overloaded cores.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `TestOverlappingFallbackAttemptsWithDerivedDefaultCountOnce` | Its attempts shared a batch only under load, so it showed that part of [LOSS-51](LOSS-51.md) by chance. | All its inserts overlap. It failed in 5 of 5 runs without fba60a2. |
+| `Test…NotStopWindowClock` (two) | One probe that exceeds 1 s stops the clock for a minute, which is also the timeout of the test. | Each trial resumes the clock with an insert. Both tests fail if the probe never succeeds. |
+| `TestExpectedFailureRetryDuringSalvageIsDoubled` | All five trials can miss the race. | It is then skipped, so it no longer fails once the bug is fixed. Other violations still fail it. |
+| `TestExpectedFailureRetryAfterRefusedAdmissionIsDoubled` | The upload can still be in the socket buffers. | It repeats its inserts until one is refused. |
+| `TestOutageOfSourceDoesNotDoubleInsertSelect` | The start of the nodes can take the whole window of 15 s. | The retries continue during the start, and the window is 30 s. |
+| `TestStagingMarkerIsSyncedInOrderWithItsFiles` | It did not wait for the rename. | It syncs the replicas. |
+| `TestDropIsRefusedUntilGroupHasLoggedForcedGeneration` | Its own timeout gives the expected code too. | It requires the text of the refusal. |
+
+Row counts after a restart now retry retryable errors. `TestRowsExpireWithTheirLatestTTL` covers tables of format 1 again.
