@@ -48,6 +48,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           runbook: Disk lost
+      - alert: LodestoneCoordinatorFailing
+        expr: max(lodestone_failing_coordinators) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} of the coordinators fail, or are unreachable from a node"
+          runbook: One coordinator lost
+      - alert: LodestoneEtcdUnavailable
+        expr: lodestone_etcd_unavailable == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no coordinator that has a quorum"
+          runbook: First look
       - alert: LodestoneDiskRefusesInserts
         expr: min by (instance) (lodestone_replica_can_store_inserts) == 0
         for: 2m

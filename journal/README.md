@@ -274,6 +274,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-25](OTHER-25.md): `status` advised force flags, and omitted the mismatch behind them
 - [OTHER-26](OTHER-26.md): A computed Bool above 1 blocked inserts and exports
 - [OTHER-27](OTHER-27.md): With one cut link, `status` called a writable shard read-only
+- [OTHER-28](OTHER-28.md): `status` missed stalled disks, and no alert covered the coordinators
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks

@@ -263,6 +263,7 @@ func (n *node) startListeners() error {
 		}()
 	}
 	n.host.StartRegistration()
+	n.host.StartStorageProbes()
 	return nil
 }
 

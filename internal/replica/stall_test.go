@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
@@ -29,4 +30,26 @@ func TestLeaderWithStalledDiskHandsOverAndReportsIt(t *testing.T) {
 		return nil
 	})
 	s.Insert(1)
+}
+
+// Only the probe's sync stalls, because an idle journal has none.
+func TestIdleReplicaReportsStalledDisk(t *testing.T) {
+	t.Parallel()
+	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+	s.Create()
+	stalled, resumed := s.Replicas[0], make(chan struct{})
+	defer close(resumed)
+	stalled.Disk.SetInterceptor(func(operation shardtest.Operation, perform func() error) error {
+		if operation.Name == "sync" && strings.HasSuffix(operation.Path, "write-probe") {
+			<-resumed
+		}
+		return perform()
+	})
+	s.WaitUntil("the stall is reported", func(context.Context) error {
+		statuses := []shard.GroupStatus{stalled.GetStatus()}
+		if stalled.Host.CheckStorage(statuses); !strings.Contains(statuses[0].StorageError, "has taken over") {
+			return fmt.Errorf("StorageError is %q, expected a stall", statuses[0].StorageError)
+		}
+		return nil
+	})
 }

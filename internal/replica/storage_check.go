@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/singleflight"
 
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
@@ -21,6 +22,8 @@ const (
 	probeFileBytes = 4 << 10
 	// probeWaitTimeout bounds the delay of a status, which then has the result of the previous probe.
 	probeWaitTimeout = 300 * time.Millisecond
+	// storageProbeInterval bounds how long the stall of an idle disk is unknown.
+	storageProbeInterval = 10 * time.Second
 	// maxProbedInsertBytes keeps the refusal of one very large insert from marking a disk as full.
 	maxProbedInsertBytes = 64 << 20
 )
@@ -65,6 +68,15 @@ func (g *group) recordStageResult(sizeBytes uint64, err error) {
 	}
 }
 
+// StartStorageProbes tests the disk periodically, because a status cannot wait for stageWaitTimeout to recognize a stall.
+func (h *Host) StartStorageProbes() {
+	h.tasks.start(func(ctx context.Context) {
+		for wait.Sleep(ctx, storageProbeInterval) {
+			h.CheckStorage(nil)
+		}
+	})
+}
+
 // CheckStorage sets StorageError in the statuses of the replicas that cannot store an insert.
 func (h *Host) CheckStorage(statuses []shard.GroupStatus) {
 	select {
@@ -95,7 +107,7 @@ func (h *Host) CheckStorage(statuses []shard.GroupStatus) {
 
 // probeStorage tests the data directory, and the part directory of each group whose last insert has failed.
 func (h *Host) probeStorage() error {
-	err := h.probeDirectory(h.config.DataDirectory, probeFileBytes, vfs.File.Close)
+	err := h.probeDirectory(h.config.DataDirectory, probeFileBytes, syncAndClose)
 	h.storageProbe.lastError.Store(&err)
 	// An insert ends at its first failed write, so its size is unknown and counts as the maximum.
 	spillError := h.storageProbe.spillError.Load()

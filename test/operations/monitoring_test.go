@@ -2,6 +2,7 @@ package operations
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -85,4 +86,27 @@ func TestCoordinatorsOfDifferentSnapshotsAreCritical(t *testing.T) {
 	f.waitForStatus("the divergence is reported", func(status admin.ClusterStatus) bool {
 		return slices.ContainsFunc(status.Problems, func(p admin.Problem) bool { return strings.Contains(p.Description, "other data than its peers") })
 	})
+}
+
+func TestGaugesFollowFailedCoordinators(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{Coordinators: 3})
+	waitForGauges := func(failingCount, unavailableValue int) {
+		t.Helper()
+		clustertest.WaitUntil(t, "the gauges follow the coordinators", func() error {
+			text, err := fetchPath(t, f.Nodes[0].Client, "/metrics")
+			for name, expected := range map[string]int{"failing_coordinators": failingCount, "etcd_unavailable": unavailableValue} {
+				if err == nil && !strings.Contains(text, fmt.Sprintf("\nlodestone_%s %d\n", name, expected)) {
+					return fmt.Errorf("lodestone_%s is not %d", name, expected)
+				}
+			}
+			return err
+		})
+	}
+	f.Coordinators[0].Kill()
+	waitForGauges(1, 0)
+	f.KillCoordinators()
+	waitForGauges(3, 1)
+	require.NoError(t, f.StartCoordinators(t.Context()))
+	waitForGauges(0, 0)
 }

@@ -52,6 +52,9 @@ var (
 	shardCountDescription  = prometheus.NewDesc("lodestone_cluster_shards", "Shards in the cluster file.", nil, nil)
 	shardDescription       = prometheus.NewDesc("lodestone_node_shard", "The number of the shard of this node.", nil, nil)
 	buildDescription       = prometheus.NewDesc("lodestone_build_info", "Always 1.", []string{"version", "node"}, nil)
+
+	failingCoordinatorsDescription = prometheus.NewDesc("lodestone_failing_coordinators", "Coordinators that this node cannot reach, or that have an error or other data.", nil, nil)
+	etcdUnavailableDescription     = prometheus.NewDesc("lodestone_etcd_unavailable", "1 if this node reaches no coordinator that has a quorum.", nil, nil)
 )
 
 // groupCollector reads the state of the node at each scrape.
@@ -74,6 +77,9 @@ func (c groupCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(shardCountDescription, float64(len(c.handler.config.Topology.Shards)))
 	sendGauge(diskFreeDescription, float64(report.DiskFreeBytes))
 	sendGauge(diskTotalDescription, float64(report.DiskTotalBytes))
+	coordinatorState.startCheck(&c.handler.config)
+	sendGauge(failingCoordinatorsDescription, float64(coordinatorState.failingCount.Load()))
+	sendGauge(etcdUnavailableDescription, convertFlag(coordinatorState.isUnavailable.Load()))
 	for _, restore := range report.Restores {
 		if restore.Republished {
 			sendGauge(lastRestoreDescription, float64(restore.Time.Unix()))

@@ -1,0 +1,39 @@
+package admin
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// coordinatorCheckIntervalPerShard limits the scrapes of a cluster of any size to three checks of etcd a second.
+const coordinatorCheckIntervalPerShard = time.Second
+
+// coordinatorGauges holds the result of the last check of the coordinators, so that a scrape never waits for etcd.
+type coordinatorGauges struct {
+	isCheckRecent atomic.Bool
+	failingCount  atomic.Int64
+	isUnavailable atomic.Bool
+}
+
+// coordinatorState is global, as the Prometheus registry is.
+var coordinatorState coordinatorGauges
+
+// startCheck updates the gauges in the background, unless a check is running or recent.
+func (g *coordinatorGauges) startCheck(config *Config) {
+	if g.isCheckRecent.Swap(true) {
+		return
+	}
+	go func() {
+		failingCount, hasQuorum := int64(0), false
+		for _, member := range config.CheckCoordinators(context.Background()) {
+			hasQuorum = hasQuorum || member.HasQuorum
+			if member.Error != "" || member.IsDivergent {
+				failingCount++
+			}
+		}
+		g.failingCount.Store(failingCount)
+		g.isUnavailable.Store(!hasQuorum)
+		time.AfterFunc(time.Duration(len(config.Topology.Shards))*coordinatorCheckIntervalPerShard, func() { g.isCheckRecent.Store(false) })
+	}()
+}
