@@ -60,7 +60,11 @@ var (
 func (g *group) startFetch(fetch *inventory.Fetch) {
 	g.activities.fetches[fetch] = &activity{startedAt: time.Now()}
 	idleTimeout := min(time.Duration(1+g.activities.lastFetchError.count)*minIdleTimeout, maxIdleTimeout)
+	delay := g.repairBackoff.getDelay(fetch.RequestedRanges, time.Now())
 	g.tasks.start(func(ctx context.Context) {
+		if delay > 0 && !wait.Sleep(ctx, delay) {
+			return
+		}
 		err := g.runFetch(ctx, fetch, idleTimeout)
 		if errors.Is(err, errNothingFetched) {
 			err = errors.Join(err, g.extractMissing(ctx, fetch.RequestedRanges, nil))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -125,6 +126,7 @@ func (g *group) discardFile(file inventory.File, cause error) {
 	if g.machine.RemoveFile(file) {
 		g.logger.Error("a part is lost on this replica", "part", file.PartName(), "error", cause)
 		g.host.metrics.corruptParts.Inc()
+		g.repairBackoff.recordLoss(file, time.Now())
 		s.closeHandle(name)
 		s.logFailure("detach a part", s.detach(s.getPartPath(name), name, reasonBroken))
 	}

@@ -59,6 +59,7 @@ type group struct {
 	commands          []*replication.RestoreCommand
 	lastRestore       *epochRestore
 	activities        activities
+	repairBackoff     repairBackoff
 	salvageError      error // Of the last attempt.
 	isSalvaging       bool
 	stopSalvageCopies context.CancelFunc // Of the last salvage, or nil.

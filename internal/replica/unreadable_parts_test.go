@@ -2,7 +2,9 @@ package replica_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -55,5 +57,38 @@ func TestLeaderThatCannotReadPartsHandsOverAndReportsIt(t *testing.T) {
 			})
 			s.Insert(1)
 		})
+	}
+}
+
+func TestUnreadableReplicaDelaysRepeatedRepairs(t *testing.T) {
+	t.Parallel()
+	const faultyIndex, detachCount, expectedDelay = 2, 4, (2 + 4) * time.Second
+	var isFaulty atomic.Bool
+	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+	s.Configure = func(index int, config *replica.Config) {
+		config.PartCache = part.NewCache(errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if index == faultyIndex && operation.Kind == errorfs.OpFileReadAt && isFaulty.Load() {
+				return syscall.EIO
+			}
+			return nil
+		})), part.CacheOptions{})
+	}
+	s.Create()
+	s.Insert(0)
+	s.Verify(shardtest.ListShares(0))
+	faulty := s.Replicas[faultyIndex]
+	detachedDirectory := path.Join(findFirstPart(faulty).Path, "../../detached")
+	isFaulty.Store(true)
+	startedAt := time.Now()
+	s.WaitUntil("the parts are detached repeatedly", func(ctx context.Context) error {
+		_, checkErr := faulty.Host.Check(ctx, shardtest.Table.UUID, "")
+		names, err := faulty.Disk.List(detachedDirectory)
+		if err == nil && len(names) < detachCount*len(shardtest.Partitions) {
+			return errors.Join(fmt.Errorf("detached files %q", names), checkErr)
+		}
+		return err
+	})
+	if elapsed := time.Since(startedAt); elapsed < expectedDelay {
+		t.Errorf("a part was detached %d times in %v, expected at least %v", detachCount, elapsed, expectedDelay)
 	}
 }
