@@ -9,3 +9,7 @@
 **Cost and limits.** Up to 64 IDs for each peer in a report of processes. The fault remains after more restarts than that, or if both peers have restarted too.
 
 **Test.** `TestFrozenProcessDoesNotEndRestartedReplacement`.
+
+**Why the remainder is open.** Once no process and no key knows the frozen process, its messages equal those of a new process that starts on an old copy of the disk,
+and that one must prevail. To tell them apart, the counted processes would have to be stored on disk, which has not been tried.
+`TestExpectedFailureFrozenProcessEndsReplacementAfterRestartOfPeers` shows it.

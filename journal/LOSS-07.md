@@ -16,3 +16,4 @@ and queries use the current functions.
 yet; those that 9e569eb merged keep its values. A later correction of a function needs the same treatment.
 
 **Tests.** `TestColumnsOfFormat1KeepTheirValues` has 38 results recorded from 7db1556, of which 36 differ on 9e569eb.
+`TestExpectedFailureMergedPartKeepsValueOfChangedFunction` shows the limit, with a built part that has the value of 9e569eb. A part does not record whether a merge or an insert supplied a value, so recomputing could change saved ones.

@@ -11,3 +11,4 @@ Trusting three unverified voters or an untouched registry was not chosen, becaus
 **Cost.** The file is still reported if the retained log begins after the ticket's epoch, as after a snapshot.
 
 **Test.** `TestOnlySuccessorOfTicketEpochDecidesWhetherInsertWasSaved` fails without the change.
+`TestExpectedFailureSnapshotRemovesProofThatInsertWasNotSaved` shows the verdict that causes the remaining report.

@@ -18,7 +18,7 @@ The full-disk tests skipped on any failure of the mount. They now fail unless th
 | Change | Verdict |
 | --- | --- |
 | `hasLostStart`, `hedgeDelay`, `isSuperseded`, forks beside an empty disk, and a rejoined disk that counted as old | They hid faults, and are gone. `movedTo` remains, and is fair: DDL has dropped those very rows. Two old disks still fork a shard ([LOSS-18](LOSS-18.md)), as can an unnoticed rollback ([LOSS-20](LOSS-20.md)). |
-| Forced generations get a correct clock once the faults stop. | It is gone. `--abandon-ddl` passed the logged version only of shards that had a leader, and now compares again after it has restored them (`TestOneRestorePassesGenerationOfLeaderlessShard`). A shard that is down meanwhile needs the command again: passing its version gives up DDL. [TEST-08](TEST-08.md) added that comparison to the simulator. |
+| Forced generations get a correct clock once the faults stop. | It is gone. `--abandon-ddl` passed the logged version only of shards that had a leader, and now compares again after it has restored them (`TestOneRestorePassesGenerationOfLeaderlessShard`). A shard that is down meanwhile needs the command again: passing its version gives up DDL. `TestExpectedFailureShardThatWasDownNeedsSecondAbandonDDL` shows that. [TEST-08](TEST-08.md) added that comparison to the simulator. |
 | The simulated operator gives up more disks. | Fair: the flag excuses no row that has a copy. It does not measure how often a shard needs the flag. |
 | A mutation was skipped, and packages left the race run. | Both are back. Tests on real processes are still not raced. |
 | `undefinedCalls` of the differential tests | **Doubtful.** Its matches are now counted and limited to 5%, but not narrowed. Most refused calls are compared. |

@@ -30,3 +30,16 @@ func TestFrozenProcessDoesNotEndRestartedReplacement(t *testing.T) {
 		}
 	}
 }
+
+// etcd was wiped, and the replacement and both peers have restarted. It is correct that only the frozen process exits.
+func TestExpectedFailureFrozenProcessEndsReplacementAfterRestartOfPeers(t *testing.T) {
+	first, second, frozen, replacement := createProcessTables()
+	exchangeHeartbeats(first, replacement, second)
+	requireCountedProcess(t, replacement.own.Process, first, second)
+	frozen.applyRegistration(duplicatedReplica, replacement.own)
+	replacement.applyRegistration(duplicatedReplica, frozen.own)
+	exchangeHeartbeats(frozen, first, second, replacement)
+	if !replacement.isSuperseded(replacement.own.Process) || frozen.isSuperseded(frozen.own.Process) {
+		t.Errorf("claims %v and %v, expected that only the replacement exits, as in the known issue", replacement.claims, frozen.claims)
+	}
+}

@@ -39,6 +39,24 @@ func TestEmptyDiskAndWipeGetNoAdviceToAbandonDDL(t *testing.T) {
 // The shard has logged a generation of which no copy of the catalog remains, and has no leader when the command begins.
 func TestOneRestorePassesGenerationOfLeaderlessShard(t *testing.T) {
 	t.Parallel()
+	f, holder := startWithLostGeneration(t)
+	f.requireCommand("restore --abandon-ddl --assume-lost "+holder.Name, 0, "TTL is suspended")
+	f.insertBatches(f.Nodes[2], 1)
+}
+
+// The shard has no leader during the whole command. It is correct that it accepts inserts once it has one.
+func TestExpectedFailureShardThatWasDownNeedsSecondAbandonDDL(t *testing.T) {
+	t.Parallel()
+	f, holder := startWithLostGeneration(t)
+	f.requireCommand("restore --abandon-ddl", 3)
+	clustertest.RunCommand(t, "restore", "--assume-lost", holder.Name, "--config", f.ConfigPath)
+	f.requireRefusal(f.Nodes[2], "version")
+	f.requireCommand("restore --abandon-ddl --assume-lost "+holder.Name, 0, "TTL is suspended")
+	f.insertBatches(f.Nodes[2], 1)
+}
+
+func startWithLostGeneration(t *testing.T) (*fixture, *clustertest.Node) {
+	t.Helper()
 	f, holder, _ := startWithAbsentHolder(t)
 	oldCopy := copyDirectory(t, holder.DataDirectory)
 	f.requireCommand("restore --abandon-ddl --assume-lost "+holder.Name, 0)
@@ -57,8 +75,7 @@ func TestOneRestorePassesGenerationOfLeaderlessShard(t *testing.T) {
 		}
 	}
 	f.startNodes(f.Nodes...)
-	f.requireCommand("restore --abandon-ddl --assume-lost "+holder.Name, 0, "TTL is suspended")
-	f.insertBatches(f.Nodes[2], 1)
+	return f, holder
 }
 
 // These are the steps of "Recovering abandoned values" in docs/catalog.md.

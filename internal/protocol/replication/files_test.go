@@ -43,3 +43,19 @@ func TestOnlySuccessorOfTicketEpochDecidesWhetherInsertWasSaved(t *testing.T) {
 		}
 	}
 }
+
+// Epoch 2 began with all committed entries. It is correct that the insert still counts as unsaved after a snapshot.
+func TestExpectedFailureSnapshotRemovesProofThatInsertWasNotSaved(t *testing.T) {
+	g := New(Config{}, Disk{}, Clock{})
+	for _, epoch := range []manifest.Epoch{1, 2} {
+		g.log.entries = append(g.log.entries, &manifest.Entry{Position: manifest.Position{Epoch: epoch}, EpochStart: &manifest.EpochStart{}})
+	}
+	name := inventory.StagedFile{Partition: "all", Ticket: manifest.Ticket{Epoch: 1}}.FileName()
+	if g.MayHaveSaved(name) {
+		t.Fatal("MayHaveSaved is true with the whole log, expected false")
+	}
+	g.log = entryLog{base: g.log.entries[1].Head()}
+	if !g.MayHaveSaved(name) {
+		t.Error("MayHaveSaved is false after the snapshot, expected the true of the known issue")
+	}
+}
