@@ -12,8 +12,11 @@ import (
 // Members beyond maxSortedMembers, and values below maxCanonicalDepth, keep the order of the input. That bounds memory and time.
 const maxSortedMembers, maxCanonicalDepth = 1 << 14, 16
 
+// maxArrayBytes is the size above which the encoded elements of an array are replaced by their hash.
+const maxArrayBytes = 64 << 10
+
 // The tags of the encoding, besides brackets and braces.
-const stringTag, literalTag = '"', '='
+const stringTag, literalTag, hashTag = '"', '=', '#'
 
 // skippedValues encodes the skipped fields of one row for ReaderOptions.RecordSkippedValues. The encoding does not depend on
 // white space, escapes or the order of distinct names. Stored block IDs derive from it, so it must never change.
@@ -88,8 +91,10 @@ func (s *skippedValues) appendJSONValue(text []byte, depth int) (rest []byte, er
 	default:
 		firstIndex := len(s.members)
 		s.data = append(s.data, opening)
+		start := len(s.data)
 		rest, err = visitJSONList(text, opening, func(text []byte) (rest []byte, err error) {
 			if opening == '[' {
+				s.shortenElements(start)
 				return s.appendJSONValue(text, depth+1)
 			}
 			if s.scratch, text, err = cutJSONKey(s.scratch[:0], text); err != nil {
@@ -101,6 +106,15 @@ func (s *skippedValues) appendJSONValue(text []byte, depth int) (rest []byte, er
 		s.data = append(s.data, ']')
 	}
 	return rest, err
+}
+
+// shortenElements applies maxArrayBytes to the open array whose elements begin at the offset start.
+func (s *skippedValues) shortenElements(start int) {
+	if len(s.data)-start > maxArrayBytes {
+		sum := sha512.Sum512(s.data[start:])
+		s.data = s.data[:start]
+		s.appendText(hashTag, sum[:])
+	}
 }
 
 func (s *skippedValues) discardRow() { s.data, s.members = s.data[:0], s.members[:0] }
