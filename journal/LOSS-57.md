@@ -14,3 +14,7 @@ They now count as a client's there. As in [WRONG-87](WRONG-87.md), their salvage
 **Cost.** One more read of the block ID index for each replayed insert without a token.
 
 **Test.** Both cases of `TestReturnOfVoidedRowsKeepsTheirWindow` fail without the fix. `TestLoadDetectsRewriteThatReturnedAfterVoid` fails with its first version.
+
+**Rows that a backup had returned before.** A later independent test voided such rows, and their second load still restarted the window: only the record of a client counted as voided.
+That of a load now counts too. The second load keeps its mark of an unknown age ([WRONG-88](WRONG-88.md)) and its version of an expiry.
+`TestReloadedRowsKeepTheirWindowAfterVoid` fails without this change.

@@ -93,3 +93,21 @@ func voidMergedPartition(t *testing.T, cluster *clustertest.Cluster) (path strin
 	runStatements(t, cluster.Nodes[0], "SYSTEM SYNC REPLICA t")
 	return paths[0], content
 }
+
+func TestReloadedRowsKeepTheirWindowAfterVoid(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node := cluster.Nodes[0]
+	replaceTable(t, node, "(n UInt8) PARTITION BY n % 2 ORDER BY n SETTINGS replicated_deduplication_window = 2")
+	for _, value := range []int{1, 2, 4, 6, 3} {
+		runStatements(t, node, fmt.Sprintf("INSERT INTO t VALUES (%d)", value))
+	}
+	runStatements(t, node, "ALTER TABLE t FREEZE WITH NAME 'first'", "ALTER TABLE t DROP PARTITION 1", "ALTER TABLE t ATTACH BACKUP 'first'",
+		"OPTIMIZE TABLE t FINAL", "ALTER TABLE t FREEZE WITH NAME 'second'")
+	voidMergedPartition(t, cluster)
+	checkConfirmedRowCount(t, node, "after the void", 3)
+	runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'second'", "INSERT INTO t VALUES (3)", "SYSTEM SYNC REPLICA t")
+	checkConfirmedRowCount(t, node, "a retry within the window", 5)
+	runStatements(t, node, "INSERT INTO t VALUES (1)", "SYSTEM SYNC REPLICA t")
+	checkConfirmedRowCount(t, node, "an equal insert after the window", 6)
+}

@@ -72,6 +72,11 @@ func (m *Manifest) chooseOriginID(block Block, indexed, live []BlockWrite, now I
 
 // isRemovedAttempt reports whether write is a client's, in this history, and has lost rows.
 func (m *Manifest) isRemovedAttempt(write BlockWrite) bool {
-	return !write.IsReloaded && m.Contains(write.Position) && !write.isOlderThan(m.RebuiltIn) &&
+	return !write.IsReloaded && m.hasRemovedRows(write)
+}
+
+// hasRemovedRows reports whether write is in this history, and has lost rows.
+func (m *Manifest) hasRemovedRows(write BlockWrite) bool {
+	return m.Contains(write.Position) && !write.isOlderThan(m.RebuiltIn) &&
 		slices.ContainsFunc(write.Partitions, func(id string) bool { return m.isRemoved(write.getRange(id)) })
 }

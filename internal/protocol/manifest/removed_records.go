@@ -6,14 +6,24 @@ import "slices"
 
 // IsVoidedInsert reports whether a void has removed rows of the insert of block. indexed holds the records for its ID.
 func (m *Manifest) IsVoidedInsert(block BlockIdentity, indexed []BlockWrite) bool {
-	return slices.ContainsFunc(indexed, func(write BlockWrite) bool {
-		return block.isSameInsert(write.BlockIdentity) && m.isRemovedAttempt(write) && slices.ContainsFunc(write.Partitions, func(id string) bool {
+	_, isVoided := m.FindVoidedWrite(block, indexed)
+	return isVoided
+}
+
+// FindVoidedWrite returns the newest record in indexed of the insert of block from which a void has removed rows.
+func (m *Manifest) FindVoidedWrite(block BlockIdentity, indexed []BlockWrite) (newest BlockWrite, isFound bool) {
+	for _, write := range indexed {
+		isVoided := block.isSameInsert(write.BlockIdentity) && m.hasRemovedRows(write) && slices.ContainsFunc(write.Partitions, func(id string) bool {
 			rows, partition := write.getRange(id), m.Partitions[id]
 			return partition != nil && slices.ContainsFunc(partition.Tombstones, func(tombstone Tombstone) bool {
 				return tombstone.Voided && tombstone.Min <= rows.Max && rows.Min <= tombstone.Max
 			})
 		})
-	})
+		if isVoided && write.Position.Index > newest.Position.Index {
+			newest, isFound = write, true
+		}
+	}
+	return newest, isFound
 }
 
 // isSameInsert reports whether two identities with one block ID belong to attempts or replays of one insert.

@@ -115,6 +115,7 @@ func (g *Group) commitTicket(id uint64, request *Commit) {
 }
 
 // markVoidedBlocks returns blocks with IsReloaded and IsUncounted set for each that replays voided rows of an insert without a token.
+// If a load had written the voided rows, the block keeps the HasUnknownAge and ExpiredVersion of that load.
 func (g *Group) markVoidedBlocks(blocks []manifest.InsertedBlock) ([]manifest.InsertedBlock, error) {
 	blocks = slices.Clone(blocks)
 	for index, block := range blocks {
@@ -126,8 +127,9 @@ func (g *Group) markVoidedBlocks(blocks []manifest.InsertedBlock) ([]manifest.In
 		if err != nil {
 			return nil, err
 		}
-		if g.manifest.IsVoidedInsert(block.BlockIdentity, indexed) {
+		if voided, isVoided := g.manifest.FindVoidedWrite(block.BlockIdentity, indexed); isVoided {
 			blocks[index].IsReloaded, blocks[index].IsUncounted = true, true
+			blocks[index].HasUnknownAge, blocks[index].ExpiredVersion = voided.HasUnknownAge, max(block.ExpiredVersion, voided.ExpiredVersion)
 		}
 	}
 	return blocks, nil
