@@ -247,7 +247,8 @@ func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pendin
 	slices.Sort(saved)
 	saved = slices.Compact(saved)
 	if hasWindow && len(saved) == 0 {
-		verdict.OriginID = m.chooseOriginID(block, indexed, writes, now)
+		originID, minGeneration := m.chooseOriginID(block, indexed, writes, now)
+		verdict.OriginID, verdict.Generation = originID, max(verdict.Generation, minGeneration)
 	} else if hasWindow {
 		verdict.OriginID = written.Keys.OriginID
 	}

@@ -57,17 +57,21 @@ func (m *Manifest) isOtherInsert(block Block, write BlockWrite, indexed []BlockW
 }
 
 // chooseOriginID returns the origin of a new block: that of the newest attempt within its window whose rows are all removed, or its own.
-func (m *Manifest) chooseOriginID(block Block, indexed, live []BlockWrite, now InsertClock) uint64 {
-	originID, newestIndex := block.Keys.OriginID, uint64(0)
+// Only its generation identifies an attempt without an origin, so minGeneration is that generation, and otherwise 0.
+func (m *Manifest) chooseOriginID(block Block, indexed, live []BlockWrite, now InsertClock) (originID uint64, minGeneration uint32) {
+	newest, newestIndex := BlockIdentity{Keys: block.Keys}, uint64(0)
 	for _, write := range indexed {
 		isAttempt := m.isRemovedAttempt(write) && block.Window.includes(write.Clock, now) &&
 			block.matchesWrite(write) && (!block.IsPositional || write.ID == block.ID)
 		isLive := func(other BlockWrite) bool { return other.Keys.HasOriginOf(write.Keys) }
 		if isAttempt && write.Position.Index > newestIndex && !slices.ContainsFunc(live, isLive) {
-			originID, newestIndex = write.Keys.OriginID, write.Position.Index
+			newest, newestIndex = write.BlockIdentity, write.Position.Index
 		}
 	}
-	return originID
+	if newest.Keys.OriginID == 0 && !newest.isRenumbered() {
+		return 0, newest.Generation
+	}
+	return newest.Keys.OriginID, 0
 }
 
 // isRemovedAttempt reports whether write is a client's, in this history, and has lost rows.

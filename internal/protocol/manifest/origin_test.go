@@ -63,3 +63,20 @@ func TestExpectedFailureRetryAfterLoadWithoutRecordIsNew(t *testing.T) {
 		t.Errorf("verdict %+v, expected a new block", verdict)
 	}
 }
+
+func TestLoadFindsRetryOfSecondGenerationWithoutOrigin(t *testing.T) {
+	state, first, second, retry := manifest.New(), createTokenlessEntry(0), createTokenlessEntry(0), createTokenlessEntry(7)
+	second.Insert.Blocks[0].Generation = 1
+	writes := append(applyAtSeconds(state, 10, first), applyAtSeconds(state, 100, second)...)
+	applyAtSeconds(state, 101, truncateEntry)
+	retried := &retry.Insert.Blocks[0]
+	verdict, _ := state.Deduplicate(manifest.Block{BlockIdentity: retried.BlockIdentity, Window: manifest.Window{Seconds: 30}}, writes, nil)
+	retried.Generation, retried.Keys.OriginID = verdict.Generation, verdict.OriginID
+	writes = append(writes, applyAtSeconds(state, 102, retry)...)
+	for insert, expected := range map[*manifest.Insert]manifest.VerdictKind{first.Insert: manifest.NewBlock, second.Insert: manifest.DuplicateBlock} {
+		block := manifest.Block{BlockIdentity: insert.Blocks[0].BlockIdentity, IsReloaded: true, OriginRule: manifest.KeepBothOrigins}
+		if verdict, _ := state.Deduplicate(block, writes, nil); verdict.Kind != expected {
+			t.Errorf("generation %d: verdict %+v, expected kind %d", block.Generation, verdict, expected)
+		}
+	}
+}
