@@ -175,7 +175,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-83](WRONG-83.md): A partial retry that nearly full disks refused was doubled
 - [WRONG-85](WRONG-85.md): The sweep deleted dropped records within their window
 - [WRONG-86](WRONG-86.md): A retry that admission refuses for a whole window is doubled
-- [WRONG-87](WRONG-87.md): The load of a backup used up the count window of live inserts
+- [WRONG-87](WRONG-87.md): The load of a backup used up the count window of live inserts (some cases are open)
 - [WRONG-88](WRONG-88.md): After --from-parts, the retry of a reloaded insert was doubled (one case is open)
 - [WRONG-89](WRONG-89.md): A load doubled the retry of the second of two equal inserts from before the upgrade
 

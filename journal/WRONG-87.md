@@ -1,4 +1,4 @@
-# WRONG-87: the load of a backup used up the count window of live inserts
+# WRONG-87: the load of a backup used up the count window of live inserts (some cases are open)
 
 **Found by** an independent test of the operator's tools. With `replicated_deduplication_window = 100`, a load of 120 dropped inserts came between an insert without a token
 and its retry, which was doubled.
@@ -12,3 +12,8 @@ Salvage still counts unless the rows were voided ([LOSS-57](LOSS-57.md)), and so
 
 **Test.** `TestLoadDoesNotAdvanceCountWindow` fails without the fix. `TestBackupLoadsOnceBesideEqualInsert` had relied on loads to end its windows.
 It now ends them with inserts, and also requires a duplicate after a load.
+
+**Open.** A later independent test found that `--from-parts` counts loaded inserts at the position of their load, because only the log has the mark.
+An attempt left the records with a `SourceVersion` out of that count. It recognized the retry, but discarded a new equal insert whose window those inserts had ended
+before their drop, so `TestFromPartsCountsLaterInsertsThatWereLoaded` failed. A replay clears the index and the clock that order the two cases, and `SourceVersion` shares the field of that index.
+`TestExpectedFailureFromPartsCountsEarlierInsertsThatWereLoaded` shows this case, and `TestExpectedFailureReplayOfLostRowsAdvancesCountWindow` shows salvage and the load of lost rows.

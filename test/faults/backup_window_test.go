@@ -58,3 +58,28 @@ func TestLoadDoesNotAdvanceCountWindow(t *testing.T) {
 		insertExpiring+"(1)", loadExpiring, insertExpiring+"(1)", insertExpiring+"(3)", insertExpiring+"(2)")
 	f.checkExpiringIDs(f.Nodes[0], "1\n2\n2\n3")
 }
+
+// startWithLoadedInserts loads the dropped inserts 2 and 3, restores from parts, and sends the insert 1 again.
+func startWithLoadedInserts(t *testing.T, inserts ...string) *fixture {
+	t.Helper()
+	f := startCountWindowFixture(t, append(inserts, freezeExpiring,
+		"ALTER TABLE expiring DROP PARTITION 2", "ALTER TABLE expiring DROP PARTITION 3", loadExpiring)...)
+	killNodes(f.Nodes...)
+	f.startWithoutJournals()
+	f.requireCommand("restore --from-parts", 0)
+	f.runStatements(insertExpiring + "(1)")
+	return f
+}
+
+func TestFromPartsCountsLaterInsertsThatWereLoaded(t *testing.T) {
+	t.Parallel()
+	f := startWithLoadedInserts(t, insertExpiring+"(1)", insertExpiring+"(2)", insertExpiring+"(3)")
+	f.checkExpiringIDs(f.Nodes[0], "1\n1\n2\n3")
+}
+
+// This case requires the wrong result. No insert of a client has followed the insert 1, so its retry is within the window.
+func TestExpectedFailureFromPartsCountsEarlierInsertsThatWereLoaded(t *testing.T) {
+	t.Parallel()
+	f := startWithLoadedInserts(t, insertExpiring+"(2)", insertExpiring+"(3)", insertExpiring+"(1)")
+	f.checkExpiringIDs(f.Nodes[0], "1\n1\n2\n3")
+}

@@ -80,3 +80,17 @@ func TestLoadFindsRetryOfSecondGenerationWithoutOrigin(t *testing.T) {
 		}
 	}
 }
+
+// These cases require the wrong verdict. No insert of a client has followed the retried one.
+func TestExpectedFailureReplayOfLostRowsAdvancesCountWindow(t *testing.T) {
+	for name, rule := range map[string]manifest.OriginRule{"salvage": manifest.IgnoreOrigin, "load": manifest.RefuseUnknownRetry} {
+		state, first, replayed := manifest.New(), createTokenlessEntry(1), createTokenlessEntry(2)
+		writes := applyAtSeconds(state, 10, first)
+		replayed.Insert.Blocks[0].ID, replayed.Insert.Blocks[0].BlockOrigin = schema.BlockID{1}, manifest.Block{OriginRule: rule}.GetOrigin()
+		applyAtSeconds(state, 11, replayed)
+		retry := manifest.Block{BlockIdentity: first.Insert.Blocks[0].BlockIdentity, Window: manifest.Window{Count: 1}}
+		if verdict, _ := state.Deduplicate(retry, writes, nil); verdict.Kind != manifest.NewBlock {
+			t.Errorf("%s: verdict %+v, expected a new block", name, verdict)
+		}
+	}
+}
