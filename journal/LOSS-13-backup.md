@@ -48,3 +48,10 @@ drop of the whole insert gets code 117 although the table is complete.
 `TestBackupKeepsWindowOfDroppedInsert` fails on 9e569eb. `TestDroppedRecordOutlivesItsWindow` fails without the retention.
 `TestBackupLoadsOnceBesideEqualInsert` and `TestRenumberedRowsAreFoundAfterDropOfEqualInsert` fail with the first fix alone.
 `TestStoredBackups` loads backups that 7db1556 and 9e569eb wrote. Its `equal_inserts` fails on ae6e74a, and `retries` has the exempt cases.
+
+## Regression: a false code 117
+
+An independent test of that check loaded an insert of 9e569eb with two partitions into an empty table. If the TTL dropped one during the load, or one was detached at the
+`FREEZE`, the load got code 117: the rows of the other partition made the check require the attempt ID in the absent one. The check now exempts a partition that an
+incomplete insert lacks, because a load does not skip it. A first version counted records instead of partitions, which fails for an insert with an alias.
+`TestAbsentPartitionOfIncompleteInsertIsNotAmbiguous` fails without the fix.

@@ -14,6 +14,7 @@ func (m *Manifest) ListAmbiguousRows(block Block, frozen Range, epoch Epoch, ind
 	isInHistory := m.HasIndexedHistory(Position{Epoch: epoch, Index: frozen.Max})
 	tombstone, isRemoved := m.findTombstone(frozen.Partition, frozen.Max)
 	block.OriginRule, block.IsReloaded = RefuseOtherOrigin, isInHistory && isRemoved && !tombstone.Voided
+	partitionCount, hasPartition := 0, map[string]bool{}
 	for _, write := range m.listLiveWrites(indexed) {
 		if write.Generation != block.Generation {
 			continue
@@ -26,9 +27,13 @@ func (m *Manifest) ListAmbiguousRows(block Block, frozen Range, epoch Epoch, ind
 		if isInHistory && isSameInsert || m.isOtherInsert(block, write, indexed) {
 			return nil
 		}
+		partitionCount = int(write.PartitionCount)
 		for _, id := range write.Partitions {
-			rows = append(rows, write.getRange(id))
+			rows, hasPartition[id] = append(rows, write.getRange(id)), true
 		}
+	}
+	if len(hasPartition) < partitionCount && !hasPartition[frozen.Partition] {
+		return nil // A load does not skip a partition that an incomplete insert lacks.
 	}
 	return rows
 }
