@@ -25,3 +25,6 @@ that the catalog [has not recorded](WRONG-20.md).
 
 **Tests.** `TestLoadDetectsRewriteAfterLoadOfOtherPartition`, `TestLoadDetectsReloadedRewrite` and `TestLoadDetectsReloadedRewriteOfExpiredRows` fail without their fixes.
 `TestExpectedFailureExpiredBackupDoublesReloadedRewrite` shows the open case.
+
+**Regression.** An independent test of the TTL fix found that the second shard refused an ordinary backup. A merged part spanned the tombstone of other rows, and any overlap
+counted as its expiry. The tombstone must now have the part's last block. `TestPartThatSpansExpiredRowsHasNoExpiredVersion` fails without that.

@@ -44,12 +44,12 @@ func (t *Table) HasDropBetween(partition string, firstVersion, secondVersion uin
 	return visibility == Dropped && dropVersion <= max(firstVersion, secondVersion)
 }
 
-// FindVersion returns the Version of the earliest record up to e, which can be nil, that has some of rows, or 0.
-// epoch is that of the entry at rows.Max.
+// FindVersion returns the Version of the earliest record up to e, which can be nil, that has block rows.Max, or 0.
+// epoch is that of the entry at rows.Max. An overlap is not sufficient, because a merged part can span other rows that have expired.
 func (e *ExpiredRows) FindVersion(rows Range, epoch Epoch) (version uint64) {
-	overlapsRows := func(r Range) bool { return rows.Overlaps(r.Partition, r.Min, r.Max) }
+	hasLastBlock := func(r Range) bool { return r.Overlaps(rows.Partition, rows.Max, rows.Max) }
 	for ; e != nil; e = e.Previous {
-		if e.hasPosition(epoch, rows.Max) && slices.ContainsFunc(e.Ranges, overlapsRows) {
+		if e.hasPosition(epoch, rows.Max) && slices.ContainsFunc(e.Ranges, hasLastBlock) {
 			version = e.Version
 		}
 	}

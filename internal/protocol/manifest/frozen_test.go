@@ -26,3 +26,19 @@ func TestAbsentPartitionOfIncompleteInsertIsNotAmbiguous(t *testing.T) {
 		}
 	}
 }
+
+func TestPartThatSpansExpiredRowsHasNoExpiredVersion(t *testing.T) {
+	expired := &manifest.ExpiredRows{
+		Version: 7, Epochs: []manifest.Position{{Epoch: 1, Index: 1}}, Ranges: []manifest.Range{{Partition: "a", Min: 3, Max: 5}},
+	}
+	for rows, expectedVersion := range map[manifest.Range]uint64{
+		{Partition: "a", Min: 2, Max: 6}: 0,
+		{Partition: "b", Min: 3, Max: 5}: 0,
+		{Partition: "a", Min: 3, Max: 5}: 7,
+		{Partition: "a", Min: 4, Max: 4}: 7,
+	} {
+		if version := expired.FindVersion(rows, 1); version != expectedVersion {
+			t.Errorf("rows %v: version %d, expected %d", rows, version, expectedVersion)
+		}
+	}
+}
