@@ -19,3 +19,6 @@ Marking every load without a record would refuse equal inserts after each load o
 
 **Test.** `TestLoadAndRetryAfterRestoreFromPartsStoreOneCopy` has both orders. Its case `load first` fails without this fix.
 So does `TestReloadedBlockWithoutRecordConflictsWithPossibleRetry`.
+
+**Regression.** An independent test of this fix found that no setting loaded 3 of 1,000 inserts after a sweep, although their time window had ended. The load used the newest
+clock of a merged part for all of its inserts. Each now has the clock of its own records: `TestInsertsOfMergedFileKeepTheirOwnClocks`.

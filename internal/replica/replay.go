@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -38,7 +36,6 @@ type replayer struct {
 	allowsNewerRows bool                  // See BackupRequest.
 	handles         map[*replay.File]*part.File
 	expiredVersions map[*replay.File]uint64 // See manifest.Block.ExpiredVersion.
-	sourceSeconds   map[*part.File]uint32   // See manifest.Block.SourceSeconds.
 }
 
 // createReplayer runs under the mutex.
@@ -48,7 +45,7 @@ func (g *group) createReplayer() *replayer {
 		mergeOptions: merge.Options{
 			Table: g.table, Defaults: g.layout, Shard: g.id.Shard, CreateScratchFile: g.createScratchFile, Budget: g.host.merges.memory,
 		},
-		handles: map[*replay.File]*part.File{}, sourceSeconds: map[*part.File]uint32{},
+		handles: map[*replay.File]*part.File{},
 	}
 }
 
@@ -102,8 +99,10 @@ func (r *replayer) describeFile(ctx context.Context, handle *part.File) (*replay
 					return err
 				}
 			}
-			r.sourceSeconds[handle] = max(r.sourceSeconds[handle], cmp.Or(uint32(insert.ClockSeconds), math.MaxUint32))
-			return visit(replay.Insert{Block: getBlock(insert), RowCount: insert.RowCount, TableVersion: insert.TableVersion, AttemptID: insert.AttemptIDSum})
+			return visit(replay.Insert{
+				Block: getBlock(insert), RowCount: insert.RowCount, TableVersion: insert.TableVersion, AttemptID: insert.AttemptIDSum,
+				ClockSeconds: uint32(insert.ClockSeconds),
+			})
 		})
 	}}, err
 }
@@ -156,8 +155,8 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 		for _, source := range sources {
 			partitionIDs = append(partitionIDs, source.Partition)
 			blocks[index].ExpiredVersion = max(blocks[index].ExpiredVersion, r.expiredVersions[source])
-			blocks[index].SourceSeconds = max(blocks[index].SourceSeconds, r.sourceSeconds[r.handles[source]])
 		}
+		blocks[index].SourceSeconds = batch.SourceSeconds[batch.Blocks[index]]
 		blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
 		blocks[index].OriginRule = r.getOriginRule(sources)
 	}

@@ -3,7 +3,9 @@
 package replay
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
@@ -23,6 +25,7 @@ type Insert struct {
 	RowCount     uint64
 	TableVersion uint64
 	AttemptID    uint64
+	ClockSeconds uint32 // 0 if the record has no clock.
 }
 
 // File is a part file. Its inserts were merged while they were visible, so DDL has treated them all alike.
@@ -57,6 +60,8 @@ type Batch struct {
 	Blocks []manifest.Block
 	// Sources holds, for each block, one file for each of its partitions.
 	Sources [][]*File
+	// SourceSeconds holds the manifest.Block.SourceSeconds of each of Blocks, unless they are renumbered.
+	SourceSeconds map[manifest.Block]uint32
 	// IsRenumbered says that the generations of Blocks are the manifest.RenumberGeneration of those in Sources.
 	IsRenumbered bool
 	attemptIDs   [][]uint64 // Parallel to Sources.
@@ -85,7 +90,7 @@ func (b *Batch) RenumberBlocks(blockIndexes []int) Batch {
 func PlanBatches(files []*File) (batches []Batch) {
 	var all Batch
 	var rowCounts []uint64
-	indexes := map[manifest.Block]int{}
+	indexes, sourceSeconds := map[manifest.Block]int{}, map[manifest.Block]uint32{}
 	for _, file := range files {
 		for _, insert := range file.Inserts {
 			index, isKnown := indexes[insert.Block]
@@ -94,6 +99,7 @@ func PlanBatches(files []*File) (batches []Batch) {
 				all.Blocks, all.Sources, rowCounts = append(all.Blocks, insert.Block), append(all.Sources, nil), append(rowCounts, 0)
 				all.attemptIDs = append(all.attemptIDs, nil)
 			}
+			sourceSeconds[insert.Block] = max(sourceSeconds[insert.Block], cmp.Or(insert.ClockSeconds, math.MaxUint32))
 			// A merged part and its source can both be here, and so can two attempts.
 			hasPartition := slices.ContainsFunc(all.Sources[index], func(other *File) bool { return other.Partition == file.Partition })
 			if !hasPartition && len(all.Sources[index]) < int(insert.Block.PartitionCount) {
@@ -104,7 +110,9 @@ func PlanBatches(files []*File) (batches []Batch) {
 	}
 	for start := 0; start < len(all.Blocks); {
 		end := start + countFittingBlocks(all.Blocks[start:], all.Sources[start:], rowCounts[start:])
-		batches, start = append(batches, Batch{Blocks: all.Blocks[start:end], Sources: all.Sources[start:end], attemptIDs: all.attemptIDs[start:end]}), end
+		batches, start = append(batches, Batch{
+			Blocks: all.Blocks[start:end], Sources: all.Sources[start:end], SourceSeconds: sourceSeconds, attemptIDs: all.attemptIDs[start:end],
+		}), end
 	}
 	return batches
 }
