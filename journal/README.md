@@ -136,7 +136,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-43](WRONG-43.md): An ANY JOIN in a right subquery depended on the order of AND
 - [WRONG-44](WRONG-44.md): Two fixes of the planner changed right answers
 - [WRONG-45](WRONG-45.md): Five more retries without a token were doubled
-- [WRONG-46](WRONG-46.md): An older backup doubled a partition after the load of a newer one (one case is open)
+- [WRONG-46](WRONG-46.md): An older backup doubled a partition after the load of a newer one (two cases are open)
 - [WRONG-47](WRONG-47.md): A second change of the TTL let salvage return expired rows
 - [WRONG-48](WRONG-48.md): A retry was doubled after the drop of a session default that reads a column
 - [WRONG-49](WRONG-49.md): An extraction took a voided attempt for its retry

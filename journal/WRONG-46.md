@@ -1,4 +1,4 @@
-# WRONG-46: an older backup doubled a partition after the load of a newer one (one case is open)
+# WRONG-46: an older backup doubled a partition after the load of a newer one (two cases are open)
 
 **Found by** an independent test of the fix of [WRONG-38](WRONG-38.md). Day 1 in shard 1 was frozen and dropped. One insert put its correction and day 2 into shard 2,
 which was frozen too. After a drop of either day and a load of the newer backup, the older one loaded without a setting, and day 1 had both versions.
@@ -28,3 +28,8 @@ that the catalog [has not recorded](WRONG-20.md).
 
 **Regression.** An independent test of the TTL fix found that the second shard refused an ordinary backup. A merged part spanned the tombstone of other rows, and any overlap
 counted as its expiry. The tombstone must now have the part's last block. `TestPartThatSpansExpiredRowsHasNoExpiredVersion` fails without that.
+
+**Open after format version 1.** The same test found that a drop which 7db1556 has discarded separates no backups, so both versions load. An attempt counted any two different
+versions as separated if the lower precedes `OperationsAfter`. It refused that load. But it also refused the second shard of one ordinary backup after a `TRUNCATE`, with code 36 and
+10 of 20 rows, where the discarded operations had dropped only other partitions. The remaining operations do not distinguish the two cases, so the attempt was not kept.
+`TestExpectedFailureDiscardedDropSeparatesNoBackups` shows the open case.

@@ -42,3 +42,17 @@ func TestPartThatSpansExpiredRowsHasNoExpiredVersion(t *testing.T) {
 		}
 	}
 }
+
+// This case requires the wrong result. The table is the same whether or not the discarded operation 2 dropped partition a.
+func TestExpectedFailureDiscardedDropSeparatesNoBackups(t *testing.T) {
+	table := manifest.Table{Version: 40, Operations: []manifest.PartitionOperation{
+		{Version: 2, Kind: manifest.DropPartition, Partition: "a"}, {Version: 40, Kind: manifest.DropPartition, Partition: "a"},
+	}}
+	if !table.HasDropBetween("a", 1, 2) {
+		t.Error("the recorded drop does not separate versions 1 and 2")
+	}
+	table.Operations, table.OperationsAfter = table.Operations[1:], 5
+	if table.HasDropBetween("a", 1, 2) {
+		t.Error("the discarded drop separates versions 1 and 2, so the known issue is fixed")
+	}
+}
