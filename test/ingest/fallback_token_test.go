@@ -83,9 +83,11 @@ func TestExpectedFailuresOfFallbackToken(t *testing.T) {
 	checkWrongRowCount(t, node, 3, 5)
 
 	const insert = `INSERT INTO t SETTINGS insert_fallback_token = 'a' FORMAT JSONEachRow {"id":1}`
-	replaceTable(t, node, "(id UInt8, r UInt64 DEFAULT rand64()) ORDER BY id")
-	runStatements(t, node, insert, "SYSTEM SYNC REPLICA t", "ALTER TABLE t FREEZE WITH NAME 'b'", "TRUNCATE TABLE t", "ALTER TABLE t DROP COLUMN r", insert)
-	checkRowCount(t, node, "the retry of dropped rows", 1)
-	runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'b'"+allowNewerRows)
-	checkWrongRowCount(t, node, 1, 2)
+	for _, column := range []string{"r UInt64 DEFAULT rand64()", "r String DEFAULT hostName()", "r String DEFAULT currentUser()"} {
+		replaceTable(t, node, "(id UInt8, "+column+") ORDER BY id")
+		runStatements(t, node, insert, "SYSTEM SYNC REPLICA t", "ALTER TABLE t FREEZE WITH NAME 'b'", "TRUNCATE TABLE t", "ALTER TABLE t DROP COLUMN r", insert)
+		checkRowCount(t, node, "the retry of dropped rows", 1)
+		runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'b'"+allowNewerRows)
+		checkWrongRowCount(t, node, 1, 2)
+	}
 }

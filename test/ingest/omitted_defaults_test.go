@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/ClickHouse/ch-go"
@@ -186,4 +187,23 @@ func TestExpectedFailureRetryWithOtherValueOfDefaultIsDoubled(t *testing.T) {
 		runStatements(t, node, "ALTER TABLE t DROP COLUMN d", insert, insert)
 		checkWrongRowCount(t, node, 1, 3)
 	}
+}
+
+func TestExpectedFailureRetryAfterManyDropsOfVaryingDefaultsIsDoubled(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	const insert = `INSERT INTO t FORMAT JSONEachRow {"id":1}`
+	var columns strings.Builder
+	for index := range 17 {
+		fmt.Fprintf(&columns, ", c%d UInt8 DEFAULT now() > 0", index)
+	}
+	replaceTable(t, node, "(id UInt8"+columns.String()+") ORDER BY id")
+	runStatements(t, node, insert)
+	for index := range 16 {
+		runStatements(t, node, fmt.Sprintf("ALTER TABLE t DROP COLUMN c%d", index))
+	}
+	runStatements(t, node, insert)
+	checkRowCount(t, node, "16 drops", 1)
+	runStatements(t, node, "ALTER TABLE t DROP COLUMN c16", insert)
+	checkWrongRowCount(t, node, 1, 2)
 }

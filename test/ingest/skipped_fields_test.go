@@ -2,6 +2,8 @@ package ingest_test
 
 import (
 	"bytes"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -163,4 +165,37 @@ func TestExpectedFailuresOfUndecodableParquetColumn(t *testing.T) {
 	node.Insert(t, "t (a)", "Parquet", "", encodeRowGroups(t, rows[:1]))
 	node.Insert(t, "t (a)", "Parquet", "", encodeRowGroups(t, rows[1:]))
 	checkWrongRowCount(t, node, 2, 1)
+}
+
+func TestExpectedFailureEmptySkippedFieldDoublesRetryInTSV(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	replaceTable(t, node, "(a UInt8) ORDER BY a")
+	node.Insert(t, "t", "CSVWithNames", "", []byte("a,u\n1,\n"))
+	node.Insert(t, "t", "CSVWithNames", "", []byte("u,a\n,1\n"))
+	checkRowCount(t, node, "a retry in CSV", 1)
+	node.Insert(t, "t", "TSVWithNames", "", []byte("a\tu\n1\t\n"))
+	checkWrongRowCount(t, node, 1, 2)
+}
+
+func TestExpectedFailureManySkippedNativeColumnsDoubleRetry(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	insertInTwoColumnOrders := func(skippedCount int) {
+		replaceTable(t, node, "(a UInt8) ORDER BY a")
+		input := proto.Input{{Name: "a", Data: proto.ColUInt8{1}}}
+		for index := range skippedCount {
+			input = append(input, proto.InputColumn{Name: strings.Repeat("u", 250) + strconv.Itoa(index), Data: proto.ColUInt8{1}})
+		}
+		for range 2 {
+			var buffer proto.Buffer
+			require.NoError(t, proto.Block{Columns: len(input), Rows: 1}.EncodeRawBlock(&buffer, 0, input))
+			node.Insert(t, "t", "Native", "", buffer.Buf)
+			slices.Reverse(input)
+		}
+	}
+	insertInTwoColumnOrders(100)
+	checkRowCount(t, node, "100 skipped columns", 1)
+	insertInTwoColumnOrders(9_000) // With their names, the state of these columns exceeds 4 MiB.
+	checkWrongRowCount(t, node, 1, 2)
 }

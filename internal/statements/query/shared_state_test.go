@@ -223,3 +223,16 @@ func TestLeaseExpiresWithoutRenewal(t *testing.T) {
 	})
 	c.checkQueryResult(twoSumsQuery, twoSumsResult, false)
 }
+
+// It is correct for both references to see one state of each shard. The test requires the different counts of the known issue.
+func TestExpectedFailureNodeAndShardReferencesSeeDifferentStates(t *testing.T) {
+	c := startPairCluster(t)
+	const allReplicas = "SELECT (SELECT count() FROM ids), (SELECT count() FROM clusterAllReplicas('default', default, ids))"
+	const replicaScope = "SELECT (SELECT count() FROM ids) > 0, (SELECT count() FROM cluster('default', default, ids)) SETTINGS read_scope = 'replica'"
+	c.checkQueryResult(allReplicas, "40000\t120000\n", false)
+	c.checkQueryResult(replicaScope, "1\t40000\n", false)
+	c.dropPartitionAfterFirstSnapshot()
+	c.checkQueryResult(allReplicas, "40000\t106666\n", false)
+	c.dropPartitionAfterFirstSnapshot()
+	c.checkQueryResult(replicaScope, "1\t33333\n", false)
+}
