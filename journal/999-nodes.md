@@ -60,6 +60,8 @@ each other's votes, and a lost registry needs all three.
 
 This is not fixed. The candidates are to spread the nodes' reconnections over time, and to limit the handshakes in progress for each pair of nodes.
 
+The cold start could not be repeated on the present build. On one machine with 26 cores, even a light `--secure` drill of 999 nodes overloaded it.
+
 ## 120 nodes: stalls after the etcd leader is killed
 
 The median shard stalled for 0.7 s, and some for 1.9 s. The chart shows that the long stalls came 5 s after the kill, when the shards handed

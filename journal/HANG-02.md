@@ -15,7 +15,7 @@ rarely read, so that three bad disks would take turns. The failed read is repeat
 After the fix, the healthy replicas of both full-disk reproductions have as many parts as in their controls: 1,243 and 1,249.
 
 **Cost.** The handover takes 5 to 10 s, and its election waits another 2 s for a stalled replica. A leader that fetches one large part for over 10 s hands over too.
-A stalled leader stays if it lacks two better followers, because it still confirms reads. [HANG-33](HANG-33.md) is the exception. A stall shows only once the group writes.
+A stalled leader stays if it lacks two better followers, because it still confirms reads. [HANG-33](HANG-33.md) is the exception. A stall causes a handover only once the group writes; `status` [shows it earlier](OTHER-28.md).
 
 **Tests.** The scenarios `leader-cannot-*`, each with a mutation, and `TestLeaderWithStalledDiskHandsOverAndReportsIt`. Against alternation: `all-disks-slow`,
 `all-disks-full`, `all-indexes-unreadable`, `disks-stall-in-turn`, `two-journals-stalled` and `successor-never-campaigns`.

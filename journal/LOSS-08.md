@@ -11,7 +11,7 @@ between two versions. A new directory gets its name when it is complete, and a r
 
 Exchanging two directories needs `renameat2`, which the file system interface and macOS lack. A subdirectory for each version would have changed the documented layout.
 
-**Limit.** A copy that lacks `backup.json` itself looks like a backup of 9e569eb. The runbook therefore names a copy only when it is complete.
+**Limit.** A copy that lacks `backup.json` itself looked like a backup of 9e569eb, until [LOSS-46](LOSS-46.md). The runbook names a copy only when it is complete.
 
 **Cost.** Two or three synced writes of the list for each `FREEZE`; not timed. A statement waits for another on the same backup.
 

@@ -27,5 +27,6 @@ receives the same bytes at the same times. A duplicate loses a row of the second
 reads all records of an ID for each insert. Without it, a salvage doubles a retry that was saved after the drop while its rows were absent.
 
 **Tests.** `TestOmittedDefaultCountsIfItDerivesFromUnlistedColumn` fails on ae6e74a, and `TestRetryCountsOnceAfterDropOfVaryingDefault` without the earlier columns.
-`TestStoredIdentitiesMatchRetriesAndBackups` covers the upgrade. `TestExpectedFailureRetryWithOtherValueOfDefaultIsDoubled` and
+`TestStoredIdentitiesMatchRetriesAndBackups` covers the upgrade. `TestExpectedFailureRetryWithOtherValueOfDefaultIsDoubled`,
+`TestExpectedFailureRetryAfterManyDropsOfVaryingDefaultsIsDoubled` and
 `TestExpectedFailureSalvageDoublesRetryAfterDropOfVaryingDefault` show what is left.

@@ -21,6 +21,7 @@ Until its window ends, a record of 9e569eb matches what it matched there.
   A long skipped string or object is still copied, and that copy is not charged to the insert.
 - A skipped number, boolean or NULL had another encoding in JSON than in CSV and TSV, which doubled a retry in the other format. They now have the same.
   An unquoted empty CSV field still differs from an empty string, as it does in a `String` column. Equating them would discard an insert that differs only there.
+  So its retry in TSV is doubled: `TestExpectedFailureEmptySkippedFieldDoublesRetryInTSV`.
 
 **Test.** `TestValuesOfSkippedFieldsIdentifyInsert` fails in all three cases on ae6e74a.
 `TestValuesOfSkippedBinaryColumnsIdentifyInsert` covers the binary formats, and `TestExpectedFailuresOfUndecodableParquetColumn` the limit.

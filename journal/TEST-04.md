@@ -23,7 +23,7 @@ The full-disk tests skipped on any failure of the mount. They now fail unless th
 | A mutation was skipped, and packages left the race run. | Both are back. Tests on real processes are still not raced. |
 | `undefinedCalls` of the differential tests | **Doubtful.** Its matches are now counted and limited to 5%, but not narrowed. Most refused calls are compared. |
 | A test waits until a divergence is known. | Fair: no voter can act on a copy that it has not seen. The invariant now says so. |
-| Refused inserts can appear after `--from-parts`. | **Excuses an open bug**, which `TestExpectedFailureFromPartsStoresRefusedInsert` shows. |
+| Refused inserts can appear after `--from-parts`. | **Excuses an open bug**, which `TestExpectedFailureFromPartsStoresRefusedInsertThatWasNotUnstaged` shows. |
 | The corrupt-log test damages what Pebble detects. | Fair, now that [LOSS-21](LOSS-21.md) covers the silent cut. |
 | The history check runs `--void-missing` after the holder's return. | Fair: a void of any partition without a TTL is a violation. Disasters still lack `INSERT ... SELECT` and token conflicts. |
 | The drill only warns of a missing duplicate header. | Fair: the rows must still count once. |

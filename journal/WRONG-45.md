@@ -42,10 +42,9 @@ with one stored and two skipped columns took 52 to 108 ms each on ae6e74a, and 1
 Two runs of `lodestone sql` around an `ALTER` now count once, by a third block ID (`TestSameBytesCountOnceUnderAnotherFallbackToken`).
 
 A Parquet file keeps the earlier rule if a skipped column cannot be decoded: a `FLOAT16`, a decimal of over 38 digits, or a damaged page. No vector holds such values, and refusing
-the file would break loads that work. So does Native input with over 4 MiB of hash state, which is about 16,000 skipped names.
+the file would break loads that work. So does Native input with over 4 MiB of hash state, which is about 16,000 skipped names (`TestExpectedFailureManySkippedNativeColumnsDoubleRetry`).
 
-No record of
-9e569eb has a hash of its bytes, so its retry across both the upgrade and such an `ALTER` is doubled as it was before.
+No record of 9e569eb has a hash of its bytes, so its retry across both the upgrade and such an `ALTER` is doubled as it was before.
 
 ## Test
 

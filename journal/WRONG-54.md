@@ -19,6 +19,7 @@ the references are counted. The files of such a snapshot stay on disk until the 
 merged a later insert into the pinned rows, or dropped some. Other queries are unchanged. The fragment has new fields, in peer protocol 5.
 
 `clusterAllReplicas` and `read_scope = 'replica'` address nodes, so they pin one state of each node, which can differ from that of its shard in the same statement.
+`TestExpectedFailureNodeAndShardReferencesSeeDifferentStates` shows that. No fix of it was tried.
 
 **Tests.** `TestTableNamedTwiceIsReadAtOnePosition` on real processes, and `TestReferencesSeeOneState`, fail without the pins. `shared_state_test.go` also covers failover and the end of
 a lease, and `TestRowDigestIdentifiesRowsOnEveryReplica` the digest.

@@ -6,7 +6,8 @@
 **Cause.** The start of the day was narrowed to 32 bits. East of UTC, that of 1970-01-01 is negative.
 
 **Fix.** As in ClickHouse, that day becomes the next midnight in every cast. A day after 2106-02-06 saturates in a conversion to a common type, and still wraps in
-`toDateTime` and `CAST`, as ClickHouse's does. So does a `Date32`. `toUnixTimestamp` of 1970-01-01 east of UTC is that next midnight too, and 0 in ClickHouse.
+`toDateTime` and `CAST`, as ClickHouse's does. So does a `Date32`. `toUnixTimestamp` of 1970-01-01 east of UTC is that next midnight too, and 0 in ClickHouse
+(`TestExpectedFailureUnixTimestampOfFirstDateIsNextMidnight`).
 
 **Cost.** Keys, TTLs and the defaults of older parts still wrap, because saved rows depend on them.
 

@@ -14,5 +14,6 @@ The leader limits it to the inserts whose request ID derives from the token. Not
 
 **Left.** An insert with a scope ([LOSS-50](LOSS-50.md)) stores only a scoped hash of its bytes, from which the leader cannot derive the request ID. After the window its retry needs the same bytes.
 If all rows were dropped as well as the column, no lookup finds the token, so the retry is written under its content. A forced load of an older backup does not recognize it.
+That also holds for an omitted `DEFAULT hostName()` or `DEFAULT currentUser()`.
 
 **Tests.** `TestFallbackTokenCountsOnceAfterDropOfVolatileDefault` and `TestFallbackTokenCountsOnceInAnotherFormatAfterWindow` fail without the fix. `TestExpectedFailuresOfFallbackToken` shows what is left.

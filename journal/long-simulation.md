@@ -116,7 +116,7 @@ unadmitted disk of a new group for an intact one. It also rejected the quarantin
 
 ## 20,000 schedules on efb3204
 
-Two of the seeds from 960,000,000 end with `no convergence: no insert succeeds`, as they do on ae6e74a. Their traces point to the simulated operator. No fix was tried, so neither cause is confirmed.
+Two of the seeds from 960,000,000 end with `no convergence: no insert succeeds`, as they do on ae6e74a. The simulated operator caused both, which [TEST-08](TEST-08.md) has fixed.
 
 | Seed | Trace |
 | --- | --- |

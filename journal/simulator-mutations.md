@@ -91,7 +91,7 @@ Each passed without its mutation, and most also with it. Requiring the violation
 
 ### After the fork rules were replaced
 
-There are now 179 mutations for a group and 39 for the catalog. The 150 and 38 of that time took about 2 minutes 40 seconds on 7 cores, or 18 CPU-minutes,
+There are now 200 mutations for a group and 39 for the catalog. The 150 and 38 of that time took about 2 minutes 40 seconds on 7 cores, or 18 CPU-minutes,
 nearly all in the compiler and the linker. The mutations of removed rules are gone, among them `wait-for-block-ids`,
 `adopt-journal-with-block-ids` and `rebuild-starts-at-index-1`.
 
