@@ -12,7 +12,7 @@ A healthy replica then had 28 and 51 parts in the two cases, and the expired par
 **Cost.** Two atomic additions for each read. One failed read counts for 15 s, so it can move all leaderships of its node once.
 
 **Repeated repairs.** A replica whose reads all failed with `EIO` detached and fetched 120 and 135 files in 70 s. The first repair of a file still starts at once.
-Each further one within 5 minutes waits, from 2 s doubling to 60 s. A waiting fetch occupies one of the four of its table, and each repair still leaves a file in `detached/`.
+Each further one within 5 minutes waits, from 2 s doubling to 60 s. It occupies no fetch slot meanwhile ([HANG-38](HANG-38.md)). Each repair still leaves a file in `detached/`.
 
 **Tests.** `TestLeaderThatCannotReadPartsHandsOverAndReportsIt` fails without the impairment. `TestReadMonitorReportsOnlyRecentErrorsAndStalls` covers the detection.
 `TestUnreadableReplicaDelaysRepeatedRepairs` fails without the backoff, and `TestOnlyRepeatedRepairIsDelayed` has its delays.

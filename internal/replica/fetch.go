@@ -58,13 +58,13 @@ var (
 )
 
 func (g *group) startFetch(fetch *inventory.Fetch) {
+	if delay := g.repairBackoff.getDelay(fetch.RequestedRanges, time.Now()); delay > 0 {
+		g.machine.DeferFetch(fetch, delay)
+		return
+	}
 	g.activities.fetches[fetch] = &activity{startedAt: time.Now()}
 	idleTimeout := min(time.Duration(1+g.activities.lastFetchError.count)*minIdleTimeout, maxIdleTimeout)
-	delay := g.repairBackoff.getDelay(fetch.RequestedRanges, time.Now())
 	g.tasks.start(func(ctx context.Context) {
-		if delay > 0 && !wait.Sleep(ctx, delay) {
-			return
-		}
 		err := g.runFetch(ctx, fetch, idleTimeout)
 		if errors.Is(err, errNothingFetched) {
 			err = errors.Join(err, g.extractMissing(ctx, fetch.RequestedRanges, nil))

@@ -127,3 +127,11 @@ func (p *FetchPlanner) Finish(fetch *Fetch, now time.Duration) {
 		p.refusals[requested.Range] = fetchRefusal{peers: p.refusals[requested.Range].peers.With(fetch.From), retryAt: now + fetchRetryDelay}
 	}
 }
+
+// Defer ends fetch before it has run, which frees its slot. No peer is asked for its ranges before retryAt.
+func (p *FetchPlanner) Defer(fetch *Fetch, retryAt time.Duration) {
+	p.Finish(fetch, retryAt)
+	for _, requested := range fetch.RequestedRanges {
+		p.refusals[requested.Range] = fetchRefusal{peers: manifest.AllReplicas, retryAt: retryAt}
+	}
+}

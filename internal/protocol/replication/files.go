@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -74,6 +76,11 @@ func (g *Group) StartFetch() *inventory.Fetch {
 
 // FinishFetch ends fetch, whether or not it succeeded.
 func (g *Group) FinishFetch(fetch *inventory.Fetch) { g.fetches.Finish(fetch, g.clock.Elapsed) }
+
+// DeferFetch ends fetch before it has run. StartFetch omits its ranges for delay.
+func (g *Group) DeferFetch(fetch *inventory.Fetch, delay time.Duration) {
+	g.fetches.Defer(fetch, g.clock.Elapsed+delay)
+}
 
 // MayHaveSaved reports whether the insert in the salvaged file with the given former name can have been acknowledged.
 // A ticket commits only in its own epoch. So it cannot if the log has that epoch, and its successor began with all
