@@ -39,6 +39,8 @@ type restoreRun struct {
 	command   *replication.RestoreCommand
 	startedAt time.Time
 	voided    []inventory.Loss
+	// evidenceRelays maps a replica without a direct link to the one that relays its evidence. Only a dry run has any.
+	evidenceRelays map[int]int
 }
 
 func (h *Host) handleRestore(ctx context.Context, request *shard.RestoreRequest) (*shard.RestoreResponse, error) {

@@ -38,6 +38,8 @@ type evidenceRequest struct {
 	IndexNode       string
 	// RestoreAge, if not 0, asks for the replica's last republication of the registry, unless that is older.
 	RestoreAge time.Duration
+	// RelayTarget, if not empty, names the replica to which the receiver passes the request.
+	RelayTarget string
 }
 
 type replicaEvidence struct {
@@ -56,6 +58,9 @@ type shardEvidence struct {
 }
 
 func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, stream *peer.Stream) error {
+	if request.RelayTarget != "" {
+		return g.relayEvidence(ctx, *request, stream)
+	}
 	if request.ExtractsMissing {
 		var missing []inventory.RequestedRange
 		g.runLocked(func() {
@@ -91,18 +96,26 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 	return stream.Send(evidence)
 }
 
+func (g *group) requestEvidence(ctx context.Context, replica int, request evidenceRequest, evidence *replicaEvidence) error {
+	return g.runWhileReachable(ctx, replica, func(ctx context.Context) error {
+		stream, err := evidenceMethod.Open(ctx, g.host.config.PeerClient, g.host.names[replica], &request)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		return stream.Receive(evidence)
+	})
+}
+
 func (r *restoreRun) collectEvidence(ctx context.Context, request evidenceRequest) (joined shardEvidence) {
 	request.Table = r.id.Table
 	var answers [topology.ReplicaCount]replicaEvidence
 	errs := wait.RunAll(len(answers), len(answers), func(replica int) error {
-		return r.runWhileReachable(ctx, replica, func(ctx context.Context) error {
-			stream, err := evidenceMethod.Open(ctx, r.host.config.PeerClient, r.host.names[replica], &request)
-			if err != nil {
-				return err
-			}
-			defer stream.Close()
-			return stream.Receive(&answers[replica])
-		})
+		receiver, request := replica, request
+		if relay, hasRelay := r.evidenceRelays[replica]; hasRelay {
+			receiver, request.RelayTarget = relay, r.host.names[replica]
+		}
+		return r.requestEvidence(ctx, receiver, request, &answers[replica])
 	})
 	for replica, answer := range answers {
 		if errs[replica] == nil {
@@ -139,6 +152,9 @@ func (r *restoreRun) waitForDecision(ctx context.Context) (replication.Evidence,
 func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, error) {
 	h := r.host
 	observed, decision, err := r.waitForDecision(ctx)
+	if err == nil && decision.WaitingFor != 0 {
+		observed, decision, err = r.decideThroughRelay(ctx, observed, decision)
+	}
 	if err != nil {
 		return nil, err
 	}
