@@ -30,6 +30,7 @@ type testCluster struct {
 	t        testing.TB
 	catalogs map[string]*Catalog
 	disks    map[string]*vfs.MemFS
+	isManual bool // Config.ManualRestore of the nodes that start from now on.
 
 	mutex            sync.Mutex
 	manifests        map[manifest.GroupID]*manifest.Manifest
@@ -81,7 +82,7 @@ func (c *testCluster) openCatalog(name string) (*Catalog, error) {
 	c.withLock(func() { c.startedGroups[name] = map[string]replica.StartOptions{} })
 	return Open(Config{
 		Topology: c.Topology, NodeName: name, FS: c.disks[name], Directory: "/", PeerClient: c.Clients[name], PeerServer: c.Servers[name],
-		Host: &testHost{c, name}, Shards: c, Registry: c, Logger: slog.New(slog.DiscardHandler),
+		Host: &testHost{c, name}, Shards: c, Registry: c, Logger: slog.New(slog.DiscardHandler), ManualRestore: c.isManual,
 	})
 }
 

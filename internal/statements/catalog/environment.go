@@ -48,6 +48,7 @@ func (c *Catalog) registerHandlers(server *peer.Server) {
 	notifyMethod.Handle(server, c.handleNotify)
 	confirmMethod.Handle(server, c.handleConfirm)
 	adoptMethod.Handle(server, c.handleAdopt)
+	restoreRelayMethod.Handle(server, c.handleRestoreRelay)
 }
 
 func newServerEnvironment(client *peer.Client) environment {

@@ -139,7 +139,7 @@ func (r *run) startCatalogRestore(ctx context.Context) (waitForCatalog func()) {
 }
 
 func (r *run) restoreCatalog(ctx context.Context) *Result {
-	report, err := r.Catalog.Restore(ctx, r.Options)
+	report, err := r.Catalog.RestoreWithRelay(ctx, r.Options)
 	return &Result{Table: CatalogName, Shard: report.Group.Shard, Report: report, Err: err, IsLossUnknown: report.AbandonedDDL != nil}
 }
 
