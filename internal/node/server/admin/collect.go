@@ -42,6 +42,10 @@ type nodeReport struct {
 	Error          string   // Set by the collecting node, instead of the other fields.
 	IsMismatched   bool     // Error is the node's refusal of the handshake.
 	LinkError      string   // Set by the collecting node if the report has arrived only through a relay.
+	RelayNode      string   // The relay of LinkError.
+	UnlinkedNodes  []string // The other nodes of its shard to which it has no link.
+	// HasReadRegistry says that a quorum of etcd has answered a read for this report.
+	HasReadRegistry bool
 }
 
 var reportMethod = peer.NewMethod[struct{}, nodeReport]("admin.report")
@@ -64,6 +68,13 @@ func (h *Handler) handleReport(ctx context.Context, _ *struct{}) (*nodeReport, e
 	report := h.buildNodeReport(ctx)
 	if err := h.config.Host.CheckStamps(stampContext, report.Groups); err != nil {
 		report.StampError = err.Error()
+	}
+	report.HasReadRegistry = report.StampError == "" && slices.ContainsFunc(report.Groups, func(group shard.GroupStatus) bool { return group.IsLeader })
+	self, _ := h.config.Topology.FindNode(h.config.NodeName)
+	for _, node := range h.config.Topology.GetReplicas(self.Shard) {
+		if node.Name != self.Name && !h.config.Host.HasLinkTo(node.Name) {
+			report.UnlinkedNodes = append(report.UnlinkedNodes, node.Name)
+		}
 	}
 	if catalog := h.config.Catalog; catalog.IsReady() {
 		report.AbandonedFiles = h.config.Host.ListAbandonedFiles(func(tableUUID string) bool {
@@ -157,6 +168,7 @@ func collectReports(ctx context.Context, peers *peer.Client, cluster *topology.T
 			}
 			if report, err := reportRelayMethod.Call(ctx, peers, relay.Name, &node.Name); err == nil {
 				report.LinkError = fmt.Sprintf("the link from %s to %s fails, but %s reaches it: %v", collectorName, node.Name, relay.Name, errs[index])
+				report.RelayNode = relay.Name
 				*reports[node.Name] = *report
 				break
 			}

@@ -45,6 +45,8 @@ type evaluator struct {
 	problemIndexes map[string]int // Into status.Problems, by every field of a problem but its shards.
 	// hasQuorum is whether etcd can accept writes.
 	hasQuorum bool
+	// reachesQuorum is whether the collecting node itself reaches a quorum of etcd.
+	reachesQuorum bool
 }
 
 func evaluateCluster(observed observation) *ClusterStatus {
@@ -133,11 +135,17 @@ func formatLocation(problem Problem) string {
 }
 
 func (e *evaluator) evaluateCoordinators() {
-	e.hasQuorum = slices.ContainsFunc(e.coordinators, func(c coordinator.MemberStatus) bool { return c.HasQuorum })
+	e.reachesQuorum = slices.ContainsFunc(e.coordinators, func(c coordinator.MemberStatus) bool { return c.HasQuorum })
+	reader := e.findRegistryReader()
+	e.hasQuorum = e.reachesQuorum || reader != ""
 	if !e.hasQuorum {
 		e.addProblem(Problem{Health: Critical, Description: "the coordination service has no quorum, so inserts and DDL are refused; reads continue",
 			Action: `Start the coordinators. If their disks are lost, see "Ensemble lost" in docs/runbook.md.`})
 		return
+	}
+	if !e.reachesQuorum {
+		e.addProblem(Problem{Health: Degraded, Description: "the node that answers cannot reach the coordination service, but " + reader + " can",
+			Action: "Check its connections to the coordinators. `lodestone status --address " + reader + "` reports on them and on the catalog."})
 	}
 	for _, member := range e.coordinators {
 		if member.IsDivergent {
@@ -148,7 +156,7 @@ func (e *evaluator) evaluateCoordinators() {
 			e.hasQuorum = false
 			e.addProblem(Problem{Health: Critical, Node: member.Name, Description: "the coordination service refuses inserts and DDL: " + member.Error,
 				Action: `Coordinators clear NOSPACE by themselves once they have compacted. If the alarm lasts, see "Ensemble lost" in docs/runbook.md.`})
-		} else if member.Error != "" {
+		} else if member.Error != "" && e.reachesQuorum {
 			e.addProblem(Problem{Health: Degraded, Node: member.Name, Description: "coordinator fails: " + member.Error,
 				Action: "Start it. With an empty data directory it rejoins by itself."})
 		}
@@ -263,8 +271,11 @@ func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.Grou
 		e.status.Shards[problem.Shards[0]-1].Health = Critical // The coordinators' problem explains it.
 		return
 	}
-	reason := ""
+	reason, linkEndpoints := "", e.findOnlyFailedLink(replicas)
 	for _, replica := range replicas {
+		if slices.Contains(linkEndpoints, replica.Node) && len(replica.WaitingFor) > 0 {
+			continue // The third replica has the reports of all three.
+		}
 		if reason == "" || replica.IsLeader || len(replica.WaitingFor) > len(problem.WaitingFor) {
 			reason = cmp.Or(replica.Reason, reason)
 		}
@@ -296,6 +307,9 @@ func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.Grou
 		problem.Action = "Check the disks that are reported, and the network: it needs two replicas with working disks that reach each other and the coordinators."
 	default:
 		problem.Action = "It recovers by itself. If this lasts, `lodestone restore` reports the cause."
+	}
+	if linkEndpoints != nil {
+		problem.Action += " If it stays read-only, and before any force flag, repair the link between " + english.WordSeries(linkEndpoints, "and") + "."
 	}
 	problem.Action = formatMountAdvice(replicas) + problem.Action
 	e.addProblem(problem)

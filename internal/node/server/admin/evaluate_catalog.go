@@ -12,7 +12,7 @@ const abandonAdvice = "`lodestone restore --abandon-ddl --dry-run` states which 
 
 // evaluateCatalog follows evaluateNode.
 func (e *evaluator) evaluateCatalog() {
-	health := e.catalog
+	health, relayedVoter := e.catalog, e.findRelayedVoter()
 	status := TableStatus{Name: CatalogName, ShardCount: health.VoterCount, InSyncReplicaCount: health.VerifiedCount}
 	problem := Problem{Health: Critical, Table: CatalogName}
 	switch {
@@ -24,7 +24,11 @@ func (e *evaluator) evaluateCatalog() {
 		if health.WitnessDamage != "" {
 			problem.Health, problem.Description, problem.Action = Degraded, health.WitnessDamage, e.formatRepairAdvice()
 		}
-	case !e.hasQuorum: // The coordinators' problem explains it.
+	case !e.hasQuorum || !e.reachesQuorum: // The coordinators' problem explains it.
+	case relayedVoter != "" && (health.ReadError != nil || !errors.Is(health.WriteError, consensus.ErrRestoreNeeded)):
+		problem.Description, problem.WaitingFor = "read-only on the node that answers: "+health.WriteError.Error(), health.AbsentVoters
+		problem.Action = "That node has no link to " + relayedVoter + ", which is running. Run `lodestone restore`. If that fails, repair the link, and see " +
+			"`lodestone status --address " + e.reports[relayedVoter].RelayNode + "`."
 	case health.ReadError != nil:
 		problem.Description, problem.WaitingFor = "unavailable: "+health.ReadError.Error(), health.AbsentVoters
 		advice := abandonAdvice
