@@ -243,6 +243,10 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-34](HANG-34.md): A preferred replica without etcd interrupted its shard every 30 s
 - [HANG-35](HANG-35.md): A candidate that received no votes starved the only replica that could win
 - [HANG-36](HANG-36.md): A restore failed on a follower without a link to its leader
+- [HANG-37](HANG-37.md): With one cut link, the restore of the catalog failed and advised `--abandon-ddl`
+- [HANG-38](HANG-38.md): Four delayed repairs blocked all fetches of a table
+- [HANG-39](HANG-39.md): A slow leader without a link to one follower does not hand over (open)
+- [HANG-40](HANG-40.md): A stalled disk blocks its replica after some hundred inserts (open)
 - [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
 
 ### Other broken promises
@@ -276,6 +280,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-26](OTHER-26.md): A computed Bool above 1 blocked inserts and exports
 - [OTHER-27](OTHER-27.md): With one cut link, `status` called a writable shard read-only
 - [OTHER-28](OTHER-28.md): `status` missed stalled disks, and no alert covered the coordinators
+- [OTHER-29](OTHER-29.md): With one cut link, the dry run failed and `status` advised `--assume-lost`
+- [OTHER-30](OTHER-30.md): `status` on a node without etcd reported a lost quorum
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks
