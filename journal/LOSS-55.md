@@ -24,6 +24,7 @@ The hash has 32 bits, like that of the set.
 the upgrade, and a partial retry turned 1,000 rows into 980. An insert now also computes the defaults behind its partition key with the functions of formats 1 and 2. If a value
 differs, it sets the flag, so it completes no attempt from before the upgrade. That costs two more evaluations of those defaults, which were not timed.
 Keeping the old functions for them was rejected, because new rows would get wrapped dates. `TestCorrectionsKeepStoredInsertsExact` fails without this.
+A first version also used the functions of format 1 for later columns, and so refused correct retries (`TestFunctionsOfFormat1CountOnlyForItsColumns`).
 
 **Left.** If both attempts are from before the upgrade, a replay or `--from-parts` still combines them. Their records are equal whether or not rows have moved,
 and a part stores neither the index of a row nor which of its values are defaults. A refusal would also cover every retry that supplied its key.

@@ -155,9 +155,12 @@ func (l *Layout) compileDefault(definition schema.Column, options expr.Options) 
 	return program, err
 }
 
-// compileEarlierDefaults returns the default of the column at index with the functions of formats 1 and 2.
+// compileEarlierDefaults returns the default of the column at index with the functions of format 2, and of format 1 if that had the column.
 func (l *Layout) compileEarlierDefaults(index int) (programs []*expr.Program) {
 	for _, options := range []expr.Options{{IsVersion1: true}, {IsVersion2: true}} {
+		if options.IsVersion1 && !l.wasAddedInFormat1(l.table.Columns[index].ID) {
+			continue
+		}
 		if program, err := l.compileDefault(l.table.Columns[index], options); err == nil { // Otherwise that format has stored no value.
 			programs = append(programs, program)
 		}
