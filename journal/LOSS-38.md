@@ -20,6 +20,7 @@ names the row and the column, but not the line. A date as text needs a year of f
 **A regression**, from an independent test of that change: 9e569eb skipped such a value of a dropped column, so the same bytes had another hash after the upgrade, and counted twice.
 [WRONG-69](WRONG-69.md) did the same to `0.000` and to a Unix time of ambiguous unit. `DROP COLUMN` now records its function version, and a column that an earlier release
 has dropped keeps that release's parser (`TestCorrectionsKeepStoredInsertsExact`). Undoing the change would double the retry of a stored value after a drop instead.
+A further test found that the numbers which [WRONG-14](WRONG-14.md) corrected, such as `19753.0` for a date, needed the same (`TestLegacyDroppedTimeIsParsedAsInFormat2`).
 
 **Test.** `TestComputedValueOutsideItsTypeIsRefusedOrExported`.
 `TestTextExportOfDefaultOutsideItsTypeLoads` and `TestRetryOfTextOutsideTypeOfDroppedColumnIsDuplicate` cover text.

@@ -68,7 +68,7 @@ func (c *columnBuilder) commitValue() {
 func (c *columnBuilder) getTextOptions() textvalue.Options {
 	options, defersCheck := c.batch.getTextOptions(), c.batch.options.DefersTextRangeCheck
 	if isLegacy := c.batch.options.IsLegacyDroppedField; c.isDropped && isLegacy != nil && isLegacy(c.field.Name) {
-		options.ChecksUnixUnit = false
+		options.ChecksUnixUnit, options.IsVersion2 = false, true
 		return options
 	}
 	options.SkipsRanges = c.isDropped || defersCheck != nil && defersCheck(c.field)

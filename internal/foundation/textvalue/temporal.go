@@ -58,7 +58,7 @@ func newTemporalParser(t *column.Type, options Options) Parser {
 			// An integer is a count of ticks, unless its length is that of a current Unix time in some unit.
 			ticks, err := parseInteger[int64](text, 1<<63, math.MaxInt64)
 			// Ticks that resemble YYYYMMDDhhmmss, and would be after the year 2500, are ambiguous.
-			isAmbiguous := options.Lenient && len(text) >= max(compactTimeLength, t.Scale+11) && isCompactTime(text)
+			isAmbiguous := options.Lenient && !options.IsVersion2 && len(text) >= max(compactTimeLength, t.Scale+11) && isCompactTime(text)
 			if err == nil && (ticks < 0 || len(text) < 10 || len(text)%3 != 1) && !isAmbiguous {
 				return ticks, nil
 			}
@@ -118,7 +118,7 @@ func parseDate(text []byte, options Options) (int64, error) {
 			return 0, errors.New("expected a date such as 2024-01-31")
 		}
 	}
-	if options.Lenient && options.NumberLiteral {
+	if options.Lenient && options.NumberLiteral && !options.IsVersion2 {
 		if days, err := strconv.ParseFloat(string(text), 64); err == nil && math.Abs(days) < 1e8 {
 			if days != math.Trunc(days) {
 				return 0, errors.New("expected a whole count of days")
@@ -165,6 +165,9 @@ func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, 
 	checksAmbiguity := options.Lenient || options.CompactTimes
 	if checksAmbiguity && !options.NumberLiteral && digitCount < 9 && !isUnixTimeZero(text, options.ChecksUnixUnit) {
 		return timestamp{}, errors.New("the number is ambiguous: expected a date such as 2024-01-31 or a Unix time of at least 9 digits")
+	}
+	if options.IsVersion2 && (len(text) != len("YYYYMMDDhhmm") || string(text[:2]) != "20") {
+		return parseUnixTime(text, digitCount)
 	}
 	if seconds, isValid := parseCompactDate(text[:digitCount]); isValid && checksAmbiguity && !options.NumberLiteral {
 		scanner := dateScanner{text: text[digitCount:]}
