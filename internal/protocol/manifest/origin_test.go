@@ -1,6 +1,7 @@
 package manifest_test
 
 import (
+	"slices"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -92,5 +93,25 @@ func TestExpectedFailureReplayOfLostRowsAdvancesCountWindow(t *testing.T) {
 		if verdict, _ := state.Deduplicate(retry, writes, nil); verdict.Kind != manifest.NewBlock {
 			t.Errorf("%s: verdict %+v, expected a new block", name, verdict)
 		}
+	}
+}
+
+// The backup has the first insert, so it is correct to store the retry of the second.
+func TestExpectedFailureReloadedInsertTakesWindowOfEqualOne(t *testing.T) {
+	state, reloaded := manifest.New(), createTokenlessEntry(0)
+	var writes []manifest.BlockWrite
+	for index, clockSeconds := range []uint64{10, 100} {
+		writes = append(writes, applyAtSeconds(state, clockSeconds, createTokenlessEntry(0))...)
+		applyAtSeconds(state, clockSeconds, manifest.Entry{Change: &manifest.Change{Version: uint64(index + 1), Operations: truncateEntry.Change.Operations}})
+	}
+	reloaded.Insert.Blocks[0].BlockOrigin = manifest.Block{IsReloaded: true}.GetOrigin()
+	writes = append(writes, applyAtSeconds(state, 101, reloaded)...)
+	retry := manifest.Block{BlockIdentity: reloaded.Insert.Blocks[0].BlockIdentity, Window: manifest.Window{Seconds: 30}}
+	withoutSecond := slices.DeleteFunc(slices.Clone(writes), func(write manifest.BlockWrite) bool { return write.Clock.Seconds == 100 })
+	if verdict, _ := state.Deduplicate(retry, withoutSecond, nil); verdict.Kind != manifest.NewBlock {
+		t.Fatalf("without the second insert: verdict %+v, expected a new block", verdict)
+	}
+	if verdict, _ := state.Deduplicate(retry, writes, nil); verdict.Kind != manifest.DuplicateBlock {
+		t.Errorf("verdict %+v, expected the duplicate of the known issue", verdict)
 	}
 }
