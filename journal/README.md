@@ -297,6 +297,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-08](TEST-08.md): The simulated operator did not finish two restores
 - [TEST-09](TEST-09.md): Larger insert records exceeded the memory bound of a load
 - [TEST-10](TEST-10.md): New tests depended on timing
+- [TEST-11](TEST-11.md): The oracle counted a dropped attempt as a copy of its retry
 
 ### Suspected faults
 

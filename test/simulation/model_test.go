@@ -49,6 +49,17 @@ func (h *history) hasVoidAround(blocks manifest.Range) bool {
 	}) || h.parent.hasVoidAround(blocks))
 }
 
+// hasDroppedShare reports whether h lacks s, and last removed it by a drop of its partition at or before tableVersion.
+func (h *history) hasDroppedShare(s *share, tableVersion uint64) bool {
+	var next *history
+	for ; h != nil && h.model != nil; h, next = h.parent, h {
+		if slices.ContainsFunc(h.model.listShares(s.key.number), func(logged *loggedShare) bool { return logged.share == s }) {
+			return next != nil && next.entry.Change != nil && s.version < next.model.version && next.model.version <= tableVersion
+		}
+	}
+	return false
+}
+
 // loggedShare is a share within a history.
 type loggedShare struct {
 	*share

@@ -165,9 +165,13 @@ func (d *disk) hasDurableShare(s *share) bool {
 	return false
 }
 
-// isDestroyed reports whether faults have left no copy of row, other than those of attempts that were dropped.
-func (o *oracle) isDestroyed(row *rowFacts) bool {
-	return row.damagedAt != 0 && !slices.ContainsFunc(row.remaining, func(s *share) bool { return !o.isDropped(s) })
+// isDestroyed reports whether faults have left no copy of the rows of saved, other than those of attempts that were dropped.
+// A drop that the final history has logged keeps its effect after --abandon-ddl has removed it from the catalog.
+func (o *oracle) isDestroyed(saved *share) bool {
+	row := o.getRow(saved.key)
+	return row.damagedAt != 0 && !slices.ContainsFunc(row.remaining, func(s *share) bool {
+		return !o.isDropped(s) && !o.final.hasDroppedShare(s, saved.version)
+	})
 }
 
 func (o *oracle) isDropped(s *share) bool {

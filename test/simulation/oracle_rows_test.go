@@ -226,7 +226,7 @@ func (o *oracle) checkRows() {
 			switch {
 			case isPresent[key] || row.isExpired || o.isDropped(s) || slices.ContainsFunc(row.movedTo, o.isDropped):
 			case row.isSetAside || o.catalog.isUndetermined(s):
-			case o.isDestroyed(row) && o.mayDestroyRows():
+			case o.isDestroyed(s) && o.mayDestroyRows():
 				o.recordCoverage("row given up")
 			default:
 				missing = append(missing, s.String())
