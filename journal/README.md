@@ -179,6 +179,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-87](WRONG-87.md): The load of a backup used up the count window of live inserts (partly open)
 - [WRONG-88](WRONG-88.md): After --from-parts, the retry of a reloaded insert was doubled (partly open)
 - [WRONG-89](WRONG-89.md): A load doubled the retry of the second of two equal inserts from before the upgrade
+- [WRONG-90](WRONG-90.md): Two backups double an insert from before the upgrade (open)
 
 ### Crashes and failed guards
 
@@ -283,6 +284,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-28](OTHER-28.md): `status` missed stalled disks, and no alert covered the coordinators
 - [OTHER-29](OTHER-29.md): With one cut link, the dry run failed and `status` advised `--assume-lost`
 - [OTHER-30](OTHER-30.md): `status` on a node without etcd reported a lost quorum
+- [OTHER-31](OTHER-31.md): An overlapping RowBinary attempt gets a permanent error (open)
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks

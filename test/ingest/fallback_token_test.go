@@ -91,3 +91,29 @@ func TestExpectedFailuresOfFallbackToken(t *testing.T) {
 		checkWrongRowCount(t, node, 1, 2)
 	}
 }
+
+// It is correct that every attempt succeeds. Whether they overlap depends on timing, so the test only permits the error.
+func TestExpectedFailureOverlappingPositionalAttemptsConflict(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Options{}).Nodes
+	const insertCount = 10
+	replaceTable(t, nodes[0], "(id UInt8, s UInt64 MATERIALIZED rand64(), d UInt64 DEFAULT s) ORDER BY id")
+	for id := range byte(insertCount) {
+		request := client.Request{Query: fmt.Sprintf("INSERT INTO t SETTINGS insert_fallback_token = '%d' FORMAT RowBinaryWithDefaults", id), Data: []byte{0, id, 1}}
+		var attempts sync.WaitGroup
+		for _, node := range nodes {
+			attempts.Go(func() {
+				if _, err := node.ExecuteWithRetries(t, request); errcode.Is(err, errcode.IncorrectData) {
+					t.Logf("known issue: %v", err)
+				} else if err != nil {
+					t.Errorf("%s: %v", request.Query, err)
+				}
+			})
+		}
+		attempts.Wait()
+		if !nodes[0].MustExecuteWithRetries(t, request).Duplicate {
+			t.Errorf("%s: a later attempt is not a duplicate", request.Query)
+		}
+	}
+	checkRowCount(t, nodes[0], "overlapping attempts", insertCount)
+}

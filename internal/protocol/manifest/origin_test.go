@@ -115,3 +115,20 @@ func TestExpectedFailureReloadedInsertTakesWindowOfEqualOne(t *testing.T) {
 		t.Errorf("verdict %+v, expected the duplicate of the known issue", verdict)
 	}
 }
+
+// The two backups have two attempts of one insert without an origin, so it is correct to load only one.
+func TestExpectedFailureTwoBackupsDoubleRenumberedInsert(t *testing.T) {
+	const firstAttemptID, retryAttemptID = 1 << 20, 2 << 20
+	state, loaded := manifest.New(), createTokenlessEntry(0)
+	writes := applyAtSeconds(state, 100, createTokenlessEntry(7))
+	block := manifest.Block{BlockIdentity: loaded.Insert.Blocks[0].BlockIdentity, IsReloaded: true, OriginRule: manifest.KeepBothOrigins}
+	block.Generation = manifest.RenumberGeneration(0, firstAttemptID)
+	loaded.Insert.Blocks[0].BlockIdentity, loaded.Insert.Blocks[0].BlockOrigin = block.BlockIdentity, block.GetOrigin()
+	writes = append(writes, applyAtSeconds(state, 101, loaded)...)
+	for attemptID, expected := range map[uint64]manifest.VerdictKind{firstAttemptID: manifest.DuplicateBlock, retryAttemptID: manifest.NewBlock} {
+		block.Generation = manifest.RenumberGeneration(0, attemptID)
+		if verdict, _ := state.Deduplicate(block, writes, nil); verdict.Kind != expected {
+			t.Errorf("attempt %x: verdict %+v, expected kind %d", attemptID, verdict, expected)
+		}
+	}
+}
