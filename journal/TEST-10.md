@@ -11,5 +11,8 @@
 | `TestOutageOfSourceDoesNotDoubleInsertSelect` | The start of the nodes can take the whole window of 15 s. | The retries continue during the start, and the window is 30 s. |
 | `TestStagingMarkerIsSyncedInOrderWithItsFiles` | It did not wait for the rename. | It syncs the replicas. |
 | `TestDropIsRefusedUntilGroupHasLoggedForcedGeneration` | Its own timeout gives the expected code too. | It requires the text of the refusal. |
+| `TestDryRunMatchesRestoreOverCutLink` | An election during the stop can leave the relay an older journal. | The leader stops last. |
+| `TestRestoreRunsOnNodeThatReachesAbsentVoter` | The relay requests one report, with a timeout of 2 s. | It repeats a restore that still waits for a voter. |
+| `TestExpectedFailureShardThatWasDownNeedsSecondAbandonDDL` | A node that knows no leader yet refuses with another error. | It waits for the leader, and inserts there. |
 
 Row counts after a restart now retry retryable errors. `TestRowsExpireWithTheirLatestTTL` covers tables of format 1 again.

@@ -18,7 +18,8 @@ func TestDryRunMatchesRestoreOverCutLink(t *testing.T) {
 	s.Create()
 	s.Insert(0)
 	s.Verify(shardtest.ListShares(0))
-	s.Stop(0, 1, 2)
+	leader := s.FindLeader()
+	s.Stop((leader+1)%len(s.Replicas), (leader+2)%len(s.Replicas), leader) // An election during the stop could leave the relay an older journal.
 	s.WipeRegistry()
 	var connected replica.Config
 	s.Configure = func(index int, config *replica.Config) {

@@ -33,7 +33,12 @@ func TestRestoreRunsOnNodeThatReachesAbsentVoter(t *testing.T) {
 	c.Clients["s1r1"] = peertest.NewClientWithoutLink(t, c.Topology, c.Servers["s1r1"], nodes[1])
 	c.startNode("s1r1")
 	for _, isDryRun := range []bool{true, false} {
-		report, err := c.catalogs["s1r1"].RestoreWithRelay(t.Context(), shard.RestoreOptions{DryRun: isDryRun})
+		var report *shard.RestoreReport
+		var err error
+		waitUntil(t, "s1r2 answers the relay within reportTimeout", func() bool {
+			report, err = c.catalogs["s1r1"].RestoreWithRelay(t.Context(), shard.RestoreOptions{DryRun: isDryRun})
+			return err == nil || len(report.WaitingFor) == 0
+		})
 		witness, _ := c.ReadWitness(t.Context(), "")
 		if err != nil || report.Leader != "s1r3" || !report.Republished || isDryRun != (witness.Value == nil) {
 			t.Fatalf("DryRun %t: report %+v, error %v and a witness of %d bytes; expected a restore by s1r3", isDryRun, report, err, len(witness.Value))
