@@ -73,7 +73,10 @@ func waitForStream(stream *peer.Stream, err error) error {
 
 // callRestore probes the route first, because a restore has no duration after which its link can be suspected.
 func (c *Client) callRestore(ctx context.Context, nodeName string, request *RestoreRequest) (*RestoreResponse, error) {
-	if relay := c.findRelay(nodeName); relay != "" {
+	probeStart := time.Now()
+	relay := c.findRelay(nodeName)
+	request.Elapsed += time.Since(probeStart)
+	if relay != "" {
 		return restoreRelayMethod.Call(ctx, c.peers, relay, &restoreRelayRequest{NodeName: nodeName, Request: request})
 	}
 	return RestoreMethod.Call(ctx, c.peers, nodeName, request)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -66,5 +67,27 @@ func TestDiscoveryPrefersResponderThatNamesLeader(t *testing.T) {
 	result.add("s1r3", &replication.Reply{Outcome: replication.Refused, IsTransient: true, Leader: unreachableLeader})
 	if result.responder != "s1r3" {
 		t.Errorf("responder is %s, expected s1r3", result.responder)
+	}
+}
+
+// A replica attributes a republication to the command by Elapsed.
+func TestElapsedTimeOfRestoreIncludesProbe(t *testing.T) {
+	const probeDelay = 200 * time.Millisecond
+	network := peertest.Start(t, 1)
+	for _, server := range network.Servers {
+		SubmitMethod.Handle(server, func(_ context.Context, request *SubmitRequest) (*replication.Reply, error) {
+			if request.Table == "" {
+				time.Sleep(probeDelay)
+			}
+			return &replication.Reply{Epoch: 1}, nil
+		})
+		RestoreMethod.Handle(server, func(_ context.Context, request *RestoreRequest) (*RestoreResponse, error) {
+			return &RestoreResponse{Report: &RestoreReport{Duration: request.Elapsed}}, nil
+		})
+	}
+	report, err := NewClient(network.Topology, network.Clients["s1r1"]).Restore(t.Context(), manifest.GroupID{Table: "table", Shard: 1}, RestoreOptions{})
+	require.NoError(t, err)
+	if report.Duration < probeDelay {
+		t.Errorf("Elapsed is %v, expected at least %v", report.Duration, probeDelay)
 	}
 }
