@@ -300,6 +300,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-09](TEST-09.md): Larger insert records exceeded the memory bound of a load
 - [TEST-10](TEST-10.md): New tests depended on timing
 - [TEST-11](TEST-11.md): The oracle counted a dropped attempt as a copy of its retry
+- [TEST-12](TEST-12.md): The simulated operator did not name a replaced disk
 
 ### Suspected faults
 
@@ -313,4 +314,3 @@ A class is that of the first report. A bug with several causes can have several 
 - [LEAD-19-pebble](LEAD-19-pebble.md): Pebble panicked when its disk failed at the open
 - [LEAD-20](LEAD-20.md): Three of 200,000 schedules failed after force flags
 - [LEAD-21](LEAD-21.md): A merge could include expired rows after a forced restore
-- [LEAD-22](LEAD-22.md): A simulated shard waits for a second assumed loss (open)

@@ -144,10 +144,28 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 	// A replica that has never joined its new table is recovering without any disk fault.
 	hasDamagedDisk := damaged != 0 && (g.diskFaultCount > 0 || stateCounts[replication.Recovering] > 0)
 	if damaged.Len() >= 2 && g.diskFaultCount > 0 || hasDamagedDisk && !hasProof {
-		command.AssumeLost = damaged
+		command.AssumeLost = damaged | g.findReplacedDisks()
 		command.FromParts = !slices.ContainsFunc(g.nodes[:], func(n *node) bool { return n.machine.GetStatus().LastIndex > 0 })
 	}
 	return command
+}
+
+// findReplacedDisks returns the replicas that the group waits for, and for which the newest journal names another disk.
+func (g *group) findReplacedDisks() (replaced manifest.ReplicaSet) {
+	var waitingFor manifest.ReplicaSet
+	newest := g.nodes[0].machine.GetVoteReport()
+	for _, n := range g.nodes {
+		waitingFor |= n.machine.GetStatus().WaitingFor
+		if report := n.machine.GetVoteReport(); report.Last.Compare(newest.Last) > 0 {
+			newest = report
+		}
+	}
+	for replica, n := range g.nodes {
+		if waitingFor.Has(replica) && newest.Disks.IsReplaced(replica, n.disk.id) {
+			replaced = replaced.With(replica)
+		}
+	}
+	return replaced
 }
 
 // getPrevailingHistory returns the final history, unless the newest journal has a fork of it that no replica has applied yet.
