@@ -11,7 +11,7 @@ The pause had also protected a retry that was refused together with the inserts 
 One that has to write a dropped partition again is still refused, and logs the refusal as in [WRONG-53](WRONG-53.md).
 
 **Cost.** A refusal with code 252 takes a second reservation if the insert has a time window. A failed staging takes a write of 4 KiB on each replica, and up to 1 s more until
-the clock stops. Once the disks have recovered, the clock still waits for the next stored insert, or a minute.
+the clock stops.
 
 **Tests.** The scenario `equal-insert-beside-full-partition`, `TestFailuresOfOneInsertDoNotStopWindowClock`, `TestPartLimitDoesNotEndWindowOfRetry` and
 `TestDuplicateSucceedsBesideFailedStaging` fail without the fix. `TestFailingDisksStopWindowClock` checks that an outage still stops the clock.
@@ -21,5 +21,10 @@ a new, equal one was discarded, with a window of 5 s. The writer had counted its
 so the leader now repeats the probes, and stops the clock only if they fail there too. That takes another 4 KiB on each replica, and up to 1 s more.
 `TestPartitionedWriterDoesNotStopWindowClock` fails without it.
 
-**What remains.** The wait after a recovery lengthens a window, so it can discard a new, equal insert: `TestExpectedFailureWindowClockStaysStoppedAfterDisksRecover`.
-The leader learns of a recovery only from a write. Periodic probes would shorten the wait but not remove it, and were not tried. Counting the time between two failures would double a retry.
+**Recovered disks.** The clock then waited for the next stored insert, or a minute. On real processes with a window of 5 s, an equal insert 8 s after the recovery was discarded.
+During that minute the leader now repeats the probes, 0.5 s apart, and the clock runs while the last one has passed. To end the pause at the first success was rejected:
+disks that fail again would use up the window of a retry. The cost is up to 120 writes of 4 KiB on each replica after the last refusal, for each table that has refused an insert.
+`TestWindowClockFollowsDisksAfterRefusal` fails without it.
+
+**What remains.** The clock resumes only at the next probe, and a crash of the leader loses the time since it last logged the clock: `TestExpectedFailureLeaderCrashLengthensWindow`.
+The successor has the same log whether its predecessor took inserts in that time or refused them. Counting the time would double a retry in the second case. More frequent entries only shorten it.

@@ -62,6 +62,7 @@ type group struct {
 	repairBackoff     repairBackoff
 	salvageError      error // Of the last attempt.
 	isSalvaging       bool
+	isProbingReplicas bool
 	stopSalvageCopies context.CancelFunc // Of the last salvage, or nil.
 	preloadedIndex    uint64
 	blockSenders      []*blockSender // Those that follow the applied records.
@@ -261,6 +262,9 @@ func (g *group) observeState() {
 	}
 	if table := g.machine.GetSalvageTable(); table != nil && !g.isSalvaging && g.table != nil {
 		g.startSalvage(table, status.SalvageCount)
+	}
+	if g.machine.NeedsStorageProbes() && !g.isProbingReplicas {
+		g.startReplicaProbe()
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	probeWaitTimeout = 300 * time.Millisecond
 	// storageProbeInterval bounds how long the stall of an idle disk is unknown.
 	storageProbeInterval = 10 * time.Second
+	// replicaProbeInterval is the delay before each probe by which a leader follows the disks after a refused insert.
+	replicaProbeInterval = 500 * time.Millisecond
 	// maxProbedInsertBytes keeps the refusal of one very large insert from marking a disk as full.
 	maxProbedInsertBytes = 64 << 20
 )
@@ -125,6 +127,18 @@ func (h *Host) probeStorage() error {
 		}
 	}
 	return err
+}
+
+// startReplicaProbe tells the machine, after replicaProbeInterval, whether two replicas store a file. It runs under the mutex.
+func (g *group) startReplicaProbe() {
+	g.isProbingReplicas = true
+	g.tasks.start(func(ctx context.Context) {
+		hasPassed := wait.Sleep(ctx, replicaProbeInterval) && g.host.config.Shards.CanStoreRows(ctx, g.id)
+		g.enqueueEvent(func() {
+			g.isProbingReplicas = false
+			g.machine.HandleStorageProbe(hasPassed)
+		})
+	})
 }
 
 // handleProbe tests the part directory of the group.

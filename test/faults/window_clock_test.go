@@ -95,36 +95,45 @@ func TestPartitionedWriterDoesNotStopWindowClock(t *testing.T) {
 
 func TestFailingDisksStopWindowClock(t *testing.T) {
 	t.Parallel()
-	waitForStoppedClock(t, false)
+	createShardWithStoppedClock(t)
 }
 
-func TestExpectedFailureWindowClockStaysStoppedAfterDisksRecover(t *testing.T) {
+// No insert follows the refused one, so only the leader's probes can observe the disks.
+func TestWindowClockFollowsDisksAfterRefusal(t *testing.T) {
 	t.Parallel()
-	waitForStoppedClock(t, true)
+	const resumeTimeout = 40 * time.Second // The clock resumes without a probe after a minute.
+	s, isFailing := createShardWithStoppedClock(t)
+	stoppedSeconds := readWindowClock(s)
+	isFailing.Store(false)
+	for deadline := time.Now().Add(resumeTimeout); readWindowClock(s) == stoppedSeconds; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the clock is still at %d s, %v after the disks have recovered", stoppedSeconds, resumeTimeout)
+		}
+	}
+	isFailing.Store(true)
+	s.WaitUntil("the clock stops again", func(context.Context) error { return checkClockIsStopped(s) })
 }
 
-func waitForStoppedClock(t *testing.T, recoversDisks bool) {
+func checkClockIsStopped(s *shardtest.Shard) error {
+	startSeconds := readWindowClock(s)
+	time.Sleep(2 * time.Second)
+	if seconds := readWindowClock(s); seconds != startSeconds {
+		return fmt.Errorf("the clock has advanced from %d s to %d s", startSeconds, seconds)
+	}
+	return nil
+}
+
+// createShardWithStoppedClock returns a shard that has refused an insert. Its writes fail while isFailing is true.
+func createShardWithStoppedClock(t *testing.T) (s *shardtest.Shard, isFailing *atomic.Bool) {
 	t.Helper()
-	s := createShard(t)
+	s, isFailing = createShard(t), &atomic.Bool{}
 	s.Insert(0)
 	s.Sync()
-	var isFailing atomic.Bool
+	isFailing.Store(true)
 	failTableOperations(s, func(operation shardtest.Operation) bool { return operation.Name == "write" && isFailing.Load() })
-	checkClockIsStopped := func() error {
-		startSeconds := readWindowClock(s)
-		time.Sleep(2 * time.Second)
-		if seconds := readWindowClock(s); seconds != startSeconds {
-			return fmt.Errorf("the clock has advanced from %d s to %d s", startSeconds, seconds)
-		}
-		return nil
-	}
 	s.WaitUntil("the clock stops", func(context.Context) error {
-		isFailing.Store(true)
 		requireRefusedInsert(t, s, 1, "")
-		if err := checkClockIsStopped(); err != nil || !recoversDisks {
-			return err
-		}
-		isFailing.Store(false)
-		return checkClockIsStopped()
+		return checkClockIsStopped(s)
 	})
+	return s, isFailing
 }

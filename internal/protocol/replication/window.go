@@ -11,7 +11,7 @@ import (
 const (
 	// maxClockStep exceeds the interval between the ticks of a leader whose process is not frozen.
 	maxClockStep = 2 * heartbeatInterval
-	// refusalPause is how long a shard counts as unavailable after it has refused to store rows, unless it stores others.
+	// refusalPause is how long a shard counts as unavailable after it has refused to store rows, unless it stores others or passes a probe.
 	refusalPause = time.Minute
 	// clockEntriesPerWindow bounds the entries that only log the clock, and the share of a window that a crash can add to it.
 	clockEntriesPerWindow = 60
@@ -22,6 +22,8 @@ type windowClock struct {
 	value       time.Duration
 	advancedAt  time.Duration // The Clock.Elapsed of value.
 	pausedUntil time.Duration
+	// hasPassedProbe suspends the pause: two replicas have stored a file in the last probe since the refusal.
+	hasPassedProbe bool
 }
 
 // advanceWindowClock adds the time since its last call if a retry could be answered then, and returns the whole seconds.
@@ -32,7 +34,7 @@ func (g *Group) advanceWindowClock() (seconds uint64) {
 	if inspection := g.indexing.inspection; inspection != nil && g.manifest.NeedsInspection() {
 		c.value = max(c.value, time.Duration(inspection.ClockSeconds)*time.Second)
 	}
-	if step > 0 && step <= maxClockStep && g.clock.Elapsed >= c.pausedUntil && g.canAnswerInserts() {
+	if step > 0 && step <= maxClockStep && (g.clock.Elapsed >= c.pausedUntil || c.hasPassedProbe) && g.canAnswerInserts() {
 		c.value += step
 	}
 	return uint64(c.value / time.Second)
@@ -40,7 +42,21 @@ func (g *Group) advanceWindowClock() (seconds uint64) {
 
 func (g *Group) pauseWindowClock(duration time.Duration) {
 	g.advanceWindowClock()
-	g.leadership.windowClock.pausedUntil = g.clock.Elapsed + duration
+	c := &g.leadership.windowClock
+	c.pausedUntil, c.hasPassedProbe = g.clock.Elapsed+duration, false
+}
+
+// NeedsStorageProbes reports whether the caller should call HandleStorageProbe periodically.
+func (g *Group) NeedsStorageProbes() bool {
+	return g.leadership != nil && g.clock.Elapsed < g.leadership.windowClock.pausedUntil
+}
+
+// HandleStorageProbe states whether two replicas have just stored a small file.
+func (g *Group) HandleStorageProbe(hasPassed bool) {
+	if g.NeedsStorageProbes() {
+		g.advanceWindowClock()
+		g.leadership.windowClock.hasPassedProbe = hasPassed
+	}
 }
 
 func (g *Group) canAnswerInserts() bool {

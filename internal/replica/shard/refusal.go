@@ -39,11 +39,11 @@ func (c *Client) ReportRefusal(ctx context.Context, group manifest.GroupID, id s
 
 // releaseTicket cancels ticket. A failed staging stops the clock of group only if a small insert would fail too.
 func (c *Client) releaseTicket(ctx context.Context, group manifest.GroupID, ticket manifest.Ticket, hasStagingFailed bool) {
-	c.submit(ctx, group, replication.Request{Release: &ticket, HasStagingFailed: hasStagingFailed && !c.canStoreRows(ctx, group)})
+	c.submit(ctx, group, replication.Request{Release: &ticket, HasStagingFailed: hasStagingFailed && !c.CanStoreRows(ctx, group)})
 }
 
-// canStoreRows reports whether two replicas of group pass ProbeMethod.
-func (c *Client) canStoreRows(ctx context.Context, group manifest.GroupID) bool {
+// CanStoreRows reports whether two replicas of group pass ProbeMethod.
+func (c *Client) CanStoreRows(ctx context.Context, group manifest.GroupID) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	nodes := c.topology.GetReplicas(group.Shard)
@@ -56,7 +56,7 @@ func (c *Client) canStoreRows(ctx context.Context, group manifest.GroupID) bool 
 // ConfirmStagingFailure returns request, without HasStagingFailed if two replicas store a file for this node.
 // The leader calls it, because the sender cannot tell failed replicas from a failure of its own links.
 func (c *Client) ConfirmStagingFailure(ctx context.Context, group manifest.GroupID, request *replication.Request) *replication.Request {
-	if !request.HasStagingFailed || !c.canStoreRows(ctx, group) {
+	if !request.HasStagingFailed || !c.CanStoreRows(ctx, group) {
 		return request
 	}
 	return &replication.Request{Release: request.Release}
