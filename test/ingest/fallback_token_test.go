@@ -92,8 +92,7 @@ func TestExpectedFailuresOfFallbackToken(t *testing.T) {
 	}
 }
 
-// It is correct that every attempt succeeds. Whether they overlap depends on timing, so the test only permits the error.
-func TestExpectedFailureOverlappingPositionalAttemptsConflict(t *testing.T) {
+func TestOverlappingPositionalAttemptsSucceed(t *testing.T) {
 	t.Parallel()
 	nodes := clustertest.Start(t, localcluster.Options{}).Nodes
 	const insertCount = 10
@@ -103,9 +102,7 @@ func TestExpectedFailureOverlappingPositionalAttemptsConflict(t *testing.T) {
 		var attempts sync.WaitGroup
 		for _, node := range nodes {
 			attempts.Go(func() {
-				if _, err := node.ExecuteWithRetries(t, request); errcode.Is(err, errcode.IncorrectData) {
-					t.Logf("known issue: %v", err)
-				} else if err != nil {
+				if _, err := node.ExecuteWithRetries(t, request); err != nil {
 					t.Errorf("%s: %v", request.Query, err)
 				}
 			})

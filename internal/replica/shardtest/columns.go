@@ -12,3 +12,14 @@ func (s *Shard) CommitColumns(columns []schema.Column) {
 		table.FenceVersion, definition.FenceVersion, definition.Columns = table.Version, table.Version, columns
 	})
 }
+
+// ApplyDefinition commits changed as the table's next version and its fence. It returns the definition once the group has logged it.
+func (s *Shard) ApplyDefinition(changed schema.Table) *schema.Table {
+	s.t.Helper()
+	s.advanceTable(func(table *manifest.Table, definition *schema.Table) {
+		table.FenceVersion, changed.FenceVersion, changed.Version = table.Version, table.Version, table.Version
+		*definition = changed
+	})
+	s.waitForTable()
+	return &changed
+}

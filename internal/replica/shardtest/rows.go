@@ -23,7 +23,7 @@ const rowsPerShare = 600
 var (
 	// Table has the batch number, a random value and a text that compresses well.
 	Table = parttest.NewTable([]*column.Type{column.UInt64, column.UInt64, column.String}, 1)
-	// Group is the only group of a Shard.
+	// Group is the group of the first Shard.
 	Group = manifest.GroupID{Table: Table.UUID, Shard: 1}
 	// Partitions lists the partitions that each batch writes.
 	Partitions = []string{"0", "1"}
@@ -59,7 +59,7 @@ func (s *Shard) TryInsert(ctx context.Context, batch int) shard.Outcome {
 				BlockID: block.ID, ContentHash: block.ContentHash, RowCount: rowsPerShare, AttemptIDSum: rand.Uint64() | 1, PartitionCount: block.PartitionCount,
 				TableVersion: selections[0].TableVersion,
 			}
-			identity := part.Identity{Table: Table, Shard: Group.Shard, PartitionID: partition, Partition: partition, Inserts: []part.Insert{insert}}
+			identity := part.Identity{Table: Table, Shard: s.group.Shard, PartitionID: partition, Partition: partition, Inserts: []part.Insert{insert}}
 			data, err := part.Build(nil, identity, generateRows(batch))
 			if err != nil {
 				return nil, nil, err
@@ -68,7 +68,7 @@ func (s *Shard) TryInsert(ctx context.Context, batch int) shard.Outcome {
 		}
 		return parts, nil, nil
 	}
-	return s.Client.Insert(ctx, shard.InsertRequest{Table: Table, Shard: Group.Shard, Blocks: []shard.Block{block}, Build: build})[0]
+	return s.Client.Insert(ctx, shard.InsertRequest{Table: Table, Shard: s.group.Shard, Blocks: []shard.Block{block}, Build: build})[0]
 }
 
 // Insert saves each of batches, and returns how many of them were duplicates.

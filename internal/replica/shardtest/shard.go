@@ -90,6 +90,7 @@ type Shard struct {
 	t        testing.TB
 	etcd     *clientv3.Client
 	topology *topology.Topology
+	group    manifest.GroupID
 	log      lockedBuffer
 }
 
@@ -110,15 +111,31 @@ type Replica struct {
 // New returns a shard of stopped replicas with empty disks. Shards that share etcd need distinct cluster names.
 func New(t testing.TB, etcd *clientv3.Client, clusterName string) *Shard {
 	t.Helper()
-	s := &Shard{
-		t: t, etcd: etcd, Prefix: etcdstore.GetGroupPrefix(clusterName, Group),
-		topology: &topology.Topology{ClusterName: clusterName, Shards: make([][topology.ReplicaCount]topology.Node, 1)},
+	return NewCluster(t, etcd, clusterName, 1)[0]
+}
+
+// NewCluster is New for shardCount shards that reach each other. Each has its own Catalog.
+func NewCluster(t testing.TB, etcd *clientv3.Client, clusterName string, shardCount int) (shards []*Shard) {
+	t.Helper()
+	cluster := &topology.Topology{ClusterName: clusterName, Shards: make([][topology.ReplicaCount]topology.Node, shardCount)}
+	for shardIndex := range shardCount {
+		group := manifest.GroupID{Table: Table.UUID, Shard: shardIndex + 1}
+		s := &Shard{t: t, etcd: etcd, Prefix: etcdstore.GetGroupPrefix(clusterName, group), topology: cluster, group: group}
+		for index := range s.Replicas {
+			r := &Replica{Name: fmt.Sprintf("s%dr%d", group.Shard, index+1), Disk: NewDisk(), FatalErrors: make(chan error, 1), reservedPort: reservePort(t)}
+			s.Replicas[index] = r
+			cluster.Shards[shardIndex][index] = topology.Node{Name: r.Name, Shard: group.Shard, Replica: index, PeerAddress: r.reservedPort.listener.Addr().String()}
+		}
+		shards = append(shards, s)
 	}
-	for index := range s.Replicas {
-		r := &Replica{Name: fmt.Sprint("s1r", index+1), Disk: NewDisk(), FatalErrors: make(chan error, 1), reservedPort: reservePort(t)}
-		s.Replicas[index] = r
-		s.topology.Shards[0][index] = topology.Node{Name: r.Name, Shard: 1, Replica: index, PeerAddress: r.reservedPort.listener.Addr().String()}
+	for _, s := range shards {
+		s.connectClient(t)
 	}
+	return shards
+}
+
+// connectClient sets Client, and stops the shard when the test ends.
+func (s *Shard) connectClient(t testing.TB) {
 	peers := peer.NewClient(peer.ClientConfig{Topology: s.topology})
 	s.Client = shard.NewClient(s.topology, peers)
 	t.Cleanup(func() {
@@ -133,7 +150,6 @@ func New(t testing.TB, etcd *clientv3.Client, clusterName string) *Shard {
 			t.Logf("log:\n%s", s.log.getTail())
 		}
 	})
-	return s
 }
 
 // Create starts the three replicas and logs the table's schema.
@@ -243,7 +259,7 @@ func (s *Shard) SetComment(comment string) {
 func (s *Shard) waitForTable() {
 	s.t.Helper()
 	s.WaitUntil("the table's version is logged", func(ctx context.Context) error {
-		version, err := s.Client.ReadVersion(ctx, Group)
+		version, err := s.Client.ReadVersion(ctx, s.group)
 		if err == nil && version < s.Catalog.Load().Version {
 			err = fmt.Errorf("the group is at version %d", version)
 		}
@@ -254,14 +270,14 @@ func (s *Shard) waitForTable() {
 // Optimize merges each partition on the running replicas.
 func (s *Shard) Optimize() {
 	s.t.Helper()
-	s.WaitUntil("the parts are merged", func(ctx context.Context) error { return s.Client.Optimize(ctx, Group, "") })
+	s.WaitUntil("the parts are merged", func(ctx context.Context) error { return s.Client.Optimize(ctx, s.group, "") })
 }
 
 // OptimizeWithout is Optimize on either side of the position of the stopped replica with the given index.
 func (s *Shard) OptimizeWithout(index int) {
 	s.t.Helper()
 	s.WaitUntil("the parts are merged", func(ctx context.Context) error {
-		err := s.Client.Optimize(ctx, Group, "")
+		err := s.Client.Optimize(ctx, s.group, "")
 		if err != nil && strings.HasSuffix(err.Error(), replication.FormatLaggingReplica(s.Replicas[index].Name)) {
 			return nil
 		}
@@ -273,7 +289,7 @@ func (s *Shard) OptimizeWithout(index int) {
 func (s *Shard) Restore(options shard.RestoreOptions) (report *shard.RestoreReport) {
 	s.t.Helper()
 	s.WaitUntil("the restore is complete", func(ctx context.Context) (err error) {
-		report, err = s.Client.Restore(ctx, Group, options)
+		report, err = s.Client.Restore(ctx, s.group, options)
 		return err
 	})
 	return report
@@ -307,8 +323,8 @@ func (r *Replica) GetStatus() shard.GroupStatus {
 func (s *Shard) FindLeader() (leader int) {
 	s.t.Helper()
 	s.WaitUntil("the group has a leader", func(ctx context.Context) error {
-		s.Client.ForgetLeader(Group)
-		name, err := s.Client.GetLeader(ctx, Group)
+		s.Client.ForgetLeader(s.group)
+		name, err := s.Client.GetLeader(ctx, s.group)
 		node, _ := s.topology.FindNode(name)
 		leader = node.Replica
 		return err

@@ -41,7 +41,14 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	for identity := range i.listIdentities() {
 		if identity.isLookup {
 			lookups = append(lookups, identity)
-		} else if result = i.commitIdentity(ctx, identity, lookups); !errors.Is(result.err, shard.ErrTokenConflict) {
+			continue
+		}
+		result = i.commitIdentity(ctx, identity, lookups)
+		if errors.Is(result.err, shard.ErrTokenConflict) && i.options.FallbackToken != "" && !i.hasTokenIdentity() {
+			// Only the lookups recognize an attempt with other derived defaults, and one can have been saved after them.
+			result = i.commitIdentity(ctx, identity, lookups)
+		}
+		if !errors.Is(result.err, shard.ErrTokenConflict) {
 			break
 		}
 	}
