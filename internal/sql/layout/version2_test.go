@@ -31,6 +31,8 @@ func TestStoredExpressionsKeepValuesOfFormat2(t *testing.T) {
 		{"toDate(65533 + count) IN (toDate32('1969-12-31'))", 1},
 		{"isNull((count, 1) = (100, NULL))", 1},
 		{"length(if(count = 2, toFixedString('a', 3), 'b'))", 1},
+		{"revision() + count = 54462", 1},
+		{"toUnixTimestamp(toDate(count), 'Europe/Berlin') = 169200", 1},
 		{formatDeclared("count <=> 1 = 0"), 1},
 		{formatDeclared(formatDeclared("count <=> (1 = 0)")), 0},
 		{formatDeclared(formatDeclared("(count IS DISTINCT FROM 1) <=> 0")), 0},

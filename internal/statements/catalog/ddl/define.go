@@ -173,10 +173,21 @@ func compileOverColumns(table *schema.Table, expression sql.Expression, clause s
 
 func requireDeterministic(table *schema.Table, expression sql.Expression, clause string) error {
 	program, err := compileOverColumns(table, expression, clause)
-	if err == nil && !program.IsDeterministic() {
+	if err == nil && (!program.IsDeterministic() || callsRevision(expression)) {
 		return errcode.New(errcode.BadArguments, "%s: the expression %s is not deterministic", clause, sql.FormatExpression(expression))
 	}
 	return err
+}
+
+// callsRevision reports whether expression calls revision(), which depends on the build. The compiler treats it as
+// deterministic, because stored definitions and their block IDs depend on that.
+func callsRevision(expression sql.Expression) (found bool) {
+	sql.Walk(expression, func(node sql.Expression) bool {
+		call, isCall := node.(*sql.Function)
+		found = found || isCall && strings.EqualFold(call.Name, "revision")
+		return !found
+	})
+	return found
 }
 
 // defineSortKey sets the sort key. An element that is not a column becomes a hidden materialized column.
