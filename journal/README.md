@@ -145,7 +145,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-51](WRONG-51.md): clickhouse-connect takes a response that is cut in its headers for an empty result (open)
 - [WRONG-52](WRONG-52.md): Full disks ended the window of a large insert
 - [WRONG-53](WRONG-53.md): An outage of the source ended the window of INSERT ... SELECT (partly open)
-- [WRONG-54](WRONG-54.md): A query read one table at two positions (partly open)
+- [WRONG-54](WRONG-54.md): A query read one table at two positions
 - [WRONG-55](WRONG-55.md): sum(cost / 1000 * 1.19) was 0
 - [WRONG-56](WRONG-56.md): An automatic retry of a load undid a drop
 - [WRONG-57](WRONG-57.md): A forced load doubled a retry after an assumed loss

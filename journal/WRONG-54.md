@@ -18,8 +18,12 @@
 the references are counted. The files of such a snapshot stay on disk until the statement ends. The loss of the pinned replica fails the query if the others have
 merged a later insert into the pinned rows, or dropped some. Other queries are unchanged. The fragment has new fields, in peer protocol 5.
 
-`clusterAllReplicas` and `read_scope = 'replica'` address nodes, so they pin one state of each node, which can differ from that of its shard in the same statement.
-`TestExpectedFailureNodeAndShardReferencesSeeDifferentStates` shows that. No fix of it was tried.
+**Reads by node.** `clusterAllReplicas` and `read_scope = 'replica'` pin one state of each node. At first that was independent of the pin of its shard. Now a node without a pin
+takes that of its shard, and a shard without one takes that of its nodes. If those have shown different states, none matches them all, and the query gets code 369.
+A statement without a read by shard still shows each replica's own state.
+
+Beside four inserting clients, a comparison of the two counts was wrong in 236 and 232 of 300 queries on 2fafad6, and in none now. With the shard read first, none was refused.
+With the nodes read first, 60 and 53 of 300 got code 369 in two runs. `TestNodeAndShardReferencesSeeOneState` and `TestNodeAndShardReferencesFailWithoutEqualState` fail without this change.
 
 **Tests.** `TestTableNamedTwiceIsReadAtOnePosition` on real processes, and `TestReferencesSeeOneState`, fail without the pins. `shared_state_test.go` also covers failover and the end of
 a lease, and `TestRowDigestIdentifiesRowsOnEveryReplica` the digest.

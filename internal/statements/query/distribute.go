@@ -163,19 +163,21 @@ func (d *distribution) listTargets() ([]*target, error) {
 	}
 	var targets []*target
 	for index, replicas := range shards {
-		switch {
+		switch shardName := fmt.Sprintf("shard %d", index+1); {
 		case source.Scope == plan.OneReplicaPerShard:
-			targets = append(targets, d.newTarget(fmt.Sprintf("shard %d", index+1), d.orderReplicas(replicas)...))
+			targets = append(targets, d.newTarget(shardName, shardName, d.orderReplicas(replicas)...))
 		case source.Scope == plan.AllReplicas:
 			for _, node := range replicas {
-				targets = append(targets, d.newTarget("node "+node.Name, node.Name))
+				targets = append(targets, d.newTarget(formatNodeTarget(node.Name), shardName, node.Name))
 			}
 		case d.node.Shard == index+1:
-			targets = append(targets, d.newTarget("node "+d.node.Name, d.node.Name))
+			targets = append(targets, d.newTarget(formatNodeTarget(d.node.Name), shardName, d.node.Name))
 		}
 	}
 	return targets, nil
 }
+
+func formatNodeTarget(nodeName string) string { return "node " + nodeName }
 
 // orderReplicas starts at the replica with the index of this node. That is this node for its own shard, and
 // spreads the coordinators evenly while each keeps using the same warm caches. Suspected nodes come last.

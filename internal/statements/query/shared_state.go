@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -22,11 +23,17 @@ type snapshotState struct {
 	Index, RowDigest, TableVersion uint64
 }
 
+func (s *snapshotState) hasEqualRows(other *snapshotState) bool {
+	return s.RowDigest == other.RowDigest && s.TableVersion == other.TableVersion
+}
+
 // pinnedState is what a statement has consumed of one target. It is zero if that is nothing.
 type pinnedState struct {
 	nodeName string
 	state    *snapshotState
 	lease    *lease
+	// isFromShard says that the target is a node that no earlier reference has read by name, so it can still be skipped.
+	isFromShard bool
 	// skipCause, instead of the other fields, says why skip_unavailable_shards has omitted the target.
 	skipCause error
 }
@@ -60,16 +67,43 @@ func (t *target) loadPin(nodeNames []string) []string {
 		return nodeNames
 	}
 	t.mutex.Lock()
-	t.pin = t.sharedReads.pins[t.name]
+	pin, err := t.findPin(nodeNames)
 	t.mutex.Unlock()
-	if t.pin.skipCause != nil {
-		t.failures = append(t.failures, t.pin.skipCause)
+	t.pin = pin
+	if err := cmp.Or(err, pin.skipCause); err != nil {
+		t.failures = append(t.failures, err)
 		return nil
 	}
 	if index := slices.Index(nodeNames, t.pin.nodeName); index > 0 {
 		return slices.Concat(nodeNames[index:index+1], nodeNames[:index], nodeNames[index+1:])
 	}
 	return nodeNames
+}
+
+// findPin returns the pin of t. Without one, a node takes that of its shard, and a shard that of the first of nodeNames that
+// has a state. It fails if those nodes have shown different states. The caller holds t.mutex.
+func (t *target) findPin(nodeNames []string) (pinnedState, error) {
+	pins := t.sharedReads.pins
+	pin, isPinned := pins[t.name]
+	if isPinned {
+		return pin, nil
+	}
+	if t.name != t.shardName {
+		pin = pins[t.shardName]
+		pin.isFromShard = true
+		return pin, nil
+	}
+	for _, nodeName := range nodeNames {
+		switch nodePin := pins[formatNodeTarget(nodeName)]; {
+		case nodePin.state == nil:
+		case pin.state == nil:
+			pin = nodePin
+		case !pin.state.hasEqualRows(nodePin.state):
+			return pin, errcode.New(errcode.AllReplicasAreStale,
+				"an earlier reference to the table has read different states on %s and %s; retry the query", pin.nodeName, nodeName)
+		}
+	}
+	return pin, nil
 }
 
 // storePin records pin for later reads, and releases the lease that it replaces.
@@ -120,7 +154,7 @@ func (r *fragmentRun) openSnapshot(ctx context.Context) (*part.Snapshot, error) 
 func (r *fragmentRun) recordState(snapshot *part.Snapshot) error {
 	actual := &snapshotState{Index: snapshot.Index, RowDigest: snapshot.RowDigest, TableVersion: snapshot.Table.Version}
 	expected := r.fragment.ExpectedState
-	if expected != nil && (actual.RowDigest != expected.RowDigest || actual.TableVersion != expected.TableVersion) {
+	if expected != nil && !actual.hasEqualRows(expected) {
 		return errcode.New(errcode.AllReplicasAreStale,
 			"the replica cannot reproduce the state at index %d, which an earlier reference to the table has read; retry the query", expected.Index)
 	}

@@ -224,15 +224,44 @@ func TestLeaseExpiresWithoutRenewal(t *testing.T) {
 	c.checkQueryResult(twoSumsQuery, twoSumsResult, false)
 }
 
-// It is correct for both references to see one state of each shard. The test requires the different counts of the known issue.
-func TestExpectedFailureNodeAndShardReferencesSeeDifferentStates(t *testing.T) {
+const (
+	shardCountQuery   = "(SELECT count() FROM cluster('default', default, ids))"
+	replicaCountQuery = "(SELECT count() FROM clusterAllReplicas('default', default, ids))"
+)
+
+func TestNodeAndShardReferencesSeeOneState(t *testing.T) {
 	c := startPairCluster(t)
-	const allReplicas = "SELECT (SELECT count() FROM ids), (SELECT count() FROM clusterAllReplicas('default', default, ids))"
-	const replicaScope = "SELECT (SELECT count() FROM ids) > 0, (SELECT count() FROM cluster('default', default, ids)) SETTINGS read_scope = 'replica'"
-	c.checkQueryResult(allReplicas, "40000\t120000\n", false)
-	c.checkQueryResult(replicaScope, "1\t40000\n", false)
-	c.dropPartitionAfterFirstSnapshot()
-	c.checkQueryResult(allReplicas, "40000\t106666\n", false)
-	c.dropPartitionAfterFirstSnapshot()
-	c.checkQueryResult(replicaScope, "1\t33333\n", false)
+	delays := &c.nodes["s1r1"].executor.timing // A hedged attempt would consume the first snapshot of another node.
+	delays.unresponsiveDelay, delays.stallDelay = time.Hour, time.Hour
+	for text, expected := range map[string]string{
+		"SELECT " + shardCountQuery + ", " + replicaCountQuery:                                      "40000\t120000\n",
+		"SELECT " + replicaCountQuery + ", " + shardCountQuery:                                      "120000\t40000\n",
+		replicaCountQuery + " UNION ALL " + shardCountQuery + " UNION ALL " + replicaCountQuery:     "120000\n40000\n120000\n",
+		"SELECT (SELECT count() FROM ids), " + shardCountQuery + " SETTINGS read_scope = 'replica'": "20000\t40000\n",
+		"SELECT count(), " + shardCountQuery + " FROM ids SETTINGS read_scope = 'replica'":          "20000\t40000\n",
+	} {
+		c.dropPartitionAfterFirstSnapshot()
+		c.checkQueryResult(text, expected, false)
+		c.checkReleased()
+	}
+}
+
+func TestNodeAndShardReferencesFailWithoutEqualState(t *testing.T) {
+	c := startPairCluster(t)
+	c.nodes["s2r3"].setIntercept(dropFirstPartition)
+	for _, columns := range []string{shardCountQuery + ", " + replicaCountQuery, replicaCountQuery + ", " + shardCountQuery} {
+		_, _, err := c.nodes["s1r1"].runFormatted("SELECT "+columns, "TSV")
+		checkError(t, err, errcode.AllReplicasAreStale, "an earlier reference")
+	}
+	// Without a read by shard, each node shows its own state.
+	const differingCounts = "SELECT uniqExact(rows) FROM (SELECT count() AS rows FROM clusterAllReplicas('default', default, ids) GROUP BY hostName())"
+	c.checkQueryResult(differingCounts+" UNION ALL "+differingCounts, "2\n2\n", false)
+}
+
+func TestNodeReferenceBesideShardReferenceSkipsUnavailableNode(t *testing.T) {
+	c := startPairCluster(t)
+	c.network.Servers["s2r1"].Close()
+	const setting = " SETTINGS skip_unavailable_shards = 1"
+	c.checkQueryResult("SELECT "+shardCountQuery+", "+replicaCountQuery+setting, "40000\t100000\n", true)
+	c.checkQueryResult("SELECT "+replicaCountQuery+", "+shardCountQuery+setting, "100000\t40000\n", true)
 }

@@ -77,6 +77,7 @@ type candidate struct {
 type target struct {
 	*distribution
 	name        string
+	shardName   string      // The name of the target that reads the same shard on any replica. It can equal name.
 	encodedData []byte      // The blocks of fragment.Data. A distribution, which lasts as long as its statement, must not retain them.
 	candidates  []candidate // Not yet tried, in order.
 	pin         pinnedState // Of the earlier reads of the statement. It is not modified.
@@ -97,8 +98,8 @@ type target struct {
 	consumer      operator.Consumer
 }
 
-func (d *distribution) newTarget(name string, nodeNames ...string) *target {
-	t := &target{distribution: d, name: name}
+func (d *distribution) newTarget(name, shardName string, nodeNames ...string) *target {
+	t := &target{distribution: d, name: name, shardName: shardName}
 	t.delivered.reservations = [...]*operator.Reservation{d.trackedMemory.NewReservation(), d.allTrackedMemory.NewReservation()}
 	nodeNames = t.loadPin(nodeNames)
 	for _, isFallback := range []bool{false, true} {
@@ -276,7 +277,7 @@ func isReplicaFailure(err error) bool {
 // still be marked stale. At least one target must answer, and so must one that an earlier reference to the table has read.
 func (t *target) trySkip() bool {
 	options := &t.session.Settings
-	isForbidden := t.fragment.Source.Table != nil && options.GetStaleReads() == settings.StaleReadsNever || t.pin.state != nil
+	isForbidden := t.fragment.Source.Table != nil && options.GetStaleReads() == settings.StaleReadsNever || t.pin.state != nil && !t.pin.isFromShard
 	if !options.SkipUnavailableShards || isForbidden || !t.delivered.isEmpty() || t.skippedCount.Add(1) == t.targetCount || t.markStale() != nil {
 		return false
 	}
