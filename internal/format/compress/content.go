@@ -72,7 +72,8 @@ func (r *contentReader) openDecoder() (err error) {
 		r.decoder = streams
 		streams.current, err = zlib.NewReader(r.source)
 	case "lz4":
-		r.decoder, err = lz4.NewReader(r.source), r.window.growTo(getLZ4BufferBytes(r.source))
+		frames := &lz4Frames{source: r.source, window: &r.window}
+		r.decoder, err = lz4.NewReader(frames), frames.peekFrameHeader()
 	case "br":
 		r.decoder = &brotliStreams{source: r.source, window: &r.window}
 	default:
@@ -104,9 +105,6 @@ func (r *contentReader) Read(destination []byte) (int, error) {
 	length, err := r.decoder.Read(destination)
 	if limitErr := r.limit.add(length); limitErr != nil {
 		length, err = 0, limitErr
-	}
-	if err == nil && r.encoding == "lz4" { // A later frame can have larger blocks than the first.
-		err = r.window.growTo(min(r.limit.totalBytes, maxLZ4BufferBytes))
 	}
 	if err != nil && err != io.EOF { //nolint:errorlint // io.EOF is never wrapped.
 		err = readerror.Wrap(err, "decompress the "+r.encoding+" body")

@@ -2,15 +2,17 @@ package compress
 
 import (
 	"bufio"
+	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/andybalholm/brotli"
 	"github.com/klauspost/compress/zstd"
 )
 
-// maxLZ4BufferBytes holds the largest block of an LZ4 frame, before and after decompression.
-const maxLZ4BufferBytes = 8 << 20
+// maxLZ4BufferBytes holds the largest block of an LZ4 frame, before and after decompression. Legacy frames have blocks of 8 MiB.
+const maxLZ4BufferBytes = 16 << 20
 
 // windowReservation covers the largest window of a body, because a decoder keeps its buffer between streams.
 type windowReservation struct {
@@ -29,36 +31,85 @@ func (w *windowReservation) growTo(sizeBytes int64) error {
 	return nil
 }
 
-// getLZ4BufferBytes returns twice the block size of the frame that starts source, or the maximum for other kinds of frame.
-func getLZ4BufferBytes(source *bufio.Reader) int64 {
-	header, err := source.Peek(6)
-	if err != nil || string(header[:4]) != "\x04\x22\x4d\x18" {
-		return 2 * maxLZ4BufferBytes // Legacy frames have blocks of 8 MiB.
-	}
-	return 2 << (8 + 2*(header[5]>>4&7))
-}
-
-// zstdFrames passes on the frames of RFC 8878, and reserves the window of each before the decoder reads its header.
-type zstdFrames struct {
-	source         *bufio.Reader
-	window         *windowReservation
-	header         zstd.Header
+// frameCursor divides a stream of frames at the header of each frame and block.
+type frameCursor struct {
 	expectsBlock   bool
 	remainingBytes int // Until the next header of a frame or block.
 }
 
-func (z *zstdFrames) Read(destination []byte) (int, error) {
-	if z.remainingBytes == 0 {
-		peekHeader := z.peekFrameHeader
-		if z.expectsBlock {
-			peekHeader = z.peekBlockHeader
+// readSection reads up to the next header. At a header it first calls one of the two functions, which update c.
+func (c *frameCursor) readSection(source io.Reader, destination []byte, peekFrameHeader, peekBlockHeader func() error) (int, error) {
+	if c.remainingBytes == 0 {
+		peekHeader := peekFrameHeader
+		if c.expectsBlock {
+			peekHeader = peekBlockHeader
 		}
 		if err := peekHeader(); err != nil {
 			return 0, err
 		}
 	}
-	length, err := z.source.Read(destination[:min(len(destination), z.remainingBytes)])
-	z.remainingBytes -= length
+	length, err := source.Read(destination[:min(len(destination), c.remainingBytes)])
+	c.remainingBytes -= length
+	return length, err
+}
+
+// The bits of the FLG byte of an LZ4 frame that add a field.
+const lz4DictionaryIDBit, lz4ContentChecksumBit, lz4ContentSizeBit, lz4BlockChecksumBit = 0, 2, 3, 4
+
+// lz4Frames passes on LZ4 frames, and reserves twice the block size of each before the decoder reads its header.
+// The decoder detects truncated and invalid frames.
+type lz4Frames struct {
+	frameCursor
+	source *bufio.Reader
+	window *windowReservation
+	flags  byte
+}
+
+func (l *lz4Frames) Read(destination []byte) (int, error) {
+	return l.readSection(l.source, destination, l.peekFrameHeader, l.peekBlockHeader)
+}
+
+func (l *lz4Frames) getFlag(bitIndex int) int { return int(l.flags >> bitIndex & 1) }
+
+func (l *lz4Frames) peekFrameHeader() error {
+	const minHeaderBytes = 7
+	header, err := l.source.Peek(minHeaderBytes)
+	if len(header) == 0 || err != nil && err != io.EOF {
+		return err
+	}
+	if err != nil || string(header[:4]) != "\x04\x22\x4d\x18" { // Other kinds of frame are not parsed, so the maximum covers the rest of the body.
+		l.remainingBytes = math.MaxInt
+		return l.window.growTo(maxLZ4BufferBytes)
+	}
+	l.flags, l.expectsBlock = header[4], true
+	l.remainingBytes = minHeaderBytes + 8*l.getFlag(lz4ContentSizeBit) + 4*l.getFlag(lz4DictionaryIDBit)
+	return l.window.growTo(2 << (8 + 2*(header[5]>>4&7)))
+}
+
+func (l *lz4Frames) peekBlockHeader() error {
+	const wordBytes = 4
+	header, err := l.source.Peek(wordBytes)
+	if err != nil {
+		return rejectEOF(err)
+	}
+	if size := binary.LittleEndian.Uint32(header); size != 0 { // The highest bit marks a block without compression.
+		l.remainingBytes = wordBytes + int(size&math.MaxInt32) + wordBytes*l.getFlag(lz4BlockChecksumBit)
+	} else {
+		l.remainingBytes, l.expectsBlock = wordBytes+wordBytes*l.getFlag(lz4ContentChecksumBit), false
+	}
+	return nil
+}
+
+// zstdFrames passes on the frames of RFC 8878, and reserves the window of each before the decoder reads its header.
+type zstdFrames struct {
+	frameCursor
+	source *bufio.Reader
+	window *windowReservation
+	header zstd.Header
+}
+
+func (z *zstdFrames) Read(destination []byte) (int, error) {
+	length, err := z.readSection(z.source, destination, z.peekFrameHeader, z.peekBlockHeader)
 	return length, rejectEOF(err)
 }
 
