@@ -18,7 +18,8 @@ Until its window ends, a record of 9e569eb matches what it matched there.
 - The name of a skipped column was hashed for each row. Four requests with a name of 2 MiB blocked a node's inserts for over 30 s.
   A name of 64 bytes or more is now replaced by its hash, once for a header (`TestLongSkippedNameIsNotEncodedForEachRow`).
 - The encoding of a skipped JSON array of 60 MiB took a node to 735 MiB. Its elements are now hashed every 64 KiB, and one run peaked at 155 MiB (`TestLongSkippedArrayHasShortDistinctEncoding`).
-  A long skipped string or object is still copied, and that copy is not charged to the insert.
+  A long skipped string or object is still copied, because its encoding must not change. The insert is charged twice the longest encoding of a row in each batch
+  (`TestCopiesOfLongSkippedValueAreReserved`). That charge does not move the end of a batch, but a node with little memory refuses such a row earlier.
 - A skipped number, boolean or NULL had another encoding in JSON than in CSV and TSV, which doubled a retry in the other format. They now have the same.
   An unquoted empty CSV field still differs from an empty string, as it does in a `String` column. Equating them would discard an insert that differs only there.
   So its retry in TSV is doubled: `TestExpectedFailureEmptySkippedFieldDoublesRetryInTSV`.

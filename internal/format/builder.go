@@ -146,7 +146,13 @@ type batchBuilder struct {
 }
 
 func (b *batchBuilder) reserveBytes(sizeBytes int) error {
-	if b.reservedBytes += sizeBytes; b.reserveErr == nil {
+	b.reservedBytes += sizeBytes
+	return b.reserveScratchBytes(sizeBytes)
+}
+
+// reserveScratchBytes is reserveBytes for memory that must not affect where the batch ends.
+func (b *batchBuilder) reserveScratchBytes(sizeBytes int) error {
+	if b.reserveErr == nil {
 		b.reserveErr = b.options.reserveBytes(sizeBytes)
 	}
 	return b.reserveErr
@@ -354,6 +360,7 @@ func (b *batchBuilder) finishBatch() *Batch {
 	}
 	batch.Block = &column.Block{RowCount: b.rowCount, Vectors: slices.Clone(batch.pooledVectors)}
 	b.rowCount, b.rowCapacity, b.reservedBytes = 0, 0, 0
+	b.skipped = skippedValues{reserve: b.skipped.reserve} // The charge for its buffers ends with the batch.
 	return batch
 }
 

@@ -69,7 +69,9 @@ type rowReader struct {
 }
 
 func newRowReader(formatName string, isText bool, source io.Reader, options ReaderOptions) *rowReader {
-	return &rowReader{formatName: formatName, isText: isText, source: source, builder: batchBuilder{options: options}}
+	r := &rowReader{formatName: formatName, isText: isText, source: source, builder: batchBuilder{options: options}}
+	r.builder.skipped.reserve = r.builder.reserveScratchBytes
+	return r
 }
 
 func (r *rowReader) Read() (*Batch, error) {

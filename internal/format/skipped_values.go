@@ -23,12 +23,22 @@ const stringTag, literalTag, hashTag = '"', '=', '#'
 type skippedValues struct {
 	data, scratch []byte
 	members       []encodedMember // Of the row, and then of each open object.
+	// reserve charges the current batch, whose read fails after a refusal.
+	reserve       func(sizeBytes int) error
+	reservedBytes int
 }
 
 // encodedMember has offsets in skippedValues.data.
 type encodedMember struct{ start, nameEnd, end int }
 
+// appendText first reserves the resulting data, and as much for scratch. After a refusal it appends nothing.
 func (s *skippedValues) appendText(tag byte, text []byte) {
+	if sizeBytes := 2 * (len(s.data) + len(text)); sizeBytes > s.reservedBytes {
+		if s.reserve(sizeBytes-s.reservedBytes) != nil {
+			return
+		}
+		s.reservedBytes = sizeBytes
+	}
 	s.data = append(binary.AppendUvarint(append(s.data, tag), uint64(len(text))), text...)
 }
 

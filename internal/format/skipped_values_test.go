@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -51,5 +52,35 @@ func TestLongSkippedArrayHasShortDistinctEncoding(t *testing.T) {
 	}
 	if encodeArray("1", ",0", ",0") == expected || encodeArray("0", ",0", ",1") == expected {
 		t.Error("two arrays have the same encoding")
+	}
+}
+
+func TestCopiesOfLongSkippedValueAreReserved(t *testing.T) {
+	value := strings.Repeat("x", 1<<20)
+	for index, test := range []struct{ formatName, header, row string }{
+		{"CSVWithNames", "a,u\n", "1," + value + "\n"},
+		{"TSVWithNames", "a\tu\n", "1\t" + value + "\n"},
+		{"JSONEachRow", "", `{"a":1,"v":1,"u":"` + value + `"}`},
+		{"JSONEachRow", "", `{"a":1,"u":{` + strings.Repeat(`"k":"`+value[:1<<10]+`",`, 1<<10) + `"j":1}}`},
+	} {
+		for _, limitBytes := range []int{2 * len(value), 3 * len(value)} {
+			reservedBytes := 0
+			reader, err := NewReader(test.formatName, strings.NewReader(test.header+test.row+test.row), ReaderOptions{
+				Fields: []column.Field{{Name: "a", Type: column.UInt8}}, SkipUnknownFields: true, RecordSkippedValues: func([]byte) {},
+				Reserve: func(sizeBytes int) error {
+					if reservedBytes+sizeBytes > limitBytes {
+						return errcode.New(errcode.TooManySimultaneousQueries, "no memory for %d bytes", sizeBytes)
+					}
+					reservedBytes += sizeBytes
+					return nil
+				},
+			})
+			require.NoError(t, err)
+			if _, err = reader.Read(); limitBytes > 2*len(value) {
+				require.NoError(t, err)
+			} else if !errcode.Is(err, errcode.TooManySimultaneousQueries) {
+				t.Errorf("case %d: error %v with a limit of %d bytes, expected a retryable refusal", index, err, limitBytes)
+			}
+		}
 	}
 }
