@@ -36,7 +36,7 @@ func nameMapEntries(t, target *column.Type) (_ *column.Type, ok bool) {
 			return nil, false
 		}
 		if t.Kind == column.KindMap && hasValueBeforeKey(targetEntry) {
-			result.Kind, entry.FieldNames = column.KindArray, []string{"key", "value"}
+			result.Kind, entry.FieldNames = column.KindArray, []string{targetEntry.FieldNames[1], targetEntry.FieldNames[0]}
 		}
 		entry, ok = nameMapEntries(entry, targetEntry)
 		if result.Elements = []*column.Type{entry}; ok && result.Kind == column.KindMap {

@@ -93,7 +93,9 @@ func TestParquetMapEntriesMatchByName(t *testing.T) {
 		{"map('k', 'v')", "Array(Tuple(key String, value String))", "[('k','v')]"},
 		{"map('k', 'v')", "Array(Tuple(name String, text String))", "[('k','v')]"},
 		{"CAST([('k', 'v')] AS Array(Tuple(key String, value String)))", "Map(String, String)", "{'k':'v'}"},
-		{"map('k', 'v')", "Array(Tuple(Value String, Key String))", ""},
+		{"map('k', 'v')", "Array(Tuple(Value String, Key String))", "[('v','k')]"},
+		{"map('k', CAST(NULL AS Nullable(UInt8)))", "Array(Tuple(values UInt8, keys String))", "[(0,'k')]"},
+		{"map('a', map('k', 'v'))", "Array(Tuple(VALUE " + reversed + ", KEY String))", "[([('v','k')],'a')]"},
 		{"CAST([('v', 'k')] AS " + reversed + ")", "Map(String, String)", ""},
 	} {
 		name := fmt.Sprint("t", index)
