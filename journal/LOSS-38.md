@@ -27,3 +27,8 @@ A further test found that the numbers which [WRONG-14](WRONG-14.md) corrected, s
 
 **Open sibling.** Without that scan, `ADD COLUMN x Enum8('a' = 1) DEFAULT n` is also accepted beside a row whose `n` is 2. Reads of `x` and exports then fail:
 `TestExpectedFailureAddedDefaultFailsForOlderRow`.
+ClickHouse 26.7 accepts that statement too, and fails the read.
+
+**A failed attempt** refused each added default whose expression can fail. It refused `price * quantity` of a decimal, `toUInt8(text)` and `intDiv(10, n)` on a table
+whose rows were all valid. It still accepted the `Enum8`, which fails in the conversion; covering that would refuse more. Whether a default fails depends on the rows,
+so no check of the definition alone is exact.

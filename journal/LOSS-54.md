@@ -23,6 +23,8 @@ Until its window ends, a record of 9e569eb matches what it matched there.
 - A skipped number, boolean or NULL had another encoding in JSON than in CSV and TSV, which doubled a retry in the other format. They now have the same.
   An unquoted empty CSV field still differs from an empty string, as it does in a `String` column. Equating them would discard an insert that differs only there.
   So its retry in TSV is doubled: `TestExpectedFailureEmptySkippedFieldDoublesRetryInTSV`.
+  A build that equated them stored one row for the CSV inserts `1,` and `1,""`. No other encoding helps: TSV has one empty field for both, and equality of block IDs is
+  transitive, so a field that matched both would equate them.
 
 **Test.** `TestValuesOfSkippedFieldsIdentifyInsert` fails in all three cases on ae6e74a.
 `TestValuesOfSkippedBinaryColumnsIdentifyInsert` covers the binary formats, and `TestExpectedFailuresOfUndecodableParquetColumn` the limit.

@@ -18,3 +18,6 @@ The cost is that they do so in new tables too.
 
 **Tests.** `internal/statements/query/testdata/planning.txt` and `TestQueryPlans` for the answers. `TestStoredExpressionsKeepValuesOfFormat2` and
 `TestCreateStatementKeepsMeaningOfStoredNullSafeEquality` for saved rows.
+
+**A failed attempt** gave arithmetic on a decimal and an integer the precision of the decimal. `999.99::Decimal(5, 2) * 2000` then had ClickHouse's type, but its
+`Native` export got code 117, even for a `Decimal(18, 2)` column. With the precision of the storage it loads. The value is 1999980 with both types.
