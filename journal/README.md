@@ -179,7 +179,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-87](WRONG-87.md): The load of a backup used up the count window of live inserts (partly open)
 - [WRONG-88](WRONG-88.md): After --from-parts, the retry of a reloaded insert was doubled (partly open)
 - [WRONG-89](WRONG-89.md): A load doubled the retry of the second of two equal inserts from before the upgrade
-- [WRONG-90](WRONG-90.md): Two backups double an insert from before the upgrade (open)
+- [WRONG-90](WRONG-90.md): Two backups doubled an insert from before the upgrade
 - [WRONG-92](WRONG-92.md): revision() was accepted as deterministic
 
 ### Crashes and failed guards

@@ -159,6 +159,9 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 		blocks[index].SourceSeconds = batch.SourceSeconds[batch.Blocks[index]]
 		blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
 		blocks[index].OriginRule = r.getOriginRule(sources)
+		if blocks[index].Keys.OriginID == 0 && blocks[index].HasContentID() {
+			blocks[index].SourcePartition = sources[0].Partition
+		}
 	}
 	outcomes := r.shards.Insert(ctx, shard.InsertRequest{
 		Table: r.table, Shard: r.shard, Blocks: blocks, IsVersionExact: r.isVersionExact, PartitionIDs: partitionIDs,

@@ -66,6 +66,8 @@ type Block struct {
 	StatementID schema.BlockID `cbor:"25,keyasint,omitzero"`
 	// SourceSeconds, if not 0, is an upper bound of the InsertClock.Seconds at which a client sent a replayed block.
 	SourceSeconds uint32 `cbor:"44,keyasint,omitempty"`
+	// SourcePartition has the rows of a renumbered block without an origin ID, whose generation differs by partition.
+	SourcePartition string `cbor:"60,keyasint,omitempty"`
 	// ExpiredVersion, if not 0, is a table version by which the TTL had dropped the rows of a reloaded block.
 	ExpiredVersion uint64 `cbor:"43,keyasint,omitempty"`
 	// TokenID, if not zero, limits a lookup to the inserts of which an attempt had that insert_fallback_token.
@@ -253,7 +255,7 @@ func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pendin
 		verdict.OriginID = written.Keys.OriginID
 	}
 	switch {
-	case len(saved) == 0 && hasRenumberedCopy(block, writes):
+	case len(saved) < max(int(written.PartitionCount), 1) && hasRenumberedCopy(block, writes), len(saved) == 0 && mayHaveOtherAttempt(block, writes):
 		return Verdict{Kind: ConflictBlock}, nil
 	case len(saved) == 0 && (m.mayContinueRetries(block, indexed, writes, now) || m.mayRepeatReloadedRows(block, indexed, writes, now)):
 		return Verdict{Kind: AmbiguousBlock}, nil

@@ -116,19 +116,30 @@ func TestExpectedFailureReloadedInsertTakesWindowOfEqualOne(t *testing.T) {
 	}
 }
 
-// The two backups have two attempts of one insert without an origin, so it is correct to load only one.
-func TestExpectedFailureTwoBackupsDoubleRenumberedInsert(t *testing.T) {
-	const firstAttemptID, retryAttemptID = 1 << 20, 2 << 20
+func TestRenumberedBlockConflictsWithOtherAttempt(t *testing.T) {
+	const firstAttemptID, otherAttemptID = 1 << 20, 2 << 20
 	state, loaded := manifest.New(), createTokenlessEntry(0)
 	writes := applyAtSeconds(state, 100, createTokenlessEntry(7))
 	block := manifest.Block{BlockIdentity: loaded.Insert.Blocks[0].BlockIdentity, IsReloaded: true, OriginRule: manifest.KeepBothOrigins}
-	block.Generation = manifest.RenumberGeneration(0, firstAttemptID)
+	block.Generation, block.PartitionSetHash = manifest.RenumberGeneration(0, firstAttemptID), 1
 	loaded.Insert.Blocks[0].BlockIdentity, loaded.Insert.Blocks[0].BlockOrigin = block.BlockIdentity, block.GetOrigin()
 	writes = append(writes, applyAtSeconds(state, 101, loaded)...)
-	for attemptID, expected := range map[uint64]manifest.VerdictKind{firstAttemptID: manifest.DuplicateBlock, retryAttemptID: manifest.NewBlock} {
-		block.Generation = manifest.RenumberGeneration(0, attemptID)
-		if verdict, _ := state.Deduplicate(block, writes, nil); verdict.Kind != expected {
-			t.Errorf("attempt %x: verdict %+v, expected kind %d", attemptID, verdict, expected)
+	for name, test := range map[string]struct {
+		attemptID                    uint64
+		generation, partitionSetHash uint32
+		partition                    string
+		expected                     manifest.VerdictKind
+	}{
+		"same attempt":     {firstAttemptID, 0, 1, "a", manifest.DuplicateBlock},
+		"other attempt":    {otherAttemptID, 0, 1, "a", manifest.ConflictBlock},
+		"moved attempt":    {otherAttemptID, 0, 2, "b", manifest.ConflictBlock},
+		"absent partition": {otherAttemptID, 0, 1, "b", manifest.NewBlock},
+		"other generation": {otherAttemptID, 1, 1, "a", manifest.NewBlock},
+	} {
+		block.Generation = manifest.RenumberGeneration(test.generation, test.attemptID)
+		block.PartitionSetHash, block.SourcePartition = test.partitionSetHash, test.partition
+		if verdict, _ := state.Deduplicate(block, writes, nil); verdict.Kind != test.expected {
+			t.Errorf("%s: verdict %+v, expected kind %d", name, verdict, test.expected)
 		}
 	}
 }

@@ -28,7 +28,21 @@ func (b Block) HasContentID() bool {
 
 // hasRenumberedCopy reports whether one of writes can hold the rows of a reloaded block under another generation.
 func hasRenumberedCopy(block Block, writes []BlockWrite) bool {
-	return block.IsReloaded && block.Keys.OriginID == 0 && !block.isRenumbered() && slices.ContainsFunc(writes, func(write BlockWrite) bool {
-		return write.isRenumbered() && write.Keys.OriginID == 0 && (write.Generation^block.Generation)&originalGenerationMask == 0
+	return block.IsReloaded && !block.isRenumbered() && slices.ContainsFunc(writes, func(write BlockWrite) bool {
+		return write.isRenumbered() && write.hasOriginalGenerationOf(block.BlockIdentity)
 	})
+}
+
+// mayHaveOtherAttempt reports whether one of writes can hold the rows of a renumbered block without an origin ID. The attempts
+// of such an insert share only their original generation, which a distinct equal insert can have too.
+func mayHaveOtherAttempt(block Block, writes []BlockWrite) bool {
+	return block.isRenumbered() && block.SourcePartition != "" && slices.ContainsFunc(writes, func(write BlockWrite) bool {
+		return write.hasOriginalGenerationOf(block.BlockIdentity) &&
+			(slices.Contains(write.Partitions, block.SourcePartition) || block.hasMovedFrom(write.BlockIdentity))
+	})
+}
+
+// hasOriginalGenerationOf reports whether neither has an origin ID, and both can have had one generation before any renumbering.
+func (b BlockIdentity) hasOriginalGenerationOf(other BlockIdentity) bool {
+	return b.Keys.OriginID == 0 && other.Keys.OriginID == 0 && (b.Generation^other.Generation)&originalGenerationMask == 0
 }

@@ -9,8 +9,8 @@ import (
 
 // The range of protocol versions that this build speaks. docs/upgrades.md says when each bound can rise.
 const (
-	minProtocolVersion = 5
-	maxProtocolVersion = 5
+	minProtocolVersion = 6
+	maxProtocolVersion = 6
 )
 
 // ErrRefused is wrapped when the other node runs, but has another protocol version, cluster or node order.
