@@ -7,7 +7,7 @@
 **Fix.** A restore probes the route to its target first, and goes through a follower if only that gets an answer. The deletion uses the relay of the staging, and then the direct link.
 
 The first version left the time of the probe out of the command's age. On a loaded machine, the report of a restore then omitted its own republication, which
-`TestRestoreReportSurvivesLeaderChange` showed once. `TestElapsedTimeOfRestoreIncludesProbe` covers the correction.
+`TestRestoreReportSurvivesLeaderChange` showed once. `TestElapsedTimeOfRestoreIncludesProbe` covers the correction. [OTHER-32](OTHER-32.md) has the other delays.
 
 **Cost.** One more round trip for each restored group, and two probes of 1 s on a link that drops packets. The peer protocol has version 5.
 

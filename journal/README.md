@@ -286,6 +286,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-29](OTHER-29.md): With one cut link, the dry run failed and `status` advised `--assume-lost`
 - [OTHER-30](OTHER-30.md): `status` on a node without etcd reported a lost quorum
 - [OTHER-31](OTHER-31.md): An overlapping RowBinary attempt got a permanent error
+- [OTHER-32](OTHER-32.md): The report of a restore omitted its own republication
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks

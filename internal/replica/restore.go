@@ -37,6 +37,7 @@ type restoreRun struct {
 	*group
 	options   shard.RestoreOptions
 	command   *replication.RestoreCommand
+	commandID uint64
 	startedAt time.Time
 	voided    []inventory.Loss
 	// evidenceRelays maps a replica without a direct link to the one that relays its evidence. Only a dry run has any.
@@ -49,8 +50,8 @@ func (h *Host) handleRestore(ctx context.Context, request *shard.RestoreRequest)
 		return nil, err
 	}
 	r := &restoreRun{
-		group: g, options: request.Options, startedAt: time.Now().Add(-request.Elapsed), voided: request.Voided,
-		command: &replication.RestoreCommand{FromParts: request.Options.FromParts, VoidMissing: request.Options.VoidMissing},
+		group: g, options: request.Options, commandID: request.CommandID, startedAt: time.Now().Add(-request.Elapsed), voided: request.Voided,
+		command: &replication.RestoreCommand{FromParts: request.Options.FromParts, VoidMissing: request.Options.VoidMissing, IDs: []uint64{request.CommandID}},
 	}
 	for replica, name := range h.names {
 		if slices.Contains(request.Options.AssumeLost, name) {
@@ -201,11 +202,11 @@ func (r *restoreRun) createResponse(ctx context.Context, progress replication.Re
 	// The replica that has republished the registry need not be the leader any more.
 	evidenceContext, cancel := context.WithTimeout(ctx, blockedTimeout)
 	defer cancel()
-	firstRestore := r.collectEvidence(evidenceContext, evidenceRequest{RestoreAge: time.Since(r.startedAt)}).firstRestore
+	firstRestore := r.collectEvidence(evidenceContext, evidenceRequest{CommandID: r.commandID, RestoreAge: time.Since(r.startedAt)}).firstRestore
 	r.runLocked(func() {
 		state := r.machine.Manifest()
 		report = r.describeDecision(replication.Decision{Source: replication.FromRegistry, Adopted: state.Head.Position})
-		if restore := cmp.Or(firstRestore, r.findRestoreSince(r.startedAt)); restore != nil {
+		if restore := cmp.Or(firstRestore, r.findRestoreSince(r.startedAt, r.commandID)); restore != nil {
 			report = *restore
 		}
 		report.PartCount, report.RowCount = state.CountParts()

@@ -17,12 +17,14 @@ import (
 type epochRestore struct {
 	report       shard.RestoreReport
 	fetchedBytes uint64
+	commandIDs   []uint64
 }
 
-// findRestoreSince returns the report of the last republication, or nil if that precedes start. It runs under the mutex.
-func (g *group) findRestoreSince(start time.Time) *shard.RestoreReport {
+// findRestoreSince returns the report of the last republication, or nil if that precedes the command. It runs under the mutex.
+// start is late by the transit time of the requests, so it applies only to a republication that was decided without commandID.
+func (g *group) findRestoreSince(start time.Time, commandID uint64) *shard.RestoreReport {
 	last := g.lastRestore
-	if last == nil || !last.report.Time.After(start) {
+	if last == nil || !slices.Contains(last.commandIDs, commandID) && !last.report.Time.After(start) {
 		return nil
 	}
 	report := last.report
@@ -84,7 +86,7 @@ func (g *group) recordEpoch(started *replication.EpochReport) {
 	report.PartCount, report.RowCount = g.machine.Manifest().CountParts()
 	g.logger.Warn("restored the registry", "registry_problem", report.RegistryProblem,
 		"adopted_from", report.AdoptedFrom, "parts", report.PartCount, "rows", report.RowCount, "warnings", report.Warnings)
-	g.lastRestore = &epochRestore{report: report, fetchedBytes: g.fetchedBytes.Load()}
+	g.lastRestore = &epochRestore{report: report, fetchedBytes: g.fetchedBytes.Load(), commandIDs: decision.CommandIDs}
 	g.tasks.start(func(context.Context) { h.SaveRestore(report) })
 }
 

@@ -36,8 +36,10 @@ type evidenceRequest struct {
 	// PlannedManifest and IndexNode accompany PlannedRanges. See extractionPlan.
 	PlannedManifest [][]byte
 	IndexNode       string
-	// RestoreAge, if not 0, asks for the replica's last republication of the registry, unless that is older.
+	// RestoreAge, if not 0, asks for the replica's last republication of the registry, unless that is older
+	// and was decided without CommandID.
 	RestoreAge time.Duration
+	CommandID  uint64
 	// RelayTarget, if not empty, names the replica to which the receiver passes the request.
 	RelayTarget string
 }
@@ -72,7 +74,7 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 	}
 	var evidence replicaEvidence
 	g.runLocked(func() {
-		evidence.Report, evidence.Restore = g.machine.GetVoteReport(), g.findRestoreSince(time.Now().Add(-request.RestoreAge))
+		evidence.Report, evidence.Restore = g.machine.GetVoteReport(), g.findRestoreSince(time.Now().Add(-request.RestoreAge), request.CommandID)
 		if request.WithFiles {
 			evidence.Files, evidence.Staged = g.machine.Inventory().ListFiles(), g.machine.Inventory().ListPendingStagedFiles(g.machine.Manifest())
 			// The inventory does not know of a deleted file until a restore checks it, which a dry run must not do.

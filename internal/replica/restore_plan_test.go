@@ -15,6 +15,8 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/peer/peertest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
@@ -129,10 +131,36 @@ func TestDryRunCountsRowsOfHolderWithoutJournal(t *testing.T) {
 	s.Verify(shardtest.ListShares(0))
 }
 
-// The restore cannot finish before a leader has confirmed the catalog, which answers only after the handover.
 func TestRestoreReportSurvivesLeaderChange(t *testing.T) {
 	t.Parallel()
 	s, _ := startWithPeerClient(t, func(*replica.Config) {})
+	checkReportAfterLeaderChange(t, s, func() *shard.Client { return s.Client })
+}
+
+// The proxies forward each request with an Elapsed of 0, as if the whole command so far had been transit time.
+func TestRestoreReportDoesNotDependOnTransitTime(t *testing.T) {
+	t.Parallel()
+	var peers *peer.Client
+	s, _ := startWithPeerClient(t, func(config *replica.Config) { peers = config.PeerClient })
+	checkReportAfterLeaderChange(t, s, func() *shard.Client {
+		proxies := peertest.Start(t, 1)
+		for name, server := range proxies.Servers {
+			shard.SubmitMethod.Handle(server, func(ctx context.Context, request *shard.SubmitRequest) (*replication.Reply, error) {
+				return shard.SubmitMethod.Call(ctx, peers, name, request)
+			})
+			shard.RestoreMethod.Handle(server, func(ctx context.Context, request *shard.RestoreRequest) (*shard.RestoreResponse, error) {
+				request.Elapsed = 0
+				return shard.RestoreMethod.Call(ctx, peers, name, request)
+			})
+		}
+		return shard.NewClient(proxies.Topology, proxies.Clients["s1r1"])
+	})
+}
+
+// The restore cannot finish before a leader has confirmed the catalog, which answers only after the handover.
+// getClient runs after the restart of the replicas.
+func checkReportAfterLeaderChange(t *testing.T, s *shardtest.Shard, getClient func() *shard.Client) {
+	t.Helper()
 	s.Stop(0, 1, 2)
 	blocking, resumeCatalog := context.WithCancel(t.Context())
 	defer resumeCatalog()
@@ -149,9 +177,10 @@ func TestRestoreReportSurvivesLeaderChange(t *testing.T) {
 	}
 	var report *shard.RestoreReport
 	results := make(chan error, 1)
+	client := getClient()
 	go func() {
 		var err error
-		report, err = s.Client.Restore(t.Context(), shardtest.Group, shard.RestoreOptions{FromParts: true})
+		report, err = client.Restore(t.Context(), shardtest.Group, shard.RestoreOptions{FromParts: true})
 		results <- err
 	}()
 	s.Replicas[s.FindLeader()].Host.Drain(t.Context())
@@ -159,5 +188,8 @@ func TestRestoreReportSurvivesLeaderChange(t *testing.T) {
 	require.NoError(t, <-results)
 	if !report.Republished || report.AdoptedFrom != "the part files" {
 		t.Errorf("report %+v, expected a republication from the part files", report)
+	}
+	if next := s.Restore(shard.RestoreOptions{}); next.Republished {
+		t.Errorf("report %+v of the next command, expected no republication", next)
 	}
 }

@@ -32,7 +32,7 @@ func (w *world) converge() {
 	w.convergeCatalog()
 	start, isWritable := w.now, map[*group]bool{}
 	w.waitUntil(start+recoveryTimeout, func(g *group) string {
-		if command := g.chooseFlags(); w.now-start > flagDelay && command != (replication.RestoreCommand{}) {
+		if command := g.chooseFlags(); w.now-start > flagDelay && (command.AssumeLost != 0 || command.FromParts || command.VoidMissing) {
 			g.nodes[g.clients.leader].commandRestore(command)
 			g.callLeader(&replication.Request{}, func(*node, replication.Reply) {})
 		} else if w.isManual {

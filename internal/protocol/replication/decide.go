@@ -46,7 +46,8 @@ type Decision struct {
 	Replica         int // The reporter with the highest position.
 	Adopted         manifest.Position
 	// Start is the first entry of the new epoch.
-	Start manifest.EpochStart
+	Start      manifest.EpochStart
+	CommandIDs []uint64 // The IDs of Evidence.Command.
 }
 
 // reporters classifies the replicas that answered.
@@ -70,6 +71,7 @@ func Decide(evidence Evidence) Decision {
 		return decision
 	}
 	command := cmp.Or(evidence.Command, &RestoreCommand{})
+	decision.CommandIDs = command.IDs
 	replicas := evidence.classifyReporters(decision.Start.Disks)
 	assumedLost := command.AssumeLost &^ replicas.voters
 	hasAllReports := replicas.all|assumedLost == manifest.AllReplicas && replicas.all.Len() >= quorumSize

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -45,6 +46,7 @@ type electionState struct {
 	prepareDoublings    int
 	command             *RestoreCommand
 	isRestoreRequested  bool
+	lastCommandIDs      []uint64 // They stay with the request after the withdrawal of command.
 	isDraining          bool
 	resignedEpoch       manifest.Epoch // A late Append of this epoch names no leader.
 	// Before backoffUntil, a refused pre-vote is repeated after blockedRetryDelay. Each one postpones the campaign of the
@@ -91,6 +93,9 @@ type candidacy struct {
 // itself gives up nothing, and stays until the group has a leader, however late the awaited replica returns.
 func (g *Group) SetRestoreCommand(command *RestoreCommand) {
 	g.election.command = command
+	if command != nil {
+		g.election.lastCommandIDs = command.IDs
+	}
 	if command != nil && g.leadership == nil {
 		g.election.isRestoreRequested = true
 		g.election.blockingReason, g.election.waitingFor, g.election.notBefore = "", 0, 0
@@ -103,7 +108,7 @@ func (g *Group) SetRestoreCommand(command *RestoreCommand) {
 
 func (e *electionState) getCommand() *RestoreCommand {
 	if e.command == nil && e.isRestoreRequested {
-		return &RestoreCommand{}
+		return &RestoreCommand{IDs: e.lastCommandIDs}
 	}
 	return e.command
 }
@@ -117,6 +122,9 @@ func (c *candidacy) mergeCommand(command *RestoreCommand) {
 		merged.AssumeLost |= c.command.AssumeLost
 		merged.FromParts = merged.FromParts || c.command.FromParts
 		merged.VoidMissing = merged.VoidMissing || c.command.VoidMissing
+		merged.IDs = slices.Concat(merged.IDs, c.command.IDs)
+		slices.Sort(merged.IDs)
+		merged.IDs = slices.Compact(merged.IDs)
 	}
 	c.command = &merged
 }

@@ -147,4 +147,6 @@ type RestoreCommand struct {
 	FromParts  bool
 	// VoidMissing lets FromParts adopt disks that have no part file.
 	VoidMissing bool
+	// IDs identifies the commands that were merged into this one. Only their reports depend on it.
+	IDs []uint64
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -150,7 +151,7 @@ func (c *Client) waitForMerges(ctx context.Context, nodeName string, group manif
 // Restore verifies the registry of group, republishes it if it is not current, and waits until the
 // replicas have reconciled. A report can accompany an error.
 func (c *Client) Restore(ctx context.Context, group manifest.GroupID, options RestoreOptions) (*RestoreReport, error) {
-	start, target := time.Now(), ""
+	start, target, commandID := time.Now(), "", rand.Uint64()
 	var voided []inventory.Loss
 	for failureCount := 0; ; {
 		if target == "" {
@@ -159,7 +160,9 @@ func (c *Client) Restore(ctx context.Context, group manifest.GroupID, options Re
 				return nil, c.getError(group, result.refusal)
 			}
 		}
-		response, err := c.callRestore(ctx, target, &RestoreRequest{Table: group.Table, Options: options, Elapsed: time.Since(start), Voided: voided})
+		response, err := c.callRestore(ctx, target, &RestoreRequest{
+			Table: group.Table, Options: options, CommandID: commandID, Elapsed: time.Since(start), Voided: voided,
+		})
 		switch {
 		case errcode.Is(err, errcode.TableIsReadOnly) && time.Since(start) < replicaStartTimeout && wait.Sleep(ctx, pollInterval):
 			target = ""

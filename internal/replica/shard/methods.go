@@ -107,10 +107,11 @@ type RestoreOptions struct {
 
 // RestoreRequest runs a restore at the receiver's replica of Table.
 type RestoreRequest struct {
-	Table   string
-	Options RestoreOptions
-	Elapsed time.Duration    // Since the command began.
-	Voided  []inventory.Loss // From the last redirect.
+	Table     string
+	Options   RestoreOptions
+	CommandID uint64           // Random, and equal in all requests of one command.
+	Elapsed   time.Duration    // Since the command began.
+	Voided    []inventory.Loss // From the last redirect.
 }
 
 // RestoreResponse has a report, or names the replica to ask instead. With Code, the restore is not complete.
