@@ -11,3 +11,7 @@ It must, because that former disk can have held saved inserts.
 **Fix.** The flag also names a replica that the shard waits for, if the newest journal has another disk for it. The conditions for using the flag, the oracle and the product are unchanged.
 
 **Test.** `TestOperatorAssumesReplacedDiskLost` runs the seed, which failed without the change. There is no scripted scenario, so a change of the protocol or the simulator can alter the schedule.
+
+**Cross-check.** That fix trusted the disk IDs in the product's journal, so the flag could hide a needless wait. `confirmReplacedDisk` now fails a schedule unless the simulator
+itself ran the replica on that disk, in the last epoch start of all three replicas or a later one. It also covers forks. A mutant whose republication records a new disk only with
+`--assume-lost` passed all 1,500 default schedules before, and now fails 4. The product passes 10,000 schedules from seed 1151000000.

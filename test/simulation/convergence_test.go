@@ -161,11 +161,35 @@ func (g *group) findReplacedDisks() (replaced manifest.ReplicaSet) {
 		}
 	}
 	for replica, n := range g.nodes {
-		if waitingFor.Has(replica) && newest.Disks.IsReplaced(replica, n.disk.id) {
+		if n.confirmReplacedDisk(newest.Disks, g.oracle.positions[newest.Last]) && waitingFor.Has(replica) {
 			replaced = replaced.With(replica)
 		}
 	}
 	return replaced
+}
+
+// confirmReplacedDisk reports whether disks, which the product has recorded in journaled, names another disk for n.
+// It fails unless the simulator has run n on that disk in the last epoch start of all replicas, or in a later one.
+func (n *node) confirmReplacedDisk(disks manifest.Disks, journaled *history) bool {
+	recordedID := disks[n.replica]
+	if recordedID == 0 || recordedID == n.disk.id {
+		return false
+	}
+	for h := journaled; h != nil && h.entry != nil; h = h.parent {
+		start := h.entry.EpochStart
+		if start == nil || start.Processes[n.replica] == 0 {
+			continue
+		}
+		diskID := n.oracle.processes[start.Processes[n.replica]].diskID
+		if diskID == recordedID {
+			return true
+		}
+		if !slices.Contains(start.Processes[:], 0) { // An epoch start of all replicas admits their disks.
+			break
+		}
+	}
+	n.fail("history %s names disk %d for %s, which has disk %d, but that was not its last admitted disk", journaled, recordedID, names[n.replica], n.disk.id)
+	return false
 }
 
 // getPrevailingHistory returns the final history, unless the newest journal has a fork of it that no replica has applied yet.
@@ -189,7 +213,7 @@ func (n *node) isDiskReplacedByFork(prevailing *history) bool {
 	hasForked := n.oracle.hasForked || prevailing != n.oracle.final
 	for h := prevailing; hasForked && h.entry != nil; h = h.parent {
 		if start := h.entry.EpochStart; start != nil {
-			return start.Disks.IsReplaced(n.replica, n.disk.id)
+			return n.confirmReplacedDisk(start.Disks, h)
 		}
 	}
 	return false
