@@ -204,6 +204,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-16](CRASH-16.md): The windows of decompressors were outside the memory limit
 - [CRASH-17](CRASH-17.md): Very long rows of arrays exceeded the memory limit
 - [CRASH-18](CRASH-18.md): A request made a stopping coordinator panic
+- [CRASH-19](CRASH-19.md): A joining coordinator exited once (not reproduced)
 - [CRASH-20](CRASH-20.md): A node with a staged file did not start
 - [CRASH-21](CRASH-21.md): A candidate that counted as empty cut its applied entries
 
