@@ -16,3 +16,20 @@
 | `TestExpectedFailureShardThatWasDownNeedsSecondAbandonDDL` | A node that knows no leader yet refuses with another error. | It waits for the leader, and inserts there. |
 
 Row counts after a restart now retry retryable errors. `TestRowsExpireWithTheirLatestTTL` covers tables of format 1 again.
+
+**Independent check.** Each test of the table ran against a mutant of the product, except that of the salvage, which belongs to [WRONG-07](WRONG-07.md).
+
+| Test | Mutant | Failed runs |
+| --- | --- | --- |
+| Overlapping fallback attempts | A batch compares only the first block ID. | 5 of 5 |
+| Window clock (two) | A failed staging stops the clock without a probe. | 2 of 2 each |
+| Refused admission | The retry has a longer window, so the wrong result disappears. | 1 of 1 |
+| Outage of the source | Refusals are not logged. | 1 of 1 |
+| Staging marker | No sync follows its removal. | 5 of 5 |
+| Forced generation | No group is checked. | 3 of 3 |
+| Dry run over a cut link | It uses no relay. | 1 of 1 |
+| Absent voter | Every second restore skips the relay. | 0 of 2, and 1 of 1 after the repair |
+| Second `--abandon-ddl` | A reservation ignores `FenceVersion`, so the refusal disappears. | 1 of 1 |
+
+`TestRestoreRunsOnNodeThatReachesAbsentVoter` had become weaker. It now repeats a failure only if a report can have timed out.
+The test of `--abandon-ddl` accepted any refusal with the word "version", which a transient one has too. It now requires the text of the known issue.

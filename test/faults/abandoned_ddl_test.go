@@ -50,7 +50,7 @@ func TestExpectedFailureShardThatWasDownNeedsSecondAbandonDDL(t *testing.T) {
 	f, holder := startWithLostGeneration(t)
 	f.requireCommand("restore --abandon-ddl", 3)
 	clustertest.RunCommand(t, "restore", "--assume-lost", holder.Name, "--config", f.ConfigPath)
-	f.requireRefusal(f.listByRole()[0], "version") // A node that knows no leader yet refuses with another error.
+	f.requireRefusal(f.listByRole()[0], "have changed since version") // A node that knows no leader yet refuses with another error.
 	f.requireCommand("restore --abandon-ddl --assume-lost "+holder.Name, 0, "TTL is suspended")
 	f.insertBatches(f.Nodes[2], 1)
 }

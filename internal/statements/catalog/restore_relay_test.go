@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/replica/peer/peertest"
@@ -36,8 +38,11 @@ func TestRestoreRunsOnNodeThatReachesAbsentVoter(t *testing.T) {
 		var report *shard.RestoreReport
 		var err error
 		waitUntil(t, "s1r2 answers the relay within reportTimeout", func() bool {
+			start := time.Now()
 			report, err = c.catalogs["s1r1"].RestoreWithRelay(t.Context(), shard.RestoreOptions{DryRun: isDryRun})
-			return err == nil || len(report.WaitingFor) == 0
+			// A failure is repeated only if s1r3 has not reported, or if the relay has run long enough to time out.
+			mayHaveTimedOut := slices.Contains(report.WaitingFor, "s1r3") || time.Since(start)-report.Duration >= reportTimeout
+			return err == nil || len(report.WaitingFor) == 0 || !mayHaveTimedOut
 		})
 		witness, _ := c.ReadWitness(t.Context(), "")
 		if err != nil || report.Leader != "s1r3" || !report.Republished || isDryRun != (witness.Value == nil) {
