@@ -11,7 +11,8 @@
 **Fix.** The skipped values enter the block ID and the digest of the values ([WRONG-45](WRONG-45.md)). That holds for the binary formats too, and for the native protocol, which ignored every skipped column.
 
 **Limit.** In a Parquet file with a skipped column that cannot be decoded, a column list still selects the values that count, as in ClickHouse. Identifying such input by its bytes would double retries that count once now.
-Until its window ends, a record of 9e569eb matches what it matched there.
+Until its window ends, a record of 9e569eb matches what it matched there. It has no hash of a skipped value in a tuple or beside a column list,
+so it is the same whether the next insert repeats that value or changes it: `TestExpectedFailureStoredInsertHidesInsertWithOtherSkippedField`.
 
 **Regressions**, from an independent test of the fix:
 

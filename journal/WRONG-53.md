@@ -18,3 +18,6 @@ The periods are part of the log, so `--from-parts` forgets them.
 
 **What remains.** A refusal writes no part file, so after `--from-parts` a history with refusals equals one without them, in which the equal insert is new.
 A retry is then doubled: `TestExpectedFailureFromPartsForgetsRefusedRetries`. [WRONG-86](WRONG-86.md) has the refusals that are never logged.
+
+**A failed attempt.** For one window after `--from-parts`, a prototype refused each `INSERT ... SELECT` whose rows equal older ones in the adopted files. The retry then got code 117.
+So did a statement that had never run before, because a part file names no statement. After every such restore, periodic jobs with equal results would get that permanent error, even if none had failed.

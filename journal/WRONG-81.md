@@ -16,4 +16,8 @@ The leader limits it to the inserts whose request ID derives from the token. Not
 If all rows were dropped as well as the column, no lookup finds the token, so the retry is written under its content. A forced load of an older backup does not recognize it.
 That also holds for an omitted `DEFAULT hostName()` or `DEFAULT currentUser()`.
 
+**A failed attempt.** A prototype derived the request ID from the scoped hash. The retry in another format then counted once under `currentUser()`. But attempts with
+other scopes no longer shared an ID: `TestOverlappingFallbackAttemptsWithDerivedDefaultCountOnce` stored 60 rows for 10. Keeping both needs a fourth ID in each insert record,
+and so another part format. Nothing was tried for the forced load.
+
 **Tests.** `TestFallbackTokenCountsOnceAfterDropOfVolatileDefault` and `TestFallbackTokenCountsOnceInAnotherFormatAfterWindow` fail without the fix. `TestExpectedFailuresOfFallbackToken` shows what is left.

@@ -10,7 +10,14 @@ and the next A is new. Without the rows, the cluster observes the same in both. 
 is safe in both. That error cannot be limited to A: a compressed body, as clickhouse-connect sends it, hides even the table. One refusal would have to be logged in every
 shard of every table, by an overloaded node, and one in each window would refuse all equal inserts without end. Decoding the rows needs the memory whose lack caused the refusal.
 
-A hash of the undecoded body would cover HTTP retries with equal bytes and a statement in the URL, at the cost of an entry in each shard for each refused body. That was not tried.
-A refusal after the last row is [WRONG-83](WRONG-83.md). A refusal whose lookup or report fails leaves no record either.
+**A failed attempt.** A prototype hashed the statement and the undecoded HTTP body of a refused request, and logged that hash as in WRONG-53. With a window of 25 s, the next retry got code 117
+instead of being doubled. It was dropped for two reasons:
 
-**Test.** `TestExpectedFailureRetryAfterRefusedAdmissionIsDoubled`.
+- An overload refuses many distinct bodies, and a shard keeps 256 periods. After 300 refused bodies, a new insert that had never been refused got the permanent code 117 on a healthy node.
+  Without the shared period, a refusal beyond the limit is forgotten. Without the limit, the checkpoint grows with the overload.
+- With a window of 2 s the retry was still doubled, because the window passed during the 10 s of its wait for admission.
+
+A refusal after the last row is [WRONG-83](WRONG-83.md). A refusal whose lookup or report fails leaves no record either. The shard then receives the same messages as without
+that attempt, and the next retry can use another node.
+
+**Tests.** `TestExpectedFailureRetryAfterRefusedAdmissionIsDoubled` and `TestExpectedFailureRetryAfterUnreportedRefusalIsDoubled`.

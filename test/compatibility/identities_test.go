@@ -145,3 +145,21 @@ func TestExpectedFailureStoredInsertHidesEqualInsertOfOtherUser(t *testing.T) {
 		}
 	}
 }
+
+// A stored record does not cover a skipped field inside a tuple, or beside a column list. The records of this build do.
+func TestExpectedFailureStoredInsertHidesInsertWithOtherSkippedField(t *testing.T) {
+	node := startArchive(t, 2, "testdata/identities/version2.zip").Nodes[0]
+	for _, template := range []string{
+		`INSERT INTO unlisted_fields (id, day) FORMAT JSONEachRow {"id":%d,"day":1,"unknown":%d} {"day":2}`,
+		`INSERT INTO tuples FORMAT JSONEachRow {"id":%d,"day":1,"x":{"a":1,"unknown":%d}} {"day":2}`,
+	} {
+		for id, expectedDuplicate := range map[int]bool{0: true, 99: false} {
+			for _, skippedValue := range []int{7, 8} {
+				request := client.Request{Query: fmt.Sprintf(template, id, skippedValue)}
+				if result := node.MustExecuteWithRetries(t, request); result.Duplicate != expectedDuplicate {
+					t.Errorf("%s: duplicate %t, expected %t; false is correct", request.Query, result.Duplicate, expectedDuplicate)
+				}
+			}
+		}
+	}
+}

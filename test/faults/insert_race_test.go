@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -25,17 +26,19 @@ const writingNode, forwardingNode = "s1r1", "s1r2"
 // raceFixture connects ingest services to shards in the test's process, so that a test orders the steps of concurrent writers.
 type raceFixture struct {
 	*shard.Client
-	t        *testing.T
-	shards   []*shardtest.Shard
-	services map[string]*ingest.Service
-	table    atomic.Pointer[schema.Table]
+	t            *testing.T
+	shards       []*shardtest.Shard
+	services     map[string]*ingest.Service
+	table        atomic.Pointer[schema.Table]
+	settings     map[string]string // Those that applyColumns gives the table.
+	reportClient *shard.Client     // Sends the reports of refusals.
 	// writeHook runs between the lookups of an insert and its reservation. It can modify the request.
 	writeHook atomic.Pointer[func(*shard.InsertRequest)]
 }
 
 func startRaceFixture(t *testing.T, shardCount int) *raceFixture {
 	f := &raceFixture{t: t, shards: shardtest.NewCluster(t, shardtest.StartEtcd(t), "race", shardCount), services: map[string]*ingest.Service{}}
-	f.Client = f.shards[0].Client
+	f.Client, f.reportClient = f.shards[0].Client, f.shards[0].Client
 	for _, s := range f.shards {
 		s.Create()
 	}
@@ -55,6 +58,10 @@ func (f *raceFixture) GetLeader(context.Context, manifest.GroupID) (string, erro
 	return writingNode, nil
 }
 
+func (f *raceFixture) ReportRefusal(ctx context.Context, group manifest.GroupID, id schema.BlockID, window manifest.Window) {
+	f.reportClient.ReportRefusal(ctx, group, id, window)
+}
+
 func (f *raceFixture) Insert(ctx context.Context, request shard.InsertRequest) []shard.Outcome {
 	if hook := f.writeHook.Load(); hook != nil && len(request.PartitionIDs) > 0 { // A lookup has no PartitionIDs.
 		(*hook)(&request)
@@ -67,7 +74,7 @@ func (f *raceFixture) applyColumns(deduplication schema.Deduplication, columns .
 	deduplication.FollowsEngine = true
 	table := *shardtest.Table
 	table.Columns, table.ShardCount = append(table.Columns[:1:1], columns...), len(f.shards)
-	table.Engine, table.Deduplication = schema.ReplicatedMergeTree, deduplication
+	table.Engine, table.Deduplication, table.Settings = schema.ReplicatedMergeTree, deduplication, f.settings
 	for _, s := range f.shards {
 		f.table.Store(s.ApplyDefinition(table))
 	}
@@ -125,6 +132,13 @@ func (f *raceFixture) countRows() []uint64 {
 		}
 		return rowCount
 	})
+}
+
+func (f *raceFixture) requireRowCounts(expected ...uint64) {
+	f.t.Helper()
+	if actual := f.countRows(); !slices.Equal(actual, expected) {
+		f.t.Fatalf("the shards have %v rows, expected %v", actual, expected)
+	}
 }
 
 func TestPositionalAttemptSucceedsIfAnotherIsSavedAfterItsLookup(t *testing.T) {
