@@ -8,6 +8,9 @@ retry had another format, and came after the deduplication window.
 **Fix.** In a table with a dropped column, the token's ID is looked up. Other values under it get code 117. A second lookup has the ID of the values and no window.
 The leader limits it to the inserts whose request ID derives from the token. Nothing stored has changed.
 
+A search for siblings found a retry with the same bytes doubled after the window and the drop of a `MATERIALIZED currentUser()` column. That drop is not among the dropped columns that
+an input can supply, so the lookup compared digests of two scopes. It no longer does (`TestFallbackTokenCountsOnceAfterDropOfMaterializedUser`).
+
 **Rejected.** A request ID of the token alone would be shared by inserts with other rows. By reading, one could inherit the origin of another after a drop, and a backup would skip its rows.
 
 **Cost.** Up to two more reservations, unless `insert_is_first_attempt` is set. One can be in another shard. They were not measured. The reservation has a new field.

@@ -73,6 +73,17 @@ func TestFallbackTokenCountsOnceInAnotherFormatAfterWindow(t *testing.T) {
 	}
 }
 
+func TestFallbackTokenCountsOnceAfterDropOfMaterializedUser(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	replaceTable(t, node, "(id UInt8, author String MATERIALIZED currentUser()) ORDER BY id SETTINGS replicated_deduplication_window = 1")
+	insert := formatFallbackInsert("a", "CSV")
+	runStatements(t, node, insert, "ALTER TABLE t DROP COLUMN author", "INSERT INTO t VALUES (3)", insert)
+	checkRowCount(t, node, "the retry", 3)
+	runStatements(t, node, formatFallbackInsert("b", "CSV"), insert+"4\n")
+	checkRowCount(t, node, "another token, and other rows", 8)
+}
+
 func TestExpectedFailuresOfFallbackToken(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]

@@ -223,7 +223,8 @@ func (i *Insert) listEarlierTokenLookups() []identity {
 
 // makeRequestLookup returns the lookup of the attempts with the FallbackToken and the input of content. A token never hides other rows.
 func (i *Insert) makeRequestLookup(content identity, scope insertScope) identity {
-	if !scope.isEmpty() || hasChangedColumns(i.table) { // The digests of another attempt can have another scope.
+	hasDroppedScope := i.table.Deduplication.HasDroppedSessionDefault || i.table.Deduplication.EarlierColumns != nil
+	if !scope.isEmpty() || hasChangedColumns(i.table) || hasDroppedScope { // The digests of another attempt can have another scope.
 		content.keys.ValueDigest, content.keys.InputDigest = schema.Digest{}, schema.Digest{}
 	}
 	inputID := cmp.Or(content.aliasID, content.blockID)
