@@ -22,4 +22,5 @@ operation detached partition 1 or partition 2. Their files and catalogs are equa
 
 **Test.** `TestVoidedPartOlderThanKnownOperationsReturns`.
 `TestFromPartsKeepsRecordedRowsDetached` and `TestMigratedCatalogRecordsDetachedRows` fail without the fix. `TestDetachedRowsNameOnlyDetachedPartsOfTheirBranch` covers
-the rows that the record must not hide. `TestExpectedFailureFromPartsUndoesDiscardedDetach` shows the case without a record.
+the rows that the record must not hide. `TestExpectedFailureFromPartsUndoesDiscardedDetach` shows the case without a record,
+and `TestExpectedFailureDetachedRangeBeyondLimitIsVisible` its limit.

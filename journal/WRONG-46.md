@@ -24,7 +24,7 @@ close the case either: without DDL, the older rows, their expiry and the rewrite
 that the catalog [has not recorded](WRONG-20.md).
 
 **Tests.** `TestLoadDetectsRewriteAfterLoadOfOtherPartition`, `TestLoadDetectsReloadedRewrite` and `TestLoadDetectsReloadedRewriteOfExpiredRows` fail without their fixes.
-`TestExpectedFailureExpiredBackupDoublesReloadedRewrite` shows the open case.
+`TestExpectedFailureExpiredBackupDoublesReloadedRewrite` shows the open case, and `TestExpectedFailureUnrecordedExpirySeparatesNoBackups` an expiry that the record omits.
 
 **Regression.** An independent test of the TTL fix found that the second shard refused an ordinary backup. A merged part spanned the tombstone of other rows, and any overlap
 counted as its expiry. The tombstone must now have the part's last block. `TestPartThatSpansExpiredRowsHasNoExpiredVersion` fails without that.

@@ -1,6 +1,7 @@
 package manifest_test
 
 import (
+	"fmt"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -34,6 +35,23 @@ func TestDetachedRowsNameOnlyDetachedPartsOfTheirBranch(t *testing.T) {
 		}
 		if actual := table.GetPartVisibility(manifest.Range{Partition: "p", Min: test.index, Max: test.index}, test.epoch, 1); actual != test.expected {
 			t.Errorf("%s: visibility %d, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+// LOSS-31: this case requires the wrong result. Every part is detached, but a record has only the oldest 4,000 ranges.
+func TestExpectedFailureDetachedRangeBeyondLimitIsVisible(t *testing.T) {
+	const maxRangeCount = 4000
+	state := manifest.New()
+	state.Version, state.Epochs = 10, []manifest.Position{{Epoch: 1, Index: 1}}
+	for index := uint64(1); index <= maxRangeCount+1; index++ {
+		partition := state.EnsurePartition(fmt.Sprint(index))
+		partition.Parts, partition.DetachedThrough = []manifest.Part{{Min: index, Max: index}}, index
+	}
+	table := &manifest.Table{Version: 10, OperationsAfter: 10, DetachedRows: state.GetDetachedRows()}
+	for index, expected := range map[uint64]manifest.Visibility{1: manifest.Detached, maxRangeCount: manifest.Detached, maxRangeCount + 1: manifest.Visible} {
+		if actual := table.GetPartVisibility(manifest.Range{Partition: fmt.Sprint(index), Min: index, Max: index}, 1, 1); actual != expected {
+			t.Errorf("part %d: visibility %d, expected %d", index, actual, expected)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package manifest_test
 
 import (
+	"fmt"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -54,5 +55,22 @@ func TestExpectedFailureDiscardedDropSeparatesNoBackups(t *testing.T) {
 	table.Operations, table.OperationsAfter = table.Operations[1:], 5
 	if table.HasDropBetween("a", 1, 2) {
 		t.Error("the discarded drop separates versions 1 and 2, so the known issue is fixed")
+	}
+}
+
+// WRONG-46: this case requires the wrong result. A change of the TTL records only the newest 1,000 ranges, and without
+// a version of their expiry, no reloaded rows count as a rewrite of the others.
+func TestExpectedFailureUnrecordedExpirySeparatesNoBackups(t *testing.T) {
+	const maxRangeCount = 1000
+	state := manifest.New()
+	state.Version, state.Epochs = 7, []manifest.Position{{Epoch: 1, Index: 1}}
+	for index := uint64(1); index <= maxRangeCount+1; index++ {
+		state.EnsurePartition(fmt.Sprint(index)).Tombstones = []manifest.Tombstone{{Min: index, Max: index, IsExpired: true}}
+	}
+	expired := state.GetExpiredRows()
+	for index, expectedVersion := range map[uint64]uint64{1: 0, 2: 7, maxRangeCount + 1: 7} {
+		if version := expired.FindVersion(manifest.Range{Partition: fmt.Sprint(index), Min: index, Max: index}, 1); version != expectedVersion {
+			t.Errorf("part %d: version %d, expected %d", index, version, expectedVersion)
+		}
 	}
 }
