@@ -88,7 +88,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-57](LOSS-57.md): The return of voided rows restarted their deduplication window
 - [LOSS-58](LOSS-58.md): A backup's file with the content of another part loaded without an error
 - [LOSS-59](LOSS-59.md): The TTL no longer recognized a default that 9e569eb had wrapped
-- [LOSS-60](LOSS-60.md): A reloaded insert takes the window of an equal one (open)
+- [LOSS-60](LOSS-60.md): A reloaded insert took the window of an equal one
 
 ### Doubled rows and wrong answers
 

@@ -63,7 +63,7 @@ func (r *replayer) openFile(ctx context.Context, path string) (*replay.File, err
 	}
 	handle := r.files.createHandle(path, expected)
 	file, err := r.describeFile(ctx, handle)
-	r.handles[file] = handle
+	r.handles[file], file.MaxIndex = handle, expected.Max
 	if err == nil {
 		err = file.ScanInserts(func(insert replay.Insert) error {
 			file.ScannedVersion = max(file.ScannedVersion, insert.TableVersion)
@@ -160,7 +160,7 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 		blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
 		blocks[index].OriginRule = r.getOriginRule(sources)
 		if blocks[index].Keys.OriginID == 0 && blocks[index].HasContentID() {
-			blocks[index].SourcePartition = sources[0].Partition
+			blocks[index].SourcePartition, blocks[index].SourceIndex = sources[0].Partition, sources[0].MaxIndex
 		}
 	}
 	outcomes := r.shards.Insert(ctx, shard.InsertRequest{

@@ -39,6 +39,7 @@ func TestStoredWindows(t *testing.T) {
 	verifyArchives(t, directory, func(t *testing.T, path string) {
 		node := startBackupsArchive(t, path)
 		t.Run("two attempts", func(t *testing.T) { testStoredAttemptsLoadOnce(t, node) })
+		t.Run("two inserts", func(t *testing.T) { testStoredInsertKeepsItsWindow(t, node) })
 	})
 }
 
@@ -56,4 +57,13 @@ func testStoredAttemptsLoadOnce(t *testing.T, node *clustertest.Node) {
 	runStatements(t, node, "TRUNCATE TABLE retried", load+"'first'")
 	requireRefusal(t, node, load+"'renumbered'"+allowNewerRows, errcode.IncorrectData, "can be its retry")
 	requireValues(t, node, "retried", "[1,7,7,8,8]")
+}
+
+func testStoredInsertKeepsItsWindow(t *testing.T, node *clustertest.Node) {
+	const load, retry = "ALTER TABLE repeated ATTACH BACKUP ", "INSERT INTO repeated" + tokenlessValues
+	runStatements(t, node, load+"'first'")
+	requireRefusal(t, node, retry, errcode.IncorrectData, "nothing was stored now")
+	requireValues(t, node, "repeated", "[7,8]")
+	runStatements(t, node, "TRUNCATE TABLE repeated", load+"'second'", retry)
+	requireValues(t, node, "repeated", "[7,8]")
 }

@@ -68,6 +68,8 @@ type Block struct {
 	SourceSeconds uint32 `cbor:"44,keyasint,omitempty"`
 	// SourcePartition has the rows of a renumbered block without an origin ID, whose generation differs by partition.
 	SourcePartition string `cbor:"60,keyasint,omitempty"`
+	// SourceIndex, if not 0, is the last block number of a file that has a replayed block without an origin ID.
+	SourceIndex uint64 `cbor:"61,keyasint,omitempty"`
 	// ExpiredVersion, if not 0, is a table version by which the TTL had dropped the rows of a reloaded block.
 	ExpiredVersion uint64 `cbor:"43,keyasint,omitempty"`
 	// TokenID, if not zero, limits a lookup to the inserts of which an attempt had that insert_fallback_token.
@@ -237,6 +239,9 @@ func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pendin
 		}
 		if !hasOwnOrigin && (!block.matchesWrite(write) || m.isOtherInsert(block, write, indexed)) {
 			return Verdict{Kind: ConflictBlock}, nil
+		}
+		if m.mayHaveOtherClock(write, block.Window, indexed) {
+			return Verdict{Kind: AmbiguousBlock}, nil
 		}
 		written, hasOwnID = write.BlockIdentity, hasOwnID || write.ID == block.ID
 		for _, id := range write.Partitions {

@@ -96,23 +96,38 @@ func TestExpectedFailureReplayOfLostRowsAdvancesCountWindow(t *testing.T) {
 	}
 }
 
-// The backup has the first insert, so it is correct to store the retry of the second.
-func TestExpectedFailureReloadedInsertTakesWindowOfEqualOne(t *testing.T) {
-	state, reloaded := manifest.New(), createTokenlessEntry(0)
-	var writes []manifest.BlockWrite
-	for index, clockSeconds := range []uint64{10, 100} {
-		writes = append(writes, applyAtSeconds(state, clockSeconds, createTokenlessEntry(0))...)
-		applyAtSeconds(state, clockSeconds, manifest.Entry{Change: &manifest.Change{Version: uint64(index + 1), Operations: truncateEntry.Change.Operations}})
-	}
-	reloaded.Insert.Blocks[0].BlockOrigin = manifest.Block{IsReloaded: true}.GetOrigin()
-	writes = append(writes, applyAtSeconds(state, 101, reloaded)...)
-	retry := manifest.Block{BlockIdentity: reloaded.Insert.Blocks[0].BlockIdentity, Window: manifest.Window{Seconds: 30}}
-	withoutSecond := slices.DeleteFunc(slices.Clone(writes), func(write manifest.BlockWrite) bool { return write.Clock.Seconds == 100 })
-	if verdict, _ := state.Deduplicate(retry, withoutSecond, nil); verdict.Kind != manifest.NewBlock {
-		t.Fatalf("without the second insert: verdict %+v, expected a new block", verdict)
-	}
-	if verdict, _ := state.Deduplicate(retry, writes, nil); verdict.Kind != manifest.DuplicateBlock {
-		t.Errorf("verdict %+v, expected the duplicate of the known issue", verdict)
+// Two equal inserts without an origin ID have the indexes 1 and 3, and each is dropped.
+func TestReloadedInsertDoesNotTakeWindowOfEqualOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstSeconds, retrySeconds uint64
+		sourceIndexes              []uint64 // Of each load.
+		isFirstSwept               bool
+		expected                   manifest.VerdictKind
+	}{
+		"first insert":          {10, 101, []uint64{1}, false, manifest.AmbiguousBlock},
+		"swept first insert":    {10, 101, []uint64{1}, true, manifest.AmbiguousBlock},
+		"first insert twice":    {10, 101, []uint64{1, 5}, false, manifest.AmbiguousBlock},
+		"second insert":         {10, 101, []uint64{3}, false, manifest.DuplicateBlock},
+		"second insert twice":   {10, 101, []uint64{3, 5}, false, manifest.DuplicateBlock},
+		"first of two attempts": {90, 101, []uint64{1}, false, manifest.DuplicateBlock},
+		"after both windows":    {10, 131, []uint64{1}, false, manifest.NewBlock},
+	} {
+		state := manifest.New()
+		writes := applyAtSeconds(state, test.firstSeconds, createTokenlessEntry(0))
+		if test.isFirstSwept {
+			writes = nil
+		}
+		for _, sourceIndex := range slices.Concat([]uint64{0}, test.sourceIndexes) {
+			truncate := manifest.Change{PreviousVersion: state.Version, Version: state.Version + 1, Operations: truncateEntry.Change.Operations}
+			applyAtSeconds(state, 100, manifest.Entry{Change: &truncate})
+			entry := createTokenlessEntry(0)
+			entry.Insert.Blocks[0].BlockOrigin = manifest.Block{IsReloaded: sourceIndex != 0, SourceIndex: sourceIndex}.GetOrigin()
+			writes = append(writes, applyAtSeconds(state, 100, entry)...)
+		}
+		retry := manifest.Block{BlockIdentity: createTokenlessEntry(7).Insert.Blocks[0].BlockIdentity, Window: manifest.Window{Seconds: 30}}
+		if verdict, _ := state.DeduplicateAt(test.retrySeconds, retry, writes, nil); verdict.Kind != test.expected {
+			t.Errorf("%s: verdict %+v, expected kind %d", name, verdict, test.expected)
+		}
 	}
 }
 

@@ -1,6 +1,9 @@
 package manifest
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // The record of removed rows keeps the clock and the origin of their insert, for a retry and for a replay of those rows.
 
@@ -36,4 +39,36 @@ func (m *Manifest) HasInsertInWindow(window Window, writes []BlockWrite) bool {
 	return window != Window{} && slices.ContainsFunc(writes, func(write BlockWrite) bool {
 		return Block{ID: write.ID, BlockIdentity: write.BlockIdentity}.HasContentID() && window.includes(write.Clock, m.InsertClock)
 	})
+}
+
+// mayHaveOtherClock reports whether findDroppedClock can give the reloaded rows of write the clock of a distinct equal insert.
+// An earlier release gave that insert the same generation after a drop, and stored no window or origin ID for either.
+func (m *Manifest) mayHaveOtherClock(write BlockWrite, window Window, indexed []BlockWrite) bool {
+	if !write.IsReloaded || write.SourceIndex == 0 {
+		return false
+	}
+	sourceIndex, sourceClock := m.findSourceAttempt(write, indexed)
+	return slices.ContainsFunc(indexed, func(later BlockWrite) bool {
+		return write.isSameInsert(later.BlockIdentity) && m.isRemovedAttempt(later) && later.getWindow() == Window{} &&
+			cmp.Or(later.MinIndex, later.Position.Index) > sourceIndex && !window.includes(sourceClock, later.Clock)
+	})
+}
+
+// findSourceAttempt returns the index and the clock of the attempt whose rows write replays, through any number of replays.
+// If indexed lacks its record, index is an upper bound and clock is zero.
+func (m *Manifest) findSourceAttempt(write BlockWrite, indexed []BlockWrite) (index uint64, clock InsertClock) {
+	for write.SourceIndex != 0 {
+		var source BlockWrite
+		for _, other := range indexed {
+			isEarlier := other.Position.Index <= write.SourceIndex && other.Position.Index < write.Position.Index
+			if isEarlier && other.Position.Index > source.Position.Index && write.isSameInsert(other.BlockIdentity) && m.Contains(other.Position) {
+				source = other
+			}
+		}
+		if source.Position.Index == 0 {
+			return write.SourceIndex, InsertClock{}
+		}
+		write = source
+	}
+	return write.Position.Index, write.Clock
 }

@@ -37,6 +37,8 @@ type BlockOrigin struct {
 	HasUnknownAge bool `cbor:"42,keyasint,omitempty"`
 	// ExpiredVersion is that of the Block.
 	ExpiredVersion uint64 `cbor:"43,keyasint,omitempty"`
+	// SourceIndex is that of the Block.
+	SourceIndex uint64 `cbor:"61,keyasint,omitempty"`
 }
 
 // GetOrigin returns the origin of the rows that are written for b.
@@ -44,7 +46,7 @@ func (b Block) GetOrigin() BlockOrigin {
 	return BlockOrigin{
 		WindowSeconds: b.Window.Seconds, WindowCount: b.Window.Count, IsReloaded: b.IsReloaded, ExtendsFence: b.ExtendsFence,
 		IsUncounted:   b.IsReloaded || b.OriginRule == RefuseOtherOrigin || b.OriginRule == KeepBothOrigins,
-		HasUnknownAge: b.IsReloaded && b.OriginRule == RefuseUnknownRetry, ExpiredVersion: b.ExpiredVersion,
+		HasUnknownAge: b.IsReloaded && b.OriginRule == RefuseUnknownRetry, ExpiredVersion: b.ExpiredVersion, SourceIndex: b.SourceIndex,
 	}
 }
 

@@ -36,6 +36,7 @@ type File struct {
 	// ScanInserts visits all records, always in the same order. ScannedVersion is their highest table version.
 	ScanInserts    func(visit func(Insert) error) error
 	ScannedVersion uint64
+	MaxIndex       uint64 // The last block number, or 0 if Name has none.
 }
 
 // GetVersion returns the highest table version among the inserts.
