@@ -180,6 +180,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-88](WRONG-88.md): After --from-parts, the retry of a reloaded insert was doubled (partly open)
 - [WRONG-89](WRONG-89.md): A load doubled the retry of the second of two equal inserts from before the upgrade
 - [WRONG-90](WRONG-90.md): Two backups doubled an insert from before the upgrade
+- [WRONG-91](WRONG-91.md): A retry was doubled after a salvage into an empty shard
 - [WRONG-92](WRONG-92.md): revision() was accepted as deterministic
 
 ### Crashes and failed guards

@@ -30,12 +30,24 @@ A salvage returned rows that such a retry had saved in another shard while they 
 it now asks the other shards for the second ID. It leaves out one that they have, and keeps its file as `salvage-equal`, because the other can be a distinct insert.
 Such a salvage waits for every shard.
 
+A retry during the salvage was still doubled, because each asked the other's shard before either wrote. The leaders now order them, and store nothing for it:
+
+- The salvage asks again while it holds the ticket of its write. It commits that lookup, so a deposed leader cannot answer it.
+- The lookup of a retry waits while such a ticket has its ID.
+- The lookup of a salvage releases the open tickets with its IDs, and changes a value that each reservation reports. A retry writes only if its shard
+  still reports the value from before its lookups, and otherwise repeats them. The value includes the epoch, because a new leader has forgotten the salvage.
+
+Two designs were rejected by reading. If each side released the other's ticket, neither would need to finish. If the retry held a ticket during its lookups,
+the inserts that are combined with it would wait for other shards.
+
+Each lookup of a salvage adds an entry without rows. A retry gets code 242 after a wait of 5 s, and for up to a minute if the salvaging node stops with its ticket open.
+An insert with lookups in other shards gets code 319 if a failover has lost its commit, where the node used to write it again.
+The lookups of a retry are still not committed, so they trust a leader until it has noticed the loss of its quorum.
+
 ## Left
 
 Without a token, a retry that is encoded again without a dropped column is stored again, and so is an `INSERT ... SELECT` whose columns changed. After the
 inserts `(1,7)` and `(1,8)` and the drop, `(1)` is the same request whether it repeats either or is new.
-
-A retry that runs during the salvage of its rows can still be doubled. Each asks the other shard before it writes, and no transaction spans two shards.
 
 ## Test
 
@@ -43,4 +55,5 @@ A retry that runs during the salvage of its rows can still be doubled. Each asks
 that is encoded again.
 `TestRetryCountsOnceAfterDropColumn` covers a backup: the retry of dropped rows is written in their shard, where the load finds it.
 `TestSalvageDoesNotDoubleRetryInOtherShard` fails on ae6e74a, with 27 rows for 24.
-`TestExpectedFailureRetryDuringSalvageIsDoubled` shows the race, by pausing a third shard that both have to ask.
+`TestSalvageBetweenLookupAndCommitDoesNotDoubleRetry` and `TestRetryBetweenLookupAndCommitOfSalvageIsNotDoubled` suspend one side of the race while the other runs.
+Each of their four schedules doubled the row in 10 of 10 runs without the fix.

@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -36,6 +37,9 @@ type replayer struct {
 	allowsNewerRows bool                  // See BackupRequest.
 	handles         map[*replay.File]*part.File
 	expiredVersions map[*replay.File]uint64 // See manifest.Block.ExpiredVersion.
+	role            replication.ReservationRole
+	// checkSelections, if not nil, can refuse a batch while its ticket is open.
+	checkSelections func(context.Context, *schema.Table, replay.Batch, []shard.Selection) error
 }
 
 // createReplayer runs under the mutex.
@@ -164,12 +168,17 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 		}
 	}
 	outcomes := r.shards.Insert(ctx, shard.InsertRequest{
-		Table: r.table, Shard: r.shard, Blocks: blocks, IsVersionExact: r.isVersionExact, PartitionIDs: partitionIDs,
+		Table: r.table, Shard: r.shard, Blocks: blocks, IsVersionExact: r.isVersionExact, PartitionIDs: partitionIDs, Role: r.role,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			plans := batch.PlanParts(selections)
 			isRefused := func(plan *replay.Part) bool { return r.getOriginRule(plan.Sources) != manifest.KeepBothOrigins }
 			if batch.IsRenumbered && slices.ContainsFunc(plans, isRefused) {
 				return nil, nil, shard.ErrTokenConflict
+			}
+			if r.checkSelections != nil {
+				if err := r.checkSelections(ctx, r.table, batch, selections); err != nil {
+					return nil, nil, err
+				}
 			}
 			return r.buildParts(ctx, plans, selections[0].TableVersion)
 		},

@@ -14,6 +14,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 const (
@@ -48,6 +49,7 @@ func (g *group) startSalvage(table *manifest.Table, fileCount int) {
 	slices.Sort(names)
 	r := g.createReplayer()
 	r.isVersionExact = true // The visibility of the files holds for this version only.
+	r.role, r.checkSelections = replication.SalvageWrite, g.checkNotRetried
 	copyContext, stopCopies := context.WithCancel(g.tasks.ctx)
 	g.isSalvaging, g.stopSalvageCopies = true, stopCopies
 	g.tasks.start(func(ctx context.Context) {

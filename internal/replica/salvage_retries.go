@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -19,7 +20,7 @@ import (
 // shard has. The change can have sent its retry there. It returns the files that have such an insert.
 func (g *group) excludeRetriedInserts(ctx context.Context, table *schema.Table, files []*replay.File) (map[*replay.File]bool, error) {
 	hasExcludedInsert := map[*replay.File]bool{}
-	if files == nil || table.ShardCount == 1 || table.Deduplication.FirstAddedColumnID == 0 && len(table.Deduplication.DroppedColumns) == 0 {
+	if files == nil || !canRetryInOtherShard(table) {
 		return hasExcludedInsert, nil
 	}
 	insertsByAlias, isExcluded := map[schema.BlockID][]equalInsert{}, map[manifest.Block]bool{}
@@ -59,6 +60,29 @@ func (g *group) excludeRetriedInserts(ctx context.Context, table *schema.Table, 
 	return hasExcludedInsert, err
 }
 
+func canRetryInOtherShard(table *schema.Table) bool {
+	return table.ShardCount > 1 && (table.Deduplication.FirstAddedColumnID != 0 || len(table.Deduplication.DroppedColumns) > 0)
+}
+
+// checkNotRetried repeats the lookups of excludeRetriedInserts under the ticket of batch, which excludes later retries.
+// It fails if one was saved in between. The next attempt of the salvage leaves that insert out.
+func (g *group) checkNotRetried(ctx context.Context, table *schema.Table, batch replay.Batch, selections []shard.Selection) error {
+	if !canRetryInOtherShard(table) {
+		return nil
+	}
+	isAlias := map[schema.BlockID]bool{}
+	for _, selection := range selections {
+		if block := batch.Blocks[selection.Block]; block.HasAlias && len(selection.SavedPartitions) == 0 && batch.MinTableVersions[block] < table.FenceVersion {
+			isAlias[schema.BlockID(block.ContentHash)] = true
+		}
+	}
+	foundIDs, err := g.findIDsInOtherShards(ctx, table, slices.Collect(maps.Keys(isAlias)))
+	if len(foundIDs) > 0 {
+		return fmt.Errorf("other shards have saved the input of %d inserts during their salvage", len(foundIDs))
+	}
+	return err
+}
+
 // findIDsInOtherShards returns those of the distinct blockIDs of which another shard has rows, of any age.
 func (g *group) findIDsInOtherShards(ctx context.Context, table *schema.Table, blockIDs []schema.BlockID) (foundIDs []schema.BlockID, err error) {
 	for chunk := range slices.Chunk(blockIDs, shard.MaxBlockCount) {
@@ -76,31 +100,23 @@ func (g *group) findIDsInOtherShards(ctx context.Context, table *schema.Table, b
 	return foundIDs, nil
 }
 
-// errLookupComplete ends a reservation that only asks for its verdicts.
-var errLookupComplete = errors.New("the lookup writes no rows")
-
+// findIDsInShard commits an entry without rows, so that a deposed leader cannot answer.
 func (g *group) findIDsInShard(ctx context.Context, table *schema.Table, shardNumber int, blockIDs []schema.BlockID) (foundIDs []schema.BlockID, err error) {
 	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
 	defer cancel()
-	isAbsent := make([]bool, len(blockIDs))
 	outcomes := g.host.config.Shards.Insert(ctx, shard.InsertRequest{
-		Table: table, Shard: shardNumber,
+		Table: table, Shard: shardNumber, Role: replication.SalvageLookup,
 		Blocks: column.MapSlice(blockIDs, func(id schema.BlockID) shard.Block {
 			return shard.Block{ID: id, Window: manifest.Window{Seconds: math.MaxUint32}}
 		}),
-		Build: func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
-			for _, selection := range selections {
-				isAbsent[selection.Block] = len(selection.SavedPartitions) == 0
-			}
-			return nil, nil, errLookupComplete
-		},
+		Build: func(context.Context, []shard.Selection) ([]shard.Part, func(), error) { return nil, nil, nil },
 	})
 	for index, outcome := range outcomes {
-		verdicts := []error{nil, errLookupComplete, shard.ErrDetached, shard.ErrMovedPartitions, shard.ErrTokenConflict}
+		verdicts := []error{nil, shard.ErrDetached, shard.ErrMovedPartitions, shard.ErrTokenConflict}
 		if !slices.ContainsFunc(verdicts, func(verdict error) bool { return errors.Is(outcome.Err, verdict) }) {
 			return nil, outcome.Err
 		}
-		if !isAbsent[index] {
+		if outcome.Duplicate || outcome.Err != nil {
 			foundIDs = append(foundIDs, blockIDs[index])
 		}
 	}

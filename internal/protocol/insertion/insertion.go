@@ -24,6 +24,7 @@ type Selection struct {
 	ExpiredPartitions   []string
 	HasMovedExpiredRows bool
 	IsFenceInWindow     bool
+	SalvageLookupTicket manifest.Ticket
 	// MayBeWritten says that the outcome of an earlier commit with the block is unknown.
 	MayBeWritten bool
 }
@@ -98,7 +99,7 @@ func (i *Insertion) Select(reservation replication.Reply) (selections []Selectio
 				Block: i.reserved[offset], SavedPartitions: verdict.SavedPartitions, Generation: verdict.Generation, TableVersion: reservation.Version,
 				DetachedPartition: verdict.DetachedPartition, ExpiredPartitions: verdict.ExpiredPartitions, IsFenceInWindow: reservation.IsFenceInWindow,
 				MayBeWritten: i.mayBeWritten[offset], OriginID: verdict.OriginID, ClockSeconds: reservation.ClockSeconds, ReservedIndex: reservation.ReservedIndex,
-				HasMovedExpiredRows: verdict.HasMovedExpiredRows,
+				HasMovedExpiredRows: verdict.HasMovedExpiredRows, SalvageLookupTicket: reservation.SalvageLookupTicket,
 			})
 		}
 	}

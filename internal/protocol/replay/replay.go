@@ -63,6 +63,8 @@ type Batch struct {
 	Sources [][]*File
 	// SourceSeconds holds the manifest.Block.SourceSeconds of each of Blocks, unless they are renumbered.
 	SourceSeconds map[manifest.Block]uint32
+	// MinTableVersions holds the lowest table version among the records of each of Blocks, unless they are renumbered.
+	MinTableVersions map[manifest.Block]uint64
 	// IsRenumbered says that the generations of Blocks are the manifest.RenumberGeneration of those in Sources.
 	IsRenumbered bool
 	attemptIDs   [][]uint64 // Parallel to Sources.
@@ -91,7 +93,7 @@ func (b *Batch) RenumberBlocks(blockIndexes []int) Batch {
 func PlanBatches(files []*File) (batches []Batch) {
 	var all Batch
 	var rowCounts []uint64
-	indexes, sourceSeconds := map[manifest.Block]int{}, map[manifest.Block]uint32{}
+	indexes, sourceSeconds, minTableVersions := map[manifest.Block]int{}, map[manifest.Block]uint32{}, map[manifest.Block]uint64{}
 	for _, file := range files {
 		for _, insert := range file.Inserts {
 			index, isKnown := indexes[insert.Block]
@@ -101,6 +103,9 @@ func PlanBatches(files []*File) (batches []Batch) {
 				all.attemptIDs = append(all.attemptIDs, nil)
 			}
 			sourceSeconds[insert.Block] = max(sourceSeconds[insert.Block], cmp.Or(insert.ClockSeconds, math.MaxUint32))
+			if !isKnown || insert.TableVersion < minTableVersions[insert.Block] {
+				minTableVersions[insert.Block] = insert.TableVersion
+			}
 			// A merged part and its source can both be here, and so can two attempts.
 			hasPartition := slices.ContainsFunc(all.Sources[index], func(other *File) bool { return other.Partition == file.Partition })
 			if !hasPartition && len(all.Sources[index]) < int(insert.Block.PartitionCount) {
@@ -113,6 +118,7 @@ func PlanBatches(files []*File) (batches []Batch) {
 		end := start + countFittingBlocks(all.Blocks[start:], all.Sources[start:], rowCounts[start:])
 		batches, start = append(batches, Batch{
 			Blocks: all.Blocks[start:end], Sources: all.Sources[start:end], SourceSeconds: sourceSeconds, attemptIDs: all.attemptIDs[start:end],
+			MinTableVersions: minTableVersions,
 		}), end
 	}
 	return batches

@@ -76,14 +76,19 @@ func (g *Group) reserveTicket(request *Reserve) Reply {
 			return refusal
 		}
 	}
+	if refusal, isRefused := l.reservations.applyRole(request, verdicts); isRefused {
+		return refusal
+	}
 	sequence := l.reservations.issueTicket(request.Blocks, verdicts, version, g.clock.Elapsed)
 	l.reservations.open[sequence].admittedPartitions = request.Partitions
+	l.reservations.open[sequence].role = request.Role
 	isFenceInWindow := slices.ContainsFunc(request.Blocks, func(block manifest.Block) bool {
 		return g.manifest.IsFenceInWindow(block.Window, g.advanceWindowClock())
 	})
 	return Reply{
 		Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: sequence}, Verdicts: verdicts, Version: version,
 		IsFenceInWindow: isFenceInWindow, ClockSeconds: g.advanceWindowClock(), ReservedIndex: g.manifest.Index(), Delay: delay,
+		SalvageLookupTicket: manifest.Ticket{Epoch: l.epoch, Sequence: l.reservations.salvageLookupSequence},
 	}
 }
 

@@ -42,7 +42,8 @@ type Reserve struct {
 	// Partitions, which are sorted, are checked against the part limit now instead of at the commit, when their parts are staged.
 	Partitions []string `cbor:"4,keyasint,omitzero"`
 	// IsThrottled asks for a Reply.Delay while the merges of one of Partitions are behind.
-	IsThrottled bool `cbor:"5,keyasint,omitzero"`
+	IsThrottled bool            `cbor:"5,keyasint,omitzero"`
+	Role        ReservationRole `cbor:"6,keyasint,omitzero"`
 }
 
 // VersionPassed is the code that refuses an insert which was planned before the table's FenceVersion, or, with
@@ -115,6 +116,8 @@ type Reply struct {
 	DetachedRows *manifest.DetachedRows `cbor:"45,keyasint,omitempty"`
 	// ReservedIndex is the last applied index at a Reserve.
 	ReservedIndex uint64 `cbor:"41,keyasint,omitempty"`
+	// SalvageLookupTicket answers a Reserve with the ticket of the leader's last SalvageLookup, or its epoch and sequence 0.
+	SalvageLookupTicket manifest.Ticket `cbor:"67,keyasint,omitzero"`
 	// Delay is the time for which the writer of a Reserve waits before it builds its parts.
 	Delay time.Duration `cbor:"30,keyasint,omitempty"`
 	// NeedsRegistryCheck accompanies the refusal of a Read that one follower has confirmed. Position is valid if a

@@ -28,11 +28,14 @@ type reservations struct {
 	loggedFloor    uint64
 	expiredAt      time.Duration
 	throttledUntil time.Duration // When the next throttled insert may start.
+	// salvageLookupSequence is that of the last SalvageLookup, or 0.
+	salvageLookupSequence uint64
 }
 
 // reservation is a ticket that can still be committed.
 type reservation struct {
 	deadline time.Duration
+	role     ReservationRole
 	blocks   []manifest.Block
 	verdicts []manifest.Verdict // Parallel to blocks.
 	// admittedPartitions, which are sorted, were below the part limit at the reservation.

@@ -47,6 +47,7 @@ type InsertRequest struct {
 	Table  *schema.Table
 	Shard  int
 	Blocks []Block
+	Role   replication.ReservationRole
 	// IsVersionExact refuses the insert with the code VersionPassed if the group has logged DDL after
 	// Table.Version. It is for an attempt that can outlive the answer to its client.
 	IsVersionExact bool
@@ -149,6 +150,7 @@ func (i *insertRun) run(ctx context.Context) error {
 // attempt reserves the block IDs, builds and stages the rows that are not saved yet, and commits.
 func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
 	reserve := i.decisions.Reserve()
+	reserve.Role = i.Role
 	reserve.Partitions, reserve.IsThrottled = slices.Compact(slices.Sorted(slices.Values(i.PartitionIDs))), i.IsThrottled
 	reservation := i.submit(ctx, i.group, replication.Request{Reserve: reserve})
 	if reservation.Outcome != replication.Done {

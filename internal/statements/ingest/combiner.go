@@ -8,6 +8,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 )
@@ -42,6 +43,8 @@ type commitRequest struct {
 	statementID schema.BlockID // See manifest.Block.
 	// assignmentHash is the result of Insert.computeAssignmentHash.
 	assignmentHash uint32
+	// salvageLookupTicket, if not nil, is one that the shard had reported before the lookups in other shards.
+	salvageLookupTicket *manifest.Ticket
 
 	queueTime time.Time
 	done      chan struct{} // Closed when the outcome is set.

@@ -77,6 +77,9 @@ func (i *Insert) commitIdentity(ctx context.Context, identity identity, lookups 
 		} else {
 			result = i.submitRequest(request, lookups)
 		}
+		if errors.Is(result.err, errLookupsOutdated) && !errcode.Is(result.err, errcode.UnknownStatusOfInsert) {
+			continue
+		}
 		if !errcode.Is(result.err, shard.VersionPassed) {
 			return result
 		}
@@ -88,7 +91,9 @@ func (i *Insert) commitIdentity(ctx context.Context, identity identity, lookups 
 
 func (i *Insert) submitRequest(request *commitRequest, lookups []identity) outcome {
 	i.admission.releaseCPU()
-	switch earlier, result := i.service.findEarlierAttempt(request.ctx, i.listLookups(request, lookups)); {
+	lookupRequests := i.listLookups(request, lookups)
+	i.guardLookups(request, lookupRequests)
+	switch earlier, result := i.service.findEarlierAttempt(request.ctx, lookupRequests); {
 	case errors.Is(result.err, errBlockPartial):
 		if earlier.isRequest {
 			earlier.addContentIDs(request)
@@ -100,6 +105,9 @@ func (i *Insert) submitRequest(request *commitRequest, lookups []identity) outco
 		return result
 	case earlier != nil: // Only in that shard can a backup of the dropped rows find their retry.
 		request = earlier
+	}
+	if request.hasOutdatedLookups(i.service.getSalvageLookupTicket(request)) {
+		return outcome{err: errLookupsOutdated}
 	}
 	if i.spill != nil {
 		return i.settleRefusal(request, i.commitSpilled(request))
@@ -149,8 +157,9 @@ func (s *Service) explainTokenConflict(request *commitRequest) error {
 // and gives the lookup of a FallbackToken the generation and the origin of a partial insert.
 func (s *Service) lookUpBlock(ctx context.Context, request *commitRequest) outcome {
 	result := s.config.Shards.Insert(ctx, shard.InsertRequest{
-		Table: request.table, Shard: request.shard, Blocks: []shard.Block{request.getBlock()},
+		Table: request.table, Shard: request.shard, Blocks: []shard.Block{request.getBlock()}, Role: request.getLookupRole(),
 		Build: func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
+			s.salvageLookupTickets.Store(request.getGroup(), selections[0].SalvageLookupTicket)
 			if len(selections[0].SavedPartitions)+len(selections[0].ExpiredPartitions) > 0 {
 				if request.isRequest {
 					request.generation, request.keys.OriginID = selections[0].Generation, selections[0].OriginID

@@ -54,7 +54,7 @@ func (i *Insert) mayHaveEarlierShard() bool {
 }
 
 func (r *commitRequest) getFence() (manifest.GroupID, windowFence) {
-	return manifest.GroupID{Table: r.table.UUID, Shard: r.shard}, windowFence{r.table.FenceVersion, r.window}
+	return r.getGroup(), windowFence{r.table.FenceVersion, r.window}
 }
 
 // hasPassedFence reports whether every insert from before the fence is known to have left the window in the shard of request.

@@ -48,7 +48,8 @@ type forwardRequest struct {
 	Partitions    []forwardedPartition
 	SizeBytes     int
 
-	AssignmentHash uint32
+	AssignmentHash      uint32
+	SalvageLookupTicket *manifest.Ticket
 }
 
 type forwardedPartition struct {
@@ -205,7 +206,7 @@ func encodeForward(request *commitRequest, rows *[]byte) *forwardRequest {
 		TableUUID: request.table.UUID, TableVersion: request.table.Version, Shard: request.shard,
 		BlockID: request.blockID, ContentHash: request.contentHash, AliasID: request.aliasID, Window: request.window,
 		Keys: request.keys, PrecedesFence: request.precedesFence, AssignmentHash: request.assignmentHash,
-		IsPositional: request.isPositional, IsBulk: request.lane.isBulk, Priority: request.priority,
+		IsPositional: request.isPositional, IsBulk: request.lane.isBulk, Priority: request.priority, SalvageLookupTicket: request.salvageLookupTicket,
 	}
 	*rows = slices.Grow((*rows)[:0], int(request.sizeBytes)+64*len(fields))
 	for _, partition := range request.partitions {
@@ -233,7 +234,7 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 		return &forwardResponse{IsDeclined: true}, nil
 	}
 	request := &commitRequest{
-		ctx: ctx, table: table, shard: forward.Shard, assignmentHash: forward.AssignmentHash,
+		ctx: ctx, table: table, shard: forward.Shard, assignmentHash: forward.AssignmentHash, salvageLookupTicket: forward.SalvageLookupTicket,
 		identity: identity{
 			blockID: forward.BlockID, contentHash: forward.ContentHash, aliasID: forward.AliasID, window: forward.Window, isPositional: forward.IsPositional,
 			keys: forward.Keys, precedesFence: forward.PrecedesFence,
@@ -262,7 +263,7 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 			}
 		}
 	}
-	if errcode.Is(result.err, shard.VersionPassed) || errors.Is(result.err, errForwardAfterWindow) {
+	if errcode.Is(result.err, shard.VersionPassed) || errors.Is(result.err, errForwardAfterWindow) || errors.Is(result.err, errLookupsOutdated) {
 		return &forwardResponse{IsDeclined: true}, nil
 	}
 	if errors.Is(result.err, shard.ErrTokenConflict) {

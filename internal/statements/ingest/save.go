@@ -131,6 +131,8 @@ func (r *commitRequest) acceptSelection(selection shard.Selection) error {
 		return errWindowPassed
 	case r.isForwarded && selection.Generation > 0:
 		return errForwardAfterWindow
+	case len(selection.SavedPartitions) == 0 && r.hasOutdatedLookups(selection.SalvageLookupTicket):
+		return errLookupsOutdated
 	}
 	if err := r.checkRepeat(selection); err != nil {
 		return err

@@ -113,6 +113,8 @@ type Service struct {
 	spillBytes         int64        // The most that one insert keeps in memory.
 	typicalBusyBytes   atomic.Int64 // Moving average of the size of the inserts of busy connections.
 	passedFences       sync.Map     // manifest.GroupID to the windowFence that the group has passed.
+	// salvageLookupTickets maps a manifest.GroupID to the shard.Selection.SalvageLookupTicket of a recent lookup.
+	salvageLookupTickets sync.Map
 }
 
 // New returns a service. It starts no goroutine.
