@@ -28,6 +28,8 @@ A first version also used the functions of format 1 for later columns, and so re
 
 **Left.** If both attempts are from before the upgrade, a replay or `--from-parts` still combines them. Their records are equal whether or not rows have moved,
 and a part stores neither the index of a row nor which of its values are defaults. A refusal would also cover every retry that supplied its key.
+An attempt refused each load that completes one such record with another. After 9e569eb had frozen one insert with supplied keys, an upgrade and the drop of one partition,
+the load got code 117 and left 750 of 1,000 rows, so it was not kept. Exempting equal attempt IDs would narrow that, but the block ID index lacks them. That was not built.
 
 **Tests.** `TestIncompleteRepeatWithReassignedRowsIsRefused`, `TestOnlyEqualAssignmentCompletesInsert`, `TestBackupDoesNotCompleteReassignedRetry` and
 `TestReassignedRetryDoesNotReturnExpiredRows` fail without the fix. `TestAssignmentHashDependsOnRowsAndNotOnBatches` and `TestAssignmentHashMatchesNoOlderRecord` cover the hash.

@@ -17,3 +17,7 @@ It now ends them with inserts, and also requires a duplicate after a load.
 An attempt left the records with a `SourceVersion` out of that count. It recognized the retry, but discarded a new equal insert whose window those inserts had ended
 before their drop, so `TestFromPartsCountsLaterInsertsThatWereLoaded` failed. A replay clears the index and the clock that order the two cases, and `SourceVersion` shares the field of that index.
 `TestExpectedFailureFromPartsCountsEarlierInsertsThatWereLoaded` shows this case, and `TestExpectedFailureReplayOfLostRowsAdvancesCountWindow` shows salvage and the load of lost rows.
+
+A second attempt left the load of lost rows uncounted. It discarded a new equal insert whose window the lost inserts had ended: `TestLoadCountsLaterInsertsThatWereLost` had 3 of 4 rows.
+A lost insert follows the inserts before the fork and can precede those after it, so no single count is right for both. That also holds for salvage.
+A second count, with code 117 between the two, could close these cases. It changes every block ID record, and was not built.

@@ -1,10 +1,13 @@
 package faults
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
 const (
@@ -81,5 +84,23 @@ func TestFromPartsCountsLaterInsertsThatWereLoaded(t *testing.T) {
 func TestExpectedFailureFromPartsCountsEarlierInsertsThatWereLoaded(t *testing.T) {
 	t.Parallel()
 	f := startWithLoadedInserts(t, insertExpiring+"(2)", insertExpiring+"(3)", insertExpiring+"(1)")
+	f.checkExpiringIDs(f.Nodes[0], "1\n1\n2\n3")
+}
+
+// The lost inserts 2 and 3 had ended the window of the insert 1.
+func TestLoadCountsLaterInsertsThatWereLost(t *testing.T) {
+	t.Parallel()
+	f := startCountWindowFixture(t, insertExpiring+"(1)", insertExpiring+"(2)", insertExpiring+"(3)", "SYSTEM SYNC REPLICA expiring", freezeExpiring)
+	killNodes(f.Nodes...)
+	for _, node := range f.Nodes {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables", "*", "parts", "[23]_*"))
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	f.startWithoutJournals()
+	f.requireCommand("restore --from-parts", 0)
+	f.runStatements(loadExpiring, insertExpiring+"(1)")
 	f.checkExpiringIDs(f.Nodes[0], "1\n1\n2\n3")
 }
