@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | `TestOverlappingFallbackAttemptsWithDerivedDefaultCountOnce` | Its attempts shared a batch only under load, so it showed that part of [LOSS-51](LOSS-51.md) by chance. | All its inserts overlap. It failed in 5 of 5 runs without fba60a2. |
 | `Test…NotStopWindowClock` (two) | One probe that exceeds 1 s stops the clock for a minute, which is also the timeout of the test. | Each trial resumes the clock with an insert. Both tests fail if the probe never succeeds. |
-| `TestExpectedFailureRetryDuringSalvageIsDoubled` | All five trials can miss the race. | It is then skipped, so it no longer fails once the bug is fixed. Other violations still fail it. |
+| `TestExpectedFailureRetryDuringSalvageIsDoubled` | All five trials can miss the race. | It was then skipped. The deterministic tests of [WRONG-07](WRONG-07.md) have replaced it. |
 | `TestExpectedFailureRetryAfterRefusedAdmissionIsDoubled` | The upload can still be in the socket buffers. | It repeats its inserts until one is refused. |
 | `TestOutageOfSourceDoesNotDoubleInsertSelect` | The start of the nodes can take the whole window of 15 s. | The retries continue during the start, and the window is 30 s. |
 | `TestStagingMarkerIsSyncedInOrderWithItsFiles` | It did not wait for the rename. | It syncs the replicas. |
