@@ -1,38 +1,68 @@
 package replica_test
 
 import (
+	"context"
+	"fmt"
+	"path"
+	"runtime/debug"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
-// It is correct for GetStatus to return the DiskError, however long the stall lasts.
-func TestExpectedFailureStalledDiskBlocksStatus(t *testing.T) {
+// The long comment makes a snapshot due. Without inserts, nothing else syncs the parts directory.
+func TestReplicaAppliesEntriesDuringDirectorySyncOfSnapshot(t *testing.T) {
 	t.Parallel()
-	const maxBatchCount, statusTimeout = 5000, 3 * time.Second
 	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
 	s.Create()
-	stalled, resumed := s.Replicas[(s.FindLeader()+1)%len(s.Replicas)], make(chan struct{})
-	answers := make(chan struct{}, 1)
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	defer close(resumed)
+	index := (s.FindLeader() + 1) % len(s.Replicas)
+	stalled, resumed := s.Replicas[index], make(chan struct{})
+	resumeDisk := sync.OnceFunc(func() { close(resumed) })
+	defer resumeDisk()
+	var syncCount atomic.Int64
 	stalled.Disk.SetInterceptor(func(operation shardtest.Operation, perform func() error) error {
-		if operation.Name == "sync" {
+		if operation.Name == "sync" && path.Base(operation.Path) == "parts" {
+			syncCount.Add(1)
 			<-resumed
 		}
 		return perform()
 	})
-	for batch := range maxBatchCount {
-		s.Insert(batch)
-		calls.Go(func() { stalled.GetStatus(); answers <- struct{}{} })
-		select {
-		case <-answers:
-		case <-time.After(statusTimeout):
-			return
-		}
+	timer := time.AfterFunc(shardtest.Timeout, resumeDisk)
+	for _, comment := range []string{strings.Repeat("x", replication.DefaultLimits.MinCheckpointBytes), "during the sync"} {
+		s.SetComment(comment)
+		s.WaitUntil("the comment is applied and one sync is stalled", func(context.Context) error {
+			if version, expected := stalled.GetStatus().Version, s.Catalog.Load().Version; version != expected || syncCount.Load() != 1 {
+				return fmt.Errorf("version %d after %d syncs, expected %d after 1", version, syncCount.Load(), expected)
+			}
+			return nil
+		})
 	}
-	t.Errorf("GetStatus returns after %d inserts, expected it to block as in the known issue", maxBatchCount)
+	if !timer.Stop() {
+		t.Fatal("the replica has answered only after the sync of the parts directory")
+	}
+}
+
+// processEvents holds the group's mutex. It is correct to make no call there that can wait for the disk.
+func TestExpectedFailureRenameHoldsMutexOfReplica(t *testing.T) {
+	t.Parallel()
+	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+	s.Create()
+	var hasRenamedUnderMutex atomic.Bool
+	for _, r := range s.Replicas {
+		r.Disk.SetInterceptor(func(operation shardtest.Operation, perform func() error) error {
+			if operation.Name == "rename" && strings.Contains(string(debug.Stack()), "(*group).processEvents") {
+				hasRenamedUnderMutex.Store(true)
+			}
+			return perform()
+		})
+	}
+	s.Insert(0)
+	if s.Sync(); !hasRenamedUnderMutex.Load() {
+		t.Error("no replica has renamed a staged file in processEvents, expected that of the known issue")
+	}
 }

@@ -160,13 +160,15 @@ func (g *group) processEvents(events []func()) {
 		event()
 	}
 	if err := g.executeActions(g.machine.TakeActions()); err != nil {
-		g.host.fail(fmt.Errorf("table %s: %w", g.getTableName(), err))
+		g.failHost(err)
 		return
 	}
 	g.observeState()
 	g.idleDeadline.Store(int64(g.machine.GetIdleDeadline()))
 	closeSignal(&g.changed)
 }
+
+func (g *group) failHost(err error) { g.host.fail(fmt.Errorf("table %s: %w", g.getTableName(), err)) }
 
 func (g *group) tick() {
 	g.machine.SetClusterGroupCount(len(*g.host.groups.Load()) * len(g.host.config.Topology.Shards))
@@ -185,6 +187,15 @@ func (g *group) executeActions(actions replication.Actions) error {
 	}
 	if err := g.writeJournal(actions.Journal); err != nil {
 		return err
+	}
+	if actions.SyncFiles {
+		g.tasks.start(func(context.Context) {
+			if err := g.files.syncParts(); err != nil {
+				g.failHost(err)
+				return
+			}
+			g.enqueueEvent(g.machine.HandleFilesSynced)
+		})
 	}
 	if request := actions.Registry; request != nil {
 		g.tasks.start(func(ctx context.Context) {
@@ -227,7 +238,7 @@ func (g *group) writeJournal(write *replication.JournalWrite) error {
 	if write == nil {
 		return nil
 	}
-	if write.Snapshot != nil {
+	if write.Snapshot != nil && !write.AreRenamesDurable {
 		if err := g.files.syncParts(); err != nil {
 			return err
 		}

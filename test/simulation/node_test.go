@@ -159,7 +159,7 @@ func (n *node) perform(p *process, actions replication.Actions) {
 	n.performFileActions(p, actions.Files)
 	if actions.Journal != nil {
 		write := &journalWrite{JournalWrite: *actions.Journal}
-		if write.Snapshot != nil {
+		if write.Snapshot != nil && !write.AreRenamesDurable {
 			n.disk.syncDirectory()
 		}
 		n.oracle.observeJournalWrite(n, actions.Journal)

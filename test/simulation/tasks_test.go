@@ -13,6 +13,10 @@ import (
 
 // startTasks starts the slow work that actions and the state of the machine call for.
 func (n *node) startTasks(p *process, actions replication.Actions) {
+	if actions.SyncFiles {
+		n.disk.syncDirectory() // A sync need not cover the renames after its start.
+		n.postStep(journalSyncStep, p, n.getLatency()+n.syncDelay, p.machine.HandleFilesSynced)
+	}
 	if actions.CheckFiles {
 		n.enqueueEvent(p, n.getLatency(), func() {
 			n.checkFiles()

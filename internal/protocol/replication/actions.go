@@ -11,6 +11,8 @@ type Actions struct {
 	// Files are renames and removals. Files.Salvage must be durable before Journal is written.
 	Files   inventory.Actions
 	Journal *JournalWrite
+	// SyncFiles asks to make all renames so far durable, in the background, and then to call HandleFilesSynced.
+	SyncFiles bool
 	// Registry is answered with HandleRegistryResult.
 	Registry *RegistryRequest
 	Messages []Envelope

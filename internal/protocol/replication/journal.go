@@ -43,6 +43,8 @@ type JournalWrite struct {
 	// Snapshot, if not nil, replaces the stored manifest. All earlier renames of staged files must be
 	// durable first, because the entries that would repeat them are not applied again.
 	Snapshot [][]byte
+	// AreRenamesDurable says that HandleFilesSynced has already confirmed that for the entries in Snapshot.
+	AreRenamesDurable bool
 	// The journal keeps the entries in (TrimThrough, KeepThrough], and then adds Entries.
 	TrimThrough, KeepThrough uint64
 	Entries                  []*manifest.Entry
@@ -57,10 +59,18 @@ type journalState struct {
 	keepThrough     uint64 // The stored entries up to this index are those of the log.
 	needsSnapshot   bool
 	snapshotBytes   int
-	appliedLogBytes int // Applied since the stored snapshot.
+	appliedLogBytes int // Applied since the last encoded snapshot.
 	blocks          map[schema.BlockID][]manifest.BlockWrite
 	blockList       []manifest.BlockWrite
 	waiters         []syncWaiter
+	pendingSnapshot *encodedSnapshot // It is written once isSyncingFiles is false.
+	isSyncingFiles  bool
+}
+
+// encodedSnapshot is the manifest after the entry at index.
+type encodedSnapshot struct {
+	index  uint64
+	chunks [][]byte
 }
 
 type syncWaiter struct {
@@ -87,6 +97,34 @@ func (g *Group) HandleJournalSynced(sequence uint64) {
 	}
 }
 
+// HandleFilesSynced answers Actions.SyncFiles.
+func (g *Group) HandleFilesSynced() {
+	g.journal.isSyncingFiles, g.journal.isDirty = false, true
+}
+
+func (g *Group) encodeSnapshot() *encodedSnapshot {
+	chunks := g.manifest.Encode()
+	g.journal.snapshotBytes, g.journal.appliedLogBytes = countBytes(chunks), 0
+	return &encodedSnapshot{index: g.manifest.Index(), chunks: chunks}
+}
+
+// takeSnapshot returns the snapshot for the next write, or nil. One that only shortens the journal waits for
+// HandleFilesSynced, so that a stalled disk blocks no event. The journal keeps its entries until then.
+func (g *Group) takeSnapshot() (snapshot *encodedSnapshot, areRenamesDurable bool) {
+	switch j := &g.journal; {
+	case j.needsSnapshot:
+		j.needsSnapshot, j.pendingSnapshot = false, nil
+		return g.encodeSnapshot(), false
+	case j.isSyncingFiles:
+	case j.pendingSnapshot != nil:
+		snapshot, j.pendingSnapshot = j.pendingSnapshot, nil
+		return snapshot, true
+	case j.appliedLogBytes > max(j.snapshotBytes, g.config.Limits.MinCheckpointBytes):
+		j.pendingSnapshot, j.isSyncingFiles, g.actions.SyncFiles = g.encodeSnapshot(), true, true
+	}
+	return nil, false
+}
+
 func (g *Group) flushJournal() {
 	j := &g.journal
 	if !j.isDirty {
@@ -94,10 +132,9 @@ func (g *Group) flushJournal() {
 	}
 	j.sequence++
 	write := &JournalWrite{Sequence: j.sequence, NeedsSync: j.needsSync, State: g.state, Blocks: j.blockList}
-	if j.needsSnapshot || j.appliedLogBytes > max(j.snapshotBytes, g.config.Limits.MinCheckpointBytes) {
-		write.Snapshot = g.manifest.Encode()
-		j.needsSnapshot, j.snapshotBytes, j.appliedLogBytes = false, countBytes(write.Snapshot), 0
-		g.trimLog()
+	if snapshot, areRenamesDurable := g.takeSnapshot(); snapshot != nil {
+		write.Snapshot, write.AreRenamesDurable = snapshot.chunks, areRenamesDurable
+		g.trimLog(snapshot.index)
 	}
 	write.TrimThrough = g.log.base.Position.Index
 	write.KeepThrough = max(j.keepThrough, write.TrimThrough)
@@ -110,10 +147,10 @@ func (g *Group) flushJournal() {
 // catchUpLogFactor times RetainedLogBytes bounds the log that a leader keeps for a responsive follower.
 const catchUpLogFactor = 64
 
-// trimLog removes old applied entries. A leader keeps those that a responsive follower has yet to apply. Otherwise
+// trimLog removes old entries up to index. A leader keeps those that a responsive follower has yet to apply. Otherwise
 // each long transfer of the manifest would end behind the log, and need another.
-func (g *Group) trimLog() {
-	index, retainedBytes := g.manifest.Index(), g.config.Limits.RetainedLogBytes
+func (g *Group) trimLog(index uint64) {
+	retainedBytes := g.config.Limits.RetainedLogBytes
 	g.log.trim(index, catchUpLogFactor*retainedBytes)
 	for replica := range replicaCount {
 		if g.leadership != nil && replica != g.config.Replica && g.isResponsive(replica) {

@@ -22,6 +22,8 @@ const (
 	reportConcurrency = 256
 	// stampTimeout leaves a node that cannot reach etcd the time to answer within reportTimeout.
 	stampTimeout = reportTimeout / 2
+	// stalledReportTimeout is how long a node with a stalled disk waits for its replicas. It lies between the two above.
+	stalledReportTimeout = reportTimeout * 3 / 4
 	// maxRestoreCount is the number of recent restores that a status lists.
 	maxRestoreCount = 10
 )
@@ -39,7 +41,8 @@ type nodeReport struct {
 	DuplicateNodes []string // Those of its shard that run as more than one process.
 	AbandonedFiles []string // The result of Host.ListAbandonedFiles.
 	StampError     string   // The result of Host.CheckStamps.
-	Error          string   // Set by the collecting node, instead of the other fields.
+	Error          string   // Replaces the other fields. The collecting node sets it, unless IsBlocked.
+	IsBlocked      bool     // Error says that a stalled disk blocks the node's report.
 	IsMismatched   bool     // Error is the node's refusal of the handshake.
 	LinkError      string   // Set by the collecting node if the report has arrived only through a relay.
 	RelayNode      string   // The relay of LinkError.
@@ -63,6 +66,25 @@ func handleReportRelays(server *peer.Server, peers *peer.Client, hasLinkTo func(
 }
 
 func (h *Handler) handleReport(ctx context.Context, _ *struct{}) (*nodeReport, error) {
+	return waitForReport(func() *nodeReport { return h.buildFullReport(ctx) }, h.config.Host.IsDiskStalled), nil
+}
+
+// waitForReport returns the result of buildReport, unless a stalled disk blocks it: a replica can wait for the disk under its mutex.
+func waitForReport(buildReport func() *nodeReport, isDiskStalled func() bool) *nodeReport {
+	reports := make(chan *nodeReport, 1)
+	go func() { reports <- buildReport() }()
+	select {
+	case report := <-reports:
+		return report
+	case <-time.After(stalledReportTimeout):
+	}
+	if isDiskStalled() {
+		return &nodeReport{Error: "is running, but its stalled disk blocks its replicas", IsBlocked: true}
+	}
+	return <-reports
+}
+
+func (h *Handler) buildFullReport(ctx context.Context) *nodeReport {
 	stampContext, cancel := context.WithTimeout(ctx, stampTimeout)
 	defer cancel()
 	report := h.buildNodeReport(ctx)
@@ -82,7 +104,7 @@ func (h *Handler) handleReport(ctx context.Context, _ *struct{}) (*nodeReport, e
 			return state.FindTableByUUID(tableUUID) != nil || state.IsDropped(tableUUID)
 		})
 	}
-	return report, nil
+	return report
 }
 
 // buildNodeReport does not call etcd.

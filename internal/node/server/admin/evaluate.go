@@ -163,6 +163,8 @@ func (e *evaluator) evaluateCoordinators() {
 	}
 }
 
+const diskAdvice = `Check its disk. To replace it, see "Disk lost" in docs/runbook.md.`
+
 func (e *evaluator) evaluateNode(node topology.Node) {
 	report := e.reports[node.Name]
 	status := NodeStatus{Name: node.Name, Address: node.HTTPAddress, State: StateInSync, Version: report.Version, StartTime: report.StartTime,
@@ -175,6 +177,8 @@ func (e *evaluator) evaluateNode(node topology.Node) {
 		cause := strings.TrimPrefix(report.Error, "node "+node.Name+": ")
 		if report.IsMismatched {
 			addProblem("has another version or cluster file: "+cause, mismatchAction)
+		} else if report.IsBlocked {
+			addProblem(cause, diskAdvice)
 		} else {
 			addProblem("unreachable: "+cause, `Start it. If its disk is lost, see "Disk lost" in docs/runbook.md.`)
 		}
@@ -344,7 +348,6 @@ func (e *evaluator) evaluateDisk(location Problem, replica shard.GroupStatus) {
 		location.Health, location.Node, location.Description, location.Action = Degraded, replica.Node, description, action
 		e.addProblem(location)
 	}
-	const diskAdvice = `Check its disk. To replace it, see "Disk lost" in docs/runbook.md.`
 	if replica.DiskError != "" {
 		addProblem(replica.DiskError, diskAdvice)
 	}
