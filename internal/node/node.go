@@ -40,6 +40,9 @@ import (
 // handoverTimeout bounds the transfer of leadership, which cannot succeed when the whole shard stops.
 const handoverTimeout = 3 * time.Second
 
+// cleanupTimeout is the least time for closing the services. The default total stays below TimeoutStopSec of the systemd unit.
+const cleanupTimeout = 10 * time.Second
+
 // Options selects the node to run.
 type Options struct {
 	Cluster       *config.Config
@@ -111,12 +114,27 @@ func Run(ctx context.Context, options Options) (err error) {
 			// The state in memory may be ahead of the disk, so the process ends as in a crash.
 			return err
 		case <-ctx.Done():
-			n.drainNode()
-			n.runCleanups()
-			n.Logger.Info("node has stopped")
-			return nil
+			return n.waitForShutdown(func() { n.drainNode(); n.runCleanups() })
 		}
 	}
+}
+
+// waitForShutdown calls stopServices, which a stalled or failed disk can block. After an error the process ends as in a crash.
+func (n *node) waitForShutdown(stopServices func()) error {
+	timeout := n.getStatementDrainTimeout() + handoverTimeout + cleanupTimeout
+	stopped := make(chan struct{})
+	go func() { stopServices(); close(stopped) }()
+	select {
+	case <-stopped:
+		n.Logger.Info("node has stopped")
+		return nil
+	case <-time.After(timeout):
+		return fmt.Errorf("the shutdown has not finished within %v: check the disk of %s", timeout, n.DataDirectory)
+	}
+}
+
+func (n *node) getStatementDrainTimeout() time.Duration {
+	return time.Duration(n.Cluster.Limits.ShutdownTimeoutSeconds) * time.Second
 }
 
 func (n *node) startServices() (err error) {
@@ -271,7 +289,7 @@ func (n *node) startListeners() error {
 func (n *node) drainNode() {
 	n.Logger.Info("shutting down")
 	n.admin.MarkDraining()
-	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(n.Cluster.Limits.ShutdownTimeoutSeconds)*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), n.getStatementDrainTimeout())
 	defer cancel()
 	var group sync.WaitGroup
 	for port, server := range n.servers {
