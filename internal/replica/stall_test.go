@@ -2,8 +2,10 @@ package replica_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -52,4 +54,33 @@ func TestIdleReplicaReportsStalledDisk(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// A file system can report a lack of space only at the sync, and that clears without a restart.
+func TestOnlyIOErrorInSyncOfProbeStopsNode(t *testing.T) {
+	t.Parallel()
+	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+	s.Create()
+	failing := s.Replicas[0]
+	for _, syncError := range []error{syscall.ENOSPC, syscall.EIO} {
+		failing.Disk.SetInterceptor(func(operation shardtest.Operation, perform func() error) error {
+			if operation.Name == "sync" && strings.HasSuffix(operation.Path, "write-probe") {
+				return syncError
+			}
+			return perform()
+		})
+		s.WaitUntil("the error is reported", func(context.Context) error {
+			statuses := []shard.GroupStatus{failing.GetStatus()}
+			if failing.Host.CheckStorage(statuses); !strings.Contains(statuses[0].StorageError, syncError.Error()) {
+				return fmt.Errorf("StorageError is %q, expected %q", statuses[0].StorageError, syncError.Error())
+			}
+			return nil
+		})
+	}
+	if len(failing.FatalErrors) == 0 {
+		t.Fatal("the replica did not ask its process to stop")
+	}
+	if err := <-failing.FatalErrors; !errors.Is(err, syscall.EIO) {
+		t.Fatalf("fatal error %v, expected %q", err, syscall.EIO)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -109,7 +110,7 @@ func (h *Host) CheckStorage(statuses []shard.GroupStatus) {
 
 // probeStorage tests the data directory, and the part directory of each group whose last insert has failed.
 func (h *Host) probeStorage() error {
-	err := h.probeDirectory(h.config.DataDirectory, probeFileBytes, syncAndClose)
+	err := h.probeDirectory(h.config.DataDirectory, probeFileBytes, h.syncProbeFile)
 	h.storageProbe.lastError.Store(&err)
 	// An insert ends at its first failed write, so its size is unknown and counts as the maximum.
 	spillError := h.storageProbe.spillError.Load()
@@ -125,6 +126,15 @@ func (h *Host) probeStorage() error {
 		if failure != nil && h.probeDirectory(directory, min(failure.sizeBytes, maxProbedInsertBytes), syncAndClose) == nil {
 			g.stageFailure.CompareAndSwap(failure, nil)
 		}
+	}
+	return err
+}
+
+// syncProbeFile closes file. It stops the node after an I/O error, as the next sync of the journal would on a node that is not idle.
+func (h *Host) syncProbeFile(file vfs.File) error {
+	err := syncAndClose(file)
+	if errors.Is(err, syscall.EIO) {
+		h.fail(fmt.Errorf("fsync %s: %w", h.getPath(probeFile), err))
 	}
 	return err
 }
