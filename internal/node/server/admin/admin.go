@@ -76,6 +76,7 @@ type Handler struct {
 func New(config Config) *Handler {
 	h := &Handler{config: config, mux: http.NewServeMux(), startTime: time.Now()}
 	reportMethod.Handle(config.PeerServer, h.handleReport)
+	catalogProblemsMethod.Handle(config.PeerServer, h.handleCatalogProblems)
 	handleReportRelays(config.PeerServer, config.PeerClient, config.Host.HasLinkTo)
 	prometheus.MustRegister(groupCollector{handler: h})
 

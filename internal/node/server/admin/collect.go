@@ -142,9 +142,16 @@ func (h *Handler) getStatus(ctx context.Context) *ClusterStatus {
 }
 
 func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
+	startTime, observed := time.Now(), h.observeCluster(ctx)
+	observed.relayedCatalogProblems = fetchCatalogProblems(ctx, h.config.PeerClient, observed)
+	status := evaluateCluster(observed)
+	status.Time, status.Node = startTime, h.config.NodeName
+	return status
+}
+
+func (h *Handler) observeCluster(ctx context.Context) observation {
 	observed := observation{topology: h.config.GetCurrentTopology(), restoreMode: h.config.RestoreMode}
 	observed.tables = h.listTables()
-	startTime := time.Now()
 	var group errgroup.Group
 	group.Go(func() error {
 		observed.coordinators = h.config.CheckCoordinators(ctx)
@@ -156,9 +163,7 @@ func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
 	})
 	observed.reports = collectReports(ctx, h.config.PeerClient, h.config.Topology, h.config.NodeName)
 	_ = group.Wait() // A failure is part of the status.
-	status := evaluateCluster(observed)
-	status.Time, status.Node = startTime, h.config.NodeName
-	return status
+	return observed
 }
 
 // collectReports returns a report for each node of cluster, by name. peers is the client of the node collectorName.

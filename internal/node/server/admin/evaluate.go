@@ -35,6 +35,8 @@ type observation struct {
 	reports      map[string]*nodeReport // One for every node.
 	coordinators []coordinator.MemberStatus
 	catalog      catalog.Health
+	// relayedCatalogProblems is the result of fetchCatalogProblems.
+	relayedCatalogProblems []Problem
 }
 
 // evaluator derives a ClusterStatus. It performs no I/O.
@@ -134,8 +136,10 @@ func formatLocation(problem Problem) string {
 	return cmp.Or(strings.Join(slices.DeleteFunc(elements, func(element string) bool { return element == "" }), ", "), "cluster")
 }
 
+func reportsQuorum(member coordinator.MemberStatus) bool { return member.HasQuorum }
+
 func (e *evaluator) evaluateCoordinators() {
-	e.reachesQuorum = slices.ContainsFunc(e.coordinators, func(c coordinator.MemberStatus) bool { return c.HasQuorum })
+	e.reachesQuorum = slices.ContainsFunc(e.coordinators, reportsQuorum)
 	reader := e.findRegistryReader()
 	e.hasQuorum = e.reachesQuorum || reader != ""
 	if !e.hasQuorum {

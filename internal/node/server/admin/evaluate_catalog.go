@@ -25,6 +25,9 @@ func (e *evaluator) evaluateCatalog() {
 			problem.Health, problem.Description, problem.Action = Degraded, health.WitnessDamage, e.formatRepairAdvice()
 		}
 	case !e.hasQuorum || !e.reachesQuorum: // The coordinators' problem explains it.
+		for _, relayed := range e.relayedCatalogProblems {
+			e.addProblem(relayed)
+		}
 	case relayedVoter != "" && (health.ReadError != nil || !errors.Is(health.WriteError, consensus.ErrRestoreNeeded)):
 		problem.Description, problem.WaitingFor = "read-only on the node that answers: "+health.WriteError.Error(), health.AbsentVoters
 		problem.Action = "That node has no link to " + relayedVoter + ", which is running. Run `lodestone restore`. If that fails, repair the link, and see " +
