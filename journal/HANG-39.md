@@ -4,6 +4,17 @@
 
 **Cause.** A journal sync is an impairment only from its fifth second to its end, and a handover needs 5 s of uninterrupted impairment. Each sync of under 10 s therefore resets `leastImpairedAt`.
 
-**State.** No fix was attempted. Judging the leader by its recent impairment would change the rule for handovers, and needs tests with disks that are slow in turn.
+**Failed attempt.** A leader with one link added up its impaired time across slow syncs, and started again whenever its follower was impaired too. The simulator ran each case for 4 minutes with 3 seeds,
+on disks that run one sync at a time:
+
+| Seconds for a sync: leader, cut follower, connected follower | Result |
+| --- | --- |
+| 8, 0, 0 | One handover, within 24 s |
+| 8, 8, 8 and 8, 7, 6 and 8, 0, 8 | The leader stays |
+| 8, 4, 4 and 6, 4.5, 4.5 and 8, 8, 0 | The leader resigns, and no replica accepts writes for the rest of the run |
+| 8, 0, 0, with both followers cut off from etcd | The same |
+
+So the rule turned slow inserts into an outage, and was not kept. The leader knows nothing of the disk behind the cut link, and slow disks complete no election ([HANG-42](HANG-42.md)).
+A campaign timeout of up to 32 s ended one of those 12 outages. A fix needs HANG-42 fixed first.
 
 **Test.** `TestExpectedFailureSlowLeaderWithOneLinkStays`.

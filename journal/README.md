@@ -251,7 +251,9 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-37](HANG-37.md): With one cut link, the restore of the catalog failed and advised `--abandon-ddl`
 - [HANG-38](HANG-38.md): Four delayed repairs blocked all fetches of a table
 - [HANG-39](HANG-39.md): A slow leader without a link to one follower does not hand over (open)
-- [HANG-40](HANG-40.md): A stalled disk blocks its replica after some hundred inserts (open)
+- [HANG-40](HANG-40.md): A stalled disk blocks its replica after some hundred inserts (partly open)
+- [HANG-41](HANG-41.md): A node with a stalled disk did not exit on SIGTERM
+- [HANG-42](HANG-42.md): Disks that need over 4 s for a journal sync elect no leader (open)
 - [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
 
 ### Other broken promises
@@ -289,6 +291,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-30](OTHER-30.md): `status` on a node without etcd reported a lost quorum
 - [OTHER-31](OTHER-31.md): An overlapping RowBinary attempt got a permanent error
 - [OTHER-32](OTHER-32.md): The report of a restore omitted its own republication
+- [OTHER-33](OTHER-33.md): An idle node kept running although each fsync failed
+- [OTHER-34](OTHER-34.md): `status` on a node without etcd omitted the problems of the catalog
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks

@@ -22,3 +22,14 @@ func TestExpectedFailureSlowLeaderWithOneLinkStays(t *testing.T) {
 		})
 	})
 }
+
+// The two syncs of a campaign exceed its longest timeout. It is correct to elect r2 or r3.
+func TestExpectedFailureSlowDisksElectNoLeader(t *testing.T) {
+	runKnownIssue(t, func(s *script, r1, r2, r3 *node) {
+		r2.syncDelay, r3.syncDelay = 4500*time.Millisecond, 4500*time.Millisecond
+		r1.crash()
+		s.checkEpochCount(0, func() { s.runFor(4 * time.Minute) })
+		r2.syncDelay, r3.syncDelay = 0, 0
+		s.waitForAnyLeader(r2, r3)
+	})
+}
