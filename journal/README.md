@@ -177,7 +177,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-85](WRONG-85.md): The sweep deleted dropped records within their window
 - [WRONG-86](WRONG-86.md): A retry that admission refuses for a whole window is doubled (open)
 - [WRONG-87](WRONG-87.md): The load of a backup used up the count window of live inserts (partly open)
-- [WRONG-88](WRONG-88.md): After --from-parts, the retry of a reloaded insert was doubled (partly open)
+- [WRONG-88](WRONG-88.md): After --from-parts, the retry of a reloaded insert was doubled
 - [WRONG-89](WRONG-89.md): A load doubled the retry of the second of two equal inserts from before the upgrade
 - [WRONG-90](WRONG-90.md): Two backups doubled an insert from before the upgrade
 - [WRONG-91](WRONG-91.md): A retry was doubled after a salvage into an empty shard

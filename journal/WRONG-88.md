@@ -1,4 +1,4 @@
-# WRONG-88: after --from-parts, the retry of a reloaded insert was doubled (one case is open)
+# WRONG-88: after --from-parts, the retry of a reloaded insert was doubled
 
 **Found by** independent tests of the core and of the operator's tools. An insert without a token was frozen and dropped. After `--from-parts`, a load and a retry
 within the window stored two copies, in either order.
@@ -14,8 +14,11 @@ beside an equal insert, unless the clock in its part shows that the time window 
 **Cost.** A distinct equal insert needs a token during that window. A block has two more optional fields. A record that the sweep has deleted looks like a lost one.
 So the load also refuses a distinct equal insert after a sweep, if only the count had ended the window or the part has no clock.
 
-**Open.** A load after an adopted checkpoint does not mark its rows, so a retry that follows it is stored again: `TestExpectedFailureRetryAfterLoadWithoutRecordIsNew`.
-Marking every load without a record would refuse equal inserts after each load of swept rows. Storing the part's clock in the load's record could narrow that, and was not tried.
+**A retry after such a load** was still stored again, because nothing told a lost record from a swept one. Marking every load without a record would refuse equal inserts after each load of swept rows.
+Instead, a leader that has to read block IDs from part files says so in its epoch start, and the manifest keeps the clock of that entry. Every lost record is older.
+For one window from that clock, an insert that equals reloaded rows without a record gets code 117. That costs one optional field in the epoch start, and two in the manifest summary.
+A first version kept the clock of each installed snapshot in the replica's own journal, which would also refuse after an ordinary catch-up.
+`TestRetryAfterLossOfJournalsAndLoadStoresOneCopy` fails on 2fafad6. `TestRetryAfterLoadWithLostRecordIsAmbiguous` also has the inserts that must be stored.
 
 **Test.** `TestLoadAndRetryAfterRestoreFromPartsStoreOneCopy` has both orders. Its case `load first` fails without this fix.
 So does `TestReloadedBlockWithoutRecordConflictsWithPossibleRetry`.

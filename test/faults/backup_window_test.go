@@ -3,6 +3,7 @@ package faults
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -53,6 +54,30 @@ func TestLoadAndRetryAfterRestoreFromPartsStoreOneCopy(t *testing.T) {
 			f.checkExpiringIDs(f.Nodes[0], "1\n1\n2\n3\n4\n5")
 		})
 	}
+}
+
+// Only the registry's checkpoint has the insert 1 and its drop, so no index has their record.
+func TestRetryAfterLossOfJournalsAndLoadStoresOneCopy(t *testing.T) {
+	t.Parallel()
+	f := startCountWindowFixture(t, insertExpiring+"(2)", insertExpiring+"(3)")
+	f.Nodes[2].Kill()
+	f.runStatements(insertExpiring+"(1)", "SYSTEM SYNC REPLICA expiring", freezeExpiring, "ALTER TABLE expiring DROP PARTITION 1")
+	for _, letter := range []string{"a", "b", "c"} {
+		f.runStatements("ALTER TABLE expiring MODIFY COMMENT '" + strings.Repeat(letter, 70_000) + "'")
+	}
+	killNodes(f.Nodes[:2]...)
+	for _, node := range f.Nodes[:2] {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "journal")))
+	}
+	f.startNodes(f.Nodes...)
+	f.runStatements("SYSTEM SYNC REPLICA expiring", loadExpiring)
+	// The retry is a duplicate if the registry still had the entries.
+	if _, err := f.Nodes[0].ExecuteWithRetries(t, client.Request{Query: insertExpiring + "(1)"}); err != nil && !errcode.Is(err, errcode.IncorrectData) {
+		t.Errorf("retry: error %v, expected none or code %d", err, errcode.IncorrectData)
+	}
+	f.checkExpiringIDs(f.Nodes[0], "1\n2\n3")
+	f.runStatements(insertExpiring+"(4)", insertExpiring+"(5)", insertExpiring+"(1)")
+	f.checkExpiringIDs(f.Nodes[0], "1\n1\n2\n3\n4\n5")
 }
 
 func TestLoadDoesNotAdvanceCountWindow(t *testing.T) {

@@ -53,6 +53,8 @@ type EpochStart struct {
 	IsUncertain bool `cbor:"4,keyasint,omitempty"`
 	// IsForced accompanies AssumedLost, and sets Summary.ForcedIn. Entries of earlier releases lack it, and keep their effect.
 	IsForced bool `cbor:"10,keyasint,omitempty"`
+	// LacksRecords says that the leader has to read block IDs from part files, which have none of dropped rows.
+	LacksRecords bool `cbor:"60,keyasint,omitempty"`
 }
 
 // Disks holds the ID of the disk with which each replica was last admitted, or 0.

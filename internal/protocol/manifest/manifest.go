@@ -110,6 +110,9 @@ type Summary struct {
 	FenceSeconds  uint64 `cbor:"22,keyasint,omitempty"`
 	FenceCount    uint64 `cbor:"23,keyasint,omitempty"`
 	HasEntryClock bool   `cbor:"24,keyasint,omitempty"` // An entry has had ClockSeconds.
+	// RecordLossSeconds and RecordLossCount are the InsertClock of the last EpochStart with LacksRecords.
+	RecordLossSeconds uint64 `cbor:"60,keyasint,omitempty"`
+	RecordLossCount   uint64 `cbor:"61,keyasint,omitempty"`
 	// Refusals is replaced, not modified.
 	Refusals []RefusalPeriod `cbor:"25,keyasint,omitempty"`
 }

@@ -52,16 +52,27 @@ func TestReloadedBlockWithoutRecordConflictsWithPossibleRetry(t *testing.T) {
 	}
 }
 
-// This case requires the wrong verdict. The load does not show whether the record of the dropped attempt was lost or had become obsolete.
-func TestExpectedFailureRetryAfterLoadWithoutRecordIsNew(t *testing.T) {
-	state, load := manifest.New(), createTokenlessEntry(1)
-	applyAtSeconds(state, 100, createTokenlessEntry(1))
-	applyAtSeconds(state, 101, truncateEntry)
-	load.Insert.Blocks[0].BlockOrigin = manifest.Block{IsReloaded: true, OriginRule: manifest.RefuseOtherOrigin, SourceSeconds: 100}.GetOrigin()
-	writes := applyAtSeconds(state, 102, load)
-	retry := manifest.Block{BlockIdentity: createTokenlessEntry(2).Insert.Blocks[0].BlockIdentity, Window: manifest.Window{Seconds: 30}}
-	if verdict, _ := state.Deduplicate(retry, writes, nil); verdict.Kind != manifest.NewBlock {
-		t.Errorf("verdict %+v, expected a new block", verdict)
+// The index lacks the record of the dropped attempt.
+func TestRetryAfterLoadWithLostRecordIsAmbiguous(t *testing.T) {
+	for name, test := range map[string]struct {
+		lacksRecords bool
+		retrySeconds uint64
+		expected     manifest.VerdictKind
+	}{
+		"lost":                    {true, 131, manifest.AmbiguousBlock},
+		"a window after the loss": {true, 132, manifest.NewBlock},
+		"swept":                   {false, 131, manifest.NewBlock},
+	} {
+		state, load := manifest.New(), createTokenlessEntry(1)
+		applyAtSeconds(state, 100, createTokenlessEntry(1))
+		applyAtSeconds(state, 101, truncateEntry)
+		applyAtSeconds(state, 101, manifest.Entry{EpochStart: &manifest.EpochStart{LacksRecords: test.lacksRecords}})
+		load.Insert.Blocks[0].BlockOrigin = manifest.Block{IsReloaded: true, OriginRule: manifest.RefuseOtherOrigin}.GetOrigin()
+		writes := applyAtSeconds(state, 131, load)
+		retry := manifest.Block{BlockIdentity: createTokenlessEntry(2).Insert.Blocks[0].BlockIdentity, Window: manifest.Window{Seconds: 30}}
+		if verdict, _ := state.DeduplicateAt(test.retrySeconds, retry, writes, nil); verdict.Kind != test.expected {
+			t.Errorf("%s: verdict %+v, expected kind %d", name, verdict, test.expected)
+		}
 	}
 }
 

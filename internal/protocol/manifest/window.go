@@ -68,7 +68,8 @@ func (m *Manifest) findDroppedClock(write BlockWrite, indexed []BlockWrite) (clo
 // mayRepeatReloadedRows reports whether block can be within the window of rows among live that are only known to be older than their load.
 func (m *Manifest) mayRepeatReloadedRows(block Block, indexed, live []BlockWrite, now InsertClock) bool {
 	return block.Window != Window{} && slices.ContainsFunc(live, func(write BlockWrite) bool {
-		if !write.HasUnknownAge || !block.matchesWrite(write) || m.findDroppedClock(write, indexed) != (InsertClock{}) {
+		hasUnknownAge := write.HasUnknownAge || write.IsReloaded && block.Window.includes(InsertClock{Seconds: m.RecordLossSeconds, Count: m.RecordLossCount}, now)
+		if !hasUnknownAge || !block.matchesWrite(write) || m.findDroppedClock(write, indexed) != (InsertClock{}) {
 			return false
 		}
 		loadIndex := slices.IndexFunc(indexed, func(other BlockWrite) bool { return other.Position == write.Position })

@@ -26,7 +26,7 @@ const (
 var ProbeMethod = peer.NewStreamMethod[string]("group.probe")
 
 var errAmbiguousRetry = errcode.New(errcode.IncorrectData, "equal rows are saved already, and their deduplication window has passed while repeats of the insert "+
-	"were refused, or is unknown because a backup has returned them after a forced restore or an upgrade; "+
+	"were refused, or is unknown because a backup has returned them after a forced restore, a loss of journals or an upgrade; "+
 	"nothing was stored now: if this is a new insert and not a retry, give it an insert_deduplication_token")
 
 // ReportRefusal tries to log a manifest.RefusalPeriod of id in group, even if ctx has ended. The next refusal repeats a failed report.
