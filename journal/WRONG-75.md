@@ -15,9 +15,8 @@
 ## toUnixTimestamp
 
 `toUnixTimestamp(toDate(0), 'Europe/Berlin')` was then 82800, and 0 in ClickHouse. That looked like saturation, which was a wrong guess: ClickHouse 26.7 ignores
-the zone of every `Date` and `Date32`. Queries now do the same (`TestUnixTimestampOfDateIgnoresTimeZone`), but still refuse an unknown zone.
+the zone of every `Date` and `Date32`. `TestExpectedFailureUnixTimestampOfFirstDateIsNextMidnight` shows the value.
 
-The difference affects ordinary days, so all expressions of a table keep the local midnight, also for new rows. Otherwise one column would have two meanings, and a retry
-could reach another partition. So does the operand of `PARTITION`, which must select what the key computed (`TestUnixTimestampInTableDefinitionKeepsTimeZone`).
-
-**Cost.** The call has one value in a query and another in a default. An `INSERT` that has it in `SELECT` or `VALUES` has other values in a retry across the upgrade, as in [WRONG-14](WRONG-14.md).
+**Failed attempt.** d52e9b9 ignored the zone in queries. Keys and defaults had to keep it, because saved rows depend on them. A filter on the expression of a partition key
+then selected other rows than `DROP PARTITION` with the same value, and the results for ordinary days changed silently. It was reverted, and the difference is
+[listed](../docs/functions.md#differences-from-clickhouse). `TestUnixTimestampOfDateAgreesInQueryAndTable` guards that agreement.

@@ -177,7 +177,7 @@ func (l *Layout) GetPartitionID(expression sql.Expression) (string, error) {
 		if program, err := expr.Compile(element, nil, expr.Options{}); err == nil && program.DependsOnSession() {
 			return "", errcode.New(errcode.BadArguments, "the partition %s depends on the session or the node; write its value", sql.FormatExpression(element))
 		}
-		constant, err := expr.EvaluateConstant(element, expr.Options{IsTableExpression: true})
+		constant, err := expr.EvaluateConstant(element, expr.Options{})
 		if err != nil {
 			return "", err
 		}

@@ -67,8 +67,6 @@ type Builder struct {
 	IsVersion1 bool
 	// IsVersion2 omits the corrections of functions after format 2, which must not change saved rows or their keys.
 	IsVersion2 bool
-	// IsTableExpression makes toUnixTimestamp apply its time zone to a date, as it did for the saved rows of the table.
-	IsTableExpression bool
 }
 
 // NewBuilder returns a builder for one graph, whose nodes and constants budget holds.

@@ -24,9 +24,6 @@ func listTimeFunctions() []definition {
 			if kind := arguments[0].Type.Kind; kind == column.KindDateTime64 || isNumber(kind) || kind.IsEnum() {
 				return b.convert(arguments[0], column.UInt32)
 			}
-			if cast.IsDate(arguments[0].Type) && !b.IsTableExpression { // ClickHouse ignores the time zone of a date.
-				arguments = []*Node{b.applyZone(arguments[0], arguments[1:])} // For a date, applyZone only validates the name.
-			}
 			return b.convert(b.call("toDateTime", arguments...), column.UInt32)
 		}},
 		{"fromUnixTimestamp FROM_UNIXTIME", 1, 3, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
