@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/ClickHouse/ch-go/proto"
@@ -52,6 +53,8 @@ type connection struct {
 	writeErr error
 	// peekResult is not nil while a goroutine that waits for the next packet owns packets.
 	peekResult chan peekResult
+	// isClickHouseGo is set if the client name has that driver, whose batches batchList checks.
+	isClickHouseGo bool
 }
 
 type peekResult struct {
@@ -137,6 +140,7 @@ func (c *connection) runHandshake() error {
 		}
 	}
 	c.revision, c.password = hello.revision, hello.password
+	c.isClickHouseGo = strings.Contains(hello.clientName, "clickhouse-go/")
 	c.session = engine.Session{User: user, Database: hello.database, Settings: settings.Default(), ClientAddress: c.socket.RemoteAddr().String()}
 	(&proto.ServerHello{
 		Name: "Lodestone", DisplayName: c.server.config.NodeName, Timezone: "UTC", Revision: version.ProtocolRevision,

@@ -116,11 +116,12 @@ func (r *packetReader) getError() error {
 type helloPacket struct {
 	revision                 int // The lower of the client's and the server's.
 	database, user, password string
+	clientName               string
 }
 
 func (r *packetReader) readHello() (hello helloPacket, err error) {
 	r.expectNumber(clientHello, "this port serves the native protocol, not HTTP; the type of the first packet")
-	r.skipStrings(1) // Client name.
+	hello.clientName = r.readString(maxNameBytes)
 	r.skipNumbers(2) // Client version.
 	hello.revision = int(min(r.readNumber(), version.ProtocolRevision))
 	hello.database, hello.user, hello.password = r.readString(maxNameBytes), r.readString(maxNameBytes), r.readString(maxNameBytes)

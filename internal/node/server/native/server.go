@@ -44,6 +44,8 @@ type Server struct {
 
 	mutex       sync.Mutex // Orders the start of a connection with the start of Shutdown.
 	connections sync.WaitGroup
+
+	unconfirmedBatches batchList
 }
 
 // New returns a server without a listener.

@@ -40,6 +40,7 @@ type statement struct {
 	progress     proto.Progress // The totals of the statement.
 	sentProgress proto.Progress // The sums of the Progress packets.
 	startTime    time.Time
+	batchCounts  batchCounts // Of the blocks that are received.
 	// blockBuffer holds a block before compression.
 	blockBuffer []byte
 }
@@ -215,10 +216,21 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err 
 	} else {
 		err = s.receiveBlocks(insert, acknowledger)
 	}
+	var key batchKey
+	isTrackedBatch := s.isClickHouseGo && !hasInlineData && s.settings.InsertDeduplicationToken != ""
+	if isTrackedBatch {
+		key = makeBatchKey(session.User.Name, insert.Table().UUID, s.settings.InsertDeduplicationToken)
+		if remainderErr := s.server.unconfirmedBatches.addAttempt(key, s.batchCounts); err == nil {
+			err = remainderErr
+		}
+	}
 	if err != nil {
 		return err
 	}
 	result, err := insert.Commit(ctx)
+	if isTrackedBatch && err == nil && s.batchCounts.rowCount > 0 {
+		s.server.unconfirmedBatches.removeBatch(key) // The shard now refuses other rows under the token.
+	}
 	acknowledger.finishWrites(err)
 	if err == nil && hasInlineData && result == (ingest.Result{}) { // A client that has blocks to send would take success for their outcome.
 		return errcode.New(errcode.NoDataToInsert, "the text after VALUES or the format has no rows; to send blocks, end the statement before %.64q", data)
@@ -295,8 +307,10 @@ func (s *statement) receiveBlocks(insert *ingest.Insert, acknowledger *blockAckn
 			return err
 		}
 		if len(fields) == 0 {
+			s.batchCounts.isComplete = true
 			return insert.DeferInputError(appendErr, strings.NewReader(""))
 		}
+		s.batchCounts.addBlock(block.RowCount)
 		// After bad data the remaining blocks are discarded, so that the connection stays usable.
 		if appendErr == nil {
 			appendErr = dataformat.AppendBlock(insert, fields, block, rowCount, &s.settings)

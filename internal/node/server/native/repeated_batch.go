@@ -1,0 +1,80 @@
+package native
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+)
+
+// clickhouse-go lets a program call Send again after an error. It has discarded the blocks of Flush by then, so the repeat
+// has the token of the batch and at most its last block.
+
+// maxUnconfirmedBatchCount bounds batchList.
+const maxUnconfirmedBatchCount = 1024
+
+type batchKey [sha256.Size]byte
+
+func makeBatchKey(userName, tableUUID, token string) batchKey {
+	return sha256.Sum256(fmt.Appendf(nil, "%q %q %s", userName, tableUUID, token))
+}
+
+// batchCounts describes the blocks with rows that a node has received in one attempt.
+type batchCounts struct {
+	blockCount, rowCount, lastBlockRowCount int
+	isComplete                              bool // The block that ends the data has arrived.
+}
+
+func (c *batchCounts) addBlock(rowCount int) {
+	if rowCount > 0 {
+		c.blockCount, c.rowCount, c.lastBlockRowCount = c.blockCount+1, c.rowCount+rowCount, rowCount
+	}
+}
+
+// canBeRemainderOf is false for every attempt that has all rows of earlier.
+func (c *batchCounts) canBeRemainderOf(earlier batchCounts) bool {
+	return c.isComplete && c.blockCount <= 1 && c.rowCount < earlier.rowCount &&
+		(c.rowCount == 0 || c.rowCount == earlier.lastBlockRowCount || !earlier.isComplete)
+}
+
+type unconfirmedBatch struct {
+	key    batchKey
+	counts batchCounts // Of the attempt with the most rows.
+}
+
+// batchList holds the batches of clickhouse-go with a token that are being committed or have failed, oldest first.
+type batchList struct {
+	mutex   sync.Mutex
+	batches []unconfirmedBatch
+}
+
+// addAttempt records counts, or returns an error if they show that the attempt lacks flushed rows.
+func (l *batchList) addAttempt(key batchKey, counts batchCounts) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index := slices.IndexFunc(l.batches, func(b unconfirmedBatch) bool { return b.key == key }); index >= 0 {
+		earlier := &l.batches[index].counts
+		if counts.canBeRemainderOf(*earlier) {
+			return errcode.New(errcode.IncorrectData, "the batch has %d rows, but an earlier attempt with its insert_deduplication_token had %d; "+
+				"a repeated Send of clickhouse-go omits the flushed rows, so prepare a new batch with all rows and the same token",
+				counts.rowCount, earlier.rowCount)
+		}
+		if counts.rowCount > earlier.rowCount {
+			*earlier = counts
+		}
+	} else if counts.rowCount > 0 {
+		if len(l.batches) == maxUnconfirmedBatchCount {
+			l.batches = slices.Delete(l.batches, 0, 1)
+		}
+		l.batches = append(l.batches, unconfirmedBatch{key, counts})
+	}
+	return nil
+}
+
+func (l *batchList) removeBatch(key batchKey) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.batches = slices.DeleteFunc(l.batches, func(b unconfirmedBatch) bool { return b.key == key })
+}

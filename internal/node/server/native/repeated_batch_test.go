@@ -1,0 +1,48 @@
+package native
+
+import (
+	"strconv"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+func makeBatchCounts(isComplete bool, blockRowCounts ...int) batchCounts {
+	counts := batchCounts{isComplete: isComplete}
+	for _, rowCount := range blockRowCounts {
+		counts.addBlock(rowCount)
+	}
+	return counts
+}
+
+func TestBatchListRefusesOnlyRemainders(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second batchCounts
+		expectsError  bool
+	}{
+		"last block":              {makeBatchCounts(true, 3, 1), makeBatchCounts(true, 1), true},
+		"no rows":                 {makeBatchCounts(true, 3), makeBatchCounts(true), true},
+		"fewer rows after reset":  {makeBatchCounts(false, 3), makeBatchCounts(true, 2), true},
+		"all rows after reset":    {makeBatchCounts(false, 3), makeBatchCounts(true, 3), false},
+		"all rows in one block":   {makeBatchCounts(true, 3, 1), makeBatchCounts(true, 4), false},
+		"invalid row removed":     {makeBatchCounts(true, 4), makeBatchCounts(true, 3), false},
+		"reset of second attempt": {makeBatchCounts(true, 2, 2), makeBatchCounts(false, 2), false},
+	} {
+		var list batchList
+		require.NoError(t, list.addAttempt(makeBatchKey("user", "table", "token"), c.first))
+		require.NoError(t, list.addAttempt(makeBatchKey("user", "other table", "token"), c.second))
+		if err := list.addAttempt(makeBatchKey("user", "table", "token"), c.second); (err != nil) != c.expectsError {
+			t.Errorf("%s: error %v, but expectsError is %t", name, err, c.expectsError)
+		}
+	}
+}
+
+func TestBatchListEvictsOldestBatch(t *testing.T) {
+	var list batchList
+	for index := range maxUnconfirmedBatchCount + 1 {
+		require.NoError(t, list.addAttempt(makeBatchKey("user", "table", strconv.Itoa(index)), makeBatchCounts(true, 1)))
+	}
+	if len(list.batches) != maxUnconfirmedBatchCount || list.batches[0].key != makeBatchKey("user", "table", "1") {
+		t.Errorf("%d batches, expected the last %d", len(list.batches), maxUnconfirmedBatchCount)
+	}
+}

@@ -1,0 +1,29 @@
+# LOSS-68: clickhouse-go reported success without the flushed rows of a batch
+
+**Found by** an independent test of the clients. After one wipe of the registry, `Send` returned nil, and 3 of 4 rows were absent. The node had refused them with code 242.
+
+**Cause.** Two behaviors of `conn_batch.go` in clickhouse-go 2.51:
+
+- A second `Send` starts a new insert with only the block that was not flushed. The node saved that under the token of the batch, and then refused the whole batch with code 117.
+- With `WithCloseOnFlush()`, each `Flush` is an insert of its own. `Flush` discards its error and its rows, and returns nil. Under a token this needs no fault:
+  the second `Flush` has other rows under the same token, and its code 117 is discarded.
+
+**Fix.** A node remembers the row counts of the last 1,024 native batches of this driver that have a token and have not succeeded. It refuses, with code 117, a batch of the same
+user, table and token that has fewer rows, if that is empty or is one block of the size of the last. If the first attempt was cut, the block can have any size.
+A retry with all rows never has fewer, so it is never refused.
+
+**Cost.** A program that reuses the token of a failed batch for such a smaller batch gets code 117, and needs a new token.
+
+**Limit.** The second `Send` still succeeds without a token, on another or a restarted node, or if the node had received no more rows than the repeat has.
+`WithCloseOnFlush()` still loses the rows of a failed `Flush`.
+
+## Why the server cannot close it
+
+Let a batch consist of the flushed block A and the last block B. If the connection is reset before any node reads A, the cluster receives only B, exactly as from a program whose batch is B.
+Other nodes could learn of an attempt that one node has read, but only through the shard or the registry, whose outage is the usual reason for the failure. That was not built.
+
+`Flush` ends with `b.release(b.closeQuery())`, `b.block.Reset()` and `return nil`. An exception, a closed connection and a timeout all take that path, so no response to the rows reaches the program.
+A refusal before the rows does reach it, but a fault can begin after `PrepareBatch`, as in the test. The option is not sent, so the node cannot refuse it, and the next block is an ordinary insert on another connection.
+
+**Tests.** `TestRepeatedSendWithoutFlushedRowsIsRefused` and `TestSendReportsTokenConflictOfCloseOnFlush` run the driver, and fail without the fix. `TestBatchListRefusesOnlyRemainders` covers the rule.
+`TestExpectedFailureOfSendRepeatedOnOtherNode` and `TestExpectedFailureOfCloseOnFlush` show the limits.

@@ -1,0 +1,132 @@
+package clients_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/ClickHouse/clickhouse-go/v2"
+	"github.com/ClickHouse/clickhouse-go/v2/lib/driver"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+// startWipedTable creates the table MergeTree, which refuses inserts until restoreTable has run.
+func startWipedTable(t *testing.T) (nodes []*clustertest.Node, restoreTable func()) {
+	cluster := clustertest.Start(t, localcluster.Options{Restore: config.RestoreManual})
+	nodes = cluster.Nodes
+	for _, node := range nodes {
+		createWritableTable(t, node, "MergeTree")
+	}
+	_, err := cluster.WipeRegistry(t.Context(), nodes[0].Query(t, "SELECT registry_path FROM system.replicas WHERE table = 'MergeTree'"))
+	require.NoError(t, err)
+	for _, node := range nodes {
+		node.WaitForResult(t, "SELECT is_readonly FROM system.replicas WHERE table = 'MergeTree'", "1")
+	}
+	return nodes, func() {
+		nodes[0].Query(t, "SYSTEM RESTORE REPLICA MergeTree")
+		for _, node := range nodes {
+			node.MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO MergeTree VALUES (0)", Token: "restored " + node.HTTPAddress})
+		}
+	}
+}
+
+// prepareFlushedBatch returns a batch of ones with a block for each of blockRowCounts. It flushes all blocks but the last.
+func prepareFlushedBatch(ctx context.Context, t *testing.T, node *clustertest.Node, blockRowCounts []int, options ...driver.PrepareBatchOption) driver.Batch {
+	t.Helper()
+	connection := openConnection(t, makeOptions(node, clickhouse.Native, clickhouse.CompressionNone))
+	batch, err := connection.PrepareBatch(ctx, "INSERT INTO MergeTree", options...)
+	require.NoError(t, err)
+	for _, rowCount := range blockRowCounts {
+		require.NoError(t, batch.Flush())
+		for range rowCount {
+			require.NoError(t, batch.Append(uint8(1)))
+		}
+	}
+	return batch
+}
+
+func expectSum(t *testing.T, node *clustertest.Node, expected int) {
+	t.Helper()
+	if actual := node.Query(t, "SELECT sum(n) FROM MergeTree SETTINGS select_sequential_consistency = 1"); actual != fmt.Sprint(expected) {
+		t.Errorf("sum %s, expected %d", actual, expected)
+	}
+}
+
+func TestRepeatedSendWithoutFlushedRowsIsRefused(t *testing.T) {
+	t.Parallel()
+	nodes, restoreTable := startWipedTable(t)
+	var batches []driver.Batch
+	for index, blockRowCounts := range [][]int{{4}, {3, 1}, {2, 2}, {4, 0}, {1, 3, 0}} {
+		batches = append(batches, prepareFlushedBatch(withToken(t.Context(), index), t, nodes[0], blockRowCounts))
+		expectCode(t, batches[index].Send(), errcode.TableIsReadOnly)
+	}
+	restoreTable()
+	require.NoError(t, batches[0].Send()) // It has flushed no rows.
+	for index := 1; index < len(batches); index++ {
+		for range 2 {
+			expectCode(t, batches[index].Send(), errcode.IncorrectData)
+		}
+		// With that option, an empty insert under the token precedes the rows.
+		require.NoError(t, prepareFlushedBatch(withToken(t.Context(), index), t, nodes[0], []int{4}, driver.WithReleaseConnection()).Send())
+		require.NoError(t, prepareFlushedBatch(withToken(t.Context(), index), t, nodes[0], []int{3, 1}).Send())
+		require.NoError(t, prepareFlushedBatch(withToken(t.Context(), index), t, nodes[0], nil).Send())
+	}
+	expectSum(t, nodes[0], 4*len(batches))
+}
+
+// Each Flush is an insert of its own under the same token, and the driver discards the code 117 of the second.
+func TestSendReportsTokenConflictOfCloseOnFlush(t *testing.T) {
+	t.Parallel()
+	node := startSmallNode(t)
+	createWritableTable(t, node, "MergeTree")
+	batch := prepareFlushedBatch(withToken(t.Context(), 0), t, node, []int{3, 2, 0}, driver.WithCloseOnFlush())
+	expectCode(t, batch.Send(), errcode.IncorrectData)
+}
+
+// LOSS-68. An error of the second Send, or the sum 4, is correct.
+func TestExpectedFailureOfSendRepeatedOnOtherNode(t *testing.T) {
+	t.Parallel()
+	nodes, restoreTable := startWipedTable(t)
+	proxy := startCuttingProxy(t, nodes[0].NativeAddress, nodes[1].NativeAddress)
+	batch := prepareFlushedBatch(withToken(t.Context(), 0), t, proxy.makeNode(), []int{3, 1})
+	expectCode(t, batch.Send(), errcode.TableIsReadOnly)
+	restoreTable()
+	require.NoError(t, batch.Send())
+	expectSum(t, nodes[0], 1)
+}
+
+// LOSS-68. An error of Flush or Send, or the sum 4, is correct.
+func TestExpectedFailureOfCloseOnFlush(t *testing.T) {
+	t.Parallel()
+	nodes, restoreTable := startWipedTable(t)
+	batch := prepareFlushedBatch(t.Context(), t, nodes[0], []int{3, 1}, driver.WithCloseOnFlush())
+	restoreTable()
+	require.NoError(t, batch.Send())
+	expectSum(t, nodes[0], 1)
+}
+
+// WRONG-97. One row for each call of ExecContext is correct, as with a token.
+func TestExpectedFailureOfExecRepeatedByDatabaseSQL(t *testing.T) {
+	t.Parallel()
+	node := startSmallNode(t)
+	createWritableTable(t, node, "MergeTree")
+	expectedSum := 0
+	for protocol, address := range map[clickhouse.Protocol]string{clickhouse.Native: node.NativeAddress, clickhouse.HTTP: node.HTTPAddress} {
+		proxy := startCuttingProxy(t, address)
+		database := clickhouse.OpenDB(makeOptions(proxy.makeNode(), protocol, clickhouse.CompressionNone))
+		t.Cleanup(func() { _ = database.Close() })
+		for rowCount, ctx := range map[int]context.Context{1: withToken(t.Context(), int(protocol)), 2: t.Context()} {
+			proxy.nextCut.Store(&connectionCut{marker: "INSERT INTO"})
+			_, err := database.ExecContext(ctx, "INSERT INTO MergeTree VALUES (1)")
+			require.NoError(t, err)
+			expectedSum += rowCount
+			expectSum(t, node, expectedSum)
+		}
+	}
+}
