@@ -89,6 +89,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-58](LOSS-58.md): A backup's file with the content of another part loaded without an error
 - [LOSS-59](LOSS-59.md): The TTL no longer recognized a default that 9e569eb had wrapped
 - [LOSS-60](LOSS-60.md): A reloaded insert took the window of an equal one
+- [LOSS-68](LOSS-68.md): clickhouse-go reported success without the flushed rows of a batch (partly open)
 
 ### Doubled rows and wrong answers
 
@@ -182,6 +183,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-90](WRONG-90.md): Two backups doubled an insert from before the upgrade
 - [WRONG-91](WRONG-91.md): A retry was doubled after a salvage into an empty shard
 - [WRONG-92](WRONG-92.md): revision() was accepted as deterministic
+- [WRONG-97](WRONG-97.md): One Exec of database/sql stores an insert twice (open)
 
 ### Crashes and failed guards
 
