@@ -64,7 +64,7 @@ func (m Mode) GetTimeSyntax(to *column.Type) textvalue.TimeSyntax {
 		return textvalue.InputSyntax
 	case m&BasicTimes != 0, IsDate(to) && m&DefaultOnFailure != 0:
 		return textvalue.BasicSyntax
-	case m&^(inserted|Version3) == Lossless || IsDate(to) || !to.Kind.IsTemporal():
+	case m&inserted != 0 || m&^Version3 == Lossless || IsDate(to) || !to.Kind.IsTemporal():
 		return textvalue.InputSyntax
 	case m&DefaultOnFailure != 0:
 		return textvalue.BestEffortSyntax
