@@ -18,3 +18,10 @@ It refuses `03.01.2027` too, which Lodestone reads as January 3, as it does with
 **Cost.** Files with such strings are refused again. Rows that were misread must be loaded again.
 
 **Test.** `TestTypedStringsUseInputSyntaxForTimes` fails without the fix.
+
+## A string with an exponent lost digits in a Decimal
+
+The same test suspected this from the code. The Parquet or `Native` string `1e-7` was stored as 0 in a `Decimal(18, 6)`, while `0.0000001` was refused.
+The check counted the characters after the point. An insert now also refuses a value from which the parser drops a nonzero digit (`ChecksScale`).
+SQL functions and formats without types are unchanged. The cost is that the retry of such an insert is refused after the upgrade.
+`TestTypedStringWithExponentMustFitDecimalScale` fails without the fix.

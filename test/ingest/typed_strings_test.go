@@ -44,3 +44,12 @@ func TestTypedStringsUseInputSyntaxForTimes(t *testing.T) {
 		})
 	}
 }
+
+func TestTypedStringWithExponentMustFitDecimalScale(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	checkTypedStrings(t, node, "Decimal(18, 6)", map[string]string{
+		"1e-7": "", "-1.5E-6": "", "0.0000001": "",
+		"1e-6": "0.000001", "10e-7": "0.000001", "0E-10": "0", "1.5e3": "1500", "1.25000000": "1.25",
+	})
+}

@@ -123,6 +123,9 @@ func newDecimalParser(t *column.Type, options Options) Parser {
 		if err != nil {
 			return err
 		}
+		if options.ChecksScale && number.isTruncated {
+			return errors.New("the value has more fractional digits than the scale")
+		}
 		if number.digitCount > t.Precision && (!options.SkipsRanges || !number.fitsInBits(8*destination.(column.FixedWidth).Width())) {
 			return ErrOutOfRange
 		}

@@ -48,6 +48,8 @@ type Options struct {
 	// ChecksUnixUnit refuses a Unix time whose unit is ambiguous. In BasicSyntax, it reads an integer that is too large for seconds as ticks.
 	// It accepts 0.000, which is the same time in every unit.
 	ChecksUnixUnit bool
+	// ChecksScale refuses a Decimal with a nonzero digit beyond the scale of its type.
+	ChecksScale bool
 	// IsVersion2 makes Lenient read the numbers for dates and times as format 2 did.
 	IsVersion2 bool
 	// SkipsRanges accepts every Decimal and Date32 that the vector holds. The caller checks the range of the type.

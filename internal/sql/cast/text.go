@@ -74,7 +74,9 @@ func (m Mode) GetTimeSyntax(to *column.Type) textvalue.TimeSyntax {
 
 // GetTextOptions returns the options with which the mode reads text as the type to.
 func (m Mode) GetTextOptions(to *column.Type) textvalue.Options {
-	return textvalue.Options{TimeSyntax: m.GetTimeSyntax(to), CompactTimes: m&inserted != 0, ChecksUnixUnit: m&(inserted|Version3) != 0}
+	return textvalue.Options{
+		TimeSyntax: m.GetTimeSyntax(to), CompactTimes: m&inserted != 0, ChecksUnixUnit: m&(inserted|Version3) != 0, ChecksScale: m&inserted != 0,
+	}
 }
 
 func planParse(from, to *column.Type, mode Mode) (plan, bool) {
