@@ -48,6 +48,9 @@ type Options struct {
 	// ChecksUnixUnit refuses a Unix time whose unit is ambiguous. In BasicSyntax, it reads an integer that is too large for seconds as ticks.
 	// It accepts 0.000, which is the same time in every unit.
 	ChecksUnixUnit bool
+	// ExpectsUnixSeconds reads 12 digits as seconds if those are in the year 9999. It refuses other numbers that can be such seconds,
+	// instead of reading them as milliseconds.
+	ExpectsUnixSeconds bool
 	// ChecksScale refuses a Decimal with a nonzero digit beyond the scale of its type.
 	ChecksScale bool
 	// IsVersion2 makes Lenient read the numbers for dates and times as format 2 did.

@@ -57,6 +57,9 @@ func newTemporalParser(t *column.Type, options Options) Parser {
 		if options.NumberLiteral && t.Scale > 0 {
 			// An integer is a count of ticks, unless its length is that of a current Unix time in some unit.
 			ticks, err := parseInteger[int64](text, 1<<63, math.MaxInt64)
+			if err == nil && options.ExpectsUnixSeconds && isNumberInRange(text, startOfYear9999, lastLocalSecond) {
+				return 0, errAmbiguousUnit
+			}
 			// Ticks that resemble YYYYMMDDhhmmss, and would be after the year 2500, are ambiguous.
 			isAmbiguous := options.Lenient && !options.IsVersion2 && len(text) >= max(compactTimeLength, t.Scale+11) && isCompactTime(text)
 			if err == nil && (ticks < 0 || len(text) < 10 || len(text)%3 != 1) && !isAmbiguous {
@@ -161,6 +164,12 @@ func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, 
 	if digitCount == 0 || !isNumber(text) {
 		scanner := dateScanner{text: text, order: options.DateOrder}
 		return scanner.scanTimestamp()
+	}
+	if options.ExpectsUnixSeconds && isNumberInRange(text, firstTwelveDigitSecond, lastLocalSecond) {
+		if !isNumberInRange(text, startOfYear9999, lastSecond) {
+			return timestamp{}, errAmbiguousUnit
+		}
+		return parseUnixTime(text, 0)
 	}
 	checksAmbiguity := options.Lenient || options.CompactTimes
 	if checksAmbiguity && !options.NumberLiteral && digitCount < 9 && !isUnixTimeZero(text, options.ChecksUnixUnit) {

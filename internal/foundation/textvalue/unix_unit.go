@@ -12,6 +12,10 @@ const (
 	startOfYear2300 = "10413792000"
 	startOfYear9999 = "253370764800"
 	lastSecond      = "253402300799" // Of the year 9999.
+	// firstTwelveDigitSecond is in the year 5138.
+	firstTwelveDigitSecond = "100000000000"
+	// lastLocalSecond is a day after lastSecond, so it bounds the year 9999 in every time zone.
+	lastLocalSecond = "253402387199"
 )
 
 var errAmbiguousUnit = errors.New("the unit of the Unix time is ambiguous: write a time such as 2024-01-31 10:00")
@@ -36,6 +40,12 @@ func hasAmbiguousUnit(text []byte, t *column.Type) bool {
 		return !isNegative && prefix <= lastSecond && (resemblesSeconds || prefix >= startOfYear9999)
 	}
 	return false
+}
+
+// isNumberInRange reports whether text is an unsigned number whose integer part is from minimum to maximum, which have equal lengths.
+func isNumberInRange(text []byte, minimum, maximum string) bool {
+	digits := viewString(text[:countDigits(text)])
+	return len(digits) == len(minimum) && digits >= minimum && digits <= maximum && isPlainNumber(text, column.KindDateTime64)
 }
 
 // isUnixTimeZero reports whether text is 0. With allowsFraction, 0.000 is too.

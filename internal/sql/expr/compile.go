@@ -46,6 +46,8 @@ type Options struct {
 	IsVersion1 bool
 	// IsVersion2 omits the corrections of functions after format 2, which must not change saved rows or their keys.
 	IsVersion2 bool
+	// IsTableExpression sets function.Builder.IsTableExpression. IsVersion1 and IsVersion2 imply it.
+	IsTableExpression bool
 }
 
 // ErrOverflow is the error of Options.ChecksOverflow.
@@ -172,6 +174,7 @@ func newCompiler(inputs []column.Field, options Options) *compiler {
 	}
 	c.builder.ChecksOverflow, c.builder.IsVersion1 = options.ChecksOverflow, options.IsVersion1
 	c.builder.IsVersion2 = options.IsVersion1 || options.IsVersion2
+	c.builder.IsTableExpression = options.IsTableExpression || c.builder.IsVersion2
 	for _, input := range inputs {
 		c.inputs = append(c.inputs, graph.NewParameter(input.Type))
 	}

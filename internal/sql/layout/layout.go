@@ -144,6 +144,7 @@ func (l *Layout) compileDefault(definition schema.Column, options expr.Options) 
 		return nil, err
 	}
 	options.Database, options.IsVersion2 = l.table.Database, options.IsVersion2 || definition.Hidden
+	options.IsTableExpression = true
 	program, err := expr.CompileAs(expression, definition.Type, l.fields, options)
 	if err != nil && !options.IsVersion2 { // A corrected function can refuse a constant of a stored definition.
 		options.IsVersion2 = true

@@ -36,7 +36,7 @@ func (l *Layout) compileTTL() error {
 	if err != nil {
 		return err
 	}
-	program, err := expr.Compile(declared, l.fields, expr.Options{})
+	program, err := expr.Compile(declared, l.fields, expr.Options{IsTableExpression: true})
 	switch {
 	case err != nil:
 		return err
@@ -58,7 +58,7 @@ func (l *Layout) compileTTL() error {
 // compileChecked returns a program that fails with expr.ErrOverflow, or nil if a constant of expression overflows. Nothing
 // else can fail, because expression compiles without the checks.
 func (l *Layout) compileChecked(expression sql.Expression, t *column.Type, options expr.Options) *expr.Program {
-	options.Database, options.ChecksOverflow = l.table.Database, true
+	options.Database, options.ChecksOverflow, options.IsTableExpression = l.table.Database, true, true
 	program, _ := expr.CompileAs(expression, t, l.fields, options)
 	return program
 }

@@ -67,6 +67,8 @@ type Builder struct {
 	IsVersion1 bool
 	// IsVersion2 omits the corrections of functions after format 2, which must not change saved rows or their keys.
 	IsVersion2 bool
+	// IsTableExpression makes a comparison and IN accept a Unix time of ambiguous unit, so that a stored definition compiles.
+	IsTableExpression bool
 }
 
 // NewBuilder returns a builder for one graph, whose nodes and constants budget holds.

@@ -78,7 +78,8 @@ func (o ordering) bind(b *Builder, arguments []*Node) *Node {
 // parseOperand returns the constant that text spells, or nil if no value of t can be equal to it.
 func (b *Builder) parseOperand(text string, t *column.Type) *Node {
 	value := column.NewVector(t)
-	err := textvalue.NewParser(t, textvalue.Options{TimeSyntax: b.getVersionMode().GetTimeSyntax(t)})(value, []byte(text))
+	options := textvalue.Options{TimeSyntax: b.getVersionMode().GetTimeSyntax(t), ChecksUnixUnit: !b.IsTableExpression}
+	err := textvalue.NewParser(t, options)(value, []byte(text))
 	switch {
 	case err == nil && cast.IsDate(t) && len(text) > len("YYYY-MM-DD"):
 		return b.fail(errcode.TypeMismatch, "cannot compare %s with %q, which has a time of day", t, text)

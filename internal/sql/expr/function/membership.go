@@ -256,6 +256,9 @@ func (b *Builder) convertMembers(values column.Vector, from, t *column.Type) (*c
 		mode = cast.DefaultOnFailure
 	case from.Kind.IsString() && !t.Kind.IsEnum() && !t.Kind.IsString():
 		mode = cast.Lossless // Malformed text is an error.
+		if !b.IsTableExpression {
+			mode |= cast.Version3 // So is a Unix time of ambiguous unit.
+		}
 	}
 	conversion, err := cast.Prepare(from, t.WithNullable(true), mode)
 	if err != nil {

@@ -164,7 +164,7 @@ func compileOverColumns(table *schema.Table, expression sql.Expression, clause s
 			inputs = append(inputs, column.Field{Name: c.Name, Type: c.Type})
 		}
 	}
-	program, err := expr.Compile(expression, inputs, expr.Options{})
+	program, err := expr.Compile(expression, inputs, expr.Options{IsTableExpression: true})
 	if err != nil {
 		return nil, errcode.New(errcode.Get(err), "%s: %w", clause, err)
 	}

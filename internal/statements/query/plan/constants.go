@@ -64,7 +64,7 @@ func EvaluateParameter(parameter *sql.Parameter, values map[string]string) (expr
 	return expr.Constant{Type: t, Value: value}, nil
 }
 
-// parseParameter reads text as one field of TabSeparated.
+// parseParameter reads text as one field of TabSeparated. The JavaScript client sends a Date as Unix seconds.
 func parseParameter(text string, t *column.Type) (column.Vector, error) {
 	value := column.NewVector(t)
 	if t.Nullable && text == `\N` {
@@ -79,7 +79,7 @@ func parseParameter(text string, t *column.Type) (column.Vector, error) {
 	if nullable, ok := value.(*column.Nullable); ok { // The parser of a nullable type would take the unescaped \N for NULL.
 		nullable.Nulls, destination = append(nullable.Nulls, 0), nullable.Values
 	}
-	return value, textvalue.NewParser(t.WithNullable(false), textvalue.Options{})(destination, field)
+	return value, textvalue.NewParser(t.WithNullable(false), textvalue.Options{ExpectsUnixSeconds: true})(destination, field)
 }
 
 // subqueryKey identifies a subquery and its use within one SELECT.
