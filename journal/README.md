@@ -183,6 +183,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-90](WRONG-90.md): Two backups doubled an insert from before the upgrade
 - [WRONG-91](WRONG-91.md): A retry was doubled after a salvage into an empty shard
 - [WRONG-92](WRONG-92.md): revision() was accepted as deterministic
+- [WRONG-95](WRONG-95.md): Parquet strings for a time were parsed with the syntax of CAST, and an exponent lost digits in a Decimal
+- [WRONG-96](WRONG-96.md): A parameter of the year 9999 in Unix seconds became a time of 1978
 - [WRONG-97](WRONG-97.md): One Exec of database/sql stores an insert twice (open)
 
 ### Crashes and failed guards
