@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"regexp"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -22,7 +23,7 @@ type BackupRequest struct {
 	AllowsNewerRows bool
 	// CheckStatement fails if the client of the statement no longer waits for it. It is called after the backup is locked
 	// and the table is read. A request that arrives after its statement has ended therefore has no effect.
-	// A load also calls it as it makes progress.
+	// Freeze and AttachBackup also call it as they make progress.
 	CheckStatement func(context.Context) error
 	// SelectWrittenInOtherShards returns the union of Host.SelectWrittenPartitions for the other shards.
 	SelectWrittenInOtherShards func(ctx context.Context, partitionIDs []string) ([]PartitionWrite, error)
@@ -68,8 +69,9 @@ func (h *Host) openBackupSnapshot(ctx context.Context, request BackupRequest) (*
 }
 
 // Freeze hard-links the parts of the requested partitions, also detached ones, into a backup, in place of those that it held for them.
+// It verifies them first, and leaves the backup unchanged if one is corrupt.
 func (h *Host) Freeze(ctx context.Context, request BackupRequest) error {
-	return h.runOnBackup(ctx, request, func(_ *group, directory backupDirectory) error {
+	return h.runOnBackup(ctx, request, func(g *group, directory backupDirectory) error {
 		snapshot, err := h.openBackupSnapshot(ctx, request)
 		if err != nil {
 			return err
@@ -80,9 +82,11 @@ func (h *Host) Freeze(ctx context.Context, request BackupRequest) error {
 				return err
 			}
 		}
+		var files []*part.File
 		var paths, detachedNames []string
 		for _, partition := range snapshot.Partitions {
 			if request.PartitionID == "" || partition.ID == request.PartitionID {
+				files = append(files, partition.Files...)
 				for index, file := range partition.Files {
 					if paths = append(paths, file.Path()); index < partition.DetachedCount {
 						detachedNames = append(detachedNames, directory.fs.PathBase(file.Path()))
@@ -90,8 +94,31 @@ func (h *Host) Freeze(ctx context.Context, request BackupRequest) error {
 				}
 			}
 		}
+		if err := g.tasks.run(ctx, func(ctx context.Context) error { return g.verifyBackupSources(ctx, request, files) }); err != nil {
+			return err
+		}
 		return directory.storeParts(request.PartitionID, paths, detachedNames)
 	})
+}
+
+// verifyBackupSources fails if one of files is corrupt. It checks all of them, so that one call starts every repair.
+func (g *group) verifyBackupSources(ctx context.Context, request BackupRequest, files []*part.File) error {
+	var corruption error
+	reportProgress := createProgressReporter(ctx, request)
+	for _, file := range files {
+		if err := g.verifyFile(ctx, file, reportProgress); errors.Is(err, part.ErrCorrupt) {
+			corruption = err
+		} else if err != nil {
+			return err
+		}
+	}
+	if corruption == nil {
+		return nil
+	}
+	if err := g.postAndWait(ctx, func() {}); err != nil { // The corrupt parts are out of use when it returns.
+		return err
+	}
+	return errcode.New(errcode.CorruptedData, "backup %q is unchanged; run SYSTEM SYNC REPLICA, and repeat the FREEZE: %w", request.Name, corruption)
 }
 
 // Unfreeze removes the requested partitions from a backup.

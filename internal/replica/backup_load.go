@@ -17,6 +17,15 @@ import (
 
 const loadProgressInterval = 200 * time.Millisecond
 
+// createProgressReporter returns a throttle that calls request.CheckStatement, which restarts the timeout of the statement.
+func createProgressReporter(ctx context.Context, request BackupRequest) func(int) error {
+	progressReports := rate.Sometimes{Interval: loadProgressInterval}
+	return func(int) (err error) {
+		progressReports.Do(func() { err = request.CheckStatement(ctx) })
+		return err
+	}
+}
+
 // AttachBackup inserts the parts of a backup into this node's shard, under their block IDs. It skips the inserts that
 // the shard has, so it can be repeated.
 func (h *Host) AttachBackup(ctx context.Context, request BackupRequest) error {
@@ -53,11 +62,7 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 	if r.table == nil || r.table.Version != request.TableVersion || table.Version != request.TableVersion {
 		return errLoadInterrupted
 	}
-	progressReports := rate.Sometimes{Interval: loadProgressInterval}
-	r.mergeOptions.Throttle = func(int) (err error) {
-		progressReports.Do(func() { err = request.CheckStatement(ctx) })
-		return err
-	}
+	r.mergeOptions.Throttle = createProgressReporter(ctx, request)
 	r.mergeOptions.Progress = func(int) { _ = r.mergeOptions.Throttle(0) } // The end of the statement also cancels ctx.
 	files, wasDetached := make([]*replay.File, len(list.Parts)), map[*replay.File]bool{}
 	for index, fileName := range list.Parts {

@@ -112,6 +112,21 @@ func TestLoadReportsProgress(t *testing.T) {
 	}
 }
 
+func TestFreezeReportsProgress(t *testing.T) {
+	s, host := startFrozenShard(t)
+	var checkCount int
+	s.WaitUntil("the table is frozen again", func(ctx context.Context) error {
+		checkCount = 0
+		return host.Freeze(ctx, createBackupRequest(s, func() error {
+			checkCount++
+			return nil
+		}))
+	})
+	if checkCount < 2 {
+		t.Fatalf("%d checks of the statement, expected one at the start and one during the verification", checkCount)
+	}
+}
+
 func TestLoadRespectsDiskReserve(t *testing.T) {
 	s, host := startFrozenShard(t)
 	s.ApplyOperation(manifest.DropPartition, "")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -44,6 +45,7 @@ func TestBackupLoadsExactlyOrFails(t *testing.T) {
 		"incomplete copy": testIncompleteCopy, "mixed copies": testMixedCopies, "repaired part": testFreezeAfterRepair, "rewrite": testRewrittenPartition,
 		"detached partition": testFreezeOfDetachedPartition, "reused token": testRewriteWithReusedToken, "expiry": testRewriteAfterExpiry,
 		"copy without list": testCopyWithoutList,
+		"corrupt part":      testFreezeOfCorruptPart,
 		"late request":      func(t *testing.T, node *clustertest.Node) { testLateBackupRequest(t, node, cluster.Nodes[2]) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -97,6 +99,32 @@ func testFreezeAfterRepair(t *testing.T, node *clustertest.Node) {
 	require.NoError(t, errors.Join(err, file.Close()))
 	runStatements(t, node, "CHECK TABLE t", "SYSTEM SYNC REPLICA t", freezeTable, "TRUNCATE TABLE t", attachBackup)
 	expectResult(t, node, selectAllIDs, "1, 2, 3")
+}
+
+func testFreezeOfCorruptPart(t *testing.T, node *clustertest.Node) {
+	for partition, damageContent := range map[int]func([]byte) []byte{
+		3: func(content []byte) []byte { return content[:len(content)/2] },
+		4: func(content []byte) []byte { content[90] ^= 1; return content },
+	} {
+		runStatements(t, node, fmt.Sprintf("INSERT INTO t VALUES (%d, %d)", partition, partition+1), "SYSTEM SYNC REPLICA t")
+		expectedPaths := findPaths(t, node, "shadow/nightly/*/*")
+		path := node.Query(t, fmt.Sprintf("SELECT path FROM system.parts WHERE table = 't' AND active AND partition_id = '%d'", partition))
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, damageContent(slices.Clone(content)), 0o600))
+		if _, err := node.Execute(t, client.Request{Query: freezeTable}); err == nil {
+			// The scrub can have repaired the part first.
+			frozenContent, err := os.ReadFile(findPaths(t, node, "shadow/nightly/*/"+filepath.Base(path))[0])
+			if err != nil || !slices.Equal(frozenContent, content) {
+				t.Fatalf("FREEZE succeeded with a corrupt copy of %s, read error %v", path, err)
+			}
+		} else if paths := findPaths(t, node, "shadow/nightly/*/*"); !slices.Equal(paths, expectedPaths) {
+			t.Fatalf("the backup has %q after the error %v, expected %q", paths, err, expectedPaths)
+		}
+		runStatements(t, node, "SYSTEM SYNC REPLICA t", freezeTable)
+	}
+	runStatements(t, node, "TRUNCATE TABLE t", attachBackup)
+	expectResult(t, node, selectAllIDs, "1, 2, 3, 4, 5")
 }
 
 func testFreezeOfDetachedPartition(t *testing.T, node *clustertest.Node) {
