@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -151,19 +152,33 @@ func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
 
 func (h *Handler) observeCluster(ctx context.Context) observation {
 	observed := observation{topology: h.config.GetCurrentTopology(), restoreMode: h.config.RestoreMode}
-	observed.tables = h.listTables()
 	var group errgroup.Group
 	group.Go(func() error {
 		observed.coordinators = h.config.CheckCoordinators(ctx)
 		return nil
 	})
-	group.Go(func() error {
-		observed.catalog = h.config.Catalog.CheckHealth(ctx)
-		return nil
-	})
-	observed.reports = collectReports(ctx, h.config.PeerClient, h.config.Topology, h.config.NodeName)
+	observed.tables, observed.reports = observeTables(h.listTables,
+		func() { observed.catalog = h.config.Catalog.CheckHealth(ctx) },
+		func() map[string]*nodeReport {
+			return collectReports(ctx, h.config.PeerClient, h.config.Topology, h.config.NodeName)
+		})
 	_ = group.Wait() // A failure is part of the status.
 	return observed
+}
+
+// observeTables returns the tables that are known after checkCatalog, which fetches the DDL that this node lacks.
+// The reports are from a time at which those tables were known, so that a new table does not appear to lack its replicas.
+func observeTables(listTables func() []tableIdentity, checkCatalog func(), fetchReports func() map[string]*nodeReport) ([]tableIdentity, map[string]*nodeReport) {
+	earlierTables := listTables()
+	var catalogCheck sync.WaitGroup
+	catalogCheck.Go(checkCatalog)
+	reports := fetchReports()
+	catalogCheck.Wait()
+	tables := listTables()
+	if !slices.Equal(tables, earlierTables) {
+		reports = fetchReports()
+	}
+	return tables, reports
 }
 
 // collectReports returns a report for each node of cluster, by name. peers is the client of the node collectorName.

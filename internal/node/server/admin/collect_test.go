@@ -33,3 +33,32 @@ func TestStatusWithoutLinkToLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusEvaluatesTablesThatCatalogCheckFetches(t *testing.T) {
+	observed := observeHealthyCluster()
+	observed.reports["s2r3"].Groups = nil
+	var knownTables []tableIdentity
+	observed.tables, observed.reports = observeTables(
+		func() []tableIdentity { return knownTables },
+		func() { knownTables = observed.tables },
+		func() map[string]*nodeReport { return observed.reports })
+	status := evaluateCluster(observed)
+	if status.Health != Degraded {
+		t.Fatalf("health is %s with an empty disk on s2r3, expected %s", status.Health, Degraded)
+	}
+	require.Contains(t, status.Problems[0].Description, "has not started its replica")
+}
+
+func TestStatusRepeatsReportsOnlyAfterChangeOfTables(t *testing.T) {
+	observed := observeHealthyCluster()
+	for expectedCount, knownTables := range map[int][]tableIdentity{1: observed.tables, 2: nil} {
+		fetchCount := 0
+		observeTables(func() []tableIdentity { return knownTables }, func() { knownTables = observed.tables }, func() map[string]*nodeReport {
+			fetchCount++
+			return observed.reports
+		})
+		if fetchCount != expectedCount {
+			t.Errorf("%d collections of reports, expected %d", fetchCount, expectedCount)
+		}
+	}
+}
