@@ -42,6 +42,17 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	}
 }
 
+func TestMetricsOfTablesWithEqualQualifiedNames(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	f.Nodes[0].Query(t, "CREATE DATABASE `ads.b`")
+	f.createTable("ads.`b.c`")
+	f.createTable("`ads.b`.c")
+	metrics, err := fetchPath(t, f.Nodes[0].Client, "/metrics")
+	require.NoError(t, err)
+	require.Contains(t, metrics, `table="ads.b.c"`, "table=\"`ads.b`.c\"")
+}
+
 func TestStatusPageInBrowser(t *testing.T) {
 	t.Parallel()
 	browser, err := exec.LookPath("chromium")

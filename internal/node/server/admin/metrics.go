@@ -3,11 +3,14 @@ package admin
 import (
 	"context"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/version"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog"
 )
 
@@ -90,8 +93,8 @@ func (c groupCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(readOnlyGauge.description, convertFlag(isBlocked), CatalogName, strconv.Itoa(catalog.ReportGroup.Shard))
 	}
 	tableNames := map[string]string{}
-	for _, table := range c.handler.listTables() {
-		tableNames[table.uuid] = table.name
+	for _, table := range c.handler.config.Catalog.ListTables() {
+		tableNames[table.UUID] = formatTableLabel(table)
 	}
 	for _, group := range report.Groups {
 		if name, ok := tableNames[group.Group.Table]; ok {
@@ -100,4 +103,12 @@ func (c groupCollector) Collect(metrics chan<- prometheus.Metric) {
 			}
 		}
 	}
+}
+
+// formatTableLabel returns a distinct label for each table, because two series with equal labels fail the whole scrape.
+func formatTableLabel(table *schema.Table) string {
+	if strings.ContainsAny(table.Database, ".`") {
+		return sql.Backquote(table.Database) + "." + table.Name
+	}
+	return table.GetQualifiedName()
 }
