@@ -89,6 +89,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-58](LOSS-58.md): A backup's file with the content of another part loaded without an error
 - [LOSS-59](LOSS-59.md): The TTL no longer recognized a default that 9e569eb had wrapped
 - [LOSS-60](LOSS-60.md): A reloaded insert took the window of an equal one
+- [LOSS-66](LOSS-66.md): `status` was healthy on a replaced node without parts
+- [LOSS-67](LOSS-67.md): `FREEZE` succeeded with a corrupt part
 - [LOSS-68](LOSS-68.md): clickhouse-go reported success without the flushed rows of a batch (partly open)
 
 ### Doubled rows and wrong answers
@@ -297,6 +299,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-32](OTHER-32.md): The report of a restore omitted its own republication
 - [OTHER-33](OTHER-33.md): An idle node kept running although each fsync failed
 - [OTHER-34](OTHER-34.md): `status` on a node without etcd omitted the problems of the catalog
+- [OTHER-41](OTHER-41.md): The runbook's load of a backup failed for root, and named the wrong command to repeat
+- [OTHER-42](OTHER-42.md): Two tables with equal qualified names failed every scrape
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks
