@@ -118,7 +118,7 @@ func (g *group) verifyBackupSources(ctx context.Context, request BackupRequest, 
 	if err := g.postAndWait(ctx, func() {}); err != nil { // The corrupt parts are out of use when it returns.
 		return err
 	}
-	return errcode.New(errcode.CorruptedData, "backup %q is unchanged; run SYSTEM SYNC REPLICA, and repeat the FREEZE: %w", request.Name, corruption)
+	return errcode.New(errcode.AllReplicasAreStale, "backup %q is unchanged; repeat the FREEZE once the replica has fetched the part again: %w", request.Name, corruption)
 }
 
 // Unfreeze removes the requested partitions from a backup.

@@ -118,6 +118,8 @@ func testFreezeOfCorruptPart(t *testing.T, node *clustertest.Node) {
 			if err != nil || !slices.Equal(frozenContent, content) {
 				t.Fatalf("FREEZE succeeded with a corrupt copy of %s, read error %v", path, err)
 			}
+		} else if !errcode.IsRetryable(err) {
+			t.Fatalf("error %v, expected a retryable one", err)
 		} else if paths := findPaths(t, node, "shadow/nightly/*/*"); !slices.Equal(paths, expectedPaths) {
 			t.Fatalf("the backup has %q after the error %v, expected %q", paths, err, expectedPaths)
 		}
