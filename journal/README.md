@@ -89,6 +89,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-58](LOSS-58.md): A backup's file with the content of another part loaded without an error
 - [LOSS-59](LOSS-59.md): The TTL no longer recognized a default that 9e569eb had wrapped
 - [LOSS-60](LOSS-60.md): A reloaded insert took the window of an equal one
+- [LOSS-65](LOSS-65.md): A foreign registry replaced the history of intact replicas (partly open)
 - [LOSS-66](LOSS-66.md): `status` was healthy on a replaced node without parts
 - [LOSS-67](LOSS-67.md): `FREEZE` succeeded with a corrupt part
 - [LOSS-68](LOSS-68.md): clickhouse-go reported success without the flushed rows of a batch (partly open)

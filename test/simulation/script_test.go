@@ -40,7 +40,7 @@ type scenario struct {
 
 var scenarios = slices.Concat(electionScenarios, evidenceScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios,
 	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios, handoverScenarios, mergeScenarios, throttleScenarios,
-	forcedScenarios)
+	forcedScenarios, foreignRegistryScenarios)
 
 // script holds the operations of a scenario.
 type script struct{ *group }

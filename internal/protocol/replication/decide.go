@@ -65,6 +65,7 @@ type reporters struct {
 // are chosen, never united. It is the whole rule: a campaign and a dry run add nothing to it.
 func Decide(evidence Evidence) Decision {
 	evidence.Reports = maskAbandonedJournal(evidence.Image, evidence.Reports)
+	evidence.Image = evidence.maskForeignRegistry()
 	decision := evidence.findNewestHistory()
 	if errors.Is(evidence.Image.Problem, manifest.ErrUnknownVersion) {
 		decision.BlockingReason = decision.RegistryProblem
