@@ -170,12 +170,13 @@ func (g *group) findReplacedDisks() (replaced manifest.ReplicaSet) {
 
 // confirmReplacedDisk reports whether disks, which the product has recorded in journaled, names another disk for n.
 // It fails unless the simulator has run n on that disk in the last epoch start of all replicas, or in a later one.
+// The epoch starts before --from-parts are those of the registry that it replaced.
 func (n *node) confirmReplacedDisk(disks manifest.Disks, journaled *history) bool {
 	recordedID := disks[n.replica]
 	if recordedID == 0 || recordedID == n.disk.id {
 		return false
 	}
-	for h := journaled; h != nil && h.entry != nil; h = h.parent {
+	for h := journaled; h != nil && h.entry != nil; h = cmp.Or(h.registryHistory, h.parent) {
 		start := h.entry.EpochStart
 		if start == nil || start.Processes[n.replica] == 0 {
 			continue

@@ -17,6 +17,8 @@ type history struct {
 	forkIndex     uint64
 	isBeforeStart bool   // It was proposed before the catalog recorded the start of the group.
 	model         *model // Nil until a replica has applied the entry.
+	// registryHistory is set in the first entry after --from-parts. It is the log of the valid registry that the candidate read, or nil.
+	registryHistory *history
 }
 
 func (h *history) String() string { return h.head.Position.String() }

@@ -56,6 +56,7 @@ type processFacts struct {
 	// The state of the registry at the last read of all keys.
 	readDamage     registryDamage
 	readFaultCount int
+	readHistory    *history // Nil if the registry was invalid, or before the first --from-parts.
 }
 
 func newOracle(g *group) *oracle {
@@ -89,6 +90,12 @@ func (o *oracle) observeCommand(command *replication.RestoreCommand) {
 
 func (o *oracle) observeFullRead(p *process) {
 	p.readDamage, p.readFaultCount = o.registry.damage, o.registry.faultCount
+	p.readHistory = nil
+	if o.flags.FromParts {
+		if image := o.readImage(); image.Problem == nil {
+			p.readHistory = o.positions[image.Head.Last.Position]
+		}
+	}
 	if !p.readDamage.isSilent || !p.machine.GetStatus().IsLeader {
 		return
 	}
@@ -146,6 +153,7 @@ func (o *oracle) createHistory(p *process, entry *manifest.Entry) *history {
 	h := &history{parent: parent, entry: entry, head: entry.Head(), forkIndex: parent.forkIndex}
 	if parent.entry == nil && parent.getIndex() > 0 {
 		o.rebuiltEpoch = max(o.rebuiltEpoch, entry.Position.Epoch)
+		h.registryHistory = p.readHistory
 	}
 	h.isBeforeStart = !o.catalog.committed.tables[o.shard-1].IsStarted
 	if entry.EpochStart != nil && o.mayLoseEntries(h, p.readDamage) {

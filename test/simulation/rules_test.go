@@ -270,6 +270,12 @@ var mutations = []mutation{
 	{"admission-records-disk", "replaced-disk-returns", adoptsLess, []edit{{
 		"protocol/replication/decide.go", "start.Disks[replica] = report.DiskID", "",
 	}}},
+	{"rebuild-keeps-disk-ids", "replaced-disk-returns-after-from-parts", mustWait, []edit{{
+		"protocol/replication/decide.go", "start := &decision.Start", "start := &decision.Start; if decision.Source == FromParts { clear(start.Disks[:]) }",
+	}}},
+	{"rebuild-names-admitted-disk", "replaced-disk-returns-after-from-parts", "not its last admitted disk", []edit{{
+		"protocol/replication/decide.go", "start := &decision.Start", "start := &decision.Start; if decision.Source == FromParts { start.Disks[1]++ }",
+	}}},
 	{"replaced-disk-rejoins", "replaced-disks-alternate", mustWait, []edit{{
 		"protocol/replication/follower.go", "!g.state.Recovering &&", "false &&",
 	}}},

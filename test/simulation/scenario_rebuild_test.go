@@ -18,6 +18,7 @@ var rebuildScenarios = []scenario{
 	{name: "journal-returns-after-from-parts", run: runJournalReturnsAfterFromParts},
 	{name: "journal-returns-after-from-parts-and-merge", run: func(s *script, r1, r2, r3 *node) { runOldIndexReturns(s, r1, r2, r3, false) }},
 	{name: "file-records-return-after-from-parts-and-merge", run: func(s *script, r1, r2, r3 *node) { runOldIndexReturns(s, r1, r2, r3, true) }},
+	{name: "replaced-disk-returns-after-from-parts", destroysRows: true, run: runReplacedDiskReturnsAfterFromParts},
 	{name: "served-file-returns-after-from-parts", run: runServedFileReturnsAfterFromParts},
 	{name: "dropped-file-returns-before-void", destroysRows: true, run: runDroppedFileReturnsBeforeVoid},
 	{name: "dropped-file-returns-beside-last-copy", destroysRows: true, run: runDroppedFileReturnsBesideLastCopy},
@@ -59,6 +60,31 @@ func runFromPartsWithOnlyStagedFiles(s *script, r1, r2, r3 *node) {
 	holdCommitIndex(s, r1, r3)
 	s.saveNew("3")
 	s.restoreFromParts(r1)
+}
+
+// r2 is down during the rebuild, so only the restored registry identifies its disk. Its former disk returns after a wipe.
+func runReplacedDiskReturnsAfterFromParts(s *script, r1, r2, r3 *node) {
+	replacedDisk := r2.disk.copyAsOld()
+	s.restartWithDisk(r2, newDisk())
+	s.waitForSync(r1, r2, r3)
+	r2.crash()
+	s.restartWithDisk(r1, r1.disk.copyWithoutJournal())
+	s.restartWithDisk(r3, r3.disk.copyWithoutJournal())
+	s.restoreEtcd(s.backUpEtcd(), false)
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r2.replica), FromParts: true, VoidMissing: true}, r1)
+	s.elect(r1, r3)
+	s.setCommand(nil, r1)
+	if r2.confirmReplacedDisk(r1.machine.Manifest().Disks, r1.applied) {
+		s.fail("the rebuilt history names a former disk for r2, expected disk %d", r2.disk.id)
+	}
+	r2.start()
+	s.waitForSync(r1, r2, r3)
+	oldCopy := r1.disk.copyAsOld()
+	saveWithoutThird(s, r1, r3)
+	s.restartWithDisk(r1, oldCopy)
+	s.restartWithDisk(r2, replacedDisk)
+	s.wipeRegistry("")
+	s.checkNoLeader()
 }
 
 // r3 has missed the expiry and the reload of an insert, whose rows have moved by shift partitions.
