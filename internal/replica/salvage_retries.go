@@ -16,30 +16,30 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
-// excludeRetriedInserts removes from the scans of files each insert from before a change of the columns whose input another
-// shard has. The change can have sent its retry there. It returns the files that have such an insert.
+// excludeRetriedInserts removes from the scans of files each insert from before a change of the columns whose retry is saved
+// where the replay would miss it: in another shard, or under other IDs. It returns the files that have such an insert.
 func (g *group) excludeRetriedInserts(ctx context.Context, table *schema.Table, files []*replay.File) (map[*replay.File]bool, error) {
 	hasExcludedInsert := map[*replay.File]bool{}
-	if files == nil || !canRetryInOtherShard(table) {
+	if files == nil || !canMissRetry(table) {
 		return hasExcludedInsert, nil
 	}
-	insertsByAlias, isExcluded := map[schema.BlockID][]equalInsert{}, map[manifest.Block]bool{}
+	insertsByLookup, isExcluded := map[retryLookup][]equalInsert{}, map[manifest.Block]bool{}
 	err := replay.ScanChunks(files, func(file *replay.File, insert replay.Insert) {
-		if aliasID := schema.BlockID(insert.Block.ContentHash); insert.Block.HasAlias && insert.TableVersion < table.FenceVersion {
-			insertsByAlias[aliasID] = append(insertsByAlias[aliasID], equalInsert{insert, file})
+		if lookup, isNeeded := makeRetryLookup(table, insert.Block); isNeeded && insert.TableVersion < table.FenceVersion {
+			insertsByLookup[lookup] = append(insertsByLookup[lookup], equalInsert{insert, file})
 		}
 	}, func() error {
-		defer clear(insertsByAlias)
-		foundIDs, err := g.findIDsInOtherShards(ctx, table, slices.Collect(maps.Keys(insertsByAlias)))
-		for _, aliasID := range foundIDs {
-			for _, insert := range insertsByAlias[aliasID] {
+		defer clear(insertsByLookup)
+		matches, err := g.findRetries(ctx, table, slices.Collect(maps.Keys(insertsByLookup)))
+		for _, lookup := range matches {
+			for _, insert := range insertsByLookup[lookup] {
 				var existing []manifest.Range
 				if g.runLocked(func() { existing, err = g.findExistingRows(insert) }); err != nil {
 					return err
 				}
 				if existing == nil {
 					isExcluded[insert.Block], hasExcludedInsert[insert.file] = true, true
-					g.logger.Warn("another shard has an insert with the input of a salvaged one", "path", insert.file.Name,
+					g.logger.Warn("the table has an insert with the input of a salvaged one", "path", insert.file.Name,
 						"block_id", fmt.Sprintf("%x", insert.Block.ID[:]), "rows", insert.RowCount)
 				}
 			}
@@ -64,50 +64,64 @@ func canRetryInOtherShard(table *schema.Table) bool {
 	return table.ShardCount > 1 && (table.Deduplication.FirstAddedColumnID != 0 || len(table.Deduplication.DroppedColumns) > 0)
 }
 
+func canMissRetry(table *schema.Table) bool {
+	return canRetryInOtherShard(table) || len(table.Deduplication.DroppedColumns) > 0
+}
+
+// retryLookup is a block ID that the retry of a salvaged insert has after a change of the columns.
+type retryLookup struct {
+	blockID          schema.BlockID
+	includesOwnShard bool // The replay itself does not look up blockID.
+}
+
+func makeRetryLookup(table *schema.Table, block manifest.Block) (lookup retryLookup, isNeeded bool) {
+	if block.HasAlias {
+		return retryLookup{blockID: schema.BlockID(block.ContentHash)}, canRetryInOtherShard(table)
+	}
+	requestID := block.Keys.RequestID
+	return retryLookup{blockID: requestID, includesOwnShard: true}, requestID != schema.BlockID{} && len(table.Deduplication.DroppedColumns) > 0
+}
+
 // checkNotRetried repeats the lookups of excludeRetriedInserts under the ticket of batch, which excludes later retries.
 // It fails if one was saved in between. The next attempt of the salvage leaves that insert out.
 func (g *group) checkNotRetried(ctx context.Context, table *schema.Table, batch replay.Batch, selections []shard.Selection) error {
-	if !canRetryInOtherShard(table) {
-		return nil
-	}
-	isAlias := map[schema.BlockID]bool{}
+	isRequested := map[retryLookup]bool{}
 	for _, selection := range selections {
-		if block := batch.Blocks[selection.Block]; block.HasAlias && len(selection.SavedPartitions) == 0 && batch.MinTableVersions[block] < table.FenceVersion {
-			isAlias[schema.BlockID(block.ContentHash)] = true
+		block := batch.Blocks[selection.Block]
+		if lookup, isNeeded := makeRetryLookup(table, block); isNeeded && len(selection.SavedPartitions) == 0 && batch.MinTableVersions[block] < table.FenceVersion {
+			isRequested[lookup] = true
 		}
 	}
-	foundIDs, err := g.findIDsInOtherShards(ctx, table, slices.Collect(maps.Keys(isAlias)))
-	if len(foundIDs) > 0 {
-		return fmt.Errorf("other shards have saved the input of %d inserts during their salvage", len(foundIDs))
+	matches, err := g.findRetries(ctx, table, slices.Collect(maps.Keys(isRequested)))
+	if len(matches) > 0 {
+		return fmt.Errorf("the retries of %d inserts were saved during their salvage", len(matches))
 	}
 	return err
 }
 
-// findIDsInOtherShards returns those of the distinct blockIDs of which another shard has rows, of any age.
-func (g *group) findIDsInOtherShards(ctx context.Context, table *schema.Table, blockIDs []schema.BlockID) (foundIDs []schema.BlockID, err error) {
-	for chunk := range slices.Chunk(blockIDs, shard.MaxBlockCount) {
-		for shardNumber := 1; shardNumber <= table.ShardCount; shardNumber++ {
-			if shardNumber == g.id.Shard {
-				continue
-			}
+// findRetries returns those of the distinct lookups of which a shard has rows, of any age.
+func (g *group) findRetries(ctx context.Context, table *schema.Table, lookups []retryLookup) (matches []retryLookup, err error) {
+	for shardNumber := 1; shardNumber <= table.ShardCount; shardNumber++ {
+		isSkipped := func(lookup retryLookup) bool { return shardNumber == g.id.Shard && !lookup.includesOwnShard }
+		for chunk := range slices.Chunk(slices.DeleteFunc(slices.Clone(lookups), isSkipped), shard.MaxBlockCount) {
 			found, err := g.findIDsInShard(ctx, table, shardNumber, chunk)
 			if err != nil {
 				return nil, fmt.Errorf("look for retries in shard %d: %w", shardNumber, err)
 			}
-			foundIDs = append(foundIDs, found...)
+			matches = append(matches, found...)
 		}
 	}
-	return foundIDs, nil
+	return matches, nil
 }
 
 // findIDsInShard commits an entry without rows, so that a deposed leader cannot answer.
-func (g *group) findIDsInShard(ctx context.Context, table *schema.Table, shardNumber int, blockIDs []schema.BlockID) (foundIDs []schema.BlockID, err error) {
+func (g *group) findIDsInShard(ctx context.Context, table *schema.Table, shardNumber int, lookups []retryLookup) (matches []retryLookup, err error) {
 	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
 	defer cancel()
 	outcomes := g.host.config.Shards.Insert(ctx, shard.InsertRequest{
 		Table: table, Shard: shardNumber, Role: replication.SalvageLookup,
-		Blocks: column.MapSlice(blockIDs, func(id schema.BlockID) shard.Block {
-			return shard.Block{ID: id, Window: manifest.Window{Seconds: math.MaxUint32}}
+		Blocks: column.MapSlice(lookups, func(lookup retryLookup) shard.Block {
+			return shard.Block{ID: lookup.blockID, Window: manifest.Window{Seconds: math.MaxUint32}}
 		}),
 		Build: func(context.Context, []shard.Selection) ([]shard.Part, func(), error) { return nil, nil, nil },
 	})
@@ -117,8 +131,8 @@ func (g *group) findIDsInShard(ctx context.Context, table *schema.Table, shardNu
 			return nil, outcome.Err
 		}
 		if outcome.Duplicate || outcome.Err != nil {
-			foundIDs = append(foundIDs, blockIDs[index])
+			matches = append(matches, lookups[index])
 		}
 	}
-	return foundIDs, nil
+	return matches, nil
 }

@@ -21,6 +21,11 @@ const movedRow, otherMovedRow = `{"c1":6}`, `{"c1":2}`
 
 // startWithLostRow saves movedRow, loses it with the stopped replica 0 of shard 1, and drops the column zone.
 func startWithLostRow(t *testing.T) *raceFixture {
+	return startWithLostInsert(t, ingest.Options{})
+}
+
+// startWithLostInsert is startWithLostRow for an insert with options.
+func startWithLostInsert(t *testing.T, options ingest.Options) *raceFixture {
 	f := startRaceFixture(t, 2)
 	first := f.shards[0]
 	zone := schema.Column{ID: 4, Name: "zone", Type: column.String, DefaultKind: schema.Default, Expression: "timezone()"}
@@ -28,7 +33,7 @@ func startWithLostRow(t *testing.T) *raceFixture {
 	require.NoError(t, f.runInsert(writingNode, ingest.Options{ShardID: 1}, "JSONEachRow", "{}"))
 	first.Sync()
 	first.Stop(2)
-	require.NoError(t, f.runInsert(writingNode, ingest.Options{}, "JSONEachRow", movedRow))
+	require.NoError(t, f.runInsert(writingNode, options, "JSONEachRow", movedRow))
 	f.requireRowCounts(2, 0)
 	first.Stop(0, 1)
 	first.Replicas[1].Disk = shardtest.NewDisk()

@@ -8,11 +8,22 @@ import (
 // The omitted default has a part in selecting the shard, so its drop sends some retries to the other.
 func TestSalvageDoesNotDoubleRetryInOtherShard(t *testing.T) {
 	t.Parallel()
+	checkSalvageAfterRetries(t, func(id int) string { return fmt.Sprintf(`INSERT INTO amounts FORMAT JSONEachRow {"id":%d}`, id) })
+}
+
+// The token identifies the first attempt, and the content its retry, which selects either shard.
+func TestSalvageDoesNotDoubleRetryWithFallbackToken(t *testing.T) {
+	t.Parallel()
+	checkSalvageAfterRetries(t, func(id int) string {
+		return fmt.Sprintf(`INSERT INTO amounts SETTINGS insert_fallback_token = 'f%d' FORMAT JSONEachRow {"id":%[1]d}`, id)
+	})
+}
+
+func checkSalvageAfterRetries(t *testing.T, formatInsert func(id int) string) {
 	const insertCount, retryCount = 24, 16
 	f := startBesideHealthyShard(t)
 	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 	f.query(holder, "CREATE TABLE amounts (id UInt8, zone String DEFAULT timezone()) ORDER BY id")
-	formatInsert := func(id int) string { return fmt.Sprintf(`INSERT INTO amounts FORMAT JSONEachRow {"id":%d}`, id) }
 	lagging.Kill()
 	for id := range insertCount {
 		f.query(holder, formatInsert(id))

@@ -8,7 +8,8 @@ type InsertKeys struct {
 	// ValueDigest and InputDigest confirm a match of block IDs and content hashes, whose collisions can be constructed.
 	ValueDigest Digest `cbor:"1,keyasint,omitzero"`
 	InputDigest Digest `cbor:"2,keyasint,omitzero"`
-	// RequestID is one more block ID, which only the attempts with one insert_fallback_token share.
+	// RequestID is one more block ID, which only the attempts with one insert_fallback_token share. An insert without an alias
+	// is not indexed under it: it names the ID that a retry has after the drop of the volatile defaults, for a salvage to look up.
 	RequestID BlockID `cbor:"3,keyasint,omitzero"`
 	// OriginID is random, and tells apart equal inserts without a token. A retry within the window inherits it, even
 	// after a drop, and a replay keeps it.

@@ -95,13 +95,13 @@ func (b Block) selectTokenWrites(indexed, pending []BlockWrite) (selectedIndexed
 	return slices.DeleteFunc(slices.Clone(indexed), lacksToken), slices.DeleteFunc(slices.Clone(pending), lacksToken)
 }
 
-// ListIDs returns the block ID, and the alias and the request ID if there are any.
+// ListIDs returns the block ID, and for a block with an alias also that and its request ID, if any.
 func (b Block) ListIDs() []schema.BlockID {
 	ids := []schema.BlockID{b.ID}
 	if b.HasAlias {
 		ids = append(ids, schema.BlockID(b.ContentHash))
 	}
-	if b.Keys.RequestID != (schema.BlockID{}) {
+	if b.HasAlias && b.Keys.RequestID != (schema.BlockID{}) {
 		ids = append(ids, b.Keys.RequestID)
 	}
 	return ids

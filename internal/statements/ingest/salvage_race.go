@@ -13,8 +13,10 @@ var errLookupsOutdated = errors.New("a salvage or a change of the leader has fol
 
 // guardLookups runs before lookups. It makes the write of each depend on the last ticket that its shard has reported.
 func (i *Insert) guardLookups(request *commitRequest, lookups []*commitRequest) {
-	if i.mayHaveEarlierShard() && slices.Contains(lookups, request) { // It is one of them if any is in another shard.
-		for _, lookup := range lookups {
+	// A salvaged attempt under the token's ID shares no ID with request, so even one shard does not order them.
+	hasTokenLookup := slices.ContainsFunc(lookups, func(lookup *commitRequest) bool { return lookup.isEarlierToken })
+	if hasTokenLookup || i.mayHaveEarlierShard() && slices.Contains(lookups, request) { // It is one of them if any is in another shard.
+		for _, lookup := range append(slices.Clip(lookups), request) {
 			lookup.salvageLookupTicket = new(i.service.getSalvageLookupTicket(lookup))
 		}
 	}
