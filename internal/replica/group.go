@@ -63,7 +63,8 @@ type group struct {
 	salvageError      error // Of the last attempt.
 	isSalvaging       bool
 	isProbingReplicas bool
-	stopSalvageCopies context.CancelFunc // Of the last salvage, or nil.
+	stopSalvageCopies context.CancelFunc      // Of the last salvage, or nil.
+	deferredFiles     map[string]deferredFile // By name in the salvage directory.
 	preloadedIndex    uint64
 	blockSenders      []*blockSender // Those that follow the applied records.
 

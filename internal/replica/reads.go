@@ -145,6 +145,9 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 	if err == nil && options.IncludeDetached {
 		err = g.checkDetachedParts(index)
 	}
+	if err == nil && !isStale {
+		err = g.checkDeferredFiles()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -55,7 +55,9 @@ func (g *group) startSalvage(table *manifest.Table, fileCount int) {
 	g.tasks.start(func(ctx context.Context) {
 		deferred := salvageCopyRequest{Table: g.id.Table, Version: table.Version}
 		if err == nil {
-			deferred.Names, err = g.salvageFiles(ctx, r, table, names)
+			if deferred.Names, err = g.salvageFiles(ctx, r, table, names); err == nil {
+				err = g.releaseDeferredFiles(ctx, deferred.Names)
+			}
 			err = errors.Join(err, g.copySalvageFiles(ctx, deferred))
 		}
 		if err != nil {
@@ -94,6 +96,7 @@ func (g *group) salvageFiles(ctx context.Context, r *replayer, table *manifest.T
 			err = s.quarantineSalvage(path, reason)
 		case visibility == manifest.Detached:
 			deferredNames = append(deferredNames, name)
+			g.recordDeferredFile(name, deferredFile{file, table.Version})
 		case r.handles[file].CheckTable(r.table) != nil:
 			err = s.quarantineSalvage(path, reasonSchema)
 		default:

@@ -1,0 +1,97 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// startWithDeferredSalvage returns a shard with batch 0, and batch 1 without its rows of the first partition, which is detached.
+// Those wait in the salvage directories of replicas 0 and 1. Replica 2 cannot store a copy. Later replays stop at the breakpoint.
+func startWithDeferredSalvage(t *testing.T) (*shardtest.Shard, *breakpoint) {
+	s, salvage := shardtest.New(t, shardtest.StartEtcd(t), "deferred"), newBreakpoint(t)
+	s.Create()
+	s.Insert(0)
+	s.Sync()
+	s.Stop(2)
+	s.Insert(1)
+	s.Sync()
+	s.Stop(0, 1)
+	s.Replicas[1].Disk = shardtest.NewDisk()
+	s.WipeRegistry()
+	s.Start(1, 2)
+	s.Restore(shard.RestoreOptions{AssumeLost: []string{s.Replicas[0].Name}})
+	s.ApplyOperation(manifest.DetachPartition, shardtest.Partitions[0])
+	s.Replicas[2].Disk.SetInterceptor(func(operation shardtest.Operation, perform func() error) error {
+		if strings.Contains(operation.Path, "/salvage/") {
+			return errors.New("injected failure of the salvage directory")
+		}
+		return perform()
+	})
+	s.Start(0)
+	for _, replica := range s.Replicas[:2] {
+		s.WaitUntil(replica.Name+" defers the salvage", func(context.Context) error {
+			if status := replica.GetStatus(); status.DeferredSalvageCount == 0 || status.SalvageCount > 0 {
+				return fmt.Errorf("%d deferred and %d pending files", status.DeferredSalvageCount, status.SalvageCount)
+			}
+			return nil
+		})
+		replica.Disk.SetInterceptor(func(operation shardtest.Operation, perform func() error) error {
+			if operation.Name == "create" && strings.Contains(operation.Path, "/parts/") {
+				salvage.suspend()
+			}
+			return perform()
+		})
+	}
+	return s, salvage
+}
+
+func checkShares(t *testing.T, s *shardtest.Shard, replica *shardtest.Replica, absentBatches ...int) {
+	t.Helper()
+	expected := shardtest.ListShares(0, 1)
+	for _, batch := range absentBatches {
+		delete(expected, shardtest.Share{Batch: batch, Partition: shardtest.Partitions[0]})
+	}
+	if actual := s.ReadShares(replica); !maps.Equal(actual, expected) {
+		t.Errorf("%s returns %v, expected %v", replica.Name, actual, expected)
+	}
+}
+
+func TestReadAfterAttachWaitsForDeferredSalvage(t *testing.T) {
+	t.Parallel()
+	s, salvage := startWithDeferredSalvage(t)
+	s.SetComment("DDL that attaches nothing does not block reads")
+	checkShares(t, s, s.Replicas[0], 0, 1)
+	s.ApplyOperation(manifest.AttachPartition, shardtest.Partitions[0])
+	for _, replica := range s.Replicas[:2] {
+		snapshot, err := replica.Host.OpenSnapshot(t.Context(), shardtest.Table.UUID, part.ReadOptions{})
+		if err == nil {
+			snapshot.Release()
+		}
+		if !errcode.Is(err, errcode.AllReplicasAreStale) {
+			t.Errorf("read on %s before the salvage: error %v, expected code %d", replica.Name, err, errcode.AllReplicasAreStale)
+		}
+	}
+	salvage.resume()
+	for _, replica := range s.Replicas[:2] {
+		checkShares(t, s, replica)
+	}
+}
+
+func TestExpectedFailureReadAfterAttachLacksSalvageFilesOfPeers(t *testing.T) {
+	t.Parallel()
+	s, salvage := startWithDeferredSalvage(t)
+	s.ApplyOperation(manifest.AttachPartition, shardtest.Partitions[0])
+	checkShares(t, s, s.Replicas[2], 1) // WRONG-99: all rows or an error is correct.
+	salvage.resume()
+	s.Verify(shardtest.ListShares(0, 1))
+}
