@@ -189,6 +189,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-95](WRONG-95.md): Parquet strings for a time were parsed with the syntax of CAST, and an exponent lost digits in a Decimal
 - [WRONG-96](WRONG-96.md): A parameter of the year 9999 in Unix seconds became a time of 1978
 - [WRONG-97](WRONG-97.md): One Exec of database/sql stores an insert twice (open)
+- [WRONG-98](WRONG-98.md): A salvage doubled a retry with a fallback token (partly open)
+- [WRONG-99](WRONG-99.md): Reads after ATTACH PARTITION lacked rows that waited for salvage (partly open)
 
 ### Crashes and failed guards
 
