@@ -322,6 +322,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-11](TEST-11.md): The oracle counted a dropped attempt as a copy of its retry
 - [TEST-12](TEST-12.md): The simulated operator did not name a replaced disk
 - [TEST-13](TEST-13.md): The check of disk IDs ignored the admissions before `--from-parts`
+- [TEST-14](TEST-14.md): A salvage test failed on the files of a failed attempt
 
 ### Suspected faults
 
