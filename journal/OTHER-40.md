@@ -5,13 +5,9 @@ had a leader. The registry was wiped later. When the links returned, the group r
 
 **Cause.** A request outlives its command until the group has a leader. The replica ended it only when it heard of a present leader.
 
-**Fix.** `PreVote` and `Vote` carry the time since their sender last knew of an elected leader. A replica ends its request if that is after the end of the command,
-before it passes the request on or decides with it.
+**Failed attempt.** In 057f3a2, `PreVote` and `Vote` carried the time since their sender last knew of a leader, and a replica ended a request from before that.
+An independent test of that change paused a follower, killed the leader, wiped the registry and requested a restore. When the follower resumed, the shard stayed read-only
+in 8 of 16 trials, against none before. By reading, a buffered `Append` made the dead leader look recent. That is worse than a repair that loses nothing, so the change was reverted.
+Comparing positions instead of times was not tried.
 
-**Cost.** One duration in two peer messages, which is part of protocol version 6. A late message makes the leader look more recent, and can end the request of a
-command that has already failed. The operator then repeats it.
-
-**Limit.** That time is not stored. If both peers restart before the links return, the request still applies.
-
-**Test.** The scenario `restore-request-at-isolated-replica` failed with 20 of 20 seeds without the fix. It also requires that a request from after the wipe is kept.
-`TestExpectedFailureRestoreRequestSurvivesRestartOfPeers` shows the limit.
+**Test.** `TestExpectedFailureRestoreRequestOfIsolatedReplicaRepairsLaterWipe`.

@@ -302,7 +302,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-32](OTHER-32.md): The report of a restore omitted its own republication
 - [OTHER-33](OTHER-33.md): An idle node kept running although each fsync failed
 - [OTHER-34](OTHER-34.md): `status` on a node without etcd omitted the problems of the catalog
-- [OTHER-40](OTHER-40.md): A restore request on an isolated replica repaired later damage (partly open)
+- [OTHER-40](OTHER-40.md): A restore request on an isolated replica repaired later damage (open)
 - [OTHER-41](OTHER-41.md): The runbook's load of a backup failed for root, and named the wrong command to repeat
 - [OTHER-42](OTHER-42.md): Two tables with equal qualified names failed every scrape
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code

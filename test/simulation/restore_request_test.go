@@ -6,8 +6,8 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
-// r1 and r2 forget that a leader has followed the request of r3. It is correct to wait for a new command.
-func TestExpectedFailureRestoreRequestSurvivesRestartOfPeers(t *testing.T) {
+// r3 does not learn that a leader has followed its request. It is correct to wait for a new command.
+func TestExpectedFailureRestoreRequestOfIsolatedReplicaRepairsLaterWipe(t *testing.T) {
 	runKnownIssue(t, func(s *script, r1, r2, r3 *node) {
 		runManualRestore(s, r1, r2, r3)
 		s.waitForLeader(r1)
@@ -16,11 +16,9 @@ func TestExpectedFailureRestoreRequestSurvivesRestartOfPeers(t *testing.T) {
 		s.runFor(electionTime)
 		r3.commandRestore(replication.RestoreCommand{})
 		s.runFor(commandLifetime + electionTime)
-		r1.crash()
-		r2.crash()
 		s.wipeRegistry("")
-		r1.start()
-		r2.start()
+		s.forceCampaign(r1)
+		s.checkNoLeader()
 		s.connectAll()
 		s.waitForAnyLeader(r1, r2, r3)
 	})

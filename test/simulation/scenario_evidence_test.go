@@ -28,7 +28,6 @@ var evidenceScenarios = []scenario{
 	{name: "replaced-disks-alternate", destroysRows: true, run: func(s *script, r1, r2, r3 *node) { runReplacedDiskReturns(s, r1, r2, r3, 2) }},
 	{name: "manual-restore", run: runManualRestore},
 	{name: "restore-request-without-link-to-leader", run: runRestoreRequestWithoutLinkToLeader},
-	{name: "restore-request-at-isolated-replica", run: runRestoreRequestAtIsolatedReplica},
 	{name: "journals-lost", run: runJournalsLost},
 	{name: "only-journal-is-new", run: runOnlyJournalIsNew},
 	{name: "volumes-not-mounted", run: runVolumesNotMounted},
@@ -219,28 +218,6 @@ func runRestoreRequestWithoutLinkToLeader(s *script, r1, r2, r3 *node) {
 	s.wipeRegistry("")
 	s.forceCampaign(r1)
 	s.checkNoLeader()
-}
-
-// r3 returns when the group has no leader. Only a request that no leader has followed authorizes the repair.
-func runRestoreRequestAtIsolatedReplica(s *script, r1, r2, r3 *node) {
-	runManualRestore(s, r1, r2, r3)
-	s.waitForLeader(r1)
-	s.waitForSync(r1, r2, r3)
-	requestInIsolation := func() {
-		s.isolate(r3)
-		s.runFor(electionTime)
-		r3.commandRestore(replication.RestoreCommand{})
-		s.runFor(commandLifetime + electionTime)
-	}
-	requestInIsolation()
-	s.wipeRegistry("")
-	s.forceCampaign(r1)
-	s.checkNoLeader()
-	s.connectAll()
-	s.checkNoLeader()
-	requestInIsolation()
-	s.connectAll()
-	s.waitFor("the registry is restored", func() bool { return s.readImage().Problem == nil })
 }
 
 // The operator's flag is needed although the registry is intact, and then adopts it.

@@ -47,8 +47,6 @@ type electionState struct {
 	command             *RestoreCommand
 	isRestoreRequested  bool
 	lastCommandIDs      []uint64 // They stay with the request after the withdrawal of command.
-	commandChangedAt    time.Duration
-	leaderSeenAt        time.Duration // 0 if this process has known of no elected leader.
 	isDraining          bool
 	resignedEpoch       manifest.Epoch // A late Append of this epoch names no leader.
 	// Before backoffUntil, a refused pre-vote is repeated after blockedRetryDelay. Each one postpones the campaign of the
@@ -94,7 +92,7 @@ type candidacy struct {
 // SetRestoreCommand makes command pending. A nil command withdraws the flags of the pending one. The request
 // itself gives up nothing, and stays until the group has a leader, however late the awaited replica returns.
 func (g *Group) SetRestoreCommand(command *RestoreCommand) {
-	g.election.command, g.election.commandChangedAt = command, g.clock.Elapsed
+	g.election.command = command
 	if command != nil {
 		g.election.lastCommandIDs = command.IDs
 	}
@@ -113,26 +111,6 @@ func (e *electionState) getCommand() *RestoreCommand {
 		return &RestoreCommand{IDs: e.lastCommandIDs}
 	}
 	return e.command
-}
-
-func (g *Group) getLeaderAge() *time.Duration {
-	if g.election.leaderSeenAt == 0 {
-		return nil
-	}
-	return new(g.clock.Elapsed - g.election.leaderSeenAt)
-}
-
-// expireRestoreRequest ends a request, and the pre-vote that carries it, if the leaderAge of a peer shows that the group
-// has had a leader since the withdrawal of the command.
-func (g *Group) expireRestoreRequest(leaderAge *time.Duration) {
-	e := &g.election
-	if !e.isRestoreRequested || e.command != nil || leaderAge == nil || g.clock.Elapsed-*leaderAge <= e.commandChangedAt {
-		return
-	}
-	e.isRestoreRequested = false
-	if g.candidacy != nil && g.candidacy.phase == voting {
-		g.abandonCandidacy(retryDelay)
-	}
 }
 
 func (c *candidacy) mergeCommand(command *RestoreCommand) {
@@ -173,7 +151,6 @@ func (g *Group) acceptLeader(message Message, isLeader, isRegistryUnreachable bo
 	}
 	if isLeader {
 		g.election.voteDoublings, g.election.isRestoreRequested = 0, false
-		g.election.leaderSeenAt = g.clock.Elapsed
 	}
 	if !isRegistryUnreachable {
 		g.election.blockingReason, g.election.waitingFor = "", 0
@@ -266,13 +243,12 @@ func (g *Group) startPreVote() {
 func (g *Group) requestVotes() {
 	for replica, vote := range g.candidacy.votes {
 		if vote == nil && g.peers[replica] != 0 {
-			g.send(replica, Message{PreVote: &PreVote{Round: g.candidacy.round, LeaderAge: g.getLeaderAge()}})
+			g.send(replica, Message{PreVote: &PreVote{Round: g.candidacy.round}})
 		}
 	}
 }
 
 func (g *Group) handlePreVote(message Message, preVote *PreVote) {
-	g.expireRestoreRequest(preVote.LeaderAge)
 	hasLeader := g.hasWorkingLeader() && g.hint.replica != message.From
 	if c := g.candidacy; c != nil {
 		if hasLeader = c.phase != voting || g.getRank(g.config.Replica) < g.getRank(message.From); !hasLeader {
@@ -286,12 +262,10 @@ func (g *Group) handlePreVote(message Message, preVote *PreVote) {
 	}
 	vote := &Vote{Round: preVote.Round, HasLeader: hasLeader, Report: g.GetVoteReport(), Command: g.election.getCommand()}
 	vote.IsLeaderElected = hasLeader && g.candidacy == nil && (g.leadership != nil || g.hint.isLeader)
-	vote.LeaderAge = g.getLeaderAge()
 	g.send(message.From, Message{Vote: vote})
 }
 
 func (g *Group) handleVote(from int, vote *Vote) {
-	g.expireRestoreRequest(vote.LeaderAge)
 	c := g.candidacy
 	if c == nil || c.phase != voting || c.round != vote.Round {
 		return

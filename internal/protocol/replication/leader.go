@@ -92,7 +92,6 @@ func (g *Group) becomeLeader(adopted *adoption) {
 func (g *Group) stepDown(reason string, successor int) {
 	g.logEvent("ending epoch %s: %s", g.leadership.epoch, reason)
 	g.failRequests()
-	g.election.leaderSeenAt = g.leadership.quorumAt
 	g.broadcast(Message{Resign: &Resign{Successor: successor, Epoch: g.leadership.epoch}})
 	g.leadership, g.operation, g.following = nil, nil, nil
 	g.election.notBefore = g.clock.Elapsed + 2*rankDelay

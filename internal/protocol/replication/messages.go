@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"time"
-
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -110,8 +108,6 @@ type Report struct {
 // PreVote asks whether the receiver would take part in an epoch change. It changes no durable state.
 type PreVote struct {
 	Round uint64
-	// LeaderAge is the time since the sender last knew of an elected leader, or nil if its process has known of none.
-	LeaderAge *time.Duration
 }
 
 // Vote answers a PreVote.
@@ -122,7 +118,6 @@ type Vote struct {
 	Command   *RestoreCommand // An operator's command that is pending at the replica.
 	// IsLeaderElected is whether HasLeader refers to a leader, and not to a candidate.
 	IsLeaderElected bool
-	LeaderAge       *time.Duration // See PreVote.
 }
 
 // Prepare asks for the promise of a claimed epoch. A candidate repeats it until it leads.
