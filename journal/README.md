@@ -263,6 +263,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-40](HANG-40.md): A stalled disk blocks its replica after some hundred inserts (partly open)
 - [HANG-41](HANG-41.md): A node with a stalled disk did not exit on SIGTERM
 - [HANG-42](HANG-42.md): Disks that need over 4 s for a journal sync elect no leader (open)
+- [HANG-43](HANG-43.md): A failing salvage after ATTACH PARTITION refuses reads of all partitions (open)
 - [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
 
 ### Other broken promises
@@ -323,6 +324,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-12](TEST-12.md): The simulated operator did not name a replaced disk
 - [TEST-13](TEST-13.md): The check of disk IDs ignored the admissions before `--from-parts`
 - [TEST-14](TEST-14.md): A salvage test failed on the files of a failed attempt
+- [TEST-15](TEST-15.md): The runbook restored before the new ensemble answered
+- [TEST-16](TEST-16.md): The drill tests require a header that a slow forward omits (open)
 
 ### Suspected faults
 

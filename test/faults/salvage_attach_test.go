@@ -31,12 +31,7 @@ func startWithDeferredSalvage(t *testing.T) (*shardtest.Shard, *breakpoint) {
 	s.Start(1, 2)
 	s.Restore(shard.RestoreOptions{AssumeLost: []string{s.Replicas[0].Name}})
 	s.ApplyOperation(manifest.DetachPartition, shardtest.Partitions[0])
-	s.Replicas[2].Disk.SetInterceptor(func(operation shardtest.Operation, perform func() error) error {
-		if strings.Contains(operation.Path, "/salvage/") {
-			return errors.New("injected failure of the salvage directory")
-		}
-		return perform()
-	})
+	failPathOperations(s.Replicas[2], "/salvage/")
 	s.Start(0)
 	for _, replica := range s.Replicas[:2] {
 		s.WaitUntil(replica.Name+" defers the salvage", func(context.Context) error {
@@ -55,6 +50,15 @@ func startWithDeferredSalvage(t *testing.T) (*shardtest.Shard, *breakpoint) {
 	return s, salvage
 }
 
+func failPathOperations(replica *shardtest.Replica, pathSubstring string) {
+	replica.Disk.SetInterceptor(func(operation shardtest.Operation, perform func() error) error {
+		if strings.Contains(operation.Path, pathSubstring) {
+			return errors.New("injected failure of " + operation.Path)
+		}
+		return perform()
+	})
+}
+
 func checkShares(t *testing.T, s *shardtest.Shard, replica *shardtest.Replica, absentBatches ...int) {
 	t.Helper()
 	expected := shardtest.ListShares(0, 1)
@@ -66,12 +70,8 @@ func checkShares(t *testing.T, s *shardtest.Shard, replica *shardtest.Replica, a
 	}
 }
 
-func TestReadAfterAttachWaitsForDeferredSalvage(t *testing.T) {
-	t.Parallel()
-	s, salvage := startWithDeferredSalvage(t)
-	s.SetComment("DDL that attaches nothing does not block reads")
-	checkShares(t, s, s.Replicas[0], 0, 1)
-	s.ApplyOperation(manifest.AttachPartition, shardtest.Partitions[0])
+func checkHoldersRefuseReads(t *testing.T, s *shardtest.Shard) {
+	t.Helper()
 	for _, replica := range s.Replicas[:2] {
 		snapshot, err := replica.Host.OpenSnapshot(t.Context(), shardtest.Table.UUID, part.ReadOptions{})
 		if err == nil {
@@ -81,6 +81,15 @@ func TestReadAfterAttachWaitsForDeferredSalvage(t *testing.T) {
 			t.Errorf("read on %s before the salvage: error %v, expected code %d", replica.Name, err, errcode.AllReplicasAreStale)
 		}
 	}
+}
+
+func TestReadAfterAttachWaitsForDeferredSalvage(t *testing.T) {
+	t.Parallel()
+	s, salvage := startWithDeferredSalvage(t)
+	s.SetComment("DDL that attaches nothing does not block reads")
+	checkShares(t, s, s.Replicas[0], 0, 1)
+	s.ApplyOperation(manifest.AttachPartition, shardtest.Partitions[0])
+	checkHoldersRefuseReads(t, s)
 	salvage.resume()
 	for _, replica := range s.Replicas[:2] {
 		checkShares(t, s, replica)
@@ -94,4 +103,18 @@ func TestExpectedFailureReadAfterAttachLacksSalvageFilesOfPeers(t *testing.T) {
 	checkShares(t, s, s.Replicas[2], 1) // WRONG-99: all rows or an error is correct.
 	salvage.resume()
 	s.Verify(shardtest.ListShares(0, 1))
+}
+
+func TestExpectedFailuresOfFailingSalvageAfterAttach(t *testing.T) {
+	t.Parallel()
+	s, salvage := startWithDeferredSalvage(t)
+	salvage.resume()
+	for _, replica := range s.Replicas[:2] {
+		failPathOperations(replica, ".staged")
+	}
+	s.ApplyOperation(manifest.AttachPartition, shardtest.Partitions[0])
+	checkHoldersRefuseReads(t, s) // HANG-43: a snapshot of the other partitions is correct.
+	s.Stop(0)
+	s.Start(0)
+	checkShares(t, s, s.Replicas[0], 1) // WRONG-99: all rows or an error is correct.
 }
