@@ -6,4 +6,4 @@
 
 **Cause.** The procedure ran that command as soon as it had started the coordinators. A restore waits 5 s for etcd.
 
-**Fix.** That procedure, and the other one that restarts all coordinators, first wait until `status` reports no problem of the coordination service. The test is unchanged. The failure was seen once, and not reproduced.
+**Fix.** The procedure first waits until `status` reports no problem of the coordination service. The test is unchanged. The failure was seen once, and not reproduced.
