@@ -78,6 +78,14 @@ func TestRegressionSchedules(t *testing.T) {
 	}
 }
 
+// It is correct that the schedule converges. See journal/LEAD-23.md.
+func TestExpectedFailureScheduleWaitsForSecondAssumedLoss(t *testing.T) {
+	const expected = "shard 2: no convergence: no insert succeeds"
+	if failure := newSchedule(990015314).run(); failure != expected {
+		t.Errorf("violation %q, expected %q", failure, expected)
+	}
+}
+
 func TestScheduleIsDeterministic(t *testing.T) {
 	for seed := range uint64(2 * len(profiles)) {
 		first, second := newSchedule(seed), newSchedule(seed)
