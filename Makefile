@@ -33,8 +33,9 @@ lint: install-linter
 test: build
 	LODESTONE_TEST_BINARY="$(CURDIR)/bin/lodestone" go test -vet=off -timeout 30m ./...
 
+# The race detector remaps shadow memory for each large allocation, which interrupts every core that runs the process. -cpu bounds that cost.
 race:
-	CGO_ENABLED=1 go test -vet=off -race -short $(RACE_FLAGS) $(RACE_PACKAGES)
+	CGO_ENABLED=1 go test -vet=off -race -short -cpu 8 -timeout 30m $(RACE_FLAGS) $(RACE_PACKAGES)
 
 # Removes each rule of the protocols in turn, and requires that the simulator notices with every seed.
 test-mutations:

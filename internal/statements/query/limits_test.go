@@ -102,7 +102,11 @@ func TestAggregationMemoryIsIndependentOfLastTable(t *testing.T) {
 // Every worker sees most of the 400,000 values, so a set or a table for each would exceed the limit.
 func TestMemoryDoesNotGrowWithThreads(t *testing.T) {
 	t.Parallel()
-	const source = " FROM (SELECT cityHash64(number) % 400000 AS v FROM numbers_mt(6000000))"
+	rowCount := 6_000_000
+	if testing.Short() {
+		rowCount = 1_000_000
+	}
+	source := fmt.Sprintf(" FROM (SELECT cityHash64(number) %% 400000 AS v FROM numbers_mt(%d))", rowCount)
 	node := startCluster(t, 1).nodes["s1r1"]
 	for _, text := range []string{
 		"SELECT uniqExact(v)" + source,
