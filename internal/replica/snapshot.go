@@ -33,6 +33,7 @@ type snapshotMessage struct {
 	Chunk     []byte
 	Unindexed replication.IndexRange // With each chunk.
 	Writes    []manifest.BlockWrite
+	Entry     []byte // One of replication.Snapshot.Entries.
 }
 
 // blockSender sends the records of a block ID index in batches.
@@ -72,13 +73,15 @@ func (g *group) receiveSnapshot(ctx context.Context, request replication.Snapsho
 	}
 	defer stream.Close()
 	stream.SetIdleTimeout(maxIdleTimeout)
-	var chunks [][]byte
+	var chunks, encodedEntries [][]byte
 	var unindexed replication.IndexRange
 	for err == nil {
 		var message snapshotMessage
 		err = stream.Receive(&message)
 		if message.Chunk != nil {
 			chunks, unindexed = append(chunks, message.Chunk), message.Unindexed
+		} else if message.Entry != nil {
+			encodedEntries = append(encodedEntries, message.Entry)
 		} else if err == nil {
 			err = g.addBlockWrites(message.Writes)
 		}
@@ -90,7 +93,11 @@ func (g *group) receiveSnapshot(ctx context.Context, request replication.Snapsho
 	if err != nil {
 		return nil, err
 	}
-	return &replication.Snapshot{Manifest: state, Unindexed: unindexed}, nil
+	entries, err := manifest.DecodeEntries(encodedEntries)
+	if err != nil {
+		return nil, err
+	}
+	return &replication.Snapshot{Manifest: state, Unindexed: unindexed, Entries: entries}, nil
 }
 
 func (g *group) fetchSnapshot(ctx context.Context, request replication.SnapshotRequest) {
@@ -113,6 +120,7 @@ type snapshotTransfer struct {
 	group     *group
 	epoch     manifest.Epoch
 	chunks    [][]byte
+	entries   [][]byte // They follow chunks.
 	unindexed replication.IndexRange
 	voidedAt  uint64
 }
@@ -121,7 +129,8 @@ func (g *group) handleSnapshot(ctx context.Context, request *snapshotRequest, st
 	t := &snapshotTransfer{blockSender: blockSender{stream: stream}, group: g, epoch: request.Request.Epoch}
 	var knownIndex uint64
 	err := t.visitSnapshot(func(snapshot *replication.Snapshot) {
-		t.chunks, t.unindexed, t.voidedAt = snapshot.Manifest.Encode(), snapshot.Unindexed, snapshot.Manifest.VoidedAt
+		t.encodeHistory(snapshot)
+		t.unindexed, t.voidedAt = snapshot.Unindexed, snapshot.Manifest.VoidedAt
 		knownIndex, g.blockSenders = snapshot.Manifest.GetSharedIndex(request.Request.Known), append(g.blockSenders, &t.blockSender)
 	})
 	if err != nil {
@@ -151,7 +160,14 @@ func (g *group) handleSnapshot(ctx context.Context, request *snapshotRequest, st
 	for index := 0; index < len(t.chunks) && err == nil; index++ {
 		err = stream.Send(snapshotMessage{Chunk: t.chunks[index], Unindexed: t.unindexed})
 	}
+	for index := 0; index < len(t.entries) && err == nil; index++ {
+		err = stream.Send(snapshotMessage{Entry: t.entries[index]})
+	}
 	return err
+}
+
+func (t *snapshotTransfer) encodeHistory(snapshot *replication.Snapshot) {
+	t.chunks, t.entries = snapshot.Manifest.Encode(), manifest.EncodeEntries(snapshot.Entries)
 }
 
 // visitSnapshot calls visit under the group's mutex. It fails after the epoch, because the receiver then discards the
@@ -176,7 +192,7 @@ func (t *snapshotTransfer) sendQueued(isLast bool) error {
 		hasAllRecords := slices.Contains(t.group.blockSenders, &t.blockSender) &&
 			t.unindexed.After >= t.unindexed.Through && snapshot.Manifest.VoidedAt == t.voidedAt
 		if isLast && hasAllRecords {
-			t.chunks = snapshot.Manifest.Encode()
+			t.encodeHistory(snapshot)
 		}
 	})
 	for index := 0; index < len(queued) && err == nil; index++ {

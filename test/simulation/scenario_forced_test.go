@@ -25,6 +25,7 @@ var forcedScenarios = []scenario{
 	{name: "forced-journal-beside-two-new-disks", isUnstarted: true, run: runForcedJournalBesideTwoNewDisks},
 	{name: "forced-journal-without-inserts-returns", isUnstarted: true, run: runForcedJournalWithoutInsertsReturns},
 	{name: "wipe-before-fork-is-applied", run: runWipeBeforeForkIsApplied},
+	{name: "crash-after-snapshot-of-uncommitted-fork", run: runCrashAfterSnapshotOfUncommittedFork},
 	{name: "leaderless-group-has-higher-generation", hasVoters: true, run: runLeaderlessGroupHasHigherGeneration},
 	{name: "generation-number-is-forced-twice", hasVoters: true, run: runGenerationNumberIsForcedTwice},
 	{name: "drop-while-group-has-lost-generation", hasVoters: true, run: runDropWhileGroupHasLostGeneration},
@@ -48,6 +49,9 @@ var forcedMutations = []mutation{
 	}}},
 	{"forced-epoch-needs-rows", "forced-journal-without-inserts-returns", "timed out", []edit{{
 		"protocol/replication/decide.go", "other.HasInserts || other.HasFiles", "true",
+	}}},
+	{"snapshot-reaches-epoch-start", "crash-after-snapshot-of-uncommitted-fork", "until an insert is saved", []edit{{
+		"protocol/replication/follower.go", "if !g.leadership.isServing() {", "if false {",
 	}}},
 	{"extraction-needs-exact-position", "voided-attempt-returns-beside-lost-retry", foreignSurvivor, []edit{{
 		"protocol/inventory/extraction.go", "e.isInexact || ", "",
@@ -380,4 +384,40 @@ func runForcedJournalWithoutInsertsReturns(s *script, r1, r2, r3 *node) {
 	s.wipeRegistry("")
 	r2.start()
 	s.waitForSync(r1, r2, r3)
+}
+
+// r3 installs a manifest that precedes its record in an etcd snapshot, and crashes before the next append. Its disk is not old.
+func runCrashAfterSnapshotOfUncommittedFork(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	sharedIndex := r2.machine.GetStatus().LastIndex
+	r2.crash()
+	s.waitFor("the record of r3 is ahead of r2", func() bool {
+		s.runFor(time.Second)
+		s.saveNew("3")
+		return s.readImage().Records[names[r3.replica]].Applied.Index > sharedIndex
+	})
+	backup := s.backUpEtcd()
+	r3.crash()
+	s.restartWithDisk(r1, newDisk())
+	s.wipeRegistry("")
+	r2.start()
+	reports := s.holdMessages(r1, r2, func(message replication.Message) bool { return message.Report != nil && message.Report.Match > 0 })
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r3.replica)}, r2)
+	s.waitFor("r1 journals the fork", func() bool { return r1.machine.GetStatus().State != replication.Recovering })
+	s.setCommand(nil, r2)
+	snapshot := s.holdSteps(snapshotEndStep, r3)
+	r3.start()
+	s.waitForStep(snapshot)
+	appends := s.holdMessages(r2, r3, nil)
+	snapshot.release()
+	s.runFor(deliveryTime)
+	for _, n := range s.nodes {
+		n.crash()
+	}
+	reports.release()
+	appends.release()
+	s.restoreEtcd(backup, false)
+	s.startNodes()
+	s.saveNew("3")
 }

@@ -70,19 +70,11 @@ func TestSchedules(t *testing.T) {
 func TestRegressionSchedules(t *testing.T) {
 	for _, seed := range []uint64{
 		930045026, 930139389, 930166556, 950048593, 950064268, 950103779, 950118701, 950138228, 960005023, 960011804, 970063363,
-		980025731, 980053421,
+		980025731, 980053421, 990015314,
 	} {
 		if failure := newSchedule(seed).run(); failure != "" {
 			t.Errorf("violation with -first-seed %d: %s", seed, failure)
 		}
-	}
-}
-
-// It is correct that the schedule converges. See journal/LEAD-23.md.
-func TestExpectedFailureScheduleWaitsForSecondAssumedLoss(t *testing.T) {
-	const expected = "shard 2: no convergence: no insert succeeds"
-	if failure := newSchedule(990015314).run(); failure != expected {
-		t.Errorf("violation %q, expected %q", failure, expected)
 	}
 }
 

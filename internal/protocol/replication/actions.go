@@ -57,6 +57,9 @@ type SnapshotRequest struct {
 type Snapshot struct {
 	Manifest  *manifest.Manifest
 	Unindexed IndexRange // Of the sender, before its records were read.
+	// Entries follow Manifest up to the sender's epoch start, if that is not committed yet. Without them, the installation
+	// would move the receiver's journal backward, and a crash would leave what looks like an old disk.
+	Entries []*manifest.Entry
 }
 
 // IndexRequest asks to add the GetBlockWrite of each insert of the replica's Files to the block ID index.

@@ -272,7 +272,11 @@ func (g *Group) GetSnapshot(epoch manifest.Epoch) *Snapshot {
 	if g.leadership == nil || g.leadership.epoch != epoch {
 		return nil
 	}
-	return &Snapshot{Manifest: g.manifest, Unindexed: g.state.Unindexed}
+	snapshot := &Snapshot{Manifest: g.manifest, Unindexed: g.state.Unindexed}
+	if !g.leadership.isServing() {
+		snapshot.Entries = g.log.getAfter(g.manifest.Index())
+	}
+	return snapshot
 }
 
 // HandleSnapshot ends Actions.FetchSnapshot. snapshot is nil if the transfer failed. The Group takes ownership.
@@ -291,5 +295,8 @@ func (g *Group) HandleSnapshot(request SnapshotRequest, snapshot *Snapshot) {
 		g.installSnapshot(snapshot.Manifest, snapshot.Unindexed)
 	}
 	g.recordMatch(snapshot.Manifest.Index())
+	if g.formatError == nil {
+		g.journalEntries(snapshot.Manifest.Head.Position, snapshot.Entries)
+	}
 	f.isRejected, f.isReportDue = true, true // The leader resumes from the reported position.
 }
