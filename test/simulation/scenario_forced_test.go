@@ -392,11 +392,7 @@ func runCrashAfterSnapshotOfUncommittedFork(s *script, r1, r2, r3 *node) {
 	s.waitForSync(r1, r2, r3)
 	sharedIndex := r2.machine.GetStatus().LastIndex
 	r2.crash()
-	s.waitFor("the record of r3 is ahead of r2", func() bool {
-		s.runFor(time.Second)
-		s.saveNew("3")
-		return s.readImage().Records[names[r3.replica]].Applied.Index > sharedIndex
-	})
+	s.saveUntilRecordExceeds(r3, sharedIndex)
 	backup := s.backUpEtcd()
 	r3.crash()
 	s.restartWithDisk(r1, newDisk())
@@ -420,4 +416,13 @@ func runCrashAfterSnapshotOfUncommittedFork(s *script, r1, r2, r3 *node) {
 	s.restoreEtcd(backup, false)
 	s.startNodes()
 	s.saveNew("3")
+}
+
+// saveUntilRecordExceeds saves inserts until the registry records that n has applied an entry after index.
+func (s *script) saveUntilRecordExceeds(n *node, index uint64) {
+	s.waitFor("the record of "+names[n.replica]+" advances", func() bool {
+		s.runFor(time.Second)
+		s.saveNew("3")
+		return s.readImage().Records[names[n.replica]].Applied.Index > index
+	})
 }

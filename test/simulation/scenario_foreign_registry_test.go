@@ -15,18 +15,28 @@ var foreignRegistryScenarios = []scenario{
 	{name: "registry-of-other-table-with-later-record", run: runRegistryOfOtherTableWithLaterRecord},
 	{name: "registry-of-clone", run: runRegistryOfClone},
 	{name: "registry-of-diverged-clone-and-restart", run: runRegistryOfDivergedCloneAndRestart},
+	{name: "registry-of-idle-clone-and-restart", run: runRegistryOfIdleCloneAndRestart},
+	{name: "registry-of-active-clone-and-restart", run: runRegistryOfActiveCloneAndRestart},
+	{name: "registry-of-forced-table-and-restart", run: runRegistryOfForcedTableAndRestart},
+	{name: "registry-of-clone-shows-old-disks", run: runRegistryOfCloneShowsOldDisks},
+	{name: "own-registry-ahead-of-old-disks", run: runOwnRegistryAheadOfOldDisks},
 }
 
 // copyForeignRegistry writes the keys of another group, which has continued base in a higher epoch than this group has.
-func (s *script) copyForeignRegistry(base *manifest.Manifest) {
+// laterEntries follow its epoch start.
+func (s *script) copyForeignRegistry(base *manifest.Manifest, laterEntries ...*manifest.Entry) {
 	image := s.readImage()
 	epoch := manifest.NextEpoch(image.HighestEpoch, time.Time{}, 0, 0)
 	start := &manifest.Entry{EpochStart: &manifest.EpochStart{Disks: image.Disks}}
 	start.AssignPosition(base.Head, epoch)
+	entries := append([]*manifest.Entry{start}, laterEntries...)
+	for index, entry := range laterEntries {
+		entry.AssignPosition(entries[index].Head(), epoch)
+	}
 	var layout registry.Layout
 	puts := layout.SetCheckpoint(base)
 	layout.Head.LogStart = start.Position.Index
-	puts = append(puts, layout.AddBatch([]*manifest.Entry{start}), registry.PutClaim(epoch))
+	puts = append(puts, layout.AddBatch(entries), registry.PutClaim(epoch))
 	s.writeKeys(&s.registry, append(puts, registry.PutHead(layout.Head)), nil)
 	s.registry.markDamaged()
 }
@@ -74,29 +84,99 @@ func runRegistryOfDivergedCloneAndRestart(s *script, r1, _, _ *node) {
 	s.saveNew("3")
 }
 
-// Restarted replicas look like old copies of the disks beside these registries. It is correct to adopt a journal.
-func TestExpectedFailureRestartedReplicasAdoptForeignRegistry(t *testing.T) {
-	for _, isClone := range []bool{true, false} {
-		runKnownIssue(t, func(s *script, r1, r2, r3 *node) {
-			s.saveNew("3")
-			s.waitForSync(r1, r2, r3)
-			base := r1.machine.Manifest().Clone()
-			if !isClone {
-				base = manifest.New()
-				base.ForcedIn = 1
-			}
-			evidence := replication.Evidence{Names: names}
-			for replica, n := range s.nodes {
-				n.crash()
-				n.start()
-				evidence.Reports[replica] = new(n.machine.GetVoteReport())
-			}
-			s.copyForeignRegistry(base)
-			evidence.Image = s.readImage()
-			if decision := replication.Decide(evidence); decision.Source != replication.FromRegistry || decision.BlockingReason != "" {
-				s.fail("decision %+v, expected the FromRegistry of the known issue", decision)
-			}
-			s.wipeRegistry("")
-		})
+// stopAfterInsert stops all nodes, and returns their manifest. The last insert need not be durably applied.
+func (s *script) stopAfterInsert() *manifest.Manifest {
+	s.saveNew("3")
+	s.waitForSync(s.nodes[:]...)
+	state := s.nodes[0].machine.Manifest().Clone()
+	for _, n := range s.nodes {
+		s.losePower(n)
 	}
+	return state
+}
+
+func runRegistryOfIdleCloneAndRestart(s *script, r1, _, _ *node) {
+	base := r1.machine.Manifest().Clone()
+	s.stopAfterInsert()
+	s.copyForeignRegistry(base)
+	s.startNodes()
+	s.saveNew("3")
+}
+
+func runRegistryOfForcedTableAndRestart(s *script, _, _, _ *node) {
+	base := manifest.New()
+	base.ForcedIn = 1
+	s.restartWithForeignRegistry(base)
+	s.saveNew("3")
+}
+
+func runRegistryOfActiveCloneAndRestart(s *script, r1, _, _ *node) {
+	s.copyForeignRegistry(s.stopAfterInsert(), &manifest.Entry{})
+	s.startNodes()
+	r1.commandRestore(replication.RestoreCommand{})
+	s.checkNoLeader()
+	s.wipeRegistry("")
+	s.saveNew("3")
+}
+
+// The group's own snapshot beside old copies of the disks looks like that of a clone. The flag selects the registry.
+func runOwnRegistryAheadOfOldDisks(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	firstCopy, secondCopy, epoch := r1.disk.copyAsOld(), r2.disk.copyAsOld(), r1.machine.Manifest().Head.Position.Epoch
+	r3.crash()
+	s.forceCampaign(r1)
+	s.waitFor("an epoch starts", func() bool { return r1.machine.Manifest().Head.Position.Epoch > epoch })
+	s.waitForLeader(r1)
+	s.execute("ALTER TABLE t DROP PARTITION 2")
+	position := r1.machine.Manifest().Head.Position
+	s.stopWithDisk(r1, firstCopy)
+	s.stopWithDisk(r2, secondCopy)
+	s.restoreEtcd(s.backUpEtcd(), false)
+	s.startNodes()
+	s.checkNoLeader()
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r1.replica).With(r2.replica)}, r1)
+	s.saveNew("3")
+	s.setCommand(nil, r1)
+	if s.waitForSync(r1, r2, r3); !r1.machine.Manifest().Contains(position) {
+		s.fail("the history lacks entry %s of the registry", position)
+	}
+}
+
+// Both holders of an insert start on old copies. The group's records, which the copied keys have not replaced, are the only evidence of that.
+func runRegistryOfCloneShowsOldDisks(s *script, r1, r2, r3 *node) {
+	base := r1.machine.Manifest().Clone()
+	s.saveNew("3")
+	s.saveNew("3")
+	s.waitForSync(r1, r2, r3)
+	firstCopy, secondCopy, copiedIndex := r1.disk.copyAsOld(), r2.disk.copyAsOld(), r1.machine.GetStatus().LastIndex
+	r3.crash()
+	s.saveUntilRecordExceeds(r1, copiedIndex)
+	firstVolume, secondVolume := r1.disk.copyDurable(), r2.disk.copyDurable()
+	s.stopWithDisk(r1, firstCopy)
+	s.stopWithDisk(r2, secondCopy)
+	s.copyForeignRegistry(base)
+	s.startNodes()
+	s.checkNoLeader()
+	s.restartWithDisk(r1, firstVolume)
+	s.restartWithDisk(r2, secondVolume)
+}
+
+// A clone on the same etcd writes a head whose stamp matches, like a later leader of the group. It is correct not to adopt it.
+func TestExpectedFailureUntouchedForeignRegistryIsAdopted(t *testing.T) {
+	runKnownIssue(t, func(s *script, _, _, _ *node) {
+		s.copyForeignRegistry(s.stopAfterInsert(), &manifest.Entry{})
+		s.startNodes()
+		image := s.readImage()
+		image.Head.Stamp = registry.GetFirstStamp(image, 0)
+		s.writeKeys(&s.registry, []registry.KeyValue{registry.PutHead(image.Head)}, nil)
+		evidence := replication.Evidence{Names: names, Image: s.readImage(), IsStarted: true}
+		for replica, n := range s.nodes {
+			evidence.Reports[replica] = new(n.machine.GetVoteReport())
+		}
+		if decision := replication.Decide(evidence); decision.Source != replication.FromRegistry || decision.BlockingReason != "" {
+			s.fail("decision %+v, expected the FromRegistry of the known issue", decision)
+		}
+		s.wipeRegistry("")
+	})
 }

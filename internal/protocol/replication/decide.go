@@ -79,6 +79,11 @@ func Decide(evidence Evidence) Decision {
 	isRegistryComplete := decision.RegistryProblem == "" && evidence.Image.IsUntouched && !replicas.hasUnloggedFile
 	switch {
 	case replicas.verified.Len() >= quorumSize:
+	case command.AssumeLost == 0 && evidence.isRegistryAmbiguous(decision.Adopted):
+		decision.WaitingFor = manifest.AllReplicas
+		decision.BlockingReason = fmt.Sprintf("%s: it was copied or restored with its head at %s, and the newest journal ends at %s",
+			AmbiguousRegistryReason, evidence.Image.Head.Last.Position, decision.Adopted)
+		return decision
 	case isRegistryComplete && (replicas.voters.Len() >= quorumSize || hasAllReports && !evidence.Image.MayBeRolledBack):
 	// An empty or old disk can have been one of two holders, and nothing shows that the other one is not an old copy too.
 	case replicas.voters == manifest.AllReplicas:

@@ -2,49 +2,96 @@ package replication
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
 
-// maskForeignRegistry returns e.Image, or an image without keys if the journals show that the group has committed nothing
-// in the epoch of its head. Copied or restored keys name no group, and can be those of another table, shard or cluster.
-func (e *Evidence) maskForeignRegistry() *registry.Image {
+// AmbiguousRegistryReason begins the BlockingReason of a group for which Evidence.isRegistryAmbiguous holds.
+const AmbiguousRegistryReason = "the registry is that of another table, shard or cluster, or two disks are old copies"
+
+// mayRegistryBeForeign reports whether the registry of a started group was copied or restored, and no report has reached
+// the epoch of its head. Keys name no group, and can be those of another table, shard or cluster.
+func (e *Evidence) mayRegistryBeForeign() bool {
 	if e.Image.Problem != nil || e.Image.IsUntouched {
-		return e.Image
+		return false
 	}
-	head, verifiedCount, isStarted := e.Image.Head.Last.Position, 0, e.IsStarted
+	isStarted := e.IsStarted
 	for _, report := range e.Reports {
-		isStarted = isStarted || report != nil && report.HasInserts
-		switch {
-		case report == nil:
-		case max(report.Last.Epoch, report.NewestFile.Epoch) >= head.Epoch:
-			return e.Image
-		case report.State == Verified:
-			verifiedCount++
+		if report == nil {
+			continue
 		}
+		if max(report.Last.Epoch, report.NewestFile.Epoch) >= e.Image.Head.Last.Position.Epoch {
+			return false
+		}
+		isStarted = isStarted || report.HasInserts
 	}
-	newest := e.findNewestHistory().Adopted
 	// The replicas of a group that has not started are verified even on empty disks.
-	if !isStarted || newest.Index == 0 || verifiedCount < quorumSize && !e.isRegistryContradicted(newest) {
-		return e.Image
-	}
-	return &registry.Image{Problem: fmt.Errorf("the registry can be that of another table, shard or cluster: "+
-		"it was copied or restored, and no replica that answered has journaled the epoch of its head %s", head)}
+	return isStarted && e.findNewestHistory().Adopted.Index > 0
 }
 
-// isRegistryContradicted reports whether the registry lacks newest, the highest journaled position, and entries that two
-// replicas have applied. Old copies of the disks cause that only after a forced epoch, or before the group's first insert.
+// maskForeignRegistry returns e.Image, or an image without a history if the journals show that the registry adds no committed entry.
+func (e *Evidence) maskForeignRegistry() *registry.Image {
+	if !e.mayRegistryBeForeign() {
+		return e.Image
+	}
+	newest := e.findNewestHistory().Adopted
+	if !e.hasQuorum(func(report *Report) bool { return report.State == Verified }) && !e.isRegistryContradicted(newest) {
+		return e.Image
+	}
+	// A record up to the epoch of newest can be the group's own, and the only evidence of an old disk.
+	records := maps.Clone(e.Image.Records)
+	maps.DeleteFunc(records, func(_ string, record registry.ReplicaRecord) bool { return record.Applied.Epoch > newest.Epoch })
+	return &registry.Image{Records: records, Problem: fmt.Errorf("the registry can be that of another table, shard or cluster: "+
+		"it was copied or restored, and no replica that answered has journaled the epoch of its head %s", e.Image.Head.Last.Position)}
+}
+
+// isRegistryContradicted reports whether the registry lacks newest, the highest journaled position, and entries of two
+// replicas. If it shows a commit in a later epoch, they must have applied those entries. Old copies of the disks cause that
+// only after a forced epoch, or before the group's first insert.
 func (e *Evidence) isRegistryContradicted(newest manifest.Position) bool {
 	state, err := e.Image.GetManifest()
 	if err != nil || state.Contains(newest) {
 		return false
 	}
-	forcedIn, contradictionCount := max(state.ForcedIn, state.RebuiltIn), 0
-	for _, report := range e.Reports {
-		if report != nil && report.HasInserts && (forcedIn == 0 || forcedIn == report.ForcedIn) && !state.Contains(report.Applied) {
-			contradictionCount++
+	if getCommittedEpoch(e.Image) <= newest.Epoch { // Without its last epoch starts, it would be stale.
+		return e.hasQuorum(func(report *Report) bool { return !state.Contains(report.Last) })
+	}
+	forcedIn := max(state.ForcedIn, state.RebuiltIn)
+	return e.hasQuorum(func(report *Report) bool {
+		return report.HasInserts && (forcedIn == 0 || forcedIn == report.ForcedIn) && !state.Contains(report.Applied)
+	})
+}
+
+// isRegistryAmbiguous reports whether a copied or restored registry shows a commit in an epoch that none of three journals
+// has reached. The registry of a clone does, and so does the group's own beside old copies of the disks.
+func (e *Evidence) isRegistryAmbiguous(newest manifest.Position) bool {
+	return e.mayRegistryBeForeign() && getCommittedEpoch(e.Image) > newest.Epoch &&
+		!slices.ContainsFunc(e.Reports[:], func(report *Report) bool { return report == nil || report.State == Recovering })
+}
+
+// getCommittedEpoch returns the highest epoch whose start image shows to be committed. Only then does a leader log other entries.
+func getCommittedEpoch(image *registry.Image) manifest.Epoch {
+	epoch := image.Base.Position.Epoch
+	for _, entry := range image.Entries {
+		if entry.EpochStart == nil {
+			epoch = entry.Position.Epoch
 		}
 	}
-	return contradictionCount >= quorumSize
+	for _, record := range image.Records {
+		epoch = max(epoch, record.Applied.Epoch)
+	}
+	return epoch
+}
+
+func (e *Evidence) hasQuorum(matches func(*Report) bool) bool {
+	matchCount := 0
+	for _, report := range e.Reports {
+		if report != nil && matches(report) {
+			matchCount++
+		}
+	}
+	return matchCount >= quorumSize
 }

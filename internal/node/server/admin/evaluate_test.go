@@ -89,6 +89,11 @@ func TestEvaluateCluster(t *testing.T) {
 		"journals lost": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsLeader, s.Reason = false, replication.JournalsLostReason })
 		}, Critical, "saved rows that are in no part file are lost, and rows that were never acknowledged can appear"},
+		"ambiguous registry": {func(o *observation) {
+			changeSecondShard(o, func(s *shard.GroupStatus) {
+				s.IsLeader, s.Reason, s.WaitingFor = false, replication.AmbiguousRegistryReason, []string{"s2r1", "s2r2", "s2r3"}
+			})
+		}, Critical, "erase the coordinators, and use no force flag"},
 		"empty disks": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsLeader, s.State = false, replication.Recovering.String() })
 		}, Critical, "First check the mounts and `--data-dir` of s2r1, s2r2 and s2r3"},
