@@ -340,4 +340,4 @@ A class is that of the first report. A bug with several causes can have several 
 - [LEAD-19-pebble](LEAD-19-pebble.md): Pebble panicked when its disk failed at the open
 - [LEAD-20](LEAD-20.md): Three of 200,000 schedules failed after force flags
 - [LEAD-21](LEAD-21.md): A merge could include expired rows after a forced restore
-- [LEAD-23](LEAD-23.md): A schedule waits for a second assumed loss (open)
+- [LEAD-23](LEAD-23.md): A snapshot made an intact disk look old
