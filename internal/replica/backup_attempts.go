@@ -5,8 +5,10 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
 // checkSkippedInserts follows the replay of a backup's files. It fails if the replay has skipped an insert without a token and an
@@ -33,4 +35,46 @@ func (g *group) findAmbiguousRows(insert equalInsert) ([]manifest.Range, error) 
 	}
 	source, _ := parseBackupFileName(g.files.fs.PathBase(insert.file.Name))
 	return g.machine.Manifest().ListAmbiguousRows(insert.Block, source.GetRange(), source.Epoch, indexed), nil
+}
+
+// findMixedBlocks returns the indexes of the blocks whose selections would complete another attempt, if neither attempt has
+// recorded its assignment of rows to partitions, and a default can have changed that assignment.
+func (g *group) findMixedBlocks(ctx context.Context, batch replay.Batch, selections []shard.Selection) (map[int]bool, error) {
+	table, layout := g.getTable()
+	canKeyVary := table == nil || layout.CanPartitionKeyVary(slices.Repeat([]bool{true}, len(table.Columns)))
+	var shares []equalInsert
+	blockIndexes := map[*replay.File]int{}
+	for _, selection := range selections {
+		if !canKeyVary || len(selection.SavedPartitions) == 0 || hasKnownAssignment(batch.Blocks[selection.Block].BlockIdentity) {
+			continue
+		}
+		for source, insert := range batch.ListSavedShares(selection) {
+			file := &replay.File{Name: source.Name, Partition: source.Partition} // markEqualInserts reports files, so each share has its own.
+			shares, blockIndexes[file] = append(shares, equalInsert{insert, file}), selection.Block
+		}
+	}
+	hasOtherAttempt, isMixed := map[*replay.File]bool{}, map[int]bool{}
+	err := g.markEqualInserts(ctx, shares, g.findRowsOfUnknownAssignment, hasOtherAttempt)
+	for file := range hasOtherAttempt {
+		isMixed[blockIndexes[file]] = true
+	}
+	return isMixed, err
+}
+
+// hasKnownAssignment reports whether identity is from a release that sets HasAssignmentHash where necessary. Those also store digests.
+func hasKnownAssignment(identity manifest.BlockIdentity) bool {
+	return identity.HasAssignmentHash || identity.Keys.ValueDigest != schema.Digest{}
+}
+
+// findRowsOfUnknownAssignment is a rowFinder for the partition of insert that ignores records with a known assignment.
+func (g *group) findRowsOfUnknownAssignment(insert equalInsert) (ranges []manifest.Range, err error) {
+	indexed, err := g.findBlockWrites(insert.Block)
+	indexed = slices.DeleteFunc(indexed, func(write manifest.BlockWrite) bool { return hasKnownAssignment(write.BlockIdentity) })
+	_, existing := g.machine.Manifest().Deduplicate(insert.Block, indexed, nil)
+	for _, rows := range existing {
+		if rows.Partition == insert.file.Partition {
+			ranges = append(ranges, rows)
+		}
+	}
+	return ranges, err
 }

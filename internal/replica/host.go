@@ -43,6 +43,7 @@ import (
 type TableLayout interface {
 	schema.Defaults
 	GetPartitionBounds(partitionID string, id schema.ColumnID) (minimum, maximum column.Vector, found bool)
+	CanPartitionKeyVary(isOmitted []bool) bool
 	HasTTL() bool
 	GetTTLColumns() []schema.ColumnID
 	IsExemptFromTTL(missingColumns []schema.ColumnID) bool

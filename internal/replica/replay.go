@@ -40,6 +40,8 @@ type replayer struct {
 	role            replication.ReservationRole
 	// checkSelections, if not nil, can refuse a batch while its ticket is open.
 	checkSelections func(context.Context, *schema.Table, replay.Batch, []shard.Selection) error
+	// findMixedBlocks is the method of the group.
+	findMixedBlocks func(context.Context, replay.Batch, []shard.Selection) (map[int]bool, error)
 }
 
 // createReplayer runs under the mutex.
@@ -49,7 +51,7 @@ func (g *group) createReplayer() *replayer {
 		mergeOptions: merge.Options{
 			Table: g.table, Defaults: g.layout, Shard: g.id.Shard, CreateScratchFile: g.createScratchFile, Budget: g.host.merges.memory,
 		},
-		handles: map[*replay.File]*part.File{},
+		handles: map[*replay.File]*part.File{}, findMixedBlocks: g.findMixedBlocks,
 	}
 }
 
@@ -167,10 +169,15 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 			blocks[index].SourcePartition, blocks[index].SourceIndex = sources[0].Partition, sources[0].MaxIndex
 		}
 	}
+	var isMixed map[int]bool
 	outcomes := r.shards.Insert(ctx, shard.InsertRequest{
 		Table: r.table, Shard: r.shard, Blocks: blocks, IsVersionExact: r.isVersionExact, PartitionIDs: partitionIDs, Role: r.role,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
-			plans := batch.PlanParts(selections)
+			var err error
+			if isMixed, err = r.findMixedBlocks(ctx, batch, selections); err != nil {
+				return nil, nil, err
+			}
+			plans := batch.PlanParts(slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool { return isMixed[selection.Block] }))
 			isRefused := func(plan *replay.Part) bool { return r.getOriginRule(plan.Sources) != manifest.KeepBothOrigins }
 			if batch.IsRenumbered && slices.ContainsFunc(plans, isRefused) {
 				return nil, nil, shard.ErrTokenConflict
@@ -188,7 +195,7 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 		switch isConflict := errors.Is(outcome.Err, shard.ErrTokenConflict); {
 		case isConflict && blocks[index].IsReloaded && blocks[index].Keys.OriginID == 0 && blocks[index].HasContentID() && !batch.IsRenumbered:
 			equalIndexes = append(equalIndexes, index)
-		case isConflict || errors.Is(outcome.Err, shard.ErrMovedPartitions):
+		case isConflict || errors.Is(outcome.Err, shard.ErrMovedPartitions), isMixed[index] && (outcome.Err == nil || errors.Is(outcome.Err, shard.ErrDetached)):
 			for _, file := range batch.Sources[index] {
 				isConflicting[file] = true
 			}

@@ -165,6 +165,23 @@ func (p *Part) GetGeneration(generation uint32, attemptID, originID uint64) uint
 	return generation
 }
 
+// ListSavedShares returns the Block and AttemptID of each share in selection.SavedPartitions, by its source. It is empty
+// unless selection writes another share.
+func (b *Batch) ListSavedShares(selection insertion.Selection) map[*File]Insert {
+	sources := b.Sources[selection.Block]
+	isAbsent := func(file *File) bool { return !slices.Contains(selection.SavedPartitions, file.Partition) }
+	if b.IsRenumbered || !slices.ContainsFunc(sources, isAbsent) {
+		return nil
+	}
+	shares := map[*File]Insert{}
+	for offset, file := range sources {
+		if !isAbsent(file) {
+			shares[file] = Insert{Block: b.Blocks[selection.Block], AttemptID: b.attemptIDs[selection.Block][offset]}
+		}
+	}
+	return shares
+}
+
 // PlanParts returns one part for each partition of the selected rows, in order.
 func (b *Batch) PlanParts(selections []insertion.Selection) (parts []*Part) {
 	partitions := map[string]*Part{}

@@ -1,0 +1,81 @@
+package faults
+
+import (
+	"context"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/shardtest"
+	"lodestone.example/lodestone.git/internal/sql/layout"
+)
+
+// storedAttemptCase freezes batch 0, drops its partition 1, and loads the backup. The records of shardtest have no digests,
+// like those from before the upgrade.
+type storedAttemptCase struct {
+	keyDefault        string
+	isRetried         bool // A TRUNCATE and another attempt follow the FREEZE.
+	frozenPartitionID string
+	expectsConflict   bool
+}
+
+func (c storedAttemptCase) checkLoad(t *testing.T) {
+	t.Parallel()
+	s := shardtest.New(t, shardtest.StartEtcd(t), "attempts")
+	s.Configure = func(_ int, config *replica.Config) {
+		config.CompileTable = func(table *schema.Table) (replica.TableLayout, error) {
+			partitioned := *table
+			key := schema.Column{ID: table.NextColumnID, Name: "salt", Type: column.UInt64, DefaultKind: schema.Default, Expression: c.keyDefault}
+			partitioned.Columns, partitioned.PartitionBy = append([]schema.Column{key}, table.Columns...), []string{"salt % 2"}
+			return layout.Compile(&partitioned)
+		}
+	}
+	createRequest := func(partitionID string) replica.BackupRequest {
+		return replica.BackupRequest{
+			TableUUID: shardtest.Table.UUID, TableVersion: s.Catalog.Load().Version, Name: "first", PartitionID: partitionID, AllowsNewerRows: true,
+			CheckStatement: func(context.Context) error { return nil },
+			GetExpiredRows: func(manifest.GroupID) *manifest.ExpiredRows { return nil },
+			RecordLoad:     func(context.Context, manifest.GroupID, []string) error { return nil },
+		}
+	}
+	s.Create()
+	s.Insert(0)
+	host := s.Replicas[0].Host
+	s.WaitUntil("the table is frozen", func(ctx context.Context) error { return host.Freeze(ctx, createRequest(c.frozenPartitionID)) })
+	if c.isRetried {
+		s.ApplyOperation(manifest.DropPartition, "")
+		s.Insert(0)
+	}
+	s.ApplyOperation(manifest.DropPartition, "1")
+	var loadError error
+	s.WaitUntil("the load ends", func(ctx context.Context) error {
+		if loadError = host.AttachBackup(ctx, createRequest("")); errcode.Is(loadError, errcode.IncorrectData) {
+			return nil
+		}
+		return loadError
+	})
+	if (loadError != nil) != c.expectsConflict {
+		t.Errorf("load: error %v, expected a conflict: %t", loadError, c.expectsConflict)
+	}
+	expected := shardtest.ListShares(0)
+	if c.expectsConflict {
+		delete(expected, shardtest.Share{Partition: "1"})
+	}
+	s.Verify(expected)
+}
+
+func TestLoadCompletesOnlyItsOwnStoredAttempt(t *testing.T) {
+	t.Parallel()
+	t.Run("other attempt", storedAttemptCase{keyDefault: "rand64()", isRetried: true, expectsConflict: true}.checkLoad)
+	t.Run("same attempt", storedAttemptCase{keyDefault: "rand64()"}.checkLoad)
+	t.Run("one partition of the same attempt", storedAttemptCase{keyDefault: "rand64()", frozenPartitionID: "1"}.checkLoad)
+	t.Run("deterministic key", storedAttemptCase{keyDefault: "c2", isRetried: true}.checkLoad)
+}
+
+// LOSS-55: a conflict is correct, but the backup has no attempt ID of the partition that the table has kept.
+func TestExpectedFailureBackupOfOnePartitionCompletesOtherStoredAttempt(t *testing.T) {
+	storedAttemptCase{keyDefault: "rand64()", isRetried: true, frozenPartitionID: "1"}.checkLoad(t)
+}
