@@ -96,6 +96,10 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	if g.files, err = openFileSet(h, g.logger, tableUUID, &disk); err != nil {
 		return nil, err
 	}
+	g.deferredFiles = map[string]deferredFile{}
+	for _, formerName := range disk.SalvageNames {
+		g.recordUnopenedFile(formerName, 0)
+	}
 	g.machine = replication.New(replication.Config{
 		Replica: h.node.Replica, Names: h.names, Process: h.process, DiskID: h.diskID,
 		PreferredLeader: g.id.GetPreferredLeader(),

@@ -145,8 +145,9 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 	if err == nil && options.IncludeDetached {
 		err = g.checkDetachedParts(index)
 	}
+	var pendingRows []part.PendingRows
 	if err == nil && !isStale {
-		err = g.checkDeferredFiles()
+		pendingRows, err = g.checkDeferredFiles(options.AllowPendingRows)
 	}
 	if err != nil {
 		return nil, err
@@ -157,7 +158,7 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 			g.host.node.Name, state.Version, max(options.MinimumVersion, 1))
 	}
 	index = min(index, cmp.Or(options.MaximumIndex, index))
-	snapshot := &part.Snapshot{Table: g.table, Index: index, Stale: isStale, ReportCorrupt: g.reportCorrupt}
+	snapshot := &part.Snapshot{Table: g.table, Index: index, Stale: isStale, ReportCorrupt: g.reportCorrupt, PendingRows: pendingRows}
 	var versions []*partitionVersion
 	for _, id := range g.machine.Inventory().ListPartitions() {
 		if version := g.acquirePartition(state.Partitions[id], index, options.IncludeDetached); version != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -47,6 +48,7 @@ func (g *group) startSalvage(table *manifest.Table, fileCount int) {
 	}
 	names, err := g.files.fs.List(g.files.getPath(salvageDirectory))
 	slices.Sort(names)
+	recordedNames := slices.Collect(maps.Keys(g.deferredFiles))
 	r := g.createReplayer()
 	r.isVersionExact = true // The visibility of the files holds for this version only.
 	r.role, r.checkSelections = replication.SalvageWrite, g.checkNotRetried
@@ -56,7 +58,7 @@ func (g *group) startSalvage(table *manifest.Table, fileCount int) {
 		deferred := salvageCopyRequest{Table: g.id.Table, Version: table.Version}
 		if err == nil {
 			if deferred.Names, err = g.salvageFiles(ctx, r, table, names); err == nil {
-				err = g.releaseDeferredFiles(ctx, deferred.Names)
+				err = g.releaseDeferredFiles(ctx, subtractNames(recordedNames, deferred.Names))
 			}
 			err = errors.Join(err, g.copySalvageFiles(ctx, deferred))
 		}
@@ -88,18 +90,19 @@ func (g *group) salvageFiles(ctx context.Context, r *replayer, table *manifest.T
 		staged, _ := inventory.ParseStagedFileName(strings.TrimPrefix(name, salvagePrefix))
 		switch visibility, reason := g.judgeSalvagedFile(file, name, table); {
 		case isDamagedContent(err):
-			err = s.quarantineSalvage(path, reasonSalvageBroken)
+			err = g.quarantineUnreplayedFile(name, reasonSalvageBroken)
 		case err != nil:
 		case s.incompleteTickets[staged.Ticket] != "":
-			err = s.quarantineSalvage(path, reasonIncomplete)
+			err = g.quarantineUnreplayedFile(name, reasonIncomplete)
 		case visibility == manifest.Dropped:
-			err = s.quarantineSalvage(path, reason)
+			err = g.quarantineUnreplayedFile(name, reason)
 		case visibility == manifest.Detached:
 			deferredNames = append(deferredNames, name)
-			g.recordDeferredFile(name, deferredFile{file, table.Version})
+			g.recordDeferredFile(name, deferredFile{file: file, tableVersion: table.Version, wasDetached: true}, r.handles[file])
 		case r.handles[file].CheckTable(r.table) != nil:
-			err = s.quarantineSalvage(path, reasonSchema)
+			err = g.quarantineUnreplayedFile(name, reasonSchema)
 		default:
+			g.recordDeferredFile(name, deferredFile{file: file, tableVersion: file.GetVersion()}, r.handles[file])
 			files, err = append(files, file), s.keepAbandonedColumns(r.table, r.handles[file])
 			g.runLocked(func() { isUnsaved[file] = !g.machine.MayHaveSaved(strings.TrimPrefix(name, salvagePrefix)) })
 		}

@@ -80,12 +80,12 @@ func (g *group) handleSalvageCopy(ctx context.Context, request *salvageCopyReque
 	})
 	err := errors.Join(stream.Send(absentNames), stream.Flush())
 	for index := 0; index < len(absentNames) && err == nil; index++ {
-		err = g.receiveSalvageFile(ctx, stream, strings.TrimPrefix(absentNames[index], salvagePrefix))
+		err = g.receiveSalvageFile(ctx, stream, strings.TrimPrefix(absentNames[index], salvagePrefix), request.Version)
 	}
 	return cmp.Or(err, durable.SyncDirectory(g.files.fs, g.files.getPath(salvageDirectory)))
 }
 
-func (g *group) receiveSalvageFile(ctx context.Context, stream *peer.Stream, formerName string) error {
+func (g *group) receiveSalvageFile(ctx context.Context, stream *peer.Stream, formerName string, tableVersion uint64) error {
 	var header fileHeader
 	if err := stream.Receive(&header); err != nil {
 		return err
@@ -113,6 +113,7 @@ func (g *group) receiveSalvageFile(ctx context.Context, stream *peer.Stream, for
 	if err := g.postAndWait(ctx, func() {
 		if renameError = s.fs.Rename(path, s.getPath(salvageDirectory, salvagePrefix+formerName)); renameError == nil {
 			g.machine.AddSalvageFiles(formerName)
+			g.recordUnopenedFile(formerName, tableVersion)
 		}
 	}); err != nil {
 		return err

@@ -3,46 +3,96 @@ package replica
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-// deferredFile is a file in the salvage directory whose rows are detached at tableVersion.
+// deferredFile is a file in the salvage directory whose rows an operation after tableVersion can attach.
 type deferredFile struct {
-	file         *replay.File
+	file         *replay.File // It has only its Partition unless isOpened.
 	tableVersion uint64
+	isOpened     bool
+	wasDetached  bool // A salvage of this process has found the rows detached at tableVersion.
+	keyRanges    part.PendingRows
 }
 
-func (g *group) recordDeferredFile(name string, deferred deferredFile) {
-	g.runLocked(func() {
-		if g.deferredFiles == nil {
-			g.deferredFiles = map[string]deferredFile{}
+// isPending reports whether state can have attached the rows. table can be nil.
+func (d deferredFile) isPending(state *manifest.Manifest, table *manifest.Table) bool {
+	if state.Version <= d.tableVersion || d.isOpened && state.IsAt(table) && d.file.GetVisibility(table) != manifest.Visible {
+		return false
+	}
+	isAttach := func(operation manifest.PartitionOperation) bool {
+		return operation.Kind == manifest.AttachPartition && operation.AffectsRows(d.file.Partition)
+	}
+	return d.wasDetached || table == nil || table.Version < state.Version || slices.ContainsFunc(table.ListOperationsAfter(d.tableVersion), isAttach)
+}
+
+// recordUnopenedFile records a file that an earlier process or a peer can have deferred. It runs under the mutex.
+func (g *group) recordUnopenedFile(formerName string, tableVersion uint64) {
+	name := salvagePrefix + formerName
+	g.deferredFiles[name] = deferredFile{file: &replay.File{Partition: parseSalvageName(name).Partition}, tableVersion: tableVersion}
+}
+
+// recordDeferredFile records an opened file. Without deferred.wasDetached, it only replaces the record of recordUnopenedFile.
+func (g *group) recordDeferredFile(name string, deferred deferredFile, handle *part.File) {
+	deferred.isOpened, deferred.keyRanges = true, part.PendingRows{}
+	if table, layout := g.getTable(); table != nil && handle.CheckTable(table) == nil {
+		for _, id := range layout.GetPartitionKeyColumns() {
+			if ranges, err := handle.GetRanges(id); err == nil { // An absent range matches every filter.
+				deferred.keyRanges[id] = ranges
+			}
 		}
-		g.deferredFiles[name] = deferred
+	}
+	g.runLocked(func() {
+		if previous, isRecorded := g.deferredFiles[name]; deferred.wasDetached || isRecorded && !previous.isOpened {
+			g.deferredFiles[name] = deferred
+		}
 	})
 }
 
-// checkDeferredFiles fails if the log can have attached the partition of a deferred file. It runs under the mutex.
-func (g *group) checkDeferredFiles() error {
-	state, table := g.machine.Manifest(), g.machine.GetTable()
-	for name, deferred := range g.deferredFiles {
-		if state.Version > deferred.tableVersion && (!state.IsAt(table) || deferred.file.GetVisibility(table) == manifest.Visible) {
-			return errcode.New(errcode.AllReplicasAreStale, "replica %s has not salvaged file %s of partition %s at table version %d",
-				g.host.node.Name, name, deferred.file.Partition, state.Version)
-		}
+// quarantineUnreplayedFile also deletes the record of name, because no salvage will replay its rows.
+func (g *group) quarantineUnreplayedFile(name, reason string) error {
+	err := g.files.quarantineSalvage(g.files.getPath(salvageDirectory, name), reason)
+	if err == nil {
+		g.runLocked(func() { delete(g.deferredFiles, name) })
 	}
-	return nil
+	return err
 }
 
-// releaseDeferredFiles follows a salvage that has left the sorted remainingNames. It deletes the records of
-// the other files once reads include their rows.
-func (g *group) releaseDeferredFiles(ctx context.Context, remainingNames []string) error {
-	var recordCount int
-	if g.runLocked(func() { recordCount = len(g.deferredFiles) }); recordCount == len(remainingNames) {
+// checkDeferredFiles returns the rows of the pending files, or fails for one unless allowsPendingRows. It runs under the mutex.
+func (g *group) checkDeferredFiles(allowsPendingRows bool) (pendingRows []part.PendingRows, err error) {
+	state, table := g.machine.Manifest(), g.machine.GetTable()
+	for name, deferred := range g.deferredFiles {
+		if !deferred.isPending(state, table) {
+			continue
+		}
+		if !allowsPendingRows {
+			return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s has not salvaged file %s of partition %s at table version %d",
+				g.host.node.Name, name, deferred.file.Partition, state.Version)
+		}
+		pendingRows = append(pendingRows, deferred.keyRanges)
+	}
+	return pendingRows, nil
+}
+
+// releaseDeferredFiles follows a salvage that has removed the files with names. It deletes their records, for pending
+// files once reads include their rows.
+func (g *group) releaseDeferredFiles(ctx context.Context, names []string) error {
+	var pendingNames []string
+	g.runLocked(func() {
+		for _, name := range names {
+			if deferred, isRecorded := g.deferredFiles[name]; isRecorded && deferred.isPending(g.machine.Manifest(), g.machine.GetTable()) {
+				pendingNames = append(pendingNames, name)
+			} else {
+				delete(g.deferredFiles, name)
+			}
+		}
+	})
+	if pendingNames == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
@@ -58,10 +108,9 @@ func (g *group) releaseDeferredFiles(ctx context.Context, remainingNames []strin
 		return fmt.Errorf("wait for the salvaged rows at position %s: %w", position, err)
 	}
 	g.runLocked(func() {
-		maps.DeleteFunc(g.deferredFiles, func(name string, _ deferredFile) bool {
-			_, isRemaining := slices.BinarySearch(remainingNames, name)
-			return !isRemaining
-		})
+		for _, name := range pendingNames {
+			delete(g.deferredFiles, name)
+		}
 	})
 	return nil
 }

@@ -8,10 +8,14 @@ import (
 	"strings"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
+	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -19,6 +23,13 @@ import (
 // Those wait in the salvage directories of replicas 0 and 1. Replica 2 cannot store a copy. Later replays stop at the breakpoint.
 func startWithDeferredSalvage(t *testing.T) (*shardtest.Shard, *breakpoint) {
 	s, salvage := shardtest.New(t, shardtest.StartEtcd(t), "deferred"), newBreakpoint(t)
+	s.Configure = func(_ int, config *replica.Config) { // The batch number counts as the partition key's column.
+		config.CompileTable = func(table *schema.Table) (replica.TableLayout, error) {
+			partitioned := *table
+			partitioned.PartitionBy = []string{"c1"}
+			return layout.Compile(&partitioned)
+		}
+	}
 	s.Create()
 	s.Insert(0)
 	s.Sync()
@@ -105,7 +116,7 @@ func TestExpectedFailureReadAfterAttachLacksSalvageFilesOfPeers(t *testing.T) {
 	s.Verify(shardtest.ListShares(0, 1))
 }
 
-func TestExpectedFailuresOfFailingSalvageAfterAttach(t *testing.T) {
+func TestRestartedReplicaRefusesReadsUntilSalvageAfterAttach(t *testing.T) {
 	t.Parallel()
 	s, salvage := startWithDeferredSalvage(t)
 	salvage.resume()
@@ -113,8 +124,28 @@ func TestExpectedFailuresOfFailingSalvageAfterAttach(t *testing.T) {
 		failPathOperations(replica, ".staged")
 	}
 	s.ApplyOperation(manifest.AttachPartition, shardtest.Partitions[0])
-	checkHoldersRefuseReads(t, s) // HANG-43: a snapshot of the other partitions is correct.
 	s.Stop(0)
 	s.Start(0)
-	checkShares(t, s, s.Replicas[0], 1) // WRONG-99: all rows or an error is correct.
+	s.WaitUntil("the restarted replica reports the pending batch", func(ctx context.Context) error {
+		snapshot, err := s.Replicas[0].Host.OpenSnapshot(ctx, shardtest.Table.UUID, part.ReadOptions{AllowPendingRows: true})
+		if err != nil {
+			return err
+		}
+		if snapshot.Release(); len(snapshot.PendingRows) == 0 {
+			t.Fatal("the snapshot has no PendingRows, expected those of batch 1")
+		}
+		batches, isKnown := snapshot.PendingRows[0][1]
+		if !isKnown {
+			return errors.New("the range of column c1 is unknown")
+		}
+		if minimum, maximum := column.GetValues[uint64](batches.Minimum)[0], column.GetValues[uint64](batches.Maximum)[0]; minimum != 1 || maximum != 1 {
+			t.Errorf("batches %d to %d are pending, expected batch 1", minimum, maximum)
+		}
+		return nil
+	})
+	checkHoldersRefuseReads(t, s)
+	for _, replica := range s.Replicas[:2] {
+		replica.Disk.SetInterceptor(func(_ shardtest.Operation, perform func() error) error { return perform() })
+	}
+	checkShares(t, s, s.Replicas[0])
 }

@@ -143,7 +143,10 @@ func (r *fragmentRun) openSnapshot(ctx context.Context) (*part.Snapshot, error) 
 	if snapshot := leases.acquireSnapshot(f.LeaseID, nil); snapshot != nil {
 		return snapshot, nil
 	}
-	snapshot, err := r.executor.config.OpenSnapshot(ctx, f.Source.Table.UUID, f.getReadOptions())
+	options := f.getReadOptions()
+	// Another reference has its own filter, and can reproduce the state from a stale snapshot, which reports no pending rows.
+	options.AllowPendingRows = !r.needsPendingRows && f.LeaseID == "" && f.ExpectedState == nil
+	snapshot, err := r.executor.config.OpenSnapshot(ctx, f.Source.Table.UUID, options)
 	if err != nil {
 		return nil, err
 	}
