@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"math"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
@@ -25,7 +25,7 @@ func (g *group) excludeRetriedInserts(ctx context.Context, table *schema.Table, 
 	}
 	insertsByLookup, isExcluded := map[retryLookup][]equalInsert{}, map[manifest.Block]bool{}
 	err := replay.ScanChunks(files, func(file *replay.File, insert replay.Insert) {
-		if lookup, isNeeded := makeRetryLookup(table, insert.Block); isNeeded && insert.TableVersion < table.FenceVersion {
+		for _, lookup := range listRetryLookups(table, insert.Block, insert.TableVersion) {
 			insertsByLookup[lookup] = append(insertsByLookup[lookup], equalInsert{insert, file})
 		}
 	}, func() error {
@@ -71,15 +71,24 @@ func canMissRetry(table *schema.Table) bool {
 // retryLookup is a block ID that the retry of a salvaged insert has after a change of the columns.
 type retryLookup struct {
 	blockID          schema.BlockID
-	includesOwnShard bool // The replay itself does not look up blockID.
+	tokenID          schema.BlockID // See manifest.Block.
+	includesOwnShard bool           // The replay itself does not look up blockID.
 }
 
-func makeRetryLookup(table *schema.Table, block manifest.Block) (lookup retryLookup, isNeeded bool) {
-	if block.HasAlias {
-		return retryLookup{blockID: schema.BlockID(block.ContentHash)}, canRetryInOtherShard(table)
+// listRetryLookups returns the lookups for block, which was saved at insertVersion.
+func listRetryLookups(table *schema.Table, block manifest.Block, insertVersion uint64) []retryLookup {
+	switch {
+	case insertVersion >= table.FenceVersion:
+	case block.HasAlias && canRetryInOtherShard(table):
+		return []retryLookup{{blockID: schema.BlockID(block.ContentHash)}}
+	case !block.HasAlias && block.Keys.RequestID != schema.BlockID{} && len(table.Deduplication.DroppedColumns) > 0:
+		valueHash, inputHash := block.ContentHash.RestoreHashes(schema.ContentHash(block.Keys.RequestID))
+		return []retryLookup{
+			{blockID: manifest.MakeRequestID(block.ID, schema.MakeContentID(cmp.Or(inputHash, valueHash))), includesOwnShard: true},
+			{blockID: schema.MakeContentID(valueHash), tokenID: block.ID, includesOwnShard: true},
+		}
 	}
-	requestID := block.Keys.RequestID
-	return retryLookup{blockID: requestID, includesOwnShard: true}, requestID != schema.BlockID{} && len(table.Deduplication.DroppedColumns) > 0
+	return nil
 }
 
 // checkNotRetried repeats the lookups of excludeRetriedInserts under the ticket of batch, which excludes later retries.
@@ -88,8 +97,10 @@ func (g *group) checkNotRetried(ctx context.Context, table *schema.Table, batch 
 	isRequested := map[retryLookup]bool{}
 	for _, selection := range selections {
 		block := batch.Blocks[selection.Block]
-		if lookup, isNeeded := makeRetryLookup(table, block); isNeeded && len(selection.SavedPartitions) == 0 && batch.MinTableVersions[block] < table.FenceVersion {
-			isRequested[lookup] = true
+		for _, lookup := range listRetryLookups(table, block, batch.MinTableVersions[block]) {
+			if len(selection.SavedPartitions) == 0 {
+				isRequested[lookup] = true
+			}
 		}
 	}
 	matches, err := g.findRetries(ctx, table, slices.Collect(maps.Keys(isRequested)))
@@ -118,11 +129,13 @@ func (g *group) findRetries(ctx context.Context, table *schema.Table, lookups []
 func (g *group) findIDsInShard(ctx context.Context, table *schema.Table, shardNumber int, lookups []retryLookup) (matches []retryLookup, err error) {
 	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
 	defer cancel()
+	blocks := make([]shard.Block, len(lookups))
+	for index, lookup := range lookups {
+		blocks[index] = shard.Block{ID: lookup.blockID, TokenID: lookup.tokenID, Window: manifest.Window{Seconds: math.MaxUint32}}
+		blocks[index].Generation = uint32(index) // Equal IDs and generations would share one verdict. With a Window, the leader ignores it.
+	}
 	outcomes := g.host.config.Shards.Insert(ctx, shard.InsertRequest{
-		Table: table, Shard: shardNumber, Role: replication.SalvageLookup,
-		Blocks: column.MapSlice(lookups, func(lookup retryLookup) shard.Block {
-			return shard.Block{ID: lookup.blockID, Window: manifest.Window{Seconds: math.MaxUint32}}
-		}),
+		Table: table, Shard: shardNumber, Role: replication.SalvageLookup, Blocks: blocks,
 		Build: func(context.Context, []shard.Selection) ([]shard.Part, func(), error) { return nil, nil, nil },
 	})
 	for index, outcome := range outcomes {

@@ -3,7 +3,9 @@ package faults
 import (
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
 )
@@ -32,9 +34,42 @@ func TestSalvageReplaysEqualInsertWithOtherFallbackToken(t *testing.T) {
 	f.requireRowCounts(3, 0)
 }
 
-func TestExpectedFailureSalvageDoublesFallbackRetryWithOtherBytes(t *testing.T) {
+func TestSalvageDoesNotDoubleFallbackRetryWithOtherBytes(t *testing.T) {
 	t.Parallel()
 	f := startWithLostInsert(t, fallbackInFirstShard)
+	require.NoError(t, f.runInsert(writingNode, fallbackInFirstShard, "JSONEachRow", `{"c1": 6}`))
+	f.requireRowCounts(2, 0)
+	f.shards[0].Start(0)
+	f.requireRowCounts(2, 0)
+}
+
+// Three lost inserts have equal values, and only the second is retried. The first is stored under the content ID that the others look up.
+func TestSalvageReplaysEqualInsertsBesideFallbackRetry(t *testing.T) {
+	t.Parallel()
+	f := startRaceFixture(t, 2)
+	zone := schema.Column{ID: 4, Name: "zone", Type: column.String, DefaultKind: schema.Default, Expression: "timezone()"}
+	insertRow := func(token, row string) {
+		require.NoError(t, f.runInsert(writingNode, ingest.Options{FallbackToken: token, ShardID: 1}, "JSONEachRow", row))
+	}
+	f.applyColumns(schema.Deduplication{})
+	f.shards[0].Sync()
+	f.shards[0].Stop(2)
+	insertRow("first", movedRow)
+	f.applyColumns(schema.Deduplication{}, zone)
+	insertRow("second", movedRow)
+	insertRow("third", movedRow)
+	loseFirstReplica(f.shards[0])
+	f.applyColumns(schema.Deduplication{DroppedColumns: []schema.Column{zone}, HasDroppedSessionDefault: true})
+	require.NoError(t, f.runInsert(writingNode, ingest.Options{FallbackToken: "second", ShardID: 2}, "JSONEachRow", `{"c1": 6}`))
+	f.shards[0].Start(0)
+	f.requireRowCounts(2, 1)
+}
+
+func TestExpectedFailureSalvageDoublesFallbackRetryWithOtherBytesAndUserDefault(t *testing.T) {
+	t.Parallel()
+	f := startWithLostInsert(t, fallbackInFirstShard)
+	user := schema.Column{ID: 5, Name: "user", Type: column.String, DefaultKind: schema.Materialized, Expression: "currentUser()"}
+	f.applyColumns(f.table.Load().Deduplication, user)
 	require.NoError(t, f.runInsert(writingNode, fallbackInFirstShard, "JSONEachRow", `{"c1": 6}`))
 	f.requireRowCounts(2, 0)
 	f.shards[0].Start(0)

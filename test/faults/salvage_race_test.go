@@ -35,14 +35,19 @@ func startWithLostInsert(t *testing.T, options ingest.Options) *raceFixture {
 	first.Stop(2)
 	require.NoError(t, f.runInsert(writingNode, options, "JSONEachRow", movedRow))
 	f.requireRowCounts(2, 0)
-	first.Stop(0, 1)
-	first.Replicas[1].Disk = shardtest.NewDisk()
-	first.WipeRegistry()
-	first.Start(1, 2)
-	first.Restore(shard.RestoreOptions{AssumeLost: []string{first.Replicas[0].Name}})
+	loseFirstReplica(first)
 	f.applyColumns(schema.Deduplication{DroppedColumns: []schema.Column{zone}, HasDroppedSessionDefault: true})
 	f.requireRowCounts(1, 0)
 	return f
+}
+
+// loseFirstReplica stops replica 0, erases replica 1, and restores the history of the stopped replica 2.
+func loseFirstReplica(s *shardtest.Shard) {
+	s.Stop(0, 1)
+	s.Replicas[1].Disk = shardtest.NewDisk()
+	s.WipeRegistry()
+	s.Start(1, 2)
+	s.Restore(shard.RestoreOptions{AssumeLost: []string{s.Replicas[0].Name}})
 }
 
 // breakpoint blocks the callers of suspend until resume is called, or the test ends.

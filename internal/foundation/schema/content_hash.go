@@ -17,6 +17,11 @@ func (h ContentHash) JoinInputHash(inputHash ContentHash) ContentHash {
 	return ContentHash(slices.Concat(values[:], input[:]))
 }
 
+// RestoreHashes returns both operands of h = valueHash.JoinInputHash(inputHash), given complement = inputHash.JoinInputHash(valueHash).
+func (h ContentHash) RestoreHashes(complement ContentHash) (valueHash, inputHash ContentHash) {
+	return h.JoinInputHash(complement), complement.JoinInputHash(h)
+}
+
 // HasValuesOf reports whether both hashes are of the same values.
 func (h ContentHash) HasValuesOf(other ContentHash) bool {
 	return contentHashHalf(h[:]) == contentHashHalf(other[:])

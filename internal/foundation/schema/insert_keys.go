@@ -9,7 +9,7 @@ type InsertKeys struct {
 	ValueDigest Digest `cbor:"1,keyasint,omitzero"`
 	InputDigest Digest `cbor:"2,keyasint,omitzero"`
 	// RequestID is one more block ID, which only the attempts with one insert_fallback_token share. An insert without an alias
-	// is not indexed under it: it names the ID that a retry has after the drop of the volatile defaults, for a salvage to look up.
+	// is not indexed under it: it holds the complement for ContentHash.RestoreHashes, from which a salvage derives the IDs of a retry.
 	RequestID BlockID `cbor:"3,keyasint,omitzero"`
 	// OriginID is random, and tells apart equal inserts without a token. A retry within the window inherits it, even
 	// after a drop, and a replay keeps it.

@@ -30,12 +30,25 @@ func (r *reservations) applyRole(request *Reserve, verdicts []manifest.Verdict) 
 		return refuseTransiently(errcode.TableIsReadOnly, "the shard is salvaging an insert with the same input"), true
 	}
 	if request.Role == SalvageLookup {
-		for _, sequence := range r.findWriteTickets(request.Blocks, verdicts, PlainReservation, SalvageWrite) {
+		for _, sequence := range r.findRetryTickets(request.Blocks, verdicts) {
 			r.releaseTicket(sequence)
 		}
 		r.salvageLookupSequence = r.lastSequence + 1
 	}
 	return Reply{}, false
+}
+
+// findRetryTickets returns the tickets that a SalvageLookup of blocks releases. A block with a TokenID releases no SalvageWrite:
+// distinct inserts share its ID, so a salvage that has one of them would release its own ticket at every attempt.
+func (r *reservations) findRetryTickets(blocks []manifest.Block, verdicts []manifest.Verdict) []uint64 {
+	var tokenlessBlocks []manifest.Block
+	var tokenlessVerdicts []manifest.Verdict
+	for index, block := range blocks {
+		if block.TokenID == (schema.BlockID{}) {
+			tokenlessBlocks, tokenlessVerdicts = append(tokenlessBlocks, block), append(tokenlessVerdicts, verdicts[index])
+		}
+	}
+	return append(r.findWriteTickets(blocks, verdicts, PlainReservation), r.findWriteTickets(tokenlessBlocks, tokenlessVerdicts, SalvageWrite)...)
 }
 
 // findWriteTickets returns the open tickets with one of roles in which a new block shares an ID with a new one of blocks.

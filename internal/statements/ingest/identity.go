@@ -102,8 +102,8 @@ func (i *Insert) yieldTokenIdentities(yield func(identity) bool) {
 		inputHash = i.input.computeTextHash()
 	}
 	keys := i.computeKeys(i.getToken(), inputHash)
-	if i.identityKind == contentIdentity && !i.input.hasVolatileValue { // Without its volatile defaults, a retry has the ID of makeRequestLookup.
-		keys.RequestID = manifest.MakeRequestID(blockID, schema.MakeContentID(cmp.Or(inputHash, valueHash)))
+	if i.identityKind == contentIdentity && !i.input.hasVolatileValue { // Without its volatile defaults, a retry has IDs from both whole hashes.
+		keys.RequestID = schema.BlockID(inputHash.JoinInputHash(valueHash))
 	}
 	makeTokenIdentity := func(inputHash schema.ContentHash) identity {
 		return identity{blockID: blockID, routingID: blockID, contentHash: valueHash.JoinInputHash(inputHash), keys: keys, isPositional: i.canMisalignRetry()}
