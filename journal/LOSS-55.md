@@ -26,11 +26,19 @@ differs, it sets the flag, so it completes no attempt from before the upgrade. T
 Keeping the old functions for them was rejected, because new rows would get wrapped dates. `TestCorrectionsKeepStoredInsertsExact` fails without this.
 A first version also used the functions of format 1 for later columns, and so refused correct retries (`TestFunctionsOfFormat1CountOnlyForItsColumns`).
 
-**Left.** If both attempts are from before the upgrade, a replay or `--from-parts` still combines them. Their records are equal whether or not rows have moved,
+**Two attempts from before the upgrade** have equal records whether or not rows have moved,
 and a part stores neither the index of a row nor which of its values are defaults. A refusal would also cover every retry that supplied its key.
 An attempt refused each load that completes one such record with another. After 9e569eb had frozen one insert with supplied keys, an upgrade and the drop of one partition,
-the load got code 117 and left 750 of 1,000 rows, so it was not kept. Exempting equal attempt IDs would narrow that, but the block ID index lacks them. That was not built.
+the load got code 117 and left 750 of 1,000 rows, so it was not kept.
+
+A replay now reads the attempt IDs from the parts. If the partition key can vary, and its files and the table have different attempts in one partition, that insert is a conflict.
+With two attempts of 9e569eb, a load had given 1,013 rows with 820 distinct IDs. It now gets code 117, and after a `TRUNCATE` returns all 1,000. The backup of the same attempt still loads.
+The cost is a read of the insert records, and code 117 also for two attempts that supplied their keys.
+
+**Left.** Each partition has an attempt ID of its own, so nothing can be compared for `--from-parts`, or for files with none of the partitions that the table has kept.
+A refusal there would also cover `FREEZE PARTITION`, a drop and a load without any retry.
 
 **Tests.** `TestIncompleteRepeatWithReassignedRowsIsRefused`, `TestOnlyEqualAssignmentCompletesInsert`, `TestBackupDoesNotCompleteReassignedRetry` and
 `TestReassignedRetryDoesNotReturnExpiredRows` fail without the fix. `TestAssignmentHashDependsOnRowsAndNotOnBatches` and `TestAssignmentHashMatchesNoOlderRecord` cover the hash.
-`TestExpectedFailureStoredAttemptCompletesReassignedStoredRetry` shows what is left.
+`TestLoadCompletesOnlyItsOwnStoredAttempt` fails without the comparison of attempt IDs.
+`TestExpectedFailureStoredAttemptCompletesReassignedStoredRetry` and `TestExpectedFailureBackupOfOnePartitionCompletesOtherStoredAttempt` show what is left.

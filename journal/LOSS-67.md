@@ -11,3 +11,5 @@ The verification reports progress as a load does, so `receive_timeout` does not 
 **Cost.** `FREEZE` reads all the bytes that it links, where it was instant. Damage after the verification, or to the copy, still shows only at the load.
 
 **Tests.** `TestBackupLoadsExactlyOrFails/corrupt_part` and `TestFreezeReportsProgress`.
+`TestChangeBetweenVerificationAndLinkLeavesCompleteBackup` merges, drops, loses and repairs the parts after their verification, and found no bug:
+the snapshot retains its files, and a failed link leaves the earlier backup.

@@ -263,7 +263,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-40](HANG-40.md): A stalled disk blocks its replica after some hundred inserts (partly open)
 - [HANG-41](HANG-41.md): A node with a stalled disk did not exit on SIGTERM
 - [HANG-42](HANG-42.md): Disks that need over 4 s for a journal sync elect no leader (open)
-- [HANG-43](HANG-43.md): A failing salvage after ATTACH PARTITION refuses reads of all partitions (open)
+- [HANG-43](HANG-43.md): A failing salvage after ATTACH PARTITION refuses reads of all partitions (partly open)
 - [HANG-44](HANG-44.md): A restore of 333 shards on one machine does not finish (open)
 - [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
 

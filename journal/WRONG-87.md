@@ -20,4 +20,7 @@ before their drop, so `TestFromPartsCountsLaterInsertsThatWereLoaded` failed. A 
 
 A second attempt left the load of lost rows uncounted. It discarded a new equal insert whose window the lost inserts had ended: `TestLoadCountsLaterInsertsThatWereLost` had 3 of 4 rows.
 A lost insert follows the inserts before the fork and can precede those after it, so no single count is right for both. That also holds for salvage.
-A second count, with code 117 between the two, could close these cases. It changes every block ID record, and was not built.
+
+A third attempt added a count of replayed blocks to the clock, and gave code 117 to an insert whose window only those had ended. In the manifest's test, it refused the retry after
+a salvage and after a load. It also refused a new equal insert, so `TestLoadCountsLaterInsertsThatWereLost` failed, and a year on the clock did not end that refusal: only other inserts do.
+It changed the stored checkpoint and every block ID record, and `--from-parts` still doubled the retry. It was not kept.

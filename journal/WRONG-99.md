@@ -10,8 +10,11 @@ A wait in `ATTACH PARTITION` alone was rejected, because it does not cover a con
 
 **Cost.** Such a read waits for up to 1 s on each replica, and gets the retryable code 369 while the salvage lasts or fails. Other DDL delays it only until the replica's log and catalog have the same version.
 
-**Left.** A replica cannot wait for a file that it does not know: it has no copy, or has not examined it before the attach, as after a later restart. Nor can its leader tell, because the log has no
+**After a restart** the records were gone, as an independent test of the fix found. A replica now also records each file that it finds at its start or receives from a peer.
+Such a file delays reads if an attach of its partition can have followed its rows. [HANG-43](HANG-43.md) exempts reads of other partitions.
+
+**Left.** A replica cannot wait for a file that it does not know: it had no copy before the attach, or has only just abandoned the file's branch. Nor can its leader tell, because the log has no
 record of the file, and its holder can be down. A complete fix needs such a record, and so another log format. That was not tried. The rows appear when the salvage ends.
 
-**Tests.** `TestReadAfterAttachWaitsForDeferredSalvage` fails without the fix. `TestExpectedFailureReadAfterAttachLacksSalvageFilesOfPeers` shows a replica without a copy,
-and `TestExpectedFailuresOfFailingSalvageAfterAttach` a restarted one.
+**Tests.** `TestReadAfterAttachWaitsForDeferredSalvage` and `TestRestartedReplicaRefusesReadsUntilSalvageAfterAttach` fail without the fix.
+`TestExpectedFailureReadAfterAttachLacksSalvageFilesOfPeers` shows a replica without a copy.
