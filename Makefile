@@ -35,7 +35,7 @@ test: build
 
 # The race detector remaps shadow memory for each large allocation, which interrupts every core that runs the process. -cpu bounds that cost.
 race:
-	CGO_ENABLED=1 go test -vet=off -race -short -cpu 8 -timeout 30m $(RACE_FLAGS) $(RACE_PACKAGES)
+	CGO_ENABLED=1 go test -vet=off -race -short -cpu 4 -parallel 4 -timeout 30m $(RACE_FLAGS) $(RACE_PACKAGES)
 
 # Removes each rule of the protocols in turn, and requires that the simulator notices with every seed.
 test-mutations:

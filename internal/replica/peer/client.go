@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -32,6 +33,8 @@ type ClientConfig struct {
 	TLS      *tls.Config // nil for plain TCP.
 	// LocalServer, if not nil, serves the calls to its own node without the network.
 	LocalServer *Server
+	// ConnectTimeout, if not 0, replaces connectTimeout.
+	ConnectTimeout time.Duration
 }
 
 // Client calls the methods of any node. It is safe for concurrent use.
@@ -68,6 +71,7 @@ type nodeState struct {
 
 // NewClient returns a client that connects on demand.
 func NewClient(config ClientConfig) *Client {
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{config: config, ctx: ctx, cancel: cancel, nodes: map[string]*nodeState{}}
 	for _, node := range config.Topology.ListNodes() {
@@ -194,7 +198,7 @@ func (c *Client) connectNode(nodeName, address string) (*connection, error) {
 	if c.ctx.Err() != nil {
 		return nil, errors.New("the peer client is closed")
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, c.config.ConnectTimeout)
 	defer cancel()
 	opened, err := c.openTransport(ctx, nodeName, address)
 	if dialError, ok := errors.AsType[*net.OpError](err); ok {
@@ -210,7 +214,7 @@ func (c *Client) connectNode(nodeName, address string) (*connection, error) {
 		_ = opened.Close()
 	}
 	if ctx.Err() != nil {
-		return nil, fmt.Errorf("connect to %s: no response within %v", address, connectTimeout)
+		return nil, fmt.Errorf("connect to %s: no response within %v", address, c.config.ConnectTimeout)
 	}
 	return nil, fmt.Errorf("connect to %s: %w", address, err)
 }

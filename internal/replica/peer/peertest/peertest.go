@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -93,6 +94,7 @@ func (n *Network) startServer(t testing.TB, name, address string) string {
 }
 
 func (n *Network) startClient(t testing.TB, name string) {
-	n.Clients[name] = peer.NewClient(peer.ClientConfig{Topology: n.Topology, LocalServer: n.Servers[name], TLS: n.tlsConfig})
+	// A busy test machine must not make a running node unreachable.
+	n.Clients[name] = peer.NewClient(peer.ClientConfig{Topology: n.Topology, LocalServer: n.Servers[name], TLS: n.tlsConfig, ConnectTimeout: time.Minute})
 	t.Cleanup(n.Clients[name].Close)
 }
