@@ -21,6 +21,18 @@ func (e *Engine) BeginInsert(ctx context.Context, session *Session, statement *s
 	return x.beginInsert(ctx, statement)
 }
 
+// BeginInsertWithCurrentColumns is BeginInsert for a client that selects its values by the fields of the result.
+func (e *Engine) BeginInsertWithCurrentColumns(ctx context.Context, session *Session, statement *sql.Insert) (*ingest.Insert, error) {
+	x, err := e.authorize(session, statement)
+	if err == nil {
+		_, err = x.resolveCurrentTable(ctx, statement.Table)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return x.beginInsert(ctx, statement)
+}
+
 func (x *execution) beginInsert(ctx context.Context, statement *sql.Insert) (insert *ingest.Insert, err error) {
 	options := ingest.Options{
 		Columns: statement.Columns, Token: x.settings.InsertDeduplicationToken, FallbackToken: x.settings.InsertFallbackToken,

@@ -198,15 +198,19 @@ func (s *statement) appendProgress() {
 
 func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err error) {
 	ctx := s.ctx
-	insert, err := s.server.config.Engine.BeginInsert(ctx, session, parsed)
+	data := s.query.text[parsed.DataOffset:]
+	hasInlineData := strings.Trim(data, " \t\r\n;") != ""
+	beginInsert := s.server.config.Engine.BeginInsert
+	if !hasInlineData && parsed.Columns == nil {
+		beginInsert = s.server.config.Engine.BeginInsertWithCurrentColumns
+	}
+	insert, err := beginInsert(ctx, session, parsed)
 	if err != nil {
 		return err
 	}
 	acknowledger := &blockAcknowledger{statement: s}
 	defer func() { acknowledger.finishWrites(err) }() // It can wait for the client, so it follows Abort.
 	defer insert.Abort()
-	data := s.query.text[parsed.DataOffset:]
-	hasInlineData := strings.Trim(data, " \t\r\n;") != ""
 	if hasInlineData {
 		insert.RetainInput()
 		if err = s.attachAdmission(insert, int64(len(data))); err == nil {
