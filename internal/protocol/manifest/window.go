@@ -91,7 +91,8 @@ func (m *Manifest) advanceInsertClock(entry *Entry) {
 	m.InsertClock = m.getClock(entry.ClockSeconds)
 	isFence := entry.ClockSeconds != 0 && (!m.HasEntryClock || entry.Change != nil && entry.Change.FenceVersion > m.FenceVersion)
 	m.HasEntryClock = m.HasEntryClock || isFence
-	if isFence && (len(m.Partitions) > 0 || m.ForcedIn != 0) { // A salvage can return the rows that a forced restore has lost.
+	// A salvage can return the rows that a forced restore has lost, or that only an earlier leader has logged.
+	if isFence && (len(m.Partitions) > 0 || m.ForcedIn != 0 || len(m.Epochs) > 1 && m.Version > 0) {
 		m.FenceSeconds, m.FenceCount = m.InsertClock.Seconds, m.InsertClock.Count
 	}
 	if entry.Insert == nil || entry.version1 != nil { // The records of version 1 have no clock, so their windows begin at 0.
