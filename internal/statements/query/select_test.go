@@ -72,11 +72,13 @@ func TestDescribeReadsNoRows(t *testing.T) {
 func TestFillBeyondClickHouse(t *testing.T) {
 	node := startCluster(t, 1).nodes["s1r1"]
 	for text, expected := range map[string]string{
-		"SELECT nullIf(number * 2, 2) AS n FROM numbers(3) ORDER BY n WITH FILL TO 6":          `0 1 2 3 4 5 \N`,
-		"SELECT nullIf(number * 2, 2) AS n FROM numbers(3) ORDER BY n NULLS FIRST WITH FILL":   `\N 0 1 2 3 4`,
-		"SELECT toDecimal32(number, 1) AS d FROM numbers(2) ORDER BY d WITH FILL STEP 0.5":     "0 0.5 1",
-		"SELECT number AS n FROM numbers(1) ORDER BY n WITH FILL TO 100000000000 LIMIT 3":      "0 1 2",
-		"SELECT toUInt8(250) AS n FROM numbers(1) ORDER BY n WITH FILL TO 255 STEP 4 LIMIT 10": "250 254",
+		"SELECT nullIf(number * 2, 2) AS n FROM numbers(3) ORDER BY n WITH FILL TO 6":             `0 1 2 3 4 5 \N`,
+		"SELECT nullIf(number * 2, 2) AS n FROM numbers(3) ORDER BY n NULLS FIRST WITH FILL":      `\N 0 1 2 3 4`,
+		"SELECT toDecimal32(number, 1) AS d FROM numbers(2) ORDER BY d WITH FILL STEP 0.5":        "0 0.5 1",
+		"SELECT number AS n FROM numbers(1) ORDER BY n WITH FILL TO 100000000000 LIMIT 3":         "0 1 2",
+		"SELECT number % 2 AS k, number AS n FROM numbers(0) ORDER BY k, n WITH FILL FROM 1 TO 3": "0 1 0 2",
+		"SELECT toUInt8(number) AS n FROM numbers(1) ORDER BY n WITH FILL TO 200 STEP 300":        "0",
+		"SELECT toUInt8(250) AS n FROM numbers(1) ORDER BY n WITH FILL TO 255 STEP 4 LIMIT 10":    "250 254",
 	} {
 		if actual, _, err := node.runFormatted(text, "TSV"); strings.Join(strings.Fields(actual), " ") != expected || err != nil {
 			t.Errorf("%s: result %q, error %v; expected %q", text, actual, err, expected)

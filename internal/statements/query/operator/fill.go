@@ -58,10 +58,8 @@ func (e *Environment) applyFill(input Stream, step *plan.Fill) (Stream, error) {
 		if err := input.RunSerial(ctx, func(block *column.Block) error { return f.addBlock(ctx, block) }); err != nil {
 			return err
 		}
-		if f.previous != nil || len(f.prefix) == 0 {
-			if err := f.insertBefore(ctx, f.to); err != nil {
-				return err
-			}
+		if err := f.insertBefore(ctx, f.to); err != nil {
+			return err
 		}
 		return f.flush(ctx, 1)
 	}}, nil
@@ -142,7 +140,7 @@ func (f *filler) insertBefore(ctx context.Context, end column.Vector) error {
 				vector.AppendRange(&column.Nullable{Nulls: []uint8{0}, Values: f.upcoming}, 0, 1)
 			case index == f.keyIndex:
 				vector.AppendRange(f.upcoming, 0, 1)
-			case slices.Contains(f.prefix, index):
+			case f.previous != nil && slices.Contains(f.prefix, index):
 				vector.AppendRange(f.previous.Vectors[index], 0, 1)
 			default:
 				column.AppendDefaults(vector, f.fields[index].Type, 1)

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -109,6 +110,9 @@ func (s *selectAnalyzer) resolveFillStep(fill *Fill, step sql.Expression, t *col
 	size, err := s.evaluateNumber(count, "STEP of WITH FILL")
 	if err == nil && (size == 0 || size < 0 != fill.Key.Descending) {
 		return errcode.New(errcode.BadArguments, "STEP %v of WITH FILL does not advance in the direction of ORDER BY", size)
+	}
+	if t.Kind.IsInteger() && math.Abs(size) >= math.Ldexp(1, cast.GetBitCount(t)) {
+		fill.Next = Expression{key} // The sum would wrap past the key. A key that does not advance ends the sequence.
 	}
 	return err
 }
