@@ -53,7 +53,7 @@ func (s *Shell) loadFile(ctx context.Context, table, path, format string) error 
 		return err
 	}
 	defer file.Close()
-	request := s.newRequest("INSERT INTO " + table + " FORMAT " + format)
+	request := s.newRequest("INSERT INTO " + table + "\nFORMAT " + format) // table can end with a comment.
 	request.ContentEncoding = encoding
 	return s.loadStream(ctx, request, path, file)
 }

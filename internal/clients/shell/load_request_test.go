@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/sql"
 )
 
 // recordLastRequest runs script with one row on standard input, and returns the URL parameters of its last request.
@@ -42,5 +43,15 @@ func TestIndentationAfterFormatIsNotSent(t *testing.T) {
 	const expected = "INSERT INTO t FORMAT TSV\n"
 	if actual := recordLastRequest(t, expected+"   ").Get("query"); actual != expected {
 		t.Errorf("query %q, expected %q", actual, expected)
+	}
+}
+
+func TestCommentBeforeInfileKeepsFormat(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "rows.csv")
+	require.NoError(t, os.WriteFile(path, []byte("1\n"), 0o600))
+	statement, err := sql.Parse(recordLastRequest(t, "INSERT INTO t -- comment\nFROM INFILE '"+path+"' FORMAT TSV").Get("query"))
+	require.NoError(t, err)
+	if actual := statement.(*sql.Insert).Format; actual != "TSV" {
+		t.Errorf("format %q, expected TSV", actual)
 	}
 }
