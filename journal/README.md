@@ -93,6 +93,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-66](LOSS-66.md): `status` was healthy on a replaced node without parts
 - [LOSS-67](LOSS-67.md): `FREEZE` succeeded with a corrupt part
 - [LOSS-68](LOSS-68.md): clickhouse-go reported success without the flushed rows of a batch (partly open)
+- [LOSS-69](LOSS-69.md): A lagging node made clickhouse-go omit the value of an added column
 
 ### Doubled rows and wrong answers
 
@@ -191,6 +192,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-97](WRONG-97.md): One Exec of database/sql stores an insert twice (open)
 - [WRONG-98](WRONG-98.md): A salvage doubled a retry with a fallback token (partly open)
 - [WRONG-99](WRONG-99.md): Reads after ATTACH PARTITION lacked rows that waited for salvage (partly open)
+- [WRONG-102](WRONG-102.md): A retry was doubled after a salvage without a forced restore
+- [WRONG-103](WRONG-103.md): WITH FILL and shadowed WITH items differed from ClickHouse
 
 ### Crashes and failed guards
 
@@ -307,6 +310,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-40](OTHER-40.md): A restore request on an isolated replica repaired later damage (open)
 - [OTHER-41](OTHER-41.md): The runbook's load of a backup failed for root, and named the wrong command to repeat
 - [OTHER-42](OTHER-42.md): Two tables with equal qualified names failed every scrape
+- [OTHER-44](OTHER-44.md): A comment before FROM INFILE removed the format
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks
