@@ -8,7 +8,7 @@
 did not notify the other nodes.
 
 **Fix.** Such a request is repeated for 10 s. It ends as soon as the table is dropped, and that table is left out of the report. The restore of the catalog
-notifies the nodes before it returns.
+notifies the nodes before it returns. The restore of one shard notifies only that shard ([HANG-44](HANG-44.md)).
 
 **Cost and limits.** A node that cannot start its replica is reported 10 s later.
 

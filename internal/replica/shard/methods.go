@@ -103,6 +103,8 @@ type RestoreOptions struct {
 	VoidMissing bool
 	AbandonDDL  bool     // Only the catalog reads it.
 	AssumeLost  []string // Node names. Those of other shards are ignored.
+	// NotifiedShard is the shard whose nodes need the catalog for this restore, or 0 for all. Only the catalog reads it.
+	NotifiedShard int `cbor:"-"`
 }
 
 // RestoreRequest runs a restore at the receiver's replica of Table.

@@ -32,7 +32,10 @@ var errNotAnswered = errors.New("no answer yet")
 // notifyNodes makes every reachable node install head, and returns one error for each node. It does not wait
 // for a node that failed recently, unless waitForAll is set. Such a node receives the entry from its next poll.
 func (c *Catalog) notifyNodes(ctx context.Context, head consensus.Head, waitForAll bool) []error {
-	nodes := c.config.Topology.ListNodes()
+	return c.notifySelectedNodes(ctx, c.config.Topology.ListNodes(), head, waitForAll)
+}
+
+func (c *Catalog) notifySelectedNodes(ctx context.Context, nodes []topology.Node, head consensus.Head, waitForAll bool) []error {
 	request := &notifyRequest{Source: c.node.Name, Head: head}
 	notify := func(ctx context.Context, nodeName string) error {
 		ctx, cancel := context.WithTimeout(ctx, notifyTimeout)

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
@@ -126,7 +128,12 @@ func (r *restorer) repairAndConfirm(ctx context.Context, o consensus.Observation
 		_, err = r.confirm(ctx)
 	}
 	if err == nil { // The restore of a table fails on a node that does not know it yet.
-		r.notifyNodes(ctx, r.current.Load().history.GetHead(), false)
+		nodes := r.config.Topology.ListNodes()
+		// All nodes can restore their shards at once, so only a new entry justifies a call to every node.
+		if r.options.NotifiedShard != 0 && proposal == nil {
+			nodes = slices.DeleteFunc(nodes, func(node topology.Node) bool { return node.Shard != r.options.NotifiedShard })
+		}
+		r.notifySelectedNodes(ctx, nodes, r.current.Load().history.GetHead(), false)
 	}
 	return err
 }

@@ -19,8 +19,9 @@ const maxRestoreRelays = 2
 var restoreRelayMethod = peer.NewMethod[restoreRelayRequest, shard.RestoreResponse]("catalog.relay_restore")
 
 type restoreRelayRequest struct {
-	AbsentVoters []string
-	DryRun       bool
+	AbsentVoters  []string
+	DryRun        bool
+	NotifiedShard int
 }
 
 // RestoreWithRelay is Restore. If that waits for a voter that another node reaches, that node repeats it.
@@ -30,7 +31,7 @@ func (c *Catalog) RestoreWithRelay(ctx context.Context, options shard.RestoreOpt
 	if err == nil || options.AbandonDDL || len(options.AssumeLost) > 0 {
 		return report, err
 	}
-	request := &restoreRelayRequest{AbsentVoters: report.WaitingFor, DryRun: options.DryRun}
+	request := &restoreRelayRequest{AbsentVoters: report.WaitingFor, DryRun: options.DryRun, NotifiedShard: options.NotifiedShard}
 	for _, relay := range c.listRestoreRelays(request.AbsentVoters) {
 		switch response, relayError := restoreRelayMethod.Call(ctx, c.config.PeerClient, relay.Name, request); {
 		case relayError != nil:
@@ -60,7 +61,7 @@ func (c *Catalog) handleRestoreRelay(ctx context.Context, request *restoreRelayR
 	if len(reports) == 0 {
 		return nil, fmt.Errorf("the relay reaches none of the voters %q", request.AbsentVoters)
 	}
-	report, err := c.Restore(ctx, shard.RestoreOptions{DryRun: request.DryRun})
+	report, err := c.Restore(ctx, shard.RestoreOptions{DryRun: request.DryRun, NotifiedShard: request.NotifiedShard})
 	response := &shard.RestoreResponse{Report: report}
 	if err != nil {
 		response.Code, response.Message = errcode.Get(err), err.Error()

@@ -74,6 +74,7 @@ var scenarios = []struct {
 	{"wait-fences-late-proposal", clusterSize{1, 1}, false, runWaitFencesLateProposal},
 	{"every-node-waits", clusterSize{8, 8}, false, runEveryNodeWaits},
 	{"restore-notifies-nodes", clusterSize{1, 1}, false, runRestoreNotifiesNodes},
+	{"shard-restore-notifies-only-its-shard", clusterSize{2, 2}, false, runShardRestoreNotifiesOnlyItsShard},
 	{"paused-voters", clusterSize{6, 6}, false, runPausedVoters},
 	{"migration", clusterSize{2, 2}, false, runMigration},
 	{"migration-without-newest-copy", clusterSize{1, 1}, true, runMigrationWithoutNewestCopy},
@@ -633,6 +634,24 @@ func runEmptyDiskAndWipe(s script) {
 	s.requireRefusal(second, "empty disk: s1r1")
 	s.restore(second, shard.RestoreOptions{AssumeLost: []string{erased.Name}})
 	s.mustExecute(erased, addColumnKind)
+}
+
+func runShardRestoreNotifiesOnlyItsShard(s script) {
+	first, _, _ := s.start()
+	author, lagging := s.listReplicas(2)[0], s.listReplicas(2)[2]
+	s.cutOff(statementTime, lagging)
+	s.mustExecute(first, createKind)
+	notificationCount := 0
+	s.delayRequest = func(source, _ *simulatedNode, request any) time.Duration {
+		if _, isNotification := request.(*notifyRequest); isNotification && source == author {
+			notificationCount++
+		}
+		return 0
+	}
+	s.restore(author, shard.RestoreOptions{NotifiedShard: author.Shard})
+	if tableCount := len(lagging.process.catalog.ListTables()); tableCount != 2 || notificationCount != 3 {
+		s.fail("%s has %d tables after %d notifications, expected 2 after 3", lagging.Name, tableCount, notificationCount)
+	}
 }
 
 func runRestoreNotifiesNodes(s script) {

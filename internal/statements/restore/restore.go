@@ -139,7 +139,9 @@ func (r *run) startCatalogRestore(ctx context.Context) (waitForCatalog func()) {
 }
 
 func (r *run) restoreCatalog(ctx context.Context) *Result {
-	report, err := r.Catalog.RestoreWithRelay(ctx, r.Options)
+	options := r.Options
+	options.NotifiedShard = r.Shard
+	report, err := r.Catalog.RestoreWithRelay(ctx, options)
 	return &Result{Table: CatalogName, Shard: report.Group.Shard, Report: report, Err: err, IsLossUnknown: report.AbandonedDDL != nil}
 }
 
