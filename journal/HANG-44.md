@@ -8,5 +8,32 @@
 **Symptom.** On c3a264b, `ADD COLUMN` passes. After the restore command, an insert times out because etcd has no leader. 9e569eb resumes writes
 after 30 s, and verifies every row. That is one run each. The machine's thread count peaks at 20,660 and 16,562.
 
-**Open.** The cause is not traced, and no fix was tried. An idle cluster of 8 shards took 17.8 CPU-seconds in 20 s on 2fafad6, and 14.8 on 9e569eb, in one run each.
-So the nodes may starve the coordinators. No test covers it, because it needs the whole machine.
+**Causes.** Counts of peer calls, connections and etcd requests in each phase of a smaller drill showed two.
+
+1. Since [OTHER-03b](OTHER-03b.md), each restore notified every node. The drill sends `SYSTEM RESTORE REPLICA` to every node, so N nodes made N² calls,
+   most on new connections. That is 998,001 for 999 nodes.
+2. Since [OTHER-28](OTHER-28.md), a scrape starts a check of the coordinators, which dials each member four times and hashes its database.
+   The interval limited the mean rate, but not a burst. The drill scrapes all nodes at once in the steady phase, and the restarted ones just before the restore.
+
+**Fix.** The restore of one shard notifies only that shard, also through a relay. A restore of all shards, or one that proposes the catalog's first entry,
+still notifies every node. The check of shard N runs N − 1 seconds into its interval, whose length is unchanged.
+
+| The same drill with 24 shards on 8 shared cores, one run each | 9e569eb | Before | After |
+|---|---|---|---|
+| Notifications from the restore command to the verification | 0 | 5,184 | 216 |
+| New peer connections in that time | 1,022 | 5,207 | 870 |
+| TCP connections during the seeding and the steady load | 229 | 1,622 | 275 |
+| etcd's `Range`, `Status` and `HashKV` requests in that time | 277, 42, 0 | 1,003, 480, 205 | 312, 149, 36 |
+| Threads of all servers after the restore | 1,110 | 1,187 | 966 |
+| Live insert p99, steady | 238 ms | 565 ms | 159 ms |
+
+**Cost.** After its start, a node of shard N has its first result for the two coordinator gauges N − 1 seconds later.
+
+**Idle CPU time.** In 20 s, 8 idle shards took 16.2 CPU-seconds in each of two runs, against 12.9 and 13.3 on 9e569eb. A build without the
+periodic check of etcd's lineage took 12.4 and 13.3. That check detects a rollback, and a cluster of any size makes at most about 30 a second, so it stays.
+
+**Not measured.** The drill with 333 shards after the fix. On 8 cores that had other load, c3a264b did not start 83 shards within 4 minutes, and no build finished
+50 shards within 150 s.
+
+**Tests.** The scenario `shard-restore-notifies-only-its-shard` and `TestSimultaneousScrapesStartThreeCoordinatorChecksPerSecond` count calls in simulated time.
+Both fail without the fix.

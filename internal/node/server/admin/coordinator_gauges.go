@@ -19,12 +19,16 @@ type coordinatorGauges struct {
 // coordinatorState is global, as the Prometheus registry is.
 var coordinatorState coordinatorGauges
 
-// startCheck updates the gauges in the background, unless a check is running or recent.
+// startCheck updates the gauges in the background, unless a check is pending or recent. Each shard has its own offset in the
+// interval, because all nodes can be scraped at once, and a check dials every member four times and hashes its database.
 func (g *coordinatorGauges) startCheck(config *Config) {
 	if g.isCheckRecent.Swap(true) {
 		return
 	}
-	go func() {
+	node, _ := config.Topology.FindNode(config.NodeName)
+	interval := time.Duration(len(config.Topology.Shards)) * coordinatorCheckIntervalPerShard
+	offset := time.Duration(node.Shard-1) * coordinatorCheckIntervalPerShard
+	time.AfterFunc(offset, func() {
 		failingCount, hasQuorum := int64(0), false
 		for _, member := range config.CheckCoordinators(context.Background()) {
 			hasQuorum = hasQuorum || member.HasQuorum
@@ -34,6 +38,6 @@ func (g *coordinatorGauges) startCheck(config *Config) {
 		}
 		g.failingCount.Store(failingCount)
 		g.isUnavailable.Store(!hasQuorum)
-		time.AfterFunc(time.Duration(len(config.Topology.Shards))*coordinatorCheckIntervalPerShard, func() { g.isCheckRecent.Store(false) })
-	}()
+		time.AfterFunc(interval-offset, func() { g.isCheckRecent.Store(false) })
+	})
 }
