@@ -330,7 +330,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-13](TEST-13.md): The check of disk IDs ignored the admissions before `--from-parts`
 - [TEST-14](TEST-14.md): A salvage test failed on the files of a failed attempt
 - [TEST-15](TEST-15.md): The runbook restored before the new ensemble answered
-- [TEST-16](TEST-16.md): The drill tests require a header that a slow forward omits (open)
+- [TEST-16](TEST-16.md): The drill tests required a header that a slow forward omitted
 
 ### Suspected faults
 

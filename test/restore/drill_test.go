@@ -107,6 +107,10 @@ var smallLoadFlags = []string{
 	"--steady=1s", "--degraded=500ms", "--outage=500ms", "--json",
 }
 
+// forwardHedgeDelay is that of package ingest. While no process fails, a repeat that is answered sooner has made one attempt,
+// and must have X-Lodestone-Duplicate. A slower one can lack it (docs/guarantees.md).
+const forwardHedgeDelay = 300 * time.Millisecond
+
 func decodeReport(t *testing.T, result clustertest.CommandResult) *drill.Report {
 	t.Helper()
 	var report drill.Report
@@ -123,8 +127,8 @@ func checkFullReport(t *testing.T, report *drill.Report, shardCount int) {
 	}
 	for _, shard := range report.Shards {
 		if shard.PartsBefore != 100 || shard.DrainedRows < 40_000 || shard.RepeatedInserts != 2 || shard.CPUSeconds == 0 ||
-			shard.RegistryTransactions == 0 || report.Options.Fault == "" && shard.UnmarkedRepeats > 0 ||
-			report.Options.ManualRestore && shard.RefusingReplicas != 3 {
+			shard.RegistryTransactions == 0 || report.Options.ManualRestore && shard.RefusingReplicas != 3 ||
+			report.Options.Fault == "" && shard.UnmarkedRepeats > 0 && shard.MinUnmarkedSeconds < forwardHedgeDelay.Seconds() {
 			t.Errorf("implausible result: %+v", shard)
 		}
 	}

@@ -1,11 +1,14 @@
 package restore
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/drill"
 	"lodestone.example/lodestone.git/internal/clients/workload"
 	"lodestone.example/lodestone.git/internal/config"
@@ -149,9 +152,17 @@ func TestRetriedTokenCountsOnce(t *testing.T) {
 		for _, batch := range []workload.Batch{saved, pending} {
 			request := f.buildInsert(batch, formats[index])
 			go func() {
-				result, err := node.ExecuteWithRetries(f.t, request)
-				if err == nil && batch == saved && !result.Duplicate {
-					err = fmt.Errorf("the retry through %s during the restore is not a duplicate", node.Name)
+				var result client.Result
+				var latency time.Duration
+				policy := client.RetryPolicy{MaxDelay: 100 * time.Millisecond, Timeout: clustertest.Timeout}
+				err := client.Retry(t.Context(), policy, func(context.Context, int) (err error) {
+					attemptStart := time.Now()
+					result, err = node.Execute(t, request)
+					latency = time.Since(attemptStart)
+					return err
+				})
+				if err == nil && batch == saved && !result.Duplicate && latency < forwardHedgeDelay {
+					err = fmt.Errorf("the retry through %s during the restore took %v, and is not a duplicate", node.Name, latency)
 				}
 				select {
 				case errs <- err:

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -208,7 +210,9 @@ func (s *shardLoad) drainBacklog(ctx context.Context) error {
 	if options.allowsAnyShard() {
 		runConnections = runFixedShares
 	}
-	var repeatCount, unmarkedCount atomic.Int64
+	var repeatCount atomic.Int64
+	var unmarkedMutex sync.Mutex
+	var unmarkedLatencies []time.Duration
 	err := runConnections(ctx, options.Connections, len(s.backlog), func(ctx context.Context, worker, index int) error {
 		batch := s.backlog[index]
 		rowCount := batch.RowCount
@@ -220,20 +224,23 @@ func (s *shardLoad) drainBacklog(ctx context.Context) error {
 		s.load.drainProgress(int64(rowCount))
 		s.load.reporter.updateSample(time.Now(), func(sample *Sample) { sample.BacklogChangeRows -= int64(rowCount) })
 		for range int(float64(index+1)*options.RetryFraction) - int(float64(index)*options.RetryFraction) {
-			isMarked, err := s.writer.repeatSavedBatch(ctx, route)
+			isMarked, latency, err := s.writer.repeatSavedBatch(ctx, route)
 			if err != nil {
 				return err
 			}
 			if !isMarked {
-				unmarkedCount.Add(1)
+				unmarkedMutex.Lock()
+				unmarkedLatencies = append(unmarkedLatencies, latency)
+				unmarkedMutex.Unlock()
 			}
 			repeatCount.Add(1)
 		}
 		return nil
 	})
 	s.result.DrainSeconds, s.result.LongestStallSeconds = time.Since(s.clockStart).Seconds(), s.writer.resetLongestGap().Seconds()
-	s.result.RepeatedInserts, s.result.UnmarkedRepeats = repeatCount.Load(), unmarkedCount.Load()
+	s.result.RepeatedInserts, s.result.UnmarkedRepeats = repeatCount.Load(), int64(len(unmarkedLatencies))
 	if s.result.UnmarkedRepeats > 0 {
+		s.result.MinUnmarkedSeconds = slices.Min(unmarkedLatencies).Seconds()
 		s.load.reporter.addEvent(EventStep, "warning: in the share of shard %d, %d of %d repeats got no X-Lodestone-Duplicate",
 			s.Number, s.result.UnmarkedRepeats, s.result.RepeatedInserts)
 	}

@@ -109,8 +109,9 @@ type ShardResult struct {
 	FetchedBytes         int64   `json:"fetched_bytes"`
 	DrainedRows          int64   `json:"drained_rows"` // Backlog and live rows until CurrentSeconds.
 	RepeatedInserts      int64   `json:"repeated_inserts"`
-	UnmarkedRepeats      int64   `json:"unmarked_repeats"` // Answered without the duplicate header.
-	CPUSeconds           float64 `json:"cpu_seconds"`      // Of the three nodes until CurrentSeconds.
+	UnmarkedRepeats      int64   `json:"unmarked_repeats"`     // Answered without the duplicate header.
+	MinUnmarkedSeconds   float64 `json:"min_unmarked_seconds"` // The lowest latency of those, or 0.
+	CPUSeconds           float64 `json:"cpu_seconds"`          // Of the three nodes until CurrentSeconds.
 	// StoredRows, StoredBytes and StoredParts describe the backlog's partition on one replica at CurrentSeconds.
 	StoredRows      int64 `json:"stored_rows"`
 	StoredBytes     int64 `json:"stored_bytes"`

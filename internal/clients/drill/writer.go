@@ -108,17 +108,18 @@ func (w *writer) insertOnce(ctx context.Context, node *Node, insertion insertion
 // repeatSavedBatch sends a random saved batch again, as a client does that missed the acknowledgement,
 // and reports whether the response marked it as a duplicate. A node omits the mark when its own earlier attempt
 // ended without an outcome, as in a failover. Verify checks that the rows count once in either case.
-// The batch is one that was sent with the same insertion.allowsAnyShard.
-func (w *writer) repeatSavedBatch(ctx context.Context, insertion insertion) (isMarked bool, err error) {
+// The batch is one that was sent with the same insertion.allowsAnyShard. latency is an upper bound for the last attempt.
+func (w *writer) repeatSavedBatch(ctx context.Context, insertion insertion) (isMarked bool, latency time.Duration, err error) {
 	batch, found := w.chooseSavedBatch(w.getNamedShard(insertion))
 	if !found {
-		return false, fmt.Errorf("shard %d has no saved batch to repeat", w.shard.Number)
+		return false, 0, fmt.Errorf("shard %d has no saved batch to repeat", w.shard.Number)
 	}
+	attemptStart := time.Now()
 	err = w.send(ctx, batch, nil, insertion, func(result client.Result, err error) error {
-		isMarked = result.Duplicate
+		isMarked, latency, attemptStart = result.Duplicate, time.Since(attemptStart), time.Now()
 		return err
 	})
-	return isMarked, err
+	return isMarked, latency, err
 }
 
 // send passes the result of each attempt to inspect, and retries while inspect returns a retryable error.

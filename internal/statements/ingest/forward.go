@@ -26,6 +26,8 @@ const (
 	maxForwardedBytes = 256 << 10
 	// forwardHedgeDelay is the silence of the leader after which the receiving node also tries by itself.
 	forwardHedgeDelay = 300 * time.Millisecond
+	// defaultLateForwardTimeout bounds the further wait for a forward whose leader has answered the node's own attempt.
+	defaultLateForwardTimeout = 5 * time.Second
 )
 
 // forwardMethod is followed by the Native blocks of each of the request's Partitions, in order, with all
@@ -98,7 +100,7 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 	ctx, cancel := context.WithCancel(request.ctx)
 	defer cancel()
 	results := s.startForward(ctx, leader, request)
-	forwarded := waitForForward(results)
+	forwarded := waitForForward(results, forwardHedgeDelay)
 	if forwarded.isAnswered {
 		if errcode.Get(forwarded.err).IsRetryable() {
 			s.config.Shards.ForgetLeader(group)
@@ -109,13 +111,25 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 	request.isForwarded = forwarded.isLost
 	local := s.combiner.submit(request)
 	if forwarded.err == errForwardPending && (local.err != nil || local.isDuplicate) { //nolint:errorlint // Never wrapped.
-		forwarded = waitForForward(results)
+		forwarded = waitForForward(results, forwardHedgeDelay)
+	}
+	// The rows are saved, and only the result of the forward tells whether they are its own or those of an earlier insert.
+	if errors.Is(forwarded.err, errForwardPending) && local.isDuplicate && s.isReachableLeader(ctx, group, leader) {
+		forwarded = waitForForward(results, s.lateForwardTimeout)
 	}
 	if !forwarded.isLost && !forwarded.isAnswered && errors.Is(local.err, errForwardAfterWindow) { // The leader has declined late.
 		request.isForwarded = false
 		return s.combiner.submit(request)
 	}
 	return reconcileAttempts(forwarded, local)
+}
+
+// isReachableLeader reports whether nodeName is the last known leader of group, and is not suspected.
+func (s *Service) isReachableLeader(ctx context.Context, group manifest.GroupID, nodeName string) bool {
+	ctx, cancel := context.WithTimeout(ctx, forwardHedgeDelay) // GetLeader would wait for the end of a failover.
+	defer cancel()
+	leader, err := s.config.Shards.GetLeader(ctx, group)
+	return err == nil && leader == nodeName && !s.config.PeerClient.IsSuspected(nodeName)
 }
 
 // canForward requires that the later of two attempts finds the rows of the other. A forward can arrive after any window,
@@ -166,8 +180,8 @@ func (s *Service) sendForward(ctx context.Context, leader string, forward *forwa
 	return response, err
 }
 
-func waitForForward(results <-chan forwardResult) forwardResult {
-	timer := time.NewTimer(forwardHedgeDelay)
+func waitForForward(results <-chan forwardResult, timeout time.Duration) forwardResult {
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case result := <-results:

@@ -3,8 +3,10 @@ package ingest
 import (
 	"context"
 	"testing"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -30,6 +32,40 @@ func TestSecondAttemptDoesNotRepeatUnansweredForward(t *testing.T) {
 			_, err := insertText(t.Context(), f.follower, Options{Deduplicate: true}, "CSV", "1,1,a\n")
 			if !errcode.Is(err, errcode.UnknownStatusOfInsert) || partCount != 0 {
 				t.Errorf("error %v with %d parts of the second attempt, expected an unknown outcome with 0", err, partCount)
+			}
+		})
+	}
+}
+
+// The leader answers the sender's own attempt first, and the forward more than forwardHedgeDelay later.
+func TestLateForwardResultDecidesDuplicate(t *testing.T) {
+	t.Parallel()
+	for expected, isRepeat := range map[string]bool{"duplicate": true, "saved": false} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			f, localAttemptDone := newFixture(t, 0), make(chan struct{})
+			f.follower.lateForwardTimeout = insertTimeout
+			if isRepeat {
+				_, err := insertText(t.Context(), f.leader, Options{Deduplicate: true}, "CSV", "1,1,a\n")
+				require.NoError(t, err)
+			}
+			forwardContext, markForwardDone := context.WithTimeout(t.Context(), insertTimeout)
+			defer markForwardDone()
+			f.leaderClient.intercept = func(save func() []shard.Outcome) []shard.Outcome {
+				outcomes := save()
+				markForwardDone()
+				<-localAttemptDone
+				time.Sleep(2 * forwardHedgeDelay)
+				return outcomes
+			}
+			f.followerClient.intercept = func(save func() []shard.Outcome) []shard.Outcome {
+				defer close(localAttemptDone)
+				<-forwardContext.Done()
+				return save()
+			}
+			result, err := insertText(t.Context(), f.follower, Options{Deduplicate: true}, "CSV", "1,1,a\n")
+			if actual, partCount := (outcome{result.Duplicate, err}).String(), len(f.readNumbers(1)); actual != expected || partCount != 1 {
+				t.Errorf("outcome %s (%v) with %d parts, expected %s with 1", actual, err, partCount, expected)
 			}
 		})
 	}

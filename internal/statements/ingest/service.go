@@ -115,6 +115,7 @@ type Service struct {
 	passedFences       sync.Map     // manifest.GroupID to the windowFence that the group has passed.
 	// salvageLookupTickets maps a manifest.GroupID to the shard.Selection.SalvageLookupTicket of a recent lookup.
 	salvageLookupTickets sync.Map
+	lateForwardTimeout   time.Duration // defaultLateForwardTimeout, except in tests.
 }
 
 // New returns a service. It starts no goroutine.
@@ -130,6 +131,7 @@ func New(config Config) (*Service, error) {
 		bulkLane:   lane{isBulk: true, memory: limiter{capacity: memoryBytes}, cpu: limiter{capacity: coreCount}, maxQueueDelay: bulkQueueDelay},
 		spillBytes: min(memoryBytes*3/4, maxBufferedBytes),
 	}
+	s.lateForwardTimeout = defaultLateForwardTimeout
 	s.combiner = combiner{maxRunningCount: 2 * int(coreCount), saveBatch: s.saveBatch, queues: map[queueKey]*queue{}}
 	forwardMethod.Handle(config.PeerServer, s.handleForward)
 	return s, nil
