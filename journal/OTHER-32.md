@@ -14,3 +14,4 @@ at any age. The delayed test passes in 5 of 5 runs. The age remains only for a r
 **Cost.** One ID in three peer messages, which is part of protocol version 6.
 
 **Test.** `TestRestoreReportDoesNotDependOnTransitTime` failed in 20 of 20 runs without the comparison of IDs. It also requires that the next command reports no republication.
+With 12 test processes on 2 cores, it and `TestRestoreReportSurvivesLeaderChange` each passed 180 of 180 runs.

@@ -6,4 +6,6 @@
 
 **Cause.** The procedure ran that command as soon as it had started the coordinators. A restore waits 5 s for etcd.
 
-**Fix.** The procedure first waits until `status` reports no problem of the coordination service. The test is unchanged. The failure was seen once, and not reproduced.
+**Fix.** The procedure first waits until `status` reports no problem of the coordination service. The test is unchanged.
+
+**Reproduction.** On 3 overloaded cores, with each coordinator paused for 12 s after its start, 3 of 3 runs failed without the wait, and none with it.

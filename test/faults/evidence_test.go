@@ -163,6 +163,7 @@ func TestSalvageKeepsDetachedRowsUntilAttach(t *testing.T) {
 	lagging.Kill()
 	exclusive := f.insertBatches(holder, 1)
 	f.query(holder, "ALTER TABLE "+table+" DETACH PARTITION 1, DROP PARTITION 1")
+	f.waitForNoStagedFiles(holder)
 	f.loseHolder(holder, erased, lagging)
 	f.runRestore(0, "--assume-lost", holder.Name)
 	f.startNodes(holder)

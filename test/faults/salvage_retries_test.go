@@ -29,6 +29,7 @@ func checkSalvageAfterRetries(t *testing.T, formatInsert func(id int) string) {
 		f.query(holder, formatInsert(id))
 	}
 	f.query(holder, "OPTIMIZE TABLE amounts FINAL") // One file then has inserts with and without a retry.
+	f.waitForNoStagedFiles(holder)
 	f.loseHolder(holder, erased, lagging)
 	f.runRestore(0, "--assume-lost", holder.Name)
 	f.query(lagging, "ALTER TABLE amounts DROP COLUMN zone")

@@ -36,17 +36,23 @@ func startWithAbsentHolder(t *testing.T, statements ...string) (f *fixture, hold
 		t.Fatalf("%d merged parts hold the new batches, expected %d", mergedCount, partitionCount)
 	}
 	exclusive = append(exclusive, f.insertBatches(holder, 2)...)
-	// A failed attempt leaves staged files until its ticket ends. After a fork they would be detached as salvage-incomplete.
-	clustertest.WaitUntil(t, holder.Name+" has no staged file", func() error {
-		paths, err := filepath.Glob(filepath.Join(holder.DataDirectory, "tables", "*", "parts", "*.staged"))
+	f.waitForNoStagedFiles(holder)
+	f.loseHolder(holder, erased, lagging)
+	lagging.WaitForResult(t, "SELECT count() FROM system.replicas"+whereTable+" AND toString(waiting_for) LIKE '%"+holder.Name+"%'", "1")
+	return f, holder, exclusive
+}
+
+// waitForNoStagedFiles precedes a fork after which a test checks the detached files of node. A failed attempt leaves
+// staged files until its ticket ends, and the fork would detach them as salvage-incomplete.
+func (f *fixture) waitForNoStagedFiles(node *clustertest.Node) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, node.Name+" has no staged file", func() error {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "tables", "*", "parts", "*.staged"))
 		if len(paths) > 0 {
 			return fmt.Errorf("staged files %v", paths)
 		}
 		return err
 	})
-	f.loseHolder(holder, erased, lagging)
-	lagging.WaitForResult(t, "SELECT count() FROM system.replicas"+whereTable+" AND toString(waiting_for) LIKE '%"+holder.Name+"%'", "1")
-	return f, holder, exclusive
 }
 
 // loseHolder leaves holder down as the only replica with the newest entries. lagging has been down, and is started.

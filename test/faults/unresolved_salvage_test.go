@@ -25,6 +25,7 @@ func TestSalvageKeepsAndReportsRowsThatItCannotDecide(t *testing.T) {
 	for _, insert := range []string{withoutToken + "(1)", withoutToken + "(2)", withToken + "'reused' VALUES (3)", withToken + "'retried' VALUES (4)"} {
 		f.query(holder, insert)
 	}
+	f.waitForNoStagedFiles(holder)
 	f.loseHolder(holder, erased, lagging)
 	f.runRestore(0, "--assume-lost", holder.Name)
 	for _, insert := range []string{withoutToken + "(1)", withToken + "'reused' VALUES (5)", withToken + "'retried' VALUES (4)"} {
