@@ -22,6 +22,8 @@ import (
 const (
 	oneColumn    = " (x UInt8) ENGINE = MergeTree ORDER BY x"
 	shortTimeout = " SETTINGS distributed_ddl_task_timeout = 1"
+	// commitTimeout is for a statement that a stopped shard keeps pending, and that must reach the catalog before it times out.
+	commitTimeout = " SETTINGS distributed_ddl_task_timeout = 10"
 )
 
 // requireCommand runs a command, and requires its exit code and texts in its output.
@@ -233,15 +235,22 @@ func TestUnfinishedTruncateIsNotRetried(t *testing.T) {
 	f := startFixture(t, localcluster.Options{Shards: 3})
 	node := f.Nodes[0]
 	killNodes(f.Nodes[7:]...)
-	response, err := http.Post("http://"+node.HTTPAddress, "text/plain", strings.NewReader("TRUNCATE TABLE "+table+shortTimeout))
-	require.NoError(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode != http.StatusConflict || response.Header.Get("Retry-After") != "" {
-		t.Fatalf("status %d with the headers %v, error %v; expected 409 without Retry-After", response.StatusCode, response.Header, err)
-	}
-	require.Contains(t, string(body), "pending in shard 3,", "do not reload")
-	if _, err := node.Execute(t, client.Request{Query: "TRUNCATE TABLE " + table + shortTimeout}); !errcode.Is(err, errcode.Unfinished) || client.IsRetryable(err) {
+	// The timeout can also end an attempt before the catalog or a running shard has finished.
+	clustertest.WaitUntil(t, "only the stopped shard is pending", func() error {
+		response, err := http.Post("http://"+node.HTTPAddress, "text/plain", strings.NewReader("TRUNCATE TABLE "+table+shortTimeout))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		if !strings.Contains(string(body), "was not executed") {
+			if response.StatusCode != http.StatusConflict || response.Header.Get("Retry-After") != "" {
+				t.Fatalf("status %d with the headers %v and the body %q; expected 409 without Retry-After", response.StatusCode, response.Header, body)
+			}
+			require.Contains(t, string(body), "do not reload")
+		}
+		return findText(string(body), "pending in shard 3,")
+	})
+	if _, err := node.ExecuteWithRetries(t, client.Request{Query: "TRUNCATE TABLE " + table + shortTimeout}); !errcode.Is(err, errcode.Unfinished) || client.IsRetryable(err) {
 		t.Fatalf("error %v, expected code 341 that is not retryable", err)
 	}
 }
@@ -252,7 +261,7 @@ func TestCatalogIsWritableWithoutFirstShard(t *testing.T) {
 	node := f.Nodes[8]
 	killNodes(f.Nodes[:3]...)
 	f.query(node, "CREATE DATABASE other")
-	_, err := node.Execute(t, client.Request{Query: "CREATE TABLE other.later" + oneColumn + " SETTINGS distributed_ddl_task_timeout = 3"})
+	_, err := node.Execute(t, client.Request{Query: "CREATE TABLE other.later" + oneColumn + commitTimeout})
 	require.Contains(t, fmt.Sprint(err), "is in the catalog")
 	f.query(node, "INSERT INTO other.later SETTINGS insert_shard_id = 2, insert_deduplication_token = '2' VALUES (2)")
 	f.startNodes(f.Nodes[:3]...)
@@ -285,7 +294,7 @@ func TestSyncOnClusterWaitsForPendingDrop(t *testing.T) {
 	informed, uninformed := f.Nodes[:6], f.Nodes[6:]
 	f.query(informed[0], "CREATE TABLE reloaded"+oneColumn)
 	killNodes(uninformed...)
-	_, err := informed[0].Execute(t, client.Request{Query: "DROP TABLE reloaded SETTINGS distributed_ddl_task_timeout = 3"})
+	_, err := informed[0].Execute(t, client.Request{Query: "DROP TABLE reloaded" + commitTimeout})
 	require.Contains(t, fmt.Sprint(err), "do not reload the rows before SYSTEM SYNC REPLICA ON CLUSTER")
 	killNodes(informed...)
 	f.startNodes(uninformed...)

@@ -111,6 +111,18 @@ var smallLoadFlags = []string{
 // and must have X-Lodestone-Duplicate. A slower one can lack it (docs/guarantees.md).
 const forwardHedgeDelay = 300 * time.Millisecond
 
+// drillTimeout only ends a hung process. A drill has about 100 steps, and its --timeout bounds each.
+const drillTimeout = 8 * time.Minute
+
+// drillSemaphore limits the concurrent drills. Their live load is open-loop, so it does not adapt to a slow machine.
+var drillSemaphore = make(chan struct{}, 2)
+
+// acquireDrillSemaphore holds drillSemaphore until the test ends.
+func acquireDrillSemaphore(t *testing.T) {
+	drillSemaphore <- struct{}{}
+	t.Cleanup(func() { <-drillSemaphore })
+}
+
 func decodeReport(t *testing.T, result clustertest.CommandResult) *drill.Report {
 	t.Helper()
 	var report drill.Report
@@ -145,8 +157,9 @@ func TestLocalDrillPasses(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			acquireDrillSemaphore(t)
 			arguments := slices.Concat([]string{"drill", "--parts=100", "--dir", t.TempDir()}, smallLoadFlags, flags)
-			checkFullReport(t, decodeReport(t, clustertest.RunCommand(t, arguments...)), 1)
+			checkFullReport(t, decodeReport(t, clustertest.RunCommandWithTimeout(t, drillTimeout, arguments...)), 1)
 		})
 	}
 }
@@ -160,9 +173,10 @@ func TestLocalDrillPassesWithFaultyShard(t *testing.T) {
 	} {
 		t.Run(string(fault), func(t *testing.T) {
 			t.Parallel()
+			acquireDrillSemaphore(t)
 			arguments := slices.Concat([]string{"drill", "--parts=100", "--shards=2", "--coordinators=1", "--dir", t.TempDir(),
 				"--fault", string(fault), "--fault-duration=2s"}, smallLoadFlags, flags)
-			report := decodeReport(t, clustertest.RunCommand(t, arguments...))
+			report := decodeReport(t, clustertest.RunCommandWithTimeout(t, drillTimeout, arguments...))
 			checkFullReport(t, report, 2)
 			if resumeSeconds := report.Shards[0].ResumeSeconds; fault == drill.AbsentHolder && resumeSeconds < 2 {
 				t.Errorf("shard 1 resumed after %.2f s, expected it to wait 2 s for its holder", resumeSeconds)
@@ -174,6 +188,7 @@ func TestLocalDrillPassesWithFaultyShard(t *testing.T) {
 // Two generators share a cluster with TLS and passwords, and know only its cluster file.
 func TestDrillPhasesRunAlone(t *testing.T) {
 	t.Parallel()
+	acquireDrillSemaphore(t)
 	const generatorCount = 2
 	cluster := clustertest.Start(t, localcluster.Options{Shards: generatorCount, Secure: true, Restore: config.RestoreManual})
 	directory := t.TempDir()
@@ -187,7 +202,7 @@ func TestDrillPhasesRunAlone(t *testing.T) {
 		for generator := range generatorCount {
 			arguments := slices.Concat([]string{"drill", phase, "--json", fmt.Sprintf("--shards=%d/%d", generator+1, generatorCount)},
 				connection, buildFlags(generator))
-			generators.Go(func() { results[generator] = clustertest.RunCommand(t, arguments...) })
+			generators.Go(func() { results[generator] = clustertest.RunCommandWithTimeout(t, drillTimeout, arguments...) })
 		}
 		generators.Wait()
 		for generator, result := range results {

@@ -248,7 +248,8 @@ func TestDDLWithUnavailableShard(t *testing.T) {
 		node.Kill()
 	}
 	for _, statement := range []string{"ALTER TABLE ads.events DROP PARTITION 20270301", "ALTER TABLE ads.events ADD COLUMN added UInt8 DEFAULT 5", "DROP TABLE ads.dropped"} {
-		expectError(t, issuer, statement+" SETTINGS distributed_ddl_task_timeout = 2", errcode.Unfinished, "pending in shard 2,")
+		// The catalog and the running shards must finish within the timeout.
+		expectError(t, issuer, statement+" SETTINGS distributed_ddl_task_timeout = 8", errcode.Unfinished, "pending in shard 2,")
 	}
 	issuer.Kill()
 	for _, node := range absent {

@@ -167,8 +167,14 @@ type CommandResult struct {
 // RunCommand runs lodestone with arguments. Any exit code is a result, not a failure.
 func RunCommand(t testing.TB, arguments ...string) CommandResult {
 	t.Helper()
+	return RunCommandWithTimeout(t, 2*Timeout, arguments...)
+}
+
+// RunCommandWithTimeout is RunCommand, and fails the test after timeout.
+func RunCommandWithTimeout(t testing.TB, timeout time.Duration, arguments ...string) CommandResult {
+	t.Helper()
 	binary := GetBinary(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, binary, arguments...)

@@ -1,0 +1,18 @@
+# TEST-19: drills and DDL tests timed out on a slow machine
+
+**Found by** running `test/restore` and `test/faults` on 3 cores each, with `-test.parallel 32`.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Three drills were killed after 180 s, while they made progress. | Six drills ran at once with open-loop load, each under the timeout of a single command. | Two run at once, with a timeout of 8 minutes. Each step keeps its own timeout. |
+| `TestUnfinishedTruncateIsNotRetried` found all shards pending, not only the stopped one. | The running shards had 1 s to finish. | It repeats the statement until they have finished, and checks each response. |
+
+By reading, `TestCatalogIsWritableWithoutFirstShard`, `TestSyncOnClusterWaitsForPendingDrop` and `TestDDLWithUnavailableShard` gave the catalog only 2 or 3 s to commit.
+Their statements cannot be repeated, so they now have 8 or 10 s.
+
+**Cost.** Those three tests wait 32 s more in total.
+
+**Result.** `test/restore` passed that run. `test/faults` passed on 3 cores with `-test.parallel 10`, which is twice its default.
+
+**Limit.** With 32 fault tests on 3 cores, in-process shards elected no leader within 60 s, and `CREATE TABLE` exceeded its 25 s, often with
+"another node is changing the catalog". By reading, each voter starts to record a new table's shards after about 1 s, and slow rounds then preempt each other. That was not traced or changed.
