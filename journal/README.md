@@ -220,6 +220,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-19](CRASH-19.md): A joining coordinator exited once (not reproduced)
 - [CRASH-20](CRASH-20.md): A node with a staged file did not start
 - [CRASH-21](CRASH-21.md): A candidate that counted as empty cut its applied entries
+- [CRASH-22](CRASH-22.md): `ATTACH BACKUP` crashed a node whose cluster file lacked a shard
 
 ### Work that stopped
 

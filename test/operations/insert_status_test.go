@@ -149,7 +149,12 @@ func TestClusterFileWithoutShardIsReported(t *testing.T) {
 			return err
 		})
 	}
+	// The load of a dropped partition queries every shard, even without ON CLUSTER.
+	f.Nodes[1].MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO " + table + " SETTINGS insert_shard_id = 1 VALUES ('2027-03-01', 1000)"})
+	outdated.MustExecuteWithRetries(t, client.Request{Query: "ALTER TABLE " + table + " FREEZE WITH NAME 'local'"})
+	f.Nodes[1].MustExecuteWithRetries(t, client.Request{Query: "ALTER TABLE " + table + " DROP PARTITION " + evenPartition})
 	for _, query := range []string{
+		"ALTER TABLE " + table + " ATTACH BACKUP 'local'",
 		"ALTER TABLE " + table + " ON CLUSTER main FREEZE WITH NAME 'nightly'", "ALTER TABLE " + table + " ON CLUSTER main UNFREEZE WITH NAME 'nightly'",
 		"SYSTEM RESTART REPLICA ON CLUSTER main " + table,
 	} {

@@ -27,12 +27,20 @@ type maintenanceRequest struct {
 
 var maintainMethod = peer.NewMethod[maintenanceRequest, struct{}]("engine.maintain")
 
+// checkShardCount returns an error if the topology of this node lacks a shard of table.
+func (e *Engine) checkShardCount(table *schema.Table) error {
+	if shardCount := len(e.config.Topology.Shards); shardCount < table.ShardCount {
+		return errcode.New(errcode.BadArguments, "the table has %d shards, and the cluster file of node %s only %d: restart it with the current file",
+			table.ShardCount, e.node.Name, shardCount)
+	}
+	return nil
+}
+
 // maintain runs request on this node, or on every node of table if onCluster is set.
 func (x *execution) maintain(ctx context.Context, table *schema.Table, onCluster bool, request maintenanceRequest) error {
 	request.TableUUID = table.UUID
-	if shardCount := len(x.config.Topology.Shards); onCluster && shardCount < table.ShardCount {
-		return errcode.New(errcode.BadArguments, "the table has %d shards, and the cluster file of node %s only %d: restart it with the current file",
-			table.ShardCount, x.node.Name, shardCount)
+	if err := x.checkShardCount(table); onCluster && err != nil {
+		return err
 	}
 	nodes := slices.DeleteFunc(x.config.Topology.ListNodes(), func(node topology.Node) bool {
 		return node.Shard > table.ShardCount || !onCluster && node != x.node

@@ -45,6 +45,9 @@ func (w *writtenPartitions) selectOutsideShard(ctx context.Context, shard int, p
 	if len(partitionIDs) == 0 || w.table.ShardCount == 1 {
 		return nil, nil
 	}
+	if err := w.engine.checkShardCount(w.table); err != nil {
+		return nil, err
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	unknownIDs := slices.DeleteFunc(slices.Clone(partitionIDs), func(id string) bool { return w.shards[id] != nil })
