@@ -80,8 +80,11 @@ func (s *Server) registerHandler(methodName string, handler handlerFunc) {
 // Serve accepts connections from a TCP listener in the background. Close closes the listener.
 func (s *Server) Serve(listener net.Listener) {
 	isStarted := s.startGoroutine(func() {
-		defer listener.Close()
-		defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
+		// Accept ends before listener.Close has released the port, so Close waits for both.
+		s.goroutines.Go(func() {
+			<-s.ctx.Done()
+			_ = listener.Close()
+		})
 		for {
 			accepted, err := listener.Accept()
 			if errors.Is(err, net.ErrClosed) {
