@@ -9,4 +9,5 @@ After a refused load, "repeat the second command" nested a second copy in the fi
 
 **Cost.** `chown --reference` needs GNU coreutils.
 
-**Tests.** `TestRunbook/Backup_and_load` runs the commands, but as one user, so it passes without the fix. The independent test with two users passes with it. systemd was not run.
+**Tests.** An independent check added `TestRunbookGivesBackupCopyToUserOfNode`, which runs the copy beside a `tables/` of another user, and saw it fail without either `chown`. It skips itself unless it runs as root, and does not check the text.
+`TestRunbook/Backup_and_load` runs the commands, but as one user, so it passes without the fix. The independent test with two users passes with it. systemd was not run.
