@@ -17,3 +17,5 @@ for the block IDs in it, on which deduplication would depend, and would leave th
 
 **Tests.** `TestReplicaAppliesEntriesDuringDirectorySyncOfSnapshot` and `TestStatusNamesStalledDiskThatBlocksReport` fail without the fix. `TestSnapshotWaitsForDirectorySync` checks the order.
 `TestExpectedFailureRenameHoldsMutexOfReplica` shows one remaining call, by its stack.
+
+**Review.** An independent check saw `TestReplicaAppliesEntriesDuringDirectorySyncOfSnapshot` fail with the sync under the mutex, and found that the new expected failure shows only a cause, where the old one showed a blocked `GetStatus`.

@@ -28,3 +28,5 @@ disks that fail again would use up the window of a retry. The cost is up to 120 
 
 **What remains.** The clock resumes only at the next probe, and a crash of the leader loses the time since it last logged the clock: `TestExpectedFailureLeaderCrashLengthensWindow`.
 The successor has the same log whether its predecessor took inserts in that time or refused them. Counting the time would double a retry in the second case. More frequent entries only shorten it.
+
+**Review.** An independent check found `TestWindowClockFollowsDisksAfterRefusal` stricter than the expected failure that it replaced, and saw it fail when the leader ignores a passed probe.

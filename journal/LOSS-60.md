@@ -13,3 +13,5 @@ Storing it could double rows, because the later attempt can be a retry: the reco
 **Cost.** One optional field in the block of an entry and in a reservation. Until the window of the later insert ends, its retry needs a token. A load by an earlier build has no block number, and keeps its verdicts.
 
 **Tests.** The case `two inserts` of `TestStoredWindows`, on data that 9e569eb wrote, fails on 2fafad6. `TestReloadedInsertDoesNotTakeWindowOfEqualOne` also has the retries that must stay duplicates.
+
+**Review.** An independent check found `TestReloadedInsertDoesNotTakeWindowOfEqualOne` as strict as the expected failure that it replaced, once it had regained the case without the second insert, and saw it and `two inserts` fail without `mayHaveOtherClock`.

@@ -13,3 +13,5 @@ without a hash of the input the request ID is the alias, and the leader cannot t
 
 **Test.** `TestPositionalAttemptSucceedsIfAnotherIsSavedAfterItsLookup` saves one attempt between the lookup and the reservation of the other, and failed in 10 of 10 runs
 without the fix. `TestOverlappingPositionalAttemptsSucceed` uses real processes.
+
+**Review.** An independent check found `TestOverlappingPositionalAttemptsSucceed` stricter than the expected failure that it replaced, which only permitted the error, and saw both tests fail without the repeated lookups.

@@ -57,3 +57,5 @@ that is encoded again.
 `TestSalvageDoesNotDoubleRetryInOtherShard` fails on ae6e74a, with 27 rows for 24.
 `TestSalvageBetweenLookupAndCommitDoesNotDoubleRetry` and `TestRetryBetweenLookupAndCommitOfSalvageIsNotDoubled` suspend one side of the race while the other runs.
 Each of their four schedules doubled the row in 10 of 10 runs without the fix.
+
+**Review.** An independent check found the two tests of the race stricter than the expected failure that they replaced, which could skip itself, although they run in one process, and saw all four schedules double the row without the reservation roles.

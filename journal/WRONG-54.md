@@ -27,3 +27,5 @@ With the nodes read first, 60 and 53 of 300 got code 369 in two runs. `TestNodeA
 
 **Tests.** `TestTableNamedTwiceIsReadAtOnePosition` on real processes, and `TestReferencesSeeOneState`, fail without the pins. `shared_state_test.go` also covers failover and the end of
 a lease, and `TestRowDigestIdentifiesRowsOnEveryReplica` the digest.
+
+**Review.** An independent check found the two tests of reads by node stricter than the expected failure that they replaced, and saw their seven mixed queries fail with the change reverted.

@@ -12,3 +12,5 @@ The names are those of the target, such as `Value` or `keys`. A first version al
 **Cost.** A retry of such an insert across the upgrade has other values, like those of [WRONG-14](WRONG-14.md).
 
 **Test.** `TestParquetMapEntriesMatchByName`.
+
+**Review.** An independent check found that the changed case `Tuple(Value, Key)` requires exact rows where it required a refusal, and saw it fail with the fixed names `key` and `value`.

@@ -25,3 +25,5 @@ So does `TestReloadedBlockWithoutRecordConflictsWithPossibleRetry`.
 
 **Regression.** An independent test of this fix found that no setting loaded 3 of 1,000 inserts after a sweep, although their time window had ended. The load used the newest
 clock of a merged part for all of its inserts. Each now has the clock of its own records: `TestInsertsOfMergedFileKeepTheirOwnClocks`.
+
+**Review.** An independent check found `TestRetryAfterLoadWithLostRecordIsAmbiguous` as strict as the expected failure that it replaced, and saw it and the test on real processes fail when `LacksRecords` is ignored.

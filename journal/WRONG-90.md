@@ -16,3 +16,5 @@ A generation that ignores the attempt ID was rejected without being built: the s
 so that includes generations that are a multiple of 32,768 apart.
 
 **Tests.** The case `two attempts` of `TestStoredWindows`, on data that 9e569eb wrote, fails on 2fafad6. `TestRenumberedBlockConflictsWithOtherAttempt` also has the records that must load.
+
+**Review.** An independent check found `TestRenumberedBlockConflictsWithOtherAttempt` stricter than the expected failure that it replaced, and saw it and `two attempts` fail without `mayHaveOtherAttempt`.

@@ -139,6 +139,12 @@ func TestReloadedInsertDoesNotTakeWindowOfEqualOne(t *testing.T) {
 		if verdict, _ := state.DeduplicateAt(test.retrySeconds, retry, writes, nil); verdict.Kind != test.expected {
 			t.Errorf("%s: verdict %+v, expected kind %d", name, verdict, test.expected)
 		}
+		if name == "first insert" {
+			withoutSecond := slices.DeleteFunc(writes, func(write manifest.BlockWrite) bool { return write.Position.Index == 3 })
+			if verdict, _ := state.DeduplicateAt(test.retrySeconds, retry, withoutSecond, nil); verdict.Kind != manifest.NewBlock {
+				t.Errorf("without the second insert: verdict %+v, expected a new block", verdict)
+			}
+		}
 	}
 }
 
