@@ -32,8 +32,20 @@ still notifies every node. The check of shard N runs N − 1 seconds into its in
 **Idle CPU time.** In 20 s, 8 idle shards took 16.2 CPU-seconds in each of two runs, against 12.9 and 13.3 on 9e569eb. A build without the
 periodic check of etcd's lineage took 12.4 and 13.3. That check detects a rollback, and a cluster of any size makes at most about 30 a second, so it stays.
 
-**Not measured.** The drill with 333 shards after the fix. On 8 cores that had other load, c3a264b did not start 83 shards within 4 minutes, and no build finished
-50 shards within 150 s.
+**A difference remains.** Every run below passed. The counts are from the seeding to the end of the backlog.
+
+| 50 shards on 8 shared cores | 9e569eb, three runs | Before, one run | After, three runs |
+|---|---|---|---|
+| TCP connections | 14,549–14,965 | 38,099 | 17,150–19,757 |
+| etcd's `Range` requests | 2,882–3,516 | 7,277 | 4,968–6,940 |
+| CPU-seconds of the nodes | 94–115 | 152 | 113–146 |
+| CPU-seconds of the coordinators | 10–12 | 17 | 15–19 |
+| Live insert p99, steady | 172–343 ms | 1,149 ms | 507–638 ms |
+| Time until writes resume | 4.2–5.9 s | 8.0 s | 5.4–8.2 s |
+
+Its parts were not measured separately. The checks of the lineage and of the coordinators have the same rate in any larger cluster. A stale read's check of
+the registry reads from every member, which grows with the number of shards. Under more foreign load, no build finished 50 shards within 150 s,
+and c3a264b did not start 83 shards within 4 minutes. The drill with 333 shards has not run since the fix.
 
 **Tests.** The scenario `shard-restore-notifies-only-its-shard` and `TestSimultaneousScrapesStartThreeCoordinatorChecksPerSecond` count calls in simulated time.
 Both fail without the fix.
