@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | Three drills were killed after 180 s, while they made progress. | Six drills ran at once with open-loop load, each under the timeout of a single command. | Two run at once, with a timeout of 8 minutes. Each step keeps its own timeout. |
 | `TestUnfinishedTruncateIsNotRetried` found all shards pending, not only the stopped one. | The running shards had 1 s to finish. | It repeats the statement until they have finished, and checks each response. |
+| In `test/ingest`, with 16 parallel tests, `TestRetriesCountOnceAfterAnyOperations` got an unknown outcome of `ATTACH BACKUP`. | It sent the statement once, while the shard had no leader. | It and seven similar calls retry a retryable error, as their inserts do. |
 
 By reading, `TestCatalogIsWritableWithoutFirstShard`, `TestSyncOnClusterWaitsForPendingDrop` and `TestDDLWithUnavailableShard` gave the catalog only 2 or 3 s to commit.
 Their statements cannot be repeated, so they now have 8 or 10 s.

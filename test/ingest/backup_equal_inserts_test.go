@@ -80,7 +80,7 @@ func TestEqualInsertsOfTwoBackupsBothLoad(t *testing.T) {
 		}
 	}
 	for _, name := range append(names, names...) {
-		node.Query(t, "ALTER TABLE t ATTACH BACKUP "+name+allowNewerRows)
+		runStatements(t, node, "ALTER TABLE t ATTACH BACKUP "+name+allowNewerRows)
 	}
 	checkRowCount(t, node, "two loads of each backup", 2)
 }

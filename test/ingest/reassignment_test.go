@@ -93,7 +93,7 @@ func TestBackupDoesNotCompleteReassignedRetry(t *testing.T) {
 	runStatements(t, node, insert, "ALTER TABLE t FREEZE WITH NAME 'first'", "TRUNCATE TABLE t",
 		insert, "ALTER TABLE t FREEZE WITH NAME 'retry'", "ALTER TABLE t DROP PARTITION 1")
 	checkRefusal(t, node, client.Request{Query: "ALTER TABLE t ATTACH BACKUP 'first'"}, errcode.IncorrectData, "other values or partitions")
-	node.Query(t, "ALTER TABLE t ATTACH BACKUP 'retry'")
+	runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'retry'")
 	checkDistinctIDs(t, node, "the backup of the retry")
 }
 

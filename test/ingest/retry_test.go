@@ -273,7 +273,7 @@ func TestRetriesCountOnceAfterAnyOperations(t *testing.T) {
 			nodes[0].Query(t, fmt.Sprintf("ALTER TABLE t ON CLUSTER main FREEZE WITH NAME 'b%d'", step))
 			nodes[0].Query(t, "TRUNCATE TABLE t")
 			toggleColumn()
-			nodes[0].Query(t, fmt.Sprintf("ALTER TABLE t ON CLUSTER main ATTACH BACKUP 'b%d'", step))
+			runStatements(t, nodes[0], fmt.Sprintf("ALTER TABLE t ON CLUSTER main ATTACH BACKUP 'b%d'", step))
 		}
 		if toggleColumn(); step == len(formats) {
 			cluster.KillAll()
@@ -337,7 +337,7 @@ func TestRetryAcrossLoadOfLaterGenerationCountsOnce(t *testing.T) {
 	node.Query(t, "TRUNCATE TABLE t")
 	insertOtherRows(0, 6) // The load skips these, so that it does not end the window of the next insert.
 	node.Query(t, insert)
-	node.Query(t, "ALTER TABLE t ATTACH BACKUP 'b' SETTINGS allow_non_empty_tables = 1")
+	runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'b' SETTINGS allow_non_empty_tables = 1")
 	checkDuplicates(t, node, []client.Request{{Query: insert}})
 	checkRowCount(t, node, "a retry after the load", 9)
 }

@@ -95,9 +95,9 @@ func testFreeze(t *testing.T, cluster *clustertest.Cluster) {
 	node.Query(t, "TRUNCATE TABLE ads.frozen")
 
 	const selectIDs = "SELECT event_id FROM ads.frozen ORDER BY event_id"
-	node.Query(t, "ALTER TABLE ads.frozen ATTACH BACKUP 'nightly'")
+	runStatements(t, node, "ALTER TABLE ads.frozen ATTACH BACKUP 'nightly'")
 	expectResultOnAll(t, cluster, selectIDs, "1")
-	node.Query(t, "ALTER TABLE ads.frozen ON CLUSTER main ATTACH BACKUP 'whole'")
+	runStatements(t, node, "ALTER TABLE ads.frozen ON CLUSTER main ATTACH BACKUP 'whole'")
 	expectResultOnAll(t, cluster, selectIDs, "1, 2, 3")
 
 	node.Query(t, "ALTER TABLE ads.frozen UNFREEZE PARTITION 20270304 WITH NAME 'nightly'")
