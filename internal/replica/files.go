@@ -33,6 +33,7 @@ const (
 	reasonConflict      = "salvage-conflict"
 	reasonSchema        = "salvage-schema"
 	reasonEqual         = "salvage-equal"
+	reasonRetried       = "salvage-retried"
 	reasonUnsaved       = "salvage-unsaved"
 	reasonSalvageBroken = "salvage-broken"
 	reasonUnlogged      = "salvage-unlogged"

@@ -100,6 +100,10 @@ func (g *group) canDeleteRecords(writes []manifest.BlockWrite) bool {
 	if g.table == nil || !g.machine.IsObsolete(writes) {
 		return false
 	}
+	state, table := g.machine.Manifest(), g.machine.GetTable()
+	if !state.IsAt(table) || state.MayRecordDroppedRetry(table, writes) {
+		return false
+	}
 	seconds, insertCount := g.table.GetDeduplicationWindow()
-	return !g.machine.Manifest().HasInsertInWindow(manifest.Window{Seconds: seconds, Count: insertCount}, writes)
+	return !state.HasInsertInWindow(manifest.Window{Seconds: seconds, Count: insertCount}, writes)
 }

@@ -114,6 +114,10 @@ func (g *group) salvageFiles(ctx context.Context, r *replayer, table *manifest.T
 	if err != nil {
 		return deferredNames, err
 	}
+	hasDroppedRetry, err := g.excludeDroppedRetries(table, files)
+	if err != nil {
+		return deferredNames, err
+	}
 	conflicting, err := r.replayFiles(ctx, files)
 	if err != nil {
 		return deferredNames, err
@@ -129,6 +133,10 @@ func (g *group) salvageFiles(ctx context.Context, r *replayer, table *manifest.T
 			err = errors.Join(err, s.quarantineSalvage(file.Name, reasonUnsaved))
 		case isConflicting:
 			err = errors.Join(err, s.quarantineSalvage(file.Name, reasonConflict))
+		case hasDroppedRetry[file] && isUnsaved[file]:
+			err = errors.Join(err, s.quarantineSalvage(file.Name, reasonDropped))
+		case hasDroppedRetry[file]:
+			err = errors.Join(err, s.quarantineSalvage(file.Name, reasonRetried))
 		case hasEqualInsert[file], hasExcludedInsert[file] && !isUnsaved[file]:
 			err = errors.Join(err, s.quarantineSalvage(file.Name, reasonEqual))
 		default:

@@ -17,7 +17,7 @@ import (
 const equalRowsTimeout = 30 * time.Second
 
 // unresolvedReasons mark the files in the detached directory that can hold saved rows which the table lacks.
-var unresolvedReasons = []string{reasonConflict, reasonEqual, reasonSchema, reasonSalvageBroken, reasonUnlogged, reasonUndated, reasonExpired}
+var unresolvedReasons = []string{reasonConflict, reasonEqual, reasonSchema, reasonSalvageBroken, reasonUnlogged, reasonUndated, reasonExpired, reasonRetried}
 
 func (s *fileSet) countUnresolvedFiles() (fileCount int) {
 	for _, name := range s.listDirectory(detachedDirectory) {

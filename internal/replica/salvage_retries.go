@@ -47,17 +47,21 @@ func (g *group) excludeRetriedInserts(ctx context.Context, table *schema.Table, 
 		return err
 	})
 	for file := range hasExcludedInsert {
-		scanInserts := file.ScanInserts
-		file.ScanInserts = func(visit func(replay.Insert) error) error {
-			return scanInserts(func(insert replay.Insert) error {
-				if isExcluded[insert.Block] {
-					return nil
-				}
-				return visit(insert)
-			})
-		}
+		excludeInserts(file, isExcluded)
 	}
 	return hasExcludedInsert, err
+}
+
+func excludeInserts(file *replay.File, isExcluded map[manifest.Block]bool) {
+	scanInserts := file.ScanInserts
+	file.ScanInserts = func(visit func(replay.Insert) error) error {
+		return scanInserts(func(insert replay.Insert) error {
+			if isExcluded[insert.Block] {
+				return nil
+			}
+			return visit(insert)
+		})
+	}
 }
 
 func canRetryInOtherShard(table *schema.Table) bool {

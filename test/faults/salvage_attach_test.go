@@ -13,7 +13,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica"
-	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -32,15 +31,7 @@ func startWithDeferredSalvage(t *testing.T) (*shardtest.Shard, *breakpoint) {
 	}
 	s.Create()
 	s.Insert(0)
-	s.Sync()
-	s.Stop(2)
-	s.Insert(1)
-	s.Sync()
-	s.Stop(0, 1)
-	s.Replicas[1].Disk = shardtest.NewDisk()
-	s.WipeRegistry()
-	s.Start(1, 2)
-	s.Restore(shard.RestoreOptions{AssumeLost: []string{s.Replicas[0].Name}})
+	abandonBatch(s, 1)
 	s.ApplyOperation(manifest.DetachPartition, shardtest.Partitions[0])
 	failPathOperations(s.Replicas[2], "/salvage/")
 	s.Start(0)
