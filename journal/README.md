@@ -193,6 +193,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-98](WRONG-98.md): A salvage doubled a retry with a fallback token (partly open)
 - [WRONG-99](WRONG-99.md): Reads after ATTACH PARTITION lacked rows that waited for salvage (partly open)
 - [WRONG-100](WRONG-100.md): A salvage undid the drop of a retry (partly open)
+- [WRONG-101](WRONG-101.md): An isolated node served a dropped table beside a healthy registry (partly open)
 - [WRONG-102](WRONG-102.md): A retry was doubled after a salvage without a forced restore
 - [WRONG-103](WRONG-103.md): WITH FILL and shadowed WITH items differed from ClickHouse
 

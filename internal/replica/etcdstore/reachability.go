@@ -128,6 +128,7 @@ func (s *Store) ReadGuard(ctx context.Context, group manifest.GroupID) (registry
 }
 
 // IsGroupInvalid reports whether the registry of group is known to be missing, damaged, behind journaled, or restored.
+// The keys of a dropped table do not count as missing.
 // It reads the lineage last, because that needs writes after a wipe, which etcd can refuse.
 func (s *Store) IsGroupInvalid(ctx context.Context, group manifest.GroupID, journaled manifest.Position) bool {
 	for attempt := range s.members {
@@ -136,7 +137,15 @@ func (s *Store) IsGroupInvalid(ctx context.Context, group manifest.GroupID, jour
 		if err != nil {
 			continue
 		}
-		if image := registry.ReadImage(result); image.Problem != nil || journaled.Compare(image.Head.Last.Position) > 0 {
+		image := registry.ReadImage(result)
+		if errors.Is(image.Problem, registry.ErrMissing) {
+			marker, _, err := s.readKey(ctx, s.getDropMarkerKey(group.Table), attempt)
+			if err != nil {
+				continue
+			}
+			return marker == nil
+		}
+		if image.Problem != nil || journaled.Compare(image.Head.Last.Position) > 0 {
 			return true
 		}
 		if result.HeadStamp.Lineage, err = s.ReadLineage(ctx); err == nil {

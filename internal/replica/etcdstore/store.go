@@ -300,6 +300,5 @@ func (s *Store) ReadImage(ctx context.Context, group manifest.GroupID) (*registr
 
 // DeleteGroup removes the keys of a group whose table has been dropped.
 func (s *Store) DeleteGroup(ctx context.Context, group manifest.GroupID) error {
-	_, err := s.client.Delete(ctx, GetGroupPrefix(s.cluster, group), clientv3.WithPrefix())
-	return err
+	return s.deleteDroppedKeys(ctx, group.Table, GetGroupPrefix(s.cluster, group))
 }
