@@ -12,6 +12,9 @@
 user, table and token that has fewer rows, if that is empty or is one block of the size of the last. If the first attempt was cut, the block can have any size.
 A retry with all rows never has fewer, so it is never refused.
 
+The first version recorded an attempt only at its end. An independent review noted that a half-open connection delays that end, and with the driver a second `Send`
+then saved 1 of 4 rows and returned nil. The node now records the counts after each block.
+
 **Cost.** A program that reuses the token of a failed batch for such a smaller batch gets code 117, and needs a new token.
 
 **Limit.** The second `Send` still succeeds without a token, on another or a restarted node, or if the node had received no more rows than the repeat has.
@@ -25,5 +28,8 @@ Other nodes could learn of an attempt that one node has read, but only through t
 `Flush` ends with `b.release(b.closeQuery())`, `b.block.Reset()` and `return nil`. An exception, a closed connection and a timeout all take that path, so no response to the rows reaches the program.
 A refusal before the rows does reach it, but a fault can begin after `PrepareBatch`, as in the test. The option is not sent, so the node cannot refuse it, and the next block is an ordinary insert on another connection.
 
+`Close` after `Flush` ends the data with the same packet as a `Send` without buffered rows, so the flushed rows are saved. A retry with all rows then gets code 117.
+
 **Tests.** `TestRepeatedSendWithoutFlushedRowsIsRefused` and `TestSendReportsTokenConflictOfCloseOnFlush` run the driver, and fail without the fix. `TestBatchListRefusesOnlyRemainders` covers the rule.
 `TestExpectedFailureOfSendRepeatedOnOtherNode` and `TestExpectedFailureOfCloseOnFlush` show the limits.
+`TestRepeatedSendIsRefusedWhileFirstConnectionIsHalfOpen` fails with the first version. `TestCloseSavesFlushedRowsAndAbortDiscardsThem` covers `Close`.

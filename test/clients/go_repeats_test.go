@@ -3,7 +3,11 @@ package clients_test
 import (
 	"context"
 	"fmt"
+	"net"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ClickHouse/clickhouse-go/v2"
 	"github.com/ClickHouse/clickhouse-go/v2/lib/driver"
@@ -78,6 +82,66 @@ func TestRepeatedSendWithoutFlushedRowsIsRefused(t *testing.T) {
 		require.NoError(t, prepareFlushedBatch(withToken(t.Context(), index), t, nodes[0], nil).Send())
 	}
 	expectSum(t, nodes[0], 4*len(batches))
+}
+
+// halfOpenSocket fails each write once isReset is set. It stays open for the node until the test ends.
+type halfOpenSocket struct {
+	net.Conn
+	isReset atomic.Bool
+}
+
+func (s *halfOpenSocket) Write(data []byte) (int, error) {
+	if s.isReset.Load() {
+		return 0, syscall.ECONNRESET
+	}
+	return s.Conn.Write(data)
+}
+
+func (*halfOpenSocket) Close() error { return nil }
+
+func TestRepeatedSendIsRefusedWhileFirstConnectionIsHalfOpen(t *testing.T) {
+	t.Parallel()
+	node := startSmallNode(t)
+	createWritableTable(t, node, "MergeTree")
+	var lastSocket *halfOpenSocket
+	options := makeOptions(node, clickhouse.Native, clickhouse.CompressionNone)
+	options.DialContext = func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		t.Cleanup(func() { _ = socket.Close() })
+		lastSocket = &halfOpenSocket{Conn: socket}
+		return lastSocket, nil
+	}
+	ctx := withToken(t.Context(), 0)
+	batch, err := openConnection(t, options).PrepareBatch(ctx, "INSERT INTO MergeTree")
+	require.NoError(t, err)
+	require.NoError(t, batch.Column(0).Append([]uint8{1, 1, 1}))
+	require.NoError(t, batch.Flush())
+	require.NoError(t, lastSocket.SetReadDeadline(time.Now().Add(clustertest.Timeout)))
+	_, err = lastSocket.Read(make([]byte, 1)) // The node acknowledges each block that it has read.
+	require.NoError(t, err)
+	lastSocket.isReset.Store(true)
+	require.NoError(t, batch.Append(uint8(1)))
+	if batch.Send() == nil {
+		t.Fatal("the first Send returned nil, expected a write error")
+	}
+	expectCode(t, batch.Send(), errcode.IncorrectData)
+	require.NoError(t, prepareFlushedBatch(ctx, t, node, []int{1, 3}).Send())
+	expectSum(t, node, 4)
+}
+
+// Close sends the same packet as a Send without buffered rows.
+func TestCloseSavesFlushedRowsAndAbortDiscardsThem(t *testing.T) {
+	t.Parallel()
+	node := startSmallNode(t)
+	createWritableTable(t, node, "MergeTree")
+	ctx := withToken(t.Context(), 0)
+	require.NoError(t, prepareFlushedBatch(ctx, t, node, []int{2, 2}).Abort())
+	require.NoError(t, prepareFlushedBatch(ctx, t, node, []int{3, 1}).Close())
+	expectCode(t, prepareFlushedBatch(ctx, t, node, []int{3, 1}).Send(), errcode.IncorrectData)
+	expectSum(t, node, 3)
 }
 
 // Each Flush is an insert of its own under the same token, and the driver discards the code 117 of the second.

@@ -44,7 +44,7 @@ type unconfirmedBatch struct {
 	counts batchCounts // Of the attempt with the most rows.
 }
 
-// batchList holds the batches of clickhouse-go with a token that are being committed or have failed, oldest first.
+// batchList holds the batches of clickhouse-go with a token that are in progress or have failed, oldest first.
 type batchList struct {
 	mutex   sync.Mutex
 	batches []unconfirmedBatch
@@ -61,7 +61,7 @@ func (l *batchList) addAttempt(key batchKey, counts batchCounts) error {
 				"a repeated Send of clickhouse-go omits the flushed rows, so prepare a new batch with all rows and the same token",
 				counts.rowCount, earlier.rowCount)
 		}
-		if counts.rowCount > earlier.rowCount {
+		if counts.rowCount > earlier.rowCount || counts.rowCount == earlier.rowCount && !earlier.isComplete {
 			*earlier = counts
 		}
 	} else if counts.rowCount > 0 {

@@ -37,6 +37,14 @@ func TestBatchListRefusesOnlyRemainders(t *testing.T) {
 	}
 }
 
+func TestBatchListRecordsEndOfAttempt(t *testing.T) {
+	var list batchList
+	// The second attempt omits an invalid row, which is accepted only after a complete attempt.
+	for _, counts := range []batchCounts{makeBatchCounts(false, 4), makeBatchCounts(true, 4), makeBatchCounts(false, 3), makeBatchCounts(true, 3)} {
+		require.NoError(t, list.addAttempt(makeBatchKey("user", "table", "token"), counts))
+	}
+}
+
 func TestBatchListEvictsOldestBatch(t *testing.T) {
 	var list batchList
 	for index := range maxUnconfirmedBatchCount + 1 {

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -41,6 +42,7 @@ type statement struct {
 	sentProgress proto.Progress // The sums of the Progress packets.
 	startTime    time.Time
 	batchCounts  batchCounts // Of the blocks that are received.
+	batchKey     *batchKey   // Nil unless unconfirmedBatches tracks the insert.
 	// blockBuffer holds a block before compression.
 	blockBuffer []byte
 }
@@ -218,22 +220,17 @@ func (s *statement) runInsert(session *engine.Session, parsed *sql.Insert) (err 
 		}
 		s.input.source = s.socket
 	} else {
-		err = s.receiveBlocks(insert, acknowledger)
-	}
-	var key batchKey
-	isTrackedBatch := s.isClickHouseGo && !hasInlineData && s.settings.InsertDeduplicationToken != ""
-	if isTrackedBatch {
-		key = makeBatchKey(session.User.Name, insert.Table().UUID, s.settings.InsertDeduplicationToken)
-		if remainderErr := s.server.unconfirmedBatches.addAttempt(key, s.batchCounts); err == nil {
-			err = remainderErr
+		if s.isClickHouseGo && s.settings.InsertDeduplicationToken != "" {
+			s.batchKey = new(makeBatchKey(session.User.Name, insert.Table().UUID, s.settings.InsertDeduplicationToken))
 		}
+		err = s.receiveBlocks(insert, acknowledger)
 	}
 	if err != nil {
 		return err
 	}
 	result, err := insert.Commit(ctx)
-	if isTrackedBatch && err == nil && s.batchCounts.rowCount > 0 {
-		s.server.unconfirmedBatches.removeBatch(key) // The shard now refuses other rows under the token.
+	if s.batchKey != nil && err == nil && s.batchCounts.rowCount > 0 {
+		s.server.unconfirmedBatches.removeBatch(*s.batchKey) // The shard now refuses other rows under the token.
 	}
 	acknowledger.finishWrites(err)
 	if err == nil && hasInlineData && result == (ingest.Result{}) { // A client that has blocks to send would take success for their outcome.
@@ -312,9 +309,11 @@ func (s *statement) receiveBlocks(insert *ingest.Insert, acknowledger *blockAckn
 		}
 		if len(fields) == 0 {
 			s.batchCounts.isComplete = true
-			return insert.DeferInputError(appendErr, strings.NewReader(""))
+			remainderErr := s.recordBatchCounts()
+			return cmp.Or(insert.DeferInputError(appendErr, strings.NewReader("")), remainderErr)
 		}
 		s.batchCounts.addBlock(block.RowCount)
+		_ = s.recordBatchCounts() // Only a complete attempt is refused.
 		// After bad data the remaining blocks are discarded, so that the connection stays usable.
 		if appendErr == nil {
 			appendErr = dataformat.AppendBlock(insert, fields, block, rowCount, &s.settings)
@@ -325,6 +324,14 @@ func (s *statement) receiveBlocks(insert *ingest.Insert, acknowledger *blockAckn
 		}
 		acknowledger.acknowledgeBlock()
 	}
+}
+
+// recordBatchCounts follows each block, because a repeated Send can arrive while this connection is half-open.
+func (s *statement) recordBatchCounts() error {
+	if s.batchKey == nil {
+		return nil
+	}
+	return s.server.unconfirmedBatches.addAttempt(*s.batchKey, s.batchCounts)
 }
 
 // readData reads a Data packet. A block without fields ends the data.
