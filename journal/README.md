@@ -94,6 +94,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-67](LOSS-67.md): `FREEZE` succeeded with a corrupt part
 - [LOSS-68](LOSS-68.md): clickhouse-go reported success without the flushed rows of a batch (partly open)
 - [LOSS-69](LOSS-69.md): A lagging node made clickhouse-go omit the value of an added column
+- [LOSS-70](LOSS-70.md): A script stored its next statement as rows of inline data
 
 ### Doubled rows and wrong answers
 

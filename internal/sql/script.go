@@ -8,6 +8,8 @@ import (
 var (
 	delimitedFormatPattern = regexp.MustCompile(`^(?i:CSV|TSV|TabSeparated)`)
 	dataTerminatorPattern  = regexp.MustCompile(`(?m)^;[ \t\r]*$`)
+	// ambiguousTerminatorPattern matches a semicolon with indentation or a comment, or at the end of the line before an INSERT.
+	ambiguousTerminatorPattern = regexp.MustCompile(`(?m)^[ \t]*;(?:[ \t]+--.*|[ \t\r]*)$|;[ \t\r]*\n\s*(?i:INSERT INTO )`)
 )
 
 // SplitStatements splits a script at its semicolons and omits empty statements. rest is the text after the
@@ -49,4 +51,10 @@ func HasAmbiguousData(rest string, parameters map[string]string) bool {
 	statement, _ := ParseWithParameters(rest, parameters) // A statement with an error stores nothing.
 	insert, isInsert := statement.(*Insert)
 	return isInsert && delimitedFormatPattern.MatchString(insert.Format) && strings.Contains(rest[insert.DataOffset:], ";")
+}
+
+// HasAmbiguousTerminator reports whether the inline CSV or TabSeparated data of insert, which was parsed from text, has a line
+// that can be either a row or the end of the data.
+func HasAmbiguousTerminator(insert *Insert, text string) bool {
+	return insert.Select == nil && delimitedFormatPattern.MatchString(insert.Format) && ambiguousTerminatorPattern.MatchString(text[insert.DataOffset:])
 }

@@ -97,3 +97,19 @@ func TestSemicolonInInlineDataEndsNoStatement(t *testing.T) {
 		t.Errorf("first statement %q, expected %q", actual, insert)
 	}
 }
+
+func TestAmbiguousTerminatorOfInlineDataIsRefused(t *testing.T) {
+	queries := make(chan struct{}, 10)
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { queries <- struct{}{} }))
+	defer server.Close()
+	shell := New(Options{Client: client.New(client.Options{Address: server.URL}), Output: io.Discard})
+	for line, expectsError := range map[string]bool{
+		"  ;\nb": true, "\t; \r\nb": true, "; -- end": true, "a;": true, "a;\nb": false, ";a": false, `" ;"`: false, ";--": false,
+	} {
+		previousCount := len(queries)
+		err := shell.RunScript(t.Context(), "INSERT INTO t FORMAT CSV\na\n"+line+"\nINSERT INTO u FORMAT TSV\nb\n;\n")
+		if requestCount := len(queries) - previousCount; (err != nil) != expectsError || (requestCount == 0) != expectsError {
+			t.Errorf("line %q: %d requests and error %v, but expectsError is %t", line, requestCount, err, expectsError)
+		}
+	}
+}

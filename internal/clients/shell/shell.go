@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -83,6 +84,10 @@ func (s *Shell) runStatement(ctx context.Context, text string) (client.Result, e
 	statement, _ := sql.ParseWithParameters(text, s.options.Parameters) // The server reports a syntax error.
 	switch statement := statement.(type) {
 	case *sql.Insert:
+		if sql.HasAmbiguousTerminator(statement, text) {
+			return client.Result{}, errors.New("a semicolon in inline CSV or TSV data is ambiguous if it is indented, or precedes a comment or INSERT; " +
+				"end the data with a line that has only a semicolon, or pass such a row on standard input")
+		}
 		if statement.Select == nil && strings.TrimSpace(text[statement.DataOffset:]) == "" && s.options.Input != nil {
 			return client.Result{}, s.loadInput(ctx, text[:statement.DataOffset])
 		}

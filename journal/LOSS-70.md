@@ -1,0 +1,15 @@
+# LOSS-70: a script stored its next statement as rows of inline data
+
+**Found by** an independent test of the clients. In `lodestone sql`, inline TSV for one `String` column ended with an indented `;`, and a second `INSERT` followed.
+The exit code was 0. The semicolon, the second statement and its rows were stored as rows of the first.
+
+**Cause.** Only a line with nothing but `;` ends the data. Other semicolons were refused only if no such line followed.
+
+**Fix.** The shell refuses an insert whose inline CSV or TSV has a `;` alone but for indentation or a `--` comment, or at the end of the line before `INSERT INTO`.
+It does not end the data there, because a tab and a `;` are also a valid row of two columns.
+
+**Cost.** Such rows must come from standard input or a file.
+
+**Limit.** A `;` after a value is still data if another kind of statement follows, and a later line has only `;`. Valid rows can have the same text.
+
+**Test.** `TestAmbiguousTerminatorOfInlineDataIsRefused` fails without the fix.
