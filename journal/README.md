@@ -197,6 +197,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [WRONG-101](WRONG-101.md): An isolated node served a dropped table beside a healthy registry (partly open)
 - [WRONG-102](WRONG-102.md): A retry was doubled after a salvage without a forced restore
 - [WRONG-103](WRONG-103.md): WITH FILL and shadowed WITH items differed from ClickHouse
+- [WRONG-104](WRONG-104.md): LIMIT 0 omitted the row of WITH TOTALS
 
 ### Crashes and failed guards
 

@@ -57,6 +57,26 @@ func TestResultsMatchClickHouse(t *testing.T) {
 	}
 }
 
+func TestLimitZeroKeepsTotals(t *testing.T) {
+	node := startCluster(t, 1).nodes["s1r1"]
+	const groups = "SELECT number % 2 AS k, count() AS c FROM numbers(10) GROUP BY k WITH TOTALS"
+	const divisionByZero = "SELECT intDiv(1, number) AS k FROM numbers(1)" // Without totals, LIMIT 0 must not run its input.
+	for text, expected := range map[string]string{
+		groups + " LIMIT 0":                                                                     "0 10",
+		groups + " ORDER BY k LIMIT 0 OFFSET 1":                                                 "0 10",
+		groups + " ORDER BY c WITH FILL TO 1000000000000 LIMIT 0":                               "0 10",
+		"SELECT c FROM (" + groups + " UNION ALL SELECT 1, 1) LIMIT 0":                          "10",
+		"SELECT c FROM (" + groups + ") AS l JOIN (SELECT 1 AS k) AS r USING k LIMIT 0":         "10",
+		"SELECT k FROM (" + divisionByZero + " UNION ALL SELECT 1) LIMIT 0":                     "",
+		"SELECT k FROM (" + divisionByZero + ") AS l JOIN (SELECT 1 AS k) AS r USING k LIMIT 0": "",
+		"SELECT k FROM (" + divisionByZero + ") ARRAY JOIN [k] AS e LIMIT 0":                    "",
+	} {
+		if actual, _, err := node.runFormatted(text, "TSV"); strings.Join(strings.Fields(actual), " ") != expected || err != nil {
+			t.Errorf("%s: result %q, error %v; expected %q", text, actual, err, expected)
+		}
+	}
+}
+
 func TestDescribeReadsNoRows(t *testing.T) {
 	request, err := newRequest("SELECT toDate(number) AS day, count() FROM system.numbers GROUP BY day")
 	require.NoError(t, err)

@@ -109,7 +109,7 @@ func (e *Environment) applyCompute(input Stream, columns []plan.NamedExpression)
 func applyLimit(input Stream, bounds plan.Limit, readsAllRows bool) Stream {
 	return Stream{Fields: input.Fields, GetTotals: input.GetTotals, Run: func(ctx context.Context, newConsumer func() Consumer) error {
 		if bounds.Count == 0 {
-			return nil
+			return runUntilTotals(ctx, input)
 		}
 		errComplete, next := errors.New("the limit is reached"), newConsumer()
 		err := input.RunSerial(ctx, func(block *column.Block) error {

@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/statements/query/plan"
@@ -18,8 +19,20 @@ func (s Stream) FindTotals() (*column.Block, error) {
 	return s.GetTotals()
 }
 
+// runUntilTotals runs input up to its first row, which follows the computation of the totals, and discards that row.
+// It does not run an input without totals.
+func runUntilTotals(ctx context.Context, input Stream) error {
+	if input.GetTotals == nil {
+		return nil
+	}
+	return applyLimit(input, plan.Limit{Count: 1}, false).RunSerial(ctx, func(*column.Block) error { return nil })
+}
+
 // joinTotals puts the totals of both sides of a join in one row. A side without totals has default values.
 func (j *hashJoin) joinTotals(left Stream) func() (*column.Block, error) {
+	if left.GetTotals == nil && j.right.Totals == nil {
+		return nil
+	}
 	return func() (*column.Block, error) {
 		totals, err := left.FindTotals()
 		if err != nil || totals == nil && j.right.Totals == nil {
@@ -31,6 +44,9 @@ func (j *hashJoin) joinTotals(left Stream) func() (*column.Block, error) {
 
 // selectFirstTotals gives a union the totals of the first branch that has any.
 func selectFirstTotals(branches []Stream) func() (*column.Block, error) {
+	if !slices.ContainsFunc(branches, func(branch Stream) bool { return branch.GetTotals != nil }) {
+		return nil
+	}
 	return func() (*column.Block, error) {
 		for _, branch := range branches {
 			if totals, err := branch.FindTotals(); totals != nil || err != nil {
@@ -44,6 +60,9 @@ func selectFirstTotals(branches []Stream) func() (*column.Block, error) {
 // applyWithTotals returns apply(input). Its totals are the first row, if any, that apply makes of those of input.
 func applyWithTotals(input Stream, apply func(Stream) Stream) Stream {
 	output := apply(input)
+	if input.GetTotals == nil {
+		return output
+	}
 	output.GetTotals = func() (first *column.Block, err error) {
 		totals, err := input.FindTotals()
 		if totals == nil || err != nil {
