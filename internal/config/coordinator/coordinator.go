@@ -9,11 +9,13 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
+	"os"
 	"strings"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -82,10 +84,11 @@ func startServer(ctx context.Context, cluster *config.Config, member config.Coor
 			return nil, err
 		}
 		settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions, gate.getServerOptions()...)
-		if err := prepareMember(ctx, cluster, member, settings, logger); err != nil {
+		addedID, err := prepareMember(ctx, cluster, member, settings, logger)
+		if err != nil {
 			return nil, err
 		}
-		server, err := startEtcd(ctx, settings, logger)
+		server, err := startEtcd(ctx, settings, addedID, logger)
 		if err == nil || settings.IsNewCluster() || attempt == maxJoinAttemptCount {
 			return server, err
 		}
@@ -94,21 +97,34 @@ func startServer(ctx context.Context, cluster *config.Config, member config.Coor
 }
 
 // prepareMember holds the peer port while it runs, so that a second process cannot change the directory of a running one.
-func prepareMember(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, logger *slog.Logger) error {
+// addedID is 0 unless the member has replaced its former self.
+func prepareMember(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, logger *slog.Logger) (addedID uint64, err error) {
 	listener, err := openPeerListener(settings, logger)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer listener.Close()
 	if err := errors.Join(recoverDirectory(settings.Dir, logger), syncDirectories(settings.Dir)); err != nil || hasLog(settings.Dir) {
-		return err
+		return 0, err
 	}
 	stopServing := serveEmptyState(listener)
 	defer stopServing()
-	if err := rejoinEnsemble(ctx, cluster, member, settings, logger); err != nil {
-		return err
+	if addedID, err = rejoinEnsemble(ctx, cluster, member, settings, logger); err != nil {
+		return 0, err
 	}
-	return renameOrphanedDatabase(settings.Dir)
+	return addedID, renameOrphanedDatabase(settings.Dir)
+}
+
+// startWithMemberID is embed.StartEtcd, which takes the ID of a joining member from the first peer that answers. A lagging peer
+// lists a removed ID. Unless expectedID is 0, a start under another ID is undone, so that it can be retried.
+func startWithMemberID(settings *embed.Config, expectedID uint64) (*embed.Etcd, error) {
+	server, err := embed.StartEtcd(settings)
+	if err != nil || expectedID == 0 || uint64(server.Server.MemberID()) == expectedID {
+		return server, err
+	}
+	server.Server.HardStop() // Close alone waits until the member is ready.
+	server.Close()
+	return nil, errors.Join(fmt.Errorf("a peer lists the member ID %s, expected %x", server.Server.MemberID(), expectedID), os.RemoveAll(datadir.ToWALDir(settings.Dir)))
 }
 
 // stopServer skips etcd's own shutdown of the listeners, which waits 6 s for the clients' open watches.

@@ -31,11 +31,11 @@ const (
 // rejoinEnsemble waits until a member without a log can start, and changes settings for that. Raft forbids a member that has
 // lost its directory to vote under its old identity, and silent peers prove nothing. So it founds an ensemble only with a
 // majority that has no history, and joins under its founding ID only if findWitness shows that ID to be unused. Otherwise it
-// replaces its former self. Every step can be repeated.
-func rejoinEnsemble(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, logger *slog.Logger) error {
+// replaces its former self, and returns its new ID. Every step can be repeated.
+func rejoinEnsemble(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, logger *slog.Logger) (addedID uint64, err error) {
 	tlsConfig, err := cluster.LoadMemberTLS()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	client := &http.Client{Timeout: peerRequestTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
 	var peerURLs []string
@@ -54,21 +54,21 @@ func rejoinEnsemble(ctx context.Context, cluster *config.Config, member config.C
 			settings.ClusterState = embed.ClusterStateFlagExisting
 			settings.InitialCluster = formatExistingCluster(witness.members, witness.findUnstartedID(member.Name), member.Name)
 			logger.Info("joining the running ensemble for the first time")
-			return nil
+			return 0, nil
 		case slices.ContainsFunc(peers, func(peer *peerState) bool { return !peer.allowsFounding(member.Name) }):
-			if err = replaceMember(ctx, cluster, member, settings, fetchPeers); err == nil {
+			if addedID, err = replaceMember(ctx, cluster, member, settings, fetchPeers); err == nil {
 				logger.Warn("the data directory is empty; joining the running ensemble as a new member")
-				return nil
+				return addedID, nil
 			}
 			interval = rejoinRetryInterval
 		case hasMajority:
 			wait.Sleep(ctx, time.Duration(slices.Index(cluster.Coordinators, member))*startOffset)
-			return ctx.Err()
+			return 0, ctx.Err()
 		default:
 			err = fmt.Errorf("%d of %d other coordinators answer", len(peers), len(peerURLs))
 		}
 		if !wait.Sleep(ctx, interval) {
-			return ctx.Err()
+			return 0, ctx.Err()
 		}
 		if time.Since(warningTime) > rejoinWarningInterval {
 			warningTime = time.Now()
@@ -79,32 +79,32 @@ func rejoinEnsemble(ctx context.Context, cluster *config.Config, member config.C
 }
 
 // replaceMember removes the former identity of member, adds a new one, and makes settings join with it.
-func replaceMember(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, fetchPeers func() []*peerState) error {
+func replaceMember(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, fetchPeers func() []*peerState) (addedID uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, rejoinTimeout)
 	defer cancel()
 	client, err := Connect(cluster)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer client.Close()
 	if err := checkHealth(ctx, client); err != nil {
-		return fmt.Errorf("the ensemble has no quorum: %w", err)
+		return 0, fmt.Errorf("the ensemble has no quorum: %w", err)
 	}
 	list, err := client.MemberList(ctx) // Linearizable, unlike the list of a peer.
 	if err != nil {
-		return fmt.Errorf("list the members: %w", err)
+		return 0, fmt.Errorf("list the members: %w", err)
 	}
 	peerURL := formatPeerURL(cluster, member)
 	for _, former := range list.Members {
 		if former.Name == member.Name || slices.Contains(former.PeerURLs, peerURL) {
 			if _, err := client.MemberRemove(ctx, former.ID); err != nil {
-				return fmt.Errorf("remove the former member: %w", err)
+				return 0, fmt.Errorf("remove the former member: %w", err)
 			}
 		}
 	}
 	added, err := client.MemberAdd(ctx, []string{peerURL})
 	if err != nil {
-		return fmt.Errorf("add the new member: %w", err)
+		return 0, fmt.Errorf("add the new member: %w", err)
 	}
 	// etcd takes its ID from the list of any peer, so none may still list the former one.
 	isOutdated := func(peer *peerState) bool {
@@ -115,10 +115,10 @@ func replaceMember(ctx context.Context, cluster *config.Config, member config.Co
 		if len(peers) > 0 && !slices.ContainsFunc(peers, isOutdated) {
 			settings.ClusterState = embed.ClusterStateFlagExisting
 			settings.InitialCluster = formatExistingCluster(peers[0].members, added.Member.ID, member.Name)
-			return nil
+			return added.Member.ID, nil
 		}
 	}
-	return fmt.Errorf("wait until every peer lists member %x: %w", added.Member.ID, ctx.Err())
+	return 0, fmt.Errorf("wait until every peer lists member %x: %w", added.Member.ID, ctx.Err())
 }
 
 // formatExistingCluster lists the present members, which lack one of the cluster file while that is being replaced too.

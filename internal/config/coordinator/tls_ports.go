@@ -86,11 +86,11 @@ func startHTTPServer(server *http.Server, listener net.Listener) <-chan struct{}
 	return stopped
 }
 
-// startEtcd is embed.StartEtcd. With TLS it serves etcd's handlers on its own listeners until etcd stops, because
+// startEtcd is startWithMemberID. With TLS it serves etcd's handlers on its own listeners until etcd stops, because
 // those of etcd admit any number of connections without a certificate. Without TLS, the ports are on loopback.
-func startEtcd(ctx context.Context, settings *embed.Config, logger *slog.Logger) (*embed.Etcd, error) {
+func startEtcd(ctx context.Context, settings *embed.Config, expectedID uint64, logger *slog.Logger) (*embed.Etcd, error) {
 	if settings.ClientTLSInfo.Empty() {
-		return embed.StartEtcd(settings)
+		return startWithMemberID(settings, expectedID)
 	}
 	peers, err := openPeerListener(settings, logger)
 	if err != nil {
@@ -102,7 +102,7 @@ func startEtcd(ctx context.Context, settings *embed.Config, logger *slog.Logger)
 	}
 	withoutPorts := *settings
 	withoutPorts.ListenPeerUrls, withoutPorts.ListenClientUrls = nil, nil
-	server, err := embed.StartEtcd(&withoutPorts)
+	server, err := startWithMemberID(&withoutPorts, expectedID)
 	if err != nil {
 		return nil, errors.Join(err, peers.Close(), clients.Close())
 	}
