@@ -104,11 +104,14 @@ func prepareMember(ctx context.Context, cluster *config.Config, member config.Co
 		return 0, err
 	}
 	defer listener.Close()
-	if err := errors.Join(recoverDirectory(settings.Dir, logger), syncDirectories(settings.Dir)); err != nil || hasLog(settings.Dir) {
+	if err := errors.Join(recoverDirectory(settings.Dir, logger), syncDirectories(settings.Dir)); err != nil {
 		return 0, err
 	}
-	stopServing := serveEmptyState(listener)
+	stopServing := serveEmptyState(listener, !hasLog(settings.Dir))
 	defer stopServing()
+	if hasLog(settings.Dir) {
+		return replaceForeignLog(ctx, cluster, member, settings, logger)
+	}
 	if addedID, err = rejoinEnsemble(ctx, cluster, member, settings, logger); err != nil {
 		return 0, err
 	}

@@ -10,11 +10,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
+	"lodestone.example/lodestone.git/internal/config"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 )
 
@@ -71,17 +73,52 @@ func findWitness(peers []*peerState, peerURLs []string, name string) (witness *p
 	return witness
 }
 
-// serveEmptyState answers /members on the peer port with 204, which fetchPeerJSON maps to errEmptyPeer.
-// stop returns once the port is free.
-func serveEmptyState(listener net.Listener) (stop func()) {
+// serveEmptyState answers /members on the peer port with 204 if isEmpty is set, which fetchPeerJSON maps to errEmptyPeer, and
+// otherwise with 503, so that peers do not wait for a timeout. stop returns once the port is free.
+func serveEmptyState(listener net.Listener, isEmpty bool) (stop func()) {
+	statusCode := http.StatusServiceUnavailable
+	if isEmpty {
+		statusCode = http.StatusNoContent
+	}
 	routes := http.NewServeMux()
-	routes.HandleFunc("/members", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) })
+	routes.HandleFunc("/members", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(statusCode) })
 	server := &http.Server{Handler: routes, ReadTimeout: peerRequestTimeout}
 	stopped := startHTTPServer(server, listener)
 	return func() {
 		_ = server.Close()
 		<-stopped
 	}
+}
+
+// buildPeerClient returns a client for the peer ports, and the URLs of the coordinators other than member.
+func buildPeerClient(cluster *config.Config, member config.Coordinator) (*http.Client, []string, error) {
+	tlsConfig, err := cluster.LoadMemberTLS()
+	if err != nil {
+		return nil, nil, err
+	}
+	client := &http.Client{Timeout: peerRequestTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+	var peerURLs []string
+	for _, other := range cluster.Coordinators {
+		if other != member {
+			peerURLs = append(peerURLs, formatPeerURL(cluster, other))
+		}
+	}
+	return client, peerURLs, nil
+}
+
+// countPeersWithoutStart returns how many of peerURLs answer, and know of no start of the member called name.
+func countPeersWithoutStart(ctx context.Context, client *http.Client, peerURLs []string, name string) int {
+	var peerCount atomic.Int64
+	wait.RunAll(len(peerURLs), len(peerURLs), func(index int) error {
+		var members []memberRecord
+		err := fetchPeerJSON(ctx, client, peerURLs[index]+"/members", &members)
+		hasStarted := slices.ContainsFunc(members, func(record memberRecord) bool { return record.Name == name && len(record.ClientURLs) > 0 })
+		if errors.Is(err, errEmptyPeer) || err == nil && !hasStarted {
+			peerCount.Add(1)
+		}
+		return err
+	})
+	return int(peerCount.Load())
 }
 
 // fetchPeerStates returns the states of those of peerURLs that answer.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,16 +32,9 @@ const (
 // majority that has no history, and joins under its founding ID only if findWitness shows that ID to be unused. Otherwise it
 // replaces its former self, and returns its new ID. Every step can be repeated.
 func rejoinEnsemble(ctx context.Context, cluster *config.Config, member config.Coordinator, settings *embed.Config, logger *slog.Logger) (addedID uint64, err error) {
-	tlsConfig, err := cluster.LoadMemberTLS()
+	client, peerURLs, err := buildPeerClient(cluster, member)
 	if err != nil {
 		return 0, err
-	}
-	client := &http.Client{Timeout: peerRequestTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
-	var peerURLs []string
-	for _, other := range cluster.Coordinators {
-		if other != member {
-			peerURLs = append(peerURLs, formatPeerURL(cluster, other))
-		}
 	}
 	fetchPeers := func() []*peerState { return fetchPeerStates(ctx, client, peerURLs) }
 	for warningTime := time.Now(); ; {
