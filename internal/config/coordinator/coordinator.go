@@ -78,19 +78,24 @@ func Run(ctx context.Context, cluster *config.Config, name, dataDirectory string
 }
 
 func startServer(ctx context.Context, cluster *config.Config, member config.Coordinator, dataDirectory string, gate *requestGate, logger *slog.Logger) (*embed.Etcd, error) {
+	var detector stallDetector
 	for attempt := 1; ; attempt++ {
 		settings, err := buildSettings(cluster, member, dataDirectory)
 		if err != nil {
 			return nil, err
 		}
 		settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions, gate.getServerOptions()...)
+		settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions, grpc.ChainUnaryInterceptor(detector.interceptUnary))
 		addedID, err := prepareMember(ctx, cluster, member, settings, logger)
 		if err != nil {
 			return nil, err
 		}
 		server, err := startEtcd(ctx, settings, addedID, logger)
-		if err == nil || settings.IsNewCluster() || attempt == maxJoinAttemptCount {
-			return server, err
+		if err == nil {
+			go detector.runProbes(ctx, server.Server)
+			return server, nil
+		} else if settings.IsNewCluster() || attempt == maxJoinAttemptCount {
+			return nil, err
 		}
 		logger.Warn("joining the ensemble has failed", "attempt", attempt, "error", err)
 	}

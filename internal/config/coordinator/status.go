@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ type MemberStatus struct {
 	IsDivergent bool `json:"is_divergent,omitempty"`
 	// HasAlarm says that the ensemble refuses writes, because of NOSPACE or CORRUPT.
 	HasAlarm bool `json:"has_alarm,omitempty"`
+	// IsStalled says that the member has reported stallMessage. HasQuorum is then false.
+	IsStalled bool `json:"is_stalled,omitempty"`
 }
 
 // Monitor checks the members of an ensemble. Its zero value is ready for use.
@@ -49,6 +52,9 @@ func (m *Monitor) ListMembers(ctx context.Context, cluster *config.Config, clien
 				return
 			}
 			member.HasQuorum, member.SizeBytes, member.Error = status.Leader != 0, status.DbSize, strings.Join(status.Errors, "; ")
+			if member.IsStalled = slices.Contains(status.Errors, stallMessage); member.IsStalled {
+				member.HasQuorum = false
+			}
 			member.HasAlarm = strings.Contains(member.Error, etcdserverpb.AlarmType_NOSPACE.String()) ||
 				strings.Contains(member.Error, etcdserverpb.AlarmType_CORRUPT.String())
 		})

@@ -145,6 +145,14 @@ func (e *evaluator) evaluateCoordinators() {
 	if !e.hasQuorum {
 		e.addProblem(Problem{Health: Critical, Description: "the coordination service has no quorum, so inserts and DDL are refused; reads continue",
 			Action: `Start the coordinators. If their disks are lost, see "Ensemble lost" in docs/runbook.md.`})
+	}
+	for _, member := range e.coordinators {
+		if member.IsStalled {
+			e.addProblem(Problem{Health: Degraded, Node: member.Name, Description: "coordinator is stalled: " + member.Error,
+				Action: `Check its disk, and stop no other coordinator. To replace the disk, see "One coordinator lost" in docs/runbook.md.`})
+		}
+	}
+	if !e.hasQuorum {
 		return
 	}
 	if !e.reachesQuorum {
@@ -160,7 +168,7 @@ func (e *evaluator) evaluateCoordinators() {
 			e.hasQuorum = false
 			e.addProblem(Problem{Health: Critical, Node: member.Name, Description: "the coordination service refuses inserts and DDL: " + member.Error,
 				Action: `Coordinators clear NOSPACE by themselves once they have compacted. If the alarm lasts, see "Ensemble lost" in docs/runbook.md.`})
-		} else if member.Error != "" && e.reachesQuorum {
+		} else if member.Error != "" && !member.IsStalled && e.reachesQuorum {
 			e.addProblem(Problem{Health: Degraded, Node: member.Name, Description: "coordinator fails: " + member.Error,
 				Action: "Start it. With an empty data directory it rejoins by itself."})
 		}

@@ -65,6 +65,9 @@ func TestEvaluateCluster(t *testing.T) {
 		"coordinator down":      {func(o *observation) { o.coordinators[1] = coordinator.MemberStatus{Name: "c2", Error: "refused"} }, Degraded, "c2 coordinator fails"},
 		"no quorum":             {func(o *observation) { o.coordinators = nil }, Critical, "no quorum"},
 		"divergent coordinator": {func(o *observation) { o.coordinators[1].IsDivergent = true }, Critical, "c2 coordinator holds other data"},
+		"stalled coordinator": {func(o *observation) {
+			o.coordinators[1] = coordinator.MemberStatus{Name: "c2", Error: "timeout", IsStalled: true}
+		}, Degraded, "c2 coordinator is stalled: timeout  Check its disk"},
 		"other version": {func(o *observation) {
 			o.reports["s2r3"] = &nodeReport{Error: "protocol version 1", IsMismatched: true}
 		}, Degraded, "s2r3 has another version or cluster file: protocol version 1"},
