@@ -1,9 +1,13 @@
-# CRASH-19: a joining coordinator exited once (not reproduced)
+# CRASH-19: a joining coordinator took a removed member ID, and exited
 
-**Seen** once: a coordinator exited while it joined an ensemble. The check that showed it, the commit, the exit status and the log were not kept.
+**Found** once, when a coordinator exited while it joined an ensemble. Its log was not kept, and 240 trials did not repeat it. Reading the code then gave a cause of
+such an exit, which a mock peer reproduces. Nothing proves that the first exit had this cause.
 
-**Attempt.** 240 trials did not reproduce it. Their setup was not kept either.
+**Cause.** etcd takes the ID of a joining member from the list of the first peer that answers. The coordinator waited until every answering peer listed the new ID.
+A lagging peer that began to answer just after that check supplied the removed one, and etcd stopped.
 
-**Cause.** Unknown. Nothing shows whether it is related to the exits of [CRASH-09](CRASH-09.md) or [CRASH-18](CRASH-18.md).
+**Fix.** The coordinator compares etcd's ID with the one that it has added. If they differ, it stops etcd, deletes the new log, and joins again, in at most five attempts.
 
-**Fix and test.** None. No trigger is known that a test could use. If it happens again, keep the coordinator's log and data directory.
+**Cost.** None in an ordinary join. A crash between that start and the deletion leaves a log with the removed ID. [Erase the directory](../docs/runbook.md#one-coordinator-lost) then.
+
+**Test.** `TestJoiningCoordinatorIgnoresOutdatedMemberList`.

@@ -221,7 +221,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [CRASH-16](CRASH-16.md): The windows of decompressors were outside the memory limit
 - [CRASH-17](CRASH-17.md): Very long rows of arrays exceeded the memory limit
 - [CRASH-18](CRASH-18.md): A request made a stopping coordinator panic
-- [CRASH-19](CRASH-19.md): A joining coordinator exited once (not reproduced)
+- [CRASH-19](CRASH-19.md): A joining coordinator took a removed member ID, and exited
 - [CRASH-20](CRASH-20.md): A node with a staged file did not start
 - [CRASH-21](CRASH-21.md): A candidate that counted as empty cut its applied entries
 - [CRASH-22](CRASH-22.md): `ATTACH BACKUP` crashed a node whose cluster file lacked a shard
@@ -273,6 +273,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [HANG-42](HANG-42.md): Disks that need over 4 s for a journal sync elect no leader (open)
 - [HANG-43](HANG-43.md): A failing salvage after ATTACH PARTITION refuses reads of all partitions (partly open)
 - [HANG-44](HANG-44.md): A restore of 333 shards on one machine does not finish (open)
+- [HANG-45](HANG-45.md): A coordinator of an earlier ensemble joined the new one with its log (partly open)
 - [late-append-after-handover](late-append-after-handover.md): A late append undid a handover
 
 ### Other broken promises
@@ -316,6 +317,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-41](OTHER-41.md): The runbook's load of a backup failed for root, and named the wrong command to repeat
 - [OTHER-42](OTHER-42.md): Two tables with equal qualified names failed every scrape
 - [OTHER-44](OTHER-44.md): A comment before FROM INFILE removed the format
+- [OTHER-43](OTHER-43.md): `status` was `HEALTHY` beside a coordinator with a stalled disk
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks

@@ -1,0 +1,20 @@
+# HANG-45: a coordinator of an earlier ensemble joined the new one with its log (partly open)
+
+**Found by** an independent test of the operator's procedures. Two coordinators started empty, or from a snapshot, while the intact third was down. After its start, it served
+other keys than its peers, or every insert got code 242, in 7 of 7 trials. The checked row counts were exact.
+
+**Cause.** etcd derives the cluster ID and the member IDs from the peer URLs and the cluster name. Every ensemble of a cluster has the same ones, so Raft accepted an unrelated log.
+
+**Fix.** A member commits its client URLs at its first start, and a snapshot restore removes them. If its own database has them, and a linearizable member list does not, its log is foreign.
+It then replaces itself as an empty member does, and keeps the old files in `member.orphaned-ID`. It waits for that list only while a majority of the coordinators answer and
+do not know of its start, and for 5 s more. In the three scenarios of the find, the longest pause of inserts is now 0.2 s.
+
+**Cost.** Each start first requests the member lists of the peers. A peer that does not answer delays it by up to 1 s.
+
+**Still open.** The check cannot help a member that was paused or partitioned during the founding, or that starts while it reaches no majority of other members.
+It cannot wait for one, because the ordinary restart of two of three members would then never end. Only distinct IDs exclude it. Two designs were rejected on paper, and not built:
+
+- A random token for each founding. The founders must agree on it before Raft runs. Two that choose differently both have a log, and never form a quorum.
+- The new ensemble removes and adds each member that has not started. That also removes a founder that is merely late, and undoes the fix of [HANG-27](HANG-27.md).
+
+**Tests.** `TestOldCoordinatorJoinsNewEnsembleWithoutItsLog`. `TestExpectedFailureNewEnsembleReusesClusterID` shows the cause of the open part. Its effect depends on the timing of elections.
