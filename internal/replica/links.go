@@ -22,6 +22,8 @@ const (
 	heartbeatTimeout = 400 * time.Millisecond
 	// reconnectAfter replaces a connection to a silent replica, on which TCP may have backed off for minutes.
 	reconnectAfter = 2 * time.Second
+	// linkFailureTimeout separates a failed link from one whose heartbeats a busy machine has delayed.
+	linkFailureTimeout = 10 * time.Second
 	// maxQueuedMessages bounds an outbox. The protocol repeats what is dropped.
 	maxQueuedMessages = 4096
 	maxFrameMessages  = 32
@@ -54,6 +56,7 @@ type links struct {
 	peers     [topology.ReplicaCount]link
 	processes processTable
 	reports   []processReport // Derived from processes. The slice is replaced, not modified.
+	startedAt time.Time
 }
 
 type link struct {
@@ -70,6 +73,7 @@ func (l *links) initialize(ownReplica int, ownProcess manifest.ProcessID) {
 	for replica := range l.peers {
 		l.peers[replica].wakeup = make(chan struct{}, 1)
 	}
+	l.startedAt = time.Now()
 	l.processes.ownReplica, l.processes.own.Process = ownReplica, ownProcess
 	l.updateProcesses()
 }
@@ -263,4 +267,13 @@ func (l *links) expire(now, resumedAt time.Time) (hasChanged bool, nextExpiry ti
 func (h *Host) HasLinkTo(nodeName string) bool {
 	node, isKnown := h.config.Topology.FindNode(nodeName)
 	return isKnown && node.Shard == h.node.Shard && h.links.getProcesses()[node.Replica] != 0
+}
+
+// HasLinkFailed reports whether replica, which is another one of this node's shard, has sent no heartbeat for linkFailureTimeout.
+func (h *Host) HasLinkFailed(replica int) bool { return h.links.hasFailed(replica, time.Now()) }
+
+func (l *links) hasFailed(replica int, now time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return min(now.Sub(l.startedAt), now.Sub(l.peers[replica].lastHeartbeatAt)) > linkFailureTimeout
 }

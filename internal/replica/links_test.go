@@ -26,3 +26,16 @@ func TestNewProcessEndsTheLinkToItsPredecessor(t *testing.T) {
 		l.updateProcesses()
 	}
 }
+
+func TestLinkFailsOnlyAfterTimeout(t *testing.T) {
+	var l links
+	l.initialize(0, 10)
+	l.peers[2].lastHeartbeatAt = l.startedAt.Add(time.Hour)
+	for replica, silenceStart := range map[int]time.Time{1: l.startedAt, 2: l.peers[2].lastHeartbeatAt} {
+		for duration, expected := range map[time.Duration]bool{linkFailureTimeout: false, linkFailureTimeout + 1: true} {
+			if actual := l.hasFailed(replica, silenceStart.Add(duration)); actual != expected {
+				t.Errorf("replica %d after %s without a heartbeat: hasFailed is %t, expected %t", replica, duration, actual, expected)
+			}
+		}
+	}
+}

@@ -48,6 +48,8 @@ type nodeReport struct {
 	LinkError      string   // Set by the collecting node if the report has arrived only through a relay.
 	RelayNode      string   // The relay of LinkError.
 	UnlinkedNodes  []string // The other nodes of its shard to which it has no link.
+	// FailedLinkNodes are those of UnlinkedNodes for which Host.HasLinkFailed is true.
+	FailedLinkNodes []string
 	// HasReadRegistry says that a quorum of etcd has answered a read for this report.
 	HasReadRegistry bool
 }
@@ -97,6 +99,9 @@ func (h *Handler) buildFullReport(ctx context.Context) *nodeReport {
 	for _, node := range h.config.Topology.GetReplicas(self.Shard) {
 		if node.Name != self.Name && !h.config.Host.HasLinkTo(node.Name) {
 			report.UnlinkedNodes = append(report.UnlinkedNodes, node.Name)
+			if h.config.Host.HasLinkFailed(node.Replica) {
+				report.FailedLinkNodes = append(report.FailedLinkNodes, node.Name)
+			}
 		}
 	}
 	if catalog := h.config.Catalog; catalog.IsReady() {

@@ -201,6 +201,11 @@ func (e *evaluator) evaluateNode(node topology.Node) {
 	if report.LinkError != "" {
 		addProblem(report.LinkError, "Check the network between the two nodes.")
 	}
+	for _, name := range report.FailedLinkNodes {
+		if node.Name < name && slices.Contains(e.reports[name].FailedLinkNodes, node.Name) {
+			addProblem("the link between "+node.Name+" and "+name+" fails", "Check the network between the two nodes. Until then, do not stop the third replica.")
+		}
+	}
 	replicas := e.topology.GetReplicas(node.Shard)
 	if slices.ContainsFunc(replicas[:], func(n topology.Node) bool { return slices.Contains(e.reports[n.Name].DuplicateNodes, node.Name) }) {
 		addProblem("runs as two processes, and does not count until one is known to be newer", "Stop the one on the replaced machine or disk.")

@@ -51,3 +51,18 @@ func TestRegistryReadOfOtherNodeProvesQuorum(t *testing.T) {
 		t.Errorf("%s with problems %+v, expected %s with one that refers to s2r1", status.Health, status.Problems, Degraded)
 	}
 }
+
+func TestFailedLinkBetweenFollowersIsDegraded(t *testing.T) {
+	observed := observeHealthyCluster()
+	observed.reports["s2r2"].UnlinkedNodes, observed.reports["s2r3"].UnlinkedNodes = []string{"s2r3"}, []string{"s2r2"}
+	observed.reports["s2r2"].FailedLinkNodes = []string{"s2r3"} // s2r3 has just restarted.
+	if status := evaluateCluster(observed); status.Health != Healthy {
+		t.Fatalf("problems %+v, expected none", status.Problems)
+	}
+	observed.reports["s2r3"].FailedLinkNodes = []string{"s2r2"}
+	status := evaluateCluster(observed)
+	if status.Health != Degraded || len(status.Problems) != 1 {
+		t.Fatalf("health is %s with problems %+v, expected %s with 1 problem", status.Health, status.Problems, Degraded)
+	}
+	require.Contains(t, status.Problems[0].Description, "the link between s2r2 and s2r3 fails")
+}
