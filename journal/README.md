@@ -93,6 +93,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-66](LOSS-66.md): `status` was healthy on a replaced node without parts
 - [LOSS-67](LOSS-67.md): `FREEZE` succeeded with a corrupt part
 - [LOSS-68](LOSS-68.md): clickhouse-go reported success without the flushed rows of a batch (partly open)
+- [LOSS-71](LOSS-71.md): The runbook's export and load lost rows that were exempt from the TTL
 - [LOSS-69](LOSS-69.md): A lagging node made clickhouse-go omit the value of an added column
 - [LOSS-70](LOSS-70.md): A script stored its next statement as rows of inline data
 

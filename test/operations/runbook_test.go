@@ -145,7 +145,10 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 		f.Nodes[0].Query(f.t, "ALTER TABLE "+table+" DROP PARTITION ID '"+evenPartition+"'")
 		run()
 		f.repeatBlock()
+		f.Nodes[0].MustExecuteWithRetries(f.t, client.Request{Query: "ALTER TABLE " + table + " MODIFY TTL day + INTERVAL 70 YEAR"})
 		run("saved 600 rows")
+		// The TTL would delete the rows that are exempt from it in the source table.
+		f.Nodes[0].WaitForResult(f.t, "SELECT name, create_table_query LIKE '%TTL%' FROM system.tables WHERE database = 'ads' ORDER BY name", "events\t1\nevents_copy\t0")
 	},
 }
 
