@@ -98,6 +98,7 @@ func TestFillBeyondClickHouse(t *testing.T) {
 		"SELECT number AS n FROM numbers(1) ORDER BY n WITH FILL TO 100000000000 LIMIT 3":         "0 1 2",
 		"SELECT number % 2 AS k, number AS n FROM numbers(0) ORDER BY k, n WITH FILL FROM 1 TO 3": "0 1 0 2",
 		"SELECT toUInt8(number) AS n FROM numbers(1) ORDER BY n WITH FILL TO 200 STEP 300":        "0",
+		"SELECT toDate(number) AS d FROM numbers(1) ORDER BY d WITH FILL TO toDate(3) STEP 65537": "1970-01-01",
 		"SELECT toUInt8(250) AS n FROM numbers(1) ORDER BY n WITH FILL TO 255 STEP 4 LIMIT 10":    "250 254",
 	} {
 		if actual, _, err := node.runFormatted(text, "TSV"); strings.Join(strings.Fields(actual), " ") != expected || err != nil {

@@ -111,7 +111,7 @@ func (s *selectAnalyzer) resolveFillStep(fill *Fill, step sql.Expression, t *col
 	if err == nil && (size == 0 || size < 0 != fill.Key.Descending) {
 		return errcode.New(errcode.BadArguments, "STEP %v of WITH FILL does not advance in the direction of ORDER BY", size)
 	}
-	if t.Kind.IsInteger() && math.Abs(size) >= math.Ldexp(1, cast.GetBitCount(t)) {
+	if (t.Kind.IsInteger() || t.Kind.IsTemporal() && count == step) && math.Abs(size) >= math.Ldexp(1, cast.GetBitCount(t)) {
 		fill.Next = Expression{key} // The sum would wrap past the key. A key that does not advance ends the sequence.
 	}
 	return err
