@@ -64,7 +64,7 @@ func (s *Store) CountDelayedReads() uint64 { return s.delayedReadCount.Load() }
 func (s *Store) checkMember(ctx context.Context, member, refusedTickLimit, silentTickLimit int) error {
 	key := GetClusterPrefix(s.cluster)
 	pending, previousBytes := s.startLinearizableRead(ctx, member, key), s.meter.GetReceivedBytes(s.addresses[member])
-	firstRefusalTick, lastByteTick := maxReachabilityTicks, 0
+	firstRefusalTick, lastByteTick, nextProbeTick := maxReachabilityTicks, 0, firstProbeTick
 	var pendingProbe <-chan error
 	for tick, probeCount := 0, 0; tick < maxReachabilityTicks; {
 		select {
@@ -73,9 +73,11 @@ func (s *Store) checkMember(ctx context.Context, member, refusedTickLimit, silen
 			if pendingProbe = nil; errors.Is(rpctypes.Error(err), rpctypes.ErrEmptyKey) {
 				if probeCount++; probeCount == delayedReadProbes {
 					s.delayedReadCount.Add(1)
+					// One late probe proves the stall. One for each tick, from every node, would keep an overloaded etcd from recovering.
+					nextProbeTick = tick + silentTickLimit - firstProbeTick - delayedReadProbes
 				}
 			}
-			if firstProbeTick+probeCount >= silentTickLimit {
+			if probeCount > delayedReadProbes {
 				return ErrUnreachable
 			}
 		case err := <-pending:
@@ -96,7 +98,7 @@ func (s *Store) checkMember(ctx context.Context, member, refusedTickLimit, silen
 			if pending == nil {
 				pending = s.startLinearizableRead(ctx, member, key)
 			}
-			if pendingProbe == nil && tick >= firstProbeTick {
+			if pendingProbe == nil && tick >= nextProbeTick {
 				pendingProbe = s.startLinearizableRead(ctx, member, "") // etcd rejects an empty key before it uses Raft or its disk.
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
@@ -49,5 +50,22 @@ func TestOnlyLastingRefusalOrSilenceIsAnOutage(t *testing.T) {
 		if err := store.CheckReachability(t.Context()); !errors.Is(err, step.expected) {
 			t.Fatalf("%s: error %v, expected %v", step.name, err, step.expected)
 		}
+	}
+}
+
+func TestStalledMemberGetsFewProbes(t *testing.T) {
+	t.Parallel()
+	var probeCount atomic.Int64
+	stallReads := func(ctx context.Context, _ string, request, _ any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+		if read, ok := request.(*etcdserverpb.RangeRequest); ok && len(read.GetKey()) == 0 {
+			probeCount.Add(1)
+			return rpctypes.ErrGRPCEmptyKey
+		}
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	store := openStore(t, connectWith(t, shardtest.StartEtcd(t), grpc.WithChainUnaryInterceptor(stallReads)))
+	if err := store.CheckReachability(t.Context()); !errors.Is(err, etcdstore.ErrUnreachable) || probeCount.Load() != 4 {
+		t.Errorf("error %v after %d probes, expected %v after 4", err, probeCount.Load(), etcdstore.ErrUnreachable)
 	}
 }
