@@ -13,6 +13,6 @@ a query of the table decides, so that drivers still work then.
 **Cost.** One request to a leader for each `DESCRIBE`, and for each native insert without a column list. Both wait up to 0.5 s while that shard has no leader, and 3 s more
 without the catalog. A node that cannot query the table answers with code 242.
 
-**Limit.** A node that reaches no leader, no catalog and no valid registry still names its own columns, because reads must continue there. System tables always do.
+**Limit.** A node that reaches no leader, no catalog and no valid registry still names its own columns, because reads must continue there. System tables and `SELECT ... LIMIT 0` always do.
 
 **Tests.** `TestLaggingNodeDescribesAddedColumn`, `TestLaggingNodeSendsAddedColumnInHeader` and `TestDescribeIsAsAvailableAsRead` fail without the fix.

@@ -10,6 +10,6 @@ It does not end the data there, because a tab and a `;` are also a valid row of 
 
 **Cost.** Such rows must come from standard input or a file.
 
-**Limit.** A `;` after a value is still data if another kind of statement follows, and a later line has only `;`. Valid rows can have the same text.
+**Second fix.** An independent test of the fix passed it with other comments, and with comments before the next statement. Those are refused too, as is a `;` at the end of the line before any statement's keyword.
 
 **Test.** `TestAmbiguousTerminatorOfInlineDataIsRefused` fails without the fix.

@@ -5,11 +5,16 @@ import (
 	"strings"
 )
 
+// separatorPattern matches the white space and comments between two statements.
+const separatorPattern = `(?:\s|(?:--|#).*\n|/\*(?s:.*?)\*/)*`
+
 var (
 	delimitedFormatPattern = regexp.MustCompile(`^(?i:CSV|TSV|TabSeparated)`)
 	dataTerminatorPattern  = regexp.MustCompile(`(?m)^;[ \t\r]*$`)
-	// ambiguousTerminatorPattern matches a semicolon with indentation or a comment, or at the end of the line before an INSERT.
-	ambiguousTerminatorPattern = regexp.MustCompile(`(?m)^[ \t]*;(?:[ \t]+--.*|[ \t\r]*)$|;[ \t\r]*\n\s*(?i:INSERT INTO )`)
+	// ambiguousTerminatorPattern matches a semicolon with indentation or a comment, before an INSERT, or at the end of the line before another statement.
+	ambiguousTerminatorPattern = regexp.MustCompile(`(?mi)^[ \t]*;(?:[ \t]+--.*|[ \t]*(?:-- .*|# .*|/\*.*)|[ \t\r]*)$` +
+		`|;` + separatorPattern + `INSERT\s+INTO\s` +
+		`|;` + separatorPattern + `^[ \t]*(?:SELECT|WITH|CREATE|ALTER|DROP|TRUNCATE|RENAME|EXCHANGE|OPTIMIZE|CHECK|SYSTEM|SHOW|DESC|DESCRIBE|EXISTS|KILL|SET|USE)\s+\S`)
 )
 
 // SplitStatements splits a script at its semicolons and omits empty statements. rest is the text after the

@@ -99,12 +99,14 @@ func TestSemicolonInInlineDataEndsNoStatement(t *testing.T) {
 }
 
 func TestAmbiguousTerminatorOfInlineDataIsRefused(t *testing.T) {
-	queries := make(chan struct{}, 10)
+	queries := make(chan struct{}, 100)
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { queries <- struct{}{} }))
 	defer server.Close()
 	shell := New(Options{Client: client.New(client.Options{Address: server.URL}), Output: io.Discard})
 	for line, expectsError := range map[string]bool{
-		"  ;\nb": true, "\t; \r\nb": true, "; -- end": true, "a;": true, "a;\nb": false, ";a": false, `" ;"`: false, ";--": false,
+		"  ;\nb": true, "\t; \r\nb": true, "; -- end": true, "a;": true, "a;\nb": false, ";a": false, `" ;"`: false, ";--\nb": false, ";--": true,
+		";-- end\nb": true, "; /* end */\nb": true, "; # end\nb": true, "a; -- end": true, "a;\n/* next */": true, "a; insert  into\nu VALUES (1)": true,
+		"a;\nSELECT count() FROM t": true, "a;\nselected": false,
 	} {
 		previousCount := len(queries)
 		err := shell.RunScript(t.Context(), "INSERT INTO t FORMAT CSV\na\n"+line+"\nINSERT INTO u FORMAT TSV\nb\n;\n")

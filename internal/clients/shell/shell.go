@@ -85,7 +85,7 @@ func (s *Shell) runStatement(ctx context.Context, text string) (client.Result, e
 	switch statement := statement.(type) {
 	case *sql.Insert:
 		if sql.HasAmbiguousTerminator(statement, text) {
-			return client.Result{}, errors.New("a semicolon in inline CSV or TSV data is ambiguous if it is indented, or precedes a comment or INSERT; " +
+			return client.Result{}, errors.New("a semicolon in inline CSV or TSV data is ambiguous if it is indented, or precedes a comment or a statement; " +
 				"end the data with a line that has only a semicolon, or pass such a row on standard input")
 		}
 		if statement.Select == nil && strings.TrimSpace(text[statement.DataOffset:]) == "" && s.options.Input != nil {
