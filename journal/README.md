@@ -340,6 +340,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-14](TEST-14.md): A salvage test failed on the files of a failed attempt
 - [TEST-15](TEST-15.md): The runbook restored before the new ensemble answered
 - [TEST-16](TEST-16.md): The drill tests required a header that a slow forward omitted
+- [TEST-17](TEST-17.md): The race run of the query package exceeded its timeout
 - [TEST-18](TEST-18.md): A restarted peer server found its port in use
 - [TEST-19](TEST-19.md): Drills and DDL tests timed out on a slow machine
 
