@@ -15,6 +15,9 @@ A retry with all rows never has fewer, so it is never refused.
 The first version recorded an attempt only at its end. An independent review noted that a half-open connection delays that end, and with the driver a second `Send`
 then saved 1 of 4 rows and returned nil. The node now records the counts after each block.
 
+An independent test then evicted the entry of an open batch with 1,030 other unsaved batches, and its second `Send` saved 1 of 4 rows. The node now also records the counts when a read error
+ends the attempt, and each record makes the entry the newest (`TestReadErrorRecordsBatchAsNewest`). 1,024 later batches still evict it, also while its connection is half-open.
+
 **Cost.** A program that reuses the token of a failed batch for such a smaller batch gets code 117, and needs a new token.
 
 **Limit.** The second `Send` still succeeds without a token, on another or a restarted node, or if the node had received no more rows than the repeat has.

@@ -44,7 +44,7 @@ type unconfirmedBatch struct {
 	counts batchCounts // Of the attempt with the most rows.
 }
 
-// batchList holds the batches of clickhouse-go with a token that are in progress or have failed, oldest first.
+// batchList holds the batches of clickhouse-go with a token that are in progress or have failed, least recently recorded first.
 type batchList struct {
 	mutex   sync.Mutex
 	batches []unconfirmedBatch
@@ -64,6 +64,8 @@ func (l *batchList) addAttempt(key batchKey, counts batchCounts) error {
 		if counts.rowCount > earlier.rowCount || counts.rowCount == earlier.rowCount && !earlier.isComplete {
 			*earlier = counts
 		}
+		batch := l.batches[index]
+		l.batches = append(slices.Delete(l.batches, index, index+1), batch)
 	} else if counts.rowCount > 0 {
 		if len(l.batches) == maxUnconfirmedBatchCount {
 			l.batches = slices.Delete(l.batches, 0, 1)

@@ -54,3 +54,25 @@ func TestBatchListEvictsOldestBatch(t *testing.T) {
 		t.Errorf("%d batches, expected the last %d", len(list.batches), maxUnconfirmedBatchCount)
 	}
 }
+
+func TestReadErrorRecordsBatchAsNewest(t *testing.T) {
+	// When its attempt ends, the batch is the oldest entry, or has been evicted.
+	for _, otherBatchCount := range []int{maxUnconfirmedBatchCount - 1, maxUnconfirmedBatchCount} {
+		key, server := makeBatchKey("user", "table", "token"), &Server{}
+		addOtherBatches := func(tableUUID string, batchCount int) {
+			for index := range batchCount {
+				require.NoError(t, server.unconfirmedBatches.addAttempt(makeBatchKey("user", tableUUID, strconv.Itoa(index)), makeBatchCounts(false, 1)))
+			}
+		}
+		s := statement{connection: &connection{server: server, packets: *newPacketReader(nil)}, batchKey: &key, batchCounts: makeBatchCounts(false, 3)}
+		require.NoError(t, s.recordBatchCounts())
+		addOtherBatches("earlier", otherBatchCount)
+		if _, _, err := s.readBatchData(); err == nil {
+			t.Fatal("readBatchData returned nil at EOF, expected an error")
+		}
+		addOtherBatches("later", maxUnconfirmedBatchCount-1)
+		if server.unconfirmedBatches.addAttempt(key, makeBatchCounts(true, 1)) == nil {
+			t.Errorf("otherBatchCount %d: an attempt with 1 row was accepted after one with 3, expected an error", otherBatchCount)
+		}
+	}
+}

@@ -303,7 +303,7 @@ func (s *statement) receiveBlocks(insert *ingest.Insert, acknowledger *blockAckn
 	var appendErr error
 	var rowCount int
 	for {
-		fields, block, err := s.readData()
+		fields, block, err := s.readBatchData()
 		if err != nil {
 			return err
 		}
@@ -332,6 +332,15 @@ func (s *statement) recordBatchCounts() error {
 		return nil
 	}
 	return s.server.unconfirmedBatches.addAttempt(*s.batchKey, s.batchCounts)
+}
+
+// readBatchData is readData, and records the counts again if an error ends the attempt, because other batches can have evicted them.
+func (s *statement) readBatchData() ([]column.Field, *column.Block, error) {
+	fields, block, err := s.readData()
+	if err != nil {
+		_ = s.recordBatchCounts() // Only a complete attempt is refused.
+	}
+	return fields, block, err
 }
 
 // readData reads a Data packet. A block without fields ends the data.
