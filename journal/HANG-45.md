@@ -9,6 +9,10 @@ other keys than its peers, or every insert got code 242, in 7 of 7 trials. The c
 It then replaces itself as an empty member does, and keeps the old files in `member.orphaned-ID`. It waits for that list only while a majority of the coordinators answer and
 do not know of its start, and for 5 s more. In the three scenarios of the find, the longest pause of inserts is now 0.2 s.
 
+**Regression.** In an independent test, a retired coordinator with its old log added itself to an ensemble that did not list it. With four members, the stop of one more then ended the quorum.
+A member now replaces its log only if the list has its peer URL (`TestOnlyListedMemberReplacesItsLog`). By reading, one that crashes between its removal and its addition
+must therefore be erased, and a retired coordinator with an empty directory still adds itself.
+
 **Cost.** Each start first requests the member lists of the peers. A peer that does not answer delays it by up to 1 s.
 
 **Still open.** The check cannot help a member that was paused or partitioned during the founding, or that starts while it reaches no majority of other members.
@@ -16,5 +20,8 @@ It cannot wait for one, because the ordinary restart of two of three members wou
 
 - A random token for each founding. The founders must agree on it before Raft runs. Two that choose differently both have a log, and never form a quorum.
 - The new ensemble removes and adds each member that has not started. That also removes a founder that is merely late, and undoes the fix of [HANG-27](HANG-27.md).
+
+The check also misses a member that has started in the new ensemble and returns with its old log, as after a remount, because the list has its client URLs. In an independent test, either all inserts
+stopped and `status` blamed the disks of the intact members, or the old keys replaced those of all three. Row counts were exact after "Ensemble lost" of the runbook. No fix was attempted.
 
 **Tests.** `TestOldCoordinatorJoinsNewEnsembleWithoutItsLog`. `TestExpectedFailureNewEnsembleReusesClusterID` shows the cause of the open part. Its effect depends on the timing of elections.

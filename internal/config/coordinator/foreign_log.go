@@ -44,7 +44,7 @@ func replaceForeignLog(ctx context.Context, cluster *config.Config, member confi
 	isForeign, warningTime := false, time.Now()
 	for unknownTime := time.Now(); isForeign || time.Since(unknownTime) < foundingTimeout; {
 		if !isForeign {
-			if isForeign, err = isUnknownToEnsemble(ctx, cluster, member.Name); err == nil && !isForeign {
+			if isForeign, err = isUnknownToEnsemble(ctx, cluster, member); err == nil && !isForeign {
 				break
 			}
 		}
@@ -84,8 +84,9 @@ func hasAppliedOwnStart(dataDirectory, name string) bool {
 	return false
 }
 
-// isUnknownToEnsemble reports whether a linearizable member list has no client URLs for the member called name.
-func isUnknownToEnsemble(ctx context.Context, cluster *config.Config, name string) (bool, error) {
+// isUnknownToEnsemble reports whether a linearizable member list has the peer URL of member, but no client URLs for it.
+// A coordinator that is not listed can be retired, so it must keep its log and not add itself.
+func isUnknownToEnsemble(ctx context.Context, cluster *config.Config, member config.Coordinator) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
 	client, err := Connect(cluster)
@@ -97,7 +98,12 @@ func isUnknownToEnsemble(ctx context.Context, cluster *config.Config, name strin
 	if err != nil {
 		return false, fmt.Errorf("list the members: %w", err)
 	}
-	return !slices.ContainsFunc(list.Members, func(member *etcdserverpb.Member) bool { return member.Name == name && len(member.ClientURLs) > 0 }), nil
+	hasStarted := func(record *etcdserverpb.Member) bool {
+		return record.Name == member.Name && len(record.ClientURLs) > 0
+	}
+	peerURL := formatPeerURL(cluster, member)
+	hasPeerURL := func(record *etcdserverpb.Member) bool { return slices.Contains(record.PeerURLs, peerURL) }
+	return slices.ContainsFunc(list.Members, hasPeerURL) && !slices.ContainsFunc(list.Members, hasStarted), nil
 }
 
 // renameForeignMember keeps the old log and database beside an empty member directory. addedID makes the name unique.
