@@ -319,7 +319,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [OTHER-42](OTHER-42.md): Two tables with equal qualified names failed every scrape
 - [OTHER-44](OTHER-44.md): A comment before FROM INFILE removed the format
 - [OTHER-43](OTHER-43.md): `status` was `HEALTHY` beside a coordinator with a stalled disk
-- [OTHER-45](OTHER-45.md): `status` was `HEALTHY` with a cut link between two followers
+- [OTHER-45](OTHER-45.md): `status` was `HEALTHY` with a cut link between two followers (partly open)
 - [killed-ddl](killed-ddl.md): A killed DDL statement got a retryable code
 
 ### Faulty checks

@@ -202,7 +202,8 @@ func (e *evaluator) evaluateNode(node topology.Node) {
 		addProblem(report.LinkError, "Check the network between the two nodes.")
 	}
 	for _, name := range report.FailedLinkNodes {
-		if node.Name < name && slices.Contains(e.reports[name].FailedLinkNodes, node.Name) {
+		// A node with another cluster file can name a replica that has no report.
+		if peerReport := e.reports[name]; peerReport != nil && node.Name < name && slices.Contains(peerReport.FailedLinkNodes, node.Name) {
 			addProblem("the link between "+node.Name+" and "+name+" fails", "Check the network between the two nodes. Until then, do not stop the third replica.")
 		}
 	}
