@@ -247,6 +247,8 @@ func TestUnfinishedTruncateIsNotRetried(t *testing.T) {
 				t.Fatalf("status %d with the headers %v and the body %q; expected 409 without Retry-After", response.StatusCode, response.Header, body)
 			}
 			require.Contains(t, string(body), "do not reload")
+		} else if response.StatusCode != http.StatusServiceUnavailable {
+			t.Fatalf("status %d with the body %q, expected 503", response.StatusCode, body)
 		}
 		return findText(string(body), "pending in shard 3,")
 	})
