@@ -343,6 +343,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-17](TEST-17.md): The race run of the query package exceeded its timeout
 - [TEST-18](TEST-18.md): A restarted peer server found its port in use
 - [TEST-19](TEST-19.md): Drills and DDL tests timed out on a slow machine
+- [TEST-20](TEST-20.md): The simulator reported a catalog entry in flight as lost
 
 ### Suspected faults
 

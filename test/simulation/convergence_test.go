@@ -81,7 +81,7 @@ func (w *world) convergeCatalog() {
 		if g != first.group {
 			return ""
 		}
-		problem := "the catalog does not answer"
+		problem, previousCommitted := "the catalog does not answer", w.catalog.committed
 		var emptyNodes []string // Beside a damaged witness, an operator has to name them.
 		first.newCatalogTask().observe(false, func(o consensus.Observation) {
 			isBehind := func(report consensus.Report) bool {
@@ -105,6 +105,9 @@ func (w *world) convergeCatalog() {
 			task.maintain(func() {})
 		} else if problem != "" {
 			first.restoreCatalog(0, w.profile.manyDisks && w.now-start > flagDelay)
+		}
+		if w.catalog.committed != previousCommitted && !first.disk.catalog.contains(w.catalog.committed) {
+			return cmp.Or(problem, "a catalog entry was committed during the observation")
 		}
 		return problem
 	})
