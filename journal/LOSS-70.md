@@ -12,4 +12,7 @@ It does not end the data there, because a tab and a `;` are also a valid row of 
 
 **Second fix.** An independent test of the fix passed it with other comments, and with comments before the next statement. Those are refused too, as is a `;` at the end of the line before any statement's keyword.
 
+**Open.** Another statement than `INSERT` on the line of the `;`, or one in parentheses, is still data if a later line has only `;`. Valid rows can have the same text.
+`TestExpectedFailureStatementOnLineOfTerminatorIsData` shows it.
+
 **Test.** `TestAmbiguousTerminatorOfInlineDataIsRefused` fails without the fix.

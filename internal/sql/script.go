@@ -6,15 +6,15 @@ import (
 )
 
 // separatorPattern matches the white space and comments between two statements.
-const separatorPattern = `(?:\s|(?:--|#).*\n|/\*(?s:.*?)\*/)*`
+const separatorPattern = `(?:\s|(?:--|//|#).*\n|/\*(?s:.*?)\*/)*`
 
 var (
 	delimitedFormatPattern = regexp.MustCompile(`^(?i:CSV|TSV|TabSeparated)`)
 	dataTerminatorPattern  = regexp.MustCompile(`(?m)^;[ \t\r]*$`)
 	// ambiguousTerminatorPattern matches a semicolon with indentation or a comment, before an INSERT, or at the end of the line before another statement.
-	ambiguousTerminatorPattern = regexp.MustCompile(`(?mi)^[ \t]*;(?:[ \t]+--.*|[ \t]*(?:-- .*|# .*|/\*.*)|[ \t\r]*)$` +
-		`|;` + separatorPattern + `INSERT\s+INTO\s` +
-		`|;` + separatorPattern + `^[ \t]*(?:SELECT|WITH|CREATE|ALTER|DROP|TRUNCATE|RENAME|EXCHANGE|OPTIMIZE|CHECK|SYSTEM|SHOW|DESC|DESCRIBE|EXISTS|KILL|SET|USE)\s+\S`)
+	ambiguousTerminatorPattern = regexp.MustCompile(`(?mi)^[ \t]*;(?:[ \t]+--.*|[ \t]*(?:-- .*|#[ !].*|// .*|/\*.*)|[ \t\r]*)$` +
+		`|;` + separatorPattern + `INSERT\b` + separatorPattern + `INTO\b` +
+		`|;` + separatorPattern + `^[ \t]*(?:SELECT|WITH|CREATE|ALTER|DROP|TRUNCATE|RENAME|EXCHANGE|OPTIMIZE|CHECK|SYSTEM|SHOW|DESC|DESCRIBE|EXISTS|KILL|SET|USE)(?:\s+\S|\()`)
 )
 
 // SplitStatements splits a script at its semicolons and omits empty statements. rest is the text after the

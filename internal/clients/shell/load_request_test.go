@@ -55,3 +55,8 @@ func TestCommentBeforeInfileKeepsFormat(t *testing.T) {
 		t.Errorf("format %q, expected TSV", actual)
 	}
 }
+
+// It is correct to refuse the script. See journal/LOSS-70.md.
+func TestExpectedFailureStatementOnLineOfTerminatorIsData(t *testing.T) {
+	require.Contains(t, recordLastRequest(t, "INSERT INTO u FORMAT TSV; INSERT INTO t FORMAT TSV\na\n; SELECT 1\n;\n").Get("query"), "a\n; SELECT 1")
+}

@@ -107,6 +107,7 @@ func TestAmbiguousTerminatorOfInlineDataIsRefused(t *testing.T) {
 		"  ;\nb": true, "\t; \r\nb": true, "; -- end": true, "a;": true, "a;\nb": false, ";a": false, `" ;"`: false, ";--\nb": false, ";--": true,
 		";-- end\nb": true, "; /* end */\nb": true, "; # end\nb": true, "a; -- end": true, "a;\n/* next */": true, "a; insert  into\nu VALUES (1)": true,
 		"a;\nSELECT count() FROM t": true, "a;\nselected": false,
+		"; // end\nb": true, "a;\n// next": true, "a; INSERT /* c */ INTO`u` VALUES (1)": true, "a;\nSELECT(1)": true,
 	} {
 		previousCount := len(queries)
 		err := shell.RunScript(t.Context(), "INSERT INTO t FORMAT CSV\na\n"+line+"\nINSERT INTO u FORMAT TSV\nb\n;\n")
