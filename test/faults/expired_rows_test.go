@@ -17,6 +17,7 @@ func (f *fixture) expireWithoutReplica(node, lagging *clustertest.Node) {
 	f.t.Helper()
 	f.query(node, "INSERT INTO expiring SETTINGS insert_shard_id = 1 VALUES (1, '2001-01-01 00:00:00'), (2, '2100-01-01 00:00:00')")
 	f.query(lagging, "SYSTEM SYNC REPLICA expiring")
+	f.waitForNoStagedFiles(lagging)
 	lagging.Kill()
 	f.query(node, "ALTER TABLE expiring MODIFY TTL expiry")
 	node.WaitForResult(f.t, expiringQuery, "2")

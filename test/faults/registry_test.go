@@ -216,7 +216,15 @@ func TestLostAppendReplyLeavesOneCopyThatSurvivesDiskLoss(t *testing.T) {
 			batch := f.allocateBatch()
 			request, _ := buildInsert(batch)
 			isDropping.Store(true)
-			if _, err := follower.Execute(t, request); !errcode.Is(err, errcode.UnknownStatusOfInsert) {
+			_, err := follower.Execute(t, request)
+			// A leader that has already lost the reply to another request refuses the insert, so the fault must start again.
+			for retryCount := 0; retryCount < 3 && errcode.Is(err, errcode.TableIsReadOnly); retryCount++ {
+				isDropping.Store(false)
+				f.insertBatches(follower, 1)
+				isDropping.Store(true)
+				_, err = follower.Execute(t, request)
+			}
+			if !errcode.Is(err, errcode.UnknownStatusOfInsert) {
 				t.Fatalf("insert without etcd's reply: error %v, expected an unknown outcome", err)
 			}
 			f.setExpected([]int{batch}, true)
