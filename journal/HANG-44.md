@@ -45,7 +45,13 @@ periodic check of etcd's lineage took 12.4 and 13.3. That check detects a rollba
 
 Its parts were not measured separately. The checks of the lineage and of the coordinators have the same rate in any larger cluster. A stale read's check of
 the registry reads from every member, which grows with the number of shards. Under more foreign load, no build finished 50 shards within 150 s,
-and c3a264b did not start 83 shards within 4 minutes. The drill with 333 shards has not run since the fix.
+and c3a264b did not start 83 shards within 4 minutes.
+
+**A third cause.** With both fixes, 333 shards failed twice. After the wipe, etcd got 4,000 to 6,500 `Range` requests a second, against at most 1,300 on 9e569eb.
+A stale read probed each member that had not answered 45 times. It now sends 4 probes, with the same timeout, which `TestStalledMemberGetsFewProbes` requires.
+
+**Still open.** In one run after that, 12 reads failed during the outage, instead of about 240 and 360, but writes had not resumed after 130 s. 9e569eb resumed them after 58 s.
+The host withheld up to 13 cores in the first of those runs, and up to 4 in the second.
 
 **Tests.** The scenario `shard-restore-notifies-only-its-shard` and `TestSimultaneousScrapesStartThreeCoordinatorChecksPerSecond` count calls in simulated time.
 Both fail without the fix.

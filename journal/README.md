@@ -95,7 +95,8 @@ A class is that of the first report. A bug with several causes can have several 
 - [LOSS-68](LOSS-68.md): clickhouse-go reported success without the flushed rows of a batch (partly open)
 - [LOSS-71](LOSS-71.md): The runbook's export and load lost rows that were exempt from the TTL
 - [LOSS-69](LOSS-69.md): A lagging node made clickhouse-go omit the value of an added column
-- [LOSS-70](LOSS-70.md): A script stored its next statement as rows of inline data
+- [LOSS-70](LOSS-70.md): A script stored its next statement as rows of inline data (partly open)
+- [LOSS-72](LOSS-72.md): The staged file of a refused replay was the last copy (open)
 
 ### Doubled rows and wrong answers
 
@@ -344,6 +345,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-18](TEST-18.md): A restarted peer server found its port in use
 - [TEST-19](TEST-19.md): Drills and DDL tests timed out on a slow machine
 - [TEST-20](TEST-20.md): The simulator reported a catalog entry in flight as lost
+- [TEST-22](TEST-22.md): Two fault tests missed their set-up on a starved machine
 
 ### Suspected faults
 
