@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -58,5 +59,11 @@ func TestCommentBeforeInfileKeepsFormat(t *testing.T) {
 
 // It is correct to refuse the script. See journal/LOSS-70.md.
 func TestExpectedFailureStatementOnLineOfTerminatorIsData(t *testing.T) {
-	require.Contains(t, recordLastRequest(t, "INSERT INTO u FORMAT TSV; INSERT INTO t FORMAT TSV\na\n; SELECT 1\n;\n").Get("query"), "a\n; SELECT 1")
+	bodies := make(chan string, 10)
+	shell := startShell(t, nil, func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		bodies <- string(body)
+	})
+	require.NoError(t, shell.RunScript(t.Context(), "INSERT INTO t FORMAT TSV\na\n; SELECT 1\n;\n"))
+	require.Contains(t, <-bodies, "a\n; SELECT 1")
 }
