@@ -345,6 +345,7 @@ A class is that of the first report. A bug with several causes can have several 
 - [TEST-18](TEST-18.md): A restarted peer server found its port in use
 - [TEST-19](TEST-19.md): Drills and DDL tests timed out on a slow machine
 - [TEST-20](TEST-20.md): The simulator reported a catalog entry in flight as lost
+- [TEST-21](TEST-21.md): The simulated operator missed a replaced disk
 - [TEST-22](TEST-22.md): Two fault tests missed their set-up on a starved machine
 
 ### Suspected faults

@@ -146,6 +146,8 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 	hasProof := stateCounts[replication.Verified] >= 2 || g.registry.damage == registryDamage{} && !errors.Is(g.readImage().Problem, registry.ErrMissing)
 	// A replica that has never joined its new table is recovering without any disk fault.
 	hasDamagedDisk := damaged != 0 && (g.diskFaultCount > 0 || stateCounts[replication.Recovering] > 0)
+	// An erased disk that has caught up with a deposed leader is intact, but the newest journal can name its predecessor.
+	hasDamagedDisk = hasDamagedDisk || g.diskFaultCount > 0 && !hasProof && g.findReplacedDisks() != 0
 	if damaged.Len() >= 2 && g.diskFaultCount > 0 || hasDamagedDisk && !hasProof {
 		command.AssumeLost = damaged | g.findReplacedDisks()
 		command.FromParts = !slices.ContainsFunc(g.nodes[:], func(n *node) bool { return n.machine.GetStatus().LastIndex > 0 })
