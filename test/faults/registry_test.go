@@ -221,6 +221,8 @@ func TestLostAppendReplyLeavesOneCopyThatSurvivesDiskLoss(t *testing.T) {
 			for retryCount := 0; retryCount < 3 && errcode.Is(err, errcode.TableIsReadOnly); retryCount++ {
 				isDropping.Store(false)
 				f.insertBatches(follower, 1)
+				batch = f.allocateBatch() // The refused batch must stay absent.
+				request, _ = buildInsert(batch)
 				isDropping.Store(true)
 				_, err = follower.Execute(t, request)
 			}
