@@ -52,6 +52,8 @@ A stale read probed each member that had not answered 45 times. It now sends 4 p
 
 **Still open.** In one run after that, 12 reads failed during the outage, instead of about 240 and 360, but writes had not resumed after 130 s. 9e569eb resumed them after 58 s.
 The host withheld up to 13 cores in the first of those runs, and up to 4 in the second.
+On 46f502f and a quieter host, no read failed, but writes had again not resumed everywhere after 130 s. With the coordinators at nice -15, that build passed the drill,
+and resumed writes after 10 s. That is one run each.
 
 **Tests.** The scenario `shard-restore-notifies-only-its-shard` and `TestSimultaneousScrapesStartThreeCoordinatorChecksPerSecond` count calls in simulated time.
 Both fail without the fix.
