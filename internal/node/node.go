@@ -208,7 +208,7 @@ func (n *node) assembleServices() error {
 	})
 	tables, err := catalog.Open(catalog.Config{Topology: nodes, NodeName: n.Name, Directory: n.DataDirectory,
 		PeerClient: n.peerClient, PeerServer: n.peerServer, Host: n.host, Shards: shards, Logger: n.Logger,
-		Registry: n.host.GetRegistry(), ManualRestore: cluster.Restore == config.RestoreManual})
+		Registry: n.host.GetRegistry(), FormatVersion: n.host.GetFormatVersion, ManualRestore: cluster.Restore == config.RestoreManual})
 	if err != nil {
 		return err
 	}
@@ -222,7 +222,7 @@ func (n *node) assembleServices() error {
 	}
 	shards.SetTableFinder(findTable)
 	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
-		FindTable: findTable, GetPassedFenceVersion: tables.GetPassedFenceVersion, ApplyDiskReserve: n.host.ApplyDiskReserve,
+		FormatVersion: n.host.GetFormatVersion, FindTable: findTable, GetPassedFenceVersion: tables.GetPassedFenceVersion, ApplyDiskReserve: n.host.ApplyDiskReserve,
 		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), MemoryBytes: budget.ingestBytes, CountUnmergedParts: n.host.CountUnmergedParts})
 	if err != nil {
 		return err

@@ -104,6 +104,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		Replica: h.node.Replica, Names: h.names, Process: h.process, DiskID: h.diskID,
 		PreferredLeader: g.id.GetPreferredLeader(),
 		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal, Random: rand.Uint64,
+		FormatVersion: h.GetFormatVersion,
 	}, disk, h.readClock())
 	journaled := g.machine.GetVoteReport().Last
 	g.processEvents(nil)

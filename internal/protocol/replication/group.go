@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -60,6 +61,7 @@ type Config struct {
 	Limits        Limits
 	Blocks        BlockIndex
 	Random        func() uint64
+	FormatVersion clusterformat.Source
 }
 
 // Clock is a reading of the caller's clocks.

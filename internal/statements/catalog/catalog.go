@@ -21,6 +21,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -62,16 +63,17 @@ type Registry interface {
 
 // Config holds the dependencies of a Catalog.
 type Config struct {
-	Topology   *topology.Topology
-	NodeName   string
-	FS         vfs.FS // Nil means the file system of the host.
-	Directory  string // The data directory of the node.
-	PeerClient *peer.Client
-	PeerServer *peer.Server // Open registers the handlers of the catalog.
-	Host       Host
-	Shards     Groups
-	Registry   Registry
-	Logger     *slog.Logger // Nil means slog.Default.
+	Topology      *topology.Topology
+	NodeName      string
+	FS            vfs.FS // Nil means the file system of the host.
+	Directory     string // The data directory of the node.
+	PeerClient    *peer.Client
+	PeerServer    *peer.Server // Open registers the handlers of the catalog.
+	Host          Host
+	Shards        Groups
+	Registry      Registry
+	FormatVersion clusterformat.Source
+	Logger        *slog.Logger // Nil means slog.Default.
 	// ManualRestore leaves the repair of a damaged witness to Restore.
 	ManualRestore bool
 }

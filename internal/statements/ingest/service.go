@@ -36,6 +36,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -86,10 +87,11 @@ type Shards interface {
 
 // Config configures a Service.
 type Config struct {
-	NodeName   string
-	PeerClient *peer.Client
-	PeerServer *peer.Server // New registers the handler of forwarded inserts.
-	Shards     Shards
+	NodeName      string
+	PeerClient    *peer.Client
+	PeerServer    *peer.Server // New registers the handler of forwarded inserts.
+	Shards        Shards
+	FormatVersion clusterformat.Source
 	// FindTable returns this node's current definition of a table, or nil. It must not block.
 	FindTable func(uuid string) *schema.Table
 	// GetPassedFenceVersion, if not nil, returns ddl.Table.PassedFenceVersion from this node's catalog. It must not block.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -17,10 +18,11 @@ const maximumSummaryLength = 1000
 
 // Request is a statement and the inputs that planning it needs.
 type Request struct {
-	Statement  sql.Statement
-	Database   string // Of the session.
-	UUID       string // Random. It identifies the table that the statement creates.
-	ShardCount int    // Of the cluster.
+	Statement     sql.Statement
+	Database      string // Of the session.
+	UUID          string // Random. It identifies the table that the statement creates.
+	ShardCount    int    // Of the cluster.
+	FormatVersion clusterformat.Source
 }
 
 // Entry is a planned catalog entry.
