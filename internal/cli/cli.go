@@ -44,7 +44,7 @@ func Run(arguments []string) int {
 	root.AddCommand(
 		newInitCommand(), newCheckConfigCommand(), newRenewCertificateCommand(), newHashPasswordCommand(),
 		newServerCommand(), newCoordinatorCommand(), newClusterCommand(),
-		newStatusCommand(), newRestoreCommand(), newSQLCommand(), newInspectCommand(), newDrillCommand(), newVersionCommand(),
+		newStatusCommand(), newRestoreCommand(), newUpgradeCommand(), newSQLCommand(), newInspectCommand(), newDrillCommand(), newVersionCommand(),
 	)
 	root.SetArgs(arguments)
 	err := root.ExecuteContext(ctx)

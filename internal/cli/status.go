@@ -98,6 +98,9 @@ func printStatus(output io.Writer, status *admin.ClusterStatus, listsAll bool) e
 		coordinators = append(coordinators, member.Name+map[bool]string{true: " up", false: " DOWN"}[member.HasQuorum])
 	}
 	fmt.Fprintf(w, "Coordinators: %s. Restore mode: %s.\n", strings.Join(coordinators, ", "), status.RestoreMode)
+	if !status.IsFinalized {
+		fmt.Fprintln(w, "The upgrade is not finalized, so nodes can be rolled back. Once all run the new release, run `lodestone upgrade finalize`.")
+	}
 	if len(status.Restores) > 0 {
 		last := status.Restores[0]
 		fmt.Fprintf(w, "Last restore: %s, shard %d, %s (see system.restores).\n", sanitizeText(last.Table), last.Shard, humanize.Time(last.Report.Time))

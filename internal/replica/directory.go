@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
@@ -31,7 +32,9 @@ const (
 	salvageDirectory   = "salvage"
 
 	minDirectoryVersion = 1
-	directoryVersion    = 4
+	// rollbackDirectoryVersion is the highest that the previous release opens. A directory has it until an upgrade is finalized.
+	rollbackDirectoryVersion = 4
+	directoryVersion         = 5
 )
 
 // identity binds a data directory to one replica.
@@ -42,28 +45,29 @@ type identity struct {
 	Shard         int    `json:"shard"`
 	Node          string `json:"node"`
 	DiskID        uint64 `json:"disk_id,string"`
+	// ClusterFormatVersion is the highest that the node has adopted, or 0 before the first finalization.
+	ClusterFormatVersion clusterformat.Version `json:"cluster_format_version,omitempty"`
 }
 
 func (i identity) String() string {
 	return fmt.Sprintf("node %s of shard %d in cluster %s with cluster_id %q", i.Node, i.Shard, i.Cluster, i.ClusterID)
 }
 
-// openDataDirectory locks the directory, and checks or creates its identity. It raises the format version
-// before anything else is written, so that an older build refuses the directory instead of misreading it.
-func openDataDirectory(config Config, node topology.Node) (lock io.Closer, diskID uint64, err error) {
+// openDataDirectory locks the directory, and checks or creates its identity. It raises the format version to
+// rollbackDirectoryVersion before anything else is written, so that a release before the previous one refuses the directory.
+func openDataDirectory(config Config, node topology.Node) (lock io.Closer, actual identity, err error) {
 	filesystem, directory := config.FS, config.DataDirectory
 	if err := durable.CreateDirectory(filesystem, directory); err != nil {
-		return nil, 0, err
+		return nil, actual, err
 	}
 	if lock, err = filesystem.Lock(filesystem.PathJoin(directory, lockFile)); err != nil {
-		return nil, 0, fmt.Errorf("data directory %s is in use by another process: %w", directory, err)
+		return nil, actual, fmt.Errorf("data directory %s is in use by another process: %w", directory, err)
 	}
 	expected := identity{
-		FormatVersion: directoryVersion, Cluster: config.Topology.ClusterName, ClusterID: config.Topology.ClusterID,
+		FormatVersion: rollbackDirectoryVersion, Cluster: config.Topology.ClusterName, ClusterID: config.Topology.ClusterID,
 		Shard: node.Shard, Node: node.Name, DiskID: rand.Uint64(),
 	}
 	path := filesystem.PathJoin(directory, identityFile)
-	var actual identity
 	switch err = readJSON(filesystem, path, &actual); {
 	case errors.Is(err, fs.ErrNotExist):
 		actual, err = expected, writeJSON(filesystem, path, expected)
@@ -73,14 +77,14 @@ func openDataDirectory(config Config, node topology.Node) (lock io.Closer, diskI
 	case err != nil:
 	case actual.String() != expected.String():
 		err = fmt.Errorf("data directory %s belongs to %s, but this process is %s", directory, actual, expected)
-	case actual.FormatVersion < directoryVersion:
-		actual.FormatVersion = directoryVersion
+	case actual.FormatVersion < rollbackDirectoryVersion:
+		actual.FormatVersion = rollbackDirectoryVersion
 		err = writeJSON(filesystem, path, actual)
 	}
 	if err == nil {
 		err = durable.CreateDirectory(filesystem, filesystem.PathJoin(directory, tablesDirectory))
 	}
-	return lock, actual.DiskID, err
+	return lock, actual, err
 }
 
 // readJSON refuses a field that value lacks.

@@ -98,6 +98,7 @@ type Host struct {
 	process   manifest.ProcessID
 	diskID    uint64
 	startedAt time.Time
+	format    formatState
 
 	lock     io.Closer
 	journal  *journal.Store
@@ -158,7 +159,11 @@ func Open(config Config) (*Host, error) {
 }
 
 func (h *Host) openStores() (err error) {
-	if h.lock, h.diskID, err = openDataDirectory(h.config, h.node); err != nil {
+	if h.lock, h.format.stored, err = openDataDirectory(h.config, h.node); err != nil {
+		return err
+	}
+	h.diskID = h.format.stored.DiskID
+	if err := h.RaiseFormatVersion(h.format.stored.ClusterFormatVersion); err != nil {
 		return err
 	}
 	h.restores.load(h.config)

@@ -148,6 +148,17 @@ func (c *Cluster) printLogs(t testing.TB) {
 	}
 }
 
+// FinalizeUpgrade runs `lodestone upgrade finalize`, as an operator does after starting this build on data of an earlier release.
+func (c *Cluster) FinalizeUpgrade(t testing.TB) {
+	t.Helper()
+	WaitUntil(t, "the upgrade is finalized", func() error {
+		if result := RunCommand(t, "upgrade", "finalize", "--config", c.ConfigPath); result.ExitCode != 0 {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+}
+
 // FindNode returns the node with the given name, or nil.
 func (c *Cluster) FindNode(name string) *Node {
 	for _, node := range c.Nodes {

@@ -39,6 +39,7 @@ type ClientConfig struct {
 
 // Client calls the methods of any node. It is safe for concurrent use.
 type Client struct {
+	versionFloor
 	config ClientConfig
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -155,7 +156,7 @@ func (c *Client) acquireConnection(ctx context.Context, nodeName string) (*conne
 	}
 	// The check finds connections to a process that has exited, before a request is sent into them.
 	for pooled := c.popIdle(node); pooled != nil; pooled = c.popIdle(node) {
-		if !pooled.transport.isClosed() {
+		if !pooled.transport.isClosed() && pooled.version >= c.getMinVersion() {
 			return pooled, nil
 		}
 		_ = pooled.transport.Close()
@@ -207,7 +208,7 @@ func (c *Client) connectNode(nodeName, address string) (*connection, error) {
 	if err == nil {
 		stopWatch := context.AfterFunc(ctx, func() { _ = opened.Close() })
 		connected := newConnection(opened)
-		err = exchangeHello(connected, newHello(c.config.Topology, c.getOwnName(), nodeName))
+		err = exchangeHello(connected, newHello(c.config.Topology, c.getOwnName(), nodeName, c.getMinVersion()))
 		if stopWatch() && err == nil {
 			return connected, nil
 		}

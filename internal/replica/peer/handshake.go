@@ -3,15 +3,29 @@ package peer
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
 // The range of protocol versions that this build speaks. docs/upgrades.md says when each bound can rise.
 const (
-	minProtocolVersion = 6
-	maxProtocolVersion = 6
+	minProtocolVersion = 6 // That of the previous release.
+	maxProtocolVersion = 7
 )
+
+// versionFloor holds the lowest protocol version that a Client or Server accepts.
+type versionFloor struct{ excludesPreviousRelease atomic.Bool }
+
+// ExcludePreviousRelease refuses all further calls with the previous release, which would ignore their new fields.
+func (f *versionFloor) ExcludePreviousRelease() { f.excludesPreviousRelease.Store(true) }
+
+func (f *versionFloor) getMinVersion() int {
+	if f.excludesPreviousRelease.Load() {
+		return maxProtocolVersion
+	}
+	return minProtocolVersion
+}
 
 // ErrRefused is wrapped when the other node runs, but has another protocol version, cluster or node order.
 var ErrRefused = errors.New("handshake refused")
@@ -44,16 +58,16 @@ type acceptance struct {
 	Version int // The highest that both ends speak.
 }
 
-func newHello(nodes *topology.Topology, senderName, receiverName string) hello {
+func newHello(nodes *topology.Topology, senderName, receiverName string, minVersion int) hello {
 	return hello{
-		Version: maxProtocolVersion, MinVersion: minProtocolVersion, ClusterName: nodes.ClusterName, ClusterID: nodes.ClusterID,
+		Version: maxProtocolVersion, MinVersion: minVersion, ClusterName: nodes.ClusterName, ClusterID: nodes.ClusterID,
 		member: findMember(nodes, receiverName), Sender: findMember(nodes, senderName),
 	}
 }
 
 // checkHello returns the reason why the node with ownName refuses actual, or nil.
-func checkHello(actual hello, nodes *topology.Topology, ownName string) error {
-	expected := newHello(nodes, actual.Sender.NodeName, ownName)
+func checkHello(actual hello, nodes *topology.Topology, ownName string, minVersion int) error {
+	expected := newHello(nodes, actual.Sender.NodeName, ownName, minVersion)
 	switch {
 	case actual.Version < expected.MinVersion || actual.MinVersion > expected.Version:
 		return fmt.Errorf("protocol version mismatch: node %q speaks versions %d to %d, and the caller %d to %d",
@@ -92,7 +106,7 @@ func (s *Server) acceptHello(c *connection, remoteAddress string) error {
 	if err := c.readValue(maxControlBytes, &actual); err != nil {
 		return err
 	}
-	if err := checkHello(actual, s.config.Topology, s.config.NodeName); err != nil {
+	if err := checkHello(actual, s.config.Topology, s.config.NodeName, s.getMinVersion()); err != nil {
 		if s.refusalLogLimiter.Allow() {
 			s.config.Logger.Warn("refused a peer", "peer", actual.Sender.NodeName, "address", remoteAddress, "error", err)
 		}

@@ -36,7 +36,7 @@ func TestHandshake(t *testing.T) {
 			server := NewServer(ServerConfig{Topology: testTopology, NodeName: "s1r1", Logger: slog.New(slog.NewTextHandler(&log, nil))})
 			clientEnd, serverEnd := newPipeTransports()
 			server.serveTransport(serverEnd, "test")
-			message, stream := newHello(testTopology, "s1r2", "s1r1"), &Stream{connection: newConnection(clientEnd)}
+			message, stream := newHello(testTopology, "s1r2", "s1r1", minProtocolVersion), &Stream{connection: newConnection(clientEnd)}
 			test.change(&message)
 			err := exchangeHello(stream.connection, message)
 			server.Close()

@@ -47,6 +47,7 @@ type ServerConfig struct {
 
 // Server runs the handlers of one node.
 type Server struct {
+	versionFloor
 	config            ServerConfig
 	ctx               context.Context
 	cancel            context.CancelFunc
@@ -168,7 +169,7 @@ func (s *Server) serveCalls(ctx context.Context, cancel context.CancelFunc, c *c
 			continue // Input that the previous handler did not read.
 		}
 		methodName, timeout, err := readCall(c)
-		if err != nil {
+		if err != nil || c.version < s.getMinVersion() {
 			return
 		}
 		callStart.Store(max(1, int64(time.Since(connectTime))))

@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -186,6 +187,7 @@ func (s *Shard) startReplicas(isNew bool, indexes ...int) {
 		var err error
 		r.Host, err = replica.Open(config)
 		require.NoError(s.t, err)
+		require.NoError(s.t, r.Host.RaiseFormatVersion(clusterformat.Current))
 		r.Host.SetCatalog(func(context.Context, string) (*manifest.Table, error) { return s.Catalog.Load(), nil })
 		options := replica.StartOptions{Table: s.Catalog.Load(), IsNew: isNew, HasMissedStart: r.HasMissedStart}
 		require.NoError(s.t, r.Host.StartGroup(Table.UUID, options))

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -105,6 +106,9 @@ func (r *restorer) planForcedEntry(ctx context.Context, o consensus.Observation)
 		if err != nil {
 			return nil, err
 		}
+	}
+	if version := r.config.FormatVersion.Get(); version > clusterformat.Version3 { // The entry that raised it can be given up.
+		change.FormatVersion = version
 	}
 	head := o.History.GetHead()
 	generation := max(head.Generation+1, o.Witness.GetBase().Generation+1, r.minimumGeneration, getClockGeneration(time.Now()))

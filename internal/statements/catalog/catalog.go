@@ -42,6 +42,7 @@ type Host interface {
 	ListGroups() []string
 	SetCatalog(confirm replica.ConfirmTable)
 	HasTableFiles() (bool, error)
+	RaiseFormatVersion(version clusterformat.Version) error
 	RemoveLegacyCatalogGroup() error
 	SaveRestore(report shard.RestoreReport)
 }

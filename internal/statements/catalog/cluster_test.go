@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -195,7 +196,9 @@ func (h *testHost) ListGroups() (uuids []string) {
 	return uuids
 }
 
-func (*testHost) SetCatalog(replica.ConfirmTable) {}
-func (*testHost) HasTableFiles() (bool, error)    { return false, nil }
+func (*testHost) SetCatalog(replica.ConfirmTable)                {}
+func (*testHost) HasTableFiles() (bool, error)                   { return false, nil }
+func (*testHost) RaiseFormatVersion(clusterformat.Version) error { return nil }
+
 func (*testHost) RemoveLegacyCatalogGroup() error { return nil }
 func (*testHost) SaveRestore(shard.RestoreReport) {}

@@ -165,9 +165,9 @@ func (c *Catalog) getInstallError() error {
 // applyEffects persists local, and starts and removes groups to match it. A failure does not hold back the copy in
 // memory: on a full disk, DROP TABLE must still free space. followPeers repeats what failed.
 func (c *Catalog) applyEffects(local *localCopy) {
+	errs := []error{c.config.Host.RaiseFormatVersion(local.state.FormatVersion)}
 	c.startMissedGroups(local.state)
 	persistError := c.files.extendLog(local.history)
-	var errs []error
 	for _, uuid := range c.config.Host.ListGroups() {
 		if local.state.IsDropped(uuid) {
 			errs = append(errs, c.config.Host.RemoveGroup(uuid))

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
@@ -104,6 +105,9 @@ func (c *Catalog) planFirstEntry(ctx context.Context, o consensus.Observation) (
 	}
 	if legacyVersion > 0 && slices.ContainsFunc(c.config.Topology.ListNodes(), isAwaited) && time.Since(c.startTime) < migrationTimeout {
 		return nil, errNotStarted
+	}
+	if legacyVersion == 0 { // A new cluster has no release to roll back to.
+		change.FormatVersion = clusterformat.Current
 	}
 	entry := c.newEntry(nil, change)
 	entry.Voters, entry.LegacyVersion = consensus.GetDefaultVoters(len(c.config.Topology.Shards)), legacyVersion

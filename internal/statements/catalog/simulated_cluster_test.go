@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/zeebo/xxh3"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
@@ -243,7 +244,9 @@ func (p *simulatedProcess) HasTableFiles() (bool, error) {
 	return len(p.node.disk.tables) > 0, nil
 }
 
-func (*simulatedProcess) SetCatalog(replica.ConfirmTable) {}
+func (*simulatedProcess) SetCatalog(replica.ConfirmTable)                {}
+func (*simulatedProcess) RaiseFormatVersion(clusterformat.Version) error { return nil }
+
 func (*simulatedProcess) RemoveLegacyCatalogGroup() error { return nil }
 func (*simulatedProcess) SaveRestore(shard.RestoreReport) {}
 

@@ -37,6 +37,8 @@ const (
 	RestorePath = "/api/restore"
 )
 
+const maxRequestBytes = 1 << 20
+
 // writeTimeout bounds a response other than a restore's or a profile.
 const writeTimeout = 5 * time.Minute
 
@@ -77,6 +79,7 @@ func New(config Config) *Handler {
 	h := &Handler{config: config, mux: http.NewServeMux(), startTime: time.Now()}
 	reportMethod.Handle(config.PeerServer, h.handleReport)
 	catalogProblemsMethod.Handle(config.PeerServer, h.handleCatalogProblems)
+	excludePreviousReleaseMethod.Handle(config.PeerServer, h.handleExcludePreviousRelease)
 	handleReportRelays(config.PeerServer, config.PeerClient, config.Host.HasLinkTo)
 	prometheus.MustRegister(groupCollector{handler: h})
 
@@ -91,6 +94,7 @@ func New(config Config) *Handler {
 		h.addRoute("GET "+path, auth.ReadOnly, func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, pageFiles, "page/"+name) })
 	}
 	h.addRoute("POST "+RestorePath, auth.Admin, h.serveRestore)
+	h.addRoute("POST "+FinalizePath, auth.Admin, h.serveFinalize)
 	h.addRoute("GET /debug/pprof/", auth.Admin, pprof.Index)
 	h.addRoute("GET /debug/pprof/profile", auth.Admin, pprof.Profile)
 	h.addRoute("GET /debug/pprof/trace", auth.Admin, pprof.Trace)
@@ -145,6 +149,16 @@ func (h *Handler) checkCatalog() error {
 	}
 	if !h.config.Catalog.IsReady() {
 		return errcode.New(errcode.TableIsReadOnly, "the node has not confirmed the catalog since it started")
+	}
+	return nil
+}
+
+// decodeRequest reads the JSON body of a command, and refuses a field that request lacks.
+func decodeRequest(w http.ResponseWriter, r *http.Request, request any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(request); err != nil {
+		return errcode.New(errcode.BadArguments, "decode the request to %s: %w", r.URL.Path, err)
 	}
 	return nil
 }

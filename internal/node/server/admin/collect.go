@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/foundation/version"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
@@ -52,6 +53,8 @@ type nodeReport struct {
 	FailedLinkNodes []string
 	// HasReadRegistry says that a quorum of etcd has answered a read for this report.
 	HasReadRegistry bool
+	// FormatVersion is the cluster format version of the node, and MaxFormatVersion the highest of its build. 76083bc sends neither.
+	FormatVersion, MaxFormatVersion clusterformat.Version
 }
 
 var reportMethod = peer.NewMethod[struct{}, nodeReport]("admin.report")
@@ -123,6 +126,7 @@ func (h *Handler) buildNodeReport(ctx context.Context) *nodeReport {
 		Groups:         h.config.Host.GetStatus(ctx, shard.StatusRequest{}),
 		Restores:       keepNewestRestores(h.config.Host.ListRestores()),
 		DuplicateNodes: h.config.Host.ListDuplicateNodes(),
+		FormatVersion:  h.config.Host.GetFormatVersion(), MaxFormatVersion: clusterformat.Current,
 	}
 	h.config.Host.CheckStorage(report.Groups)
 	if usage, err := h.config.Host.GetDiskUsage(); err == nil {
@@ -152,6 +156,8 @@ func (h *Handler) collectStatus(ctx context.Context) *ClusterStatus {
 	observed.relayedCatalogProblems = fetchCatalogProblems(ctx, h.config.PeerClient, observed)
 	status := evaluateCluster(observed)
 	status.Time, status.Node = startTime, h.config.NodeName
+	status.FormatVersion = getLowestFormatVersion(observed.reports)
+	status.IsFinalized = status.FormatVersion == clusterformat.Current
 	return status
 }
 

@@ -12,8 +12,6 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/restore"
 )
 
-const maxRestoreRequestBytes = 1 << 20
-
 // RestoreRequest is the body of a POST to RestorePath.
 type RestoreRequest struct {
 	// Table is database.name, or a name that only one database has. Empty selects every table. The catalog
@@ -35,10 +33,8 @@ type RestoreEvent struct {
 
 func (h *Handler) serveRestore(w http.ResponseWriter, r *http.Request) {
 	var request RestoreRequest
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRestoreRequestBytes))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&request); err != nil {
-		writeError(w, errcode.New(errcode.BadArguments, "decode the restore request: %w", err))
+	if err := decodeRequest(w, r, &request); err != nil {
+		writeError(w, err)
 		return
 	}
 	h.config.Logger.Info("restore requested", "table", request.Table, "dry_run", request.DryRun,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/config/coordinator"
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -46,6 +47,10 @@ type ClusterStatus struct {
 	Tables       []TableStatus              `json:"tables"`
 	Shards       []ShardStatus              `json:"shards"`
 	Restores     []GroupRestore             `json:"restores"` // The most recent, newest first.
+	// FormatVersion is the lowest cluster format version of the nodes that have answered.
+	FormatVersion clusterformat.Version `json:"format_version"`
+	// IsFinalized is false from the start of an upgrade until `lodestone upgrade finalize`. That does not lower Health.
+	IsFinalized bool `json:"is_finalized"`
 }
 
 // Problem is one cause of ill health, and the action that ends it.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -44,6 +45,8 @@ type Change struct {
 	GenerationID uint64 `json:"generation_id,omitempty"`
 	// VersionOffset keeps two such histories with one generation number from using the same table versions. Entries of earlier releases have none.
 	VersionOffset uint64 `json:"version_offset,omitempty"`
+	// FormatVersion raises State.FormatVersion.
+	FormatVersion clusterformat.Version `json:"format_version,omitempty"`
 }
 
 // ForceGeneration makes c raise the generation by count. generationID must be random.
@@ -59,6 +62,9 @@ func DecodeChange(data []byte) (*Change, error) {
 	change := &Change{}
 	if err := decodeJSON(data, change); err != nil {
 		return nil, err
+	}
+	if change.FormatVersion > clusterformat.Current {
+		return nil, fmt.Errorf("%w: cluster format version %d, expected at most %d", manifest.ErrUnknownVersion, change.FormatVersion, clusterformat.Current)
 	}
 	for _, operations := range change.Operations {
 		for _, operation := range operations {
@@ -104,7 +110,7 @@ func (c *Change) RemovesRows() bool {
 func (s *State) Apply(changes ...*Change) *State {
 	next := &State{
 		Version: s.Version + uint64(len(changes)), databases: maps.Clone(s.databases), tables: maps.Clone(s.tables),
-		tablesByUUID: maps.Clone(s.tablesByUUID), tombstones: s.tombstones, lastDrop: s.lastDrop,
+		tablesByUUID: maps.Clone(s.tablesByUUID), tombstones: s.tombstones, lastDrop: s.lastDrop, FormatVersion: s.FormatVersion,
 	}
 	for _, change := range changes {
 		next.applyChange(change)
@@ -113,6 +119,7 @@ func (s *State) Apply(changes ...*Change) *State {
 }
 
 func (s *State) applyChange(change *Change) {
+	s.FormatVersion = max(s.FormatVersion, change.FormatVersion)
 	for _, database := range change.Databases {
 		s.databases[database.Name] = database
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -90,6 +91,8 @@ func (t *Table) clone() *Table {
 // State is the catalog at one version. It is immutable and shared by pointer.
 type State struct {
 	Version uint64 // The number of changes that have been applied.
+	// FormatVersion is the cluster format version, or 0 before the first finalization. A node adopts it, and keeps it if DDL is given up.
+	FormatVersion clusterformat.Version
 
 	databases    map[string]*Database
 	tables       map[sql.TableName]*Table

@@ -118,7 +118,8 @@ function renderBanner(state, title, summary) {
 function renderStatus(status, previous) {
   const rates = computeRates(status, previous);
   getElement("cluster").textContent = status.cluster;
-  getElement("source").textContent = `From ${status.node} at ${new Date(status.time).toLocaleTimeString()}. Restore mode: ${status.restore_mode}.`;
+  getElement("source").textContent = `From ${status.node} at ${new Date(status.time).toLocaleTimeString()}. Restore mode: ${status.restore_mode}.` +
+    (status.is_finalized ? "" : " The upgrade is not finalized.");
   renderBanner(status.health, status.health, `${status.summary}.`);
   renderTotals(status, rates);
   renderProblems(status.problems);

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/node/server/admin"
+)
+
+func newUpgradeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "upgrade", Short: "Complete the upgrade to a new release", Args: cobra.NoArgs}
+	command.AddCommand(newFinalizeCommand())
+	return command
+}
+
+func newFinalizeCommand() *cobra.Command {
+	var connection connectionFlags
+	var request admin.FinalizeRequest
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "finalize",
+		Short: "Enable the formats of this release, once every node runs it",
+		Long: "Enable the formats of this release, once every node runs it. Afterwards no node can be rolled back.\n" +
+			"Inserts and queries continue. It is safe to repeat.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options, err := connection.selectNode(command.Context())
+			if err != nil {
+				return err
+			}
+			node := client.New(options)
+			defer node.Close()
+			body, err := json.Marshal(request)
+			if err != nil {
+				return err
+			}
+			response, err := node.Send(command.Context(), http.MethodPost, admin.FinalizePath, http.Header{"Content-Type": {"application/json"}}, bytes.NewReader(body))
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			var result admin.FinalizeResponse
+			if err := json.NewDecoder(response.Body).Decode(&result); err != nil {
+				return err
+			}
+			switch {
+			case isJSON:
+				return printJSON(command.OutOrStdout(), result)
+			case result.PreviousFormatVersion == result.FormatVersion:
+				_, err = fmt.Fprintf(command.OutOrStdout(), "The cluster already has format version %d.\n", result.FormatVersion)
+			default:
+				_, err = fmt.Fprintf(command.OutOrStdout(), "The upgrade is finalized: the cluster has format version %d.\n", result.FormatVersion)
+			}
+			return err
+		},
+	}
+	connection.registerFlags(command)
+	command.Flags().StringSliceVar(&request.AssumeLost, "assume-lost", nil, "do not wait for this node; it can return only with this release")
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	return command
+}
