@@ -20,11 +20,3 @@ func TestExpectedFailureAddedDefaultFailsForOlderRow(t *testing.T) {
 		expectError(t, node, query, errcode.CannotConvertType, `column x: cannot convert the value "2"`)
 	}
 }
-
-// ClickHouse returns 0 for 1970-01-01 east of UTC. The test requires the next midnight of the known issue.
-func TestExpectedFailureUnixTimestampOfFirstDateIsNextMidnight(t *testing.T) {
-	t.Parallel()
-	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	expectResult(t, node, "SELECT toUnixTimestamp(toDate(0), 'UTC')", "0")
-	expectResult(t, node, "SELECT toUnixTimestamp(toDate(0), 'Europe/Berlin')", "82800")
-}

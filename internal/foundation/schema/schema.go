@@ -27,9 +27,6 @@ const (
 	Materialized DefaultKind = "MATERIALIZED"
 )
 
-// CurrentFunctionVersion increases with each release that corrects the value of a function.
-const CurrentFunctionVersion = 3
-
 // Column is one stored column.
 type Column struct {
 	ID          ColumnID     `json:"id"`
@@ -42,8 +39,8 @@ type Column struct {
 	Hidden  bool   `json:"hidden,omitempty"`
 	Comment string `json:"comment,omitempty"`
 	Codec   string `json:"codec,omitempty"` // As declared. The encoder chooses its own encodings.
-	// FunctionVersion is CurrentFunctionVersion at the time of ADD COLUMN, or 0 for the releases of formats 1 and 2.
-	// It selects the functions that compute the column for older parts. In Deduplication.DroppedColumns it is that of DROP COLUMN.
+	// FunctionVersion is that of the statement that defined Expression. Version 3 was recorded only by ADD COLUMN, and earlier
+	// versions never. In Deduplication.DroppedColumns it is FunctionVersion3, or 0 if an earlier release dropped the column.
 	FunctionVersion int `json:"function_version,omitempty"`
 }
 
@@ -64,6 +61,9 @@ type Table struct {
 	PartitionBy  []string   `json:"partition_by,omitempty"` // One expression for each element of the key.
 	SortKey      []ColumnID `json:"sort_key,omitempty"`
 	TTL          string     `json:"ttl,omitempty"`
+	// PartitionFunctionVersion and TTLFunctionVersion are those of the statements that defined the clauses, or 0 before version 4.
+	PartitionFunctionVersion int `json:"partition_function_version,omitempty"`
+	TTLFunctionVersion       int `json:"ttl_function_version,omitempty"`
 	// Engine, PrimaryKey, Settings and Comment are kept as declared, for SHOW CREATE TABLE.
 	Engine     string            `json:"engine"`
 	PrimaryKey string            `json:"primary_key,omitempty"`

@@ -29,8 +29,10 @@ const (
 	Version1Text
 	// FloatSeconds makes Lossless take a float for a DateTime64 as seconds, where it would parse its text as a time.
 	FloatSeconds
-	// Version3 adds the other corrections after format 2, which stored expressions omit.
+	// Version3 adds the other corrections of function version 3.
 	Version3
+	// Version4 adds the corrections of function version 4.
+	Version4
 	// SaturatesDates gives a Date after the range of DateTime the last whole day of that range, instead of wrapping.
 	SaturatesDates
 	// inserted adds to Lossless the rules of ConvertInserted. SQL functions lack them, because stored expressions call those.

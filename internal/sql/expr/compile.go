@@ -6,12 +6,14 @@
 package expr
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr/function"
@@ -42,11 +44,9 @@ type Options struct {
 	Resources *Resources
 	// ChecksOverflow makes each step that would wrap or saturate fail with ErrOverflow.
 	ChecksOverflow bool
-	// IsVersion1 gives functions the values that they had in format 1.
-	IsVersion1 bool
-	// IsVersion2 omits the corrections of functions after format 2, which must not change saved rows or their keys.
-	IsVersion2 bool
-	// IsTableExpression sets function.Builder.IsTableExpression. IsVersion1 and IsVersion2 imply it.
+	// FunctionVersion is that of a stored expression. Zero means schema.CurrentFunctionVersion.
+	FunctionVersion int
+	// IsTableExpression sets function.Builder.IsTableExpression. A FunctionVersion implies it.
 	IsTableExpression bool
 }
 
@@ -172,9 +172,9 @@ func newCompiler(inputs []column.Field, options Options) *compiler {
 		names:       make(map[string]*graph.Node, len(inputs)),
 		compiled:    map[sql.Expression]*graph.Node{},
 	}
-	c.builder.ChecksOverflow, c.builder.IsVersion1 = options.ChecksOverflow, options.IsVersion1
-	c.builder.IsVersion2 = options.IsVersion1 || options.IsVersion2
-	c.builder.IsTableExpression = options.IsTableExpression || c.builder.IsVersion2
+	c.builder.ChecksOverflow, c.builder.IsVersion1 = options.ChecksOverflow, options.FunctionVersion == schema.FunctionVersion1
+	c.builder.Version = cmp.Or(options.FunctionVersion, schema.CurrentFunctionVersion)
+	c.builder.IsTableExpression = options.IsTableExpression || options.FunctionVersion != 0
 	for _, input := range inputs {
 		c.inputs = append(c.inputs, graph.NewParameter(input.Type))
 	}
@@ -199,7 +199,7 @@ func (c *compiler) finish(outputs ...*graph.Node) (*Program, error) {
 	program := &Program{
 		inputs: c.inputs, outputs: outputs, isDeterministic: !c.builder.DependsOnEnvironment, isRepeatable: !c.builder.DependsOnTime,
 		resources: c.options.Resources, reservation: c.reservation, dependsOnSession: c.builder.DependsOnSession, timeZones: c.builder.TimeZones,
-		dependsOnUser: c.builder.DependsOnUser,
+		dependsOnUser: c.builder.DependsOnUser, outdatedFunctions: c.builder.OutdatedFunctions,
 	}
 	for _, node := range graph.Sort(outputs, nil) {
 		if node.FoldError != nil {

@@ -15,10 +15,11 @@ type Program struct {
 	resources       *Resources
 	reservation     Reservation
 
-	dependsOnSession bool
-	dependsOnUser    bool
-	isRepeatable     bool
-	timeZones        []string
+	dependsOnSession  bool
+	dependsOnUser     bool
+	isRepeatable      bool
+	timeZones         []string
+	outdatedFunctions []string
 }
 
 // Release returns the memory of the constants to the query before that ends. The caller evaluates p no more.
@@ -54,6 +55,9 @@ func (p *Program) DependsOnUser() bool { return p.dependsOnUser }
 
 // ListTimeZones returns the time zones that the expressions name.
 func (p *Program) ListTimeZones() []string { return p.timeZones }
+
+// ListOutdatedFunctions returns the functions whose results can differ between Options.FunctionVersion and the current version.
+func (p *Program) ListOutdatedFunctions() []string { return p.outdatedFunctions }
 
 // CanFail reports whether the value of a row can cause an error, as a division by zero does.
 func (p *Program) CanFail() bool {

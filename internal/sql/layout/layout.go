@@ -3,6 +3,7 @@
 package layout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -74,6 +75,7 @@ func Get(table *schema.Table) (*Layout, error) {
 
 func haveEqualExpressions(a, b *schema.Table) bool {
 	return a == b || a.TTL == b.TTL && slices.Equal(a.PartitionBy, b.PartitionBy) &&
+		a.TTLFunctionVersion == b.TTLFunctionVersion && a.PartitionFunctionVersion == b.PartitionFunctionVersion &&
 		slices.EqualFunc(a.Columns, b.Columns, func(a, b schema.Column) bool {
 			return a.ID == b.ID && a.Name == b.Name && a.Expression == b.Expression && a.FunctionVersion == b.FunctionVersion && a.Type.Equal(b.Type)
 		})
@@ -138,16 +140,16 @@ func listFields(table *schema.Table) []column.Field {
 	return fields
 }
 
+// compileDefault compiles the expression of definition for an insert, unless options have a FunctionVersion.
 func (l *Layout) compileDefault(definition schema.Column, options expr.Options) (*expr.Program, error) {
 	expression, err := sql.ParseFormattedExpression(definition.Expression)
 	if err != nil {
 		return nil, err
 	}
-	options.Database, options.IsVersion2 = l.table.Database, options.IsVersion2 || definition.Hidden
-	options.IsTableExpression = true
+	options.Database, options.FunctionVersion = l.table.Database, cmp.Or(options.FunctionVersion, definition.GetInsertFunctionVersion())
 	program, err := expr.CompileAs(expression, definition.Type, l.fields, options)
-	if err != nil && !options.IsVersion2 { // A corrected function can refuse a constant of a stored definition.
-		options.IsVersion2 = true
+	if err != nil && options.FunctionVersion == schema.FunctionVersion3 { // It can refuse a constant of an older definition.
+		options.FunctionVersion = schema.FunctionVersion2
 		program, err = expr.CompileAs(expression, definition.Type, l.fields, options)
 	}
 	if err == nil && definition.Hidden && !program.IsDeterministic() {
@@ -158,24 +160,30 @@ func (l *Layout) compileDefault(definition schema.Column, options expr.Options) 
 
 // compileEarlierDefaults returns the default of the column at index with the functions of format 2, and of format 1 if that had the column.
 func (l *Layout) compileEarlierDefaults(index int) (programs []*expr.Program) {
-	for _, options := range []expr.Options{{IsVersion1: true}, {IsVersion2: true}} {
-		if options.IsVersion1 && !l.wasAddedInFormat1(l.table.Columns[index].ID) {
-			continue
-		}
-		if program, err := l.compileDefault(l.table.Columns[index], options); err == nil { // Otherwise that format has stored no value.
+	definition := l.table.Columns[index]
+	for version := l.getFirstFunctionVersion(definition.ID); version < schema.FunctionVersion3 && definition.FunctionVersion <= schema.FunctionVersion3; version++ {
+		if program, err := l.compileDefault(definition, expr.Options{FunctionVersion: version}); err == nil { // Otherwise that format has stored no value.
 			programs = append(programs, program)
 		}
 	}
 	return programs
 }
 
+// getFirstFunctionVersion returns the version of the release that added the column id, if that recorded none.
+func (l *Layout) getFirstFunctionVersion(id schema.ColumnID) int {
+	if l.wasAddedInFormat1(id) {
+		return schema.FunctionVersion1
+	}
+	return schema.FunctionVersion2
+}
+
 func (l *Layout) compilePartDefaults() (err error) {
 	l.partDefaults = slices.Clone(l.defaults)
 	for index, definition := range l.table.Columns {
-		if definition.Expression == "" || definition.FunctionVersion == schema.CurrentFunctionVersion {
+		if definition.Expression == "" || definition.FunctionVersion != 0 {
 			continue
 		}
-		options := expr.Options{IsVersion1: l.wasAddedInFormat1(definition.ID), IsVersion2: true}
+		options := expr.Options{FunctionVersion: l.getFirstFunctionVersion(definition.ID)}
 		if l.partDefaults[index], err = l.compileDefault(definition, options); err != nil {
 			return fmt.Errorf("expression of column %s for older parts: %w", definition.Name, err)
 		}

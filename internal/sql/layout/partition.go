@@ -42,7 +42,7 @@ func (l *Layout) compilePartitionKey() (err error) {
 			return err
 		}
 	}
-	if l.partitionKey, err = expr.CompileAll(expressions, l.fields, expr.Options{IsVersion2: true}); err != nil {
+	if l.partitionKey, err = expr.CompileAll(expressions, l.fields, expr.Options{FunctionVersion: l.table.GetPartitionFunctionVersion()}); err != nil {
 		return err
 	}
 	if !l.partitionKey.IsDeterministic() {

@@ -36,7 +36,7 @@ func (l *Layout) compileTTL() error {
 	if err != nil {
 		return err
 	}
-	program, err := expr.Compile(declared, l.fields, expr.Options{IsTableExpression: true})
+	program, err := expr.Compile(declared, l.fields, expr.Options{FunctionVersion: max(l.table.TTLFunctionVersion, schema.FunctionVersion3)})
 	switch {
 	case err != nil:
 		return err
@@ -47,7 +47,7 @@ func (l *Layout) compileTTL() error {
 	}
 	seconds := sql.NewCall("toInt64", sql.NewCall("toDateTime64", declared, &sql.Literal{Value: uint64(0)}))
 	l.ttl = &compiledTTL{expression: seconds, checkedDefaults: map[int]*expr.Program{}, earlierDefaults: map[int][]*expr.Program{}}
-	if l.ttl.program = l.compileChecked(seconds, column.Int64, expr.Options{IsVersion2: true}); l.ttl.program != nil {
+	if l.ttl.program = l.compileChecked(seconds, column.Int64, expr.Options{FunctionVersion: l.table.GetTTLFunctionVersion()}); l.ttl.program != nil {
 		l.ttl.inputs = slices.Clone(l.ttl.program.UsedInputs())
 		l.compileCheckedDefaults()
 		l.ttl.fillValue = l.computeFillValue()
@@ -58,13 +58,14 @@ func (l *Layout) compileTTL() error {
 // compileChecked returns a program that fails with expr.ErrOverflow, or nil if a constant of expression overflows. Nothing
 // else can fail, because expression compiles without the checks.
 func (l *Layout) compileChecked(expression sql.Expression, t *column.Type, options expr.Options) *expr.Program {
-	options.Database, options.ChecksOverflow, options.IsTableExpression = l.table.Database, true, true
+	options.Database, options.ChecksOverflow = l.table.Database, true
 	program, _ := expr.CompileAs(expression, t, l.fields, options)
 	return program
 }
 
 func (l *Layout) compileCheckedDefault(index int, options expr.Options) *expr.Program {
 	expression, _ := sql.ParseFormattedExpression(l.table.Columns[index].Expression) // Compile has parsed it.
+	options.FunctionVersion = l.table.Columns[index].GetInsertFunctionVersion()
 	return l.compileChecked(expression, l.fields[index].Type, options)
 }
 
@@ -218,7 +219,7 @@ func (l *Layout) AnalyzeExpiry(minimums, maximums []column.Vector, nowSeconds in
 	}
 	condition := sql.And(sql.NewCall("lessOrEquals", l.ttl.expression, &sql.Literal{Value: nowSeconds}),
 		sql.NewCall("notEquals", l.ttl.expression, &sql.Literal{Value: uint64(0)}))
-	program, err := expr.CompileFilter(condition, l.fields, expr.Options{IsVersion2: true})
+	program, err := expr.CompileFilter(condition, l.fields, expr.Options{FunctionVersion: l.table.GetTTLFunctionVersion()})
 	if err != nil {
 		return true, false
 	}

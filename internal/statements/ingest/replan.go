@@ -61,7 +61,8 @@ func (i *Insert) replan(ctx context.Context, cause error) error {
 		return i.createOutdatedError()
 	}
 	for _, partition := range i.partitions {
-		partition.hasUnexpiredRun = partition.hasUnexpiredRun || partition.runs != nil && table.TTL != i.table.TTL
+		partition.hasUnexpiredRun = partition.hasUnexpiredRun || partition.runs != nil &&
+			(table.TTL != i.table.TTL || table.TTLFunctionVersion != i.table.TTLFunctionVersion)
 	}
 	batches := i.takeBufferedRows(table)
 	i.table, i.layout = table, tableLayout // The merge of spilled runs computes the columns that they lack.

@@ -13,6 +13,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
 
@@ -63,10 +64,12 @@ type Builder struct {
 	TimeZones []string
 	// ChecksOverflow makes each step that would wrap or saturate fail with ErrOverflow.
 	ChecksOverflow bool
-	// IsVersion1 gives functions the values that they had in format 1.
+	// Version is the function version, such as schema.CurrentFunctionVersion.
+	Version int
+	// IsVersion1 is set if Version is schema.FunctionVersion1.
 	IsVersion1 bool
-	// IsVersion2 omits the corrections of functions after format 2, which must not change saved rows or their keys.
-	IsVersion2 bool
+	// OutdatedFunctions lists the functions whose results can differ from those of the current version. See omitsCorrection.
+	OutdatedFunctions []string
 	// IsTableExpression makes a comparison and IN accept a Unix time of ambiguous unit, so that a stored definition compiles.
 	IsTableExpression bool
 }
@@ -76,6 +79,7 @@ func NewBuilder(environment Environment, budget *graph.Budget) *Builder {
 	return &Builder{
 		environment: environment,
 		budget:      budget,
+		Version:     schema.CurrentFunctionVersion,
 		nodeIDs:     map[*Node]uint32{},
 		memoized:    map[string]*Node{},
 		literals:    map[any]*Node{},

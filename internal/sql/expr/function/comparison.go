@@ -6,6 +6,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr/graph"
@@ -190,7 +191,7 @@ func (o ordering) compareTuples(b *Builder, left, right *Node) *Node {
 		return b.refuseTypes(left, right)
 	}
 	// In ClickHouse, a literal NULL decides an ordering, and any comparison of two constants.
-	isDecidedByNull := o != equal && o != notEqual || left.IsConstant() && right.IsConstant() || b.IsVersion2
+	isDecidedByNull := o != equal && o != notEqual || left.IsConstant() && right.IsConstant()
 	var result *Node
 	for index := range slices.Backward(left.Type.Elements) {
 		l, r := b.getField(left, index), b.getField(right, index)
@@ -202,7 +203,7 @@ func (o ordering) compareTuples(b *Builder, left, right *Node) *Node {
 			return b.call(namesByOrdering[accepted], l, r)
 		}
 		switch {
-		case hasNull && isDecidedByNull:
+		case hasNull && (isDecidedByNull || b.omitsCorrection(schema.FunctionVersion3)):
 			return compare(o)
 		case result == nil:
 			result = compare(o)

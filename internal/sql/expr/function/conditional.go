@@ -5,6 +5,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
@@ -54,12 +55,12 @@ func bindMultiIf(b *Builder, arguments []*Node) *Node {
 // preservePadding retypes the FixedString branches of a single condition whose result is a String. ClickHouse's if keeps their
 // padding, which a conversion removes. It does so for the fields of tuples too, unless the condition is constant.
 func (b *Builder) preservePadding(arguments []*Node) []*Node {
-	if b.IsVersion2 || len(arguments) != 3 || arguments[0].IsConstant() && arguments[1].Type.Kind == column.KindTuple {
+	if len(arguments) != 3 || arguments[0].IsConstant() && arguments[1].Type.Kind == column.KindTuple {
 		return arguments
 	}
 	result := slices.Clone(arguments)
 	for index := 1; index <= 2; index++ {
-		if t := getPaddedBranchType(arguments[index].Type, arguments[3-index].Type); !t.Equal(arguments[index].Type) {
+		if t := getPaddedBranchType(arguments[index].Type, arguments[3-index].Type); !t.Equal(arguments[index].Type) && !b.omitsCorrection(schema.FunctionVersion3) {
 			result[index] = b.retype(arguments[index], t)
 		}
 	}
@@ -92,10 +93,11 @@ func (b *Builder) bindBranches(arguments []*Node, keepsBranchZone bool) *Node {
 		branches = append(branches, arguments[index])
 	}
 	t := b.findSupertype(append(branches, arguments[last])...)
-	if value, isConstant := peekMask(arguments[0]); isConstant && last == 2 && keepsBranchZone {
+	if value, isConstant := peekMask(arguments[0]); isConstant && last == 2 {
 		// ClickHouse replaces the call with a branch that is not constant, if its type differs at most in the time zone.
 		branch := arguments[2-column.ToByte(value)]
-		if own := branch.Type; !branch.IsConstant() && hasTimeOfDay(t.Kind) && own.Kind == t.Kind && own.Scale == t.Scale && own.Nullable == t.Nullable {
+		if own := branch.Type; !branch.IsConstant() && hasTimeOfDay(t.Kind) && own.Kind == t.Kind && own.Scale == t.Scale && own.Nullable == t.Nullable &&
+			(keepsBranchZone || b.omitsCorrection(schema.FunctionVersion3)) {
 			return branch
 		}
 	}
@@ -110,7 +112,7 @@ func bindCase(b *Builder, arguments []*Node) *Node {
 	for index := 1; index+1 < len(arguments); index += 2 {
 		arguments[index] = b.call("isNotDistinctFrom", arguments[0], arguments[index])
 	}
-	return b.bindBranches(arguments[1:], b.IsVersion2)
+	return b.bindBranches(arguments[1:], false)
 }
 
 func bindCoalesce(b *Builder, arguments []*Node) *Node {
@@ -125,7 +127,7 @@ func bindCoalesce(b *Builder, arguments []*Node) *Node {
 	for _, argument := range arguments[:len(arguments)-1] {
 		branches = append(branches, b.invert(b.getNullMask(argument)), b.unwrap(argument))
 	}
-	return b.bindBranches(b.preservePadding(append(branches, arguments[len(arguments)-1])), b.IsVersion2)
+	return b.bindBranches(b.preservePadding(append(branches, arguments[len(arguments)-1])), false)
 }
 
 // bindExtreme returns the binder of greatest or least, which skip NULLs.

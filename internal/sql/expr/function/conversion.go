@@ -7,6 +7,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr/graph"
@@ -183,7 +184,7 @@ func (b *Builder) convert(node *Node, t *column.Type) *Node { return b.convertIm
 
 // convertToSupertype is convert to a common type. As in ClickHouse, a late Date saturates, although it wraps in toDateTime.
 func (b *Builder) convertToSupertype(node *Node, t *column.Type) *Node {
-	if !b.IsVersion2 && cast.ConvertsDateToDateTime(node.Type, t) {
+	if cast.ConvertsDateToDateTime(node.Type, t) && !b.omitsCorrection(schema.FunctionVersion3) {
 		return b.convertImplicitly(node, t, cast.SaturatesDates)
 	}
 	return b.convert(node, t)
@@ -193,8 +194,10 @@ func (b *Builder) convertImplicitly(node *Node, t *column.Type, mode cast.Mode) 
 	if node.Type.Kind == column.KindUInt8 && t.Kind == column.KindBool {
 		return b.retype(b.convert(node, column.UInt8.WithNullable(t.Nullable)), t)
 	}
-	if b.err == nil && t.Elements != nil && !b.IsVersion2 {
-		return b.retype(b.convertWithMode(node, cast.WidenBooleans(t, node.Type), mode), t)
+	if b.err == nil && t.Elements != nil {
+		if widened := cast.WidenBooleans(t, node.Type); !widened.Equal(t) && !b.omitsCorrection(schema.FunctionVersion3) {
+			return b.retype(b.convertWithMode(node, widened, mode), t)
+		}
 	}
 	return b.convertWithMode(node, t, mode)
 }
@@ -204,7 +207,7 @@ func (b *Builder) convertWithMode(node *Node, t *column.Type, mode cast.Mode) *N
 		return node
 	}
 	return b.memoize(fmt.Sprint("convert ", t, mode, b.ChecksOverflow), []*Node{node}, func() *Node {
-		conversion, err := cast.Prepare(node.Type, t, mode|b.getVersionMode())
+		conversion, err := cast.Prepare(node.Type, t, b.getConversionMode(node.Type, t, mode))
 		if err != nil {
 			return b.fail(errcode.IllegalTypeOfArgument, "%w", err)
 		}

@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/sortkey"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr/graph"
@@ -246,13 +247,13 @@ func (b *Builder) convertSet(set Set, types []*column.Type) (*column.Block, erro
 func (b *Builder) convertMembers(values column.Vector, from, t *column.Type) (*column.Nullable, error) {
 	mode := cast.Lossless | cast.DefaultOnFailure
 	switch {
-	case from.Kind == column.KindDateTime64 && t.Kind == column.KindDate && !b.IsVersion2:
+	case from.Kind == column.KindDateTime64 && t.Kind == column.KindDate && !b.omitsCorrection(schema.FunctionVersion3):
 		days, err := b.convertMembers(values, from, column.Date32)
 		if err != nil {
 			return nil, err
 		}
 		values, from = days, column.Date32.WithNullable(true)
-	case from.Kind.IsTemporal() && cast.IsDate(t) && (from.Kind != column.KindDate32 || b.IsVersion2):
+	case from.Kind.IsTemporal() && cast.IsDate(t) && (from.Kind != column.KindDate32 || b.omitsCorrection(schema.FunctionVersion3)):
 		mode = cast.DefaultOnFailure
 	case from.Kind.IsString() && !t.Kind.IsEnum() && !t.Kind.IsString():
 		mode = cast.Lossless // Malformed text is an error.

@@ -87,7 +87,7 @@ func (b *Builder) newConversionTest(from, to *column.Type, mode cast.Mode) overf
 	if !b.ChecksOverflow {
 		return nil
 	}
-	overflows := newValueTest(from, to, mode|b.getVersionMode()&cast.Version3)
+	overflows := newValueTest(from, to, mode|b.getVersionMode()&(cast.Version3|cast.Version4))
 	if overflows == nil {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
@@ -24,7 +25,14 @@ func listTimeFunctions() []definition {
 			if kind := arguments[0].Type.Kind; kind == column.KindDateTime64 || isNumber(kind) || kind.IsEnum() {
 				return b.convert(arguments[0], column.UInt32)
 			}
-			return b.convert(b.call("toDateTime", arguments...), column.UInt32)
+			midnight := b.call("toDateTime", arguments...)
+			seconds := b.convert(midnight, column.UInt32)
+			// East of UTC, toDateTime moves the first Date to the next midnight.
+			if arguments[0].Type.Kind == column.KindDate && b.err == nil && cast.GetZone(midnight.Type).GetOffset(0) > 0 &&
+				!b.omitsCorrection(schema.FunctionVersion4) {
+				return b.call("if", b.convert(arguments[0], column.UInt16), seconds, b.convert(arguments[0], column.UInt32))
+			}
+			return seconds
 		}},
 		{"fromUnixTimestamp FROM_UNIXTIME", 1, 3, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
 			if arguments[0].Type.Kind.IsInteger() || len(arguments) == 1 {

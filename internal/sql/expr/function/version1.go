@@ -134,13 +134,3 @@ func (b *Builder) findNextMatch(expression *matcher, value []byte, start int) []
 	}
 	return match
 }
-
-func (b *Builder) getVersionMode() cast.Mode {
-	if b.IsVersion1 {
-		return cast.Version1Text
-	}
-	if b.IsVersion2 {
-		return 0
-	}
-	return cast.FloatSeconds | cast.Version3
-}

@@ -76,7 +76,7 @@ func addColumn(table *schema.Table, command sql.AlterCommand) error {
 		return err
 	}
 	if command.Column.Default != nil {
-		table.Columns[index].FunctionVersion = schema.CurrentFunctionVersion
+		table.Columns[index].FunctionVersion = schema.FunctionVersion3 // recordFunctionVersions can raise it.
 	}
 	return inferColumnTypes(table)
 }

@@ -42,7 +42,7 @@ func recordDroppedColumn(table *schema.Table, target schema.Column) {
 		record = dropped[index]
 		dropped = slices.Delete(dropped, index, index+1)
 	}
-	record.FunctionVersion = schema.CurrentFunctionVersion
+	record.FunctionVersion = schema.FunctionVersion3
 	dropped = append(dropped, record)
 	table.Deduplication.DroppedColumns = dropped[max(len(dropped)-maximumDroppedColumnCount, 0):]
 }

@@ -215,6 +215,7 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 	}
 	definition.UUID, definition.Database, definition.Name, definition.ShardCount = p.UUID, name.Database, name.Name, p.ShardCount
 	definition.RequiresBackupList = true
+	p.recordFunctionVersions(definition, &schema.Table{}, true)
 	if err := validateTable(definition, &schema.Table{}); err != nil {
 		return err
 	}
@@ -275,7 +276,7 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 	if GetName(stored) != name {
 		return p.alterDistributedTable(p.state.FindTable(name), stored, statement.Commands)
 	}
-	definition, isChanged := *table.Definition, false
+	definition, isChanged, hasNewTTL := *table.Definition, false, false
 	for _, command := range statement.Commands {
 		if kind, ok := partitionOperations[command.Kind]; ok {
 			partitionID, err := GetPartitionID(table.Definition, command.Partition)
@@ -294,12 +295,13 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 			p.describeCommand(&definition, command)
 		}
 		if command.Kind == sql.ModifyTTL || command.Kind == sql.RemoveTTL {
-			table.IsTTLSuspended = false
+			table.IsTTLSuspended, hasNewTTL = false, true
 		}
 	}
 	if !isChanged {
 		return nil
 	}
+	p.recordFunctionVersions(&definition, stored, hasNewTTL)
 	hasSameColumns := slices.EqualFunc(table.Definition.Columns, definition.Columns, func(a, b schema.Column) bool {
 		return a.ID == b.ID && a.Name == b.Name && a.Type.Equal(b.Type) && a.DefaultKind == b.DefaultKind && a.Expression == b.Expression
 	})

@@ -1,0 +1,29 @@
+package schema
+
+// A function version selects the values of scalar functions and casts. A release that corrects such a value adds a version.
+// Queries use the current one. A stored expression keeps the version of its DDL statement, because saved rows depend on its values.
+const (
+	FunctionVersion1 = 1 // Release 7db1556.
+	FunctionVersion2 = 2 // Release 9e569eb, and the keys and TTLs of 76083bc.
+	FunctionVersion3 = 3 // Release 76083bc.
+	FunctionVersion4 = 4 // DDL records it from cluster format version 4.
+
+	CurrentFunctionVersion = FunctionVersion4
+)
+
+// GetPartitionFunctionVersion returns the function version of PartitionBy.
+func (t *Table) GetPartitionFunctionVersion() int {
+	return max(t.PartitionFunctionVersion, FunctionVersion2)
+}
+
+// GetTTLFunctionVersion returns the function version of TTL.
+func (t *Table) GetTTLFunctionVersion() int { return max(t.TTLFunctionVersion, FunctionVersion2) }
+
+// GetInsertFunctionVersion returns the function version with which an insert computes Expression. Before version 4, inserts
+// computed the defaults of visible columns with the functions of their own release, whatever the column recorded.
+func (c *Column) GetInsertFunctionVersion() int {
+	if c.Hidden {
+		return max(c.FunctionVersion, FunctionVersion2)
+	}
+	return max(c.FunctionVersion, FunctionVersion3)
+}
