@@ -10,7 +10,7 @@ import (
 func TestUnixTimestampOfFirstDateIsZero(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	expectResult(t, node, "SELECT toUnixTimestamp(toDate(0), 'UTC'), toUnixTimestamp(toDate(0), 'Europe/Berlin')", "0\t0")
+	expectResult(t, node, "SELECT toUnixTimestamp(toDate(0), 'UTC'), toUnixTimestamp(toDate(0), 'Europe/Berlin')", "0 0")
 	runStatements(t, node, "CREATE TABLE t (day Date) PARTITION BY toUnixTimestamp(day, 'Europe/Berlin') ORDER BY day", "INSERT INTO t VALUES (0), (1)")
 	expectResult(t, node, "SELECT arraySort(groupArray(partition)) FROM system.parts WHERE table = 't' AND active", "['0','82800']")
 }
@@ -25,6 +25,6 @@ func TestKeysOfNewTableHaveValuesOfQueries(t *testing.T) {
 	expectResult(t, node, "SELECT count() FROM t", "0")
 
 	runStatements(t, node, "CREATE TABLE expiring (s String) ORDER BY s TTL toDateTime64OrZero(s, 3) + INTERVAL 30 DAY",
-		"INSERT INTO expiring SELECT concat(toString(toUnixTimestamp(now() - INTERVAL 100 DAY)), '123')", "OPTIMIZE TABLE expiring FINAL")
-	expectResult(t, node, "SELECT count() FROM expiring", "0")
+		"INSERT INTO expiring SELECT concat(toString(toUnixTimestamp(now() - INTERVAL 100 DAY)), '123')")
+	node.WaitForResult(t, "SELECT count() FROM expiring", "0")
 }
