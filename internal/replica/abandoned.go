@@ -8,6 +8,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -20,7 +21,7 @@ func (s *fileSet) keepAbandonedColumns(table *schema.Table, sources ...*part.Fil
 	for _, source := range sources {
 		hasAbandonedColumn, err := source.HasAbandonedColumn(table)
 		if hasAbandonedColumn {
-			name := reasonAbandonedColumn + "_" + strings.TrimPrefix(s.fs.PathBase(source.Path()), salvagePrefix)
+			name := reasonAbandonedColumn + "_" + strings.TrimPrefix(s.fs.PathBase(source.Path()), recovery.SalvagePrefix)
 			if err = s.fs.Link(source.Path(), s.getPath(detachedDirectory, name)); err == nil || errors.Is(err, fs.ErrExist) {
 				err = durable.SyncDirectory(s.fs, s.getPath(detachedDirectory))
 			}

@@ -9,14 +9,15 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
-func createBackupRequest(s *shardtest.Shard, checkStatement func() error) replica.BackupRequest {
-	return replica.BackupRequest{
+func createBackupRequest(s *shardtest.Shard, checkStatement func() error) recovery.BackupRequest {
+	return recovery.BackupRequest{
 		TableUUID: shardtest.Table.UUID, TableVersion: s.Catalog.Load().Version, Name: "nightly",
 		CheckStatement:             func(context.Context) error { return checkStatement() },
-		SelectWrittenInOtherShards: func(context.Context, []string) ([]replica.PartitionWrite, error) { return nil, nil },
+		SelectWrittenInOtherShards: func(context.Context, []string) ([]recovery.PartitionWrite, error) { return nil, nil },
 		GetExpiredRows:             func(manifest.GroupID) *manifest.ExpiredRows { return nil },
 		RecordLoad:                 func(context.Context, manifest.GroupID, []string) error { return nil },
 	}
@@ -38,7 +39,7 @@ func TestStatementsOnOneBackupDoNotOverlap(t *testing.T) {
 	s, host := startFrozenShard(t)
 	s.WaitUntil("the table is frozen again", func(ctx context.Context) error {
 		return host.Freeze(ctx, createBackupRequest(s, func() error {
-			for _, run := range []func(context.Context, replica.BackupRequest) error{host.Freeze, host.Unfreeze, host.AttachBackup} {
+			for _, run := range []func(context.Context, recovery.BackupRequest) error{host.Freeze, host.Unfreeze, host.AttachBackup} {
 				ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
 				if err := run(ctx, createBackupRequest(s, acceptStatement)); !errors.Is(err, context.DeadlineExceeded) {
 					t.Errorf("a statement during a FREEZE of its backup: error %v, expected a timeout", err)
@@ -54,7 +55,7 @@ func TestEndedBackupStatementHasNoEffect(t *testing.T) {
 	s, host := startFrozenShard(t)
 	s.ApplyOperation(manifest.DropPartition, "")
 	errEnded := errors.New("the statement has ended")
-	for _, run := range []func(context.Context, replica.BackupRequest) error{host.AttachBackup, host.Freeze, host.Unfreeze} {
+	for _, run := range []func(context.Context, recovery.BackupRequest) error{host.AttachBackup, host.Freeze, host.Unfreeze} {
 		s.WaitUntil("the statement is checked", func(ctx context.Context) error {
 			err := run(ctx, createBackupRequest(s, func() error { return errEnded }))
 			if err == nil {
@@ -82,7 +83,7 @@ func TestLoadDoesNotUndoLaterDrop(t *testing.T) {
 		}
 		return nil
 	}
-	for _, request := range []replica.BackupRequest{createBackupRequest(s, dropDuringVerification), createBackupRequest(s, acceptStatement)} {
+	for _, request := range []recovery.BackupRequest{createBackupRequest(s, dropDuringVerification), createBackupRequest(s, acceptStatement)} {
 		s.WaitUntil("the load ends", func(ctx context.Context) error {
 			err := host.AttachBackup(ctx, request)
 			if !errcode.Is(err, errcode.Unfinished) {

@@ -1,14 +1,11 @@
 package replica
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
@@ -68,9 +65,9 @@ func openDataDirectory(config Config, node topology.Node) (lock io.Closer, actua
 		Shard: node.Shard, Node: node.Name, DiskID: rand.Uint64(),
 	}
 	path := filesystem.PathJoin(directory, identityFile)
-	switch err = readJSON(filesystem, path, &actual); {
+	switch err = durable.ReadJSON(filesystem, path, &actual); {
 	case errors.Is(err, fs.ErrNotExist):
-		actual, err = expected, writeJSON(filesystem, path, expected)
+		actual, err = expected, durable.WriteJSON(filesystem, path, expected)
 	case actual.FormatVersion > directoryVersion || err == nil && actual.FormatVersion < minDirectoryVersion:
 		err = fmt.Errorf("data directory %s has format version %d, and this build reads versions %d to %d: see docs/upgrades.md",
 			directory, actual.FormatVersion, minDirectoryVersion, directoryVersion)
@@ -79,33 +76,10 @@ func openDataDirectory(config Config, node topology.Node) (lock io.Closer, actua
 		err = fmt.Errorf("data directory %s belongs to %s, but this process is %s", directory, actual, expected)
 	case actual.FormatVersion < rollbackDirectoryVersion:
 		actual.FormatVersion = rollbackDirectoryVersion
-		err = writeJSON(filesystem, path, actual)
+		err = durable.WriteJSON(filesystem, path, actual)
 	}
 	if err == nil {
 		err = durable.CreateDirectory(filesystem, filesystem.PathJoin(directory, tablesDirectory))
 	}
 	return lock, actual, err
-}
-
-// readJSON refuses a field that value lacks.
-func readJSON(filesystem vfs.FS, path string, value any) error {
-	file, err := filesystem.Open(path)
-	if err != nil {
-		return err
-	}
-	decoder := json.NewDecoder(file)
-	decoder.DisallowUnknownFields()
-	if err := errors.Join(decoder.Decode(value), file.Close()); err != nil {
-		return fmt.Errorf("read %s: %w", path, err)
-	}
-	return nil
-}
-
-// writeJSON replaces the file at path atomically and durably.
-func writeJSON(filesystem vfs.FS, path string, value any) error {
-	data, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(filesystem, path, append(data, '\n'))
 }

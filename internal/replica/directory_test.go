@@ -25,7 +25,7 @@ func TestDirectoryOfVersion1IsUpgradedDurably(t *testing.T) {
 	filesystem, err := openDirectoryWithIdentity(t, `{"format_version":1,"cluster":"main","shard":1,"node":"s1r1","disk_id":"7"}`)
 	require.NoError(t, err)
 	var actual identity
-	require.NoError(t, readJSON(filesystem.CrashClone(vfs.CrashCloneCfg{}), "/data/"+identityFile, &actual))
+	require.NoError(t, durable.ReadJSON(filesystem.CrashClone(vfs.CrashCloneCfg{}), "/data/"+identityFile, &actual))
 	if expected := (identity{FormatVersion: 4, Cluster: "main", Shard: 1, Node: "s1r1", DiskID: 7}); actual != expected {
 		t.Fatalf("identity after a crash: %#v, expected %#v", actual, expected)
 	}

@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -64,7 +65,7 @@ func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.
 			prefix, fileName, _ := strings.Cut(name, "_")
 			// A second file of one name has a timestamp.
 			switch source, isPart := inventory.ParseFileName(strings.TrimRight(fileName, ".0123456789")); {
-			case !isPart || prefix == reasonSalvageBroken:
+			case !isPart || prefix == recovery.ReasonSalvageBroken:
 			case prefix == reasonBroken:
 				err = errors.Join(err, g.recoverBrokenFile(ctx, g.files.getPath(directory, name), source, requestedRanges, planned))
 			default:
@@ -98,7 +99,7 @@ func (g *group) recoverBrokenFile(ctx context.Context, path string, file invento
 		return nil
 	}
 	err := g.files.createHandle(path, file).Verify(ctx, nil)
-	if isDamagedContent(err) {
+	if part.IsDamagedContent(err) {
 		g.damagedPaths.Store(path, nil)
 	}
 	if err != nil {
@@ -124,7 +125,7 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 			if planned != nil {
 				state = planned.state
 			}
-			kept[insert] = extraction.AddInsert(state, writes, getBlock(insert).BlockIdentity, insert.RowCount, insert.AttemptIDSum)
+			kept[insert] = extraction.AddInsert(state, writes, recovery.GetBlock(insert).BlockIdentity, insert.RowCount, insert.AttemptIDSum)
 		})
 		return err
 	})

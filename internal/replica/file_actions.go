@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -34,10 +35,10 @@ func (g *group) performFileActions(actions inventory.Actions) error {
 		s.logFailure("detach a part", s.detach(s.getPartPath(file.FileName()), file.FileName(), reasonUnexpected))
 	}
 	for _, name := range actions.Incomplete {
-		s.logFailure("detach a part", s.detach(s.getPartPath(name), name, reasonIncomplete))
+		s.logFailure("detach a part", s.detach(s.getPartPath(name), name, recovery.ReasonIncomplete))
 	}
 	for _, name := range actions.Unlogged {
-		s.logFailure("detach a part", s.detach(s.getPartPath(name), name, reasonUnlogged))
+		s.logFailure("detach a part", s.detach(s.getPartPath(name), name, recovery.ReasonUnlogged))
 	}
 	s.retireFiles(actions.Remove)
 	return nil
@@ -178,4 +179,19 @@ func (h *Host) Restart(ctx context.Context, tableUUID string) error {
 			}
 		}
 	})
+}
+
+// moveToSalvage durably moves the files of an abandoned branch.
+func (s *fileSet) moveToSalvage(names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	for _, name := range names {
+		s.closeHandle(name)
+		if err := s.fs.Rename(s.getPartPath(name), s.getPath(salvageDirectory, recovery.SalvagePrefix+name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("salvage a part: %w", err)
+		}
+	}
+	s.logger.Warn("salvaging parts that the adopted history lacks", "count", len(names))
+	return errors.Join(durable.SyncDirectory(s.fs, s.getPath(salvageDirectory)), s.syncParts())
 }

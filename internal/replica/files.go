@@ -21,24 +21,14 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // The reasons for which a file is moved to the detached directory. Each is the prefix of the file's name there.
 const (
-	reasonBroken        = "broken"
-	reasonUnexpected    = "unexpected"
-	reasonDropped       = "salvage-dropped"
-	reasonExpired       = "salvage-expired"
-	reasonConflict      = "salvage-conflict"
-	reasonSchema        = "salvage-schema"
-	reasonEqual         = "salvage-equal"
-	reasonRetried       = "salvage-retried"
-	reasonUnsaved       = "salvage-unsaved"
-	reasonSalvageBroken = "salvage-broken"
-	reasonUnlogged      = "salvage-unlogged"
-	reasonUndated       = "salvage-undated"
-	reasonIncomplete    = "salvage-incomplete"
+	reasonBroken     = "broken"
+	reasonUnexpected = "unexpected"
 )
 
 // fileSet is a group's directories and open parts. It is safe for concurrent use.
@@ -100,7 +90,7 @@ func openFileSet(h *Host, logger *slog.Logger, tableUUID string, disk *replicati
 	disk.IncompleteTickets, ticketError = s.listIncompleteTickets(disk.Staged)
 	salvaged, listError := s.fs.List(s.getPath(salvageDirectory))
 	for _, name := range salvaged {
-		disk.SalvageNames = append(disk.SalvageNames, strings.TrimPrefix(name, salvagePrefix))
+		disk.SalvageNames = append(disk.SalvageNames, strings.TrimPrefix(name, recovery.SalvagePrefix))
 	}
 	return s, errors.Join(err, stagedError, ticketError, listError)
 }
@@ -127,12 +117,6 @@ func (s *fileSet) recoverStagedFiles(files []inventory.StagedFile) (wholeFiles [
 	return wholeFiles, err
 }
 
-// isDamagedContent reports whether err is about the bytes of a part. A failed read says nothing about those.
-func isDamagedContent(err error) bool {
-	_, isSystemError := errors.AsType[syscall.Errno](err)
-	return errors.Is(err, part.ErrCorrupt) && !isSystemError
-}
-
 // recoverStaged verifies a staged file, and makes it durable if it is whole.
 func (s *fileSet) recoverStaged(staged inventory.StagedFile) (isWhole bool, err error) {
 	path := s.getPartPath(staged.FileName())
@@ -144,7 +128,7 @@ func (s *fileSet) recoverStaged(staged inventory.StagedFile) (isWhole bool, err 
 	if err == nil {
 		err = verifyPart(file, info.Size(), staged.RowCount, staged.AttemptIDSum)
 	}
-	if isDamagedContent(err) {
+	if part.IsDamagedContent(err) {
 		s.logger.Warn("a staged part is incomplete or damaged", "path", path, "error", err)
 		return false, file.Close()
 	}

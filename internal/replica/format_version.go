@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 )
 
 // formatState holds the cluster format version of a node.
@@ -48,7 +49,7 @@ func (h *Host) storeFormatVersion() error {
 	if updated == h.format.stored {
 		return nil
 	}
-	if err := writeJSON(h.config.FS, h.getPath(identityFile), updated); err != nil {
+	if err := durable.WriteJSON(h.config.FS, h.getPath(identityFile), updated); err != nil {
 		return err
 	}
 	h.format.stored = updated

@@ -17,17 +17,20 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/journal"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 )
 
 var errStopped = errcode.New(errcode.TableIsReadOnly, "the replica has stopped")
 
 // group is this node's replica of one group.
 type group struct {
-	host    *Host
-	id      manifest.GroupID
-	logger  *slog.Logger
-	journal *journal.Group
-	tasks   *taskGroup
+	host     *Host
+	id       manifest.GroupID
+	logger   *slog.Logger
+	journal  *journal.Group
+	tasks    *taskGroup
+	salvager *recovery.Salvager
+	backups  *recovery.Backups
 
 	inboxMutex sync.Mutex
 	inbox      []func()
@@ -60,11 +63,7 @@ type group struct {
 	lastRestore       *epochRestore
 	activities        activities
 	repairBackoff     repairBackoff
-	salvageError      error // Of the last attempt.
-	isSalvaging       bool
 	isProbingReplicas bool
-	stopSalvageCopies context.CancelFunc      // Of the last salvage, or nil.
-	deferredFiles     map[string]deferredFile // By name in the salvage directory.
 	preloadedIndex    uint64
 	blockSenders      []*blockSender // Those that follow the applied records.
 
@@ -96,16 +95,14 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	if g.files, err = openFileSet(h, g.logger, tableUUID, &disk); err != nil {
 		return nil, err
 	}
-	g.deferredFiles = map[string]deferredFile{}
-	for _, formerName := range disk.SalvageNames {
-		g.recordUnopenedFile(formerName, 0)
-	}
 	g.machine = replication.New(replication.Config{
 		Replica: h.node.Replica, Names: h.names, Process: h.process, DiskID: h.diskID,
 		PreferredLeader: g.id.GetPreferredLeader(),
 		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal, Random: rand.Uint64,
 		FormatVersion: h.GetFormatVersion,
 	}, disk, h.readClock())
+	recoveryConfig := createRecoveryConfig(g)
+	g.salvager, g.backups = recovery.NewSalvager(recoveryConfig, disk.SalvageNames), recovery.NewBackups(recoveryConfig)
 	journaled := g.machine.GetVoteReport().Last
 	g.processEvents(nil)
 	g.enqueueEvent(g.tick)
@@ -277,9 +274,7 @@ func (g *group) observeState() {
 	for fetch := g.machine.StartFetch(); fetch != nil; fetch = g.machine.StartFetch() {
 		g.startFetch(fetch)
 	}
-	if table := g.machine.GetSalvageTable(); table != nil && !g.isSalvaging && g.table != nil {
-		g.startSalvage(table, status.SalvageCount)
-	}
+	g.salvager.ObserveState()
 	if g.machine.NeedsStorageProbes() && !g.isProbingReplicas {
 		g.startReplicaProbe()
 	}

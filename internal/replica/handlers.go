@@ -6,6 +6,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -24,7 +25,7 @@ func (h *Host) registerHandlers() {
 	handleGroupStream(h, shard.UnstageMethod, func(r *shard.StageRequest) string { return r.Table }, (*group).handleUnstage)
 	handleGroupStream(h, shard.ProbeMethod, func(table *string) string { return *table }, (*group).handleProbe)
 	handleGroupStream(h, fetchMethod, func(r *fetchRequest) string { return r.Table }, (*group).handleFetch)
-	handleGroupStream(h, salvageCopyMethod, func(r *salvageCopyRequest) string { return r.Table }, (*group).handleSalvageCopy)
+	handleGroupStream(h, recovery.CopyMethod, func(r *recovery.CopyRequest) string { return r.Table }, handleSalvageCopy)
 	handleGroupStream(h, snapshotMethod, func(r *snapshotRequest) string { return r.Table }, (*group).handleSnapshot)
 	handleGroupStream(h, blockWritesMethod, func(r *blockWritesRequest) string { return r.Table }, (*group).handleBlockWrites)
 	handleGroupStream(h, evidenceMethod, func(r *evidenceRequest) string { return r.Table }, (*group).handleEvidence)

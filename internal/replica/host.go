@@ -108,8 +108,6 @@ type Host struct {
 	budget   *diskBudget
 	merges   mergeScheduler
 	restores restoreLog
-	// backupLocks has the directory of each backup that a statement uses.
-	backupLocks pathLocks
 	// The slots have one element for each background sync of a received file.
 	stageSyncSlots, fetchSyncSlots chan struct{}
 

@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -79,7 +80,7 @@ func (g *group) indexFiles(ctx context.Context, request *replication.IndexReques
 		clocks := order.ComputeClocks(file, column.MapSlice(inserts, getTiming), now)
 		var writes []manifest.BlockWrite
 		for offset, insert := range inserts {
-			write := request.GetBlockWrite(file, getBlock(insert))
+			write := request.GetBlockWrite(file, recovery.GetBlock(insert))
 			write.Clock = clocks[offset]
 			writes = manifest.AppendBlockWrite(writes, write)
 		}

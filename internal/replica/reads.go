@@ -147,7 +147,7 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 	}
 	var pendingRows []part.PendingRows
 	if err == nil && !isStale {
-		pendingRows, err = g.checkDeferredFiles(options.AllowPendingRows)
+		pendingRows, err = g.salvager.CheckDeferredFiles(options.AllowPendingRows)
 	}
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
@@ -39,7 +40,7 @@ type restoreLog struct {
 }
 
 func (l *restoreLog) load(config Config) {
-	if err := readJSON(config.FS, config.FS.PathJoin(config.DataDirectory, restoresFile), &l.reports); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := durable.ReadJSON(config.FS, config.FS.PathJoin(config.DataDirectory, restoresFile), &l.reports); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Warn("the reports of earlier restores are unreadable", "error", err)
 	}
 }
@@ -57,7 +58,7 @@ func (h *Host) SaveRestore(report shard.RestoreReport) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.reports = append(l.reports[max(len(l.reports)-maxKeptRestores+1, 0):], report)
-	if err := writeJSON(h.config.FS, h.getPath(restoresFile), l.reports); err != nil {
+	if err := durable.WriteJSON(h.config.FS, h.getPath(restoresFile), l.reports); err != nil {
 		h.config.Logger.Warn("the report of a restore was not saved", "error", err)
 	}
 }

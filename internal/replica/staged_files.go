@@ -19,7 +19,9 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // A history from part files replays staged files, because they can hold saved rows. This file excludes those that cannot:
@@ -135,7 +137,7 @@ func (s *fileSet) findDurableTickets() (map[manifest.Ticket]bool, error) {
 			return nil, err
 		}
 		for _, name := range names {
-			if staged, isStaged := inventory.ParseStagedFileName(strings.TrimPrefix(name, salvagePrefix)); isStaged {
+			if staged, isStaged := inventory.ParseStagedFileName(strings.TrimPrefix(name, recovery.SalvagePrefix)); isStaged {
 				tickets[staged.Ticket] = true
 			}
 		}
@@ -148,7 +150,7 @@ func (s *fileSet) findDurableTickets() (map[manifest.Ticket]bool, error) {
 func (s *fileSet) listIncompleteTickets(files []inventory.StagedFile) ([]manifest.Ticket, error) {
 	tickets := slices.Collect(maps.Keys(s.incompleteTickets))
 	for _, staged := range files {
-		precedesMarkers, err := backupDirectory{s.fs, s.getPath(partsDirectory)}.isVersion1Or2(s.getPartPath(staged.FileName()))
+		precedesMarkers, err := part.IsFileVersion1Or2(s.fs, s.getPartPath(staged.FileName()))
 		if err != nil {
 			return nil, err
 		}

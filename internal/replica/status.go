@@ -15,6 +15,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -61,7 +62,7 @@ func (h *Host) GetStatus(ctx context.Context, request shard.StatusRequest) []sha
 		}
 		var status shard.GroupStatus
 		g.runLocked(func() { status = g.getStatus(request) })
-		status.UnresolvedSalvageCount = g.files.countUnresolvedFiles()
+		status.UnresolvedSalvageCount = g.salvager.CountUnresolvedFiles()
 		if request.WithRegistryDigest {
 			var err error
 			if status.RegistryDigest, err = g.readRegistryDigest(ctx); err != nil {
@@ -90,8 +91,8 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 	if err := h.config.PartCache.CheckReads(); err != nil {
 		status.PartReadError = err.Error()
 	}
-	if g.salvageError != nil {
-		status.SalvageError = g.salvageError.Error()
+	if err := g.salvager.GetError(); err != nil {
+		status.SalvageError = err.Error()
 	}
 	if !machine.IsInSync {
 		status.Delay = time.Since(g.inSyncAt)
@@ -218,7 +219,7 @@ func (h *Host) ListDetachedParts(tableUUID string) []DetachedPart {
 			path := g.files.getPath(directory, name)
 			reason, fileName, _ := strings.Cut(name, "_")
 			if directory == salvageDirectory {
-				reason = reasonPending
+				reason = recovery.ReasonPending
 			}
 			partitionID, _, _ := strings.Cut(fileName, "_")
 			partName, _, _ := strings.Cut(name, ".")

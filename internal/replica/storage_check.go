@@ -16,6 +16,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 const (
@@ -66,7 +67,7 @@ func (g *group) recordStageResult(sizeBytes uint64, err error) {
 	if _, isInterrupted := errors.AsType[interruptedError](err); err == nil {
 		g.stageFailure.Store(nil)
 		g.host.storageProbe.spillError.Store(nil)
-	} else if !isInterrupted && !isDamagedContent(err) {
+	} else if !isInterrupted && !part.IsDamagedContent(err) {
 		g.stageFailure.Store(&stageFailure{sizeBytes: sizeBytes, cause: err})
 	}
 }

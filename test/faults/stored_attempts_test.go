@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 	"lodestone.example/lodestone.git/internal/sql/layout"
 )
@@ -33,8 +34,8 @@ func (c storedAttemptCase) checkLoad(t *testing.T) {
 			return layout.Compile(&partitioned)
 		}
 	}
-	createRequest := func(partitionID string) replica.BackupRequest {
-		return replica.BackupRequest{
+	createRequest := func(partitionID string) recovery.BackupRequest {
+		return recovery.BackupRequest{
 			TableUUID: shardtest.Table.UUID, TableVersion: s.Catalog.Load().Version, Name: "first", PartitionID: partitionID, AllowsNewerRows: true,
 			CheckStatement: func(context.Context) error { return nil },
 			GetExpiredRows: func(manifest.GroupID) *manifest.ExpiredRows { return nil },

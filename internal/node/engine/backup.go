@@ -10,8 +10,8 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
-	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
@@ -30,7 +30,7 @@ type backupCheck struct {
 	PartitionIDs []string
 }
 
-var checkBackupStatementMethod = peer.NewMethod[backupCheck, []replica.PartitionWrite]("engine.checkBackupStatement")
+var checkBackupStatementMethod = peer.NewMethod[backupCheck, []recovery.PartitionWrite]("engine.checkBackupStatement")
 
 // runBackupCommand runs FREEZE, UNFREEZE or ATTACH BACKUP.
 func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTable) error {
@@ -62,7 +62,7 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 		request.BackupName = time.Now().UTC().Format("20060102T150405.000000")
 	}
 	written := writtenPartitions{engine: x.Engine, table: table, shards: map[string][]shardWrite{}}
-	x.backupStatements.Store(request.Statement, func(check *backupCheck) ([]replica.PartitionWrite, error) {
+	x.backupStatements.Store(request.Statement, func(check *backupCheck) ([]recovery.PartitionWrite, error) {
 		timer.Reset(timeout)
 		writes, err := written.selectOutsideShard(ctx, check.Shard, check.PartitionIDs)
 		return writes, cmp.Or(err, ctx.Err(), clientconn.Check(ctx))
@@ -71,8 +71,8 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 	return x.maintain(ctx, table, statement.Cluster != "", request)
 }
 
-func (e *Engine) createBackupRequest(request *maintenanceRequest) replica.BackupRequest {
-	sendCheck := func(ctx context.Context, partitionIDs []string) ([]replica.PartitionWrite, error) {
+func (e *Engine) createBackupRequest(request *maintenanceRequest) recovery.BackupRequest {
+	sendCheck := func(ctx context.Context, partitionIDs []string) ([]recovery.PartitionWrite, error) {
 		check := backupCheck{Statement: request.Statement, Shard: e.node.Shard, PartitionIDs: partitionIDs}
 		writes, err := checkBackupStatementMethod.Call(ctx, e.config.PeerClient, request.Statement.NodeName, &check)
 		if err != nil {
@@ -80,7 +80,7 @@ func (e *Engine) createBackupRequest(request *maintenanceRequest) replica.Backup
 		}
 		return *writes, nil
 	}
-	return replica.BackupRequest{
+	return recovery.BackupRequest{
 		TableUUID: request.TableUUID, TableVersion: request.TableVersion, Name: request.BackupName, PartitionID: request.PartitionID,
 		AllowsNewerRows: request.AllowsNewerRows,
 		CheckStatement: func(ctx context.Context) error {
@@ -98,11 +98,11 @@ func (e *Engine) createBackupRequest(request *maintenanceRequest) replica.Backup
 }
 
 // handleCheckBackupStatement succeeds only while the client of the statement waits for it.
-func (e *Engine) handleCheckBackupStatement(_ context.Context, check *backupCheck) (*[]replica.PartitionWrite, error) {
+func (e *Engine) handleCheckBackupStatement(_ context.Context, check *backupCheck) (*[]recovery.PartitionWrite, error) {
 	answerCheck, isRunning := e.backupStatements.Load(check.Statement)
 	if !isRunning {
 		return nil, errcode.New(errcode.QueryWasCancelled, "the statement has ended on node %s", e.node.Name)
 	}
-	writes, err := answerCheck.(func(*backupCheck) ([]replica.PartitionWrite, error))(check)
+	writes, err := answerCheck.(func(*backupCheck) ([]recovery.PartitionWrite, error))(check)
 	return &writes, err
 }

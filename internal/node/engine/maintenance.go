@@ -17,7 +17,7 @@ import (
 type maintenanceRequest struct {
 	Action    string // A sql.SystemKind or a sql.AlterKind.
 	TableUUID string
-	// The other fields are those of a replica.BackupRequest.
+	// The other fields are those of a recovery.BackupRequest.
 	TableVersion    uint64
 	PartitionID     string
 	BackupName      string

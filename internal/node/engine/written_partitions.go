@@ -7,8 +7,8 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
-	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
 )
 
 // writtenRequest holds the arguments of replica.Host.SelectWrittenPartitions.
@@ -18,9 +18,9 @@ type writtenRequest struct {
 	PartitionIDs []string
 }
 
-var selectWrittenMethod = peer.NewMethod[writtenRequest, []replica.PartitionWrite]("engine.selectWrittenPartitions")
+var selectWrittenMethod = peer.NewMethod[writtenRequest, []recovery.PartitionWrite]("engine.selectWrittenPartitions")
 
-func (e *Engine) handleSelectWritten(ctx context.Context, request *writtenRequest) (*[]replica.PartitionWrite, error) {
+func (e *Engine) handleSelectWritten(ctx context.Context, request *writtenRequest) (*[]recovery.PartitionWrite, error) {
 	writes, err := e.config.Host.SelectWrittenPartitions(ctx, request.TableUUID, request.TableVersion, request.PartitionIDs)
 	return &writes, err
 }
@@ -36,12 +36,12 @@ type writtenPartitions struct {
 }
 
 type shardWrite struct {
-	replica.PartitionWrite
+	recovery.PartitionWrite
 	shard int
 }
 
 // selectOutsideShard describes the rows of partitionIDs in the shards other than shard.
-func (w *writtenPartitions) selectOutsideShard(ctx context.Context, shard int, partitionIDs []string) ([]replica.PartitionWrite, error) {
+func (w *writtenPartitions) selectOutsideShard(ctx context.Context, shard int, partitionIDs []string) ([]recovery.PartitionWrite, error) {
 	if len(partitionIDs) == 0 || w.table.ShardCount == 1 {
 		return nil, nil
 	}
@@ -52,7 +52,7 @@ func (w *writtenPartitions) selectOutsideShard(ctx context.Context, shard int, p
 	defer w.mutex.Unlock()
 	unknownIDs := slices.DeleteFunc(slices.Clone(partitionIDs), func(id string) bool { return w.shards[id] != nil })
 	if len(unknownIDs) > 0 {
-		writesByShard := make([][]replica.PartitionWrite, w.table.ShardCount+1)
+		writesByShard := make([][]recovery.PartitionWrite, w.table.ShardCount+1)
 		if err := runForEach(listGroups(w.table), tableShard.String, func(group tableShard) (err error) {
 			writesByShard[group.shard], err = w.selectInShard(ctx, group.shard, unknownIDs)
 			return err
@@ -68,7 +68,7 @@ func (w *writtenPartitions) selectOutsideShard(ctx context.Context, shard int, p
 			}
 		}
 	}
-	var writes []replica.PartitionWrite
+	var writes []recovery.PartitionWrite
 	for _, id := range partitionIDs {
 		for _, write := range w.shards[id] {
 			if write.shard != shard {
@@ -80,11 +80,11 @@ func (w *writtenPartitions) selectOutsideShard(ctx context.Context, shard int, p
 }
 
 // selectInShard returns the first answer of a replica of shard.
-func (w *writtenPartitions) selectInShard(ctx context.Context, shard int, partitionIDs []string) ([]replica.PartitionWrite, error) {
+func (w *writtenPartitions) selectInShard(ctx context.Context, shard int, partitionIDs []string) ([]recovery.PartitionWrite, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replicas := w.engine.config.Topology.GetReplicas(shard)
-	answers := make([]*[]replica.PartitionWrite, len(replicas))
+	answers := make([]*[]recovery.PartitionWrite, len(replicas))
 	errs := wait.RunAll(len(replicas), len(replicas), func(index int) (err error) {
 		request := writtenRequest{TableUUID: w.table.UUID, TableVersion: w.table.Version, PartitionIDs: partitionIDs}
 		if answers[index], err = selectWrittenMethod.Call(ctx, w.engine.config.PeerClient, replicas[index].Name, &request); err == nil {

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"cmp"
@@ -18,7 +18,7 @@ import (
 
 // excludeRetriedInserts removes from the scans of files each insert from before a change of the columns whose retry is saved
 // where the replay would miss it: in another shard, or under other IDs. It returns the files that have such an insert.
-func (g *group) excludeRetriedInserts(ctx context.Context, table *schema.Table, files []*replay.File) (map[*replay.File]bool, error) {
+func (g *Salvager) excludeRetriedInserts(ctx context.Context, table *schema.Table, files []*replay.File) (map[*replay.File]bool, error) {
 	hasExcludedInsert := map[*replay.File]bool{}
 	if files == nil || !canMissRetry(table) {
 		return hasExcludedInsert, nil
@@ -34,12 +34,12 @@ func (g *group) excludeRetriedInserts(ctx context.Context, table *schema.Table, 
 		for _, lookup := range matches {
 			for _, insert := range insertsByLookup[lookup] {
 				var existing []manifest.Range
-				if g.runLocked(func() { existing, err = g.findExistingRows(insert) }); err != nil {
+				if g.Group.RunLocked(func() { existing, err = g.findExistingRows(insert) }); err != nil {
 					return err
 				}
 				if existing == nil {
 					isExcluded[insert.Block], hasExcludedInsert[insert.file] = true, true
-					g.logger.Warn("the table has an insert with the input of a salvaged one", "path", insert.file.Name,
+					g.Logger.Warn("the table has an insert with the input of a salvaged one", "path", insert.file.Name,
 						"block_id", fmt.Sprintf("%x", insert.Block.ID[:]), "rows", insert.RowCount)
 				}
 			}
@@ -97,7 +97,7 @@ func listRetryLookups(table *schema.Table, block manifest.Block, insertVersion u
 
 // checkNotRetried repeats the lookups of excludeRetriedInserts under the ticket of batch, which excludes later retries.
 // It fails if one was saved in between. The next attempt of the salvage leaves that insert out.
-func (g *group) checkNotRetried(ctx context.Context, table *schema.Table, batch replay.Batch, selections []shard.Selection) error {
+func (g *Salvager) checkNotRetried(ctx context.Context, table *schema.Table, batch replay.Batch, selections []shard.Selection) error {
 	isRequested := map[retryLookup]bool{}
 	for _, selection := range selections {
 		block := batch.Blocks[selection.Block]
@@ -115,9 +115,9 @@ func (g *group) checkNotRetried(ctx context.Context, table *schema.Table, batch 
 }
 
 // findRetries returns those of the distinct lookups of which a shard has rows, of any age.
-func (g *group) findRetries(ctx context.Context, table *schema.Table, lookups []retryLookup) (matches []retryLookup, err error) {
+func (g *Salvager) findRetries(ctx context.Context, table *schema.Table, lookups []retryLookup) (matches []retryLookup, err error) {
 	for shardNumber := 1; shardNumber <= table.ShardCount; shardNumber++ {
-		isSkipped := func(lookup retryLookup) bool { return shardNumber == g.id.Shard && !lookup.includesOwnShard }
+		isSkipped := func(lookup retryLookup) bool { return shardNumber == g.ID.Shard && !lookup.includesOwnShard }
 		for chunk := range slices.Chunk(slices.DeleteFunc(slices.Clone(lookups), isSkipped), shard.MaxBlockCount) {
 			found, err := g.findIDsInShard(ctx, table, shardNumber, chunk)
 			if err != nil {
@@ -130,7 +130,7 @@ func (g *group) findRetries(ctx context.Context, table *schema.Table, lookups []
 }
 
 // findIDsInShard commits an entry without rows, so that a deposed leader cannot answer.
-func (g *group) findIDsInShard(ctx context.Context, table *schema.Table, shardNumber int, lookups []retryLookup) (matches []retryLookup, err error) {
+func (g *Salvager) findIDsInShard(ctx context.Context, table *schema.Table, shardNumber int, lookups []retryLookup) (matches []retryLookup, err error) {
 	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
 	defer cancel()
 	blocks := make([]shard.Block, len(lookups))
@@ -138,7 +138,7 @@ func (g *group) findIDsInShard(ctx context.Context, table *schema.Table, shardNu
 		blocks[index] = shard.Block{ID: lookup.blockID, TokenID: lookup.tokenID, Window: manifest.Window{Seconds: math.MaxUint32}}
 		blocks[index].Generation = uint32(index) // Equal IDs and generations would share one verdict. With a Window, the leader ignores it.
 	}
-	outcomes := g.host.config.Shards.Insert(ctx, shard.InsertRequest{
+	outcomes := g.Shards.Insert(ctx, shard.InsertRequest{
 		Table: table, Shard: shardNumber, Role: replication.SalvageLookup, Blocks: blocks,
 		Build: func(context.Context, []shard.Selection) ([]shard.Part, func(), error) { return nil, nil, nil },
 	})

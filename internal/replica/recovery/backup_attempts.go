@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 
 // checkSkippedInserts follows the replay of a backup's files. It fails if the replay has skipped an insert without a token and an
 // origin ID because the group has another attempt, unless that attempt is known to be a retry.
-func (g *group) checkSkippedInserts(ctx context.Context, files []*replay.File) error {
+func (g *Backups) checkSkippedInserts(ctx context.Context, files []*replay.File) error {
 	lacksOrigin := func(block manifest.Block) bool { return block.Keys.OriginID == 0 && block.HasContentID() }
 	for range 2 { // The first pass also reports loaded rows that expire between their lookup and the read of their attempt IDs.
 		hasEqualInsert, err := g.findOtherAttempts(ctx, files, lacksOrigin, g.findAmbiguousRows)
@@ -28,18 +28,18 @@ func (g *group) checkSkippedInserts(ctx context.Context, files []*replay.File) e
 }
 
 // findAmbiguousRows returns the rows that make insert a duplicate, unless the index shows that they are its own. It runs under the mutex.
-func (g *group) findAmbiguousRows(insert equalInsert) ([]manifest.Range, error) {
+func (g *Backups) findAmbiguousRows(insert equalInsert) ([]manifest.Range, error) {
 	indexed, err := g.findBlockWrites(insert.Block)
 	if err != nil {
 		return nil, err
 	}
-	source, _ := parseBackupFileName(g.files.fs.PathBase(insert.file.Name))
-	return g.machine.Manifest().ListAmbiguousRows(insert.Block, source.GetRange(), source.Epoch, indexed), nil
+	source, _ := parseBackupFileName(g.FS.PathBase(insert.file.Name))
+	return g.Machine.Manifest().ListAmbiguousRows(insert.Block, source.GetRange(), source.Epoch, indexed), nil
 }
 
 // findMixedBlocks returns the indexes of the blocks whose selections would complete another attempt, if neither attempt has
 // recorded its assignment of rows to partitions, and a default can have changed that assignment.
-func (g *group) findMixedBlocks(ctx context.Context, batch replay.Batch, selections []shard.Selection) (map[int]bool, error) {
+func (g *groupClient) findMixedBlocks(ctx context.Context, batch replay.Batch, selections []shard.Selection) (map[int]bool, error) {
 	table, layout := g.getTable()
 	canKeyVary := table == nil || layout.CanPartitionKeyVary(slices.Repeat([]bool{true}, len(table.Columns)))
 	var shares []equalInsert
@@ -67,10 +67,10 @@ func hasKnownAssignment(identity manifest.BlockIdentity) bool {
 }
 
 // findRowsOfUnknownAssignment is a rowFinder for the partition of insert that ignores records with a known assignment.
-func (g *group) findRowsOfUnknownAssignment(insert equalInsert) (ranges []manifest.Range, err error) {
+func (g *groupClient) findRowsOfUnknownAssignment(insert equalInsert) (ranges []manifest.Range, err error) {
 	indexed, err := g.findBlockWrites(insert.Block)
 	indexed = slices.DeleteFunc(indexed, func(write manifest.BlockWrite) bool { return hasKnownAssignment(write.BlockIdentity) })
-	_, existing := g.machine.Manifest().Deduplicate(insert.Block, indexed, nil)
+	_, existing := g.Machine.Manifest().Deduplicate(insert.Block, indexed, nil)
 	for _, rows := range existing {
 		if rows.Partition == insert.file.Partition {
 			ranges = append(ranges, rows)

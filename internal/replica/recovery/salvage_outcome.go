@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"context"
@@ -17,10 +17,11 @@ import (
 const equalRowsTimeout = 30 * time.Second
 
 // unresolvedReasons mark the files in the detached directory that can hold saved rows which the table lacks.
-var unresolvedReasons = []string{reasonConflict, reasonEqual, reasonSchema, reasonSalvageBroken, reasonUnlogged, reasonUndated, reasonExpired, reasonRetried}
+var unresolvedReasons = []string{reasonConflict, reasonEqual, reasonSchema, ReasonSalvageBroken, ReasonUnlogged, reasonUndated, reasonExpired, reasonRetried}
 
-func (s *fileSet) countUnresolvedFiles() (fileCount int) {
-	for _, name := range s.listDirectory(detachedDirectory) {
+// CountUnresolvedFiles returns the number of detached files that can hold saved rows which the table lacks.
+func (g *Salvager) CountUnresolvedFiles() (fileCount int) {
+	for _, name := range g.listDirectory(g.DetachedDirectory) {
 		if reason, _, _ := strings.Cut(name, "_"); slices.Contains(unresolvedReasons, reason) {
 			fileCount++
 		}
@@ -30,8 +31,8 @@ func (s *fileSet) countUnresolvedFiles() (fileCount int) {
 
 // judgeSalvagedFile returns the visibility of the rows of file, and the reason for which dropped ones are set aside.
 // Format version 1 has discarded old operations. The manifest knows their effect on a file that it has voided.
-func (g *group) judgeSalvagedFile(file *replay.File, name string, table *manifest.Table) (visibility manifest.Visibility, reason string) {
-	source, _ := inventory.ParseFileName(strings.TrimPrefix(name, salvagePrefix))
+func (g *Salvager) judgeSalvagedFile(file *replay.File, name string, table *manifest.Table) (visibility manifest.Visibility, reason string) {
+	source, _ := inventory.ParseFileName(strings.TrimPrefix(name, SalvagePrefix))
 	hasAllOperations := file.GetVersion() >= table.OperationsAfter
 	if table.ExpiredRows.Contains(source.GetRange(), source.Epoch) && (!hasAllOperations || file.GetVisibility(table) != manifest.Dropped) {
 		return manifest.Dropped, reasonExpired // A backup or a repeat can have returned the rows in entries that are lost.
@@ -40,8 +41,8 @@ func (g *group) judgeSalvagedFile(file *replay.File, name string, table *manifes
 		return file.GetVisibility(table), reasonDropped
 	}
 	visibility, reason = manifest.Dropped, reasonUndated
-	g.runLocked(func() {
-		state := g.machine.Manifest()
+	g.Group.RunLocked(func() {
+		state := g.Machine.Manifest()
 		partition := state.Partitions[source.Partition]
 		if partition == nil || source.Epoch < state.RebuiltIn || !state.Contains(source.Position()) {
 			return
@@ -72,7 +73,7 @@ type attemptKey struct {
 
 // findEqualInserts returns those of the replayed files that have an insert without a token, of which the group has
 // another attempt. That can be a retry, or an equal insert on the other branch of a fork, and nothing tells which.
-func (g *group) findEqualInserts(ctx context.Context, files []*replay.File) (map[*replay.File]bool, error) {
+func (g *groupClient) findEqualInserts(ctx context.Context, files []*replay.File) (map[*replay.File]bool, error) {
 	return g.findOtherAttempts(ctx, files, manifest.Block.HasContentID, g.findExistingRows)
 }
 
@@ -80,7 +81,7 @@ func (g *group) findEqualInserts(ctx context.Context, files []*replay.File) (map
 type rowFinder func(equalInsert) ([]manifest.Range, error)
 
 // findOtherAttempts returns those of files that have a selected insert for which findRows returns only rows of other attempts.
-func (g *group) findOtherAttempts(ctx context.Context, files []*replay.File, isSelected func(manifest.Block) bool, findRows rowFinder) (map[*replay.File]bool, error) {
+func (g *groupClient) findOtherAttempts(ctx context.Context, files []*replay.File, isSelected func(manifest.Block) bool, findRows rowFinder) (map[*replay.File]bool, error) {
 	var inserts []equalInsert
 	hasEqualInsert := map[*replay.File]bool{}
 	return hasEqualInsert, replay.ScanChunks(files, func(file *replay.File, insert replay.Insert) {
@@ -94,22 +95,22 @@ func (g *group) findOtherAttempts(ctx context.Context, files []*replay.File, isS
 }
 
 // markEqualInserts is findOtherAttempts for one chunk of inserts.
-func (g *group) markEqualInserts(ctx context.Context, inserts []equalInsert, findRows rowFinder, hasEqualInsert map[*replay.File]bool) error {
+func (g *groupClient) markEqualInserts(ctx context.Context, inserts []equalInsert, findRows rowFinder, hasEqualInsert map[*replay.File]bool) error {
 	if len(inserts) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
 	defer cancel()
-	position, err := g.host.config.Shards.ReadCommittedPosition(ctx, g.id)
+	position, err := g.Shards.ReadCommittedPosition(ctx, g.ID)
 	if err != nil {
 		return err
 	}
-	if err := g.waitUntil(ctx, func() bool { return g.machine.IsIndexedThrough(position) }); err != nil {
+	if err := g.Group.WaitUntil(ctx, func() bool { return g.Machine.IsIndexedThrough(position) }); err != nil {
 		return fmt.Errorf("wait for position %s: %w", position, err)
 	}
 	existing := make([][]manifest.Range, len(inserts))
 	for index := 0; index < len(inserts) && err == nil; index++ {
-		g.runLocked(func() { existing[index], err = findRows(inserts[index]) })
+		g.Group.RunLocked(func() { existing[index], err = findRows(inserts[index]) })
 	}
 	if err != nil {
 		return err
@@ -121,7 +122,7 @@ func (g *group) markEqualInserts(ctx context.Context, inserts []equalInsert, fin
 	for index, insert := range inserts {
 		if existing[index] != nil && !hasAttempt[attemptKey{insert.file.Partition, insert.AttemptID}] {
 			hasEqualInsert[insert.file] = true
-			g.logger.Warn("the shard has another insert with the values of a replayed one", "path", insert.file.Name,
+			g.Logger.Warn("the shard has another insert with the values of a replayed one", "path", insert.file.Name,
 				"block_id", fmt.Sprintf("%x", insert.Block.ID[:]), "rows", insert.RowCount)
 		}
 	}
@@ -129,7 +130,7 @@ func (g *group) markEqualInserts(ctx context.Context, inserts []equalInsert, fin
 }
 
 // findExistingRows returns where the group has the block ID of insert, unless its rows have expired. It runs under the mutex.
-func (g *group) findExistingRows(insert equalInsert) ([]manifest.Range, error) {
+func (g *groupClient) findExistingRows(insert equalInsert) ([]manifest.Range, error) {
 	verdict, existing, err := g.deduplicateLocally(insert.Block)
 	if err != nil || slices.Contains(verdict.ExpiredPartitions, insert.file.Partition) {
 		return nil, err
@@ -138,19 +139,19 @@ func (g *group) findExistingRows(insert equalInsert) ([]manifest.Range, error) {
 }
 
 // deduplicateLocally classifies block with this replica's index. It runs under the mutex.
-func (g *group) deduplicateLocally(block manifest.Block) (manifest.Verdict, []manifest.Range, error) {
+func (g *groupClient) deduplicateLocally(block manifest.Block) (manifest.Verdict, []manifest.Range, error) {
 	indexed, err := g.findBlockWrites(block)
 	if err != nil {
 		return manifest.Verdict{}, nil, err
 	}
-	verdict, existing := g.machine.Manifest().Deduplicate(block, indexed, nil)
+	verdict, existing := g.Machine.Manifest().Deduplicate(block, indexed, nil)
 	return verdict, existing, nil
 }
 
 // findBlockWrites returns the records of this replica's index for the IDs of block.
-func (g *group) findBlockWrites(block manifest.Block) (indexed []manifest.BlockWrite, err error) {
+func (g *groupClient) findBlockWrites(block manifest.Block) (indexed []manifest.BlockWrite, err error) {
 	for _, id := range block.ListIDs() {
-		writes, err := g.journal.FindBlockWrites(id)
+		writes, err := g.Blocks.FindBlockWrites(id)
 		if err != nil {
 			return nil, err
 		}
@@ -160,7 +161,7 @@ func (g *group) findBlockWrites(block manifest.Block) (indexed []manifest.BlockW
 }
 
 // readAttemptIDs waits until the replica has the rows of ranges, and returns which attempts of inserts their files have.
-func (g *group) readAttemptIDs(ctx context.Context, inserts []equalInsert, ranges []manifest.Range) (map[attemptKey]bool, error) {
+func (g *groupClient) readAttemptIDs(ctx context.Context, inserts []equalInsert, ranges []manifest.Range) (map[attemptKey]bool, error) {
 	hasAttempt, isRead := map[attemptKey]bool{}, map[inventory.File]bool{}
 	for _, insert := range inserts {
 		hasAttempt[attemptKey{insert.file.Partition, insert.AttemptID}] = false
@@ -168,19 +169,19 @@ func (g *group) readAttemptIDs(ctx context.Context, inserts []equalInsert, range
 	for _, rows := range ranges {
 		var files []inventory.File
 		var handles []*part.File
-		err := g.waitUntil(ctx, func() bool {
-			for missing := range g.machine.Inventory().IterateMissing {
+		err := g.Group.WaitUntil(ctx, func() bool {
+			for missing := range g.Machine.Inventory().IterateMissing {
 				if rows.Overlaps(missing.Partition, missing.Min, missing.Max) {
 					return false
 				}
 			}
-			served, _ := g.machine.Inventory().GetServed(rows.Partition)
+			served, _ := g.Machine.Inventory().GetServed(rows.Partition)
 			for _, file := range served {
 				if rows.Overlaps(file.Partition, file.Min, file.Max) && !isRead[file] {
 					files, isRead[file] = append(files, file), true
 				}
 			}
-			handles = g.files.pin(files)
+			handles = g.Files.Pin(files)
 			return true
 		})
 		for index := 0; index < len(handles) && err == nil; index++ {
@@ -192,7 +193,7 @@ func (g *group) readAttemptIDs(ctx context.Context, inserts []equalInsert, range
 				return nil
 			})
 		}
-		g.files.unpin(files)
+		g.Files.Unpin(files)
 		if err != nil {
 			return nil, fmt.Errorf("read the inserts of partition %s: %w", rows.Partition, err)
 		}

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"context"
@@ -28,18 +28,18 @@ func createProgressReporter(ctx context.Context, request BackupRequest) func(int
 
 // AttachBackup inserts the parts of a backup into this node's shard, under their block IDs. It skips the inserts that
 // the shard has, so it can be repeated.
-func (h *Host) AttachBackup(ctx context.Context, request BackupRequest) error {
-	return h.runOnBackup(ctx, request, func(g *group, directory backupDirectory) error {
-		return g.tasks.run(ctx, func(ctx context.Context) error { return g.loadBackup(ctx, request, directory) })
+func (g *Backups) AttachBackup(ctx context.Context, request BackupRequest) error {
+	return g.runOnBackup(ctx, request, func(directory backupDirectory) error {
+		return g.Group.RunTask(ctx, func(ctx context.Context) error { return g.loadBackup(ctx, request, directory) })
 	})
 }
 
-func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory backupDirectory) error {
+func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directory backupDirectory) error {
 	list, err := directory.readCompleteList()
 	if err != nil {
 		return err
 	}
-	snapshot, err := g.host.openBackupSnapshot(ctx, request)
+	snapshot, err := g.openBackupSnapshot(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -49,8 +49,8 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 	}
 	var r *replayer
 	var table *manifest.Table
-	err = g.waitUntil(ctx, func() bool {
-		r, table = g.createReplayer(), g.machine.GetTable()
+	err = g.Group.WaitUntil(ctx, func() bool {
+		r, table = g.createReplayer(), g.Machine.GetTable()
 		return table != nil && table.Version >= request.TableVersion
 	})
 	if err != nil {
@@ -69,13 +69,13 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 		if files[index], err = r.openFile(ctx, directory.getPath(fileName)); err != nil {
 			return fmt.Errorf("load %s: %w", files[index].Name, err)
 		}
-		if summary, _ := r.handles[files[index]].Summary(); summary.Shard != g.id.Shard {
-			return errcode.New(errcode.BadArguments, "%s belongs to shard %d, and this node to shard %d", files[index].Name, summary.Shard, g.id.Shard)
+		if summary, _ := r.handles[files[index]].Summary(); summary.Shard != g.ID.Shard {
+			return errcode.New(errcode.BadArguments, "%s belongs to shard %d, and this node to shard %d", files[index].Name, summary.Shard, g.ID.Shard)
 		}
 		r.droppedFiles[files[index]] = files[index].GetVisibility(table) == manifest.Dropped || g.hasDropped(fileName)
 		r.unindexedFiles[files[index]] = !g.hasIndexed(fileName)
 		source, _ := parseBackupFileName(fileName)
-		r.expiredVersions[files[index]] = request.GetExpiredRows(g.id).FindVersion(source.GetRange(), source.Epoch)
+		r.expiredVersions[files[index]] = request.GetExpiredRows(g.ID).FindVersion(source.GetRange(), source.Epoch)
 		_, wasDetached[files[index]] = slices.BinarySearch(list.Detached, fileName)
 	}
 	var withheldIDs []string
@@ -89,7 +89,7 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 	snapshot.Release()
 	conflicting, err := r.replayFiles(ctx, files)
 	if err == nil {
-		err = request.RecordLoad(ctx, g.id, slices.Compact(column.MapSlice(files, func(file *replay.File) string { return file.Partition })))
+		err = request.RecordLoad(ctx, g.ID, slices.Compact(column.MapSlice(files, func(file *replay.File) string { return file.Partition })))
 	}
 	if err == nil && conflicting == nil {
 		err = g.checkSkippedInserts(ctx, allFiles)
@@ -113,10 +113,10 @@ func (g *group) loadBackup(ctx context.Context, request BackupRequest, directory
 }
 
 // hasDropped reports whether DDL or the TTL has dropped the part that had fileName.
-func (g *group) hasDropped(fileName string) (isDropped bool) {
+func (g *Backups) hasDropped(fileName string) (isDropped bool) {
 	file, _ := parseBackupFileName(fileName)
-	g.runLocked(func() {
-		if partition := g.machine.Manifest().Partitions[file.Partition]; partition != nil {
+	g.Group.RunLocked(func() {
+		if partition := g.Machine.Manifest().Partitions[file.Partition]; partition != nil {
 			tombstone, found := partition.FindTombstone(file.Min, file.Max)
 			isDropped = found && !tombstone.Voided
 		}
@@ -125,9 +125,9 @@ func (g *group) hasDropped(fileName string) (isDropped bool) {
 }
 
 // hasIndexed reports whether the group's deduplication has known the inserts of the part that had fileName.
-func (g *group) hasIndexed(fileName string) (isIndexed bool) {
+func (g *Backups) hasIndexed(fileName string) (isIndexed bool) {
 	file, _ := parseBackupFileName(fileName)
-	g.runLocked(func() { isIndexed = g.machine.Manifest().HasIndexedHistory(file.Position()) })
+	g.Group.RunLocked(func() { isIndexed = g.Machine.Manifest().HasIndexedHistory(file.Position()) })
 	return isIndexed
 }
 

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"cmp"
@@ -91,10 +91,10 @@ func followsExpiry(insertVersion, expiredVersion uint64) bool {
 }
 
 // isRetried reports whether the rows that the group has under the generation of block were sent within the window of its dropped ones.
-func (g *group) isRetried(block manifest.Block) (isRetried bool, err error) {
+func (g *Backups) isRetried(block manifest.Block) (isRetried bool, err error) {
 	block.IsReloaded = true
 	var existing []manifest.Range
-	g.runLocked(func() { _, existing, err = g.deduplicateLocally(block) })
+	g.Group.RunLocked(func() { _, existing, err = g.deduplicateLocally(block) })
 	return existing != nil, err
 }
 
@@ -112,27 +112,23 @@ type PartitionWrite struct {
 }
 
 // SelectWrittenPartitions describes the rows of this node's shard in each of partitionIDs, up to the first that a client has written.
-func (h *Host) SelectWrittenPartitions(ctx context.Context, tableUUID string, tableVersion uint64, partitionIDs []string) ([]PartitionWrite, error) {
-	g, err := h.getGroup(tableUUID)
-	if err != nil {
-		return nil, err
-	}
-	snapshot, err := h.OpenSnapshot(ctx, tableUUID, getBackupReadOptions(tableVersion))
+func (g *Backups) SelectWrittenPartitions(ctx context.Context, tableVersion uint64, partitionIDs []string) ([]PartitionWrite, error) {
+	snapshot, err := g.Group.OpenSnapshot(ctx, getBackupReadOptions(tableVersion))
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.Release()
 	errWritten, sortedIDs := errors.New("a client has written the insert"), slices.Sorted(slices.Values(partitionIDs))
 	isWritten := map[PartitionWrite]bool{}
-	err = g.tasks.run(ctx, func(ctx context.Context) error {
+	err = g.Group.RunTask(ctx, func(ctx context.Context) error {
 		checkInsert := func(insert part.Insert, partitionID string) error {
-			writes, err := g.journal.FindBlockWrites(insert.BlockID)
+			writes, err := g.Blocks.FindBlockWrites(insert.BlockID)
 			writes = slices.DeleteFunc(writes, func(write manifest.BlockWrite) bool {
 				return write.Generation != insert.Generation || !slices.Contains(write.Partitions, partitionID)
 			})
 			isVoided := false // Rows that return from a void at their own table version are still those of a client.
 			if insert.SourceVersion == 0 {
-				g.runLocked(func() { isVoided = g.machine.Manifest().IsVoidedInsert(getBlock(insert).BlockIdentity, writes) })
+				g.Group.RunLocked(func() { isVoided = g.Machine.Manifest().IsVoidedInsert(GetBlock(insert).BlockIdentity, writes) })
 			}
 			if err == nil && (len(writes) == 0 || isVoided || !slices.MaxFunc(writes, compareWriteIndexes).IsReloaded) {
 				return errWritten

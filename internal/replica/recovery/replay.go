@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"context"
@@ -25,10 +25,7 @@ const progressRecordCount = 1 << 16
 // replayer inserts the rows of part files under their original block IDs, so that those that the group has are skipped.
 // Package replay makes its decisions.
 type replayer struct {
-	shards          *shard.Client
-	shard           int
-	files           *fileSet
-	budget          *diskBudget
+	group           *groupClient
 	table           *schema.Table // Nil if the group has no schema yet.
 	mergeOptions    merge.Options
 	isVersionExact  bool
@@ -40,34 +37,30 @@ type replayer struct {
 	role            replication.ReservationRole
 	// checkSelections, if not nil, can refuse a batch while its ticket is open.
 	checkSelections func(context.Context, *schema.Table, replay.Batch, []shard.Selection) error
-	// findMixedBlocks is the method of the group.
-	findMixedBlocks func(context.Context, replay.Batch, []shard.Selection) (map[int]bool, error)
 }
 
 // createReplayer runs under the mutex.
-func (g *group) createReplayer() *replayer {
+func (g *groupClient) createReplayer() *replayer {
+	table, layout := g.Group.GetTable()
 	return &replayer{
-		shards: g.host.config.Shards, shard: g.id.Shard, files: g.files, budget: g.host.budget, table: g.table,
-		mergeOptions: merge.Options{
-			Table: g.table, Defaults: g.layout, Shard: g.id.Shard, CreateScratchFile: g.createScratchFile, Budget: g.host.merges.memory,
-		},
-		handles: map[*replay.File]*part.File{}, findMixedBlocks: g.findMixedBlocks,
+		group: g, table: table, handles: map[*replay.File]*part.File{},
+		mergeOptions: merge.Options{Table: table, Defaults: layout, Shard: g.ID.Shard, CreateScratchFile: g.Files.CreateScratchFile, Budget: g.MergeBudget},
 	}
 }
 
 func (r *replayer) close() {
 	for _, handle := range r.handles {
-		r.files.logFailure("close a part", handle.Close())
+		r.group.logFailure("close a part", handle.Close())
 	}
 }
 
 // openFile verifies the part at path, and keeps it open until close.
 func (r *replayer) openFile(ctx context.Context, path string) (*replay.File, error) {
-	expected, isBackupPart := parseBackupFileName(r.files.fs.PathBase(path))
+	expected, isBackupPart := parseBackupFileName(r.group.FS.PathBase(path))
 	if !isBackupPart {
-		expected = parseSalvageName(r.files.fs.PathBase(path))
+		expected = parseSalvageName(r.group.FS.PathBase(path))
 	}
-	handle := r.files.createHandle(path, expected)
+	handle := r.group.Files.CreateHandle(path, expected)
 	file, err := r.describeFile(ctx, handle)
 	r.handles[file], file.MaxIndex = handle, expected.Max
 	if err == nil {
@@ -84,7 +77,7 @@ func (r *replayer) openFile(ctx context.Context, path string) (*replay.File, err
 
 // parseSalvageName returns what the name of a salvaged file says about its content, or zero for another name.
 func parseSalvageName(name string) inventory.File {
-	formerName, isSalvaged := strings.CutPrefix(name, salvagePrefix)
+	formerName, isSalvaged := strings.CutPrefix(name, SalvagePrefix)
 	if file, isPart := inventory.ParseFileName(formerName); isPart && isSalvaged {
 		return file
 	}
@@ -106,7 +99,7 @@ func (r *replayer) describeFile(ctx context.Context, handle *part.File) (*replay
 				}
 			}
 			return visit(replay.Insert{
-				Block: getBlock(insert), RowCount: insert.RowCount, TableVersion: insert.TableVersion, AttemptID: insert.AttemptIDSum,
+				Block: GetBlock(insert), RowCount: insert.RowCount, TableVersion: insert.TableVersion, AttemptID: insert.AttemptIDSum,
 				ClockSeconds: uint32(insert.ClockSeconds),
 			})
 		})
@@ -120,7 +113,8 @@ func (r *replayer) reportProgress(ctx context.Context) error {
 	return r.mergeOptions.Throttle(0)
 }
 
-func getBlock(insert part.Insert) manifest.Block {
+// GetBlock returns the identity in an insert record.
+func GetBlock(insert part.Insert) manifest.Block {
 	return manifest.Block{ID: insert.BlockID, BlockIdentity: manifest.BlockIdentity{
 		ContentHash: insert.ContentHash, PartitionCount: insert.PartitionCount, PartitionSetHash: insert.PartitionSetHash,
 		Generation: insert.Generation, HasAlias: insert.HasAlias, HasAssignmentHash: insert.HasAssignmentHash, Keys: insert.Keys,
@@ -170,11 +164,11 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 		}
 	}
 	var isMixed map[int]bool
-	outcomes := r.shards.Insert(ctx, shard.InsertRequest{
-		Table: r.table, Shard: r.shard, Blocks: blocks, IsVersionExact: r.isVersionExact, PartitionIDs: partitionIDs, Role: r.role,
+	outcomes := r.group.Shards.Insert(ctx, shard.InsertRequest{
+		Table: r.table, Shard: r.group.ID.Shard, Blocks: blocks, IsVersionExact: r.isVersionExact, PartitionIDs: partitionIDs, Role: r.role,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			var err error
-			if isMixed, err = r.findMixedBlocks(ctx, batch, selections); err != nil {
+			if isMixed, err = r.group.findMixedBlocks(ctx, batch, selections); err != nil {
 				return nil, nil, err
 			}
 			plans := batch.PlanParts(slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool { return isMixed[selection.Block] }))
@@ -218,14 +212,14 @@ func (r *replayer) buildParts(ctx context.Context, plans []*replay.Part, tableVe
 		}
 	}
 	for _, plan := range plans {
-		path := r.files.createTemporaryPath()
-		output, err := r.files.fs.Create(path, vfs.WriteCategoryUnspecified)
+		path := r.group.Files.CreateTemporaryPath()
+		output, err := r.group.FS.Create(path, vfs.WriteCategoryUnspecified)
 		if err == nil {
 			cleanups = append(cleanups, func() {
-				r.files.logFailure("remove a replayed part", errors.Join(output.Close(), r.files.fs.Remove(path)))
+				r.group.logFailure("remove a replayed part", errors.Join(output.Close(), r.group.FS.Remove(path)))
 			})
 			var built shard.Part
-			built, err = r.buildPart(ctx, budgetedFile{File: output, budget: r.budget}, plan, tableVersion)
+			built, err = r.buildPart(ctx, r.group.Files.LimitWrites(output), plan, tableVersion)
 			parts = append(parts, built)
 		}
 		if err != nil {
@@ -250,7 +244,7 @@ func (r *replayer) buildPart(ctx context.Context, output vfs.File, plan *replay.
 		if insert.Keys.OriginID == 0 {
 			insert.Generation = options.GetGeneration(insert)
 		}
-		return plan.TakeInsert(sourceIndex, getBlock(insert))
+		return plan.TakeInsert(sourceIndex, GetBlock(insert))
 	}
 	summary, err := merge.Run(ctx, output, handles, options)
 	return shard.Part{

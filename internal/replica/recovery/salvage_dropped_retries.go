@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"fmt"
@@ -12,22 +12,22 @@ import (
 
 // excludeDroppedRetries removes from the scans of files each insert whose retry was dropped while the rows of the file were detached.
 // It returns the files that have such an insert. The replica must have applied table.
-func (g *group) excludeDroppedRetries(table *manifest.Table, files []*replay.File) (map[*replay.File]bool, error) {
+func (g *Salvager) excludeDroppedRetries(table *manifest.Table, files []*replay.File) (map[*replay.File]bool, error) {
 	hasDroppedRetry := map[*replay.File]bool{}
 	for _, file := range files {
-		name := g.files.fs.PathBase(file.Name)
+		name := g.FS.PathBase(file.Name)
 		isReplayRequested := strings.HasPrefix(name, reasonRetried) // An operator has moved the file back.
 		if isReplayRequested || !table.IsDetachedAtLastDrop(file.Partition) {
 			continue
 		}
 		source, isExcluded := parseSourcePosition(name), map[manifest.Block]bool{}
 		if err := file.ScanInserts(func(insert replay.Insert) (err error) {
-			g.runLocked(func() {
+			g.Group.RunLocked(func() {
 				var indexed []manifest.BlockWrite
 				indexed, err = g.findBlockWrites(insert.Block)
-				if g.machine.Manifest().HasDroppedRetry(insert.Block, file.Partition, source, indexed) {
+				if g.Machine.Manifest().HasDroppedRetry(insert.Block, file.Partition, source, indexed) {
 					isExcluded[insert.Block], hasDroppedRetry[file] = true, true
-					g.logger.Warn("the retry of a salvaged insert was dropped", "path", file.Name,
+					g.Logger.Warn("the retry of a salvaged insert was dropped", "path", file.Name,
 						"block_id", fmt.Sprintf("%x", insert.Block.ID[:]), "rows", insert.RowCount)
 				}
 			})
@@ -42,7 +42,7 @@ func (g *group) excludeDroppedRetries(table *manifest.Table, files []*replay.Fil
 
 // parseSourcePosition returns an upper bound of the positions of the inserts in the salvaged file with the given name.
 func parseSourcePosition(name string) manifest.Position {
-	if staged, isStaged := inventory.ParseStagedFileName(strings.TrimPrefix(name, salvagePrefix)); isStaged {
+	if staged, isStaged := inventory.ParseStagedFileName(strings.TrimPrefix(name, SalvagePrefix)); isStaged {
 		return manifest.Position{Epoch: staged.Ticket.Epoch, Index: math.MaxUint64}
 	}
 	return parseSalvageName(name).Position()

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"cmp"
@@ -55,7 +55,7 @@ func (d backupDirectory) readList() (list backupList, names []string, err error)
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return name == backupListFile || strings.HasSuffix(name, incompleteSuffix) })
 	slices.Sort(names)
-	switch err = readJSON(d.fs, d.getPath(backupListFile), &list); {
+	switch err = durable.ReadJSON(d.fs, d.getPath(backupListFile), &list); {
 	case errors.Is(err, fs.ErrNotExist):
 		return backupList{Parts: names}, names, nil
 	case list.FormatVersion > backupListVersion || err == nil && list.FormatVersion != backupListVersion:
@@ -73,7 +73,7 @@ func (d backupDirectory) checkListIsPresent(list backupList) error {
 		if strings.HasSuffix(name, listedPartSuffix) {
 			return d.createMissingListError()
 		}
-		if predatesLists, err := d.isVersion1Or2(d.getPath(name)); err != nil || !predatesLists {
+		if predatesLists, err := part.IsFileVersion1Or2(d.fs, d.getPath(name)); err != nil || !predatesLists {
 			return cmp.Or(err, d.createMissingListError())
 		}
 	}
@@ -102,7 +102,7 @@ func (d backupDirectory) createMissingListError() error {
 // chooseLinkName returns the name in a backup of the part at sourcePath. A corrupt part keeps its name, because no load accepts it.
 func (d backupDirectory) chooseLinkName(sourcePath string) (string, error) {
 	name := d.fs.PathBase(sourcePath)
-	predatesLists, err := d.isVersion1Or2(sourcePath)
+	predatesLists, err := part.IsFileVersion1Or2(d.fs, sourcePath)
 	if err != nil && !errors.Is(err, part.ErrCorrupt) {
 		return "", fmt.Errorf("freeze part %s: %w", name, err)
 	}
@@ -116,21 +116,8 @@ func parseBackupFileName(name string) (inventory.File, bool) {
 	return inventory.ParseFileName(strings.Replace(name, listedPartSuffix, partSuffix, 1))
 }
 
-func (d backupDirectory) isVersion1Or2(path string) (bool, error) {
-	file, err := d.fs.Open(path)
-	if err != nil {
-		return false, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return false, err
-	}
-	return part.IsVersion1Or2(file, path, info.Size())
-}
-
 func (d backupDirectory) writeList(parts, detached, excluded []string) error {
-	return writeJSON(d.fs, d.getPath(backupListFile), backupList{FormatVersion: backupListVersion, Parts: parts, Detached: detached, Excluded: excluded})
+	return durable.WriteJSON(d.fs, d.getPath(backupListFile), backupList{FormatVersion: backupListVersion, Parts: parts, Detached: detached, Excluded: excluded})
 }
 
 // readCompleteList fails unless the directory holds exactly one complete backup.

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"context"
@@ -25,7 +25,7 @@ type BackupRequest struct {
 	// and the table is read. A request that arrives after its statement has ended therefore has no effect.
 	// Freeze and AttachBackup also call it as they make progress.
 	CheckStatement func(context.Context) error
-	// SelectWrittenInOtherShards returns the union of Host.SelectWrittenPartitions for the other shards.
+	// SelectWrittenInOtherShards returns the union of Backups.SelectWrittenPartitions for the other shards.
 	SelectWrittenInOtherShards func(ctx context.Context, partitionIDs []string) ([]PartitionWrite, error)
 	// GetExpiredRows returns the catalog's records for a group, with the rows that a backup has returned since.
 	GetExpiredRows func(manifest.GroupID) *manifest.ExpiredRows
@@ -33,22 +33,27 @@ type BackupRequest struct {
 	RecordLoad func(ctx context.Context, group manifest.GroupID, partitionIDs []string) error
 }
 
+// Backups creates, removes and loads the backups of one replica. It is safe for concurrent use.
+type Backups struct {
+	groupClient
+	locks pathLocks // Has the directory of each backup that a statement uses.
+}
+
+// NewBackups returns the backups of the replica in config.
+func NewBackups(config Config) *Backups { return &Backups{groupClient: groupClient{config}} }
+
 // runOnBackup calls run while no other statement uses the backup.
-func (h *Host) runOnBackup(ctx context.Context, request BackupRequest, run func(*group, backupDirectory) error) error {
+func (g *Backups) runOnBackup(ctx context.Context, request BackupRequest, run func(backupDirectory) error) error {
 	if !backupNamePattern.MatchString(request.Name) {
 		return errcode.New(errcode.BadArguments, "backup name %q must match %s", request.Name, backupNamePattern)
 	}
-	g, err := h.getGroup(request.TableUUID)
-	if err != nil {
-		return err
-	}
-	directory := backupDirectory{fs: h.config.FS, path: h.getPath(shadowDirectory, request.Name, request.TableUUID)}
-	unlock, err := h.backupLocks.lock(ctx, directory.path)
+	directory := backupDirectory{fs: g.FS, path: g.FS.PathJoin(g.ShadowDirectory, request.Name, g.ID.Table)}
+	unlock, err := g.locks.lock(ctx, directory.path)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	return run(g, directory)
+	return run(directory)
 }
 
 func getBackupReadOptions(tableVersion uint64) part.ReadOptions {
@@ -56,8 +61,8 @@ func getBackupReadOptions(tableVersion uint64) part.ReadOptions {
 }
 
 // openBackupSnapshot returns a current snapshot from a time at which the statement of request was running.
-func (h *Host) openBackupSnapshot(ctx context.Context, request BackupRequest) (*part.Snapshot, error) {
-	snapshot, err := h.OpenSnapshot(ctx, request.TableUUID, getBackupReadOptions(request.TableVersion))
+func (g *Backups) openBackupSnapshot(ctx context.Context, request BackupRequest) (*part.Snapshot, error) {
+	snapshot, err := g.Group.OpenSnapshot(ctx, getBackupReadOptions(request.TableVersion))
 	if err != nil {
 		return nil, err
 	}
@@ -70,9 +75,9 @@ func (h *Host) openBackupSnapshot(ctx context.Context, request BackupRequest) (*
 
 // Freeze hard-links the parts of the requested partitions, also detached ones, into a backup, in place of those that it held for them.
 // It verifies them first, and leaves the backup unchanged if one is corrupt.
-func (h *Host) Freeze(ctx context.Context, request BackupRequest) error {
-	return h.runOnBackup(ctx, request, func(g *group, directory backupDirectory) error {
-		snapshot, err := h.openBackupSnapshot(ctx, request)
+func (g *Backups) Freeze(ctx context.Context, request BackupRequest) error {
+	return g.runOnBackup(ctx, request, func(directory backupDirectory) error {
+		snapshot, err := g.openBackupSnapshot(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -94,7 +99,7 @@ func (h *Host) Freeze(ctx context.Context, request BackupRequest) error {
 				}
 			}
 		}
-		if err := g.tasks.run(ctx, func(ctx context.Context) error { return g.verifyBackupSources(ctx, request, files) }); err != nil {
+		if err := g.Group.RunTask(ctx, func(ctx context.Context) error { return g.verifyBackupSources(ctx, request, files) }); err != nil {
 			return err
 		}
 		return directory.storeParts(request.PartitionID, paths, detachedNames)
@@ -102,11 +107,11 @@ func (h *Host) Freeze(ctx context.Context, request BackupRequest) error {
 }
 
 // verifyBackupSources fails if one of files is corrupt. It checks all of them, so that one call starts every repair.
-func (g *group) verifyBackupSources(ctx context.Context, request BackupRequest, files []*part.File) error {
+func (g *Backups) verifyBackupSources(ctx context.Context, request BackupRequest, files []*part.File) error {
 	var corruption error
 	reportProgress := createProgressReporter(ctx, request)
 	for _, file := range files {
-		if err := g.verifyFile(ctx, file, reportProgress); errors.Is(err, part.ErrCorrupt) {
+		if err := g.Files.Verify(ctx, file, reportProgress); errors.Is(err, part.ErrCorrupt) {
 			corruption = err
 		} else if err != nil {
 			return err
@@ -115,15 +120,15 @@ func (g *group) verifyBackupSources(ctx context.Context, request BackupRequest, 
 	if corruption == nil {
 		return nil
 	}
-	if err := g.postAndWait(ctx, func() {}); err != nil { // The corrupt parts are out of use when it returns.
+	if err := g.Group.PostAndWait(ctx, func() {}); err != nil { // The corrupt parts are out of use when it returns.
 		return err
 	}
 	return errcode.New(errcode.AllReplicasAreStale, "backup %q is unchanged; repeat the FREEZE once the replica has fetched the part again: %w", request.Name, corruption)
 }
 
 // Unfreeze removes the requested partitions from a backup.
-func (h *Host) Unfreeze(ctx context.Context, request BackupRequest) error {
-	return h.runOnBackup(ctx, request, func(g *group, directory backupDirectory) error {
+func (g *Backups) Unfreeze(ctx context.Context, request BackupRequest) error {
+	return g.runOnBackup(ctx, request, func(directory backupDirectory) error {
 		if err := request.CheckStatement(ctx); err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"context"
@@ -32,13 +32,13 @@ func (d deferredFile) isPending(state *manifest.Manifest, table *manifest.Table)
 }
 
 // recordUnopenedFile records a file that an earlier process or a peer can have deferred. It runs under the mutex.
-func (g *group) recordUnopenedFile(formerName string, tableVersion uint64) {
-	name := salvagePrefix + formerName
+func (g *Salvager) recordUnopenedFile(formerName string, tableVersion uint64) {
+	name := SalvagePrefix + formerName
 	g.deferredFiles[name] = deferredFile{file: &replay.File{Partition: parseSalvageName(name).Partition}, tableVersion: tableVersion}
 }
 
 // recordDeferredFile records an opened file. Without deferred.wasDetached, it only replaces the record of recordUnopenedFile.
-func (g *group) recordDeferredFile(name string, deferred deferredFile, handle *part.File) {
+func (g *Salvager) recordDeferredFile(name string, deferred deferredFile, handle *part.File) {
 	deferred.isOpened, deferred.keyRanges = true, part.PendingRows{}
 	if table, layout := g.getTable(); table != nil && handle.CheckTable(table) == nil {
 		for _, id := range layout.GetPartitionKeyColumns() {
@@ -47,7 +47,7 @@ func (g *group) recordDeferredFile(name string, deferred deferredFile, handle *p
 			}
 		}
 	}
-	g.runLocked(func() {
+	g.Group.RunLocked(func() {
 		if previous, isRecorded := g.deferredFiles[name]; deferred.wasDetached || isRecorded && !previous.isOpened {
 			g.deferredFiles[name] = deferred
 		}
@@ -55,24 +55,24 @@ func (g *group) recordDeferredFile(name string, deferred deferredFile, handle *p
 }
 
 // quarantineUnreplayedFile also deletes the record of name, because no salvage will replay its rows.
-func (g *group) quarantineUnreplayedFile(name, reason string) error {
-	err := g.files.quarantineSalvage(g.files.getPath(salvageDirectory, name), reason)
+func (g *Salvager) quarantineUnreplayedFile(name, reason string) error {
+	err := g.quarantineSalvage(g.getSalvagePath(name), reason)
 	if err == nil {
-		g.runLocked(func() { delete(g.deferredFiles, name) })
+		g.Group.RunLocked(func() { delete(g.deferredFiles, name) })
 	}
 	return err
 }
 
-// checkDeferredFiles returns the rows of the pending files, or fails for one unless allowsPendingRows. It runs under the mutex.
-func (g *group) checkDeferredFiles(allowsPendingRows bool) (pendingRows []part.PendingRows, err error) {
-	state, table := g.machine.Manifest(), g.machine.GetTable()
+// CheckDeferredFiles returns the rows of the pending files, or fails for one unless allowsPendingRows. It runs under the mutex.
+func (g *Salvager) CheckDeferredFiles(allowsPendingRows bool) (pendingRows []part.PendingRows, err error) {
+	state, table := g.Machine.Manifest(), g.Machine.GetTable()
 	for name, deferred := range g.deferredFiles {
 		if !deferred.isPending(state, table) {
 			continue
 		}
 		if !allowsPendingRows {
 			return nil, errcode.New(errcode.AllReplicasAreStale, "replica %s has not salvaged file %s of partition %s at table version %d",
-				g.host.node.Name, name, deferred.file.Partition, state.Version)
+				g.NodeNames[g.Replica], name, deferred.file.Partition, state.Version)
 		}
 		pendingRows = append(pendingRows, deferred.keyRanges)
 	}
@@ -81,11 +81,11 @@ func (g *group) checkDeferredFiles(allowsPendingRows bool) (pendingRows []part.P
 
 // releaseDeferredFiles follows a salvage that has removed the files with names. It deletes their records, for pending
 // files once reads include their rows.
-func (g *group) releaseDeferredFiles(ctx context.Context, names []string) error {
+func (g *Salvager) releaseDeferredFiles(ctx context.Context, names []string) error {
 	var pendingNames []string
-	g.runLocked(func() {
+	g.Group.RunLocked(func() {
 		for _, name := range names {
-			if deferred, isRecorded := g.deferredFiles[name]; isRecorded && deferred.isPending(g.machine.Manifest(), g.machine.GetTable()) {
+			if deferred, isRecorded := g.deferredFiles[name]; isRecorded && deferred.isPending(g.Machine.Manifest(), g.Machine.GetTable()) {
 				pendingNames = append(pendingNames, name)
 			} else {
 				delete(g.deferredFiles, name)
@@ -97,17 +97,17 @@ func (g *group) releaseDeferredFiles(ctx context.Context, names []string) error 
 	}
 	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
 	defer cancel()
-	position, err := g.host.config.Shards.ReadCommittedPosition(ctx, g.id)
+	position, err := g.Shards.ReadCommittedPosition(ctx, g.ID)
 	if err != nil {
 		return err
 	}
-	if err := g.waitUntil(ctx, func() bool {
-		_, err := g.getReadableIndex(position)
+	if err := g.Group.WaitUntil(ctx, func() bool {
+		_, err := g.Group.GetReadableIndex(position)
 		return err == nil
 	}); err != nil {
 		return fmt.Errorf("wait for the salvaged rows at position %s: %w", position, err)
 	}
-	g.runLocked(func() {
+	g.Group.RunLocked(func() {
 		for _, name := range pendingNames {
 			delete(g.deferredFiles, name)
 		}

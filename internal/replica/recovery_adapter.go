@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/recovery"
+	"lodestone.example/lodestone.git/internal/storage/merge"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+func createRecoveryConfig(g *group) recovery.Config {
+	h := g.host
+	return recovery.Config{
+		ID: g.id, Replica: h.node.Replica, NodeNames: h.names, Group: recoveryGroup{g}, Machine: g.machine, Blocks: g.journal,
+		Files: recoveryFiles{g}, FS: h.config.FS, Shards: h.config.Shards, PeerClient: h.config.PeerClient, MergeBudget: h.merges.memory, Logger: g.logger,
+		SalvageDirectory: g.files.getPath(salvageDirectory), DetachedDirectory: g.files.getPath(detachedDirectory), ShadowDirectory: h.getPath(shadowDirectory),
+	}
+}
+
+func handleSalvageCopy(g *group, ctx context.Context, request *recovery.CopyRequest, stream *peer.Stream) error {
+	return g.salvager.HandleCopy(ctx, request, stream)
+}
+
+// recoveryGroup implements recovery.Group.
+type recoveryGroup struct{ g *group }
+
+func (r recoveryGroup) RunLocked(visit func()) { r.g.runLocked(visit) }
+
+func (r recoveryGroup) WaitUntil(ctx context.Context, condition func() bool) error {
+	return r.g.waitUntil(ctx, condition)
+}
+
+func (r recoveryGroup) PostAndWait(ctx context.Context, event func()) error {
+	return r.g.postAndWait(ctx, event)
+}
+
+func (r recoveryGroup) GetTable() (*schema.Table, recovery.Layout) { return r.g.table, r.g.layout }
+
+func (r recoveryGroup) GetReadableIndex(position manifest.Position) (uint64, error) {
+	return r.g.getReadableIndex(position)
+}
+
+func (r recoveryGroup) OpenSnapshot(ctx context.Context, options part.ReadOptions) (*part.Snapshot, error) {
+	return r.g.host.OpenSnapshot(ctx, r.g.id.Table, options)
+}
+
+func (r recoveryGroup) StartTask(task func(context.Context)) { r.g.tasks.start(task) }
+
+func (r recoveryGroup) RunTask(ctx context.Context, task func(context.Context) error) error {
+	return r.g.tasks.run(ctx, task)
+}
+
+func (r recoveryGroup) RunWhileReachable(ctx context.Context, replica int, transfer func(context.Context) error) error {
+	return r.g.runWhileReachable(ctx, replica, transfer)
+}
+
+// recoveryFiles implements recovery.Files.
+type recoveryFiles struct{ g *group }
+
+func (r recoveryFiles) CreateHandle(path string, file inventory.File) *part.File {
+	return r.g.files.createHandle(path, file)
+}
+
+func (r recoveryFiles) Pin(files []inventory.File) []*part.File { return r.g.files.pin(files) }
+
+func (r recoveryFiles) Unpin(files []inventory.File) { r.g.files.unpin(files) }
+
+func (r recoveryFiles) Verify(ctx context.Context, handle *part.File, throttle func(int) error) error {
+	return r.g.verifyFile(ctx, handle, throttle)
+}
+
+func (r recoveryFiles) Detach(path, name, reason string) error {
+	return r.g.files.detach(path, name, reason)
+}
+
+func (r recoveryFiles) KeepAbandonedColumns(table *schema.Table, sources ...*part.File) error {
+	return r.g.files.keepAbandonedColumns(table, sources...)
+}
+
+func (r recoveryFiles) IsIncomplete(ticket manifest.Ticket) bool {
+	return r.g.files.incompleteTickets[ticket] != ""
+}
+
+func (r recoveryFiles) CreateTemporaryPath() string { return r.g.files.createTemporaryPath() }
+
+func (r recoveryFiles) CreateScratchFile(sizeBytes uint64) (merge.ScratchFile, error) {
+	return r.g.createScratchFile(sizeBytes)
+}
+
+func (r recoveryFiles) LimitWrites(file vfs.File) vfs.File {
+	return budgetedFile{File: file, budget: r.g.host.budget}
+}
+
+func (r recoveryFiles) Send(stream *peer.Stream, path string) error {
+	return r.g.sendFile(stream, fileHeader{}, path)
+}
+
+func (r recoveryFiles) Receive(stream *peer.Stream, expected inventory.File) (string, error) {
+	var header fileHeader
+	if err := stream.Receive(&header); err != nil {
+		return "", err
+	}
+	reservation, err := r.g.host.budget.reserve(header.SizeBytes, false)
+	if err != nil {
+		return "", err
+	}
+	defer reservation.release()
+	target, path := &receiver{files: r.g.files, syncSlots: r.g.host.fetchSyncSlots}, r.g.files.createTemporaryPath()
+	newPart := manifest.NewPart{SizeBytes: header.SizeBytes, RowCount: expected.RowCount, AttemptIDSum: expected.AttemptIDSum}
+	return path, target.finish(target.receive(stream, path, newPart, reservation))
+}
