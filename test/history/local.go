@@ -47,6 +47,10 @@ func RunLocal(ctx context.Context, clusterOptions localcluster.Options, options 
 	if len(local.scenarios) == 0 {
 		return nil, fmt.Errorf("no disaster has %q in its name", options.DisasterFilter)
 	}
+	if options.PreviousBinary != "" {
+		local.runner.upgrade = &upgrade{localCluster: local, previousBinary: options.PreviousBinary, currentBinary: clusterOptions.Binary}
+		clusterOptions.Binary = options.PreviousBinary
+	}
 	clusterOptions.OnExit = local.recordExit
 	clusterOptions.Configure = func(cluster *config.Config) { cluster.Limits.MemoryMiB = 512 }
 	var err error

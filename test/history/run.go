@@ -32,6 +32,8 @@ type Options struct {
 	// DisasterFilter selects the disasters whose name contains it.
 	DisasterFilter string
 	WriterCount    int
+	// PreviousBinary, if not empty, is the executable on which a local cluster starts. A rolling upgrade then replaces the rounds.
+	PreviousBinary string
 	// RecoveryTimeout bounds each wait for a cluster without faults. It only ends a failing run. Default 2 minutes.
 	RecoveryTimeout time.Duration
 	Log             func(line string)
@@ -54,8 +56,9 @@ type runner struct {
 	faultRandom            *rand.Rand
 	// local is nil if others inject the faults of processes, disks and the network.
 	local       *localCluster
-	scriptCount int // Only runDefinitionScript uses it.
-	backupCount int // Only checkBackup uses it.
+	upgrade     *upgrade // Nil without Options.PreviousBinary.
+	scriptCount int      // Only runDefinitionScript uses it.
+	backupCount int      // Only checkBackup uses it.
 	// dataLossMutex is locked during a disaster. A client step that depends on saved rows needs a read lock.
 	dataLossMutex sync.RWMutex
 	// definitionMutex is locked while --abandon-ddl would give up new DDL. DDL on the permanent tables needs a read lock.
@@ -149,6 +152,10 @@ func (r *runner) runRounds(ctx context.Context) {
 	switch {
 	case len(r.faultKinds) == 0:
 		wait.Sleep(ctx, r.options.Duration)
+	case r.upgrade != nil:
+		if err := r.upgrade.runUpgrade(ctx); err != nil && ctx.Err() == nil {
+			r.addFailure(ClusterRecovers, "%v", err)
+		}
 	case r.local == nil:
 		r.injectFaults(ctx, r.options.Duration)
 	default:

@@ -33,3 +33,18 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestRollingUpgradeKeepsPromises(t *testing.T) {
+	report, err := RunLocal(t.Context(),
+		localcluster.Options{Binary: clustertest.GetBinary(t), Directory: t.TempDir(), Shards: 2, Restore: config.RestoreAuto, NodeCores: 2},
+		Options{Seed: 1, PreviousBinary: clustertest.GetReleasedBinary(t), WriterCount: 3, Log: func(line string) { t.Log(line) }})
+	require.NoError(t, err)
+	t.Log(report)
+	if len(report.Violations) > 0 {
+		t.Errorf("%d violations, expected none", len(report.Violations))
+	}
+	// Each of 6 nodes and 3 coordinators is upgraded, rolled back, and upgraded again.
+	if counts := report.CountEvents(); counts["final: rows"] == 0 || counts["fault: upgrade"] != 18 || counts["fault: roll back"] != 9 {
+		t.Errorf("the run has %d final rows, %d upgrades and %d rollbacks, expected some rows, 18 and 9", counts["final: rows"], counts["fault: upgrade"], counts["fault: roll back"])
+	}
+}
