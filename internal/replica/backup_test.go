@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
@@ -131,7 +132,7 @@ func TestFreezeReportsProgress(t *testing.T) {
 func TestLoadRespectsDiskReserve(t *testing.T) {
 	s, host := startFrozenShard(t)
 	s.ApplyOperation(manifest.DropPartition, "")
-	s.Replicas[0].Disk.SetFreeBytes(replica.GetReservedBytes(shardtest.CapacityBytes))
+	s.Replicas[0].Disk.SetFreeBytes(diskbudget.GetReservedBytes(shardtest.CapacityBytes))
 	s.WaitUntil("the load ends", func(ctx context.Context) error {
 		if err := host.AttachBackup(ctx, createBackupRequest(s, acceptStatement)); !errcode.Is(err, errcode.TooFewLiveReplicas) {
 			return err

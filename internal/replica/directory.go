@@ -21,13 +21,6 @@ const (
 	tablesDirectory  = "tables"
 	shadowDirectory  = "shadow"
 
-	// Under tablesDirectory/<table UUID>. Staged and active parts share a directory, so that the rename
-	// from one to the other is atomic.
-	partsDirectory     = "parts"
-	temporaryDirectory = "tmp"
-	detachedDirectory  = "detached"
-	salvageDirectory   = "salvage"
-
 	minDirectoryVersion = 1
 	// rollbackDirectoryVersion is the highest that the previous release opens. A directory has it until an upgrade is finalized.
 	rollbackDirectoryVersion = 4

@@ -11,6 +11,8 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 )
 
 // downloadCheckInterval is how often a suspended download is compared with the missing parts.
@@ -21,7 +23,7 @@ type download struct {
 	header      fileHeader
 	path        string
 	file        vfs.File
-	reservation *spaceReservation
+	reservation *diskbudget.Reservation
 }
 
 // suspendedDownloads holds the downloads whose transfer has failed, until a later fetch resumes them.
@@ -66,20 +68,20 @@ func (g *group) openDownload(header fileHeader) (*download, error) {
 		}
 		return nil, fmt.Errorf("no download of %s ends at offset %d", header.File.FileName(), header.Offset)
 	}
-	reservation, err := g.host.budget.reserve(header.SizeBytes, false)
+	reservation, err := g.host.budget.Reserve(header.SizeBytes, false)
 	if err != nil {
 		// A download from a replica whose copy has other bytes can hold the space.
 		for _, other := range g.downloads.listHeaders() {
 			if other.File.GetRange().Overlaps(header.File.Partition, header.File.Min, header.File.Max) {
-				g.files.discardDownload(g.downloads.take(other))
+				discardDownload(g.files, g.downloads.take(other))
 			}
 		}
 		return nil, err
 	}
-	path := g.files.createTemporaryPath()
-	file, err := g.files.createFile(path, header.SizeBytes, reservation)
+	path := g.files.CreateTemporaryPath()
+	file, err := g.files.CreateFile(path, header.SizeBytes, reservation)
 	if err != nil {
-		reservation.release()
+		reservation.Release()
 		return nil, err
 	}
 	return &download{header: header, path: path, file: file, reservation: reservation}, nil
@@ -88,7 +90,7 @@ func (g *group) openDownload(header fileHeader) (*download, error) {
 // suspendDownload keeps suspended until a fetch resumes it, its rows are no longer missing, or the group stops.
 func (g *group) suspendDownload(suspended *download) {
 	if !g.tasks.enter() {
-		g.files.discardDownload(suspended)
+		discardDownload(g.files, suspended)
 		return
 	}
 	header, downloads := suspended.header, &g.downloads
@@ -100,7 +102,7 @@ func (g *group) suspendDownload(suspended *download) {
 				return
 			}
 		}
-		g.files.discardDownload(downloads.take(header))
+		discardDownload(g.files, downloads.take(header))
 	}()
 }
 
@@ -114,9 +116,9 @@ func (g *group) hasMissingRows(file inventory.File) (isMissing bool) {
 }
 
 // discardDownload does nothing if discarded is nil.
-func (s *fileSet) discardDownload(discarded *download) {
+func discardDownload(s *partstore.Store, discarded *download) {
 	if discarded != nil {
-		discarded.reservation.release()
-		s.logFailure("remove an incomplete part", errors.Join(discarded.file.Close(), s.fs.Remove(discarded.path)))
+		discarded.reservation.Release()
+		s.LogFailure("remove an incomplete part", errors.Join(discarded.file.Close(), s.FS.Remove(discarded.path)))
 	}
 }

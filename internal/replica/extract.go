@@ -12,6 +12,8 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/storage/merge"
@@ -60,23 +62,23 @@ func (g *group) findExtractionWrites(ctx context.Context, id schema.BlockID, pla
 // If planned is not nil, it changes nothing, and appends the files that it would publish.
 func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.RequestedRange, planned *extractionPlan) (err error) {
 	sources := map[string]inventory.File{}
-	for _, directory := range []string{salvageDirectory, detachedDirectory} {
-		for _, name := range g.files.listDirectory(directory) {
+	for _, directory := range []string{partstore.SalvageDirectory, partstore.DetachedDirectory} {
+		for _, name := range g.files.ListDirectory(directory) {
 			prefix, fileName, _ := strings.Cut(name, "_")
 			// A second file of one name has a timestamp.
 			switch source, isPart := inventory.ParseFileName(strings.TrimRight(fileName, ".0123456789")); {
 			case !isPart || prefix == recovery.ReasonSalvageBroken:
-			case prefix == reasonBroken:
-				err = errors.Join(err, g.recoverBrokenFile(ctx, g.files.getPath(directory, name), source, requestedRanges, planned))
+			case prefix == partstore.ReasonBroken:
+				err = errors.Join(err, g.recoverBrokenFile(ctx, g.files.GetPath(directory, name), source, requestedRanges, planned))
 			default:
-				sources[g.files.getPath(directory, name)] = source
+				sources[g.files.GetPath(directory, name)] = source
 			}
 		}
 	}
 	g.runLocked(func() {
 		for _, requested := range requestedRanges {
 			for _, source := range g.machine.Inventory().ListOrphans(requested.Range.Partition) {
-				sources[g.files.getPartPath(source.FileName())] = source
+				sources[g.files.GetPartPath(source.FileName())] = source
 			}
 		}
 	})
@@ -98,7 +100,7 @@ func (g *group) recoverBrokenFile(ctx context.Context, path string, file invento
 	if _, isDamaged := g.damagedPaths.Load(path); isDamaged || !isRequested {
 		return nil
 	}
-	err := g.files.createHandle(path, file).Verify(ctx, nil)
+	err := g.files.CreateHandle(path, file).Verify(ctx, nil)
 	if part.IsDamagedContent(err) {
 		g.damagedPaths.Store(path, nil)
 	}
@@ -115,8 +117,8 @@ func (g *group) recoverBrokenFile(ctx context.Context, path string, file invento
 
 // runExtraction publishes, as one file, the inserts that extraction selects from the file at path.
 func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extraction, path string, source inventory.File, planned *extractionPlan) error {
-	handle := g.files.createHandle(path, source)
-	defer func() { g.files.logFailure("close a part", handle.Close()) }()
+	handle := g.files.CreateHandle(path, source)
+	defer func() { g.files.LogFailure("close a part", handle.Close()) }()
 	kept := map[part.Insert]bool{}
 	err := handle.ScanInserts(func(insert part.Insert) error {
 		writes, err := g.findExtractionWrites(ctx, insert.BlockID, planned)
@@ -149,7 +151,7 @@ func (g *group) runExtraction(ctx context.Context, extraction *inventory.Extract
 	}
 	g.logger.Warn("extracting a missing part from a file of an abandoned branch", "part", target.PartName(), "path", path)
 	job := &inventory.Merge{Target: target, SizeBytes: g.host.GetFileSize(path) / max(source.RowCount/target.RowCount, 1)}
-	return g.runMerge(ctx, job, urgentMergePriority, []*part.File{handle}, merge.Options{
+	return g.runMerge(ctx, job, diskbudget.UrgentMergePriority, []*part.File{handle}, merge.Options{
 		Table: table, Defaults: layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression,
 		KeepInsert: func(_ int, insert part.Insert) bool { return kept[insert] },
 	})

@@ -12,6 +12,8 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -127,10 +129,10 @@ func (g *group) runFetch(ctx context.Context, fetch *inventory.Fetch, idleTimeou
 // error is errFetchEnded.
 func (g *group) receiveFetchedBatch(ctx context.Context, stream *peer.Stream) (fileCount int, err error) {
 	h := g.host
-	r := &receiver{files: g.files, syncSlots: h.fetchSyncSlots, throttle: func(count int) error {
+	r := &partstore.Receiver{Store: g.files, SyncSlots: h.fetchSyncSlots, Throttle: func(count int) error {
 		g.fetchedBytes.Add(uint64(count))
 		h.metrics.fetchedBytes.Add(float64(count))
-		return waitForBytes(ctx, h.budget.fetchLimiter, count)
+		return diskbudget.WaitForBytes(ctx, h.budget.FetchLimiter, count)
 	}}
 	var files []inventory.File
 	for start := time.Now(); err == nil && len(files) < maxFetchBatchFiles && time.Since(start) < maxFetchBatchDuration; {
@@ -144,13 +146,13 @@ func (g *group) receiveFetchedBatch(ctx context.Context, stream *peer.Stream) (f
 		}
 	}
 	// The files that arrived whole are kept, so that a broken transfer is not repeated from its start.
-	if syncError := r.finish(nil); syncError != nil || len(files) == 0 {
+	if syncError := r.Finish(nil); syncError != nil || len(files) == 0 {
 		return 0, cmp.Or(syncError, err)
 	}
-	return len(files), cmp.Or(g.publishFiles(g.tasks.ctx, r.paths, files), err)
+	return len(files), cmp.Or(g.publishFiles(g.tasks.ctx, r.Paths, files), err)
 }
 
-func (g *group) receiveFetchedFile(r *receiver, stream *peer.Stream, header fileHeader) error {
+func (g *group) receiveFetchedFile(r *partstore.Receiver, stream *peer.Stream, header fileHeader) error {
 	if parsed, isValid := inventory.ParseFileName(header.File.FileName()); !isValid || parsed != header.File {
 		return fmt.Errorf("file name %q is not valid", header.File.FileName())
 	}
@@ -159,16 +161,16 @@ func (g *group) receiveFetchedFile(r *receiver, stream *peer.Stream, header file
 		return err
 	}
 	expected := manifest.NewPart{RowCount: header.File.RowCount, AttemptIDSum: header.File.AttemptIDSum, SizeBytes: header.SizeBytes}
-	target.header.Offset, err = r.copyVerified(target.file, stream, expected, header.Offset)
-	switch _, isInterrupted := errors.AsType[interruptedError](err); {
+	target.header.Offset, err = r.CopyVerified(target.file, stream, expected, header.Offset)
+	switch _, isInterrupted := errors.AsType[partstore.InterruptedError](err); {
 	case isInterrupted && target.header.Offset > 0:
 		g.suspendDownload(target)
 	case err != nil:
-		g.files.discardDownload(target)
+		discardDownload(g.files, target)
 	default:
-		target.reservation.release()
-		r.paths = append(r.paths, target.path)
-		r.scheduleSync(target.file)
+		target.reservation.Release()
+		r.Paths = append(r.Paths, target.path)
+		r.ScheduleSync(target.file)
 	}
 	return err
 }
@@ -181,9 +183,9 @@ func (g *group) handleFetch(ctx context.Context, request *fetchRequest, stream *
 		for _, requested := range request.RequestedRanges {
 			files = append(files, g.machine.Inventory().SelectFiles(g.machine.Manifest(), requested)...)
 		}
-		handles, fenceVersion = g.files.pin(files), g.machine.Manifest().FenceVersion
+		handles, fenceVersion = g.files.Pin(files), g.machine.Manifest().FenceVersion
 	})
-	defer g.files.unpin(files)
+	defer g.files.Unpin(files)
 	if request.TableVersion < fenceVersion { // A merge here can have omitted a column that the requester still reads.
 		return errcode.New(errcode.Unfinished, "the columns changed at table version %d, and the requester is at version %d", fenceVersion, request.TableVersion)
 	}
@@ -232,7 +234,7 @@ func prepareFile(ctx context.Context, file inventory.File, handle *part.File, su
 
 // sendFile sends header with the size of the file at path, and then its bytes from header.Offset.
 func (g *group) sendFile(stream *peer.Stream, header fileHeader, path string) error {
-	source, err := g.files.fs.Open(path)
+	source, err := g.files.FS.Open(path)
 	if err != nil {
 		return err
 	}
@@ -242,9 +244,7 @@ func (g *group) sendFile(stream *peer.Stream, header fileHeader, path string) er
 		err = stream.Send(header)
 	}
 	if err == nil {
-		buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
-		defer copyBuffers.Put(buffer)
-		_, err = io.CopyBuffer(stream, io.NewSectionReader(source, int64(header.Offset), info.Size()-int64(header.Offset)), buffer[:])
+		err = partstore.CopyFile(stream, source, int64(header.Offset), info.Size())
 	}
 	return errors.Join(err, source.Close())
 }

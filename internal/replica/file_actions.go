@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -19,28 +20,25 @@ func (g *group) performFileActions(actions inventory.Actions) error {
 	s := g.files
 	for _, activation := range actions.Activate {
 		g.insertedRowCount.Add(activation.File.RowCount)
-		name := activation.File.FileName()
-		s.cancelRetirement(name)
-		if err := s.fs.Rename(s.getPartPath(activation.Staged.FileName()), s.getPartPath(name)); errors.Is(err, fs.ErrNotExist) {
+		if err := s.Activate(activation); errors.Is(err, fs.ErrNotExist) {
 			g.enqueueEvent(func() { g.machine.RemoveFile(activation.File) })
 		} else if err != nil {
 			return fmt.Errorf("activate a staged part: %w", err)
 		}
 	}
-	if err := s.moveToSalvage(actions.Salvage); err != nil {
+	if err := s.MoveToSalvage(actions.Salvage); err != nil {
 		return err
 	}
 	for _, file := range actions.Quarantine {
-		s.closeHandle(file.FileName())
-		s.logFailure("detach a part", s.detach(s.getPartPath(file.FileName()), file.FileName(), reasonUnexpected))
+		s.DetachPart(file.FileName(), partstore.ReasonUnexpected)
 	}
 	for _, name := range actions.Incomplete {
-		s.logFailure("detach a part", s.detach(s.getPartPath(name), name, recovery.ReasonIncomplete))
+		s.DetachPart(name, recovery.ReasonIncomplete)
 	}
 	for _, name := range actions.Unlogged {
-		s.logFailure("detach a part", s.detach(s.getPartPath(name), name, recovery.ReasonUnlogged))
+		s.DetachPart(name, recovery.ReasonUnlogged)
 	}
-	s.retireFiles(actions.Remove)
+	s.RetireFiles(actions.Remove)
 	return nil
 }
 
@@ -48,7 +46,7 @@ func (g *group) performFileActions(actions inventory.Actions) error {
 // usually a write that a crash has interrupted. It can also be what is left of a saved insert, so it is kept if the
 // history has given up rows, or lacks journaled, the last position of the journal at the start.
 func (g *group) discardDamagedStagedFiles(ctx context.Context, journaled manifest.Position) {
-	s, mayHaveLostRows := g.files, false
+	mayHaveLostRows := false
 	err := g.waitUntil(ctx, func() bool {
 		state := g.machine.Manifest()
 		mayHaveLostRows = state.VoidedAt != 0 || state.RebuiltIn != 0 || journaled.Index == 0 || !state.Contains(journaled)
@@ -57,14 +55,7 @@ func (g *group) discardDamagedStagedFiles(ctx context.Context, journaled manifes
 	if err != nil {
 		return
 	}
-	defer s.removeStagingMarkers(ctx)
-	if !mayHaveLostRows {
-		s.retireFiles(s.damagedStagedNames)
-		return
-	}
-	for _, name := range s.damagedStagedNames {
-		s.logFailure("detach a part", s.detach(s.getPartPath(name), name, reasonBroken))
-	}
+	g.files.DiscardDamagedStagedFiles(ctx, mayHaveLostRows)
 }
 
 // publishFiles gives synced temporary files their names, makes those durable and adds them to the inventory.
@@ -78,9 +69,9 @@ func (g *group) publishFiles(ctx context.Context, temporaryPaths []string, files
 	s := g.files
 	var err error
 	for index, file := range files {
-		err = errors.Join(err, s.installFile(temporaryPaths[index], file.FileName()))
+		err = errors.Join(err, s.InstallFile(temporaryPaths[index], file.FileName()))
 	}
-	if err := errors.Join(err, s.syncParts()); err != nil {
+	if err := errors.Join(err, s.SyncParts()); err != nil {
 		return err
 	}
 	return g.postAndWait(ctx, func() {
@@ -99,9 +90,9 @@ func (g *group) checkFiles(ctx context.Context) {
 		return
 	}
 	// If an operator has deleted the directory itself, it is needed again for the fetches.
-	s.logFailure("create the parts directory", s.fs.MkdirAll(s.getPath(partsDirectory), durable.DirectoryMode))
-	names, err := s.fs.List(s.getPath(partsDirectory))
-	s.logFailure("list the parts", err)
+	s.LogFailure("create the parts directory", s.FS.MkdirAll(s.GetPath(partstore.PartsDirectory), durable.DirectoryMode))
+	names, err := s.FS.List(s.GetPath(partstore.PartsDirectory))
+	s.LogFailure("list the parts", err)
 	present := make(map[inventory.File]bool, len(names))
 	for _, name := range names {
 		if file, isPart := inventory.ParseFileName(name); isPart {
@@ -114,7 +105,7 @@ func (g *group) checkFiles(ctx context.Context) {
 	// An error means that the group has stopped or the caller has left.
 	_ = g.postAndWait(ctx, func() {
 		for _, file := range files {
-			if _, err := s.fs.Stat(s.getPartPath(file.FileName())); errors.Is(err, fs.ErrNotExist) {
+			if _, err := s.FS.Stat(s.GetPartPath(file.FileName())); errors.Is(err, fs.ErrNotExist) {
 				g.discardFile(file, err)
 			}
 		}
@@ -128,17 +119,16 @@ func (g *group) discardFile(file inventory.File, cause error) {
 		g.logger.Error("a part is lost on this replica", "part", file.PartName(), "error", cause)
 		g.host.metrics.corruptParts.Inc()
 		g.repairBackoff.recordLoss(file, time.Now())
-		s.closeHandle(name)
-		s.logFailure("detach a part", s.detach(s.getPartPath(name), name, reasonBroken))
+		s.DetachPart(name, partstore.ReasonBroken)
 	}
 }
 
 // reportCorrupt discards the file of handle, unless the file has been replaced since.
 func (g *group) reportCorrupt(handle *part.File, cause error) {
-	name := g.files.fs.PathBase(handle.Path())
+	name := g.files.FS.PathBase(handle.Path())
 	if file, isPart := inventory.ParseFileName(name); isPart {
 		g.enqueueEvent(func() {
-			if g.files.isCurrentHandle(file, handle) {
+			if g.files.IsCurrentHandle(file, handle) {
 				g.discardFile(file, cause)
 			}
 		})
@@ -161,7 +151,7 @@ func (h *Host) Restart(ctx context.Context, tableUUID string) error {
 		return err
 	}
 	g.checkFiles(ctx)
-	names, err := g.files.fs.List(g.files.getPath(partsDirectory))
+	names, err := g.files.FS.List(g.files.GetPath(partstore.PartsDirectory))
 	if err != nil {
 		return err
 	}
@@ -172,26 +162,11 @@ func (h *Host) Restart(ctx context.Context, tableUUID string) error {
 		}
 		for _, name := range names {
 			file, isPart := inventory.ParseFileName(name)
-			if isPart && !known[file] && !g.files.isRetired(name) {
-				if _, err := g.files.fs.Stat(g.files.getPartPath(name)); err == nil {
+			if isPart && !known[file] && !g.files.IsRetired(name) {
+				if _, err := g.files.FS.Stat(g.files.GetPartPath(name)); err == nil {
 					g.machine.AddFile(file)
 				}
 			}
 		}
 	})
-}
-
-// moveToSalvage durably moves the files of an abandoned branch.
-func (s *fileSet) moveToSalvage(names []string) error {
-	if len(names) == 0 {
-		return nil
-	}
-	for _, name := range names {
-		s.closeHandle(name)
-		if err := s.fs.Rename(s.getPartPath(name), s.getPath(salvageDirectory, recovery.SalvagePrefix+name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("salvage a part: %w", err)
-		}
-	}
-	s.logger.Warn("salvaging parts that the adopted history lacks", "count", len(names))
-	return errors.Join(durable.SyncDirectory(s.fs, s.getPath(salvageDirectory)), s.syncParts())
 }

@@ -14,9 +14,11 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/journal"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
 )
 
@@ -48,7 +50,7 @@ type group struct {
 	// delivered events have been performed, so a holder sees files and journal that match the machine.
 	mutex   sync.Mutex
 	machine *replication.Group
-	files   *fileSet
+	files   *partstore.Store
 	// changed is closed after the next events.
 	changed           chan struct{}
 	table             *schema.Table // Nil before the first schema is logged.
@@ -92,7 +94,9 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	if err != nil {
 		return nil, err
 	}
-	if g.files, err = openFileSet(h, g.logger, tableUUID, &disk); err != nil {
+	if g.files, err = partstore.Open(partstore.Config{
+		FS: h.config.FS, Cache: h.config.PartCache, Logger: g.logger, Directory: h.getPath(tablesDirectory, tableUUID), OnFatalError: h.fail,
+	}, &disk); err != nil {
 		return nil, err
 	}
 	g.machine = replication.New(replication.Config{
@@ -107,8 +111,8 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	g.processEvents(nil)
 	g.enqueueEvent(g.tick)
 	g.tasks.start(g.run)
-	g.tasks.start(g.files.runRemovals)
-	if len(g.files.damagedStagedNames)+len(g.files.incompleteTickets) > 0 {
+	g.tasks.start(g.files.RunRemovals)
+	if g.files.HasDamagedStagedFiles() {
 		g.tasks.start(func(ctx context.Context) { g.discardDamagedStagedFiles(ctx, journaled) })
 	}
 	return g, nil
@@ -121,7 +125,7 @@ func (h *Host) readClock() replication.Clock {
 
 func (g *group) stop() {
 	g.tasks.stop()
-	g.files.close()
+	g.files.Close()
 }
 
 // enqueueEvent queues an event. It runs under the mutex, on the group's goroutine.
@@ -129,7 +133,7 @@ func (g *group) enqueueEvent(event func()) {
 	g.inboxMutex.Lock()
 	g.inbox = append(g.inbox, event)
 	g.inboxMutex.Unlock()
-	wake(g.wakeup)
+	wait.Wake(g.wakeup)
 }
 
 // postAndWait returns once event has run and its actions have been performed.
@@ -193,7 +197,7 @@ func (g *group) executeActions(actions replication.Actions) error {
 	}
 	if actions.SyncFiles {
 		g.tasks.start(func(context.Context) {
-			if err := g.files.syncParts(); err != nil {
+			if err := g.files.SyncParts(); err != nil {
 				g.failHost(err)
 				return
 			}
@@ -242,7 +246,7 @@ func (g *group) writeJournal(write *replication.JournalWrite) error {
 		return nil
 	}
 	if write.Snapshot != nil && !write.AreRenamesDurable {
-		if err := g.files.syncParts(); err != nil {
+		if err := g.files.SyncParts(); err != nil {
 			return err
 		}
 	}

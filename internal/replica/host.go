@@ -31,8 +31,10 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 	"lodestone.example/lodestone.git/internal/replica/journal"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/merge"
@@ -105,7 +107,7 @@ type Host struct {
 	registry *etcdstore.Store
 	metrics  *metrics
 	links    links
-	budget   *diskBudget
+	budget   *diskbudget.Budget
 	merges   mergeScheduler
 	restores restoreLog
 	// The slots have one element for each background sync of a received file.
@@ -133,13 +135,13 @@ func Open(config Config) (*Host, error) {
 	h := &Host{
 		config: config, node: node, process: manifest.ProcessID(rand.Uint64() | 1), startedAt: time.Now(),
 		metrics: newMetrics(config.Metrics), tasks: newTaskGroup(context.Background()),
-		stageSyncSlots: make(chan struct{}, maxParallelSyncs), fetchSyncSlots: make(chan struct{}, maxParallelFetchSyncs),
+		stageSyncSlots: make(chan struct{}, partstore.MaxParallelSyncs), fetchSyncSlots: make(chan struct{}, maxParallelFetchSyncs),
 	}
 	for replica, member := range config.Topology.GetReplicas(node.Shard) {
 		h.names[replica] = member.Name
 	}
 	h.groups.Store(&map[string]*group{})
-	h.budget = newDiskBudget(config)
+	h.budget = diskbudget.New(config.FS, config.DataDirectory, config.NodeName, config.FetchBytesPerSecond)
 	h.merges.wakeups = [laneCount]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}
 	h.merges.memory = merge.NewBudget(max(config.MergeMemoryBytes/2, mergeWorkerBytes))
 	h.links.initialize(node.Replica, h.process)

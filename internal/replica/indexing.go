@@ -14,14 +14,14 @@ import (
 
 // startIndexing performs Actions.IndexFiles. It runs under the mutex.
 func (g *group) startIndexing(request *replication.IndexRequest) {
-	handles := g.files.pin(request.Files)
+	handles := g.files.Pin(request.Files)
 	g.tasks.start(func(ctx context.Context) {
 		inspection, err := g.indexFiles(ctx, request, handles)
 		if err != nil && ctx.Err() == nil {
 			g.logger.Warn("reading the block IDs from the part files failed, and will be tried again", "error", err)
 		}
 		g.enqueueEvent(func() {
-			g.files.unpin(request.Files)
+			g.files.Unpin(request.Files)
 			g.machine.HandleFilesIndexed(request, inspection, err)
 		})
 	})

@@ -94,7 +94,7 @@ func (l *links) updateProcesses() (hasChanged bool) {
 		l.reports = reports
 		for replica := range l.peers {
 			l.peers[replica].hasCurrentReports = false
-			wake(l.peers[replica].wakeup)
+			wait.Wake(l.peers[replica].wakeup)
 		}
 	}
 	return hasChanged
@@ -115,7 +115,7 @@ func (l *links) send(table string, envelopes []replication.Envelope) {
 	for _, envelope := range envelopes {
 		if target := &l.peers[envelope.To]; len(target.outbox) < maxQueuedMessages {
 			target.outbox = append(target.outbox, groupMessage{Table: table, Message: envelope.Message})
-			wake(target.wakeup)
+			wait.Wake(target.wakeup)
 		}
 	}
 }
@@ -130,7 +130,7 @@ func (l *links) takeFrame(replica int) linkFrame {
 		frame.Processes, target.hasCurrentReports = l.reports, true
 	}
 	if target.outbox = target.outbox[count:]; len(target.outbox) > 0 {
-		wake(target.wakeup)
+		wait.Wake(target.wakeup)
 	} else {
 		target.outbox = nil
 	}

@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/cores"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -48,7 +51,7 @@ func (h *Host) CountUnmergedParts() (partCount int) {
 
 func (m *mergeScheduler) wake() {
 	for _, channel := range m.wakeups {
-		wake(channel)
+		wait.Wake(channel)
 	}
 }
 
@@ -78,7 +81,7 @@ func (h *Host) runMergeWorker(ctx context.Context, lane int) {
 		// The order of a map is random, which shares the workers among the tables.
 		for _, g := range *h.groups.Load() {
 			if g.hasMerges.Load() && g.runNextMerge(ctx, lane) {
-				wake(h.merges.wakeups[lane])
+				wait.Wake(h.merges.wakeups[lane])
 			}
 		}
 	}
@@ -94,7 +97,7 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 	var partCount int
 	g.runLocked(func() {
 		if job = g.selectMerge(lane); job != nil {
-			sources, running = g.files.pin(job.Sources), g.activities.beginMerge(job.Target)
+			sources, running = g.files.Pin(job.Sources), g.activities.beginMerge(job.Target)
 			options = merge.Options{Table: g.table, Defaults: g.layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression}
 			served, _ := g.machine.Inventory().GetServed(job.Target.Partition)
 			partCount = len(served)
@@ -103,16 +106,16 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 	if job == nil {
 		return false
 	}
-	level := largeMergePriority
+	level := diskbudget.LargeMergePriority
 	if lane == smallLane {
-		if level = smallMergePriority; partCount > urgentMergePartCount {
-			level = urgentMergePriority
+		if level = diskbudget.SmallMergePriority; partCount > urgentMergePartCount {
+			level = diskbudget.UrgentMergePriority
 		}
 		g.host.merges.partCounts.Store(job, partCount)
 		defer g.host.merges.partCounts.Delete(job)
 	}
-	wake(g.host.merges.wakeups[lane])
-	options.Throttle = g.host.budget.newThrottle(g.tasks.ctx, level)
+	wait.Wake(g.host.merges.wakeups[lane])
+	options.Throttle = g.host.budget.NewThrottle(g.tasks.ctx, level)
 	options.Progress = func(rows int) { running.doneRowCount.Add(uint64(rows)) }
 	err := g.tasks.run(ctx, func(ctx context.Context) error { return g.runMerge(ctx, job, level, sources, options) })
 	if corruption, isCorrupt := errors.AsType[*part.CorruptionError](err); isCorrupt {
@@ -124,7 +127,7 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 		g.logger.Warn("a merge failed, and will be tried again", "part", job.Target.PartName(), "error", err)
 		g.enqueueEvent(func() { g.machine.HandleMergeFailed(job.Target) })
 	}
-	g.files.unpin(job.Sources)
+	g.files.Unpin(job.Sources)
 	g.runLocked(func() { g.activities.finishMerge(job.Target, err) })
 	return true
 }
@@ -144,23 +147,23 @@ func (g *group) selectMerge(lane int) *inventory.Merge {
 
 // runMerge publishes the merged part only when it is durable and has been read back whole, because its
 // sources are deleted next.
-func (g *group) runMerge(ctx context.Context, job *inventory.Merge, level priority, sources []*part.File, options merge.Options) error {
-	if err := g.files.keepAbandonedColumns(options.Table, sources...); err != nil {
+func (g *group) runMerge(ctx context.Context, job *inventory.Merge, level diskbudget.Priority, sources []*part.File, options merge.Options) error {
+	if err := g.files.KeepAbandonedColumns(options.Table, sources...); err != nil {
 		return err
 	}
-	reservation, err := g.host.budget.reserve(job.SizeBytes, false)
+	reservation, err := g.host.budget.Reserve(job.SizeBytes, false)
 	if err != nil {
 		return err
 	}
-	defer reservation.release()
-	path := g.files.createTemporaryPath()
-	file, err := g.files.createFile(path, job.SizeBytes, reservation)
+	defer reservation.Release()
+	path := g.files.CreateTemporaryPath()
+	file, err := g.files.CreateFile(path, job.SizeBytes, reservation)
 	if err != nil {
 		return err
 	}
 	// In a flood, merged parts would fill the page cache with columns that nobody reads. Without them, each segment
 	// reuses the pages of the previous one. journal/page-cache.md has the measurements.
-	isBulkIngestActive := g.host.budget.isBulkIngestActive()
+	isBulkIngestActive := g.host.budget.IsBulkIngestActive()
 	if options.ReadBack = file; isBulkIngestActive {
 		options.FinishSegment = func() error {
 			defer releasePages(file)
@@ -169,15 +172,15 @@ func (g *group) runMerge(ctx context.Context, job *inventory.Merge, level priori
 	}
 	options.CreateScratchFile, options.Budget = g.createScratchFile, g.host.merges.memory
 	var summary part.Summary
-	cores.Run(cpuPriorities[level], func() { summary, err = merge.Run(ctx, file, sources, options) })
+	cores.Run(diskbudget.CPUPriorities[level], func() { summary, err = merge.Run(ctx, file, sources, options) })
 	if err == nil {
-		err = errors.Join(checkSummary(summary, job.Target.RowCount, job.Target.AttemptIDSum), file.Sync())
+		err = errors.Join(partstore.CheckSummary(summary, job.Target.RowCount, job.Target.AttemptIDSum), file.Sync())
 	}
-	if isBulkIngestActive || g.host.budget.isBulkIngestActive() {
+	if isBulkIngestActive || g.host.budget.IsBulkIngestActive() {
 		releasePages(file)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
-		g.files.logFailure("remove an incomplete merge", g.files.fs.Remove(path))
+		g.files.LogFailure("remove an incomplete merge", g.files.FS.Remove(path))
 		return err
 	}
 	g.host.metrics.mergedRows.Add(float64(summary.RowCount))
@@ -186,19 +189,19 @@ func (g *group) runMerge(ctx context.Context, job *inventory.Merge, level priori
 }
 
 func (g *group) createScratchFile(sizeBytes uint64) (merge.ScratchFile, error) {
-	reservation, err := g.host.budget.reserve(sizeBytes, false)
+	reservation, err := g.host.budget.Reserve(sizeBytes, false)
 	if err != nil {
 		return merge.ScratchFile{}, err
 	}
-	path := g.files.createTemporaryPath()
-	output, err := g.files.createFile(path, sizeBytes, reservation)
+	path := g.files.CreateTemporaryPath()
+	output, err := g.files.CreateFile(path, sizeBytes, reservation)
 	if err != nil {
-		reservation.release()
+		reservation.Release()
 		return merge.ScratchFile{}, err
 	}
-	handle := g.files.cache.NewFile(path, 0)
+	handle := g.files.Cache.NewFile(path, 0)
 	return merge.ScratchFile{Output: output, Part: handle, Remove: func() {
-		reservation.release()
-		g.files.logFailure("remove a scratch file", errors.Join(handle.Close(), g.files.fs.Remove(path)))
+		reservation.Release()
+		g.files.LogFailure("remove a scratch file", errors.Join(handle.Close(), g.files.FS.Remove(path)))
 	}}, nil
 }

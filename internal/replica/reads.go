@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -159,21 +160,21 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 	}
 	index = min(index, cmp.Or(options.MaximumIndex, index))
 	snapshot := &part.Snapshot{Table: g.table, Index: index, Stale: isStale, ReportCorrupt: g.reportCorrupt, PendingRows: pendingRows}
-	var versions []*partitionVersion
+	var versions []*partstore.PartitionVersion
 	for _, id := range g.machine.Inventory().ListPartitions() {
 		if version := g.acquirePartition(state.Partitions[id], index, options.IncludeDetached); version != nil {
-			versions, snapshot.Partitions = append(versions, version), append(snapshot.Partitions, version.partition)
-			snapshot.RowDigest += version.rowDigest
+			versions, snapshot.Partitions = append(versions, version), append(snapshot.Partitions, version.Partition)
+			snapshot.RowDigest += version.RowDigest
 		}
 	}
-	snapshot.Release = func() { s.releasePartitions(versions) }
-	snapshot.ReleasePartition = func(index int) { s.releasePartitions(versions[index : index+1]) }
+	snapshot.Release = func() { s.ReleasePartitions(versions) }
+	snapshot.ReleasePartition = func(index int) { s.ReleasePartitions(versions[index : index+1]) }
 	return snapshot, nil
 }
 
 // acquirePartition returns a reference to the files up to index, or nil if there are none. An unchanged
 // partition is reused, along with the statistics that queries have cached in it.
-func (g *group) acquirePartition(expected *manifest.Partition, index uint64, includesDetached bool) *partitionVersion {
+func (g *group) acquirePartition(expected *manifest.Partition, index uint64, includesDetached bool) *partstore.PartitionVersion {
 	served, inventoryVersion := g.machine.Inventory().GetServed(expected.ID)
 	start := sort.Search(len(served), func(position int) bool { return served[position].Min > expected.DetachedThrough })
 	end := sort.Search(len(served), func(position int) bool { return served[position].Max > index })
@@ -185,17 +186,17 @@ func (g *group) acquirePartition(expected *manifest.Partition, index uint64, inc
 		return nil
 	}
 	if isWhole {
-		if cached := g.files.acquireCachedPartition(expected.ID, inventoryVersion); cached != nil {
+		if cached := g.files.AcquireCachedPartition(expected.ID, inventoryVersion); cached != nil {
 			return cached
 		}
 	}
-	version := g.files.createPartition(expected.ID, served[start:end])
-	version.partition.DetachedCount = detachedCount
+	version := g.files.CreatePartition(expected.ID, served[start:end])
+	version.Partition.DetachedCount = detachedCount
 	if g.layout != nil {
-		version.partition.DeriveBounds = g.layout.GetPartitionBounds
+		version.Partition.DeriveBounds = g.layout.GetPartitionBounds
 	}
 	if isWhole {
-		g.files.cachePartition(version, inventoryVersion)
+		g.files.CachePartition(version, inventoryVersion)
 	}
 	return version
 }

@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/storage/merge"
@@ -19,7 +20,7 @@ func createRecoveryConfig(g *group) recovery.Config {
 	return recovery.Config{
 		ID: g.id, Replica: h.node.Replica, NodeNames: h.names, Group: recoveryGroup{g}, Machine: g.machine, Blocks: g.journal,
 		Files: recoveryFiles{g}, FS: h.config.FS, Shards: h.config.Shards, PeerClient: h.config.PeerClient, MergeBudget: h.merges.memory, Logger: g.logger,
-		SalvageDirectory: g.files.getPath(salvageDirectory), DetachedDirectory: g.files.getPath(detachedDirectory), ShadowDirectory: h.getPath(shadowDirectory),
+		SalvageDirectory: g.files.GetPath(partstore.SalvageDirectory), DetachedDirectory: g.files.GetPath(partstore.DetachedDirectory), ShadowDirectory: h.getPath(shadowDirectory),
 	}
 }
 
@@ -64,37 +65,37 @@ func (r recoveryGroup) RunWhileReachable(ctx context.Context, replica int, trans
 type recoveryFiles struct{ g *group }
 
 func (r recoveryFiles) CreateHandle(path string, file inventory.File) *part.File {
-	return r.g.files.createHandle(path, file)
+	return r.g.files.CreateHandle(path, file)
 }
 
-func (r recoveryFiles) Pin(files []inventory.File) []*part.File { return r.g.files.pin(files) }
+func (r recoveryFiles) Pin(files []inventory.File) []*part.File { return r.g.files.Pin(files) }
 
-func (r recoveryFiles) Unpin(files []inventory.File) { r.g.files.unpin(files) }
+func (r recoveryFiles) Unpin(files []inventory.File) { r.g.files.Unpin(files) }
 
 func (r recoveryFiles) Verify(ctx context.Context, handle *part.File, throttle func(int) error) error {
 	return r.g.verifyFile(ctx, handle, throttle)
 }
 
 func (r recoveryFiles) Detach(path, name, reason string) error {
-	return r.g.files.detach(path, name, reason)
+	return r.g.files.Detach(path, name, reason)
 }
 
 func (r recoveryFiles) KeepAbandonedColumns(table *schema.Table, sources ...*part.File) error {
-	return r.g.files.keepAbandonedColumns(table, sources...)
+	return r.g.files.KeepAbandonedColumns(table, sources...)
 }
 
 func (r recoveryFiles) IsIncomplete(ticket manifest.Ticket) bool {
-	return r.g.files.incompleteTickets[ticket] != ""
+	return r.g.files.IsIncomplete(ticket)
 }
 
-func (r recoveryFiles) CreateTemporaryPath() string { return r.g.files.createTemporaryPath() }
+func (r recoveryFiles) CreateTemporaryPath() string { return r.g.files.CreateTemporaryPath() }
 
 func (r recoveryFiles) CreateScratchFile(sizeBytes uint64) (merge.ScratchFile, error) {
 	return r.g.createScratchFile(sizeBytes)
 }
 
 func (r recoveryFiles) LimitWrites(file vfs.File) vfs.File {
-	return budgetedFile{File: file, budget: r.g.host.budget}
+	return r.g.host.budget.WrapInsertFile(file)
 }
 
 func (r recoveryFiles) Send(stream *peer.Stream, path string) error {
@@ -106,12 +107,12 @@ func (r recoveryFiles) Receive(stream *peer.Stream, expected inventory.File) (st
 	if err := stream.Receive(&header); err != nil {
 		return "", err
 	}
-	reservation, err := r.g.host.budget.reserve(header.SizeBytes, false)
+	reservation, err := r.g.host.budget.Reserve(header.SizeBytes, false)
 	if err != nil {
 		return "", err
 	}
-	defer reservation.release()
-	target, path := &receiver{files: r.g.files, syncSlots: r.g.host.fetchSyncSlots}, r.g.files.createTemporaryPath()
+	defer reservation.Release()
+	target, path := &partstore.Receiver{Store: r.g.files, SyncSlots: r.g.host.fetchSyncSlots}, r.g.files.CreateTemporaryPath()
 	newPart := manifest.NewPart{SizeBytes: header.SizeBytes, RowCount: expected.RowCount, AttemptIDSum: expected.AttemptIDSum}
-	return path, target.finish(target.receive(stream, path, newPart, reservation))
+	return path, target.Finish(target.Receive(stream, path, newPart, reservation))
 }

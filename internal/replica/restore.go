@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -213,7 +214,7 @@ func (r *restoreRun) createResponse(ctx context.Context, progress replication.Re
 	})
 	report.Leader, report.Duration = r.host.node.Name, time.Since(r.startedAt)
 	report.VoidedParts, report.VoidedRowCount = describeLosses(r.voided)
-	report.SalvageCount, report.DetachedCount = progress.SalvageCount, len(r.files.listDirectory(detachedDirectory))
+	report.SalvageCount, report.DetachedCount = progress.SalvageCount, len(r.files.ListDirectory(partstore.DetachedDirectory))
 	for _, name := range replication.ListNames(r.host.names, progress.Unreachable) {
 		report.Warnings = append(slices.Clip(report.Warnings), name+" is unreachable, and reconciles when it returns")
 	}

@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
@@ -70,7 +71,7 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 				missing = append(missing, g.machine.Inventory().GetRequestedRange(g.machine.Manifest(), part))
 			}
 		})
-		g.files.logFailure("extract missing rows", g.extractMissing(ctx, missing, nil))
+		g.files.LogFailure("extract missing rows", g.extractMissing(ctx, missing, nil))
 	}
 	var evidence replicaEvidence
 	g.runLocked(func() {
@@ -78,7 +79,7 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 		if request.WithFiles {
 			evidence.Files, evidence.Staged = g.machine.Inventory().ListFiles(), g.machine.Inventory().ListPendingStagedFiles(g.machine.Manifest())
 			// The inventory does not know of a deleted file until a restore checks it, which a dry run must not do.
-			names := g.files.listDirectory(partsDirectory)
+			names := g.files.ListDirectory(partstore.PartsDirectory)
 			evidence.Files = slices.DeleteFunc(evidence.Files, func(file inventory.File) bool {
 				_, exists := slices.BinarySearch(names, file.FileName())
 				// Whatever an orphan can supply has been extracted.
@@ -92,7 +93,7 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 			return err
 		}
 		planned := &extractionPlan{state: state, indexNode: request.IndexNode}
-		g.files.logFailure("plan the extraction of missing rows", g.extractMissing(ctx, request.PlannedRanges, planned))
+		g.files.LogFailure("plan the extraction of missing rows", g.extractMissing(ctx, request.PlannedRanges, planned))
 		evidence.Files = append(evidence.Files, planned.files...)
 	}
 	return stream.Send(evidence)

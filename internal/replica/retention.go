@@ -64,7 +64,7 @@ func (g *group) expireParts(ctx context.Context) error {
 	}
 	var expired []manifest.Range
 	for _, handle := range handles {
-		file, _ := inventory.ParseFileName(g.files.fs.PathBase(handle.Path()))
+		file, _ := inventory.ParseFileName(g.files.FS.PathBase(handle.Path()))
 		expired = append(expired, manifest.Range{Partition: file.Partition, Min: file.Min, Max: file.Max})
 	}
 	// A REMOVE TTL can be committed and not logged here yet, and a diverged catalog must delete nothing.

@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -78,7 +79,7 @@ func (g *group) appendMissingParts(results []CheckResult, partitionID string) []
 func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle func(int) error, report func(inventory.File, error)) error {
 	cpuPriority := cores.ForegroundPriority
 	if throttle != nil {
-		cpuPriority = cpuPriorities[scrubPriority]
+		cpuPriority = diskbudget.CPUPriorities[diskbudget.ScrubPriority]
 	}
 	var files []inventory.File
 	g.runLocked(func() { files = g.machine.Inventory().ListFiles() })
@@ -91,7 +92,7 @@ func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle fu
 		var handles []*part.File
 		g.runLocked(func() {
 			if (partitionID == "" || one[0].Partition == partitionID) && g.isServed(one[0]) {
-				handles = g.files.pin(one)
+				handles = g.files.Pin(one)
 			}
 		})
 		if handles == nil {
@@ -101,7 +102,7 @@ func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle fu
 			cores.Run(cpuPriority, func() { err = g.verifyFile(ctx, handles[0], throttle) })
 			return err
 		})
-		g.files.unpin(one)
+		g.files.Unpin(one)
 		if err != nil && !errors.Is(err, part.ErrCorrupt) {
 			return err
 		}
@@ -113,13 +114,13 @@ func (g *group) verifyFiles(ctx context.Context, partitionID string, throttle fu
 func (h *Host) runScrub(ctx context.Context) {
 	for pause := minScrubPause; wait.Sleep(ctx, pause); {
 		start := time.Now()
-		yield := h.budget.newThrottle(ctx, scrubPriority)
+		yield := h.budget.NewThrottle(ctx, diskbudget.ScrubPriority)
 		throttle := func(count int) error {
-			return errors.Join(yield(count), waitForBytes(ctx, h.budget.scrubLimiter, count))
+			return errors.Join(yield(count), diskbudget.WaitForBytes(ctx, h.budget.ScrubLimiter, count))
 		}
 		for _, g := range *h.groups.Load() {
 			err := g.verifyFiles(ctx, "", throttle, func(inventory.File, error) {
-				_ = waitForBytes(ctx, h.budget.scrubLimiter, minScrubFileBytes) // The next file sees that ctx has ended.
+				_ = diskbudget.WaitForBytes(ctx, h.budget.ScrubLimiter, minScrubFileBytes) // The next file sees that ctx has ended.
 			})
 			if err != nil && g.tasks.ctx.Err() == nil {
 				g.logger.Warn("the scrub could not read a part", "error", err)

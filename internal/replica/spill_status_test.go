@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/replica"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
@@ -24,7 +25,7 @@ type limitedSpaceFS struct {
 
 func (f limitedSpaceFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	const totalBytes = 10 << 30
-	return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: replica.GetReservedBytes(totalBytes) + f.usableBytes.Load()}, nil
+	return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: diskbudget.GetReservedBytes(totalBytes) + f.usableBytes.Load()}, nil
 }
 
 func TestRefusedSpillIsReportedUntilInsertOrProbeSucceeds(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -167,14 +168,14 @@ func (h *Host) listParts(tableUUID string, isDetached bool) []PartInfo {
 	}
 	var parts []PartInfo
 	g.runLocked(func() {
-		retained := g.files.pinRetained()
-		defer g.files.unpin(retained)
+		retained := g.files.PinRetained()
+		defer g.files.Unpin(retained)
 		for _, file := range append(g.machine.Inventory().ListFiles(), retained...) {
 			expected := g.machine.Manifest().Partitions[file.Partition]
 			if isDetached != (expected != nil && file.Max <= expected.DetachedThrough) {
 				continue
 			}
-			handle := g.files.getHandle(file)
+			handle := g.files.GetHandle(file)
 			parts = append(parts, PartInfo{
 				PartitionID: file.Partition, Path: handle.Path(), MinBlock: file.Min, MaxBlock: file.Max,
 				Level: file.Level, RowCount: file.RowCount, AttemptIDSum: file.AttemptIDSum, Active: g.isServed(file), File: handle,
@@ -214,11 +215,11 @@ func (h *Host) ListDetachedParts(tableUUID string) []DetachedPart {
 	for _, info := range h.listParts(tableUUID, true) {
 		parts = append(parts, DetachedPart{Name: info.Name, PartitionID: info.PartitionID, Path: info.Path, SizeBytes: h.GetFileSize(info.Path)})
 	}
-	for _, directory := range []string{detachedDirectory, salvageDirectory} {
-		for _, name := range g.files.listDirectory(directory) {
-			path := g.files.getPath(directory, name)
+	for _, directory := range []string{partstore.DetachedDirectory, partstore.SalvageDirectory} {
+		for _, name := range g.files.ListDirectory(directory) {
+			path := g.files.GetPath(directory, name)
 			reason, fileName, _ := strings.Cut(name, "_")
-			if directory == salvageDirectory {
+			if directory == partstore.SalvageDirectory {
 				reason = recovery.ReasonPending
 			}
 			partitionID, _, _ := strings.Cut(fileName, "_")

@@ -14,13 +14,14 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 const (
-	probeFile      = "write-probe"
 	probeFileBytes = 4 << 10
 	// probeWaitTimeout bounds the delay of a status, which then has the result of the previous probe.
 	probeWaitTimeout = 300 * time.Millisecond
@@ -54,6 +55,11 @@ type spillFile struct {
 	probe *storageProbe
 }
 
+// ApplyDiskReserve returns file with writes that fail once they would use the space that inserts may not.
+func (h *Host) ApplyDiskReserve(file vfs.File) vfs.File {
+	return spillFile{File: h.budget.WrapInsertFile(file), probe: &h.storageProbe}
+}
+
 func (f spillFile) Write(data []byte) (int, error) {
 	writtenBytes, err := f.File.Write(data)
 	if err != nil {
@@ -64,7 +70,7 @@ func (f spillFile) Write(data []byte) (int, error) {
 
 // recordStageResult keeps a failure of the disk until an insert or a probe succeeds. It ignores those of the sender.
 func (g *group) recordStageResult(sizeBytes uint64, err error) {
-	if _, isInterrupted := errors.AsType[interruptedError](err); err == nil {
+	if _, isInterrupted := errors.AsType[partstore.InterruptedError](err); err == nil {
 		g.stageFailure.Store(nil)
 		g.host.storageProbe.spillError.Store(nil)
 	} else if !isInterrupted && !part.IsDamagedContent(err) {
@@ -72,7 +78,7 @@ func (g *group) recordStageResult(sizeBytes uint64, err error) {
 	}
 }
 
-// StartStorageProbes tests the disk periodically, because a status cannot wait for stageWaitTimeout to recognize a stall.
+// StartStorageProbes tests the disk periodically, because a status cannot wait for diskbudget.StageWaitTimeout to recognize a stall.
 func (h *Host) StartStorageProbes() {
 	h.tasks.start(func(ctx context.Context) {
 		for wait.Sleep(ctx, storageProbeInterval) {
@@ -88,8 +94,8 @@ func (h *Host) CheckStorage(statuses []shard.GroupStatus) {
 	case <-time.After(probeWaitTimeout):
 	}
 	var nodeError error
-	if startedAt := h.storageProbe.startedAt.Load(); h.IsDiskStalled() || startedAt != nil && time.Since(*startedAt) > stageWaitTimeout {
-		nodeError = fmt.Errorf("a write to the disk has taken over %v", stageWaitTimeout)
+	if startedAt := h.storageProbe.startedAt.Load(); h.IsDiskStalled() || startedAt != nil && time.Since(*startedAt) > diskbudget.StageWaitTimeout {
+		nodeError = fmt.Errorf("a write to the disk has taken over %v", diskbudget.StageWaitTimeout)
 	} else if lastError := h.storageProbe.lastError.Load(); lastError != nil {
 		nodeError = *lastError
 	}
@@ -123,8 +129,8 @@ func (h *Host) probeStorage() error {
 		if g == nil {
 			continue
 		}
-		failure, directory := g.stageFailure.Load(), h.getPath(tablesDirectory, table, partsDirectory)
-		if failure != nil && h.probeDirectory(directory, min(failure.sizeBytes, maxProbedInsertBytes), syncAndClose) == nil {
+		failure, directory := g.stageFailure.Load(), h.getPath(tablesDirectory, table, partstore.PartsDirectory)
+		if failure != nil && h.probeDirectory(directory, min(failure.sizeBytes, maxProbedInsertBytes), partstore.SyncAndClose) == nil {
 			g.stageFailure.CompareAndSwap(failure, nil)
 		}
 	}
@@ -133,9 +139,9 @@ func (h *Host) probeStorage() error {
 
 // syncProbeFile closes file. It stops the node after an I/O error, as the next sync of the journal would on a node that is not idle.
 func (h *Host) syncProbeFile(file vfs.File) error {
-	err := syncAndClose(file)
+	err := partstore.SyncAndClose(file)
 	if errors.Is(err, syscall.EIO) {
-		h.fail(fmt.Errorf("fsync %s: %w", h.getPath(probeFile), err))
+		h.fail(fmt.Errorf("fsync %s: %w", h.getPath(partstore.ProbeFile), err))
 	}
 	return err
 }
@@ -156,7 +162,7 @@ func (g *group) startReplicaProbe() {
 func (g *group) handleProbe(ctx context.Context, table *string, _ *peer.Stream) error {
 	select {
 	case result := <-g.host.storageProbe.runs.DoChan(*table, func() (any, error) {
-		return nil, g.host.probeDirectory(g.files.getPath(partsDirectory), probeFileBytes, syncAndClose)
+		return nil, g.host.probeDirectory(g.files.GetPath(partstore.PartsDirectory), probeFileBytes, partstore.SyncAndClose)
 	}):
 		return result.Err
 	case <-ctx.Done():
@@ -170,12 +176,12 @@ func (h *Host) probeDirectory(directory string, sizeBytes uint64, closeFile func
 	defer h.storageProbe.mutex.Unlock()
 	h.storageProbe.startedAt.Store(new(time.Now()))
 	defer h.storageProbe.startedAt.Store(nil)
-	reservation, err := h.budget.reserve(sizeBytes, true)
+	reservation, err := h.budget.Reserve(sizeBytes, true)
 	if err != nil {
 		return err
 	}
-	reservation.release()
-	path := h.config.FS.PathJoin(directory, probeFile)
+	reservation.Release()
+	path := h.config.FS.PathJoin(directory, partstore.ProbeFile)
 	file, err := h.config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

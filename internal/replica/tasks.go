@@ -66,11 +66,3 @@ func (t *taskGroup) stop() {
 	t.mutex.Unlock()
 	t.running.Wait()
 }
-
-// wake signals a channel of capacity one without blocking.
-func wake(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

@@ -25,7 +25,7 @@ func (h *Host) runTicks(ctx context.Context) {
 			tickAt = h.getNextTickTime(now)
 			h.tickActiveGroups(now)
 			for replica := range h.links.peers {
-				wake(h.links.peers[replica].wakeup)
+				wait.Wake(h.links.peers[replica].wakeup)
 			}
 		}
 		if wakeAt = tickAt; nextExpiry.Before(wakeAt) {

@@ -1,4 +1,4 @@
-// Package wait waits for a duration, or for concurrent calls.
+// Package wait waits for a duration or for concurrent calls, and wakes a goroutine that waits.
 package wait
 
 import (
@@ -31,4 +31,12 @@ func RunAll(concurrency, count int, run func(index int) error) []error {
 	}
 	_ = group.Wait() // The functions return nil.
 	return errs
+}
+
+// Wake signals a channel of capacity one without blocking.
+func Wake(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
 }

@@ -14,13 +14,14 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 const (
 	salvageRetryDelay = 500 * time.Millisecond
 	// SalvagePrefix gives the names in the salvage directory the form of those in the detached directory.
-	SalvagePrefix = "abandoned_"
+	SalvagePrefix = partstore.SalvagePrefix
 	// ReasonPending is the DetachedPart.Reason of the files in the salvage directory.
 	ReasonPending = "salvage-pending"
 )

@@ -1,4 +1,5 @@
-package replica
+// Package diskbudget shares the disk space and bandwidth of a node among inserts, merges, fetches and the scrub.
+package diskbudget
 
 import (
 	"context"
@@ -32,39 +33,40 @@ const (
 
 	// maxStageCount bounds the transfers of inserts in progress. On a stalled disk each occupies a thread, and Go ends a
 	// process at 10,000 threads.
-	maxStageCount    = 256
-	stageWaitTimeout = 5 * time.Second
+	maxStageCount = 256
+	// StageWaitTimeout bounds the wait for one of them to end.
+	StageWaitTimeout = 5 * time.Second
 
 	scrubBytesPerSecond = 8 << 20
 	limiterBurstBytes   = 1 << 20
 )
 
-// priority orders a node's background work. Inserts and fetches are not delayed.
-type priority int
+// Priority orders a node's background work. Inserts and fetches are not delayed.
+type Priority int
 
 // The value of a priority is how many times its own running time a task may wait for inserts. The bound
 // keeps anything from starving.
 const (
-	urgentMergePriority priority = 0
-	smallMergePriority  priority = 1
-	largeMergePriority  priority = 3
-	scrubPriority       priority = 10
+	UrgentMergePriority Priority = 0
+	SmallMergePriority  Priority = 1
+	LargeMergePriority  Priority = 3
+	ScrubPriority       Priority = 10
 )
 
-// cpuPriorities ranks the same work on the CPU. A small merge has the priority of the backfill that causes it,
+// CPUPriorities ranks the same work on the CPU. A small merge has the priority of the backfill that causes it,
 // and an urgent one a higher priority, so that the backfill slows down before the parts multiply.
-var cpuPriorities = map[priority]cores.Priority{
-	urgentMergePriority: cores.UrgentPriority, smallMergePriority: cores.BulkPriority,
-	largeMergePriority: cores.BackgroundPriority, scrubPriority: cores.IdlePriority,
+var CPUPriorities = map[Priority]cores.Priority{
+	UrgentMergePriority: cores.UrgentPriority, SmallMergePriority: cores.BulkPriority,
+	LargeMergePriority: cores.BackgroundPriority, ScrubPriority: cores.IdlePriority,
 }
 
-// diskBudget shares a node's disk space and bandwidth.
-type diskBudget struct {
+// Budget shares a node's disk space and bandwidth.
+type Budget struct {
 	fs           vfs.FS
 	directory    string
 	nodeName     string
-	fetchLimiter *rate.Limiter
-	scrubLimiter *rate.Limiter
+	FetchLimiter *rate.Limiter
+	ScrubLimiter *rate.Limiter
 	stageSlots   chan struct{} // Has an element for each transfer of an insert.
 
 	mutex         sync.Mutex
@@ -75,15 +77,16 @@ type diskBudget struct {
 	bulkIngestAt  time.Time
 }
 
-func newDiskBudget(config Config) *diskBudget {
+// New returns the budget of the disk of directory. A fetchBytesPerSecond of 0 means no cap.
+func New(filesystem vfs.FS, directory, nodeName string, fetchBytesPerSecond int64) *Budget {
 	fetchRate := rate.Inf
-	if config.FetchBytesPerSecond > 0 {
-		fetchRate = rate.Limit(config.FetchBytesPerSecond)
+	if fetchBytesPerSecond > 0 {
+		fetchRate = rate.Limit(fetchBytesPerSecond)
 	}
-	return &diskBudget{
-		fs: config.FS, directory: config.DataDirectory, nodeName: config.NodeName, inserts: map[*time.Time]struct{}{},
+	return &Budget{
+		fs: filesystem, directory: directory, nodeName: nodeName, inserts: map[*time.Time]struct{}{},
 		stageSlots:   make(chan struct{}, maxStageCount),
-		fetchLimiter: rate.NewLimiter(fetchRate, limiterBurstBytes), scrubLimiter: rate.NewLimiter(scrubBytesPerSecond, limiterBurstBytes),
+		FetchLimiter: rate.NewLimiter(fetchRate, limiterBurstBytes), ScrubLimiter: rate.NewLimiter(scrubBytesPerSecond, limiterBurstBytes),
 	}
 }
 
@@ -92,14 +95,14 @@ func GetReservedBytes(totalBytes uint64) uint64 {
 	return min(journalReserveBytes, totalBytes/reserveDivisor) + min(mergeReserveBytes, totalBytes/reserveDivisor)
 }
 
-// spaceReservation is the free space that a writer has claimed and not yet used.
-type spaceReservation struct {
-	budget         *diskBudget
+// Reservation is the free space that a writer has claimed and not yet used.
+type Reservation struct {
+	budget         *Budget
 	remainingBytes uint64 // Guarded by budget.mutex.
 }
 
 // consumeBytes ends the claim on byteCount written bytes, because the file system counts them from now on.
-func (r *spaceReservation) consumeBytes(byteCount uint64) {
+func (r *Reservation) consumeBytes(byteCount uint64) {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
 	byteCount = min(byteCount, r.remainingBytes)
@@ -107,12 +110,18 @@ func (r *spaceReservation) consumeBytes(byteCount uint64) {
 	r.budget.reservedBytes -= byteCount
 }
 
-func (r *spaceReservation) release() { r.consumeBytes(math.MaxUint64) }
+// Release ends the claim on the bytes that were not written.
+func (r *Reservation) Release() { r.consumeBytes(math.MaxUint64) }
 
 // reservedFile is a file whose writes consume a reservation.
 type reservedFile struct {
 	vfs.File
-	reservation *spaceReservation
+	reservation *Reservation
+}
+
+// WrapFile returns file with writes that consume r.
+func (r *Reservation) WrapFile(file vfs.File) vfs.File {
+	return reservedFile{File: file, reservation: r}
 }
 
 func (f reservedFile) Write(data []byte) (int, error) {
@@ -124,25 +133,23 @@ func (f reservedFile) Write(data []byte) (int, error) {
 // budgetedFile is a file of unknown size whose writes fail once they would use the space that inserts may not.
 type budgetedFile struct {
 	vfs.File
-	budget *diskBudget
+	budget *Budget
 }
 
-// ApplyDiskReserve returns file with writes that fail once they would use the space that inserts may not.
-func (h *Host) ApplyDiskReserve(file vfs.File) vfs.File {
-	return spillFile{File: budgetedFile{File: file, budget: h.budget}, probe: &h.storageProbe}
-}
+// WrapInsertFile returns file with writes that fail once they would use the space that inserts may not.
+func (b *Budget) WrapInsertFile(file vfs.File) vfs.File { return budgetedFile{File: file, budget: b} }
 
 func (f budgetedFile) Write(data []byte) (int, error) {
-	reservation, err := f.budget.reserve(uint64(len(data)), true)
+	reservation, err := f.budget.Reserve(uint64(len(data)), true)
 	if err != nil {
 		return 0, err
 	}
-	defer reservation.release()
+	defer reservation.Release()
 	return f.File.Write(data)
 }
 
-// reserve claims sizeBytes of free space. The caller must release the reservation.
-func (b *diskBudget) reserve(sizeBytes uint64, isInsert bool) (*spaceReservation, error) {
+// Reserve claims sizeBytes of free space. The caller must release the reservation.
+func (b *Budget) Reserve(sizeBytes uint64, isInsert bool) (*Reservation, error) {
 	usage, err := b.fs.GetDiskUsage(b.directory)
 	if err != nil {
 		return nil, err
@@ -158,23 +165,23 @@ func (b *diskBudget) reserve(sizeBytes uint64, isInsert bool) (*spaceReservation
 			b.nodeName, usage.AvailBytes, keptBytes, sizeBytes)
 	}
 	b.reservedBytes += sizeBytes
-	return &spaceReservation{budget: b, remainingBytes: sizeBytes}, nil
+	return &Reservation{budget: b, remainingBytes: sizeBytes}, nil
 }
 
-// acquireStageSlot waits until fewer than maxStageCount inserts use the disk.
-func (b *diskBudget) acquireStageSlot(ctx context.Context) (release func(), err error) {
+// AcquireStageSlot waits until fewer than maxStageCount inserts use the disk.
+func (b *Budget) AcquireStageSlot(ctx context.Context) (release func(), err error) {
 	select {
 	case b.stageSlots <- struct{}{}:
 		return func() { <-b.stageSlots }, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	case <-time.After(stageWaitTimeout):
-		return nil, errcode.New(errcode.TooFewLiveReplicas, "%d inserts have occupied the disk of node %s for %v", maxStageCount, b.nodeName, stageWaitTimeout)
+	case <-time.After(StageWaitTimeout):
+		return nil, errcode.New(errcode.TooFewLiveReplicas, "%d inserts have occupied the disk of node %s for %v", maxStageCount, b.nodeName, StageWaitTimeout)
 	}
 }
 
-// beginInsert makes background work yield to an insert of sizeBytes until finish is called.
-func (b *diskBudget) beginInsert(sizeBytes uint64) (finish func()) {
+// BeginInsert makes background work yield to an insert of sizeBytes until finish is called.
+func (b *Budget) BeginInsert(sizeBytes uint64) (finish func()) {
 	start := time.Now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -192,13 +199,14 @@ func (b *diskBudget) beginInsert(sizeBytes uint64) (finish func()) {
 	}
 }
 
-func (b *diskBudget) isBulkIngestActive() bool {
+// IsBulkIngestActive reports whether a flood of inserts has arrived in the last seconds.
+func (b *Budget) IsBulkIngestActive() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return time.Since(b.bulkIngestAt) < 2*bulkIngestWindow
 }
 
-func (b *diskBudget) hasInsertOlderThan(age time.Duration) bool {
+func (b *Budget) hasInsertOlderThan(age time.Duration) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for start := range b.inserts {
@@ -209,11 +217,11 @@ func (b *diskBudget) hasInsertOlderThan(age time.Duration) bool {
 	return false
 }
 
-// newThrottle returns the function that a background task calls between its steps. A small merge yields
+// NewThrottle returns the function that a background task calls between its steps. A small merge yields
 // to slow inserts, and everything else to any insert.
-func (b *diskBudget) newThrottle(ctx context.Context, level priority) func(bytes int) error {
+func (b *Budget) NewThrottle(ctx context.Context, level Priority) func(bytes int) error {
 	var age time.Duration
-	if level == smallMergePriority {
+	if level == SmallMergePriority {
 		age = slowInsert
 	}
 	resumedAt := time.Now()
@@ -227,8 +235,8 @@ func (b *diskBudget) newThrottle(ctx context.Context, level priority) func(bytes
 	}
 }
 
-// waitForBytes takes count bytes from limiter.
-func waitForBytes(ctx context.Context, limiter *rate.Limiter, count int) error {
+// WaitForBytes takes count bytes from limiter.
+func WaitForBytes(ctx context.Context, limiter *rate.Limiter, count int) error {
 	for ; count > 0; count -= limiterBurstBytes {
 		if err := limiter.WaitN(ctx, min(count, limiterBurstBytes)); err != nil {
 			return err

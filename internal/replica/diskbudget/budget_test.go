@@ -1,4 +1,4 @@
-package replica
+package diskbudget
 
 import (
 	"testing"
@@ -11,28 +11,29 @@ import (
 func TestWrittenBytesAreNotAlsoReserved(t *testing.T) {
 	const totalBytes, mergeBytes, spareBytes = 100 << 30, 1000, 10
 	filesystem := vfs.NewMem()
-	budget, files := newDiskBudget(Config{FS: filesystem}), &fileSet{fs: filesystem}
+	budget := New(filesystem, "", "node", 0)
 	freeBytes := GetReservedBytes(totalBytes) + mergeBytes + spareBytes
 	filesystem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: freeBytes, TotalBytes: totalBytes})
-	reservation, err := budget.reserve(mergeBytes, false)
+	reservation, err := budget.Reserve(mergeBytes, false)
 	require.NoError(t, err)
-	file, err := files.createFile("merged", mergeBytes, reservation)
+	file, err := filesystem.Create("merged", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
+	file = reservation.WrapFile(file)
 	for _, byteCount := range []uint64{0, 400, 600} {
 		_, err := file.Write(make([]byte, byteCount))
 		require.NoError(t, err)
 		freeBytes -= byteCount
 		filesystem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: freeBytes, TotalBytes: totalBytes})
-		if _, err := budget.reserve(spareBytes+1, true); err == nil {
+		if _, err := budget.Reserve(spareBytes+1, true); err == nil {
 			t.Fatalf("an insert got space that the merge needs, with %d free bytes", freeBytes)
 		}
-		insert, err := budget.reserve(spareBytes, true)
+		insert, err := budget.Reserve(spareBytes, true)
 		require.NoError(t, err)
-		insert.release()
+		insert.Release()
 	}
 	_, err = file.Write([]byte("above the estimate"))
 	require.NoError(t, err)
-	reservation.release()
+	reservation.Release()
 	if budget.reservedBytes != 0 {
 		t.Errorf("%d bytes are reserved after the release", budget.reservedBytes)
 	}

@@ -1,4 +1,4 @@
-package replica
+package partstore
 
 import (
 	"context"
@@ -14,13 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
-	"lodestone.example/lodestone.git/internal/replica/peer"
-	"lodestone.example/lodestone.git/internal/replica/recovery"
-	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -49,17 +45,17 @@ func parseStagingMarker(name string) (marker stagingMarker, isMarker bool) {
 
 // runWithStagingMarker calls changeFiles, which writes or deletes all files of marker, and makes that durable. A power loss can
 // keep any subset of a directory's unsynced changes, so a sync follows each step. After a failure the marker remains.
-func (s *fileSet) runWithStagingMarker(marker stagingMarker, changeFiles func() error) error {
+func (s *Store) runWithStagingMarker(marker stagingMarker, changeFiles func() error) error {
 	steps := []func() error{changeFiles}
 	if marker.fileCount > 1 {
-		path := s.getPartPath(marker.formatName())
-		steps = []func() error{func() error { return s.ensureStagingMarker(path) }, changeFiles, func() error { return s.fs.Remove(path) }}
+		path := s.GetPartPath(marker.formatName())
+		steps = []func() error{func() error { return s.ensureStagingMarker(path) }, changeFiles, func() error { return s.FS.Remove(path) }}
 	}
 	for _, runStep := range steps {
 		if err := runStep(); err != nil {
 			return err
 		}
-		if err := s.syncParts(); err != nil {
+		if err := s.SyncParts(); err != nil {
 			return err
 		}
 	}
@@ -67,11 +63,11 @@ func (s *fileSet) runWithStagingMarker(marker stagingMarker, changeFiles func() 
 }
 
 // ensureStagingMarker keeps an existing file at path, which vfs.FS.Create would unlink first.
-func (s *fileSet) ensureStagingMarker(path string) error {
-	if _, err := s.fs.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+func (s *Store) ensureStagingMarker(path string) error {
+	if _, err := s.FS.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := s.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -79,7 +75,7 @@ func (s *fileSet) ensureStagingMarker(path string) error {
 }
 
 // lockTicket serializes the handlers of one ticket, which share its marker. That of a canceled transfer can outlive its caller.
-func (s *fileSet) lockTicket(ticket manifest.Ticket) (unlock func()) {
+func (s *Store) lockTicket(ticket manifest.Ticket) (unlock func()) {
 	unlocked := make(chan struct{})
 	for {
 		previous, isLocked := s.ticketLocks.LoadOrStore(ticket, unlocked)
@@ -95,30 +91,30 @@ func (s *fileSet) lockTicket(ticket manifest.Ticket) (unlock func()) {
 
 // recoverStagingMarkers takes the markers and the whole staged files that an earlier process has left. It durably removes the
 // markers of complete tickets, which the rename of a file would make look incomplete.
-func (s *fileSet) recoverStagingMarkers(markers []stagingMarker, files []inventory.StagedFile) (err error) {
+func (s *Store) recoverStagingMarkers(markers []stagingMarker, files []inventory.StagedFile) (err error) {
 	fileCounts := map[manifest.Ticket]int{}
 	for _, staged := range files {
 		fileCounts[staged.Ticket]++
 	}
 	s.incompleteTickets = map[manifest.Ticket]string{}
 	for _, marker := range markers {
-		if path := s.getPartPath(marker.formatName()); fileCounts[marker.ticket] < marker.fileCount {
+		if path := s.GetPartPath(marker.formatName()); fileCounts[marker.ticket] < marker.fileCount {
 			s.incompleteTickets[marker.ticket] = path
 		} else {
-			err = errors.Join(err, s.fs.Remove(path), s.syncParts())
+			err = errors.Join(err, s.FS.Remove(path), s.SyncParts())
 		}
 	}
 	return err
 }
 
 // removeStagingMarkers removes the marker of each of incompleteTickets once no staged or salvaged file has that ticket.
-func (s *fileSet) removeStagingMarkers(ctx context.Context) {
+func (s *Store) removeStagingMarkers(ctx context.Context) {
 	for remaining := maps.Clone(s.incompleteTickets); ; {
 		usedTickets, err := s.findDurableTickets()
-		s.logFailure("list the staged files", err)
+		s.LogFailure("list the staged files", err)
 		for ticket, path := range remaining {
 			if err == nil && !usedTickets[ticket] {
-				s.logFailure("remove a staging marker", s.fs.Remove(path))
+				s.LogFailure("remove a staging marker", s.FS.Remove(path))
 				delete(remaining, ticket)
 			}
 		}
@@ -129,28 +125,28 @@ func (s *fileSet) removeStagingMarkers(ctx context.Context) {
 }
 
 // findDurableTickets returns the tickets of the staged and salvaged files. A power loss cannot bring back a file of another.
-func (s *fileSet) findDurableTickets() (map[manifest.Ticket]bool, error) {
+func (s *Store) findDurableTickets() (map[manifest.Ticket]bool, error) {
 	tickets := map[manifest.Ticket]bool{}
-	for _, directory := range []string{partsDirectory, salvageDirectory} { // In the order in which files move.
-		names, err := s.fs.List(s.getPath(directory))
+	for _, directory := range []string{PartsDirectory, SalvageDirectory} { // In the order in which files move.
+		names, err := s.FS.List(s.GetPath(directory))
 		if err != nil {
 			return nil, err
 		}
 		for _, name := range names {
-			if staged, isStaged := inventory.ParseStagedFileName(strings.TrimPrefix(name, recovery.SalvagePrefix)); isStaged {
+			if staged, isStaged := inventory.ParseStagedFileName(strings.TrimPrefix(name, SalvagePrefix)); isStaged {
 				tickets[staged.Ticket] = true
 			}
 		}
 	}
-	return tickets, errors.Join(s.syncParts(), durable.SyncDirectory(s.fs, s.getPath(salvageDirectory)))
+	return tickets, errors.Join(s.SyncParts(), durable.SyncDirectory(s.FS, s.GetPath(SalvageDirectory)))
 }
 
 // listIncompleteTickets returns the tickets of which this replica may never have had all files: those with a marker, and those
 // of files whose format is older than the markers.
-func (s *fileSet) listIncompleteTickets(files []inventory.StagedFile) ([]manifest.Ticket, error) {
+func (s *Store) listIncompleteTickets(files []inventory.StagedFile) ([]manifest.Ticket, error) {
 	tickets := slices.Collect(maps.Keys(s.incompleteTickets))
 	for _, staged := range files {
-		precedesMarkers, err := part.IsFileVersion1Or2(s.fs, s.getPartPath(staged.FileName()))
+		precedesMarkers, err := part.IsFileVersion1Or2(s.FS, s.GetPartPath(staged.FileName()))
 		if err != nil {
 			return nil, err
 		}
@@ -161,43 +157,11 @@ func (s *fileSet) listIncompleteTickets(files []inventory.StagedFile) ([]manifes
 	return tickets, nil
 }
 
-// listStagedFiles validates request, and returns its files.
-func listStagedFiles(request *shard.StageRequest) ([]inventory.StagedFile, error) {
-	if insert := (manifest.Insert{Parts: request.Parts}); !insert.IsValid() || len(request.BlockIDs) != len(request.Parts) {
-		return nil, errcode.New(errcode.BadArguments, "the %d parts to stage need distinct, valid partition IDs and one block ID each", len(request.Parts))
-	}
-	files := make([]inventory.StagedFile, len(request.Parts))
-	for index, newPart := range request.Parts {
-		files[index] = inventory.StagedFile{
-			Ticket: request.Ticket, Partition: newPart.Partition, RowCount: newPart.RowCount, AttemptIDSum: newPart.AttemptIDSum, BlockID: request.BlockIDs[index],
-		}
-	}
-	return files, nil
-}
-
-// handleUnstage durably deletes the files of request, which no entry names.
-func (g *group) handleUnstage(ctx context.Context, request *shard.StageRequest, _ *peer.Stream) error {
-	files, err := listStagedFiles(request)
-	if err != nil {
-		return err
-	}
-	releaseSlot, err := g.host.budget.acquireStageSlot(ctx)
-	if err != nil {
-		return err
-	}
-	defer releaseSlot()
-	if err := g.postAndWait(ctx, func() { g.machine.RemoveStagedFiles(files) }); err != nil {
-		return err
-	}
-	defer g.files.lockTicket(request.Ticket)()
-	return g.files.removeStagedFiles(request, files)
-}
-
-// removeStagedFiles durably deletes those of files that exist, and then the marker of request.
-func (s *fileSet) removeStagedFiles(request *shard.StageRequest, files []inventory.StagedFile) error {
-	return s.runWithStagingMarker(stagingMarker{request.Ticket, len(files)}, func() (err error) {
+// removeStagedFiles durably deletes those of files that exist, and then their marker.
+func (s *Store) removeStagedFiles(ticket manifest.Ticket, files []inventory.StagedFile) error {
+	return s.runWithStagingMarker(stagingMarker{ticket, len(files)}, func() (err error) {
 		for _, staged := range files {
-			if removeError := s.fs.Remove(s.getPartPath(staged.FileName())); !errors.Is(removeError, fs.ErrNotExist) {
+			if removeError := s.FS.Remove(s.GetPartPath(staged.FileName())); !errors.Is(removeError, fs.ErrNotExist) {
 				err = errors.Join(err, removeError)
 			}
 		}
@@ -206,12 +170,12 @@ func (s *fileSet) removeStagedFiles(request *shard.StageRequest, files []invento
 }
 
 // removeRetiredTicket deletes the named staged files of ticket.
-func (s *fileSet) removeRetiredTicket(ticket manifest.Ticket, names []string) {
+func (s *Store) removeRetiredTicket(ticket manifest.Ticket, names []string) {
 	defer s.lockTicket(ticket)()
 	removeFiles := func() (err error) {
 		for _, name := range names {
 			s.removeRetiredFile(name)
-			if _, statError := s.fs.Stat(s.getPartPath(name)); !errors.Is(statError, fs.ErrNotExist) {
+			if _, statError := s.FS.Stat(s.GetPartPath(name)); !errors.Is(statError, fs.ErrNotExist) {
 				err = fmt.Errorf("file %s remains", name)
 			}
 		}
@@ -221,5 +185,42 @@ func (s *fileSet) removeRetiredTicket(ticket manifest.Ticket, names []string) {
 	if errors.Is(err, syscall.ENOSPC) { // Only the deletion can free the space for a marker.
 		err = removeFiles()
 	}
-	s.logFailure("remove staged files", err)
+	s.LogFailure("remove staged files", err)
+}
+
+// IsIncomplete reports whether ticket lacked a whole file at the start.
+func (s *Store) IsIncomplete(ticket manifest.Ticket) bool { return s.incompleteTickets[ticket] != "" }
+
+// HasDamagedStagedFiles reports whether DiscardDamagedStagedFiles has work.
+func (s *Store) HasDamagedStagedFiles() bool {
+	return len(s.damagedStagedNames)+len(s.incompleteTickets) > 0
+}
+
+// DiscardDamagedStagedFiles deletes the staged files that failed their verification at the start, or detaches them if
+// mayHaveLostRows. It returns once the markers of the incomplete tickets are gone too.
+func (s *Store) DiscardDamagedStagedFiles(ctx context.Context, mayHaveLostRows bool) {
+	defer s.removeStagingMarkers(ctx)
+	if !mayHaveLostRows {
+		s.RetireFiles(s.damagedStagedNames)
+		return
+	}
+	for _, name := range s.damagedStagedNames {
+		s.DetachPart(name, ReasonBroken)
+	}
+}
+
+// Stage durably writes files, which are all those of ticket, through receiveFiles. After a failure it removes them.
+func (s *Store) Stage(ticket manifest.Ticket, files []inventory.StagedFile, receiveFiles func() error) error {
+	defer s.lockTicket(ticket)()
+	err := s.runWithStagingMarker(stagingMarker{ticket, len(files)}, receiveFiles)
+	if err != nil {
+		s.LogFailure("remove the files of a failed transfer", s.removeStagedFiles(ticket, files))
+	}
+	return err
+}
+
+// Unstage durably deletes files, which are all those of ticket.
+func (s *Store) Unstage(ticket manifest.Ticket, files []inventory.StagedFile) error {
+	defer s.lockTicket(ticket)()
+	return s.removeStagedFiles(ticket, files)
 }

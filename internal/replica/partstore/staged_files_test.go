@@ -1,4 +1,4 @@
-package replica
+package partstore
 
 import (
 	"errors"
@@ -20,14 +20,14 @@ import (
 func TestStartKeepsStagedFileThatFailsVerification(t *testing.T) {
 	for _, readError := range []error{syscall.EIO, syscall.EBADMSG, nil} {
 		memory, staged := vfs.NewMem(), inventory.StagedFile{Partition: "all", RowCount: 1}
-		s := &fileSet{logger: slog.New(slog.DiscardHandler), fs: errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		s := &Store{Config: Config{Logger: slog.New(slog.DiscardHandler), FS: errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileReadAt {
 				return readError
 			}
 			return nil
-		}))}
-		path := s.getPartPath(staged.FileName())
-		require.NoError(t, memory.MkdirAll(partsDirectory, durable.DirectoryMode))
+		}))}}
+		path := s.GetPartPath(staged.FileName())
+		require.NoError(t, memory.MkdirAll(PartsDirectory, durable.DirectoryMode))
 		require.NoError(t, durable.WriteFile(memory, path, make([]byte, 1000)))
 		if wholeFiles, err := s.recoverStagedFiles([]inventory.StagedFile{staged}); len(wholeFiles) > 0 || !errors.Is(err, readError) {
 			t.Errorf("whole files %v and error %v, expected no file and error %v", wholeFiles, err, readError)
@@ -40,11 +40,11 @@ func TestStartKeepsStagedFileThatFailsVerification(t *testing.T) {
 
 func TestStagedFileFromBeforeMarkersMayBeIncomplete(t *testing.T) {
 	for version, expectedCount := range map[string]int{"1": 1, "2": 1, "4": 0} {
-		s, staged := &fileSet{fs: vfs.NewMem()}, inventory.StagedFile{Partition: "all"}
-		content, err := os.ReadFile("../storage/part/testdata/version" + version + ".part")
+		s, staged := &Store{Config: Config{FS: vfs.NewMem()}}, inventory.StagedFile{Partition: "all"}
+		content, err := os.ReadFile("../../storage/part/testdata/version" + version + ".part")
 		require.NoError(t, err)
-		require.NoError(t, s.fs.MkdirAll(partsDirectory, durable.DirectoryMode))
-		require.NoError(t, durable.WriteFile(s.fs, s.getPartPath(staged.FileName()), content))
+		require.NoError(t, s.FS.MkdirAll(PartsDirectory, durable.DirectoryMode))
+		require.NoError(t, durable.WriteFile(s.FS, s.GetPartPath(staged.FileName()), content))
 		if tickets, err := s.listIncompleteTickets([]inventory.StagedFile{staged}); err != nil || len(tickets) != expectedCount {
 			t.Errorf("part format %s: tickets %v and error %v, expected %d tickets", version, tickets, err, expectedCount)
 		}
@@ -56,7 +56,7 @@ func deleteTicketPartly(t *testing.T, markerError error) (names []string, remain
 	t.Helper()
 	files := []inventory.StagedFile{{Partition: "deleted", RowCount: 1}, {Partition: "remaining", RowCount: 1}}
 	memory := vfs.NewMem()
-	s := &fileSet{logger: slog.New(slog.DiscardHandler), fs: errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	s := &Store{Config: Config{Logger: slog.New(slog.DiscardHandler), FS: errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, "remaining") {
 			return syscall.EIO
 		}
@@ -64,15 +64,15 @@ func deleteTicketPartly(t *testing.T, markerError error) (names []string, remain
 			return markerError
 		}
 		return nil
-	}))}
+	}))}}
 	s.retired = map[string]inventory.File{}
-	require.NoError(t, errors.Join(memory.MkdirAll(partsDirectory, durable.DirectoryMode), memory.MkdirAll(temporaryDirectory, durable.DirectoryMode)))
+	require.NoError(t, errors.Join(memory.MkdirAll(PartsDirectory, durable.DirectoryMode), memory.MkdirAll(temporaryDirectory, durable.DirectoryMode)))
 	for _, staged := range files {
-		require.NoError(t, durable.WriteFile(memory, s.getPartPath(staged.FileName()), nil))
-		s.retireFiles([]string{staged.FileName()})
+		require.NoError(t, durable.WriteFile(memory, s.GetPartPath(staged.FileName()), nil))
+		s.RetireFiles([]string{staged.FileName()})
 	}
 	s.removeRetiredFiles(t.Context())
-	return s.listDirectory(partsDirectory), files[1].FileName()
+	return s.ListDirectory(PartsDirectory), files[1].FileName()
 }
 
 func TestExpectedFailureFullDiskLeavesPartOfTicketWithoutMarker(t *testing.T) {

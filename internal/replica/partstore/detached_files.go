@@ -1,0 +1,79 @@
+package partstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/durable"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// The reasons for which a file is moved to the detached directory. Each is the prefix of the file's name there.
+const (
+	ReasonBroken     = "broken"
+	ReasonUnexpected = "unexpected"
+	// ReasonAbandonedColumn marks a file with the values of a column whose ADD COLUMN an operator has given up.
+	ReasonAbandonedColumn = "abandoned-column"
+)
+
+// SalvagePrefix gives the names in the salvage directory the form of those in the detached directory.
+const SalvagePrefix = "abandoned_"
+
+// Detach moves a file that this replica must not serve to where only an operator removes it.
+func (s *Store) Detach(path, name, reason string) error {
+	target := s.GetPath(DetachedDirectory, reason+"_"+name)
+	if _, err := s.FS.Stat(target); err == nil {
+		target = fmt.Sprintf("%s.%d", target, time.Now().UnixNano())
+	}
+	// An operator can have deleted the directory together with its files.
+	err := cmp.Or(durable.CreateDirectory(s.FS, s.GetPath(DetachedDirectory)), s.FS.Rename(path, target))
+	if err == nil {
+		s.Logger.Warn("a part file was detached", "reason", reason, "path", target)
+		err = durable.SyncDirectory(s.FS, s.GetPath(DetachedDirectory))
+	}
+	return err
+}
+
+// MoveToSalvage durably moves the files of an abandoned branch.
+func (s *Store) MoveToSalvage(names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	for _, name := range names {
+		s.closeHandle(name)
+		if err := s.FS.Rename(s.GetPartPath(name), s.GetPath(SalvageDirectory, SalvagePrefix+name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("salvage a part: %w", err)
+		}
+	}
+	s.Logger.Warn("salvaging parts that the adopted history lacks", "count", len(names))
+	return errors.Join(durable.SyncDirectory(s.FS, s.GetPath(SalvageDirectory)), s.SyncParts())
+}
+
+// KeepAbandonedColumns precedes a rewrite of sources with the columns of table. It durably links those into the detached
+// directory that would lose values which no statement has dropped.
+func (s *Store) KeepAbandonedColumns(table *schema.Table, sources ...*part.File) error {
+	for _, source := range sources {
+		hasAbandonedColumn, err := source.HasAbandonedColumn(table)
+		if hasAbandonedColumn {
+			name := ReasonAbandonedColumn + "_" + strings.TrimPrefix(s.FS.PathBase(source.Path()), SalvagePrefix)
+			if err = s.FS.Link(source.Path(), s.GetPath(DetachedDirectory, name)); err == nil || errors.Is(err, fs.ErrExist) {
+				err = durable.SyncDirectory(s.FS, s.GetPath(DetachedDirectory))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DetachPart detaches name from the parts directory, and logs a failure.
+func (s *Store) DetachPart(name, reason string) {
+	s.closeHandle(name)
+	s.LogFailure("detach a part", s.Detach(s.GetPartPath(name), name, reason))
+}

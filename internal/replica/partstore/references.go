@@ -1,0 +1,270 @@
+package partstore
+
+import (
+	"context"
+	"sync"
+
+	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// fileReferences decides when the files of a Store are deleted: a file that the inventory has retired is deleted
+// when its reference count is 0.
+type fileReferences struct {
+	// mutex guards the maps, their values, and each rename that frees or reuses the name of a retired file.
+	// It can be taken under the group's mutex, never the reverse.
+	mutex      sync.Mutex
+	parts      map[inventory.File]*referencedPart
+	partitions map[string]*PartitionVersion // The latest version by partition ID, which has a reference for this map.
+	// retired has the names that wait for their deletion. The value is zero for a staged file.
+	retired       map[string]inventory.File
+	removalWakeup chan struct{}
+}
+
+type referencedPart struct {
+	file           inventory.File
+	handle         *part.File // Nil after the file has left the parts directory.
+	referenceCount int        // One for each pin and each PartitionVersion.
+}
+
+// CreateHandle returns a handle whose reads fail unless path has the content of file. The zero file matches any.
+func (s *Store) CreateHandle(path string, file inventory.File) *part.File {
+	return s.Cache.NewIdentifiedFile(path, file.RowCount, file.Partition, file.AttemptIDSum)
+}
+
+func (s *Store) openPartLocked(file inventory.File) *referencedPart {
+	entry := s.parts[file]
+	if entry == nil {
+		entry = &referencedPart{file: file}
+		s.parts[file] = entry
+	}
+	if entry.handle == nil {
+		entry.handle = s.CreateHandle(s.GetPartPath(file.FileName()), file)
+	}
+	return entry
+}
+
+func (s *Store) releasePartLocked(entry *referencedPart) {
+	entry.referenceCount--
+	if entry.referenceCount > 0 {
+		return
+	}
+	if entry.handle == nil {
+		delete(s.parts, entry.file)
+	}
+	if len(s.retired) > 0 {
+		wait.Wake(s.removalWakeup)
+	}
+}
+
+func (s *Store) isReferencedLocked(file inventory.File) bool {
+	entry := s.parts[file]
+	return entry != nil && entry.referenceCount > 0
+}
+
+// GetHandle takes no reference, so the file can be deleted at any time.
+func (s *Store) GetHandle(file inventory.File) *part.File {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.openPartLocked(file).handle
+}
+
+// IsCurrentHandle reports false if file has been moved or replaced since handle was created.
+func (s *Store) IsCurrentHandle(file inventory.File, handle *part.File) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry := s.parts[file]
+	return entry != nil && entry.handle == handle
+}
+
+// closeHandle closes the handle of a file that leaves the parts directory.
+func (s *Store) closeHandle(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closeHandleLocked(name)
+}
+
+func (s *Store) closeHandleLocked(name string) {
+	file, isPart := inventory.ParseFileName(name)
+	entry := s.parts[file]
+	if !isPart || entry == nil || entry.handle == nil {
+		return
+	}
+	s.LogFailure("close a part", entry.handle.Retire())
+	entry.handle = nil
+	if entry.referenceCount == 0 {
+		delete(s.parts, file)
+	}
+}
+
+// Close closes all handles.
+func (s *Store) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range s.parts {
+		if entry.handle != nil {
+			s.LogFailure("close a part", entry.handle.Retire())
+		}
+	}
+}
+
+// Pin keeps files from being deleted until Unpin, and returns their handles. The caller holds the group's mutex
+// from its selection of files until Pin returns.
+func (s *Store) Pin(files []inventory.File) []*part.File {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, handles := s.pinLocked(files)
+	return handles
+}
+
+func (s *Store) pinLocked(files []inventory.File) ([]*referencedPart, []*part.File) {
+	entries, handles := make([]*referencedPart, len(files)), make([]*part.File, len(files))
+	for index, file := range files {
+		entry := s.openPartLocked(file)
+		entry.referenceCount++
+		entries[index], handles[index] = entry, entry.handle
+	}
+	return entries, handles
+}
+
+// Unpin releases the references of Pin.
+func (s *Store) Unpin(files []inventory.File) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range files {
+		s.releasePartLocked(s.parts[file])
+	}
+}
+
+// RetireFiles schedules the deletion of names from the parts directory.
+func (s *Store) RetireFiles(names []string) {
+	if len(names) == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, name := range names {
+		file, isPart := inventory.ParseFileName(name)
+		if !isPart {
+			file = inventory.File{}
+		} else if s.isReferencedLocked(file) {
+			s.evictPartitionLocked(file.Partition)
+		}
+		s.retired[name] = file
+	}
+	wait.Wake(s.removalWakeup)
+}
+
+// Activate gives a staged file the name of its part.
+func (s *Store) Activate(activation inventory.Activation) error {
+	name := activation.File.FileName()
+	s.cancelRetirement(name)
+	return s.FS.Rename(s.GetPartPath(activation.Staged.FileName()), s.GetPartPath(name))
+}
+
+// cancelRetirement keeps RunRemovals away from name. The file may have been deleted already.
+func (s *Store) cancelRetirement(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.retired, name)
+}
+
+// IsRetired reports whether name waits for its deletion.
+func (s *Store) IsRetired(name string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isRetired := s.retired[name]
+	return isRetired
+}
+
+// PinRetained pins and returns the retired files that still have references.
+func (s *Store) PinRetained() (files []inventory.File) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range s.retired {
+		if s.isReferencedLocked(file) {
+			files = append(files, file)
+		}
+	}
+	s.pinLocked(files)
+	return files
+}
+
+// RunRemovals deletes the retired files that have no references.
+func (s *Store) RunRemovals(ctx context.Context) {
+	for {
+		select {
+		case <-s.removalWakeup:
+		case <-ctx.Done():
+			return
+		}
+		s.removeRetiredFiles(ctx)
+	}
+}
+
+func (s *Store) removeRetiredFiles(ctx context.Context) {
+	stagedNames := map[manifest.Ticket][]string{}
+	for _, name := range s.listRemovable() {
+		if staged, isStaged := inventory.ParseStagedFileName(name); isStaged {
+			stagedNames[staged.Ticket] = append(stagedNames[staged.Ticket], name)
+		} else if ctx.Err() == nil {
+			s.removeRetiredFile(name)
+		}
+	}
+	for ticket, names := range stagedNames {
+		if ctx.Err() == nil {
+			s.removeRetiredTicket(ticket, names)
+		}
+	}
+}
+
+func (s *Store) removeRetiredFile(name string) {
+	if path := s.moveRemovable(name); path != "" {
+		s.LogFailure("remove a part", s.FS.Remove(path))
+	}
+}
+
+func (s *Store) listRemovable() (names []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for name, file := range s.retired {
+		if !s.isReferencedLocked(file) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// moveRemovable frees name by a rename, so that the slow unlink needs no mutex. It returns the new path, or "" if
+// the file is in use again.
+func (s *Store) moveRemovable(name string) (path string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if file, isRetired := s.retired[name]; !isRetired || s.isReferencedLocked(file) {
+		return ""
+	}
+	s.closeHandleLocked(name)
+	delete(s.retired, name)
+	path = s.CreateTemporaryPath()
+	s.LogFailure("remove a part", s.FS.Rename(s.GetPartPath(name), path))
+	return path
+}
+
+// InstallFile renames temporaryPath to name in the parts directory. An existing file of that name has the same
+// rows, and is kept instead if queries can have it open. One without a handle can be corrupt, after a failed detach.
+func (s *Store) InstallFile(temporaryPath, name string) error {
+	s.mutex.Lock()
+	delete(s.retired, name)
+	file, _ := inventory.ParseFileName(name)
+	hasHandle := s.parts[file] != nil && s.parts[file].handle != nil
+	if _, err := s.FS.Stat(s.GetPartPath(name)); err == nil && hasHandle {
+		s.mutex.Unlock()
+		s.LogFailure("remove a temporary file", s.FS.Remove(temporaryPath))
+		return nil
+	}
+	defer s.mutex.Unlock()
+	s.closeHandleLocked(name)
+	return s.FS.Rename(temporaryPath, s.GetPartPath(name))
+}

@@ -1,0 +1,203 @@
+// Package partstore owns the files of one replica of one group: its directories, the handles of its parts, their
+// references, and the staged files of inserts.
+//
+// The inventory decides which files are served, and the Store carries that out. It has its own lock. Readers share
+// immutable versions of a partition, and a retired file is deleted when its last reference ends.
+package partstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"lodestone.example/lodestone.git/internal/foundation/durable"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/diskbudget"
+	"lodestone.example/lodestone.git/internal/storage/part"
+)
+
+// The subdirectories of a Store. Staged and active parts share one, so that the rename from one to the other is atomic.
+const (
+	PartsDirectory     = "parts"
+	temporaryDirectory = "tmp"
+	DetachedDirectory  = "detached"
+	SalvageDirectory   = "salvage"
+)
+
+// ProbeFile is the name of the file that tests whether a directory is writable.
+const ProbeFile = "write-probe"
+
+// Config configures a Store.
+type Config struct {
+	FS        vfs.FS
+	Cache     *part.Cache
+	Logger    *slog.Logger
+	Directory string
+	// OnFatalError must stop the process. It reports a failed sync of the parts directory.
+	OnFatalError func(error)
+}
+
+// Store is a group's directories and open parts. It is safe for concurrent use.
+type Store struct {
+	Config
+	// damagedStagedNames lists the staged files that failed their verification at the start.
+	damagedStagedNames []string
+	// incompleteTickets has the path of each stagingMarker whose ticket lacked a whole file at the start.
+	incompleteTickets map[manifest.Ticket]string
+	ticketLocks       sync.Map // See lockTicket.
+
+	temporaryCount atomic.Uint64
+	fileReferences
+}
+
+// Open lists the group's files into disk. It reads the contents of staged files only.
+func Open(config Config, disk *replication.Disk) (*Store, error) {
+	s := &Store{
+		Config: config,
+		fileReferences: fileReferences{
+			parts: map[inventory.File]*referencedPart{}, partitions: map[string]*PartitionVersion{},
+			retired: map[string]inventory.File{}, removalWakeup: make(chan struct{}, 1),
+		},
+	}
+	err := s.FS.RemoveAll(s.GetPath(temporaryDirectory))
+	for _, name := range []string{temporaryDirectory, DetachedDirectory, SalvageDirectory} {
+		err = errors.Join(err, s.FS.MkdirAll(s.GetPath(name), durable.DirectoryMode))
+	}
+	// The syncs also make durable what an earlier process created or renamed just before it died.
+	if err := errors.Join(err, durable.CreateDirectory(s.FS, s.GetPath(PartsDirectory)), durable.SyncParent(s.FS, s.Directory), s.SyncParts()); err != nil {
+		return nil, err
+	}
+	names, err := s.FS.List(s.GetPath(PartsDirectory))
+	if err != nil {
+		return nil, err
+	}
+	var stagedFiles []inventory.StagedFile
+	var markers []stagingMarker
+	for _, name := range names {
+		if file, isPart := inventory.ParseFileName(name); isPart {
+			disk.Files = append(disk.Files, file)
+		} else if staged, isStaged := inventory.ParseStagedFileName(name); isStaged {
+			stagedFiles = append(stagedFiles, staged)
+		} else if marker, isMarker := parseStagingMarker(name); isMarker {
+			markers = append(markers, marker)
+		} else if name == ProbeFile {
+			s.LogFailure("remove an interrupted probe", s.FS.Remove(s.GetPartPath(name)))
+		} else {
+			err = errors.Join(err, s.Detach(s.GetPartPath(name), name, ReasonUnexpected))
+		}
+	}
+	var stagedError, ticketError error
+	disk.Staged, stagedError = s.recoverStagedFiles(stagedFiles)
+	err = errors.Join(err, s.recoverStagingMarkers(markers, disk.Staged))
+	disk.IncompleteTickets, ticketError = s.listIncompleteTickets(disk.Staged)
+	salvaged, listError := s.FS.List(s.GetPath(SalvageDirectory))
+	for _, name := range salvaged {
+		disk.SalvageNames = append(disk.SalvageNames, strings.TrimPrefix(name, SalvagePrefix))
+	}
+	return s, errors.Join(err, stagedError, ticketError, listError)
+}
+
+// recoverStagedFiles returns those of files that are whole. A replica that was behind can have thousands.
+func (s *Store) recoverStagedFiles(files []inventory.StagedFile) (wholeFiles []inventory.StagedFile, err error) {
+	isWhole := make([]bool, len(files))
+	var recoveries errgroup.Group
+	recoveries.SetLimit(MaxParallelSyncs)
+	for index, staged := range files {
+		recoveries.Go(func() (err error) {
+			isWhole[index], err = s.recoverStaged(staged)
+			return err
+		})
+	}
+	err = recoveries.Wait()
+	for index, staged := range files {
+		if isWhole[index] {
+			wholeFiles = append(wholeFiles, staged)
+		} else {
+			s.damagedStagedNames = append(s.damagedStagedNames, staged.FileName())
+		}
+	}
+	return wholeFiles, err
+}
+
+// recoverStaged verifies a staged file, and makes it durable if it is whole.
+func (s *Store) recoverStaged(staged inventory.StagedFile) (isWhole bool, err error) {
+	path := s.GetPartPath(staged.FileName())
+	file, err := s.FS.Open(path)
+	if err != nil {
+		return false, err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		err = verifyPart(file, info.Size(), staged.RowCount, staged.AttemptIDSum)
+	}
+	if part.IsDamagedContent(err) {
+		s.Logger.Warn("a staged part is incomplete or damaged", "path", path, "error", err)
+		return false, file.Close()
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return false, fmt.Errorf("recover %s: %w", path, err)
+	}
+	return true, nil
+}
+
+// GetPath joins elements to the directory of the store.
+func (s *Store) GetPath(elements ...string) string {
+	return s.FS.PathJoin(append([]string{s.Directory}, elements...)...)
+}
+
+// GetPartPath returns the path of name in the parts directory.
+func (s *Store) GetPartPath(name string) string { return s.GetPath(PartsDirectory, name) }
+
+// CreateTemporaryPath returns an unused path, whose file the next start deletes.
+func (s *Store) CreateTemporaryPath() string {
+	return s.GetPath(temporaryDirectory, strconv.FormatUint(s.temporaryCount.Add(1), 10))
+}
+
+// SyncParts stops the node after an I/O error. The kernel reports a failed write-back only once, so a later
+// fsync could succeed without the names that this one lost.
+func (s *Store) SyncParts() error {
+	err := durable.SyncDirectory(s.FS, s.GetPath(PartsDirectory))
+	if errors.Is(err, syscall.EIO) {
+		s.OnFatalError(fmt.Errorf("fsync %s: %w", s.GetPath(PartsDirectory), err))
+	}
+	return err
+}
+
+// LogFailure logs err unless it is nil or says that a file is absent.
+func (s *Store) LogFailure(operation string, err error) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.Logger.Error(operation, "error", err)
+	}
+}
+
+// ListDirectory returns the sorted names in a subdirectory, and logs a failure.
+func (s *Store) ListDirectory(name string) []string {
+	names, err := s.FS.List(s.GetPath(name))
+	s.LogFailure("list a directory", err)
+	slices.Sort(names)
+	return names
+}
+
+// CreateFile returns a new file for about sizeBytes, whose writes consume reservation.
+func (s *Store) CreateFile(path string, sizeBytes uint64, reservation *diskbudget.Reservation) (vfs.File, error) {
+	file, err := s.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if sizeBytes > writebackBytes {
+		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes, NoSyncOnClose: true})
+	}
+	return reservation.WrapFile(file), nil
+}

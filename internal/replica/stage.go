@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/shard"
+)
+
+// listStagedFiles validates request, and returns its files.
+func listStagedFiles(request *shard.StageRequest) ([]inventory.StagedFile, error) {
+	if insert := (manifest.Insert{Parts: request.Parts}); !insert.IsValid() || len(request.BlockIDs) != len(request.Parts) {
+		return nil, errcode.New(errcode.BadArguments, "the %d parts to stage need distinct, valid partition IDs and one block ID each", len(request.Parts))
+	}
+	files := make([]inventory.StagedFile, len(request.Parts))
+	for index, newPart := range request.Parts {
+		files[index] = inventory.StagedFile{
+			Ticket: request.Ticket, Partition: newPart.Partition, RowCount: newPart.RowCount, AttemptIDSum: newPart.AttemptIDSum, BlockID: request.BlockIDs[index],
+		}
+	}
+	return files, nil
+}
+
+// handleStage makes the parts of an insert durable. They are written under their staged names at once: a
+// start verifies the staged files, which saves a rename here.
+func (g *group) handleStage(ctx context.Context, request *shard.StageRequest, stream *peer.Stream) error {
+	var sizeBytes uint64
+	for _, newPart := range request.Parts {
+		sizeBytes += newPart.SizeBytes
+	}
+	files, err := listStagedFiles(request)
+	if err != nil {
+		return err
+	}
+	releaseSlot, err := g.host.budget.AcquireStageSlot(ctx)
+	if err != nil {
+		return err
+	}
+	defer releaseSlot()
+	reservation, err := g.host.budget.Reserve(sizeBytes, true)
+	if err != nil {
+		g.recordStageResult(sizeBytes, err)
+		return err
+	}
+	defer reservation.Release()
+	finishInsert := g.host.budget.BeginInsert(sizeBytes)
+	defer finishInsert()
+	r := &partstore.Receiver{Store: g.files, SyncSlots: g.host.stageSyncSlots}
+	err = g.files.Stage(request.Ticket, files, func() (err error) {
+		for index := 0; index < len(files) && err == nil; index++ {
+			err = r.Receive(stream, g.files.GetPartPath(files[index].FileName()), request.Parts[index], reservation)
+		}
+		return r.Finish(err)
+	})
+	g.recordStageResult(sizeBytes, err)
+	if err != nil {
+		return fmt.Errorf("stage %d bytes: %w", sizeBytes, err)
+	}
+	g.host.metrics.stagedBytes.Add(float64(sizeBytes))
+	g.enqueueEvent(func() {
+		for _, staged := range files {
+			g.machine.AddStagedFile(staged)
+		}
+	})
+	return nil
+}
+
+// handleUnstage durably deletes the files of request, which no entry names.
+func (g *group) handleUnstage(ctx context.Context, request *shard.StageRequest, _ *peer.Stream) error {
+	files, err := listStagedFiles(request)
+	if err != nil {
+		return err
+	}
+	releaseSlot, err := g.host.budget.AcquireStageSlot(ctx)
+	if err != nil {
+		return err
+	}
+	defer releaseSlot()
+	if err := g.postAndWait(ctx, func() { g.machine.RemoveStagedFiles(files) }); err != nil {
+		return err
+	}
+	return g.files.Unstage(request.Ticket, files)
+}
