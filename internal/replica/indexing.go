@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	insertidentity "lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -93,7 +94,7 @@ func (g *group) indexFiles(ctx context.Context, request *replication.IndexReques
 	}
 	return inspection, g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) error {
 		g.runLocked(func() {
-			for _, blocks := range g.machine.Manifest().ListRepeatedParts(writes) {
+			for _, blocks := range insertidentity.ListRepeatedParts(g.machine.Manifest(), writes) {
 				inspection.Repeated[blocks] = true
 			}
 		})

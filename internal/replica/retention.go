@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -101,9 +102,9 @@ func (g *group) canDeleteRecords(writes []manifest.BlockWrite) bool {
 		return false
 	}
 	state, table := g.machine.Manifest(), g.machine.GetTable()
-	if !state.IsAt(table) || state.MayRecordDroppedRetry(table, writes) {
+	if !state.IsAt(table) || window.MayRecordDroppedRetry(state, table, writes) {
 		return false
 	}
 	seconds, insertCount := g.table.GetDeduplicationWindow()
-	return !state.HasInsertInWindow(manifest.Window{Seconds: seconds, Count: insertCount}, writes)
+	return !window.HasInsertInWindow(state, manifest.Window{Seconds: seconds, Count: insertCount}, writes)
 }

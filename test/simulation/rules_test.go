@@ -81,7 +81,7 @@ var mutations = []mutation{
 		{"protocol/replication/operation.go", "if err != nil {", abandonBatch + "if err != nil {"},
 		{"protocol/registry/writer.go", "// Begin returns", undoBatch + "// Begin returns"},
 	}},
-	{"deduplication", "retry", loggedTwice, []edit{{"protocol/manifest/blocks.go", "case len(saved) == 0:", "case true:"}}},
+	{"deduplication", "retry", loggedTwice, []edit{{"protocol/identity/verdict.go", "if len(saved) == 0 {", "if true {"}}},
 	{"deduplication-at-commit", "concurrent-attempts", loggedTwice, []edit{{"protocol/replication/insert.go", "if !verdict.Equal(", "if false && !verdict.Equal("}}},
 	{"deduplication-in-flight", "concurrent-attempts", loggedTwice, []edit{{
 		"protocol/replication/insert.go", "g.leadership.reservations.pendingWrites[ids[index]]", "nil",
@@ -140,10 +140,10 @@ var mutations = []mutation{
 		"protocol/inventory/reconcile.go", "\tswitch {\n\tcase isDropped &&", "isDropped = false\nswitch {\ncase isDropped &&",
 	}}},
 	{"tombstone-deduplication", "drop-and-reload", withoutRows, []edit{{
-		"protocol/manifest/blocks.go", "return m.isRemoved(write.getRange(id))", "return false",
+		"protocol/manifest/block_index.go", "func(id string) bool { return m.isRemoved(write.GetRange(id)) })\n\t\t//", "func(string) bool { return false })\n//",
 	}}},
 	{"forget-only-dropped-ids", "drop-and-reload", loggedTwice, []edit{{
-		"protocol/manifest/blocks.go", "m.findTombstone(partition, write.Position.Index)", "m.findTombstone(min(partition, write.Partitions[0]), write.Position.Index)",
+		"protocol/identity/records.go", "state.FindTombstone(partition, write.Position.Index)", "state.FindTombstone(min(partition, write.Partitions[0]), write.Position.Index)",
 	}}},
 	{"no-commit-across-drop", "commit-after-drop", rowsReturned, []edit{{
 		"protocol/replication/insert.go", "if ticket.isOutdated(part.Partition) {", "if false {",
@@ -199,10 +199,10 @@ var mutations = []mutation{
 	{"orphans-while-missing", "last-copy-is-abandoned-merge", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "isNeeded := ", "isNeeded := false && "}}},
 	{"salvage-voided-orphans", "last-copy-is-abandoned-merge", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "return t.Voided && ", "return false && "}}},
 	{"retry-completes-replay", "replay-after-drop", withoutRows, []edit{{
-		"protocol/manifest/blocks.go", "len(saved) >= int(written.PartitionCount)", "true",
+		"protocol/identity/verdict.go", "len(saved) >= int(written.PartitionCount)", "true",
 	}}},
 	{"salvage-keeps-moved-rows", "replay-beside-incomplete-moved-retry", withoutRows, []edit{{
-		"protocol/manifest/blocks.go", "verdict.Kind = MovedBlock", "verdict.Kind = DuplicateBlock",
+		"protocol/identity/verdict.go", "return manifest.MovedBlock", "return manifest.DuplicateBlock",
 	}}},
 	{"salvage-staged-after-rebuild", "from-parts-with-only-staged-files", lacksSavedBlock, []edit{{"protocol/inventory/rebuild.go", "state.RebuiltIn = epoch", ""}}},
 
@@ -348,7 +348,7 @@ var mutations = []mutation{
 
 	// Deduplication.
 	{"moved-partitions", "retry-in-other-partitions", loggedTwice, []edit{{
-		"protocol/manifest/blocks.go", "case block.hasMovedFrom(written):", "case false:",
+		"protocol/identity/verdict.go", "case block.HasMovedFrom(written):", "case false:",
 	}}},
 	{"moved-block-decides-no-other", "retry-in-other-partitions", withoutRows, []edit{{
 		"protocol/insertion/insertion.go", "case isEqual && result.Kind == Moved:", "case false:",
@@ -450,7 +450,7 @@ var mutations = []mutation{
 		"protocol/replication/indexing.go", " || g.countMissing(indexes) > 0", "",
 	}}},
 	{"file-record-spans-tombstones", "indexed-file-spans-ttl-drop", loggedTwice, []edit{{
-		"protocol/manifest/blocks.go", "return hasTombstone ||", "return hasTombstone || rows.Min < rows.Max && partition.Tombstones != nil ||",
+		"protocol/manifest/block_index.go", "return hasTombstone ||", "return hasTombstone || rows.Min < rows.Max && partition.Tombstones != nil ||",
 	}}},
 	{"survivors-are-indexed", "void-splits-indexed-file", loggedTwice, []edit{{
 		"protocol/replication/indexing.go", "if len(void.Survivors) == 0 {", "if true {",
@@ -489,7 +489,7 @@ var mutations = []mutation{
 		"protocol/inventory/rebuild.go", " || i.Repeated[part]", "",
 	}}},
 	{"inspection-voids-moved", "from-parts-after-moved-reload", loggedTwice, []edit{{
-		"protocol/manifest/blocks.go", " || later.hasMovedFrom(write.BlockIdentity)", "",
+		"protocol/identity/records.go", " || later.HasMovedFrom(write.BlockIdentity)", "",
 	}}},
 	{"inspection-voids-dropped", "from-parts-after-drop", rowsReturned, []edit{{
 		"protocol/inventory/rebuild.go", "visibility == manifest.Dropped || ", "",

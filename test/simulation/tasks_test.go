@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -209,7 +210,7 @@ func (n *node) indexFiles(request *replication.IndexRequest, contents [][]insert
 		return inspection
 	}
 	for _, records := range n.disk.journal.blocks {
-		for _, repeated := range n.machine.Manifest().ListRepeatedParts(records) {
+		for _, repeated := range identity.ListRepeatedParts(n.machine.Manifest(), records) {
 			inspection.Repeated[repeated] = true
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -30,8 +31,8 @@ func NewExtraction(source File, requested RequestedRange) (*Extraction, bool) {
 
 // AddInsert takes one insert of the source if state expects it in the missing part, and reports whether it did.
 // indexed holds the records about its block ID.
-func (e *Extraction) AddInsert(state *manifest.Manifest, indexed []manifest.BlockWrite, identity manifest.BlockIdentity, rowCount, attemptIDSum uint64) bool {
-	_, existing := state.Deduplicate(manifest.Block{BlockIdentity: identity}, indexed, nil)
+func (e *Extraction) AddInsert(state *manifest.Manifest, indexed []manifest.BlockWrite, insert manifest.BlockIdentity, rowCount, attemptIDSum uint64) bool {
+	_, existing := identity.Decide(state, manifest.Block{BlockIdentity: insert}, indexed)
 	existing = slices.DeleteFunc(existing, func(rows manifest.Range) bool { return rows.Partition != e.source.Partition })
 	if len(existing) == 0 {
 		return false

@@ -58,7 +58,7 @@ type Inspection struct {
 	Files []File // By partition and block number.
 	// Versions holds the highest table version among the inserts of each file.
 	Versions []uint64
-	// Repeated holds the results of Manifest.ListRepeatedParts.
+	// Repeated holds the results of identity.ListRepeatedParts.
 	Repeated map[manifest.Range]bool
 	// ClockSeconds is the manifest.InsertClock.Seconds from which the history continues.
 	ClockSeconds uint64

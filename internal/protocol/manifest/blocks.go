@@ -33,9 +33,9 @@ func (b BlockIdentity) HasContentOf(other BlockIdentity) bool {
 	return hasEqualHash && !b.Keys.HasOtherDigests(other.Keys)
 }
 
-// hasMovedFrom reports whether a default such as now() can have put a row in another partition than written has it in.
+// HasMovedFrom reports whether a default such as now() can have put a row in another partition than written has it in.
 // Keeping rows of both attempts could double some.
-func (b BlockIdentity) hasMovedFrom(written BlockIdentity) bool {
+func (b BlockIdentity) HasMovedFrom(written BlockIdentity) bool {
 	return written.PartitionCount != b.PartitionCount || written.HasAssignmentHash != b.HasAssignmentHash ||
 		written.PartitionSetHash != b.PartitionSetHash && written.PartitionSetHash != 0 && b.PartitionSetHash != 0
 }
@@ -60,7 +60,7 @@ type Block struct {
 	// IsReloaded marks dropped rows from a backup. They keep the window that they had, and an equal insert after it is a conflict.
 	IsReloaded bool       `cbor:"13,keyasint,omitempty"`
 	OriginRule OriginRule `cbor:"18,keyasint,omitempty"`
-	// ExtendsFence marks rows that are written where only a lookup from before the fence finds them. See Manifest.IsFenceInWindow.
+	// ExtendsFence marks rows that are written where only a lookup from before the fence finds them. See window.IsFenceInWindow.
 	ExtendsFence bool `cbor:"19,keyasint,omitempty"`
 	// StatementID, if not zero, identifies the attempts that fail before their rows are known. See RefusalPeriod.
 	StatementID schema.BlockID `cbor:"25,keyasint,omitzero"`
@@ -76,23 +76,22 @@ type Block struct {
 	TokenID schema.BlockID `cbor:"30,keyasint,omitzero"`
 }
 
-// MakeRequestID returns the block ID of the attempts with one insert_fallback_token and one input. The result is stored.
-func MakeRequestID(tokenID, inputID schema.BlockID) schema.BlockID {
-	return xxh3.Hash128(slices.Concat(tokenID[:], inputID[:])).Bytes()
-}
+// OriginRule says what a replayed block does if an equal insert with another schema.InsertKeys.OriginID has its generation.
+type OriginRule uint8
 
-// selectTokenWrites returns the records of the inserts that b.TokenID selects. An attempt without a hash of its input
-// has the request ID as its alias.
-func (b Block) selectTokenWrites(indexed, pending []BlockWrite) (selectedIndexed, selectedPending []BlockWrite) {
-	hasToken := map[uint64]bool{} // By origin.
-	for _, write := range slices.Concat(indexed, pending) {
-		aliasID := schema.BlockID(write.ContentHash)
-		if write.ID == b.ID && (write.Keys.RequestID == MakeRequestID(b.TokenID, aliasID) || aliasID == MakeRequestID(b.TokenID, b.ID)) {
-			hasToken[write.Keys.OriginID] = true
-		}
-	}
-	lacksToken := func(write BlockWrite) bool { return !hasToken[write.Keys.OriginID] }
-	return slices.DeleteFunc(slices.Clone(indexed), lacksToken), slices.DeleteFunc(slices.Clone(pending), lacksToken)
+// The origin rules.
+const (
+	IgnoreOrigin      OriginRule = iota // The block is a duplicate: a retry on the other branch of a fork has inherited no origin.
+	RefuseOtherOrigin                   // The block is a conflict.
+	KeepBothOrigins                     // The block is renumbered.
+	// RefuseUnknownRetry is RefuseOtherOrigin for a block that a forced restore can have lost, so that its retry has another origin.
+	// If a drop has freed the generations since, every equal insert of a client is a conflict.
+	RefuseUnknownRetry
+)
+
+// HasContentID reports whether the insert has no token, so that a distinct one can have its block ID.
+func (b Block) HasContentID() bool {
+	return b.Keys.OriginID != 0 || b.HasAlias || b.ID == schema.MakeContentID(b.ContentHash)
 }
 
 // ListIDs returns the block ID, and for a block with an alias also that and its request ID, if any.
@@ -131,8 +130,18 @@ func (w *BlockWrite) isOlderThan(epoch Epoch) bool {
 	return w.TicketSequence != 0 && w.Position.Epoch < epoch || w.IndexedIn != 0 && w.IndexedIn < epoch
 }
 
-func (w *BlockWrite) getRange(partition string) Range {
+// GetRange returns the block numbers among which the rows of w in partition are.
+func (w *BlockWrite) GetRange(partition string) Range {
 	return Range{Partition: partition, Min: cmp.Or(w.MinIndex, w.Position.Index), Max: w.Position.Index}
+}
+
+// ListWrittenPartitions returns the partitions in which one of writes has rows, sorted.
+func ListWrittenPartitions(writes []BlockWrite) (partitions []string) {
+	for _, write := range writes {
+		partitions = append(partitions, write.Partitions...)
+	}
+	slices.Sort(partitions)
+	return slices.Compact(partitions)
 }
 
 // AppendBlockWrite appends write to writes, once for each of its block IDs. Each record names the other IDs.
@@ -168,6 +177,15 @@ func (e *Entry) GetBlockWrites(clock InsertClock) []BlockWrite {
 	return writes
 }
 
+// Match holds those records about the IDs of a block that belong to its insert.
+type Match struct {
+	Refusal    VerdictKind // ConflictBlock or AmbiguousBlock, in which case the other fields are zero. Otherwise 0.
+	Generation uint32      // See Verdict.
+	OriginID   uint64
+	Live       []BlockWrite // Without the partitions whose rows are removed.
+	Attempts   []BlockWrite // As they are indexed, whatever became of their rows.
+}
+
 // VerdictKind says what an insert of a block ID has to do.
 type VerdictKind uint8
 
@@ -200,216 +218,4 @@ func (v Verdict) Equal(other Verdict) bool {
 	return v.Kind == other.Kind && v.Generation == other.Generation && v.OriginID == other.OriginID && v.DetachedPartition == other.DetachedPartition &&
 		slices.Equal(v.SavedPartitions, other.SavedPartitions) && slices.Equal(v.ExpiredPartitions, other.ExpiredPartitions) &&
 		v.HasMovedExpiredRows == other.HasMovedExpiredRows
-}
-
-// Deduplicate is DeduplicateAt for the clock of the last entry.
-func (m *Manifest) Deduplicate(block Block, indexed, pending []BlockWrite) (Verdict, []Range) {
-	return m.DeduplicateAt(m.InsertClock.Seconds, block, indexed, pending)
-}
-
-// DeduplicateAt classifies block at InsertClock.Seconds nowSeconds. indexed holds the index's records for its IDs and for
-// their aliases, and pending those of entries after m.Head. It also returns where the existing rows are.
-func (m *Manifest) DeduplicateAt(nowSeconds uint64, block Block, indexed, pending []BlockWrite) (Verdict, []Range) {
-	if block.TokenID != (schema.BlockID{}) {
-		indexed, pending = block.selectTokenWrites(indexed, pending)
-	}
-	writes, now := append(m.listLiveWrites(indexed), pending...), m.getClock(nowSeconds)
-	for index, write := range writes {
-		if write.IsReloaded {
-			writes[index].Clock = m.findDroppedClock(write, indexed)
-		}
-	}
-	// Renumbered rows without an origin count as older than all others.
-	writes = slices.DeleteFunc(writes, func(write BlockWrite) bool {
-		return write.isRenumbered() && write.Keys.OriginID == 0 && !block.Window.includes(InsertClock{}, now)
-	})
-	if m.mayHaveUnknownRetry(block, indexed, writes) {
-		block.OriginRule = RefuseUnknownRetry
-	}
-	verdict := Verdict{Generation: m.chooseGeneration(block, writes, now), OriginID: block.Keys.OriginID}
-	hasWindow := block.Window != Window{}
-	hasOwnOrigin := !hasWindow && slices.ContainsFunc(writes, block.isOriginOf)
-	var existing []Range
-	var saved []string
-	var written BlockIdentity
-	hasOwnID := false
-	for _, write := range writes {
-		if write.Generation != verdict.Generation && (hasWindow || !block.isOriginOf(write)) {
-			continue
-		}
-		if !hasOwnOrigin && (!block.matchesWrite(write) || m.isOtherInsert(block, write, indexed)) {
-			return Verdict{Kind: ConflictBlock}, nil
-		}
-		if m.mayHaveOtherClock(write, block.Window, indexed) {
-			return Verdict{Kind: AmbiguousBlock}, nil
-		}
-		written, hasOwnID = write.BlockIdentity, hasOwnID || write.ID == block.ID
-		for _, id := range write.Partitions {
-			existing, saved = append(existing, write.getRange(id)), append(saved, id)
-			if partition := m.Partitions[id]; partition != nil && write.Position.Index <= partition.DetachedThrough {
-				verdict.DetachedPartition = id
-			}
-		}
-	}
-	slices.Sort(saved)
-	saved = slices.Compact(saved)
-	if hasWindow && len(saved) == 0 {
-		originID, minGeneration := m.chooseOriginID(block, indexed, writes, now)
-		verdict.OriginID, verdict.Generation = originID, max(verdict.Generation, minGeneration)
-	} else if hasWindow {
-		verdict.OriginID = written.Keys.OriginID
-	}
-	switch {
-	case len(saved) < max(int(written.PartitionCount), 1) && hasRenumberedCopy(block, writes), len(saved) == 0 && mayHaveOtherAttempt(block, writes):
-		return Verdict{Kind: ConflictBlock}, nil
-	case len(saved) == 0 && (m.mayContinueRetries(block, indexed, writes, now) || m.mayRepeatReloadedRows(block, indexed, writes, now)):
-		return Verdict{Kind: AmbiguousBlock}, nil
-	case len(saved) == 0:
-		verdict.Kind = NewBlock
-	case block.IsPositional && !hasOwnID:
-		return Verdict{Kind: ConflictBlock}, nil
-	case len(saved) >= int(written.PartitionCount):
-		verdict.Kind = DuplicateBlock
-	case block.IsPositional && !block.HasAlias && !written.HasAlias && !block.ContentHash.HasValuesOf(written.ContentHash):
-		return Verdict{Kind: ConflictBlock}, nil // The columns have changed, so these are not the absent rows.
-	case block.hasMovedFrom(written):
-		verdict.Kind = MovedBlock
-	default:
-		verdict.Kind, verdict.SavedPartitions = PartialBlock, saved
-	}
-	for _, write := range indexed {
-		isRepeated := block.Window == Window{} && write.Generation == block.Generation || block.Window != Window{} && block.Window.includes(write.Clock, now)
-		if isRepeated && write.HasContentOf(block.BlockIdentity) {
-			absent := slices.DeleteFunc(m.listExpiredPartitions(write, now), func(id string) bool { return slices.Contains(saved, id) })
-			verdict.ExpiredPartitions = append(verdict.ExpiredPartitions, absent...)
-			verdict.HasMovedExpiredRows = verdict.HasMovedExpiredRows || len(absent) > 0 && block.hasMovedFrom(write.BlockIdentity)
-		}
-	}
-	slices.Sort(verdict.ExpiredPartitions)
-	verdict.ExpiredPartitions = slices.Compact(verdict.ExpiredPartitions)
-	return verdict, existing
-}
-
-// chooseGeneration returns the newest generation of an ID of block if it is within its window, and otherwise an unused one.
-func (m *Manifest) chooseGeneration(block Block, writes []BlockWrite, now InsertClock) (generation uint32) {
-	if block.Window == (Window{}) {
-		return chooseReplayedGeneration(block, writes)
-	}
-	slices.SortFunc(writes, func(a, b BlockWrite) int {
-		return cmp.Or(cmp.Compare(b.Generation, a.Generation), cmp.Compare(b.Clock.Count, a.Clock.Count), cmp.Compare(b.Position.Index, a.Position.Index))
-	})
-	for _, id := range block.ListIDs() {
-		// A drop frees the generations, so a reloaded one can be older than a lower one.
-		index := slices.IndexFunc(writes, func(write BlockWrite) bool {
-			isOrdered := !write.IsReloaded && !write.isRenumbered()
-			return write.ID == id && block.matchesWrite(write) && (isOrdered || block.Window.includes(write.Clock, now))
-		})
-		if index >= 0 && (writes[index].Position.Index > m.Index() || block.Window.includes(writes[index].Clock, now)) {
-			return writes[index].Generation
-		}
-	}
-	for _, write := range writes {
-		if !write.isRenumbered() { // A renumbered generation has no successor.
-			return write.Generation + 1
-		}
-	}
-	return 0
-}
-
-// expiredWindow is how long after an insert its retry is recognized although the TTL has dropped its rows.
-var expiredWindow = Window{Seconds: 24 * 60 * 60}
-
-// listExpiredPartitions returns the partitions in which the TTL has dropped the rows of write, within expiredWindow.
-func (m *Manifest) listExpiredPartitions(write BlockWrite, now InsertClock) (expired []string) {
-	if !m.Contains(write.Position) || write.isOlderThan(m.RebuiltIn) || !expiredWindow.includes(write.Clock, now) {
-		return nil
-	}
-	for _, id := range write.Partitions {
-		if tombstone, _ := m.findTombstone(id, write.Position.Index); tombstone.IsExpired {
-			expired = append(expired, id)
-		}
-	}
-	return expired
-}
-
-// listLiveWrites returns the records of this history, without the partitions whose rows are dropped or voided.
-func (m *Manifest) listLiveWrites(indexed []BlockWrite) (live []BlockWrite) {
-	for _, write := range indexed {
-		write.Partitions = slices.DeleteFunc(slices.Clone(write.Partitions), func(id string) bool { return m.isRemoved(write.getRange(id)) })
-		// A history from part files can lack the rows of an older entry, so only the records from its files count.
-		if m.Contains(write.Position) && !write.isOlderThan(m.RebuiltIn) && len(write.Partitions) > 0 {
-			live = append(live, write)
-		}
-	}
-	return live
-}
-
-// isRemoved reports whether a tombstone contains rows, or no single part does. The range of a merged file can
-// span the tombstone of other rows. Once a void has split it, the survivors get records of their own.
-func (m *Manifest) isRemoved(rows Range) bool {
-	partition := m.Partitions[rows.Partition]
-	if partition == nil {
-		return true
-	}
-	_, hasTombstone := partition.FindTombstone(rows.Min, rows.Max)
-	start, end := partition.FindParts(rows.Max, rows.Max)
-	return hasTombstone || start == end || partition.Parts[start].Min > rows.Min
-}
-
-// FindAttempt returns the position at which the history has logged the attempt with ticket. indexed holds the
-// records about one of its block IDs.
-func (m *Manifest) FindAttempt(ticket Ticket, indexed []BlockWrite) (Position, bool) {
-	for _, write := range indexed {
-		if write.Position.Epoch == ticket.Epoch && write.TicketSequence == ticket.Sequence && m.Contains(write.Position) {
-			return write.Position, true
-		}
-	}
-	return Position{}, false
-}
-
-// IsObsolete reports whether every row of the given records has been dropped, so that the index can delete them.
-// The records of voided rows stay, because they identify a staged file that has those rows. So do those within their own
-// window, or expiredWindow.
-func (m *Manifest) IsObsolete(writes []BlockWrite) bool {
-	for _, write := range writes {
-		if window := write.getWindow(); window != (Window{}) && window.includes(write.Clock, m.InsertClock) || m.listExpiredPartitions(write, m.InsertClock) != nil {
-			return false
-		}
-		for _, partition := range write.Partitions {
-			if tombstone, found := m.findTombstone(partition, write.Position.Index); !found || tombstone.Voided || !m.Contains(write.Position) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// ListRepeatedParts takes the records about one block ID, and returns each part that has rows of it which a later part
-// has too, or contradicts. Only a history from part files has such parts: they are from two branches of a fork.
-func (m *Manifest) ListRepeatedParts(writes []BlockWrite) (repeated []Range) {
-	if len(writes) < 2 {
-		return nil
-	}
-	writes = m.listLiveWrites(writes)
-	for _, write := range writes {
-		for _, id := range write.Partitions {
-			partition := cmp.Or(m.Partitions[id], &Partition{})
-			start, end := partition.FindParts(write.Position.Index, write.Position.Index)
-			if start < end && slices.ContainsFunc(writes, func(later BlockWrite) bool {
-				isLater := cmp.Or(cmp.Compare(later.Position.Index, partition.Parts[start].Max), cmp.Compare(slices.Min(later.Partitions), id)) > 0
-				return isLater && (later.Generation == write.Generation || later.Keys.HasOriginOf(write.Keys)) &&
-					(slices.Contains(later.Partitions, id) || later.hasMovedFrom(write.BlockIdentity) || !later.HasContentOf(write.BlockIdentity))
-			}) {
-				repeated = append(repeated, Range{Partition: id, Min: partition.Parts[start].Min, Max: partition.Parts[start].Max})
-			}
-		}
-	}
-	return repeated
-}
-
-func (m *Manifest) findTombstone(partitionID string, index uint64) (Tombstone, bool) {
-	if partition := m.Partitions[partitionID]; partition != nil {
-		return partition.FindTombstone(index, index)
-	}
-	return Tombstone{}, false
 }

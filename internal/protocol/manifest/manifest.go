@@ -106,7 +106,7 @@ type Summary struct {
 	// WindowSeconds and WindowStartSeconds are the length and the InsertClock of the time window that began last.
 	WindowSeconds      uint64 `cbor:"20,keyasint,omitempty"`
 	WindowStartSeconds uint64 `cbor:"21,keyasint,omitempty"`
-	// FenceSeconds and FenceCount are the InsertClock of the last fence that followed an insert. See IsFenceInWindow.
+	// FenceSeconds and FenceCount are the InsertClock of the last fence that followed an insert. See window.IsFenceInWindow.
 	FenceSeconds  uint64 `cbor:"22,keyasint,omitempty"`
 	FenceCount    uint64 `cbor:"23,keyasint,omitempty"`
 	HasEntryClock bool   `cbor:"24,keyasint,omitempty"` // An entry has had ClockSeconds.

@@ -1,7 +1,5 @@
 package manifest
 
-import "slices"
-
 // maxGapSeconds is the most that an outage adds to an InsertClock, in an entry without ClockSeconds.
 const maxGapSeconds = 10
 
@@ -18,8 +16,8 @@ type Window struct {
 	Count   uint64 `cbor:"2,keyasint,omitempty"`
 }
 
-// includes reports whether an insert that was logged at writtenAt is still within the window at now.
-func (w Window) includes(writtenAt, now InsertClock) bool {
+// Includes reports whether an insert that was logged at writtenAt is still within the window at now.
+func (w Window) Includes(writtenAt, now InsertClock) bool {
 	return (w.Seconds == 0 || now.Seconds-min(writtenAt.Seconds, now.Seconds) <= w.Seconds) &&
 		(w.Count == 0 || now.Count-min(writtenAt.Count, now.Count) < w.Count)
 }
@@ -50,45 +48,18 @@ func (b Block) GetOrigin() BlockOrigin {
 	}
 }
 
-func (o BlockOrigin) getWindow() Window {
+// GetWindow returns the window of a client's insert, or zero.
+func (o BlockOrigin) GetWindow() Window {
 	return Window{Seconds: o.WindowSeconds, Count: o.WindowCount}
 }
 
-// findDroppedClock returns when a client last wrote rows of the insert of write that were then removed. It is zero without
-// such a record among indexed, which keeps each until its window has ended.
-func (m *Manifest) findDroppedClock(write BlockWrite, indexed []BlockWrite) (clock InsertClock) {
-	for _, other := range indexed {
-		if write.isSameInsert(other.BlockIdentity) && m.isRemovedAttempt(other) && other.Clock.Count >= clock.Count {
-			clock = other.Clock
-		}
-	}
-	return clock
-}
-
-// mayRepeatReloadedRows reports whether block can be within the window of rows among live that are only known to be older than their load.
-func (m *Manifest) mayRepeatReloadedRows(block Block, indexed, live []BlockWrite, now InsertClock) bool {
-	return block.Window != Window{} && slices.ContainsFunc(live, func(write BlockWrite) bool {
-		hasUnknownAge := write.HasUnknownAge || write.IsReloaded && block.Window.includes(InsertClock{Seconds: m.RecordLossSeconds, Count: m.RecordLossCount}, now)
-		if !hasUnknownAge || !block.matchesWrite(write) || m.findDroppedClock(write, indexed) != (InsertClock{}) {
-			return false
-		}
-		loadIndex := slices.IndexFunc(indexed, func(other BlockWrite) bool { return other.Position == write.Position })
-		return loadIndex < 0 || block.Window.includes(indexed[loadIndex].Clock, now)
-	})
-}
-
-// IsFenceInWindow reports whether an insert from before the last fence can be within window, at InsertClock.Seconds nowSeconds.
-// A fence is an entry after which the same input can have other block IDs: a new FenceVersion, or the first with ClockSeconds.
-func (m *Manifest) IsFenceInWindow(window Window, nowSeconds uint64) bool {
-	return !m.HasEntryClock || m.FenceSeconds != 0 && window.includes(InsertClock{Seconds: m.FenceSeconds, Count: m.FenceCount}, m.getClock(nowSeconds))
-}
-
-func (m *Manifest) getClock(nowSeconds uint64) InsertClock {
+// GetClock returns the InsertClock at the leader's nowSeconds.
+func (m *Manifest) GetClock(nowSeconds uint64) InsertClock {
 	return InsertClock{Seconds: max(nowSeconds, m.InsertClock.Seconds), Count: m.InsertClock.Count}
 }
 
 func (m *Manifest) advanceInsertClock(entry *Entry) {
-	m.InsertClock = m.getClock(entry.ClockSeconds)
+	m.InsertClock = m.GetClock(entry.ClockSeconds)
 	isFence := entry.ClockSeconds != 0 && (!m.HasEntryClock || entry.Change != nil && entry.Change.FenceVersion > m.FenceVersion)
 	m.HasEntryClock = m.HasEntryClock || isFence
 	// A salvage can return the rows that a forced restore has lost, or that only an earlier leader has logged.

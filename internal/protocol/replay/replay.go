@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -65,7 +66,7 @@ type Batch struct {
 	SourceSeconds map[manifest.Block]uint32
 	// MinTableVersions holds the lowest table version among the records of each of Blocks, unless they are renumbered.
 	MinTableVersions map[manifest.Block]uint64
-	// IsRenumbered says that the generations of Blocks are the manifest.RenumberGeneration of those in Sources.
+	// IsRenumbered says that the generations of Blocks are the window.RenumberGeneration of those in Sources.
 	IsRenumbered bool
 	attemptIDs   [][]uint64 // Parallel to Sources.
 }
@@ -77,7 +78,7 @@ func (b *Batch) RenumberBlocks(blockIndexes []int) Batch {
 	for _, blockIndex := range blockIndexes {
 		for offset, file := range b.Sources[blockIndex] {
 			block := b.Blocks[blockIndex]
-			block.Generation = manifest.RenumberGeneration(block.Generation, b.attemptIDs[blockIndex][offset])
+			block.Generation = window.RenumberGeneration(block.Generation, b.attemptIDs[blockIndex][offset])
 			index, isKnown := indexes[block]
 			if !isKnown {
 				index, indexes[block] = len(renumbered.Blocks), len(renumbered.Blocks)
@@ -160,7 +161,7 @@ func (p *Part) GetGeneration(generation uint32, attemptID, originID uint64) uint
 		return p.generations[originID]
 	}
 	if p.isRenumbered {
-		return manifest.RenumberGeneration(generation, attemptID)
+		return window.RenumberGeneration(generation, attemptID)
 	}
 	return generation
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -263,7 +264,7 @@ func (g *Group) requestSnapshot(f *following) {
 // IsObsolete reports whether the index can delete the records of one block ID. During the transfer of a snapshot it
 // cannot: that history can have the rows which this one has dropped, and its records arrive before it.
 func (g *Group) IsObsolete(writes []manifest.BlockWrite) bool {
-	return !g.isFetchingSnapshot && g.manifest.IsObsolete(writes)
+	return !g.isFetchingSnapshot && identity.IsObsolete(g.manifest, writes)
 }
 
 // GetSnapshot answers a SnapshotRequest, or returns nil unless this replica leads epoch. The result is read-only,

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -30,7 +32,7 @@ func (g *Group) deduplicateBlock(block manifest.Block) (manifest.Verdict, []mani
 			}
 		}
 	}
-	verdict, existing := g.manifest.DeduplicateAt(g.advanceWindowClock(), block, indexed, pending)
+	verdict, existing := identity.DecideAt(g.manifest, g.advanceWindowClock(), block, indexed, pending)
 	return verdict, existing, nil
 }
 
@@ -83,7 +85,7 @@ func (g *Group) reserveTicket(request *Reserve) Reply {
 	l.reservations.open[sequence].admittedPartitions = request.Partitions
 	l.reservations.open[sequence].role = request.Role
 	isFenceInWindow := slices.ContainsFunc(request.Blocks, func(block manifest.Block) bool {
-		return g.manifest.IsFenceInWindow(block.Window, g.advanceWindowClock())
+		return window.IsFenceInWindow(g.manifest, block.Window, g.advanceWindowClock())
 	})
 	return Reply{
 		Ticket: manifest.Ticket{Epoch: l.epoch, Sequence: sequence}, Verdicts: verdicts, Version: version,
@@ -132,7 +134,7 @@ func (g *Group) markVoidedBlocks(blocks []manifest.InsertedBlock) ([]manifest.In
 		if err != nil {
 			return nil, err
 		}
-		if voided, isVoided := g.manifest.FindVoidedWrite(block.BlockIdentity, indexed); isVoided {
+		if voided, isVoided := window.FindVoidedWrite(g.manifest, block.BlockIdentity, indexed); isVoided {
 			blocks[index].IsReloaded, blocks[index].IsUncounted = true, true
 			blocks[index].HasUnknownAge, blocks[index].ExpiredVersion = voided.HasUnknownAge, max(block.ExpiredVersion, voided.ExpiredVersion)
 		}

@@ -108,7 +108,7 @@ type Reply struct {
 	IsPending bool `cbor:"21,keyasint,omitempty"`
 	// Leader names the replica that a follower treats as the leader.
 	Leader string `cbor:"12,keyasint,omitempty"`
-	// IsFenceInWindow answers a Reserve. See manifest.Manifest.IsFenceInWindow.
+	// IsFenceInWindow answers a Reserve. See window.IsFenceInWindow.
 	IsFenceInWindow bool                  `cbor:"13,keyasint,omitempty"`
 	ClockSeconds    uint64                `cbor:"20,keyasint,omitempty"` // The manifest.InsertClock.Seconds of a Reserve.
 	ExpiredRows     *manifest.ExpiredRows `cbor:"40,keyasint,omitempty"` // See Read.

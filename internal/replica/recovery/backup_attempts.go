@@ -6,6 +6,8 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/shard"
@@ -34,7 +36,7 @@ func (g *Backups) findAmbiguousRows(insert equalInsert) ([]manifest.Range, error
 		return nil, err
 	}
 	source, _ := parseBackupFileName(g.FS.PathBase(insert.file.Name))
-	return g.Machine.Manifest().ListAmbiguousRows(insert.Block, source.GetRange(), source.Epoch, indexed), nil
+	return window.ListAmbiguousRows(g.Machine.Manifest(), insert.Block, source.GetRange(), source.Epoch, indexed), nil
 }
 
 // findMixedBlocks returns the indexes of the blocks whose selections would complete another attempt, if neither attempt has
@@ -70,7 +72,7 @@ func hasKnownAssignment(identity manifest.BlockIdentity) bool {
 func (g *groupClient) findRowsOfUnknownAssignment(insert equalInsert) (ranges []manifest.Range, err error) {
 	indexed, err := g.findBlockWrites(insert.Block)
 	indexed = slices.DeleteFunc(indexed, func(write manifest.BlockWrite) bool { return hasKnownAssignment(write.BlockIdentity) })
-	_, existing := g.Machine.Manifest().Deduplicate(insert.Block, indexed, nil)
+	_, existing := identity.Decide(g.Machine.Manifest(), insert.Block, indexed)
 	for _, rows := range existing {
 		if rows.Partition == insert.file.Partition {
 			ranges = append(ranges, rows)

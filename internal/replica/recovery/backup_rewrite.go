@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -128,7 +129,7 @@ func (g *Backups) SelectWrittenPartitions(ctx context.Context, tableVersion uint
 			})
 			isVoided := false // Rows that return from a void at their own table version are still those of a client.
 			if insert.SourceVersion == 0 {
-				g.Group.RunLocked(func() { isVoided = g.Machine.Manifest().IsVoidedInsert(GetBlock(insert).BlockIdentity, writes) })
+				g.Group.RunLocked(func() { isVoided = window.IsVoidedInsert(g.Machine.Manifest(), GetBlock(insert).BlockIdentity, writes) })
 			}
 			if err == nil && (len(writes) == 0 || isVoided || !slices.MaxFunc(writes, compareWriteIndexes).IsReloaded) {
 				return errWritten

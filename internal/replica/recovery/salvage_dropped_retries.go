@@ -5,6 +5,7 @@ import (
 	"math"
 	"strings"
 
+	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
@@ -25,7 +26,7 @@ func (g *Salvager) excludeDroppedRetries(table *manifest.Table, files []*replay.
 			g.Group.RunLocked(func() {
 				var indexed []manifest.BlockWrite
 				indexed, err = g.findBlockWrites(insert.Block)
-				if g.Machine.Manifest().HasDroppedRetry(insert.Block, file.Partition, source, indexed) {
+				if window.HasDroppedRetry(g.Machine.Manifest(), insert.Block, file.Partition, source, indexed) {
 					isExcluded[insert.Block], hasDroppedRetry[file] = true, true
 					g.Logger.Warn("the retry of a salvaged insert was dropped", "path", file.Name,
 						"block_id", fmt.Sprintf("%x", insert.Block.ID[:]), "rows", insert.RowCount)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
@@ -144,7 +145,7 @@ func (g *groupClient) deduplicateLocally(block manifest.Block) (manifest.Verdict
 	if err != nil {
 		return manifest.Verdict{}, nil, err
 	}
-	verdict, existing := g.Machine.Manifest().Deduplicate(block, indexed, nil)
+	verdict, existing := identity.Decide(g.Machine.Manifest(), block, indexed)
 	return verdict, existing, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -88,7 +89,7 @@ func listRetryLookups(table *schema.Table, block manifest.Block, insertVersion u
 	case !block.HasAlias && block.Keys.RequestID != schema.BlockID{} && len(table.Deduplication.DroppedColumns) > 0:
 		valueHash, inputHash := block.ContentHash.RestoreHashes(schema.ContentHash(block.Keys.RequestID))
 		return []retryLookup{
-			{blockID: manifest.MakeRequestID(block.ID, schema.MakeContentID(cmp.Or(inputHash, valueHash))), includesOwnShard: true},
+			{blockID: window.MakeRequestID(block.ID, schema.MakeContentID(cmp.Or(inputHash, valueHash))), includesOwnShard: true},
 			{blockID: schema.MakeContentID(valueHash), tokenID: block.ID, includesOwnShard: true},
 		}
 	}

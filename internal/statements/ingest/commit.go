@@ -9,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	insertidentity "lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
@@ -182,7 +183,7 @@ func (s *Service) lookUpBlock(ctx context.Context, request *commitRequest) outco
 func (i *Insert) makeCommitRequest(ctx context.Context, identity identity) *commitRequest {
 	return &commitRequest{
 		ctx: ctx, table: i.table, identity: identity, partitions: i.partitions, statementID: i.getStatementID(), assignmentHash: i.computeAssignmentHash(),
-		shard:     cmp.Or(i.options.ShardID, selectShard(identity.routingID, i.table.ShardCount)),
+		shard:     cmp.Or(i.options.ShardID, insertidentity.SelectShard(identity.routingID, i.table.ShardCount)),
 		sizeBytes: i.admission.bufferedBytes, lane: i.admission.lane, deadline: i.admission.deadline, priority: i.options.Priority,
 	}
 }

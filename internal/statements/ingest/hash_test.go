@@ -10,6 +10,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	insertidentity "lodestone.example/lodestone.git/internal/protocol/identity"
 )
 
 type hashedColumn struct {
@@ -132,13 +133,13 @@ func TestHashAndRoutingAreStable(t *testing.T) {
 		{2, column.String, column.NewStrings("a", "", "bc"), nil},
 		{3, lowCardinalityString, column.NewStrings("x", "y", "x"), nil},
 	})
-	contentID, tokenID := schema.MakeContentID(hash), makeTokenID("token")
+	contentID, tokenID := schema.MakeContentID(hash), insertidentity.MakeTokenID("token")
 	actual := []string{hex.EncodeToString(hash[:]), hex.EncodeToString(contentID[:]), hex.EncodeToString(tokenID[:])}
 	expected := []string{"a58d6c489f24814dbaa2af88f105295d", "63cc6bbc59efda6016eeeb9dedb9eb38", "2f7a6353b6a6bef33c8c95196a89110a"}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("content hash, its block ID and the block ID of a token: %q, expected %q", actual, expected)
 	}
-	if shard := selectShard(tokenID, 40); shard != 8 {
+	if shard := insertidentity.SelectShard(tokenID, 40); shard != 8 {
 		t.Errorf("shard %d, expected 8", shard)
 	}
 }

@@ -3,7 +3,6 @@ package ingest
 import (
 	"cmp"
 	"crypto/rand"
-	"encoding/binary"
 	"hash"
 	"iter"
 	"math"
@@ -14,6 +13,8 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	insertidentity "lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -29,7 +30,7 @@ type identity struct {
 	// isLookup marks the identity that an attempt had under another definition. It applies only if the shard has rows of it.
 	isLookup        bool
 	isPositional    bool // See manifest.Block.
-	precedesFence   bool // The lookup can find only an insert from before the shard's fence. See manifest.Manifest.IsFenceInWindow.
+	precedesFence   bool // The lookup can find only an insert from before the shard's fence. See window.IsFenceInWindow.
 	isRequest       bool // The lookup is that of a FallbackToken.
 	isEarlierToken  bool // The lookup is one of listEarlierTokenLookups.
 	isLegacy        bool // The lookup is one of listLegacyLookups.
@@ -96,7 +97,7 @@ func (i *Insert) listIdentities() iter.Seq[identity] {
 // yieldTokenIdentities begins with the identity that matches an attempt with the same values or input. The others match only
 // a record that has no hash of its input, of an attempt with unsorted maps, or skipped fields that have become columns.
 func (i *Insert) yieldTokenIdentities(yield func(identity) bool) {
-	blockID, valueHash := makeTokenID(i.getToken()), i.values.sum(0)
+	blockID, valueHash := insertidentity.MakeTokenID(i.getToken()), i.values.sum(0)
 	inputHash := i.input.computeHash()
 	if i.options.Token == "" && i.input.hasVolatileValue { // A FallbackToken names the attempts of one request.
 		inputHash = i.input.computeTextHash()
@@ -188,7 +189,7 @@ func (i *Insert) listTokenlessIdentities() (identities []identity) {
 		request := i.makeRequestLookup(content, scopes[0])
 		identities, requestID = append(identities, request), request.blockID
 		if i.mayRepeatRequest() && scopes[0].isEmpty() { // An attempt can have had the same values in other bytes.
-			request.blockID, request.keys, request.tokenID = content.blockID, content.keys, makeTokenID(i.options.FallbackToken)
+			request.blockID, request.keys, request.tokenID = content.blockID, content.keys, insertidentity.MakeTokenID(i.options.FallbackToken)
 			identities = append(identities, request)
 		}
 	}
@@ -232,21 +233,13 @@ func (i *Insert) makeRequestLookup(content identity, scope insertScope) identity
 	}
 	inputID := cmp.Or(content.aliasID, content.blockID)
 	return identity{
-		blockID:     manifest.MakeRequestID(makeTokenID(i.options.FallbackToken), inputID),
+		blockID:     window.MakeRequestID(insertidentity.MakeTokenID(i.options.FallbackToken), inputID),
 		contentHash: content.contentHash, routingID: content.routingID, keys: content.keys, isLookup: true, isRequest: true,
 		window: manifest.Window{Seconds: math.MaxUint32}, // A permanent identity would match only the first generation of the content.
 	}
 }
 
-// Block IDs are stored, so these functions must never change. The prefixes keep a token from colliding with a content hash.
-
-func makeTokenID(token string) schema.BlockID { return xxh3.HashString128("token:" + token).Bytes() }
-
+// combineHashes is part of stored block IDs, so it must never change.
 func combineHashes(first, second schema.ContentHash) schema.ContentHash {
 	return xxh3.Hash128(slices.Concat(first[:], second[:])).Bytes()
-}
-
-// selectShard must never change: a retry has to reach the shard that remembers its block ID.
-func selectShard(blockID schema.BlockID, shardCount int) int {
-	return int(binary.LittleEndian.Uint64(blockID[:])%uint64(shardCount)) + 1
 }

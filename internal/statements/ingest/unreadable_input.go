@@ -8,6 +8,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	insertidentity "lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -61,7 +62,7 @@ func (i *Insert) listInputLookups(ctx context.Context) (lookups []*commitRequest
 		return schema.InsertKeys{ValueDigest: computeDigest(token, nil), InputDigest: i.computeKeys(token, inputHash).InputDigest}
 	}
 	if token := i.getToken(); token != "" {
-		blockID := makeTokenID(token)
+		blockID := insertidentity.MakeTokenID(token)
 		lookups = append(lookups, i.makeCommitRequest(ctx, identity{
 			blockID: blockID, routingID: blockID, contentHash: schema.ContentHash{}.JoinInputHash(inputHash), keys: computeInputKeys(token),
 		}))

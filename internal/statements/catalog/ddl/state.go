@@ -54,7 +54,7 @@ type Table struct {
 	ReloadedRows map[int]map[string]uint64 `json:"-"`
 	// DetachedRows holds the records by shard. Only a table with OperationsAfter has any. A Change adds them separately.
 	DetachedRows map[int]*manifest.DetachedRows `json:"-"`
-	// PassedFenceVersion is a version whose fence all shards have passed, or 0. See manifest.Manifest.IsFenceInWindow.
+	// PassedFenceVersion is a version whose fence all shards have passed, or 0. See window.IsFenceInWindow.
 	PassedFenceVersion uint64 `json:"passed_fence_version,omitempty"`
 }
 

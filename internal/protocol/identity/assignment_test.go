@@ -1,9 +1,10 @@
-package manifest_test
+package identity_test
 
 import (
 	"slices"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/manifest/manifesttest"
 )
@@ -16,7 +17,7 @@ func replayReassignedRows(replayed, retry manifest.BlockIdentity) []int {
 	writes := entries[3].GetBlockWrites(manifest.InsertClock{})
 	replayed.ContentHash, retry.ContentHash = writes[0].ContentHash, writes[0].ContentHash
 	writes[0].BlockIdentity, writes[0].Partitions = retry, []string{"a"}
-	verdict, _ := manifesttest.ApplyEntries(entries).Deduplicate(manifest.Block{BlockIdentity: replayed}, writes, nil)
+	verdict, _ := identity.Decide(manifesttest.ApplyEntries(entries), manifest.Block{BlockIdentity: replayed}, writes)
 	rows := []int{2}
 	for index, partition := range []string{"a", "b"} {
 		if verdict.Kind != manifest.MovedBlock && !slices.Contains(verdict.SavedPartitions, partition) {

@@ -1,10 +1,11 @@
-package manifest_test
+package identity_test
 
 import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/manifest/manifesttest"
 )
@@ -42,7 +43,7 @@ func TestWindowExcludesOutages(t *testing.T) {
 		for _, gapSeconds := range test.gapSeconds {
 			insert(2, gapSeconds)
 		}
-		verdict, _ := state.Deduplicate(manifest.Block{ID: schema.BlockID{1}, Window: test.window}, writes, nil)
+		verdict, _ := identity.Decide(state, manifest.Block{ID: schema.BlockID{1}, Window: test.window}, writes)
 		if verdict.Kind != test.expected || (verdict.Generation == 1) != (test.expected == manifest.NewBlock) {
 			t.Errorf("%s: verdict %+v, expected kind %d", name, verdict, test.expected)
 		}
@@ -63,7 +64,7 @@ func TestIndexingDoesNotRestartWindowOfEarlierGeneration(t *testing.T) {
 	}
 	state.InsertClock.Seconds += 60
 	writes[0].Clock = state.InsertClock
-	verdict, _ := state.Deduplicate(manifest.Block{Window: manifest.Window{Seconds: 30}}, writes, nil)
+	verdict, _ := identity.Decide(state, manifest.Block{Window: manifest.Window{Seconds: 30}}, writes)
 	if verdict.Kind != manifest.NewBlock || verdict.Generation != 2 {
 		t.Errorf("verdict %+v, expected a new block of generation 2", verdict)
 	}
@@ -90,7 +91,7 @@ func TestDroppedRecordOutlivesItsWindow(t *testing.T) {
 		applyEntry(&drop, 1)
 		for _, ageSeconds := range []uint64{retentionSeconds, retentionSeconds + 1} {
 			applyEntry(&manifest.Entry{}, 1+ageSeconds)
-			if actual := state.IsObsolete(writes); actual != (ageSeconds > retentionSeconds) {
+			if actual := identity.IsObsolete(state, writes); actual != (ageSeconds > retentionSeconds) {
 				t.Errorf("IsObsolete is %t after %d s, expected a retention of %d s", actual, ageSeconds, retentionSeconds)
 			}
 		}
@@ -98,13 +99,14 @@ func TestDroppedRecordOutlivesItsWindow(t *testing.T) {
 }
 
 func TestReplayOfVersion1EntriesEndsNoWindow(t *testing.T) {
+	t.Chdir("../manifest") // Its testdata has the entries.
 	_, values := manifesttest.ReadGolden(t, "entries.golden")
 	entries, err := manifest.DecodeEntries(values[:4]) // The last is an insert.
 	require.NoError(t, err)
 	writes := entries[3].GetBlockWrites(manifest.InsertClock{}) // A record of version 1 has no clock.
 	for _, window := range []manifest.Window{{Seconds: 1}, {Count: 1}} {
 		block := manifest.Block{ID: writes[0].ID, BlockIdentity: writes[0].BlockIdentity, Window: window}
-		if verdict, _ := manifesttest.ApplyEntries(entries).Deduplicate(block, writes, nil); verdict.Kind != manifest.DuplicateBlock {
+		if verdict, _ := identity.Decide(manifesttest.ApplyEntries(entries), block, writes); verdict.Kind != manifest.DuplicateBlock {
 			t.Errorf("window %+v: verdict %+v for the newest insert, expected a duplicate", window, verdict)
 		}
 	}

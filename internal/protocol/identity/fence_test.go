@@ -1,8 +1,9 @@
-package manifest_test
+package identity_test
 
 import (
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -13,7 +14,7 @@ func TestEmptyShardRecordsFenceAfterElection(t *testing.T) {
 		entry := manifest.Entry{ClockSeconds: 2, Change: &manifest.Change{PreviousVersion: 1, Version: 2, FenceVersion: 2}}
 		entry.AssignPosition(state.Head, epoch)
 		state.Apply(&entry)
-		if actual := state.IsFenceInWindow(manifest.Window{Seconds: 60}, 3); actual != expected {
+		if actual := window.IsFenceInWindow(state, manifest.Window{Seconds: 60}, 3); actual != expected {
 			t.Errorf("epoch %d: IsFenceInWindow returned %t, expected %t", epoch, actual, expected)
 		}
 	}

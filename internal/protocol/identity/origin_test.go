@@ -1,10 +1,12 @@
-package manifest_test
+package identity_test
 
 import (
 	"slices"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -46,7 +48,7 @@ func TestReloadedBlockWithoutRecordConflictsWithPossibleRetry(t *testing.T) {
 		block := manifest.Block{
 			BlockIdentity: first.Insert.Blocks[0].BlockIdentity, IsReloaded: true, OriginRule: manifest.KeepBothOrigins, SourceSeconds: test.sourceSeconds,
 		}
-		if verdict, _ := state.Deduplicate(block, writes, nil); verdict.Kind != test.expected {
+		if verdict, _ := identity.Decide(state, block, writes); verdict.Kind != test.expected {
 			t.Errorf("%s: verdict %+v, expected kind %d", name, verdict, test.expected)
 		}
 	}
@@ -70,7 +72,7 @@ func TestRetryAfterLoadWithLostRecordIsAmbiguous(t *testing.T) {
 		load.Insert.Blocks[0].BlockOrigin = manifest.Block{IsReloaded: true, OriginRule: manifest.RefuseOtherOrigin}.GetOrigin()
 		writes := applyAtSeconds(state, 131, load)
 		retry := manifest.Block{BlockIdentity: createTokenlessEntry(2).Insert.Blocks[0].BlockIdentity, Window: manifest.Window{Seconds: 30}}
-		if verdict, _ := state.DeduplicateAt(test.retrySeconds, retry, writes, nil); verdict.Kind != test.expected {
+		if verdict, _ := identity.DecideAt(state, test.retrySeconds, retry, writes, nil); verdict.Kind != test.expected {
 			t.Errorf("%s: verdict %+v, expected kind %d", name, verdict, test.expected)
 		}
 	}
@@ -82,12 +84,12 @@ func TestLoadFindsRetryOfSecondGenerationWithoutOrigin(t *testing.T) {
 	writes := append(applyAtSeconds(state, 10, first), applyAtSeconds(state, 100, second)...)
 	applyAtSeconds(state, 101, truncateEntry)
 	retried := &retry.Insert.Blocks[0]
-	verdict, _ := state.Deduplicate(manifest.Block{BlockIdentity: retried.BlockIdentity, Window: manifest.Window{Seconds: 30}}, writes, nil)
+	verdict, _ := identity.Decide(state, manifest.Block{BlockIdentity: retried.BlockIdentity, Window: manifest.Window{Seconds: 30}}, writes)
 	retried.Generation, retried.Keys.OriginID = verdict.Generation, verdict.OriginID
 	writes = append(writes, applyAtSeconds(state, 102, retry)...)
 	for insert, expected := range map[*manifest.Insert]manifest.VerdictKind{first.Insert: manifest.NewBlock, second.Insert: manifest.DuplicateBlock} {
 		block := manifest.Block{BlockIdentity: insert.Blocks[0].BlockIdentity, IsReloaded: true, OriginRule: manifest.KeepBothOrigins}
-		if verdict, _ := state.Deduplicate(block, writes, nil); verdict.Kind != expected {
+		if verdict, _ := identity.Decide(state, block, writes); verdict.Kind != expected {
 			t.Errorf("generation %d: verdict %+v, expected kind %d", block.Generation, verdict, expected)
 		}
 	}
@@ -101,7 +103,7 @@ func TestExpectedFailureReplayOfLostRowsAdvancesCountWindow(t *testing.T) {
 		replayed.Insert.Blocks[0].ID, replayed.Insert.Blocks[0].BlockOrigin = schema.BlockID{1}, manifest.Block{OriginRule: rule}.GetOrigin()
 		applyAtSeconds(state, 11, replayed)
 		retry := manifest.Block{BlockIdentity: first.Insert.Blocks[0].BlockIdentity, Window: manifest.Window{Count: 1}}
-		if verdict, _ := state.Deduplicate(retry, writes, nil); verdict.Kind != manifest.NewBlock {
+		if verdict, _ := identity.Decide(state, retry, writes); verdict.Kind != manifest.NewBlock {
 			t.Errorf("%s: verdict %+v, expected a new block", name, verdict)
 		}
 	}
@@ -136,12 +138,12 @@ func TestReloadedInsertDoesNotTakeWindowOfEqualOne(t *testing.T) {
 			writes = append(writes, applyAtSeconds(state, 100, entry)...)
 		}
 		retry := manifest.Block{BlockIdentity: createTokenlessEntry(7).Insert.Blocks[0].BlockIdentity, Window: manifest.Window{Seconds: 30}}
-		if verdict, _ := state.DeduplicateAt(test.retrySeconds, retry, writes, nil); verdict.Kind != test.expected {
+		if verdict, _ := identity.DecideAt(state, test.retrySeconds, retry, writes, nil); verdict.Kind != test.expected {
 			t.Errorf("%s: verdict %+v, expected kind %d", name, verdict, test.expected)
 		}
 		if name == "first insert" {
 			withoutSecond := slices.DeleteFunc(writes, func(write manifest.BlockWrite) bool { return write.Position.Index == 3 })
-			if verdict, _ := state.DeduplicateAt(test.retrySeconds, retry, withoutSecond, nil); verdict.Kind != manifest.NewBlock {
+			if verdict, _ := identity.DecideAt(state, test.retrySeconds, retry, withoutSecond, nil); verdict.Kind != manifest.NewBlock {
 				t.Errorf("without the second insert: verdict %+v, expected a new block", verdict)
 			}
 		}
@@ -153,7 +155,7 @@ func TestRenumberedBlockConflictsWithOtherAttempt(t *testing.T) {
 	state, loaded := manifest.New(), createTokenlessEntry(0)
 	writes := applyAtSeconds(state, 100, createTokenlessEntry(7))
 	block := manifest.Block{BlockIdentity: loaded.Insert.Blocks[0].BlockIdentity, IsReloaded: true, OriginRule: manifest.KeepBothOrigins}
-	block.Generation, block.PartitionSetHash = manifest.RenumberGeneration(0, firstAttemptID), 1
+	block.Generation, block.PartitionSetHash = window.RenumberGeneration(0, firstAttemptID), 1
 	loaded.Insert.Blocks[0].BlockIdentity, loaded.Insert.Blocks[0].BlockOrigin = block.BlockIdentity, block.GetOrigin()
 	writes = append(writes, applyAtSeconds(state, 101, loaded)...)
 	for name, test := range map[string]struct {
@@ -168,10 +170,31 @@ func TestRenumberedBlockConflictsWithOtherAttempt(t *testing.T) {
 		"absent partition": {otherAttemptID, 0, 1, "b", manifest.NewBlock},
 		"other generation": {otherAttemptID, 1, 1, "a", manifest.NewBlock},
 	} {
-		block.Generation = manifest.RenumberGeneration(test.generation, test.attemptID)
+		block.Generation = window.RenumberGeneration(test.generation, test.attemptID)
 		block.PartitionSetHash, block.SourcePartition = test.partitionSetHash, test.partition
-		if verdict, _ := state.Deduplicate(block, writes, nil); verdict.Kind != test.expected {
+		if verdict, _ := identity.Decide(state, block, writes); verdict.Kind != test.expected {
 			t.Errorf("%s: verdict %+v, expected kind %d", name, verdict, test.expected)
+		}
+	}
+}
+
+func TestAbsentPartitionOfIncompleteInsertIsNotAmbiguous(t *testing.T) {
+	for name, test := range map[string]struct {
+		frozenPartition    string
+		partitionCount     uint32
+		expectedRangeCount int // The block ID and its alias each have a record.
+	}{
+		"absent partition":                   {"b", 2, 0},
+		"present partition":                  {"a", 2, 2},
+		"complete insert in other partition": {"b", 1, 2},
+	} {
+		state, entry := manifest.New(), createTokenlessEntry(0)
+		entry.Insert.Blocks[0].PartitionCount = test.partitionCount
+		writes := applyAtSeconds(state, 10, entry)
+		block := manifest.Block{BlockIdentity: entry.Insert.Blocks[0].BlockIdentity}
+		rows := window.ListAmbiguousRows(state, block, manifest.Range{Partition: test.frozenPartition, Min: 5, Max: 5}, 2, writes)
+		if len(rows) != test.expectedRangeCount {
+			t.Errorf("%s: ambiguous rows %v, expected %d ranges", name, rows, test.expectedRangeCount)
 		}
 	}
 }

@@ -1,0 +1,71 @@
+// Package window tells the retry of an insert without a token from a new, equal insert. It performs no I/O.
+//
+// Equal inserts share their block IDs. Those within one window of the shard's manifest.InsertClock share a generation
+// and an origin ID too, which the rows keep through a drop, a salvage and the load of a backup.
+//
+// These rules are frozen: they get no new case. An insert that needs more has a token.
+package window
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// MatchInsert selects the records of the insert of block among those of all equal inserts. See identity.DecideAt.
+func MatchInsert(state *manifest.Manifest, now manifest.InsertClock, block manifest.Block, indexed, pending []manifest.BlockWrite) manifest.Match {
+	indexed, pending = selectTokenWrites(block, indexed, pending)
+	writes := listCandidates(state, now, block, indexed, pending)
+	if mayHaveUnknownRetry(state, block, indexed, writes) {
+		block.OriginRule = manifest.RefuseUnknownRetry
+	}
+	isReplay := block.Window == manifest.Window{}
+	match := manifest.Match{Generation: chooseGeneration(state, block, writes, now), OriginID: block.Keys.OriginID}
+	hasOrigin := func(write manifest.BlockWrite) bool { return isReplay && block.Keys.HasOriginOf(write.Keys) }
+	hasOwnOrigin := slices.ContainsFunc(writes, hasOrigin)
+	var written manifest.BlockIdentity
+	for _, write := range writes {
+		switch {
+		case write.Generation != match.Generation && !hasOrigin(write):
+		case !hasOwnOrigin && (!matchesWrite(block, write) || isOtherInsert(state, block, write, indexed)):
+			return manifest.Match{Refusal: manifest.ConflictBlock}
+		case mayHaveOtherClock(state, write, block.Window, indexed):
+			return manifest.Match{Refusal: manifest.AmbiguousBlock}
+		default:
+			match.Live, written = append(match.Live, write), write.BlockIdentity
+		}
+	}
+	hasOwnID := slices.ContainsFunc(match.Live, func(write manifest.BlockWrite) bool { return write.ID == block.ID })
+	switch savedCount := len(manifest.ListWrittenPartitions(match.Live)); {
+	case savedCount < max(int(written.PartitionCount), 1) && hasRenumberedCopy(block, writes),
+		savedCount == 0 && mayHaveOtherAttempt(block, writes),
+		savedCount > 0 && block.IsPositional && !hasOwnID:
+		return manifest.Match{Refusal: manifest.ConflictBlock}
+	case isReplay:
+	case savedCount > 0:
+		match.OriginID = written.Keys.OriginID
+	case mayContinueRetries(state, block, indexed, writes, now) || mayRepeatReloadedRows(state, block, indexed, writes, now):
+		return manifest.Match{Refusal: manifest.AmbiguousBlock}
+	default:
+		originID, minGeneration := chooseOriginID(state, block, indexed, writes, now)
+		match.OriginID, match.Generation = originID, max(match.Generation, minGeneration)
+	}
+	match.Attempts = slices.DeleteFunc(slices.Clone(indexed), func(write manifest.BlockWrite) bool {
+		return isReplay && write.Generation != block.Generation || !block.Window.Includes(write.Clock, now)
+	})
+	return match
+}
+
+// listCandidates returns the records that have rows, each with the clock at which a client has sent those.
+func listCandidates(state *manifest.Manifest, now manifest.InsertClock, block manifest.Block, indexed, pending []manifest.BlockWrite) []manifest.BlockWrite {
+	writes := append(state.ListLiveWrites(indexed), pending...)
+	for index, write := range writes {
+		if write.IsReloaded {
+			writes[index].Clock = findDroppedClock(state, write, indexed)
+		}
+	}
+	// Renumbered rows without an origin count as older than all others.
+	return slices.DeleteFunc(writes, func(write manifest.BlockWrite) bool {
+		return isRenumbered(write.Generation) && write.Keys.OriginID == 0 && !block.Window.Includes(manifest.InsertClock{}, now)
+	})
+}

@@ -1,0 +1,55 @@
+package window
+
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// mayHaveUnknownRetry reports whether indexed lacks the dropped attempt of a reloaded block, as it does after a loss of journals,
+// and live has an insert of a client that can be within its window. That insert could not inherit the origin.
+func mayHaveUnknownRetry(state *manifest.Manifest, block manifest.Block, indexed, live []manifest.BlockWrite) bool {
+	isDroppedAttempt := func(write manifest.BlockWrite) bool {
+		return block.Keys.HasOriginOf(write.Keys) && isRemovedAttempt(state, write)
+	}
+	return block.IsReloaded && block.Keys.OriginID != 0 && !slices.ContainsFunc(indexed, isDroppedAttempt) && slices.ContainsFunc(live, func(write manifest.BlockWrite) bool {
+		clientWindow, sourceClock := write.GetWindow(), manifest.InsertClock{Seconds: uint64(block.SourceSeconds), Count: write.Clock.Count}
+		return clientWindow != manifest.Window{} && (block.SourceSeconds == 0 || clientWindow.Includes(sourceClock, write.Clock))
+	})
+}
+
+// matchesWrite reports whether write, which was found through an ID of block or of another such write, can belong to the insert of block.
+func matchesWrite(block manifest.Block, write manifest.BlockWrite) bool {
+	return write.HasContentOf(block.BlockIdentity) || block.HasContentID() && !slices.Contains(block.ListIDs(), write.ID)
+}
+
+// isOtherInsert reports whether write, which has the generation of a block from a backup, belongs to a distinct equal insert.
+func isOtherInsert(state *manifest.Manifest, block manifest.Block, write manifest.BlockWrite, indexed []manifest.BlockWrite) bool {
+	if write.Keys.OriginID != block.Keys.OriginID {
+		return block.OriginRule != manifest.IgnoreOrigin
+	}
+	return block.IsReloaded && !write.GetWindow().Includes(findDroppedClock(state, write, indexed), write.Clock)
+}
+
+// chooseOriginID returns the origin of a new block: that of the newest attempt within its window whose rows are all removed, or its own.
+// Only its generation identifies an attempt without an origin, so minGeneration is that generation, and otherwise 0.
+func chooseOriginID(state *manifest.Manifest, block manifest.Block, indexed, live []manifest.BlockWrite, now manifest.InsertClock) (originID uint64, minGeneration uint32) {
+	newest, newestIndex := manifest.BlockIdentity{Keys: block.Keys}, uint64(0)
+	for _, write := range indexed {
+		isAttempt := isRemovedAttempt(state, write) && block.Window.Includes(write.Clock, now) &&
+			matchesWrite(block, write) && (!block.IsPositional || write.ID == block.ID)
+		isLive := func(other manifest.BlockWrite) bool { return other.Keys.HasOriginOf(write.Keys) }
+		if isAttempt && write.Position.Index > newestIndex && !slices.ContainsFunc(live, isLive) {
+			newest, newestIndex = write.BlockIdentity, write.Position.Index
+		}
+	}
+	if newest.Keys.OriginID == 0 && !isRenumbered(newest.Generation) {
+		return 0, newest.Generation
+	}
+	return newest.Keys.OriginID, 0
+}
+
+// isRemovedAttempt reports whether write is a client's, in this history, and has lost rows.
+func isRemovedAttempt(state *manifest.Manifest, write manifest.BlockWrite) bool {
+	return !write.IsReloaded && state.HasRemovedRows(write)
+}
