@@ -121,7 +121,7 @@ func TestResetUploadOfClickHouseConnectSavesAllRows(t *testing.T) {
 			program := selectCutScript(newPythonLoader(t, proxy.makeNode()))
 			path := filepath.Join(t.TempDir(), "rows.csv")
 			require.NoError(t, os.WriteFile(path, append([]byte(c.header), rows...), 0o600))
-			nodes[0].Query(t, "CREATE TABLE "+c.name+" (id UInt64) ORDER BY tuple()")
+			nodes[0].Query(t, "CREATE TABLE "+c.name+" (id UInt64) ENGINE = ReplicatedMergeTree ORDER BY tuple()")
 			proxy.nextCut.Store(&connectionCut{marker: "application/octet-stream", limitBytes: c.limitBytes, isUpload: true})
 			ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
 			defer cancel()

@@ -257,7 +257,7 @@ func (s *recordingSocket) Read(buffer []byte) (int, error) {
 }
 
 func checkTableColumns(t *testing.T, node *clustertest.Node) {
-	node.Query(t, "CREATE TABLE table_columns (id UInt8, name String DEFAULT 'none') ORDER BY id + 1")
+	node.Query(t, "CREATE TABLE table_columns (id UInt8, name String DEFAULT 'none') ENGINE = ReplicatedMergeTree ORDER BY id + 1")
 	options, socket := makeOptions(node, clickhouse.Native, clickhouse.CompressionNone), &recordingSocket{}
 	options.DialContext = func(ctx context.Context, address string) (_ net.Conn, err error) {
 		socket.Conn, err = (&tls.Dialer{Config: options.TLS}).DialContext(ctx, "tcp", address)

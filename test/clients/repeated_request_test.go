@@ -30,7 +30,7 @@ func streamUpload(t *testing.T, node *clustertest.Node, precedingRequests, forma
 func TestRowOfPossibleRemainderIsNoHeader(t *testing.T) {
 	t.Parallel()
 	node := startSmallNode(t)
-	node.Query(t, "CREATE TABLE t (id UInt64, campaign String, level String, cost UInt32) ORDER BY id")
+	node.Query(t, "CREATE TABLE t (id UInt64, campaign String, level String, cost UInt32) ENGINE = ReplicatedMergeTree ORDER BY id")
 	for _, c := range []struct{ formatName, remainder string }{
 		{"CSVWithNames", "7,c7,5,campaign\n8,c8,5,keyword\n"},
 		{"CSVWithNames", "7,cost,5,campaign\n8,c8,5,keyword\n"},
@@ -56,7 +56,7 @@ func TestRowOfPossibleRemainderIsNoHeader(t *testing.T) {
 func TestExpectedFailureOfRemainderOnUsedConnection(t *testing.T) {
 	t.Parallel()
 	node := startSmallNode(t)
-	node.Query(t, "CREATE TABLE t (id UInt64, campaign String) ORDER BY id")
+	node.Query(t, "CREATE TABLE t (id UInt64, campaign String) ENGINE = ReplicatedMergeTree ORDER BY id")
 	const remainder = "2,campaign\n3,keyword\n"
 	for formatName, wrongRows := range map[string]string{"CSV": "2\tcampaign\n3\tkeyword", "CSVWithNames": "0\tkeyword"} {
 		node.Query(t, "TRUNCATE TABLE t")
@@ -71,7 +71,7 @@ func TestExpectedFailureOfRemainderOnUsedConnection(t *testing.T) {
 func TestExpectedFailureOfRemainderWithRowOfColumnNames(t *testing.T) {
 	t.Parallel()
 	node := startSmallNode(t)
-	node.Query(t, "CREATE TABLE t (campaign String, level String) ORDER BY level")
+	node.Query(t, "CREATE TABLE t (campaign String, level String) ENGINE = ReplicatedMergeTree ORDER BY level")
 	require.Contains(t, streamUpload(t, node, newConnection, "CSVWithNames", "level,campaign\nc8,keyword\n"), `"written_rows":"1"`)
 }
 

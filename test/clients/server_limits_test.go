@@ -201,7 +201,7 @@ func TestInterruptedNativeResultEndsWithError(t *testing.T) {
 func TestBlocksAfterTrailingCommentAreNotIgnored(t *testing.T) {
 	t.Parallel()
 	node := startSmallNode(t)
-	node.Query(t, "CREATE TABLE t (id UInt64) ORDER BY id")
+	node.Query(t, "CREATE TABLE t (id UInt64) ENGINE = ReplicatedMergeTree ORDER BY id")
 	query := ch.Query{Body: "INSERT INTO t VALUES /* trace_id=1 */", Input: proto.Input{{Name: "id", Data: &proto.ColUInt64{1}}}}
 	if err := dialLowLevel(t, node).Do(t.Context(), query); getCode(err) != errcode.NoDataToInsert {
 		t.Errorf("error %v and %s rows, expected code 108", err, node.Query(t, "SELECT count() FROM t"))
@@ -215,7 +215,7 @@ func TestRepeatOfCutUploadIsRefusedOnUsedConnection(t *testing.T) {
 		"POST /?query=INSERT+INTO+t+FORMAT+CSV&query_id=upload HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n" +
 		"User-Agent: clickhouse-connect/0.15.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n1\n\r\n"
 	node := startSmallNode(t)
-	node.Query(t, "CREATE TABLE t (id UInt64) ORDER BY id")
+	node.Query(t, "CREATE TABLE t (id UInt64) ENGINE = ReplicatedMergeTree ORDER BY id")
 	response, _ := sendRawRequest(t, node, requests+"cut\r\n")()
 	require.Contains(t, response, "the request body is malformed")
 	for _, expectsRefusal := range []bool{true, false} {

@@ -39,8 +39,8 @@ func writeCorrectionsArchive(t *testing.T, path string) {
 	cluster := startCluster(t, 1)
 	node := cluster.Nodes[0]
 	node.Query(t, `CREATE TABLE keyed (id UInt8, token String, code FixedString(8), campaign String DEFAULT if(code = '', 'none', code),
-		bucket UInt8 MATERIALIZED cityHash64(campaign) % 2) PARTITION BY bucket ORDER BY id`)
-	node.Query(t, "CREATE TABLE dropped (id UInt8, price Decimal(5, 2), day Date32, time DateTime64(3)) ORDER BY id")
+		bucket UInt8 MATERIALIZED cityHash64(campaign) % 2) ENGINE = ReplicatedMergeTree PARTITION BY bucket ORDER BY id`)
+	node.Query(t, "CREATE TABLE dropped (id UInt8, price Decimal(5, 2), day Date32, time DateTime64(3)) ENGINE = ReplicatedMergeTree ORDER BY id")
 	node.Query(t, "ALTER TABLE dropped DROP COLUMN price, DROP COLUMN day, DROP COLUMN time")
 	for _, request := range append(listDroppedFieldInserts(), makeKeyedInsert(4, "padded"), makeKeyedInsert(8, "unpadded")) {
 		node.MustExecuteWithRetries(t, request)

@@ -78,7 +78,7 @@ func writeIdentitiesArchive(t *testing.T, path string) {
 	cluster := startCluster(t, 2)
 	node := cluster.Nodes[0].ConnectAs(t, "loader")
 	for _, stored := range listIdentityTables(t) {
-		node.Query(t, "CREATE TABLE "+stored.name+" (id UInt8, day UInt8, "+stored.columns+") PARTITION BY day ORDER BY id")
+		node.Query(t, "CREATE TABLE "+stored.name+" (id UInt8, day UInt8, "+stored.columns+") ENGINE = ReplicatedMergeTree PARTITION BY day ORDER BY id")
 		for _, request := range stored.inserts {
 			node.MustExecuteWithRetries(t, request)
 		}

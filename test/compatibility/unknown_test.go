@@ -25,7 +25,7 @@ func buildPartOfVersion(version byte) []byte {
 func TestStatusNamesSalvagedPartOfLaterRelease(t *testing.T) {
 	cluster := startCluster(t, 1)
 	node := cluster.Nodes[0]
-	node.Query(t, "CREATE TABLE t (x UInt8) ORDER BY x")
+	node.Query(t, "CREATE TABLE t (x UInt8) ENGINE = ReplicatedMergeTree ORDER BY x")
 	tableUUID := node.Query(t, "SELECT uuid FROM system.tables WHERE name = 't'")
 	node.Kill()
 	path := filepath.Join(node.DataDirectory, "tables", tableUUID, "salvage", "abandoned_all_9_9_0.1_1_1.part")

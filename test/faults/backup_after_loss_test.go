@@ -29,7 +29,7 @@ func TestLoadDoesNotDoubleRetryOfLostInsert(t *testing.T) {
 			f := startExpiryFixture(t, 2)
 			holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 			f.query(holder, "DROP TABLE expiring")
-			f.query(holder, "CREATE TABLE expiring (id UInt8) PARTITION BY id ORDER BY id SETTINGS replicated_deduplication_window = 1")
+			f.query(holder, "CREATE TABLE expiring (id UInt8) ENGINE = ReplicatedMergeTree PARTITION BY id ORDER BY id SETTINGS replicated_deduplication_window = 1")
 			f.query(holder, "SYSTEM STOP MERGES expiring")
 			for _, statement := range c.beforeFork {
 				f.query(holder, statement)

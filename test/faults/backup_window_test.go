@@ -21,7 +21,7 @@ const (
 func startCountWindowFixture(t *testing.T, statements ...string) *fixture {
 	t.Helper()
 	f := startExpiryFixture(t, 1)
-	f.runStatements("DROP TABLE expiring", "CREATE TABLE expiring (id UInt8) PARTITION BY id ORDER BY id SETTINGS replicated_deduplication_window = 2")
+	f.runStatements("DROP TABLE expiring", "CREATE TABLE expiring (id UInt8) ENGINE = ReplicatedMergeTree PARTITION BY id ORDER BY id SETTINGS replicated_deduplication_window = 2")
 	f.runStatements(append(statements, "SYSTEM SYNC REPLICA ON CLUSTER main expiring")...)
 	return f
 }

@@ -29,7 +29,7 @@ func startExpiryFixture(t *testing.T, shardCount int) *fixture {
 	t.Helper()
 	f := startFixture(t, localcluster.Options{Shards: shardCount})
 	f.query(f.Nodes[0], "DROP TABLE events")
-	f.query(f.Nodes[0], "CREATE TABLE expiring (id UInt8, expiry DateTime) PARTITION BY id ORDER BY id")
+	f.query(f.Nodes[0], "CREATE TABLE expiring (id UInt8, expiry DateTime) ENGINE = ReplicatedMergeTree PARTITION BY id ORDER BY id")
 	for _, node := range f.Nodes {
 		f.query(node, "SYSTEM SYNC REPLICA expiring")
 	}

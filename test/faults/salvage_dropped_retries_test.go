@@ -119,7 +119,7 @@ func TestExpectedFailureSalvageUndoesDropOfRetryInOtherPartition(t *testing.T) {
 	t.Parallel()
 	f := startBesideHealthyShard(t)
 	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
-	f.query(holder, "CREATE TABLE amounts (id UInt8, host String DEFAULT hostName()) PARTITION BY host ORDER BY id")
+	f.query(holder, "CREATE TABLE amounts (id UInt8, host String DEFAULT hostName()) ENGINE = ReplicatedMergeTree PARTITION BY host ORDER BY id")
 	const insert = "INSERT INTO amounts (id) SETTINGS insert_shard_id = 1, insert_deduplication_token = 'retried' VALUES (1)"
 	lagging.Kill()
 	f.query(holder, insert)

@@ -23,7 +23,7 @@ func checkSalvageAfterRetries(t *testing.T, formatInsert func(id int) string) {
 	const insertCount, retryCount = 24, 16
 	f := startBesideHealthyShard(t)
 	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
-	f.query(holder, "CREATE TABLE amounts (id UInt8, zone String DEFAULT timezone()) ORDER BY id")
+	f.query(holder, "CREATE TABLE amounts (id UInt8, zone String DEFAULT timezone()) ENGINE = ReplicatedMergeTree ORDER BY id")
 	lagging.Kill()
 	for id := range insertCount {
 		f.query(holder, formatInsert(id))
@@ -57,7 +57,7 @@ func TestExpectedFailureSalvageDoublesRetryAfterDropOfVaryingDefault(t *testing.
 	t.Parallel()
 	f := startBesideHealthyShard(t)
 	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
-	f.query(holder, "CREATE TABLE amounts (id UInt8, v UInt8 DEFAULT toYear(now()) > 2000) ORDER BY id")
+	f.query(holder, "CREATE TABLE amounts (id UInt8, v UInt8 DEFAULT toYear(now()) > 2000) ENGINE = ReplicatedMergeTree ORDER BY id")
 	const insert = `INSERT INTO amounts SETTINGS insert_shard_id = 1 FORMAT JSONEachRow {"id":1}`
 	lagging.Kill()
 	f.query(holder, insert)

@@ -13,7 +13,7 @@ import (
 // definitionScript has statements on one table, each with the rows that the table has afterwards. An
 // insert without a token goes to the shard that its values select.
 var definitionScript = []struct{ text, expectedRows string }{
-	{"CREATE TABLE %s (key UInt32) PARTITION BY key ORDER BY key", ""},
+	{"CREATE TABLE %s (key UInt32) ENGINE = ReplicatedMergeTree PARTITION BY key ORDER BY key", ""},
 	{"INSERT INTO %s (key) VALUES (1), (2)", "1 2"},
 	{"ALTER TABLE %s ADD COLUMN extra UInt32 DEFAULT 7", "1,7 2,7"},
 	{"INSERT INTO %s (key, extra) VALUES (1, 8), (3, 8)", "1,7 1,8 2,7 3,8"},

@@ -40,7 +40,7 @@ type scriptPhase struct{ hasInserts, hasDefinitions, isAtRisk bool }
 // startForkScript creates the table, whose rows go to the shard of target, and runs the first phase.
 func (r *runner) startForkScript(ctx context.Context, random *rand.Rand, target *node) (*forkScript, error) {
 	s := &forkScript{runner: r, random: random, table: fmt.Sprintf("%s.fork_%d", r.database, r.getTime().Milliseconds())}
-	text := "CREATE TABLE IF NOT EXISTS " + s.table + " (id UInt32, key UInt32, extra UInt32) PARTITION BY key ORDER BY id"
+	text := "CREATE TABLE IF NOT EXISTS " + s.table + " (id UInt32, key UInt32, extra UInt32) ENGINE = ReplicatedMergeTree PARTITION BY key ORDER BY id"
 	if err := r.executeUntilSuccess(ctx, target, Statement{Kind: Definition, Table: s.table, Text: text}); err != nil {
 		return nil, err
 	}

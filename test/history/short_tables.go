@@ -35,7 +35,7 @@ func (r *runner) replaceShortTable(ctx context.Context, random *rand.Rand) {
 	}
 	tables.createdCount++
 	created := shortTable{name: fmt.Sprintf("%s.short_%d", r.database, tables.createdCount)}
-	create := Statement{Kind: Definition, Text: "CREATE TABLE IF NOT EXISTS " + created.name + " (shard UInt32) ORDER BY shard"}
+	create := Statement{Kind: Definition, Text: "CREATE TABLE IF NOT EXISTS " + created.name + " (shard UInt32) ENGINE = ReplicatedMergeTree ORDER BY shard"}
 	if _, err := r.sendStatement(ctx, chooseItem(random, r.nodes), create); err != nil {
 		if created.hasPendingCreate = true; !r.repeatStatement(ctx, random, create) {
 			return

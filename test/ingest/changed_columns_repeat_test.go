@@ -31,7 +31,7 @@ func TestRepeatDoesNotDiscardValueOfAddedMaterializedColumn(t *testing.T) {
 func TestRetryCountsOnceAfterDropOfSessionDefaultWithInputs(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes[0]
-	const definition = "(id UInt8, origin String DEFAULT concat(currentUser(), label), label String DEFAULT toString(source), source UInt64 %s) ORDER BY id"
+	const definition = "(id UInt8, origin String DEFAULT concat(currentUser(), label), label String DEFAULT toString(source), source UInt64 %s) ENGINE = ReplicatedMergeTree ORDER BY id"
 	replaceTable(t, node, fmt.Sprintf(definition, "DEFAULT id"))
 	requests := make([]client.Request, 16)
 	for id := range requests {

@@ -20,7 +20,7 @@ func TestLaggingNodeDescribesAddedColumn(t *testing.T) {
 	t.Parallel()
 	nodes := clustertest.Start(t, localcluster.Options{}).Nodes
 	admin, paused := nodes[0], nodes[2]
-	admin.Query(t, "CREATE TABLE t (id UInt32) ORDER BY id")
+	admin.Query(t, "CREATE TABLE t (id UInt32) ENGINE = ReplicatedMergeTree ORDER BY id")
 	paused.WaitForResult(t, "SELECT count() FROM t", "0")
 	expected := describedIDColumn
 	for index := range 3 {
@@ -36,7 +36,7 @@ func TestLaggingNodeSendsAddedColumnInHeader(t *testing.T) {
 	t.Parallel()
 	nodes := clustertest.Start(t, localcluster.Options{}).Nodes
 	admin, paused := nodes[0], nodes[2]
-	admin.Query(t, "CREATE TABLE t (id UInt32) ORDER BY id")
+	admin.Query(t, "CREATE TABLE t (id UInt32) ENGINE = ReplicatedMergeTree ORDER BY id")
 	paused.WaitForResult(t, "SELECT count() FROM t", "0")
 	connection, err := clickhouse.Open(&clickhouse.Options{Addr: []string{paused.NativeAddress}})
 	require.NoError(t, err)
@@ -61,7 +61,7 @@ func TestDescribeIsAsAvailableAsRead(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{})
 	nodes, request := cluster.Nodes, client.Request{Query: "DESCRIBE TABLE t FORMAT Values"}
-	nodes[0].Query(t, "CREATE TABLE t (id UInt32) ORDER BY id")
+	nodes[0].Query(t, "CREATE TABLE t (id UInt32) ENGINE = ReplicatedMergeTree ORDER BY id")
 	nodes[0].WaitForResult(t, "SELECT count() FROM t", "0")
 	nodes[1].Kill()
 	nodes[2].Kill()

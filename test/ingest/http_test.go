@@ -35,7 +35,7 @@ func TestHTTPInterface(t *testing.T) {
 		"error_after_output": checkErrorAfterOutput, "shell": checkShell, "progress": checkProgressHeaders,
 	} {
 		t.Run(name, func(t *testing.T) {
-			node.Query(t, "CREATE TABLE "+name+" (id UInt32, name String DEFAULT 'none', day Date) PARTITION BY day ORDER BY id")
+			node.Query(t, "CREATE TABLE "+name+" (id UInt32, name String DEFAULT 'none', day Date) ENGINE = ReplicatedMergeTree PARTITION BY day ORDER BY id")
 			check(t, node)
 		})
 	}

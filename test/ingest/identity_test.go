@@ -12,10 +12,15 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
+// replaceTable creates table t. Unless definition names an engine, the table deduplicates inserts without a token.
 func replaceTable(t *testing.T, node *clustertest.Node, definition string) {
 	t.Helper()
+	if !strings.Contains(definition, "ENGINE") {
+		definition = strings.Replace(definition, " ORDER BY", " ENGINE = ReplicatedMergeTree ORDER BY", 1)
+	}
 	node.Query(t, "DROP TABLE IF EXISTS t")
 	node.Query(t, "CREATE TABLE t "+definition)
 }
@@ -71,7 +76,10 @@ func TestEngineAndSettingsDecideDeduplication(t *testing.T) {
 		"(n) SETTINGS insert_deduplicate = 0, insert_fallback_token = 'a' VALUES (1)":   1,
 		"(n) SETTINGS insert_deduplicate = 0, deduplicate_insert = 'enable' VALUES (1)": 1,
 		"(n) SETTINGS deduplicate_insert = 'disable' VALUES (1)":                        2,
-		"(n) SETTINGS async_insert = 1 VALUES (1)":                                      1,
+		"(n) SETTINGS async_insert = 1 VALUES (1)":                                      2,
+		"(n) SETTINGS async_insert = 1, async_insert_deduplicate = 1 VALUES (1)":        1,
+		"(n) SETTINGS async_insert = 1, deduplicate_insert = 'enable' VALUES (1)":       1,
+		"(n) SETTINGS async_insert = 1, insert_deduplication_token = 'a' VALUES (1)":    1,
 		"(n) SETTINGS async_insert = 1, async_insert_deduplicate = 0 VALUES (1)":        2,
 		"(n) SETTINGS async_insert_deduplicate = 0 VALUES (1)":                          1,
 		"(n) SELECT 1":              2,
@@ -86,14 +94,24 @@ func TestEngineAndSettingsDecideDeduplication(t *testing.T) {
 		checkRowCount(t, node, insert, expected)
 	}
 	for statement, expected := range map[string]errcode.Code{
-		"INSERT INTO t (n) SETTINGS deduplicate_insert_select = 'force_enable' SELECT 1":                         errcode.DeduplicationIsNotPossible,
-		"INSERT INTO t (n) SETTINGS deduplicate_insert = 'disable', insert_deduplication_token = 'a' VALUES (1)": errcode.BadArguments,
-		"CREATE TABLE u (n UInt8) ORDER BY n SETTINGS replicated_deduplication_window = 'all'":                   errcode.BadArguments,
+		"INSERT INTO t (n) SETTINGS deduplicate_insert_select = 'force_enable' SELECT 1":                                    errcode.DeduplicationIsNotPossible,
+		"INSERT INTO t (n) SETTINGS deduplicate_insert = 'disable', insert_deduplication_token = 'a' VALUES (1)":            errcode.BadArguments,
+		"CREATE TABLE u (n UInt8) ENGINE = ReplicatedMergeTree ORDER BY n SETTINGS replicated_deduplication_window = 'all'": errcode.BadArguments,
 	} {
 		if _, err := node.Execute(t, client.Request{Query: statement}); !errcode.Is(err, expected) {
 			t.Errorf("%s: %v, expected %s", statement, err, expected)
 		}
 	}
+}
+
+func TestTableWithoutEngineStoresEqualInserts(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
+	runStatements(t, node, "CREATE TABLE t (amount Int32) ORDER BY amount", "INSERT INTO t VALUES (500)", "INSERT INTO t VALUES (-500)", "INSERT INTO t VALUES (500)")
+	node.WaitForResult(t, "SELECT sum(amount) FROM t", "500")
+	require.Contains(t, node.Query(t, "SHOW CREATE TABLE t"), "ENGINE = MergeTree")
+	_, err := node.Execute(t, client.Request{Query: "CREATE TABLE u (n UInt8) ORDER BY n SETTINGS replicated_deduplication_window_seconds = 60"})
+	require.Contains(t, fmt.Sprint(err), "add ENGINE = ReplicatedMergeTree")
 }
 
 func TestRetryAcrossAlterCountsOnce(t *testing.T) {

@@ -41,7 +41,7 @@ func TestTypedValueIsStoredExactlyOrRefused(t *testing.T) {
 		{"Decimal(18, 2)", "SELECT toDecimal32(9000000, 2) * 2", "18000000"},
 		{"Date32", "SELECT toDate32('2299-12-31') + 9000000", refused},
 	} {
-		node.Query(t, fmt.Sprintf("CREATE TABLE t%d (x %s) ORDER BY tuple()", index, c.columnType))
+		node.Query(t, fmt.Sprintf("CREATE TABLE t%d (x %s) ENGINE = ReplicatedMergeTree ORDER BY tuple()", index, c.columnType))
 		_, err := node.ExecuteWithRetries(t, client.Request{Query: fmt.Sprintf("INSERT INTO t%d %s", index, c.source), Token: "first"})
 		isRefused := err != nil && strings.Contains(err.Error(), "row 1, column ")
 		if actual := node.Query(t, fmt.Sprintf("SELECT x FROM t%d", index)); actual != c.expected || isRefused != (c.expected == refused) {

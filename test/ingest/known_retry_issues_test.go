@@ -29,7 +29,7 @@ func insertNativeBlock(t *testing.T, node *clustertest.Node, input proto.Input) 
 func TestRetryCountsOnceAfterDropColumn(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes[0]
-	const rowCount, nestedTable, dropNested = 8, "(id UInt8, `geo.city` String) ORDER BY id", "ALTER TABLE t DROP COLUMN `geo.city`"
+	const rowCount, nestedTable, dropNested = 8, "(id UInt8, `geo.city` String) ENGINE = ReplicatedMergeTree ORDER BY id", "ALTER TABLE t DROP COLUMN `geo.city`"
 	insertNestedRows := func(t *testing.T, settings map[string]string) {
 		for id := range rowCount {
 			node.MustExecuteWithRetries(t, client.Request{
@@ -100,7 +100,7 @@ func TestExpectedFailureOtherShardBlocksInsertAfterDropColumn(t *testing.T) {
 	node := nodes[0]
 	const template = `{"id":%v,"geo":{"city":"Oslo"}}`
 	for _, table := range []string{"routing", "t"} {
-		runStatements(t, node, "CREATE TABLE "+table+" (id UInt8, `geo.city` String) ORDER BY id",
+		runStatements(t, node, "CREATE TABLE "+table+" (id UInt8, `geo.city` String) ENGINE = ReplicatedMergeTree ORDER BY id",
 			"INSERT INTO "+table+" (id) SETTINGS insert_shard_id = 2 VALUES (100)", "ALTER TABLE "+table+" DROP COLUMN `geo.city`")
 	}
 	for id := range 8 {

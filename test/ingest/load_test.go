@@ -173,7 +173,7 @@ func TestMemoryOfDefaultsIsBounded(t *testing.T) {
 		{manyColumns, 80_000}, {", padded FixedString(200)", 3_000_000},
 		{", text String DEFAULT repeat(toString(n), 100000)", 6000}, {"", 24_000_000},
 	} {
-		node.Query(t, fmt.Sprintf("CREATE TABLE t%d (n UInt8%s) ORDER BY n", index, c.columns))
+		node.Query(t, fmt.Sprintf("CREATE TABLE t%d (n UInt8%s) ENGINE = ReplicatedMergeTree ORDER BY n", index, c.columns))
 		block := append(binary.AppendUvarint([]byte{1}, uint64(c.rowCount)), "\x01n\x05UInt8"...)
 		block = append(block, bytes.Repeat([]byte{2, 1}, c.rowCount/2)...)
 		node.MustExecute(t, client.Request{Query: fmt.Sprintf("INSERT INTO t%d (n) FORMAT Native", index), Data: block})

@@ -12,7 +12,7 @@ func TestPartialRetryKeepsContentID(t *testing.T) {
 	t.Parallel()
 	nodes := clustertest.Start(t, localcluster.Options{}).Nodes
 	const dropFirst, dropSecond = "ALTER TABLE t DROP PARTITION 1", "ALTER TABLE t DROP PARTITION 2"
-	const definition = "(n UInt8) PARTITION BY n ORDER BY n"
+	const definition = "(n UInt8) ENGINE = ReplicatedMergeTree PARTITION BY n ORDER BY n"
 	for index, values := range []string{"(1), (2)", "(1), (1 + 1)"} { // An expression leaves an insert without the ID of its bytes.
 		node := nodes[index]
 		insert, repeat := "INSERT INTO t SETTINGS insert_fallback_token = 'a' VALUES "+values, "INSERT INTO t VALUES "+values

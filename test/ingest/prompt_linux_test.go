@@ -31,7 +31,7 @@ func openPseudoterminal(t *testing.T) (controller, terminal *os.File) {
 func TestPromptKeepsPastedTabs(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	node.Query(t, "CREATE TABLE t (name String) ORDER BY name")
+	node.Query(t, "CREATE TABLE t (name String) ENGINE = ReplicatedMergeTree ORDER BY name")
 	node.Insert(t, "t", "CSV", "first", []byte("a\n")) // The prompt does not retry, so the table must be writable.
 	controller, terminal := openPseudoterminal(t)
 	command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), "sql", "--address", node.HTTPAddress)

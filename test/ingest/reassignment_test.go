@@ -14,7 +14,7 @@ import (
 const (
 	// reassignedRowCount makes it certain that two random assignments differ, and that each has both partitions.
 	reassignedRowCount = 100
-	randomKeyColumns   = "(id UInt64, salt UInt64 DEFAULT rand64(), bucket UInt8 MATERIALIZED salt % 2) PARTITION BY bucket ORDER BY id"
+	randomKeyColumns   = "(id UInt64, salt UInt64 DEFAULT rand64(), bucket UInt8 MATERIALIZED salt % 2) ENGINE = ReplicatedMergeTree PARTITION BY bucket ORDER BY id"
 )
 
 func formatNumberedRows(rowFormat string) string {
@@ -70,7 +70,7 @@ func TestIncompleteRepeatWithReassignedRowsIsRefused(t *testing.T) {
 func TestOnlyEqualAssignmentCompletesInsert(t *testing.T) {
 	t.Parallel()
 	nodes := clustertest.Start(t, localcluster.Options{}).Nodes
-	definition := fmt.Sprintf("(id UInt64, host String DEFAULT hostName()) PARTITION BY (id + (host = '%s')) %% 2 ORDER BY id", nodes[0].Query(t, "SELECT hostName()"))
+	definition := fmt.Sprintf("(id UInt64, host String DEFAULT hostName()) ENGINE = ReplicatedMergeTree PARTITION BY (id + (host = '%s')) %% 2 ORDER BY id", nodes[0].Query(t, "SELECT hostName()"))
 	values, selection := "VALUES "+formatNumberedRows("(%d),"), fmt.Sprintf("SELECT number FROM numbers(%d)", reassignedRowCount)
 	for first, retry := range map[string]string{values: values, selection: selection + " ORDER BY number DESC"} {
 		replaceTable(t, nodes[0], definition)

@@ -50,7 +50,7 @@ func passWindowWithoutSource(t *testing.T) (*clustertest.Cluster, string) {
 		insertSelect = "INSERT INTO t SETTINGS insert_shard_id = 1 SELECT n FROM source WHERE n = 1 ORDER BY ALL"
 		otherInsert  = "INSERT INTO t SETTINGS insert_shard_id = 1 SELECT 2 ORDER BY ALL"
 	)
-	runStatements(t, node, "CREATE TABLE source (n UInt8) ORDER BY n", "INSERT INTO source SETTINGS insert_shard_id = 2 VALUES (1)", insertSelect, otherInsert)
+	runStatements(t, node, "CREATE TABLE source (n UInt8) ENGINE = ReplicatedMergeTree ORDER BY n", "INSERT INTO source SETTINGS insert_shard_id = 2 VALUES (1)", insertSelect, otherInsert)
 	for _, source := range cluster.Nodes[3:] {
 		source.Kill()
 	}

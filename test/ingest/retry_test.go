@@ -36,7 +36,7 @@ func TestLaggingNodeDoesNotMisreadRows(t *testing.T) {
 		{"b UInt8, c String", "ADD COLUMN d UInt8 AFTER a", "TSV\n1\t100\t10\t\n", "1\t100\t10"},
 	}
 	for index, c := range cases {
-		admin.Query(t, fmt.Sprintf("CREATE TABLE t%d (a UInt8, %s) ORDER BY a", index, c.columns))
+		admin.Query(t, fmt.Sprintf("CREATE TABLE t%d (a UInt8, %s) ENGINE = ReplicatedMergeTree ORDER BY a", index, c.columns))
 		paused.Query(t, fmt.Sprintf("SELECT count() FROM t%d", index))
 	}
 	pauseNode(t, paused)

@@ -50,7 +50,7 @@ func TestRetryIsAnsweredDuringOutageOfOtherShard(t *testing.T) {
 		{"`geo.city` String", "DROP COLUMN `geo.city`", "JSONEachRow", `{"id":%v,"geo":{"city":"Oslo"}}`},
 	} {
 		table := fmt.Sprint("t", index)
-		nodes[0].Query(t, fmt.Sprintf("CREATE TABLE %s (id UInt8, %s) ORDER BY id", table, c.columns))
+		nodes[0].Query(t, fmt.Sprintf("CREATE TABLE %s (id UInt8, %s) ENGINE = ReplicatedMergeTree ORDER BY id", table, c.columns))
 		for id := range 16 {
 			nodes[0].Insert(t, table, c.format, "", fmt.Appendf(nil, c.template, id))
 		}
@@ -69,9 +69,9 @@ func TestInsertNeedsNoOtherShardAfterWindowOfAlter(t *testing.T) {
 	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
 	const columns, template = "id UInt8, labels Map(String, UInt8)", "%v\t{'b':1,'a':2}\n"
 	node := nodes[0]
-	node.Query(t, "CREATE TABLE routing ("+columns+") ORDER BY id")
+	node.Query(t, "CREATE TABLE routing ("+columns+") ENGINE = ReplicatedMergeTree ORDER BY id")
 	node.Query(t, "CREATE TABLE unaltered AS routing")
-	node.Query(t, "CREATE TABLE altered ("+columns+", unused UInt8) ORDER BY id SETTINGS replicated_deduplication_window_seconds = 1")
+	node.Query(t, "CREATE TABLE altered ("+columns+", unused UInt8) ENGINE = ReplicatedMergeTree ORDER BY id SETTINGS replicated_deduplication_window_seconds = 1")
 	node.Query(t, "INSERT INTO altered (id) SETTINGS insert_shard_id = 2 VALUES (100)")
 	node.Query(t, "ALTER TABLE altered DROP COLUMN unused")
 	for id := range 16 {

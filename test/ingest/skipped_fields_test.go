@@ -64,7 +64,7 @@ func TestValuesOfSkippedFieldsIdentifyInsert(t *testing.T) {
 			}
 		}
 	}
-	const definition = "(a UInt8, t Tuple(x UInt8), `d.x` UInt8, dropped UInt8) ORDER BY a"
+	const definition = "(a UInt8, t Tuple(x UInt8), `d.x` UInt8, dropped UInt8) ENGINE = ReplicatedMergeTree ORDER BY a"
 	replaceTable(t, node, definition)
 	checkInserts(inserts)
 

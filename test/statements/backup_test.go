@@ -49,7 +49,7 @@ func TestBackupLoadsExactlyOrFails(t *testing.T) {
 		"late request":      func(t *testing.T, node *clustertest.Node) { testLateBackupRequest(t, node, cluster.Nodes[2]) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runStatements(t, node, "DROP TABLE IF EXISTS t", "CREATE TABLE IF NOT EXISTS t (day UInt8, id UInt32) PARTITION BY day ORDER BY id",
+			runStatements(t, node, "DROP TABLE IF EXISTS t", "CREATE TABLE IF NOT EXISTS t (day UInt8, id UInt32) ENGINE = ReplicatedMergeTree PARTITION BY day ORDER BY id",
 				"INSERT INTO t VALUES (1, 1), (1, 2), (2, 3)")
 			require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "shadow")))
 			runStatements(t, node, freezeTable)
@@ -157,7 +157,7 @@ func testRewriteAfterExpiry(t *testing.T, node *clustertest.Node) {
 func TestLoadOfExpiredInsertKeepsItsWindow(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	runStatements(t, node, "CREATE TABLE t (id UInt32) ORDER BY id SETTINGS replicated_deduplication_window = 2",
+	runStatements(t, node, "CREATE TABLE t (id UInt32) ENGINE = ReplicatedMergeTree ORDER BY id SETTINGS replicated_deduplication_window = 2",
 		"INSERT INTO t VALUES (1)", freezeTable, "INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (3)", "ALTER TABLE t MODIFY TTL toDate('2020-01-01') + id")
 	node.WaitForResult(t, selectAllIDs, "")
 	runStatements(t, node, "ALTER TABLE t REMOVE TTL", attachBackup, "INSERT INTO t VALUES (1)")
@@ -167,7 +167,7 @@ func TestLoadOfExpiredInsertKeepsItsWindow(t *testing.T) {
 func TestLoadDetectsRewriteInOtherShard(t *testing.T) {
 	t.Parallel()
 	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
-	runStatements(t, nodes[0], "CREATE TABLE t (id UInt32) ORDER BY id", "INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1)",
+	runStatements(t, nodes[0], "CREATE TABLE t (id UInt32) ENGINE = ReplicatedMergeTree ORDER BY id", "INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1)",
 		"INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (2)", "ALTER TABLE t ON CLUSTER main FREEZE WITH NAME 'nightly'", "TRUNCATE TABLE t", attachBackup)
 	runStatements(t, nodes[3], attachBackup) // The loaded rows of shard 1 are no rewrite.
 	expectResult(t, nodes[0], selectAllIDs, "1, 2")

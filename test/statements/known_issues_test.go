@@ -12,7 +12,7 @@ import (
 func TestExpectedFailureAddedDefaultFailsForOlderRow(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	runStatements(t, node, "CREATE TABLE t (n UInt8) PARTITION BY n ORDER BY n", "INSERT INTO t VALUES (1), (2)",
+	runStatements(t, node, "CREATE TABLE t (n UInt8) ENGINE = ReplicatedMergeTree PARTITION BY n ORDER BY n", "INSERT INTO t VALUES (1), (2)",
 		"ALTER TABLE t ADD COLUMN x Enum8('a' = 1) DEFAULT n")
 	expectResult(t, node, "SELECT x FROM t WHERE n = 1", "a")
 	expectResult(t, node, "SELECT sum(n) FROM t", "3")

@@ -17,7 +17,7 @@ import (
 func reloadRewrite(t *testing.T, partition string) []*clustertest.Node {
 	t.Helper()
 	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
-	runStatements(t, nodes[0], "CREATE TABLE t (day UInt8, id UInt32) PARTITION BY day ORDER BY id",
+	runStatements(t, nodes[0], "CREATE TABLE t (day UInt8, id UInt32) ENGINE = ReplicatedMergeTree PARTITION BY day ORDER BY id",
 		"INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1, 1)", freezeTable, "ALTER TABLE t DROP PARTITION 1",
 		"INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (1, 10), (2, 20)", "SYSTEM SYNC REPLICA ON CLUSTER main t")
 	runStatements(t, nodes[3], freezeTable, "ALTER TABLE t DROP PARTITION "+partition, attachBackup, "SYSTEM SYNC REPLICA ON CLUSTER main t")
@@ -53,7 +53,7 @@ func TestLoadDetectsReloadedRewrite(t *testing.T) {
 func reloadExpiredRewrite(t *testing.T, statements ...string) []*clustertest.Node {
 	t.Helper()
 	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
-	runStatements(t, nodes[0], "CREATE TABLE t (day UInt8, id UInt32, expiry Date) PARTITION BY day ORDER BY id",
+	runStatements(t, nodes[0], "CREATE TABLE t (day UInt8, id UInt32, expiry Date) ENGINE = ReplicatedMergeTree PARTITION BY day ORDER BY id",
 		"INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1, 1, '2001-01-01')", freezeTable, "ALTER TABLE t MODIFY TTL expiry")
 	nodes[0].WaitForResult(t, selectAllIDs, "")
 	runStatements(t, nodes[3], append(statements, freezeTable, "ALTER TABLE t DROP PARTITION 1", attachBackup)...)
@@ -94,7 +94,7 @@ func TestExpectedFailureExpiredBackupDoublesReloadedRewrite(t *testing.T) {
 func TestLoadRefusesFileWithContentOfOtherPart(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	runStatements(t, node, "CREATE TABLE t (id UInt32) PARTITION BY id ORDER BY id", "INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1), (2)",
+	runStatements(t, node, "CREATE TABLE t (id UInt32) ENGINE = ReplicatedMergeTree PARTITION BY id ORDER BY id", "INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1), (2)",
 		freezeTable, "TRUNCATE TABLE t")
 	paths := findPaths(t, node, "shadow/nightly/*/*.part")
 	require.NoError(t, os.Remove(paths[0]))

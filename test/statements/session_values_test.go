@@ -11,7 +11,7 @@ import (
 func TestInsertsSeeTheirNode(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Shards: 1})
 	node := cluster.Nodes[1]
-	node.Query(t, "CREATE TABLE t (id UInt8, host String DEFAULT hostName()) ORDER BY id PARTITION BY toString(id)")
+	node.Query(t, "CREATE TABLE t (id UInt8, host String DEFAULT hostName()) ENGINE = ReplicatedMergeTree ORDER BY id PARTITION BY toString(id)")
 	node.Query(t, "INSERT INTO t (id) SELECT 1")
 	node.Query(t, "INSERT INTO t VALUES (2, hostName())")
 	for _, receiver := range []*clustertest.Node{node, cluster.Nodes[2]} { // The second is a retry.

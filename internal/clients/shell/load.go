@@ -113,6 +113,7 @@ func (s *Shell) loadStream(ctx context.Context, request client.Request, name str
 // so loading it again adds nothing. For standard input the table decides that, as for any insert without a token.
 func setToken(request *client.Request, name string, data *io.SectionReader) error {
 	effective := settings.Default()
+	effective.AsyncInsertDeduplicate = true // Only an explicit 0 loads a file again.
 	for setting, value := range request.Settings {
 		_ = effective.Set(setting, value) // The server reports an invalid setting.
 	}

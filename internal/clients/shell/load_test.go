@@ -56,6 +56,8 @@ func TestFileRepeatsItsTokenOnlyWithDeduplication(t *testing.T) {
 		{"1", "SETTINGS insert_deduplicate = 1", false},
 		{"0", "SETTINGS insert_deduplicate=true", false},
 		{"1", "SETTINGS async_insert_deduplicate = 1", false},
+		{"1", "SETTINGS async_insert = 1", false},
+		{"1", "SETTINGS async_insert = 1, async_insert_deduplicate = 0", true},
 		{"1", "SETTINGS insert_deduplicate\n= 0", true},
 		{"1", "SETTINGS `insert_deduplicate` = false", true},
 	} {

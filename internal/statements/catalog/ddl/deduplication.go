@@ -13,12 +13,16 @@ import (
 const maximumDroppedColumnCount, maximumEarlierDefinitionCount = 64, 16
 
 // defineDeduplication validates the deduplication settings of a new table, and makes its engine select among them.
-func defineDeduplication(table *schema.Table) error {
+func defineDeduplication(table *schema.Table, hasEngineClause bool) error {
 	table.Deduplication.FollowsEngine = true
 	for _, name := range []string{schema.NonReplicatedWindowSetting, schema.ReplicatedWindowSetting, schema.ReplicatedWindowSecondsSetting} {
 		value, isSet := table.Settings[name]
 		if _, err := strconv.ParseUint(value, 10, 64); isSet && err != nil {
 			return errcode.New(errcode.BadArguments, "the table setting %s is %.100q, expected an unsigned integer", name, value)
+		}
+		if isSet && !hasEngineClause && name != schema.NonReplicatedWindowSetting {
+			return errcode.New(errcode.BadArguments, "the table setting %s has no effect on MergeTree, the default engine; "+
+				"add ENGINE = ReplicatedMergeTree to deduplicate inserts without a token, or remove the setting", name)
 		}
 	}
 	return nil

@@ -45,7 +45,7 @@ func defineTable(statement *sql.CreateTable, source *schema.Table) (*schema.Tabl
 			return nil, err
 		}
 	}
-	engine := cmp.Or(statement.Engine, sql.NewCall(schema.ReplicatedMergeTree))
+	engine := cmp.Or(statement.Engine, sql.NewCall(schema.MergeTree))
 	if engine.Name != schema.MergeTree && engine.Name != schema.ReplicatedMergeTree {
 		return nil, errcode.New(errcode.NotImplemented,
 			"the table engine %.100s is not supported; use MergeTree, ReplicatedMergeTree or Distributed", engine.Name)
@@ -77,7 +77,7 @@ func defineTable(statement *sql.CreateTable, source *schema.Table) (*schema.Tabl
 	if err := defineSettings(table, statement.TableSettings); err != nil {
 		return nil, err
 	}
-	return table, defineDeduplication(table)
+	return table, defineDeduplication(table, statement.Engine != nil)
 }
 
 // inheritDefinition completes statement with the columns of source and with the clauses that statement lacks.

@@ -96,7 +96,7 @@ func TestAlterNeverReusesColumnIDs(t *testing.T) {
 		"ALTER TABLE t DROP COLUMN b, ADD COLUMN b String DEFAULT x'ff' FIRST, ADD COLUMN c UInt8, ADD COLUMN d DEFAULT c + 1 AFTER b",
 		"ALTER TABLE d ADD COLUMN c UInt8", "ALTER TABLE t ADD COLUMN IF NOT EXISTS c String, DROP COLUMN IF EXISTS z")
 	c.checkDefinition(t, "t", "CREATE TABLE default.t (`b` String DEFAULT x'ff', `d` UInt16 DEFAULT c + 1, `a` UInt8, `c` UInt8) "+
-		"ENGINE = ReplicatedMergeTree ORDER BY a + 1")
+		"ENGINE = MergeTree ORDER BY a + 1")
 	if table := c.state.ListStoredTables()[0]; table.Version != 2 || table.FindColumn("b").ID != 4 {
 		t.Errorf("version %d, column b has ID %d, expected 2 and 4", table.Version, table.FindColumn("b").ID)
 	}
@@ -179,7 +179,7 @@ func TestMigrationAltersTargetAndThenDistributedTable(t *testing.T) {
 		}
 	}
 	const columns = "(`a` UInt8 COMMENT 'key', `c` UInt8, `b` UInt8 DEFAULT 1)"
-	c.checkDefinition(t, "t", "CREATE TABLE default.t "+columns+" ENGINE = ReplicatedMergeTree ORDER BY a COMMENT 't'")
+	c.checkDefinition(t, "t", "CREATE TABLE default.t "+columns+" ENGINE = MergeTree ORDER BY a COMMENT 't'")
 	c.checkDefinition(t, "d", "CREATE TABLE default.d "+columns+" ENGINE = Distributed('main', '', 't') COMMENT 'd'")
 	if err := c.execute(t, "ALTER TABLE d ADD COLUMN IF NOT EXISTS b UInt8 DEFAULT 2 AFTER a"); !errcode.Is(err, errcode.DuplicateColumn) {
 		t.Errorf("another default: error %v, expected %s", err, errcode.DuplicateColumn)
