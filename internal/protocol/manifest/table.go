@@ -25,6 +25,10 @@ type Table struct {
 	// GenerationIDs holds the random ID of each generation of the catalog that was forced since the table's creation.
 	// Versions of two generations have no order unless one generation descends from the other.
 	GenerationIDs []uint64
+	// ForeignVersions holds the versions that only a forced generation from which the table does not descend can have used.
+	ForeignVersions []VersionRange
+	// TTLReplacedAt is the last version that changed or removed a TTL, or 0. A history that has missed a drop by that TTL cannot repeat it.
+	TTLReplacedAt uint64
 	ExpiredRows   *ExpiredRows // Of this shard's group at the last change of the TTL, or nil.
 	// DetachedRows is of this shard's group at a version from OperationsAfter, or nil.
 	DetachedRows *DetachedRows

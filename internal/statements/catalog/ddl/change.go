@@ -132,6 +132,10 @@ func (s *State) applyChange(change *Change) {
 			updated.Operations, updated.PossiblyStartedShards = previous.Operations, previous.PossiblyStartedShards
 			updated.ExpiredRows, updated.ReloadedRows, updated.DetachedRows = previous.ExpiredRows, previous.ReloadedRows, previous.DetachedRows
 			updated.Definition.SkippedColumnIDs = previous.Definition.SkippedColumnIDs // The entries of format 2 lack them.
+			updated.ForeignVersions, updated.TTLReplacedAt = previous.ForeignVersions, previous.TTLReplacedAt
+			if before, after := previous.Definition, updated.Definition; before.TTL != "" && (before.TTL != after.TTL || before.TTLFunctionVersion != after.TTLFunctionVersion) {
+				updated.TTLReplacedAt = after.Version
+			}
 			delete(s.tables, GetName(previous.Definition))
 		}
 		s.putTable(&updated)
@@ -169,7 +173,10 @@ func (s *State) applyChange(change *Change) {
 		rangeCount := (count-1)%maximumColumnRangeCount + 1
 		for _, definition := range s.ListStoredTables() {
 			s.updateTable(definition.UUID, func(table *Table) {
+				foreign := manifest.VersionRange{After: max(table.getLastUsedVersion(), generationVersionCount)}
 				table.Definition.Version = table.getLastUsedVersion() + count*generationVersionCount + change.VersionOffset
+				foreign.Before = table.Definition.Version
+				table.ForeignVersions = append(slices.Clip(table.ForeignVersions), foreign)
 				table.Definition.FenceVersion = table.Definition.Version
 				firstSkippedID := table.Definition.NextColumnID
 				table.Definition.NextColumnID += schema.ColumnID(rangeCount*generationColumnIDCount + change.GenerationID%columnIDOffsetCount)

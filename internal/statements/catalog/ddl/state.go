@@ -48,6 +48,9 @@ type Table struct {
 	// IsTTLSuspended holds from a forced generation until MODIFY TTL or REMOVE TTL.
 	IsTTLSuspended bool     `json:"is_ttl_suspended,omitempty"`
 	GenerationIDs  []uint64 `json:"generation_ids,omitempty"` // See manifest.Table.
+	// ForeignVersions and TTLReplacedAt follow from the changes. See manifest.Table.
+	ForeignVersions []manifest.VersionRange `json:"-"`
+	TTLReplacedAt   uint64                  `json:"-"`
 	// ExpiredRows holds the records by shard. A Change replaces them separately.
 	ExpiredRows map[int]*manifest.ExpiredRows `json:"-"`
 	// ReloadedRows holds, by shard and partition ID, the block number up to which a backup can have returned expired rows.
@@ -75,6 +78,7 @@ func (t *Table) BuildGroupTable(shard int) *manifest.Table {
 		Version: t.Definition.Version, FenceVersion: t.Definition.FenceVersion, Definition: encodeJSON(t.Definition),
 		Operations: slices.Clip(t.Operations), OperationsAfter: t.OperationsAfter,
 		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationIDs: t.GenerationIDs,
+		ForeignVersions: t.ForeignVersions, TTLReplacedAt: t.TTLReplacedAt,
 		ExpiredRows: t.ExpiredRows[shard].ExcludeRows(t.ReloadedRows[shard]), DetachedRows: t.DetachedRows[shard],
 	}
 }

@@ -1,0 +1,52 @@
+package manifest
+
+import "slices"
+
+// Doubt says why nothing proves that rows which a forced restore or a salvage has found belong in the table.
+type Doubt string
+
+// The doubts. Each completes a sentence about the rows.
+const (
+	NoDoubt           Doubt = ""
+	MayHaveExpired    Doubt = "can have expired under an earlier TTL"
+	PrecedeOperations Doubt = "precede the oldest drop and detach that the catalog has kept"
+	HaveNoOrder       Doubt = "have no known order with a drop, detach or attach, because two runs of --abandon-ddl did not know of each other"
+	MayBePartial      Doubt = "can belong to inserts whose other partitions are lost"
+)
+
+// VersionRange is the table versions in (After, Before).
+type VersionRange struct {
+	After, Before uint64
+}
+
+// FindDoubt returns why GetVisibility can be wrong for rows of partition that are last known to have existed at version.
+func (t *Table) FindDoubt(partition string, version uint64) Doubt {
+	containsVersion := func(r VersionRange) bool { return r.After < version && version < r.Before }
+	switch {
+	case version < t.OperationsAfter:
+		return PrecedeOperations
+	case slices.ContainsFunc(t.ForeignVersions, containsVersion) && t.HasOperationOn(partition):
+		return HaveNoOrder
+	case version < t.TTLReplacedAt:
+		return MayHaveExpired
+	}
+	return NoDoubt
+}
+
+// FindPartDoubt is FindDoubt for the rows of a part, which t.DetachedRows can name. epoch is that of the entry at rows.Max.
+func (t *Table) FindPartDoubt(rows Range, epoch Epoch, insertVersion uint64) Doubt {
+	if (*ExpiredRows)(t.DetachedRows).Contains(rows, epoch) {
+		insertVersion = t.DetachedRows.Version
+	}
+	return t.FindDoubt(rows.Partition, insertVersion)
+}
+
+// HasForeignGeneration reports whether m has logged a generation of the catalog from which table does not descend.
+func (m *Manifest) HasForeignGeneration(table *Table) bool {
+	return m.GenerationID != 0 && !slices.Contains(table.GenerationIDs, m.GenerationID)
+}
+
+// HasOperationOn reports whether the table has had a drop, detach or attach of partition.
+func (t *Table) HasOperationOn(partition string) bool {
+	return slices.ContainsFunc(t.Operations, func(operation PartitionOperation) bool { return operation.AffectsRows(partition) })
+}
