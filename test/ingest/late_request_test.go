@@ -135,7 +135,7 @@ func TestRequestAfterDDLUsesIt(t *testing.T) {
 	admin.Query(t, "DROP TABLE events")
 	admin.Query(t, "CREATE TABLE events AS costs ENGINE = Distributed(main, default, next_costs)")
 	resumeWithRequests(t, paused, map[string]string{"INSERT INTO events VALUES (3, 1)": "", "SELECT count() FROM events WHERE id = 0": "0"})
-	admin.WaitForResult(t, "SELECT count() FROM next_costs", "10")
+	admin.WaitForResult(t, "SELECT count() FROM next_costs SETTINGS read_scope = 'cluster'", "10")
 }
 
 // resumeWithRequests sends each statement of expectedResults 10 times to a paused node, resumes it, and retries after a 503.

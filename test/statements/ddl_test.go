@@ -138,7 +138,7 @@ func testTTLOnAddedColumn(t *testing.T, cluster *clustertest.Cluster) {
 func testOtherClusterIsRefused(t *testing.T, cluster *clustertest.Cluster) {
 	node := cluster.Nodes[0]
 	node.Query(t, "CREATE DATABASE kept ON CLUSTER '{cluster}'")
-	defer node.Query(t, "DROP DATABASE kept") // Another subtest lists the databases.
+	defer node.Query(t, "DROP DATABASE kept ON CLUSTER main") // Another subtest lists the databases.
 	node.Query(t, "CREATE TABLE kept.t ON CLUSTER default (a UInt8) ORDER BY a")
 	node.Query(t, "CREATE TABLE kept.d AS kept.t ENGINE = Distributed('{cluster}', kept, t)")
 	node.Query(t, "INSERT INTO kept.d VALUES (1)")
@@ -150,7 +150,7 @@ func testOtherClusterIsRefused(t *testing.T, cluster *clustertest.Cluster) {
 	} {
 		expectError(t, node, statement, errcode.ClusterDoesntExist, `"staging"`)
 	}
-	expectResult(t, node, "SELECT a FROM kept.t", "1")
+	expectResult(t, node, "SELECT a FROM kept.d", "1")
 }
 
 func testDropTable(t *testing.T, cluster *clustertest.Cluster) {

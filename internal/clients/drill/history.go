@@ -60,7 +60,7 @@ func (l *load) degrade(ctx context.Context) error {
 	}
 	l.reporter.addEvent(EventStep, "dropping partition %s and adding column %s", formatPartitionID(droppedDay), l.addedColumn)
 	err = l.runDDL(ctx,
-		fmt.Sprintf("ALTER TABLE %s DROP PARTITION %s", table, formatPartitionID(droppedDay)),
+		fmt.Sprintf("ALTER TABLE %s ON CLUSTER '{cluster}' DROP PARTITION %s", table, formatPartitionID(droppedDay)),
 		fmt.Sprintf("ALTER TABLE %s ADD COLUMN IF NOT EXISTS %s UInt32 DEFAULT 0", table, l.addedColumn))
 	if err != nil {
 		return err

@@ -76,6 +76,9 @@ type Table struct {
 	Deduplication Deduplication `json:"deduplication,omitzero"`
 	// RequiresBackupList is false if a release whose backups have no list of their parts can have frozen the table.
 	RequiresBackupList bool `json:"requires_backup_list,omitempty"`
+	// RequiresTargetScope is set for a Distributed table from cluster format version 4. A read or a removal that names its
+	// target must then say whether it means one shard or all.
+	RequiresTargetScope bool `json:"requires_target_scope,omitempty"`
 }
 
 // GetQualifiedName returns "database.table" without quotes, for messages and metrics.

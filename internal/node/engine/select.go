@@ -20,6 +20,7 @@ func (x *execution) newRequest(statement *sql.Select) query.Request {
 func (x *execution) runQuery(ctx context.Context, statement *sql.Select, output column.BlockWriter) error {
 	request, hasStarted := x.newRequest(statement), false
 	request.Progress = &x.progress
+	request.CheckUnscopedRead = func(name sql.TableName) error { return x.config.Catalog.GetState().CheckUnscopedRead(name) }
 	if output == x.output {
 		request.InterruptOutput = x.session.InterruptOutput
 	}

@@ -42,8 +42,8 @@ var implementedDefinitions = map[string]definition{
 	"priority": define(newIntType(math.MaxInt32), "0", func(s *Settings) *int { return &s.Priority },
 		"0 means none. Among other values, lower is more urgent."),
 
-	"read_scope": define(newEnumType(ReadScopeCluster, ReadScopeReplica), ReadScopeCluster,
-		func(s *Settings) *string { return &s.ReadScope }, "replica reads only the data of this node."),
+	"read_scope": define(newEnumType(ReadScopeAuto, ReadScopeCluster, ReadScopeReplica), ReadScopeAuto,
+		func(s *Settings) *string { return &s.ReadScope }, "cluster reads all shards, and replica only the data of this node. auto is cluster, but refuses the target of a Distributed table."),
 	"select_sequential_consistency": define(boolType, "0", func(s *Settings) *bool { return &s.SelectSequentialConsistency },
 		"1 fails a query that would be answered from data that may be stale."),
 	"fallback_to_stale_replicas_for_distributed_queries": define(staleReadsType, "auto",

@@ -17,6 +17,7 @@ import (
 
 // Values of Settings.ReadScope.
 const (
+	ReadScopeAuto    = "auto"
 	ReadScopeCluster = "cluster"
 	ReadScopeReplica = "replica"
 )

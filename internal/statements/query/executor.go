@@ -62,13 +62,14 @@ type Fragment struct {
 
 // Request is one SELECT statement. The executor applies the SETTINGS clauses of Select to Settings.
 type Request struct {
-	Select     *sql.Select
-	Database   string
-	Settings   settings.Settings
-	Parameters map[string]string // The values of {name:Type}, in the text form of the HTTP interface.
-	User       string            // For currentUser() and virtual tables.
-	IsAdmin    bool              // For virtual tables.
-	Progress   *Progress         // Optional. Run makes it follow the query.
+	Select            *sql.Select
+	Database          string
+	Settings          settings.Settings
+	Parameters        map[string]string         // The values of {name:Type}, in the text form of the HTTP interface.
+	User              string                    // For currentUser() and virtual tables.
+	IsAdmin           bool                      // For virtual tables.
+	Progress          *Progress                 // Optional. Run makes it follow the query.
+	CheckUnscopedRead func(sql.TableName) error // See plan.Options.
 	// OnStart, if not nil, is called once before WriteHeader. stale says whether any shard is omitted, or
 	// answers from data that can lack acknowledged inserts.
 	OnStart func(stale bool)
@@ -175,6 +176,7 @@ func (e *Executor) execute(ctx context.Context, request Request, use func(contex
 	hasLimit := false
 	err := operator.CatchPanic(func() error {
 		options := plan.Options{ClusterName: e.config.Topology.ClusterName, Settings: request.Settings, Parameters: request.Parameters}
+		options.CheckUnscopedRead = request.CheckUnscopedRead
 		statement, err := plan.Analyze(ctx, request.Select, x, options)
 		if err != nil {
 			return err

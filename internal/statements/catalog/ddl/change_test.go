@@ -21,10 +21,10 @@ func TestFenceFollowsColumnsAndNames(t *testing.T) {
 		text                  string
 		version, fenceVersion uint64
 	}{
-		{"ALTER TABLE t DROP PARTITION 1, DROP PARTITION 2", 3, 0},
+		{"ALTER TABLE t ON CLUSTER main DROP PARTITION 1, DROP PARTITION 2", 3, 0},
 		{"ALTER TABLE t ADD COLUMN b UInt8", 4, 4},
 		{"ALTER TABLE t COMMENT COLUMN b 'text', REMOVE TTL", 5, 4},
-		{"ALTER TABLE t DROP COLUMN b, ADD COLUMN b UInt8", 6, 6},
+		{"ALTER TABLE t ON CLUSTER main DROP COLUMN b, ADD COLUMN b UInt8", 6, 6},
 		{"DROP TABLE first", 7, 7},
 		{"DROP DATABASE other", 8, 8},
 	} {

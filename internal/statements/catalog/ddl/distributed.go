@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -49,7 +50,7 @@ func (p *planner) createDistributedTable(name sql.TableName, statement *sql.Crea
 	}
 	definition := &schema.Table{
 		UUID: p.UUID, Database: name.Database, Name: name.Name, Comment: statement.Comment,
-		Engine: formatEngine(sql.NewCall("Distributed", printed...)),
+		Engine: formatEngine(sql.NewCall("Distributed", printed...)), RequiresTargetScope: p.FormatVersion.Get() >= clusterformat.Version4,
 	}
 	for _, declared := range statement.Columns {
 		definition.Columns = append(definition.Columns, schema.Column{Name: declared.Name, Type: declared.Type})

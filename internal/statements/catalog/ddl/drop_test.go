@@ -10,7 +10,7 @@ import (
 func TestStatementAwaitsEarlierDropsOfItsName(t *testing.T) {
 	const createAlias = "CREATE TABLE IF NOT EXISTS d.alias ENGINE = Distributed(main, default, events)"
 	c := newTestCatalog(t, createEvents, "CREATE DATABASE d", createAlias, "CREATE TABLE d.stored AS events",
-		"CREATE TABLE d.dangling ENGINE = Distributed(main, d, stored)", "DROP TABLE d.alias", "DROP TABLE d.stored", "DROP TABLE d.dangling")
+		"CREATE TABLE d.dangling ENGINE = Distributed(main, d, stored)", "DROP TABLE d.alias", "DROP TABLE d.stored ON CLUSTER main", "DROP TABLE d.dangling")
 	for _, step := range []struct {
 		text               string
 		expectedShardCount int

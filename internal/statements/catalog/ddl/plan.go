@@ -77,6 +77,9 @@ func Plan(state *State, request Request) (Entry, error) {
 	if p.effects == nil {
 		return p.entry, nil
 	}
+	if err := p.checkRemovalScope(); err != nil {
+		return Entry{}, err
+	}
 	p.change.Summary = fmt.Sprintf("%.*s", maximumSummaryLength, strings.Join(p.effects, "; "))
 	if sizeBytes := len(p.change.Encode()); sizeBytes > maximumChangeBytes {
 		return Entry{}, errcode.New(errcode.BadArguments, "the catalog entry has %d bytes, the limit is %d; split the statement", sizeBytes, maximumChangeBytes)

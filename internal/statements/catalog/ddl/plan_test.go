@@ -93,7 +93,7 @@ func TestDefinitions(t *testing.T) {
 
 func TestAlterNeverReusesColumnIDs(t *testing.T) {
 	c := newTestCatalog(t, "CREATE TABLE t (a UInt8, b UInt8) ORDER BY a + 1", "CREATE TABLE d AS t ENGINE = Distributed(main, '', t)",
-		"ALTER TABLE t DROP COLUMN b, ADD COLUMN b String DEFAULT x'ff' FIRST, ADD COLUMN c UInt8, ADD COLUMN d DEFAULT c + 1 AFTER b",
+		"ALTER TABLE t ON CLUSTER main DROP COLUMN b, ADD COLUMN b String DEFAULT x'ff' FIRST, ADD COLUMN c UInt8, ADD COLUMN d DEFAULT c + 1 AFTER b",
 		"ALTER TABLE d ADD COLUMN c UInt8", "ALTER TABLE t ADD COLUMN IF NOT EXISTS c String, DROP COLUMN IF EXISTS z")
 	c.checkDefinition(t, "t", "CREATE TABLE default.t (`b` String DEFAULT x'ff', `d` UInt16 DEFAULT c + 1, `a` UInt8, `c` UInt8) "+
 		"ENGINE = MergeTree ORDER BY a + 1")
@@ -173,7 +173,7 @@ func TestMigrationAltersTargetAndThenDistributedTable(t *testing.T) {
 			"ADD COLUMN IF NOT EXISTS a UInt8", "ADD COLUMN b UInt8 DEFAULT 1 AFTER a", "ADD COLUMN IF NOT EXISTS c UInt8 AFTER a",
 			"DROP COLUMN z", "COMMENT COLUMN a 'key'", "MODIFY COMMENT '" + name + "'",
 		} {
-			if err := c.execute(t, "ALTER TABLE "+name+" "+command); err != nil {
+			if err := c.execute(t, "ALTER TABLE "+name+" ON CLUSTER main "+command); err != nil {
 				t.Fatalf("%s on %s: %v", command, name, err)
 			}
 		}

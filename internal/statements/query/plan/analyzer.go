@@ -41,6 +41,8 @@ type Options struct {
 	ClusterName string
 	Settings    settings.Settings // With the SETTINGS clause of the statement applied.
 	Parameters  map[string]string
+	// CheckUnscopedRead, if not nil, can refuse a stored table whose scope neither read_scope nor a table function states.
+	CheckUnscopedRead func(sql.TableName) error
 }
 
 // analyzer holds the state that all SELECTs of a statement share.
@@ -269,7 +271,7 @@ func findChangedStatementSetting(outer, inner *settings.Settings) string {
 	switch {
 	case inner.GetStaleReads() != outer.GetStaleReads():
 		return "select_sequential_consistency or fallback_to_stale_replicas_for_distributed_queries"
-	case inner.ReadScope != outer.ReadScope:
+	case (inner.ReadScope == settings.ReadScopeReplica) != (outer.ReadScope == settings.ReadScopeReplica):
 		return "read_scope"
 	case inner.SkipUnavailableShards != outer.SkipUnavailableShards:
 		return "skip_unavailable_shards"

@@ -66,6 +66,11 @@ func (b *binder) analyzeTable(table *scopeTable, scope Scope) (*Pipeline, []scop
 	if err != nil {
 		return nil, nil, err
 	}
+	if check := b.options.CheckUnscopedRead; check != nil && scope == ThisNode && b.with.settings.ReadScope == settings.ReadScopeAuto {
+		if err := check(table.name); err != nil {
+			return nil, nil, err
+		}
+	}
 	if scope == ThisNode && b.with.settings.ReadScope != settings.ReadScopeReplica {
 		scope = OneReplicaPerShard
 	}
