@@ -175,7 +175,10 @@ func (b *brotliStreams) Read(destination []byte) (length int, err error) {
 		count, err = b.current.Read(destination[length:])
 		length += count
 		if err != nil && err.Error() == "brotli: excessive input" { // The error is not exported.
-			b.current, err = nil, b.source.UnreadByte()
+			// Together with output, the error refers to the last byte of this stream, which the decoder had buffered.
+			if b.current, err = nil, nil; count == 0 {
+				err = b.source.UnreadByte()
+			}
 		}
 	}
 	return length, err
