@@ -2,6 +2,7 @@ package format
 
 import (
 	"errors"
+	"slices"
 	"strings"
 )
 
@@ -15,16 +16,13 @@ const (
 )
 
 // guessLayout selects the first tokenizer that finds a header, and returns that header. Failing that, it selects the first
-// that gives the first line a field for each column, and returns nil.
+// that gives the first line a field for each column, preferably a valid one, and returns nil.
 func (d *delimitedDecoder) guessLayout(window []byte, start int, isFinal bool) (*line, error) {
 	declared, err := d.scanFilledLine(window, start)
 	if errors.Is(err, errIncomplete) && !isFinal {
 		return nil, err
 	}
-	candidates := []tokenizer{d.tokenizer}
-	for _, delimiter := range []byte(alternativeDelimiters) {
-		candidates = append(candidates, tokenizer{dialect: dialectCSV, delimiter: delimiter, lineEnd: d.lineEnd})
-	}
+	candidates := d.listTokenizers()
 	for _, candidate := range candidates {
 		if d.header == noHeader && d.headerDetection == DetectNoHeader {
 			break
@@ -35,15 +33,27 @@ func (d *delimitedDecoder) guessLayout(window []byte, start int, isFinal bool) (
 			return header, nil
 		}
 	}
-	for _, candidate := range candidates {
+	fitting := slices.DeleteFunc(slices.Clone(candidates), func(candidate tokenizer) bool {
 		// A delimiter that separates nothing must not join the declared fields into the value of a single column.
 		first, err := candidate.scanFilledLine(window, start)
-		if err == nil && d.hasFieldForEachColumn(first) && (len(d.builder.options.Fields) > 1 || declared.filledCount <= 1) {
-			d.tokenizer = candidate
-			break
+		return err != nil || !d.hasFieldForEachColumn(first) || len(d.builder.options.Fields) == 1 && declared.filledCount > 1
+	})
+	for _, candidate := range fitting { // The decimal comma of "980,5;1" also gives two fields.
+		if d.tokenizer = candidate; d.header == noHeader && d.checkFirstRow(window[start:]) == nil {
+			return nil, nil
 		}
 	}
+	d.tokenizer = append(fitting, candidates[0])[0]
 	return nil, nil
+}
+
+// listTokenizers returns the current tokenizer, and one for each of alternativeDelimiters.
+func (d *delimitedDecoder) listTokenizers() []tokenizer {
+	candidates := []tokenizer{d.tokenizer}
+	for _, delimiter := range []byte(alternativeDelimiters) {
+		candidates = append(candidates, tokenizer{dialect: dialectCSV, delimiter: delimiter, lineEnd: d.lineEnd})
+	}
+	return candidates
 }
 
 func (d *delimitedDecoder) hasFieldForEachColumn(candidate line) bool {
@@ -86,6 +96,21 @@ func (d *delimitedDecoder) findHeaderBelowTitle(candidate *tokenizer, window []b
 		start, titleCellCount = skipLineEnd(window, current.end), max(titleCellCount, current.filledCount)
 	}
 	return nil
+}
+
+// followsTitleLines reports whether header is one under the current delimiter, and each line from start to it fills one cell, or
+// at most half as many.
+func (d *delimitedDecoder) followsTitleLines(window []byte, start int, header *line) bool {
+	for {
+		current, err := d.scanLine(window, start)
+		if err != nil || start >= header.start {
+			return err == nil && start == header.start && d.isHeader(current)
+		}
+		if current.filledCount > max(1, header.filledCount/2) {
+			return false
+		}
+		start = skipLineEnd(window, current.end)
+	}
 }
 
 // findHeaderBelowPaddedTitle handles the title of a spreadsheet, such as "Report,,", which by itself is valid as a row or

@@ -2,7 +2,6 @@ package format
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -54,6 +53,11 @@ func (d *delimitedDecoder) decodeHeader(window []byte, isFinal bool) (int, error
 	if err != nil {
 		return 0, err
 	}
+	if isFinal && start == len(window) && d.skippedLineCount > 0 {
+		if err := d.checkSkippedInput(window); err != nil {
+			return 0, err
+		}
+	}
 	findHeader := d.findRequiredHeader
 	if d.header == noHeader {
 		findHeader = d.findOptionalHeader
@@ -61,6 +65,9 @@ func (d *delimitedDecoder) decodeHeader(window []byte, isFinal bool) (int, error
 	header, err := findHeader(window, start, isFinal)
 	if err != nil || header == nil {
 		return start, err
+	}
+	if err := d.checkHeaderLine(window, *header, isFinal); err != nil {
+		return 0, err
 	}
 	return d.applyHeader(window, *header, isFinal)
 }
@@ -150,7 +157,12 @@ func (d *delimitedDecoder) findRequiredHeader(window []byte, start int, isFinal 
 			return header, err
 		}
 	} else if exactCount == 0 { // A title such as "Revenue" resembles a column name.
-		return cmp.Or(d.findHeaderBelowPaddedTitle(window, start), &first), nil
+		if header := d.findHeaderBelowPaddedTitle(window, start); header != nil && header.start != first.start {
+			return header, nil
+		}
+		if header := d.findBetterHeader(window, first); header != nil && d.followsTitleLines(window, start, header) {
+			return header, nil
+		}
 	}
 	return &first, scanErr
 }
@@ -170,6 +182,9 @@ func (d *delimitedDecoder) checkFirstRow(window []byte) (err error) {
 	}
 	d.builder.rowCount = 0
 	d.builder.rollBackRow()
+	for index := range d.builder.columns {
+		d.builder.columns[index].separators = separatorUsage{}
+	}
 	return err
 }
 

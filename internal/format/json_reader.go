@@ -103,6 +103,9 @@ func (d *jsonDecoder) decodeHeader(window []byte, isFinal bool) (length int, err
 				return 0, err
 			}
 		}
+		if err := d.builder.checkHeaderIsNoRow(rows[0], d.builder.options.matchHeader(rows[0], nil)); err != nil {
+			return 0, err
+		}
 	case d.isDocument && text[0] == '{':
 		if text, rows[0], err = d.decodeDocumentStart(text); err != nil {
 			return 0, err

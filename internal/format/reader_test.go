@@ -45,7 +45,7 @@ var acceptedCases = []readCase{
 	{"CSVWithNames", sampleFields, "", ""},
 	{"CSV", sampleFields, "1,,\n\\N,\"\",NULL\n3,\"\\N\",\\N", `1,?,?;?,'',?;3,'\\N',?`},
 	{"CSV", "a String, b Nullable(String)", ",\nNULL,\\N\n", "?,?;'NULL',NULL"},
-	{"CSV", "a Nullable(Int32), b Float64", "a;b\nNA;1,5\n-1,234;1.234,5\n", "NULL,1.5;-1234,1234.5"},
+	{"CSV", "a Nullable(Int32), b Float64", "a;b\nNA;1,5\n-1 234;1.234,5\n", "NULL,1.5;-1234,1234.5"},
 	{"CSV", "a Array(String), b Map(String, UInt8)", `"[""x"",""\u00e9""]","{'k': 1}"`, "['x','é'],{'k':1}"},
 	{"CSV", "a UInt8, t Tuple(x UInt8, y String)", "1,2,z\n", "1,(2,'z')"},
 	{"CSVWithNames", "a UInt8, t Tuple(x UInt8, y String)", "t,a\n\"(2,'z')\",1\n", "1,(2,'z')"},

@@ -108,6 +108,11 @@ func (c *columnBuilder) scanNumber(text []byte, row int) (length int) {
 // scanText is scanNumber for a context that also allows YYYY-MM-DD and YYYY-MM-DD hh:mm:ss.
 func (c *columnBuilder) scanText(text []byte, row int) int {
 	switch c.scanKind {
+	case scanFloat32, scanFloat64, scanDecimal:
+		if length := c.scanNumber(text, row); !c.hasUnrecordedNotation(text[:length]) {
+			return length
+		}
+		return 0
 	case scanDate:
 		if days, ok := textvalue.ScanDate(text); ok && c.isInRange(days) {
 			c.store(row, uint64(days))

@@ -153,7 +153,7 @@ func (d *valuesDecoder) decodeExpression(index int, expression []byte) error {
 	}
 	evaluate := d.builder.options.EvaluateExpression
 	switch {
-	case errors.Is(err, textvalue.ErrOutOfRange), err != nil && evaluate == nil:
+	case errors.Is(err, textvalue.ErrOutOfRange), errors.Is(err, textvalue.ErrAmbiguousTime) && isNumberLiteral(expression), err != nil && evaluate == nil:
 		return err
 	case evaluate == nil:
 		return fmt.Errorf("expected a literal, found %s", quoteLine(expression))
@@ -181,6 +181,11 @@ func (d *valuesDecoder) decodeExpression(index int, expression []byte) error {
 	c.beginValue().AppendRange(vector, 0, 1)
 	c.commitValue()
 	return nil
+}
+
+func isNumberLiteral(expression []byte) bool {
+	_, err := strconv.ParseFloat(string(expression), 64)
+	return err == nil
 }
 
 func isOversizedInteger(text string) bool {

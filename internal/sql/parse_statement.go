@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"regexp"
 	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -113,9 +112,7 @@ func (p *parser) parseInsert() *Insert {
 			p.failExpected("a format name")
 		}
 		insert.Format, insert.DataOffset = p.token.text, findData(p.text, p.token.end)
-		if isSettingsClause(p.text[p.token.end:], insert.Format) {
-			p.fail(errcode.SyntaxError, "Syntax error: SETTINGS must precede FORMAT in an INSERT, because data follows the format name")
-		}
+		p.checkTextAfterFormat()
 	case p.isAtSelect() || p.token.is("("):
 		insert.Select = p.parseOutermostSelect()
 		insert.Settings = append(insert.Settings, insert.Select.Settings...)
@@ -128,31 +125,6 @@ func (p *parser) parseInsert() *Insert {
 		}
 	}
 	return insert
-}
-
-var settingsClausePattern = regexp.MustCompile(`^\s+(?i:SETTINGS)\s+\w+\s*=`)
-
-// isSettingsClause reports whether the text after a format name is a SETTINGS clause, which a reader would skip as a title.
-// On a later line, that text can be a row, unless the format starts with a header.
-func isSettingsClause(text, formatName string) bool {
-	clause := strings.TrimLeft(settingsClausePattern.FindString(text), " \t")
-	return clause != "" && (clause[0] > ' ' || strings.Contains(strings.ToLower(formatName), "withnames"))
-}
-
-// findData returns the offset of the data that follows the statement text[:end]. Like ClickHouse, it skips blanks
-// and then one line break, because the data can itself start with white space.
-func findData(text string, end int) int {
-	const blanks = " \t\f"
-	rest := strings.TrimLeft(text[end:], blanks)
-	if tail, hasSemicolon := strings.CutPrefix(rest, ";"); hasSemicolon { // At the end of the line, it ends the statement.
-		switch tail := strings.TrimLeft(tail, blanks); {
-		case strings.TrimSpace(tail) == "":
-			return len(text)
-		case tail[0] == '\r' || tail[0] == '\n':
-			rest = tail
-		}
-	}
-	return len(text) - len(strings.TrimPrefix(strings.TrimPrefix(rest, "\r"), "\n"))
 }
 
 func (p *parser) parseTruncate() *Truncate {

@@ -238,6 +238,8 @@ var errorCases = []struct {
 	expected string
 }{
 	{"", errcode.SyntaxError, "Empty query"},
+	{"INSERT INTO t FORMAT CSV -- job\na", errcode.SyntaxError, "a comment must precede FORMAT"},
+	{"INSERT INTO t FORMAT TSV\n/* job */ SETTINGS async_insert = 1\na", errcode.SyntaxError, "SETTINGS must precede FORMAT"},
 	{"SELECT 1,\n  FROM", errcode.SyntaxError, "expected a table name: position 17 (line 2, column 7)"},
 	{"SELECT 'abc", errcode.SyntaxError, "the quote is not closed"},
 	{"SELECT 1 /*", errcode.SyntaxError, "the comment is not closed"},

@@ -1,21 +1,12 @@
 package sql
 
 import (
+	"errors"
 	"regexp"
 	"strings"
 )
 
-// separatorPattern matches the white space and comments between two statements.
-const separatorPattern = `(?:\s|(?:--|//|#).*\n|/\*(?s:.*?)\*/)*`
-
-var (
-	delimitedFormatPattern = regexp.MustCompile(`^(?i:CSV|TSV|TabSeparated)`)
-	dataTerminatorPattern  = regexp.MustCompile(`(?m)^;[ \t\r]*$`)
-	// ambiguousTerminatorPattern matches a semicolon with indentation or a comment, before an INSERT, or at the end of the line before another statement.
-	ambiguousTerminatorPattern = regexp.MustCompile(`(?mi)^[ \t]*;(?:[ \t]+--.*|[ \t]*(?:-- .*|#[ !].*|// .*|/\*.*)|[ \t\r]*)$` +
-		`|;` + separatorPattern + `INSERT\b` + separatorPattern + `INTO\b` +
-		`|;` + separatorPattern + `^[ \t]*(?:SELECT|WITH|CREATE|ALTER|DROP|TRUNCATE|RENAME|EXCHANGE|OPTIMIZE|CHECK|SYSTEM|SHOW|DESC|DESCRIBE|EXISTS|KILL|SET|USE)(?:\s+\S|\()`)
-)
+var dataTerminatorPattern = regexp.MustCompile(`(?m)^;[ \t\r]*$`)
 
 // SplitStatements splits a script at its semicolons and omits empty statements. rest is the text after the
 // last semicolon, or empty if that holds only white space and comments. Inline CSV and TabSeparated data is not SQL, so it
@@ -51,15 +42,13 @@ func findTerminator(script string, current token) token {
 	return current
 }
 
-// HasAmbiguousData reports whether rest, from SplitStatements, is an INSERT whose data has a semicolon that may be meant to end it.
-func HasAmbiguousData(rest string, parameters map[string]string) bool {
-	statement, _ := ParseWithParameters(rest, parameters) // A statement with an error stores nothing.
-	insert, isInsert := statement.(*Insert)
-	return isInsert && delimitedFormatPattern.MatchString(insert.Format) && strings.Contains(rest[insert.DataOffset:], ";")
-}
-
-// HasAmbiguousTerminator reports whether the inline CSV or TabSeparated data of insert, which was parsed from text, has a line
-// that can be either a row or the end of the data.
-func HasAmbiguousTerminator(insert *Insert, text string) bool {
-	return insert.Select == nil && delimitedFormatPattern.MatchString(insert.Format) && ambiguousTerminatorPattern.MatchString(text[insert.DataOffset:])
+// CheckScriptData refuses text, a statement or the rest from SplitStatements, if it is an INSERT whose inline CSV or TabSeparated data
+// has a semicolon. That can be meant to end the data, and the statements after it would be stored as rows.
+func CheckScriptData(text string, parameters map[string]string) error {
+	statement, _ := ParseWithParameters(text, parameters) // A statement with an error stores nothing.
+	if insert, ok := statement.(*Insert); ok && delimitedFormatPattern.MatchString(insert.Format) && strings.Contains(text[insert.DataOffset:], ";") {
+		return errors.New("a semicolon in inline CSV or TSV data is ambiguous; end the data with a line that has only a semicolon, " +
+			"and load rows with semicolons from a file or from standard input")
+	}
+	return nil
 }

@@ -1,7 +1,6 @@
 package shell
 
 import (
-	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -57,13 +56,12 @@ func TestCommentBeforeInfileKeepsFormat(t *testing.T) {
 	}
 }
 
-// It is correct to refuse the script. See journal/LOSS-70.md.
-func TestExpectedFailureStatementOnLineOfTerminatorIsData(t *testing.T) {
-	bodies := make(chan string, 10)
-	shell := startShell(t, nil, func(_ http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		bodies <- string(body)
-	})
-	require.NoError(t, shell.RunScript(t.Context(), "INSERT INTO t FORMAT TSV\na\n; SELECT 1\n;\n"))
-	require.Contains(t, <-bodies, "a\n; SELECT 1")
+func TestStatementOnLineOfTerminatorIsRefused(t *testing.T) {
+	shell := startShell(t, nil, func(_ http.ResponseWriter, r *http.Request) { t.Errorf("unexpected request %s", r.URL) })
+	for _, line := range []string{"; SELECT 1", "; (SELECT 1)", "b; DROP TABLE t"} {
+		err := shell.RunScript(t.Context(), "SELECT 1; INSERT INTO t FORMAT TSV\na\n"+line+"\n;\n")
+		if err == nil || !strings.Contains(err.Error(), "statement 2: a semicolon in inline CSV or TSV data is ambiguous") {
+			t.Errorf("line %q: error %v, expected the refusal of the semicolon", line, err)
+		}
+	}
 }

@@ -80,7 +80,7 @@ func TestFileRepeatsItsTokenOnlyWithDeduplication(t *testing.T) {
 	}
 }
 
-func TestSemicolonInInlineDataEndsNoStatement(t *testing.T) {
+func TestInlineDataEndsOnlyAtTerminatorLine(t *testing.T) {
 	queries := make(chan string, 10)
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
@@ -88,9 +88,11 @@ func TestSemicolonInInlineDataEndsNoStatement(t *testing.T) {
 	}))
 	defer server.Close()
 	shell := New(Options{Client: client.New(client.Options{Address: server.URL}), Output: io.Discard})
-	const insert = "INSERT INTO t FORMAT TSV\n1\ta; DROP TABLE t;\n2\tO'Brien\n"
-	if err := shell.RunScript(t.Context(), insert); err == nil || len(queries) > 0 {
-		t.Fatalf("unterminated data: %d requests and error %v, expected a refusal", len(queries), err)
+	const insert = "INSERT INTO t FORMAT TSV\n1\ta -- b\n2\tO'Brien\n"
+	for _, terminator := range []string{"", ";\n"} {
+		if err := shell.RunScript(t.Context(), insert+"3\ta; DROP TABLE t;\n"+terminator); err == nil || len(queries) > 0 {
+			t.Fatalf("terminator %q: %d requests and error %v, expected a refusal", terminator, len(queries), err)
+		}
 	}
 	if err := shell.RunScript(t.Context(), insert+";\nSELECT 1 FORMAT TSV; SELECT 2"); err != nil || len(queries) != 3 {
 		t.Fatalf("%d requests and error %v, expected 3 and none", len(queries), err)
@@ -106,9 +108,9 @@ func TestAmbiguousTerminatorOfInlineDataIsRefused(t *testing.T) {
 	defer server.Close()
 	shell := New(Options{Client: client.New(client.Options{Address: server.URL}), Output: io.Discard})
 	for line, expectsError := range map[string]bool{
-		"  ;\nb": true, "\t; \r\nb": true, "; -- end": true, "a;": true, "a;\nb": false, ";a": false, `" ;"`: false, ";--\nb": false, ";--": true,
+		"  ;\nb": true, "\t; \r\nb": true, "; -- end": true, "a;": true, "a;\nb": true, ";a": true, `" ;"`: true, ";--\nb": true, ";--": true,
 		";-- end\nb": true, "; /* end */\nb": true, "; # end\nb": true, "a; -- end": true, "a;\n/* next */": true, "a; insert  into\nu VALUES (1)": true,
-		"a;\nSELECT count() FROM t": true, "a;\nselected": false,
+		"a;\nSELECT count() FROM t": true, "a;\nselected": true, "b\n;": false,
 		"; // end\nb": true, "a;\n// next": true, "a; INSERT /* c */ INTO`u` VALUES (1)": true, "a;\nSELECT(1)": true,
 	} {
 		previousCount := len(queries)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/peterh/liner"
 
+	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
@@ -77,7 +78,11 @@ func (s *Shell) runAndReport(ctx context.Context, text string) {
 	ctx, stopSignals := signal.NotifyContext(ctx, os.Interrupt)
 	defer stopSignals()
 	start := time.Now()
-	result, err := s.runStatement(ctx, text)
+	var result client.Result
+	err := sql.CheckScriptData(text, s.options.Parameters)
+	if err == nil {
+		result, err = s.runStatement(ctx, text)
+	}
 	seconds, summary := time.Since(start).Seconds(), result.Summary()
 	switch {
 	case err != nil && ctx.Err() != nil:

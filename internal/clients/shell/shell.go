@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -55,12 +54,13 @@ var infilePattern = regexp.MustCompile(`(?is)^(?:\s|--[^\n]*\n)*INSERT\s+INTO\s+
 // RunScript runs the statements of script, which semicolons separate. It stops at the first error.
 func (s *Shell) RunScript(ctx context.Context, script string) error {
 	statements, rest := sql.SplitStatements(strings.TrimPrefix(script, "\ufeff"))
-	if sql.HasAmbiguousData(rest, s.options.Parameters) {
-		return fmt.Errorf("statement %d: a semicolon in inline CSV or TSV data is ambiguous; end the data with a line that has only a semicolon",
-			len(statements)+1)
-	}
 	if rest != "" {
 		statements = append(statements, rest)
+	}
+	for index, text := range statements {
+		if err := sql.CheckScriptData(text, s.options.Parameters); err != nil {
+			return fmt.Errorf("statement %d: %w", index+1, err)
+		}
 	}
 	if err := s.checkInputIsUsed(ctx, statements); err != nil {
 		return err
@@ -84,10 +84,6 @@ func (s *Shell) runStatement(ctx context.Context, text string) (client.Result, e
 	statement, _ := sql.ParseWithParameters(text, s.options.Parameters) // The server reports a syntax error.
 	switch statement := statement.(type) {
 	case *sql.Insert:
-		if sql.HasAmbiguousTerminator(statement, text) {
-			return client.Result{}, errors.New("a semicolon in inline CSV or TSV data is ambiguous if it is indented, or precedes a comment or a statement; " +
-				"end the data with a line that has only a semicolon, or pass such a row on standard input")
-		}
 		if statement.Select == nil && strings.TrimSpace(text[statement.DataOffset:]) == "" && s.options.Input != nil {
 			return client.Result{}, s.loadInput(ctx, text[:statement.DataOffset])
 		}

@@ -115,8 +115,10 @@ func ScanDecimal(text []byte, precision, scale int) (value int64, length int) {
 func newDecimalParser(t *column.Type, options Options) Parser {
 	return func(destination column.Vector, text []byte) error {
 		number, err := parseScaled(text, t.Scale)
-		if options.Lenient && errors.Is(err, errSyntax) {
-			if text, err = removeSeparators(text, false); err == nil {
+		if err == nil {
+			options.recordPlainNumber(text)
+		} else if options.Lenient && errors.Is(err, errSyntax) {
+			if text, err = options.normalizeNumber(text, false); err == nil {
 				number, err = parseScaled(text, t.Scale)
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"math/bits"
-	"regexp"
 	"strconv"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -117,12 +116,12 @@ func newIntegerParser[T column.Integer](maxNegative, maxPositive uint64, options
 			return 1, nil
 		case equalFold(text, "false"):
 			return 0, nil
-		case !options.NumberLiteral && ambiguousIntegerPattern.Match(text):
-			return 0, errors.New("the separator is ambiguous: write the integer without separators")
+		case !options.NumberLiteral && HasAmbiguousPoint(text):
+			return 0, errAmbiguousInteger
 		}
 		number, err := parseScaled(text, 0)
 		if errors.Is(err, errSyntax) {
-			if text, err = removeSeparators(text, true); err == nil {
+			if text, err = options.normalizeNumber(text, true); err == nil {
 				number, err = parseScaled(text, 0)
 			}
 		}
@@ -138,41 +137,7 @@ func newIntegerParser[T column.Integer](maxNegative, maxPositive uint64, options
 	})
 }
 
-var (
-	ambiguousIntegerPattern = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}\.\d{3}$`)
-	ambiguousCommaPattern   = regexp.MustCompile(`^[-+]?[1-9]\d{0,2},\d{3}$`)
-	decimalPointPattern     = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}((,\d{3})+|([ '\x{a0}\x{202f}]\d{3})+)(\.\d+)?$`)
-	decimalCommaPattern     = regexp.MustCompile(`^[-+]?(\d+|[1-9]\d{0,2}((\.\d{3})+|([ '\x{a0}\x{202f}]\d{3})+))(,\d+([eE][-+]?\d+)?)?$`)
-)
-
-// removeSeparators rewrites a number with digit groups or a decimal comma in the plain spelling.
-func removeSeparators(text []byte, isInteger bool) ([]byte, error) {
-	if rest, ok := bytes.CutPrefix(text, []byte("\u2212")); ok { // The typographic minus sign.
-		if text = append([]byte{'-'}, rest...); isNumber(text) {
-			return text, nil
-		}
-	}
-	var decimalSeparator byte
-	switch {
-	case !isInteger && ambiguousCommaPattern.Match(text):
-		return nil, errors.New("the comma is ambiguous: write a decimal point and no thousands separator")
-	case decimalPointPattern.Match(text):
-		decimalSeparator = '.'
-	case decimalCommaPattern.Match(text):
-		decimalSeparator = ','
-	default:
-		return nil, errSyntax
-	}
-	var result []byte
-	for _, character := range text {
-		if character == decimalSeparator {
-			result = append(result, '.')
-		} else if isDigit(character) || bytes.IndexByte([]byte("+-eE"), character) >= 0 {
-			result = append(result, character)
-		}
-	}
-	return result, nil
-}
+var errAmbiguousInteger = errors.New("the separator is ambiguous: write the integer without separators")
 
 // ScanFloat reads a number like -12.5 at the start of text, correctly rounded to bitSize. The length is 0
 // if the number needs the general parser. It stops before an exponent.
@@ -233,8 +198,10 @@ func parseFloat(text []byte, bitSize int) (float64, error) {
 func newFloatParser[T float32 | float64](bitSize int, options Options) Parser {
 	return newFixedParser(func(text []byte) (T, error) {
 		value, err := parseFloat(text, bitSize)
-		if options.Lenient && errors.Is(err, errSyntax) {
-			if text, err = removeSeparators(text, false); err == nil {
+		if err == nil {
+			options.recordPlainNumber(text)
+		} else if options.Lenient && errors.Is(err, errSyntax) {
+			if text, err = options.normalizeNumber(text, false); err == nil {
 				value, err = parseFloat(text, bitSize)
 			}
 		}

@@ -59,6 +59,8 @@ type Options struct {
 	SkipsRanges bool
 	DateOrder   DateOrder
 	TimeSyntax  TimeSyntax
+	// RecordNotation, if not nil, receives each number with a point or a comma, unless it is a NumberLiteral.
+	RecordNotation func(notation Notation, text []byte)
 	// ReservePadding, if not nil, can refuse the bytes of a default or of padding, which the text does not bound.
 	ReservePadding func(sizeBytes int) error
 	// ReserveElements, if not nil, is called after every elementsPerReservation elements of arrays or maps, and can refuse them.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -54,6 +55,9 @@ func newTemporalParser(t *column.Type, options Options) Parser {
 		return 0, err
 	}
 	parseTicks := func(text []byte) (int64, error) {
+		if options.NumberLiteral && options.Lenient && !options.IsVersion2 && ResemblesCompactTime(text) {
+			return 0, ErrAmbiguousTime
+		}
 		if options.NumberLiteral && t.Scale > 0 {
 			// An integer is a count of ticks, unless its length is that of a current Unix time in some unit.
 			ticks, err := parseInteger[int64](text, 1<<63, math.MaxInt64)
@@ -128,6 +132,9 @@ func parseDate(text []byte, options Options) (int64, error) {
 			}
 			return int64(days), nil
 		}
+		if ResemblesCompactTime(text) {
+			return 0, ErrAmbiguousTime
+		}
 	}
 	parsed, err := parseTimestamp(text, column.KindDate, options)
 	days, _ := divideFloor(parsed.seconds, secondsPerDay)
@@ -184,11 +191,32 @@ func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, 
 			return timestamp{seconds: seconds, nanoseconds: nanoseconds}, nil
 		}
 	}
-	// An unquoted number of 12 digits is an ordinary count of milliseconds.
-	if !checksAmbiguity || !isCompactTime(text) || options.NumberLiteral && digitCount < compactTimeLength {
+	isAmbiguous := isCompactTime(text) || bytes.ContainsAny(text, "eE") && ResemblesCompactTime(text)
+	if !checksAmbiguity || !isAmbiguous || options.NumberLiteral && options.IsVersion2 {
 		return parseUnixTime(text, digitCount)
 	}
-	return timestamp{}, errors.New("the number is ambiguous: it resembles both YYYYMMDDhhmmss and a Unix time; write a time such as 2024-01-31 10:00")
+	return timestamp{}, ErrAmbiguousTime
+}
+
+// ErrAmbiguousTime is wrapped by the error for a number that can be the digits of a date as well as a Unix time.
+var ErrAmbiguousTime = errors.New("the number is ambiguous: it resembles both YYYYMMDDhhmmss and a Unix time; write a time such as 2024-01-31 10:00")
+
+// ResemblesCompactTime reports whether the integer part of the number text is a valid YYYYMMDD, YYYYMMDDhhmm or YYYYMMDDhhmmss of
+// 1900 to 2199. The last can have three more digits. YYYYMMDDhh is omitted, because the Unix times of 2030 to 2039 have that form.
+func ResemblesCompactTime(text []byte) bool {
+	digits := viewString(text[:countDigits(text)])
+	if bytes.ContainsAny(text, "eE") {
+		number, err := parseScaled(text, 0)
+		if err != nil || number.isNegative || number.magnitude.High != 0 {
+			return false
+		}
+		digits = strconv.FormatUint(number.magnitude.Low, 10)
+	}
+	if !slices.Contains([]int{8, 12, 14, 17}, len(digits)) || digits < "19" || digits >= "22" {
+		return false
+	}
+	_, isValid := parseCompactDate([]byte((digits + "000000")[:compactTimeLength]))
+	return isValid
 }
 
 const compactTimeLength = len("YYYYMMDDhhmmss")

@@ -25,6 +25,9 @@ func (x *statement) readStatement() (parsed sql.Statement, text string, err erro
 	}
 	if text != "" {
 		if parsed, _, _ = x.parseText(text); hasData(parsed) {
+			if err := sql.CheckDataBeforeStream(parsed.(*sql.Insert), text); err != nil {
+				return nil, "", err
+			}
 			if data := text[parsed.(*sql.Insert).DataOffset:]; strings.TrimSpace(data) == "" {
 				text = strings.TrimSuffix(text, data) // The indentation that ends a multi-line string is no row.
 			} else if !strings.HasSuffix(data, "\n") {
