@@ -58,12 +58,11 @@ func TestExpectedFailureOfRemainderOnUsedConnection(t *testing.T) {
 	node := startSmallNode(t)
 	node.Query(t, "CREATE TABLE t (id UInt64, campaign String) ENGINE = ReplicatedMergeTree ORDER BY id")
 	const remainder = "2,campaign\n3,keyword\n"
-	for formatName, wrongRows := range map[string]string{"CSV": "2\tcampaign\n3\tkeyword", "CSVWithNames": "0\tkeyword"} {
-		node.Query(t, "TRUNCATE TABLE t")
-		response := streamUpload(t, node, usedConnection, formatName, remainder)
-		if actual := node.Query(t, "SELECT * FROM t ORDER BY id"); actual != wrongRows {
-			t.Errorf("%s: rows %q after the response %q, expected the %q of the known issue", formatName, actual, response, wrongRows)
-		}
+	require.Contains(t, streamUpload(t, node, usedConnection, "CSVWithNames", remainder), "the line can be a row")
+	const wrongRows = "2\tcampaign\n3\tkeyword"
+	response := streamUpload(t, node, usedConnection, "CSV", remainder)
+	if actual := node.Query(t, "SELECT * FROM t ORDER BY id"); actual != wrongRows {
+		t.Errorf("rows %q after the response %q, expected the %q of the known issue", actual, response, wrongRows)
 	}
 }
 
