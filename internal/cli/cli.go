@@ -43,7 +43,7 @@ func Run(arguments []string) int {
 	})
 	root.AddCommand(
 		newInitCommand(), newCheckConfigCommand(), newRenewCertificateCommand(), newHashPasswordCommand(),
-		newServerCommand(), newCoordinatorCommand(), newClusterCommand(),
+		newServerCommand(), newRelocateCommand(), newCoordinatorCommand(), newClusterCommand(),
 		newStatusCommand(), newRestoreCommand(), newUpgradeCommand(), newSQLCommand(), newInspectCommand(), newDrillCommand(), newVersionCommand(),
 	)
 	root.SetArgs(arguments)

@@ -69,6 +69,8 @@ func newRestoreCommand() *cobra.Command {
 	flags.BoolVar(&request.VoidMissing, "void-missing", false, "give up the parts that no reachable replica holds; their rows are lost")
 	flags.BoolVar(&request.AbandonDDL, "abandon-ddl", false,
 		"give up the DDL that only absent nodes, lost disks or diverged copies have; this can suspend TTL")
+	flags.BoolVar(&request.AdoptRegistry, "adopt-registry", false,
+		"adopt entries in etcd that no disk knows; if they are those of a clone, its drops delete this cluster's rows")
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	return command
 }

@@ -45,7 +45,9 @@ type Config struct {
 	ClusterName string `toml:"cluster_name"`
 	// ClusterID is random. It keeps a node from starting on a data directory of another cluster of the same name.
 	ClusterID string `toml:"cluster_id,omitempty"`
-	Restore   string `toml:"restore"`
+	// CloneID gives a cluster that starts from copies of the disks of another its own ID and its own keys in etcd.
+	CloneID string `toml:"clone_id,omitempty"`
+	Restore string `toml:"restore"`
 	// ListenHost replaces each process's own host as the address to bind, such as 0.0.0.0.
 	ListenHost string `toml:"listen_host,omitempty"`
 	LogLevel   string `toml:"log_level"`
@@ -195,7 +197,10 @@ func (c *Config) BuildTopology() *topology.Topology {
 			NativeAddress: JoinAddress(node.Host, node.NativePort),
 		}
 	}
-	return &topology.Topology{ClusterName: c.ClusterName, ClusterID: c.ClusterID, Shards: shards}
+	return &topology.Topology{
+		ClusterName: c.ClusterName, ClusterID: topology.AppendCloneID(c.ClusterID, c.CloneID), CloneID: c.CloneID,
+		IsEtcdExternal: len(c.EtcdEndpoints) > 0, Shards: shards,
+	}
 }
 
 // FindNode returns the storage node with the given name.

@@ -42,6 +42,9 @@ type validator struct {
 func (c *Config) Validate() error {
 	v := &validator{usedBy: map[string]string{}}
 	v.checkName("cluster_name", c.ClusterName)
+	if c.CloneID != "" {
+		v.checkName("clone_id", c.CloneID)
+	}
 	v.checkCondition(c.Restore == RestoreAuto || c.Restore == RestoreManual, "restore", "value %q, expected auto or manual", c.Restore)
 	v.checkCondition(new(slog.Level).UnmarshalText([]byte(c.LogLevel)) == nil, "log_level", "value %q, expected debug, info, warn or error", c.LogLevel)
 	v.checkMinimum("limits.memory_mib", c.Limits.MemoryMiB, minMemoryMiB)

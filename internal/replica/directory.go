@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"math/rand/v2"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
@@ -43,6 +45,14 @@ func (i identity) String() string {
 	return fmt.Sprintf("node %s of shard %d in cluster %s with cluster_id %q", i.Node, i.Shard, i.Cluster, i.ClusterID)
 }
 
+func lockDataDirectory(filesystem vfs.FS, directory string) (io.Closer, error) {
+	lock, err := filesystem.Lock(filesystem.PathJoin(directory, lockFile))
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s is in use by another process: %w", directory, err)
+	}
+	return lock, nil
+}
+
 // openDataDirectory locks the directory, and checks or creates its identity. It raises the format version to
 // rollbackDirectoryVersion before anything else is written, so that a release before the previous one refuses the directory.
 func openDataDirectory(config Config, node topology.Node) (lock io.Closer, actual identity, err error) {
@@ -50,8 +60,8 @@ func openDataDirectory(config Config, node topology.Node) (lock io.Closer, actua
 	if err := durable.CreateDirectory(filesystem, directory); err != nil {
 		return nil, actual, err
 	}
-	if lock, err = filesystem.Lock(filesystem.PathJoin(directory, lockFile)); err != nil {
-		return nil, actual, fmt.Errorf("data directory %s is in use by another process: %w", directory, err)
+	if lock, err = lockDataDirectory(filesystem, directory); err != nil {
+		return nil, actual, err
 	}
 	expected := identity{
 		FormatVersion: rollbackDirectoryVersion, Cluster: config.Topology.ClusterName, ClusterID: config.Topology.ClusterID,
@@ -67,6 +77,9 @@ func openDataDirectory(config Config, node topology.Node) (lock io.Closer, actua
 	case err != nil:
 	case actual.String() != expected.String():
 		err = fmt.Errorf("data directory %s belongs to %s, but this process is %s", directory, actual, expected)
+		if config.Topology.CloneID != "" {
+			err = fmt.Errorf("%w; `lodestone relocate --clone` makes a copy of that node's directory part of this clone", err)
+		}
 	case actual.FormatVersion < rollbackDirectoryVersion:
 		actual.FormatVersion = rollbackDirectoryVersion
 		err = durable.WriteJSON(filesystem, path, actual)

@@ -102,6 +102,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	g.machine = replication.New(replication.Config{
 		Replica: h.node.Replica, Names: h.names, Process: h.process, DiskID: h.diskID,
 		PreferredLeader: g.id.GetPreferredLeader(),
+		IsEtcdExternal:  h.config.Topology.IsEtcdExternal,
 		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal, Random: rand.Uint64,
 		FormatVersion: h.GetFormatVersion,
 	}, disk, h.readClock())

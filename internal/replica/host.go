@@ -166,8 +166,11 @@ func (h *Host) openStores() (err error) {
 	if err := h.RaiseFormatVersion(h.format.stored.ClusterFormatVersion); err != nil {
 		return err
 	}
+	if err := bindAddress(h.config, h.node); err != nil {
+		return err
+	}
 	h.restores.load(h.config)
-	if h.registry, err = etcdstore.New(h.config.Etcd, h.config.Topology.ClusterName, len(h.config.Topology.Shards), h.config.Metrics); err != nil {
+	if h.registry, err = etcdstore.New(h.config.Etcd, h.config.Topology.GetRegistryName(), len(h.config.Topology.Shards), h.config.Metrics); err != nil {
 		return err
 	}
 	h.journal, err = journal.Open(journal.Config{

@@ -54,6 +54,7 @@ func (h *Host) handleRestore(ctx context.Context, request *shard.RestoreRequest)
 		group: g, options: request.Options, commandID: request.CommandID, startedAt: time.Now().Add(-request.Elapsed), voided: request.Voided,
 		command: &replication.RestoreCommand{FromParts: request.Options.FromParts, VoidMissing: request.Options.VoidMissing, IDs: []uint64{request.CommandID}},
 	}
+	r.command.AdoptRegistry = request.Options.AdoptRegistry
 	for replica, name := range h.names {
 		if slices.Contains(request.Options.AssumeLost, name) {
 			r.command.AssumeLost = r.command.AssumeLost.With(replica)

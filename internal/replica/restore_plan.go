@@ -141,7 +141,8 @@ func (r *restoreRun) waitForDecision(ctx context.Context) (replication.Evidence,
 		if err != nil {
 			return replication.Evidence{}, replication.Decision{}, errcode.New(errcode.KeeperException, "read the registry: %w", err)
 		}
-		evidence := replication.Evidence{Reports: reports, Names: r.host.names, Image: image, Command: r.command}
+		evidence := replication.Evidence{Reports: reports, Names: r.host.names, Image: image, Command: r.command,
+			IsEtcdExternal: r.host.config.Topology.IsEtcdExternal}
 		r.runLocked(func() { evidence.IsStarted = r.machine.IsStarted() })
 		decision := replication.Decide(evidence)
 		needsReport := decision.WaitingFor != 0 && slices.Contains(reports[:], nil)

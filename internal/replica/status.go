@@ -80,7 +80,7 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 	status := shard.GroupStatus{
 		Group: g.id, Node: h.node.Name, State: machine.State.String(), IsLeader: machine.IsLeader, IsInSync: machine.IsInSync,
 		IsReadOnly: machine.Reason != "", Reason: machine.Reason, WaitingFor: replication.ListNames(h.names, machine.WaitingFor),
-		RegistryPath: etcdstore.GetGroupPrefix(h.config.Topology.ClusterName, g.id), RegistryError: machine.RegistryError,
+		RegistryPath: etcdstore.GetGroupPrefix(h.config.Topology.GetRegistryName(), g.id), RegistryError: machine.RegistryError,
 		Version: state.Version, LastIndex: machine.LastIndex, AppliedIndex: state.Index(), LeaderIndex: machine.LeaderIndex,
 		ActiveReplicaCount: machine.ActiveCount, SalvageCount: machine.SalvageCount, DeferredSalvageCount: machine.DeferredSalvageCount,
 		FetchedBytes: g.fetchedBytes.Load(), InsertedRowCount: g.insertedRowCount.Load(), DiskError: machine.DiskError,

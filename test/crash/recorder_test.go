@@ -20,6 +20,7 @@ import (
 	"github.com/zeebo/xxh3"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"lodestone.example/lodestone.git/internal/foundation/diraddress"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
@@ -196,8 +197,9 @@ func hashDirectory(hasher io.Writer, disk *vfs.MemFS, directory string) error {
 }
 
 // renameCluster edits the identity on disk in place, so that many images can share one etcd. Cluster
-// names have equal lengths.
+// names have equal lengths. The next start records the image's own address.
 func renameCluster(disk *vfs.MemFS, clusterName string) {
+	_ = disk.Remove(disk.PathJoin(shardtest.DataDirectory, diraddress.FileName)) // A crash can precede its creation.
 	if data, err := disk.UnsafeGetFileDataBuffer(shardtest.DataDirectory + "/identity.json"); err == nil {
 		copy(data, bytes.Replace(data, []byte(getClusterName(0)), []byte(clusterName), 1))
 	}

@@ -70,6 +70,7 @@ func TestRetryAfterLossOfJournalsAndLoadStoresOneCopy(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "journal")))
 	}
 	f.startNodes(f.Nodes...)
+	f.requireCommand("restore --adopt-registry", 0) // The third replica can have missed an epoch.
 	f.runStatements("SYSTEM SYNC REPLICA expiring", loadExpiring)
 	// The retry is a duplicate if the registry still had the entries.
 	if _, err := f.Nodes[0].ExecuteWithRetries(t, client.Request{Query: insertExpiring + "(1)"}); err != nil && !errcode.Is(err, errcode.IncorrectData) {

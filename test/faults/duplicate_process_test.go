@@ -1,8 +1,11 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,6 +16,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/foundation/diraddress"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -28,19 +32,32 @@ func (f *fixture) startClone(original *clustertest.Node, dataDirectory string) (
 			}
 		}
 	})
-	command := exec.CommandContext(f.t.Context(), clustertest.GetBinary(f.t),
-		"server", "--config", configPath, "--name", original.Name, "--data-dir", dataDirectory)
+	if _, err := os.Stat(filepath.Join(dataDirectory, diraddress.FileName)); err == nil {
+		requireCommand(f.t, 0, "now belongs", formatProcessCommand(configPath, original.Name, dataDirectory, "relocate", "--move")...)
+	}
+	clone, _ = f.startServer(original, configPath, dataDirectory)
+	return clone, configPath
+}
+
+// startServer runs a further process of original, at its address in configPath.
+func (f *fixture) startServer(original *clustertest.Node, configPath, dataDirectory string) (started *clustertest.Node, stop func()) {
+	f.t.Helper()
+	cluster, err := config.Load(configPath)
+	require.NoError(f.t, err)
+	node, _ := cluster.BuildTopology().FindNode(original.Name)
+	command := exec.Command(clustertest.GetBinary(f.t), formatProcessCommand(configPath, original.Name, dataDirectory, "server")...)
 	var output strings.Builder
 	command.Stdout, command.Stderr = &output, &output
 	require.NoError(f.t, command.Start())
+	waitForExit := sync.OnceValue(func() error { return errors.Join(command.Process.Kill(), command.Wait()) })
 	f.t.Cleanup(func() {
-		if err := command.Wait(); f.t.Failed() {
+		if err := waitForExit(); f.t.Failed() {
 			f.t.Logf("log of the clone of %s (%v):\n%s", original.Name, err, output.String())
 		}
 	})
-	clone = &clustertest.Node{Node: original.Node, Client: client.New(client.Options{Address: fmt.Sprint("127.0.0.1:", httpPort)})}
-	f.t.Cleanup(clone.Client.Close)
-	return clone, configPath
+	started = &clustertest.Node{Node: original.Node, Client: client.New(client.Options{Address: node.HTTPAddress})}
+	f.t.Cleanup(started.Client.Close)
+	return started, func() { _ = waitForExit() }
 }
 
 // startWithExits returns a fixture whose processes may exit, and a function that waits for the exit of a superseded one.

@@ -65,7 +65,8 @@ func TestBlockIDsReturnWithTheHoldersDisk(t *testing.T) {
 	require.NoError(t, erased.Erase())
 	f.startNodes(f.Nodes...)
 	lostRowCount := uint64(len(f.expected) * rowsPerShare)
-	if planned, actual := f.runRestore(3, "--dry-run").Report, f.runRestore(3).Report; planned.MissingRowCount != lostRowCount || actual.MissingRowCount != lostRowCount {
+	// The flag is needed if the lagging replica has missed an epoch.
+	if planned, actual := f.runRestore(3, "--dry-run", "--adopt-registry").Report, f.runRestore(3, "--adopt-registry").Report; planned.MissingRowCount != lostRowCount || actual.MissingRowCount != lostRowCount {
 		t.Errorf("%d rows are missing in the dry run and %d in the restore, expected %d; dry run: %+v",
 			planned.MissingRowCount, actual.MissingRowCount, lostRowCount, planned)
 	}

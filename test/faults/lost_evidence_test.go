@@ -11,9 +11,8 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
-// These tests are expected failures. Each requires the wrong result of its known issue, so that a fix also removes the issue.
-
-func TestExpectedFailureTwoOldDisksAndWipeForkWithoutFlag(t *testing.T) {
+// Every disk and key equals those of a restart after a wipe, so the shard resumes on the old rows. See docs/protocol.md.
+func TestTwoOldDisksAndWipeAreOutsideFaultModel(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})
 	f.insertBatches(f.Nodes[0], 1)

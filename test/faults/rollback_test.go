@@ -65,9 +65,9 @@ func TestIdleShardRevealsRollbackOfEtcdDirectory(t *testing.T) {
 	member, lineageKey := f.Coordinators[0], etcdstore.GetClusterPrefix(f.Config.ClusterName)+"lineage"
 	var oldCopy string
 	f.saveBesideOldCopy(func() {
-		member.Kill()
+		require.NoError(t, member.Pause()) // A restart would raise the Raft term, and the two nodes would wait for the third.
 		oldCopy = copyDirectory(t, member.DataDirectory)
-		require.NoError(t, member.Start(t.Context()))
+		require.NoError(t, member.Resume())
 	})
 	for range 100 { // The nodes' own writes after the rollback must not reach the former revision.
 		_, err := f.registry.Put(t.Context(), "/other", "")

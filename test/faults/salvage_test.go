@@ -227,7 +227,7 @@ func TestOldDiskWithMatchingRollbackIsSalvaged(t *testing.T) {
 	f.retryBatches(f.Nodes[2], true, exclusive...)
 }
 
-// An old disk and equally old data directories of etcd cannot be told from a restart, so the shard forks without an operator.
+// An old disk and equally old data directories of etcd cannot be told from a power loss, so the shard forks only by a flag.
 func TestOldDiskWithOldEtcdDirectoriesIsSalvaged(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})
@@ -235,12 +235,14 @@ func TestOldDiskWithOldEtcdDirectoriesIsSalvaged(t *testing.T) {
 	f.insertBatches(holder, 2)
 	f.verifyReplicas()
 	f.KillAll()
-	oldCopies := map[string]string{rewound.DataDirectory: copyDirectory(t, rewound.DataDirectory)}
+	oldCopies := map[string]string{rewound.DataDirectory: copyDirectory(t, rewound.DataDirectory), lagging.DataDirectory: copyDirectory(t, lagging.DataDirectory)}
 	for _, member := range f.Coordinators {
 		oldCopies[member.DataDirectory] = copyDirectory(t, member.DataDirectory)
 	}
 	require.NoError(t, f.StartCoordinators(t.Context()))
-	f.startNodes(holder, rewound)
+	f.startNodes(f.Nodes...)
+	f.verifyReplicas()
+	lagging.Kill()
 	exclusive := f.insertBatches(holder, 3)
 	f.KillAll()
 	for dataDirectory, oldCopy := range oldCopies {
@@ -249,6 +251,9 @@ func TestOldDiskWithOldEtcdDirectoriesIsSalvaged(t *testing.T) {
 	}
 	require.NoError(t, f.StartCoordinators(t.Context()))
 	f.startNodes(rewound, lagging)
+	f.waitForStatusText("`lodestone restore --assume-lost s1r1`")
+	f.requireRefusal(lagging, "")
+	f.runRestore(0, "--assume-lost", holder.Name)
 	f.setExpected(exclusive, false)
 	f.insertBatches(lagging, 2)
 	f.retryBatches(lagging, false, exclusive[0])

@@ -33,6 +33,8 @@ type activeDataLossFault struct {
 	targets    []*node
 	firstBatch uint32 // Of the range that readBatches covers.
 	script     *forkScript
+	// isRegistryKept says that the registry can have an epoch that only the lost disks had journaled.
+	isRegistryKept bool
 }
 
 // runDataLossFault runs the next scenario in a random shard of a recovered cluster.

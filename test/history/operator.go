@@ -23,12 +23,13 @@ import (
 // This file has the steps of the runbook that a disaster needs.
 
 const (
-	assumeLostFlag  = "--assume-lost"
-	abandonDDLFlag  = "--abandon-ddl"
-	voidMissingFlag = "--void-missing"
-	fromPartsFlag   = "--from-parts"
-	dryRunFlag      = "--dry-run"
-	catalogName     = "(catalog)"
+	assumeLostFlag    = "--assume-lost"
+	abandonDDLFlag    = "--abandon-ddl"
+	voidMissingFlag   = "--void-missing"
+	fromPartsFlag     = "--from-parts"
+	adoptRegistryFlag = "--adopt-registry"
+	dryRunFlag        = "--dry-run"
+	catalogName       = "(catalog)"
 	// electionDuration exceeds the leader timeout, so a restarted shard that does not wait has a leader by then.
 	electionDuration = 4 * time.Second
 )
@@ -121,7 +122,7 @@ func (c *localCluster) acceptReplacedDisks(ctx context.Context) {
 	status, _ := readStatus(ctx, c.runner.nodes[0]) // The caller repeats the call.
 	for _, problem := range status.Problems {
 		for _, node := range damaged {
-			if strings.Contains(problem.Action, "`lodestone restore "+assumeLostFlag+" "+node.Name+"`") {
+			if strings.Contains(problem.Action, "run `lodestone restore "+assumeLostFlag+" "+node.Name+"`") {
 				sender := operator{c, rand.New(rand.NewPCG(0, 0)), []*localcluster.Node{node}}
 				if _, err := sender.executeRestore(ctx, assumeLostFlag, node.Name); err != nil {
 					c.runner.logEvent("%v", err)
@@ -205,11 +206,19 @@ func (d *activeDataLossFault) rejoinReplica(ctx context.Context, index int) erro
 // declareHolderLost uses the command or the statement.
 func (d *activeDataLossFault) declareHolderLost(ctx context.Context) error {
 	r, holderName := d.runner, d.replicas[2].Name
-	if d.abandonsDefinitions() {
-		return d.abandonDefinitions(ctx, assumeLostFlag, holderName)
+	flags := []string{assumeLostFlag, holderName}
+	if d.isRegistryKept {
+		plans, err := d.executeRestore(ctx, dryRunFlag, assumeLostFlag, holderName)
+		d.fault.logError(err)
+		if slices.ContainsFunc(plans, func(plan groupReport) bool { return strings.Contains(plan.Error, adoptRegistryFlag) }) {
+			flags = append(flags, adoptRegistryFlag)
+		}
 	}
-	if d.random.IntN(3) > 0 {
-		return d.restoreAfterDryRun(ctx, assumeLostFlag, holderName)
+	if d.abandonsDefinitions() {
+		return d.abandonDefinitions(ctx, flags...)
+	}
+	if d.random.IntN(3) > 0 || slices.Contains(flags, adoptRegistryFlag) {
+		return d.restoreAfterDryRun(ctx, flags...)
 	}
 	d.recordTime(&d.record.CommandTime)
 	return r.waitUntil(ctx, func() error {

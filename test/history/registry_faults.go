@@ -2,12 +2,15 @@ package history
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
 
@@ -63,6 +66,22 @@ func (r *runner) choosePrefix(ctx context.Context, random *rand.Rand) (string, e
 }
 
 // The registry faults end without an effect if etcd is unavailable.
+
+// checkRaftTerms returns an error until every leader has renewed its stamp after the last election of etcd.
+func (r *runner) checkRaftTerms(ctx context.Context) error {
+	response, err := r.readKeys(ctx, r.getRegistryPrefix()+"tables/")
+	if err != nil {
+		return err
+	}
+	for _, stored := range response.Kvs {
+		var head registry.Head
+		isHead := strings.HasSuffix(string(stored.Key), "/"+registry.HeadKey) && manifest.DecodeValue(stored.Value, &head) == nil
+		if isHead && head.Stamp.Lineage != 0 && head.Stamp.RaftTerm != response.Header.GetRaftTerm() {
+			return fmt.Errorf("key %s has Raft term %d, expected %d", stored.Key, head.Stamp.RaftTerm, response.Header.GetRaftTerm())
+		}
+	}
+	return nil
+}
 
 func (r *runner) wipeRegistry(ctx context.Context, fault *activeFault) error {
 	fault.recordStart("all keys")

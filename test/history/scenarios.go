@@ -86,6 +86,8 @@ func (d *activeDataLossFault) forkShard(ctx context.Context) error {
 	err := d.saveWithoutSurvivor(ctx, d.killSurvivor)
 	if err == nil && d.random.IntN(4) > 0 {
 		err = d.deleteRegistry(ctx)
+	} else {
+		d.isRegistryKept = true
 	}
 	if err := errors.Join(err, d.replicas[1].Erase(), startNodes(ctx, d.replicas[:2])); err != nil {
 		return err
@@ -153,9 +155,12 @@ func (d *activeDataLossFault) unmountTwoDisks(ctx context.Context) error {
 func (d *activeDataLossFault) rollBackDiskAndRegistry(ctx context.Context) error {
 	var rollBackRegistry func() error
 	if err := d.saveWithoutSurvivor(ctx, func() (err error) {
+		if err := d.runner.waitUntil(ctx, func() error { return d.runner.checkRaftTerms(ctx) }); err != nil {
+			return err
+		}
 		killNodes(d.replicas)
 		rollBackRegistry, err = d.saveRegistry(ctx)
-		// A restart of two replicas with an untouched registry needs no operator.
+		// A restart of two replicas with an untouched registry, at the Raft term of its stamp, needs no operator.
 		return errors.Join(err, copyDisk(d.replicas[1]), startNodes(ctx, d.replicas[1:]))
 	}); err != nil {
 		return err

@@ -58,6 +58,32 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 		f.waitForHealth(admin.Degraded)
 		run("s1r3: unreachable", "HEALTHY")
 	},
+	"Move a node or clone a cluster": func(f *fixture, run func(...string)) {
+		moved, entry := f.Nodes[2], &f.Config.Nodes[2]
+		moved.Kill()
+		require.NoError(f.t, f.ReservePorts(&entry.PeerPort))
+		_, err := f.Config.Save()
+		require.NoError(f.t, err)
+		requireExit(f.t, clustertest.RunCommand(f.t, "server", "--config", f.ConfigPath, "--name", moved.Name, "--data-dir", moved.DataDirectory), 1, "lodestone relocate --move")
+		for _, node := range f.Nodes[:2] {
+			require.NoError(f.t, syscall.Kill(node.GetPID(), syscall.SIGHUP))
+		}
+		run("now belongs to s1r3", "HEALTHY")
+
+		f.Config.CloneID = "staging"
+		_, err = f.Config.Save()
+		require.NoError(f.t, err)
+		for _, node := range f.Nodes {
+			node.Kill()
+		}
+		for _, node := range f.Nodes[:2] {
+			requireExit(f.t, clustertest.RunCommand(f.t, "relocate", "--clone", "--config", f.ConfigPath, "--name", node.Name, "--data-dir", node.DataDirectory), 0)
+			require.NoError(f.t, node.Start(f.t.Context()))
+		}
+		run("cluster main@staging")
+		require.NoError(f.t, moved.Start(f.t.Context()))
+		requireExit(f.t, f.runCommand("restore"), 0, "Kept 400 rows")
+	},
 	"Disk full": func(f *fixture, run func(...string)) {
 		if err := f.moveToSmallDisks(); err != nil {
 			f.t.Logf("the disks are not filled, because this user cannot mount a tmpfs: %v", err)

@@ -142,8 +142,9 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 			damaged = damaged.With(replica)
 		}
 	}
-	// Two verified replicas or an untouched registry make up for one damaged disk. One that was never written proves nothing.
-	hasProof := stateCounts[replication.Verified] >= 2 || g.registry.damage == registryDamage{} && !errors.Is(g.readImage().Problem, registry.ErrMissing)
+	// Two verified replicas, or an untouched registry at etcd's present term, make up for one damaged disk. One that was never written proves nothing.
+	image := g.readImage()
+	hasProof := stateCounts[replication.Verified] >= 2 || g.registry.damage == registryDamage{} && !errors.Is(image.Problem, registry.ErrMissing) && !image.MayBeRolledBack
 	// A replica that has never joined its new table is recovering without any disk fault.
 	hasDamagedDisk := damaged != 0 && (g.diskFaultCount > 0 || stateCounts[replication.Recovering] > 0)
 	// An erased disk that has caught up with a deposed leader is intact, but the newest journal can name its predecessor.
@@ -152,6 +153,8 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 		command.AssumeLost = damaged | g.findReplacedDisks()
 		command.FromParts = !slices.ContainsFunc(g.nodes[:], func(n *node) bool { return n.machine.GetStatus().LastIndex > 0 })
 	}
+	// Every disk can lack a committed epoch only if both of its holders are damaged.
+	command.AdoptRegistry = damaged.Len() >= 2 && g.diskFaultCount > 0
 	return command
 }
 

@@ -31,8 +31,6 @@ type oracle struct {
 	hasForked bool
 	// rebuiltEpoch is the highest epoch that has proposed a history from part files.
 	rebuiltEpoch manifest.Epoch
-	// revivedHistories holds the log of each deposed leader that a silent rollback has let vouch for an old disk.
-	revivedHistories []*history
 	// hasJoined says of each replica that its durable journal has been that of a voter.
 	hasJoined [replicaCount]bool
 	// hasForgottenCreation says that a replica has lost its journal before the catalog recorded the start of the group.
@@ -96,25 +94,6 @@ func (o *oracle) observeFullRead(p *process) {
 			p.readHistory = o.positions[image.Head.Last.Position]
 		}
 	}
-	if !p.readDamage.isSilent || !p.machine.GetStatus().IsLeader {
-		return
-	}
-	report := p.machine.GetVoteReport()
-	if slices.ContainsFunc(o.nodes[:], func(n *node) bool { return n.disk.state == oldDisk && n.highestPromised > report.Promised }) {
-		o.recordCoverage("revived leader")
-		o.revivedHistories = append(o.revivedHistories, o.positions[report.Last])
-	}
-}
-
-// isForkOfRevivedLeader reports whether the last entry that h shares with other is in the epoch of a revived leader.
-func (o *oracle) isForkOfRevivedLeader(h, other *history) bool {
-	return slices.ContainsFunc(o.revivedHistories, func(revived *history) bool {
-		shared := h
-		for shared != nil && !other.contains(shared) {
-			shared = shared.parent
-		}
-		return shared != nil && shared.head.Position.Epoch == revived.head.Position.Epoch
-	})
 }
 
 // observeProposals returns the histories that end with the entries of transaction, which p is about to send.
@@ -178,8 +157,8 @@ func (o *oracle) mayLoseEntries(start *history, damage registryDamage) bool {
 		return assumedLost&^o.flags.AssumeLost == 0
 	case start.parent.entry == nil && start.parent.getIndex() > 0: // The history was derived from part files.
 		return reportCount == replicaCount
-	case damage.isSilent:
-		return counts[oldDisk] > 0 && counts[emptyDisk] < 2 || o.flags.FromParts && reportCount == replicaCount && counts[intactDisk] == 0
+	case damage.isSilent && o.flags.FromParts && reportCount == replicaCount && counts[intactDisk] == 0:
+		return true
 	}
 	return reportCount == replicaCount && counts[emptyDisk] == 0 // Old copies alone look like a restart of the shard.
 }
@@ -242,7 +221,7 @@ func (o *oracle) maySupersede(later, earlier *history) bool {
 		return true // Not even a history from part files can lack an entry of the empty one.
 	}
 	hasNoInsert := earlier.model.clock.Count == 0 && !earlier.model.hasAdoptedParts && earlier.isBeforeStart
-	return later.maySupersede(earlier) || o.isForkOfRevivedLeader(later, earlier) || o.hasForgottenCreation && hasNoInsert
+	return later.maySupersede(earlier) || o.hasForgottenCreation && hasNoInsert
 }
 
 func (o *oracle) observeVerification(n *node) {
@@ -342,11 +321,6 @@ func (o *oracle) checkVersion(subject string, h *history, version, completedVers
 	isAbandoned := version <= o.catalog.loss.lastVersion && o.catalog.loss.firstVersion < completedVersion
 	if version >= completedVersion || isAbandoned {
 		return
-	}
-	for _, other := range o.positions {
-		if other.model != nil && other.model.version == completedVersion && o.isForkOfRevivedLeader(h, other) {
-			return
-		}
 	}
 	o.fail("%s is at table version %d, but version %d was complete before it", subject, version, completedVersion)
 }

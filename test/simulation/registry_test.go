@@ -132,7 +132,7 @@ func (g *group) executeTransaction(transaction *registry.Transaction) registry.R
 	if len(transaction.Puts)+len(transaction.Deletes) > 0 {
 		g.executeWrites(transaction)
 	}
-	result := registry.Result{Succeeded: true, Revision: g.etcd.revision}
+	result := registry.Result{Succeeded: true, Revision: g.etcd.revision, RaftTerm: g.etcd.raftTerm}
 	if transaction.CountKeys {
 		result.KeyCount = len(r.keys)
 		for _, stored := range r.keys {
@@ -244,6 +244,13 @@ func (w *world) restoreEtcd(backup etcdBackup, isSilent bool) {
 		prefix.damage = registryDamage{isVisible: prefix.damage.isVisible || !isSilent, isSilent: isSilent}
 		prefix.faultCount++
 	}
+}
+
+// restoreEtcdAtSameTerm is restoreEtcd without a sign in the Raft term. A restored snapshot can regain its term, and a
+// snapshot of etcd's memory keeps it.
+func (w *world) restoreEtcdAtSameTerm(backup etcdBackup, isSilent bool) {
+	w.restoreEtcd(backup, isSilent)
+	w.etcd.raftTerm--
 }
 
 // replaceLineage makes a silent rollback visible in every prefix.

@@ -219,6 +219,16 @@ var mutations = []mutation{
 	{"registry-needs-voters", "empty-disk-and-rollback", adoptsLess, []edit{{
 		"protocol/replication/decide.go", "(replicas.voters.Len() >=", "(replicas.all.Len() >=",
 	}}},
+	{"two-voters-need-raft-term", "old-disk-and-silent-rollback", adoptsLess, []edit{{
+		"protocol/replication/decide.go", "case e.Image.MayBeRolledBack:", "case false:",
+	}}},
+	{"new-process-needs-raft-term", "deposed-leader-and-silent-rollback", appliesOther + "|" + lacksSavedBlock, []edit{{
+		"protocol/replication/registry_writes.go", "if image.MayBeRolledBack && processes", "if false && processes",
+	}}},
+	{"leader-renews-stamp", "zone-loss", noLeader, []edit{{"protocol/replication/registry_writes.go", "\tg.renewStamp()", ""}}},
+	{"unknown-epoch-needs-flag", "untouched-registry-of-clone-and-restart", "", []edit{{
+		"protocol/replication/foreign_registry.go", "if e.Image.Problem != nil {", "if e.Image.Problem != nil || e.Image.IsUntouched {",
+	}}},
 	{"three-voters-suffice", "restart-and-wipe", noLeader, []edit{{
 		"protocol/replication/decide.go", "case replicas.voters == manifest.AllReplicas:", "",
 	}}},

@@ -92,7 +92,7 @@ func runOldDiskBehindItsRecord(s *script, r1, r2, r3 *node) {
 	snapshot := s.backUpEtcd()
 	saveWithoutThird(s, r1, r3)
 	s.restartWithDisk(r2, backup)
-	s.restoreEtcd(snapshot, true)
+	s.restoreEtcdAtSameTerm(snapshot, true)
 	s.checkNoLeader()
 }
 
@@ -102,7 +102,7 @@ func runEmptyDiskAndRollback(s *script, r1, r2, r3 *node) {
 	snapshot := s.backUpEtcd()
 	saveWithoutThird(s, r1, r3)
 	s.restartWithDisk(r2, r2.disk.copyWithoutJournal())
-	s.restoreEtcd(snapshot, true)
+	s.restoreEtcdAtSameTerm(snapshot, true)
 	s.wipeRegistry("replicas/")
 	s.runFor(electionTime)
 }

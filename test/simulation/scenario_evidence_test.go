@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"strings"
+	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
@@ -10,10 +11,15 @@ import (
 
 // evidenceScenarios show when a group must wait, and when it must not.
 var evidenceScenarios = []scenario{
-	{name: "old-disk-and-snapshot-restore", run: withOldDiskAfter(func(s *script, backup etcdBackup) { s.restoreEtcd(backup, false) })},
+	{name: "old-disk-and-snapshot-restore", run: withOldDiskAfter(func(s *script, backup etcdBackup) { s.restoreEtcdAtSameTerm(backup, false) })},
+	{name: "old-disk-and-silent-rollback", run: withOldDiskAfter(func(s *script, backup etcdBackup) { s.restoreEtcd(backup, true) })},
 	{name: "old-disk-and-copied-keys", run: withOldDiskAfter(func(s *script, backup etcdBackup) { s.copyKeysBack(backup, 1) })},
 	{name: "old-disk-and-recreated-keys", run: withOldDiskAfter(recreateKeys)},
-	{name: "deposed-leader-and-snapshot-restore", run: runDeposedLeaderAndSnapshotRestore},
+	{name: "deposed-leader-and-snapshot-restore", run: withDeposedLeaderAfter(func(s *script, backup etcdBackup) { s.restoreEtcdAtSameTerm(backup, false) })},
+	{name: "deposed-leader-and-silent-rollback", run: withDeposedLeaderAfter(func(s *script, backup etcdBackup) { s.restoreEtcd(backup, true) })},
+	{name: "zone-loss", run: runZoneLoss},
+	{name: "rolling-restart-with-etcd-elections", run: runRollingRestartWithEtcdElections},
+	{name: "power-loss-with-one-replica-down", run: runPowerLossWithOneReplicaDown},
 	{name: "silent-rollback", run: runSilentRollback},
 	{name: "failover-after-wipe", run: runFailoverAfterWipe},
 	{name: "restart-with-one-replica-down", run: runRestartWithOneReplicaDown},
@@ -54,8 +60,12 @@ func recreateKeys(s *script, backup etcdBackup) {
 	}
 }
 
-// A snapshot restore makes the guard of a deposed leader hold again, and an old disk does not know of its successor.
-func runDeposedLeaderAndSnapshotRestore(s *script, r1, r2, r3 *node) {
+func withDeposedLeaderAfter(rollBack func(*script, etcdBackup)) func(s *script, r1, r2, r3 *node) {
+	return func(s *script, r1, r2, r3 *node) { runDeposedLeader(s, r1, r2, r3, rollBack) }
+}
+
+// rollBack makes the guard of a deposed leader hold again, and an old disk does not know of its successor.
+func runDeposedLeader(s *script, r1, r2, r3 *node, rollBack func(*script, etcdBackup)) {
 	timers := s.holdSteps(tickStep, r1)
 	s.runFor(deliveryTime)
 	diskBackup, etcdBackup := r2.disk.copyAsOld(), s.backUpEtcd()
@@ -64,7 +74,7 @@ func runDeposedLeaderAndSnapshotRestore(s *script, r1, r2, r3 *node) {
 	s.saveNew("3")
 	r3.crash()
 	s.restartWithDisk(r2, diskBackup)
-	s.restoreEtcd(etcdBackup, false)
+	rollBack(s, etcdBackup)
 	s.connectAll()
 	timers.release()
 	for range 20 {
@@ -72,6 +82,41 @@ func runDeposedLeaderAndSnapshotRestore(s *script, r1, r2, r3 *node) {
 		s.clients.leader = r1.replica
 		s.startAttempt(s.createInsertInto("3"))()
 	}
+}
+
+// stampRenewalTime covers an idle leader's next read of all keys.
+const stampRenewalTime = 6 * time.Second
+
+// The zone has a follower and etcd's leader. The idle group renews its stamp, so a further restart needs no third replica.
+func runZoneLoss(s *script, r1, r2, r3 *node) {
+	s.saveNew("3")
+	r3.crash()
+	s.etcd.raftTerm++
+	s.runFor(stampRenewalTime)
+	r1.crash()
+	r1.start()
+	s.waitForAnyLeader(r1, r2)
+}
+
+func runRollingRestartWithEtcdElections(s *script, _, _, _ *node) {
+	for _, n := range s.nodes {
+		n.crash()
+		s.etcd.raftTerm++
+		n.start()
+		s.saveNew("3")
+		s.waitForSync(s.nodes[:]...)
+	}
+}
+
+// The two disks and etcd's directories could be copies from before an insert that only the third replica has.
+func runPowerLossWithOneReplicaDown(s *script, r1, r2, r3 *node) {
+	s.stopAfterInsert()
+	s.etcd.raftTerm++
+	r1.start()
+	r2.start()
+	s.checkNoLeader()
+	r3.start()
+	s.waitForAnyLeader(r1, r2, r3)
 }
 
 func runSilentRollback(s *script, _, _, _ *node) {
@@ -144,7 +189,7 @@ func runOldDiskAfterDetectedRollback(s *script, r1, r2, r3 *node) {
 	diskBackup, etcdBackup := r2.disk.copyAsOld(), s.backUpEtcd()
 	saveWithoutThird(s, r1, r3)
 	s.stopWithDisk(r2, diskBackup)
-	s.restoreEtcd(etcdBackup, true)
+	s.restoreEtcdAtSameTerm(etcdBackup, true)
 	r1.start()
 	s.checkNoLeader()
 	r1.crash()

@@ -33,7 +33,7 @@ var forcedScenarios = []scenario{
 
 var forcedMutations = []mutation{
 	{"two-empty-disks-need-raft-term", "two-empty-disks-and-silent-rollback", adoptsLess, []edit{{
-		"protocol/replication/decide.go", " && !evidence.Image.MayBeRolledBack", "",
+		"protocol/replication/decide.go", "case e.Image.MayBeRolledBack:", "case false:",
 	}}},
 	{"forced-epoch-prevails", "higher-epoch-returns-to-same-disks", adoptsLess, []edit{{"protocol/replication/decide.go", "(lacksForcedEpoch || ", "("}}},
 	{"verified-replicas-prevail", "higher-forced-epoch-returns-after-merge", rowsRemoved, []edit{{"protocol/replication/decide.go", "verifiedCount++", ""}}},

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"testing"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -20,6 +19,8 @@ var foreignRegistryScenarios = []scenario{
 	{name: "registry-of-forced-table-and-restart", run: runRegistryOfForcedTableAndRestart},
 	{name: "registry-of-clone-shows-old-disks", run: runRegistryOfCloneShowsOldDisks},
 	{name: "own-registry-ahead-of-old-disks", run: runOwnRegistryAheadOfOldDisks},
+	{name: "untouched-registry-of-clone", run: runUntouchedRegistryOfClone},
+	{name: "untouched-registry-of-clone-and-restart", run: runUntouchedRegistryOfCloneAndRestart},
 }
 
 // copyForeignRegistry writes the keys of another group, which has continued base in a higher epoch than this group has.
@@ -136,6 +137,8 @@ func runOwnRegistryAheadOfOldDisks(s *script, r1, r2, r3 *node) {
 	s.startNodes()
 	s.checkNoLeader()
 	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r1.replica).With(r2.replica)}, r1)
+	s.checkNoLeader()
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r1.replica).With(r2.replica), AdoptRegistry: true}, r1)
 	s.saveNew("3")
 	s.setCommand(nil, r1)
 	if s.waitForSync(r1, r2, r3); !r1.machine.Manifest().Contains(position) {
@@ -162,21 +165,31 @@ func runRegistryOfCloneShowsOldDisks(s *script, r1, r2, r3 *node) {
 	s.restartWithDisk(r2, secondVolume)
 }
 
-// A clone on the same etcd writes a head whose stamp matches, like a later leader of the group. It is correct not to adopt it.
-func TestExpectedFailureUntouchedForeignRegistryIsAdopted(t *testing.T) {
-	runKnownIssue(t, func(s *script, _, _, _ *node) {
-		s.copyForeignRegistry(s.stopAfterInsert(), &manifest.Entry{})
-		s.startNodes()
-		image := s.readImage()
-		image.Head.Stamp = registry.GetFirstStamp(image, 0)
-		s.writeKeys(&s.registry, []registry.KeyValue{registry.PutHead(image.Head)}, nil)
-		evidence := replication.Evidence{Names: names, Image: s.readImage(), IsStarted: true}
-		for replica, n := range s.nodes {
-			evidence.Reports[replica] = new(n.machine.GetVoteReport())
-		}
-		if decision := replication.Decide(evidence); decision.Source != replication.FromRegistry || decision.BlockingReason != "" {
-			s.fail("decision %+v, expected the FromRegistry of the known issue", decision)
-		}
-		s.wipeRegistry("")
-	})
+// stampHead gives the head a matching stamp, as a clone on the same etcd does.
+func (s *script) stampHead() {
+	image := s.readImage()
+	image.Head.Stamp = registry.GetFirstStamp(image, 0)
+	s.writeKeys(&s.registry, []registry.KeyValue{registry.PutHead(image.Head)}, nil)
+}
+
+func runUntouchedRegistryOfClone(s *script, r1, _, _ *node) {
+	s.saveNew("3")
+	s.copyForeignRegistry(r1.machine.Manifest().Clone(), &manifest.Entry{})
+	s.stampHead()
+	s.saveNew("3")
+}
+
+// Neither the absence of a replica nor --assume-lost lets the registry replace the history of the disks.
+func runUntouchedRegistryOfCloneAndRestart(s *script, r1, r2, r3 *node) {
+	s.copyForeignRegistry(s.stopAfterInsert(), &manifest.Entry{})
+	s.stampHead()
+	r1.start()
+	r2.start()
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r3.replica)}, r1)
+	s.checkNoLeader()
+	s.setCommand(nil, r1)
+	r3.start()
+	s.checkNoLeader()
+	s.wipeRegistry("")
+	s.saveNew("3")
 }

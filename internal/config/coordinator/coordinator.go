@@ -109,6 +109,9 @@ func prepareMember(ctx context.Context, cluster *config.Config, member config.Co
 		return 0, err
 	}
 	defer listener.Close()
+	if err := bindAddress(settings.Dir, config.JoinAddress(member.Host, member.PeerPort)); err != nil {
+		return 0, err
+	}
 	if err := errors.Join(recoverDirectory(settings.Dir, logger), syncDirectories(settings.Dir)); err != nil {
 		return 0, err
 	}

@@ -12,10 +12,27 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 
+	"lodestone.example/lodestone.git/internal/foundation/diraddress"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 )
 
 func hasLog(dataDirectory string) bool { return wal.Exist(datadir.ToWALDir(dataDirectory)) }
+
+// bindAddress refuses the log of a member at another address. That log lists the peers of its ensemble, so a copy would
+// vote there beside the original, and bring its keys into this cluster.
+func bindAddress(dataDirectory, peerAddress string) error {
+	if err := durable.CreateLocalDirectory(dataDirectory, 0o700); err != nil {
+		return err
+	}
+	if !hasLog(dataDirectory) {
+		return diraddress.Replace(vfs.Default, dataDirectory, peerAddress)
+	}
+	err := diraddress.Bind(vfs.Default, dataDirectory, peerAddress)
+	if errors.Is(err, diraddress.ErrRelocated) {
+		return fmt.Errorf("%w. Start this coordinator on an empty directory: its peers or the nodes restore the keys", err)
+	}
+	return err
+}
 
 // syncDirectories creates the directories of a member and makes their entries durable, which etcd omits.
 func syncDirectories(dataDirectory string) error {

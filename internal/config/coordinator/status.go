@@ -65,7 +65,7 @@ func (m *Monitor) ListMembers(ctx context.Context, cluster *config.Config, clien
 	defer cancelComparison()
 	revision := markDivergentMembers(members, func(index int) int64 {
 		// The key need not exist. It is under the cluster's prefix, which an etcd user of the cluster may read.
-		return readRevision(ctx, client, endpoints[index], "/lodestone/"+cluster.ClusterName+"/")
+		return readRevision(ctx, client, endpoints[index], "/lodestone/"+cluster.BuildTopology().GetRegistryName()+"/")
 	})
 	if len(cluster.Coordinators) > 1 { // An existing etcd also has the keys of other applications.
 		m.comparison.markMembers(ctx, client, members, revision)

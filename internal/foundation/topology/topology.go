@@ -24,8 +24,12 @@ type Node struct {
 // Topology is immutable and shared by pointer.
 type Topology struct {
 	ClusterName string
-	ClusterID   string               // Tells clusters of the same name apart. It can be empty.
-	Shards      [][ReplicaCount]Node // Shards[0] is shard 1.
+	ClusterID   string // Tells clusters of the same name apart. It can be empty.
+	// CloneID is empty, unless the cluster has started from copies of the disks of another. ClusterID includes it.
+	CloneID string
+	// IsEtcdExternal says that the cluster has no coordinators of its own, so that other applications can use its etcd.
+	IsEtcdExternal bool
+	Shards         [][ReplicaCount]Node // Shards[0] is shard 1.
 }
 
 // GetReplicas returns the nodes of shard, which counts from 1.
@@ -50,6 +54,20 @@ func (t *Topology) FindNode(name string) (Node, bool) {
 		}
 	}
 	return Node{}, false
+}
+
+// GetRegistryName returns the cluster's element in the names of its etcd keys. A clone has its own.
+func (t *Topology) GetRegistryName() string { return AppendCloneID(t.ClusterName, t.CloneID) }
+
+// CloneSeparator precedes a clone ID. No name has it.
+const CloneSeparator = "@"
+
+// AppendCloneID returns the name or ID that the clone cloneID has in place of original. An empty cloneID keeps original.
+func AppendCloneID(original, cloneID string) string {
+	if cloneID == "" {
+		return original
+	}
+	return original + CloneSeparator + cloneID
 }
 
 // CheckClusterName returns an error unless name, from a statement, means the cluster clusterName. ClickHouse's name for

@@ -144,6 +144,7 @@ type Result struct {
 	KeyCount  int        // For CountKeys.
 	Keys      []KeyValue // For ReadAll.
 	HeadStamp Stamp      // For ReadAll: that of HeadKey.
+	RaftTerm  uint64     // Of etcd, unless the transaction is a ReadAll.
 
 	// Revision is etcd's revision after the transaction, or, if the guard failed, that of the last write
 	// of Actual. A rollback rewinds revisions, so they only make a read of all keys come sooner.

@@ -22,6 +22,8 @@ type Writer struct {
 	records map[string]ReplicaRecord // By node name.
 	garbage []KeyRange
 	upload  *checkpointUpload
+	// isHeadDue makes the next transaction write the head, even if it has no other write.
+	isHeadDue bool
 }
 
 // checkpointUpload is a checkpoint that is written in steps, along with the appends.
@@ -107,12 +109,21 @@ func (w *Writer) AddRecord(transaction *Transaction, name string, record Replica
 	return true
 }
 
+// GetRaftTerm returns the term of etcd that the stamp names.
+func (w *Writer) GetRaftTerm() uint64 { return w.layout.Head.Stamp.RaftTerm }
+
+// SetRaftTerm makes the next transaction write a stamp with raftTerm.
+func (w *Writer) SetRaftTerm(raftTerm uint64) {
+	w.layout.Head.Stamp.RaftTerm, w.isHeadDue = raftTerm, true
+}
+
 // Finish adds the head to a transaction that writes something, and makes any other a read.
 func (w *Writer) Finish(transaction *Transaction) {
-	if len(transaction.Puts)+len(transaction.Deletes) == 0 {
+	if len(transaction.Puts)+len(transaction.Deletes) == 0 && !w.isHeadDue {
 		transaction.Purpose = PurposeRead
 		return
 	}
+	w.isHeadDue = false
 	w.layout.Head.Sequence++
 	w.layout.Head.Stamp.Version++
 	transaction.Puts = append(transaction.Puts, PutHead(w.layout.Head))
@@ -149,7 +160,6 @@ func (w *Writer) Verify(image *Image, replicaNames []string) error {
 	case !image.IsUntouched:
 		return ErrRestored
 	}
-	w.layout.Head.Stamp.RaftTerm = image.headStamp.RaftTerm
 	w.records, w.upload = image.SelectRecords(replicaNames), nil
 	w.findGarbage(image)
 	return nil

@@ -27,12 +27,13 @@ const JournalsLostReason = "every journal is lost"
 
 // Evidence is the input of Decide.
 type Evidence struct {
-	Reports       [replicaCount]*Report // Nil for a replica that has not answered.
-	Names         [replicaCount]string
-	Image         *registry.Image
-	Command       *RestoreCommand // Nil without an operator's command.
-	ManualRestore bool
-	IsStarted     bool // See manifest.Table.
+	Reports        [replicaCount]*Report // Nil for a replica that has not answered.
+	Names          [replicaCount]string
+	Image          *registry.Image
+	Command        *RestoreCommand // Nil without an operator's command.
+	ManualRestore  bool
+	IsStarted      bool // See manifest.Table.
+	IsEtcdExternal bool // See topology.Topology.
 }
 
 // Decision says which history an epoch change adopts.
@@ -77,20 +78,22 @@ func Decide(evidence Evidence) Decision {
 	assumedLost := command.AssumeLost &^ replicas.voters
 	hasAllReports := replicas.all|assumedLost == manifest.AllReplicas && replicas.all.Len() >= quorumSize
 	isRegistryComplete := decision.RegistryProblem == "" && evidence.Image.IsUntouched && !replicas.hasUnloggedFile
+	rollbackRisk := evidence.describeRollbackRisk(replicas)
 	switch {
 	case replicas.verified.Len() >= quorumSize:
-	case command.AssumeLost == 0 && evidence.isRegistryAmbiguous(decision.Adopted):
-		decision.WaitingFor = manifest.AllReplicas
-		decision.BlockingReason = fmt.Sprintf("%s: it was copied or restored with its head at %s, and the newest journal ends at %s",
+	case !command.AdoptRegistry && evidence.isRegistryAmbiguous(decision.Adopted):
+		decision.WaitingFor = cmp.Or(manifest.AllReplicas&^replicas.all, manifest.AllReplicas)
+		decision.BlockingReason = fmt.Sprintf("%s: its head is at %s, and the newest journal ends at %s; "+
+			"`lodestone restore --adopt-registry` replaces the history of the disks with that of the registry",
 			AmbiguousRegistryReason, evidence.Image.Head.Last.Position, decision.Adopted)
 		return decision
-	case isRegistryComplete && (replicas.voters.Len() >= quorumSize || hasAllReports && !evidence.Image.MayBeRolledBack):
+	case isRegistryComplete && rollbackRisk == "" && (replicas.voters.Len() >= quorumSize || hasAllReports):
 	// An empty or old disk can have been one of two holders, and nothing shows that the other one is not an old copy too.
 	case replicas.voters == manifest.AllReplicas:
 	case hasAllReports && (assumedLost != 0 && (replicas.voters|assumedLost).Len() >= quorumSize || !replicas.hasJournal):
 	default:
 		decision.WaitingFor = cmp.Or(manifest.AllReplicas&^replicas.all&^assumedLost, manifest.AllReplicas&^replicas.voters)
-		decision.BlockingReason = evidence.describeInsufficientReports(decision, replicas)
+		decision.BlockingReason = evidence.describeInsufficientReports(decision, replicas, rollbackRisk)
 		return decision
 	}
 	isLogMissing := decision.Adopted.Index == 0 && evidence.IsStarted && replicas.verified.Len() < quorumSize
@@ -216,7 +219,18 @@ func FormatDamagedDisks(names []string) string {
 	return fmt.Sprintf(" (empty, replaced or old disk: %s)", strings.Join(names, ", "))
 }
 
-func (e *Evidence) describeInsufficientReports(decision Decision, replicas reporters) string {
+// describeRollbackRisk returns why a registry whose stamp matches can still be as old as the disks of replicas, or "".
+func (e *Evidence) describeRollbackRisk(replicas reporters) string {
+	switch {
+	case e.Image.MayBeRolledBack:
+		return "etcd has restarted or changed its leader since the last write"
+	case e.IsEtcdExternal && replicas.verified == 0: // Other clients can hide a snapshot restore from all but a running node.
+		return "etcd is external and every replica that answered has restarted"
+	}
+	return ""
+}
+
+func (e *Evidence) describeInsufficientReports(decision Decision, replicas reporters, rollbackRisk string) string {
 	reason := "the replicas that answered may lack saved inserts"
 	if others := replicas.all &^ replicas.voters; others != 0 {
 		reason += FormatDamagedDisks(ListNames(e.Names, others))
@@ -226,8 +240,8 @@ func (e *Evidence) describeInsufficientReports(decision Decision, replicas repor
 		return decision.RegistryProblem + ", and " + reason
 	case !e.Image.IsUntouched:
 		return registry.ErrRestored.Error() + ", and " + reason
-	case e.Image.MayBeRolledBack && replicas.all == manifest.AllReplicas:
-		return "the registry can be old, because etcd has restarted or changed its leader since the last write, and " + reason
+	case rollbackRisk != "":
+		return "the registry can be old, because " + rollbackRisk + ", and " + reason
 	}
 	return reason
 }

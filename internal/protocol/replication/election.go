@@ -122,6 +122,7 @@ func (c *candidacy) mergeCommand(command *RestoreCommand) {
 		merged.AssumeLost |= c.command.AssumeLost
 		merged.FromParts = merged.FromParts || c.command.FromParts
 		merged.VoidMissing = merged.VoidMissing || c.command.VoidMissing
+		merged.AdoptRegistry = merged.AdoptRegistry || c.command.AdoptRegistry
 		merged.IDs = slices.Concat(merged.IDs, c.command.IDs)
 		slices.Sort(merged.IDs)
 		merged.IDs = slices.Compact(merged.IDs)
@@ -342,7 +343,7 @@ func (g *Group) decide(reports [replicaCount]*Report) (decision Decision, mayPro
 	decision = Decide(Evidence{
 		IsStarted: g.IsStarted(),
 		Reports:   reports, Names: g.config.Names, Image: c.image, Command: c.command,
-		ManualRestore: g.config.ManualRestore,
+		ManualRestore: g.config.ManualRestore, IsEtcdExternal: g.config.IsEtcdExternal,
 	})
 	if decision.BlockingReason != "" && decision.BlockingReason != g.election.blockingReason {
 		g.logEvent("read-only: %s", decision.BlockingReason)

@@ -3,19 +3,18 @@ package replication
 import (
 	"fmt"
 	"maps"
-	"slices"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
 
 // AmbiguousRegistryReason begins the BlockingReason of a group for which Evidence.isRegistryAmbiguous holds.
-const AmbiguousRegistryReason = "the registry is that of another table, shard or cluster, or two disks are old copies"
+const AmbiguousRegistryReason = "the registry is that of another table, shard or cluster, or two disks are empty or old"
 
-// mayRegistryBeForeign reports whether the registry of a started group was copied or restored, and no report has reached
-// the epoch of its head. Keys name no group, and can be those of another table, shard or cluster.
+// mayRegistryBeForeign reports whether no report of a started group has reached the epoch of the registry's head. Keys name
+// no group, and can be those of another table, shard or cluster. A clone on the same etcd even writes matching stamps.
 func (e *Evidence) mayRegistryBeForeign() bool {
-	if e.Image.Problem != nil || e.Image.IsUntouched {
+	if e.Image.Problem != nil {
 		return false
 	}
 	isStarted := e.IsStarted
@@ -38,14 +37,17 @@ func (e *Evidence) maskForeignRegistry() *registry.Image {
 		return e.Image
 	}
 	newest := e.findNewestHistory().Adopted
-	if !e.hasQuorum(func(report *Report) bool { return report.State == Verified }) && !e.isRegistryContradicted(newest) {
+	// A failover can leave an epoch start in an untouched registry alone.
+	isFailover := e.Image.IsUntouched && getCommittedEpoch(e.Image) <= newest.Epoch
+	hasVerifiedQuorum := e.hasQuorum(func(report *Report) bool { return report.State == Verified })
+	if (isFailover || !hasVerifiedQuorum) && !e.isRegistryContradicted(newest) {
 		return e.Image
 	}
 	// A record up to the epoch of newest can be the group's own, and the only evidence of an old disk.
 	records := maps.Clone(e.Image.Records)
 	maps.DeleteFunc(records, func(_ string, record registry.ReplicaRecord) bool { return record.Applied.Epoch > newest.Epoch })
 	return &registry.Image{Records: records, Problem: fmt.Errorf("the registry can be that of another table, shard or cluster: "+
-		"it was copied or restored, and no replica that answered has journaled the epoch of its head %s", e.Image.Head.Last.Position)}
+		"no replica that answered has journaled the epoch of its head %s", e.Image.Head.Last.Position)}
 }
 
 // isRegistryContradicted reports whether the registry lacks newest, the highest journaled position, and entries of two
@@ -65,11 +67,10 @@ func (e *Evidence) isRegistryContradicted(newest manifest.Position) bool {
 	})
 }
 
-// isRegistryAmbiguous reports whether a copied or restored registry shows a commit in an epoch that none of three journals
-// has reached. The registry of a clone does, and so does the group's own beside old copies of the disks.
+// isRegistryAmbiguous reports whether the registry shows a commit in an epoch that no journal has reached. The registry
+// of a clone does, and so does the group's own if the disks of both holders are absent, empty or old.
 func (e *Evidence) isRegistryAmbiguous(newest manifest.Position) bool {
-	return e.mayRegistryBeForeign() && getCommittedEpoch(e.Image) > newest.Epoch &&
-		!slices.ContainsFunc(e.Reports[:], func(report *Report) bool { return report == nil || report.State == Recovering })
+	return e.mayRegistryBeForeign() && getCommittedEpoch(e.Image) > newest.Epoch
 }
 
 // getCommittedEpoch returns the highest epoch whose start image shows to be committed. Only then does a leader log other entries.

@@ -57,11 +57,12 @@ type Config struct {
 	DiskID          uint64
 	PreferredLeader int
 	// ManualRestore reserves the republication of a registry for an operator's command.
-	ManualRestore bool
-	Limits        Limits
-	Blocks        BlockIndex
-	Random        func() uint64
-	FormatVersion clusterformat.Source
+	ManualRestore  bool
+	IsEtcdExternal bool // See topology.Topology.
+	Limits         Limits
+	Blocks         BlockIndex
+	Random         func() uint64
+	FormatVersion  clusterformat.Source
 }
 
 // Clock is a reading of the caller's clocks.

@@ -147,6 +147,8 @@ type RestoreCommand struct {
 	FromParts  bool
 	// VoidMissing lets FromParts adopt disks that have no part file.
 	VoidMissing bool
+	// AdoptRegistry accepts a registry with committed entries of an epoch that no journal has reached.
+	AdoptRegistry bool `cbor:",omitzero"`
 	// IDs identifies the commands that were merged into this one. Only their reports depend on it.
 	IDs []uint64
 }

@@ -20,6 +20,8 @@ const (
 type checkSchedule struct {
 	checkedAt, verifyAt, recordedAt time.Duration
 	isCheckDue, isVerifyDue         bool
+	// newRaftTerm, unless it is 0, is a term of etcd that the stamp lacks. It was read before newRaftTermRound began.
+	newRaftTerm, newRaftTermRound uint64
 }
 
 func (s *checkSchedule) recordVerification(now, checkInterval time.Duration, registryBytes int) {
@@ -56,6 +58,7 @@ func (g *Group) writeRegistry() {
 		}
 		g.addReplicaRecords(transaction)
 	}
+	g.renewStamp()
 	keyCount, isCountKnown := l.writer.CountKeys()
 	if isCountKnown && (l.checks.isCheckDue || now-l.checks.checkedAt >= g.getCheckInterval()) {
 		l.checks.checkedAt, l.checks.isCheckDue = now, false
@@ -75,6 +78,7 @@ func (g *Group) writeRegistry() {
 			return
 		}
 		l.proposals.checkedRound = readIndexRound
+		l.observeRaftTerm(result.RaftTerm)
 		g.appendEntries(batch)
 		g.recordMatch(g.log.getLastIndex())
 		l.restore.recordedRound = l.restore.recordingRound
@@ -92,13 +96,38 @@ func (g *Group) verifyRegistry() {
 	transaction := &registry.Transaction{Purpose: registry.PurposeRead, ReadAll: true}
 	l.checks.recordVerification(g.clock.Elapsed, g.getCheckInterval(), l.writer.SizeBytes())
 	g.execute(transaction, func(result registry.Result, _ bool) {
-		if err := l.writer.Verify(registry.ReadImage(result), g.config.Names[:]); err != nil {
+		image := registry.ReadImage(result)
+		if err := l.writer.Verify(image, g.config.Names[:]); err != nil {
 			g.stepDown(err.Error(), g.config.Replica)
 			return
 		}
+		if image.MayBeRolledBack && processes != [replicaCount]manifest.ProcessID{} { // Only Decide can judge their disks.
+			g.stepDown("a replica has restarted, and etcd has restarted or changed its leader", g.config.Replica)
+			return
+		}
+		l.observeRaftTerm(result.HeadStamp.RaftTerm)
 		l.confirmProcesses(processes)
 		g.answerVerifications(requestCount)
 	})
+}
+
+// observeRaftTerm follows each request that has found the leader's own head in the registry.
+func (l *leadership) observeRaftTerm(raftTerm uint64) {
+	if raftTerm > max(l.writer.GetRaftTerm(), l.checks.newRaftTerm) {
+		l.readIndexRound++
+		l.checks.newRaftTerm, l.checks.newRaftTermRound = raftTerm, l.readIndexRound
+		l.requestReports()
+	}
+}
+
+// renewStamp makes the head name etcd's new Raft term, so that two voters suffice again. A verified follower must first
+// have answered this leader: the new term can stem from a rollback that has erased a later epoch.
+func (g *Group) renewStamp() {
+	l := g.leadership
+	if c := &l.checks; c.newRaftTerm != 0 && l.getConfirmedReadIndexRound(g.config.Replica, c.newRaftTermRound) >= c.newRaftTermRound {
+		l.writer.SetRaftTerm(c.newRaftTerm)
+		c.newRaftTerm = 0
+	}
 }
 
 // addReplicaRecords updates the records lazily.

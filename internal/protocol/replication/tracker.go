@@ -41,9 +41,10 @@ func (p *followerProgress) recordReport(report *Report, now time.Duration) {
 
 // getMatch returns the index up to which replica counts toward commitment. A replica counts only once it
 // has journaled the epoch start: an older entry that two replicas hold can still lose to a later epoch.
+// A new process also needs its confirmation, because it can run on an old disk that has forgotten such an epoch.
 func (t *tracker) getMatch(replica int) uint64 {
 	report := &t.followers[replica].report
-	if report.State == Recovering || report.Epoch != t.start.Epoch || report.Match < t.start.Index {
+	if !t.followers[replica].isConfirmed || report.State == Recovering || report.Epoch != t.start.Epoch || report.Match < t.start.Index {
 		return 0
 	}
 	return report.Match

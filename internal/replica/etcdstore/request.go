@@ -40,6 +40,7 @@ func runRequests(ctx context.Context, kv clientv3.KV, requests []request) ([]reg
 		}
 		// Only the outer response has a revision.
 		results[index] = request.parseResponse(response, outer.Header.GetRevision())
+		results[index].RaftTerm = outer.Header.GetRaftTerm()
 	}
 	return results, nil
 }

@@ -1,9 +1,6 @@
 package etcdstore_test
 
 import (
-	"context"
-	"fmt"
-	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
@@ -56,13 +53,7 @@ func TestTwoEmptyDisksWaitAfterEtcdRollback(t *testing.T) {
 	holderDisk := s.Replicas[0].Disk
 	s.Replicas[0].Disk, s.Replicas[1].Disk = shardtest.NewDisk(), shardtest.NewDisk()
 	s.Start(0, 1, 2)
-	s.WaitUntil("the shard waits for an operator", func(context.Context) error {
-		reasons := fmt.Sprintln(s.Replicas[0].GetStatus().Reason, s.Replicas[1].GetStatus().Reason, s.Replicas[2].GetStatus().Reason)
-		if !strings.Contains(reasons, "etcd has restarted") {
-			return fmt.Errorf("reasons %q", reasons)
-		}
-		return nil
-	})
+	waitForReason(s, "etcd has restarted", 0, 1, 2)
 	s.Restore(shard.RestoreOptions{AssumeLost: []string{s.Replicas[0].Name}})
 	s.Insert(2)
 	s.Verify(shardtest.ListShares(0, 2))

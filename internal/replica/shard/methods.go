@@ -98,11 +98,12 @@ func (s GroupStatus) IsRecovering() bool { return s.State == replication.Recover
 
 // RestoreOptions are the choices of an operator.
 type RestoreOptions struct {
-	DryRun      bool
-	FromParts   bool
-	VoidMissing bool
-	AbandonDDL  bool     // Only the catalog reads it.
-	AssumeLost  []string // Node names. Those of other shards are ignored.
+	DryRun        bool
+	FromParts     bool
+	VoidMissing   bool
+	AbandonDDL    bool     // Only the catalog reads it.
+	AssumeLost    []string // Node names. Those of other shards are ignored.
+	AdoptRegistry bool     `cbor:",omitzero"` // See replication.RestoreCommand.
 	// NotifiedShard is the shard whose nodes need the catalog for this restore, or 0 for all. Only the catalog reads it.
 	NotifiedShard int `cbor:"-"`
 }

@@ -136,7 +136,15 @@ func (c *Catalog) observe(ctx context.Context, nodes []topology.Node, hasQuorum 
 		if entry := o.FindCommittedEntry(); entry != nil && c.install(entry) == nil {
 			continue
 		}
-		state := consensus.Decide(o).Witness
+		decision := consensus.Decide(o)
+		state := decision.Witness
+		if errors.Is(decision.Err, consensus.ErrUnknownVote) {
+			// A round that began after the reports explains that. If so, the nodes have its promises by now.
+			later, err := c.collectReports(ctx, nodes, hasQuorum)
+			if later.Witness = o.Witness; err == nil && !errors.Is(consensus.Decide(later).Err, consensus.ErrUnknownVote) {
+				continue
+			}
+		}
 		if state == consensus.WitnessAhead {
 			// Concurrent DDL can explain that. If so, the nodes have the entries by now.
 			if later, err := c.collectReports(ctx, nodes, hasQuorum); err == nil && later.History.GetHead() != earlierHead {

@@ -36,6 +36,8 @@ func (c *Catalog) Restore(ctx context.Context, options shard.RestoreOptions) (*s
 		c.config.Host.SaveRestore(r.report)
 	}
 	switch {
+	case errors.Is(err, consensus.ErrUnknownVote):
+		err = errcode.New(errcode.TableIsReadOnly, "%w. Only in the second case, `lodestone restore --adopt-registry` runs that statement", err)
 	case errors.Is(err, consensus.ErrNoEvidence) && r.requiredCommand != "":
 		err = errcode.New(errcode.TableIsReadOnly, "%w. If the former disks are gone for good, run %s", err, r.requiredCommand)
 	case errors.Is(err, consensus.ErrNoEvidence) || errors.Is(err, consensus.ErrDiverged):
@@ -146,7 +148,7 @@ func (r *restorer) observeNodes(ctx context.Context) (o consensus.Observation, e
 	if r.options.AbandonDDL || err == nil && (len(o.History) == 0 || consensus.Decide(o).Err != nil) {
 		o, err = r.observe(ctx, r.config.Topology.ListNodes(), waitForAllReports)
 	}
-	o.IsRestore, o.AssumedLost = true, r.options.AssumeLost
+	o.IsRestore, o.AssumedLost, o.AdoptsRegistry = true, r.options.AssumeLost, r.options.AdoptRegistry
 	if o.History.Contains(r.forcedHead) {
 		o.TrustedProcesses = r.trustedProcesses
 	}

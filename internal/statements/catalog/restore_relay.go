@@ -28,7 +28,7 @@ type restoreRelayRequest struct {
 // A restore that can give up DDL runs only on this node.
 func (c *Catalog) RestoreWithRelay(ctx context.Context, options shard.RestoreOptions) (*shard.RestoreReport, error) {
 	report, err := c.Restore(ctx, options)
-	if err == nil || options.AbandonDDL || len(options.AssumeLost) > 0 {
+	if err == nil || options.AbandonDDL || options.AdoptRegistry || len(options.AssumeLost) > 0 {
 		return report, err
 	}
 	request := &restoreRelayRequest{AbsentVoters: report.WaitingFor, DryRun: options.DryRun, NotifiedShard: options.NotifiedShard}

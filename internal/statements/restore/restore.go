@@ -81,7 +81,7 @@ func (c Cluster) Restore(ctx context.Context, request Request, report func(group
 	r := &run{Cluster: c, Request: request, isStarted: map[string]bool{}, report: report}
 	// A group that is forced needs the catalog to resume, and a node without a copy would select no table.
 	var catalogResult *Result
-	if len(options.AssumeLost) > 0 || options.FromParts || options.AbandonDDL || c.Catalog.GetState().Version == 0 {
+	if len(options.AssumeLost) > 0 || options.FromParts || options.AbandonDDL || options.AdoptRegistry || c.Catalog.GetState().Version == 0 {
 		catalogResult = r.restoreCatalog(ctx)
 	}
 	tables, err := catalog.Lookup(ctx, c.Catalog, request.SelectTables)

@@ -310,15 +310,14 @@ func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.Grou
 	case len(replicas) == 0:
 		problem.Description, problem.Action = "unavailable: no replica answers for it", "Start the nodes of the shard."
 	case strings.HasPrefix(reason, replication.AmbiguousRegistryReason):
-		problem.Action = "Start each node on its current disk. If they all are, erase the coordinators, and use no force flag: " +
-			`see "A shard waits for a replica" in docs/runbook.md.`
+		problem.Action = unknownHistoryAdvice
 	case len(problem.WaitingFor) == 1 && strings.Contains(reason, replication.FormatDamagedDisks(problem.WaitingFor)):
 		problem.Action = fmt.Sprintf("Start %[1]s on its current disk. If that is gone, check that no other node of the shard runs on an old copy, "+
 			"and run `lodestone restore --assume-lost %[1]s`. It gives up saved rows only if one does: "+
 			`see "A shard waits for a replica" in docs/runbook.md.`, problem.WaitingFor[0])
-	case len(problem.WaitingFor) > 0:
-		problem.Action = "Start the replica that it waits for, on its own disk. If that is gone for good, `--assume-lost` gives up the saved " +
-			`rows that only it has: see "A shard waits for a replica" in docs/runbook.md.`
+	case len(problem.WaitingFor) > 0 && len(replicas) > 1:
+		problem.Action = "Start the replica that it waits for, on its own disk. If that is gone for good, `lodestone restore --assume-lost " +
+			strings.Join(problem.WaitingFor, ",") + "` gives up the saved rows that only it has: " + `see "A shard waits for a replica" in docs/runbook.md.`
 	case len(replicas) == 1:
 		problem.Action = "Start a second node of the shard."
 	case strings.HasPrefix(reason, replication.JournalsLostReason):

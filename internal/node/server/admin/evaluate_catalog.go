@@ -10,6 +10,10 @@ import (
 
 const abandonAdvice = "`lodestone restore --abandon-ddl --dry-run` states which DDL would be given up; see \"Catalog\" in docs/runbook.md."
 
+// unknownHistoryAdvice is the action for entries in the registry that no disk knows.
+const unknownHistoryAdvice = "Start each node on its current disk. If they all are, the keys are foreign: stop any clone, erase the coordinators, and use no force flag. " +
+	"If the current disks are gone for good, run `lodestone restore --adopt-registry`. " + `See "The registry is ahead of every disk" in docs/runbook.md.`
+
 // evaluateCatalog follows evaluateNode.
 func (e *evaluator) evaluateCatalog() {
 	health, relayedVoter := e.catalog, e.findRelayedVoter()
@@ -32,6 +36,8 @@ func (e *evaluator) evaluateCatalog() {
 		problem.Description, problem.WaitingFor = "read-only on the node that answers: "+health.WriteError.Error(), health.AbsentVoters
 		problem.Action = "That node has no link to " + relayedVoter + ", which is running. Run `lodestone restore`. If that fails, repair the link, and see " +
 			"`lodestone status --address " + e.reports[relayedVoter].RelayNode + "`."
+	case errors.Is(health.ReadError, consensus.ErrUnknownVote):
+		problem.Description, problem.WaitingFor, problem.Action = "unavailable: "+health.ReadError.Error(), health.AbsentVoters, unknownHistoryAdvice
 	case health.ReadError != nil:
 		problem.Description, problem.WaitingFor = "unavailable: "+health.ReadError.Error(), health.AbsentVoters
 		advice := abandonAdvice

@@ -16,12 +16,13 @@ import (
 type RestoreRequest struct {
 	// Table is database.name, or a name that only one database has. Empty selects every table. The catalog
 	// is always included.
-	Table       string   `json:"table,omitempty"`
-	DryRun      bool     `json:"dry_run,omitempty"`
-	AssumeLost  []string `json:"assume_lost,omitempty"`
-	FromParts   bool     `json:"from_parts,omitempty"`
-	VoidMissing bool     `json:"void_missing,omitempty"`
-	AbandonDDL  bool     `json:"abandon_ddl,omitempty"`
+	Table         string   `json:"table,omitempty"`
+	DryRun        bool     `json:"dry_run,omitempty"`
+	AssumeLost    []string `json:"assume_lost,omitempty"`
+	FromParts     bool     `json:"from_parts,omitempty"`
+	VoidMissing   bool     `json:"void_missing,omitempty"`
+	AbandonDDL    bool     `json:"abandon_ddl,omitempty"`
+	AdoptRegistry bool     `json:"adopt_registry,omitempty"`
 }
 
 // RestoreEvent is one line of the response. Exactly the last line has IsLast set.
@@ -38,7 +39,8 @@ func (h *Handler) serveRestore(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	h.config.Logger.Info("restore requested", "table", request.Table, "dry_run", request.DryRun,
-		"assume_lost", request.AssumeLost, "from_parts", request.FromParts, "void_missing", request.VoidMissing, "abandon_ddl", request.AbandonDDL)
+		"assume_lost", request.AssumeLost, "from_parts", request.FromParts, "void_missing", request.VoidMissing, "abandon_ddl", request.AbandonDDL,
+		"adopt_registry", request.AdoptRegistry)
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	encoder, controller := json.NewEncoder(w), http.NewResponseController(w)
 	sendEvent := func(event RestoreEvent) {
@@ -51,7 +53,7 @@ func (h *Handler) serveRestore(w http.ResponseWriter, r *http.Request) {
 	cluster := restore.Cluster{Topology: h.config.Topology, Catalog: h.config.Catalog, Shards: h.config.Shards}
 	err := cluster.Restore(r.Context(), restore.Request{SelectTables: request.selectTables, Options: shard.RestoreOptions{
 		DryRun: request.DryRun, AssumeLost: request.AssumeLost, FromParts: request.FromParts, VoidMissing: request.VoidMissing,
-		AbandonDDL: request.AbandonDDL,
+		AbandonDDL: request.AbandonDDL, AdoptRegistry: request.AdoptRegistry,
 	}}, func(groupCount int, result *restore.Result) {
 		last.GroupCount = groupCount
 		sendEvent(RestoreEvent{GroupCount: groupCount, Group: convertRestoreResult(result)})

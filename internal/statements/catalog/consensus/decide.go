@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,6 +14,8 @@ import (
 var (
 	// ErrNoEvidence means that an entry can be committed which the observer has not found.
 	ErrNoEvidence = errors.New("the catalog can lack DDL")
+	// ErrUnknownVote means that the witness holds an entry for whose round no reporter has made a promise.
+	ErrUnknownVote = fmt.Errorf("%w: the registry holds a statement of another cluster, or two disks are empty or old", ErrNoEvidence)
 	// ErrDiverged means that two copies of the catalog are not prefixes of one history.
 	ErrDiverged = manifest.ErrCatalogDiverged
 )
@@ -35,6 +38,8 @@ type Options struct {
 	IsRestore bool
 	// AssumedLost names nodes that count as empty disks beside a current witness.
 	AssumedLost []string
+	// AdoptsRegistry waives ErrUnknownVote.
+	AdoptsRegistry bool
 	// IsBarrier asks for a round even without an entry. After it, no earlier proposal can be committed.
 	IsBarrier bool
 	// IsForced waives the evidence and the quorum of the present voters.
@@ -78,7 +83,18 @@ func Decide(o Observation) Decision {
 	if d.Err == nil {
 		d.Err = o.checkEvidence(d)
 	}
+	if d.Undecided != nil && head.Index > 0 && !o.AdoptsRegistry && !o.isBallotKnown(d.vote.Ballot) {
+		d.Undecided, d.Err = nil, cmp.Or(d.Err, ErrUnknownVote)
+	}
 	return d
+}
+
+// isBallotKnown reports whether a reporter has reached ballot. A round has promises before it writes the witness.
+func (o Observation) isBallotKnown(ballot Ballot) bool {
+	return slices.ContainsFunc(o.Reports, func(report Report) bool {
+		record := report.Acceptor.Record
+		return record.Promised.compare(ballot) >= 0 || record.Vote.Ballot == ballot
+	})
 }
 
 func (o Observation) checkEvidence(d Decision) error {
@@ -116,10 +132,13 @@ func (o Observation) hasEvidence(shard int, witness WitnessState) bool {
 			t.caughtUpCount == shardQuorum && hasAssumedLoss(isEmpty)
 		return t.verifiedCount >= shardQuorum || hasAllDisks
 	}
-	// Two empty disks can have been both holders, so the witness must also exclude a rollback of etcd's data directories.
-	hasAllReports := t.reportCount == topology.ReplicaCount && (o.Witness.value.Stamp == o.Witness.Stored.Stamp || hasAssumedLoss(isEmpty)) ||
+	// The witness vouches for an empty or old disk only if it cannot be as old itself.
+	if !o.Witness.mayBeRolledBack() && (!o.Topology.IsEtcdExternal || t.verifiedCount > 0) &&
+		(t.caughtUpCount >= shardQuorum || t.reportCount == topology.ReplicaCount) {
+		return true
+	}
+	return o.hasEvidence(shard, WitnessDamaged) || t.reportCount == topology.ReplicaCount && hasAssumedLoss(isEmpty) ||
 		t.reportCount == shardQuorum && hasAssumedLoss(func(report *Report) bool { return report == nil })
-	return t.caughtUpCount >= shardQuorum || hasAllReports
 }
 
 // FindRequiredLosses returns a minimal list of nodes whose assumed loss supplies the missing evidence, or nil if none does.
@@ -130,6 +149,9 @@ func (o Observation) FindRequiredLosses() []string {
 		if !report.Acceptor.Record.HasCaughtUp && report.Shard <= MaximumVoterCount {
 			names = append(names, report.Node)
 		}
+	}
+	if o.AdoptsRegistry = true; Decide(o).Err == nil {
+		return nil
 	}
 	if o.AssumedLost = names; Decide(o).Err != nil {
 		return nil

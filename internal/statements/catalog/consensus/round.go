@@ -102,7 +102,8 @@ func PlanRound(o Observation, ballot Ballot, proposal *Entry) (*Round, error) {
 	// If a change of the voters is committed, entries can follow it of which the present voters know nothing.
 	round.IsVerifying = d.Undecided == nil || !o.History.ChangesVoters(d.Undecided)
 	witnessError := o.CheckWitness()
-	repairs := len(o.History) > 0 && round.IsVerifying && (o.needsVerification() || d.Witness == WitnessDamaged && witnessError == nil)
+	renewsStamp := d.Witness == WitnessCurrent && o.Witness.mayBeRolledBack() && o.checkQuorum(round) == nil
+	repairs := len(o.History) > 0 && round.IsVerifying && (renewsStamp || o.needsVerification() || d.Witness == WitnessDamaged && witnessError == nil)
 	if round.Entry == nil && !repairs && !o.IsBarrier {
 		return nil, nil
 	}

@@ -1,0 +1,150 @@
+package faults
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/config"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+// requireCommand runs the executable, and checks its exit code and that its output contains expectedText.
+func requireCommand(t *testing.T, expectedCode int, expectedText string, arguments ...string) {
+	t.Helper()
+	result := clustertest.RunCommand(t, arguments...)
+	if output := result.Stdout + result.Stderr; result.ExitCode != expectedCode || !strings.Contains(output, expectedText) {
+		t.Fatalf("%v: exit code %d and output %q, expected %d and %q", arguments, result.ExitCode, output, expectedCode, expectedText)
+	}
+}
+
+func formatProcessCommand(configPath, name, dataDirectory string, subcommand ...string) []string {
+	return append(subcommand, "--config", configPath, "--name", name, "--data-dir", dataDirectory)
+}
+
+// copyNodes stops the nodes, and returns copies of their data directories.
+func (f *fixture) copyNodes() (directories []string) {
+	killNodes(f.Nodes...)
+	for _, node := range f.Nodes {
+		directories = append(directories, copyDirectory(f.t, node.DataDirectory))
+	}
+	return directories
+}
+
+// reserveNodePorts returns a change of the cluster file that gives every node other ports.
+func (f *fixture) reserveNodePorts() func(*config.Config) {
+	nodes := append([]config.Node(nil), f.Config.Nodes...)
+	for index := range nodes {
+		require.NoError(f.t, f.ReservePorts(&nodes[index].HTTPPort, &nodes[index].NativePort, &nodes[index].PeerPort))
+	}
+	return func(changed *config.Config) { changed.Nodes = nodes }
+}
+
+// startCopies runs `lodestone relocate` with relocateFlag on each of directories, and starts them. It returns the first node.
+func (f *fixture) startCopies(configPath string, directories []string, relocateFlag string) (first *clustertest.Node, stop func()) {
+	var stops []func()
+	for index, node := range f.Nodes {
+		requireCommand(f.t, 0, "now belongs to "+node.Name, formatProcessCommand(configPath, node.Name, directories[index], "relocate", relocateFlag)...)
+		started, stop := f.startServer(node, configPath, directories[index])
+		if stops = append(stops, stop); index == 0 {
+			first = started
+		}
+	}
+	return first, func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
+}
+
+func (f *fixture) truncateTable(node *clustertest.Node) {
+	node.WaitForResult(f.t, "SELECT count() FROM "+table+" SETTINGS select_sequential_consistency = 1", fmt.Sprint(len(f.expected)*rowsPerShare))
+	node.MustExecuteWithRetries(f.t, client.Request{Query: "TRUNCATE TABLE " + table})
+	node.WaitForResult(f.t, "SELECT count() FROM "+table, "0")
+}
+
+func TestCloneOnSameEtcdLeavesOriginalIntact(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	f.insertBatches(f.Nodes[0], 2)
+	directories, changePorts := f.copyNodes(), f.reserveNodePorts()
+	f.startNodes(f.Nodes...)
+
+	unmarkedPath := f.writeConfig(changePorts)
+	requireCommand(t, 1, "lodestone relocate --clone", formatProcessCommand(unmarkedPath, "s1r1", directories[0], "server")...)
+	requireCommand(t, 1, "has no clone_id", formatProcessCommand(unmarkedPath, "s1r1", directories[0], "relocate", "--clone")...)
+	clonePath := f.writeConfig(func(changed *config.Config) { changePorts(changed); changed.CloneID = "staging" })
+	requireCommand(t, 1, "lodestone relocate --clone", formatProcessCommand(clonePath, "s1r1", directories[0], "server")...)
+	requireCommand(t, 1, "belongs to node s1r1", formatProcessCommand(clonePath, "s1r1", directories[0], "relocate", "--move")...)
+	requireCommand(t, 1, "belongs to node s1r1", formatProcessCommand(clonePath, "s1r2", directories[0], "relocate", "--clone")...)
+	requireCommand(t, 1, "in use by another process", formatProcessCommand(clonePath, "s1r1", f.Nodes[0].DataDirectory, "relocate", "--clone")...)
+
+	clone, stopClone := f.startCopies(clonePath, directories, "--clone")
+	f.truncateTable(clone)
+	clone.MustExecuteWithRetries(t, client.Request{Query: "DROP TABLE " + table})
+	f.insertBatches(f.Nodes[0], 1)
+	f.verifyReplicas()
+	stopClone()
+	killNodes(f.Nodes...)
+	f.startNodes(f.Nodes...)
+	f.insertBatches(f.Nodes[1], 1)
+	f.verifyReplicas()
+
+	requireCommand(t, 0, "now belongs", formatProcessCommand(clonePath, "s1r1", directories[0], "relocate", "--clone")...)
+	secondPath := f.writeConfig(func(changed *config.Config) { changed.CloneID = "staging" })
+	requireCommand(t, 1, "needs another clone_id", formatProcessCommand(secondPath, "s1r1", directories[0], "relocate", "--clone")...)
+}
+
+// Copies that were wrongly declared as moved write matching stamps, like those that have the addresses of the original.
+func TestOriginalDoesNotAdoptHistoryOfUndeclaredClone(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	f.insertBatches(f.Nodes[0], 2)
+	f.verifyReplicas()
+	clone, stopClone := f.startCopies(f.writeConfig(f.reserveNodePorts()), f.copyNodes(), "--move")
+	f.truncateTable(clone)
+	stopClone()
+
+	f.startNodes(f.Nodes...)
+	f.waitForStatusText("--adopt-registry")
+	f.requireRefusal(f.Nodes[0], "")
+	requireCommand(t, 3, "--adopt-registry", "restore", "--config", f.ConfigPath, "--assume-lost", "s1r3")
+	require.NoError(t, f.EraseCoordinators(t.Context()))
+	f.insertBatches(f.Nodes[0], 1)
+	f.verifyReplicas()
+}
+
+func TestAdoptRegistryContinuesAfterThreeOldDisks(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	f.insertBatches(f.Nodes[0], 2)
+	f.verifyReplicas()
+	oldDirectories := f.copyNodes()
+	f.startNodes(f.Nodes...)
+	f.dropPartition(f.Nodes[0], 0)
+	f.verifyReplicas()
+	killNodes(f.Nodes...)
+	for index, node := range f.Nodes {
+		replaceDisk(t, node, oldDirectories[index])
+	}
+	f.startNodes(f.Nodes...)
+	f.waitForStatusText("--adopt-registry")
+	requireCommand(t, 0, "", "restore", "--config", f.ConfigPath, "--adopt-registry")
+	f.insertBatches(f.Nodes[0], 1)
+	f.verifyReplicas()
+}
+
+func TestCoordinatorRefusesDirectoryOfOtherAddress(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	member := f.Coordinators[0]
+	member.Kill()
+	copyPath := f.writeConfig(func(changed *config.Config) {
+		require.NoError(t, f.ReservePorts(&changed.Coordinators[0].ClientPort, &changed.Coordinators[0].PeerPort))
+	})
+	directory := copyDirectory(t, member.DataDirectory)
+	requireCommand(t, 1, "on an empty directory", formatProcessCommand(copyPath, member.Name, directory, "coordinator")...)
+}
