@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
 )
 
@@ -21,13 +22,13 @@ func (h *Host) AttachBackup(ctx context.Context, request recovery.BackupRequest)
 	return h.runOnBackups(request.TableUUID, func(backups *recovery.Backups) error { return backups.AttachBackup(ctx, request) })
 }
 
-// SelectWrittenPartitions runs recovery.Backups.SelectWrittenPartitions on this node's replica.
-func (h *Host) SelectWrittenPartitions(ctx context.Context, tableUUID string, tableVersion uint64, partitionIDs []string) ([]recovery.PartitionWrite, error) {
-	g, err := h.getGroup(tableUUID)
-	if err != nil {
-		return nil, err
-	}
-	return g.backups.SelectWrittenPartitions(ctx, tableVersion, partitionIDs)
+// InspectBackup runs recovery.Backups.InspectBackup on this node's replica.
+func (h *Host) InspectBackup(ctx context.Context, request recovery.BackupRequest) (inspection replay.BackupInspection, err error) {
+	err = h.runOnBackups(request.TableUUID, func(backups *recovery.Backups) error {
+		inspection, err = backups.InspectBackup(ctx, request)
+		return err
+	})
+	return inspection, err
 }
 
 func (h *Host) runOnBackups(tableUUID string, run func(*recovery.Backups) error) error {

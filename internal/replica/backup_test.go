@@ -17,10 +17,8 @@ import (
 func createBackupRequest(s *shardtest.Shard, checkStatement func() error) recovery.BackupRequest {
 	return recovery.BackupRequest{
 		TableUUID: shardtest.Table.UUID, TableVersion: s.Catalog.Load().Version, Name: "nightly",
-		CheckStatement:             func(context.Context) error { return checkStatement() },
-		SelectWrittenInOtherShards: func(context.Context, []string) ([]recovery.PartitionWrite, error) { return nil, nil },
-		GetExpiredRows:             func(manifest.GroupID) *manifest.ExpiredRows { return nil },
-		RecordLoad:                 func(context.Context, manifest.GroupID, []string) error { return nil },
+		CheckStatement: func(context.Context) error { return checkStatement() },
+		RecordLoad:     func(context.Context, manifest.GroupID, []string) error { return nil },
 	}
 }
 

@@ -217,6 +217,12 @@ func (p *parser) parseAlterCommand() AlterCommand {
 	case RemoveTTL:
 	case AttachBackup:
 		command.BackupName = p.parseString()
+		if p.token.is("PARTITION") {
+			command.LoadedPartitions = parseList(p, func() Partition {
+				p.expect("PARTITION")
+				return p.parsePartition()
+			})
+		}
 	case ModifyComment:
 		command.Comment = p.parseString()
 	case DropPartition, DetachPartition, AttachPartition:

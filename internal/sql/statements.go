@@ -89,14 +89,15 @@ const (
 type AlterCommand struct {
 	Kind AlterKind
 	// Column is complete for AddColumn. DropColumn sets Name, and CommentColumn Name and Comment.
-	Column      ColumnDefinition
-	Conditional bool // IF EXISTS or IF NOT EXISTS.
-	First       bool
-	After       string
-	TTL         Expression
-	Comment     string // ModifyComment.
-	Partition   Partition
-	BackupName  string // Freeze, Unfreeze and AttachBackup.
+	Column           ColumnDefinition
+	Conditional      bool // IF EXISTS or IF NOT EXISTS.
+	First            bool
+	After            string
+	TTL              Expression
+	Comment          string // ModifyComment.
+	Partition        Partition
+	LoadedPartitions []Partition // AttachBackup.
+	BackupName       string      // Freeze, Unfreeze and AttachBackup.
 }
 
 // AlterTable is ALTER TABLE.

@@ -15,8 +15,10 @@ import (
 var backupsArchiveName = flag.String("write-backups-archive", "", "write testdata/backups/`NAME`.zip; never replace the archive of a release")
 
 const (
-	tokenlessValues = " SETTINGS insert_shard_id = 1 VALUES (7), (8)"
-	allowNewerRows  = " SETTINGS allow_non_empty_tables = 1"
+	tokenlessValues            = " SETTINGS insert_shard_id = 1 VALUES (7), (8)"
+	allowNewerRows             = " SETTINGS allow_non_empty_tables = 1"
+	expectTwoRows              = " SETTINGS backup_row_count = 2"
+	allowNewerRowsAndExpectTwo = allowNewerRows + ", backup_row_count = 2"
 )
 
 func runStatements(t *testing.T, node *clustertest.Node, statements ...string) {
@@ -89,7 +91,7 @@ func requireRefusal(t *testing.T, node *clustertest.Node, statement string, expe
 func testStoredEqualInserts(t *testing.T, node *clustertest.Node) {
 	const load = "ALTER TABLE replaced ATTACH BACKUP "
 	for _, names := range []struct{ present, other string }{{"'second'", "'first'"}, {"'first'", "'second'"}} {
-		for _, settings := range []string{"", allowNewerRows} {
+		for _, settings := range []string{expectTwoRows, allowNewerRowsAndExpectTwo} {
 			runStatements(t, node, load+names.present+settings)
 			requireRefusal(t, node, load+names.other+settings, errcode.IncorrectData, "the table has an equal one")
 			requireValues(t, node, "replaced", "[7,8]")
@@ -102,13 +104,13 @@ func testStoredRetries(t *testing.T, node *clustertest.Node) {
 	runStatements(t, node, "TRUNCATE TABLE unchanged", "INSERT INTO unchanged"+tokenlessValues)
 	for _, name := range []string{"completed", "unchanged"} {
 		load := "ALTER TABLE " + name + " ATTACH BACKUP 'first'"
-		runStatements(t, node, load, load+allowNewerRows)
+		runStatements(t, node, load+expectTwoRows, load+allowNewerRowsAndExpectTwo)
 		requireValues(t, node, name, "[7,8]")
 	}
 }
 
 func testStoredEmptyShard(t *testing.T, node *clustertest.Node) {
-	const load = "ALTER TABLE unchanged ON CLUSTER main ATTACH BACKUP 'first'"
+	const load = "ALTER TABLE unchanged ON CLUSTER main ATTACH BACKUP 'first'" + expectTwoRows
 	runStatements(t, node, "TRUNCATE TABLE unchanged", load, load)
 	requireValues(t, node, "unchanged", "[7,8]")
 }
@@ -124,7 +126,6 @@ func findBackupPath(t *testing.T, node *clustertest.Node, backupName, pattern st
 	return paths[0]
 }
 
-// The parts have format version 2, so only their names show that their backup had a list.
 func TestInterruptedCopyOfStoredPartsIsRefused(t *testing.T) {
 	node := startBackupsArchive(t, "testdata/backups/version2.zip")
 	for _, name := range []string{"new", "first"} {
@@ -148,21 +149,26 @@ func TestNewBackupOfStoredPartsKeepsPartitions(t *testing.T) {
 	requireValues(t, node, "unchanged", "[8]")
 }
 
-// This case requires the wrong rows. The correct result is code 232, but the table's release left the same directory for an empty shard.
-func TestExpectedFailureEmptyCopyOfStoredTableLoads(t *testing.T) {
+// The table's release left the same directory for an empty shard.
+func TestEmptyCopyOfStoredTableIsRefused(t *testing.T) {
 	node := startBackupsArchive(t, "testdata/backups/version2.zip")
-	runStatements(t, node, "ALTER TABLE unchanged FREEZE WITH NAME 'new'")
+	runStatements(t, node, "ALTER TABLE unchanged FREEZE WITH NAME 'new'", "TRUNCATE TABLE unchanged")
 	for _, pattern := range []string{"/backup.json", "/7_*.part", "/8_*.part"} {
 		require.NoError(t, os.Remove(findBackupPath(t, node, "new", pattern)))
 	}
-	runStatements(t, node, "TRUNCATE TABLE unchanged", "ALTER TABLE unchanged ATTACH BACKUP 'new'")
-	requireValues(t, node, "unchanged", "[]")
+	requireRefusal(t, node, "ALTER TABLE unchanged ATTACH BACKUP 'new'", errcode.NoSuchDataPart, "backup_row_count")
+	requireRefusal(t, node, "ALTER TABLE unchanged ATTACH BACKUP 'new'"+expectTwoRows, errcode.NoSuchDataPart, "the backup has 0 rows")
 }
 
-// This case requires the wrong rows. The correct result is code 232, but FREEZE PARTITION 7 of that release left the same files.
-func TestExpectedFailureIncompleteCopyOfStoredBackupLoads(t *testing.T) {
+// FREEZE PARTITION 7 of that release left the same files.
+func TestIncompleteCopyOfStoredBackupIsRefused(t *testing.T) {
+	const load = "ALTER TABLE unchanged ATTACH BACKUP 'first'"
 	node := startBackupsArchive(t, "testdata/backups/version2.zip")
 	require.NoError(t, os.Remove(findBackupPath(t, node, "first", "/8_*.part")))
-	runStatements(t, node, "TRUNCATE TABLE unchanged", "ALTER TABLE unchanged ATTACH BACKUP 'first'")
+	runStatements(t, node, "TRUNCATE TABLE unchanged")
+	requireRefusal(t, node, load, errcode.NoSuchDataPart, "backup_row_count")
+	requireRefusal(t, node, load+expectTwoRows, errcode.NoSuchDataPart, "the backup has 1 rows")
+	requireValues(t, node, "unchanged", "[]")
+	runStatements(t, node, load+" SETTINGS backup_row_count = 1")
 	requireValues(t, node, "unchanged", "[7]")
 }

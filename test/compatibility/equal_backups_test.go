@@ -47,23 +47,23 @@ func testStoredAttemptsLoadOnce(t *testing.T, node *clustertest.Node) {
 	const load = "ALTER TABLE retried ATTACH BACKUP "
 	runStatements(t, node, "INSERT INTO retried"+otherTokenlessValues, "INSERT INTO retried"+tokenlessValues)
 	for range 2 {
-		runStatements(t, node, load+"'first'"+allowNewerRows)
-		requireRefusal(t, node, load+"'second'"+allowNewerRows, errcode.IncorrectData, "can be its retry")
+		runStatements(t, node, load+"'first'"+allowNewerRowsAndExpectTwo)
+		requireRefusal(t, node, load+"'second'"+allowNewerRowsAndExpectTwo, errcode.IncorrectData, "can be its retry")
 		requireValues(t, node, "retried", "[1,7,7,8,8]")
 	}
-	runStatements(t, node, "ALTER TABLE retried FREEZE WITH NAME 'renumbered'", "ALTER TABLE retried DROP PARTITION 8", load+"'first'"+allowNewerRows)
+	runStatements(t, node, "ALTER TABLE retried FREEZE WITH NAME 'renumbered'", "ALTER TABLE retried DROP PARTITION 8", load+"'first'"+allowNewerRowsAndExpectTwo)
 	requireValues(t, node, "retried", "[1,7,7,8]")
 
-	runStatements(t, node, "TRUNCATE TABLE retried", load+"'first'")
+	runStatements(t, node, "TRUNCATE TABLE retried", load+"'first'"+expectTwoRows)
 	requireRefusal(t, node, load+"'renumbered'"+allowNewerRows, errcode.IncorrectData, "can be its retry")
 	requireValues(t, node, "retried", "[1,7,7,8,8]")
 }
 
 func testStoredInsertKeepsItsWindow(t *testing.T, node *clustertest.Node) {
 	const load, retry = "ALTER TABLE repeated ATTACH BACKUP ", "INSERT INTO repeated" + tokenlessValues
-	runStatements(t, node, load+"'first'")
+	runStatements(t, node, load+"'first'"+expectTwoRows)
 	requireRefusal(t, node, retry, errcode.IncorrectData, "nothing was stored now")
 	requireValues(t, node, "repeated", "[7,8]")
-	runStatements(t, node, "TRUNCATE TABLE repeated", load+"'second'", retry)
+	runStatements(t, node, "TRUNCATE TABLE repeated", load+"'second'"+expectTwoRows, retry)
 	requireValues(t, node, "repeated", "[7,8]")
 }

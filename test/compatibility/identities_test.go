@@ -129,7 +129,7 @@ func verifyIdentityTable(t *testing.T, cluster *clustertest.Cluster, stored iden
 		}
 		requireRowCount(statement + " and the retries")
 	}
-	runInEachShard(t, cluster, "ALTER TABLE "+stored.name+" ATTACH BACKUP '"+stored.name+"' SETTINGS allow_non_empty_tables = 1")
+	runStatements(t, node, fmt.Sprintf("ALTER TABLE %s ON CLUSTER main ATTACH BACKUP '%[1]s'%s, backup_row_count = %d", stored.name, allowNewerRows, stored.rowCount))
 	requireRowCount("ATTACH BACKUP")
 }
 

@@ -104,7 +104,7 @@ func verifyOperationsArchive(t *testing.T, path string) {
 	node.Query(t, "ALTER TABLE charges ATTACH PARTITION 2")
 	requireCharges(t, cluster, fmt.Sprintf(rows, "(6,6),(8,8)"))
 	for range 2 {
-		runStatements(t, node, "ALTER TABLE charges ATTACH BACKUP 'nightly'")
+		runStatements(t, node, "ALTER TABLE charges ATTACH BACKUP 'nightly' PARTITION 3 SETTINGS backup_row_count = 12")
 		requireRepeats(detachedInsert, droppedInserts[0])
 		requireCharges(t, cluster, fmt.Sprintf(rows, "(6,6),(7,7),(8,8),(9,9)"))
 		node.Query(t, "SYSTEM START MERGES charges")

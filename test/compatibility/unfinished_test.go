@@ -43,9 +43,7 @@ func TestUnfinishedOperationsComplete(t *testing.T) {
 
 	node.Query(t, "ALTER TABLE pending ATTACH PARTITION 2")
 	node.Query(t, "ALTER TABLE archived ATTACH PARTITION 1")
-	for _, name := range []string{"s1r1", "s2r3"} {
-		cluster.FindNode(name).Query(t, "ALTER TABLE archived ATTACH BACKUP 'b'")
-	}
+	node.Query(t, "ALTER TABLE archived ON CLUSTER main ATTACH BACKUP 'b' PARTITION 3 SETTINGS backup_row_count = 60")
 	node.MustExecuteWithRetries(t, client.Request{Query: "INSERT INTO unstarted SETTINGS insert_shard_id = 2 VALUES (1, 1, 1)"})
 	node.Query(t, "ALTER TABLE refused MODIFY COMMENT 'altered'")
 	for batch, token := range []string{"0", "1", "2", "3", "", "5"} {

@@ -14,7 +14,7 @@ import (
 const (
 	insertExpiring = "INSERT INTO expiring VALUES "
 	freezeExpiring = "ALTER TABLE expiring FREEZE WITH NAME 'nightly'"
-	loadExpiring   = "ALTER TABLE expiring ATTACH BACKUP 'nightly'"
+	loadExpiring   = "ALTER TABLE expiring ATTACH BACKUP 'nightly' PARTITION 1, PARTITION 2, PARTITION 3"
 )
 
 // startCountWindowFixture runs statements on a table whose deduplication window is two inserts.

@@ -26,7 +26,7 @@ func TestReplayDoesNotDoubleRetryWhosePartitionDependsOnNow(t *testing.T) {
 	if secondPartition == firstPartition {
 		t.Fatalf("both attempts have the partition %s", firstPartition)
 	}
-	f.query(node, "ALTER TABLE receipts ATTACH BACKUP 'first'")
+	f.query(node, "ALTER TABLE receipts ATTACH BACKUP 'first' PARTITION '"+firstPartition+"'")
 	if actual := insertRow(); actual != secondPartition {
 		t.Fatalf("rows %q after the replay and a retry, expected only %q", actual, secondPartition)
 	}

@@ -141,7 +141,7 @@ func TestExpectedFailureLoadOfBackupUndoesOtherExpiry(t *testing.T) {
 	f.query(node, "INSERT INTO expiring VALUES (1, '2000-01-01 00:00:00')")
 	f.query(node, "ALTER TABLE expiring FREEZE WITH NAME 'nightly'")
 	f.expireWithoutReplica(node, f.Nodes[2])
-	f.query(node, "ALTER TABLE expiring ATTACH BACKUP 'nightly'")
+	f.query(node, "ALTER TABLE expiring ATTACH BACKUP 'nightly' PARTITION 1")
 	f.checkExpiringIDs(node, "1\n2")
 	killNodes(f.Nodes...)
 	f.startWithoutJournals()

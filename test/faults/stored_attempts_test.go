@@ -38,7 +38,6 @@ func (c storedAttemptCase) checkLoad(t *testing.T) {
 		return recovery.BackupRequest{
 			TableUUID: shardtest.Table.UUID, TableVersion: s.Catalog.Load().Version, Name: "first", PartitionID: partitionID, AllowsNewerRows: true,
 			CheckStatement: func(context.Context) error { return nil },
-			GetExpiredRows: func(manifest.GroupID) *manifest.ExpiredRows { return nil },
 			RecordLoad:     func(context.Context, manifest.GroupID, []string) error { return nil },
 		}
 	}
@@ -66,17 +65,18 @@ func (c storedAttemptCase) checkLoad(t *testing.T) {
 		delete(expected, shardtest.Share{Partition: "1"})
 	}
 	s.Verify(expected)
+	if c.expectsConflict && c.frozenPartitionID == "" {
+		s.ApplyOperation(manifest.DropPartition, "")
+		s.WaitUntil("the whole insert is loaded", func(ctx context.Context) error { return host.AttachBackup(ctx, createRequest("")) })
+		s.Verify(shardtest.ListShares(0))
+	}
 }
 
-func TestLoadCompletesOnlyItsOwnStoredAttempt(t *testing.T) {
+// The records do not show whether the table has kept rows of the backup's attempt or of another.
+func TestLoadCompletesNoStoredInsertUnderVaryingKey(t *testing.T) {
 	t.Parallel()
 	t.Run("other attempt", storedAttemptCase{keyDefault: "rand64()", isRetried: true, expectsConflict: true}.checkLoad)
-	t.Run("same attempt", storedAttemptCase{keyDefault: "rand64()"}.checkLoad)
-	t.Run("one partition of the same attempt", storedAttemptCase{keyDefault: "rand64()", frozenPartitionID: "1"}.checkLoad)
+	t.Run("one partition of another attempt", storedAttemptCase{keyDefault: "rand64()", isRetried: true, frozenPartitionID: "1", expectsConflict: true}.checkLoad)
+	t.Run("same attempt", storedAttemptCase{keyDefault: "rand64()", expectsConflict: true}.checkLoad)
 	t.Run("deterministic key", storedAttemptCase{keyDefault: "c2", isRetried: true}.checkLoad)
-}
-
-// LOSS-55: a conflict is correct, but the backup has no attempt ID of the partition that the table has kept.
-func TestExpectedFailureBackupOfOnePartitionCompletesOtherStoredAttempt(t *testing.T) {
-	storedAttemptCase{keyDefault: "rand64()", isRetried: true, frozenPartitionID: "1"}.checkLoad(t)
 }

@@ -52,8 +52,10 @@ func TestRenumberedRowsAreFoundAfterDropOfEqualInsert(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
 	replaceTable(t, node, "(n UInt8, id UInt64 MATERIALIZED rand64()) PARTITION BY id ORDER BY n SETTINGS replicated_deduplication_window = 1")
-	const insert, load = "INSERT INTO t VALUES (7)", "ALTER TABLE t ATTACH BACKUP 'b'"
-	for _, statement := range []string{insert, "ALTER TABLE t FREEZE WITH NAME 'b'", "INSERT INTO t VALUES (1)", "TRUNCATE TABLE t", insert} {
+	const insert = "INSERT INTO t VALUES (7)"
+	node.Query(t, insert)
+	load := "ALTER TABLE t ATTACH BACKUP 'b' PARTITION " + node.Query(t, "SELECT id FROM t")
+	for _, statement := range []string{"ALTER TABLE t FREEZE WITH NAME 'b'", "INSERT INTO t VALUES (1)", "TRUNCATE TABLE t", insert} {
 		node.Query(t, statement)
 	}
 	checkRefusal(t, node, client.Request{Query: load}, errcode.IncorrectData, "allow_non_empty_tables")

@@ -183,7 +183,7 @@ func TestBlockIDDoesNotDependOnOtherInserts(t *testing.T) {
 		node.Query(t, fmt.Sprintf("ALTER TABLE t FREEZE WITH NAME 'b%d'", index))
 		node.Query(t, "TRUNCATE TABLE t")
 		checkInsert(7, false)
-		runStatements(t, node, fmt.Sprintf("ALTER TABLE t ATTACH BACKUP 'b%d'", index))
+		runStatements(t, node, fmt.Sprintf("ALTER TABLE t ATTACH BACKUP 'b%d' PARTITION tuple()", index))
 		checkInsert(7, true)
 		checkInsert(5, true)
 		checkRowCount(t, node, template, 2)

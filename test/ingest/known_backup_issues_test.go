@@ -28,29 +28,6 @@ func checkWrongRowCount(t *testing.T, node *clustertest.Node, correctCount, wron
 	checkRowCount(t, node, fmt.Sprintf("the known issue, whose correct row count is %d", correctCount), wrongCount)
 }
 
-func TestExpectedFailuresOfAttachBackup(t *testing.T) {
-	t.Parallel()
-	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	const insert = "INSERT INTO t VALUES (7), (8)"
-	for _, c := range []struct {
-		name                                   string
-		statements                             []string // They run between the backup of insert and its load.
-		initialCount, correctCount, wrongCount int
-	}{
-		{"erased_partition", []string{"ALTER TABLE t DROP PARTITION 8"}, 1, 1, 2},
-		{"correction_in_other_partition", []string{"ALTER TABLE t DROP PARTITION 8", "INSERT INTO t VALUES (9)"}, 2, 2, 3},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			replaceTable(t, node, "(n UInt8) PARTITION BY n ORDER BY n SETTINGS replicated_deduplication_window = 2")
-			runStatements(t, node, insert, "ALTER TABLE t FREEZE WITH NAME '"+c.name+"'")
-			runStatements(t, node, c.statements...)
-			checkRowCount(t, node, "before the load", c.initialCount)
-			runStatements(t, node, "ALTER TABLE t ATTACH BACKUP '"+c.name+"'")
-			checkWrongRowCount(t, node, c.correctCount, c.wrongCount)
-		})
-	}
-}
-
 func TestExpectedFailureNoStatementReleasesBackupOfDroppedTable(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]

@@ -92,8 +92,8 @@ func TestBackupDoesNotCompleteReassignedRetry(t *testing.T) {
 	insert := "INSERT INTO t (id) SETTINGS insert_deduplication_token = 'a' VALUES " + formatNumberedRows("(%d),")
 	runStatements(t, node, insert, "ALTER TABLE t FREEZE WITH NAME 'first'", "TRUNCATE TABLE t",
 		insert, "ALTER TABLE t FREEZE WITH NAME 'retry'", "ALTER TABLE t DROP PARTITION 1")
-	checkRefusal(t, node, client.Request{Query: "ALTER TABLE t ATTACH BACKUP 'first'"}, errcode.IncorrectData, "other values or partitions")
-	runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'retry'")
+	checkRefusal(t, node, client.Request{Query: "ALTER TABLE t ATTACH BACKUP 'first' PARTITION 1"}, errcode.IncorrectData, "other values or partitions")
+	runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'retry' PARTITION 1")
 	checkDistinctIDs(t, node, "the backup of the retry")
 }
 

@@ -38,7 +38,7 @@ func TestReturnOfVoidedRowsKeepsTheirWindow(t *testing.T) {
 			path, content := voidMergedPartition(t, cluster)
 			checkConfirmedRowCount(t, node, "after the void", 3)
 			if source == "backup" {
-				runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'nightly'")
+				runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'nightly' PARTITION 1")
 			} else {
 				node.Kill()
 				require.NoError(t, os.WriteFile(path, content, 0o600))
@@ -57,7 +57,7 @@ func TestLoadDetectsRewriteThatReturnedAfterVoid(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{Shards: 2})
 	newer, older := cluster.Nodes[0], cluster.Nodes[3]
-	const freeze, load = "ALTER TABLE t FREEZE WITH NAME 'nightly'", "ALTER TABLE t ATTACH BACKUP 'nightly'"
+	const freeze, load = "ALTER TABLE t FREEZE WITH NAME 'nightly'", "ALTER TABLE t ATTACH BACKUP 'nightly' PARTITION 1"
 	replaceTable(t, older, "(n UInt8) PARTITION BY n % 2 ORDER BY n")
 	runStatements(t, older, "INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (1)", freeze, "ALTER TABLE t DROP PARTITION 1")
 	runStatements(t, newer, "INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (3)", freeze)
@@ -102,11 +102,11 @@ func TestReloadedRowsKeepTheirWindowAfterVoid(t *testing.T) {
 	for _, value := range []int{1, 2, 4, 6, 3} {
 		runStatements(t, node, fmt.Sprintf("INSERT INTO t VALUES (%d)", value))
 	}
-	runStatements(t, node, "ALTER TABLE t FREEZE WITH NAME 'first'", "ALTER TABLE t DROP PARTITION 1", "ALTER TABLE t ATTACH BACKUP 'first'",
+	runStatements(t, node, "ALTER TABLE t FREEZE WITH NAME 'first'", "ALTER TABLE t DROP PARTITION 1", "ALTER TABLE t ATTACH BACKUP 'first' PARTITION 1",
 		"OPTIMIZE TABLE t FINAL", "ALTER TABLE t FREEZE WITH NAME 'second'")
 	voidMergedPartition(t, cluster)
 	checkConfirmedRowCount(t, node, "after the void", 3)
-	runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'second'", "INSERT INTO t VALUES (3)", "SYSTEM SYNC REPLICA t")
+	runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'second' PARTITION 1", "INSERT INTO t VALUES (3)", "SYSTEM SYNC REPLICA t")
 	checkConfirmedRowCount(t, node, "a retry within the window", 5)
 	runStatements(t, node, "INSERT INTO t VALUES (1)", "SYSTEM SYNC REPLICA t")
 	checkConfirmedRowCount(t, node, "an equal insert after the window", 6)

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	freezeTable  = "ALTER TABLE t FREEZE WITH NAME 'nightly'"
-	attachBackup = "ALTER TABLE t ATTACH BACKUP 'nightly'"
-	selectAllIDs = "SELECT id FROM t ORDER BY id"
+	freezeTable           = "ALTER TABLE t FREEZE WITH NAME 'nightly'"
+	attachBackup          = "ALTER TABLE t ATTACH BACKUP 'nightly'"
+	attachBackupOnCluster = "ALTER TABLE t ON CLUSTER main ATTACH BACKUP 'nightly'"
+	selectAllIDs          = "SELECT id FROM t ORDER BY id"
 )
 
 func runStatements(t *testing.T, node *clustertest.Node, statements ...string) {
@@ -44,9 +45,9 @@ func TestBackupLoadsExactlyOrFails(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, *clustertest.Node){
 		"incomplete copy": testIncompleteCopy, "mixed copies": testMixedCopies, "repaired part": testFreezeAfterRepair, "rewrite": testRewrittenPartition,
 		"detached partition": testFreezeOfDetachedPartition, "reused token": testRewriteWithReusedToken, "expiry": testRewriteAfterExpiry,
-		"copy without list": testCopyWithoutList,
-		"corrupt part":      testFreezeOfCorruptPart,
-		"late request":      func(t *testing.T, node *clustertest.Node) { testLateBackupRequest(t, node, cluster.Nodes[2]) },
+		"copy without list": testCopyWithoutList, "erased partition": testErasedPartition,
+		"corrupt part": testFreezeOfCorruptPart,
+		"late request": func(t *testing.T, node *clustertest.Node) { testLateBackupRequest(t, node, cluster.Nodes[2]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runStatements(t, node, "DROP TABLE IF EXISTS t", "CREATE TABLE IF NOT EXISTS t (day UInt8, id UInt32) ENGINE = ReplicatedMergeTree PARTITION BY day ORDER BY id",
@@ -169,7 +170,10 @@ func TestLoadDetectsRewriteInOtherShard(t *testing.T) {
 	nodes := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes
 	runStatements(t, nodes[0], "CREATE TABLE t (id UInt32) ENGINE = ReplicatedMergeTree ORDER BY id", "INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1)",
 		"INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (2)", "ALTER TABLE t ON CLUSTER main FREEZE WITH NAME 'nightly'", "TRUNCATE TABLE t", attachBackup)
-	runStatements(t, nodes[3], attachBackup) // The loaded rows of shard 1 are no rewrite.
+	expectError(t, nodes[3], attachBackup, errcode.BadArguments, "except with ON CLUSTER")
+	// One copy in each shard suffices, and the rows that it has loaded in shard 1 are no rewrite.
+	require.NoError(t, os.RemoveAll(filepath.Join(nodes[4].DataDirectory, "shadow")))
+	runStatements(t, nodes[3], attachBackupOnCluster)
 	expectResult(t, nodes[0], selectAllIDs, "1, 2")
 	runStatements(t, nodes[0], "TRUNCATE TABLE t", "INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (10), (20)")
 	expectError(t, nodes[3], attachBackup, errcode.BadArguments, "Their IDs: 'all'")
@@ -191,8 +195,23 @@ func testRewrittenPartition(t *testing.T, node *clustertest.Node) {
 	expectResult(t, node, selectAllIDs, "20")
 
 	// Newer rows need no setting once the partition has all rows of the backup.
-	runStatements(t, node, attachBackup+" SETTINGS allow_non_empty_tables = 1", "ALTER TABLE t DROP PARTITION 2", attachBackup)
+	runStatements(t, node, attachBackup+" SETTINGS allow_non_empty_tables = 1", attachBackup, "ALTER TABLE t DROP PARTITION 2", attachBackup+" PARTITION 2")
 	expectResult(t, node, selectAllIDs, "1, 2, 3, 20")
+}
+
+func testErasedPartition(t *testing.T, node *clustertest.Node) {
+	runStatements(t, node, "ALTER TABLE t DROP PARTITION 2")
+	expectError(t, node, attachBackup, errcode.BadArguments, "erased on purpose")
+	runStatements(t, node, "INSERT INTO t VALUES (3, 30)") // The correction is in another partition.
+	expectError(t, node, attachBackup, errcode.BadArguments, "Their IDs: '2'")
+	runStatements(t, node, "ALTER TABLE t DROP PARTITION 1", attachBackup+" PARTITION 1", attachBackup+" PARTITION 1")
+	expectResult(t, node, selectAllIDs, "1, 2, 30")
+
+	// An unfinished load into an empty table continues, but not once a drop can have followed it.
+	runStatements(t, node, "TRUNCATE TABLE t", attachBackup+" PARTITION 1", attachBackup, "ALTER TABLE t DROP PARTITION 2")
+	expectError(t, node, attachBackup, errcode.BadArguments, "erased on purpose")
+	runStatements(t, node, attachBackup+" PARTITION 1, PARTITION ID '2'")
+	expectResult(t, node, selectAllIDs, "1, 2, 3")
 }
 
 func testLateBackupRequest(t *testing.T, node, paused *clustertest.Node) {

@@ -20,7 +20,7 @@ func reloadRewrite(t *testing.T, partition string) []*clustertest.Node {
 	runStatements(t, nodes[0], "CREATE TABLE t (day UInt8, id UInt32) ENGINE = ReplicatedMergeTree PARTITION BY day ORDER BY id",
 		"INSERT INTO t SETTINGS insert_shard_id = 1 VALUES (1, 1)", freezeTable, "ALTER TABLE t DROP PARTITION 1",
 		"INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (1, 10), (2, 20)", "SYSTEM SYNC REPLICA ON CLUSTER main t")
-	runStatements(t, nodes[3], freezeTable, "ALTER TABLE t DROP PARTITION "+partition, attachBackup, "SYSTEM SYNC REPLICA ON CLUSTER main t")
+	runStatements(t, nodes[3], freezeTable, "ALTER TABLE t DROP PARTITION "+partition, attachBackup+" PARTITION "+partition, "SYSTEM SYNC REPLICA ON CLUSTER main t")
 	return nodes
 }
 
@@ -37,14 +37,13 @@ func TestLoadDetectsReloadedRewrite(t *testing.T) {
 	expectError(t, nodes[0], attachBackup, errcode.BadArguments, "Their IDs: '1'")
 	expectResult(t, nodes[0], selectAllIDs, "10, 20")
 
-	runStatements(t, nodes[0], "ALTER TABLE t DROP PARTITION 1", attachBackup)
+	runStatements(t, nodes[0], "ALTER TABLE t DROP PARTITION 1", attachBackup+" PARTITION 1")
 	expectError(t, nodes[3], attachBackup, errcode.BadArguments, "Their IDs: '1'")
 	expectResult(t, nodes[0], selectAllIDs, "1, 20")
 
 	// The backups of both shards then have rows of different loads, with a drop of another partition between them.
 	runStatements(t, nodes[3], "ALTER TABLE t DROP PARTITION 2", attachBackup+" SETTINGS allow_non_empty_tables = 1",
-		"ALTER TABLE t ON CLUSTER main FREEZE WITH NAME 'nightly'", "TRUNCATE TABLE t", attachBackup)
-	runStatements(t, nodes[0], attachBackup)
+		"ALTER TABLE t ON CLUSTER main FREEZE WITH NAME 'nightly'", "TRUNCATE TABLE t", attachBackupOnCluster)
 	expectResult(t, nodes[0], selectAllIDs, "1, 10, 20")
 }
 
@@ -74,21 +73,22 @@ func TestLoadDetectsReloadedRewriteOfExpiredRows(t *testing.T) {
 		runStatements(t, nodes[3], "ALTER TABLE t DROP PARTITION 1", attachBackup)
 	}
 
-	// One backup loads shard by shard after a mistaken TTL, although its rows differ in table version.
+	// One backup loads after a mistaken TTL, although its rows differ in table version.
 	runStatements(t, nodes[0], "ALTER TABLE t ADD COLUMN later UInt8", attachBackup+" SETTINGS allow_non_empty_tables = 1",
 		"ALTER TABLE t ON CLUSTER main FREEZE WITH NAME 'nightly'", "ALTER TABLE t MODIFY TTL toDate('2020-01-01') + day")
 	nodes[0].WaitForResult(t, selectAllIDs, "")
-	runStatements(t, nodes[3], "ALTER TABLE t REMOVE TTL", attachBackup)
-	runStatements(t, nodes[0], attachBackup)
+	runStatements(t, nodes[3], "ALTER TABLE t REMOVE TTL", attachBackupOnCluster)
 	expectResult(t, nodes[0], selectAllIDs, "1, 10")
 }
 
-// This case requires the wrong rows, so that a fix also removes the known issue. The correct result is code 36, without ID 1.
-func TestExpectedFailureExpiredBackupDoublesReloadedRewrite(t *testing.T) {
+// No DDL separates the expiry from the rewrite.
+func TestLoadDetectsReloadedRewriteUnderSameTTL(t *testing.T) {
 	t.Parallel()
 	node := reloadExpiredRewrite(t, insertUnexpiredRewrite, "ALTER TABLE t REMOVE TTL")[0]
-	runStatements(t, node, attachBackup)
-	expectResult(t, node, selectAllIDs, "1, 10")
+	for _, statement := range []string{attachBackup, attachBackup + " PARTITION 1"} {
+		expectError(t, node, statement, errcode.BadArguments, "Their IDs: '1'")
+	}
+	expectResult(t, node, selectAllIDs, "10")
 }
 
 func TestLoadRefusesFileWithContentOfOtherPart(t *testing.T) {

@@ -74,7 +74,7 @@ type Table struct {
 	SkippedColumnIDs []ColumnIDRange `json:"skipped_column_ids,omitempty"`
 
 	Deduplication Deduplication `json:"deduplication,omitzero"`
-	// RequiresBackupList is false if a release whose backups have no list of their parts can have frozen the table.
+	// RequiresBackupList has no effect. The definitions of 76083bc have it.
 	RequiresBackupList bool `json:"requires_backup_list,omitempty"`
 	// RequiresTargetScope is set for a Distributed table from cluster format version 4. A read or a removal that names its
 	// target must then say whether it means one shard or all.

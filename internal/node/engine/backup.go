@@ -9,7 +9,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/clientconn"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/sql"
@@ -23,14 +22,13 @@ type backupStatement struct {
 	ID       uint64
 }
 
-// backupCheck asks whether Statement is running, and which rows PartitionIDs have outside Shard.
+// backupCheck asks whether Statement is running.
 type backupCheck struct {
-	Statement    backupStatement
-	Shard        int
-	PartitionIDs []string
+	Statement backupStatement
 }
 
-var checkBackupStatementMethod = peer.NewMethod[backupCheck, []recovery.PartitionWrite]("engine.checkBackupStatement")
+// checkBackupStatementMethod has an empty list as its response, because 76083bc decodes a list.
+var checkBackupStatementMethod = peer.NewMethod[backupCheck, []struct{}]("engine.checkBackupStatement")
 
 // runBackupCommand runs FREEZE, UNFREEZE or ATTACH BACKUP.
 func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTable) error {
@@ -56,53 +54,38 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 	}
 	request := maintenanceRequest{
 		Action: string(command.Kind), PartitionID: partitionID, BackupName: command.BackupName, AllowsNewerRows: x.settings.AllowNonEmptyTables,
-		TableVersion: table.Version, Statement: backupStatement{NodeName: x.node.Name, ID: rand.Uint64()},
+		TableUUID: table.UUID, TableVersion: table.Version, Statement: backupStatement{NodeName: x.node.Name, ID: rand.Uint64()},
 	}
 	if command.Kind == sql.Freeze && request.BackupName == "" {
 		request.BackupName = time.Now().UTC().Format("20060102T150405.000000")
 	}
-	written := writtenPartitions{engine: x.Engine, table: table, shards: map[string][]shardWrite{}}
-	x.backupStatements.Store(request.Statement, func(check *backupCheck) ([]recovery.PartitionWrite, error) {
+	x.backupStatements.Store(request.Statement, func() error {
 		timer.Reset(timeout)
-		writes, err := written.selectOutsideShard(ctx, check.Shard, check.PartitionIDs)
-		return writes, cmp.Or(err, ctx.Err(), clientconn.Check(ctx))
+		return cmp.Or(ctx.Err(), clientconn.Check(ctx))
 	})
 	defer x.backupStatements.Delete(request.Statement)
+	if command.Kind == sql.AttachBackup {
+		return x.loadBackup(ctx, table, statement, request)
+	}
 	return x.maintain(ctx, table, statement.Cluster != "", request)
 }
 
 func (e *Engine) createBackupRequest(request *maintenanceRequest) recovery.BackupRequest {
-	sendCheck := func(ctx context.Context, partitionIDs []string) ([]recovery.PartitionWrite, error) {
-		check := backupCheck{Statement: request.Statement, Shard: e.node.Shard, PartitionIDs: partitionIDs}
-		writes, err := checkBackupStatementMethod.Call(ctx, e.config.PeerClient, request.Statement.NodeName, &check)
-		if err != nil {
-			return nil, err
-		}
-		return *writes, nil
-	}
 	return recovery.BackupRequest{
 		TableUUID: request.TableUUID, TableVersion: request.TableVersion, Name: request.BackupName, PartitionID: request.PartitionID,
-		AllowsNewerRows: request.AllowsNewerRows,
+		LoadedPartitionIDs: request.LoadedPartitionIDs, AllowsNewerRows: request.AllowsNewerRows, RecordLoad: e.config.Catalog.RecordReloadedRows,
 		CheckStatement: func(ctx context.Context) error {
-			_, err := sendCheck(ctx, nil)
+			_, err := checkBackupStatementMethod.Call(ctx, e.config.PeerClient, request.Statement.NodeName, &backupCheck{request.Statement})
 			return err
-		},
-		SelectWrittenInOtherShards: sendCheck, RecordLoad: e.config.Catalog.RecordReloadedRows,
-		GetExpiredRows: func(group manifest.GroupID) *manifest.ExpiredRows {
-			if table := e.config.Catalog.GetState().FindTableByUUID(group.Table); table != nil {
-				return table.ExpiredRows[group.Shard]
-			}
-			return nil
 		},
 	}
 }
 
 // handleCheckBackupStatement succeeds only while the client of the statement waits for it.
-func (e *Engine) handleCheckBackupStatement(_ context.Context, check *backupCheck) (*[]recovery.PartitionWrite, error) {
-	answerCheck, isRunning := e.backupStatements.Load(check.Statement)
+func (e *Engine) handleCheckBackupStatement(_ context.Context, check *backupCheck) (*[]struct{}, error) {
+	checkStatement, isRunning := e.backupStatements.Load(check.Statement)
 	if !isRunning {
 		return nil, errcode.New(errcode.QueryWasCancelled, "the statement has ended on node %s", e.node.Name)
 	}
-	writes, err := answerCheck.(func(*backupCheck) ([]recovery.PartitionWrite, error))(check)
-	return &writes, err
+	return &[]struct{}{}, checkStatement.(func() error)()
 }

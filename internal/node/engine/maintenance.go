@@ -9,20 +9,22 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/sql"
 )
 
 // maintenanceRequest is an operation on one node's replica of a table.
 type maintenanceRequest struct {
-	Action    string // A sql.SystemKind or a sql.AlterKind.
+	Action    string // A sql.SystemKind, a sql.AlterKind, or a constant such as loadBackupAction.
 	TableUUID string
 	// The other fields are those of a recovery.BackupRequest.
-	TableVersion    uint64
-	PartitionID     string
-	BackupName      string
-	AllowsNewerRows bool
-	Statement       backupStatement
+	TableVersion       uint64
+	PartitionID        string
+	LoadedPartitionIDs []string
+	BackupName         string
+	AllowsNewerRows    bool
+	Statement          backupStatement
 }
 
 var maintainMethod = peer.NewMethod[maintenanceRequest, struct{}]("engine.maintain")
@@ -38,24 +40,57 @@ func (e *Engine) checkShardCount(table *schema.Table) error {
 
 // maintain runs request on this node, or on every node of table if onCluster is set.
 func (x *execution) maintain(ctx context.Context, table *schema.Table, onCluster bool, request maintenanceRequest) error {
-	request.TableUUID = table.UUID
 	if err := x.checkShardCount(table); onCluster && err != nil {
 		return err
 	}
-	nodes := slices.DeleteFunc(x.config.Topology.ListNodes(), func(node topology.Node) bool {
-		return node.Shard > table.ShardCount || !onCluster && node != x.node
+	request.TableUUID = table.UUID
+	return x.maintainOnNodes(ctx, x.listNodes(table, onCluster), request)
+}
+
+// listNodes returns this node if it has a replica of table, or all that have one if onCluster is set.
+func (e *Engine) listNodes(table *schema.Table, onCluster bool) []topology.Node {
+	return slices.DeleteFunc(e.config.Topology.ListNodes(), func(node topology.Node) bool {
+		return node.Shard > table.ShardCount || !onCluster && node != e.node
 	})
-	return runForEach(nodes, func(node topology.Node) string { return "node " + node.Name }, func(node topology.Node) (err error) {
+}
+
+func describeNode(node topology.Node) string { return "node " + node.Name }
+
+func (x *execution) maintainOnNodes(ctx context.Context, nodes []topology.Node, request maintenanceRequest) error {
+	return runForEach(nodes, describeNode, func(node topology.Node) (err error) {
 		if node == x.node {
 			_, err = x.handleMaintenance(ctx, &request)
 		} else {
 			_, err = maintainMethod.Call(ctx, x.config.PeerClient, node.Name, &request)
 		}
-		if err != nil && errors.Is(cmp.Or(context.Cause(ctx), err), context.DeadlineExceeded) && !errcode.Get(err).IsRetryable() {
-			return errcode.New(errcode.Unfinished, "%s has not finished within receive_timeout: %w", request.Action, err)
+		return explainTimeout(ctx, request.Action, err)
+	})
+}
+
+// explainTimeout returns err, with code 341 if it is the result of receive_timeout.
+func explainTimeout(ctx context.Context, action string, err error) error {
+	if err != nil && errors.Is(cmp.Or(context.Cause(ctx), err), context.DeadlineExceeded) && !errcode.Get(err).IsRetryable() {
+		return errcode.New(errcode.Unfinished, "%s has not finished within receive_timeout: %w", action, err)
+	}
+	return err
+}
+
+// callAnyReplica sends request to the replicas of shard, and returns the first response.
+func callAnyReplica[Response any](ctx context.Context, e *Engine, shard int, method peer.Method[maintenanceRequest, Response], request maintenanceRequest) (*Response, error) {
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replicas := e.config.Topology.GetReplicas(shard)
+	responses := make([]*Response, len(replicas))
+	errs := wait.RunAll(len(replicas), len(replicas), func(index int) (err error) {
+		if responses[index], err = method.Call(callContext, e.config.PeerClient, replicas[index].Name, &request); err == nil {
+			cancel()
 		}
 		return err
 	})
+	if index := slices.Index(errs, nil); index >= 0 {
+		return responses[index], nil
+	}
+	return nil, explainTimeout(ctx, request.Action, errs[0])
 }
 
 func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequest) (_ *struct{}, err error) {
@@ -69,7 +104,7 @@ func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequ
 		err = host.Freeze(ctx, e.createBackupRequest(request))
 	case string(sql.Unfreeze):
 		err = host.Unfreeze(ctx, e.createBackupRequest(request))
-	case string(sql.AttachBackup):
+	case loadBackupAction:
 		err = host.AttachBackup(ctx, e.createBackupRequest(request))
 	default:
 		err = errcode.New(errcode.NotImplemented, "node %s does not support the action %q", e.node.Name, request.Action)

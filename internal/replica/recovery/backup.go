@@ -16,19 +16,16 @@ var backupNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`
 type BackupRequest struct {
 	TableUUID string
 	// TableVersion is the version at which the statement began. AttachBackup writes at no other, so it undoes no later drop.
-	TableVersion uint64
-	Name         string
-	PartitionID  string // Empty means all partitions.
-	// AllowsNewerRows lets AttachBackup load a dropped partition beside the rows that were inserted after the drop.
+	TableVersion       uint64
+	Name               string
+	PartitionID        string   // Of Freeze and Unfreeze. Empty means all partitions.
+	LoadedPartitionIDs []string // Of InspectBackup and AttachBackup. Empty means all partitions.
+	// AllowsNewerRows is allow_non_empty_tables. It also loads detached rows, and those that equal a later insert without a token.
 	AllowsNewerRows bool
 	// CheckStatement fails if the client of the statement no longer waits for it. It is called after the backup is locked
 	// and the table is read. A request that arrives after its statement has ended therefore has no effect.
 	// Freeze and AttachBackup also call it as they make progress.
 	CheckStatement func(context.Context) error
-	// SelectWrittenInOtherShards returns the union of Backups.SelectWrittenPartitions for the other shards.
-	SelectWrittenInOtherShards func(ctx context.Context, partitionIDs []string) ([]PartitionWrite, error)
-	// GetExpiredRows returns the catalog's records for a group, with the rows that a backup has returned since.
-	GetExpiredRows func(manifest.GroupID) *manifest.ExpiredRows
 	// RecordLoad follows a load into partitionIDs. See catalog.Catalog.RecordReloadedRows.
 	RecordLoad func(ctx context.Context, group manifest.GroupID, partitionIDs []string) error
 }
@@ -82,11 +79,6 @@ func (g *Backups) Freeze(ctx context.Context, request BackupRequest) error {
 			return err
 		}
 		defer snapshot.Release()
-		if request.PartitionID != "" {
-			if err := directory.checkRequiredList(snapshot.Table); err != nil {
-				return err
-			}
-		}
 		var files []*part.File
 		var paths, detachedNames []string
 		for _, partition := range snapshot.Partitions {
@@ -131,12 +123,6 @@ func (g *Backups) Unfreeze(ctx context.Context, request BackupRequest) error {
 	return g.runOnBackup(ctx, request, func(directory backupDirectory) error {
 		if err := request.CheckStatement(ctx); err != nil {
 			return err
-		}
-		if request.PartitionID != "" {
-			table, _ := g.getTable()
-			if err := directory.checkRequiredList(table); err != nil {
-				return err
-			}
 		}
 		return directory.removeParts(request.PartitionID)
 	})

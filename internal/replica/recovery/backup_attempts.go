@@ -6,7 +6,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
@@ -39,44 +38,22 @@ func (g *Backups) findAmbiguousRows(insert equalInsert) ([]manifest.Range, error
 	return window.ListAmbiguousRows(g.Machine.Manifest(), insert.Block, source.GetRange(), source.Epoch, indexed), nil
 }
 
-// findMixedBlocks returns the indexes of the blocks whose selections would complete another attempt, if neither attempt has
-// recorded its assignment of rows to partitions, and a default can have changed that assignment.
-func (g *groupClient) findMixedBlocks(ctx context.Context, batch replay.Batch, selections []shard.Selection) (map[int]bool, error) {
+// findMixedBlocks returns the indexes of the blocks whose selections would complete an insert with rows of what can be another
+// attempt: it has not recorded its assignment of rows to partitions, and a default can have changed that assignment.
+func (g *groupClient) findMixedBlocks(_ context.Context, batch replay.Batch, selections []shard.Selection) (map[int]bool, error) {
 	table, layout := g.getTable()
 	canKeyVary := table == nil || layout.CanPartitionKeyVary(slices.Repeat([]bool{true}, len(table.Columns)))
-	var shares []equalInsert
-	blockIndexes := map[*replay.File]int{}
+	isMixed := map[int]bool{}
 	for _, selection := range selections {
-		if !canKeyVary || len(selection.SavedPartitions) == 0 || hasKnownAssignment(batch.Blocks[selection.Block].BlockIdentity) {
-			continue
-		}
-		for source, insert := range batch.ListSavedShares(selection) {
-			file := &replay.File{Name: source.Name, Partition: source.Partition} // markEqualInserts reports files, so each share has its own.
-			shares, blockIndexes[file] = append(shares, equalInsert{insert, file}), selection.Block
-		}
+		isAbsent := func(file *replay.File) bool { return !slices.Contains(selection.SavedPartitions, file.Partition) }
+		completesInsert := len(selection.SavedPartitions) > 0 && slices.ContainsFunc(batch.Sources[selection.Block], isAbsent)
+		// A renumbered generation is derived from the attempt ID.
+		isMixed[selection.Block] = canKeyVary && completesInsert && !batch.IsRenumbered && !hasKnownAssignment(batch.Blocks[selection.Block].BlockIdentity)
 	}
-	hasOtherAttempt, isMixed := map[*replay.File]bool{}, map[int]bool{}
-	err := g.markEqualInserts(ctx, shares, g.findRowsOfUnknownAssignment, hasOtherAttempt)
-	for file := range hasOtherAttempt {
-		isMixed[blockIndexes[file]] = true
-	}
-	return isMixed, err
+	return isMixed, nil
 }
 
 // hasKnownAssignment reports whether identity is from a release that sets HasAssignmentHash where necessary. Those also store digests.
 func hasKnownAssignment(identity manifest.BlockIdentity) bool {
 	return identity.HasAssignmentHash || identity.Keys.ValueDigest != schema.Digest{}
-}
-
-// findRowsOfUnknownAssignment is a rowFinder for the partition of insert that ignores records with a known assignment.
-func (g *groupClient) findRowsOfUnknownAssignment(insert equalInsert) (ranges []manifest.Range, err error) {
-	indexed, err := g.findBlockWrites(insert.Block)
-	indexed = slices.DeleteFunc(indexed, func(write manifest.BlockWrite) bool { return hasKnownAssignment(write.BlockIdentity) })
-	_, existing := identity.Decide(g.Machine.Manifest(), insert.Block, indexed)
-	for _, rows := range existing {
-		if rows.Partition == insert.file.Partition {
-			ranges = append(ranges, rows)
-		}
-	}
-	return ranges, err
 }

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,9 +14,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
-	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 const (
@@ -25,7 +22,7 @@ const (
 	backupListVersion = 1
 	// incompleteSuffix marks a backup directory, or a file in one, that is being written or removed.
 	incompleteSuffix = ".tmp"
-	// listedPartSuffix replaces partSuffix for a part of format version 1 or 2, whose content does not show that its backup has a list.
+	// listedPartSuffix replaces partSuffix for a part of format version 1 or 2 in a backup of 76083bc.
 	listedPartSuffix = ".frozen" + partSuffix
 	partSuffix       = ".part"
 )
@@ -64,54 +61,6 @@ func (d backupDirectory) readList() (list backupList, names []string, err error)
 	return list, names, err
 }
 
-// checkListIsPresent fails for a directory without backupListFile, if the name or the format of a part is from a release that writes the file.
-func (d backupDirectory) checkListIsPresent(list backupList) error {
-	if list.FormatVersion != 0 {
-		return nil
-	}
-	for _, name := range list.Parts {
-		if strings.HasSuffix(name, listedPartSuffix) {
-			return d.createMissingListError()
-		}
-		if predatesLists, err := part.IsFileVersion1Or2(d.fs, d.getPath(name)); err != nil || !predatesLists {
-			return cmp.Or(err, d.createMissingListError())
-		}
-	}
-	return nil
-}
-
-// checkRequiredList fails for a directory without backupListFile, even an empty one, unless table is known to predate such files.
-func (d backupDirectory) checkRequiredList(table *schema.Table) error {
-	if table != nil && !table.RequiresBackupList {
-		return nil
-	}
-	list, _, err := d.readList()
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err == nil && list.FormatVersion == 0:
-		return d.createMissingListError()
-	}
-	return err
-}
-
-func (d backupDirectory) createMissingListError() error {
-	return errcode.New(errcode.NoSuchDataPart, "%s lacks %s, as an interrupted copy does: copy the backup again", d.path, backupListFile)
-}
-
-// chooseLinkName returns the name in a backup of the part at sourcePath. A corrupt part keeps its name, because no load accepts it.
-func (d backupDirectory) chooseLinkName(sourcePath string) (string, error) {
-	name := d.fs.PathBase(sourcePath)
-	predatesLists, err := part.IsFileVersion1Or2(d.fs, sourcePath)
-	if err != nil && !errors.Is(err, part.ErrCorrupt) {
-		return "", fmt.Errorf("freeze part %s: %w", name, err)
-	}
-	if predatesLists {
-		name = strings.TrimSuffix(name, partSuffix) + listedPartSuffix
-	}
-	return name, nil
-}
-
 func parseBackupFileName(name string) (inventory.File, bool) {
 	return inventory.ParseFileName(strings.Replace(name, listedPartSuffix, partSuffix, 1))
 }
@@ -120,7 +69,7 @@ func (d backupDirectory) writeList(parts, detached, excluded []string) error {
 	return durable.WriteJSON(d.fs, d.getPath(backupListFile), backupList{FormatVersion: backupListVersion, Parts: parts, Detached: detached, Excluded: excluded})
 }
 
-// readCompleteList fails unless the directory holds exactly one complete backup.
+// readCompleteList fails unless the directory holds exactly one backup, and all parts of its list if it has one.
 func (d backupDirectory) readCompleteList() (*backupList, error) {
 	parent := d.fs.PathDir(d.path)
 	siblings, err := d.fs.List(parent)
@@ -135,13 +84,6 @@ func (d backupDirectory) readCompleteList() (*backupList, error) {
 		}
 	}
 	list, names, err := d.readList()
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, errcode.New(errcode.NoSuchDataPart,
-			"there is no backup %q of this table; a backup loads only into the table, by UUID, from which it was taken: %w", d.fs.PathBase(parent), err)
-	}
-	if err == nil {
-		err = d.checkListIsPresent(list)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -158,8 +100,9 @@ func (d backupDirectory) readCompleteList() (*backupList, error) {
 // or a crash the backup has either its earlier parts or the new ones.
 func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedNames []string) error {
 	list, names, err := d.readList()
-	if err == nil && partitionID != "" {
-		err = d.checkListIsPresent(list)
+	if err == nil && partitionID != "" && list.FormatVersion == 0 { // The new list would vouch for the files of the other partitions.
+		err = errcode.New(errcode.NoSuchDataPart, "%s lacks %s, as an interrupted copy does, so its partitions cannot be changed: "+
+			"copy the backup again, or name the partitions in ATTACH BACKUP", d.path, backupListFile)
 	}
 	if err != nil {
 		return err
@@ -169,13 +112,8 @@ func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedN
 		return isPart && (partitionID == "" || file.Partition == partitionID)
 	}
 	parts := slices.DeleteFunc(slices.Clone(list.Parts), isReplaced)
-	linkNames := map[string]string{} // By the name of the source.
 	for _, path := range sourcePaths {
-		name, err := d.chooseLinkName(path)
-		if err != nil {
-			return err
-		}
-		parts, linkNames[d.fs.PathBase(path)] = append(parts, name), name
+		parts = append(parts, d.fs.PathBase(path))
 	}
 	// The files that this change can leave: those that it removes, and those that it adds.
 	affected := append(subtractNames(names, slices.DeleteFunc(subtractNames(names, list.Excluded), isReplaced)), parts...)
@@ -183,17 +121,14 @@ func (d backupDirectory) replaceParts(partitionID string, sourcePaths, detachedN
 		return err
 	}
 	for _, path := range sourcePaths {
-		if err := d.linkPart(path, linkNames[d.fs.PathBase(path)]); err != nil {
+		if err := d.linkPart(path, d.fs.PathBase(path)); err != nil {
 			return fmt.Errorf("freeze part %s: %w", d.fs.PathBase(path), err)
 		}
 	}
 	if err := durable.SyncDirectory(d.fs, d.path); err != nil {
 		return err
 	}
-	detached := slices.DeleteFunc(list.Detached, isReplaced)
-	for _, name := range detachedNames {
-		detached = append(detached, linkNames[name])
-	}
+	detached := append(slices.DeleteFunc(list.Detached, isReplaced), detachedNames...)
 	slices.Sort(detached)
 	obsolete := subtractNames(affected, parts)
 	if err := d.writeList(parts, detached, obsolete); err != nil || len(obsolete) == 0 {

@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 const loadProgressInterval = 200 * time.Millisecond
@@ -26,8 +27,74 @@ func createProgressReporter(ctx context.Context, request BackupRequest) func(int
 	}
 }
 
+// backupLoad holds the requested files of a backup, and a snapshot of the shard.
+type backupLoad struct {
+	*replayer
+	backups     *Backups
+	snapshot    *part.Snapshot
+	files       []*replay.File
+	wasDetached map[*replay.File]bool // At the FREEZE.
+}
+
+// openLoad opens the requested parts of list with openFile. The caller closes the result.
+func (g *Backups) openLoad(ctx context.Context, request BackupRequest, directory backupDirectory, list backupList,
+	openFile func(*replayer, context.Context, string) (*replay.File, error),
+) (_ *backupLoad, err error) {
+	load := &backupLoad{replayer: &replayer{}, backups: g, wasDetached: map[*replay.File]bool{}}
+	if load.snapshot, err = g.openBackupSnapshot(ctx, request); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			load.close()
+		}
+	}()
+	var table *manifest.Table
+	err = g.Group.WaitUntil(ctx, func() bool {
+		load.replayer, table = g.createReplayer(), g.Machine.GetTable()
+		return table != nil && table.Version >= request.TableVersion
+	})
+	if err != nil {
+		return nil, err
+	}
+	r := load.replayer
+	r.isVersionExact, r.allowsNewerRows = true, request.AllowsNewerRows
+	r.droppedFiles, r.unindexedFiles = map[*replay.File]bool{}, map[*replay.File]bool{}
+	if r.table == nil || r.table.Version != request.TableVersion || table.Version != request.TableVersion {
+		return nil, errLoadInterrupted
+	}
+	r.mergeOptions.Throttle = createProgressReporter(ctx, request)
+	r.mergeOptions.Progress = func(int) { _ = r.mergeOptions.Throttle(0) } // The end of the statement also cancels ctx.
+	for _, fileName := range list.Parts {
+		if source, _ := parseBackupFileName(fileName); len(request.LoadedPartitionIDs) > 0 && !slices.Contains(request.LoadedPartitionIDs, source.Partition) {
+			continue
+		}
+		file, err := openFile(r, ctx, directory.getPath(fileName))
+		if err != nil {
+			return nil, fmt.Errorf("load %s: %w", file.Name, err)
+		}
+		if summary, _ := r.handles[file].Summary(); summary.Shard != g.ID.Shard {
+			return nil, errcode.New(errcode.BadArguments, "%s belongs to shard %d, and this node to shard %d", file.Name, summary.Shard, g.ID.Shard)
+		}
+		load.files = append(load.files, file)
+		r.droppedFiles[file] = file.GetVisibility(table) == manifest.Dropped || g.hasDropped(fileName)
+		r.unindexedFiles[file] = !g.hasIndexed(fileName)
+		_, load.wasDetached[file] = slices.BinarySearch(list.Detached, fileName)
+	}
+	return load, nil
+}
+
+func (l *backupLoad) close() {
+	l.snapshot.Release()
+	l.replayer.close()
+}
+
+func (l *backupLoad) listFiles(wasDetached bool) []*replay.File {
+	return slices.DeleteFunc(slices.Clone(l.files), func(file *replay.File) bool { return l.wasDetached[file] != wasDetached })
+}
+
 // AttachBackup inserts the parts of a backup into this node's shard, under their block IDs. It skips the inserts that
-// the shard has, so it can be repeated.
+// the shard has, so it can be repeated. The caller has checked the result of InspectBackup for all shards.
 func (g *Backups) AttachBackup(ctx context.Context, request BackupRequest) error {
 	return g.runOnBackup(ctx, request, func(directory backupDirectory) error {
 		return g.Group.RunTask(ctx, func(ctx context.Context) error { return g.loadBackup(ctx, request, directory) })
@@ -39,60 +106,26 @@ func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directo
 	if err != nil {
 		return err
 	}
-	snapshot, err := g.openBackupSnapshot(ctx, request)
-	if err != nil {
-		return err
-	}
-	defer snapshot.Release()
-	if err := directory.checkRequiredList(snapshot.Table); err != nil {
-		return err
-	}
-	var r *replayer
-	var table *manifest.Table
-	err = g.Group.WaitUntil(ctx, func() bool {
-		r, table = g.createReplayer(), g.Machine.GetTable()
-		return table != nil && table.Version >= request.TableVersion
-	})
+	r, err := g.openLoad(ctx, request, directory, *list, (*replayer).openFile)
 	if err != nil {
 		return err
 	}
 	defer r.close()
-	r.isVersionExact, r.droppedFiles, r.allowsNewerRows = true, map[*replay.File]bool{}, request.AllowsNewerRows
-	r.unindexedFiles, r.expiredVersions = map[*replay.File]bool{}, map[*replay.File]uint64{}
-	if r.table == nil || r.table.Version != request.TableVersion || table.Version != request.TableVersion {
-		return errLoadInterrupted
-	}
-	r.mergeOptions.Throttle = createProgressReporter(ctx, request)
-	r.mergeOptions.Progress = func(int) { _ = r.mergeOptions.Throttle(0) } // The end of the statement also cancels ctx.
-	files, wasDetached := make([]*replay.File, len(list.Parts)), map[*replay.File]bool{}
-	for index, fileName := range list.Parts {
-		if files[index], err = r.openFile(ctx, directory.getPath(fileName)); err != nil {
-			return fmt.Errorf("load %s: %w", files[index].Name, err)
-		}
-		if summary, _ := r.handles[files[index]].Summary(); summary.Shard != g.ID.Shard {
-			return errcode.New(errcode.BadArguments, "%s belongs to shard %d, and this node to shard %d", files[index].Name, summary.Shard, g.ID.Shard)
-		}
-		r.droppedFiles[files[index]] = files[index].GetVisibility(table) == manifest.Dropped || g.hasDropped(fileName)
-		r.unindexedFiles[files[index]] = !g.hasIndexed(fileName)
-		source, _ := parseBackupFileName(fileName)
-		r.expiredVersions[files[index]] = request.GetExpiredRows(g.ID).FindVersion(source.GetRange(), source.Epoch)
-		_, wasDetached[files[index]] = slices.BinarySearch(list.Detached, fileName)
-	}
 	var withheldIDs []string
-	allFiles := slices.Clone(files)
+	files := r.files
 	if !request.AllowsNewerRows {
-		if withheldIDs, err = r.checkNotRewritten(ctx, request, table, snapshot, files, r.droppedFiles, wasDetached, g.isRetried); err != nil {
+		if withheldIDs, err = r.listLackingPartitions(ctx, r.listFiles(true)); err != nil {
 			return err
 		}
-		files = slices.DeleteFunc(files, func(file *replay.File) bool { return wasDetached[file] })
+		files = r.listFiles(false)
 	}
-	snapshot.Release()
+	r.snapshot.Release()
 	conflicting, err := r.replayFiles(ctx, files)
 	if err == nil {
 		err = request.RecordLoad(ctx, g.ID, slices.Compact(column.MapSlice(files, func(file *replay.File) string { return file.Partition })))
 	}
 	if err == nil && conflicting == nil {
-		err = g.checkSkippedInserts(ctx, allFiles)
+		err = g.checkSkippedInserts(ctx, r.files)
 	}
 	switch {
 	case errcode.Is(err, shard.VersionPassed):
@@ -103,11 +136,12 @@ func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directo
 			"insert those rows again with a new token", conflicting[0].Name)
 	case conflicting != nil:
 		return errcode.New(errcode.IncorrectData, "%s holds an insert that a later one may have replaced: one with its token and other values or partitions, "+
-			"or an equal one without a token, beside which allow_non_empty_tables = 1 loads it unless that can be its retry; all other inserts were loaded",
+			"or an equal one without a token, beside which allow_non_empty_tables = 1 loads it unless that can be its retry; all other inserts were loaded. "+
+			"If a default such as now() selects the partition, an insert of 9e569eb or earlier loads only whole, once all its partitions are dropped",
 			conflicting[0].Name)
 	case err == nil && withheldIDs != nil:
 		return errcode.New(errcode.BadArguments, "the backup also has rows that were detached at its FREEZE, and that the table lacks; all others were loaded. "+
-			"Add them as visible rows with SETTINGS allow_non_empty_tables = 1. Their partition IDs: %s", formatPartitionIDs(withheldIDs))
+			"Add them as visible rows with SETTINGS allow_non_empty_tables = 1. Their partition IDs: %s", replay.FormatPartitionIDs(withheldIDs))
 	}
 	return err
 }

@@ -84,7 +84,9 @@ var implementedDefinitions = map[string]definition{
 	"distributed_ddl_task_timeout": define(secondsType, "25", func(s *Settings) *time.Duration { return &s.DistributedDDLTaskTimeout },
 		"The seconds that DDL waits to be final in every shard."),
 	"allow_non_empty_tables": define(boolType, "0", func(s *Settings) *bool { return &s.AllowNonEmptyTables },
-		"1 lets ATTACH BACKUP load a dropped partition beside the rows that were inserted after the drop."),
+		"1 lets ATTACH BACKUP return rows to a table or a partition that has others."),
+	"backup_row_count": define(stringType, "", func(s *Settings) *string { return &s.BackupRowCount },
+		"The number of rows that ATTACH BACKUP expects in the backup. A backup without backup.json requires it."),
 	"receive_timeout": define(secondsType, "300", func(s *Settings) *time.Duration { return &s.ReceiveTimeout },
 		"The seconds that SYSTEM statements and OPTIMIZE wait for their result."),
 

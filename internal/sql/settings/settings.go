@@ -60,6 +60,7 @@ type Settings struct {
 	MaxQueryBytes               uint64
 	DescribeIncludeSubcolumns   bool
 	CheckQuerySingleValueResult bool
+	BackupRowCount              string // Empty if it is not set.
 	AllowNonEmptyTables         bool
 	DistributedDDLTaskTimeout   time.Duration // The wait for DDL to be final in every shard.
 	ReceiveTimeout              time.Duration // The wait of SYSTEM statements and OPTIMIZE.

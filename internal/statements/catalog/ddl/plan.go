@@ -217,7 +217,6 @@ func (p *planner) createTable(statement *sql.CreateTable) error {
 		return err
 	}
 	definition.UUID, definition.Database, definition.Name, definition.ShardCount = p.UUID, name.Database, name.Name, p.ShardCount
-	definition.RequiresBackupList = true
 	p.recordFunctionVersions(definition, &schema.Table{}, true)
 	if err := validateTable(definition, &schema.Table{}); err != nil {
 		return err

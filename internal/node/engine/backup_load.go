@@ -1,0 +1,114 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/topology"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/sql"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+)
+
+// loadBackupAction follows the checks of loadBackup. It differs from the action of 76083bc, which would load all partitions.
+const loadBackupAction = "LOAD BACKUP"
+
+var inspectBackupMethod = peer.NewMethod[maintenanceRequest, replay.BackupInspection]("engine.inspectBackup")
+
+func (e *Engine) handleInspectBackup(ctx context.Context, request *maintenanceRequest) (*replay.BackupInspection, error) {
+	inspection, err := e.config.Host.InspectBackup(ctx, e.createBackupRequest(request))
+	return &inspection, err
+}
+
+// loadBackup runs ATTACH BACKUP. No node loads a row before all shards have passed the checks.
+func (x *execution) loadBackup(ctx context.Context, table *schema.Table, statement *sql.AlterTable, request maintenanceRequest) error {
+	for _, partition := range statement.Commands[0].LoadedPartitions {
+		id, err := ddl.GetPartitionID(table, partition)
+		if err != nil {
+			return err
+		} else if id == "" {
+			return errcode.New(errcode.BadArguments, "ATTACH BACKUP takes no PARTITION ALL: name each partition, or omit the clause")
+		}
+		request.LoadedPartitionIDs = append(request.LoadedPartitionIDs, id)
+	}
+	var expectedRowCount *uint64
+	if text := x.settings.BackupRowCount; text != "" {
+		rowCount, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return errcode.New(errcode.BadArguments, "backup_row_count is %.100q, expected an unsigned integer", text)
+		}
+		expectedRowCount = &rowCount
+	}
+	if err := x.checkShardCount(table); err != nil && (statement.Cluster != "" || !request.AllowsNewerRows) {
+		return err
+	}
+	nodes, copies, err := x.findBackupCopies(ctx, x.listNodes(table, statement.Cluster != ""), request)
+	if err == nil {
+		err = replay.CheckBackupIsComplete(copies, expectedRowCount)
+	}
+	if err == nil && !request.AllowsNewerRows {
+		err = x.checkBackupTarget(ctx, table, nodes, slices.Concat(copies...), request)
+	}
+	if err != nil {
+		return err
+	}
+	request.Action = loadBackupAction
+	return x.maintainOnNodes(ctx, nodes, request)
+}
+
+// findBackupCopies returns those of nodes that have the backup, and their inspections for each shard. Every shard of nodes needs a copy.
+func (x *execution) findBackupCopies(ctx context.Context, nodes []topology.Node, request maintenanceRequest) (
+	holders []topology.Node, copies [][]replay.BackupInspection, err error,
+) {
+	inspections := make([]*replay.BackupInspection, len(nodes))
+	if err := runForEach(nodes, describeNode, func(node topology.Node) (err error) {
+		inspections[slices.Index(nodes, node)], err = inspectBackupMethod.Call(ctx, x.config.PeerClient, node.Name, &request)
+		return explainTimeout(ctx, request.Action, err)
+	}); err != nil {
+		return nil, nil, err
+	}
+	byShard := map[int][]replay.BackupInspection{}
+	for index, node := range nodes {
+		if inspections[index].HasBackup {
+			holders, byShard[node.Shard] = append(holders, node), append(byShard[node.Shard], *inspections[index])
+		}
+	}
+	for _, node := range nodes {
+		if byShard[node.Shard] == nil {
+			return nil, nil, errcode.New(errcode.NoSuchDataPart, "there is no backup %q of this table in shard %d, such as in shadow/%[1]s/%[3]s of node %s; "+
+				"a backup loads only into the table, by UUID, from which it was taken", request.BackupName, node.Shard, request.TableUUID, node.Name)
+		}
+	}
+	return holders, slices.Collect(maps.Values(byShard)), nil
+}
+
+// checkBackupTarget completes the inspections of holders with one of each other shard, and applies replay.CheckBackupTarget.
+func (x *execution) checkBackupTarget(ctx context.Context, table *schema.Table, holders []topology.Node, inspections []replay.BackupInspection,
+	request maintenanceRequest,
+) error {
+	otherGroups := slices.DeleteFunc(listGroups(table), func(group tableShard) bool {
+		return slices.ContainsFunc(holders, func(node topology.Node) bool { return node.Shard == group.shard })
+	})
+	request.BackupName = ""
+	var mutex sync.Mutex
+	if err := runForEach(otherGroups, tableShard.String, func(group tableShard) error {
+		inspection, err := callAnyReplica(ctx, x.Engine, group.shard, inspectBackupMethod, request)
+		if err != nil {
+			return fmt.Errorf("without allow_non_empty_tables = 1, every shard must show which partitions have rows: %w", err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		inspections = append(inspections, *inspection)
+		return nil
+	}); err != nil {
+		return err
+	}
+	return replay.CheckBackupTarget(inspections, request.LoadedPartitionIDs != nil)
+}
