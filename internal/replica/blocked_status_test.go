@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"path"
-	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,25 +43,5 @@ func TestReplicaAppliesEntriesDuringDirectorySyncOfSnapshot(t *testing.T) {
 	}
 	if !timer.Stop() {
 		t.Fatal("the replica has answered only after the sync of the parts directory")
-	}
-}
-
-// processEvents holds the group's mutex. It is correct to make no call there that can wait for the disk.
-func TestExpectedFailureRenameHoldsMutexOfReplica(t *testing.T) {
-	t.Parallel()
-	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
-	s.Create()
-	var hasRenamedUnderMutex atomic.Bool
-	for _, r := range s.Replicas {
-		r.Disk.SetInterceptor(func(operation shardtest.Operation, perform func() error) error {
-			if operation.Name == "rename" && strings.Contains(string(debug.Stack()), "(*group).processEvents") {
-				hasRenamedUnderMutex.Store(true)
-			}
-			return perform()
-		})
-	}
-	s.Insert(0)
-	if s.Sync(); !hasRenamedUnderMutex.Load() {
-		t.Error("no replica has renamed a staged file in processEvents, expected that of the known issue")
 	}
 }

@@ -107,7 +107,7 @@ func (g *group) suspendDownload(suspended *download) {
 }
 
 func (g *group) hasMissingRows(file inventory.File) (isMissing bool) {
-	g.runLocked(func() {
+	g.readState(func() {
 		for missing := range g.machine.Inventory().IterateMissing {
 			isMissing = isMissing || missing.GetRange().Overlaps(file.Partition, file.Min, file.Max)
 		}

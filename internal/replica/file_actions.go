@@ -16,30 +16,39 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-func (g *group) performFileActions(actions inventory.Actions) error {
-	s := g.files
+// enqueueFileActions runs under the mutex.
+func (g *group) enqueueFileActions(actions inventory.Actions) {
 	for _, activation := range actions.Activate {
 		g.insertedRowCount.Add(activation.File.RowCount)
-		if err := s.Activate(activation); errors.Is(err, fs.ErrNotExist) {
-			g.enqueueEvent(func() { g.machine.RemoveFile(activation.File) })
-		} else if err != nil {
-			return fmt.Errorf("activate a staged part: %w", err)
-		}
+		g.enqueueDiskCall(func() error {
+			if err := g.files.Activate(activation); errors.Is(err, fs.ErrNotExist) {
+				g.enqueueEvent(func() { g.machine.RemoveFile(activation.File) })
+			} else if err != nil {
+				return fmt.Errorf("activate a staged part: %w", err)
+			}
+			return nil
+		})
 	}
-	if err := s.MoveToSalvage(actions.Salvage); err != nil {
-		return err
+	if len(actions.Salvage) > 0 {
+		g.enqueueDiskCall(g.files.PrepareSalvage(actions.Salvage))
 	}
 	for _, file := range actions.Quarantine {
-		s.DetachPart(file.FileName(), partstore.ReasonUnexpected)
+		g.enqueueDetach(file.FileName(), partstore.ReasonUnexpected)
 	}
 	for _, name := range actions.Incomplete {
-		s.DetachPart(name, recovery.ReasonIncomplete)
+		g.enqueueDetach(name, recovery.ReasonIncomplete)
 	}
 	for _, name := range actions.Unlogged {
-		s.DetachPart(name, recovery.ReasonUnlogged)
+		g.enqueueDetach(name, recovery.ReasonUnlogged)
 	}
-	s.RetireFiles(actions.Remove)
-	return nil
+	if len(actions.Remove) > 0 {
+		g.enqueueDiskCall(func() error { g.files.RetireFiles(actions.Remove); return nil })
+	}
+}
+
+func (g *group) enqueueDetach(name, reason string) {
+	detach := g.files.PrepareDetach(name, reason)
+	g.enqueueDiskCall(func() error { detach(); return nil })
 }
 
 // discardDamagedStagedFiles waits until the replica has every expected row in other files. A damaged staged file is
@@ -102,24 +111,28 @@ func (g *group) checkFiles(ctx context.Context) {
 	if files = slices.DeleteFunc(files, func(file inventory.File) bool { return present[file] }); len(files) == 0 {
 		return
 	}
-	// An error means that the group has stopped or the caller has left.
-	_ = g.postAndWait(ctx, func() {
-		for _, file := range files {
-			if _, err := s.FS.Stat(s.GetPartPath(file.FileName())); errors.Is(err, fs.ErrNotExist) {
-				g.discardFile(file, err)
-			}
-		}
+	// A file can have been merged or fetched again since it was listed.
+	var handles []*part.File
+	g.runLocked(func() {
+		files = slices.DeleteFunc(files, func(file inventory.File) bool { return !g.machine.Inventory().HasFile(file) })
+		handles = s.Pin(files)
 	})
+	defer s.Unpin(files)
+	for _, handle := range handles {
+		if _, err := s.FS.Stat(handle.Path()); errors.Is(err, fs.ErrNotExist) {
+			g.reportCorrupt(handle, err)
+		}
+	}
+	_ = g.postAndWait(ctx, func() {}) // An error means that the group has stopped or the caller has left.
 }
 
 // discardFile stops using a file that is corrupt or absent, so that its rows are fetched. It runs as an event.
 func (g *group) discardFile(file inventory.File, cause error) {
-	s, name := g.files, file.FileName()
 	if g.machine.RemoveFile(file) {
 		g.logger.Error("a part is lost on this replica", "part", file.PartName(), "error", cause)
 		g.host.metrics.corruptParts.Inc()
 		g.repairBackoff.recordLoss(file, time.Now())
-		s.DetachPart(name, partstore.ReasonBroken)
+		g.enqueueDetach(file.FileName(), partstore.ReasonBroken)
 	}
 }
 
@@ -155,18 +168,23 @@ func (h *Host) Restart(ctx context.Context, tableUUID string) error {
 	if err != nil {
 		return err
 	}
-	return g.postAndWait(ctx, func() {
-		known := map[inventory.File]bool{}
-		for _, file := range g.machine.Inventory().ListFiles() {
-			known[file] = true
+	var files []inventory.File
+	for _, name := range names {
+		if file, isPart := inventory.ParseFileName(name); isPart {
+			files = append(files, file)
 		}
-		for _, name := range names {
-			file, isPart := inventory.ParseFileName(name)
-			if isPart && !known[file] && !g.files.IsRetired(name) {
-				if _, err := g.files.FS.Stat(g.files.GetPartPath(name)); err == nil {
-					g.machine.AddFile(file)
-				}
-			}
+	}
+	g.runLocked(func() { files = slices.DeleteFunc(files, g.machine.Inventory().HasFile) })
+	files = slices.DeleteFunc(files, func(file inventory.File) bool {
+		if g.files.IsRetired(file.FileName()) {
+			return true
+		}
+		_, err := g.files.FS.Stat(g.files.GetPartPath(file.FileName()))
+		return err != nil
+	})
+	return g.postAndWait(ctx, func() {
+		for _, file := range files {
+			g.machine.AddFile(file)
 		}
 	})
 }

@@ -12,11 +12,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/replica/diskqueue"
 	"lodestone.example/lodestone.git/internal/replica/journal"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
@@ -33,6 +36,9 @@ type group struct {
 	tasks    *taskGroup
 	salvager *recovery.Salvager
 	backups  *recovery.Backups
+	files    *partstore.Store
+	// disk has the renames and journal writes that the machine has decided, and that have not finished.
+	disk diskqueue.Queue
 
 	inboxMutex sync.Mutex
 	inbox      []func()
@@ -46,11 +52,10 @@ type group struct {
 	// idleDeadline is the machine's, as a time.Duration since the start of the host.
 	idleDeadline atomic.Int64
 
-	// mutex guards the state machine and everything below. It is released only after the actions of the
-	// delivered events have been performed, so a holder sees files and journal that match the machine.
+	// mutex guards the state machine and everything below. No disk call runs under it. It is released only after the
+	// actions of the delivered events are in disk, so the files and the journal match the machine after a flush of that.
 	mutex   sync.Mutex
 	machine *replication.Group
-	files   *partstore.Store
 	// changed is closed after the next events.
 	changed           chan struct{}
 	table             *schema.Table // Nil before the first schema is logged.
@@ -85,7 +90,7 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		journal: groupJournal, tasks: newTaskGroup(h.tasks.ctx), wakeup: make(chan struct{}, 1),
 		replies: map[uint64]chan replication.Reply{}, inSyncAt: time.Now(), activities: newActivities(),
 	}
-	g.logger, g.waitForSchemaSync = g.newLogger(), g.startAppliedSync()
+	g.logger, g.waitForSchemaSync, g.disk.OnError = g.newLogger(), g.startAppliedSync(), g.failHost
 	disk := replication.Disk{HasMissedCreation: hasMissedCreation}
 	if disk.Journal, err = groupJournal.Load(); errors.Is(err, manifest.ErrCorrupt) {
 		g.logger.Error("the journal is corrupt, and is recovered from the other replicas", "error", err)
@@ -99,17 +104,19 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 	}, &disk); err != nil {
 		return nil, err
 	}
+	defer groupJournal.GetCachedIndex().Prefetch(column.MapSlice(disk.Staged, func(staged inventory.StagedFile) schema.BlockID { return staged.BlockID }))()
 	g.machine = replication.New(replication.Config{
 		Replica: h.node.Replica, Names: h.names, Process: h.process, DiskID: h.diskID,
 		PreferredLeader: g.id.GetPreferredLeader(),
 		IsEtcdExternal:  h.config.Topology.IsEtcdExternal,
-		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal, Random: rand.Uint64,
+		ManualRestore:   h.config.ManualRestore, Limits: h.config.Limits, Blocks: groupJournal.GetCachedIndex(), Random: rand.Uint64,
 		FormatVersion: h.GetFormatVersion,
 	}, disk, h.readClock())
 	recoveryConfig := createRecoveryConfig(g)
 	g.salvager, g.backups = recovery.NewSalvager(recoveryConfig, disk.SalvageNames), recovery.NewBackups(recoveryConfig)
 	journaled := g.machine.GetVoteReport().Last
 	g.processEvents(nil)
+	g.waitForDisk()
 	g.enqueueEvent(g.tick)
 	g.tasks.start(g.run)
 	g.tasks.start(g.files.RunRemovals)
@@ -126,6 +133,7 @@ func (h *Host) readClock() replication.Clock {
 
 func (g *group) stop() {
 	g.tasks.stop()
+	g.waitForDisk()
 	g.files.Close()
 }
 
@@ -145,7 +153,7 @@ func (g *group) postAndWait(ctx context.Context, event func()) error {
 }
 
 func (g *group) run(ctx context.Context) {
-	for {
+	for g.disk.WaitForCapacity(ctx) == nil {
 		select {
 		case <-g.wakeup:
 		case <-ctx.Done():
@@ -167,10 +175,7 @@ func (g *group) processEvents(events []func()) {
 	for _, event := range events {
 		event()
 	}
-	if err := g.executeActions(g.machine.TakeActions()); err != nil {
-		g.failHost(err)
-		return
-	}
+	g.executeActions(g.machine.TakeActions())
 	g.observeState()
 	g.idleDeadline.Store(int64(g.machine.GetIdleDeadline()))
 	closeSignal(&g.changed)
@@ -180,30 +185,21 @@ func (g *group) failHost(err error) { g.host.fail(fmt.Errorf("table %s: %w", g.g
 
 func (g *group) tick() {
 	g.machine.SetClusterGroupCount(len(*g.host.groups.Load()) * len(g.host.config.Topology.Shards))
-	g.machine.SetPartsUnreadable(g.host.config.PartCache.CheckReads() != nil)
+	g.machine.SetPartsUnreadable(g.host.config.PartCache.CheckReads() != nil || g.disk.IsStalled())
 	g.machine.Tick(g.host.links.getProcesses())
 }
 
-// executeActions carries out actions in their order. An error means that the disk no longer matches the state
-// machine, so the messages and replies are withheld.
-func (g *group) executeActions(actions replication.Actions) error {
+// executeActions starts actions in their order.
+func (g *group) executeActions(actions replication.Actions) {
 	for _, event := range actions.Events {
 		g.logger.Info(event)
 	}
-	if err := g.performFileActions(actions.Files); err != nil {
-		return err
-	}
-	if err := g.writeJournal(actions.Journal); err != nil {
-		return err
+	g.enqueueFileActions(actions.Files)
+	if actions.Journal != nil {
+		g.enqueueJournalWrite(actions.Journal)
 	}
 	if actions.SyncFiles {
-		g.tasks.start(func(context.Context) {
-			if err := g.files.SyncParts(); err != nil {
-				g.failHost(err)
-				return
-			}
-			g.enqueueEvent(g.machine.HandleFilesSynced)
-		})
+		g.startAfterDiskCalls(g.syncFiles)
 	}
 	if request := actions.Registry; request != nil {
 		g.tasks.start(func(ctx context.Context) {
@@ -239,26 +235,6 @@ func (g *group) executeActions(actions replication.Actions) error {
 	if actions.Started != nil {
 		g.recordEpoch(actions.Started)
 	}
-	return nil
-}
-
-func (g *group) writeJournal(write *replication.JournalWrite) error {
-	if write == nil {
-		return nil
-	}
-	if write.Snapshot != nil && !write.AreRenamesDurable {
-		if err := g.files.SyncParts(); err != nil {
-			return err
-		}
-	}
-	if err := g.journal.Write(write); err != nil {
-		return fmt.Errorf("write the journal: %w", err)
-	}
-	g.queueBlockWrites(write.Blocks)
-	if write.NeedsSync {
-		g.host.journal.RequestSync(func() { g.enqueueEvent(func() { g.machine.HandleJournalSynced(write.Sequence) }) })
-	}
-	return nil
 }
 
 // observeState starts the background work that the machine's new state calls for.
@@ -292,7 +268,7 @@ func (g *group) loadTable(state *manifest.Manifest) {
 		return
 	}
 	g.definition, g.table, g.layout = data, nil, nil
-	g.waitForSchemaSync = g.startAppliedSync()
+	g.waitForSchemaSync = g.enqueueAppliedSync()
 	if data == nil {
 		return
 	}
@@ -316,15 +292,30 @@ func (g *group) getTable() (*schema.Table, TableLayout) {
 	return g.table, g.layout
 }
 
-// runLocked runs visit under the mutex. visit must not deliver events to the machine.
-func (g *group) runLocked(visit func()) {
+// readState runs visit under the mutex. visit must not deliver events to the machine, or make a disk call.
+// The disk can be behind the state that it sees.
+func (g *group) readState(visit func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	visit()
 }
 
-// waitUntil evaluates condition under the mutex, now and after each batch of events, until it holds.
+// runLocked is readState, and then waits until the files and the journal have reached the state that visit has seen.
+func (g *group) runLocked(visit func()) {
+	g.readState(visit)
+	g.waitForDisk()
+}
+
+// waitUntil is waitForState, and then waits for the disk as runLocked does. It can fail after condition has held.
 func (g *group) waitUntil(ctx context.Context, condition func() bool) error {
+	if err := g.waitForState(ctx, condition); err != nil {
+		return err
+	}
+	return g.disk.Flush(ctx)
+}
+
+// waitForState evaluates condition under the mutex, now and after each batch of events, until it holds.
+func (g *group) waitForState(ctx context.Context, condition func() bool) error {
 	for {
 		g.mutex.Lock()
 		if condition() {
@@ -361,6 +352,9 @@ func closeSignal(signal *chan struct{}) {
 // submit passes request to the state machine. After an error its outcome is unknown.
 func (g *group) submit(ctx context.Context, request *replication.Request) (replication.Reply, error) {
 	channel := make(chan replication.Reply, 1)
+	if ids := request.ListBlockIDs(); len(ids) > 0 {
+		defer g.journal.GetCachedIndex().Prefetch(ids)()
+	}
 	g.enqueueEvent(func() {
 		g.lastRequestID++
 		g.replies[g.lastRequestID] = channel

@@ -2,8 +2,8 @@
 // journal, the part files, the registry and the other two replicas, and does the slow work that the state
 // machine asks for: staging, merges, fetches, snapshots and salvage.
 //
-// Each group has one goroutine that feeds events to the state machine and performs its actions, under the
-// group's mutex. Nothing under that mutex waits for the network or, outside rare cases, for an fsync.
+// Each group has one goroutine that feeds events to the state machine and starts its actions, under the
+// group's mutex. No network or disk call runs under that mutex: renames and journal writes go to a diskqueue.Queue.
 package replica
 
 import (
@@ -112,6 +112,8 @@ type Host struct {
 	restores restoreLog
 	// The slots have one element for each background sync of a received file.
 	stageSyncSlots, fetchSyncSlots chan struct{}
+	// listingSlots has one element for each listing of a directory by a status.
+	listingSlots chan struct{}
 
 	storageProbe storageProbe
 
@@ -136,6 +138,7 @@ func Open(config Config) (*Host, error) {
 		config: config, node: node, process: manifest.ProcessID(rand.Uint64() | 1), startedAt: time.Now(),
 		metrics: newMetrics(config.Metrics), tasks: newTaskGroup(context.Background()),
 		stageSyncSlots: make(chan struct{}, partstore.MaxParallelSyncs), fetchSyncSlots: make(chan struct{}, maxParallelFetchSyncs),
+		listingSlots: make(chan struct{}, maxParallelListings),
 	}
 	for replica, member := range config.Topology.GetReplicas(node.Shard) {
 		h.names[replica] = member.Name
@@ -296,7 +299,7 @@ func (h *Host) Drain(ctx context.Context) {
 	}
 	for _, g := range groups {
 		// An error means that ctx has ended or the group has stopped, and either ends the wait.
-		_ = g.waitUntil(ctx, func() bool { return !g.machine.GetStatus().IsLeader })
+		_ = g.waitForState(ctx, func() bool { return !g.machine.GetStatus().IsLeader })
 	}
 	wait.Sleep(ctx, heartbeatInterval) // Lets the links send the resignations.
 }

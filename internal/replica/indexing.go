@@ -16,7 +16,7 @@ import (
 // startIndexing performs Actions.IndexFiles. It runs under the mutex.
 func (g *group) startIndexing(request *replication.IndexRequest) {
 	handles := g.files.Pin(request.Files)
-	g.tasks.start(func(ctx context.Context) {
+	g.startAfterDiskCalls(func(ctx context.Context) {
 		inspection, err := g.indexFiles(ctx, request, handles)
 		if err != nil && ctx.Err() == nil {
 			g.logger.Warn("reading the block IDs from the part files failed, and will be tried again", "error", err)
@@ -85,7 +85,7 @@ func (g *group) indexFiles(ctx context.Context, request *replication.IndexReques
 			write.Clock = clocks[offset]
 			writes = manifest.AppendBlockWrite(writes, write)
 		}
-		if err := g.addBlockWrites(writes); err != nil {
+		if err := g.journal.AddBlockWrites(writes); err != nil {
 			return nil, err
 		}
 	}
@@ -93,17 +93,11 @@ func (g *group) indexFiles(ctx context.Context, request *replication.IndexReques
 		return inspection, nil
 	}
 	return inspection, g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) error {
-		g.runLocked(func() {
+		g.readState(func() {
 			for _, blocks := range insertidentity.ListRepeatedParts(g.machine.Manifest(), writes) {
 				inspection.Repeated[blocks] = true
 			}
 		})
 		return ctx.Err()
 	})
-}
-
-// addBlockWrites takes the mutex, which excludes the sweep of obsolete block IDs.
-func (g *group) addBlockWrites(writes []manifest.BlockWrite) (err error) {
-	g.runLocked(func() { err = g.journal.AddBlockWrites(writes) })
-	return err
 }

@@ -48,7 +48,7 @@ func (h *Host) runOutageLog(ctx context.Context) {
 		checkCounts = map[*group]int{}
 		for _, g := range *h.groups.Load() {
 			var reason string
-			g.runLocked(func() { reason = g.machine.GetStatus().Reason })
+			g.readState(func() { reason = g.machine.GetStatus().Reason })
 			if reason != "" {
 				checkCounts[g] = previousCounts[g] + 1
 			}

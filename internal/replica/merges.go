@@ -95,7 +95,7 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 	var running *activity
 	var options merge.Options
 	var partCount int
-	g.runLocked(func() {
+	g.readState(func() {
 		if job = g.selectMerge(lane); job != nil {
 			sources, running = g.files.Pin(job.Sources), g.activities.beginMerge(job.Target)
 			options = merge.Options{Table: g.table, Defaults: g.layout, Shard: g.id.Shard, Compression: g.host.config.MergeCompression}
@@ -106,6 +106,7 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 	if job == nil {
 		return false
 	}
+	g.waitForDisk()
 	level := diskbudget.LargeMergePriority
 	if lane == smallLane {
 		if level = diskbudget.SmallMergePriority; partCount > urgentMergePartCount {
@@ -128,7 +129,7 @@ func (g *group) runNextMerge(ctx context.Context, lane int) bool {
 		g.enqueueEvent(func() { g.machine.HandleMergeFailed(job.Target) })
 	}
 	g.files.Unpin(job.Sources)
-	g.runLocked(func() { g.activities.finishMerge(job.Target, err) })
+	g.readState(func() { g.activities.finishMerge(job.Target, err) })
 	return true
 }
 

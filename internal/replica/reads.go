@@ -40,6 +40,10 @@ func (h *Host) OpenSnapshot(ctx context.Context, tableUUID string, options part.
 	if err != nil {
 		return nil, err
 	}
+	if err := g.waitForReadableFiles(ctx); err != nil {
+		snapshot.Release()
+		return nil, err
+	}
 	snapshot.WaitUntilDurable = g.startAppliedSync()
 	return snapshot, nil
 }
@@ -56,7 +60,7 @@ func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (
 			}
 		}
 		if options.AllowStale || options.AllowStaleWithoutRegistry && g.hasRegistryFault(ctx, minimumFault) {
-			g.runLocked(func() { snapshot, err = g.createStaleSnapshot(options.MinimumVersion, options.MaximumIndex) })
+			g.readState(func() { snapshot, err = g.createStaleSnapshot(options.MinimumVersion, options.MaximumIndex) })
 			return snapshot, err
 		}
 		if err != nil && time.Since(startedAt) > timeout {
@@ -72,7 +76,7 @@ func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (
 // isAwaitingSlowRegistry reports whether enough replicas are up for a read, while requests to the registry are slow.
 func (g *group) isAwaitingSlowRegistry() bool {
 	var hasQuorum bool
-	g.runLocked(func() { hasQuorum = g.machine.GetStatus().ActiveCount > 1 })
+	g.readState(func() { hasQuorum = g.machine.GetStatus().ActiveCount > 1 })
 	return hasQuorum && g.host.registry.IsSlow()
 }
 
@@ -114,7 +118,7 @@ func (g *group) waitForConfirmedSnapshot(ctx context.Context, options part.ReadO
 	}
 	catchUpContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	waitError := g.waitUntil(catchUpContext, func() bool {
+	waitError := g.waitForState(catchUpContext, func() bool {
 		snapshot, err = g.createSnapshot(reply.Position, options, false)
 		return !errcode.Is(err, errcode.AllReplicasAreStale)
 	})
@@ -235,21 +239,6 @@ func (h *Host) Sync(ctx context.Context, tableUUID string) error {
 			return g.startAppliedSync()(ctx)
 		case ctx.Err() != nil || g.tasks.ctx.Err() != nil:
 			return errcode.New(errcode.Unfinished, "replica %s is not in sync: %w", h.node.Name, cmp.Or(err, waitError))
-		}
-	}
-}
-
-// startAppliedSync makes the applied index durable, so that a stale read after a crash includes what is visible now.
-func (g *group) startAppliedSync() (wait func(context.Context) error) {
-	synced := g.journal.SyncApplied()
-	return func(ctx context.Context) error {
-		select {
-		case <-synced:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-g.tasks.ctx.Done():
-			return errStopped
 		}
 	}
 }

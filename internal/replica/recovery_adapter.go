@@ -41,6 +41,10 @@ func (r recoveryGroup) PostAndWait(ctx context.Context, event func()) error {
 	return r.g.postAndWait(ctx, event)
 }
 
+func (r recoveryGroup) EnqueueDiskCall(call func()) {
+	r.g.enqueueDiskCall(func() error { call(); return nil })
+}
+
 func (r recoveryGroup) GetTable() (*schema.Table, recovery.Layout) { return r.g.table, r.g.layout }
 
 func (r recoveryGroup) GetReadableIndex(position manifest.Position) (uint64, error) {
@@ -51,7 +55,7 @@ func (r recoveryGroup) OpenSnapshot(ctx context.Context, options part.ReadOption
 	return r.g.host.OpenSnapshot(ctx, r.g.id.Table, options)
 }
 
-func (r recoveryGroup) StartTask(task func(context.Context)) { r.g.tasks.start(task) }
+func (r recoveryGroup) StartTask(task func(context.Context)) { r.g.startAfterDiskCalls(task) }
 
 func (r recoveryGroup) RunTask(ctx context.Context, task func(context.Context) error) error {
 	return r.g.tasks.run(ctx, task)

@@ -92,7 +92,7 @@ func (g *group) findRegistryFault(ctx context.Context) registryFault {
 	}
 	// The registry is read last, or the appends of a working leader would make it look stale.
 	var journaled manifest.Position
-	g.runLocked(func() { journaled = g.machine.GetVoteReport().Last })
+	g.readState(func() { journaled = g.machine.GetVoteReport().Last })
 	switch {
 	case store.IsGroupInvalid(ctx, g.id, journaled):
 		return registryUnusable

@@ -12,7 +12,6 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
-	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
@@ -74,19 +73,21 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 		g.files.LogFailure("extract missing rows", g.extractMissing(ctx, missing, nil))
 	}
 	var evidence replicaEvidence
-	g.runLocked(func() {
+	g.readState(func() {
 		evidence.Report, evidence.Restore = g.machine.GetVoteReport(), g.findRestoreSince(time.Now().Add(-request.RestoreAge), request.CommandID)
 		if request.WithFiles {
 			evidence.Files, evidence.Staged = g.machine.Inventory().ListFiles(), g.machine.Inventory().ListPendingStagedFiles(g.machine.Manifest())
-			// The inventory does not know of a deleted file until a restore checks it, which a dry run must not do.
-			names := g.files.ListDirectory(partstore.PartsDirectory)
 			evidence.Files = slices.DeleteFunc(evidence.Files, func(file inventory.File) bool {
-				_, exists := slices.BinarySearch(names, file.FileName())
 				// Whatever an orphan can supply has been extracted.
-				return !exists || request.ExtractsMissing && slices.Contains(g.machine.Inventory().ListOrphans(file.Partition), file)
+				return request.ExtractsMissing && slices.Contains(g.machine.Inventory().ListOrphans(file.Partition), file)
 			})
+			// The inventory does not know of a deleted file until a restore checks it, which a dry run must not do.
+			g.enqueueDiskCall(func() error { evidence.Files = g.files.SelectExisting(evidence.Files); return nil })
 		}
 	})
+	if err := g.disk.Flush(ctx); err != nil {
+		return err
+	}
 	if len(request.PlannedRanges) > 0 {
 		state, err := manifest.Decode(request.PlannedManifest)
 		if err != nil {

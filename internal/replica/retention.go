@@ -80,18 +80,21 @@ func (g *group) expireParts(ctx context.Context) error {
 // sweepBlockIndex deletes the block IDs that begin with firstByte and whose rows have all been dropped. They count
 // for nothing already, so this only frees space.
 func (g *group) sweepBlockIndex(ctx context.Context, firstByte byte) error {
-	return g.journal.ScanBlockPrefix(firstByte, func(writes []manifest.BlockWrite) (err error) {
-		g.runLocked(func() {
-			if !g.canDeleteRecords(writes) {
-				return
-			}
-			// The ID may have been written again since the scan began.
-			id := writes[0].ID
-			if writes, err = g.journal.FindBlockWrites(id); err == nil && g.canDeleteRecords(writes) {
-				err = g.journal.DeleteBlock(id)
+	return g.journal.ScanBlockPrefix(firstByte, func(writes []manifest.BlockWrite) error {
+		var isDeleted bool
+		var deletionError error
+		g.readState(func() {
+			if isDeleted = g.canDeleteRecords(writes); isDeleted {
+				g.enqueueDiskCall(func() error { deletionError = g.journal.DeleteBlock(writes); return nil })
 			}
 		})
-		return errors.Join(err, ctx.Err())
+		if !isDeleted {
+			return ctx.Err()
+		}
+		if err := g.disk.Flush(ctx); err != nil {
+			return err
+		}
+		return deletionError
 	})
 }
 

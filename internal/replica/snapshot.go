@@ -83,7 +83,7 @@ func (g *group) receiveSnapshot(ctx context.Context, request replication.Snapsho
 		} else if message.Entry != nil {
 			encodedEntries = append(encodedEntries, message.Entry)
 		} else if err == nil {
-			err = g.addBlockWrites(message.Writes)
+			err = g.journal.AddBlockWrites(message.Writes)
 		}
 	}
 	if !errors.Is(err, io.EOF) {
@@ -136,11 +136,14 @@ func (g *group) handleSnapshot(ctx context.Context, request *snapshotRequest, st
 	if err != nil {
 		return err
 	}
-	defer g.runLocked(func() {
+	defer g.readState(func() {
 		g.blockSenders = slices.DeleteFunc(g.blockSenders, func(sender *blockSender) bool { return sender == &t.blockSender })
 	})
 	// The index is read after the manifest, so it has every record up to the manifest's position. A record
 	// that the sweep deletes in between belongs to a drop that the receiver journals before it votes.
+	if err := g.disk.Flush(ctx); err != nil {
+		return err
+	}
 	scannedCount, reportProgress := 0, newProgressReporter(stream, snapshotMessage{})
 	err = g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) error {
 		err := reportProgress()
@@ -173,7 +176,7 @@ func (t *snapshotTransfer) encodeHistory(snapshot *replication.Snapshot) {
 // visitSnapshot calls visit under the group's mutex. It fails after the epoch, because the receiver then discards the
 // transfer, and starts the next one only after its end.
 func (t *snapshotTransfer) visitSnapshot(visit func(*replication.Snapshot)) (err error) {
-	t.group.runLocked(func() {
+	t.group.readState(func() {
 		if snapshot := t.group.machine.GetSnapshot(t.epoch); snapshot != nil {
 			visit(snapshot)
 		} else {

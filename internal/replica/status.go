@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lodestone.example/lodestone.git/internal/foundation/cores"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
@@ -23,6 +24,12 @@ import (
 
 // digestTimeout bounds the reads of the registry in one GetStatus.
 const digestTimeout = 3 * time.Second
+
+const (
+	// listingTimeout bounds the wait of one GetStatus for a stalled disk, and maxParallelListings the threads that wait longer.
+	listingTimeout      = time.Second
+	maxParallelListings = 16
+)
 
 // PartInfo describes one part file.
 type PartInfo struct {
@@ -56,14 +63,20 @@ func (h *Host) GetStatus(ctx context.Context, request shard.StatusRequest) []sha
 		tables = h.ListGroups()
 	}
 	var statuses []shard.GroupStatus
+	isDiskStalled := false
 	for _, table := range tables {
 		g := h.findGroup(table)
 		if g == nil {
 			continue
 		}
 		var status shard.GroupStatus
-		g.runLocked(func() { status = g.getStatus(request) })
-		status.UnresolvedSalvageCount = g.salvager.CountUnresolvedFiles()
+		g.readState(func() { status = g.getStatus(request) })
+		if !isDiskStalled {
+			status.UnresolvedSalvageCount, isDiskStalled = g.countUnresolvedFiles()
+		}
+		if isDiskStalled {
+			status.StorageError = fmt.Sprintf("the listing of a directory has taken over %v", listingTimeout)
+		}
 		if request.WithRegistryDigest {
 			var err error
 			if status.RegistryDigest, err = g.readRegistryDigest(ctx); err != nil {
@@ -73,6 +86,26 @@ func (h *Host) GetStatus(ctx context.Context, request shard.StatusRequest) []sha
 		statuses = append(statuses, status)
 	}
 	return statuses
+}
+
+// countUnresolvedFiles lists the detached directory in another goroutine, so that a stalled disk blocks no status.
+func (g *group) countUnresolvedFiles() (fileCount int, isStalled bool) {
+	result, timeout := make(chan int, 1), time.After(listingTimeout)
+	select {
+	case g.host.listingSlots <- struct{}{}:
+	case <-timeout:
+		return 0, true
+	}
+	cores.Go(func() {
+		result <- g.salvager.CountUnresolvedFiles()
+		<-g.host.listingSlots
+	})
+	select {
+	case fileCount = <-result:
+		return fileCount, false
+	case <-timeout:
+		return 0, true
+	}
 }
 
 func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {

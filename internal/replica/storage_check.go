@@ -108,6 +108,9 @@ func (h *Host) CheckStorage(statuses []shard.GroupStatus) {
 			if failure := g.stageFailure.Load(); failure != nil {
 				err = cmp.Or(err, failure.cause)
 			}
+			if g.disk.IsStalled() {
+				err = cmp.Or(err, errDiskStalled)
+			}
 		}
 		if err != nil {
 			statuses[index].StorageError = err.Error()

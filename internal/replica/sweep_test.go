@@ -69,7 +69,7 @@ func countRecordsAfterSweep(t *testing.T, id schema.BlockID, ageSeconds uint64, 
 		state.Apply(entry)
 	}
 	disk := replication.Disk{Journal: &replication.Journal{State: replication.DurableState{Applied: state.Index()}, Snapshot: state}}
-	g := &group{table: &schema.Table{Engine: schema.ReplicatedMergeTree}, machine: replication.New(replication.Config{}, disk, replication.Clock{})}
+	g := &group{host: &Host{}, table: &schema.Table{Engine: schema.ReplicatedMergeTree}, machine: replication.New(replication.Config{}, disk, replication.Clock{})}
 	g.machine.SetTable(installed)
 	g.journal, err = store.GetGroup("8d2f1c1e-52b7-4c0a-9d35-6f1f0c7e4a10")
 	require.NoError(t, err)

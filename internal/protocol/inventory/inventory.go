@@ -179,6 +179,12 @@ func (v *Inventory) Holds(entry *manifest.Entry, part manifest.NewPart) bool {
 	return local != nil && (local.findStaged(file, matchTicket(entry)) >= 0 || local.hasFile(file))
 }
 
+// HasFile reports whether ListFiles has file.
+func (v *Inventory) HasFile(file File) bool {
+	local := v.partitions[file.Partition]
+	return local != nil && local.hasFile(file)
+}
+
 func (p *partition) hasFile(file File) bool {
 	_, found := slices.BinarySearchFunc(p.files, file, compareFiles)
 	return found

@@ -192,7 +192,7 @@ func (g *Group) Receive(message Message) {
 }
 
 // TakeActions does the work that the events since the last call have made due, and returns the actions.
-// The caller performs their Files and Journal before it delivers the next event.
+// The caller performs the Files and Journal of all calls in order. Later events and messages need not wait for that.
 func (g *Group) TakeActions() Actions {
 	g.reconcile()
 	g.updateImpairment()

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,14 +13,20 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// addBlockWrites stores each record without its ID, which is in the key. A value is a sequence of records, each after
+// appendBlockRecords encodes each record without its ID, which is in the key. A value is a sequence of records, each after
 // its length, so that Pebble's concatenating merge adds one without a read.
-func (g *Group) addBlockWrites(batch *pebble.Batch, writes []manifest.BlockWrite) error {
+func appendBlockRecords(value []byte, writes ...manifest.BlockWrite) []byte {
 	for _, write := range writes {
-		key := g.getKey(blockKind, write.ID[:]...)
 		write.ID = schema.BlockID{}
 		data := manifest.EncodeValue(write)
-		if err := batch.Merge(key, append(binary.AppendUvarint(nil, uint64(len(data))), data...), nil); err != nil {
+		value = append(binary.AppendUvarint(value, uint64(len(data))), data...)
+	}
+	return value
+}
+
+func (g *Group) addBlockWrites(batch *pebble.Batch, writes []manifest.BlockWrite) error {
+	for _, write := range writes {
+		if err := batch.Merge(g.getKey(blockKind, write.ID[:]...), appendBlockRecords(nil, write), nil); err != nil {
 			return err
 		}
 	}
@@ -50,8 +57,17 @@ func decodeBlockWrites(id schema.BlockID, value []byte) ([]manifest.BlockWrite, 
 	return writes, nil
 }
 
-// FindBlockWrites implements replication.BlockIndex.
+// FindBlockWrites returns the records of id, with those of prepared writes. It reads the disk.
 func (g *Group) FindBlockWrites(id schema.BlockID) ([]manifest.BlockWrite, error) {
+	added := g.store.blockCache.getAdded(blockKey{g, id})
+	value, err := g.readBlockValue(id)
+	if err != nil {
+		return nil, err
+	}
+	return decodeBlockWrites(id, appendBlockRecords(value, added...))
+}
+
+func (g *Group) readBlockValue(id schema.BlockID) ([]byte, error) {
 	value, closer, err := g.store.db.Get(g.getKey(blockKind, id[:]...))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
@@ -59,12 +75,25 @@ func (g *Group) FindBlockWrites(id schema.BlockID) ([]manifest.BlockWrite, error
 	if err != nil {
 		return nil, err
 	}
-	writes, err := decodeBlockWrites(id, value)
-	return writes, errors.Join(err, closer.Close())
+	value = bytes.Clone(value)
+	return value, closer.Close()
+}
+
+// readBlockValueUnlessClosed is for a read that can outlive its caller.
+func (g *Group) readBlockValueUnlessClosed(id schema.BlockID) ([]byte, error) {
+	g.store.closeMutex.RLock()
+	defer g.store.closeMutex.RUnlock()
+	if g.store.isClosed {
+		return nil, pebble.ErrClosed
+	}
+	return g.readBlockValue(id)
 }
 
 // AddBlockWrites adds records to the index. They are durable with the next synced write.
 func (g *Group) AddBlockWrites(writes []manifest.BlockWrite) error {
+	g.blockMutex.RLock()
+	defer g.blockMutex.RUnlock()
+	defer g.blockGeneration.Add(1)
 	batch := g.store.db.NewBatch()
 	_, err := g.store.commit(batch, g.addBlockWrites(batch, writes))
 	return err
@@ -96,9 +125,21 @@ func (g *Group) scanBlockRange(start, end []byte, visit func(writes []manifest.B
 	})
 }
 
-// DeleteBlock removes the records of id. The caller excludes concurrent additions.
-func (g *Group) DeleteBlock(id schema.BlockID) error {
+// DeleteBlock removes the ID of writes, unless a scan would now find other records. The caller excludes a concurrent Write.
+// A cached value stays, so the records must count for nothing.
+func (g *Group) DeleteBlock(writes []manifest.BlockWrite) error {
+	g.blockMutex.Lock()
+	defer g.blockMutex.Unlock()
+	id := writes[0].ID
+	value, err := g.readBlockValue(id)
+	if err != nil {
+		return err
+	}
+	stored, err := decodeBlockWrites(id, value)
+	if err != nil || !bytes.Equal(appendBlockRecords(nil, stored...), appendBlockRecords(nil, writes...)) {
+		return err
+	}
 	batch := g.store.db.NewBatch()
-	_, err := g.store.commit(batch, batch.Delete(g.getKey(blockKind, id[:]...), nil))
+	_, err = g.store.commit(batch, batch.Delete(g.getKey(blockKind, id[:]...), nil))
 	return err
 }

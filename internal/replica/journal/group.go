@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/google/uuid"
@@ -26,7 +27,7 @@ const (
 	prefixBytes = 17
 )
 
-// Group is the journal of one group. Only SyncApplied and the methods of its block ID index are safe for concurrent use.
+// Group is the journal of one group. Only PrepareWrite, SyncApplied and the methods of its block ID index are safe for concurrent use.
 type Group struct {
 	store *Store
 	table uuid.UUID
@@ -35,6 +36,11 @@ type Group struct {
 	// applied is the applied index of the last write, and appliedBatch the number of the batch that set it.
 	applied      uint64
 	appliedBatch atomic.Uint64
+
+	// blockMutex keeps AddBlockWrites away from DeleteBlock.
+	blockMutex sync.RWMutex
+	// blockGeneration outdates the cached values when records are added around the cache.
+	blockGeneration atomic.Uint64
 }
 
 // GetGroup returns the journal of a table's group, which need not exist yet.
@@ -122,8 +128,23 @@ func decodeJournal(state []byte, chunks, entries [][]byte) (*replication.Journal
 	return journal, nil
 }
 
-// Write applies write atomically, without waiting for the disk.
-func (g *Group) Write(write *replication.JournalWrite) error {
+// PrepareWrite makes the block IDs of write visible to lookups, without a disk call. commit then applies write atomically.
+// It waits for no sync of its own, but Pebble can block it.
+func (g *Group) PrepareWrite(write *replication.JournalWrite) (commit func() error) {
+	keys := g.store.blockCache.addWrites(g, write.Blocks)
+	return func() error {
+		err := g.commitWrite(write)
+		if err == nil {
+			g.store.blockCache.release(keys)
+		}
+		return err
+	}
+}
+
+// Write prepares and commits write.
+func (g *Group) Write(write *replication.JournalWrite) error { return g.PrepareWrite(write)() }
+
+func (g *Group) commitWrite(write *replication.JournalWrite) error {
 	batch := g.store.db.NewBatch()
 	err := batch.Set(g.getKey(groupKind, stateSection), manifest.EncodeValue(write.State), nil)
 	if write.Snapshot != nil {

@@ -40,9 +40,13 @@ type Config struct {
 
 // Store is an open database. It is safe for concurrent use.
 type Store struct {
-	config Config
-	db     *pebble.DB
-	isNew  bool
+	config     Config
+	db         *pebble.DB
+	isNew      bool
+	blockCache *blockCache
+	// closeMutex keeps Close away from the reads of blockCache. It guards isClosed.
+	closeMutex sync.RWMutex
+	isClosed   bool
 	// stalledAt is the time of Pebble's last report of a slow operation, or nil.
 	stalledAt atomic.Pointer[time.Time]
 
@@ -63,7 +67,7 @@ type Store struct {
 // Open opens or creates the database. A corrupt one is renamed and replaced by an empty one, so that
 // its groups start as recovering.
 func Open(config Config) (*Store, error) {
-	s := &Store{config: config, syncNeeded: make(chan struct{}, 1), syncDone: make(chan struct{})}
+	s := &Store{config: config, blockCache: newBlockCache(), syncNeeded: make(chan struct{}, 1), syncDone: make(chan struct{})}
 	if err := s.checkCompatibility(); err != nil {
 		return nil, fmt.Errorf("check the format of the journal in %s: %w", config.Directory, err)
 	}
@@ -178,6 +182,9 @@ func (s *Store) runSyncs() {
 
 // Close makes all writes durable and closes the database. No other call may be running or follow.
 func (s *Store) Close() error {
+	s.closeMutex.Lock()
+	s.isClosed = true
+	s.closeMutex.Unlock()
 	close(s.syncNeeded)
 	<-s.syncDone
 	return errors.Join(s.syncRecord.Close(), s.db.Close())

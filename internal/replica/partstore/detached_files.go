@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -39,19 +40,19 @@ func (s *Store) Detach(path, name, reason string) error {
 	return err
 }
 
-// MoveToSalvage durably moves the files of an abandoned branch.
-func (s *Store) MoveToSalvage(names []string) error {
-	if len(names) == 0 {
-		return nil
-	}
-	for _, name := range names {
-		s.closeHandle(name)
-		if err := s.FS.Rename(s.GetPartPath(name), s.GetPath(SalvageDirectory, SalvagePrefix+name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("salvage a part: %w", err)
+// PrepareSalvage ends the use of the files of an abandoned branch, without a disk call. move then durably moves them.
+func (s *Store) PrepareSalvage(names []string) (move func() error) {
+	handles := column.MapSlice(names, s.takeHandle)
+	return func() error {
+		s.closeHandles(handles...)
+		for _, name := range names {
+			if err := s.FS.Rename(s.GetPartPath(name), s.GetPath(SalvageDirectory, SalvagePrefix+name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("salvage a part: %w", err)
+			}
 		}
+		s.Logger.Warn("salvaging parts that the adopted history lacks", "count", len(names))
+		return errors.Join(durable.SyncDirectory(s.FS, s.GetPath(SalvageDirectory)), s.SyncParts())
 	}
-	s.Logger.Warn("salvaging parts that the adopted history lacks", "count", len(names))
-	return errors.Join(durable.SyncDirectory(s.FS, s.GetPath(SalvageDirectory)), s.SyncParts())
 }
 
 // KeepAbandonedColumns precedes a rewrite of sources with the columns of table. It durably links those into the detached
@@ -72,8 +73,11 @@ func (s *Store) KeepAbandonedColumns(table *schema.Table, sources ...*part.File)
 	return nil
 }
 
-// DetachPart detaches name from the parts directory, and logs a failure.
-func (s *Store) DetachPart(name, reason string) {
-	s.closeHandle(name)
-	s.LogFailure("detach a part", s.Detach(s.GetPartPath(name), name, reason))
+// PrepareDetach ends the use of name in the parts directory, without a disk call. detach then moves it, and logs a failure.
+func (s *Store) PrepareDetach(name, reason string) (detach func()) {
+	handle := s.takeHandle(name)
+	return func() {
+		s.closeHandles(handle)
+		s.LogFailure("detach a part", s.Detach(s.GetPartPath(name), name, reason))
+	}
 }

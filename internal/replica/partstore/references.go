@@ -13,8 +13,9 @@ import (
 // fileReferences decides when the files of a Store are deleted: a file that the inventory has retired is deleted
 // when its reference count is 0.
 type fileReferences struct {
-	// mutex guards the maps, their values, and each rename that frees or reuses the name of a retired file.
-	// It can be taken under the group's mutex, never the reverse.
+	// renameMutex is held during each rename that frees or reuses the name of a retired file. It precedes mutex.
+	renameMutex sync.Mutex
+	// mutex guards the maps and their values. It is taken under the group's mutex, so no disk call runs under it.
 	mutex      sync.Mutex
 	parts      map[inventory.File]*referencedPart
 	partitions map[string]*PartitionVersion // The latest version by partition ID, which has a reference for this map.
@@ -79,35 +80,44 @@ func (s *Store) IsCurrentHandle(file inventory.File, handle *part.File) bool {
 	return entry != nil && entry.handle == handle
 }
 
-// closeHandle closes the handle of a file that leaves the parts directory.
-func (s *Store) closeHandle(name string) {
+// takeHandle ends the use of the handle of a file that leaves the parts directory, and returns that or nil. It makes no disk call.
+func (s *Store) takeHandle(name string) *part.File {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.closeHandleLocked(name)
+	return s.takeHandleLocked(name)
 }
 
-func (s *Store) closeHandleLocked(name string) {
+func (s *Store) takeHandleLocked(name string) (handle *part.File) {
 	file, isPart := inventory.ParseFileName(name)
 	entry := s.parts[file]
-	if !isPart || entry == nil || entry.handle == nil {
-		return
+	if !isPart || entry == nil {
+		return nil
 	}
-	s.LogFailure("close a part", entry.handle.Retire())
-	entry.handle = nil
+	handle, entry.handle = entry.handle, nil
 	if entry.referenceCount == 0 {
 		delete(s.parts, file)
+	}
+	return handle
+}
+
+// closeHandles ignores those that are nil.
+func (s *Store) closeHandles(handles ...*part.File) {
+	for _, handle := range handles {
+		if handle != nil {
+			s.LogFailure("close a part", handle.Retire())
+		}
 	}
 }
 
 // Close closes all handles.
 func (s *Store) Close() {
+	var handles []*part.File
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for _, entry := range s.parts {
-		if entry.handle != nil {
-			s.LogFailure("close a part", entry.handle.Retire())
-		}
+		handles = append(handles, entry.handle)
 	}
+	s.mutex.Unlock()
+	s.closeHandles(handles...)
 }
 
 // Pin keeps files from being deleted until Unpin, and returns their handles. The caller holds the group's mutex
@@ -160,15 +170,12 @@ func (s *Store) RetireFiles(names []string) {
 // Activate gives a staged file the name of its part.
 func (s *Store) Activate(activation inventory.Activation) error {
 	name := activation.File.FileName()
-	s.cancelRetirement(name)
-	return s.FS.Rename(s.GetPartPath(activation.Staged.FileName()), s.GetPartPath(name))
-}
-
-// cancelRetirement keeps RunRemovals away from name. The file may have been deleted already.
-func (s *Store) cancelRetirement(name string) {
+	s.renameMutex.Lock()
+	defer s.renameMutex.Unlock()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	delete(s.retired, name)
+	s.mutex.Unlock()
+	return s.FS.Rename(s.GetPartPath(activation.Staged.FileName()), s.GetPartPath(name))
 }
 
 // IsRetired reports whether name waits for its deletion.
@@ -240,31 +247,41 @@ func (s *Store) listRemovable() (names []string) {
 // moveRemovable frees name by a rename, so that the slow unlink needs no mutex. It returns the new path, or "" if
 // the file is in use again.
 func (s *Store) moveRemovable(name string) (path string) {
+	s.renameMutex.Lock()
+	defer s.renameMutex.Unlock()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if file, isRetired := s.retired[name]; !isRetired || s.isReferencedLocked(file) {
+		s.mutex.Unlock()
 		return ""
 	}
-	s.closeHandleLocked(name)
-	delete(s.retired, name)
+	handle := s.takeHandleLocked(name)
+	s.mutex.Unlock()
+	s.closeHandles(handle)
 	path = s.CreateTemporaryPath()
 	s.LogFailure("remove a part", s.FS.Rename(s.GetPartPath(name), path))
+	s.mutex.Lock()
+	delete(s.retired, name)
+	s.mutex.Unlock()
 	return path
 }
 
 // InstallFile renames temporaryPath to name in the parts directory. An existing file of that name has the same
 // rows, and is kept instead if queries can have it open. One without a handle can be corrupt, after a failed detach.
 func (s *Store) InstallFile(temporaryPath, name string) error {
+	s.renameMutex.Lock()
+	_, statError := s.FS.Stat(s.GetPartPath(name))
+	file, _ := inventory.ParseFileName(name)
 	s.mutex.Lock()
 	delete(s.retired, name)
-	file, _ := inventory.ParseFileName(name)
-	hasHandle := s.parts[file] != nil && s.parts[file].handle != nil
-	if _, err := s.FS.Stat(s.GetPartPath(name)); err == nil && hasHandle {
-		s.mutex.Unlock()
+	isKept := statError == nil && s.parts[file] != nil && s.parts[file].handle != nil
+	s.mutex.Unlock()
+	if isKept {
+		s.renameMutex.Unlock()
 		s.LogFailure("remove a temporary file", s.FS.Remove(temporaryPath))
 		return nil
 	}
-	defer s.mutex.Unlock()
-	s.closeHandleLocked(name)
+	defer s.renameMutex.Unlock()
+	// A handle that is created until the rename can read the earlier file, so it must not outlive that.
+	defer func() { s.closeHandles(s.takeHandle(name)) }()
 	return s.FS.Rename(temporaryPath, s.GetPartPath(name))
 }

@@ -205,7 +205,7 @@ func (s *Store) DiscardDamagedStagedFiles(ctx context.Context, mayHaveLostRows b
 		return
 	}
 	for _, name := range s.damagedStagedNames {
-		s.DetachPart(name, ReasonBroken)
+		s.PrepareDetach(name, ReasonBroken)()
 	}
 }
 

@@ -190,6 +190,15 @@ func (s *Store) ListDirectory(name string) []string {
 	return names
 }
 
+// SelectExisting returns those of files that the parts directory has. It overwrites files.
+func (s *Store) SelectExisting(files []inventory.File) []inventory.File {
+	names := s.ListDirectory(PartsDirectory)
+	return slices.DeleteFunc(files, func(file inventory.File) bool {
+		_, exists := slices.BinarySearch(names, file.FileName())
+		return !exists
+	})
+}
+
 // CreateFile returns a new file for about sizeBytes, whose writes consume reservation.
 func (s *Store) CreateFile(path string, sizeBytes uint64, reservation *diskbudget.Reservation) (vfs.File, error) {
 	file, err := s.FS.Create(path, vfs.WriteCategoryUnspecified)

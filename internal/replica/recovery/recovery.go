@@ -40,6 +40,9 @@ type Group interface {
 	WaitUntil(ctx context.Context, condition func() bool) error
 	// PostAndWait returns once event has run under the mutex, and its actions have been performed.
 	PostAndWait(ctx context.Context, event func()) error
+	// EnqueueDiskCall runs under the mutex, where no disk call may. call sees the files of the machine's present state.
+	// RunLocked, WaitUntil, PostAndWait and StartTask wait for it.
+	EnqueueDiskCall(call func())
 	// GetTable returns the applied schema, or nil. It runs under the mutex.
 	GetTable() (*schema.Table, Layout)
 	// GetReadableIndex returns the index of the replica's snapshot, if that includes position. It runs under the mutex.

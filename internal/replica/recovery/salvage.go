@@ -76,8 +76,9 @@ func (g *Salvager) startSalvage(table *manifest.Table, fileCount int) {
 	if g.stopSalvageCopies != nil {
 		g.stopSalvageCopies()
 	}
-	names, err := g.FS.List(g.SalvageDirectory)
-	slices.Sort(names)
+	var names []string
+	var err error
+	g.Group.EnqueueDiskCall(func() { names, err = g.FS.List(g.SalvageDirectory); slices.Sort(names) })
 	recordedNames := slices.Collect(maps.Keys(g.deferredFiles))
 	r := g.createReplayer()
 	r.isVersionExact = true // The visibility of the files holds for this version only.

@@ -98,13 +98,12 @@ func (g *Salvager) receiveSalvageFile(ctx context.Context, stream *peer.Stream, 
 	if err != nil {
 		return err
 	}
-	// A salvage lists and counts the files under the mutex, so both change in one event.
+	// A salvage lists and counts the files of one state, so both change in one event. It corrects the count after a failed rename.
 	var renameError error
 	if err := g.Group.PostAndWait(ctx, func() {
-		if renameError = g.FS.Rename(path, g.getSalvagePath(SalvagePrefix+formerName)); renameError == nil {
-			g.Machine.AddSalvageFiles(formerName)
-			g.recordUnopenedFile(formerName, tableVersion)
-		}
+		g.Group.EnqueueDiskCall(func() { renameError = g.FS.Rename(path, g.getSalvagePath(SalvagePrefix+formerName)) })
+		g.Machine.AddSalvageFiles(formerName)
+		g.recordUnopenedFile(formerName, tableVersion)
 	}); err != nil {
 		return err
 	}

@@ -11,9 +11,10 @@ import (
 // CapacityBytes is the size that a Disk reports.
 const CapacityBytes = 100 << 30
 
-// Operation is one call that changes a file system.
+// Operation is one call to a file system.
 type Operation struct {
-	Name string // create, write, sync, rename, link, remove or mkdir.
+	// Name is create, write, sync, rename, link, remove or mkdir. Only an observer also sees open, close, read, stat and list.
+	Name string
 	Path string
 }
 
@@ -25,6 +26,7 @@ type Interceptor func(operation Operation, perform func() error) error
 type Disk struct {
 	*vfs.MemFS
 	interceptor atomic.Pointer[Interceptor]
+	observer    atomic.Pointer[func(Operation)]
 }
 
 // NewDisk returns an empty disk that tracks which of its changes are durable.
@@ -51,7 +53,17 @@ func (d *Disk) SetInterceptor(interceptor Interceptor) {
 	d.interceptor.Store(&interceptor)
 }
 
+// SetObserver makes observe run before each Operation, including those that change nothing. It can block.
+func (d *Disk) SetObserver(observe func(Operation)) { d.observer.Store(&observe) }
+
+func (d *Disk) observe(name, path string) {
+	if observe := d.observer.Load(); observe != nil {
+		(*observe)(Operation{Name: name, Path: path})
+	}
+}
+
 func (d *Disk) intercept(name, path string, perform func() error) error {
+	d.observe(name, path)
 	return (*d.interceptor.Load())(Operation{Name: name, Path: path}, perform)
 }
 
@@ -82,12 +94,25 @@ func (d *Disk) ReuseForWrite(oldPath, path string, category vfs.DiskWriteCategor
 
 // Open implements vfs.FS.
 func (d *Disk) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	d.observe("open", path)
 	file, err := d.MemFS.Open(path, options...)
 	return d.wrapFile(file, path, err)
 }
 
 // OpenDir implements vfs.FS.
 func (d *Disk) OpenDir(path string) (vfs.File, error) { return d.Open(path) }
+
+// Stat implements vfs.FS.
+func (d *Disk) Stat(path string) (vfs.FileInfo, error) {
+	d.observe("stat", path)
+	return d.MemFS.Stat(path)
+}
+
+// List implements vfs.FS.
+func (d *Disk) List(path string) ([]string, error) {
+	d.observe("list", path)
+	return d.MemFS.List(path)
+}
 
 // Rename implements vfs.FS.
 func (d *Disk) Rename(oldPath, path string) error {
@@ -132,6 +157,16 @@ func (f *diskFile) Write(data []byte) (writtenBytes int, err error) {
 		}
 	}
 	return writtenBytes, err
+}
+
+func (f *diskFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.disk.observe("read", f.path)
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (f *diskFile) Close() error {
+	f.disk.observe("close", f.path)
+	return f.File.Close()
 }
 
 func (f *diskFile) Sync() error { return f.disk.intercept("sync", f.path, f.File.Sync) }
