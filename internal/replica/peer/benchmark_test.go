@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -19,6 +21,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/peer/peertest"
 )
 
 // BenchmarkUpload sends a payload and waits for the answer, through this package and through gRPC, over
@@ -44,6 +47,33 @@ func BenchmarkUpload(b *testing.B) {
 	}
 }
 
+// BenchmarkConcurrentCalls makes small calls to one node over TLS. cpu-ns/op is the CPU time of both ends.
+func BenchmarkConcurrentCalls(b *testing.B) {
+	for _, callerCount := range []int{1, 4, 32} {
+		b.Run(fmt.Sprintf("callers=%d", callerCount), func(b *testing.B) {
+			network := peertest.StartWithTLS(b, 1, generateTLS(b, true))
+			echoMethod.Handle(network.Servers["s1r2"], echoRequest)
+			request := &message{Text: strings.Repeat("x", 100)}
+			b.ReportAllocs()
+			b.ResetTimer()
+			startTime := getCPUTime(b)
+			var callers errgroup.Group
+			for range callerCount {
+				callers.Go(func() (err error) {
+					for index := 0; index < b.N/callerCount && err == nil; index++ {
+						ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
+						_, err = echoMethod.Call(ctx, network.Clients["s1r1"], "s1r2", request)
+						cancel()
+					}
+					return err
+				})
+			}
+			require.NoError(b, callers.Wait())
+			b.ReportMetric(float64(getCPUTime(b)-startTime)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}
+
 func getCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
@@ -59,8 +89,7 @@ func startPeerUpload(b *testing.B, tlsConfig *tls.Config, listener net.Listener,
 		return errors.Join(err, stream.Send(message{}))
 	})
 	server.Serve(listener)
-	client := peer.NewClient(peer.ClientConfig{TLS: tlsConfig, Topology: &topology.Topology{
-		Shards: [][topology.ReplicaCount]topology.Node{{{Name: "s1r1", PeerAddress: listener.Addr().String()}}}}})
+	client := peer.NewClient(peer.ClientConfig{TLS: tlsConfig, Topology: &topology.Topology{Shards: [][topology.ReplicaCount]topology.Node{{{Name: "s1r1", PeerAddress: listener.Addr().String()}}}}})
 	b.Cleanup(client.Close)
 	if len(payload) < 1<<10 {
 		echoMethod.Handle(server, func(context.Context, *message) (*message, error) { return nil, nil })

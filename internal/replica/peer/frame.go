@@ -3,6 +3,7 @@ package peer
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -24,10 +25,14 @@ const (
 	frameMessage                      // One CBOR value. The first of a call is the request.
 	frameData                         // Raw bytes.
 	frameEnd                          // The sender has finished. The payload is a failure, or empty.
+	framePing                         // In a session only. The server echoes it.
 )
 
 const (
 	frameHeaderBytes = 5
+	timeoutBytes     = 8
+	// maxMethodNameBytes lets one byte hold the size of the payload of a call frame.
+	maxMethodNameBytes = math.MaxUint8 - timeoutBytes
 	// maxControlBytes bounds the hello and call frames, which precede any check of the sender.
 	maxControlBytes = 4 << 10
 	// maxDataBytes splits one large write so that the size fits the header.
@@ -46,6 +51,16 @@ type failure struct {
 	Message     string
 	IsNotSent   bool // No handler ran.
 	IsPermanent bool
+}
+
+func (f *failure) toError(ctx context.Context, nodeName string) error {
+	if f.IsNotSent {
+		return newTransportError(ctx, nodeName, fmt.Errorf("%w: %s", ErrUnknownMethod, f.Message), true)
+	}
+	if f.IsPermanent {
+		return errcode.NewPermanent(f.Code, "%s", f.Message)
+	}
+	return errcode.New(f.Code, "%s", f.Message)
 }
 
 var (
@@ -84,11 +99,45 @@ func releaseBuffer(buffer *bytes.Buffer) {
 	}
 }
 
+func appendFrameHeader(buffer []byte, kind frameKind, sizeBytes int) []byte {
+	return binary.LittleEndian.AppendUint32(append(buffer, byte(kind)), uint32(sizeBytes))
+}
+
+// appendCall appends the payload of a call frame, with the time until the deadline of ctx.
+func appendCall(ctx context.Context, buffer []byte, methodName string) []byte {
+	var timeout time.Duration
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = max(time.Until(deadline), 1)
+	}
+	return append(binary.LittleEndian.AppendUint64(buffer, uint64(timeout)), methodName...)
+}
+
+func parseCall(payload []byte) (methodName string, timeout time.Duration, err error) {
+	if len(payload) < timeoutBytes {
+		return "", 0, fmt.Errorf("call frame of %d bytes, expected at least %d", len(payload), timeoutBytes)
+	}
+	return string(payload[timeoutBytes:]), time.Duration(binary.LittleEndian.Uint64(payload)), nil
+}
+
+// encodeMessage appends the encoding of value to output. After an error, output can hold a part of it.
+func encodeMessage(output *bytes.Buffer, value any) error {
+	start := output.Len()
+	err := encoder.MarshalToBuffer(value, output)
+	if sizeBytes := output.Len() - start; err == nil && sizeBytes > MaxMessageBytes {
+		err = fmt.Errorf("%d bytes exceed the limit of %d", sizeBytes, MaxMessageBytes)
+	}
+	if err != nil {
+		return errcode.New(errcode.LogicalError, "encode message %T: %w", value, err)
+	}
+	return nil
+}
+
 // connection frames a transport. One goroutine may read while another writes.
 type connection struct {
 	transport transport
 	reader    *bufio.Reader
-	version   int // Of the protocol, from the handshake.
+	version   int  // Of the protocol, from the handshake.
+	isSession bool // From the handshake, on the server.
 	// unreadBytes is the part of the current frame's payload that has not been read.
 	unreadBytes int
 	// output holds frames that are not yet sent. It is nil when empty, so idle connections hold no buffer.
@@ -135,7 +184,7 @@ func (c *connection) readHeader() (frameKind, error) {
 		return 0, err
 	}
 	kind := frameKind(header[0])
-	if kind < frameHello || kind > frameEnd {
+	if kind < frameHello || kind > framePing {
 		return 0, fmt.Errorf("unknown frame kind %d", kind)
 	}
 	c.unreadBytes = int(binary.LittleEndian.Uint32(header[1:]))
@@ -168,23 +217,18 @@ func (c *connection) appendHeader(kind frameKind, sizeBytes int) {
 	if c.output == nil {
 		c.output = acquireBuffer()
 	}
-	c.output.Write(binary.LittleEndian.AppendUint32(append(c.output.AvailableBuffer(), byte(kind)), uint32(sizeBytes)))
+	c.output.Write(appendFrameHeader(c.output.AvailableBuffer(), kind, sizeBytes))
 }
 
 // appendValue buffers one frame with the encoding of value. After an error nothing is buffered.
 func (c *connection) appendValue(kind frameKind, value any) error {
 	c.appendHeader(kind, 0)
 	start := c.output.Len()
-	err := encoder.MarshalToBuffer(value, c.output)
-	sizeBytes := c.output.Len() - start
-	if err == nil && sizeBytes > MaxMessageBytes {
-		err = fmt.Errorf("%d bytes exceed the limit of %d", sizeBytes, MaxMessageBytes)
-	}
-	if err != nil {
+	if err := encodeMessage(c.output, value); err != nil {
 		c.output.Truncate(start - frameHeaderBytes)
-		return errcode.New(errcode.LogicalError, "encode message %T: %w", value, err)
+		return err
 	}
-	binary.LittleEndian.PutUint32(c.output.Bytes()[start-4:], uint32(sizeBytes))
+	binary.LittleEndian.PutUint32(c.output.Bytes()[start-4:], uint32(c.output.Len()-start))
 	return nil
 }
 

@@ -10,8 +10,9 @@ import (
 
 // The range of protocol versions that this build speaks. docs/upgrades.md says when each bound can rise.
 const (
-	minProtocolVersion = 6 // That of the previous release.
-	maxProtocolVersion = 7
+	minProtocolVersion     = 6 // That of the previous release.
+	sessionProtocolVersion = 7
+	maxProtocolVersion     = 7
 )
 
 // versionFloor holds the lowest protocol version that a Client or Server accepts.
@@ -38,6 +39,7 @@ type hello struct {
 	ClusterID   string
 	member             // The node that the client expects to have reached.
 	Sender      member // Zero if the client is no node.
+	IsSession   bool   // The connection is multiplexed.
 }
 
 // member is a node as one cluster file lists it.
@@ -112,7 +114,7 @@ func (s *Server) acceptHello(c *connection, remoteAddress string) error {
 		}
 		return errors.Join(err, c.writeEnd(&failure{Message: err.Error()}))
 	}
-	c.version = min(actual.Version, maxProtocolVersion)
+	c.version, c.isSession = min(actual.Version, maxProtocolVersion), actual.IsSession
 	return c.writeHello(acceptance{Version: c.version})
 }
 

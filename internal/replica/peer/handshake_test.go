@@ -54,3 +54,37 @@ func TestHandshake(t *testing.T) {
 		})
 	}
 }
+
+func TestPreviousReleaseCallsOnStreamsUntilItIsExcluded(t *testing.T) {
+	server := newTestServer()
+	defer server.Close()
+	connectPreviousRelease := func() (*connection, error) {
+		clientEnd, serverEnd := newPipeTransports()
+		server.serveTransport(serverEnd, "test")
+		message, connected := newHello(testTopology, "s1r2", "s1r1", minProtocolVersion), newConnection(clientEnd)
+		message.Version = minProtocolVersion
+		return connected, exchangeHello(connected, message)
+	}
+	connected, err := connectPreviousRelease()
+	require.NoError(t, err)
+	callList := func() (response []string, err error) {
+		connected.appendHeader(frameCall, timeoutBytes+len(listMethod.name))
+		connected.output.Write(appendCall(t.Context(), nil, listMethod.name))
+		stream := &Stream{ctx: t.Context(), connection: connected}
+		require.NoError(t, stream.Send([]string{"value"}))
+		if err := stream.Receive(&response); err != nil {
+			return nil, err
+		}
+		return response, stream.Wait()
+	}
+	if response, err := callList(); err != nil || len(response) != 1 {
+		t.Fatalf("response %q, error %v; expected the request", response, err)
+	}
+	server.ExcludePreviousRelease()
+	if _, err := callList(); !errors.Is(err, ErrTransport) {
+		t.Errorf("call on an open connection: error %v, expected a transport failure", err)
+	}
+	if _, err := connectPreviousRelease(); !errors.Is(err, ErrRefused) {
+		t.Errorf("new connection: error %v, expected ErrRefused", err)
+	}
+}

@@ -5,13 +5,17 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"sync"
 	"testing"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 )
 
-var copyMethod = NewStreamMethod[[]string]("copy")
+var (
+	copyMethod = NewStreamMethod[[]string]("copy")
+	listMethod = NewMethod[[]string, []string]("list")
+)
 
 func newTestServer() *Server {
 	server := NewServer(ServerConfig{Topology: testTopology, NodeName: "s1r1", Logger: slog.New(slog.DiscardHandler)})
@@ -19,6 +23,7 @@ func newTestServer() *Server {
 		_, err := io.Copy(stream, stream)
 		return err
 	})
+	listMethod.Handle(server, func(_ context.Context, request *[]string) (*[]string, error) { return request, nil })
 	return server
 }
 
@@ -50,12 +55,15 @@ func TestOnlyUnusedConnectionsExpire(t *testing.T) {
 // replayTransport reads recorded input and records output.
 type replayTransport struct {
 	io.ReadCloser
+	mutex  sync.Mutex
 	output bytes.Buffer
 }
 
 func (t *replayTransport) isClosed() bool { return false }
 
 func (t *replayTransport) writePair(head, tail []byte) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	t.output.Write(head)
 	t.output.Write(tail)
 	return nil
@@ -63,12 +71,20 @@ func (t *replayTransport) writePair(head, tail []byte) error {
 
 // FuzzServer requires that any input produces only whole frames.
 func FuzzServer(f *testing.F) {
-	f.Add([]byte("\x02\x0c\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00copy\x03\x01\x00\x00\x00\x80\x04\x02\x00\x00\x00hi\x05\x00\x00\x00\x00"))
-	f.Add([]byte("\x02\xff\xff\xff\xff"))
+	f.Add([]byte("\x02\x0c\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00copy\x03\x01\x00\x00\x00\x80\x04\x02\x00\x00\x00hi\x05\x00\x00\x00\x00"), false)
+	f.Add([]byte("\x02\xff\xff\xff\xff"), false)
+	f.Add([]byte("\x02\x16\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x80\x00\x00\x00\x00\x00\x00\x00\x00list\x0c"), true)
+	f.Add([]byte("\x06\x08\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x02\x09\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\xff"), true)
 	server := newTestServer()
-	f.Fuzz(func(t *testing.T, input []byte) {
+	f.Fuzz(func(t *testing.T, input []byte, isSession bool) {
 		recorder := &replayTransport{ReadCloser: io.NopCloser(bytes.NewReader(input))}
-		server.serveCalls(t.Context(), func() {}, newConnection(recorder), "fuzz")
+		if isSession {
+			server.serveSession(t.Context(), func() {}, newConnection(recorder))
+		} else {
+			server.serveStreams(t.Context(), func() {}, newConnection(recorder), "fuzz")
+		}
+		recorder.mutex.Lock()
+		defer recorder.mutex.Unlock()
 		reader := newConnection(&replayTransport{ReadCloser: io.NopCloser(&recorder.output)})
 		for recorder.output.Len()+reader.reader.Buffered() > reader.unreadBytes {
 			if _, err := reader.readHeader(); err != nil {

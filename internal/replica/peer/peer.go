@@ -1,9 +1,12 @@
 // Package peer is the node-to-node RPC layer.
 //
-// A connection carries one call at a time and returns to a pool afterwards. There is no multiplexing,
-// so a part transfer cannot delay a heartbeat, flow control is TCP's, a small call costs one write and
-// one read on each side, and bulk data passes between the socket and the caller's buffer without a
-// copy. Cancelling a call closes its connection, which cancels the context of the handler.
+// All calls of Method to one node share a session: one multiplexed connection, on which a cancellation is a
+// frame. A slow node therefore receives no further handshakes, and concurrent frames share a write. The previous
+// release has no sessions, so calls to and from it use streams.
+//
+// A call of StreamMethod has a pooled connection to itself, so a part transfer cannot delay a heartbeat or
+// a small call, flow control is TCP's, and bulk data passes between the socket and the caller's buffer
+// without a copy. Cancelling a stream closes its connection, which cancels the context of the handler.
 //
 // Messages are CBOR, so only exported fields travel. A call to the client's own node uses an in-memory
 // pipe with the same framing, and therefore has the same semantics as a remote call.
@@ -29,6 +32,8 @@ var (
 	ErrTransport = errors.New("peer transport failure")
 	// ErrNotSent is wrapped when the request certainly never reached the handler.
 	ErrNotSent = errors.New("request not sent")
+	// ErrUnknownMethod is wrapped, with ErrNotSent, when the node has no handler, as in the previous release.
+	ErrUnknownMethod = errors.New("unknown method")
 )
 
 // transportError describes a call that ended without a result from the handler.
@@ -69,28 +74,32 @@ func NewMethod[Request, Response any](name string) Method[Request, Response] {
 	return Method[Request, Response]{name: name}
 }
 
-// Handle registers handler. Calls run concurrently. The errcode and the text of a returned error reach
+// Handle registers serve as the handler. Calls run concurrently. The errcode and the text of a returned error reach
 // the caller, but its chain does not. A nil response arrives as a zero value.
-func (m Method[Request, Response]) Handle(server *Server, handler func(context.Context, *Request) (*Response, error)) {
-	StreamMethod[Request](m).Handle(server, func(ctx context.Context, request *Request, stream *Stream) error {
-		response, err := handler(ctx, request)
-		if err != nil {
-			return err
-		}
-		return stream.Send(response)
+func (m Method[Request, Response]) Handle(server *Server, serve func(context.Context, *Request) (*Response, error)) {
+	server.registerHandler(m.name, handler{
+		serveCall: func(ctx context.Context, encoded []byte) (any, error) {
+			request := new(Request)
+			if err := decoder.Unmarshal(encoded, request); err != nil {
+				return nil, errcode.New(errcode.NetworkError, "receive %T: %w", request, err)
+			}
+			return serve(ctx, request)
+		},
+		serveStream: receiveRequest(func(ctx context.Context, request *Request, stream *Stream) error {
+			response, err := serve(ctx, request)
+			if err != nil {
+				return err
+			}
+			return stream.Send(response)
+		}),
 	})
 }
 
 // Call runs the method on the named node, at most once. ctx bounds the whole call, and its deadline
 // becomes the deadline of the handler.
 func (m Method[Request, Response]) Call(ctx context.Context, client *Client, nodeName string, request *Request) (*Response, error) {
-	stream, err := client.openStream(ctx, nodeName, m.name, request)
-	if err != nil {
-		return nil, err
-	}
-	defer stream.Close()
 	response := new(Response)
-	if err := stream.Receive(response); err != nil {
+	if err := client.callMethod(ctx, nodeName, m.name, request, response); err != nil {
 		return nil, err
 	}
 	return response, nil
@@ -104,16 +113,20 @@ func NewStreamMethod[Request any](name string) StreamMethod[Request] {
 	return StreamMethod[Request]{name: name}
 }
 
-// Handle registers handler. When it returns, its output is flushed and the caller's next read reports
+// Handle registers serve as the handler. When it returns, its output is flushed and the caller's next read reports
 // the returned error, or io.EOF for nil. The handler must not use the stream after it has returned.
-func (m StreamMethod[Request]) Handle(server *Server, handler func(context.Context, *Request, *Stream) error) {
-	server.registerHandler(m.name, func(ctx context.Context, stream *Stream) error {
+func (m StreamMethod[Request]) Handle(server *Server, serve func(context.Context, *Request, *Stream) error) {
+	server.registerHandler(m.name, handler{serveStream: receiveRequest(serve)})
+}
+
+func receiveRequest[Request any](serve func(context.Context, *Request, *Stream) error) func(context.Context, *Stream) error {
+	return func(ctx context.Context, stream *Stream) error {
 		request := new(Request)
 		if err := stream.Receive(request); err != nil {
 			return err
 		}
-		return handler(ctx, request, stream)
-	})
+		return serve(ctx, request, stream)
+	}
 }
 
 // Open sends request to the named node without waiting for the handler. ctx bounds the lifetime of the

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -48,18 +47,24 @@ type ServerConfig struct {
 // Server runs the handlers of one node.
 type Server struct {
 	versionFloor
-	config            ServerConfig
-	ctx               context.Context
-	cancel            context.CancelFunc
-	handshakes        *clientconn.Limiter
-	handlers          sync.Map // Method name to handlerFunc.
-	refusalLogLimiter *rate.Limiter
+	config                     ServerConfig
+	ctx                        context.Context
+	cancel                     context.CancelFunc
+	handshakes                 *clientconn.Limiter
+	handlers                   sync.Map // Method name to handler.
+	refusalLogLimiter          *rate.Limiter
+	connectionCount, callCount atomic.Uint64
 
 	mutex      sync.Mutex // Orders goroutines.Go before goroutines.Wait.
 	goroutines sync.WaitGroup
 }
 
-type handlerFunc func(context.Context, *Stream) error
+// handler serves one method.
+type handler struct {
+	serveStream func(context.Context, *Stream) error
+	// serveCall decodes request, which it must not retain, and returns the response. It is nil for a StreamMethod.
+	serveCall func(ctx context.Context, request []byte) (response any, err error)
+}
 
 // NewServer returns a server without handlers or listeners.
 func NewServer(config ServerConfig) *Server {
@@ -72,10 +77,18 @@ func NewServer(config ServerConfig) *Server {
 		refusalLogLimiter: rate.NewLimiter(rate.Every(refusalLogInterval), 1)}
 }
 
-func (s *Server) registerHandler(methodName string, handler handlerFunc) {
-	if _, isDuplicate := s.handlers.LoadOrStore(methodName, handler); isDuplicate {
+func (s *Server) registerHandler(methodName string, h handler) {
+	if len(methodName) > maxMethodNameBytes {
+		panic(fmt.Sprintf("peer method name %q is longer than %d bytes", methodName, maxMethodNameBytes))
+	}
+	if _, isDuplicate := s.handlers.LoadOrStore(methodName, h); isDuplicate {
 		panic(fmt.Sprintf("peer method %q is registered twice", methodName))
 	}
+}
+
+// GetLoad returns the numbers of connections and calls that the server has received, including those of its own node.
+func (s *Server) GetLoad() (connectionCount, callCount uint64) {
+	return s.connectionCount.Load(), s.callCount.Load()
 }
 
 // Serve accepts connections from a TCP listener in the background. Close closes the listener.
@@ -125,6 +138,7 @@ func (s *Server) startGoroutine(run func()) bool {
 // serveTransport serves the calls of one connection in the background. The server never closes an idle
 // connection, so a client cannot send a request into a close that is in transit.
 func (s *Server) serveTransport(transport transport, remoteAddress string) {
+	s.connectionCount.Add(1)
 	handshakeSlot := s.handshakes.AdmitConnection(transport)
 	isStarted := s.startGoroutine(func() {
 		ctx, cancel := context.WithCancel(s.ctx)
@@ -140,14 +154,18 @@ func (s *Server) serveTransport(transport transport, remoteAddress string) {
 			s.config.Logger.Debug("refused peer connection", "address", remoteAddress, "error", err)
 			return
 		}
-		s.serveCalls(ctx, cancel, c, remoteAddress)
+		if c.isSession {
+			s.serveSession(ctx, cancel, c)
+		} else {
+			s.serveStreams(ctx, cancel, c, remoteAddress)
+		}
 	})
 	if !isStarted {
 		_ = transport.Close()
 	}
 }
 
-func (s *Server) serveCalls(ctx context.Context, cancel context.CancelFunc, c *connection, remoteAddress string) {
+func (s *Server) serveStreams(ctx context.Context, cancel context.CancelFunc, c *connection, remoteAddress string) {
 	connectTime := time.Now()
 	var callStart atomic.Int64 // The time from connectTime to the start of the running call, or 0.
 	var checkTimer atomic.Pointer[time.Timer]
@@ -175,7 +193,7 @@ func (s *Server) serveCalls(ctx context.Context, cancel context.CancelFunc, c *c
 		callStart.Store(max(1, int64(time.Since(connectTime))))
 		checkTimer.Load().Reset(cancellationCheckInterval)
 		stream := &Stream{connection: c, nodeName: remoteAddress}
-		result := s.runHandler(ctx, methodName, timeout, stream)
+		result := s.runStreamHandler(ctx, methodName, timeout, stream)
 		callStart.Store(0)
 		checkTimer.Load().Stop()
 		stream.isClosed.Store(true)
@@ -194,30 +212,37 @@ func (s *Server) serveCalls(ctx context.Context, cancel context.CancelFunc, c *c
 
 func readCall(c *connection) (methodName string, timeout time.Duration, err error) {
 	err = c.readPayload(maxControlBytes, func(payload []byte) error {
-		if len(payload) < 8 {
-			return fmt.Errorf("call frame of %d bytes, expected at least 8", len(payload))
-		}
-		timeout, methodName = time.Duration(binary.LittleEndian.Uint64(payload)), string(payload[8:])
-		return nil
+		methodName, timeout, err = parseCall(payload)
+		return err
 	})
 	return methodName, timeout, err
 }
 
-func (s *Server) runHandler(ctx context.Context, methodName string, timeout time.Duration, stream *Stream) (result *failure) {
-	handler, ok := s.handlers.Load(methodName)
-	if !ok {
-		return &failure{Message: fmt.Sprintf("method %q has no handler", methodName), IsNotSent: true}
-	}
-	var cancel context.CancelFunc
+// newCallContext returns the context of a handler. A timeout of 0 means none.
+func newCallContext(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	if timeout > 0 {
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-	} else {
-		ctx, cancel = context.WithCancel(ctx)
+		return context.WithTimeout(ctx, timeout)
 	}
+	return context.WithCancel(ctx)
+}
+
+func (s *Server) runStreamHandler(ctx context.Context, methodName string, timeout time.Duration, stream *Stream) *failure {
+	ctx, cancel := newCallContext(ctx, timeout)
 	defer cancel()
 	if timeout > 0 {
 		// A frozen caller does not close the connection, and the handler may be blocked on it.
 		defer context.AfterFunc(ctx, func() { _ = stream.connection.transport.Close() })()
+	}
+	stream.ctx = ctx
+	return s.runHandler(methodName, false, func(h handler) error { return h.serveStream(ctx, stream) })
+}
+
+// runHandler passes the handler of methodName to run, and converts its error or panic.
+func (s *Server) runHandler(methodName string, isSession bool, run func(handler) error) (result *failure) {
+	s.callCount.Add(1)
+	registered, ok := s.handlers.Load(methodName)
+	if !ok || isSession && registered.(handler).serveCall == nil {
+		return &failure{Message: fmt.Sprintf("method %q has no handler", methodName), IsNotSent: true}
 	}
 	defer func() {
 		if value := recover(); value != nil {
@@ -225,8 +250,7 @@ func (s *Server) runHandler(ctx context.Context, methodName string, timeout time
 			result = &failure{Code: errcode.LogicalError, Message: fmt.Sprintf("method %s on node %s: %v", methodName, s.config.NodeName, value)}
 		}
 	}()
-	stream.ctx = ctx
-	if err := handler.(handlerFunc)(ctx, stream); err != nil {
+	if err := run(registered.(handler)); err != nil {
 		return &failure{Code: errcode.Get(err), Message: err.Error(), IsPermanent: errcode.IsPermanent(err)}
 	}
 	return nil

@@ -212,12 +212,8 @@ func (s *Stream) readFrame() error {
 		return s.checkTransport(err)
 	case result == nil:
 		return io.EOF
-	case result.IsNotSent:
-		return newTransportError(s.ctx, s.nodeName, errors.New(result.Message), true)
-	case result.IsPermanent:
-		return errcode.NewPermanent(result.Code, "%s", result.Message)
 	}
-	return errcode.New(result.Code, "%s", result.Message)
+	return result.toError(s.ctx, s.nodeName)
 }
 
 // checkTransport closes the connection if err is not nil, and returns err as a transport error.

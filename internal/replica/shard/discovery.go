@@ -62,10 +62,9 @@ func (c *Client) queryReplicas(group manifest.GroupID, excluded string) discover
 // queryReplica returns what one replica says about the leader of group, or nil if it does not answer.
 //
 // A round ends with the first answer that names a leader, so later rounds share the call that a slow replica still has.
-// Each further call would need a new connection, and the handshakes would keep that replica slow.
 func (c *Client) queryReplica(group manifest.GroupID, nodeName string) *replication.Reply {
 	reply, _, _ := c.replicaQueries.Do(group.Table+"/"+nodeName, func() (any, error) {
-		// The call runs to its end even if it is no longer needed, because cancelling closes its connection.
+		// The call runs to its end even if its first caller no longer needs it.
 		ctx, cancel := context.WithTimeout(context.Background(), discoveryTimeout)
 		defer cancel()
 		return SubmitMethod.Call(ctx, c.peers, nodeName, &SubmitRequest{Table: group.Table})

@@ -49,13 +49,15 @@ var (
 		newGroupGauge("merge_failing", "1 if a pending merge has failed repeatedly.", func(s shard.GroupStatus) float64 { return convertFlag(s.MergeError != "") }),
 		newGroupGauge("salvage_pending", "Parts of a forked history that wait to be replayed.", func(s shard.GroupStatus) float64 { return float64(s.SalvageCount + s.DeferredSalvageCount) }),
 	}
-	diskFreeDescription      = prometheus.NewDesc("lodestone_disk_free_bytes", "Free space on the file system of the data directory.", nil, nil)
-	diskTotalDescription     = prometheus.NewDesc("lodestone_disk_total_bytes", "Size of the file system of the data directory.", nil, nil)
-	lastRestoreDescription   = prometheus.NewDesc("lodestone_last_restore_timestamp_seconds", "When this node last republished a registry.", nil, nil)
-	shardCountDescription    = prometheus.NewDesc("lodestone_cluster_shards", "Shards in the cluster file.", nil, nil)
-	shardDescription         = prometheus.NewDesc("lodestone_node_shard", "The number of the shard of this node.", nil, nil)
-	buildDescription         = prometheus.NewDesc("lodestone_build_info", "Always 1.", []string{"version", "node"}, nil)
-	formatVersionDescription = prometheus.NewDesc("lodestone_cluster_format_version", "The cluster format version that this node writes.", nil, nil)
+	diskFreeDescription        = prometheus.NewDesc("lodestone_disk_free_bytes", "Free space on the file system of the data directory.", nil, nil)
+	diskTotalDescription       = prometheus.NewDesc("lodestone_disk_total_bytes", "Size of the file system of the data directory.", nil, nil)
+	lastRestoreDescription     = prometheus.NewDesc("lodestone_last_restore_timestamp_seconds", "When this node last republished a registry.", nil, nil)
+	shardCountDescription      = prometheus.NewDesc("lodestone_cluster_shards", "Shards in the cluster file.", nil, nil)
+	shardDescription           = prometheus.NewDesc("lodestone_node_shard", "The number of the shard of this node.", nil, nil)
+	buildDescription           = prometheus.NewDesc("lodestone_build_info", "Always 1.", []string{"version", "node"}, nil)
+	formatVersionDescription   = prometheus.NewDesc("lodestone_cluster_format_version", "The cluster format version that this node writes.", nil, nil)
+	peerConnectionsDescription = prometheus.NewDesc("lodestone_peer_connections_total", "Connections that this node has accepted from nodes.", nil, nil)
+	peerCallsDescription       = prometheus.NewDesc("lodestone_peer_calls_total", "Calls that this node has received from nodes.", nil, nil)
 
 	failingCoordinatorsDescription = prometheus.NewDesc("lodestone_failing_coordinators", "Coordinators that this node cannot reach, or that have an error or other data.", nil, nil)
 	etcdUnavailableDescription     = prometheus.NewDesc("lodestone_etcd_unavailable", "1 if this node reaches no coordinator that has a quorum.", nil, nil)
@@ -82,6 +84,9 @@ func (c groupCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(formatVersionDescription, float64(report.FormatVersion))
 	sendGauge(diskFreeDescription, float64(report.DiskFreeBytes))
 	sendGauge(diskTotalDescription, float64(report.DiskTotalBytes))
+	connectionCount, callCount := c.handler.config.PeerServer.GetLoad()
+	metrics <- prometheus.MustNewConstMetric(peerConnectionsDescription, prometheus.CounterValue, float64(connectionCount))
+	metrics <- prometheus.MustNewConstMetric(peerCallsDescription, prometheus.CounterValue, float64(callCount))
 	coordinatorState.startCheck(&c.handler.config)
 	sendGauge(failingCoordinatorsDescription, float64(coordinatorState.failingCount.Load()))
 	sendGauge(etcdUnavailableDescription, convertFlag(coordinatorState.isUnavailable.Load()))
