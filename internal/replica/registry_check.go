@@ -11,8 +11,13 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
 
-// registryCheckLifetime is how long after its start a check applies to new reads, which bounds their load on etcd.
-const registryCheckLifetime = time.Second
+const (
+	// registryCheckLifetime is how long after its start a check applies to new reads, which bounds their load on etcd.
+	registryCheckLifetime = time.Second
+	// damageLifetimePerShard lengthens that for a check that has found the registry unusable. After a wipe or a rollback
+	// every shard gets that result, and their checks must leave etcd the capacity for the restore.
+	damageLifetimePerShard = 10 * time.Millisecond
+)
 
 // registryFault is a state of the registry that a slow node or link cannot imitate. A higher value is worse.
 type registryFault uint8
@@ -26,15 +31,18 @@ const (
 
 // registryCheck is one read of a group's registry.
 type registryCheck struct {
+	startedAt time.Time
+	journaled manifest.Position // At startedAt.
+	done      chan struct{}     // Closed when the fields below are set.
 	expiresAt time.Time
-	done      chan struct{}
-	fault     registryFault // Valid once done is closed.
+	fault     registryFault
 }
 
-func (c *registryCheck) isExpired() bool {
+// isExpired takes the end of the replica's journal. A restore advances that, and so ends the longer lifetime.
+func (c *registryCheck) isExpired(journaled manifest.Position) bool {
 	select {
 	case <-c.done:
-		return time.Now().After(c.expiresAt)
+		return time.Now().After(c.expiresAt) || journaled != c.journaled && time.Since(c.startedAt) > registryCheckLifetime
 	default:
 		return false
 	}
@@ -67,19 +75,28 @@ func (g *group) hasRegistryFault(ctx context.Context, minimumFault registryFault
 }
 
 func (g *group) startRegistryCheck() *registryCheck {
-	checker := &g.registryChecker
+	checker, journaled := &g.registryChecker, g.getJournaledPosition()
 	checker.mutex.Lock()
 	defer checker.mutex.Unlock()
-	if checker.latest != nil && !checker.latest.isExpired() {
+	if checker.latest != nil && !checker.latest.isExpired(journaled) {
 		return checker.latest
 	}
-	check := &registryCheck{expiresAt: time.Now().Add(registryCheckLifetime), done: make(chan struct{})}
+	check := &registryCheck{startedAt: time.Now(), journaled: journaled, done: make(chan struct{})}
 	checker.latest = check
 	g.tasks.start(func(ctx context.Context) {
 		defer close(check.done)
-		check.fault = g.findRegistryFault(ctx)
+		lifetime := registryCheckLifetime
+		if check.fault = g.findRegistryFault(ctx); check.fault == registryUnusable {
+			lifetime = max(lifetime, time.Duration(len(g.host.config.Topology.Shards))*damageLifetimePerShard)
+		}
+		check.expiresAt = check.startedAt.Add(lifetime)
 	})
 	return check
+}
+
+func (g *group) getJournaledPosition() (journaled manifest.Position) {
+	g.readState(func() { journaled = g.machine.GetVoteReport().Last })
+	return journaled
 }
 
 func (g *group) findRegistryFault(ctx context.Context) registryFault {
@@ -91,8 +108,7 @@ func (g *group) findRegistryFault(ctx context.Context) registryFault {
 		return noRegistryFault
 	}
 	// The registry is read last, or the appends of a working leader would make it look stale.
-	var journaled manifest.Position
-	g.readState(func() { journaled = g.machine.GetVoteReport().Last })
+	journaled := g.getJournaledPosition()
 	switch {
 	case store.IsGroupInvalid(ctx, g.id, journaled):
 		return registryUnusable

@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
@@ -30,6 +31,8 @@ const (
 	delayedReadProbes = 3
 	// maxReachabilityTicks ends a check without a conclusion. It outlasts two of etcd's own request timeouts.
 	maxReachabilityTicks = 200
+	// maxHedgeDelay bounds the time for which a check asks only the member in use. During a registry loss every group checks.
+	maxHedgeDelay = time.Second
 )
 
 // ErrUnreachable means that every member refuses reads or connections, sends no byte, or answers probes but no read.
@@ -41,12 +44,21 @@ func (s *Store) CheckReachability(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	refusedTickLimit, silentTickLimit := maxRefusedTicks, maxSilentTicks
+	s.mutex.Lock()
+	memberInUse, hedgeDelay := s.member, min(max(reachabilityTickInterval, latencyFactor*s.latency), maxHedgeDelay)
+	s.mutex.Unlock()
 	if s.isUnreachable.Load() {
-		refusedTickLimit, silentTickLimit = 0, maxSilentTicksInOutage
+		refusedTickLimit, silentTickLimit, hedgeDelay = 0, maxSilentTicksInOutage, 0
 	}
 	results := make(chan error, len(s.members))
 	for member := range s.members {
-		go func() { results <- s.checkMember(ctx, member, refusedTickLimit, silentTickLimit) }()
+		go func() {
+			if member != memberInUse && !wait.Sleep(ctx, hedgeDelay) {
+				results <- ctx.Err()
+				return
+			}
+			results <- s.checkMember(ctx, member, refusedTickLimit, silentTickLimit)
+		}()
 	}
 	for range s.members {
 		err = <-results
