@@ -115,12 +115,12 @@ type Catalog struct {
 	isLegacyCatalogRemoved bool
 
 	// mutex guards these, and is never held during I/O.
-	mutex            sync.Mutex
-	installError     error               // Why the disk or the host lags behind current.
-	divergedNodes    map[string]int      // The calls to each that have failed in a row.
-	nextConfirmation *sharedConfirmation // It is also the only element of confirmations, until it starts.
+	mutex         sync.Mutex
+	installError  error          // Why the disk or the host lags behind current.
+	divergedNodes map[string]int // The calls to each that have failed in a row.
 
-	confirmations chan *sharedConfirmation
+	confirmations *sharedTask[confirmation]
+	restores      *sharedTask[*shard.RestoreReport] // Only a node that can vote runs them.
 	sweepRequests chan struct{}
 	commitSlot    chan struct{} // Held while committing an entry, so that a node does not conflict with itself.
 
@@ -150,7 +150,7 @@ func load(config Config, environment environment) (_ *Catalog, err error) {
 	c := &Catalog{
 		config: config, environment: environment, startTime: time.Now(), files: files{fs: config.FS, directory: config.Directory},
 		hasCaughtUp: make(chan struct{}), startedGroups: map[string]startedGroup{}, divergedNodes: map[string]int{},
-		confirmations: make(chan *sharedConfirmation, 1), sweepRequests: make(chan struct{}, 1), commitSlot: make(chan struct{}, 1),
+		sweepRequests: make(chan struct{}, 1), commitSlot: make(chan struct{}, 1),
 	}
 	c.node, _ = config.Topology.FindNode(config.NodeName)
 	c.voterIndex.Store(int64(c.node.Shard*topology.ReplicaCount + c.node.Replica))
@@ -159,6 +159,7 @@ func load(config Config, environment environment) (_ *Catalog, err error) {
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.confirmations, c.restores = newSharedTask[confirmation](c.ctx), newSharedTask[*shard.RestoreReport](c.ctx)
 	config.Host.SetCatalog(c.confirmTable)
 	c.applyEffects(c.current.Load())
 	return c, nil
@@ -167,7 +168,7 @@ func load(config Config, environment environment) (_ *Catalog, err error) {
 func (c *Catalog) listBackgroundTasks() []func() {
 	tasks := []func(){c.runConfirmations, c.confirmAtStart, c.followPeers, c.sweepRegistry}
 	if c.isCandidate() {
-		tasks = append(tasks, c.maintainCatalog, c.recordAbandonedStarts, c.requestSweeps)
+		tasks = append(tasks, c.maintainCatalog, c.recordAbandonedStarts, c.requestSweeps, c.serveRestores)
 	}
 	return tasks
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
@@ -15,10 +16,8 @@ const (
 	lookupTimeout = 3 * time.Second
 	// proposerTimeout is how long a node leaves an undecided entry to its proposer.
 	proposerTimeout = 250 * time.Millisecond
-	// voterHedgeDelay is how long a node that cannot vote waits for one voter before it also asks another.
+	// voterHedgeDelay is how long a node that cannot vote waits for one voter before it also asks another. It grows with the cluster.
 	voterHedgeDelay = 250 * time.Millisecond
-	// confirmationDelay lets the callers that one event has woken share a confirmation.
-	confirmationDelay = 100 * time.Microsecond
 )
 
 var errNotStarted = errors.New("the nodes have not yet agreed on the first entry of the catalog")
@@ -30,31 +29,9 @@ type confirmation struct {
 	Divergence string `cbor:"2,keyasint,omitempty"`
 }
 
-// sharedConfirmation serves the callers that arrive before it starts.
-type sharedConfirmation struct {
-	done   chan struct{}
-	result confirmation
-	err    error
-}
-
 // confirm installs every entry that was committed before the call.
 func (c *Catalog) confirm(ctx context.Context) (confirmation, error) {
-	c.mutex.Lock()
-	shared := c.nextConfirmation
-	if shared == nil {
-		shared = &sharedConfirmation{done: make(chan struct{})}
-		c.nextConfirmation = shared
-		c.confirmations <- shared
-	}
-	c.mutex.Unlock()
-	select {
-	case <-shared.done:
-		return shared.result, shared.err
-	case <-ctx.Done():
-		return confirmation{}, ctx.Err()
-	case <-c.ctx.Done():
-		return confirmation{}, c.ctx.Err()
-	}
+	return c.confirmations.waitForRun(ctx)
 }
 
 func (c *Catalog) runConfirmations() {
@@ -62,24 +39,21 @@ func (c *Catalog) runConfirmations() {
 	if !c.isCandidate() {
 		run = c.confirmThroughVoter
 	}
-	for {
-		select {
-		case shared := <-c.confirmations:
-			time.Sleep(confirmationDelay)
-			c.mutex.Lock()
-			c.nextConfirmation = nil
-			c.mutex.Unlock()
-			ctx, cancel := context.WithTimeout(c.ctx, attemptTimeout)
-			shared.result, shared.err = run(ctx)
-			cancel()
-			if shared.err == nil {
-				c.markConfirmed()
-			}
-			close(shared.done)
-		case <-c.ctx.Done():
-			return
+	var notBefore time.Time
+	c.confirmations.serveRuns(func() (confirmation, error) {
+		if delay := time.Until(notBefore); delay > 0 {
+			wait.Sleep(c.ctx, delay)
 		}
-	}
+		ctx, cancel := context.WithTimeout(c.ctx, attemptTimeout)
+		defer cancel()
+		result, err := run(ctx)
+		if err == nil {
+			c.markConfirmed()
+		} else if !c.isCandidate() { // The next run connects to another voter.
+			notBefore = time.Now().Add(c.scaleDelay(0)/2 + c.environment.generateJitter(c.scaleDelay(0)))
+		}
+		return result, err
+	})
 }
 
 func (c *Catalog) confirmWithQuorum(ctx context.Context) (confirmation, error) {
@@ -152,7 +126,7 @@ func (c *Catalog) confirmThroughVoter(ctx context.Context) (confirmation, error)
 		nextIndex += voterStep
 		var hedgeTimer <-chan time.Time
 		if callCount < len(candidates) {
-			hedgeTimer = time.After(voterHedgeDelay)
+			hedgeTimer = time.After(c.scaleDelay(voterHedgeDelay))
 		}
 		select {
 		case first := <-replies:
@@ -168,7 +142,7 @@ func (c *Catalog) confirmThroughVoter(ctx context.Context) (confirmation, error)
 	}
 }
 
-// requestConfirmation continues after another voter has answered, because cancelling a call closes its connection.
+// requestConfirmation can outlast the confirmation that has started it.
 func (c *Catalog) requestConfirmation(nodeName string) (confirmation, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
 	defer cancel()

@@ -8,6 +8,7 @@ import (
 	"github.com/google/uuid"
 
 	"lodestone.example/lodestone.git/internal/replica/peer"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
 
@@ -15,13 +16,15 @@ type call[Request, Response any] func(ctx context.Context, nodeName string, requ
 
 // environment holds the calls to other nodes and the randomness. With Config, it is all that the simulator replaces.
 type environment struct {
-	report  call[struct{}, consensus.Report]
-	prepare call[consensus.PrepareRequest, consensus.Report]
-	accept  call[consensus.AcceptRequest, struct{}]
-	fetch   call[fetchRequest, fetchResponse]
-	notify  call[notifyRequest, struct{}]
-	confirm call[struct{}, confirmation]
-	adopt   call[adoptRequest, adoptResponse]
+	report       call[struct{}, consensus.Report]
+	prepare      call[consensus.PrepareRequest, consensus.Report]
+	accept       call[consensus.AcceptRequest, struct{}]
+	fetch        call[fetchRequest, fetchResponse]
+	notify       call[notifyRequest, struct{}]
+	confirm      call[struct{}, confirmation]
+	adopt        call[adoptRequest, adoptResponse]
+	relayRestore call[restoreRelayRequest, shard.RestoreResponse]
+	shareRestore call[struct{}, shard.RestoreResponse]
 
 	// isSuspected reports whether a call to the node has failed recently.
 	isSuspected    func(nodeName string) bool
@@ -49,17 +52,20 @@ func (c *Catalog) registerHandlers(server *peer.Server) {
 	confirmMethod.Handle(server, c.handleConfirm)
 	adoptMethod.Handle(server, c.handleAdopt)
 	restoreRelayMethod.Handle(server, c.handleRestoreRelay)
+	sharedRestoreMethod.Handle(server, c.handleSharedRestore)
 }
 
 func newServerEnvironment(client *peer.Client) environment {
 	return environment{
-		report:  bindClient(reportMethod, client),
-		prepare: bindClient(prepareMethod, client),
-		accept:  bindClient(acceptMethod, client),
-		fetch:   bindClient(fetchMethod, client),
-		notify:  bindClient(notifyMethod, client),
-		confirm: bindClient(confirmMethod, client),
-		adopt:   bindClient(adoptMethod, client),
+		report:       bindClient(reportMethod, client),
+		prepare:      bindClient(prepareMethod, client),
+		accept:       bindClient(acceptMethod, client),
+		fetch:        bindClient(fetchMethod, client),
+		notify:       bindClient(notifyMethod, client),
+		confirm:      bindClient(confirmMethod, client),
+		adopt:        bindClient(adoptMethod, client),
+		relayRestore: bindClient(restoreRelayMethod, client),
+		shareRestore: bindClient(sharedRestoreMethod, client),
 
 		isSuspected: client.IsSuspected, generateJitter: rand.N[time.Duration], generateID: rand.Uint64, generateUUID: uuid.NewString,
 	}

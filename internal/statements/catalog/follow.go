@@ -141,8 +141,8 @@ func (c *Catalog) listDivergedNodes() []string {
 const voterStep = 4
 
 // callVoter calls the voter that this node uses, and moves on to one in the next shard after a failure.
-func (c *Catalog) callVoter(ctx context.Context, request func(ctx context.Context, nodeName string) error) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (c *Catalog) callVoter(ctx context.Context, timeout time.Duration, request func(ctx context.Context, nodeName string) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	candidates, index := c.listCandidates(), c.voterIndex.Load()
 	err := request(ctx, candidates[index%int64(len(candidates))].Name)
@@ -196,9 +196,7 @@ func (c *Catalog) followPeers() {
 	for pollIndex := 0; c.sleepWithJitter(c.ctx, followInterval); pollIndex++ {
 		_ = c.repeatInstallation() // applyEffects has logged the failure.
 		if !c.isCandidate() && pollIndex%len(peers) == 0 {
-			ctx, cancel := context.WithTimeout(c.ctx, reportTimeout)
-			_ = c.callVoter(ctx, c.fetch) // The next poll goes to another voter.
-			cancel()
+			_ = c.callVoter(c.ctx, reportTimeout, c.fetch) // The next poll goes to another voter.
 		}
 		names := append(c.listDivergedNodes(), peers[pollIndex%len(peers)])
 		slices.Sort(names)

@@ -14,18 +14,27 @@ import (
 type notifyRequest struct {
 	Source string         `cbor:"1,keyasint"` // A node that has committed Head.
 	Head   consensus.Head `cbor:"2,keyasint"`
+	// Entry is the entry at Head, unless it is large. A node that has its parent then need not call Source.
+	Entry []byte `cbor:"3,keyasint,omitempty"`
 }
 
 // handleNotify returns when this node has persisted the entry, and has started and removed groups to match it.
 func (c *Catalog) handleNotify(ctx context.Context, request *notifyRequest) (*struct{}, error) {
+	if entry, err := consensus.DecodeEntry(request.Entry); err == nil {
+		_ = c.install(entry) // If it does not follow this node's copy, the fetch finds out why.
+	}
 	if err := c.fetchThrough(ctx, request.Source, request.Head); err != nil {
 		return nil, err
 	}
 	return &struct{}{}, c.repeatInstallation()
 }
 
-// notifyTimeout bounds the time for which a frozen node delays a statement.
-const notifyTimeout = time.Second
+const (
+	// notifyTimeout bounds the time for which a frozen node delays a statement.
+	notifyTimeout = time.Second
+	// maximumNotifiedEntryBytes bounds the entry that a notification carries.
+	maximumNotifiedEntryBytes = 64 << 10
+)
 
 var errNotAnswered = errors.New("no answer yet")
 
@@ -37,6 +46,9 @@ func (c *Catalog) notifyNodes(ctx context.Context, head consensus.Head, waitForA
 
 func (c *Catalog) notifySelectedNodes(ctx context.Context, nodes []topology.Node, head consensus.Head, waitForAll bool) []error {
 	request := &notifyRequest{Source: c.node.Name, Head: head}
+	if history := c.current.Load().history; head.Index > 0 && history.Contains(head) && len(history[head.Index-1].Data) <= maximumNotifiedEntryBytes {
+		request.Entry = history[head.Index-1].Data
+	}
 	notify := func(ctx context.Context, nodeName string) error {
 		ctx, cancel := context.WithTimeout(ctx, notifyTimeout)
 		defer cancel()

@@ -33,7 +33,7 @@ func (c *Catalog) RestoreWithRelay(ctx context.Context, options shard.RestoreOpt
 	}
 	request := &restoreRelayRequest{AbsentVoters: report.WaitingFor, DryRun: options.DryRun, NotifiedShard: options.NotifiedShard}
 	for _, relay := range c.listRestoreRelays(request.AbsentVoters) {
-		switch response, relayError := restoreRelayMethod.Call(ctx, c.config.PeerClient, relay.Name, request); {
+		switch response, relayError := c.environment.relayRestore(ctx, relay.Name, request); {
 		case relayError != nil:
 		case response.Code == 0:
 			return response.Report, nil
@@ -61,10 +61,13 @@ func (c *Catalog) handleRestoreRelay(ctx context.Context, request *restoreRelayR
 	if len(reports) == 0 {
 		return nil, fmt.Errorf("the relay reaches none of the voters %q", request.AbsentVoters)
 	}
-	report, err := c.Restore(ctx, shard.RestoreOptions{DryRun: request.DryRun, NotifiedShard: request.NotifiedShard})
+	return newRestoreResponse(c.Restore(ctx, shard.RestoreOptions{DryRun: request.DryRun, NotifiedShard: request.NotifiedShard})), nil
+}
+
+func newRestoreResponse(report *shard.RestoreReport, err error) *shard.RestoreResponse {
 	response := &shard.RestoreResponse{Report: report}
 	if err != nil {
 		response.Code, response.Message = errcode.Get(err), err.Error()
 	}
-	return response, nil
+	return response
 }

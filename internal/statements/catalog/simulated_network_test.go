@@ -86,7 +86,8 @@ func (p *simulatedProcess) newEnvironment() environment {
 		report: simulateMethod(p, (*Catalog).handleReport), prepare: simulateMethod(p, (*Catalog).handlePrepare),
 		accept: simulateMethod(p, (*Catalog).handleAccept), fetch: simulateMethod(p, (*Catalog).handleFetch),
 		notify: simulateMethod(p, (*Catalog).handleNotify), confirm: simulateMethod(p, (*Catalog).handleConfirm),
-		adopt: simulateMethod(p, (*Catalog).handleAdopt),
+		adopt: simulateMethod(p, (*Catalog).handleAdopt), relayRestore: simulateMethod(p, (*Catalog).handleRestoreRelay),
+		shareRestore: simulateMethod(p, (*Catalog).handleSharedRestore),
 		isSuspected: func(nodeName string) bool {
 			defer p.lock()()
 			return time.Since(p.failedAt[nodeName]) < 3*time.Second

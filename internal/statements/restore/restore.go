@@ -5,6 +5,7 @@ package restore
 import (
 	"context"
 	"log/slog"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -139,9 +140,14 @@ func (r *run) startCatalogRestore(ctx context.Context) (waitForCatalog func()) {
 }
 
 func (r *run) restoreCatalog(ctx context.Context) *Result {
-	options := r.Options
-	options.NotifiedShard = r.Shard
-	report, err := r.Catalog.RestoreWithRelay(ctx, options)
+	var report *shard.RestoreReport
+	var err error
+	if options := r.Options; r.Shard != 0 && reflect.ValueOf(options).IsZero() {
+		report, err = r.Catalog.RestoreForShard(ctx)
+	} else {
+		options.NotifiedShard = r.Shard
+		report, err = r.Catalog.RestoreWithRelay(ctx, options)
+	}
 	return &Result{Table: CatalogName, Shard: report.Group.Shard, Report: report, Err: err, IsLossUnknown: report.AbandonedDDL != nil}
 }
 
