@@ -5,7 +5,7 @@ export PATH := $(CURDIR)/bin:$(PATH)
 GOLANGCI_LINT_VERSION = 2.15.0
 RELEASE_TARGETS = linux-amd64 linux-arm64 darwin-arm64
 # The packages whose tests run concurrent code in one process. `make race RACE_PACKAGES=./internal/...` checks all.
-RACE_PACKAGES = ./internal/config/auth ./internal/statements/catalog ./internal/statements/ingest ./internal/replica/peer ./internal/replica ./internal/replica/shard \
+RACE_PACKAGES = ./internal/config/auth ./internal/statements/catalog ./internal/statements/ingest/... ./internal/replica/peer ./internal/replica ./internal/replica/shard \
 	./internal/statements/query ./internal/replica/journal ./internal/storage/merge ./internal/storage/part ./internal/node/...
 
 # The client and differential tests skip themselves until `make install-node-packages` has run.

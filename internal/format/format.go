@@ -27,8 +27,8 @@ import (
 type SkippedColumnRecorder interface {
 	// RecordColumn takes the values from row firstRow of the input on. It does not retain vector.
 	RecordColumn(field column.Field, vector column.Vector, firstRow int) error
-	// RecordUndecodableColumn says that some of the values remain unknown.
-	RecordUndecodableColumn()
+	// RestartColumns discards the values of columns, one of which no vector can hold. Their physical values follow.
+	RestartColumns(names []string)
 }
 
 // ReaderOptions configures a Reader.
@@ -57,8 +57,6 @@ type ReaderOptions struct {
 	DefersTextRangeCheck func(column.Field) bool
 	// RecordColumnNames, if not nil, is called if the input names its columns.
 	RecordColumnNames func()
-	// RecordLegacyBatch, if not nil, gets the rows at which the reader of data format 2 began a batch, in ascending order. It can omit row 0, and repeat one.
-	RecordLegacyBatch func(startRow int)
 	// DroppedFields are former columns. Where SkipUnknownFields would skip one by its name, a batch has its values, which
 	// identify the insert. A value that its type cannot hold is skipped.
 	DroppedFields []column.Field

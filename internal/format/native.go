@@ -80,7 +80,6 @@ func NewNativeBatch(fields []column.Field, block *column.Block, precedingRowCoun
 	if err := replaceNulls(batch, options); err != nil {
 		return nil, err
 	}
-	options.noteLegacyBatch(precedingRowCount)
 	batch.pooledFields, batch.pooledVectors = fields, block.Vectors
 	return batch, nil
 }

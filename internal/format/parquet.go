@@ -57,7 +57,6 @@ func (r *parquetReader) Read() (*Batch, error) {
 			if r.err == nil {
 				replaceNestedNulls(batch, r.options)
 				r.splitter, r.rowCount = newBatchSplitter(batch, r.options), r.rowCount+block.RowCount
-				r.options.noteLegacyBatch(r.rowCount - r.file.CountReadGroupRows())
 			}
 		}
 	}
@@ -111,25 +110,41 @@ func (r *parquetReader) selectColumns() (err error) {
 	return err
 }
 
-// recordSkippedRows passes the next range of the skipped columns to ReaderOptions.SkippedColumns. It fails only for a lack of
-// memory, because such a column can have a type that no vector holds.
-func (r *parquetReader) recordSkippedRows() (refusal error) {
+// recordSkippedRows passes the next range of the skipped columns to ReaderOptions.SkippedColumns. If no vector holds one of its values,
+// it passes the physical values of all rows instead, so that the result does not depend on the row groups.
+func (r *parquetReader) recordSkippedRows() error {
+	_, err, refusal := r.recordSkippedRange(r.skippedFile, r.skippedNames, r.rowCount)
+	if refusal != nil || err == nil || err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncated page.
+		return refusal
+	}
+	r.options.SkippedColumns.RestartColumns(r.skippedNames)
+	r.skippedFile = nil
+	file, names := r.file.ReopenPhysical(), column.MapSlice(r.skippedIndexes, r.file.DescribePhysicalColumn)
+	for firstRow, rowCount := 0, 0; ; firstRow += rowCount {
+		if rowCount, err, refusal = r.recordSkippedRange(file, names, firstRow); refusal != nil || err == io.EOF { //nolint:errorlint // As above.
+			return refusal
+		}
+		if err != nil {
+			return readerror.Wrap(err, fmt.Sprintf("Parquet: row group at row %d: a skipped column identifies an insert that has no insert_deduplication_token", firstRow+1))
+		}
+	}
+}
+
+// recordSkippedRange returns the error of file, and a refusal for lack of memory.
+func (r *parquetReader) recordSkippedRange(file *parquetfile.File, names []string, firstRow int) (rowCount int, err, refusal error) {
 	reservedBytes := 0
-	r.skippedFile.Reserve = func(sizeBytes int) error {
+	file.Reserve = func(sizeBytes int) error {
 		if reservedBytes += sizeBytes; refusal == nil && r.options.Reserve != nil {
 			refusal = r.options.Reserve(sizeBytes)
 		}
 		return refusal
 	}
-	fields, block, err := r.skippedFile.ReadRows(r.skippedIndexes)
+	fields, block, err := file.ReadRows(r.skippedIndexes)
 	for index := 0; index < len(fields) && refusal == nil; index++ {
-		refusal = r.options.SkippedColumns.RecordColumn(fields[index], block.Vectors[index], r.rowCount)
+		rowCount, refusal = block.RowCount, r.options.SkippedColumns.RecordColumn(column.Field{Name: names[index], Type: fields[index].Type}, block.Vectors[index], firstRow)
 	}
-	if r.skippedFile.Reserve(-reservedBytes) == nil && err != nil && err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncated page.
-		r.options.SkippedColumns.RecordUndecodableColumn()
-		r.skippedFile = nil
-	}
-	return refusal
+	_ = file.Reserve(-reservedBytes) // It sets refusal.
+	return rowCount, err, refusal
 }
 
 func hasTemporalType(t *column.Type) bool {

@@ -222,7 +222,7 @@ func (n *node) assembleServices() error {
 	}
 	shards.SetTableFinder(findTable)
 	inserts, err := ingest.New(ingest.Config{NodeName: n.Name, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
-		FormatVersion: n.host.GetFormatVersion, FindTable: findTable, GetPassedFenceVersion: tables.GetPassedFenceVersion, ApplyDiskReserve: n.host.ApplyDiskReserve,
+		FormatVersion: n.host.GetFormatVersion, FindTable: findTable, Catalog: tables, MayHaveOlderInserts: n.host.MayHaveOlderInserts(), ApplyDiskReserve: n.host.ApplyDiskReserve,
 		SpillDirectory: filepath.Join(n.DataDirectory, "tmp", "ingest"), MemoryBytes: budget.ingestBytes, CountUnmergedParts: n.host.CountUnmergedParts})
 	if err != nil {
 		return err
@@ -230,7 +230,7 @@ func (n *node) assembleServices() error {
 	if n.own.Shard == 1 { // A check needs every shard, so the nodes of one suffice.
 		ctx, cancel := context.WithCancel(context.Background())
 		var watcher sync.WaitGroup
-		watcher.Go(func() { inserts.WatchFences(ctx, tables.ListTables, tables.RecordPassedFence) })
+		watcher.Go(func() { inserts.WatchFences(ctx) })
 		n.addCleanup(func() { cancel(); watcher.Wait() })
 	}
 	statements := engine.New(engine.Config{Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory,

@@ -68,7 +68,13 @@ func openDataDirectory(config Config, node topology.Node) (lock io.Closer, actua
 		Shard: node.Shard, Node: node.Name, DiskID: rand.Uint64(),
 	}
 	path := filesystem.PathJoin(directory, identityFile)
-	switch err = durable.ReadJSON(filesystem, path, &actual); {
+	err = durable.ReadJSON(filesystem, path, &actual)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && actual.FormatVersion < rollbackDirectoryVersion {
+		if err := markOlderInserts(config); err != nil {
+			return lock, actual, err
+		}
+	}
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		actual, err = expected, durable.WriteJSON(filesystem, path, expected)
 	case actual.FormatVersion > directoryVersion || err == nil && actual.FormatVersion < minDirectoryVersion:

@@ -57,6 +57,7 @@ func replayVector(t *testing.T, node *clustertest.Node) {
 		"query":          {"INSERT INTO {database:Identifier}.{table:Identifier} FORMAT JSONEachRow"},
 		"param_database": {"logs"}, "param_table": {"vector"}, "date_time_input_format": {"best_effort"},
 		"input_format_import_nested_json": {"1"}, "input_format_skip_unknown_fields": {"1"}, "async_insert": {"1"}, "wait_for_async_insert": {"0"},
+		"async_insert_deduplicate": {"1"},
 	}
 	for range 2 { // Vector repeats a batch after a timeout, without a token.
 		header := http.Header{"Content-Type": {"application/x-ndjson"}, "Content-Encoding": {"gzip"}}

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -70,8 +71,22 @@ func saveArchive(t *testing.T, cluster *clustertest.Cluster, path string) {
 	require.NoError(t, errors.Join(writer.AddFS(os.DirFS(directory)), writer.Close(), file.Close()))
 }
 
-// loadArchive stops cluster and replaces its data directories. It returns the path of the etcd snapshot.
+// loadArchive is extractArchive for a cluster that has run 76083bc since. Nothing bars its inserts without a token, and the records
+// of earlier releases still match them. That release raises the version of a directory first, and this build converts the rest.
 func loadArchive(t *testing.T, cluster *clustertest.Cluster, path string) (snapshotPath string) {
+	t.Helper()
+	snapshotPath = extractArchive(t, cluster, path)
+	for _, node := range cluster.Nodes {
+		identityPath := filepath.Join(node.DataDirectory, "identity.json")
+		data, err := os.ReadFile(identityPath)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(identityPath, regexp.MustCompile(`"format_version":[1-3]`).ReplaceAll(data, []byte(`"format_version":4`)), 0o600))
+	}
+	return snapshotPath
+}
+
+// extractArchive stops cluster and replaces its data directories. It returns the path of the etcd snapshot.
+func extractArchive(t *testing.T, cluster *clustertest.Cluster, path string) (snapshotPath string) {
 	t.Helper()
 	reader, err := zip.OpenReader(path)
 	require.NoError(t, err)

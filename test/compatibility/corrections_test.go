@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
@@ -58,11 +59,13 @@ func TestCorrectionsKeepStoredInsertsExact(t *testing.T) {
 		})
 	}
 	verifyArchives(t, directory, func(t *testing.T, path string) {
-		node := startArchive(t, 1, path).Nodes[0]
+		node := startWithBarrier(t, 1, path).Nodes[0]
 		t.Run("partition key", func(t *testing.T) { verifyKeyedRetries(t, node) })
 		t.Run("dropped fields", func(t *testing.T) {
 			for _, request := range listDroppedFieldInserts() {
-				if result, err := node.ExecuteWithRetries(t, request); err != nil || !result.Duplicate {
+				if strings.Contains(request.Query, "insert_deduplication_token = ''") {
+					requireBarrier(t, node, request)
+				} else if result, err := node.ExecuteWithRetries(t, request); err != nil || !result.Duplicate {
 					t.Errorf("%s: error %v, expected a duplicate", request.Query, err)
 				}
 			}

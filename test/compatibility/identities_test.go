@@ -17,7 +17,7 @@ import (
 
 var identitiesArchiveName = flag.String("write-identities-archive", "", "write testdata/identities/`NAME`.zip; never replace the archive of a release")
 
-// identityTable is a table of an identities archive, with inserts whose block IDs this build computes in another way. A change
+// identityTable is a table of an identities archive, with inserts for which this build computes other block IDs. A change
 // to them makes the archive unverifiable.
 type identityTable struct {
 	name, columns string
@@ -95,13 +95,13 @@ func runInEachShard(t *testing.T, cluster *clustertest.Cluster, query string) {
 	}
 }
 
-func TestStoredIdentitiesMatchRetriesAndBackups(t *testing.T) {
+func TestStoredIdentitiesRefuseRetriesAndLoadFromBackups(t *testing.T) {
 	directory := filepath.Join("testdata", "identities")
 	if *identitiesArchiveName != "" {
 		t.Run("write", func(t *testing.T) { writeIdentitiesArchive(t, filepath.Join(directory, *identitiesArchiveName+".zip")) })
 	}
 	verifyArchives(t, directory, func(t *testing.T, path string) {
-		cluster := startArchive(t, 2, path)
+		cluster := startWithBarrier(t, 2, path)
 		for _, stored := range listIdentityTables(t) {
 			t.Run(stored.name, func(t *testing.T) {
 				t.Parallel()
@@ -113,52 +113,47 @@ func TestStoredIdentitiesMatchRetriesAndBackups(t *testing.T) {
 
 func verifyIdentityTable(t *testing.T, cluster *clustertest.Cluster, stored identityTable) {
 	node := cluster.Nodes[4].ConnectAs(t, "loader")
-	requireRowCount := func(step string) {
+	requireRefusedRetries := func(step string) {
 		t.Helper()
+		for _, request := range stored.inserts {
+			requireBarrier(t, node, request)
+		}
 		if actual := node.MustExecuteWithRetries(t, client.Request{Query: "SELECT count() FROM " + stored.name}).Text(); actual != fmt.Sprint(stored.rowCount) {
 			t.Fatalf("after %s: %s rows, expected %d", step, actual, stored.rowCount)
 		}
 	}
-	for _, template := range []string{"SYSTEM SYNC REPLICA ON CLUSTER main %s", "ALTER TABLE %s DROP PARTITION 1", "TRUNCATE TABLE %s"} {
-		statement := fmt.Sprintf(template, stored.name)
-		node.MustExecuteWithRetries(t, client.Request{Query: statement})
-		for range 2 {
-			for _, request := range stored.inserts {
-				node.MustExecuteWithRetries(t, request)
-			}
-		}
-		requireRowCount(statement + " and the retries")
-	}
+	requireRefusedRetries("the upgrade")
+	runStatements(t, node, "TRUNCATE TABLE "+stored.name)
 	runStatements(t, node, fmt.Sprintf("ALTER TABLE %s ON CLUSTER main ATTACH BACKUP '%[1]s'%s, backup_row_count = %d", stored.name, allowNewerRows, stored.rowCount))
-	requireRowCount("ATTACH BACKUP")
+	requireRefusedRetries("ATTACH BACKUP")
 }
 
-// A stored record does not name its user, whereas the records of this build tell users apart within the same window.
-func TestExpectedFailureStoredInsertHidesEqualInsertOfOtherUser(t *testing.T) {
-	node := startArchive(t, 2, "testdata/identities/version2.zip").Nodes[0]
-	for _, user := range []string{"default", "other"} {
-		for data, expectedDuplicate := range map[string]bool{`{"id":0,"day":1} {"day":2}`: true, `{"id":99}`: false} {
-			request := client.Request{Query: "INSERT INTO authors FORMAT JSONEachRow " + data}
-			if result := node.ConnectAs(t, user).MustExecuteWithRetries(t, request); result.Duplicate != expectedDuplicate {
-				t.Errorf("%s of user %s: duplicate %t, expected %t; false is correct", data, user, result.Duplicate, expectedDuplicate)
-			}
-		}
+// A stored record does not name its user, and does not cover a skipped field inside a tuple or beside a column list.
+func TestStoredInsertHidesNoDistinctInsert(t *testing.T) {
+	cluster := startWithBarrier(t, 2, "testdata/identities/version2.zip")
+	type insert struct {
+		node    *clustertest.Node
+		request client.Request
 	}
-}
-
-// A stored record does not cover a skipped field inside a tuple, or beside a column list. The records of this build do.
-func TestExpectedFailureStoredInsertHidesInsertWithOtherSkippedField(t *testing.T) {
-	node := startArchive(t, 2, "testdata/identities/version2.zip").Nodes[0]
-	for _, template := range []string{
-		`INSERT INTO unlisted_fields (id, day) FORMAT JSONEachRow {"id":%d,"day":1,"unknown":%d} {"day":2}`,
-		`INSERT INTO tuples FORMAT JSONEachRow {"id":%d,"day":1,"x":{"a":1,"unknown":%d}} {"day":2}`,
-	} {
-		for id, expectedDuplicate := range map[int]bool{0: true, 99: false} {
-			for _, skippedValue := range []int{7, 8} {
-				request := client.Request{Query: fmt.Sprintf(template, id, skippedValue)}
-				if result := node.MustExecuteWithRetries(t, request); result.Duplicate != expectedDuplicate {
-					t.Errorf("%s: duplicate %t, expected %t; false is correct", request.Query, result.Duplicate, expectedDuplicate)
-				}
+	var inserts []insert
+	addInsert := func(user, query string) {
+		inserts = append(inserts, insert{cluster.Nodes[0].ConnectAs(t, user), client.Request{Query: query}})
+	}
+	for _, user := range []string{"default", "other"} {
+		addInsert(user, `INSERT INTO authors FORMAT JSONEachRow {"id":0,"day":1} {"day":2}`)
+	}
+	for _, skippedField := range []string{`,"unknown":7`, `,"unknown":8`, ""} {
+		addInsert("default", `INSERT INTO unlisted_fields (id, day) FORMAT JSONEachRow {"id":0,"day":1`+skippedField+`} {"day":2}`)
+		addInsert("default", `INSERT INTO tuples FORMAT JSONEachRow {"id":0,"day":1,"x":{"a":1`+skippedField+`}} {"day":2}`)
+	}
+	for _, refused := range inserts {
+		requireBarrier(t, refused.node, refused.request)
+	}
+	cluster.FinalizeUpgrade(t)
+	for _, expectedDuplicate := range []bool{false, true} {
+		for _, saved := range inserts {
+			if actual := saved.node.MustExecuteWithRetries(t, saved.request).Duplicate; actual != expectedDuplicate {
+				t.Errorf("%s: duplicate %t, expected %t", saved.request.Query, actual, expectedDuplicate)
 			}
 		}
 	}

@@ -11,8 +11,8 @@ import (
 )
 
 // The default is 0 in format 1, and 1 since 9e569eb. The second part stands for a merge by 9e569eb, which stored its value.
-// It is correct that both parts return 0.
-func TestExpectedFailureMergedPartKeepsValueOfChangedFunction(t *testing.T) {
+// That part equals one whose value a client has supplied, so nothing may compute it again.
+func TestMergedPartKeepsValueOfChangedFunction(t *testing.T) {
 	types, store := []*column.Type{column.UInt32, column.UInt8}, parttest.NewStore(part.CacheOptions{})
 	table, vectors := parttest.NewTable(types, 1), []column.Vector{column.NewFixed[uint32](7), column.NewFixed[uint8](1)}
 	table.Columns[1].Expression = "isNull(toDateTimeOrNull('2024-03-01T12:30:45Z'))"
@@ -24,7 +24,7 @@ func TestExpectedFailureMergedPartKeepsValueOfChangedFunction(t *testing.T) {
 		values, err := parttest.ReadColumn(part.NewReader(table, compiled), file, table.Columns[1])
 		require.NoError(t, err)
 		if actual := column.GetValues[uint8](values)[0]; actual != expected {
-			t.Errorf("the part with %d columns returns %d, expected the %d of the known issue", columnCount, actual, expected)
+			t.Errorf("the part with %d columns returns %d, expected %d", columnCount, actual, expected)
 		}
 	}
 }

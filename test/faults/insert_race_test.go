@@ -99,9 +99,10 @@ func (f *raceFixture) tryInsert(ctx context.Context, nodeName string, options in
 	}
 	defer insert.Abort()
 	readerOptions := format.ReaderOptions{Fields: insert.Fields()}
-	input := insert.HashInput(formatName, strings.NewReader(data), &readerOptions)
+	insert.ConfigureReader(&readerOptions)
+	input := insert.Input().HashStream(formatName, strings.NewReader(data), &readerOptions)
 	if formatName == "JSONEachRow" {
-		insert.RecordColumnNames()
+		insert.Input().RecordColumnNames()
 	}
 	reader, err := format.NewReader(formatName, input, readerOptions)
 	if err == nil {

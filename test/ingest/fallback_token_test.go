@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -84,15 +85,59 @@ func TestFallbackTokenCountsOnceAfterDropOfMaterializedUser(t *testing.T) {
 	checkRowCount(t, node, "another token, and other rows", 8)
 }
 
+func TestFallbackTokenWithUserDefaultCountsOnceInAnotherFormat(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Options{Shards: 2}).Nodes[0]
+	const expressions = "INSERT INTO t SETTINGS insert_fallback_token = 'a' VALUES (1), (1 + 1)"
+	csv, tsv := formatFallbackInsert("a", "CSV"), formatFallbackInsert("a", "TSV")
+	endWindow := func() {
+		for shardID := 1; shardID <= 2; shardID++ {
+			runStatements(t, node, fmt.Sprintf("INSERT INTO t SETTINGS insert_deduplicate = 0, insert_shard_id = %d VALUES (3)", shardID))
+		}
+	}
+	for _, attempts := range [][]string{{csv, tsv, expressions}, {expressions, tsv, csv}} {
+		replaceTable(t, node, "(id UInt8, author String MATERIALIZED currentUser()) PARTITION BY id ORDER BY id SETTINGS replicated_deduplication_window = 1")
+		for _, attempt := range attempts {
+			runStatements(t, node, attempt)
+			endWindow()
+		}
+		checkRowCount(t, node, "three attempts", 8)
+		for _, attempt := range slices.Backward(attempts) {
+			runStatements(t, node, "ALTER TABLE t DROP PARTITION 2", attempt)
+			endWindow()
+			runStatements(t, node, attempts...)
+		}
+		checkRowCount(t, node, "retries after drops", 14)
+		runStatements(t, node, formatFallbackInsert("b", "TSV"), tsv+"6\n")
+		checkRowCount(t, node, "another token, and other rows", 19)
+	}
+}
+
+// Only 64 bits of the token and the values link such attempts, which is too few to discard one.
+func TestFallbackTokenWithDerivedDefaultIsRefusedInOtherBytes(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Options{}).Nodes
+	const template, insertCount = `INSERT INTO t SETTINGS insert_fallback_token = '%d' FORMAT JSONEachRow {"id":%s1}`, 10
+	replaceTable(t, nodes[0], "(id UInt8, s UInt64 MATERIALIZED rand64(), d UInt64 DEFAULT s) ORDER BY id SETTINGS replicated_deduplication_window = 1")
+	var attempts sync.WaitGroup
+	for token := range insertCount {
+		for index, node := range nodes {
+			attempts.Go(func() {
+				request := client.Request{Query: fmt.Sprintf(template, token, strings.Repeat(" ", index))}
+				if _, err := node.ExecuteWithRetries(t, request); err != nil && !errcode.Is(err, errcode.IncorrectData) {
+					t.Errorf("%s: %v", request.Query, err)
+				}
+			})
+		}
+	}
+	attempts.Wait()
+	checkRefusal(t, nodes[0], client.Request{Query: fmt.Sprintf(template, 0, "\t")}, errcode.IncorrectData, "a retry is saved already")
+	checkRowCount(t, nodes[0], "attempts with other bytes", insertCount)
+}
+
 func TestExpectedFailuresOfFallbackToken(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	replaceTable(t, node, "(id UInt8, author String MATERIALIZED currentUser()) ORDER BY id SETTINGS replicated_deduplication_window = 1")
-	runStatements(t, node, formatFallbackInsert("a", "CSV"), "INSERT INTO t VALUES (3)", formatFallbackInsert("a", "CSV"))
-	checkRowCount(t, node, "the same bytes", 3)
-	runStatements(t, node, formatFallbackInsert("a", "TSV"))
-	checkWrongRowCount(t, node, 3, 5)
-
 	const insert = `INSERT INTO t SETTINGS insert_fallback_token = 'a' FORMAT JSONEachRow {"id":1}`
 	for _, column := range []string{"r UInt64 DEFAULT rand64()", "r String DEFAULT hostName()", "r String DEFAULT currentUser()"} {
 		replaceTable(t, node, "(id UInt8, "+column+") ORDER BY id")

@@ -175,35 +175,45 @@ func TestInsertIsRefusedIfItsVaryingDefaultIsDroppedMeanwhile(t *testing.T) {
 	}
 }
 
-// A drop does not change the outcome.
-func TestExpectedFailureRetryWithOtherValueOfDefaultIsDoubled(t *testing.T) {
+// A retry and a second event are the same bytes at the same time. A drop in between does not tell them apart.
+func TestInsertWithOtherValueOfDefaultIsNew(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	const insert = `INSERT INTO t FORMAT JSONEachRow {"id":1}`
+	const insert, tokenInsert = `INSERT INTO t FORMAT JSONEachRow {"id":1}`, `INSERT INTO t SETTINGS insert_deduplication_token = 'a' FORMAT JSONEachRow {"id":2}`
 	for _, expression := range []string{"now64(9)", "s"} {
 		replaceTable(t, node, "(id UInt8, s DateTime64(9) MATERIALIZED now64(9), d DateTime64(9) DEFAULT "+expression+") ORDER BY id")
-		runStatements(t, node, insert, insert)
-		checkWrongRowCount(t, node, 1, 2)
-		runStatements(t, node, "ALTER TABLE t DROP COLUMN d", insert, insert)
-		checkWrongRowCount(t, node, 1, 3)
+		runStatements(t, node, insert, insert, tokenInsert, tokenInsert)
+		checkRowCount(t, node, expression, 3)
+		runStatements(t, node, "ALTER TABLE t DROP COLUMN d", insert, insert, tokenInsert)
+		checkRowCount(t, node, "the drop of "+expression, 4)
 	}
 }
 
-func TestExpectedFailureRetryAfterManyDropsOfVaryingDefaultsIsDoubled(t *testing.T) {
+func TestDropOfVaryingDefaultWaitsForWindowAfterSixteen(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	const insert = `INSERT INTO t FORMAT JSONEachRow {"id":1}`
+	const insert, windowCount = `INSERT INTO t FORMAT JSONEachRow {"id":1}`, 3
 	var columns strings.Builder
-	for index := range 17 {
+	for index := range 18 {
 		fmt.Fprintf(&columns, ", c%d UInt8 DEFAULT now() > 0", index)
 	}
-	replaceTable(t, node, "(id UInt8"+columns.String()+") ORDER BY id")
+	// The seconds make a node check the fence every 10 s.
+	replaceTable(t, node, fmt.Sprintf("(id UInt8%s) ORDER BY id SETTINGS replicated_deduplication_window = %d, replicated_deduplication_window_seconds = 600", &columns, windowCount))
 	runStatements(t, node, insert)
 	for index := range 16 {
 		runStatements(t, node, fmt.Sprintf("ALTER TABLE t DROP COLUMN c%d", index))
 	}
+	lastDrop := client.Request{Query: "ALTER TABLE t DROP COLUMN c16"}
+	checkRefusal(t, node, lastDrop, errcode.BadArguments, "when a deduplication window has passed")
 	runStatements(t, node, insert)
 	checkRowCount(t, node, "16 drops", 1)
-	runStatements(t, node, "ALTER TABLE t DROP COLUMN c16", insert)
-	checkWrongRowCount(t, node, 1, 2)
+	for range windowCount {
+		runStatements(t, node, "INSERT INTO t (id) SETTINGS insert_deduplicate = 0 VALUES (2)")
+	}
+	clustertest.WaitUntil(t, "the drop succeeds", func() error {
+		_, err := node.Execute(t, lastDrop)
+		return err
+	})
+	runStatements(t, node, insert, "ALTER TABLE t DROP COLUMN c17", insert)
+	checkRowCount(t, node, "an insert after the window, and its retry", windowCount+2)
 }

@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -145,44 +146,55 @@ func TestValuesOfSkippedBinaryColumnsIdentifyInsert(t *testing.T) {
 	checkRowCount(t, node, "the native protocol", 2)
 }
 
-func TestExpectedFailuresOfUndecodableParquetColumn(t *testing.T) {
-	t.Parallel()
-	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	type row struct {
-		A int32    `parquet:"a"`
-		U [32]byte `parquet:"u,decimal(0:76)"`
-	}
-	rows := []row{{A: 1, U: [32]byte{1}}, {A: 1, U: [32]byte{2}}}
-	replaceTable(t, node, "(a UInt8) ORDER BY a")
-	for range 2 {
-		node.Insert(t, "t", "Parquet", "", encodeRowGroups(t, rows))
-	}
-	checkRowCount(t, node, "the same bytes", 2)
-	node.Insert(t, "t", "Parquet", "", encodeRowGroups(t, rows[:1], rows[1:]))
-	checkWrongRowCount(t, node, 2, 4)
-
-	replaceTable(t, node, "(a UInt8) ORDER BY a")
-	node.Insert(t, "t (a)", "Parquet", "", encodeRowGroups(t, rows[:1]))
-	node.Insert(t, "t (a)", "Parquet", "", encodeRowGroups(t, rows[1:]))
-	checkWrongRowCount(t, node, 2, 1)
+// wideDecimalRow has a column that no vector holds, unless all its values in a row group are small.
+type wideDecimalRow struct {
+	A int32    `parquet:"a"`
+	U [32]byte `parquet:"u,decimal(0:76)"`
 }
 
-func TestExpectedFailureEmptySkippedFieldDoublesRetryInTSV(t *testing.T) {
+var wideDecimalRows = []wideDecimalRow{{A: 1, U: [32]byte{31: 1}}, {A: 1, U: [32]byte{1}}, {A: 1, U: [32]byte{2}}}
+
+func TestPhysicalValuesOfSkippedParquetColumnIdentifyInsert(t *testing.T) {
+	t.Parallel()
+	node, rows := clustertest.Start(t, localcluster.Options{}).Nodes[0], wideDecimalRows
+	for _, target := range []string{"t", "t (a)"} {
+		replaceTable(t, node, "(a UInt8) ORDER BY a")
+		for _, file := range [][]byte{encodeRowGroups(t, rows), encodeRowGroups(t, rows), encodeRowGroups(t, rows[:1], rows[1:]), encodeRowGroups(t, rows[:2], rows[2:])} {
+			node.Insert(t, target, "Parquet", "", file)
+		}
+		checkRowCount(t, node, "retries with other row groups into "+target, 3)
+		for index := range rows {
+			node.Insert(t, target, "Parquet", "", encodeRowGroups(t, rows[index:index+1]))
+		}
+		node.Query(t, "INSERT INTO t (a) VALUES (1)")
+		checkRowCount(t, node, "other skipped values into "+target, 7)
+	}
+
+	damaged := encodeRowGroups(t, rows[1:2])
+	file, err := parquet.OpenFile(bytes.NewReader(damaged), int64(len(damaged)))
+	require.NoError(t, err)
+	copy(damaged[file.Metadata().RowGroups[0].Columns[1].MetaData.DataPageOffset:], "\xff\xff\xff\xff")
+	checkRefusal(t, node, client.Request{Query: "INSERT INTO t FORMAT Parquet", Data: damaged}, errcode.IncorrectData, "insert_deduplication_token")
+	node.Insert(t, "t", "Parquet", "token", damaged)
+}
+
+// An unquoted empty CSV field is an absent value, and an empty TSV field is a string, as in a column of the table.
+func TestAbsentAndEmptySkippedFieldsAreDistinct(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
 	replaceTable(t, node, "(a UInt8) ORDER BY a")
 	node.Insert(t, "t", "CSVWithNames", "", []byte("a,u\n1,\n"))
 	node.Insert(t, "t", "CSVWithNames", "", []byte("u,a\n,1\n"))
-	checkRowCount(t, node, "a retry in CSV", 1)
+	checkRowCount(t, node, "an absent value", 1)
 	node.Insert(t, "t", "TSVWithNames", "", []byte("a\tu\n1\t\n"))
-	checkWrongRowCount(t, node, 1, 2)
+	node.Insert(t, "t", "CSVWithNames", "", []byte("a,u\n1,\"\"\n"))
+	checkRowCount(t, node, "an empty string in two formats", 2)
 }
 
-func TestExpectedFailureManySkippedNativeColumnsDoubleRetry(t *testing.T) {
+func TestTooManySkippedNativeColumnsNeedToken(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
-	insertInTwoColumnOrders := func(skippedCount int) {
-		replaceTable(t, node, "(a UInt8) ORDER BY a")
+	encodeInTwoColumnOrders := func(skippedCount int) (bodies [][]byte) {
 		input := proto.Input{{Name: "a", Data: proto.ColUInt8{1}}}
 		for index := range skippedCount {
 			input = append(input, proto.InputColumn{Name: strings.Repeat("u", 250) + strconv.Itoa(index), Data: proto.ColUInt8{1}})
@@ -190,12 +202,21 @@ func TestExpectedFailureManySkippedNativeColumnsDoubleRetry(t *testing.T) {
 		for range 2 {
 			var buffer proto.Buffer
 			require.NoError(t, proto.Block{Columns: len(input), Rows: 1}.EncodeRawBlock(&buffer, 0, input))
-			node.Insert(t, "t", "Native", "", buffer.Buf)
+			bodies = append(bodies, buffer.Buf)
 			slices.Reverse(input)
 		}
+		return bodies
 	}
-	insertInTwoColumnOrders(100)
+	replaceTable(t, node, "(a UInt8) ORDER BY a")
+	for _, body := range encodeInTwoColumnOrders(100) {
+		node.Insert(t, "t", "Native", "", body)
+	}
 	checkRowCount(t, node, "100 skipped columns", 1)
-	insertInTwoColumnOrders(9_000) // With their names, the state of these columns exceeds 4 MiB.
-	checkWrongRowCount(t, node, 1, 2)
+	for _, body := range encodeInTwoColumnOrders(9_000) { // With their names, the state of these columns exceeds 4 MiB.
+		if _, err := node.ExecuteWithRetries(t, client.Request{Query: "INSERT INTO t FORMAT Native", Data: body}); !errcode.Is(err, errcode.BadArguments) {
+			t.Errorf("error %v, expected code %d", err, errcode.BadArguments)
+		}
+		node.Insert(t, "t", "Native", "token", body)
+	}
+	checkRowCount(t, node, "9,000 skipped columns", 2)
 }

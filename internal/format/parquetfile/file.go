@@ -158,6 +158,7 @@ type File struct {
 	columns        []*node
 	reader         groupReader // Of the current row group.
 	nextGroupIndex int
+	isPhysical     bool
 }
 
 // Open parses the metadata of data, which must not change while the file is in use.
@@ -236,7 +237,7 @@ func (f *File) ReadRows(columnIndexes []int) ([]column.Field, *column.Block, err
 		}
 		group := &f.metadata.RowGroups[f.nextGroupIndex]
 		*reader = groupReader{
-			data: f.data, group: group, cursors: make([]chunkCursor, len(group.Columns)),
+			data: f.data, group: group, isPhysical: f.isPhysical, cursors: make([]chunkCursor, len(group.Columns)),
 			rangeRowCount: group.computeRangeRowCount(), remainingRowCount: group.NumRows,
 		}
 	}
@@ -263,7 +264,13 @@ func (f *File) ReadRows(columnIndexes []int) ([]column.Field, *column.Block, err
 	return fields, block, nil
 }
 
-// CountReadGroupRows returns how many rows of the current row group ReadRows has returned. It requires a successful call of that.
-func (f *File) CountReadGroupRows() int {
-	return int(f.reader.group.NumRows - f.reader.remainingRowCount)
+// ReopenPhysical returns a reader from the first row, in which a DECIMAL, FLOAT16 or INT96 has its physical type.
+func (f *File) ReopenPhysical() *File {
+	return &File{data: f.data, metadata: f.metadata, columns: f.columns, isPhysical: true}
+}
+
+// DescribePhysicalColumn returns the name of a top-level column with the scales of its decimals, which their physical values lack.
+func (f *File) DescribePhysicalColumn(columnIndex int) string {
+	n := f.columns[columnIndex]
+	return fmt.Sprint(n.element.Name, n.appendScales(nil))
 }

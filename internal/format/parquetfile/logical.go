@@ -49,12 +49,23 @@ func (n *node) convertTimeAnnotations() {
 	}
 }
 
+// appendScales appends the scale of each DECIMAL at or below n.
+func (n *node) appendScales(scales []int32) []int32 {
+	if logical, isDecimal := n.getLogicalType().(*format.DecimalType); isDecimal {
+		scales = append(scales, logical.Scale)
+	}
+	for _, child := range n.children {
+		scales = child.appendScales(scales)
+	}
+	return scales
+}
+
 func makeTimestampType(scale int) *column.Type {
 	return &column.Type{Kind: column.KindDateTime64, Scale: scale, TimeZone: "UTC"}
 }
 
-// convertToLogical returns the type and the vector that the physical values of a leaf stand for.
-func convertToLogical(n *node, values column.Vector) (*column.Type, column.Vector, error) {
+// convertToLogical returns the type and the vector that the physical values of a leaf stand for. See File.ReopenPhysical for isPhysical.
+func convertToLogical(n *node, values column.Vector, isPhysical bool) (*column.Type, column.Vector, error) {
 	physicalType := n.element.Type.V
 	t := map[format.Type]*column.Type{
 		format.Boolean: column.Bool, format.Int32: column.Int32, format.Int64: column.Int64, format.Float: column.Float32,
@@ -62,12 +73,17 @@ func convertToLogical(n *node, values column.Vector) (*column.Type, column.Vecto
 		format.FixedLenByteArray: {Kind: column.KindFixedString, Length: int(n.element.TypeLength.V)},
 	}[physicalType]
 	if physicalType == format.Int96 {
+		if isPhysical {
+			return column.String, values, nil
+		}
 		vector, err := convertInt96(values.(*column.Strings))
 		return makeTimestampType(9), vector, err
 	}
 	switch logical := n.getLogicalType().(type) {
 	case *format.DecimalType:
-		return convertDecimals(values, t, int(logical.Scale))
+		if !isPhysical {
+			return convertDecimals(values, t, int(logical.Scale))
+		}
 	case *format.DateType:
 		if physicalType == format.Int32 {
 			t = column.Date32
@@ -92,7 +108,9 @@ func convertToLogical(n *node, values column.Vector) (*column.Type, column.Vecto
 			}), nil
 		}
 	case *format.Float16Type:
-		return nil, nil, errors.New("the type FLOAT16 is not supported")
+		if !isPhysical {
+			return nil, nil, errors.New("the type FLOAT16 is not supported")
+		}
 	}
 	if fixed, ok := values.(column.FixedWidth); ok && (t.Kind.IsFloat() || t == column.UInt32 || t == column.UInt64) {
 		reinterpreted := column.NewVector(t).(column.FixedWidth)

@@ -71,6 +71,7 @@ type groupReader struct {
 	cursors []chunkCursor // By leafIndex.
 	// remainingRowCount counts the rows after the current range.
 	rangeRowCount, remainingRowCount int64
+	isPhysical                       bool // See File.ReopenPhysical.
 }
 
 // assembled is a decoded node.
@@ -160,7 +161,7 @@ func (r *groupReader) readLeaf(n *node, enclosing levels) (assembled, error) {
 	if err != nil {
 		return assembled{}, err
 	}
-	t, values, err := convertToLogical(n, c.values)
+	t, values, err := convertToLogical(n, c.values, r.isPhysical)
 	if err != nil {
 		return assembled{}, err
 	}

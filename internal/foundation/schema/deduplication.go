@@ -21,6 +21,9 @@ const (
 // defaultWindowSeconds is ClickHouse's. There is no default insert count, because draining a backlog would exceed it.
 const defaultWindowSeconds = 3600
 
+// MaxEarlierDefinitionCount limits Deduplication.EarlierColumns, because an insert computes the defaults of each element.
+const MaxEarlierDefinitionCount = 16
+
 // Deduplication holds what a table needs, besides its engine and settings, to recognize the retry of an insert.
 type Deduplication struct {
 	// FollowsEngine is false for a table that was created before the engines differed. Such a table is a
@@ -35,6 +38,11 @@ type Deduplication struct {
 	// EarlierColumns has one element for each ALTER that dropped a default such as now(), or one that derives from it: all columns
 	// with such a default before that ALTER, and the columns that they read.
 	EarlierColumns [][]Column `json:"earlier_columns,omitempty"`
+}
+
+// HasChangedColumns reports whether an ALTER has added or dropped a column that an insert can supply.
+func (d *Deduplication) HasChangedColumns() bool {
+	return d.FirstAddedColumnID != 0 || len(d.DroppedColumns) > 0
 }
 
 // GetEngine returns the engine whose behavior the table has, with the declared arguments.

@@ -11,18 +11,29 @@ type InsertKeys struct {
 	// RequestID is one more block ID, which only the attempts with one insert_fallback_token share. An insert without an alias
 	// is not indexed under it: it holds the complement for ContentHash.RestoreHashes, from which a salvage derives the IDs of a retry.
 	RequestID BlockID `cbor:"3,keyasint,omitzero"`
-	// OriginID is random, and tells apart equal inserts without a token. A retry within the window inherits it, even
-	// after a drop, and a replay keeps it.
+	// OriginID tells apart equal inserts without a token. It is random, or derives from an insert_fallback_token. A retry within the
+	// window inherits it, even after a drop, and a replay keeps it.
 	OriginID uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // HasOtherDigests reports whether the digests prove that two inserts have neither the same values nor the same input.
 func (k InsertKeys) HasOtherDigests(other InsertKeys) bool {
 	hasSameInput := k.InputDigest == other.InputDigest && k.InputDigest != Digest{}
+	if k.InputDigest != other.InputDigest && keyID(k.InputDigest[:]) == keyID(other.InputDigest[:]) {
+		return true
+	}
 	return k.ValueDigest != Digest{} && other.ValueDigest != Digest{} && k.ValueDigest != other.ValueDigest && !hasSameInput
 }
 
 // HasOriginOf reports whether both are known to be keys of one insert.
 func (k InsertKeys) HasOriginOf(other InsertKeys) bool {
 	return k.OriginID != 0 && k.OriginID == other.OriginID
+}
+
+type keyID [len(Digest{}) / 2]byte
+
+// MakeKeyedDigest returns the InputDigest of INSERT ... SELECT, which has no input: half of a digest that names a secret key, and half
+// of the code of its values under that key. Another code under the same key proves other values. Under another key it proves nothing.
+func MakeKeyedDigest(key, code Digest) Digest {
+	return Digest(append(key[:len(keyID{})], code[len(keyID{}):]...))
 }

@@ -94,7 +94,7 @@ func (b Block) HasContentID() bool {
 	return b.Keys.OriginID != 0 || b.HasAlias || b.ID == schema.MakeContentID(b.ContentHash)
 }
 
-// ListIDs returns the block ID, and for a block with an alias also that and its request ID, if any.
+// ListIDs returns the block ID, and for a block with an alias also that, and its request ID and origin block ID, if any.
 func (b Block) ListIDs() []schema.BlockID {
 	ids := []schema.BlockID{b.ID}
 	if b.HasAlias {
@@ -102,6 +102,9 @@ func (b Block) ListIDs() []schema.BlockID {
 	}
 	if b.HasAlias && b.Keys.RequestID != (schema.BlockID{}) {
 		ids = append(ids, b.Keys.RequestID)
+	}
+	if b.hasOriginBlockID() {
+		ids = append(ids, MakeOriginBlockID(b.Keys.OriginID))
 	}
 	return ids
 }
@@ -154,6 +157,10 @@ func AppendBlockWrite(writes []BlockWrite, write BlockWrite) []BlockWrite {
 	if request := write; write.Keys.RequestID != (schema.BlockID{}) {
 		request.ID, request.Keys.RequestID = write.Keys.RequestID, write.ID
 		writes = append(writes, request)
+	}
+	if origin := write; write.hasOriginBlockID() {
+		origin.ID = MakeOriginBlockID(write.Keys.OriginID)
+		writes = append(writes, origin)
 	}
 	return append(writes, write, alias)
 }

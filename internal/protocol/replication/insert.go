@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
@@ -31,6 +32,9 @@ func (g *Group) deduplicateBlock(block manifest.Block) (manifest.Verdict, []mani
 				}
 			}
 		}
+	}
+	if g.config.FormatVersion.Get() >= clusterformat.Version4 {
+		window.SeparateOlderRecords(block, indexed)
 	}
 	verdict, existing := identity.DecideAt(g.manifest, g.advanceWindowClock(), block, indexed, pending)
 	return verdict, existing, nil

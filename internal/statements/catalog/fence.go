@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"crypto/sha256"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
@@ -13,6 +14,16 @@ func (c *Catalog) GetPassedFenceVersion(tableUUID string) uint64 {
 		return table.PassedFenceVersion
 	}
 	return 0
+}
+
+// GetDigestKey returns the key from ddl.State.DigestKey, or nil if that is empty.
+func (c *Catalog) GetDigestKey() *[16]byte {
+	secret := c.GetState().DigestKey
+	if secret == "" {
+		return nil
+	}
+	key := sha256.Sum256([]byte(secret))
+	return (*[16]byte)(key[:])
 }
 
 // RecordPassedFence records that all shards have passed the fence of definition.

@@ -90,6 +90,9 @@ func (c *Catalog) checkDisk() error {
 // newEntry returns the entry that follows history and keeps its generation and voters.
 func (c *Catalog) newEntry(history consensus.History, change *ddl.Change) consensus.Entry {
 	head := history.GetHead()
+	if change.FormatVersion != 0 {
+		change.DigestKey = c.environment.generateUUID()
+	}
 	return consensus.Entry{
 		Parent: head, ID: c.environment.generateID(), Generation: head.Generation, Voters: history.GetVoters(), Change: change.Encode(),
 	}

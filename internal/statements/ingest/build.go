@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -29,11 +27,11 @@ func buildParts(requests []*commitRequest, selections []shard.Selection) ([]shar
 	sources := map[string]*partSource{}
 	for _, selection := range selections {
 		request := requests[selection.Block]
-		block := request.getBlock()
+		block := request.GetBlock()
 		for _, partition := range selectPartitions(request.partitions, selection) {
 			source := sources[partition.id]
 			if source == nil {
-				source = &partSource{identity: makeIdentity(request.table, request.shard, partition), result: shard.Part{PartitionID: partition.id}}
+				source = &partSource{identity: makeIdentity(request.Table, request.Shard, partition), result: shard.Part{PartitionID: partition.id}}
 				sources[partition.id] = source
 			}
 			insert := makePartInsert(block, selection, uint64(partition.countRows()))
@@ -82,18 +80,6 @@ func comparePartitionID(partition *partitionRows, id string) int {
 
 func makeIdentity(table *schema.Table, shardNumber int, partition *partitionRows) part.Identity {
 	return part.Identity{Table: table, Shard: shardNumber, PartitionID: partition.id, Partition: partition.text}
-}
-
-func (r *commitRequest) getBlock() shard.Block {
-	partitionIDs := make([]string, len(r.partitions))
-	for index, partition := range r.partitions {
-		partitionIDs[index] = partition.id
-	}
-	return shard.Block{ID: r.blockID, Window: r.window, IsPositional: r.isPositional, ExtendsFence: r.precedesFence, BlockIdentity: manifest.BlockIdentity{
-		ContentHash: cmp.Or(schema.ContentHash(r.aliasID), r.contentHash), HasAlias: r.aliasID != schema.BlockID{}, Generation: r.generation,
-		PartitionCount: uint32(len(r.partitions)), PartitionSetHash: cmp.Or(r.assignmentHash, manifest.HashPartitionSet(partitionIDs)),
-		HasAssignmentHash: r.assignmentHash != 0, Keys: r.keys,
-	}, StatementID: r.statementID, TokenID: r.tokenID}
 }
 
 // makePartInsert draws a new attempt ID, so that the parts of two attempts are never confused.

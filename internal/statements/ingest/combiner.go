@@ -7,10 +7,9 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/sql/layout"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
 const (
@@ -26,10 +25,8 @@ const (
 
 // commitRequest is a complete insert that waits to be saved.
 type commitRequest struct {
-	ctx   context.Context
-	table *schema.Table
-	shard int
-	identity
+	ctx context.Context
+	insertid.Request
 	partitions []*partitionRows // Sorted by ID.
 	sizeBytes  int64
 	lane       *lane
@@ -38,13 +35,6 @@ type commitRequest struct {
 	// isForwarded marks a forward, and the attempt that its sender makes beside it. The other of the two may have saved
 	// the rows. A later DROP PARTITION forgets the block ID, so the request must not follow any DDL.
 	isForwarded bool
-	// generation is the one under which an attempt has written the rows.
-	generation  uint32
-	statementID schema.BlockID // See manifest.Block.
-	// assignmentHash is the result of Insert.computeAssignmentHash.
-	assignmentHash uint32
-	// salvageLookupTicket, if not nil, is one that the shard had reported before the lookups in other shards.
-	salvageLookupTicket *manifest.Ticket
 
 	queueTime time.Time
 	done      chan struct{} // Closed when the outcome is set.
@@ -106,7 +96,7 @@ type combiner struct {
 // submit saves request in some batch. Once that batch has started, submit waits for it even if the
 // context of request ends, because the batch reads the request's rows.
 func (c *combiner) submit(request *commitRequest) outcome {
-	key := queueKey{request.table.UUID, request.table.Version, request.shard, request.lane, request.priority > 0}
+	key := queueKey{request.Table.UUID, request.Table.Version, request.Shard, request.lane, request.priority > 0}
 	maxWaitTime := min(queueTimeout, request.getRemainingTime()-minSaveTime)
 	if maxWaitTime <= 0 {
 		return outcome{err: refuseForOverload("less than %v of its timeout is left", minSaveTime)}
@@ -132,7 +122,7 @@ func (c *combiner) submit(request *commitRequest) outcome {
 		err = request.ctx.Err()
 	case <-timeout.C:
 		err = refuseForOverload("earlier inserts into shard %d of %s.%s did not finish within %v",
-			request.shard, request.table.Database, request.table.Name, maxWaitTime.Round(time.Millisecond))
+			request.Shard, request.Table.Database, request.Table.Name, maxWaitTime.Round(time.Millisecond))
 	}
 	c.mutex.Lock()
 	index := slices.Index(q.requests, request)

@@ -14,6 +14,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
 // combinerFixture runs a combiner whose batches finish when the test says so.
@@ -32,7 +33,7 @@ func newCombinerFixture(maxRunningCount int) *combinerFixture {
 	f.saveBatch = func(batch []*commitRequest) {
 		var ids []byte
 		for _, request := range batch {
-			ids = append(ids, request.blockID[0])
+			ids = append(ids, request.BlockID[0])
 		}
 		f.started <- ids
 		<-f.finish
@@ -42,7 +43,7 @@ func newCombinerFixture(maxRunningCount int) *combinerFixture {
 
 func (f *combinerFixture) submitInsert(ctx context.Context, id byte, sizeBytes int64) {
 	go func() {
-		f.outcomes <- f.submit(&commitRequest{ctx: ctx, table: &schema.Table{}, identity: identity{blockID: schema.BlockID{id}}, sizeBytes: sizeBytes, lane: &f.lane})
+		f.outcomes <- f.submit(&commitRequest{ctx: ctx, Request: insertid.Request{Table: &schema.Table{}, Identity: insertid.Identity{BlockID: schema.BlockID{id}}}, sizeBytes: sizeBytes, lane: &f.lane})
 	}()
 	synctest.Wait()
 }

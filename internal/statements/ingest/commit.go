@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
-	insertidentity "lodestone.example/lodestone.git/internal/protocol/identity"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
 const (
@@ -26,7 +25,7 @@ const (
 // Nothing is saved once the client connection of ctx has closed.
 func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	defer i.Abort()
-	if i.input.deferredError != nil {
+	if i.deferredError != nil {
 		return i.settleInputError(ctx)
 	}
 	if i.result.RowCount == 0 {
@@ -37,25 +36,7 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	defer cancel()
 	i.isHashComplete = true
 	i.admission.estimateTimer.Stop()
-	var result outcome
-	var lookups []identity
-	for identity := range i.listIdentities() {
-		if identity.isLookup {
-			lookups = append(lookups, identity)
-			continue
-		}
-		result = i.commitIdentity(ctx, identity, lookups)
-		if errors.Is(result.err, shard.ErrTokenConflict) && i.options.FallbackToken != "" && !i.hasTokenIdentity() {
-			// Only the lookups recognize an attempt with other derived defaults, and one can have been saved after them.
-			result = i.commitIdentity(ctx, identity, lookups)
-		}
-		if !errors.Is(result.err, shard.ErrTokenConflict) {
-			break
-		}
-	}
-	if errors.Is(result.err, shard.ErrTokenConflict) && !i.hasTokenIdentity() {
-		result.err = errAmbiguousInput
-	}
+	result := i.saveRows(ctx)
 	if errcode.Is(result.err, errcode.TimeoutExceeded) {
 		result.err = refuseForOverload("it was not saved within %v", timeout.Round(time.Second))
 	}
@@ -70,17 +51,52 @@ func (i *Insert) Commit(ctx context.Context) (Result, error) {
 	return i.result, nil
 }
 
-// commitIdentity saves the rows under identity, or the one of lookups that has some, with the definition that the shard expects.
-func (i *Insert) commitIdentity(ctx context.Context, identity identity, lookups []identity) (result outcome) {
+// saveRows selects the identity of the insert.
+func (i *Insert) saveRows(ctx context.Context) outcome {
+	switch {
+	case i.hasher == nil:
+		return i.saveIdentity(ctx, insertid.NewRandomIdentity())
+	case i.content != nil && !i.content.IsIdentifiedByToken():
+		i.content.ComputeIdentities()
+		return i.followDefinition(ctx, func() outcome {
+			result := i.content.Save(ctx, func(request insertid.Request) shard.Outcome {
+				written := i.writeRows(ctx, request)
+				return shard.Outcome{Duplicate: written.isDuplicate, Err: written.err}
+			})
+			return outcome{isDuplicate: result.Duplicate, err: result.Err}
+		})
+	}
+	for candidate := range i.hasher.ListTokenIdentities() {
+		if result := i.saveIdentity(ctx, candidate); !errors.Is(result.err, shard.ErrTokenConflict) {
+			return result
+		}
+	}
+	return outcome{err: shard.ErrTokenConflict}
+}
+
+// saveIdentity returns shard.ErrTokenConflict if the next identity of a token decides.
+func (i *Insert) saveIdentity(ctx context.Context, candidate insertid.Identity) outcome {
+	return i.followDefinition(ctx, func() outcome {
+		request := i.makeRequest(candidate)
+		if candidate.Refusal == nil {
+			return i.writeRows(ctx, request)
+		}
+		switch result, _ := request.LookUp(ctx, i.service.config.Shards); {
+		case insertid.HasRows(result.Err):
+			return outcome{err: candidate.Refusal}
+		case errors.Is(result.Err, insertid.ErrAbsent):
+			return outcome{err: shard.ErrTokenConflict}
+		default:
+			return outcome{err: result.Err}
+		}
+	})
+}
+
+// followDefinition repeats attempt with the definition that the shard expects.
+func (i *Insert) followDefinition(ctx context.Context, attempt func() outcome) outcome {
 	for {
-		if request := i.makeCommitRequest(ctx, identity); identity.omitsAddedColumns {
-			result = outcome{err: i.service.explainTokenConflict(request)}
-		} else {
-			result = i.submitRequest(request, lookups)
-		}
-		if errors.Is(result.err, errLookupsOutdated) && !errcode.Is(result.err, errcode.UnknownStatusOfInsert) {
-			continue
-		}
+		i.admission.releaseCPU()
+		result := attempt()
 		if !errcode.Is(result.err, shard.VersionPassed) {
 			return result
 		}
@@ -90,26 +106,8 @@ func (i *Insert) commitIdentity(ctx context.Context, identity identity, lookups 
 	}
 }
 
-func (i *Insert) submitRequest(request *commitRequest, lookups []identity) outcome {
-	i.admission.releaseCPU()
-	lookupRequests := i.listLookups(request, lookups)
-	i.guardLookups(request, lookupRequests)
-	switch earlier, result := i.service.findEarlierAttempt(request.ctx, lookupRequests); {
-	case errors.Is(result.err, errBlockPartial):
-		if earlier.isRequest {
-			earlier.addContentIDs(request)
-		}
-		request = earlier
-	case errors.Is(result.err, shard.ErrTokenConflict) && earlier.isEarlierToken:
-		return outcome{err: errFallbackTokenConflict}
-	case !errors.Is(result.err, errBlockAbsent):
-		return result
-	case earlier != nil: // Only in that shard can a backup of the dropped rows find their retry.
-		request = earlier
-	}
-	if request.hasOutdatedLookups(i.service.getSalvageLookupTicket(request)) {
-		return outcome{err: errLookupsOutdated}
-	}
+func (i *Insert) writeRows(ctx context.Context, target insertid.Request) outcome {
+	request := i.makeCommitRequest(ctx, target)
 	if i.spill != nil {
 		return i.settleRefusal(request, i.commitSpilled(request))
 	}
@@ -117,73 +115,17 @@ func (i *Insert) submitRequest(request *commitRequest, lookups []identity) outco
 	return i.settleRefusal(request, i.service.commitBuffered(request))
 }
 
-// addContentIDs makes the lookup of a FallbackToken write its absent partitions under the IDs of content too. Its generation
-// and origin replace its unlimited window, in which those IDs would match every equal insert.
-func (r *commitRequest) addContentIDs(content *commitRequest) {
-	if r.tokenID != (schema.BlockID{}) {
-		r.blockID, r.tokenID = cmp.Or(content.keys.RequestID, content.aliasID), schema.BlockID{}
+func (i *Insert) makeRequest(target insertid.Identity) insertid.Request {
+	return insertid.Request{
+		Identity: target, Table: i.table, Shard: cmp.Or(i.options.ShardID, identity.SelectShard(target.RoutingID, i.table.ShardCount)),
+		PartitionIDs:   column.MapSlice(i.partitions, func(partition *partitionRows) string { return partition.id }),
+		AssignmentHash: i.assignment.ComputeHash(&i.input, len(i.partitions)),
 	}
-	if content.aliasID != r.blockID {
-		r.addID(content.aliasID)
-	}
-	r.addID(content.blockID)
-	r.window, r.precedesFence = manifest.Window{}, r.shard != content.shard
 }
 
-var (
-	errBlockAbsent  = errors.New("the shard has no rows of the block ID")
-	errBlockDropped = fmt.Errorf("%w, but had some within the window", errBlockAbsent)
-	errBlockPartial = errors.New("the shard lacks some partitions of the block ID")
-
-	errFallbackTokenConflict = errcode.New(errcode.IncorrectData, "insert_fallback_token was used for other values before a column of the table was dropped")
-
-	errAmbiguousInput = errcode.New(errcode.IncorrectData, "the same input without column names was saved before the columns of the table changed, "+
-		"and now has other values; if this is a new insert and not a retry, list its columns or give it an insert_deduplication_token")
-	errAmbiguousToken = errcode.New(errcode.IncorrectData, "insert_deduplication_token was used before the upgrade for these rows without their values of "+
-		"added columns, and those values are not stored; if this is a retry, do not send it under a new token, because its other values are saved")
-)
-
-// explainTokenConflict returns the error for a conflicting token. request has omitsAddedColumns.
-func (s *Service) explainTokenConflict(request *commitRequest) error {
-	switch found, result := s.findEarlierAttempt(request.ctx, []*commitRequest{request}); {
-	case errors.Is(result.err, errBlockAbsent), errors.Is(result.err, shard.ErrTokenConflict):
-		return shard.ErrTokenConflict
-	case found == nil:
-		return result.err
-	}
-	return errAmbiguousToken
-}
-
-// lookUpBlock writes nothing. Its outcome is a duplicate, errBlockAbsent, errBlockPartial or a refusal. It updates passedFences,
-// and gives the lookup of a FallbackToken the generation and the origin of a partial insert.
-func (s *Service) lookUpBlock(ctx context.Context, request *commitRequest) outcome {
-	result := s.config.Shards.Insert(ctx, shard.InsertRequest{
-		Table: request.table, Shard: request.shard, Blocks: []shard.Block{request.getBlock()}, Role: request.getLookupRole(),
-		Build: func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
-			s.salvageLookupTickets.Store(request.getGroup(), selections[0].SalvageLookupTicket)
-			if len(selections[0].SavedPartitions)+len(selections[0].ExpiredPartitions) > 0 {
-				if request.isRequest {
-					request.generation, request.keys.OriginID = selections[0].Generation, selections[0].OriginID
-				}
-				return nil, nil, errBlockPartial
-			}
-			if !selections[0].IsFenceInWindow {
-				s.passedFences.Store(request.getFence())
-			}
-			originID := selections[0].OriginID // It is 0 if the dropped attempt is from before the upgrade.
-			if originID != request.keys.OriginID && (!request.isLookup || request.isLegacy && originID == 0) {
-				return nil, nil, errBlockDropped
-			}
-			return nil, nil, errBlockAbsent
-		},
-	})[0]
-	return outcome{isDuplicate: result.Duplicate, err: result.Err}
-}
-
-func (i *Insert) makeCommitRequest(ctx context.Context, identity identity) *commitRequest {
+func (i *Insert) makeCommitRequest(ctx context.Context, request insertid.Request) *commitRequest {
 	return &commitRequest{
-		ctx: ctx, table: i.table, identity: identity, partitions: i.partitions, statementID: i.getStatementID(), assignmentHash: i.computeAssignmentHash(),
-		shard:     cmp.Or(i.options.ShardID, insertidentity.SelectShard(identity.routingID, i.table.ShardCount)),
+		ctx: ctx, Request: request, partitions: i.partitions,
 		sizeBytes: i.admission.bufferedBytes, lane: i.admission.lane, deadline: i.admission.deadline, priority: i.options.Priority,
 	}
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer/peertest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -92,6 +94,9 @@ func (s *fakeShard) save(ctx context.Context, nodeName string, request shard.Ins
 		return outcomes
 	}
 	parts, release, err := request.Build(ctx, selections)
+	if errors.Is(err, insertid.ErrAbsent) {
+		return []shard.Outcome{{Err: err}}
+	}
 	if err != nil {
 		s.t.Errorf("Build: %v", err)
 		return outcomes
@@ -214,3 +219,5 @@ func insertText(ctx context.Context, service *Service, options Options, formatNa
 	}
 	return insert.Commit(ctx)
 }
+
+var lowCardinalityString = column.String.WithLowCardinality(true)

@@ -19,6 +19,8 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/ingest/contentid"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
 const (
@@ -85,7 +87,7 @@ func (s *Service) commitBuffered(request *commitRequest) outcome {
 	if !request.canForward() {
 		return s.combiner.submit(request)
 	}
-	group := manifest.GroupID{Table: request.table.UUID, Shard: request.shard}
+	group := request.GetGroup()
 	leader, err := s.config.Shards.GetLeader(request.ctx, group)
 	if err != nil {
 		return outcome{err: err}
@@ -135,8 +137,8 @@ func (s *Service) isReachableLeader(ctx context.Context, group manifest.GroupID,
 // canForward requires that the later of two attempts finds the rows of the other. A forward can arrive after any window,
 // so it never starts a later generation, and the local attempt must arrive within the window.
 func (r *commitRequest) canForward() bool {
-	isWindowSafe := r.window.Count == 0 && r.window.Seconds > uint64(2*insertTimeout/time.Second)
-	return r.generation == 0 && r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && (r.window == manifest.Window{} || isWindowSafe)
+	isWindowSafe := r.Window.Count == 0 && r.Window.Seconds > uint64(2*insertTimeout/time.Second)
+	return r.Generation == 0 && r.sizeBytes <= maxForwardedBytes && r.getRemainingTime() > minSaveTime && (r.Window == manifest.Window{} || isWindowSafe)
 }
 
 var (
@@ -212,15 +214,15 @@ func reconcileAttempts(forwarded forwardResult, local outcome) outcome {
 
 // encodeForward replaces the content of rows with the Native blocks of request.
 func encodeForward(request *commitRequest, rows *[]byte) *forwardRequest {
-	fields := make([]column.Field, len(request.table.Columns))
+	fields := make([]column.Field, len(request.Table.Columns))
 	for index := range fields {
-		fields[index].Type = request.table.Columns[index].Type
+		fields[index].Type = request.Table.Columns[index].Type
 	}
 	forward := &forwardRequest{
-		TableUUID: request.table.UUID, TableVersion: request.table.Version, Shard: request.shard,
-		BlockID: request.blockID, ContentHash: request.contentHash, AliasID: request.aliasID, Window: request.window,
-		Keys: request.keys, PrecedesFence: request.precedesFence, AssignmentHash: request.assignmentHash,
-		IsPositional: request.isPositional, IsBulk: request.lane.isBulk, Priority: request.priority, SalvageLookupTicket: request.salvageLookupTicket,
+		TableUUID: request.Table.UUID, TableVersion: request.Table.Version, Shard: request.Shard,
+		BlockID: request.BlockID, ContentHash: request.ContentHash, AliasID: request.AliasID, Window: request.Window,
+		Keys: request.Keys, PrecedesFence: request.PrecedesFence, AssignmentHash: request.AssignmentHash,
+		IsPositional: request.IsPositional, IsBulk: request.lane.isBulk, Priority: request.priority, SalvageLookupTicket: request.SalvageLookupTicket,
 	}
 	*rows = slices.Grow((*rows)[:0], int(request.sizeBytes)+64*len(fields))
 	for _, partition := range request.partitions {
@@ -248,10 +250,13 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 		return &forwardResponse{IsDeclined: true}, nil
 	}
 	request := &commitRequest{
-		ctx: ctx, table: table, shard: forward.Shard, assignmentHash: forward.AssignmentHash, salvageLookupTicket: forward.SalvageLookupTicket,
-		identity: identity{
-			blockID: forward.BlockID, contentHash: forward.ContentHash, aliasID: forward.AliasID, window: forward.Window, isPositional: forward.IsPositional,
-			keys: forward.Keys, precedesFence: forward.PrecedesFence,
+		ctx: ctx, Request: insertid.Request{
+			Table: table, Shard: forward.Shard, AssignmentHash: forward.AssignmentHash, SalvageLookupTicket: forward.SalvageLookupTicket,
+			PartitionIDs: column.MapSlice(forward.Partitions, func(partition forwardedPartition) string { return partition.ID }),
+			Identity: insertid.Identity{
+				BlockID: forward.BlockID, ContentHash: forward.ContentHash, AliasID: forward.AliasID, Window: forward.Window, IsPositional: forward.IsPositional,
+				Keys: forward.Keys, PrecedesFence: forward.PrecedesFence,
+			},
 		},
 		sizeBytes: int64(forward.SizeBytes), lane: &s.liveLane, priority: forward.Priority, isForwarded: true,
 		deadline: time.Now().Add(getPriorityDelay(forward.Priority)),
@@ -277,7 +282,7 @@ func (s *Service) saveForward(ctx context.Context, forward *forwardRequest, rows
 			}
 		}
 	}
-	if errcode.Is(result.err, shard.VersionPassed) || errors.Is(result.err, errForwardAfterWindow) || errors.Is(result.err, errLookupsOutdated) {
+	if errcode.Is(result.err, shard.VersionPassed) || errors.Is(result.err, errForwardAfterWindow) || errors.Is(result.err, contentid.ErrLookupsOutdated) {
 		return &forwardResponse{IsDeclined: true}, nil
 	}
 	if errors.Is(result.err, shard.ErrTokenConflict) {

@@ -11,8 +11,11 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/sql/layout"
+	"lodestone.example/lodestone.git/internal/statements/ingest/contentid"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
 // Options configures one insert.
@@ -55,28 +58,17 @@ type Insert struct {
 	layout  *layout.Layout
 	options Options
 
-	fields        []column.Field
-	columnIndexes map[string]int // Index in table.Columns of each of fields.
-
-	identityKind   identityKind
-	window         manifest.Window
-	values         *valueHasher // Nil once the insert has ended.
-	input          inputState
-	isHashComplete bool
-	// unsortedValues hashes maps in the order of the input, as older records did. It is nil for a table without one.
-	unsortedValues  *valueHasher
-	legacyBatches   legacyBatches
-	earlierDefaults []*earlierDefaults
-	// hasSkippedField and hasDroppedField say that the input has a field which the table never had, or no longer has.
-	hasSkippedField, hasDroppedField bool
-	// convertsDroppedField says that a field has another type than its dropped column. Its hash can then differ from that before the drop.
-	convertsDroppedField bool
-	// hasUserDefault says that a row takes a default that calls currentUser().
-	hasUserDefault bool
+	input insertid.Input
+	// hasher is nil for a random identity, and content unless the table can identify the insert by its content.
+	hasher  *insertid.Hasher
+	content *contentid.Identifier
+	// isHashComplete says that all rows are read, and hasEnded that Abort has run.
+	isHashComplete, hasEnded bool
+	deferredError            error // See DeferInputError.
 
 	admission  *Admission
 	partitions []*partitionRows
-	assignment partitionAssignment
+	assignment insertid.Assignment
 	batches    []*format.Batch // Those whose vectors the partitions refer to.
 	spill      *spill          // Nil while all rows are in memory.
 	result     Result
@@ -101,23 +93,36 @@ func (s *Service) Begin(ctx context.Context, table *schema.Table, options Option
 		return nil, err
 	}
 	insert := &Insert{ctx: ctx, service: s, table: table, layout: tableLayout, options: options}
+	insert.input = insertid.Input{
+		Table: table, Kind: selectKind(table, options), Columns: options.Columns, Token: options.Token, FallbackToken: options.FallbackToken,
+		AllowsMaterialized: options.AllowsMaterialized, IsUnordered: options.IsUnordered,
+	}
 	if err := insert.resolveColumns(); err != nil {
 		return nil, err
 	}
-	insert.selectIdentityKind()
-	newHasher := func() *valueHasher {
-		return &valueHasher{
-			deduplication: &table.Deduplication, allowsRounding: insert.identityKind == tokenIdentity, supplied: contentHashers.Get().(*contentHasher),
-		}
+	switch insert.input.Kind {
+	case identity.Token:
+		insert.hasher = insertid.NewHasher(&insert.input, nil)
+	case identity.Content:
+		insert.hasher = insertid.NewHasher(&insert.input, s.contents.GetDigestKey())
+		insert.content = s.contents.NewIdentifier(&insert.input, insert.hasher, contentid.Host{
+			Reserve: insert.ReserveDecoded, ConvertVector: insert.convertVector, EstimateDefaultBytes: insert.estimateDefaultBytes,
+			RunWithResources: insert.runWithResources, MakeRequest: insert.makeRequest,
+		}, contentid.Options{
+			Layout: tableLayout, User: options.User, ShardID: options.ShardID, IsFallbackTokenUnused: options.IsFallbackTokenUnused, SourceQuery: options.SourceQuery,
+		})
 	}
-	insert.values = newHasher()
-	if options.IsUnordered {
-		insert.values.unordered = &unorderedHasher{}
-	} else if hasMapColumn(table.Columns) || hasMapColumn(table.Deduplication.DroppedColumns) {
-		insert.values.sortsMaps, insert.unsortedValues = true, newHasher()
-	}
-	insert.prepareEarlierDefaults()
 	return insert, nil
+}
+
+func selectKind(table *schema.Table, options Options) identity.Kind {
+	switch {
+	case options.Token == "" && options.Deduplicate && contentid.GetWindow(table) != manifest.Window{}:
+		return identity.Content
+	case options.Token != "" || options.FallbackToken != "":
+		return identity.Token
+	}
+	return identity.Random
 }
 
 // GetHostName returns the result of hostName() in the insert.
@@ -125,25 +130,25 @@ func (i *Insert) GetHostName() string { return i.service.config.NodeName }
 
 func (i *Insert) resolveColumns() error {
 	columns := i.table.Columns
-	i.fields, i.columnIndexes = make([]column.Field, 0, len(columns)), make(map[string]int, len(columns))
+	i.input.Fields, i.input.ColumnIndexes = make([]column.Field, 0, len(columns)), make(map[string]int, len(columns))
 	addField := func(index int) {
-		i.fields = append(i.fields, column.Field{Name: columns[index].Name, Type: columns[index].Type})
-		i.columnIndexes[columns[index].Name] = index
+		i.input.Fields = append(i.input.Fields, column.Field{Name: columns[index].Name, Type: columns[index].Type})
+		i.input.ColumnIndexes[columns[index].Name] = index
 	}
 	if i.options.Columns == nil {
 		for index := range columns {
-			if i.canSupply(columns[index]) {
+			if i.input.CanSupply(columns[index]) {
 				addField(index)
 			}
 		}
 	}
 	for _, name := range i.options.Columns {
 		index := slices.IndexFunc(columns, func(c schema.Column) bool { return c.Name == name && !c.Hidden })
-		_, isRepeated := i.columnIndexes[name]
+		_, isRepeated := i.input.ColumnIndexes[name]
 		switch {
 		case index < 0:
 			return errcode.New(errcode.NoSuchColumnInTable, "table %s.%s has no column %q", i.table.Database, i.table.Name, name)
-		case !i.canSupply(columns[index]):
+		case !i.input.CanSupply(columns[index]):
 			return errcode.New(errcode.IllegalColumn, "cannot insert into column %q, because it is MATERIALIZED", name)
 		case isRepeated:
 			return errcode.New(errcode.DuplicateColumn, "column %q is listed more than once", name)
@@ -153,39 +158,29 @@ func (i *Insert) resolveColumns() error {
 	return nil
 }
 
-func (i *Insert) canSupply(c schema.Column) bool {
-	return !c.Hidden && (c.DefaultKind != schema.Materialized || i.options.AllowsMaterialized)
-}
-
 // IsMaterialized reports whether the named column is left out of the insert only because it is MATERIALIZED.
 func (i *Insert) IsMaterialized(name string) bool {
 	c := i.table.FindColumn(name)
-	return c != nil && !c.Hidden && !i.canSupply(*c) && i.options.Columns == nil
+	return c != nil && !c.Hidden && !i.input.CanSupply(*c) && i.options.Columns == nil
 }
 
 // Fields returns the columns that the insert can supply, in the order of the statement.
-func (i *Insert) Fields() []column.Field { return i.fields }
+func (i *Insert) Fields() []column.Field { return i.input.Fields }
 
 // Table returns the definition under which the insert began.
 func (i *Insert) Table() *schema.Table { return i.table }
 
-// ListDroppedFields returns the dropped columns whose values identify the retry of an insert from before the drop.
-func (i *Insert) ListDroppedFields() (fields []column.Field) {
-	if i.identityKind == randomIdentity || i.options.Columns != nil {
-		return nil
-	}
-	for _, dropped := range slices.Backward(i.table.Deduplication.DroppedColumns) {
-		_, isColumn := i.columnIndexes[dropped.Name]
-		if !isColumn && !slices.ContainsFunc(fields, func(field column.Field) bool { return field.Name == dropped.Name }) {
-			fields = append(fields, column.Field{Name: dropped.Name, Type: dropped.Type})
-		}
-	}
-	return fields
-}
+// Input returns the description of the input, which the caller completes as it decodes that.
+func (i *Insert) Input() *insertid.Input { return &i.input }
 
-// RecordSkippedField records that the input has a field that the table lacks. It can be a column whose DDL has
-// succeeded without reaching this node.
-func (i *Insert) RecordSkippedField() { i.hasSkippedField = true }
+// ConfigureReader sets those options that report to the insert what identifies it.
+func (i *Insert) ConfigureReader(options *format.ReaderOptions) {
+	options.DroppedFields, options.IsLegacyDroppedField = i.input.ListDroppedFields(), i.input.IsLegacyDroppedField
+	options.RecordSkippedField, options.RecordColumnNames = i.input.RecordSkippedField, i.input.RecordColumnNames
+	if i.content != nil {
+		i.content.ConfigureReader(options)
+	}
+}
 
 // Attach makes the insert use and release admission. A server calls it before it decodes any data, so
 // that decoding counts against the node's limits. Otherwise the first Append waits for admission.
@@ -269,14 +264,16 @@ func (i *Insert) Append(batch *format.Batch) error {
 
 // Abort ends the insert without saving it. After Commit or Abort it does nothing.
 func (i *Insert) Abort() {
-	if i.values == nil {
+	if i.hasEnded {
 		return
 	}
-	i.values.release()
-	if i.unsortedValues != nil {
-		i.unsortedValues.release()
+	i.hasEnded, i.partitions = true, nil
+	if i.hasher != nil {
+		i.hasher.Release()
 	}
-	i.values, i.partitions = nil, nil
+	if i.content != nil {
+		i.content.Release()
+	}
 	i.releaseBatches()
 	if i.spill != nil {
 		i.spill.release()

@@ -7,6 +7,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/sortkey"
 	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
 // DefersRangeCheck reports whether field can be the copy of a column that holds values outside its type. A part that is older
@@ -23,7 +24,7 @@ func (i *Insert) DefersTextRangeCheck(field column.Field) bool {
 
 // checkRange refuses the values outside the type of the column with the given index, if it has an expression. It accepts a
 // supplied one as a copy if the expression has that result, or with AllowsMaterialized unless the input is text.
-func (i *Insert) checkRange(index int, supplied suppliedColumns, block *column.Block, resources *expr.Resources) error {
+func (i *Insert) checkRange(index int, supplied insertid.SuppliedColumns, block *column.Block, resources *expr.Resources) error {
 	target, values := &i.table.Columns[index], block.Vectors[index]
 	if target.Expression == "" || target.Hidden {
 		return nil
@@ -42,11 +43,11 @@ func (i *Insert) checkRange(index int, supplied suppliedColumns, block *column.B
 	for row := uint32(firstRow); int(row) < block.RowCount; row++ {
 		switch err := checkRow(row); {
 		case err == nil:
-		case supplied.vectors[index] == nil || supplied.missing != nil && supplied.missing[index] != nil && supplied.missing[index][row] == 1:
+		case supplied.Vectors[index] == nil || supplied.Missing != nil && supplied.Missing[index] != nil && supplied.Missing[index][row] == 1:
 			if _, widenedErr := format.ValidateVector(values.Gather([]uint32{row}), replaceBooleans(target.Type)); widenedErr != nil {
 				return fmt.Errorf("result of %s: %w", target.Expression, err)
 			}
-		case !i.options.AllowsMaterialized || i.input.isText:
+		case !i.options.AllowsMaterialized || i.input.IsText():
 			suppliedRows = append(suppliedRows, row)
 		}
 	}

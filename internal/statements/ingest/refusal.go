@@ -6,13 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/foundation/wait"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
 // overloadLookupTimeout bounds the lookup of an insert that has waited for too long, possibly for its whole timeout.
@@ -24,7 +20,7 @@ func (i *Insert) settleRefusal(request *commitRequest, result outcome) outcome {
 	code := errcode.Get(result.err)
 	lacksStorage := code == errcode.TooManyParts || i.spill != nil && (code == errcode.TooFewLiveReplicas || code == errcode.TooManySimultaneousQueries)
 	hasTimedOut := code == errcode.TimeoutExceeded || i.spill == nil && code == errcode.TooManySimultaneousQueries
-	if !lacksStorage && !hasTimedOut || request.window.Seconds == 0 {
+	if !lacksStorage && !hasTimedOut || request.Window.Seconds == 0 {
 		return result
 	}
 	ctx := request.ctx
@@ -33,11 +29,11 @@ func (i *Insert) settleRefusal(request *commitRequest, result outcome) outcome {
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), overloadLookupTimeout)
 		defer cancel()
 	}
-	lookup := i.service.lookUpBlock(ctx, request)
-	if lookup.err == nil {
-		return lookup
+	lookup, _ := request.LookUp(ctx, i.service.config.Shards)
+	if lookup.Err == nil {
+		return outcome{isDuplicate: lookup.Duplicate}
 	}
-	if errors.Is(lookup.err, errBlockPartial) {
+	if errors.Is(lookup.Err, insertid.ErrPartial) {
 		i.service.reportRefusedBlock(request)
 	}
 	return result
@@ -49,7 +45,7 @@ func (s *Service) reportFailedStaging(requests []*commitRequest, selections []sh
 	var reports sync.WaitGroup
 	for _, selection := range selections {
 		request := requests[selection.Block]
-		if len(selection.SavedPartitions) > 0 && request.window.Seconds != 0 && errcode.Is(request.err, errcode.TooFewLiveReplicas) {
+		if len(selection.SavedPartitions) > 0 && request.Window.Seconds != 0 && errcode.Is(request.err, errcode.TooFewLiveReplicas) {
 			reports.Go(func() { s.reportRefusedBlock(request) })
 		}
 	}
@@ -57,28 +53,12 @@ func (s *Service) reportFailedStaging(requests []*commitRequest, selections []sh
 }
 
 func (s *Service) reportRefusedBlock(request *commitRequest) {
-	s.config.Shards.ReportRefusal(request.ctx, manifest.GroupID{Table: request.table.UUID, Shard: request.shard}, request.blockID, request.window)
+	s.config.Shards.ReportRefusal(request.ctx, request.GetGroup(), request.BlockID, request.Window)
 }
 
-// getStatementID returns manifest.Block.StatementID. The result is stored for one window.
-func (i *Insert) getStatementID() schema.BlockID {
-	if i.options.SourceQuery == "" || i.window.Seconds == 0 {
-		return schema.BlockID{}
-	}
-	return xxh3.HashString128("statement:" + i.options.SourceQuery).Bytes()
-}
-
-// ReportSourceFailure takes the error of Options.SourceQuery. If a client would retry, it tells each shard that can have an earlier attempt.
+// ReportSourceFailure takes the error of Options.SourceQuery.
 func (i *Insert) ReportSourceFailure(ctx context.Context, err error) {
-	statementID := i.getStatementID()
-	isRetried := errcode.IsRetryable(err) || errcode.Is(err, errcode.TimeoutExceeded) || ctx.Err() != nil
-	if statementID == (schema.BlockID{}) || !isRetried {
-		return
+	if i.content != nil {
+		i.content.ReportSourceFailure(ctx, err)
 	}
-	wait.RunAll(i.table.ShardCount, i.table.ShardCount, func(index int) error {
-		if i.options.ShardID == 0 || i.options.ShardID == index+1 {
-			i.service.config.Shards.ReportRefusal(ctx, manifest.GroupID{Table: i.table.UUID, Shard: index + 1}, statementID, i.window)
-		}
-		return nil
-	})
 }

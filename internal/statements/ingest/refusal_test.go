@@ -69,7 +69,7 @@ func TestDuplicateSucceedsBesideFailedStaging(t *testing.T) {
 	f.leader.config.Shards = &refusingShard{
 		Shards: f.leaderClient, refusal: errcode.New(errcode.TooFewLiveReplicas, "the disks are full"),
 		selectRows: func(blocks []shard.Block) []shard.Selection {
-			if index := slices.IndexFunc(blocks, func(block shard.Block) bool { return block.ID == other.blockID }); index >= 0 {
+			if index := slices.IndexFunc(blocks, func(block shard.Block) bool { return block.ID == other.BlockID }); index >= 0 {
 				return []shard.Selection{{Block: index}}
 			}
 			return nil

@@ -27,11 +27,11 @@ func (r *commitRequest) checkRepeat(selection shard.Selection) error {
 		return shard.ErrMovedPartitions
 	case selection.ExpiredPartitions == nil:
 		return nil
-	case selection.TableVersion > r.table.Version:
-		return errcode.New(shard.VersionPassed, "the TTL can have changed between table versions %d and %d", r.table.Version, selection.TableVersion)
+	case selection.TableVersion > r.Table.Version:
+		return errcode.New(shard.VersionPassed, "the TTL can have changed between table versions %d and %d", r.Table.Version, selection.TableVersion)
 	}
 	for _, partition := range r.partitions {
-		if slices.Contains(selection.ExpiredPartitions, partition.id) && !partition.isExpired(r.table) {
+		if slices.Contains(selection.ExpiredPartitions, partition.id) && !partition.isExpired(r.Table) {
 			return errcode.New(errcode.BadArguments, "these rows were saved already, and have expired in partition ID '%s', "+
 				"but the TTL does not cover them as they would be stored now: use a new insert_deduplication_token to store them again", partition.id)
 		}

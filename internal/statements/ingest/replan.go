@@ -57,7 +57,7 @@ func (i *Insert) replan(ctx context.Context, cause error) error {
 	if err != nil {
 		return err
 	}
-	if i.canChangeScope(table, tableLayout) {
+	if i.content != nil && i.content.CanChangeScope(table, tableLayout) {
 		return i.createOutdatedError()
 	}
 	for _, partition := range i.partitions {
@@ -65,7 +65,7 @@ func (i *Insert) replan(ctx context.Context, cause error) error {
 			(table.TTL != i.table.TTL || table.TTLFunctionVersion != i.table.TTLFunctionVersion)
 	}
 	batches := i.takeBufferedRows(table)
-	i.table, i.layout = table, tableLayout // The merge of spilled runs computes the columns that they lack.
+	i.table, i.input.Table, i.layout = table, table, tableLayout // The merge of spilled runs computes the columns that they lack.
 	defer func(result Result) { i.result = result }(i.result)
 	for index, batch := range batches {
 		batches[index] = nil
@@ -84,24 +84,24 @@ func (i *Insert) hasSameMeaning(table *schema.Table) bool {
 		if current != nil && (current.Name != previous.Name || current.Expression != previous.Expression || !current.Type.Equal(previous.Type)) {
 			return false
 		}
-		hasLostField = hasLostField || current == nil && slices.ContainsFunc(i.fields, func(f column.Field) bool { return f.Name == previous.Name })
+		hasLostField = hasLostField || current == nil && slices.ContainsFunc(i.input.Fields, func(f column.Field) bool { return f.Name == previous.Name })
 	}
 	// A retry that was read under table can have been saved in another shard, without finding these rows.
-	if i.options.Columns != nil || hasLostField && i.canChangeShard() {
+	if i.options.Columns != nil || hasLostField && i.content != nil && i.content.CanChangeShard() {
 		return !hasLostField
 	}
-	isUnframed := i.isPositional() && i.input.framing != exactFraming
-	remainingFields := slices.DeleteFunc(slices.Clone(i.fields), func(f column.Field) bool { return table.FindColumn(f.Name) == nil })
-	if hasLostField && isUnframed || slices.ContainsFunc(i.fields, func(f column.Field) bool {
+	isUnframed := i.input.IsUnframed()
+	remainingFields := slices.DeleteFunc(slices.Clone(i.input.Fields), func(f column.Field) bool { return table.FindColumn(f.Name) == nil })
+	if hasLostField && isUnframed || slices.ContainsFunc(i.input.Fields, func(f column.Field) bool {
 		return table.FindColumn(f.Name) == nil && format.CanShadowField(f.Name, remainingFields)
 	}) {
 		return false
 	}
 	// After only additions or only drops, a row with an exact number of values can no longer be one of the new columns.
-	i.hasDroppedField = i.hasDroppedField || hasLostField
+	i.input.HasDroppedField = i.input.HasDroppedField || hasLostField
 	return !slices.ContainsFunc(table.Columns, func(c schema.Column) bool {
-		return c.ID >= i.table.NextColumnID && i.canSupply(c) &&
-			(isUnframed || i.hasSkippedField || i.hasDroppedField || format.CanShadowField(c.Name, i.fields))
+		return c.ID >= i.table.NextColumnID && i.input.CanSupply(c) &&
+			(isUnframed || i.input.HasSkippedField || i.input.HasDroppedField || format.CanShadowField(c.Name, i.input.Fields))
 	})
 }
 
@@ -121,9 +121,9 @@ func (i *Insert) takeBufferedRows(table *schema.Table) (batches []*format.Batch)
 		}
 		partition.blocks = nil
 	}
-	clear(i.columnIndexes)
+	clear(i.input.ColumnIndexes)
 	for index, c := range table.Columns {
-		i.columnIndexes[c.Name] = index
+		i.input.ColumnIndexes[c.Name] = index
 	}
 	i.batches = nil // A spill must not recycle their vectors.
 	i.admission.bufferedBytes, i.admission.bufferedRowCount = 0, 0

@@ -20,6 +20,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/expr"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
 const (
@@ -184,7 +185,7 @@ func TestSpillFilesRespectDiskReserve(t *testing.T) {
 	spilled, err := loadInput(t, service, "Native", data)
 	require.NoError(t, err)
 	service.config.ApplyDiskReserve = func(file vfs.File) vfs.File { return fullDiskFile{file} }
-	_, _, err = spilled.mergePartitions(t.Context(), spilled.makeCommitRequest(t.Context(), identity{}), shard.Selection{})
+	_, _, err = spilled.mergePartitions(t.Context(), spilled.makeCommitRequest(t.Context(), spilled.makeRequest(insertid.Identity{})), shard.Selection{})
 	if !errcode.Is(err, errcode.TooFewLiveReplicas) {
 		t.Errorf("merge of the runs: error %v, expected the refusal of the disk", err)
 	}

@@ -14,6 +14,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr"
 	"lodestone.example/lodestone.git/internal/sql/layout"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
 const (
@@ -43,23 +44,6 @@ func (p *partitionRows) countRows() (rowCount int) {
 	return rowCount
 }
 
-// suppliedColumns is the input of layout.Complete.
-type suppliedColumns struct {
-	vectors []column.Vector
-	missing [][]uint8
-}
-
-func (s suppliedColumns) hasOmittedValue(index int) bool {
-	return s.vectors[index] == nil || slices.Contains(s.getMissing(index), 1)
-}
-
-func (s suppliedColumns) getMissing(index int) []uint8 {
-	if s.missing == nil {
-		return nil
-	}
-	return s.missing[index]
-}
-
 // addBatch converts, completes, hashes and buffers the rows of batch. A few bytes of input can become a row of megabytes,
 // so a batch whose complete rows would exceed the chunk size is divided, and the insert can spill between the chunks.
 func (i *Insert) addBatch(batch *format.Batch) error {
@@ -78,7 +62,11 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 		return err
 	}
 	defaultBytes := i.estimateDefaultBytes(i.layout, supplied, rowCount)
-	if chunkRows := i.getChunkRowCount(max(defaultBytes, i.estimateEarlierRowBytes(batch))); rowCount > chunkRows {
+	rowBytes := defaultBytes
+	if i.content != nil && !i.isHashComplete {
+		rowBytes = max(rowBytes, i.content.EstimateRowBytes(batch))
+	}
+	if chunkRows := i.getChunkRowCount(rowBytes); rowCount > chunkRows {
 		return i.addChunks(batch, chunkRows)
 	}
 	block, err := i.completeRows(supplied, rowCount, rowCount*defaultBytes)
@@ -89,32 +77,32 @@ func (i *Insert) addBatch(batch *format.Batch) error {
 	if err != nil {
 		return err
 	}
-	if i.identityKind != randomIdentity && !i.isHashComplete {
-		i.recordAssignment(partitions, supplied, rowCount)
-		if err := i.detectCorrectedDefault(block, supplied); err != nil {
+	if i.hasher != nil && !i.isHashComplete {
+		if err := i.hashBatch(batch, supplied, block, partitions); err != nil {
 			return err
-		}
-		hashed, err := i.layout.RemoveSession(block, supplied.vectors, supplied.missing) // A retry can reach another node.
-		if err != nil {
-			return err
-		}
-		if err := i.hashEarlierDefaults(batch); err != nil {
-			return err
-		}
-		i.hasUserDefault = i.hasUserDefault || slices.ContainsFunc(i.layout.ListUserColumns(), supplied.hasOmittedValue)
-		i.hashBatch(i.values, batch, supplied, hashed)
-		if i.unsortedValues != nil {
-			i.hashBatch(i.unsortedValues, batch, supplied, hashed)
 		}
 	}
 	return i.bufferBlock(block, partitions, batch)
+}
+
+// hashBatch takes a batch as it was read, converted, completed and split.
+func (i *Insert) hashBatch(batch *format.Batch, supplied insertid.SuppliedColumns, block *column.Block, partitions []layout.Partition) error {
+	i.hasher.AddBatch(batch, supplied)
+	i.assignment.AddRows(&i.input, i.layout, partitions, supplied, block.RowCount)
+	err := i.runWithResources(func(resources *expr.Resources) {
+		i.assignment.ReadsCorrectedDefault = i.assignment.ReadsCorrectedDefault || i.layout.HasCorrectedKeyDefault(block, supplied.Vectors, supplied.Missing, resources)
+	})
+	if err != nil || i.content == nil {
+		return err
+	}
+	return i.content.AddBatch(batch, supplied, block)
 }
 
 // estimateConvertedBytes covers the conversions of batch to the table's types, and to those of dropped columns for its hash.
 func (i *Insert) estimateConvertedBytes(batch *format.Batch) (sizeBytes int) {
 	for fieldIndex, field := range batch.Fields {
 		vector := batch.Block.Vectors[fieldIndex]
-		if index, isColumn := i.columnIndexes[field.Name]; isColumn {
+		if index, isColumn := i.input.ColumnIndexes[field.Name]; isColumn {
 			sizeBytes += cast.EstimateResultBytes(vector, field.Type, i.table.Columns[index].Type)
 		}
 		for index := range i.table.Deduplication.DroppedColumns {
@@ -126,21 +114,21 @@ func (i *Insert) estimateConvertedBytes(batch *format.Batch) (sizeBytes int) {
 	return sizeBytes
 }
 
-func (i *Insert) estimateDefaultBytes(tableLayout *layout.Layout, supplied suppliedColumns, rowCount int) int {
+func (i *Insert) estimateDefaultBytes(tableLayout *layout.Layout, supplied insertid.SuppliedColumns, rowCount int) int {
 	previousBytes := i.admission.decodedBytes
-	rowBytes := tableLayout.EstimateDefaultBytes(supplied.vectors, supplied.missing, rowCount, i.newResources(0))
+	rowBytes := tableLayout.EstimateDefaultBytes(supplied.Vectors, supplied.Missing, rowCount, i.newResources(0))
 	_ = i.admission.ReserveDecoded(int(previousBytes - i.admission.decodedBytes)) // Returns the sample's memory. Only an increase can fail.
 	return rowBytes
 }
 
 // completeRows charges estimatedBytes before it computes the defaults, and any excess as they need it.
-func (i *Insert) completeRows(supplied suppliedColumns, rowCount, estimatedBytes int) (*column.Block, error) {
+func (i *Insert) completeRows(supplied insertid.SuppliedColumns, rowCount, estimatedBytes int) (*column.Block, error) {
 	defer func(sizeBytes int64) { i.admission.decodedBytes = sizeBytes }(i.admission.decodedBytes) // bufferBlock charges the result.
 	if err := i.admission.ReserveDecoded(estimatedBytes); err != nil {
 		return nil, err
 	}
 	resources := i.newResources(estimatedBytes)
-	block, err := i.layout.Complete(supplied.vectors, supplied.missing, rowCount, resources)
+	block, err := i.layout.Complete(supplied.Vectors, supplied.Missing, rowCount, resources)
 	for index := 0; index < len(i.table.Columns) && err == nil; index++ {
 		err = i.checkRange(index, supplied, block, resources)
 	}
@@ -221,36 +209,29 @@ func (i *Insert) discardInput() {
 	}
 }
 
-func getMissing(batch *format.Batch, fieldIndex int) []uint8 {
-	if batch.Missing == nil {
-		return nil
-	}
-	return batch.Missing[fieldIndex]
-}
-
-func (i *Insert) convertBatch(batch *format.Batch) (supplied suppliedColumns, err error) {
-	supplied.vectors = make([]column.Vector, len(i.table.Columns))
+func (i *Insert) convertBatch(batch *format.Batch) (supplied insertid.SuppliedColumns, err error) {
+	supplied.Vectors = make([]column.Vector, len(i.table.Columns))
 	if batch.Missing != nil {
-		supplied.missing = make([][]uint8, len(supplied.vectors))
+		supplied.Missing = make([][]uint8, len(supplied.Vectors))
 	}
 	for fieldIndex, field := range batch.Fields {
-		index, isColumn := i.columnIndexes[field.Name]
+		index, isColumn := i.input.ColumnIndexes[field.Name]
 		switch {
-		case !isColumn && slices.ContainsFunc(i.ListDroppedFields(), func(dropped column.Field) bool { return dropped.Name == field.Name }):
-			i.hasDroppedField = true
-			i.convertsDroppedField = i.convertsDroppedField || slices.ContainsFunc(i.table.Deduplication.DroppedColumns, func(dropped schema.Column) bool {
+		case !isColumn && slices.ContainsFunc(i.input.ListDroppedFields(), func(dropped column.Field) bool { return dropped.Name == field.Name }):
+			i.input.HasDroppedField = true
+			i.input.ConvertsDroppedField = i.input.ConvertsDroppedField || slices.ContainsFunc(i.table.Deduplication.DroppedColumns, func(dropped schema.Column) bool {
 				return dropped.Name == field.Name && !dropped.Type.Equal(field.Type)
 			})
 			continue
 		case !isColumn:
 			return supplied, errcode.New(errcode.NoSuchColumnInTable, "the data has column %q, which is not a column of this INSERT into %s.%s",
 				field.Name, i.table.Database, i.table.Name)
-		case supplied.vectors[index] != nil:
+		case supplied.Vectors[index] != nil:
 			return supplied, errcode.New(errcode.DuplicateColumn, "the data has column %q more than once", field.Name)
-		case supplied.missing != nil:
-			supplied.missing[index] = batch.Missing[fieldIndex]
+		case supplied.Missing != nil:
+			supplied.Missing[index] = batch.Missing[fieldIndex]
 		}
-		supplied.vectors[index], err = i.convertVector(batch.Block.Vectors[fieldIndex], field, i.table.Columns[index].Type, batch.NullsAreDefaults)
+		supplied.Vectors[index], err = i.convertVector(batch.Block.Vectors[fieldIndex], field, i.table.Columns[index].Type, batch.NullsAreDefaults)
 		if err != nil {
 			return supplied, err
 		}
@@ -278,50 +259,6 @@ func (i *Insert) convertVector(vector column.Vector, field column.Field, target 
 		return nil, fmt.Errorf("row %d, column %q: %w", i.result.RowCount+uint64(row)+1, field.Name, err)
 	}
 	return converted, nil
-}
-
-// hashBatch hashes the supplied values. As in ClickHouse, the defaults of the statement's own columns count too for an
-// insert without a token, and those of the columns that it does not list never count.
-func (i *Insert) hashBatch(values *valueHasher, batch *format.Batch, supplied suppliedColumns, block *column.Block) {
-	if values.unordered != nil {
-		values.unordered.addRows(i.table.Columns, supplied.vectors, block.RowCount)
-		return
-	}
-	defer values.supplied.finishBatch(block.RowCount)
-	for fieldIndex, field := range batch.Fields {
-		if index, isColumn := i.columnIndexes[field.Name]; isColumn {
-			field.Type = i.table.Columns[index].Type
-			values.addColumn(&i.table.Columns[index], field, supplied.vectors[index], getMissing(batch, fieldIndex))
-		} else {
-			values.addColumn(nil, field, batch.Block.Vectors[fieldIndex], getMissing(batch, fieldIndex))
-		}
-	}
-	if i.identityKind != contentIdentity || !i.table.Deduplication.FollowsEngine {
-		return
-	}
-	isListed := func(index int) bool {
-		_, isListed := i.columnIndexes[i.table.Columns[index].Name]
-		return isListed
-	}
-	values.addOmittedValues(i.table.Columns, i.layout, isListed, supplied, block, &i.legacyBatches)
-}
-
-// addOmittedValues adds the defaults of the current batch that count. tableLayout has completed block, which has columns.
-func (h *valueHasher) addOmittedValues(columns []schema.Column, tableLayout *layout.Layout, isListed func(index int) bool,
-	supplied suppliedColumns, block *column.Block, batches *legacyBatches,
-) {
-	for _, index := range tableLayout.ListVolatileColumns() {
-		if isListed(index) && supplied.hasOmittedValue(index) {
-			h.volatile = h.addDefaults(h.volatile, &columns[index], block.Vectors[index], supplied.getMissing(index))
-			batches.recordDefaults(h.supplied.rowCount, block.RowCount, supplied.getMissing(index))
-			h.hasVaryingDefault = h.hasVaryingDefault || !tableLayout.IsConstantWithoutSession(index)
-		}
-	}
-	for _, index := range tableLayout.ListDerivedColumns(isListed) {
-		if supplied.hasOmittedValue(index) {
-			h.derived = h.addDefaults(h.derived, &columns[index], block.Vectors[index], supplied.getMissing(index))
-		}
-	}
 }
 
 func (i *Insert) bufferBlock(block *column.Block, partitions []layout.Partition, batch *format.Batch) error {

@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/ingest/contentid"
 )
 
 // partBuilder is shard.InsertRequest.Build for the blocks of requests.
@@ -45,7 +46,7 @@ func (s *Service) saveBatch(requests []*commitRequest) {
 	hasBlockID := make(map[schema.BlockID]bool, len(requests))
 	var distinct, repeated []*commitRequest
 	for _, request := range requests {
-		ids := request.getBlock().ListIDs() // Two attempts can share only an alias or a request ID.
+		ids := request.GetBlock().ListIDs() // Two attempts can share only an alias or a request ID.
 		if slices.ContainsFunc(ids, func(id schema.BlockID) bool { return hasBlockID[id] }) {
 			repeated = append(repeated, request)
 			continue
@@ -69,7 +70,7 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 	var partitionIDs []string
 	isThrottled := false // An insert that can be forwarded does not wait, because its sender would then make a second attempt.
 	for index, request := range requests {
-		blocks[index] = request.getBlock()
+		blocks[index] = request.GetBlock()
 		for _, partition := range request.partitions {
 			partitionIDs = append(partitionIDs, partition.id)
 			isThrottled = isThrottled || partition.runs != nil
@@ -81,7 +82,7 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 	var lastSelections []shard.Selection
 	hasForward := slices.ContainsFunc(requests, func(request *commitRequest) bool { return request.isVersionExact() })
 	outcomes := s.config.Shards.Insert(ctx, shard.InsertRequest{
-		Table: requests[0].table, Shard: requests[0].shard, Blocks: blocks, IsVersionExact: hasForward, PartitionIDs: partitionIDs, IsThrottled: isThrottled,
+		Table: requests[0].Table, Shard: requests[0].Shard, Blocks: blocks, IsVersionExact: hasForward, PartitionIDs: partitionIDs, IsThrottled: isThrottled,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			lastSelections = selections
 			return build(ctx, requests, slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool {
@@ -104,7 +105,7 @@ func (s *Service) saveRequests(ctx context.Context, requests []*commitRequest, b
 		case request.err != nil && (mayBeSaved || mayBeWritten[index] && outcomes[index].Err == nil && !errors.Is(request.err, errWindowPassed)):
 			request.err = errcode.New(errcode.UnknownStatusOfInsert, "the insert may have been saved: %v", request.err)
 		case errors.Is(request.err, errWindowPassed):
-			request.window, remaining = manifest.Window{}, append(remaining, request) // The next attempt names its generation.
+			request.Window, remaining = manifest.Window{}, append(remaining, request) // The next attempt names its generation.
 		case errcode.Is(request.err, errcode.TooFewLiveReplicas) && len(lastSelections) > 0 &&
 			!slices.ContainsFunc(lastSelections, func(selection shard.Selection) bool { return selection.Block == index }):
 			remaining = append(remaining, request) // A duplicate does not depend on the staging of the other requests.
@@ -127,16 +128,16 @@ func (r *commitRequest) isVersionExact() bool {
 // the client's retry on another node either precedes this check of the connection, or makes the commit fail.
 func (r *commitRequest) acceptSelection(selection shard.Selection) error {
 	switch {
-	case selection.MayBeWritten && selection.Generation != r.generation:
+	case selection.MayBeWritten && selection.Generation != r.Generation:
 		return errWindowPassed
 	case r.isForwarded && selection.Generation > 0:
 		return errForwardAfterWindow
-	case len(selection.SavedPartitions) == 0 && r.hasOutdatedLookups(selection.SalvageLookupTicket):
-		return errLookupsOutdated
+	case len(selection.SavedPartitions) == 0 && r.HasOutdatedLookups(selection.SalvageLookupTicket):
+		return contentid.ErrLookupsOutdated
 	}
 	if err := r.checkRepeat(selection); err != nil {
 		return err
 	}
-	r.generation, r.keys.OriginID = selection.Generation, selection.OriginID
+	r.Generation, r.Keys.OriginID = selection.Generation, selection.OriginID
 	return clientconn.Check(r.ctx)
 }

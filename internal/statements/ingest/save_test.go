@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,9 +19,10 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
-// prepareRequest reads one row of CSV on the leader, and returns the request with its last identity.
+// prepareRequest reads one row of CSV on the leader, and returns the request that would write it.
 func prepareRequest(ctx context.Context, f *fixture, options Options, row string) *commitRequest {
 	insert, err := f.leader.Begin(ctx, testTable, options)
 	require.NoError(f.t, err)
@@ -30,8 +30,20 @@ func prepareRequest(ctx context.Context, f *fixture, options Options, row string
 	reader, err := format.NewReader("CSV", strings.NewReader(row), format.ReaderOptions{Fields: insert.Fields()})
 	require.NoError(f.t, err)
 	require.NoError(f.t, insert.AppendAll(reader))
-	identities := slices.Collect(insert.listIdentities())
-	return insert.makeCommitRequest(ctx, identities[len(identities)-1])
+	if insert.content == nil {
+		target := insertid.NewRandomIdentity()
+		if insert.hasher != nil {
+			target = insert.hasher.MakeTokenIdentity()
+		}
+		return insert.makeCommitRequest(ctx, insert.makeRequest(target))
+	}
+	var request *commitRequest
+	insert.content.ComputeIdentities()
+	require.NoError(f.t, insert.content.Save(ctx, func(target insertid.Request) shard.Outcome {
+		request = insert.makeCommitRequest(ctx, target)
+		return shard.Outcome{}
+	}).Err)
+	return request
 }
 
 func TestBatchLeavesOutOnlyDisconnectedClients(t *testing.T) {
@@ -133,9 +145,9 @@ func TestWaitsOfInsertShareOneDeadline(t *testing.T) {
 func TestRequestsThatShareAnyIDGetSeparateEntries(t *testing.T) {
 	f := newFixture(t, 1<<30)
 	makeRequest := func(ids [3]byte) *commitRequest {
-		return &commitRequest{ctx: t.Context(), table: testTable, shard: 1, lane: &f.leader.liveLane, identity: identity{
-			blockID: schema.BlockID{ids[0]}, aliasID: schema.BlockID{ids[1]}, keys: schema.InsertKeys{RequestID: schema.BlockID{ids[2]}},
-		}}
+		return &commitRequest{ctx: t.Context(), lane: &f.leader.liveLane, Request: insertid.Request{Table: testTable, Shard: 1, Identity: insertid.Identity{
+			BlockID: schema.BlockID{ids[0]}, AliasID: schema.BlockID{ids[1]}, Keys: schema.InsertKeys{RequestID: schema.BlockID{ids[2]}},
+		}}}
 	}
 	for ids, expectedCount := range map[[3]byte]int{{4, 5, 6}: 1, {1, 5, 6}: 2, {4, 2, 6}: 2, {4, 5, 3}: 2, {3, 5, 6}: 2} {
 		f.nodeNames = nil

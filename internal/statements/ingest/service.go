@@ -6,9 +6,7 @@
 //	lanes.go      separates live inserts from backfills
 //	rows.go       converts, completes and hashes each batch, and splits it by partition
 //	spill.go      writes sorted runs to disk if the rows do not fit in memory
-//	commit.go     tries the block IDs of identity.go within one deadline
-//	input.go      hashes the input, which earlier_shard.go looks up in other shards after a change of the columns
-//	fence.go      finds out when those lookups can end
+//	commit.go     selects the identity, from package insertid for a token and from package contentid for content
 //	forward.go    sends a small insert to the leader of its shard, where more of them meet
 //	combiner.go   groups the inserts that wait for the same shard
 //	save.go       calls shard.Client.Insert for a group, and leaves out the inserts of disconnected clients
@@ -28,7 +26,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +39,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/ingest/contentid"
 )
 
 const (
@@ -94,8 +92,10 @@ type Config struct {
 	FormatVersion clusterformat.Source
 	// FindTable returns this node's current definition of a table, or nil. It must not block.
 	FindTable func(uuid string) *schema.Table
-	// GetPassedFenceVersion, if not nil, returns ddl.Table.PassedFenceVersion from this node's catalog. It must not block.
-	GetPassedFenceVersion func(uuid string) uint64
+	// Catalog, if not nil, is this node's catalog.
+	Catalog contentid.Catalog
+	// MayHaveOlderInserts says that this node has not run 76083bc, so that the cluster can have come directly from an earlier release.
+	MayHaveOlderInserts bool
 	// CountUnmergedParts, if not nil, returns the part count of the partition whose merges are furthest behind.
 	CountUnmergedParts func() int
 	// SpillDirectory holds the temporary files of large inserts. New empties it.
@@ -114,10 +114,8 @@ type Service struct {
 	combiner           combiner
 	spillBytes         int64        // The most that one insert keeps in memory.
 	typicalBusyBytes   atomic.Int64 // Moving average of the size of the inserts of busy connections.
-	passedFences       sync.Map     // manifest.GroupID to the windowFence that the group has passed.
-	// salvageLookupTickets maps a manifest.GroupID to the shard.Selection.SalvageLookupTicket of a recent lookup.
-	salvageLookupTickets sync.Map
-	lateForwardTimeout   time.Duration // defaultLateForwardTimeout, except in tests.
+	contents           *contentid.Service
+	lateForwardTimeout time.Duration // defaultLateForwardTimeout, except in tests.
 }
 
 // New returns a service. It starts no goroutine.
@@ -133,8 +131,14 @@ func New(config Config) (*Service, error) {
 		bulkLane:   lane{isBulk: true, memory: limiter{capacity: memoryBytes}, cpu: limiter{capacity: coreCount}, maxQueueDelay: bulkQueueDelay},
 		spillBytes: min(memoryBytes*3/4, maxBufferedBytes),
 	}
+	s.contents = contentid.NewService(contentid.Config{
+		Shards: config.Shards, Catalog: config.Catalog, FormatVersion: config.FormatVersion, MayHaveOlderInserts: config.MayHaveOlderInserts,
+	})
 	s.lateForwardTimeout = defaultLateForwardTimeout
 	s.combiner = combiner{maxRunningCount: 2 * int(coreCount), saveBatch: s.saveBatch, queues: map[queueKey]*queue{}}
 	forwardMethod.Handle(config.PeerServer, s.handleForward)
 	return s, nil
 }
+
+// WatchFences is contentid.Service.WatchFences.
+func (s *Service) WatchFences(ctx context.Context) { s.contents.WatchFences(ctx) }

@@ -15,6 +15,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/ingest/contentid"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -105,7 +106,7 @@ func (i *Insert) spillRuns(shouldFreeMemory bool) error {
 		i.spill.writeError = i.writeRuns()
 	}
 	if err := i.spill.writeError; err != nil {
-		if i.window.Seconds == 0 || !errcode.IsRetryable(err) {
+		if i.content == nil || contentid.GetWindow(i.table).Seconds == 0 || !errcode.IsRetryable(err) {
 			return err
 		}
 		// A retry has to be answered within its window, and only the rest of the input identifies it.
@@ -199,7 +200,7 @@ func (i *Insert) mergePartitions(ctx context.Context, request *commitRequest, se
 	}
 	var parts []shard.Part
 	var offset int64
-	block := request.getBlock()
+	block := request.GetBlock()
 	for _, partition := range selectPartitions(i.partitions, selection) {
 		var summary part.Summary
 		if err = i.reduceRuns(ctx, request, partition); err == nil {
@@ -254,7 +255,7 @@ func (i *Insert) mergeRuns(ctx context.Context, request *commitRequest, insert p
 	}
 	buffered := bufio.NewWriterSize(w, mergeWriteBufferBytes)
 	summary, err := merge.Run(ctx, buffered, sources, merge.Options{
-		Table: i.table, Defaults: i.layout, Shard: request.shard, SingleInsert: &insert,
+		Table: i.table, Defaults: i.layout, Shard: request.Shard, SingleInsert: &insert,
 		Throttle: func(int) error { return i.admission.yieldCPU() },
 		CreateScratchFile: func(uint64) (merge.ScratchFile, error) {
 			path := i.spill.makePath()

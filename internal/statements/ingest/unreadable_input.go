@@ -8,8 +8,8 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	insertidentity "lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/replica/shard"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
 // discardChunkBytes is how much unreadable input is charged to the admission at once.
@@ -28,7 +28,7 @@ func (i *Insert) DeferInputError(inputError error, rest io.Reader) error {
 	}
 	switch {
 	case err == io.EOF: //nolint:errorlint // A wrapped one is a failure of the connection.
-		i.input.deferredError = inputError
+		i.deferredError = inputError
 		return nil
 	case errcode.IsRetryable(err):
 		return err
@@ -38,47 +38,26 @@ func (i *Insert) DeferInputError(inputError error, rest io.Reader) error {
 
 // mayRepeatEarlierInput reports whether a shard can remember an attempt from before a change of the columns.
 func (i *Insert) mayRepeatEarlierInput() bool {
-	if i.input.computeHash() == (schema.ContentHash{}) || !hasChangedColumns(i.table) {
+	if i.input.ComputeHash() == (schema.ContentHash{}) || !i.table.Deduplication.HasChangedColumns() {
 		return false
 	}
 	i.admission.releaseCPU()
 	ctx, cancel := context.WithTimeout(i.ctx, insertTimeout)
 	defer cancel()
-	if i.identityKind == tokenIdentity {
-		_, result := i.service.findEarlierAttempt(ctx, i.listInputLookups(ctx))
-		return !errors.Is(result.err, errBlockAbsent)
+	if i.content != nil {
+		return i.content.MayRepeatEarlierInput(ctx)
 	}
-	return i.mayRepeatRequest() || !i.service.checkFenceInShards(ctx, i.table, i.window)
+	return !errors.Is(i.findInput(ctx), insertid.ErrAbsent)
 }
 
-func hasChangedColumns(table *schema.Table) bool {
-	return table.Deduplication.FirstAddedColumnID != 0 || len(table.Deduplication.DroppedColumns) > 0
-}
-
-// listInputLookups returns the requests that find an attempt by its input alone.
-func (i *Insert) listInputLookups(ctx context.Context) (lookups []*commitRequest) {
-	inputHash := i.input.computeHash()
-	computeInputKeys := func(token string) schema.InsertKeys { // The values are incomplete, so their digest must match none.
-		return schema.InsertKeys{ValueDigest: computeDigest(token, nil), InputDigest: i.computeKeys(token, inputHash).InputDigest}
+// findInput looks for an attempt by its input alone.
+func (i *Insert) findInput(ctx context.Context) error {
+	if i.content != nil {
+		return i.content.FindInput(ctx)
 	}
-	if token := i.getToken(); token != "" {
-		blockID := insertidentity.MakeTokenID(token)
-		lookups = append(lookups, i.makeCommitRequest(ctx, identity{
-			blockID: blockID, routingID: blockID, contentHash: schema.ContentHash{}.JoinInputHash(inputHash), keys: computeInputKeys(token),
-		}))
-	}
-	if i.identityKind != contentIdentity {
-		return lookups
-	}
-	alias := identity{blockID: schema.MakeContentID(inputHash), keys: computeInputKeys("")}
-	for _, scope := range i.listInputScopes() {
-		scoped := identity{aliasID: alias.blockID, keys: alias.keys}.applyScope(scope)
-		lookups = append(lookups, i.copyToShards(i.makeCommitRequest(ctx, identity{blockID: scoped.aliasID, window: i.window, keys: scoped.keys}))...)
-	}
-	if i.mayRepeatRequest() {
-		lookups = append(lookups, i.copyToShards(i.makeCommitRequest(ctx, i.makeRequestLookup(alias, insertScope{})))...)
-	}
-	return lookups
+	request := i.makeRequest(i.input.MakeInputIdentity())
+	result, _ := request.LookUp(ctx, i.service.config.Shards)
+	return result.Err
 }
 
 // settleInputError returns the outcome of an insert with a deferred error. It writes nothing.
@@ -86,13 +65,13 @@ func (i *Insert) settleInputError(ctx context.Context) (Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, insertTimeout)
 	defer cancel()
 	i.admission.releaseCPU()
-	switch _, result := i.service.findEarlierAttempt(ctx, i.listInputLookups(ctx)); {
-	case result.err == nil:
+	switch err := i.findInput(ctx); {
+	case err == nil:
 		return Result{Duplicate: true}, nil
-	case errcode.Is(result.err, shard.VersionPassed):
+	case errcode.Is(err, shard.VersionPassed):
 		return Result{}, i.createOutdatedError()
-	case errcode.Get(result.err).IsRetryable():
-		return Result{}, result.err
+	case errcode.Get(err).IsRetryable():
+		return Result{}, err
 	}
-	return Result{}, i.input.deferredError
+	return Result{}, i.deferredError
 }

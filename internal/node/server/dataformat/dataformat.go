@@ -26,10 +26,10 @@ func Load(insert *ingest.Insert, formatName string, data io.Reader, needsStrictH
 	lacksHeader := needsStrictHeader
 	options.StrictHeader, options.RecordColumnNames = needsStrictHeader, func() {
 		lacksHeader = false
-		insert.RecordColumnNames()
+		insert.Input().RecordColumnNames()
 	}
 	options.EvaluateExpression = newValueEvaluator(insert, session)
-	data = insert.HashInput(formatName, data, &options)
+	data = insert.Input().HashStream(formatName, data, &options)
 	reader, err := format.NewReader(formatName, data, options)
 	if err != nil {
 		return err
@@ -49,7 +49,7 @@ func Load(insert *ingest.Insert, formatName string, data io.Reader, needsStrictH
 // AppendBlock checks a block that nativeblock decoded, and appends it to insert.
 func AppendBlock(insert *ingest.Insert, fields []column.Field, block *column.Block, precedingRowCount int, s *settings.Settings) error {
 	batch, err := format.NewNativeBatch(fields, block, precedingRowCount, makeReaderOptions(insert, s))
-	insert.HashBlock(fields, block)
+	insert.Input().HashBlock(fields, block)
 	if err == nil {
 		err = insert.Append(batch)
 	}
@@ -67,19 +67,13 @@ var headerDetections = map[string]format.HeaderDetection{
 }
 
 func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.ReaderOptions {
-	return format.ReaderOptions{
+	options := format.ReaderOptions{
 		Fields:               insert.Fields(),
-		DroppedFields:        insert.ListDroppedFields(),
-		IsLegacyDroppedField: insert.IsLegacyDroppedField,
 		Reserve:              insert.ReserveDecoded,
 		SkipUnknownFields:    s.InputFormatSkipUnknownFields,
-		RecordSkippedField:   insert.RecordSkippedField,
-		SkippedColumns:       insert.GetSkippedColumnRecorder(),
 		IsMaterialized:       insert.IsMaterialized,
 		DefersRangeCheck:     insert.DefersRangeCheck,
 		DefersTextRangeCheck: insert.DefersTextRangeCheck,
-		RecordColumnNames:    insert.RecordColumnNames,
-		RecordLegacyBatch:    insert.RecordLegacyBatch,
 		SkipFirstCSVLines:    s.InputFormatCSVSkipFirstLines,
 		SkipFirstTSVLines:    s.InputFormatTSVSkipFirstLines,
 		DateOrder:            dateOrders[s.DateTimeInputFormat],
@@ -89,6 +83,8 @@ func makeReaderOptions(insert *ingest.Insert, s *settings.Settings) format.Reade
 		RejectNulls:          !s.InputFormatNullAsDefault,
 		CSVDelimiter:         s.FormatCSVDelimiter[0],
 	}
+	insert.ConfigureReader(&options)
+	return options
 }
 
 // newValueEvaluator returns evaluateValue for one insert. Admission counts the text of an insert, so the results of its
@@ -116,7 +112,7 @@ func evaluateValue(insert *ingest.Insert, text string, t *column.Type, session *
 		return nil, err
 	}
 	options := expr.Options{Database: session.Database, User: session.User.Name, HostName: insert.GetHostName(), Constants: map[string]expr.Constant{}}
-	options.OnNondeterministic = func() { insert.RecordVolatileValue(session.Parameters) }
+	options.OnNondeterministic = func() { insert.Input().RecordVolatileValue(session.Parameters) }
 	var bindParameters func(e sql.Expression) (sql.Expression, error)
 	bindParameters = func(e sql.Expression) (sql.Expression, error) {
 		parameter, ok := e.(*sql.Parameter)

@@ -19,6 +19,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/httpwire"
 	"lodestone.example/lodestone.git/internal/node/engine"
 	"lodestone.example/lodestone.git/internal/node/server/dataformat"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/sql/settings"
 	"lodestone.example/lodestone.git/internal/statements/ingest"
@@ -199,7 +200,7 @@ func (x *statement) runInsert(parsed *sql.Insert, dataPrefix string) error {
 		return err
 	}
 	x.closeDecoders()
-	if !insert.RecognizesRepeats() {
+	if insert.Input().Kind == identity.Random {
 		if err := x.checkRepeatedInsert(); err != nil {
 			return err
 		}

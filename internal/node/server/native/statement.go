@@ -319,7 +319,7 @@ func (s *statement) receiveBlocks(insert *ingest.Insert, acknowledger *blockAckn
 			appendErr = dataformat.AppendBlock(insert, fields, block, rowCount, &s.settings)
 			rowCount += block.RowCount
 		} else {
-			insert.HashBlock(fields, block)
+			insert.Input().HashBlock(fields, block)
 			s.admission.DiscardPending()
 		}
 		acknowledger.acknowledgeBlock()

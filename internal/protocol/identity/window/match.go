@@ -42,6 +42,8 @@ func MatchInsert(state *manifest.Manifest, now manifest.InsertClock, block manif
 		savedCount > 0 && block.IsPositional && !hasOwnID:
 		return manifest.Match{Refusal: manifest.ConflictBlock}
 	case isReplay:
+	case savedCount == 0 && hasUnconfirmedAttempt(block, writes):
+		return manifest.Match{Refusal: manifest.ConflictBlock}
 	case savedCount > 0:
 		match.OriginID = written.Keys.OriginID
 	case mayContinueRetries(state, block, indexed, writes, now) || mayRepeatReloadedRows(state, block, indexed, writes, now):

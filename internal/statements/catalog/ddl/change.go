@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -47,6 +48,8 @@ type Change struct {
 	VersionOffset uint64 `json:"version_offset,omitempty"`
 	// FormatVersion raises State.FormatVersion.
 	FormatVersion clusterformat.Version `json:"format_version,omitempty"`
+	// DigestKey is State.DigestKey, unless that is set. Each change with a FormatVersion has one.
+	DigestKey string `json:"digest_key,omitempty"`
 }
 
 // ForceGeneration makes c raise the generation by count. generationID must be random.
@@ -110,7 +113,7 @@ func (c *Change) RemovesRows() bool {
 func (s *State) Apply(changes ...*Change) *State {
 	next := &State{
 		Version: s.Version + uint64(len(changes)), databases: maps.Clone(s.databases), tables: maps.Clone(s.tables),
-		tablesByUUID: maps.Clone(s.tablesByUUID), tombstones: s.tombstones, lastDrop: s.lastDrop, FormatVersion: s.FormatVersion,
+		tablesByUUID: maps.Clone(s.tablesByUUID), tombstones: s.tombstones, lastDrop: s.lastDrop, FormatVersion: s.FormatVersion, DigestKey: s.DigestKey,
 	}
 	for _, change := range changes {
 		next.applyChange(change)
@@ -119,7 +122,7 @@ func (s *State) Apply(changes ...*Change) *State {
 }
 
 func (s *State) applyChange(change *Change) {
-	s.FormatVersion = max(s.FormatVersion, change.FormatVersion)
+	s.FormatVersion, s.DigestKey = max(s.FormatVersion, change.FormatVersion), cmp.Or(s.DigestKey, change.DigestKey)
 	for _, database := range change.Databases {
 		s.databases[database.Name] = database
 	}

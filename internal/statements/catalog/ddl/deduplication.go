@@ -9,8 +9,8 @@ import (
 	"lodestone.example/lodestone.git/internal/sql/layout"
 )
 
-// These limits bound the growth of a definition.
-const maximumDroppedColumnCount, maximumEarlierDefinitionCount = 64, 16
+// maximumDroppedColumnCount bounds the growth of a definition.
+const maximumDroppedColumnCount = 64
 
 // defineDeduplication validates the deduplication settings of a new table, and makes its engine select among them.
 func defineDeduplication(table *schema.Table, hasEngineClause bool) error {
@@ -64,10 +64,11 @@ func (s *State) PlanPassedFence(definition *schema.Table) *Change {
 }
 
 // recordDroppedDefaults sets HasDroppedSessionDefault and EarlierColumns of altered, from the columns of previous that it lacks.
-func recordDroppedDefaults(altered, previous *schema.Table) {
+// passedFenceVersion is that of the table.
+func recordDroppedDefaults(altered, previous *schema.Table, passedFenceVersion uint64) error {
 	previousLayout, err := layout.Get(previous)
 	if err != nil { // Such a definition takes no insert.
-		return
+		return nil
 	}
 	for _, index := range previousLayout.ListVolatileColumns() {
 		isSessionDefault := previousLayout.IsConstantWithoutSession(index) || slices.Contains(previousLayout.ListUserColumns(), index)
@@ -81,10 +82,19 @@ func recordDroppedDefaults(altered, previous *schema.Table) {
 			columns = append(columns, previous.Columns[index])
 		}
 	}
-	if previous.Deduplication.FollowsEngine && slices.ContainsFunc(columns, func(c schema.Column) bool { return altered.FindColumnByID(c.ID) == nil }) {
-		earlier := append(slices.Clip(previous.Deduplication.EarlierColumns), appendInputColumns(columns, previous))
-		altered.Deduplication.EarlierColumns = earlier[max(len(earlier)-maximumEarlierDefinitionCount, 0):]
+	if !previous.Deduplication.FollowsEngine || !slices.ContainsFunc(columns, func(c schema.Column) bool { return altered.FindColumnByID(c.ID) == nil }) {
+		return nil
 	}
+	earlier := slices.Clip(previous.Deduplication.EarlierColumns)
+	if len(earlier) >= schema.MaxEarlierDefinitionCount {
+		if seconds, insertCount := previous.GetDeduplicationWindow(); (seconds != 0 || insertCount != 0) && passedFenceVersion < previous.FenceVersion {
+			return errcode.New(errcode.BadArguments, "%d ALTER statements have dropped a default such as now() from table %s.%s, and after another it could not "+
+				"recognize every retry; repeat this one when a deduplication window has passed since the last change of the columns", len(earlier), previous.Database, previous.Name)
+		}
+		earlier = nil // No insert from before those drops is within the window.
+	}
+	altered.Deduplication.EarlierColumns = append(earlier, appendInputColumns(columns, previous))
+	return nil
 }
 
 // appendInputColumns appends each column of table that an expression of the result reads.

@@ -311,7 +311,9 @@ func (p *planner) alterTable(statement *sql.AlterTable) error {
 	p.putTable(table)
 	if !hasSameColumns {
 		definition.FenceVersion = definition.Version
-		recordDroppedDefaults(&definition, stored)
+		if err := recordDroppedDefaults(&definition, stored, table.PassedFenceVersion); err != nil {
+			return err
+		}
 	}
 	return validateTable(&definition, stored)
 }

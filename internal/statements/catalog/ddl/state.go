@@ -97,6 +97,8 @@ type State struct {
 	Version uint64 // The number of changes that have been applied.
 	// FormatVersion is the cluster format version, or 0 before the first finalization. A node adopts it, and keeps it if DDL is given up.
 	FormatVersion clusterformat.Version
+	// DigestKey is a random secret for schema.MakeKeyedDigest. It is empty before the first finalization.
+	DigestKey string
 
 	databases    map[string]*Database
 	tables       map[sql.TableName]*Table

@@ -1,4 +1,4 @@
-package ingest
+package insertid
 
 import (
 	"bytes"
@@ -10,34 +10,35 @@ import (
 
 // Drivers send a map in its iteration order, which can differ in each attempt, so its entries are hashed in the order of their keys.
 
-func hasMap(t *column.Type) bool {
-	return t.Kind == column.KindMap || slices.ContainsFunc(t.Elements, hasMap)
+// HasMap reports whether t has a Map at any depth.
+func HasMap(t *column.Type) bool {
+	return t.Kind == column.KindMap || slices.ContainsFunc(t.Elements, HasMap)
 }
 
 func hasMapColumn(columns []schema.Column) bool {
-	return slices.ContainsFunc(columns, func(c schema.Column) bool { return hasMap(c.Type) })
+	return slices.ContainsFunc(columns, func(c schema.Column) bool { return HasMap(c.Type) })
 }
 
-// sortMapEntries returns vector, of type t, with each map sorted by the serialized keys. Entries with equal keys keep their
+// SortMapEntries returns vector, of type t, with each map sorted by the serialized keys. Entries with equal keys keep their
 // order, because a lookup returns the first. Stored hashes depend on this order.
-func sortMapEntries(vector column.Vector, t *column.Type) column.Vector {
-	if !hasMap(t) {
+func SortMapEntries(vector column.Vector, t *column.Type) column.Vector {
+	if !HasMap(t) {
 		return vector
 	}
 	switch v := vector.(type) {
 	case *column.Nullable:
-		return &column.Nullable{Nulls: v.Nulls, Values: sortMapEntries(v.Values, t)}
+		return &column.Nullable{Nulls: v.Nulls, Values: SortMapEntries(v.Values, t)}
 	case *column.Tuple:
 		sorted := &column.Tuple{Fields: make([]column.Vector, len(v.Fields))}
 		for index, field := range v.Fields {
-			sorted.Fields[index] = sortMapEntries(field, t.Elements[index])
+			sorted.Fields[index] = SortMapEntries(field, t.Elements[index])
 		}
 		return sorted
 	}
 	array := vector.(*column.Array)
 	sorted := &column.Array{
 		Offsets:  column.MapSlice(array.Offsets, func(offset uint32) uint32 { return offset - array.Offsets[0] }),
-		Elements: sortMapEntries(array.UsedElements(), t.ElementType()),
+		Elements: SortMapEntries(array.UsedElements(), t.ElementType()),
 	}
 	if t.Kind == column.KindMap {
 		sorted.Elements = sorted.Elements.Gather(orderMapEntries(sorted))

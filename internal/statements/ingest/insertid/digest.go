@@ -1,9 +1,10 @@
-package ingest
+package insertid
 
 import (
 	"crypto/sha256"
 	"fmt"
 	"hash"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -32,14 +33,19 @@ func appendStreamDigest(summary []byte, stream *streamHasher) []byte {
 	return stream.secure.Sum(summary)
 }
 
-// computeDigest returns the digest of summary under a token, which can be empty. Digests are stored, so it must never change.
-func computeDigest(token string, summary []byte) schema.Digest {
+// ComputeDigest returns the digest of summary under a token, which can be empty. Digests are stored, so it must never change.
+func ComputeDigest(token string, summary []byte) schema.Digest {
 	sum := sha256.Sum256(append(fmt.Appendf(nil, "%d:%s", len(token), token), summary...))
 	return schema.Digest(sum[:])
 }
 
-// appendStringKey appends 16 bytes that identify value: its length and bytes if they fit, and otherwise a marker and its hash.
-func appendStringKey(keys, value []byte) []byte {
+// CombineHashes is part of stored block IDs, so it must never change.
+func CombineHashes(first, second schema.ContentHash) schema.ContentHash {
+	return xxh3.Hash128(slices.Concat(first[:], second[:])).Bytes()
+}
+
+// AppendStringKey appends 16 bytes that identify value: its length and bytes if they fit, and otherwise a marker and its hash.
+func AppendStringKey(keys, value []byte) []byte {
 	var key schema.Digest
 	key[0] = byte(min(len(value), len(key)))
 	if len(value) >= len(key) {
@@ -51,19 +57,19 @@ func appendStringKey(keys, value []byte) []byte {
 }
 
 // digestStrings writes the key of each row to stream. It hashes each value of a dictionary once.
-func (h *contentHasher) digestStrings(stream hash.Hash, vector column.StringVector) {
+func (h *ColumnSetHasher) digestStrings(stream hash.Hash, vector column.StringVector) {
 	const keyBytes, flushBytes = len(schema.Digest{}), 16 << 10
 	dictionary, isDictionary := vector.(*column.Dictionary)
 	h.valueKeys = h.valueKeys[:0]
 	for row := 0; isDictionary && row < dictionary.Values.Len(); row++ {
-		h.valueKeys = appendStringKey(h.valueKeys, dictionary.Values.Get(row))
+		h.valueKeys = AppendStringKey(h.valueKeys, dictionary.Values.Get(row))
 	}
 	rowCount := vector.Len()
 	for row := range rowCount {
 		if isDictionary {
 			h.rowKeys = append(h.rowKeys, h.valueKeys[int(dictionary.Codes[row])*keyBytes:][:keyBytes]...)
 		} else {
-			h.rowKeys = appendStringKey(h.rowKeys, vector.Get(row))
+			h.rowKeys = AppendStringKey(h.rowKeys, vector.Get(row))
 		}
 		if len(h.rowKeys) >= flushBytes || row == rowCount-1 {
 			stream.Write(h.rowKeys)
@@ -72,19 +78,10 @@ func (h *contentHasher) digestStrings(stream hash.Hash, vector column.StringVect
 	}
 }
 
-// computeKeys returns the digests of the insert. That of the input is set only if inputHash is.
-func (i *Insert) computeKeys(token string, inputHash schema.ContentHash) schema.InsertKeys {
-	keys := schema.InsertKeys{ValueDigest: computeDigest(token, i.values.summarizeDigests())}
-	if inputHash != (schema.ContentHash{}) {
-		keys.InputDigest = computeDigest(token, i.input.hasher.secure.Sum(fmt.Appendf(nil, "%q", i.options.Columns)))
-	}
-	return keys
-}
-
 // summarizeDigests covers the same values as sum(0), but never rounds them.
 func (h *valueHasher) summarizeDigests() []byte {
 	if h.unordered != nil {
 		return column.NewFixed(h.unordered.digestSums[:]...).Bytes()
 	}
-	return h.supplied.summarizeColumns(func(id schema.ColumnID) bool { return h.isCountedWithout(id, h.roundedIDs) }, appendStreamDigest)
+	return h.supplied.SummarizeDigests(func(id schema.ColumnID) bool { return h.isCountedWithout(id, h.roundedIDs) })
 }

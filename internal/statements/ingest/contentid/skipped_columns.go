@@ -1,4 +1,4 @@
-package ingest
+package contentid
 
 import (
 	"crypto/sha256"
@@ -9,9 +9,10 @@ import (
 	"slices"
 	"weak"
 
-	"lodestone.example/lodestone.git/internal/format"
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
 const (
@@ -28,10 +29,11 @@ const valueTag, nullTag, rangeTag = 0, 1, 2
 // skippedColumnHasher hashes the columns of binary input that an insert skips. The result does not depend on the format, the batches, the
 // order of columns or map entries, the width of integers, Nullable or LowCardinality. Stored block IDs derive from it, so it must never change.
 type skippedColumnHasher struct {
-	reserve      func(sizeBytes int) error
-	columns      map[string]*skippedColumn
-	stateBytes   int
-	isIncomplete bool
+	reserve    func(sizeBytes int) error
+	columns    map[string]*skippedColumn
+	stateBytes int
+	// hasPhysicalValues says that 76083bc could not decode some column.
+	hasPhysicalValues bool
 
 	// The state of one call of RecordColumn.
 	stream         hash.Hash
@@ -46,36 +48,35 @@ type skippedColumn struct {
 	nextRow    int
 }
 
-// GetSkippedColumnRecorder returns format.ReaderOptions.SkippedColumns.
-func (i *Insert) GetSkippedColumnRecorder() format.SkippedColumnRecorder {
-	if i.identityKind != contentIdentity {
-		return nil
+// RestartColumns implements format.SkippedColumnRecorder.
+func (h *skippedColumnHasher) RestartColumns(names []string) {
+	h.hasPhysicalValues = true
+	for _, name := range names {
+		if h.columns[name] != nil {
+			delete(h.columns, name)
+			h.stateBytes -= len(name) + skippedColumnBytes
+		}
 	}
-	i.input.skippedColumns.reserve = i.ReserveDecoded
-	return &i.input.skippedColumns
 }
-
-// RecordUndecodableColumn implements format.SkippedColumnRecorder.
-func (h *skippedColumnHasher) RecordUndecodableColumn() { h.columns, h.isIncomplete = nil, true }
 
 // RecordColumn implements format.SkippedColumnRecorder.
 func (h *skippedColumnHasher) RecordColumn(field column.Field, vector column.Vector, firstRow int) error {
-	skipped := h.getColumn(field.Name)
-	if skipped == nil {
-		return nil
+	skipped, err := h.getColumn(field.Name)
+	if err != nil {
+		return err
 	}
-	if hasMap(field.Type) {
+	if insertid.HasMap(field.Type) {
 		sizeBytes := column.MeasureExpanded(vector)
 		if err := h.reserve(sizeBytes); err != nil {
 			return err
 		}
 		defer func() { _ = h.reserve(-sizeBytes) }() // Only an increase can fail.
-		vector = sortMapEntries(vector, field.Type)
+		vector = insertid.SortMapEntries(vector, field.Type)
 	}
 	h.stream = skipped.stream
 	typeDigest := skipped.typeDigest
 	if skipped.lastType.Value() != field.Type {
-		skipped.lastType, typeDigest = weak.Make(field.Type), computeDigest("", []byte(normalizeType(field.Type).String()))
+		skipped.lastType, typeDigest = weak.Make(field.Type), insertid.ComputeDigest("", []byte(normalizeType(field.Type).String()))
 	}
 	if firstRow != skipped.nextRow || typeDigest != skipped.typeDigest {
 		h.buffer = append(binary.AppendUvarint(append(h.buffer, rangeTag), uint64(firstRow)), typeDigest[:]...)
@@ -89,20 +90,19 @@ func (h *skippedColumnHasher) RecordColumn(field column.Field, vector column.Vec
 	return nil
 }
 
-// getColumn returns nil if the hash is incomplete.
-func (h *skippedColumnHasher) getColumn(name string) *skippedColumn {
-	if skipped := h.columns[name]; skipped != nil || h.isIncomplete {
-		return skipped
+func (h *skippedColumnHasher) getColumn(name string) (*skippedColumn, error) {
+	if skipped := h.columns[name]; skipped != nil {
+		return skipped, nil
 	}
 	if h.stateBytes += len(name) + skippedColumnBytes; h.stateBytes > maxSkippedStateBytes {
-		h.RecordUndecodableColumn()
-		return nil
+		return nil, errcode.New(errcode.BadArguments, "the input has more than %d columns that the insert skips, whose names exceed the limit of %d bytes "+
+			"at %d more for each; remove them, or set insert_deduplication_token", len(h.columns), maxSkippedStateBytes, skippedColumnBytes)
 	}
 	if h.columns == nil {
 		h.columns, h.dictionaryKeys = map[string]*skippedColumn{}, map[*byte][]byte{}
 	}
 	h.columns[name] = &skippedColumn{stream: sha256.New()}
-	return h.columns[name]
+	return h.columns[name], nil
 }
 
 func normalizeType(t *column.Type) *column.Type {
@@ -143,7 +143,7 @@ func (h *skippedColumnHasher) addValue(vector column.Vector, row int) {
 	case *column.Dictionary:
 		h.addDictionaryValue(v.Get(row))
 	case column.StringVector:
-		h.buffer = appendStringKey(h.buffer, v.Get(row))
+		h.buffer = insertid.AppendStringKey(h.buffer, v.Get(row))
 	case *column.Fixed[uint8], *column.Fixed[uint16], *column.Fixed[uint32], *column.Fixed[uint64]:
 		h.addInteger(vector, row, false)
 	case *column.Fixed[int8], *column.Fixed[int16], *column.Fixed[int32], *column.Fixed[int64]:
@@ -168,18 +168,18 @@ func (h *skippedColumnHasher) addInteger(vector column.Vector, row int, isSigned
 func (h *skippedColumnHasher) addDictionaryValue(value []byte) {
 	const minCachedBytes = 256
 	if len(value) < minCachedBytes {
-		h.buffer = appendStringKey(h.buffer, value)
+		h.buffer = insertid.AppendStringKey(h.buffer, value)
 		return
 	}
 	if h.dictionaryKeys[&value[0]] == nil {
-		h.dictionaryKeys[&value[0]] = appendStringKey(nil, value)
+		h.dictionaryKeys[&value[0]] = insertid.AppendStringKey(nil, value)
 	}
 	h.buffer = append(h.buffer, h.dictionaryKeys[&value[0]]...)
 }
 
-// computeHash returns nil if no column was skipped, or if the values of one are unknown.
+// computeHash returns nil if no column was skipped.
 func (h *skippedColumnHasher) computeHash() hash.Hash {
-	if h.columns == nil {
+	if len(h.columns) == 0 {
 		return nil
 	}
 	result := sha256.New()

@@ -1,4 +1,4 @@
-package ingest
+package insertid
 
 import (
 	"slices"
@@ -17,24 +17,20 @@ type valueHasher struct {
 	allowsRounding bool
 	sortsMaps      bool
 
-	supplied  *contentHasher
+	supplied  *ColumnSetHasher
 	unordered *unorderedHasher // If not nil, it replaces supplied.
-	volatile  *contentHasher   // Of the defaults that count. Nil while there is none.
-	derived   *contentHasher   // Of the omitted values of layout.ListDerivedColumns. Nil while there is none.
-	// hasVaryingDefault says that volatile can differ between two inserts with the same input.
-	hasVaryingDefault bool
 	// namesakes lists, for the name of each dropped column in the input, the columns that hold its values so far.
 	namesakes map[string][]schema.Column
 	// excludedIDs are the columns in supplied that may not count.
 	excludedIDs []schema.ColumnID
-	// roundedIDs are the namesakes that hold some value only approximately.
-	roundedIDs []schema.ColumnID
+	// convertedIDs are the namesakes with another type than the present column. roundedIDs hold some value only approximately.
+	convertedIDs, roundedIDs []schema.ColumnID
 }
 
 // addColumn adds one field of the current batch. current is its column, or nil if that was dropped.
 func (h *valueHasher) addColumn(current *schema.Column, field column.Field, vector column.Vector, missing []uint8) {
 	if h.sortsMaps && current != nil {
-		vector = sortMapEntries(vector, field.Type)
+		vector = SortMapEntries(vector, field.Type)
 	}
 	namesakes, isKnown := h.namesakes[field.Name]
 	if !isKnown {
@@ -45,7 +41,7 @@ func (h *valueHasher) addColumn(current *schema.Column, field column.Field, vect
 		return
 	}
 	if slices.Contains(missing, 1) {
-		vector = vector.Gather(listZeroRows(missing))
+		vector = vector.Gather(ListZeroRows(missing))
 	}
 	h.namesakes[field.Name] = slices.DeleteFunc(namesakes, func(target schema.Column) bool {
 		converted, err := cast.Exact(vector, field.Type, target.Type)
@@ -59,7 +55,7 @@ func (h *valueHasher) addColumn(current *schema.Column, field column.Field, vect
 			h.roundedIDs = append(h.roundedIDs, target.ID)
 		}
 		if h.sortsMaps && current == nil { // As before the drop, when the conversion preceded the hash.
-			converted = sortMapEntries(converted, target.Type)
+			converted = SortMapEntries(converted, target.Type)
 		}
 		h.supplied.addValues(target.ID, target.Type, converted, missing)
 		return false
@@ -82,6 +78,9 @@ func (h *valueHasher) listNamesakes(name string, current *schema.Column) (namesa
 	slices.SortFunc(namesakes, func(a, b schema.Column) int { return int(a.ID) - int(b.ID) })
 	for _, namesake := range namesakes {
 		h.excludedIDs = append(h.excludedIDs, namesake.ID)
+		if current != nil && !namesake.Type.Equal(current.Type) {
+			h.convertedIDs = append(h.convertedIDs, namesake.ID)
+		}
 	}
 	if h.namesakes == nil {
 		h.namesakes = map[string][]schema.Column{}
@@ -93,27 +92,6 @@ func (h *valueHasher) listNamesakes(name string, current *schema.Column) (namesa
 func isReversible(original, converted column.Vector, from, to *column.Type) bool {
 	restored, err := cast.Exact(converted, to, from)
 	return err == nil && (restored == original || column.HaveEqualBytes(original, restored))
-}
-
-// addDefaults adds the values that a default such as now() gave to the current batch to hasher, or to a new one if that is nil,
-// and returns it. missing is 1 for those rows, or nil if they are all rows.
-func (h *valueHasher) addDefaults(hasher *contentHasher, target *schema.Column, vector column.Vector, missing []uint8) *contentHasher {
-	if hasher == nil {
-		hasher = contentHashers.Get().(*contentHasher)
-	}
-	hasher.rowCount = h.supplied.rowCount
-	hasher.addColumn(target.ID, target.Type, vector, column.MapSlice(missing, func(flag uint8) uint8 { return 1 - flag }))
-	hasher.rowCount = 0 // The sum covers it, and must not depend on the batches.
-	return hasher
-}
-
-// summarizeDerivedDefaults covers the columns with an ID below endID, or all if that is 0. It returns nil if there is none.
-func (h *valueHasher) summarizeDerivedDefaults(endID schema.ColumnID) []byte {
-	isIncluded := func(id schema.ColumnID) bool { return endID == 0 || id < endID }
-	if h.derived == nil || !isIncluded(h.derived.columns[0].id) {
-		return nil
-	}
-	return h.derived.summarizeColumns(isIncluded, appendStreamDigest)
 }
 
 func (h *valueHasher) isCounted(id schema.ColumnID) bool { return h.isCountedWithout(id, nil) }
@@ -140,33 +118,26 @@ func (h *valueHasher) sum(endID schema.ColumnID) schema.ContentHash {
 	return h.supplied.sumColumns(func(id schema.ColumnID) bool { return (endID == 0 || id < endID) && h.isCounted(id) })
 }
 
-// sumWithDefaults is sum that also covers the volatile defaults.
-func (h *valueHasher) sumWithDefaults(endID schema.ColumnID) schema.ContentHash {
-	return h.addDefaultsHash(h.sum(endID))
+// listAddedColumns returns the columns from ADD COLUMN that count, the newest first.
+func (h *valueHasher) listAddedColumns() []schema.ColumnID {
+	return slices.DeleteFunc(ListAddedColumns(h.deduplication, h.supplied), func(id schema.ColumnID) bool { return !h.isCounted(id) })
 }
 
-func (h *valueHasher) addDefaultsHash(hash schema.ContentHash) schema.ContentHash {
-	if h.volatile == nil {
-		return hash
-	}
-	return combineHashes(hash, h.volatile.sum())
-}
-
-// listAddedColumns returns the columns from ADD COLUMN that have values in source, the newest first.
-func (h *valueHasher) listAddedColumns(source *contentHasher) (ids []schema.ColumnID) {
-	firstID := h.deduplication.FirstAddedColumnID
-	for _, hasher := range slices.Backward(source.columns) {
-		if firstID != 0 && hasher.id >= firstID && hasher.rangeEnd > 0 && (source != h.supplied || h.isCounted(hasher.id)) {
-			ids = append(ids, hasher.id)
+// ListAddedColumns returns the columns from ADD COLUMN that have values in source, the newest first.
+func ListAddedColumns(deduplication *schema.Deduplication, source *ColumnSetHasher) (ids []schema.ColumnID) {
+	for _, id := range slices.Backward(source.ListColumnIDs()) {
+		if firstID := deduplication.FirstAddedColumnID; firstID != 0 && id >= firstID {
+			ids = append(ids, id)
 		}
 	}
 	return ids
 }
 
-func (h *valueHasher) release() {
-	for _, hasher := range []*contentHasher{h.supplied, h.volatile, h.derived} {
-		if hasher != nil {
-			hasher.release()
-		}
-	}
+// mayEquateValues reports whether a record without digests can have the same sum for other values. A dropped type can have rounded
+// those of this insert, or, if it was dropped before digests existed, those of the record.
+func (h *valueHasher) mayEquateValues() bool {
+	return slices.ContainsFunc(h.deduplication.DroppedColumns, func(dropped schema.Column) bool {
+		mayBeRounded := slices.Contains(h.roundedIDs, dropped.ID) || dropped.FunctionVersion == 0 && slices.Contains(h.convertedIDs, dropped.ID)
+		return mayBeRounded && h.isCounted(dropped.ID)
+	})
 }

@@ -1,4 +1,4 @@
-package ingest
+package insertid
 
 import (
 	"encoding/binary"
@@ -12,7 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 )
 
-// contentHasher computes the ContentHash of an insert, batch by batch.
+// ColumnSetHasher computes the ContentHash of an insert, batch by batch.
 //
 // Each column feeds its own byte streams, in row order, so neither the column order nor the batch
 // boundaries matter. The streams of a column are:
@@ -28,7 +28,7 @@ import (
 // The result covers the row count and, by ascending column ID, each column that supplied a value.
 // A column that no row supplied contributes nothing, so ADD COLUMN does not change the hash of a retry.
 // Block IDs derived from this hash are stored: a change to it makes old inserts look new.
-type contentHasher struct {
+type ColumnSetHasher struct {
 	columns  []columnHasher
 	rowCount uint64
 
@@ -49,18 +49,44 @@ type columnHasher struct {
 	nextStream           int    // Position of the walk over the column's type.
 }
 
-var contentHashers = sync.Pool{New: func() any { return new(contentHasher) }}
+var columnSetHashers = sync.Pool{New: func() any { return new(ColumnSetHasher) }}
+
+// NewColumnSetHasher returns a hasher from a pool. The caller must call Release.
+func NewColumnSetHasher() *ColumnSetHasher { return columnSetHashers.Get().(*ColumnSetHasher) }
+
+// AddOmittedValues adds the values of the rows that have 1 in missing, or of all if that is nil. The rows of vector begin at firstRow
+// of the insert. The sum of such a hasher covers no row count.
+func (h *ColumnSetHasher) AddOmittedValues(target *schema.Column, vector column.Vector, missing []uint8, firstRow uint64) {
+	h.rowCount = firstRow
+	h.addColumn(target.ID, target.Type, vector, column.MapSlice(missing, func(flag uint8) uint8 { return 1 - flag }))
+	h.rowCount = 0
+}
+
+// ListColumnIDs returns the columns that have a value, ascending.
+func (h *ColumnSetHasher) ListColumnIDs() (ids []schema.ColumnID) {
+	for _, hasher := range h.columns {
+		if hasher.rangeEnd > 0 {
+			ids = append(ids, hasher.id)
+		}
+	}
+	return ids
+}
+
+// SummarizeDigests returns the SHA-256 hashes of the included columns.
+func (h *ColumnSetHasher) SummarizeDigests(isIncluded func(schema.ColumnID) bool) []byte {
+	return h.summarizeColumns(isIncluded, appendStreamDigest)
+}
 
 // addColumn adds the values of one column of the current batch. missing is nil, or 1 for each omitted row.
-func (h *contentHasher) addColumn(id schema.ColumnID, t *column.Type, vector column.Vector, missing []uint8) {
+func (h *ColumnSetHasher) addColumn(id schema.ColumnID, t *column.Type, vector column.Vector, missing []uint8) {
 	if slices.Contains(missing, 1) {
-		vector = vector.Gather(listZeroRows(missing))
+		vector = vector.Gather(ListZeroRows(missing))
 	}
 	h.addValues(id, t, vector, missing)
 }
 
 // addValues is addColumn for a vector without the omitted rows.
-func (h *contentHasher) addValues(id schema.ColumnID, t *column.Type, vector column.Vector, missing []uint8) {
+func (h *ColumnSetHasher) addValues(id schema.ColumnID, t *column.Type, vector column.Vector, missing []uint8) {
 	index, found := slices.BinarySearchFunc(h.columns, id, func(c columnHasher, id schema.ColumnID) int {
 		return int(c.id) - int(id)
 	})
@@ -82,19 +108,19 @@ func (h *contentHasher) addValues(id schema.ColumnID, t *column.Type, vector col
 }
 
 // finishBatch ends the current batch.
-func (h *contentHasher) finishBatch(rowCount int) { h.rowCount += uint64(rowCount) }
+func (h *ColumnSetHasher) finishBatch(rowCount int) { h.rowCount += uint64(rowCount) }
 
-// sum returns the hash of all finished batches.
-func (h *contentHasher) sum() schema.ContentHash {
+// Sum returns the hash of all finished batches.
+func (h *ColumnSetHasher) Sum() schema.ContentHash {
 	return h.sumColumns(func(schema.ColumnID) bool { return true })
 }
 
-// sumColumns is sum as if only the included columns had been supplied.
-func (h *contentHasher) sumColumns(isIncluded func(schema.ColumnID) bool) schema.ContentHash {
+// sumColumns is Sum as if only the included columns had been supplied.
+func (h *ColumnSetHasher) sumColumns(isIncluded func(schema.ColumnID) bool) schema.ContentHash {
 	return xxh3.Hash128(h.summarizeColumns(isIncluded, appendStreamHash)).Bytes()
 }
 
-func (h *contentHasher) summarizeColumns(isIncluded func(schema.ColumnID) bool, appendStream func([]byte, *streamHasher) []byte) []byte {
+func (h *ColumnSetHasher) summarizeColumns(isIncluded func(schema.ColumnID) bool, appendStream func([]byte, *streamHasher) []byte) []byte {
 	summary := make([]byte, 0, 8+64*len(h.columns))
 	summary = binary.LittleEndian.AppendUint64(summary, h.rowCount)
 	for _, hasher := range h.columns {
@@ -112,13 +138,13 @@ func (h *contentHasher) summarizeColumns(isIncluded func(schema.ColumnID) bool, 
 	return summary
 }
 
-// release resets the hasher and returns it to its pool.
-func (h *contentHasher) release() {
+// Release resets the hasher and returns it to its pool.
+func (h *ColumnSetHasher) Release() {
 	for _, hasher := range h.columns {
 		h.freeStreams = append(h.freeStreams, hasher.streams...)
 	}
 	h.columns, h.rowCount = h.columns[:0], 0
-	contentHashers.Put(h)
+	columnSetHashers.Put(h)
 }
 
 func appendStreamHash(summary []byte, stream *streamHasher) []byte {
@@ -130,7 +156,7 @@ func appendStreamHash(summary []byte, stream *streamHasher) []byte {
 }
 
 // addRange records that rows [start, end) of the current batch supplied a value.
-func (h *contentHasher) addRange(hasher *columnHasher, start, end uint64) {
+func (h *ColumnSetHasher) addRange(hasher *columnHasher, start, end uint64) {
 	start, end = h.rowCount+start, h.rowCount+end
 	switch {
 	case start == end:
@@ -151,11 +177,11 @@ func (h *contentHasher) addRange(hasher *columnHasher, start, end uint64) {
 }
 
 // writeStream appends data to the next stream of the column.
-func (h *contentHasher) writeStream(hasher *columnHasher, data []byte) {
+func (h *ColumnSetHasher) writeStream(hasher *columnHasher, data []byte) {
 	_, _ = h.takeNextStream(hasher).Write(data) // A hash cannot fail.
 }
 
-func (h *contentHasher) takeNextStream(hasher *columnHasher) *streamHasher {
+func (h *ColumnSetHasher) takeNextStream(hasher *columnHasher) *streamHasher {
 	if hasher.nextStream == len(hasher.streams) {
 		var stream *streamHasher
 		if last := len(h.freeStreams) - 1; last >= 0 {
@@ -171,13 +197,13 @@ func (h *contentHasher) takeNextStream(hasher *columnHasher) *streamHasher {
 	return hasher.streams[hasher.nextStream-1]
 }
 
-func (h *contentHasher) addVector(hasher *columnHasher, t *column.Type, vector column.Vector) {
+func (h *ColumnSetHasher) addVector(hasher *columnHasher, t *column.Type, vector column.Vector) {
 	switch v := vector.(type) {
 	case *column.Nullable:
 		h.writeStream(hasher, v.Nulls)
 		values := v.Values
 		if slices.Contains(v.Nulls, 1) {
-			values = values.Gather(listZeroRows(v.Nulls))
+			values = values.Gather(ListZeroRows(v.Nulls))
 		}
 		h.addVector(hasher, t, values)
 	case *column.Array:
@@ -198,7 +224,7 @@ func (h *contentHasher) addVector(hasher *columnHasher, t *column.Type, vector c
 	}
 }
 
-func (h *contentHasher) addStrings(hasher *columnHasher, t *column.Type, vector column.StringVector) {
+func (h *ColumnSetHasher) addStrings(hasher *columnHasher, t *column.Type, vector column.StringVector) {
 	if !t.LowCardinality {
 		values := column.ToStrings(vector)
 		h.writeLengths(hasher, values.Offsets)
@@ -216,7 +242,7 @@ func (h *contentHasher) addStrings(hasher *columnHasher, t *column.Type, vector 
 	h.digestStrings(stream.secure, vector)
 }
 
-func (h *contentHasher) writeLengths(hasher *columnHasher, offsets []uint32) {
+func (h *ColumnSetHasher) writeLengths(hasher *columnHasher, offsets []uint32) {
 	ends := offsets[1:]
 	lengths := slices.Grow(h.lengths.Values[:0], len(ends))[:len(ends)]
 	start := offsets[0]
@@ -250,7 +276,8 @@ func normalizeNaNs[T float32 | float64](vector *column.Fixed[T]) *column.Fixed[T
 	return result
 }
 
-func listZeroRows(flags []uint8) []uint32 {
+// ListZeroRows returns the indexes of the flags that are 0.
+func ListZeroRows(flags []uint8) []uint32 {
 	rows := make([]uint32, 0, len(flags))
 	for row, flag := range flags {
 		if flag == 0 {

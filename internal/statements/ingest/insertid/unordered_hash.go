@@ -1,6 +1,8 @@
-package ingest
+package insertid
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -11,12 +13,35 @@ import (
 )
 
 // unorderedHasher computes a ContentHash that does not depend on the order of the rows: the sum of the hashes of
-// the rows. It is slower than contentHasher, and serves the result of a query, whose order changes with merges,
+// the rows. It is slower than ColumnSetHasher, and serves the result of a query, whose order changes with merges,
 // replicas and threads. Block IDs derived from this hash are stored: a change to it makes old inserts look new.
 type unorderedHasher struct {
 	high, low  uint64
 	digestSums [sha256.Size / 8]uint64 // Of the words of each row's SHA-256.
 	rowBytes   []byte
+	// A user who chooses the rows can make two such sums equal, but cannot compute keyedSum, of the encrypted SHA-256 of each row.
+	cipher    cipher.Block // Nil without a key.
+	keyedSum  uint64
+	rowDigest [sha256.Size]byte
+}
+
+func newUnorderedHasher(digestKey *[16]byte) *unorderedHasher {
+	h := &unorderedHasher{}
+	if digestKey != nil {
+		h.cipher, _ = aes.NewCipher(digestKey[:]) // Only another key size fails.
+	}
+	return h
+}
+
+func (h *unorderedHasher) computeKeyedDigest(valueDigest schema.Digest) schema.Digest {
+	if h.cipher == nil {
+		return schema.Digest{}
+	}
+	var keyID schema.Digest
+	code := ComputeDigest("", binary.LittleEndian.AppendUint64(valueDigest[:], h.keyedSum))
+	h.cipher.Encrypt(keyID[:], keyID[:])
+	h.cipher.Encrypt(code[:], code[:])
+	return schema.MakeKeyedDigest(keyID, code)
 }
 
 // addRows adds a batch. supplied is parallel to columns, and nil for those without values.
@@ -30,9 +55,14 @@ func (h *unorderedHasher) addRows(columns []schema.Column, supplied []column.Vec
 		}
 		hash := xxh3.Hash128(h.rowBytes)
 		h.high, h.low = h.high+hash.Hi, h.low+hash.Lo
-		digest := sha256.Sum256(h.rowBytes)
+		h.rowDigest = sha256.Sum256(h.rowBytes)
+		digest := h.rowDigest[:]
 		for index := range h.digestSums {
 			h.digestSums[index] += binary.LittleEndian.Uint64(digest[8*index:])
+		}
+		if h.cipher != nil {
+			h.cipher.Encrypt(digest, digest)
+			h.keyedSum += binary.LittleEndian.Uint64(digest)
 		}
 	}
 }

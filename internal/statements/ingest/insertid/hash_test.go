@@ -1,4 +1,4 @@
-package ingest
+package insertid
 
 import (
 	"encoding/hex"
@@ -10,7 +10,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	insertidentity "lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 )
 
 type hashedColumn struct {
@@ -22,8 +22,8 @@ type hashedColumn struct {
 
 // hashColumns hashes columns in batches that end at each of splitRows and at the last row.
 func hashColumns(columns []hashedColumn, splitRows ...int) schema.ContentHash {
-	hasher := contentHashers.Get().(*contentHasher)
-	defer hasher.release()
+	hasher := NewColumnSetHasher()
+	defer hasher.Release()
 	start := 0
 	for _, end := range append(splitRows, columns[0].vector.Len()) {
 		for _, c := range columns {
@@ -36,7 +36,7 @@ func hashColumns(columns []hashedColumn, splitRows ...int) schema.ContentHash {
 		hasher.finishBatch(end - start)
 		start = end
 	}
-	return hasher.sum()
+	return hasher.Sum()
 }
 
 var lowCardinalityString = column.String.WithLowCardinality(true)
@@ -133,13 +133,13 @@ func TestHashAndRoutingAreStable(t *testing.T) {
 		{2, column.String, column.NewStrings("a", "", "bc"), nil},
 		{3, lowCardinalityString, column.NewStrings("x", "y", "x"), nil},
 	})
-	contentID, tokenID := schema.MakeContentID(hash), insertidentity.MakeTokenID("token")
+	contentID, tokenID := schema.MakeContentID(hash), identity.MakeTokenID("token")
 	actual := []string{hex.EncodeToString(hash[:]), hex.EncodeToString(contentID[:]), hex.EncodeToString(tokenID[:])}
 	expected := []string{"a58d6c489f24814dbaa2af88f105295d", "63cc6bbc59efda6016eeeb9dedb9eb38", "2f7a6353b6a6bef33c8c95196a89110a"}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("content hash, its block ID and the block ID of a token: %q, expected %q", actual, expected)
 	}
-	if shard := insertidentity.SelectShard(tokenID, 40); shard != 8 {
+	if shard := identity.SelectShard(tokenID, 40); shard != 8 {
 		t.Errorf("shard %d, expected 8", shard)
 	}
 }

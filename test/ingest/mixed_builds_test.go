@@ -1,0 +1,60 @@
+package ingest_test
+
+import (
+	"fmt"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/require"
+)
+
+// listRetriedInserts returns one insert of each kind of identity into table t, whose values depend on id.
+func listRetriedInserts(t *testing.T, id int) []client.Request {
+	requests := []client.Request{{Query: "INSERT INTO t FORMAT Parquet", Data: encodeRowGroups(t, []wideDecimalRow{{A: int32(id), U: [32]byte{1}}})}}
+	for index, clause := range []string{
+		`FORMAT JSONEachRow {"a":%d,"m":{"y":1,"x":2},"unknown":1}`,
+		`FORMAT JSONEachRow {"a":%d,"v":1,"d":1,"author":"supplied"}`,
+		`SETTINGS insert_fallback_token = '%d' FORMAT JSONEachRow {"a":%[1]d}`,
+		`SETTINGS insert_fallback_token = '%d' FORMAT JSONEachRow {"a":%[1]d,"v":1}`,
+		`(a) SETTINGS insert_fallback_token = '%d' VALUES (%[1]d + 0)`,
+		`SETTINGS insert_deduplication_token = '%d' FORMAT JSONEachRow {"a":%[1]d,"m":{"y":1,"x":2}}`,
+		`(a) SELECT %d ORDER BY ALL`,
+	} {
+		requests = append(requests, client.Request{Query: "INSERT INTO t " + fmt.Sprintf(clause, id+index+1)})
+	}
+	return requests
+}
+
+func TestRetryCountsOnceAcrossBuildsAndFinalization(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 2, Binary: clustertest.GetReleasedBinary(t)})
+	previous, upgraded := cluster.Nodes[0], cluster.Nodes[1]
+	upgrade := func(node *clustertest.Node) {
+		node.Command[0] = clustertest.GetBinary(t)
+		require.NoError(t, node.Restart(t.Context()))
+	}
+	replaceTable(t, previous, "(a UInt8, m Map(String, UInt8), v UInt8 DEFAULT toYear(now()) > 2000, s DateTime MATERIALIZED now(), "+
+		"d UInt8 DEFAULT toYear(s) > 2000, author String DEFAULT currentUser()) ORDER BY a")
+	upgrade(upgraded)
+	first, second := listRetriedInserts(t, 0), listRetriedInserts(t, 100)
+	rows := []wideDecimalRow{{A: 200, U: [32]byte{1}}, {A: 200, U: [32]byte{2}}}
+	listed := client.Request{Query: "INSERT INTO t (a) FORMAT Parquet", Data: encodeRowGroups(t, rows)}
+	reencoded := client.Request{Query: listed.Query, Data: encodeRowGroups(t, rows[:1], rows[1:])}
+
+	checkNewInserts(t, previous, append(first, listed))
+	checkDuplicates(t, upgraded, first)
+	checkRefusal(t, upgraded, reencoded, errcode.NotImplemented, "upgrade finalize")
+	checkNewInserts(t, upgraded, second)
+	checkDuplicates(t, previous, second)
+
+	for _, node := range cluster.Nodes {
+		upgrade(node)
+	}
+	cluster.FinalizeUpgrade(t)
+	checkDuplicates(t, upgraded, append(append(first, second...), listed))
+	checkRefusal(t, upgraded, reencoded, errcode.IncorrectData, "a retry is saved already")
+	checkRowCount(t, upgraded, "all retries", len(first)+len(second)+len(rows))
+}
