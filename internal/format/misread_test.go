@@ -107,6 +107,7 @@ func TestUnquotedDigitsOfDateAreNoUnixTime(t *testing.T) {
 	rejected := []readCase{
 		{"JSONEachRow", "a DateTime", `{"a":20270304}`, message},
 		{"JSONEachRow", "a DateTime64(3)", `{"a":20270304}`, message},
+		{"CSV", "a DateTime", "20270304-1030", "the hyphen is ambiguous"},
 		{"CSV", "a DateTime64(3)", "2.02703041E+11", message},
 	}
 	for _, typeName := range []string{"Date", "Date32", "DateTime", "DateTime64(0)", "DateTime64(3)", "DateTime64(6)", "DateTime64(9)"} {
@@ -119,5 +120,6 @@ func TestUnquotedDigitsOfDateAreNoUnixTime(t *testing.T) {
 	}
 	checkReadCases(t, []readCase{
 		{"JSONEachRow", "a DateTime", `{"a":946684800000} {"a":2027030410} {"a":20271304}`, "'2000-01-01 00:00:00';'2034-03-27 00:00:10';'1970-08-23 14:55:04'"},
+		{"CSV", "a DateTime, b Date", "20270304-103045,2027-03-04-05:00\n2027-03-04-10:30:45,20270304", "'2027-03-04 10:30:45','2027-03-04';'2027-03-04 10:30:45','2027-03-04'"},
 	}, rejected)
 }

@@ -48,6 +48,8 @@ type Function struct {
 	Parameters []Expression // The first list in quantile(0.5)(x).
 	Arguments  []Expression // count(*) has one *Asterisk.
 	Distinct   bool         // count(DISTINCT x).
+	// IsShorthand says that an array was written in brackets, or the suffix If as FILTER. It only affects the column name.
+	IsShorthand bool
 }
 
 // Lambda is (x, y) -> body.

@@ -52,7 +52,7 @@ func (p *parser) parseCall(keyword string) *Function {
 				call.Arguments = nil
 			}
 		}
-		call.Name += "If"
+		call.Name, call.IsShorthand = call.Name+"If", true
 		call.Arguments = append(call.Arguments, p.parseExpression())
 		p.expect(")")
 	}

@@ -312,7 +312,7 @@ func (p *parser) parseNumberOperand(sign string) Expression {
 func (p *parser) parseBracketed() (result Expression) {
 	first := p.token
 	if p.accept("[") {
-		result = NewCall("array", p.parseElements("]")...)
+		result = &Function{Name: "array", Arguments: p.parseElements("]"), IsShorthand: true}
 	} else {
 		result = p.parseParenthesized()
 	}

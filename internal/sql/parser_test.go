@@ -13,7 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 )
 
-var treeOptions = []cmp.Option{cmpopts.EquateNaNs(), cmpopts.EquateEmpty()}
+var treeOptions = []cmp.Option{cmpopts.EquateNaNs(), cmpopts.EquateEmpty(), cmpopts.IgnoreFields(Function{}, "IsShorthand")}
 
 // columnNameCases pairs an expression with the column name that ClickHouse gives it, which shows its grouping.
 var columnNameCases = [][2]string{
@@ -63,7 +63,7 @@ var columnNameCases = [][2]string{
 	{"COUNT(DISTINCT a)", "COUNTDistinct(a)"},
 	{"count(*) FILTER (WHERE a)", "countIf(a)"},
 	{"quantiles(0.5, 0.9)(a)", "quantiles(0.5, 0.9)(a)"},
-	{"[1e6, 1.5e-7, 1e21, 0x1F, 0b11, 010, 1_000, -0, -inf, nan]", "[1000000., 1.5e-7, 1e21, 31, 3, 10, 1000, 0, -inf, nan]"},
+	{"(1e6, 1.5e-7, 1e21, 0x1F, 0b11, 010, 1_000, -0, -inf, nan)", "(1000000., 1.5e-7, 1e21, 31, 3, 10, 1000, 0, -inf, nan)"},
 	{"(18446744073709551615, 18446744073709551616, -9223372036854775808)", "(18446744073709551615, 18446744073709552000., -9223372036854775808)"},
 	{`'it''s \x41\%\n' /* a /* nested */ comment */ -- another`, `'it\'s A\\%\n'`},
 	{"\"a b\".`c``d`", "a b.c`d"},

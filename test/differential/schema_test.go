@@ -51,7 +51,7 @@ func TestReferenceQueries(t *testing.T) {
 			run(adaptToSingleNode(statement), resultFormat)
 		}
 		// The dates in the queries are fixed, so the rows must outlive the declared 90 days.
-		first.Query(t, "ALTER TABLE ads.events MODIFY TTL event_time + INTERVAL 40 YEAR")
+		first.Query(t, "ALTER TABLE ads.events ON CLUSTER main MODIFY TTL event_time + INTERVAL 40 YEAR")
 		for index := range insertCount {
 			run(fmt.Sprint("SET param_start = ", index*5000), resultFormat)
 			for _, table := range []string{"events", "conversions"} {

@@ -187,10 +187,20 @@ func (t *Type) Equal(other *Type) bool {
 }
 
 // String returns the name that ClickHouse gives the type.
-func (t *Type) String() string {
-	name := t.Kind.String()
-	if parameters := t.formatParameters(); len(parameters) > 0 {
-		name += "(" + strings.Join(parameters, ", ") + ")"
+func (t *Type) String() string { return t.format("") }
+
+// FormatIndented is String with each field of a named tuple on its own line, as toTypeName spells it.
+func (t *Type) FormatIndented() string { return t.format("\n") }
+
+// format returns the name of t. linePrefix is a line feed and the current indentation, or empty for one line.
+func (t *Type) format(linePrefix string) string {
+	name, opening, separator := t.Kind.String(), "(", ", "
+	if linePrefix != "" && t.FieldNames != nil {
+		linePrefix += "    "
+		opening, separator = "("+linePrefix, ","+linePrefix
+	}
+	if parameters := t.formatParameters(linePrefix); len(parameters) > 0 {
+		name += opening + strings.Join(parameters, separator) + ")"
 	}
 	if t.Nullable {
 		name = "Nullable(" + name + ")"
@@ -203,7 +213,7 @@ func (t *Type) String() string {
 
 var quoteEscaper = strings.NewReplacer(`\`, `\\`, `'`, `\'`)
 
-func (t *Type) formatParameters() []string {
+func (t *Type) formatParameters(linePrefix string) []string {
 	var parameters []string
 	switch t.Kind {
 	case KindDecimal:
@@ -221,9 +231,9 @@ func (t *Type) formatParameters() []string {
 	}
 	for index, element := range t.Elements {
 		if t.FieldNames != nil {
-			parameters = append(parameters, quoteFieldName(t.FieldNames[index])+" "+element.String())
+			parameters = append(parameters, quoteFieldName(t.FieldNames[index])+" "+element.format(linePrefix))
 		} else {
-			parameters = append(parameters, element.String())
+			parameters = append(parameters, element.format(linePrefix))
 		}
 	}
 	return parameters

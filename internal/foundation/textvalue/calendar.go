@@ -117,6 +117,22 @@ func AppendDate(buffer []byte, days int64) []byte {
 	return appendTwoDigits(appendTwoDigits(buffer, '-', month), '-', day)
 }
 
+// startOfYear0 is the first Unix time of the calendar.
+const startOfYear0 = -62167219200
+
+// ClampToCalendar moves ticks to the nearest second whose local time in zone is in the years 0 to 9999. It keeps the fraction.
+func ClampToCalendar(ticks int64, scale int, zone *Zone) int64 {
+	ticksPerSecond := int64(powersOfTen[scale])
+	seconds, fraction := divideFloor(ticks, ticksPerSecond)
+	switch {
+	case seconds >= endOfYear9999-secondsPerDay:
+		return min(seconds, zone.ToUnix(endOfYear9999-1))*ticksPerSecond + fraction
+	case seconds < startOfYear0+secondsPerDay:
+		return max(seconds, zone.ToUnix(startOfYear0))*ticksPerSecond + fraction
+	}
+	return ticks
+}
+
 // AppendDateTime appends YYYY-MM-DD hh:mm:ss and scale fractional digits. A tick is 10^-scale seconds.
 func AppendDateTime(buffer []byte, ticks int64, scale int, zone *Zone) []byte {
 	seconds, fraction := ticks, int64(0)

@@ -16,18 +16,20 @@ type Formatter func(buffer []byte, vector column.Vector, row int) []byte
 // Style selects the spelling of DateTime and DateTime64. Its values are those of date_time_output_format.
 type Style string
 
-// The styles. Any other value means StyleSimple.
+// The styles. Any other value means StyleSimple. As in ClickHouse, they show a date outside the years 0 to 9999 as the nearest one within.
 const (
 	StyleSimple        Style = "simple"         // 2024-01-31 23:59:59, in the zone of the type.
 	StyleISO           Style = "iso"            // 2024-01-31T23:59:59Z.
 	StyleUnixTimestamp Style = "unix_timestamp" // 1706745599.
+	// styleUnclamped is StyleSimple, but also spells the years before 0 and after 9999. Partition IDs and stored expressions depend on that.
+	styleUnclamped Style = "unclamped"
 )
 
 // NewFormatter returns a formatter for the plain spelling of t, which is that of toString. NULL is \N.
-func NewFormatter(t *column.Type) Formatter { return StyleSimple.NewFormatter(t) }
+func NewFormatter(t *column.Type) Formatter { return styleUnclamped.NewFormatter(t) }
 
 // NewLiteralFormatter returns a formatter for the SQL literals of t.
-func NewLiteralFormatter(t *column.Type) Formatter { return StyleSimple.NewLiteralFormatter(t) }
+func NewLiteralFormatter(t *column.Type) Formatter { return styleUnclamped.NewLiteralFormatter(t) }
 
 // NewFormatter is the function NewFormatter in style s.
 func (s Style) NewFormatter(t *column.Type) Formatter {
@@ -158,7 +160,12 @@ func (s Style) newBaseFormatter(t *column.Type) Formatter {
 	case column.KindDate:
 		return newFixedFormatter(func(buffer []byte, days uint16) []byte { return AppendDate(buffer, int64(days)) })
 	case column.KindDate32:
-		return newFixedFormatter(func(buffer []byte, days int32) []byte { return AppendDate(buffer, int64(days)) })
+		return newFixedFormatter(func(buffer []byte, days int32) []byte {
+			if s != styleUnclamped {
+				days = min(max(days, startOfYear0/secondsPerDay), endOfYear9999/secondsPerDay-1)
+			}
+			return AppendDate(buffer, int64(days))
+		})
 	case column.KindDateTime:
 		appendTime := s.newTimeAppender(t)
 		return newFixedFormatter(func(buffer []byte, seconds uint32) []byte { return appendTime(buffer, int64(seconds)) })
@@ -191,7 +198,7 @@ func (s Style) newTimeAppender(t *column.Type) func(buffer []byte, ticks int64) 
 	case StyleISO:
 		return func(buffer []byte, ticks int64) []byte {
 			start := len(buffer)
-			buffer = AppendDateTime(buffer, ticks, t.Scale, UTC)
+			buffer = AppendDateTime(buffer, ClampToCalendar(ticks, t.Scale, UTC), t.Scale, UTC)
 			buffer[start+bytes.IndexByte(buffer[start:], ' ')] = 'T'
 			return append(buffer, 'Z')
 		}
@@ -215,6 +222,11 @@ func (s Style) newTimeAppender(t *column.Type) func(buffer []byte, ticks int64) 
 	zone, err := LoadZone(t.TimeZone)
 	if err != nil {
 		panic(err) // Every constructor of a type validates its zone.
+	}
+	if s != styleUnclamped && t.Kind == column.KindDateTime64 {
+		return func(buffer []byte, ticks int64) []byte {
+			return AppendDateTime(buffer, ClampToCalendar(ticks, t.Scale, zone), t.Scale, zone)
+		}
 	}
 	return func(buffer []byte, ticks int64) []byte { return AppendDateTime(buffer, ticks, t.Scale, zone) }
 }

@@ -53,6 +53,10 @@ type Options struct {
 	ExpectsUnixSeconds bool
 	// ChecksScale refuses a Decimal with a nonzero digit beyond the scale of its type.
 	ChecksScale bool
+	// ChecksResolution refuses a time of day for a date, and a fraction of a second for a DateTime, unless it is zero.
+	ChecksResolution bool
+	// CountsOffsetDigits makes the best-effort syntax read the digits after a sign by their count: hhmmss is a time of day, and hmm an offset.
+	CountsOffsetDigits bool
 	// IsVersion2 makes Lenient read the numbers for dates and times as format 2 did.
 	IsVersion2 bool
 	// SkipsRanges accepts every Decimal and Date32 that the vector holds. The caller checks the range of the type.

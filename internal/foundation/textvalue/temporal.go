@@ -85,6 +85,9 @@ func newTemporalParser(t *column.Type, options Options) Parser {
 		if options.Lenient && parsed.seconds == zeroTimeSeconds && t.Kind == column.KindDateTime {
 			return 0, nil
 		}
+		if options.ChecksResolution && t.Kind == column.KindDateTime && parsed.nanoseconds != 0 {
+			return 0, errors.New("the type has no fractions of a second: use DateTime64")
+		}
 		return parsed.toTicks(zone, t.Scale)
 	}
 	switch t.Kind {
@@ -137,7 +140,10 @@ func parseDate(text []byte, options Options) (int64, error) {
 		}
 	}
 	parsed, err := parseTimestamp(text, column.KindDate, options)
-	days, _ := divideFloor(parsed.seconds, secondsPerDay)
+	days, secondOfDay := divideFloor(parsed.seconds, secondsPerDay)
+	if err == nil && options.ChecksResolution && (secondOfDay != 0 || parsed.nanoseconds != 0) {
+		return 0, errors.New("the type has no time of day: use DateTime")
+	}
 	return days, err
 }
 
@@ -157,7 +163,7 @@ func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, 
 		return timestamp{seconds: days * secondsPerDay}, nil
 	}
 	if options.TimeSyntax != InputSyntax {
-		if parsed, err := parseBestEffortTime(text, kind); err == nil || options.TimeSyntax == BestEffortSyntax {
+		if parsed, err := parseBestEffortTime(text, kind, options.CountsOffsetDigits); err == nil || options.TimeSyntax == BestEffortSyntax {
 			return parsed, err
 		}
 	}
@@ -170,6 +176,7 @@ func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, 
 	digitCount := countDigits(unsigned)
 	if digitCount == 0 || !isNumber(text) {
 		scanner := dateScanner{text: text, order: options.DateOrder}
+		scanner.checksHyphen = (options.Lenient || options.CompactTimes) && !options.IsVersion2 && kind != column.KindDate
 		return scanner.scanTimestamp()
 	}
 	if options.ExpectsUnixSeconds && isNumberInRange(text, firstTwelveDigitSecond, lastLocalSecond) {
@@ -295,6 +302,10 @@ var (
 type dateScanner struct {
 	text  []byte // The unread input.
 	order DateOrder
+	// checksHyphen makes a hyphen after the date start a time of day with seconds. Anything shorter can also be an offset, and is refused.
+	checksHyphen bool
+	// countsOffsetDigits is Options.CountsOffsetDigits.
+	countsOffsetDigits bool
 }
 
 // skip consumes one byte if it is among characters.
@@ -374,7 +385,11 @@ func (s *dateScanner) scanTimestamp() (timestamp, error) {
 		return timestamp{}, errNoSuchDate
 	}
 	parsed := timestamp{seconds: DaysFromCivil(year, month, day) * secondsPerDay}
-	if s.skip("Tt ,_:") {
+	hasHyphen := s.checksHyphen && s.skip("-")
+	if hasHyphen && countDigits(s.text) != len("hhmmss") && bytes.Count(s.text[:min(len("hh:mm:"), len(s.text))], []byte(":")) != 2 {
+		return timestamp{}, errors.New("the hyphen is ambiguous: it can precede a time of day or an offset; write a time such as 2024-01-31 10:00")
+	}
+	if hasHyphen || s.skip("Tt ,_:") {
 		if s.skipAll(" "); len(s.text) > 0 && isDigit(s.text[0]) && !s.scanClock(&parsed) {
 			return timestamp{}, errors.New("invalid time of day")
 		}

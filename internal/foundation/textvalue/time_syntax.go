@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 )
@@ -99,13 +100,13 @@ func isPlainNumber(text []byte, kind column.Kind) bool {
 
 // parseBestEffortTime reads a date, a time of day and an offset in any order. The day precedes the month unless
 // that is impossible, and both default to 1. The year is required.
-func parseBestEffortTime(text []byte, kind column.Kind) (timestamp, error) {
+func parseBestEffortTime(text []byte, kind column.Kind, countsOffsetDigits bool) (timestamp, error) {
 	switch digitCount := countDigits(text); {
 	case (digitCount == 9 || digitCount == 10) && isPlainNumber(text, kind),
 		(digitCount == 13 || digitCount == 16 || digitCount == 19) && digitCount == len(text):
 		return parseUnixTime(text, digitCount)
 	}
-	s, c := dateScanner{text: text}, civilTime{}
+	s, c := dateScanner{text: text, countsOffsetDigits: countsOffsetDigits}, civilTime{}
 	for s.skipAll(" ,"); len(s.text) > 0; s.skipAll(" ,") {
 		if !s.scanElement(&c) {
 			return timestamp{}, errDateSyntax
@@ -123,6 +124,8 @@ func (s *dateScanner) scanElement(c *civilTime) bool {
 	switch first := s.text[0]; {
 	case isDigit(first):
 		return s.scanNumbers(c)
+	case (first == '+' || first == '-') && s.countsOffsetDigits:
+		return s.scanSignedDigits(c)
 	case first == '+' || first == '-':
 		return s.scanOffset(&c.timestamp)
 	case first == '.':
@@ -147,6 +150,20 @@ func (s *dateScanner) scanElement(c *civilTime) bool {
 		return c.month != 0
 	}
 	return true
+}
+
+// scanSignedDigits consumes a sign and an offset, or the hhmmss of a text such as 20240131-100000.
+func (s *dateScanner) scanSignedDigits(c *civilTime) bool {
+	switch digitCount := countDigits(s.text[1:]); {
+	case digitCount == len("hhmmss") && !c.hasClock && c.year != 0 && c.day != 0:
+		s.skip("+-")
+		return s.scanNumbers(c)
+	case digitCount == len("hmm"):
+		s.text = slices.Insert(slices.Clip(s.text), 1, '0')
+	case digitCount > len("hhmm"):
+		return false
+	}
+	return s.scanOffset(&c.timestamp)
 }
 
 // scanNumbers tells the meaning of a number from its length, from the separator after it and from the fields that are set.

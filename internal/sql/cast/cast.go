@@ -8,6 +8,7 @@ package cast
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -35,6 +36,8 @@ const (
 	Version4
 	// SaturatesDates gives a Date after the range of DateTime the last whole day of that range, instead of wrapping.
 	SaturatesDates
+	// ExactFloats refuses an integer or a float that the target float would round.
+	ExactFloats
 	// inserted adds to Lossless the rules of ConvertInserted. SQL functions lack them, because stored expressions call those.
 	inserted
 	// nullsAreDefaults gives a NULL the default of a target that is not nullable.
@@ -208,7 +211,7 @@ func planValues(from, to *column.Type, mode Mode) (plan, bool) {
 	case from.Kind == column.KindNothing:
 		return planDefaults(to), true
 	case to.Kind.IsString():
-		return planToString(from, to)
+		return planToString(from, to, mode)
 	case from.Kind.IsString():
 		return planParse(from, to, mode)
 	case from.Kind >= column.KindArray || to.Kind >= column.KindArray:
@@ -221,8 +224,12 @@ func planValues(from, to *column.Type, mode Mode) (plan, bool) {
 		return planToEnum(from, to)
 	case to.Kind.IsTemporal():
 		return planToTemporal(from, to, mode)
-	case mode&inserted != 0 && to.Kind.IsFloat() && !from.Kind.IsFloat() && from.Scale == 0:
+	case mode&inserted != 0 && to.Kind.IsFloat() && !from.Kind.IsFloat() && from.Scale == 0, mode&ExactFloats != 0 && to.Kind.IsFloat() && from.Kind.IsInteger():
 		return planExactFloat(from, to), true
+	case mode&ExactFloats != 0 && to.Kind == column.KindFloat32 && from.Kind == column.KindFloat64:
+		return planChecked(func(value float64) (float32, bool) {
+			return float32(value), float64(float32(value)) == value || math.IsNaN(value)
+		}), true
 	case isScaled(from) || isScaled(to):
 		return planDecimal(from, to, mode)
 	case to.Kind == column.KindIPv4 && !from.Kind.IsUnsigned() && mode&Lossless == 0:

@@ -36,7 +36,7 @@ func getText(t *column.Type, source column.Vector, row int) []byte {
 	return text
 }
 
-func planToString(from, to *column.Type) (plan, bool) {
+func planToString(from, to *column.Type, mode Mode) (plan, bool) {
 	if to.Kind == column.KindFixedString {
 		pad := textvalue.NewParser(to, textvalue.Options{})
 		return planRows(to, true, func(result, source column.Vector, row int) bool {
@@ -44,6 +44,9 @@ func planToString(from, to *column.Type) (plan, bool) {
 		}), from.Kind.IsString() || from.Kind == column.KindIPv6 && to.Length == 16
 	}
 	format := textvalue.NewFormatter(from)
+	if mode&Version4 != 0 {
+		format = textvalue.StyleSimple.NewFormatter(from)
+	}
 	if from.Kind == column.KindFixedString {
 		format = func(buffer []byte, source column.Vector, row int) []byte {
 			return append(buffer, getText(from, source, row)...)
@@ -76,6 +79,7 @@ func (m Mode) GetTimeSyntax(to *column.Type) textvalue.TimeSyntax {
 func (m Mode) GetTextOptions(to *column.Type) textvalue.Options {
 	return textvalue.Options{
 		TimeSyntax: m.GetTimeSyntax(to), CompactTimes: m&inserted != 0, ChecksUnixUnit: m&(inserted|Version3) != 0, ChecksScale: m&inserted != 0,
+		CountsOffsetDigits: m&Version4 != 0,
 	}
 }
 

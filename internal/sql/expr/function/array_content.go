@@ -7,6 +7,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/hashtable"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/sortkey"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 )
@@ -57,7 +58,12 @@ func listArrayContentFunctions() []definition {
 		defineSearch("countEqual", column.UInt64, countOnes),
 		defineSubset("hasAny", hasOne),
 		defineSubset("hasAll", hasOnlyOnes),
-		defineLambda("arrayMap", 2, func(_ *Builder, _, results *Node) *Node { return results }),
+		defineLambda("arrayMap", 2, func(b *Builder, _, results *Node) *Node {
+			if b.err == nil && results.Type.ElementType().LowCardinality && !b.omitsCorrection(schema.FunctionVersion4) {
+				return b.retype(results, column.ArrayOf(results.Type.ElementType().WithLowCardinality(false)))
+			}
+			return results
+		}),
 		defineLambda("arrayFilter", 2, (*Builder).filterArray),
 		defineReduction("arrayExists", column.UInt8, hasOne),
 		defineReduction("arrayAll", column.UInt8, hasOnlyOnes),

@@ -159,6 +159,8 @@ func (b *Builder) bindLowCardinality(d *definition, arguments []*Node) *Node {
 	hasLowCardinality, hasPlainVariable, variableCount := false, false, 0
 	for index, argument := range arguments {
 		if argument.Annotation != nil && argument.Operands == nil {
+			set, isSet := argument.Annotation.(Set)
+			hasPlainVariable = hasPlainVariable || isSet && set.Block.Vectors != nil // Unlike (), a subquery is no constant.
 			continue
 		}
 		hasLowCardinality = hasLowCardinality || argument.Type.LowCardinality

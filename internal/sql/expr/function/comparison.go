@@ -80,6 +80,7 @@ func (o ordering) bind(b *Builder, arguments []*Node) *Node {
 func (b *Builder) parseOperand(text string, t *column.Type) *Node {
 	value := column.NewVector(t)
 	options := textvalue.Options{TimeSyntax: b.getVersionMode().GetTimeSyntax(t), ChecksUnixUnit: !b.IsTableExpression}
+	options.CountsOffsetDigits = b.getVersionMode()&cast.Version4 != 0
 	err := textvalue.NewParser(t, options)(value, []byte(text))
 	switch {
 	case err == nil && cast.IsDate(t) && len(text) > len("YYYY-MM-DD"):

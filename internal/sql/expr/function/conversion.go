@@ -169,6 +169,9 @@ func bindCast(mode cast.Mode, isNullable bool) binder {
 			from.IsString() && hasTimeOfDay(t.Kind) {
 			return b.convertWithMode(arguments[0], &t, mode&^cast.Lossless)
 		}
+		if mode&cast.Lossless != 0 && cast.CanRoundToFloat(arguments[0].Type, &t) && !b.omitsCorrection(schema.FunctionVersion4) {
+			return b.convertWithMode(arguments[0], &t, mode|cast.ExactFloats)
+		}
 		return b.convertWithMode(arguments[0], &t, mode)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/version"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 	"lodestone.example/lodestone.git/internal/sql/expr/graph"
@@ -44,7 +45,13 @@ func listEnvironmentFunctions() []definition {
 		defineRandom("generateUUIDv4", column.UUID, func() column.Int128 {
 			return column.Int128{Low: rand.Uint64()&^0xf000 | 0x4000, High: rand.Uint64()>>2 | 1<<63}
 		}),
-		{"toTypeName", 1, 1, inspectsType, func(b *Builder, arguments []*Node) *Node { return b.NewLiteral(arguments[0].Type.String()) }},
+		{"toTypeName", 1, 1, inspectsType, func(b *Builder, arguments []*Node) *Node {
+			name := arguments[0].Type.String()
+			if indented := arguments[0].Type.FormatIndented(); indented != name && !b.omitsCorrection(schema.FunctionVersion4) {
+				name = indented
+			}
+			return b.NewLiteral(name)
+		}},
 		{"timezoneOf timeZoneOf", 1, 1, handlesNulls, func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(hasTimeOfDay, arguments...)
 			return b.NewLiteral(cmp.Or(arguments[0].Type.TimeZone, "UTC"))

@@ -38,7 +38,7 @@ func bindIn(b *Builder, arguments []*Node) *Node {
 	}
 	keys := []*Node{left}
 	if left.Type.Kind == column.KindTuple {
-		keys = b.listFields(left)
+		keys = b.listFields(b.unwrap(left))
 	}
 	if set, ok := right.Annotation.(Set); ok {
 		b.widenKeys(keys, set.Types)

@@ -8,6 +8,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql/expr/graph"
 )
 
@@ -48,7 +49,7 @@ func listSearchFunctions() []definition {
 		definePosition("positionUTF8", 0, nil, true),
 		definePosition("positionCaseInsensitive", 0, func(b *Builder, text *Node) *Node { return b.call("lower", text) }, false),
 		definePosition("positionCaseInsensitiveUTF8", 0, func(b *Builder, text *Node) *Node {
-			return b.apply(column.String, transformStrings(appendFolded), text)
+			return b.apply(column.String, transformStrings(newCaseFolder(b.omitsCorrection(schema.FunctionVersion4))), text)
 		}, true),
 		{"countSubstrings", 2, 2, caseInsensitive, func(b *Builder, arguments []*Node) *Node {
 			b.requireKinds(column.Kind.IsString, arguments...)

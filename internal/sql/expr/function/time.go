@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/foundation/textvalue"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
@@ -122,9 +123,13 @@ func bindFormatDateTime(b *Builder, arguments []*Node) *Node {
 	}
 	b.requireKinds(column.Kind.IsTemporal, arguments[0])
 	t := &column.Type{Kind: column.KindDateTime64, Scale: arguments[0].Type.Scale, TimeZone: b.getZoneName(arguments[0].Type, arguments[2:])}
-	location, multiplier := cast.GetZone(t).Location, cast.PowerOfTen(t.Scale)
+	zone, multiplier := cast.GetZone(t), cast.PowerOfTen(t.Scale)
+	clampsYear := cast.CanExceedCalendar(arguments[0].Type) && !b.omitsCorrection(schema.FunctionVersion4)
 	operation := formatValues(func(buffer []byte, ticks int64) []byte {
-		value := time.Unix(ticks/multiplier, ticks%multiplier*(1e9/multiplier)).In(location)
+		if clampsYear {
+			ticks = textvalue.ClampToCalendar(ticks, t.Scale, zone)
+		}
+		value := time.Unix(ticks/multiplier, ticks%multiplier*(1e9/multiplier)).In(zone.Location)
 		for _, appendPart := range appenders {
 			buffer = appendPart(buffer, value)
 		}

@@ -57,6 +57,9 @@ func (b *Builder) selectField(node, selector *Node) *Node {
 }
 
 func (b *Builder) getField(tuple *Node, index int) *Node {
+	if tuple.Type.Nullable {
+		return b.refuseTypes(tuple)
+	}
 	if tuple.IsConstant() {
 		return graph.NewConstant(tuple.Type.Elements[index], tuple.Constant.(*column.Tuple).Fields[index])
 	}

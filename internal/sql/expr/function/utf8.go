@@ -85,16 +85,20 @@ func defineUnicodeCase(name string, newCaser func(language.Tag, ...cases.Option)
 	}}
 }
 
-// appendFolded appends value with the lower case of each letter whose size does not change, so offsets stay valid.
-func appendFolded(buffer, value []byte) []byte {
-	for len(value) > 0 {
-		character, size := utf8.DecodeRune(value)
-		if lower := unicode.ToLower(character); utf8.RuneLen(lower) == size {
-			buffer = utf8.AppendRune(buffer, lower)
-		} else {
-			buffer = append(buffer, value[:size]...)
+// newCaseFolder returns a function that appends a value with the lower case of each letter. With keepsSizes, it omits the letters
+// whose lower case has another size. As in ClickHouse, such a letter must also be the upper case of its lower case, unlike the Kelvin sign.
+func newCaseFolder(keepsSizes bool) func(buffer, value []byte) []byte {
+	return func(buffer, value []byte) []byte {
+		for len(value) > 0 {
+			character, size := utf8.DecodeRune(value)
+			lower := unicode.ToLower(character)
+			if utf8.RuneLen(lower) == size || !keepsSizes && lower != character && (unicode.ToUpper(lower) == character || character == 'ẞ') {
+				buffer = utf8.AppendRune(buffer, lower)
+			} else {
+				buffer = append(buffer, value[:size]...)
+			}
+			value = value[size:]
 		}
-		value = value[size:]
+		return buffer
 	}
-	return buffer
 }

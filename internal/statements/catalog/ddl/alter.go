@@ -64,6 +64,9 @@ func addColumn(table *schema.Table, command sql.AlterCommand) error {
 			return errcode.New(errcode.BadArguments, "cannot add column %q, because %s uses that name for a tuple field", name, user)
 		}
 	}
+	if command.Column.Default == nil {
+		command.Column.DefaultKind, command.Column.Default = makeSiblingDefault(table, command.Column)
+	}
 	// Each replica computes the column for the existing rows, at every read until they are merged.
 	if command.Column.Default != nil {
 		clause := "ADD COLUMN " + sql.QuoteName(command.Column.Name) + " must give existing rows the same value on every replica"

@@ -108,6 +108,9 @@ func (f *filler) advanceTo(ctx context.Context, key column.Vector) error {
 		}
 		return f.insertBefore(ctx, f.to)
 	}
+	if math.IsInf(number[0], 0) && (number[0] < 0) == f.step.Key.Descending { // The sequence would never reach it.
+		return f.insertBefore(ctx, f.to)
+	}
 	if !f.isActive {
 		f.upcoming, f.isActive = key, true
 	}

@@ -17,13 +17,14 @@ const noRow = hashtable.NotFound
 
 // hashJoin holds the right side of a join. The output has the left columns, then the right ones.
 type hashJoin struct {
-	environment *Environment
-	step        *plan.Join
-	leftFields  []column.Field
-	leftKeys    []int
-	right       plan.Data
-	rightKeys   []int
-	condition   *expr.Program // Optional.
+	environment   *Environment
+	step          *plan.Join
+	leftFields    []column.Field
+	leftKeys      []int
+	right         plan.Data
+	rightKeys     []int
+	condition     *expr.Program // Optional.
+	keepsLeftRows bool          // The unmatched ones.
 
 	table         *hashtable.Table
 	firstRows     []uint32 // For each key, its first right row. A key with a NULL has none.
@@ -34,6 +35,7 @@ type hashJoin struct {
 
 func (e *Environment) applyJoin(input Stream, step *plan.Join) (Stream, error) {
 	j := &hashJoin{environment: e, step: step, leftFields: input.Fields, leftKeys: findFields(input.Fields, step.LeftKeys), right: e.Data[step.RightName]}
+	j.keepsLeftRows = (step.Kind == sql.LeftJoin || step.Kind == sql.FullJoin) && step.Strictness != sql.JoinSemi
 	j.rightKeys = findFields(j.right.Fields, step.RightKeys)
 	fields := slices.Concat(input.Fields, j.right.Fields)
 	if step.Condition.Expression != nil {
@@ -130,21 +132,26 @@ type joinProbe struct {
 	leftRows, rightRows []uint32 // Candidate pairs.
 	selected            []uint32
 	pairBytes           int    // An upper bound for the left block.
+	chunkRows           int    // The most pairs in one output block.
 	isMatched           []bool // For each row of the left block.
+	// resultLeftRows and resultRightRows are the pairs to emit. An unmatched left row has noRow on the right.
+	resultLeftRows, resultRightRows []uint32
+	nextLeftRow                     uint32 // The first that addUnmatchedRows has not visited.
 }
 
+// probeBlock emits the result for block in the order of its rows.
 func (p *joinProbe) probeBlock(ctx context.Context, block *column.Block) error {
-	p.isMatched = append(p.isMatched[:0], make([]bool, block.RowCount)...)
+	p.isMatched, p.nextLeftRow = append(p.isMatched[:0], make([]bool, block.RowCount)...), 0
 	p.pairBytes = column.MeasureLargestRow(block.Vectors) + p.rightRowBytes
-	chunkRows := p.environment.getChunkRows(p.pairBytes)
+	p.chunkRows = p.environment.getChunkRows(p.pairBytes)
 	needsOneCandidate := p.step.Strictness != sql.JoinAll && p.condition == nil
 	for row, id := range p.finder.Find(gatherByIndex(block.Vectors, p.leftKeys), block.RowCount) {
 		if id == hashtable.NotFound {
 			continue
 		}
 		for rightRow := p.firstRows[id]; rightRow != noRow; rightRow = p.nextRows[rightRow] {
-			if p.leftRows, p.rightRows = append(p.leftRows, uint32(row)), append(p.rightRows, rightRow); len(p.leftRows) == chunkRows {
-				if err := p.emitMatches(ctx, block); err != nil {
+			if p.leftRows, p.rightRows = append(p.leftRows, uint32(row)), append(p.rightRows, rightRow); len(p.leftRows) == p.chunkRows {
+				if err := p.emitCandidates(ctx, block, row); err != nil {
 					return err
 				}
 			}
@@ -153,53 +160,79 @@ func (p *joinProbe) probeBlock(ctx context.Context, block *column.Block) error {
 			}
 		}
 	}
-	if err := p.emitMatches(ctx, block); err != nil {
-		return err
-	}
-	if p.step.Kind != sql.LeftJoin && p.step.Kind != sql.FullJoin || p.step.Strictness == sql.JoinSemi {
-		return nil
-	}
-	p.selected = p.selected[:0]
-	for row, isMatched := range p.isMatched {
-		if !isMatched {
-			p.selected = append(p.selected, uint32(row))
-		}
-	}
-	for rows := range slices.Chunk(p.selected, chunkRows) {
-		err := emitRows(block, rows, func(left *column.Block) error {
-			return p.environment.Memory.RunReserved(len(rows)*p.rightRowBytes, func() error {
-				return p.next(concatenateColumns(left, newDefaultBlock(p.right.Fields, left.RowCount)))
-			})
-		})
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return err
-		}
-	}
-	return nil
+	return p.emitCandidates(ctx, block, block.RowCount)
 }
 
-// emitMatches emits the candidate pairs that satisfy the condition and the strictness, and forgets all pairs.
-func (p *joinProbe) emitMatches(ctx context.Context, block *column.Block) (err error) {
-	leftRows, rightRows := p.leftRows, p.rightRows
-	if p.leftRows, p.rightRows = leftRows[:0], rightRows[:0]; len(leftRows) == 0 || ctx.Err() != nil {
-		return ctx.Err()
-	}
-	reservation := p.environment.Memory.NewReservation()
-	defer reservation.Release()
-	if err := reservation.Reserve(len(leftRows) * p.pairBytes); err != nil {
-		return err
-	}
-	pairs := concatenateColumns(block.Gather(leftRows), p.right.Block.Gather(rightRows))
-	if p.evaluator == nil {
-		p.selected = column.FillSequence(nil, pairs.RowCount)
-	} else if p.selected, err = p.evaluator.SelectRows(pairs, p.selected[:0]); err != nil {
+// emitCandidates emits the candidate pairs that satisfy the condition and the strictness, and forgets all pairs. Between them it
+// emits the unmatched left rows before finishedRowCount, which get no further candidates.
+func (p *joinProbe) emitCandidates(ctx context.Context, block *column.Block, finishedRowCount int) error {
+	if err := p.selectCandidates(block); err != nil {
 		return err
 	}
 	needsUse := p.step.NeedsAllRows()
-	p.selected = slices.DeleteFunc(p.selected, func(pair uint32) bool {
-		wasMatched, wasUsed := p.isMatched[leftRows[pair]], needsUse && p.isUsed[rightRows[pair]].Swap(true)
-		p.isMatched[leftRows[pair]] = true
-		return p.step.Strictness == sql.JoinAnti || p.step.Strictness != sql.JoinAll && (wasMatched || wasUsed)
+	p.resultLeftRows, p.resultRightRows = p.resultLeftRows[:0], p.resultRightRows[:0]
+	for _, pair := range p.selected {
+		leftRow, rightRow := p.leftRows[pair], p.rightRows[pair]
+		wasMatched, wasUsed := p.isMatched[leftRow], needsUse && p.isUsed[rightRow].Swap(true)
+		p.isMatched[leftRow] = true
+		if p.step.Strictness == sql.JoinAll || p.step.Strictness != sql.JoinAnti && !wasMatched && !wasUsed {
+			p.addUnmatchedRows(leftRow)
+			p.resultLeftRows, p.resultRightRows = append(p.resultLeftRows, leftRow), append(p.resultRightRows, rightRow)
+		}
+	}
+	p.addUnmatchedRows(uint32(finishedRowCount))
+	p.leftRows, p.rightRows = p.leftRows[:0], p.rightRows[:0]
+	for start := 0; start < len(p.resultLeftRows) && ctx.Err() == nil; start += p.chunkRows {
+		end := min(start+p.chunkRows, len(p.resultLeftRows))
+		err := p.environment.Memory.RunReserved((end-start)*p.pairBytes, func() error {
+			return p.next(concatenateColumns(block.Gather(p.resultLeftRows[start:end]), p.gatherRight(p.resultRightRows[start:end])))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// selectCandidates sets selected to the indexes of the candidate pairs that satisfy the condition.
+func (p *joinProbe) selectCandidates(block *column.Block) error {
+	if p.evaluator == nil || len(p.leftRows) == 0 {
+		p.selected = column.FillSequence(p.selected[:0], len(p.leftRows))
+		return nil
+	}
+	return p.environment.Memory.RunReserved(len(p.leftRows)*p.pairBytes, func() (err error) {
+		p.selected, err = p.evaluator.SelectRows(concatenateColumns(block.Gather(p.leftRows), p.right.Block.Gather(p.rightRows)), p.selected[:0])
+		return err
 	})
-	return emitRows(pairs, p.selected, p.next)
+}
+
+// addUnmatchedRows adds the unmatched left rows before end to the result, if the join keeps them.
+func (p *joinProbe) addUnmatchedRows(end uint32) {
+	if p.nextLeftRow >= end || !p.keepsLeftRows {
+		return
+	}
+	for ; p.nextLeftRow < end; p.nextLeftRow++ {
+		if !p.isMatched[p.nextLeftRow] {
+			p.resultLeftRows, p.resultRightRows = append(p.resultLeftRows, p.nextLeftRow), append(p.resultRightRows, noRow)
+		}
+	}
+}
+
+// gatherRight returns the given rows of the right side, with default values for noRow. It overwrites rows.
+func (p *joinProbe) gatherRight(rows []uint32) *column.Block {
+	if !slices.Contains(rows, noRow) {
+		return p.right.Block.Gather(rows)
+	}
+	p.selected = p.selected[:0]
+	for index, row := range rows {
+		if rows[index] = 0; row != noRow {
+			p.selected = append(p.selected, row)
+			rows[index] = uint32(len(p.selected))
+		}
+	}
+	values := newDefaultBlock(p.right.Fields, 1)
+	if len(p.selected) > 0 {
+		values.AppendRange(p.right.Block.Gather(p.selected), 0, len(p.selected))
+	}
+	return values.Gather(rows)
 }

@@ -51,8 +51,12 @@ type analyzer struct {
 	host    Host
 	options Options
 
-	types         map[string]*column.Type // Every name in use. The type of a set or a lambda parameter is nil.
-	constants     map[string]bool         // The names that are not columns.
+	types     map[string]*column.Type // Every name in use. The type of a set or a lambda parameter is nil.
+	constants map[string]bool         // The names that are not columns.
+	// constantColumns holds the result columns of subqueries that have one value in all rows.
+	constantColumns map[string]bool
+	// scalarTuples holds the results of the scalar subqueries that select one tuple.
+	scalarTuples  map[sql.Expression]bool
 	nodes         nodeTable
 	parameters    map[string]bound // By name and type.
 	reservation   expr.Reservation // Of nodeCount nodes and extraBytes.
@@ -68,6 +72,7 @@ func Analyze(ctx context.Context, query *sql.Select, host Host, options Options)
 	a := &analyzer{
 		ctx: ctx, host: host, options: options,
 		types: map[string]*column.Type{}, constants: map[string]bool{}, nodes: newNodeTable(), parameters: map[string]bound{},
+		constantColumns: map[string]bool{}, scalarTuples: map[sql.Expression]bool{},
 		reservation: host.GetExpressionOptions().Resources.NewReservation(),
 	}
 	result, err := a.analyzeUnion(query, &withScope{settings: options.Settings})

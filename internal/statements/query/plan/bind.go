@@ -24,6 +24,10 @@ type scopeColumn struct {
 	isMerged bool
 	// isOuterKey says that the key of USING takes its values from the other side only.
 	isOuterKey bool
+	// isCopyOfKey says that the column has the name of a key of USING on its side, so an unqualified asterisk omits it.
+	isCopyOfKey bool
+	// isShadowed says that the name refers to another column of the same subquery.
+	isShadowed bool
 }
 
 // scopeTable holds the names that can qualify a column.
@@ -61,6 +65,7 @@ type bound struct {
 type binder struct {
 	*analyzer
 	with       *withScope
+	sources    []*sql.TableSource // Of FROM and the joins.
 	tables     []*scopeTable
 	columns    []scopeColumn // An unqualified name refers to its first column.
 	aliases    map[string]*alias
@@ -153,7 +158,7 @@ func (b *binder) expandAsterisk(asterisk *sql.Asterisk) ([]bound, error) {
 	var list []bound
 	isQualified := len(asterisk.Qualifier) > 0
 	for _, candidate := range b.columns {
-		if !b.hasQualifier(candidate.table, asterisk.Qualifier) || candidate.notInAsterisk || candidate.isMerged && !isQualified ||
+		if !b.hasQualifier(candidate.table, asterisk.Qualifier) || candidate.notInAsterisk || (candidate.isMerged || candidate.isCopyOfKey) && !isQualified ||
 			slices.Contains(asterisk.Except, candidate.name) {
 			continue
 		}
@@ -163,8 +168,8 @@ func (b *binder) expandAsterisk(asterisk *sql.Asterisk) ([]bound, error) {
 		if isQualified {
 			candidate.column = cmp.Or(candidate.array, candidate.column)
 		}
-		first := b.columns[b.findColumn([]string{candidate.name})]
-		list = append(list, b.bindColumn(candidate, first.table == nil && first.notInAsterisk))
+		isArrayJoinAlias := func(c scopeColumn) bool { return c.table == nil && c.notInAsterisk && c.name == candidate.name }
+		list = append(list, b.bindColumn(candidate, slices.ContainsFunc(b.columns, isArrayJoinAlias)))
 	}
 	if list == nil {
 		return nil, errcode.New(errcode.UnknownIdentifier, "%s matches no column", sql.FormatExpression(asterisk))
@@ -176,7 +181,9 @@ func (b *binder) expandAsterisk(asterisk *sql.Asterisk) ([]bound, error) {
 func (b *binder) findColumn(parts []string) int {
 	for split := range min(len(parts), 3) {
 		name := strings.Join(parts[split:], ".")
-		index := slices.IndexFunc(b.columns, func(c scopeColumn) bool { return c.name == name && b.hasQualifier(c.table, parts[:split]) })
+		index := slices.IndexFunc(b.columns, func(c scopeColumn) bool {
+			return c.name == name && !c.isShadowed && b.hasQualifier(c.table, parts[:split])
+		})
 		if index >= 0 {
 			return index
 		}
@@ -234,7 +241,11 @@ func (b *binder) findIdentifier(parts []string) (result bound, isFound bool, err
 		if len(parts) == 1 {
 			return bound{value: b.nodes.getIdentifier(found.column), label: sql.NewIdentifier(parts...)}, true, nil
 		}
-		return b.bindColumn(found, found.array != "" || found.isOuterKey), true, nil
+		result = b.bindColumn(found, found.array != "" || found.isOuterKey)
+		if label := result.label.(*sql.Identifier); len(label.Parts) == 2 && strings.Join(parts[1:], ".") == found.name {
+			label.Parts[0] = parts[0] // The name of a table stays, also if that has an alias.
+		}
+		return result, true, nil
 	}
 	if len(parts) == 1 || len(parts) > 8 {
 		return bound{}, false, nil
@@ -244,8 +255,9 @@ func (b *binder) findIdentifier(parts []string) (result bound, isFound bool, err
 		return bound{}, false, err
 	}
 	field := b.nodes.getLiteral(&sql.Literal{Value: parts[len(parts)-1]})
-	value, err := b.nodes.getCall(sql.NewCall("tupleElement", result.value, field))
-	return bound{value: value, label: sql.NewIdentifier(parts...)}, true, err
+	value, err := b.internCall(sql.NewCall("tupleElement", result.value, field))
+	label := append(slices.Clip(result.label.(*sql.Identifier).Parts), parts[len(parts)-1])
+	return bound{value: value, label: sql.NewIdentifier(label...)}, true, err
 }
 
 func (b *binder) bindLambda(lambda *sql.Lambda) (bound, error) {
@@ -292,9 +304,9 @@ func (b *binder) bindCall(call *sql.Function) (bound, error) {
 		return bound{}, errcode.New(errcode.SyntaxError, "function %s is not an aggregate function and does not accept DISTINCT", call.Name)
 	}
 	resolved.Parameters, resolved.Arguments = listValues(parameters), listValues(arguments)
-	value, err := b.nodes.getCall(resolved)
-	label := &sql.Function{Name: call.Name, Parameters: listLabels(parameters), Arguments: listLabels(arguments)}
-	if call.Distinct {
+	value, err := b.internCall(resolved)
+	label := &sql.Function{Name: call.Name, Parameters: listLabels(parameters), Arguments: listLabels(arguments), IsShorthand: call.IsShorthand}
+	if label.Distinct = call.Distinct && !call.IsShorthand; call.Distinct && call.IsShorthand {
 		label.Name = resolved.Name
 	}
 	return bound{value: value, label: label}, err

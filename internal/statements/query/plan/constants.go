@@ -79,7 +79,7 @@ func parseParameter(text string, t *column.Type) (column.Vector, error) {
 	if nullable, ok := value.(*column.Nullable); ok { // The parser of a nullable type would take the unescaped \N for NULL.
 		nullable.Nulls, destination = append(nullable.Nulls, 0), nullable.Values
 	}
-	return value, textvalue.NewParser(t.WithNullable(false), textvalue.Options{ExpectsUnixSeconds: true})(destination, field)
+	return value, textvalue.NewParser(t.WithNullable(false), textvalue.Options{ExpectsUnixSeconds: true, ChecksResolution: true})(destination, field)
 }
 
 // subqueryKey identifies a subquery and its use within one SELECT.
@@ -181,7 +181,23 @@ func (b *binder) addScalarResult(data Data) (sql.Expression, error) {
 		}
 		column.AppendDefaults(value, t, 1)
 	}
-	return b.addConstant("subquery", t, value), nil
+	result := b.addConstant("subquery", t, value)
+	b.scalarTuples[result] = t.Kind == column.KindTuple && len(data.Fields) == 1
+	return result, nil
+}
+
+// internCall interns call. It makes a field of one of scalarTuples nullable, because ClickHouse gives such a subquery a nullable type.
+// The tuple itself keeps its type, since few functions accept a nullable one.
+func (b *binder) internCall(call *sql.Function) (sql.Expression, error) {
+	value, err := b.nodes.getCall(call)
+	if err != nil || call.Name != "tupleElement" || len(call.Arguments) != 2 || !b.scalarTuples[call.Arguments[0]] {
+		return value, err
+	}
+	types, err := b.getTypes(value)
+	if err != nil || types[0].Elements != nil {
+		return value, err
+	}
+	return b.nodes.getCall(sql.NewCall("toNullable", value))
 }
 
 func (b *binder) bindExists(query *sql.Select) (bound, error) {
@@ -204,7 +220,11 @@ func (b *binder) bindSet(e sql.Expression) (bound, error) {
 		if len(node.Parts) == 2 {
 			table.Database = node.Parts[0]
 		}
-		query = &sql.Select{Columns: []sql.Expression{&sql.Asterisk{}}, From: &sql.TableSource{Table: table}}
+		source, err := b.resolveSourceAlias(&sql.TableSource{Table: table})
+		if err != nil {
+			return bound{}, err
+		}
+		query = &sql.Select{Columns: []sql.Expression{&sql.Asterisk{}}, From: source}
 	}
 	if query == nil {
 		return b.bind(e)

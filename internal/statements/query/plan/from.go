@@ -18,6 +18,10 @@ func (b *binder) analyzeSource(source *sql.TableSource) (*Pipeline, []scopeColum
 	if source == nil {
 		source = &sql.TableSource{Table: sql.TableName{Database: "system", Name: "one"}}
 	}
+	source, err := b.resolveSourceAlias(source)
+	if err != nil {
+		return nil, nil, err
+	}
 	table, query, scope := &scopeTable{alias: source.Alias, name: source.Table}, source.Select, b.with
 	b.tables = append(b.tables, table)
 	if source.Function != nil {
@@ -46,7 +50,53 @@ func (b *binder) analyzeSource(source *sql.TableSource) (*Pipeline, []scopeColum
 			columns[index].column = copies[0]
 		}
 	}
+	b.markShadowedColumns(result, columns)
 	return result.pipeline, columns, nil
+}
+
+// markShadowedColumns applies ClickHouse's rule for a name that a subquery gives to different columns, as in SELECT *, 1 AS x:
+// it refers to the first, unless that or the later one is a constant.
+func (b *binder) markShadowedColumns(subquery relation, columns []scopeColumn) {
+	visibleIndexes, isSeen, outputs := map[string]int{}, map[[2]string]bool{}, subquery.pipeline.Output
+	for index, name := range subquery.names {
+		earlier, hasEarlier := visibleIndexes[name]
+		switch key := [2]string{name, outputs[index]}; {
+		case !hasEarlier:
+			visibleIndexes[name], isSeen[key] = index, true
+		case !isSeen[key] && (b.constantColumns[outputs[earlier]] || b.constantColumns[outputs[index]]):
+			columns[earlier].isShadowed, visibleIndexes[name], isSeen[key] = true, index, true
+		default:
+			columns[index].isShadowed = true
+		}
+	}
+}
+
+// findAliasedSource returns the source of the FROM clause, other than source, whose alias is the table name of source, or nil.
+func (b *binder) findAliasedSource(source *sql.TableSource) *sql.TableSource {
+	if source.Select != nil || source.Function != nil || source.Table.Database != "" {
+		return nil
+	}
+	for _, other := range b.sources {
+		if other != nil && other != source && other.Alias == source.Table.Name && other.Table != source.Table {
+			return other
+		}
+	}
+	return nil
+}
+
+// resolveSourceAlias applies ClickHouse's rule that the alias of one source shadows a table in the others.
+func (b *binder) resolveSourceAlias(source *sql.TableSource) (*sql.TableSource, error) {
+	other := b.findAliasedSource(source)
+	if other == nil {
+		return source, nil
+	}
+	if b.findAliasedSource(other) != nil {
+		return nil, errcode.New(errcode.CyclicAliases, "the table names %s and %s are both aliases in FROM; rename an alias, or add the database",
+			source.Table, other.Table)
+	}
+	resolved := *other
+	resolved.Alias = cmp.Or(source.Alias, other.Alias)
+	return &resolved, nil
 }
 
 // analyzeTable reads a stored or a virtual table. A scope other than ThisNode comes from a table function.

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
@@ -46,10 +47,32 @@ func (s *selectAnalyzer) addAggregation(c *clauses) error {
 			return err
 		}
 		step.Calls, results[call] = append(step.Calls, resolved), resolved.Name
+		if s.hasNonNullableTuple(call, resolved.Name) {
+			if err := s.replaceNullResult(call, results); err != nil {
+				return err
+			}
+		}
 	}
 	s.pipeline.addStep(Step{Aggregate: step})
 	s.computed, s.isAggregated = results, true
 	return s.addHaving(c, step)
+}
+
+// hasNonNullableTuple reports whether the column name of call is a nullable tuple that ClickHouse does not make nullable,
+// as with the combinator -If.
+func (s *selectAnalyzer) hasNonNullableTuple(call *sql.Function, name string) bool {
+	t := s.types[name]
+	return t.Kind == column.KindTuple && t.Nullable && strings.HasSuffix(call.Name, "If") && !strings.Contains(call.Name, "OrNull")
+}
+
+// replaceNullResult makes call stand for its column in results, with the default in place of NULL. That is a step after the
+// aggregation, so the states that shards of any release send have one layout.
+func (s *selectAnalyzer) replaceNullResult(call *sql.Function, results map[sql.Expression]string) (err error) {
+	identifier := s.nodes.getIdentifier(results[call])
+	results[identifier] = results[call]
+	delete(results, call)
+	s.factored[call], err = s.nodes.getCall(sql.NewCall("assumeNotNull", identifier))
+	return err
 }
 
 func (s *selectAnalyzer) listGroupingKeys(c *clauses) []sql.Expression {

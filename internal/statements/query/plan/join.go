@@ -192,7 +192,7 @@ func (s *selectAnalyzer) addJoinKey(join *Join, left, right string) error {
 func (s *selectAnalyzer) analyzeUsing(join *Join, names []string, leftCount int) ([]scopeColumn, error) {
 	var keys []scopeColumn
 	for _, name := range names {
-		hasName := func(c scopeColumn) bool { return c.name == name }
+		hasName := func(c scopeColumn) bool { return c.name == name && !c.isShadowed }
 		leftIndex, rightIndex := slices.IndexFunc(s.columns[:leftCount], hasName), slices.IndexFunc(s.columns[leftCount:], hasName)
 		if leftIndex < 0 || rightIndex < 0 {
 			return nil, errcode.New(errcode.UnknownIdentifier, "column %s of USING is not on both sides of the JOIN", name)
@@ -203,6 +203,11 @@ func (s *selectAnalyzer) analyzeUsing(join *Join, names []string, leftCount int)
 			return nil, fmt.Errorf("column %s of USING: %w", name, err)
 		}
 		left.isMerged, right.isMerged = true, true
+		for index, c := range s.columns {
+			if c.name == name && (c.table == left.table || c.table == right.table || left.table == nil && left.notInAsterisk) {
+				s.columns[index].isCopyOfKey = true
+			}
+		}
 		if err := s.convertMergedColumns(join, name, t, leftCount); err != nil {
 			return nil, err
 		}

@@ -64,9 +64,16 @@ func (a *analyzer) analyzeSelect(query *sql.Select, with *withScope) (relation, 
 		if err != nil {
 			return relation{}, err
 		}
+		a.constantColumns[s.pipeline.Output[len(result.names)]] = s.isConstant(item.value)
 		result.names = append(result.names, name)
 	}
 	return result, nil
+}
+
+func (s *selectAnalyzer) isConstant(e sql.Expression) bool {
+	isVariable := func(call *sql.Function) bool { return isSpecialCall(call) || call.Name == "materialize" }
+	return !slices.ContainsFunc(listNames(e), func(name string) bool { return !s.constants[name] && !s.constantColumns[name] }) &&
+		findCalls(isVariable, e) == nil && isDeterministic(e)
 }
 
 func (s *selectAnalyzer) registerAliases() error {
@@ -92,6 +99,10 @@ func (s *selectAnalyzer) registerAliases() error {
 }
 
 func (s *selectAnalyzer) addFrom() (err error) {
+	s.sources = []*sql.TableSource{s.query.From}
+	for _, clause := range s.query.Joins {
+		s.sources = append(s.sources, clause.Source)
+	}
 	if s.pipeline, s.columns, err = s.analyzeSource(s.query.From); err != nil {
 		return err
 	}
