@@ -212,6 +212,7 @@ func (n *node) assembleServices() error {
 	if err != nil {
 		return err
 	}
+	n.host.GetRegistry().SetMissedDDLCheck(tables.MayBeBehindWitness)
 	n.addCleanup(tables.Close)
 	n.addCleanup(n.peerServer.Close)
 	findTable := func(uuid string) *schema.Table {

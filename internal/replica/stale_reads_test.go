@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -130,15 +129,6 @@ func TestAppliedSchemaBecomesDurableWithoutRead(t *testing.T) {
 	}
 }
 
-// createShardWithMissedDrop returns a shard whose only running replica, 2, has missed the drop of the table. deleteKeys performs that drop.
-func createShardWithMissedDrop(t *testing.T, etcd *clientv3.Client, deleteKeys func(*etcdstore.Store) error) *shardtest.Shard {
-	s := shardtest.New(t, etcd, "main")
-	s.Create()
-	s.Stop(0, 1)
-	require.NoError(t, deleteKeys(s.Replicas[2].Host.GetRegistry()))
-	return s
-}
-
 func waitForStaleRead(t *testing.T, s *shardtest.Shard) {
 	t.Helper()
 	s.WaitUntil("the replica answers", func(context.Context) error {
@@ -150,35 +140,17 @@ func waitForStaleRead(t *testing.T, s *shardtest.Shard) {
 	})
 }
 
-func TestMissedDropAllowsNoStaleRead(t *testing.T) {
+func TestMissingKeysAllowStaleReadOnlyWithoutMissedDDL(t *testing.T) {
 	t.Parallel()
-	for name, deleteKeys := range map[string]func(*etcdstore.Store) error{
-		"removal of a replica": func(store *etcdstore.Store) error { return store.DeleteGroup(t.Context(), shardtest.Group) },
-		"sweep":                func(store *etcdstore.Store) error { return store.DeleteTable(t.Context(), shardtest.Table.UUID) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := createShardWithMissedDrop(t, shardtest.StartEtcd(t), deleteKeys)
-			if _, err := openDefaultSnapshot(t, s.Replicas[2]); !errcode.Is(err, errcode.AllReplicasAreStale) {
-				t.Fatalf("error %v, expected code %s", err, errcode.AllReplicasAreStale)
-			}
-		})
+	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+	s.Create()
+	s.Stop(0, 1)
+	store := s.Replicas[2].Host.GetRegistry()
+	store.SetMissedDDLCheck(func(context.Context) bool { return true })
+	require.NoError(t, store.DeleteGroup(t.Context(), shardtest.Group))
+	if _, err := openDefaultSnapshot(t, s.Replicas[2]); !errcode.Is(err, errcode.AllReplicasAreStale) {
+		t.Fatalf("error %v, expected code %s", err, errcode.AllReplicasAreStale)
 	}
-}
-
-func TestWipeAllowsStaleReadAfterDropOfOtherTable(t *testing.T) {
-	t.Parallel()
-	s := createShardWithMissedDrop(t, shardtest.StartEtcd(t), func(store *etcdstore.Store) error { return store.DeleteTable(t.Context(), "other") })
-	s.WipeRegistry()
+	store.SetMissedDDLCheck(func(context.Context) bool { return false })
 	waitForStaleRead(t, s)
-}
-
-func TestExpectedFailureDroppedTableIsServedAfterRepairedWipe(t *testing.T) {
-	t.Parallel()
-	etcd := shardtest.StartEtcd(t)
-	s := createShardWithMissedDrop(t, etcd, func(store *etcdstore.Store) error { return store.DeleteGroup(t.Context(), shardtest.Group) })
-	// No restore writes these keys again.
-	_, err := etcd.Delete(t.Context(), etcdstore.GetClusterPrefix("main")+"dropped/", clientv3.WithPrefix())
-	require.NoError(t, err)
-	waitForStaleRead(t, s) // WRONG-101: code 369 is correct.
 }

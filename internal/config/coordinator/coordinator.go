@@ -33,6 +33,9 @@ const (
 	// compactionRetention can be short because no reader of the registry needs old revisions.
 	compactionRetention = "1m"
 	quotaBytes          = 8 << 30
+	// catchUpEntryCount is the length of the Raft log that stays in memory. A member that is further behind receives the
+	// whole database. It covers 5 s at 8,000 transactions a second, where etcd's default covers 0.6 s.
+	catchUpEntryCount = 40_000
 	// stopTimeout bounds the leadership transfer, which cannot succeed when the whole ensemble stops.
 	stopTimeout = time.Second
 	// maxJoinAttemptCount allows for other replacements: etcd refuses to join if the membership has just changed.
@@ -172,7 +175,7 @@ func buildSettings(cluster *config.Config, member config.Coordinator, dataDirect
 	}
 	settings.TickMs, settings.ElectionMs = heartbeatMilliseconds, electionMilliseconds
 	settings.AutoCompactionMode, settings.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
-	settings.QuotaBackendBytes = quotaBytes
+	settings.QuotaBackendBytes, settings.SnapshotCatchUpEntries = quotaBytes, catchUpEntryCount
 	settings.EnableGRPCGateway = true
 	settings.LogLevel = "error"
 	if strings.EqualFold(cluster.LogLevel, "debug") {

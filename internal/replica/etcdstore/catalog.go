@@ -85,7 +85,8 @@ func (s *Store) ListTables(ctx context.Context) (tableUUIDs []string, err error)
 
 // DeleteTable removes the keys of all groups of a table that has been dropped.
 func (s *Store) DeleteTable(ctx context.Context, tableUUID string) error {
-	return s.deleteDroppedKeys(ctx, tableUUID, GetTablePrefix(s.cluster, tableUUID))
+	_, err := s.client.Delete(ctx, GetTablePrefix(s.cluster, tableUUID), clientv3.WithPrefix())
+	return err
 }
 
 // witnessPrefixBytes covers the unique ballot with which each value of the witness begins.

@@ -141,8 +141,11 @@ func (s *Store) ReadGuard(ctx context.Context, group manifest.GroupID) (registry
 	return result.Actual, err
 }
 
+// SetMissedDDLCheck sets the function that reports whether etcd can record DDL which this node's catalog lacks.
+func (s *Store) SetMissedDDLCheck(check func(context.Context) bool) { s.missedDDLCheck.Store(&check) }
+
 // IsGroupInvalid reports whether the registry of group is known to be missing, damaged, behind journaled, or restored.
-// The keys of a dropped table do not count as missing.
+// Absent keys do not count as missing if the node can have missed the drop of their table.
 // It reads the lineage last, because that needs writes after a wipe, which etcd can refuse.
 func (s *Store) IsGroupInvalid(ctx context.Context, group manifest.GroupID, journaled manifest.Position) bool {
 	for attempt := range s.members {
@@ -153,11 +156,8 @@ func (s *Store) IsGroupInvalid(ctx context.Context, group manifest.GroupID, jour
 		}
 		image := registry.ReadImage(result)
 		if errors.Is(image.Problem, registry.ErrMissing) {
-			marker, _, err := s.readKey(ctx, s.getDropMarkerKey(group.Table), attempt)
-			if err != nil {
-				continue
-			}
-			return marker == nil
+			check := s.missedDDLCheck.Load()
+			return check == nil || !(*check)(ctx)
 		}
 		if image.Problem != nil || journaled.Compare(image.Head.Last.Position) > 0 {
 			return true

@@ -83,6 +83,7 @@ type Store struct {
 	// isUnreachable holds from a check that has found an outage until the next request that succeeds.
 	isUnreachable    atomic.Bool
 	delayedReadCount atomic.Uint64
+	missedDDLCheck   atomic.Pointer[func(context.Context) bool]
 
 	mutex sync.Mutex
 	// member is the one in use. The store moves on when it fails, so that a frozen member delays one
@@ -300,5 +301,6 @@ func (s *Store) ReadImage(ctx context.Context, group manifest.GroupID) (*registr
 
 // DeleteGroup removes the keys of a group whose table has been dropped.
 func (s *Store) DeleteGroup(ctx context.Context, group manifest.GroupID) error {
-	return s.deleteDroppedKeys(ctx, group.Table, GetGroupPrefix(s.cluster, group))
+	_, err := s.client.Delete(ctx, GetGroupPrefix(s.cluster, group), clientv3.WithPrefix())
+	return err
 }

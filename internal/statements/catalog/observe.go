@@ -158,6 +158,12 @@ func (c *Catalog) observe(ctx context.Context, nodes []topology.Node, hasQuorum 
 	}
 }
 
+// MayBeBehindWitness reports whether the witness names an entry that this node's copy lacks, or cannot be read. It needs no peer.
+func (c *Catalog) MayBeBehindWitness(ctx context.Context) bool {
+	witness := consensus.DecodeWitness(c.config.Registry.ReadWitness(ctx, c.config.Topology.ClusterID))
+	return witness.Err != nil || witness.NamesEntryAfter(c.current.Load().history)
+}
+
 func (c *Catalog) readWitness(ctx context.Context) consensus.Witness {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()

@@ -126,6 +126,13 @@ func (w Witness) getState(history History) WitnessState {
 	return WitnessDamaged
 }
 
+// NamesEntryAfter reports whether the witness names an entry that history lacks, committed or not.
+func (w Witness) NamesEntryAfter(history History) bool {
+	state := w.getState(history)
+	return state == WitnessAhead || state == WitnessDiverged ||
+		state == WitnessCurrent && w.GetBase() == history.GetHead() && len(w.value.Vote.Entry) > 0
+}
+
 // DescribeDamage says what is wrong with a witness that is not current.
 func (w Witness) DescribeDamage() string {
 	switch {
