@@ -44,7 +44,7 @@ var catalogMutations = []mutation{
 		catalogDirectory + "install.go", "!history.Contains(record.Vote.Base)", "false",
 	}}},
 	{"started-process-is-unverified", "old-disk-and-wipe", isForkedOrOld, []edit{{
-		catalogDecide, "return t.verifiedCount >=", "return t.caughtUpCount >=",
+		catalogDecide, ":= t.verifiedCount >=", ":= t.caughtUpCount >=",
 	}}},
 	{"assumed-loss-needs-witness", "old-disk-and-wipe", isForkedOrOld, []edit{{
 		catalogDecide, "witness != WitnessCurrent {", "witness != WitnessCurrent && o.AssumedLost == nil {",

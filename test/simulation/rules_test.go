@@ -53,7 +53,7 @@ var mutations = []mutation{
 	{"verified", "old-disk-and-wipe", adoptsLess, []edit{{
 		"protocol/replication/decide.go", "case replicas.verified.Len()", "case replicas.voters.Len()",
 	}}},
-	{"replica-record", "old-disk-behind-its-record", mustWait, []edit{{
+	{"replica-record", "old-disk-behind-its-record", adoptsLess, []edit{{
 		"protocol/replication/decide.go", "Applied) < 0", "Applied) < -1",
 	}}},
 	{"recovering", "empty-disk-and-rollback", adoptsLess, []edit{{"protocol/replication/group.go", "g.state.Recovering = !disk.HasMissedCreation || len(disk.Files) > 0", ""}}},
@@ -226,7 +226,7 @@ var mutations = []mutation{
 		"protocol/replication/registry_writes.go", "if image.MayBeRolledBack && processes", "if false && processes",
 	}}},
 	{"leader-renews-stamp", "zone-loss", noLeader, []edit{{"protocol/replication/registry_writes.go", "\tg.renewStamp()", ""}}},
-	{"unknown-epoch-needs-flag", "untouched-registry-of-clone-and-restart", "", []edit{{
+	{"unknown-epoch-needs-flag", "untouched-registry-of-clone-and-restart", "follows no known history", []edit{{
 		"protocol/replication/foreign_registry.go", "if e.Image.Problem != nil {", "if e.Image.Problem != nil || e.Image.IsUntouched {",
 	}}},
 	{"three-voters-suffice", "restart-and-wipe", noLeader, []edit{{
@@ -236,7 +236,7 @@ var mutations = []mutation{
 	{"later-file-shows-old-journals", "old-journals-and-wipe", mustWait, []edit{{
 		"protocol/replication/decide.go", "if e.isUnlogged(report.NewestFile) {", "if false {",
 	}}},
-	{"rollback-revokes-lineage", "old-disk-after-detected-rollback", mustWait, []edit{{
+	{"rollback-revokes-lineage", "old-disk-after-detected-rollback", adoptsLess, []edit{{
 		"protocol/replication/election.go", "if isRolledBack(", "if false && isRolledBack(",
 	}}},
 	{"voters-need-all-reports", "old-disk-and-wipe", adoptsLess, []edit{{

@@ -77,7 +77,7 @@ func ReadImage(result Result) *Image {
 	default:
 		image.Disks = image.Disks.Advance(image.Entries)
 		image.IsUntouched = image.Head.Stamp.Matches(image.headStamp) && image.headStamp.Lineage != 0
-		image.MayBeRolledBack = image.Head.Stamp != image.headStamp
+		image.MayBeRolledBack = image.Head.Stamp.RaftTerm != image.headStamp.RaftTerm
 	}
 	return image
 }

@@ -126,18 +126,16 @@ func (o Observation) hasEvidence(shard int, witness WitnessState) bool {
 		})
 	}
 	isEmpty := func(report *Report) bool { return report != nil && !report.Acceptor.Record.HasCaughtUp }
+	// An empty disk can have been one of two holders, and nothing shows that the other one is not an old copy.
+	hasAllDisks := t.caughtUpCount == topology.ReplicaCount || t.caughtUpCount == shardQuorum && hasAssumedLoss(isEmpty)
+	isCompleteAlone := t.verifiedCount >= shardQuorum || hasAllDisks
 	if witness != WitnessCurrent {
-		// An empty disk can have been one of two holders, and nothing shows that the other one is not an old copy.
-		hasAllDisks := t.caughtUpCount == topology.ReplicaCount ||
-			t.caughtUpCount == shardQuorum && hasAssumedLoss(isEmpty)
-		return t.verifiedCount >= shardQuorum || hasAllDisks
+		return isCompleteAlone
 	}
 	// The witness vouches for an empty or old disk only if it cannot be as old itself.
-	if !o.Witness.mayBeRolledBack() && (!o.Topology.IsEtcdExternal || t.verifiedCount > 0) &&
-		(t.caughtUpCount >= shardQuorum || t.reportCount == topology.ReplicaCount) {
-		return true
-	}
-	return o.hasEvidence(shard, WitnessDamaged) || t.reportCount == topology.ReplicaCount && hasAssumedLoss(isEmpty) ||
+	canVouch := !o.Witness.mayBeRolledBack() && (!o.Topology.IsEtcdExternal || t.verifiedCount > 0)
+	return isCompleteAlone || canVouch && t.caughtUpCount >= shardQuorum ||
+		t.reportCount == topology.ReplicaCount && (canVouch || hasAssumedLoss(isEmpty)) ||
 		t.reportCount == shardQuorum && hasAssumedLoss(func(report *Report) bool { return report == nil })
 }
 

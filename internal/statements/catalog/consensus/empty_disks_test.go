@@ -41,6 +41,47 @@ func TestTwoEmptyDisksNeedFlagAfterEtcdRestart(t *testing.T) {
 	require.NoError(t, Decide(o).Err)
 }
 
+func TestTwoRestartedNodesNeedWitnessThatCannotBeRolledBack(t *testing.T) {
+	for name, test := range map[string]struct {
+		electionCount              uint64
+		isEtcdExternal, isVerified bool
+		expected                   error
+	}{
+		"same term":                       {0, false, false, nil},
+		"later term":                      {1, false, true, ErrNoEvidence},
+		"external etcd":                   {0, true, false, ErrNoEvidence},
+		"external etcd and verified node": {0, true, true, nil},
+	} {
+		o := observeRestartedShard(0)
+		o.Reports, o.Topology.IsEtcdExternal = o.Reports[:2], test.isEtcdExternal
+		o.Reports[1].Acceptor.IsVerified = test.isVerified
+		writeWitness(&o, test.electionCount)
+		if err := Decide(o).Err; !errors.Is(err, test.expected) {
+			t.Errorf("%s: error %v, expected %v", name, err, test.expected)
+		}
+	}
+}
+
+func TestEntryOfWitnessNeedsPromiseOrFlag(t *testing.T) {
+	o := observeRestartedShard(0)
+	ballot, entry := Ballot{Counter: 3}, EncodeEntry(Entry{Parent: o.History.GetHead(), Voters: Voters{1}})
+	stored := o.Witness.Stored
+	stored.Value = o.Witness.encodeSuccessor(ballot, Vote{Ballot: ballot, Base: entry.Parent, Entry: entry.Data}, true)
+	stored.Stamp.Version++
+	o.Witness = DecodeWitness(stored, nil)
+	if d := Decide(o); !errors.Is(d.Err, ErrUnknownVote) || d.Undecided != nil {
+		t.Fatalf("decision %+v, expected %v", d, ErrUnknownVote)
+	}
+	adopting := o
+	adopting.AdoptsRegistry, adopting.Reports = true, slices.Clone(o.Reports)
+	o.Reports[2].Acceptor.Record.Promised = ballot
+	for _, observation := range []Observation{adopting, o} {
+		if d := Decide(observation); d.Err != nil || d.Undecided == nil {
+			t.Errorf("decision %+v with options %+v, expected the entry of the witness", d, observation.Options)
+		}
+	}
+}
+
 func TestFindRequiredLosses(t *testing.T) {
 	for name, test := range map[string]struct {
 		emptyCount, absentCount int

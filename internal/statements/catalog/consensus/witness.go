@@ -77,7 +77,7 @@ func (w Witness) encodeSuccessor(ballot Ballot, vote Vote, isNewest bool) []byte
 }
 
 // mayBeRolledBack reports whether etcd has had an election since the write, as it has after a rollback of its data directories.
-func (w Witness) mayBeRolledBack() bool { return w.value.Stamp != w.Stored.Stamp }
+func (w Witness) mayBeRolledBack() bool { return w.value.Stamp.RaftTerm != w.Stored.Stamp.RaftTerm }
 
 // mayRecordTables reports whether the key can stem from a catalog that was not empty.
 func (w Witness) mayRecordTables() bool {
