@@ -88,33 +88,38 @@ func TestLoadDoesNotAdvanceCountWindow(t *testing.T) {
 	f.checkExpiringIDs(f.Nodes[0], "1\n2\n2\n3")
 }
 
-// startWithLoadedInserts loads the dropped inserts 2 and 3, restores from parts, and sends the insert 1 again.
-func startWithLoadedInserts(t *testing.T, inserts ...string) *fixture {
-	t.Helper()
-	f := startCountWindowFixture(t, append(inserts, freezeExpiring,
-		"ALTER TABLE expiring DROP PARTITION 2", "ALTER TABLE expiring DROP PARTITION 3", loadExpiring)...)
-	killNodes(f.Nodes...)
-	f.startWithoutJournals()
-	f.requireCommand("restore --from-parts", 0)
-	f.runStatements(insertExpiring + "(1)")
-	return f
+// checkAmbiguousRepeat requires code 117 for the insert 1, until two other inserts have ended its window.
+func (f *fixture) checkAmbiguousRepeat() {
+	f.t.Helper()
+	if _, err := f.Nodes[0].ExecuteWithRetries(f.t, client.Request{Query: insertExpiring + "(1)"}); !errcode.Is(err, errcode.IncorrectData) {
+		f.t.Errorf("the repeat of the insert 1: error %v, expected code %d", err, errcode.IncorrectData)
+	}
+	f.checkExpiringIDs(f.Nodes[0], "1\n2\n3")
+	f.runStatements(insertExpiring+"(4)", insertExpiring+"(5)", insertExpiring+"(1)")
+	f.checkExpiringIDs(f.Nodes[0], "1\n1\n2\n3\n4\n5")
 }
 
-func TestFromPartsCountsLaterInsertsThatWereLoaded(t *testing.T) {
+// The files do not say whether the loaded inserts 2 and 3 had ended the window of the insert 1.
+func TestFromPartsDoesNotCountLoadedInserts(t *testing.T) {
 	t.Parallel()
-	f := startWithLoadedInserts(t, insertExpiring+"(1)", insertExpiring+"(2)", insertExpiring+"(3)")
-	f.checkExpiringIDs(f.Nodes[0], "1\n1\n2\n3")
+	for name, inserts := range map[string][]string{
+		"later inserts":   {insertExpiring + "(1)", insertExpiring + "(2)", insertExpiring + "(3)"},
+		"earlier inserts": {insertExpiring + "(2)", insertExpiring + "(3)", insertExpiring + "(1)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startCountWindowFixture(t, append(inserts, freezeExpiring,
+				"ALTER TABLE expiring DROP PARTITION 2", "ALTER TABLE expiring DROP PARTITION 3", loadExpiring)...)
+			killNodes(f.Nodes...)
+			f.startWithoutJournals()
+			f.requireCommand("restore --from-parts", 0)
+			f.checkAmbiguousRepeat()
+		})
+	}
 }
 
-// This case requires the wrong result. No insert of a client has followed the insert 1, so its retry is within the window.
-func TestExpectedFailureFromPartsCountsEarlierInsertsThatWereLoaded(t *testing.T) {
-	t.Parallel()
-	f := startWithLoadedInserts(t, insertExpiring+"(2)", insertExpiring+"(3)", insertExpiring+"(1)")
-	f.checkExpiringIDs(f.Nodes[0], "1\n1\n2\n3")
-}
-
-// The lost inserts 2 and 3 had ended the window of the insert 1.
-func TestLoadCountsLaterInsertsThatWereLost(t *testing.T) {
+// The lost inserts 2 and 3 had ended the window of the insert 1, but the backup is the same if they preceded it.
+func TestLoadOfLostInsertsLeavesWindowAmbiguous(t *testing.T) {
 	t.Parallel()
 	f := startCountWindowFixture(t, insertExpiring+"(1)", insertExpiring+"(2)", insertExpiring+"(3)", "SYSTEM SYNC REPLICA expiring", freezeExpiring)
 	killNodes(f.Nodes...)
@@ -127,6 +132,6 @@ func TestLoadCountsLaterInsertsThatWereLost(t *testing.T) {
 	}
 	f.startWithoutJournals()
 	f.requireCommand("restore --from-parts", 0)
-	f.runStatements(loadExpiring, insertExpiring+"(1)")
-	f.checkExpiringIDs(f.Nodes[0], "1\n1\n2\n3")
+	f.runStatements(loadExpiring)
+	f.checkAmbiguousRepeat()
 }

@@ -74,6 +74,14 @@ func (b *breakpoint) checkReached(context.Context) error {
 	return nil
 }
 
+// checkAmbiguousRetry takes the result of an insert without a token that repeats salvaged rows, whose age is unknown.
+func checkAmbiguousRetry(t *testing.T, err error) {
+	t.Helper()
+	if !errcode.Is(err, errcode.IncorrectData) || !strings.Contains(err.Error(), "saved already") {
+		t.Errorf("retry: error %v, expected code %d for rows that are saved already", err, errcode.IncorrectData)
+	}
+}
+
 func TestSalvageBetweenLookupAndCommitDoesNotDoubleRetry(t *testing.T) {
 	t.Parallel()
 	for name, scenario := range map[string]struct {
@@ -104,7 +112,7 @@ func TestSalvageBetweenLookupAndCommitDoesNotDoubleRetry(t *testing.T) {
 			f.shards[0].Start(0)
 			f.requireRowCounts(2, 0)
 			write.resume()
-			require.NoError(t, <-result)
+			checkAmbiguousRetry(t, <-result)
 			f.requireRowCounts(2, 0)
 		})
 	}
@@ -129,7 +137,7 @@ func TestRetryBetweenLookupAndCommitOfSalvageIsNotDoubled(t *testing.T) {
 	require.NoError(t, f.runInsert(writingNode, ingest.Options{}, "JSONEachRow", otherMovedRow))
 	staging.resume()
 	f.shards[0].Sync()
-	require.NoError(t, f.runInsert(writingNode, ingest.Options{}, "JSONEachRow", movedRow))
+	checkAmbiguousRetry(t, f.runInsert(writingNode, ingest.Options{}, "JSONEachRow", movedRow))
 	if rowCounts := f.countRows(); rowCounts[0]+rowCounts[1] != 3 {
 		t.Errorf("the shards have %v rows, expected a total of 3", rowCounts)
 	}

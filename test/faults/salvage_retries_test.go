@@ -3,23 +3,25 @@ package faults
 import (
 	"fmt"
 	"testing"
+
+	"lodestone.example/lodestone.git/internal/clients/client"
 )
 
-// The omitted default has a part in selecting the shard, so its drop sends some retries to the other.
+// The omitted default has a part in selecting the shard, so its drop sends some retries to the other. Four inserts are salvaged.
 func TestSalvageDoesNotDoubleRetryInOtherShard(t *testing.T) {
 	t.Parallel()
-	checkSalvageAfterRetries(t, func(id int) string { return fmt.Sprintf(`INSERT INTO amounts FORMAT JSONEachRow {"id":%d}`, id) })
+	checkSalvageAfterRetries(t, 4, func(id int) string { return fmt.Sprintf(`INSERT INTO amounts FORMAT JSONEachRow {"id":%d}`, id) })
 }
 
 // The token identifies the first attempt, and the content its retry, which selects either shard.
 func TestSalvageDoesNotDoubleRetryWithFallbackToken(t *testing.T) {
 	t.Parallel()
-	checkSalvageAfterRetries(t, func(id int) string {
+	checkSalvageAfterRetries(t, 0, func(id int) string {
 		return fmt.Sprintf(`INSERT INTO amounts SETTINGS insert_fallback_token = 'f%d' FORMAT JSONEachRow {"id":%[1]d}`, id)
 	})
 }
 
-func checkSalvageAfterRetries(t *testing.T, formatInsert func(id int) string) {
+func checkSalvageAfterRetries(t *testing.T, expectedRefusedCount int, formatInsert func(id int) string) {
 	const insertCount, retryCount = 24, 16
 	f := startBesideHealthyShard(t)
 	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
@@ -44,8 +46,16 @@ func checkSalvageAfterRetries(t *testing.T, formatInsert func(id int) string) {
 		}
 	}
 	checkRows("the salvage")
+	refusedCount := 0
 	for id := range insertCount {
-		f.query(lagging, formatInsert(id))
+		// Only a fallback token, or the record of an earlier retry, tells this one from a new insert.
+		if _, err := lagging.ExecuteWithRetries(t, client.Request{Query: formatInsert(id)}); err != nil {
+			checkAmbiguousRetry(t, err)
+			refusedCount++
+		}
+	}
+	if refusedCount != expectedRefusedCount {
+		t.Errorf("%d retries were refused, expected %d", refusedCount, expectedRefusedCount)
 	}
 	checkRows("the retries that follow the salvage")
 	if actual := f.query(holder, "SELECT DISTINCT reason FROM system.detached_parts"); actual != "salvage-equal" {

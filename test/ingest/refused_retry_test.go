@@ -66,15 +66,16 @@ func passWindowWithoutSource(t *testing.T) (*clustertest.Cluster, string) {
 	return cluster, insertSelect
 }
 
-func TestExpectedFailureFromPartsForgetsRefusedRetries(t *testing.T) {
+func TestFromPartsDoesNotDoubleRefusedRetry(t *testing.T) {
 	t.Parallel()
 	cluster, insertSelect := passWindowWithoutSource(t)
 	require.NoError(t, cluster.StartAll(t.Context()))
 	// --from-parts refuses a shard without parts.
 	runStatements(t, cluster.Nodes[0], "INSERT INTO t SETTINGS insert_shard_id = 2 VALUES (3)", "INSERT INTO source SETTINGS insert_shard_id = 1 VALUES (3)")
 	restoreFromParts(t, cluster)
-	runStatements(t, cluster.Nodes[0], insertSelect, "SYSTEM SYNC REPLICA ON CLUSTER main t")
-	checkWrongRowCount(t, cluster.Nodes[0], 4, 5)
+	checkAmbiguousRepeat(t, cluster.Nodes[0], insertSelect)
+	runStatements(t, cluster.Nodes[0], "SYSTEM SYNC REPLICA ON CLUSTER main t")
+	checkRowCount(t, cluster.Nodes[0], "after the retry", 4)
 }
 
 func TestOutageOfSourceDoesNotDoubleInsertSelect(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 )
 
@@ -67,7 +68,8 @@ func TestRestoreFromPartsKeepsWindowOfInsertCount(t *testing.T) {
 	}
 	runStatements(t, node, "OPTIMIZE TABLE t FINAL")
 	restoreFromParts(t, cluster)
-	runStatements(t, node, "INSERT INTO t VALUES (2)", "SYSTEM SYNC REPLICA t")
+	checkAmbiguousRepeat(t, node, "INSERT INTO t VALUES (2)") // A third insert can have been dropped.
+	runStatements(t, node, "SYSTEM SYNC REPLICA t")
 	checkRowCount(t, node, "a retry after two other inserts", 7)
 	runStatements(t, node, "INSERT INTO t VALUES (1)", "SYSTEM SYNC REPLICA t")
 	checkRowCount(t, node, "an equal insert after three others", 8)
@@ -86,7 +88,7 @@ func TestRestoreFromPartsKeepsWindowOfOneInsert(t *testing.T) {
 }
 
 // The two inserts that have ended the window leave no file.
-func TestExpectedFailureFromPartsReopensWindowAfterDrop(t *testing.T) {
+func TestFromPartsRefusesEqualInsertAfterDrop(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{})
 	node := cluster.Nodes[0]
@@ -103,6 +105,12 @@ func TestExpectedFailureFromPartsReopensWindowAfterDrop(t *testing.T) {
 		})
 	}
 	restoreFromParts(t, cluster)
-	runStatements(t, node, "INSERT INTO t VALUES (1)", "SYSTEM SYNC REPLICA t")
-	checkWrongRowCount(t, node, 2, 1)
+	checkAmbiguousRepeat(t, node, "INSERT INTO t VALUES (1)")
+	runStatements(t, node, "INSERT INTO t VALUES (6)", "INSERT INTO t VALUES (8)", "INSERT INTO t VALUES (1)", "SYSTEM SYNC REPLICA t")
+	checkRowCount(t, node, "an equal insert one window after the restore", 4)
+}
+
+func checkAmbiguousRepeat(t *testing.T, node *clustertest.Node, insert string) {
+	t.Helper()
+	checkRefusal(t, node, client.Request{Query: insert}, errcode.IncorrectData, "unknown whether their deduplication window has ended")
 }

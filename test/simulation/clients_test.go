@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -47,11 +48,19 @@ func (g *group) createInsert() *insert {
 	if g.chance(0.2) {
 		created.window = pick(g.random, manifest.Window{Count: 3}, manifest.Window{Seconds: 1}, manifest.Window{Seconds: 3, Count: 20})
 	}
+	for created.isRouted = true; g.routeInsert(created) != g; {
+		created.nonce++
+	}
 	// The TTL drops only whole parts, so the rows that expire are concentrated in one partition.
 	if slices.Contains(created.partitions, partitions[0]) && g.chance(0.9) {
 		created.expiresAt = g.now + g.randomDuration(4*time.Second) - 2*time.Second
 	}
 	return created
+}
+
+// routeInsert returns the group to which a node sends an attempt of i that names no shard.
+func (w *world) routeInsert(i *insert) *group {
+	return w.groups[identity.SelectShard(i.getBlock().ID, len(w.groups))-1]
 }
 
 // sendInsert sends new inserts and retries. Several are combined into one entry, as a node does with concurrent ones.
@@ -69,6 +78,9 @@ func (g *group) sendInsert() {
 		}
 		if retry.number%8 == 0 {
 			retry.shift = g.random.IntN(2)
+		}
+		if routed := g.routeInsert(&retry); routed != g && retry.isRouted {
+			g.fail("the retry of block %d is sent to shard %d", retry.number, routed.shard)
 		}
 		combined = append(combined, &retry)
 	}

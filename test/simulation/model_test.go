@@ -67,6 +67,8 @@ type loggedShare struct {
 	*share
 	index uint64
 	clock manifest.InsertClock
+	// isReplayed says that clock is not that of a client's entry, but of a salvage or a history from part files.
+	isReplayed bool
 }
 
 type modelPart struct {
@@ -85,6 +87,8 @@ type model struct {
 	partitions             [partitionCount]modelPartition
 	version                uint64
 	clock                  manifest.InsertClock
+	voided                 []loggedShare
+	forcedIndex            uint64 // Of the last forced epoch start that can have lost committed entries.
 	isUncertain, isRebuilt bool
 	hasAdoptedParts        bool // The history was derived from at least one part file.
 }
@@ -143,7 +147,7 @@ func (o *oracle) createRebuiltModel(state *manifest.Manifest) *model {
 		for _, part := range expected.Parts {
 			adopted := &modelPart{minIndex: part.Min, maxIndex: part.Max}
 			for _, record := range o.contents[part.AttemptIDSum] {
-				adopted.shares = append(adopted.shares, loggedShare{share: record.share, index: part.Max})
+				adopted.shares = append(adopted.shares, loggedShare{share: record.share, index: part.Max, isReplayed: true})
 			}
 			partition.parts, m.hasAdoptedParts = append(partition.parts, adopted), true
 		}
@@ -164,6 +168,9 @@ func (o *oracle) applyEntry(previous *model, entry *manifest.Entry) *model {
 	switch {
 	case entry.EpochStart != nil:
 		m.isUncertain = m.isUncertain || entry.EpochStart.IsUncertain
+		if entry.EpochStart.AssumedLost != 0 && entry.EpochStart.IsUncertain {
+			m.forcedIndex = entry.Position.Index
+		}
 	case entry.Insert != nil:
 		o.applyInsert(m, entry)
 	case entry.Merge != nil:
@@ -186,12 +193,15 @@ func (o *oracle) applyEntry(previous *model, entry *manifest.Entry) *model {
 
 func (o *oracle) applyInsert(m *model, entry *manifest.Entry) {
 	index := entry.Position.Index
-	m.clock.Count += uint64(len(entry.Insert.Blocks))
+	isReplay := entry.Insert.Blocks[0].IsReplayed
+	if !isReplay {
+		m.clock.Count += uint64(len(entry.Insert.Blocks))
+	}
 	for _, part := range entry.Insert.Parts {
 		added, partition := &modelPart{minIndex: index, maxIndex: index}, &m.partitions[getPartitionIndex(part.Partition)]
 		partition.parts = append(slices.Clip(partition.parts), added)
 		for _, record := range o.contents[part.AttemptIDSum] {
-			added.shares = append(added.shares, loggedShare{share: record.share, index: index, clock: m.clock})
+			added.shares = append(added.shares, loggedShare{share: record.share, index: index, clock: m.clock, isReplayed: isReplay})
 			o.log("entry %s has %s", entry.Position, record.share)
 			o.checkShare(m, &added.shares[len(added.shares)-1])
 		}
@@ -300,4 +310,5 @@ func (o *oracle) applyVoid(m *model, void manifest.Void) {
 		}
 		partition.replaceParts(start+offset, start+offset, kept)
 	}
+	m.voided = append(slices.Clip(m.voided), lost...)
 }

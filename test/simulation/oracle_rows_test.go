@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -99,6 +98,8 @@ func (o *oracle) checkResult(i *insert, result insertion.Result, generation uint
 	case result.Kind == insertion.Undecided:
 	case result.Kind == insertion.Conflict:
 		o.checkConflict(i, shares, a)
+	case result.Kind == insertion.Ambiguous:
+		o.checkAmbiguous(i, shares, a)
 	case result.Kind == insertion.Moved:
 		o.checkMoved(i, generation, reservedShares, shares)
 	case isDetached != (result.DetachedPartition != ""):
@@ -108,37 +109,6 @@ func (o *oracle) checkResult(i *insert, result insertion.Result, generation uint
 	default:
 		o.checkGeneration(i, generation, reservedShares, shares, a)
 		o.observeSaved(i, generation, slices.DeleteFunc(shares, func(s *loggedShare) bool { return s.key.generation != generation }), a)
-	}
-}
-
-// checkGeneration checks that an equal insert is a duplicate within its window, and a new insert after it. Reading
-// a block ID from a file starts its window again.
-func (o *oracle) checkGeneration(i *insert, generation uint32, reservedShares, shares []*loggedShare, a *attempt) {
-	isConcurrent := func(s *loggedShare) bool {
-		return a.reservedAt.getIndex() < s.index && s.index < a.reply.Position.Index
-	}
-	if i.window == (manifest.Window{}) || reservedShares == nil || slices.ContainsFunc(shares, isConcurrent) {
-		return
-	}
-	newest := slices.MaxFunc(reservedShares, func(a, b *loggedShare) int { return cmp.Compare(a.key.generation, b.key.generation) }).key.generation
-	now := a.reservedAt.model.clock
-	now.Seconds = o.positions[a.reply.Position].model.clock.Seconds
-	isInWindow := func(clock manifest.InsertClock) bool {
-		return (i.window.Seconds == 0 || now.Seconds <= clock.Seconds+i.window.Seconds) &&
-			(i.window.Count == 0 || now.Count < clock.Count+i.window.Count)
-	}
-	mustRepeat, mayRepeat := false, false
-	for _, s := range reservedShares {
-		if s.key.generation == newest {
-			mustRepeat, mayRepeat = mustRepeat || isInWindow(s.clock), mayRepeat || isInWindow(s.indexedAt)
-		}
-	}
-	switch {
-	case generation == newest && (mustRepeat || mayRepeat):
-	case generation > newest && !mustRepeat:
-		o.recordCoverage("new generation")
-	default:
-		o.fail("block %d got generation %d, but generation %d is within the window %v: %t", i.number, generation, newest, i.window, mustRepeat)
 	}
 }
 

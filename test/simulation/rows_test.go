@@ -1,11 +1,12 @@
 package simulation
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 )
@@ -21,8 +22,11 @@ const neverExpires = time.Duration(math.MaxInt64)
 
 // insert is one client insert, which can be attempted many times.
 type insert struct {
-	number     uint16 // The block ID.
-	content    uint8  // Differs if the token is reused for other values.
+	number uint16 // Unique in its shard.
+	// isRouted says that it names no shard. nonce then makes its token, or its content if it has a window, select that one.
+	isRouted   bool
+	nonce      int
+	content    uint8 // Differs if the token is reused for other values.
 	window     manifest.Window
 	partitions []string // One for each of its row sets.
 	// shift moves every row set to a later partition, as a default of now() does on a retry.
@@ -39,8 +43,13 @@ func (i *insert) getBlock() manifest.Block {
 	for rowSet := range partitionIDs {
 		partitionIDs[rowSet] = i.getPartition(rowSet)
 	}
-	binary.BigEndian.PutUint16(block.ID[:], i.number)
-	block.ContentHash[0], block.PartitionCount = i.content, uint32(len(partitionIDs))
+	name := fmt.Sprint(i.number, "-", i.nonce)
+	block.ID, block.ContentHash = identity.MakeTokenID(name), schema.ContentHash{1, i.content}
+	if i.window != (manifest.Window{}) {
+		block.ContentHash = schema.ContentHash(manifest.HashBytes([]byte(name)))
+		block.ID = schema.MakeContentID(block.ContentHash)
+	}
+	block.PartitionCount = uint32(len(partitionIDs))
 	block.PartitionSetHash = manifest.HashPartitionSet(partitionIDs)
 	return block
 }

@@ -370,7 +370,13 @@ var mutations = []mutation{
 		"protocol/manifest/window.go", "w.Seconds == 0 ||", "true ||",
 	}}},
 	{"window-counts-idle-time", "equal-insert-after-idle-time", "has 1 copies of block .*, expected 2", []edit{{
-		"protocol/replication/window.go", "if isOpen &&", "if false && isOpen &&",
+		"protocol/identity/window/clock.go", "return isOpen &&", "return false && isOpen &&",
+	}}},
+	{"window-bounds-unlogged-time", "equal-insert-after-a-leader-crash", "is discarded, expected a refusal", []edit{{
+		"protocol/identity/window/age.go", "epochCount > 0 &&", "false &&",
+	}}},
+	{"window-bounds-lost-entries", "equal-insert-after-a-forced-restore", wrongGeneration, []edit{{
+		"protocol/identity/window/age.go", " || precedesRecordLoss(state, write) {", " {",
 	}}},
 	{"window-excludes-outages", "retry-after-a-registry-outage", retryDoubled, []edit{{
 		"protocol/replication/window.go", "!isWriteRefused", "(true || isWriteRefused)",

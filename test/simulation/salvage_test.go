@@ -58,7 +58,11 @@ func (r *salvageRun) replayBatches(batches []replay.Batch) {
 		return
 	}
 	batch := batches[0]
-	run := &insertRun{group: r.group, decisions: insertion.New(batch.Blocks, r.table.Version, true)}
+	blocks := slices.Clone(batch.Blocks)
+	for index := range blocks {
+		blocks[index].IsReplayed = true
+	}
+	run := &insertRun{group: r.group, decisions: insertion.New(blocks, r.table.Version, true)}
 	run.isCanceled = func() bool { return r.process != r.owner }
 	run.build = func(selections []insertion.Selection) []builtPart {
 		return r.buildParts(batch.PlanParts(selections), selections[0].TableVersion)

@@ -24,6 +24,8 @@ var insertScenarios = []scenario{
 	{name: "retry-after-a-freeze", run: runRetryAfterFreeze},
 	{name: "retry-after-a-clock-step", run: runRetryAfterClockStep},
 	{name: "equal-insert-after-idle-time", run: runEqualInsertAfterIdleTime},
+	{name: "equal-insert-after-a-leader-crash", run: runEqualInsertAfterLeaderCrash},
+	{name: "equal-insert-after-a-forced-restore", run: runEqualInsertAfterForcedRestore},
 }
 
 // The rows are on r2 and r3, and the entry is on r1 and r2.
@@ -128,6 +130,42 @@ func runEqualInsertAfterIdleTime(s *script, r1, r2, r3 *node) {
 	s.waitForAnyLeader(r2, r3)
 	s.runFor(20 * time.Second)
 	s.checkRepeat(repeated, 2)
+}
+
+// The leader crashes 9 s after it has logged the clock, so the log places an insert 3 s after the window within it.
+func runEqualInsertAfterLeaderCrash(s *script, r1, r2, r3 *node) {
+	repeated := s.saveWithWindow(600)
+	s.runFor(9 * time.Second)
+	r1.crash()
+	s.waitForAnyLeader(r2, r3)
+	r1.start()
+	s.checkRepeat(repeated, 1)
+	s.runFor(594 * time.Second)
+	s.checkAmbiguousRepeat(repeated)
+	s.runFor(20 * time.Second)
+	s.checkRepeat(repeated, 2)
+	s.runFor(600 * time.Second) // Convergence requires that the last window has ended.
+}
+
+// The two inserts that have ended the window are only on the replica that is assumed lost.
+func runEqualInsertAfterForcedRestore(s *script, r1, r2, r3 *node) {
+	repeated := s.createInsertInto("3")
+	repeated.window = manifest.Window{Count: 2}
+	s.save(repeated)
+	s.waitForSync(r1, r2, r3)
+	r3.crash()
+	s.saveNew("2")
+	s.saveNew("2")
+	s.forkAt(r3, r2, r1)
+	s.checkAmbiguousRepeat(repeated)
+	r1.start()
+}
+
+func (s *script) checkAmbiguousRepeat(repeated *insert) {
+	previousCount := s.coverage["ambiguous age"]
+	if s.checkRepeat(repeated, 1); s.coverage["ambiguous age"] == previousCount {
+		s.fail("block %d is discarded, expected a refusal", repeated.number)
+	}
 }
 
 func (s *script) saveWithWindow(seconds uint64) *insert {

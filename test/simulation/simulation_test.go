@@ -19,7 +19,7 @@ var (
 
 // requiredOccurrences are the situations that any thousand schedules must reach.
 var requiredOccurrences = []string{
-	"saved", "unknown", "conflict", "detached duplicate", "fenced insert", "moved partitions", "new generation", "combined part",
+	"saved", "unknown", "conflict", "detached duplicate", "fenced insert", "moved partitions", "new generation", "ambiguous age", "combined part",
 	"read", "confirmed read", "merge", "fetch", "drop", "expired row", "trim", "late write", "cutting", "installing", "left",
 	"erased", "an old copy", "a replaced one", "lost part", "returned file", "source 0", "source 1", "source 2", "source 3",
 	"fork", "repeated fork", "replay", "deferred salvage", "dropped salvage", "extraction", "void", "survivor", "row given up", "indexed file",

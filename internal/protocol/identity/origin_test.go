@@ -12,7 +12,7 @@ import (
 
 func applyAtSeconds(state *manifest.Manifest, clockSeconds uint64, entry manifest.Entry) []manifest.BlockWrite {
 	entry.ClockSeconds = clockSeconds
-	entry.AssignPosition(state.Head, 1)
+	entry.AssignPosition(state.Head, max(state.Head.Position.Epoch, 1))
 	state.Apply(&entry)
 	return entry.GetBlockWrites(state.InsertClock)
 }
@@ -91,20 +91,6 @@ func TestLoadFindsRetryOfSecondGenerationWithoutOrigin(t *testing.T) {
 		block := manifest.Block{BlockIdentity: insert.Blocks[0].BlockIdentity, IsReloaded: true, OriginRule: manifest.KeepBothOrigins}
 		if verdict, _ := identity.Decide(state, block, writes); verdict.Kind != expected {
 			t.Errorf("generation %d: verdict %+v, expected kind %d", block.Generation, verdict, expected)
-		}
-	}
-}
-
-// These cases require the wrong verdict. No insert of a client has followed the retried one.
-func TestExpectedFailureReplayOfLostRowsAdvancesCountWindow(t *testing.T) {
-	for name, rule := range map[string]manifest.OriginRule{"salvage": manifest.IgnoreOrigin, "load": manifest.RefuseUnknownRetry} {
-		state, first, replayed := manifest.New(), createTokenlessEntry(1), createTokenlessEntry(2)
-		writes := applyAtSeconds(state, 10, first)
-		replayed.Insert.Blocks[0].ID, replayed.Insert.Blocks[0].BlockOrigin = schema.BlockID{1}, manifest.Block{OriginRule: rule}.GetOrigin()
-		applyAtSeconds(state, 11, replayed)
-		retry := manifest.Block{BlockIdentity: first.Insert.Blocks[0].BlockIdentity, Window: manifest.Window{Count: 1}}
-		if verdict, _ := identity.Decide(state, retry, writes); verdict.Kind != manifest.NewBlock {
-			t.Errorf("%s: verdict %+v, expected a new block", name, verdict)
 		}
 	}
 }

@@ -28,7 +28,8 @@ func (t InsertTiming) getIndex(file File) uint64 {
 }
 
 // InsertOrder derives the age of each insert from the records of the part files. It counts only inserts that were
-// committed after the reservation of that one, so no deduplication window ends early.
+// committed after the reservation of that one, so no deduplication window ends early. A record without a ReservedIndex
+// can be a replay, and is not counted.
 type InsertOrder struct {
 	records []orderedInsert
 }
@@ -40,7 +41,11 @@ type orderedInsert struct {
 
 // Add takes one insert record of file.
 func (o *InsertOrder) Add(file File, timing InsertTiming) {
-	o.records = append(o.records, orderedInsert{timing.getIndex(file), timing.ClockSeconds, 1 / float64(max(timing.PartitionCount, 1))})
+	record := orderedInsert{index: timing.getIndex(file), clockSeconds: timing.ClockSeconds}
+	if timing.ReservedIndex != 0 {
+		record.insertCount = 1 / float64(max(timing.PartitionCount, 1))
+	}
+	o.records = append(o.records, record)
 	if len(o.records) == 2*maxOrderedInserts {
 		o.keepNewestRecords()
 	}
@@ -63,11 +68,12 @@ func (o *InsertOrder) AccumulateCounts() {
 // ComputeClocks returns when each of timings, which are all records of file in their order, was written, given the clock now.
 func (o *InsertOrder) ComputeClocks(file File, timings []InsertTiming, now manifest.InsertClock) []manifest.InsertClock {
 	clocks := make([]manifest.InsertClock, len(timings))
-	countAfterFile, seconds := o.describeInsertsAfter(file.Max)
+	countAfterRecord, seconds := o.describeInsertsAfter(file.Max)
 	for offset, timing := range slices.Backward(timings) {
-		laterCount := countAfterFile + uint64(len(timings)-1-offset)
+		laterCount := countAfterRecord
 		if timing.ReservedIndex != 0 {
 			laterCount, _ = o.describeInsertsAfter(timing.getIndex(file))
+			countAfterRecord++
 		}
 		seconds = cmp.Or(timing.ClockSeconds, seconds, now.Seconds)
 		clocks[offset] = manifest.InsertClock{Seconds: min(seconds, now.Seconds), Count: now.Count - min(laterCount, now.Count)}

@@ -8,7 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// The inserts have the indexes 2 to 7. Those at 2 and 3 lack a timing, and that at 5 has rows in two partitions.
+// The inserts have the indexes 2 to 7. Those at 2 and 3 lack a timing, so they can be replays, and that at 5 has rows in two partitions.
 func TestInsertOrderCountsEachLaterInsertOnce(t *testing.T) {
 	untimed := inventory.InsertTiming{PartitionCount: 1}
 	createTiming := func(index uint64, partitionCount uint32) inventory.InsertTiming {
@@ -20,7 +20,7 @@ func TestInsertOrderCountsEachLaterInsertOnce(t *testing.T) {
 		expectedClocks []manifest.InsertClock
 	}{
 		{inventory.File{Partition: "a", Min: 2, Max: 3}, []inventory.InsertTiming{untimed, untimed},
-			[]manifest.InsertClock{{Seconds: 40, Count: 95}, {Seconds: 40, Count: 96}}},
+			[]manifest.InsertClock{{Seconds: 40, Count: 96}, {Seconds: 40, Count: 96}}},
 		{inventory.File{Partition: "b", Min: 4, Max: 7}, []inventory.InsertTiming{createTiming(4, 1), createTiming(5, 2), createTiming(7, 1)},
 			[]manifest.InsertClock{{Seconds: 40, Count: 97}, {Seconds: 50, Count: 98}, {Seconds: 70, Count: 100}}},
 		{inventory.File{Partition: "c", Min: 5, Max: 6}, []inventory.InsertTiming{createTiming(5, 2), createTiming(6, 1)},

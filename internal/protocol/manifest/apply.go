@@ -26,9 +26,6 @@ func (m *Manifest) applyContent(entry *Entry) (changedPartitions []string) {
 	switch {
 	case entry.EpochStart != nil:
 		m.Disks, m.IsUncertain = entry.EpochStart.Disks, m.IsUncertain || entry.EpochStart.IsUncertain
-		if entry.EpochStart.LacksRecords {
-			m.RecordLossSeconds, m.RecordLossCount = m.InsertClock.Seconds, m.InsertClock.Count
-		}
 		if entry.EpochStart.IsForced {
 			m.ForcedIn = entry.Position.Epoch
 		}

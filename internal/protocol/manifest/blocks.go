@@ -57,6 +57,8 @@ type Block struct {
 	Window Window `cbor:"11,keyasint,omitzero"`
 	// IsPositional says that other columns can assign the input differently. Rows that only its alias finds are then a conflict.
 	IsPositional bool `cbor:"12,keyasint,omitempty"`
+	// IsReplayed marks the rows of a salvage or a backup. The leader gets it only with the commit.
+	IsReplayed bool `cbor:"-"`
 	// IsReloaded marks dropped rows from a backup. They keep the window that they had, and an equal insert after it is a conflict.
 	IsReloaded bool       `cbor:"13,keyasint,omitempty"`
 	OriginRule OriginRule `cbor:"18,keyasint,omitempty"`
@@ -203,7 +205,7 @@ const (
 	DuplicateBlock                    // All rows exist.
 	ConflictBlock                     // The ID exists with other values.
 	MovedBlock                        // Like PartialBlock, but the rows now fall into other partitions, so the absent ones are unknown.
-	AmbiguousBlock                    // Like NewBlock, but the insert can be a retry. See RefusalPeriod.
+	AmbiguousBlock                    // The insert has no token, and can be a retry or a new, equal insert.
 )
 
 // Verdict is the result of deduplication for one block ID.

@@ -53,7 +53,8 @@ type EpochStart struct {
 	IsUncertain bool `cbor:"4,keyasint,omitempty"`
 	// IsForced accompanies AssumedLost, and sets Summary.ForcedIn. Entries of earlier releases lack it, and keep their effect.
 	IsForced bool `cbor:"10,keyasint,omitempty"`
-	// LacksRecords says that the leader has to read block IDs from part files, which have none of dropped rows.
+	// LacksRecords says that the leader has to read block IDs from part files, which have none of dropped rows, or that
+	// a forced restore can have lost committed entries.
 	LacksRecords bool `cbor:"60,keyasint,omitempty"`
 }
 

@@ -110,7 +110,8 @@ type Summary struct {
 	FenceSeconds  uint64 `cbor:"22,keyasint,omitempty"`
 	FenceCount    uint64 `cbor:"23,keyasint,omitempty"`
 	HasEntryClock bool   `cbor:"24,keyasint,omitempty"` // An entry has had ClockSeconds.
-	// RecordLossSeconds and RecordLossCount are the InsertClock of the last EpochStart with LacksRecords.
+	// RecordLossSeconds and RecordLossCount are the InsertClock of the last EpochStart with LacksRecords. An earlier insert
+	// can be older than its record says.
 	RecordLossSeconds uint64 `cbor:"60,keyasint,omitempty"`
 	RecordLossCount   uint64 `cbor:"61,keyasint,omitempty"`
 	// Refusals is replaced, not modified.
@@ -132,6 +133,11 @@ func (m *Manifest) GetEpoch(index uint64) Epoch {
 		return 0
 	}
 	return m.Epochs[count-1].Epoch
+}
+
+// CountEpochsAfter returns the number of epochs in the history that have followed epoch.
+func (m *Manifest) CountEpochsAfter(epoch Epoch) int {
+	return len(m.Epochs) - sort.Search(len(m.Epochs), func(i int) bool { return m.Epochs[i].Epoch > epoch })
 }
 
 // Contains reports whether the entry at position is among those applied.

@@ -22,15 +22,15 @@ func (w Window) Includes(writtenAt, now InsertClock) bool {
 		(w.Count == 0 || now.Count-min(writtenAt.Count, now.Count) < w.Count)
 }
 
-// BlockOrigin says where the rows of a write came from. Salvage leaves it zero.
+// BlockOrigin says where the rows of a write came from.
 type BlockOrigin struct {
 	// WindowSeconds and WindowCount are the Window of a client's insert.
 	WindowSeconds uint64 `cbor:"20,keyasint,omitempty"`
 	WindowCount   uint64 `cbor:"21,keyasint,omitempty"`
 	IsReloaded    bool   `cbor:"22,keyasint,omitempty"` // See Block.
 	ExtendsFence  bool   `cbor:"29,keyasint,omitempty"` // See Block.
-	// IsUncounted keeps reloaded rows out of InsertClock.Count, which has counted their insert before. Older entries lack it.
-	IsUncounted bool `cbor:"41,keyasint,omitempty"`
+	// IsReplayed keeps rows out of InsertClock.Count, which counts the inserts of clients. Earlier releases set it only for some replays.
+	IsReplayed bool `cbor:"41,keyasint,omitempty"`
 	// HasUnknownAge marks reloaded rows whose first record, and so their window, a forced restore can have lost.
 	HasUnknownAge bool `cbor:"42,keyasint,omitempty"`
 	// ExpiredVersion is that of the Block.
@@ -43,7 +43,7 @@ type BlockOrigin struct {
 func (b Block) GetOrigin() BlockOrigin {
 	return BlockOrigin{
 		WindowSeconds: b.Window.Seconds, WindowCount: b.Window.Count, IsReloaded: b.IsReloaded, ExtendsFence: b.ExtendsFence,
-		IsUncounted:   b.IsReloaded || b.OriginRule == RefuseOtherOrigin || b.OriginRule == KeepBothOrigins,
+		IsReplayed:    b.IsReplayed || b.IsReloaded,
 		HasUnknownAge: b.IsReloaded && b.OriginRule == RefuseUnknownRetry, ExpiredVersion: b.ExpiredVersion, SourceIndex: b.SourceIndex,
 	}
 }
@@ -60,6 +60,10 @@ func (m *Manifest) GetClock(nowSeconds uint64) InsertClock {
 
 func (m *Manifest) advanceInsertClock(entry *Entry) {
 	m.InsertClock = m.GetClock(entry.ClockSeconds)
+	// A history from part files takes its clock from their records, after its first epoch start.
+	if entry.EpochStart != nil && entry.EpochStart.LacksRecords || m.NeedsInspection() {
+		m.RecordLossSeconds, m.RecordLossCount = m.InsertClock.Seconds, m.InsertClock.Count
+	}
 	isFence := entry.ClockSeconds != 0 && (!m.HasEntryClock || entry.Change != nil && entry.Change.FenceVersion > m.FenceVersion)
 	m.HasEntryClock = m.HasEntryClock || isFence
 	// A salvage can return the rows that a forced restore has lost, or that only an earlier leader has logged.
@@ -73,7 +77,7 @@ func (m *Manifest) advanceInsertClock(entry *Entry) {
 		m.InsertClock.Seconds += uint64(min(max(entry.UnixTime-m.InsertedAt, 0), maxGapSeconds+entry.Insert.AvailableSeconds))
 	}
 	for _, block := range entry.Insert.Blocks {
-		if !block.IsUncounted {
+		if !block.IsReplayed {
 			m.InsertClock.Count++
 		}
 	}

@@ -212,7 +212,7 @@ func (g *Group) GetVoteReport() Report {
 	report.HasFiles, report.Disks = g.inventory.HasFiles(), g.manifest.Disks.Advance(g.log.getAfter(g.manifest.Index()))
 	report.NewestFile, report.FileCount = g.inventory.GetNewestPosition(), g.inventory.CountFiles()
 	report.ForcedIn = max(g.manifest.ForcedIn, g.manifest.RebuiltIn)
-	report.HasInserts = g.manifest.InsertClock.Count > 0
+	report.HasInserts = g.manifest.InsertClock.Count > 0 || g.manifest.InsertedAt != 0 // The clock counts no replay.
 	for _, entry := range g.log.getAfter(g.manifest.Index()) {
 		report.HasInserts = report.HasInserts || entry.Insert != nil
 		if entry.EpochStart != nil && entry.EpochStart.IsForced {

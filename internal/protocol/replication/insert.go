@@ -125,7 +125,7 @@ func (g *Group) commitTicket(id uint64, request *Commit) {
 	g.propose(entry, waiter{id: id, rows: existing})
 }
 
-// markVoidedBlocks returns blocks with IsReloaded and IsUncounted set for each that replays voided rows of an insert without a token.
+// markVoidedBlocks returns blocks with IsReloaded and IsReplayed set for each that replays voided rows of an insert without a token.
 // If a load had written the voided rows, the block keeps the HasUnknownAge and ExpiredVersion of that load.
 func (g *Group) markVoidedBlocks(blocks []manifest.InsertedBlock) ([]manifest.InsertedBlock, error) {
 	blocks = slices.Clone(blocks)
@@ -139,7 +139,7 @@ func (g *Group) markVoidedBlocks(blocks []manifest.InsertedBlock) ([]manifest.In
 			return nil, err
 		}
 		if voided, isVoided := window.FindVoidedWrite(g.manifest, block.BlockIdentity, indexed); isVoided {
-			blocks[index].IsReloaded, blocks[index].IsUncounted = true, true
+			blocks[index].IsReloaded, blocks[index].IsReplayed = true, true
 			blocks[index].HasUnknownAge, blocks[index].ExpiredVersion = voided.HasUnknownAge, max(block.ExpiredVersion, voided.ExpiredVersion)
 		}
 	}

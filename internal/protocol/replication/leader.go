@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 )
@@ -266,7 +267,7 @@ func (g *Group) tickLeader() {
 			g.propose(&manifest.Entry{}, waiter{})
 		}
 		g.planMerges()
-		g.logWindowClock(g.manifest.WindowSeconds / clockEntriesPerWindow)
+		g.logWindowClock(window.GetLogInterval(g.manifest.WindowSeconds))
 	}
 }
 

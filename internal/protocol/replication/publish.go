@@ -75,7 +75,7 @@ func (g *Group) writeAdoption(adopted *adoption) {
 		Progress:   g.getInheritedProgress(adopted),
 		EpochStart: new(adopted.decision.Start),
 	}
-	start.EpochStart.LacksRecords = adopted.snapshot != nil || !g.state.Unindexed.isEmpty()
+	start.EpochStart.LacksRecords = adopted.snapshot != nil || !g.state.Unindexed.isEmpty() || start.EpochStart.IsForced && start.EpochStart.IsUncertain
 	start.AssignPosition(previous, c.epoch)
 	adopted.entries = append(slices.Clip(adopted.entries), start)
 	for unpublished = append(slices.Clip(unpublished), start); len(unpublished) > 0; {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -13,8 +14,6 @@ const (
 	maxClockStep = 2 * heartbeatInterval
 	// refusalPause is how long a shard counts as unavailable after it has refused to store rows, unless it stores others or passes a probe.
 	refusalPause = time.Minute
-	// clockEntriesPerWindow bounds the entries that only log the clock, and the share of a window that a crash can add to it.
-	clockEntriesPerWindow = 60
 )
 
 // windowClock is a leader's manifest.InsertClock.Seconds. Each entry logs it, so the next leader continues it.
@@ -67,13 +66,10 @@ func (g *Group) canAnswerInserts() bool {
 	return !isWriteRefused && !isInsertRefused && !isStalled && g.table.Version <= g.manifest.Version
 }
 
-// logWindowClock proposes an empty entry if the log has an open time window, and lags the clock by minLagSeconds or its rest.
+// logWindowClock proposes an empty entry if one is due. See window.IsClockEntryDue.
 func (g *Group) logWindowClock(minLagSeconds uint64) {
-	m, l, nowSeconds := g.manifest, g.leadership, g.advanceWindowClock()
-	loggedAge, lagSeconds := m.InsertClock.Seconds-m.WindowStartSeconds, nowSeconds-m.InsertClock.Seconds
-	isOpen := m.WindowSeconds != 0 && loggedAge <= m.WindowSeconds
-	isDue := lagSeconds >= max(minLagSeconds, 1) || loggedAge+lagSeconds > m.WindowSeconds
-	if isOpen && isDue && l.proposals.tip == m.Head && !g.isRegistryUnreachable() {
+	isDue := window.IsClockEntryDue(g.manifest, g.advanceWindowClock(), minLagSeconds)
+	if isDue && g.leadership.proposals.tip == g.manifest.Head && !g.isRegistryUnreachable() {
 		g.propose(&manifest.Entry{}, waiter{})
 	}
 }
@@ -95,6 +91,6 @@ func (g *Group) logRefusal(id uint64, refusal *Refusal) {
 		g.reply(id, Reply{})
 		return
 	}
-	period.EndSeconds += windowSeconds / clockEntriesPerWindow
+	period.EndSeconds += window.GetLogInterval(windowSeconds)
 	g.propose(&manifest.Entry{Refusal: &period}, waiter{id: id})
 }

@@ -1,11 +1,61 @@
 package window
 
 import (
+	"math"
 	"slices"
 
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
+
+// The clock of a record gives a lower bound of the age of its insert, so an insert that it places outside the window is
+// certainly outside. isCertainlyInside holds the upper bound. Between the two, an equal insert is ambiguous.
+
+// getLatestClock returns the latest clock at which a client can have sent the rows of write.
+func getLatestClock(state *manifest.Manifest, write manifest.BlockWrite, indexed []manifest.BlockWrite) manifest.InsertClock {
+	if !write.IsReloaded {
+		return write.Clock
+	}
+	if dropped, isFound := findDroppedAttempt(state, write, indexed); isFound {
+		return dropped.Clock
+	}
+	if write.HasUnknownAge {
+		return write.Clock
+	}
+	// The index has deleted the record of the attempt after its window, unless it has lost it before.
+	return manifest.InsertClock{Seconds: min(write.Clock.Seconds, state.RecordLossSeconds), Count: min(write.Clock.Count, state.RecordLossCount)}
+}
+
+// isCertainlyInside reports whether a client has sent the rows of write within window, whatever the log has missed.
+func isCertainlyInside(state *manifest.Manifest, now manifest.InsertClock, window manifest.Window, write manifest.BlockWrite, indexed []manifest.BlockWrite) bool {
+	if window.Count == 0 && window.Seconds >= math.MaxUint32 {
+		return true // This window never ends.
+	}
+	if write.Position.Index > state.Index() && !write.IsReplayed {
+		return true // The entry is in flight, and gets its clock when it is applied.
+	}
+	if write.IsReloaded {
+		var isFound bool
+		if write, isFound = findDroppedAttempt(state, write, indexed); !isFound {
+			return false
+		}
+	}
+	// A replay has the clock of the replay. A part file does not count the inserts that were dropped.
+	if write.IsReplayed || write.MinIndex != 0 || precedesRecordLoss(state, write) {
+		return false
+	}
+	if epochCount := state.CountEpochsAfter(write.Position.Epoch); epochCount > 0 && window.Seconds != 0 {
+		now.Seconds += uint64(epochCount) * getMaxUnloggedSeconds(max(window.Seconds, write.WindowSeconds))
+		if write.GetWindow() != (manifest.Window{}) && write.WindowSeconds < window.Seconds && now.Seconds > write.Clock.Seconds+write.WindowSeconds {
+			return false // The window was shorter, and no leader has logged the time after its end.
+		}
+	}
+	return window.Includes(write.Clock, now)
+}
+
+// precedesRecordLoss reports whether the history can lack inserts, time or refusals that have followed write.
+func precedesRecordLoss(state *manifest.Manifest, write manifest.BlockWrite) bool {
+	return state.RecordLossCount != 0 && write.Clock.Count <= state.RecordLossCount
+}
 
 // IsFenceInWindow reports whether an insert from before the last fence can be within window, at InsertClock.Seconds nowSeconds.
 // A fence is an entry after which the same input can have other block IDs: a new FenceVersion, or the first with ClockSeconds.
@@ -17,30 +67,5 @@ func IsFenceInWindow(state *manifest.Manifest, window manifest.Window, nowSecond
 func HasInsertInWindow(state *manifest.Manifest, window manifest.Window, writes []manifest.BlockWrite) bool {
 	return window != manifest.Window{} && slices.ContainsFunc(writes, func(write manifest.BlockWrite) bool {
 		return manifest.Block{ID: write.ID, BlockIdentity: write.BlockIdentity}.HasContentID() && window.Includes(write.Clock, state.InsertClock)
-	})
-}
-
-// mayContinueRetries reports whether block, which is outside the window of live, can follow retries that were refused within it.
-func mayContinueRetries(state *manifest.Manifest, block manifest.Block, indexed, live []manifest.BlockWrite, now manifest.InsertClock) bool {
-	return block.Window.Seconds != 0 && slices.ContainsFunc(state.Refusals, func(period manifest.RefusalPeriod) bool {
-		isOfBlock := period.ID == block.ID || period.ID == block.StatementID
-		if period.ID == (schema.BlockID{}) { // A Block.ID is refused only if some of its rows have to be written again.
-			isOfBlock = block.StatementID != schema.BlockID{} || slices.ContainsFunc(indexed, func(write manifest.BlockWrite) bool { return isRemovedAttempt(state, write) })
-		}
-		return isOfBlock && now.Seconds <= period.EndSeconds && slices.ContainsFunc(live, func(write manifest.BlockWrite) bool {
-			return matchesWrite(block, write) && block.Window.Includes(write.Clock, manifest.InsertClock{Seconds: period.StartSeconds, Count: now.Count})
-		})
-	})
-}
-
-// mayRepeatReloadedRows reports whether block can be within the window of rows among live that are only known to be older than their load.
-func mayRepeatReloadedRows(state *manifest.Manifest, block manifest.Block, indexed, live []manifest.BlockWrite, now manifest.InsertClock) bool {
-	return block.Window != manifest.Window{} && slices.ContainsFunc(live, func(write manifest.BlockWrite) bool {
-		hasUnknownAge := write.HasUnknownAge || write.IsReloaded && block.Window.Includes(manifest.InsertClock{Seconds: state.RecordLossSeconds, Count: state.RecordLossCount}, now)
-		if !hasUnknownAge || !matchesWrite(block, write) || findDroppedClock(state, write, indexed) != (manifest.InsertClock{}) {
-			return false
-		}
-		loadIndex := slices.IndexFunc(indexed, func(other manifest.BlockWrite) bool { return other.Position == write.Position })
-		return loadIndex < 0 || block.Window.Includes(indexed[loadIndex].Clock, now)
 	})
 }

@@ -10,7 +10,7 @@ import (
 // indexed holds the records for the IDs of block. A load of a backup is no attempt.
 func HasDroppedRetry(state *manifest.Manifest, block manifest.Block, partition string, source manifest.Position, indexed []manifest.BlockWrite) bool {
 	return slices.ContainsFunc(indexed, func(write manifest.BlockWrite) bool {
-		isAttempt := !write.IsUncounted && !write.IsReloaded && (write.Generation == block.Generation || block.Keys.HasOriginOf(write.Keys))
+		isAttempt := !write.IsReplayed && !write.IsReloaded && (write.Generation == block.Generation || block.Keys.HasOriginOf(write.Keys))
 		hasSameRows := matchesWrite(block, write) && !block.HasMovedFrom(write.BlockIdentity) && slices.Contains(write.Partitions, partition)
 		return isAttempt && hasSameRows && write.Position.Compare(source) > 0 && isDroppedByDDL(state, write, partition)
 	})

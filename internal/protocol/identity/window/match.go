@@ -3,6 +3,8 @@
 // Equal inserts share their block IDs. Those within one window of the shard's manifest.InsertClock share a generation
 // and an origin ID too, which the rows keep through a drop, a salvage and the load of a backup.
 //
+// An equal insert is a duplicate if it is certainly inside the window, new if it is certainly outside, and otherwise refused.
+//
 // These rules are frozen: they get no new case. An insert that needs more has a token.
 package window
 
@@ -36,6 +38,9 @@ func MatchInsert(state *manifest.Manifest, now manifest.InsertClock, block manif
 		}
 	}
 	hasOwnID := slices.ContainsFunc(match.Live, func(write manifest.BlockWrite) bool { return write.ID == block.ID })
+	isInside := func(write manifest.BlockWrite) bool {
+		return isCertainlyInside(state, now, block.Window, write, indexed)
+	}
 	switch savedCount := len(manifest.ListWrittenPartitions(match.Live)); {
 	case savedCount < max(int(written.PartitionCount), 1) && hasRenumberedCopy(block, writes),
 		savedCount == 0 && mayHaveOtherAttempt(block, writes),
@@ -44,9 +49,11 @@ func MatchInsert(state *manifest.Manifest, now manifest.InsertClock, block manif
 	case isReplay:
 	case savedCount == 0 && hasUnconfirmedAttempt(block, writes):
 		return manifest.Match{Refusal: manifest.ConflictBlock}
+	case savedCount > 0 && !slices.ContainsFunc(match.Live, isInside):
+		return manifest.Match{Refusal: manifest.AmbiguousBlock}
 	case savedCount > 0:
 		match.OriginID = written.Keys.OriginID
-	case mayContinueRetries(state, block, indexed, writes, now) || mayRepeatReloadedRows(state, block, indexed, writes, now):
+	case mayContinueRetries(state, now, block, indexed, writes):
 		return manifest.Match{Refusal: manifest.AmbiguousBlock}
 	default:
 		originID, minGeneration := chooseOriginID(state, block, indexed, writes, now)
@@ -58,13 +65,11 @@ func MatchInsert(state *manifest.Manifest, now manifest.InsertClock, block manif
 	return match
 }
 
-// listCandidates returns the records that have rows, each with the clock at which a client has sent those.
+// listCandidates returns the records that have rows, each with the latest clock at which a client can have sent those.
 func listCandidates(state *manifest.Manifest, now manifest.InsertClock, block manifest.Block, indexed, pending []manifest.BlockWrite) []manifest.BlockWrite {
 	writes := append(state.ListLiveWrites(indexed), pending...)
 	for index, write := range writes {
-		if write.IsReloaded {
-			writes[index].Clock = findDroppedClock(state, write, indexed)
-		}
+		writes[index].Clock = getLatestClock(state, write, indexed)
 	}
 	// Renumbered rows without an origin count as older than all others.
 	return slices.DeleteFunc(writes, func(write manifest.BlockWrite) bool {

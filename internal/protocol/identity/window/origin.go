@@ -28,7 +28,8 @@ func isOtherInsert(state *manifest.Manifest, block manifest.Block, write manifes
 	if write.Keys.OriginID != block.Keys.OriginID {
 		return block.OriginRule != manifest.IgnoreOrigin
 	}
-	return block.IsReloaded && !write.GetWindow().Includes(findDroppedClock(state, write, indexed), write.Clock)
+	dropped, _ := findDroppedAttempt(state, write, indexed)
+	return block.IsReloaded && !write.GetWindow().Includes(dropped.Clock, write.Clock)
 }
 
 // chooseOriginID returns the origin of a new block: that of the newest attempt within its window whose rows are all removed, or its own.

@@ -36,7 +36,7 @@ func isSameInsert(block, other manifest.BlockIdentity) bool {
 	return other.Keys.OriginID == block.Keys.OriginID && (block.Keys.OriginID != 0 || other.Generation == block.Generation)
 }
 
-// mayHaveOtherClock reports whether findDroppedClock can give the reloaded rows of write the clock of a distinct equal insert.
+// mayHaveOtherClock reports whether findDroppedAttempt can give the reloaded rows of write the clock of a distinct equal insert.
 // An earlier release gave that insert the same generation after a drop, and stored no window or origin ID for either.
 func mayHaveOtherClock(state *manifest.Manifest, write manifest.BlockWrite, window manifest.Window, indexed []manifest.BlockWrite) bool {
 	if !write.IsReloaded || write.SourceIndex == 0 {
@@ -68,13 +68,13 @@ func findSourceAttempt(state *manifest.Manifest, write manifest.BlockWrite, inde
 	return write.Position.Index, write.Clock
 }
 
-// findDroppedClock returns when a client last wrote rows of the insert of write that were then removed. It is zero without
-// such a record among indexed, which keeps each until its window has ended.
-func findDroppedClock(state *manifest.Manifest, write manifest.BlockWrite, indexed []manifest.BlockWrite) (clock manifest.InsertClock) {
+// findDroppedAttempt returns the record of the last attempt of the insert of write whose rows were then removed. indexed keeps
+// each until its window has ended.
+func findDroppedAttempt(state *manifest.Manifest, write manifest.BlockWrite, indexed []manifest.BlockWrite) (dropped manifest.BlockWrite, isFound bool) {
 	for _, other := range indexed {
-		if isSameInsert(write.BlockIdentity, other.BlockIdentity) && isRemovedAttempt(state, other) && other.Clock.Count >= clock.Count {
-			clock = other.Clock
+		if isSameInsert(write.BlockIdentity, other.BlockIdentity) && isRemovedAttempt(state, other) && other.Clock.Count >= dropped.Clock.Count {
+			dropped, isFound = other, true
 		}
 	}
-	return clock
+	return dropped, isFound
 }
