@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
@@ -55,23 +56,23 @@ func checkEarlierAttemptsAreRefused(t *testing.T, runDDL func(*fixture)) {
 		return reply
 	}
 	block := manifest.Block{ID: schema.BlockID{1}}
-	reserve := &replication.Reserve{Blocks: []manifest.Block{block}, IsVersionExact: true,
+	reserve := &reservation.Request{Blocks: []manifest.Block{block}, IsVersionExact: true,
 		TableVersion: uint64(f.queryNumber(leader, "SELECT columns_version FROM system.replicas"+whereTable))}
-	reservation := submitRequest(replication.Request{Reserve: reserve})
-	if reservation.Outcome != replication.Done {
-		t.Fatalf("reservation before the DDL: %+v, expected a ticket", reservation)
+	grant := submitRequest(replication.Request{Reserve: reserve})
+	if grant.Outcome != replication.Done {
+		t.Fatalf("reservation before the DDL: %+v, expected a ticket", grant)
 	}
 	f.insertBatches(leader, 1)
 	runDDL(f)
-	commit := &replication.Commit{Ticket: reservation.Ticket, Insert: manifest.Insert{
+	commit := &replication.Commit{Ticket: grant.Ticket, Insert: manifest.Insert{
 		Parts:  []manifest.NewPart{{Partition: "0", RowCount: 1, AttemptIDSum: 1, SizeBytes: 1}},
 		Blocks: []manifest.InsertedBlock{{ID: block.ID, Parts: []int{0}}},
 	}}
 	if reply := submitRequest(replication.Request{Commit: commit}); reply.Outcome != replication.Outdated {
 		t.Errorf("commit after the DDL: %+v, expected Outdated", reply)
 	}
-	if reply := submitRequest(replication.Request{Reserve: reserve}); reply.Code != replication.VersionPassed {
-		t.Errorf("reservation after the DDL: %+v, expected code %d", reply, replication.VersionPassed)
+	if reply := submitRequest(replication.Request{Reserve: reserve}); reply.Code != reservation.VersionPassed {
+		t.Errorf("reservation after the DDL: %+v, expected code %d", reply, reservation.VersionPassed)
 	}
 	f.verifyReplicas()
 }

@@ -8,6 +8,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
 type clients struct {
@@ -104,7 +105,7 @@ func (g *group) startInserts(inserts []*insert, tableVersion uint64, retryCount 
 	}
 	run.observe = func(a *attempt) { g.oracle.observeAttempt(inserts, run.decisions, a) }
 	run.finish = func(reply replication.Reply) {
-		if reply.Code == replication.VersionPassed {
+		if reply.Code == reservation.VersionPassed {
 			g.recordCoverage("fenced insert")
 		}
 		if reply.Outcome != replication.Done && !run.decisions.IsUnknown() {

@@ -3,7 +3,7 @@ package simulation
 // abandonBatch makes a leader forget an append that timed out, so that it reuses the positions.
 const abandonBatch = `if l := g.leadership; err != nil && l != nil && operation.request.Transaction.Purpose == registry.PurposeAppend {
 	g.failWaiters("timeout", true, func(w waiter) bool { return w.index > g.log.getLastIndex() })
-	clear(l.reservations.pendingWrites)
+	l.tickets.ClearPendingWrites()
 	l.proposals.tip, g.operation = g.log.getLast(), nil
 	l.writer.Undo(operation.request.Transaction, g.log.getLast())
 	return
@@ -80,23 +80,24 @@ var mutations = []mutation{
 	{"same-batch", "late-append-after-rollback", "two entries were logged", []edit{
 		{"protocol/replication/operation.go", "if err != nil {", abandonBatch + "if err != nil {"},
 		{"protocol/registry/writer.go", "// Begin returns", undoBatch + "// Begin returns"},
+		{"protocol/reservation/tickets.go", "// Renew restarts", "func (t *Tickets) ClearPendingWrites() { clear(t.pendingWrites) }\n// Renew restarts"},
 	}},
 	{"deduplication", "retry", loggedTwice, []edit{{"protocol/identity/verdict.go", "if len(saved) == 0 {", "if true {"}}},
-	{"deduplication-at-commit", "concurrent-attempts", loggedTwice, []edit{{"protocol/replication/insert.go", "if !verdict.Equal(", "if false && !verdict.Equal("}}},
+	{"deduplication-at-commit", "concurrent-attempts", loggedTwice, []edit{{"protocol/reservation/commit.go", "if !verdict.Equal(", "if false && !verdict.Equal("}}},
 	{"deduplication-in-flight", "concurrent-attempts", loggedTwice, []edit{{
-		"protocol/replication/insert.go", "g.leadership.reservations.pendingWrites[ids[index]]", "nil",
+		"protocol/reservation/reserve.go", "t.pendingWrites[ids[index]]", "nil",
 	}}},
 
 	// Cleanup of staged files and parts.
 	{"staged-until-expired", "slow-commit", "no convergence: no insert succeeds|" + notInSync, []edit{{"protocol/inventory/reconcile.go", "!r.state.IsExpired(staged.Ticket)", "false"}}},
 	{"floor-below-open-tickets", "slow-commit", notInSync, []edit{{
-		"protocol/replication/reservations.go", "floor = min(floor, sequence)", "_ = sequence",
+		"protocol/reservation/tickets.go", "floor = min(floor, sequence)", "_ = sequence",
 	}}},
 	{"commit-needs-open-ticket", "commit-after-ticket-timeout", notInSync, []edit{{
-		"protocol/replication/insert.go", "\tif request.Ticket.Epoch != l.epoch || ticket == nil {", "if ticket == nil {\nticket = &reservation{}\n}\nif request.Ticket.Epoch != l.epoch {",
+		"protocol/reservation/commit.go", "\tif reserved == nil {", "if reserved == nil {\nreserved = &reservation{}\n}\nif ticket.Epoch != t.epoch {",
 	}}},
 	{"ticket-timeout", "abandoned-ticket", keepsStagedFile, []edit{{
-		"protocol/replication/reservations.go", "now >= ticket.deadline", "ticket.deadline < 0",
+		"protocol/reservation/tickets.go", "now >= reserved.deadline", "reserved.deadline < 0",
 	}}},
 	{"expire-entry", "abandoned-ticket", keepsStagedFile, []edit{{
 		"protocol/replication/leader.go", "g.propose(&manifest.Entry{}, waiter{})", "",
@@ -146,7 +147,7 @@ var mutations = []mutation{
 		"protocol/identity/records.go", "state.FindTombstone(partition, write.Position.Index)", "state.FindTombstone(min(partition, write.Partitions[0]), write.Position.Index)",
 	}}},
 	{"no-commit-across-drop", "commit-after-drop", rowsReturned, []edit{{
-		"protocol/replication/insert.go", "if ticket.isOutdated(part.Partition) {", "if false {",
+		"protocol/reservation/commit.go", "if r.isOutdated(part.Partition) {", "if false {",
 	}}},
 	{"operation-once", "insert-during-drop", "was logged at version", []edit{{
 		"protocol/replication/table.go", "g.isRegistryUnreachable() || g.isChangeInFlight()", "g.isRegistryUnreachable()",
@@ -194,7 +195,7 @@ var mutations = []mutation{
 	{"salvage-voided-files", "holder-returns-after-void", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "case isDropped && tombstone.Voided:", "case tombstone.Max == 1<<63:"}}},
 	{"void-ends-waits", "void-during-replay", withoutRows, []edit{{"protocol/replication/journal.go", "g.failVoidedWaiters(entry.Void)", ""}}},
 	{"commit-keeps-verdicts", "void-before-replay-commits", withoutRows, []edit{{
-		"protocol/replication/insert.go", "if !verdict.Equal(", "if verdict.Kind != manifest.NewBlock && !verdict.Equal(",
+		"protocol/reservation/commit.go", "if !verdict.Equal(", "if verdict.Kind != manifest.NewBlock && !verdict.Equal(",
 	}}},
 	{"orphans-while-missing", "last-copy-is-abandoned-merge", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "isNeeded := ", "isNeeded := false && "}}},
 	{"salvage-voided-orphans", "last-copy-is-abandoned-merge", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "return t.Voided && ", "return false && "}}},
@@ -344,13 +345,13 @@ var mutations = []mutation{
 		"protocol/replication/table.go", "case g.manifest.IsUncertain:", "case false:",
 	}}},
 	{"no-reservation-during-change", "insert-during-drop", rowsReturned, []edit{{
-		"protocol/replication/insert.go", " || g.isChangeInFlight()", "",
+		"protocol/reservation/reserve.go", " || shard.IsChangeInFlight", "",
 	}}},
 	{"no-ttl-during-change", "ttl-drop-during-alter", notExpired, []edit{{
 		"protocol/replication/table.go", "drop.Version || g.isChangeInFlight()", "drop.Version",
 	}}},
 	{"fence", "insert-planned-before-alter", "after the columns changed", []edit{{
-		"protocol/replication/insert.go", "request.TableVersion < g.manifest.FenceVersion || ", "",
+		"protocol/reservation/reserve.go", "request.TableVersion < shard.State.FenceVersion || ", "",
 	}}},
 	{"no-insert-before-start", "empty-disk-before-start", adoptsLess, []edit{{
 		"protocol/replication/insert.go", "!g.IsStarted()", "g.table == nil",
@@ -405,7 +406,7 @@ var mutations = []mutation{
 		"protocol/replay/replay.go", "return table.GetVisibility(f.Partition, f.GetVersion())", "return manifest.Visible",
 	}}},
 	{"replay-at-exact-version", "drop-during-replay", rowsReturned, []edit{{
-		"protocol/replication/insert.go", "request.IsVersionExact &&", "false &&",
+		"protocol/reservation/reserve.go", "request.IsVersionExact &&", "false &&",
 	}}},
 	{"replay-defers-detached", "replay-of-detached-rows", lacksSavedBlock, []edit{{
 		"protocol/manifest/table.go", "visibility = Detached", "",

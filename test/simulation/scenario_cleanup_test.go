@@ -7,6 +7,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
 var cleanupScenarios = []scenario{
@@ -68,7 +69,7 @@ func runAbandonedTicket(s *script, _, _, _ *node) {
 // r2 has the rows of an insert only from an earlier attempt. It acknowledges the entry, and then applies the entry
 // before it, which expires the ticket of that attempt.
 func runEntryNamesFileOfOldTicket(s *script, r1, r2, r3 *node) {
-	oldTicket := s.call(&replication.Request{Reserve: &replication.Reserve{TableVersion: s.catalog.committed.version}}).Ticket
+	oldTicket := s.call(&replication.Request{Reserve: &reservation.Request{TableVersion: s.catalog.committed.version}}).Ticket
 	s.holdSteps(stagingStep, r2)
 	s.holdMessages(r1, r3, nil)
 	commits := s.holdCommits()

@@ -6,6 +6,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
 var insertScenarios = []scenario{
@@ -194,8 +195,8 @@ func runRetryAfterCatalogOutage(s *script, r1, r2, r3 *node) {
 func runRetryAfterFullDisks(s *script, _, _, _ *node) {
 	repeated := s.saveWithWindow(30)
 	for range 6 {
-		reservation := s.call(&replication.Request{Reserve: &replication.Reserve{TableVersion: s.catalog.committed.version}})
-		s.call(&replication.Request{Release: &reservation.Ticket, HasStagingFailed: true})
+		grant := s.call(&replication.Request{Reserve: &reservation.Request{TableVersion: s.catalog.committed.version}})
+		s.call(&replication.Request{Release: &grant.Ticket, HasStagingFailed: true})
 		s.runFor(10 * time.Second)
 	}
 	s.saveNew("2")

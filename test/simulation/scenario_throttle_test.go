@@ -7,6 +7,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
 var throttleScenarios = []scenario{
@@ -17,7 +18,7 @@ var throttleScenarios = []scenario{
 
 // reserveNewBlock reserves a block ID that no insert has.
 func (s *script) reserveNewBlock(partition string, isThrottled bool) replication.Reply {
-	return s.call(&replication.Request{Reserve: &replication.Reserve{
+	return s.call(&replication.Request{Reserve: &reservation.Request{
 		TableVersion: s.nodes[s.clients.leader].machine.Manifest().Version,
 		Blocks:       []manifest.Block{{ID: schema.BlockID{0xff, 0xff, 0xff, 0xff}, BlockIdentity: manifest.BlockIdentity{PartitionCount: 1}}},
 		Partitions:   []string{partition}, IsThrottled: isThrottled,
@@ -70,7 +71,7 @@ func runEqualInsertBesideFullPartition(s *script, r1, r2, r3 *node) {
 func runOnlyRenewedTicketLasts(s *script, r1, _, _ *node) {
 	abandoned, renewed := s.reserveNewBlock("3", false).Ticket, s.reserveNewBlock("3", false).Ticket
 	for start := s.now; s.now < start+11*time.Minute; {
-		s.runFor(replication.TicketRenewalInterval)
+		s.runFor(reservation.RenewalInterval)
 		s.call(&replication.Request{Renew: &renewed})
 		if s.now > start+2*time.Minute && r1.machine.Manifest().TicketFloor <= abandoned.Sequence {
 			s.fail("the abandoned ticket still keeps staged files after %v", s.now-start)

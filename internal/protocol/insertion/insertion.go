@@ -6,6 +6,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
 // Selection names a block whose rows have to be written.
@@ -58,7 +59,7 @@ type Result struct {
 // Insertion saves blocks as one log entry. Each attempt is Reserve, Select, CreateCommit and HandleCommitReply.
 type Insertion struct {
 	blocks  []manifest.Block
-	reserve replication.Reserve
+	reserve reservation.Request
 	// reserved holds the index of each block of reserve, and offsets maps each block to the one there that has its ID.
 	reserved, offsets []int
 	results           []Result // Parallel to reserved, like mayBeWritten and isWritten.
@@ -68,13 +69,13 @@ type Insertion struct {
 	reservedVersion   uint64 // The table version of the last commit.
 }
 
-// New returns the insertion of blocks, which were planned at tableVersion. See replication.Reserve.
+// New returns the insertion of blocks, which were planned at tableVersion. See reservation.Request.
 func New(blocks []manifest.Block, tableVersion uint64, isVersionExact bool) *Insertion {
 	type identity struct {
 		id         schema.BlockID
 		generation uint32
 	}
-	i := &Insertion{blocks: blocks, reserve: replication.Reserve{TableVersion: tableVersion, IsVersionExact: isVersionExact}}
+	i := &Insertion{blocks: blocks, reserve: reservation.Request{TableVersion: tableVersion, IsVersionExact: isVersionExact}}
 	offsets := make(map[identity]int, len(blocks))
 	for index, block := range blocks {
 		key := identity{block.ID, block.Generation}
@@ -89,17 +90,17 @@ func New(blocks []manifest.Block, tableVersion uint64, isVersionExact bool) *Ins
 }
 
 // Reserve returns the request that begins an attempt.
-func (i *Insertion) Reserve() *replication.Reserve { return new(i.reserve) }
+func (i *Insertion) Reserve() *reservation.Request { return new(i.reserve) }
 
 // Select returns the rows that the attempt with reservation has to build and stage.
-func (i *Insertion) Select(reservation replication.Reply) (selections []Selection) {
-	for offset, verdict := range reservation.Verdicts {
+func (i *Insertion) Select(grant replication.Reply) (selections []Selection) {
+	for offset, verdict := range grant.Verdicts {
 		if verdict.Kind == manifest.NewBlock || verdict.Kind == manifest.PartialBlock {
 			selections = append(selections, Selection{
-				Block: i.reserved[offset], SavedPartitions: verdict.SavedPartitions, Generation: verdict.Generation, TableVersion: reservation.Version,
-				DetachedPartition: verdict.DetachedPartition, ExpiredPartitions: verdict.ExpiredPartitions, IsFenceInWindow: reservation.IsFenceInWindow,
-				MayBeWritten: i.mayBeWritten[offset], OriginID: verdict.OriginID, ClockSeconds: reservation.ClockSeconds, ReservedIndex: reservation.ReservedIndex,
-				HasMovedExpiredRows: verdict.HasMovedExpiredRows, SalvageLookupTicket: reservation.SalvageLookupTicket,
+				Block: i.reserved[offset], SavedPartitions: verdict.SavedPartitions, Generation: verdict.Generation, TableVersion: grant.Version,
+				DetachedPartition: verdict.DetachedPartition, ExpiredPartitions: verdict.ExpiredPartitions, IsFenceInWindow: grant.IsFenceInWindow,
+				MayBeWritten: i.mayBeWritten[offset], OriginID: verdict.OriginID, ClockSeconds: grant.ClockSeconds, ReservedIndex: grant.ReservedIndex,
+				HasMovedExpiredRows: verdict.HasMovedExpiredRows, SalvageLookupTicket: grant.SalvageLookupTicket,
 			})
 		}
 	}
@@ -107,9 +108,9 @@ func (i *Insertion) Select(reservation replication.Reply) (selections []Selectio
 }
 
 // CreateCommit returns the request that logs parts, which two replicas have staged.
-func (i *Insertion) CreateCommit(reservation replication.Reply, parts []Part) *replication.Commit {
-	commit := &replication.Commit{Ticket: reservation.Ticket}
-	i.reservedVersion = reservation.Version
+func (i *Insertion) CreateCommit(grant replication.Reply, parts []Part) *replication.Commit {
+	commit := &replication.Commit{Ticket: grant.Ticket}
+	i.reservedVersion = grant.Version
 	partIndexes := make([][]int, len(i.reserved))
 	for index, part := range parts {
 		commit.Insert.Parts = append(commit.Insert.Parts, part.NewPart)
@@ -117,7 +118,7 @@ func (i *Insertion) CreateCommit(reservation replication.Reply, parts []Part) *r
 			partIndexes[i.offsets[block]] = append(partIndexes[i.offsets[block]], index)
 		}
 	}
-	for offset, verdict := range reservation.Verdicts {
+	for offset, verdict := range grant.Verdicts {
 		block := i.reserve.Blocks[offset]
 		block.Generation = verdict.Generation
 		block.Keys.OriginID = verdict.OriginID

@@ -7,6 +7,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/registry"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
 const (
@@ -36,7 +37,7 @@ type leadership struct {
 
 	windowClock     windowClock
 	proposals       proposalState
-	reservations    reservations
+	tickets         *reservation.Tickets
 	writer          *registry.Writer
 	checks          checkSchedule
 	table           tableState
@@ -67,7 +68,7 @@ func (g *Group) becomeLeader(adopted *adoption) {
 	now := g.clock.Elapsed
 	l := &leadership{
 		tracker: tracker{start: start.Position}, epoch: c.epoch, quorumAt: now, windowClock: windowClock{advancedAt: now}, inSyncSince: now,
-		proposals: proposalState{tip: start.Head()}, reservations: newReservations(),
+		proposals: proposalState{tip: start.Head()}, tickets: reservation.NewTickets(c.epoch),
 		writer: registry.NewWriter(c.image, c.guard, adopted.layout, adopted.records), checks: checkSchedule{recordedAt: now},
 		leastImpairedAt: now,
 	}
@@ -263,7 +264,7 @@ func (g *Group) tickLeader() {
 		g.planHandover()
 	}
 	if l.handover == nil && l.isServing() && !g.isRegistryUnreachable() {
-		if l.reservations.expireTickets(now) {
+		if l.tickets.ReleaseOverdue(now) {
 			g.propose(&manifest.Entry{}, waiter{})
 		}
 		g.planMerges()

@@ -61,7 +61,7 @@ func (p *proposalState) takeQueued(maxBytes int) []*manifest.Entry {
 func (g *Group) propose(entry *manifest.Entry, w waiter) {
 	l := g.leadership
 	p := &l.proposals
-	entry.UnixTime, entry.Expire, entry.Progress = g.clock.Wall.Unix(), l.reservations.getFloor(), l.getProgress()
+	entry.UnixTime, entry.Expire, entry.Progress = g.clock.Wall.Unix(), l.tickets.GetFloor(), l.getProgress()
 	entry.ClockSeconds = g.advanceWindowClock()
 	entry.AssignPosition(p.tip, l.epoch)
 	if len(entry.Bytes()) > maxEntryBytes {
@@ -70,7 +70,7 @@ func (g *Group) propose(entry *manifest.Entry, w waiter) {
 	}
 	p.tip, p.queue = entry.Head(), append(p.queue, entry)
 	w.index, w.deadline = entry.Position.Index, g.clock.Elapsed+waiterTimeout
-	l.reservations.addProposal(entry, g.manifest.InsertClock)
+	l.tickets.AddProposal(entry, g.manifest.InsertClock)
 	if entry.Insert != nil {
 		for _, part := range entry.Insert.Parts {
 			w.rows = append(w.rows, manifest.Range{Partition: part.Partition, Min: w.index, Max: w.index})
@@ -82,7 +82,7 @@ func (g *Group) propose(entry *manifest.Entry, w waiter) {
 }
 
 func (l *leadership) markApplied(entry *manifest.Entry) {
-	l.reservations.removeProposal(entry)
+	l.tickets.RemoveProposal(entry)
 	l.merges.markApplied(entry)
 }
 
@@ -209,7 +209,7 @@ func (g *Group) discardQueued() {
 	first := p.queue[0]
 	p.tip = manifest.Head{Position: manifest.Position{Epoch: first.Position.Epoch, Index: first.Position.Index - 1}, Hash: first.PreviousHash}
 	l := g.leadership
-	l.reservations.withdrawProposals(p.queue)
+	l.tickets.WithdrawProposals(p.queue)
 	p.queue = nil
 	l.merges.lastIndex, l.table.lastIndex = min(l.merges.lastIndex, p.tip.Position.Index), min(l.table.lastIndex, p.tip.Position.Index)
 }

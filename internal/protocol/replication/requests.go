@@ -7,12 +7,13 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
 // Request is a call to a group's leader. At most one operation is set. With none, it asks who leads.
 type Request struct {
-	Reserve *Reserve `cbor:"1,keyasint,omitempty"`
-	Commit  *Commit  `cbor:"2,keyasint,omitempty"`
+	Reserve *reservation.Request `cbor:"1,keyasint,omitempty"`
+	Commit  *Commit              `cbor:"2,keyasint,omitempty"`
 	// Release cancels a ticket, so that its staged files can be removed.
 	Release *manifest.Ticket `cbor:"3,keyasint,omitempty"`
 	Read    *Read            `cbor:"5,keyasint,omitempty"`
@@ -33,25 +34,7 @@ type Request struct {
 	Refusal *Refusal `cbor:"35,keyasint,omitempty"`
 }
 
-// Reserve asks which of Blocks have to be written, and for a ticket under which to stage them.
-type Reserve struct {
-	TableVersion uint64           `cbor:"1,keyasint,omitzero"`
-	Blocks       []manifest.Block `cbor:"2,keyasint,omitzero"`
-	// IsVersionExact refuses the request, with the code VersionPassed, in a group that is past TableVersion.
-	IsVersionExact bool `cbor:"3,keyasint,omitzero"`
-	// Partitions, which are sorted, are checked against the part limit now instead of at the commit, when their parts are staged.
-	Partitions []string `cbor:"4,keyasint,omitzero"`
-	// IsThrottled asks for a Reply.Delay while the merges of one of Partitions are behind.
-	IsThrottled bool            `cbor:"5,keyasint,omitzero"`
-	Role        ReservationRole `cbor:"6,keyasint,omitzero"`
-}
-
-// VersionPassed is the code that refuses an insert which was planned before the table's FenceVersion, or, with
-// Reserve.IsVersionExact, before its version.
-const VersionPassed = errcode.MetadataMismatch
-
-// Commit logs parts that two replicas have staged. The leader judges every block of the reservation again,
-// and answers Outdated if a verdict has changed, or a partition of the parts was changed by DDL, since then.
+// Commit logs parts that two replicas have staged. See reservation.Tickets.Commit.
 // Duplicates and conflicts are committed too, so that a deposed leader cannot answer for them from old state.
 type Commit struct {
 	Ticket manifest.Ticket `cbor:"1,keyasint,omitzero"`
@@ -128,14 +111,18 @@ type Reply struct {
 // Submit starts request. Exactly one Reply with id follows.
 func (g *Group) Submit(id uint64, request *Request) {
 	g.reconcile()
-	if l := g.leadership; request.Renew != nil && l != nil && request.Renew.Epoch == l.epoch {
-		l.reservations.renewTicket(request.Renew.Sequence, g.clock.Elapsed)
+	if l := g.leadership; request.Renew != nil && l != nil {
+		l.tickets.Renew(*request.Renew, g.clock.Elapsed)
 	}
 	isWrite := request.Read == nil && request.Release == nil && (request.Reserve != nil || request.Commit != nil ||
 		request.Optimize != nil || request.Drop != nil || request.Void != nil || request.Verify || request.Refusal != nil)
-	if refusal, isRefused := g.getRefusal(isWrite); isRefused {
-		if request.Commit != nil {
-			g.releaseTicket(request.Commit.Ticket)
+	refusal, isRefused := g.getRefusal(isWrite)
+	if !isRefused && (request.Reserve != nil || request.Commit != nil) {
+		refusal, isRefused = g.getInsertRefusal()
+	}
+	if isRefused {
+		if request.Commit != nil && g.leadership != nil {
+			g.leadership.tickets.Release(request.Commit.Ticket)
 		}
 		g.reply(id, refusal)
 		return
@@ -159,7 +146,7 @@ func (g *Group) Submit(id uint64, request *Request) {
 		g.proposeVoid(id, request.Void)
 	default:
 		if request.Release != nil {
-			g.releaseTicket(*request.Release)
+			g.leadership.tickets.Release(*request.Release)
 		}
 		if request.HasStagingFailed {
 			g.pauseWindowClock(refusalPause)

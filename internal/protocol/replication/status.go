@@ -73,8 +73,9 @@ func (g *Group) GetStatus() Status {
 func (g *Group) DescribePartLimit() (message string) {
 	if g.leadership != nil {
 		for partition := range g.manifest.Partitions {
-			_, refusal := g.checkPartCount(partition)
-			message = max(message, refusal.Message) // The same one in any map order.
+			if _, refusal := g.getPartLimit().CheckPartCount(partition); refusal != nil {
+				message = max(message, refusal.Message) // The same one in any map order.
+			}
 		}
 	}
 	return message

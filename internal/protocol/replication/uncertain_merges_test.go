@@ -5,11 +5,12 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
 func TestUncertainHistoryPlansNoMerge(t *testing.T) {
 	g := New(Config{Limits: DefaultLimits}, Disk{}, Clock{})
-	g.leadership = &leadership{epoch: 1}
+	g.leadership = &leadership{tickets: reservation.NewTickets(0), epoch: 1}
 	g.manifest.Head.Position = manifest.Position{Epoch: 1, Index: 2}
 	partition := g.manifest.EnsurePartition("all")
 	partition.Parts = []manifest.Part{{Min: 1, Max: 1, SizeBytes: 1}, {Min: 2, Max: 2, SizeBytes: 1}}

@@ -13,6 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
 // The limits of one InsertRequest, which keep its log entry within one registry transaction.
@@ -23,7 +24,7 @@ const (
 
 // VersionPassed is the error code for an insert that was planned before the table's FenceVersion, or, with
 // InsertRequest.IsVersionExact, before its version.
-const VersionPassed = replication.VersionPassed
+const VersionPassed = reservation.VersionPassed
 
 // Block identifies one client insert.
 type Block = manifest.Block
@@ -47,7 +48,7 @@ type InsertRequest struct {
 	Table  *schema.Table
 	Shard  int
 	Blocks []Block
-	Role   replication.ReservationRole
+	Role   reservation.Role
 	// IsVersionExact refuses the insert with the code VersionPassed if the group has logged DDL after
 	// Table.Version. It is for an attempt that can outlive the answer to its client.
 	IsVersionExact bool
@@ -152,34 +153,34 @@ func (i *insertRun) attempt(ctx context.Context) (replication.Reply, error) {
 	reserve := i.decisions.Reserve()
 	reserve.Role = i.Role
 	reserve.Partitions, reserve.IsThrottled = slices.Compact(slices.Sorted(slices.Values(i.PartitionIDs))), i.IsThrottled
-	reservation := i.submit(ctx, i.group, replication.Request{Reserve: reserve})
-	if reservation.Outcome != replication.Done {
-		return reservation, nil
+	grant := i.submit(ctx, i.group, replication.Request{Reserve: reserve})
+	if grant.Outcome != replication.Done {
+		return grant, nil
 	}
-	parts, reply, err := i.buildAndStage(ctx, reservation)
+	parts, reply, err := i.buildAndStage(ctx, grant)
 	if err != nil || reply.Outcome != replication.Done {
-		go i.releaseTicket(context.WithoutCancel(ctx), i.group, reservation.Ticket, err == nil)
+		go i.releaseTicket(context.WithoutCancel(ctx), i.group, grant.Ticket, err == nil)
 		return reply, err
 	}
-	reply = i.submit(ctx, i.group, replication.Request{Commit: i.decisions.CreateCommit(reservation, parts)})
+	reply = i.submit(ctx, i.group, replication.Request{Commit: i.decisions.CreateCommit(grant, parts)})
 	i.decisions.HandleCommitReply(reply)
 	return reply, nil
 }
 
-func (i *insertRun) buildAndStage(ctx context.Context, reservation replication.Reply) (staged []insertion.Part, refusal replication.Reply, err error) {
-	selections := i.decisions.Select(reservation)
+func (i *insertRun) buildAndStage(ctx context.Context, grant replication.Reply) (staged []insertion.Part, refusal replication.Reply, err error) {
+	selections := i.decisions.Select(grant)
 	if len(selections) == 0 {
 		return nil, refusal, nil
 	}
-	defer i.startRenewals(ctx, reservation.Ticket)()
-	if reservation.Delay > 0 && !wait.Sleep(ctx, reservation.Delay) {
+	defer i.startRenewals(ctx, grant.Ticket)()
+	if grant.Delay > 0 && !wait.Sleep(ctx, grant.Delay) {
 		return nil, refusal, ctx.Err()
 	}
 	parts, release, err := i.Build(ctx, selections)
 	if err != nil {
 		return nil, refusal, err
 	}
-	request := &StageRequest{Table: i.group.Table, Ticket: reservation.Ticket}
+	request := &StageRequest{Table: i.group.Table, Ticket: grant.Ticket}
 	for _, part := range parts {
 		newPart := manifest.NewPart{Partition: part.PartitionID, RowCount: part.RowCount, AttemptIDSum: part.AttemptIDSum, SizeBytes: uint64(part.getSize())}
 		request.Parts, request.BlockIDs = append(request.Parts, newPart), append(request.BlockIDs, i.Blocks[part.Blocks[0]].ID)
@@ -201,8 +202,8 @@ func (i *insertRun) buildAndStage(ctx context.Context, reservation replication.R
 // startRenewals keeps ticket valid until stop is called. A failed renewal needs no handling, because the commit checks the ticket.
 func (i *insertRun) startRenewals(ctx context.Context, ticket manifest.Ticket) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(replication.TicketRenewalInterval, func() {
-		for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, replication.TicketRenewalInterval) {
+	timer := time.AfterFunc(reservation.RenewalInterval, func() {
+		for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, reservation.RenewalInterval) {
 			i.submit(context.WithoutCancel(ctx), i.group, replication.Request{Renew: &ticket})
 		}
 	})

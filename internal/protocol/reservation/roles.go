@@ -1,4 +1,4 @@
-package replication
+package reservation
 
 import (
 	"slices"
@@ -8,39 +8,39 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// ReservationRole orders the salvage of an insert and its retry in another shard. Each looks up the other's shard
+// Role orders the salvage of an insert and its retry in another shard. Each looks up the other's shard
 // before it commits, and the roles keep both from acting on the answer that the rows are absent.
-type ReservationRole uint8
+type Role uint8
 
 // The reservation roles.
 const (
-	PlainReservation ReservationRole = iota
+	Plain Role = iota
 	// SalvageWrite holds its ticket while it makes a SalvageLookup in each other shard.
 	SalvageWrite
-	// SalvageLookup releases the tickets that would write its IDs, and changes Reply.SalvageLookupTicket.
+	// SalvageLookup releases the tickets that would write its IDs, and changes Grant.SalvageLookupTicket.
 	SalvageLookup
 	// RetryLookup is refused while a SalvageWrite would write its IDs. Its answer holds only while the
-	// Reply.SalvageLookupTicket of the shard that gets the rows remains what it was before the lookup.
+	// Grant.SalvageLookupTicket of the shard that gets the rows remains what it was before the lookup.
 	RetryLookup
 )
 
 // applyRole enforces the role of request, whose blocks have verdicts, before it gets the next ticket.
-func (r *reservations) applyRole(request *Reserve, verdicts []manifest.Verdict) (refusal Reply, isRefused bool) {
-	if request.Role == RetryLookup && r.findWriteTickets(request.Blocks, verdicts, SalvageWrite) != nil {
-		return refuseTransiently(errcode.TableIsReadOnly, "the shard is salvaging an insert with the same input"), true
+func (t *Tickets) applyRole(request *Request, verdicts []manifest.Verdict) *Refusal {
+	if request.Role == RetryLookup && t.findWriteTickets(request.Blocks, verdicts, SalvageWrite) != nil {
+		return &Refusal{Code: errcode.TableIsReadOnly, Message: "the shard is salvaging an insert with the same input", IsTransient: true}
 	}
 	if request.Role == SalvageLookup {
-		for _, sequence := range r.findRetryTickets(request.Blocks, verdicts) {
-			r.releaseTicket(sequence)
+		for _, sequence := range t.findRetryTickets(request.Blocks, verdicts) {
+			t.releaseSequence(sequence)
 		}
-		r.salvageLookupSequence = r.lastSequence + 1
+		t.salvageLookupSequence = t.lastSequence + 1
 	}
-	return Reply{}, false
+	return nil
 }
 
 // findRetryTickets returns the tickets that a SalvageLookup of blocks releases. A block with a TokenID releases no SalvageWrite:
 // distinct inserts share its ID, so a salvage that has one of them would release its own ticket at every attempt.
-func (r *reservations) findRetryTickets(blocks []manifest.Block, verdicts []manifest.Verdict) []uint64 {
+func (t *Tickets) findRetryTickets(blocks []manifest.Block, verdicts []manifest.Verdict) []uint64 {
 	var tokenlessBlocks []manifest.Block
 	var tokenlessVerdicts []manifest.Verdict
 	for index, block := range blocks {
@@ -48,16 +48,16 @@ func (r *reservations) findRetryTickets(blocks []manifest.Block, verdicts []mani
 			tokenlessBlocks, tokenlessVerdicts = append(tokenlessBlocks, block), append(tokenlessVerdicts, verdicts[index])
 		}
 	}
-	return append(r.findWriteTickets(blocks, verdicts, PlainReservation), r.findWriteTickets(tokenlessBlocks, tokenlessVerdicts, SalvageWrite)...)
+	return append(t.findWriteTickets(blocks, verdicts, Plain), t.findWriteTickets(tokenlessBlocks, tokenlessVerdicts, SalvageWrite)...)
 }
 
 // findWriteTickets returns the open tickets with one of roles in which a new block shares an ID with a new one of blocks.
-func (r *reservations) findWriteTickets(blocks []manifest.Block, verdicts []manifest.Verdict, roles ...ReservationRole) (sequences []uint64) {
+func (t *Tickets) findWriteTickets(blocks []manifest.Block, verdicts []manifest.Verdict, roles ...Role) (sequences []uint64) {
 	isRequested := map[schema.BlockID]bool{}
 	for _, id := range listNewIDs(blocks, verdicts) {
 		isRequested[id] = true
 	}
-	for sequence, ticket := range r.open {
+	for sequence, ticket := range t.open {
 		if slices.Contains(roles, ticket.role) &&
 			slices.ContainsFunc(listNewIDs(ticket.blocks, ticket.verdicts), func(id schema.BlockID) bool { return isRequested[id] }) {
 			sequences = append(sequences, sequence)

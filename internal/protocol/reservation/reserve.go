@@ -1,0 +1,107 @@
+package reservation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
+	"lodestone.example/lodestone.git/internal/protocol/identity/window"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// Request asks which of Blocks have to be written, and for a ticket under which to stage them.
+type Request struct {
+	TableVersion uint64           `cbor:"1,keyasint,omitzero"`
+	Blocks       []manifest.Block `cbor:"2,keyasint,omitzero"`
+	// IsVersionExact refuses the request, with the code VersionPassed, in a group that is past TableVersion.
+	IsVersionExact bool `cbor:"3,keyasint,omitzero"`
+	// Partitions, which are sorted, are checked against the part limit now instead of at the commit, when their parts are staged.
+	Partitions []string `cbor:"4,keyasint,omitzero"`
+	// IsThrottled asks for a Grant.Delay while the merges of one of Partitions are behind.
+	IsThrottled bool `cbor:"5,keyasint,omitzero"`
+	Role        Role `cbor:"6,keyasint,omitzero"`
+}
+
+// VersionPassed is the code that refuses an insert which was planned before the table's FenceVersion, or, with
+// Request.IsVersionExact, before its version.
+const VersionPassed = errcode.MetadataMismatch
+
+// Grant answers a Request.
+type Grant struct {
+	Ticket   manifest.Ticket
+	Verdicts []manifest.Verdict // Parallel to Request.Blocks.
+	// Delay is the time for which the writer waits before it builds its parts.
+	Delay           time.Duration
+	IsFenceInWindow bool // For one of the blocks. See window.IsFenceInWindow.
+	// SalvageLookupTicket is that of the last SalvageLookup, or has sequence 0.
+	SalvageLookupTicket manifest.Ticket
+}
+
+// Reserve deduplicates the blocks of request, and opens a ticket for them.
+func (t *Tickets) Reserve(shard Shard, request *Request) (Grant, *Refusal) {
+	version := shard.State.Version
+	switch {
+	case request.TableVersion < shard.State.FenceVersion || request.IsVersionExact && request.TableVersion < version:
+		return Grant{}, refuse(VersionPassed, "the insert was planned at table version %d, and the shard is at version %d", request.TableVersion, version)
+	case request.TableVersion > version || shard.IsChangeInFlight:
+		message := fmt.Sprintf("the shard is at table version %d and has not logged the next one yet", version)
+		return Grant{}, &Refusal{Code: errcode.TableIsReadOnly, Message: message, IsTransient: true}
+	}
+	var refusal *Refusal
+	grant := Grant{Verdicts: make([]manifest.Verdict, len(request.Blocks))}
+	for index, block := range request.Blocks {
+		if grant.Verdicts[index], _, refusal = t.deduplicateBlock(shard, block); refusal != nil {
+			return Grant{}, refusal
+		}
+		grant.IsFenceInWindow = grant.IsFenceInWindow || window.IsFenceInWindow(shard.State, block.Window, shard.ClockSeconds)
+	}
+	if slices.ContainsFunc(grant.Verdicts, func(v manifest.Verdict) bool { return v.Kind == manifest.NewBlock || v.Kind == manifest.PartialBlock }) {
+		if grant.Delay, refusal = t.admitParts(shard, request); refusal != nil {
+			return Grant{}, refusal
+		}
+	}
+	if refusal = t.applyRole(request, grant.Verdicts); refusal != nil {
+		return Grant{}, refusal
+	}
+	t.lastSequence++
+	t.open[t.lastSequence] = &reservation{
+		deadline: shard.Elapsed + ticketTimeout, role: request.Role, blocks: request.Blocks, verdicts: grant.Verdicts,
+		admittedPartitions: request.Partitions, version: version,
+	}
+	grant.Ticket = manifest.Ticket{Epoch: t.epoch, Sequence: t.lastSequence}
+	grant.SalvageLookupTicket = manifest.Ticket{Epoch: t.epoch, Sequence: t.salvageLookupSequence}
+	return grant, nil
+}
+
+// deduplicateBlock deduplicates block against the applied entries and those in flight.
+func (t *Tickets) deduplicateBlock(shard Shard, block manifest.Block) (manifest.Verdict, []manifest.Range, *Refusal) {
+	var indexed, pending []manifest.BlockWrite
+	ids := block.ListIDs()
+	for index, ownIDCount := 0, len(ids); index < len(ids); index++ {
+		writes, err := shard.FindBlockWrites(ids[index])
+		if err != nil {
+			return manifest.Verdict{}, nil, refuseUnreadableIndex(err)
+		}
+		indexed, pending = append(indexed, writes...), slices.Concat(pending, t.pendingWrites[ids[index]])
+		for _, write := range writes {
+			// An attempt that shares no ID with block can have written a dropped partition of the same insert.
+			for _, id := range (manifest.Block{ID: write.ID, BlockIdentity: write.BlockIdentity}).ListIDs() {
+				if index < ownIDCount && !slices.Contains(ids, id) {
+					ids = append(ids, id)
+				}
+			}
+		}
+	}
+	if shard.FormatVersion >= clusterformat.Version4 {
+		window.SeparateOlderRecords(block, indexed)
+	}
+	verdict, existing := identity.DecideAt(shard.State, shard.ClockSeconds, block, indexed, pending)
+	return verdict, existing, nil
+}
+
+func refuseUnreadableIndex(err error) *Refusal {
+	return refuse(errcode.TableIsReadOnly, "the leader cannot read its block ID index: %v", err)
+}
