@@ -13,8 +13,8 @@ import (
 )
 
 // The source of an INSERT ... SELECT fails for a whole window, in which the reports of its node reach no replica.
-// It is correct that the next retry gets code 117, which leaves 3 rows.
-func TestExpectedFailureRetryAfterUnreportedRefusalIsDoubled(t *testing.T) {
+// The shard then has the history of a new, equal insert after the window. See docs/clients.md.
+func TestRetryThatShardNeverSawIsNewAfterWindow(t *testing.T) {
 	t.Parallel()
 	f := startRaceFixture(t, 1)
 	f.reportClient = shardtest.New(t, nil, "stopped").Client

@@ -97,8 +97,9 @@ func TestOutageOfSourceDoesNotDoubleInsertSelect(t *testing.T) {
 	checkConfirmedRowCount(t, node, "after an insert with a token", 4)
 }
 
-// An unfinished row holds the insert memory of one node. The retry waits there for longer than its window.
-func TestExpectedFailureRetryAfterRefusedAdmissionIsDoubled(t *testing.T) {
+// An unfinished row holds the insert memory of one node. The retry waits there for longer than its window. The shard never
+// sees it, and so has the history of a new, equal insert after the window. See docs/clients.md.
+func TestOnlyTokenOutlastsWindowOfRefusedAdmission(t *testing.T) {
 	t.Parallel()
 	const heldBytes = 28 << 20
 	nodes := clustertest.Start(t, localcluster.Options{Configure: func(c *config.Config) { c.Limits.MemoryMiB = 256 }}).Nodes
@@ -110,8 +111,9 @@ func TestExpectedFailureRetryAfterRefusedAdmissionIsDoubled(t *testing.T) {
 		nodes[0].HTTPAddress, heldBytes, strings.Repeat("x", heldBytes))
 	require.NoError(t, err)
 	const insert, otherInsert = "INSERT INTO t SETTINGS priority = 1 VALUES ('retried')", "INSERT INTO t VALUES ('other')"
+	const tokenInsert = "INSERT INTO t SETTINGS insert_deduplication_token = 'a' VALUES ('token')"
 	clustertest.WaitUntil(t, "the node has read enough of the upload to refuse the retry", func() error {
-		runStatements(t, nodes[1], "TRUNCATE TABLE t", insert, otherInsert)
+		runStatements(t, nodes[1], "TRUNCATE TABLE t", tokenInsert, insert, otherInsert)
 		if _, err = nodes[0].Execute(t, client.Request{Query: insert}); err == nil {
 			return errors.New("the retry was admitted")
 		}
@@ -126,6 +128,6 @@ func TestExpectedFailureRetryAfterRefusedAdmissionIsDoubled(t *testing.T) {
 		}
 		return nil
 	})
-	runStatements(t, nodes[1], insert, "SYSTEM SYNC REPLICA t")
-	checkWrongRowCount(t, nodes[1], 3, 4)
+	runStatements(t, nodes[1], tokenInsert, insert, "SYSTEM SYNC REPLICA t")
+	checkRowCount(t, nodes[1], "two copies of each insert without a token, and one with it", 5)
 }

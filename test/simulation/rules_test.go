@@ -376,6 +376,9 @@ var mutations = []mutation{
 	{"window-bounds-unlogged-time", "equal-insert-after-a-leader-crash", "is discarded, expected a refusal", []edit{{
 		"protocol/identity/window/age.go", "epochCount > 0 &&", "false &&",
 	}}},
+	{"window-logs-short-epochs", "equal-insert-after-short-epochs", "is discarded, expected a refusal", []edit{{
+		"protocol/identity/window/clock.go", "epochSeconds/2", "windowSeconds",
+	}}},
 	{"window-bounds-lost-entries", "equal-insert-after-a-forced-restore", wrongGeneration, []edit{{
 		"protocol/identity/window/age.go", " || precedesRecordLoss(state, write) {", " {",
 	}}},

@@ -26,6 +26,7 @@ var insertScenarios = []scenario{
 	{name: "retry-after-a-clock-step", run: runRetryAfterClockStep},
 	{name: "equal-insert-after-idle-time", run: runEqualInsertAfterIdleTime},
 	{name: "equal-insert-after-a-leader-crash", run: runEqualInsertAfterLeaderCrash},
+	{name: "equal-insert-after-short-epochs", run: runEqualInsertAfterShortEpochs},
 	{name: "equal-insert-after-a-forced-restore", run: runEqualInsertAfterForcedRestore},
 }
 
@@ -135,6 +136,7 @@ func runEqualInsertAfterIdleTime(s *script, r1, r2, r3 *node) {
 
 // The leader crashes 9 s after it has logged the clock, so the log places an insert 3 s after the window within it.
 func runEqualInsertAfterLeaderCrash(s *script, r1, r2, r3 *node) {
+	s.runFor(time.Minute)
 	repeated := s.saveWithWindow(600)
 	s.runFor(9 * time.Second)
 	r1.crash()
@@ -146,6 +148,24 @@ func runEqualInsertAfterLeaderCrash(s *script, r1, r2, r3 *node) {
 	s.runFor(20 * time.Second)
 	s.checkRepeat(repeated, 2)
 	s.runFor(600 * time.Second) // Convergence requires that the last window has ended.
+}
+
+// Each leader crashes before a sixtieth of the window has passed, and together they outlast it.
+func runEqualInsertAfterShortEpochs(s *script, r1, r2, r3 *node) {
+	repeated := s.saveWithWindow(600)
+	for range 68 {
+		s.runFor(9 * time.Second)
+		for _, n := range s.nodes {
+			n.crash()
+		}
+		s.startNodes()
+		s.waitForAnyLeader(r1, r2, r3)
+	}
+	previousCount := s.coverage["ambiguous age"] + s.coverage["new generation"]
+	if s.save(repeated); s.coverage["ambiguous age"]+s.coverage["new generation"] == previousCount {
+		s.fail("block %d is discarded, expected a refusal or a second copy", repeated.number)
+	}
+	s.runFor(600 * time.Second)
 }
 
 // The two inserts that have ended the window are only on the replica that is assumed lost.

@@ -2,6 +2,7 @@ package identity_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
@@ -38,6 +39,9 @@ func TestEqualInsertIsRefusedWhereItsAgeIsUncertain(t *testing.T) {
 		"two failovers": {
 			epochStarts: []manifest.EpochStart{failover, failover}, window: window,
 			expected: verdictsBySeconds{1578: duplicate, 1579: ambiguous, 1600: ambiguous, 1601: stored},
+		},
+		"many short epochs": {
+			epochStarts: slices.Repeat([]manifest.EpochStart{failover}, 100), window: window, expected: verdictsBySeconds{1144: duplicate, 1145: ambiguous},
 		},
 		"failover and a longer window": {
 			epochStarts: []manifest.EpochStart{failover}, window: manifest.Window{Seconds: 1200},

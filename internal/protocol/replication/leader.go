@@ -268,7 +268,7 @@ func (g *Group) tickLeader() {
 			g.propose(&manifest.Entry{}, waiter{})
 		}
 		g.planMerges()
-		g.logWindowClock(window.GetLogInterval(g.manifest.WindowSeconds))
+		g.logWindowClock(window.GetMaxLag(g.manifest.WindowSeconds, uint64(l.windowClock.epochValue/time.Second)))
 	}
 }
 

@@ -19,6 +19,7 @@ const (
 // windowClock is a leader's manifest.InsertClock.Seconds. Each entry logs it, so the next leader continues it.
 type windowClock struct {
 	value       time.Duration
+	epochValue  time.Duration // The part of value that this epoch has added.
 	advancedAt  time.Duration // The Clock.Elapsed of value.
 	pausedUntil time.Duration
 	// hasPassedProbe suspends the pause: two replicas have stored a file in the last probe since the refusal.
@@ -34,7 +35,7 @@ func (g *Group) advanceWindowClock() (seconds uint64) {
 		c.value = max(c.value, time.Duration(inspection.ClockSeconds)*time.Second)
 	}
 	if step > 0 && step <= maxClockStep && (g.clock.Elapsed >= c.pausedUntil || c.hasPassedProbe) && g.canAnswerInserts() {
-		c.value += step
+		c.value, c.epochValue = c.value+step, c.epochValue+step
 	}
 	return uint64(c.value / time.Second)
 }

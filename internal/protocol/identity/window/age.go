@@ -44,7 +44,8 @@ func isCertainlyInside(state *manifest.Manifest, now manifest.InsertClock, windo
 		return false
 	}
 	if epochCount := state.CountEpochsAfter(write.Position.Epoch); epochCount > 0 && window.Seconds != 0 {
-		now.Seconds += uint64(epochCount) * getMaxUnloggedSeconds(max(window.Seconds, write.WindowSeconds))
+		ageSeconds := now.Seconds - min(write.Clock.Seconds, now.Seconds)
+		now.Seconds += getMaxUnloggedSeconds(max(window.Seconds, write.WindowSeconds), ageSeconds, uint64(epochCount))
 		if write.GetWindow() != (manifest.Window{}) && write.WindowSeconds < window.Seconds && now.Seconds > write.Clock.Seconds+write.WindowSeconds {
 			return false // The window was shorter, and no leader has logged the time after its end.
 		}

@@ -7,13 +7,20 @@ import (
 // clockEntriesPerWindow bounds the entries that only log the clock, and the share of a window that a crash can leave unlogged.
 const clockEntriesPerWindow = 60
 
-// GetLogInterval returns the seconds after which a leader logs its clock, while a window of windowSeconds is open.
+// GetLogInterval returns the most seconds after which a leader logs its clock, while a window of windowSeconds is open.
 func GetLogInterval(windowSeconds uint64) uint64 { return windowSeconds / clockEntriesPerWindow }
 
-// getMaxUnloggedSeconds bounds the time that one epoch can have counted without its successor knowing. The added second
-// covers the fraction that an entry omits, and the entry that was in flight.
-func getMaxUnloggedSeconds(windowSeconds uint64) uint64 {
-	return max(GetLogInterval(windowSeconds), 1) + 1
+// GetMaxLag returns the seconds by which a leader lets the log lag its clock, which has run for epochSeconds in its epoch.
+// The intervals double up to GetLogInterval, so that many short epochs cannot hide more time than they have logged.
+func GetMaxLag(windowSeconds, epochSeconds uint64) uint64 {
+	return min(GetLogInterval(windowSeconds), epochSeconds/2)
+}
+
+// getMaxUnloggedSeconds bounds the time that epochCount ended epochs have counted without logging it, since an entry that is
+// ageSeconds old. The constants cover the fraction of a second that an entry omits, and the entry that was in flight.
+func getMaxUnloggedSeconds(windowSeconds, ageSeconds, epochCount uint64) uint64 {
+	epochSeconds := max(GetLogInterval(windowSeconds), 1) + 1
+	return min(epochCount*epochSeconds, epochSeconds+ageSeconds+3*epochCount)
 }
 
 // IsClockEntryDue reports whether state has an open time window, and lags nowSeconds by minLagSeconds or the rest of that window.
