@@ -105,7 +105,7 @@ func (d *delimitedDecoder) canBeJoinedLines(header line, match headerMatch) bool
 	if len(match.unknownNames) == 0 || len(header.cells) < max(3, 2*match.knownCount-1) {
 		return false
 	}
-	return d.builder.lacksFinalLineEnd || slices.ContainsFunc(match.unknownNames, func(name string) bool {
+	return d.builder.hasNoLineEnd || slices.ContainsFunc(match.unknownNames, func(name string) bool {
 		return numericPattern.MatchString(name) || slices.ContainsFunc(match.omittedFields, func(field column.Field) bool {
 			suffix, hasPrefix := strings.CutPrefix(strings.ToLower(name), strings.ToLower(field.Name))
 			return hasPrefix && !strings.HasPrefix(suffix, "_") && !strings.HasPrefix(suffix, ".")
@@ -116,15 +116,16 @@ func (d *delimitedDecoder) canBeJoinedLines(header line, match headerMatch) bool
 // checkSkippedInput refuses input without any line end that the options skip as a whole, if it has more fields than a row.
 func (d *delimitedDecoder) checkSkippedInput(window []byte) error {
 	only, err := d.scanLine(window, 0)
-	if err == nil && d.builder.lacksFinalLineEnd && only.end == len(window)-1 && len(only.cells) > len(d.builder.options.Fields) {
+	if err == nil && d.builder.hasNoLineEnd && only.end == len(window)-1 && len(only.cells) > len(d.builder.options.Fields) {
 		return newJoinedLinesError(only)
 	}
 	return nil
 }
 
+const lineEndAdvice = "curl -d removes them, and curl --data-binary keeps them"
+
 func newJoinedLinesError(joined line) error {
-	return fmt.Errorf("the input is one line of %d fields and no row, so it can have lost its line ends; "+
-		"curl -d removes them, and curl --data-binary keeps them", len(joined.cells))
+	return fmt.Errorf("the input is one line of %d fields and no row, so it can have lost its line ends; %s", len(joined.cells), lineEndAdvice)
 }
 
 // findBetterHeader returns a line shortly after header that names more columns, or equally many with fewer other cells, or nil.

@@ -30,6 +30,8 @@ func TestInputWithoutLineEndsIsRefused(t *testing.T) {
 	checkReadCases(t, []readCase{
 		{"CSVWithNames", fields, "id,campaign,cost,note", ""},
 		{"CSVWithNames", fields, "id,campaign", ""},
+		{"Values", "id UInt8", "(1) -- first", "1"},
+		{"Values", "id UInt8", "(1)\n-- (2)", "1"},
 		{"CSVWithNames", fields, "id,campaign,cost_usd,country,site,device\n", ""},
 		{"CSVWithNames", fields, "id,country,site,device\r", ""},
 	}, []readCase{
@@ -41,6 +43,7 @@ func TestInputWithoutLineEndsIsRefused(t *testing.T) {
 		{"TSVWithNames", fields, "id\tcampaign\tcost\\n1\tboots\t0.5", message},
 		{"TSVRawWithNames", fields, "id\tcampaign\tcost1\tboots\t0.5", message},
 		{"CSV", fields, "id,campaign,cost,note1,,,", message},
+		{"Values", "id UInt8", "(1), -- first(2);", message},
 	})
 	options := makeCaseOptions(t, fields)
 	options.SkipFirstCSVLines = 1

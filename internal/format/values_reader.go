@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
@@ -61,9 +62,14 @@ func skipComments(text []byte, isInValue bool) (rest []byte, err error) {
 	}
 }
 
+// commentWithRowPattern matches a line comment that has a parenthesis, as a row does.
+var commentWithRowPattern = regexp.MustCompile(`--.*\(.*\)`)
+
 func (d *valuesDecoder) decodeRow(window []byte) (int, error) {
 	text, err := skipComments(window, false)
 	switch {
+	case err == nil && len(text) == 0 && d.builder.hasNoLineEnd && commentWithRowPattern.Match(window):
+		return 0, errors.New("the last comment can hold rows, so the input can have lost its line ends; " + lineEndAdvice)
 	case err != nil || len(text) < len(window):
 		return len(window) - len(text), err
 	case text[0] == ';' || text[0] == ',':

@@ -1,0 +1,17 @@
+# Matching ClickHouse where its rule is an accident
+
+**Problem.** Twenty statements succeeded with another value, type or name than in ClickHouse 26.7. About 170 neighbouring statements were compared to find each rule.
+`test/differential/testdata/special_cases.sql` holds the results. Five further statements keep their answer, which the docs list.
+
+| Case | Choice | Tried or considered |
+| --- | --- | --- |
+| The order of a `LEFT JOIN` | Each unmatched row is emitted between its neighbours. A chunk with both kinds copies its right side twice more. | A default row appended to the right side: it would copy that whole side. |
+| Two columns of a subquery with one name | The first, or the second if either is a constant | "The last if one is a literal" failed on 5 of 13 neighbours. Constants must pass through subqueries, and `materialize` is none. ClickHouse contradicts itself under `GROUP BY`, which is documented. |
+| `argMaxIf` of a tuple | `assumeNotNull` after the aggregation | Another accumulator changes the state that shards of the previous release send. |
+| A scalar subquery of one tuple | Only its fields become nullable | A `Nullable(Tuple)` constant matched the types, but `IN`, `has` and `[t]` then failed, although they had worked. |
+| An array added beside `n.a` | An ordinary `DEFAULT` over `n.a`, so that `n.a` cannot be dropped first | A new stored field would wait for the cluster format, and a drop of `n.a` would change saved rows. |
+| Times after 9999 | Only the text is clamped | Clamping `toYYYYMM` would make a filter disagree with the partitions of older keys. |
+| Letters of two sizes | Folded if they map back, and for the capital sharp s | Folding all made the Kelvin sign match `k`, which it does not in ClickHouse. |
+| A parameter with a fraction or a time of day that its type lacks | Refused unless that part is zero | ClickHouse also refuses `.000`, which loses nothing. |
+
+Scalar corrections take function version 4. `LowCardinality` in a result type changes no vector, so shards of two releases can differ in it: `TestCorrectedTypesKeepValuesAcrossBuilds`.
