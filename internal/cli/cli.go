@@ -44,7 +44,7 @@ func Run(arguments []string) int {
 	root.AddCommand(
 		newInitCommand(), newCheckConfigCommand(), newRenewCertificateCommand(), newHashPasswordCommand(),
 		newServerCommand(), newRelocateCommand(), newCoordinatorCommand(), newClusterCommand(),
-		newStatusCommand(), newRestoreCommand(), newUpgradeCommand(), newSQLCommand(), newInspectCommand(), newDrillCommand(), newVersionCommand(),
+		newStatusCommand(), newRestoreCommand(), newSalvageCommand(), newUpgradeCommand(), newSQLCommand(), newInspectCommand(), newDrillCommand(), newVersionCommand(),
 	)
 	root.SetArgs(arguments)
 	err := root.ExecuteContext(ctx)

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -96,4 +99,24 @@ func (f *connectionFlags) selectNode(ctx context.Context) (client.Options, error
 		}
 	}
 	return options, fmt.Errorf("no node answers (%d tried; --address or --config selects others): %w", len(addresses), err)
+}
+
+// postJSON sends request to an operator's endpoint of the first node that answers, and decodes the answer into response.
+func (f *connectionFlags) postJSON(ctx context.Context, path string, request, response any) error {
+	options, err := f.selectNode(ctx)
+	if err != nil {
+		return err
+	}
+	node := client.New(options)
+	defer node.Close()
+	body, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	answer, err := node.Send(ctx, http.MethodPost, path, http.Header{"Content-Type": {"application/json"}}, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	return json.NewDecoder(answer.Body).Decode(response)
 }

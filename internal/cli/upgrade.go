@@ -1,14 +1,10 @@
 package cli
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
-	"net/http"
 
 	"github.com/spf13/cobra"
 
-	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/node/server/admin"
 )
 
@@ -29,23 +25,9 @@ func newFinalizeCommand() *cobra.Command {
 			"Inserts and queries continue. It is safe to repeat.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			options, err := connection.selectNode(command.Context())
-			if err != nil {
-				return err
-			}
-			node := client.New(options)
-			defer node.Close()
-			body, err := json.Marshal(request)
-			if err != nil {
-				return err
-			}
-			response, err := node.Send(command.Context(), http.MethodPost, admin.FinalizePath, http.Header{"Content-Type": {"application/json"}}, bytes.NewReader(body))
-			if err != nil {
-				return err
-			}
-			defer response.Body.Close()
 			var result admin.FinalizeResponse
-			if err := json.NewDecoder(response.Body).Decode(&result); err != nil {
+			err := connection.postJSON(command.Context(), admin.FinalizePath, request, &result)
+			if err != nil {
 				return err
 			}
 			switch {

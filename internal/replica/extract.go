@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/diskbudget"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/peer"
@@ -67,7 +68,7 @@ func (g *group) extractMissing(ctx context.Context, requestedRanges []inventory.
 			prefix, fileName, _ := strings.Cut(name, "_")
 			// A second file of one name has a timestamp.
 			switch source, isPart := inventory.ParseFileName(strings.TrimRight(fileName, ".0123456789")); {
-			case !isPart || prefix == recovery.ReasonSalvageBroken:
+			case !isPart || prefix == recovery.FormatReason(replay.Broken):
 			case prefix == partstore.ReasonBroken:
 				err = errors.Join(err, g.recoverBrokenFile(ctx, g.files.GetPath(directory, name), source, requestedRanges, planned))
 			default:

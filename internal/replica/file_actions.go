@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/recovery"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -35,11 +36,9 @@ func (g *group) enqueueFileActions(actions inventory.Actions) {
 	for _, file := range actions.Quarantine {
 		g.enqueueDetach(file.FileName(), partstore.ReasonUnexpected)
 	}
-	for _, name := range actions.Incomplete {
-		g.enqueueDetach(name, recovery.ReasonIncomplete)
-	}
 	for _, name := range actions.Unlogged {
-		g.enqueueDetach(name, recovery.ReasonUnlogged)
+		g.enqueueDetach(name, recovery.FormatReason(replay.Unlogged))
+		g.salvager.ScheduleReview()
 	}
 	if len(actions.Remove) > 0 {
 		g.enqueueDiskCall(func() error { g.files.RetireFiles(actions.Remove); return nil })

@@ -113,12 +113,13 @@ func openGroup(h *Host, tableUUID string, hasMissedCreation bool) (*group, error
 		FormatVersion: h.GetFormatVersion,
 	}, disk, h.readClock())
 	recoveryConfig := createRecoveryConfig(g)
-	g.salvager, g.backups = recovery.NewSalvager(recoveryConfig, disk.SalvageNames), recovery.NewBackups(recoveryConfig)
+	g.salvager, g.backups = recovery.NewSalvager(recoveryConfig), recovery.NewBackups(recoveryConfig)
 	journaled := g.machine.GetVoteReport().Last
 	g.processEvents(nil)
 	g.waitForDisk()
 	g.enqueueEvent(g.tick)
 	g.tasks.start(g.run)
+	g.salvager.ScheduleReview()
 	g.tasks.start(g.files.RunRemovals)
 	if g.files.HasDamagedStagedFiles() {
 		g.tasks.start(func(ctx context.Context) { g.discardDamagedStagedFiles(ctx, journaled) })

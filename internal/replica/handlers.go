@@ -26,6 +26,7 @@ func (h *Host) registerHandlers() {
 	handleGroupStream(h, shard.ProbeMethod, func(table *string) string { return *table }, (*group).handleProbe)
 	handleGroupStream(h, fetchMethod, func(r *fetchRequest) string { return r.Table }, (*group).handleFetch)
 	handleGroupStream(h, recovery.CopyMethod, func(r *recovery.CopyRequest) string { return r.Table }, handleSalvageCopy)
+	handleGroupStream(h, recovery.HeldMethod, func(r *recovery.HeldRequest) string { return r.Table }, handleHeldInserts)
 	handleGroupStream(h, snapshotMethod, func(r *snapshotRequest) string { return r.Table }, (*group).handleSnapshot)
 	handleGroupStream(h, blockWritesMethod, func(r *blockWritesRequest) string { return r.Table }, (*group).handleBlockWrites)
 	handleGroupStream(h, evidenceMethod, func(r *evidenceRequest) string { return r.Table }, (*group).handleEvidence)

@@ -45,7 +45,6 @@ import (
 type TableLayout interface {
 	schema.Defaults
 	GetPartitionBounds(partitionID string, id schema.ColumnID) (minimum, maximum column.Vector, found bool)
-	GetPartitionKeyColumns() []schema.ColumnID
 	CanPartitionKeyVary(isOmitted []bool) bool
 	HasTTL() bool
 	GetTTLColumns() []schema.ColumnID

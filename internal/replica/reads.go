@@ -150,10 +150,6 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 	if err == nil && options.IncludeDetached {
 		err = g.checkDetachedParts(index)
 	}
-	var pendingRows []part.PendingRows
-	if err == nil && !isStale {
-		pendingRows, err = g.salvager.CheckDeferredFiles(options.AllowPendingRows)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +159,7 @@ func (g *group) createSnapshot(position manifest.Position, options part.ReadOpti
 			g.host.node.Name, state.Version, max(options.MinimumVersion, 1))
 	}
 	index = min(index, cmp.Or(options.MaximumIndex, index))
-	snapshot := &part.Snapshot{Table: g.table, Index: index, Stale: isStale, ReportCorrupt: g.reportCorrupt, PendingRows: pendingRows}
+	snapshot := &part.Snapshot{Table: g.table, Index: index, Stale: isStale, ReportCorrupt: g.reportCorrupt}
 	var versions []*partstore.PartitionVersion
 	for _, id := range g.machine.Inventory().ListPartitions() {
 		if version := g.acquirePartition(state.Partitions[id], index, options.IncludeDetached); version != nil {

@@ -15,17 +15,25 @@ import (
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
+// discardListFile is in the directory of a table.
+const discardListFile = "discarded.json"
+
 func createRecoveryConfig(g *group) recovery.Config {
 	h := g.host
 	return recovery.Config{
 		ID: g.id, Replica: h.node.Replica, NodeNames: h.names, Group: recoveryGroup{g}, Machine: g.machine, Blocks: g.journal,
 		Files: recoveryFiles{g}, FS: h.config.FS, Shards: h.config.Shards, PeerClient: h.config.PeerClient, MergeBudget: h.merges.memory, Logger: g.logger,
+		FormatVersion: h.GetFormatVersion, DiscardListPath: g.files.GetPath(discardListFile),
 		SalvageDirectory: g.files.GetPath(partstore.SalvageDirectory), DetachedDirectory: g.files.GetPath(partstore.DetachedDirectory), ShadowDirectory: h.getPath(shadowDirectory),
 	}
 }
 
 func handleSalvageCopy(g *group, ctx context.Context, request *recovery.CopyRequest, stream *peer.Stream) error {
 	return g.salvager.HandleCopy(ctx, request, stream)
+}
+
+func handleHeldInserts(g *group, ctx context.Context, request *recovery.HeldRequest, stream *peer.Stream) error {
+	return g.salvager.HandleHeld(ctx, request, stream)
 }
 
 // recoveryGroup implements recovery.Group.
@@ -46,10 +54,6 @@ func (r recoveryGroup) EnqueueDiskCall(call func()) {
 }
 
 func (r recoveryGroup) GetTable() (*schema.Table, recovery.Layout) { return r.g.table, r.g.layout }
-
-func (r recoveryGroup) GetReadableIndex(position manifest.Position) (uint64, error) {
-	return r.g.getReadableIndex(position)
-}
 
 func (r recoveryGroup) OpenSnapshot(ctx context.Context, options part.ReadOptions) (*part.Snapshot, error) {
 	return r.g.host.OpenSnapshot(ctx, r.g.id.Table, options)
@@ -86,10 +90,6 @@ func (r recoveryFiles) Detach(path, name, reason string) error {
 
 func (r recoveryFiles) KeepAbandonedColumns(table *schema.Table, sources ...*part.File) error {
 	return r.g.files.KeepAbandonedColumns(table, sources...)
-}
-
-func (r recoveryFiles) IsIncomplete(ticket manifest.Ticket) bool {
-	return r.g.files.IsIncomplete(ticket)
 }
 
 func (r recoveryFiles) CreateTemporaryPath() string { return r.g.files.CreateTemporaryPath() }

@@ -105,7 +105,7 @@ func (g *group) canDeleteRecords(writes []manifest.BlockWrite) bool {
 		return false
 	}
 	state, table := g.machine.Manifest(), g.machine.GetTable()
-	if !state.IsAt(table) || window.MayRecordDroppedRetry(state, table, writes) {
+	if !state.IsAt(table) {
 		return false
 	}
 	seconds, insertCount := g.table.GetDeduplicationWindow()

@@ -97,7 +97,7 @@ func (g *group) countUnresolvedFiles() (fileCount int, isStalled bool) {
 		return 0, true
 	}
 	cores.Go(func() {
-		result <- g.salvager.CountUnresolvedFiles()
+		result <- g.salvager.CountHeldFiles()
 		<-g.host.listingSlots
 	})
 	select {
@@ -115,7 +115,7 @@ func (g *group) getStatus(request shard.StatusRequest) shard.GroupStatus {
 		IsReadOnly: machine.Reason != "", Reason: machine.Reason, WaitingFor: replication.ListNames(h.names, machine.WaitingFor),
 		RegistryPath: etcdstore.GetGroupPrefix(h.config.Topology.GetRegistryName(), g.id), RegistryError: machine.RegistryError,
 		Version: state.Version, LastIndex: machine.LastIndex, AppliedIndex: state.Index(), LeaderIndex: machine.LeaderIndex,
-		ActiveReplicaCount: machine.ActiveCount, SalvageCount: machine.SalvageCount, DeferredSalvageCount: machine.DeferredSalvageCount,
+		ActiveReplicaCount: machine.ActiveCount, SalvageCount: machine.SalvageCount,
 		FetchedBytes: g.fetchedBytes.Load(), InsertedRowCount: g.insertedRowCount.Load(), DiskError: machine.DiskError,
 		PartLimitError: g.machine.DescribePartLimit(),
 	}

@@ -309,7 +309,7 @@ func checkRecovery(t *testing.T, recovered *shardtest.Shard, client clientState,
 	recovered.Verify(actual)
 	for _, member := range recovered.Replicas {
 		// After an assumed loss, no entry proves that an interrupted insert was not saved, so its files are kept.
-		isUnexpected := func(file replica.DetachedPart) bool { return !isForced || file.Reason != "salvage-incomplete" }
+		isUnexpected := func(file replica.DetachedPart) bool { return !isForced || file.Reason != "salvage-unlogged" }
 		if detached := member.Host.ListDetachedParts(shardtest.Table.UUID); slices.ContainsFunc(detached, isUnexpected) {
 			t.Errorf("%s has detached %+v", member.Name, detached)
 		}

@@ -1,18 +1,17 @@
 package faults
 
 import (
-	"context"
-	"fmt"
 	"path"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
 
 // Without the marker of the failed deletion, the replicas are as if they had never learned the outcome.
-func TestExpectedFailureDestroyedStagedFileLeavesPartialInsert(t *testing.T) {
+func TestRestoreFromPartsHoldsInsertWithDestroyedStagedFile(t *testing.T) {
 	t.Parallel()
 	s := stopAfterRefusedInsert(t, "rename", "remove")
 	directory := path.Join(shardtest.DataDirectory, "tables", shardtest.Table.UUID, "parts")
@@ -27,14 +26,8 @@ func TestExpectedFailureDestroyedStagedFileLeavesPartialInsert(t *testing.T) {
 		}
 	}
 	restoreFromParts(t, s)
-	s.Sync()
-	wrongShares := shardtest.ListShares(0)
-	wrongShares[shardtest.Share{Batch: 1, Partition: "0"}] = true
-	s.WaitUntil("the remaining file is salvaged", func(context.Context) error {
-		if shares := s.ReadShares(s.Replicas[0]); len(shares) < len(wrongShares) {
-			return fmt.Errorf("the shard has %v", shares)
-		}
-		return nil
-	})
-	s.Verify(wrongShares)
+	if held := requireHeld(t, s, replay.Unlogged)[0]; len(held.Shares) != 1 || held.PartitionCount != 2 {
+		t.Errorf("held insert %+v, expected 1 of 2 partitions", held)
+	}
+	s.Verify(shardtest.ListShares(0))
 }

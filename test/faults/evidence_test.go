@@ -157,7 +157,7 @@ func TestEveryMissedDropIsLoggedBeforeInserts(t *testing.T) {
 	}
 }
 
-func TestSalvageKeepsDetachedRowsUntilAttach(t *testing.T) {
+func TestSalvageHoldsDetachedRowsUntilReplay(t *testing.T) {
 	t.Parallel()
 	f := startBesideHealthyShard(t)
 	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
@@ -168,14 +168,19 @@ func TestSalvageKeepsDetachedRowsUntilAttach(t *testing.T) {
 	f.loseHolder(holder, erased, lagging)
 	f.runRestore(0, "--assume-lost", holder.Name)
 	f.startNodes(holder)
-	delete(f.expected, share{exclusive[0], 1})
+	f.setExpected(exclusive, false)
 	f.verifyReplicas()
-	f.requireCommand("status", 2, holder.Name+": has detached rows that are not in the log, in 1 file", "ATTACH PARTITION")
-	holder.WaitForResult(t, "SELECT partition_id, reason FROM system.detached_parts WHERE bytes_on_disk > 0", "1\tsalvage-pending")
+	f.requireCommand("status", 2, holder.Name+": may have saved rows that the table lacks, in 2 files", "lodestone salvage")
+	const heldQuery, heldFiles = "SELECT partition_id, reason FROM system.detached_parts WHERE bytes_on_disk > 0 ORDER BY partition_id", "0\tsalvage-detached\n1\tsalvage-detached"
+	for _, node := range f.Nodes[:3] {
+		node.WaitForResult(t, heldQuery, heldFiles)
+	}
 	require.NoError(t, holder.Erase())
 	f.startNodes(holder)
-	holder.WaitForResult(t, "SELECT partition_id, reason FROM system.detached_parts WHERE bytes_on_disk > 0", "1\tsalvage-pending")
+	holder.WaitForResult(t, heldQuery, heldFiles)
 	f.query(lagging, "ALTER TABLE "+table+" ATTACH PARTITION 1")
+	f.verifyReplicas()
+	f.requireCommand("salvage replay --all", 0)
 	f.setExpected(exclusive, true)
 	f.verifyReplicas()
 	f.requireCommand("status --wait 1m", 0)

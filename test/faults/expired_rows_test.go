@@ -115,9 +115,8 @@ func checkSalvageOmitsExpiredRows(t *testing.T, runBeforeSalvage func(*fixture, 
 	f.requireCommand("restore --assume-lost "+holder.Name+" --address "+erased.HTTPAddress, 0)
 	runBeforeSalvage(f, erased)
 	f.startNodes(holder)
-	holder.WaitForResult(t, "SELECT count() FROM expiring WHERE id = 2", "1")
-	holder.WaitForResult(t, "SELECT count() FROM system.detached_parts WHERE reason = 'salvage-pending'", "0")
-	f.checkExpiringIDs(holder, "2")
+	f.checkExpiringIDs(holder, "")
+	f.requireCommand("salvage list --reason expired", 2, "Held: 1 insert with 2 rows.")
 }
 
 func TestRestoreFromPartsKeepsExpiredRowsDropped(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
@@ -58,9 +59,11 @@ func restoreFromParts(t *testing.T, s *shardtest.Shard) {
 	s.Restore(shard.RestoreOptions{FromParts: true})
 }
 
-func TestExpectedFailureFromPartsStoresRefusedInsertThatWasNotUnstaged(t *testing.T) {
+func TestFromPartsHoldsRefusedInsertThatWasNotUnstaged(t *testing.T) {
 	t.Parallel()
-	restoreAfterRefusedInsert(t, "rename", "remove").Verify(shardtest.ListShares(0, 1))
+	s := restoreAfterRefusedInsert(t, "rename", "remove")
+	requireHeld(t, s, replay.Unlogged)
+	s.Verify(shardtest.ListShares(0))
 }
 
 func TestExpectedFailureFromPartsUndoesDiscardedDetach(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
@@ -41,12 +42,13 @@ func checkSalvageOutcome(t *testing.T, s *shardtest.Shard, holderIndex int, expe
 	t.Helper()
 	s.Start(holderIndex)
 	s.Verify(expectedShares)
+	s.ListHeld() // It removes the held files whose rows the table has.
 	reasons, err := s.Replicas[holderIndex].Disk.List(path.Join(shardtest.DataDirectory, "tables", shardtest.Table.UUID, "detached"))
 	require.NoError(t, err)
 	for index, name := range reasons {
 		reasons[index], _, _ = strings.Cut(name, "_")
 	}
-	if !slices.Equal(reasons, expectedReasons) {
+	if !slices.Equal(slices.Compact(reasons), expectedReasons) {
 		t.Errorf("reasons of the detached files %q, expected %q", reasons, expectedReasons)
 	}
 }
@@ -83,7 +85,7 @@ func TestSalvageDoesNotUndoDropOfRetryOfUnsavedInsert(t *testing.T) {
 		require.NoError(t, durable.WriteFile(holder.Disk, path.Join(savedPath, "../../salvage/abandoned_"+staged.FileName()), data))
 	}
 	insertAndDropWhileDetached(s, 1)
-	checkSalvageOutcome(t, s, holderIndex, listSharesWithoutDroppedRetry(), "salvage-dropped")
+	checkSalvageOutcome(t, s, holderIndex, listSharesWithoutDroppedRetry(), "salvage-unsaved")
 }
 
 func TestSalvageReportsSavedInsertWhoseRetryWasDropped(t *testing.T) {
@@ -93,29 +95,25 @@ func TestSalvageReportsSavedInsertWhoseRetryWasDropped(t *testing.T) {
 	abandonBatch(s, 1)
 	insertAndDropWhileDetached(s, 1)
 	checkSalvageOutcome(t, s, 0, listSharesWithoutDroppedRetry(), "salvage-retried")
-	if fileCount := s.Replicas[0].GetStatus().UnresolvedSalvageCount; fileCount != 1 {
-		t.Errorf("%d unresolved files, expected 1", fileCount)
-	}
-	s.Stop(0)
-	disk, directory := s.Replicas[0].Disk, path.Join(shardtest.DataDirectory, "tables", shardtest.Table.UUID)
-	names, err := disk.List(path.Join(directory, "detached"))
-	require.NoError(t, err)
-	require.NoError(t, disk.Rename(path.Join(directory, "detached", names[0]), path.Join(directory, "salvage", names[0])))
-	s.Start(0)
+	requireHeld(t, s, replay.Retried)
+	s.ReplayHeld()
 	s.Verify(shardtest.ListShares(0, 1))
 }
 
-func TestSalvageReturnsDetachedRowsWhoseEarlierAttemptWasDropped(t *testing.T) {
+func TestSalvageHoldsRowsThatWereDetachedDuringDrop(t *testing.T) {
 	t.Parallel()
 	s := createShard(t)
 	s.Insert(0)
 	s.ApplyOperation(manifest.DropPartition, "")
 	abandonBatch(s, 0)
 	insertAndDropWhileDetached(s, 1)
-	checkSalvageOutcome(t, s, 0, listSharesWithoutDroppedRetry())
+	s.Start(0)
+	requireHeld(t, s, replay.Retried)
+	s.ReplayHeld()
+	s.Verify(listSharesWithoutDroppedRetry())
 }
 
-func TestExpectedFailureSalvageUndoesDropOfRetryInOtherPartition(t *testing.T) {
+func TestSalvageDoesNotUndoDropOfRetryInOtherPartition(t *testing.T) {
 	t.Parallel()
 	f := startBesideHealthyShard(t)
 	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
@@ -129,5 +127,8 @@ func TestExpectedFailureSalvageUndoesDropOfRetryInOtherPartition(t *testing.T) {
 	f.query(lagging, "ALTER TABLE amounts DROP PARTITION '"+lagging.Name+"'")
 	f.startNodes(holder)
 	f.query(holder, "SYSTEM SYNC REPLICA amounts")
-	holder.WaitForResult(t, "SELECT host FROM amounts", holder.Name) // WRONG-100: no row is correct.
+	if hosts := f.query(holder, "SELECT host FROM amounts"); hosts != "" {
+		t.Errorf("the table has rows of %q, expected none", hosts)
+	}
+	f.requireCommand("salvage list --token retried", 2, "retried: a later drop can have removed a retry")
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 )
 
 // The omitted default has a part in selecting the shard, so its drop sends some retries to the other. Four inserts are salvaged.
@@ -45,6 +46,12 @@ func checkSalvageAfterRetries(t *testing.T, expectedRefusedCount int, formatInse
 			t.Errorf("after %s: row count and distinct IDs %q, expected %q", step, actual, expected)
 		}
 	}
+	f.query(holder, "SYSTEM SYNC REPLICA amounts")
+	for _, insert := range f.runSalvage(2, "replay", "--all").Held {
+		if insert.Reason != replay.Equal || insert.CanReplay {
+			t.Errorf("insert %+v remains held, expected only those with a retry", insert)
+		}
+	}
 	checkRows("the salvage")
 	refusedCount := 0
 	for id := range insertCount {
@@ -58,12 +65,9 @@ func checkSalvageAfterRetries(t *testing.T, expectedRefusedCount int, formatInse
 		t.Errorf("%d retries were refused, expected %d", refusedCount, expectedRefusedCount)
 	}
 	checkRows("the retries that follow the salvage")
-	if actual := f.query(holder, "SELECT DISTINCT reason FROM system.detached_parts"); actual != "salvage-equal" {
-		t.Errorf("reasons of the detached files %q, expected salvage-equal", actual)
-	}
 }
 
-func TestExpectedFailureSalvageDoublesRetryAfterDropOfVaryingDefault(t *testing.T) {
+func TestSalvageHoldsInsertAfterDropOfVaryingDefault(t *testing.T) {
 	t.Parallel()
 	f := startBesideHealthyShard(t)
 	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
@@ -77,7 +81,8 @@ func TestExpectedFailureSalvageDoublesRetryAfterDropOfVaryingDefault(t *testing.
 	f.query(lagging, insert)
 	f.startNodes(holder)
 	f.query(holder, "SYSTEM SYNC REPLICA amounts")
-	if rowCount := f.queryNumber(holder, "SELECT count() FROM amounts"); rowCount != 2 {
-		t.Errorf("%d rows, expected the 2 of the known issue; 1 is correct", rowCount)
+	if rowCount := f.queryNumber(holder, "SELECT count() FROM amounts"); rowCount != 1 {
+		t.Errorf("%d rows, expected 1", rowCount)
 	}
+	f.requireCommand("salvage list --reason unmatched", 2, "Held: 1 insert")
 }

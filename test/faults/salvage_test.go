@@ -43,7 +43,7 @@ func startWithAbsentHolder(t *testing.T, statements ...string) (f *fixture, hold
 }
 
 // waitForNoStagedFiles precedes a fork after which a test checks the detached files of node. A failed attempt leaves
-// staged files until its ticket ends, and the fork would detach them as salvage-incomplete.
+// staged files until its ticket ends, and the fork would hold them as salvage-unlogged.
 func (f *fixture) waitForNoStagedFiles(node *clustertest.Node) {
 	f.t.Helper()
 	clustertest.WaitUntil(f.t, node.Name+" has no staged file", func() error {

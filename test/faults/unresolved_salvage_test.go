@@ -4,12 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/replica/shardtest"
 )
@@ -42,9 +42,8 @@ func TestSalvageKeepsAndReportsRowsThatItCannotDecide(t *testing.T) {
 	// The steps of the runbook.
 	f.query(holder, withToken+"'second' VALUES (1)")
 	f.query(holder, withToken+"'absent' VALUES (3)")
-	for path := range strings.SplitSeq(f.query(holder, "SELECT path FROM system.detached_parts"), "\n") {
-		require.NoError(t, os.Remove(path))
-	}
+	f.requireCommand("salvage replay --all", 2, "Replayed: 0 inserts", "Held: 2 inserts")
+	f.requireCommand("salvage discard --all", 0, "Given up: 2 inserts with 2 rows.")
 	holder.WaitForResult(t, "SELECT amount FROM amounts ORDER BY amount", "1\n1\n2\n3\n4\n5")
 	f.requireCommand("status --wait 1m", 0)
 }
@@ -75,20 +74,14 @@ func TestRunbookReplaysUnloggedFiles(t *testing.T) {
 	f.startNodes(holder, lagging)
 	f.runRestore(0, "--assume-lost", lost.Name)
 	holder.WaitForResult(t, "SELECT count() FROM system.detached_parts WHERE reason = 'salvage-unlogged'", strconv.Itoa(partitionCount))
-	detachedPaths := f.query(holder, "SELECT path FROM system.detached_parts")
 	f.startNodes(lost)
 	f.query(lost, "SYSTEM SYNC REPLICA events")
-	holder.Kill()
-	for path := range strings.SplitSeq(detachedPaths, "\n") {
-		require.NoError(t, os.Rename(path, strings.Replace(path, "detached/salvage-unlogged", "salvage/abandoned", 1)))
-	}
-	f.startNodes(holder)
-	f.query(holder, "SYSTEM SYNC REPLICA events")
+	f.requireCommand("salvage replay --all --reason unlogged", 0, "Replayed: 1 insert")
 	f.verifyReplicas()
 }
 
 // The catalog of format version 1 has discarded the operations that followed the insert.
-func TestVoidedPartOlderThanKnownOperationsReturns(t *testing.T) {
+func TestVoidedPartOlderThanKnownOperationsIsHeld(t *testing.T) {
 	t.Parallel()
 	s := createShard(t)
 	s.Insert(0)
@@ -105,5 +98,7 @@ func TestVoidedPartOlderThanKnownOperationsReturns(t *testing.T) {
 		t.Fatalf("report %+v, expected one remaining part", report)
 	}
 	s.Start(2)
+	requireHeld(t, s, replay.Undated)
+	s.ReplayHeld()
 	s.Verify(shardtest.ListShares(0))
 }

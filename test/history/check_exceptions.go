@@ -57,13 +57,14 @@ func (c *checker) hasDataLossFault(end time.Duration, batch uint32, isMatch func
 }
 
 // canAdoptStagedFiles reports whether fault can have adopted files of attempt, which was refused. A replica keeps those
-// only if a fault during the attempt has prevented their deletion.
+// only if a fault during the attempt has prevented their deletion. The operator replays them only if no token identifies them.
 func (c *checker) canAdoptStagedFiles(fault DataLossFault, attempt *Insert) bool {
 	canBeStaged := attempt.Code == errcode.TableIsReadOnly || attempt.Code == errcode.TooFewLiveReplicas
 	overlapsAttempt := func(other Fault) bool {
 		return other.Start < attempt.End && (other.End == 0 || other.End > attempt.Start)
 	}
-	return fault.Kind == FromParts && canBeStaged && attempt.Start < fault.DamageTime && attempt.Start+requestTimeout+ticketLifetime > fault.Start &&
+	return fault.Kind == FromParts && c.history.Batches[attempt.Batch].Token == "" && canBeStaged &&
+		attempt.Start < fault.DamageTime && attempt.Start+requestTimeout+ticketLifetime > fault.Start &&
 		(attempt.End > fault.Start || slices.ContainsFunc(c.history.Faults, overlapsAttempt))
 }
 

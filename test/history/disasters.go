@@ -140,6 +140,10 @@ func (d *activeDataLossFault) recoverUnderFaults(ctx context.Context) error {
 	if err := d.finishRecovery(ctx); err != nil {
 		return err
 	}
+	defer d.startSupervisor(ctx)()
+	if err := d.resolveHeldInserts(ctx); err != nil {
+		return err
+	}
 	d.recordTime(&d.record.End)
 	for _, restore := range d.record.Restores[restoreCount:] {
 		// The holder lacks only the parts that its TTL has dropped.
@@ -147,7 +151,6 @@ func (d *activeDataLossFault) recoverUnderFaults(ctx context.Context) error {
 			d.runner.addFailure(ReportIsTrue, "rows of the running node %s were given up: %+v", d.replicas[2].Name, restore)
 		}
 	}
-	defer d.startSupervisor(ctx)()
 	d.readBatches(ctx)
 	isLossPermanent := (d.record.Kind == AssumeLost || d.record.Kind == VoidMissing) && !d.record.HolderReturns
 	if isLossPermanent {
@@ -156,7 +159,7 @@ func (d *activeDataLossFault) recoverUnderFaults(ctx context.Context) error {
 		}
 		d.readBatches(ctx)
 	}
-	return d.script.finishScript(ctx, d.targets, isLossPermanent)
+	return d.script.finishScript(ctx, d.targets, isLossPermanent, d.resolveHeldInserts)
 }
 
 // repeatLostBatches sends the saved batches that were at risk again, as their source would.

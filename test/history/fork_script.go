@@ -156,14 +156,15 @@ func (s *forkScript) checkRows(ctx context.Context, targets []*node, canLackRows
 }
 
 // finishScript checks the rows before and after attaching every partition, and drops the table.
-func (s *forkScript) finishScript(ctx context.Context, targets []*node, canLackRowsAtRisk bool) error {
+func (s *forkScript) finishScript(ctx context.Context, targets []*node, canLackRowsAtRisk bool, resolveHeldInserts func(context.Context) error) error {
 	err := s.checkRows(ctx, targets, canLackRowsAtRisk)
 	for partition, isDetached := range s.isDetached {
 		if isDetached {
 			s.toggleDetached(ctx, targets[0], partition)
 		}
 	}
-	for _, target := range targets { // Salvage replays detached rows only now.
+	err = errors.Join(err, resolveHeldInserts(ctx)) // Those of detached partitions can be replayed only now.
+	for _, target := range targets {
 		err = errors.Join(err, s.runner.executeUntilSuccess(ctx, target, Statement{Kind: Maintenance, Text: "SYSTEM SYNC REPLICA " + s.table}))
 	}
 	return errors.Join(err, s.checkRows(ctx, targets, canLackRowsAtRisk),

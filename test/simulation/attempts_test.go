@@ -115,8 +115,6 @@ func (g *group) stage(a *attempt, finish func(isStaged bool)) {
 				n.addStagedFile(a.reservation.Ticket, part.records)
 			}
 			if len(parts) < len(a.parts) {
-				n.disk.markedTickets = append(n.disk.markedTickets, a.reservation.Ticket)
-				n.machine.Inventory().AddIncompleteTickets(a.reservation.Ticket)
 				return
 			}
 			if successCount++; successCount == 2 {

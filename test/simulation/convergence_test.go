@@ -59,7 +59,8 @@ func (w *world) converge() {
 			if staged := n.machine.Inventory().ListStagedFiles(); len(staged) > 0 {
 				return fmt.Sprintf("%s keeps staged file %s", names[n.replica], staged[0].FileName())
 			}
-			if files := listFiles(n.disk.salvage); files != nil {
+			if files := n.disk.listSalvagedFiles(); files != nil {
+				n.deliver(n.process, func() { n.resolveHeldFiles(!w.profile.isScripted || w.allowsSalvageCommand) })
 				return fmt.Sprintf("%s has not salvaged %s", names[n.replica], files[0].name)
 			}
 		}
@@ -228,7 +229,7 @@ func (n *node) isDiskReplacedByFork(prevailing *history) bool {
 	return false
 }
 
-// attachPartitions ends every detachment, so that deferred salvage completes.
+// attachPartitions ends every detachment, so that held inserts can be replayed.
 func (w *world) attachPartitions() {
 	w.waitUntil(w.now+recoveryTimeout, func(g *group) string {
 		for _, id := range partitions {

@@ -12,7 +12,7 @@ import (
 
 // setDisk gives the stopped node another disk, whatever is lost by that.
 func (n *node) setDisk(replacement *disk) {
-	changed := slices.Concat(listFiles(n.disk.files), listFiles(n.disk.salvage), listFiles(replacement.files), listFiles(replacement.salvage))
+	changed := slices.Concat(listFiles(n.disk.files), n.disk.listSalvagedFiles(), listFiles(replacement.files), replacement.listSalvagedFiles())
 	if !slices.ContainsFunc(n.listNodes(), func(other *node) bool { return other != n && other.disk.catalog != nil }) {
 		replacement.catalog = cmp.Or(replacement.catalog, n.disk.catalog) // Without any copy, there would be no table to check.
 	}

@@ -7,6 +7,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
@@ -102,8 +103,8 @@ type disk struct {
 	unsyncedWrites          []*journalWrite
 	files, durableFiles     map[string][]insertRecord
 	unsyncedRenames         []rename
-	markedTickets           []manifest.Ticket // Those whose staging marker has remained.
-	salvage                 map[string][]insertRecord
+	salvage, held           map[string][]insertRecord
+	holdReasons             map[string]replay.Reason // Of the held files.
 	quarantined             []namedFile
 	catalog                 *catalogVersion // Nil if the node has no copy.
 	vote                    consensus.Record
@@ -122,8 +123,14 @@ func listFiles(directory map[string][]insertRecord) (files []namedFile) {
 	return files
 }
 
+// listSalvagedFiles returns the pending and the held files.
+func (d *disk) listSalvagedFiles() []namedFile {
+	return append(listFiles(d.salvage), listFiles(d.held)...)
+}
+
 func newDisk() *disk {
 	d := &disk{files: map[string][]insertRecord{}, durableFiles: map[string][]insertRecord{}, salvage: map[string][]insertRecord{}}
+	d.held, d.holdReasons = map[string][]insertRecord{}, map[string]replay.Reason{}
 	d.eraseJournal()
 	return d
 }
@@ -184,7 +191,9 @@ func (d *disk) createFile(name string, records []insertRecord) {
 // copyDurable returns the disk as a power loss that keeps nothing unsynced would leave it.
 func (d *disk) copyDurable() *disk {
 	return &disk{
-		id: d.id, state: d.state, catalog: d.catalog, vote: d.vote, hasLostVotes: d.hasLostVotes, markedTickets: slices.Clip(d.markedTickets),
+		id: d.id, state: d.state, catalog: d.catalog, vote: d.vote, hasLostVotes: d.hasLostVotes,
+		held: maps.Clone(d.held), holdReasons: maps.Clone(d.holdReasons),
+
 		journal: d.durableJournal.clone(), durableJournal: d.durableJournal.clone(),
 		files: maps.Clone(d.durableFiles), durableFiles: maps.Clone(d.durableFiles), salvage: maps.Clone(d.salvage), quarantined: d.quarantined,
 	}

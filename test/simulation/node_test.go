@@ -9,6 +9,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
@@ -71,7 +72,7 @@ func (g *group) startNodes() {
 
 func (n *node) start() {
 	n.log("%s starts", names[n.replica])
-	disk := replication.Disk{Journal: n.disk.journal.load(), SalvageNames: slices.Collect(maps.Keys(n.disk.salvage)), IncompleteTickets: n.disk.markedTickets}
+	disk := replication.Disk{Journal: n.disk.journal.load(), SalvageNames: slices.Collect(maps.Keys(n.disk.salvage))}
 	n.disk.syncDirectory()
 	for _, name := range slices.Sorted(maps.Keys(n.disk.files)) {
 		if file, isPart := inventory.ParseFileName(name); isPart {
@@ -215,8 +216,11 @@ func (n *node) performFileActions(p *process, actions inventory.Actions) {
 		d.quarantined = append(slices.Clip(d.quarantined), namedFile{file.FileName(), d.files[file.FileName()]})
 		d.rename(file.FileName(), "")
 	}
-	for _, name := range slices.Concat(actions.Incomplete, actions.Unlogged) {
-		d.quarantined = append(slices.Clip(d.quarantined), namedFile{name, d.files[name]})
+	for _, name := range actions.Unlogged {
+		n.log("%s holds %s", names[n.replica], name)
+		if d.files[name] != nil {
+			d.held[name], d.holdReasons[name] = d.files[name], replay.Unlogged
+		}
 		d.rename(name, "")
 	}
 	for _, name := range actions.Remove {

@@ -18,7 +18,7 @@ const reportLifetime = 10 * time.Second
 // listRecoverableFiles returns the files of n from which the protocol must recover rows.
 func (n *node) listRecoverableFiles() []namedFile {
 	d := n.disk
-	files, stagedFiles := listFiles(d.salvage), map[uint64]namedFile{}
+	files, stagedFiles := d.listSalvagedFiles(), map[uint64]namedFile{}
 	// A file whose removal only waits for a sync is no copy.
 	isKept := map[uint64]bool{}
 	if n.process != nil {

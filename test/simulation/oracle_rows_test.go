@@ -38,11 +38,18 @@ func (o *oracle) observeRefusal(parts []builtPart) {
 	}
 }
 
-// checkRefusal allows what --from-parts announces: rows that were staged before it, and never acknowledged, can appear.
+// checkRefusal allows a refused attempt only as a copy of rows that another attempt has logged: on an operator's command,
+// or to complete an insert after --from-parts.
 func (o *oracle) checkRefusal(s *share) {
-	if s.isLogged && s.isRefused && s.ticketEpoch >= o.rebuiltEpoch {
-		o.fail("%s is logged, but its attempt was refused", s)
+	if !s.isLogged || !s.isRefused || s.isApproved {
+		return
 	}
+	for _, records := range o.contents {
+		if s.ticketEpoch < o.rebuiltEpoch && slices.ContainsFunc(records, func(r insertRecord) bool { return r.key == s.key && r.isLogged && !r.isRefused }) {
+			return
+		}
+	}
+	o.fail("%s is logged, but its attempt was refused", s)
 }
 
 // observeAttempt checks the answer to a commit of a client.

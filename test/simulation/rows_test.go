@@ -83,6 +83,7 @@ type share struct {
 	version             uint64         // The table version of the client's reservation.
 	ticketEpoch         manifest.Epoch // The epoch of the client's reservation.
 	isLogged, isRefused bool
+	isApproved          bool                 // An operator has replayed it.
 	indexedAt           manifest.InsertClock // The latest at which a replica has read its block ID from a file.
 }
 

@@ -186,7 +186,7 @@ var mutations = []mutation{
 	}}},
 
 	// Salvage.
-	{"salvage-cut-entries", "assumed-lost-replica-returns", lacksSavedBlock, []edit{{
+	{"salvage-cut-entries", "assumed-lost-replica-returns", "has not salvaged", []edit{{
 		"protocol/replication/log.go", "g.inventory.SalvageInsert(entry)", "",
 	}}},
 	{"salvage-other-branch", "assumed-lost-replica-returns", lacksSavedBlock, []edit{{
@@ -198,7 +198,7 @@ var mutations = []mutation{
 		"protocol/reservation/commit.go", "if !verdict.Equal(", "if verdict.Kind != manifest.NewBlock && !verdict.Equal(",
 	}}},
 	{"orphans-while-missing", "last-copy-is-abandoned-merge", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "isNeeded := ", "isNeeded := false && "}}},
-	{"salvage-voided-orphans", "last-copy-is-abandoned-merge", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "return t.Voided && ", "return false && "}}},
+	{"salvage-voided-orphans", "last-copy-is-abandoned-merge", lacksSavedBlock, []edit{{"protocol/inventory/reconcile.go", "case r.hasVoidWithin(file.Min, file.Max):", "case false:"}}},
 	{"retry-completes-replay", "replay-after-drop", withoutRows, []edit{{
 		"protocol/identity/verdict.go", "len(saved) >= int(written.PartitionCount)", "true",
 	}}},
@@ -406,16 +406,30 @@ var mutations = []mutation{
 
 	// Visibility in salvage.
 	{"replay-skips-drops", "replay-after-drop", rowsReturned, []edit{{
-		"protocol/replay/replay.go", "return table.GetVisibility(f.Partition, f.GetVersion())", "return manifest.Visible",
+		"protocol/replay/classify.go", "== manifest.Dropped && version >=", "== manifest.Dropped && false && version >=",
+	}, {
+		"protocol/replay/classify.go", "return Retried", "return \"\"",
 	}}},
 	{"replay-at-exact-version", "drop-during-replay", rowsReturned, []edit{{
 		"protocol/reservation/reserve.go", "request.IsVersionExact &&", "false &&",
 	}}},
-	{"replay-defers-detached", "replay-of-detached-rows", lacksSavedBlock, []edit{{
+	{"replay-defers-detached", "replay-of-detached-rows", "until r1 holds a file", []edit{{
 		"protocol/manifest/table.go", "visibility = Detached", "",
 	}}},
-	{"deferred-replay-resumes", "replay-of-detached-rows", "has not salvaged", []edit{{
-		"protocol/replication/files.go", "s.deferredVersion != g.manifest.Version", "false",
+	{"hold-detached-rows", "replay-of-detached-rows", "is held as retried", []edit{{"protocol/replay/classify.go", "case slices.ContainsFunc(absent, isDetached):", "case false && isDetached(absent[0]):"}}},
+	{"hold-without-sibling", "staged-sibling-of-lost-part", "until r2 holds a file", []edit{{"protocol/replay/classify.go", "if !history.isWhole(candidate) {", "if false {"}}},
+	{"dropped-sibling-is-found", "sibling-dropped-on-abandoned-branch", "has 0 copies", []edit{{
+		"protocol/replay/classify.go", "return manifest.HashPartitionSet(ids) == expectedHash", "return false",
+	}}},
+	{"hold-after-drop-under-varying-key", "retry-dropped-in-other-partition", "has 1 copies", []edit{{"protocol/replay/classify.go", " || h.CanKeyVary ||", " ||"}}},
+	{"unacknowledged-is-not-replayed", "unacknowledged-insert-stays-absent", "has 1 copies", []edit{{"protocol/replay/classify.go", "return NeverAcknowledged", "return Logged"}}},
+	{"unacknowledged-needs-no-operator", "unacknowledged-insert-stays-absent", "has not salvaged", []edit{{"protocol/replay/classify.go", "return Unsaved", "return reason"}}},
+	{"hold-only-staged-files", "earlier-staged-file-beside-lost-part", "until r2 holds a file", []edit{{"protocol/replay/classify.go", "return OnlyStaged", "return Logged"}}},
+	{"staged-stays-beside-gap", "refused-replay-is-last-copy", "until r2 holds a file", []edit{{
+		"protocol/inventory/reconcile.go", "case !isLogged && len(r.local.missing) > 0:", "case false:",
+	}}},
+	{"staged-is-held-after-void", "refused-replay-is-last-copy", "until r2 holds a file", []edit{{
+		"protocol/inventory/reconcile.go", "|| r.hasVoidedRowsOf(indexed)", "",
 	}}},
 	{"replay-batch-has-id-once", "replay-of-two-conflicts", notInSync, []edit{{"protocol/replay/replay.go", "hasID[id] = true", ""}}},
 

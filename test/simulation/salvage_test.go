@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/insertion"
@@ -13,70 +15,125 @@ import (
 
 const salvageRetryDelay = 200 * time.Millisecond
 
-// salvageRun performs the I/O of one attempt to empty the salvage directory.
+// salvageRun performs the I/O of one pass over the salvage directory, or of one `lodestone salvage` over the held files.
 type salvageRun struct {
 	*node
-	owner                    *process
-	startedAt                time.Duration
-	table                    *manifest.Table
-	fileCount, deferredCount int
-	contents                 map[string][]insertRecord
-	files, conflicting       []*replay.File
+	owner     *process
+	startedAt time.Duration
+	history   replay.History
+	contents  map[string][]insertRecord
+	isCommand bool
+	files     []*replay.File
+	reasons   map[*replay.File]replay.Reason
+	// lastPosition is that of the last commit.
+	lastPosition manifest.Position
 }
 
-func (n *node) startSalvage(p *process, table *manifest.Table) {
-	p.isSalvaging = true
-	r := &salvageRun{
-		node: n, owner: p, startedAt: n.now, table: table, fileCount: p.machine.GetStatus().SalvageCount, contents: maps.Clone(n.disk.salvage),
-	}
-	n.enqueueEvent(p, n.getLatency(), func() {
+func (n *node) newSalvageRun(contents map[string][]insertRecord) *salvageRun {
+	n.isSalvaging = true
+	history := replay.History{Table: n.machine.GetSalvageTable(), CanKeyVary: n.canKeyVary || !n.profile.isScripted && n.chance(0.5)}
+	return &salvageRun{node: n, owner: n.process, startedAt: n.now, history: history, contents: maps.Clone(contents), reasons: map[*replay.File]replay.Reason{}}
+}
+
+func (n *node) startSalvage() {
+	r, fileCount := n.newSalvageRun(n.disk.salvage), n.machine.GetStatus().SalvageCount
+	n.enqueueEvent(r.owner, n.getLatency(), func() {
 		for _, stored := range listFiles(r.contents) {
-			switch file := stored.readInserts(); file.GetVisibility(table) {
-			case manifest.Dropped:
-				r.quarantine(file, "dropped")
-			case manifest.Detached:
-				n.recordCoverage("deferred salvage")
-				r.deferredCount++
-			case manifest.Visible:
+			file := stored.readInserts()
+			if file.Evidence = replay.GetEvidence(n.machine, file.Name); r.history.IsDropped(file) {
+				r.keepFile(file, replay.Dropped)
+			} else {
 				r.files = append(r.files, file)
 			}
 		}
-		r.replayBatches(replay.PlanBatches(r.files))
+		replay.SortByEvidence(r.files)
+		r.replayBatches(replay.PlanBatches(r.files), func() {
+			r.finishSalvage()
+			r.machine.FinishSalvage(fileCount)
+		})
 	})
 }
 
-func (r *salvageRun) quarantine(file *replay.File, reason string) {
-	r.log("%s sets %s aside as %s", names[r.replica], file.Name, reason)
-	r.recordCoverage(reason + " salvage")
-	r.disk.quarantined = append(slices.Clip(r.disk.quarantined), namedFile{file.Name, r.contents[file.Name]})
-	delete(r.disk.salvage, file.Name)
-}
-
-func (r *salvageRun) replayBatches(batches []replay.Batch) {
-	if len(batches) == 0 {
-		r.finishSalvage()
+// resolveHeldFiles removes the held files whose inserts the group has. With isCommand it also plays an operator who compares the
+// table with the source of the rows: that replays the inserts that a client has seen acknowledged, and discards the others.
+func (n *node) resolveHeldFiles(isCommand bool) {
+	if len(n.disk.held) == 0 || n.isSalvaging || n.machine.GetSalvageTable() == nil {
 		return
 	}
-	batch := batches[0]
+	r := n.newSalvageRun(n.disk.held)
+	r.isCommand = isCommand
+	for _, stored := range listFiles(r.contents) {
+		file := stored.readInserts()
+		if file.HoldReason = n.disk.holdReasons[file.Name]; r.history.IsDropped(file) {
+			continue
+		}
+		file.Inserts = slices.DeleteFunc(file.Inserts, func(insert replay.Insert) bool {
+			return isCommand && n.oracle.getRow(r.findRecord(file, insert.Block).key).acknowledged == nil
+		})
+		r.files = append(r.files, file)
+	}
+	r.replayBatches(replay.PlanBatches(r.files), r.removeHeldFiles)
+}
+
+func (r *salvageRun) findRecord(file *replay.File, block manifest.Block) insertRecord {
+	records := r.contents[file.Name]
+	return records[slices.IndexFunc(records, func(record insertRecord) bool { return record.block == block })]
+}
+
+// keepFile moves a file from the salvage directory to the detached one.
+func (r *salvageRun) keepFile(file *replay.File, reason replay.Reason) {
+	r.log("%s keeps %s as %s", names[r.replica], file.Name, reason)
+	r.recordCoverage(string(reason) + " salvage")
+	if delete(r.disk.salvage, file.Name); reason.IsHeld() {
+		r.disk.held[file.Name], r.disk.holdReasons[file.Name] = r.contents[file.Name], reason
+	} else {
+		r.disk.quarantined = append(slices.Clip(r.disk.quarantined), namedFile{file.Name, r.contents[file.Name]})
+	}
+}
+
+func (r *salvageRun) holdFiles(files []*replay.File, reason replay.Reason) {
+	for _, file := range files {
+		r.reasons[file] = cmp.Or(r.reasons[file], reason)
+	}
+}
+
+// replayBatches calls finish after the last batch. After a failure the run ends without it.
+func (r *salvageRun) replayBatches(batches []replay.Batch, finish func()) {
+	if len(batches) == 0 {
+		r.waitForLastCommit(finish)
+		return
+	}
+	batch, isWithheld := batches[0], map[int]bool{}
 	blocks := slices.Clone(batch.Blocks)
 	for index := range blocks {
 		blocks[index].IsReplayed = true
 	}
-	run := &insertRun{group: r.group, decisions: insertion.New(blocks, r.table.Version, true)}
+	run := &insertRun{group: r.group, decisions: insertion.New(blocks, r.history.Table.Version, true)}
 	run.isCanceled = func() bool { return r.process != r.owner }
 	run.build = func(selections []insertion.Selection) []builtPart {
-		return r.buildParts(batch.PlanParts(selections), selections[0].TableVersion)
+		tableVersion := selections[0].TableVersion
+		return r.buildParts(batch.PlanParts(slices.DeleteFunc(selections, func(selection insertion.Selection) bool {
+			candidate := batch.GetSelectedCandidate(selection)
+			candidate.IsApproved = r.isCommand
+			decision := replay.ClassifyInsert(candidate, r.history)
+			if decision.Action == replay.Hold {
+				r.checkHold(candidate, decision.Reason)
+				r.holdFiles(batch.Sources[selection.Block], decision.Reason)
+				isWithheld[selection.Block] = true
+			}
+			return decision.Action == replay.Hold
+		})), tableVersion)
 	}
 	run.observe = func(a *attempt) {
 		r.log("%s replays %v: outcome %d at %s %s", names[r.replica], a.reservation.Verdicts, a.reply.Outcome, a.reply.Position, a.reply.Message)
 		for index := 0; index < len(batch.Blocks) && a.reply.Outcome == replication.Done; index++ {
 			if kind := run.decisions.GetResult(index).Kind; kind == insertion.Conflict || kind == insertion.Moved {
-				r.conflicting = append(r.conflicting, batch.Sources[index]...)
+				r.holdFiles(batch.Sources[index], replay.Conflict)
 			}
 			for _, source := range batch.Sources[index] {
-				records := r.contents[source.Name]
-				replayed := records[slices.IndexFunc(records, func(record insertRecord) bool { return record.block == batch.Blocks[index] })]
-				r.oracle.checkReplay(replayed.share, run.decisions.GetResult(index), a)
+				if !isWithheld[index] {
+					r.oracle.checkReplay(r.findRecord(source, batch.Blocks[index]).share, run.decisions.GetResult(index), a)
+				}
 			}
 		}
 	}
@@ -85,13 +142,37 @@ func (r *salvageRun) replayBatches(batches []replay.Batch) {
 		for index := range batch.Blocks {
 			isDone = isDone && run.decisions.GetResult(index).Kind != insertion.Undecided
 		}
-		if isDone {
-			r.enqueueEvent(r.owner, r.getLatency(), func() { r.replayBatches(batches[1:]) })
+		if r.lastPosition = reply.Position; isDone {
+			r.enqueueEvent(r.owner, r.getLatency(), func() { r.replayBatches(batches[1:], finish) })
 		} else {
 			r.enqueueEvent(r.owner, salvageRetryDelay, func() { r.isSalvaging = false })
 		}
 	}
 	run.startAttempt()
+}
+
+// waitForLastCommit ends the run without finish if the replica does not apply that commit soon.
+func (r *salvageRun) waitForLastCommit(finish func()) {
+	if len(r.reasons) == 0 || r.machine.Manifest().Contains(r.lastPosition) {
+		finish()
+		r.isSalvaging = false
+		return
+	}
+	r.enqueueEvent(r.owner, salvageRetryDelay, func() {
+		if r.machine.Manifest().Contains(r.lastPosition) {
+			finish()
+		}
+		r.isSalvaging = false
+	})
+}
+
+// checkHold checks that the ordinary fork needs no operator: a renamed file with an insert into one partition, and no later DDL.
+func (r *salvageRun) checkHold(candidate replay.Candidate, reason replay.Reason) {
+	first, table := candidate.Shares[0], r.history.Table
+	isOrdinary := strings.HasSuffix(first.File.Name, ".part") && candidate.Block.PartitionCount == 1 && first.TableVersion == table.Version
+	if isOrdinary && first.File.HoldReason == "" && len(table.GenerationIDs) == 0 {
+		r.fail("%s is held as %s, although it is committed, whole and at the newest version", r.findRecord(first.File, candidate.Block).share, reason)
+	}
 }
 
 func (r *salvageRun) buildParts(plans []*replay.Part, tableVersion uint64) (parts []builtPart) {
@@ -101,6 +182,7 @@ func (r *salvageRun) buildParts(plans []*replay.Part, tableVersion uint64) (part
 		for index, source := range plan.Sources {
 			for _, record := range r.contents[source.Name] {
 				if plan.TakeInsert(index, record.block) {
+					record.isApproved = record.isApproved || r.isCommand
 					part.records = append(part.records, insertRecord{record.share, tableVersion})
 				}
 			}
@@ -113,17 +195,28 @@ func (r *salvageRun) buildParts(plans []*replay.Part, tableVersion uint64) (part
 func (r *salvageRun) finishSalvage() {
 	var removed []namedFile
 	for _, file := range r.files {
-		removed = append(removed, namedFile{file.Name, r.contents[file.Name]})
-		if slices.Contains(r.conflicting, file) {
-			r.quarantine(file, "conflicting")
-			for _, record := range r.contents[file.Name] {
-				row := r.oracle.getRow(record.key)
-				row.isSetAside = row.isUndecidable
-			}
+		if reason := r.reasons[file]; reason != "" {
+			r.keepFile(file, file.ChooseStoredReason(reason, r.machine.Manifest()))
+		} else {
+			removed = append(removed, namedFile{file.Name, r.contents[file.Name]})
+			delete(r.disk.salvage, file.Name)
 		}
-		delete(r.disk.salvage, file.Name)
 	}
 	r.oracle.observeSalvaged(removed, r.startedAt)
-	r.machine.FinishSalvage(r.fileCount, r.deferredCount, r.table.Version)
-	r.isSalvaging = false
+}
+
+// removeHeldFiles follows resolveHeldFiles. An operator keeps only the files that wait for ATTACH PARTITION, and sends conflicting rows again.
+func (r *salvageRun) removeHeldFiles() {
+	for _, file := range r.files {
+		if reason := r.reasons[file]; reason == replay.Detached || reason != "" && !r.isCommand {
+			delete(r.contents, file.Name)
+		}
+		for _, record := range r.contents[file.Name] {
+			row := r.oracle.getRow(record.key)
+			row.isSetAside = row.isSetAside || row.isUndecidable && r.reasons[file] == replay.Conflict
+		}
+	}
+	r.recordCoverage("salvage command")
+	maps.DeleteFunc(r.disk.held, func(name string, _ []insertRecord) bool { return r.contents[name] != nil })
+	r.oracle.observeSalvaged(listFiles(r.contents), r.startedAt)
 }

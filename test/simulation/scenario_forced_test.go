@@ -6,6 +6,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
@@ -13,7 +14,7 @@ import (
 // forcedScenarios combine several force flags, or one with wrong clocks.
 var forcedScenarios = []scenario{
 	{name: "voided-attempt-returns-beside-lost-retry", destroysRows: true, adjustLimits: useFrequentCheckpoints, run: runVoidedAttemptReturns},
-	{name: "earlier-staged-file-beside-lost-part", destroysRows: true, run: runEarlierStagedFileBesideLostPart},
+	{name: "earlier-staged-file-beside-lost-part", holdsInserts: true, destroysRows: true, run: runEarlierStagedFileBesideLostPart},
 	{name: "two-empty-disks-and-silent-rollback", run: runTwoEmptyDisksAndSilentRollback},
 	{name: "higher-epoch-returns", run: func(s *script, r1, r2, r3 *node) { abandonHigherEpoch(s, r1, r2, r3, false) }},
 	{name: "higher-forced-epoch-returns", run: func(s *script, r1, r2, r3 *node) { abandonHigherEpoch(s, r1, r2, r3, true) }},
@@ -121,8 +122,7 @@ func runEarlierStagedFileBesideLostPart(s *script, r1, r2, r3 *node) {
 		s.fail("r2 lists the expired %s as a copy", staged[0].FileName())
 	}
 	s.voidMissing()
-	s.runFor(electionTime)
-	s.checkCopies(lost, "3", 1)
+	s.checkHeld(r2, replay.Unlogged)
 }
 
 // The volumes of both holders are not mounted at first.

@@ -17,7 +17,7 @@ var progressScenarios = []scenario{
 	{name: "holders-return-before-fork-commits", run: runHoldersReturnBeforeForkCommits},
 	{name: "slow-syncs", run: runSlowSyncs},
 	{name: "slow-links", run: runSlowLinks},
-	{name: "slow-file-lists", run: runSlowFileLists},
+	{name: "slow-file-lists", holdsInserts: true, run: runSlowFileLists},
 	{name: "stalled-disk-of-candidate", run: runStalledDiskOfCandidate},
 	{name: "continuous-requests", adjustLimits: useMergesByAge, run: runContinuousRequests},
 }

@@ -9,7 +9,7 @@ import (
 var rebuildScenarios = []scenario{
 	{name: "from-parts-after-reload", run: func(s *script, r1, r2, r3 *node) { runFromPartsAfterReload(s, r1, r2, r3, 0) }},
 	{name: "from-parts-after-moved-reload", run: func(s *script, r1, r2, r3 *node) { runFromPartsAfterReload(s, r1, r2, r3, 1) }},
-	{name: "from-parts-with-only-staged-files", run: runFromPartsWithOnlyStagedFiles},
+	{name: "from-parts-with-only-staged-files", holdsInserts: true, run: runFromPartsWithOnlyStagedFiles},
 	{name: "from-parts-after-drop", run: func(s *script, r1, _, r3 *node) { runFromPartsAfterStatement(s, r1, r3, "DROP", confirmationStep) }},
 	{name: "from-parts-after-detach", run: func(s *script, r1, _, r3 *node) { runFromPartsAfterStatement(s, r1, r3, "DETACH", confirmationStep) }},
 	{name: "from-parts-of-format-1-after-drop", run: runFromPartsOfFormat1AfterDrop},

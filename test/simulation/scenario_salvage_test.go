@@ -1,21 +1,26 @@
 package simulation
 
 import (
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 )
 
 var salvageScenarios = []scenario{
 	{name: "assumed-lost-replica-returns", run: runAssumedLostReplicaReturns},
 	{name: "last-copy-is-staged", adjustLimits: useFrequentCheckpoints, run: runLastCopyIsStaged},
-	{name: "staged-sibling-of-lost-part", destroysRows: true, run: runStagedSiblingOfLostPart},
+	{name: "staged-sibling-of-lost-part", holdsInserts: true, destroysRows: true, run: runStagedSiblingOfLostPart},
+	{name: "unacknowledged-insert-stays-absent", run: runUnacknowledgedInsertStaysAbsent},
+	{name: "sibling-dropped-on-abandoned-branch", run: runSiblingDroppedOnAbandonedBranch},
+	{name: "refused-replay-is-last-copy", holdsInserts: true, run: runRefusedReplayIsLastCopy},
+	{name: "retry-dropped-in-other-partition", holdsInserts: true, run: runRetryDroppedInOtherPartition},
 	{name: "replay-after-drop", run: runReplayAfterDrop},
 	{name: "replay-after-ttl-drop", run: runReplayAfterTTLDrop},
 	{name: "drop-during-replay", run: runDropDuringReplay},
-	{name: "replay-of-detached-rows", run: runReplayOfDetachedRows},
-	{name: "replay-of-two-conflicts", run: runReplayOfTwoConflicts},
+	{name: "replay-of-detached-rows", holdsInserts: true, run: runReplayOfDetachedRows},
+	{name: "replay-of-two-conflicts", holdsInserts: true, run: runReplayOfTwoConflicts},
 	{name: "abandoned-merge-has-fewer-rows", run: runAbandonedMergeHasFewerRows},
 	{name: "abandoned-retry-beside-lost-source", destroysRows: true, run: runAbandonedRetryBesideLostSource},
-	{name: "replay-beside-incomplete-moved-retry", run: runReplayBesideIncompleteMovedRetry},
+	{name: "replay-beside-incomplete-moved-retry", holdsInserts: true, run: runReplayBesideIncompleteMovedRetry},
 }
 
 // holdCommitIndex keeps follower from learning that any further entry is committed, by losing the appends without entries.
@@ -55,7 +60,8 @@ func runStagedSiblingOfLostPart(s *script, r1, r2, r3 *node) {
 	s.assumeLost(r3, r1, r2)
 	r2.start()
 	s.waitForSync(r3, r1, r2)
-	s.checkCopies(saved, "3", 1)
+	s.checkHeld(r2, replay.Incomplete)
+	s.checkCopies(saved, "3", 0)
 }
 
 // abandonInsert makes r2 lead a history without an insert that r1, which is isolated, has journaled.
@@ -67,12 +73,77 @@ func abandonInsert(s *script, r2, r3 *node, partitionIDs ...string) *insert {
 	return abandoned
 }
 
-// The replay of an insert leaves out a dropped partition, which a retry by the client must still write.
-func runReplayAfterDrop(s *script, r1, r2, r3 *node) {
-	abandoned := abandonInsert(s, r2, r3, "1", "3")
-	s.execute("ALTER TABLE t DROP PARTITION 1")
+// checkHeld requires that n holds files, all for expectedReason.
+func (s *script) checkHeld(n *node, expectedReason replay.Reason) {
+	s.waitFor(names[n.replica]+" holds a file", func() bool { return len(n.disk.held) > 0 })
+	for name := range n.disk.held {
+		if reason := n.disk.holdReasons[name]; reason != expectedReason {
+			s.fail("%s is held as %s, expected %s", name, reason, expectedReason)
+		}
+	}
+}
+
+// abandonSavedInsert makes r3 lead a history without a saved insert of which r1, which is down, has the only copy.
+func abandonSavedInsert(s *script, r1, r2, r3 *node, partitionIDs ...string) *insert {
+	r3.crash()
+	abandoned := s.saveNew(partitionIDs...)
+	s.forkAt(r3, r2, r1)
+	return abandoned
+}
+
+// Only the leader has journaled an insert, so no client has seen it acknowledged. It does not appear later, and needs no operator.
+func runUnacknowledgedInsertStaysAbsent(s *script, r1, r2, r3 *node) {
+	abandoned := abandonInsert(s, r2, r3, "3")
 	s.connectAll()
 	s.waitForSync(r2, r1, r3)
+	s.checkCopies(abandoned, "3", 0)
+}
+
+// r1 has deleted one file of a saved insert, because the abandoned branch has dropped its partition. The other returns without an operator.
+func runSiblingDroppedOnAbandonedBranch(s *script, r1, r2, r3 *node) {
+	r3.crash()
+	saved := s.saveNew("1", "3")
+	s.execute("ALTER TABLE t DROP PARTITION 1")
+	s.waitForMerges(r1, r2)
+	s.forkAt(r3, r2, r1)
+	r1.start()
+	s.waitForSync(r3, r1, r2)
+	s.checkCopies(saved, "3", 1)
+}
+
+// r2 has staged a replay whose ticket then ends without an entry, while every logged copy of those rows is destroyed.
+func runRefusedReplayIsLastCopy(s *script, r1, r2, r3 *node) {
+	saved := s.saveNew("3")
+	s.waitForMerges(r1, r2, r3)
+	ticket, records := s.reserveNewBlock("3", false).Ticket, r1.listPartFiles()[0].records
+	r2.deliver(r2.process, func() { r2.addStagedFile(ticket, records) })
+	destroyRows(saved.getKey(0, 0), r1, r2, r3)
+	r2.deliver(r2.process, r2.checkFiles)
+	s.forceCampaign(r1)
+	s.waitFor("the ticket expires", func() bool { return r2.machine.Manifest().IsExpired(ticket) })
+	s.voidMissing()
+	s.checkHeld(r2, replay.Unlogged)
+}
+
+// The retry of an abandoned insert falls into another partition, which is then dropped. Only an operator can return the first attempt.
+func runRetryDroppedInOtherPartition(s *script, r1, r2, r3 *node) {
+	s.canKeyVary = true
+	moved := new(*abandonSavedInsert(s, r1, r2, r3, "1"))
+	moved.shift = 1
+	s.save(moved)
+	s.execute("ALTER TABLE t DROP PARTITION 2")
+	r1.start()
+	s.waitForSync(r3, r1, r2)
+	s.checkCopies(moved, "1", 0)
+	s.checkHeld(r1, replay.Retried)
+}
+
+// The replay of an insert leaves out a dropped partition, which a retry by the client must still write.
+func runReplayAfterDrop(s *script, r1, r2, r3 *node) {
+	abandoned := abandonSavedInsert(s, r1, r2, r3, "1", "3")
+	s.execute("ALTER TABLE t DROP PARTITION 1")
+	r1.start()
+	s.waitForSync(r3, r1, r2)
 	s.checkCopies(abandoned, "1", 0)
 	s.checkCopies(abandoned, "3", 1)
 	s.save(abandoned)
@@ -80,23 +151,23 @@ func runReplayAfterDrop(s *script, r1, r2, r3 *node) {
 
 // The TTL drops a later part of the partition, which says nothing about the rows of the abandoned insert.
 func runReplayAfterTTLDrop(s *script, r1, r2, r3 *node) {
-	abandoned := abandonInsert(s, r2, r3, "1")
+	abandoned := abandonSavedInsert(s, r1, r2, r3, "1")
 	s.saveExpired("1")
-	s.call(s.planTTLDrop(r2))
-	s.connectAll()
-	s.waitForSync(r2, r1, r3)
+	s.call(s.planTTLDrop(r3))
+	r1.start()
+	s.waitForSync(r3, r1, r2)
 	s.checkCopies(abandoned, "1", 1)
 }
 
 // A partition is dropped after r1 has selected its rows for a replay.
 func runDropDuringReplay(s *script, r1, r2, r3 *node) {
-	abandoned := abandonInsert(s, r2, r3, "1")
+	abandoned := abandonSavedInsert(s, r1, r2, r3, "1")
 	reservations := s.holdMatching(func(next step) bool { return next.kind == requestStep && next.request.Reserve != nil })
-	s.connectAll()
+	r1.start()
 	s.waitForStep(reservations)
 	s.execute("ALTER TABLE t DROP PARTITION 1")
 	reservations.release()
-	s.waitForSync(r2, r1, r3)
+	s.waitForSync(r3, r1, r2)
 	s.checkCopies(abandoned, "1", 0)
 }
 
@@ -127,15 +198,14 @@ func (s *script) forkAt(survivor, erased, absent *node) {
 	s.assumeLost(survivor, erased, absent)
 }
 
-// The partition of a lost insert is detached and dropped before its holder returns. The final ATTACH must bring it back.
+// The partition of a lost insert is detached and dropped before its holder returns. After the final ATTACH, the operator replays it.
 func runReplayOfDetachedRows(s *script, r1, r2, r3 *node) {
-	r3.crash()
-	s.saveNew("1")
-	s.forkAt(r3, r2, r1)
+	abandonSavedInsert(s, r1, r2, r3, "1")
 	s.execute("ALTER TABLE t DETACH PARTITION 1")
 	s.execute("ALTER TABLE t DROP PARTITION 1")
 	r1.start()
 	s.waitForSync(r3, r1, r2)
+	s.checkHeld(r1, replay.Detached)
 }
 
 // One token is used for three different inserts, each after the void of the last. Copies of the first two return together.

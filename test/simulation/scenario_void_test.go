@@ -7,8 +7,8 @@ import (
 
 var voidScenarios = []scenario{
 	{name: "holder-returns-after-void", run: runHolderReturnsAfterVoid},
-	{name: "void-during-replay", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, true) }},
-	{name: "void-before-replay-commits", run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, false) }},
+	{name: "void-during-replay", holdsInserts: true, run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, true) }},
+	{name: "void-before-replay-commits", holdsInserts: true, run: func(s *script, r1, r2, r3 *node) { runVoidAndReplay(s, r1, r2, r3, false) }},
 	{name: "last-copy-is-abandoned-merge", run: runLastCopyIsAbandonedMerge},
 	{name: "last-copy-has-expired-rows", run: runLastCopyHasExpiredRows},
 	{name: "abandoned-merge-within-lost-part", destroysRows: true, run: runAbandonedMergeWithinLostPart},

@@ -35,6 +35,8 @@ type scenario struct {
 	hasVoters bool
 	// destroysRows says that no copy of some saved row is left. Otherwise the group must end with them all.
 	destroysRows bool
+	// holdsInserts says that salvage can hold an insert, which the operator then replays or discards.
+	holdsInserts bool
 	run          func(s *script, r1, r2, r3 *node)
 }
 
@@ -60,7 +62,7 @@ func TestScenarios(t *testing.T) {
 
 func (c scenario) runIn(w *world) {
 	w.hasFaults, w.isManual, w.lossRate, w.slowRate, w.mergeDelay = false, false, 0, 0, time.Millisecond
-	w.limits = replication.DefaultLimits
+	w.limits, w.allowsSalvageCommand = replication.DefaultLimits, c.holdsInserts
 	w.limits.MergePolicy = mergeplan.Policy{AgeScale: 1000 * time.Hour}
 	if c.adjustLimits != nil {
 		c.adjustLimits(&w.limits)

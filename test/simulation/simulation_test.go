@@ -22,7 +22,8 @@ var requiredOccurrences = []string{
 	"saved", "unknown", "conflict", "detached duplicate", "fenced insert", "moved partitions", "new generation", "ambiguous age", "combined part",
 	"read", "confirmed read", "merge", "fetch", "drop", "expired row", "trim", "late write", "cutting", "installing", "left",
 	"erased", "an old copy", "a replaced one", "lost part", "returned file", "source 0", "source 1", "source 2", "source 3",
-	"fork", "repeated fork", "replay", "deferred salvage", "dropped salvage", "extraction", "void", "survivor", "row given up", "indexed file",
+	"fork", "repeated fork", "replay", "detached salvage", "unlogged salvage", "unsaved salvage", "incomplete salvage", "retried salvage", "salvage command",
+	"dropped salvage", "extraction", "void", "survivor", "row given up", "indexed file",
 	"forced generation", "catalog fork", "adopted catalog",
 }
 

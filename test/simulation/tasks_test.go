@@ -40,8 +40,8 @@ func (n *node) startTasks(p *process, actions replication.Actions) {
 		p.isMerging = true
 		n.postStep(mergeStep, p, n.getLatency(), func() { n.mergeFiles(p) })
 	}
-	if table := p.machine.GetSalvageTable(); table != nil && !p.isSalvaging {
-		n.startSalvage(p, table)
+	if p.machine.CanSalvage() && !p.isSalvaging {
+		n.startSalvage()
 	}
 }
 
@@ -118,7 +118,7 @@ func (n *node) fetchFiles(p *process, fetch *inventory.Fetch) {
 
 // extractMissing takes the rows of requested from the files that match no expected part.
 func (n *node) extractMissing(requested inventory.RequestedRange, publish func(inventory.File, []insertRecord)) {
-	sources := slices.Concat(n.disk.quarantined, listFiles(n.disk.salvage))
+	sources := slices.Concat(n.disk.quarantined, n.disk.listSalvagedFiles())
 	for _, orphan := range n.machine.Inventory().ListOrphans(requested.Range.Partition) {
 		sources = append(sources, namedFile{orphan.FileName(), n.disk.files[orphan.FileName()]})
 	}

@@ -50,6 +50,9 @@ func (q *eventQueue) Pop() any {
 
 // world is a cluster with one table.
 type world struct {
+	// Only scenarios set these. Without allowsSalvageCommand, a scenario fails if an insert is held at its end.
+	allowsSalvageCommand, canKeyVary bool
+
 	random   *rand.Rand
 	profile  profile
 	limits   replication.Limits

@@ -21,25 +21,21 @@ type Actions struct {
 	Activate   []Activation
 	Salvage    []string // Names of files whose inserts the history may lack, for replay under their block IDs.
 	Quarantine []File   // Files that neither the manifest nor a tombstone explains.
-	Incomplete []string // Names of staged files whose inserts the history may lack, and that this replica has not acknowledged whole.
-	Unlogged   []string // Like Incomplete, but this replica has lost the journal that could tell.
+	Unlogged   []string // Names of staged files that no known entry names, and that can have rows which the history lacks. They are held.
 	Remove     []string // Names of files whose rows are dropped, held by another file or never logged.
 }
 
 // Inventory is the set of one replica's files for one group.
 type Inventory struct {
-	partitions    map[string]*partition
-	dirty         map[string]struct{} // Partitions that Reconcile has to examine.
-	populated     partitionSet        // Partitions with served files.
-	incomplete    partitionSet        // Partitions with missing parts.
-	unmerged      partitionSet        // Partitions with merges to do.
-	staging       partitionSet        // Partitions with staged files.
-	salvagedNames []string            // See SetSalvagedNames.
-	gapSummary    *gapSummary         // Nil if it has to be computed again.
-	version       uint64
-	actions       Actions
-
-	incompleteTickets []manifest.Ticket // See AddIncompleteTickets.
+	partitions map[string]*partition
+	dirty      map[string]struct{} // Partitions that Reconcile has to examine.
+	populated  partitionSet        // Partitions with served files.
+	incomplete partitionSet        // Partitions with missing parts.
+	unmerged   partitionSet        // Partitions with merges to do.
+	staging    partitionSet        // Partitions with staged files.
+	gapSummary *gapSummary         // Nil if it has to be computed again.
+	version    uint64
+	actions    Actions
 }
 
 type partition struct {
@@ -225,34 +221,14 @@ func (v *Inventory) activateFile(file File, isSelected stagedFilter) bool {
 	return found
 }
 
-// SetSalvagedNames records the former names of the files that an earlier process has moved to the salvage directory.
-func (v *Inventory) SetSalvagedNames(names []string) { v.salvagedNames = names }
-
-// AddIncompleteTickets records the tickets of which this replica may have staged only some files.
-func (v *Inventory) AddIncompleteTickets(tickets ...manifest.Ticket) {
-	v.incompleteTickets = append(v.incompleteTickets, tickets...)
-}
-
-// SalvageInsert salvages the staged files of an insert entry that is cut from the journal. The insert
-// may have been acknowledged on a branch that was then abandoned. If it was not, its outcome is unknown,
-// so a replay is allowed. An insert that was staged only in part must not appear, and is only kept, unless
-// another part has its final name or is salvaged already: a crash has then interrupted the renames.
+// SalvageInsert salvages the staged files of an insert entry that is cut from the journal. The insert may have been
+// acknowledged on a branch that was then abandoned.
 func (v *Inventory) SalvageInsert(entry *manifest.Entry) {
-	held := slices.DeleteFunc(slices.Clone(entry.Insert.Parts), func(part manifest.NewPart) bool { return !v.Holds(entry, part) })
-	wasRenamed := slices.ContainsFunc(v.salvagedNames, func(name string) bool {
-		file, _ := ParseFileName(name)
-		staged, _ := ParseStagedFileName(name)
-		return file.Position() == entry.Position || matchTicket(entry)(staged)
-	}) || slices.ContainsFunc(held, func(part manifest.NewPart) bool {
-		return v.partitions[part.Partition].hasFile(getInsertedFile(entry.Position, part))
-	})
-	destination := &v.actions.Salvage
-	if len(held) < len(entry.Insert.Parts) && !wasRenamed && slices.Contains(v.incompleteTickets, getTicket(entry)) {
-		destination = &v.actions.Incomplete
-	}
-	for _, part := range held {
-		if staged, found := v.partitions[part.Partition].takeStaged(getInsertedFile(entry.Position, part), matchTicket(entry)); found {
-			*destination = append(*destination, staged.FileName())
+	for _, part := range entry.Insert.Parts {
+		if local := v.partitions[part.Partition]; local != nil {
+			if staged, found := local.takeStaged(getInsertedFile(entry.Position, part), matchTicket(entry)); found {
+				v.actions.Salvage = append(v.actions.Salvage, staged.FileName())
+			}
 		}
 	}
 }

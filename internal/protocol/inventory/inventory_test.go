@@ -86,14 +86,22 @@ func TestLateStagedFileCompletesMergedPart(t *testing.T) {
 	refused.AttemptIDSum++
 	state.TicketFloor = refused.Ticket.Sequence + 1
 	held := New([]File{second}, []StagedFile{refused, logged})
-	held.Reconcile(state, Conditions{
+	conditions := Conditions{
 		IsCaughtUp: true, FindBlockWrites: func(schema.BlockID) ([]manifest.BlockWrite, error) {
 			return entries[2].GetBlockWrites(manifest.InsertClock{}), nil
 		},
-	})
+	}
+	held.Reconcile(state, conditions)
 	if served, _ := held.GetServed("a"); !slices.Equal(served, []File{first, second}) {
 		t.Errorf("served files %+v, expected the sources of part a_3_4", served)
 	}
+	if removed := held.TakeActions().Remove; removed != nil {
+		t.Errorf("removed files %v, expected none while the partition lacks a part", removed)
+	}
+	for _, missing := range slices.Collect(held.IterateMissing) {
+		held.AddFile(GetFile(state, missing.Partition, missing.Part))
+	}
+	held.Reconcile(state, conditions)
 	if removed := held.TakeActions().Remove; !slices.Equal(removed, []string{refused.FileName()}) {
 		t.Errorf("removed files %v, expected only that of the other attempt", removed)
 	}
@@ -145,18 +153,5 @@ func TestRebuildCountsOverlappingFilesOnce(t *testing.T) {
 	state := Rebuild(files, 3)
 	if partCount, rowCount := state.CountParts(); partCount != 3 || rowCount != 5 || !state.Excludes(files[5].Position()) {
 		t.Fatalf("%d parts with %d rows and epochs %v, expected 3 parts with 5 rows, without index 6 of epoch 1", partCount, rowCount, state.Epochs)
-	}
-}
-
-func TestIncompleteInsertIsSalvagedOnlyIfItWasApplied(t *testing.T) {
-	parts := []manifest.NewPart{{Partition: "a", RowCount: 1}, {Partition: "b", RowCount: 2}, {Partition: "c", RowCount: 3}}
-	entry := &manifest.Entry{Position: manifest.Position{Epoch: 1, Index: 3}, Insert: &manifest.Insert{Parts: parts}}
-	for expectedCount, files := range [][]File{nil, {getInsertedFile(entry.Position, parts[0])}} {
-		local := New(files, []StagedFile{{Ticket: manifest.Ticket{Epoch: 1}, Partition: "b", RowCount: 2}})
-		local.AddIncompleteTickets(manifest.Ticket{Epoch: 1})
-		local.SalvageInsert(entry)
-		if salvaged := local.actions.Salvage; len(salvaged) != expectedCount || len(local.actions.Incomplete) != 1-expectedCount {
-			t.Errorf("with the files %v: salvaged %q and kept %q, expected %d salvaged and the others kept", files, salvaged, local.actions.Incomplete, expectedCount)
-		}
 	}
 }

@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -23,9 +24,6 @@ type Conditions struct {
 	// IsCaughtUp says that the manifest is a leader's current one. Until then, a file that it does not
 	// explain may belong to a later entry.
 	IsCaughtUp bool
-	// IsRecovering and RejoinedIn say that the replica has lost its journal of all epochs, or of those before RejoinedIn.
-	IsRecovering bool
-	RejoinedIn   manifest.Epoch
 	// IsIndexIncomplete says that the block ID index can lack logged inserts, so that it cannot explain a staged file.
 	IsIndexIncomplete bool
 	// FindBlockWrites returns the applied records about a block ID.
@@ -45,7 +43,8 @@ func (v *Inventory) Reconcile(state *manifest.Manifest, conditions Conditions) {
 		local := v.ensurePartition(id)
 		pass := reconciliation{Inventory: v, state: state, expected: expected, local: local, conditions: conditions}
 		if hasActivated := pass.run(); pass.expireStaged() || hasActivated {
-			pass.run() // A staged file arrived after its entry.
+			pass.run()          // A staged file arrived after its entry.
+			pass.expireStaged() // It can have closed the gap for which another one was kept.
 		}
 		v.version++
 		local.version = v.version
@@ -272,7 +271,6 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 		indexed, err := r.conditions.FindBlockWrites(staged.BlockID)
 		position, isLogged := r.state.FindAttempt(staged.Ticket, indexed)
 		file := getInsertedFile(position, manifest.NewPart{Partition: staged.Partition, RowCount: staged.RowCount, AttemptIDSum: staged.AttemptIDSum})
-		mayBeAbandoned := !isLogged && staged.Ticket.Epoch < r.state.ForcedIn
 		switch {
 		case err != nil:
 			return false
@@ -284,16 +282,27 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 		case staged.Ticket.Epoch < r.state.RebuiltIn:
 			// The journals that could tell whether it was saved are lost.
 			r.actions.Salvage = append(r.actions.Salvage, staged.FileName())
-		case mayBeAbandoned && (r.conditions.IsRecovering || staged.Ticket.Epoch < r.conditions.RejoinedIn):
+		case !isLogged && (staged.Ticket.Epoch < r.state.ForcedIn || r.hasVoidedRowsOf(indexed)):
 			r.actions.Unlogged = append(r.actions.Unlogged, staged.FileName())
-		case mayBeAbandoned:
-			r.actions.Incomplete = append(r.actions.Incomplete, staged.FileName())
+		case !isLogged && len(r.local.missing) > 0:
+			return false // A refused replay or retry can have the last copy of the missing rows.
 		default:
 			r.actions.Remove = append(r.actions.Remove, staged.FileName())
 		}
 		return true
 	})
 	return hasActivated
+}
+
+// hasVoidedRowsOf reports whether a void has removed the rows of one of writes from the partition.
+func (r *reconciliation) hasVoidedRowsOf(writes []manifest.BlockWrite) bool {
+	return slices.ContainsFunc(writes, func(write manifest.BlockWrite) bool {
+		return slices.Contains(write.Partitions, r.expected.ID) && r.hasVoidWithin(cmp.Or(write.MinIndex, write.Position.Index), write.Position.Index)
+	})
+}
+
+func (r *reconciliation) hasVoidWithin(minIndex, maxIndex uint64) bool {
+	return slices.ContainsFunc(r.expected.Tombstones, func(t manifest.Tombstone) bool { return t.Voided && t.Min <= maxIndex && minIndex <= t.Max })
 }
 
 func (r *reconciliation) discard(file File) {
@@ -320,12 +329,11 @@ func (r *reconciliation) salvage(file File) {
 }
 
 func (r *reconciliation) quarantineUnexplained(file File) {
-	hasVoidedRows := func(t manifest.Tombstone) bool { return t.Voided && t.Min <= file.Max && file.Min <= t.Max }
 	switch {
 	case !r.conditions.IsCaughtUp:
 	case file.Epoch < r.state.RebuiltIn:
 		r.salvage(file)
-	case slices.ContainsFunc(r.expected.Tombstones, hasVoidedRows):
+	case r.hasVoidWithin(file.Min, file.Max):
 		r.salvage(file) // A merge has joined them with other rows.
 	default:
 		r.discard(file)

@@ -1,5 +1,5 @@
-// Package replay decides how the inserts of salvaged or backed-up part files are offered to a group again, under
-// their block IDs. It performs no I/O.
+// Package replay decides which inserts of salvaged part files are written, in ClassifyInsert, and how those and the inserts of a
+// backup are offered to a group again, under their block IDs. It performs no I/O.
 package replay
 
 import (
@@ -38,6 +38,8 @@ type File struct {
 	ScanInserts    func(visit func(Insert) error) error
 	ScannedVersion uint64
 	MaxIndex       uint64 // The last block number, or 0 if Name has none.
+	Evidence       Evidence
+	HoldReason     Reason // Under which salvage has kept the file before, if it has.
 }
 
 // GetVersion returns the highest table version among the inserts.
@@ -48,8 +50,7 @@ func (f *File) GetVersion() (version uint64) {
 	return max(version, f.ScannedVersion)
 }
 
-// GetVisibility says what salvage does with the file. It replays visible rows, keeps detached ones until the table
-// changes, and sets aside dropped ones, and those of which format version 1 has not kept every later operation.
+// GetVisibility returns that of the rows. They count as dropped if format version 1 has not kept every later operation.
 func (f *File) GetVisibility(table *manifest.Table) manifest.Visibility {
 	if f.GetVersion() < table.OperationsAfter {
 		return manifest.Dropped
@@ -68,7 +69,7 @@ type Batch struct {
 	MinTableVersions map[manifest.Block]uint64
 	// IsRenumbered says that the generations of Blocks are the window.RenumberGeneration of those in Sources.
 	IsRenumbered bool
-	attemptIDs   [][]uint64 // Parallel to Sources.
+	records      [][]Insert // Parallel to Sources.
 }
 
 // RenumberBlocks returns a batch with every share of the blocks that have the given indexes. Each share has an attempt ID, and
@@ -78,7 +79,7 @@ func (b *Batch) RenumberBlocks(blockIndexes []int) Batch {
 	for _, blockIndex := range blockIndexes {
 		for offset, file := range b.Sources[blockIndex] {
 			block := b.Blocks[blockIndex]
-			block.Generation = window.RenumberGeneration(block.Generation, b.attemptIDs[blockIndex][offset])
+			block.Generation = window.RenumberGeneration(block.Generation, b.records[blockIndex][offset].AttemptID)
 			index, isKnown := indexes[block]
 			if !isKnown {
 				index, indexes[block] = len(renumbered.Blocks), len(renumbered.Blocks)
@@ -101,7 +102,7 @@ func PlanBatches(files []*File) (batches []Batch) {
 			if !isKnown {
 				index, indexes[insert.Block] = len(all.Blocks), len(all.Blocks)
 				all.Blocks, all.Sources, rowCounts = append(all.Blocks, insert.Block), append(all.Sources, nil), append(rowCounts, 0)
-				all.attemptIDs = append(all.attemptIDs, nil)
+				all.records = append(all.records, nil)
 			}
 			sourceSeconds[insert.Block] = max(sourceSeconds[insert.Block], cmp.Or(insert.ClockSeconds, math.MaxUint32))
 			if !isKnown || insert.TableVersion < minTableVersions[insert.Block] {
@@ -110,7 +111,7 @@ func PlanBatches(files []*File) (batches []Batch) {
 			// A merged part and its source can both be here, and so can two attempts.
 			hasPartition := slices.ContainsFunc(all.Sources[index], func(other *File) bool { return other.Partition == file.Partition })
 			if !hasPartition && len(all.Sources[index]) < int(insert.Block.PartitionCount) {
-				all.Sources[index], all.attemptIDs[index] = append(all.Sources[index], file), append(all.attemptIDs[index], insert.AttemptID)
+				all.Sources[index], all.records[index] = append(all.Sources[index], file), append(all.records[index], insert)
 				rowCounts[index] += insert.RowCount
 			}
 		}
@@ -118,7 +119,7 @@ func PlanBatches(files []*File) (batches []Batch) {
 	for start := 0; start < len(all.Blocks); {
 		end := start + countFittingBlocks(all.Blocks[start:], all.Sources[start:], rowCounts[start:])
 		batches, start = append(batches, Batch{
-			Blocks: all.Blocks[start:end], Sources: all.Sources[start:end], SourceSeconds: sourceSeconds, attemptIDs: all.attemptIDs[start:end],
+			Blocks: all.Blocks[start:end], Sources: all.Sources[start:end], SourceSeconds: sourceSeconds, records: all.records[start:end],
 			MinTableVersions: minTableVersions,
 		}), end
 	}
@@ -164,23 +165,6 @@ func (p *Part) GetGeneration(generation uint32, attemptID, originID uint64) uint
 		return window.RenumberGeneration(generation, attemptID)
 	}
 	return generation
-}
-
-// ListSavedShares returns the Block and AttemptID of each share in selection.SavedPartitions, by its source. It is empty
-// unless selection writes another share.
-func (b *Batch) ListSavedShares(selection insertion.Selection) map[*File]Insert {
-	sources := b.Sources[selection.Block]
-	isAbsent := func(file *File) bool { return !slices.Contains(selection.SavedPartitions, file.Partition) }
-	if b.IsRenumbered || !slices.ContainsFunc(sources, isAbsent) {
-		return nil
-	}
-	shares := map[*File]Insert{}
-	for offset, file := range sources {
-		if !isAbsent(file) {
-			shares[file] = Insert{Block: b.Blocks[selection.Block], AttemptID: b.attemptIDs[selection.Block][offset]}
-		}
-	}
-	return shares
 }
 
 // PlanParts returns one part for each partition of the selected rows, in order.

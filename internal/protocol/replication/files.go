@@ -22,47 +22,33 @@ func (g *Group) RemoveFile(file inventory.File) bool { return g.inventory.Remove
 // salvageState counts the files in the salvage directory.
 type salvageState struct {
 	pendingCount int
-	// deferredCount files have rows that are detached at deferredVersion. They are pending again at any other version.
-	deferredCount   int
-	deferredVersion uint64
-	minEpoch        manifest.Epoch // Of the files since the directory was last empty.
+	minEpoch     manifest.Epoch // Of the files since the directory was last empty.
 }
 
 // AddSalvageFiles reports files that have entered the salvage directory, by their former names.
 func (g *Group) AddSalvageFiles(names ...string) {
 	s := &g.salvage
 	for _, name := range names {
-		if epoch := inventory.ParseEpoch(name); epoch < s.minEpoch || s.pendingCount+s.deferredCount == 0 {
+		if epoch := inventory.ParseEpoch(name); epoch < s.minEpoch || s.pendingCount == 0 {
 			s.minEpoch = epoch
 		}
 		s.pendingCount++
 	}
 }
 
-func (g *Group) countSalvageFiles() int {
-	if s := &g.salvage; s.deferredVersion != g.manifest.Version {
-		return s.pendingCount + s.deferredCount
-	}
-	return g.salvage.pendingCount
-}
+// CanSalvage reports whether files are pending, and GetSalvageTable returns a table.
+func (g *Group) CanSalvage() bool { return g.salvage.pendingCount > 0 && g.GetSalvageTable() != nil }
 
-// GetSalvageTable returns the table by which a salvage judges its files, or nil unless one should begin now.
+// GetSalvageTable returns the table by which a salvage judges its files, or nil until the replica has applied it under a current leader.
 func (g *Group) GetSalvageTable() *manifest.Table {
-	if g.countSalvageFiles() == 0 || !g.isCaughtUp() || g.manifest.IsUncertain || !g.manifest.IsAt(g.table) {
+	if !g.isCaughtUp() || g.manifest.IsUncertain || !g.manifest.IsAt(g.table) {
 		return nil
 	}
 	return g.table
 }
 
-// FinishSalvage ends a salvage that began at a Status.SalvageCount of fileCount, under the table at version. Of all
-// files that were in the directory then, deferredCount remain.
-func (g *Group) FinishSalvage(fileCount, deferredCount int, version uint64) {
-	s := &g.salvage
-	if s.deferredVersion != version {
-		fileCount -= s.deferredCount
-	}
-	s.pendingCount, s.deferredCount, s.deferredVersion = s.pendingCount-fileCount, deferredCount, version
-}
+// FinishSalvage ends a salvage that began at a Status.SalvageCount of fileCount.
+func (g *Group) FinishSalvage(fileCount int) { g.salvage.pendingCount -= fileCount }
 
 // StartFetch returns the next fetch to run, or nil. The caller reports each file with AddFile, and then
 // calls FinishFetch. It is valid after TakeActions.
@@ -82,20 +68,16 @@ func (g *Group) DeferFetch(fetch *inventory.Fetch, delay time.Duration) {
 	g.fetches.Defer(fetch, g.clock.Elapsed+delay)
 }
 
-// MayHaveSaved reports whether the insert in the salvaged file with the given former name can have been acknowledged.
+// MayHaveCommitted reports whether an entry of ticket, which the history lacks, can have been committed on another branch.
 // A ticket commits only in its own epoch. So it cannot if the log has that epoch, and its successor began with all
 // committed entries. Later epochs do not matter.
-func (g *Group) MayHaveSaved(name string) bool {
-	staged, isStaged := inventory.ParseStagedFileName(name)
-	if !isStaged || staged.Ticket.Epoch < g.manifest.RebuiltIn {
-		return true
-	}
+func (g *Group) MayHaveCommitted(ticket manifest.Ticket) bool {
 	previousEpoch := g.log.base.Position.Epoch
 	for _, entry := range g.log.entries {
-		if previousEpoch == staged.Ticket.Epoch && entry.EpochStart != nil && entry.Position.Epoch > previousEpoch {
+		if previousEpoch == ticket.Epoch && entry.EpochStart != nil && entry.Position.Epoch > previousEpoch {
 			return entry.EpochStart.IsUncertain
 		}
 		previousEpoch = entry.Position.Epoch
 	}
-	return previousEpoch != staged.Ticket.Epoch
+	return previousEpoch != ticket.Epoch
 }

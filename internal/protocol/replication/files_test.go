@@ -3,7 +3,6 @@ package replication
 import (
 	"testing"
 
-	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -13,17 +12,13 @@ func TestOnlyCertainEpochsProveThatInsertWasNotSaved(t *testing.T) {
 		{Position: manifest.Position{Epoch: 2}, EpochStart: &manifest.EpochStart{IsUncertain: true}},
 		{Position: manifest.Position{Epoch: 3}, EpochStart: &manifest.EpochStart{}},
 	}
-	getStagedName := func(epoch manifest.Epoch) string {
-		return inventory.StagedFile{Partition: "all", Ticket: manifest.Ticket{Epoch: epoch}}.FileName()
-	}
-	partName := inventory.File{Partition: "all", Min: 1, Max: 1, Epoch: 2}.FileName()
-	for name, expected := range map[string]bool{getStagedName(1): true, getStagedName(2): false, partName: true} {
-		if actual := g.MayHaveSaved(name); actual != expected {
-			t.Errorf("MayHaveSaved(%s) is %t, expected %t", name, actual, expected)
+	for epoch, expected := range map[manifest.Epoch]bool{1: true, 2: false} {
+		if actual := g.MayHaveCommitted(manifest.Ticket{Epoch: epoch}); actual != expected {
+			t.Errorf("MayHaveCommitted for epoch %s is %t, expected %t", epoch, actual, expected)
 		}
 	}
 	g.log = entryLog{base: g.log.entries[1].Head()}
-	if !g.MayHaveSaved(getStagedName(2)) {
+	if !g.MayHaveCommitted(manifest.Ticket{Epoch: 2}) {
 		t.Error("a log that begins after the ticket's epoch counts as proof")
 	}
 }
@@ -37,9 +32,8 @@ func TestOnlySuccessorOfTicketEpochDecidesWhetherInsertWasSaved(t *testing.T) {
 	}
 	// Epochs 4 and 6 belong to another branch.
 	for epoch, expected := range map[manifest.Epoch]bool{1: false, 2: true, 3: false, 4: true, 5: false, 6: true} {
-		name := inventory.StagedFile{Partition: "all", Ticket: manifest.Ticket{Epoch: epoch}}.FileName()
-		if actual := g.MayHaveSaved(name); actual != expected {
-			t.Errorf("MayHaveSaved(%s) is %t, expected %t", name, actual, expected)
+		if actual := g.MayHaveCommitted(manifest.Ticket{Epoch: epoch}); actual != expected {
+			t.Errorf("MayHaveCommitted for epoch %s is %t, expected %t", epoch, actual, expected)
 		}
 	}
 }
@@ -50,12 +44,12 @@ func TestExpectedFailureSnapshotRemovesProofThatInsertWasNotSaved(t *testing.T) 
 	for _, epoch := range []manifest.Epoch{1, 2} {
 		g.log.entries = append(g.log.entries, &manifest.Entry{Position: manifest.Position{Epoch: epoch}, EpochStart: &manifest.EpochStart{}})
 	}
-	name := inventory.StagedFile{Partition: "all", Ticket: manifest.Ticket{Epoch: 1}}.FileName()
-	if g.MayHaveSaved(name) {
-		t.Fatal("MayHaveSaved is true with the whole log, expected false")
+	ticket := manifest.Ticket{Epoch: 1}
+	if g.MayHaveCommitted(ticket) {
+		t.Fatal("MayHaveCommitted is true with the whole log, expected false")
 	}
 	g.log = entryLog{base: g.log.entries[1].Head()}
-	if !g.MayHaveSaved(name) {
-		t.Error("MayHaveSaved is false after the snapshot, expected the true of the known issue")
+	if !g.MayHaveCommitted(ticket) {
+		t.Error("MayHaveCommitted is false after the snapshot, expected the true of the known issue")
 	}
 }

@@ -201,7 +201,7 @@ func (g *Group) describeJournal() Report {
 func (g *Group) completeReport(report Report) Report {
 	g.reconcile()
 	g.reportSequence++
-	report.Sequence, report.Gaps, report.SalvageCount = g.reportSequence, g.listGaps(), g.countSalvageFiles()
+	report.Sequence, report.Gaps, report.SalvageCount = g.reportSequence, g.listGaps(), g.salvage.pendingCount
 	report.MinSalvageEpoch = g.salvage.minEpoch
 	return report
 }

@@ -73,11 +73,10 @@ type Clock struct {
 
 // Disk is what a replica finds when it starts.
 type Disk struct {
-	Journal           *Journal // Nil if it is absent or corrupt.
-	Files             []inventory.File
-	Staged            []inventory.StagedFile
-	SalvageNames      []string          // The former names of the files in the salvage directory.
-	IncompleteTickets []manifest.Ticket // See inventory.Inventory.AddIncompleteTickets.
+	Journal      *Journal // Nil if it is absent or corrupt.
+	Files        []inventory.File
+	Staged       []inventory.StagedFile
+	SalvageNames []string // The former names of the files in the salvage directory.
 	// HasMissedCreation says that this disk had a confirmed catalog before the table existed, and has not heard of the
 	// table since. Its journal is then empty because it is behind, and not because it was lost.
 	HasMissedCreation bool
@@ -130,8 +129,6 @@ func New(config Config, disk Disk, clock Clock) *Group {
 		inventory: inventory.New(disk.Files, disk.Staged), failedMerges: map[inventory.File]bool{},
 	}
 	g.AddSalvageFiles(disk.SalvageNames...)
-	g.inventory.SetSalvagedNames(disk.SalvageNames)
-	g.inventory.AddIncompleteTickets(disk.IncompleteTickets...)
 	g.peers[config.Replica] = config.Process
 	g.journal.blocks = map[schema.BlockID][]manifest.BlockWrite{}
 	g.election.thirdReportDeadline = clock.Elapsed + thirdReportTimeout

@@ -22,7 +22,7 @@ type DurableState struct {
 	// VisibilityChangedAt is the index of the last applied entry that can have dropped, voided, detached or attached
 	// rows. The served files up to a lower index are not the state at that index.
 	VisibilityChangedAt uint64 `cbor:"9,keyasint,omitempty"`
-	// RejoinedIn is the epoch in which the replica last left the recovering state.
+	// RejoinedIn is the epoch in which the replica last left the recovering state. Only release 76083bc reads it.
 	RejoinedIn manifest.Epoch `cbor:"10,keyasint,omitempty"`
 }
 
@@ -257,7 +257,7 @@ func (g *Group) reconcile() {
 		g.inventory.InvalidateAll(g.manifest)
 	}
 	g.inventory.Reconcile(g.manifest, inventory.Conditions{
-		IsCaughtUp: isCaughtUp, IsRecovering: g.state.Recovering, RejoinedIn: g.state.RejoinedIn, FindBlockWrites: g.findBlockWrites,
+		IsCaughtUp: isCaughtUp, FindBlockWrites: g.findBlockWrites,
 		IsIndexIncomplete: !g.state.Unindexed.isEmpty(),
 	})
 	files := g.inventory.TakeActions()
@@ -269,7 +269,6 @@ func (g *Group) reconcile() {
 	pending := &g.actions.Files
 	pending.Activate = append(pending.Activate, files.Activate...)
 	pending.Salvage = append(pending.Salvage, files.Salvage...)
-	pending.Incomplete = append(pending.Incomplete, files.Incomplete...)
 	pending.Unlogged = append(pending.Unlogged, files.Unlogged...)
 	pending.Quarantine = append(pending.Quarantine, files.Quarantine...)
 	if g.state.ReadFloor < g.inventory.GetCompleteIndex(g.manifest) && !g.state.Recovering {

@@ -68,13 +68,13 @@ func TestInterruptedMoveToSalvageIsCompleted(t *testing.T) {
 func TestUnloggedStagedFileIsKeptAfterAssumedLoss(t *testing.T) {
 	_, staged := createStagedInsert(1, "a")
 	for _, test := range []struct {
-		journal                        *Journal
-		assumedLost                    manifest.ReplicaSet
-		unloggedCount, incompleteCount int
+		journal       *Journal
+		assumedLost   manifest.ReplicaSet
+		unloggedCount int
 	}{
 		{},
 		{assumedLost: 4, unloggedCount: 1},
-		{journal: &Journal{Snapshot: manifest.New()}, assumedLost: 4, incompleteCount: 1},
+		{journal: &Journal{Snapshot: manifest.New()}, assumedLost: 4, unloggedCount: 1},
 	} {
 		g := New(Config{Process: 1, Blocks: emptyBlockIndex{}}, Disk{Journal: test.journal, Staged: staged}, Clock{})
 		start := manifest.EpochStart{Processes: [replicaCount]manifest.ProcessID{1, 2, 3}, AssumedLost: test.assumedLost, IsForced: test.assumedLost != 0}
@@ -82,7 +82,7 @@ func TestUnloggedStagedFileIsKeptAfterAssumedLoss(t *testing.T) {
 		g.startFollowing(1, entries[0].Position, start)
 		g.journalEntries(manifest.Position{}, entries)
 		g.applyThrough(1)
-		if files := g.TakeActions().Files; len(files.Unlogged) != test.unloggedCount || len(files.Incomplete) != test.incompleteCount {
+		if files := g.TakeActions().Files; len(files.Unlogged) != test.unloggedCount {
 			t.Errorf("%+v: file actions %+v", test, files)
 		}
 	}

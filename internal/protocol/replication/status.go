@@ -24,8 +24,6 @@ type Status struct {
 	ActiveCount   int
 	SalvageCount  int
 	RegistryError string
-	// DeferredSalvageCount is the number of files, besides SalvageCount, that wait for their partition to be attached.
-	DeferredSalvageCount int
 	// DiskError says that the journal is stalled or unreadable. It is empty otherwise.
 	DiskError string
 }
@@ -34,10 +32,9 @@ type Status struct {
 func (g *Group) GetStatus() Status {
 	status := Status{
 		State: g.getState(), IsCaughtUp: g.isCaughtUp(), Leader: -1, LastIndex: g.log.getLastIndex(), LeaderIndex: g.log.getLastIndex(),
-		ActiveCount: g.getReachable().Len(), SalvageCount: g.countSalvageFiles(), RegistryError: g.registry.lastError,
+		ActiveCount: g.getReachable().Len(), SalvageCount: g.salvage.pendingCount, RegistryError: g.registry.lastError,
 		DiskError: g.describeDiskFault(),
 	}
-	status.DeferredSalvageCount = g.salvage.pendingCount + g.salvage.deferredCount - status.SalvageCount
 	refusal, isRefused := g.getRefusal(true)
 	switch {
 	case g.leadership != nil:

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
-	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // A history from part files replays staged files, because they can hold saved rows. This file excludes those that cannot:
@@ -141,22 +139,6 @@ func (s *Store) findDurableTickets() (map[manifest.Ticket]bool, error) {
 	return tickets, errors.Join(s.SyncParts(), durable.SyncDirectory(s.FS, s.GetPath(SalvageDirectory)))
 }
 
-// listIncompleteTickets returns the tickets of which this replica may never have had all files: those with a marker, and those
-// of files whose format is older than the markers.
-func (s *Store) listIncompleteTickets(files []inventory.StagedFile) ([]manifest.Ticket, error) {
-	tickets := slices.Collect(maps.Keys(s.incompleteTickets))
-	for _, staged := range files {
-		precedesMarkers, err := part.IsFileVersion1Or2(s.FS, s.GetPartPath(staged.FileName()))
-		if err != nil {
-			return nil, err
-		}
-		if precedesMarkers {
-			tickets = append(tickets, staged.Ticket)
-		}
-	}
-	return tickets, nil
-}
-
 // removeStagedFiles durably deletes those of files that exist, and then their marker.
 func (s *Store) removeStagedFiles(ticket manifest.Ticket, files []inventory.StagedFile) error {
 	return s.runWithStagingMarker(stagingMarker{ticket, len(files)}, func() (err error) {
@@ -187,9 +169,6 @@ func (s *Store) removeRetiredTicket(ticket manifest.Ticket, names []string) {
 	}
 	s.LogFailure("remove staged files", err)
 }
-
-// IsIncomplete reports whether ticket lacked a whole file at the start.
-func (s *Store) IsIncomplete(ticket manifest.Ticket) bool { return s.incompleteTickets[ticket] != "" }
 
 // HasDamagedStagedFiles reports whether DiscardDamagedStagedFiles has work.
 func (s *Store) HasDamagedStagedFiles() bool {

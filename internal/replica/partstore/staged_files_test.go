@@ -3,7 +3,6 @@ package partstore
 import (
 	"errors"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -38,19 +37,6 @@ func TestStartKeepsStagedFileThatFailsVerification(t *testing.T) {
 	}
 }
 
-func TestStagedFileFromBeforeMarkersMayBeIncomplete(t *testing.T) {
-	for version, expectedCount := range map[string]int{"1": 1, "2": 1, "4": 0} {
-		s, staged := &Store{Config: Config{FS: vfs.NewMem()}}, inventory.StagedFile{Partition: "all"}
-		content, err := os.ReadFile("../../storage/part/testdata/version" + version + ".part")
-		require.NoError(t, err)
-		require.NoError(t, s.FS.MkdirAll(PartsDirectory, durable.DirectoryMode))
-		require.NoError(t, durable.WriteFile(s.FS, s.GetPartPath(staged.FileName()), content))
-		if tickets, err := s.listIncompleteTickets([]inventory.StagedFile{staged}); err != nil || len(tickets) != expectedCount {
-			t.Errorf("part format %s: tickets %v and error %v, expected %d tickets", version, tickets, err, expectedCount)
-		}
-	}
-}
-
 // deleteTicketPartly deletes two staged files, and fails for the second. markerError is the result of creating a file.
 func deleteTicketPartly(t *testing.T, markerError error) (names []string, remainingName string) {
 	t.Helper()
@@ -75,7 +61,8 @@ func deleteTicketPartly(t *testing.T, markerError error) (names []string, remain
 	return s.ListDirectory(PartsDirectory), files[1].FileName()
 }
 
-func TestExpectedFailureFullDiskLeavesPartOfTicketWithoutMarker(t *testing.T) {
+// Salvage holds the remaining file, because its insert lacks a partition.
+func TestFullDiskDoesNotBlockDeletionOfTicket(t *testing.T) {
 	if names, remainingName := deleteTicketPartly(t, syscall.ENOSPC); !slices.Equal(names, []string{remainingName}) {
 		t.Errorf("the directory has %q, expected only %q", names, remainingName)
 	}

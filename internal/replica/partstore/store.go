@@ -98,15 +98,14 @@ func Open(config Config, disk *replication.Disk) (*Store, error) {
 			err = errors.Join(err, s.Detach(s.GetPartPath(name), name, ReasonUnexpected))
 		}
 	}
-	var stagedError, ticketError error
+	var stagedError error
 	disk.Staged, stagedError = s.recoverStagedFiles(stagedFiles)
 	err = errors.Join(err, s.recoverStagingMarkers(markers, disk.Staged))
-	disk.IncompleteTickets, ticketError = s.listIncompleteTickets(disk.Staged)
 	salvaged, listError := s.FS.List(s.GetPath(SalvageDirectory))
 	for _, name := range salvaged {
 		disk.SalvageNames = append(disk.SalvageNames, strings.TrimPrefix(name, SalvagePrefix))
 	}
-	return s, errors.Join(err, stagedError, ticketError, listError)
+	return s, errors.Join(err, stagedError, listError)
 }
 
 // recoverStagedFiles returns those of files that are whole. A replica that was behind can have thousands.

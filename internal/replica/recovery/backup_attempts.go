@@ -41,14 +41,12 @@ func (g *Backups) findAmbiguousRows(insert equalInsert) ([]manifest.Range, error
 // findMixedBlocks returns the indexes of the blocks whose selections would complete an insert with rows of what can be another
 // attempt: it has not recorded its assignment of rows to partitions, and a default can have changed that assignment.
 func (g *groupClient) findMixedBlocks(_ context.Context, batch replay.Batch, selections []shard.Selection) (map[int]bool, error) {
-	table, layout := g.getTable()
-	canKeyVary := table == nil || layout.CanPartitionKeyVary(slices.Repeat([]bool{true}, len(table.Columns)))
-	isMixed := map[int]bool{}
+	isKeyFixed, isMixed := !canKeyVary(g.getTable()), map[int]bool{}
 	for _, selection := range selections {
 		isAbsent := func(file *replay.File) bool { return !slices.Contains(selection.SavedPartitions, file.Partition) }
 		completesInsert := len(selection.SavedPartitions) > 0 && slices.ContainsFunc(batch.Sources[selection.Block], isAbsent)
 		// A renumbered generation is derived from the attempt ID.
-		isMixed[selection.Block] = canKeyVary && completesInsert && !batch.IsRenumbered && !hasKnownAssignment(batch.Blocks[selection.Block].BlockIdentity)
+		isMixed[selection.Block] = !isKeyFixed && completesInsert && !batch.IsRenumbered && !hasKnownAssignment(batch.Blocks[selection.Block].BlockIdentity)
 	}
 	return isMixed, nil
 }

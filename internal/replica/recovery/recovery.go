@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -28,7 +29,6 @@ import (
 // Layout evaluates the expressions of a table.
 type Layout interface {
 	schema.Defaults
-	GetPartitionKeyColumns() []schema.ColumnID
 	CanPartitionKeyVary(isOmitted []bool) bool
 }
 
@@ -45,8 +45,6 @@ type Group interface {
 	EnqueueDiskCall(call func())
 	// GetTable returns the applied schema, or nil. It runs under the mutex.
 	GetTable() (*schema.Table, Layout)
-	// GetReadableIndex returns the index of the replica's snapshot, if that includes position. It runs under the mutex.
-	GetReadableIndex(position manifest.Position) (uint64, error)
 	OpenSnapshot(ctx context.Context, options part.ReadOptions) (*part.Snapshot, error)
 	// StartTask and RunTask run work that ends with the group, in a new goroutine or in the caller's.
 	StartTask(task func(context.Context))
@@ -68,8 +66,6 @@ type Files interface {
 	Detach(path, name, reason string) error
 	// KeepAbandonedColumns precedes a rewrite of sources with the columns of table.
 	KeepAbandonedColumns(table *schema.Table, sources ...*part.File) error
-	// IsIncomplete reports whether a crash has left only some of the staged files of ticket.
-	IsIncomplete(ticket manifest.Ticket) bool
 	CreateTemporaryPath() string
 	CreateScratchFile(sizeBytes uint64) (merge.ScratchFile, error)
 	// LimitWrites returns file with writes that fail once they would use the space that inserts may not.
@@ -81,20 +77,22 @@ type Files interface {
 
 // Config describes one replica of one group.
 type Config struct {
-	ID          manifest.GroupID
-	Replica     int // An index into NodeNames.
-	NodeNames   [topology.ReplicaCount]string
-	Group       Group
-	Machine     *replication.Group
-	Blocks      *journal.Group // Only its block ID index is read.
-	Files       Files
-	FS          vfs.FS
-	Shards      *shard.Client
-	PeerClient  *peer.Client
-	MergeBudget *merge.Budget
-	Logger      *slog.Logger
+	ID            manifest.GroupID
+	Replica       int // An index into NodeNames.
+	NodeNames     [topology.ReplicaCount]string
+	Group         Group
+	Machine       *replication.Group
+	Blocks        *journal.Group // Only its block ID index is read.
+	Files         Files
+	FS            vfs.FS
+	Shards        *shard.Client
+	PeerClient    *peer.Client
+	MergeBudget   *merge.Budget
+	Logger        *slog.Logger
+	FormatVersion clusterformat.Source
 
 	SalvageDirectory, DetachedDirectory string // Of the table.
+	DiscardListPath                     string // Of the table. See discardList.
 	ShadowDirectory                     string // Of the node.
 }
 
@@ -106,8 +104,9 @@ func (g *groupClient) getTable() (table *schema.Table, layout Layout) {
 	return table, layout
 }
 
-func (g *groupClient) getSalvagePath(name string) string {
-	return g.FS.PathJoin(g.SalvageDirectory, name)
+// canKeyVary reports whether a default such as now() can put the rows of two attempts in different partitions. table can be nil.
+func canKeyVary(table *schema.Table, layout Layout) bool {
+	return table == nil || layout.CanPartitionKeyVary(slices.Repeat([]bool{true}, len(table.Columns)))
 }
 
 func (g *groupClient) listDirectory(path string) []string {

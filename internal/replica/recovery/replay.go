@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
-	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
@@ -35,6 +33,8 @@ type replayer struct {
 	handles         map[*replay.File]*part.File
 	expiredVersions map[*replay.File]uint64 // See manifest.Block.ExpiredVersion.
 	role            replication.ReservationRole
+	// isWithheld, if not nil, can leave out an insert that the group lacks.
+	isWithheld func(replay.Batch, shard.Selection) bool
 	// checkSelections, if not nil, can refuse a batch while its ticket is open.
 	checkSelections func(context.Context, *schema.Table, replay.Batch, []shard.Selection) error
 }
@@ -56,6 +56,15 @@ func (r *replayer) close() {
 
 // openFile verifies the part at path, and keeps it open until close.
 func (r *replayer) openFile(ctx context.Context, path string) (*replay.File, error) {
+	file, err := r.scanFile(ctx, path)
+	if err == nil {
+		err = r.handles[file].Verify(ctx, r.mergeOptions.Throttle)
+	}
+	return file, err
+}
+
+// scanFile is openFile without the verification of the rows.
+func (r *replayer) scanFile(ctx context.Context, path string) (*replay.File, error) {
 	expected, isBackupPart := parseBackupFileName(r.group.FS.PathBase(path))
 	if !isBackupPart {
 		expected = parseSalvageName(r.group.FS.PathBase(path))
@@ -69,22 +78,7 @@ func (r *replayer) openFile(ctx context.Context, path string) (*replay.File, err
 			return nil
 		})
 	}
-	if err == nil {
-		err = handle.Verify(ctx, r.mergeOptions.Throttle)
-	}
 	return file, err
-}
-
-// parseSalvageName returns what the name of a salvaged file says about its content, or zero for another name.
-func parseSalvageName(name string) inventory.File {
-	formerName, isSalvaged := strings.CutPrefix(name, SalvagePrefix)
-	if file, isPart := inventory.ParseFileName(formerName); isPart && isSalvaged {
-		return file
-	}
-	if staged, isStaged := inventory.ParseStagedFileName(formerName); isStaged && isSalvaged {
-		return inventory.File{Partition: staged.Partition, RowCount: staged.RowCount, AttemptIDSum: staged.AttemptIDSum}
-	}
-	return inventory.File{}
 }
 
 // describeFile returns a file that reads its insert records from handle at each scan.
@@ -168,6 +162,10 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 		Table: r.table, Shard: r.group.ID.Shard, Blocks: blocks, IsVersionExact: r.isVersionExact, PartitionIDs: partitionIDs, Role: r.role,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 			var err error
+			tableVersion := selections[0].TableVersion
+			if r.isWithheld != nil {
+				selections = slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool { return r.isWithheld(batch, selection) })
+			}
 			if isMixed, err = r.group.findMixedBlocks(ctx, batch, selections); err != nil {
 				return nil, nil, err
 			}
@@ -181,7 +179,7 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 					return nil, nil, err
 				}
 			}
-			return r.buildParts(ctx, plans, selections[0].TableVersion)
+			return r.buildParts(ctx, plans, tableVersion)
 		},
 	})
 	var equalIndexes []int // Of the blocks without an origin whose generation a later equal insert has.

@@ -1,183 +1,208 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"maps"
+	"fmt"
 	"slices"
-	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
-	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
-	"lodestone.example/lodestone.git/internal/replica/partstore"
+	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
-const (
-	salvageRetryDelay = 500 * time.Millisecond
-	// SalvagePrefix gives the names in the salvage directory the form of those in the detached directory.
-	SalvagePrefix = partstore.SalvagePrefix
-	// ReasonPending is the DetachedPart.Reason of the files in the salvage directory.
-	ReasonPending = "salvage-pending"
-)
+const salvageRetryDelay = 500 * time.Millisecond
 
-// The reasons for which salvage moves a file to the detached directory. Each is the prefix of the file's name there.
-const (
-	reasonDropped       = "salvage-dropped"
-	reasonExpired       = "salvage-expired"
-	reasonConflict      = "salvage-conflict"
-	reasonSchema        = "salvage-schema"
-	reasonEqual         = "salvage-equal"
-	reasonRetried       = "salvage-retried"
-	reasonUnsaved       = "salvage-unsaved"
-	ReasonSalvageBroken = "salvage-broken"
-	ReasonUnlogged      = "salvage-unlogged"
-	reasonUndated       = "salvage-undated"
-	ReasonIncomplete    = "salvage-incomplete"
-)
-
-// Salvager replays the files in the salvage directory of one replica. The group's mutex guards its fields.
+// Salvager empties the salvage directory of one replica. It writes the inserts that replay.ClassifyInsert accepts, and moves each
+// file with another one to the detached directory. The file is held there until the table has its inserts, or an operator decides.
 type Salvager struct {
 	groupClient
-	lastError         error // Of the last attempt.
-	isRunning         bool
-	stopSalvageCopies context.CancelFunc      // Of the last salvage, or nil.
-	deferredFiles     map[string]deferredFile // By name in the salvage directory.
+	// passLock has one slot, which each pass over the pending or the held files occupies.
+	passLock *semaphore.Weighted
+	// copyLock serializes the offers of the peers, which can have the same files.
+	copyLock *semaphore.Weighted
+	// reviewWakeup has an element if the held files have changed since their last review.
+	reviewWakeup chan struct{}
+	isReviewing  atomic.Bool
+
+	// The mutex guards the other fields.
+	lastError error // Of the last attempt.
+	isRunning bool
 }
 
-// NewSalvager takes the former names of the files in the salvage directory.
-func NewSalvager(config Config, formerNames []string) *Salvager {
-	g := &Salvager{groupClient: groupClient{config}, deferredFiles: map[string]deferredFile{}}
-	for _, formerName := range formerNames {
-		g.recordUnopenedFile(formerName, 0)
+// NewSalvager returns the salvager of the replica in config.
+func NewSalvager(config Config) *Salvager {
+	return &Salvager{
+		groupClient: groupClient{config}, passLock: semaphore.NewWeighted(1), copyLock: semaphore.NewWeighted(1), reviewWakeup: make(chan struct{}, 1),
 	}
-	return g
 }
 
 // GetError returns the error of the last attempt. It runs under the mutex.
 func (g *Salvager) GetError() error { return g.lastError }
 
-// ObserveState starts a salvage if one is due. It runs under the mutex.
+// ObserveState starts one attempt to empty the salvage directory, if one is due. It runs under the mutex.
 func (g *Salvager) ObserveState() {
-	if table := g.Machine.GetSalvageTable(); table != nil && !g.isRunning {
-		if definition, _ := g.Group.GetTable(); definition != nil {
-			g.startSalvage(table, g.Machine.GetStatus().SalvageCount)
-		}
+	if g.isRunning || !g.Machine.CanSalvage() {
+		return
 	}
-}
-
-// startSalvage begins one attempt to empty the salvage directory, in which fileCount files are pending. It runs under the mutex.
-func (g *Salvager) startSalvage(table *manifest.Table, fileCount int) {
-	if g.stopSalvageCopies != nil {
-		g.stopSalvageCopies()
-	}
-	var names []string
-	var err error
-	g.Group.EnqueueDiskCall(func() { names, err = g.FS.List(g.SalvageDirectory); slices.Sort(names) })
-	recordedNames := slices.Collect(maps.Keys(g.deferredFiles))
-	r := g.createReplayer()
-	r.isVersionExact = true // The visibility of the files holds for this version only.
-	r.role, r.checkSelections = replication.SalvageWrite, g.checkNotRetried
-	copyContext, stopCopies := context.WithCancel(context.Background())
-	g.isRunning, g.stopSalvageCopies = true, stopCopies
+	fileCount := g.Machine.GetStatus().SalvageCount
+	g.isRunning = true
 	g.Group.StartTask(func(ctx context.Context) {
-		defer context.AfterFunc(ctx, stopCopies)()
-		deferred := CopyRequest{Table: g.ID.Table, Version: table.Version}
-		if err == nil {
-			if deferred.Names, err = g.salvageFiles(ctx, r, table, names); err == nil {
-				err = g.releaseDeferredFiles(ctx, subtractNames(recordedNames, deferred.Names))
-			}
-			err = errors.Join(err, g.copySalvageFiles(ctx, deferred))
-		}
-		if err != nil {
+		err := g.runPass(ctx, func(p *salvagePass) error { return p.salvagePendingFiles(ctx) })
+		g.ScheduleReview()
+		if err != nil && ctx.Err() == nil {
 			g.Logger.Warn("salvage failed, and will be tried again", "error", err)
 			wait.Sleep(ctx, salvageRetryDelay)
 		}
 		_ = g.Group.PostAndWait(ctx, func() { // An error means that the group has stopped.
-			g.isRunning, g.lastError = false, err
-			if err == nil {
-				g.Machine.FinishSalvage(fileCount, len(deferred.Names), table.Version)
+			if g.isRunning, g.lastError = false, err; err == nil {
+				g.Machine.FinishSalvage(fileCount)
 			}
 		})
-		if err == nil {
-			g.repeatSalvageCopies(copyContext, deferred)
-		}
 	})
 }
 
-// salvageFiles replays or sets aside the given files, and returns those that remain because their rows are detached.
-func (g *Salvager) salvageFiles(ctx context.Context, r *replayer, table *manifest.Table, names []string) (deferredNames []string, err error) {
-	defer r.close()
-	var files []*replay.File
-	isUnsaved := map[*replay.File]bool{}
-	for _, name := range names {
-		path := g.getSalvagePath(name)
-		file, err := r.openFile(ctx, path)
-		staged, _ := inventory.ParseStagedFileName(strings.TrimPrefix(name, SalvagePrefix))
-		switch visibility, reason := g.judgeSalvagedFile(file, name, table); {
-		case part.IsDamagedContent(err):
-			err = g.quarantineUnreplayedFile(name, ReasonSalvageBroken)
-		case err != nil:
-		case g.Files.IsIncomplete(staged.Ticket):
-			err = g.quarantineUnreplayedFile(name, ReasonIncomplete)
-		case visibility == manifest.Dropped:
-			err = g.quarantineUnreplayedFile(name, reason)
-		case visibility == manifest.Detached:
-			deferredNames = append(deferredNames, name)
-			g.recordDeferredFile(name, deferredFile{file: file, tableVersion: table.Version, wasDetached: true}, r.handles[file])
-		case r.handles[file].CheckTable(r.table) != nil:
-			err = g.quarantineUnreplayedFile(name, reasonSchema)
-		default:
-			g.recordDeferredFile(name, deferredFile{file: file, tableVersion: file.GetVersion()}, r.handles[file])
-			files, err = append(files, file), g.Files.KeepAbandonedColumns(r.table, r.handles[file])
-			g.Group.RunLocked(func() { isUnsaved[file] = !g.Machine.MayHaveSaved(strings.TrimPrefix(name, SalvagePrefix)) })
-		}
-		if err != nil {
-			return deferredNames, err
-		}
-	}
-	hasExcludedInsert, err := g.excludeRetriedInserts(ctx, r.table, files)
-	if err != nil {
-		return deferredNames, err
-	}
-	hasDroppedRetry, err := g.excludeDroppedRetries(table, files)
-	if err != nil {
-		return deferredNames, err
-	}
-	conflicting, err := r.replayFiles(ctx, files)
-	if err != nil {
-		return deferredNames, err
-	}
-	hasEqualInsert, err := g.findEqualInserts(ctx, slices.DeleteFunc(slices.Clone(files), func(file *replay.File) bool { return isUnsaved[file] }))
-	if err != nil {
-		return deferredNames, err
-	}
-	g.Logger.Info("salvage is complete", "replayed_files", len(files), "files_of_detached_partitions", len(deferredNames))
-	for _, file := range files {
-		switch isConflicting := slices.Contains(conflicting, file); {
-		case isConflicting && isUnsaved[file]:
-			err = errors.Join(err, g.quarantineSalvage(file.Name, reasonUnsaved))
-		case isConflicting:
-			err = errors.Join(err, g.quarantineSalvage(file.Name, reasonConflict))
-		case hasDroppedRetry[file] && isUnsaved[file]:
-			err = errors.Join(err, g.quarantineSalvage(file.Name, reasonDropped))
-		case hasDroppedRetry[file]:
-			err = errors.Join(err, g.quarantineSalvage(file.Name, reasonRetried))
-		case hasEqualInsert[file], hasExcludedInsert[file] && !isUnsaved[file]:
-			err = errors.Join(err, g.quarantineSalvage(file.Name, reasonEqual))
-		default:
-			err = errors.Join(err, g.FS.Remove(file.Name))
-		}
-	}
-	return deferredNames, errors.Join(err, durable.SyncDirectory(g.FS, g.SalvageDirectory))
+// salvagePass judges files under one version of the table.
+type salvagePass struct {
+	*Salvager
+	*replayer
+	history replay.History
 }
 
-func (g *Salvager) quarantineSalvage(path, reason string) error {
-	_, name, _ := strings.Cut(g.FS.PathBase(path), "_")
-	return g.Files.Detach(path, name, reason)
+// runPass calls run once the replica has applied the newest table that it knows, while no other pass runs.
+func (g *Salvager) runPass(ctx context.Context, run func(*salvagePass) error) error {
+	if err := g.passLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer g.passLock.Release(1)
+	p := &salvagePass{Salvager: g}
+	waitContext, cancel := context.WithTimeout(ctx, equalRowsTimeout)
+	defer cancel()
+	if err := g.Group.WaitUntil(waitContext, func() bool {
+		table, layout := g.Group.GetTable()
+		if p.history.Table = g.Machine.GetSalvageTable(); p.history.Table == nil || table == nil {
+			return false
+		}
+		p.replayer, p.history.CanKeyVary = g.createReplayer(), canKeyVary(table, layout)
+		p.history.HasDroppedVaryingDefault = len(table.Deduplication.EarlierColumns) > 0
+		return true
+	}); err != nil {
+		return fmt.Errorf("wait for the replica to apply the log of a leader: %w", err)
+	}
+	defer p.close()
+	p.isVersionExact = true // The visibility of the files holds for this version only.
+	p.role, p.checkSelections = replication.SalvageWrite, g.checkNotRetried
+	return run(p)
+}
+
+func (g *Salvager) countPendingFiles() (fileCount int) {
+	g.Group.RunLocked(func() { fileCount = g.Machine.GetStatus().SalvageCount })
+	return fileCount
+}
+
+func (p *salvagePass) salvagePendingFiles(ctx context.Context) error {
+	var names []string
+	err := errors.New("the disk has failed before the listing of the salvage directory")
+	// A listing that overlaps a move of files could lack some partitions of an insert.
+	p.Group.RunLocked(func() { p.Group.EnqueueDiskCall(func() { names, err = p.FS.List(p.SalvageDirectory) }) })
+	if slices.Sort(names); err != nil {
+		return err
+	}
+	var files []*replay.File
+	for _, name := range names {
+		file, err := p.openFile(ctx, p.FS.PathJoin(p.SalvageDirectory, name))
+		switch {
+		case part.IsDamagedContent(err):
+			err = p.keepFile(file, replay.Broken)
+		case err != nil:
+		case p.history.IsDropped(file):
+			err = p.keepFile(file, replay.Dropped)
+		case p.handles[file].CheckTable(p.table) != nil:
+			err = p.keepFile(file, replay.Schema)
+		default:
+			_, formerName := splitName(name)
+			p.Group.RunLocked(func() { file.Evidence = replay.GetEvidence(p.Machine, formerName) })
+			files = append(files, file)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	reasons, err := p.offerFiles(ctx, files, false)
+	if err != nil {
+		return err
+	}
+	hasEqualInsert, err := p.findOtherAttempts(ctx, slices.DeleteFunc(slices.Clone(files), func(file *replay.File) bool {
+		return file.Evidence == replay.NeverAcknowledged || reasons[file] != ""
+	}), manifest.Block.HasContentID, p.findExistingRows)
+	if err == nil && len(reasons) > 0 {
+		err = p.waitForCommittedEntries(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		reason := reasons[file]
+		if hasEqualInsert[file] {
+			reason = replay.Equal
+		}
+		if reason == "" {
+			err = errors.Join(err, p.FS.Remove(file.Name))
+			continue
+		}
+		p.Group.RunLocked(func() { reason = file.ChooseStoredReason(reason, p.Machine.Manifest()) })
+		err = errors.Join(err, p.keepFile(file, reason))
+	}
+	p.Logger.Info("salvage is complete", "files", len(names))
+	return errors.Join(err, durable.SyncDirectory(p.FS, p.SalvageDirectory))
+}
+
+// offerFiles offers the inserts of files to the group, and returns a reason for each file with one that the group still lacks.
+// Two replicas have the rows of all other inserts afterwards. See replay.Candidate for isApproved.
+func (p *salvagePass) offerFiles(ctx context.Context, files []*replay.File, isApproved bool) (map[*replay.File]replay.Reason, error) {
+	for _, file := range files {
+		if err := p.Files.KeepAbandonedColumns(p.table, p.handles[file]); err != nil {
+			return nil, err
+		}
+	}
+	hasRetryElsewhere, err := p.excludeRetriedInserts(ctx, p.table, files)
+	if err != nil {
+		return nil, err
+	}
+	reasons := map[*replay.File]replay.Reason{}
+	p.isWithheld = func(batch replay.Batch, selection shard.Selection) bool {
+		candidate := batch.GetSelectedCandidate(selection)
+		candidate.IsApproved = isApproved
+		decision := replay.ClassifyInsert(candidate, p.history)
+		for _, share := range candidate.Shares {
+			if decision.Action == replay.Hold {
+				reasons[share.File] = cmp.Or(reasons[share.File], decision.Reason)
+			}
+		}
+		return decision.Action == replay.Hold
+	}
+	replay.SortByEvidence(files)
+	conflicting, err := p.replayFiles(ctx, files)
+	for _, file := range conflicting {
+		reasons[file] = cmp.Or(reasons[file], replay.Conflict)
+	}
+	for file := range hasRetryElsewhere {
+		reasons[file] = cmp.Or(reasons[file], replay.Equal)
+	}
+	return reasons, err
+}
+
+// keepFile moves file to the detached directory.
+func (p *salvagePass) keepFile(file *replay.File, reason replay.Reason) error {
+	_, formerName := splitName(p.FS.PathBase(file.Name))
+	return p.Files.Detach(file.Name, formerName, FormatReason(reason))
 }

@@ -5,21 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/durable"
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/wait"
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/replica/peer"
 )
 
-// Salvaged rows of a detached partition cannot be logged until it is attached. Their files are copied to the salvage
-// directories of the peers meanwhile. Each replica then offers them, and their block IDs make them count once.
-
-// salvageCopyInterval paces the offers that reach a peer which was absent, or has lost its disk.
-const salvageCopyInterval = 10 * salvageRetryDelay
+// A held file can be the only copy of saved rows, so each review offers it to the peers. They hold it too.
 
 // copyIdleTimeout bounds the wait for the answer to an offer.
 const copyIdleTimeout = 30 * time.Second
@@ -27,29 +22,37 @@ const copyIdleTimeout = 30 * time.Second
 // CopyMethod answers with the names that the receiver lacks. A header and the bytes follow for each.
 var CopyMethod = peer.NewStreamMethod[CopyRequest]("replica.salvage-copy")
 
-// CopyRequest offers files to a peer.
+// CopyRequest offers held files to a peer.
 type CopyRequest struct {
-	Table   string
-	Version uint64   // The table version at which the rows are detached.
-	Names   []string // In the salvage directory, sorted.
+	Table         string
+	Names         []string // Sorted.
+	DiscardedKeys []uint64 // Of the shares in those files. See discardList.
 }
 
-// copySalvageFiles fails unless a peer has all files of request afterwards.
-func (g *Salvager) copySalvageFiles(ctx context.Context, request CopyRequest) error {
-	var errs []error
-	for replica, name := range g.NodeNames {
-		if replica != g.Replica && len(request.Names) > 0 {
-			errs = append(errs, g.Group.RunWhileReachable(ctx, replica, func(ctx context.Context) error { return g.sendSalvageFiles(ctx, name, request) }))
-		}
-	}
-	if errs == nil || slices.Contains(errs, nil) {
+// copyHeldFiles fails unless a peer has all files of held afterwards. Release 76083bc would replay a copy, so it gets none.
+func (g *Salvager) copyHeldFiles(ctx context.Context, held *heldSet) error {
+	if len(held.files) == 0 || g.FormatVersion.Get() < clusterformat.Version4 {
 		return nil
 	}
-	return fmt.Errorf("no peer has stored the %d files of detached partitions: %w", len(request.Names), errors.Join(errs...))
+	request := &CopyRequest{Table: g.ID.Table, DiscardedKeys: slices.Collect(maps.Keys(held.discardedKeys))}
+	for _, file := range held.files {
+		request.Names = append(request.Names, g.FS.PathBase(file.Name))
+	}
+	slices.Sort(request.Names)
+	var errs []error
+	for replica, name := range g.NodeNames {
+		if replica != g.Replica {
+			errs = append(errs, g.Group.RunWhileReachable(ctx, replica, func(ctx context.Context) error { return g.sendHeldFiles(ctx, name, request) }))
+		}
+	}
+	if slices.Contains(errs, nil) {
+		return nil
+	}
+	return fmt.Errorf("no peer has stored the %d held files: %w", len(request.Names), errors.Join(errs...))
 }
 
-func (g *Salvager) sendSalvageFiles(ctx context.Context, nodeName string, request CopyRequest) error {
-	stream, err := CopyMethod.Open(ctx, g.PeerClient, nodeName, &request)
+func (g *Salvager) sendHeldFiles(ctx context.Context, nodeName string, request *CopyRequest) error {
+	stream, err := CopyMethod.Open(ctx, g.PeerClient, nodeName, request)
 	if err != nil {
 		return err
 	}
@@ -62,7 +65,7 @@ func (g *Salvager) sendSalvageFiles(ctx context.Context, nodeName string, reques
 	stream.SetIdleTimeout(0) // The receiver is silent while it verifies a file.
 	for _, name := range request.Names {
 		if _, isAbsent := slices.BinarySearch(absentNames, name); isAbsent {
-			if err := g.Files.Send(stream, g.getSalvagePath(name)); err != nil {
+			if err := g.Files.Send(stream, g.FS.PathJoin(g.DetachedDirectory, name)); err != nil {
 				return err
 			}
 		}
@@ -72,49 +75,46 @@ func (g *Salvager) sendSalvageFiles(ctx context.Context, nodeName string, reques
 
 // HandleCopy serves CopyMethod.
 func (g *Salvager) HandleCopy(ctx context.Context, request *CopyRequest, stream *peer.Stream) error {
-	var version uint64
-	g.Group.RunLocked(func() { version = g.Machine.Manifest().Version })
-	if version > request.Version {
-		return errcode.New(errcode.Unfinished, "the rows were detached at table version %d, and the replica is at version %d", request.Version, version)
+	if err := g.copyLock.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	presentNames := g.listDirectory(g.SalvageDirectory)
+	defer g.copyLock.Release(1)
+	isPresent := map[string]bool{}
+	for _, name := range g.listDirectory(g.DetachedDirectory) {
+		if reason, formerName := splitName(name); reason != "" && reason != replay.Broken && reason != replay.Unsaved {
+			isPresent[formerName] = true
+		}
+	}
 	absentNames := slices.DeleteFunc(slices.Clone(request.Names), func(name string) bool {
-		_, isPresent := slices.BinarySearch(presentNames, name)
-		return isPresent
+		_, formerName := splitName(name)
+		return isPresent[formerName]
 	})
 	err := errors.Join(stream.Send(absentNames), stream.Flush())
-	for index := 0; index < len(absentNames) && err == nil; index++ {
-		err = g.receiveSalvageFile(ctx, stream, strings.TrimPrefix(absentNames[index], SalvagePrefix), request.Version)
+	if err == nil && len(request.DiscardedKeys) > 0 {
+		if err = g.passLock.Acquire(ctx, 1); err == nil {
+			err = g.addDiscardedKeys(request.DiscardedKeys)
+			g.passLock.Release(1)
+		}
 	}
-	return cmp.Or(err, durable.SyncDirectory(g.FS, g.SalvageDirectory))
+	for index := 0; index < len(absentNames) && err == nil; index++ {
+		err = g.receiveHeldFile(stream, absentNames[index])
+	}
+	if len(absentNames) > 0 {
+		g.ScheduleReview()
+	}
+	return err
 }
 
-func (g *Salvager) receiveSalvageFile(ctx context.Context, stream *peer.Stream, formerName string, tableVersion uint64) error {
-	expected := parseSalvageName(SalvagePrefix + formerName)
-	if expected.Partition == "" {
-		return fmt.Errorf("file name %q is not valid", formerName)
+func (g *Salvager) receiveHeldFile(stream *peer.Stream, name string) error {
+	reason, formerName := splitName(name)
+	reason = cmp.Or(reason, replay.Detached) // Release 76083bc offers the files of detached partitions, under no reason.
+	expected := parseSalvageName(name)
+	if expected.Partition == "" || !reason.IsHeld() {
+		return fmt.Errorf("file name %q is not that of a held file", name)
 	}
 	path, err := g.Files.Receive(stream, expected)
 	if err != nil {
 		return err
 	}
-	// A salvage lists and counts the files of one state, so both change in one event. It corrects the count after a failed rename.
-	var renameError error
-	if err := g.Group.PostAndWait(ctx, func() {
-		g.Group.EnqueueDiskCall(func() { renameError = g.FS.Rename(path, g.getSalvagePath(SalvagePrefix+formerName)) })
-		g.Machine.AddSalvageFiles(formerName)
-		g.recordUnopenedFile(formerName, tableVersion)
-	}); err != nil {
-		return err
-	}
-	return renameError
-}
-
-// repeatSalvageCopies offers the files of request until ctx ends.
-func (g *Salvager) repeatSalvageCopies(ctx context.Context, request CopyRequest) {
-	for len(request.Names) > 0 && wait.Sleep(ctx, salvageCopyInterval) {
-		if err := g.copySalvageFiles(ctx, request); err != nil && ctx.Err() == nil {
-			g.Logger.Warn("copying salvaged files failed, and will be tried again", "error", err)
-		}
-	}
+	return g.Files.Detach(path, formerName, FormatReason(reason))
 }

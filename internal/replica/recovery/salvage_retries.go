@@ -48,21 +48,9 @@ func (g *Salvager) excludeRetriedInserts(ctx context.Context, table *schema.Tabl
 		return err
 	})
 	for file := range hasExcludedInsert {
-		excludeInserts(file, isExcluded)
+		filterInserts(file, func(insert replay.Insert) bool { return !isExcluded[insert.Block] })
 	}
 	return hasExcludedInsert, err
-}
-
-func excludeInserts(file *replay.File, isExcluded map[manifest.Block]bool) {
-	scanInserts := file.ScanInserts
-	file.ScanInserts = func(visit func(replay.Insert) error) error {
-		return scanInserts(func(insert replay.Insert) error {
-			if isExcluded[insert.Block] {
-				return nil
-			}
-			return visit(insert)
-		})
-	}
 }
 
 func canRetryInOtherShard(table *schema.Table) bool {

@@ -85,9 +85,7 @@ type GroupStatus struct {
 	MissingBytes        uint64 `json:"missing_bytes"`
 	FetchedBytes        uint64 `json:"fetched_bytes"` // Since the process started.
 	InsertedRowCount    uint64 `json:"inserted_row_count"`
-	// DeferredSalvageCount is the number of files, besides SalvageCount, that wait for their partition to be attached.
-	DeferredSalvageCount int `json:"deferred_salvage_count"`
-	// UnresolvedSalvageCount is the number of files that salvage has set aside although the table may lack their saved rows.
+	// UnresolvedSalvageCount is the number of files that salvage holds, because the table may lack their saved rows.
 	UnresolvedSalvageCount int `json:"unresolved_salvage_count"`
 	// Delay is how long the replica has not been in sync.
 	Delay time.Duration `json:"delay_ns"`

@@ -90,6 +90,7 @@ type Shard struct {
 
 	t        testing.TB
 	etcd     *clientv3.Client
+	peers    *peer.Client // That of Client.
 	topology *topology.Topology
 	group    manifest.GroupID
 	log      lockedBuffer
@@ -138,7 +139,7 @@ func NewCluster(t testing.TB, etcd *clientv3.Client, clusterName string, shardCo
 // connectClient sets Client, and stops the shard when the test ends.
 func (s *Shard) connectClient(t testing.TB) {
 	peers := peer.NewClient(peer.ClientConfig{Topology: s.topology})
-	s.Client = shard.NewClient(s.topology, peers)
+	s.Client, s.peers = shard.NewClient(s.topology, peers), peers
 	t.Cleanup(func() {
 		peers.Close()
 		s.Stop(0, 1, 2)

@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -79,8 +78,6 @@ type fragmentRun struct {
 	executor    *Executor
 	fragment    *fragment
 	environment *operator.Environment
-	// needsPendingRows says that a snapshot has failed with scan.ErrPendingRows.
-	needsPendingRows bool
 
 	counters                      scan.Counters
 	isStarted, isStale, isScanned atomic.Bool
@@ -139,10 +136,6 @@ func (r *fragmentRun) run(ctx context.Context, onStart func() error, emit func(*
 			return nil, err
 		}
 		source, steps, err = r.openScan(r.environment, snapshot, steps)
-		if errors.Is(err, scan.ErrPendingRows) && !r.needsPendingRows {
-			r.needsPendingRows = true
-			return r.run(ctx, onStart, emit)
-		}
 	}
 	if err != nil {
 		return nil, err

@@ -143,10 +143,7 @@ func (r *fragmentRun) openSnapshot(ctx context.Context) (*part.Snapshot, error) 
 	if snapshot := leases.acquireSnapshot(f.LeaseID, nil); snapshot != nil {
 		return snapshot, nil
 	}
-	options := f.getReadOptions()
-	// Another reference has its own filter, and can reproduce the state from a stale snapshot, which reports no pending rows.
-	options.AllowPendingRows = !r.needsPendingRows && f.LeaseID == "" && f.ExpectedState == nil
-	snapshot, err := r.executor.config.OpenSnapshot(ctx, f.Source.Table.UUID, options)
+	snapshot, err := r.executor.config.OpenSnapshot(ctx, f.Source.Table.UUID, f.getReadOptions())
 	if err != nil {
 		return nil, err
 	}

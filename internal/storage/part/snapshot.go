@@ -84,19 +84,6 @@ type ReadOptions struct {
 	// MaximumIndex, if not 0, omits each file with rows of a later log entry. A merged file can also have earlier rows,
 	// so the caller must check Snapshot.RowDigest.
 	MaximumIndex uint64
-	// AllowPendingRows accepts a snapshot with PendingRows, which the caller must check.
-	AllowPendingRows bool
-}
-
-// PendingRows describes the saved rows of one file that wait for their salvage, by the ranges of some of their columns.
-type PendingRows map[schema.ColumnID]Ranges
-
-// GetRanges returns one range, which can be unknown.
-func (p PendingRows) GetRanges(id schema.ColumnID) (Ranges, error) {
-	if ranges, isKnown := p[id]; isKnown {
-		return ranges, nil
-	}
-	return newUnknownRanges(1), nil
 }
 
 // Snapshot is the active parts of one table on one replica. Its files exist until Release is called.
@@ -109,8 +96,6 @@ type Snapshot struct {
 	// Index is the log index up to which the snapshot has files. RowDigest is equal for snapshots of a shard that have the same
 	// inserts, however their replicas have merged them.
 	Index, RowDigest uint64
-	// PendingRows are absent from Partitions. It is empty without ReadOptions.AllowPendingRows.
-	PendingRows []PendingRows
 	// ReleasePartition, if not nil, releases the files of Partitions[index] before the others. It is idempotent.
 	ReleasePartition func(index int)
 	// WaitUntilDurable, if not nil, returns once no crash can make a later snapshot of this replica older.

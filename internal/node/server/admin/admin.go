@@ -94,6 +94,7 @@ func New(config Config) *Handler {
 		h.addRoute("GET "+path, auth.ReadOnly, func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, pageFiles, "page/"+name) })
 	}
 	h.addRoute("POST "+RestorePath, auth.Admin, h.serveRestore)
+	h.addRoute("POST "+SalvagePath, auth.Admin, h.serveSalvage)
 	h.addRoute("POST "+FinalizePath, auth.Admin, h.serveFinalize)
 	h.addRoute("GET /debug/pprof/", auth.Admin, pprof.Index)
 	h.addRoute("GET /debug/pprof/profile", auth.Admin, pprof.Profile)

@@ -401,16 +401,10 @@ func (e *evaluator) evaluateWritableGroup(location Problem, replicas []shard.Gro
 		if replica.MergeError != "" {
 			addProblem(Degraded, replica.Node, "a merge keeps failing: "+replica.MergeError, `See "A merge keeps failing" in docs/runbook.md.`)
 		}
-		if replica.DeferredSalvageCount > 0 {
-			addProblem(Degraded, replica.Node,
-				"has detached rows that are not in the log, in "+english.Plural(replica.DeferredSalvageCount, "file", "")+" in salvage/",
-				"Run ATTACH PARTITION for each partition that its system.detached_parts lists as `salvage-pending`, "+
-					"which logs the rows. You can detach it again once the cluster is healthy.")
-		}
 		if replica.UnresolvedSalvageCount > 0 {
 			addProblem(Degraded, replica.Node,
 				"may have saved rows that the table lacks, in "+english.Plural(replica.UnresolvedSalvageCount, "file", "")+" in detached/",
-				`Keep its disk, and see "Salvage has set rows aside" in docs/runbook.md.`)
+				"Keep its disk. `lodestone salvage list` names the held inserts, and `lodestone salvage replay` or `discard` resolves them.")
 		}
 		if replica.SalvageError != "" {
 			addProblem(Degraded, replica.Node, "salvage has failed: "+replica.SalvageError, "It is tried again. If this lasts, remove the cause.")

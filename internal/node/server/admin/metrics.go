@@ -47,7 +47,8 @@ var (
 		newGroupGauge("missing_parts", "Expected parts that the replica lacks.", func(s shard.GroupStatus) float64 { return float64(s.MissingPartCount) }),
 		newGroupGauge("pending_merges", "Logged merges that the replica has not finished.", func(s shard.GroupStatus) float64 { return float64(s.PendingMergeCount) }),
 		newGroupGauge("merge_failing", "1 if a pending merge has failed repeatedly.", func(s shard.GroupStatus) float64 { return convertFlag(s.MergeError != "") }),
-		newGroupGauge("salvage_pending", "Parts of a forked history that wait to be replayed.", func(s shard.GroupStatus) float64 { return float64(s.SalvageCount + s.DeferredSalvageCount) }),
+		newGroupGauge("salvage_pending", "Parts of a forked history that wait to be replayed.", func(s shard.GroupStatus) float64 { return float64(s.SalvageCount) }),
+		newGroupGauge("salvage_held", "Files with inserts that wait for `lodestone salvage`.", func(s shard.GroupStatus) float64 { return float64(s.UnresolvedSalvageCount) }),
 	}
 	diskFreeDescription        = prometheus.NewDesc("lodestone_disk_free_bytes", "Free space on the file system of the data directory.", nil, nil)
 	diskTotalDescription       = prometheus.NewDesc("lodestone_disk_total_bytes", "Size of the file system of the data directory.", nil, nil)

@@ -2,7 +2,6 @@ package scan
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -63,19 +62,6 @@ func (w *worker) pruneByPartitionKey(partition *part.Partition) ([]selectedRange
 		}
 		return partition.GetKeyBounds(id)
 	}, 1, selected[0].undecided)
-}
-
-// ErrPendingRows says that the filter of a request can match Snapshot.PendingRows.
-var ErrPendingRows = errors.New("the snapshot lacks rows that can satisfy the filter")
-
-func (s *scanner) checkPendingRows() error {
-	for _, pending := range s.Snapshot.PendingRows {
-		selected, err := s.newWorker(context.Background(), nil).prune(pending.GetRanges, 1, 1<<len(s.conditions)-1)
-		if err != nil || len(selected) > 0 {
-			return errors.Join(ErrPendingRows, err)
-		}
-	}
-	return nil
 }
 
 // finishTask replaces finished by its subtasks.

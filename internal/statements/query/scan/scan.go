@@ -101,9 +101,6 @@ func NewStream(environment *operator.Environment, request Request) (operator.Str
 	if err := s.compileConditions(fields, environment.Options); err != nil {
 		return operator.Stream{}, err
 	}
-	if err := s.checkPendingRows(); err != nil {
-		return operator.Stream{}, err
-	}
 	stream := operator.Stream{}
 	for _, name := range request.Output {
 		s.output = append(s.output, s.findColumn(name))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/identity"
@@ -17,50 +16,6 @@ import (
 // equalRowsTimeout bounds the wait for the rows that a salvage is compared with.
 const equalRowsTimeout = 30 * time.Second
 
-// unresolvedReasons mark the files in the detached directory that can hold saved rows which the table lacks.
-var unresolvedReasons = []string{reasonConflict, reasonEqual, reasonSchema, ReasonSalvageBroken, ReasonUnlogged, reasonUndated, reasonExpired, reasonRetried}
-
-// CountUnresolvedFiles returns the number of detached files that can hold saved rows which the table lacks.
-func (g *Salvager) CountUnresolvedFiles() (fileCount int) {
-	for _, name := range g.listDirectory(g.DetachedDirectory) {
-		if reason, _, _ := strings.Cut(name, "_"); slices.Contains(unresolvedReasons, reason) {
-			fileCount++
-		}
-	}
-	return fileCount
-}
-
-// judgeSalvagedFile returns the visibility of the rows of file, and the reason for which dropped ones are set aside.
-// Format version 1 has discarded old operations. The manifest knows their effect on a file that it has voided.
-func (g *Salvager) judgeSalvagedFile(file *replay.File, name string, table *manifest.Table) (visibility manifest.Visibility, reason string) {
-	source, _ := inventory.ParseFileName(strings.TrimPrefix(name, SalvagePrefix))
-	hasAllOperations := file.GetVersion() >= table.OperationsAfter
-	if table.ExpiredRows.Contains(source.GetRange(), source.Epoch) && (!hasAllOperations || file.GetVisibility(table) != manifest.Dropped) {
-		return manifest.Dropped, reasonExpired // A backup or a repeat can have returned the rows in entries that are lost.
-	}
-	if hasAllOperations {
-		return file.GetVisibility(table), reasonDropped
-	}
-	visibility, reason = manifest.Dropped, reasonUndated
-	g.Group.RunLocked(func() {
-		state := g.Machine.Manifest()
-		partition := state.Partitions[source.Partition]
-		if partition == nil || source.Epoch < state.RebuiltIn || !state.Contains(source.Position()) {
-			return
-		}
-		switch tombstone, isRemoved := partition.FindTombstone(source.Min, source.Max); {
-		case !isRemoved:
-		case !tombstone.Voided:
-			reason = reasonDropped
-		case source.Max <= partition.DetachedThrough:
-			visibility = manifest.Detached
-		default:
-			visibility = manifest.Visible
-		}
-	})
-	return visibility, reason
-}
-
 // equalInsert is an insert without a token in a replayed file.
 type equalInsert struct {
 	replay.Insert
@@ -72,12 +27,6 @@ type attemptKey struct {
 	attemptID uint64
 }
 
-// findEqualInserts returns those of the replayed files that have an insert without a token, of which the group has
-// another attempt. That can be a retry, or an equal insert on the other branch of a fork, and nothing tells which.
-func (g *groupClient) findEqualInserts(ctx context.Context, files []*replay.File) (map[*replay.File]bool, error) {
-	return g.findOtherAttempts(ctx, files, manifest.Block.HasContentID, g.findExistingRows)
-}
-
 // rowFinder returns the rows that must have the attempt ID of an insert, or nil. It runs under the mutex.
 type rowFinder func(equalInsert) ([]manifest.Range, error)
 
@@ -85,7 +34,7 @@ type rowFinder func(equalInsert) ([]manifest.Range, error)
 func (g *groupClient) findOtherAttempts(ctx context.Context, files []*replay.File, isSelected func(manifest.Block) bool, findRows rowFinder) (map[*replay.File]bool, error) {
 	var inserts []equalInsert
 	hasEqualInsert := map[*replay.File]bool{}
-	return hasEqualInsert, replay.ScanChunks(files, func(file *replay.File, insert replay.Insert) {
+	err := replay.ScanChunks(files, func(file *replay.File, insert replay.Insert) {
 		if isSelected(insert.Block) {
 			inserts = append(inserts, equalInsert{insert, file})
 		}
@@ -93,6 +42,10 @@ func (g *groupClient) findOtherAttempts(ctx context.Context, files []*replay.Fil
 		defer func() { inserts = inserts[:0] }()
 		return g.markEqualInserts(ctx, inserts, findRows, hasEqualInsert)
 	})
+	for file := range hasEqualInsert {
+		g.Logger.Warn("the shard has another insert with the values of a replayed one", "path", file.Name)
+	}
+	return hasEqualInsert, err
 }
 
 // markEqualInserts is findOtherAttempts for one chunk of inserts.
@@ -102,13 +55,7 @@ func (g *groupClient) markEqualInserts(ctx context.Context, inserts []equalInser
 	}
 	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
 	defer cancel()
-	position, err := g.Shards.ReadCommittedPosition(ctx, g.ID)
-	if err != nil {
-		return err
-	}
-	if err := g.Group.WaitUntil(ctx, func() bool { return g.Machine.IsIndexedThrough(position) }); err != nil {
-		return fmt.Errorf("wait for position %s: %w", position, err)
-	}
+	err := g.waitForCommittedEntries(ctx)
 	existing := make([][]manifest.Range, len(inserts))
 	for index := 0; index < len(inserts) && err == nil; index++ {
 		g.Group.RunLocked(func() { existing[index], err = findRows(inserts[index]) })
@@ -123,9 +70,21 @@ func (g *groupClient) markEqualInserts(ctx context.Context, inserts []equalInser
 	for index, insert := range inserts {
 		if existing[index] != nil && !hasAttempt[attemptKey{insert.file.Partition, insert.AttemptID}] {
 			hasEqualInsert[insert.file] = true
-			g.Logger.Warn("the shard has another insert with the values of a replayed one", "path", insert.file.Name,
-				"block_id", fmt.Sprintf("%x", insert.Block.ID[:]), "rows", insert.RowCount)
 		}
+	}
+	return nil
+}
+
+// waitForCommittedEntries returns once the block ID index has every insert that was committed before the call.
+func (g *groupClient) waitForCommittedEntries(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
+	defer cancel()
+	position, err := g.Shards.ReadCommittedPosition(ctx, g.ID)
+	if err != nil {
+		return err
+	}
+	if err := g.Group.WaitUntil(ctx, func() bool { return g.Machine.IsIndexedThrough(position) }); err != nil {
+		return fmt.Errorf("wait for position %s: %w", position, err)
 	}
 	return nil
 }

@@ -1,0 +1,54 @@
+package replay
+
+import (
+	"maps"
+	"slices"
+)
+
+// Reason says why salvage has not written an insert. It is stored in the name of a file in the detached directory.
+type Reason string
+
+// The reasons of files that are kept, but need no decision.
+const (
+	Dropped   Reason = "dropped"   // DDL has dropped the rows.
+	Unsaved   Reason = "unsaved"   // The log proves that the insert was never acknowledged.
+	Discarded Reason = "discarded" // An operator has given the rows up.
+)
+
+// The reasons for which an insert is held. GetDescription explains each.
+const (
+	Unlogged   Reason = "unlogged"
+	Incomplete Reason = "incomplete"
+	Detached   Reason = "detached"
+	Retried    Reason = "retried"
+	Unmatched  Reason = "unmatched"
+	Expired    Reason = "expired"
+	Undated    Reason = "undated"
+	Equal      Reason = "equal"
+	Conflict   Reason = "conflict"
+	Schema     Reason = "schema"
+	Broken     Reason = "broken"
+)
+
+var holdDescriptions = map[Reason]string{
+	Unlogged:   "it was only staged, so it can have been saved or refused",
+	Incomplete: "the rows of some of its partitions were not found with it",
+	Detached:   "one of its partitions was detached; a replay needs ATTACH PARTITION first",
+	Retried:    "a later drop can have removed a retry of it",
+	Unmatched:  "it has no token and precedes the drop of a default such as now(), so the table can have its retry under another ID",
+	Expired:    "its rows can have expired under an earlier TTL",
+	Undated:    "the catalog cannot tell whether its rows were dropped",
+	Equal:      "the table has an insert with the same values, which can be its retry; if there were two, send one again with a new token",
+	Conflict:   "the table has its token with other values, or only a part of it in other partitions; send the absent rows with a new token",
+	Schema:     "the file does not fit the table; send its inserts again",
+	Broken:     "the file is corrupt; send its inserts again",
+}
+
+// IsHeld reports whether an operator has to decide.
+func (r Reason) IsHeld() bool { return holdDescriptions[r] != "" }
+
+// GetDescription explains a reason for which an insert is held.
+func (r Reason) GetDescription() string { return holdDescriptions[r] }
+
+// ListHoldReasons returns the reasons for which an insert can be held, sorted.
+func ListHoldReasons() []Reason { return slices.Sorted(maps.Keys(holdDescriptions)) }
