@@ -106,6 +106,13 @@ func printStatus(output io.Writer, status *admin.ClusterStatus, listsAll bool) e
 		fmt.Fprintf(w, "Last restore: %s, shard %d, %s (see system.restores).\n", sanitizeText(last.Table), last.Shard, humanize.Time(last.Report.Time))
 	}
 	printProblems(w, status.Problems, listsAll)
+	for index, notice := range status.Notices {
+		if index == maxListedCount && !listsAll {
+			fmt.Fprintf(w, "%s; --all lists every one.\n", formatQuantity(len(status.Notices)-index, "more notice"))
+			break
+		}
+		fmt.Fprintf(w, "NOTICE %s: %s\n    Action: %s\n", sanitizeText(notice.Table), sanitizeText(notice.Description), notice.Action)
+	}
 	fmt.Fprintln(w, "\nTABLE\tWRITABLE SHARDS\tREPLICAS IN SYNC\tROWS\tPARTS\tSIZE")
 	for _, table := range status.Tables {
 		fmt.Fprintf(w, "%s\t%d of %d\t%d of %d\t%s\t%s\t%s\n", sanitizeText(table.Name), table.WritableShardCount, table.ShardCount,

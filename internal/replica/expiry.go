@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
+	"sync"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -16,8 +17,8 @@ const maxExpiredParts = 10000
 
 // expiryChecker finds the parts of one table whose every row has expired. The ranges in the footers decide most parts.
 // It evaluates the TTL on the rows of the others, such as a part that is older than a column of the TTL.
-// It is not safe for concurrent use.
 type expiryChecker struct {
+	mutex sync.Mutex
 	table *schema.Table
 	// minimumExpiries holds, for the parts whose rows were read under table, a Unix time before which they do not expire.
 	minimumExpiries map[*part.File]int64
@@ -28,6 +29,8 @@ type expiryChecker struct {
 func (c *expiryChecker) listExpiredFiles(
 	ctx context.Context, snapshot *part.Snapshot, layout TableLayout, nowSeconds int64,
 ) (expired []*part.File, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	previousExpiries := c.minimumExpiries
 	if c.table != snapshot.Table {
 		previousExpiries = nil
@@ -82,33 +85,84 @@ func analyzeExpiry(layout TableLayout, nowSeconds int64, getRanges func(schema.C
 }
 
 // readExpiry returns the expiry of the first granule of file that has not expired at nowSeconds, or nowSeconds if all have.
-func readExpiry(ctx context.Context, table *schema.Table, file *part.File, layout TableLayout, nowSeconds int64) (int64, error) {
-	if missingColumns, err := file.ListMissingColumns(table); err != nil || layout.IsExemptFromTTL(missingColumns) {
-		return math.MaxInt64, err
-	}
+func readExpiry(ctx context.Context, table *schema.Table, file *part.File, layout TableLayout, nowSeconds int64) (expiry int64, err error) {
+	_, err = findGranule(ctx, table, file, layout, func(rows *column.Block) (_ bool, err error) {
+		expiry, err = layout.ComputeExpiry(rows)
+		return expiry > nowSeconds, err
+	})
+	return max(expiry, nowSeconds), err
+}
+
+// findGranule reports whether the columns of the TTL satisfy matches in some granule of file. It stops at the first.
+func findGranule(ctx context.Context, table *schema.Table, file *part.File, layout TableLayout, matches func(*column.Block) (bool, error)) (bool, error) {
 	reader := part.NewReader(table, layout)
 	segmentCount, err := file.GetSegmentCount()
 	if err != nil {
-		return 0, err
+		return false, err
 	}
 	for segmentIndex := range segmentCount {
 		segment, err := file.LoadSegment(segmentIndex)
 		if err != nil || ctx.Err() != nil {
-			return 0, cmp.Or(err, ctx.Err())
+			return false, cmp.Or(err, ctx.Err())
 		}
 		for granule := range segment.GranuleCount() {
 			rows := &column.Block{RowCount: segment.GetRowCount(granule)}
 			for _, id := range layout.GetTTLColumns() {
 				values, err := reader.Read(segment, granule, id)
 				if err != nil {
-					return 0, err
+					return false, err
 				}
 				rows.Vectors = append(rows.Vectors, values)
 			}
-			if expiry, err := layout.ComputeExpiry(rows); err != nil || expiry > nowSeconds {
-				return expiry, err
+			if isFound, err := matches(rows); err != nil || isFound {
+				return isFound, err
 			}
 		}
 	}
-	return nowSeconds, nil
+	return false, nil
+}
+
+// ExpireParts drops the expired parts of a table now. It fails unless this node leads its shard.
+func (h *Host) ExpireParts(ctx context.Context, tableUUID string) error {
+	g, err := h.getGroup(tableUUID)
+	if err != nil {
+		return err
+	}
+	// The leader examines only the parts that it holds.
+	snapshot, err := g.waitForSnapshot(ctx, part.ReadOptions{WaitForLeader: true})
+	if err != nil {
+		return err
+	}
+	snapshot.Release()
+	isLeader := false
+	if g.runLocked(func() { _, isLeader = g.machine.GetAgreedTime() }); !isLeader {
+		return errcode.New(errcode.TableIsReadOnly, "node %s does not lead its shard", h.node.Name)
+	}
+	return g.tasks.run(ctx, g.expireParts)
+}
+
+// FindExpiredRows returns the ID of a partition with a row that has expired at the Unix time nowSeconds, or the empty string.
+// Unless partitionID is empty, it examines only that partition.
+func (h *Host) FindExpiredRows(ctx context.Context, tableUUID string, tableVersion uint64, partitionID string, nowSeconds int64) (string, error) {
+	snapshot, err := h.OpenSnapshot(ctx, tableUUID, part.ReadOptions{WaitForLeader: true, MinimumVersion: tableVersion})
+	if err != nil {
+		return "", err
+	}
+	defer snapshot.Release()
+	layout, err := h.config.CompileTable(snapshot.Table)
+	if err != nil || !layout.HasTTL() {
+		return "", err
+	}
+	hasExpiredRow := func(rows *column.Block) (bool, error) { return layout.HasExpiredRow(rows, nowSeconds) }
+	for _, partition := range selectPartitions(snapshot, partitionID) {
+		for _, file := range partition.Files {
+			if mayBeExpired, _ := analyzeExpiry(layout, nowSeconds, file.GetRanges); !mayBeExpired {
+				continue
+			}
+			if isFound, err := findGranule(ctx, snapshot.Table, file, layout, hasExpiredRow); err != nil || isFound {
+				return partition.ID, err
+			}
+		}
+	}
+	return "", nil
 }

@@ -48,7 +48,7 @@ type TableLayout interface {
 	CanPartitionKeyVary(isOmitted []bool) bool
 	HasTTL() bool
 	GetTTLColumns() []schema.ColumnID
-	IsExemptFromTTL(missingColumns []schema.ColumnID) bool
+	HasExpiredRow(rows *column.Block, nowSeconds int64) (bool, error)
 	AnalyzeExpiry(minimums, maximums []column.Vector, nowSeconds int64) (mayBeExpired, isExpired bool)
 	ComputeExpiry(rows *column.Block) (int64, error)
 }

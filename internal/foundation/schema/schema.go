@@ -99,6 +99,15 @@ func (t *Table) HasAssignedColumnID(id ColumnID) bool {
 	return id < t.NextColumnID && !slices.ContainsFunc(t.SkippedColumnIDs, func(r ColumnIDRange) bool { return r.Start <= id && id < r.End })
 }
 
+// HasDroppedColumns reports whether the history of the table has dropped a column.
+func (t *Table) HasDroppedColumns() bool {
+	assignedCount := t.NextColumnID - 1
+	for _, skipped := range t.SkippedColumnIDs {
+		assignedCount -= skipped.End - skipped.Start
+	}
+	return int(assignedCount) > len(t.Columns)
+}
+
 func (t *Table) findColumn(matches func(Column) bool) *Column {
 	if index := slices.IndexFunc(t.Columns, matches); index >= 0 {
 		return &t.Columns[index]

@@ -67,6 +67,7 @@ func New(config Config) *Engine {
 	killMethod.Handle(config.PeerServer, e.handleKill)
 	maintainMethod.Handle(config.PeerServer, e.handleMaintenance)
 	checkBackupStatementMethod.Handle(config.PeerServer, e.handleCheckBackupStatement)
+	findExpiredRowsMethod.Handle(config.PeerServer, e.handleFindExpiredRows)
 	inspectBackupMethod.Handle(config.PeerServer, e.handleInspectBackup)
 	return e
 }

@@ -16,8 +16,9 @@ import (
 
 // maintenanceRequest is an operation on one node's replica of a table.
 type maintenanceRequest struct {
-	Action    string // A sql.SystemKind, a sql.AlterKind, or a constant such as loadBackupAction.
-	TableUUID string
+	Action     string // A sql.SystemKind, a sql.AlterKind, or a constant such as loadBackupAction.
+	TableUUID  string
+	NowSeconds int64 // The Unix time at which an OPTIMIZE began.
 	// The other fields are those of a recovery.BackupRequest.
 	TableVersion       uint64
 	PartitionID        string
@@ -100,6 +101,10 @@ func (e *Engine) handleMaintenance(ctx context.Context, request *maintenanceRequ
 		err = host.Sync(ctx, request.TableUUID)
 	case string(sql.RestartReplica):
 		err = host.Restart(ctx, request.TableUUID)
+	case expirePartsAction:
+		err = host.ExpireParts(ctx, request.TableUUID)
+	case removeDroppedColumnsAction:
+		err = host.RemoveDroppedColumns(ctx, request.TableUUID, request.TableVersion, request.PartitionID)
 	case string(sql.Freeze):
 		err = host.Freeze(ctx, e.createBackupRequest(request))
 	case string(sql.Unfreeze):

@@ -79,23 +79,6 @@ func (x *execution) runRestore(ctx context.Context, request restore.Request) err
 	return err
 }
 
-// optimize merges each partition into one part in every shard, and waits until this node holds its result.
-func (x *execution) optimize(ctx context.Context, statement *sql.Optimize) error {
-	ctx, cancel := x.limitWait(ctx)
-	defer cancel()
-	table, partitionID, err := x.resolvePartition(ctx, statement.Table, statement.Partition)
-	if err != nil {
-		return err
-	}
-	err = runForEach(listGroups(table), tableShard.String, func(group tableShard) error {
-		return x.config.Shards.Optimize(ctx, group.getID(), partitionID)
-	})
-	if err != nil {
-		return err
-	}
-	return x.maintain(ctx, table, false, maintenanceRequest{Action: string(sql.SyncReplica)})
-}
-
 // checkTable verifies the checksums of this node's parts.
 func (x *execution) checkTable(ctx context.Context, statement *sql.CheckTable) error {
 	table, partitionID, err := x.resolvePartition(ctx, statement.Table, statement.Partition)

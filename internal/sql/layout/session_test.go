@@ -30,7 +30,7 @@ func TestOverflowOfSessionDefaultIsRefused(t *testing.T) {
 		"if(currentUser() = 'archive', at + INTERVAL 100 YEAR, at + INTERVAL 30 DAY)",
 		"addYears(at, if(currentUser() = 'archive', 100, 1))",
 	} {
-		table := &schema.Table{UUID: t.Name(), TTL: "expiry", Columns: []schema.Column{
+		table := &schema.Table{UUID: t.Name(), TTL: "expiry", Deduplication: schema.Deduplication{FollowsEngine: true}, Columns: []schema.Column{
 			{ID: 1, Name: "at", Type: column.DateTime}, {ID: 2, Name: "expiry", Type: column.DateTime, Expression: expression},
 		}}
 		for user, expectedCode := range map[string]errcode.Code{"archive": errcode.ArgumentOutOfBound, "loader": 0} {

@@ -17,15 +17,14 @@ import (
 // step of its computation overflows.
 type compiledTTL struct {
 	expression sql.Expression // Of type Int64.
-	program    *expr.Program  // Nil if it overflows for every row.
+	program    *expr.Program  // Nil if no row expires, as when it overflows for every row.
 	// checkedDefaults holds, by column index, the defaults that the TTL depends on and that can overflow. A nil one always does.
 	checkedDefaults map[int]*expr.Program
 	// earlierDefaults has the same keys, and those defaults with the functions of formats 1 and 2, which wrapped to other values.
 	earlierDefaults map[int][]*expr.Program
 	inputs          []int // The indexes of the columns that all these read.
 	sources         []int // The indexes of the columns that the TTL reads, also through defaults.
-	// fillValue is nil, or has the constant that a merge stores for rows that are older than the only input.
-	fillValue column.Vector
+	isSuspended     bool  // See Layout.IsTTLSuspended.
 }
 
 func (l *Layout) compileTTL() error {
@@ -47,10 +46,12 @@ func (l *Layout) compileTTL() error {
 	}
 	seconds := sql.NewCall("toInt64", sql.NewCall("toDateTime64", declared, &sql.Literal{Value: uint64(0)}))
 	l.ttl = &compiledTTL{expression: seconds, checkedDefaults: map[int]*expr.Program{}, earlierDefaults: map[int][]*expr.Program{}}
+	if l.ttl.isSuspended = l.table.TTLFunctionVersion == 0 && slices.ContainsFunc(l.listIDs(program.UsedInputs()), l.mayBeAddedInFormat1); l.ttl.isSuspended {
+		return nil
+	}
 	if l.ttl.program = l.compileChecked(seconds, column.Int64, expr.Options{FunctionVersion: l.table.GetTTLFunctionVersion()}); l.ttl.program != nil {
 		l.ttl.inputs = slices.Clone(l.ttl.program.UsedInputs())
 		l.compileCheckedDefaults()
-		l.ttl.fillValue = l.computeFillValue()
 	}
 	return nil
 }
@@ -67,40 +68,6 @@ func (l *Layout) compileCheckedDefault(index int, options expr.Options) *expr.Pr
 	expression, _ := sql.ParseFormattedExpression(l.table.Columns[index].Expression) // Compile has parsed it.
 	options.FunctionVersion = l.table.Columns[index].GetInsertFunctionVersion()
 	return l.compileChecked(expression, l.fields[index].Type, options)
-}
-
-// computeFillValue returns nil unless the TTL reads one date or time that format 1 can have added with a constant default.
-// Format 1 did not record that, but the columns up to the last one of a key are as old as the table.
-func (l *Layout) computeFillValue() column.Vector {
-	originalIDs := append([]schema.ColumnID{1}, l.table.SortKey...)
-	if l.partitionKey != nil {
-		originalIDs = append(originalIDs, l.listIDs(l.partitionKey.UsedInputs())...)
-	}
-	if len(l.ttl.inputs) != 1 {
-		return nil
-	}
-	input := l.table.Columns[l.ttl.inputs[0]]
-	if !input.Type.Kind.IsTemporal() || input.Type.Nullable || input.ID <= slices.Max(originalIDs) ||
-		!l.wasAddedInFormat1(input.ID) || l.GetDependencies(input.ID) != nil || slices.Contains(l.volatileColumns, l.ttl.inputs[0]) {
-		return nil
-	}
-	value, _ := l.ComputeDefault(input.ID, nil, 1) // No merge can store a default that fails.
-	return value
-}
-
-// compareWithFillValue requires compiledTTL.fillValue.
-func (l *Layout) compareWithFillValue(values column.Vector, rowIndex int) int {
-	return sortkey.Compare(l.fields[l.ttl.inputs[0]].Type, values, rowIndex, l.ttl.fillValue, 0)
-}
-
-// hasFillValue reports whether one of rows can be older than the column of the TTL. See IsExemptFromTTL.
-func (l *Layout) hasFillValue(rows *column.Block) bool {
-	for rowIndex := 0; l.ttl.fillValue != nil && rowIndex < rows.RowCount; rowIndex++ {
-		if l.compareWithFillValue(rows.Vectors[0], rowIndex) == 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // compileCheckedDefaults covers a TTL on a column such as `expiry DateTime DEFAULT time + INTERVAL 100 YEAR`, which stores a wrapped value.
@@ -173,7 +140,7 @@ func (l *Layout) GetTTLColumns() []schema.ColumnID { return l.listIDs(l.ttl.inpu
 // ComputeExpiry returns the Unix time at which the last of rows expires, or math.MaxInt64 if one never does.
 // The vectors of rows are parallel to GetTTLColumns.
 func (l *Layout) ComputeExpiry(rows *column.Block) (int64, error) {
-	if l.ttl.program == nil || l.hasFillValue(rows) {
+	if l.ttl.program == nil {
 		return math.MaxInt64, nil
 	}
 	times, err := l.ttl.program.Evaluate(l.expandTTLInputs(rows))
@@ -191,12 +158,23 @@ func (l *Layout) ComputeExpiry(rows *column.Block) (int64, error) {
 	return slices.Max(column.GetValues[int64](times)), nil
 }
 
-// IsExemptFromTTL reports whether a part that lacks missingColumns never expires. In format 1, the TTL did not apply to a
-// part that was older than one of its columns, and that stays so for the columns that were added then.
-func (l *Layout) IsExemptFromTTL(missingColumns []schema.ColumnID) bool {
-	return l.ttl.program == nil || slices.ContainsFunc(l.listIDs(l.ttl.program.UsedInputs()), func(id schema.ColumnID) bool {
-		return slices.Contains(missingColumns, id) && l.wasAddedInFormat1(id)
-	})
+// HasExpiredRow reports whether one of rows, which are parallel to GetTTLColumns, has expired at the Unix time nowSeconds.
+func (l *Layout) HasExpiredRow(rows *column.Block, nowSeconds int64) (bool, error) {
+	if l.ttl.program == nil {
+		return false, nil
+	}
+	times, overflowError := l.ttl.program.Evaluate(l.expandTTLInputs(rows))
+	for rowIndex := range rows.RowCount {
+		if overflowError == nil {
+			if expiry := column.GetValues[int64](times)[rowIndex]; expiry == 0 || expiry > nowSeconds {
+				continue
+			}
+		}
+		if expiry, err := l.ComputeExpiry(rows.Slice(rowIndex, rowIndex+1)); err != nil || expiry <= nowSeconds {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // wasAddedInFormat1 reports whether the column id is older than format 2, which began to record ADD COLUMN.
@@ -230,8 +208,5 @@ func (l *Layout) AnalyzeExpiry(minimums, maximums []column.Vector, nowSeconds in
 		return expiry <= nowSeconds
 	}
 	isDecided := verdict == expr.Always && l.ttl.program.IsMonotonic() && len(l.ttl.checkedDefaults) == 0 && !slices.Contains(minimums, nil)
-	if isDecided && l.ttl.fillValue != nil {
-		isDecided = l.compareWithFillValue(minimums[0], 0) > 0 || l.compareWithFillValue(maximums[0], 0) < 0
-	}
 	return verdict != expr.Never, isDecided && hasExpired(minimums) && hasExpired(maximums)
 }

@@ -39,13 +39,11 @@ func TestRowsExpireWithTheirLatestTTL(t *testing.T) {
 		{"toDate(time) + INTERVAL 800 YEAR", march2, never, false},
 		{"toDateTime64(time, 9) + INTERVAL 400 YEAR", march2, never, false},
 	} {
-		for _, isFormat1 := range []bool{false, true} {
+		for _, functionVersion := range []int{0, schema.CurrentFunctionVersion} {
 			expectedExpiry := testCase.expectedExpiry
-			if isFormat1 && testCase.earliestTime == 0 { // The row can be older than the column.
-				expectedExpiry = never
-			}
 			table := newTable()
-			table.TTL, table.Deduplication.FollowsEngine = testCase.ttl, !isFormat1
+			table.TTL, table.Deduplication.FollowsEngine = testCase.ttl, true
+			table.TTLFunctionVersion = functionVersion
 			compiled, times := mustCompile(t, table), column.NewFixed(testCase.earliestTime, march2)
 			expiry, err := compiled.ComputeExpiry(&column.Block{RowCount: 2, Vectors: []column.Vector{times}})
 			if expiry != expectedExpiry || err != nil {
@@ -71,7 +69,7 @@ func checkExpiry(t *testing.T, valueType, valueDefault, value, ttl string, expec
 	t.Helper()
 	parsedType, err := column.ParseType(valueType)
 	require.NoError(t, err)
-	compiled, err := Compile(&schema.Table{TTL: ttl, Columns: []schema.Column{
+	compiled, err := Compile(&schema.Table{TTL: ttl, Deduplication: schema.Deduplication{FollowsEngine: true}, Columns: []schema.Column{
 		{ID: 1, Name: "time", Type: column.DateTime}, {ID: 2, Name: "value", Type: parsedType, Expression: valueDefault},
 		{ID: 3, Name: "copy", Type: parsedType, Expression: "value"},
 	}})

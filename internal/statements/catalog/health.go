@@ -4,6 +4,9 @@ import (
 	"context"
 	"strings"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/sql/layout"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 )
 
@@ -25,6 +28,17 @@ type Health struct {
 	InstallErrors   map[string]string // By node name.
 	// SuspendedTables names the tables whose TTL is suspended by a forced generation.
 	SuspendedTables []string
+	// LegacyTTLTables names those whose TTL is suspended because it reads a column that 7db1556 can have added.
+	LegacyTTLTables []string
+	OutdatedTables  []OutdatedTable
+	// RecordsFunctionVersions is false until the upgrade is finalized. MODIFY TTL then does not end the suspension of LegacyTTLTables.
+	RecordsFunctionVersions bool
+}
+
+// OutdatedTable has the result of layout.Layout.ListOutdatedClauses.
+type OutdatedTable struct {
+	Name    string
+	Clauses []string
 }
 
 // CheckHealth asks every node and reads the witness. It changes nothing but this node's copy.
@@ -60,12 +74,29 @@ func (c *Catalog) CheckHealth(ctx context.Context) Health {
 			health.InstallErrors[report.Node] = report.InstallError
 		}
 	}
+	health.RecordsFunctionVersions = c.config.FormatVersion.Get() >= clusterformat.Version4
 	for _, table := range c.GetState().ListTables() {
 		if table.IsTTLSuspended && table.Definition.TTL != "" {
 			health.SuspendedTables = append(health.SuspendedTables, table.Definition.GetQualifiedName())
 		}
+		if table.Target == nil {
+			health.addStoredExpressions(table.Definition)
+		}
 	}
 	return health
+}
+
+func (h *Health) addStoredExpressions(table *schema.Table) {
+	tableLayout, err := layout.Get(table)
+	if err != nil { // The replicas of the table report it.
+		return
+	}
+	if tableLayout.IsTTLSuspended() {
+		h.LegacyTTLTables = append(h.LegacyTTLTables, table.GetQualifiedName())
+	}
+	if clauses := tableLayout.ListOutdatedClauses(); clauses != nil {
+		h.OutdatedTables = append(h.OutdatedTables, OutdatedTable{Name: table.GetQualifiedName(), Clauses: clauses})
+	}
 }
 
 // formatRequiredCommand returns the restore that supplies the missing evidence of o without --abandon-ddl, or "".

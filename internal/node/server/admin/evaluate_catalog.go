@@ -59,10 +59,29 @@ func (e *evaluator) evaluateCatalog() {
 		e.addProblem(Problem{Health: Degraded, Table: name, Description: "TTL is suspended, because DDL that changed it can have been given up",
 			Action: "Check the TTL in SHOW CREATE TABLE. Then run ALTER TABLE with REMOVE TTL, or with MODIFY TTL, which deletes the expired rows."})
 	}
+	e.evaluateStoredExpressions()
 	for _, shardStatus := range e.status.Shards {
 		for index := range shardStatus.Nodes {
 			e.evaluateCatalogCopy(shardStatus.Shard, &shardStatus.Nodes[index])
 		}
+	}
+}
+
+func (e *evaluator) evaluateStoredExpressions() {
+	const description = "TTL is suspended, because it reads a column that 7db1556 can have added, and that release kept the rows that are older than such a column"
+	const action = "ALTER TABLE with REMOVE TTL, or with MODIFY TTL, which also deletes the older rows if the column's default makes them expire."
+	for _, name := range e.catalog.LegacyTTLTables {
+		if e.catalog.RecordsFunctionVersions {
+			e.addProblem(Problem{Health: Degraded, Table: name, Description: description, Action: "Run " + action})
+		} else { // A rolling upgrade waits for HEALTHY.
+			e.status.Notices = append(e.status.Notices, Notice{Table: name, Description: description, Action: "After `lodestone upgrade finalize`, run " + action})
+		}
+	}
+	for _, table := range e.catalog.OutdatedTables {
+		e.status.Notices = append(e.status.Notices, Notice{
+			Table: table.Name, Description: "functions of an earlier release, which can give other values than in a query, compute " + strings.Join(table.Clauses, ", "),
+			Action: `See "Function versions" in docs/functions.md. Once the upgrade is finalized, MODIFY TTL renews a TTL, and a copy of the table renews the rest.`,
+		})
 	}
 }
 

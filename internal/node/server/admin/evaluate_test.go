@@ -110,6 +110,9 @@ func TestEvaluateCluster(t *testing.T) {
 		}, Critical, "can lack DDL s2r3 Start every node"},
 		"unverified voter": {func(o *observation) { o.catalog.UnverifiedNodes = []string{"s2r1"} }, Degraded, "s2r1 has not caught up"},
 		"suspended TTL":    {func(o *observation) { o.catalog.SuspendedTables = []string{"ads.events"} }, Degraded, "ads.events TTL is suspended"},
+		"TTL over a column of 7db1556": {func(o *observation) {
+			o.catalog.LegacyTTLTables, o.catalog.RecordsFunctionVersions = []string{"ads.events"}, true
+		}, Degraded, "ads.events TTL is suspended, because it reads a column"},
 		"damaged witness": {func(o *observation) {
 			o.catalog.WitnessDamage = "the registry is missing"
 		}, Degraded, "(catalog) the registry is missing  Stop no node"},

@@ -43,6 +43,7 @@ type ClusterStatus struct {
 	Health       Health                     `json:"health"`
 	Summary      string                     `json:"summary"`
 	Problems     []Problem                  `json:"problems"` // The critical ones come first.
+	Notices      []Notice                   `json:"notices,omitempty"`
 	Coordinators []coordinator.MemberStatus `json:"coordinators"`
 	Tables       []TableStatus              `json:"tables"`
 	Shards       []ShardStatus              `json:"shards"`
@@ -63,6 +64,13 @@ type Problem struct {
 	Description string   `json:"description"`
 	WaitingFor  []string `json:"waiting_for,omitempty"`
 	Action      string   `json:"action"`
+}
+
+// Notice is a property of a table that its owner must know, and that does not lower Health.
+type Notice struct {
+	Table       string `json:"table"`
+	Description string `json:"description"`
+	Action      string `json:"action"`
 }
 
 // TableStatus sums one table over its shards, counting one replica of each.
