@@ -101,7 +101,7 @@ func TestDryRunCountsVoidOfDetachedRows(t *testing.T) {
 	require.NoError(t, erased.Erase())
 	f.startNodes(erased, lagging)
 	expected := restoreCounts{rowCount: rowsPerShare, voidedRowCount: partitionCount * rowsPerShare, partCount: 1}
-	f.requireRestoreCounts(expected, 3, "--assume-lost", holder.Name, "--void-missing")
+	f.requireRestoreCounts(expected, 3, "--assume-lost", holder.Name, "--void-missing", "--adopt-registry") // lagging can have missed an epoch.
 }
 
 func TestForkToEmptyHistoryIsReported(t *testing.T) {
