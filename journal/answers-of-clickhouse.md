@@ -5,7 +5,7 @@
 
 | Case | Choice | Tried or considered |
 | --- | --- | --- |
-| The order of a `LEFT JOIN` | Each unmatched row is emitted between its neighbours. A chunk with both kinds copies its right side twice more. | A default row appended to the right side: it would copy that whole side. |
+| The order of a `LEFT JOIN` | Each unmatched row is emitted between its neighbours. A right side of up to 1 MiB is copied once, after a row of defaults. For a larger one, each chunk is. | Always copying each chunk: 1.87 s against 1.37 s before, for 20 million left rows of which half match, on loaded cores. With the single copy, it is 10 to 19% slower than before. |
 | Two columns of a subquery with one name | The first, or the second if either is a constant | "The last if one is a literal" failed on 5 of 13 neighbours. Constants must pass through subqueries, and `materialize` is none. ClickHouse contradicts itself under `GROUP BY`, which is documented. |
 | `argMaxIf` of a tuple | `assumeNotNull` after the aggregation | Another accumulator changes the state that shards of the previous release send. |
 | A scalar subquery of one tuple | Only its fields become nullable | A `Nullable(Tuple)` constant matched the types, but `IN`, `has` and `[t]` then failed, although they had worked. |

@@ -15,6 +15,9 @@ import (
 
 const noRow = hashtable.NotFound
 
+// maxPaddedRightBytes bounds a copy of the right side, which saves two copies of each result that has an unmatched row.
+const maxPaddedRightBytes = 1 << 20
+
 // hashJoin holds the right side of a join. The output has the left columns, then the right ones.
 type hashJoin struct {
 	environment   *Environment
@@ -31,6 +34,8 @@ type hashJoin struct {
 	nextRows      []uint32 // For each right row, the next one with its key.
 	isUsed        []atomic.Bool
 	rightRowBytes int
+	// paddedRight is the result of prependDefaultRow for a small right side of a join that keeps left rows. Otherwise it is nil.
+	paddedRight *column.Block
 }
 
 func (e *Environment) applyJoin(input Stream, step *plan.Join) (Stream, error) {
@@ -77,6 +82,12 @@ func (j *hashJoin) buildTable(ctx context.Context, reservation *Reservation) err
 	}
 	j.firstRows, j.isUsed = slices.Repeat([]uint32{noRow}, j.table.Len()), make([]atomic.Bool, len(j.nextRows))
 	j.rightRowBytes = max(column.MeasureLargestRow(j.right.Block.Vectors), measureDefaults(j.right.Fields))
+	if sizeBytes := (j.right.Block.RowCount + 1) * j.rightRowBytes; j.keepsLeftRows && sizeBytes <= maxPaddedRightBytes {
+		if err := reservation.Resize(reservation.sizeBytes + sizeBytes); err != nil {
+			return err
+		}
+		j.paddedRight = j.prependDefaultRow(j.right.Block)
+	}
 	keys := gatherByIndex(j.right.Block.Vectors, j.rightKeys)
 	for row, id := range slices.Backward(j.nextRows) {
 		hasNull := slices.ContainsFunc(keys, func(key column.Vector) bool {
@@ -223,6 +234,12 @@ func (p *joinProbe) gatherRight(rows []uint32) *column.Block {
 	if !slices.Contains(rows, noRow) {
 		return p.right.Block.Gather(rows)
 	}
+	if p.paddedRight != nil {
+		for index := range rows {
+			rows[index]++ // noRow wraps to 0.
+		}
+		return p.paddedRight.Gather(rows)
+	}
 	p.selected = p.selected[:0]
 	for index, row := range rows {
 		if rows[index] = 0; row != noRow {
@@ -230,9 +247,12 @@ func (p *joinProbe) gatherRight(rows []uint32) *column.Block {
 			rows[index] = uint32(len(p.selected))
 		}
 	}
-	values := newDefaultBlock(p.right.Fields, 1)
-	if len(p.selected) > 0 {
-		values.AppendRange(p.right.Block.Gather(p.selected), 0, len(p.selected))
-	}
-	return values.Gather(rows)
+	return p.prependDefaultRow(p.right.Block.Gather(p.selected)).Gather(rows)
+}
+
+// prependDefaultRow returns a copy of right, which has the columns of the right side, after one row of default values.
+func (j *hashJoin) prependDefaultRow(right *column.Block) *column.Block {
+	result := newDefaultBlock(j.right.Fields, 1)
+	result.AppendRange(right, 0, right.RowCount)
+	return result
 }
