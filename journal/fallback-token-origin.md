@@ -1,0 +1,35 @@
+# Linking the attempts of one insert_fallback_token
+
+## Problem
+
+An attempt has three IDs: of its values, of its bytes, and of its token with its bytes. A default such as `currentUser()`, or one that derives from `now()`, enters the first two. A retry in
+other bytes then shared no ID with it after the window ([WRONG-81](WRONG-81.md)), and a salvage could not derive one ([WRONG-98](WRONG-98.md)).
+No retry that counts once in 76083bc may be doubled, even if its attempts reach both builds.
+
+## Options
+
+All but the last were rejected by reading.
+
+| Option | Why not |
+| --- | --- |
+| Treat it as an ordinary token | The token selects another shard than the values, so attempts on two builds are both stored. Standard input that is loaded twice would count twice. |
+| Make the token alone the third ID, after finalization | With a derived default, attempts on both sides of the finalization share no ID. |
+| A fourth ID in the insert record | It needs another part format. |
+| A fourth ID only in the log | The index loses it when it is read from files. |
+| Derive the origin ID from the token and the values, and index it | Chosen |
+
+The origin ID was 64 random bits in every record, and already means "the same insert". 76083bc stores and compares the derived one like any other. It covers only the half of the value hash that the
+record of a token has, so a salvage or a load can derive it, also from a record of 9e569eb.
+
+64 bits collide among 10^8 inserts of one shard with a probability of 3 in 10,000. A match therefore counts as a duplicate only if a digest confirms it, and otherwise gets code 117.
+
+## What went wrong
+
+- The leader first refused every insert whose origin had rows outside its window. By reading, that also hit a node's own second attempt after an unknown commit. The rule now needs other digests too.
+- A lookup recognized a dropped attempt by an origin other than its own, which a derived origin hides. Lookups now send a random one.
+- A record with origin 0 and a request ID exists: a retry of 76083bc inherits that from a dropped insert of 9e569eb. All of those would have shared one index key, so they get none.
+
+## Cost and limits
+
+An insert with a fallback token has four index records instead of three. A retry with such a default makes up to three more reservations. Neither was measured.
+An attempt that 76083bc has saved has a random origin, so the two bugs remain for it. So they do for one that has inherited the origin of a dropped, equal insert with another token.
