@@ -98,7 +98,7 @@ func (f *raceFixture) tryInsert(ctx context.Context, nodeName string, options in
 		return err
 	}
 	defer insert.Abort()
-	readerOptions := format.ReaderOptions{Fields: insert.Fields()}
+	readerOptions := format.ReaderOptions{Fields: insert.Fields(), SkipUnknownFields: true}
 	insert.ConfigureReader(&readerOptions)
 	input := insert.Input().HashStream(formatName, strings.NewReader(data), &readerOptions)
 	if formatName == "JSONEachRow" {

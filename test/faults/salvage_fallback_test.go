@@ -65,7 +65,7 @@ func TestSalvageReplaysEqualInsertsBesideFallbackRetry(t *testing.T) {
 	f.requireRowCounts(2, 1)
 }
 
-func TestExpectedFailureSalvageDoublesFallbackRetryWithOtherBytesAndUserDefault(t *testing.T) {
+func TestSalvageDoesNotDoubleFallbackRetryWithOtherBytesAndUserDefault(t *testing.T) {
 	t.Parallel()
 	f := startWithLostInsert(t, fallbackInFirstShard)
 	user := schema.Column{ID: 5, Name: "user", Type: column.String, DefaultKind: schema.Materialized, Expression: "currentUser()"}
@@ -73,5 +73,13 @@ func TestExpectedFailureSalvageDoublesFallbackRetryWithOtherBytesAndUserDefault(
 	require.NoError(t, f.runInsert(writingNode, fallbackInFirstShard, "JSONEachRow", `{"c1": 6}`))
 	f.requireRowCounts(2, 0)
 	f.shards[0].Start(0)
-	f.requireRowCounts(3, 0) // WRONG-98: 2 is correct.
+	f.requireRowCounts(2, 0)
+}
+
+func TestSalvageDoesNotDoubleFallbackRetryWithOtherBytesAndSkippedField(t *testing.T) {
+	t.Parallel()
+	f := startWithLostInsert(t, fallbackInFirstShard)
+	require.NoError(t, f.runInsert(writingNode, ingest.Options{FallbackToken: "first", ShardID: 2}, "JSONEachRow", `{"c1": 6, "unknown": 1}`))
+	f.shards[0].Start(0)
+	f.requireRowCounts(1, 1)
 }

@@ -135,16 +135,18 @@ func TestFallbackTokenWithDerivedDefaultIsRefusedInOtherBytes(t *testing.T) {
 	checkRowCount(t, nodes[0], "attempts with other bytes", insertCount)
 }
 
-func TestExpectedFailuresOfFallbackToken(t *testing.T) {
+func TestBackupRefusesInsertWhoseFallbackRetryFollowedDrop(t *testing.T) {
 	t.Parallel()
 	node := clustertest.Start(t, localcluster.Options{}).Nodes[0]
 	const insert = `INSERT INTO t SETTINGS insert_fallback_token = 'a' FORMAT JSONEachRow {"id":1}`
 	for _, column := range []string{"r UInt64 DEFAULT rand64()", "r String DEFAULT hostName()", "r String DEFAULT currentUser()"} {
 		replaceTable(t, node, "(id UInt8, "+column+") ORDER BY id")
-		runStatements(t, node, insert, "SYSTEM SYNC REPLICA t", "ALTER TABLE t FREEZE WITH NAME 'b'", "TRUNCATE TABLE t", "ALTER TABLE t DROP COLUMN r", insert)
+		runStatements(t, node, insert, strings.Replace(insert, "'a'", "'b'", 1), "SYSTEM SYNC REPLICA t", "ALTER TABLE t FREEZE WITH NAME 'b'", "TRUNCATE TABLE t", "ALTER TABLE t DROP COLUMN r", insert)
 		checkRowCount(t, node, "the retry of dropped rows", 1)
-		runStatements(t, node, "ALTER TABLE t ATTACH BACKUP 'b'"+allowNewerRows)
-		checkWrongRowCount(t, node, 1, 2)
+		for range 2 {
+			checkRefusal(t, node, client.Request{Query: "ALTER TABLE t ATTACH BACKUP 'b'" + allowNewerRows}, errcode.IncorrectData, "all other inserts were loaded")
+			checkRowCount(t, node, "the retry, and the equal insert with another token", 2)
+		}
 	}
 }
 

@@ -1,14 +1,20 @@
 package ingest_test
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lodestone.example/lodestone.git/internal/clients/client"
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
 // listRetriedInserts returns one insert of each kind of identity into table t, whose values depend on id.
@@ -57,4 +63,29 @@ func TestRetryCountsOnceAcrossBuildsAndFinalization(t *testing.T) {
 	checkDuplicates(t, upgraded, append(append(first, second...), listed))
 	checkRefusal(t, upgraded, reencoded, errcode.IncorrectData, "a retry is saved already")
 	checkRowCount(t, upgraded, "all retries", len(first)+len(second)+len(rows))
+	checkKeyedDigest(t, upgraded)
+}
+
+func TestNewClusterKeysDigestOfInsertSelect(t *testing.T) {
+	t.Parallel()
+	checkKeyedDigest(t, clustertest.Start(t, localcluster.Options{}).Nodes[0])
+}
+
+// checkKeyedDigest reads the record of an INSERT ... SELECT into shard 1, to which node belongs.
+func checkKeyedDigest(t *testing.T, node *clustertest.Node) {
+	const insert = "INSERT INTO t SETTINGS insert_shard_id = 1 SELECT 1 ORDER BY ALL"
+	replaceTable(t, node, "(a UInt8) ORDER BY a")
+	runStatements(t, node, insert, insert, "SYSTEM SYNC REPLICA t", "ALTER TABLE t FREEZE WITH NAME 'keyed'")
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "shadow", "keyed", "*", "*.part"))
+	if err != nil || len(paths) != 1 {
+		t.Fatalf("parts %q and error %v, expected one part", paths, err)
+	}
+	file := part.NewCache(vfs.Default, part.CacheOptions{}).NewFile(paths[0], 1)
+	defer file.Close()
+	require.NoError(t, file.ScanInserts(func(record part.Insert) error {
+		if record.Keys.InputDigest == (schema.Digest{}) {
+			return errors.New("the record has no keyed digest")
+		}
+		return nil
+	}))
 }

@@ -12,6 +12,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -120,6 +121,13 @@ func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directo
 		files = r.listFiles(false)
 	}
 	r.snapshot.Release()
+	hasRetriedInsert, err := r.excludeRetriedInserts(ctx, files)
+	if err != nil {
+		return err
+	}
+	if len(r.table.Deduplication.DroppedColumns) > 0 {
+		r.role, r.checkSelections = reservation.SalvageWrite, r.checkNotRetried
+	}
 	conflicting, err := r.replayFiles(ctx, files)
 	if err == nil {
 		err = request.RecordLoad(ctx, g.ID, slices.Compact(column.MapSlice(files, func(file *replay.File) string { return file.Partition })))
@@ -139,6 +147,9 @@ func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directo
 			"or an equal one without a token, beside which allow_non_empty_tables = 1 loads it unless that can be its retry; all other inserts were loaded. "+
 			"If a default such as now() selects the partition, an insert of 9e569eb or earlier loads only whole, once all its partitions are dropped",
 			conflicting[0].Name)
+	case err == nil && len(hasRetriedInsert) > 0:
+		return errcode.New(errcode.IncorrectData, "%d files hold an insert that a client has sent again with the same insert_fallback_token after a DROP COLUMN; "+
+			"the table has that retry, and all other inserts were loaded. The node's log names each file", len(hasRetriedInsert))
 	case err == nil && withheldIDs != nil:
 		return errcode.New(errcode.BadArguments, "the backup also has rows that were detached at its FREEZE, and that the table lacks; all others were loaded. "+
 			"Add them as visible rows with SETTINGS allow_non_empty_tables = 1. Their partition IDs: %s", replay.FormatPartitionIDs(withheldIDs))

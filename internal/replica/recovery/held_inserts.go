@@ -144,7 +144,7 @@ func (p *salvagePass) listHeldInserts(ctx context.Context) (inserts []HeldInsert
 
 // markRetriedInserts corrects those of inserts whose retry is in another shard, or under other IDs. A replay leaves them out.
 func (p *salvagePass) markRetriedInserts(ctx context.Context, files []*replay.File, inserts []HeldInsert) error {
-	hasRetriedInsert, err := p.excludeRetriedInserts(ctx, p.table, files)
+	hasRetriedInsert, err := p.excludeRetriedInserts(ctx, files)
 	if err != nil || len(hasRetriedInsert) == 0 {
 		return err
 	}

@@ -100,7 +100,7 @@ func (g *Salvager) runPass(ctx context.Context, run func(*salvagePass) error) er
 	}
 	defer p.close()
 	p.isVersionExact = true // The visibility of the files holds for this version only.
-	p.role, p.checkSelections = replication.SalvageWrite, g.checkNotRetried
+	p.role, p.checkSelections = replication.SalvageWrite, p.checkNotRetried
 	return run(p)
 }
 
@@ -174,7 +174,7 @@ func (p *salvagePass) offerFiles(ctx context.Context, files []*replay.File, isAp
 			return nil, err
 		}
 	}
-	hasRetryElsewhere, err := p.excludeRetriedInserts(ctx, p.table, files)
+	hasRetryElsewhere, err := p.excludeRetriedInserts(ctx, files)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/identity"
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
@@ -19,14 +19,15 @@ import (
 
 // excludeRetriedInserts removes from the scans of files each insert from before a change of the columns whose retry is saved
 // where the replay would miss it: in another shard, or under other IDs. It returns the files that have such an insert.
-func (g *Salvager) excludeRetriedInserts(ctx context.Context, table *schema.Table, files []*replay.File) (map[*replay.File]bool, error) {
+func (r *replayer) excludeRetriedInserts(ctx context.Context, files []*replay.File) (map[*replay.File]bool, error) {
+	g, table := r.group, r.table
 	hasExcludedInsert := map[*replay.File]bool{}
-	if files == nil || !canMissRetry(table) {
+	if files == nil || !table.Deduplication.HasChangedColumns() {
 		return hasExcludedInsert, nil
 	}
 	insertsByLookup, isExcluded := map[retryLookup][]equalInsert{}, map[manifest.Block]bool{}
 	err := replay.ScanChunks(files, func(file *replay.File, insert replay.Insert) {
-		for _, lookup := range listRetryLookups(table, insert.Block, insert.TableVersion) {
+		for _, lookup := range r.listRetryLookups(insert.Block, insert.TableVersion) {
 			insertsByLookup[lookup] = append(insertsByLookup[lookup], equalInsert{insert, file})
 		}
 	}, func() error {
@@ -40,7 +41,7 @@ func (g *Salvager) excludeRetriedInserts(ctx context.Context, table *schema.Tabl
 				}
 				if existing == nil {
 					isExcluded[insert.Block], hasExcludedInsert[insert.file] = true, true
-					g.Logger.Warn("the table has an insert with the input of a salvaged one", "path", insert.file.Name,
+					g.Logger.Warn("the table has an insert with the input of a replayed one", "path", insert.file.Name,
 						"block_id", fmt.Sprintf("%x", insert.Block.ID[:]), "rows", insert.RowCount)
 				}
 			}
@@ -53,15 +54,7 @@ func (g *Salvager) excludeRetriedInserts(ctx context.Context, table *schema.Tabl
 	return hasExcludedInsert, err
 }
 
-func canRetryInOtherShard(table *schema.Table) bool {
-	return table.ShardCount > 1 && (table.Deduplication.FirstAddedColumnID != 0 || len(table.Deduplication.DroppedColumns) > 0)
-}
-
-func canMissRetry(table *schema.Table) bool {
-	return canRetryInOtherShard(table) || len(table.Deduplication.DroppedColumns) > 0
-}
-
-// retryLookup is a block ID that the retry of a salvaged insert has after a change of the columns.
+// retryLookup is a block ID that the retry of a replayed insert has after a change of the columns.
 type retryLookup struct {
 	blockID          schema.BlockID
 	tokenID          schema.BlockID // See manifest.Block.
@@ -69,42 +62,62 @@ type retryLookup struct {
 }
 
 // listRetryLookups returns the lookups for block, which was saved at insertVersion.
-func listRetryLookups(table *schema.Table, block manifest.Block, insertVersion uint64) []retryLookup {
+func (r *replayer) listRetryLookups(block manifest.Block, insertVersion uint64) []retryLookup {
+	deduplication := &r.table.Deduplication
 	switch {
-	case insertVersion >= table.FenceVersion:
-	case block.HasAlias && canRetryInOtherShard(table):
-		return []retryLookup{{blockID: schema.BlockID(block.ContentHash)}}
-	case !block.HasAlias && block.Keys.RequestID != schema.BlockID{} && len(table.Deduplication.DroppedColumns) > 0:
-		valueHash, inputHash := block.ContentHash.RestoreHashes(schema.ContentHash(block.Keys.RequestID))
-		return []retryLookup{
-			{blockID: window.MakeRequestID(block.ID, schema.MakeContentID(cmp.Or(inputHash, valueHash))), includesOwnShard: true},
-			{blockID: schema.MakeContentID(valueHash), tokenID: block.ID, includesOwnShard: true},
+	case insertVersion >= r.table.FenceVersion:
+	case block.HasAlias:
+		// A backup needs none: the retry of its dropped rows is written in their shard.
+		if r.droppedFiles == nil && r.table.ShardCount > 1 && deduplication.HasChangedColumns() {
+			return []retryLookup{{blockID: schema.BlockID(block.ContentHash)}}
 		}
+	case identity.GetKind(block) == identity.Token && len(deduplication.DroppedColumns) > 0:
+		return listFallbackLookups(block)
 	}
 	return nil
 }
 
+// listFallbackLookups returns the IDs of a retry of block, if an insert_fallback_token can have identified that because of a default such as now().
+func listFallbackLookups(block manifest.Block) []retryLookup {
+	valueHash, inputHash := block.ContentHash, schema.ContentHash{} // 9e569eb did not record the kind of a token.
+	if block.Keys.RequestID != (schema.BlockID{}) {
+		valueHash, inputHash = block.ContentHash.RestoreHashes(schema.ContentHash(block.Keys.RequestID))
+	} else if block.Keys != (schema.InsertKeys{}) {
+		return nil
+	}
+	lookups := []retryLookup{
+		{blockID: manifest.MakeOriginBlockID(window.MakeOriginID(block.ID, valueHash)), includesOwnShard: true},
+		{blockID: schema.MakeContentID(valueHash), tokenID: block.ID, includesOwnShard: true},
+	}
+	for _, hash := range []schema.ContentHash{valueHash, inputHash} {
+		if hash != (schema.ContentHash{}) {
+			lookups = append(lookups, retryLookup{blockID: window.MakeRequestID(block.ID, schema.MakeContentID(hash)), includesOwnShard: true})
+		}
+	}
+	return lookups
+}
+
 // checkNotRetried repeats the lookups of excludeRetriedInserts under the ticket of batch, which excludes later retries.
-// It fails if one was saved in between. The next attempt of the salvage leaves that insert out.
-func (g *Salvager) checkNotRetried(ctx context.Context, table *schema.Table, batch replay.Batch, selections []shard.Selection) error {
+// It fails if one was saved in between. The next attempt of the replay leaves that insert out.
+func (r *replayer) checkNotRetried(ctx context.Context, table *schema.Table, batch replay.Batch, selections []shard.Selection) error {
 	isRequested := map[retryLookup]bool{}
 	for _, selection := range selections {
 		block := batch.Blocks[selection.Block]
-		for _, lookup := range listRetryLookups(table, block, batch.MinTableVersions[block]) {
+		for _, lookup := range r.listRetryLookups(block, batch.MinTableVersions[block]) {
 			if len(selection.SavedPartitions) == 0 {
 				isRequested[lookup] = true
 			}
 		}
 	}
-	matches, err := g.findRetries(ctx, table, slices.Collect(maps.Keys(isRequested)))
+	matches, err := r.group.findRetries(ctx, table, slices.Collect(maps.Keys(isRequested)))
 	if len(matches) > 0 {
-		return fmt.Errorf("the retries of %d inserts were saved during their salvage", len(matches))
+		return fmt.Errorf("the retries of %d inserts were saved during their replay", len(matches))
 	}
 	return err
 }
 
 // findRetries returns those of the distinct lookups of which a shard has rows, of any age.
-func (g *Salvager) findRetries(ctx context.Context, table *schema.Table, lookups []retryLookup) (matches []retryLookup, err error) {
+func (g *groupClient) findRetries(ctx context.Context, table *schema.Table, lookups []retryLookup) (matches []retryLookup, err error) {
 	for shardNumber := 1; shardNumber <= table.ShardCount; shardNumber++ {
 		isSkipped := func(lookup retryLookup) bool { return shardNumber == g.ID.Shard && !lookup.includesOwnShard }
 		for chunk := range slices.Chunk(slices.DeleteFunc(slices.Clone(lookups), isSkipped), shard.MaxBlockCount) {
@@ -119,7 +132,7 @@ func (g *Salvager) findRetries(ctx context.Context, table *schema.Table, lookups
 }
 
 // findIDsInShard commits an entry without rows, so that a deposed leader cannot answer.
-func (g *Salvager) findIDsInShard(ctx context.Context, table *schema.Table, shardNumber int, lookups []retryLookup) (matches []retryLookup, err error) {
+func (g *groupClient) findIDsInShard(ctx context.Context, table *schema.Table, shardNumber int, lookups []retryLookup) (matches []retryLookup, err error) {
 	ctx, cancel := context.WithTimeout(ctx, equalRowsTimeout)
 	defer cancel()
 	blocks := make([]shard.Block, len(lookups))
