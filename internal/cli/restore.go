@@ -28,7 +28,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: "Rebuild a missing or stale registry from the replicas' disks, and report what was found.\n" +
 			"It is safe to repeat, to interrupt, and to run on a healthy cluster, where it writes nothing.\n" +
 			"Exit codes: 0 every registry is current; 1 the command could not run; 2 --dry-run found damage;\n" +
-			"3 a shard could not be restored, or parts are missing.",
+			"3 a shard could not be restored, parts are missing, or unproven rows wait for a decision.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options, err := connection.selectNode(command.Context())
@@ -65,12 +65,16 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringSliceVar(&request.AssumeLost, "assume-lost", nil,
 		"do not wait for this node, and give up the saved rows that only it has; its rows are replayed if it returns")
 	flags.BoolVar(&request.FromParts, "from-parts", false,
-		"where all three journals are lost, adopt the part files; rows in no file are lost, and unacknowledged rows can appear")
+		"where all three journals are lost, adopt the part files; rows in no file are lost, and rows that were only staged are held")
 	flags.BoolVar(&request.VoidMissing, "void-missing", false, "give up the parts that no reachable replica holds; their rows are lost")
+	flags.BoolVar(&request.KeepUnproven, "keep-unproven", false,
+		"publish the rows that a forced restore lists as unproven; they can be expired, dropped, detached, or part of an insert")
+	flags.StringSliceVar(&request.OmitUnproven, "omit-unproven", nil, "move the unproven rows of this partition ID to salvage, which holds them; needs --table")
 	flags.BoolVar(&request.AbandonDDL, "abandon-ddl", false,
 		"give up the DDL that only absent nodes, lost disks or diverged copies have; this can suspend TTL")
 	flags.BoolVar(&request.AdoptRegistry, "adopt-registry", false,
 		"adopt entries in etcd that no disk knows; if they are those of a clone, its drops delete this cluster's rows")
+	flags.StringVar(&request.KeepCatalog, "keep-catalog", "", "with --abandon-ddl, end a divergence of the catalog by keeping the copy of this node")
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	return command
 }

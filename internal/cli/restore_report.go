@@ -56,7 +56,7 @@ func (s *restoreSummary) addGroup(group admin.GroupRestore) {
 	if isDamaged {
 		s.DamagedCount++
 	}
-	if group.Error == "" && (isDamaged || len(report.VoidedParts) > 0 || report.VoidedRowCount > 0 || report.AbandonedDDL != nil) {
+	if group.Error == "" && (isDamaged || len(report.VoidedParts) > 0 || report.VoidedRowCount > 0 || report.AbandonedDDL != nil || report.Unproven != nil && report.MissingParts == nil) {
 		s.restoredCount++
 	}
 	s.AbandonedDDL = append(s.AbandonedDDL, report.AbandonedDDL...)
@@ -193,6 +193,10 @@ func (s *restoreSummary) describeGroup(group admin.GroupRestore) (lines []string
 		}
 		addLoss("Missing", report.MissingRowCount, report.MissingParts)
 		addLoss(s.selectText("Given up", "Would give up"), report.VoidedRowCount, report.VoidedParts)
+		for _, rows := range report.Unproven {
+			addLoss(fmt.Sprintf("Unproven (%s), because rows of partition %s %s", rows.Decision, rows.PartitionID, rows.Reason), rows.RowCount, rows.Parts)
+		}
+		addLoss(s.selectText("Held, see `lodestone salvage list`", "Only staged, and can be held for `lodestone salvage`"), report.HeldRowCount, report.HeldFiles)
 		if report.DetachedCount+report.SalvageCount > 0 {
 			lines = append(lines, fmt.Sprintf("Parts detached: %d (see system.detached_parts); being salvaged: %d",
 				report.DetachedCount, report.SalvageCount))

@@ -18,7 +18,6 @@ func createBackupRequest(s *shardtest.Shard, checkStatement func() error) recove
 	return recovery.BackupRequest{
 		TableUUID: shardtest.Table.UUID, TableVersion: s.Catalog.Load().Version, Name: "nightly",
 		CheckStatement: func(context.Context) error { return checkStatement() },
-		RecordLoad:     func(context.Context, manifest.GroupID, []string) error { return nil },
 	}
 }
 

@@ -94,6 +94,7 @@ func (g *group) indexFiles(ctx context.Context, request *replication.IndexReques
 	}
 	return inspection, g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) error {
 		g.readState(func() {
+			inspection.AddRecords(g.machine.Manifest(), writes)
 			for _, blocks := range insertidentity.ListRepeatedParts(g.machine.Manifest(), writes) {
 				inspection.Repeated[blocks] = true
 			}

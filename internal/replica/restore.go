@@ -30,7 +30,8 @@ const (
 	maxKeptRestores = 1000
 	maxNamedParts   = 10
 
-	fromPartsWarning = "the history was derived from part files: it is unknown whether parts are missing, and rows that were never acknowledged may have appeared"
+	fromPartsWarning = "the history was derived from part files: it is unknown whether parts are missing"
+	voidMissingFlag  = "--void-missing "
 )
 
 // restoreRun is one operator's command at one replica.
@@ -52,7 +53,9 @@ func (h *Host) handleRestore(ctx context.Context, request *shard.RestoreRequest)
 	}
 	r := &restoreRun{
 		group: g, options: request.Options, commandID: request.CommandID, startedAt: time.Now().Add(-request.Elapsed), voided: request.Voided,
-		command: &replication.RestoreCommand{FromParts: request.Options.FromParts, VoidMissing: request.Options.VoidMissing, IDs: []uint64{request.CommandID}},
+		command: &replication.RestoreCommand{
+			FromParts: request.Options.FromParts, VoidMissing: request.Options.VoidMissing, Choice: request.Options.Unproven, IDs: []uint64{request.CommandID},
+		},
 	}
 	r.command.AdoptRegistry = request.Options.AdoptRegistry
 	for replica, name := range h.names {
@@ -129,14 +132,18 @@ func (r *restoreRun) waitForReconciliation(ctx context.Context) (*shard.RestoreR
 		}
 		isReconciled := progress.IsRecorded && pendingCount == 0 && progress.InsertRefusal == ""
 		switch stalled := time.Since(progressAt); {
+		case progress.Unproven != nil:
+			response := r.createResponse(ctx, progress, errcode.TableIsReadOnly, replication.DescribeUnproven(progress.Unproven, ""))
+			response.Report.Unproven = describeUnproven(progress.Unproven, r.options.Unproven)
+			return response, nil
 		case isReconciled && progress.IsRebuildPending && stalled > stallTimeout:
 			return r.createResponse(ctx, progress, errcode.Unfinished, fmt.Sprintf(
 				"writes have resumed, but reads are stale until %d parts have been salvaged", progress.SalvageCount)), nil
 		case isReconciled && !progress.IsRebuildPending:
 			return r.createResponse(ctx, progress, 0, ""), nil
 		case progress.IsRecorded && len(progress.Missing) > 0 && time.Since(comparedAt) > missingTimeout:
-			if losses := r.findLosses(ctx, progress.Unreachable); len(losses) > 0 {
-				return r.resolveLosses(ctx, progress, losses)
+			if state, losses := r.findLosses(ctx, progress.Unreachable); len(losses) > 0 {
+				return r.resolveLosses(ctx, progress, losses, inventory.ListPartialAfterVoid(state, losses))
 			}
 			comparedAt = time.Now()
 		case progress.InsertRefusal != "" && (stalled > stallTimeout || progress.IsCatalogUnavailable && stalled > blockedTimeout):
@@ -151,38 +158,45 @@ func (r *restoreRun) waitForReconciliation(ctx context.Context) (*shard.RestoreR
 }
 
 // findLosses returns nothing unless every replica outside unreachable has listed its files.
-func (r *restoreRun) findLosses(ctx context.Context, unreachable manifest.ReplicaSet) []inventory.Loss {
-	var state *manifest.Manifest
+func (r *restoreRun) findLosses(ctx context.Context, unreachable manifest.ReplicaSet) (state *manifest.Manifest, losses []inventory.Loss) {
 	r.runLocked(func() { state = r.machine.Manifest().Clone() })
 	evidence := r.collectEvidence(ctx, evidenceRequest{WithFiles: true, ExtractsMissing: true})
 	for replica, report := range evidence.reports {
 		if report == nil && !unreachable.Has(replica) {
-			return nil
+			return nil, nil
 		}
 	}
-	losses := inventory.FindLosses(state, evidence.files, evidence.staged)
+	losses = inventory.FindLosses(state, evidence.files, evidence.staged)
 	r.runLocked(func() { state = r.machine.Manifest().Clone() }) // The TTL can have dropped parts meanwhile.
-	return keepExpectedLosses(state, losses)
+	return state, keepExpectedLosses(state, losses)
 }
 
-// resolveLosses reports losses, or, with the operator's flag, gives some up and returns nil.
-func (r *restoreRun) resolveLosses(ctx context.Context, progress replication.RestoreProgress, losses []inventory.Loss) (*shard.RestoreResponse, error) {
+// resolveLosses reports losses, or, with the operator's flags, gives some up and returns nil. partial is the result of
+// inventory.ListPartialAfterVoid.
+func (r *restoreRun) resolveLosses(
+	ctx context.Context, progress replication.RestoreProgress, losses []inventory.Loss, partial []inventory.UnprovenPart,
+) (*shard.RestoreResponse, error) {
 	names, rowCount := describeLosses(losses)
-	if !r.options.VoidMissing {
-		response := r.createResponse(ctx, progress, errcode.NoReplicaHasPart, fmt.Sprintf(
-			"no reachable replica holds %d rows of %d parts, which --void-missing would give up: %s",
-			rowCount, len(names), strings.Join(names[:min(len(names), maxNamedParts)], ", ")))
+	omitted, isDecided := r.options.Unproven.Apply(partial)
+	if !r.options.VoidMissing || !isDecided {
+		message := fmt.Sprintf("no reachable replica holds %d rows of %d parts, which --void-missing would give up: %s",
+			rowCount, len(names), strings.Join(names[:min(len(names), maxNamedParts)], ", "))
+		if r.options.VoidMissing {
+			message += "; " + replication.DescribeUnproven(partial, voidMissingFlag)
+		}
+		response := r.createResponse(ctx, progress, errcode.NoReplicaHasPart, message)
 		response.Report.MissingParts, response.Report.MissingRowCount = names, rowCount
+		response.Report.Unproven = describeUnproven(partial, r.options.Unproven)
 		return response, nil
 	}
-	r.logger.Warn("giving up rows that no reachable replica holds", "rows", rowCount, "parts", names)
-	voids := inventory.PlanVoid(losses)
+	r.logger.Warn("giving up rows that no reachable replica holds", "rows", rowCount, "parts", names, "omitted_parts", len(omitted))
+	voids, lossCount := inventory.PlanVoidWithOmitted(losses, omitted)
 	reply, err := r.submit(ctx, &replication.Request{Void: voids})
 	if reply.HasEffect || reply.Outcome == replication.Unknown {
 		r.voided = slices.DeleteFunc(r.voided, func(earlier inventory.Loss) bool { // Its void had an unknown outcome.
 			return slices.ContainsFunc(voids, func(void manifest.Void) bool { return void.Range == earlier.GetRange() })
 		})
-		r.voided = append(r.voided, losses[:len(voids)]...)
+		r.voided = append(r.voided, losses[:lossCount]...)
 	}
 	return nil, err
 }
@@ -204,17 +218,18 @@ func (r *restoreRun) createResponse(ctx context.Context, progress replication.Re
 	// The replica that has republished the registry need not be the leader any more.
 	evidenceContext, cancel := context.WithTimeout(ctx, blockedTimeout)
 	defer cancel()
-	firstRestore := r.collectEvidence(evidenceContext, evidenceRequest{CommandID: r.commandID, RestoreAge: time.Since(r.startedAt)}).firstRestore
+	evidence := r.collectEvidence(evidenceContext, evidenceRequest{CommandID: r.commandID, RestoreAge: time.Since(r.startedAt)})
 	r.runLocked(func() {
 		state := r.machine.Manifest()
 		report = r.describeDecision(replication.Decision{Source: replication.FromRegistry, Adopted: state.Head.Position})
-		if restore := cmp.Or(firstRestore, r.findRestoreSince(r.startedAt, r.commandID)); restore != nil {
+		if restore := cmp.Or(evidence.firstRestore, r.findRestoreSince(r.startedAt, r.commandID)); restore != nil {
 			report = *restore
 		}
 		report.PartCount, report.RowCount = state.CountParts()
 	})
 	report.Leader, report.Duration = r.host.node.Name, time.Since(r.startedAt)
 	report.VoidedParts, report.VoidedRowCount = describeLosses(r.voided)
+	report.HeldFiles, report.HeldRowCount = describeHeldFiles(evidence.heldNames)
 	report.SalvageCount, report.DetachedCount = progress.SalvageCount, len(r.files.ListDirectory(partstore.DetachedDirectory))
 	for _, name := range replication.ListNames(r.host.names, progress.Unreachable) {
 		report.Warnings = append(slices.Clip(report.Warnings), name+" is unreachable, and reconciles when it returns")

@@ -19,7 +19,8 @@ import (
 const (
 	evidencePollInterval = 500 * time.Millisecond
 
-	unreadRowsWarning      = "a dry run reads only the names of the files, so it also counts rows that are dropped, detached, repeated or corrupt"
+	unreadRowsWarning = "a dry run reads only the names of the files, so it also counts rows that are dropped, detached, repeated or corrupt; " +
+		"the restore reads the files, and stops if it finds unproven rows"
 	unreadChecksumsWarning = "a dry run verifies no checksum: --void-missing also gives up the rows of which it finds every copy corrupt"
 )
 
@@ -36,7 +37,7 @@ type evidenceRequest struct {
 	// PlannedManifest and IndexNode accompany PlannedRanges. See extractionPlan.
 	PlannedManifest [][]byte
 	IndexNode       string
-	// RestoreAge, if not 0, asks for the replica's last republication of the registry, unless that is older
+	// RestoreAge, if not 0, asks for the held files, and for the replica's last republication of the registry, unless that is older
 	// and was decided without CommandID.
 	RestoreAge time.Duration
 	CommandID  uint64
@@ -45,10 +46,12 @@ type evidenceRequest struct {
 }
 
 type replicaEvidence struct {
-	Report  replication.Report
-	Files   []inventory.File
-	Staged  []inventory.StagedFile
-	Restore *shard.RestoreReport
+	Report    replication.Report
+	Files     []inventory.File
+	Staged    []inventory.StagedFile
+	Restore   *shard.RestoreReport
+	Unproven  []inventory.UnprovenPart `cbor:",omitempty"` // Of a leader that waits for a decision.
+	HeldNames []string                 `cbor:",omitempty"`
 }
 
 // shardEvidence joins the answers of the replicas.
@@ -57,6 +60,8 @@ type shardEvidence struct {
 	files        []inventory.File
 	staged       []inventory.StagedFile
 	firstRestore *shard.RestoreReport
+	unproven     []inventory.UnprovenPart
+	heldNames    []string
 }
 
 func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, stream *peer.Stream) error {
@@ -75,6 +80,7 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 	var evidence replicaEvidence
 	g.readState(func() {
 		evidence.Report, evidence.Restore = g.machine.GetVoteReport(), g.findRestoreSince(time.Now().Add(-request.RestoreAge), request.CommandID)
+		evidence.Unproven = g.machine.ListUnproven()
 		if request.WithFiles {
 			evidence.Files, evidence.Staged = g.machine.Inventory().ListFiles(), g.machine.Inventory().ListPendingStagedFiles(g.machine.Manifest())
 			evidence.Files = slices.DeleteFunc(evidence.Files, func(file inventory.File) bool {
@@ -87,6 +93,9 @@ func (g *group) handleEvidence(ctx context.Context, request *evidenceRequest, st
 	})
 	if err := g.disk.Flush(ctx); err != nil {
 		return err
+	}
+	if request.RestoreAge != 0 {
+		evidence.HeldNames = g.salvager.ListHeldFiles()
 	}
 	if len(request.PlannedRanges) > 0 {
 		state, err := manifest.Decode(request.PlannedManifest)
@@ -128,6 +137,7 @@ func (r *restoreRun) collectEvidence(ctx context.Context, request evidenceReques
 				joined.firstRestore = restore
 			}
 			joined.files, joined.staged = append(joined.files, answer.Files...), append(joined.staged, answer.Staged...)
+			joined.unproven, joined.heldNames = append(joined.unproven, answer.Unproven...), append(joined.heldNames, answer.HeldNames...)
 		}
 	}
 	return joined
@@ -176,27 +186,38 @@ func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, e
 	if err != nil {
 		return nil, err
 	}
+	var unproven []inventory.UnprovenPart
 	if decision.Source != replication.FromParts { // File names do not say which rows precede a drop.
 		table, err := r.getPlannedTable(ctx, decision)
 		if err != nil {
 			report.Warnings = append(report.Warnings, "the counts can lack the effects of missed DDL: "+err.Error())
 		}
+		unproven = r.planUnproven(ctx, state, table, decision)
+		omitted, _ := r.options.Unproven.Apply(unproven)
+		applyPlannedVoids(state, omitted)
 		losses = applyMissedDDL(state, table, losses)
 	}
 	report.MissingParts, report.MissingRowCount = describeLosses(losses)
-	if r.options.VoidMissing {
+	partial := inventory.ListPartialAfterVoid(state, losses)
+	report.Unproven = append(describeUnproven(unproven, r.options.Unproven), describeUnproven(partial, r.options.Unproven)...)
+	response := &shard.RestoreResponse{Report: &report}
+	omitted, isVoidDecided := r.options.Unproven.Apply(partial)
+	switch _, isDecided := r.options.Unproven.Apply(unproven); {
+	case !isDecided:
+		response.Code, response.Message = errcode.TableIsReadOnly, replication.DescribeUnproven(unproven, "")
+	case r.options.VoidMissing && !isVoidDecided:
+		response.Code, response.Message = errcode.NoReplicaHasPart, replication.DescribeUnproven(partial, voidMissingFlag)
+	case r.options.VoidMissing:
 		report.VoidedParts, report.VoidedRowCount = report.MissingParts, report.MissingRowCount
-		for len(losses) > 0 {
-			voids := inventory.PlanVoid(losses)
-			applyPlannedEntry(state, &manifest.Entry{Void: voids})
-			losses = losses[len(voids):]
-		}
+		applyPlannedVoids(state, slices.Concat(omitted, losses))
 	}
 	report.PartCount, report.RowCount = state.CountParts()
 	// After adopting a checkpoint, the replicas read the block IDs from the parts, and can find them corrupt.
 	adoptsCheckpoint := decision.Source == replication.FromRegistry && reports[decision.Replica].Last.Compare(image.Base.Position) < 0
 	if decision.Source == replication.FromParts {
 		report.IsUpperBound, report.Warnings = true, append(report.Warnings, unreadRowsWarning)
+		evidence := r.collectEvidence(ctx, evidenceRequest{WithFiles: true})
+		report.HeldFiles, report.HeldRowCount = describeHeldFiles(listOnlyStagedNames(evidence))
 	}
 	if r.options.VoidMissing && (decision.Source == replication.FromParts || adoptsCheckpoint) {
 		report.IsUpperBound, report.Warnings = true, append(report.Warnings, unreadChecksumsWarning)
@@ -207,7 +228,28 @@ func (r *restoreRun) planRestore(ctx context.Context) (*shard.RestoreResponse, e
 		}
 	})
 	report.Duration = time.Since(r.startedAt)
-	return &shard.RestoreResponse{Report: &report}, nil
+	return response, nil
+}
+
+// planUnproven returns the parts of state for whose decision the leader waits, or would wait after decision. table can be nil.
+func (r *restoreRun) planUnproven(ctx context.Context, state *manifest.Manifest, table *manifest.Table, decision replication.Decision) []inventory.UnprovenPart {
+	if state.NeedsInspection() {
+		return r.collectEvidence(ctx, evidenceRequest{}).unproven
+	}
+	if table == nil || state.PlanChange(table, true) == nil {
+		return nil
+	}
+	mayLackDrops := decision.Start.IsForced && decision.Start.IsUncertain
+	r.runLocked(func() { mayLackDrops = mayLackDrops || r.machine.MayLackDrops() })
+	return inventory.ListUnprovenAfterDDL(state, table, mayLackDrops)
+}
+
+func applyPlannedVoids(state *manifest.Manifest, losses []inventory.Loss) {
+	for len(losses) > 0 {
+		voids := inventory.PlanVoid(losses)
+		applyPlannedEntry(state, &manifest.Entry{Void: voids})
+		losses = losses[len(voids):]
+	}
 }
 
 // planLosses returns the manifest that decision adopts, and the losses that would remain after the extractions.

@@ -223,7 +223,7 @@ func TestVoidKeepsIntactSourcesOfPendingMerge(t *testing.T) {
 	for _, node := range f.Nodes {
 		node.WaitForResult(t, "SELECT count() FROM system.detached_parts WHERE reason = 'broken'", "1")
 	}
-	if report := f.runRestore(0, "--void-missing").Report; report.VoidedRowCount != rowsPerShare {
+	if report := f.runRestore(0, "--void-missing", "--keep-unproven").Report; report.VoidedRowCount != rowsPerShare {
 		t.Errorf("%d rows were given up, expected %d", report.VoidedRowCount, rowsPerShare)
 	}
 	delete(f.expected, share{batches[1], 0})
@@ -258,7 +258,7 @@ func TestFromPartsKeepsIntactRegistry(t *testing.T) {
 	if report := f.runRestore(3, "--from-parts").Report; report.MissingRowCount != rowsPerShare {
 		t.Fatalf("%d rows are missing, expected %d", report.MissingRowCount, rowsPerShare)
 	}
-	f.runRestore(0, "--void-missing")
+	f.runRestore(0, "--void-missing", "--keep-unproven")
 	delete(f.expected, share{batches[1], 0})
 	f.verifyReplicas()
 	f.query(f.Nodes[0], "ALTER TABLE "+table+" ATTACH PARTITION 1")

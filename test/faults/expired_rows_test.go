@@ -50,7 +50,11 @@ func TestAssumedLossKeepsExpiredRowsDropped(t *testing.T) {
 	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 	f.expireWithoutReplica(holder, lagging)
 	f.loseHolder(holder, erased, lagging)
-	f.requireCommand("restore --assume-lost "+holder.Name+" --address "+erased.HTTPAddress, 0)
+	command := "restore --assume-lost " + holder.Name
+	f.requireCommand(command+" --dry-run --address "+erased.HTTPAddress, 3, "Unproven (undecided), because rows of partition 1")
+	f.requireUnproven(erased, command, "1", "2")
+	f.requireCommand("restore --table expiring --omit-unproven 1 --address "+erased.HTTPAddress, 3, "Unproven (undecided), because rows of partition 2")
+	f.requireCommand("restore --table expiring --omit-unproven 1 --keep-unproven --address "+erased.HTTPAddress, 0)
 	f.checkExpiringIDs(lagging, "2")
 	f.startNodes(holder)
 	f.checkExpiringIDs(holder, "2")
@@ -71,9 +75,10 @@ func TestAssumedLossKeepsExpiredRowsThatBackupReturned(t *testing.T) {
 	holder.WaitForResult(t, expiringQuery, "")
 	f.query(holder, "ALTER TABLE expiring REMOVE TTL")
 	f.query(holder, "ALTER TABLE expiring ATTACH BACKUP 'nightly'")
-	f.query(holder, "ALTER TABLE expiring MODIFY TTL expiry + INTERVAL 90 YEAR") // This records the same tombstones again.
+	f.query(holder, "ALTER TABLE expiring MODIFY TTL expiry + INTERVAL 90 YEAR")
 	f.loseHolder(holder, erased, lagging)
-	f.requireCommand("restore --assume-lost "+holder.Name+" --address "+erased.HTTPAddress, 0)
+	f.requireUnproven(erased, "restore --assume-lost "+holder.Name, "1", "3")
+	f.requireCommand("restore --table expiring --omit-unproven 3 --keep-unproven --address "+erased.HTTPAddress, 0)
 	f.checkExpiringIDs(lagging, "1")
 	lagging.WaitForResult(t, "SELECT DISTINCT partition_id, reason FROM system.detached_parts", "3\tsalvage-expired")
 	f.requireCommand("status --address "+lagging.HTTPAddress, 2, "may have saved rows that the table lacks")
@@ -125,15 +130,16 @@ func TestRestoreFromPartsKeepsExpiredRowsDropped(t *testing.T) {
 	f.expireWithoutReplica(f.Nodes[0], f.Nodes[2])
 	killNodes(f.Nodes...)
 	f.startWithoutJournals()
-	f.requireCommand("restore --from-parts", 0)
+	f.requireUnproven(f.Nodes[0], "restore --from-parts", "1", "2")
+	f.requireCommand("restore --table expiring --omit-unproven 1 --keep-unproven", 0)
 	for _, node := range f.Nodes {
 		f.checkExpiringIDs(node, "2")
 	}
 	f.Nodes[2].WaitForResult(t, "SELECT DISTINCT partition_id, reason FROM system.detached_parts", "1\tsalvage-expired")
 }
 
-// This case is expected to fail. It requires the wrong rows, so that a fix also removes the known issue. The backup has only one of the two rows.
-func TestExpectedFailureLoadOfBackupUndoesOtherExpiry(t *testing.T) {
+// The backup has only one of the two expired rows. The loaded copy is newer than the TTL, and needs no decision.
+func TestFromPartsListsExpiredRowsBesideLoadedOnes(t *testing.T) {
 	t.Parallel()
 	f := startExpiryFixture(t, 1)
 	node := f.Nodes[0]
@@ -144,6 +150,25 @@ func TestExpectedFailureLoadOfBackupUndoesOtherExpiry(t *testing.T) {
 	f.checkExpiringIDs(node, "1\n2")
 	killNodes(f.Nodes...)
 	f.startWithoutJournals()
-	f.requireCommand("restore --from-parts", 0)
-	f.checkExpiringIDs(node, "1\n1\n2")
+	f.requireUnproven(node, "restore --from-parts", "1", "2")
+	f.requireCommand("restore --table expiring --omit-unproven 1 --keep-unproven", 0)
+	f.checkExpiringIDs(node, "1\n2")
+}
+
+func TestLoadOfExpiredRowsNeedsNoCatalog(t *testing.T) {
+	t.Parallel()
+	const load = "ALTER TABLE expiring ATTACH BACKUP 'nightly' SETTINGS allow_non_empty_tables = 1"
+	f := startExpiryFixture(t, 2)
+	node := f.Nodes[0]
+	f.query(node, "INSERT INTO expiring SETTINGS insert_shard_id = 1 VALUES (1, '2001-01-01 00:00:00')")
+	f.query(node, "ALTER TABLE expiring FREEZE WITH NAME 'nightly'")
+	f.query(node, "ALTER TABLE expiring MODIFY TTL expiry")
+	node.WaitForResult(t, expiringQuery, "")
+	f.query(node, "ALTER TABLE expiring REMOVE TTL")
+	killNodes(f.Nodes[3:]...)
+	f.query(node, load)
+	f.startNodes(f.Nodes[3:]...)
+	f.checkExpiringIDs(node, "1")
+	f.query(node, load)
+	f.checkExpiringIDs(node, "1")
 }

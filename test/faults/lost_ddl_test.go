@@ -66,7 +66,7 @@ func TestFromPartsKeepsOneCopyOfReloadedRows(t *testing.T) {
 	f.retryBatches(f.Nodes[0], false, batches[1])
 	killNodes(f.Nodes[:2]...)
 	f.startWithoutJournals()
-	f.runRestore(0, "--from-parts")
+	f.runRestore(0, "--from-parts", "--keep-unproven")
 	f.verifyReplicas()
 	f.retryBatches(f.Nodes[1], true, batches[1])
 	f.retryBatches(f.Nodes[1], false, batches[0], batches[2])

@@ -2,7 +2,6 @@ package faults
 
 import (
 	"maps"
-	"os"
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/localcluster"
@@ -34,21 +33,14 @@ func TestTwoOldDisksAndWipeAreOutsideFaultModel(t *testing.T) {
 	f.verifyReplicas()
 }
 
-func TestExpectedFailureVoidLeavesPartialInsert(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, localcluster.Options{})
-	batches := f.insertBatches(f.Nodes[0], 1)
-	f.verifyReplicas()
-	for _, node := range f.Nodes {
-		require.NoError(t, os.Remove(f.listPartPaths(node, 1)[0]))
-	}
-	f.runRestore(0, "--void-missing")
-	delete(f.expected, share{batches[0], 1})
-	f.verifyReplicas()
-}
-
 // restoreFromParts starts the stopped replicas without their journals and the registry.
 func restoreFromParts(t *testing.T, s *shardtest.Shard) {
+	t.Helper()
+	restartWithoutJournals(t, s)
+	s.Restore(shard.RestoreOptions{FromParts: true})
+}
+
+func restartWithoutJournals(t *testing.T, s *shardtest.Shard) {
 	t.Helper()
 	for _, r := range s.Replicas {
 		r.Disk.SetInterceptor(nil)
@@ -56,7 +48,6 @@ func restoreFromParts(t *testing.T, s *shardtest.Shard) {
 	}
 	s.WipeRegistry()
 	s.Start(0, 1, 2)
-	s.Restore(shard.RestoreOptions{FromParts: true})
 }
 
 func TestFromPartsHoldsRefusedInsertThatWasNotUnstaged(t *testing.T) {
@@ -64,9 +55,4 @@ func TestFromPartsHoldsRefusedInsertThatWasNotUnstaged(t *testing.T) {
 	s := restoreAfterRefusedInsert(t, "rename", "remove")
 	requireHeld(t, s, replay.Unlogged)
 	s.Verify(shardtest.ListShares(0))
-}
-
-func TestExpectedFailureFromPartsUndoesDiscardedDetach(t *testing.T) {
-	t.Parallel()
-	restoreAfterDiscardedDetach(t, false).Verify(shardtest.ListShares(0))
 }

@@ -292,7 +292,8 @@ func TestVoidMissingGivesUpOnlyPartsWithoutHolder(t *testing.T) {
 	if _, err := f.Nodes[0].Execute(t, client.Request{Query: contentQuery}); !errcode.Is(err, errcode.NoReplicaHasPart) || !strings.Contains(err.Error(), missing[0]) {
 		t.Fatalf("query: error %v, expected one that names part %s", err, missing[0])
 	}
-	planned, voided := f.runRestore(3, "--void-missing", "--dry-run").Report.VoidedParts, f.runRestore(0, "--void-missing").Report.VoidedParts
+	planned := f.runRestore(3, "--void-missing", "--keep-unproven", "--dry-run").Report.VoidedParts
+	voided := f.runRestore(0, "--void-missing", "--keep-unproven").Report.VoidedParts
 	if !slices.Equal(planned, missing) || !slices.Equal(voided, missing) {
 		t.Fatalf("the dry run gives up %q and the restore %q, expected %q", planned, voided, missing)
 	}
@@ -333,7 +334,7 @@ func TestFromPartsAdoptsEveryReplicasFiles(t *testing.T) {
 		t.Errorf("IsUpperBound is %t in the dry run and %t in the restore, expected true and false", planned.IsUpperBound, restored.IsUpperBound)
 	}
 	for _, warnings := range [][]string{planned.Warnings, restored.Warnings} {
-		require.Contains(t, strings.Join(warnings, "\n"), "never acknowledged")
+		require.Contains(t, strings.Join(warnings, "\n"), "it is unknown whether parts are missing")
 	}
 	if expectedRows := uint64(len(f.expected) * rowsPerShare); planned.RowCount != expectedRows || restored.RowCount != expectedRows {
 		t.Fatalf("the dry run keeps %d rows and the restore %d, expected %d", planned.RowCount, restored.RowCount, expectedRows)
@@ -360,7 +361,7 @@ func TestRetryCompletesInsertThatFromPartsRecoveredInPart(t *testing.T) {
 	}
 	f.wipeRegistry()
 	f.startNodes(f.Nodes...)
-	f.runRestore(0, "--from-parts")
+	f.runRestore(0, "--from-parts", "--keep-unproven")
 
 	f.retryBatches(f.Nodes[1], true, batches[0])
 	f.retryBatches(f.Nodes[1], false, batches[1])

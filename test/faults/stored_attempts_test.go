@@ -38,7 +38,6 @@ func (c storedAttemptCase) checkLoad(t *testing.T) {
 		return recovery.BackupRequest{
 			TableUUID: shardtest.Table.UUID, TableVersion: s.Catalog.Load().Version, Name: "first", PartitionID: partitionID, AllowsNewerRows: true,
 			CheckStatement: func(context.Context) error { return nil },
-			RecordLoad:     func(context.Context, manifest.GroupID, []string) error { return nil },
 		}
 	}
 	s.Create()

@@ -94,7 +94,7 @@ func TestVoidedPartOlderThanKnownOperationsIsHeld(t *testing.T) {
 	for _, r := range s.Replicas[:2] {
 		require.NoError(t, r.Disk.Remove(r.Host.ListParts(shardtest.Table.UUID)[0].Path))
 	}
-	if report := s.Restore(shard.RestoreOptions{VoidMissing: true}); report.PartCount != 1 {
+	if report := s.Restore(shard.RestoreOptions{VoidMissing: true, Unproven: inventory.Choice{KeepsOthers: true}}); report.PartCount != 1 {
 		t.Fatalf("report %+v, expected one remaining part", report)
 	}
 	s.Start(2)

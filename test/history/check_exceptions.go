@@ -116,12 +116,13 @@ func (c *checker) canLackReturned(read, first *Read, fragment Fragment) bool {
 	})
 }
 
-// canBePartial reports whether read can have other partitions of a batch without fragment. That takes a void.
-// AssumeLost by itself hides whole inserts.
+// canBePartial reports whether read can have other partitions of a batch without fragment. That takes a void, and the operator's
+// decision to keep the rest. AssumeLost by itself hides whole inserts.
 func (c *checker) canBePartial(read *Read, fragment Fragment) bool {
 	attempts := c.attempts[fragment.Batch]
 	return c.hasDataLossFault(read.End, fragment.Batch, func(fault DataLossFault) bool {
-		return slices.ContainsFunc(attempts, func(attempt *Insert) bool {
+		keepsUnproven := fault.End == endOfTime || slices.ContainsFunc(fault.Restores, func(restore TableRestore) bool { return restore.Actual.KeepsUnproven })
+		return keepsUnproven && slices.ContainsFunc(attempts, func(attempt *Insert) bool {
 			return c.canHide(fault, read, attempt, fragment) && c.canBeVoided(fault, fragment)
 		})
 	})

@@ -23,7 +23,7 @@ var (
 func buildVoid(kind DataLossKind, plannedRowCount, actualRowCount uint64) DataLossFault {
 	return DataLossFault{Kind: kind, Restores: []TableRestore{{Table: "t",
 		Planned: RestoreResult{VoidedRowCount: plannedRowCount, VoidedPartitions: []uint32{1}},
-		Actual:  RestoreResult{VoidedRowCount: actualRowCount, VoidedPartitions: []uint32{1}}}}}
+		Actual:  RestoreResult{VoidedRowCount: actualRowCount, VoidedPartitions: []uint32{1}, KeepsUnproven: true}}}}
 }
 
 // addDataLossFault damages shard 1 after atRisk has run, and ends after beforeEnd has run. It loses parts of partition 1.
@@ -69,6 +69,11 @@ func TestCheckLimitsEachException(t *testing.T) {
 			}, func() { e.addRead() })
 		}},
 		{"hidden in part without a void", InsertIsAtomic, func(e *example) { e.addLoss(lostHolder, 0) }},
+		{"voided in part without a decision", InsertIsAtomic, func(e *example) {
+			undecided := buildVoid(VoidMissing, fragmentRowCount, fragmentRowCount)
+			undecided.Restores[0].Actual.KeepsUnproven = false
+			e.addLoss(undecided, 0)
+		}},
 		{"saved after a drop and not salvaged", SavedIsPresent, func(e *example) {
 			e.removeFirstFragment()
 			e.addDataLossFault(returningHolder, func() { e.addDrop(Succeeded); e.addInsert(Succeeded) }, func() {})

@@ -28,6 +28,7 @@ const (
 	voidMissingFlag   = "--void-missing"
 	fromPartsFlag     = "--from-parts"
 	adoptRegistryFlag = "--adopt-registry"
+	keepUnprovenFlag  = "--keep-unproven"
 	dryRunFlag        = "--dry-run"
 	catalogName       = "(catalog)"
 	// electionDuration exceeds the leader timeout, so a restarted shard that does not wait has a leader by then.
@@ -43,9 +44,10 @@ type operator struct {
 
 // groupReport is an element of "groups" in the output of `lodestone restore --json`.
 type groupReport struct {
-	Table, Error string
-	Shard        int
-	Report       struct {
+	Table, Error  string
+	Shard         int
+	keepsUnproven bool // The command had keepUnprovenFlag.
+	Report        struct {
 		Republished     bool
 		AdoptedPosition string   `json:"adopted_position"`
 		MissingParts    []string `json:"missing_parts"`
@@ -66,6 +68,7 @@ func sumReports(groups []groupReport, table string, shard int) (result RestoreRe
 			result.AdoptedPosition = cmp.Or(result.AdoptedPosition, group.Report.AdoptedPosition)
 		}
 		result.VoidedRowCount += group.Report.VoidedRowCount
+		result.KeepsUnproven = result.KeepsUnproven || group.keepsUnproven
 		for _, name := range group.Report.VoidedParts {
 			partitionID, _, _ := strings.Cut(name, "_")
 			partition, parseError := strconv.ParseUint(partitionID, 10, 32)
@@ -93,17 +96,24 @@ func (o operator) executeRestore(ctx context.Context, flags ...string) ([]groupR
 		return nil, fmt.Errorf("restore %v: %w: %s", flags, cmp.Or(err, parseError), &errorOutput)
 	}
 	o.runner.logEvent("restore %v: exit code %d, %d rows missing, %d given up", flags, command.ProcessState.ExitCode(), summary.MissingRowCount, summary.VoidedRowCount)
+	for index := range summary.Groups {
+		summary.Groups[index].keepsUnproven = slices.Contains(flags, keepUnprovenFlag)
+	}
 	return summary.Groups, nil
 }
 
 // repeatRestore repeats the command until it has restored every group. Without --void-missing, parts can stay missing.
-// It returns the reports of the last attempt, and those of all attempts.
+// It adds keepUnprovenFlag once a report asks for it. It returns the reports of the last attempt, and those of all attempts.
 func (o operator) repeatRestore(ctx context.Context, flags ...string) (last, all []groupReport, err error) {
 	err = o.runner.waitUntil(ctx, func() (err error) {
 		last, err = o.executeRestore(ctx, flags...)
 		all = append(all, last...)
 		for _, group := range last {
-			if group.Error != "" && (!group.hasMissingParts() || slices.Contains(flags, voidMissingFlag)) {
+			needsDecision := strings.Contains(group.Error, keepUnprovenFlag)
+			if needsDecision && !slices.Contains(flags, keepUnprovenFlag) {
+				flags = append(slices.Clip(flags), keepUnprovenFlag)
+			}
+			if group.Error != "" && (needsDecision || !group.hasMissingParts() || slices.Contains(flags, voidMissingFlag)) {
 				o.runner.logEvent("%s, shard %d: %s", group.Table, group.Shard, group.Error)
 				return fmt.Errorf("restore %v: %s, shard %d: %s", flags, group.Table, group.Shard, group.Error)
 			}
@@ -225,6 +235,9 @@ func (d *activeDataLossFault) declareHolderLost(ctx context.Context) error {
 		_, err := r.sendStatement(ctx, d.targets[d.random.IntN(2)], Statement{Kind: Restore, Text: "SYSTEM DROP REPLICA '" + holderName + "'"})
 		if errcode.Is(err, errcode.NoReplicaHasPart) { // The registry is restored.
 			return nil
+		}
+		if err != nil && strings.Contains(err.Error(), keepUnprovenFlag) {
+			_, _, err = d.repeatRestore(ctx, assumeLostFlag, holderName)
 		}
 		return err
 	})

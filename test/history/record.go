@@ -224,6 +224,7 @@ type RestoreResult struct {
 	AdoptedPosition  string // Empty unless the registry is published again.
 	VoidedRowCount   uint64
 	VoidedPartitions []uint32
+	KeepsUnproven    bool // The operator has accepted partial inserts.
 }
 
 // History is the record of a run.

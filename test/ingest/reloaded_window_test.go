@@ -89,7 +89,7 @@ func voidMergedPartition(t *testing.T, cluster *clustertest.Cluster) (path strin
 		require.NoError(t, os.Remove(paths[index]))
 	}
 	require.NoError(t, cluster.StartAll(t.Context()))
-	waitForRestore(t, cluster, "--void-missing")
+	waitForRestore(t, cluster, "--void-missing", "--keep-unproven")
 	runStatements(t, cluster.Nodes[0], "SYSTEM SYNC REPLICA t")
 	return paths[0], content
 }

@@ -47,10 +47,10 @@ func restoreFromParts(t *testing.T, cluster *clustertest.Cluster) {
 	waitForRestore(t, cluster, "--from-parts")
 }
 
-func waitForRestore(t *testing.T, cluster *clustertest.Cluster, flag string) {
+func waitForRestore(t *testing.T, cluster *clustertest.Cluster, flags ...string) {
 	t.Helper()
 	clustertest.WaitUntil(t, "the restore succeeds", func() error {
-		if result := clustertest.RunCommand(t, "restore", "--config", cluster.ConfigPath, flag); result.ExitCode != 0 {
+		if result := clustertest.RunCommand(t, append([]string{"restore", "--config", cluster.ConfigPath}, flags...)...); result.ExitCode != 0 {
 			return fmt.Errorf("%+v", result)
 		}
 		return nil

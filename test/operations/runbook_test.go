@@ -153,15 +153,16 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 		f.isLost = func(batch int) bool { return batch%2 == 0 }
 	},
 	"All journals lost": func(f *fixture, run func(...string)) {
-		for _, node := range f.Nodes {
-			node.Kill()
-			require.NoError(f.t, os.Rename(filepath.Join(node.DataDirectory, "journal"), filepath.Join(f.t.TempDir(), "journal")))
-		}
-		f.wipeRegistry()
-		for _, node := range f.Nodes {
-			require.NoError(f.t, node.Start(f.t.Context()))
-		}
+		f.restartWithoutJournals()
 		run("Warning:", "Kept 400 rows")
+	},
+	"Unproven rows": func(f *fixture, run func(...string)) {
+		f.Nodes[0].Query(f.t, "ALTER TABLE "+table+" MODIFY TTL day + INTERVAL 70 YEAR")
+		f.Nodes[0].Query(f.t, "ALTER TABLE "+table+" REMOVE TTL")
+		f.restartWithoutJournals()
+		requireExit(f.t, f.runCommand("restore", "--from-parts"), 3)
+		run("`lodestone restore --table "+table+" --keep-unproven`", "Unproven (undecided), because rows of partition "+oddPartition, "Held: 2 inserts", "HEALTHY")
+		f.isLost = func(batch int) bool { return batch%2 == 0 }
 	},
 	"Rolling restart": func(_ *fixture, run func(...string)) { run() },
 	"Backup and load": func(f *fixture, run func(...string)) {
@@ -176,6 +177,18 @@ var scenarios = map[string]func(f *fixture, run func(expectedTexts ...string)){
 		// The TTL would delete the rows that are exempt from it in the source table.
 		f.Nodes[0].WaitForResult(f.t, "SELECT name, create_table_query LIKE '%TTL%' FROM system.tables WHERE database = 'ads' ORDER BY name", "events\t1\nevents_copy\t0")
 	},
+}
+
+func (f *fixture) restartWithoutJournals() {
+	f.t.Helper()
+	for _, node := range f.Nodes {
+		node.Kill()
+		require.NoError(f.t, os.Rename(filepath.Join(node.DataDirectory, "journal"), filepath.Join(f.t.TempDir(), "journal")))
+	}
+	f.wipeRegistry()
+	for _, node := range f.Nodes {
+		require.NoError(f.t, node.Start(f.t.Context()))
+	}
 }
 
 // mergePartitions merges each partition into one part, and returns the even partition's file on node

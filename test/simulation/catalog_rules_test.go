@@ -79,6 +79,7 @@ var catalogMutations = []mutation{
 	{"generation-skips-column-ids", "holder-returns", "reuse a column ID", []edit{{
 		catalogChange, "rangeCount*generationColumnIDCount + change.GenerationID%columnIDOffsetCount", "rangeCount * 0",
 	}}},
+	{"unordered-generations-need-name", "two-forced-generations", "expected a refusal", []edit{{catalogDirectory + "abandon.go", "if !request.IsNamed && ", "if false && "}}},
 	{"generation-suspends-ttl", "holder-returns", "expires rows without", []edit{{catalogChange, "table.IsTTLSuspended = true", ""}}},
 	{"diverged-copy-is-kept", "holder-returns", "was not kept", []edit{{
 		catalogDirectory + "files.go", "f.fs.Rename(f.getPath(name), f.getPath(name+suffix))", "f.fs.Remove(f.getPath(name + suffix[:0]))",

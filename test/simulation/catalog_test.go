@@ -146,6 +146,7 @@ func (n *node) applyCatalog() {
 func (w *world) watchGroups() {
 	w.schedule(w.randomDuration(2*tickInterval), w.watchGroups)
 	for _, g := range w.groups {
+		g.decideAfterDelay()
 		if table := w.catalog.committed.tables[g.shard-1]; table.IsStarted && g.oracle.completedVersion >= table.Version {
 			continue
 		}

@@ -129,7 +129,7 @@ func (g *group) passAbandonedVersion() {
 
 // chooseFlags returns the flags that the faults so far can make necessary. A group that needs another does not converge.
 func (g *group) chooseFlags() replication.RestoreCommand {
-	command := replication.RestoreCommand{VoidMissing: g.diskFaultCount > 0}
+	command := replication.RestoreCommand{VoidMissing: g.diskFaultCount > 0, Choice: keepUnproven}
 	var damaged manifest.ReplicaSet
 	stateCounts, prevailing := map[replication.State]int{}, g.getPrevailingHistory()
 	for replica, n := range g.nodes {
@@ -156,7 +156,7 @@ func (g *group) chooseFlags() replication.RestoreCommand {
 	}
 	// Every disk can lack a committed epoch only if both of its holders are damaged.
 	command.AdoptRegistry = damaged.Len() >= 2 && g.diskFaultCount > 0
-	return command
+	return g.chooseForcedBranch(command)
 }
 
 // findReplacedDisks returns the replicas that the group waits for, and for which the newest journal names another disk.

@@ -177,7 +177,7 @@ func (n *node) loseRows() {
 		n.stopFor(time.Second + n.getFaultDuration())
 	}
 	for _, other := range n.nodes {
-		other.commandRestore(replication.RestoreCommand{VoidMissing: true})
+		other.commandRestore(replication.RestoreCommand{VoidMissing: true, Choice: keepUnproven})
 	}
 }
 

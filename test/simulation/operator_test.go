@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -19,10 +21,50 @@ const (
 func (n *node) commandRandomRestore() {
 	command := replication.RestoreCommand{FromParts: n.profile.loseJournals && n.oracle.flags.FromParts}
 	command.VoidMissing = (n.profile.manyDisks || n.profile.loseRows) && n.chance(0.5)
+	command.Choice.KeepsOthers = command.VoidMissing || command.FromParts
 	if n.profile.assumeLost {
 		command.AssumeLost = manifest.ReplicaSet(0).With(n.random.IntN(replicaCount))
 	}
 	n.commandRestore(command)
+}
+
+// findUndecidedLeader returns the leader that waits for a decision about unproven parts, or nil.
+func (g *group) findUndecidedLeader() *node {
+	for _, n := range g.nodes {
+		if n.isRunning() && n.machine.ListUnproven() != nil {
+			return n
+		}
+	}
+	return nil
+}
+
+// decideAfterDelay runs, after some calls, the command that the status of a waiting leader names.
+func (g *group) decideAfterDelay() {
+	if leader := g.findUndecidedLeader(); leader != nil && !g.isChoiceScripted && g.chance(0.2) {
+		g.recordCoverage("unproven parts")
+		leader.commandRestore(replication.RestoreCommand{Choice: keepUnproven})
+	}
+}
+
+var branchChoicePattern = regexp.MustCompile("--assume-lost ([^`]+)` keeps the history of ([^,]+)")
+
+// chooseForcedBranch makes command keep the newest journal, if the status asks to choose between two forced restores.
+// Their clocks are correct in a random schedule.
+func (g *group) chooseForcedBranch(command replication.RestoreCommand) replication.RestoreCommand {
+	newest := slices.MaxFunc(g.nodes[:], func(a, b *node) int { return a.machine.GetVoteReport().Last.Compare(b.machine.GetVoteReport().Last) })
+	for _, n := range g.nodes {
+		for _, match := range branchChoicePattern.FindAllStringSubmatch(n.machine.GetStatus().Reason, -1) {
+			if match[2] != names[newest.replica] {
+				continue
+			}
+			g.recordCoverage("choice of a forced branch")
+			for name := range strings.SplitSeq(match[1], ",") {
+				command.AssumeLost = command.AssumeLost.With(slices.Index(names[:], name))
+			}
+			command.AssumeLost &^= manifest.ReplicaSet(0).With(newest.replica)
+		}
+	}
+	return command
 }
 
 // restoreRun performs the I/O of an operator's command at one replica.
@@ -91,7 +133,7 @@ func (r *restoreRun) findLosses(unreachable manifest.ReplicaSet) {
 				return
 			}
 			if pendingCount--; pendingCount == 0 {
-				r.enqueueEvent(r.owner, r.getLatency(), func() { r.voidLosses(inventory.FindLosses(state, files, staged)) })
+				r.enqueueEvent(r.owner, r.getLatency(), func() { r.voidLosses(state, inventory.FindLosses(state, files, staged)) })
 			}
 		})
 	}
@@ -112,9 +154,9 @@ func (n *node) listEvidence() []inventory.File {
 	})
 }
 
-func (r *restoreRun) voidLosses(losses []inventory.Loss) {
+func (r *restoreRun) voidLosses(state *manifest.Manifest, losses []inventory.Loss) {
 	voids := inventory.PlanVoid(losses)
-	if voids == nil {
+	if _, isDecided := r.command.Choice.Apply(inventory.ListPartialAfterVoid(state, losses)); voids == nil || !isDecided {
 		r.continueWith(r.waitForReconciliation)
 		return
 	}

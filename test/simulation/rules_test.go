@@ -336,7 +336,7 @@ var mutations = []mutation{
 		"protocol/replication/table.go", "g.table, l.table.isConfirmed)", "g.table, true)",
 	}}},
 	{"uncertain-refuses-inserts", "fork-without-catalog", beforeCatalog, []edit{{
-		"protocol/replication/insert.go", "case g.manifest.IsUncertain:", "case false:",
+		"protocol/replication/insert.go", "case g.manifest.IsUncertain ||", "case",
 	}}},
 	{"uncertain-refuses-reads", "fork-without-catalog", oldVersion, []edit{{
 		"protocol/replication/proposals.go", "&& g.manifest.IsUncertain {", "&& false {",

@@ -42,7 +42,7 @@ func (s *script) eraseJournals() {
 func (s *script) restoreFromParts(candidate *node) {
 	s.eraseJournals()
 	s.wipeRegistry("")
-	candidate.commandRestore(replication.RestoreCommand{FromParts: true, VoidMissing: true})
+	candidate.commandRestore(replication.RestoreCommand{FromParts: true, VoidMissing: true, Choice: keepUnproven})
 	s.waitForLeader(candidate)
 }
 
@@ -71,7 +71,7 @@ func runReplacedDiskReturnsAfterFromParts(s *script, r1, r2, r3 *node) {
 	s.restartWithDisk(r1, r1.disk.copyWithoutJournal())
 	s.restartWithDisk(r3, r3.disk.copyWithoutJournal())
 	s.restoreEtcd(s.backUpEtcd(), false)
-	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r2.replica), FromParts: true, VoidMissing: true}, r1)
+	s.setCommand(&replication.RestoreCommand{AssumeLost: manifest.ReplicaSet(0).With(r2.replica), FromParts: true, VoidMissing: true, Choice: keepUnproven}, r1)
 	s.elect(r1, r3)
 	s.setCommand(nil, r1)
 	if r2.confirmReplacedDisk(r1.machine.Manifest().Disks, r1.applied) {

@@ -42,7 +42,7 @@ type scenario struct {
 
 var scenarios = slices.Concat(electionScenarios, evidenceScenarios, insertScenarios, cleanupScenarios, dropScenarios, trimScenarios,
 	ddlScenarios, salvageScenarios, voidScenarios, rebuildScenarios, progressScenarios, handoverScenarios, mergeScenarios, throttleScenarios,
-	forcedScenarios, foreignRegistryScenarios)
+	forcedScenarios, unprovenScenarios, foreignRegistryScenarios)
 
 // script holds the operations of a scenario.
 type script struct{ *group }
@@ -246,7 +246,7 @@ func (s *script) call(request *replication.Request) replication.Reply {
 func (s *script) voidMissing() {
 	voidCount := s.coverage["void"]
 	s.waitFor("the missing parts are voided", func() bool {
-		s.nodes[s.clients.leader].commandRestore(replication.RestoreCommand{VoidMissing: true})
+		s.nodes[s.clients.leader].commandRestore(replication.RestoreCommand{VoidMissing: true, Choice: keepUnproven})
 		s.runFor(commandLifetime + 2*restorePollInterval)
 		return s.coverage["void"] > voidCount
 	})

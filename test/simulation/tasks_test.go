@@ -210,6 +210,7 @@ func (n *node) indexFiles(request *replication.IndexRequest, contents [][]insert
 		return inspection
 	}
 	for _, records := range n.disk.journal.blocks {
+		inspection.AddRecords(n.machine.Manifest(), records)
 		for _, repeated := range identity.ListRepeatedParts(n.machine.Manifest(), records) {
 			inspection.Repeated[repeated] = true
 		}

@@ -86,8 +86,10 @@ type group struct {
 	oracle   *oracle
 	clients  clients
 
-	diskFaultCount int
-	lostFiles      []namedFile // Copies of destroyed part files, which an operator can bring back.
+	// isChoiceScripted leaves the decisions about unproven parts to the scenario.
+	isChoiceScripted bool
+	diskFaultCount   int
+	lostFiles        []namedFile // Copies of destroyed part files, which an operator can bring back.
 }
 
 func newWorld(seed uint64, faults profile) *world {

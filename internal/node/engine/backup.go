@@ -73,7 +73,7 @@ func (x *execution) runBackupCommand(ctx context.Context, statement *sql.AlterTa
 func (e *Engine) createBackupRequest(request *maintenanceRequest) recovery.BackupRequest {
 	return recovery.BackupRequest{
 		TableUUID: request.TableUUID, TableVersion: request.TableVersion, Name: request.BackupName, PartitionID: request.PartitionID,
-		LoadedPartitionIDs: request.LoadedPartitionIDs, AllowsNewerRows: request.AllowsNewerRows, RecordLoad: e.config.Catalog.RecordReloadedRows,
+		LoadedPartitionIDs: request.LoadedPartitionIDs, AllowsNewerRows: request.AllowsNewerRows,
 		CheckStatement: func(ctx context.Context) error {
 			_, err := checkBackupStatementMethod.Call(ctx, e.config.PeerClient, request.Statement.NodeName, &backupCheck{request.Statement})
 			return err

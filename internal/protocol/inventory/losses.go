@@ -75,6 +75,24 @@ func PlanVoid(losses []Loss) (voids []manifest.Void) {
 	return voids
 }
 
+// PlanVoidWithOmitted is PlanVoid for losses and the parts that an operator omits because of them. Those come first, because
+// only the losses identify them. lossCount is the number of losses in voids.
+func PlanVoidWithOmitted(losses, omitted []Loss) (voids []manifest.Void, lossCount int) {
+	isOmitted, isLost := map[manifest.Range]bool{}, map[manifest.Range]bool{}
+	for _, part := range omitted {
+		isOmitted[part.GetRange()] = true
+	}
+	losses = slices.Clone(losses)
+	for index, loss := range losses {
+		if isLost[loss.GetRange()] = true; isOmitted[loss.GetRange()] {
+			losses[index].Survivors = nil
+		}
+	}
+	omitted = slices.DeleteFunc(slices.Clone(omitted), func(part Loss) bool { return isLost[part.GetRange()] })
+	voids = PlanVoid(append(omitted, losses...))
+	return voids, max(len(voids)-len(omitted), 0)
+}
+
 // estimateSize returns the share of the size of part that rowCount of its rows take.
 func estimateSize(part manifest.Part, rowCount uint64) uint64 {
 	return uint64(float64(part.SizeBytes) * float64(rowCount) / float64(max(part.RowCount, 1)))

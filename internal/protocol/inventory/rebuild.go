@@ -60,25 +60,21 @@ type Inspection struct {
 	Versions []uint64
 	// Repeated holds the results of identity.ListRepeatedParts.
 	Repeated map[manifest.Range]bool
+	// Doubts holds the results of AddRecords, by expected part.
+	Doubts map[manifest.Range]manifest.Doubt
 	// ClockSeconds is the manifest.InsertClock.Seconds from which the history continues.
 	ClockSeconds uint64
 }
 
 // PlanCorrections compares the files with the operations of table, which a replica can have missed. It returns one
-// entry's voids of dropped, expired and repeated parts, which hands their files to salvage, and the ranges that are detached.
+// entry's voids of dropped and repeated parts, which hands their files to salvage, and the ranges that are detached.
 func (i *Inspection) PlanCorrections(state *manifest.Manifest, table *manifest.Table) (voids []manifest.Void, detached []manifest.Range) {
 	for index, file := range i.Files {
-		// A void names an expected part, and this replica can have only its sources.
-		part := file.GetRange()
-		if partition := state.Partitions[file.Partition]; partition != nil {
-			if start, end := partition.FindParts(file.Min, file.Max); start < end {
-				part.Min, part.Max = partition.Parts[start].Min, partition.Parts[start].Max
-			}
-		}
+		part := findExpectedRange(state, file.GetRange())
 		visibility := table.GetPartVisibility(file.GetRange(), file.Epoch, i.Versions[index])
 		switch last := len(detached) - 1; {
 		case len(voids) > 0 && voids[len(voids)-1].Range == part:
-		case visibility == manifest.Dropped || i.Repeated[part] || table.ExpiredRows.Contains(file.GetRange(), file.Epoch):
+		case visibility == manifest.Dropped || i.Repeated[part]:
 			voids = append(voids, manifest.Void{Range: part})
 		case visibility == manifest.Visible:
 		case last >= 0 && detached[last].Partition == file.Partition:
@@ -88,4 +84,14 @@ func (i *Inspection) PlanCorrections(state *manifest.Manifest, table *manifest.T
 		}
 	}
 	return voids[:min(len(voids), maxVoidedRanges)], detached
+}
+
+// findExpectedRange returns the range of the expected parts that have blocks. A replica can have only their sources.
+func findExpectedRange(state *manifest.Manifest, blocks manifest.Range) manifest.Range {
+	if partition := state.Partitions[blocks.Partition]; partition != nil {
+		if start, end := partition.FindParts(blocks.Min, blocks.Max); start < end {
+			blocks.Min, blocks.Max = partition.Parts[start].Min, partition.Parts[start].Max
+		}
+	}
+	return blocks
 }

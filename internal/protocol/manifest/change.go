@@ -39,8 +39,7 @@ type Change struct {
 	// Detached lists the detached parts of a history from part files, to which the operations cannot be applied by position.
 	Detached     []Range `cbor:"7,keyasint,omitempty"`
 	GenerationID uint64  `cbor:"8,keyasint,omitempty"` // Of Definition. See Table.
-	// Expired lists parts that the TTL has dropped in entries which this history lacks. Those entries can also have
-	// returned the rows, so the parts are voided, and salvage keeps their files. That precedes Operations.
+	// Expired lists parts that are voided before Operations. Only release 76083bc writes it.
 	Expired []Range `cbor:"9,keyasint,omitempty"`
 }
 
@@ -64,9 +63,8 @@ func (m *Manifest) PlanChange(table *Table, isConfirmed bool) *Change {
 		return nil
 	}
 	change := &Change{PreviousVersion: m.Version, Version: m.Version, Operations: table.ListOperationsAfter(m.Version)}
-	change.Expired = m.listMissedDrops(table.ExpiredRows)
 	// Rows that were saved in a generation from which table does not descend can be newer than any of its drops.
-	if m.NeedsInspection() || m.GenerationID != 0 && !slices.Contains(table.GenerationIDs, m.GenerationID) {
+	if m.NeedsInspection() || m.HasForeignGeneration(table) {
 		change.Operations = slices.DeleteFunc(slices.Clone(change.Operations), func(o PartitionOperation) bool { return o.AffectsRows(o.Partition) })
 	} else if len(change.Operations) > maxChangeOperations {
 		change.Operations = change.Operations[:maxChangeOperations]

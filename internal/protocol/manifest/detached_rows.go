@@ -9,8 +9,18 @@ import (
 const maxDetachedRowsLength = 4000
 
 // DetachedRows names rows that were detached in a group at table version Version. The catalog keeps it in place of the
-// operations that format version 1 has discarded. It identifies rows as ExpiredRows does, and has no Previous.
-type DetachedRows ExpiredRows
+// operations that format version 1 has discarded.
+type DetachedRows struct {
+	Version uint64     `cbor:"1,keyasint" json:"version"`
+	Epochs  []Position `cbor:"2,keyasint" json:"epochs"` // A run of Manifest.Epochs. It identifies the branch of Ranges.
+	Ranges  []Range    `cbor:"3,keyasint" json:"ranges"`
+}
+
+// contains reports whether d, which can be nil, has all of rows. epoch is that of the entry at rows.Max.
+func (d *DetachedRows) contains(rows Range, epoch Epoch) bool {
+	containsRows := func(r Range) bool { return r.Partition == rows.Partition && r.Min <= rows.Min && rows.Max <= r.Max }
+	return d != nil && epoch != 0 && (&Manifest{Epochs: d.Epochs}).GetEpoch(rows.Max) == epoch && slices.ContainsFunc(d.Ranges, containsRows)
+}
 
 // GetDetachedRows returns the oldest runs of detached parts, without any rows of a tombstone.
 func (m *Manifest) GetDetachedRows() *DetachedRows {
@@ -39,7 +49,7 @@ func (m *Manifest) GetDetachedRows() *DetachedRows {
 
 // GetPartVisibility is GetVisibility for the rows of a part, which t.DetachedRows can name. epoch is that of the entry at rows.Max.
 func (t *Table) GetPartVisibility(rows Range, epoch Epoch, insertVersion uint64) Visibility {
-	if !(*ExpiredRows)(t.DetachedRows).Contains(rows, epoch) {
+	if !t.DetachedRows.contains(rows, epoch) {
 		return t.GetVisibility(rows.Partition, insertVersion)
 	}
 	for _, operation := range t.ListOperationsAfter(t.DetachedRows.Version) {

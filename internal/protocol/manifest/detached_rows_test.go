@@ -39,8 +39,8 @@ func TestDetachedRowsNameOnlyDetachedPartsOfTheirBranch(t *testing.T) {
 	}
 }
 
-// LOSS-31: this case requires the wrong result. Every part is detached, but a record has only the oldest 4,000 ranges.
-func TestExpectedFailureDetachedRangeBeyondLimitIsVisible(t *testing.T) {
+// Every part is detached, but a record has only the oldest 4,000 ranges.
+func TestDetachedRangeBeyondLimitIsUnproven(t *testing.T) {
 	const maxRangeCount = 4000
 	state := manifest.New()
 	state.Version, state.Epochs = 10, []manifest.Position{{Epoch: 1, Index: 1}}
@@ -49,9 +49,10 @@ func TestExpectedFailureDetachedRangeBeyondLimitIsVisible(t *testing.T) {
 		partition.Parts, partition.DetachedThrough = []manifest.Part{{Min: index, Max: index}}, index
 	}
 	table := &manifest.Table{Version: 10, OperationsAfter: 10, DetachedRows: state.GetDetachedRows()}
-	for index, expected := range map[uint64]manifest.Visibility{1: manifest.Detached, maxRangeCount: manifest.Detached, maxRangeCount + 1: manifest.Visible} {
-		if actual := table.GetPartVisibility(manifest.Range{Partition: fmt.Sprint(index), Min: index, Max: index}, 1, 1); actual != expected {
-			t.Errorf("part %d: visibility %d, expected %d", index, actual, expected)
+	for index, expected := range map[uint64]manifest.Doubt{1: manifest.NoDoubt, maxRangeCount: manifest.NoDoubt, maxRangeCount + 1: manifest.PrecedeOperations} {
+		rows := manifest.Range{Partition: fmt.Sprint(index), Min: index, Max: index}
+		if actual := table.FindPartDoubt(rows, 1, 1); actual != expected || actual == manifest.NoDoubt && table.GetPartVisibility(rows, 1, 1) != manifest.Detached {
+			t.Errorf("part %d: doubt %q, expected %q, and detached rows without one", index, actual, expected)
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package manifest
 
-import "slices"
+import (
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/foundation/schema"
+)
 
 // Doubt says why nothing proves that rows which a forced restore or a salvage has found belong in the table.
 type Doubt string
@@ -12,6 +16,7 @@ const (
 	PrecedeOperations Doubt = "precede the oldest drop and detach that the catalog has kept"
 	HaveNoOrder       Doubt = "have no known order with a drop, detach or attach, because two runs of --abandon-ddl did not know of each other"
 	MayBePartial      Doubt = "can belong to inserts whose other partitions are lost"
+	MayMixAttempts    Doubt = "can belong to inserts of an earlier release of which two attempts have each written some partitions"
 )
 
 // VersionRange is the table versions in (After, Before).
@@ -35,7 +40,7 @@ func (t *Table) FindDoubt(partition string, version uint64) Doubt {
 
 // FindPartDoubt is FindDoubt for the rows of a part, which t.DetachedRows can name. epoch is that of the entry at rows.Max.
 func (t *Table) FindPartDoubt(rows Range, epoch Epoch, insertVersion uint64) Doubt {
-	if (*ExpiredRows)(t.DetachedRows).Contains(rows, epoch) {
+	if t.DetachedRows.contains(rows, epoch) {
 		insertVersion = t.DetachedRows.Version
 	}
 	return t.FindDoubt(rows.Partition, insertVersion)
@@ -49,4 +54,9 @@ func (m *Manifest) HasForeignGeneration(table *Table) bool {
 // HasOperationOn reports whether the table has had a drop, detach or attach of partition.
 func (t *Table) HasOperationOn(partition string) bool {
 	return slices.ContainsFunc(t.Operations, func(operation PartitionOperation) bool { return operation.AffectsRows(partition) })
+}
+
+// HasKnownAssignment reports whether b is from a release that sets HasAssignmentHash where necessary. Those also store digests.
+func (b BlockIdentity) HasKnownAssignment() bool {
+	return b.HasAssignmentHash || b.Keys.ValueDigest != schema.Digest{}
 }

@@ -29,7 +29,6 @@ type Table struct {
 	ForeignVersions []VersionRange
 	// TTLReplacedAt is the last version that changed or removed a TTL, or 0. A history that has missed a drop by that TTL cannot repeat it.
 	TTLReplacedAt uint64
-	ExpiredRows   *ExpiredRows // Of this shard's group at the last change of the TTL, or nil.
 	// DetachedRows is of this shard's group at a version from OperationsAfter, or nil.
 	DetachedRows *DetachedRows
 }

@@ -65,6 +65,9 @@ type reporters struct {
 // they are certain to include every committed entry, or an operator has accepted that they do not. Histories
 // are chosen, never united. It is the whole rule: a campaign and a dry run add nothing to it.
 func Decide(evidence Evidence) Decision {
+	if reason := evidence.selectForcedBranch(); reason != "" {
+		return Decision{BlockingReason: reason}
+	}
 	evidence.Reports = maskAbandonedJournal(evidence.Image, evidence.Reports)
 	evidence.Image = evidence.maskForeignRegistry()
 	decision := evidence.findNewestHistory()
@@ -263,7 +266,7 @@ func (e *Evidence) decideWithoutJournals(decision *Decision, command *RestoreCom
 			"unless etcd runs on old copies of its data directories", JournalsLostReason, listed)
 	case !command.FromParts:
 		decision.BlockingReason = JournalsLostReason + ": `lodestone restore --from-parts` adopts the part files; " +
-			"it cannot tell whether any are missing, and rows that were never acknowledged can appear"
+			"it cannot tell whether any are missing"
 	case isRegistryComplete:
 		decision.Source, decision.Adopted = FromRegistry, e.Image.Head.Last.Position
 	default:

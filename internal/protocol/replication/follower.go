@@ -219,6 +219,7 @@ func (g *Group) GetVoteReport() Report {
 			report.ForcedIn = entry.Position.Epoch
 		}
 	}
+	report.ForcedAncestors = listForcedAncestors(g.manifest, g.log.getAfter(g.manifest.Index()), report.ForcedIn)
 	return report
 }
 

@@ -11,7 +11,7 @@ func (g *Group) getInsertRefusal() (Reply, bool) {
 	switch {
 	case !g.state.Unindexed.isEmpty():
 		return g.refuseUnindexed(), true
-	case g.manifest.IsUncertain:
+	case g.manifest.IsUncertain || g.ListUnproven() != nil:
 		return g.refuseUncertain(), true
 	case !g.IsStarted():
 		return refuseTransiently(errcode.TableIsReadOnly, "the catalog has not recorded the creation of the table in this shard yet"), true

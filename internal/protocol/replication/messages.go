@@ -94,6 +94,8 @@ type Report struct {
 	ForcedIn manifest.Epoch `cbor:"41,keyasint,omitzero"`
 	// HasInserts, set with ForcedIn, says that the history of the journal has had an insert.
 	HasInserts bool `cbor:"42,keyasint,omitzero"`
+	// ForcedAncestors, set with ForcedIn, holds the last epochs of the journal's history up to that one.
+	ForcedAncestors []manifest.Epoch `cbor:"43,keyasint,omitzero"`
 	// MinSalvageEpoch is a lower bound of the epochs of the files that SalvageCount counts.
 	MinSalvageEpoch manifest.Epoch `cbor:"20,keyasint,omitzero"`
 	// Impairment is the worst of the last impairmentLifetime.
@@ -149,6 +151,8 @@ type RestoreCommand struct {
 	VoidMissing bool
 	// AdoptRegistry accepts a registry with committed entries of an epoch that no journal has reached.
 	AdoptRegistry bool `cbor:",omitzero"`
+	// Choice applies only while the replica at which the command is pending leads.
+	Choice inventory.Choice `cbor:"-"`
 	// IDs identifies the commands that were merged into this one. Only their reports depend on it.
 	IDs []uint64
 }

@@ -135,9 +135,6 @@ func (g *Group) startRead(id uint64, read *Read) {
 	if read.ListsDetachedRows {
 		reply.DetachedRows = g.manifest.GetDetachedRows()
 	}
-	if read.ListsExpiredRows {
-		reply.ExpiredRows = g.manifest.GetExpiredRows()
-	}
 	l.proposals.reads = append(l.proposals.reads, readWaiter{id: id, readIndexRound: l.readIndexRound, reply: reply, deadline: g.clock.Elapsed + readTimeout})
 }
 

@@ -50,8 +50,7 @@ type Drop struct {
 // Read asks for a position that includes every insert acknowledged so far.
 type Read struct {
 	// IsVersionOnly asks only for the logged table version, which an uncertain epoch can give too.
-	IsVersionOnly    bool
-	ListsExpiredRows bool `cbor:",omitempty"` // Asks for Reply.ExpiredRows.
+	IsVersionOnly bool
 	// ListsDetachedRows asks for Reply.DetachedRows.
 	ListsDetachedRows bool `cbor:",omitempty"`
 }
@@ -92,9 +91,8 @@ type Reply struct {
 	// Leader names the replica that a follower treats as the leader.
 	Leader string `cbor:"12,keyasint,omitempty"`
 	// IsFenceInWindow answers a Reserve. See window.IsFenceInWindow.
-	IsFenceInWindow bool                  `cbor:"13,keyasint,omitempty"`
-	ClockSeconds    uint64                `cbor:"20,keyasint,omitempty"` // The manifest.InsertClock.Seconds of a Reserve.
-	ExpiredRows     *manifest.ExpiredRows `cbor:"40,keyasint,omitempty"` // See Read.
+	IsFenceInWindow bool   `cbor:"13,keyasint,omitempty"`
+	ClockSeconds    uint64 `cbor:"20,keyasint,omitempty"` // The manifest.InsertClock.Seconds of a Reserve.
 	// DetachedRows answers Read.ListsDetachedRows.
 	DetachedRows *manifest.DetachedRows `cbor:"45,keyasint,omitempty"`
 	// ReservedIndex is the last applied index at a Reserve.

@@ -32,6 +32,7 @@ type RestoreProgress struct {
 	// InsertRefusal says why the group takes no inserts yet, and IsCatalogUnavailable that this needs an operator.
 	InsertRefusal        string
 	IsCatalogUnavailable bool
+	Unproven             []inventory.UnprovenPart // See Group.ListUnproven.
 }
 
 func (g *Group) startVerification(id uint64) {
@@ -99,7 +100,7 @@ func (g *Group) GetRestoreProgress() (RestoreProgress, bool) {
 	active := g.getActive()
 	progress := RestoreProgress{
 		IsRecorded:  l.restore.recordedRound == l.restore.checkRound && active.Len() >= quorumSize && !g.needsRejoin(),
-		Unreachable: manifest.AllReplicas &^ g.getReachable(), IsRebuildPending: g.isRebuildPending(),
+		Unreachable: manifest.AllReplicas &^ g.getReachable(), IsRebuildPending: g.isRebuildPending(), Unproven: l.table.unproven,
 	}
 	if refusal, isRefused := g.getInsertRefusal(); isRefused {
 		progress.InsertRefusal, progress.IsCatalogUnavailable = refusal.Message, l.table.confirmation.lastError != nil
@@ -161,7 +162,8 @@ func (g *Group) proposeVoid(id uint64, voids []manifest.Void) {
 	isSettled := g.haveReplicasChecked() && !g.isChangeInFlight() && !g.isReplacementInFlight()
 	for _, void := range voids {
 		parts := g.findExpectedParts([]manifest.Range{void.Range})
-		if len(parts) != 1 || parts[0].GetRange() != void.Range || g.countHolders(parts[0]) > 0 || !isSettled {
+		isOmitted := slices.Contains(g.getChoice().OmittedPartitions, void.Range.Partition) && void.Survivors == nil
+		if len(parts) != 1 || parts[0].GetRange() != void.Range || g.countHolders(parts[0]) > 0 && !isOmitted || !isSettled {
 			g.reply(id, Reply{Outcome: Outdated, Code: errcode.TableIsReadOnly, Message: "the missing parts have changed"})
 			return
 		}

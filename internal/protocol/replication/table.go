@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -40,6 +41,7 @@ type tableState struct {
 	isConfirmed  bool // Group.table is at least as new as the catalog was at some time in this epoch.
 	// lastIndex is that of the last entry proposed for the table.
 	lastIndex uint64
+	unproven  []inventory.UnprovenPart // See Group.ListUnproven.
 }
 
 // SetTable gives the replica the table of its node's copy of the catalog.
@@ -103,7 +105,7 @@ func (g *Group) logTable() {
 	if g.manifest.NeedsConfirmation(g.table) && !l.table.isConfirmed && l.table.confirmation.start(g.clock.Elapsed) {
 		g.actions.ConfirmTable = l.epoch
 	}
-	if g.table == nil {
+	if l.table.unproven = nil; g.table == nil {
 		return
 	}
 	change := g.manifest.PlanChange(g.table, l.table.isConfirmed)
@@ -113,9 +115,14 @@ func (g *Group) logTable() {
 	entry := &manifest.Entry{Change: change}
 	if g.manifest.NeedsInspection() {
 		entry.Void, change.Detached = g.indexing.inspection.PlanCorrections(g.manifest, g.table)
-		if entry.Void != nil {
-			entry.Change = nil
+	}
+	if entry.Void == nil {
+		if entry.Void, l.table.unproven = g.planUnproven(); l.table.unproven != nil {
+			return
 		}
+	}
+	if entry.Void != nil {
+		entry.Change = nil
 	}
 	g.propose(entry, waiter{})
 	l.table.lastIndex = l.proposals.tip.Position.Index
@@ -123,6 +130,9 @@ func (g *Group) logTable() {
 
 func (g *Group) refuseUncertain() Reply {
 	const reason = "the shard may have missed DDL, and waits for the catalog"
+	if parts := g.ListUnproven(); parts != nil {
+		return refuse(errcode.TableIsReadOnly, "%s", DescribeUnproven(parts, ""))
+	}
 	if l := g.leadership; l != nil && l.table.confirmation.lastError != nil {
 		return refuseTransiently(errcode.TableIsReadOnly, "%s: %v", reason, l.table.confirmation.lastError)
 	}

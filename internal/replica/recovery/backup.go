@@ -6,7 +6,6 @@ import (
 	"regexp"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
 
@@ -26,8 +25,6 @@ type BackupRequest struct {
 	// and the table is read. A request that arrives after its statement has ended therefore has no effect.
 	// Freeze and AttachBackup also call it as they make progress.
 	CheckStatement func(context.Context) error
-	// RecordLoad follows a load into partitionIDs. See catalog.Catalog.RecordReloadedRows.
-	RecordLoad func(ctx context.Context, group manifest.GroupID, partitionIDs []string) error
 }
 
 // Backups creates, removes and loads the backups of one replica. It is safe for concurrent use.

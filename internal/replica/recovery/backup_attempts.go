@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
-	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
@@ -46,12 +45,7 @@ func (g *groupClient) findMixedBlocks(_ context.Context, batch replay.Batch, sel
 		isAbsent := func(file *replay.File) bool { return !slices.Contains(selection.SavedPartitions, file.Partition) }
 		completesInsert := len(selection.SavedPartitions) > 0 && slices.ContainsFunc(batch.Sources[selection.Block], isAbsent)
 		// A renumbered generation is derived from the attempt ID.
-		isMixed[selection.Block] = !isKeyFixed && completesInsert && !batch.IsRenumbered && !hasKnownAssignment(batch.Blocks[selection.Block].BlockIdentity)
+		isMixed[selection.Block] = !isKeyFixed && completesInsert && !batch.IsRenumbered && !batch.Blocks[selection.Block].HasKnownAssignment()
 	}
 	return isMixed, nil
-}
-
-// hasKnownAssignment reports whether identity is from a release that sets HasAssignmentHash where necessary. Those also store digests.
-func hasKnownAssignment(identity manifest.BlockIdentity) bool {
-	return identity.HasAssignmentHash || identity.Keys.ValueDigest != schema.Digest{}
 }

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"lodestone.example/lodestone.git/internal/foundation/column"
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
@@ -129,9 +128,6 @@ func (g *Backups) loadBackup(ctx context.Context, request BackupRequest, directo
 		r.role, r.checkSelections = reservation.SalvageWrite, r.checkNotRetried
 	}
 	conflicting, err := r.replayFiles(ctx, files)
-	if err == nil {
-		err = request.RecordLoad(ctx, g.ID, slices.Compact(column.MapSlice(files, func(file *replay.File) string { return file.Partition })))
-	}
 	if err == nil && conflicting == nil {
 		err = g.checkSkippedInserts(ctx, r.files)
 	}

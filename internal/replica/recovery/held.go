@@ -31,6 +31,15 @@ func (g *Salvager) listHeldNames() []string {
 	})
 }
 
+// ListHeldFiles returns the former names of the files that wait for an operator.
+func (g *Salvager) ListHeldFiles() (names []string) {
+	for _, name := range g.listHeldNames() {
+		_, formerName := splitName(name)
+		names = append(names, formerName)
+	}
+	return names
+}
+
 // CountHeldFiles returns the number of files that wait for an operator.
 func (g *Salvager) CountHeldFiles() int { return len(g.listHeldNames()) }
 

@@ -37,12 +37,6 @@ func (c *Client) ReadDetachedRows(ctx context.Context, group manifest.GroupID) (
 	return reply.DetachedRows, err
 }
 
-// ReadExpiredRows returns manifest.Manifest.GetExpiredRows of group.
-func (c *Client) ReadExpiredRows(ctx context.Context, group manifest.GroupID) (*manifest.ExpiredRows, error) {
-	reply, err := c.call(ctx, group, replication.Request{Read: &replication.Read{IsVersionOnly: true, ListsExpiredRows: true}}, readRetryWindow)
-	return reply.ExpiredRows, err
-}
-
 // ReadPosition returns a position of group that includes every insert acknowledged before the call.
 func (c *Client) ReadPosition(ctx context.Context, group manifest.GroupID) (manifest.Position, error) {
 	reply, err := c.SubmitRead(ctx, group)

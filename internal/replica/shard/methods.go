@@ -102,6 +102,10 @@ type RestoreOptions struct {
 	AbandonDDL    bool     // Only the catalog reads it.
 	AssumeLost    []string // Node names. Those of other shards are ignored.
 	AdoptRegistry bool     `cbor:",omitzero"` // See replication.RestoreCommand.
+	// KeptCatalog, if not empty, accompanies AbandonDDL and names the node whose copy prevails after a divergence.
+	KeptCatalog string `cbor:"-"`
+	// Unproven decides about the rows of RestoreReport.Unproven.
+	Unproven inventory.Choice `cbor:",omitzero"`
 	// NotifiedShard is the shard whose nodes need the catalog for this restore, or 0 for all. Only the catalog reads it.
 	NotifiedShard int `cbor:"-"`
 }
@@ -154,4 +158,18 @@ type RestoreReport struct {
 	IsUpperBound bool `json:"is_upper_bound,omitempty"`
 	// AbandonedDDL says what the catalog gives up, or may give up.
 	AbandonedDDL []string `json:"abandoned_ddl,omitempty"`
+	// Unproven lists the rows for whose decision the shard waits. In a dry run it also lists those that the command would decide.
+	Unproven []UnprovenRows `json:"unproven,omitempty" cbor:",omitempty"`
+	// HeldFiles names the files that wait for `lodestone salvage`. In a dry run of FromParts it names those that can.
+	HeldFiles    []string `json:"held_files,omitempty" cbor:",omitempty"`
+	HeldRowCount uint64   `json:"held_row_count,omitempty" cbor:",omitempty"`
+}
+
+// UnprovenRows describes parts of one partition that a forced restore publishes only on an operator's decision.
+type UnprovenRows struct {
+	PartitionID string   `json:"partition_id"`
+	Parts       []string `json:"parts"`
+	RowCount    uint64   `json:"row_count"`
+	Reason      string   `json:"reason"`
+	Decision    string   `json:"decision"` // "keep", "omit" or "undecided".
 }

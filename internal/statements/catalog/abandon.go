@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,8 +120,7 @@ func (r *restorer) planForcedEntry(ctx context.Context, o consensus.Observation)
 }
 
 // getClockGeneration returns the seconds since 2026, so that the later of two generations that are forced without knowing
-// of each other prevails. The limit keeps table versions below 2^63. With a wrong clock the other one prevails, and
-// manifest.PlanChange keeps its drops from the rows of this one.
+// of each other usually has the higher table versions, and needs no third. The limit keeps those below 2^63.
 func getClockGeneration(now time.Time) uint64 {
 	return uint64(min(max(now.Unix()-time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC).Unix(), 0), 1<<30))
 }
@@ -165,9 +165,9 @@ func summarizeEntry(entry *consensus.Entry) string {
 	return change.Summary
 }
 
-// endDivergence makes every node that answers adopt the prevailing history.
+// endDivergence makes every node that answers adopt the history that the operator has named, or else the prevailing one.
 func (r *restorer) endDivergence(ctx context.Context, o consensus.Observation) error {
-	request := &adoptRequest{Source: o.FindPrevailingNode(), DryRun: r.options.DryRun}
+	request := &adoptRequest{Source: cmp.Or(r.options.KeptCatalog, o.FindPrevailingNode()), DryRun: r.options.DryRun, IsNamed: r.options.KeptCatalog != ""}
 	reports := o.Diverged
 	if request.Source != r.node.Name {
 		reports = slices.Concat(o.Reports, o.Diverged)
@@ -182,10 +182,12 @@ func (r *restorer) endDivergence(ctx context.Context, o consensus.Observation) e
 		responses[index], err = r.environment.adopt(ctx, reports[index].Node, request)
 		return err
 	})
+	hasAdopted := false
 	for index, response := range responses {
 		if errs[index] != nil || response.AbandonedDDL == nil {
 			continue
 		}
+		hasAdopted = true
 		for _, summary := range response.AbandonedDDL {
 			r.addLoss("on %s, and not in the history of %s: %s", reports[index].Node, request.Source, summary)
 		}
@@ -195,12 +197,16 @@ func (r *restorer) endDivergence(ctx context.Context, o consensus.Observation) e
 			r.report.Warnings = []string{suspendedTTLWarning}
 		}
 	}
-	return errors.Join(errs...)
+	if err := cmp.Or(errs...); err != nil || hasAdopted || !request.IsNamed {
+		return err
+	}
+	return fmt.Errorf("--keep-catalog %s chooses nothing, because the copy of that node precedes the divergence", request.Source)
 }
 
 type adoptRequest struct {
-	Source string `cbor:"1,keyasint"`
-	DryRun bool   `cbor:"2,keyasint,omitempty"`
+	Source  string `cbor:"1,keyasint"`
+	DryRun  bool   `cbor:"2,keyasint,omitempty"`
+	IsNamed bool   `cbor:"3,keyasint,omitempty"` // An operator has chosen Source.
 }
 
 type adoptResponse struct {
@@ -220,6 +226,10 @@ func (c *Catalog) handleAdopt(ctx context.Context, request *adoptRequest) (*adop
 		return nil, err
 	}
 	response := &adoptResponse{Head: adopted.history.GetHead(), AbandonedDDL: local.listDDLMissingFrom(adopted)}
+	if !request.IsNamed && local.hasGenerationMissingFrom(adopted) && adopted.hasGenerationMissingFrom(local) { // Only a clock orders the two.
+		return nil, fmt.Errorf("%s and %s continue two runs of --abandon-ddl that did not know of each other: run `lodestone restore --abandon-ddl --keep-catalog %[1]s` "+
+			"or `lodestone restore --abandon-ddl --keep-catalog %[2]s`, first with --dry-run", request.Source, c.node.Name)
+	}
 	if request.DryRun {
 		return response, nil
 	}
@@ -255,6 +265,12 @@ func (c *Catalog) fetchCopy(ctx context.Context, nodeName string) (*localCopy, e
 			return fetched, err
 		}
 	}
+}
+
+func (l *localCopy) hasGenerationMissingFrom(other *localCopy) bool {
+	return slices.ContainsFunc(l.history, func(entry *consensus.Entry) bool {
+		return entry.Generation > entry.Parent.Generation && !other.history.Contains(entry.Head)
+	})
 }
 
 func (l *localCopy) listDDLMissingFrom(other *localCopy) (summaries []string) {

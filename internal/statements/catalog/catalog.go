@@ -50,7 +50,6 @@ type Host interface {
 // Groups reaches the leader of any group. *shard.Client implements it.
 type Groups interface {
 	ReadVersion(ctx context.Context, group manifest.GroupID) (uint64, error)
-	ReadExpiredRows(ctx context.Context, group manifest.GroupID) (*manifest.ExpiredRows, error)
 	ReadDetachedRows(ctx context.Context, group manifest.GroupID) (*manifest.DetachedRows, error)
 }
 

@@ -125,12 +125,6 @@ func (c *testCluster) getManifest(group manifest.GroupID) *manifest.Manifest {
 	return c.manifests[group]
 }
 
-func (c *testCluster) ReadExpiredRows(_ context.Context, group manifest.GroupID) (*manifest.ExpiredRows, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.getManifest(group).GetExpiredRows(), nil
-}
-
 func (c *testCluster) ReadDetachedRows(_ context.Context, group manifest.GroupID) (*manifest.DetachedRows, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -57,9 +57,6 @@ func (c *Catalog) Execute(ctx context.Context, statement sql.Statement, sessionD
 		outcome := fmt.Sprintf("the statement is in the catalog, but is pending in %s, where it will finish later", formatShards(shards))
 		return newUnfinishedError(outcome, entry.Change, err)
 	}
-	if hasTTLCommand(statement) {
-		return c.recordExpiredRows(ctx, entry.Awaited)
-	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -53,6 +54,7 @@ var scenarios = []struct {
 	{"two-empty-disks", clusterSize{1, 1}, true, runTwoEmptyDisks},
 	{"two-empty-disks-beside-shard", clusterSize{2, 2}, false, runTwoEmptyDisks},
 	{"two-old-disks", clusterSize{1, 1}, true, runTwoOldDisks},
+	{"two-forced-generations", clusterSize{3, 3}, true, runTwoForcedGenerations},
 	{"two-lost-logs", clusterSize{1, 1}, true, runTwoLostLogs},
 	{"old-disk", clusterSize{1, 1}, false, func(s script) { runOldDisk(s, func() {}) }},
 	{"old-disk-and-wipe", clusterSize{1, 1}, false, func(s script) { runOldDisk(s, s.wipeRegistry) }},
@@ -158,7 +160,10 @@ func (s script) restartNodes(nodes ...*simulatedNode) {
 }
 
 func (s script) restore(n *simulatedNode, options shard.RestoreOptions) (abandonedDDL string) {
-	s.runUnlocked(func() { abandonedDDL = strings.Join(s.runRestore(n, options).AbandonedDDL, "\n") })
+	s.runUnlocked(func() {
+		report, _ := s.runRestore(n, options)
+		abandonedDDL = strings.Join(report.AbandonedDDL, "\n")
+	})
 	return abandonedDDL
 }
 
@@ -462,6 +467,34 @@ func runStatementIsAbandoned(s script) {
 	s.restore(isolated[0], shard.RestoreOptions{AbandonDDL: true})
 	s.advanceClock(outageTime)
 	s.restore(author, shard.RestoreOptions{AbandonDDL: true})
+}
+
+// Two shards force a generation each while they are apart. The operator keeps the one with the lower number.
+func runTwoForcedGenerations(s script) {
+	s.start()
+	kept, abandoned := s.listReplicas(2), s.listReplicas(3)
+	s.stopNodes(s.nodes...)
+	var keptHead consensus.Head
+	for _, nodes := range [][]*simulatedNode{kept, abandoned} {
+		s.wipeRegistry()
+		s.restartNodes(nodes...)
+		s.restore(nodes[0], shard.RestoreOptions{AbandonDDL: true})
+		keptHead = cmp.Or(keptHead, nodes[0].process.catalog.current.Load().history.GetHead())
+		s.advanceClock(statementTime)
+		s.stopNodes(nodes...)
+	}
+	s.restartNodes(s.nodes...)
+	var err error
+	s.runUnlocked(func() { _, err = s.runRestore(abandoned[0], shard.RestoreOptions{AbandonDDL: true}) })
+	if err == nil || !strings.Contains(err.Error(), "--abandon-ddl --keep-catalog ") {
+		s.fail("the restore without --keep-catalog returns %v, expected a refusal that names it", err)
+	}
+	s.restore(abandoned[0], shard.RestoreOptions{AbandonDDL: true, KeptCatalog: kept[0].Name})
+	for _, n := range s.nodes {
+		if !n.process.catalog.current.Load().history.Contains(keptHead) {
+			s.fail("%s lacks entry %s of the named copy", n.Name, keptHead)
+		}
+	}
 }
 
 // The old voters are cut off before they receive the entry that adds the new ones.

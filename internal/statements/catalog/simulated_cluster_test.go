@@ -278,8 +278,3 @@ func (p *simulatedProcess) ReadDetachedRows(ctx context.Context, group manifest.
 	version, err := p.ReadVersion(ctx, group)
 	return &manifest.DetachedRows{Version: version}, err
 }
-
-// ReadExpiredRows returns nil, because the simulated groups have no rows.
-func (p *simulatedProcess) ReadExpiredRows(context.Context, manifest.GroupID) (*manifest.ExpiredRows, error) {
-	return nil, nil
-}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -310,13 +311,13 @@ func (c *simulatedCluster) takeBackups() {
 }
 
 // runRestore returns the report, or nil if the node is down. The caller does not hold the mutex.
-func (c *simulatedCluster) runRestore(n *simulatedNode, options shard.RestoreOptions) *shard.RestoreReport {
+func (c *simulatedCluster) runRestore(n *simulatedNode, options shard.RestoreOptions) (*shard.RestoreReport, error) {
 	unlock := c.lock()
 	p := n.process
 	c.mayForce = c.mayForce || options.AbandonDDL && !options.DryRun
 	unlock()
 	if p == nil {
-		return nil
+		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, recoveryTimeout)
 	defer cancel()
@@ -325,7 +326,7 @@ func (c *simulatedCluster) runRestore(n *simulatedNode, options shard.RestoreOpt
 	if p.ctx.Err() == nil {
 		c.log("%s has run a restore with %+v, which gives up %q: %v", n.Name, options, report.AbandonedDDL, err)
 	}
-	return report
+	return report, err
 }
 
 func (c *simulatedCluster) sendRandomRequest(random *rand.Rand) {
@@ -348,6 +349,8 @@ func (c *simulatedCluster) sendRandomRequest(random *rand.Rand) {
 	}
 }
 
+var keepCatalogPattern = regexp.MustCompile("--keep-catalog ([^`]+)`")
+
 // converge stops the faults. The nodes must agree, without an operator unless the profile has one, and statements must then succeed.
 func (c *simulatedCluster) converge() {
 	unlock := c.lock()
@@ -365,7 +368,12 @@ func (c *simulatedCluster) converge() {
 	unlock()
 	time.Sleep(maximumFaultDuration)
 	if c.profile.hasOperator {
-		c.runRestore(pick(c.createRandom(), members...), shard.RestoreOptions{AbandonDDL: true})
+		receiver := pick(c.createRandom(), members...)
+		if _, err := c.runRestore(receiver, shard.RestoreOptions{AbandonDDL: true}); err != nil {
+			if match := keepCatalogPattern.FindStringSubmatch(err.Error()); match != nil {
+				c.runRestore(receiver, shard.RestoreOptions{AbandonDDL: true, KeptCatalog: match[1]})
+			}
+		}
 	} else if names := c.listEmptyDisks(); names != nil && c.profile.damagesRegistry {
 		// All nodes run, so this has an effect only where an empty disk meets a damaged witness.
 		c.runRestore(members[0], shard.RestoreOptions{AssumeLost: names})

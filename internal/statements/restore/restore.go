@@ -79,6 +79,9 @@ func (c Cluster) Restore(ctx context.Context, request Request, report func(group
 			return errcode.New(errcode.BadArguments, "assume lost: the configuration has no node %q", name)
 		}
 	}
+	if _, ok := c.Topology.FindNode(options.KeptCatalog); options.KeptCatalog != "" && (!ok || !options.AbandonDDL) {
+		return errcode.New(errcode.BadArguments, "--keep-catalog %q needs --abandon-ddl, and the name of a node in the configuration", options.KeptCatalog)
+	}
 	r := &run{Cluster: c, Request: request, isStarted: map[string]bool{}, report: report}
 	// A group that is forced needs the catalog to resume, and a node without a copy would select no table.
 	var catalogResult *Result

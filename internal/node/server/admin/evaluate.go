@@ -309,6 +309,12 @@ func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.Grou
 	switch {
 	case len(replicas) == 0:
 		problem.Description, problem.Action = "unavailable: no replica answers for it", "Start the nodes of the shard."
+	case strings.HasPrefix(reason, replication.UnprovenReason):
+		problem.Action = fmt.Sprintf("List the rows with `lodestone restore --table %[1]s --dry-run`. Keep them with `lodestone restore --table %[1]s --keep-unproven`, "+
+			`and add `+"`--omit-unproven PARTITION_ID`"+` for each partition that must not have them: see "Unproven rows" in docs/runbook.md.`, problem.Table)
+	case strings.HasPrefix(reason, replication.ForcedBranchesReason):
+		problem.Action = fmt.Sprintf("Run the command that keeps the later restore, with `--table %s`. The rows of the other one are salvaged: "+
+			`see "Two forced restores" in docs/runbook.md.`, problem.Table)
 	case strings.HasPrefix(reason, replication.AmbiguousRegistryReason):
 		problem.Action = unknownHistoryAdvice
 	case len(problem.WaitingFor) == 1 && strings.Contains(reason, replication.FormatDamagedDisks(problem.WaitingFor)):
@@ -322,7 +328,7 @@ func (e *evaluator) evaluateReadOnlyGroup(problem Problem, replicas []shard.Grou
 		problem.Action = "Start a second node of the shard."
 	case strings.HasPrefix(reason, replication.JournalsLostReason):
 		problem.Action = "Run `lodestone restore --from-parts --dry-run` to see what the part files hold. Without `--dry-run`, saved " +
-			"rows that are in no part file are lost, and rows that were never acknowledged can appear."
+			"rows that are in no part file are lost, and rows that were only staged are held for `lodestone salvage`."
 	case e.catalog.ReadError != nil:
 		problem.Action = "Follow the action for " + CatalogName + " first: a shard that has restarted takes no inserts without the catalog."
 	case e.restoreMode == config.RestoreManual:

@@ -7,6 +7,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/schema"
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 	"lodestone.example/lodestone.git/internal/statements/restore"
@@ -23,6 +24,10 @@ type RestoreRequest struct {
 	VoidMissing   bool     `json:"void_missing,omitempty"`
 	AbandonDDL    bool     `json:"abandon_ddl,omitempty"`
 	AdoptRegistry bool     `json:"adopt_registry,omitempty"`
+	KeepCatalog   string   `json:"keep_catalog,omitempty"`
+	// OmitUnproven holds partition IDs of Table. See inventory.Choice.
+	OmitUnproven []string `json:"omit_unproven,omitempty"`
+	KeepUnproven bool     `json:"keep_unproven,omitempty"`
 }
 
 // RestoreEvent is one line of the response. Exactly the last line has IsLast set.
@@ -38,9 +43,13 @@ func (h *Handler) serveRestore(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
+	if request.OmitUnproven != nil && request.Table == "" {
+		writeError(w, errcode.New(errcode.BadArguments, "--omit-unproven needs --table, because partition IDs repeat across tables"))
+		return
+	}
 	h.config.Logger.Info("restore requested", "table", request.Table, "dry_run", request.DryRun,
 		"assume_lost", request.AssumeLost, "from_parts", request.FromParts, "void_missing", request.VoidMissing, "abandon_ddl", request.AbandonDDL,
-		"adopt_registry", request.AdoptRegistry)
+		"adopt_registry", request.AdoptRegistry, "keep_catalog", request.KeepCatalog, "keep_unproven", request.KeepUnproven, "omit_unproven", request.OmitUnproven)
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	encoder, controller := json.NewEncoder(w), http.NewResponseController(w)
 	sendEvent := func(event RestoreEvent) {
@@ -53,7 +62,8 @@ func (h *Handler) serveRestore(w http.ResponseWriter, r *http.Request) {
 	cluster := restore.Cluster{Topology: h.config.Topology, Catalog: h.config.Catalog, Shards: h.config.Shards}
 	err := cluster.Restore(r.Context(), restore.Request{SelectTables: request.selectTables, Options: shard.RestoreOptions{
 		DryRun: request.DryRun, AssumeLost: request.AssumeLost, FromParts: request.FromParts, VoidMissing: request.VoidMissing,
-		AbandonDDL: request.AbandonDDL, AdoptRegistry: request.AdoptRegistry,
+		AbandonDDL: request.AbandonDDL, AdoptRegistry: request.AdoptRegistry, KeptCatalog: request.KeepCatalog,
+		Unproven: inventory.Choice{OmittedPartitions: request.OmitUnproven, KeepsOthers: request.KeepUnproven},
 	}}, func(groupCount int, result *restore.Result) {
 		last.GroupCount = groupCount
 		sendEvent(RestoreEvent{GroupCount: groupCount, Group: convertRestoreResult(result)})

@@ -37,9 +37,10 @@ type Change struct {
 	DroppedTables []string                                 `json:"dropped_tables,omitempty"`
 	Operations    map[string][]manifest.PartitionOperation `json:"operations,omitempty"`
 	StartedShards map[string][]int                         `json:"started_shards,omitempty"`
-	ExpiredRows   *GroupExpiredRows                        `json:"expired_rows,omitempty"`
-	ReloadedRows  *GroupReloadedRows                       `json:"reloaded_rows,omitempty"`
 	DetachedRows  *GroupDetachedRows                       `json:"detached_rows,omitempty"`
+	// ExpiredRows and ReloadedRows have no effect. Only release 76083bc writes them.
+	ExpiredRows  json.RawMessage `json:"expired_rows,omitempty"`
+	ReloadedRows json.RawMessage `json:"reloaded_rows,omitempty"`
 	// ForcedGenerationCount is by how much the entry raises the generation.
 	ForcedGenerationCount uint64 `json:"forced_generation_count,omitempty"`
 	// GenerationID is random. It distinguishes two histories that were forced without knowing of each other, and offsets their column IDs.
@@ -133,7 +134,7 @@ func (s *State) applyChange(change *Change) {
 		updated := *table.clone()
 		if previous := s.tablesByUUID[table.Definition.UUID]; previous != nil {
 			updated.Operations, updated.PossiblyStartedShards = previous.Operations, previous.PossiblyStartedShards
-			updated.ExpiredRows, updated.ReloadedRows, updated.DetachedRows = previous.ExpiredRows, previous.ReloadedRows, previous.DetachedRows
+			updated.DetachedRows = previous.DetachedRows
 			updated.Definition.SkippedColumnIDs = previous.Definition.SkippedColumnIDs // The entries of format 2 lack them.
 			updated.ForeignVersions, updated.TTLReplacedAt = previous.ForeignVersions, previous.TTLReplacedAt
 			if before, after := previous.Definition, updated.Definition; before.TTL != "" && (before.TTL != after.TTL || before.TTLFunctionVersion != after.TTLFunctionVersion) {
@@ -163,12 +164,6 @@ func (s *State) applyChange(change *Change) {
 			table.UnstartedShards = slices.DeleteFunc(slices.Clone(table.UnstartedShards), isStarted)
 		})
 	}
-	if record := change.ExpiredRows; record != nil {
-		s.updateTable(record.TableUUID, func(table *Table) { table.setExpiredRows(record) })
-	}
-	if record := change.ReloadedRows; record != nil {
-		s.updateTable(record.TableUUID, func(table *Table) { table.addReloadedRows(record) })
-	}
 	if record := change.DetachedRows; record != nil {
 		s.updateTable(record.TableUUID, func(table *Table) { table.setDetachedRows(record) })
 	}
@@ -187,7 +182,6 @@ func (s *State) applyChange(change *Change) {
 				table.Definition.SkippedColumnIDs = append(slices.Clip(table.Definition.SkippedColumnIDs), skipped)
 				table.PossiblyStartedShards = table.UnstartedShards
 				table.IsTTLSuspended = true
-				table.ExpiredRows = nil // The entries that were given up can have recorded a load of those rows.
 				table.GenerationIDs = append(slices.Clip(table.GenerationIDs), change.GenerationID)
 			})
 		}

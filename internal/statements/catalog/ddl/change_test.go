@@ -111,3 +111,13 @@ func TestLegacyOperationsAreRecentOrPending(t *testing.T) {
 		t.Errorf("the next version is %d, expected one above %d", next, uint64(legacyVersionLimit))
 	}
 }
+
+func TestRecordsOfExpiredRowsStayReadable(t *testing.T) {
+	const stored = `{"summary":"(a shard has reported its expired rows)","expired_rows":{"table_uuid":"u","shard":1,"rows":{"version":3,` +
+		`"epochs":[{"Epoch":1,"Index":1}],"ranges":[{"Partition":"1","Min":2,"Max":2}]}},"reloaded_rows":{"table_uuid":"u","shard":1,"max_indexes":{"1":2}}}`
+	change, err := DecodeChange([]byte(stored))
+	require.NoError(t, err)
+	if encoded, version := string(change.Encode()), NewState().Apply(change).Version; encoded != stored || version != 1 {
+		t.Errorf("the change gives version %d and is encoded as %s, expected 1 and %s", version, encoded, stored)
+	}
+}

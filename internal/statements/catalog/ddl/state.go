@@ -51,10 +51,6 @@ type Table struct {
 	// ForeignVersions and TTLReplacedAt follow from the changes. See manifest.Table.
 	ForeignVersions []manifest.VersionRange `json:"-"`
 	TTLReplacedAt   uint64                  `json:"-"`
-	// ExpiredRows holds the records by shard. A Change replaces them separately.
-	ExpiredRows map[int]*manifest.ExpiredRows `json:"-"`
-	// ReloadedRows holds, by shard and partition ID, the block number up to which a backup can have returned expired rows.
-	ReloadedRows map[int]map[string]uint64 `json:"-"`
 	// DetachedRows holds the records by shard. Only a table with OperationsAfter has any. A Change adds them separately.
 	DetachedRows map[int]*manifest.DetachedRows `json:"-"`
 	// PassedFenceVersion is a version whose fence all shards have passed, or 0. See window.IsFenceInWindow.
@@ -79,7 +75,7 @@ func (t *Table) BuildGroupTable(shard int) *manifest.Table {
 		Operations: slices.Clip(t.Operations), OperationsAfter: t.OperationsAfter,
 		IsStarted: t.IsStarted(shard), IsTTLSuspended: t.IsTTLSuspended, GenerationIDs: t.GenerationIDs,
 		ForeignVersions: t.ForeignVersions, TTLReplacedAt: t.TTLReplacedAt,
-		ExpiredRows: t.ExpiredRows[shard].ExcludeRows(t.ReloadedRows[shard]), DetachedRows: t.DetachedRows[shard],
+		DetachedRows: t.DetachedRows[shard],
 	}
 }
 

@@ -1,0 +1,146 @@
+package inventory
+
+import (
+	"cmp"
+	"slices"
+
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+// UnprovenPart is an expected part that a forced restore publishes only on an operator's decision.
+type UnprovenPart struct {
+	MissingPart
+	Doubt manifest.Doubt
+}
+
+// listUnproven returns the expected parts of state for which findDoubt returns a doubt, by partition and block number.
+func listUnproven(state *manifest.Manifest, findDoubt func(MissingPart) manifest.Doubt) (unproven []UnprovenPart) {
+	for _, partition := range state.ListPartitions() {
+		for _, part := range partition.Parts {
+			expected := MissingPart{Partition: partition.ID, Part: part}
+			if doubt := findDoubt(expected); doubt != manifest.NoDoubt {
+				unproven = append(unproven, UnprovenPart{expected, doubt})
+			}
+		}
+	}
+	return unproven
+}
+
+// ListUnprovenAfterDDL returns the parts of state, the history of a journal, whose fate the DDL up to table does not determine.
+// mayLackDrops says that a forced restore can have given up drops by the TTL.
+func ListUnprovenAfterDDL(state *manifest.Manifest, table *manifest.Table, mayLackDrops bool) []UnprovenPart {
+	isForeign, mayHaveExpired := state.HasForeignGeneration(table), mayLackDrops && state.Version < table.TTLReplacedAt
+	if !isForeign && !mayHaveExpired {
+		return nil
+	}
+	return listUnproven(state, func(part MissingPart) manifest.Doubt {
+		switch {
+		case isForeign && table.HasOperationOn(part.Partition):
+			return manifest.HaveNoOrder
+		case !mayHaveExpired:
+			return manifest.NoDoubt
+		}
+		isDetached := part.Max <= state.Partitions[part.Partition].DetachedThrough
+		if !isDetached && table.GetVisibility(part.Partition, state.Version) == manifest.Dropped {
+			return manifest.NoDoubt
+		}
+		return manifest.MayHaveExpired
+	})
+}
+
+// ListUnproven returns the parts of state, a history from part files, whose fate their records and table do not determine.
+func (i *Inspection) ListUnproven(state *manifest.Manifest, table *manifest.Table) []UnprovenPart {
+	doubts := map[manifest.Range]manifest.Doubt{}
+	for index, file := range i.Files {
+		part := findExpectedRange(state, file.GetRange())
+		doubts[part] = cmp.Or(doubts[part], table.FindPartDoubt(file.GetRange(), file.Epoch, i.Versions[index]), i.Doubts[part])
+	}
+	return listUnproven(state, func(part MissingPart) manifest.Doubt { return doubts[part.GetRange()] })
+}
+
+// AddRecords takes the records of one block ID, and marks the parts of each insert that nothing shows to be whole.
+func (i *Inspection) AddRecords(state *manifest.Manifest, indexed []manifest.BlockWrite) {
+	if i.Doubts == nil {
+		i.Doubts = map[manifest.Range]manifest.Doubt{}
+	}
+	writes := state.ListLiveWrites(indexed)
+	for _, write := range writes {
+		doubt := findInsertDoubt(write, writes)
+		for _, id := range write.Partitions {
+			if doubt != manifest.NoDoubt {
+				part := findExpectedRange(state, write.GetRange(id))
+				i.Doubts[part] = max(i.Doubts[part], doubt) // The same one in any order of the calls.
+			}
+		}
+	}
+}
+
+// findInsertDoubt judges the insert of write, which is one of writes. The records of one attempt share a block number.
+func findInsertDoubt(write manifest.BlockWrite, writes []manifest.BlockWrite) manifest.Doubt {
+	var partitions []string
+	for _, other := range writes {
+		if other.Generation != write.Generation && !other.Keys.HasOriginOf(write.Keys) {
+			continue
+		}
+		if blocks := other.GetRange(""); !write.HasKnownAssignment() && !write.GetRange("").Overlaps("", blocks.Min, blocks.Max) {
+			return manifest.MayMixAttempts
+		}
+		partitions = append(partitions, other.Partitions...)
+	}
+	if slices.Sort(partitions); len(slices.Compact(partitions)) < int(write.PartitionCount) {
+		return manifest.MayBePartial
+	}
+	return manifest.NoDoubt
+}
+
+// ListPartialAfterVoid returns the parts of state that can have other partitions of the inserts that losses have lost. The
+// parts of one insert share a block number. The part of a loss is listed if its survivors share one with another loss.
+func ListPartialAfterVoid(state *manifest.Manifest, losses []Loss) []UnprovenPart {
+	var lost []manifest.Range
+	survivors := map[manifest.Range][]manifest.Part{}
+	for _, loss := range losses {
+		survivors[loss.GetRange()] = loss.Survivors
+		next := loss.Min
+		for _, survivor := range append(slices.Clip(loss.Survivors), manifest.Part{Min: loss.Max + 1}) {
+			if next < survivor.Min {
+				lost = append(lost, manifest.Range{Partition: loss.Partition, Min: next, Max: survivor.Min - 1})
+			}
+			next = survivor.Max + 1
+		}
+	}
+	isPartial := map[manifest.Range]bool{}
+	for _, partition := range state.Partitions {
+		for _, rows := range lost {
+			start, end := partition.FindParts(rows.Min, rows.Max)
+			for _, part := range partition.Parts[start:end] {
+				blocks := MissingPart{Partition: partition.ID, Part: part}.GetRange()
+				remaining, isLost := survivors[blocks]
+				overlapsRows := func(survivor manifest.Part) bool { return survivor.Min <= rows.Max && rows.Min <= survivor.Max }
+				isPartial[blocks] = isPartial[blocks] || !isLost || slices.ContainsFunc(remaining, overlapsRows)
+			}
+		}
+	}
+	return listUnproven(state, func(part MissingPart) manifest.Doubt {
+		if isPartial[part.GetRange()] {
+			return manifest.MayBePartial
+		}
+		return manifest.NoDoubt
+	})
+}
+
+// Choice is an operator's decision about unproven parts.
+type Choice struct {
+	// OmittedPartitions holds the IDs of the partitions whose unproven parts are voided, which hands their files to salvage.
+	OmittedPartitions []string
+	KeepsOthers       bool
+}
+
+// Apply returns those of parts that c omits. isComplete says that it decides about all.
+func (c Choice) Apply(parts []UnprovenPart) (omitted []Loss, isComplete bool) {
+	for _, part := range parts {
+		if slices.Contains(c.OmittedPartitions, part.Partition) {
+			omitted = append(omitted, Loss{MissingPart: part.MissingPart, LostRowCount: part.RowCount})
+		}
+	}
+	return omitted, c.KeepsOthers || len(omitted) == len(parts)
+}

@@ -1,0 +1,72 @@
+package inventory_test
+
+import (
+	"slices"
+	"testing"
+
+	"lodestone.example/lodestone.git/internal/protocol/inventory"
+	"lodestone.example/lodestone.git/internal/protocol/manifest"
+)
+
+func listUnprovenNames(parts []inventory.UnprovenPart) (names []string) {
+	for _, part := range parts {
+		names = append(names, part.GetName(part.Partition))
+	}
+	return names
+}
+
+func TestVoidListsOnlyPartsThatShareLostBlockNumbers(t *testing.T) {
+	state := manifest.New()
+	merged := manifest.Part{Min: 1, Max: 3, Level: 1}
+	state.EnsurePartition("a").Parts = []manifest.Part{merged}
+	state.EnsurePartition("b").Parts = []manifest.Part{{Min: 1, Max: 1}, {Min: 2, Max: 2}, {Min: 4, Max: 4}}
+	createLoss := func(partition string, part manifest.Part, survivors ...manifest.Part) inventory.Loss {
+		return inventory.Loss{MissingPart: inventory.MissingPart{Partition: partition, Part: part}, Survivors: survivors}
+	}
+	first, second := manifest.Part{Min: 1, Max: 1}, manifest.Part{Min: 2, Max: 2}
+	for name, test := range map[string]struct {
+		losses        []inventory.Loss
+		expectedNames []string
+	}{
+		"whole part":            {[]inventory.Loss{createLoss("a", merged)}, []string{"b_1_1_0", "b_2_2_0"}},
+		"one source survives":   {[]inventory.Loss{createLoss("a", merged, first)}, []string{"b_2_2_0"}},
+		"both partitions":       {[]inventory.Loss{createLoss("a", merged, first), createLoss("b", second)}, nil},
+		"survivor is a sibling": {[]inventory.Loss{createLoss("a", merged, first, second), createLoss("b", second)}, []string{"a_1_3_1"}},
+		"single partition":      {[]inventory.Loss{createLoss("b", manifest.Part{Min: 4, Max: 4})}, nil},
+	} {
+		if names := listUnprovenNames(inventory.ListPartialAfterVoid(state, test.losses)); !slices.Equal(names, test.expectedNames) {
+			t.Errorf("%s: parts %q, expected %q", name, names, test.expectedNames)
+		}
+	}
+}
+
+func TestRebuildListsInsertsThatMayNotBeWhole(t *testing.T) {
+	for name, test := range map[string]struct {
+		indexes           []uint64 // Of the partitions a and b, as far as they exist.
+		hasAssignmentHash bool
+		expected          manifest.Doubt
+	}{
+		"one attempt":                        {[]uint64{5, 5}, false, manifest.NoDoubt},
+		"lost partition":                     {[]uint64{5}, true, manifest.MayBePartial},
+		"two attempts":                       {[]uint64{5, 7}, true, manifest.NoDoubt},
+		"two attempts of an earlier release": {[]uint64{5, 7}, false, manifest.MayMixAttempts},
+	} {
+		inspection := &inventory.Inspection{Versions: make([]uint64, len(test.indexes))}
+		var writes []manifest.BlockWrite
+		for offset, index := range test.indexes {
+			file := inventory.File{Partition: "ab"[offset : offset+1], Min: index, Max: index, RowCount: 1, Epoch: 1}
+			inspection.Files = append(inspection.Files, file)
+			writes = append(writes, manifest.BlockWrite{
+				BlockIdentity: manifest.BlockIdentity{PartitionCount: 2, HasAssignmentHash: test.hasAssignmentHash},
+				Position:      file.Position(), Partitions: []string{file.Partition}, IndexedIn: 9,
+			})
+		}
+		state := inventory.Rebuild(inspection.Files, 9)
+		inspection.AddRecords(state, writes)
+		parts := inspection.ListUnproven(state, &manifest.Table{})
+		isExpected := !slices.ContainsFunc(parts, func(part inventory.UnprovenPart) bool { return part.Doubt != test.expected })
+		if !isExpected || test.expected != manifest.NoDoubt && len(parts) != len(test.indexes) {
+			t.Errorf("%s: parts %+v, expected the doubt %q for all", name, parts, test.expected)
+		}
+	}
+}
