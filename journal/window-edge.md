@@ -18,6 +18,7 @@ Each has two histories with the same stored state, so only a refusal is right in
 The age of an insert is an interval. An equal insert is new if the lower bound is outside the window, a duplicate if the upper bound is inside, and otherwise gets code 117.
 
 - **The lower bound is the record's clock.** For that, no replay counts as an insert, in the log or when part files are indexed.
+  A salvage of rows that no client can have had acknowledged is no replay, but their commit: `replay.IsLateCommit`.
 - **The upper bound is `isCertainlyInside`.** A replay, a record from a part file and a record from before a forced restore have none. Each later epoch adds the time that it can have left unlogged.
 - **A forced restore counts as a refusal** of each insert that can have had one: that with a source query, or with an absent partition.
 
@@ -42,6 +43,10 @@ makes all later epochs seem 1 ms long.
 
 The first version compared the clock of an entry in flight with the window. That clock is the last logged one, so it refused the concurrent attempt of a fresh insert after idle time.
 The simulator's new check of each refusal found it in at least 5 of 1,500 schedules. The simulator's exception for indexed records is gone.
+
+Every salvage first counted as a replay. A registry wipe alone can leave an unacknowledged insert to salvage, so its retry got code 117 without any flag. That was first taken for
+the cause of the history check's violations. Their cause was the `--assume-lost` that ends each run, after which the check repeats saved batches. It now accepts that refusal only
+without a token, after a disaster or that restore, and if an earlier attempt can have saved the rows.
 
 A report's `HasInserts` was derived from the insert count, which a shard with only salvaged rows no longer has. It now also uses the time of the last insert.
 

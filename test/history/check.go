@@ -301,10 +301,11 @@ func (c *checker) checkInsertReply(insert *Insert) {
 	if hasDefect && insert.Outcome == Succeeded {
 		c.reportBatch(BadDataIsRejected, insert.Batch, "it was acknowledged")
 	}
-	if !hasDefect || insert.Code != errcode.IncorrectData {
+	isAmbiguous := insert.isAmbiguousRepeat() && c.canHaveUncertainAge(insert)
+	if !isAmbiguous && (!hasDefect || insert.Code != errcode.IncorrectData) {
 		c.checkErrorCode(insert.Operation, fmt.Sprintf("insert of batch %d", insert.Batch))
 	}
-	if insert.IsDuplicate && !slices.ContainsFunc(c.attempts[insert.Batch], func(other *Insert) bool {
+	if (insert.IsDuplicate || isAmbiguous) && !slices.ContainsFunc(c.attempts[insert.Batch], func(other *Insert) bool {
 		return other != insert && other.Start < insert.End && c.canHaveWritten(other, insert.End)
 	}) {
 		c.reportBatch(DuplicateIsTrue, insert.Batch, "no other attempt can have saved it")

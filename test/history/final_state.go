@@ -36,6 +36,7 @@ func (r *runner) checkFinalState(ctx context.Context) {
 	}
 	if r.local != nil {
 		stopSupervisor()
+		appendRecord(&r.recorder, &r.history.FinalRestoreTimes, r.getTime())
 		if err := r.local.eraseMajorities(ctx); err != nil {
 			r.addFailure(ClusterRecovers, "%v", err)
 		}

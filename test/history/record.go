@@ -238,6 +238,8 @@ type History struct {
 	DataLossFaults []DataLossFault
 	// RegistryOutages covers every time at which the registry can be damaged, or unreachable for a node.
 	RegistryOutages []Interval
+	// FinalRestoreTimes has the start of the forced restore of every shard that ends a local run. It may lose no row.
+	FinalRestoreTimes []time.Duration
 	// Failures are the violations that need no analysis, such as a crash.
 	Failures []Violation
 }
@@ -253,7 +255,7 @@ func (h *History) Save(path string) error {
 	return errors.Join(encodeLines(encoder, "start_time", []time.Time{h.StartTime}), encodeLines(encoder, "fault", h.Faults),
 		encodeLines(encoder, "disaster", h.DataLossFaults), encodeLines(encoder, "failure", h.Failures), encodeLines(encoder, "statement", h.Statements),
 		encodeLines(encoder, "registry_outage", h.RegistryOutages), encodeLines(encoder, "batch", h.Batches), encodeLines(encoder, "insert", h.Inserts),
-		encodeLines(encoder, "read", h.Reads), compressor.Close(), file.Close())
+		encodeLines(encoder, "read", h.Reads), encodeLines(encoder, "final_restore", h.FinalRestoreTimes), compressor.Close(), file.Close())
 }
 
 func encodeLines[T any](encoder *json.Encoder, key string, values []T) error {

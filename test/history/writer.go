@@ -80,7 +80,13 @@ func (w *writer) sendOnce(ctx context.Context, batch Batch) Operation {
 }
 
 func (w *writer) repeatUntilSaved(ctx context.Context, batch Batch) error {
-	if err := w.waitUntil(ctx, func() error { return w.sendOnce(ctx, batch).getError() }); err != nil {
+	err := w.waitUntil(ctx, func() error {
+		if operation := w.sendOnce(ctx, batch); !operation.isAmbiguousRepeat() { // The checker judges that refusal.
+			return operation.getError()
+		}
+		return nil
+	})
+	if err != nil {
 		return fmt.Errorf("repeat batch %d: %w", batch.ID, err)
 	}
 	return nil

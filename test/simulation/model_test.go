@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
@@ -193,16 +194,21 @@ func (o *oracle) applyEntry(previous *model, entry *manifest.Entry) *model {
 
 func (o *oracle) applyInsert(m *model, entry *manifest.Entry) {
 	index := entry.Position.Index
-	isReplay := entry.Insert.Blocks[0].IsReplayed
-	if !isReplay {
-		m.clock.Count += uint64(len(entry.Insert.Blocks))
+	isReplayed := map[schema.BlockID]bool{}
+	for _, block := range entry.Insert.Blocks {
+		if isReplayed[block.ID] = block.IsReplayed; !block.IsReplayed {
+			m.clock.Count++
+		}
 	}
 	for _, part := range entry.Insert.Parts {
 		added, partition := &modelPart{minIndex: index, maxIndex: index}, &m.partitions[getPartitionIndex(part.Partition)]
 		partition.parts = append(slices.Clip(partition.parts), added)
 		for _, record := range o.contents[part.AttemptIDSum] {
-			added.shares = append(added.shares, loggedShare{share: record.share, index: index, clock: m.clock, isReplayed: isReplay})
+			added.shares = append(added.shares, loggedShare{share: record.share, index: index, clock: m.clock, isReplayed: isReplayed[record.block.ID]})
 			o.log("entry %s has %s", entry.Position, record.share)
+			if !isReplayed[record.block.ID] && slices.Contains(o.getRow(record.key).acknowledged, record.share) {
+				o.fail("entry %s counts the acknowledged %s as a new insert", entry.Position, record.share)
+			}
 			o.checkShare(m, &added.shares[len(added.shares)-1])
 		}
 	}

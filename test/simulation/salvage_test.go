@@ -40,6 +40,7 @@ func (n *node) startSalvage() {
 	n.enqueueEvent(r.owner, n.getLatency(), func() {
 		for _, stored := range listFiles(r.contents) {
 			file := stored.readInserts()
+			file.IsLateCommit = replay.IsLateCommit(n.machine.Manifest(), file.Name)
 			if file.Evidence = replay.GetEvidence(n.machine, file.Name); r.history.IsDropped(file) {
 				r.keepFile(file, replay.Dropped)
 			} else {
@@ -106,7 +107,7 @@ func (r *salvageRun) replayBatches(batches []replay.Batch, finish func()) {
 	batch, isWithheld := batches[0], map[int]bool{}
 	blocks := slices.Clone(batch.Blocks)
 	for index := range blocks {
-		blocks[index].IsReplayed = true
+		blocks[index].IsReplayed = batch.IsReplayed(index)
 	}
 	run := &insertRun{group: r.group, decisions: insertion.New(blocks, r.history.Table.Version, true)}
 	run.isCanceled = func() bool { return r.process != r.owner }

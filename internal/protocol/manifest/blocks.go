@@ -57,7 +57,7 @@ type Block struct {
 	Window Window `cbor:"11,keyasint,omitzero"`
 	// IsPositional says that other columns can assign the input differently. Rows that only its alias finds are then a conflict.
 	IsPositional bool `cbor:"12,keyasint,omitempty"`
-	// IsReplayed marks the rows of a salvage or a backup. The leader gets it only with the commit.
+	// IsReplayed marks rows of a salvage or a backup that can have been acknowledged before. The leader gets it only with the commit.
 	IsReplayed bool `cbor:"-"`
 	// IsReloaded marks dropped rows from a backup. They keep the window that they had, and an equal insert after it is a conflict.
 	IsReloaded bool       `cbor:"13,keyasint,omitempty"`

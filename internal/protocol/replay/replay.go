@@ -39,6 +39,7 @@ type File struct {
 	ScannedVersion uint64
 	MaxIndex       uint64 // The last block number, or 0 if Name has none.
 	Evidence       Evidence
+	IsLateCommit   bool   // See the function of that name.
 	HoldReason     Reason // Under which salvage has kept the file before, if it has.
 }
 

@@ -150,7 +150,7 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 			partitionIDs = append(partitionIDs, source.Partition)
 			blocks[index].ExpiredVersion = max(blocks[index].ExpiredVersion, r.expiredVersions[source])
 		}
-		blocks[index].IsReplayed, blocks[index].SourceSeconds = true, batch.SourceSeconds[batch.Blocks[index]]
+		blocks[index].IsReplayed, blocks[index].SourceSeconds = batch.IsReplayed(index), batch.SourceSeconds[batch.Blocks[index]]
 		blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
 		blocks[index].OriginRule = r.getOriginRule(sources)
 		if blocks[index].Keys.OriginID == 0 && blocks[index].HasContentID() {

@@ -130,7 +130,9 @@ func (p *salvagePass) salvagePendingFiles(ctx context.Context) error {
 			err = p.keepFile(file, replay.Schema)
 		default:
 			_, formerName := splitName(name)
-			p.Group.RunLocked(func() { file.Evidence = replay.GetEvidence(p.Machine, formerName) })
+			p.Group.RunLocked(func() {
+				file.Evidence, file.IsLateCommit = replay.GetEvidence(p.Machine, formerName), replay.IsLateCommit(p.Machine.Manifest(), formerName)
+			})
 			files = append(files, file)
 		}
 		if err != nil {
