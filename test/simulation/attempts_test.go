@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
 type builtPart struct {
@@ -44,19 +45,19 @@ func ignoreReply(replication.Reply) {}
 
 func (r *insertRun) startAttempt() {
 	a := &attempt{startedAt: r.now, completedVersion: r.oracle.completedVersion}
-	r.callLeader(&replication.Request{Reserve: r.decisions.Reserve()}, func(leader *node, reservation replication.Reply) {
-		if reservation.Outcome != replication.Done {
-			r.finishAttempt(reservation)
+	r.callLeader(&replication.Request{Reserve: r.decisions.Reserve()}, func(leader *node, grant replication.Reply) {
+		if grant.Outcome != replication.Done {
+			r.finishAttempt(grant)
 			return
 		}
-		a.leader, a.reservedAt, a.reservation = leader, leader.applied, reservation
-		selections := r.decisions.Select(reservation)
+		a.leader, a.reservedAt, a.reservation = leader, leader.applied, grant
+		selections := r.decisions.Select(grant)
 		if selections != nil {
 			a.parts = r.build(selections)
 		}
 		for _, part := range a.parts {
 			for _, record := range part.records {
-				record.ticketEpoch = cmp.Or(record.ticketEpoch, reservation.Ticket.Epoch) // A replay keeps it.
+				record.ticketEpoch = cmp.Or(record.ticketEpoch, grant.Ticket.Epoch) // A replay keeps it.
 			}
 		}
 		r.stage(a, func(isStaged bool) {
@@ -66,9 +67,9 @@ func (r *insertRun) startAttempt() {
 			}
 			// Most writers that fail give their ticket back. One that dies does not.
 			if r.chance(0.98) {
-				leader.submit(&replication.Request{Release: &reservation.Ticket}, ignoreReply)
+				leader.submit(&replication.Request{Release: &grant.Ticket}, ignoreReply)
 			} else {
-				r.clients.abandonedTickets = append(r.clients.abandonedTickets, reservation.Ticket)
+				r.clients.abandonedTickets = append(r.clients.abandonedTickets, grant.Ticket)
 			}
 			r.finishAttempt(replication.Reply{Outcome: replication.Refused})
 		})
@@ -89,7 +90,7 @@ func (r *insertRun) commit(a *attempt) {
 }
 
 func (r *insertRun) finishAttempt(reply replication.Reply) {
-	if reply.Outcome == replication.Done || r.retryCount == 0 || reply.Code == replication.VersionPassed {
+	if reply.Outcome == replication.Done || r.retryCount == 0 || reply.Code == reservation.VersionPassed {
 		r.finish(reply)
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 )
 
 func runKnownIssue(t *testing.T, run func(s *script, r1, r2, r3 *node)) {
@@ -20,7 +21,7 @@ func TestExpectedFailureLongBuildKeepsLaterTicketOpen(t *testing.T) {
 	runKnownIssue(t, func(s *script, r1, _, _ *node) {
 		renewed, abandoned := s.reserveNewBlock("3", false).Ticket, s.reserveNewBlock("3", false).Ticket
 		for start := s.now; s.now < start+3*time.Minute; {
-			s.runFor(replication.TicketRenewalInterval)
+			s.runFor(reservation.RenewalInterval)
 			s.call(&replication.Request{Renew: &renewed})
 		}
 		if floor := r1.machine.Manifest().TicketFloor; floor > abandoned.Sequence {

@@ -11,7 +11,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
-	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/merge"
 	"lodestone.example/lodestone.git/internal/storage/part"
@@ -32,7 +32,7 @@ type replayer struct {
 	allowsNewerRows bool                  // See BackupRequest.
 	handles         map[*replay.File]*part.File
 	expiredVersions map[*replay.File]uint64 // See manifest.Block.ExpiredVersion.
-	role            replication.ReservationRole
+	role            reservation.Role
 	// isWithheld, if not nil, can leave out an insert that the group lacks.
 	isWithheld func(replay.Batch, shard.Selection) bool
 	// checkSelections, if not nil, can refuse a batch while its ticket is open.

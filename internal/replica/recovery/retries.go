@@ -13,7 +13,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/identity/window"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
-	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -141,7 +141,7 @@ func (g *groupClient) findIDsInShard(ctx context.Context, table *schema.Table, s
 		blocks[index].Generation = uint32(index) // Equal IDs and generations would share one verdict. With a Window, the leader ignores it.
 	}
 	outcomes := g.Shards.Insert(ctx, shard.InsertRequest{
-		Table: table, Shard: shardNumber, Role: replication.SalvageLookup, Blocks: blocks,
+		Table: table, Shard: shardNumber, Role: reservation.SalvageLookup, Blocks: blocks,
 		Build: func(context.Context, []shard.Selection) ([]shard.Part, func(), error) { return nil, nil, nil },
 	})
 	for index, outcome := range outcomes {

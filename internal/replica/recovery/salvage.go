@@ -15,7 +15,7 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
-	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -100,7 +100,7 @@ func (g *Salvager) runPass(ctx context.Context, run func(*salvagePass) error) er
 	}
 	defer p.close()
 	p.isVersionExact = true // The visibility of the files holds for this version only.
-	p.role, p.checkSelections = replication.SalvageWrite, p.checkNotRetried
+	p.role, p.checkSelections = reservation.SalvageWrite, p.checkNotRetried
 	return run(p)
 }
 

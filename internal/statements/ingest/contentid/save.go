@@ -14,7 +14,7 @@ import (
 	"lodestone.example/lodestone.git/internal/statements/ingest/insertid"
 )
 
-// ErrLookupsOutdated marks an attempt that wrote nothing, and has to repeat its lookups. See replication.RetryLookup.
+// ErrLookupsOutdated marks an attempt that wrote nothing, and has to repeat its lookups. See reservation.RetryLookup.
 var ErrLookupsOutdated = errors.New("a salvage or a change of the leader has followed the lookups in other shards")
 
 var (

@@ -13,7 +13,7 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
-	"lodestone.example/lodestone.git/internal/protocol/replication"
+	"lodestone.example/lodestone.git/internal/protocol/reservation"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 )
 
@@ -90,7 +90,7 @@ var (
 func (r *Request) LookUp(ctx context.Context, shards Shards) (result shard.Outcome, selection *shard.Selection) {
 	request := shard.InsertRequest{Table: r.Table, Shard: r.Shard, Blocks: []shard.Block{r.GetBlock()}}
 	if r.SalvageLookupTicket != nil {
-		request.Role = replication.RetryLookup
+		request.Role = reservation.RetryLookup
 	}
 	request.Build = func(_ context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
 		if selection = &selections[0]; len(selection.SavedPartitions)+len(selection.ExpiredPartitions) > 0 {
