@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/node/server/admin"
@@ -224,4 +225,20 @@ func TestSalvageCommandDecidesEachInsertOfMergedFile(t *testing.T) {
 	holder.WaitForResult(t, query, "1\n2")
 	f.requireCommand("salvage", 0, "Held: 0 inserts")
 	f.requireCommand("status --wait 1m", 0)
+}
+
+// Release 76083bc would replay a copy of a held file.
+func TestHeldFilesAreCopiedOnlyAfterFinalization(t *testing.T) {
+	t.Parallel()
+	s := createUnfinalizedShard(t)
+	abandonBatch(s, 0)
+	s.ApplyOperation(manifest.DetachPartition, shardtest.Partitions[0])
+	s.Start(0)
+	if held := requireHeld(t, s, replay.Detached)[0]; !slices.Equal(held.Nodes, []string{s.Replicas[0].Name}) {
+		t.Errorf("the nodes %q have the insert, expected only the first", held.Nodes)
+	}
+	for _, r := range s.Replicas {
+		require.NoError(t, r.Host.RaiseFormatVersion(clusterformat.Version4))
+	}
+	waitForHeldFiles(s, len(shardtest.Partitions))
 }

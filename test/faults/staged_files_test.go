@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/replication"
 	"lodestone.example/lodestone.git/internal/replica"
@@ -78,13 +79,21 @@ func TestRestoreFromPartsOmitsPartlyStagedInsert(t *testing.T) {
 	s.Verify(shardtest.ListShares(0, 1))
 }
 
+// createUnfinalizedShard returns a shard that can be rolled back to 76083bc, and therefore writes staging markers.
+func createUnfinalizedShard(t *testing.T) *shardtest.Shard {
+	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+	s.FormatVersion = clusterformat.Version3
+	s.Create()
+	return s
+}
+
 // The marker can be removed, but the first of two staged files cannot.
 func TestStagingMarkerOutlastsItsFiles(t *testing.T) {
 	t.Parallel()
 	for _, restartsFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("restartsFirst=", restartsFirst), func(t *testing.T) {
 			t.Parallel()
-			s := createShard(t)
+			s := createUnfinalizedShard(t)
 			s.Insert(0)
 			s.Sync()
 			failTableOperations(s, func(operation shardtest.Operation) bool {
@@ -115,7 +124,7 @@ func TestStagingMarkerOutlastsItsFiles(t *testing.T) {
 // A power loss can keep any subset of the changes between two syncs of a directory.
 func TestStagingMarkerIsSyncedInOrderWithItsFiles(t *testing.T) {
 	t.Parallel()
-	s := createShard(t)
+	s := createUnfinalizedShard(t)
 	s.Insert(0)
 	s.Sync()
 	s.Stop((s.FindLeader() + 1) % len(s.Replicas)) // The leader then has to stage the insert before its commit.

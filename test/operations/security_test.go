@@ -76,7 +76,7 @@ func TestSecureCluster(t *testing.T) {
 			auth.ReadWrite: {"INSERT INTO " + table + " VALUES ('2027-04-01', 1)", "INSERT INTO " + table + " SELECT toDate('2027-04-01'), 2"},
 			auth.Admin: {"CREATE DATABASE IF NOT EXISTS other", "DROP TABLE IF EXISTS ads.absent", "ALTER TABLE " + table + " DROP PARTITION 20270401",
 				"SYSTEM RESTORE REPLICA " + table, "SYSTEM START MERGES " + table, "OPTIMIZE TABLE " + table, "ALTER TABLE " + table + " FREEZE WITH NAME 'copy'",
-				"POST " + admin.RestorePath, "GET /debug/pprof/", "GET /debug/pprof/heap"},
+				"POST " + admin.RestorePath, "POST " + admin.SalvagePath, "GET /debug/pprof/", "GET /debug/pprof/heap"},
 		} {
 			for connection, role := range clients {
 				expected := errcode.AccessDenied

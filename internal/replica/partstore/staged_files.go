@@ -12,14 +12,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
 
-// A history from part files replays staged files, because they can hold saved rows. This file excludes those that cannot:
-// the files of a refused attempt, and those that a crash has left without the rest of their ticket.
+// Release 76083bc replays staged files unless a marker shows that a crash has left only some of a ticket. Markers are therefore
+// written while a node can be rolled back to it. This release needs none: an insert record has the count of its partitions.
 
 const (
 	stagingMarkerFormat = "%x_%d.%d.staging"
@@ -45,7 +46,7 @@ func parseStagingMarker(name string) (marker stagingMarker, isMarker bool) {
 // keep any subset of a directory's unsynced changes, so a sync follows each step. After a failure the marker remains.
 func (s *Store) runWithStagingMarker(marker stagingMarker, changeFiles func() error) error {
 	steps := []func() error{changeFiles}
-	if marker.fileCount > 1 {
+	if marker.fileCount > 1 && s.FormatVersion.Get() < clusterformat.Version4 {
 		path := s.GetPartPath(marker.formatName())
 		steps = []func() error{func() error { return s.ensureStagingMarker(path) }, changeFiles, func() error { return s.FS.Remove(path) }}
 	}

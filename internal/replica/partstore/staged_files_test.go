@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
@@ -51,6 +52,7 @@ func deleteTicketPartly(t *testing.T, markerError error) (names []string, remain
 		}
 		return nil
 	}))}}
+	s.FormatVersion = func() clusterformat.Version { return clusterformat.Version3 }
 	s.retired = map[string]inventory.File{}
 	require.NoError(t, errors.Join(memory.MkdirAll(PartsDirectory, durable.DirectoryMode), memory.MkdirAll(temporaryDirectory, durable.DirectoryMode)))
 	for _, staged := range files {

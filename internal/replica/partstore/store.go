@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -46,7 +47,8 @@ type Config struct {
 	Logger    *slog.Logger
 	Directory string
 	// OnFatalError must stop the process. It reports a failed sync of the parts directory.
-	OnFatalError func(error)
+	OnFatalError  func(error)
+	FormatVersion clusterformat.Source
 }
 
 // Store is a group's directories and open parts. It is safe for concurrent use.

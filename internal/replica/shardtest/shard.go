@@ -85,6 +85,8 @@ type Shard struct {
 	Catalog atomic.Pointer[manifest.Table]
 	// Prefix is that of the table's registry keys.
 	Prefix string
+	// FormatVersion, if not 0, replaces clusterformat.Current.
+	FormatVersion clusterformat.Version
 	// Configure, if not nil, changes the configuration of each replica that starts.
 	Configure func(index int, config *replica.Config)
 
@@ -188,7 +190,7 @@ func (s *Shard) startReplicas(isNew bool, indexes ...int) {
 		var err error
 		r.Host, err = replica.Open(config)
 		require.NoError(s.t, err)
-		require.NoError(s.t, r.Host.RaiseFormatVersion(clusterformat.Current))
+		require.NoError(s.t, r.Host.RaiseFormatVersion(cmp.Or(s.FormatVersion, clusterformat.Current)))
 		r.Host.SetCatalog(func(context.Context, string) (*manifest.Table, error) { return s.Catalog.Load(), nil })
 		options := replica.StartOptions{Table: s.Catalog.Load(), IsNew: isNew, HasMissedStart: r.HasMissedStart}
 		require.NoError(s.t, r.Host.StartGroup(Table.UUID, options))

@@ -91,7 +91,7 @@ func TestEvaluateCluster(t *testing.T) {
 		}, Critical, "inserts are refused: s1r1 leads, and it cannot read"},
 		"journals lost": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) { s.IsLeader, s.Reason = false, replication.JournalsLostReason })
-		}, Critical, "saved rows that are in no part file are lost, and rows that were never acknowledged can appear"},
+		}, Critical, "saved rows that are in no part file are lost, and rows that were only staged are held"},
 		"ambiguous registry": {func(o *observation) {
 			changeSecondShard(o, func(s *shard.GroupStatus) {
 				s.IsLeader, s.Reason, s.WaitingFor = false, replication.AmbiguousRegistryReason, []string{"s2r1", "s2r2", "s2r3"}

@@ -26,7 +26,7 @@ const salvageConcurrency = 8
 
 // SalvageRequest is the body of a POST to SalvagePath. Each field that is set narrows the selection of held inserts.
 type SalvageRequest struct {
-	Action recovery.Action `json:"action"`
+	Action recovery.Action `json:"action"` // recovery.List if it is absent.
 	Table  string          `json:"table,omitempty"`
 	Shard  int             `json:"shard,omitempty"`
 	Reason replay.Reason   `json:"reason,omitempty"`
@@ -56,7 +56,7 @@ type SalvageResponse struct {
 }
 
 func (h *Handler) serveSalvage(w http.ResponseWriter, r *http.Request) {
-	var request SalvageRequest
+	request := SalvageRequest{Action: recovery.List}
 	var response *SalvageResponse
 	err := decodeRequest(w, r, &request)
 	if err == nil {
