@@ -120,13 +120,15 @@ func (r *parquetReader) recordSkippedRows() error {
 	r.options.SkippedColumns.RestartColumns(r.skippedNames)
 	r.skippedFile = nil
 	file, names := r.file.ReopenPhysical(), column.MapSlice(r.skippedIndexes, r.file.DescribePhysicalColumn)
-	for firstRow, rowCount := 0, 0; ; firstRow += rowCount {
-		if rowCount, err, refusal = r.recordSkippedRange(file, names, firstRow); refusal != nil || err == io.EOF { //nolint:errorlint // As above.
+	for firstRow := 0; ; {
+		rowCount, err, refusal := r.recordSkippedRange(file, names, firstRow)
+		if refusal != nil || err == io.EOF { //nolint:errorlint // As above.
 			return refusal
 		}
 		if err != nil {
 			return readerror.Wrap(err, fmt.Sprintf("Parquet: row group at row %d: a skipped column identifies an insert that has no insert_deduplication_token", firstRow+1))
 		}
+		firstRow += rowCount
 	}
 }
 

@@ -1,7 +1,6 @@
 package ingest_test
 
 import (
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -21,11 +20,6 @@ func runStatements(t *testing.T, node *clustertest.Node, statements ...string) {
 	for _, statement := range statements {
 		node.MustExecuteWithRetries(t, client.Request{Query: statement})
 	}
-}
-
-func checkWrongRowCount(t *testing.T, node *clustertest.Node, correctCount, wrongCount int) {
-	t.Helper()
-	checkRowCount(t, node, fmt.Sprintf("the known issue, whose correct row count is %d", correctCount), wrongCount)
 }
 
 func TestExpectedFailureNoStatementReleasesBackupOfDroppedTable(t *testing.T) {
