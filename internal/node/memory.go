@@ -7,7 +7,7 @@ import (
 
 // memoryBudget divides limits.memory_mib.
 type memoryBudget struct {
-	queryBytes, ingestBytes, partCacheBytes, mergeBytes int64
+	queryBytes, ingestBytes, partCacheBytes, mergeBytes, journalCacheBytes int64
 	// runtimeBytes is the soft limit of the Go runtime. The rest is left for the executable and sockets.
 	runtimeBytes int64
 }
@@ -15,11 +15,12 @@ type memoryBudget struct {
 func divideMemory(totalMiB int) memoryBudget {
 	totalBytes := int64(totalMiB) << 20
 	return memoryBudget{
-		queryBytes:     totalBytes / 3,
-		ingestBytes:    totalBytes / 8, // Inserts wait above this, and are refused at twice as much.
-		partCacheBytes: totalBytes / 10,
-		mergeBytes:     totalBytes / 4,
-		runtimeBytes:   totalBytes / 8 * 7,
+		queryBytes:        totalBytes / 3,
+		ingestBytes:       totalBytes / 8, // Inserts wait above this, and are refused at twice as much.
+		partCacheBytes:    totalBytes / 10,
+		mergeBytes:        totalBytes / 4,
+		journalCacheBytes: totalBytes / 16, // Without cgo, Pebble allocates it on the heap of the Go runtime.
+		runtimeBytes:      totalBytes / 8 * 7,
 	}
 }
 

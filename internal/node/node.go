@@ -192,6 +192,7 @@ func (n *node) assembleServices() error {
 		Topology: nodes, NodeName: n.Name, DataDirectory: n.DataDirectory, FS: vfs.Default,
 		Etcd: etcd, PeerClient: n.peerClient, PeerServer: n.peerServer, Shards: shards,
 		PartCache:           part.NewCache(vfs.Default, part.CacheOptions{MaximumMemoryBytes: budget.partCacheBytes, MaximumOpenFiles: n.descriptors.openPartCount}),
+		JournalCacheBytes:   budget.journalCacheBytes,
 		MergeMemoryBytes:    budget.mergeBytes,
 		ManualRestore:       cluster.Restore == config.RestoreManual,
 		FetchBytesPerSecond: int64(cluster.Limits.FetchMiBPerSecond) << 20,

@@ -70,6 +70,8 @@ type Config struct {
 	FetchBytesPerSecond int64
 	// MergeMemoryBytes decides the count of merge workers, and the budget of merges of long keys and wide rows.
 	MergeMemoryBytes int64
+	// JournalCacheBytes is journal.Config.CacheBytes.
+	JournalCacheBytes int64
 	// MergeCompression changes the bytes of merged parts, never their rows.
 	MergeCompression part.Compression
 	// Limits is replication.DefaultLimits if it is zero.
@@ -176,7 +178,7 @@ func (h *Host) openStores() (err error) {
 		return err
 	}
 	h.journal, err = journal.Open(journal.Config{
-		FS: h.config.FS, Directory: h.getPath(journalDirectory), Logger: h.config.Logger, OnFatalError: h.fail,
+		FS: h.config.FS, Directory: h.getPath(journalDirectory), CacheBytes: h.config.JournalCacheBytes, Logger: h.config.Logger, OnFatalError: h.fail,
 	})
 	if err != nil {
 		return err

@@ -73,10 +73,11 @@ func (g *group) indexFiles(ctx context.Context, request *replication.IndexReques
 		return nil, err
 	}
 	now := manifest.InsertClock{Seconds: inspection.ClockSeconds, Count: request.Clock.Count}
+	loader := g.journal.NewBlockLoader()
 	for index, file := range request.Files {
 		inserts, err := g.readInserts(ctx, handles[index])
 		if err != nil {
-			return nil, err
+			return nil, errors.Join(err, loader.Flush())
 		}
 		clocks := order.ComputeClocks(file, column.MapSlice(inserts, getTiming), now)
 		var writes []manifest.BlockWrite
@@ -85,12 +86,12 @@ func (g *group) indexFiles(ctx context.Context, request *replication.IndexReques
 			write.Clock = clocks[offset]
 			writes = manifest.AppendBlockWrite(writes, write)
 		}
-		if err := g.journal.AddBlockWrites(writes); err != nil {
+		if err := loader.Add(writes); err != nil {
 			return nil, err
 		}
 	}
-	if !request.NeedsRepeated {
-		return inspection, nil
+	if err := loader.Flush(); err != nil || !request.NeedsRepeated {
+		return inspection, err
 	}
 	return inspection, g.journal.ScanBlockWrites(func(writes []manifest.BlockWrite) error {
 		g.readState(func() {

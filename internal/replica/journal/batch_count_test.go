@@ -19,7 +19,7 @@ const writtenBlockCount = 3
 
 func addBlock(t *testing.T, group *Group, number byte) {
 	t.Helper()
-	require.NoError(t, group.AddBlockWrites([]manifest.BlockWrite{{ID: schema.BlockID{number}, Partitions: []string{"all"}}}))
+	require.NoError(t, group.commitBlockWrites([]manifest.BlockWrite{{ID: schema.BlockID{number}, Partitions: []string{"all"}}}, []int32{0}))
 }
 
 // createDatabase writes writtenBlockCount block IDs: the last to the write-ahead log, and each other to a table file.

@@ -89,16 +89,6 @@ func (g *Group) readBlockValueUnlessClosed(id schema.BlockID) ([]byte, error) {
 	return g.readBlockValue(id)
 }
 
-// AddBlockWrites adds records to the index. They are durable with the next synced write.
-func (g *Group) AddBlockWrites(writes []manifest.BlockWrite) error {
-	g.blockMutex.RLock()
-	defer g.blockMutex.RUnlock()
-	defer g.blockGeneration.Add(1)
-	batch := g.store.db.NewBatch()
-	_, err := g.store.commit(batch, g.addBlockWrites(batch, writes))
-	return err
-}
-
 // ScanBlockWrites visits the records of each block ID that the index held when the call began.
 func (g *Group) ScanBlockWrites(visit func(writes []manifest.BlockWrite) error) error {
 	return g.scanBlockRange(g.getKey(blockKind), g.getEnd(blockKind), visit)

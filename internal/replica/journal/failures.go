@@ -14,8 +14,13 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 )
 
-// stallReportLifetime exceeds the 2 s after which Pebble repeats its report of an operation that has taken over 5 s.
-const stallReportLifetime = 5 * time.Second
+const (
+	// stallReportLifetime exceeds the 2 s after which Pebble repeats its report of an operation that has taken over 5 s.
+	stallReportLifetime = 5 * time.Second
+	// A write stall is logged after minLoggedWriteStall, and counts as a stalled disk after writeStallTimeout.
+	minLoggedWriteStall = time.Second
+	writeStallTimeout   = 5 * time.Second
+)
 
 // checkCompatibility returns an error if the database has a format version, comparer or merger that this build lacks.
 // pebble.Open reports these with the same plain errors as some damage, for which the database would be replaced.
@@ -64,10 +69,26 @@ func (s *Store) recordStall(info pebble.DiskSlowInfo) {
 	s.stalledAt.Store(new(time.Now()))
 }
 
+// writeStall is a period in which Pebble takes no write, because its flushes or compactions are behind.
+type writeStall struct {
+	startedAt time.Time
+	reason    string
+}
+
+func (s *Store) beginWriteStall(info pebble.WriteStallBeginInfo) {
+	s.writeStall.Store(&writeStall{startedAt: time.Now(), reason: info.Reason})
+}
+
+func (s *Store) finishWriteStall() {
+	if stall := s.writeStall.Swap(nil); stall != nil && time.Since(stall.startedAt) > minLoggedWriteStall {
+		s.config.Logger.Warn("the journal stopped all writes", "reason", stall.reason, "seconds", time.Since(stall.startedAt).Seconds())
+	}
+}
+
 // IsStalled reports whether a write or an fsync has been running for more than 5 s, now or a moment ago.
 func (s *Store) IsStalled() bool {
-	stalledAt := s.stalledAt.Load()
-	return stalledAt != nil && time.Since(*stalledAt) < stallReportLifetime
+	stalledAt, stall := s.stalledAt.Load(), s.writeStall.Load()
+	return stalledAt != nil && time.Since(*stalledAt) < stallReportLifetime || stall != nil && time.Since(stall.startedAt) > writeStallTimeout
 }
 
 // markCorrupt stops the process, and makes its next start replace the database.

@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	cacheBytes    = 32 << 20
-	memTableBytes = 8 << 20
+	minCacheBytes      = 32 << 20
+	maxCompactionCount = 3
+	memTableBytes      = 8 << 20
 	// corruptMarker is the suffix of the file that makes the next Open rename the database.
 	corruptMarker = ".is-corrupt"
 )
@@ -33,6 +34,8 @@ type Config struct {
 	FS        vfs.FS
 	Directory string
 	Logger    *slog.Logger
+	// CacheBytes bounds the cache, from which Pebble takes its memory tables too. It is raised to minCacheBytes.
+	CacheBytes int64
 	// OnFatalError is called when a write or an fsync has failed, or when the database is found corrupt
 	// while open. The process must then stop: the content of the files is unknown.
 	OnFatalError func(error)
@@ -40,15 +43,17 @@ type Config struct {
 
 // Store is an open database. It is safe for concurrent use.
 type Store struct {
-	config     Config
-	db         *pebble.DB
-	isNew      bool
-	blockCache *blockCache
+	config              Config
+	db                  *pebble.DB
+	isNew               bool
+	blockCache          *blockCache
+	bufferedRecordCount atomic.Int64 // Of all BlockLoaders.
 	// closeMutex keeps Close away from the reads of blockCache. It guards isClosed.
 	closeMutex sync.RWMutex
 	isClosed   bool
 	// stalledAt is the time of Pebble's last report of a slow operation, or nil.
-	stalledAt atomic.Pointer[time.Time]
+	stalledAt  atomic.Pointer[time.Time]
+	writeStall atomic.Pointer[writeStall] // Nil unless Pebble is stopping all writes.
 
 	// commitMutex makes batches reach the write-ahead log in the order of their numbers.
 	commitMutex sync.Mutex
@@ -67,6 +72,7 @@ type Store struct {
 // Open opens or creates the database. A corrupt one is renamed and replaced by an empty one, so that
 // its groups start as recovering.
 func Open(config Config) (*Store, error) {
+	config.CacheBytes = max(config.CacheBytes, minCacheBytes)
 	s := &Store{config: config, blockCache: newBlockCache(), syncNeeded: make(chan struct{}, 1), syncDone: make(chan struct{})}
 	if err := s.checkCompatibility(); err != nil {
 		return nil, fmt.Errorf("check the format of the journal in %s: %w", config.Directory, err)
@@ -136,12 +142,15 @@ func ignoreNotExist(err error) error {
 
 func (s *Store) getOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS: orderedFS{s.config.FS, pebbleLogger{s}}, Logger: pebbleLogger{s}, CacheSize: cacheBytes, MemTableSize: memTableBytes, Merger: merger,
+		FS: orderedFS{s.config.FS, pebbleLogger{s}}, Logger: pebbleLogger{s}, Merger: merger,
+		CacheSize: s.config.CacheBytes, MemTableSize: memTableBytes,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, maxCompactionCount },
 		// This format can tell a torn end of the write-ahead log from damage before it.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.markCorrupt(info.Details) },
 			BackgroundError: s.handleBackgroundError, DiskSlow: s.recordStall,
+			WriteStallBegin: s.beginWriteStall, WriteStallEnd: s.finishWriteStall,
 		},
 	}
 	options.WithFSDefaults()                                // Adds the checks that call DiskSlow.
