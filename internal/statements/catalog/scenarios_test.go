@@ -238,8 +238,8 @@ func runProposerIsCutOff(s script) {
 // Only the witness says that the first entry is committed.
 func runProposerDiesBetweenEntries(s script) {
 	author, other, _ := s.start()
-	s.delayRequest = func(source, target *simulatedNode, _ any) time.Duration {
-		if source != author && target == author {
+	s.delayRequest = func(source, target *simulatedNode, request any) time.Duration {
+		if _, isNotification := request.(*notifyRequest); source != author && target == author || isNotification && source == author && target != author {
 			return outageTime
 		}
 		return 0
