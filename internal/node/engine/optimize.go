@@ -52,7 +52,10 @@ func (x *execution) optimize(ctx context.Context, statement *sql.Optimize) error
 	}
 	if err == nil && statement.Final && table.HasDroppedColumns() {
 		request.Action = removeDroppedColumnsAction
-		if err = x.maintain(ctx, table, true, request); err != nil {
+		if err = x.maintain(ctx, table, true, request); errcode.Is(err, errcode.NotImplemented) {
+			err = errcode.New(errcode.Unfinished, "repeat it once all nodes run this release: %w", err)
+		}
+		if err != nil {
 			return fmt.Errorf("the parts are merged, but FINAL needs every replica to remove the dropped columns: %w", err)
 		}
 	}

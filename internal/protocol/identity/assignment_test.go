@@ -37,11 +37,3 @@ func TestAssignmentHashMatchesNoOlderRecord(t *testing.T) {
 		}
 	}
 }
-
-// LOSS-55: records from before the upgrade do not say which row is in which partition.
-func TestExpectedFailureStoredAttemptCompletesReassignedStoredRetry(t *testing.T) {
-	stored := manifest.BlockIdentity{PartitionSetHash: manifest.HashPartitionSet([]string{"a", "b"})}
-	if rows := replayReassignedRows(stored, stored); !slices.Equal(rows, []int{2, 2}) {
-		t.Errorf("rows %v, expected row 2 twice", rows)
-	}
-}

@@ -72,8 +72,6 @@ type Block struct {
 	SourcePartition string `cbor:"60,keyasint,omitempty"`
 	// SourceIndex, if not 0, is the last block number of a file that has a replayed block without an origin ID.
 	SourceIndex uint64 `cbor:"61,keyasint,omitempty"`
-	// ExpiredVersion, if not 0, is a table version by which the TTL had dropped the rows of a reloaded block.
-	ExpiredVersion uint64 `cbor:"43,keyasint,omitempty"`
 	// TokenID, if not zero, limits a lookup to the inserts of which an attempt had that insert_fallback_token.
 	TokenID schema.BlockID `cbor:"30,keyasint,omitzero"`
 }

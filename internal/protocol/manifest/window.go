@@ -33,7 +33,7 @@ type BlockOrigin struct {
 	IsReplayed bool `cbor:"41,keyasint,omitempty"`
 	// HasUnknownAge marks reloaded rows whose first record, and so their window, a forced restore can have lost.
 	HasUnknownAge bool `cbor:"42,keyasint,omitempty"`
-	// ExpiredVersion is that of the Block.
+	// ExpiredVersion has no effect. The loads of 76083bc stored it.
 	ExpiredVersion uint64 `cbor:"43,keyasint,omitempty"`
 	// SourceIndex is that of the Block.
 	SourceIndex uint64 `cbor:"61,keyasint,omitempty"`
@@ -44,7 +44,7 @@ func (b Block) GetOrigin() BlockOrigin {
 	return BlockOrigin{
 		WindowSeconds: b.Window.Seconds, WindowCount: b.Window.Count, IsReloaded: b.IsReloaded, ExtendsFence: b.ExtendsFence,
 		IsReplayed:    b.IsReplayed || b.IsReloaded,
-		HasUnknownAge: b.IsReloaded && b.OriginRule == RefuseUnknownRetry, ExpiredVersion: b.ExpiredVersion, SourceIndex: b.SourceIndex,
+		HasUnknownAge: b.IsReloaded && b.OriginRule == RefuseUnknownRetry, SourceIndex: b.SourceIndex,
 	}
 }
 

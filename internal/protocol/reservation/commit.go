@@ -79,7 +79,7 @@ func (t *Tickets) checkVerdicts(shard Shard, reserved *reservation) (existing []
 }
 
 // markVoidedBlocks returns blocks with IsReloaded set for each that replays voided rows of an insert without a token.
-// If a load had written the voided rows, the block keeps the HasUnknownAge and ExpiredVersion of that load.
+// If a load had written the voided rows, the block keeps the HasUnknownAge of that load.
 func markVoidedBlocks(shard Shard, blocks []manifest.InsertedBlock) ([]manifest.InsertedBlock, *Refusal) {
 	blocks = slices.Clone(blocks)
 	for index, block := range blocks {
@@ -92,7 +92,7 @@ func markVoidedBlocks(shard Shard, blocks []manifest.InsertedBlock) ([]manifest.
 		}
 		if voided, isVoided := window.FindVoidedWrite(shard.State, block.BlockIdentity, indexed); isVoided {
 			blocks[index].IsReloaded, blocks[index].IsReplayed = true, true
-			blocks[index].HasUnknownAge, blocks[index].ExpiredVersion = voided.HasUnknownAge, max(block.ExpiredVersion, voided.ExpiredVersion)
+			blocks[index].HasUnknownAge = voided.HasUnknownAge
 		}
 	}
 	return blocks, nil

@@ -39,7 +39,7 @@ func (g *Backups) findAmbiguousRows(insert equalInsert) ([]manifest.Range, error
 
 // findMixedBlocks returns the indexes of the blocks whose selections would complete an insert with rows of what can be another
 // attempt: it has not recorded its assignment of rows to partitions, and a default can have changed that assignment.
-func (g *groupClient) findMixedBlocks(_ context.Context, batch replay.Batch, selections []shard.Selection) (map[int]bool, error) {
+func (g *groupClient) findMixedBlocks(batch replay.Batch, selections []shard.Selection) map[int]bool {
 	isKeyFixed, isMixed := !canKeyVary(g.getTable()), map[int]bool{}
 	for _, selection := range selections {
 		isAbsent := func(file *replay.File) bool { return !slices.Contains(selection.SavedPartitions, file.Partition) }
@@ -47,5 +47,5 @@ func (g *groupClient) findMixedBlocks(_ context.Context, batch replay.Batch, sel
 		// A renumbered generation is derived from the attempt ID.
 		isMixed[selection.Block] = !isKeyFixed && completesInsert && !batch.IsRenumbered && !batch.Blocks[selection.Block].HasKnownAssignment()
 	}
-	return isMixed, nil
+	return isMixed
 }

@@ -31,7 +31,6 @@ type replayer struct {
 	unindexedFiles  map[*replay.File]bool // Those of a backup whose rows a forced restore can have lost.
 	allowsNewerRows bool                  // See BackupRequest.
 	handles         map[*replay.File]*part.File
-	expiredVersions map[*replay.File]uint64 // See manifest.Block.ExpiredVersion.
 	role            reservation.Role
 	// isWithheld, if not nil, can leave out an insert that the group lacks.
 	isWithheld func(replay.Batch, shard.Selection) bool
@@ -148,7 +147,6 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 	for index, sources := range batch.Sources {
 		for _, source := range sources {
 			partitionIDs = append(partitionIDs, source.Partition)
-			blocks[index].ExpiredVersion = max(blocks[index].ExpiredVersion, r.expiredVersions[source])
 		}
 		blocks[index].IsReplayed, blocks[index].SourceSeconds = batch.IsReplayed(index), batch.SourceSeconds[batch.Blocks[index]]
 		blocks[index].IsReloaded = slices.ContainsFunc(sources, func(file *replay.File) bool { return r.droppedFiles[file] })
@@ -161,14 +159,11 @@ func (r *replayer) replayBatch(ctx context.Context, batch replay.Batch, isConfli
 	outcomes := r.group.Shards.Insert(ctx, shard.InsertRequest{
 		Table: r.table, Shard: r.group.ID.Shard, Blocks: blocks, IsVersionExact: r.isVersionExact, PartitionIDs: partitionIDs, Role: r.role,
 		Build: func(ctx context.Context, selections []shard.Selection) ([]shard.Part, func(), error) {
-			var err error
 			tableVersion := selections[0].TableVersion
 			if r.isWithheld != nil {
 				selections = slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool { return r.isWithheld(batch, selection) })
 			}
-			if isMixed, err = r.group.findMixedBlocks(ctx, batch, selections); err != nil {
-				return nil, nil, err
-			}
+			isMixed = r.group.findMixedBlocks(batch, selections)
 			plans := batch.PlanParts(slices.DeleteFunc(slices.Clone(selections), func(selection shard.Selection) bool { return isMixed[selection.Block] }))
 			isRefused := func(plan *replay.Part) bool { return r.getOriginRule(plan.Sources) != manifest.KeepBothOrigins }
 			if batch.IsRenumbered && slices.ContainsFunc(plans, isRefused) {

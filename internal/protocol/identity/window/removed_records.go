@@ -9,12 +9,6 @@ import (
 
 // The record of removed rows keeps the clock and the origin of their insert, for a retry and for a replay of those rows.
 
-// IsVoidedInsert reports whether a void has removed rows of the insert of block. indexed holds the records for its ID.
-func IsVoidedInsert(state *manifest.Manifest, block manifest.BlockIdentity, indexed []manifest.BlockWrite) bool {
-	_, isVoided := FindVoidedWrite(state, block, indexed)
-	return isVoided
-}
-
 // FindVoidedWrite returns the newest record in indexed of the insert of block from which a void has removed rows.
 func FindVoidedWrite(state *manifest.Manifest, block manifest.BlockIdentity, indexed []manifest.BlockWrite) (newest manifest.BlockWrite, isFound bool) {
 	for _, write := range indexed {

@@ -122,7 +122,7 @@ function renderStatus(status, previous) {
     (status.is_finalized ? "" : " The upgrade is not finalized.");
   renderBanner(status.health, status.health, `${status.summary}.`);
   renderTotals(status, rates);
-  renderProblems(status.problems);
+  renderProblems([...status.problems, ...(status.notices ?? []).map((notice) => ({ ...notice, health: "", location: notice.table }))]);
   renderShards(status.shards, rates);
   renderTables(status);
 }
