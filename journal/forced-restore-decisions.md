@@ -30,7 +30,9 @@ looks in its retained log for an insert or a confirmed change since the last for
 For LOSS-31 the plan was to record all detached ranges, or their absence, in several catalog entries. That proves nothing about discarded *drops*, which a stale replica can undo too. So every
 file from before the discarded operations is unproven unless the existing record names it, and the limit of 4,000 ranges only lengthens the list.
 
-**Left.** `--void-missing` finds the other partitions of an insert by their block number, so it misses those that a retry wrote after a drop. A change of the TTL under 7db1556 is not in the catalog.
+`--void-missing` finds the other partitions of an insert by their block number. The first version missed those that a retry had written after a drop, so the range now extends across tombstones.
+
+**Left.** It does not extend across those of the TTL, which would list every part of such a table, so it misses a partition that was loaded again after its expiry. A change of the TTL under 7db1556 is not in the catalog.
 
 ## Two forced restores
 

@@ -42,7 +42,12 @@ func (g *group) findUndecidedLeader() *node {
 func (g *group) decideAfterDelay() {
 	if leader := g.findUndecidedLeader(); leader != nil && !g.isChoiceScripted && g.chance(0.2) {
 		g.recordCoverage("unproven parts")
-		leader.commandRestore(replication.RestoreCommand{Choice: keepUnproven})
+		choice := keepUnproven
+		if !g.profile.isScripted && g.chance(0.3) {
+			g.recordCoverage("omitted parts")
+			choice.OmittedPartitions = []string{pick(g.random, leader.machine.ListUnproven()...).Partition}
+		}
+		leader.commandRestore(replication.RestoreCommand{Choice: choice})
 	}
 }
 

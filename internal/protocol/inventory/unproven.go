@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -94,7 +95,7 @@ func findInsertDoubt(write manifest.BlockWrite, writes []manifest.BlockWrite) ma
 }
 
 // ListPartialAfterVoid returns the parts of state that can have other partitions of the inserts that losses have lost. The
-// parts of one insert share a block number. The part of a loss is listed if its survivors share one with another loss.
+// part of a loss is listed if its survivors can have them for another loss.
 func ListPartialAfterVoid(state *manifest.Manifest, losses []Loss) []UnprovenPart {
 	var lost []manifest.Range
 	survivors := map[manifest.Range][]manifest.Part{}
@@ -111,6 +112,10 @@ func ListPartialAfterVoid(state *manifest.Manifest, losses []Loss) []UnprovenPar
 	isPartial := map[manifest.Range]bool{}
 	for _, partition := range state.Partitions {
 		for _, rows := range lost {
+			if rows.Partition == partition.ID {
+				continue
+			}
+			rows = findSiblingRange(state.Partitions[rows.Partition], partition, rows)
 			start, end := partition.FindParts(rows.Min, rows.Max)
 			for _, part := range partition.Parts[start:end] {
 				blocks := MissingPart{Partition: partition.ID, Part: part}.GetRange()
@@ -126,6 +131,20 @@ func ListPartialAfterVoid(state *manifest.Manifest, losses []Loss) []UnprovenPar
 		}
 		return manifest.NoDoubt
 	})
+}
+
+// findSiblingRange returns the block numbers at which target can have the inserts that source has at rows. The parts of one
+// attempt share a block number. A retry writes a dropped or voided partition again, at a later one.
+func findSiblingRange(source, target *manifest.Partition, rows manifest.Range) manifest.Range {
+	for _, tombstone := range source.Tombstones {
+		if !tombstone.IsExpired {
+			rows.Min = min(rows.Min, tombstone.Min)
+		}
+	}
+	if slices.ContainsFunc(target.Tombstones, func(t manifest.Tombstone) bool { return !t.IsExpired && t.Min <= rows.Max && rows.Min <= t.Max }) {
+		rows.Max = math.MaxUint64
+	}
+	return rows
 }
 
 // Choice is an operator's decision about unproven parts.

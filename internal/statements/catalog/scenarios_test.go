@@ -484,10 +484,10 @@ func runTwoForcedGenerations(s script) {
 		s.stopNodes(nodes...)
 	}
 	s.restartNodes(s.nodes...)
-	var err error
-	s.runUnlocked(func() { _, err = s.runRestore(abandoned[0], shard.RestoreOptions{AbandonDDL: true}) })
-	if err == nil || !strings.Contains(err.Error(), "--abandon-ddl --keep-catalog ") {
-		s.fail("the restore without --keep-catalog returns %v, expected a refusal that names it", err)
+	var errorText string
+	s.runUnlocked(func() { _, errorText = s.runRestore(abandoned[0], shard.RestoreOptions{AbandonDDL: true}) })
+	if !strings.Contains(errorText, "--abandon-ddl --keep-catalog ") {
+		s.fail("the restore without --keep-catalog returns %s, expected a refusal that names it", errorText)
 	}
 	s.restore(abandoned[0], shard.RestoreOptions{AbandonDDL: true, KeptCatalog: kept[0].Name})
 	for _, n := range s.nodes {

@@ -310,14 +310,14 @@ func (c *simulatedCluster) takeBackups() {
 	}
 }
 
-// runRestore returns the report, or nil if the node is down. The caller does not hold the mutex.
-func (c *simulatedCluster) runRestore(n *simulatedNode, options shard.RestoreOptions) (*shard.RestoreReport, error) {
+// runRestore returns the report and the text of the error, or nil if the node is down. The caller does not hold the mutex.
+func (c *simulatedCluster) runRestore(n *simulatedNode, options shard.RestoreOptions) (report *shard.RestoreReport, errorText string) {
 	unlock := c.lock()
 	p := n.process
 	c.mayForce = c.mayForce || options.AbandonDDL && !options.DryRun
 	unlock()
 	if p == nil {
-		return nil, nil
+		return nil, ""
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, recoveryTimeout)
 	defer cancel()
@@ -326,7 +326,7 @@ func (c *simulatedCluster) runRestore(n *simulatedNode, options shard.RestoreOpt
 	if p.ctx.Err() == nil {
 		c.log("%s has run a restore with %+v, which gives up %q: %v", n.Name, options, report.AbandonedDDL, err)
 	}
-	return report, err
+	return report, fmt.Sprint(err)
 }
 
 func (c *simulatedCluster) sendRandomRequest(random *rand.Rand) {
@@ -369,10 +369,9 @@ func (c *simulatedCluster) converge() {
 	time.Sleep(maximumFaultDuration)
 	if c.profile.hasOperator {
 		receiver := pick(c.createRandom(), members...)
-		if _, err := c.runRestore(receiver, shard.RestoreOptions{AbandonDDL: true}); err != nil {
-			if match := keepCatalogPattern.FindStringSubmatch(err.Error()); match != nil {
-				c.runRestore(receiver, shard.RestoreOptions{AbandonDDL: true, KeptCatalog: match[1]})
-			}
+		_, errorText := c.runRestore(receiver, shard.RestoreOptions{AbandonDDL: true})
+		if match := keepCatalogPattern.FindStringSubmatch(errorText); match != nil {
+			c.runRestore(receiver, shard.RestoreOptions{AbandonDDL: true, KeptCatalog: match[1]})
 		}
 	} else if names := c.listEmptyDisks(); names != nil && c.profile.damagesRegistry {
 		// All nodes run, so this has an effect only where an empty disk meets a damaged witness.
