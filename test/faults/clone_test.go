@@ -124,6 +124,8 @@ func TestAdoptRegistryContinuesAfterThreeOldDisks(t *testing.T) {
 	f.verifyReplicas()
 	oldDirectories := f.copyNodes()
 	f.startNodes(f.Nodes...)
+	// A round that verifies a node after the drop would leave its statement out of the witness.
+	requireCommand(t, 0, "HEALTHY", "status", "--config", f.ConfigPath, "--wait", "1m")
 	f.dropPartition(f.Nodes[0], 0)
 	f.verifyReplicas()
 	killNodes(f.Nodes...)
