@@ -53,7 +53,7 @@ type group struct {
 	idleDeadline atomic.Int64
 
 	// mutex guards the state machine and everything below. No disk call runs under it. It is released only after the
-	// actions of the delivered events are in disk, so the files and the journal match the machine after a flush of that.
+	// actions of the delivered events are enqueued, so the files and the journal match the machine after disk.Flush.
 	mutex   sync.Mutex
 	machine *replication.Group
 	// changed is closed after the next events.

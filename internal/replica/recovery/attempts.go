@@ -58,7 +58,9 @@ func (g *groupClient) markEqualInserts(ctx context.Context, inserts []equalInser
 	err := g.waitForCommittedEntries(ctx)
 	existing := make([][]manifest.Range, len(inserts))
 	for index := 0; index < len(inserts) && err == nil; index++ {
+		release := g.Blocks.GetCachedIndex().Prefetch(inserts[index].Block.ListIDs())
 		g.Group.RunLocked(func() { existing[index], err = findRows(inserts[index]) })
+		release()
 	}
 	if err != nil {
 		return err
@@ -91,15 +93,22 @@ func (g *groupClient) waitForCommittedEntries(ctx context.Context) error {
 
 // findExistingRows returns where the group has the block ID of insert, unless its rows have expired. It runs under the mutex.
 func (g *groupClient) findExistingRows(insert equalInsert) ([]manifest.Range, error) {
-	verdict, existing, err := g.deduplicateLocally(insert.Block)
+	verdict, existing, err := g.deduplicateLocked(insert.Block)
 	if err != nil || slices.Contains(verdict.ExpiredPartitions, insert.file.Partition) {
 		return nil, err
 	}
 	return existing, nil
 }
 
-// deduplicateLocally classifies block with this replica's index. It runs under the mutex.
-func (g *groupClient) deduplicateLocally(block manifest.Block) (manifest.Verdict, []manifest.Range, error) {
+// deduplicateLocally classifies block with this replica's index.
+func (g *groupClient) deduplicateLocally(block manifest.Block) (verdict manifest.Verdict, existing []manifest.Range, err error) {
+	defer g.Blocks.GetCachedIndex().Prefetch(block.ListIDs())()
+	g.Group.RunLocked(func() { verdict, existing, err = g.deduplicateLocked(block) })
+	return verdict, existing, err
+}
+
+// deduplicateLocked is deduplicateLocally under the mutex.
+func (g *groupClient) deduplicateLocked(block manifest.Block) (manifest.Verdict, []manifest.Range, error) {
 	indexed, err := g.findBlockWrites(block)
 	if err != nil {
 		return manifest.Verdict{}, nil, err
@@ -111,7 +120,7 @@ func (g *groupClient) deduplicateLocally(block manifest.Block) (manifest.Verdict
 // findBlockWrites returns the records of this replica's index for the IDs of block.
 func (g *groupClient) findBlockWrites(block manifest.Block) (indexed []manifest.BlockWrite, err error) {
 	for _, id := range block.ListIDs() {
-		writes, err := g.Blocks.FindBlockWrites(id)
+		writes, err := g.Blocks.GetCachedIndex().FindBlockWrites(id)
 		if err != nil {
 			return nil, err
 		}

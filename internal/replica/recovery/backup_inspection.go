@@ -120,8 +120,7 @@ func groupByPartition(files []*replay.File) map[string][]*replay.File {
 // isRetried reports whether the rows that the group has under the generation of block were sent within the window of its dropped ones.
 func (g *Backups) isRetried(block manifest.Block) (isRetried bool, err error) {
 	block.IsReloaded = true
-	var existing []manifest.Range
-	g.Group.RunLocked(func() { _, existing, err = g.deduplicateLocally(block) })
+	_, existing, err := g.deduplicateLocally(block)
 	return existing != nil, err
 }
 

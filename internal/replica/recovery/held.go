@@ -167,7 +167,7 @@ func (p *salvagePass) visitHeldInserts(ctx context.Context, files []*replay.File
 		var shares []equalInsert
 		for index, block := range batch.Blocks {
 			var verdict manifest.Verdict
-			if p.Group.RunLocked(func() { verdict, _, err = p.deduplicateLocally(block) }); err != nil {
+			if verdict, _, err = p.deduplicateLocally(block); err != nil {
 				return err
 			}
 			candidates[index] = batch.GetCandidate(index, verdict)
