@@ -147,48 +147,11 @@ func (l *Layout) compileDefault(definition schema.Column, options expr.Options) 
 		return nil, err
 	}
 	options.Database, options.FunctionVersion = l.table.Database, cmp.Or(options.FunctionVersion, definition.GetInsertFunctionVersion())
-	program, err := expr.CompileAs(expression, definition.Type, l.fields, options)
-	if err != nil && options.FunctionVersion == schema.FunctionVersion3 { // It can refuse a constant of an older definition.
-		options.FunctionVersion = schema.FunctionVersion2
-		program, err = expr.CompileAs(expression, definition.Type, l.fields, options)
-	}
+	program, err := l.compileStoredDefault(expression, definition.Type, options)
 	if err == nil && definition.Hidden && !program.IsDeterministic() {
 		return nil, errcode.New(errcode.BadArguments, "a sort key must be deterministic")
 	}
 	return program, err
-}
-
-// compileEarlierDefaults returns the default of the column at index with the functions of format 2, and of format 1 if that had the column.
-func (l *Layout) compileEarlierDefaults(index int) (programs []*expr.Program) {
-	definition := l.table.Columns[index]
-	for version := l.getFirstFunctionVersion(definition.ID); version < schema.FunctionVersion3 && definition.FunctionVersion <= schema.FunctionVersion3; version++ {
-		if program, err := l.compileDefault(definition, expr.Options{FunctionVersion: version}); err == nil { // Otherwise that format has stored no value.
-			programs = append(programs, program)
-		}
-	}
-	return programs
-}
-
-// getFirstFunctionVersion returns the version of the release that added the column id, if that recorded none.
-func (l *Layout) getFirstFunctionVersion(id schema.ColumnID) int {
-	if l.wasAddedInFormat1(id) {
-		return schema.FunctionVersion1
-	}
-	return schema.FunctionVersion2
-}
-
-func (l *Layout) compilePartDefaults() (err error) {
-	l.partDefaults = slices.Clone(l.defaults)
-	for index, definition := range l.table.Columns {
-		if definition.Expression == "" || definition.FunctionVersion != 0 {
-			continue
-		}
-		options := expr.Options{FunctionVersion: l.getFirstFunctionVersion(definition.ID)}
-		if l.partDefaults[index], err = l.compileDefault(definition, options); err != nil {
-			return fmt.Errorf("expression of column %s for older parts: %w", definition.Name, err)
-		}
-	}
-	return nil
 }
 
 func (l *Layout) orderDefaults() error {

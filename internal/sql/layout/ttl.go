@@ -46,7 +46,7 @@ func (l *Layout) compileTTL() error {
 	}
 	seconds := sql.NewCall("toInt64", sql.NewCall("toDateTime64", declared, &sql.Literal{Value: uint64(0)}))
 	l.ttl = &compiledTTL{expression: seconds, checkedDefaults: map[int]*expr.Program{}, earlierDefaults: map[int][]*expr.Program{}}
-	if l.ttl.isSuspended = l.table.TTLFunctionVersion == 0 && slices.ContainsFunc(l.listIDs(program.UsedInputs()), l.mayBeAddedInFormat1); l.ttl.isSuspended {
+	if l.ttl.isSuspended = l.mustSuspendTTL(program.UsedInputs()); l.ttl.isSuspended {
 		return nil
 	}
 	if l.ttl.program = l.compileChecked(seconds, column.Int64, expr.Options{FunctionVersion: l.table.GetTTLFunctionVersion()}); l.ttl.program != nil {
@@ -175,12 +175,6 @@ func (l *Layout) HasExpiredRow(rows *column.Block, nowSeconds int64) (bool, erro
 		}
 	}
 	return false, nil
-}
-
-// wasAddedInFormat1 reports whether the column id is older than format 2, which began to record ADD COLUMN.
-func (l *Layout) wasAddedInFormat1(id schema.ColumnID) bool {
-	recorded := l.table.Deduplication
-	return !recorded.FollowsEngine && (recorded.FirstAddedColumnID == 0 || id < recorded.FirstAddedColumnID)
 }
 
 // AnalyzeExpiry reports whether some rows can have expired at the Unix time nowSeconds, and whether all must have. minimums and

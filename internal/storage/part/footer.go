@@ -97,9 +97,7 @@ type segmentEntry struct {
 
 // footer is the parsed footer of a part. It is immutable.
 type footer struct {
-	isVersion1  bool
-	isVersion2  bool
-	isVersion3  bool
+	version     uint64
 	summary     Summary
 	compression Compression
 	schema      *storedSchema
@@ -152,7 +150,7 @@ func appendFooter(buffer []byte, f *footer, schemaData []byte, ranges [][]byte) 
 
 // parseFooter parses the payload of the footer block that starts at offset.
 func parseFooter(cursor *codec.Cursor, offset int64, version uint64) (*footer, error) {
-	f := &footer{isVersion1: version == 1, isVersion2: version == 2, isVersion3: version == 3, compression: Compression(cursor.ReadUint8())}
+	f := &footer{version: version, compression: Compression(cursor.ReadUint8())}
 	f.summary = Summary{
 		TableUUID: string(cursor.ReadPrefixed()), PartitionID: string(cursor.ReadPrefixed()),
 		Partition: string(cursor.ReadPrefixed()), TableVersion: cursor.ReadUvarint(), Shard: cursor.ReadCount(math.MaxInt32),

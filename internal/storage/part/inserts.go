@@ -6,8 +6,11 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/column"
 )
 
-// insertsPerBlock is the size of the blocks in which the insert records follow the leading magic.
-const insertsPerBlock = 1024
+const (
+	// insertsPerBlock is the size of the blocks in which the insert records follow the leading magic.
+	insertsPerBlock = 1024
+	insertBytes     = 141
+)
 
 // The flags of an insert record.
 const (
@@ -16,20 +19,6 @@ const (
 	reservedIndexFlag
 	assignmentHashFlag
 )
-
-// getInsertBytes returns the size of one insert record.
-func (f *footer) getInsertBytes() int64 {
-	if f.isVersion1 {
-		return 52
-	}
-	if f.isVersion2 {
-		return 69
-	}
-	if f.isVersion3 {
-		return 77
-	}
-	return 141
-}
 
 // measureInserts returns the size of the blocks that hold count inserts.
 func (f *footer) measureInserts(count int64) int64 {
@@ -62,28 +51,21 @@ func appendInsert(buffer []byte, insert Insert) []byte {
 	return binary.LittleEndian.AppendUint64(buffer, lastField)
 }
 
-func (f *footer) parseInsert(record []byte) Insert {
+func parseInsert(record *[insertBytes]byte) Insert {
+	flags := record[68]
 	insert := Insert{
-		BlockID: [16]byte(record), ContentHash: [16]byte(record[16:]),
+		BlockID: [16]byte(record[:]), ContentHash: [16]byte(record[16:]),
 		RowCount: binary.LittleEndian.Uint64(record[32:]), AttemptIDSum: binary.LittleEndian.Uint64(record[40:]),
-		PartitionCount: binary.LittleEndian.Uint32(record[48:]), TableVersion: f.summary.TableVersion,
+		PartitionCount: binary.LittleEndian.Uint32(record[48:]), PartitionSetHash: binary.LittleEndian.Uint32(record[52:]),
+		Generation: binary.LittleEndian.Uint32(record[56:]), TableVersion: binary.LittleEndian.Uint64(record[60:]),
+		HasAlias: flags&aliasFlag != 0, HasAssignmentHash: flags&assignmentHashFlag != 0, ClockSeconds: binary.LittleEndian.Uint64(record[69:]),
 	}
-	if !f.isVersion1 {
-		insert.PartitionSetHash, insert.Generation = binary.LittleEndian.Uint32(record[52:]), binary.LittleEndian.Uint32(record[56:])
-		insert.TableVersion, insert.HasAlias = binary.LittleEndian.Uint64(record[60:]), record[68]&aliasFlag != 0
-	}
-	if !f.isVersion1 && !f.isVersion2 {
-		insert.ClockSeconds = binary.LittleEndian.Uint64(record[69:])
-	}
-	if !f.isVersion1 && !f.isVersion2 && !f.isVersion3 {
-		insert.Keys.ValueDigest, insert.Keys.InputDigest = [16]byte(record[77:]), [16]byte(record[93:])
-		insert.Keys.RequestID, insert.Keys.OriginID = [16]byte(record[109:]), binary.LittleEndian.Uint64(record[125:])
-		insert.HasAssignmentHash = record[68]&assignmentHashFlag != 0
-		if lastField := binary.LittleEndian.Uint64(record[133:]); record[68]&reservedIndexFlag != 0 {
-			insert.ReservedIndex = lastField
-		} else {
-			insert.SourceVersion = lastField
-		}
+	insert.Keys.ValueDigest, insert.Keys.InputDigest = [16]byte(record[77:]), [16]byte(record[93:])
+	insert.Keys.RequestID, insert.Keys.OriginID = [16]byte(record[109:]), binary.LittleEndian.Uint64(record[125:])
+	if lastField := binary.LittleEndian.Uint64(record[133:]); flags&reservedIndexFlag != 0 {
+		insert.ReservedIndex = lastField
+	} else {
+		insert.SourceVersion = lastField
 	}
 	return insert
 }
@@ -97,7 +79,7 @@ func (s source) scanInserts(f *footer, visit func(Insert) error) error {
 			return err
 		}
 		for record := payload; len(record) > 0; record = record[f.getInsertBytes():] {
-			if err := visit(f.parseInsert(record)); err != nil {
+			if err := visit(f.readInsert(record)); err != nil {
 				return err
 			}
 		}

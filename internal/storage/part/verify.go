@@ -170,16 +170,7 @@ func Describe(w io.Writer, r io.ReaderAt, size int64) error {
 	for position, index := range f.schema.sortKey {
 		keyNames[position] = f.schema.columns[index].Name
 	}
-	version := formatVersion
-	switch {
-	case f.isVersion1:
-		version = 1
-	case f.isVersion2:
-		version = 2
-	case f.isVersion3:
-		version = 3
-	}
-	printLine("format version\t%d", version)
+	printLine("format version\t%d", f.version)
 	printLine("table\t%s.%s, UUID %s, version %d", f.schema.database, f.schema.table, summary.TableUUID, summary.TableVersion)
 	printLine("shard\t%d", summary.Shard)
 	printLine("partition\t%q, ID %s", summary.Partition, summary.PartitionID)

@@ -1,0 +1,18 @@
+package part
+
+// The format versions of a part differ only in the insert record, to which each has appended fields.
+var insertBytesByVersion = [formatVersion + 1]int64{1: 52, 2: 69, 3: 77, formatVersion: insertBytes}
+
+// getInsertBytes returns the stored size of one insert record.
+func (f *footer) getInsertBytes() int64 { return insertBytesByVersion[f.version] }
+
+// readInsert parses the record at the start of data. A field that its version lacks is 0, except for TableVersion.
+func (f *footer) readInsert(data []byte) Insert {
+	var record [insertBytes]byte
+	copy(record[:], data[:f.getInsertBytes()])
+	insert := parseInsert(&record)
+	if f.version == 1 {
+		insert.TableVersion = f.summary.TableVersion
+	}
+	return insert
+}
