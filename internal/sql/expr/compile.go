@@ -172,7 +172,7 @@ func newCompiler(inputs []column.Field, options Options) *compiler {
 		names:       make(map[string]*graph.Node, len(inputs)),
 		compiled:    map[sql.Expression]*graph.Node{},
 	}
-	c.builder.ChecksOverflow, c.builder.IsVersion1 = options.ChecksOverflow, options.FunctionVersion == schema.FunctionVersion1
+	c.builder.ChecksOverflow = options.ChecksOverflow
 	c.builder.Version = cmp.Or(options.FunctionVersion, schema.CurrentFunctionVersion)
 	c.builder.IsTableExpression = options.IsTableExpression || options.FunctionVersion != 0
 	for _, input := range inputs {

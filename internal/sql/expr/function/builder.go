@@ -66,8 +66,6 @@ type Builder struct {
 	ChecksOverflow bool
 	// Version is the function version, such as schema.CurrentFunctionVersion.
 	Version int
-	// IsVersion1 is set if Version is schema.FunctionVersion1.
-	IsVersion1 bool
 	// OutdatedFunctions lists the functions whose results can differ from those of the current version. See omitsCorrection.
 	OutdatedFunctions []string
 	// IsTableExpression makes a comparison and IN accept a Unix time of ambiguous unit, so that a stored definition compiles.

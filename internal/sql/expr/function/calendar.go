@@ -219,14 +219,6 @@ func (b *Builder) getSeconds(node *Node, zoneName string) *Node {
 	return b.floorDivide(b.toInt64(node), cast.PowerOfTen(node.Type.Scale))
 }
 
-// getTicks returns the ticks of the DateTime64 type t as Int64. It rounds down, where a conversion rounds toward 1970.
-func (b *Builder) getTicks(node *Node, t *column.Type) *Node {
-	if node.Type.Scale > t.Scale && !b.IsVersion1 {
-		return b.floorDivide(b.toInt64(node), cast.PowerOfTen(node.Type.Scale-t.Scale))
-	}
-	return b.toInt64(b.convert(node, t))
-}
-
 func (b *Builder) floorDivide(node *Node, divisor int64) *Node {
 	if divisor == 1 {
 		return node

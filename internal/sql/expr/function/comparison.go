@@ -41,13 +41,17 @@ func listComparisonFunctions() []definition {
 }
 
 func bindNotDistinct(b *Builder, arguments []*Node) *Node {
-	if l, r := arguments[0].Type, arguments[1].Type; l.Kind == column.KindTuple && r.Kind == l.Kind && len(l.Elements) == len(r.Elements) && !b.IsVersion1 {
+	if l, r := arguments[0].Type, arguments[1].Type; l.Kind == column.KindTuple && r.Kind == l.Kind && len(l.Elements) == len(r.Elements) {
 		masks := b.listFields(arguments[0])
 		for index, field := range masks {
 			masks[index] = b.toMask(b.call("isNotDistinctFrom", field, b.getField(arguments[1], index)))
 		}
 		return b.combine(conjunction, masks...)
 	}
+	return bindEqualOrBothNull(b, arguments)
+}
+
+func bindEqualOrBothNull(b *Builder, arguments []*Node) *Node {
 	areNull := b.combine(conjunction, b.getNullMask(arguments[0]), b.getNullMask(arguments[1]))
 	return b.combine(disjunction, areNull, b.toMask(b.call("equals", arguments...)))
 }

@@ -24,8 +24,8 @@ func listConditionalFunctions() []definition {
 			}
 			return b.addNulls(arguments[0], b.toMask(b.call("equals", arguments...)))
 		}},
-		{"greatest", 1, variadic, handlesNulls | caseInsensitive, bindExtreme("greater")},
-		{"least", 1, variadic, handlesNulls | caseInsensitive, bindExtreme("less")},
+		{"greatest", 1, variadic, handlesNulls | caseInsensitive, bindExtreme("greater", true)},
+		{"least", 1, variadic, handlesNulls | caseInsensitive, bindExtreme("less", true)},
 	}
 }
 
@@ -131,7 +131,7 @@ func bindCoalesce(b *Builder, arguments []*Node) *Node {
 }
 
 // bindExtreme returns the binder of greatest or least, which skip NULLs.
-func bindExtreme(comparison string) binder {
+func bindExtreme(comparison string, skipsNaN bool) binder {
 	return func(b *Builder, arguments []*Node) *Node {
 		if len(arguments) == 2 && arguments[0].Type.Kind.IsInteger() && arguments[1].Type.Kind.IsInteger() {
 			if _, err := cast.FindSupertype(listTypes(arguments)...); err != nil {
@@ -146,7 +146,7 @@ func bindExtreme(comparison string) binder {
 		for _, argument := range arguments[1:] {
 			next := b.convertToSupertype(argument, t)
 			keeps := b.combine(disjunction, b.toMask(b.call(comparison, result, next)), b.getNullMask(next))
-			if t.Kind.IsFloat() && (len(arguments) > 2 || t.Nullable) && !b.IsVersion1 { // Of two plain numbers, ClickHouse takes a second NaN.
+			if skipsNaN && t.Kind.IsFloat() && (len(arguments) > 2 || t.Nullable) { // Of two plain numbers, ClickHouse takes a second NaN.
 				isSkipped := b.combine(conjunction, b.toMask(b.call("isNaN", next)), b.invert(b.getNullMask(result)))
 				keeps = b.combine(disjunction, keeps, isSkipped, b.toMask(b.call("equals", result, next)))
 			}

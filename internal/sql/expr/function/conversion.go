@@ -19,9 +19,9 @@ type targetResolver func(b *Builder, arguments []*Node) (*Node, *column.Type)
 func listConversionFunctions() []definition {
 	const convertsAll = handlesNulls | handlesLowCardinality
 	definitions := []definition{
-		{"CAST _CAST", 2, 2, convertsAll | caseInsensitive, bindCast(0, false)},
-		{"accurateCast", 2, 2, convertsAll, bindCast(cast.Lossless, false)},
-		{"accurateCastOrNull", 2, 2, convertsAll, bindCast(cast.Lossless|cast.DefaultOnFailure, true)},
+		{"CAST _CAST", 2, 2, convertsAll | caseInsensitive, bindCast(0, false, (*Builder).convertExplicitly)},
+		{"accurateCast", 2, 2, convertsAll, bindCast(cast.Lossless, false, (*Builder).convertExplicitly)},
+		{"accurateCastOrNull", 2, 2, convertsAll, bindCast(cast.Lossless|cast.DefaultOnFailure, true, (*Builder).convertExplicitly)},
 		{"toString", 1, 2, 0, func(b *Builder, arguments []*Node) *Node {
 			return b.convert(b.applyZone(arguments[0], arguments[1:]), column.String)
 		}},
@@ -145,7 +145,7 @@ func (b *Builder) applyZone(node *Node, optional []*Node) *Node {
 
 func hasTimeOfDay(k column.Kind) bool { return k == column.KindDateTime || k == column.KindDateTime64 }
 
-func bindCast(mode cast.Mode, isNullable bool) binder {
+func bindCast(mode cast.Mode, isNullable bool, convert func(*Builder, *Node, *column.Type, cast.Mode) *Node) binder {
 	return func(b *Builder, arguments []*Node) *Node {
 		name := b.requireString(arguments[1], "the type")
 		parsed, err := column.ParseType(name)
@@ -160,20 +160,22 @@ func bindCast(mode cast.Mode, isNullable bool) binder {
 		if hasTimeOfDay(t.Kind) && t.TimeZone == "" {
 			t.TimeZone = arguments[0].Type.TimeZone
 		}
-		if b.IsVersion1 {
-			return b.convertWithMode(arguments[0], &t, mode)
-		}
-		// In ClickHouse an accurate cast also drops the digits beyond a scale, and takes any number as a Bool.
-		if from := arguments[0].Type.Kind; t.Kind == column.KindDecimal || t.Kind == column.KindBool ||
-			from == column.KindDecimal || from == column.KindDateTime64 || from.IsTemporal() && t.Kind.IsTemporal() ||
-			from.IsString() && hasTimeOfDay(t.Kind) {
-			return b.convertWithMode(arguments[0], &t, mode&^cast.Lossless)
-		}
-		if mode&cast.Lossless != 0 && cast.CanRoundToFloat(arguments[0].Type, &t) && !b.omitsCorrection(schema.FunctionVersion4) {
-			return b.convertWithMode(arguments[0], &t, mode|cast.ExactFloats)
-		}
-		return b.convertWithMode(arguments[0], &t, mode)
+		return convert(b, arguments[0], &t, mode)
 	}
+}
+
+// convertExplicitly is the conversion of CAST and its accurate variants.
+func (b *Builder) convertExplicitly(node *Node, t *column.Type, mode cast.Mode) *Node {
+	// In ClickHouse an accurate cast also drops the digits beyond a scale, and takes any number as a Bool.
+	if from := node.Type.Kind; t.Kind == column.KindDecimal || t.Kind == column.KindBool ||
+		from == column.KindDecimal || from == column.KindDateTime64 || from.IsTemporal() && t.Kind.IsTemporal() ||
+		from.IsString() && hasTimeOfDay(t.Kind) {
+		return b.convertWithMode(node, t, mode&^cast.Lossless)
+	}
+	if mode&cast.Lossless != 0 && cast.CanRoundToFloat(node.Type, t) && !b.omitsCorrection(schema.FunctionVersion4) {
+		return b.convertWithMode(node, t, mode|cast.ExactFloats)
+	}
+	return b.convertWithMode(node, t, mode)
 }
 
 // Convert returns node converted to t as by CAST.

@@ -69,7 +69,7 @@ func (d divider) bindRemainder(b *Builder, arguments []*Node) *Node {
 	left, right := arguments[0], arguments[1]
 	if left.Type.Kind == column.KindDate || left.Type.Kind == column.KindDateTime {
 		remainder := d.bindRemainder(b, []*Node{b.toPlainNumber(left), right})
-		if right.Type.Kind.IsSigned() && !b.IsVersion1 {
+		if right.Type.Kind.IsSigned() {
 			return b.convert(remainder, right.Type)
 		}
 		return remainder

@@ -19,7 +19,14 @@ type hashFamily struct {
 	// hashWord hashes a number. If it is nil, hashBytes does.
 	hashWord func(uint64) uint64
 	combine  func(first, second uint64) uint64
+	// hashesArraysSeparately combines the hash of an array with that of the earlier arguments, which otherwise seeds it.
+	hashesArraysSeparately bool
 }
+
+var (
+	cityHash = hashFamily{hashBytes: city.CH64, hashWord: computeIntHash64, combine: combineCityHashes}
+	sipHash  = hashFamily{hashBytes: computeSipHash, combine: combineSipHashes}
+)
 
 func listHashFunctions() []definition {
 	defineInteger := func(name string, t *column.Type, compute func(uint64) uint64) definition {
@@ -36,8 +43,8 @@ func listHashFunctions() []definition {
 		}}
 	}
 	return []definition{
-		{"cityHash64", 1, variadic, 0, hashFamily{city.CH64, computeIntHash64, combineCityHashes}.bind},
-		{"sipHash64", 1, variadic, 0, hashFamily{computeSipHash, nil, combineSipHashes}.bind},
+		{"cityHash64", 1, variadic, 0, cityHash.bind},
+		{"sipHash64", 1, variadic, 0, sipHash.bind},
 		defineInteger("intHash32", column.UInt32, computeIntHash32),
 		defineInteger("intHash64", column.UInt64, computeIntHash64),
 		defineDigest("MD5", md5.Size, func(buffer, value []byte) []byte { digest := md5.Sum(value); return append(buffer, digest[:]...) }),
@@ -57,7 +64,7 @@ func (h hashFamily) fold(b *Builder, result *Node, arguments []*Node) *Node {
 		switch {
 		case argument.Type.Kind == column.KindTuple:
 			result = h.fold(b, result, b.listFields(argument))
-		case hasElements(argument.Type.Kind) && result != nil && b.IsVersion1:
+		case hasElements(argument.Type.Kind) && result != nil && h.hashesArraysSeparately:
 			result = b.apply(column.UInt64, mapPairs(h.combine), result, h.foldElements(b, nil, argument))
 		case hasElements(argument.Type.Kind):
 			result = h.foldElements(b, result, argument)

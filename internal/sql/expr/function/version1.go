@@ -7,11 +7,12 @@ import (
 	"unicode/utf8"
 
 	"lodestone.example/lodestone.git/internal/foundation/column"
+	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/sql/cast"
 )
 
 // A part does not store a column that was added later, so the functions of its default are a part of the stored format. This
-// file has those whose values differed in format 1. Smaller differences are tests of Builder.IsVersion1 in the other files.
+// file has those whose values differed in format 1.
 
 // version1Definitions is filled by init because binders refer to it.
 var version1Definitions = map[string]*definition{}
@@ -28,10 +29,12 @@ func registerVersion1() {
 	}
 }
 
+func (b *Builder) isVersion1() bool { return b.Version == schema.FunctionVersion1 }
+
 // findDefinition returns the definition of name for the version of b, or nil.
 func (b *Builder) findDefinition(name string) *definition {
 	current := findDefinition(name)
-	if b.IsVersion1 && current != nil && version1Definitions[current.name] != nil {
+	if b.isVersion1() && current != nil && version1Definitions[current.name] != nil {
 		return version1Definitions[current.name]
 	}
 	return current
@@ -47,8 +50,18 @@ func listVersion1Binders() map[string]binder {
 	mapStrings := func(transform func(value []byte) []byte) binder {
 		return defineTransform("", func(buffer, value []byte) []byte { return append(buffer, transform(value)...) }).bind
 	}
+	bindHash := func(family hashFamily) binder {
+		family.hashesArraysSeparately = true
+		return family.bind
+	}
 	return map[string]binder{
-		"log": mapFloats(math.Log), "log2": mapFloats(math.Log2),
+		"cityHash64": bindHash(cityHash), "sipHash64": bindHash(sipHash),
+		"greatest": bindExtreme("greater", false), "least": bindExtreme("less", false),
+		"isNotDistinctFrom": bindEqualOrBothNull, "isDistinctFrom": negated(bindEqualOrBothNull),
+		"accurateCast":       bindCast(cast.Lossless, false, (*Builder).convertWithMode),
+		"accurateCastOrNull": bindCast(cast.Lossless|cast.DefaultOnFailure, true, (*Builder).convertWithMode),
+		"modulo":             divider{isRemainder: true}.bindVersion1Remainder,
+		"log":                mapFloats(math.Log), "log2": mapFloats(math.Log2),
 		"log10": mapFloats(func(value float64) float64 {
 			if value < 0x1p-1022 {
 				return math.Log10(value)
@@ -56,7 +69,7 @@ func listVersion1Binders() map[string]binder {
 			return computeLog10(value)
 		}),
 		"moduloOrZero": func(b *Builder, arguments []*Node) *Node {
-			remainder := divider{isRemainder: true, givesZero: true}.bindRemainder(b, arguments)
+			remainder := divider{isRemainder: true, givesZero: true}.bindVersion1Remainder(b, arguments)
 			if !remainder.Type.Kind.IsFloat() {
 				return remainder
 			}
@@ -108,6 +121,23 @@ func listVersion1Binders() map[string]binder {
 	}
 }
 
+// bindVersion1Remainder does not convert the remainder of a date or a time to the type of a signed divisor.
+func (d divider) bindVersion1Remainder(b *Builder, arguments []*Node) *Node {
+	left := arguments[0]
+	if left.Type.Kind == column.KindDate || left.Type.Kind == column.KindDateTime {
+		left = b.toPlainNumber(left)
+	}
+	return d.bindRemainder(b, []*Node{left, arguments[1]})
+}
+
+// getTicks returns the ticks of the DateTime64 type t as Int64. It rounds down, where a conversion, and format 1, round toward 1970.
+func (b *Builder) getTicks(node *Node, t *column.Type) *Node {
+	if node.Type.Scale > t.Scale && !b.isVersion1() {
+		return b.floorDivide(b.toInt64(node), cast.PowerOfTen(node.Type.Scale-t.Scale))
+	}
+	return b.toInt64(b.convert(node, t))
+}
+
 // sliceRunes counts each byte of an invalid sequence as a character.
 func sliceRunes(value []byte, position, count int64) []byte {
 	findOffset := func(runeCount int) (offset int) {
@@ -123,7 +153,7 @@ func sliceRunes(value []byte, position, count int64) []byte {
 
 // findNextMatch returns the first match from the offset start. In format 1, an anchor took that for the start of the text.
 func (b *Builder) findNextMatch(expression *matcher, value []byte, start int) []int {
-	if !b.IsVersion1 {
+	if !b.isVersion1() {
 		return expression.findFrom(value, start)
 	}
 	match := expression.findFirst(value[start:])
