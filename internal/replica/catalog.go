@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/uuid"
-
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/replica/etcdstore"
 )
@@ -37,15 +35,5 @@ func (h *Host) GetRegistry() *etcdstore.Store { return h.registry }
 // HasTableFiles reports whether the data directory has the directory of any table.
 func (h *Host) HasTableFiles() (bool, error) {
 	names, err := h.config.FS.List(h.getPath(tablesDirectory))
-	return slices.ContainsFunc(names, func(name string) bool { return uuid.Validate(name) == nil && name != manifest.LegacyCatalogUUID }), err
-}
-
-// RemoveLegacyCatalogGroup removes this node's replica of the group that held the catalog in format 1, if it has one.
-func (h *Host) RemoveLegacyCatalogGroup() error {
-	directories, listError := h.config.FS.List(h.getPath(tablesDirectory))
-	journals, err := h.journal.ListGroups()
-	if err := errors.Join(listError, err); err != nil || !slices.Contains(append(directories, journals...), manifest.LegacyCatalogUUID) {
-		return err
-	}
-	return h.RemoveGroup(manifest.LegacyCatalogUUID)
+	return slices.ContainsFunc(names, isTableUUID), err
 }

@@ -53,8 +53,7 @@ func lockDataDirectory(filesystem vfs.FS, directory string) (io.Closer, error) {
 	return lock, nil
 }
 
-// openDataDirectory locks the directory, and checks or creates its identity. It raises the format version to
-// rollbackDirectoryVersion before anything else is written, so that a release before the previous one refuses the directory.
+// openDataDirectory locks the directory, and checks, creates or migrates its identity.
 func openDataDirectory(config Config, node topology.Node) (lock io.Closer, actual identity, err error) {
 	filesystem, directory := config.FS, config.DataDirectory
 	if err := durable.CreateDirectory(filesystem, directory); err != nil {
@@ -64,19 +63,13 @@ func openDataDirectory(config Config, node topology.Node) (lock io.Closer, actua
 		return nil, actual, err
 	}
 	expected := identity{
-		FormatVersion: rollbackDirectoryVersion, Cluster: config.Topology.ClusterName, ClusterID: config.Topology.ClusterID,
-		Shard: node.Shard, Node: node.Name, DiskID: rand.Uint64(),
+		Cluster: config.Topology.ClusterName, ClusterID: config.Topology.ClusterID, Shard: node.Shard, Node: node.Name, DiskID: rand.Uint64(),
 	}
 	path := filesystem.PathJoin(directory, identityFile)
 	err = durable.ReadJSON(filesystem, path, &actual)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && actual.FormatVersion < rollbackDirectoryVersion {
-		if err := markOlderInserts(config); err != nil {
-			return lock, actual, err
-		}
-	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		actual, err = expected, durable.WriteJSON(filesystem, path, expected)
+		actual, err = migrateDirectory(config, expected)
 	case actual.FormatVersion > directoryVersion || err == nil && actual.FormatVersion < minDirectoryVersion:
 		err = fmt.Errorf("data directory %s has format version %d, and this build reads versions %d to %d: see docs/upgrades.md",
 			directory, actual.FormatVersion, minDirectoryVersion, directoryVersion)
@@ -87,8 +80,7 @@ func openDataDirectory(config Config, node topology.Node) (lock io.Closer, actua
 			err = fmt.Errorf("%w; `lodestone relocate --clone` makes a copy of that node's directory part of this clone", err)
 		}
 	case actual.FormatVersion < rollbackDirectoryVersion:
-		actual.FormatVersion = rollbackDirectoryVersion
-		err = durable.WriteJSON(filesystem, path, actual)
+		actual, err = migrateDirectory(config, actual)
 	}
 	if err == nil {
 		err = durable.CreateDirectory(filesystem, filesystem.PathJoin(directory, tablesDirectory))

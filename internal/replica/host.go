@@ -185,7 +185,7 @@ func (h *Host) openStores() (err error) {
 	}
 	tables, err := h.journal.ListGroups()
 	for _, table := range tables {
-		if table != manifest.LegacyCatalogUUID {
+		if isTableUUID(table) {
 			err = errors.Join(err, h.StartGroup(table, StartOptions{}))
 		}
 	}

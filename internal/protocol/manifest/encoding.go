@@ -61,17 +61,11 @@ func CheckValue(data []byte) error {
 
 // DecodeValue is the inverse of EncodeValue. value does not refer to data afterwards.
 func DecodeValue(data []byte, value any) error {
-	err := CheckValue(data)
-	if err != nil {
+	if err := CheckValue(data); err != nil {
 		return err
 	}
 	version, body := data[1], data[headerBytes:len(data)-checksumBytes]
-	if decoder, hasChanged := value.(version1Decoder); hasChanged && version == 1 {
-		err = decoder.decodeVersion1(body)
-	} else {
-		err = decodeMode.Unmarshal(body, value)
-	}
-	if err != nil {
+	if err := decodeBody(version, body, value); err != nil {
 		return fmt.Errorf("%w: an intact %T of version %d has another layout: %w", ErrUnknownVersion, value, version, err)
 	}
 	return nil

@@ -17,9 +17,6 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
-// LegacyCatalogUUID is the table UUID of the group that held the catalog in format 1.
-const LegacyCatalogUUID = "00000000-0000-0000-0000-000000000000"
-
 // GroupID identifies one shard of one table.
 type GroupID struct {
 	Table string `json:"table_uuid"`

@@ -8,12 +8,23 @@ import (
 // This file reads the values of format version 1 whose layout has changed. An entry keeps its bytes, because the hash
 // chain covers them, and is applied as version 1 applied it, because replicas can have snapshots on both sides of it.
 
+// LegacyCatalogUUID is the table UUID of the group that held the catalog in format 1.
+const LegacyCatalogUUID = "00000000-0000-0000-0000-000000000000"
+
 // version1SchemaKey is the only key of the records of a table's group.
 const version1SchemaKey = "schema"
 
 // version1Decoder is a value that has another layout in version 1.
 type version1Decoder interface {
 	decodeVersion1(body []byte) error
+}
+
+// decodeBody decodes the CBOR of a stored value of any version into the present form.
+func decodeBody(version byte, body []byte, value any) error {
+	if decoder, hasChanged := value.(version1Decoder); hasChanged && version == 1 {
+		return decoder.decodeVersion1(body)
+	}
+	return decodeMode.Unmarshal(body, value)
 }
 
 type version1Entry struct {
