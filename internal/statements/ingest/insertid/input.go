@@ -79,17 +79,6 @@ func (s *Input) ListDroppedFields() (fields []column.Field) {
 	return fields
 }
 
-// IsLegacyDroppedField reports whether 9e569eb has dropped the named one of ListDroppedFields. The stored hashes of tokens depend on
-// which values that release could parse.
-func (s *Input) IsLegacyDroppedField(name string) bool {
-	for _, dropped := range slices.Backward(s.Table.Deduplication.DroppedColumns) {
-		if dropped.Name == name {
-			return dropped.FunctionVersion == 0
-		}
-	}
-	return false
-}
-
 // HashStream returns the reader from which to decode data with options, which it modifies. The hash of the bytes identifies
 // a retry whose values a change of the columns has changed.
 func (s *Input) HashStream(formatName string, data io.Reader, options *format.ReaderOptions) io.Reader {
