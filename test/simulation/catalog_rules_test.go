@@ -105,7 +105,10 @@ var catalogMutations = []mutation{
 	{"voters-record-started-groups", "creator-dies", "is not recorded", []edit{{catalogDirectory + "catalog.go", "c.recordAbandonedStarts, ", ""}}},
 
 	// Migration.
-	{"migration-takes-newest-copy", "migration", "has not migrated", []edit{{catalogDirectory + "maintain.go", "slices.MaxFunc", "slices.MinFunc"}}},
+	{"migration-takes-newest-copy", "migration", "has not migrated", []edit{{
+		catalogDirectory + "consensus/migration.go", "report.Position.LegacyVersion > newest.Position.LegacyVersion",
+		`(newest.Node == "" || report.Position.LegacyVersion < newest.Position.LegacyVersion)`,
+	}}},
 	{"newer-legacy-copy-diverges", "migration-without-newest-copy", isNotRefused, []edit{{
 		catalogDirectory + "consensus/history.go", "position.LegacyVersion > h[0].LegacyVersion", "false",
 	}}},

@@ -101,9 +101,9 @@ func (r *restorer) planForcedEntry(ctx context.Context, o consensus.Observation)
 		r.report.WaitingFor = o.ListAbsentVoters()
 		return nil, fmt.Errorf("it needs two running nodes, which can be empty, in one of the first %d shards", consensus.MaximumVoterCount)
 	}
-	change, legacyVersion := &ddl.Change{Summary: "(restore --abandon-ddl)"}, uint64(0)
+	change := &ddl.Change{Summary: "(restore --abandon-ddl)"}
 	if len(o.History) == 0 {
-		change, legacyVersion, err = r.fetchFirstChange(ctx, o)
+		change, err = r.fetchFirstChange(ctx, o)
 		if err != nil {
 			return nil, err
 		}
@@ -115,7 +115,7 @@ func (r *restorer) planForcedEntry(ctx context.Context, o consensus.Observation)
 	generation := max(head.Generation+1, o.Witness.GetBase().Generation+1, r.minimumGeneration, getClockGeneration(time.Now()))
 	change.ForceGeneration(generation-head.Generation, r.environment.generateID())
 	entry := r.newEntry(o.History, change)
-	entry.Generation, entry.Voters, entry.LegacyVersion = generation, voters, legacyVersion
+	entry.Generation, entry.Voters, entry.LegacyVersion = generation, voters, o.FindMigrationSource().Position.LegacyVersion
 	return consensus.EncodeEntry(entry), nil
 }
 
@@ -279,14 +279,5 @@ func (l *localCopy) listDDLMissingFrom(other *localCopy) (summaries []string) {
 			summaries = append(summaries, summarizeEntry(entry))
 		}
 	}
-	if l.legacy == nil {
-		return summaries
-	}
-	summaries = []string{fmt.Sprintf("(version %d of the catalog of format 1)", l.legacyVersion)}
-	for _, table := range l.state.ListTables() {
-		if known := other.state.FindTableByUUID(table.Definition.UUID); known == nil || known.Definition.Version != table.Definition.Version {
-			summaries = append(summaries, fmt.Sprintf("version %d of table %s", table.Definition.Version, ddl.GetName(table.Definition)))
-		}
-	}
-	return summaries
+	return append(summaries, l.legacy.ListDDLMissingFrom(other.state)...)
 }

@@ -22,7 +22,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
-	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+	"lodestone.example/lodestone.git/internal/statements/catalog/migration"
 )
 
 const createTable = "CREATE TABLE t (a UInt8) ORDER BY a"
@@ -196,7 +196,7 @@ func TestUnknownFormatStopsNodeAndStays(t *testing.T) {
 		{logFile, encodeLog(`{"tables": [{"definition": {"projections": []}}]}`), `"projections"`},
 		{logFile, encodeLog(`{"operations": {"u": [{"version": 2, "kind": 99}]}}`), "kind 99"},
 		{voteFile, manifest.EncodeValue(map[int]int{99: 1}), voteFile},
-		{legacyFile, manifest.EncodeValue(ddl.LegacyRecords{"view/v": []byte("{}")}), `"view"`},
+		{migration.FileName, manifest.EncodeValue(migration.Records{"view/v": []byte("{}")}), `"view"`},
 	} {
 		c.crashNode("s1r2")
 		c.disks["s1r2"] = vfs.NewCrashableMem()
@@ -234,7 +234,7 @@ func TestWitnessOfAnotherHistoryOrReleaseStays(t *testing.T) {
 
 func TestMigrationOfCatalogAboveRequestLimit(t *testing.T) {
 	const databaseCount = 50
-	records := ddl.LegacyRecords{"version": []byte("9")}
+	records := migration.Records{"version": []byte("9")}
 	for index := range databaseCount {
 		records[fmt.Sprint("database/d", index)] = fmt.Appendf(nil, `{"name": "d%d", "comment": "%s"}`, index, strings.Repeat("c", 100_000))
 	}
@@ -242,7 +242,7 @@ func TestMigrationOfCatalogAboveRequestLimit(t *testing.T) {
 	for name := range c.catalogs {
 		c.crashNode(name)
 		c.disks[name] = vfs.NewCrashableMem()
-		require.NoError(t, durable.WriteFile(c.disks[name], "/"+legacyFile, manifest.EncodeValue(records)))
+		require.NoError(t, durable.WriteFile(c.disks[name], "/"+migration.FileName, manifest.EncodeValue(records)))
 	}
 	c.withLock(func() { c.etcd = simulatedEtcd{} })
 	for _, node := range c.Topology.ListNodes() {

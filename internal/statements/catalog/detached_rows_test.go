@@ -8,11 +8,11 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
-	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+	"lodestone.example/lodestone.git/internal/statements/catalog/migration"
 )
 
 func TestMigratedCatalogRecordsDetachedRows(t *testing.T) {
-	records := ddl.LegacyRecords{
+	records := migration.Records{
 		"version": []byte("9"),
 		"table/u": []byte(`{"definition": {"uuid": "u", "database": "default", "name": "old", "shard_count": 1, "version": 120,
 			"columns": [{"id": 1, "name": "n", "type": "UInt8"}]}, "recent_after": 90}`),
@@ -21,7 +21,7 @@ func TestMigratedCatalogRecordsDetachedRows(t *testing.T) {
 	for name := range c.catalogs {
 		c.crashNode(name)
 		c.disks[name] = vfs.NewCrashableMem()
-		require.NoError(t, durable.WriteFile(c.disks[name], "/"+legacyFile, manifest.EncodeValue(records)))
+		require.NoError(t, durable.WriteFile(c.disks[name], "/"+migration.FileName, manifest.EncodeValue(records)))
 	}
 	c.withLock(func() {
 		c.etcd = simulatedEtcd{}

@@ -12,13 +12,13 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
+	"lodestone.example/lodestone.git/internal/statements/catalog/migration"
 )
 
 // The files of the catalog in a data directory. docs/catalog.md describes them.
 const (
-	logFile    = "catalog.log"
-	voteFile   = "catalog.vote"
-	legacyFile = "catalog"
+	logFile  = "catalog.log"
+	voteFile = "catalog.vote"
 	// confirmedFile holds the head of a copy that some process on this disk has confirmed.
 	confirmedFile = "catalog.confirmed"
 	// lengthBytes is the size of the length before each entry of logFile.
@@ -134,19 +134,12 @@ func (f *files) syncFiles() error {
 // quarantineCopy renames the files that hold the node's copy, which is then empty.
 func (f *files) quarantineCopy(position consensus.Position) error {
 	suffix := fmt.Sprintf(".abandoned-%.16s", manifest.HashBytes(manifest.EncodeValue(position)))
-	for _, name := range []string{legacyFile, logFile} {
+	for _, name := range []string{migration.FileName, logFile} {
 		if err := f.fs.Rename(f.getPath(name), f.getPath(name+suffix)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}
 	// The first append to the new log syncs the directory.
 	f.entryCount, f.logSizeBytes = 0, 0
-	return nil
-}
-
-func (f *files) removeLegacyFile() error {
-	if err := f.fs.Remove(f.getPath(legacyFile)); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
 	return nil
 }

@@ -43,8 +43,8 @@ func (c *Catalog) handleFetch(_ context.Context, request *fetchRequest) (*fetchR
 		c.recordComparison(request.Node, consensus.ErrDiverged)
 		return response, nil
 	}
-	if request.WithLegacy && local.legacy != nil {
-		response.Legacy = local.legacy.Encode()
+	if request.WithLegacy && local.legacy.Change != nil {
+		response.Legacy = local.legacy.Change.Encode()
 	}
 	sizeBytes := 0
 	for index := request.Position.Head.Index; index < uint64(len(local.history)) && sizeBytes < maximumFetchBytes; index++ {

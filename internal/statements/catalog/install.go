@@ -9,6 +9,7 @@ import (
 	"lodestone.example/lodestone.git/internal/replica"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+	"lodestone.example/lodestone.git/internal/statements/catalog/migration"
 )
 
 // localCopy is this node's committed history, and the state that it produces. It is immutable.
@@ -16,9 +17,8 @@ type localCopy struct {
 	history consensus.History
 	state   *ddl.State
 	// legacy is the catalog of format 1, from which state stems while history is empty.
-	legacy        *ddl.Change
-	legacyVersion uint64
-	replaced      chan struct{} // Closed when a newer copy is installed.
+	legacy   migration.Copy
+	replaced chan struct{} // Closed when a newer copy is installed.
 }
 
 func newEmptyCopy() *localCopy {
@@ -26,7 +26,7 @@ func newEmptyCopy() *localCopy {
 }
 
 func (l *localCopy) getPosition() consensus.Position {
-	return consensus.Position{Head: l.history.GetHead(), LegacyVersion: l.legacyVersion}
+	return consensus.Position{Head: l.history.GetHead(), LegacyVersion: l.legacy.Version}
 }
 
 // extend returns the copy after entries, which can begin with some that l has. It fails unless the result descends from l.
@@ -50,7 +50,7 @@ func (l *localCopy) extend(entries []*consensus.Entry) (*localCopy, error) {
 	case changes == nil:
 		return l, nil
 	case next.history.Excludes(l.getPosition()):
-		return nil, fmt.Errorf("%w: it was migrated without version %d of format 1", consensus.ErrDiverged, l.legacyVersion)
+		return nil, fmt.Errorf("%w: it was migrated without version %d of format 1", consensus.ErrDiverged, l.legacy.Version)
 	case len(l.history) == 0:
 		next.state = ddl.NewState().Apply(changes...)
 	default:
@@ -70,13 +70,9 @@ func (c *Catalog) loadFiles() error {
 	}
 	var record consensus.Record
 	var confirmedHead consensus.Head
-	var legacyRecords ddl.LegacyRecords
 	history, err := c.files.readLog()
 	err = errors.Join(ignoreCorruption(err), ignoreCorruption(c.files.readValue(voteFile, &record)), c.files.syncFiles())
 	err = errors.Join(err, ignoreCorruption(c.files.readValue(confirmedFile, &confirmedHead)))
-	if len(history) == 0 {
-		err = errors.Join(err, ignoreCorruption(c.files.readValue(legacyFile, &legacyRecords)))
-	}
 	if err != nil {
 		return err
 	}
@@ -84,12 +80,8 @@ func (c *Catalog) loadFiles() error {
 	if err != nil {
 		return fmt.Errorf("read %s: %w", c.files.getPath(logFile), err)
 	}
-	if legacyRecords != nil {
-		local.legacy, local.legacyVersion, err = legacyRecords.Convert()
-		if err != nil {
-			return fmt.Errorf("read %s: %w", c.files.getPath(legacyFile), err)
-		}
-		local.state = local.state.Apply(local.legacy)
+	if err := ignoreCorruption(c.loadLegacyCopy(local)); err != nil {
+		return err
 	}
 	if !history.Contains(record.Vote.Base) {
 		record = consensus.Record{Promised: record.Promised}
@@ -205,16 +197,6 @@ func (c *Catalog) startMissedGroups(next *ddl.State) {
 			_ = c.startGroup(table) // applyEffects repeats a start that has failed, and reports its error.
 		}
 	}
-}
-
-// removeLegacyCatalog completes a migration once its result is durable. Each process does so once, in case the last one crashed.
-func (c *Catalog) removeLegacyCatalog() error {
-	if c.isLegacyCatalogRemoved {
-		return nil
-	}
-	err := errors.Join(c.config.Host.RemoveLegacyCatalogGroup(), c.files.removeLegacyFile())
-	c.isLegacyCatalogRemoved = err == nil
-	return err
 }
 
 // startedGroup is what a group of this node was last started with.

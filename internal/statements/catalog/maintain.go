@@ -1,25 +1,20 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
-	"lodestone.example/lodestone.git/internal/foundation/topology"
-	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+	"lodestone.example/lodestone.git/internal/statements/catalog/migration"
 )
 
 const (
 	// checkInterval is the mean time between two checks of the witness and the other voters by one voter.
 	checkInterval = 2 * time.Second
-	// migrationTimeout is how long after its start a node postpones the migration for absent nodes, whose copies can be newer.
-	migrationTimeout = 10 * time.Second
 	// sweepInterval is the mean time between two searches for keys of dropped tables in the whole cluster.
 	sweepInterval = time.Minute
 )
@@ -98,44 +93,6 @@ func (c *Catalog) newEntry(history consensus.History, change *ddl.Change) consen
 	}
 }
 
-func (c *Catalog) planFirstEntry(ctx context.Context, o consensus.Observation) (*consensus.Entry, error) {
-	change, legacyVersion, err := c.fetchFirstChange(ctx, o)
-	if err != nil {
-		return nil, err
-	}
-	isAwaited := func(node topology.Node) bool {
-		return o.FindReport(node.Name) == nil && !slices.Contains(o.AssumedLost, node.Name)
-	}
-	if legacyVersion > 0 && slices.ContainsFunc(c.config.Topology.ListNodes(), isAwaited) && time.Since(c.startTime) < migrationTimeout {
-		return nil, errNotStarted
-	}
-	if legacyVersion == 0 { // A new cluster has no release to roll back to.
-		change.FormatVersion = clusterformat.Current
-	}
-	entry := c.newEntry(nil, change)
-	entry.Voters, entry.LegacyVersion = consensus.GetDefaultVoters(len(c.config.Topology.Shards)), legacyVersion
-	return consensus.EncodeEntry(entry), nil
-}
-
-// fetchFirstChange returns the newest catalog of format 1 among the reporters, or else an empty change.
-func (c *Catalog) fetchFirstChange(ctx context.Context, o consensus.Observation) (change *ddl.Change, legacyVersion uint64, err error) {
-	newest := slices.MaxFunc(o.Reports, func(a, b consensus.Report) int {
-		return cmp.Compare(a.Position.LegacyVersion, b.Position.LegacyVersion)
-	})
-	if newest.Position.LegacyVersion == 0 {
-		return &ddl.Change{Summary: "(the empty catalog)"}, 0, nil
-	}
-	response, err := c.environment.fetch(ctx, newest.Node, &fetchRequest{Node: c.node.Name, WithLegacy: true})
-	if err != nil {
-		return nil, 0, err
-	}
-	if response.Position != newest.Position {
-		return nil, 0, consensus.ErrConflict
-	}
-	change, err = ddl.DecodeChange(response.Legacy)
-	return change, response.Position.LegacyVersion, err
-}
-
 // sweepRegistry deletes the keys of dropped tables, which a rollback of the registry brings back.
 func (c *Catalog) sweepRegistry() {
 	for {
@@ -172,9 +129,8 @@ func (c *Catalog) deleteDroppedKeys(ctx context.Context) error {
 		}
 		local = c.current.Load()
 	}
-	isMigrated := len(local.history) > 0 && local.history[0].LegacyVersion > 0
 	for _, uuid := range uuids {
-		if local.state.IsDropped(uuid) || uuid == manifest.LegacyCatalogUUID && isMigrated {
+		if local.state.IsDropped(uuid) || migration.IsObsoleteGroup(local.history, uuid) {
 			err = errors.Join(err, c.config.Registry.DeleteTable(ctx, uuid))
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"lodestone.example/lodestone.git/internal/sql"
 	"lodestone.example/lodestone.git/internal/statements/catalog/consensus"
 	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
+	"lodestone.example/lodestone.git/internal/statements/catalog/migration"
 )
 
 var scenarioSeedCount = flag.Uint64("scenario-seeds", 3, "number of seeds with which each scenario runs")
@@ -535,8 +536,8 @@ func runCreatorDies(s script) {
 // writeLegacyCatalogs gives each node a catalog of format 1, with a database that is named after its version.
 func (s script) writeLegacyCatalogs(versions ...int) {
 	for index, version := range versions {
-		records := ddl.LegacyRecords{"version": fmt.Append(nil, version), "database/d": fmt.Appendf(nil, `{"name":"d%d"}`, version)}
-		if err := durable.WriteFile(s.nodes[index].disk.fs, "/"+legacyFile, manifest.EncodeValue(records)); err != nil {
+		records := migration.Records{"version": fmt.Append(nil, version), "database/d": fmt.Appendf(nil, `{"name":"d%d"}`, version)}
+		if err := durable.WriteFile(s.nodes[index].disk.fs, "/"+migration.FileName, manifest.EncodeValue(records)); err != nil {
 			s.fail("write the catalog of format 1: %v", err)
 		}
 	}
@@ -551,7 +552,7 @@ func runMigration(s script) {
 	}
 	s.advanceClock(3 * outageTime)
 	for _, n := range s.nodes {
-		if _, err := n.disk.fs.Stat("/" + legacyFile); err == nil || n.process == nil || n.process.catalog.GetState().FindDatabase("d7") == nil {
+		if _, err := n.disk.fs.Stat("/" + migration.FileName); err == nil || n.process == nil || n.process.catalog.GetState().FindDatabase("d7") == nil {
 			s.fail("%s has not migrated to the newest copy", n.Name)
 		}
 	}

@@ -163,26 +163,18 @@ func (o Observation) FindRequiredLosses() []string {
 	return required
 }
 
-// checkFirstEvidence decides whether a history can begin, from the newest catalog of format 1 or else from nothing.
+// checkFirstEvidence decides whether a history can begin.
 func (o Observation) checkFirstEvidence(d Decision) error {
-	hasLegacyCopy, hasLegacyQuorum := false, false
 	for shard := 1; shard <= len(o.Topology.Shards); shard++ {
-		t := countReports(o.Reports, shard)
-		if t.reportCount < shardQuorum {
+		if countReports(o.Reports, shard).reportCount < shardQuorum {
 			return fmt.Errorf("%w: its first start needs two nodes of shard %d%s", ErrNoEvidence, shard, o.describeNodes())
 		}
-		hasLegacyCopy, hasLegacyQuorum = hasLegacyCopy || t.legacyCount > 0, hasLegacyQuorum || t.legacyCount >= shardQuorum
 	}
 	voters := GetDefaultVoters(len(o.Topology.Shards))
-	complete := voters.filter(func(shard int) bool {
-		t := countReports(o.Reports, shard)
-		return t.reportCount == topology.ReplicaCount || max(t.legacyCount, t.caughtUpCount) >= shardQuorum
-	})
-	switch {
-	// Format 1 persisted each statement on two nodes of shard 1, and of every other shard of its table.
-	case !voters.isReadQuorum(complete) || hasLegacyCopy && (!hasLegacyQuorum || complete[0] != 1):
+	switch isMigration := o.isMigration(); {
+	case isMigration && !o.provesNewestLegacyCopy(voters), !isMigration && !voters.isReadQuorum(voters.filter(o.provesNoEntry)):
 		return fmt.Errorf("%w: too few nodes can prove that no newer copy exists%s", ErrNoEvidence, o.describeNodes())
-	case hasLegacyCopy || d.Undecided != nil:
+	case isMigration || d.Undecided != nil:
 		return nil
 	case o.Witness.mayRecordTables():
 		return fmt.Errorf("%w: the registry records a catalog, and no node that answers has a copy", ErrNoEvidence)
@@ -191,6 +183,12 @@ func (o Observation) checkFirstEvidence(d Decision) error {
 		return fmt.Errorf("%w: %s has files of tables, and no node that answers has a copy", ErrNoEvidence, o.Reports[index].Node)
 	}
 	return nil
+}
+
+// provesNoEntry reports whether the nodes of shard that answer would know of a first entry.
+func (o Observation) provesNoEntry(shard int) bool {
+	t := countReports(o.Reports, shard)
+	return t.reportCount == topology.ReplicaCount || t.caughtUpCount >= shardQuorum
 }
 
 // FindCommittedEntry returns the entry of a vote that the witness proves to be committed, or nil.

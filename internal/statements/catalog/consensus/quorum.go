@@ -27,7 +27,7 @@ func GetDefaultVoters(shardCount int) Voters {
 
 // tally counts the reports of one shard.
 type tally struct {
-	reportCount, caughtUpCount, verifiedCount, legacyCount int
+	reportCount, caughtUpCount, verifiedCount int
 }
 
 func countReports(reports []Report, shard int, trustedProcesses ...uint64) (t tally) {
@@ -41,9 +41,6 @@ func countReports(reports []Report, shard int, trustedProcesses ...uint64) (t ta
 		}
 		if report.Acceptor.IsVerified || slices.Contains(trustedProcesses, report.Acceptor.ProcessID) {
 			t.verifiedCount++
-		}
-		if report.Position.LegacyVersion > 0 {
-			t.legacyCount++
 		}
 	}
 	return t

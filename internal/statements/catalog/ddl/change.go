@@ -64,7 +64,7 @@ func (c *Change) Encode() []byte { return encodeJSON(c) }
 // DecodeChange is the inverse of Encode. data has passed its checksum, so what cannot be decoded is from another release.
 func DecodeChange(data []byte) (*Change, error) {
 	change := &Change{}
-	if err := decodeJSON(data, change); err != nil {
+	if err := DecodeJSON(data, change); err != nil {
 		return nil, err
 	}
 	if change.FormatVersion > clusterformat.Current {
@@ -88,7 +88,8 @@ func encodeJSON(value any) []byte {
 	return encoded
 }
 
-func decodeJSON(data []byte, value any) error {
+// DecodeJSON decodes a record of the catalog. An unknown field gives manifest.ErrUnknownVersion.
+func DecodeJSON(data []byte, value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/google/go-cmp/cmp"
-
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 )
@@ -78,37 +76,6 @@ func TestOnlyTTLStatementsResumeTTL(t *testing.T) {
 		if actual := c.state.ListTables()[0].BuildGroupTable(1).IsTTLSuspended; actual != expectedSuspension {
 			t.Errorf("%s: suspended %t, expected %t", text, actual, expectedSuspension)
 		}
-	}
-}
-
-func TestLegacyOperationsAreRecentOrPending(t *testing.T) {
-	const definition = `"definition": {"uuid": "u", "database": "default", "name": "t", "shard_count": 2, "version": %d}`
-	pending := func(kind string, previousVersion, version int) []byte {
-		return fmt.Appendf(nil, `{"kind": %q, "previous_version": %d, `+definition+`}`, kind, previousVersion, version)
-	}
-	change, version, err := LegacyRecords{
-		"version": []byte("77"), "entry/13": []byte(`"e"`), "tombstone/dropped": []byte("5"),
-		"table/u": fmt.Appendf(nil, `{`+definition+`, "unstarted_shards": [2], "recent_after": 90,
-			"recent_operations": [{"kind": "detach_partition", "version": 100}]}`, 120),
-		"operation/u/90": pending("drop_partition", 80, 90), "operation/u/100": pending("detach_partition", 90, 100),
-		"operation/u/110": pending("stop_merges", 100, 110), "operation/u/120": pending("set_definition", 110, 120),
-	}.Convert()
-	require.NoError(t, err)
-	c := &testCatalog{state: NewState().Apply(change)}
-	actual := c.state.FindTableByUUID("u").BuildGroupTable(2)
-	expected := &manifest.Table{
-		Version: 120, FenceVersion: 120, Definition: actual.Definition, OperationsAfter: 80,
-		Operations: []manifest.PartitionOperation{
-			{Version: 90, Kind: manifest.DropPartition}, {Version: 100, Kind: manifest.DetachPartition}, {Version: 110, Kind: manifest.StopMerges},
-		},
-	}
-	if difference := cmp.Diff(expected, actual); difference != "" || version != 77 || !c.state.IsDropped("dropped") {
-		t.Errorf("catalog version %d, table (-expected +actual):\n%s", version, difference)
-	}
-	// A group can have logged a version that only a lost copy had.
-	require.NoError(t, c.execute(t, "TRUNCATE t"))
-	if next := c.state.FindTableByUUID("u").Definition.Version; next <= legacyVersionLimit {
-		t.Errorf("the next version is %d, expected one above %d", next, uint64(legacyVersionLimit))
 	}
 }
 

@@ -1,4 +1,4 @@
-package ddl
+package migration
 
 import (
 	"cmp"
@@ -9,22 +9,23 @@ import (
 
 	"lodestone.example/lodestone.git/internal/foundation/schema"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
+	"lodestone.example/lodestone.git/internal/statements/catalog/ddl"
 )
 
-// legacyVersionLimit exceeds the table versions of format 1, which are times in milliseconds.
-const legacyVersionLimit = 1 << 42
+// versionLimit exceeds the table versions of format 1, which are times in milliseconds.
+const versionLimit = 1 << 42
 
-// LegacyRecords is the catalog of format 1: JSON values by key.
-type LegacyRecords map[string][]byte
+// Records is the catalog of format 1: JSON values by key.
+type Records map[string][]byte
 
-type legacyTable struct {
-	Table
-	RecentOperations []legacyOperation `json:"recent_operations"`
+type tableRecord struct {
+	ddl.Table
+	RecentOperations []operationRecord `json:"recent_operations"`
 	RecentAfter      uint64            `json:"recent_after"`
 }
 
-// legacyOperation has a Version if it is a recent operation, and the other two fields if it is a pending one.
-type legacyOperation struct {
+// operationRecord has a Version if it is a recent operation, and the other two fields if it is a pending one.
+type operationRecord struct {
 	Kind            string        `json:"kind"`
 	PartitionID     string        `json:"partition_id"`
 	Version         uint64        `json:"version"`
@@ -32,27 +33,27 @@ type legacyOperation struct {
 	PreviousVersion uint64        `json:"previous_version"`
 }
 
-var legacyOperationKinds = map[string]manifest.Operation{
+var operationKinds = map[string]manifest.Operation{
 	"drop_partition": manifest.DropPartition, "detach_partition": manifest.DetachPartition, "attach_partition": manifest.AttachPartition,
 	"stop_merges": manifest.StopMerges, "start_merges": manifest.StartMerges,
 }
 
-type legacyConverter struct {
-	change  Change
+type converter struct {
+	change  ddl.Change
 	version uint64
 	// pendingAfter holds, by table UUID, the PreviousVersion of each pending operation.
 	pendingAfter map[string][]uint64
 }
 
-// Convert returns the change that creates the same catalog from nothing, and the version of r.
-func (r LegacyRecords) Convert() (change *Change, version uint64, err error) {
-	c := legacyConverter{
-		change:       Change{Summary: "(the catalog of format 1)", Operations: map[string][]manifest.PartitionOperation{}},
+// Convert returns the catalog in its present form.
+func (r Records) Convert() (Copy, error) {
+	c := converter{
+		change:       ddl.Change{Summary: "(the catalog of format 1)", Operations: map[string][]manifest.PartitionOperation{}},
 		pendingAfter: map[string][]uint64{},
 	}
 	for _, key := range slices.Sorted(maps.Keys(r)) {
 		if err := c.convertRecord(key, r[key]); err != nil {
-			return nil, 0, fmt.Errorf("catalog record %q: %w", key, err)
+			return Copy{}, fmt.Errorf("catalog record %q: %w", key, err)
 		}
 	}
 	for uuid, operations := range c.change.Operations {
@@ -62,27 +63,27 @@ func (r LegacyRecords) Convert() (change *Change, version uint64, err error) {
 	for _, table := range c.change.Tables {
 		table.OperationsAfter = slices.Min(append(c.pendingAfter[table.Definition.UUID], table.OperationsAfter))
 	}
-	return &c.change, c.version, nil
+	return Copy{Change: &c.change, Version: c.version}, nil
 }
 
-func (c *legacyConverter) convertRecord(key string, value []byte) error {
+func (c *converter) convertRecord(key string, value []byte) error {
 	switch kind, name, _ := strings.Cut(key, "/"); kind {
 	case "version":
-		return decodeJSON(value, &c.version)
+		return ddl.DecodeJSON(value, &c.version)
 	case "entry": // It told the author of a statement its outcome.
 		return nil
 	case "tombstone":
 		c.change.DroppedTables = append(c.change.DroppedTables, name)
 		return nil
 	case "database":
-		database := &Database{}
+		database := &ddl.Database{}
 		c.change.Databases = append(c.change.Databases, database)
-		return decodeJSON(value, database)
+		return ddl.DecodeJSON(value, database)
 	case "table":
 		return c.convertTable(value)
 	case "operation":
-		operation := legacyOperation{Definition: &schema.Table{}}
-		if err := decodeJSON(value, &operation); err != nil {
+		operation := operationRecord{Definition: &schema.Table{}}
+		if err := ddl.DecodeJSON(value, &operation); err != nil {
 			return err
 		}
 		uuid := operation.Definition.UUID
@@ -94,24 +95,24 @@ func (c *legacyConverter) convertRecord(key string, value []byte) error {
 	}
 }
 
-func (c *legacyConverter) convertTable(value []byte) error {
-	table := legacyTable{Table: Table{Definition: &schema.Table{}}}
-	if err := decodeJSON(value, &table); err != nil {
+func (c *converter) convertTable(value []byte) error {
+	table := tableRecord{Table: ddl.Table{Definition: &schema.Table{}}}
+	if err := ddl.DecodeJSON(value, &table); err != nil {
 		return err
 	}
 	// Format 1 does not say when the columns last changed.
 	table.Definition.FenceVersion = table.Definition.Version
-	table.OperationsAfter, table.ReservedVersion = table.RecentAfter, legacyVersionLimit
+	table.OperationsAfter, table.ReservedVersion = table.RecentAfter, versionLimit
 	c.change.Tables = append(c.change.Tables, &table.Table)
 	return c.addOperations(table.Definition.UUID, table.RecentOperations...)
 }
 
-func (c *legacyConverter) addOperations(tableUUID string, operations ...legacyOperation) error {
+func (c *converter) addOperations(tableUUID string, operations ...operationRecord) error {
 	for _, operation := range operations {
 		if operation.Kind == "set_definition" {
 			continue
 		}
-		kind, isKnown := legacyOperationKinds[operation.Kind]
+		kind, isKnown := operationKinds[operation.Kind]
 		if !isKnown {
 			return fmt.Errorf("%w: operation kind %q", manifest.ErrUnknownVersion, operation.Kind)
 		}
