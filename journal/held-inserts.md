@@ -36,6 +36,8 @@ and every decision that read a staging marker. Markers are written only until fi
 ## What failed
 
 - Both peers offered the same held file to the third replica at once, which stored it twice. Offers are now serialized.
+- I first inferred that a staged file in `salvage/` had no entry from its epoch, which precedes the history from part files. Seed 2051006231 then forked back to an earlier
+  history, where the file looked logged, and a refused insert was written. That was 1 of 10,000 schedules. The file's name now records it.
 - The first listing showed a held insert as replayable although its retry was in another shard. The command now runs those lookups. The periodic review does not, because each commits an entry.
 - I expected the history checker with forks to pass without an operator. It did not: in 70 s with 5 forks, 17 saved batches stayed held because their partition was detached at the time.
   With an operator step, a run of 100 s with 5 forks lost and doubled nothing. It replayed 15 inserts, and discarded 5 that were `equal`, which 76083bc reports too.

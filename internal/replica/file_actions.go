@@ -31,7 +31,10 @@ func (g *group) enqueueFileActions(actions inventory.Actions) {
 		})
 	}
 	if len(actions.Salvage) > 0 {
-		g.enqueueDiskCall(g.files.PrepareSalvage(actions.Salvage))
+		g.enqueueDiskCall(g.files.PrepareSalvage(actions.Salvage, partstore.SalvagePrefix))
+	}
+	if len(actions.OnlyStaged) > 0 {
+		g.enqueueDiskCall(g.files.PrepareSalvage(actions.OnlyStaged, partstore.OnlyStagedPrefix))
 	}
 	for _, file := range actions.Quarantine {
 		g.enqueueDetach(file.FileName(), partstore.ReasonUnexpected)

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"lodestone.example/lodestone.git/internal/clients/clustertest"
+	"lodestone.example/lodestone.git/internal/clients/localcluster"
 	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/require"
@@ -241,4 +242,34 @@ func TestHeldFilesAreCopiedOnlyAfterFinalization(t *testing.T) {
 		require.NoError(t, r.Host.RaiseFormatVersion(clusterformat.Version4))
 	}
 	waitForHeldFiles(s, len(shardtest.Partitions))
+}
+
+// Release 76083bc keeps the rows of a detached partition in the salvage directories of all replicas.
+func TestUpgradeHoldsDeferredSalvageOfPreviousRelease(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{Shards: 2, Binary: clustertest.GetReleasedBinary(t)})
+	cluster := f.Cluster
+	f.Cluster, f.shardID = &clustertest.Cluster{Cluster: cluster.Cluster, Nodes: f.Nodes[:3]}, 1
+	holder, erased, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	lagging.Kill()
+	f.insertBatches(holder, 1)
+	f.query(holder, "ALTER TABLE "+table+" DETACH PARTITION 1")
+	f.waitForNoStagedFiles(holder)
+	f.loseHolder(holder, erased, lagging)
+	f.query(lagging, "SYSTEM DROP REPLICA '"+holder.Name+"'")
+	f.startNodes(holder)
+	for _, node := range f.Nodes {
+		node.WaitForResult(t, "SELECT partition_id FROM system.detached_parts WHERE reason = 'salvage-pending'", "1")
+	}
+	for _, node := range cluster.Nodes {
+		node.Command[0] = clustertest.GetBinary(t)
+		require.NoError(t, node.Restart(t.Context()))
+		f.query(node, "SYSTEM SYNC REPLICA "+table)
+	}
+	f.requireCommand("salvage", 1, "lodestone upgrade finalize")
+	cluster.FinalizeUpgrade(t)
+	f.query(holder, "ALTER TABLE "+table+" ATTACH PARTITION 1")
+	f.requireCommand("salvage replay --all", 0, "Replayed: 1 insert", "1 (of 2)")
+	f.verifyReplicas()
+	f.requireCommand("status --wait 1m", 0)
 }

@@ -104,6 +104,7 @@ type disk struct {
 	files, durableFiles     map[string][]insertRecord
 	unsyncedRenames         []rename
 	salvage, held           map[string][]insertRecord
+	onlyStagedNames         []string                 // Of the files that have entered salvage without an entry.
 	holdReasons             map[string]replay.Reason // Of the held files.
 	quarantined             []namedFile
 	catalog                 *catalogVersion // Nil if the node has no copy.
@@ -192,7 +193,7 @@ func (d *disk) createFile(name string, records []insertRecord) {
 func (d *disk) copyDurable() *disk {
 	return &disk{
 		id: d.id, state: d.state, catalog: d.catalog, vote: d.vote, hasLostVotes: d.hasLostVotes,
-		held: maps.Clone(d.held), holdReasons: maps.Clone(d.holdReasons),
+		held: maps.Clone(d.held), holdReasons: maps.Clone(d.holdReasons), onlyStagedNames: slices.Clip(d.onlyStagedNames),
 
 		journal: d.durableJournal.clone(), durableJournal: d.durableJournal.clone(),
 		files: maps.Clone(d.durableFiles), durableFiles: maps.Clone(d.durableFiles), salvage: maps.Clone(d.salvage), quarantined: d.quarantined,

@@ -203,7 +203,8 @@ func (n *node) performFileActions(p *process, actions inventory.Actions) {
 		}
 		d.rename(name, activation.File.FileName())
 	}
-	for _, name := range actions.Salvage {
+	d.onlyStagedNames = append(d.onlyStagedNames, actions.OnlyStaged...)
+	for _, name := range slices.Concat(actions.Salvage, actions.OnlyStaged) {
 		n.log("%s salvages %s", names[n.replica], name)
 		if d.files[name] != nil {
 			d.salvage[name] = d.files[name]

@@ -41,7 +41,7 @@ func (n *node) startSalvage() {
 		for _, stored := range listFiles(r.contents) {
 			file := stored.readInserts()
 			file.IsLateCommit = replay.IsLateCommit(n.machine.Manifest(), file.Name)
-			if file.Evidence = replay.GetEvidence(n.machine, file.Name); r.history.IsDropped(file) {
+			if file.Evidence = replay.GetEvidence(n.machine, file.Name, slices.Contains(n.disk.onlyStagedNames, file.Name)); r.history.IsDropped(file) {
 				r.keepFile(file, replay.Dropped)
 			} else {
 				r.files = append(r.files, file)

@@ -20,6 +20,7 @@ type Activation struct {
 type Actions struct {
 	Activate   []Activation
 	Salvage    []string // Names of files whose inserts the history may lack, for replay under their block IDs.
+	OnlyStaged []string // Like Salvage, for the staged files that precede a history from part files. No known entry names them.
 	Quarantine []File   // Files that neither the manifest nor a tombstone explains.
 	Unlogged   []string // Names of staged files that no known entry names, and that can have rows which the history lacks. They are held.
 	Remove     []string // Names of files whose rows are dropped, held by another file or never logged.

@@ -281,7 +281,7 @@ func (r *reconciliation) expireStaged() (hasActivated bool) {
 			return false
 		case staged.Ticket.Epoch < r.state.RebuiltIn:
 			// The journals that could tell whether it was saved are lost.
-			r.actions.Salvage = append(r.actions.Salvage, staged.FileName())
+			r.actions.OnlyStaged = append(r.actions.OnlyStaged, staged.FileName())
 		case !isLogged && (staged.Ticket.Epoch < r.state.ForcedIn || r.hasVoidedRowsOf(indexed)):
 			r.actions.Unlogged = append(r.actions.Unlogged, staged.FileName())
 		case !isLogged && len(r.local.missing) > 0:

@@ -23,11 +23,11 @@ const (
 	NeverAcknowledged
 )
 
-// GetEvidence judges a file in the salvage directory of group by its former name. A staged file gets there if its entry is cut
-// from the journal, or if it precedes a history from part files.
-func GetEvidence(group *replication.Group, formerName string) Evidence {
+// GetEvidence judges a file in the salvage directory of group. isOnlyStaged says that inventory.Actions.OnlyStaged has moved it.
+// Any other staged file there belongs to an entry that was cut from the journal.
+func GetEvidence(group *replication.Group, formerName string, isOnlyStaged bool) Evidence {
 	switch staged, isStaged := inventory.ParseStagedFileName(formerName); {
-	case isStaged && staged.Ticket.Epoch < group.Manifest().RebuiltIn:
+	case isOnlyStaged:
 		return OnlyStaged
 	case isStaged && !group.MayHaveCommitted(staged.Ticket):
 		return NeverAcknowledged

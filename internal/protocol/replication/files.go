@@ -72,6 +72,9 @@ func (g *Group) DeferFetch(fetch *inventory.Fetch, delay time.Duration) {
 // A ticket commits only in its own epoch. So it cannot if the log has that epoch, and its successor began with all
 // committed entries. Later epochs do not matter.
 func (g *Group) MayHaveCommitted(ticket manifest.Ticket) bool {
+	if ticket.Epoch < g.manifest.RebuiltIn {
+		return true
+	}
 	previousEpoch := g.log.base.Position.Epoch
 	for _, entry := range g.log.entries {
 		if previousEpoch == ticket.Epoch && entry.EpochStart != nil && entry.Position.Epoch > previousEpoch {

@@ -266,9 +266,11 @@ func (g *Group) reconcile() {
 		g.runAfterSync(func() { g.actions.Files.Remove = append(g.actions.Files.Remove, removals...) })
 	}
 	g.AddSalvageFiles(files.Salvage...)
+	g.AddSalvageFiles(files.OnlyStaged...)
 	pending := &g.actions.Files
 	pending.Activate = append(pending.Activate, files.Activate...)
 	pending.Salvage = append(pending.Salvage, files.Salvage...)
+	pending.OnlyStaged = append(pending.OnlyStaged, files.OnlyStaged...)
 	pending.Unlogged = append(pending.Unlogged, files.Unlogged...)
 	pending.Quarantine = append(pending.Quarantine, files.Quarantine...)
 	if g.state.ReadFloor < g.inventory.GetCompleteIndex(g.manifest) && !g.state.Recovering {

@@ -22,8 +22,21 @@ const (
 	ReasonAbandonedColumn = "abandoned-column"
 )
 
-// SalvagePrefix gives the names in the salvage directory the form of those in the detached directory.
-const SalvagePrefix = "abandoned_"
+// The prefixes give the names in the salvage directory the form of those in the detached directory.
+const (
+	SalvagePrefix = "abandoned_"
+	// OnlyStagedPrefix keeps the lack of an entry known, even if a fork then returns to another history.
+	OnlyStagedPrefix = "staged_"
+)
+
+func trimSalvagePrefix(name string) string {
+	for _, prefix := range []string{SalvagePrefix, OnlyStagedPrefix} {
+		if formerName, hasPrefix := strings.CutPrefix(name, prefix); hasPrefix {
+			return formerName
+		}
+	}
+	return name
+}
 
 // Detach moves a file that this replica must not serve to where only an operator removes it.
 func (s *Store) Detach(path, name, reason string) error {
@@ -41,12 +54,12 @@ func (s *Store) Detach(path, name, reason string) error {
 }
 
 // PrepareSalvage ends the use of the files of an abandoned branch, without a disk call. move then durably moves them.
-func (s *Store) PrepareSalvage(names []string) (move func() error) {
+func (s *Store) PrepareSalvage(names []string, prefix string) (move func() error) {
 	handles := column.MapSlice(names, s.takeHandle)
 	return func() error {
 		s.closeHandles(handles...)
 		for _, name := range names {
-			if err := s.FS.Rename(s.GetPartPath(name), s.GetPath(SalvageDirectory, SalvagePrefix+name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := s.FS.Rename(s.GetPartPath(name), s.GetPath(SalvageDirectory, prefix+name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("salvage a part: %w", err)
 			}
 		}
@@ -61,7 +74,7 @@ func (s *Store) KeepAbandonedColumns(table *schema.Table, sources ...*part.File)
 	for _, source := range sources {
 		hasAbandonedColumn, err := source.HasAbandonedColumn(table)
 		if hasAbandonedColumn {
-			name := ReasonAbandonedColumn + "_" + strings.TrimPrefix(s.FS.PathBase(source.Path()), SalvagePrefix)
+			name := ReasonAbandonedColumn + "_" + trimSalvagePrefix(s.FS.PathBase(source.Path()))
 			if err = s.FS.Link(source.Path(), s.GetPath(DetachedDirectory, name)); err == nil || errors.Is(err, fs.ErrExist) {
 				err = durable.SyncDirectory(s.FS, s.GetPath(DetachedDirectory))
 			}

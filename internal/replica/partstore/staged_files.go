@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"strings"
 	"syscall"
 	"time"
 
@@ -132,7 +131,7 @@ func (s *Store) findDurableTickets() (map[manifest.Ticket]bool, error) {
 			return nil, err
 		}
 		for _, name := range names {
-			if staged, isStaged := inventory.ParseStagedFileName(strings.TrimPrefix(name, SalvagePrefix)); isStaged {
+			if staged, isStaged := inventory.ParseStagedFileName(trimSalvagePrefix(name)); isStaged {
 				tickets[staged.Ticket] = true
 			}
 		}

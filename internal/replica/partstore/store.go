@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -105,7 +104,7 @@ func Open(config Config, disk *replication.Disk) (*Store, error) {
 	err = errors.Join(err, s.recoverStagingMarkers(markers, disk.Staged))
 	salvaged, listError := s.FS.List(s.GetPath(SalvageDirectory))
 	for _, name := range salvaged {
-		disk.SalvageNames = append(disk.SalvageNames, strings.TrimPrefix(name, SalvagePrefix))
+		disk.SalvageNames = append(disk.SalvageNames, trimSalvagePrefix(name))
 	}
 	return s, errors.Join(err, stagedError, listError)
 }

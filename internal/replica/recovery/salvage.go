@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
 	"lodestone.example/lodestone.git/internal/protocol/replay"
 	"lodestone.example/lodestone.git/internal/protocol/reservation"
+	"lodestone.example/lodestone.git/internal/replica/partstore"
 	"lodestone.example/lodestone.git/internal/replica/shard"
 	"lodestone.example/lodestone.git/internal/storage/part"
 )
@@ -131,7 +133,8 @@ func (p *salvagePass) salvagePendingFiles(ctx context.Context) error {
 		default:
 			_, formerName := splitName(name)
 			p.Group.RunLocked(func() {
-				file.Evidence, file.IsLateCommit = replay.GetEvidence(p.Machine, formerName), replay.IsLateCommit(p.Machine.Manifest(), formerName)
+				file.Evidence = replay.GetEvidence(p.Machine, formerName, strings.HasPrefix(name, partstore.OnlyStagedPrefix))
+				file.IsLateCommit = replay.IsLateCommit(p.Machine.Manifest(), formerName)
 			})
 			files = append(files, file)
 		}
