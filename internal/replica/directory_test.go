@@ -11,14 +11,24 @@ import (
 	"lodestone.example/lodestone.git/internal/foundation/topology"
 )
 
-func openDirectoryWithIdentity(t *testing.T, content string) (*vfs.MemFS, error) {
+func createDirectoryWithIdentity(t *testing.T, content string) *vfs.MemFS {
 	t.Helper()
 	filesystem := vfs.NewCrashableMem()
 	require.NoError(t, durable.CreateDirectory(filesystem, "/data"))
 	require.NoError(t, durable.WriteFile(filesystem, "/data/"+identityFile, []byte(content)))
+	return filesystem
+}
+
+func openTestDirectory(filesystem vfs.FS, nodeName string) error {
 	config := Config{FS: filesystem, DataDirectory: "/data", Topology: &topology.Topology{ClusterName: "main"}}
-	_, _, err := openDataDirectory(config, topology.Node{Name: "s1r1", Shard: 1})
-	return filesystem, err
+	_, _, err := openDataDirectory(config, topology.Node{Name: nodeName, Shard: 1})
+	return err
+}
+
+func openDirectoryWithIdentity(t *testing.T, content string) (*vfs.MemFS, error) {
+	t.Helper()
+	filesystem := createDirectoryWithIdentity(t, content)
+	return filesystem, openTestDirectory(filesystem, "s1r1")
 }
 
 func TestDirectoryOfVersion1IsUpgradedDurably(t *testing.T) {
