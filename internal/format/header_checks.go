@@ -3,6 +3,7 @@ package format
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -48,30 +49,31 @@ func (o *ReaderOptions) matchHeader(names []string, wholeTuples []column.Field) 
 
 // checkHeaderIsNoRow refuses names that can be the first row of input without a header.
 func (b *batchBuilder) checkHeaderIsNoRow(names []string, match headerMatch) error {
-	fields, unknownCount := b.options.Fields, len(match.unknownNames)
-	if match.knownCount == 0 || unknownCount == 0 || len(match.omittedFields) == 0 {
+	otherCount := len(names) - match.knownCount
+	if match.knownCount == 0 || otherCount == 0 || len(match.omittedFields) == 0 {
 		return nil
 	}
-	isRow := (unknownCount >= match.knownCount || len(names) == len(fields)) && slices.ContainsFunc(match.unknownNames, numericPattern.MatchString)
-	if !isRow && len(names) == len(fields) {
-		isValid, hasTypedValue := b.parseAsRow(names)
-		isRow = isValid && (hasTypedValue || unknownCount > match.knownCount || unknownCount == match.knownCount && match.hasReorderedName)
-	}
+	isValid, hasTypedValue := b.parseAsRow(names, match)
+	isWholeRow, hasNumber := isValid && len(names) == len(b.options.Fields), slices.ContainsFunc(match.unknownNames, numericPattern.MatchString)
+	hasFewNames := otherCount > match.knownCount || otherCount == match.knownCount && match.hasReorderedName
+	isRow := hasTypedValue || isWholeRow && (hasNumber || hasFewNames) || hasNumber && len(match.unknownNames) >= match.knownCount
 	if !isRow {
 		return nil
 	}
 	return fmt.Errorf("the line can be a row: it has %.64q, which is no column name, and lacks column %s; "+
-		"add a header, use the format without WithNames, or list the columns to load in the INSERT", match.unknownNames[0], match.omittedFields[0].Name)
+		"add a header, use the format without WithNames, or list the columns to load in the INSERT",
+		append(match.unknownNames, "")[0], match.omittedFields[0].Name)
 }
 
-// parseAsRow reports whether each of cells is a value of the column at its position, and whether one such column is not a string.
-func (b *batchBuilder) parseAsRow(cells []string) (isValid, hasTypedValue bool) {
-	for index, field := range b.options.Fields {
+// parseAsRow reports whether each of cells that has a column at its position is a value of it. If so, it also reports whether
+// an unknown name is the value of a column that is not a string.
+func (b *batchBuilder) parseAsRow(cells []string, match headerMatch) (isValid, hasTypedValue bool) {
+	for index, field := range b.options.Fields[:min(len(cells), len(b.options.Fields))] {
 		if cell := cells[index]; !field.Type.Kind.IsString() && cell != `\N` && cell != "NULL" && !slices.Contains(nullSpellings, cell) {
 			if textvalue.NewParser(field.Type, b.getTextOptions())(column.NewVector(field.Type), []byte(cell)) != nil {
 				return false, false
 			}
-			hasTypedValue = true
+			hasTypedValue = hasTypedValue || slices.Contains(match.unknownNames, cell)
 		}
 	}
 	return true, hasTypedValue
@@ -128,12 +130,32 @@ func newJoinedLinesError(joined line) error {
 	return fmt.Errorf("the input is one line of %d fields and no row, so it can have lost its line ends; %s", len(joined.cells), lineEndAdvice)
 }
 
-// findBetterHeader returns a line shortly after header that names more columns, or equally many with fewer other cells, or nil.
+// isBetterHeader reports whether the line later names more columns than header, and at least minimumCount. It is also true if header
+// has other cells than column names, and later repeats those names beside different cells.
+func isBetterHeader(names *fieldIndex, header, later []string, minimumCount int) bool {
+	named, laterNamed := names.findNamedFields(header), names.findNamedFields(later)
+	if len(laterNamed) > len(named) {
+		return len(laterNamed) >= minimumCount
+	}
+	return len(named) < len(header) && len(later) > 1 && maps.Equal(named, laterNamed) && !slices.Equal(header, later)
+}
+
+// findNamedFields returns the indexes of the fields that cells name.
+func (f *fieldIndex) findNamedFields(cells []string) map[int]bool {
+	indexes := map[int]bool{}
+	for position, cell := range cells {
+		if index, _ := f.find([]byte(cell), position); index != unknownField {
+			indexes[index] = true
+		}
+	}
+	return indexes
+}
+
+// findBetterHeader returns a line shortly after header for which isBetterHeader holds, or nil.
 // header is then a title or a filter line of a report, such as "Campaign,All".
 func (d *delimitedDecoder) findBetterHeader(window []byte, header line) *line {
-	headerMatchCount, exactCount := d.countColumnNames(header)
 	candidates := []tokenizer{d.tokenizer}
-	if header.filledCount == 1 && exactCount == 0 { // A title such as "Revenue" does not show the delimiter.
+	if matchCount, exactCount := d.countColumnNames(header); matchCount == 1 && exactCount == 0 { // Such a title does not show the delimiter.
 		candidates = d.listTokenizers()
 	}
 	for _, candidate := range candidates {
@@ -146,13 +168,29 @@ func (d *delimitedDecoder) findBetterHeader(window []byte, header line) *line {
 			if err != nil {
 				break
 			}
-			matchCount, _ := d.countColumnNames(current)
-			isBetter := matchCount > headerMatchCount || matchCount == headerMatchCount && current.filledCount < header.filledCount
-			if isBetter && matchCount >= minimumCount {
+			if isBetterHeader(&d.names, header.cells, current.cells, minimumCount) {
 				return &current
 			}
 			previous = current
 		}
 	}
 	return nil
+}
+
+// checkHeaderArray applies the checks of this file to the names of a JSON format. text follows the header.
+func (d *jsonDecoder) checkHeaderArray(names []string, text []byte) error {
+	match := d.builder.options.matchHeader(names, nil)
+	for lineCount := 0; lineCount < maxTitleLines && match.knownCount > 0 && match.knownCount < len(names); lineCount++ {
+		var later []string
+		text = bytes.TrimLeft(text, ", \t\r\n")
+		rest, err := d.unmarshalValue(text, &later)
+		if err != nil { // The decoder of rows reports what is not valid.
+			break
+		}
+		if isBetterHeader(&d.names, names, later, 2) {
+			return fmt.Errorf("the first array names a column, but so does the later array %s; remove the arrays before the header", quoteLine(text))
+		}
+		text = rest
+	}
+	return d.builder.checkHeaderIsNoRow(names, match)
 }

@@ -103,7 +103,7 @@ func (d *jsonDecoder) decodeHeader(window []byte, isFinal bool) (length int, err
 				return 0, err
 			}
 		}
-		if err := d.builder.checkHeaderIsNoRow(rows[0], d.builder.options.matchHeader(rows[0], nil)); err != nil {
+		if err := d.checkHeaderArray(rows[0], text); err != nil {
 			return 0, err
 		}
 	case d.isDocument && text[0] == '{':

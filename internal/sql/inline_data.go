@@ -23,23 +23,32 @@ var (
 	delimitedFormatPattern = regexp.MustCompile(`^(?i:CSV|TSV|TabSeparated)`)
 	// selfDelimitingFormatPattern matches the formats whose readers cannot take SQL for a row.
 	selfDelimitingFormatPattern = regexp.MustCompile(`^(?i:Values|JSON|NDJSON)`)
-	settingsClausePattern       = regexp.MustCompile(`^` + separatorPattern + `(?i:SETTINGS)\s+(\w+)\s*=`)
+	settingsClausePattern       = regexp.MustCompile(`^` + separatorPattern + `(?i:SETTINGS)\b` + separatorPattern + "[`\"]?(\\w+)[`\"]?" + separatorPattern + `=`)
 	trailingCommentPattern      = regexp.MustCompile(`^[ \t\f;]*` + commentStartPattern)
-	sqlLinePattern              = regexp.MustCompile(`(?m)^[ \t;]*(?:` + commentStartPattern + `|(?i:SETTINGS)(?:\s+\w+\s*=|\s*$)|;\s*$)`)
+	// commentLinePattern omits "--" alone, "//host" and "#1", which are common values.
+	commentLinePattern = regexp.MustCompile(`(?m)^[ \t]*(?:/\*(?s:.*?)\*/|(?:--+|//|#) +\S)`)
+	sqlLinePattern     = regexp.MustCompile(`(?m)^[ \t;]*(?:` + commentStartPattern + `|(?i:SETTINGS)(?:\s+\w+\s*=|\s*$)|;\s*$)`)
 )
 
 // checkTextAfterFormat refuses a SETTINGS clause after the format name, which is the current token, and a comment on its line.
+// For CSV and TabSeparated, it also refuses a comment that is the first line of the data.
 func (p *parser) checkTextAfterFormat() {
 	formatName, rest := p.token.text, p.text[p.token.end:min(p.token.end+maxInspectedDataBytes, len(p.text))]
 	if match := settingsClausePattern.FindStringSubmatch(rest); match != nil {
-		// On a later line, the text can be a row, unless it names a setting or the format starts with a header.
-		if !strings.Contains(match[0], "\n") || settings.IsKnown(match[1]) || strings.Contains(strings.ToLower(formatName), "withnames") {
+		// On a later line, the text can be a row, unless the name is spelled like that of a setting, or the format starts with a header.
+		if !strings.Contains(match[0], "\n") || strings.Contains(match[1], "_") || settings.IsKnown(match[1]) ||
+			strings.Contains(strings.ToLower(formatName), "withnames") {
 			p.fail(errcode.SyntaxError, "Syntax error: SETTINGS must precede FORMAT in an INSERT, because data follows the format name")
 		}
 	}
 	if !strings.EqualFold(formatName, "Values") && trailingCommentPattern.MatchString(rest) {
 		p.fail(errcode.SyntaxError, "Syntax error: a comment must precede FORMAT in an INSERT, because data follows the format name; "+
 			"if the text is data, start it on the next line")
+	}
+	comment := commentLinePattern.FindStringIndex(strings.TrimLeft(rest, "; \t\r\n"))
+	if comment != nil && comment[0] == 0 && delimitedFormatPattern.MatchString(formatName) {
+		p.fail(errcode.SyntaxError, "Syntax error: a comment must precede FORMAT in an INSERT, because data follows the format name; "+
+			"if the text is data, send it apart from the statement")
 	}
 }
 

@@ -280,6 +280,10 @@ func TestClausesThatWouldBeMisreadAreRefused(t *testing.T) {
 	for text, expected := range map[string]string{
 		"INSERT INTO t FORMAT CSV SETTINGS insert_deduplication_token = 'a'\na,b":         "SETTINGS must precede FORMAT",
 		"INSERT INTO t FORMAT CSVWithNames\nsettings insert_deduplication_token='a'\na,b": "SETTINGS must precede FORMAT",
+		"INSERT INTO t FORMAT TSV\nSETTINGS /* job */ `async_insert` = 1\na":              "SETTINGS must precede FORMAT",
+		"INSERT INTO t FORMAT TSV\nSETTINGS unknown_name = 1\na":                          "SETTINGS must precede FORMAT",
+		"INSERT INTO t FORMAT CSV\n-- columns: a, b\na,b":                                 "a comment must precede FORMAT",
+		"INSERT INTO t FORMAT TSV\r\n\r\n/* job */\r\na":                                  "a comment must precede FORMAT",
 		"ALTER TABLE t DROP PARTITION 2024-01-01":                                         "write a date in quotes",
 		"ALTER TABLE t ADD COLUMN a Nullable(UInt8) NOT NULL":                             "NOT NULL contradicts",
 		"SET insert_deduplication_token = NULL":                                           "the value of a setting",

@@ -43,12 +43,18 @@ func findTerminator(script string, current token) token {
 }
 
 // CheckScriptData refuses text, a statement or the rest from SplitStatements, if it is an INSERT whose inline CSV or TabSeparated data
-// has a semicolon. That can be meant to end the data, and the statements after it would be stored as rows.
+// has a semicolon or a comment line. The comment, or the statements after the semicolon, would be stored as rows.
 func CheckScriptData(text string, parameters map[string]string) error {
 	statement, _ := ParseWithParameters(text, parameters) // A statement with an error stores nothing.
-	if insert, ok := statement.(*Insert); ok && delimitedFormatPattern.MatchString(insert.Format) && strings.Contains(text[insert.DataOffset:], ";") {
+	insert, isInsert := statement.(*Insert)
+	switch {
+	case !isInsert || !delimitedFormatPattern.MatchString(insert.Format):
+	case strings.Contains(text[insert.DataOffset:], ";"):
 		return errors.New("a semicolon in inline CSV or TSV data is ambiguous; end the data with a line that has only a semicolon, " +
 			"and load rows with semicolons from a file or from standard input")
+	case commentLinePattern.MatchString(text[insert.DataOffset:]):
+		return errors.New("a comment line in inline CSV or TSV data is ambiguous; move it out of the data, " +
+			"and load such rows from a file or from standard input")
 	}
 	return nil
 }

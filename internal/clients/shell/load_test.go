@@ -112,6 +112,7 @@ func TestAmbiguousTerminatorOfInlineDataIsRefused(t *testing.T) {
 		";-- end\nb": true, "; /* end */\nb": true, "; # end\nb": true, "a; -- end": true, "a;\n/* next */": true, "a; insert  into\nu VALUES (1)": true,
 		"a;\nSELECT count() FROM t": true, "a;\nselected": true, "b\n;": false,
 		"; // end\nb": true, "a;\n// next": true, "a; INSERT /* c */ INTO`u` VALUES (1)": true, "a;\nSELECT(1)": true,
+		"-- second day\nb\n;": true, "  /* second day */\nb\n;": true, "# second day\n;": true, "--\n//host\n#1\n/*.png\n;": false,
 	} {
 		previousCount := len(queries)
 		err := shell.RunScript(t.Context(), "INSERT INTO t FORMAT CSV\na\n"+line+"\nINSERT INTO u FORMAT TSV\nb\n;\n")

@@ -209,8 +209,10 @@ func parseTimestamp(text []byte, kind column.Kind, options Options) (timestamp, 
 var ErrAmbiguousTime = errors.New("the number is ambiguous: it resembles both YYYYMMDDhhmmss and a Unix time; write a time such as 2024-01-31 10:00")
 
 // ResemblesCompactTime reports whether the integer part of the number text is a valid YYYYMMDD, YYYYMMDDhhmm or YYYYMMDDhhmmss of
-// 1900 to 2199. The last can have three more digits. YYYYMMDDhh is omitted, because the Unix times of 2030 to 2039 have that form.
+// 1900 to 2199, or of 9999-12-31, which commonly stands for no end. The last can have three more digits. YYYYMMDDhh is omitted,
+// because the Unix times of 2033 and 2034 have that form.
 func ResemblesCompactTime(text []byte) bool {
+	text = bytes.TrimPrefix(text, []byte("+"))
 	digits := viewString(text[:countDigits(text)])
 	if bytes.ContainsAny(text, "eE") {
 		number, err := parseScaled(text, 0)
@@ -219,7 +221,7 @@ func ResemblesCompactTime(text []byte) bool {
 		}
 		digits = strconv.FormatUint(number.magnitude.Low, 10)
 	}
-	if !slices.Contains([]int{8, 12, 14, 17}, len(digits)) || digits < "19" || digits >= "22" {
+	if !slices.Contains([]int{8, 12, 14, 17}, len(digits)) || (digits < "19" || digits >= "22") && !strings.HasPrefix(digits, "99991231") {
 		return false
 	}
 	_, isValid := parseCompactDate([]byte((digits + "000000")[:compactTimeLength]))

@@ -76,6 +76,7 @@ SELECT toTypeName(CAST([(1, (2, 3))] AS Array(Tuple(id UInt8, size Tuple(width U
 
 -- Column names.
 SELECT visits.site_id, visits.page, v.site_id, visits.site_id + 1 FROM sites JOIN visits AS v ON sites.site_id = v.site_id;
+SELECT default.visits.site_id FROM sites JOIN visits AS v ON sites.site_id = v.site_id;
 SELECT l.box.width, r.box.width FROM (SELECT CAST(tuple(4) AS Tuple(width UInt8)) AS box) AS l, (SELECT CAST(tuple(5) AS Tuple(width UInt8)) AS box) AS r;
 SELECT [3, -4, 0.5], [[3], [NULL, 0.5]], array(7, 0.5), [(3, 1), (0.5, 1)], [3 + 1, 0.5], [true, 300];
 SELECT sumIf(DISTINCT site_id, site_id > 10), sum(DISTINCT site_id) FILTER (WHERE site_id > 10) FROM sites

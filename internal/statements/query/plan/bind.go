@@ -242,8 +242,10 @@ func (b *binder) findIdentifier(parts []string) (result bound, isFound bool, err
 			return bound{value: b.nodes.getIdentifier(found.column), label: sql.NewIdentifier(parts...)}, true, nil
 		}
 		result = b.bindColumn(found, found.array != "" || found.isOuterKey)
-		if label := result.label.(*sql.Identifier); len(label.Parts) == 2 && strings.Join(parts[1:], ".") == found.name {
-			label.Parts[0] = parts[0] // The name of a table stays, also if that has an alias.
+		for split := 1; split < min(len(parts), 3); split++ {
+			if label := result.label.(*sql.Identifier); len(label.Parts) == 2 && strings.Join(parts[split:], ".") == found.name {
+				label.Parts[0] = parts[split-1] // The name of a table stays, also if that has an alias.
+			}
 		}
 		return result, true, nil
 	}
