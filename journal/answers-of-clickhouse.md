@@ -14,4 +14,15 @@
 | Letters of two sizes | Folded if they map back, and for the capital sharp s | Folding all made the Kelvin sign match `k`, which it does not in ClickHouse. |
 | A parameter with a fraction or a time of day that its type lacks | Refused unless that part is zero | ClickHouse also refuses `.000`, which loses nothing. |
 
+**The cost of the order.** `BenchmarkLeftJoin`, in ms on one loaded core, three alternating runs:
+
+| Right side | Unordered (76083bc) | Ordered | Ordered, with the lookup path |
+| --- | --- | --- | --- |
+| 1,000 unique keys | 231 to 254 | 259 to 309 | 184 to 207 |
+| 200,000 unique keys | 498 to 532 | 584 to 613 | 473 to 518 |
+| 1,000 keys with two rows each | 322 to 348 | 396 to 415 | 365 to 399, by the general path |
+
+A left join with unique keys, or with `ANY`, has each left row once, so it passes the left columns on without a copy and needs no list of pairs.
+A flag for plans whose order cannot matter was not built: it needs a list of the aggregates that ignore order, a field in the plan, and a second way to emit rows.
+
 Scalar corrections take function version 4. `LowCardinality` in a result type changes no vector, so shards of two releases can differ in it: `TestCorrectedTypesKeepValuesAcrossBuilds`.

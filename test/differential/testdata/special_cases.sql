@@ -18,6 +18,10 @@ SELECT cityHash64(groupArray(number)), sum(cityHash64(number, label)) FROM (
     SELECT number, label FROM (SELECT number FROM numbers(100000) ORDER BY number DESC) AS l
     LEFT JOIN (SELECT number % 20000 * 3 AS key, toLowCardinality(toString(number % 4)) AS label FROM numbers(90000)) AS r
     ON number = key AND toString(number % 5) != label);
+SELECT cityHash64(groupArray(number)), sum(cityHash64(number, label)) FROM (
+    SELECT number, label FROM (SELECT number, nullIf(number % 70000, 6) AS key FROM numbers(100000) ORDER BY number DESC) AS l
+    LEFT JOIN (SELECT nullIf(number * 3, 6) AS key, repeat(toString(number), 9) AS label FROM numbers(40000)) AS r USING (key));
+SELECT host, page FROM (SELECT * FROM sites ORDER BY site_id) AS s LEFT JOIN (SELECT * FROM visits WHERE site_id = 0) AS v USING (site_id);
 
 -- WITH FILL does not fill toward an infinite key.
 SELECT ratio FROM (SELECT arrayJoin([0.5, 2.5, inf, nan]) AS ratio) ORDER BY ratio WITH FILL LIMIT 9;

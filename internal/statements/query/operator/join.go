@@ -30,12 +30,14 @@ type hashJoin struct {
 	keepsLeftRows bool          // The unmatched ones.
 
 	table         *hashtable.Table
-	firstRows     []uint32 // For each key, its first right row. A key with a NULL has none.
+	firstRows     []uint32 // For each key, its first right row. A key with a NULL has none, nor has the last element, which stands for an absent key.
 	nextRows      []uint32 // For each right row, the next one with its key.
 	isUsed        []atomic.Bool
 	rightRowBytes int
 	// paddedRight is the result of prependDefaultRow for a small right side of a join that keeps left rows. Otherwise it is nil.
 	paddedRight *column.Block
+	// isLookup says that the result has each left row exactly once, so that the left columns need no copy.
+	isLookup bool
 }
 
 func (e *Environment) applyJoin(input Stream, step *plan.Join) (Stream, error) {
@@ -80,7 +82,7 @@ func (j *hashJoin) buildTable(ctx context.Context, reservation *Reservation) err
 	if err != nil {
 		return err
 	}
-	j.firstRows, j.isUsed = slices.Repeat([]uint32{noRow}, j.table.Len()), make([]atomic.Bool, len(j.nextRows))
+	j.firstRows, j.isUsed = slices.Repeat([]uint32{noRow}, j.table.Len()+1), make([]atomic.Bool, len(j.nextRows))
 	j.rightRowBytes = max(column.MeasureLargestRow(j.right.Block.Vectors), measureDefaults(j.right.Fields))
 	if sizeBytes := (j.right.Block.RowCount + 1) * j.rightRowBytes; j.keepsLeftRows && sizeBytes <= maxPaddedRightBytes {
 		if err := reservation.Resize(reservation.sizeBytes + sizeBytes); err != nil {
@@ -88,7 +90,7 @@ func (j *hashJoin) buildTable(ctx context.Context, reservation *Reservation) err
 		}
 		j.paddedRight = j.prependDefaultRow(j.right.Block)
 	}
-	keys := gatherByIndex(j.right.Block.Vectors, j.rightKeys)
+	keys, hasRepeatedKey := gatherByIndex(j.right.Block.Vectors, j.rightKeys), false
 	for row, id := range slices.Backward(j.nextRows) {
 		hasNull := slices.ContainsFunc(keys, func(key column.Vector) bool {
 			nullable, ok := key.(*column.Nullable)
@@ -96,8 +98,11 @@ func (j *hashJoin) buildTable(ctx context.Context, reservation *Reservation) err
 		})
 		if !hasNull {
 			j.nextRows[row], j.firstRows[id] = j.firstRows[id], uint32(row)
+			hasRepeatedKey = hasRepeatedKey || j.nextRows[row] != noRow
 		}
 	}
+	j.isLookup = j.step.Kind == sql.LeftJoin && j.condition == nil &&
+		(j.step.Strictness == sql.JoinAny || j.step.Strictness == sql.JoinAll && !hasRepeatedKey)
 	return nil
 }
 
@@ -155,8 +160,12 @@ func (p *joinProbe) probeBlock(ctx context.Context, block *column.Block) error {
 	p.isMatched, p.nextLeftRow = append(p.isMatched[:0], make([]bool, block.RowCount)...), 0
 	p.pairBytes = column.MeasureLargestRow(block.Vectors) + p.rightRowBytes
 	p.chunkRows = p.environment.getChunkRows(p.pairBytes)
+	ids := p.finder.Find(gatherByIndex(block.Vectors, p.leftKeys), block.RowCount)
+	if p.isLookup {
+		return p.emitLookups(ctx, block, ids)
+	}
 	needsOneCandidate := p.step.Strictness != sql.JoinAll && p.condition == nil
-	for row, id := range p.finder.Find(gatherByIndex(block.Vectors, p.leftKeys), block.RowCount) {
+	for row, id := range ids {
 		if id == hashtable.NotFound {
 			continue
 		}
@@ -172,6 +181,24 @@ func (p *joinProbe) probeBlock(ctx context.Context, block *column.Block) error {
 		}
 	}
 	return p.emitCandidates(ctx, block, block.RowCount)
+}
+
+// emitLookups emits each row of block beside the first right row of its key. ids has the ID of each key.
+func (p *joinProbe) emitLookups(ctx context.Context, block *column.Block, ids []uint32) error {
+	for start := 0; start < len(ids) && ctx.Err() == nil; start += p.chunkRows {
+		end := min(start+p.chunkRows, len(ids))
+		p.resultRightRows = p.resultRightRows[:0]
+		for _, id := range ids[start:end] {
+			p.resultRightRows = append(p.resultRightRows, p.firstRows[min(id, uint32(len(p.firstRows)-1))])
+		}
+		err := p.environment.Memory.RunReserved((end-start)*p.rightRowBytes, func() error {
+			return p.next(concatenateColumns(block.Slice(start, end), p.gatherRight(p.resultRightRows)))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // emitCandidates emits the candidate pairs that satisfy the condition and the strictness, and forgets all pairs. Between them it
@@ -240,14 +267,15 @@ func (p *joinProbe) gatherRight(rows []uint32) *column.Block {
 		}
 		return p.paddedRight.Gather(rows)
 	}
-	p.selected = p.selected[:0]
-	for index, row := range rows {
-		if rows[index] = 0; row != noRow {
-			p.selected = append(p.selected, row)
-			rows[index] = uint32(len(p.selected))
-		}
+	p.selected = append(p.selected[:0], rows...)
+	var matchCount uint32
+	for index, row := range rows { // A branch on the match would be unpredictable.
+		isMatch := uint32(column.ToByte(row != noRow))
+		p.selected[matchCount] = row
+		matchCount += isMatch
+		rows[index] = matchCount * isMatch
 	}
-	return p.prependDefaultRow(p.right.Block.Gather(p.selected)).Gather(rows)
+	return p.prependDefaultRow(p.right.Block.Gather(p.selected[:matchCount])).Gather(rows)
 }
 
 // prependDefaultRow returns a copy of right, which has the columns of the right side, after one row of default values.
