@@ -11,7 +11,22 @@
 | SQL after the format name | Refuse it. | Skipping comments: `-- a` is also a valid row. Refusing a comment on the next line of a body: drivers put binary data there, which starts with `--` once in 65,536 inserts. |
 | A statement after `;` in a script's inline data | Refuse every `;` but the terminator. | The pattern of likely statements, which two tests had passed in turn. |
 
-**Cannot be told.** A first row of only strings in which a value equals the name of its own column, such as `type,x` for `(type, name)`, is also a header with an unknown name. It is read as declared.
+**An independent test** sent about 240 other inputs to this build and to 76083bc. It found these, which are now refused or load again:
+
+| Input | Was | Rule now |
+| --- | --- | --- |
+| A first row with fewer cells than columns, or with empty cells | Taken for the header | Any prefix that is valid by position and has a typed value is a row. Empty cells count as values. |
+| `Campaign,All` above `Campaign,Clicks`, when only `campaign` is loaded; a filter line in `JSONCompactEachRowWithNames` | The real header was stored as a row | A later line that repeats the same names beside other cells is a second candidate. |
+| The headers `0,id,level,campaign` and `country,total,2027`, with one column omitted | Refused, although 76083bc loaded them | One number among more names counts only if the line is valid by position. |
+| 20270304 as a `Float64` or a `Decimal`; `99991231`; `+202703041000` | A time in the 1970s | One check for all typed numbers |
+| A comment above inline CSV, and any comment line in the data of a script | Stored as a row | Refused. Binary data is not checked, and `--` alone, `//host` and `#1` remain values. |
+
+**Still read as declared.**
+
+- `type,x` for the strings `(type, name)` is also a header with an unknown name. As a row it needs two accidents: the wrong format, and a value equal to its own column's name. `id,note` as a header is far more common.
+- `2027030410` is a silent misread if it means an hour, but it is also a Unix time of March 2034, quoted or not, and in ClickHouse. A refusal by value fails about 0.9% of the seconds from May 2033 to August 2034,
+  which expiry dates reach today. A refusal only if all values of an insert have that form still fails single rows, and in 2034 whole batches.
+- A body whose line ends were replaced, that ends with one, whose last column is skipped and whose values are all text, equals an empty export with many unknown names.
 
 **The scanner of floats** bypasses the general parser. It now declines the first number of each notation, so that only the general parser records.
 Recording in the scanner was wrong: it reads `12.500` from `12.500,00` before the caller sees that no delimiter follows.
