@@ -153,8 +153,8 @@ func TestSendReportsTokenConflictOfCloseOnFlush(t *testing.T) {
 	expectCode(t, batch.Send(), errcode.IncorrectData)
 }
 
-// LOSS-68. An error of the second Send, or the sum 4, is correct.
-func TestExpectedFailureOfSendRepeatedOnOtherNode(t *testing.T) {
+// The second Send has only the one row after the Flush, and reaches a node that did not see the first.
+func TestGoDriverOmitsFlushedRowsFromSecondSend(t *testing.T) {
 	t.Parallel()
 	nodes, restoreTable := startWipedTable(t)
 	proxy := startCuttingProxy(t, nodes[0].NativeAddress, nodes[1].NativeAddress)
@@ -165,8 +165,8 @@ func TestExpectedFailureOfSendRepeatedOnOtherNode(t *testing.T) {
 	expectSum(t, nodes[0], 1)
 }
 
-// LOSS-68. An error of Flush or Send, or the sum 4, is correct.
-func TestExpectedFailureOfCloseOnFlush(t *testing.T) {
+// The insert of the three flushed rows is refused, and neither Flush nor Send reports it.
+func TestGoDriverDiscardsErrorOfCloseOnFlush(t *testing.T) {
 	t.Parallel()
 	nodes, restoreTable := startWipedTable(t)
 	batch := prepareFlushedBatch(t.Context(), t, nodes[0], []int{3, 1}, driver.WithCloseOnFlush())
@@ -175,8 +175,8 @@ func TestExpectedFailureOfCloseOnFlush(t *testing.T) {
 	expectSum(t, nodes[0], 1)
 }
 
-// WRONG-97. One row for each call of ExecContext is correct, as with a token.
-func TestExpectedFailureOfExecRepeatedByDatabaseSQL(t *testing.T) {
+// One call of ExecContext stores two rows, unless it has a token.
+func TestGoDriverRepeatsExecAfterLostResponse(t *testing.T) {
 	t.Parallel()
 	node := startSmallNode(t)
 	createWritableTable(t, node, "MergeTree")

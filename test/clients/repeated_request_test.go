@@ -52,8 +52,8 @@ func TestRowOfPossibleRemainderIsNoHeader(t *testing.T) {
 	}
 }
 
-// A proxy sends the driver's repeat on a used connection, to a node that did not see the first attempt. A refusal is correct.
-func TestExpectedFailureOfRemainderOnUsedConnection(t *testing.T) {
+// A proxy sends the driver's repeat on a used connection, to a node that did not see the first attempt.
+func TestConnectDriverSendsOnlyRemainderOnUsedConnection(t *testing.T) {
 	t.Parallel()
 	node := startSmallNode(t)
 	node.Query(t, "CREATE TABLE t (id UInt64, campaign String) ENGINE = ReplicatedMergeTree ORDER BY id")
@@ -62,12 +62,12 @@ func TestExpectedFailureOfRemainderOnUsedConnection(t *testing.T) {
 	const wrongRows = "2\tcampaign\n3\tkeyword"
 	response := streamUpload(t, node, usedConnection, "CSV", remainder)
 	if actual := node.Query(t, "SELECT * FROM t ORDER BY id"); actual != wrongRows {
-		t.Errorf("rows %q after the response %q, expected the %q of the known issue", actual, response, wrongRows)
+		t.Errorf("rows %q after the response %q, expected the %q that the driver causes", actual, response, wrongRows)
 	}
 }
 
-// The remainder starts with a row whose values are all column names, so it is a valid file. A refusal is correct.
-func TestExpectedFailureOfRemainderWithRowOfColumnNames(t *testing.T) {
+// The remainder starts with a row whose values are all column names, so it is a valid file.
+func TestConnectDriverSendsRemainderThatStartsWithColumnNames(t *testing.T) {
 	t.Parallel()
 	node := startSmallNode(t)
 	node.Query(t, "CREATE TABLE t (campaign String, level String) ENGINE = ReplicatedMergeTree ORDER BY level")
@@ -109,7 +109,7 @@ func TestRepeatedCommandIsStoredOnce(t *testing.T) {
 	}
 }
 
-func TestExpectedFailureOfCommandRepeatedOnOtherNode(t *testing.T) {
+func TestConnectDriverRepeatsCommandOnOtherNode(t *testing.T) {
 	t.Parallel()
 	nodes := clustertest.Start(t, localcluster.Options{}).Nodes
 	for _, node := range nodes[:2] {
@@ -117,12 +117,12 @@ func TestExpectedFailureOfCommandRepeatedOnOtherNode(t *testing.T) {
 	}
 	err := loseResponseOfCommand(t, nodes[0], nodes[1], "INSERT INTO MergeTree VALUES (1)")
 	if actual := nodes[1].Query(t, "SELECT sum(n) FROM MergeTree SETTINGS select_sequential_consistency = 1"); actual != "2" || err != nil {
-		t.Errorf("sum %s and error %v, expected the 2 of the known issue; 1 is correct", actual, err)
+		t.Errorf("sum %s and error %v, expected the 2 of the driver's repeat", actual, err)
 	}
 }
 
-// A proxy forwards the first of two equal blocks as a chunk of its own, and then fails. An error is correct.
-func TestExpectedFailureOfResultCutBetweenBlocksByProxy(t *testing.T) {
+// A proxy forwards the first of two equal blocks as a chunk of its own, and then fails. The driver reports no error.
+func TestConnectDriverAcceptsResultCutBetweenBlocks(t *testing.T) {
 	t.Parallel()
 	upstream := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: startSmallNode(t).HTTPAddress})
 	upstream.Transport = &http.Transport{DisableKeepAlives: true}
@@ -145,6 +145,6 @@ func TestExpectedFailureOfResultCutBetweenBlocksByProxy(t *testing.T) {
 	proxy := &clustertest.Node{Node: &localcluster.Node{HTTPAddress: server.Listener.Addr().String()}}
 	const statement = "SELECT number AS cut_column FROM numbers(20) SETTINGS max_block_size = 10"
 	if rowCount, err := defineProgramCounter(newPythonLoader, "query")(t, proxy, statement)(); rowCount != 10 || err != nil {
-		t.Errorf("%d of 20 rows and error %v, expected the 10 rows of the known issue", rowCount, err)
+		t.Errorf("%d of 20 rows and error %v, expected the 10 rows that the driver causes", rowCount, err)
 	}
 }
