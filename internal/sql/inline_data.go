@@ -31,13 +31,13 @@ var (
 )
 
 // checkTextAfterFormat refuses a SETTINGS clause after the format name, which is the current token, and a comment on its line.
-// For CSV and TabSeparated, it also refuses a comment that is the first line of the data.
+// For CSV and TabSeparated without names, it also refuses a comment that is the first line of the data.
 func (p *parser) checkTextAfterFormat() {
 	formatName, rest := p.token.text, p.text[p.token.end:min(p.token.end+maxInspectedDataBytes, len(p.text))]
+	hasHeader := strings.Contains(strings.ToLower(formatName), "withnames")
 	if match := settingsClausePattern.FindStringSubmatch(rest); match != nil {
 		// On a later line, the text can be a row, unless the name is spelled like that of a setting, or the format starts with a header.
-		if !strings.Contains(match[0], "\n") || strings.Contains(match[1], "_") || settings.IsKnown(match[1]) ||
-			strings.Contains(strings.ToLower(formatName), "withnames") {
+		if !strings.Contains(match[0], "\n") || strings.Contains(match[1], "_") || settings.IsKnown(match[1]) || hasHeader {
 			p.fail(errcode.SyntaxError, "Syntax error: SETTINGS must precede FORMAT in an INSERT, because data follows the format name")
 		}
 	}
@@ -46,7 +46,7 @@ func (p *parser) checkTextAfterFormat() {
 			"if the text is data, start it on the next line")
 	}
 	comment := commentLinePattern.FindStringIndex(strings.TrimLeft(rest, "; \t\r\n"))
-	if comment != nil && comment[0] == 0 && delimitedFormatPattern.MatchString(formatName) {
+	if comment != nil && comment[0] == 0 && delimitedFormatPattern.MatchString(formatName) && !hasHeader { // Above a header, it is a title.
 		p.fail(errcode.SyntaxError, "Syntax error: a comment must precede FORMAT in an INSERT, because data follows the format name; "+
 			"if the text is data, send it apart from the statement")
 	}
