@@ -33,4 +33,4 @@ The last call reported no error, and each control without the cut was exact. No 
 **A wrong first attempt.** For LOSS-68, a cut after the flushed block had reached ClickHouse left all 4 rows, so that server keeps the blocks of an insert that fails. The loss needs a block that does not arrive.
 In Lodestone an insert is atomic, so any failure before the commit has that effect.
 
-[Clients](../docs/clients.md#defects-of-drivers) lists these six with their tests, which fail if a new version of the driver behaves differently. The two tests of a remainder imitate the driver's request, and do not.
+[Clients](../docs/clients.md#defects-of-drivers) lists these six with their tests, which fail if a new version of the driver behaves differently. Only the two tests of a remainder do not: they imitate its request.
