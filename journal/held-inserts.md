@@ -48,3 +48,4 @@ and every decision that read a staging marker. Markers are written only until fi
 - After `--from-parts`, a saved insert that every replica had only staged is held.
 - An insert of which the TTL has deleted one partition on the abandoned branch is held as `incomplete`.
 - While a file is held, its replica reads its insert records every 8 s, or less often if that takes over 0.4 s.
+- With 50,000 held inserts of two partitions, and six nodes on four cores of a busy machine, one run took 7 s to list them, 7 s to discard one, and 26 s to replay the others.
