@@ -57,7 +57,7 @@ func (g *group) listFilesWithDroppedColumns(ctx context.Context, tableVersion ui
 			return nil, ctx.Err()
 		}
 	}
-	if snapshot, err = g.waitForSnapshot(ctx, options); err != nil {
+	if snapshot, err = g.host.OpenSnapshot(ctx, g.id.Table, options); err != nil {
 		return nil, err
 	}
 	defer snapshot.Release()

@@ -48,6 +48,7 @@ func (h *Host) OpenSnapshot(ctx context.Context, tableUUID string, options part.
 	return snapshot, nil
 }
 
+// waitForSnapshot can return files whose renames are still in the disk queue. A caller that reads them uses OpenSnapshot.
 func (g *group) waitForSnapshot(ctx context.Context, options part.ReadOptions) (snapshot *part.Snapshot, err error) {
 	for startedAt := time.Now(); ; {
 		timeout, minimumFault := electionTimeout, registryUnusable

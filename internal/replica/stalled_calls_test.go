@@ -184,3 +184,30 @@ func TestReplicaWithStalledRenameRefusesReadsAndReportsIt(t *testing.T) {
 	resume()
 	s.Verify(shardtest.ListShares(0))
 }
+
+func TestRemovalOfDroppedColumnsWaitsForQueuedRenames(t *testing.T) {
+	t.Parallel()
+	s := shardtest.New(t, shardtest.StartEtcd(t), "main")
+	s.Create()
+	delayed := s.Replicas[(s.FindLeader()+1)%len(s.Replicas)]
+	delayed.Disk.SetObserver(func(operation shardtest.Operation) {
+		if operation.Name == "rename" {
+			time.Sleep(5 * time.Millisecond)
+		}
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	var remover sync.WaitGroup
+	defer remover.Wait()
+	defer cancel()
+	remover.Go(func() {
+		for ctx.Err() == nil {
+			if err := delayed.Host.RemoveDroppedColumns(ctx, shardtest.Table.UUID, 0, ""); errors.Is(err, part.ErrCorrupt) {
+				t.Errorf("a part was read before its rename: %v", err)
+				return
+			}
+		}
+	})
+	for batch := range 40 {
+		s.Insert(batch)
+	}
+}
