@@ -10,9 +10,11 @@ import (
 
 const abandonAdvice = "`lodestone restore --abandon-ddl --dry-run` states which DDL would be given up; see \"Catalog\" in docs/runbook.md."
 
+const foreignKeysAdvice = "Start each node on its current disk. If they all are, the keys are foreign: stop any clone, erase the coordinators, and use no force flag. " +
+	"If the current disks are gone for good, "
+
 // unknownHistoryAdvice is the action for entries in the registry that no disk knows.
-const unknownHistoryAdvice = "Start each node on its current disk. If they all are, the keys are foreign: stop any clone, erase the coordinators, and use no force flag. " +
-	"If the current disks are gone for good, run `lodestone restore --adopt-registry`. " + `See "The registry is ahead of every disk" in docs/runbook.md.`
+const unknownHistoryAdvice = foreignKeysAdvice + "run `lodestone restore --adopt-registry`. " + `See "The registry is ahead of every disk" in docs/runbook.md.`
 
 // evaluateCatalog follows evaluateNode.
 func (e *evaluator) evaluateCatalog() {
@@ -38,6 +40,8 @@ func (e *evaluator) evaluateCatalog() {
 			"`lodestone status --address " + e.reports[relayedVoter].RelayNode + "`."
 	case errors.Is(health.ReadError, consensus.ErrUnknownVote):
 		problem.Description, problem.WaitingFor, problem.Action = "unavailable: "+health.ReadError.Error(), health.AbsentVoters, unknownHistoryAdvice
+	case errors.Is(health.ReadError, consensus.ErrUnknownEntry):
+		problem.Description, problem.WaitingFor, problem.Action = "unavailable: "+health.ReadError.Error(), health.AbsentVoters, foreignKeysAdvice+abandonAdvice
 	case health.ReadError != nil:
 		problem.Description, problem.WaitingFor = "unavailable: "+health.ReadError.Error(), health.AbsentVoters
 		advice := abandonAdvice

@@ -175,3 +175,12 @@ func TestShardThatWaitsForCatalogRefersToIt(t *testing.T) {
 		t.Fatalf("problems %+v, expected that of the catalog and one whose action names it", problems)
 	}
 }
+
+func TestUnknownCatalogEntryNamesBothCauses(t *testing.T) {
+	observed := observeHealthyCluster()
+	observed.catalog = catalog.Health{ReadError: consensus.ErrUnknownEntry, WriteError: consensus.ErrUnknownEntry}
+	problems := evaluateCluster(observed).Problems
+	if len(problems) != 1 || !strings.Contains(problems[0].Action, "stop any clone") || !strings.Contains(problems[0].Action, "--abandon-ddl") {
+		t.Fatalf("problems %+v, expected one whose action covers a clone and lost disks", problems)
+	}
+}

@@ -16,6 +16,8 @@ var (
 	ErrNoEvidence = errors.New("the catalog can lack DDL")
 	// ErrUnknownVote means that the witness holds an entry for whose round no reporter has made a promise.
 	ErrUnknownVote = fmt.Errorf("%w: the registry holds a statement of another cluster, or two disks are empty or old", ErrNoEvidence)
+	// ErrUnknownEntry means that the witness records a committed entry which no reporter has.
+	ErrUnknownEntry = fmt.Errorf("%w: the registry records entry", ErrNoEvidence)
 	// ErrDiverged means that two copies of the catalog are not prefixes of one history.
 	ErrDiverged = manifest.ErrCatalogDiverged
 )
@@ -103,8 +105,8 @@ func (o Observation) checkEvidence(d Decision) error {
 		return fmt.Errorf("%w: the copy of %s has DDL that is not in the history of %s", ErrDiverged, o.Observer, source)
 	}
 	if d.Witness == WitnessAhead {
-		return fmt.Errorf("%w: the registry records entry %s, and the nodes that answer have %d entries%s",
-			ErrNoEvidence, o.Witness.GetBase(), head.Index, o.describeNodes())
+		return fmt.Errorf("%w %s, and the nodes that answer have %d entries%s",
+			ErrUnknownEntry, o.Witness.GetBase(), head.Index, o.describeNodes())
 	}
 	if head.Index == 0 {
 		return o.checkFirstEvidence(d)
