@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -114,7 +115,9 @@ func (f *connectionFlags) postJSON(ctx context.Context, path string, request, re
 		return err
 	}
 	answer, err := node.Send(ctx, http.MethodPost, path, http.Header{"Content-Type": {"application/json"}}, bytes.NewReader(body))
-	if err != nil {
+	if errors.Is(err, client.ErrUnknownPath) {
+		return fmt.Errorf("%w; a node of an earlier release lacks this command, so upgrade every node first", err)
+	} else if err != nil {
 		return err
 	}
 	defer answer.Body.Close()

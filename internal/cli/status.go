@@ -99,7 +99,7 @@ func printStatus(output io.Writer, status *admin.ClusterStatus, listsAll bool) e
 	}
 	fmt.Fprintf(w, "Coordinators: %s. Restore mode: %s.\n", strings.Join(coordinators, ", "), status.RestoreMode)
 	if !status.IsFinalized {
-		fmt.Fprintln(w, "The upgrade is not finalized, so nodes can be rolled back. Once all run the new release, run `lodestone upgrade finalize`.")
+		fmt.Fprintln(w, "The upgrade is not finalized. Once all nodes run the new release, run `lodestone upgrade finalize`. No node can be rolled back after that has begun.")
 	}
 	if len(status.Restores) > 0 {
 		last := status.Restores[0]

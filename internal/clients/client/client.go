@@ -35,6 +35,9 @@ const (
 // ErrNotSent is wrapped by the error of a request for which no connection could be opened.
 var ErrNotSent = errors.New("request not sent")
 
+// ErrUnknownPath is wrapped by the error of a request for a path that the server lacks.
+var ErrUnknownPath = errors.New("unknown path")
+
 // Options configures a Client.
 type Options struct {
 	Address  string // host:port, or a URL with the scheme http or https.
@@ -244,6 +247,9 @@ func (c *Client) readError(ctx context.Context, response *http.Response) error {
 	}
 	// A proxy, or an endpoint other than the SQL one, answers without a code.
 	code := errcode.StdException
+	if response.StatusCode == http.StatusNotFound {
+		return errcode.New(code, "%s answered %s: %w", c.options.Address, response.Status, ErrUnknownPath)
+	}
 	if response.StatusCode >= http.StatusBadGateway && response.StatusCode <= http.StatusGatewayTimeout {
 		code = errcode.NetworkError
 	}
