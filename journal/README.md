@@ -22,7 +22,7 @@ their time. [Performance](../docs/performance.md) has the current ones, and [the
 
 ## Bugs
 
-Each file says how a bug was found, its cause, its fix, what that costs, and its test. The [known issues](../README.md#known-issues) list what is open.
+Each file says how a bug was found, its cause, its fix, what that costs, and its test. The [known issues](../docs/known-issues.md) list what is open.
 A class is that of the first report. A bug with several causes can have several files.
 
 ### Lost or changed rows

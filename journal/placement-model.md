@@ -184,7 +184,7 @@ nothing more, and the catalog never to fork. `--abandon-ddl` breaks the last, an
 ## Mapping onto the code
 
 Each step can land by itself, with its invariants in `test/simulation`. Routing changes only in steps 7 and 8. Stored values reject unknown keys, so every new stored field is a change
-of format under [the upgrade rules](../docs/upgrades.md#later-releases). A table with one shard needs none of this. A flag in `ddl.Table`, set by DDL, should enable rule 6's audit, and
+of format under [the upgrade rules](../docs/upgrades.md#rules-for-formats). A table with one shard needs none of this. A flag in `ddl.Table`, set by DDL, should enable rule 6's audit, and
 step 8d sets it. Otherwise a cold start would wait for every shard before handoff exists.
 
 | Step | Change | Stored format |
