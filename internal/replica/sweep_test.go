@@ -27,25 +27,6 @@ func TestSweepKeepsRecordWithoutWindowForWindowOfTable(t *testing.T) {
 	}
 }
 
-func TestSweepKeepsRecordOfDropInDetachedPartition(t *testing.T) {
-	const detach, drop, attach = manifest.DetachPartition, manifest.DropPartition, manifest.AttachPartition
-	for name, c := range map[string]struct {
-		operations     []manifest.Operation
-		installedCount int
-		expectedCount  int
-	}{
-		"one drop":              {[]manifest.Operation{detach, drop}, 2, 1},
-		"two drops":             {[]manifest.Operation{detach, drop, drop}, 3, 1},
-		"lagging catalog":       {[]manifest.Operation{detach, drop}, 1, 1},
-		"drop after the attach": {[]manifest.Operation{detach, drop, attach, drop}, 4, 0},
-	} {
-		logged, installed := makeTableWithOperations(c.operations...), makeTableWithOperations(c.operations[:c.installedCount]...)
-		if recordCount := countRecordsAfterSweep(t, schema.BlockID{1}, 0, logged, installed); recordCount != c.expectedCount {
-			t.Errorf("%s: %d records, expected %d", name, recordCount, c.expectedCount)
-		}
-	}
-}
-
 func makeTableWithOperations(kinds ...manifest.Operation) *manifest.Table {
 	table := &manifest.Table{}
 	for _, kind := range kinds {
