@@ -24,6 +24,8 @@ const (
 	reconnectAfter = 2 * time.Second
 	// linkFailureTimeout separates a failed link from one whose heartbeats a busy machine has delayed.
 	linkFailureTimeout = 10 * time.Second
+	// deliveryTimeout replaces a connection on which a reachable replica receives nothing, before it reports a failed link.
+	deliveryTimeout = linkFailureTimeout / 2
 	// maxQueuedMessages bounds an outbox. The protocol repeats what is dropped.
 	maxQueuedMessages = 4096
 	maxFrameMessages  = 32
@@ -67,6 +69,7 @@ type link struct {
 	lastHeartbeatAt   time.Time          // Of that process.
 	closeOutbound     context.CancelFunc
 	connectedAt       time.Time
+	deliveredAt       time.Time // When that process last reported that it receives this one's heartbeats.
 }
 
 func (l *links) initialize(ownReplica int, ownProcess manifest.ProcessID) {
@@ -256,7 +259,14 @@ func (l *links) expire(now, resumedAt time.Time) (hasChanged bool, nextExpiry ti
 	hasChanged = len(l.processes.streams) < streamCount && l.updateProcesses()
 	for replica := range l.peers {
 		source := &l.peers[replica]
-		if source.process == 0 && source.closeOutbound != nil && now.Sub(source.lastHeartbeatAt) > reconnectAfter && now.Sub(source.connectedAt) > reconnectAfter {
+		if l.processes.isReceivedBy(source.process) {
+			source.deliveredAt = now
+		}
+		confirmedAt, timeout := source.deliveredAt, deliveryTimeout
+		if source.process == 0 {
+			confirmedAt, timeout = source.lastHeartbeatAt, reconnectAfter
+		}
+		if source.closeOutbound != nil && min(now.Sub(confirmedAt), now.Sub(source.connectedAt)) > timeout {
 			source.closeOutbound()
 		}
 	}

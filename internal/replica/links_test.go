@@ -39,3 +39,31 @@ func TestLinkFailsOnlyAfterTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestLinkIsReplacedIfReachablePeerReceivesNothing(t *testing.T) {
+	var l links
+	l.initialize(0, 10)
+	isClosed := false
+	l.peers[1].closeOutbound, l.peers[1].connectedAt = func() { isClosed = true }, l.startedAt
+	source := &inboundStream{replica: 1, process: 20}
+	l.processes.streams = []*inboundStream{source}
+	peerReport := processReport{Replica: 1, Incarnation: etcdstore.Incarnation{Process: 20}}
+	ownReport := processReport{Replica: 0, Incarnation: etcdstore.Incarnation{Process: 10}}
+	for _, step := range []struct {
+		elapsed          time.Duration
+		reports          []processReport
+		isExpectedClosed bool
+	}{
+		{time.Hour, []processReport{peerReport, ownReport}, false},
+		{time.Hour + deliveryTimeout, []processReport{peerReport}, false},
+		{time.Hour + deliveryTimeout + 1, []processReport{peerReport}, true},
+	} {
+		now := l.startedAt.Add(step.elapsed)
+		source.lastHeartbeatAt, l.peers[1].lastHeartbeatAt = now, now
+		l.processes.applyReports(source, step.reports)
+		l.updateProcesses()
+		if l.expire(now, l.startedAt); isClosed != step.isExpectedClosed {
+			t.Fatalf("after %s: isClosed is %t, expected %t", step.elapsed, isClosed, step.isExpectedClosed)
+		}
+	}
+}

@@ -165,6 +165,14 @@ func (t *processTable) listProcesses(replica int) (processes []manifest.ProcessI
 	return processes
 }
 
+// isReceivedBy reports whether the last reports of process say that it receives the heartbeats of this one.
+func (t *processTable) isReceivedBy(process manifest.ProcessID) bool {
+	isOwn := func(report processReport) bool { return report.Incarnation.Process == t.own.Process }
+	return slices.ContainsFunc(t.streams, func(stream *inboundStream) bool {
+		return stream.process == process && slices.ContainsFunc(stream.reports, isOwn)
+	})
+}
+
 // selectProcess returns the process that counts as replica, or 0 if that is unreachable or has two unordered processes.
 func (t *processTable) selectProcess(replica int) (selected manifest.ProcessID) {
 	candidates := slices.DeleteFunc(t.listProcesses(replica), t.isSuperseded)
