@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"testing"
 
@@ -9,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"lodestone.example/lodestone.git/internal/foundation/durable"
-	"lodestone.example/lodestone.git/internal/foundation/errcode"
 	"lodestone.example/lodestone.git/internal/foundation/require"
 	"lodestone.example/lodestone.git/internal/protocol/inventory"
 )
@@ -46,7 +47,7 @@ func TestInterruptedChangeLeavesWholeBackup(t *testing.T) {
 			if err == nil {
 				actual = list.Parts
 			}
-			if _, statError := filesystem.Stat(path); statError != nil && errcode.Is(err, errcode.NoSuchDataPart) {
+			if _, statError := filesystem.Stat(path); statError != nil && errors.Is(err, fs.ErrNotExist) {
 				err = nil
 			}
 			slices.Sort(actual)
