@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ func (h *Host) RemoveDroppedColumns(ctx context.Context, tableUUID string, table
 			if err != nil {
 				return err
 			} else if files == nil {
-				return g.waitForRetiredFiles(ctx, partitionID)
+				return g.waitForReplacedFiles(ctx, partitionID)
 			}
 			for _, file := range files {
 				if err := g.rewriteFile(ctx, file); err != nil {
@@ -119,14 +120,26 @@ func (g *group) rewriteFile(ctx context.Context, file inventory.File) error {
 	return err
 }
 
-// waitForRetiredFiles waits until no query keeps one of the files that merges have replaced so far.
-func (g *group) waitForRetiredFiles(ctx context.Context, partitionID string) error {
+// waitForReplacedFiles waits for the deletion of the parts that have left the inventory so far. That follows a sync of
+// the journal, and the end of the queries that read them.
+func (g *group) waitForReplacedFiles(ctx context.Context, partitionID string) error {
 	for _, name := range g.files.ListDirectory(partstore.PartsDirectory) {
-		for file, _ := inventory.ParseFileName(name); (partitionID == "" || file.Partition == partitionID) && g.files.IsRetired(name); {
+		file, isPart := inventory.ParseFileName(name)
+		for isPart && (partitionID == "" || file.Partition == partitionID) && g.isAwaitingDeletion(file) {
 			if !wait.Sleep(ctx, removalPollInterval) {
-				return fmt.Errorf("a running statement keeps the replaced part %s: %w", file.PartName(), ctx.Err())
+				return fmt.Errorf("a running statement or a slow disk keeps the replaced part %s: %w", file.PartName(), ctx.Err())
 			}
 		}
 	}
+	g.files.WaitForRunningRemoval()
 	return nil
+}
+
+func (g *group) isAwaitingDeletion(file inventory.File) bool {
+	isInInventory := false
+	if g.readState(func() { isInInventory = g.machine.Inventory().HasFile(file) }); isInInventory {
+		return false
+	}
+	_, err := g.files.FS.Stat(g.files.GetPartPath(file.FileName()))
+	return !errors.Is(err, fs.ErrNotExist)
 }

@@ -13,6 +13,8 @@ import (
 // fileReferences decides when the files of a Store are deleted: a file that the inventory has retired is deleted
 // when its reference count is 0.
 type fileReferences struct {
+	// removalMutex is held from the rename of a retired file until its unlink. It precedes renameMutex.
+	removalMutex sync.Mutex
 	// renameMutex is held during each rename that frees or reuses the name of a retired file. It precedes mutex.
 	renameMutex sync.Mutex
 	// mutex guards the maps and their values. It is taken under the group's mutex, so no disk call runs under it.
@@ -227,7 +229,15 @@ func (s *Store) removeRetiredFiles(ctx context.Context) {
 	}
 }
 
+// WaitForRunningRemoval returns once each retired file that has left the parts directory is unlinked.
+func (s *Store) WaitForRunningRemoval() {
+	s.removalMutex.Lock()
+	defer s.removalMutex.Unlock()
+}
+
 func (s *Store) removeRetiredFile(name string) {
+	s.removalMutex.Lock()
+	defer s.removalMutex.Unlock()
 	if path := s.moveRemovable(name); path != "" {
 		s.LogFailure("remove a part", s.FS.Remove(path))
 	}
