@@ -132,6 +132,10 @@ func setToken(request *client.Request, name string, data *io.SectionReader) erro
 			request.Settings["insert_fallback_token"] = rand.Text()
 			request.Settings["insert_is_first_attempt"] = "1"
 		}
+		// The default of 76083bc is 1, so a retry on a node of the other release would have another identity.
+		if effective.AsyncInsert && request.Settings["async_insert_deduplicate"] == "" {
+			request.Settings["async_insert_deduplicate"] = "0"
+		}
 	default:
 		delete(request.Settings, "insert_deduplication_token") // An empty one would replace request.Token.
 		hasher := xxh3.New()

@@ -65,3 +65,11 @@ func TestStatementOnLineOfTerminatorIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAsynchronousLoadStatesItsDeduplication(t *testing.T) {
+	for assignments, expected := range map[string]string{"async_insert = 0": "", "async_insert = 1": "0", "async_insert = 1, async_insert_deduplicate = 1": "1"} {
+		if actual := recordLastRequest(t, "SET "+assignments+"; INSERT INTO t FORMAT CSV").Get("async_insert_deduplicate"); actual != expected {
+			t.Errorf("SET %s: async_insert_deduplicate is %q, expected %q", assignments, actual, expected)
+		}
+	}
+}
