@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -51,7 +52,7 @@ func (x *execution) loadBackup(ctx context.Context, table *schema.Table, stateme
 	}
 	nodes, copies, err := x.findBackupCopies(ctx, x.listNodes(table, statement.Cluster != ""), request)
 	if err == nil {
-		err = replay.CheckBackupIsComplete(copies, expectedRowCount)
+		err = cmp.Or(replay.CheckBackupIsComplete(copies, expectedRowCount), replay.CheckBackupCopiesAgree(copies))
 	}
 	if err == nil && !request.AllowsNewerRows {
 		err = x.checkBackupTarget(ctx, table, nodes, slices.Concat(copies...), request)

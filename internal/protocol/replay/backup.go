@@ -13,6 +13,8 @@ type BackupInspection struct {
 	HasBackup bool
 	HasList   bool   // The backup lists its parts, so it is known to be complete.
 	RowCount  uint64 // Of all partitions of the backup.
+	// Contents has the requested partitions of the backup, by ID.
+	Contents map[string]PartitionContent
 	// LackingIDs are the requested partitions to which the load would return rows.
 	LackingIDs []string
 	// OccupiedIDs are the partitions of the shard that have an insert which the requested part of the backup lacks.
@@ -20,6 +22,9 @@ type BackupInspection struct {
 	// HasRows is false if the shard is empty, apart from what a load of this backup has returned since the last DDL.
 	HasRows bool
 }
+
+// PartitionContent identifies the rows of a partition, however they are merged.
+type PartitionContent struct{ RowCount, AttemptIDSum uint64 }
 
 // CheckBackupIsComplete takes the copies of each shard that loads one. expectedRowCount is nil unless the statement gives it.
 func CheckBackupIsComplete(shards [][]BackupInspection, expectedRowCount *uint64) error {
@@ -41,6 +46,26 @@ func CheckBackupIsComplete(shards [][]BackupInspection, expectedRowCount *uint64
 		}
 	}
 	return nil
+}
+
+// CheckBackupCopiesAgree takes the copies of each shard that loads one. Copies from before and after a drop or a rewrite
+// would each add their rows.
+func CheckBackupCopiesAgree(shards [][]BackupInspection) error {
+	var differingIDs []string
+	for _, copies := range shards {
+		for _, inspection := range copies {
+			for id, content := range inspection.Contents {
+				if slices.ContainsFunc(copies, func(other BackupInspection) bool { return other.Contents[id] != content }) {
+					differingIDs = append(differingIDs, id)
+				}
+			}
+		}
+	}
+	if differingIDs == nil {
+		return nil
+	}
+	return errcode.New(errcode.BadArguments, "nothing was loaded, because the nodes of one shard have copies of the backup that differ in the partition IDs %s. "+
+		"Keep the copy in shadow/ on only one node of each shard, or name only other partitions", FormatPartitionIDs(differingIDs))
 }
 
 // CheckBackupTarget takes inspections of all shards. It refuses a load that could undo a deliberate drop, because the table has

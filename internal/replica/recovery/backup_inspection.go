@@ -28,10 +28,13 @@ func (g *Backups) InspectBackup(ctx context.Context, request BackupRequest) (ins
 		} else if err != nil {
 			return err
 		}
-		inspection = replay.BackupInspection{HasBackup: true, HasList: list.FormatVersion != 0}
+		inspection = replay.BackupInspection{HasBackup: true, HasList: list.FormatVersion != 0, Contents: map[string]replay.PartitionContent{}}
 		for _, name := range list.Parts {
 			file, _ := parseBackupFileName(name) // The load fails unless the file has the content that its name states.
 			inspection.RowCount += file.RowCount
+			if content := inspection.Contents[file.Partition]; request.loadsPartition(file.Partition) {
+				inspection.Contents[file.Partition] = replay.PartitionContent{RowCount: content.RowCount + file.RowCount, AttemptIDSum: content.AttemptIDSum + file.AttemptIDSum}
+			}
 		}
 		if request.AllowsNewerRows {
 			return nil
@@ -39,6 +42,10 @@ func (g *Backups) InspectBackup(ctx context.Context, request BackupRequest) (ins
 		return inspect(directory, *list)
 	})
 	return inspection, err
+}
+
+func (r BackupRequest) loadsPartition(partitionID string) bool {
+	return len(r.LoadedPartitionIDs) == 0 || slices.Contains(r.LoadedPartitionIDs, partitionID)
 }
 
 // compareWithShard sets the fields of inspection that describe the shard.

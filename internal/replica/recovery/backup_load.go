@@ -66,7 +66,7 @@ func (g *Backups) openLoad(ctx context.Context, request BackupRequest, directory
 	r.mergeOptions.Throttle = createProgressReporter(ctx, request)
 	r.mergeOptions.Progress = func(int) { _ = r.mergeOptions.Throttle(0) } // The end of the statement also cancels ctx.
 	for _, fileName := range list.Parts {
-		if source, _ := parseBackupFileName(fileName); len(request.LoadedPartitionIDs) > 0 && !slices.Contains(request.LoadedPartitionIDs, source.Partition) {
+		if source, _ := parseBackupFileName(fileName); !request.loadsPartition(source.Partition) {
 			continue
 		}
 		file, err := openFile(r, ctx, directory.getPath(fileName))
