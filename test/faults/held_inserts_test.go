@@ -3,9 +3,11 @@ package faults
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -267,6 +269,17 @@ func TestUpgradeHoldsDeferredSalvageOfPreviousRelease(t *testing.T) {
 		f.query(node, "SYSTEM SYNC REPLICA "+table)
 	}
 	f.requireCommand("salvage", 1, "lodestone upgrade finalize")
+	// After a rollback, the previous release must still report the held file.
+	holder.Command[0] = clustertest.GetReleasedBinary(t)
+	require.NoError(t, holder.Restart(t.Context()))
+	clustertest.WaitUntil(t, "status reports the held file", func() error {
+		if output := clustertest.RunCommand(t, "status", "--config", cluster.ConfigPath).Stdout; !regexp.MustCompile(holder.Name + `.*: may have saved rows`).MatchString(output) {
+			return errors.New(output)
+		}
+		return nil
+	})
+	holder.Command[0] = clustertest.GetBinary(t)
+	require.NoError(t, holder.Restart(t.Context()))
 	cluster.FinalizeUpgrade(t)
 	f.query(holder, "ALTER TABLE "+table+" ATTACH PARTITION 1")
 	f.requireCommand("salvage replay --all", 0, "Replayed: 1 insert", "1 (of 2)")

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"lodestone.example/lodestone.git/internal/foundation/clusterformat"
 	"lodestone.example/lodestone.git/internal/foundation/durable"
 	"lodestone.example/lodestone.git/internal/foundation/wait"
 	"lodestone.example/lodestone.git/internal/protocol/manifest"
@@ -208,6 +209,9 @@ func (p *salvagePass) offerFiles(ctx context.Context, files []*replay.File, isAp
 
 // keepFile moves file to the detached directory.
 func (p *salvagePass) keepFile(file *replay.File, reason replay.Reason) error {
+	if (reason == replay.Detached || reason == replay.Unmatched) && p.FormatVersion.Get() < clusterformat.Version4 {
+		reason = replay.Retried // After a rollback, the status of 76083bc would omit a file with either reason.
+	}
 	_, formerName := splitName(p.FS.PathBase(file.Name))
 	return p.Files.Detach(file.Name, formerName, FormatReason(reason))
 }
